@@ -79,6 +79,7 @@ func (f *rackFault) startLoad(ctx context.Context, intercept Interceptor) error 
 func (f *rackFault) killNodes() {
 	f.faultTime = f.Annotate("%s crashes", f.rack)
 	devcluster.KillAll(f.nodes...)
+	f.RecordDuration("last_exit_ms", time.Since(f.faultTime))
 }
 
 // pauseNodes sends SIGSTOP, so the nodes' connections stay open.
@@ -111,8 +112,11 @@ func (f *rackFault) waitForFailover(ctx context.Context) ([]*protocol.ClusterEve
 	counts := map[string]uint32{}
 	for _, event := range events {
 		counts[event.Kind] += event.Count
-		if event.Kind == "promotion" || event.Kind == "removal" {
+		switch event.Kind {
+		case "promotion", "removal":
 			f.RecordDuration("last_entry_ms", time.UnixMilli(event.TimeMs).Sub(f.faultTime))
+		case "node_down":
+			f.RecordDuration("last_node_down_ms", time.UnixMilli(event.TimeMs).Sub(f.faultTime))
 		}
 	}
 	f.printEvents(events, f.faultTime)

@@ -100,6 +100,7 @@ func (d *Definition) Run(ctx context.Context, options Options) (report *Report, 
 		if average, err := proc.LoadAvg(); err == nil {
 			s.Record("load_average_at_start", average.Load1)
 		}
+		defer s.startStealMeter(proc)()
 	}
 	if d.IsProxied != nil {
 		s.Network = chaos.NewNetwork()
@@ -122,6 +123,17 @@ func (d *Definition) Run(ctx context.Context, options Options) (report *Report, 
 	err = errors.Join(s.executeAndCheck(ctx, d), s.Cluster.Kill(), s.Cluster.TakeExitErrors())
 	report.IsPassed = err == nil
 	return report, err
+}
+
+// startStealMeter returns a function that records the share of CPU time that a hypervisor has withheld since.
+func (s *Session) startStealMeter(proc procfs.FS) (record func()) {
+	startTime := time.Now()
+	before, startError := proc.Stat()
+	return func() {
+		if after, err := proc.Stat(); err == nil && startError == nil {
+			s.Record("cpu_steal_percent", 100*(after.CPUTotal.Steal-before.CPUTotal.Steal)/time.Since(startTime).Seconds()/float64(len(after.CPU)))
+		}
+	}
 }
 
 func (s *Session) executeAndCheck(ctx context.Context, definition *Definition) error {
