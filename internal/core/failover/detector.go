@@ -140,16 +140,18 @@ func (l *Leader) scanNodes() {
 			monitor.isReachable = l.isResponsive(monitor) && monitor.health != nil
 		case l.now < l.graceEndTime && !l.hasForfeitedGrace(monitor):
 		case !monitor.isConnected:
-			monitor.isReachable = l.now < monitor.reconnectDeadline && !l.hasForfeitedGrace(monitor)
+			if l.now >= monitor.reconnectDeadline || l.hasForfeitedGrace(monitor) {
+				l.markUnreachable(monitor)
+			}
 		case silence >= l.options.FailureTimeout:
-			monitor.isReachable = false
+			l.markUnreachable(monitor)
 			silentRacks = append(silentRacks, monitor.record.Rack)
 		}
 	}
 	rackTimeout := max(l.options.FailureTimeout-rackTimeoutMargin, l.options.FailureTimeout*3/4)
 	for _, monitor := range l.monitorList {
 		if l.now-monitor.lastHeardTime >= rackTimeout && slices.Contains(silentRacks, monitor.record.Rack) {
-			monitor.isReachable = false
+			l.markUnreachable(monitor)
 		}
 		l.updateStatus(monitor)
 		l.requestMemberCheck(monitor)

@@ -291,23 +291,61 @@ func TestPrimaryThatReportsTwoCrashesFirstKeepsItsRoles(t *testing.T) {
 func TestFlappingNodeIsDamped(t *testing.T) {
 	h := newHarness(t, defaultOptions, 6, 3, 12)
 	for range 20 {
-		h.nodes[1].isSilent = true
-		h.runFor(time.Second)
-		h.nodes[1].isSilent = false
-		h.runFor(time.Second)
+		h.flapNode(h.nodes[1], time.Second)
 		if primaryCount := h.countPrimaries(1); primaryCount > 0 {
 			t.Fatalf("the flapping node leads %d shards", primaryCount)
 		}
 	}
-	downCount := 0
+	if downCount := h.countEvictions(); downCount != 1 {
+		t.Fatalf("the node was evicted %d times, expected 1", downCount)
+	}
+	h.runUntil(3*time.Second, "all shards are green", h.isGreen)
+	h.runUntil(5*time.Second, "the node leads again", func() bool { return h.countPrimaries(1) > 0 })
+}
+
+// flapNode makes the node silent for a second, and then lets it run for uptime.
+func (h *harness) flapNode(node *modelNode, uptime time.Duration) {
+	node.isSilent = true
+	h.runFor(time.Second)
+	node.isSilent = false
+	h.runFor(uptime)
+}
+
+func (h *harness) countEvictions() (downCount int) {
 	for _, event := range h.events.ListEvents() {
 		if event.Kind == "node_down" {
 			downCount++
 		}
 	}
-	if downCount != 2 {
-		t.Fatalf("the node was evicted %d times, expected 2", downCount)
+	return downCount
+}
+
+func TestSlowlyFlappingNodeIsHeldLongerEachTime(t *testing.T) {
+	for uptime, expectedCount := range map[time.Duration]int{1500 * time.Millisecond: 1, 3 * time.Second: 3, 7 * time.Second: 4} {
+		h := newHarness(t, defaultOptions, 6, 3, 12)
+		for range 8 {
+			h.flapNode(h.nodes[1], uptime)
+		}
+		if downCount := h.countEvictions(); downCount != expectedCount {
+			t.Errorf("uptime=%s: the node was evicted %d times, expected %d", uptime, downCount, expectedCount)
+		}
 	}
-	h.runUntil(3*time.Second, "all shards are green", h.isGreen)
-	h.runUntil(5*time.Second, "the node leads again", func() bool { return h.countPrimaries(1) > 0 })
+}
+
+func TestHeldNodeIsReadmittedWhenAShardNeedsIt(t *testing.T) {
+	h := newHarness(t, defaultOptions, 3, 3, 1)
+	members := h.listMemberNodes()
+	h.flapNode(members[2], 200*time.Millisecond)
+	if h.state.IsNodeAlive(members[2].id) {
+		t.Fatal("the node is alive 200ms after its return, expected it to be held")
+	}
+	h.crashNode(members[0])
+	h.runUntil(200*time.Millisecond, "the shard is writable", h.isWritable)
+}
+
+func TestRestartedNodeIsNotHeld(t *testing.T) {
+	h := newHarness(t, defaultOptions, 6, 3, 12)
+	h.flapNode(h.nodes[1], 0)
+	h.startNode(1, 1)
+	h.runUntil(300*time.Millisecond, "all shards are green", h.isGreen)
 }

@@ -13,6 +13,9 @@ const (
 	failureMemory = time.Minute
 	// A node that returns leads no shard for basePrimaryHold, doubled for each recent failure.
 	basePrimaryHold = time.Second
+	// A node that was unreachable stays down for minEvictionDuration unless it restarts, so that the
+	// second failure of a flapping node stalls no shard. See journal/flapping-nodes.md.
+	minEvictionDuration = 2 * time.Second
 	// From its second recent failure on, a node that returns without a restart stays down for
 	// baseReadmissionHold, doubled for each further failure.
 	baseReadmissionHold = 2 * time.Second
@@ -75,7 +78,24 @@ func (l *Leader) recordFailure(monitor *nodeMonitor) {
 		monitor.failureCount++
 		monitor.lastFailureTime = l.now
 	}
+	if !monitor.isReachable {
+		monitor.readmissionTime = l.now + minEvictionDuration
+	}
 	l.restartHolds(monitor)
+}
+
+// markUnreachable counts a failure during a hold as a repeated one. It has stalled no shard, so it
+// does not double a hold that already runs from the node's return.
+func (l *Leader) markUnreachable(monitor *nodeMonitor) {
+	if monitor.isReachable && !monitor.status.IsUp && monitor.isHeld() {
+		monitor.failureCount, monitor.lastFailureTime = max(monitor.failureCount, 2), l.now
+	}
+	monitor.isReachable = false
+}
+
+// isHeld is true until a heartbeat follows readmissionTime, since a silent node may be failing again.
+func (m *nodeMonitor) isHeld() bool {
+	return m.lastHeardTime < m.readmissionTime
 }
 
 func (l *Leader) restartHolds(monitor *nodeMonitor) {
@@ -99,7 +119,7 @@ func (l *Leader) updateStatus(monitor *nodeMonitor) {
 	if !monitor.isReachable || isStalled {
 		l.restartHolds(monitor)
 	}
-	isExcluded := isStalled || !previous.IsUp && l.now < monitor.readmissionTime
+	isExcluded := isStalled || !previous.IsUp && monitor.isHeld()
 	status.IsUp = monitor.isReachable && !l.hasStopped(monitor) && (!isExcluded || l.isIndispensable(monitor))
 	if previous.IsUp && !status.IsUp {
 		l.recordFailure(monitor)

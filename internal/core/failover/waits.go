@@ -122,7 +122,7 @@ func describeNodeProblem(monitor *nodeMonitor) string {
 	case monitor.status.isGray:
 		return "could not reach its peers"
 	default:
-		return "has failed repeatedly and is readmitted after a delay"
+		return "has failed recently and is readmitted after a delay"
 	}
 }
 
