@@ -30,6 +30,9 @@ type detector struct {
 	// balancingStartTime postpones balancing until the set of nodes has been stable for a while.
 	balancingStartTime time.Duration
 	grayNodeCount      int
+	// rackCrashEndTimes holds, for a rack in which a node has just crashed, until when its other nodes
+	// get no sessionResetGrace. See journal/rack-crash.md.
+	rackCrashEndTimes map[string]time.Duration
 }
 
 // nodeMonitor holds what the leader knows about one node beyond its record.
@@ -105,11 +108,14 @@ func (l *Leader) HandleSessionOpened(now time.Duration, node protocol.NodeID, in
 }
 
 // HandleSessionClosed reports the end of the node's current session. Unless a new one opens within
-// milliseconds, the node is taken to have crashed.
+// milliseconds, the node is taken to have crashed. After another crash in its rack, it is at once.
 func (l *Leader) HandleSessionClosed(now time.Duration, node protocol.NodeID) {
 	l.advanceClock(now)
 	if monitor := l.monitors[node]; monitor != nil && monitor.isConnected {
 		monitor.isConnected, monitor.reconnectDeadline = false, l.now+sessionResetGrace
+		if l.now < l.rackCrashEndTimes[monitor.record.Rack] {
+			l.nextScanTime = l.now
+		}
 	}
 }
 
@@ -140,7 +146,10 @@ func (l *Leader) scanNodes() {
 			monitor.isReachable = l.isResponsive(monitor) && monitor.health != nil
 		case l.now < l.graceEndTime && !l.hasForfeitedGrace(monitor):
 		case !monitor.isConnected:
-			if l.now >= monitor.reconnectDeadline || l.hasForfeitedGrace(monitor) {
+			if l.now >= monitor.reconnectDeadline && monitor.stopDeadline == 0 {
+				l.rackCrashEndTimes[monitor.record.Rack] = l.now + l.options.FailureTimeout
+			}
+			if l.now >= monitor.reconnectDeadline || l.hasForfeitedGrace(monitor) || l.hasCrashedWithRack(monitor) {
 				l.markUnreachable(monitor)
 			}
 		case silence >= l.options.FailureTimeout:
@@ -156,6 +165,11 @@ func (l *Leader) scanNodes() {
 		l.updateStatus(monitor)
 		l.requestMemberCheck(monitor)
 	}
+}
+
+// hasCrashedWithRack reports whether a node without a session has lost one, in a rack that is crashing.
+func (l *Leader) hasCrashedWithRack(monitor *nodeMonitor) bool {
+	return monitor.health != nil && l.now < l.rackCrashEndTimes[monitor.record.Rack]
 }
 
 // hasForfeitedGrace reports whether a node need not be waited for during the grace period: most nodes

@@ -60,6 +60,23 @@ func TestSessionThatReopensAtOnceIsNoFailure(t *testing.T) {
 	h.expectEntryCount(0)
 }
 
+func TestOnlyACrashingRackForfeitsTheReconnectTimeout(t *testing.T) {
+	h := newHarness(t, defaultOptions, 12, 3, 12)
+	rack, outsider := h.listRack("rack1"), h.listRack("rack2")[0]
+	h.crashNode(rack[0])
+	h.runFor(100 * time.Millisecond)
+	h.crashNode(rack[1])
+	for _, node := range []*modelNode{outsider, rack[2]} {
+		h.leader.HandleSessionClosed(h.now, node.id)
+		h.runFor(10 * time.Millisecond)
+		if h.state.IsNodeAlive(rack[1].id) || !h.state.IsNodeAlive(node.id) {
+			t.Fatalf("nodes=%v, expected node %d to be down and node %d alive", h.state.Nodes, rack[1].id, node.id)
+		}
+		h.connectNodes(node)
+		h.runFor(time.Second)
+	}
+}
+
 func TestNewLeaderWaitsForNodesAndFinishesTheFailover(t *testing.T) {
 	h := newHarness(t, defaultOptions, 30, 10, 90)
 	h.electLeader()

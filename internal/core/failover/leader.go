@@ -94,7 +94,7 @@ func NewLeader(now time.Duration, options Options, state *cluster.State, effects
 		options: options, effects: effects, state: state, callerNow: now,
 		planner: placement.NewPlanner(
 			placement.Options{PeersPerNode: options.PeersPerNode, MaxRecoveriesPerNode: options.MaxRecoveriesPerNode}, state),
-		detector:       detector{monitors: map[protocol.NodeID]*nodeMonitor{}},
+		detector:       detector{monitors: map[protocol.NodeID]*nodeMonitor{}, rackCrashEndTimes: map[string]time.Duration{}},
 		batcher:        newBatcher(),
 		dirtyShards:    map[protocol.ShardID]bool{},
 		degradedShards: map[protocol.ShardID]bool{},
