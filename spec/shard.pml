@@ -1,6 +1,6 @@
 /*
  * One shard with three copies and min_in_sync_copies = 2: writes, removal, addition,
- * seal-then-commit promotion, restart with an old disk, and read confirmation.
+ * seal-then-commit promotion, planned handoff, restart with an old disk, and read confirmation.
  *
  * Every step of the main loop is one atomic action, and any enabled action may run next, so
  * pauses, partitions and lost messages are schedules that omit an action. README.md lists the
@@ -223,6 +223,14 @@ inline seal_copy(n) {
 #define IS_NOT_BELOW(n, other) (!CONTAINS(USED_ANSWERS, other) || answer[n] >= answer[other])
 #define CAN_PROMOTE(n) (CONTAINS(answered & ~outdated_answers, n) && (CONTAINS(verified, n) || \
   (COUNT(USED_ANSWERS) >= UNVERIFIED_ANSWER_COUNT && IS_NOT_BELOW(n, 0) && IS_NOT_BELOW(n, 1) && IS_NOT_BELOW(n, 2))))
+inline assign_next_term(n) {
+  primary_term++;
+  primary = n;
+  is_primary_incarnation_current = true;
+  increment_version();
+  check_invariants()
+}
+
 inline commit_promotion(n) {
 #ifdef MUTATION_SHRINK_IN_SYNC_TO_ONE
   in_sync = USED_ANSWERS;
@@ -230,12 +238,17 @@ inline commit_promotion(n) {
   in_sync = (COUNT(USED_ANSWERS) >= MIN_IN_SYNC -> USED_ANSWERS : in_sync);
 #endif
   verified = (verified | BIT(n)) & in_sync;
-  primary_term++;
-  primary = n;
-  is_primary_incarnation_current = true;
-  increment_version();
-  check_invariants()
+  assign_next_term(n)
 }
+
+/* A planned handoff reserves the next term without a seal. primary_term includes that term here. The
+ * implementation postpones other changes until the successor has started, which only removes schedules. */
+#ifdef MUTATION_HAND_OFF_TO_UNVERIFIED
+#define SUCCESSORS in_sync
+#else
+#define SUCCESSORS verified
+#endif
+#define CAN_HAND_OFF(n) (primary_term < MAX_TERM && config_version < MAX_VERSION && n != primary && CONTAINS(SUCCESSORS, n))
 
 /* Node n receives the current configuration. A replica that ignores it is only less restricted. */
 #define OWNS_TERM(n) (primary == n && is_primary_incarnation_current)
@@ -353,6 +366,7 @@ inline normalize_copy(n) {
   ACTION(CAN_ADD(n), commit_addition(n)) \
   ACTION(CAN_SEAL(n), seal_copy(n)) \
   ACTION(CAN_PROMOTE(n), commit_promotion(n)) \
+  ACTION(CAN_HAND_OFF(n), assign_next_term(n)) \
   ACTION(CAN_LEARN(n), learn_configuration(n)) \
   ACTION(CAN_START_READ(n), start_read(n)) \
   ACTION(CAN_FINISH_READ(n), finish_read(n)) \

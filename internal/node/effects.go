@@ -36,6 +36,10 @@ func (l *eventLoop) SendToController(message *protocol.NodeMessage) {
 	l.node.control.Send(message)
 }
 
+func (l *eventLoop) CompareStates(peers []protocol.NodeID) {
+	l.node.exchanger.compareStates(peers)
+}
+
 func (l *eventLoop) AppendLog(shard protocol.ShardID, copyID protocol.CopyID, entries []protocol.Entry, committed uint64) {
 	l.node.log.Load().Append(shard, copyID, entries, committed)
 }

@@ -26,6 +26,8 @@ const (
 	// frameQuery and frameAnswer carry JSON, and a query id in place of the node id.
 	frameQuery
 	frameAnswer
+	// frameState carries a stateexchange.Message, and its state version in place of the node id.
+	frameState
 
 	frameHeaderSize = 9
 )
@@ -157,6 +159,8 @@ func (t *linkTable) receiveFrame(from protocol.NodeID, frame []byte) {
 		t.loop.node.handleQuery(from, node, payload)
 	case frameAnswer:
 		t.loop.node.handleAnswer(node, payload)
+	case frameState:
+		t.loop.node.exchanger.receiveFrame(from, node, payload)
 	case framePing:
 		mesh.Send(from, setFrameHeader(frame, framePong, 0))
 	case framePong:

@@ -20,7 +20,7 @@ func newTestLoop(t testing.TB, nodeID protocol.NodeID) *eventLoop {
 		querySlots: semaphore.NewWeighted(0), // Answering a query needs storage.
 	}
 	n.options.Logger, n.options.FailureTimeout = slog.New(slog.DiscardHandler), 6*pingDelay
-	n.loop = newEventLoop(n)
+	n.loop, n.exchanger = newEventLoop(n), newStateExchanger(n)
 	n.loop.now = time.Hour
 	n.loop.recoverCopies(nil)
 	state := clustertest.BuildCluster(3, 3)
@@ -150,7 +150,7 @@ func TestPongRestoresTheDirectPathAtBothEnds(t *testing.T) {
 // FuzzReceiveFrame checks that only a well-formed header passes a payload to the event loop, and that
 // the loop survives any payload.
 func FuzzReceiveFrame(f *testing.F) {
-	for kind := range byte(frameAnswer + 2) {
+	for kind := range byte(frameState + 2) {
 		f.Add(buildFrame(kind, 3, encodeAttempt(1)))
 		f.Add(buildFrame(kind, 1, []byte(`{"copy":1}`)))
 	}

@@ -45,6 +45,7 @@ type Node struct {
 	recovery  *recovery.Service
 	control   *client.Client
 	loop      *eventLoop
+	exchanger *stateExchanger
 	health    healthMonitor
 	admission *admissionControl
 
@@ -63,7 +64,8 @@ type Node struct {
 
 // publishedState is a state that the event loop has applied.
 type publishedState struct {
-	state *cluster.State
+	state       *cluster.State
+	incarnation uint64
 	// changed is closed when the next state is published.
 	changed chan struct{}
 }
@@ -84,6 +86,7 @@ func Start(options Options) (*Node, error) {
 	n.published.Store(&publishedState{changed: make(chan struct{})})
 	n.health.checkCPUStarvation = new(schedulerMonitor).checkStarvation
 	n.admission, n.loop = newAdmissionControl(options.MaxQueueDelay), newEventLoop(n)
+	n.exchanger = newStateExchanger(n)
 	n.endpoint, err = transport.Listen(transport.Options{ListenAddress: options.TransportListen, TLS: options.TLS, Logger: options.Logger})
 	if err != nil {
 		return nil, fmt.Errorf("--transport-listen: %w", err)
@@ -97,6 +100,7 @@ func Start(options Options) (*Node, error) {
 	n.startServices()
 	n.background.Go(n.monitorDiskSpace)
 	n.background.Go(n.loop.run)
+	n.background.Go(n.exchanger.processInputs)
 	n.background.Go(n.adaptParallelism)
 	return n, nil
 }
@@ -191,7 +195,8 @@ func (n *Node) startServices() {
 	})
 }
 
-// handleState returns once the state is published, so that an admin response implies it.
+// handleState returns once the state is published, so that an admin response implies it. A zero
+// incarnation keeps the current one.
 func (n *Node) handleState(state *cluster.State, incarnation uint64, changed []protocol.ShardID, isFull bool) {
 	if err := n.directory.bindToCluster(state.ClusterID); err != nil {
 		n.ReportFailure(err)
@@ -199,7 +204,12 @@ func (n *Node) handleState(state *cluster.State, incarnation uint64, changed []p
 	}
 	n.endpoint.SetClusterID(state.ClusterID)
 	queryLoop(n.loop, func() bool {
-		close(n.published.Swap(&publishedState{state, make(chan struct{})}).changed)
+		current := n.published.Load()
+		if current.state != nil && state.Version < current.state.Version {
+			return false // The session and another node have both sent states.
+		}
+		incarnation = cmp.Or(incarnation, current.incarnation)
+		close(n.published.Swap(&publishedState{state, incarnation, make(chan struct{})}).changed)
 		n.loop.host.ApplyState(state, incarnation, changed, isFull)
 		n.loop.forwarder.ApplyState(state, incarnation)
 		n.loop.links.applyState(state)

@@ -140,6 +140,25 @@ func TestWithoutControllerMajority(t *testing.T) {
 	f.requirePromises()
 }
 
+func TestNodeWithOutdatedStateServesWithoutControllers(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, devcluster.Options{})
+	outdated, replicas := f.RequireCopies(chaos.IndexName, 0)
+	f.network.BlockBothWays(processes{outdated}, f.GetControllers())
+	testcluster.WaitUntil(t, func(ctx context.Context) error {
+		health, err := f.RequireClient(replicas[0]).GetHealth(ctx)
+		if err == nil && (health.NodeCount == len(f.GetNodes()) || health.Status == "red") {
+			return fmt.Errorf("health=%+v, expected the failover of %s", health, outdated.Name)
+		}
+		return err
+	})
+	devcluster.KillAll(f.GetControllers()...)
+
+	path := getDocumentPath(0, "scan", 20*time.Second)
+	f.requireNodeStatus(outdated, http.MethodPut, path, scanSource, http.StatusCreated)
+	f.requireNodeStatus(outdated, http.MethodGet, path, "", http.StatusOK)
+}
+
 // writeLargeDocuments writes about size bytes to each shard.
 func (f *fixture) writeLargeDocuments(size int) {
 	f.t.Helper()

@@ -21,6 +21,21 @@ var mutations = []mutation{
 		{replicaSource, "case message.ConfigVersion <= c.sealedVersion:", "case false:"},
 		{primarySource, "max(p.sealedVersion, p.followerSealVersion) >= p.configVersion", "false"},
 	}},
+	{name: "hand off to an unverified member", patches: []patch{
+		{"cluster/handoff.go", "!e.IsCopyStarted(successor)", "successor == nil"},
+		{"cluster/handoff.go", "shard.SuccessorCopyId = successorID",
+			"shard.SuccessorCopyId, shard.FindMember(successorID).VerifiedIncarnation = successorID, e.Nodes[successor.NodeId].Incarnation"},
+		{"failover/promotion.go", "!l.state.IsCopyStarted(member) ||", ""},
+	}},
+	{name: "record the term of a successor before it has started", patches: []patch{
+		{"cluster/handoff.go", "shard.SuccessorCopyId = successorID", "shard.StartTerm(successor)"},
+	}},
+	{name: "seal for a planned handoff", patches: []patch{
+		{"failover/promotion.go", "case l.chooseSuccessor(shard) != nil:", "case false:"},
+	}},
+	{name: "take states only from the control plane", patches: []patch{
+		{"stateexchange/exchange.go", "e.effects.InstallPeerState(message.State)", ""},
+	}},
 	{name: "add a copy before requiring it", patches: []patch{
 		{followerSource, "f.member != nil || f.addition.stage >= stageRequired", "f.member != nil"},
 	}},

@@ -111,6 +111,10 @@ func (c *checker) checkConfiguration(previous, shard *protocol.Shard) {
 		c.world.countEvent("promotion")
 		c.world.triggerFault(c.world.nodesByID[shard.GetPrimary().NodeId])
 	}
+	if shard.SuccessorCopyId != 0 && previous.SuccessorCopyId == 0 {
+		c.world.countEvent("planned handoff")
+		c.world.triggerFault(c.world.nodesByID[shard.FindMember(shard.SuccessorCopyId).NodeId])
+	}
 	c.checkVerifiedMembers(shard)
 }
 
@@ -143,10 +147,11 @@ func (c *checker) checkVerifiedMembers(shard *protocol.Shard) {
 }
 
 // checkLogAppend verifies that a new primary's log takes nothing more from its predecessors. Since it
-// is one of their members, they can commit only what it held when its term committed.
+// is one of their members, they can commit only what it held when its term committed. Its own
+// successor, whose term is higher and not recorded yet, may send it older entries.
 func (c *checker) checkLogAppend(p *nodeProcess, shardID protocol.ShardID, copyID protocol.CopyID, entries []protocol.Entry) {
 	shard := c.state.GetShard(shardID)
-	if shard.GetPrimaryCopyId() == copyID && shard.PrimaryIncarnation == p.incarnation &&
+	if shard.GetPrimaryCopyId() == copyID && shard.PrimaryIncarnation == p.incarnation && p.appendTerm <= shard.PrimaryTerm &&
 		entries[0].Term < shard.PrimaryTerm && !c.getHistory(shardID).hasAcceptedDataLoss {
 		reportViolation("P4", "copy %d on node %s logs entry %s after its own term %d has committed",
 			copyID, p.node.name, entries[0].Position, shard.PrimaryTerm)
@@ -168,13 +173,6 @@ func (c *checker) checkAppendReply(p *nodeProcess, reply *protocol.AppendReply) 
 	}
 	if last := p.disk.findCopy(reply.Copy).getLastDurable(); reply.LocalCheckpoint > last.SeqNo {
 		reportViolation("P7", "copy %d reports local_checkpoint=%d with only %s fsynced", reply.Copy, reply.LocalCheckpoint, last)
-	}
-}
-
-func (c *checker) recordSeals(seals []*protocol.Seal) {
-	for _, seal := range seals {
-		history := c.getHistory(seal.ShardId)
-		history.sealedVersion = max(history.sealedVersion, seal.ConfigVersion)
 	}
 }
 

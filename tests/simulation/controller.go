@@ -187,7 +187,6 @@ func (c *controllerProcess) sendState(s *session) {
 }
 
 func (c *controllerProcess) SendToNode(node protocol.NodeID, message *protocol.ControllerMessage) {
-	c.world.checker.recordSeals(message.Seals)
 	if s := c.sessions[node]; s != nil {
 		s.sendToNode(message, func(p *nodeProcess) {
 			if p.client.isOpen {

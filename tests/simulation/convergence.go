@@ -16,6 +16,8 @@ const (
 	// serviceTimeout bounds the time until every shard reads and writes again.
 	serviceTimeout = 20 * time.Second
 	probeTimeout   = 3 * time.Second
+	// maxStateLossDuration is too short for a node that receives no state to count as failed.
+	maxStateLossDuration = 50 * time.Millisecond
 )
 
 // checkConvergence verifies that a cluster without faults becomes green and idle, serves every shard,
@@ -80,38 +82,47 @@ func (w *world) waitForEqualCopies() string {
 	return ""
 }
 
-// checkServiceWithoutMajority verifies P5 for healthy shards. A shard that is sealed for a handoff
-// when the majority is lost is not healthy.
+// checkServiceWithoutMajority verifies P5. In most runs the majority fails during a drain or a rebalancing,
+// and its last states reach only some nodes. No node has failed, so every node must serve every shard.
 func (w *world) checkServiceWithoutMajority() {
 	w.runFor(maxLateDelay)
 	w.runUntil(convergenceTimeout, w.findProblem)
+	if w.drawBool(0.8) {
+		if w.operator.drainedNode == nil {
+			w.operator.drainedNode = w.drawTarget()
+		} else {
+			w.operator.drainedNode = nil
+		}
+		entryCount, deadline := len(w.checker.consensusLog)+1+w.random.IntN(5), w.now+time.Second
+		for len(w.checker.consensusLog) < entryCount && w.now < deadline {
+			w.runFor(w.latency)
+		}
+		for _, m := range w.machines[len(w.nodes):] {
+			m.blockedTargets = w.random.Uint32N(1 << len(w.nodes))
+		}
+		w.runFor(w.drawSkewedDuration(maxStateLossDuration))
+	}
 	for _, c := range w.controllers[:len(w.controllers)/2+1] {
 		w.stopMachine(c.machine, true)
 	}
 	w.runFor(2 * minElectionTimeout)
-	if w.findShardProblem() != "" || w.findNodeProblem() != "" {
-		return
-	}
-	unsealed := slices.DeleteFunc(slices.Collect(w.checker.state.IterateShards), func(shard *protocol.Shard) bool {
-		return w.checker.getHistory(shard.Id).sealedVersion >= shard.ConfigVersion
-	})
-	if len(unsealed) == 0 {
-		return
-	}
 	w.countEvent("service without a majority")
-	if problem := w.probeSelectedShards(w.nodes, unsealed); problem != "" {
-		reportViolation("P5", "without a controller majority: %s", problem)
+	for shard := range w.checker.state.IterateShards {
+		if shard.SuccessorCopyId != 0 {
+			w.countEvent("handoff without a majority")
+		}
+	}
+	for _, index := range w.random.Perm(len(w.nodes)) {
+		if problem := w.probeShards(w.nodes[index : index+1]); problem != "" {
+			reportViolation("P5", "without a controller majority: %s", problem)
+		}
 	}
 }
 
 // probeShards reads all keys of every shard, and writes to each, through one of the nodes.
 func (w *world) probeShards(nodes []*node) string {
-	return w.probeSelectedShards(nodes, slices.Collect(w.checker.state.IterateShards))
-}
-
-func (w *world) probeSelectedShards(nodes []*node, shards []*protocol.Shard) string {
 	var probes []*operation
-	for _, shard := range shards {
+	for shard := range w.checker.state.IterateShards {
 		p := drawElement(w.scheduler, nodes...).running
 		if p.state == nil {
 			return "node " + p.node.name + " is not registered"

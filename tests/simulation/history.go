@@ -19,7 +19,6 @@ type shardHistory struct {
 	purgedThrough uint64
 	// fsyncedCopies lists the copies that have ever fsynced each entry before it committed.
 	fsyncedCopies map[protocol.Position][]protocol.CopyID
-	sealedVersion uint64
 	// hasAcceptedDataLoss ends the shard's safety checks. It must still converge.
 	hasAcceptedDataLoss bool
 }

@@ -8,6 +8,7 @@ import (
 	"syncset/internal/core/forwarding"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
+	"syncset/internal/core/stateexchange"
 )
 
 // idleTickInterval separates the ticks of a node without timers.
@@ -35,12 +36,15 @@ type nodeProcess struct {
 	disk      *disk
 	host      *replication.Host
 	forwarder *forwarding.Forwarder
+	exchange  *stateexchange.Exchange
 
 	// state is the latest one that the Host has. It is nil before the registration.
 	state       *cluster.State
 	incarnation uint64
 	client      controlClient
 	isStopping  bool
+	// appendTerm is the term of the Append that the Host is handling, or zero.
+	appendTerm uint64
 
 	isFlushScheduled, isTickScheduled bool
 	isSyncing                         bool
@@ -69,6 +73,7 @@ func (n *node) startNode() {
 	n.running = p
 	p.host = replication.NewHost(n.disk.nodeID, w.options.host, p, n.disk.listRecoveredCopies(w.drawBool(0.5)))
 	p.forwarder = forwarding.NewForwarder(w.options.forwarder, p)
+	p.exchange = stateexchange.NewExchange(n.disk.nodeID, p)
 	for _, stored := range n.disk.copies {
 		if stored.isCorrupt {
 			p.scheduleDamageDetection(stored.id)
@@ -165,7 +170,11 @@ func (p *nodeProcess) sendToPeer(to protocol.NodeID, body any, handle func(recei
 func (p *nodeProcess) SendAppend(to protocol.NodeID, message *protocol.Append) {
 	sent := *message
 	sent.Entries = slices.Clone(sent.Entries)
-	p.sendToPeer(to, &sent, func(receiver *nodeProcess) { receiver.host.HandleAppend(p.disk.nodeID, &sent) })
+	p.sendToPeer(to, &sent, func(receiver *nodeProcess) {
+		receiver.appendTerm = sent.Term
+		receiver.host.HandleAppend(p.disk.nodeID, &sent)
+		receiver.appendTerm = 0
+	})
 }
 
 func (p *nodeProcess) SendAppendReply(to protocol.NodeID, message *protocol.AppendReply) {

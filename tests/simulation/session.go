@@ -160,14 +160,7 @@ func (p *nodeProcess) applyDelta(s *session, delta *protocol.StateDelta) {
 	record := state.Nodes[p.disk.nodeID]
 	isReplaced := record == nil || record.IsReplaced
 	if !isReplaced {
-		if p.world.trace != nil {
-			p.world.writeTrace("%s installs state version=%d incarnation=%d", p.node.name, state.Version, s.incarnation)
-		}
-		p.state, p.incarnation = state, s.incarnation
-		p.handleInput(func() {
-			p.host.ApplyState(state, p.incarnation, changed, delta.BaseVersion == 0)
-			p.forwarder.ApplyState(state, p.incarnation)
-		})
+		p.installState(state, s.incarnation, changed, delta.BaseVersion == 0)
 	}
 	if isReplaced || record.Incarnation != s.incarnation {
 		// A late registration of an earlier process has superseded this one.
@@ -175,4 +168,19 @@ func (p *nodeProcess) applyDelta(s *session, delta *protocol.StateDelta) {
 		client.registrationID = p.world.allocateID()
 		p.openSession()
 	}
+}
+
+// installState ignores a state that is older than one fetched from another node.
+func (p *nodeProcess) installState(state *cluster.State, incarnation uint64, changed []protocol.ShardID, isFull bool) {
+	if p.state != nil && state.Version < p.state.Version {
+		return
+	}
+	if p.world.trace != nil {
+		p.world.writeTrace("%s installs state version=%d incarnation=%d", p.node.name, state.Version, incarnation)
+	}
+	p.state, p.incarnation = state, incarnation
+	p.handleInput(func() {
+		p.host.ApplyState(state, p.incarnation, changed, isFull)
+		p.forwarder.ApplyState(state, p.incarnation)
+	})
 }

@@ -28,7 +28,8 @@ var expectedEvents = []string{
 	"promotion", "commit by a deposed primary", "snapshot installed", "tombstones purged", "retry in doubt",
 	"node rolled back", "controller rolled back", "registration superseded", "data loss accepted", "service without a majority",
 	"service with a failed node", "read ok", "read unavailable", "write created", "write conflict", "write noop", "write missing", "write unknown",
-	"write overloaded", "write unavailable", "write index-deleted",
+	"write overloaded", "write unavailable", "write index-deleted", "planned handoff", "handoff without a majority",
+	"state fetched from a node",
 }
 
 func TestSeeds(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
+	"syncset/internal/core/stateexchange"
 )
 
 var (
@@ -41,6 +42,8 @@ func describeBody(body any) string {
 		return fmt.Sprintf("registration node=%d registration=%d", m.Id, m.RegistrationId)
 	case *protocol.NodeMessage, *protocol.ControllerMessage, consensusMessage:
 		return fmt.Sprint(m)
+	case stateexchange.Message:
+		return fmt.Sprintf("state-exchange kind=%d version=%d", m.Kind, m.Version)
 	case connectionReset:
 		return "connection-reset"
 	default:
@@ -110,6 +113,9 @@ func (w *world) describeShard(shard *protocol.Shard) string {
 	description := w.checker.state.GetShardHealth(shard).String()
 	if primary := shard.GetPrimary(); primary != nil {
 		description += fmt.Sprintf(" term=%d primary=%s", shard.PrimaryTerm, w.nodesByID[primary.NodeId].name)
+	}
+	if successor := shard.FindMember(shard.SuccessorCopyId); successor != nil {
+		description += " successor=" + w.nodesByID[successor.NodeId].name
 	}
 	description += " in-sync=" + w.describeCopies(shard, shard.InSync)
 	if len(shard.Recovering) > 0 {

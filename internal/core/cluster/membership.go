@@ -9,7 +9,7 @@ import (
 )
 
 // Every change to a shard keeps these invariants:
-//   - in_sync has at least min_in_sync_copies members, the primary among them, on distinct nodes;
+//   - in_sync has at least min_in_sync_copies members, the primary and any successor among them, on distinct nodes;
 //   - recovering has at most one copy per node, with only id and node_id set;
 //   - a node has both a member and a recovering copy only while that member awaits its replacement.
 
@@ -44,11 +44,12 @@ func (e *editor) changeShard(change *protocol.ShardChange) *protocol.ChangeResul
 	if refusal != nil {
 		return refusal
 	}
-	if shard.PrimaryTerm != change.PrimaryTerm || e.FindPrimaryNode(shard) == nil {
+	if resolved := shard.ResolveHandoff(); resolved.PrimaryTerm != change.PrimaryTerm || e.FindPrimaryNode(resolved) == nil {
 		return refuseInvalid("primary_term=%d of shard %d has ended", change.PrimaryTerm, shard.Id)
 	}
 	// An element that no longer applies is skipped. The new config_version tells the primary so.
 	shard = e.editShard(shard)
+	e.completeHandoff(shard)
 	for _, addition := range change.Additions {
 		e.addMember(shard, addition)
 	}
@@ -74,7 +75,7 @@ func (e *editor) addMember(shard *protocol.Shard, addition *protocol.Addition) {
 		return
 	}
 	added.VerifiedIncarnation, added.IsFailed = node.Incarnation, false
-	shard.Recovering = slices.DeleteFunc(shard.Recovering, func(other *protocol.Copy) bool { return other.NodeId == node.Id })
+	deleteRecoveringCopy(shard, node.Id)
 	if index := findIndexByNode(shard.InSync, node.Id); index >= 0 {
 		shard.InSync[index] = added
 	} else {
@@ -84,6 +85,10 @@ func (e *editor) addMember(shard *protocol.Shard, addition *protocol.Addition) {
 
 func findIndexByNode(copies []*protocol.Copy, node protocol.NodeID) int {
 	return slices.IndexFunc(copies, func(listed *protocol.Copy) bool { return listed.NodeId == node })
+}
+
+func deleteRecoveringCopy(shard *protocol.Shard, node protocol.NodeID) {
+	shard.Recovering = slices.DeleteFunc(shard.Recovering, func(listed *protocol.Copy) bool { return listed.NodeId == node })
 }
 
 func markFailed(shard *protocol.Shard, ids ...protocol.CopyID) {
@@ -149,8 +154,8 @@ func (e *editor) reportDamage(report *protocol.DamageReport) *protocol.ChangeRes
 	if member := shard.FindMember(report.CopyId); member != nil {
 		member.IsDamaged = true
 	}
-	// A damaged primary stays until a promotion replaces it.
-	if report.CopyId != shard.PrimaryCopyId {
+	// A damaged primary or successor stays until a promotion replaces it.
+	if report.CopyId != shard.PrimaryCopyId && report.CopyId != shard.SuccessorCopyId {
 		e.rebuildCopy(shard, report.CopyId)
 		removeFailedMembers(shard)
 	}
@@ -162,8 +167,14 @@ func (e *editor) placeCopies(placement *protocol.Placement) *protocol.ChangeResu
 	if refusal != nil {
 		return refusal
 	}
-	if shard.PrimaryCopyId == 0 {
+	switch {
+	case shard.PrimaryCopyId == 0:
 		return e.placeInitialCopies(shard, placement.InitialNodeIds)
+	case shard.SuccessorCopyId != 0:
+		e.editShard(shard) // Only the increment applies, which keeps both the primary and its successor.
+		return nil
+	case placement.SuccessorCopyId != 0:
+		return e.startHandoff(shard, placement.SuccessorCopyId)
 	}
 	shard = e.editShard(shard)
 	markFailed(shard, placement.FailedCopyIds...)

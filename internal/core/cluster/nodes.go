@@ -100,8 +100,7 @@ func (e *editor) deleteNode(node *protocol.Node) *protocol.ChangeResult {
 		return refuseInvalid("node %s still holds %d in-sync copies; wait until they have moved to other nodes", node.Name, memberCount)
 	}
 	for _, shard := range recoveringShards {
-		shard = e.editShard(shard)
-		shard.Recovering = slices.DeleteFunc(shard.Recovering, isOnNode)
+		deleteRecoveringCopy(e.editShard(shard), node.Id)
 	}
 	e.nodes.deleteRecords(node.Id)
 	return nil

@@ -3,7 +3,6 @@ package cluster
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"syncset/internal/core/protocol"
 )
@@ -70,6 +69,7 @@ func (e *editor) promoteCopy(promotion *protocol.Promotion) *protocol.ChangeResu
 		return refuseInvalid("shard %d: %v", shard.Id, err)
 	}
 	shard = e.editShard(shard)
+	e.completeHandoff(shard)
 	oldPrimary := shard.GetPrimary()
 	e.startTerm(shard, shard.FindMember(promotion.CandidateCopyId))
 	if oldPrimary.IsDamaged {
@@ -86,13 +86,12 @@ func (e *editor) promoteCopy(promotion *protocol.Promotion) *protocol.ChangeResu
 // startTerm makes member the verified primary of the next term.
 func (e *editor) startTerm(shard *protocol.Shard, member *protocol.Copy) {
 	member.VerifiedIncarnation, member.IsFailed = e.Nodes[member.NodeId].Incarnation, false
-	shard.PrimaryTerm++
-	shard.PrimaryCopyId, shard.PrimaryIncarnation = member.Id, member.VerifiedIncarnation
-	shard.Recovering = slices.DeleteFunc(shard.Recovering, func(other *protocol.Copy) bool { return other.NodeId == member.NodeId })
+	shard.StartTerm(member)
+	deleteRecoveringCopy(shard, member.NodeId)
 }
 
 func (e *editor) acceptDataLoss(request *protocol.DataLossAcceptance) *protocol.ChangeResult {
-	shard, node := e.GetShard(request.GetShardId()), e.Nodes[request.GetNodeId()]
+	shard, node := e.GetShard(request.GetShardId()).ResolveHandoff(), e.Nodes[request.GetNodeId()]
 	switch {
 	case shard == nil || node == nil:
 		return refuseNotFound("shard %d or node %d does not exist", request.GetShardId(), request.GetNodeId())
@@ -122,7 +121,7 @@ func (e *editor) acceptDataLoss(request *protocol.DataLossAcceptance) *protocol.
 			members = append(members, member)
 		}
 	}
-	shard.InSync, shard.Recovering = members, nil
+	shard.InSync, shard.Recovering, shard.SuccessorCopyId = members, nil, 0
 	e.startTerm(shard, primary)
 	return nil
 }

@@ -49,6 +49,22 @@ func TestDeposedOrRestartedPrimaryCannotChangeTheShard(t *testing.T) {
 	f.expectRefused(removal, "has ended")
 }
 
+func TestHandoffRecordsTheTermOnlyAtTheRequestOfTheSuccessor(t *testing.T) {
+	f := newFixture(t, 2)
+	f.expectApplied(f.buildRegistration(3, 3))
+	for _, successorID := range []uint64{1, 3, 9} {
+		f.expectRefused(f.buildPlacement(&protocol.Placement{SuccessorCopyId: successorID}), "not a started replica")
+	}
+	f.expectApplied(f.buildPlacement(&protocol.Placement{SuccessorCopyId: 2}))
+	f.expectApplied(f.buildPlacement(&protocol.Placement{FailedCopyIds: []uint64{2}, DroppedCopyIds: []uint64{2}}))
+	f.expectRefused(f.buildRemoval(2), "has ended")
+	f.expectShard("term=1 primary=1 in_sync=[1@1 2@2 3@3:unverified] recovering=[]")
+	request := f.buildRemoval(1)
+	request.GetChangeShard().PrimaryTerm = 2
+	f.expectApplied(request)
+	f.expectShard("term=2 primary=2 in_sync=[2@2 3@3:unverified] recovering=[1@1]")
+}
+
 func TestPromotionConditions(t *testing.T) {
 	for _, test := range []struct {
 		name           string

@@ -70,7 +70,7 @@ func (l *Leader) SubmitRequest(now time.Duration, requestID uint64, change *prot
 
 // queueShardChange keeps the latest change of each shard's primary.
 func (l *Leader) queueShardChange(node protocol.NodeID, change *protocol.ShardChange) {
-	shard := l.state.GetShard(change.GetShardId())
+	shard := l.state.GetShard(change.GetShardId()).ResolveHandoff()
 	if l.state.FindPrimaryNode(shard).GetId() == node && shard.ConfigVersion == change.ConfigVersion && shard.PrimaryTerm == change.PrimaryTerm {
 		l.shardChanges[shard.Id] = change
 		l.recordAccusations(shard, change)
@@ -135,13 +135,16 @@ func (l *Leader) collectNodeChanges() (changes []*protocol.Change) {
 
 // collectShardChanges returns at most one change per shard, since a second one would fail its
 // compare-and-set. The kinds are in order of priority. A shard with a promotion attempt gets no
-// routine change, which would void the seal.
+// routine change, which would void the seal, and one with a successor waits for that copy's request.
 func (l *Leader) collectShardChanges() (changes []*protocol.Change) {
 	addChange := func(id protocol.ShardID, change *protocol.Change) {
 		l.proposedShards[id] = true
 		changes = append(changes, change)
 	}
-	isBusy := func(id protocol.ShardID) bool { return l.proposedShards[id] || l.attempts[id] != nil }
+	isChanging := func(id protocol.ShardID) bool { return l.proposedShards[id] || l.attempts[id] != nil }
+	isBusy := func(id protocol.ShardID) bool {
+		return isChanging(id) || l.state.GetShard(id).GetSuccessorCopyId() != 0
+	}
 
 	for _, copyID := range listSortedKeys(l.damageReports) {
 		report := l.damageReports[copyID]
@@ -151,12 +154,12 @@ func (l *Leader) collectShardChanges() (changes []*protocol.Change) {
 		if l.proposedShards[id] {
 			continue
 		}
-		if change := l.concludeAttempt(l.state.GetShard(id), l.attempts[id]); change != nil {
+		if change := l.concludeAttempt(l.state.GetShard(id).ResolveHandoff(), l.attempts[id]); change != nil {
 			addChange(id, change)
 		}
 	}
 	for _, id := range listSortedKeys(l.shardChanges) {
-		if change := l.shardChanges[id]; !isBusy(id) && l.state.GetShard(id).GetConfigVersion() == change.ConfigVersion {
+		if change := l.shardChanges[id]; !isChanging(id) && l.state.GetShard(id).GetConfigVersion() == change.ConfigVersion {
 			addChange(id, &protocol.Change{Operation: &protocol.Change_ChangeShard{ChangeShard: change}})
 		}
 	}
@@ -166,6 +169,14 @@ func (l *Leader) collectShardChanges() (changes []*protocol.Change) {
 			addChange(id, buildPlacementChange(&protocol.Placement{ShardId: id, ConfigVersion: shard.ConfigVersion, FailedCopyIds: failedIDs}))
 		}
 	}
+	for _, id := range listSortedKeys(l.handoffShards) {
+		shard := l.state.GetShard(id)
+		if successor := l.chooseSuccessor(shard); successor != nil && !isBusy(id) {
+			l.planner.CountNewPrimary(id, successor.NodeId)
+			addChange(id, buildPlacementChange(&protocol.Placement{ShardId: id, ConfigVersion: shard.ConfigVersion, SuccessorCopyId: successor.Id}))
+		}
+	}
+	clear(l.handoffShards)
 	clear(l.damageReports)
 	clear(l.shardChanges)
 	clear(l.degradedShards)
@@ -173,9 +184,6 @@ func (l *Leader) collectShardChanges() (changes []*protocol.Change) {
 	plan := l.planner.BuildPlan(isBusy, len(changes) == 0 && l.allowsBalancing())
 	for _, placement := range plan.Placements {
 		addChange(placement.ShardId, buildPlacementChange(placement))
-	}
-	for _, handoff := range plan.Handoffs {
-		l.startAttempt(l.state.GetShard(handoff.Shard), handoff.Target)
 	}
 	return changes
 }

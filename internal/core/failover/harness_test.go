@@ -24,7 +24,7 @@ const (
 )
 
 // modelNode stands for a node: it sends heartbeats and answers seals. As a primary it asks for the
-// addition of every copy that can catch up.
+// addition of every copy that can catch up, and as a successor it reports its term.
 type modelNode struct {
 	id             protocol.NodeID
 	isRunning      bool
@@ -207,7 +207,8 @@ func (h *harness) runStep() {
 
 func (h *harness) requestAdditions() {
 	for _, id := range slices.Sorted(maps.Keys(h.unfinishedShards)) {
-		shard, hasLiveCandidate := h.state.GetShard(id), false
+		shard := h.state.GetShard(id).ResolveHandoff()
+		hasLiveCandidate := shard.GetSuccessorCopyId() != 0
 		change := clustertest.BuildShardChange(h.state, shard, func(listed *protocol.Copy) bool {
 			hasLiveCandidate = true
 			if h.catchUpStart[listed.Id] == 0 {
@@ -218,7 +219,8 @@ func (h *harness) requestAdditions() {
 		})
 		if !hasLiveCandidate {
 			delete(h.unfinishedShards, id)
-		} else if primary := h.state.FindPrimaryNode(shard); primary != nil && h.nodes[primary.Id].isWorking() && len(change.Additions) > 0 {
+		} else if primary := h.state.FindPrimaryNode(shard); primary != nil && h.nodes[primary.Id].isWorking() &&
+			(len(change.Additions) > 0 || shard.SuccessorCopyId != 0) {
 			h.leader.HandleNodeMessage(h.now, primary.Id, &protocol.NodeMessage{Changes: []*protocol.ShardChange{change}})
 		}
 	}

@@ -79,8 +79,10 @@ type Leader struct {
 	dirtyShards map[protocol.ShardID]bool
 	// degradedShards have a member to remove.
 	degradedShards map[protocol.ShardID]bool
-	attempts       map[protocol.ShardID]*attempt
-	needsSealing   bool
+	// handoffShards have a working primary on a node that is draining or stopping.
+	handoffShards map[protocol.ShardID]bool
+	attempts      map[protocol.ShardID]*attempt
+	needsSealing  bool
 }
 
 // NewLeader starts a leadership. state, which may be nil, must include every entry that earlier
@@ -98,6 +100,7 @@ func NewLeader(now time.Duration, options Options, state *cluster.State, effects
 		batcher:        newBatcher(),
 		dirtyShards:    map[protocol.ShardID]bool{},
 		degradedShards: map[protocol.ShardID]bool{},
+		handoffShards:  map[protocol.ShardID]bool{},
 		attempts:       map[protocol.ShardID]*attempt{},
 	}
 	l.startReconnectGrace()
@@ -188,7 +191,7 @@ func (l *Leader) reviewDirtyShards() {
 		return
 	}
 	for _, id := range listSortedKeys(l.dirtyShards) {
-		shard := l.state.GetShard(id)
+		shard := l.state.GetShard(id).ResolveHandoff()
 		l.reviewAttempt(id, shard)
 		if len(l.listRemovableMembers(shard)) > 0 {
 			l.degradedShards[id] = true

@@ -175,17 +175,32 @@ func TestStoppingAllNodesDoesNotWait(t *testing.T) {
 	})
 }
 
-func TestFailedHandoffVoidsItsSeal(t *testing.T) {
+func TestPlannedHandoffsSealNothing(t *testing.T) {
+	h := newHarness(t, defaultOptions, 6, 3, 24)
+	h.submitChange(clustertest.BuildDrain(1, true))
+	h.runKeepingRedundancy()
+	h.submitChange(clustertest.BuildDrain(1, false))
+	h.runKeepingRedundancy()
+	h.nodes[2].health = &protocol.NodeHealth{IsStopping: true}
+	h.runUntil(time.Second, "the node may exit", func() bool { return !h.state.IsNodeAlive(2) })
+	if _, primaryCounts := clustertest.CountLoads(h.state); h.sealCount != 0 || primaryCounts[1] == 0 || primaryCounts[2] != 0 {
+		t.Fatalf("sealCount=%d primaryCounts=%v, expected no seal, and primaries on node 1 but not on node 2", h.sealCount, primaryCounts)
+	}
+}
+
+func TestFailedPromotionOfAnIsolatedPrimaryVoidsItsSeal(t *testing.T) {
 	h := newHarness(t, defaultOptions, 3, 3, 1)
-	members, before := h.listMemberNodes(), h.state.GetShard(1)
+	members := h.listMemberNodes()
 	members[1].ignoresSeals, members[2].ignoresSeals = true, true
-	h.submitChange(clustertest.BuildDrain(members[0].id, true))
-	h.runFor(300 * time.Millisecond)
+	h.requestRemoval(members[1], members[2])
+	h.runUntil(200*time.Millisecond, "the shard is sealed", func() bool { return h.sealCount > 0 })
+	before := h.state.GetShard(1)
+	h.runUntil(300*time.Millisecond, "the shard changes", func() bool { return h.state.GetShard(1) != before })
 	if after := h.state.GetShard(1); after.ConfigVersion != before.ConfigVersion+1 || after.PrimaryTerm != before.PrimaryTerm {
 		t.Fatalf("shard={%v}, expected only a version increment of {%v}", after, before)
 	}
 	members[1].ignoresSeals = false
-	h.runUntil(1500*time.Millisecond, "the handoff is retried", func() bool { return h.getPrimaryNode() == members[1] })
+	h.runUntil(1500*time.Millisecond, "the promotion is retried", func() bool { return h.getPrimaryNode() == members[1] })
 }
 
 // runKeepingRedundancy runs until the leader is idle, and fails if a shard loses a copy before it has

@@ -13,12 +13,10 @@ const (
 	lateReplyGrace = 100 * time.Millisecond
 	// sealRetryInterval is how often a seal is repeated to a member that has not answered.
 	sealRetryInterval = 100 * time.Millisecond
-	// handoffTimeout bounds how long a planned handoff may keep a working shard sealed.
+	// handoffTimeout bounds how long a shard whose primary is still up may stay sealed.
 	handoffTimeout = 200 * time.Millisecond
-	// handoffRetryDelay follows a failed handoff from a node that is leaving or draining.
+	// handoffRetryDelay follows an attempt that has exceeded handoffTimeout.
 	handoffRetryDelay = time.Second
-	// balancingRetryDelay follows a failed handoff that only served the balance.
-	balancingRetryDelay = 10 * time.Second
 )
 
 // attempt is one try to replace a shard's primary: confirm the quorum, seal, then commit.
@@ -26,8 +24,6 @@ type attempt struct {
 	configVersion uint64
 	// quorumRound must be confirmed before any seal is sent.
 	quorumRound uint64
-	// target is the member that the planner wants as primary, or zero.
-	target protocol.CopyID
 
 	isSealed               bool
 	sealTime, nextSendTime time.Duration
@@ -69,19 +65,40 @@ func (l *Leader) shouldPromote(shard *protocol.Shard) bool {
 	return limit == rankDown && len(members) > 0 && len(members) >= min(2, len(shard.InSync))
 }
 
-// reviewAttempt ends an attempt whose seal is void, and starts one if the shard needs it. shard is
-// nil if it has been deleted.
+// reviewAttempt ends an attempt whose seal is void, and starts an attempt or a handoff if the shard
+// needs it. shard is nil if it has been deleted.
 func (l *Leader) reviewAttempt(id protocol.ShardID, shard *protocol.Shard) {
 	if current := l.attempts[id]; current != nil && current.configVersion != shard.GetConfigVersion() {
 		delete(l.attempts, id)
 	}
-	if shard != nil && l.attempts[id] == nil && l.shouldPromote(shard) {
-		l.startAttempt(shard, 0)
+	switch {
+	case shard == nil || l.attempts[id] != nil || !l.shouldPromote(shard):
+	case l.chooseSuccessor(shard) != nil:
+		l.handoffShards[id] = true
+	default:
+		l.attempts[id] = &attempt{configVersion: shard.ConfigVersion, quorumRound: l.reserveQuorumRound()}
 	}
 }
 
-func (l *Leader) startAttempt(shard *protocol.Shard, target protocol.CopyID) {
-	l.attempts[shard.Id] = &attempt{configVersion: shard.ConfigVersion, quorumRound: l.reserveQuorumRound(), target: target}
+// chooseSuccessor returns the replica that should take over from a working primary, or nil. Such a shard
+// is not sealed, because a seal would stop it for as long as the controller majority is lost.
+func (l *Leader) chooseSuccessor(shard *protocol.Shard) *protocol.Copy {
+	limit := l.getCandidateLimit(shard)
+	if limit == rankDown || l.monitors[shard.GetPrimary().NodeId].status.isGray {
+		return nil
+	}
+	candidates := slices.DeleteFunc(l.listSealableMembers(shard), func(member *protocol.Copy) bool {
+		return !l.state.IsCopyStarted(member) || l.monitors[member.NodeId].status.rank >= limit
+	})
+	if len(candidates) == 0 {
+		return nil
+	}
+	return slices.MinFunc(candidates, func(a, b *protocol.Copy) int {
+		return cmp.Or(
+			cmp.Compare(l.monitors[a.NodeId].status.rank, l.monitors[b.NodeId].status.rank),
+			l.planner.ComparePrimaryLoads(shard.Id, a.NodeId, b.NodeId),
+		)
+	})
 }
 
 // sendSeals seals the members that have not answered, with one message per node.
@@ -133,9 +150,8 @@ func (l *Leader) recordSealReply(node protocol.NodeID, reply *protocol.SealReply
 // voids the seal. It returns nil while the attempt continues.
 func (l *Leader) concludeAttempt(shard *protocol.Shard, current *attempt) *protocol.Change {
 	limit, shouldPromote := l.getCandidateLimit(shard), l.shouldPromote(shard)
-	isForBalance := !shouldPromote && limit != rankDown && current.target != 0
 	if !current.isSealed {
-		if !shouldPromote && !isForBalance {
+		if !shouldPromote {
 			delete(l.attempts, shard.Id)
 			l.planner.RefreshShard(shard.Id)
 		}
@@ -144,11 +160,8 @@ func (l *Leader) concludeAttempt(shard *protocol.Shard, current *attempt) *proto
 	replies, isComplete := l.collectReplies(shard, current)
 	elapsed := l.now - current.sealTime
 	var candidate *protocol.Copy
-	switch {
-	case isForBalance && isComplete:
-		candidate = l.chooseCandidate(shard, replies, current.target, rankHeld)
-	case shouldPromote && (isComplete || elapsed >= lateReplyGrace):
-		candidate = l.chooseCandidate(shard, replies, current.target, limit)
+	if shouldPromote && (isComplete || elapsed >= lateReplyGrace) {
+		candidate = l.chooseCandidate(shard, replies, limit)
 	}
 	switch {
 	case candidate != nil:
@@ -157,10 +170,8 @@ func (l *Leader) concludeAttempt(shard *protocol.Shard, current *attempt) *proto
 			ShardId: shard.Id, ConfigVersion: shard.ConfigVersion, CandidateCopyId: candidate.Id,
 			Replies: l.excludeGrayReplies(shard, candidate, replies),
 		}}}
-	case limit == rankDown || (shouldPromote || isForBalance) && elapsed < handoffTimeout:
+	case limit == rankDown || shouldPromote && elapsed < handoffTimeout:
 		return nil
-	case isForBalance:
-		l.balancingStartTime = l.now + balancingRetryDelay
 	case shouldPromote:
 		l.monitors[shard.GetPrimary().NodeId].handoffRetryTime = l.now + handoffRetryDelay
 	}
@@ -181,18 +192,14 @@ func (l *Leader) collectReplies(shard *protocol.Shard, current *attempt) (replie
 }
 
 // chooseCandidate returns the best promotable member whose node ranks below limit, or nil.
-func (l *Leader) chooseCandidate(shard *protocol.Shard, replies []*protocol.SealReply, target protocol.CopyID, limit rank) *protocol.Copy {
+func (l *Leader) chooseCandidate(shard *protocol.Shard, replies []*protocol.SealReply, limit rank) *protocol.Copy {
 	getNode := func(reply *protocol.SealReply) protocol.NodeID { return shard.FindMember(reply.CopyId).NodeId }
-	// getPriority puts the planner's target first, then verified members.
+	// getPriority puts verified members first.
 	getPriority := func(reply *protocol.SealReply) int {
-		switch {
-		case reply.CopyId == target:
+		if l.state.IsCopyVerified(shard.FindMember(reply.CopyId)) {
 			return 0
-		case l.state.IsCopyVerified(shard.FindMember(reply.CopyId)):
-			return 1
-		default:
-			return 2
 		}
+		return 1
 	}
 	candidates := slices.DeleteFunc(slices.Clone(replies), func(reply *protocol.SealReply) bool {
 		return l.monitors[getNode(reply)].status.rank >= limit || l.state.CheckPromotion(shard, reply.CopyId, replies) != nil

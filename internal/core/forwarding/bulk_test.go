@@ -22,7 +22,9 @@ func (f *bulkFixture) SendAttempt(_ protocol.NodeID, attempt *protocol.Attempt) 
 	f.attempts = append(f.attempts, *attempt)
 }
 func (f *bulkFixture) SendToController(*protocol.NodeMessage) {}
-func (f *bulkFixture) CompleteCall(call *Call)                { f.completed = append(f.completed, call) }
+
+func (*bulkFixture) CompareStates([]protocol.NodeID) {}
+func (f *bulkFixture) CompleteCall(call *Call)       { f.completed = append(f.completed, call) }
 
 func newBulkFixture() *bulkFixture {
 	f := &bulkFixture{}

@@ -80,7 +80,7 @@ func (f *Forwarder) selectBatch(call *Call, maxWriteCount int) {
 }
 
 func (f *Forwarder) sendAttempt(call *Call) {
-	shard := f.state.GetShard(call.Request.Shard)
+	shard := f.state.GetShard(call.Request.Shard).ResolveHandoff()
 	if shard == nil {
 		f.failCall(call, protocol.OutcomeIndexDeleted)
 		return

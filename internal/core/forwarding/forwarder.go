@@ -14,12 +14,18 @@ import (
 	"syncset/internal/core/protocol"
 )
 
+// stalledCallAge is the age from which a call leads to Effects.CompareStates, and the interval of that.
+const stalledCallAge = 200 * time.Millisecond
+
 // Effects performs a Forwarder's I/O. No method may block or call back into the Forwarder.
 type Effects interface {
 	// SendAttempt must copy what it keeps. The destination may be this node.
 	SendAttempt(to protocol.NodeID, attempt *protocol.Attempt)
 	// SendToController takes ownership of message.
 	SendToController(message *protocol.NodeMessage)
+	// CompareStates reports the nodes of shards whose calls are stalled. The cause may be an outdated
+	// cluster state, here or there. It takes ownership of nodes.
+	CompareStates(nodes []protocol.NodeID)
 	// CompleteCall reports that the call's results are final. The Forwarder no longer refers to it.
 	CompleteCall(call *Call)
 }
@@ -68,8 +74,9 @@ type Forwarder struct {
 	overloadedShards map[protocol.ShardID]bool
 	outgoingAttempt  protocol.Attempt
 	// unresponsiveNodes have left an attempt unanswered since the last report to the control plane.
-	unresponsiveNodes []protocol.NodeID
-	nextReportTime    time.Duration
+	unresponsiveNodes  []protocol.NodeID
+	nextReportTime     time.Duration
+	nextComparisonTime time.Duration
 }
 
 // NewForwarder returns a Forwarder. ApplyState must precede the first Submit.
@@ -94,7 +101,7 @@ func (f *Forwarder) ApplyState(state *cluster.State, incarnation uint64) {
 		if call.isQueued {
 			return
 		}
-		shard := state.GetShard(call.Request.Shard)
+		shard := state.GetShard(call.Request.Shard).ResolveHandoff()
 		if shard.GetPrimaryTerm() != call.term || (call.attemptNumber == 0 && shard.GetConfigVersion() != call.configVersion) {
 			f.abandonAttempt(call)
 			call.backoff = 0
@@ -183,9 +190,31 @@ func (f *Forwarder) Tick() {
 		}
 	})
 	f.sendBulkBatches()
+	f.reportStalledCalls()
 	if len(f.unresponsiveNodes) > 0 && f.now >= f.nextReportTime {
 		f.effects.SendToController(&protocol.NodeMessage{UnresponsiveNodeIds: f.unresponsiveNodes})
 		f.unresponsiveNodes, f.nextReportTime = nil, f.now+f.options.AttemptTimeout
+	}
+}
+
+func (f *Forwarder) reportStalledCalls() {
+	if f.now < f.nextComparisonTime {
+		return
+	}
+	f.nextComparisonTime = f.now + stalledCallAge
+	stalledShards := map[protocol.ShardID]bool{}
+	var nodes []protocol.NodeID
+	for _, call := range f.calls {
+		if id := call.Request.Shard; f.now-call.submitTime >= stalledCallAge && !stalledShards[id] {
+			stalledShards[id] = true
+			for listed := range f.state.GetShard(id).IterateCopies {
+				nodes = append(nodes, listed.NodeId)
+			}
+		}
+	}
+	if len(nodes) > 0 {
+		slices.Sort(nodes)
+		f.effects.CompareStates(slices.Compact(nodes))
 	}
 }
 

@@ -18,7 +18,7 @@ func (p *Planner) planBalancing(plan *Plan, isBusy func(protocol.ShardID) bool) 
 	var index *indexLoads
 	var lowest copyCounts
 	var meanPrimaryCount float64
-	for checkCount := 0; len(p.balanceQueue) > 0 && checkCount < maxBalanceChecksPerPlan && len(plan.Handoffs) < maxHandoffsPerPlan; checkCount++ {
+	for checkCount := 0; len(p.balanceQueue) > 0 && checkCount < maxBalanceChecksPerPlan && len(plan.Placements) < maxBalanceStepsPerPlan; checkCount++ {
 		shard := p.state.GetShard(p.balanceQueue[0])
 		p.balanceQueue = p.balanceQueue[1:]
 		if shard == nil || isBusy(shard.Id) {
@@ -118,7 +118,7 @@ func (p *Planner) planPrimaryMove(plan *Plan, shard *protocol.Shard, meanPrimary
 	}
 	if shouldMove {
 		p.CountNewPrimary(shard.Id, target.NodeId)
-		plan.Handoffs = append(plan.Handoffs, Handoff{Shard: shard.Id, Target: target.Id})
+		plan.Placements = append(plan.Placements, &protocol.Placement{ShardId: shard.Id, ConfigVersion: shard.ConfigVersion, SuccessorCopyId: target.Id})
 	}
 }
 

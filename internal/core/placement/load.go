@@ -92,7 +92,7 @@ func (p *Planner) countShard(id protocol.ShardID, shard *protocol.Shard) {
 			entry.receivers = append(entry.receivers, node)
 		}
 	}
-	entry.primary = p.nodes[shard.GetPrimary().GetNodeId()]
+	entry.primary = p.nodes[shard.ResolveHandoff().GetPrimary().GetNodeId()]
 	entry.addContribution(1)
 }
 

@@ -33,17 +33,10 @@ type NodeCondition struct {
 	IsAbandoned bool
 }
 
-// Handoff asks for a planned promotion of a member.
-type Handoff struct {
-	Shard  protocol.ShardID
-	Target protocol.CopyID
-}
-
 // Plan holds at most one step per shard. The Planner counts the steps as done, so the caller
 // calls RefreshShard for each one that ends without a change to the shard.
 type Plan struct {
 	Placements []*protocol.Placement
-	Handoffs   []Handoff
 }
 
 // Work limits of one BuildPlan call, which keep it short enough not to delay a failover.
@@ -51,7 +44,7 @@ const (
 	maxInitialShardsPerPlan = 1000
 	maxRepairChecksPerPlan  = 1000
 	maxBalanceChecksPerPlan = 1000
-	maxHandoffsPerPlan      = 128
+	maxBalanceStepsPerPlan  = 128
 )
 
 // Planner tracks each node's load incrementally. It does no work while nothing changes.

@@ -61,7 +61,7 @@ func (f *fixture) createIndex(name string, shardCount, replicaCount uint32) {
 func (f *fixture) countBalancingSteps() (stepCount int) {
 	for range 60 {
 		plan := f.buildPlan(true)
-		stepCount += len(plan.Placements) + len(plan.Handoffs)
+		stepCount += len(plan.Placements)
 	}
 	return stepCount
 }

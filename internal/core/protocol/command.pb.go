@@ -411,8 +411,10 @@ type Placement struct {
 	// Copies that are no longer needed. A member is dropped only while min_in_sync_copies other
 	// members are verified and alive.
 	DroppedCopyIds []uint64 `protobuf:"varint,6,rep,packed,name=dropped_copy_ids,json=droppedCopyIds,proto3" json:"dropped_copy_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A started replica that takes over from the primary. The lists are then ignored.
+	SuccessorCopyId uint64 `protobuf:"varint,7,opt,name=successor_copy_id,json=successorCopyId,proto3" json:"successor_copy_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Placement) Reset() {
@@ -485,6 +487,13 @@ func (x *Placement) GetDroppedCopyIds() []uint64 {
 		return x.DroppedCopyIds
 	}
 	return nil
+}
+
+func (x *Placement) GetSuccessorCopyId() uint64 {
+	if x != nil {
+		return x.SuccessorCopyId
+	}
+	return 0
 }
 
 type ChangeResult struct {
@@ -897,14 +906,15 @@ const file_command_proto_rawDesc = "" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12*\n" +
 	"\x11candidate_copy_id\x18\x03 \x01(\x04R\x0fcandidateCopyId\x12,\n" +
-	"\areplies\x18\x04 \x03(\v2\x12.syncset.SealReplyR\areplies\"\xef\x01\n" +
+	"\areplies\x18\x04 \x03(\v2\x12.syncset.SealReplyR\areplies\"\x9b\x02\n" +
 	"\tPlacement\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12(\n" +
 	"\x10initial_node_ids\x18\x03 \x03(\x04R\x0einitialNodeIds\x12$\n" +
 	"\x0eadded_node_ids\x18\x04 \x03(\x04R\faddedNodeIds\x12&\n" +
 	"\x0ffailed_copy_ids\x18\x05 \x03(\x04R\rfailedCopyIds\x12(\n" +
-	"\x10dropped_copy_ids\x18\x06 \x03(\x04R\x0edroppedCopyIds\"\xac\x01\n" +
+	"\x10dropped_copy_ids\x18\x06 \x03(\x04R\x0edroppedCopyIds\x12*\n" +
+	"\x11successor_copy_id\x18\a \x01(\x04R\x0fsuccessorCopyId\"\xac\x01\n" +
 	"\fChangeResult\x12)\n" +
 	"\x05error\x18\x01 \x01(\x0e2\x13.syncset.AdminErrorR\x05error\x12!\n" +
 	"\ferror_reason\x18\x02 \x01(\tR\verrorReason\x12 \n" +

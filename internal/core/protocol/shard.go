@@ -1,5 +1,7 @@
 package protocol
 
+import "google.golang.org/protobuf/proto"
+
 // FindMember returns the in-sync copy with this id, or nil.
 func (s *Shard) FindMember(id CopyID) *Copy {
 	return findCopyByID(s.GetInSync(), id)
@@ -16,6 +18,23 @@ func (s *Shard) FindCopy(id CopyID) *Copy {
 // GetPrimary returns the primary copy, or nil if the shard has none.
 func (s *Shard) GetPrimary() *Copy {
 	return s.FindMember(s.GetPrimaryCopyId())
+}
+
+// ResolveHandoff returns the configuration on which nodes act: during a planned handoff, a copy of s in
+// which the successor is the primary of the next term, and otherwise s, which may be nil.
+func (s *Shard) ResolveHandoff() *Shard {
+	if s.GetSuccessorCopyId() == 0 || s.SuccessorCopyId == s.PrimaryCopyId {
+		return s
+	}
+	resolved := proto.CloneOf(s)
+	resolved.StartTerm(s.FindMember(s.SuccessorCopyId))
+	return resolved
+}
+
+// StartTerm gives the next term to the verified incarnation of member. s must not be published.
+func (s *Shard) StartTerm(member *Copy) {
+	s.PrimaryTerm++
+	s.PrimaryCopyId, s.PrimaryIncarnation = member.Id, member.VerifiedIncarnation
 }
 
 func findCopyByID(copies []*Copy, id CopyID) *Copy {

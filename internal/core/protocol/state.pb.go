@@ -413,6 +413,9 @@ type Shard struct {
 	MinInSyncCopies uint32 `protobuf:"varint,8,opt,name=min_in_sync_copies,json=minInSyncCopies,proto3" json:"min_in_sync_copies,omitempty"`
 	// 1 + the index's replica_count.
 	TargetCopyCount uint32 `protobuf:"varint,9,opt,name=target_copy_count,json=targetCopyCount,proto3" json:"target_copy_count,omitempty"`
+	// During a planned handoff, the member for which the next term is reserved. The term is recorded only
+	// once that member has stopped accepting appends of the current one. See Shard.ResolveHandoff.
+	SuccessorCopyId uint64 `protobuf:"varint,10,opt,name=successor_copy_id,json=successorCopyId,proto3" json:"successor_copy_id,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -506,6 +509,13 @@ func (x *Shard) GetMinInSyncCopies() uint32 {
 func (x *Shard) GetTargetCopyCount() uint32 {
 	if x != nil {
 		return x.TargetCopyCount
+	}
+	return 0
+}
+
+func (x *Shard) GetSuccessorCopyId() uint64 {
+	if x != nil {
+		return x.SuccessorCopyId
 	}
 	return 0
 }
@@ -736,7 +746,7 @@ const file_state_proto_rawDesc = "" +
 	"\x14verified_incarnation\x18\x03 \x01(\x04R\x13verifiedIncarnation\x12\x1b\n" +
 	"\tis_failed\x18\x04 \x01(\bR\bisFailed\x12\x1d\n" +
 	"\n" +
-	"is_damaged\x18\x05 \x01(\bR\tisDamaged\"\xea\x02\n" +
+	"is_damaged\x18\x05 \x01(\bR\tisDamaged\"\x96\x03\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12!\n" +
@@ -748,7 +758,9 @@ const file_state_proto_rawDesc = "" +
 	"recovering\x18\a \x03(\v2\r.syncset.CopyR\n" +
 	"recovering\x12+\n" +
 	"\x12min_in_sync_copies\x18\b \x01(\rR\x0fminInSyncCopies\x12*\n" +
-	"\x11target_copy_count\x18\t \x01(\rR\x0ftargetCopyCount\"u\n" +
+	"\x11target_copy_count\x18\t \x01(\rR\x0ftargetCopyCount\x12*\n" +
+	"\x11successor_copy_id\x18\n" +
+	" \x01(\x04R\x0fsuccessorCopyId\"u\n" +
 	"\bTemplate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eindex_patterns\x18\x02 \x03(\tR\rindexPatterns\x12\x1a\n" +

@@ -23,7 +23,7 @@ func (h *Host) ApplyState(state *cluster.State, incarnation uint64, changed []pr
 	}
 	// Deposed primaries go first, since their successors may be other copies on this node.
 	for _, c := range h.orderedCopies {
-		c.applyConfiguration(state.GetShard(c.shardID))
+		c.applyConfiguration(state.GetShard(c.shardID).ResolveHandoff())
 	}
 	h.dropObsoleteCopies()
 	for _, c := range h.orderedCopies {

@@ -235,7 +235,8 @@ func (p *primary) planChange() *protocol.ShardChange {
 			rebuilds = append(rebuilds, f.id)
 		}
 	}
-	if !hasRequested && len(removals)+len(rebuilds) == 0 {
+	// Any request of a successor makes the control plane record its term.
+	if !hasRequested && len(removals)+len(rebuilds) == 0 && p.config.SuccessorCopyId == 0 {
 		return nil
 	}
 	return &protocol.ShardChange{Additions: additions, Removals: removals, Rebuilds: rebuilds}

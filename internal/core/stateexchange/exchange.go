@@ -1,0 +1,99 @@
+// Package stateexchange lets a node without a control-plane session fetch a newer cluster state from
+// another node. A change that reached only some nodes before the controller majority failed would
+// otherwise stop a healthy shard. Nodes hold only committed states, so any of them is a safe source.
+package stateexchange
+
+import (
+	"time"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+)
+
+// requestInterval separates requests, so that many peers with a newer state send only one copy of it.
+const requestInterval = 150 * time.Millisecond
+
+// Kind is a Message's step in the exchange.
+type Kind uint8
+
+// The values are sent on the wire.
+const (
+	// KindQuery asks for the receiver's version, and KindAnswer gives it if it is higher.
+	KindQuery Kind = iota
+	KindAnswer
+	// KindRequest asks for the receiver's state, and KindState carries it.
+	KindRequest
+	KindState
+)
+
+// Message may be lost, repeated and reordered.
+type Message struct {
+	Kind Kind
+	// Version is that of the sender's state.
+	Version uint64
+	// State is set for KindState.
+	State *cluster.State
+}
+
+// Effects gives an Exchange access to its node.
+type Effects interface {
+	// GetState returns the node's state, which is nil before its registration.
+	GetState() *cluster.State
+	// HasSession reports whether a control-plane leader is sending the node its states.
+	HasSession() bool
+	SendStateMessage(to protocol.NodeID, message Message)
+	InstallPeerState(state *cluster.State)
+}
+
+// Exchange is one node's side of the protocol. It is not safe for concurrent use.
+type Exchange struct {
+	nodeID          protocol.NodeID
+	effects         Effects
+	nextRequestTime time.Duration
+}
+
+// NewExchange returns the Exchange of the node with this id.
+func NewExchange(nodeID protocol.NodeID, effects Effects) *Exchange {
+	return &Exchange{nodeID: nodeID, effects: effects}
+}
+
+// CompareStates starts an exchange with each of peers, unless the node has a session.
+func (e *Exchange) CompareStates(peers []protocol.NodeID) {
+	if e.effects.HasSession() {
+		return
+	}
+	for _, peer := range peers {
+		if peer != e.nodeID {
+			e.effects.SendStateMessage(peer, Message{Kind: KindQuery, Version: e.effects.GetState().Version})
+		}
+	}
+}
+
+// HandleMessage processes a message from another node.
+func (e *Exchange) HandleMessage(now time.Duration, from protocol.NodeID, message Message) {
+	state := e.effects.GetState()
+	switch {
+	case state == nil || message.Version == state.Version:
+	case message.Version < state.Version:
+		e.answerOutdatedPeer(from, message.Kind, state)
+	case message.Kind == KindState:
+		// Only a session may tell the node that its registration has ended.
+		record := message.State.Nodes[e.nodeID]
+		if record.GetIncarnation() == state.Nodes[e.nodeID].Incarnation && !record.IsReplaced {
+			e.effects.InstallPeerState(message.State)
+		}
+	case now >= e.nextRequestTime && !e.effects.HasSession():
+		e.nextRequestTime = now + requestInterval
+		e.effects.SendStateMessage(from, Message{Kind: KindRequest, Version: state.Version})
+	}
+}
+
+func (e *Exchange) answerOutdatedPeer(peer protocol.NodeID, kind Kind, state *cluster.State) {
+	switch kind {
+	case KindQuery:
+		e.effects.SendStateMessage(peer, Message{Kind: KindAnswer, Version: state.Version})
+	case KindRequest:
+		e.effects.SendStateMessage(peer, Message{Kind: KindState, Version: state.Version, State: state})
+	case KindAnswer, KindState:
+	}
+}

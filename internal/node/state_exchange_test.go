@@ -1,0 +1,25 @@
+package node
+
+import (
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"syncset/internal/core/cluster/clustertest"
+	"syncset/internal/core/stateexchange"
+)
+
+func FuzzDecodeStateMessage(f *testing.F) {
+	snapshot, err := proto.Marshal(clustertest.BuildCluster(3, 3).BuildSnapshot())
+	requireNoError(f, err)
+	for kind := range byte(stateexchange.KindState + 2) {
+		f.Add([]byte{kind})
+		f.Add(append([]byte{kind}, snapshot...))
+	}
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		message, err := decodeStateMessage(1, payload)
+		if err == nil && (message.Kind > stateexchange.KindState || (message.State != nil) != (message.Kind == stateexchange.KindState)) {
+			t.Fatalf("message=%+v, expected a known kind, and a state exactly for KindState", message)
+		}
+	})
+}
