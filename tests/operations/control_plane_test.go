@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"slices"
@@ -11,11 +12,13 @@ import (
 	"testing"
 	"time"
 
+	"syncset/internal/certificates"
 	"syncset/internal/controller"
 	"syncset/internal/controller/client"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/testutil"
+	"syncset/internal/timeutil"
 	"syncset/internal/tools/devcluster"
 	"syncset/internal/transport"
 	"syncset/tests/testcluster"
@@ -44,7 +47,7 @@ func reportMilliseconds(b *testing.B, duration time.Duration, name string) {
 	b.ReportMetric(duration.Seconds()*1000, name+"-ms")
 }
 
-// controlPlane is five controller processes without nodes.
+// controlPlane is five controller processes with TLS and without nodes.
 type controlPlane struct {
 	b         *testing.B
 	endpoint  *transport.Endpoint
@@ -53,14 +56,21 @@ type controlPlane struct {
 }
 
 func startControlPlane(b *testing.B) *controlPlane {
-	endpoint, err := transport.Listen(transport.Options{})
+	host, port := testcluster.PickAddress()
+	tlsDirectory := b.TempDir()
+	requireNoError(b, certificates.CreateMemberDirectory(b.TempDir(), tlsDirectory, []string{host}, time.Hour))
+	tlsConfig, err := certificates.LoadMemberDirectory(tlsDirectory)
+	requireNoError(b, err)
+	endpoint, err := transport.Listen(transport.Options{TLS: tlsConfig})
 	requireNoError(b, err)
 	b.Cleanup(func() { endpoint.Close() })
 	p := &controlPlane{b: b, endpoint: endpoint}
-	host, port := testcluster.PickAddress()
 	for index := range 5 {
 		name, address, directory := fmt.Sprint("controller", index), net.JoinHostPort(host, fmt.Sprint(port+index)), b.TempDir()
-		command := []string{testcluster.GetExecutable(b), "controller", "--name", name, "--listen", address, "--data-dir", filepath.Join(directory, "data")}
+		command := []string{
+			testcluster.GetExecutable(b), "controller", "--name", name, "--listen", address,
+			"--data-dir", filepath.Join(directory, "data"), "--tls-dir", tlsDirectory,
+		}
 		p.processes = append(p.processes, devcluster.NewProcess(devcluster.Spec{Name: name}, command, filepath.Join(directory, "log")))
 		p.addresses = append(p.addresses, address)
 	}
@@ -90,7 +100,8 @@ func (p *controlPlane) findLeader(node *clientNode) *devcluster.Process {
 
 func buildNode(index int) *protocol.Node {
 	name := fmt.Sprint("node", index)
-	return &protocol.Node{Id: uint64(index + 1), Name: name, Rack: fmt.Sprint("rack", index%rackCount), TransportAddress: name + ":9300", RegistrationId: 1}
+	id := rand.NewPCG(uint64(index), 1).Uint64() // A production id is random, so it does not compress.
+	return &protocol.Node{Id: id, Name: name, Rack: fmt.Sprint("rack", index%rackCount), TransportAddress: name + ":9300", RegistrationId: 1}
 }
 
 // buildSealReplies answers for copies that hold one entry.
@@ -224,12 +235,7 @@ func BenchmarkLeaderAndRackLoss(b *testing.B) {
 					node.client.Close()
 				}
 			}
-			reportMilliseconds(b, measureWait(b, start, func() bool {
-				return !slices.ContainsFunc(survivors, func(node *clientNode) bool {
-					name := node.client.GetLeaderName()
-					return name == "" || name == leader.Name
-				})
-			}), "reconnected")
+			reportMilliseconds(b, measureWait(b, start, func() bool { return hasEveryNodeNewLeader(survivors, leader.Name) }), "reconnected")
 			state := observer.waitForRackRemoval(b, len(lost))
 			reportMilliseconds(b, measureWait(b, start, func() bool {
 				return !slices.ContainsFunc(survivors, func(node *clientNode) bool { return node.state.Load().Version < state.Version })
@@ -238,4 +244,46 @@ func BenchmarkLeaderAndRackLoss(b *testing.B) {
 			b.ReportMetric(0, "ns/op")
 		})
 	}
+}
+
+// BenchmarkLeaderChangeAtScale starts 1,000 nodes at once, then pauses the leader and kills its
+// successor. No node fails, so each one that is declared down is an error. Run it with -benchtime=1x.
+func BenchmarkLeaderChangeAtScale(b *testing.B) {
+	const nodeCount, settleDuration = 1000, 3 * time.Second
+	p := startControlPlane(b)
+	var nodes []*clientNode
+	measureReconnection := func(phase, previousLeader string, start time.Time) {
+		reportMilliseconds(b, measureWait(b, start, func() bool { return hasEveryNodeNewLeader(nodes, previousLeader) }), phase)
+		time.Sleep(settleDuration)
+	}
+	start := time.Now()
+	for index := range nodeCount {
+		nodes = append(nodes, p.startClientNode(index))
+	}
+	var maxDeadCount atomic.Int64
+	go func() {
+		for timeutil.SleepFor(b.Context(), 5*time.Millisecond) {
+			if state := nodes[0].state.Load(); state != nil {
+				maxDeadCount.Store(max(maxDeadCount.Load(), int64(countDeadNodes(state))))
+			}
+		}
+	}()
+	measureReconnection("start", "", start)
+
+	leader, start := p.findLeader(nodes[0]), time.Now()
+	requireNoError(b, leader.Pause())
+	measureReconnection("pause", leader.Name, start)
+
+	leader, start = p.findLeader(nodes[0]), time.Now()
+	leader.Kill()
+	measureReconnection("crash", leader.Name, start)
+	b.ReportMetric(float64(maxDeadCount.Load()), "nodes-declared-down")
+	b.ReportMetric(0, "ns/op")
+}
+
+func hasEveryNodeNewLeader(nodes []*clientNode, previousLeader string) bool {
+	return !slices.ContainsFunc(nodes, func(node *clientNode) bool {
+		name := node.client.GetLeaderName()
+		return name == "" || name == previousLeader
+	})
 }
