@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"syncset/internal/controller/wire"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/failover"
 	"syncset/internal/core/protocol"
@@ -145,7 +146,7 @@ func (l *leadership) runProposals() {
 		case <-l.ctx.Done():
 			return
 		case next := <-l.proposals:
-			future := l.member.raft.Apply(encodeMessage(next.command), 0)
+			future := l.member.raft.Apply(wire.EncodeMessage(next.command), 0)
 			go func() {
 				var results []*protocol.ChangeResult
 				if future.Error() == nil {

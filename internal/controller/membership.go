@@ -103,7 +103,7 @@ func (l *leadership) removeMember(member *wire.Member) error {
 
 // publishAddresses sends the members' addresses to all nodes if they have changed.
 func (l *leadership) publishAddresses() {
-	frame := encodeMessage(&wire.LeaderFrame{ControllerAddresses: wire.ListAddresses(slices.Concat(l.member.getMembers()))})
+	frame := wire.EncodeMessage(&wire.LeaderFrame{ControllerAddresses: wire.ListAddresses(slices.Concat(l.member.getMembers()))})
 	if previous := l.controllerAddresses.Load(); previous == nil || !bytes.Equal(*previous, frame) {
 		l.controllerAddresses.Store(&frame)
 		l.mutex.Lock()

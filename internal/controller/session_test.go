@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"crypto/rand"
+	"encoding/base64"
 	"fmt"
 	"strings"
 	"testing"
@@ -98,8 +100,10 @@ func TestBlockedNodeDelaysNoOtherAndCatchesUp(t *testing.T) {
 	// More than the socket buffers and the history hold.
 	node := g.startRegisteredNode()
 	var value string
-	for i := range 30 {
-		value = fmt.Sprint(i) + strings.Repeat("x", 1<<20)
+	incompressible := make([]byte, 1<<20)
+	for range 30 {
+		rand.Read(incompressible)
+		value = base64.StdEncoding.EncodeToString(incompressible)
 		node.putSetting("key", value)
 	}
 	waitUntil(t, "the blocked node has the last value", func() bool {

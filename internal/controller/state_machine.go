@@ -13,7 +13,6 @@ import (
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/failover"
-	"syncset/internal/core/invariant"
 	"syncset/internal/core/protocol"
 )
 
@@ -31,22 +30,13 @@ type encodedDelta struct {
 	size    int
 }
 
-func encodeMessage(message proto.Message) []byte {
-	encoded, err := proto.Marshal(message)
-	if err != nil {
-		// Only invalid UTF-8 fails, and all strings in the state come from decoded messages.
-		invariant.ReportViolation("cannot encode %T: %v", message, err)
-	}
-	return encoded
-}
-
-func encodeDelta(delta *protocol.StateDelta) *encodedDelta {
-	data := encodeMessage(delta)
+func encodeDelta(base *cluster.State, delta *protocol.StateDelta) *encodedDelta {
+	data := wire.EncodeDelta(base, delta)
 	encoded := &encodedDelta{version: delta.Version}
 	for chunk := range slices.Chunk(data, deltaChunkSize) {
 		encoded.size += len(chunk)
 		frame := &wire.LeaderFrame{DeltaChunk: &wire.DeltaChunk{Data: chunk, IsLast: encoded.size == len(data)}}
-		encoded.frames = append(encoded.frames, encodeMessage(frame))
+		encoded.frames = append(encoded.frames, wire.EncodeMessage(frame))
 	}
 	return encoded
 }
@@ -102,10 +92,12 @@ func (s *stateMachine) listDeltas(version uint64) []*encodedDelta {
 	if deltas, isRetained := s.listRetainedDeltas(version); isRetained && version != 0 {
 		return deltas
 	}
+	// Reading the version first lets all sessions that wait for the mutex share the next encoding.
+	minVersion := s.getState().Version
 	s.snapshotMutex.Lock()
 	defer s.snapshotMutex.Unlock()
-	if state := s.getState(); s.snapshot == nil || s.snapshot.version != state.Version {
-		s.snapshot = encodeDelta(state.BuildSnapshot())
+	if s.snapshot == nil || s.snapshot.version < minVersion {
+		s.snapshot = encodeDelta(nil, s.getState().BuildSnapshot())
 	}
 	deltas, _ := s.listRetainedDeltas(s.snapshot.version)
 	return append([]*encodedDelta{s.snapshot}, deltas...)
@@ -136,7 +128,7 @@ func (s *stateMachine) Apply(entry *raft.Log) any {
 	if delta == nil {
 		return results
 	}
-	encoded := encodeDelta(delta)
+	encoded := encodeDelta(previous, delta)
 
 	s.mutex.Lock()
 	s.state = state
@@ -185,7 +177,7 @@ type stateSnapshot struct {
 }
 
 func (s stateSnapshot) Persist(sink raft.SnapshotSink) error {
-	_, err := sink.Write(encodeMessage(s.state.BuildSnapshot()))
+	_, err := sink.Write(wire.EncodeMessage(s.state.BuildSnapshot()))
 	return err // Raft closes or cancels sink.
 }
 

@@ -10,8 +10,8 @@ import (
 
 // The range of wire versions that this release supports.
 const (
-	MinWireVersion = 1
-	MaxWireVersion = 1
+	MinWireVersion = 2
+	MaxWireVersion = 2
 )
 
 const (

@@ -266,17 +266,18 @@ func (c *Client) handleDeltaChunk(chunk *wire.DeltaChunk) error {
 		return nil
 	}
 	c.current.partialDelta = nil
-	delta := &protocol.StateDelta{}
-	if err := proto.Unmarshal(data, delta); err != nil {
-		return fmt.Errorf("decode cluster state: %w", err)
+	var state *cluster.State
+	var changed []protocol.ShardID
+	delta, err := wire.DecodeDelta(c.state, data)
+	if err == nil {
+		state, changed, err = cluster.ApplyDelta(c.state, delta)
 	}
-	state, changed, err := cluster.ApplyDelta(c.state, delta)
 	if errors.Is(err, cluster.ErrDeltaMismatch) {
 		c.needsFullState = true
 		return fmt.Errorf("%w: %w", errReconnect, err)
 	}
 	if err != nil {
-		return err
+		return fmt.Errorf("decode cluster state: %w", err)
 	}
 	if c.state != nil && state.Version < c.state.Version {
 		return fmt.Errorf("the control plane has lost committed changes: its state version is %d, and the node has seen %d", state.Version, c.state.Version)

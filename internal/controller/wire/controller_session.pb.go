@@ -361,7 +361,88 @@ func (x *Welcome) GetIsRefusalTemporary() bool {
 	return false
 }
 
-// DeltaChunk is a part of an encoded StateDelta. Chunks let a node see progress on a slow link.
+// CompactDelta is a StateDelta whose shards are relative to the state at its base_version.
+type CompactDelta struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Everything but the shards.
+	Remainder *protocol.StateDelta `protobuf:"bytes,1,opt,name=remainder,proto3" json:"remainder,omitempty"`
+	// The distinct patches, as encoded Shards. shard_patch.go defines them.
+	Patches [][]byte `protobuf:"bytes,2,rep,name=patches,proto3" json:"patches,omitempty"`
+	// For each shard, its id minus the previous shard's, and the index of its patch.
+	ShardIdIncrements []uint64 `protobuf:"varint,3,rep,packed,name=shard_id_increments,json=shardIdIncrements,proto3" json:"shard_id_increments,omitempty"`
+	PatchIndices      []uint32 `protobuf:"varint,4,rep,packed,name=patch_indices,json=patchIndices,proto3" json:"patch_indices,omitempty"`
+	// Covers the patched shards, to detect a receiver with a different base.
+	Checksum      uint64 `protobuf:"fixed64,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompactDelta) Reset() {
+	*x = CompactDelta{}
+	mi := &file_controller_session_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompactDelta) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompactDelta) ProtoMessage() {}
+
+func (x *CompactDelta) ProtoReflect() protoreflect.Message {
+	mi := &file_controller_session_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompactDelta.ProtoReflect.Descriptor instead.
+func (*CompactDelta) Descriptor() ([]byte, []int) {
+	return file_controller_session_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CompactDelta) GetRemainder() *protocol.StateDelta {
+	if x != nil {
+		return x.Remainder
+	}
+	return nil
+}
+
+func (x *CompactDelta) GetPatches() [][]byte {
+	if x != nil {
+		return x.Patches
+	}
+	return nil
+}
+
+func (x *CompactDelta) GetShardIdIncrements() []uint64 {
+	if x != nil {
+		return x.ShardIdIncrements
+	}
+	return nil
+}
+
+func (x *CompactDelta) GetPatchIndices() []uint32 {
+	if x != nil {
+		return x.PatchIndices
+	}
+	return nil
+}
+
+func (x *CompactDelta) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
+}
+
+// DeltaChunk is a part of a Zstandard-compressed CompactDelta. Chunks let a node see progress on a slow link.
 type DeltaChunk struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
@@ -372,7 +453,7 @@ type DeltaChunk struct {
 
 func (x *DeltaChunk) Reset() {
 	*x = DeltaChunk{}
-	mi := &file_controller_session_proto_msgTypes[5]
+	mi := &file_controller_session_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +465,7 @@ func (x *DeltaChunk) String() string {
 func (*DeltaChunk) ProtoMessage() {}
 
 func (x *DeltaChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_session_proto_msgTypes[5]
+	mi := &file_controller_session_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +478,7 @@ func (x *DeltaChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeltaChunk.ProtoReflect.Descriptor instead.
 func (*DeltaChunk) Descriptor() ([]byte, []int) {
-	return file_controller_session_proto_rawDescGZIP(), []int{5}
+	return file_controller_session_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DeltaChunk) GetData() []byte {
@@ -424,7 +505,7 @@ type AdminReply struct {
 
 func (x *AdminReply) Reset() {
 	*x = AdminReply{}
-	mi := &file_controller_session_proto_msgTypes[6]
+	mi := &file_controller_session_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -436,7 +517,7 @@ func (x *AdminReply) String() string {
 func (*AdminReply) ProtoMessage() {}
 
 func (x *AdminReply) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_session_proto_msgTypes[6]
+	mi := &file_controller_session_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -449,7 +530,7 @@ func (x *AdminReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminReply.ProtoReflect.Descriptor instead.
 func (*AdminReply) Descriptor() ([]byte, []int) {
-	return file_controller_session_proto_rawDescGZIP(), []int{6}
+	return file_controller_session_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AdminReply) GetRequestId() uint64 {
@@ -470,7 +551,7 @@ var File_controller_session_proto protoreflect.FileDescriptor
 
 const file_controller_session_proto_rawDesc = "" +
 	"\n" +
-	"\x18controller_session.proto\x12\x12syncset.controller\x1a\vadmin.proto\x1a\rsession.proto\x1a\vstate.proto\"V\n" +
+	"\x18controller_session.proto\x12\x12syncset.controller\x1a\vadmin.proto\x1a\rcommand.proto\x1a\rsession.proto\x1a\vstate.proto\"V\n" +
 	"\x0eLeaderGreeting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
@@ -497,7 +578,13 @@ const file_controller_session_proto_rawDesc = "" +
 	"\aWelcome\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x120\n" +
-	"\x14is_refusal_temporary\x18\x03 \x01(\bR\x12isRefusalTemporary\"9\n" +
+	"\x14is_refusal_temporary\x18\x03 \x01(\bR\x12isRefusalTemporary\"\xcc\x01\n" +
+	"\fCompactDelta\x121\n" +
+	"\tremainder\x18\x01 \x01(\v2\x13.syncset.StateDeltaR\tremainder\x12\x18\n" +
+	"\apatches\x18\x02 \x03(\fR\apatches\x12.\n" +
+	"\x13shard_id_increments\x18\x03 \x03(\x04R\x11shardIdIncrements\x12#\n" +
+	"\rpatch_indices\x18\x04 \x03(\rR\fpatchIndices\x12\x1a\n" +
+	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\"9\n" +
 	"\n" +
 	"DeltaChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x17\n" +
@@ -520,38 +607,41 @@ func file_controller_session_proto_rawDescGZIP() []byte {
 	return file_controller_session_proto_rawDescData
 }
 
-var file_controller_session_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_controller_session_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_controller_session_proto_goTypes = []any{
 	(*LeaderGreeting)(nil),             // 0: syncset.controller.LeaderGreeting
 	(*Hello)(nil),                      // 1: syncset.controller.Hello
 	(*NodeFrame)(nil),                  // 2: syncset.controller.NodeFrame
 	(*LeaderFrame)(nil),                // 3: syncset.controller.LeaderFrame
 	(*Welcome)(nil),                    // 4: syncset.controller.Welcome
-	(*DeltaChunk)(nil),                 // 5: syncset.controller.DeltaChunk
-	(*AdminReply)(nil),                 // 6: syncset.controller.AdminReply
-	(*protocol.Node)(nil),              // 7: syncset.Node
-	(*protocol.NodeHealth)(nil),        // 8: syncset.NodeHealth
-	(*protocol.NodeMessage)(nil),       // 9: syncset.NodeMessage
-	(*protocol.AdminRequest)(nil),      // 10: syncset.AdminRequest
-	(*protocol.ControllerMessage)(nil), // 11: syncset.ControllerMessage
-	(*protocol.AdminResponse)(nil),     // 12: syncset.AdminResponse
+	(*CompactDelta)(nil),               // 5: syncset.controller.CompactDelta
+	(*DeltaChunk)(nil),                 // 6: syncset.controller.DeltaChunk
+	(*AdminReply)(nil),                 // 7: syncset.controller.AdminReply
+	(*protocol.Node)(nil),              // 8: syncset.Node
+	(*protocol.NodeHealth)(nil),        // 9: syncset.NodeHealth
+	(*protocol.NodeMessage)(nil),       // 10: syncset.NodeMessage
+	(*protocol.AdminRequest)(nil),      // 11: syncset.AdminRequest
+	(*protocol.ControllerMessage)(nil), // 12: syncset.ControllerMessage
+	(*protocol.StateDelta)(nil),        // 13: syncset.StateDelta
+	(*protocol.AdminResponse)(nil),     // 14: syncset.AdminResponse
 }
 var file_controller_session_proto_depIdxs = []int32{
-	7,  // 0: syncset.controller.Hello.node:type_name -> syncset.Node
-	8,  // 1: syncset.controller.Hello.health:type_name -> syncset.NodeHealth
-	8,  // 2: syncset.controller.NodeFrame.health:type_name -> syncset.NodeHealth
-	9,  // 3: syncset.controller.NodeFrame.message:type_name -> syncset.NodeMessage
-	10, // 4: syncset.controller.NodeFrame.admin_request:type_name -> syncset.AdminRequest
+	8,  // 0: syncset.controller.Hello.node:type_name -> syncset.Node
+	9,  // 1: syncset.controller.Hello.health:type_name -> syncset.NodeHealth
+	9,  // 2: syncset.controller.NodeFrame.health:type_name -> syncset.NodeHealth
+	10, // 3: syncset.controller.NodeFrame.message:type_name -> syncset.NodeMessage
+	11, // 4: syncset.controller.NodeFrame.admin_request:type_name -> syncset.AdminRequest
 	4,  // 5: syncset.controller.LeaderFrame.welcome:type_name -> syncset.controller.Welcome
-	5,  // 6: syncset.controller.LeaderFrame.delta_chunk:type_name -> syncset.controller.DeltaChunk
-	11, // 7: syncset.controller.LeaderFrame.message:type_name -> syncset.ControllerMessage
-	6,  // 8: syncset.controller.LeaderFrame.admin_reply:type_name -> syncset.controller.AdminReply
-	12, // 9: syncset.controller.AdminReply.response:type_name -> syncset.AdminResponse
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	6,  // 6: syncset.controller.LeaderFrame.delta_chunk:type_name -> syncset.controller.DeltaChunk
+	12, // 7: syncset.controller.LeaderFrame.message:type_name -> syncset.ControllerMessage
+	7,  // 8: syncset.controller.LeaderFrame.admin_reply:type_name -> syncset.controller.AdminReply
+	13, // 9: syncset.controller.CompactDelta.remainder:type_name -> syncset.StateDelta
+	14, // 10: syncset.controller.AdminReply.response:type_name -> syncset.AdminResponse
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_controller_session_proto_init() }
@@ -565,7 +655,7 @@ func file_controller_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controller_session_proto_rawDesc), len(file_controller_session_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

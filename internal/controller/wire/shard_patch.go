@@ -1,0 +1,137 @@
+package wire
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+)
+
+// unchangedBit is set in a reference to a copy that is equal in both records.
+const unchangedBit = 1
+
+// shardPatcher converts the shards of one delta, in order, to or from patches. A patch is a Shard whose
+// ids and counters are relative to the shard's record in base, so that shards that changed in the same
+// way have equal patches. Every field that is not named here keeps its value.
+type shardPatcher struct {
+	base *cluster.State
+	// lastNewCopyID is the id of the most recent copy that base lacks.
+	lastNewCopyID protocol.CopyID
+	// checksum covers the absolute values of the relative fields.
+	checksum uint64
+}
+
+func (p *shardPatcher) buildPatch(shard *protocol.Shard) *protocol.Shard {
+	p.updateChecksum(shard)
+	old, patch := p.base.GetShard(shard.Id), proto.CloneOf(shard)
+	patch.Id = 0
+	patch.ConfigVersion -= old.GetConfigVersion()
+	patch.PrimaryTerm -= old.GetPrimaryTerm()
+	patch.PrimaryIncarnation -= shard.GetPrimary().GetVerifiedIncarnation()
+	if index := slices.Index(shard.InSync, shard.GetPrimary()); index >= 0 {
+		patch.PrimaryCopyId = uint64(index)
+	} else {
+		patch.PrimaryCopyId += uint64(len(shard.InSync))
+	}
+	oldCopies := slices.Concat(old.GetInSync(), old.GetRecovering())
+	for listed := range patch.IterateCopies {
+		// No node has the id zero, so that marks an id that is a reference to oldCopies.
+		index := slices.IndexFunc(oldCopies, func(other *protocol.Copy) bool { return other.Id == listed.Id && other.NodeId == listed.NodeId })
+		switch {
+		case index < 0:
+			p.swapIncarnation(listed)
+			listed.Id, p.lastNewCopyID = listed.Id-p.lastNewCopyID, listed.Id
+		case proto.Equal(listed, oldCopies[index]):
+			listed.Reset()
+			listed.Id = uint64(index)<<1 | unchangedBit
+		default:
+			p.swapIncarnation(listed)
+			listed.Id, listed.NodeId = uint64(index)<<1, 0
+		}
+	}
+	return patch
+}
+
+// applyPatch is the inverse of buildPatch. It returns nil if patch refers to a copy that base lacks.
+func (p *shardPatcher) applyPatch(id protocol.ShardID, patch *protocol.Shard) *protocol.Shard {
+	old, memberCount := p.base.GetShard(id), len(patch.InSync)
+	copies := slices.Concat(patch.InSync, patch.Recovering)
+	for index := range copies {
+		if copies[index] = p.applyCopyPatch(old, copies[index]); copies[index] == nil {
+			return nil
+		}
+	}
+	shard := copyShallow(patch)
+	shard.Id, shard.InSync, shard.Recovering = id, copies[:memberCount:memberCount], copies[memberCount:]
+	shard.ConfigVersion += old.GetConfigVersion()
+	shard.PrimaryTerm += old.GetPrimaryTerm()
+	if patch.PrimaryCopyId < uint64(memberCount) {
+		shard.PrimaryCopyId = copies[patch.PrimaryCopyId].Id
+	} else {
+		shard.PrimaryCopyId -= uint64(memberCount)
+	}
+	shard.PrimaryIncarnation += shard.GetPrimary().GetVerifiedIncarnation()
+	p.updateChecksum(shard)
+	return shard
+}
+
+func (p *shardPatcher) applyCopyPatch(old *protocol.Shard, patch *protocol.Copy) *protocol.Copy {
+	id, node := p.lastNewCopyID+patch.Id, patch.NodeId
+	if node != 0 {
+		p.lastNewCopyID = id
+	} else {
+		source := getCopyAt(old, patch.Id>>1)
+		if source == nil || patch.Id&unchangedBit != 0 {
+			return source
+		}
+		id, node = source.Id, source.NodeId
+	}
+	listed := copyShallow(patch)
+	listed.Id, listed.NodeId = id, node
+	p.swapIncarnation(listed)
+	return listed
+}
+
+// swapIncarnation exchanges the values 1 and the node's incarnation in verified_incarnation. It is its
+// own inverse.
+func (p *shardPatcher) swapIncarnation(listed *protocol.Copy) {
+	if listed.VerifiedIncarnation == 0 {
+		return
+	}
+	switch incarnation := max(1, p.base.Nodes[listed.NodeId].GetIncarnation()); listed.VerifiedIncarnation {
+	case incarnation:
+		listed.VerifiedIncarnation = 1
+	case 1:
+		listed.VerifiedIncarnation = incarnation
+	}
+}
+
+func (p *shardPatcher) updateChecksum(shard *protocol.Shard) {
+	const multiplier = 0x9E3779B97F4A7C15 // Odd, so that every change of one value changes the checksum.
+	addValues := func(first, second, third uint64) {
+		p.checksum = ((p.checksum*multiplier+first)*multiplier+second)*multiplier + third
+	}
+	addValues(shard.PrimaryCopyId, shard.ConfigVersion, shard.PrimaryTerm)
+	for listed := range shard.IterateCopies {
+		addValues(listed.Id, listed.NodeId, listed.VerifiedIncarnation)
+	}
+}
+
+// getCopyAt returns the copy at index in the order of IterateCopies, or nil.
+func getCopyAt(shard *protocol.Shard, index uint64) *protocol.Copy {
+	for listed := range shard.IterateCopies {
+		if index == 0 {
+			return listed
+		}
+		index--
+	}
+	return nil
+}
+
+// copyShallow is several times faster than proto.Clone. No other goroutine may use source, and what
+// source refers to must be immutable.
+func copyShallow[Message any](source *Message) *Message {
+	return new(*source)
+}
