@@ -30,10 +30,7 @@ func (l *leadership) executeAdmin(ctx context.Context, request *protocol.AdminRe
 	if err != nil {
 		return nil, err
 	}
-	return &protocol.AdminResponse{
-		Error: outcome.result.Error, ErrorReason: outcome.result.ErrorReason,
-		StateVersion: outcome.stateVersion, ConfigVersionSum: outcome.result.ConfigVersionSum,
-	}, nil
+	return &protocol.AdminResponse{Error: outcome.result.Error, ErrorReason: outcome.result.ErrorReason, StateVersion: outcome.stateVersion}, nil
 }
 
 func (l *leadership) buildStatus(ctx context.Context) *protocol.ControlPlaneStatus {

@@ -90,7 +90,7 @@ func TestLaggingStateGivesCurrentAnswers(t *testing.T) {
 	}
 }
 
-func TestPatternNeverMissesIndexThatPrimariesKnow(t *testing.T) {
+func TestPatternNeverMissesNewerIndex(t *testing.T) {
 	client, backend := startServer(t)
 	client.RequireStatus(201, "PUT /scans-1/_doc/1", "{}")
 	laggingState := backend.GetState()
@@ -100,7 +100,11 @@ func TestPatternNeverMissesIndexThatPrimariesKnow(t *testing.T) {
 
 	backend.SetKnownState(laggingState)
 	backend.SetFaults(apitest.Faults{IsControlPlaneDown: true})
-	client.RequireStatus(503, "GET /scans-*/_count", "")
+	for _, expression := range []string{"/scans-*", "/*-2", "/_all", ""} {
+		client.RequireStatus(503, "GET "+expression+"/_count", "")
+	}
+	client.RequireStatus(503, "GET /scans-1,scans-2/_search?ignore_unavailable=true", "")
+	client.RequireStatus(503, "POST /_syncset/verify", "")
 	client.RequireStatus(200, "GET /scans-1/_count", "")
 }
 
@@ -113,7 +117,9 @@ func TestHealthyShardsNeedNoControlPlane(t *testing.T) {
 	requireField(t, client.RequireStatus(200, "GET /scans-*/_count", ""), "count", "1")
 	requireField(t, client.RequireStatus(200, "GET /_cluster/health", ""), "discovered_cluster_manager", "false")
 	client.RequireStatus(200, "GET /_cat/shards", "")
-	for _, requestLine := range []string{"GET /scans-2/_doc/1", "GET /none-*/_count", "DELETE /scans-1", "PUT /scans-2", "GET /_cat/cluster_manager"} {
+	client.RequireStatus(200, "GET /scans-1/_settings?local=true", "")
+	requireField(t, client.RequireStatus(200, "GET /none-*/_count", ""), "count", "0")
+	for _, requestLine := range []string{"GET /scans-2/_doc/1", "GET /scans-*/_settings", "HEAD /scans-1", "DELETE /scans-1", "PUT /scans-2", "GET /_cat/cluster_manager"} {
 		client.RequireStatus(503, requestLine, "")
 	}
 	client.RequireStatus(503, "PUT /scans-2/_doc/1", "{}")

@@ -20,9 +20,11 @@ type callGroup struct {
 	timeout    time.Duration
 	submitTime time.Duration
 	calls      []forwarding.Call
-	// remainingCount is the number of incomplete calls.
+	// remainingCount is the number of incomplete calls and catalog checks.
 	remainingCount int
 	isBulk         bool
+	checksCatalog  bool
+	err            error
 	done           chan error
 }
 
@@ -56,10 +58,24 @@ func (n *Node) ExecuteAdmin(ctx context.Context, request *protocol.AdminRequest)
 // Execute implements service.Backend. A call that is in progress at Close never returns, since
 // shutdown must not release a write.
 func (n *Node) Execute(requests []protocol.Request, timeout time.Duration) error {
+	return n.executeGroup(requests, timeout, false)
+}
+
+// ExecuteWithCatalogCheck implements service.Backend.
+func (n *Node) ExecuteWithCatalogCheck(requests []protocol.Request, timeout time.Duration) error {
+	return n.executeGroup(requests, timeout, true)
+}
+
+func (n *Node) executeGroup(requests []protocol.Request, timeout time.Duration, checksCatalog bool) error {
 	if n.GetState() == nil || n.health.isStopping.Load() {
 		return service.ErrNotReady
 	}
-	if len(requests) == 0 {
+	if len(requests) == 0 && checksCatalog {
+		// A check alone only joins the node's next round, so it needs no admission.
+		group := &callGroup{timeout: timeout, checksCatalog: true, done: make(chan error, 1)}
+		n.loop.postGroup(group)
+		return <-group.done
+	} else if len(requests) == 0 {
 		return nil
 	}
 	startTime := time.Now()
@@ -70,6 +86,7 @@ func (n *Node) Execute(requests []protocol.Request, timeout time.Duration) error
 	}
 	group := callGroupPool.Get().(*callGroup)
 	group.requests, group.timeout, group.isBulk = requests, timeout, writeCount > maxInteractiveOperationCount
+	group.checksCatalog, group.err = checksCatalog, nil
 	group.calls = append(group.calls[:0], make([]forwarding.Call, len(requests))...)
 	n.loop.postGroup(group)
 	err = <-group.done
@@ -112,6 +129,10 @@ func (l *eventLoop) submitGroup(group *callGroup) {
 	// The last completion hands the group back to its caller, possibly within Submit.
 	requests, calls, deadline := group.requests, group.calls, l.now+group.timeout
 	group.remainingCount, group.submitTime = len(requests), l.now
+	if group.checksCatalog {
+		group.remainingCount++
+		l.verifier.StartCheck(group, deadline)
+	}
 	for i := range requests {
 		calls[i].Request, calls[i].Deadline, calls[i].IsBulk, calls[i].Owner = &requests[i], deadline, group.isBulk, group
 		l.forwarder.Submit(&calls[i])
@@ -119,10 +140,13 @@ func (l *eventLoop) submitGroup(group *callGroup) {
 }
 
 func (l *eventLoop) CompleteCall(call *forwarding.Call) {
-	group := call.Owner.(*callGroup)
+	l.completeGroupMember(call.Owner.(*callGroup))
+}
+
+func (l *eventLoop) completeGroupMember(group *callGroup) {
 	if group.remainingCount--; group.remainingCount == 0 {
 		l.gate.observeLatency(l.now - group.submitTime)
 		l.load.observeLatency(l.now - group.submitTime)
-		group.done <- nil
+		group.done <- group.err
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"syncset/internal/core/forwarding"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
+	"syncset/internal/core/witness"
 	"syncset/internal/engine"
 )
 
@@ -25,6 +26,7 @@ type eventLoop struct {
 	node      *Node
 	host      *replication.Host
 	forwarder *forwarding.Forwarder
+	verifier  *witness.Verifier
 	links     *linkTable
 	gate      batchGate
 	workers   *workerPool
@@ -52,6 +54,7 @@ func newEventLoop(n *Node) *eventLoop {
 	l.gate.maxInterval = n.options.MaxBatchInterval
 	l.links, l.workers = newLinkTable(l), newWorkerPool(n)
 	l.forwarder = forwarding.NewForwarder(forwarding.NewDefaultOptions(), l)
+	l.verifier = witness.NewVerifier(n.GetNodeID(), l)
 	return l
 }
 
@@ -113,7 +116,7 @@ func (l *eventLoop) run() {
 			l.deferRequests()
 		}
 
-		needsTimers := l.host.HasTimers() || l.forwarder.HasTimers()
+		needsTimers := l.host.HasTimers() || l.forwarder.HasTimers() || l.verifier.HasTimers()
 		if needsTimers && !hasTimers {
 			hasTimers = true
 			ticker.Reset(tickInterval)
@@ -134,6 +137,7 @@ func (l *eventLoop) advanceClock(hasTimers bool) {
 	l.iterationStart.Store(wallTime.UnixNano())
 	l.host.SetTime(l.now)
 	l.forwarder.SetTime(l.now)
+	l.verifier.SetTime(l.now)
 }
 
 func (l *eventLoop) processInputs() {
@@ -188,6 +192,9 @@ func (l *eventLoop) processFrame(from protocol.NodeID, payload []byte) {
 	for i := range frame.AttemptReplies {
 		l.forwarder.HandleAttemptReply(&frame.AttemptReplies[i])
 	}
+	for _, probe := range frame.CatalogProbes {
+		l.verifier.HandleProbe(from, probe)
+	}
 }
 
 func (l *eventLoop) fireTimers() {
@@ -196,6 +203,7 @@ func (l *eventLoop) fireTimers() {
 	unstartedDelay, startedDelay := l.forwarder.GetBulkDelays()
 	l.forwarder.SetBulkWindow(l.node.admission.updateLimits(l.wallTime, max(unstartedDelay, startedDelay)))
 	l.forwarder.Tick()
+	l.verifier.Tick()
 }
 
 // flushOutputs delivers this node's messages to itself until there are none, then sends one frame per
@@ -211,6 +219,7 @@ func (l *eventLoop) flushOutputs() {
 		l.releaseRequests()
 		l.host.Flush()
 	}
+	l.verifier.Flush()
 	l.links.sendFrames()
 	l.workers.dispatchJobs()
 }

@@ -190,7 +190,10 @@ func (n *Node) startServices() {
 		},
 		GetHealth: n.getHealth, OnState: n.handleState, OnFailure: n.ReportFailure,
 		OnMessage: func(message *protocol.ControllerMessage) {
-			loop.postFunction(func() { loop.host.HandleControllerMessage(message) })
+			loop.postFunction(func() {
+				loop.host.HandleControllerMessage(message)
+				loop.verifier.HandleControllerMessage(message)
+			})
 		},
 	})
 }
@@ -213,6 +216,7 @@ func (n *Node) handleState(state *cluster.State, incarnation uint64, changed []p
 		n.loop.host.ApplyState(state, incarnation, changed, isFull)
 		n.loop.forwarder.ApplyState(state, incarnation)
 		n.loop.links.applyState(state)
+		n.loop.verifier.ApplyState(state, incarnation)
 		return true
 	})
 }

@@ -143,9 +143,6 @@ func (n *Node) buildReport() *service.NodeReport {
 	report.CPUSeconds, report.ResidentBytes = metrics.GetCPUSeconds(), metrics.GetResidentBytes()
 	report.WriteCount, report.ReadCount = n.options.Recorder.GetOperationCounts()
 	report.SnapshotsSent, report.SnapshotBytes = n.recovery.GetStats()
-	if state := n.GetState(); state != nil {
-		report.StateVersion = state.Version // The loop has applied it before it answers the query below.
-	}
 	for _, status := range queryLoop(n.loop, n.loop.host.ListCopies) {
 		documentCount, sizeBytes := n.engine.GetCopyStats(status.Copy)
 		report.Copies = append(report.Copies, service.CopyReport{

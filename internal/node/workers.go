@@ -175,7 +175,7 @@ func (p *workerPool) executeJob(job replication.Job) {
 	case *replication.ReadJob:
 		job.Result, err = n.engine.Read(job.Copy, job.Read)
 		p.scoreJob(startTime, len(job.Result.Documents))
-		job.HasFailed, job.Result.LastShardID = err != nil, n.GetState().GetLastShardID()
+		job.HasFailed = err != nil
 	case *replication.LogReadJob:
 		job.Entries, err = n.log.Load().Read(job.Copy, job.FromSeqNo, job.MaxSize)
 		if err != nil && !errors.Is(err, wal.ErrTrimmed) {

@@ -17,6 +17,9 @@ var (
 	ErrNotReady   = errors.New("node is not registered with the control plane, or is stopping")
 )
 
+// ErrCatalogUnconfirmed means that the node's state may lack an index that holds acknowledged writes.
+var ErrCatalogUnconfirmed = errors.New("neither a quorum of witness nodes nor the control plane confirmed this node's list of indices")
+
 // Backend is safe for concurrent use.
 type Backend interface {
 	// GetNodeID returns this node's id.
@@ -32,6 +35,9 @@ type Backend interface {
 	// them until timeout, and fills in their results. The caller may reuse the requests and
 	// the bytes that they refer to once it returns.
 	Execute(requests []protocol.Request, timeout time.Duration) error
+	// ExecuteWithCatalogCheck is Execute, for any number of reads, with a concurrent check. If it returns
+	// nil, GetState includes the creation of every index that accepted a write before the call.
+	ExecuteWithCatalogCheck(requests []protocol.Request, timeout time.Duration) error
 	// ExecuteAdmin relays request to the control-plane leader, with retries until ctx ends. When it
 	// returns a response, GetState is at least at its state_version. After an error the outcome is
 	// unknown.
@@ -57,8 +63,6 @@ type NodeReport struct {
 	DiskFreeBytes uint64  `json:"disk_free_bytes"`
 	IsDiskFull    bool    `json:"is_disk_full"`
 	PeerCount     int     `json:"peer_count"`
-	// StateVersion is a cluster state version that the node's copies have applied.
-	StateVersion uint64 `json:"state_version"`
 	// WriteCount and ReadCount count the client operations that this node received.
 	WriteCount uint64 `json:"write_count"`
 	ReadCount  uint64 `json:"read_count"`

@@ -171,7 +171,9 @@ func (c *apiClient) sendSingle(o *operation, timeout string) {
 	}
 	route := routesByKind[o.Kind]
 	response := c.exchange([]*operation{o}, route.method, "/"+o.Index+route.infix+url.PathEscape(o.ID)+"?"+query.Encode(), o.buildBody())
-	o.IsUnconfirmed = response != nil && o.Kind == kindDeleteIndex && !response.Acknowledged
+	if response != nil && o.Kind == kindDeleteIndex && o.isSuccessful() && !response.Acknowledged {
+		o.Status, o.Detail = statusMalformed, `a successful deletion lacks "acknowledged": true`
+	}
 	if response != nil && o.Kind == kindHistory {
 		o.Total = response.Hits.Total.Value
 		for _, document := range response.Hits.Hits {

@@ -81,8 +81,6 @@ type operation struct {
 	ErrorType string `json:"error_type,omitempty"`
 	Detail    string `json:"detail,omitempty"`
 	CopyCount int    `json:"copy_count,omitempty"`
-	// IsUnconfirmed marks an index deletion with "acknowledged": false.
-	IsUnconfirmed bool `json:"is_unconfirmed,omitempty"`
 	revision
 	Hits  []hit `json:"hits,omitempty"`
 	Total int   `json:"total,omitempty"`
@@ -105,7 +103,7 @@ func (o *operation) isAcknowledged() bool {
 
 // isAnswered reports whether the result says something about the stored state.
 func (o *operation) isAnswered() bool {
-	return o.isSuccessful() && !o.IsUnconfirmed || o.Status == http.StatusConflict || o.Status == http.StatusNotFound
+	return o.isSuccessful() || o.Status == http.StatusConflict || o.Status == http.StatusNotFound
 }
 
 // isRefused reports whether the status means "not applied, retry".

@@ -11,12 +11,16 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 )
 
 const scanIndexCount = 2
+
+// rolloverPrefix starts the routing values of runRolloverLoad.
+const rolloverPrefix = "rollover-"
 
 type loadOptions struct {
 	duration, settleTimeout                 time.Duration
@@ -101,7 +105,9 @@ func (r *recorder) recordLoad(ctx context.Context, injectFaults func(context.Con
 	for i := range r.options.clientCount {
 		client := &workloadClient{recorder: r, random: rand.New(rand.NewPCG(r.options.seed, uint64(i))), loadStart: time.Now()}
 		if i == 0 {
+			rolloverClient := &workloadClient{recorder: r, random: rand.New(rand.NewPCG(r.options.seed, uint64(r.options.clientCount)))}
 			group.Go(func() { client.runLifecycleLoad(loadContext) })
+			group.Go(func() { rolloverClient.runRolloverLoad(loadContext) })
 		} else {
 			group.Go(func() { client.runDocumentLoad(loadContext) })
 		}
@@ -181,8 +187,16 @@ func (r *recorder) getScanIndex(number int) string {
 	return r.prefix + "-scans-" + strconv.Itoa(number)
 }
 
+func (r *recorder) getRolloverIndex(suffix string) string {
+	return r.prefix + lifecycleIndexPart + rolloverPrefix + suffix
+}
+
 func (r *recorder) newHistoryRead(routing string) *operation {
-	return &operation{Kind: kindHistory, documentKey: documentKey{Index: r.prefix + "-scans-*", Routing: routing}}
+	pattern := r.prefix + "-scans-*"
+	if strings.HasPrefix(routing, rolloverPrefix) {
+		pattern = r.getRolloverIndex("*")
+	}
+	return &operation{Kind: kindHistory, documentKey: documentKey{Index: pattern, Routing: routing}}
 }
 
 // readBack reads every key and every history that a write was sent for.

@@ -4,13 +4,12 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strconv"
 	"time"
 )
 
 // The keys in use change after this many operations, which bounds the length of each key's history.
 const operationsPerGeneration = 2000
-
-const cyclesPerIndexName = 4
 
 // workloadClient is one closed-loop client.
 type workloadClient struct {
@@ -127,16 +126,30 @@ func (c *workloadClient) runDocumentLoad(ctx context.Context) {
 // runLifecycleLoad writes a document, which creates its index, and deletes the index, with reads after each step.
 func (c *workloadClient) runLifecycleLoad(ctx context.Context) {
 	for cycle := 0; sleepFor(ctx, 500*time.Millisecond); cycle++ {
-		key := documentKey{Index: fmt.Sprint(c.prefix, lifecycleIndexPart, cycle/cyclesPerIndexName), ID: "document"}
+		key := documentKey{Index: fmt.Sprint(c.prefix, lifecycleIndexPart, cycle/4), ID: "document"}
 		for _, kind := range []string{kindIndex, kindGet, kindGet, kindDeleteIndex, kindGet, kindGet} {
 			o := &operation{Kind: kind, documentKey: key}
 			if kind == kindDeleteIndex {
 				o.ID = ""
 			}
 			c.sendOperations(o)
-			if kind == kindDeleteIndex && !o.isAnswered() && !o.isRefused() {
-				cycle += cyclesPerIndexName // docs/api.md forbids reusing the name.
-				break
+		}
+	}
+}
+
+// runRolloverLoad writes a scan that creates an index, and deletes an older index. After each step it reads the
+// parcel's history over their pattern.
+func (c *workloadClient) runRolloverLoad(ctx context.Context) {
+	const retainedIndexCount, scansPerParcel, readsPerStep = 2, 8, 3
+	for cycle := 0; sleepFor(ctx, 500*time.Millisecond); cycle++ {
+		routing := fmt.Sprint(rolloverPrefix, cycle/scansPerParcel)
+		for _, o := range []*operation{
+			{Kind: kindCreate, documentKey: documentKey{Index: c.getRolloverIndex(strconv.Itoa(cycle)), Routing: routing, ID: "scan"}},
+			{Kind: kindDeleteIndex, documentKey: documentKey{Index: c.getRolloverIndex(strconv.Itoa(cycle - retainedIndexCount))}},
+		} {
+			c.sendOperations(o)
+			for range readsPerStep {
+				c.sendOperations(c.newHistoryRead(routing))
 			}
 		}
 	}

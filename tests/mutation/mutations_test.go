@@ -36,6 +36,15 @@ var mutations = []mutation{
 	{name: "take states only from the control plane", patches: []patch{
 		{"stateexchange/exchange.go", "e.effects.InstallPeerState(message.State)", ""},
 	}},
+	{name: "remove a deleted index before its shards are fenced", patches: []patch{
+		{"cluster/admin.go", "e.deleteIndex(operation.DeleteIndex, true)", "e.deleteIndex(operation.DeleteIndex, false)"},
+	}},
+	{name: "place an index before the witnesses know it", patches: []patch{
+		{"failover/witnesses.go", "return id > l.publishedShardID &&", "return false &&"},
+	}},
+	{name: "count the answer of a witness to an earlier round", patches: []patch{
+		{"witness/verifier.go", "if p.round == v.round && p.catalogVersion", "if p.round != 0 && p.catalogVersion"},
+	}},
 	{name: "add a copy before requiring it", patches: []patch{
 		{followerSource, "f.member != nil || f.addition.stage >= stageRequired", "f.member != nil"},
 	}},

@@ -35,6 +35,10 @@ type checker struct {
 	writesByAddress     map[*protocol.Write][]writeRecord
 	writesByRequest     map[protocol.RequestID][]writeRecord
 	hasAcceptedDataLoss bool
+	// placedShardID is the highest that has been placed.
+	placedShardID protocol.ShardID
+	// loweredMinimumVersion is the last state version that lowered a shard's min_in_sync_copies.
+	loweredMinimumVersion uint64
 }
 
 func newChecker(w *world) *checker {
@@ -89,6 +93,7 @@ func (c *checker) checkConsensusCommit(index int, entry *consensusEntry) {
 	}
 	for _, shard := range entry.delta.GetShards() {
 		c.checkConfiguration(previous.GetShard(shard.Id), shard)
+		c.recordCatalogChange(previous.GetShard(shard.Id), shard)
 	}
 }
 

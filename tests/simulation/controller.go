@@ -190,7 +190,10 @@ func (c *controllerProcess) SendToNode(node protocol.NodeID, message *protocol.C
 	if s := c.sessions[node]; s != nil {
 		s.sendToNode(message, func(p *nodeProcess) {
 			if p.client.isOpen {
-				p.handleInput(func() { p.host.HandleControllerMessage(message) })
+				p.handleInput(func() {
+					p.host.HandleControllerMessage(message)
+					p.verifier.HandleControllerMessage(message)
+				})
 			}
 		})
 	}

@@ -60,7 +60,7 @@ func (w *world) checkServiceWithFailedNode() {
 	}
 	w.countEvent("service with a failed node")
 	survivors := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n == failed })
-	w.runUntil(serviceTimeout, func() string { return w.probeShards(survivors) })
+	w.runUntil(serviceTimeout, func() string { return cmp.Or(w.probeShards(survivors), w.probeCatalog(survivors)) })
 }
 
 func (w *world) waitForEqualCopies() string {
@@ -113,7 +113,7 @@ func (w *world) checkServiceWithoutMajority() {
 		}
 	}
 	for _, index := range w.random.Perm(len(w.nodes)) {
-		if problem := w.probeShards(w.nodes[index : index+1]); problem != "" {
+		if problem := cmp.Or(w.probeCatalog(w.nodes[index:index+1]), w.probeShards(w.nodes[index:index+1])); problem != "" {
 			reportViolation("P5", "without a controller majority: %s", problem)
 		}
 	}

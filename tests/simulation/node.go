@@ -9,6 +9,7 @@ import (
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
 	"syncset/internal/core/stateexchange"
+	"syncset/internal/core/witness"
 )
 
 // idleTickInterval separates the ticks of a node without timers.
@@ -37,6 +38,7 @@ type nodeProcess struct {
 	host      *replication.Host
 	forwarder *forwarding.Forwarder
 	exchange  *stateexchange.Exchange
+	verifier  *witness.Verifier
 
 	// state is the latest one that the Host has. It is nil before the registration.
 	state       *cluster.State
@@ -74,6 +76,7 @@ func (n *node) startNode() {
 	p.host = replication.NewHost(n.disk.nodeID, w.options.host, p, n.disk.listRecoveredCopies(w.drawBool(0.5)))
 	p.forwarder = forwarding.NewForwarder(w.options.forwarder, p)
 	p.exchange = stateexchange.NewExchange(n.disk.nodeID, p)
+	p.verifier = witness.NewVerifier(n.disk.nodeID, p)
 	for _, stored := range n.disk.copies {
 		if stored.isCorrupt {
 			p.scheduleDamageDetection(stored.id)
@@ -120,6 +123,7 @@ func (p *nodeProcess) handleInput(input func()) {
 	p.host.SetTime(p.getTime())
 	p.host.SetBusy(p.node.isDiskFull)
 	p.forwarder.SetTime(p.getTime())
+	p.verifier.SetTime(p.getTime())
 	input()
 	switch {
 	case p.isFlushScheduled:
@@ -134,7 +138,8 @@ func (p *nodeProcess) handleInput(input func()) {
 func (p *nodeProcess) flushOutputs() {
 	p.isFlushScheduled = false
 	p.host.Flush()
-	if !p.isTickScheduled && (p.host.HasTimers() || p.forwarder.HasTimers()) {
+	p.verifier.Flush()
+	if !p.isTickScheduled && (p.host.HasTimers() || p.forwarder.HasTimers() || p.verifier.HasTimers()) {
 		p.isTickScheduled = true
 		p.scheduleEvent(p.world.options.tickInterval, func() {
 			p.isTickScheduled = false
@@ -147,6 +152,7 @@ func (p *nodeProcess) fireTimers() {
 	p.handleInput(func() {
 		p.host.Tick()
 		p.forwarder.Tick()
+		p.verifier.Tick()
 	})
 }
 

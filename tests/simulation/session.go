@@ -182,5 +182,6 @@ func (p *nodeProcess) installState(state *cluster.State, incarnation uint64, cha
 	p.handleInput(func() {
 		p.host.ApplyState(state, p.incarnation, changed, isFull)
 		p.forwarder.ApplyState(state, p.incarnation)
+		p.verifier.ApplyState(state, p.incarnation)
 	})
 }

@@ -36,13 +36,14 @@ type operation struct {
 	// startSeqNo is the shard's last committed seq_no when the operation started.
 	startSeqNo uint64
 	writes     []writeRecord
+	promises   indexPromises
 	isComplete bool
 }
 
 // startOperation submits request to a registered process.
 func (w *world) startOperation(p *nodeProcess, request protocol.Request, timeout time.Duration) *operation {
 	w.operationCount++
-	started := &operation{number: w.operationCount, request: request}
+	started := &operation{number: w.operationCount, request: request, promises: w.checker.getIndexPromises(request.Shard)}
 	w.checker.recordStart(started)
 	if w.trace != nil {
 		w.writeTrace("operation %d starts on %s: %s", started.number, p.node.name, describeRequest(request.Shard, request.Writes, request.Read))
@@ -63,6 +64,7 @@ func (w *world) completeOperation(completed *operation) {
 		w.writeTrace("operation %d ends: %s", completed.number, describeResults(&completed.request))
 	}
 	w.checker.checkResults(completed)
+	w.checker.checkIndexPromises(completed)
 	if completed.request.Read != nil {
 		w.readCounts[completed.request.ReadResult.Outcome]++
 	}
@@ -84,6 +86,9 @@ func (w *world) runWorkload() {
 
 func (w *world) startRandomOperation(n *node) {
 	p := n.running
+	if p != nil && p.state != nil && w.drawBool(catalogCheckRate) {
+		w.startCatalogCheck(p, time.Second)
+	}
 	if p == nil || p.state == nil || p.state.Indices[indexName] == nil {
 		return
 	}

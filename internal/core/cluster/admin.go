@@ -37,9 +37,11 @@ func (e *editor) applyAdmin(request *protocol.AdminRequest) *protocol.ChangeResu
 	case *protocol.AdminRequest_CreateIndex:
 		return e.createIndex(operation.CreateIndex)
 	case *protocol.AdminRequest_DeleteIndex:
-		return e.deleteIndex(operation.DeleteIndex)
+		return e.deleteIndex(operation.DeleteIndex, true)
+	case *protocol.AdminRequest_DeleteIndexWithoutFencing:
+		return e.deleteIndex(operation.DeleteIndexWithoutFencing, false)
 	case *protocol.AdminRequest_UpdateIndex:
-		return e.updateIndex(operation.UpdateIndex)
+		return e.updateIndex(operation.UpdateIndex, request.ExpectedSettings)
 	case *protocol.AdminRequest_PutTemplate:
 		return putNamedRecord(&e.templates, "template", operation.PutTemplate.GetName(), operation.PutTemplate)
 	case *protocol.AdminRequest_DeleteTemplate:
@@ -150,24 +152,15 @@ func (e *editor) createIndex(request *protocol.Index) *protocol.ChangeResult {
 	return nil
 }
 
-func (e *editor) deleteIndex(uuid string) *protocol.ChangeResult {
-	index := e.FindIndexByUUID(uuid)
-	if index == nil {
-		return refuseNotFound("no index has uuid [%s]", uuid)
-	}
-	result := &protocol.ChangeResult{}
-	for number := range uint64(index.Settings.ShardCount) {
-		result.ConfigVersionSum += e.GetShard(index.FirstShardId + number).GetConfigVersion()
-		e.setShard(index.FirstShardId+number, nil)
-	}
-	e.indices.deleteRecords(index.Name)
-	return result
-}
-
-func (e *editor) updateIndex(request *protocol.Index) *protocol.ChangeResult {
+func (e *editor) updateIndex(request *protocol.Index, expectedSettings *protocol.IndexSettings) *protocol.ChangeResult {
 	index := e.FindIndexByUUID(request.GetUuid())
-	if index == nil {
+	if index == nil || index.Deletion != nil {
 		return refuseNotFound("no index has uuid [%s]", request.GetUuid())
+	}
+	if expectedSettings != nil && !proto.Equal(index.Settings, expectedSettings) {
+		return &protocol.ChangeResult{
+			Error: protocol.AdminError_ADMIN_ERROR_CONFLICT, ErrorReason: "another request changed the settings of index [" + index.Name + "]",
+		}
 	}
 	settings := request.Settings
 	if refusal := checkIndexSettings(settings); refusal != nil {

@@ -48,6 +48,12 @@ func (e *editor) applyChange(change *protocol.Change) *protocol.ChangeResult {
 		return e.placeCopies(operation.Place)
 	case *protocol.Change_ReportDamage:
 		return e.reportDamage(operation.ReportDamage)
+	case *protocol.Change_AdvanceDeletion:
+		return e.advanceDeletion(operation.AdvanceDeletion)
+	case *protocol.Change_StartWitnessEpoch:
+		return e.startWitnessEpoch(operation.StartWitnessEpoch)
+	case *protocol.Change_ConfirmWitnessEpoch:
+		return e.confirmWitnessEpoch(operation.ConfirmWitnessEpoch)
 	case *protocol.Change_Admin:
 		return e.applyAdminOnce(operation.Admin)
 	default:

@@ -25,7 +25,7 @@ func (s *State) BuildSnapshot() *protocol.StateDelta {
 	delta.Users = listRecords(s.Users)
 	delta.Settings = s.listSettings(slices.Sorted(maps.Keys(s.Settings)))
 	delta.Shards = slices.Collect(s.IterateShards)
-	delta.AdminOutcomes, delta.RemovedNodeIds = s.adminOutcomes, s.removedNodeIDs
+	delta.AdminOutcomes, delta.RemovedNodeIds, delta.Witnesses = s.adminOutcomes, s.removedNodeIDs, s.Witnesses
 	return delta
 }
 
@@ -87,6 +87,7 @@ func (e *editor) applyDelta(delta *protocol.StateDelta) {
 	}
 	e.recordAdminOutcomes(delta.AdminOutcomes...)
 	e.recordRemovedNodes(delta.RemovedNodeIds...)
+	e.Witnesses = cmp.Or(delta.Witnesses, e.Witnesses)
 }
 
 func applyRecords[K cmp.Ordered, V any](e *mapEditor[K, V], records []V, getKey func(V) K, deletedKeys []K) {

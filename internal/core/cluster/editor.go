@@ -70,6 +70,7 @@ type editor struct {
 	changedShardIDs   []protocol.ShardID
 	newAdminOutcomes  []*protocol.AdminOutcome
 	newRemovedNodeIDs []protocol.NodeID
+	newWitnesses      *protocol.WitnessLayout
 }
 
 func newEditor(base *State) *editor {
@@ -126,9 +127,9 @@ func (e *editor) listChangedShardIDs() []protocol.ShardID {
 }
 
 // hasRecordChanges reports whether any record changed. Every admin request records an outcome,
-// which covers indices, templates, users and settings.
+// which covers templates, users and settings.
 func (e *editor) hasRecordChanges() bool {
-	return len(e.nodes.changedKeys)+len(e.changedShardIDs)+len(e.newAdminOutcomes) > 0
+	return len(e.nodes.changedKeys)+len(e.indices.changedKeys)+len(e.changedShardIDs)+len(e.newAdminOutcomes) > 0 || e.newWitnesses != nil
 }
 
 // buildDelta returns the changes as a delta from baseVersion.
@@ -147,6 +148,6 @@ func (e *editor) buildDelta(baseVersion uint64) *protocol.StateDelta {
 			delta.DeletedShardIds = append(delta.DeletedShardIds, id)
 		}
 	}
-	delta.AdminOutcomes, delta.RemovedNodeIds = e.newAdminOutcomes, e.newRemovedNodeIDs
+	delta.AdminOutcomes, delta.RemovedNodeIds, delta.Witnesses = e.newAdminOutcomes, e.newRemovedNodeIDs, e.newWitnesses
 	return delta
 }

@@ -59,3 +59,15 @@ func (s *State) GetShardHealth(shard *protocol.Shard) Health {
 		return HealthGreen
 	}
 }
+
+// GetEffectiveMinInSyncCopies returns the minimum that every shard of index enforces. It is below the
+// index's setting while a shard still lacks the members for a raised value.
+func (s *State) GetEffectiveMinInSyncCopies(index *protocol.Index) uint32 {
+	lowest := index.Settings.MinInSyncCopies
+	for number := range uint64(index.Settings.ShardCount) {
+		if shard := s.GetShard(index.FirstShardId + number); shard != nil {
+			lowest = min(lowest, shard.MinInSyncCopies)
+		}
+	}
+	return lowest
+}

@@ -21,6 +21,8 @@ type State struct {
 	Templates map[string]*protocol.Template
 	Users     map[string]*protocol.User
 	Settings  map[string]string
+	// Witnesses is nil before the first epoch.
+	Witnesses *protocol.WitnessLayout
 
 	// shardChunks is keyed by shard id / shardChunkSize, so that a change copies one chunk and
 	// this small map instead of an entry for every shard.

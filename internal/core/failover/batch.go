@@ -96,7 +96,7 @@ func (l *Leader) proposeBatch() {
 	for _, submitted := range requests {
 		changes = append(changes, submitted.change)
 	}
-	changes = slices.Concat(changes, l.collectNodeChanges(), l.collectShardChanges())
+	changes = slices.Concat(changes, l.collectNodeChanges(), l.collectCatalogChanges(), l.collectShardChanges())
 	if len(changes) == 0 {
 		return
 	}
@@ -181,7 +181,8 @@ func (l *Leader) collectShardChanges() (changes []*protocol.Change) {
 	clear(l.shardChanges)
 	clear(l.degradedShards)
 
-	plan := l.planner.BuildPlan(isBusy, len(changes) == 0 && l.allowsBalancing())
+	isUnplannable := func(id protocol.ShardID) bool { return isBusy(id) || l.isUnpublished(id) }
+	plan := l.planner.BuildPlan(isUnplannable, len(changes) == 0 && l.allowsBalancing())
 	for _, placement := range plan.Placements {
 		addChange(placement.ShardId, buildPlacementChange(placement))
 	}

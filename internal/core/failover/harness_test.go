@@ -165,7 +165,7 @@ func (h *harness) ConfirmQuorum(round uint64) {
 }
 
 func (h *harness) SendToNode(id protocol.NodeID, message *protocol.ControllerMessage) {
-	node, answer := h.nodes[id], &protocol.NodeMessage{}
+	node, answer := h.nodes[id], &protocol.NodeMessage{AppliedStateVersion: message.AwaitedStateVersion}
 	if message.BarrierId != 0 {
 		node.barrierAnswers = append(node.barrierAnswers, message)
 	}

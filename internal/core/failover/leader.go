@@ -75,6 +75,7 @@ type Leader struct {
 	detector
 	quorumTracker
 	batcher
+	catalogTracker
 	// dirtyShards may need a promotion or the removal of a member.
 	dirtyShards map[protocol.ShardID]bool
 	// degradedShards have a member to remove.
@@ -107,6 +108,7 @@ func NewLeader(now time.Duration, options Options, state *cluster.State, effects
 	for _, id := range listSortedKeys(state.Nodes) {
 		l.updateMonitor(state.Nodes[id])
 	}
+	l.startCatalogTracker()
 	return l
 }
 
@@ -134,6 +136,7 @@ func (l *Leader) Tick(now time.Duration) {
 	l.reviewDirtyShards()
 	l.proposeBatch()
 	l.sendSeals()
+	l.requestAppliedVersions()
 	l.answerBarriers()
 	l.requestQuorumRound()
 }
@@ -144,6 +147,7 @@ func (l *Leader) HandleState(now time.Duration, state *cluster.State, delta *pro
 	l.advanceClock(now)
 	l.state = state
 	l.planner.UpdateState(state, delta)
+	l.trackCatalogDelta(delta)
 	for _, id := range delta.DeletedNodeIds {
 		l.deleteMonitor(id)
 	}
@@ -179,6 +183,9 @@ func (l *Leader) HandleNodeMessage(now time.Duration, node protocol.NodeID, mess
 		if monitor := l.monitors[id]; monitor != nil {
 			monitor.needsMemberCheck = true
 		}
+	}
+	if version := message.GetAppliedStateVersion(); version > l.appliedVersions[node] {
+		l.appliedVersions[node] = version
 	}
 	if message.GetBarrierId() != 0 {
 		l.queueBarrier(node, message.BarrierId)

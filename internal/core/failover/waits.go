@@ -13,7 +13,7 @@ import (
 // MaxWaitCount bounds the result of ListWaits.
 const MaxWaitCount = 1000
 
-// ListWaits says what each unavailable or degraded shard waits for, the worst shards first.
+// ListWaits says what each deleted, unavailable or degraded shard waits for, the worst shards first.
 func (l *Leader) ListWaits(now time.Duration) []*protocol.ShardWait {
 	l.advanceClock(now)
 	var shards []*protocol.Shard
@@ -24,7 +24,7 @@ func (l *Leader) ListWaits(now time.Duration) []*protocol.ShardWait {
 		return cmp.Or(cmp.Compare(l.state.GetShardHealth(b), l.state.GetShardHealth(a)),
 			cmp.Compare(l.state.CountStartedCopies(a), l.state.CountStartedCopies(b)))
 	})
-	var waits []*protocol.ShardWait
+	waits := l.listDeletionWaits()
 	for _, shard := range shards {
 		if reason := l.describeWait(shard); reason != "" {
 			if waits = append(waits, &protocol.ShardWait{ShardId: shard.Id, Reason: reason}); len(waits) == MaxWaitCount {
@@ -38,6 +38,8 @@ func (l *Leader) ListWaits(now time.Duration) []*protocol.ShardWait {
 func (l *Leader) describeWait(shard *protocol.Shard) string {
 	startedCount := l.state.CountStartedCopies(shard)
 	switch {
+	case l.isUnpublished(shard.Id) && l.listPublicationBlockers() != nil:
+		return "not placed yet: too few nodes have confirmed that they know the index; " + describeAwaitedNodes(l.listPublicationBlockers())
 	case shard.PrimaryCopyId == 0:
 		return fmt.Sprintf("not placed yet: min_in_sync_copies=%d needs as many live nodes with free disk space; "+
 			"start more nodes, or lower number_of_replicas", shard.MinInSyncCopies)

@@ -28,6 +28,7 @@ const (
 	AdminError_ADMIN_ERROR_ALREADY_EXISTS AdminError = 1
 	AdminError_ADMIN_ERROR_NOT_FOUND      AdminError = 2
 	AdminError_ADMIN_ERROR_INVALID        AdminError = 3
+	AdminError_ADMIN_ERROR_CONFLICT       AdminError = 4
 )
 
 // Enum value maps for AdminError.
@@ -37,12 +38,14 @@ var (
 		1: "ADMIN_ERROR_ALREADY_EXISTS",
 		2: "ADMIN_ERROR_NOT_FOUND",
 		3: "ADMIN_ERROR_INVALID",
+		4: "ADMIN_ERROR_CONFLICT",
 	}
 	AdminError_value = map[string]int32{
 		"ADMIN_ERROR_NONE":           0,
 		"ADMIN_ERROR_ALREADY_EXISTS": 1,
 		"ADMIN_ERROR_NOT_FOUND":      2,
 		"ADMIN_ERROR_INVALID":        3,
+		"ADMIN_ERROR_CONFLICT":       4,
 	}
 )
 
@@ -81,7 +84,7 @@ type AdminRequest struct {
 	// Types that are valid to be assigned to Operation:
 	//
 	//	*AdminRequest_CreateIndex
-	//	*AdminRequest_DeleteIndex
+	//	*AdminRequest_DeleteIndexWithoutFencing
 	//	*AdminRequest_UpdateIndex
 	//	*AdminRequest_PutTemplate
 	//	*AdminRequest_DeleteTemplate
@@ -95,9 +98,12 @@ type AdminRequest struct {
 	//	*AdminRequest_RemoveController
 	//	*AdminRequest_GetStatus
 	//	*AdminRequest_GetStateVersion
-	Operation     isAdminRequest_Operation `protobuf_oneof:"operation"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	//	*AdminRequest_DeleteIndex
+	Operation isAdminRequest_Operation `protobuf_oneof:"operation"`
+	// If set, update_index fails with ADMIN_ERROR_CONFLICT unless the index has these settings.
+	ExpectedSettings *IndexSettings `protobuf:"bytes,18,opt,name=expected_settings,json=expectedSettings,proto3" json:"expected_settings,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AdminRequest) Reset() {
@@ -153,10 +159,10 @@ func (x *AdminRequest) GetCreateIndex() *Index {
 	return nil
 }
 
-func (x *AdminRequest) GetDeleteIndex() string {
+func (x *AdminRequest) GetDeleteIndexWithoutFencing() string {
 	if x != nil {
-		if x, ok := x.Operation.(*AdminRequest_DeleteIndex); ok {
-			return x.DeleteIndex
+		if x, ok := x.Operation.(*AdminRequest_DeleteIndexWithoutFencing); ok {
+			return x.DeleteIndexWithoutFencing
 		}
 	}
 	return ""
@@ -279,6 +285,22 @@ func (x *AdminRequest) GetGetStateVersion() bool {
 	return false
 }
 
+func (x *AdminRequest) GetDeleteIndex() string {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_DeleteIndex); ok {
+			return x.DeleteIndex
+		}
+	}
+	return ""
+}
+
+func (x *AdminRequest) GetExpectedSettings() *IndexSettings {
+	if x != nil {
+		return x.ExpectedSettings
+	}
+	return nil
+}
+
 type isAdminRequest_Operation interface {
 	isAdminRequest_Operation()
 }
@@ -288,9 +310,9 @@ type AdminRequest_CreateIndex struct {
 	CreateIndex *Index `protobuf:"bytes,2,opt,name=create_index,json=createIndex,proto3,oneof"`
 }
 
-type AdminRequest_DeleteIndex struct {
-	// An index's uuid.
-	DeleteIndex string `protobuf:"bytes,3,opt,name=delete_index,json=deleteIndex,proto3,oneof"`
+type AdminRequest_DeleteIndexWithoutFencing struct {
+	// An index's uuid. Only Raft entries of earlier versions have it, and they must replay unchanged.
+	DeleteIndexWithoutFencing string `protobuf:"bytes,3,opt,name=delete_index_without_fencing,json=deleteIndexWithoutFencing,proto3,oneof"`
 }
 
 type AdminRequest_UpdateIndex struct {
@@ -350,9 +372,14 @@ type AdminRequest_GetStateVersion struct {
 	GetStateVersion bool `protobuf:"varint,16,opt,name=get_state_version,json=getStateVersion,proto3,oneof"`
 }
 
+type AdminRequest_DeleteIndex struct {
+	// An index's uuid. It starts the deletion, which the leader completes.
+	DeleteIndex string `protobuf:"bytes,17,opt,name=delete_index,json=deleteIndex,proto3,oneof"`
+}
+
 func (*AdminRequest_CreateIndex) isAdminRequest_Operation() {}
 
-func (*AdminRequest_DeleteIndex) isAdminRequest_Operation() {}
+func (*AdminRequest_DeleteIndexWithoutFencing) isAdminRequest_Operation() {}
 
 func (*AdminRequest_UpdateIndex) isAdminRequest_Operation() {}
 
@@ -379,6 +406,8 @@ func (*AdminRequest_RemoveController) isAdminRequest_Operation() {}
 func (*AdminRequest_GetStatus) isAdminRequest_Operation() {}
 
 func (*AdminRequest_GetStateVersion) isAdminRequest_Operation() {}
+
+func (*AdminRequest_DeleteIndex) isAdminRequest_Operation() {}
 
 // ClusterSettings sets each named setting. An empty value deletes it.
 type ClusterSettings struct {
@@ -823,12 +852,10 @@ type AdminResponse struct {
 	Error       AdminError             `protobuf:"varint,1,opt,name=error,proto3,enum=syncset.AdminError" json:"error,omitempty"`
 	ErrorReason string                 `protobuf:"bytes,2,opt,name=error_reason,json=errorReason,proto3" json:"error_reason,omitempty"`
 	// A state version that includes the operation.
-	StateVersion uint64              `protobuf:"varint,3,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
-	Status       *ControlPlaneStatus `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
-	// As in ChangeResult.
-	ConfigVersionSum uint64 `protobuf:"varint,5,opt,name=config_version_sum,json=configVersionSum,proto3" json:"config_version_sum,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	StateVersion  uint64              `protobuf:"varint,3,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	Status        *ControlPlaneStatus `protobuf:"bytes,4,opt,name=status,proto3" json:"status,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AdminResponse) Reset() {
@@ -889,23 +916,16 @@ func (x *AdminResponse) GetStatus() *ControlPlaneStatus {
 	return nil
 }
 
-func (x *AdminResponse) GetConfigVersionSum() uint64 {
-	if x != nil {
-		return x.ConfigVersionSum
-	}
-	return 0
-}
-
 var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\asyncset\x1a\rsession.proto\x1a\vstate.proto\"\xaa\x06\n" +
+	"\vadmin.proto\x12\asyncset\x1a\rsession.proto\x1a\vstate.proto\"\xb2\a\n" +
 	"\fAdminRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x123\n" +
-	"\fcreate_index\x18\x02 \x01(\v2\x0e.syncset.IndexH\x00R\vcreateIndex\x12#\n" +
-	"\fdelete_index\x18\x03 \x01(\tH\x00R\vdeleteIndex\x123\n" +
+	"\fcreate_index\x18\x02 \x01(\v2\x0e.syncset.IndexH\x00R\vcreateIndex\x12A\n" +
+	"\x1cdelete_index_without_fencing\x18\x03 \x01(\tH\x00R\x19deleteIndexWithoutFencing\x123\n" +
 	"\fupdate_index\x18\x04 \x01(\v2\x0e.syncset.IndexH\x00R\vupdateIndex\x126\n" +
 	"\fput_template\x18\x05 \x01(\v2\x11.syncset.TemplateH\x00R\vputTemplate\x12)\n" +
 	"\x0fdelete_template\x18\x06 \x01(\tH\x00R\x0edeleteTemplate\x12L\n" +
@@ -923,7 +943,9 @@ const file_admin_proto_rawDesc = "" +
 	"\x11remove_controller\x18\x0e \x01(\tH\x00R\x10removeController\x12\x1f\n" +
 	"\n" +
 	"get_status\x18\x0f \x01(\bH\x00R\tgetStatus\x12,\n" +
-	"\x11get_state_version\x18\x10 \x01(\bH\x00R\x0fgetStateVersionB\v\n" +
+	"\x11get_state_version\x18\x10 \x01(\bH\x00R\x0fgetStateVersion\x12#\n" +
+	"\fdelete_index\x18\x11 \x01(\tH\x00R\vdeleteIndex\x12C\n" +
+	"\x11expected_settings\x18\x12 \x01(\v2\x16.syncset.IndexSettingsR\x10expectedSettingsB\v\n" +
 	"\toperation\"\x8a\x01\n" +
 	"\x0fClusterSettings\x12<\n" +
 	"\x06values\x18\x01 \x03(\v2$.syncset.ClusterSettings.ValuesEntryR\x06values\x1a9\n" +
@@ -961,19 +983,19 @@ const file_admin_proto_rawDesc = "" +
 	"\x0funhealthy_nodes\x18\x04 \x03(\v2/.syncset.ControlPlaneStatus.UnhealthyNodesEntryR\x0eunhealthyNodes\x1aV\n" +
 	"\x13UnhealthyNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.syncset.NodeHealthR\x05value:\x028\x01\"\xe5\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.syncset.NodeHealthR\x05value:\x028\x01\"\xbd\x01\n" +
 	"\rAdminResponse\x12)\n" +
 	"\x05error\x18\x01 \x01(\x0e2\x13.syncset.AdminErrorR\x05error\x12!\n" +
 	"\ferror_reason\x18\x02 \x01(\tR\verrorReason\x12#\n" +
 	"\rstate_version\x18\x03 \x01(\x04R\fstateVersion\x123\n" +
-	"\x06status\x18\x04 \x01(\v2\x1b.syncset.ControlPlaneStatusR\x06status\x12,\n" +
-	"\x12config_version_sum\x18\x05 \x01(\x04R\x10configVersionSum*v\n" +
+	"\x06status\x18\x04 \x01(\v2\x1b.syncset.ControlPlaneStatusR\x06statusJ\x04\b\x05\x10\x06*\x90\x01\n" +
 	"\n" +
 	"AdminError\x12\x14\n" +
 	"\x10ADMIN_ERROR_NONE\x10\x00\x12\x1e\n" +
 	"\x1aADMIN_ERROR_ALREADY_EXISTS\x10\x01\x12\x19\n" +
 	"\x15ADMIN_ERROR_NOT_FOUND\x10\x02\x12\x17\n" +
-	"\x13ADMIN_ERROR_INVALID\x10\x03B Z\x1esyncset/internal/core/protocolb\x06proto3"
+	"\x13ADMIN_ERROR_INVALID\x10\x03\x12\x18\n" +
+	"\x14ADMIN_ERROR_CONFLICT\x10\x04B Z\x1esyncset/internal/core/protocolb\x06proto3"
 
 var (
 	file_admin_proto_rawDescOnce sync.Once
@@ -1005,7 +1027,8 @@ var file_admin_proto_goTypes = []any{
 	(*Index)(nil),              // 12: syncset.Index
 	(*Template)(nil),           // 13: syncset.Template
 	(*User)(nil),               // 14: syncset.User
-	(*NodeHealth)(nil),         // 15: syncset.NodeHealth
+	(*IndexSettings)(nil),      // 15: syncset.IndexSettings
+	(*NodeHealth)(nil),         // 16: syncset.NodeHealth
 }
 var file_admin_proto_depIdxs = []int32{
 	12, // 0: syncset.AdminRequest.create_index:type_name -> syncset.Index
@@ -1016,19 +1039,20 @@ var file_admin_proto_depIdxs = []int32{
 	3,  // 5: syncset.AdminRequest.drain_node:type_name -> syncset.NodeDrain
 	4,  // 6: syncset.AdminRequest.accept_data_loss:type_name -> syncset.DataLossAcceptance
 	5,  // 7: syncset.AdminRequest.add_controller:type_name -> syncset.ControllerInfo
-	10, // 8: syncset.ClusterSettings.values:type_name -> syncset.ClusterSettings.ValuesEntry
-	5,  // 9: syncset.ControlPlaneStatus.controllers:type_name -> syncset.ControllerInfo
-	6,  // 10: syncset.ControlPlaneStatus.waits:type_name -> syncset.ShardWait
-	7,  // 11: syncset.ControlPlaneStatus.events:type_name -> syncset.ClusterEvent
-	11, // 12: syncset.ControlPlaneStatus.unhealthy_nodes:type_name -> syncset.ControlPlaneStatus.UnhealthyNodesEntry
-	0,  // 13: syncset.AdminResponse.error:type_name -> syncset.AdminError
-	8,  // 14: syncset.AdminResponse.status:type_name -> syncset.ControlPlaneStatus
-	15, // 15: syncset.ControlPlaneStatus.UnhealthyNodesEntry.value:type_name -> syncset.NodeHealth
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	15, // 8: syncset.AdminRequest.expected_settings:type_name -> syncset.IndexSettings
+	10, // 9: syncset.ClusterSettings.values:type_name -> syncset.ClusterSettings.ValuesEntry
+	5,  // 10: syncset.ControlPlaneStatus.controllers:type_name -> syncset.ControllerInfo
+	6,  // 11: syncset.ControlPlaneStatus.waits:type_name -> syncset.ShardWait
+	7,  // 12: syncset.ControlPlaneStatus.events:type_name -> syncset.ClusterEvent
+	11, // 13: syncset.ControlPlaneStatus.unhealthy_nodes:type_name -> syncset.ControlPlaneStatus.UnhealthyNodesEntry
+	0,  // 14: syncset.AdminResponse.error:type_name -> syncset.AdminError
+	8,  // 15: syncset.AdminResponse.status:type_name -> syncset.ControlPlaneStatus
+	16, // 16: syncset.ControlPlaneStatus.UnhealthyNodesEntry.value:type_name -> syncset.NodeHealth
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -1040,7 +1064,7 @@ func file_admin_proto_init() {
 	file_state_proto_init()
 	file_admin_proto_msgTypes[0].OneofWrappers = []any{
 		(*AdminRequest_CreateIndex)(nil),
-		(*AdminRequest_DeleteIndex)(nil),
+		(*AdminRequest_DeleteIndexWithoutFencing)(nil),
 		(*AdminRequest_UpdateIndex)(nil),
 		(*AdminRequest_PutTemplate)(nil),
 		(*AdminRequest_DeleteTemplate)(nil),
@@ -1054,6 +1078,7 @@ func file_admin_proto_init() {
 		(*AdminRequest_RemoveController)(nil),
 		(*AdminRequest_GetStatus)(nil),
 		(*AdminRequest_GetStateVersion)(nil),
+		(*AdminRequest_DeleteIndex)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -23,8 +23,9 @@ func buildSampleFrame() *Frame {
 		},
 		AttemptReplies: []AttemptReply{{
 			1, 2, AttemptOverloaded, true, []WriteResult{{OutcomeNoop, 3, Position{4, 5}, 6, []byte("c")}},
-			ReadResult{OutcomeOK, 7, []Document{{key, Position{8, 9}, 10, true, true, []byte("d")}, {}}, 0},
+			ReadResult{OutcomeOK, 7, []Document{{key, Position{8, 9}, 10, true, true, []byte("d")}, {}}},
 		}},
+		CatalogProbes: []CatalogProbe{{true, 1, 2, 3}},
 	}
 }
 
@@ -40,6 +41,9 @@ func encodeFrame(frame *Frame) (encoded []byte) {
 	}
 	for i := range frame.AttemptReplies {
 		encoded = frame.AttemptReplies[i].AppendTo(encoded)
+	}
+	for i := range frame.CatalogProbes {
+		encoded = frame.CatalogProbes[i].AppendTo(encoded)
 	}
 	return encoded
 }

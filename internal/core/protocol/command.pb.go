@@ -80,6 +80,9 @@ type Change struct {
 	//	*Change_ReportDamage
 	//	*Change_Admin
 	//	*Change_DeleteReplacedNode
+	//	*Change_AdvanceDeletion
+	//	*Change_StartWitnessEpoch
+	//	*Change_ConfirmWitnessEpoch
 	Operation     isChange_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -203,6 +206,33 @@ func (x *Change) GetDeleteReplacedNode() uint64 {
 	return 0
 }
 
+func (x *Change) GetAdvanceDeletion() *DeletionProgress {
+	if x != nil {
+		if x, ok := x.Operation.(*Change_AdvanceDeletion); ok {
+			return x.AdvanceDeletion
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetStartWitnessEpoch() *WitnessLayout {
+	if x != nil {
+		if x, ok := x.Operation.(*Change_StartWitnessEpoch); ok {
+			return x.StartWitnessEpoch
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetConfirmWitnessEpoch() uint64 {
+	if x != nil {
+		if x, ok := x.Operation.(*Change_ConfirmWitnessEpoch); ok {
+			return x.ConfirmWitnessEpoch
+		}
+	}
+	return 0
+}
+
 type isChange_Operation interface {
 	isChange_Operation()
 }
@@ -246,6 +276,20 @@ type Change_DeleteReplacedNode struct {
 	DeleteReplacedNode uint64 `protobuf:"varint,9,opt,name=delete_replaced_node,json=deleteReplacedNode,proto3,oneof"`
 }
 
+type Change_AdvanceDeletion struct {
+	AdvanceDeletion *DeletionProgress `protobuf:"bytes,10,opt,name=advance_deletion,json=advanceDeletion,proto3,oneof"`
+}
+
+type Change_StartWitnessEpoch struct {
+	// The next epoch and its groups. The current layout must have no previous_groups.
+	StartWitnessEpoch *WitnessLayout `protobuf:"bytes,11,opt,name=start_witness_epoch,json=startWitnessEpoch,proto3,oneof"`
+}
+
+type Change_ConfirmWitnessEpoch struct {
+	// The epoch whose previous_groups are no longer needed.
+	ConfirmWitnessEpoch uint64 `protobuf:"varint,12,opt,name=confirm_witness_epoch,json=confirmWitnessEpoch,proto3,oneof"`
+}
+
 func (*Change_CreateCluster) isChange_Operation() {}
 
 func (*Change_RegisterNode) isChange_Operation() {}
@@ -264,6 +308,66 @@ func (*Change_Admin) isChange_Operation() {}
 
 func (*Change_DeleteReplacedNode) isChange_Operation() {}
 
+func (*Change_AdvanceDeletion) isChange_Operation() {}
+
+func (*Change_StartWitnessEpoch) isChange_Operation() {}
+
+func (*Change_ConfirmWitnessEpoch) isChange_Operation() {}
+
+// DeletionProgress lists deleted shards that can no longer serve. The last one removes the index.
+type DeletionProgress struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	IndexUuid string                 `protobuf:"bytes,1,opt,name=index_uuid,json=indexUuid,proto3" json:"index_uuid,omitempty"`
+	// In increasing order.
+	FencedShardIds []uint64 `protobuf:"varint,2,rep,packed,name=fenced_shard_ids,json=fencedShardIds,proto3" json:"fenced_shard_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *DeletionProgress) Reset() {
+	*x = DeletionProgress{}
+	mi := &file_command_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeletionProgress) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeletionProgress) ProtoMessage() {}
+
+func (x *DeletionProgress) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeletionProgress.ProtoReflect.Descriptor instead.
+func (*DeletionProgress) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DeletionProgress) GetIndexUuid() string {
+	if x != nil {
+		return x.IndexUuid
+	}
+	return ""
+}
+
+func (x *DeletionProgress) GetFencedShardIds() []uint64 {
+	if x != nil {
+		return x.FencedShardIds
+	}
+	return nil
+}
+
 // Liveness is conditional on the node's incarnation.
 type Liveness struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -276,7 +380,7 @@ type Liveness struct {
 
 func (x *Liveness) Reset() {
 	*x = Liveness{}
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -288,7 +392,7 @@ func (x *Liveness) String() string {
 func (*Liveness) ProtoMessage() {}
 
 func (x *Liveness) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -301,7 +405,7 @@ func (x *Liveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Liveness.ProtoReflect.Descriptor instead.
 func (*Liveness) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{2}
+	return file_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Liveness) GetNodeId() uint64 {
@@ -340,7 +444,7 @@ type Promotion struct {
 
 func (x *Promotion) Reset() {
 	*x = Promotion{}
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -352,7 +456,7 @@ func (x *Promotion) String() string {
 func (*Promotion) ProtoMessage() {}
 
 func (x *Promotion) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -365,7 +469,7 @@ func (x *Promotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
 func (*Promotion) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{3}
+	return file_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Promotion) GetShardId() uint64 {
@@ -419,7 +523,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -431,7 +535,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -444,7 +548,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{4}
+	return file_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Placement) GetShardId() uint64 {
@@ -502,17 +606,14 @@ type ChangeResult struct {
 	Error       AdminError `protobuf:"varint,1,opt,name=error,proto3,enum=syncset.AdminError" json:"error,omitempty"`
 	ErrorReason string     `protobuf:"bytes,2,opt,name=error_reason,json=errorReason,proto3" json:"error_reason,omitempty"`
 	// For a registration, the node's incarnation.
-	Incarnation uint64 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// For an index deletion, the sum of its shards' last config_versions. Each version only increases,
-	// so an equal sum in an earlier state proves that this state had the last configurations.
-	ConfigVersionSum uint64 `protobuf:"varint,4,opt,name=config_version_sum,json=configVersionSum,proto3" json:"config_version_sum,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	Incarnation   uint64 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeResult) Reset() {
 	*x = ChangeResult{}
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +625,7 @@ func (x *ChangeResult) String() string {
 func (*ChangeResult) ProtoMessage() {}
 
 func (x *ChangeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +638,7 @@ func (x *ChangeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResult.ProtoReflect.Descriptor instead.
 func (*ChangeResult) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{5}
+	return file_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ChangeResult) GetError() AdminError {
@@ -561,13 +662,6 @@ func (x *ChangeResult) GetIncarnation() uint64 {
 	return 0
 }
 
-func (x *ChangeResult) GetConfigVersionSum() uint64 {
-	if x != nil {
-		return x.ConfigVersionSum
-	}
-	return 0
-}
-
 // AdminOutcome is the stored result of a recent AdminRequest.
 type AdminOutcome struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -579,7 +673,7 @@ type AdminOutcome struct {
 
 func (x *AdminOutcome) Reset() {
 	*x = AdminOutcome{}
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +685,7 @@ func (x *AdminOutcome) String() string {
 func (*AdminOutcome) ProtoMessage() {}
 
 func (x *AdminOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +698,7 @@ func (x *AdminOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminOutcome.ProtoReflect.Descriptor instead.
 func (*AdminOutcome) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{6}
+	return file_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AdminOutcome) GetRequestId() uint64 {
@@ -647,13 +741,15 @@ type StateDelta struct {
 	// Appended to the state's bounded lists.
 	AdminOutcomes  []*AdminOutcome `protobuf:"bytes,20,rep,name=admin_outcomes,json=adminOutcomes,proto3" json:"admin_outcomes,omitempty"`
 	RemovedNodeIds []uint64        `protobuf:"varint,21,rep,packed,name=removed_node_ids,json=removedNodeIds,proto3" json:"removed_node_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Absent if it is unchanged.
+	Witnesses     *WitnessLayout `protobuf:"bytes,22,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StateDelta) Reset() {
 	*x = StateDelta{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +761,7 @@ func (x *StateDelta) String() string {
 func (*StateDelta) ProtoMessage() {}
 
 func (x *StateDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +774,7 @@ func (x *StateDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateDelta.ProtoReflect.Descriptor instead.
 func (*StateDelta) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *StateDelta) GetFormatVersion() uint32 {
@@ -828,6 +924,13 @@ func (x *StateDelta) GetRemovedNodeIds() []uint64 {
 	return nil
 }
 
+func (x *StateDelta) GetWitnesses() *WitnessLayout {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
 type Setting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -838,7 +941,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -850,7 +953,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -863,7 +966,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Setting) GetName() string {
@@ -886,7 +989,7 @@ const file_command_proto_rawDesc = "" +
 	"\n" +
 	"\rcommand.proto\x12\asyncset\x1a\vadmin.proto\x1a\rsession.proto\x1a\vstate.proto\"4\n" +
 	"\aCommand\x12)\n" +
-	"\achanges\x18\x01 \x03(\v2\x0f.syncset.ChangeR\achanges\"\xe4\x03\n" +
+	"\achanges\x18\x01 \x03(\v2\x0f.syncset.ChangeR\achanges\"\xac\x05\n" +
 	"\x06Change\x12'\n" +
 	"\x0ecreate_cluster\x18\x01 \x01(\tH\x00R\rcreateCluster\x124\n" +
 	"\rregister_node\x18\x02 \x01(\v2\r.syncset.NodeH\x00R\fregisterNode\x126\n" +
@@ -896,8 +999,16 @@ const file_command_proto_rawDesc = "" +
 	"\x05place\x18\x06 \x01(\v2\x12.syncset.PlacementH\x00R\x05place\x12<\n" +
 	"\rreport_damage\x18\a \x01(\v2\x15.syncset.DamageReportH\x00R\freportDamage\x12-\n" +
 	"\x05admin\x18\b \x01(\v2\x15.syncset.AdminRequestH\x00R\x05admin\x122\n" +
-	"\x14delete_replaced_node\x18\t \x01(\x04H\x00R\x12deleteReplacedNodeB\v\n" +
-	"\toperation\"`\n" +
+	"\x14delete_replaced_node\x18\t \x01(\x04H\x00R\x12deleteReplacedNode\x12F\n" +
+	"\x10advance_deletion\x18\n" +
+	" \x01(\v2\x19.syncset.DeletionProgressH\x00R\x0fadvanceDeletion\x12H\n" +
+	"\x13start_witness_epoch\x18\v \x01(\v2\x16.syncset.WitnessLayoutH\x00R\x11startWitnessEpoch\x124\n" +
+	"\x15confirm_witness_epoch\x18\f \x01(\x04H\x00R\x13confirmWitnessEpochB\v\n" +
+	"\toperation\"[\n" +
+	"\x10DeletionProgress\x12\x1d\n" +
+	"\n" +
+	"index_uuid\x18\x01 \x01(\tR\tindexUuid\x12(\n" +
+	"\x10fenced_shard_ids\x18\x02 \x03(\x04R\x0efencedShardIds\"`\n" +
 	"\bLiveness\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x19\n" +
@@ -914,16 +1025,15 @@ const file_command_proto_rawDesc = "" +
 	"\x0eadded_node_ids\x18\x04 \x03(\x04R\faddedNodeIds\x12&\n" +
 	"\x0ffailed_copy_ids\x18\x05 \x03(\x04R\rfailedCopyIds\x12(\n" +
 	"\x10dropped_copy_ids\x18\x06 \x03(\x04R\x0edroppedCopyIds\x12*\n" +
-	"\x11successor_copy_id\x18\a \x01(\x04R\x0fsuccessorCopyId\"\xac\x01\n" +
+	"\x11successor_copy_id\x18\a \x01(\x04R\x0fsuccessorCopyId\"\x84\x01\n" +
 	"\fChangeResult\x12)\n" +
 	"\x05error\x18\x01 \x01(\x0e2\x13.syncset.AdminErrorR\x05error\x12!\n" +
 	"\ferror_reason\x18\x02 \x01(\tR\verrorReason\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12,\n" +
-	"\x12config_version_sum\x18\x04 \x01(\x04R\x10configVersionSum\"\\\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnationJ\x04\b\x04\x10\x05\"\\\n" +
 	"\fAdminOutcome\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12-\n" +
-	"\x06result\x18\x02 \x01(\v2\x15.syncset.ChangeResultR\x06result\"\x81\a\n" +
+	"\x06result\x18\x02 \x01(\v2\x15.syncset.ChangeResultR\x06result\"\xb7\a\n" +
 	"\n" +
 	"StateDelta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -949,7 +1059,8 @@ const file_command_proto_rawDesc = "" +
 	"\bsettings\x18\x12 \x03(\v2\x10.syncset.SettingR\bsettings\x122\n" +
 	"\x15deleted_setting_names\x18\x13 \x03(\tR\x13deletedSettingNames\x12<\n" +
 	"\x0eadmin_outcomes\x18\x14 \x03(\v2\x15.syncset.AdminOutcomeR\radminOutcomes\x12(\n" +
-	"\x10removed_node_ids\x18\x15 \x03(\x04R\x0eremovedNodeIds\"3\n" +
+	"\x10removed_node_ids\x18\x15 \x03(\x04R\x0eremovedNodeIds\x124\n" +
+	"\twitnesses\x18\x16 \x01(\v2\x16.syncset.WitnessLayoutR\twitnesses\"3\n" +
 	"\aSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05valueB Z\x1esyncset/internal/core/protocolb\x06proto3"
@@ -966,52 +1077,57 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_command_proto_goTypes = []any{
-	(*Command)(nil),      // 0: syncset.Command
-	(*Change)(nil),       // 1: syncset.Change
-	(*Liveness)(nil),     // 2: syncset.Liveness
-	(*Promotion)(nil),    // 3: syncset.Promotion
-	(*Placement)(nil),    // 4: syncset.Placement
-	(*ChangeResult)(nil), // 5: syncset.ChangeResult
-	(*AdminOutcome)(nil), // 6: syncset.AdminOutcome
-	(*StateDelta)(nil),   // 7: syncset.StateDelta
-	(*Setting)(nil),      // 8: syncset.Setting
-	(*Node)(nil),         // 9: syncset.Node
-	(*ShardChange)(nil),  // 10: syncset.ShardChange
-	(*DamageReport)(nil), // 11: syncset.DamageReport
-	(*AdminRequest)(nil), // 12: syncset.AdminRequest
-	(*SealReply)(nil),    // 13: syncset.SealReply
-	(AdminError)(0),      // 14: syncset.AdminError
-	(*Index)(nil),        // 15: syncset.Index
-	(*Shard)(nil),        // 16: syncset.Shard
-	(*Template)(nil),     // 17: syncset.Template
-	(*User)(nil),         // 18: syncset.User
+	(*Command)(nil),          // 0: syncset.Command
+	(*Change)(nil),           // 1: syncset.Change
+	(*DeletionProgress)(nil), // 2: syncset.DeletionProgress
+	(*Liveness)(nil),         // 3: syncset.Liveness
+	(*Promotion)(nil),        // 4: syncset.Promotion
+	(*Placement)(nil),        // 5: syncset.Placement
+	(*ChangeResult)(nil),     // 6: syncset.ChangeResult
+	(*AdminOutcome)(nil),     // 7: syncset.AdminOutcome
+	(*StateDelta)(nil),       // 8: syncset.StateDelta
+	(*Setting)(nil),          // 9: syncset.Setting
+	(*Node)(nil),             // 10: syncset.Node
+	(*ShardChange)(nil),      // 11: syncset.ShardChange
+	(*DamageReport)(nil),     // 12: syncset.DamageReport
+	(*AdminRequest)(nil),     // 13: syncset.AdminRequest
+	(*WitnessLayout)(nil),    // 14: syncset.WitnessLayout
+	(*SealReply)(nil),        // 15: syncset.SealReply
+	(AdminError)(0),          // 16: syncset.AdminError
+	(*Index)(nil),            // 17: syncset.Index
+	(*Shard)(nil),            // 18: syncset.Shard
+	(*Template)(nil),         // 19: syncset.Template
+	(*User)(nil),             // 20: syncset.User
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: syncset.Command.changes:type_name -> syncset.Change
-	9,  // 1: syncset.Change.register_node:type_name -> syncset.Node
-	2,  // 2: syncset.Change.set_liveness:type_name -> syncset.Liveness
-	10, // 3: syncset.Change.change_shard:type_name -> syncset.ShardChange
-	3,  // 4: syncset.Change.promote:type_name -> syncset.Promotion
-	4,  // 5: syncset.Change.place:type_name -> syncset.Placement
-	11, // 6: syncset.Change.report_damage:type_name -> syncset.DamageReport
-	12, // 7: syncset.Change.admin:type_name -> syncset.AdminRequest
-	13, // 8: syncset.Promotion.replies:type_name -> syncset.SealReply
-	14, // 9: syncset.ChangeResult.error:type_name -> syncset.AdminError
-	5,  // 10: syncset.AdminOutcome.result:type_name -> syncset.ChangeResult
-	9,  // 11: syncset.StateDelta.nodes:type_name -> syncset.Node
-	15, // 12: syncset.StateDelta.indices:type_name -> syncset.Index
-	16, // 13: syncset.StateDelta.shards:type_name -> syncset.Shard
-	17, // 14: syncset.StateDelta.templates:type_name -> syncset.Template
-	18, // 15: syncset.StateDelta.users:type_name -> syncset.User
-	8,  // 16: syncset.StateDelta.settings:type_name -> syncset.Setting
-	6,  // 17: syncset.StateDelta.admin_outcomes:type_name -> syncset.AdminOutcome
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	10, // 1: syncset.Change.register_node:type_name -> syncset.Node
+	3,  // 2: syncset.Change.set_liveness:type_name -> syncset.Liveness
+	11, // 3: syncset.Change.change_shard:type_name -> syncset.ShardChange
+	4,  // 4: syncset.Change.promote:type_name -> syncset.Promotion
+	5,  // 5: syncset.Change.place:type_name -> syncset.Placement
+	12, // 6: syncset.Change.report_damage:type_name -> syncset.DamageReport
+	13, // 7: syncset.Change.admin:type_name -> syncset.AdminRequest
+	2,  // 8: syncset.Change.advance_deletion:type_name -> syncset.DeletionProgress
+	14, // 9: syncset.Change.start_witness_epoch:type_name -> syncset.WitnessLayout
+	15, // 10: syncset.Promotion.replies:type_name -> syncset.SealReply
+	16, // 11: syncset.ChangeResult.error:type_name -> syncset.AdminError
+	6,  // 12: syncset.AdminOutcome.result:type_name -> syncset.ChangeResult
+	10, // 13: syncset.StateDelta.nodes:type_name -> syncset.Node
+	17, // 14: syncset.StateDelta.indices:type_name -> syncset.Index
+	18, // 15: syncset.StateDelta.shards:type_name -> syncset.Shard
+	19, // 16: syncset.StateDelta.templates:type_name -> syncset.Template
+	20, // 17: syncset.StateDelta.users:type_name -> syncset.User
+	9,  // 18: syncset.StateDelta.settings:type_name -> syncset.Setting
+	7,  // 19: syncset.StateDelta.admin_outcomes:type_name -> syncset.AdminOutcome
+	14, // 20: syncset.StateDelta.witnesses:type_name -> syncset.WitnessLayout
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -1032,6 +1148,9 @@ func file_command_proto_init() {
 		(*Change_ReportDamage)(nil),
 		(*Change_Admin)(nil),
 		(*Change_DeleteReplacedNode)(nil),
+		(*Change_AdvanceDeletion)(nil),
+		(*Change_StartWitnessEpoch)(nil),
+		(*Change_ConfirmWitnessEpoch)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1039,7 +1158,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,6 +6,7 @@ const (
 	tagAppendReply
 	tagAttempt
 	tagAttemptReply
+	tagCatalogProbe
 	tagCount
 )
 
@@ -23,6 +24,7 @@ type Frame struct {
 	AppendReplies  []AppendReply
 	Attempts       []Attempt
 	AttemptReplies []AttemptReply
+	CatalogProbes  []CatalogProbe
 
 	// entries backs Append.Entries.
 	entries []Entry
@@ -33,7 +35,7 @@ type Frame struct {
 func (f *Frame) Decode(encoded []byte) error {
 	f.Appends, f.AppendReplies = clearSlice(f.Appends), clearSlice(f.AppendReplies)
 	f.Attempts, f.AttemptReplies = clearSlice(f.Attempts), clearSlice(f.AttemptReplies)
-	f.entries = clearSlice(f.entries)
+	f.CatalogProbes, f.entries = f.CatalogProbes[:0], clearSlice(f.entries)
 	input := decoder{remaining: encoded}
 	for len(input.remaining) > 0 {
 		switch input.readByte(tagCount) {
@@ -49,6 +51,8 @@ func (f *Frame) Decode(encoded []byte) error {
 			f.Attempts = append(f.Attempts, input.readAttempt())
 		case tagAttemptReply:
 			f.AttemptReplies = append(f.AttemptReplies, input.readAttemptReply())
+		case tagCatalogProbe:
+			f.CatalogProbes = append(f.CatalogProbes, input.readCatalogProbe())
 		}
 	}
 	return input.getError()
@@ -162,7 +166,7 @@ func (m *AttemptReply) AppendTo(frame []byte) []byte {
 		frame = appendText(appendUvarints(frame, result.Term, result.SeqNo, result.Version), result.Source)
 	}
 	frame = append(frame, byte(m.ReadResult.Outcome))
-	frame = appendUvarints(frame, m.ReadResult.TotalCount, m.ReadResult.LastShardID, uint64(len(m.ReadResult.Documents)))
+	frame = appendUvarints(frame, m.ReadResult.TotalCount, uint64(len(m.ReadResult.Documents)))
 	for i := range m.ReadResult.Documents {
 		document := &m.ReadResult.Documents[i]
 		frame = append(frame, encodeBool(document.IsLive), encodeBool(document.HasRouting))
@@ -178,7 +182,7 @@ func (d *decoder) readAttemptReply() AttemptReply {
 		Origin: d.readUvarint(), Number: d.readUvarint(),
 		WriteResults: readSlice(d, minEncodedResultSize, (*decoder).readWriteResult),
 		ReadResult: ReadResult{
-			Outcome: Outcome(d.readByte(int(outcomeCount))), TotalCount: d.readUvarint(), LastShardID: d.readUvarint(),
+			Outcome: Outcome(d.readByte(int(outcomeCount))), TotalCount: d.readUvarint(),
 			Documents: readSlice(d, minEncodedDocumentSize, (*decoder).readDocument),
 		},
 	}

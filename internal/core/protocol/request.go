@@ -153,9 +153,6 @@ type ReadResult struct {
 	Outcome    Outcome
 	TotalCount uint64
 	Documents  []Document
-	// LastShardID is the highest shard id in the answering node's cluster state. It tells the
-	// requesting node whether an index exists that it has not heard of.
-	LastShardID ShardID
 }
 
 // Request is the part of a client request that concerns one shard: either Writes or Read.

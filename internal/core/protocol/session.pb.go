@@ -374,6 +374,8 @@ type NodeMessage struct {
 	BarrierId uint64 `protobuf:"varint,4,opt,name=barrier_id,json=barrierId,proto3" json:"barrier_id,omitempty"`
 	// Nodes that have left forwarded requests unanswered.
 	UnresponsiveNodeIds []uint64 `protobuf:"varint,5,rep,packed,name=unresponsive_node_ids,json=unresponsiveNodeIds,proto3" json:"unresponsive_node_ids,omitempty"`
+	// If not zero, a state version that the node's copies have applied.
+	AppliedStateVersion uint64 `protobuf:"varint,6,opt,name=applied_state_version,json=appliedStateVersion,proto3" json:"applied_state_version,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -443,6 +445,13 @@ func (x *NodeMessage) GetUnresponsiveNodeIds() []uint64 {
 	return nil
 }
 
+func (x *NodeMessage) GetAppliedStateVersion() uint64 {
+	if x != nil {
+		return x.AppliedStateVersion
+	}
+	return 0
+}
+
 type ControllerMessage struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Seals               []*Seal                `protobuf:"bytes,1,rep,name=seals,proto3" json:"seals,omitempty"`
@@ -451,6 +460,8 @@ type ControllerMessage struct {
 	// Asks each primary to contact its members. An idle primary cannot otherwise notice that it is cut
 	// off from all other nodes.
 	RequestsMemberCheck bool `protobuf:"varint,4,opt,name=requests_member_check,json=requestsMemberCheck,proto3" json:"requests_member_check,omitempty"`
+	// If not zero, asks for an applied_state_version that is at least this.
+	AwaitedStateVersion uint64 `protobuf:"varint,5,opt,name=awaited_state_version,json=awaitedStateVersion,proto3" json:"awaited_state_version,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -511,6 +522,13 @@ func (x *ControllerMessage) GetRequestsMemberCheck() bool {
 		return x.RequestsMemberCheck
 	}
 	return false
+}
+
+func (x *ControllerMessage) GetAwaitedStateVersion() uint64 {
+	if x != nil {
+		return x.AwaitedStateVersion
+	}
+	return 0
 }
 
 // NodeHealth accompanies each heartbeat.
@@ -605,20 +623,22 @@ const file_session_proto_rawDesc = "" +
 	"\vlast_seq_no\x18\x06 \x01(\x04R\tlastSeqNo\"B\n" +
 	"\fDamageReport\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x17\n" +
-	"\acopy_id\x18\x02 \x01(\x04R\x06copyId\"\x85\x02\n" +
+	"\acopy_id\x18\x02 \x01(\x04R\x06copyId\"\xb9\x02\n" +
 	"\vNodeMessage\x12.\n" +
 	"\achanges\x18\x01 \x03(\v2\x14.syncset.ShardChangeR\achanges\x125\n" +
 	"\fseal_replies\x18\x02 \x03(\v2\x12.syncset.SealReplyR\vsealReplies\x12<\n" +
 	"\x0edamage_reports\x18\x03 \x03(\v2\x15.syncset.DamageReportR\rdamageReports\x12\x1d\n" +
 	"\n" +
 	"barrier_id\x18\x04 \x01(\x04R\tbarrierId\x122\n" +
-	"\x15unresponsive_node_ids\x18\x05 \x03(\x04R\x13unresponsiveNodeIds\"\xbf\x01\n" +
+	"\x15unresponsive_node_ids\x18\x05 \x03(\x04R\x13unresponsiveNodeIds\x122\n" +
+	"\x15applied_state_version\x18\x06 \x01(\x04R\x13appliedStateVersion\"\xf3\x01\n" +
 	"\x11ControllerMessage\x12#\n" +
 	"\x05seals\x18\x01 \x03(\v2\r.syncset.SealR\x05seals\x12\x1d\n" +
 	"\n" +
 	"barrier_id\x18\x02 \x01(\x04R\tbarrierId\x122\n" +
 	"\x15barrier_state_version\x18\x03 \x01(\x04R\x13barrierStateVersion\x122\n" +
-	"\x15requests_member_check\x18\x04 \x01(\bR\x13requestsMemberCheck\"w\n" +
+	"\x15requests_member_check\x18\x04 \x01(\bR\x13requestsMemberCheck\x122\n" +
+	"\x15awaited_state_version\x18\x05 \x01(\x04R\x13awaitedStateVersion\"w\n" +
 	"\n" +
 	"NodeHealth\x12&\n" +
 	"\x0fis_disk_stalled\x18\x01 \x01(\bR\risDiskStalled\x12 \n" +

@@ -246,8 +246,10 @@ type Index struct {
 	FirstShardId   uint64         `protobuf:"varint,3,opt,name=first_shard_id,json=firstShardId,proto3" json:"first_shard_id,omitempty"`
 	CreationTimeMs int64          `protobuf:"varint,4,opt,name=creation_time_ms,json=creationTimeMs,proto3" json:"creation_time_ms,omitempty"`
 	Settings       *IndexSettings `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set once the index's shards are deleted. Its name stays in use until none of them can serve.
+	Deletion      *IndexDeletion `protobuf:"bytes,6,opt,name=deletion,proto3" json:"deletion,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Index) Reset() {
@@ -315,6 +317,229 @@ func (x *Index) GetSettings() *IndexSettings {
 	return nil
 }
 
+func (x *Index) GetDeletion() *IndexDeletion {
+	if x != nil {
+		return x.Deletion
+	}
+	return nil
+}
+
+type IndexDeletion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The first state version without the shards.
+	StateVersion uint64 `protobuf:"varint,1,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	// In shard id order.
+	UnfencedShards []*UnfencedShard `protobuf:"bytes,2,rep,name=unfenced_shards,json=unfencedShards,proto3" json:"unfenced_shards,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *IndexDeletion) Reset() {
+	*x = IndexDeletion{}
+	mi := &file_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexDeletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexDeletion) ProtoMessage() {}
+
+func (x *IndexDeletion) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexDeletion.ProtoReflect.Descriptor instead.
+func (*IndexDeletion) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *IndexDeletion) GetStateVersion() uint64 {
+	if x != nil {
+		return x.StateVersion
+	}
+	return 0
+}
+
+func (x *IndexDeletion) GetUnfencedShards() []*UnfencedShard {
+	if x != nil {
+		return x.UnfencedShards
+	}
+	return nil
+}
+
+// UnfencedShard is a deleted shard that may still serve, because none of its last members is known to
+// have applied the deletion.
+type UnfencedShard struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	MemberNodeIds []uint64               `protobuf:"varint,2,rep,packed,name=member_node_ids,json=memberNodeIds,proto3" json:"member_node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnfencedShard) Reset() {
+	*x = UnfencedShard{}
+	mi := &file_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnfencedShard) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnfencedShard) ProtoMessage() {}
+
+func (x *UnfencedShard) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnfencedShard.ProtoReflect.Descriptor instead.
+func (*UnfencedShard) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *UnfencedShard) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *UnfencedShard) GetMemberNodeIds() []uint64 {
+	if x != nil {
+		return x.MemberNodeIds
+	}
+	return nil
+}
+
+// WitnessLayout divides nodes into groups. An index is placed only after a write quorum of every group
+// knows it, so a read quorum of any one group proves that a node's list of indices is complete.
+type WitnessLayout struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Raised by each change of groups.
+	Epoch  uint64          `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	Groups []*WitnessGroup `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The groups of epoch - 1, until a write quorum of each has applied this epoch.
+	PreviousGroups []*WitnessGroup `protobuf:"bytes,3,rep,name=previous_groups,json=previousGroups,proto3" json:"previous_groups,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WitnessLayout) Reset() {
+	*x = WitnessLayout{}
+	mi := &file_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessLayout) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessLayout) ProtoMessage() {}
+
+func (x *WitnessLayout) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessLayout.ProtoReflect.Descriptor instead.
+func (*WitnessLayout) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *WitnessLayout) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *WitnessLayout) GetGroups() []*WitnessGroup {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *WitnessLayout) GetPreviousGroups() []*WitnessGroup {
+	if x != nil {
+		return x.PreviousGroups
+	}
+	return nil
+}
+
+type WitnessGroup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeIds       []uint64               `protobuf:"varint,1,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessGroup) Reset() {
+	*x = WitnessGroup{}
+	mi := &file_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessGroup) ProtoMessage() {}
+
+func (x *WitnessGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessGroup.ProtoReflect.Descriptor instead.
+func (*WitnessGroup) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *WitnessGroup) GetNodeIds() []uint64 {
+	if x != nil {
+		return x.NodeIds
+	}
+	return nil
+}
+
 type Copy struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -332,7 +557,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -344,7 +569,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -357,7 +582,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{3}
+	return file_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Copy) GetId() uint64 {
@@ -422,7 +647,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +659,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +672,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{4}
+	return file_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -534,7 +759,7 @@ type Template struct {
 
 func (x *Template) Reset() {
 	*x = Template{}
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +771,7 @@ func (x *Template) String() string {
 func (*Template) ProtoMessage() {}
 
 func (x *Template) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +784,7 @@ func (x *Template) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Template.ProtoReflect.Descriptor instead.
 func (*Template) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{5}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Template) GetName() string {
@@ -601,7 +826,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +838,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +851,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{6}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Grant) GetRole() string {
@@ -654,7 +879,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +891,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +904,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{7}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *User) GetName() string {
@@ -733,13 +958,26 @@ const file_state_proto_rawDesc = "" +
 	"\x0eother_settings\x18\a \x03(\v2).syncset.IndexSettings.OtherSettingsEntryR\rotherSettings\x1a@\n" +
 	"\x12OtherSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xb3\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe7\x01\n" +
 	"\x05Index\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04uuid\x18\x02 \x01(\tR\x04uuid\x12$\n" +
 	"\x0efirst_shard_id\x18\x03 \x01(\x04R\ffirstShardId\x12(\n" +
 	"\x10creation_time_ms\x18\x04 \x01(\x03R\x0ecreationTimeMs\x122\n" +
-	"\bsettings\x18\x05 \x01(\v2\x16.syncset.IndexSettingsR\bsettings\"\x9e\x01\n" +
+	"\bsettings\x18\x05 \x01(\v2\x16.syncset.IndexSettingsR\bsettings\x122\n" +
+	"\bdeletion\x18\x06 \x01(\v2\x16.syncset.IndexDeletionR\bdeletion\"u\n" +
+	"\rIndexDeletion\x12#\n" +
+	"\rstate_version\x18\x01 \x01(\x04R\fstateVersion\x12?\n" +
+	"\x0funfenced_shards\x18\x02 \x03(\v2\x16.syncset.UnfencedShardR\x0eunfencedShards\"G\n" +
+	"\rUnfencedShard\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12&\n" +
+	"\x0fmember_node_ids\x18\x02 \x03(\x04R\rmemberNodeIds\"\x94\x01\n" +
+	"\rWitnessLayout\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12-\n" +
+	"\x06groups\x18\x02 \x03(\v2\x15.syncset.WitnessGroupR\x06groups\x12>\n" +
+	"\x0fprevious_groups\x18\x03 \x03(\v2\x15.syncset.WitnessGroupR\x0epreviousGroups\")\n" +
+	"\fWitnessGroup\x12\x19\n" +
+	"\bnode_ids\x18\x01 \x03(\x04R\anodeIds\"\x9e\x01\n" +
 	"\x04Copy\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x121\n" +
@@ -786,29 +1024,37 @@ func file_state_proto_rawDescGZIP() []byte {
 	return file_state_proto_rawDescData
 }
 
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_state_proto_goTypes = []any{
 	(*Node)(nil),          // 0: syncset.Node
 	(*IndexSettings)(nil), // 1: syncset.IndexSettings
 	(*Index)(nil),         // 2: syncset.Index
-	(*Copy)(nil),          // 3: syncset.Copy
-	(*Shard)(nil),         // 4: syncset.Shard
-	(*Template)(nil),      // 5: syncset.Template
-	(*Grant)(nil),         // 6: syncset.Grant
-	(*User)(nil),          // 7: syncset.User
-	nil,                   // 8: syncset.IndexSettings.OtherSettingsEntry
+	(*IndexDeletion)(nil), // 3: syncset.IndexDeletion
+	(*UnfencedShard)(nil), // 4: syncset.UnfencedShard
+	(*WitnessLayout)(nil), // 5: syncset.WitnessLayout
+	(*WitnessGroup)(nil),  // 6: syncset.WitnessGroup
+	(*Copy)(nil),          // 7: syncset.Copy
+	(*Shard)(nil),         // 8: syncset.Shard
+	(*Template)(nil),      // 9: syncset.Template
+	(*Grant)(nil),         // 10: syncset.Grant
+	(*User)(nil),          // 11: syncset.User
+	nil,                   // 12: syncset.IndexSettings.OtherSettingsEntry
 }
 var file_state_proto_depIdxs = []int32{
-	8, // 0: syncset.IndexSettings.other_settings:type_name -> syncset.IndexSettings.OtherSettingsEntry
-	1, // 1: syncset.Index.settings:type_name -> syncset.IndexSettings
-	3, // 2: syncset.Shard.in_sync:type_name -> syncset.Copy
-	3, // 3: syncset.Shard.recovering:type_name -> syncset.Copy
-	6, // 4: syncset.User.grants:type_name -> syncset.Grant
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	12, // 0: syncset.IndexSettings.other_settings:type_name -> syncset.IndexSettings.OtherSettingsEntry
+	1,  // 1: syncset.Index.settings:type_name -> syncset.IndexSettings
+	3,  // 2: syncset.Index.deletion:type_name -> syncset.IndexDeletion
+	4,  // 3: syncset.IndexDeletion.unfenced_shards:type_name -> syncset.UnfencedShard
+	6,  // 4: syncset.WitnessLayout.groups:type_name -> syncset.WitnessGroup
+	6,  // 5: syncset.WitnessLayout.previous_groups:type_name -> syncset.WitnessGroup
+	7,  // 6: syncset.Shard.in_sync:type_name -> syncset.Copy
+	7,  // 7: syncset.Shard.recovering:type_name -> syncset.Copy
+	10, // 8: syncset.User.grants:type_name -> syncset.Grant
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -822,7 +1068,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

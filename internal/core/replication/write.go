@@ -244,8 +244,15 @@ func (p *primary) acknowledgeCommittedWrites() {
 }
 
 func (p *primary) acknowledgeBatch(batch *writeBatch) {
+	// A requested addition may have committed, and with it a raised min_in_sync_copies.
+	copyCount := uint8(1)
+	for _, f := range p.followers {
+		if f.member != nil || f.addition.stage == stageRequested {
+			copyCount++
+		}
+	}
 	for i := range batch.results {
-		batch.results[i].CopyCount = uint8(len(p.config.InSync))
+		batch.results[i].CopyCount = copyCount
 	}
 	p.releaseSize(batch)
 	p.host.sendAttemptReply(batch.caller, protocol.AttemptReply{Status: protocol.AttemptCompleted, WriteResults: batch.results})

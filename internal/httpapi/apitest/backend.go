@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/core/document"
 	"syncset/internal/core/protocol"
 	"syncset/internal/service"
@@ -27,6 +28,10 @@ type Faults struct {
 	// InterceptExecute, if set, replaces Execute.
 	InterceptExecute   func(requests []protocol.Request) error
 	IsControlPlaneDown bool
+	// IsRecoveryStalled keeps the copies for a raised number_of_replicas from joining.
+	IsRecoveryStalled bool
+	// UnfencedShard is a shard whose members do not confirm its deletion.
+	UnfencedShard protocol.ShardID
 	// DivergentNode reports other checksums than the rest.
 	DivergentNode protocol.NodeID
 }
@@ -89,8 +94,17 @@ func (b *Backend) applyChange(change *protocol.Change) *protocol.ChangeResult {
 	return results[0]
 }
 
-// publishState places new shards first.
+// publishState first fences deleted shards, places new ones and adds missing copies.
 func (b *Backend) publishState() {
+	for _, index := range b.committed.Indices {
+		for _, unfenced := range index.GetDeletion().GetUnfencedShards() {
+			if unfenced.Id != b.faults.UnfencedShard {
+				b.applyChange(&protocol.Change{Operation: &protocol.Change_AdvanceDeletion{
+					AdvanceDeletion: &protocol.DeletionProgress{IndexUuid: index.Uuid, FencedShardIds: []uint64{unfenced.Id}},
+				}})
+			}
+		}
+	}
 	for configuration := range b.committed.IterateShards {
 		if configuration.PrimaryCopyId == 0 {
 			placement := &protocol.Placement{ShardId: configuration.Id, ConfigVersion: configuration.ConfigVersion}
@@ -99,10 +113,23 @@ func (b *Backend) publishState() {
 			}
 			b.applyChange(&protocol.Change{Operation: &protocol.Change_Place{Place: placement}})
 			b.shards[configuration.Id] = &shard{documents: map[protocol.Key]protocol.Document{}}
+		} else if !b.faults.IsRecoveryStalled {
+			b.addMissingCopies(configuration.Id)
 		}
 	}
 	close(b.changed)
 	b.known, b.changed = b.committed, make(chan struct{})
+}
+
+// addMissingCopies adds members until the shard has its index's min_in_sync_copies.
+func (b *Backend) addMissingCopies(id protocol.ShardID) {
+	minimum := b.committed.FindIndexByShard(id).Settings.MinInSyncCopies
+	for node := protocol.NodeID(1); node <= NodeCount && b.committed.GetShard(id).MinInSyncCopies < minimum; node++ {
+		placement := &protocol.Placement{ShardId: id, ConfigVersion: b.committed.GetShard(id).ConfigVersion, AddedNodeIds: []uint64{node}}
+		b.applyChange(&protocol.Change{Operation: &protocol.Change_Place{Place: placement}})
+		addition := clustertest.BuildShardChange(b.committed, b.committed.GetShard(id), func(*protocol.Copy) bool { return true })
+		b.applyChange(&protocol.Change{Operation: &protocol.Change_ChangeShard{ChangeShard: addition}})
+	}
 }
 
 // GetNodeID implements service.Backend.
@@ -148,7 +175,7 @@ func (b *Backend) ExecuteAdmin(_ context.Context, request *protocol.AdminRequest
 		}}
 	case !request.GetGetStateVersion():
 		result := b.applyChange(&protocol.Change{Operation: &protocol.Change_Admin{Admin: request}})
-		response.Error, response.ErrorReason, response.ConfigVersionSum = result.Error, result.ErrorReason, result.ConfigVersionSum
+		response.Error, response.ErrorReason = result.Error, result.ErrorReason
 	}
 	b.publishState()
 	response.StateVersion = b.known.Version
@@ -158,7 +185,7 @@ func (b *Backend) ExecuteAdmin(_ context.Context, request *protocol.AdminRequest
 // Execute implements service.Backend.
 func (b *Backend) Execute(requests []protocol.Request, _ time.Duration) error {
 	b.mutex.Lock()
-	if intercept := b.faults.InterceptExecute; intercept != nil {
+	if intercept := b.faults.InterceptExecute; intercept != nil && len(requests) > 0 {
 		b.mutex.Unlock()
 		return intercept(requests)
 	}
@@ -166,16 +193,31 @@ func (b *Backend) Execute(requests []protocol.Request, _ time.Duration) error {
 	for i := range requests {
 		switch request, configuration := &requests[i], b.committed.GetShard(requests[i].Shard); {
 		case configuration == nil:
+			b.publishState() // A node gives this outcome only once its own state lacks the shard.
 			SetOutcome(request, protocol.OutcomeIndexDeleted)
 		case request.Read != nil:
 			request.ReadResult = b.shards[request.Shard].executeRead(request.Read)
-			request.ReadResult.LastShardID = b.committed.GetLastShardID()
 		default:
 			for _, write := range request.Writes {
 				request.WriteResults = append(request.WriteResults, b.shards[request.Shard].executeWrite(&write, configuration))
 			}
 		}
 	}
+	return nil
+}
+
+// ExecuteWithCatalogCheck implements service.Backend.
+func (b *Backend) ExecuteWithCatalogCheck(requests []protocol.Request, timeout time.Duration) error {
+	err := b.Execute(requests, timeout)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	switch {
+	case err != nil || b.known.GetCatalogVersion() == b.committed.GetCatalogVersion():
+		return err
+	case b.faults.IsControlPlaneDown:
+		return service.ErrCatalogUnconfirmed
+	}
+	b.publishState()
 	return nil
 }
 
@@ -242,7 +284,7 @@ func (b *Backend) GetNodeReport(_ context.Context, node protocol.NodeID) (*servi
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	const documentSize = 1536
-	report := &service.NodeReport{StateVersion: b.committed.Version}
+	report := &service.NodeReport{}
 	for configuration := range b.committed.IterateShards {
 		for _, member := range configuration.InSync {
 			if documentCount := b.shards[configuration.Id].countLiveDocuments(); member.NodeId == node {

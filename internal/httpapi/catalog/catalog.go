@@ -88,7 +88,15 @@ func (c *Catalog) runRefreshes() {
 	}
 }
 
-// GetRecentState is RefreshState for answers that must not depend on the control plane. If that
+// GetRequestedState is RefreshState, unless the call asks for the node's own state with local=true.
+func (c *Catalog) GetRequestedState(call *rest.Call) (*cluster.State, error) {
+	if call.GetBool("local", false) {
+		return c.GetState(), nil
+	}
+	return c.RefreshState(call.GetDeadline())
+}
+
+// GetRecentState is RefreshState for diagnostics that must not depend on the control plane. If that
 // does not answer promptly, or the call has local=true, it returns the node's own state.
 func (c *Catalog) GetRecentState(call *rest.Call) *cluster.State {
 	if c.GetLeaderName() != "" && !call.GetBool("local", false) {

@@ -35,14 +35,14 @@ func (c *Catalog) CreateIndex(state *cluster.State, name string, overrides Defin
 // EnsureIndex returns the index for a write, and creates it if that is allowed. No error means
 // "outcome unknown", because the write has not been sent.
 func (c *Catalog) EnsureIndex(name string, deadline time.Time) (*protocol.Index, error) {
-	if index := c.GetState().Indices[name]; index != nil {
+	if index := c.GetOpenIndex(name); index != nil {
 		return index, nil
 	}
 	if err := ValidateIndexName(name); err != nil {
 		return nil, err
 	}
 	// The templates and the setting must be current too.
-	state, err := c.RefreshState(deadline)
+	state, err := c.RefreshAfterDeletion(name, deadline)
 	if err != nil {
 		return nil, err
 	}

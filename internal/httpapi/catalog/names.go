@@ -65,10 +65,10 @@ func NewIndexNotFoundError(name, explanation string) *rest.Error {
 // FindIndex returns the index or a 404. It asks the control plane before it reports an index as
 // missing, because this node's state may lag behind the index's creation.
 func (c *Catalog) FindIndex(name string, deadline time.Time) (*protocol.Index, error) {
-	if index := c.GetState().Indices[name]; index != nil {
+	if index := c.GetOpenIndex(name); index != nil {
 		return index, nil
 	}
-	state, err := c.RefreshState(deadline)
+	state, err := c.RefreshAfterDeletion(name, deadline)
 	if err != nil {
 		return nil, err
 	}
@@ -78,45 +78,38 @@ func (c *Catalog) FindIndex(name string, deadline time.Time) (*protocol.Index, e
 	return nil, NewIndexNotFoundError(name, "")
 }
 
-// ResolveIndices expands the call's index expression in this node's state. Like FindIndex, it asks
-// the control plane first if a name or a pattern has no match.
-func (c *Catalog) ResolveIndices(call *rest.Call) ([]*protocol.Index, error) {
-	indices, isComplete, err := expandExpression(call, c.GetState())
-	if isComplete {
-		return indices, err
+// ResolveIndices expands the call's index expression in this node's state, which it also returns. Like
+// FindIndex, it asks the control plane before a 404. The result may lack an index that this node has
+// not heard of if AllowsMissingIndices holds.
+func (c *Catalog) ResolveIndices(call *rest.Call) (*cluster.State, []*protocol.Index, error) {
+	state := c.GetState()
+	indices, err := ExpandIndices(call, state)
+	if err != nil && rest.ToError(err).Status == http.StatusNotFound {
+		if state, err = c.RefreshState(call.GetDeadline()); err == nil {
+			indices, err = ExpandIndices(call, state)
+		}
 	}
-	state, err := c.RefreshState(call.GetDeadline())
-	if err != nil {
-		return nil, err
-	}
-	return ExpandIndices(call, state)
+	return state, indices, err
+}
+
+// AllowsMissingIndices reports whether the call's index expression can omit an index without an error.
+func AllowsMissingIndices(call *rest.Call) bool {
+	expression := call.GetVariable("index")
+	return expression == "" || strings.Contains(expression, "*") || strings.Contains(expression, "_all") || call.GetBool("ignore_unavailable", false)
 }
 
 // ExpandIndices returns the indices, sorted by name, of the call's {index} variable: a
 // comma-separated list of names, patterns and -exclusions. It authorizes each of them. Without the
 // variable, it returns all indices; on a read route, only those that the client may read.
-func ExpandIndices(call *rest.Call, state *cluster.State) ([]*protocol.Index, error) {
-	indices, _, err := expandExpression(call, state)
-	return indices, err
-}
-
-// HasPattern reports whether the call's index expression can match an index that it does not name.
-func HasPattern(call *rest.Call) bool {
-	expression := call.GetVariable("index")
-	return expression == "" || strings.Contains(expression, "*") || strings.Contains(expression, "_all")
-}
-
-// expandExpression sets isComplete unless a missing match could be caused by a stale state.
-func expandExpression(call *rest.Call, state *cluster.State) (indices []*protocol.Index, isComplete bool, err error) {
+func ExpandIndices(call *rest.Call, state *cluster.State) (indices []*protocol.Index, err error) {
 	expression := call.GetVariable("index")
 	ignoresMissing, allowsNone := call.GetBool("ignore_unavailable", false), call.GetBool("allow_no_indices", true)
 	expandsPatterns, err := parseExpandWildcards(call)
 	if err = cmp.Or(err, call.GetParameterError()); err != nil {
-		return nil, true, err
+		return nil, err
 	}
-	isComplete, hasPattern, skipsForbidden := true, false, expression == "" && call.Route.Role == rest.RoleRead
+	hasPattern, skipsForbidden := false, expression == "" && call.Route.Role == rest.RoleRead
 	for term := range strings.SplitSeq(cmp.Or(expression, "*"), ",") {
-		previousCount := len(indices)
 		if term == "_all" {
 			term = "*"
 		}
@@ -134,24 +127,23 @@ func expandExpression(call *rest.Call, state *cluster.State) (indices []*protoco
 		case term == "":
 			continue
 		case !call.IsAllowed(term):
-			return nil, true, call.NewForbiddenError(term)
+			return nil, call.NewForbiddenError(term)
 		case state.Indices[term] != nil:
 			indices = append(indices, state.Indices[term])
 		case !ignoresMissing:
-			return nil, false, NewIndexNotFoundError(term, "")
+			return nil, NewIndexNotFoundError(term, "")
 		}
-		isComplete = isComplete && len(indices) > previousCount
 		if len(indices) > len(state.Indices) {
 			indices = sortIndices(indices)
 		}
 	}
 	if slices.ContainsFunc(indices, func(index *protocol.Index) bool { return !call.IsAllowed(index.Name) }) {
-		return nil, true, call.NewForbiddenError(expression)
+		return nil, call.NewForbiddenError(expression)
 	}
 	if len(indices) == 0 && !allowsNone {
-		return nil, false, NewIndexNotFoundError(expression, "")
+		return nil, NewIndexNotFoundError(expression, "")
 	}
-	return sortIndices(indices), isComplete, nil
+	return sortIndices(indices), nil
 }
 
 func sortIndices(indices []*protocol.Index) []*protocol.Index {

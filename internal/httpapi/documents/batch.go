@@ -2,7 +2,6 @@ package documents
 
 import (
 	"cmp"
-	"errors"
 	"net/http"
 	"slices"
 	"strconv"
@@ -13,7 +12,6 @@ import (
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/rest"
-	"syncset/internal/service"
 )
 
 const (
@@ -152,8 +150,6 @@ func (h *handlers) executeItems(call *rest.Call, b *batch, kind operation) error
 		if !isRetryNeeded {
 			break
 		}
-		// This node's state may still list the deleted index. If the refresh fails, so does the retry.
-		_, _ = h.catalog.RefreshState(deadline)
 	}
 	return nil
 }
@@ -167,6 +163,8 @@ func (h *handlers) routeItems(call *rest.Call, b *batch, kind operation, deadlin
 	}
 	var failedLookups map[lookup]error
 	var index *protocol.Index
+	var hasCheckedCatalog bool
+	var checkError error
 	for itemIndex := range b.items {
 		item := &b.items[itemIndex]
 		if item.isDone {
@@ -177,7 +175,18 @@ func (h *handlers) routeItems(call *rest.Call, b *batch, kind operation, deadlin
 				item.setError(err)
 				continue
 			}
-			index = h.catalog.GetState().Indices[item.indexName]
+			index = h.catalog.GetOpenIndex(item.indexName)
+		}
+		if item.routing == "" && index.GetSettings().GetIsRoutingRequired() {
+			// No shard will see this item, so none would reveal that another index has taken the name.
+			if !hasCheckedCatalog {
+				_, checkError = h.catalog.ConfirmIndexList(deadline)
+			}
+			if hasCheckedCatalog = true; checkError != nil {
+				item.setError(checkError)
+				continue
+			}
+			index = h.catalog.GetOpenIndex(item.indexName)
 		}
 		if index == nil {
 			key := lookup{item.indexName, kind.createsIndex(item)}
@@ -222,23 +231,5 @@ func (b *batch) iterateShardRanges(yield func(start, end int) bool) {
 			}
 			start = end
 		}
-	}
-}
-
-// executeRequests converts the backend's refusal to an HTTP error.
-func executeRequests(backend service.Backend, requests []protocol.Request, deadline time.Time) error {
-	timeout := time.Until(deadline)
-	if timeout <= 0 {
-		return rest.NewError(http.StatusServiceUnavailable, "unavailable_shards_exception", "the timeout expired before the request was sent; it was not applied")
-	}
-	switch err := backend.Execute(requests, timeout); {
-	case err == nil:
-		return nil
-	case errors.Is(err, service.ErrOverloaded):
-		return rest.NewOverloadedError("%v; the request was not applied", err)
-	case errors.Is(err, service.ErrNotReady):
-		return rest.NewError(http.StatusServiceUnavailable, "node_closed_exception", "%v; the request was not applied", err)
-	default:
-		return rest.NewUnknownOutcomeError("%v", err)
 	}
 }

@@ -27,6 +27,12 @@ func (h *handlers) handleExport(call *rest.Call) error {
 	if pageSize < 1 || pageSize > maxHitCount {
 		return rest.NewArgumentError("parameter [size] is [%d], expected 1 to %d", pageSize, maxHitCount)
 	}
+	if known := h.catalog.GetOpenIndex(name); known != nil && shardNumber >= int(known.Settings.ShardCount) {
+		// An index with more shards may have taken the name.
+		if _, err := h.catalog.ConfirmIndexList(call.GetDeadline()); err != nil {
+			return err
+		}
+	}
 	index, err := h.catalog.FindIndex(name, call.GetDeadline())
 	if err != nil {
 		return err
@@ -39,7 +45,7 @@ func (h *handlers) handleExport(call *rest.Call) error {
 		Shard: index.FirstShardId + uint64(shardNumber),
 		Read:  &protocol.Read{Kind: protocol.ReadExport, After: string(after), Limit: uint32(pageSize)},
 	}}
-	if err := executeRequests(h.catalog.Backend, requests, call.GetDeadline()); err != nil {
+	if err := h.catalog.ExecuteRequests(requests, call.GetDeadline(), false); err != nil {
 		return err
 	}
 	if requests[0].ReadResult.Outcome != protocol.OutcomeOK {

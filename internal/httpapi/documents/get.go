@@ -118,7 +118,7 @@ func (readOperation) executePending(indexCatalog *catalog.Catalog, _ *rest.Call,
 		b.reads = append(b.reads, protocol.Read{Kind: protocol.ReadKeys, Keys: b.keys[start:end:end], OmitsSource: !needsSource})
 		b.requests = append(b.requests, protocol.Request{Shard: b.pending[start].shard, Read: &b.reads[len(b.reads)-1]})
 	}
-	if err := executeRequests(indexCatalog.Backend, b.requests, deadline); err != nil {
+	if err := indexCatalog.ExecuteRequests(b.requests, deadline, false); err != nil {
 		return err
 	}
 	pending := b.pending
@@ -146,7 +146,7 @@ func newReadError(request *protocol.Request, index *protocol.Index) error {
 	shardNumber := request.Shard - index.FirstShardId
 	switch request.ReadResult.Outcome {
 	case protocol.OutcomeIndexDeleted:
-		return catalog.NewIndexNotFoundError(index.Name, "")
+		return catalog.NewDeletionPendingError(index.Name)
 	case protocol.OutcomeTooLarge:
 		return newResultTooLargeError()
 	case protocol.OutcomeOverloaded:

@@ -2,13 +2,11 @@ package documents
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"strings"
 
 	"syncset/internal/core/document"
 	"syncset/internal/core/protocol"
-	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/jsonvalue"
 	"syncset/internal/httpapi/rest"
 )
@@ -22,8 +20,6 @@ const (
 	maxSearchReadCount = 200_000
 )
 
-var errIndexDeleted = errors.New("an index was deleted during the search")
-
 type hit struct {
 	index    *protocol.Index
 	document *protocol.Document
@@ -32,8 +28,6 @@ type hit struct {
 type searchResult struct {
 	shardCount, totalCount uint64
 	hits                   []hit
-	// lastShardID is the highest ReadResult.LastShardID.
-	lastShardID protocol.ShardID
 }
 
 // shardRead is the search of one shard, for one routing value or for all.
@@ -136,34 +130,6 @@ func getSourceSize(hits []hit) (size int) {
 	return size
 }
 
-// executeSearch starts again if an index is deleted meanwhile, so that retention never fails a
-// search over a pattern. It also does if a primary knows of a newer index than this node, because the
-// pattern may match that index.
-func (h *handlers) executeSearch(call *rest.Call, s *search) (searchResult, error) {
-	for {
-		knownLastShardID := h.catalog.GetState().GetLastShardID()
-		indices, err := h.catalog.ResolveIndices(call)
-		if err != nil {
-			return searchResult{}, err
-		}
-		reads, err := s.planReads(indices, s.splitRoutingParameter(call.GetParameter("routing")))
-		if err != nil {
-			return searchResult{}, err
-		}
-		result, err := h.executeReads(call, s, reads)
-		mayMissIndex := err == nil && result.lastShardID > knownLastShardID && catalog.HasPattern(call)
-		if !mayMissIndex && !errors.Is(err, errIndexDeleted) {
-			return result, err
-		}
-		if mayMissIndex && h.catalog.GetState().GetLastShardID() >= result.lastShardID {
-			continue
-		}
-		if _, err := h.catalog.RefreshState(call.GetDeadline()); err != nil {
-			return searchResult{}, err
-		}
-	}
-}
-
 // splitRoutingParameter does not split a queried routing value that itself contains a comma.
 func (s *search) splitRoutingParameter(parameter string) []string {
 	if i := slices.Index(s.routings, parameter); i >= 0 {
@@ -205,7 +171,10 @@ func (s *search) planReads(indices []*protocol.Index, routingParameter []string)
 	return reads, nil
 }
 
-func (h *handlers) executeReads(call *rest.Call, s *search, reads []shardRead) (result searchResult, err error) {
+func (h *handlers) executeReads(call *rest.Call, s *search, reads []shardRead, checksCatalog bool) (result searchResult, err error) {
+	if len(reads) == 0 {
+		return result, h.catalog.ExecuteRequests(nil, call.GetDeadline(), checksCatalog)
+	}
 	b := acquireBatch()
 	defer releaseBatch(b)
 	hitCount, previousShard := s.from+s.size, protocol.ShardID(0)
@@ -219,17 +188,18 @@ func (h *handlers) executeReads(call *rest.Call, s *search, reads []shardRead) (
 			})
 			b.requests = append(b.requests, protocol.Request{Shard: read.shard, Read: &b.reads[i]})
 		}
-		if err := executeRequests(h.catalog.Backend, b.requests, call.GetDeadline()); err != nil {
+		if err := h.catalog.ExecuteRequests(b.requests, call.GetDeadline(), checksCatalog); err != nil {
 			return result, err
 		}
+		checksCatalog = false
 		for i, read := range round {
 			shardResult := &b.requests[i].ReadResult
 			if shardResult.Outcome == protocol.OutcomeIndexDeleted {
-				return result, errIndexDeleted
+				return result, errIndicesChanged
 			} else if shardResult.Outcome != protocol.OutcomeOK {
 				return result, newReadError(&b.requests[i], read.index)
 			}
-			if result.lastShardID = max(result.lastShardID, shardResult.LastShardID); read.shard != previousShard {
+			if read.shard != previousShard {
 				result.shardCount, previousShard = result.shardCount+1, read.shard
 			}
 			result.totalCount, result.hits = result.totalCount+shardResult.TotalCount, slices.Grow(result.hits, len(shardResult.Documents))

@@ -90,7 +90,7 @@ func (writeOperation) executePending(indexCatalog *catalog.Catalog, call *rest.C
 	for start, end := range b.iterateShardRanges {
 		b.requests = append(b.requests, protocol.Request{Shard: b.pending[start].shard, Writes: b.writes[start:end:end]})
 	}
-	if err := executeRequests(indexCatalog.Backend, b.requests, deadline); err != nil {
+	if err := indexCatalog.ExecuteRequests(b.requests, deadline, false); err != nil {
 		return err
 	}
 	pending := b.pending

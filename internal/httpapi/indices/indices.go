@@ -19,7 +19,7 @@ func (h *handlers) handleCreate(call *rest.Call) error {
 	if err := cmp.Or(call.Authorize(name), catalog.ValidateIndexName(name), call.GetParameterError(), bodyError, definitionError); err != nil {
 		return err
 	}
-	state, err := h.catalog.RefreshState(call.GetDeadline())
+	state, err := h.catalog.RefreshAfterDeletion(name, call.GetDeadline())
 	if err != nil {
 		return err
 	}
@@ -29,7 +29,7 @@ func (h *handlers) handleCreate(call *rest.Call) error {
 	} else if err != nil {
 		return err
 	}
-	state, areShardsActive := h.catalog.WaitForState(call.GetDeadline(), func(state *cluster.State) bool {
+	_, areShardsActive := h.catalog.WaitForState(call.GetDeadline(), func(state *cluster.State) bool {
 		index := state.Indices[name]
 		if index == nil || requestedCount == 0 {
 			return true
@@ -46,7 +46,7 @@ func (h *handlers) handleCreate(call *rest.Call) error {
 		Acknowledged       bool   `json:"acknowledged"`
 		ShardsAcknowledged bool   `json:"shards_acknowledged"`
 		Index              string `json:"index"`
-	}{true, areShardsActive && state.Indices[name] != nil, name})
+	}{true, areShardsActive && h.catalog.GetOpenIndex(name) != nil, name})
 }
 
 // expandCurrentIndices expands the call's index expression in the control plane's current state.
@@ -58,20 +58,23 @@ func (h *handlers) expandCurrentIndices(call *rest.Call) ([]*protocol.Index, err
 	return catalog.ExpandIndices(call, state)
 }
 
-// sendChanges skips a request whose index or template was deleted meanwhile.
-func (h *handlers) sendChanges(call *rest.Call, requests []*protocol.AdminRequest) error {
+// commitChanges skips a request whose index or template was deleted meanwhile.
+func (h *handlers) commitChanges(call *rest.Call, requests []*protocol.AdminRequest) error {
 	for _, request := range requests {
 		_, err := h.catalog.SendAdminRequest(call.GetDeadline(), request)
 		if err != nil && !catalog.IsRefusal(err, protocol.AdminError_ADMIN_ERROR_NOT_FOUND) {
 			return err
 		}
 	}
-	return call.WriteAcknowledged()
+	return nil
 }
 
 // handleRefresh has no work to do, because every read sees all acknowledged writes.
 func (h *handlers) handleRefresh(call *rest.Call) error {
-	indices, err := h.catalog.ResolveIndices(call)
+	if _, err := h.catalog.ConfirmIndexList(call.GetDeadline()); err != nil {
+		return err
+	}
+	state, indices, err := h.catalog.ResolveIndices(call)
 	if err != nil {
 		return err
 	}
@@ -80,7 +83,6 @@ func (h *handlers) handleRefresh(call *rest.Call) error {
 		Successful int `json:"successful"`
 		Failed     int `json:"failed"`
 	}
-	state := h.catalog.GetState()
 	for _, index := range indices {
 		for _, shard := range catalog.IterateShards(state, index) {
 			counts.Total += int(shard.TargetCopyCount)
@@ -97,10 +99,13 @@ type indexDescription struct {
 	Settings map[string]any  `json:"settings,omitempty"`
 }
 
-func (h *handlers) newDescriptionHandler(describe func(*rest.Call, *protocol.Index) indexDescription) func(*rest.Call) error {
+func (h *handlers) newDescriptionHandler(describe func(*rest.Call, *cluster.State, *protocol.Index) indexDescription) func(*rest.Call) error {
 	return func(call *rest.Call) error {
-		h.catalog.GetRecentState(call)
-		indices, err := h.catalog.ResolveIndices(call)
+		state, err := h.catalog.GetRequestedState(call)
+		if err != nil {
+			return err
+		}
+		indices, err := catalog.ExpandIndices(call, state)
 		if err != nil {
 			return err
 		}
@@ -109,7 +114,7 @@ func (h *handlers) newDescriptionHandler(describe func(*rest.Call, *protocol.Ind
 		}
 		descriptions := map[string]indexDescription{}
 		for _, index := range indices {
-			if description := describe(call, index); description.Mappings != nil || len(description.Settings) > 0 {
+			if description := describe(call, state, index); description.Mappings != nil || len(description.Settings) > 0 {
 				descriptions[index.Name] = description
 			}
 		}
@@ -117,12 +122,12 @@ func (h *handlers) newDescriptionHandler(describe func(*rest.Call, *protocol.Ind
 	}
 }
 
-func describeIndex(call *rest.Call, index *protocol.Index) indexDescription {
+func describeIndex(call *rest.Call, state *cluster.State, index *protocol.Index) indexDescription {
 	return indexDescription{
-		Aliases: json.RawMessage("{}"), Mappings: describeMappings(call, index).Mappings, Settings: describeSettings(call, index).Settings,
+		Aliases: json.RawMessage("{}"), Mappings: describeMappings(call, state, index).Mappings, Settings: describeSettings(call, state, index).Settings,
 	}
 }
 
-func describeMappings(_ *rest.Call, index *protocol.Index) indexDescription {
+func describeMappings(_ *rest.Call, _ *cluster.State, index *protocol.Index) indexDescription {
 	return indexDescription{Mappings: json.RawMessage(cmp.Or(string(index.Settings.Mappings), "{}"))}
 }

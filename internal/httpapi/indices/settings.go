@@ -7,13 +7,21 @@ import (
 	"strconv"
 	"strings"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/rest"
 )
 
-func describeSettings(call *rest.Call, index *protocol.Index) indexDescription {
+// settingPendingMinInSyncCopies shows a raised minimum that some shard does not enforce yet.
+const settingPendingMinInSyncCopies = "index.pending_min_in_sync_copies"
+
+func describeSettings(call *rest.Call, state *cluster.State, index *protocol.Index) indexDescription {
 	settings := catalog.FormatIndexSettings(index.Settings)
+	if effective := state.GetEffectiveMinInSyncCopies(index); effective < index.Settings.MinInSyncCopies {
+		settings[settingPendingMinInSyncCopies] = settings[catalog.SettingMinInSyncCopies]
+		settings[catalog.SettingMinInSyncCopies] = strconv.Itoa(int(effective))
+	}
 	settings["index.uuid"], settings["index.provided_name"] = index.Uuid, index.Name
 	settings["index.creation_date"] = strconv.FormatInt(index.CreationTimeMs, 10)
 	if patterns := rest.SplitList(call.GetVariable("name")); patterns != nil {
@@ -73,30 +81,70 @@ func (h *handlers) handlePutSettings(call *rest.Call) error {
 	if err != nil {
 		return err
 	}
-	var requests []*protocol.AdminRequest
+	// Every index is validated before any is changed.
 	for _, index := range indices {
-		definition := catalog.Definition{Settings: catalog.FormatIndexSettings(index.Settings), Mappings: index.Settings.Mappings}
-		if index.Settings.MinInSyncCopies <= 2 && !preservesExisting {
-			delete(definition.Settings, catalog.SettingMinInSyncCopies) // The default follows number_of_replicas.
+		if _, err := h.mergeSettings(index, changes, preservesExisting); err != nil {
+			return err
 		}
-		for name, value := range changes {
-			if !preservesExisting || definition.Settings[name] == "" {
-				definition.Settings[name] = value
-			}
+	}
+	for _, index := range indices {
+		if err := h.updateSettings(call, index, changes, preservesExisting); err != nil {
+			return err
 		}
-		settings, err := definition.Resolve(h.catalog.GetState())
+	}
+	_, changesMinimum := changes[catalog.SettingMinInSyncCopies]
+	_, changesReplicas := changes[catalog.SettingReplicaCount]
+	isAcknowledged := !changesMinimum && !changesReplicas || h.waitForMinimums(call, indices)
+	return call.WriteJSON(map[string]bool{"acknowledged": isAcknowledged})
+}
+
+func (h *handlers) mergeSettings(index *protocol.Index, changes catalog.Settings, preservesExisting bool) (*protocol.IndexSettings, error) {
+	definition := catalog.Definition{Settings: catalog.FormatIndexSettings(index.Settings), Mappings: index.Settings.Mappings}
+	if index.Settings.MinInSyncCopies <= 2 && !preservesExisting {
+		delete(definition.Settings, catalog.SettingMinInSyncCopies) // The default follows number_of_replicas.
+	}
+	for name, value := range changes {
+		if !preservesExisting || definition.Settings[name] == "" {
+			definition.Settings[name] = value
+		}
+	}
+	return definition.Resolve(h.catalog.GetState())
+}
+
+// updateSettings merges changes again after a concurrent update, which it would otherwise undo.
+func (h *handlers) updateSettings(call *rest.Call, index *protocol.Index, changes catalog.Settings, preservesExisting bool) error {
+	for ; index != nil; index = h.catalog.GetState().FindIndexByUUID(index.Uuid) {
+		settings, err := h.mergeSettings(index, changes, preservesExisting)
 		if err != nil {
 			return err
 		}
-		requests = append(requests, &protocol.AdminRequest{Operation: &protocol.AdminRequest_UpdateIndex{
-			UpdateIndex: &protocol.Index{Uuid: index.Uuid, Settings: settings},
+		err = h.commitChanges(call, []*protocol.AdminRequest{{
+			Operation:        &protocol.AdminRequest_UpdateIndex{UpdateIndex: &protocol.Index{Uuid: index.Uuid, Settings: settings}},
+			ExpectedSettings: index.Settings,
 		}})
+		if !catalog.IsRefusal(err, protocol.AdminError_ADMIN_ERROR_CONFLICT) {
+			return err
+		}
 	}
-	return h.sendChanges(call, requests)
+	return nil
+}
+
+// waitForMinimums reports whether every shard of indices enforces its min_in_sync_copies by the deadline.
+func (h *handlers) waitForMinimums(call *rest.Call, indices []*protocol.Index) bool {
+	_, areEnforced := h.catalog.WaitForState(call.GetDeadline(), func(state *cluster.State) bool {
+		return !slices.ContainsFunc(indices, func(index *protocol.Index) bool {
+			index = state.Indices[index.Name]
+			return index != nil && state.GetEffectiveMinInSyncCopies(index) < index.Settings.MinInSyncCopies
+		})
+	})
+	return areEnforced
 }
 
 func (h *handlers) handleGetClusterSettings(call *rest.Call) error {
-	state := h.catalog.GetRecentState(call)
+	state, err := h.catalog.GetRequestedState(call)
+	if err != nil {
+		return err
+	}
 	response := map[string]any{"persistent": formatSettings(call, state.Settings), "transient": struct{}{}}
 	if call.GetBool("include_defaults", false) {
 		defaults := catalog.Settings{}

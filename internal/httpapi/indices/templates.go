@@ -103,7 +103,11 @@ func findTemplateNames(state *cluster.State, pattern string) []string {
 }
 
 func (h *handlers) handleGetTemplates(call *rest.Call) error {
-	state, pattern := h.catalog.GetRecentState(call), call.GetVariable("name")
+	state, err := h.catalog.GetRequestedState(call)
+	if err != nil {
+		return err
+	}
+	pattern := call.GetVariable("name")
 	names := findTemplateNames(state, cmp.Or(pattern, "*"))
 	if pattern != "" && len(names) == 0 {
 		if call.Status = http.StatusNotFound; !strings.Contains(pattern, "*") {
@@ -144,5 +148,8 @@ func (h *handlers) handleDeleteTemplates(call *rest.Call) error {
 	if requests == nil && pattern != "*" {
 		return rest.NewError(http.StatusNotFound, "index_template_missing_exception", "index template [%s] does not exist", pattern)
 	}
-	return h.sendChanges(call, requests)
+	if err := h.commitChanges(call, requests); err != nil {
+		return err
+	}
+	return call.WriteAcknowledged()
 }

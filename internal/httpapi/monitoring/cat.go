@@ -122,8 +122,12 @@ func (h *handlers) listIndexRows(query catQuery) (rows []row, _ error) {
 		if isComplete {
 			statistics = row{documentCount, 0, totalSize, primarySize}
 		}
+		status := "open"
+		if index.Deletion != nil {
+			health, status = cluster.HealthRed, "deleting"
+		}
 		if selectedHealth == "" || selectedHealth == health.String() {
-			rows = append(rows, slices.Concat(row{health.String(), "open", index.Name, index.Uuid, index.Settings.ShardCount, index.Settings.ReplicaCount},
+			rows = append(rows, slices.Concat(row{health.String(), status, index.Name, index.Uuid, index.Settings.ShardCount, index.Settings.ReplicaCount},
 				statistics, row{index.CreationTimeMs}))
 		}
 	}

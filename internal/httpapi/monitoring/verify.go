@@ -52,8 +52,11 @@ type copyChecksum struct {
 
 // handleVerify compares all in-sync copies of each shard at one log position.
 func (h *handlers) handleVerify(call *rest.Call) error {
-	state := h.catalog.GetRecentState(call)
-	indices, err := catalog.ExpandIndices(call, state)
+	h.catalog.GetRecentState(call)
+	if _, err := h.catalog.ConfirmIndexList(call.GetDeadline()); err != nil {
+		return err
+	}
+	state, indices, err := h.catalog.ResolveIndices(call)
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"syncset/internal/controller/wire"
+	"syncset/internal/core/cluster"
 )
 
 // Problem is something that needs an operator's attention.
@@ -29,6 +30,18 @@ func (s *Status) findShardProblems() (problems []Problem) {
 		"Writes resume when another copy has caught up. Start or add a node if none can take one.")
 	addProblem(s.Shards.Degraded-s.Shards.ReadOnly, "lack a copy, but serve reads and writes",
 		"Copies catch up when their node returns, or are rebuilt on other nodes after --rebuild-delay.")
+	return problems
+}
+
+func findDeletionProblems(state *cluster.State) (problems []Problem) {
+	for _, name := range slices.Sorted(maps.Keys(state.Indices)) {
+		if deletion := state.Indices[name].Deletion; deletion != nil {
+			problems = append(problems, Problem{
+				fmt.Sprintf("The deletion of index %s waits for %d shards. Its name cannot be used until then.", name, len(deletion.UnfencedShards)),
+				"Start or reconnect the nodes that they wait for. If those are stopped for good: `syncset remove-node NODE`.",
+			})
+		}
+	}
 	return problems
 }
 

@@ -99,7 +99,7 @@ func BuildStatus(state *cluster.State, controlPlane *protocol.ControlPlaneStatus
 			status.Waits = append(status.Waits, ShardWait{index.Name, wait.ShardId - index.FirstShardId, health.String(), wait.Reason})
 		}
 	}
-	status.Problems = slices.Concat(status.findShardProblems(), status.findControllerProblems(), status.findNodeProblems())
+	status.Problems = slices.Concat(status.findShardProblems(), findDeletionProblems(state), status.findControllerProblems(), status.findNodeProblems())
 	if status.Problems == nil {
 		status.Problems = []Problem{}
 	}

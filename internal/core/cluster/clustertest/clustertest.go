@@ -53,6 +53,11 @@ func BuildIndexUpdate(name string, shardCount, replicaCount uint32) *protocol.Ch
 	})
 }
 
+// BuildIndexDeletion starts the deletion of an index from BuildIndexCreation.
+func BuildIndexDeletion(name string) *protocol.Change {
+	return BuildAdminChange(&protocol.AdminRequest{Operation: &protocol.AdminRequest_DeleteIndex{DeleteIndex: name}})
+}
+
 // BuildDrain starts or ends the draining of a node.
 func BuildDrain(node protocol.NodeID, isDraining bool) *protocol.Change {
 	return BuildAdminChange(&protocol.AdminRequest{

@@ -1,0 +1,93 @@
+package documents
+
+import (
+	"errors"
+	"slices"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/httpapi/catalog"
+	"syncset/internal/httpapi/rest"
+)
+
+var errIndicesChanged = errors.New("an index was created or deleted during the search")
+
+// executeSearch starts again if its indices change meanwhile, so that retention never fails a search
+// over a pattern. The call's deadline ends the repetitions.
+func (h *handlers) executeSearch(call *rest.Call, s *search) (searchResult, error) {
+	for isListConfirmed := false; ; isListConfirmed = true {
+		result, err := h.searchIndices(call, s, isListConfirmed)
+		if !errors.Is(err, errIndicesChanged) {
+			return result, err
+		}
+		if _, err := h.catalog.ConfirmIndexList(call.GetDeadline()); err != nil {
+			return searchResult{}, err
+		}
+	}
+}
+
+// searchIndices searches the indices of this node's state. Unless isListConfirmed, a result that rests
+// on the absence of an index needs a catalog check, which runs beside the reads.
+func (h *handlers) searchIndices(call *rest.Call, s *search, isListConfirmed bool) (searchResult, error) {
+	state, indices, err := h.catalog.ResolveIndices(call)
+	if err != nil {
+		return searchResult{}, err
+	}
+	reads, err := s.planReads(indices, s.splitRoutingParameter(call.GetParameter("routing")))
+	if err != nil {
+		return searchResult{}, err
+	}
+	if reads, err = h.omitEmptyShards(call, state, reads); err != nil {
+		return searchResult{}, err
+	}
+	// A successful read proves that its index has not been replaced under the same name.
+	needsCheck := !isListConfirmed && (catalog.AllowsMissingIndices(call) || countIndices(reads) < len(indices))
+	result, err := h.executeReads(call, s, reads, needsCheck)
+	if confirmed := h.catalog.GetState(); err == nil && needsCheck && confirmed.GetLastShardID() != state.GetLastShardID() {
+		if current, expansionError := catalog.ExpandIndices(call, confirmed); expansionError != nil || !slices.Equal(current, indices) {
+			err = errIndicesChanged
+		}
+	}
+	return result, err
+}
+
+// countIndices requires reads in shard order.
+func countIndices(reads []shardRead) (indexCount int) {
+	for i := range reads {
+		if i == 0 || reads[i].index != reads[i-1].index {
+			indexCount++
+		}
+	}
+	return indexCount
+}
+
+// omitEmptyShards removes the reads of shards that are deleted and fenced, or were never placed, so that
+// a creation or deletion that waits for nodes fails no search that can do without them.
+func (h *handlers) omitEmptyShards(call *rest.Call, state *cluster.State, reads []shardRead) (_ []shardRead, err error) {
+	var refreshed *cluster.State
+	remaining := reads[:0]
+	for _, read := range reads {
+		switch index := read.index; {
+		case state.GetShard(read.shard).GetPrimaryCopyId() != 0:
+		case cluster.IsShardFenced(index, read.shard):
+			continue
+		case index.Deletion != nil:
+			hasProgressed := func(state *cluster.State) bool { return state.Indices[index.Name] != index }
+			if _, isSatisfied := h.catalog.WaitForState(call.GetDeadline(), hasProgressed); !isSatisfied {
+				return nil, catalog.NewDeletionPendingError(index.Name)
+			}
+			return nil, errIndicesChanged
+		case h.catalog.GetLeaderName() != "":
+			// Only the control plane can confirm that the shard is still unplaced.
+			if refreshed == nil {
+				if refreshed, err = h.catalog.RefreshState(call.GetDeadline()); err != nil {
+					return nil, err
+				}
+			}
+			if shard := refreshed.GetShard(read.shard); shard != nil && shard.PrimaryCopyId == 0 {
+				continue
+			}
+		}
+		remaining = append(remaining, read)
+	}
+	return remaining, nil
+}
