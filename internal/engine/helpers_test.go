@@ -130,14 +130,7 @@ func (e *testEngine) getChecksum(t testing.TB, copyID protocol.CopyID, seqNo uin
 	return hash, documentCount
 }
 
-func waitUntil(t testing.TB, description string, isDone func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !isDone(); time.Sleep(200 * time.Microsecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout before %s", description)
-		}
-	}
-}
+var waitUntil = testutil.WaitUntil
 
 var requireNoError = testutil.RequireNoError
 

@@ -1,12 +1,27 @@
 // Package testutil has the assertions that the tests of several packages share.
 package testutil
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
+
+const waitTimeout = 20 * time.Second
 
 // RequireNoError ends the test if err is not nil.
 func RequireNoError(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
+	}
+}
+
+// WaitUntil polls condition, and ends the test if it does not hold within waitTimeout.
+func WaitUntil(t testing.TB, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("timeout after %s waiting until %s", waitTimeout, description)
+		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"syncset/internal/core/protocol"
+	"syncset/internal/testutil"
 )
 
 const testTimeout = 20 * time.Second
@@ -77,14 +78,7 @@ func (n *testNode) getConnCount() int {
 	return len(n.endpoint.conns)
 }
 
-func waitUntil(t *testing.T, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
-}
+var waitUntil = testutil.WaitUntil
 
 func TestSimultaneousDialsLoseNothing(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, config *tls.Config) {

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"syncset/internal/core/protocol"
+	"syncset/internal/testutil"
 )
 
 const (
@@ -169,14 +170,7 @@ func requireEntries(t testing.TB, actual, expected []protocol.Entry) {
 	}
 }
 
-func waitUntil(t testing.TB, description string, condition func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !condition(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("timeout waiting until %s", description)
-		}
-	}
-}
+var waitUntil = testutil.WaitUntil
 
 // listFiles returns the paths of the log's files with this suffix, oldest first.
 func listFiles(t testing.TB, fileSystem vfs.FS, suffix string) (paths []string) {

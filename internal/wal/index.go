@@ -77,7 +77,7 @@ func (s *segment) addRecord(header *recordHeader, offset int) {
 		target.firstSeqNo = min(target.firstSeqNo, header.firstSeqNo)
 		target.lastSeqNo = max(target.lastSeqNo, header.getLastSeqNo())
 	}
-	target.locations = appendUvarints(target.locations, header.kind, uint64(offset), uint64(header.getRecordSize()),
+	target.locations = protocol.AppendUvarints(target.locations, header.kind, uint64(offset), uint64(header.getRecordSize()),
 		header.firstSeqNo, header.entryCount)
 }
 
@@ -110,15 +110,15 @@ func (e *extent) getStoredFields() []*uint64 {
 
 // encodeIndex returns the index file of a closed segment: the summary, then each extent's locations.
 func encodeIndex(source *segment) []byte {
-	encoded := appendUvarints(make([]byte, indexPrefixSize), formatVersion, source.generation)
+	encoded := protocol.AppendUvarints(make([]byte, indexPrefixSize), formatVersion, source.generation)
 	var allLocations []byte
 	for copyID, original := range source.extents {
 		stored := *original
 		stored.locationsSize, stored.locationsChecksum = uint64(len(stored.locations)), uint64(computeChecksum(stored.locations))
 		allLocations = append(allLocations, stored.locations...)
-		encoded = appendUvarints(encoded, copyID)
+		encoded = protocol.AppendUvarints(encoded, copyID)
 		for _, field := range stored.getStoredFields() {
-			encoded = appendUvarints(encoded, *field)
+			encoded = protocol.AppendUvarints(encoded, *field)
 		}
 	}
 	binary.LittleEndian.PutUint32(encoded[4:], uint32(len(encoded)))

@@ -77,7 +77,7 @@ func appendRecord(buffer []byte, header recordHeader, entries []protocol.Entry) 
 	start := len(buffer)
 	buffer = append(buffer, make([]byte, fixedHeaderSize)...)
 	buffer[start+versionOffset] = formatVersion
-	buffer = appendUvarints(buffer, header.kind, header.shard, header.copyID, header.firstSeqNo, header.entryCount,
+	buffer = protocol.AppendUvarints(buffer, header.kind, header.shard, header.copyID, header.firstSeqNo, header.entryCount,
 		header.committed)
 	if len(entries) > 0 {
 		payloadStart := len(buffer)
@@ -150,13 +150,6 @@ func computeChecksum(data []byte) uint32 {
 
 func computeHeaderChecksum(data []byte, header *recordHeader, offset int) uint32 {
 	return crc32.Update(uint32(offset), castagnoliTable, data[payloadChecksumOffset:header.headerSize])
-}
-
-func appendUvarints(buffer []byte, values ...uint64) []byte {
-	for _, value := range values {
-		buffer = binary.AppendUvarint(buffer, value)
-	}
-	return buffer
 }
 
 func readUvarints(data []byte, values ...*uint64) (remaining []byte, ok bool) {

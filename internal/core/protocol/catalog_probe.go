@@ -13,7 +13,7 @@ type CatalogProbe struct {
 
 // AppendTo appends the message's encoding to a frame.
 func (m *CatalogProbe) AppendTo(frame []byte) []byte {
-	return appendUvarints(append(frame, tagCatalogProbe, encodeBool(m.IsReply)), m.Origin, m.Round, m.CatalogVersion)
+	return AppendUvarints(append(frame, tagCatalogProbe, encodeBool(m.IsReply)), m.Origin, m.Round, m.CatalogVersion)
 }
 
 func (d *decoder) readCatalogProbe() CatalogProbe {

@@ -8,7 +8,8 @@ import (
 // ErrMalformed reports bytes that are not a valid encoding.
 var ErrMalformed = errors.New("malformed encoding")
 
-func appendUvarints(buffer []byte, values ...uint64) []byte {
+// AppendUvarints appends each value as a uvarint.
+func AppendUvarints(buffer []byte, values ...uint64) []byte {
 	for _, value := range values {
 		buffer = binary.AppendUvarint(buffer, value)
 	}

@@ -4,11 +4,11 @@ const minEncodedEntrySize = 10
 
 // AppendEntries appends the encoding of entries, which the log and Append messages share.
 func AppendEntries(buffer []byte, entries []Entry) []byte {
-	buffer = appendUvarints(buffer, uint64(len(entries)))
+	buffer = AppendUvarints(buffer, uint64(len(entries)))
 	for i := range entries {
 		entry := &entries[i]
 		buffer = append(buffer, byte(entry.Operation), encodeBool(entry.HasRouting))
-		buffer = appendUvarints(buffer, entry.Term, entry.SeqNo, entry.Request.Origin, entry.Request.Number,
+		buffer = AppendUvarints(buffer, entry.Term, entry.SeqNo, entry.Request.Origin, entry.Request.Number,
 			uint64(entry.Item), entry.Version)
 		buffer = appendText(appendText(buffer, entry.Key), entry.Source)
 	}

@@ -66,7 +66,7 @@ func clearSlice[Element any](elements []Element) []Element {
 // AppendTo appends the message's encoding to a frame.
 func (m *Append) AppendTo(frame []byte) []byte {
 	frame = append(frame, tagAppend, encodeBool(m.NeedsReply))
-	frame = appendUvarints(frame, m.Shard, m.Copy, m.Term, m.ConfigVersion, m.Round,
+	frame = AppendUvarints(frame, m.Shard, m.Copy, m.Term, m.ConfigVersion, m.Round,
 		m.Previous.Term, m.Previous.SeqNo, m.GlobalCheckpoint)
 	return AppendEntries(frame, m.Entries)
 }
@@ -82,7 +82,7 @@ func (d *decoder) readAppendHeader() Append {
 // AppendTo appends the message's encoding to a frame.
 func (m *AppendReply) AppendTo(frame []byte) []byte {
 	frame = append(frame, tagAppendReply, byte(m.Status), encodeBool(m.IsBusy), encodeBool(m.IsEmpty))
-	return appendUvarints(frame, m.Shard, m.Copy, m.Term, m.Round, m.Incarnation, m.LocalCheckpoint,
+	return AppendUvarints(frame, m.Shard, m.Copy, m.Term, m.Round, m.Incarnation, m.LocalCheckpoint,
 		m.Applied.Term, m.Applied.SeqNo)
 }
 
@@ -96,12 +96,12 @@ func (d *decoder) readAppendReply() AppendReply {
 
 // AppendTo appends the message's encoding to a frame.
 func (m *Attempt) AppendTo(frame []byte) []byte {
-	frame = appendUvarints(append(frame, tagAttempt), m.Request.Origin, m.Request.Number, m.Number,
+	frame = AppendUvarints(append(frame, tagAttempt), m.Request.Origin, m.Request.Number, m.Number,
 		m.Shard, m.Term, m.PrimaryIncarnation, m.InDoubtSince, uint64(len(m.Writes)))
 	for i := range m.Writes {
 		write := &m.Writes[i]
 		frame = append(frame, byte(write.Action), byte(write.Condition), byte(write.Flags))
-		frame = appendUvarints(frame, write.Version, write.IfPosition.Term, write.IfPosition.SeqNo)
+		frame = AppendUvarints(frame, write.Version, write.IfPosition.Term, write.IfPosition.SeqNo)
 		frame = appendText(appendText(appendText(frame, write.Key), write.Source), write.Upsert)
 	}
 	if len(m.Writes) > 0 {
@@ -135,12 +135,12 @@ func (d *decoder) readWrite() Write {
 
 func appendRead(frame []byte, read *Read) []byte {
 	frame = append(frame, byte(read.Kind), encodeBool(read.IsDescending), encodeBool(read.OmitsSource))
-	frame = appendText(appendText(appendUvarints(frame, uint64(read.Limit)), read.Routing), read.After)
+	frame = appendText(appendText(AppendUvarints(frame, uint64(read.Limit)), read.Routing), read.After)
 	return appendTexts(appendTexts(frame, read.Keys), read.IDs)
 }
 
 func appendTexts[Text ~string](frame []byte, texts []Text) []byte {
-	frame = appendUvarints(frame, uint64(len(texts)))
+	frame = AppendUvarints(frame, uint64(len(texts)))
 	for _, text := range texts {
 		frame = appendText(frame, text)
 	}
@@ -159,18 +159,18 @@ func (d *decoder) readRead() *Read {
 // AppendTo appends the message's encoding to a frame.
 func (m *AttemptReply) AppendTo(frame []byte) []byte {
 	frame = append(frame, tagAttemptReply, byte(m.Status), encodeBool(m.IsFenced))
-	frame = appendUvarints(frame, m.Origin, m.Number, uint64(len(m.WriteResults)))
+	frame = AppendUvarints(frame, m.Origin, m.Number, uint64(len(m.WriteResults)))
 	for i := range m.WriteResults {
 		result := &m.WriteResults[i]
 		frame = append(frame, byte(result.Outcome), result.CopyCount)
-		frame = appendText(appendUvarints(frame, result.Term, result.SeqNo, result.Version), result.Source)
+		frame = appendText(AppendUvarints(frame, result.Term, result.SeqNo, result.Version), result.Source)
 	}
 	frame = append(frame, byte(m.ReadResult.Outcome))
-	frame = appendUvarints(frame, m.ReadResult.TotalCount, uint64(len(m.ReadResult.Documents)))
+	frame = AppendUvarints(frame, m.ReadResult.TotalCount, uint64(len(m.ReadResult.Documents)))
 	for i := range m.ReadResult.Documents {
 		document := &m.ReadResult.Documents[i]
 		frame = append(frame, encodeBool(document.IsLive), encodeBool(document.HasRouting))
-		frame = appendUvarints(frame, document.Term, document.SeqNo, document.Version)
+		frame = AppendUvarints(frame, document.Term, document.SeqNo, document.Version)
 		frame = appendText(appendText(frame, document.Key), document.Source)
 	}
 	return frame

@@ -58,13 +58,13 @@ func appendChecksum(buffer []byte) []byte {
 }
 
 func encodeCatalog(generation uint64, entries []catalogEntry) []byte {
-	encoded := appendUvarints(append([]byte(catalogMagic), catalogVersion, 0, 0, 0, 0), generation)
+	encoded := protocol.AppendUvarints(append([]byte(catalogMagic), catalogVersion, 0, 0, 0, 0), generation)
 	for _, entry := range entries {
 		var flags uint64
 		if entry.isDamaged {
 			flags = 1
 		}
-		encoded = appendUvarints(encoded, entry.id, entry.shard, flags, entry.flushedSeqNo)
+		encoded = protocol.AppendUvarints(encoded, entry.id, entry.shard, flags, entry.flushedSeqNo)
 	}
 	binary.LittleEndian.PutUint32(encoded[catalogHeaderSize-4:], uint32(len(encoded)-catalogHeaderSize))
 	return appendChecksum(encoded)

@@ -10,13 +10,6 @@ import (
 // ErrCorrupted reports stored bytes that fail their checksum, are malformed, or cannot be read.
 var ErrCorrupted = errors.New("stored data is corrupted")
 
-func appendUvarints(buffer []byte, values ...uint64) []byte {
-	for i := range values {
-		buffer = binary.AppendUvarint(buffer, values[i])
-	}
-	return buffer
-}
-
 // decoder reads from a byte slice. After the first failure all reads return zero values.
 type decoder struct {
 	remaining []byte

@@ -140,7 +140,7 @@ func (s *Store) newStoredCopy(state CopyState) *storedCopy {
 }
 
 func encodeState(state CopyState) []byte {
-	return appendUvarints(nil, state.Applied.Term, state.Applied.SeqNo, state.DocumentCount, state.PurgeHorizon)
+	return protocol.AppendUvarints(nil, state.Applied.Term, state.Applied.SeqNo, state.DocumentCount, state.PurgeHorizon)
 }
 
 // loadState returns an empty, damaged state if the stored one is corrupted.

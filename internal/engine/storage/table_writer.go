@@ -91,7 +91,7 @@ func (w *TableWriter) Add(key protocol.Key, value []byte) error {
 		w.hashes.addKey(key)
 	}
 	if seqNo, isTombstone := getTombstoneSeqNo(value); isTombstone {
-		if err := w.tombstones.addRecord(w.encodeKey(tombstoneTag, key), appendUvarints(nil, seqNo)); err != nil {
+		if err := w.tombstones.addRecord(w.encodeKey(tombstoneTag, key), protocol.AppendUvarints(nil, seqNo)); err != nil {
 			return err
 		}
 	}
