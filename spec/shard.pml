@@ -16,6 +16,9 @@
 #ifndef MAX_LOG_LENGTH
 #define MAX_LOG_LENGTH 3
 #endif
+#ifndef HAS_HANDOFFS
+#define HAS_HANDOFFS 1
+#endif
 #ifndef MAX_RESTARTS
 #define MAX_RESTARTS 1
 #endif
@@ -248,7 +251,7 @@ inline commit_promotion(n) {
 #else
 #define SUCCESSORS verified
 #endif
-#define CAN_HAND_OFF(n) (primary_term < MAX_TERM && config_version < MAX_VERSION && n != primary && CONTAINS(SUCCESSORS, n))
+#define CAN_HAND_OFF(n) (HAS_HANDOFFS && primary_term < MAX_TERM && config_version < MAX_VERSION && n != primary && CONTAINS(SUCCESSORS, n))
 
 /* Node n receives the current configuration. A replica that ignores it is only less restricted. */
 #define OWNS_TERM(n) (primary == n && is_primary_incarnation_current)
