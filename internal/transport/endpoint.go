@@ -22,6 +22,9 @@ import (
 )
 
 const (
+	// connectTimeout is below TCP's first SYN retransmission, so that a healed partition is noticed
+	// by a new dial instead of after a backoff.
+	connectTimeout   = 500 * time.Millisecond
 	handshakeTimeout = 5 * time.Second
 	acceptRetryDelay = 50 * time.Millisecond
 	// warningInterval limits the log output of a misconfigured peer that keeps redialing.
@@ -49,6 +52,11 @@ func (s Service) String() string {
 	return names[s-1]
 }
 
+// hasPriority is true for the services that elections and an operator's diagnosis depend on.
+func (s Service) hasPriority() bool {
+	return s == ServiceRaft || s == ServiceControllerPeer
+}
+
 // Options configures an Endpoint.
 type Options struct {
 	// ListenAddress is a host:port, or "" for an endpoint that only dials. If it names a specific
@@ -68,6 +76,9 @@ type Endpoint struct {
 	tlsConfig      *tls.Config
 	logger         *slog.Logger
 	warningLimiter rate.Sometimes
+	acceptLimiter  handshakeLimiter
+	// Above maxConnCount only priority connections are admitted, and reservedDescriptorCount above it none.
+	maxConnCount int
 
 	mutex     sync.Mutex
 	clusterID string
@@ -79,8 +90,11 @@ type Endpoint struct {
 // Listen creates an Endpoint. Until a service has a handler, its connections are refused.
 func Listen(options Options) (*Endpoint, error) {
 	endpoint := &Endpoint{
+		dialer:         net.Dialer{Timeout: connectTimeout},
 		logger:         cmp.Or(options.Logger, slog.Default()),
 		warningLimiter: rate.Sometimes{Interval: warningInterval},
+		acceptLimiter:  newHandshakeLimiter(),
+		maxConnCount:   max(getDescriptorLimit()-2*reservedDescriptorCount, reservedDescriptorCount),
 		handlers:       map[Service]func(*Conn){},
 		conns:          map[*Conn]struct{}{},
 	}
@@ -93,6 +107,7 @@ func Listen(options Options) (*Endpoint, error) {
 		config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, config.RootCAs
 		config.SessionTicketsDisabled = true
 		config.DynamicRecordSizingDisabled = true // Each record costs a system call.
+		config.GetConfigForClient = endpoint.admitHandshake
 		endpoint.tlsConfig = config
 	}
 	if options.ListenAddress == "" {
@@ -106,7 +121,7 @@ func Listen(options Options) (*Endpoint, error) {
 	}
 	endpoint.listener = listener
 	if ip := listener.Addr().(*net.TCPAddr).IP; !ip.IsUnspecified() {
-		endpoint.dialer = net.Dialer{LocalAddr: &net.TCPAddr{IP: ip}, Control: deferPortSelection}
+		endpoint.dialer.LocalAddr, endpoint.dialer.Control = &net.TCPAddr{IP: ip}, deferPortSelection
 	}
 	go endpoint.acceptConnections()
 	return endpoint, nil
@@ -137,7 +152,11 @@ func (e *Endpoint) GetAddress() string {
 
 // Dial connects to service at address. ctx bounds only the connection setup.
 func (e *Endpoint) Dial(ctx context.Context, address string, service Service) (*Conn, error) {
-	conn, _, err := e.dialWithHandshake(ctx, address, e.newHandshake(service), handshakeTimeout)
+	tcpConn, err := e.dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	conn, _, err := e.completeDial(ctx, tcpConn, address, e.newHandshake(service), service.hasPriority())
 	return conn, err
 }
 
@@ -166,8 +185,8 @@ func (e *Endpoint) newHandshake(service Service) *handshake {
 
 // addConn takes ownership of tcpConn and starts its handshake timeout. dialedAddress is "" for an
 // accepted connection.
-func (e *Endpoint) addConn(tcpConn net.Conn, dialedAddress string) (*Conn, error) {
-	conn := &Conn{endpoint: e, socket: &socket{Conn: tcpConn}}
+func (e *Endpoint) addConn(tcpConn net.Conn, dialedAddress string, hasPriority bool) (*Conn, error) {
+	conn := &Conn{endpoint: e, socket: &socket{Conn: tcpConn, connectTime: time.Now()}}
 	switch {
 	case e.tlsConfig == nil:
 		conn.stream = conn.socket
@@ -176,6 +195,9 @@ func (e *Endpoint) addConn(tcpConn net.Conn, dialedAddress string) (*Conn, error
 	default:
 		config := e.tlsConfig.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(dialedAddress) // The dial has validated the address.
+		if hasPriority {
+			config.NextProtos = []string{priorityProtocol}
+		}
 		conn.stream = tls.Client(conn.socket, config)
 	}
 	conn.reader = bufio.NewReaderSize(conn.stream, readBufferSize)
@@ -197,14 +219,16 @@ func (e *Endpoint) removeConn(conn *Conn) {
 	delete(e.conns, conn)
 }
 
-func (e *Endpoint) dialWithHandshake(ctx context.Context, address string, local *handshake, connectTimeout time.Duration) (*Conn, *handshake, error) {
-	dialer := e.dialer
-	dialer.Timeout = connectTimeout
-	tcpConn, err := dialer.DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, nil, err
-	}
-	conn, err := e.addConn(tcpConn, address)
+// countExcessConns returns the number of connections minus maxConnCount.
+func (e *Endpoint) countExcessConns() int {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return len(e.conns) - e.maxConnCount
+}
+
+// completeDial takes ownership of tcpConn, which is connected to address, and runs the handshakes.
+func (e *Endpoint) completeDial(ctx context.Context, tcpConn net.Conn, address string, local *handshake, hasPriority bool) (*Conn, *handshake, error) {
+	conn, err := e.addConn(tcpConn, address, hasPriority)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -239,7 +263,7 @@ func (c *Conn) exchangeHandshakes(local *handshake) (*handshake, error) {
 
 func (e *Endpoint) acceptConnections() {
 	for {
-		tcpConn, err := e.listener.Accept()
+		conn, err := e.acceptConnection()
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
@@ -249,23 +273,48 @@ func (e *Endpoint) acceptConnections() {
 			continue
 		}
 		go func() {
-			err := e.serveConnection(tcpConn)
+			err := e.serveConnection(conn)
 			if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, net.ErrClosed) && !errors.Is(err, ErrServiceUnavailable) {
-				e.logWarning("refused a connection", "remote_address", tcpConn.RemoteAddr().String(), "error", err)
+				e.logWarning("refused a connection", "remote_address", conn.GetRemoteAddress(), "error", err)
 			}
 		}()
 	}
 }
 
-func (e *Endpoint) serveConnection(tcpConn net.Conn) error {
-	conn, err := e.addConn(tcpConn, "")
+func (e *Endpoint) acceptConnection() (*Conn, error) {
+	if e.countExcessConns() >= reservedDescriptorCount {
+		return nil, errTooManyConnections
+	}
+	tcpConn, err := e.listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return e.addConn(tcpConn, "", false)
+}
+
+// admitHandshake runs after a ClientHello is read and before any public-key operation.
+func (e *Endpoint) admitHandshake(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
+	switch accepted := hello.Conn.(*socket); {
+	case slices.Contains(hello.SupportedProtos, priorityProtocol):
+	case e.countExcessConns() > 0:
+		err = errTooManyConnections
+	default:
+		accepted.releasePermit, err = e.acceptLimiter.acquirePermit(hello.Context(), accepted.connectTime)
+	}
+	return nil, err
+}
+
+func (e *Endpoint) serveConnection(conn *Conn) error {
+	defer conn.Close()
+	remote, err := conn.readHandshake()
+	if conn.socket.releasePermit != nil {
+		conn.socket.releasePermit()
+	}
 	if err != nil {
 		return err
 	}
-	defer conn.Close()
-	remote, err := conn.readHandshake()
-	if err != nil {
-		return err
+	if e.tlsConfig == nil && !remote.Service.hasPriority() && e.countExcessConns() > 0 {
+		return errTooManyConnections
 	}
 	local := e.newHandshake(remote.Service)
 	e.mutex.Lock()

@@ -45,6 +45,13 @@ func startEchoEndpoint(t *testing.T, config *tls.Config) *Endpoint {
 	return endpoint
 }
 
+func dialTCP(t *testing.T, server *Endpoint) net.Conn {
+	conn, err := net.Dial("tcp", server.GetAddress())
+	requireNoError(t, err)
+	t.Cleanup(func() { conn.Close() })
+	return conn
+}
+
 func TestConnCarriesFramesAndMessages(t *testing.T) {
 	runWithAndWithoutTLS(t, func(t *testing.T, config *tls.Config) {
 		server := startEchoEndpoint(t, config)
@@ -93,13 +100,13 @@ func TestHandshakeNegotiatesVersion(t *testing.T) {
 	server, client := startEchoEndpoint(t, nil), startEndpoint(t, nil)
 	local := client.newHandshake(ServiceControl)
 	local.MaxVersion = MaxWireVersion + 2
-	conn, _, err := client.dialWithHandshake(t.Context(), server.GetAddress(), local, 0)
+	conn, _, err := client.completeDial(t.Context(), dialTCP(t, server), server.GetAddress(), local, false)
 	requireNoError(t, err)
 	if conn.GetWireVersion() != MaxWireVersion {
 		t.Errorf("version=%d, expected %d", conn.GetWireVersion(), MaxWireVersion)
 	}
 	local.MinVersion = MaxWireVersion + 1
-	if _, _, err := client.dialWithHandshake(t.Context(), server.GetAddress(), local, 0); !errors.Is(err, ErrUnsupportedVersion) {
+	if _, _, err := client.completeDial(t.Context(), dialTCP(t, server), server.GetAddress(), local, false); !errors.Is(err, ErrUnsupportedVersion) {
 		t.Errorf("error=%v, expected ErrUnsupportedVersion", err)
 	}
 }

@@ -16,6 +16,9 @@ type MeshOptions struct {
 	NodeID protocol.NodeID
 	// ResolveAddress returns a node's host:port, or "" if it is unknown. It is called for each dial.
 	ResolveAddress func(protocol.NodeID) string
+	// HasPriority, which may be nil, reports whether a dial to the node bypasses both sides' limits on
+	// concurrent TLS handshakes.
+	HasPriority func(protocol.NodeID) bool
 	// OnFrame owns frame. It may block, which slows the sender down.
 	OnFrame func(from protocol.NodeID, frame []byte)
 	// OnPeerDown reports that a connection broke or a dial failed, so that frames in either
@@ -29,6 +32,7 @@ type Mesh struct {
 	endpoint       *Endpoint
 	options        MeshOptions
 	session        uint64
+	dialLimiter    handshakeLimiter
 	connectedCount atomic.Int64
 	isClosed       atomic.Bool
 
@@ -38,7 +42,7 @@ type Mesh struct {
 
 // NewMesh starts accepting ServiceData connections on endpoint.
 func NewMesh(endpoint *Endpoint, options MeshOptions) *Mesh {
-	mesh := &Mesh{endpoint: endpoint, options: options, session: rand.Uint64(), peers: map[protocol.NodeID]*peer{}}
+	mesh := &Mesh{endpoint: endpoint, options: options, session: rand.Uint64(), dialLimiter: newHandshakeLimiter(), peers: map[protocol.NodeID]*peer{}}
 	endpoint.mutex.Lock()
 	defer endpoint.mutex.Unlock()
 	endpoint.mesh = mesh

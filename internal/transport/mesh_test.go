@@ -72,10 +72,10 @@ func (n *testNode) expectPeerDown(t *testing.T) {
 	}
 }
 
-func (n *testNode) getConnCount() int {
-	n.endpoint.mutex.Lock()
-	defer n.endpoint.mutex.Unlock()
-	return len(n.endpoint.conns)
+func (e *Endpoint) getConnCount() int {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return len(e.conns)
 }
 
 var waitUntil = testutil.WaitUntil
@@ -97,7 +97,7 @@ func TestSimultaneousDialsLoseNothing(t *testing.T) {
 				first.expectFrame(t, newPayload(size))
 				second.expectFrame(t, newPayload(size))
 			}
-			waitUntil(t, "one connection remains", func() bool { return first.getConnCount() == 1 && second.getConnCount() == 1 })
+			waitUntil(t, "one connection remains", func() bool { return first.endpoint.getConnCount() == 1 && second.endpoint.getConnCount() == 1 })
 			if len(first.downs)+len(second.downs) > 0 || first.GetPeerCount() != 1 {
 				t.Fatalf("down reports=%d and %d, peer count=%d", len(first.downs), len(second.downs), first.GetPeerCount())
 			}
@@ -117,7 +117,7 @@ func TestDelayedLosingDialIsRefused(t *testing.T) {
 
 	delayed := second.endpoint.newHandshake(ServiceData)
 	delayed.SenderID, delayed.ReceiverID, delayed.LastDial = 2, 1, dialID{second.session, 1}
-	if _, _, err := second.endpoint.dialWithHandshake(t.Context(), first.endpoint.GetAddress(), delayed, 0); !errors.Is(err, errDialSuperseded) {
+	if _, _, err := second.endpoint.completeDial(t.Context(), dialTCP(t, first.endpoint), first.endpoint.GetAddress(), delayed, false); !errors.Is(err, errDialSuperseded) {
 		t.Fatalf("error=%v, expected errDialSuperseded", err)
 	}
 	second.Send(1, []byte("b"))

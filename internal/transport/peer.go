@@ -13,10 +13,9 @@ import (
 )
 
 const (
-	redialInterval = 20 * time.Millisecond
-	// connectTimeout is below TCP's first SYN retransmission, so that a healed partition is noticed
-	// by a new dial instead of after a backoff.
-	connectTimeout = 500 * time.Millisecond
+	// The time between dials doubles from redialInterval to maxRedialInterval while they fail.
+	redialInterval    = 20 * time.Millisecond
+	maxRedialInterval = 4 * redialInterval
 )
 
 var errAddressUnknown = errors.New("node address is unknown")
@@ -38,6 +37,7 @@ type peer struct {
 	pendingFrames  [][]byte
 	pendingSize    int
 	nextDialTime   time.Time
+	dialInterval   time.Duration
 	dialCount      uint64
 	lastRemoteDial dialID
 	// callbacksDone is closed when the most recently scheduled callbacks have returned.
@@ -127,7 +127,8 @@ func (p *peer) dialOnce(ctx context.Context) (*Conn, *handshake, error) {
 	err := ctx.Err()
 	if err == nil {
 		p.dialCount++
-		p.nextDialTime = time.Now().Add(redialInterval)
+		p.dialInterval = min(max(2*p.dialInterval, redialInterval), maxRedialInterval)
+		p.nextDialTime = time.Now().Add(p.dialInterval)
 		local.LastDial = dialID{p.mesh.session, p.dialCount}
 	}
 	p.mutex.Unlock()
@@ -138,7 +139,21 @@ func (p *peer) dialOnce(ctx context.Context) (*Conn, *handshake, error) {
 	if address == "" {
 		return nil, nil, errAddressUnknown
 	}
-	conn, remote, err := p.mesh.endpoint.dialWithHandshake(ctx, address, local, connectTimeout)
+	tcpConn, err := p.mesh.endpoint.dialer.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, nil, err
+	}
+	// The permit is taken after the TCP handshake, so that unreachable nodes hold none.
+	hasPriority := p.mesh.options.HasPriority != nil && p.mesh.options.HasPriority(p.id)
+	if !hasPriority && p.mesh.endpoint.tlsConfig != nil {
+		releasePermit, err := p.mesh.dialLimiter.acquirePermit(ctx, time.Now())
+		if err != nil {
+			tcpConn.Close()
+			return nil, nil, err
+		}
+		defer releasePermit()
+	}
+	conn, remote, err := p.mesh.endpoint.completeDial(ctx, tcpConn, address, local, hasPriority)
 	if err == nil {
 		err = conn.socket.enableQueueing()
 	}
@@ -218,7 +233,7 @@ func (p *peer) failDial(err error) {
 
 func (p *peer) adoptConn(conn *Conn, remote *handshake) (receiveFrames func()) {
 	p.closeConn()
-	p.conn, p.lastRemoteDial = conn, remote.LastDial
+	p.conn, p.lastRemoteDial, p.dialInterval = conn, remote.LastDial, 0
 	p.mesh.connectedCount.Add(1)
 	for _, frame := range p.endDial() {
 		if p.conn != nil {

@@ -16,6 +16,8 @@ const (
 	// stallTimeout resets a mesh connection whose peer acknowledges no data. Without it, TCP's
 	// exponential backoff would leave the connection silent long after a partition has healed.
 	stallTimeout = 3 * time.Second
+	// meshKeepAliveDelay replaces Go's 15 s, at which 1,000 idle connections cost over 100 packets a second.
+	meshKeepAliveDelay = 2 * time.Minute
 )
 
 var errQueueFull = errors.New("send queue is full")
@@ -25,6 +27,10 @@ var errQueueFull = errors.New("send queue is full")
 // goroutine that exists only while the queue is not empty.
 type socket struct {
 	net.Conn
+	connectTime time.Time
+	// releasePermit is set if the handshake of an accepted connection has taken a permit.
+	releasePermit func()
+
 	rawConn syscall.RawConn // nil before enableQueueing
 	read    systemCall
 
@@ -48,6 +54,9 @@ type systemCall struct {
 // enableQueueing must not run concurrently with Read or Write.
 func (s *socket) enableQueueing() error {
 	if err := s.enableRawCalls(); err != nil {
+		return err
+	}
+	if err := s.Conn.(*net.TCPConn).SetKeepAlivePeriod(meshKeepAliveDelay); err != nil {
 		return err
 	}
 	return setStallTimeout(s.rawConn, stallTimeout)

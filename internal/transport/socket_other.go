@@ -3,6 +3,7 @@
 package transport
 
 import (
+	"math"
 	"syscall"
 	"time"
 )
@@ -19,3 +20,5 @@ func writeDescriptor(descriptor uintptr, data []byte) (int, error) {
 func setStallTimeout(syscall.RawConn, time.Duration) error { return nil }
 
 func deferPortSelection(_, _ string, _ syscall.RawConn) error { return nil }
+
+func getDescriptorLimit() int { return math.MaxInt32 }

@@ -113,9 +113,7 @@ func (s *search) sendResult(result searchResult) {
 }
 
 func (s *search) waitForGreeting(address string) (searchResult, error) {
-	dialContext, cancelDial := context.WithTimeout(s.ctx, wire.DialTimeout)
-	defer cancelDial()
-	conn, err := s.client.options.Endpoint.Dial(dialContext, address, transport.ServiceControl)
+	conn, err := s.client.options.Endpoint.Dial(s.ctx, address, transport.ServiceControl)
 	if err != nil {
 		return searchResult{}, err
 	}

@@ -1,0 +1,115 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"testing"
+	"time"
+
+	"syncset/internal/core/protocol"
+)
+
+// takeAllPermits takes permits that do not expire.
+func takeAllPermits(limiter handshakeLimiter) {
+	for range cap(limiter) {
+		limiter <- struct{}{}
+	}
+}
+
+func startControllerEndpoint(t *testing.T, config *tls.Config) *Endpoint {
+	server := startEchoEndpoint(t, config)
+	server.Handle(ServiceRaft, func(conn *Conn) { _, _ = conn.ReadFrame() })
+	return server
+}
+
+func TestRaftHandshakeBypassesQueuedHandshakes(t *testing.T) {
+	config := newTLSConfig(t)
+	server, client := startControllerEndpoint(t, config), startEndpoint(t, config)
+	takeAllPermits(server.acceptLimiter)
+	results := make(chan error, 50)
+	for range cap(results) {
+		go func() {
+			_, err := client.Dial(t.Context(), server.GetAddress(), ServiceControl)
+			results <- err
+		}()
+	}
+	waitUntil(t, "all connections are accepted", func() bool { return server.getConnCount() == cap(results) })
+	_, err := client.Dial(t.Context(), server.GetAddress(), ServiceRaft)
+	requireNoError(t, err)
+	if len(results) > 0 {
+		t.Fatalf("a handshake without a permit ended with err=%v", <-results)
+	}
+	<-server.acceptLimiter
+	for range cap(results) {
+		requireNoError(t, <-results)
+	}
+}
+
+// writeOnlyConn stops a TLS client after its ClientHello.
+type writeOnlyConn struct{ net.Conn }
+
+func (writeOnlyConn) Read([]byte) (int, error) { return 0, net.ErrClosed }
+
+func TestStalledHandshakesLoseTheirPermits(t *testing.T) {
+	config := newTLSConfig(t)
+	server := startEchoEndpoint(t, config)
+	for range cap(server.acceptLimiter) {
+		if tls.Client(writeOnlyConn{dialTCP(t, server)}, &tls.Config{ServerName: "127.0.0.1"}).Handshake() == nil {
+			t.Fatal("a handshake succeeded without reading")
+		}
+	}
+	_, err := startEndpoint(t, config).Dial(t.Context(), server.GetAddress(), ServiceControl)
+	requireNoError(t, err)
+}
+
+func TestQueuedHandshakeTimesOut(t *testing.T) {
+	limiter := newHandshakeLimiter()
+	takeAllPermits(limiter)
+	if _, err := limiter.acquirePermit(context.Background(), time.Now().Add(-maxQueueDuration)); !errors.Is(err, errHandshakeQueueTimeout) {
+		t.Fatalf("err=%v, expected errHandshakeQueueTimeout", err)
+	}
+}
+
+func TestConnectionLimitReservesDescriptorsForRaft(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, config *tls.Config) {
+		server, client := startControllerEndpoint(t, config), startEndpoint(t, config)
+		server.mutex.Lock()
+		server.maxConnCount = 1
+		server.mutex.Unlock()
+		dialService := func(service Service) (*Conn, error) { return client.Dial(t.Context(), server.GetAddress(), service) }
+		first, err := dialService(ServiceControl)
+		requireNoError(t, err)
+		if _, err := dialService(ServiceControl); err == nil {
+			t.Fatal("a connection above maxConnCount was admitted")
+		}
+		raftConn, err := dialService(ServiceRaft)
+		requireNoError(t, err)
+		requireNoError(t, errors.Join(first.Close(), raftConn.Close()))
+		waitUntil(t, "the server has closed its connections", func() bool { return server.getConnCount() == 0 })
+		_, err = dialService(ServiceControl)
+		requireNoError(t, err)
+	})
+}
+
+func TestPriorityPeerBypassesBothHandshakeLimits(t *testing.T) {
+	first, second := startNodePair(t, newTLSConfig(t))
+	first.options.HasPriority = func(protocol.NodeID) bool { return true }
+	takeAllPermits(first.dialLimiter)
+	takeAllPermits(second.endpoint.acceptLimiter)
+	first.Send(2, []byte("append"))
+	second.expectFrame(t, []byte("append"))
+}
+
+func TestQueuedDialKeepsItsFrames(t *testing.T) {
+	first, second := startNodePair(t, newTLSConfig(t))
+	takeAllPermits(first.dialLimiter)
+	first.Send(2, []byte("attempt"))
+	waitUntil(t, "the TCP connection is accepted", func() bool { return second.endpoint.getConnCount() == 1 })
+	if first.endpoint.getConnCount() != 0 {
+		t.Fatal("a dial without a permit started its handshake")
+	}
+	<-first.dialLimiter
+	second.expectFrame(t, []byte("attempt"))
+}
