@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"github.com/hashicorp/raft"
 
@@ -171,25 +170,6 @@ func (c *Controller) getLeadership() (*leadership, <-chan struct{}) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.leadership, c.leadershipChanged
-}
-
-// waitForLeadership returns nil if the controller does not become the leader within
-// wire.LeaderWaitTimeout.
-func (c *Controller) waitForLeadership() *leadership {
-	timeout := time.After(wire.LeaderWaitTimeout)
-	for {
-		l, changed := c.getLeadership()
-		if l != nil && l.ctx.Err() == nil {
-			return l
-		}
-		select {
-		case <-changed:
-		case <-timeout:
-			return nil
-		case <-c.ctx.Done():
-			return nil
-		}
-	}
 }
 
 // waitForFuture returns the future's error, or ctx's. Raft leaves some futures pending at shutdown.

@@ -42,6 +42,7 @@ type leadership struct {
 	sessions      map[protocol.NodeID]*session
 	requests      map[uint64]chan requestOutcome
 	lastRequestID uint64
+	distributor   distributor
 }
 
 type proposal struct {
@@ -58,10 +59,11 @@ type requestOutcome struct {
 func (c *Controller) runLeadership(ctx context.Context, m *member) {
 	l := &leadership{
 		ctx: ctx, controller: c, member: m, term: m.raft.CurrentTerm(), startTime: time.Now(),
-		hasInput:  make(chan struct{}, 1),
-		proposals: make(chan proposal, maxQueuedProposalCount),
-		sessions:  map[protocol.NodeID]*session{},
-		requests:  map[uint64]chan requestOutcome{},
+		hasInput:    make(chan struct{}, 1),
+		proposals:   make(chan proposal, maxQueuedProposalCount),
+		sessions:    map[protocol.NodeID]*session{},
+		requests:    map[uint64]chan requestOutcome{},
+		distributor: newDistributor(),
 	}
 	l.quorum = newQuorumChecker(m, l.term)
 	// The barrier fails during a leadership transfer, which itself can fail.
@@ -115,6 +117,8 @@ func (l *leadership) runTicks() {
 		}
 		l.mutex.Lock()
 		l.machine.Tick(time.Since(l.startTime))
+		l.distributeDeltas()
+		l.logDistribution()
 		l.mutex.Unlock()
 	}
 }
@@ -123,19 +127,13 @@ func (l *leadership) handleState(state *cluster.State, delta *protocol.StateDelt
 	l.updateMachine(func(now time.Duration) {
 		l.state = state
 		l.machine.HandleState(now, state, delta)
-		l.notifySessions()
+		l.distributor.recordDelta(now)
+		l.distributeDeltas()
 	})
 	for _, event := range l.controller.stateMachine.listEvents() {
 		if event.StateVersion == state.Version {
 			l.controller.options.Logger.Info("cluster changed", "kind", event.Kind, "state_version", state.Version, "description", event.Description)
 		}
-	}
-}
-
-// notifySessions requires l.mutex.
-func (l *leadership) notifySessions() {
-	for _, s := range l.sessions {
-		sendSignal(s.hasOutput)
 	}
 }
 

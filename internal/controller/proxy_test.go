@@ -1,10 +1,14 @@
 package controller
 
 import (
+	"bufio"
+	"io"
 	"net"
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"syncset/internal/transport"
 )
 
 // proxy forwards loopback connections to a target. While it is silent, it discards all bytes and
@@ -13,6 +17,8 @@ type proxy struct {
 	listener net.Listener
 	target   atomic.Value // of string; "" closes new connections
 	isSilent atomic.Bool
+	// The first silentNodeConnectionCount of the plaintext ServiceControl connections are always silent.
+	nodeConnectionCount, silentNodeConnectionCount atomic.Int64
 }
 
 func startProxy(t testing.TB) *proxy {
@@ -47,18 +53,24 @@ func (p *proxy) forwardConnection(source net.Conn) {
 	if err != nil {
 		return
 	}
+	const serviceOffset = 16 // In the handshake frame.
+	reader, isSilent := bufio.NewReader(source), p.isSilent.Load
+	if header, err := reader.Peek(serviceOffset + 1); err == nil && transport.Service(header[serviceOffset]) == transport.ServiceControl {
+		number := p.nodeConnectionCount.Add(1)
+		isSilent = func() bool { return p.isSilent.Load() || number <= p.silentNodeConnectionCount.Load() }
+	}
 	var group sync.WaitGroup
-	group.Go(func() { p.copyBytes(destination, source) })
-	group.Go(func() { p.copyBytes(source, destination) })
+	group.Go(func() { copyBytes(destination, source, reader, isSilent) })
+	group.Go(func() { copyBytes(source, destination, destination, isSilent) })
 	group.Wait()
 }
 
-func (p *proxy) copyBytes(destination, source net.Conn) {
+func copyBytes(destination, source net.Conn, reader io.Reader, isSilent func() bool) {
 	buffer := make([]byte, 32<<10)
 	hasLostBytes := false
 	for {
-		size, err := source.Read(buffer)
-		hasLostBytes = hasLostBytes || p.isSilent.Load()
+		size, err := reader.Read(buffer)
+		hasLostBytes = hasLostBytes || isSilent()
 		if !hasLostBytes && size > 0 {
 			_, _ = destination.Write(buffer[:size]) // The other direction reports a broken connection.
 		}

@@ -3,99 +3,62 @@ package controller
 import (
 	"context"
 	"fmt"
-	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/protocol"
-	"syncset/internal/transport"
 )
 
 const (
-	helloTimeout = 5 * time.Second
-	// sessionTimeout frees the session of a node that has been silent for long. The failover.Leader
-	// has declared the node down much earlier.
-	sessionTimeout        = time.Minute
-	maxQueuedFrameCount   = 256
-	maxAdminRequestCount  = 64
-	deadlineRenewalPeriod = 100 // frames
+	maxQueuedFrameCount  = 256
+	maxAdminRequestCount = 64
 )
 
-// session is the leader's side of a node's connection. Its own goroutine writes to it and reads the
+// session is the leader's side of a node's session. Its own goroutine writes to it and reads the
 // deltas from the shared history, so a slow node delays no other.
 type session struct {
 	ctx        context.Context
-	cancel     context.CancelFunc
 	leadership *leadership
-	conn       *transport.Conn
+	connection *nodeConnection
 	nodeID     protocol.NodeID
 	hasOutput  chan struct{}
 	frames     chan *wire.LeaderFrame
 	// adminSemaphore bounds the admin requests in progress.
 	adminSemaphore chan struct{}
-	// health is from the latest heartbeat. leadership.mutex guards it.
-	health *protocol.NodeHealth
+	// These are from the latest heartbeat. leadership.mutex guards them.
+	health       *protocol.NodeHealth
+	stateVersion uint64
+	// stateTime is when the node applied stateVersion, plus the delay of the heartbeat.
+	stateTime time.Duration
 }
 
-func (c *Controller) serveNode(conn *transport.Conn) {
-	if l, _ := c.getLeadership(); l == nil && c.sendReferrals(conn) != nil {
-		return
-	}
-	l := c.waitForLeadership()
-	if l == nil {
-		return
-	}
+// serveSession returns when the node is refused, or the leadership or the connection ends.
+func (n *nodeConnection) serveSession(l *leadership, hello *wire.Hello) {
+	ctx, cancel := context.WithCancel(n.ctx)
+	defer cancel()
+	defer context.AfterFunc(l.ctx, cancel)()
 	s := &session{
-		leadership: l, conn: conn,
+		ctx: ctx, leadership: l, connection: n, nodeID: hello.Node.GetId(),
 		hasOutput:      make(chan struct{}, 1),
 		frames:         make(chan *wire.LeaderFrame, maxQueuedFrameCount),
 		adminSemaphore: make(chan struct{}, maxAdminRequestCount),
 	}
-	s.ctx, s.cancel = context.WithCancel(l.ctx)
-	defer s.cancel()
-	context.AfterFunc(s.ctx, func() { conn.Close() })
-
-	var hello wire.Hello
-	if !l.quorum.confirmQuorum(s.ctx) || conn.SetReadDeadline(time.Now().Add(helloTimeout)) != nil ||
-		conn.WriteMessage(&wire.LeaderGreeting{Name: c.options.Name, Term: l.term}) != nil || conn.ReadMessage(&hello) != nil {
+	if l.ctx.Err() != nil {
 		return
 	}
-	welcome, err := s.admitNode(&hello)
+	welcome, err := s.admitNode(hello)
 	if err != nil {
 		return
 	}
-	if welcome.Incarnation == 0 {
-		if conn.WriteMessage(&wire.LeaderFrame{Welcome: welcome}) == nil {
-			// Closing with unread heartbeats would reset the connection before the node reads this.
-			for conn.ReadMessage(&wire.NodeFrame{}) == nil {
-			}
-		}
-		return
+	if welcome.Incarnation != 0 {
+		s.openSession(welcome.Incarnation, hello.Health)
+		defer s.closeSession()
 	}
-
-	s.nodeID = hello.Node.Id
-	s.openSession(welcome.Incarnation, hello.Health)
-	defer s.closeSession()
-	go func() {
-		defer s.cancel()
-		if conn.WriteMessage(&wire.LeaderFrame{Welcome: welcome}) == nil {
-			s.writeFrames(hello.StateVersion)
-		}
-	}()
-	s.readFrames()
-}
-
-// sendReferrals lets a node find a leader that is missing from its addresses.
-func (c *Controller) sendReferrals(conn *transport.Conn) error {
-	m := c.getMember()
-	if m == nil {
-		return nil
+	if n.conn.WriteMessage(&wire.LeaderFrame{Welcome: welcome}) == nil && welcome.Incarnation != 0 {
+		s.writeFrames(hello.StateVersion)
 	}
-	referrals := wire.ListAddresses(slices.Concat(m.getMembers()))
-	if address, _ := m.raft.LeaderWithID(); address != "" {
-		referrals = append(referrals, parseRaftAddress(address).Address)
-	}
-	return conn.WriteMessage(&wire.LeaderGreeting{Referrals: referrals})
 }
 
 // admitNode resumes or registers the node. After an error the node tries again.
@@ -129,13 +92,14 @@ func (s *session) admitNode(hello *wire.Hello) (*wire.Welcome, error) {
 // openSession makes s the node's current session, unless a later incarnation has registered meanwhile.
 func (s *session) openSession(incarnation uint64, health *protocol.NodeHealth) {
 	l := s.leadership
+	s.connection.setSession(s)
 	l.updateMachine(func(now time.Duration) {
 		if l.state.Nodes[s.nodeID].GetIncarnation() != incarnation {
-			s.cancel()
+			s.connection.closeConnection()
 			return
 		}
 		if previous := l.sessions[s.nodeID]; previous != nil {
-			previous.cancel()
+			previous.connection.closeConnection()
 		}
 		l.sessions[s.nodeID] = s
 		l.machine.HandleSessionOpened(now, s.nodeID, incarnation)
@@ -145,6 +109,7 @@ func (s *session) openSession(incarnation uint64, health *protocol.NodeHealth) {
 
 func (s *session) closeSession() {
 	l := s.leadership
+	s.connection.setSession(nil)
 	l.updateMachine(func(now time.Duration) {
 		if l.sessions[s.nodeID] == s {
 			delete(l.sessions, s.nodeID)
@@ -153,31 +118,24 @@ func (s *session) closeSession() {
 	})
 }
 
-func (s *session) readFrames() {
+func (s *session) handleFrame(frame *wire.NodeFrame) {
+	if frame.AdminRequest != nil {
+		s.startAdminRequest(frame.AdminRequest)
+		return
+	}
 	l := s.leadership
-	var frame wire.NodeFrame
-	for frameCount := 0; ; frameCount++ {
-		if frameCount%deadlineRenewalPeriod == 0 && s.conn.SetReadDeadline(time.Now().Add(sessionTimeout)) != nil {
-			return
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	switch now := time.Since(l.startTime); {
+	case l.sessions[s.nodeID] != s:
+	case frame.Message != nil:
+		l.machine.HandleNodeMessage(now, s.nodeID, frame.Message)
+		sendSignal(l.hasInput)
+	default:
+		if s.health = frame.Health; frame.StateVersion != s.stateVersion {
+			s.stateVersion, s.stateTime = frame.StateVersion, now-time.Duration(frame.StateAgeMs)*time.Millisecond
 		}
-		if s.conn.ReadMessage(&frame) != nil {
-			return
-		}
-		if frame.AdminRequest != nil {
-			s.startAdminRequest(frame.AdminRequest)
-			continue
-		}
-		l.mutex.Lock()
-		switch now := time.Since(l.startTime); {
-		case l.sessions[s.nodeID] != s:
-		case frame.Message != nil:
-			l.machine.HandleNodeMessage(now, s.nodeID, frame.Message)
-			sendSignal(l.hasInput)
-		default:
-			s.health = frame.Health
-			l.machine.HandleHeartbeat(now, s.nodeID, frame.Health)
-		}
-		l.mutex.Unlock()
+		l.machine.HandleHeartbeat(now, s.nodeID, frame.Health)
 	}
 }
 
@@ -232,16 +190,19 @@ func (s *session) writeFrames(version uint64) {
 		for _, delta := range s.leadership.controller.stateMachine.listDeltas(version) {
 			frames, version = append(frames, delta.frames...), delta.version
 		}
-		for _, frame := range frames {
-			if s.conn.WriteFrame(frame) != nil {
+		if last != nil {
+			encoded, err := proto.Marshal(last)
+			if err != nil {
 				return
 			}
+			frames = append(frames, encoded)
 		}
-		if last != nil && s.conn.WriteMessage(last) != nil {
+		if len(frames) == 0 {
+			continue
+		}
+		if s.connection.conn.WriteFrames(frames) != nil {
 			return
 		}
-		if last != nil || len(frames) > 0 {
-			heartbeatTimer.Reset(wire.LeaderHeartbeatInterval)
-		}
+		heartbeatTimer.Reset(wire.LeaderHeartbeatInterval)
 	}
 }

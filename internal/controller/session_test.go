@@ -41,6 +41,43 @@ func TestNodeLeavesSilentLeader(t *testing.T) {
 	}
 }
 
+func TestLeaderChangesNeedNoNewConnection(t *testing.T) {
+	g := startGroup(t, 3)
+	node := g.startRegisteredNode()
+	g.waitForVoters()
+	// Four leaderships among three controllers include a second session on one connection.
+	for round := range 3 {
+		leader := g.waitForLeader()
+		waitUntil(t, "the node has another leader", func() bool {
+			g.controllers[leader].TransferLeadership()
+			name := node.GetLeaderName()
+			return name != "" && name != g.options[leader].Name
+		})
+		node.putSetting("round", fmt.Sprint(round))
+	}
+	for index, p := range g.proxies {
+		if count := p.nodeConnectionCount.Load(); count != 1 {
+			t.Errorf("the node connected to controller %d %d times, expected once", index, count)
+		}
+	}
+}
+
+func TestNodeReplacesBrokenIdleConnections(t *testing.T) {
+	g := startGroup(t, 3)
+	node := g.startRegisteredNode()
+	incarnation := node.getObservation().incarnation
+	g.waitForVoters()
+	for _, p := range g.proxies {
+		waitUntil(t, "the node is connected", func() bool { return p.nodeConnectionCount.Load() > 0 })
+		p.silentNodeConnectionCount.Store(p.nodeConnectionCount.Load())
+	}
+	g.stopControllers(g.waitForLeader())
+	node.putSetting("key", "value")
+	if observed := node.getObservation(); observed.incarnation != incarnation {
+		t.Fatalf("incarnation=%d, expected %d", observed.incarnation, incarnation)
+	}
+}
+
 func TestNodeReplacesStalledConnectionToSameLeader(t *testing.T) {
 	g := startGroup(t, 1)
 	node := g.startRegisteredNode()
@@ -123,7 +160,8 @@ func TestNodeRegistersAgainAfterHigherIncarnation(t *testing.T) {
 
 	// A late registration of an earlier process.
 	late := &protocol.Node{Id: node.id, Name: options.Node.Name, RegistrationId: 2}
-	outcome, err := g.controllers[0].waitForLeadership().submitChange(t.Context(), &protocol.Change{Operation: &protocol.Change_RegisterNode{RegisterNode: late}})
+	leadership, _ := g.controllers[0].getLeadership()
+	outcome, err := leadership.submitChange(t.Context(), &protocol.Change{Operation: &protocol.Change_RegisterNode{RegisterNode: late}})
 	requireNoError(t, err)
 	waitUntil(t, "the node has a newer incarnation", func() bool {
 		observed := node.getObservation()

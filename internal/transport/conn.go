@@ -14,6 +14,11 @@ import (
 // directly into their own slice.
 const readBufferSize = 8 << 10
 
+// batchBufferSize is the largest TLS record.
+const batchBufferSize = 16 << 10
+
+var batchWriterPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, batchBufferSize) }}
+
 // Conn is a connection that has completed its handshake. One goroutine may read while any number
 // write. After an error or a timeout the stream position is unknown, and the caller must close it.
 type Conn struct {
@@ -32,6 +37,21 @@ func (c *Conn) WriteFrame(payload []byte) error {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	return writeFrame(c.stream, payload)
+}
+
+// WriteFrames sends payloads in order. Small ones share a system call and a packet.
+func (c *Conn) WriteFrames(payloads [][]byte) error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	writer := batchWriterPool.Get().(*bufio.Writer)
+	defer batchWriterPool.Put(writer)
+	writer.Reset(c.stream)
+	for _, payload := range payloads {
+		if err := writeFrame(writer, payload); err != nil {
+			return err
+		}
+	}
+	return writer.Flush()
 }
 
 // ReadFrame returns the next payload in a new slice, or io.EOF after the peer's last frame.

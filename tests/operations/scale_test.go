@@ -30,7 +30,8 @@ func (p *controlPlane) startSimulatedNode(address string, index int, stateVersio
 }
 
 func (n *simulatedNode) readFrames() {
-	if n.conn.ReadMessage(&wire.LeaderGreeting{}) != nil || n.conn.WriteMessage(n.hello) != nil {
+	if n.conn.WriteMessage(&wire.NodeFrame{IsLeaderQuery: true}) != nil || n.conn.ReadMessage(&wire.LeaderFrame{}) != nil ||
+		n.conn.WriteMessage(&wire.NodeFrame{Hello: n.hello}) != nil {
 		return
 	}
 	go func() {

@@ -61,20 +61,26 @@ type Client struct {
 	options    Options
 	management *wire.Caller
 	stopped    chan struct{}
-	received   chan receivedFrame
+	events     chan event
 	// active is the session that the leader has welcomed, or nil.
 	active    atomic.Pointer[session]
 	isSilent  atomic.Bool
 	addresses atomic.Pointer[[]string]
+	applied   atomic.Pointer[appliedState]
+	// searchStartTime is nil unless the client searches for a leader.
+	searchStartTime atomic.Pointer[time.Time]
 
 	adminMutex    sync.Mutex
 	adminRequests map[uint64]*pendingRequest
 
-	// The remaining fields belong to the goroutine of run.
+	// The remaining fields belong to the goroutine of runSessions.
+	dialers map[string]*dialer // by address
 	current *session
 	// previous is closed only when the leader has replaced it with current.
-	previous       *session
-	search         *search
+	previous *session
+	// searchTimer expires when the leader has been silent, or a retry is due.
+	searchTimer    *time.Timer
+	hasWarned      bool
 	lastFrameTime  time.Time
 	registrationID uint64
 	incarnation    uint64
@@ -90,7 +96,9 @@ func Start(options Options) *Client {
 		options:       options,
 		management:    wire.NewCaller(options.Endpoint, transport.ServiceControllerPeer),
 		stopped:       make(chan struct{}),
-		received:      make(chan receivedFrame),
+		events:        make(chan event),
+		dialers:       map[string]*dialer{},
+		searchTimer:   time.NewTimer(0),
 		adminRequests: map[uint64]*pendingRequest{},
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
@@ -128,10 +136,19 @@ func (c *Client) Close() {
 	<-c.stopped
 }
 
+// setAddresses keeps connections to the configured and the learned addresses, and that of the session.
 func (c *Client) setAddresses(learned []string) {
 	addresses := slices.Concat(c.options.Addresses, learned)
 	slices.Sort(addresses)
-	c.addresses.Store(new(slices.Compact(addresses)))
+	addresses = slices.Compact(addresses)
+	c.addresses.Store(&addresses)
+	c.startDialers(addresses)
+	for address, d := range c.dialers {
+		if !slices.Contains(addresses, address) && d != c.current.connection.dialer {
+			d.cancel()
+			delete(c.dialers, address)
+		}
+	}
 }
 
 func (c *Client) resetRegistration() {
@@ -139,86 +156,104 @@ func (c *Client) resetRegistration() {
 }
 
 func (c *Client) runSessions() error {
-	// searchTimer expires when the leader has been silent, or a retry is due.
-	searchTimer := time.NewTimer(0)
-	defer searchTimer.Stop()
 	for {
-		var found <-chan searchResult
-		if c.search != nil {
-			found = c.search.results
-		}
 		select {
 		case <-c.ctx.Done():
 			return nil
-		case <-searchTimer.C:
+		case <-c.searchTimer.C:
 			c.isSilent.Store(true)
-			c.search = c.startSearch()
-		case result := <-found:
-			c.stopSearch()
-			if result.err != nil {
-				return result.err
-			}
-			searchTimer.Reset(c.switchSession(result))
-		case received := <-c.received:
-			if received.session != c.current {
-				continue
-			}
-			c.stopSearch()
-			delay, err := c.handleReceived(received)
-			if err != nil {
+			c.searchForLeader()
+		case received := <-c.events:
+			if err := c.handleEvent(received); err != nil {
 				return err
 			}
-			searchTimer.Reset(delay)
 		}
 	}
 }
 
-// switchSession opens a session on a found connection, and returns the delay of the next search.
-func (c *Client) switchSession(result searchResult) time.Duration {
-	if c.current != nil && c.current.greeting.Term == result.greeting.Term && time.Since(c.lastFrameTime) < stalledTimeout {
-		// The leader is alive and busy. Another handshake before the session counts as stalled would add to that.
-		result.conn.Close()
-		return stalledTimeout - time.Since(c.lastFrameTime)
+func (c *Client) handleEvent(received event) error {
+	switch from := received.connection; {
+	case from == nil:
+		return c.handleDialError(received.dialer, received.err)
+	case received.frame == nil:
+		if from.dialer.connection, from.dialer.lastError = from, nil; c.isSearching() {
+			from.sendLeaderQuery()
+		}
+	case received.err == nil && received.frame.Greeting != nil:
+		c.handleGreeting(from, received.frame.Greeting)
+	case c.current != nil && from == c.current.connection:
+		return c.handleSessionEvent(received)
+	case received.err != nil:
+		from.dropConnection(received.err)
 	}
+	return nil
+}
+
+// switchSession ends the search, and opens a session with the sender of greeting.
+func (c *Client) switchSession(connection *connection, greeting *wire.LeaderGreeting) {
 	hello := &wire.Hello{Node: proto.CloneOf(c.options.Node), ClusterId: c.options.ClusterID, Incarnation: c.incarnation}
 	hello.Node.RegistrationId = c.registrationID
 	if !c.needsFullState {
 		hello.StateVersion = c.state.Version
 	}
-	c.previous.closeConnection()
-	c.previous, c.current = c.current, c.startSession(result, hello)
-	c.lastFrameTime = time.Now()
-	return silenceTimeout
+	c.closePreviousSession()
+	if c.current != nil {
+		c.current.connection.detachConnection(errSilent)
+	}
+	c.previous, c.current = c.current, c.startSession(connection, greeting, hello)
+	c.postponeSearch(silenceTimeout)
 }
 
-// errReconnect ends the current session, but not the client.
-var errReconnect = errors.New("session must be reopened")
+// postponeSearch records contact with a leader. The next search starts after delay.
+func (c *Client) postponeSearch(delay time.Duration) {
+	c.lastFrameTime = time.Now()
+	c.searchStartTime.Store(nil)
+	c.searchTimer.Reset(delay)
+}
 
-// handleReceived returns the delay of the next search.
-func (c *Client) handleReceived(received receivedFrame) (time.Duration, error) {
-	c.previous.closeConnection()
-	c.previous = nil
+func (c *Client) closePreviousSession() {
+	if c.previous != nil {
+		c.previous.connection.dropConnection(errSilent)
+		c.previous = nil
+	}
+}
+
+// These errors end the current session, but not the client.
+var (
+	errReconnect    = errors.New("session must be reopened")
+	errSessionEnded = fmt.Errorf("%w: the controller ended it", errReconnect)
+)
+
+func (c *Client) handleSessionEvent(received event) error {
+	c.closePreviousSession()
 	err := received.err
 	if err == nil {
 		c.isSilent.Store(false)
 		if err = c.handleFrame(received.frame); !errors.Is(err, errReconnect) {
-			c.lastFrameTime = time.Now()
-			return silenceTimeout, err
+			c.postponeSearch(silenceTimeout)
+			return err
 		}
 	}
 	ended := c.current
-	ended.closeConnection()
-	c.current = nil
-	if c.active.Swap(nil) != ended {
-		c.options.Logger.Info("control-plane leader did not accept the session", "leader", ended.greeting.Name, "error", err)
-		return retryInterval, nil
+	ended.stopWriter()
+	c.current, ended.connection.hasSession = nil, false
+	if !errors.Is(err, errSessionEnded) || ended.connection.dialer.connection != ended.connection {
+		ended.connection.dropConnection(err)
 	}
-	c.options.Logger.Info("control-plane session ended", "leader", ended.greeting.Name, "error", err)
-	return 0, nil
+	if c.active.Swap(nil) == ended {
+		c.options.Logger.Info("control-plane session ended", "leader", ended.greeting.Name, "error", err)
+		c.postponeSearch(0)
+	} else {
+		c.options.Logger.Info("control-plane leader did not accept the session", "leader", ended.greeting.Name, "error", err)
+		c.postponeSearch(retryInterval)
+	}
+	return nil
 }
 
 func (c *Client) handleFrame(frame *wire.LeaderFrame) error {
 	switch {
+	case frame.IsSessionEnd:
+		return errSessionEnded
 	case frame.Welcome != nil:
 		return c.handleWelcome(frame.Welcome)
 	case frame.DeltaChunk != nil:
@@ -288,6 +323,7 @@ func (c *Client) handleDeltaChunk(chunk *wire.DeltaChunk) error {
 	}
 	c.state, c.needsFullState, c.options.ClusterID = state, false, state.ClusterID
 	c.options.OnState(state, c.incarnation, changed, delta.BaseVersion == 0)
+	c.applied.Store(&appliedState{state.Version, time.Now()})
 	if record.Incarnation != c.incarnation {
 		return c.registerAgain()
 	}

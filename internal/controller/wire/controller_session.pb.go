@@ -26,7 +26,8 @@ type LeaderGreeting struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	// Sent alone by a controller that is not the leader yet: the members and the leader that it knows.
+	// Sent alone by a controller that is not the leader: the members and the leader that it knows. Another
+	// greeting follows if it wins an election.
 	Referrals     []string `protobuf:"bytes,3,rep,name=referrals,proto3" json:"referrals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -167,6 +168,11 @@ type NodeFrame struct {
 	Health        *protocol.NodeHealth   `protobuf:"bytes,1,opt,name=health,proto3" json:"health,omitempty"`
 	Message       *protocol.NodeMessage  `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	AdminRequest  *protocol.AdminRequest `protobuf:"bytes,3,opt,name=admin_request,json=adminRequest,proto3" json:"admin_request,omitempty"`
+	IsLeaderQuery bool                   `protobuf:"varint,4,opt,name=is_leader_query,json=isLeaderQuery,proto3" json:"is_leader_query,omitempty"`
+	Hello         *Hello                 `protobuf:"bytes,5,opt,name=hello,proto3" json:"hello,omitempty"`
+	// In a heartbeat, the version of the node's state and the time since the node applied it.
+	StateVersion  uint64 `protobuf:"varint,6,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	StateAgeMs    int64  `protobuf:"varint,7,opt,name=state_age_ms,json=stateAgeMs,proto3" json:"state_age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -222,7 +228,35 @@ func (x *NodeFrame) GetAdminRequest() *protocol.AdminRequest {
 	return nil
 }
 
-// LeaderFrame has at most one part. The first frame has welcome.
+func (x *NodeFrame) GetIsLeaderQuery() bool {
+	if x != nil {
+		return x.IsLeaderQuery
+	}
+	return false
+}
+
+func (x *NodeFrame) GetHello() *Hello {
+	if x != nil {
+		return x.Hello
+	}
+	return nil
+}
+
+func (x *NodeFrame) GetStateVersion() uint64 {
+	if x != nil {
+		return x.StateVersion
+	}
+	return 0
+}
+
+func (x *NodeFrame) GetStateAgeMs() int64 {
+	if x != nil {
+		return x.StateAgeMs
+	}
+	return 0
+}
+
+// LeaderFrame has at most one part. A session's first frame has welcome.
 type LeaderFrame struct {
 	state               protoimpl.MessageState      `protogen:"open.v1"`
 	Welcome             *Welcome                    `protobuf:"bytes,1,opt,name=welcome,proto3" json:"welcome,omitempty"`
@@ -230,8 +264,11 @@ type LeaderFrame struct {
 	Message             *protocol.ControllerMessage `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
 	AdminReply          *AdminReply                 `protobuf:"bytes,4,opt,name=admin_reply,json=adminReply,proto3" json:"admin_reply,omitempty"`
 	ControllerAddresses []string                    `protobuf:"bytes,5,rep,name=controller_addresses,json=controllerAddresses,proto3" json:"controller_addresses,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	Greeting            *LeaderGreeting             `protobuf:"bytes,6,opt,name=greeting,proto3" json:"greeting,omitempty"`
+	// The last frame of each session. The connection can then carry another.
+	IsSessionEnd  bool `protobuf:"varint,7,opt,name=is_session_end,json=isSessionEnd,proto3" json:"is_session_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaderFrame) Reset() {
@@ -297,6 +334,20 @@ func (x *LeaderFrame) GetControllerAddresses() []string {
 		return x.ControllerAddresses
 	}
 	return nil
+}
+
+func (x *LeaderFrame) GetGreeting() *LeaderGreeting {
+	if x != nil {
+		return x.Greeting
+	}
+	return nil
+}
+
+func (x *LeaderFrame) GetIsSessionEnd() bool {
+	if x != nil {
+		return x.IsSessionEnd
+	}
+	return false
 }
 
 // Welcome answers Hello. Without incarnation and refusal, it tells the node to register again.
@@ -562,11 +613,16 @@ const file_controller_session_proto_rawDesc = "" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12#\n" +
 	"\rstate_version\x18\x04 \x01(\x04R\fstateVersion\x12+\n" +
-	"\x06health\x18\x05 \x01(\v2\x13.syncset.NodeHealthR\x06health\"\xa4\x01\n" +
+	"\x06health\x18\x05 \x01(\v2\x13.syncset.NodeHealthR\x06health\"\xc4\x02\n" +
 	"\tNodeFrame\x12+\n" +
 	"\x06health\x18\x01 \x01(\v2\x13.syncset.NodeHealthR\x06health\x12.\n" +
 	"\amessage\x18\x02 \x01(\v2\x14.syncset.NodeMessageR\amessage\x12:\n" +
-	"\radmin_request\x18\x03 \x01(\v2\x15.syncset.AdminRequestR\fadminRequest\"\xaf\x02\n" +
+	"\radmin_request\x18\x03 \x01(\v2\x15.syncset.AdminRequestR\fadminRequest\x12&\n" +
+	"\x0fis_leader_query\x18\x04 \x01(\bR\risLeaderQuery\x12/\n" +
+	"\x05hello\x18\x05 \x01(\v2\x19.syncset.controller.HelloR\x05hello\x12#\n" +
+	"\rstate_version\x18\x06 \x01(\x04R\fstateVersion\x12 \n" +
+	"\fstate_age_ms\x18\a \x01(\x03R\n" +
+	"stateAgeMs\"\x95\x03\n" +
 	"\vLeaderFrame\x125\n" +
 	"\awelcome\x18\x01 \x01(\v2\x1b.syncset.controller.WelcomeR\awelcome\x12?\n" +
 	"\vdelta_chunk\x18\x02 \x01(\v2\x1e.syncset.controller.DeltaChunkR\n" +
@@ -574,7 +630,9 @@ const file_controller_session_proto_rawDesc = "" +
 	"\amessage\x18\x03 \x01(\v2\x1a.syncset.ControllerMessageR\amessage\x12?\n" +
 	"\vadmin_reply\x18\x04 \x01(\v2\x1e.syncset.controller.AdminReplyR\n" +
 	"adminReply\x121\n" +
-	"\x14controller_addresses\x18\x05 \x03(\tR\x13controllerAddresses\"w\n" +
+	"\x14controller_addresses\x18\x05 \x03(\tR\x13controllerAddresses\x12>\n" +
+	"\bgreeting\x18\x06 \x01(\v2\".syncset.controller.LeaderGreetingR\bgreeting\x12$\n" +
+	"\x0eis_session_end\x18\a \x01(\bR\fisSessionEnd\"w\n" +
 	"\aWelcome\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x120\n" +
@@ -631,17 +689,19 @@ var file_controller_session_proto_depIdxs = []int32{
 	9,  // 2: syncset.controller.NodeFrame.health:type_name -> syncset.NodeHealth
 	10, // 3: syncset.controller.NodeFrame.message:type_name -> syncset.NodeMessage
 	11, // 4: syncset.controller.NodeFrame.admin_request:type_name -> syncset.AdminRequest
-	4,  // 5: syncset.controller.LeaderFrame.welcome:type_name -> syncset.controller.Welcome
-	6,  // 6: syncset.controller.LeaderFrame.delta_chunk:type_name -> syncset.controller.DeltaChunk
-	12, // 7: syncset.controller.LeaderFrame.message:type_name -> syncset.ControllerMessage
-	7,  // 8: syncset.controller.LeaderFrame.admin_reply:type_name -> syncset.controller.AdminReply
-	13, // 9: syncset.controller.CompactDelta.remainder:type_name -> syncset.StateDelta
-	14, // 10: syncset.controller.AdminReply.response:type_name -> syncset.AdminResponse
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	1,  // 5: syncset.controller.NodeFrame.hello:type_name -> syncset.controller.Hello
+	4,  // 6: syncset.controller.LeaderFrame.welcome:type_name -> syncset.controller.Welcome
+	6,  // 7: syncset.controller.LeaderFrame.delta_chunk:type_name -> syncset.controller.DeltaChunk
+	12, // 8: syncset.controller.LeaderFrame.message:type_name -> syncset.ControllerMessage
+	7,  // 9: syncset.controller.LeaderFrame.admin_reply:type_name -> syncset.controller.AdminReply
+	0,  // 10: syncset.controller.LeaderFrame.greeting:type_name -> syncset.controller.LeaderGreeting
+	13, // 11: syncset.controller.CompactDelta.remainder:type_name -> syncset.StateDelta
+	14, // 12: syncset.controller.AdminReply.response:type_name -> syncset.AdminResponse
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_controller_session_proto_init() }

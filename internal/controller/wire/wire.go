@@ -9,10 +9,6 @@ import "time"
 // LeaderHeartbeatInterval is the longest time that a leader leaves between two frames of a session.
 const LeaderHeartbeatInterval = 200 * time.Millisecond
 
-// LeaderWaitTimeout is how long a controller that is not the leader holds a new session before it
-// closes the connection. If it wins an election in that time, the node learns of it at once.
-const LeaderWaitTimeout = 6 * time.Second
-
 // MaxAdminRequestSize bounds an encoded AdminRequest, and with it the size of a Raft entry.
 const MaxAdminRequestSize = 2 << 20
 

@@ -1,0 +1,71 @@
+package controller
+
+import (
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// Sending a delta costs one packet per session. Above maxNotificationRate, in sessions per second,
+// consecutive deltas share that packet. With up to 200 nodes the pacing of Raft entries stays below it.
+const (
+	maxNotificationRate  = 10_000
+	maxNotificationBurst = 4000
+)
+
+// distributor paces the sending of deltas, and measures how long they take to reach all nodes. Its
+// times are relative to leadership.startTime.
+type distributor struct {
+	limiter           *rate.Limiter
+	needsNotification bool
+	// unconfirmedCount is the number of deltas since all nodes last had the current state.
+	unconfirmedCount                int
+	firstCommitTime, lastCommitTime time.Duration
+}
+
+func newDistributor() distributor {
+	return distributor{limiter: rate.NewLimiter(maxNotificationRate, maxNotificationBurst)}
+}
+
+func (d *distributor) recordDelta(now time.Duration) {
+	if d.unconfirmedCount == 0 {
+		d.firstCommitTime = now
+	}
+	d.unconfirmedCount++
+	d.lastCommitTime, d.needsNotification = now, true
+}
+
+// The methods below require l.mutex.
+
+func (l *leadership) distributeDeltas() {
+	if d := &l.distributor; d.needsNotification && d.limiter.AllowN(time.Now(), min(len(l.sessions), maxNotificationBurst)) {
+		d.needsNotification = false
+		l.notifySessions()
+	}
+}
+
+func (l *leadership) notifySessions() {
+	for _, s := range l.sessions {
+		sendSignal(s.hasOutput)
+	}
+}
+
+// logDistribution logs once every connected, live node has reported the current state in a heartbeat.
+func (l *leadership) logDistribution() {
+	d := &l.distributor
+	if d.unconfirmedCount == 0 {
+		return
+	}
+	nodeCount, endTime := 0, d.lastCommitTime
+	for id, s := range l.sessions {
+		if s.stateVersion >= l.state.Version {
+			nodeCount, endTime = nodeCount+1, max(endTime, s.stateTime)
+		} else if l.state.IsNodeAlive(id) {
+			return
+		}
+	}
+	l.controller.options.Logger.Info("nodes applied the state", "state_version", l.state.Version, "node_count", nodeCount,
+		"entry_count", d.unconfirmedCount, "after_first_entry", (endTime - d.firstCommitTime).Round(time.Millisecond),
+		"after_last_entry", (endTime - d.lastCommitTime).Round(time.Millisecond))
+	d.unconfirmedCount = 0
+}

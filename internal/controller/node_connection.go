@@ -1,0 +1,117 @@
+package controller
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"syncset/internal/controller/wire"
+	"syncset/internal/transport"
+)
+
+const (
+	// sessionTimeout frees the session of a node that has been silent for long. The failover.Leader
+	// has declared the node down much earlier. TCP keepalives free a connection without a session.
+	sessionTimeout        = time.Minute
+	deadlineRenewalPeriod = 100 // frames
+)
+
+// nodeConnection is a node's connection to this controller. It is idle while another controller leads,
+// and outlives its sessions, so that an election causes no TLS handshakes.
+type nodeConnection struct {
+	// ctx ends with the connection.
+	ctx             context.Context
+	closeConnection context.CancelFunc
+	controller      *Controller
+	conn            *transport.Conn
+	hasQuery        chan struct{}
+	hellos          chan *wire.Hello
+	session         atomic.Pointer[session]
+}
+
+func (c *Controller) serveNode(conn *transport.Conn) {
+	n := &nodeConnection{controller: c, conn: conn, hasQuery: make(chan struct{}, 1), hellos: make(chan *wire.Hello, 1)}
+	n.ctx, n.closeConnection = context.WithCancel(c.ctx)
+	defer n.closeConnection()
+	context.AfterFunc(n.ctx, func() { conn.Close() })
+	go n.readFrames()
+
+	// greeted is the leadership of the last greeting. leadershipChanged is nil unless that was a referral.
+	var greeted *leadership
+	var leadershipChanged <-chan struct{}
+	for err := error(nil); err == nil; {
+		select {
+		case <-n.ctx.Done():
+			return
+		case hello := <-n.hellos:
+			if greeted != nil {
+				n.serveSession(greeted, hello)
+			}
+			err = conn.WriteMessage(&wire.LeaderFrame{IsSessionEnd: true})
+			continue
+		case <-n.hasQuery:
+		case <-leadershipChanged:
+		}
+		greeted, leadershipChanged = c.getLeadership()
+		greeting := n.buildGreeting(greeted)
+		if greeting.Name == "" {
+			greeted = nil
+		} else {
+			leadershipChanged = nil
+		}
+		err = conn.WriteMessage(&wire.LeaderFrame{Greeting: greeting})
+	}
+}
+
+// buildGreeting returns referrals unless a quorum confirms l, which may be nil. They let a node find a
+// leader that is missing from its addresses.
+func (n *nodeConnection) buildGreeting(l *leadership) *wire.LeaderGreeting {
+	if l != nil && l.quorum.confirmQuorum(l.ctx) {
+		return &wire.LeaderGreeting{Name: n.controller.options.Name, Term: l.term}
+	}
+	greeting := &wire.LeaderGreeting{}
+	if m := n.controller.getMember(); m != nil {
+		greeting.Referrals = wire.ListAddresses(slices.Concat(m.getMembers()))
+		if address, _ := m.raft.LeaderWithID(); address != "" {
+			greeting.Referrals = append(greeting.Referrals, parseRaftAddress(address).Address)
+		}
+	}
+	return greeting
+}
+
+// setSession directs later frames to s, or discards them if s is nil.
+func (n *nodeConnection) setSession(s *session) {
+	n.session.Store(s)
+	n.renewDeadline()
+}
+
+func (n *nodeConnection) renewDeadline() {
+	var deadline time.Time
+	if n.session.Load() != nil {
+		deadline = time.Now().Add(sessionTimeout)
+	}
+	_ = n.conn.SetReadDeadline(deadline) // It fails only on a closed connection.
+}
+
+func (n *nodeConnection) readFrames() {
+	defer n.closeConnection()
+	var frame wire.NodeFrame
+	for frameCount := 1; n.conn.ReadMessage(&frame) == nil; frameCount++ {
+		if frameCount%deadlineRenewalPeriod == 0 {
+			n.renewDeadline()
+		}
+		switch s := n.session.Load(); {
+		case frame.IsLeaderQuery:
+			sendSignal(n.hasQuery)
+		case frame.Hello != nil:
+			select {
+			case n.hellos <- frame.Hello:
+			default:
+				return // A node sends no Hello before its previous session has ended.
+			}
+		case s != nil:
+			s.handleFrame(&frame)
+		}
+	}
+}
