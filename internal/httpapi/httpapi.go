@@ -49,6 +49,7 @@ func NewServer(options Options) *Server {
 		MemoryBudget:    options.MemoryBudget,
 		TransferTimeout: options.TransferTimeout,
 		IsReady:         func() bool { return options.Backend.GetState() != nil },
+		WaitForTurn:     options.Backend.WaitForTurn,
 		Authenticate:    options.Authenticate,
 		ObserveCall:     options.ObserveCall,
 		Logger:          options.Logger,

@@ -15,8 +15,8 @@ const (
 	maxInteractiveOperationCount = 16
 	// New bulk requests are refused while earlier ones have been queued for maxBulkDelay.
 	maxBulkDelay = 2 * time.Second
-	// refusalDelay holds back a refusal that has no credit.
-	refusalDelay = 2 * time.Second
+	// maxRefusalDelay bounds a refusal's wait for its turn.
+	maxRefusalDelay = time.Second
 )
 
 var errBulkBacklog = fmt.Errorf("%w: earlier bulk requests have been queued for over %s", service.ErrOverloaded, maxBulkDelay)
@@ -25,12 +25,18 @@ var errBulkBacklog = fmt.Errorf("%w: earlier bulk requests have been queued for 
 // reaches the event loop.
 type admissionControl struct {
 	startTime  time.Time
+	turns      *turnScheduler
 	mutex      sync.Mutex
 	controller *admission.Controller
 }
 
-func newAdmissionControl(maxQueueDelay time.Duration) *admissionControl {
-	return &admissionControl{startTime: time.Now(), controller: admission.NewController(maxQueueDelay)}
+func newAdmissionControl(maxQueueDelay time.Duration, turns *turnScheduler) *admissionControl {
+	return &admissionControl{startTime: time.Now(), turns: turns, controller: admission.NewController(maxQueueDelay)}
+}
+
+// WaitForTurn implements service.Backend.
+func (n *Node) WaitForTurn() {
+	n.admission.turns.requests.waitForTurn(0)
 }
 
 // admitRequests returns the zero Ticket for requests that are large or have several shards.
@@ -40,16 +46,14 @@ func (a *admissionControl) admitRequests(
 	var isAdmitted bool
 	a.mutex.Lock()
 	if len(requests) == 1 && operationCount <= maxInteractiveOperationCount {
-		ticket, isAdmitted = a.controller.Admit(now.Sub(a.startTime), requests[0].Shard)
+		// The wait for a turn counts as queueing.
+		ticket, isAdmitted = a.controller.Admit(now.Sub(a.startTime)-a.turns.requests.getDelay(), requests[0].Shard)
 	} else {
 		isAdmitted = !a.controller.IsAtLimit()
 	}
-	isDelayed := !isAdmitted && !a.controller.TakeRefusalCredit()
 	a.mutex.Unlock()
-	if isDelayed {
-		time.Sleep(min(refusalDelay, timeout))
-	}
 	if !isAdmitted {
+		a.turns.refusals.waitForTurn(min(maxRefusalDelay, timeout))
 		err = service.ErrOverloaded
 	}
 	return ticket, err

@@ -85,7 +85,11 @@ func Start(options Options) (*Node, error) {
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.published.Store(&publishedState{changed: make(chan struct{})})
 	n.health.checkCPUStarvation = new(schedulerMonitor).checkStarvation
-	n.admission, n.loop = newAdmissionControl(options.MaxQueueDelay), newEventLoop(n)
+	turns, err := newTurnScheduler()
+	if err != nil {
+		return nil, err
+	}
+	n.admission, n.loop = newAdmissionControl(options.MaxQueueDelay, turns), newEventLoop(n)
 	n.exchanger = newStateExchanger(n)
 	n.endpoint, err = transport.Listen(transport.Options{ListenAddress: options.TransportListen, TLS: options.TLS, Logger: options.Logger})
 	if err != nil {
@@ -100,6 +104,7 @@ func Start(options Options) (*Node, error) {
 	n.startServices()
 	n.background.Go(n.monitorDiskSpace)
 	n.background.Go(n.loop.run)
+	n.background.Go(func() { turns.runRounds(n.ctx) })
 	n.background.Go(n.exchanger.processInputs)
 	n.background.Go(n.adaptParallelism)
 	return n, nil

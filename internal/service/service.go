@@ -31,6 +31,9 @@ type Backend interface {
 	// GetLeaderName returns the control-plane leader's name, or "" if none is connected.
 	GetLeaderName() string
 
+	// WaitForTurn precedes the parsing of each client request. It blocks while the node is short of CPU
+	// time, so that clients cannot delay its replies to peers.
+	WaitForTurn()
 	// Execute admits or refuses all requests together, forwards them to their primaries, retries
 	// them until timeout, and fills in their results. The caller may reuse the requests and
 	// the bytes that they refer to once it returns.

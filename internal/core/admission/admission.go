@@ -18,10 +18,6 @@ const (
 	// A shard with under 1/quietShardFactor of an equal share of the node's limit gets that many times
 	// the limit, so that a hot shard does not displace the others.
 	quietShardFactor = 2
-	// One immediate refusal takes the credit of completionsPerRefusal completions. A burst of
-	// maxRefusalBurst is immediate.
-	completionsPerRefusal = 4
-	maxRefusalBurst       = 4096
 )
 
 // Controller limits the single-shard requests in flight at one node, in total and per shard, and paces
@@ -33,8 +29,6 @@ type Controller struct {
 	// shards holds only recently used shards.
 	shards map[protocol.ShardID]*limiter
 	pacer  bulkPacer
-	// refusalCredit is the number of completions that no refusal has used yet.
-	refusalCredit int
 }
 
 // Ticket identifies an admitted request.
@@ -49,7 +43,6 @@ func NewController(maxQueueDelay time.Duration) *Controller {
 	return &Controller{
 		maxQueueDelay: maxQueueDelay, node: limiter{minLimit: minNodeLimit},
 		shards: map[protocol.ShardID]*limiter{}, pacer: bulkPacer{window: MaxBulkWindow},
-		refusalCredit: maxRefusalBurst * completionsPerRefusal,
 	}
 }
 
@@ -76,7 +69,6 @@ func (c *Controller) Admit(now time.Duration, shardID protocol.ShardID) (Ticket,
 func (c *Controller) Complete(now time.Duration, ticket Ticket) {
 	c.node.completeRequest(now, ticket.startTime, c.maxQueueDelay)
 	ticket.shard.completeRequest(now, ticket.startTime, c.maxQueueDelay)
-	c.refusalCredit = min(c.refusalCredit+1, maxRefusalBurst*completionsPerRefusal)
 	c.pacer.observeLatency(now - ticket.startTime)
 }
 
@@ -84,17 +76,6 @@ func (c *Controller) Complete(now time.Duration, ticket Ticket) {
 // no Ticket, since their latency depends on their size, and are refused while it holds.
 func (c *Controller) IsAtLimit() bool {
 	return c.node.checkRefusal(1)
-}
-
-// TakeRefusalCredit reports whether a refusal may be sent at once. Refusing costs nearly half of what
-// serving does, so clients that resend at once would otherwise leave little CPU time for admitted
-// requests. See journal/overload.md.
-func (c *Controller) TakeRefusalCredit() bool {
-	hasCredit := c.refusalCredit >= completionsPerRefusal
-	if hasCredit {
-		c.refusalCredit -= completionsPerRefusal
-	}
-	return hasCredit
 }
 
 // Tick updates the limits, and returns the number of bulk writes that may be in flight. It is called

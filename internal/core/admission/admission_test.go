@@ -136,20 +136,6 @@ func TestNetworkLatencyIsNotQueueing(t *testing.T) {
 	requireNoRefusal(t, m.runPhase(2*time.Second, capacityPerStep/2))
 }
 
-func TestRefusalCreditFollowsCompletions(t *testing.T) {
-	m := newQueueModel()
-	for _, duration := range []time.Duration{4 * time.Second, 100 * time.Millisecond} {
-		expectedCount := min(m.runPhase(duration, capacityPerStep/2).completedCount/completionsPerRefusal, maxRefusalBurst)
-		creditCount := 0
-		for m.TakeRefusalCredit() {
-			creditCount++
-		}
-		if creditCount != expectedCount {
-			t.Fatalf("creditCount=%d, expected %d", creditCount, expectedCount)
-		}
-	}
-}
-
 func TestBulkWindowFollowsSingleRequestLatency(t *testing.T) {
 	c, now := NewController(maxQueueDelay), time.Duration(0)
 	runWindows := func(requestCount int, latency, bulkDelay time.Duration) (window int) {

@@ -151,6 +151,9 @@ func (b *Backend) GetStateChanged() <-chan struct{} {
 	return b.changed
 }
 
+// WaitForTurn implements service.Backend. It never blocks, since this backend has no peers.
+func (b *Backend) WaitForTurn() {}
+
 // GetLeaderName implements service.Backend.
 func (b *Backend) GetLeaderName() string {
 	b.mutex.Lock()

@@ -28,6 +28,7 @@ const (
 // goroutine, until its next byte makes Accept return it again. See journal/http-server.md.
 type suspendingListener struct {
 	net.Listener
+	waitForTurn     func()
 	readable        chan *connection
 	closed          chan struct{}
 	connectionCount atomic.Int64
@@ -37,9 +38,10 @@ type suspendingListener struct {
 	suspended map[net.Conn]struct{}
 }
 
-func newSuspendingListener(inner net.Listener) *suspendingListener {
+func newSuspendingListener(inner net.Listener, waitForTurn func()) *suspendingListener {
 	listener := &suspendingListener{
-		Listener: inner, readable: make(chan *connection), closed: make(chan struct{}), suspended: map[net.Conn]struct{}{},
+		Listener: inner, waitForTurn: waitForTurn,
+		readable: make(chan *connection), closed: make(chan struct{}), suspended: map[net.Conn]struct{}{},
 	}
 	go listener.acceptConnections()
 	return listener
@@ -67,6 +69,7 @@ func (l *suspendingListener) waitForRequest(socket net.Conn) {
 	if l.setSuspended(socket, true) && socket.SetDeadline(time.Now().Add(idleTimeout)) == nil {
 		_, err := io.ReadFull(socket, resumed.firstByte[:])
 		if l.setSuspended(socket, false) && err == nil {
+			l.waitForTurn() // It precedes the allocation of fasthttp's buffers, which costs more than a request.
 			select {
 			case l.readable <- resumed:
 				return
@@ -136,10 +139,13 @@ type connection struct {
 	isIdle, hasReadTimedOut, isClosed atomic.Bool
 }
 
-// recordConnectionState is fasthttp's ConnState hook.
-func recordConnectionState(conn net.Conn, state fasthttp.ConnState) {
-	if state == fasthttp.StateIdle || state == fasthttp.StateActive {
-		conn.(*connection).isIdle.Store(state == fasthttp.StateIdle)
+// handleConnectionState is fasthttp's ConnState hook.
+func handleConnectionState(conn net.Conn, state fasthttp.ConnState) {
+	if c := conn.(*connection); state == fasthttp.StateIdle {
+		c.isIdle.Store(true)
+	} else if state == fasthttp.StateActive {
+		c.isIdle.Store(false)
+		c.listener.waitForTurn()
 	}
 }
 

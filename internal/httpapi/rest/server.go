@@ -40,6 +40,8 @@ type Options struct {
 	TransferTimeout time.Duration
 	// IsReady reports whether routes other than those of RoleNone can be served.
 	IsReady func() bool
+	// WaitForTurn is called when a request's first bytes have arrived, before they are parsed.
+	WaitForTurn func()
 	// Authenticate, if set, sees every request before its body is read. role is the route's, or
 	// RoleRead if no route matches. An error becomes the response. A nil Principal allows everything.
 	Authenticate func(request *fasthttp.RequestCtx, role Role) (Principal, error)
@@ -65,7 +67,7 @@ func NewServer(options Options) *Server {
 	server.http = &fasthttp.Server{
 		Handler:                      server.HandleRequest,
 		ErrorHandler:                 handleProtocolError,
-		ConnState:                    recordConnectionState,
+		ConnState:                    handleConnectionState,
 		Logger:                       slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 		ReadBufferSize:               maxHeaderSize,
 		WriteBufferSize:              writeBufferSize,
@@ -84,7 +86,7 @@ func NewServer(options Options) *Server {
 
 // Serve blocks until Shutdown or until listener is closed.
 func (s *Server) Serve(listener net.Listener) error {
-	if err := s.http.Serve(newSuspendingListener(listener)); !errors.Is(err, net.ErrClosed) {
+	if err := s.http.Serve(newSuspendingListener(listener, s.options.WaitForTurn)); !errors.Is(err, net.ErrClosed) {
 		return err
 	}
 	return nil

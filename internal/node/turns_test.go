@@ -1,0 +1,99 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func createTurnScheduler(t *testing.T) *turnScheduler {
+	t.Helper()
+	s, err := newTurnScheduler()
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _, _ = s.pipeReader.Close(), s.pipeWriter.Close() })
+	return s
+}
+
+func TestRoundStartsLimitedRequestsInArrivalOrder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := createTurnScheduler(t)
+		started := make(chan int, 2*minRoundSize)
+		for index := range cap(started) {
+			go func() {
+				s.requests.waitForTurn(0)
+				started <- index
+			}()
+			synctest.Wait()
+		}
+		for round := 1; round <= 2; round++ {
+			time.Sleep(time.Second)
+			s.startRound(minRoundSize)
+			synctest.Wait()
+			var indices []int
+			for len(started) > 0 {
+				indices = append(indices, <-started)
+			}
+			if len(indices) != minRoundSize || slices.Max(indices) != round*minRoundSize-1 {
+				t.Fatalf("round %d started requests %v, expected the next %d", round, indices, minRoundSize)
+			}
+			if delay := s.requests.getDelay(); delay != time.Duration(round)*time.Second {
+				t.Fatalf("delay=%s, expected %ds", delay, round)
+			}
+		}
+	})
+}
+
+func TestRefusalsBeyondRoundWaitUntilTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, startTime := createTurnScheduler(t), time.Now()
+		s.startRound(maxRoundSize)
+		s.startRound(maxRoundSize) // Unused turns do not accumulate.
+		for range maxRoundSize/requestsPerRefusal + 1 {
+			s.refusals.waitForTurn(time.Second)
+		}
+		if elapsed := time.Since(startTime); elapsed != time.Second {
+			t.Fatalf("elapsed=%s, expected one timeout of 1s", elapsed)
+		}
+	})
+}
+
+func TestRoundSizeFollowsRoundDuration(t *testing.T) {
+	for duration, expectedSize := range map[time.Duration]int{2 * maxRoundDuration: minRoundSize, maxRoundDuration: maxRoundSize} {
+		roundSize := maxRoundSize / 2
+		for range maxRoundSize {
+			roundSize = getNextRoundSize(roundSize, duration)
+		}
+		if roundSize != expectedSize {
+			t.Errorf("roundSize=%d after rounds of %s, expected %d", roundSize, duration, expectedSize)
+		}
+	}
+}
+
+// A lost wake-up makes this test time out.
+func TestEveryWaiterGetsTurn(t *testing.T) {
+	s := createTurnScheduler(t)
+	if err := s.waitForPoller(); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go s.runRounds(ctx)
+	for range 2 { // The second pass follows the shutdown.
+		var waiters sync.WaitGroup
+		for range 4 * maxRoundSize {
+			waiters.Go(func() {
+				for range 10 {
+					s.requests.waitForTurn(0)
+					s.refusals.waitForTurn(0)
+				}
+			})
+		}
+		waiters.Wait()
+		cancel()
+	}
+}
