@@ -15,6 +15,8 @@ const (
 	maxInteractiveOperationCount = 16
 	// New bulk requests are refused while earlier ones have been queued for maxBulkDelay.
 	maxBulkDelay = 2 * time.Second
+	// A bulk window of at most maxTickedBulkWindow writes is refilled only once per tick.
+	maxTickedBulkWindow = 192
 	// maxRefusalDelay bounds a refusal's wait for its turn.
 	maxRefusalDelay = time.Second
 )
@@ -71,4 +73,16 @@ func (a *admissionControl) updateLimits(now time.Time, bulkDelay time.Duration) 
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	return a.controller.Tick(now.Sub(a.startTime), bulkDelay)
+}
+
+// tickForwarder applies the current bulk window. It closes a small one between ticks, because any window
+// that is refilled on each reply keeps the logs syncing all the time, which doubles a single write's latency.
+func (l *eventLoop) tickForwarder() {
+	unstartedDelay, startedDelay := l.forwarder.GetBulkDelays()
+	bulkWindow := l.node.admission.updateLimits(l.wallTime, max(unstartedDelay, startedDelay))
+	l.forwarder.SetBulkWindow(bulkWindow)
+	l.forwarder.Tick()
+	if bulkWindow <= maxTickedBulkWindow {
+		l.forwarder.SetBulkWindow(0)
+	}
 }

@@ -200,9 +200,7 @@ func (l *eventLoop) processFrame(from protocol.NodeID, payload []byte) {
 func (l *eventLoop) fireTimers() {
 	l.links.checkSilentPeers()
 	l.host.Tick()
-	unstartedDelay, startedDelay := l.forwarder.GetBulkDelays()
-	l.forwarder.SetBulkWindow(l.node.admission.updateLimits(l.wallTime, max(unstartedDelay, startedDelay)))
-	l.forwarder.Tick()
+	l.tickForwarder()
 	l.verifier.Tick()
 }
 
