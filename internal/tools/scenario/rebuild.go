@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"syncset/internal/config"
 	"syncset/internal/httpapi/operations"
 	"syncset/internal/tools/bench"
@@ -18,6 +20,8 @@ const (
 	fillBulkSize        = 16
 	fillConnectionCount = 8
 	bytesPerMegabyte    = 1e6
+	// Nodes that together write less than maxIdleWriteSize in a second run no flush or compaction.
+	maxIdleWriteSize = 1 << 20
 )
 
 func init() {
@@ -80,9 +84,33 @@ func (s *Session) fillCopies(ctx context.Context) error {
 	}
 }
 
+// waitForCompactions keeps the compactions of the initial data from inflating the p99 before the fault.
+func (s *Session) waitForCompactions(ctx context.Context) error {
+	var writtenSize uint64
+	return WaitUntil(ctx, "the end of compactions", time.Second, func(context.Context) (bool, error) {
+		previousSize := writtenSize
+		writtenSize = 0
+		for _, node := range s.Cluster.GetNodes() {
+			process, err := procfs.NewProc(node.GetPID())
+			if err != nil {
+				return false, err
+			}
+			counters, err := process.IO()
+			if err != nil {
+				return false, err
+			}
+			writtenSize += counters.WChar
+		}
+		return writtenSize-previousSize < maxIdleWriteSize, nil
+	})
+}
+
 func executeRebuild(ctx context.Context, s *Session) error {
 	fmt.Fprintf(s.Options.Progress, "filling each copy to %s\n", s.Options.CopySize)
 	if err := s.fillCopies(ctx); err != nil {
+		return err
+	}
+	if err := s.waitForCompactions(ctx); err != nil {
 		return err
 	}
 	fault, err := s.startRackFaultLoad(ctx, firstRack, nil)
