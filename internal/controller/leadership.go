@@ -132,7 +132,7 @@ func (l *leadership) handleState(state *cluster.State, delta *protocol.StateDelt
 	})
 	for _, event := range l.controller.stateMachine.listEvents() {
 		if event.StateVersion == state.Version {
-			l.controller.options.Logger.Info("cluster changed", "kind", event.Kind, "state_version", state.Version, "description", event.Description)
+			l.controller.options.Logger.Info("cluster changed", "kind", event.Kind, "count", event.Count, "state_version", state.Version, "description", event.Description)
 		}
 	}
 }

@@ -34,13 +34,14 @@ func (e *Exporter) collectRecorded(w sampleWriter) {
 }
 
 func collectNodeReport(w sampleWriter, report *service.NodeReport) {
-	var primaryCount, damagedCount, installingCount, pendingCount, maxPendingSeconds, maxLag, documentCount, sizeBytes float64
+	var primaryCount, damagedCount, installingCount, pendingCount, maxPendingSeconds, maxResyncSeconds, maxLag, documentCount, sizeBytes float64
 	for _, copyReport := range report.Copies {
 		primaryCount += convertToNumber(copyReport.IsPrimary)
 		damagedCount += convertToNumber(copyReport.IsDamaged)
 		installingCount += convertToNumber(copyReport.IsInstalling)
 		pendingCount += convertToNumber(copyReport.PendingRemovalSeconds > 0)
 		maxPendingSeconds = max(maxPendingSeconds, copyReport.PendingRemovalSeconds)
+		maxResyncSeconds = max(maxResyncSeconds, copyReport.ResyncSeconds)
 		maxLag = max(maxLag, float64(copyReport.LastSeqNo)-float64(copyReport.AppliedSeqNo))
 		documentCount += float64(copyReport.DocumentCount)
 		sizeBytes += float64(copyReport.SizeBytes)
@@ -50,6 +51,7 @@ func collectNodeReport(w sampleWriter, report *service.NodeReport) {
 	w.writeGauge("damaged_copies", "Copies on this node whose stored data is corrupt.", damagedCount)
 	w.writeGauge("pending_removals", "Primaries on this node that wait for the removal of a replica.", pendingCount)
 	w.writeGauge("pending_removal_age_seconds", "Age of the oldest pending removal on this node.", maxPendingSeconds)
+	w.writeGauge("resync_seconds", "Longest time that a current primary on this node took to re-sync its members after its promotion.", maxResyncSeconds)
 	w.writeGauge("checkpoint_lag_operations", "Largest number of logged and not yet applied operations of a copy on this node.", maxLag)
 	w.writeGauge("documents", "Documents in the copies on this node.", documentCount)
 	w.writeGauge("stored_bytes", "Size of the copies on this node.", sizeBytes)

@@ -49,7 +49,8 @@ type Node struct {
 	health    healthMonitor
 	admission *admissionControl
 
-	published atomic.Pointer[publishedState]
+	published        atomic.Pointer[publishedState]
+	replicationPeers replicationPeerCache
 	// pendingQueries maps the id of each outgoing query to its pendingQuery.
 	pendingQueries sync.Map
 	reportQueries  singleflight.Group
@@ -177,7 +178,7 @@ func (n *Node) startServices() {
 		},
 	})
 	n.mesh = transport.NewMesh(n.endpoint, transport.MeshOptions{
-		NodeID: n.GetNodeID(), ResolveAddress: n.resolveAddress,
+		NodeID: n.GetNodeID(), ResolveAddress: n.resolveAddress, HasPriority: n.isReplicationPeer,
 		OnFrame: loop.links.receiveFrame, OnPeerDown: func(peer protocol.NodeID) {
 			n.failQueries(peer)
 			loop.postFunction(func() { loop.links.handlePeerDown(peer) })

@@ -89,4 +89,6 @@ type CopyReport struct {
 	SizeBytes     uint64           `json:"size_bytes"`
 	// PendingRemovalSeconds is how long a primary has been waiting for a removal, or zero.
 	PendingRemovalSeconds float64 `json:"pending_removal_seconds"`
+	// ResyncSeconds is how long a promoted primary took to bring all members up to its log, or zero.
+	ResyncSeconds float64 `json:"resync_seconds,omitempty"`
 }

@@ -104,9 +104,9 @@ func buildNode(index int) *protocol.Node {
 	return &protocol.Node{Id: id, Name: name, Rack: fmt.Sprint("rack", index%rackCount), TransportAddress: name + ":9300", RegistrationId: 1}
 }
 
-// buildSealReplies answers for copies that hold one entry.
-func buildSealReplies(message *protocol.ControllerMessage, incarnation uint64) *protocol.NodeMessage {
-	replies := &protocol.NodeMessage{}
+// buildReply answers for copies that hold one entry.
+func buildReply(message *protocol.ControllerMessage, incarnation uint64) *protocol.NodeMessage {
+	replies := &protocol.NodeMessage{AppliedStateVersion: message.AwaitedStateVersion}
 	for _, seal := range message.Seals {
 		replies.SealReplies = append(replies.SealReplies, &protocol.SealReply{
 			ShardId: seal.ShardId, CopyId: seal.CopyId, ConfigVersion: seal.ConfigVersion, Incarnation: incarnation, LastTerm: 1, LastSeqNo: 1,
@@ -144,7 +144,7 @@ func (p *controlPlane) startClientNode(index int) *clientNode {
 		},
 		OnMessage: func(message *protocol.ControllerMessage) {
 			blockIfSilent()
-			n.client.Send(buildSealReplies(message, incarnation))
+			n.client.Send(buildReply(message, incarnation))
 		},
 		OnFailure: func(err error) { p.b.Error(err) },
 	})

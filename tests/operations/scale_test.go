@@ -48,7 +48,7 @@ func (n *simulatedNode) readFrames() {
 			incarnation = frame.Welcome.Incarnation
 		case frame.DeltaChunk.GetIsLast():
 			n.deltaCount.Add(1)
-		case frame.Message != nil && n.conn.WriteMessage(&wire.NodeFrame{Message: buildSealReplies(frame.Message, incarnation)}) != nil:
+		case frame.Message != nil && n.conn.WriteMessage(&wire.NodeFrame{Message: buildReply(frame.Message, incarnation)}) != nil:
 			return
 		}
 	}

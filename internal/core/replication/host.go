@@ -208,6 +208,8 @@ type CopyStatus struct {
 	IsInstalling     bool
 	// PendingRemovalAge is how long the primary has been waiting for a removal, or zero.
 	PendingRemovalAge time.Duration
+	// ResyncDuration is how long a promoted primary took to bring all members up to its log, or zero.
+	ResyncDuration time.Duration
 }
 
 // ListCopies returns the status of every copy.
@@ -221,6 +223,9 @@ func (h *Host) ListCopies() []CopyStatus {
 		}
 		if c.primary != nil {
 			statuses[i].PendingRemovalAge = c.primary.getPendingRemovalAge()
+		}
+		if c.primary != nil && c.term > 1 {
+			statuses[i].ResyncDuration = c.primary.resyncDuration
 		}
 	}
 	return statuses

@@ -14,6 +14,8 @@ type primary struct {
 	noopSeqNo     uint64
 	configVersion uint64
 	followers     []*follower
+	// resyncDuration runs from startTime until the no-op is committed. It is zero until then.
+	startTime, resyncDuration time.Duration
 	// round numbers the batches of Append messages.
 	round uint64
 	// configRound is the first round that carries configVersion.
@@ -50,7 +52,7 @@ func (c *shardCopy) becomePrimary() {
 	p := &primary{
 		shardCopy: c, noopSeqNo: last.SeqNo + 1, sealTimeout: c.host.options.SealTimeout,
 		latestSeqNos: map[protocol.Key]uint64{}, inheritedRouting: map[protocol.Key]bool{},
-		tombstones: tombstoneSchedule{lastDeletion: last.SeqNo},
+		tombstones: tombstoneSchedule{lastDeletion: last.SeqNo}, startTime: c.host.now,
 	}
 	c.primary, c.host.primaries[c.shardID] = p, p
 	c.history.currentStart = c.host.now // The retries of the failover are still to come.
@@ -140,6 +142,9 @@ func (p *primary) advanceGlobalCheckpoint() {
 		}
 	}
 	if checkpoint >= p.noopSeqNo {
+		if !p.isNoopCommitted() {
+			p.resyncDuration = p.host.now - p.startTime
+		}
 		p.committed = max(p.committed, checkpoint)
 		p.inheritedRouting = nil
 	}

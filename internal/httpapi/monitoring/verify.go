@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
@@ -20,13 +21,16 @@ import (
 const (
 	// Hashing a copy reads all of it, so few shards are verified at once per node.
 	concurrentShardsPerNode = 2
-	maxVerifyAttemptCount   = 5
+	// maxConcurrentChecksumWrites is below the number of requests at which admission control can start
+	// to refuse, so a verification alone causes no refusal.
+	maxConcurrentChecksumWrites = 96
+	maxVerifyAttemptCount       = 5
 	// defaultChecksumTimeout bounds the hashing of one shard, unless the call has a timeout.
 	defaultChecksumTimeout = time.Hour
 	// checksumWriteTimeout bounds the wait for a shard to become writable.
 	checksumWriteTimeout = 10 * time.Second
-	// overloadRetryInterval paces a verification that its own concurrency has made the node refuse.
-	overloadRetryInterval = 100 * time.Millisecond
+	// verifyRetryInterval follows a write that was refused because of other load, or a failed query.
+	verifyRetryInterval = 100 * time.Millisecond
 )
 
 var errConfigurationChanged = errors.New("the shard's configuration changed during each attempt")
@@ -71,6 +75,7 @@ func (h *handlers) handleVerify(call *rest.Call) error {
 		group    errgroup.Group
 		verdicts []*shardVerdict
 	)
+	writePermits := semaphore.NewWeighted(maxConcurrentChecksumWrites)
 	group.SetLimit(concurrentShardsPerNode * max(1, len(getLiveNodes(state))))
 	for _, index := range indices {
 		for number, shard := range catalog.IterateShards(state, index) {
@@ -78,7 +83,7 @@ func (h *handlers) handleVerify(call *rest.Call) error {
 			verdicts = append(verdicts, verdict)
 			group.Go(func() error {
 				for attempt := 0; attempt < maxVerifyAttemptCount && errors.Is(verdict.err, errConfigurationChanged); attempt++ {
-					verdict.Copies, verdict.err = h.computeChecksums(ctx, shard.Id)
+					verdict.Copies, verdict.err = h.computeChecksums(ctx, shard.Id, writePermits)
 				}
 				return nil
 			})
@@ -101,21 +106,16 @@ func (h *handlers) handleVerify(call *rest.Call) error {
 // computeChecksums logs a checksum operation and collects each member's result. It returns nothing
 // for a deleted shard. A member that joins meanwhile may have skipped the operation, and one that
 // leaves may never reach it, so a failure after a configuration change is errConfigurationChanged.
-func (h *handlers) computeChecksums(ctx context.Context, id protocol.ShardID) ([]copyChecksum, error) {
-	if err := ctx.Err(); err != nil {
+func (h *handlers) computeChecksums(ctx context.Context, id protocol.ShardID, writePermits *semaphore.Weighted) ([]copyChecksum, error) {
+	if err := writePermits.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	initialVersion := h.catalog.GetState().GetShard(id).GetConfigVersion()
-	requests := []protocol.Request{{Shard: id, Writes: []protocol.Write{{Action: protocol.ActionChecksum}}}}
-	err := h.catalog.Execute(requests, checksumWriteTimeout)
-	for deadline := time.Now().Add(checksumWriteTimeout); errors.Is(err, service.ErrOverloaded) &&
-		time.Now().Before(deadline) && timeutil.SleepFor(ctx, overloadRetryInterval); {
-		err = h.catalog.Execute(requests, checksumWriteTimeout)
-	}
+	result, initialVersion, err := h.writeChecksumOperation(ctx, id)
+	writePermits.Release(1)
 	if err != nil {
 		return nil, err
 	}
-	state, result := h.catalog.GetState(), requests[0].WriteResults[0]
+	state := h.catalog.GetState()
 	shard := state.GetShard(id)
 	switch {
 	case shard == nil:
@@ -134,7 +134,7 @@ func (h *handlers) computeChecksums(ctx context.Context, id protocol.ShardID) ([
 	for i, member := range shard.InSync {
 		queries.Go(func() {
 			name := state.Nodes[member.NodeId].GetName()
-			if checksum, err := h.catalog.GetChecksum(ctx, member.NodeId, member.Id, result.SeqNo); err != nil {
+			if checksum, err := h.queryChecksum(ctx, member, result.SeqNo); err != nil {
 				failures[i] = fmt.Errorf("node %s: %w", name, err)
 			} else {
 				checksums[i] = copyChecksum{name, checksum}
@@ -147,6 +147,30 @@ func (h *handlers) computeChecksums(ctx context.Context, id protocol.ShardID) ([
 		return nil, errConfigurationChanged
 	}
 	return slices.DeleteFunc(checksums, func(checksum copyChecksum) bool { return checksum.Node == "" }), err
+}
+
+// writeChecksumOperation also returns the shard's config_version from before the write.
+func (h *handlers) writeChecksumOperation(ctx context.Context, id protocol.ShardID) (result protocol.WriteResult, configVersion uint64, err error) {
+	requests := []protocol.Request{{Shard: id, Writes: []protocol.Write{{Action: protocol.ActionChecksum}}}}
+	for deadline := time.Now().Add(checksumWriteTimeout); ; {
+		configVersion = h.catalog.GetState().GetShard(id).GetConfigVersion()
+		if err = h.catalog.Execute(requests, checksumWriteTimeout); err == nil {
+			return requests[0].WriteResults[0], configVersion, nil
+		}
+		if !errors.Is(err, service.ErrOverloaded) || time.Now().After(deadline) || !timeutil.SleepFor(ctx, verifyRetryInterval) {
+			return result, configVersion, err
+		}
+	}
+}
+
+// queryChecksum retries, so that one broken connection does not fail the whole verification.
+func (h *handlers) queryChecksum(ctx context.Context, member *protocol.Copy, seqNo uint64) (service.Checksum, error) {
+	for attemptCount := 1; ; attemptCount++ {
+		checksum, err := h.catalog.GetChecksum(ctx, member.NodeId, member.Id, seqNo)
+		if err == nil || attemptCount == maxVerifyAttemptCount || !timeutil.SleepFor(ctx, verifyRetryInterval) {
+			return checksum, err
+		}
+	}
 }
 
 func (h *handlers) cancelOnConfigurationChange(ctx context.Context, cancel context.CancelFunc, shard *protocol.Shard) {
