@@ -56,3 +56,40 @@ Model-labelled, by a model that wrote neither the code nor the review above. It 
 | `2f887f6` | Only adds the review above. Its descriptions of `b0f6a5b`, `4835bf5` and `1dbc0e2` match the code; its other rows and its seed counts were not rechecked |
 | `16bdb7c`, recovery after all voters were replaced | Correct. A successor's report is bound to the round and never counts as a reply, and the test requires that recovery waits for the stopped witness. No existing assertion changed. The report is more than a hint about voters: its log position can also raise the catch-up bound, which only delays voting. The path has one integration test; the simulator and the unit tests of `rejoin` never call `HandleSuccessorReport` |
 | `1dbc0e2`, `TestBitFlipsAreRepaired` | Justified, though not a strict superset. The old assertion rejected a correct rebuild from the log, and accepted a snapshot to any node. The new one accepts any change of the damaged node's copy ids, so it proves neither that every damaged copy was replaced nor that a snapshot works. Convergence, read-back and the history check are unchanged |
+
+## Third review: planned handoffs, state exchange, index deletion and witnesses
+
+Model-labelled, by a model that wrote none of the code. It covers the test changes from `d048d6e` to `879e3d2`. Verdicts come from reading, except where a run is named.
+
+| Change | Verdict |
+|---|---|
+| `checkLogAppend` exempts appends above the recorded term | **Looser, after a failure, and justified.** Such an append could not exist before, and its receiver has been deposed, so P4 says nothing about it. The exemption is wider than needed: it could require a pending successor and exactly the next term. With that condition, seeds 5,000,000 to 5,199,999 gave no P4 report |
+| `checkServiceWithoutMajority` | Stricter: both exemptions are gone, and every node probes every shard. It starts only drains and rebalancing, never a creation or a deletion, so it misses findings 2, 4 and 5 |
+| `hazard_03` | As strict. The trace shows `a` fetching the state, stepping down, and getting the logged result from `b` in term 2. The held removal still arrives afterwards and changes nothing |
+| `TestFailedHandoffVoidsItsSeal` | As strict for voiding a seal and retrying, with a new trigger; its 300 ms now count from the seal. One property went with the design: a drain toward an unresponsive replica no longer returns the shard to its primary within 300 ms, but waits for a failover |
+| Spin bounds | As strict: none is lower, and a handoff only adds an action. The largest bound omits handoffs. One run with them had no error (47.0 million states, 4.5 GB, above the script's limit). The model merges reserving and recording a term, so only the simulator checks their separation |
+| `tests/audit` | Stricter: an unacknowledged 200 is malformed, names are reused after an unknown deletion, and rollover histories are checked. `checkIntervals` skips lifecycle indices, which include the rollover pattern, so it cannot report finding 4 |
+| `TestIndexDeletionIsAcknowledgedOnlyOnceItsShardsStopServing` | Split in two. The fenced case is unchanged, and the unfenced one is stricter |
+| `TestRemovedMemberCannotConfirmIndexDeletion` | Deleted with its mechanism, and not replaced. The property holds, because the deletion's entry records the members. This review restores the test in `cluster` |
+| `TestPatternNeverMissesIndexThatPrimariesKnow` | Renamed, and stricter |
+| `TestHealthyShardsNeedNoControlPlane` | Follows the API. A confirmed empty pattern is 200. Without a majority, `HEAD` and `_settings` are now 503 unless `local=true`, which is less available than before |
+| `TestFlappingNodeIsDamped`, `TestBlockedNodeDelaysNoOtherAndCatchesUp`, the shared `WaitUntil` | Stricter or equal: one eviction instead of two, incompressible values, and no longer timeout |
+| The failover harness, and the planner, codec, link, transport, proxy and benchmark fixtures | Adapted to new interfaces. No assertion is weaker |
+| `TestRefusalCreditFollowsCompletions` | Deleted with its mechanism. The new mechanism's tests were not reviewed |
+| The rebuild scenario waits for compactions | No check changed. It takes the initial data's compactions out of the baseline, and also out of the rebuild, so its figures are not comparable with earlier ones |
+
+### Findings at `61b97c4`
+
+No schedule was found in which a handoff or a fetched state gives a wrong answer or loses a write. Four new scenarios pass: a damaged successor, a lost one, a restart of all
+nodes, and an old primary that has not learned of the handoff. Each finding below had a failing test or seed, and went to the code's author. This review does not cover the fixes.
+
+| # | Promise | Finding |
+|---|---|---|
+| 1 | P5 | A node whose session is with a leader without a quorum never offers its newer state. Seed 5008498, and with the same symptoms 5043475, 5110689 and 5190649: the only failures in 200,000. In production the Raft lease bounds it |
+| 2 | P5 | A node that has an index's creation but not its placement has no peer to compare states with, so it cannot reach the green shard |
+| 3 | Availability | A node that is cut off only from the controllers fetches a state in which it is down, and then refuses to forward to its own primaries |
+| 4 | P5 | If the majority fails between the two entries of a deletion, every pattern that matches the index is 503, even on a member that has applied the deletion |
+| 5 | P5 | A node that missed a creation asks only the control plane for that name, although a catalog check would fetch it |
+| 6 | Deletion | A partitioned node counts as stopped once another registers its name at another address. If it was the only member, the deletion completes while it still acknowledges writes |
+
+From reading, and outside the fault model: the node's check that the control plane has lost committed changes ignores a state that was fetched from a peer.
