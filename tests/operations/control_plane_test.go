@@ -246,8 +246,8 @@ func BenchmarkLeaderAndRackLoss(b *testing.B) {
 	}
 }
 
-// BenchmarkLeaderChangeAtScale starts 1,000 nodes at once, then pauses the leader and kills its
-// successor. No node fails, so each one that is declared down is an error. Run it with -benchtime=1x.
+// BenchmarkLeaderChangeAtScale starts 1,000 nodes at once, pauses the leader, kills its successor, and
+// restarts all controllers. No node fails, so none should be declared down. Run it with -benchtime=1x.
 func BenchmarkLeaderChangeAtScale(b *testing.B) {
 	const nodeCount, settleDuration = 1000, 3 * time.Second
 	p := startControlPlane(b)
@@ -277,7 +277,13 @@ func BenchmarkLeaderChangeAtScale(b *testing.B) {
 	leader, start = p.findLeader(nodes[0]), time.Now()
 	leader.Kill()
 	measureReconnection("crash", leader.Name, start)
-	b.ReportMetric(float64(maxDeadCount.Load()), "nodes-declared-down")
+	b.ReportMetric(float64(maxDeadCount.Swap(0)), "declared-down")
+
+	devcluster.KillAll(p.processes...)
+	measureWait(b, time.Now(), func() bool { return nodes[0].client.GetLeaderName() == "" })
+	requireNoError(b, devcluster.StartAll(p.processes...))
+	measureReconnection("restart", "", time.Now())
+	b.ReportMetric(float64(maxDeadCount.Load()), "restart-declared-down")
 	b.ReportMetric(0, "ns/op")
 }
 

@@ -103,6 +103,10 @@ func (l *Leader) markShardsDirty(monitor *nodeMonitor) {
 func (l *Leader) HandleSessionOpened(now time.Duration, node protocol.NodeID, incarnation uint64) {
 	l.advanceClock(now)
 	if monitor := l.monitors[node]; monitor != nil && monitor.record.Incarnation == incarnation && !monitor.record.IsReplaced {
+		if isFirstSession := monitor.lastHeardTime == 0; isFirstSession && l.now < l.graceEndTime {
+			// Nodes are still arriving, so the others may be waiting for their TLS handshakes.
+			l.graceEndTime = max(l.graceEndTime, l.now+l.options.FailureTimeout/2)
+		}
 		monitor.isConnected, monitor.isAccused, monitor.lastHeardTime = true, false, l.now
 	}
 }

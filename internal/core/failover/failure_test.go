@@ -119,6 +119,19 @@ func TestNewLeaderDoesNotWaitForAnAccusedNode(t *testing.T) {
 	}
 }
 
+func TestNewLeaderWaitsWhileNodesKeepArriving(t *testing.T) {
+	h := newHarness(t, defaultOptions, 30, 10, 90)
+	h.electLeader()
+	missing := h.nodeList[0]
+	missing.isSilent = true
+	for _, node := range h.nodeList[1:] {
+		h.runFor(100 * time.Millisecond)
+		h.connectNodes(node)
+	}
+	h.expectEntryCount(0)
+	h.runUntil(400*time.Millisecond, "the missing node is down", func() bool { return !h.state.IsNodeAlive(missing.id) })
+}
+
 func TestPausedLeaderEvictsNobody(t *testing.T) {
 	h := newHarness(t, defaultOptions, 9, 3, 9)
 	h.now += 5 * time.Second
