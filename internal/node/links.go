@@ -229,17 +229,20 @@ func (l *link) releaseIdleBuffer() {
 	l.isSent = false
 }
 
-// chooseRelay returns an arbitrary other live node that is not known to be unreachable, or zero.
-func (t *linkTable) chooseRelay(broken *link) protocol.NodeID {
+// chooseRelay returns an arbitrary other live node that is not known to be unreachable, or zero. It
+// prefers one that has a link, which saves a dial.
+func (t *linkTable) chooseRelay(broken *link) (unlinked protocol.NodeID) {
 	for id, node := range t.state.Nodes {
 		if !node.IsAlive || id == t.nodeID || id == broken.peer {
 			continue
 		}
-		if l := t.links[id]; l == nil || (l.relay == 0 && (l.silenceStart == 0 || t.loop.now-l.silenceStart < pingDelay)) {
+		if l := t.links[id]; l == nil {
+			unlinked = id
+		} else if l.relay == 0 && (l.silenceStart == 0 || t.loop.now-l.silenceStart < pingDelay) {
 			return id
 		}
 	}
-	return 0
+	return unlinked
 }
 
 // handlePeerDown ignores the direct path of a relayed link.
