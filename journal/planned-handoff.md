@@ -36,4 +36,6 @@ disabling the exchange, is caught as a P5 violation.
 
 1. Seeds 1727, 2580 and 7939: a bug in the first version. The control plane refused every placement during a handoff, including the increment that voids a seal, so a shard stayed sealed.
 2. Five of the first 100,000 seeds: a false P4 report. The check forbade a recorded primary to log an entry of an earlier term, and its own successor now sends it such entries before the next term is recorded. The check
-   exempts appends of a term above the recorded one, and nothing else.
+   exempts appends of the reserved term, and nothing else.
+3. Seeds 20999, 30806, 90402 and 5008498: only nodes without a session compared states, and the one node with the newer state still had a session to a leader without a quorum. Every node now asks, but only 8 peers per 200 ms.
+4. A model-labelled review by another reader found two more. A node that had missed an index's placement knew no node to ask. And a node that fetched a state in which it was down refused requests for its own primaries.

@@ -159,6 +159,21 @@ func TestNodeWithOutdatedStateServesWithoutControllers(t *testing.T) {
 	f.requireNodeStatus(outdated, http.MethodGet, path, "", http.StatusOK)
 }
 
+func TestCutOffNodeKeepsServingItsOwnShard(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, devcluster.Options{})
+	f.RequireIndex("single", 1, 0)
+	members, others := f.splitNodes("single")
+	defer f.network.BlockBothWays(members, f.GetControllers())()
+	f.requireNodeStatus(others[0], http.MethodGet, "/_cluster/health?wait_for_nodes=2", "", http.StatusOK)
+	f.requireNodeStatus(members[0], http.MethodPut, "/single/_doc/first?timeout=3s", scanSource, http.StatusCreated)
+	// One of these shards has failed over, so its write fetches a state in which the node is down.
+	for shard := range shardCount {
+		f.requireNodeStatus(members[0], http.MethodPut, getDocumentPath(shard, "scan", 20*time.Second), scanSource, http.StatusCreated)
+	}
+	f.requireNodeStatus(members[0], http.MethodPut, "/single/_doc/second?timeout=3s", scanSource, http.StatusCreated)
+}
+
 // writeLargeDocuments writes about size bytes to each shard.
 func (f *fixture) writeLargeDocuments(size int) {
 	f.t.Helper()

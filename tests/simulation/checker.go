@@ -156,7 +156,8 @@ func (c *checker) checkVerifiedMembers(shard *protocol.Shard) {
 // successor, whose term is higher and not recorded yet, may send it older entries.
 func (c *checker) checkLogAppend(p *nodeProcess, shardID protocol.ShardID, copyID protocol.CopyID, entries []protocol.Entry) {
 	shard := c.state.GetShard(shardID)
-	if shard.GetPrimaryCopyId() == copyID && shard.PrimaryIncarnation == p.incarnation && p.appendTerm <= shard.PrimaryTerm &&
+	isFromSuccessor := shard.GetSuccessorCopyId() != 0 && p.appendTerm == shard.PrimaryTerm+1
+	if shard.GetPrimaryCopyId() == copyID && shard.PrimaryIncarnation == p.incarnation && !isFromSuccessor &&
 		entries[0].Term < shard.PrimaryTerm && !c.getHistory(shardID).hasAcceptedDataLoss {
 		reportViolation("P4", "copy %d on node %s logs entry %s after its own term %d has committed",
 			copyID, p.node.name, entries[0].Position, shard.PrimaryTerm)

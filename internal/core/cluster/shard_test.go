@@ -58,11 +58,11 @@ func TestHandoffRecordsTheTermOnlyAtTheRequestOfTheSuccessor(t *testing.T) {
 	f.expectApplied(f.buildPlacement(&protocol.Placement{SuccessorCopyId: 2}))
 	f.expectApplied(f.buildPlacement(&protocol.Placement{FailedCopyIds: []uint64{2}, DroppedCopyIds: []uint64{2}}))
 	f.expectRefused(f.buildRemoval(2), "has ended")
-	f.expectShard("term=1 primary=1 in_sync=[1@1 2@2 3@3:unverified] recovering=[]")
+	f.expectShard("term=1 primary=1 in_sync=[1@1 2@2 3@3] recovering=[]")
 	request := f.buildRemoval(1)
 	request.GetChangeShard().PrimaryTerm = 2
 	f.expectApplied(request)
-	f.expectShard("term=2 primary=2 in_sync=[2@2 3@3:unverified] recovering=[1@1]")
+	f.expectShard("term=2 primary=2 in_sync=[2@2 3@3] recovering=[1@1]")
 }
 
 func TestPromotionConditions(t *testing.T) {

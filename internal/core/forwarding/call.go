@@ -87,7 +87,8 @@ func (f *Forwarder) sendAttempt(call *Call) {
 	}
 	call.term, call.configVersion = shard.PrimaryTerm, shard.ConfigVersion
 	node := f.state.FindPrimaryNode(shard)
-	if !node.GetIsAlive() {
+	// A state from another node can list this node as down while it is still a primary.
+	if !node.GetIsAlive() && node.GetIncarnation() != f.incarnation {
 		call.isOverloaded = false
 		f.scheduleRetry(call)
 		return

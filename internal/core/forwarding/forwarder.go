@@ -6,6 +6,7 @@
 package forwarding
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -62,8 +63,8 @@ type Forwarder struct {
 	effects Effects
 	now     time.Duration
 	state   *cluster.State
-	// origin is the process's first incarnation.
-	origin uint64
+	// origin is the process's first incarnation, and incarnation its current one.
+	origin, incarnation uint64
 	// lastNumber numbers both requests and attempts.
 	lastNumber uint64
 
@@ -94,7 +95,7 @@ func (f *Forwarder) SetTime(now time.Duration) {
 
 // ApplyState installs a newer cluster state and retries the calls whose primary has changed.
 func (f *Forwarder) ApplyState(state *cluster.State, incarnation uint64) {
-	if f.state = state; f.origin == 0 {
+	if f.state, f.incarnation = state, incarnation; f.origin == 0 {
 		f.origin = incarnation
 	}
 	f.visitCalls(func(call *Call) {
@@ -204,13 +205,18 @@ func (f *Forwarder) reportStalledCalls() {
 	f.nextComparisonTime = f.now + stalledCallAge
 	stalledShards := map[protocol.ShardID]bool{}
 	var nodes []protocol.NodeID
+	hasUnplacedShard := false
 	for _, call := range f.calls {
 		if id := call.Request.Shard; f.now-call.submitTime >= stalledCallAge && !stalledShards[id] {
 			stalledShards[id] = true
+			hasUnplacedShard = hasUnplacedShard || f.state.GetShard(id).GetPrimaryCopyId() == 0
 			for listed := range f.state.GetShard(id).IterateCopies {
 				nodes = append(nodes, listed.NodeId)
 			}
 		}
+	}
+	if hasUnplacedShard {
+		nodes = slices.Collect(maps.Keys(f.state.Nodes))
 	}
 	if len(nodes) > 0 {
 		slices.Sort(nodes)

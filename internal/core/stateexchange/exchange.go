@@ -10,8 +10,12 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// requestInterval separates requests, so that many peers with a newer state send only one copy of it.
-const requestInterval = 150 * time.Millisecond
+const (
+	// requestInterval separates requests, so that many peers with a newer state send only one copy of it.
+	requestInterval = 150 * time.Millisecond
+	// maxQueryCount bounds the messages that the stalled calls of a rack loss cause.
+	maxQueryCount = 8
+)
 
 // Kind is a Message's step in the exchange.
 type Kind uint8
@@ -50,6 +54,7 @@ type Exchange struct {
 	nodeID          protocol.NodeID
 	effects         Effects
 	nextRequestTime time.Duration
+	queryCount      uint64
 }
 
 // NewExchange returns the Exchange of the node with this id.
@@ -57,13 +62,12 @@ func NewExchange(nodeID protocol.NodeID, effects Effects) *Exchange {
 	return &Exchange{nodeID: nodeID, effects: effects}
 }
 
-// CompareStates starts an exchange with each of peers, unless the node has a session.
+// CompareStates starts an exchange with up to maxQueryCount of peers. Repeated calls cover them all. A
+// node with a session does so too, because a peer may have none.
 func (e *Exchange) CompareStates(peers []protocol.NodeID) {
-	if e.effects.HasSession() {
-		return
-	}
-	for _, peer := range peers {
-		if peer != e.nodeID {
+	for range min(len(peers), maxQueryCount) {
+		e.queryCount++
+		if peer := peers[(e.nodeID+e.queryCount)%uint64(len(peers))]; peer != e.nodeID {
 			e.effects.SendStateMessage(peer, Message{Kind: KindQuery, Version: e.effects.GetState().Version})
 		}
 	}
