@@ -119,7 +119,9 @@ func TestHealthyShardsNeedNoControlPlane(t *testing.T) {
 	client.RequireStatus(200, "GET /_cat/shards", "")
 	client.RequireStatus(200, "GET /scans-1/_settings?local=true", "")
 	requireField(t, client.RequireStatus(200, "GET /none-*/_count", ""), "count", "0")
-	for _, requestLine := range []string{"GET /scans-2/_doc/1", "GET /scans-*/_settings", "HEAD /scans-1", "DELETE /scans-1", "PUT /scans-2", "GET /_cat/cluster_manager"} {
+	for _, requestLine := range []string{
+		"GET /scans-2/_doc/1", "GET /scans-*/_settings", "HEAD /scans-1", "GET /_cat/indices/scans-2", "DELETE /scans-1", "PUT /scans-2", "GET /_cat/cluster_manager",
+	} {
 		client.RequireStatus(503, requestLine, "")
 	}
 	client.RequireStatus(503, "PUT /scans-2/_doc/1", "{}")

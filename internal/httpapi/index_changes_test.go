@@ -52,6 +52,9 @@ func TestPendingDeletionFailsOnlyHistoriesOfUnfencedShards(t *testing.T) {
 	client.RequireStatus(503, "GET /scans-*/_count?timeout=100ms&routing="+routings[1], "")
 	requireField(t, client.RequireStatus(200, "GET /scans-*/_search?routing="+routings[2], ""), "hits.hits.#._id", `["2"]`)
 
+	backend.SetFaults(apitest.Faults{UnfencedShard: 1, CurrentMember: 2, IsControlPlaneDown: true})
+	client.RequireStatus(200, "GET /scans-*/_count?routing="+routings[1], "")
+
 	deletingState := backend.GetState()
 	backend.SetFaults(apitest.Faults{})
 	client.RequireStatus(201, "PUT /scans-1/_doc/3?routing="+routings[2], "{}")

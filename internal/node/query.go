@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -9,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/metrics"
 	"syncset/internal/service"
@@ -20,17 +22,19 @@ const (
 	maxConcurrentQueries = 4096
 )
 
-// nodeQuery asks for a checksum if Copy is set, and otherwise for a report. Queries use the data
+// nodeQuery asks for a checksum if Copy is set, and without any field for a report. Queries use the data
 // connections, because a TLS handshake with every node for each status request would stall the asker.
 type nodeQuery struct {
-	Copy  protocol.CopyID `json:"copy,omitempty"`
-	SeqNo uint64          `json:"seq_no,omitempty"`
+	Copy             protocol.CopyID `json:"copy,omitempty"`
+	SeqNo            uint64          `json:"seq_no,omitempty"`
+	AsksStateVersion bool            `json:"asks_state_version,omitempty"`
 }
 
 type nodeAnswer struct {
-	Error    string              `json:"error,omitempty"`
-	Report   *service.NodeReport `json:"report,omitempty"`
-	Checksum service.Checksum    `json:"checksum"`
+	Error        string              `json:"error,omitempty"`
+	Report       *service.NodeReport `json:"report,omitempty"`
+	Checksum     service.Checksum    `json:"checksum"`
+	StateVersion uint64              `json:"state_version,omitempty"`
 }
 
 type pendingQuery struct {
@@ -46,6 +50,13 @@ func (n *Node) GetNodeReport(ctx context.Context, node protocol.NodeID) (*servic
 		return answer.Report, err
 	})
 	return report.(*service.NodeReport), err
+}
+
+// GetAppliedStateVersion implements service.Backend.
+func (n *Node) GetAppliedStateVersion(ctx context.Context, node protocol.NodeID) (uint64, error) {
+	n.exchanger.compareStates([]protocol.NodeID{node})
+	answer, err := n.queryNode(ctx, node, nodeQuery{AsksStateVersion: true})
+	return answer.StateVersion, err
 }
 
 // GetChecksum implements service.Backend.
@@ -125,6 +136,10 @@ func (n *Node) sendJSONFrame(to protocol.NodeID, kind byte, id uint64, value any
 }
 
 func (n *Node) answerQuery(ctx context.Context, query nodeQuery) nodeAnswer {
+	if query.AsksStateVersion {
+		// The loop publishes a state and applies it to the copies in one step.
+		return nodeAnswer{StateVersion: cmp.Or(queryLoop(n.loop, n.GetState), &cluster.State{}).Version}
+	}
 	if query.Copy == 0 {
 		return nodeAnswer{Report: n.buildReport()}
 	}

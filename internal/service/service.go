@@ -48,6 +48,9 @@ type Backend interface {
 
 	// GetNodeReport asks any node, including this one, for its current statistics.
 	GetNodeReport(ctx context.Context, node protocol.NodeID) (*NodeReport, error)
+	// GetAppliedStateVersion asks any node, including this one, for a state version that its copies have
+	// applied. It also starts a state exchange with that node.
+	GetAppliedStateVersion(ctx context.Context, node protocol.NodeID) (uint64, error)
 	// GetChecksum waits for the checksum that a copy on any node computes for the
 	// OperationChecksum at seqNo.
 	GetChecksum(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64) (Checksum, error)

@@ -73,3 +73,35 @@ func TestRaisedMinimumIsAcknowledgedOnlyOnceItHolds(t *testing.T) {
 	f.requireNodeBody(primary, http.MethodPut, "/single/_doc/scan", scanSource, `"successful":3`)
 	f.requireNodeBody(primary, http.MethodGet, "/single/_settings", "", `"min_in_sync_copies":"3"`)
 }
+
+func TestNodeThatMissedCreationServesIndexWithoutControllers(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, devcluster.Options{NodeCount: 4, ControllerFlags: unnoticedPartitionFlags})
+	outdated, other := f.GetNodes()[0], f.GetNodes()[1]
+	f.network.BlockBothWays(processes{outdated}, f.GetControllers())
+	f.requireNodeStatus(other, http.MethodPut, "/_syncset/nodes/"+outdated.Name+"/drain", "", http.StatusOK)
+	f.requireNodeStatus(other, http.MethodPut, "/scans-2/_doc/scan", scanSource, http.StatusCreated)
+	devcluster.KillAll(f.GetControllers()...)
+	f.requireNodeStatus(other, http.MethodGet, "/scans-2/_doc/scan?timeout=3s", "", http.StatusOK)
+	f.requireNodeStatus(outdated, http.MethodGet, "/scans-2/_doc/scan?timeout=8s", "", http.StatusOK)
+}
+
+func TestPatternSurvivesMajorityLossDuringDeletion(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t, devcluster.Options{NodeCount: 3, ControllerFlags: unnoticedPartitionFlags})
+	f.RequireIndex("scans-1", 1, 0)
+	f.RequireIndex("scans-2", 1, 2)
+	f.RequireStatus(http.StatusCreated, http.MethodPut, "/scans-2/_doc/scan", scanSource)
+	members, others := f.splitNodes("scans-1")
+	// The partition only keeps the deletion between its two entries until the controllers stop.
+	f.network.BlockBothWays(members, f.GetControllers())
+	f.requireNodeStatus(others[0], http.MethodDelete, "/scans-1?timeout=1s", "", http.StatusInternalServerError)
+	f.requireNodeStatus(others[0], http.MethodPut, "/unrelated?wait_for_active_shards=0", "", http.StatusOK)
+	devcluster.KillAll(f.GetControllers()...)
+	// This catalog check makes the only member fetch and apply the deletion.
+	f.requireNodeBody(members[0], http.MethodGet, "/scans-2*/_count", "", `"count":1`)
+	f.requireNodeBody(members[0], http.MethodGet, "/_cat/indices?local=true", "", "deleting")
+	for _, node := range f.GetNodes() {
+		f.requireNodeBody(node, http.MethodGet, "/scans-*/_count?timeout=3s", "", `"count":1`)
+	}
+}

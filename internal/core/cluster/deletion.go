@@ -61,9 +61,17 @@ func (e *editor) setDeletion(index *protocol.Index, deletion *protocol.IndexDele
 	e.indices.putRecord(index.Name, index)
 }
 
+// FindUnfencedShard returns the shard with this id if the deletion of index waits for it, or nil.
+func FindUnfencedShard(index *protocol.Index, id protocol.ShardID) *protocol.UnfencedShard {
+	shards := index.GetDeletion().GetUnfencedShards()
+	position, isFound := slices.BinarySearchFunc(shards, id, func(shard *protocol.UnfencedShard, id protocol.ShardID) int { return cmp.Compare(shard.Id, id) })
+	if !isFound {
+		return nil
+	}
+	return shards[position]
+}
+
 // IsShardFenced reports whether index is being deleted and its shard with this id can no longer serve.
 func IsShardFenced(index *protocol.Index, id protocol.ShardID) bool {
-	_, isUnfenced := slices.BinarySearchFunc(index.GetDeletion().GetUnfencedShards(), id,
-		func(shard *protocol.UnfencedShard, id protocol.ShardID) int { return cmp.Compare(shard.Id, id) })
-	return index.GetDeletion() != nil && !isUnfenced
+	return index.GetDeletion() != nil && FindUnfencedShard(index, id) == nil
 }

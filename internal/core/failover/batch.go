@@ -126,7 +126,7 @@ func (l *Leader) collectNodeChanges() (changes []*protocol.Change) {
 			changes = append(changes, &protocol.Change{Operation: &protocol.Change_SetLiveness{
 				SetLiveness: &protocol.Liveness{NodeId: record.Id, Incarnation: record.Incarnation, IsAlive: monitor.status.IsUp},
 			}})
-		case record.IsReplaced && len(l.planner.ListShardsOnNode(record.Id)) == 0:
+		case record.IsReplaced && len(l.planner.ListShardsOnNode(record.Id)) == 0 && !l.mayAwaitNode(record):
 			changes = append(changes, &protocol.Change{Operation: &protocol.Change_DeleteReplacedNode{DeleteReplacedNode: record.Id}})
 		}
 	}

@@ -1,6 +1,7 @@
 package failover
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -98,12 +99,12 @@ func (l *Leader) requestAppliedVersions() {
 }
 
 // listAwaitedNodes returns the nodes that have not applied stateVersion, or nil once requiredCount have.
-// A removed or replaced node never reports, so it is not waited for. It does not count either.
+// A node that is presumed stopped never reports, so it is not waited for. It does not count either.
 func (l *Leader) listAwaitedNodes(nodes []protocol.NodeID, requiredCount int, stateVersion uint64) (awaited []*protocol.Node) {
 	for _, id := range nodes {
 		if l.appliedVersions[id] >= stateVersion {
 			requiredCount--
-		} else if record := l.state.Nodes[id]; record != nil && !record.IsReplaced {
+		} else if record := l.state.Nodes[id]; !l.isPresumedStopped(record) {
 			awaited = append(awaited, record)
 		}
 		if requiredCount == 0 {
@@ -113,10 +114,33 @@ func (l *Leader) listAwaitedNodes(nodes []protocol.NodeID, requiredCount int, st
 	return awaited
 }
 
+// isPresumedStopped reports whether the operator has removed the node, or its replacement has taken its
+// address. A node that was replaced at another address may only be partitioned.
+func (l *Leader) isPresumedStopped(record *protocol.Node) bool {
+	return record == nil || record.IsReplaced && l.state.FindNodeByName(record.Name).GetTransportAddress() == record.TransportAddress
+}
+
+// mayAwaitNode reports whether deleting the record of a replaced node could end a wait for it.
+func (l *Leader) mayAwaitNode(record *protocol.Node) bool {
+	isListed := l.witnessIDs[record.Id] || slices.ContainsFunc(l.state.Witnesses.GetPreviousGroups(), func(group *protocol.WitnessGroup) bool {
+		return slices.Contains(group.NodeIds, record.Id)
+	})
+	for _, index := range l.listDeletedIndices() {
+		isListed = isListed || slices.ContainsFunc(index.Deletion.UnfencedShards, func(shard *protocol.UnfencedShard) bool {
+			return slices.Contains(shard.MemberNodeIds, record.Id)
+		})
+	}
+	return isListed && !l.isPresumedStopped(record)
+}
+
 func describeAwaitedNodes(nodes []*protocol.Node) string {
 	var names []string
 	for _, node := range nodes {
-		names = append(names, node.Name)
+		if node.IsReplaced {
+			names = append(names, fmt.Sprintf("%x (the former %s at %s)", node.Id, node.Name, node.TransportAddress))
+		} else {
+			names = append(names, node.Name)
+		}
 	}
 	return "start or reconnect " + strings.Join(names, ", ") + "; if they are stopped for good, run `syncset remove-node` for each"
 }

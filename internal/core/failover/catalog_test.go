@@ -1,6 +1,7 @@
 package failover_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -89,4 +90,22 @@ func TestRackLossDoesNotBlockIndexCreation(t *testing.T) {
 		h.submitChange(clustertest.BuildIndexCreation("newer", 1, 1))
 		h.runUntil(time.Second, "the index is placed", func() bool { return h.state.Indices["newer"] != nil && h.isLastShardPlaced() })
 	}
+}
+
+func TestNodeReplacedAtAnotherAddressDelaysDeletionUntilItsRemoval(t *testing.T) {
+	h := newHarness(t, failover.GetDefaultOptions(), 6, 3, 1)
+	h.submitChange(clustertest.BuildIndexCreation("single", 1, 0))
+	h.runFor(time.Second)
+	member := h.nodes[h.state.GetShard(2).GetPrimary().NodeId]
+	member.isSilent = true
+	h.runFor(2 * time.Second)
+	registration := clustertest.BuildRegistration(100, member.id, h.rackCount, 1)
+	registration.GetRegisterNode().TransportAddress = "another-host:9300"
+	h.submitChange(registration)
+	h.submitChange(clustertest.BuildIndexDeletion("single"))
+	h.addModelNode(100)
+	h.runFor(5 * time.Minute)
+	h.expectWait("is being deleted", fmt.Sprintf("%x (the former ", member.id))
+	h.submitChange(clustertest.BuildNodeRemoval(member.id))
+	h.runUntil(time.Second, "the index is removed", func() bool { return h.state.Indices["single"] == nil })
 }

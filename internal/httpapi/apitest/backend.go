@@ -32,6 +32,8 @@ type Faults struct {
 	IsRecoveryStalled bool
 	// UnfencedShard is a shard whose members do not confirm its deletion.
 	UnfencedShard protocol.ShardID
+	// CurrentMember is a node that has applied that deletion, unknown to the control plane.
+	CurrentMember protocol.NodeID
 	// DivergentNode reports other checksums than the rest.
 	DivergentNode protocol.NodeID
 }
@@ -299,6 +301,16 @@ func (b *Backend) GetNodeReport(_ context.Context, node protocol.NodeID) (*servi
 		}
 	}
 	return report, nil
+}
+
+// GetAppliedStateVersion implements service.Backend.
+func (b *Backend) GetAppliedStateVersion(_ context.Context, node protocol.NodeID) (uint64, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if node != b.faults.CurrentMember {
+		return 0, nil
+	}
+	return b.committed.Version, nil
 }
 
 // GetChecksum implements service.Backend.

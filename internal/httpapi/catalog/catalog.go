@@ -30,6 +30,9 @@ const (
 type Catalog struct {
 	service.Backend
 	creations singleflight.Group
+	// appliedVersions maps a node's id to the last result of its query in versionQueries.
+	appliedVersions sync.Map
+	versionQueries  singleflight.Group
 
 	mutex sync.Mutex
 	// nextRefresh collects the callers that arrive while a check is running.

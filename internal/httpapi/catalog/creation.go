@@ -35,11 +35,11 @@ func (c *Catalog) CreateIndex(state *cluster.State, name string, overrides Defin
 // EnsureIndex returns the index for a write, and creates it if that is allowed. No error means
 // "outcome unknown", because the write has not been sent.
 func (c *Catalog) EnsureIndex(name string, deadline time.Time) (*protocol.Index, error) {
-	if index := c.GetOpenIndex(name); index != nil {
-		return index, nil
-	}
 	if err := ValidateIndexName(name); err != nil {
 		return nil, err
+	}
+	if index, err := c.fetchOpenIndex(name, deadline); index != nil || err != nil {
+		return index, err
 	}
 	// The templates and the setting must be current too.
 	state, err := c.RefreshAfterDeletion(name, deadline)

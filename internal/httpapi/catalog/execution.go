@@ -39,7 +39,7 @@ func (c *Catalog) ExecuteRequests(requests []protocol.Request, deadline time.Tim
 // ConfirmIndexList returns a state that includes the creation of every index that accepted a write
 // before the call. Unlike RefreshState, it works without the control plane.
 func (c *Catalog) ConfirmIndexList(deadline time.Time) (*cluster.State, error) {
-	if err := c.ExecuteRequests(nil, deadline, true); err != nil {
+	if err := c.ExecuteRequests(nil, time.Now().Add(min(refreshTimeout, time.Until(deadline))), true); err != nil {
 		return nil, err
 	}
 	return c.GetState(), nil

@@ -62,11 +62,23 @@ func NewIndexNotFoundError(name, explanation string) *rest.Error {
 		AddDetail("index", name).AddDetail("resource.id", name).AddDetail("resource.type", "index_expression").AddDetail("index_uuid", "_na_")
 }
 
+// fetchOpenIndex is GetOpenIndex with a catalog check before a nil result, which finds a newer index
+// without the control plane.
+func (c *Catalog) fetchOpenIndex(name string, deadline time.Time) (*protocol.Index, error) {
+	if index := c.GetOpenIndex(name); index != nil {
+		return index, nil
+	}
+	if _, err := c.ConfirmIndexList(deadline); err != nil {
+		return nil, err
+	}
+	return c.GetOpenIndex(name), nil
+}
+
 // FindIndex returns the index or a 404. It asks the control plane before it reports an index as
 // missing, because this node's state may lag behind the index's creation.
 func (c *Catalog) FindIndex(name string, deadline time.Time) (*protocol.Index, error) {
-	if index := c.GetOpenIndex(name); index != nil {
-		return index, nil
+	if index, err := c.fetchOpenIndex(name, deadline); index != nil || err != nil {
+		return index, err
 	}
 	state, err := c.RefreshAfterDeletion(name, deadline)
 	if err != nil {
@@ -84,8 +96,11 @@ func (c *Catalog) FindIndex(name string, deadline time.Time) (*protocol.Index, e
 func (c *Catalog) ResolveIndices(call *rest.Call) (*cluster.State, []*protocol.Index, error) {
 	state := c.GetState()
 	indices, err := ExpandIndices(call, state)
-	if err != nil && rest.ToError(err).Status == http.StatusNotFound {
-		if state, err = c.RefreshState(call.GetDeadline()); err == nil {
+	for _, getNewerState := range [...]func(time.Time) (*cluster.State, error){c.ConfirmIndexList, c.RefreshState} {
+		if err == nil || rest.ToError(err).Status != http.StatusNotFound || call.GetBool("local", false) {
+			break
+		}
+		if state, err = getNewerState(call.GetDeadline()); err == nil {
 			indices, err = ExpandIndices(call, state)
 		}
 	}

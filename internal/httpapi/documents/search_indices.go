@@ -68,14 +68,11 @@ func (h *handlers) omitEmptyShards(call *rest.Call, state *cluster.State, reads 
 	for _, read := range reads {
 		switch index := read.index; {
 		case state.GetShard(read.shard).GetPrimaryCopyId() != 0:
-		case cluster.IsShardFenced(index, read.shard):
-			continue
 		case index.Deletion != nil:
-			hasProgressed := func(state *cluster.State) bool { return state.Indices[index.Name] != index }
-			if _, isSatisfied := h.catalog.WaitForState(call.GetDeadline(), hasProgressed); !isSatisfied {
-				return nil, catalog.NewDeletionPendingError(index.Name)
+			if err := h.catalog.WaitUntilFenced(index, read.shard, call.GetDeadline()); err != nil {
+				return nil, err
 			}
-			return nil, errIndicesChanged
+			continue
 		case h.catalog.GetLeaderName() != "":
 			// Only the control plane can confirm that the shard is still unplaced.
 			if refreshed == nil {

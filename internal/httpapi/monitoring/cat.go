@@ -30,8 +30,9 @@ func (h *handlers) newCatRoutes() []rest.Route {
 			Name: "cat." + name, Methods: []string{http.MethodGet}, Paths: paths, Role: rest.RoleRead,
 			Parameters: append(parameters, "format", "h", "s", "v", "help", "bytes", "time", "local", "cluster_manager_timeout", "master_timeout"),
 			Handle: func(call *rest.Call) (err error) {
-				query := catQuery{call: call, state: h.catalog.GetRecentState(call)}
-				if query.indices, err = catalog.ExpandIndices(call, query.state); err != nil {
+				h.catalog.GetRecentState(call)
+				query := catQuery{call: call}
+				if query.state, query.indices, err = h.catalog.ResolveIndices(call); err != nil {
 					return err
 				}
 				rows, err := listRows(query)

@@ -42,6 +42,21 @@ func TestStatusNamesProblems(t *testing.T) {
 	client.RequireStatus(http.StatusServiceUnavailable, "DELETE /_syncset/nodes/node2/drain?timeout=1s", "")
 }
 
+func TestPendingDeletionIsReportedAndReplacedNodeIsRemovedByID(t *testing.T) {
+	backend, client := startServer(t)
+	backend.SetFaults(apitest.Faults{UnfencedShard: 1})
+	client.RequireStatus(http.StatusInternalServerError, "DELETE /scans?timeout=100ms", "")
+	requireProblem(t, client, "The deletion of index scans waits for 1 shards")
+
+	client.RequireStatus(http.StatusNotFound, "DELETE /_syncset/nodes/2", "")
+	replacement := &protocol.Node{Id: 9, Name: "node2", RegistrationId: 9, TransportAddress: backend.GetState().Nodes[2].TransportAddress}
+	backend.ApplyChange(&protocol.Change{Operation: &protocol.Change_RegisterNode{RegisterNode: replacement}})
+	client.RequireStatus(http.StatusOK, "DELETE /_syncset/nodes/2", "")
+	if state := backend.GetState(); state.Nodes[2] != nil || state.Nodes[9] == nil {
+		t.Fatalf("nodes are %v, expected node 9 and not node 2", state.Nodes)
+	}
+}
+
 func TestStatusNamesDiskProblems(t *testing.T) {
 	status := operations.BuildStatus(apitest.NewBackend().GetState(), &protocol.ControlPlaneStatus{
 		UnhealthyNodes: map[protocol.NodeID]*protocol.NodeHealth{1: {IsDiskFull: true}, 2: {IsDiskStalled: true}},

@@ -55,8 +55,12 @@ func (h *handlers) newChangeHandler(buildRequest func(*rest.Call, *cluster.State
 	}
 }
 
+// findNodeID also accepts the hexadecimal id of a replaced node, whose name belongs to its replacement.
 func findNodeID(state *cluster.State, name string) (protocol.NodeID, error) {
 	node := state.FindNodeByName(name)
+	if id, _ := strconv.ParseUint(name, 16, 64); node == nil && state.Nodes[id].GetIsReplaced() {
+		return id, nil
+	}
 	if node == nil {
 		return 0, rest.NewError(http.StatusNotFound, "resource_not_found_exception", "node [%s] does not exist", name)
 	}
