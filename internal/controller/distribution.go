@@ -13,18 +13,30 @@ const (
 	maxNotificationBurst = 4000
 )
 
+// Deltas use at most maxDeltaRate bytes per second, so that Raft is not queued behind them on a link of
+// 1 Gbit/s.
+const (
+	maxDeltaRate  = 48 << 20
+	maxDeltaBurst = 4 << 20
+)
+
 // distributor paces the sending of deltas, and measures how long they take to reach all nodes. Its
 // times are relative to leadership.startTime.
 type distributor struct {
-	limiter           *rate.Limiter
-	needsNotification bool
+	// byteLimiter needs no mutex.
+	byteLimiter         *rate.Limiter
+	notificationLimiter *rate.Limiter
+	needsNotification   bool
 	// unconfirmedCount is the number of deltas since all nodes last had the current state.
 	unconfirmedCount                int
 	firstCommitTime, lastCommitTime time.Duration
 }
 
 func newDistributor() distributor {
-	return distributor{limiter: rate.NewLimiter(maxNotificationRate, maxNotificationBurst)}
+	return distributor{
+		byteLimiter:         rate.NewLimiter(maxDeltaRate, maxDeltaBurst),
+		notificationLimiter: rate.NewLimiter(maxNotificationRate, maxNotificationBurst),
+	}
 }
 
 func (d *distributor) recordDelta(now time.Duration) {
@@ -38,7 +50,7 @@ func (d *distributor) recordDelta(now time.Duration) {
 // The methods below require l.mutex.
 
 func (l *leadership) distributeDeltas() {
-	if d := &l.distributor; d.needsNotification && d.limiter.AllowN(time.Now(), min(len(l.sessions), maxNotificationBurst)) {
+	if d := &l.distributor; d.needsNotification && d.notificationLimiter.AllowN(time.Now(), min(len(l.sessions), maxNotificationBurst)) {
 		d.needsNotification = false
 		l.notifySessions()
 	}

@@ -174,7 +174,6 @@ func (s *session) writeFrames(version uint64) {
 	defer heartbeatTimer.Stop()
 	var sentAddresses *[]byte
 	for {
-		var frames [][]byte
 		var last *wire.LeaderFrame
 		select {
 		case <-s.ctx.Done():
@@ -184,11 +183,16 @@ func (s *session) writeFrames(version uint64) {
 		case <-heartbeatTimer.C:
 			last = &wire.LeaderFrame{}
 		}
+		var chunks [][]byte
+		for _, delta := range s.leadership.controller.stateMachine.listDeltas(version) {
+			chunks, version = append(chunks, delta.frames...), delta.version
+		}
+		frames, err := s.paceChunks(chunks)
+		if err != nil {
+			return
+		}
 		if addresses := s.leadership.controllerAddresses.Load(); addresses != sentAddresses {
 			frames, sentAddresses = append(frames, *addresses), addresses
-		}
-		for _, delta := range s.leadership.controller.stateMachine.listDeltas(version) {
-			frames, version = append(frames, delta.frames...), delta.version
 		}
 		if last != nil {
 			encoded, err := proto.Marshal(last)
@@ -205,4 +209,24 @@ func (s *session) writeFrames(version uint64) {
 		}
 		heartbeatTimer.Reset(wire.LeaderHeartbeatInterval)
 	}
+}
+
+// paceChunks writes chunks in batches of about deltaChunkSize, except for the last batch, which it
+// returns once that may be written. Sessions alternate, so all nodes get a large delta at nearly the same
+// time, and no primary times out a replica that lacks it.
+func (s *session) paceChunks(chunks [][]byte) (lastBatch [][]byte, err error) {
+	for len(chunks) > 0 {
+		count, size := 0, 0
+		for ; count < len(chunks) && size < deltaChunkSize; count++ {
+			size += len(chunks[count])
+		}
+		if err := s.leadership.distributor.byteLimiter.WaitN(s.ctx, size); err != nil || count == len(chunks) {
+			return chunks, err
+		}
+		if err := s.connection.conn.WriteFrames(chunks[:count]); err != nil {
+			return nil, err
+		}
+		chunks = chunks[count:]
+	}
+	return nil, nil
 }

@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	deltaChunkSize = 128 << 10
+	// deltaChunkSize lets each of 1,000 sessions send a chunk within a heartbeat interval at maxDeltaRate.
+	deltaChunkSize = 8 << 10
 	// A node that is further behind than these limits gets the whole state.
 	maxHistorySize  = 8 << 20
 	maxHistoryCount = 4096

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 
@@ -41,12 +42,12 @@ func EncodeMessage(message proto.Message) []byte {
 	return encoded
 }
 
-// newShardPatcher ignores base if delta is a snapshot.
+// newShardPatcher replaces base by the nodes of delta if that is a snapshot.
 func newShardPatcher(base *cluster.State, delta *protocol.StateDelta) *shardPatcher {
-	if base == nil || delta.BaseVersion == 0 {
-		base = &cluster.State{}
+	if delta.BaseVersion == 0 {
+		base = cluster.BuildState(&protocol.StateDelta{Nodes: delta.Nodes})
 	}
-	return &shardPatcher{base: base}
+	return &shardPatcher{base: cmp.Or(base, &cluster.State{}), nodeNumbers: map[protocol.NodeID]uint64{}}
 }
 
 // EncodeDelta returns delta, which follows base, as a compressed CompactDelta. base may be nil for a
@@ -71,7 +72,7 @@ func EncodeDelta(base *cluster.State, delta *protocol.StateDelta) []byte {
 		compact.PatchIndices = append(compact.PatchIndices, index)
 		compact.ShardIdIncrements, previousID = append(compact.ShardIdIncrements, shard.Id-previousID), shard.Id
 	}
-	compact.Checksum = patcher.checksum
+	compact.Checksum, compact.NodeIds = patcher.checksum, patcher.nodeIDs
 	return getCompressor().EncodeAll(EncodeMessage(compact), nil)
 }
 
@@ -97,6 +98,7 @@ func DecodeDelta(base *cluster.State, encoded []byte) (*protocol.StateDelta, err
 		}
 	}
 	patcher := newShardPatcher(base, delta)
+	patcher.nodeIDs = compact.NodeIds
 	delta.Shards = make([]*protocol.Shard, len(compact.PatchIndices))
 	var id protocol.ShardID
 	for index, patchIndex := range compact.PatchIndices {
@@ -105,7 +107,7 @@ func DecodeDelta(base *cluster.State, encoded []byte) (*protocol.StateDelta, err
 		}
 		id += compact.ShardIdIncrements[index]
 		if delta.Shards[index] = patcher.applyPatch(id, &patches[patchIndex]); delta.Shards[index] == nil {
-			return nil, fmt.Errorf("%w: the patch of shard %d refers to an unknown copy", cluster.ErrDeltaMismatch, id)
+			return nil, fmt.Errorf("%w: the patch of shard %d refers to an unknown copy or node", cluster.ErrDeltaMismatch, id)
 		}
 	}
 	if patcher.checksum != compact.Checksum {

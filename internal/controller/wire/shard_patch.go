@@ -19,6 +19,9 @@ type shardPatcher struct {
 	base *cluster.State
 	// lastNewCopyID is the id of the most recent copy that base lacks.
 	lastNewCopyID protocol.CopyID
+	// nodeIDs lists the nodes of those copies. nodeNumbers maps each to 1 + its index, for buildPatch.
+	nodeIDs     []protocol.NodeID
+	nodeNumbers map[protocol.NodeID]uint64
 	// checksum covers the absolute values of the relative fields.
 	checksum uint64
 }
@@ -37,12 +40,13 @@ func (p *shardPatcher) buildPatch(shard *protocol.Shard) *protocol.Shard {
 	}
 	oldCopies := slices.Concat(old.GetInSync(), old.GetRecovering())
 	for listed := range patch.IterateCopies {
-		// No node has the id zero, so that marks an id that is a reference to oldCopies.
+		// A node_id of zero marks an id that is a reference to oldCopies.
 		index := slices.IndexFunc(oldCopies, func(other *protocol.Copy) bool { return other.Id == listed.Id && other.NodeId == listed.NodeId })
 		switch {
 		case index < 0:
 			p.swapIncarnation(listed)
 			listed.Id, p.lastNewCopyID = listed.Id-p.lastNewCopyID, listed.Id
+			listed.NodeId = p.assignNodeNumber(listed.NodeId)
 		case proto.Equal(listed, oldCopies[index]):
 			listed.Reset()
 			listed.Id = uint64(index)<<1 | unchangedBit
@@ -54,7 +58,15 @@ func (p *shardPatcher) buildPatch(shard *protocol.Shard) *protocol.Shard {
 	return patch
 }
 
-// applyPatch is the inverse of buildPatch. It returns nil if patch refers to a copy that base lacks.
+func (p *shardPatcher) assignNodeNumber(id protocol.NodeID) uint64 {
+	if p.nodeNumbers[id] == 0 {
+		p.nodeIDs = append(p.nodeIDs, id)
+		p.nodeNumbers[id] = uint64(len(p.nodeIDs))
+	}
+	return p.nodeNumbers[id]
+}
+
+// applyPatch is the inverse of buildPatch. It returns nil if patch refers to an unknown copy or node.
 func (p *shardPatcher) applyPatch(id protocol.ShardID, patch *protocol.Shard) *protocol.Shard {
 	old, memberCount := p.base.GetShard(id), len(patch.InSync)
 	copies := slices.Concat(patch.InSync, patch.Recovering)
@@ -78,10 +90,15 @@ func (p *shardPatcher) applyPatch(id protocol.ShardID, patch *protocol.Shard) *p
 }
 
 func (p *shardPatcher) applyCopyPatch(old *protocol.Shard, patch *protocol.Copy) *protocol.Copy {
-	id, node := p.lastNewCopyID+patch.Id, patch.NodeId
-	if node != 0 {
-		p.lastNewCopyID = id
-	} else {
+	var id protocol.CopyID
+	var node protocol.NodeID
+	switch {
+	case patch.NodeId > uint64(len(p.nodeIDs)):
+		return nil
+	case patch.NodeId != 0:
+		p.lastNewCopyID += patch.Id
+		id, node = p.lastNewCopyID, p.nodeIDs[patch.NodeId-1]
+	default:
 		source := getCopyAt(old, patch.Id>>1)
 		if source == nil || patch.Id&unchangedBit != 0 {
 			return source
