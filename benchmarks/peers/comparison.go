@@ -38,40 +38,66 @@ type measurement struct {
 	bench.Summary
 }
 
-// comparison runs every row on every system. All systems stay up, and one at a time is loaded.
-type comparison struct {
-	*options
-	systems []*system
-	// latencyRate is half of the faster peer's maximum rate of single-document writes.
-	latencyRate  float64
-	measurements []measurement
+// results is the content of the --output file.
+type results struct {
+	// LatencyRate is half of the faster peer's maximum rate of single-document writes.
+	LatencyRate  float64       `json:"latency_rate"`
+	Measurements []measurement `json:"measurements"`
+	Fills        []*fillReport `json:"fills,omitempty"`
 }
 
-func (c *comparison) runRounds(ctx context.Context) error {
-	for _, s := range c.systems {
-		if err := c.prepareSystem(ctx, s); err != nil {
+// comparison runs every row on every system.
+type comparison struct {
+	*options
+	results
+}
+
+// runAlternating keeps all systems up, and loads one at a time.
+func (c *comparison) runAlternating(ctx context.Context) error {
+	var systems []*system
+	for _, name := range c.systemNames {
+		s := &system{name: name}
+		defer s.stop()
+		if err := s.start(ctx, c.options); err != nil {
+			return err
+		}
+		systems = append(systems, s)
+	}
+	for _, s := range systems {
+		err := c.preloadParcels(ctx, s)
+		if err == nil {
+			err = c.warmSystem(ctx, s)
+		}
+		if err != nil {
 			return fmt.Errorf("prepare %s: %w", s.name, err)
 		}
 	}
 	for round := range c.roundCount {
-		for turn := range c.systems {
-			s := c.systems[(round+turn)%len(c.systems)] // Each round starts with another system.
-			for _, r := range rows {
-				summary, err := c.measureRow(ctx, s, r, s.connectionCounts[r.name], c.duration, true)
-				if err != nil {
-					return fmt.Errorf("%s on %s: %w", r.name, s.name, err)
-				}
-				reportRun(fmt.Sprint("round ", round+1), s, r, summary)
-				c.measurements = append(c.measurements, measurement{Row: r.name, System: s.name, Round: round + 1, Summary: summary})
+		for turn := range systems {
+			// Each round starts with another system.
+			if err := c.runRound(ctx, systems[(round+turn)%len(systems)], round+1); err != nil {
+				return err
 			}
 		}
 	}
 	return nil
 }
 
-// prepareSystem preloads the parcels to read, warms every code path, and calibrates.
-func (c *comparison) prepareSystem(ctx context.Context, s *system) error {
-	reportProgress("preloading and warming %s", s.name)
+func (c *comparison) runRound(ctx context.Context, s *system, round int) error {
+	for _, r := range rows {
+		summary, err := c.measureRow(ctx, s, r, s.connectionCounts[r.name], c.duration, true)
+		if err != nil {
+			return fmt.Errorf("%s on %s: %w", r.name, s.name, err)
+		}
+		reportRun(fmt.Sprint("round ", round), s, r, summary)
+		c.Measurements = append(c.Measurements, measurement{Row: r.name, System: s.name, Round: round, Summary: summary})
+	}
+	return nil
+}
+
+// preloadParcels writes the parcels that the read rows read.
+func (c *comparison) preloadParcels(ctx context.Context, s *system) error {
+	reportProgress("preloading %s", s.name)
 	workload, err := bench.GetWorkload("histories")
 	if err != nil {
 		return err
@@ -80,13 +106,15 @@ func (c *comparison) prepareSystem(ctx context.Context, s *system) error {
 	if s.reader, err = bench.NewGenerator(ctx, s.driver, workload, 0); err != nil {
 		return err
 	}
-	if err := s.reader.Preload(ctx); err != nil {
+	err = s.reader.Preload(ctx)
+	s.acknowledgedCount += s.reader.CountDocuments()
+	return err
+}
+
+// warmSystem warms every code path, and calibrates.
+func (c *comparison) warmSystem(ctx context.Context, s *system) error {
+	if err := s.refresh(ctx); err != nil {
 		return err
-	}
-	if s.refresh != nil {
-		if err := s.refresh(ctx); err != nil {
-			return err
-		}
 	}
 	warmUp := c.warmUp
 	if s.name != openSearchName {
@@ -101,7 +129,7 @@ func (c *comparison) prepareSystem(ctx context.Context, s *system) error {
 	return c.calibrateSystem(ctx, s)
 }
 
-// calibrateSystem chooses each row's connection count, and raises latencyRate. A store with a thread
+// calibrateSystem chooses each row's connection count, and raises LatencyRate. A store with a thread
 // per connection is most efficient with few, and one that batches with many.
 func (c *comparison) calibrateSystem(ctx context.Context, s *system) error {
 	s.connectionCounts = make(map[string]int)
@@ -124,8 +152,8 @@ func (c *comparison) calibrateSystem(ctx context.Context, s *system) error {
 			if *summary.OperationsPerCPUSecond >= bestScore {
 				bestScore, s.connectionCounts[r.name] = *summary.OperationsPerCPUSecond, count
 			}
-			if r.operation == bench.OperationScan && (s.name != syncsetName || len(c.systems) == 1) {
-				c.latencyRate = max(c.latencyRate, summary.Throughput/2)
+			if r.operation == bench.OperationScan && (s.name != syncsetName || len(c.systemNames) == 1) {
+				c.LatencyRate = max(c.LatencyRate, summary.Throughput/2)
 			}
 		}
 	}
@@ -133,16 +161,16 @@ func (c *comparison) calibrateSystem(ctx context.Context, s *system) error {
 }
 
 func reportRun(phase string, s *system, r row, summary bench.Summary) {
-	reportProgress("%-11s %-10s %-22s %4d connections %7.0f/s %7.0f per CPU-second, p99 %7.2f ms, %d errors", phase, s.name, r.name,
-		summary.ConnectionCount, summary.Throughput, *summary.OperationsPerCPUSecond, summary.P99MS, summary.ErrorCount)
+	reportProgress("%-11s %-10s %-22s %4d connections %7.0f/s %7.0f per CPU-second, p99 %7.2f ms, longest %5.0f ms, %d errors", phase, s.name, r.name,
+		summary.ConnectionCount, summary.Throughput, *summary.OperationsPerCPUSecond, summary.P99MS, summary.LongestWaitMS, summary.ErrorCount)
 }
 
 // measureRow writes new keys in each call, and fails on any incorrect answer.
-func (c *comparison) measureRow(ctx context.Context, s *system, r row, connectionCount int, duration time.Duration, readsBack bool) (bench.Summary, error) {
-	load := bench.Load{Mix: bench.Mix{r.operation: 1}, ConnectionCount: connectionCount, WarmUp: duration / 8, Duration: duration,
-		RetryPolicy: bench.RetryPolicy{RequestTimeout: 30 * time.Second}, MeasureCPU: bench.NewTotalCPUMeter(s.getCPUSeconds)}
+func (c *comparison) measureRow(ctx context.Context, s *system, r row, connectionCount int, duration time.Duration, isScored bool) (bench.Summary, error) {
+	load := s.createLoad(bench.Mix{r.operation: 1}, connectionCount, duration)
+	load.WarmUp = duration / 8
 	if r.isLatency {
-		load.Rate = c.latencyRate
+		load.Rate = c.LatencyRate
 	}
 	generator, isWrite := s.reader, r.operation == bench.OperationScan || r.operation == bench.OperationBulk
 	if isWrite {
@@ -155,21 +183,48 @@ func (c *comparison) measureRow(ctx context.Context, s *system, r row, connectio
 			return bench.Summary{}, err
 		}
 	}
+	countsDeferredWork := c.fillDuration > 0 && isScored && isWrite && !r.isLatency
+	if countsDeferredWork {
+		load.WarmUp = 0
+	}
 	result, err := generator.Execute(ctx, load)
-	if err == nil && isWrite && readsBack {
-		err = generator.ReadBack(ctx, result)
+	if err == nil && countsDeferredWork {
+		var deferredSeconds float64
+		deferredSeconds, err = s.waitUntilIdle(ctx)
+		result.ServerCPUSeconds += deferredSeconds
+	}
+	if err == nil && isWrite {
+		count, fraction := generator.CountDocuments(), 1.0
+		s.acknowledgedCount += count
+		if c.fillDuration > 0 {
+			fraction = rowSampleSize / float64(count)
+		}
+		if isScored {
+			err = generator.ReadBackSample(ctx, result, fraction)
+		}
 	}
 	if err == nil {
-		err = result.CheckCorrectness()
+		err = s.checkResult(result)
 	}
+	if err != nil {
+		return bench.Summary{}, err
+	}
+	return result.Summarize(), nil
+}
+
+func (s *system) createLoad(mix bench.Mix, connectionCount int, duration time.Duration) bench.Load {
+	return bench.Load{Mix: mix, ConnectionCount: connectionCount, Duration: duration,
+		RetryPolicy: bench.RetryPolicy{RequestTimeout: 30 * time.Second}, MeasureCPU: bench.NewTotalCPUMeter(s.getCPUSeconds)}
+}
+
+// checkResult fails on an incorrect answer, a missing CPU time or a process that exited.
+func (s *system) checkResult(result *bench.Result) error {
+	err := result.CheckCorrectness()
 	if err == nil && result.ServerCPUSeconds == 0 {
 		err = fmt.Errorf("no server CPU time was measured: %q", result.Warnings)
 	}
 	for _, process := range s.processes {
 		err = errors.Join(err, process.TakeExitError())
 	}
-	if err != nil {
-		return bench.Summary{}, err
-	}
-	return result.Summarize(), nil
+	return err
 }

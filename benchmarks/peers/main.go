@@ -14,7 +14,6 @@ import (
 	"os/exec"
 	"os/signal"
 	"runtime"
-	"strconv"
 	"syscall"
 	"time"
 
@@ -34,6 +33,7 @@ type options struct {
 	bulkConnectionCount                  int
 	bulkSize, parcelCount, peerMemoryGiB int
 	duration, warmUp                     time.Duration
+	sustainedOptions
 }
 
 func parseFlags() (*options, error) {
@@ -59,6 +59,7 @@ func parseFlags() (*options, error) {
 	pflag.IntVar(&o.parcelCount, "parcels", 50_000, "parcels, with 10 scans each, that the read rows read")
 	pflag.IntVar(&o.shardCount, "shards", memberCount, "shards of syncset and OpenSearch")
 	pflag.IntVar(&o.peerMemoryGiB, "peer-memory", 6, "GiB of heap or cache per peer process; syncset keeps its default budget")
+	o.sustainedOptions.addFlags()
 	pflag.Parse()
 	if pflag.NArg() > 0 {
 		return nil, fmt.Errorf("unexpected argument %q", pflag.Arg(0))
@@ -71,7 +72,7 @@ func parseFlags() (*options, error) {
 			return nil, fmt.Errorf("--systems has %q, expected %s, %s or %s", name, syncsetName, openSearchName, mongoDBName)
 		}
 	}
-	return o, nil
+	return o, o.validateSustainedOptions()
 }
 
 func main() {
@@ -96,22 +97,13 @@ func runComparison() error {
 	if err := os.Chmod(o.dataDirectory, 0o755); err != nil { // OpenSearch can run as another user.
 		return err
 	}
-	var systems []*system
-	for _, name := range o.systemNames {
-		reportProgress("starting %s", name)
-		started := &system{name: name}
-		defer started.stop()
-		if err := startFunctions[name](ctx, o, started); err != nil {
-			return fmt.Errorf("start %s: %w", name, err)
-		}
-		systems = append(systems, started)
+	c := &comparison{options: o}
+	if o.fillDuration > 0 {
+		err = c.runSustained(ctx)
+	} else {
+		err = c.runAlternating(ctx)
 	}
-	if err := runCommand(exec.CommandContext(ctx, "taskset", "--all-tasks", "--pid", "--cpu-list", o.clientCores, strconv.Itoa(os.Getpid()))); err != nil {
-		return err
-	}
-	c := &comparison{options: o, systems: systems}
-	err = c.runRounds(ctx)
-	if len(c.measurements) > 0 {
+	if len(c.Measurements) > 0 {
 		c.writeTable(os.Stdout)
 		err = errors.Join(err, c.writeMeasurements())
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"time"
 
@@ -29,11 +30,11 @@ func startMongoDB(ctx context.Context, o *options, s *system) error {
 	}
 	for index := range memberCount {
 		name := fmt.Sprintf("%s%d", mongoDBName, index)
-		directory := filepath.Join(o.dataDirectory, name)
+		directory := filepath.Join(s.directory, name)
 		if err := os.Mkdir(directory, 0o755); err != nil {
 			return err
 		}
-		command := append(o.getAffinityPrefix(), filepath.Join(prefix, "bin", "mongod"), "--replSet", replicaSetName, "--dbpath", directory,
+		command := append(slices.Clone(s.commandPrefix), filepath.Join(prefix, "bin", "mongod"), "--replSet", replicaSetName, "--dbpath", directory,
 			"--bind_ip", "127.0.0.1", "--port", strconv.Itoa(o.port+mongoDBPortOffset+index), "--nounixsocket",
 			"--wiredTigerCacheSizeGB", strconv.Itoa(o.peerMemoryGiB), "--oplogSize", "2048",
 			// Work that the other systems do not do: compressing loopback traffic, diagnostics and request logs.
@@ -57,6 +58,10 @@ func startMongoDB(ctx context.Context, o *options, s *system) error {
 		}
 		database := mongoClient.Database(indexName)
 		s.driver = &mongoDriver{collection: database.Collection(indexName)}
+		s.refresh = func(context.Context) error { return nil } // Every acknowledged write is visible.
+		s.countDocuments = func(ctx context.Context) (int64, error) {
+			return database.Collection(indexName).EstimatedDocumentCount(ctx)
+		}
 		// A clustered collection is one B-tree ordered by _id: a write updates no secondary index, and a
 		// history is one range scan.
 		return database.CreateCollection(ctx, indexName, mongooptions.CreateCollection().

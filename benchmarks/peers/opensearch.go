@@ -45,11 +45,11 @@ func startOpenSearch(ctx context.Context, o *options, s *system) error {
 	}
 	for index := range memberCount {
 		name := fmt.Sprintf("%s%d", openSearchName, index)
-		directory := filepath.Join(o.dataDirectory, name)
+		directory := filepath.Join(s.directory, name)
 		if err := writeOpenSearchConfig(home, directory); err != nil {
 			return err
 		}
-		command := o.getAffinityPrefix()
+		command := slices.Clone(s.commandPrefix)
 		if os.Geteuid() == 0 {
 			if err := runCommand(exec.CommandContext(ctx, "chown", "-R", unprivilegedID+":"+unprivilegedID, directory)); err != nil {
 				return err

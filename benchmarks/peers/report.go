@@ -22,7 +22,7 @@ func (r row) getScore(m measurement) float64 {
 func (c *comparison) computeRatios(r row) (ratios []float64) {
 	for _, own := range c.selectMeasurements(r, syncsetName) {
 		ratio := math.Inf(1)
-		for _, peer := range c.measurements {
+		for _, peer := range c.Measurements {
 			if peer.Row != r.name || peer.Round != own.Round || peer.System == syncsetName {
 				continue
 			}
@@ -40,7 +40,7 @@ func (c *comparison) computeRatios(r row) (ratios []float64) {
 }
 
 func (c *comparison) selectMeasurements(r row, systemName string) []measurement {
-	return slices.DeleteFunc(slices.Clone(c.measurements), func(m measurement) bool { return m.Row != r.name || m.System != systemName })
+	return slices.DeleteFunc(slices.Clone(c.Measurements), func(m measurement) bool { return m.Row != r.name || m.System != systemName })
 }
 
 // judgeRatios judges the worst round.
@@ -84,7 +84,7 @@ func (c *comparison) writeTable(output io.Writer) {
 	for _, r := range rows {
 		title, format := r.name, "%.0f"
 		if r.isLatency {
-			title, format = fmt.Sprintf("%s in ms at %.0f/s", r.name, c.latencyRate), "%.1f"
+			title, format = fmt.Sprintf("%s in ms at %.0f/s", r.name, c.LatencyRate), "%.1f"
 		}
 		ratios := c.computeRatios(r)
 		writeCells(append(listCells(r, title, format, r.getScore), formatList(ratios, "%.1fx", func(ratio float64) float64 { return math.Floor(ratio*10) / 10 }),
@@ -94,11 +94,19 @@ func (c *comparison) writeTable(output io.Writer) {
 	for _, r := range rows {
 		if !r.isLatency {
 			cells := listCells(r, r.name, "%.0f", func(m measurement) float64 { return m.Throughput })
-			for index, s := range c.systems {
-				cells[1+index] += fmt.Sprintf(" (%d)", s.connectionCounts[r.name])
+			for index, name := range c.systemNames {
+				if selected := c.selectMeasurements(r, name); len(selected) > 0 {
+					cells[1+index] += fmt.Sprintf(" (%d)", selected[0].ConnectionCount)
+				}
 			}
 			writeCells(cells...)
 		}
+	}
+	if len(c.Fills) > 0 {
+		writeHeader(fillColumns...)
+	}
+	for _, fill := range c.Fills {
+		writeCells(fill.formatCells()...)
 	}
 }
 
@@ -106,7 +114,7 @@ func (c *comparison) writeMeasurements() error {
 	if c.outputPath == "" {
 		return nil
 	}
-	content, err := json.MarshalIndent(c.measurements, "", "  ")
+	content, err := json.MarshalIndent(c.results, "", "  ")
 	if err != nil {
 		return err
 	}

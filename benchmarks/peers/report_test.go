@@ -15,7 +15,7 @@ func TestRatiosUseEachRoundsBestPeer(t *testing.T) {
 	} {
 		for name, score := range scores {
 			summary := bench.Summary{OperationsPerCPUSecond: &score, P99MS: 80 / score}
-			c.measurements = append(c.measurements, measurement{Row: "row", System: name, Round: round, Summary: summary})
+			c.Measurements = append(c.Measurements, measurement{Row: "row", System: name, Round: round, Summary: summary})
 		}
 	}
 	for _, isLatency := range []bool{false, true} {

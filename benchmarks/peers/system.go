@@ -3,9 +3,11 @@ package main
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"time"
 
@@ -37,12 +39,35 @@ type system struct {
 	name      string
 	processes []*devcluster.Process
 	driver    bench.Driver
-	// refresh, if set, makes all writes visible to history reads.
+	// directory holds the data and logs of all processes.
+	directory string
+	// commandPrefix confines a process to the system's cores and memory.
+	commandPrefix []string
+	// refresh makes all writes visible to history reads.
 	refresh func(context.Context) error
+	// waitForGreen is set for the systems with an HTTP API.
+	waitForGreen func(context.Context) error
+	// countDocuments asks the store, and acknowledgedCount is the minimum correct answer.
+	countDocuments    func(context.Context) (int64, error)
+	acknowledgedCount uint64
 	// reader owns the preloaded parcels.
 	reader *bench.Generator
 	// connectionCounts has the count to use for each row, by name.
 	connectionCounts map[string]int
+}
+
+// start runs the servers on the server cores, and moves this process to the client cores.
+func (s *system) start(ctx context.Context, o *options) error {
+	reportProgress("starting %s", s.name)
+	s.directory = filepath.Join(o.dataDirectory, s.name)
+	s.commandPrefix = append(s.commandPrefix, "taskset", "--cpu-list", o.serverCores)
+	if err := os.Mkdir(s.directory, 0o755); err != nil {
+		return err
+	}
+	if err := startFunctions[s.name](ctx, o, s); err != nil {
+		return fmt.Errorf("start %s: %w", s.name, err)
+	}
+	return runCommand(exec.CommandContext(ctx, "taskset", "--all-tasks", "--pid", "--cpu-list", o.clientCores, strconv.Itoa(os.Getpid())))
 }
 
 func (s *system) stop() { devcluster.KillAll(s.processes...) }
@@ -62,6 +87,16 @@ func (s *system) connectHTTP(ctx context.Context, o *options, clientOptions clie
 		return err
 	}
 	s.driver, s.refresh = driver, driver.Refresh
+	s.waitForGreen = func(ctx context.Context) error { return clusterClient.WaitForGreen(ctx, memberCount) }
+	s.countDocuments = func(ctx context.Context) (int64, error) {
+		var indices []struct {
+			Count int64 `json:"docs.count,string"`
+		}
+		if err := clusterClient.SendJSON(ctx, http.MethodGet, "/_cat/indices/"+indexName+"?format=json", nil, &indices); err != nil || len(indices) == 0 {
+			return 0, err
+		}
+		return indices[0].Count, nil
+	}
 	return nil
 }
 
@@ -73,10 +108,6 @@ func (s *system) startMembers(ctx context.Context, connect func(context.Context)
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	return devcluster.WatchExits(ctx, s.processes, connect)
-}
-
-func (o *options) getAffinityPrefix() []string {
-	return []string{"taskset", "--cpu-list", o.serverCores}
 }
 
 func listAddresses(firstPort int) (addresses []string) {
@@ -112,8 +143,8 @@ func startSyncset(ctx context.Context, o *options, s *system) error {
 			return err
 		}
 	}
-	cluster, err := devcluster.Start(ctx, devcluster.Options{Executable: executable, DataDirectory: filepath.Join(o.dataDirectory, syncsetName),
-		NodeCount: memberCount, ControllerCount: memberCount, Port: o.port, NodeFlags: o.syncsetNodeFlags, CommandPrefix: o.getAffinityPrefix()})
+	cluster, err := devcluster.Start(ctx, devcluster.Options{Executable: executable, DataDirectory: s.directory,
+		NodeCount: memberCount, ControllerCount: memberCount, Port: o.port, NodeFlags: o.syncsetNodeFlags, CommandPrefix: s.commandPrefix})
 	if err != nil {
 		return err
 	}

@@ -179,11 +179,33 @@ func (g *Generator) Preload(ctx context.Context) error {
 // ReadBack reads every document that any run of this generator wrote or deleted, compares it byte
 // for byte, and adds the findings to result. An error means that some could not be read.
 func (g *Generator) ReadBack(ctx context.Context, result *Result) error {
-	answerChecker := g.createChecker()
+	return g.ReadBackSample(ctx, result, 1)
+}
+
+// CountDocuments returns the number of documents that must exist, with the seed's marker document.
+func (g *Generator) CountDocuments() uint64 {
+	count := uint64(1)
+	for slotIndex := range g.ledger.slots {
+		g.ledger.iterateWritten(uint32(slotIndex), func(expected expectation) bool {
+			if expected.kind != kindScan || expected.flags.mustExist() {
+				count++
+			}
+			return true
+		})
+	}
+	return count
+}
+
+// ReadBackSample is ReadBack for all documents of a random fraction of the parcels.
+func (g *Generator) ReadBackSample(ctx context.Context, result *Result, fraction float64) error {
+	answerChecker, salt := g.createChecker(), g.createRandom().Uint64()
 	answerChecker.isReadBack = true
 	readCount, err := g.executeBatches(ctx, answerChecker, func(send func(*Request) bool) {
 		request := acquireRequest(ActionGet, true)
 		addDocument := func(expected expectation) bool {
+			if float64(mixBits(g.ledger.factory.hashParcel(expected.parcel)^salt)) > fraction*(1<<64) {
+				return true
+			}
 			g.ledger.addItem(request, expected)
 			if !g.isBatchFull(request) {
 				return true

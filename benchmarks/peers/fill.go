@@ -1,0 +1,146 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"syncset/internal/tools/bench"
+)
+
+const (
+	fillCycleCount = 30
+	// comparedCycleCount is the number of cycles at each end of a fill whose throughputs are compared.
+	comparedCycleCount = 5
+	// fillParcelCount is the number of parcels in transit.
+	fillParcelCount = 2_000_000
+	// probeRate is the rate of the open-loop single writes that detect stalls.
+	probeRate      = 100
+	stallThreshold = 100 * time.Millisecond
+	// minFreeDiskBytes ends a fill early, and leaves space for compactions and the rounds.
+	minFreeDiskBytes = 14 << 30
+)
+
+// fillReport describes one system's fill, and the checks after its rounds.
+type fillReport struct {
+	System string `json:"system"`
+	// BulkPhases and SinglePhases have one element per cycle.
+	BulkPhases   []bench.Summary `json:"bulk_phases"`
+	SinglePhases []bench.Summary `json:"single_phases"`
+	// Probe covers the whole fill, and so does its ServerCPUSeconds.
+	Probe              bench.Summary `json:"probe"`
+	StalledSecondCount int           `json:"stalled_seconds"`
+	// At the end of the fill. The bytes are those of all nodes.
+	DocumentCount uint64 `json:"documents"`
+	DiskBytes     int64  `json:"disk_bytes"`
+	WrittenBytes  uint64 `json:"written_bytes"`
+	// After the rounds.
+	PeakResidentBytes uint64  `json:"peak_resident_bytes"`
+	AcknowledgedCount uint64  `json:"acknowledged_documents"`
+	StoredCount       int64   `json:"stored_documents"`
+	ReadBackCount     uint64  `json:"read_back"`
+	RestartSeconds    float64 `json:"restart_seconds,omitempty"`
+}
+
+// fillSystem saturates s with writes for fillDuration.
+func (c *comparison) fillSystem(ctx context.Context, s *system) (*bench.Generator, *fillReport, error) {
+	workload, err := bench.GetWorkload("writes")
+	if err != nil {
+		return nil, nil, err
+	}
+	workload.ParcelCount, workload.BulkSize = fillParcelCount, c.bulkSize
+	generator, err := bench.NewGenerator(ctx, s.driver, workload, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	load := s.createLoad(workload.Mix, probeRate, 2*c.fillDuration+time.Hour)
+	load.Rate = probeRate
+	probe, err := generator.Start(ctx, load)
+	if err != nil {
+		return nil, nil, err
+	}
+	report := &fillReport{System: s.name}
+	err = c.runFillCycles(ctx, s, generator, report)
+	result := probe.Stop()
+	if err := errors.Join(err, s.checkResult(result)); err != nil {
+		return nil, nil, err
+	}
+	for _, second := range result.Seconds {
+		if second.Sum(bench.AllSeries...).LongestWait > stallThreshold {
+			report.StalledSecondCount++
+		}
+	}
+	s.acknowledgedCount += generator.CountDocuments()
+	report.Probe, report.DocumentCount, report.DiskBytes = result.Summarize(), s.acknowledgedCount, sumFileSizes(s.directory)
+	report.WrittenBytes, report.PeakResidentBytes, err = s.measureProcesses()
+	return generator, report, err
+}
+
+// runFillCycles alternates two closed-loop phases. Bulk writes run until the cycle's share of
+// documentCount exists, for at most 90% of the cycle. Single writes take the rest. Three quarters of
+// those overwrite a state, so that a fast system stays saturated without filling the disk.
+func (c *comparison) runFillCycles(ctx context.Context, s *system, generator *bench.Generator, report *fillReport) error {
+	cycleDuration, startTime := c.fillDuration/fillCycleCount, time.Now()
+	createdCount := int64(s.acknowledgedCount) // A lower estimate: it omits the states.
+	for cycle := int64(1); cycle <= fillCycleCount; cycle++ {
+		if isDiskSpaceBelow(s.directory, minFreeDiskBytes) {
+			reportProgress("ending the fill of %s: less than %d GiB of disk are free", s.name, minFreeDiskBytes>>30)
+			break
+		}
+		runPhase := func(name string, load bench.Load, summaries *[]bench.Summary, writesPerScan uint64) error {
+			result, err := generator.Execute(ctx, load)
+			if err == nil {
+				err = s.checkResult(result)
+			}
+			if err != nil {
+				return fmt.Errorf("%s of cycle %d: %w", name, cycle, err)
+			}
+			summary := result.Summarize()
+			*summaries = append(*summaries, summary)
+			createdCount += int64(summary.OperationCount / writesPerScan)
+			reportRun(fmt.Sprint("cycle ", cycle), s, row{name: fmt.Sprintf("%s to %.1fM", name, float64(createdCount)/1e6)}, summary)
+			return nil
+		}
+		load := s.createLoad(bench.Mix{bench.OperationBulk: 1}, c.bulkConnectionCount, cycleDuration*9/10)
+		load.RequestLimit = max(100, 1+(int64(c.documentCount)*cycle/fillCycleCount-createdCount)/int64(c.bulkSize))
+		if err := runPhase("Bulk", load, &report.BulkPhases, 1); err != nil {
+			return err
+		}
+		remaining := max(cycleDuration/20, time.Duration(cycle)*cycleDuration-time.Since(startTime))
+		load = s.createLoad(bench.Mix{bench.OperationScan: 1, bench.OperationState: 3}, slices.Max(c.connectionCounts), remaining)
+		if err := runPhase("Single", load, &report.SinglePhases, 4); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+var fillColumns = []string{"Fill", "Documents", "Bulk writes/s, first and last sixth", "Single writes/s, first and last sixth",
+	"Probe p99, longest wait, seconds with a stall", "Disk bytes, written bytes per document and node", "Peak resident MiB", "Stored, acknowledged, read back", "Restart"}
+
+func (f *fillReport) formatCells() []string {
+	copyCount, restart := float64(memberCount*f.DocumentCount), "not measured"
+	if f.RestartSeconds > 0 {
+		restart = fmt.Sprintf("%.1f s", f.RestartSeconds)
+	}
+	return []string{f.System, fmt.Sprintf("%d in %.0f s", f.DocumentCount, f.Probe.DurationSeconds), formatTrend(f.BulkPhases), formatTrend(f.SinglePhases),
+		fmt.Sprintf("%.0f ms, %.0f ms, %d", f.Probe.P99MS, f.Probe.LongestWaitMS, f.StalledSecondCount),
+		fmt.Sprintf("%.0f, %.0f", float64(f.DiskBytes)/copyCount, float64(f.WrittenBytes)/copyCount), fmt.Sprint(f.PeakResidentBytes >> 20),
+		fmt.Sprintf("%d, %d, %d", f.StoredCount, f.AcknowledgedCount, f.ReadBackCount), restart}
+}
+
+func formatTrend(phases []bench.Summary) string {
+	count := min(comparedCycleCount, len(phases))
+	first, last := computeThroughput(phases[:count]), computeThroughput(phases[len(phases)-count:])
+	return fmt.Sprintf("%.0f, %.0f (%.0f%%)", first, last, 100*last/first)
+}
+
+func computeThroughput(phases []bench.Summary) float64 {
+	var operationCount, seconds float64
+	for _, phase := range phases {
+		operationCount, seconds = operationCount+float64(phase.OperationCount), seconds+phase.DurationSeconds
+	}
+	return operationCount / seconds
+}
