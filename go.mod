@@ -29,7 +29,10 @@ require (
 	pgregory.net/rapid v1.3.0
 )
 
-require golang.org/x/mod v0.44.0
+require (
+	github.com/hashicorp/golang-lru/v2 v2.0.7
+	golang.org/x/mod v0.44.0
+)
 
 require (
 	github.com/chromedp/cdproto v0.160.1 // indirect

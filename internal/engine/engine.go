@@ -106,7 +106,7 @@ func Open(options Options) (*Engine, []StoredCopy, error) {
 	defer e.copiesMutex.Unlock()
 	store, states, err := storage.Open(e.lifetime, storage.Options{
 		FS: options.FS, Directory: options.Directory,
-		BlockCacheSize: GetCacheSize(options.MemoryBudget), KeyFilterSize: options.MemoryBudget * 3 / 10,
+		BlockCacheSize: GetCacheSize(options.MemoryBudget), RowCacheSize: options.MemoryBudget / 8, KeyFilterSize: options.MemoryBudget * 3 / 10,
 		OnCorrupted: e.reportCorruptedCopy, OnFailure: e.reportFailure, Logger: options.Logger,
 	})
 	if err != nil {

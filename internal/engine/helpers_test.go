@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -304,6 +305,10 @@ var exportAll = &protocol.Read{Kind: protocol.ReadExport, Limit: 1 << 30}
 
 func (m *model) checkRead(t testing.TB, e *testEngine, copyID protocol.CopyID, read *protocol.Read) {
 	t.Helper()
+	if result, err := e.ReadInMemory(copyID, read); !errors.Is(err, ErrNotCached) {
+		requireNoError(t, err)
+		requireEqual(t, fmt.Sprintf("in-memory result of %+v", read), result, m.computeResult(read))
+	}
 	result, err := e.Read(copyID, read)
 	requireNoError(t, err)
 	requireEqual(t, fmt.Sprintf("copyID=%d, read=%+v", copyID, read), result, m.computeResult(read))
@@ -316,6 +321,10 @@ func (m *model) checkLookup(t testing.TB, e *testEngine, copyID protocol.CopyID,
 		action := protocol.Action(i % int(protocol.ActionChecksum))
 		writes = append(writes, protocol.Write{Action: action, Key: key})
 		expected = append(expected, m.getDocument(key, action != protocol.ActionUpdate))
+	}
+	if documents, err := e.LookupInMemory(copyID, writes); !errors.Is(err, ErrNotCached) {
+		requireNoError(t, err)
+		requireEqual(t, "LookupInMemory", documents, expected)
 	}
 	documents, err := e.Lookup(copyID, writes)
 	requireNoError(t, err)

@@ -28,7 +28,7 @@ func computeBufferLimits(memoryBudget int64) bufferLimits {
 
 // GetCacheSize returns the block cache's part of Options.MemoryBudget. With cgo it is not Go memory.
 func GetCacheSize(memoryBudget int64) int64 {
-	return memoryBudget / 4
+	return memoryBudget / 8
 }
 
 // GetPressure returns the current pressure with one atomic load. Nothing reports a decrease, so a

@@ -14,6 +14,16 @@ const documentOverheadSize = 48
 
 var errResultTooLarge = errors.New("result exceeds protocol.MaxReadResultSize")
 
+// ErrNotCached is the error of LookupInMemory and ReadInMemory for work that may wait for the disk.
+var ErrNotCached = storage.ErrNotCached
+
+// readMode selects the sources of a read.
+type readMode struct {
+	isMemoryOnly bool
+	// skipsRowCache suits keys that are about to be written.
+	skipsRowCache bool
+}
+
 func getDocumentSize(document *protocol.Document) int {
 	return documentOverheadSize + len(document.Key) + len(document.Source)
 }
@@ -21,6 +31,15 @@ func getDocumentSize(document *protocol.Document) int {
 // Lookup returns the stored document or tombstone for each write. Only ActionUpdate gets a Source.
 // An absent key has the zero position, and ActionChecksum gets the zero Document.
 func (e *Engine) Lookup(copyID protocol.CopyID, writes []protocol.Write) ([]protocol.Document, error) {
+	return e.lookUpWrites(copyID, writes, readMode{skipsRowCache: true})
+}
+
+// LookupInMemory is Lookup without disk access.
+func (e *Engine) LookupInMemory(copyID protocol.CopyID, writes []protocol.Write) ([]protocol.Document, error) {
+	return e.lookUpWrites(copyID, writes, readMode{isMemoryOnly: true})
+}
+
+func (e *Engine) lookUpWrites(copyID protocol.CopyID, writes []protocol.Write, mode readMode) ([]protocol.Document, error) {
 	documents := make([]protocol.Document, len(writes))
 	for i := range writes {
 		if writes[i].Action != protocol.ActionChecksum {
@@ -29,7 +48,7 @@ func (e *Engine) Lookup(copyID protocol.CopyID, writes []protocol.Write) ([]prot
 	}
 	// Updates of one key share its source, so that a batch of them cannot multiply its memory.
 	var sources map[protocol.Key][]byte
-	err := e.loadDocuments(copyID, documents, func(index int, isBorrowed bool) error {
+	err := e.loadDocuments(copyID, documents, mode, func(index int, isBorrowed bool) error {
 		document := &documents[index]
 		if writes[index].Action != protocol.ActionUpdate {
 			document.Source = nil
@@ -51,15 +70,27 @@ func (e *Engine) Lookup(copyID protocol.CopyID, writes []protocol.Write) ([]prot
 }
 
 // Read executes a read on the copy's applied state. A dropped, unknown or damaged copy gives an
-// error. The result's sources can refer to write buffers and must not be modified.
+// error. The result's sources can refer to write buffers or caches, and must not be modified.
 func (e *Engine) Read(copyID protocol.CopyID, read *protocol.Read) (protocol.ReadResult, error) {
+	return e.executeRead(copyID, read, readMode{})
+}
+
+// ReadInMemory is Read without disk access.
+func (e *Engine) ReadInMemory(copyID protocol.CopyID, read *protocol.Read) (protocol.ReadResult, error) {
+	if read.Kind == protocol.ReadExport || read.Kind == protocol.ReadSearch && read.Routing == "" {
+		return protocol.ReadResult{}, ErrNotCached
+	}
+	return e.executeRead(copyID, read, readMode{isMemoryOnly: true})
+}
+
+func (e *Engine) executeRead(copyID protocol.CopyID, read *protocol.Read, mode readMode) (protocol.ReadResult, error) {
 	result := protocol.ReadResult{Outcome: protocol.OutcomeOK}
 	var err error
 	switch read.Kind {
 	case protocol.ReadKeys:
-		result.Documents, err = e.readKeys(copyID, read)
+		result.Documents, err = e.readKeys(copyID, read, mode)
 	case protocol.ReadSearch:
-		result.Documents, result.TotalCount, err = e.searchDocuments(copyID, read)
+		result.Documents, result.TotalCount, err = e.searchDocuments(copyID, read, mode)
 	case protocol.ReadExport:
 		result.Documents, err = e.exportDocuments(copyID, read)
 	default:
@@ -73,13 +104,13 @@ func (e *Engine) Read(copyID protocol.CopyID, read *protocol.Read) (protocol.Rea
 	return result, nil
 }
 
-func (e *Engine) readKeys(copyID protocol.CopyID, read *protocol.Read) ([]protocol.Document, error) {
+func (e *Engine) readKeys(copyID protocol.CopyID, read *protocol.Read, mode readMode) ([]protocol.Document, error) {
 	documents := make([]protocol.Document, len(read.Keys))
 	for i, key := range read.Keys {
 		documents[i].Key = key
 	}
 	resultSize := 0
-	return documents, e.loadDocuments(copyID, documents, func(index int, isBorrowed bool) error {
+	return documents, e.loadDocuments(copyID, documents, mode, func(index int, isBorrowed bool) error {
 		document := &documents[index]
 		if read.OmitsSource {
 			document.Source = nil
@@ -97,7 +128,7 @@ func (e *Engine) readKeys(copyID protocol.CopyID, read *protocol.Read) ([]protoc
 // loadDocuments fills in each document that has a non-empty Key, all at one applied position, and
 // calls onLoaded for those that are stored. If isBorrowed is set, the source is valid only during
 // that call.
-func (e *Engine) loadDocuments(copyID protocol.CopyID, documents []protocol.Document, onLoaded func(index int, isBorrowed bool) error) error {
+func (e *Engine) loadDocuments(copyID protocol.CopyID, documents []protocol.Document, mode readMode, onLoaded func(index int, isBorrowed bool) error) error {
 	c, err := e.lockReadableCopy(copyID)
 	if err != nil {
 		return err
@@ -115,6 +146,7 @@ func (e *Engine) loadDocuments(copyID protocol.CopyID, documents []protocol.Docu
 	var v view
 	if needsTables {
 		v = e.captureTables(c)
+		v.tables.IsMemoryOnly = mode.isMemoryOnly
 		defer v.closeView()
 	}
 	c.mutex.RUnlock()
@@ -123,9 +155,15 @@ func (e *Engine) loadDocuments(copyID protocol.CopyID, documents []protocol.Docu
 		key, value := documents[i].Key, documents[i].Source
 		isBorrowed := value == nil && key != ""
 		if isBorrowed {
-			if value, err = v.tables.Get(key); err != nil {
+			if mode.skipsRowCache {
+				value, err = v.tables.Get(key)
+			} else {
+				value, err = v.tables.GetCached(key)
+			}
+			if err != nil {
 				return e.handleReadError(copyID, err)
 			}
+			isBorrowed = !v.tables.IsImmutable()
 		}
 		if value == nil || storage.IsPurged(value, purgeHorizon) {
 			documents[i].Source = nil

@@ -11,7 +11,7 @@ import (
 // matches can displace. Beyond it, sources are loaded by a second scan once the hits are known.
 const maxCandidateSourceSize = 4 << 20
 
-func (e *Engine) searchDocuments(copyID protocol.CopyID, read *protocol.Read) ([]protocol.Document, uint64, error) {
+func (e *Engine) searchDocuments(copyID protocol.CopyID, read *protocol.Read, mode readMode) ([]protocol.Document, uint64, error) {
 	var routingPrefix protocol.Key
 	if len(read.Routing) > protocol.MaxRoutingLength {
 		_, err := e.getDocumentCount(copyID)
@@ -27,6 +27,7 @@ func (e *Engine) searchDocuments(copyID protocol.CopyID, read *protocol.Read) ([
 		return nil, 0, err
 	}
 	defer v.closeView()
+	v.tables.IsMemoryOnly = mode.isMemoryOnly
 	var sortedIDs []string
 	if len(read.IDs) > 0 {
 		sortedIDs = slices.Sorted(slices.Values(read.IDs))
@@ -41,7 +42,7 @@ func (e *Engine) searchDocuments(copyID protocol.CopyID, read *protocol.Read) ([
 			return true
 		}
 		totalCount++
-		collector.addMatch(document)
+		collector.addMatch(document, v.tables.IsImmutable())
 		return collector.keySize <= protocol.MaxReadResultSize
 	})
 	if err == nil {
@@ -82,7 +83,8 @@ func (c *hitCollector) compareKeys(a, b protocol.Key) int {
 	return order
 }
 
-func (c *hitCollector) addMatch(document *protocol.Document) {
+// addMatch copies the key and source of document, unless isImmutable is set.
+func (c *hitCollector) addMatch(document *protocol.Document, isImmutable bool) {
 	if c.read.Limit == 0 || c.worstKey != "" && c.compareKeys(document.Key, c.worstKey) > 0 {
 		return
 	}
@@ -102,7 +104,11 @@ func (c *hitCollector) addMatch(document *protocol.Document) {
 		if c.hits == nil {
 			c.hits = make([]protocol.Document, 0, min(c.read.Limit, 12))
 		}
-		c.hits = append(c.hits, c.memory.cloneDocument(document))
+		if isImmutable {
+			c.hits = append(c.hits, *document)
+		} else {
+			c.hits = append(c.hits, c.memory.cloneDocument(document))
+		}
 	}
 	c.keySize += documentOverheadSize + len(document.Key)
 	if len(c.hits) >= 2*int(c.read.Limit) || c.keySize > protocol.MaxReadResultSize {

@@ -32,8 +32,8 @@ const (
 type loadMonitor struct {
 	isSingleThreaded atomic.Bool
 	// The others cover the time since the last sample.
-	hasSyncedLog             atomic.Bool
-	requestCount, latencySum atomic.Int64
+	hasSyncedLog, hasReadDisk atomic.Bool
+	requestCount, latencySum  atomic.Int64
 }
 
 func (m *loadMonitor) observeLatency(latency time.Duration) {
@@ -97,7 +97,7 @@ func (n *Node) adaptParallelism() {
 		sampleTime, cpuSeconds = time.Now(), metrics.GetCPUSeconds()
 		sample := loadSample{
 			time: sampleTime, coreUsage: (cpuSeconds - previousSeconds) / sampleTime.Sub(previousTime).Seconds(),
-			usesDisk:      load.hasSyncedLog.Swap(false) || !n.loop.workers.isCacheWarm(),
+			usesDisk:      load.hasSyncedLog.Swap(false) || load.hasReadDisk.Swap(false),
 			hasLowLatency: load.latencySum.Swap(0) < load.requestCount.Swap(0)*int64(maxSingleThreadLatency),
 		}
 		if interval = busySampleInterval; sample.coreUsage < idleCoreUsage {

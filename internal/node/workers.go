@@ -40,7 +40,7 @@ type workerPool struct {
 	taskKeyCount   int
 	cachedJobs     []replication.Job
 	cachedKeyCount int
-	// slowScore is high while point jobs read from the disk rather than from caches.
+	// slowScore is high while point jobs read tables from the disk rather than from the page cache.
 	slowScore atomic.Int32
 	node      *Node
 }
@@ -53,10 +53,14 @@ func newWorkerPool(n *Node) *workerPool {
 }
 
 func (p *workerPool) queuePointJob(job replication.Job, keyCount int) {
-	if keyCount < maxTaskKeyCount && p.cachedKeyCount < maxCachedKeyCount && p.isCacheWarm() {
+	if keyCount < maxTaskKeyCount && p.cachedKeyCount < maxCachedKeyCount {
 		p.cachedJobs, p.cachedKeyCount = append(p.cachedJobs, job), p.cachedKeyCount+keyCount
-		return
+	} else {
+		p.addToTask(job, keyCount)
 	}
+}
+
+func (p *workerPool) addToTask(job replication.Job, keyCount int) {
 	p.task = append(p.task, job)
 	if p.taskKeyCount += keyCount; p.taskKeyCount >= maxTaskKeyCount {
 		p.dispatchJobs()
@@ -67,16 +71,18 @@ func (p *workerPool) isCacheWarm() bool {
 	return p.slowScore.Load() < maxSlowScore/4
 }
 
-// runCachedJobs runs small jobs on the event loop while the caches answer them, which costs less than
-// a worker's wake-up. It reports whether there were any.
+// runCachedJobs runs small jobs on the event loop, which costs less than a worker's wake-up: those that
+// need no table, and the others while the page cache answers them. It reports whether there were any.
 func (p *workerPool) runCachedJobs() bool {
 	jobs := p.cachedJobs
 	for _, job := range jobs {
-		if !p.isCacheWarm() {
-			p.queuePointJob(job, maxTaskKeyCount/4)
-			continue
+		if !p.executeInMemory(job) {
+			if !p.isCacheWarm() {
+				p.addToTask(job, maxTaskKeyCount/4)
+				continue
+			}
+			p.executeJob(job)
 		}
-		p.executeJob(job)
 		p.node.loop.host.HandleJobDone(job)
 	}
 	clear(jobs)
@@ -84,11 +90,26 @@ func (p *workerPool) runCachedJobs() bool {
 	return len(jobs) > 0
 }
 
+// executeInMemory reports whether it completed a point job without reading a table.
+func (p *workerPool) executeInMemory(job replication.Job) bool {
+	var err error
+	switch job := job.(type) {
+	case *replication.LookupJob:
+		job.Documents, err = p.node.engine.LookupInMemory(job.Copy, job.Writes)
+	case *replication.ReadJob:
+		job.Result, err = p.node.engine.ReadInMemory(job.Copy, job.Read)
+	}
+	return err == nil
+}
+
 // scoreJob may lose a concurrent update, which does not matter.
 func (p *workerPool) scoreJob(startTime time.Time, keyCount int) {
 	score := p.slowScore.Load()
 	if time.Since(startTime) > slowJobDuration+time.Duration(keyCount)*slowKeyDuration {
 		p.slowScore.Store(min(score+slowJobPenalty, maxSlowScore))
+		if !p.isCacheWarm() {
+			p.node.loop.load.hasReadDisk.Store(true)
+		}
 	} else if score > 0 {
 		p.slowScore.Store(score - 1)
 	}

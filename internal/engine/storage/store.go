@@ -18,6 +18,7 @@ import (
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine/keyfilter"
+	"syncset/internal/engine/rowcache"
 )
 
 // CopyState describes a copy. Shard and IsDamaged are stored in the catalog, and the other fields
@@ -35,8 +36,8 @@ type CopyState struct {
 type Options struct {
 	FS        vfs.FS
 	Directory string
-	// BlockCacheSize and KeyFilterSize are memory limits in bytes.
-	BlockCacheSize, KeyFilterSize int64
+	// These are memory limits in bytes.
+	BlockCacheSize, RowCacheSize, KeyFilterSize int64
 	// OnCorrupted reports corruption in a copy's tables, possibly more than once.
 	OnCorrupted func(protocol.CopyID, error)
 	// OnFailure reports a failed write or fsync, other than a full disk.
@@ -52,6 +53,7 @@ type Store struct {
 	writerOptions   sstable.WriterOptions
 	compactions     *compactionScheduler
 	filterBudget    *keyfilter.Budget
+	rowCache        *rowcache.Cache
 	lastTableNumber atomic.Uint64
 
 	// commitMutex serializes all writes to the catalog and the database.
@@ -76,6 +78,7 @@ type Store struct {
 
 type storedCopy struct {
 	state CopyState
+	rows  *rowcache.Partition
 	// filter, if not nil, receives the keys and routing prefixes of each commit. If isFilterComplete is
 	// set, it has all earlier ones too.
 	filter           *keyfilter.Filter
@@ -101,7 +104,7 @@ type Update struct {
 // ends, background work stops and commits no longer wait for disk space.
 func Open(ctx context.Context, options Options) (*Store, map[protocol.CopyID]CopyState, error) {
 	s := &Store{
-		options: options, filterBudget: keyfilter.NewBudget(options.KeyFilterSize),
+		options: options, filterBudget: keyfilter.NewBudget(options.KeyFilterSize), rowCache: rowcache.New(options.RowCacheSize),
 		copies: map[protocol.CopyID]*storedCopy{}, maintenanceSignal: make(chan struct{}, 1),
 	}
 	var err error
@@ -132,7 +135,7 @@ func Open(ctx context.Context, options Options) (*Store, map[protocol.CopyID]Cop
 }
 
 func (s *Store) newStoredCopy(state CopyState) *storedCopy {
-	c := &storedCopy{state: state}
+	c := &storedCopy{state: state, rows: s.rowCache.NewPartition()}
 	if state.Applied.SeqNo == 0 {
 		c.filter, c.isFilterComplete = s.filterBudget.NewFilter(), true
 	}
@@ -200,7 +203,8 @@ func (s *Store) Commit(updates []Update) error {
 		}
 		s.prepareCopy(update)
 	}
-	if err := s.ingestTables(paths); err != nil {
+	err := s.ingestTables(paths)
+	if s.removeChangedRows(updates); err != nil {
 		return err
 	}
 	// A full disk only leaves the catalog's lower bounds behind.
@@ -233,13 +237,32 @@ func (s *Store) prepareCopy(update Update) {
 	}
 	s.mutex.Unlock()
 	closeIterators(idleViews)
+	if update.IsDropped {
+		c.rows.RemoveAll()
+	} else if update.Table != nil {
+		c.rows.BeginChange()
+	}
 	switch {
 	case filter == nil:
-	case update.IsDropped || update.Table != nil && len(update.Table.hashes.values) >= maxTableHashCount:
+	case update.IsDropped || update.Table != nil && !update.Table.hasAllHashes():
 		filter.Discard()
 	case update.Table != nil:
 		filter.AddHashes(update.Table.hashes.values)
 	}
+}
+
+// removeChangedRows follows the ingestion of updates, and requires commitMutex.
+func (s *Store) removeChangedRows(updates []Update) {
+	for _, update := range updates {
+		switch {
+		case update.Table == nil:
+		case update.Table.hasAllHashes():
+			s.copies[update.Copy].rows.EndChange(update.Table.hashes.values)
+		default:
+			s.copies[update.Copy].rows.RemoveAll()
+		}
+	}
+	s.invalidateViews() // Their rowVersion is obsolete.
 }
 
 func (s *Store) commitCatalog(updates []Update, isIngested bool) error {

@@ -87,7 +87,7 @@ func (s *Store) CreateTable(copyID protocol.CopyID) *TableWriter {
 
 // Add appends a record. key must be storable and exceed all earlier keys.
 func (w *TableWriter) Add(key protocol.Key, value []byte) error {
-	if len(w.hashes.values) < maxTableHashCount {
+	if w.hasAllHashes() {
 		w.hashes.addKey(key)
 	}
 	if seqNo, isTombstone := getTombstoneSeqNo(value); isTombstone {
@@ -96,6 +96,10 @@ func (w *TableWriter) Add(key protocol.Key, value []byte) error {
 		}
 	}
 	return w.records.addRecord(w.encodeKey("", key), value)
+}
+
+func (w *TableWriter) hasAllHashes() bool {
+	return len(w.hashes.values) < maxTableHashCount
 }
 
 func (w *TableWriter) encodeKey(tag, key protocol.Key) []byte {

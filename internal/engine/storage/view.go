@@ -9,6 +9,7 @@ import (
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine/keyfilter"
+	"syncset/internal/engine/rowcache"
 )
 
 // maxIdleViewCount bounds the iterators that are kept for reuse, each with a few blocks per level.
@@ -16,6 +17,10 @@ const maxIdleViewCount = 256
 
 // View is an immutable version of one copy's records, for one goroutine at a time.
 type View struct {
+	// IsMemoryOnly makes the reads of keys and routing values fail with ErrNotCached, unless the key
+	// filter or the row cache answers them.
+	IsMemoryOnly bool
+
 	store      *Store
 	copyID     protocol.CopyID
 	generation uint64
@@ -24,6 +29,11 @@ type View struct {
 	filter    *keyfilter.Filter
 	missCount uint64
 	key       []byte
+	// rows is nil if the copy was not stored. rowVersion precedes the iterator's creation.
+	rows        *rowcache.Partition
+	rowVersion  uint64
+	rowBuffer   rowcache.Row
+	isImmutable bool
 }
 
 // OpenView returns the copy's current records without accessing the disk.
@@ -37,7 +47,11 @@ func (s *Store) OpenView(copyID protocol.CopyID) *View {
 		s.idleViewCount--
 	} else {
 		v = &View{store: s, copyID: copyID, generation: s.generation}
+		if c != nil {
+			v.rows, v.rowVersion = c.rows, c.rows.GetVersion()
+		}
 	}
+	v.IsMemoryOnly = false
 	if v.filter = nil; c != nil && c.isFilterComplete && !c.filter.IsDiscarded() {
 		v.filter = c.filter
 	}
@@ -59,7 +73,7 @@ func (v *View) Close() {
 		s.recordMisses(v.copyID, c, v.missCount)
 		v.missCount = 0
 	}
-	isReusable := c != nil && v.generation == s.generation && s.idleViewCount < maxIdleViewCount && v.iterator.Error() == nil
+	isReusable := c != nil && v.rows == c.rows && v.generation == s.generation && s.idleViewCount < maxIdleViewCount && v.iterator.Error() == nil
 	if isReusable {
 		c.idleViews = append(c.idleViews, v)
 		s.idleViewCount++
@@ -97,12 +111,16 @@ func closeIterators(views []*View) {
 
 // seekFiltered positions the iterator at the first key that is at least key and has its routing
 // prefix. It returns false if there is none, or if the filter excludes key.
-func (v *View) seekFiltered(key protocol.Key) bool {
-	if !IsStorableKey(key) || v.filter != nil && !v.filter.MayContain(keyfilter.ComputeHash(key)) {
-		return false
+func (v *View) seekFiltered(key protocol.Key) (bool, error) {
+	if !IsStorableKey(key) || v.rows == nil || v.filter != nil && !v.filter.MayContain(keyfilter.ComputeHash(key)) {
+		return false, nil
+	} else if v.IsMemoryOnly {
+		return false, ErrNotCached
 	}
-	v.key = appendKey(v.key[:0], v.copyID, key)
-	return v.iterator.SeekPrefixGE(v.key)
+	if v.key, v.isImmutable = appendKey(v.key[:0], v.copyID, key), false; !v.iterator.SeekPrefixGE(v.key) {
+		return false, v.recordMiss()
+	}
+	return true, nil
 }
 
 func (v *View) getKey() protocol.Key {
@@ -111,7 +129,9 @@ func (v *View) getKey() protocol.Key {
 
 // Get returns the value of key, or nil. The value is valid until the next call on the view.
 func (v *View) Get(key protocol.Key) ([]byte, error) {
-	if !v.seekFiltered(key) || v.getKey() != key {
+	if isFound, err := v.seekFiltered(key); !isFound {
+		return nil, err
+	} else if v.getKey() != key {
 		return nil, v.recordMiss()
 	}
 	value, err := v.iterator.ValueAndErr()
@@ -131,15 +151,12 @@ func (v *View) Scan(routingPrefix, after protocol.Key, visit func(protocol.Key, 
 	if routingPrefix == "" {
 		return v.scanRange(after+"\x00", stateTag, visit)
 	}
-	if !v.seekFiltered(routingPrefix) {
-		return v.recordMiss()
-	}
-	return v.visitRecords(stateTag, visit)
+	return v.scanRouting(routingPrefix, visit)
 }
 
 // scanRange visits the keys from start to before end, which may be in the reserved ranges.
 func (v *View) scanRange(start, end protocol.Key, visit func(protocol.Key, []byte) bool) error {
-	v.key = appendKey(v.key[:0], v.copyID, start)
+	v.key, v.isImmutable = appendKey(v.key[:0], v.copyID, start), false
 	v.iterator.SeekGE(v.key)
 	return v.visitRecords(end, visit)
 }
