@@ -125,60 +125,6 @@ func (e *Engine) readKeys(copyID protocol.CopyID, read *protocol.Read, mode read
 	})
 }
 
-// loadDocuments fills in each document that has a non-empty Key, all at one applied position, and
-// calls onLoaded for those that are stored. If isBorrowed is set, the source is valid only during
-// that call.
-func (e *Engine) loadDocuments(copyID protocol.CopyID, documents []protocol.Document, mode readMode, onLoaded func(index int, isBorrowed bool) error) error {
-	c, err := e.lockReadableCopy(copyID)
-	if err != nil {
-		return err
-	}
-	// Source temporarily holds the encoded value.
-	needsTables := false
-	for i := range documents {
-		document := &documents[i]
-		if document.Source = c.active.Get(document.Key); document.Source == nil {
-			document.Source = c.frozen.Get(document.Key)
-		}
-		needsTables = needsTables || document.Source == nil
-	}
-	purgeHorizon := c.state.PurgeHorizon
-	var v view
-	if needsTables {
-		v = e.captureTables(c)
-		v.tables.IsMemoryOnly = mode.isMemoryOnly
-		defer v.closeView()
-	}
-	c.mutex.RUnlock()
-
-	for i := range documents {
-		key, value := documents[i].Key, documents[i].Source
-		isBorrowed := value == nil && key != ""
-		if isBorrowed {
-			if mode.skipsRowCache {
-				value, err = v.tables.Get(key)
-			} else {
-				value, err = v.tables.GetCached(key)
-			}
-			if err != nil {
-				return e.handleReadError(copyID, err)
-			}
-			isBorrowed = !v.tables.IsImmutable()
-		}
-		if value == nil || storage.IsPurged(value, purgeHorizon) {
-			documents[i].Source = nil
-			continue
-		}
-		if documents[i], err = storage.DecodeValue(key, value); err != nil {
-			return e.handleReadError(copyID, err)
-		}
-		if err = onLoaded(i, isBorrowed); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 func (e *Engine) exportDocuments(copyID protocol.CopyID, read *protocol.Read) ([]protocol.Document, error) {
 	v, err := e.openView(copyID, "")
 	if err != nil {

@@ -203,6 +203,7 @@ func (s *Store) Commit(updates []Update) error {
 		}
 		s.prepareCopy(update)
 	}
+	s.invalidateViews() // Their rowVersion is obsolete.
 	err := s.ingestTables(paths)
 	if s.removeChangedRows(updates); err != nil {
 		return err

@@ -64,6 +64,17 @@ func (s *Store) OpenView(copyID protocol.CopyID) *View {
 	return v
 }
 
+// TryDuplicate returns a view for another goroutine, or nil if a commit has begun or ended since v
+// was opened. Its records can differ from v's only by the commit that was in progress then.
+func (v *View) TryDuplicate() *View {
+	duplicate := v.store.OpenView(v.copyID)
+	if v.rows == nil || duplicate.rowVersion != v.rowVersion || v.rows.GetVersion() != v.rowVersion || duplicate.rows != v.rows {
+		duplicate.Close()
+		return nil
+	}
+	return duplicate
+}
+
 // Close releases the view without accessing the disk.
 func (v *View) Close() {
 	s := v.store

@@ -1,0 +1,132 @@
+package engine
+
+import (
+	"errors"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"syncset/internal/core/protocol"
+	"syncset/internal/engine/storage"
+)
+
+const (
+	// A table read that takes diskReadDuration has probably waited for the disk. The remaining keys
+	// are then read by up to maxHelperCount more goroutines.
+	diskReadDuration = 150 * time.Microsecond
+	maxHelperCount   = 24
+)
+
+// documentLoader completes one call of loadDocuments.
+type documentLoader struct {
+	documents    []protocol.Document
+	mode         readMode
+	purgeHorizon uint64
+	// mutex serializes the calls of onLoaded.
+	mutex    sync.Mutex
+	onLoaded func(index int, isBorrowed bool) error
+	// pendingIndexes are the documents that need a table read. takenCount of them have been started.
+	pendingIndexes []int
+	takenCount     atomic.Int64
+}
+
+// loadDocuments fills in each document that has a non-empty Key, all at one applied position, and
+// calls onLoaded for those that are stored, in any order. If isBorrowed is set, the source is valid
+// only during that call.
+func (e *Engine) loadDocuments(copyID protocol.CopyID, documents []protocol.Document, mode readMode, onLoaded func(index int, isBorrowed bool) error) error {
+	c, err := e.lockReadableCopy(copyID)
+	if err != nil {
+		return err
+	}
+	// Source temporarily holds the encoded value.
+	needsTables := false
+	for i := range documents {
+		document := &documents[i]
+		if document.Source = c.active.Get(document.Key); document.Source == nil {
+			document.Source = c.frozen.Get(document.Key)
+		}
+		needsTables = needsTables || document.Source == nil
+	}
+	loader := documentLoader{documents: documents, mode: mode, purgeHorizon: c.state.PurgeHorizon, onLoaded: onLoaded}
+	var v view
+	if needsTables {
+		v = e.captureTables(c)
+		v.tables.IsMemoryOnly = true
+		defer v.closeView()
+	}
+	c.mutex.RUnlock()
+
+	for i := range documents {
+		if err := loader.loadDocument(v.tables, i); errors.Is(err, ErrNotCached) && !mode.isMemoryOnly {
+			loader.pendingIndexes = append(loader.pendingIndexes, i)
+		} else if err != nil {
+			return e.handleReadError(copyID, err)
+		}
+	}
+	if len(loader.pendingIndexes) == 0 {
+		return nil
+	}
+	v.tables.IsMemoryOnly = false
+	return e.handleReadError(copyID, loader.loadPending(v.tables))
+}
+
+// loadPending overlaps disk reads. A primary runs one lookup at a time, so sequential reads would
+// limit a shard's writes to the reciprocal of the disk's latency.
+func (l *documentLoader) loadPending(tables *storage.View) error {
+	if err := l.loadUntilSlow(tables, diskReadDuration); err != nil {
+		return err
+	}
+	var helpers errgroup.Group
+	for range min(maxHelperCount, int64(len(l.pendingIndexes))-l.takenCount.Load()-1) {
+		helpers.Go(func() error {
+			if l.takenCount.Load() >= int64(len(l.pendingIndexes)) {
+				return nil
+			}
+			duplicate := tables.TryDuplicate()
+			if duplicate == nil {
+				return nil
+			}
+			defer duplicate.Close()
+			return l.loadUntilSlow(duplicate, math.MaxInt64)
+		})
+	}
+	return errors.Join(l.loadUntilSlow(tables, math.MaxInt64), helpers.Wait())
+}
+
+// loadUntilSlow loads pending documents until none is left, or until one has taken slowDuration.
+func (l *documentLoader) loadUntilSlow(tables *storage.View, slowDuration time.Duration) error {
+	for {
+		count, startTime := int(l.takenCount.Add(1)), time.Now()
+		if count > len(l.pendingIndexes) {
+			return nil
+		}
+		if err := l.loadDocument(tables, l.pendingIndexes[count-1]); err != nil || time.Since(startTime) >= slowDuration {
+			return err
+		}
+	}
+}
+
+func (l *documentLoader) loadDocument(tables *storage.View, index int) (err error) {
+	document := &l.documents[index]
+	value, isBorrowed := document.Source, false
+	if value == nil && document.Key != "" {
+		if l.mode.skipsRowCache {
+			value, err = tables.Get(document.Key)
+		} else {
+			value, err = tables.GetCached(document.Key)
+		}
+		isBorrowed = !tables.IsImmutable()
+	}
+	if document.Source = nil; err != nil || value == nil || storage.IsPurged(value, l.purgeHorizon) {
+		return err
+	}
+	if *document, err = storage.DecodeValue(document.Key, value); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.onLoaded(index, isBorrowed)
+}
