@@ -1,0 +1,53 @@
+package storage
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const sequentialReadSize = 128 << 10
+
+var sequentialBufferPool = sync.Pool{New: func() any { return new([sequentialReadSize]byte) }}
+
+// Open replaces the kernel's readahead for compactions and scans. That reads up to twice the device's
+// read_ahead_kb of every input at once, which can queue hundreds of megabytes ahead of the log's fsync.
+func (g *guardedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	if !isTablePath(path) || !slices.Contains(options, vfs.SequentialReadsOption) {
+		return g.FS.Open(path, options...)
+	}
+	file, err := g.FS.Open(path, vfs.RandomReadsOption)
+	if err != nil {
+		return nil, err
+	}
+	return &sequentialFile{File: file, buffer: sequentialBufferPool.Get().(*[sequentialReadSize]byte)}, nil
+}
+
+// sequentialFile serves one goroutine's reads of consecutive blocks from a buffer.
+type sequentialFile struct {
+	vfs.File
+	// buffer holds the file's bytes from startOffset to endOffset.
+	buffer                 *[sequentialReadSize]byte
+	startOffset, endOffset int64
+}
+
+func (f *sequentialFile) ReadAt(data []byte, offset int64) (int, error) {
+	end := offset + int64(len(data))
+	if len(data) <= sequentialReadSize/2 && (offset < f.startOffset || end > f.endOffset) {
+		size, _ := f.File.ReadAt(f.buffer[:], offset) // An error within data's range recurs below.
+		f.startOffset, f.endOffset = offset, offset+int64(size)
+	}
+	if offset < f.startOffset || end > f.endOffset {
+		return f.File.ReadAt(data, offset)
+	}
+	return copy(data, f.buffer[offset-f.startOffset:]), nil
+}
+
+func (f *sequentialFile) Close() error {
+	if f.buffer != nil {
+		sequentialBufferPool.Put(f.buffer)
+		f.buffer = nil
+	}
+	return f.File.Close()
+}
