@@ -22,6 +22,10 @@ const (
 	// A single thread serves larger batches the busier it is, so it gets a second one only if the mean
 	// request latency also exceeds maxSingleThreadLatency.
 	maxSingleThreadLatency = 10 * time.Millisecond
+	// About half of the CPU time of several threads is the scheduler's, so one thread is tried below
+	// maxSingleThreadUsage. After each attempt that fails within shrinkDelay, the delay doubles.
+	maxSingleThreadUsage  = 2.4
+	maxFailedAttemptCount = 7
 
 	busySampleInterval = 25 * time.Millisecond
 	idleSampleInterval = 200 * time.Millisecond
@@ -55,6 +59,9 @@ type parallelismPolicy struct {
 	current, maximum int
 	// neededTime is when all current threads were last needed.
 	neededTime, diskTime time.Time
+	// parallelTime is when a single thread was last ruled out, and attemptTime when one was last tried.
+	parallelTime, attemptTime time.Time
+	failedAttemptCount        int
 }
 
 func (p *parallelismPolicy) applySample(sample loadSample) {
@@ -65,15 +72,18 @@ func (p *parallelismPolicy) applySample(sample loadSample) {
 	if sample.time.Sub(p.diskTime) < diskIdleDelay {
 		minimum = diskParallelism
 	}
-	// Most of a second thread's CPU time is the scheduler's own overhead.
-	shrinkUsage := lowUtilization * float64(p.current-1)
-	if p.current == diskParallelism && sample.hasLowLatency {
-		shrinkUsage = highUtilization * diskParallelism
+	if minimum > 1 || !sample.hasLowLatency || sample.coreUsage > maxSingleThreadUsage {
+		p.parallelTime = sample.time
 	}
 	switch {
+	case p.current > 1 && sample.time.Sub(p.parallelTime) >= shrinkDelay<<p.failedAttemptCount:
+		p.current, p.attemptTime = 1, sample.time
+		p.failedAttemptCount = min(p.failedAttemptCount+1, maxFailedAttemptCount)
 	case sample.coreUsage > highUtilization*float64(p.current) && (p.current > 1 || !sample.hasLowLatency):
 		p.current, p.neededTime = p.current+max(1, p.current/2), sample.time
-	case sample.coreUsage > shrinkUsage:
+	case p.current == 1 && sample.time.Sub(p.attemptTime) >= shrinkDelay:
+		p.failedAttemptCount = 0
+	case sample.coreUsage > lowUtilization*float64(p.current-1):
 		p.neededTime = sample.time
 	case sample.time.Sub(p.neededTime) >= shrinkDelay:
 		p.current, p.neededTime = p.current-1, sample.time

@@ -19,6 +19,8 @@ func TestParallelismPolicy(t *testing.T) {
 		{"a few writes", loadSample{coreUsage: 0.1, usesDisk: true, hasLowLatency: true}, 2},
 		{"saturated", loadSample{coreUsage: 8, usesDisk: true}, 8},
 		{"two cores", loadSample{coreUsage: 2, usesDisk: true}, 4},
+		{"reads that need three cores", loadSample{coreUsage: 3, hasLowLatency: true}, 4},
+		{"reads whose usage is mostly scheduling", loadSample{coreUsage: 1.9, hasLowLatency: true}, 1},
 	} {
 		for range 5 * time.Second / busySampleInterval {
 			now = now.Add(busySampleInterval)
@@ -28,5 +30,19 @@ func TestParallelismPolicy(t *testing.T) {
 		if policy.current != phase.expected {
 			t.Errorf("%s: parallelism=%d, expected %d", phase.name, policy.current, phase.expected)
 		}
+	}
+}
+
+func TestFailedSingleThreadAttemptsBackOff(t *testing.T) {
+	policy, now, attemptCount := parallelismPolicy{current: 3, maximum: 8}, time.Now(), 0
+	for range 2 * time.Minute / busySampleInterval {
+		now = now.Add(busySampleInterval)
+		if policy.current == 1 {
+			attemptCount++
+		}
+		policy.applySample(loadSample{time: now, coreUsage: min(float64(policy.current), 2.2), hasLowLatency: policy.current > 1})
+	}
+	if attemptCount == 0 || attemptCount > maxFailedAttemptCount+1 {
+		t.Errorf("attemptCount=%d, expected 1 to %d", attemptCount, maxFailedAttemptCount+1)
 	}
 }
