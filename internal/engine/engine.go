@@ -78,6 +78,7 @@ type Engine struct {
 	// bufferedSize is the memory of all write buffers in bytes, less the flushPacer's credit.
 	bufferedSize     atomic.Int64
 	isFlushRequested atomic.Bool
+	isFlushing       atomic.Bool
 	flushSignal      chan struct{}
 	hasFailed        atomic.Bool
 	checksums        checksumRegistry

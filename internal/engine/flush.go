@@ -25,6 +25,15 @@ func (e *Engine) RequestFlush() {
 	e.signalFlusher()
 }
 
+// GetBackgroundCount returns the number of running flushes and compactions.
+func (e *Engine) GetBackgroundCount() int {
+	count := e.store.GetCompactionCount()
+	if e.isFlushing.Load() {
+		count++
+	}
+	return count
+}
+
 func (e *Engine) signalFlusher() {
 	select {
 	case e.flushSignal <- struct{}{}:
@@ -126,6 +135,8 @@ func (e *Engine) flushCopies(selected []*shardCopy) error {
 	if err := e.commitUpdates(nil); err != nil || len(selected) == 0 {
 		return err
 	}
+	e.isFlushing.Store(true)
+	defer e.isFlushing.Store(false)
 	pacer := e.startPacer(selected)
 	defer pacer.revokeCredit()
 	var updates []storage.Update

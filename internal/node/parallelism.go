@@ -50,6 +50,8 @@ type loadSample struct {
 	time      time.Time
 	coreUsage float64
 	usesDisk  bool
+	// backgroundCount is the number of running flushes and compactions.
+	backgroundCount int
 	// hasLowLatency is false if no request completed.
 	hasLowLatency bool
 }
@@ -71,6 +73,10 @@ func (p *parallelismPolicy) applySample(sample loadSample) {
 	minimum := 1
 	if sample.time.Sub(p.diskTime) < diskIdleDelay {
 		minimum = diskParallelism
+	}
+	// The scheduler preempts only after 10 ms, and polls the network only as often while no thread is idle.
+	if minimum += sample.backgroundCount; minimum >= p.current {
+		p.neededTime = sample.time
 	}
 	if minimum > 1 || !sample.hasLowLatency || sample.coreUsage > maxSingleThreadUsage {
 		p.parallelTime = sample.time
@@ -107,8 +113,9 @@ func (n *Node) adaptParallelism() {
 		sampleTime, cpuSeconds = time.Now(), metrics.GetCPUSeconds()
 		sample := loadSample{
 			time: sampleTime, coreUsage: (cpuSeconds - previousSeconds) / sampleTime.Sub(previousTime).Seconds(),
-			usesDisk:      load.hasSyncedLog.Swap(false) || load.hasReadDisk.Swap(false),
-			hasLowLatency: load.latencySum.Swap(0) < load.requestCount.Swap(0)*int64(maxSingleThreadLatency),
+			usesDisk:        load.hasSyncedLog.Swap(false) || load.hasReadDisk.Swap(false),
+			backgroundCount: n.engine.GetBackgroundCount(),
+			hasLowLatency:   load.latencySum.Swap(0) < load.requestCount.Swap(0)*int64(maxSingleThreadLatency),
 		}
 		if interval = busySampleInterval; sample.coreUsage < idleCoreUsage {
 			interval = idleSampleInterval

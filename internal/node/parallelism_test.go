@@ -17,6 +17,7 @@ func TestParallelismPolicy(t *testing.T) {
 		{"one busy thread with high latency", loadSample{coreUsage: 1}, 2},
 		{"latency is low again", loadSample{coreUsage: 1.2, hasLowLatency: true}, 1},
 		{"a few writes", loadSample{coreUsage: 0.1, usesDisk: true, hasLowLatency: true}, 2},
+		{"a few writes during two compactions", loadSample{coreUsage: 0.8, usesDisk: true, backgroundCount: 2}, 4},
 		{"saturated", loadSample{coreUsage: 8, usesDisk: true}, 8},
 		{"two cores", loadSample{coreUsage: 2, usesDisk: true}, 4},
 		{"reads that need three cores", loadSample{coreUsage: 3, hasLowLatency: true}, 4},

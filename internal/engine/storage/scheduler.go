@@ -24,6 +24,13 @@ type compactionScheduler struct {
 	granters     sync.WaitGroup
 }
 
+// GetCompactionCount returns the number of running compactions.
+func (s *Store) GetCompactionCount() int {
+	s.compactions.mutex.Lock()
+	defer s.compactions.mutex.Unlock()
+	return s.compactions.runningCount
+}
+
 func (c *compactionScheduler) Register(_ int, database pebble.DBForCompaction) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
