@@ -49,6 +49,8 @@ type Options struct {
 	// afterwards, and the node must exit.
 	OnFailure func(error)
 	Logger    *slog.Logger
+	// level0Depth lets tests reach compactions with few flushes.
+	level0Depth int
 }
 
 // StoredCopy describes a copy that Open found.
@@ -106,7 +108,7 @@ func Open(options Options) (*Engine, []StoredCopy, error) {
 	e.copiesMutex.Lock() // Background work of the store can report a copy before Open returns.
 	defer e.copiesMutex.Unlock()
 	store, states, err := storage.Open(e.lifetime, storage.Options{
-		FS: options.FS, Directory: options.Directory,
+		FS: options.FS, Directory: options.Directory, Level0Depth: options.level0Depth,
 		BlockCacheSize: GetCacheSize(options.MemoryBudget), RowCacheSize: options.MemoryBudget / 8, KeyFilterSize: options.MemoryBudget * 3 / 10,
 		OnCorrupted: e.reportCorruptedCopy, OnFailure: e.reportFailure, Logger: options.Logger,
 	})

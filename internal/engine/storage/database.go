@@ -30,7 +30,8 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 		// Statistics serve only to find deletions, and loading them retries a corrupted table forever.
 		DisableTableStats:   true,
 		MaxManifestFileSize: 8 << 20, MaxOpenFiles: 8192,
-		L0CompactionThreshold: normalLevel0Depth, L0CompactionFileThreshold: 20_000, LBaseMaxBytes: 512 << 20,
+		// Pebble compacts level 0 at half of its threshold.
+		L0CompactionThreshold: 2 * s.options.Level0Depth, L0CompactionFileThreshold: 8000, LBaseMaxBytes: 1 << 30,
 		L0StopWritesThreshold:      math.MaxInt32, // GetBacklog provides the backpressure.
 		CompactionConcurrencyRange: func() (int, int) { return maxConcurrentCompactions, maxConcurrentCompactions },
 		EventListener: &pebble.EventListener{
@@ -43,6 +44,7 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 		},
 	}
 	options.TargetFileSizes[0] = 8 << 20
+	options.Experimental.LevelMultiplier = 5
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	// Row blocks are cheaper to write, and their writer needs no second goroutine.
 	options.Experimental.EnableColumnarBlocks = func() bool { return false }

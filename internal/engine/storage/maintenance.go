@@ -11,10 +11,12 @@ import (
 )
 
 const (
-	// The compaction rate doubles with every two sublevels by which level 0 exceeds
-	// normalLevel0Depth. Beyond maxLevel0Depth, GetBacklog asks for slower flushes.
-	normalLevel0Depth            = 8
-	maxLevel0Depth               = 24
+	defaultLevel0Depth = 12
+	// The compaction rate doubles with every two sublevels by which level 0 exceeds Options.Level0Depth
+	// plus allowedDepthGrowth. Beyond maxExcessDepth, GetBacklog rises to 1 over backlogDepthRange.
+	allowedDepthGrowth           = 4
+	maxExcessDepth               = 16
+	backlogDepthRange            = 24
 	baseCompactionBytesPerSecond = 24 << 20
 
 	// A purge step blocks commits, so it is limited to these numbers of tombstones.
@@ -30,12 +32,12 @@ const (
 
 // GetBacklog returns how far compactions lag behind flushes, from 0 (not at all) to 1.
 func (s *Store) GetBacklog() float64 {
-	return min(max(float64(s.level0Depth.Load()-maxLevel0Depth)/maxLevel0Depth, 0), 1)
+	return min(max(float64(s.excessDepth.Load()-maxExcessDepth)/backlogDepthRange, 0), 1)
 }
 
 func (s *Store) setLevel0Depth(depth int64) {
-	s.level0Depth.Store(depth)
-	excess := min(max(depth-normalLevel0Depth, 0), 16)
+	s.excessDepth.Store(max(depth-int64(s.options.Level0Depth)-allowedDepthGrowth, 0))
+	excess := min(s.excessDepth.Load(), maxExcessDepth)
 	s.fileSystem.compactionBytesPerSecond.Store(int64(baseCompactionBytesPerSecond * math.Exp2(float64(excess)/2)))
 }
 

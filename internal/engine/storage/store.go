@@ -4,6 +4,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,8 @@ type Options struct {
 	Directory string
 	// These are memory limits in bytes.
 	BlockCacheSize, RowCacheSize, KeyFilterSize int64
+	// Level0Depth is the number of overlapping flushes that are compacted together.
+	Level0Depth int
 	// OnCorrupted reports corruption in a copy's tables, possibly more than once.
 	OnCorrupted func(protocol.CopyID, error)
 	// OnFailure reports a failed write or fsync, other than a full disk.
@@ -67,7 +70,8 @@ type Store struct {
 	generation    uint64
 	idleViewCount int
 
-	level0Depth       atomic.Int64
+	// excessDepth is the number of sublevels by which level 0 lags.
+	excessDepth       atomic.Int64
 	maintenanceSignal chan struct{}
 	// rebuildMutex lets one key filter be rebuilt at a time.
 	rebuildMutex sync.Mutex
@@ -103,6 +107,7 @@ type Update struct {
 // Open opens or creates a store and returns the state of its copies, which is durable. When ctx
 // ends, background work stops and commits no longer wait for disk space.
 func Open(ctx context.Context, options Options) (*Store, map[protocol.CopyID]CopyState, error) {
+	options.Level0Depth = cmp.Or(options.Level0Depth, defaultLevel0Depth)
 	s := &Store{
 		options: options, filterBudget: keyfilter.NewBudget(options.KeyFilterSize), rowCache: rowcache.New(options.RowCacheSize),
 		copies: map[protocol.CopyID]*storedCopy{}, maintenanceSignal: make(chan struct{}, 1),
