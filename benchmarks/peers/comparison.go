@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"syncset/internal/tools/bench"
@@ -74,12 +75,31 @@ func (c *comparison) runAlternating(ctx context.Context) error {
 	}
 	for round := range c.roundCount {
 		for turn := range systems {
+			if err := flushSystems(ctx, systems); err != nil {
+				return err
+			}
 			// Each round starts with another system.
 			if err := c.runRound(ctx, systems[(round+turn)%len(systems)], round+1); err != nil {
 				return err
 			}
 		}
 	}
+	return nil
+}
+
+// flushSystems keeps one system's deferred disk writes out of the next one's latency.
+func flushSystems(ctx context.Context, systems []*system) error {
+	for _, s := range systems {
+		if s.flush != nil {
+			if err := s.flush(ctx); err != nil {
+				return fmt.Errorf("flush %s: %w", s.name, err)
+			}
+		}
+		if _, err := s.waitUntilIdle(ctx); err != nil {
+			return err
+		}
+	}
+	syscall.Sync()
 	return nil
 }
 

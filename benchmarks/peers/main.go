@@ -59,7 +59,7 @@ func parseFlags() (*options, error) {
 	pflag.IntVar(&o.parcelCount, "parcels", 50_000, "parcels, with 10 scans each, that the read rows read")
 	pflag.IntVar(&o.shardCount, "shards", memberCount, "shards of syncset and OpenSearch")
 	pflag.IntVar(&o.peerMemoryGiB, "peer-memory", 6, "GiB of heap or cache per peer process; syncset keeps its default budget")
-	o.sustainedOptions.addFlags()
+	o.addSustainedFlags()
 	pflag.Parse()
 	if pflag.NArg() > 0 {
 		return nil, fmt.Errorf("unexpected argument %q", pflag.Arg(0))

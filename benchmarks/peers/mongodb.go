@@ -62,6 +62,9 @@ func startMongoDB(ctx context.Context, o *options, s *system) error {
 		s.countDocuments = func(ctx context.Context) (int64, error) {
 			return database.Collection(indexName).EstimatedDocumentCount(ctx)
 		}
+		s.flush = func(ctx context.Context) error {
+			return mongoClient.Database("admin").RunCommand(ctx, bson.M{"fsync": 1}).Err()
+		}
 		// A clustered collection is one B-tree ordered by _id: a write updates no secondary index, and a
 		// history is one range scan.
 		return database.CreateCollection(ctx, indexName, mongooptions.CreateCollection().

@@ -31,7 +31,7 @@ type sustainedOptions struct {
 	resumes                   bool
 }
 
-func (o *sustainedOptions) addFlags() {
+func (o *sustainedOptions) addSustainedFlags() {
 	pflag.DurationVar(&o.fillDuration, "sustained", 0, "run one system at a time, and saturate it with writes for this long before its rounds")
 	pflag.Uint64Var(&o.documentCount, "documents", 100_000_000, "with --sustained: documents per node to reach")
 	pflag.Uint64Var(&o.sampleSize, "read-back", 500_000, "with --sustained: documents to read back at the end")

@@ -45,6 +45,8 @@ type system struct {
 	commandPrefix []string
 	// refresh makes all writes visible to history reads.
 	refresh func(context.Context) error
+	// flush, if set, performs the checkpoint that a timer would start later.
+	flush func(context.Context) error
 	// waitForGreen is set for the systems with an HTTP API.
 	waitForGreen func(context.Context) error
 	// countDocuments asks the store, and acknowledgedCount is the minimum correct answer.
@@ -89,13 +91,11 @@ func (s *system) connectHTTP(ctx context.Context, o *options, clientOptions clie
 	s.driver, s.refresh = driver, driver.Refresh
 	s.waitForGreen = func(ctx context.Context) error { return clusterClient.WaitForGreen(ctx, memberCount) }
 	s.countDocuments = func(ctx context.Context) (int64, error) {
-		var indices []struct {
-			Count int64 `json:"docs.count,string"`
+		var response struct {
+			Count int64 `json:"count"`
 		}
-		if err := clusterClient.SendJSON(ctx, http.MethodGet, "/_cat/indices/"+indexName+"?format=json", nil, &indices); err != nil || len(indices) == 0 {
-			return 0, err
-		}
-		return indices[0].Count, nil
+		err := clusterClient.SendJSON(ctx, http.MethodGet, "/"+indexName+"/_count", nil, &response)
+		return response.Count, err
 	}
 	return nil
 }
