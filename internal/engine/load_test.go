@@ -2,7 +2,9 @@ package engine
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -57,4 +59,40 @@ func TestRowCacheAnswersUntilAFlushChangesTheRow(t *testing.T) {
 			m.checkRead(t, e, 1, read)
 		}
 	}
+}
+
+// The writes rotate over the keys, so the contents at one position have consecutive seq_nos, whichever
+// of them come from write buffers, cached rows or tables.
+func TestCachedRowsAndBuffersGiveOnePosition(t *testing.T) {
+	const keyCount, writeCount = 8, 3000
+	e, m := openEngineWithCopy(t, 0)
+	var keys []protocol.Key
+	for i := range keyCount {
+		keys = append(keys, protocol.NewKey("parcel", strconv.Itoa(i)))
+		e.Apply(1, m.appendWrite(keys[i], []byte("{}")))
+	}
+	var appliedSeqNo atomic.Uint64
+	var readers sync.WaitGroup
+	for _, read := range slices.Repeat([]*protocol.Read{{Keys: keys}, {Kind: protocol.ReadSearch, Routing: "parcel", Limit: 100}}, 2) {
+		readers.Go(func() {
+			for minimum := uint64(0); minimum < writeCount; minimum = appliedSeqNo.Load() {
+				result, err := e.Read(1, read)
+				var seqNos []uint64
+				for _, document := range result.Documents {
+					seqNos = append(seqNos, document.SeqNo)
+				}
+				if err != nil || len(seqNos) != keyCount || slices.Max(seqNos) < minimum || slices.Max(seqNos)-slices.Min(seqNos) != keyCount-1 {
+					t.Errorf("read returned seq_nos %v and error %v, expected consecutive ones through at least %d", seqNos, err, minimum)
+					return
+				}
+			}
+		})
+	}
+	for i := range writeCount {
+		e.Apply(1, m.appendWrite(keys[i%keyCount], []byte("{}")))
+		if appliedSeqNo.Store(m.getSeqNo()); i%3 == 0 {
+			e.flushThrough(t, 1, m.getSeqNo()-3)
+		}
+	}
+	readers.Wait()
 }

@@ -180,3 +180,19 @@ func TestPredefinedWorkloadsAreValid(t *testing.T) {
 		requireNoError(t, workload.Validate())
 	}
 }
+
+func TestReadBackSampleReadsAFractionAndFindsLosses(t *testing.T) {
+	workload := createTestWorkload()
+	workload.ParcelCount, workload.PreloadScanCount = 2000, 2
+	generator, store := createTestGenerator(t, workload, 1)
+	requireNoError(t, generator.Preload(t.Context()))
+	if count := generator.CountDocuments(); count != 6001 {
+		t.Errorf("CountDocuments=%d, expected 4000 scans, 2000 states and the marker", count)
+	}
+	store.deleteDocuments("state-", workload.ParcelCount)
+	result := new(Result)
+	requireNoError(t, generator.ReadBackSample(t.Context(), result, 0.25))
+	if result.ReadBackCount < 1200 || result.ReadBackCount > 1800 || result.Violations.Lost != result.ReadBackCount/3 {
+		t.Errorf("ReadBackCount=%d and Lost=%d, expected about 1500 and a third of that", result.ReadBackCount, result.Violations.Lost)
+	}
+}
