@@ -61,6 +61,8 @@ Not checked: power loss and clock jumps (run `record` beside them), corruption, 
 ## Findings
 
 The random runs found no wrong answer. Findings 1 to 6 came from reading the documents and asking what they leave open.
+Findings 1 to 3 were at first only documented, as below. They were later fixed: [deletion](index-deletion.md), [patterns](index-list-freshness.md)
+and [the minimum](raised-minimum.md).
 
 1. **An acknowledged write was lost after an index deletion.** Cut all three members of a shard off from the controllers only. Delete
    the index and create it again: both were acknowledged, while the old shard still served reads and answered 201. By P5 it must

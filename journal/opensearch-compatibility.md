@@ -49,6 +49,7 @@ We use the last two. A node that lags for long is declared dead and loses its pr
 with a current state. A window remains: the requesting node and every primary that it reads must all lack an index that
 other nodes have already acknowledged a write to. A new index's shards are placed one Raft entry after its creation, so all
 of them must be two entries and one write behind. Creating an index a day ahead closes the window.
+[Witness groups](index-list-freshness.md) later replaced both.
 
 A write that reaches a deleted index's shard was not applied, so it is routed again after a refresh. This covers an index
 that was deleted and created again under the same name.
