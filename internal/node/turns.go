@@ -19,7 +19,7 @@ const (
 	// maxRoundDuration exceeds the 10 to 20 ms after which a runtime without idle threads polls the network.
 	maxRoundDuration = 25 * time.Millisecond
 	// A round answers one refused request per requestsPerRefusal of its size.
-	requestsPerRefusal = 8
+	requestsPerRefusal = 16
 )
 
 // turnScheduler gives a node's own goroutines priority over new client requests, and those over refusals.
