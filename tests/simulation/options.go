@@ -81,7 +81,7 @@ func drawOptions(s *scheduler) options {
 	o.forwarder.AttemptTimeout = drawElement(s, 20*ms, 200*ms, o.forwarder.AttemptTimeout)
 	o.forwarder.MaxBatchSize = drawElement(s, 1, 200, o.forwarder.MaxBatchSize)
 	if o.forwarder.MaxBatchSize == 200 {
-		o.forwarder.BulkWindow = 3 // Bulk calls queue, and are split in two.
+		o.forwarder.BulkWindow, o.forwarder.MinBulkBatchLength = 3, 1 // Bulk calls queue, and are split in two.
 	}
 	o.leader.FailureTimeout = drawElement(s, 300*ms, o.leader.FailureTimeout)
 	o.leader.RebuildDelay = drawElement(s, 200*ms, time.Second, o.leader.RebuildDelay)

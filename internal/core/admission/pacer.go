@@ -13,7 +13,7 @@ const (
 	// minPacingSampleCount single requests are needed for a decision.
 	minPacingSampleCount = 8
 	// Bulk writes may raise the mean latency of single requests by 1/toleranceDivisor.
-	toleranceDivisor = 3
+	toleranceDivisor = 5
 	// referenceSmoothing is the reciprocal weight of one window in the reference latency.
 	referenceSmoothing = 8
 	// maxOutlierFactor bounds one sample in multiples of the reference, so that a failover's few long

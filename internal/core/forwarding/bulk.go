@@ -67,7 +67,7 @@ func (f *Forwarder) sendBulkBatches() {
 		}
 		call := queue[0]
 		q.removeCall(call)
-		f.selectBatch(call, (q.window+1)/2)
+		f.selectBatch(call, max((q.window+1)/2, f.options.MinBulkBatchLength))
 		call.windowShare, call.shareTime = call.batchEnd-call.batchStart, f.now
 		q.inFlightCount += call.windowShare
 		f.sendAttempt(call)

@@ -29,6 +29,7 @@ func (f *bulkFixture) CompleteCall(call *Call)       { f.completed = append(f.co
 func newBulkFixture() *bulkFixture {
 	f := &bulkFixture{}
 	f.Forwarder = NewForwarder(NewDefaultOptions(), f)
+	f.options.MinBulkBatchLength = 1
 	f.SetBulkWindow(testWindow)
 	f.ApplyState(cluster.BuildState(&protocol.StateDelta{
 		Nodes:  []*protocol.Node{{Id: 1, IsAlive: true, Incarnation: 1}},
@@ -76,6 +77,16 @@ func TestSingleWritesBypassQueuedBulkCalls(t *testing.T) {
 	}
 	if !slices.Equal(f.completed, append([]*Call{single}, bulkCalls...)) || f.bulk.inFlightCount != 0 {
 		t.Fatalf("%d calls completed with inFlightCount=%d, expected the single write, then 4 bulk calls in order, and 0", len(f.completed), f.bulk.inFlightCount)
+	}
+}
+
+func TestSmallWindowSendsOneBatchOfMinimumLength(t *testing.T) {
+	f := newBulkFixture()
+	f.options.MinBulkBatchLength = 2 * testWindow
+	f.submitWrites(3*testWindow, time.Minute)
+	f.submitWrites(3*testWindow, time.Minute)
+	if len(f.attempts) != 1 || len(f.attempts[0].Writes) != 2*testWindow {
+		t.Fatalf("attempts=%+v, expected one of %d writes", f.attempts, 2*testWindow)
 	}
 }
 

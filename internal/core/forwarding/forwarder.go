@@ -43,6 +43,9 @@ type Options struct {
 	MaxBatchSize int
 	// BulkWindow is the initial value of SetBulkWindow.
 	BulkWindow int
+	// A bulk call is split into batches of half the window, but at least MinBulkBatchLength writes. Each
+	// batch costs a log sync on every copy, whatever its length.
+	MinBulkBatchLength int
 	// BulkShareTimeout is how long a batch counts toward the window, so that shards that wait for a
 	// failover do not block the others.
 	BulkShareTimeout time.Duration
@@ -53,7 +56,7 @@ func NewDefaultOptions() Options {
 	return Options{
 		AttemptTimeout: time.Second, MinBackoff: 2 * time.Millisecond, MaxBackoff: 64 * time.Millisecond,
 		OverloadDelay: 100 * time.Millisecond, MaxBatchSize: 1 << 20,
-		BulkWindow: admission.MaxBulkWindow, BulkShareTimeout: 200 * time.Millisecond,
+		BulkWindow: admission.MaxBulkWindow, MinBulkBatchLength: 32, BulkShareTimeout: 200 * time.Millisecond,
 	}
 }
 
