@@ -18,7 +18,12 @@ func init() {
 		Name: "backlog", Description: "Depots upload backlogs beside live scans, and a node crashes after --duration",
 		AdjustDefaults: func(o *Options) {
 			o.selectSmallCluster()
+			o.Cluster.IsOversubscribed = false
 			o.DepotCount, o.BacklogScanCount, o.Duration = 100, 50_000, 10*time.Second
+		},
+		Prepare: func(o *Options) (func() error, error) {
+			o.Cluster.NodeFlags = append([]string{"--log-segment-size=16MiB"}, o.Cluster.NodeFlags...) // The node's own default.
+			return nil, nil
 		},
 		Execute: executeBacklog,
 	})

@@ -101,6 +101,7 @@ func (s *Session) recordChanges(ctx context.Context, before *operations.Status, 
 	}
 	s.Record("raft_entries", float64(after.StateVersion-before.StateVersion))
 	events := slices.DeleteFunc(after.Events, func(event *protocol.ClusterEvent) bool { return event.StateVersion <= before.StateVersion })
+	s.Record("cluster_events", float64(len(events)))
 	s.printEvents(events, origin)
 	return after, events, nil
 }

@@ -30,6 +30,7 @@ func init() {
 		AdjustDefaults: func(o *Options) {
 			o.selectSmallCluster()
 			o.Cluster.NodeCount, o.Cluster.RackCount, o.ShardCount = 8, 4, 4
+			o.Cluster.IsOversubscribed = false
 			o.CopySize, o.Duration = config.GiB, 10*time.Second
 		},
 		Prepare: func(o *Options) (func() error, error) {
