@@ -217,7 +217,9 @@ func (t *linkTable) checkSilentPeers() {
 		}
 		if isSilent && now-l.silenceStart >= t.loop.node.options.FailureTimeout/2 {
 			l.silenceStart = now
-			t.setRelay(l, t.chooseRelay(l))
+			if l.relay != 0 || !t.mesh.Load().IsHandshakeQueued(l.peer) { // A relay would need two more handshakes.
+				t.setRelay(l, t.chooseRelay(l))
+			}
 		}
 	}
 }

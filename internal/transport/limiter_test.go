@@ -110,6 +110,41 @@ func TestQueuedDialKeepsItsFrames(t *testing.T) {
 	if first.endpoint.getConnCount() != 0 {
 		t.Fatal("a dial without a permit started its handshake")
 	}
+	waitUntil(t, "the handshake is reported as queued", func() bool { return first.IsHandshakeQueued(2) })
 	<-first.dialLimiter
 	second.expectFrame(t, []byte("attempt"))
+	if first.IsHandshakeQueued(2) {
+		t.Fatal("a finished handshake is reported as queued")
+	}
+}
+
+// BenchmarkMeshDialStorm measures the longest round trip on an established connection while its node
+// dials 1,000 peers. Run it with -benchtime=1x -cpu=1.
+func BenchmarkMeshDialStorm(b *testing.B) {
+	const peerCount = 1000
+	config := newTLSConfig(b)
+	first, second := startNodePair(b, config)
+	addresses := map[protocol.NodeID]string{2: second.endpoint.GetAddress()}
+	for id := range protocol.NodeID(peerCount) {
+		addresses[id+3] = startNode(b, id+3, config).endpoint.GetAddress()
+	}
+	first.options.ResolveAddress = func(id protocol.NodeID) string { return addresses[id] }
+	measureRoundTrip := func() time.Duration {
+		startTime := time.Now()
+		first.Send(2, nil)
+		second.Send(1, <-second.frames)
+		<-first.frames
+		return time.Since(startTime)
+	}
+	measureRoundTrip()
+	b.ResetTimer()
+	for id := range protocol.NodeID(peerCount) {
+		first.Send(id+3, nil)
+	}
+	var longest time.Duration
+	for first.GetPeerCount()+len(first.downs) <= peerCount {
+		longest = max(longest, measureRoundTrip())
+	}
+	b.ReportMetric(longest.Seconds()*1000, "longest-round-trip-ms")
+	b.ReportMetric(float64(len(first.downs)), "failed-dials")
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"syncset/internal/core/protocol"
 )
@@ -59,6 +60,13 @@ func (m *Mesh) Send(to protocol.NodeID, frame []byte) {
 // follows if there was a connection or a dial.
 func (m *Mesh) Disconnect(id protocol.NodeID) {
 	m.getPeer(id).dropConnection()
+}
+
+// IsHandshakeQueued reports whether a dial has reached the node, and may be waiting for a permit on
+// either side. The node's silence then says nothing about the network path.
+func (m *Mesh) IsHandshakeQueued(id protocol.NodeID) bool {
+	startTime := m.getPeer(id).handshakeStartTime.Load()
+	return startTime != nil && m.endpoint.tlsConfig != nil && time.Since(*startTime) < maxQueueDuration
 }
 
 // GetPeerCount returns the number of established connections.

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"syncset/internal/core/protocol"
@@ -29,6 +30,8 @@ var errAddressUnknown = errors.New("node address is unknown")
 type peer struct {
 	mesh *Mesh
 	id   protocol.NodeID
+	// handshakeStartTime is set while a dial has its TCP connection and is not complete.
+	handshakeStartTime atomic.Pointer[time.Time]
 
 	mutex sync.Mutex
 	conn  *Conn
@@ -143,6 +146,8 @@ func (p *peer) dialOnce(ctx context.Context) (*Conn, *handshake, error) {
 	if err != nil {
 		return nil, nil, err
 	}
+	p.handshakeStartTime.Store(new(time.Now()))
+	defer p.handshakeStartTime.Store(nil)
 	// The permit is taken after the TCP handshake, so that unreachable nodes hold none.
 	hasPriority := p.mesh.options.HasPriority != nil && p.mesh.options.HasPriority(p.id)
 	if !hasPriority && p.mesh.endpoint.tlsConfig != nil {
