@@ -71,5 +71,5 @@ falls as more searches share one. It was not measured on 150 nodes.
 ## Checks
 
 Two tests in `tests/faults/catalog_linux_test.go` returned one of two scans before the change. The simulator verifies each confirmed check against the
-placed shards, and two mutations fail within 200 seeds. `tests/audit` now reads histories over a pattern whose indices it creates and deletes.
+placed shards, and two mutations fail within the default 2,000 seeds. `tests/audit` now reads histories over a pattern whose indices it creates and deletes.
 Its one 170 s run on the old binary did not produce the fault, so it is the weakest of these checks.
