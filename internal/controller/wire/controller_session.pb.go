@@ -424,8 +424,8 @@ type CompactDelta struct {
 	PatchIndices      []uint32 `protobuf:"varint,4,rep,packed,name=patch_indices,json=patchIndices,proto3" json:"patch_indices,omitempty"`
 	// Covers the patched shards, to detect a receiver with a different base.
 	Checksum uint64 `protobuf:"fixed64,5,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	// The nodes of new copies. A patch refers to them by 1 + index.
-	NodeIds       []uint64 `protobuf:"fixed64,6,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	// The nodes of new copies that the base state lacks.
+	ExtraNodeIds  []uint64 `protobuf:"fixed64,6,rep,packed,name=extra_node_ids,json=extraNodeIds,proto3" json:"extra_node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -495,9 +495,9 @@ func (x *CompactDelta) GetChecksum() uint64 {
 	return 0
 }
 
-func (x *CompactDelta) GetNodeIds() []uint64 {
+func (x *CompactDelta) GetExtraNodeIds() []uint64 {
 	if x != nil {
-		return x.NodeIds
+		return x.ExtraNodeIds
 	}
 	return nil
 }
@@ -645,14 +645,14 @@ const file_controller_session_proto_rawDesc = "" +
 	"\aWelcome\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x120\n" +
-	"\x14is_refusal_temporary\x18\x03 \x01(\bR\x12isRefusalTemporary\"\xe7\x01\n" +
+	"\x14is_refusal_temporary\x18\x03 \x01(\bR\x12isRefusalTemporary\"\xf2\x01\n" +
 	"\fCompactDelta\x121\n" +
 	"\tremainder\x18\x01 \x01(\v2\x13.syncset.StateDeltaR\tremainder\x12\x18\n" +
 	"\apatches\x18\x02 \x03(\fR\apatches\x12.\n" +
 	"\x13shard_id_increments\x18\x03 \x03(\x04R\x11shardIdIncrements\x12#\n" +
 	"\rpatch_indices\x18\x04 \x03(\rR\fpatchIndices\x12\x1a\n" +
-	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\x12\x19\n" +
-	"\bnode_ids\x18\x06 \x03(\x06R\anodeIds\"9\n" +
+	"\bchecksum\x18\x05 \x01(\x06R\bchecksum\x12$\n" +
+	"\x0eextra_node_ids\x18\x06 \x03(\x06R\fextraNodeIds\"9\n" +
 	"\n" +
 	"DeltaChunk\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12\x17\n" +

@@ -47,7 +47,7 @@ func newShardPatcher(base *cluster.State, delta *protocol.StateDelta) *shardPatc
 	if delta.BaseVersion == 0 {
 		base = cluster.BuildState(&protocol.StateDelta{Nodes: delta.Nodes})
 	}
-	return &shardPatcher{base: cmp.Or(base, &cluster.State{}), nodeNumbers: map[protocol.NodeID]uint64{}}
+	return &shardPatcher{base: cmp.Or(base, &cluster.State{})}
 }
 
 // EncodeDelta returns delta, which follows base, as a compressed CompactDelta. base may be nil for a
@@ -72,7 +72,7 @@ func EncodeDelta(base *cluster.State, delta *protocol.StateDelta) []byte {
 		compact.PatchIndices = append(compact.PatchIndices, index)
 		compact.ShardIdIncrements, previousID = append(compact.ShardIdIncrements, shard.Id-previousID), shard.Id
 	}
-	compact.Checksum, compact.NodeIds = patcher.checksum, patcher.nodeIDs
+	compact.Checksum, compact.ExtraNodeIds = patcher.checksum, patcher.extraNodeIDs
 	return getCompressor().EncodeAll(EncodeMessage(compact), nil)
 }
 
@@ -98,7 +98,7 @@ func DecodeDelta(base *cluster.State, encoded []byte) (*protocol.StateDelta, err
 		}
 	}
 	patcher := newShardPatcher(base, delta)
-	patcher.nodeIDs = compact.NodeIds
+	patcher.extraNodeIDs = compact.ExtraNodeIds
 	delta.Shards = make([]*protocol.Shard, len(compact.PatchIndices))
 	var id protocol.ShardID
 	for index, patchIndex := range compact.PatchIndices {

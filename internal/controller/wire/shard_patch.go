@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -19,9 +20,9 @@ type shardPatcher struct {
 	base *cluster.State
 	// lastNewCopyID is the id of the most recent copy that base lacks.
 	lastNewCopyID protocol.CopyID
-	// nodeIDs lists the nodes of those copies. nodeNumbers maps each to 1 + its index, for buildPatch.
-	nodeIDs     []protocol.NodeID
-	nodeNumbers map[protocol.NodeID]uint64
+	// A new copy names its node by 1 + its index in the concatenation of these lists. baseNodeIDs is sorted,
+	// and nil until it is needed.
+	baseNodeIDs, extraNodeIDs []protocol.NodeID
 	// checksum covers the absolute values of the relative fields.
 	checksum uint64
 }
@@ -58,12 +59,33 @@ func (p *shardPatcher) buildPatch(shard *protocol.Shard) *protocol.Shard {
 	return patch
 }
 
-func (p *shardPatcher) assignNodeNumber(id protocol.NodeID) uint64 {
-	if p.nodeNumbers[id] == 0 {
-		p.nodeIDs = append(p.nodeIDs, id)
-		p.nodeNumbers[id] = uint64(len(p.nodeIDs))
+func (p *shardPatcher) listBaseNodeIDs() []protocol.NodeID {
+	if p.baseNodeIDs == nil {
+		p.baseNodeIDs = slices.Sorted(maps.Keys(p.base.Nodes))
 	}
-	return p.nodeNumbers[id]
+	return p.baseNodeIDs
+}
+
+func (p *shardPatcher) assignNodeNumber(id protocol.NodeID) uint64 {
+	index, isInBase := slices.BinarySearch(p.listBaseNodeIDs(), id)
+	if !isInBase {
+		if !slices.Contains(p.extraNodeIDs, id) {
+			p.extraNodeIDs = append(p.extraNodeIDs, id)
+		}
+		index = len(p.baseNodeIDs) + slices.Index(p.extraNodeIDs, id)
+	}
+	return uint64(index + 1)
+}
+
+// resolveNodeNumber returns zero for an unknown number.
+func (p *shardPatcher) resolveNodeNumber(number uint64) protocol.NodeID {
+	for _, ids := range [...][]protocol.NodeID{p.listBaseNodeIDs(), p.extraNodeIDs} {
+		if number <= uint64(len(ids)) {
+			return ids[number-1]
+		}
+		number -= uint64(len(ids))
+	}
+	return 0
 }
 
 // applyPatch is the inverse of buildPatch. It returns nil if patch refers to an unknown copy or node.
@@ -92,13 +114,12 @@ func (p *shardPatcher) applyPatch(id protocol.ShardID, patch *protocol.Shard) *p
 func (p *shardPatcher) applyCopyPatch(old *protocol.Shard, patch *protocol.Copy) *protocol.Copy {
 	var id protocol.CopyID
 	var node protocol.NodeID
-	switch {
-	case patch.NodeId > uint64(len(p.nodeIDs)):
-		return nil
-	case patch.NodeId != 0:
+	if patch.NodeId != 0 {
 		p.lastNewCopyID += patch.Id
-		id, node = p.lastNewCopyID, p.nodeIDs[patch.NodeId-1]
-	default:
+		if id, node = p.lastNewCopyID, p.resolveNodeNumber(patch.NodeId); node == 0 {
+			return nil
+		}
+	} else {
 		source := getCopyAt(old, patch.Id>>1)
 		if source == nil || patch.Id&unchangedBit != 0 {
 			return source
