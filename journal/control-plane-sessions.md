@@ -7,6 +7,8 @@ After a silent loss of the leader and a rack, removals must commit within 2 s. T
 
 ## Decisions
 
+`handshake-storms.md` and `state-distribution.md` describe later changes to the dialling and the deltas.
+
 - **Finding the leader.** Trying addresses in turn costs a dial timeout per silent address, and polling adds its interval. Neither was built. A node dials all
   controllers at once, and each holds the connection until it wins an election. The old session stays open until the new one is accepted.
 - **Election timeout 300 ms.** hashicorp/raft notices silence after one to three timeouts. In 20 runs with 150 clients, all were connected to the new leader
