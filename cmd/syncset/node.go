@@ -59,7 +59,7 @@ func newNodeCommand() *cobra.Command {
 	flags.Var((*config.ByteSize)(&options.LogSegmentSize), "log-segment-size", "size of one log file")
 	flags.Var((*config.ByteSize)(&options.LogRetentionSize), "log-retention-size", "log kept so that a returning node needs no full copy")
 	flags.DurationVar(&options.LogRetentionAge, "log-retention-age", 12*time.Hour, "age after which that log is discarded")
-	flags.Var((*config.ByteSize)(&options.RecoveryRate), "recovery-rate", "bytes per second of snapshot transfers, in each direction")
+	flags.Var((*config.ByteSize)(&options.RecoveryRate), "recovery-rate", "bytes per second of snapshot transfers in each direction, and of catching up from the log")
 	flags.DurationVar(&options.FailureTimeout, "failure-timeout", defaults.FailureTimeout, "time without progress after which a replica's removal is requested")
 	flags.DurationVar(&options.TombstoneRetention, "tombstone-retention", defaults.TombstoneRetention, "time that a deleted document's version is remembered")
 	flags.DurationVar(&options.MaxBatchInterval, "max-batch-interval", 3*time.Millisecond, "longest wait of a request for others to share its fsync and packets; 0 disables it")

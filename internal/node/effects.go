@@ -1,8 +1,11 @@
 package node
 
 import (
+	"time"
+
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
+	"syncset/internal/recovery"
 )
 
 // The event loop implements replication.Effects and forwarding.Effects.
@@ -79,8 +82,18 @@ func (l *eventLoop) StartRead(job *replication.ReadJob) {
 	}
 }
 
+// StartLogRead throttles a copy that catches up from the log.
 func (l *eventLoop) StartLogRead(job *replication.LogReadJob) {
-	l.workers.logReads.submit(job)
+	if job.GainedCount == 0 {
+		l.workers.logReads.submit(job)
+		return
+	}
+	job.MaxSize = min(job.MaxSize, recovery.MaxReplayBatchSize)
+	l.node.background.Go(func() {
+		if l.node.sleepUnlessClosed(l.node.recovery.ReserveReplay(time.Now(), job.GainedCount, job.GainedSize)) {
+			l.workers.logReads.submit(job)
+		}
+	})
 }
 
 // StartSnapshot keeps the log after the snapshot, which the target needs next.

@@ -1,5 +1,5 @@
 // Package recovery transfers engine snapshots between nodes, to rebuild a copy that the log can no
-// longer bring up to date.
+// longer bring up to date. It also throttles catching up from the log.
 package recovery
 
 import (
@@ -35,7 +35,8 @@ var ErrRefused = errors.New("target refused the snapshot")
 type Options struct {
 	Endpoint *transport.Endpoint
 	Engine   *engine.Engine
-	// BytesPerSecond limits the compressed bytes that the node sends and, separately, receives.
+	// BytesPerSecond limits the compressed bytes that the node sends and, separately, receives. Log
+	// replay has a third limit of this size.
 	BytesPerSecond int64
 	// MaxConcurrent limits outgoing and, separately, incoming transfers. Others wait in FIFO order.
 	MaxConcurrent int
@@ -68,6 +69,7 @@ func newDirectionLimits(options *Options) directionLimits {
 type Service struct {
 	options                  Options
 	outgoing, incoming       directionLimits
+	replayThrottle           *rate.Limiter
 	snapshotsSent, bytesSent atomic.Uint64
 
 	// mutex orders the start of a transfer with the end of lifetime.
@@ -85,6 +87,7 @@ func NewService(options Options) *Service {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	s := &Service{options: options, outgoing: newDirectionLimits(&options), incoming: newDirectionLimits(&options)}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
+	s.replayThrottle = newReplayThrottle(options.BytesPerSecond)
 	options.Endpoint.Handle(transport.ServiceSnapshot, func(connection *transport.Conn) {
 		err := s.runTransfer(context.Background(), func(ctx context.Context) error {
 			return s.receiveSnapshot(ctx, connection)

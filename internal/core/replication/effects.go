@@ -79,6 +79,10 @@ type LogReadJob struct {
 	Copy      protocol.CopyID
 	FromSeqNo uint64
 	MaxSize   int
+	// GainedCount is the number of entries by which the follower's lag has fallen below its previous
+	// minimum, and GainedSize estimates their bytes. The driver may delay the job in proportion and lower
+	// MaxSize: the follower still outruns any write rate. Both are zero if writes wait for the follower.
+	GainedCount, GainedSize int
 
 	// Entries is empty if the log no longer has FromSeqNo.
 	Entries []protocol.Entry

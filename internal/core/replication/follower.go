@@ -45,6 +45,10 @@ type follower struct {
 	rewindRound  uint64
 	inFlight     []sentBatch
 	inFlightSize int
+	// minLag is the fewest unsent entries at any log read since the last rewind, or zero before the first.
+	// meanEntrySize is that of the last log read.
+	minLag        uint64
+	meanEntrySize int
 
 	// progressTime is when the follower last made progress or had nothing outstanding.
 	progressTime  time.Duration
@@ -125,7 +129,7 @@ func (f *follower) resetProgress(incarnation uint64) {
 
 func (f *follower) rewindTo(position protocol.Position) {
 	f.sent, f.sentCheckpoint, f.rewindRound = position, 0, f.primary.round+1
-	f.inFlight, f.inFlightSize = f.inFlight[:0], 0
+	f.inFlight, f.inFlightSize, f.minLag = f.inFlight[:0], 0, 0
 }
 
 // HandleAppendReply processes a message from a follower.

@@ -1,6 +1,10 @@
 package replication
 
-import "syncset/internal/core/protocol"
+import (
+	"cmp"
+
+	"syncset/internal/core/protocol"
+)
 
 // sendAppends sends the follower whatever is due: entries, a read confirmation, a probe or the
 // global checkpoint.
@@ -84,11 +88,23 @@ func (f *follower) sendAppend(entries []protocol.Entry, needsReply bool) {
 func (f *follower) startLogRead() {
 	if p := f.primary; !f.isReadingLog {
 		f.isReadingLog = true
+		gainedCount := f.updateMinLag()
 		p.host.effects.StartLogRead(&LogReadJob{
 			Copy: p.id, FromSeqNo: f.sent.SeqNo + 1, MaxSize: p.host.options.MaxAppendSize,
+			GainedCount: gainedCount, GainedSize: gainedCount * f.meanEntrySize,
 			follower: f, committed: p.applied.SeqNo,
 		})
 	}
+}
+
+// updateMinLag returns LogReadJob.GainedCount.
+func (f *follower) updateMinLag() (gainedCount int) {
+	lag := f.primary.log.getLast().SeqNo - f.sent.SeqNo
+	previous := cmp.Or(f.minLag, lag+1) // The first read may be shortened too.
+	if f.minLag = min(previous, lag); f.isRequired() || !f.primary.hasEnoughHealthyMembers() {
+		return 0
+	}
+	return int(previous - f.minLag)
 }
 
 func (job *LogReadJob) finishJob() {
@@ -102,6 +118,7 @@ func (job *LogReadJob) finishJob() {
 	switch {
 	case f.mode != modeStreaming || f.sent.SeqNo+1 != job.FromSeqNo:
 	case len(job.Entries) > 0:
+		f.meanEntrySize = sumSizes(job.Entries) / len(job.Entries)
 		p.round++
 		f.sendAppend(job.Entries[:min(uint64(len(job.Entries)), job.committed-f.sent.SeqNo)], false)
 	case f.isEmpty:
