@@ -3,6 +3,7 @@ package documents
 import (
 	"bytes"
 	"cmp"
+	"runtime"
 	"slices"
 	"strconv"
 
@@ -15,6 +16,17 @@ import (
 
 // itemsPerReservation is the number of items for which memory is reserved at once.
 const itemsPerReservation = 32
+
+// itemsPerYield items take about 0.1 ms to parse.
+const itemsPerYield = 64
+
+// yieldPeriodically lets other goroutines run during a large request. It also wakes an idle thread: the
+// one that received the request may have been the only one that polled the network.
+func yieldPeriodically(itemIndex int) {
+	if itemIndex%itemsPerYield == itemsPerYield-1 {
+		runtime.Gosched()
+	}
+}
 
 func (h *handlers) handleBulk(call *rest.Call) error {
 	b := acquireBatch()
@@ -31,6 +43,7 @@ func (h *handlers) handleBulk(call *rest.Call) error {
 	output = append(strconv.AppendBool(append(output, `,"errors":`...), hasErrors), `,"items":[`...)
 	isRefreshForced := isRefreshRequested(call)
 	for i := range b.items {
+		yieldPeriodically(i)
 		item := &b.items[i]
 		output = append(append(append(jsonvalue.AppendSeparator(output), `{"`...), item.actionName...), `":`...)
 		if item.err == nil {
@@ -85,6 +98,7 @@ func parseBulkBody(call *rest.Call, b *batch) error {
 		if err := b.reserveItemMemory(call); err != nil {
 			return err
 		}
+		yieldPeriodically(len(b.items))
 		item, options, actionLineNumber := b.addItem(defaultIndex, "", defaultRouting), defaultOptions, lines.lineNumber
 		item.selection = defaultSelection
 		if err := parseActionLine(call, item, &options, line); err != nil {
