@@ -1,11 +1,9 @@
 package node
 
 import (
-	"errors"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
+	"syncset/internal/controller/wire"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/stateexchange"
@@ -69,9 +67,9 @@ func decodeStateMessage(version uint64, payload []byte) (message stateexchange.M
 	if message.Kind != stateexchange.KindState {
 		return message, nil
 	}
-	snapshot := &protocol.StateDelta{}
-	if err := proto.Unmarshal(payload[1:], snapshot); err != nil {
-		return message, errors.Join(protocol.ErrMalformed, err)
+	snapshot, err := wire.DecodeDelta(nil, payload[1:])
+	if err != nil {
+		return message, err
 	}
 	message.State, _, err = cluster.ApplyDelta(nil, snapshot)
 	return message, err
@@ -88,11 +86,7 @@ func (e *stateExchanger) HasSession() bool {
 func (e *stateExchanger) SendStateMessage(to protocol.NodeID, message stateexchange.Message) {
 	frame := append(setFrameHeader(make([]byte, frameHeaderSize), frameState, message.Version), byte(message.Kind))
 	if message.State != nil {
-		var err error
-		if frame, err = (proto.MarshalOptions{}).MarshalAppend(frame, message.State.BuildSnapshot()); err != nil {
-			e.node.ReportFailure(err)
-			return
-		}
+		frame = append(frame, wire.EncodeDelta(nil, message.State.BuildSnapshot())...)
 	}
 	e.node.mesh.Send(to, frame)
 }

@@ -3,15 +3,13 @@ package node
 import (
 	"testing"
 
-	"google.golang.org/protobuf/proto"
-
+	"syncset/internal/controller/wire"
 	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/core/stateexchange"
 )
 
 func FuzzDecodeStateMessage(f *testing.F) {
-	snapshot, err := proto.Marshal(clustertest.BuildCluster(3, 3).BuildSnapshot())
-	requireNoError(f, err)
+	snapshot := wire.EncodeDelta(nil, clustertest.BuildCluster(3, 3).BuildSnapshot())
 	for kind := range byte(stateexchange.KindState + 2) {
 		f.Add([]byte{kind})
 		f.Add(append([]byte{kind}, snapshot...))
