@@ -6,14 +6,14 @@ const (
 	// MaxBulkWindow is the number of bulk writes in flight at a node that serves no single requests.
 	MaxBulkWindow = 16384
 	// minBulkWindow guarantees progress, and initialBulkWindow is the most that a new backlog gets.
-	minBulkWindow     = 16
+	minBulkWindow     = 32
 	initialBulkWindow = 256
 	// Bulk writes that are older than backlogDelay are a backlog. Occasional bulk requests are not.
 	backlogDelay = 100 * time.Millisecond
 	// minPacingSampleCount single requests are needed for a decision.
 	minPacingSampleCount = 8
 	// Bulk writes may raise the mean latency of single requests by 1/toleranceDivisor.
-	toleranceDivisor = 5
+	toleranceDivisor = 4
 	// referenceSmoothing is the reciprocal weight of one window in the reference latency.
 	referenceSmoothing = 8
 	// maxOutlierFactor bounds one sample in multiples of the reference, so that a failover's few long
