@@ -14,6 +14,8 @@ const (
 	latencyPerBatchInterval = 5
 	// minBatchSize is the number of requests per interval below which waiting would save nothing.
 	minBatchSize = 2
+	// minRoundedBatchSize replaces it if minBatchInterval exceeds that fraction of the latency.
+	minRoundedBatchSize = 8
 	// rateWindow is the period over which the arrival rate is measured.
 	rateWindow = 50 * time.Millisecond
 	// latencySmoothing is the reciprocal weight of one sample in the latency average.
@@ -48,7 +50,11 @@ type batchGate struct {
 func (g *batchGate) beginIteration(now time.Duration) {
 	if elapsed := now - g.windowStart; elapsed >= rateWindow {
 		g.interval = min(max(g.averageLatency/latencyPerBatchInterval, minBatchInterval), g.maxInterval)
-		if time.Duration(g.arrivalCount)*g.interval < minBatchSize*elapsed {
+		requiredSize := time.Duration(minBatchSize)
+		if g.averageLatency < latencyPerBatchInterval*g.interval {
+			requiredSize = minRoundedBatchSize
+		}
+		if time.Duration(g.arrivalCount)*g.interval < requiredSize*elapsed {
 			g.interval = 0
 		}
 		g.windowStart, g.arrivalCount = now, 0

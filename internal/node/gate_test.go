@@ -14,8 +14,10 @@ func TestGateInterval(t *testing.T) {
 		arrivalCount         int
 		expected             time.Duration
 	}{
-		"fewer than two requests per interval": {3 * ms, ms, 99, 0},
-		"two requests per interval":            {3 * ms, ms, 100, ms},
+		"fewer than two requests per interval": {3 * ms, 5 * ms, 99, 0},
+		"two requests per interval":            {3 * ms, 5 * ms, 100, ms},
+		"low latency and fewer than eight":     {3 * ms, ms, 399, 0},
+		"low latency and eight":                {3 * ms, ms, 400, ms},
 		"a fifth of the latency":               {3 * ms, 10 * ms, 100, 2 * ms},
 		"capped by maxInterval":                {3 * ms, time.Second, 100, 3 * ms},
 		"disabled":                             {0, 10 * ms, 10_000, 0},
