@@ -46,6 +46,8 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 	options.TargetFileSizes[0] = 8 << 20
 	options.Experimental.LevelMultiplier = 5
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// The deeper levels inherit these sizes. Flushed tables, which are read most often, keep 4 KiB blocks.
+	options.Levels[1].BlockSize, options.Levels[1].IndexBlockSize = 8<<10, 4<<10
 	// Row blocks are cheaper to write, and their writer needs no second goroutine.
 	options.Experimental.EnableColumnarBlocks = func() bool { return false }
 	options.Experimental.CompactionScheduler = s.compactions
