@@ -13,10 +13,14 @@ import (
 )
 
 const (
-	// bitsPerHash gives a full segment 0.2% false positives.
-	bitsPerHash   = 14
-	hashesPerLine = 512 / bitsPerHash
-	lineSize      = 64
+	// bitsPerHash gives a full segment 0.2% false positives. Those of all segments add up, so a filter
+	// that grows spends sparseBitsPerHash (0.03%) until it has maxSparseLineCount lines, or until
+	// half of the budget is used.
+	bitsPerHash        = 14
+	sparseBitsPerHash  = 20
+	maxSparseLineCount = 128 << 10
+	hashesPerLine      = 512 / bitsPerHash
+	lineSize           = 64
 	// A filter's capacity grows eightfold up to fastGrowthLineCount, and then doubles. That keeps
 	// both the number of segments and the unused memory low.
 	minLineCount        = 16
@@ -68,9 +72,9 @@ func (s segment) insertHash(hash uint64) int {
 
 // Budget bounds the memory of its filters. It is safe for concurrent use.
 type Budget struct {
-	mutex         sync.Mutex
-	availableSize int64
-	usages        []*usage
+	mutex                    sync.Mutex
+	totalSize, availableSize int64
+	usages                   []*usage
 }
 
 type usage struct {
@@ -82,7 +86,13 @@ type usage struct {
 
 // NewBudget returns a budget of size bytes, which its filters allocate on demand.
 func NewBudget(size int64) *Budget {
-	return &Budget{availableSize: size}
+	return &Budget{totalSize: size, availableSize: size}
+}
+
+func (b *Budget) isHalfAvailable() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.availableSize > b.totalSize/2
 }
 
 // Filter is a set of hashes with false positives. It is safe for concurrent use.
@@ -130,7 +140,7 @@ func (f *Filter) Reserve(hashCount int) {
 	f.growthMutex.Lock()
 	defer f.growthMutex.Unlock()
 	f.wasProbed.Store(true)
-	f.appendSegment(hashCount/hashesPerLine + minLineCount)
+	f.appendSegment(hashCount/hashesPerLine+minLineCount, hashesPerLine)
 }
 
 // AddHashes adds hashes, or discards the filter if the budget does not allow it.
@@ -139,7 +149,11 @@ func (f *Filter) AddHashes(hashes []uint64) {
 	defer f.growthMutex.Unlock()
 	for len(hashes) > 0 && !f.IsDiscarded() {
 		if f.freeCount == 0 {
-			f.appendSegment(max(minLineCount, len(hashes)/hashesPerLine+1, f.lineCount, min(7*f.lineCount, 7*fastGrowthLineCount)))
+			density := hashesPerLine
+			if f.lineCount < maxSparseLineCount && f.budget.isHalfAvailable() {
+				density = 512 / sparseBitsPerHash
+			}
+			f.appendSegment(max(minLineCount, len(hashes)/density+1, f.lineCount, min(7*f.lineCount, 7*fastGrowthLineCount)), density)
 			continue
 		}
 		batch := hashes[:min(len(hashes), f.freeCount, insertionBatchSize)]
@@ -156,12 +170,13 @@ func (f *Filter) AddHashes(hashes []uint64) {
 	}
 }
 
-func (f *Filter) appendSegment(lineCount int) {
+// appendSegment adds a segment for density hashes per line.
+func (f *Filter) appendSegment(lineCount, density int) {
 	if !f.budget.reserveMemory(f, int64(lineCount)*lineSize) {
 		return
 	}
 	added := make(segment, lineCount)
-	f.freeCount, f.lineCount = lineCount*hashesPerLine, f.lineCount+lineCount
+	f.freeCount, f.lineCount = lineCount*density, f.lineCount+lineCount
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if !f.IsDiscarded() {
