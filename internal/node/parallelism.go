@@ -11,7 +11,7 @@ import (
 
 const (
 	// diskParallelism leaves one thread for requests while another flushes or waits in a system call.
-	// It is the minimum until diskIdleDelay after the last log sync or uncached lookup.
+	// It is the minimum until diskIdleDelay after the last log sync, or disk read with high request latency.
 	diskParallelism = 2
 	diskIdleDelay   = 500 * time.Millisecond
 	// Parallelism grows by half when its threads are busier than highUtilization. It shrinks by one
@@ -20,11 +20,12 @@ const (
 	lowUtilization  = 0.6
 	shrinkDelay     = 500 * time.Millisecond
 	// A single thread serves larger batches the busier it is, so it gets a second one only if the mean
-	// request latency also exceeds maxSingleThreadLatency.
+	// request latency also exceeds maxSingleThreadLatency for highLatencyDelay, which is two samples.
+	highLatencyDelay       = 45 * time.Millisecond
 	maxSingleThreadLatency = 10 * time.Millisecond
 	// About half of the CPU time of several threads is the scheduler's, so one thread is tried below
 	// maxSingleThreadUsage. After each attempt that fails within shrinkDelay, the delay doubles.
-	maxSingleThreadUsage  = 2.4
+	maxSingleThreadUsage  = 3
 	maxFailedAttemptCount = 7
 
 	busySampleInterval = 25 * time.Millisecond
@@ -47,9 +48,9 @@ func (m *loadMonitor) observeLatency(latency time.Duration) {
 
 // loadSample describes the process since the previous sample.
 type loadSample struct {
-	time      time.Time
-	coreUsage float64
-	usesDisk  bool
+	time                      time.Time
+	coreUsage                 float64
+	hasSyncedLog, hasReadDisk bool
 	// backgroundCount is the number of running flushes and compactions.
 	backgroundCount int
 	// hasLowLatency is false if no request completed.
@@ -60,34 +61,39 @@ type loadSample struct {
 type parallelismPolicy struct {
 	current, maximum int
 	// neededTime is when all current threads were last needed.
-	neededTime, diskTime time.Time
+	neededTime, diskTime, lowLatencyTime time.Time
 	// parallelTime is when a single thread was last ruled out, and attemptTime when one was last tried.
 	parallelTime, attemptTime time.Time
 	failedAttemptCount        int
 }
 
 func (p *parallelismPolicy) applySample(sample loadSample) {
-	if sample.usesDisk {
+	if sample.hasLowLatency {
+		p.lowLatencyTime = sample.time
+	}
+	sample.hasLowLatency = sample.time.Sub(p.lowLatencyTime) < highLatencyDelay
+	if sample.hasSyncedLog || sample.hasReadDisk && !sample.hasLowLatency {
 		p.diskTime = sample.time
 	}
-	minimum := 1
-	if sample.time.Sub(p.diskTime) < diskIdleDelay {
+	minimum, usesDisk := 1, sample.time.Sub(p.diskTime) < diskIdleDelay
+	if usesDisk {
 		minimum = diskParallelism
 	}
 	// The scheduler preempts only after 10 ms, and polls the network only as often while no thread is idle.
 	if minimum += sample.backgroundCount; minimum >= p.current {
 		p.neededTime = sample.time
 	}
-	if minimum > 1 || !sample.hasLowLatency || sample.coreUsage > maxSingleThreadUsage {
+	allowsSingleThread := !usesDisk && sample.hasLowLatency
+	if !allowsSingleThread || sample.coreUsage > maxSingleThreadUsage {
 		p.parallelTime = sample.time
 	}
 	switch {
-	case p.current > 1 && sample.time.Sub(p.parallelTime) >= shrinkDelay<<p.failedAttemptCount:
-		p.current, p.attemptTime = 1, sample.time
+	case p.current > minimum && sample.time.Sub(p.parallelTime) >= shrinkDelay<<p.failedAttemptCount:
+		p.current, p.attemptTime = minimum, sample.time
 		p.failedAttemptCount = min(p.failedAttemptCount+1, maxFailedAttemptCount)
-	case sample.coreUsage > highUtilization*float64(p.current) && (p.current > 1 || !sample.hasLowLatency):
+	case sample.coreUsage > highUtilization*float64(p.current) && (p.current > minimum || !allowsSingleThread):
 		p.current, p.neededTime = p.current+max(1, p.current/2), sample.time
-	case p.current == 1 && sample.time.Sub(p.attemptTime) >= shrinkDelay:
+	case p.current == minimum && sample.time.Sub(p.attemptTime) >= shrinkDelay:
 		p.failedAttemptCount = 0
 	case sample.coreUsage > lowUtilization*float64(p.current-1):
 		p.neededTime = sample.time
@@ -113,7 +119,7 @@ func (n *Node) adaptParallelism() {
 		sampleTime, cpuSeconds = time.Now(), metrics.GetCPUSeconds()
 		sample := loadSample{
 			time: sampleTime, coreUsage: (cpuSeconds - previousSeconds) / sampleTime.Sub(previousTime).Seconds(),
-			usesDisk:        load.hasSyncedLog.Swap(false) || load.hasReadDisk.Swap(false),
+			hasSyncedLog: load.hasSyncedLog.Swap(false), hasReadDisk: load.hasReadDisk.Swap(false),
 			backgroundCount: n.engine.GetBackgroundCount(),
 			hasLowLatency:   load.latencySum.Swap(0) < load.requestCount.Swap(0)*int64(maxSingleThreadLatency),
 		}
