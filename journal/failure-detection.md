@@ -9,7 +9,8 @@ verdict is a failure as well. Safety never depends on a verdict, so everything h
 
 | Signal | Reaction | Why this value |
 |---|---|---|
-| Session closed | Down after 20 ms | A live node reconnects within that time, and a rack's resets arrive in one batch |
+| Session closed | Down after 20 ms | A live node reconnects within that time |
+| Session closed within 600 ms of a crash in its rack | Down at once | The rack's last node decides the longest wait. See [rack-crash.md](rack-crash.md) |
 | No heartbeat (sent every 100 ms) | Down after `--failure-timeout`, 600 ms | Leaves 400 ms for seal, commit and retry |
 | Another node of the rack has timed out | Down after 450 ms | Heartbeat phases differ by up to 100 ms, which would spread a rack over five or more paced entries. It takes 2 in the model |
 | New leader | No verdict for 800 ms | An election takes 300 to 900 ms, so the sum stays under 2 s |
@@ -20,7 +21,8 @@ verdict is a failure as well. Safety never depends on a verdict, so everything h
 | A primary removes all its replicas, and has accused two nodes that the leader has heard since | Its primaries are handed off for 10 s | One faulty node is more likely than two. A single bad link costs only the replica |
 | More than a third of the nodes look gray | The others keep their roles | The cause is load |
 | A node returns | No primaries for 1 s, doubled per recent failure | |
-| A second failure within a minute, without a restart | Readmitted after 2 s of heartbeats, doubled up to 10 s | Each flap stalls its shards for a failure timeout. A node that flaps 20 times in the model is evicted twice |
+| A node returns without a restart | Readmitted no sooner than 2 s after its eviction | See [flapping-nodes.md](flapping-nodes.md) |
+| A second failure within a minute, without a restart | Readmitted after 2 s of heartbeats, doubled up to 10 s | Each flap stalls its shards for a failure timeout. A node that flaps 20 times in the model is evicted once |
 
 An adaptive detector (phi accrual) was considered and not built: its threshold would rise under the overload in which the
 1 s bound matters, and a fixed timeout is easier to reason about.

@@ -1,6 +1,6 @@
 # Measuring failures with 150 nodes on one machine
 
-The published figures are in [docs/failure-scenarios.md](../docs/failure-scenarios.md), and [scenario-misses.md](scenario-misses.md) analyses the missed ones. The trial runs below were single runs on a
+The published figures are in [docs/failure-scenarios.md](../docs/failure-scenarios.md), and [rack-crash.md](rack-crash.md) analyses the missed ones. The trial runs below were single runs on a
 machine that other work kept busy (load average 40 to 180), so differences under a factor of two mean little.
 
 ## The first runs measured the machine
@@ -63,8 +63,23 @@ Once nodes paced bulk writes, the small resynchronization tests failed with lags
 also serves single requests keeps at most a few hundred bulk writes in flight, so the rest waited there until the blocked links were
 relayed. The bulks now go through a node that serves nothing else; the tests' limits are unchanged.
 
+## The resynchronization tests on two contended cores
+
+They had failed once there. To reproduce that, six small clusters ran at once on two cores that other jobs also used: 15 of 71 tests failed, and none with a lost write, a stale or wrong answer, or copies that differ.
+
+- One such cluster with its generator needs 0.7 cores. In most failed runs the latency was already hundreds of milliseconds or seconds before any link was blocked, and the open-loop load then outgrew its 60 s deadline.
+- In others the scenario's precondition did not form: a starved node was evicted, or the bulks took so long that the primary was replaced or the blocked links were relayed, so the lag was below 10,000.
+- **Wrong guess:** retries spin while the links are blocked. Held for 20 s, the blocked cluster used 0.54 cores.
+
+So the failures are lack of CPU time and no product bug was found. The tests are unchanged. The failed attempts of starved runs are 429s and timeouts.
+
+## Isolated primary and replica count
+
+One `isolated-primary` run had a p99 ratio of 2.1 under a primary. It had 2.0 under a replica too, although the node held no copy by then and no wait in that window exceeded 44 ms; the cluster had 3 cores at a
+load average of 88. On an otherwise idle VM, three runs of `2fc28d0` had ratios of 0.7 to 0.9, and the p99 of every second after the first was 3.5 to 4.7 ms, against 4.2 to 5.5 ms before the fault.
+
+`replica-count` waited 305 ms once, beside other jobs. That has not recurred on an idle VM.
+
 ## Open
 
-- A small `resync-ahead` run on a starved machine (race detector, load average 225, p99 of 766 ms before the fault) had 53 failed
-  attempts and a wait of 2.5 s. That fits admission control's delayed refusals, but the error class was not kept. The full-size runs had none.
 - A trial of `rolling-restart` before the garbage-collection change waited 419 ms, and 283 ms before its first restart.
