@@ -20,6 +20,7 @@ func checkRecord(operations []*operation) *report {
 	r.checkWriteOrder(operations, applied)
 	r.checkHistories(operations)
 	r.checkIntervals(operations)
+	r.checkRolloverHistories(operations)
 	r.checkKeys(groupByKey(operations, writesByValue))
 	return r
 }
@@ -41,12 +42,17 @@ func hasDocumentedStatus(o *operation) bool {
 // checkResponses checks what each response promises by itself.
 func (r *report) checkResponses(operations []*operation) {
 	isVerified := false
+	// One sequential client uses each of these indices, so the record's order is that of real time.
+	minimumsByIndex := map[string]int{}
 	for _, o := range operations {
 		if o.isWrite() || o.isRead() || o.Kind == kindDeleteIndex {
 			r.expectTrue(checkStatuses, hasDocumentedStatus(o), "%v", o)
 		}
 		if o.isAcknowledged() {
-			r.expectTrue(checkCopyCount, o.CopyCount >= 2, "%v", o)
+			r.expectTrue(checkCopyCount, o.CopyCount >= max(2, minimumsByIndex[o.Index]), "%v", o)
+		}
+		if o.Kind == kindRaiseMinimum {
+			minimumsByIndex[o.Index] = o.CopyCount // 0 unless the change was acknowledged
 		}
 		if o.Kind == kindVerify {
 			isVerified = true
@@ -159,7 +165,7 @@ func (r *report) checkIntervals(operations []*operation) {
 		// A request with a short timeout can fail on a busy machine, so the check needs service, not success of every request.
 		isServed := map[servedClass]bool{}
 		for _, o := range operations {
-			if o.Call < interval.Call || o.Return > interval.Return || o.isOnLifecycleIndex() {
+			if !o.isWithin(interval) || o.isOnLifecycleIndex() {
 				continue
 			}
 			if interval.Kind == kindRemovalBlocked && o.isWrite() {
@@ -167,13 +173,42 @@ func (r *report) checkIntervals(operations []*operation) {
 			} else if interval.Kind == kindNoMajority && (o.isWrite() || o.isRead()) {
 				class := servedClass{node: o.Node, isWrite: o.isWrite()}
 				isServed[class] = isServed[class] || o.isAnswered()
-				r.expectTrue(checkNoMajority, o.isAnswered() || o.Return-o.Call < unservedMicroseconds, "%v", o)
+				r.expectTrue(checkNoMajority, !o.isUnserved(), "%v", o)
 			}
 		}
 		for class, ok := range isServed {
 			r.expectTrue(checkNoMajority, ok, "no request of %+v was answered in %v", class, interval)
 		}
 	}
+}
+
+// checkRolloverHistories checks that histories over the rollover pattern are served without a controller majority. An index
+// that is not placed may fail them, so an interval is skipped if a creation failed around the loss of the majority.
+func (r *report) checkRolloverHistories(operations []*operation) {
+	var fault *operation
+	for _, interval := range operations {
+		if interval.Kind == kindFault {
+			fault = interval
+		}
+		if interval.Kind != kindNoMajority || fault == nil || slices.ContainsFunc(operations, func(o *operation) bool {
+			return o.Kind == kindCreate && o.isOnLifecycleIndex() && !o.isAnswered() && o.Call <= fault.Return && o.Return >= fault.Call-unservedMicroseconds
+		}) {
+			continue
+		}
+		for _, o := range operations {
+			if o.Kind == kindHistory && o.isOnLifecycleIndex() && o.isWithin(interval) {
+				r.expectTrue(checkPatternService, !o.isUnserved(), "%v", o)
+			}
+		}
+	}
+}
+
+func (o *operation) isWithin(interval *operation) bool {
+	return o.Call >= interval.Call && o.Return <= interval.Return
+}
+
+func (o *operation) isUnserved() bool {
+	return !o.isAnswered() && o.Return-o.Call >= unservedMicroseconds
 }
 
 // unservedMicroseconds is the wait after which a failed request shows that its shard did not serve.

@@ -136,6 +136,15 @@ func TestAlteredRecordsFail(t *testing.T) {
 		{"gap in a history", checkHistoryPrefix, func(r *namedRecord) { r.setHits("history", getHit(r, 1)) }},
 		{"status 504", checkStatuses, func(r *namedRecord) { r.byName["refused"].Status = 504 }},
 		{"one copy", checkCopyCount, func(r *namedRecord) { r.byName["first"].CopyCount = 1 }},
+		{"two copies after a raised minimum", checkCopyCount, func(r *namedRecord) {
+			r.operations = slices.Insert(r.operations, 1, &operation{Kind: kindRaiseMinimum, documentKey: documentKey{Index: "registers"}, Status: 200, CopyCount: 3})
+			r.byName["second"].CopyCount = 2
+		}},
+		{"no rollover history without a majority", checkPatternService, func(r *namedRecord) {
+			r.addOperation("fault", operation{Kind: kindFault})
+			r.addOperation("rollover", operation{Kind: kindHistory, documentKey: documentKey{Index: lifecycleIndexPart + "*"}, Status: 503})
+			r.addIntervalAround(kindNoMajority, "rollover")
+		}},
 		{"different copies", checkEqualCopies, func(r *namedRecord) { r.byName["verify"].Total = 1 }},
 		{"no final read", checkReadBack, func(r *namedRecord) { r.byName["final read"].IsFinal = false }},
 		{"empty record", checkReadBack, func(r *namedRecord) { r.operations = nil }},

@@ -151,6 +151,8 @@ func (o *operation) buildBody() string {
 		return `{"doc":{"patch":` + strconv.FormatInt(o.Written, 10) + `},"doc_as_upsert":true}`
 	case kindIndex, kindCreate, kindAppend:
 		return buildSource(o.Written)
+	case kindRaiseMinimum:
+		return fmt.Sprintf(`{"min_in_sync_copies":%d}`, raisedMinimum)
 	case kindHistory:
 		return fmt.Sprintf(`{"query":{"term":{"_routing":%q}},"size":10000,"version":true,"seq_no_primary_term":true}`, o.Routing)
 	}
@@ -161,7 +163,7 @@ func (o *operation) buildBody() string {
 var routesByKind = map[string]struct{ method, infix string }{
 	kindIndex: {http.MethodPut, "/_doc/"}, kindCreate: {http.MethodPut, "/_create/"}, kindAppend: {http.MethodPost, "/_doc"},
 	kindUpdate: {http.MethodPost, "/_update/"}, kindDelete: {http.MethodDelete, "/_doc/"}, kindGet: {http.MethodGet, "/_doc/"},
-	kindHistory: {http.MethodPost, "/_search"}, kindDeleteIndex: {http.MethodDelete, ""},
+	kindHistory: {http.MethodPost, "/_search"}, kindDeleteIndex: {http.MethodDelete, ""}, kindRaiseMinimum: {http.MethodPut, "/_settings"},
 }
 
 func (c *apiClient) sendSingle(o *operation, timeout string) {
@@ -173,6 +175,9 @@ func (c *apiClient) sendSingle(o *operation, timeout string) {
 	response := c.exchange([]*operation{o}, route.method, "/"+o.Index+route.infix+url.PathEscape(o.ID)+"?"+query.Encode(), o.buildBody())
 	if response != nil && o.Kind == kindDeleteIndex && o.isSuccessful() && !response.Acknowledged {
 		o.Status, o.Detail = statusMalformed, `a successful deletion lacks "acknowledged": true`
+	}
+	if response != nil && o.Kind == kindRaiseMinimum && response.Acknowledged {
+		o.CopyCount = raisedMinimum
 	}
 	if response != nil && o.Kind == kindHistory {
 		o.Total = response.Hits.Total.Value

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 )
@@ -18,6 +19,7 @@ type faultDriver struct {
 	*recorder
 	processes     []*process
 	usePartitions bool
+	isDrainOnly   bool
 	random        *rand.Rand
 	blockedLinks  []link
 }
@@ -40,14 +42,16 @@ func (d *faultDriver) sleepUpTo(limit time.Duration) {
 	time.Sleep(time.Duration(d.random.Int64N(int64(limit))))
 }
 
-func (d *faultDriver) recordFault(name string, targets []*process) {
+func (d *faultDriver) recordFault(name string, targets []*process) *operation {
 	var names []string
 	for _, p := range targets {
 		names = append(names, p.Name)
 	}
 	now := d.getTime()
 	slog.Info("fault", "name", name, "targets", names, "record_time", now)
-	d.addOperations(&operation{Kind: kindFault, documentKey: documentKey{ID: name}, Call: now, Return: now, Detail: fmt.Sprint(names)})
+	fault := &operation{Kind: kindFault, documentKey: documentKey{ID: name}, Call: now, Return: now, Detail: fmt.Sprint(names)}
+	d.addOperations(fault)
+	return fault
 }
 
 func (d *faultDriver) startCluster() error {
@@ -101,7 +105,7 @@ func (d *faultDriver) waitUntilHealthy() error {
 		for node := range d.client.urls {
 			var status struct {
 				Health, Leader string
-				Problems       []json.RawMessage
+				Problems       []struct{ Description string }
 				Controllers    []struct {
 					IsVoter bool `json:"is_voter"`
 					Problem string
@@ -113,8 +117,10 @@ func (d *faultDriver) waitUntilHealthy() error {
 			if err := d.getJSON(node, "/_syncset/status", &status); err != nil {
 				return err
 			}
-			isHealthy := status.Health == "green" && status.Leader != "" && len(status.Problems) == 0 &&
-				len(status.Controllers) == len(d.getProcesses(roleController))
+			isHealthy := status.Health == "green" && status.Leader != "" && len(status.Controllers) == len(d.getProcesses(roleController))
+			for _, problem := range status.Problems {
+				isHealthy = isHealthy && strings.HasSuffix(problem.Description, " is drained.")
+			}
 			for _, controller := range status.Controllers {
 				isHealthy = isHealthy && controller.IsVoter && controller.Problem == ""
 			}
@@ -133,8 +139,12 @@ func (d *faultDriver) waitUntilHealthy() error {
 func (d *faultDriver) injectFaults(ctx context.Context) error {
 	scenarios := []func() error{
 		d.runOverlappingFaults, d.runOverlappingFaults, d.runOverlappingFaults, d.runMajorityLoss,
+		d.runMajorityLossDuringDrain, d.runFaultsDuringDrain,
 		func() error { return d.runOldDisk(roleNode) }, func() error { return d.runOldDisk(roleController) },
 		func() error { return d.runEmptyDisk(roleNode) }, func() error { return d.runEmptyDisk(roleController) },
+	}
+	if d.isDrainOnly {
+		scenarios = []func() error{d.runMajorityLossDuringDrain}
 	}
 	for {
 		for _, i := range d.random.Perm(len(scenarios)) {

@@ -68,7 +68,8 @@ func (d *faultDriver) injectRandomFault(names ...string) error {
 }
 
 func (d *faultDriver) injectFault(name string, targets []*process) error {
-	d.recordFault(name, targets)
+	fault := d.recordFault(name, targets)
+	defer func() { fault.Return = d.getTime() }()
 	var failures []error
 	for _, p := range targets {
 		failures = append(failures, p.checkRunning())
@@ -83,6 +84,9 @@ func (d *faultDriver) injectFault(name string, targets []*process) error {
 	case faultKill:
 		killProcesses(targets)
 	case faultPause:
+		for _, p := range targets {
+			p.sendSignal(syscall.SIGSTOP)
+		}
 		for _, p := range targets {
 			failures = append(failures, p.pauseChild())
 		}
@@ -169,13 +173,20 @@ func (d *faultDriver) recordInterval(kind string, duration time.Duration) {
 	d.addOperations(&operation{Kind: kind, Call: start, Return: d.getTime()})
 }
 
+// stopMajority kills or pauses at least three controllers, and returns the fault's name.
+func (d *faultDriver) stopMajority() (string, error) {
+	name := []string{faultKill, faultPause}[d.random.IntN(2)]
+	err := d.injectFault(name, d.selectProcesses(roleController, 3+d.random.IntN(3)))
+	time.Sleep(500 * time.Millisecond)
+	return name, err
+}
+
 // runMajorityLoss stops the controller majority, and then a rack that has a member of every shard.
 func (d *faultDriver) runMajorityLoss() error {
-	name := []string{faultKill, faultPause}[d.random.IntN(2)]
-	if err := d.injectFault(name, d.selectProcesses(roleController, 3+d.random.IntN(3))); err != nil {
+	name, err := d.stopMajority()
+	if err != nil {
 		return err
 	}
-	time.Sleep(500 * time.Millisecond)
 	// A failover can start between the health check and the fault. Its shard is not healthy in the sense of P5.
 	var copies []struct{ Index, Shard, State, Node string }
 	if err := d.getJSON(0, "/_cat/shards?format=json", &copies); err != nil {

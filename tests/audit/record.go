@@ -15,6 +15,8 @@ import (
 
 const recordFormatVersion = 1
 
+const raisedMinimum = 3
+
 // Kinds of operation.
 const (
 	kindIndex          = "index"
@@ -25,6 +27,7 @@ const (
 	kindGet            = "get"
 	kindHistory        = "history"
 	kindDeleteIndex    = "delete_index"
+	kindRaiseMinimum   = "raise_minimum" // sets min_in_sync_copies to raisedMinimum
 	kindVerify         = "verify"
 	kindFault          = "fault"
 	kindNoMajority     = "no_majority"     // an interval without a controller majority, with all nodes healthy

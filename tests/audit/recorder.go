@@ -102,16 +102,15 @@ func (r *recorder) recordLoad(ctx context.Context, injectFaults func(context.Con
 	loadContext, cancel := context.WithTimeout(ctx, r.options.duration)
 	defer cancel()
 	var group sync.WaitGroup
-	for i := range r.options.clientCount {
-		client := &workloadClient{recorder: r, random: rand.New(rand.NewPCG(r.options.seed, uint64(i))), loadStart: time.Now()}
-		if i == 0 {
-			rolloverClient := &workloadClient{recorder: r, random: rand.New(rand.NewPCG(r.options.seed, uint64(r.options.clientCount)))}
-			group.Go(func() { client.runLifecycleLoad(loadContext) })
-			group.Go(func() { rolloverClient.runRolloverLoad(loadContext) })
-		} else {
-			group.Go(func() { client.runDocumentLoad(loadContext) })
-		}
+	newClient := func(number int) *workloadClient {
+		return &workloadClient{recorder: r, random: rand.New(rand.NewPCG(r.options.seed, uint64(number))), loadStart: time.Now()}
 	}
+	group.Go(func() { newClient(0).runLifecycleLoad(loadContext) })
+	for i := 1; i < r.options.clientCount; i++ {
+		group.Go(func() { newClient(i).runDocumentLoad(loadContext) })
+	}
+	group.Go(func() { newClient(r.options.clientCount).runRolloverLoad(loadContext) })
+	group.Go(func() { newClient(r.options.clientCount + 1).runMinimumLoad(loadContext) })
 	var faultError error
 	if injectFaults != nil {
 		faultError = injectFaults(loadContext)

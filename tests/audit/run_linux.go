@@ -20,6 +20,7 @@ func runLocalCommand(ctx context.Context, arguments []string) (err error) {
 	binary := flags.String("binary", "", "syncset executable (default: build the module's)")
 	port := flags.Int("port", 16000, "first HTTP port")
 	usePartitions := flags.Bool("partitions", false, "also partition, in a new network namespace; needs root, ip and nft")
+	isDrainOnly := flags.Bool("drain-only", false, "only stop the controller majority during drains and rebalancing")
 	_ = flags.Parse(arguments) // ExitOnError
 	if *usePartitions && !isInOwnNamespace() {
 		return runInNewNamespace(ctx)
@@ -51,7 +52,7 @@ func runLocalCommand(ctx context.Context, arguments []string) (err error) {
 		return err
 	}
 	defer killProcesses(processes)
-	driver := &faultDriver{processes: processes, usePartitions: *usePartitions, random: rand.New(rand.NewPCG(options.seed, 0))}
+	driver := &faultDriver{processes: processes, usePartitions: *usePartitions, isDrainOnly: *isDrainOnly, random: rand.New(rand.NewPCG(options.seed, 0))}
 	var urls []string
 	for _, node := range driver.getProcesses(roleNode) {
 		urls = append(urls, node.URL)

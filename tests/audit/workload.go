@@ -11,6 +11,9 @@ import (
 // The keys in use change after this many operations, which bounds the length of each key's history.
 const operationsPerGeneration = 2000
 
+// A node queues and paces the writes of a _bulk request with at least this many items.
+const minPacedItemCount = 17
+
 // workloadClient is one closed-loop client.
 type workloadClient struct {
 	*recorder
@@ -82,6 +85,8 @@ func (c *workloadClient) newRequest() []*operation {
 	itemCount := 1
 	if c.random.IntN(8) == 0 {
 		itemCount = 2 + c.random.IntN(10)
+	} else if c.random.IntN(200) == 0 {
+		itemCount = minPacedItemCount + c.random.IntN(32)
 	}
 	isRead := c.random.IntN(5) < 2
 	var operations []*operation
@@ -152,5 +157,23 @@ func (c *workloadClient) runRolloverLoad(ctx context.Context) {
 				c.sendOperations(c.newHistoryRead(routing))
 			}
 		}
+	}
+}
+
+// runMinimumLoad creates an index, raises its min_in_sync_copies, writes to it for a few seconds, and deletes it.
+func (c *workloadClient) runMinimumLoad(ctx context.Context) {
+	const writesPerIndex = 12
+	for cycle := 0; ctx.Err() == nil; cycle++ {
+		index := documentKey{Index: fmt.Sprint(c.prefix, lifecycleIndexPart, "minimum-", cycle)}
+		isRaised := false
+		for i := 0; i < writesPerIndex && sleepFor(ctx, 300*time.Millisecond); i++ {
+			c.sendOperations(&operation{Kind: kindIndex, documentKey: documentKey{Index: index.Index, ID: "document"}})
+			if !isRaised {
+				change := &operation{Kind: kindRaiseMinimum, documentKey: index}
+				c.sendOperations(change)
+				isRaised = change.CopyCount > 0
+			}
+		}
+		c.sendOperations(&operation{Kind: kindDeleteIndex, documentKey: index})
 	}
 }
