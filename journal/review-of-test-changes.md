@@ -93,3 +93,27 @@ nodes, and an old primary that has not learned of the handoff. Each finding belo
 | 6 | Deletion | A partitioned node counts as stopped once another registers its name at another address. If it was the only member, the deletion completes while it still acknowledges writes |
 
 From reading, and outside the fault model: the node's check that the control plane has lost committed changes ignores a state that was fetched from a peer.
+
+## Fourth review: state distribution, overload and the row cache
+
+Model-labelled, by a model that wrote none of the code. It covers `d66a3ba`, `216bf5b`, `3f33668`, `b2a2f92`, `275fbe0`, `94aa040`, `879e3d2`, and the commits
+after `3b66f4a` through `9ce29ba`. Verdicts come from reading. No fault test has a longer timeout, a higher limit or another seed.
+
+| Change | Verdict |
+|---|---|
+| `TestBlockedNodeDelaysNoOtherAndCatchesUp` | As strict, and necessary. The old values compress to almost nothing, so they would neither fill the socket nor exceed the 8 MiB history. Each new value is at least 1 MiB on the wire, as before |
+| The shared `WaitUntil` | Equal or stricter: 20 s replaces 20, 30 and 60 s |
+| The backlog and rebuild scenarios drop timer slack, and the backlog scenario uses 16 MiB log segments | No check or load changed. Both are the node's defaults, so they are justified, but they favour latency: compare commits only under equal settings. The rebuild scenario still sets its own log retention, segment size and rebuild delay |
+| The rebuild scenario waits for compactions | As in the third review. A lower baseline makes the ratio harder to meet; a rebuild without those compactions makes it easier |
+| `checkLogAppend` | Stricter: it has the narrower exemption that the third review asked for |
+| `TestHandoffRecordsTheTermOnlyAtTheRequestOfTheSuccessor` | The test was wrong: its fixture never prints `:unverified`. It still requires that the unverified member is refused as a successor |
+| The engine's model checks | Stricter: each read and lookup is also made in memory only |
+| The engine's tests set `level0Depth` to 4 | As strict: that is the former threshold. The default of 12 would have removed most of their compactions |
+| The bulk fixture and the simulator set `MinBulkBatchLength` to 1 | As strict: it keeps their small calls split. A new test covers the minimum |
+| The controllers' proxy can silence single connections | As strict: existing tests silence all, as before |
+| `TestRefusalCreditFollowsCompletions` | Deleted with its mechanism, whose replacement has `turns_test.go` |
+| `TestGateInterval`, `TestParallelismPolicy` | Inputs follow changed tuning rules. The gate's test has both sides of each threshold |
+| `TestFailedSingleThreadAttemptsBackOff` | **Looser.** It counts the switches to one thread instead of the samples spent there, so it no longer bounds an attempt's length. It tests tuning, not a promise |
+| The transport, session, fuzz and benchmark fixtures; the overload scenario's event count | Adapted to new interfaces, or extended. No assertion is weaker |
+| `ReadBack` | Unchanged in effect: it is a sample with the fraction 1. Only the sustained peer comparison reads less |
+| `tests/audit` | This reviewer's own change, so not reviewed. It only adds scenarios, clients and checks, except that its wait for health accepts the notice of a drained node. An old seed now gives another schedule |
