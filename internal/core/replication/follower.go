@@ -34,9 +34,10 @@ type follower struct {
 	confirmedRound  uint64
 	isBusy, isEmpty bool
 
-	mode         followerMode
-	isReadingLog bool
-	sent         protocol.Position
+	mode          followerMode
+	isReadingLog  bool
+	snapshotCount int
+	sent          protocol.Position
 	// sentCheckpoint is the last global checkpoint sent, and requestedRound the last round that
 	// needs a reply.
 	sentCheckpoint uint64

@@ -133,12 +133,14 @@ func (job *LogReadJob) finishJob() {
 	}
 }
 
-// finishJob probes the follower, which reveals whether the snapshot was installed.
+// finishJob probes the follower, which reveals whether the snapshot was installed. The delay
+// doubles with each transfer, since a failed one is repeated.
 func (job *SnapshotJob) finishJob() {
 	if f := job.follower; f.isListed() {
 		f.rewindTo(f.primary.log.getLast())
 		f.startProbing()
-		f.probeTime += f.probeInterval
+		f.probeTime += f.probeInterval << min(f.snapshotCount, maxBackoffShift)
+		f.snapshotCount++
 		f.primary.markDirty()
 	}
 }
