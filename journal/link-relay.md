@@ -21,3 +21,5 @@ fixes replication, but a forwarder that cannot reach a primary fails 1/150 of it
 - Statistics queries first used one new TLS connection each. On separate machines, six load generators asking one node for all 150
   reports started 900 handshakes; the node stalled for over a second and lost replicas. Queries now use the data connections. With
   sixty generators the same node was still overloaded by 9,000 reports, so concurrent requests also share one query per node.
+- A node that only replies never notices that its relay has failed, and it ignored the peer's change to another one. This was found by reading the code after two requests timed out at 1,000 nodes
+  (`full-scale.md`). Replies now follow the peer's latest relay. A unit test shows the fault; that it caused those timeouts is an inference.

@@ -52,7 +52,8 @@ type link struct {
 	silenceStart time.Duration
 	pingTime     time.Duration
 	// relay is zero while the direct path is used.
-	relay protocol.NodeID
+	relay     protocol.NodeID
+	relayTime time.Duration
 	// incomingRelay passed on the peer's last frame, or is zero. pongTime is that of its last pong.
 	incomingRelay protocol.NodeID
 	pongTime      time.Duration
@@ -181,7 +182,8 @@ func (t *linkTable) sendSignal(peer protocol.NodeID, kind byte) {
 	t.mesh.Load().Send(peer, setFrameHeader(make([]byte, frameHeaderSize), kind, 0))
 }
 
-// noteFrame ends the peer's silence. A peer that needs a relay is answered through it.
+// noteFrame ends the peer's silence. A peer that needs a relay is answered through its latest
+// one: a node that only replies cannot notice that its own relay has failed.
 func (t *linkTable) noteFrame(frame receivedFrame) {
 	l := t.getLink(frame.from)
 	l.silenceStart = 0
@@ -189,7 +191,7 @@ func (t *linkTable) noteFrame(frame receivedFrame) {
 		l.incomingRelay = frame.relay
 		t.loop.forwarder.HandlePeerDown(l.peer) // Replies on the previous path may be lost.
 	}
-	if frame.relay != 0 && l.relay == 0 && t.loop.now-l.pongTime >= pingDelay {
+	if frame.relay != 0 && (l.relay == 0 || t.loop.now-l.relayTime >= pingDelay) && t.loop.now-l.pongTime >= pingDelay {
 		t.setRelay(l, frame.relay)
 	}
 }
@@ -197,7 +199,7 @@ func (t *linkTable) noteFrame(frame receivedFrame) {
 // setRelay changes the path. Requests on the old path may be lost or overtaken, so they are retried.
 func (t *linkTable) setRelay(l *link, relay protocol.NodeID) {
 	if l.relay != relay {
-		l.relay = relay
+		l.relay, l.relayTime = relay, t.loop.now
 		t.loop.forwarder.HandlePeerDown(l.peer)
 	}
 }

@@ -147,6 +147,25 @@ func TestPongRestoresTheDirectPathAtBothEnds(t *testing.T) {
 	}
 }
 
+func TestRepliesFollowThePeersNewRelay(t *testing.T) {
+	loop := newTestLoop(t, 1)
+	for _, step := range []struct {
+		delay                        time.Duration
+		incomingRelay, expectedRelay protocol.NodeID
+	}{
+		{0, 3, 3},
+		{3 * pingDelay, 4, 4},
+		{pingDelay / 10, 5, 4}, // Both ends may have changed at once, and must not keep swapping.
+		{pingDelay, 5, 5},
+	} {
+		loop.now += step.delay
+		loop.links.noteFrame(receivedFrame{from: 2, relay: step.incomingRelay})
+		if relay := loop.links.getLink(2).relay; relay != step.expectedRelay {
+			t.Fatalf("relay=%d after %+v", relay, step)
+		}
+	}
+}
+
 // FuzzReceiveFrame checks that only a well-formed header passes a payload to the event loop, and that
 // the loop survives any payload.
 func FuzzReceiveFrame(f *testing.F) {
