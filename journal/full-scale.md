@@ -58,3 +58,21 @@ A stall of a shared host would fit; that is a guess.
    tunnel. Sending each node only the shards that it holds or has recently used would cut that; it is not built.
 3. **`verify` failed** with "node is overloaded" for the last shards: its own requests tripped admission control, and it did not retry. It now does; that is
    tested only against a fake backend.
+
+That run had four nodes on each of 250 4-core machines, at 55,000 writes/s: leader 0.63 cores, 968 peers and 137 MB per node.
+
+## 1,000 nodes at default timeouts
+
+`handshake-storms.md` and `state-distribution.md` have the fixes for items 1 and 2, with their profiles, rooflines and alternatives. With them the cluster formed in 1.5 s, a rack loss
+took 1.1 s, and `verify` completed. The machine budget allowed one run, on 100 machines instead of 250, at 10,000 writes/s, so the comparison with 3.9 s is not at equal load.
+
+What is left of the power cut's 1,113 ms: the nine entries spanned 350 ms, the slowest node applied the last one 475 ms later, and the slowest re-sync took 214 ms. Ten nodes
+share three cores there, and each applies the whole delta.
+
+Three things went wrong:
+
+1. From 7 to 17 s after the partition healed, at least 30 requests waited 0.6 to 1.4 s, one 4.3 s, and two timed out at 5 s. In that time a healthy node outside the rack was twice removed as a
+   replica, and resets from its machine reached a machine of the rack in the second in which the waits ended. That fits a machine-to-machine tunnel that stayed down. Relaying should have hidden it
+   after 300 ms. One bug that would prevent that is fixed (`link-relay.md`); the run was not repeated, and the frequent 650 ms is not explained.
+2. Eleven of the 100 resumed nodes were declared down once more, within a second of returning.
+3. Eleven replicas were removed and added again in the first second of load, while the nodes dialled each other.
