@@ -17,7 +17,7 @@ const (
 	maxBulkDelay = 2 * time.Second
 	// A bulk window of at most maxTickedBulkWindow writes is refilled only once per tick.
 	maxTickedBulkWindow = 192
-	// maxRefusalDelay bounds a refusal's wait for its turn.
+	// maxRefusalDelay is how long a refusal has a lower priority than new requests.
 	maxRefusalDelay = time.Second
 )
 
@@ -55,7 +55,7 @@ func (a *admissionControl) admitRequests(
 	}
 	a.mutex.Unlock()
 	if !isAdmitted {
-		a.turns.refusals.waitForTurn(min(maxRefusalDelay, timeout))
+		a.turns.waitForRefusalTurn(min(maxRefusalDelay, timeout))
 		err = service.ErrOverloaded
 	}
 	return ticket, err

@@ -64,6 +64,14 @@ func (s *turnScheduler) runRounds(ctx context.Context) {
 	}
 }
 
+// waitForRefusalTurn gives a refusal the priority of a request after timeout. It still needs a turn then,
+// since expired refusals would otherwise fill the run queue.
+func (s *turnScheduler) waitForRefusalTurn(timeout time.Duration) {
+	if hasTimedOut := s.refusals.waitForTurn(timeout); hasTimedOut {
+		s.requests.waitForTurn(0)
+	}
+}
+
 func (s *turnScheduler) startRound(roundSize int) {
 	s.requests.issueTurns(roundSize)
 	s.refusals.issueTurns(roundSize / requestsPerRefusal)
@@ -110,7 +118,7 @@ type turnQueue struct {
 }
 
 // waitForTurn takes a turn, or gives up after timeout unless that is zero.
-func (q *turnQueue) waitForTurn(timeout time.Duration) {
+func (q *turnQueue) waitForTurn(timeout time.Duration) (hasTimedOut bool) {
 	var delay time.Duration
 	select {
 	case <-q.turns:
@@ -123,6 +131,7 @@ func (q *turnQueue) waitForTurn(timeout time.Duration) {
 		select {
 		case <-q.turns:
 		case <-expiry:
+			return true
 		}
 		delay = time.Since(startTime)
 	}
@@ -133,6 +142,7 @@ func (q *turnQueue) waitForTurn(timeout time.Duration) {
 		default:
 		}
 	}
+	return false
 }
 
 // getDelay returns how long the latest turn was waited for.

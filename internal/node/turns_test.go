@@ -48,16 +48,16 @@ func TestRoundStartsLimitedRequestsInArrivalOrder(t *testing.T) {
 	})
 }
 
-func TestRefusalsBeyondRoundWaitUntilTimeout(t *testing.T) {
+func TestRefusalsBeyondRoundTakeRequestTurnAfterTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s, startTime := createTurnScheduler(t), time.Now()
 		s.startRound(maxRoundSize)
 		s.startRound(maxRoundSize) // Unused turns do not accumulate.
 		for range maxRoundSize/requestsPerRefusal + 1 {
-			s.refusals.waitForTurn(time.Second)
+			s.waitForRefusalTurn(time.Second)
 		}
-		if elapsed := time.Since(startTime); elapsed != time.Second {
-			t.Fatalf("elapsed=%s, expected one timeout of 1s", elapsed)
+		if elapsed := time.Since(startTime); elapsed != time.Second || len(s.requests.turns) != maxRoundSize-1 {
+			t.Fatalf("elapsed=%s with %d request turns left, expected 1s and %d", elapsed, len(s.requests.turns), maxRoundSize-1)
 		}
 	})
 }
