@@ -90,3 +90,53 @@ Porcupine came first. It checked a run without faults in 0.7 s, but had not fini
 still reports, and try only one of several equivalent unknown writes. It agrees with Porcupine on 20,000 random histories, 12,318 of them
 legal. Reaching its state limit counts as a violation. Each of 26 altered records fails the expected check. A record takes about 25 bytes
 per operation.
+
+## Second check
+
+Model-labelled, by a model that wrote none of the product and fixed nothing in it.
+
+### Gaps that were closed
+
+| Promise or path | Addition |
+|---|---|
+| P5 during handoffs and moves, which only [seed 191](final-checks.md) had hit | The majority stops 0 to 256 ms after a drain or an undrain, and no shard of the four permanent indices is exempt. `--drain-only` repeats only this |
+| Safety of handoffs | Kills, pauses and partitions at the same moments |
+| P5 for patterns whose indices are created and deleted | Their histories must be served, unless a creation failed around the loss of the majority |
+| P7 with a raised minimum | After `min_in_sync_copies` 3 is acknowledged, each acknowledged write must report 3 copies |
+| Paced bulk requests | They need 17 writes, and the audit sent at most 11. It now sends up to 48 |
+
+The first two runs with drains ended with "not healthy" after one round, through a bug in the audit: it waited for the notice "Node is drained" to disappear.
+That round had 56 violations of P5 on `d048d6e`, and none on `4c3be5a`. The table has every other run, except for the package's 10-second test and a
+25-second local rehearsal of the VM runs, which passed.
+
+| Commit | Runs | Operations | Violations |
+|---|---|---|---|
+| `d048d6e` | `--drain-only`, seed 1, 14 losses of the majority | 69,914 | **239 of P5**, as expected |
+| `4c3be5a` | The same, 42 losses | 206,135 | 0 |
+| `4c3be5a` | Seeds 2 and 4, about 3 minutes each | 453,283 | 0 |
+| `4c3be5a`, mutated so that a flush invalidates no cached row | Seed 1, 1 minute | 77,688 | **251**, as expected |
+| `fe02d5d` with the race detector | Seed 3, 3 minutes | 85,221 | 0, and no race |
+| `835b207` | Seeds 191 to 195, 4 or 5 minutes each | 1,822,241 | 0 |
+| `81f99a0` | Seeds 191 and 196 to 199, 4 or 5 minutes each | 1,806,830 | 0 |
+| `835b207`, `81f99a0` | Seed 191 with the audit before these additions, which change its schedule; 3 minutes | 349,958; 359,068 | 0 |
+| `835b207`, `81f99a0` | `--drain-only`, seed 191, 40 losses each | 249,942; 250,427 | 0 |
+| `835b207` | VMs, 405 s, 270,352 acknowledged writes | 708,049 | 0 |
+| `81f99a0` | VMs with one core each, 175 s, 116,772 acknowledged writes | 306,548 | 0 |
+
+The VM runs had 6 nodes and 5 controllers with TLS. Both had power losses that drop unsynced data (one node, all three members of four shards, everything), kills, pauses,
+partitions (two-way, one-way, from the controller majority), clock jumps of +3 and -1 hours, and an old and an empty disk for a node and for a controller. Old disks also
+came with a restart of everything. `syncset verify` found equal copies. `record` knows no fault times, so P5 was counted separately: from 0.5 s into each of four intervals
+without a majority, all 47,021 operations on the permanent indices were answered.
+
+The second VM run also cut two nodes off from two others, and paused each remaining node, a possible relay, for 2 s. Then 108 of 18,587 operations failed, 18 of them after waiting
+at least 0.9 s. No promise covers that, and it was not analysed.
+
+### Reading
+
+No wrong answer was found in the row cache, the reads on the event loop, the compact deltas, the controller connections, the request rounds, the throttled log replay,
+`e26905e` or `6c38869`. The row cache depends on two orderings: a flush removes its rows before its frozen buffer is released, and a reader with an older version can neither get nor add a row.
+
+The mutation showed that a snapshot which its target keeps refusing was retried 100 times a second; `835b207` adds a backoff. `syncset status` listed no problem meanwhile, because
+the shard had all its copies and only a move was stuck.
+
+Still not checked from outside: corruption, full disks, the tombstone purge, sustained overload, and operator commands other than a drain.

@@ -97,7 +97,7 @@ From reading, and outside the fault model: the node's check that the control pla
 ## Fourth review: state distribution, overload and the row cache
 
 Model-labelled, by a model that wrote none of the code. It covers `d66a3ba`, `216bf5b`, `3f33668`, `b2a2f92`, `275fbe0`, `94aa040`, `879e3d2`, and the commits
-after `3b66f4a` through `9ce29ba`. Verdicts come from reading. No fault test has a longer timeout, a higher limit or another seed.
+after `3b66f4a` through `4396021`. Verdicts come from reading. No fault test has a longer timeout, a higher limit or another seed.
 
 | Change | Verdict |
 |---|---|
@@ -112,6 +112,7 @@ after `3b66f4a` through `9ce29ba`. Verdicts come from reading. No fault test has
 | The bulk fixture and the simulator set `MinBulkBatchLength` to 1 | As strict: it keeps their small calls split. A new test covers the minimum |
 | The controllers' proxy can silence single connections | As strict: existing tests silence all, as before |
 | `TestRefusalCreditFollowsCompletions` | Deleted with its mechanism, whose replacement has `turns_test.go` |
+| `TestRefusalsBeyondRoundWaitUntilTimeout` | Renamed, and stricter: the same elapsed time, and the expired refusal must take a request's turn |
 | `TestGateInterval`, `TestParallelismPolicy` | Inputs follow changed tuning rules. The gate's test has both sides of each threshold |
 | `TestFailedSingleThreadAttemptsBackOff` | **Looser.** It counts the switches to one thread instead of the samples spent there, so it no longer bounds an attempt's length. It tests tuning, not a promise |
 | The transport, session, fuzz and benchmark fixtures; the overload scenario's event count | Adapted to new interfaces, or extended. No assertion is weaker |
