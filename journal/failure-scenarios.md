@@ -78,7 +78,7 @@ So the failures are lack of CPU time and no product bug was found. The tests are
 One `isolated-primary` run had a p99 ratio of 2.1 under a primary. It had 2.0 under a replica too, although the node held no copy by then and no wait in that window exceeded 44 ms; the cluster had 3 cores at a
 load average of 88. On an otherwise idle VM, three runs of `2fc28d0` had ratios of 0.7 to 0.9, and the p99 of every second after the first was 3.5 to 4.7 ms, against 4.2 to 5.5 ms before the fault.
 
-`replica-count` waited 305 ms once, beside other jobs. That has not recurred on an idle VM.
+`replica-count` waited 305 ms once, beside other jobs. On an idle VM, three runs of `81f99a0` waited 80 to 131 ms.
 
 ## Open
 

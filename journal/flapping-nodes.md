@@ -29,3 +29,8 @@ The first three are single runs of `473fb24`; the last is of `2fc28d0`, with `--
 
 After a false eviction, shards have two copies for 2 s instead of a few hundred milliseconds. A node that works for longer than its hold cannot be told from one that has recovered. In the
 model, eight pauses of 1 s cause one eviction if they are 1.5 s apart, three if 3 s apart, and four if 7 s apart.
+
+## One later miss
+
+At `81f99a0` the ratios were 2.2, 1.1 and 1.0. The first run had 17% steal time, and a p99 of 10.4 ms before the fault instead of 3.2. Its longest wait after 2 s was 40 ms, so there was no second stall,
+and the four other clusters that ran at that time had such waits of 30 to 54 ms. The host is the likely cause; that run was not profiled.

@@ -87,11 +87,6 @@ window can now raise the reference by only 4%.
 - The verdict expired after 10 s whatever the disk did, so in `slow-disk` the node came back at 11.8 s, still slow. It now probes the disk with four
   synchronous writes twice a second.
 
-## Flapping
-
-A node that is paused for every other second stalls its shards twice, at 0 and 2 s, for about 600 ms each, so p99 recovers after 2.6 s, not 2 s. Probation after the
-first failure would fix this period but no longer one, and would lengthen every false eviction. Not changed. [scenario-misses.md](scenario-misses.md) measures two other timeouts.
-
 ## Memory
 
 With `--memory-budget 256MiB` under bulk writes and reads, nodes peaked at 284 MiB: the Go limit equalled the budget, and left out 24 MiB of executable pages and, with cgo, the

@@ -52,7 +52,8 @@ The chosen variant waited 180, 150 and 182 ms on disk. Declaring a node down on 
 
 ## Missed: p99 of unaffected shards within 2x
 
-The quieter the machine, the lower the p99 before the fault, about 10 ms, and the more often the ratio exceeds 2.
+The quieter the machine, the lower the p99 before the fault, about 10 ms, and the more often the ratio exceeds 2. At `835b207` it did in four of six silent losses and in none of six crashes. It was 1.5 to 2.9 in the
+leader-loss and resynchronization scenarios, which have no target for it.
 
 **Profile** of `rack-silent` at `5fed191` on 18 shared cores, as additional CPU time in the 300 ms from the first entry: decoding and applying deltas 241 ms, dials and accepts 126, replies to the waiting
 clients 47, garbage collection 46, the controllers' state machines 46, frames to peers 43, the generator 29. That is about 580 ms, or 4 ms per node. In `rack-crash`: deltas 245 ms without the event loop's share, process exits 112, closing

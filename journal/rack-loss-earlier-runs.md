@@ -57,6 +57,8 @@ None lost a write or returned a stale answer. [rack-crash.md](rack-crash.md), [f
 | Median latency of the run, ms |  | 5 | 5 |
 | CPU steal time, % |  | 0 | 0 |
 
+![Timeline of resync-ahead](../docs/images/scenario-resync-ahead.svg)
+
 ## Maintenance
 
 | Figure | Target | `add-nodes` | `remove-node` | `replica-count` | `rolling-restart` |
@@ -68,6 +70,8 @@ None lost a write or returned a stale answer. [rack-crash.md](rack-crash.md), [f
 | Duration, ms |  | 3104, 3598, 2967 | 605, 705, 644 | 1527, 1730, 1552 | 74958, 76848, 63550 |
 | Median latency of the run, ms |  | 11, 26, 8 | 8, 22, 10 | 7, 6, 7 | 9, 10, 3 |
 | Load average at the start |  | 170, 182, 158 | 181, 225, 179 | 157, 74, 74 | 108, 112, 45 |
+
+![Timeline of rolling-restart](../docs/images/scenario-rolling-restart.svg)
 
 ## Gray failures
 

@@ -5,67 +5,13 @@ The scenarios were repeated on commit `473fb24`, one at a time, with no other jo
 write or returned a stale answer. The replaced figures are in [scenario-earlier-runs.md](scenario-earlier-runs.md). Each alternative is a single run, and no default was
 changed. Profiles are from `/_syncset/debug/pprof/profile`, merged over four to six nodes and taken during a published run. Shares are cumulative.
 
+Rack losses and flapping are in [rack-crash.md](rack-crash.md) and [flapping-nodes.md](flapping-nodes.md).
+
 ## Wrong guess: other jobs caused the misses
 
 The first seven runs at 150 nodes were slower than those beside builds and tests. `vmstat` showed 14 to 16% steal time during the fifth, the first on tmpfs;
 it was recorded from the seventh on. When it fell from 20% to 0, the median latency on tmpfs fell from 67 ms to about 5 ms with the same binary. The four slow runs on
 disk came before the recording, so steal time is their likely but unproved cause. The load average is no measure of other jobs either: the scenario alone raised it to 200.
-
-## Rack crash: longest wait of 300 ms, and p99 of unaffected shards
-
-**Profile** (third crash on tmpfs, 3 s around the fault, 1.5 s of samples): system calls 38%, the Go scheduler 29%, frames to peers 18%, HTTP handlers 9%,
-processing the event loop's inputs 8%. The last includes the replication protocol, so the cost is wake-ups and not the failover's logic. `vmstat` showed 165 to 257 runnable threads.
-
-**Roofline.** In the fourth crash on tmpfs the leader declared the last node down at 156 ms, proposed the last promotion 28 ms later, and the longest wait was 9 ms more. If it saw
-all sessions close at once, the wait would be the 20 ms of the reconnect timeout plus these 37 ms, or 57 ms. The other 136 ms pass until 15 killed processes have
-closed their sockets and the leader has noticed. The servers need 18 of 32 cores without a fault (1 ms per request), so steal time leaves little for a failover's burst.
-On disk, the 115 ms from the last entry to the longest wait (third run) are about two of that run's p99 latencies: a Raft commit and a retried write on a disk with 155 writers.
-
-**Alternatives**, by `--max-batch-interval`:
-
-| Figure | tmpfs, 3 ms (default) | tmpfs, 0 | tmpfs, 10 ms | Disk, 3 ms | Disk, 0 | Disk, 10 ms |
-|---|---|---|---|---|---|---|
-| Longest wait, ms | 193 | 171 | 177 | 322 | 249 | 279 |
-| Last entry after, ms | 184 | 155 | 168 | 207 | 156 | 215 |
-| Unaffected p99 before, ms | 15.0 | 12.3 | 22.7 | 48.9 | 42.8 | 36.6 |
-| Unaffected p99, ratio | 1.3 | 1.6 | 1.0 | 1.2 | 1.0 | 1.1 |
-| Median latency of the run, ms | 5 | 4 | 6 | 19 | 17 | 17 |
-| CPU steal time, % | 1 | 1 | 1 | 2 | 1 | 1 |
-
-On tmpfs all three meet both targets, and the waits differ by less than those of repeated runs. On disk both alternatives met 300 ms and the default did not,
-but they lie on opposite sides of the default, so that is probably variation between runs.
-The fourth crash on tmpfs, the third of each kind on disk and all later runs were added after the steal time had fallen; none replaces an earlier one. A browser
-loaded the status page during the third and fifth crash on tmpfs.
-
-The p99 ratio of unaffected shards was 4.0 and 3.8 in `leader-crash` and `leader-partition`, and 1.7 and 2.2 in `resync-behind` and `resync-ahead`, which have no target for it.
-
-## Replica count
-
-The earlier miss (305 ms) did not recur in three runs without steal time, so no alternative was measured.
-
-## Flapping node: p99 recovers within 2 s
-
-**Profile** (4 s around the first pauses, healthy nodes, 0.27 cores each): frames to peers 19%, log writer 20%, Go scheduler 20%, HTTP handlers 6%. The machine was 87 to 90%
-idle. The delay is a timeout and not CPU time.
-
-**Roofline.** The node is readmitted at 1.04 s and paused again at 2 s, so its shards stall until 2 s plus the failure timeout. The p99 of the remaining 6 s is unaffected
-only if that stall is under 1% of them, or 60 ms, which is less than the heartbeat interval of 100 ms. No timeout can meet the target. Only refusing the first readmission can,
-at the price described in [overload.md](overload.md#flapping).
-
-**Alternatives**, by `--failure-timeout` of nodes and controllers:
-
-| Figure | 600 ms (default) | 300 ms | 1,500 ms |
-|---|---|---|---|
-| First removal, ms | 568 | 240 | - |
-| First promotion, ms | 589 | 272 | - |
-| Longest wait, ms | 586 | 270 | 1017 |
-| Longest wait after 2 s, ms | 529 | 246 | 1011 |
-| p99 ratio, under a primary | 175 | 41 | 358 |
-| p99 ratio, under a replica | 171 | 58 | 347 |
-| Copies left on the node | 0 | 0 | 30 |
-
-300 ms halves both stalls, but is below the waits that 150 healthy nodes showed under steal time. 1,500 ms never evicts the node, so every pause stalls its shards. The ratios
-exceed the earlier 12 to 33 because the p99 before the fault is now 2.7 ms and the window is shorter.
 
 ## Backlog: live p99 within 2x
 
