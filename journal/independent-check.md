@@ -118,6 +118,7 @@ That round had 56 violations of P5 on `d048d6e`, and none on `4c3be5a`. The tabl
 | `fe02d5d` with the race detector | Seed 3, 3 minutes | 85,221 | 0, and no race |
 | `835b207` | Seeds 191 to 195, 4 or 5 minutes each | 1,822,241 | 0 |
 | `81f99a0` | Seeds 191 and 196 to 199, 4 or 5 minutes each | 1,806,830 | 0 |
+| `4396021` | Seeds 191, 200 and 201, 3 minutes each | 1,048,306 | 0 |
 | `835b207`, `81f99a0` | Seed 191 with the audit before these additions, which change its schedule; 3 minutes | 349,958; 359,068 | 0 |
 | `835b207`, `81f99a0` | `--drain-only`, seed 191, 40 losses each | 249,942; 250,427 | 0 |
 | `835b207` | VMs, 405 s, 270,352 acknowledged writes | 708,049 | 0 |
