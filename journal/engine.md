@@ -56,7 +56,7 @@ load of 90 they were 23 and 45 ms. How much of that is the machine is not known.
 | 500 KB documents, 6,000 writes | 3,400 | 990 | 9,100 | 12 ms |
 
 An idle engine with 60 copies holds 363 KiB of heap and has no timer. In a three-node `syncset bench` of about 40 s, the engine took 40% of a node's CPU under
-`--workload bulk` and 16% under `histories`. The second figure is why there is no result cache.
+`--workload bulk` and 16% under `histories`. The second figure was why there was no result cache; [row-cache.md](row-cache.md) adds one.
 
 ## Each setting by itself
 
@@ -124,4 +124,4 @@ level 0 deepens. The effect of that on the log's fsync p99 was not measured.
 - A running snapshot, export or checksum pins the whole database's files, so a drop frees its space only after they end.
 - Purged tombstones are deleted at once, but their space returns with later compactions.
 - If both catalog files are corrupted, the node refuses to start until its data directory is emptied.
-- Nothing here was measured with a page cache smaller than the data.
+- Nothing here was measured with a page cache smaller than the data. [sustained-load.md](sustained-load.md) was, and changes the level and block sizes.

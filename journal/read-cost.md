@@ -1,6 +1,6 @@
 # The cost of reads, and the missed targets
 
-At `baseline`, writes met their targets and reads did not. The final comparison is in [docs/efficiency.md](../docs/efficiency.md).
+At `baseline`, writes met their targets and reads did not. [row-cache.md](row-cache.md) continues this entry, and explains two of its open observations.
 Unless stated, figures are operations per server CPU-second in three runs of 3 s: 3 nodes, 512 connections, 20,000 parcels, the cluster and its
 generator on 8 cores, four such clusters at once on a 32-core virtual machine. One binary varies by about 10% between runs. A variant is a patch applied at build time.
 
