@@ -78,3 +78,7 @@ Rounds also need no timer when CPU time is free. Their weakness shows only when 
 
 A run of commit `113cdae` on 2 shared cores, before the published ones, measured a capacity of 31,069 per second and then served only 21,260. It stayed overloaded for
 the ten minutes, and its clients abandoned 889,777 requests after 60 s. It evicted nothing and lost nothing. No ten-minute run had dedicated cores.
+
+The third published run did the same, at 0.49 of its capacity. In all four runs the cluster got its full two cores, so other jobs took no CPU time from it, though they shared
+its caches. It answered 5,000 to 7,000 retried requests per second with 429, which at 42 us is 10 to 15% of that time. The rest of the gap was not analysed. Compactions and
+the generator's rotation over 3,000 connections instead of 1,024 are suspected, and `d048d6e` was not run at this size for comparison.
