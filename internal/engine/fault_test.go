@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -394,4 +395,36 @@ func TestUnreadableTableDamagesOnlyItsCopy(t *testing.T) {
 	_, err := e.Read(1, exportAll)
 	requireErrorIs(t, err, ErrDamagedCopy)
 	requireNoError(t, e.getFailure())
+}
+
+func TestOpenDoesNotWaitForCompactions(t *testing.T) {
+	disk, m, random := newTestDisk(), newModel(nil), rand.New(rand.NewPCG(10, 0))
+	var allowsCompactions, wasBlocked atomic.Bool
+	isCompactionOutput := func(operation errorfs.Op) bool {
+		return operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".sst") && disk.PathDir(operation.Path) == testDirectory
+	}
+	e := openTestEngine(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isCompactionOutput(operation) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})), 0)
+	e.CreateCopy(testShard, 1)
+	const flushCount = 10
+	for range flushCount {
+		e.Apply(1, m.appendWrite(protocol.NewKey("", "id"), generateSource(random, 100)))
+		e.flushThrough(t, 1, m.getSeqNo())
+	}
+	requireNoError(t, e.Close())
+
+	e = openTestEngine(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		for deadline := time.Now().Add(10 * time.Second); isCompactionOutput(operation) && !allowsCompactions.Load() && !wasBlocked.Load(); time.Sleep(time.Millisecond) {
+			wasBlocked.CompareAndSwap(false, time.Now().After(deadline))
+		}
+		return nil
+	})), 0)
+	allowsCompactions.Store(true)
+	requireEqual(t, "Open waited for a compaction", wasBlocked.Load(), false)
+	waitUntil(t, "a compaction reduces the number of tables", func() bool { return len(listTablePaths(t, disk)) < flushCount })
+	m.checkContents(t, e, 1)
 }

@@ -107,7 +107,8 @@ func (s *Store) openDatabase() error {
 }
 
 func (s *Store) openPebble() (err error) {
-	s.compactions = &compactionScheduler{}
+	// pebble.Open would wait for the compactions that it starts.
+	s.compactions = &compactionScheduler{isSuspended: true}
 	options := s.newPebbleOptions()
 	if s.database, err = pebble.Open(s.options.Directory, options); err != nil {
 		return err

@@ -81,12 +81,14 @@ func (c *compactionScheduler) suspendCompactions() bool {
 		return false
 	}
 	c.isSuspended = true
-	time.AfterFunc(compactionRetryInterval, func() {
-		c.mutex.Lock()
-		c.isSuspended = false
-		c.grantSlots()
-	})
+	time.AfterFunc(compactionRetryInterval, c.resumeCompactions)
 	return true
+}
+
+func (c *compactionScheduler) resumeCompactions() {
+	c.mutex.Lock()
+	c.isSuspended = false
+	c.grantSlots()
 }
 
 func (c *compactionScheduler) Done() {

@@ -134,6 +134,7 @@ func Open(ctx context.Context, options Options) (*Store, map[protocol.CopyID]Cop
 		states[copyID] = c.state
 	}
 	s.fileSystem.finishOpen()
+	s.compactions.resumeCompactions()
 	s.background.Go(s.runMaintenance)
 	s.signalMaintenance()
 	return s, states, nil
