@@ -67,6 +67,17 @@ In one run, 24 flushes and 4 GiB wrote 15% less than the chosen row, and histori
 
 Wrong guess: that deleting tables stalls the log on a disk mounted with `discard`. Deleting 1 GiB at once delayed an fsync by at most 9 ms (one run), so deletions are not paced.
 
+## Restart
+
+The comparison's restart took 27.8 s. `pebble.Open` starts the compactions that are due and then waits for them, and ours are paced. Earlier runs had none due.
+The scheduler now starts suspended, and `TestOpenDoesNotWaitForCompactions` fails without that.
+
+We filled another cluster to 104 million documents per node, killed it at the end of the load, and evicted its files from the page cache before each start. Until green
+and counted, the fixed binary took 3.0, 2.2 and 2.0 s, and then the old one 31.1 s (one run, which finishes those compactions).
+
+That fill, on 12 cores and without a cgroup, wrote its last 93 million documents at 217,994/s and 23,937 per CPU-second, with a longest wait of 584 ms.
+The bulk phases of OpenSearch's fill averaged 6,136 per CPU-second.
+
 ## The comparison's misses
 
 **Profile** of a node at 95 million documents, over one cycle of bulk and single writes (1.7 cores): HTTP 31%, event loop 16%, lookups in tables 16%, compaction 14%,
