@@ -82,3 +82,16 @@ the ten minutes, and its clients abandoned 889,777 requests after 60 s. It evict
 The third published run did the same, at 0.49 of its capacity. In all four runs the cluster got its full two cores, so other jobs took no CPU time from it, though they shared
 its caches. It answered 5,000 to 7,000 retried requests per second with 429, which at 42 us is 10 to 15% of that time. The rest of the gap was not analysed. Compactions and
 the generator's rotation over 3,000 connections instead of 1,024 are suspected, and `d048d6e` was not run at this size for comparison.
+
+## Did the rounds cause the overload at 80% of capacity?
+
+One ten-minute run on shared cores never recovered. `sustained-load --duration 60s`, on two unshared cores and tmpfs, alternating:
+
+| | `d048d6e`, without rounds | `0bdcf8d` |
+|---|---|---|
+| Capacity per second | 31,104, 38,958, 37,608 | 37,436, 32,545, 33,469 |
+| Goodput / capacity | 0.76, 0.77, 0.77 | 0.76, 0.79, 0.75 |
+| p99, s | 2.1, 2.7, 1.8 | 3.3, 1.6, 4.2 |
+| Longest wait, s | 7.9, 13.2, 12.8 | 7.4, 4.5, 9.1 |
+
+Both fall behind, and neither evicts: 80% of the capacity of an empty index is more than these cores sustain. One minute shows no loss of goodput; ten minutes were not compared.

@@ -1,5 +1,15 @@
 # Checks on the finished code
 
+After `835b207`, the server changed three times, outside `internal/core`: relaying (`81f99a0`), the turn of an expired refusal (`4396021`), and compactions at startup (`a1b3422`).
+
+| Check | Commit | Result |
+|---|---|---|
+| Simulator, seeds 0 to 999,999 | `85b9e45` | Pass |
+| `syncset chaos`, seeds 201 to 212, 5 minutes each, 2,104 faults | `81f99a0` | Pass |
+| Independent check, on one machine and on VMs with power loss | `835b207` to `4396021` | No violation (`independent-check.md`) |
+
+## The first version
+
 All ran on separate 4-core VMs. `473fb24` differs from `61fa159` only by a retry in `verify`; later commits change only documents and the chaos checker.
 
 | Check | Commit | Result |
@@ -17,7 +27,7 @@ effect solved one of the three. One of the others had only five unknown outcomes
 subsets. Equal reads are interchangeable, so they are now linearized in a fixed order. The recorded histories were checked again, not rerun: all 20 are linearizable,
 in about 5 s each. The restricted search agrees with the unrestricted one on 20,000 random histories, and a model-labelled review by another reader found it as strict.
 
-## P5 during rebalancing: open
+## P5 during rebalancing
 
 With seed 191, all controllers were paused while the cluster was green but was still moving copies to a node that had been wiped. 35 requests, to shard 4 of two indices in the
 samples, then got 503 ("not applied") during the pause. No answer was wrong.
@@ -25,4 +35,4 @@ samples, then got 503 ("not applied") during the pause. No answer was wrong.
 The controllers' log shows handoffs and moves up to the pause, which fits a shard that was sealed for a planned handoff whose promotion had not committed; the seal itself is
 not logged, so this is an inference. A sealed copy cannot know whether the promotion committed, so it cannot safely resume without the control plane. `docs/guarantees.md` states this
 cost. The independent checker does not exempt it and was not changed, so it can report it again. Narrowing the window would take a handoff that commits first and lets the
-old primary seal itself when it sees that; it is not built.
+old primary seal itself when it sees that; it was not built then. `planned-handoff.md` has the fix.

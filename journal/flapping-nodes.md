@@ -34,3 +34,16 @@ model, eight pauses of 1 s cause one eviction if they are 1.5 s apart, three if 
 
 At `81f99a0` the ratios were 2.2, 1.1 and 1.0. The first run had 17% steal time, and a p99 of 10.4 ms before the fault instead of 3.2. Its longest wait after 2 s was 40 ms, so there was no second stall,
 and the four other clusters that ran at that time had such waits of 30 to 54 ms. The host is the likely cause; that run was not profiled.
+
+A further series at `cb9c9ea` looked for that cause: three rounds, each with four clusters on six cores, alternating with `d048d6e` (ratios of 107 to 329).
+
+| Configuration | p99 before, ms | p99 ratio under a primary |
+|---|---|---|
+| Default | 3.5, 3.3, 5.6 | 0.8, 0.8, 1.2 |
+| Default, profiled | 2.9, 3.5, 5.3 | 1.1, 0.8, 1.5 |
+| `--max-batch-interval=0` | 3.2, 3.2, 3.1 | 0.9, 0.8, 2.4 |
+| Data on tmpfs | 2.2, 1.7, 2.1 | 0.7, 0.9, 2.3 |
+
+**Profile** after the eviction: the cores are 58 to 68% idle, and a node uses 0.13 to 0.17 cores (event loop 28 to 42%, log writer and scheduler about 20% each).
+**Roofline:** the evicted node is off every path, and its shards wait for two fsyncs instead of three, so the ratio should be at most 1.
+Neither alternative helps. In the third round all four clusters slowed together, and the host counted 17% more CPU time for the same work. A ratio over a 3 ms baseline mostly measures the host.
