@@ -19,13 +19,18 @@ const (
 	highUtilization = 0.85
 	lowUtilization  = 0.6
 	shrinkDelay     = 500 * time.Millisecond
-	// A single thread serves larger batches the busier it is, so it gets a second one only if the mean
-	// request latency also exceeds maxSingleThreadLatency for highLatencyDelay, which is two samples.
-	highLatencyDelay       = 45 * time.Millisecond
-	maxSingleThreadLatency = 10 * time.Millisecond
-	// About half of the CPU time of several threads is the scheduler's, so one thread is tried below
-	// maxSingleThreadUsage. After each attempt that fails within shrinkDelay, the delay doubles.
-	maxSingleThreadUsage  = 3
+	// Threads serve larger batches of reads the busier they are. So a node that only reads adds one
+	// only above saturatedUtilization, averaged over about usageSmoothing samples, or once the mean
+	// request latency has exceeded maxBatchingLatency for highLatencyDelay, which is two samples.
+	saturatedUtilization = 0.96
+	usageSmoothing       = 8
+	maxBatchingLatency   = 10 * time.Millisecond
+	highLatencyDelay     = 45 * time.Millisecond
+	// Much of the CPU time of partly idle threads is the scheduler's, so such a node tries one thread
+	// fewer while minIdleCoreCount cores are unused. The delay doubles after each attempt that fails
+	// within attemptDuration.
+	minIdleCoreCount      = 0.3
+	attemptDuration       = time.Second
 	maxFailedAttemptCount = 7
 
 	busySampleInterval = 25 * time.Millisecond
@@ -60,47 +65,60 @@ type loadSample struct {
 // parallelismPolicy chooses GOMAXPROCS.
 type parallelismPolicy struct {
 	current, maximum int
+	averageUsage     float64
 	// neededTime is when all current threads were last needed.
 	neededTime, diskTime, lowLatencyTime time.Time
-	// parallelTime is when a single thread was last ruled out, and attemptTime when one was last tried.
-	parallelTime, attemptTime time.Time
-	failedAttemptCount        int
+	// busyTime is when an attempt with one thread fewer was last ruled out. attemptTime is the start of
+	// the running attempt, or zero.
+	busyTime, attemptTime time.Time
+	failedAttemptCount    int
 }
 
 func (p *parallelismPolicy) applySample(sample loadSample) {
-	if sample.hasLowLatency {
-		p.lowLatencyTime = sample.time
-	}
-	sample.hasLowLatency = sample.time.Sub(p.lowLatencyTime) < highLatencyDelay
-	if sample.hasSyncedLog || sample.hasReadDisk && !sample.hasLowLatency {
-		p.diskTime = sample.time
-	}
-	minimum, usesDisk := 1, sample.time.Sub(p.diskTime) < diskIdleDelay
-	if usesDisk {
-		minimum = diskParallelism
-	}
-	// The scheduler preempts only after 10 ms, and polls the network only as often while no thread is idle.
-	if minimum += sample.backgroundCount; minimum >= p.current {
+	minimum, prefersBatching := p.classifySample(sample)
+	if minimum >= p.current {
 		p.neededTime = sample.time
 	}
-	allowsSingleThread := !usesDisk && sample.hasLowLatency
-	if !allowsSingleThread || sample.coreUsage > maxSingleThreadUsage {
-		p.parallelTime = sample.time
+	threadCount := float64(p.current)
+	p.averageUsage += (sample.coreUsage - p.averageUsage) / usageSmoothing
+	if !prefersBatching || p.averageUsage > threadCount-minIdleCoreCount {
+		p.busyTime = sample.time
+	}
+	if !p.attemptTime.IsZero() && sample.time.Sub(p.attemptTime) >= attemptDuration {
+		p.attemptTime, p.failedAttemptCount = time.Time{}, 0
 	}
 	switch {
-	case p.current > minimum && sample.time.Sub(p.parallelTime) >= shrinkDelay<<p.failedAttemptCount:
-		p.current, p.attemptTime = minimum, sample.time
-		p.failedAttemptCount = min(p.failedAttemptCount+1, maxFailedAttemptCount)
-	case sample.coreUsage > highUtilization*float64(p.current) && (p.current > minimum || !allowsSingleThread):
-		p.current, p.neededTime = p.current+max(1, p.current/2), sample.time
-	case p.current == minimum && sample.time.Sub(p.attemptTime) >= shrinkDelay:
-		p.failedAttemptCount = 0
-	case sample.coreUsage > lowUtilization*float64(p.current-1):
+	case sample.coreUsage > highUtilization*threadCount && (!prefersBatching || p.averageUsage > saturatedUtilization*threadCount):
+		p.current, p.neededTime, p.busyTime = p.current+max(1, p.current/2), sample.time, sample.time
+		if !p.attemptTime.IsZero() {
+			p.attemptTime, p.failedAttemptCount = time.Time{}, min(p.failedAttemptCount+1, maxFailedAttemptCount)
+		}
+	case p.current > minimum && sample.time.Sub(p.busyTime) >= shrinkDelay<<p.failedAttemptCount:
+		p.current, p.attemptTime, p.busyTime = p.current-1, sample.time, sample.time
+		p.averageUsage = min(p.averageUsage, highUtilization*float64(p.current))
+	case sample.coreUsage > lowUtilization*(threadCount-1):
 		p.neededTime = sample.time
 	case sample.time.Sub(p.neededTime) >= shrinkDelay:
 		p.current, p.neededTime = p.current-1, sample.time
 	}
 	p.current = min(max(p.current, minimum), p.maximum)
+}
+
+// classifySample returns the lowest allowed parallelism, and whether the node only reads, with low latency.
+func (p *parallelismPolicy) classifySample(sample loadSample) (minimum int, prefersBatching bool) {
+	if sample.hasLowLatency {
+		p.lowLatencyTime = sample.time
+	}
+	hasLowLatency := sample.time.Sub(p.lowLatencyTime) < highLatencyDelay
+	if sample.hasSyncedLog || sample.hasReadDisk && !hasLowLatency {
+		p.diskTime = sample.time
+	}
+	// Background work gets its own threads. The scheduler preempts only after 10 ms, and polls the network
+	// only as often while no thread is idle.
+	if sample.time.Sub(p.diskTime) < diskIdleDelay {
+		return diskParallelism + sample.backgroundCount, false
+	}
+	return 1 + sample.backgroundCount, hasLowLatency
 }
 
 // adaptParallelism keeps GOMAXPROCS just above the cores in use. With spare threads, the Go scheduler
@@ -121,7 +139,7 @@ func (n *Node) adaptParallelism() {
 			time: sampleTime, coreUsage: (cpuSeconds - previousSeconds) / sampleTime.Sub(previousTime).Seconds(),
 			hasSyncedLog: load.hasSyncedLog.Swap(false), hasReadDisk: load.hasReadDisk.Swap(false),
 			backgroundCount: n.engine.GetBackgroundCount(),
-			hasLowLatency:   load.latencySum.Swap(0) < load.requestCount.Swap(0)*int64(maxSingleThreadLatency),
+			hasLowLatency:   load.latencySum.Swap(0) < load.requestCount.Swap(0)*int64(maxBatchingLatency),
 		}
 		if interval = busySampleInterval; sample.coreUsage < idleCoreUsage {
 			interval = idleSampleInterval
