@@ -56,3 +56,14 @@ it could report a low term as a witness for the next old disk. Now the recovery 
 
 Not modelled: membership changes during a recovery. The machine takes its witnesses from the configuration in the newest reported log, and only
 integration tests cover that.
+
+## Detecting lost entries
+
+Outside the fault model, a node's only defence is to stop. The check compared the version of the node's last session with the leader's, and had two gaps:
+
+| Gap | Effect | Fix |
+|---|---|---|
+| A state fetched from a peer bypassed the session | The node discarded the leader's lower versions, yet took them as applied. A barrier could confirm a read on a deposed primary, and a deletion could count as fenced | Peer states pass through the client, which drops a session's messages until that has reached the same state |
+| A leader that had passed the node's version again accepted it | Deltas were applied to a different base. Their checksum covers only the shards that they change | Each command has a random id, which the state keeps |
+
+The Raft term cannot serve as that id, because an old disk reuses terms. A hash chain would differ between controllers that replay an earlier release's log from different snapshots.

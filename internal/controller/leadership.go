@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -144,6 +145,7 @@ func (l *leadership) runProposals() {
 		case <-l.ctx.Done():
 			return
 		case next := <-l.proposals:
+			next.command.Id = rand.Uint64() | 1
 			future := l.member.raft.Apply(wire.EncodeMessage(next.command), 0)
 			go func() {
 				var results []*protocol.ChangeResult

@@ -125,23 +125,6 @@ func TestOverrideLetsRestartedMajorityProceed(t *testing.T) {
 	node.requireSetting("key", "value")
 }
 
-func TestNodeRefusesControlPlaneThatLostChanges(t *testing.T) {
-	g := startGroup(t, 1)
-	node := g.startRegisteredNode()
-	g.stopControllers(0)
-	restoreDisk := g.saveDisk(0)
-	g.startControllers(0)
-	for i := range 10 {
-		node.putSetting("key", fmt.Sprint(i))
-	}
-	g.stopControllers(0)
-	restoreDisk()
-	g.startControllers(0)
-	if failure := node.waitForFailure(); !strings.Contains(failure, "lost committed changes") {
-		t.Fatalf("failure is %q", failure)
-	}
-}
-
 func requireStartError(t *testing.T, options Options, expected string) {
 	t.Helper()
 	started, err := Start(options)

@@ -65,17 +65,17 @@ func (n *nodeConnection) serveSession(l *leadership, hello *wire.Hello) {
 func (s *session) admitNode(hello *wire.Hello) (*wire.Welcome, error) {
 	l := s.leadership
 	state := l.controller.stateMachine.getState()
-	record := state.Nodes[hello.Node.GetId()]
+	record, newestVersion := state.Nodes[hello.Node.GetId()], max(hello.NewestVersion, hello.StateVersion)
 	switch {
 	case hello.ClusterId != "" && hello.ClusterId != state.ClusterID:
 		return &wire.Welcome{Refusal: fmt.Sprintf("the node belongs to cluster %s, but the controllers to cluster %s", hello.ClusterId, state.ClusterID)}, nil
-	case hello.StateVersion > state.Version || (record != nil && hello.Incarnation > record.Incarnation):
+	case newestVersion > state.Version, record != nil && hello.Incarnation > record.Incarnation,
+		wire.HaveDiverged(hello.NewestCommandId, l.controller.stateMachine.findCommandID(newestVersion)):
 		// Unless this leader is deposed, an override or a restored backup has lost entries.
 		if !l.quorum.confirmQuorum(s.ctx) {
 			return nil, errOutcomeUnknown
 		}
-		return &wire.Welcome{Refusal: fmt.Sprintf("the control plane has lost committed changes: its state version is %d, and the node has seen %d; "+
-			"restart the node to accept that", state.Version, hello.StateVersion)}, nil
+		return &wire.Welcome{Refusal: wire.DescribeLostChanges(state.Version, newestVersion)}, nil
 	case record != nil && !record.IsReplaced && record.RegistrationId == hello.Node.RegistrationId:
 		return &wire.Welcome{Incarnation: record.Incarnation}, nil
 	case hello.Incarnation != 0:

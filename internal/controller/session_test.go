@@ -88,6 +88,20 @@ func TestNodeReplacesStalledConnectionToSameLeader(t *testing.T) {
 	waitUntil(t, "the node is alive again", func() bool { return node.getObservation().state.IsNodeAlive(node.id) })
 }
 
+func TestNodeResumesFromPeerState(t *testing.T) {
+	g := startGroup(t, 1)
+	node := g.startRegisteredNode()
+	g.proxies[0].silentNodeConnectionCount.Store(1)
+	peer := g.startRegisteredNode()
+	peer.putSetting("first", "value")
+	node.InstallPeerState(peer.getObservation().state)
+	node.putSetting("second", "value")
+	if observed := node.getObservation(); len(observed.state.Settings) != 2 || observed.fullStateCount != 2 {
+		t.Fatalf("settings=%v fullStateCount=%d, expected both settings, and full states from the registration and the peer",
+			observed.state.Settings, observed.fullStateCount)
+	}
+}
+
 func TestNodeFindsLeaderThroughOneFollower(t *testing.T) {
 	g := startGroup(t, 3)
 	options := g.buildNodeOptions()

@@ -27,8 +27,10 @@ const (
 // encodedDelta is a StateDelta as LeaderFrames. All sessions share it.
 type encodedDelta struct {
 	version uint64
-	frames  [][]byte
-	size    int
+	// baseCommandID is the CommandID of the state at version - 1. A snapshot has none.
+	baseCommandID uint64
+	frames        [][]byte
+	size          int
 }
 
 func encodeDelta(base *cluster.State, delta *protocol.StateDelta) *encodedDelta {
@@ -117,6 +119,17 @@ func (s *stateMachine) listRetainedDeltas(version uint64) (deltas []*encodedDelt
 	return slices.Clone(s.history[uint64(len(s.history))-missingCount:]), true
 }
 
+// findCommandID returns the CommandID of the state at version, or zero if the history lacks that version.
+func (s *stateMachine) findCommandID(version uint64) uint64 {
+	if state := s.getState(); version == state.Version {
+		return state.CommandID
+	}
+	if deltas, _ := s.listRetainedDeltas(version); len(deltas) > 0 {
+		return deltas[0].baseCommandID
+	}
+	return 0
+}
+
 // Apply returns the entry's []*protocol.ChangeResult.
 func (s *stateMachine) Apply(entry *raft.Log) any {
 	command := &protocol.Command{}
@@ -130,6 +143,7 @@ func (s *stateMachine) Apply(entry *raft.Log) any {
 		return results
 	}
 	encoded := encodeDelta(previous, delta)
+	encoded.baseCommandID = previous.CommandID
 
 	s.mutex.Lock()
 	s.state = state

@@ -204,8 +204,7 @@ func (n *Node) startServices() {
 	})
 }
 
-// handleState returns once the state is published, so that an admin response implies it. A zero
-// incarnation keeps the current one.
+// handleState returns once the state is published, so that an admin response implies it.
 func (n *Node) handleState(state *cluster.State, incarnation uint64, changed []protocol.ShardID, isFull bool) {
 	if err := n.directory.bindToCluster(state.ClusterID); err != nil {
 		n.ReportFailure(err)
@@ -213,11 +212,6 @@ func (n *Node) handleState(state *cluster.State, incarnation uint64, changed []p
 	}
 	n.endpoint.SetClusterID(state.ClusterID)
 	queryLoop(n.loop, func() bool {
-		current := n.published.Load()
-		if current.state != nil && state.Version < current.state.Version {
-			return false // The session and another node have both sent states.
-		}
-		incarnation = cmp.Or(incarnation, current.incarnation)
 		close(n.published.Swap(&publishedState{state, incarnation, make(chan struct{})}).changed)
 		n.loop.host.ApplyState(state, incarnation, changed, isFull)
 		n.loop.forwarder.ApplyState(state, incarnation)

@@ -92,6 +92,5 @@ func (e *stateExchanger) SendStateMessage(to protocol.NodeID, message stateexcha
 }
 
 func (e *stateExchanger) InstallPeerState(state *cluster.State) {
-	e.node.options.Logger.Info("fetched the cluster state from another node", "state_version", state.Version)
-	e.node.handleState(state, 0, nil, true)
+	e.node.control.InstallPeerState(state)
 }

@@ -62,6 +62,7 @@ type Client struct {
 	management *wire.Caller
 	stopped    chan struct{}
 	events     chan event
+	peerStates chan *cluster.State
 	// active is the session that the leader has welcomed, or nil.
 	active    atomic.Pointer[session]
 	isSilent  atomic.Bool
@@ -84,9 +85,11 @@ type Client struct {
 	lastFrameTime  time.Time
 	registrationID uint64
 	incarnation    uint64
-	state          *cluster.State
-	needsFullState bool
-	refusedSince   time.Time
+	// sessionState is the base of the session's next delta. newestState is the last that OnState got, and is
+	// ahead of it after InstallPeerState. Both are nil before the first state.
+	sessionState, newestState *cluster.State
+	needsFullState            bool
+	refusedSince              time.Time
 }
 
 // Start registers the node once, and again if it sees a higher incarnation for it.
@@ -97,6 +100,7 @@ func Start(options Options) *Client {
 		management:    wire.NewCaller(options.Endpoint, transport.ServiceControllerPeer),
 		stopped:       make(chan struct{}),
 		events:        make(chan event),
+		peerStates:    make(chan *cluster.State),
 		dialers:       map[string]*dialer{},
 		searchTimer:   time.NewTimer(0),
 		adminRequests: map[uint64]*pendingRequest{},
@@ -163,6 +167,8 @@ func (c *Client) runSessions() error {
 		case <-c.searchTimer.C:
 			c.isSilent.Store(true)
 			c.searchForLeader()
+		case state := <-c.peerStates:
+			c.handlePeerState(state)
 		case received := <-c.events:
 			if err := c.handleEvent(received); err != nil {
 				return err
@@ -193,8 +199,11 @@ func (c *Client) handleEvent(received event) error {
 func (c *Client) switchSession(connection *connection, greeting *wire.LeaderGreeting) {
 	hello := &wire.Hello{Node: proto.CloneOf(c.options.Node), ClusterId: c.options.ClusterID, Incarnation: c.incarnation}
 	hello.Node.RegistrationId = c.registrationID
+	if c.sessionState = c.newestState; c.newestState != nil {
+		hello.NewestVersion, hello.NewestCommandId = c.newestState.Version, c.newestState.CommandID
+	}
 	if !c.needsFullState {
-		hello.StateVersion = c.state.Version
+		hello.StateVersion = hello.NewestVersion
 	}
 	c.closePreviousSession()
 	if c.current != nil {
@@ -258,12 +267,15 @@ func (c *Client) handleFrame(frame *wire.LeaderFrame) error {
 		return c.handleWelcome(frame.Welcome)
 	case frame.DeltaChunk != nil:
 		return c.handleDeltaChunk(frame.DeltaChunk)
+	case frame.ControllerAddresses != nil:
+		c.setAddresses(frame.ControllerAddresses)
+	case c.sessionState != c.newestState:
+		// The versions in a message or reply are comparable with a peer's state only once the session has
+		// reached that state. The senders repeat what is dropped.
 	case frame.Message != nil:
 		c.options.OnMessage(frame.Message)
 	case frame.AdminReply != nil:
 		c.completeAdminRequest(frame.AdminReply)
-	case frame.ControllerAddresses != nil:
-		c.setAddresses(frame.ControllerAddresses)
 	}
 	return nil
 }
@@ -292,40 +304,4 @@ func (c *Client) registerAgain() error {
 	err := fmt.Errorf("%w: incarnation %d is superseded", errReconnect, c.incarnation)
 	c.resetRegistration()
 	return err
-}
-
-func (c *Client) handleDeltaChunk(chunk *wire.DeltaChunk) error {
-	data := append(c.current.partialDelta, chunk.Data...)
-	if !chunk.IsLast {
-		c.current.partialDelta = data
-		return nil
-	}
-	c.current.partialDelta = nil
-	var state *cluster.State
-	var changed []protocol.ShardID
-	delta, err := wire.DecodeDelta(c.state, data)
-	if err == nil {
-		state, changed, err = cluster.ApplyDelta(c.state, delta)
-	}
-	if errors.Is(err, cluster.ErrDeltaMismatch) {
-		c.needsFullState = true
-		return fmt.Errorf("%w: %w", errReconnect, err)
-	}
-	if err != nil {
-		return fmt.Errorf("decode cluster state: %w", err)
-	}
-	if c.state != nil && state.Version < c.state.Version {
-		return fmt.Errorf("the control plane has lost committed changes: its state version is %d, and the node has seen %d", state.Version, c.state.Version)
-	}
-	record := state.Nodes[c.options.Node.Id]
-	if record == nil || record.IsReplaced {
-		return fmt.Errorf("node %s was removed from the cluster, or replaced by another node of that name", c.options.Node.Name)
-	}
-	c.state, c.needsFullState, c.options.ClusterID = state, false, state.ClusterID
-	c.options.OnState(state, c.incarnation, changed, delta.BaseVersion == 0)
-	c.applied.Store(&appliedState{state.Version, time.Now()})
-	if record.Incarnation != c.incarnation {
-		return c.registerAgain()
-	}
-	return nil
 }

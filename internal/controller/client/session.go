@@ -21,12 +21,6 @@ type session struct {
 	partialDelta []byte
 }
 
-// appliedState records when OnState returned for a version.
-type appliedState struct {
-	version uint64
-	time    time.Time
-}
-
 func (c *Client) startSession(connection *connection, greeting *wire.LeaderGreeting, hello *wire.Hello) *session {
 	ctx, cancel := context.WithCancel(connection.ctx)
 	s := &session{stopWriter: cancel, connection: connection, greeting: greeting, frames: make(chan *wire.NodeFrame, maxQueuedFrameCount)}

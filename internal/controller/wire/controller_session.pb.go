@@ -91,11 +91,14 @@ type Hello struct {
 	ClusterId string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The incarnation to resume, or zero to register.
 	Incarnation uint64 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// The version of the node's state, or zero if it has none.
-	StateVersion  uint64               `protobuf:"varint,4,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
-	Health        *protocol.NodeHealth `protobuf:"bytes,5,opt,name=health,proto3" json:"health,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The version that deltas start from, or zero to get the whole state.
+	StateVersion uint64               `protobuf:"varint,4,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	Health       *protocol.NodeHealth `protobuf:"bytes,5,opt,name=health,proto3" json:"health,omitempty"`
+	// These identify the newest state that the node has seen. A leader whose history lacks it refuses the node.
+	NewestVersion   uint64 `protobuf:"varint,6,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
+	NewestCommandId uint64 `protobuf:"fixed64,7,opt,name=newest_command_id,json=newestCommandId,proto3" json:"newest_command_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -161,6 +164,20 @@ func (x *Hello) GetHealth() *protocol.NodeHealth {
 		return x.Health
 	}
 	return nil
+}
+
+func (x *Hello) GetNewestVersion() uint64 {
+	if x != nil {
+		return x.NewestVersion
+	}
+	return 0
+}
+
+func (x *Hello) GetNewestCommandId() uint64 {
+	if x != nil {
+		return x.NewestCommandId
+	}
+	return 0
 }
 
 type NodeFrame struct {
@@ -615,14 +632,16 @@ const file_controller_session_proto_rawDesc = "" +
 	"\x0eLeaderGreeting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
-	"\treferrals\x18\x03 \x03(\tR\treferrals\"\xbd\x01\n" +
+	"\treferrals\x18\x03 \x03(\tR\treferrals\"\x90\x02\n" +
 	"\x05Hello\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.syncset.NodeR\x04node\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12#\n" +
 	"\rstate_version\x18\x04 \x01(\x04R\fstateVersion\x12+\n" +
-	"\x06health\x18\x05 \x01(\v2\x13.syncset.NodeHealthR\x06health\"\xc4\x02\n" +
+	"\x06health\x18\x05 \x01(\v2\x13.syncset.NodeHealthR\x06health\x12%\n" +
+	"\x0enewest_version\x18\x06 \x01(\x04R\rnewestVersion\x12*\n" +
+	"\x11newest_command_id\x18\a \x01(\x06R\x0fnewestCommandId\"\xc4\x02\n" +
 	"\tNodeFrame\x12+\n" +
 	"\x06health\x18\x01 \x01(\v2\x13.syncset.NodeHealthR\x06health\x12.\n" +
 	"\amessage\x18\x02 \x01(\v2\x14.syncset.NodeMessageR\amessage\x12:\n" +

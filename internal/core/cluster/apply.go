@@ -20,7 +20,7 @@ func Apply(base *State, command *protocol.Command) (*State, *protocol.StateDelta
 	if e.ClusterID == base.ClusterID && !e.hasRecordChanges() {
 		return base, nil, results
 	}
-	e.Version++
+	e.Version, e.CommandID = base.Version+1, command.Id
 	return e.State, e.buildDelta(base.Version), results
 }
 

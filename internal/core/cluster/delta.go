@@ -69,7 +69,7 @@ func BuildState(records *protocol.StateDelta) *State {
 }
 
 func (e *editor) applyDelta(delta *protocol.StateDelta) {
-	e.ClusterID, e.Version = delta.ClusterId, delta.Version
+	e.ClusterID, e.Version, e.CommandID = delta.ClusterId, delta.Version, delta.CommandId
 	e.lastIncarnation, e.lastShardID, e.lastCopyID = delta.LastIncarnation, delta.LastShardId, delta.LastCopyId
 	applyRecords(&e.nodes, delta.Nodes, (*protocol.Node).GetId, delta.DeletedNodeIds)
 	applyRecords(&e.indices, delta.Indices, (*protocol.Index).GetName, delta.DeletedIndexNames)
@@ -99,7 +99,7 @@ func applyRecords[K cmp.Ordered, V any](e *mapEditor[K, V], records []V, getKey 
 
 func (s *State) buildDeltaHeader(baseVersion uint64) *protocol.StateDelta {
 	return &protocol.StateDelta{
-		FormatVersion: FormatVersion, ClusterId: s.ClusterID, BaseVersion: baseVersion, Version: s.Version,
+		FormatVersion: FormatVersion, ClusterId: s.ClusterID, BaseVersion: baseVersion, Version: s.Version, CommandId: s.CommandID,
 		LastIncarnation: s.lastIncarnation, LastShardId: s.lastShardID, LastCopyId: s.lastCopyID,
 	}
 }

@@ -15,7 +15,10 @@ import (
 type State struct {
 	ClusterID string
 	// Version increases with each change.
-	Version   uint64
+	Version uint64
+	// CommandID is the id of the command that produced Version, or zero if it is unknown. It distinguishes
+	// the states that share a version after the control plane has lost entries.
+	CommandID uint64
 	Nodes     map[protocol.NodeID]*protocol.Node
 	Indices   map[string]*protocol.Index // by name
 	Templates map[string]*protocol.Template

@@ -24,8 +24,10 @@ const (
 // Command is the payload of one Raft entry. Its changes apply in order, and each succeeds or fails
 // by itself.
 type Command struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Changes       []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
+	// Chosen at random by the leader. Zero in entries of earlier releases.
+	Id            uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -65,6 +67,13 @@ func (x *Command) GetChanges() []*Change {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *Command) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 type Change struct {
@@ -742,7 +751,9 @@ type StateDelta struct {
 	AdminOutcomes  []*AdminOutcome `protobuf:"bytes,20,rep,name=admin_outcomes,json=adminOutcomes,proto3" json:"admin_outcomes,omitempty"`
 	RemovedNodeIds []uint64        `protobuf:"varint,21,rep,packed,name=removed_node_ids,json=removedNodeIds,proto3" json:"removed_node_ids,omitempty"`
 	// Absent if it is unchanged.
-	Witnesses     *WitnessLayout `protobuf:"bytes,22,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	Witnesses *WitnessLayout `protobuf:"bytes,22,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
+	// The id of the Command that produced version, or zero if it is unknown.
+	CommandId     uint64 `protobuf:"fixed64,23,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -931,6 +942,13 @@ func (x *StateDelta) GetWitnesses() *WitnessLayout {
 	return nil
 }
 
+func (x *StateDelta) GetCommandId() uint64 {
+	if x != nil {
+		return x.CommandId
+	}
+	return 0
+}
+
 type Setting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -987,9 +1005,10 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\asyncset\x1a\vadmin.proto\x1a\rsession.proto\x1a\vstate.proto\"4\n" +
+	"\rcommand.proto\x12\asyncset\x1a\vadmin.proto\x1a\rsession.proto\x1a\vstate.proto\"D\n" +
 	"\aCommand\x12)\n" +
-	"\achanges\x18\x01 \x03(\v2\x0f.syncset.ChangeR\achanges\"\xac\x05\n" +
+	"\achanges\x18\x01 \x03(\v2\x0f.syncset.ChangeR\achanges\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"\xac\x05\n" +
 	"\x06Change\x12'\n" +
 	"\x0ecreate_cluster\x18\x01 \x01(\tH\x00R\rcreateCluster\x124\n" +
 	"\rregister_node\x18\x02 \x01(\v2\r.syncset.NodeH\x00R\fregisterNode\x126\n" +
@@ -1033,7 +1052,7 @@ const file_command_proto_rawDesc = "" +
 	"\fAdminOutcome\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12-\n" +
-	"\x06result\x18\x02 \x01(\v2\x15.syncset.ChangeResultR\x06result\"\xb7\a\n" +
+	"\x06result\x18\x02 \x01(\v2\x15.syncset.ChangeResultR\x06result\"\xd6\a\n" +
 	"\n" +
 	"StateDelta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -1060,7 +1079,9 @@ const file_command_proto_rawDesc = "" +
 	"\x15deleted_setting_names\x18\x13 \x03(\tR\x13deletedSettingNames\x12<\n" +
 	"\x0eadmin_outcomes\x18\x14 \x03(\v2\x15.syncset.AdminOutcomeR\radminOutcomes\x12(\n" +
 	"\x10removed_node_ids\x18\x15 \x03(\x04R\x0eremovedNodeIds\x124\n" +
-	"\twitnesses\x18\x16 \x01(\v2\x16.syncset.WitnessLayoutR\twitnesses\"3\n" +
+	"\twitnesses\x18\x16 \x01(\v2\x16.syncset.WitnessLayoutR\twitnesses\x12\x1d\n" +
+	"\n" +
+	"command_id\x18\x17 \x01(\x06R\tcommandId\"3\n" +
 	"\aSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05valueB Z\x1esyncset/internal/core/protocolb\x06proto3"
