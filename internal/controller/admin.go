@@ -48,7 +48,7 @@ func (l *leadership) buildStatus(ctx context.Context) *protocol.ControlPlaneStat
 	status.Events = l.controller.stateMachine.listEvents()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	status.Waits = l.machine.ListWaits(time.Since(l.startTime))
+	status.Waits, status.NodeProblems = l.machine.ListWaits(time.Since(l.startTime)), l.machine.ListNodeProblems()
 	for id, s := range l.sessions {
 		if s.health.GetIsDiskFull() || s.health.GetIsDiskStalled() {
 			status.UnhealthyNodes[id] = s.health

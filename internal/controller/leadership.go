@@ -125,12 +125,22 @@ func (l *leadership) runTicks() {
 }
 
 func (l *leadership) handleState(state *cluster.State, delta *protocol.StateDelta) {
+	failedNames := map[string][]string{} // by cause
 	l.updateMachine(func(now time.Duration) {
-		l.state = state
 		l.machine.HandleState(now, state, delta)
+		for _, node := range delta.Nodes {
+			if !node.IsAlive && l.state.IsNodeAlive(node.Id) {
+				cause := l.machine.GetFailureCause(node.Id)
+				failedNames[cause] = append(failedNames[cause], node.Name)
+			}
+		}
+		l.state = state
 		l.distributor.recordDelta(now)
 		l.distributeDeltas()
 	})
+	for cause, names := range failedNames {
+		l.controller.options.Logger.Info("declared nodes down", "cause", cause, "state_version", state.Version, "nodes", names)
+	}
 	for _, event := range l.controller.stateMachine.listEvents() {
 		if event.StateVersion == state.Version {
 			l.controller.options.Logger.Info("cluster changed", "kind", event.Kind, "count", event.Count, "state_version", state.Version, "description", event.Description)

@@ -56,6 +56,7 @@ type harness struct {
 	unfinishedShards map[protocol.ShardID]bool
 	hasQuorum        bool
 	failsProposals   bool
+	blocksCatchUp    bool
 	entryCount       int
 	sealCount        int
 }
@@ -215,7 +216,7 @@ func (h *harness) requestAdditions() {
 				h.catchUpStart[listed.Id] = h.now
 			}
 			node := h.nodes[listed.NodeId]
-			return node.isWorking() && !node.health.GetIsDiskStalled() && h.now-h.catchUpStart[listed.Id] >= catchUpDuration
+			return !h.blocksCatchUp && node.isWorking() && !node.health.GetIsDiskStalled() && h.now-h.catchUpStart[listed.Id] >= catchUpDuration
 		})
 		if !hasLiveCandidate {
 			delete(h.unfinishedShards, id)

@@ -84,6 +84,8 @@ type Leader struct {
 	handoffShards map[protocol.ShardID]bool
 	attempts      map[protocol.ShardID]*attempt
 	needsSealing  bool
+	// catchUpStartTimes holds since when each shard has had a copy that is catching up.
+	catchUpStartTimes map[protocol.ShardID]time.Duration
 }
 
 // NewLeader starts a leadership. state, which may be nil, must include every entry that earlier
@@ -97,12 +99,13 @@ func NewLeader(now time.Duration, options Options, state *cluster.State, effects
 		options: options, effects: effects, state: state, callerNow: now,
 		planner: placement.NewPlanner(
 			placement.Options{PeersPerNode: options.PeersPerNode, MaxRecoveriesPerNode: options.MaxRecoveriesPerNode}, state),
-		detector:       detector{monitors: map[protocol.NodeID]*nodeMonitor{}, rackCrashEndTimes: map[string]time.Duration{}},
-		batcher:        newBatcher(),
-		dirtyShards:    map[protocol.ShardID]bool{},
-		degradedShards: map[protocol.ShardID]bool{},
-		handoffShards:  map[protocol.ShardID]bool{},
-		attempts:       map[protocol.ShardID]*attempt{},
+		detector:          detector{monitors: map[protocol.NodeID]*nodeMonitor{}, rackCrashEndTimes: map[string]time.Duration{}},
+		batcher:           newBatcher(),
+		dirtyShards:       map[protocol.ShardID]bool{},
+		degradedShards:    map[protocol.ShardID]bool{},
+		handoffShards:     map[protocol.ShardID]bool{},
+		attempts:          map[protocol.ShardID]*attempt{},
+		catchUpStartTimes: map[protocol.ShardID]time.Duration{},
 	}
 	l.startReconnectGrace()
 	for _, id := range listSortedKeys(state.Nodes) {
@@ -200,6 +203,7 @@ func (l *Leader) reviewDirtyShards() {
 	for _, id := range listSortedKeys(l.dirtyShards) {
 		shard := l.state.GetShard(id).ResolveHandoff()
 		l.reviewAttempt(id, shard)
+		l.trackCatchUp(id, shard)
 		if len(l.listRemovableMembers(shard)) > 0 {
 			l.degradedShards[id] = true
 		}

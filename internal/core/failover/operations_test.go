@@ -327,3 +327,33 @@ func BenchmarkLargeCluster(b *testing.B) {
 		measurePhase("rebuild", 5*time.Second, h.isGreen)
 	}
 }
+
+func TestUnfinishedMoveOfGreenShardIsListed(t *testing.T) {
+	h := newHarness(t, defaultOptions, 3, 3, 12)
+	h.blocksCatchUp = true
+	h.startNode(4, 4)
+	h.runFor(10 * time.Second)
+	h.expectWait("moves a copy; waits for node4 to catch up")
+	h.runFor(2 * time.Minute)
+	h.expectWait("has waited 2 min for node4")
+	h.blocksCatchUp = false
+	h.runUntilQuiet(2 * time.Second)
+	if waits := h.leader.ListWaits(h.now); len(waits) > 0 {
+		t.Fatalf("waits=%v, expected none", waits)
+	}
+}
+
+func TestIsolatedAndHeldNodesAreListed(t *testing.T) {
+	h := newHarness(t, defaultOptions, 6, 3, 1)
+	members := h.listMemberNodes()
+	held := h.nodeList[slices.IndexFunc(h.nodeList, func(node *modelNode) bool { return !slices.Contains(members, node) })]
+	h.requestRemoval(members[1], members[2])
+	h.flapNode(held, 200*time.Millisecond)
+	expected := map[protocol.NodeID]string{members[0].id: "could not reach its peers", held.id: "has failed recently and is readmitted after a delay"}
+	if problems := h.leader.ListNodeProblems(); !maps.Equal(problems, expected) {
+		t.Fatalf("problems=%v, expected %v", problems, expected)
+	}
+	if cause := h.leader.GetFailureCause(held.id); cause != "sent no heartbeat" {
+		t.Fatalf("failure cause is %q, expected the missing heartbeats", cause)
+	}
+}

@@ -56,6 +56,7 @@ type nodeStatus struct {
 type nodeHistory struct {
 	failureCount    int
 	lastFailureTime time.Duration
+	failureCause    string
 	lastHealthyTime time.Duration
 	// The holds run from the last time at which the node was unusable.
 	primaryHoldEndTime, readmissionTime time.Duration
@@ -122,6 +123,7 @@ func (l *Leader) updateStatus(monitor *nodeMonitor) {
 	isExcluded := isStalled || !previous.IsUp && monitor.isHeld()
 	status.IsUp = monitor.isReachable && !l.hasStopped(monitor) && (!isExcluded || l.isIndispensable(monitor))
 	if previous.IsUp && !status.IsUp {
+		monitor.failureCause = describeFailureCause(monitor)
 		l.recordFailure(monitor)
 	}
 

@@ -13,7 +13,7 @@ import (
 // MaxWaitCount bounds the result of ListWaits.
 const MaxWaitCount = 1000
 
-// ListWaits says what each deleted, unavailable or degraded shard waits for, the worst shards first.
+// ListWaits says what each deleted, unavailable, degraded or moving shard waits for, the worst shards first.
 func (l *Leader) ListWaits(now time.Duration) []*protocol.ShardWait {
 	l.advanceClock(now)
 	var shards []*protocol.Shard
@@ -53,7 +53,40 @@ func (l *Leader) describeWait(shard *protocol.Shard) string {
 	if draining := l.listNodeNames(shard.InSync, func(monitor *nodeMonitor, _ *protocol.Copy) bool { return monitor.record.IsDraining }); draining != "" {
 		return fmt.Sprintf("has to move off %s; %s", draining, l.describeRepair(shard))
 	}
+	if reason := l.describeCatchUp(shard); reason != "" {
+		return "moves a copy; " + reason
+	}
 	return ""
+}
+
+func (l *Leader) isCatchingUp(monitor *nodeMonitor, listed *protocol.Copy) bool {
+	return monitor.status.IsHealthy && !listed.IsDamaged && !l.state.IsCopyStarted(listed)
+}
+
+// trackCatchUp times the shard and not the copy, whose id changes with each rebuild. shard may be nil.
+func (l *Leader) trackCatchUp(id protocol.ShardID, shard *protocol.Shard) {
+	for listed := range shard.IterateCopies {
+		if l.isCatchingUp(l.monitors[listed.NodeId], listed) {
+			if _, isTracked := l.catchUpStartTimes[id]; !isTracked {
+				l.catchUpStartTimes[id] = l.now
+			}
+			return
+		}
+	}
+	delete(l.catchUpStartTimes, id)
+}
+
+// describeCatchUp returns "" if no copy of the shard is catching up.
+func (l *Leader) describeCatchUp(shard *protocol.Shard) string {
+	names := l.listNodeNames(slices.Collect(shard.IterateCopies), l.isCatchingUp)
+	if names == "" {
+		return ""
+	}
+	// Whole minutes keep the reasons of many shards equal, so that a report can group them.
+	if startTime, isTracked := l.catchUpStartTimes[shard.Id]; isTracked && l.now-startTime >= time.Minute {
+		return fmt.Sprintf("has waited %d min for %s to catch up", (l.now-startTime)/time.Minute, names)
+	}
+	return "waits for " + names + " to catch up"
 }
 
 func (l *Leader) describeMissingPrimary(shard *protocol.Shard) string {
@@ -82,15 +115,12 @@ func (l *Leader) describeMissingPrimary(shard *protocol.Shard) string {
 }
 
 func (l *Leader) describeRepair(shard *protocol.Shard) string {
-	copies := slices.Collect(shard.IterateCopies)
-	if names := l.listNodeNames(copies, func(monitor *nodeMonitor, listed *protocol.Copy) bool {
-		return monitor.status.IsHealthy && !listed.IsDamaged && !l.state.IsCopyStarted(listed)
-	}); names != "" {
-		return "waits for " + names + " to catch up"
+	if reason := l.describeCatchUp(shard); reason != "" {
+		return reason
 	}
 	var reasons []string
 	var remainingDelay time.Duration
-	for _, listed := range copies {
+	for listed := range shard.IterateCopies {
 		if monitor := l.monitors[listed.NodeId]; !monitor.status.IsHealthy && !l.state.IsCopyStarted(listed) {
 			reasons = append(reasons, monitor.record.Name+" "+describeNodeProblem(monitor))
 			if !monitor.status.IsAbandoned {
@@ -107,25 +137,6 @@ func (l *Leader) describeRepair(shard *protocol.Shard) string {
 		reasons = append(reasons, "a new copy waits for earlier recoveries to finish")
 	}
 	return strings.Join(reasons, "; ")
-}
-
-func describeNodeProblem(monitor *nodeMonitor) string {
-	switch {
-	case monitor.record.IsReplaced:
-		return "has lost its disk"
-	case !monitor.isReachable:
-		return "is down"
-	case monitor.health.GetIsStopping():
-		return "is stopping"
-	case monitor.health.GetIsDiskFull():
-		return "has a full disk"
-	case monitor.health.GetIsDiskStalled():
-		return "has a stalled disk"
-	case monitor.status.isGray:
-		return "could not reach its peers"
-	default:
-		return "has failed recently and is readmitted after a delay"
-	}
 }
 
 // listNodeNames returns the comma-separated node names of the copies that meet condition.

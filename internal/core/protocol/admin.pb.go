@@ -785,8 +785,10 @@ type ControlPlaneStatus struct {
 	Events []*ClusterEvent `protobuf:"bytes,3,rep,name=events,proto3" json:"events,omitempty"`
 	// By node id, for the nodes whose latest heartbeat reports a full or stalled disk.
 	UnhealthyNodes map[uint64]*NodeHealth `protobuf:"bytes,4,rep,name=unhealthy_nodes,json=unhealthyNodes,proto3" json:"unhealthy_nodes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// By node id, why a node that sends heartbeats is not healthy, such as "could not reach its peers".
+	NodeProblems  map[uint64]string `protobuf:"bytes,5,rep,name=node_problems,json=nodeProblems,proto3" json:"node_problems,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControlPlaneStatus) Reset() {
@@ -843,6 +845,13 @@ func (x *ControlPlaneStatus) GetEvents() []*ClusterEvent {
 func (x *ControlPlaneStatus) GetUnhealthyNodes() map[uint64]*NodeHealth {
 	if x != nil {
 		return x.UnhealthyNodes
+	}
+	return nil
+}
+
+func (x *ControlPlaneStatus) GetNodeProblems() map[uint64]string {
+	if x != nil {
+		return x.NodeProblems
 	}
 	return nil
 }
@@ -975,15 +984,19 @@ const file_admin_proto_rawDesc = "" +
 	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\x12\x12\n" +
 	"\x04kind\x18\x03 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12 \n" +
-	"\vdescription\x18\x05 \x01(\tR\vdescription\"\xda\x02\n" +
+	"\vdescription\x18\x05 \x01(\tR\vdescription\"\xef\x03\n" +
 	"\x12ControlPlaneStatus\x129\n" +
 	"\vcontrollers\x18\x01 \x03(\v2\x17.syncset.ControllerInfoR\vcontrollers\x12(\n" +
 	"\x05waits\x18\x02 \x03(\v2\x12.syncset.ShardWaitR\x05waits\x12-\n" +
 	"\x06events\x18\x03 \x03(\v2\x15.syncset.ClusterEventR\x06events\x12X\n" +
-	"\x0funhealthy_nodes\x18\x04 \x03(\v2/.syncset.ControlPlaneStatus.UnhealthyNodesEntryR\x0eunhealthyNodes\x1aV\n" +
+	"\x0funhealthy_nodes\x18\x04 \x03(\v2/.syncset.ControlPlaneStatus.UnhealthyNodesEntryR\x0eunhealthyNodes\x12R\n" +
+	"\rnode_problems\x18\x05 \x03(\v2-.syncset.ControlPlaneStatus.NodeProblemsEntryR\fnodeProblems\x1aV\n" +
 	"\x13UnhealthyNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12)\n" +
-	"\x05value\x18\x02 \x01(\v2\x13.syncset.NodeHealthR\x05value:\x028\x01\"\xbd\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x13.syncset.NodeHealthR\x05value:\x028\x01\x1a?\n" +
+	"\x11NodeProblemsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbd\x01\n" +
 	"\rAdminResponse\x12)\n" +
 	"\x05error\x18\x01 \x01(\x0e2\x13.syncset.AdminErrorR\x05error\x12!\n" +
 	"\ferror_reason\x18\x02 \x01(\tR\verrorReason\x12#\n" +
@@ -1010,7 +1023,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_admin_proto_goTypes = []any{
 	(AdminError)(0),            // 0: syncset.AdminError
 	(*AdminRequest)(nil),       // 1: syncset.AdminRequest
@@ -1024,35 +1037,37 @@ var file_admin_proto_goTypes = []any{
 	(*AdminResponse)(nil),      // 9: syncset.AdminResponse
 	nil,                        // 10: syncset.ClusterSettings.ValuesEntry
 	nil,                        // 11: syncset.ControlPlaneStatus.UnhealthyNodesEntry
-	(*Index)(nil),              // 12: syncset.Index
-	(*Template)(nil),           // 13: syncset.Template
-	(*User)(nil),               // 14: syncset.User
-	(*IndexSettings)(nil),      // 15: syncset.IndexSettings
-	(*NodeHealth)(nil),         // 16: syncset.NodeHealth
+	nil,                        // 12: syncset.ControlPlaneStatus.NodeProblemsEntry
+	(*Index)(nil),              // 13: syncset.Index
+	(*Template)(nil),           // 14: syncset.Template
+	(*User)(nil),               // 15: syncset.User
+	(*IndexSettings)(nil),      // 16: syncset.IndexSettings
+	(*NodeHealth)(nil),         // 17: syncset.NodeHealth
 }
 var file_admin_proto_depIdxs = []int32{
-	12, // 0: syncset.AdminRequest.create_index:type_name -> syncset.Index
-	12, // 1: syncset.AdminRequest.update_index:type_name -> syncset.Index
-	13, // 2: syncset.AdminRequest.put_template:type_name -> syncset.Template
+	13, // 0: syncset.AdminRequest.create_index:type_name -> syncset.Index
+	13, // 1: syncset.AdminRequest.update_index:type_name -> syncset.Index
+	14, // 2: syncset.AdminRequest.put_template:type_name -> syncset.Template
 	2,  // 3: syncset.AdminRequest.put_cluster_settings:type_name -> syncset.ClusterSettings
-	14, // 4: syncset.AdminRequest.put_user:type_name -> syncset.User
+	15, // 4: syncset.AdminRequest.put_user:type_name -> syncset.User
 	3,  // 5: syncset.AdminRequest.drain_node:type_name -> syncset.NodeDrain
 	4,  // 6: syncset.AdminRequest.accept_data_loss:type_name -> syncset.DataLossAcceptance
 	5,  // 7: syncset.AdminRequest.add_controller:type_name -> syncset.ControllerInfo
-	15, // 8: syncset.AdminRequest.expected_settings:type_name -> syncset.IndexSettings
+	16, // 8: syncset.AdminRequest.expected_settings:type_name -> syncset.IndexSettings
 	10, // 9: syncset.ClusterSettings.values:type_name -> syncset.ClusterSettings.ValuesEntry
 	5,  // 10: syncset.ControlPlaneStatus.controllers:type_name -> syncset.ControllerInfo
 	6,  // 11: syncset.ControlPlaneStatus.waits:type_name -> syncset.ShardWait
 	7,  // 12: syncset.ControlPlaneStatus.events:type_name -> syncset.ClusterEvent
 	11, // 13: syncset.ControlPlaneStatus.unhealthy_nodes:type_name -> syncset.ControlPlaneStatus.UnhealthyNodesEntry
-	0,  // 14: syncset.AdminResponse.error:type_name -> syncset.AdminError
-	8,  // 15: syncset.AdminResponse.status:type_name -> syncset.ControlPlaneStatus
-	16, // 16: syncset.ControlPlaneStatus.UnhealthyNodesEntry.value:type_name -> syncset.NodeHealth
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	12, // 14: syncset.ControlPlaneStatus.node_problems:type_name -> syncset.ControlPlaneStatus.NodeProblemsEntry
+	0,  // 15: syncset.AdminResponse.error:type_name -> syncset.AdminError
+	8,  // 16: syncset.AdminResponse.status:type_name -> syncset.ControlPlaneStatus
+	17, // 17: syncset.ControlPlaneStatus.UnhealthyNodesEntry.value:type_name -> syncset.NodeHealth
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -1086,7 +1101,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
