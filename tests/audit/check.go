@@ -19,6 +19,8 @@ func checkRecord(operations []*operation) *report {
 	applied := r.checkValues(operations, writesByValue)
 	r.checkWriteOrder(operations, applied)
 	r.checkHistories(operations)
+	r.checkExports(operations)
+	r.checkTemplate(operations)
 	r.checkIntervals(operations)
 	r.checkRolloverHistories(operations)
 	r.checkKeys(groupByKey(operations, writesByValue))
@@ -32,9 +34,12 @@ func hasDocumentedStatus(o *operation) bool {
 	case http.StatusCreated, http.StatusConflict:
 		return o.isWrite()
 	case http.StatusNotFound:
-		return o.isOnLifecycleIndex() || o.ErrorType == "" && (o.Kind == kindGet || o.Kind == kindDelete)
+		if o.Via == viaNoopUpdate {
+			return o.ErrorType == "document_missing_exception"
+		}
+		return o.isOnLifecycleIndex() || o.Kind == kindGetTemplate || o.ErrorType == "" && (o.Kind == kindGet || o.Kind == kindDelete)
 	case http.StatusInternalServerError:
-		return !o.isRead() && o.ErrorType == unknownErrorType
+		return (!o.isRead() || o.Via == viaNoopUpdate) && o.ErrorType == unknownErrorType
 	}
 	return o.isRefused()
 }
@@ -45,7 +50,7 @@ func (r *report) checkResponses(operations []*operation) {
 	// One sequential client uses each of these indices, so the record's order is that of real time.
 	minimumsByIndex := map[string]int{}
 	for _, o := range operations {
-		if o.isWrite() || o.isRead() || o.Kind == kindDeleteIndex {
+		if o.isWrite() || o.isRead() || o.isOnTemplate() || o.Kind == kindDeleteIndex {
 			r.expectTrue(checkStatuses, hasDocumentedStatus(o), "%v", o)
 		}
 		if o.isAcknowledged() {
@@ -55,7 +60,7 @@ func (r *report) checkResponses(operations []*operation) {
 			minimumsByIndex[o.Index] = o.CopyCount // 0 unless the change was acknowledged
 		}
 		if o.Kind == kindVerify {
-			isVerified = true
+			isVerified = o.IsFinal
 			r.expectTrue(checkEqualCopies, o.Total == 0 && o.CopyCount > 0, "%v", o)
 		}
 	}
@@ -83,11 +88,11 @@ func (r *report) checkValues(operations []*operation, writesByValue map[int64]*o
 			addPosition(o, hit{o.documentKey, o.revision}, o)
 		}
 		for _, document := range documents {
-			write := writesByValue[cmp.Or(document.Patch, document.Value)]
+			write := writesByValue[document.getLastWritten()]
 			isPossible := write != nil && (write.isAcknowledged() || !write.isAnswered() && !write.isRefused()) && write.Call <= o.Return &&
 				write.documentKey == documentKey{document.Index, document.Routing, write.ID} && (write.ID == "" || write.ID == document.ID)
 			r.expectTrue(checkNotApplied, isPossible, "%v returned the value of %v", o, write)
-			if write != nil {
+			if write != nil && o.Kind != kindExport { // an export has no positions
 				addPosition(write, document, o)
 			}
 			if document.Patch == 0 {
@@ -125,6 +130,9 @@ func (r *report) checkWriteOrder(operations []*operation, applied map[*operation
 func (r *report) checkHistories(operations []*operation) {
 	seqNosByRange := map[documentKey]map[int64]bool{}
 	for _, o := range operations {
+		if o.Kind != kindHistory {
+			continue
+		}
 		for _, document := range o.Hits {
 			keyRange := documentKey{Index: document.Index, Routing: document.Routing}
 			if seqNosByRange[keyRange] == nil {
@@ -137,7 +145,7 @@ func (r *report) checkHistories(operations []*operation) {
 		if o.Kind != kindHistory || !o.isSuccessful() {
 			continue
 		}
-		isWellFormed := o.Total == len(o.Hits)
+		isWellFormed := o.Total == len(o.Hits) || o.Via == viaPages && o.Total > len(o.Hits)
 		returned := map[documentKey][]int64{}
 		for i, document := range o.Hits {
 			isWellFormed = isWellFormed && document.Routing == o.Routing && (i == 0 || o.Hits[i-1].ID < document.ID ||
@@ -146,6 +154,9 @@ func (r *report) checkHistories(operations []*operation) {
 			returned[keyRange] = append(returned[keyRange], document.SeqNo)
 		}
 		r.expectTrue(checkHistoryForm, isWellFormed, "%v", o)
+		if o.Via == viaPages {
+			continue // pages are not one snapshot
+		}
 		for keyRange, seqNos := range returned {
 			isPrefix, highest := true, slices.Max(seqNos)
 			for seqNo := range seqNosByRange[keyRange] {
@@ -156,66 +167,33 @@ func (r *report) checkHistories(operations []*operation) {
 	}
 }
 
-// checkIntervals checks the requests within the intervals that the fault driver recorded without a controller majority.
-func (r *report) checkIntervals(operations []*operation) {
-	for _, interval := range operations {
-		if interval.Kind != kindNoMajority && interval.Kind != kindRemovalBlocked {
+// checkExports checks that each export has as many hits, and distinct keys, as its index's _count.
+func (r *report) checkExports(operations []*operation) {
+	for _, o := range operations {
+		if o.Kind != kindExport {
 			continue
 		}
-		// A request with a short timeout can fail on a busy machine, so the check needs service, not success of every request.
-		isServed := map[servedClass]bool{}
-		for _, o := range operations {
-			if !o.isWithin(interval) || o.isOnLifecycleIndex() {
-				continue
-			}
-			if interval.Kind == kindRemovalBlocked && o.isWrite() {
-				r.expectTrue(checkRemovalBlocked, !o.isAcknowledged(), "%v", o)
-			} else if interval.Kind == kindNoMajority && (o.isWrite() || o.isRead()) {
-				class := servedClass{node: o.Node, isWrite: o.isWrite()}
-				isServed[class] = isServed[class] || o.isAnswered()
-				r.expectTrue(checkNoMajority, !o.isUnserved(), "%v", o)
-			}
+		keys := map[documentKey]bool{}
+		for _, document := range o.Hits {
+			keys[document.documentKey] = true
 		}
-		for class, ok := range isServed {
-			r.expectTrue(checkNoMajority, ok, "no request of %+v was answered in %v", class, interval)
-		}
+		r.expectTrue(checkExportCount, len(keys) == o.Total && len(o.Hits) == o.Total, "%s has %d hits, %d keys and _count %d", o.Index, len(o.Hits), len(keys), o.Total)
 	}
 }
 
-// checkRolloverHistories checks that histories over the rollover pattern are served without a controller majority. An index
-// that is not placed may fail them, so an interval is skipped if a creation failed around the loss of the majority.
-func (r *report) checkRolloverHistories(operations []*operation) {
-	var fault *operation
-	for _, interval := range operations {
-		if interval.Kind == kindFault {
-			fault = interval
-		}
-		if interval.Kind != kindNoMajority || fault == nil || slices.ContainsFunc(operations, func(o *operation) bool {
-			return o.Kind == kindCreate && o.isOnLifecycleIndex() && !o.isAnswered() && o.Call <= fault.Return && o.Return >= fault.Call-unservedMicroseconds
-		}) {
-			continue
-		}
-		for _, o := range operations {
-			if o.Kind == kindHistory && o.isOnLifecycleIndex() && o.isWithin(interval) {
-				r.expectTrue(checkPatternService, !o.isUnserved(), "%v", o)
-			}
+// checkTemplate checks the one sequential client of the template. A write with an unknown outcome may apply once, at any later time.
+func (r *report) checkTemplate(operations []*operation) {
+	var current int64
+	isPending := map[int64]bool{}
+	for _, o := range operations {
+		switch {
+		case o.Kind == kindPutTemplate && o.isSuccessful():
+			current = o.Written
+		case o.Kind == kindPutTemplate && !o.isRefused():
+			isPending[o.Written] = true
+		case o.Kind == kindGetTemplate && o.isAnswered():
+			r.expectTrue(checkControlPlane, o.Value == current || isPending[o.Value], "%v, expected value %d", o, current)
+			current, isPending[o.Value] = o.Value, false
 		}
 	}
-}
-
-func (o *operation) isWithin(interval *operation) bool {
-	return o.Call >= interval.Call && o.Return <= interval.Return
-}
-
-func (o *operation) isUnserved() bool {
-	return !o.isAnswered() && o.Return-o.Call >= unservedMicroseconds
-}
-
-// unservedMicroseconds is the wait after which a failed request shows that its shard did not serve.
-const unservedMicroseconds = 900_000
-
-// servedClass is the reads or the writes that one node received.
-type servedClass struct {
-	node    int
-	isWrite bool
 }

@@ -66,7 +66,13 @@ func buildCorrectRecord() *namedRecord {
 	r.addOperation("expired write", operation{Kind: kindIndex, documentKey: expired, Written: 13, Status: 201, revision: newRevision(1, 0, 13)})
 	r.addOperation("deletion", operation{Kind: kindDeleteIndex, documentKey: documentKey{Index: expired.Index}, Status: 200})
 	r.addOperation("expired read", operation{Kind: kindGet, documentKey: expired, IsFinal: true, Status: 404})
-	r.addOperation("verify", operation{Kind: kindVerify, Status: 200, CopyCount: 3})
+	r.addOperation("export", operation{Kind: kindExport, documentKey: documentKey{Index: "scans"}, Status: 200, Hits: []hit{scan, generated}, Total: 2})
+
+	r.addOperation("unknown template", operation{Kind: kindPutTemplate, Written: 14, Status: statusNoResponse})
+	r.addOperation("template", operation{Kind: kindPutTemplate, Written: 15, Status: 200})
+	r.addOperation("template read", operation{Kind: kindGetTemplate, Status: 200, revision: revision{Value: 15}})
+	r.addOperation("late template read", operation{Kind: kindGetTemplate, Status: 200, revision: revision{Value: 14}})
+	r.addOperation("verify", operation{Kind: kindVerify, IsFinal: true, Status: 200, CopyCount: 3})
 	return r
 }
 
@@ -149,6 +155,18 @@ func TestAlteredRecordsFail(t *testing.T) {
 		{"no final read", checkReadBack, func(r *namedRecord) { r.byName["final read"].IsFinal = false }},
 		{"empty record", checkReadBack, func(r *namedRecord) { r.operations = nil }},
 		{"document of a deleted index", checkIndexDeletion, func(r *namedRecord) { r.setResult("expired read", 200, newRevision(1, 0, 13)) }},
+		{"export without a document", checkLinearizable, func(r *namedRecord) { r.setHits("export", getHit(r, 0)) }},
+		{"export with an unwritten key", checkNotApplied, func(r *namedRecord) { r.byName["export"].Hits[0].ID = "z" }},
+		{"export with a duplicate", checkExportCount, func(r *namedRecord) { r.setHits("export", getHit(r, 0), getHit(r, 1), getHit(r, 1)) }},
+		{"wrong count", checkExportCount, func(r *namedRecord) { r.byName["export"].Total++ }},
+		{"repeated page", checkHistoryForm, func(r *namedRecord) {
+			r.byName["history"].Via = viaPages
+			r.setHits("history", getHit(r, 0), getHit(r, 1), getHit(r, 1))
+		}},
+		{"lost template", checkControlPlane, func(r *namedRecord) { r.setResult("template read", 404, revision{}) }},
+		{"refused template applied", checkControlPlane, func(r *namedRecord) { r.byName["unknown template"].Status = 503 }},
+		{"no final comparison", checkReadBack, func(r *namedRecord) { r.byName["verify"].IsFinal = false }},
+		{"no service after a failover", checkFailover, func(r *namedRecord) { r.addIntervalAround(kindFailedOver, "refused") }},
 		{"no service without a majority", checkNoMajority, func(r *namedRecord) { r.addIntervalAround(kindNoMajority, "refused") }},
 		{"acknowledgement without a removal", checkRemovalBlocked, func(r *namedRecord) { r.addIntervalAround(kindRemovalBlocked, "second") }},
 	}

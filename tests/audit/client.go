@@ -43,9 +43,14 @@ func newAPIClient(urls []string, caFile, user, password string) (*apiClient, err
 
 // sendRequest returns the status and body, or statusNotSent or statusNoResponse and the error's text.
 func (c *apiClient) sendRequest(node int, method, path, body string) (int, []byte) {
+	status, _, content := c.sendRequestForHeader(node, method, path, body)
+	return status, content
+}
+
+func (c *apiClient) sendRequestForHeader(node int, method, path, body string) (int, http.Header, []byte) {
 	request, err := http.NewRequestWithContext(context.Background(), method, c.urls[node]+path, strings.NewReader(body))
 	if err != nil {
-		return statusNotSent, []byte(err.Error())
+		return statusNotSent, nil, []byte(err.Error())
 	}
 	request.Header.Set("Content-Type", "application/json")
 	if c.user != "" {
@@ -54,16 +59,27 @@ func (c *apiClient) sendRequest(node int, method, path, body string) (int, []byt
 	response, err := c.httpClient.Do(request)
 	if err != nil {
 		if networkError := (*net.OpError)(nil); errors.As(err, &networkError) && networkError.Op == "dial" {
-			return statusNotSent, []byte(err.Error())
+			return statusNotSent, nil, []byte(err.Error())
 		}
-		return statusNoResponse, []byte(err.Error())
+		return statusNoResponse, nil, []byte(err.Error())
 	}
 	defer response.Body.Close()
 	content, err := io.ReadAll(response.Body)
 	if err != nil {
-		return statusNoResponse, []byte(err.Error())
+		return statusNoResponse, nil, []byte(err.Error())
 	}
-	return response.StatusCode, content
+	if response.StatusCode == http.StatusTooManyRequests && response.Header.Get("Retry-After") == "" {
+		return statusMalformed, nil, []byte("a 429 response lacks Retry-After")
+	}
+	return response.StatusCode, response.Header, content
+}
+
+func (c *apiClient) getJSON(node int, path string, result any) error {
+	status, content := c.sendRequest(node, http.MethodGet, path, "")
+	if status != http.StatusOK {
+		return fmt.Errorf("GET %s: status %d: %s", path, status, content)
+	}
+	return json.Unmarshal(content, result)
 }
 
 // documentResponse has the fields of a write result, a get result, a hit and an error.
@@ -81,13 +97,18 @@ type documentResponse struct {
 	Error   struct{ Type, Reason string }
 }
 
-// apiResponse adds the fields of deletion, _bulk, _mget and _search responses.
+// apiResponse adds the fields of deletion, template, _update, _bulk, _mget and _search responses.
 type apiResponse struct {
 	documentResponse
 	Acknowledged bool
-	Items        []map[string]documentResponse
-	Docs         []documentResponse
-	Hits         struct {
+	Result       string
+	Get          documentResponse
+	Templates    []struct {
+		Template struct{ Version int64 } `json:"index_template"`
+	} `json:"index_templates"`
+	Items []map[string]documentResponse
+	Docs  []documentResponse
+	Hits  struct {
 		Total struct{ Value int }
 		Hits  []documentResponse
 	}
@@ -116,7 +137,9 @@ func (d *documentResponse) copyResultTo(o *operation, status int) {
 func (c *apiClient) exchange(operations []*operation, method, path, body string) *apiResponse {
 	status, content := c.sendRequest(operations[0].Node, method, path, body)
 	var response apiResponse
-	if status > 0 {
+	if status == statusMalformed {
+		response.Error.Reason = string(content)
+	} else if status > 0 {
 		if err := json.Unmarshal(content, &response); err != nil {
 			status, response.Error.Reason = statusMalformed, err.Error()
 		}
@@ -153,8 +176,6 @@ func (o *operation) buildBody() string {
 		return buildSource(o.Written)
 	case kindRaiseMinimum:
 		return fmt.Sprintf(`{"min_in_sync_copies":%d}`, raisedMinimum)
-	case kindHistory:
-		return fmt.Sprintf(`{"query":{"term":{"_routing":%q}},"size":10000,"version":true,"seq_no_primary_term":true}`, o.Routing)
 	}
 	return ""
 }
@@ -163,27 +184,48 @@ func (o *operation) buildBody() string {
 var routesByKind = map[string]struct{ method, infix string }{
 	kindIndex: {http.MethodPut, "/_doc/"}, kindCreate: {http.MethodPut, "/_create/"}, kindAppend: {http.MethodPost, "/_doc"},
 	kindUpdate: {http.MethodPost, "/_update/"}, kindDelete: {http.MethodDelete, "/_doc/"}, kindGet: {http.MethodGet, "/_doc/"},
-	kindHistory: {http.MethodPost, "/_search"}, kindDeleteIndex: {http.MethodDelete, ""}, kindRaiseMinimum: {http.MethodPut, "/_settings"},
+	kindDeleteIndex: {http.MethodDelete, ""}, kindRaiseMinimum: {http.MethodPut, "/_settings"},
 }
 
-func (c *apiClient) sendSingle(o *operation, timeout string) {
+func (o *operation) buildPath(infix, timeout string) string {
 	query := url.Values{"timeout": {timeout}}
 	for name, value := range o.getParameters() {
 		query.Set(name, fmt.Sprint(value))
 	}
+	return "/" + o.Index + infix + url.PathEscape(o.ID) + "?" + query.Encode()
+}
+
+func (c *apiClient) sendSingle(o *operation, timeout string) {
 	route := routesByKind[o.Kind]
-	response := c.exchange([]*operation{o}, route.method, "/"+o.Index+route.infix+url.PathEscape(o.ID)+"?"+query.Encode(), o.buildBody())
+	response := c.exchange([]*operation{o}, route.method, o.buildPath(route.infix, timeout), o.buildBody())
 	if response != nil && o.Kind == kindDeleteIndex && o.isSuccessful() && !response.Acknowledged {
 		o.Status, o.Detail = statusMalformed, `a successful deletion lacks "acknowledged": true`
 	}
 	if response != nil && o.Kind == kindRaiseMinimum && response.Acknowledged {
 		o.CopyCount = raisedMinimum
 	}
-	if response != nil && o.Kind == kindHistory {
-		o.Total = response.Hits.Total.Value
-		for _, document := range response.Hits.Hits {
-			o.Hits = append(o.Hits, hit{documentKey{document.Index, document.Routing, document.ID}, document.getRevision()})
-		}
+}
+
+func (c *apiClient) sendNoopUpdate(o *operation, timeout string) {
+	response := c.exchange([]*operation{o}, http.MethodPost, o.buildPath("/_update/", timeout), `{"doc":{},"_source":true}`)
+	if response == nil {
+		return
+	}
+	response.Source = response.Get.Source
+	if o.revision = response.getRevision(); response.Result != "noop" {
+		o.Status, o.Detail = statusMalformed, "an empty update has the result "+response.Result
+	}
+}
+
+// sendTemplateRequest writes or reads the version of the template that o.Index names.
+func (c *apiClient) sendTemplateRequest(o *operation, timeout string) {
+	method, body := http.MethodGet, ""
+	if o.Kind == kindPutTemplate {
+		method, body = http.MethodPut, fmt.Sprintf(`{"index_patterns":[%q],"version":%d}`, o.Index, o.Written)
+	}
+	response := c.exchange([]*operation{o}, method, "/_index_template/"+o.Index+"?cluster_manager_timeout="+timeout, body)
+	if response != nil && len(response.Templates) == 1 {
+		o.Value = response.Templates[0].Template.Version
 	}
 }
 

@@ -2,12 +2,10 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net/http"
 	"slices"
 	"strings"
 	"syscall"
@@ -19,7 +17,7 @@ type faultDriver struct {
 	*recorder
 	processes     []*process
 	usePartitions bool
-	isDrainOnly   bool
+	scenarios     []scenario
 	random        *rand.Rand
 	blockedLinks  []link
 }
@@ -73,22 +71,14 @@ func (d *faultDriver) removeFaults() error {
 		failures = append(failures, setBlockedLinks(d.processes, nil))
 	}
 	for _, p := range d.processes {
-		if err := p.checkRunning(); err != nil {
-			failures, p.child = append(failures, err), nil
+		if p.hasExited() {
+			failures, p.child = append(failures, p.checkRunning()), nil
 		}
 		if p.sendSignal(syscall.SIGCONT); p.child == nil {
 			failures = append(failures, p.startChild())
 		}
 	}
 	return errors.Join(failures...)
-}
-
-func (d *faultDriver) getJSON(node int, path string, result any) error {
-	status, content := d.client.sendRequest(node, http.MethodGet, path, "")
-	if status != http.StatusOK {
-		return fmt.Errorf("GET %s: status %d: %s", path, status, content)
-	}
-	return json.Unmarshal(content, result)
 }
 
 // waitUntilHealthy returns once every node reports that all copies and controllers have caught up and no copy is moving.
@@ -114,7 +104,7 @@ func (d *faultDriver) waitUntilHealthy() error {
 					RecoveringCount int `json:"recovering_count"`
 				}
 			}
-			if err := d.getJSON(node, "/_syncset/status", &status); err != nil {
+			if err := d.client.getJSON(node, "/_syncset/status", &status); err != nil {
 				return err
 			}
 			isHealthy := status.Health == "green" && status.Leader != "" && len(status.Controllers) == len(d.getProcesses(roleController))
@@ -135,28 +125,65 @@ func (d *faultDriver) waitUntilHealthy() error {
 	})
 }
 
-// injectFaults runs all scenarios in random order, repeatedly, until ctx ends. Each starts on a healthy cluster.
+// scenario is a sequence of faults that starts on a healthy cluster.
+type scenario struct {
+	name string
+	run  func() error
+}
+
+// selectScenarios sets the scenarios to those with the given names, or to all if names is empty.
+func (d *faultDriver) selectScenarios(names []string) error {
+	all := []scenario{
+		{"overlapping", d.runOverlappingFaults}, {"overlapping", d.runOverlappingFaults}, {"overlapping", d.runOverlappingFaults},
+		{"majority-loss", d.runMajorityLoss}, {"drain-majority-loss", d.runMajorityLossDuringDrain}, {"drain", d.runFaultsDuringDrain},
+		{"old-disk", func() error { return d.runOldDisk(roleNode) }}, {"old-disk", func() error { return d.runOldDisk(roleController) }},
+		{"empty-disk", func() error { return d.runEmptyDisk(roleNode) }}, {"empty-disk", func() error { return d.runEmptyDisk(roleController) }},
+		{"outage", d.runOutage}, {"overload", d.runOverload}, {"corruption", d.runCorruption},
+		{"replica-count", d.runReplicaCountChange}, {"controller-replacement", d.runControllerReplacement},
+	}
+	if d.usePartitions {
+		all = append(all, scenario{"bad-links", d.runBadLinks})
+	} else {
+		// prlimit needs a target with the caller's group id, and --partitions gives each process another one.
+		all = append(all, scenario{"write-errors", d.runWriteErrors})
+	}
+	for _, name := range names {
+		if !slices.ContainsFunc(all, func(s scenario) bool { return s.name == name }) {
+			return fmt.Errorf("--scenarios: there is no scenario %q with --partitions=%t", name, d.usePartitions)
+		}
+	}
+	d.scenarios = slices.DeleteFunc(all, func(s scenario) bool { return len(names) > 0 && !slices.Contains(names, s.name) })
+	return nil
+}
+
+// injectFaults runs the scenarios in random order, repeatedly, until ctx ends.
 func (d *faultDriver) injectFaults(ctx context.Context) error {
-	scenarios := []func() error{
-		d.runOverlappingFaults, d.runOverlappingFaults, d.runOverlappingFaults, d.runMajorityLoss,
-		d.runMajorityLossDuringDrain, d.runFaultsDuringDrain,
-		func() error { return d.runOldDisk(roleNode) }, func() error { return d.runOldDisk(roleController) },
-		func() error { return d.runEmptyDisk(roleNode) }, func() error { return d.runEmptyDisk(roleController) },
-	}
-	if d.isDrainOnly {
-		scenarios = []func() error{d.runMajorityLossDuringDrain}
-	}
 	for {
-		for _, i := range d.random.Perm(len(scenarios)) {
+		for _, i := range d.random.Perm(len(d.scenarios)) {
 			if !sleepFor(ctx, 500*time.Millisecond) {
 				return nil
 			}
-			if err := errors.Join(scenarios[i](), d.removeFaults()); err != nil {
-				return err
-			}
-			if err := d.waitUntilHealthy(); err != nil {
-				return err
+			if err := d.runScenario(d.scenarios[i]); err != nil {
+				return fmt.Errorf("scenario %s: %w", d.scenarios[i].name, err)
 			}
 		}
 	}
+}
+
+// runScenario runs s and then compares the copies, before a later rebuild can hide a difference. The comparison also
+// makes nodes detect corrupt files, so the cluster can need a second recovery.
+func (d *faultDriver) runScenario(s scenario) error {
+	slog.Info("scenario", "name", s.name, "record_time", d.getTime())
+	if err := errors.Join(s.run(), d.removeFaults()); err != nil {
+		return err
+	}
+	if err := d.waitUntilHealthy(); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), d.options.settleTimeout)
+	defer cancel()
+	if err := d.verifyCopies(ctx, false); err != nil {
+		return err
+	}
+	return d.waitUntilHealthy()
 }

@@ -68,8 +68,8 @@ func getLogicalKey(o *operation) documentKey {
 	return key
 }
 
-// groupByKey returns the operations that constrain each key. A history is a get of every key of its routing value.
-// Refused writes are left out, so any effect of one is a violation.
+// groupByKey returns the operations that constrain each key. A history is a get of every key of its routing value,
+// and an export of every key of its index. Refused writes are left out, so any effect of one is a violation.
 func groupByKey(operations []*operation, writesByValue map[int64]*operation) map[documentKey][]*operation {
 	groups := map[documentKey][]*operation{}
 	keysByRouting := map[string][]documentKey{}
@@ -94,18 +94,22 @@ func groupByKey(operations []*operation, writesByValue map[int64]*operation) map
 				groups[key] = append(groups[key], o)
 			}
 		}
-		if o.Kind != kindHistory || !o.isAnswered() {
+		if o.Kind != kindHistory && o.Kind != kindExport || !o.isAnswered() {
 			continue
 		}
 		revisions := map[documentKey]revision{}
 		for _, document := range o.Hits {
-			if write := writesByValue[document.Value]; write != nil {
+			if write := writesByValue[document.getLastWritten()]; write != nil {
 				revisions[getLogicalKey(write)] = document.revision
 			}
 		}
-		for _, key := range keysByRouting[o.Routing] {
+		keys := keysByRouting[o.Routing]
+		if o.Kind == kindExport {
+			keys = keysByIndex[o.Index]
+		}
+		for _, key := range keys {
 			read := &operation{Kind: kindGet, documentKey: key, Node: o.Node, Call: o.Call, Return: o.Return,
-				IsFinal: o.IsFinal, Status: http.StatusNotFound, Detail: "from a history"}
+				IsFinal: o.IsFinal, Status: http.StatusNotFound, Detail: "from " + o.Kind}
 			if found, ok := revisions[key]; ok {
 				read.Status, read.revision = http.StatusOK, found
 			}

@@ -39,10 +39,20 @@ func runInNewNamespace(ctx context.Context) error {
 	return child.Run()
 }
 
-// link is one direction between two processes.
-type link struct{ sender, receiver *process }
+// The nftables statements for the packets of a link.
+const (
+	actionDrop     = "drop"
+	actionDropSome = "numgen random mod 100 < 20 drop"
+	actionReset    = "numgen random mod 100 < 2 reject with tcp reset"
+)
 
-// setBlockedLinks drops all packets of links, and no others. All processes share one address, so a connection is marked
+// link is one direction between two processes.
+type link struct {
+	sender, receiver *process
+	action           string
+}
+
+// setBlockedLinks filters the packets of links, and no others. All processes share one address, so a connection is marked
 // with its dialer's group id, and its other end is identified by the port. Clients reach every node throughout.
 func setBlockedLinks(processes []*process, links []link) error {
 	var marks, rules strings.Builder
@@ -50,8 +60,8 @@ func setBlockedLinks(processes []*process, links []link) error {
 		fmt.Fprintf(&marks, "tcp flags & (syn|ack) == syn meta skgid %d ct mark set %[1]d\n", p.groupID)
 	}
 	for _, l := range links {
-		fmt.Fprintf(&rules, "ct mark %d tcp dport %s drop\n", l.sender.groupID, l.receiver.getInternalPort())
-		fmt.Fprintf(&rules, "ct mark %d tcp sport %s drop\n", l.receiver.groupID, l.sender.getInternalPort())
+		fmt.Fprintf(&rules, "ct mark %d tcp dport %s %s\n", l.sender.groupID, l.receiver.getInternalPort(), l.action)
+		fmt.Fprintf(&rules, "ct mark %d tcp sport %s %s\n", l.receiver.groupID, l.sender.getInternalPort(), l.action)
 	}
 	return runProgram(`add table ip audit
 delete table ip audit

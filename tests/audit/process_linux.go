@@ -83,14 +83,19 @@ func (p *process) startChild() error {
 	return nil
 }
 
-// checkRunning returns an error if the process has exited without being killed.
-func (p *process) checkRunning() error {
+// hasExited reports whether the process has exited without being killed.
+func (p *process) hasExited() bool {
 	select {
 	case <-p.exited:
-		if p.child != nil {
-			return fmt.Errorf("%s exited by itself: %s", p.Name, p.child.ProcessState)
-		}
+		return p.child != nil
 	default:
+		return false
+	}
+}
+
+func (p *process) checkRunning() error {
+	if p.hasExited() {
+		return fmt.Errorf("%s exited by itself: %s", p.Name, p.child.ProcessState)
 	}
 	return nil
 }

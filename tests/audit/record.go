@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"compress/gzip"
 	"encoding/json"
 	"errors"
@@ -13,7 +14,7 @@ import (
 	"strings"
 )
 
-const recordFormatVersion = 1
+const recordFormatVersion = 2
 
 const raisedMinimum = 3
 
@@ -28,16 +29,29 @@ const (
 	kindHistory        = "history"
 	kindDeleteIndex    = "delete_index"
 	kindRaiseMinimum   = "raise_minimum" // sets min_in_sync_copies to raisedMinimum
+	kindPutTemplate    = "put_template"  // sets a template's version to Written
+	kindGetTemplate    = "get_template"
+	kindExport         = "export" // all documents of an index, and its _count
 	kindVerify         = "verify"
 	kindFault          = "fault"
 	kindNoMajority     = "no_majority"     // an interval without a controller majority, with all nodes healthy
 	kindRemovalBlocked = "removal_blocked" // an interval without a controller majority, with a failed member in every shard
+	kindFailedOver     = "failed_over"     // an interval after the failover from a fault that leaves every shard two members
 	statusNoResponse   = 0                 // the request may have been received
 	statusNotSent      = -1                // the connection could not be established
 	statusMalformed    = -2                // the response does not have the documented form
 	lifecycleIndexPart = "-lifecycle-"     // in the names of the indices that the workload deletes
 	unknownErrorType   = "write_outcome_unknown_exception"
 )
+
+// Other requests that perform a get or a history.
+const (
+	viaSearch     = "search"      // an ids query over all shards
+	viaNoopUpdate = "noop_update" // an update that changes nothing and returns the source
+	viaPages      = "pages"       // a history in pages of historyPageSize, with search_after
+)
+
+const historyPageSize = 3
 
 // documentKey is a document's identity.
 type documentKey struct {
@@ -57,7 +71,9 @@ type revision struct {
 	Checksum uint32 `json:"checksum,omitempty"`
 }
 
-// hit is one document of a history.
+func (r revision) getLastWritten() int64 { return cmp.Or(r.Patch, r.Value) }
+
+// hit is one document of a history or an export.
 type hit struct {
 	documentKey
 	revision
@@ -67,7 +83,8 @@ type hit struct {
 type operation struct {
 	Kind string `json:"kind"`
 	documentKey
-	Node int `json:"node,omitempty"`
+	Node int    `json:"node,omitempty"`
+	Via  string `json:"via,omitempty"`
 	// Call and Return are microseconds on the recorder's monotonic clock.
 	Call   int64 `json:"call"`
 	Return int64 `json:"return"`
@@ -79,6 +96,8 @@ type operation struct {
 	VersionType     string    `json:"version_type,omitempty"`
 	ExternalVersion int64     `json:"external_version,omitempty"`
 	IsFinal         bool      `json:"is_final,omitempty"`
+	// FaultyNodes are the nodes that need not answer in an interval.
+	FaultyNodes []int `json:"faulty_nodes,omitempty"`
 
 	Status    int    `json:"status"`
 	ErrorType string `json:"error_type,omitempty"`
@@ -94,6 +113,10 @@ func (o *operation) isWrite() bool {
 }
 
 func (o *operation) isRead() bool { return o.Kind == kindGet || o.Kind == kindHistory }
+
+func (o *operation) isOnTemplate() bool {
+	return o.Kind == kindPutTemplate || o.Kind == kindGetTemplate
+}
 
 func (o *operation) isSuccessful() bool {
 	return o.Status == http.StatusOK || o.Status == http.StatusCreated
@@ -122,10 +145,15 @@ func (o *operation) String() string {
 	return string(text)
 }
 
-// buildSource returns the document for value. Any decoding and encoding would change its bytes.
+// buildSource returns the document for value. Any decoding and encoding would change its bytes. One in 499 is
+// up to 128 KiB long, so it spans storage blocks and network buffers.
 func buildSource(value int64) string {
+	paddingSize := int(value * value % 997)
+	if value%499 == 0 {
+		paddingSize *= 128
+	}
 	return fmt.Sprintf(`{ "z":1.50, "value" :%d,"text":"\u00e9é\/<😀>","large":12345678901234567890123e0,"padding":"%s"}`,
-		value, strings.Repeat("x", int(value*value%997)))
+		value, strings.Repeat("x", paddingSize))
 }
 
 func computeChecksum(source string) uint32 { return crc32.ChecksumIEEE([]byte(source)) }

@@ -40,6 +40,8 @@ type recorder struct {
 	operationCount atomic.Int64
 	// revisions maps a documentKey to the revision that was last received for it.
 	revisions sync.Map
+	// pendingCounts has each node's number of unanswered requests.
+	pendingCounts []atomic.Int32
 
 	mutex      sync.Mutex
 	operations []*operation
@@ -47,7 +49,8 @@ type recorder struct {
 
 func newRecorder(client *apiClient, options loadOptions) *recorder {
 	now := time.Now()
-	return &recorder{client: client, options: options, prefix: "audit-" + strconv.FormatInt(now.UnixMilli(), 36), startTime: now}
+	return &recorder{client: client, options: options, prefix: "audit-" + strconv.FormatInt(now.UnixMilli(), 36), startTime: now,
+		pendingCounts: make([]atomic.Int32, len(client.urls))}
 }
 
 func (r *recorder) getTime() int64 { return time.Since(r.startTime).Microseconds() }
@@ -63,7 +66,7 @@ func (r *recorder) addOperations(operations ...*operation) {
 func (r *recorder) executeRequest(node int, timeout string, operations ...*operation) {
 	for _, o := range operations {
 		o.Node = node
-		if o.isWrite() {
+		if o.isWrite() || o.Kind == kindPutTemplate {
 			o.Written = r.lastValue.Add(1)
 		}
 		if o.isWrite() && len(operations) > 1 {
@@ -71,10 +74,20 @@ func (r *recorder) executeRequest(node int, timeout string, operations ...*opera
 		}
 	}
 	callTime := r.getTime()
-	switch {
+	r.pendingCounts[node].Add(1)
+	defer r.pendingCounts[node].Add(-1)
+	switch first := operations[0]; {
+	case first.Via == viaSearch:
+		r.client.sendIDSearch(operations, timeout)
+	case first.Via == viaNoopUpdate:
+		r.client.sendNoopUpdate(first, timeout)
+	case first.Kind == kindHistory:
+		r.client.sendHistory(first, timeout)
+	case first.isOnTemplate():
+		r.client.sendTemplateRequest(first, timeout)
 	case len(operations) == 1:
-		r.client.sendSingle(operations[0], timeout)
-	case operations[0].isWrite():
+		r.client.sendSingle(first, timeout)
+	case first.isWrite():
 		r.client.sendBulk(operations, timeout)
 	default:
 		r.client.sendMultiGet(operations, timeout)
@@ -102,15 +115,13 @@ func (r *recorder) recordLoad(ctx context.Context, injectFaults func(context.Con
 	loadContext, cancel := context.WithTimeout(ctx, r.options.duration)
 	defer cancel()
 	var group sync.WaitGroup
-	newClient := func(number int) *workloadClient {
-		return &workloadClient{recorder: r, random: rand.New(rand.NewPCG(r.options.seed, uint64(number))), loadStart: time.Now()}
-	}
-	group.Go(func() { newClient(0).runLifecycleLoad(loadContext) })
+	group.Go(func() { r.newWorkloadClient(0).runLifecycleLoad(loadContext) })
 	for i := 1; i < r.options.clientCount; i++ {
-		group.Go(func() { newClient(i).runDocumentLoad(loadContext) })
+		group.Go(func() { r.newWorkloadClient(i).runDocumentLoad(loadContext) })
 	}
-	group.Go(func() { newClient(r.options.clientCount).runRolloverLoad(loadContext) })
-	group.Go(func() { newClient(r.options.clientCount + 1).runMinimumLoad(loadContext) })
+	group.Go(func() { r.newWorkloadClient(r.options.clientCount).runRolloverLoad(loadContext) })
+	group.Go(func() { r.newWorkloadClient(r.options.clientCount + 1).runMinimumLoad(loadContext) })
+	group.Go(func() { r.newWorkloadClient(r.options.clientCount + 2).runTemplateLoad(loadContext) })
 	var faultError error
 	if injectFaults != nil {
 		faultError = injectFaults(loadContext)
@@ -122,7 +133,7 @@ func (r *recorder) recordLoad(ctx context.Context, injectFaults func(context.Con
 	defer cancelFinal()
 	finalError := r.readBack(finalContext)
 	if finalError == nil {
-		finalError = r.verifyCopies(finalContext)
+		finalError = errors.Join(r.exportIndices(finalContext), r.verifyCopies(finalContext, true))
 	}
 	return errors.Join(faultError, finalError, writeRecord(r.options.outputPath, r.operations))
 }
@@ -156,11 +167,9 @@ func (r *recorder) createIndices(ctx context.Context) error {
 	settings := fmt.Sprintf(`{"settings":{"number_of_shards":%d}}`, r.options.shardCount)
 	bodiesByPath := map[string]string{
 		"/_index_template/" + r.prefix: `{"index_patterns":["` + r.prefix + lifecycleIndexPart + `*"],"template":{"settings":{"number_of_shards":1}}}`,
-		"/" + r.prefix + "-registers":  settings,
-		"/" + r.prefix + "-parcels":    settings,
 	}
-	for i := range scanIndexCount {
-		bodiesByPath["/"+r.getScanIndex(i)] = settings
+	for _, index := range r.getPermanentIndices() {
+		bodiesByPath["/"+index] = settings
 	}
 	for path, body := range bodiesByPath {
 		err := r.retryOnNodes(ctx, func(node int) error {
@@ -181,6 +190,18 @@ func (r *recorder) createIndices(ctx context.Context) error {
 	}
 	return nil
 }
+
+func (r *recorder) getPermanentIndices() []string {
+	indices := []string{r.getRegisterIndex(), r.getParcelIndex()}
+	for i := range scanIndexCount {
+		indices = append(indices, r.getScanIndex(i))
+	}
+	return indices
+}
+
+func (r *recorder) getRegisterIndex() string { return r.prefix + "-registers" }
+
+func (r *recorder) getParcelIndex() string { return r.prefix + "-parcels" }
 
 func (r *recorder) getScanIndex(number int) string {
 	return r.prefix + "-scans-" + strconv.Itoa(number)
@@ -236,8 +257,25 @@ func (r *recorder) readBack(ctx context.Context) error {
 	return nil
 }
 
+// exportIndices records the whole content of the permanent indices, which shows documents under keys that no client wrote.
+func (r *recorder) exportIndices(ctx context.Context) error {
+	var failures []error
+	for _, index := range r.getPermanentIndices() {
+		failures = append(failures, r.retryOnNodes(ctx, func(node int) error {
+			o := &operation{Kind: kindExport, documentKey: documentKey{Index: index}, Node: node, Call: r.getTime()}
+			if err := r.client.sendExport(o, r.options.shardCount); err != nil {
+				return err
+			}
+			o.Return = r.getTime()
+			r.addOperations(o)
+			return nil
+		}))
+	}
+	return errors.Join(failures...)
+}
+
 // verifyCopies records the cluster's comparison of all copies. It retries if shards cannot be compared, never if they differ.
-func (r *recorder) verifyCopies(ctx context.Context) error {
+func (r *recorder) verifyCopies(ctx context.Context, isFinal bool) error {
 	return r.retryOnNodes(ctx, func(node int) error {
 		callTime := r.getTime()
 		status, content := r.client.sendRequest(node, http.MethodPost, "/_syncset/verify/"+r.prefix+"-*", "")
@@ -248,7 +286,7 @@ func (r *recorder) verifyCopies(ctx context.Context) error {
 		if status != http.StatusOK || json.Unmarshal(content, &response) != nil || len(response.Errors) > 0 && len(response.Differences) == 0 {
 			return fmt.Errorf("verify: status %d: %s", status, content)
 		}
-		r.addOperations(&operation{Kind: kindVerify, Call: callTime, Return: r.getTime(), Status: status,
+		r.addOperations(&operation{Kind: kindVerify, IsFinal: isFinal, Call: callTime, Return: r.getTime(), Status: status,
 			CopyCount: response.CopyCount, Total: len(response.Differences), Detail: string(content)})
 		return nil
 	})

@@ -16,6 +16,7 @@ const (
 	checkNoMajority     = "healthy shards serve without a majority (P5)"
 	checkPatternService = "changing patterns are served without a majority (P5)"
 	checkRemovalBlocked = "no acknowledgement while a removal is blocked (P2, P5)"
+	checkFailover       = "healthy nodes serve every shard after a failover"
 	checkCopyCount      = "acknowledgements report min_in_sync_copies (P7)"
 	checkAtMostOnce     = "a write has one id, version and position (P8)"
 	checkNotApplied     = "a returned value was written and not refused (P8)"
@@ -25,6 +26,8 @@ const (
 	checkSourceBytes    = "documents are returned byte for byte"
 	checkHistoryForm    = "histories are sorted, exactly counted and of one parcel"
 	checkHistoryPrefix  = "a history is a prefix of each shard's log"
+	checkExportCount    = "an export has each key once, and agrees with _count"
+	checkControlPlane   = "a template is linearizable (P6 for controllers, P8)"
 	checkIndexDeletion  = "index deletion is linearizable"
 )
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 )
 
 func init() { commands["run"] = runLocalCommand }
@@ -20,10 +21,18 @@ func runLocalCommand(ctx context.Context, arguments []string) (err error) {
 	binary := flags.String("binary", "", "syncset executable (default: build the module's)")
 	port := flags.Int("port", 16000, "first HTTP port")
 	usePartitions := flags.Bool("partitions", false, "also partition, in a new network namespace; needs root, ip and nft")
-	isDrainOnly := flags.Bool("drain-only", false, "only stop the controller majority during drains and rebalancing")
+	var scenarioNames []string
+	flags.Func("scenarios", "comma-separated names from selectScenarios, such as old-disk,overload (default: all)", func(value string) error {
+		scenarioNames = strings.Split(value, ",")
+		return nil
+	})
 	_ = flags.Parse(arguments) // ExitOnError
 	if *usePartitions && !isInOwnNamespace() {
 		return runInNewNamespace(ctx)
+	}
+	driver := &faultDriver{usePartitions: *usePartitions, random: rand.New(rand.NewPCG(options.seed, 0))}
+	if err := driver.selectScenarios(scenarioNames); err != nil {
+		return err
 	}
 	directory, err := os.MkdirTemp("", "syncset-audit-")
 	if err != nil {
@@ -52,7 +61,7 @@ func runLocalCommand(ctx context.Context, arguments []string) (err error) {
 		return err
 	}
 	defer killProcesses(processes)
-	driver := &faultDriver{processes: processes, usePartitions: *usePartitions, isDrainOnly: *isDrainOnly, random: rand.New(rand.NewPCG(options.seed, 0))}
+	driver.processes = processes
 	var urls []string
 	for _, node := range driver.getProcesses(roleNode) {
 		urls = append(urls, node.URL)

@@ -29,6 +29,7 @@ func TestShortRunKeepsPromises(t *testing.T) {
 	t.Chdir("../..")
 	recordPath := filepath.Join(os.TempDir(), fmt.Sprintf("syncset-audit-%d.jsonl.gz", os.Getpid()))
 	err := runLocalCommand(t.Context(), []string{"--duration", "10s", "--operations", "6000", "--clients", "16",
+		"--scenarios", "overlapping,majority-loss,drain-majority-loss,drain,old-disk,empty-disk",
 		"--port", strconv.Itoa(findFreePorts(t, 6)), "--output", recordPath})
 	if err != nil {
 		t.Fatalf("%v; the record is %s", err, recordPath)

@@ -23,6 +23,10 @@ type workloadClient struct {
 	pendingScans []documentKey
 }
 
+func (r *recorder) newWorkloadClient(number int) *workloadClient {
+	return &workloadClient{recorder: r, random: rand.New(rand.NewPCG(r.options.seed, uint64(number))), loadStart: time.Now()}
+}
+
 // selectName returns one of nameCount names of a generation, with the lowest numbers the most frequent. One in ten is
 // of an earlier generation, so data from before each fault is read and written again.
 func (c *workloadClient) selectName(nameCount int) string {
@@ -36,14 +40,26 @@ func (c *workloadClient) selectName(nameCount int) string {
 
 func (c *workloadClient) selectKind(kinds ...string) string { return kinds[c.random.IntN(len(kinds))] }
 
+// selectNode prefers nodes with less than their share of the clients waiting. Otherwise a paused node would soon block
+// all clients, and the other nodes would get no load.
+func (c *workloadClient) selectNode() int {
+	nodes := c.random.Perm(len(c.client.urls))
+	for _, node := range nodes {
+		if int(c.pendingCounts[node].Load()) <= c.options.clientCount/len(nodes) {
+			return node
+		}
+	}
+	return nodes[0]
+}
+
 func (c *workloadClient) sendOperations(operations ...*operation) {
 	timeouts := []string{"100ms", "400ms", "1s", "1s", "5s"}
-	c.executeRequest(c.random.IntN(len(c.client.urls)), timeouts[c.random.IntN(len(timeouts))], operations...)
+	c.executeRequest(c.selectNode(), timeouts[c.random.IntN(len(timeouts))], operations...)
 }
 
 func (c *workloadClient) newRegisterWrite() *operation {
 	o := &operation{Kind: c.selectKind(kindIndex, kindIndex, kindIndex, kindCreate, kindUpdate, kindDelete)}
-	o.documentKey = documentKey{Index: c.prefix + "-registers", ID: "é/ " + c.selectName(24)}
+	o.documentKey = documentKey{Index: c.getRegisterIndex(), ID: "é/ " + c.selectName(24)}
 	if last, ok := c.revisions.Load(o.documentKey); ok && (o.Kind == kindIndex || o.Kind == kindDelete) && c.random.IntN(2) == 0 {
 		condition := last.(revision)
 		o.Condition = &condition
@@ -55,7 +71,7 @@ func (c *workloadClient) newRegisterWrite() *operation {
 func (c *workloadClient) newParcelWrite() *operation {
 	return &operation{
 		Kind:            c.selectKind(kindIndex, kindIndex, kindDelete),
-		documentKey:     documentKey{Index: c.prefix + "-parcels", ID: c.selectName(16)},
+		documentKey:     documentKey{Index: c.getParcelIndex(), ID: c.selectName(16)},
 		VersionType:     c.selectKind("external", "external", "external_gte"),
 		ExternalVersion: 1 + c.operationCount.Load()/50 + c.random.Int64N(8),
 	}
@@ -77,10 +93,30 @@ func (c *workloadClient) newScanWrite() *operation {
 	return o
 }
 
+// newIndirectRead returns a paged history, a no-op update, or a search for several ids.
+func (c *workloadClient) newIndirectRead() []*operation {
+	via := c.selectKind(viaPages, viaNoopUpdate, viaNoopUpdate, viaSearch)
+	newRead := func() *operation {
+		return &operation{Kind: kindGet, Via: via, documentKey: c.newRegisterWrite().documentKey}
+	}
+	switch via {
+	case viaNoopUpdate:
+		return []*operation{newRead()}
+	case viaSearch:
+		return []*operation{newRead(), newRead(), newRead()}
+	}
+	history := c.newHistoryRead("p" + c.selectName(48))
+	history.Via = via
+	return []*operation{history}
+}
+
 // newRequest returns the operations of one request.
 func (c *workloadClient) newRequest() []*operation {
 	if c.random.IntN(12) == 0 {
 		return []*operation{c.newHistoryRead("p" + c.selectName(48))}
+	}
+	if c.random.IntN(12) == 0 {
+		return c.newIndirectRead()
 	}
 	itemCount := 1
 	if c.random.IntN(8) == 0 {
@@ -175,5 +211,14 @@ func (c *workloadClient) runMinimumLoad(ctx context.Context) {
 			}
 		}
 		c.sendOperations(&operation{Kind: kindDeleteIndex, documentKey: index})
+	}
+}
+
+// runTemplateLoad uses a template's version as a register in the control plane.
+func (c *workloadClient) runTemplateLoad(ctx context.Context) {
+	for sleepFor(ctx, 200*time.Millisecond) {
+		for _, kind := range []string{kindPutTemplate, kindGetTemplate, kindGetTemplate} {
+			c.sendOperations(&operation{Kind: kind, documentKey: documentKey{Index: c.prefix + "-template"}})
+		}
 	}
 }

@@ -16,7 +16,7 @@ func (d *faultDriver) runDrainCycle(injectFaults func() error) error {
 			return err
 		}
 		d.recordFault(step.name, targets)
-		if err := d.sendOperatorRequest(step.method, "/_syncset/nodes/"+targets[0].Name+"/drain"); err != nil {
+		if err := d.sendOperatorRequest(step.method, "/_syncset/nodes/"+targets[0].Name+"/drain", ""); err != nil {
 			return err
 		}
 		if err := errors.Join(injectFaults(), d.removeFaults()); err != nil {
@@ -26,11 +26,11 @@ func (d *faultDriver) runDrainCycle(injectFaults func() error) error {
 	return nil
 }
 
-func (d *faultDriver) sendOperatorRequest(method, path string) error {
+func (d *faultDriver) sendOperatorRequest(method, path, body string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), d.options.settleTimeout)
 	defer cancel()
 	return d.retryOnNodes(ctx, func(node int) error {
-		if status, content := d.client.sendRequest(node, method, path, ""); status != http.StatusOK {
+		if status, content := d.client.sendRequest(node, method, path, body); status != http.StatusOK {
 			return fmt.Errorf("%s %s: status %d: %s", method, path, status, content)
 		}
 		return nil
@@ -59,4 +59,34 @@ func (d *faultDriver) runFaultsDuringDrain() error {
 		d.sleepLogUniformly()
 		return d.runFaultRounds(1, faultKill, faultStop, faultPause)
 	})
+}
+
+// runReplicaCountChange gives an index one or three replicas and then two again, with faults right after each change.
+func (d *faultDriver) runReplicaCountChange() error {
+	for _, replicaCount := range []int{1 + 2*d.random.IntN(2), 2} {
+		d.recordFault("replica_count", nil)
+		body := fmt.Sprintf(`{"number_of_replicas":%d}`, replicaCount)
+		if err := d.sendOperatorRequest(http.MethodPut, "/"+d.getRegisterIndex()+"/_settings", body); err != nil {
+			return err
+		}
+		d.sleepLogUniformly()
+		if err := d.runFaultRounds(1, faultKill, faultPause); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// runControllerReplacement removes a controller, which keeps running through a round of faults, and adds it again with an empty disk.
+func (d *faultDriver) runControllerReplacement() error {
+	targets := d.selectProcesses(roleController, 1)
+	target := targets[0]
+	d.recordFault("controller_replacement", targets)
+	if err := d.sendOperatorRequest(http.MethodDelete, "/_syncset/controllers/"+target.Name, ""); err != nil {
+		return err
+	}
+	if err := errors.Join(d.runFaultRounds(1, faultPause), target.replaceDisk(false), target.startChild()); err != nil {
+		return err
+	}
+	return d.sendOperatorRequest(http.MethodPost, "/_syncset/controllers?address=127.0.0.1:"+target.getInternalPort(), "")
 }
