@@ -1,11 +1,8 @@
 package node
 
 import (
-	"time"
-
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
-	"syncset/internal/recovery"
 )
 
 // The event loop implements replication.Effects and forwarding.Effects.
@@ -80,37 +77,6 @@ func (l *eventLoop) StartRead(job *replication.ReadJob) {
 	} else {
 		l.workers.scans.submit(job)
 	}
-}
-
-// StartLogRead throttles a copy that catches up from the log.
-func (l *eventLoop) StartLogRead(job *replication.LogReadJob) {
-	if job.GainedCount == 0 {
-		l.workers.logReads.submit(job)
-		return
-	}
-	job.MaxSize = min(job.MaxSize, recovery.MaxReplayBatchSize)
-	l.node.background.Go(func() {
-		if l.node.sleepUnlessClosed(l.node.recovery.ReserveReplay(time.Now(), job.GainedCount, job.GainedSize)) {
-			l.workers.logReads.submit(job)
-		}
-	})
-}
-
-// StartSnapshot keeps the log after the snapshot, which the target needs next.
-func (l *eventLoop) StartSnapshot(job *replication.SnapshotJob) {
-	n := l.node
-	releaseLog := n.log.Load().Pin(job.Source, job.MinSeqNo+1)
-	n.background.Go(func() {
-		defer releaseLog()
-		err := n.recovery.SendSnapshot(n.ctx, n.resolveAddress(job.TargetNode), job.Source, job.Target, job.Term)
-		if err != nil {
-			n.options.Logger.Warn("snapshot transfer failed", "source", job.Source, "target", job.Target, "error", err)
-		}
-		l.postJobs(job)
-		if err == nil {
-			n.sleepUnlessClosed(catchUpPinDuration)
-		}
-	})
 }
 
 func (l *eventLoop) RaiseAlarm(description string) {

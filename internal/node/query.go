@@ -160,11 +160,15 @@ func (n *Node) buildReport() *service.NodeReport {
 	report.SnapshotsSent, report.SnapshotBytes = n.recovery.GetStats()
 	for _, status := range queryLoop(n.loop, n.loop.host.ListCopies) {
 		documentCount, sizeBytes := n.engine.GetCopyStats(status.Copy)
+		var snapshotFailures []service.SnapshotFailure
+		for _, failure := range status.SnapshotFailures {
+			snapshotFailures = append(snapshotFailures, service.SnapshotFailure(failure))
+		}
 		report.Copies = append(report.Copies, service.CopyReport{
 			Shard: status.Shard, Copy: status.Copy, IsPrimary: status.IsPrimary, IsDamaged: status.IsDamaged,
 			IsInstalling: status.IsInstalling, LastSeqNo: status.Last.SeqNo, AppliedSeqNo: status.Applied.SeqNo,
 			DocumentCount: documentCount, SizeBytes: sizeBytes, PendingRemovalSeconds: status.PendingRemovalAge.Seconds(),
-			ResyncSeconds: status.ResyncDuration.Seconds(),
+			ResyncSeconds: status.ResyncDuration.Seconds(), SnapshotFailures: snapshotFailures,
 		})
 	}
 	return report

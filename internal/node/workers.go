@@ -27,8 +27,6 @@ const (
 	slowKeyDuration = 10 * time.Microsecond
 	slowJobPenalty  = 20
 	maxSlowScore    = 16 * slowJobPenalty
-	// catchUpPinDuration is how long the log after a snapshot stays pinned once the snapshot is sent.
-	catchUpPinDuration = 30 * time.Second
 )
 
 // workerPool runs the jobs that may wait for the disk. Each kind has its own workers. The state

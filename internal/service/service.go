@@ -94,4 +94,14 @@ type CopyReport struct {
 	PendingRemovalSeconds float64 `json:"pending_removal_seconds"`
 	// ResyncSeconds is how long a promoted primary took to bring all members up to its log, or zero.
 	ResyncSeconds float64 `json:"resync_seconds,omitempty"`
+	// SnapshotFailures lists the copies to which a primary cannot transfer a snapshot.
+	SnapshotFailures []SnapshotFailure `json:"snapshot_failures,omitempty"`
+}
+
+// SnapshotFailure describes the consecutive failed transfers to one copy.
+type SnapshotFailure struct {
+	TargetCopy   protocol.CopyID `json:"target_copy"`
+	TargetNode   protocol.NodeID `json:"target_node"`
+	FailureCount int             `json:"failure_count"`
+	LastError    string          `json:"last_error"`
 }

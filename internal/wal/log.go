@@ -93,12 +93,11 @@ type Log struct {
 
 	mutex  sync.Mutex
 	copies map[protocol.CopyID]*copyState
-	pins   map[*pin]struct{}
+	pins   map[uint64]pin // by reader id
 	// segments is ordered by generation and excludes the spare.
 	segments []*segment
 	// pending holds the encoded records that the writer has not taken yet.
-	pending     []byte
-	writingSize int
+	pending []byte
 	// Records are numbered consecutively within a process.
 	appendedRecordCount, syncedRecordCount uint64
 	requestedBatch                         uint64
@@ -206,21 +205,6 @@ func (l *Log) GetPendingSyncDuration() time.Duration {
 		return 0
 	}
 	return time.Since(oldest)
-}
-
-// GetPendingSize returns the number of appended bytes that are not durable yet. The caller bounds
-// it by refusing writes.
-func (l *Log) GetPendingSize() int {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return len(l.pending) + l.writingSize
-}
-
-// IsDiskFull reports whether the latest attempt to allocate a segment failed for lack of space.
-func (l *Log) IsDiskFull() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.isDiskFull
 }
 
 // Close makes all appends durable, without calling OnSynced, and stops the log.

@@ -95,16 +95,16 @@ func TestDroppedCopyIsNotRecovered(t *testing.T) {
 
 func TestRetentionBySizeAndPin(t *testing.T) {
 	log := openFixture(t, newTestOptions(vfs.NewMem()), nil)
-	release := log.Pin(1, 1)
+	log.Pin(7, 1, 1, time.Hour)
 	nextSeqNo := log.appendFlushedSegments(1, 1, 8)
 	log.requireRead(1, newEntries(1, 1, 1, int(nextSeqNo-1)))
-	release()
+	log.Pin(7, 1, 1, 10*time.Millisecond)
 	waitUntil(t, "the log fits RetentionSize", func() bool { return log.getLogSize() <= testRetentionSize })
 	if !log.isTrimmed(1, 1) || log.isTrimmed(1, nextSeqNo-100) {
 		t.Fatal("expected only the oldest entries to be trimmed")
 	}
 
-	log.Pin(1, nextSeqNo)
+	log.Pin(7, 1, nextSeqNo, time.Hour)
 	log.appendFlushedSegments(1, nextSeqNo, 30)
 	waitUntil(t, "the pin's bound applies", func() bool { return log.isTrimmed(1, nextSeqNo) })
 }
@@ -209,14 +209,19 @@ func TestFullDiskDelaysSyncUntilSpaceIsFree(t *testing.T) {
 	log := openFixture(t, newTestOptions(newFullDisk(&isFull)), nil)
 	entries := log.appendEntries(1, 1, 1, 2)
 	log.requestSync()
-	waitUntil(t, "the log reports a full disk", log.IsDiskFull)
-	if len(log.synced) != 0 || log.GetPendingSize() == 0 || log.GetPendingSyncDuration() == 0 {
+	isDiskFull := func() bool {
+		log.mutex.Lock()
+		defer log.mutex.Unlock()
+		return log.isDiskFull
+	}
+	waitUntil(t, "the log finds the disk full", isDiskFull)
+	if len(log.synced) != 0 || log.GetPendingSyncDuration() == 0 {
 		t.Fatal("expected a pending batch")
 	}
 	isFull.Store(false)
 	log.waitForSync()
 	log.requireRead(1, entries)
-	if log.IsDiskFull() || log.GetPendingSize() != 0 || log.GetPendingSyncDuration() != 0 {
+	if isDiskFull() || log.GetPendingSyncDuration() != 0 {
 		t.Fatal("expected free space and no pending batch")
 	}
 }

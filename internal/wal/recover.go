@@ -36,7 +36,7 @@ func Open(options Options, flushed map[protocol.CopyID]uint64) (*Log, map[protoc
 		maintenanceDone:   make(chan struct{}),
 		retention:         retentionState{nextSegmentSize: min(initialSegmentSize, options.SegmentSize)},
 		copies:            map[protocol.CopyID]*copyState{},
-		pins:              map[*pin]struct{}{},
+		pins:              map[uint64]pin{},
 		isSpareNeeded:     true,
 		// Record number 1 stands for all records of earlier processes.
 		appendedRecordCount: 1,

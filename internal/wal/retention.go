@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -12,6 +13,8 @@ import (
 const (
 	// maxPinnedRetentionFactor bounds the size of a pinned log, as a multiple of RetentionSize.
 	maxPinnedRetentionFactor = 4
+	// pinCheckInterval is how often a pinned segment is checked again.
+	pinCheckInterval = time.Second
 	// flushTimeout is how long after RequestFlush unflushed entries count as stalled.
 	flushTimeout = time.Second
 )
@@ -25,23 +28,18 @@ type retentionState struct {
 }
 
 type pin struct {
-	copyID protocol.CopyID
-	seqNo  uint64
+	copyID    protocol.CopyID
+	seqNo     uint64
+	startTime time.Time
+	duration  time.Duration
 }
 
-// Pin retains the copy's entries from seqNo on until release is called, unless the log grows
-// beyond four times RetentionSize or the disk is full.
-func (l *Log) Pin(copyID protocol.CopyID, seqNo uint64) (release func()) {
-	added := &pin{copyID, seqNo}
+// Pin retains the copy's entries from seqNo on for duration, unless the log grows beyond four times
+// RetentionSize or the disk is full. It replaces the previous pin of readerID.
+func (l *Log) Pin(readerID uint64, copyID protocol.CopyID, seqNo uint64, duration time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.pins[added] = struct{}{}
-	return func() {
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		delete(l.pins, added)
-		sendWakeup(l.maintenanceWakeup)
-	}
+	l.pins[readerID] = pin{copyID, seqNo, time.Now(), duration}
 }
 
 // trimOldestSegment recycles or removes the oldest segment if retention allows that, and returns
@@ -80,9 +78,10 @@ func (l *Log) getExpiryDelay() time.Duration {
 	if l.isDiskFull || totalSize/maxPinnedRetentionFactor > l.options.RetentionSize || !l.hasLiveCopy(oldest) {
 		return 0
 	}
-	for current := range l.pins {
+	maps.DeleteFunc(l.pins, func(_ uint64, current pin) bool { return time.Since(current.startTime) >= current.duration })
+	for _, current := range l.pins {
 		if pinned := oldest.extents[current.copyID]; pinned != nil && pinned.lastSeqNo >= current.seqNo {
-			return l.options.RetentionAge
+			return pinCheckInterval
 		}
 	}
 	if totalSize > l.options.RetentionSize {

@@ -26,7 +26,6 @@ func (l *Log) runWriter() {
 		}
 		l.mutex.Lock()
 		records, l.pending = l.pending, records[:0]
-		l.writingSize = len(records)
 		l.writingRequestTime, l.requestTime = l.requestTime, time.Time{}
 		batch, recordCount, isClosing, hasFailed := l.requestedBatch, l.appendedRecordCount, l.isClosing, l.failure != nil
 		l.mutex.Unlock()
@@ -69,7 +68,7 @@ func (l *Log) writeBatch(records []byte, recordCount uint64) error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.syncedRecordCount, l.writingSize, l.writingRequestTime = recordCount, 0, time.Time{}
+	l.syncedRecordCount, l.writingRequestTime = recordCount, time.Time{}
 	if l.isAwaitingSync {
 		l.isAwaitingSync = false
 		sendWakeup(l.maintenanceWakeup)

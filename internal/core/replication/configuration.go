@@ -101,23 +101,3 @@ func (h *Host) MarkDamaged(id protocol.CopyID) {
 		c.markDirty()
 	}
 }
-
-// BeginInstall reports whether the copy accepts a snapshot from the primary of term. If so, it
-// accepts nothing else until EndInstall.
-func (h *Host) BeginInstall(id protocol.CopyID, term uint64) bool {
-	c := h.copies[id]
-	if c == nil || !c.isListed || c.isInstalling || c.isDamaged || term < c.term || c.log.getLast().SeqNo != 0 {
-		return false
-	}
-	c.isInstalling = true
-	return true
-}
-
-// EndInstall reports that the copy's engine is durable at applied. The zero position means that the
-// transfer failed and the copy is still empty.
-func (h *Host) EndInstall(id protocol.CopyID, applied protocol.Position) {
-	c := h.copies[id]
-	c.isInstalling = false
-	c.resetTo(applied)
-	h.ApplyState(h.state, h.incarnation, nil, false)
-}

@@ -74,11 +74,11 @@ type ReadJob struct {
 	caller caller
 }
 
-// LogReadJob reads about MaxSize bytes of a copy's log, starting at FromSeqNo.
+// LogReadJob reads about MaxSize bytes of a copy's log, starting at FromSeqNo, for the follower Target.
 type LogReadJob struct {
-	Copy      protocol.CopyID
-	FromSeqNo uint64
-	MaxSize   int
+	Copy, Target protocol.CopyID
+	FromSeqNo    uint64
+	MaxSize      int
 	// GainedCount is the number of entries by which the follower's lag has fallen below its previous
 	// minimum, and GainedSize estimates their bytes. The driver may delay the job in proportion and lower
 	// MaxSize: the follower still outruns any write rate. Both are zero if writes wait for the follower.
@@ -99,6 +99,9 @@ type SnapshotJob struct {
 	TargetNode     protocol.NodeID
 	Term           uint64
 	MinSeqNo       uint64
+
+	// Error is empty if the target has confirmed the installation.
+	Error string
 
 	follower *follower
 }

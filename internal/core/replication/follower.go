@@ -34,10 +34,9 @@ type follower struct {
 	confirmedRound  uint64
 	isBusy, isEmpty bool
 
-	mode          followerMode
-	isReadingLog  bool
-	snapshotCount int
-	sent          protocol.Position
+	mode         followerMode
+	isReadingLog bool
+	sent         protocol.Position
 	// sentCheckpoint is the last global checkpoint sent, and requestedRound the last round that
 	// needs a reply.
 	sentCheckpoint uint64
@@ -60,7 +59,8 @@ type follower struct {
 	hasFailed     bool
 	failureTime   time.Duration
 
-	addition addition
+	addition        addition
+	snapshotFailure SnapshotFailure
 }
 
 type sentBatch struct {

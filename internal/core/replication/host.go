@@ -210,6 +210,8 @@ type CopyStatus struct {
 	PendingRemovalAge time.Duration
 	// ResyncDuration is how long a promoted primary took to bring all members up to its log, or zero.
 	ResyncDuration time.Duration
+	// SnapshotFailures lists the copies to which the primary cannot transfer a snapshot.
+	SnapshotFailures []SnapshotFailure
 }
 
 // ListCopies returns the status of every copy.
@@ -223,6 +225,7 @@ func (h *Host) ListCopies() []CopyStatus {
 		}
 		if c.primary != nil {
 			statuses[i].PendingRemovalAge = c.primary.getPendingRemovalAge()
+			statuses[i].SnapshotFailures = c.primary.listSnapshotFailures()
 		}
 		if c.primary != nil && c.term > 1 {
 			statuses[i].ResyncDuration = c.primary.resyncDuration

@@ -21,7 +21,7 @@ const (
 )
 
 const (
-	// maxBackoffShift bounds the exponential backoff of additions and of seal voiding.
+	// maxBackoffShift bounds the exponential backoff of additions, snapshot transfers and seal voiding.
 	maxBackoffShift = 6
 	// stableTimeoutCount is the number of failure timeouts without a failure that resets the backoff.
 	stableTimeoutCount = 100

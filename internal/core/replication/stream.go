@@ -90,7 +90,7 @@ func (f *follower) startLogRead() {
 		f.isReadingLog = true
 		gainedCount := f.updateMinLag()
 		p.host.effects.StartLogRead(&LogReadJob{
-			Copy: p.id, FromSeqNo: f.sent.SeqNo + 1, MaxSize: p.host.options.MaxAppendSize,
+			Copy: p.id, Target: f.id, FromSeqNo: f.sent.SeqNo + 1, MaxSize: p.host.options.MaxAppendSize,
 			GainedCount: gainedCount, GainedSize: gainedCount * f.meanEntrySize,
 			follower: f, committed: p.applied.SeqNo,
 		})
@@ -122,26 +122,10 @@ func (job *LogReadJob) finishJob() {
 		p.round++
 		f.sendAppend(job.Entries[:min(uint64(len(job.Entries)), job.committed-f.sent.SeqNo)], false)
 	case f.isEmpty:
-		f.mode = modeSnapshot
-		f.markFailed()
-		p.host.effects.StartSnapshot(&SnapshotJob{
-			Source: p.id, Target: f.id, TargetNode: f.node, Term: p.term, MinSeqNo: p.applied.SeqNo, follower: f,
-		})
+		f.startSnapshot()
 	default:
 		f.mode = modeRebuild
 		f.markFailed()
-	}
-}
-
-// finishJob probes the follower, which reveals whether the snapshot was installed. The delay
-// doubles with each transfer, since a failed one is repeated.
-func (job *SnapshotJob) finishJob() {
-	if f := job.follower; f.isListed() {
-		f.rewindTo(f.primary.log.getLast())
-		f.startProbing()
-		f.probeTime += f.probeInterval << min(f.snapshotCount, maxBackoffShift)
-		f.snapshotCount++
-		f.primary.markDirty()
 	}
 }
 

@@ -1,7 +1,9 @@
 package replication
 
 import (
+	"slices"
 	"testing"
+	"time"
 
 	"syncset/internal/core/protocol"
 )
@@ -29,5 +31,45 @@ func TestOnlyLagReductionOfUnneededFollowerIsThrottled(t *testing.T) {
 		if gainedCount := f.updateMinLag(); gainedCount != step.expectedCount {
 			t.Fatalf("%s: gainedCount=%d, expected %d", step.name, gainedCount, step.expectedCount)
 		}
+	}
+}
+
+func TestFailedSnapshotIsReportedAndRepeatedWithBackoff(t *testing.T) {
+	f := newHostFixture()
+	f.ApplyState(buildState(2, &protocol.Copy{Id: 2, NodeId: 2}), 1, nil, true)
+	f.Flush()
+	answerProbe := func(reply protocol.AppendReply) {
+		reply.Shard, reply.Copy, reply.Term, reply.Incarnation, reply.Round = 1, 2, 1, 2, f.appends[len(f.appends)-1].Round
+		f.HandleAppendReply(&reply)
+		f.Flush()
+	}
+	// runTransfer returns the delay between the end of the transfer and the next probe.
+	runTransfer := func(transferError string) time.Duration {
+		answerProbe(protocol.AppendReply{Status: protocol.AppendMismatch, IsEmpty: true})
+		f.completeJob() // The log read finds nothing.
+		f.jobs[0].(*SnapshotJob).Error, f.appends = transferError, nil
+		f.completeJob()
+		endTime := f.now
+		for len(f.appends) == 0 && f.now-endTime < time.Minute {
+			f.advanceClock(10 * time.Millisecond)
+		}
+		return f.now - endTime
+	}
+	for index, expectedMilliseconds := range []int64{100, 200, 400, 800, 1600, 3200, 6400, 6400} {
+		if delay := runTransfer("no space"); delay.Milliseconds() != expectedMilliseconds {
+			t.Fatalf("delay=%s after failure %d, expected %d ms", delay, index+1, expectedMilliseconds)
+		}
+		expected := []SnapshotFailure{{TargetCopy: 2, TargetNode: 2, FailureCount: index + 1, LastError: "no space"}}
+		if failures := f.ListCopies()[0].SnapshotFailures; !slices.Equal(failures, expected) {
+			t.Fatalf("SnapshotFailures=%v, expected %v", failures, expected)
+		}
+	}
+	if delay, failures := runTransfer(""), f.ListCopies()[0].SnapshotFailures; delay != 0 || failures != nil {
+		t.Fatalf("delay=%s and SnapshotFailures=%v after a successful transfer, expected neither", delay, failures)
+	}
+	runTransfer("the confirmation was lost")
+	answerProbe(protocol.AppendReply{LocalCheckpoint: 1})
+	if failures := f.ListCopies()[0].SnapshotFailures; failures != nil {
+		t.Fatalf("SnapshotFailures=%v for a copy that has data, expected none", failures)
 	}
 }

@@ -1,0 +1,69 @@
+package replication
+
+import "syncset/internal/core/protocol"
+
+// SnapshotFailure describes the consecutive failed transfers to one copy.
+type SnapshotFailure struct {
+	TargetCopy   protocol.CopyID
+	TargetNode   protocol.NodeID
+	FailureCount int
+	LastError    string
+}
+
+func (f *follower) startSnapshot() {
+	p := f.primary
+	f.mode = modeSnapshot
+	f.markFailed()
+	p.host.effects.StartSnapshot(&SnapshotJob{
+		Source: p.id, Target: f.id, TargetNode: f.node, Term: p.term, MinSeqNo: p.applied.SeqNo, follower: f,
+	})
+}
+
+// finishJob probes the follower, which reveals whether the snapshot was installed. If not, the transfer
+// is repeated, so the probe's delay doubles with each failure.
+func (job *SnapshotJob) finishJob() {
+	f := job.follower
+	if !f.isListed() {
+		return
+	}
+	f.rewindTo(f.primary.log.getLast())
+	f.startProbing()
+	f.primary.markDirty()
+	if job.Error == "" {
+		f.snapshotFailure = SnapshotFailure{}
+		return
+	}
+	previousCount := f.snapshotFailure.FailureCount
+	f.probeTime += f.primary.host.options.RetryInterval << min(previousCount, maxBackoffShift)
+	f.snapshotFailure = SnapshotFailure{TargetCopy: f.id, TargetNode: f.node, FailureCount: previousCount + 1, LastError: job.Error}
+}
+
+// listSnapshotFailures omits a follower that has data, whose transfer lost only its confirmation.
+func (p *primary) listSnapshotFailures() (failures []SnapshotFailure) {
+	for _, f := range p.followers {
+		if f.snapshotFailure.FailureCount > 0 && f.localCheckpoint == 0 {
+			failures = append(failures, f.snapshotFailure)
+		}
+	}
+	return failures
+}
+
+// BeginInstall reports whether the copy accepts a snapshot from the primary of term. If so, it
+// accepts nothing else until EndInstall.
+func (h *Host) BeginInstall(id protocol.CopyID, term uint64) bool {
+	c := h.copies[id]
+	if c == nil || !c.isListed || c.isInstalling || c.isDamaged || term < c.term || c.log.getLast().SeqNo != 0 {
+		return false
+	}
+	c.isInstalling = true
+	return true
+}
+
+// EndInstall reports that the copy's engine is durable at applied. The zero position means that the
+// transfer failed and the copy is still empty.
+func (h *Host) EndInstall(id protocol.CopyID, applied protocol.Position) {
+	c := h.copies[id]
+	c.isInstalling = false
+	c.resetTo(applied)
+	h.ApplyState(h.state, h.incarnation, nil, false)
+}
