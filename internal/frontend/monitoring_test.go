@@ -77,3 +77,17 @@ func TestStatusPageRoutes(t *testing.T) {
 		t.Errorf("summary=%s", summary.Body)
 	}
 }
+
+func TestMetricsPathDoesNotHideAnIndexOfThatName(t *testing.T) {
+	f := startFixture(t)
+	f.requireAdminStatus(http.StatusOK, "PUT /metrics", "")
+	f.requireAdminStatus(http.StatusCreated, "PUT /metrics/_doc/1", "{}")
+	if response := f.requireAdminStatus(http.StatusOK, "GET /metrics/_count", ""); response.GetField("count").Int() != 1 {
+		t.Errorf("response is %s, expected count 1", response.Body)
+	}
+	if body := f.requireAdminStatus(http.StatusOK, "GET /metrics", "").Body; !strings.HasPrefix(body, "# HELP") {
+		t.Errorf("GET /metrics starts with %.40q, expected Prometheus text", body)
+	}
+	f.requireAdminStatus(http.StatusOK, "DELETE /metrics", "")
+	f.requireAdminStatus(http.StatusNotFound, "HEAD /metrics", "")
+}

@@ -25,7 +25,8 @@ type Route struct {
 	Name    string
 	Methods []string
 	// Paths have literal segments and {variable} segments. A first segment that is a variable
-	// matches no name that starts with an underscore, except _all.
+	// matches no name that starts with an underscore, except _all. A literal first segment without an
+	// underscore must be the whole path: for other paths and methods it is an index name.
 	Paths []string
 	Role  Role
 	// AuthorizesIndices is set if Handle calls Call.Authorize for every index that it uses.
@@ -87,6 +88,15 @@ func (n *routeNode) ensureChild(segment string) *routeNode {
 	return n.literals[segment]
 }
 
+func (n *routeNode) findEndpoint(method string) *endpoint {
+	for i := range n.endpoints {
+		if slices.Contains(n.endpoints[i].route.Methods, method) {
+			return &n.endpoints[i]
+		}
+	}
+	return nil
+}
+
 // findRoute sets call.Route and the path variables. It splits path before it decodes the segments,
 // and never normalizes it, so that an id may contain slashes and dots.
 func (n *routeNode) findRoute(call *Call, method, path string) error {
@@ -94,11 +104,11 @@ func (n *routeNode) findRoute(call *Call, method, path string) error {
 	for remainder := strings.TrimPrefix(path, "/"); remainder != ""; {
 		var encoded string
 		encoded, remainder, _ = strings.Cut(remainder, "/")
-		if child := node.literals[encoded]; child != nil {
+		isReserved := node == n && strings.HasPrefix(encoded, "_") && encoded != "_all"
+		if child := node.literals[encoded]; child != nil && (node != n || isReserved || remainder == "" && child.findEndpoint(method) != nil) {
 			node = child
 			continue
 		}
-		isReserved := node == n && strings.HasPrefix(encoded, "_") && encoded != "_all"
 		if node.variable == nil || encoded == "" || isReserved {
 			return NewUnsupportedError("endpoint [%s %s]", method, path)
 		}
@@ -108,13 +118,11 @@ func (n *routeNode) findRoute(call *Call, method, path string) error {
 		}
 		node, call.variableValues = node.variable, append(call.variableValues, segment)
 	}
-	var allowedMethods []string
-	for _, candidate := range node.endpoints {
-		if slices.Contains(candidate.route.Methods, method) {
-			call.Route, call.variableNames = candidate.route, candidate.variableNames
-			return nil
-		}
+	if found := node.findEndpoint(method); found != nil {
+		call.Route, call.variableNames = found.route, found.variableNames
+		return nil
 	}
+	var allowedMethods []string
 	for _, candidate := range node.endpoints {
 		allowedMethods = append(allowedMethods, candidate.route.Methods...)
 	}
