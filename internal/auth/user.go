@@ -65,7 +65,7 @@ func parseGrants(texts []string) ([]*protocol.Grant, error) {
 	var grants []*protocol.Grant
 	for _, text := range texts {
 		role, pattern, _ := strings.Cut(text, ":")
-		if !slices.Contains(roles, rest.Role(role)) || catalog.ValidateIndexName(strings.ReplaceAll(pattern, "*", "x")) != nil {
+		if !slices.Contains(roles, rest.Role(role)) || !catalog.IsValidIndexPattern(pattern) {
 			return nil, fmt.Errorf("grant %q must be ROLE:PATTERN, where ROLE is read, write or admin and PATTERN is an index name with optional * wildcards", text)
 		}
 		grants = append(grants, &protocol.Grant{Role: role, IndexPattern: pattern})

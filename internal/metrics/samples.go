@@ -92,7 +92,7 @@ func collectState(w sampleWriter, state *cluster.State) {
 		}
 	}
 	for rack, counts := range countsByRack {
-		const help = "Nodes by rack and by the control plane's verdict."
+		const help = "Nodes by rack and by their liveness in the cluster state."
 		w.writeGauge("cluster_nodes", help, counts.up, "rack", rack, "state", "up")
 		w.writeGauge("cluster_nodes", help, counts.down, "rack", rack, "state", "down")
 	}

@@ -38,16 +38,9 @@ func (c *Catalog) EnsureIndex(name string, deadline time.Time) (*protocol.Index,
 	if err := ValidateIndexName(name); err != nil {
 		return nil, err
 	}
-	if index, err := c.fetchOpenIndex(name, deadline); index != nil || err != nil {
+	index, state, err := c.fetchIndex(name, deadline)
+	if index != nil || err != nil {
 		return index, err
-	}
-	// The templates and the setting must be current too.
-	state, err := c.RefreshAfterDeletion(name, deadline)
-	if err != nil {
-		return nil, err
-	}
-	if index := state.Indices[name]; index != nil {
-		return index, nil
 	}
 	if rule := state.Settings[SettingAutoCreateIndex]; !isAutoCreationAllowed(rule, name) {
 		return nil, NewIndexNotFoundError(name, " and ["+SettingAutoCreateIndex+"] is ["+rule+"], which forbids creating it")

@@ -18,14 +18,6 @@ const (
 	fenceQueryTimeout  = time.Second
 )
 
-// GetOpenIndex returns the index in this node's state, or nil if it is missing or being deleted.
-func (c *Catalog) GetOpenIndex(name string) *protocol.Index {
-	if index := c.GetState().Indices[name]; index.GetDeletion() == nil {
-		return index
-	}
-	return nil
-}
-
 // RefreshAfterDeletion is RefreshState, but it also waits until no index of this name is being deleted.
 // Until then, its shards may still serve elsewhere, so the index is neither usable nor missing.
 func (c *Catalog) RefreshAfterDeletion(name string, deadline time.Time) (*cluster.State, error) {

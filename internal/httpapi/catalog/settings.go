@@ -108,13 +108,15 @@ func ParseDefinition(object gjson.Result) (definition Definition, err error) {
 	definition.Settings = Settings{}
 	for key, value := range object.ForEach {
 		switch {
+		case key.Str != "settings" && key.Str != "mappings" && key.Str != "aliases":
+			err = rest.NewArgumentError("an index definition has the unknown member [%s], expected [settings] or [mappings]", key.Str)
 		case !value.IsObject():
 			err = rest.NewArgumentError("[%s] must be a JSON object", key.Str)
 		case key.Str == "settings":
 			definition.Settings, err = ParseIndexSettings(value)
 		case key.Str == "mappings":
 			definition.Mappings = json.RawMessage(value.Raw)
-		case key.Str != "aliases" || len(value.Map()) > 0:
+		case len(value.Map()) > 0:
 			err = rest.NewUnsupportedError("[%s] in an index definition", key.Str)
 		}
 		if err != nil {

@@ -14,7 +14,7 @@ import (
 
 const profilerPath = "/_syncset/debug/pprof"
 
-// NewRoutes returns the routes. The probes need no credentials, and reveal nothing but the verdict.
+// NewRoutes returns the routes. The probes need no credentials, and reveal nothing but their result.
 func NewRoutes(backend service.Backend) []rest.Route {
 	getOrHead := []string{http.MethodGet, http.MethodHead}
 	return []rest.Route{

@@ -17,6 +17,8 @@ import (
 const (
 	// itemMemorySize is charged to the memory budget for each item of a _bulk or an _mget.
 	itemMemorySize = 1024
+	// itemsPerReservation is the number of items for which memory is reserved at once.
+	itemsPerReservation = 32
 	// maxPooledItemCount bounds the buffers that a pooled batch retains.
 	maxPooledItemCount = 4096
 	// maxAttemptCount bounds the attempts at an index that is deleted, and perhaps created again,
@@ -232,4 +234,12 @@ func (b *batch) iterateShardRanges(yield func(start, end int) bool) {
 			start = end
 		}
 	}
+}
+
+// reserveItemMemory precedes each addItem of a request with many items.
+func (b *batch) reserveItemMemory(call *rest.Call) error {
+	if len(b.items)%itemsPerReservation != 0 {
+		return nil
+	}
+	return call.ReserveMemory(itemsPerReservation * itemMemorySize)
 }

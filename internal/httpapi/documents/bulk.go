@@ -14,9 +14,6 @@ import (
 	"syncset/internal/httpapi/rest"
 )
 
-// itemsPerReservation is the number of items for which memory is reserved at once.
-const itemsPerReservation = 32
-
 // itemsPerYield items take about 0.1 ms to parse.
 const itemsPerYield = 64
 
@@ -128,14 +125,6 @@ func parseBulkBody(call *rest.Call, b *batch) error {
 		return rest.NewValidationError("no requests added")
 	}
 	return validationError
-}
-
-// reserveItemMemory precedes each addItem of a request with many items.
-func (b *batch) reserveItemMemory(call *rest.Call) error {
-	if len(b.items)%itemsPerReservation != 0 {
-		return nil
-	}
-	return call.ReserveMemory(itemsPerReservation * itemMemorySize)
 }
 
 func isActionLine(call *rest.Call, line []byte) bool {

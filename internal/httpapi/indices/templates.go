@@ -69,6 +69,8 @@ func parseTemplateBody(state *cluster.State, template *protocol.Template) (err e
 			}
 		case key.Str == "version" && value.Type == gjson.Number, key.Str == "_meta" && value.IsObject():
 		case key.Str == "composed_of" && value.IsArray() && len(value.Array()) == 0:
+		case key.Str == "settings" || key.Str == "mappings":
+			err = rest.NewArgumentError("[%s] is at the top level of an index template, expected it inside [template]", key.Str)
 		default:
 			err = rest.NewUnsupportedError("[%s] with the value %s in an index template", key.Str, value.Raw)
 		}
@@ -80,7 +82,7 @@ func parseTemplateBody(state *cluster.State, template *protocol.Template) (err e
 		return rest.NewValidationError("[index_patterns] is missing")
 	}
 	for _, pattern := range template.IndexPatterns {
-		if catalog.ValidateIndexName(strings.ReplaceAll(pattern, "*", "x")) != nil {
+		if !catalog.IsValidIndexPattern(pattern) {
 			return newInvalidTemplateError(template.Name, "pattern ["+pattern+"] matches no valid index name")
 		}
 	}

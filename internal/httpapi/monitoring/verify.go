@@ -25,8 +25,8 @@ const (
 	// to refuse, so a verification alone causes no refusal.
 	maxConcurrentChecksumWrites = 96
 	maxVerifyAttemptCount       = 5
-	// defaultChecksumTimeout bounds the hashing of one shard, unless the call has a timeout.
-	defaultChecksumTimeout = time.Hour
+	// checksumTimeout bounds the hashing of one shard.
+	checksumTimeout = time.Hour
 	// checksumWriteTimeout bounds the wait for a shard to become writable.
 	checksumWriteTimeout = 10 * time.Second
 	// verifyRetryInterval follows a write that was refused because of other load, or a failed query.
@@ -36,13 +36,13 @@ const (
 var errConfigurationChanged = errors.New("the shard's configuration changed during each attempt")
 
 type verifyResponse struct {
-	ShardCount  int            `json:"shard_count"`
-	CopyCount   int            `json:"copy_count"`
-	Differences []shardVerdict `json:"differences"`
-	Errors      []string       `json:"errors"`
+	ShardCount  int               `json:"shard_count"`
+	CopyCount   int               `json:"copy_count"`
+	Differences []shardComparison `json:"differences"`
+	Errors      []string          `json:"errors"`
 }
 
-type shardVerdict struct {
+type shardComparison struct {
 	Index  string         `json:"index"`
 	Shard  uint32         `json:"shard"`
 	Copies []copyChecksum `json:"copies"`
@@ -64,26 +64,26 @@ func (h *handlers) handleVerify(call *rest.Call) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx := context.Background() // rest.DefaultTimeout is too short to hash a whole cluster.
 	if call.GetParameter("timeout") != "" {
-		cancel()
+		var cancel context.CancelFunc
 		ctx, cancel = call.NewContext()
+		defer cancel()
 	}
-	defer cancel()
 
 	var (
-		group    errgroup.Group
-		verdicts []*shardVerdict
+		group       errgroup.Group
+		comparisons []*shardComparison
 	)
 	writePermits := semaphore.NewWeighted(maxConcurrentChecksumWrites)
 	group.SetLimit(concurrentShardsPerNode * max(1, len(getLiveNodes(state))))
 	for _, index := range indices {
 		for number, shard := range catalog.IterateShards(state, index) {
-			verdict := &shardVerdict{Index: index.Name, Shard: number, err: errConfigurationChanged}
-			verdicts = append(verdicts, verdict)
+			comparison := &shardComparison{Index: index.Name, Shard: number, err: errConfigurationChanged}
+			comparisons = append(comparisons, comparison)
 			group.Go(func() error {
-				for attempt := 0; attempt < maxVerifyAttemptCount && errors.Is(verdict.err, errConfigurationChanged); attempt++ {
-					verdict.Copies, verdict.err = h.computeChecksums(ctx, shard.Id, writePermits)
+				for attempt := 0; attempt < maxVerifyAttemptCount && errors.Is(comparison.err, errConfigurationChanged); attempt++ {
+					comparison.Copies, comparison.err = h.computeChecksums(ctx, shard.Id, writePermits)
 				}
 				return nil
 			})
@@ -91,13 +91,13 @@ func (h *handlers) handleVerify(call *rest.Call) error {
 	}
 	_ = group.Wait()
 
-	response := verifyResponse{ShardCount: len(verdicts), Differences: []shardVerdict{}, Errors: []string{}}
-	for _, verdict := range verdicts {
-		if response.CopyCount += len(verdict.Copies); verdict.err != nil {
-			response.Errors = append(response.Errors, fmt.Sprintf("[%s][%d]: %v", verdict.Index, verdict.Shard, verdict.err))
+	response := verifyResponse{ShardCount: len(comparisons), Differences: []shardComparison{}, Errors: []string{}}
+	for _, comparison := range comparisons {
+		if response.CopyCount += len(comparison.Copies); comparison.err != nil {
+			response.Errors = append(response.Errors, fmt.Sprintf("[%s][%d]: %v", comparison.Index, comparison.Shard, comparison.err))
 		}
-		if slices.ContainsFunc(verdict.Copies, func(other copyChecksum) bool { return other.Checksum != verdict.Copies[0].Checksum }) {
-			response.Differences = append(response.Differences, *verdict)
+		if slices.ContainsFunc(comparison.Copies, func(other copyChecksum) bool { return other.Checksum != comparison.Copies[0].Checksum }) {
+			response.Differences = append(response.Differences, *comparison)
 		}
 	}
 	return call.WriteJSON(response)
@@ -126,7 +126,7 @@ func (h *handlers) computeChecksums(ctx context.Context, id protocol.ShardID, wr
 		return nil, fmt.Errorf("the shard did not become writable within %v", checksumWriteTimeout)
 	}
 
-	ctx, cancel := context.WithTimeout(ctx, defaultChecksumTimeout)
+	ctx, cancel := context.WithTimeout(ctx, checksumTimeout)
 	defer cancel()
 	go h.cancelOnConfigurationChange(ctx, cancel, shard)
 	var queries sync.WaitGroup

@@ -1,0 +1,103 @@
+package catalog
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/rest"
+)
+
+// ExpansionParameters are the query parameters of routes that take an index expression.
+var ExpansionParameters = []string{"ignore_unavailable", "allow_no_indices", "expand_wildcards"}
+
+// ResolveIndices expands the call's index expression in this node's state, which it also returns. Like
+// FindIndex, it asks the control plane before a 404. The result may lack an index that this node has
+// not heard of if AllowsMissingIndices holds.
+func (c *Catalog) ResolveIndices(call *rest.Call) (*cluster.State, []*protocol.Index, error) {
+	state := c.GetState()
+	indices, err := ExpandIndices(call, state)
+	for _, getNewerState := range [...]func(time.Time) (*cluster.State, error){c.ConfirmIndexList, c.RefreshState} {
+		if err == nil || rest.ToError(err).Status != http.StatusNotFound || call.GetBool("local", false) {
+			break
+		}
+		if state, err = getNewerState(call.GetDeadline()); err == nil {
+			indices, err = ExpandIndices(call, state)
+		}
+	}
+	return state, indices, err
+}
+
+// AllowsMissingIndices reports whether the call's index expression can omit an index without an error.
+func AllowsMissingIndices(call *rest.Call) bool {
+	expression := call.GetVariable("index")
+	return expression == "" || strings.Contains(expression, "*") || strings.Contains(expression, "_all") || call.GetBool("ignore_unavailable", false)
+}
+
+// ExpandIndices returns the indices, sorted by name, of the call's {index} variable: a
+// comma-separated list of names, patterns and -exclusions. It authorizes each of them. Without the
+// variable, it returns all indices; on a read route, only those that the client may read.
+func ExpandIndices(call *rest.Call, state *cluster.State) (indices []*protocol.Index, err error) {
+	expression := call.GetVariable("index")
+	ignoresMissing, allowsNone := call.GetBool("ignore_unavailable", false), call.GetBool("allow_no_indices", true)
+	expandsPatterns, err := parseExpandWildcards(call)
+	if err = cmp.Or(err, call.GetParameterError()); err != nil {
+		return nil, err
+	}
+	hasPattern, skipsForbidden := false, expression == "" && call.Route.Role == rest.RoleRead
+	for term := range strings.SplitSeq(cmp.Or(expression, "*"), ",") {
+		if term == "_all" {
+			term = "*"
+		}
+		switch isPattern := strings.Contains(term, "*"); {
+		case hasPattern && strings.HasPrefix(term, "-"):
+			indices = slices.DeleteFunc(indices, func(index *protocol.Index) bool { return MatchPattern(term[1:], index.Name) })
+			continue
+		case isPattern:
+			hasPattern = true
+			for name, index := range state.Indices {
+				if expandsPatterns && MatchPattern(term, name) && (!skipsForbidden || call.IsAllowed(name)) {
+					indices = append(indices, index)
+				}
+			}
+		case term == "":
+			continue
+		case !call.IsAllowed(term):
+			return nil, call.NewForbiddenError(term)
+		case state.Indices[term] != nil:
+			indices = append(indices, state.Indices[term])
+		case !ignoresMissing:
+			return nil, NewIndexNotFoundError(term, "")
+		}
+		if len(indices) > len(state.Indices) {
+			indices = sortIndices(indices)
+		}
+	}
+	if slices.ContainsFunc(indices, func(index *protocol.Index) bool { return !call.IsAllowed(index.Name) }) {
+		return nil, call.NewForbiddenError(expression)
+	}
+	if len(indices) == 0 && !allowsNone {
+		return nil, NewIndexNotFoundError(expression, "")
+	}
+	return sortIndices(indices), nil
+}
+
+func sortIndices(indices []*protocol.Index) []*protocol.Index {
+	slices.SortFunc(indices, func(left, right *protocol.Index) int { return strings.Compare(left.Name, right.Name) })
+	return slices.Compact(indices)
+}
+
+// parseExpandWildcards reports whether patterns match anything. No index is closed or hidden.
+func parseExpandWildcards(call *rest.Call) (expandsPatterns bool, err error) {
+	states := call.GetList("expand_wildcards")
+	for _, state := range states {
+		if !slices.Contains([]string{"open", "all", "closed", "hidden", "none"}, state) {
+			return false, rest.NewArgumentError("parameter [expand_wildcards] has the unknown value [%s]", state)
+		}
+	}
+	return states == nil || slices.Contains(states, "open") || slices.Contains(states, "all"), nil
+}

@@ -1,0 +1,55 @@
+package catalog
+
+import (
+	"net/http"
+	"strings"
+	"time"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/rest"
+)
+
+// NewIndexNotFoundError returns the 404 for name. explanation follows the standard reason.
+func NewIndexNotFoundError(name, explanation string) *rest.Error {
+	return rest.NewError(http.StatusNotFound, "index_not_found_exception", "no such index [%s]%s", name, explanation).
+		AddDetail("index", name).AddDetail("resource.id", name).AddDetail("resource.type", "index_expression").AddDetail("index_uuid", "_na_")
+}
+
+// GetOpenIndex returns the index in this node's state, or nil if it is missing or being deleted.
+func (c *Catalog) GetOpenIndex(name string) *protocol.Index {
+	if index := c.GetState().Indices[name]; index.GetDeletion() == nil {
+		return index
+	}
+	return nil
+}
+
+// fetchIndex returns the index, or nil and a current state that lacks it. This node's state may lag
+// behind the index's creation, so it tries a catalog check, which needs no control plane, and then a refresh.
+func (c *Catalog) fetchIndex(name string, deadline time.Time) (*protocol.Index, *cluster.State, error) {
+	if index := c.GetOpenIndex(name); index != nil {
+		return index, nil, nil
+	}
+	if _, err := c.ConfirmIndexList(deadline); err != nil {
+		return nil, nil, err
+	}
+	if index := c.GetOpenIndex(name); index != nil {
+		return index, nil, nil
+	}
+	state, err := c.RefreshAfterDeletion(name, deadline)
+	if err != nil {
+		return nil, nil, err
+	}
+	return state.Indices[name], state, nil
+}
+
+// FindIndex returns the index, or a 404 once the control plane has confirmed that it is missing.
+func (c *Catalog) FindIndex(name string, deadline time.Time) (*protocol.Index, error) {
+	if strings.ContainsAny(name, "*,") {
+		return nil, NewIndexNotFoundError(name, "; this request takes one index name, not a pattern or a list")
+	}
+	if index, _, err := c.fetchIndex(name, deadline); index != nil || err != nil {
+		return index, err
+	}
+	return nil, NewIndexNotFoundError(name, "")
+}

@@ -1,0 +1,84 @@
+package documents
+
+import (
+	"net/http"
+	"slices"
+	"time"
+
+	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/catalog"
+	"syncset/internal/httpapi/rest"
+)
+
+// maxResultSize bounds the sources of one _mget or _search response.
+const maxResultSize = 2 * protocol.MaxReadResultSize
+
+type readOperation struct{}
+
+func (readOperation) createsIndex(*item) bool {
+	return false
+}
+
+func (readOperation) executePending(indexCatalog *catalog.Catalog, _ *rest.Call, b *batch, deadline time.Time) error {
+	// The requests point into these slices, so they must not be reallocated.
+	b.keys, b.reads = slices.Grow(b.keys, len(b.pending)), slices.Grow(b.reads, len(b.pending))
+	for start, end := range b.iterateShardRanges {
+		needsSource := false
+		for _, pending := range b.pending[start:end] {
+			item := &b.items[pending.itemIndex]
+			b.keys, needsSource = append(b.keys, item.write.Key), needsSource || item.selection.needsSource()
+		}
+		b.reads = append(b.reads, protocol.Read{Kind: protocol.ReadKeys, Keys: b.keys[start:end:end], OmitsSource: !needsSource})
+		b.requests = append(b.requests, protocol.Request{Shard: b.pending[start].shard, Read: &b.reads[len(b.reads)-1]})
+	}
+	if err := indexCatalog.ExecuteRequests(b.requests, deadline, false); err != nil {
+		return err
+	}
+	pending := b.pending
+	for i := range b.requests {
+		request := &b.requests[i]
+		for j := range request.Read.Keys {
+			switch item := &b.items[pending[j].itemIndex]; request.ReadResult.Outcome {
+			case protocol.OutcomeIndexDeleted:
+			case protocol.OutcomeOK:
+				item.isDone, item.document = true, request.ReadResult.Documents[j]
+				if item.write.Condition != protocol.ConditionNone && item.document.IsLive && item.document.Version != item.write.Version {
+					item.err = item.newVersionConflictError("current version [%d] differs from the provided version [%d]", item.document.Version, item.write.Version)
+				}
+			default:
+				item.setError(newReadError(request, item.index))
+			}
+		}
+		pending = pending[len(request.Read.Keys):]
+	}
+	return nil
+}
+
+// newReadError describes a read whose outcome is not OutcomeOK.
+func newReadError(request *protocol.Request, index *protocol.Index) error {
+	shardNumber := request.Shard - index.FirstShardId
+	switch request.ReadResult.Outcome {
+	case protocol.OutcomeIndexDeleted:
+		return catalog.NewDeletionPendingError(index.Name)
+	case protocol.OutcomeTooLarge:
+		return newResultTooLargeError()
+	case protocol.OutcomeOverloaded:
+		return rest.NewOverloadedError("shard [%s][%d] is overloaded", index.Name, shardNumber)
+	default:
+		return rest.NewError(http.StatusServiceUnavailable, "no_shard_available_action_exception",
+			"shard [%s][%d] did not become readable within the timeout", index.Name, shardNumber)
+	}
+}
+
+func newResultTooLargeError() error {
+	return rest.NewArgumentError("result exceeds the limit of %d bytes per shard or %d bytes in total; request fewer documents",
+		protocol.MaxReadResultSize, maxResultSize)
+}
+
+// reserveResultMemory charges a result of size bytes to the memory budget.
+func reserveResultMemory(call *rest.Call, size int) error {
+	if size > maxResultSize {
+		return newResultTooLargeError()
+	}
+	return call.ReserveMemory(size)
+}

@@ -1,0 +1,66 @@
+package indices
+
+import (
+	"cmp"
+
+	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/catalog"
+	"syncset/internal/httpapi/rest"
+)
+
+func (h *handlers) handleGetClusterSettings(call *rest.Call) error {
+	state, err := h.catalog.GetRequestedState(call)
+	if err != nil {
+		return err
+	}
+	response := map[string]any{"persistent": formatSettings(call, state.Settings), "transient": struct{}{}}
+	if call.GetBool("include_defaults", false) {
+		defaults := catalog.Settings{}
+		if state.Settings[catalog.SettingAutoCreateIndex] == "" {
+			defaults[catalog.SettingAutoCreateIndex] = "true"
+		}
+		response["defaults"] = formatSettings(call, defaults)
+	}
+	return cmp.Or(call.GetParameterError(), call.WriteJSON(response))
+}
+
+func (h *handlers) handlePutClusterSettings(call *rest.Call) error {
+	body, err := call.ParseBody()
+	if err != nil {
+		return err
+	}
+	var changes catalog.Settings
+	for key, value := range body.ForEach {
+		settings, err := catalog.FlattenSettings(value)
+		switch {
+		case err != nil:
+			return err
+		case key.Str == "persistent":
+			changes = settings
+		case key.Str != "transient" || len(settings) > 0:
+			return rest.NewUnsupportedError("[%s], or any kind of cluster settings but [persistent],", key.Str)
+		}
+	}
+	if len(changes) == 0 {
+		return rest.NewValidationError("no settings to update")
+	}
+	for name, value := range changes {
+		if name != catalog.SettingAutoCreateIndex {
+			return rest.NewUnsupportedError("cluster setting [%s]", name)
+		}
+		if err := catalog.ValidateAutoCreateRule(value); err != nil {
+			return err
+		}
+	}
+	response := map[string]any{"acknowledged": true, "persistent": formatSettings(call, changes), "transient": struct{}{}}
+	if err := call.GetParameterError(); err != nil {
+		return err
+	}
+	if _, err := h.catalog.RefreshState(call.GetDeadline()); err != nil {
+		return err
+	}
+	_, err = h.catalog.SendAdminRequest(call.GetDeadline(), &protocol.AdminRequest{
+		Operation: &protocol.AdminRequest_PutClusterSettings{PutClusterSettings: &protocol.ClusterSettings{Values: changes}},
+	})
+	return cmp.Or(err, call.WriteJSON(response))
+}
