@@ -19,13 +19,14 @@ func newTestLoop(t testing.TB, nodeID protocol.NodeID) *eventLoop {
 		ctx: t.Context(), options: newMinimalOptions(), directory: &dataDirectory{identity: identity{NodeID: nodeID}},
 		querySlots: semaphore.NewWeighted(0), // Answering a query needs storage.
 	}
-	n.options.Logger, n.options.FailureTimeout = slog.New(slog.DiscardHandler), 6*pingDelay
+	n.options.Logger, n.options.FailureTimeout = slog.New(slog.DiscardHandler), 600*time.Millisecond
 	n.loop, n.exchanger = newEventLoop(n), newStateExchanger(n)
 	n.loop.now = time.Hour
 	n.loop.recoverCopies(nil)
 	state := clustertest.BuildCluster(3, 3)
 	n.loop.host.ApplyState(state, state.Nodes[nodeID].Incarnation, nil, true)
-	n.loop.links.applyState(state)
+	n.loop.router.SetTime(n.loop.now)
+	n.loop.router.ApplyState(state)
 	return n.loop
 }
 
@@ -62,10 +63,6 @@ func newAttempt(number uint64) *protocol.Attempt {
 
 func encodeAttempt(number uint64) []byte { return newAttempt(number).AppendTo(nil) }
 
-func buildFrame(kind byte, node protocol.NodeID, payload []byte) []byte {
-	return append(setFrameHeader(make([]byte, frameHeaderSize), kind, node), payload...)
-}
-
 func waitForInputs(t *testing.T, loop *eventLoop) (taken inputs) {
 	t.Helper()
 	select {
@@ -77,6 +74,19 @@ func waitForInputs(t *testing.T, loop *eventLoop) (taken inputs) {
 	return taken
 }
 
+func runPostedFunctions(t *testing.T, loop *eventLoop) {
+	t.Helper()
+	for _, handleInput := range waitForInputs(t, loop).functions {
+		handleInput()
+	}
+}
+
+func advanceRouter(loop *eventLoop, duration time.Duration) {
+	loop.now += duration
+	loop.router.SetTime(loop.now)
+	loop.router.Tick()
+}
+
 func expectFrame(t *testing.T, loop *eventLoop, expected receivedFrame) {
 	t.Helper()
 	frames := waitForInputs(t, loop).frames
@@ -84,7 +94,7 @@ func expectFrame(t *testing.T, loop *eventLoop, expected receivedFrame) {
 		frames[0].hasOnlyRequests != expected.hasOnlyRequests || !bytes.Equal(frames[0].payload, expected.payload) {
 		t.Fatalf("frames=%+v, expected %+v", frames, expected)
 	}
-	loop.links.noteFrame(frames[0])
+	loop.router.HandleFrame(expected.from, expected.relay, true)
 }
 
 func TestMessagesOfOneIterationShareAFrame(t *testing.T) {
@@ -116,12 +126,9 @@ func TestSilentPeerIsReachedThroughAThirdNode(t *testing.T) {
 	sender, receiver := loops[1], loops[2]
 	sender.SendAttempt(2, newAttempt(1))
 	sender.links.sendFrames()
-	sender.now += sender.node.options.FailureTimeout/2 - 1
-	if sender.links.checkSilentPeers(); sender.links.getLink(2).relay != 0 {
-		t.Fatal("the link is relayed before half the failure timeout")
-	}
-	sender.now++
-	sender.links.checkSilentPeers()
+	advanceRouter(sender, sender.node.options.FailureTimeout/3)
+	runPostedFunctions(t, sender) // The probe returns.
+	advanceRouter(sender, sender.node.options.FailureTimeout/12)
 	sender.SendAttempt(2, newAttempt(2))
 	sender.links.sendFrames()
 	expectFrame(t, receiver, receivedFrame{from: 1, relay: 3, payload: encodeAttempt(2)})
@@ -132,44 +139,26 @@ func TestSilentPeerIsReachedThroughAThirdNode(t *testing.T) {
 	expectFrame(t, sender, receivedFrame{from: 2, relay: 3, payload: reply.AppendTo(nil)})
 }
 
-func TestPongRestoresTheDirectPathAtBothEnds(t *testing.T) {
+func TestPongsRestoreTheDirectPathAtBothEnds(t *testing.T) {
 	loops := startLinkedLoops(t, canReachAll)
-	links := []*link{loops[1].links.getLink(2), loops[2].links.getLink(1)}
-	links[0].relay, links[1].relay = 3, 3
-	loops[1].links.checkSilentPeers()
-	for index, loop := range []*eventLoop{loops[1], loops[2]} {
-		for _, handleInput := range waitForInputs(t, loop).functions {
-			handleInput()
+	loops[1].router.HandleFrame(2, 3, false)
+	loops[2].router.HandleFrame(1, 3, false)
+	for pongCount := 0; loops[1].router.IsRelayed(2); pongCount++ {
+		if pongCount == 10 {
+			t.Fatalf("node 1 is still relayed at pongCount=%d", pongCount)
 		}
-		if relay := links[index].relay; relay != 0 {
-			t.Errorf("node %d has relay=%d, expected 0", loop.links.nodeID, relay)
-		}
+		advanceRouter(loops[1], time.Second)
+		runPostedFunctions(t, loops[1])
 	}
-}
-
-func TestRepliesFollowThePeersNewRelay(t *testing.T) {
-	loop := newTestLoop(t, 1)
-	for _, step := range []struct {
-		delay                        time.Duration
-		incomingRelay, expectedRelay protocol.NodeID
-	}{
-		{0, 3, 3},
-		{3 * pingDelay, 4, 4},
-		{pingDelay / 10, 5, 4}, // Both ends may have changed at once, and must not keep swapping.
-		{pingDelay, 5, 5},
-	} {
-		loop.now += step.delay
-		loop.links.noteFrame(receivedFrame{from: 2, relay: step.incomingRelay})
-		if relay := loop.links.getLink(2).relay; relay != step.expectedRelay {
-			t.Fatalf("relay=%d after %+v", relay, step)
-		}
+	if runPostedFunctions(t, loops[2]); loops[2].router.IsRelayed(1) {
+		t.Error("node 2 is still relayed")
 	}
 }
 
 // FuzzReceiveFrame checks that only a well-formed header passes a payload to the event loop, and that
 // the loop survives any payload.
 func FuzzReceiveFrame(f *testing.F) {
-	for kind := range byte(frameState + 2) {
+	for kind := range byte(frameProbe + 2) {
 		f.Add(buildFrame(kind, 3, encodeAttempt(1)))
 		f.Add(buildFrame(kind, 1, []byte(`{"copy":1}`)))
 	}
@@ -193,8 +182,8 @@ func FuzzReceiveFrame(f *testing.F) {
 			if !bytes.Equal(received.payload, frame[frameHeaderSize:]) {
 				t.Fatalf("payload=%x, expected %x", received.payload, frame[frameHeaderSize:])
 			}
-			loop.links.noteFrame(received)
 			loop.processFrame(received.from, received.payload)
+			loop.router.HandleFrame(received.from, received.relay, hasReplies(&loop.decoded))
 		}
 		loop.releaseRequests()
 		loop.links.sendFrames()

@@ -7,6 +7,7 @@ import (
 
 	"syncset/internal/core/forwarding"
 	"syncset/internal/core/protocol"
+	"syncset/internal/core/relay"
 	"syncset/internal/core/replication"
 	"syncset/internal/core/witness"
 	"syncset/internal/engine"
@@ -27,6 +28,7 @@ type eventLoop struct {
 	host      *replication.Host
 	forwarder *forwarding.Forwarder
 	verifier  *witness.Verifier
+	router    *relay.Router
 	links     *linkTable
 	gate      batchGate
 	workers   *workerPool
@@ -55,6 +57,7 @@ func newEventLoop(n *Node) *eventLoop {
 	l.links, l.workers = newLinkTable(l), newWorkerPool(n)
 	l.forwarder = forwarding.NewForwarder(forwarding.NewDefaultOptions(), l)
 	l.verifier = witness.NewVerifier(n.GetNodeID(), l)
+	l.router = relay.NewRouter(n.GetNodeID(), n.options.FailureTimeout, l)
 	return l
 }
 
@@ -138,6 +141,7 @@ func (l *eventLoop) advanceClock(hasTimers bool) {
 	l.host.SetTime(l.now)
 	l.forwarder.SetTime(l.now)
 	l.verifier.SetTime(l.now)
+	l.router.SetTime(l.now)
 }
 
 func (l *eventLoop) processInputs() {
@@ -148,8 +152,8 @@ func (l *eventLoop) processInputs() {
 		l.host.HandleLogSynced(batch)
 	}
 	for _, frame := range l.taken.frames {
-		l.links.noteFrame(frame)
 		l.processFrame(frame.from, frame.payload)
+		l.router.HandleFrame(frame.from, frame.relay, hasReplies(&l.decoded))
 	}
 	for _, function := range l.taken.functions {
 		function()
@@ -198,7 +202,8 @@ func (l *eventLoop) processFrame(from protocol.NodeID, payload []byte) {
 }
 
 func (l *eventLoop) fireTimers() {
-	l.links.checkSilentPeers()
+	l.links.releaseIdleBuffers()
+	l.router.Tick()
 	l.host.Tick()
 	l.tickForwarder()
 	l.verifier.Tick()

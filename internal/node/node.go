@@ -181,7 +181,7 @@ func (n *Node) startServices() {
 		NodeID: n.GetNodeID(), ResolveAddress: n.resolveAddress, HasPriority: n.isReplicationPeer,
 		OnFrame: loop.links.receiveFrame, OnPeerDown: func(peer protocol.NodeID) {
 			n.failQueries(peer)
-			loop.postFunction(func() { loop.links.handlePeerDown(peer) })
+			loop.postFunction(func() { loop.handlePeerDown(peer) })
 		},
 	})
 	loop.links.mesh.Store(n.mesh)
@@ -215,7 +215,7 @@ func (n *Node) handleState(state *cluster.State, incarnation uint64, changed []p
 		close(n.published.Swap(&publishedState{state, incarnation, make(chan struct{})}).changed)
 		n.loop.host.ApplyState(state, incarnation, changed, isFull)
 		n.loop.forwarder.ApplyState(state, incarnation)
-		n.loop.links.applyState(state)
+		n.loop.router.ApplyState(state)
 		n.loop.verifier.ApplyState(state, incarnation)
 		return true
 	})

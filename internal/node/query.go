@@ -130,7 +130,7 @@ func (n *Node) failQueries(peer protocol.NodeID) {
 func (n *Node) sendJSONFrame(to protocol.NodeID, kind byte, id uint64, value any) error {
 	encoded, err := json.Marshal(value)
 	if err == nil {
-		n.loop.links.mesh.Load().Send(to, append(setFrameHeader(make([]byte, frameHeaderSize), kind, id), encoded...))
+		n.loop.links.mesh.Load().Send(to, buildFrame(kind, id, encoded))
 	}
 	return err
 }

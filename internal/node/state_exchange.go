@@ -84,7 +84,7 @@ func (e *stateExchanger) HasSession() bool {
 }
 
 func (e *stateExchanger) SendStateMessage(to protocol.NodeID, message stateexchange.Message) {
-	frame := append(setFrameHeader(make([]byte, frameHeaderSize), frameState, message.Version), byte(message.Kind))
+	frame := buildFrame(frameState, message.Version, []byte{byte(message.Kind)})
 	if message.State != nil {
 		frame = append(frame, wire.EncodeDelta(nil, message.State.BuildSnapshot())...)
 	}

@@ -69,6 +69,14 @@ func (m *Mesh) IsHandshakeQueued(id protocol.NodeID) bool {
 	return startTime != nil && m.endpoint.tlsConfig != nil && time.Since(*startTime) < maxQueueDuration
 }
 
+// IsConnected reports whether Send would not have to dial the node.
+func (m *Mesh) IsConnected(id protocol.NodeID) bool {
+	p := m.getPeer(id)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.conn != nil
+}
+
 // GetPeerCount returns the number of established connections.
 func (m *Mesh) GetPeerCount() int {
 	return int(m.connectedCount.Load())

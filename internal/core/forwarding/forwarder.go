@@ -157,7 +157,7 @@ func (f *Forwarder) HandleAttemptReply(reply *protocol.AttemptReply) {
 func (f *Forwarder) HandlePeerDown(node protocol.NodeID) {
 	for _, call := range f.calls {
 		if call.attemptNumber != 0 && call.node == node {
-			f.markUnresponsive(node)
+			f.MarkUnresponsive(node)
 			f.abandonAttempt(call)
 			f.scheduleRetry(call)
 		}
@@ -187,7 +187,7 @@ func (f *Forwarder) Tick() {
 		case f.now >= call.retryTime && !call.isQueued:
 			if call.attemptNumber != 0 {
 				call.timeoutCount++
-				f.markUnresponsive(call.node)
+				f.MarkUnresponsive(call.node)
 			}
 			f.abandonAttempt(call)
 			f.sendAttempt(call)
@@ -227,7 +227,8 @@ func (f *Forwarder) reportStalledCalls() {
 	}
 }
 
-func (f *Forwarder) markUnresponsive(node protocol.NodeID) {
+// MarkUnresponsive adds node to the next report to the control plane.
+func (f *Forwarder) MarkUnresponsive(node protocol.NodeID) {
 	if !slices.Contains(f.unresponsiveNodes, node) {
 		f.unresponsiveNodes = append(f.unresponsiveNodes, node)
 	}
