@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 
@@ -19,7 +20,8 @@ import (
 const (
 	formatVersion = 1
 
-	databaseFileName = "controller.db"
+	databaseFileName     = "controller.db"
+	nodeIdentityFileName = "node.json"
 
 	identityKey    = "Identity"
 	generationsKey = "Generations"
@@ -40,6 +42,10 @@ type directory struct {
 }
 
 func openDirectory(path, name string, logger hclog.Logger, onFailure func(error)) (*directory, error) {
+	// The remedy for a damaged controller is to empty its directory, which must not delete a node's data.
+	if _, err := os.Stat(filepath.Join(path, nodeIdentityFileName)); err == nil {
+		return nil, fmt.Errorf("data directory %s belongs to a node; give the controller its own --data-dir", path)
+	}
 	lock, err := datadir.Lock(path)
 	if err != nil {
 		return nil, err

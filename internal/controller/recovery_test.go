@@ -144,6 +144,11 @@ func TestStartRefusesUnusableDirectory(t *testing.T) {
 	g.stopControllers(0)
 	restoreDisk := g.saveDisk(0)
 
+	misplaced := g.options[0]
+	misplaced.DataDirectory = t.TempDir()
+	requireNoError(t, os.WriteFile(filepath.Join(misplaced.DataDirectory, nodeIdentityFileName), nil, 0o600))
+	requireStartError(t, misplaced, "belongs to a node")
+
 	renamed := g.options[0]
 	renamed.Name = "other"
 	requireStartError(t, renamed, `belongs to controller "c0"`)
