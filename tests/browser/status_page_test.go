@@ -72,12 +72,14 @@ func TestStatusPageThroughNodeFailure(t *testing.T) {
 
 	failing.Kill()
 	waitForPage(t, tab, `getText("#health") === "yellow" && getText(".node.red") === "node1" && getText("#shard-counts").includes("6 yellow")`)
+	waitForPage(t, tab, `["6 of 6 shards lack a copy", "are down: node1"].every((text) => getText("#problems").includes(text))`)
 	waitForPage(t, tab, `["node down", "promotion", "removal"].every((kind) => getText("#events .label").includes(kind))`)
 	cluster.RequireNoError(chromedp.Do(tab, chromedp.Click(".node.red")))
 	waitForPage(t, tab, `getText("#node-detail").startsWith("node1 is down")`)
 
 	cluster.RequireNoError(failing.Start())
 	waitForPage(t, tab, `getText("#health") === "green" && getText(".node.red") === "" && getText("#events .label").includes("addition")`)
+	waitForPage(t, tab, `getText("#problems").trim() === "None."`)
 
 	serving.Kill()
 	waitForPage(t, tab, `getText("#health") === "unknown" && getText("#error").startsWith("Cannot load")`)

@@ -6,10 +6,12 @@ import (
 	"strings"
 	"testing"
 
+	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/apitest"
 	"syncset/internal/httpapi/operations"
+	"syncset/internal/service"
 )
 
 func startServer(t *testing.T) (*apitest.Backend, *apitest.Client) {
@@ -63,6 +65,51 @@ func TestStatusNamesDiskProblems(t *testing.T) {
 	})
 	if problems := fmt.Sprint(status.Problems); !strings.Contains(problems, "node1 is full") || !strings.Contains(problems, "node2 is slow") {
 		t.Fatalf("problems are %s", problems)
+	}
+}
+
+func TestStatusDistinguishesRunningNodesFromStoppedOnes(t *testing.T) {
+	backend := apitest.NewBackend()
+	stalled := backend.GetState().Nodes[2]
+	backend.ApplyChange(&protocol.Change{Operation: &protocol.Change_SetLiveness{SetLiveness: &protocol.Liveness{NodeId: 2, Incarnation: stalled.Incarnation}}})
+	status := operations.BuildStatus(backend.GetState(), &protocol.ControlPlaneStatus{
+		UnhealthyNodes: map[protocol.NodeID]*protocol.NodeHealth{2: {IsDiskStalled: true}},
+		NodeProblems:   map[protocol.NodeID]string{1: "could not reach its peers", 2: "has a stalled disk"},
+	})
+	problems := fmt.Sprint(status.Problems)
+	if !strings.Contains(problems, "node1 could not reach") || !strings.Contains(problems, "node2 is slow") || strings.Contains(problems, "are down") {
+		t.Fatalf("problems are %s, expected an isolated node, a slow disk and no stopped node", problems)
+	}
+}
+
+func TestStatusNamesUnfinishedMoveAndFailingSnapshot(t *testing.T) {
+	backend, client := startServer(t)
+	backend.ApplyChange(clustertest.BuildRegistration(9, 9, 3, 1))
+	backend.ApplyChange(&protocol.Change{Operation: &protocol.Change_Place{Place: &protocol.Placement{
+		ShardId: 1, ConfigVersion: backend.GetState().GetShard(1).ConfigVersion, AddedNodeIds: []protocol.NodeID{9},
+	}}})
+	requireProblem(t, client, "1 of 2 shards are moving a copy")
+
+	for failureCount, isExpected := range map[int]bool{1: false, 2: true} {
+		failures := []service.SnapshotFailure{{TargetNode: 9, FailureCount: failureCount, LastError: "connection refused"}}
+		status := operations.BuildNodeView(backend, nil, map[protocol.NodeID]*service.NodeReport{1: {Copies: []service.CopyReport{{SnapshotFailures: failures}}}})
+		if problems := fmt.Sprint(status.Problems); strings.Contains(problems, "from node node1 to node node9 has failed") != isExpected {
+			t.Errorf("after %d failures the problems are %s", failureCount, problems)
+		}
+	}
+}
+
+func TestStatusNamesOutdatedOrMissingNodeView(t *testing.T) {
+	backend := apitest.NewBackend()
+	backend.SetFaults(apitest.Faults{IsControlPlaneDown: true})
+	controlPlane := &protocol.ControlPlaneStatus{Controllers: []*protocol.ControllerInfo{{Name: "c1", IsLeader: true}}}
+	for expected, status := range map[string]*operations.Status{
+		"no session with the leader c1": operations.BuildNodeView(backend, controlPlane, nil),
+		"No node has answered":          operations.BuildStatus(nil, controlPlane),
+	} {
+		if problems := fmt.Sprint(status.Problems); !strings.Contains(problems, expected) {
+			t.Errorf("problems are %s, expected %q", problems, expected)
+		}
 	}
 }
 

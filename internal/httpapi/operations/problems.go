@@ -9,6 +9,8 @@ import (
 
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+	"syncset/internal/service"
 )
 
 // Problem is something that needs an operator's attention.
@@ -25,12 +27,48 @@ func (s *Status) findShardProblems() (problems []Problem) {
 		}
 	}
 	addProblem(s.Shards.Unavailable, "have no primary, and serve neither reads nor writes",
-		"Start the nodes that they wait for. Only if those disks are lost: `syncset accept-data-loss --index INDEX --shard N --node NODE`.")
+		"Start or add the nodes that they wait for. Only if disks with their data are lost: `syncset accept-data-loss --index INDEX --shard N --node NODE`.")
 	addProblem(s.Shards.ReadOnly, "refuse writes, because fewer than min_in_sync_copies copies work",
 		"Writes resume when another copy has caught up. Start or add a node if none can take one.")
 	addProblem(s.Shards.Degraded-s.Shards.ReadOnly, "lack a copy, but serve reads and writes",
 		"Copies catch up when their node returns, or are rebuilt on other nodes after --rebuild-delay.")
+	addProblem(s.Shards.Moving, "are moving a copy to another node",
+		"No action is needed unless a move takes longer than the copy's size at --recovery-rate.")
+	if s.ClusterID == "" {
+		problems = append(problems, Problem{"No node has answered, so the state of the nodes and shards is unknown.", "Use --url for a running node."})
+	}
 	return problems
+}
+
+// findSnapshotProblems reports the most often failed transfer to each node. One failure is normal when
+// a node restarts.
+func findSnapshotProblems(state *cluster.State, reports map[protocol.NodeID]*service.NodeReport) (problems []Problem) {
+	highestCounts, descriptions := map[protocol.NodeID]int{}, map[protocol.NodeID]string{}
+	for _, source := range slices.Sorted(maps.Keys(reports)) {
+		for _, copyReport := range reports[source].Copies {
+			for _, failure := range copyReport.SnapshotFailures {
+				if target := failure.TargetNode; failure.FailureCount > max(1, highestCounts[target]) && state.IsNodeAlive(target) {
+					highestCounts[target] = failure.FailureCount
+					descriptions[target] = fmt.Sprintf("A snapshot from node %s to node %s has failed %d times: %s.",
+						state.Nodes[source].GetName(), state.Nodes[target].Name, failure.FailureCount, failure.LastError)
+				}
+			}
+		}
+	}
+	for _, description := range slices.Sorted(maps.Values(descriptions)) {
+		problems = append(problems, Problem{description, "It is retried. Check the logs and disks of both nodes, and the network between them."})
+	}
+	return problems
+}
+
+func (s *Status) findSessionProblems(sessionLeaderName string) []Problem {
+	if s.Leader == "" || sessionLeaderName != "" {
+		return nil
+	}
+	return []Problem{{
+		fmt.Sprintf("The answering node has no session with the leader %s, so its view of the nodes and shards can be outdated.", s.Leader),
+		"Check that node's log, or ask another node.",
+	}}
 }
 
 func findDeletionProblems(state *cluster.State) (problems []Problem) {
@@ -70,7 +108,7 @@ func (s *Status) findNodeProblems() (problems []Problem) {
 	for _, node := range s.Nodes {
 		nodeCounts[node.Rack]++
 		switch {
-		case !node.IsAlive:
+		case !node.IsAlive && node.Problem == "":
 			downNames[node.Rack] = append(downNames[node.Rack], node.Name)
 		case node.IsDiskFull:
 			problems = append(problems, Problem{fmt.Sprintf("The disk of node %s is full, so its shards can refuse writes.", node.Name),
@@ -78,6 +116,8 @@ func (s *Status) findNodeProblems() (problems []Problem) {
 		case node.IsDiskStalled:
 			problems = append(problems, Problem{fmt.Sprintf("The disk of node %s is slow or hung.", node.Name),
 				"Check the disk. If it has failed, restart the node with an empty data directory."})
+		case node.Problem != "":
+			problems = append(problems, Problem{Description: fmt.Sprintf("Node %s %s.", node.Name, node.Problem)})
 		case node.IsDraining && node.CopyCount > 0:
 			problems = append(problems, Problem{fmt.Sprintf("Node %s is draining, and still has %d copies.", node.Name, node.CopyCount),
 				"Wait until they have moved, or cancel with `syncset undrain NODE`."})

@@ -2,12 +2,15 @@ package operations
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"strings"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/monitoring"
 	"syncset/internal/httpapi/rest"
+	"syncset/internal/service"
 )
 
 // Status is the response of GET /_syncset/status.
@@ -45,6 +48,8 @@ type NodeStatus struct {
 	IsDraining    bool   `json:"is_draining"`
 	IsDiskFull    bool   `json:"is_disk_full"`
 	IsDiskStalled bool   `json:"is_disk_stalled"`
+	// Problem says why a node that sends heartbeats is not healthy, or is empty.
+	Problem string `json:"problem"`
 	// CopyCount counts the copies in an in-sync set, PrimaryCount included.
 	CopyCount       int `json:"copy_count"`
 	PrimaryCount    int `json:"primary_count"`
@@ -60,6 +65,8 @@ type ShardCounts struct {
 	Degraded int `json:"degraded"`
 	// ReadOnly shards have fewer started copies than min_in_sync_copies.
 	ReadOnly int `json:"read_only"`
+	// Moving shards have all of their copies, and a further one that will replace one of them.
+	Moving int `json:"moving"`
 }
 
 // ShardWait says what a shard waits for.
@@ -75,7 +82,30 @@ func (h *handlers) handleStatus(call *rest.Call) error {
 	if err != nil {
 		response = &protocol.AdminResponse{} // The node's own state is still worth reporting.
 	}
-	return call.WriteJSON(BuildStatus(h.catalog.GetState(), response.Status))
+	reports := monitoring.CollectReports(h.catalog, listRecoverySources(h.catalog.GetState()))
+	return call.WriteJSON(BuildNodeView(h.catalog, response.Status, reports))
+}
+
+// listRecoverySources returns the nodes whose primaries are bringing a copy on a live node up to date.
+func listRecoverySources(state *cluster.State) []*protocol.Node {
+	sources := map[*protocol.Node]bool{}
+	for shard := range state.IterateShards {
+		for _, recovering := range shard.Recovering {
+			if state.IsNodeAlive(recovering.NodeId) && state.IsPrimaryAvailable(shard) {
+				sources[state.FindPrimaryNode(shard)] = true
+			}
+		}
+	}
+	return slices.Collect(maps.Keys(sources))
+}
+
+// BuildNodeView is BuildStatus for the state of backend, with the problems that only nodes know of.
+func BuildNodeView(backend service.Backend, controlPlane *protocol.ControlPlaneStatus, reports map[protocol.NodeID]*service.NodeReport) *Status {
+	state := backend.GetState()
+	status := BuildStatus(state, controlPlane)
+	status.Problems = append(status.Problems, findSnapshotProblems(state, reports)...)
+	status.Problems = append(status.Problems, status.findSessionProblems(backend.GetLeaderName())...)
+	return status
 }
 
 // BuildStatus combines a node's state with the control plane's report. Either may be nil.
@@ -92,7 +122,7 @@ func BuildStatus(state *cluster.State, controlPlane *protocol.ControlPlaneStatus
 			status.Leader = info.Name
 		}
 	}
-	status.fillNodesAndShards(state, controlPlane.GetUnhealthyNodes())
+	status.fillNodesAndShards(state, controlPlane)
 	for _, wait := range controlPlane.GetWaits() {
 		if index := state.FindIndexByShard(wait.ShardId); index != nil {
 			health := state.GetShardHealth(state.GetShard(wait.ShardId))
@@ -106,12 +136,13 @@ func BuildStatus(state *cluster.State, controlPlane *protocol.ControlPlaneStatus
 	return status
 }
 
-func (s *Status) fillNodesAndShards(state *cluster.State, unhealthyNodes map[protocol.NodeID]*protocol.NodeHealth) {
-	nodes := map[protocol.NodeID]*NodeStatus{}
+func (s *Status) fillNodesAndShards(state *cluster.State, controlPlane *protocol.ControlPlaneStatus) {
+	nodes, unhealthyNodes := map[protocol.NodeID]*NodeStatus{}, controlPlane.GetUnhealthyNodes()
 	for id, node := range state.Nodes {
 		nodes[id] = &NodeStatus{
 			Name: node.Name, Rack: node.Rack, URL: node.HttpUrl, IsAlive: node.IsAlive, IsDraining: node.IsDraining,
 			IsDiskFull: unhealthyNodes[id].GetIsDiskFull(), IsDiskStalled: unhealthyNodes[id].GetIsDiskStalled(),
+			Problem: controlPlane.GetNodeProblems()[id],
 		}
 	}
 	worst := cluster.HealthGreen
@@ -120,6 +151,10 @@ func (s *Status) fillNodesAndShards(state *cluster.State, unhealthyNodes map[pro
 		worst = max(worst, health)
 		s.Shards.Total++
 		switch health {
+		case cluster.HealthGreen:
+			if len(shard.Recovering) > 0 {
+				s.Shards.Moving++
+			}
 		case cluster.HealthRed:
 			s.Shards.Unavailable++
 		case cluster.HealthYellow:

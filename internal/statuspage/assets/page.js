@@ -83,6 +83,7 @@ function getNodeCondition(node) {
   if (!node.is_alive) return { tone: "red", text: "down" };
   if (!node.report) return { tone: "yellow", text: "not answering" };
   if (node.report.is_disk_full) return { tone: "yellow", text: "disk full" };
+  if (node.problem) return { tone: "yellow", text: "unhealthy" };
   return node.is_draining ? { tone: "blue", text: "draining" } : { tone: "green", text: "up" };
 }
 
@@ -154,10 +155,14 @@ function renderShards({ indices = [], waits = [] }) {
   }[health];
 }
 
+function renderProblems({ problems = [{ description: "None.", remedy: "" }] }) {
+  renderList("problems", problems, ({ description, remedy }) => createElement("li", "", description, " ", createElement("span", "muted", remedy)));
+}
+
 function renderControlPlane({ controllers, events = [] }) {
-  const conditions = sortByName(controllers).map(({ name, address, problem, is_leader: isLeader }) => ({ name: name ?? address, problem, isLeader }));
+  const conditions = sortByName(controllers).map(({ name, address, problem, is_leader: isLeader }) => ({ name: name || address, problem, isLeader }));
   renderList("controllers", conditions, ({ name, problem, isLeader }) =>
-    createElement("li", "", createElement("span", `label ${problem ? "red" : "green"}`, name), " ", problem ?? (isLeader ? "leader" : "follower")));
+    createElement("li", "", createElement("span", `label ${problem ? "red" : "green"}`, name), " ", problem || (isLeader ? "leader" : "follower")));
   renderList("events", events.toReversed(), ({ time_ms: time, kind, count, description = "" }) =>
     createElement("li", "",
       createElement("span", "muted", formatTime(time)),
@@ -184,6 +189,7 @@ async function pollSummary() {
     renderChart("p99", formatMilliseconds);
     renderRacks(summary.nodes ?? []);
     renderShards(summary);
+    renderProblems(summary);
     renderControlPlane(summary);
     getElement("source").textContent = `cluster ${summary.cluster_id}, as seen by ${summary.served_by}`;
     renderError(summary.leader ? "" : "This node has no control-plane leader. Healthy shards keep working, but nothing fails over, and node and shard states may be outdated.", false);
