@@ -9,17 +9,26 @@ import (
 	"syncset/internal/engine/storage"
 )
 
-// documentOverheadSize approximates the encoded size of a document without its key and source.
-const documentOverheadSize = 48
+const (
+	// documentOverheadSize approximates the encoded size of a document without its key and source.
+	documentOverheadSize = 48
+	// maxBoundedSearchSize is the size of the documents and tombstones that a bounded search may visit.
+	maxBoundedSearchSize = 512 << 10
+	// maxLookupSourceSize bounds the sources that a lookup of several writes copies.
+	maxLookupSourceSize = 4 << 20
+)
 
-var errResultTooLarge = errors.New("result exceeds protocol.MaxReadResultSize")
+// ErrNeedsScan is the error of ReadBounded and ReadInMemory for a search that visits many documents.
+var ErrNeedsScan = errors.New("search exceeds maxBoundedSearchSize")
+
+var errResultTooLarge = errors.New("result exceeds its size limit")
 
 // ErrNotCached is the error of LookupInMemory and ReadInMemory for work that may wait for the disk.
 var ErrNotCached = storage.ErrNotCached
 
 // readMode selects the sources of a read.
 type readMode struct {
-	isMemoryOnly bool
+	isMemoryOnly, isBounded bool
 	// skipsRowCache suits keys that are about to be written.
 	skipsRowCache bool
 }
@@ -29,7 +38,8 @@ func getDocumentSize(document *protocol.Document) int {
 }
 
 // Lookup returns the stored document or tombstone for each write. Only ActionUpdate gets a Source.
-// An absent key has the zero position, and ActionChecksum gets the zero Document.
+// An absent key has the zero position, and ActionChecksum gets the zero Document. If the sources are
+// large, the result covers only a non-empty prefix of writes.
 func (e *Engine) Lookup(copyID protocol.CopyID, writes []protocol.Write) ([]protocol.Document, error) {
 	return e.lookUpWrites(copyID, writes, readMode{skipsRowCache: true})
 }
@@ -48,6 +58,7 @@ func (e *Engine) lookUpWrites(copyID protocol.CopyID, writes []protocol.Write, m
 	}
 	// Updates of one key share its source, so that a batch of them cannot multiply its memory.
 	var sources map[protocol.Key][]byte
+	copiedSize := 0
 	err := e.loadDocuments(copyID, documents, mode, func(index int, isBorrowed bool) error {
 		document := &documents[index]
 		if writes[index].Action != protocol.ActionUpdate {
@@ -57,13 +68,19 @@ func (e *Engine) lookUpWrites(copyID protocol.CopyID, writes []protocol.Write, m
 				sources = map[protocol.Key][]byte{}
 			}
 			if sources[document.Key] == nil {
+				if copiedSize >= maxLookupSourceSize {
+					return errResultTooLarge
+				}
+				copiedSize += len(document.Source)
 				sources[document.Key] = bytes.Clone(document.Source)
 			}
 			document.Source = sources[document.Key]
 		}
 		return nil
 	})
-	if err != nil {
+	if errors.Is(err, errResultTooLarge) {
+		return e.lookUpWrites(copyID, writes[:len(sources)], mode)
+	} else if err != nil {
 		return nil, err
 	}
 	return documents, nil
@@ -75,12 +92,17 @@ func (e *Engine) Read(copyID protocol.CopyID, read *protocol.Read) (protocol.Rea
 	return e.executeRead(copyID, read, readMode{})
 }
 
-// ReadInMemory is Read without disk access.
+// ReadBounded is Read for a goroutine that must not be occupied for long.
+func (e *Engine) ReadBounded(copyID protocol.CopyID, read *protocol.Read) (protocol.ReadResult, error) {
+	return e.executeRead(copyID, read, readMode{isBounded: true})
+}
+
+// ReadInMemory is ReadBounded without disk access.
 func (e *Engine) ReadInMemory(copyID protocol.CopyID, read *protocol.Read) (protocol.ReadResult, error) {
-	if read.Kind == protocol.ReadExport || read.Kind == protocol.ReadSearch && read.Routing == "" {
+	if read.ScansShard() {
 		return protocol.ReadResult{}, ErrNotCached
 	}
-	return e.executeRead(copyID, read, readMode{isMemoryOnly: true})
+	return e.executeRead(copyID, read, readMode{isMemoryOnly: true, isBounded: true})
 }
 
 func (e *Engine) executeRead(copyID protocol.CopyID, read *protocol.Read, mode readMode) (protocol.ReadResult, error) {

@@ -18,7 +18,7 @@ func (e *Engine) searchDocuments(copyID protocol.CopyID, read *protocol.Read, mo
 		return nil, 0, err
 	} else if read.Routing != "" {
 		routingPrefix = protocol.NewRoutingPrefix(read.Routing)
-	} else if len(read.IDs) == 0 && read.Limit == 0 {
+	} else if !read.ScansShard() {
 		documentCount, err := e.getDocumentCount(copyID)
 		return nil, documentCount, err
 	}
@@ -27,6 +27,9 @@ func (e *Engine) searchDocuments(copyID protocol.CopyID, read *protocol.Read, mo
 		return nil, 0, err
 	}
 	defer v.closeView()
+	if mode.isBounded && (v.buffers[0].GetCount()+v.buffers[1].GetCount())*documentOverheadSize > maxBoundedSearchSize {
+		return nil, 0, ErrNeedsScan // The scan would first sort all of these records.
+	}
 	v.tables.IsMemoryOnly = mode.isMemoryOnly
 	var sortedIDs []string
 	if len(read.IDs) > 0 {
@@ -34,7 +37,13 @@ func (e *Engine) searchDocuments(copyID protocol.CopyID, read *protocol.Read, mo
 	}
 	collector := hitCollector{read: read}
 	var totalCount uint64
+	visitedSize := 0
 	err = v.scanDocuments("", func(document *protocol.Document, _ []byte) bool {
+		if mode.isBounded {
+			if visitedSize += getDocumentSize(document); visitedSize > maxBoundedSearchSize {
+				return false
+			}
+		}
 		if !document.IsLive || read.Routing != "" && !document.HasRouting {
 			return true
 		}
@@ -45,7 +54,9 @@ func (e *Engine) searchDocuments(copyID protocol.CopyID, read *protocol.Read, mo
 		collector.addMatch(document, v.tables.IsImmutable())
 		return collector.keySize <= protocol.MaxReadResultSize
 	})
-	if err == nil {
+	if err == nil && visitedSize > maxBoundedSearchSize {
+		err = ErrNeedsScan
+	} else if err == nil {
 		err = collector.finishHits(&v)
 	}
 	return collector.hits, totalCount, err

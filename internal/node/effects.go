@@ -72,10 +72,10 @@ func (l *eventLoop) StartLookup(job *replication.LookupJob) {
 }
 
 func (l *eventLoop) StartRead(job *replication.ReadJob) {
-	if read := job.Read; read.Kind == protocol.ReadKeys || read.Routing != "" {
-		l.workers.queuePointJob(job, max(1, len(read.Keys)))
-	} else {
+	if job.IsScan {
 		l.workers.scans.submit(job)
+	} else {
+		l.workers.queuePointJob(job, max(1, len(job.Read.Keys)))
 	}
 }
 

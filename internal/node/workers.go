@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"syncset/internal/core/replication"
+	"syncset/internal/engine"
 	"syncset/internal/timeutil"
 	"syncset/internal/wal"
 )
@@ -192,9 +193,13 @@ func (p *workerPool) executeJob(job replication.Job) {
 		p.scoreJob(startTime, len(job.Writes))
 		job.HasFailed = err != nil
 	case *replication.ReadJob:
-		job.Result, err = n.engine.Read(job.Copy, job.Read)
-		p.scoreJob(startTime, len(job.Result.Documents))
-		job.HasFailed = err != nil
+		if job.IsScan {
+			job.Result, err = n.engine.Read(job.Copy, job.Read)
+		} else {
+			job.Result, err = n.engine.ReadBounded(job.Copy, job.Read)
+			p.scoreJob(startTime, len(job.Result.Documents))
+		}
+		job.HasFailed, job.NeedsScan = err != nil, errors.Is(err, engine.ErrNeedsScan)
 	case *replication.LogReadJob:
 		job.Entries, err = n.log.Load().Read(job.Copy, job.FromSeqNo, job.MaxSize)
 		if err != nil && !errors.Is(err, wal.ErrTrimmed) {

@@ -2,6 +2,7 @@ package mutation
 
 const (
 	copySource       = "replication/copy.go"
+	evaluationSource = "replication/evaluation.go"
 	followerSource   = "replication/follower.go"
 	membershipSource = "replication/membership.go"
 	primarySource    = "replication/primary.go"
@@ -94,16 +95,19 @@ var mutations = []mutation{
 		{"failover/quorum.go", "next.quorumRound > l.confirmedRound ||", ""},
 	}},
 	{name: "report a conflict without confirmation", scenario: "hazard_19_stale_read_around_handover", patches: []patch{
-		{writeSource, "if batch.commitSeqNo > previous {", "if batch.commitSeqNo >= previous {"},
+		{evaluationSource, "if e.hasLogged {", "if true {"},
+	}},
+	{name: "refuse a partly logged batch as not executed", patches: []patch{
+		{evaluationSource, "i == 0 && p.evaluation.hasLogged", "false"},
 	}},
 	{name: "execute an attempt that a later one has overtaken", patches: []patch{
 		{writeSource, "cmp.Compare(sender.number, latest.number)) <= 0", "cmp.Compare(sender.number, latest.number)) == 0"},
 	}},
 	{name: "execute a retry whose request may be forgotten", patches: []patch{
-		{writeSource, "p.history.isCompleteFor(request, batch.inDoubtSince)", "true"},
+		{evaluationSource, "p.history.isCompleteFor(request, batch.inDoubtSince)", "true"},
 	}},
 	{name: "fence a retry before the no-op commits", scenario: "retry_refused_before_noop_commits", patches: []patch{
-		{writeSource, "isComplete && p.isNoopCommitted()", "isComplete"},
+		{evaluationSource, "isComplete && p.isNoopCommitted()", "isComplete"},
 	}},
 	{name: "refuse an attempt for an earlier process as not executed", scenario: "duplicate_attempt_after_restart", patches: []patch{
 		{writeSource, "case h.state == nil || attempt.PrimaryIncarnation < h.firstIncarnation:", "case false:"},

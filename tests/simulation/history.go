@@ -80,7 +80,7 @@ func (c *checker) commitEntry(history *shardHistory, entry *protocol.Entry) {
 		}
 		record.committed = entry.Position
 		if entry.Operation.HasKey() && !history.hasStateSince(entry.Key, entry.SeqNo, func(state *protocol.Document) bool {
-			_, expected, writes := document.Evaluate(record.write, state)
+			_, expected, writes := document.Evaluate(record.write, state, nil)
 			expected.Position, expected.Request, expected.Item = entry.Position, entry.Request, entry.Item
 			return writes && areEntriesEqual(&expected, entry)
 		}) {
@@ -143,7 +143,7 @@ func (h *shardHistory) checkWriteResult(completed *operation, record *writeRecor
 		reportViolation("P8", "operation %d is answered %s, but applied at %s", completed.number, outcomeName, record.committed)
 	case isRefusal(result.Outcome):
 	case !h.hasStateSince(record.write.Key, completed.startSeqNo, func(state *protocol.Document) bool {
-		expected, _, writes := document.Evaluate(record.write, state)
+		expected, _, writes := document.Evaluate(record.write, state, nil)
 		return !writes && expected.Outcome == result.Outcome && expected.Position == result.Position && expected.Version == result.Version
 	}):
 		reportViolation("P3", "operation %d started at seq_no=%d and is answered %s at %s", completed.number, completed.startSeqNo, outcomeName, result.Position)

@@ -64,6 +64,9 @@ func drawOptions(s *scheduler) options {
 	if o.shardCount == 2 {
 		o.host.MaxInlineMergeSize = 0
 	}
+	if o.nodeCount == 4 {
+		o.host.MaxMergeSize = 1 // Each update ends a lookup.
+	}
 
 	o.host.FailureTimeout = drawElement(s, 150*ms, 300*ms, o.host.FailureTimeout)
 	o.host.SealTimeout = drawElement(s, 20*ms, 200*ms, o.host.SealTimeout)

@@ -133,6 +133,10 @@ func (p *nodeProcess) StartRead(job *replication.ReadJob) {
 		if job.HasFailed = stored == nil; job.HasFailed {
 			return
 		}
+		// The second routing value stands for one with many documents.
+		if job.NeedsScan = !job.IsScan && job.Read.Routing == keys[keyCount-1].GetRouting(); job.NeedsScan {
+			return
+		}
 		job.Result.Outcome = protocol.OutcomeOK
 		for _, key := range listCoveredKeys(job.Read) {
 			job.Result.Documents = append(job.Result.Documents, stored.engine.documents[getKeyIndex(key)])

@@ -51,7 +51,7 @@ func TestEvaluate(t *testing.T) {
 		{"checksum", write{Action: protocol.ActionChecksum}, absent, protocol.OutcomeOK, 0, ""},
 	} {
 		t.Run(testCase.name, func(t *testing.T) {
-			result, entry, writes := Evaluate(&testCase.write, &testCase.current)
+			result, entry, writes := Evaluate(&testCase.write, &testCase.current, nil)
 			if result.Outcome != testCase.expectedOutcome || result.Version != testCase.expectedVersion || string(entry.Source) != testCase.expectedSource {
 				t.Errorf("result=%+v source=%s, expected outcome=%d version=%d source=%s",
 					result, entry.Source, testCase.expectedOutcome, testCase.expectedVersion, testCase.expectedSource)

@@ -9,17 +9,12 @@ import (
 )
 
 // Evaluate decides what write does to current, the key's latest document or tombstone. All sources
-// must be valid JSON objects without duplicate member names.
+// must be valid JSON objects without duplicate member names. merges may be nil.
 //
-// If writes is true, entry has Operation, HasRouting, Version, Key and Source set, and the caller
+// If hasEntry is true, entry has Operation, HasRouting, Version, Key and Source set, and the caller
 // sets the position of entry and result. Otherwise result describes current. The entry and the
 // result may share memory with write and current.
-func Evaluate(write *protocol.Write, current *protocol.Document) (result protocol.WriteResult, entry protocol.Entry, writes bool) {
-	return MergeCache(nil).Evaluate(write, current)
-}
-
-// Evaluate is the function Evaluate with the cache's merges.
-func (c MergeCache) Evaluate(write *protocol.Write, current *protocol.Document) (result protocol.WriteResult, entry protocol.Entry, writes bool) {
+func Evaluate(write *protocol.Write, current *protocol.Document, merges MergeCache) (result protocol.WriteResult, entry protocol.Entry, hasEntry bool) {
 	if write.Action == protocol.ActionChecksum {
 		return protocol.WriteResult{Outcome: protocol.OutcomeOK}, protocol.Entry{Operation: protocol.OperationChecksum}, true
 	}
@@ -43,7 +38,7 @@ func (c MergeCache) Evaluate(write *protocol.Write, current *protocol.Document) 
 		// An update that omits a routing value equal to the id must not drop the document from its history.
 		hasRouting = hasRouting || current.HasRouting
 		var isChanged bool
-		source, isChanged = c.mergeSources(current.Source, write.Source)
+		source, isChanged = merges.mergeSources(current.Source, write.Source)
 		if !isChanged && write.Flags&protocol.FlagDetectNoop != 0 {
 			result.Outcome, result.Source = protocol.OutcomeNoop, getReturnedSource(write, current.Source)
 			return result, entry, false

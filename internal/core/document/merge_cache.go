@@ -25,7 +25,7 @@ func NewMergeCache(writes []protocol.Write, documents []protocol.Document) Merge
 		if !isWritten {
 			current = documents[i]
 		}
-		if _, entry, hasEntry := cache.Evaluate(&writes[i], &current); hasEntry {
+		if _, entry, hasEntry := Evaluate(&writes[i], &current, cache); hasEntry {
 			entry.Position = protocol.Position{Term: 1, SeqNo: 1} // The real position is not known yet.
 			written[entry.Key] = entry.ToDocument()
 		}

@@ -15,7 +15,7 @@ func TestMergeCacheCoversConsecutiveUpdates(t *testing.T) {
 	cache := NewMergeCache(writes, []protocol.Document{current, current})
 	preparedCount := len(cache)
 	for i := range writes {
-		_, entry, _ := cache.Evaluate(&writes[i], &current)
+		_, entry, _ := Evaluate(&writes[i], &current, cache)
 		current = entry.ToDocument()
 	}
 	if expected := `{"a":3,"b":2}`; string(current.Source) != expected {
@@ -25,7 +25,7 @@ func TestMergeCacheCoversConsecutiveUpdates(t *testing.T) {
 		t.Errorf("the cache had %d merges before and %d after the evaluation, expected 2 and 2", preparedCount, len(cache))
 	}
 	current.Source = []byte(`{"c":1}`)
-	if _, entry, _ := cache.Evaluate(&writes[0], &current); string(entry.Source) != `{"c":1,"b":2}` {
+	if _, entry, _ := Evaluate(&writes[0], &current, cache); string(entry.Source) != `{"c":1,"b":2}` {
 		t.Errorf("source=%s after a cache miss, expected a new merge", entry.Source)
 	}
 }

@@ -28,6 +28,8 @@ type Call struct {
 	// The current batch is Request.Writes[batchStart:batchEnd].
 	batchStart, batchEnd int
 	requestNumber        uint64
+	// returnedSize is the size of the results' sources.
+	returnedSize int
 	// inDoubtSince is the config_version of the batch's first attempt that may have been executed.
 	inDoubtSince uint64
 
@@ -61,8 +63,8 @@ func (f *Forwarder) startNextBatch(call *Call) {
 			f.queueBulkCall(call)
 			return
 		}
-		f.selectBatch(call, len(writes))
 	}
+	f.selectBatch(call, len(call.Request.Writes)) // It numbers a read too, so that a retry can join a running scan.
 	f.sendAttempt(call)
 }
 
@@ -145,6 +147,9 @@ func (f *Forwarder) scheduleRetry(call *Call) {
 // could not be ordered with later ones.
 func (f *Forwarder) completeBatch(call *Call, results []protocol.WriteResult) {
 	f.bulk.releaseShare(call)
+	for i := range results {
+		results[i].LimitSource(&call.returnedSize)
+	}
 	copy(call.Request.WriteResults[call.batchStart:call.batchEnd], results)
 	if slices.ContainsFunc(results, func(result protocol.WriteResult) bool { return result.Outcome == protocol.OutcomeUnknown }) {
 		call.batchStart = call.batchEnd

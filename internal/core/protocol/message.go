@@ -62,7 +62,7 @@ type AppendReply struct {
 
 // Attempt is one transmission of a forwarded request to a primary.
 type Attempt struct {
-	// Request.Origin is the sender's incarnation. Request.Number is zero for a read.
+	// Request.Origin is the sender's incarnation. Request.Number may be zero for a read.
 	Request RequestID
 	// Number increases with every attempt of the sender's incarnation. A node ignores a write
 	// attempt whose number is not above all that it has seen, so each attempt fences all earlier ones.

@@ -103,8 +103,16 @@ type WriteResult struct {
 	// Position and Version describe the new entry or, if nothing was written, the stored document.
 	Position
 	Version uint64
-	// Source answers FlagReturnSource.
+	// Source answers FlagReturnSource, except in the logged result of an earlier attempt.
 	Source []byte
+}
+
+// LimitSource adds the size of Source to the totalSize of a request's results, and drops Source once that
+// exceeds MaxSourceSize. Many small updates could otherwise each return a large document.
+func (r *WriteResult) LimitSource(totalSize *int) {
+	if *totalSize += len(r.Source); *totalSize > MaxSourceSize {
+		r.Source = nil
+	}
 }
 
 // ReadKind is the kind of a read request.
@@ -146,6 +154,11 @@ type Read struct {
 	Limit        uint32
 	IsDescending bool
 	OmitsSource  bool
+}
+
+// ScansShard reports whether the read iterates over a whole copy. The number of all documents is stored.
+func (r *Read) ScansShard() bool {
+	return r.Kind == ReadExport || (r.Kind == ReadSearch && r.Routing == "" && (r.Limit > 0 || len(r.IDs) > 0))
 }
 
 // ReadResult answers a Read.

@@ -46,6 +46,7 @@ type LookupJob struct {
 	Copy   protocol.CopyID
 	Writes []protocol.Write
 
+	// Documents covers a non-empty prefix of Writes. A later job repeats the rest.
 	Documents []protocol.Document
 	HasFailed bool
 
@@ -66,12 +67,18 @@ func (job *LookupJob) PrepareMerges() {
 type ReadJob struct {
 	Copy protocol.CopyID
 	Read *protocol.Read
+	// IsScan marks a job that may visit any number of documents.
+	IsScan bool
 
 	Result    protocol.ReadResult
 	HasFailed bool
+	// NeedsScan means that the driver gave up on a job without IsScan, which is then started again with it.
+	NeedsScan bool
 
-	host   *Host
-	caller caller
+	host      *Host
+	caller    caller
+	request   protocol.RequestID
+	queueTime time.Duration
 }
 
 // LogReadJob reads about MaxSize bytes of a copy's log, starting at FromSeqNo, for the follower Target.
@@ -129,6 +136,9 @@ type Options struct {
 	WindowSize    int
 	// MaxInlineMergeSize bounds the bytes of JSON that one LookupJob merges on the Host's goroutine.
 	MaxInlineMergeSize int
+	// A primary waits for its log to commit whenever its updates have produced MaxMergeSize bytes. The
+	// pending sizes count only the partial documents.
+	MaxMergeSize int
 	// A copy remembers the requests of at least its last HistoryLength entries and its last HistoryAge.
 	HistoryLength int
 	HistoryAge    time.Duration
@@ -148,6 +158,7 @@ func NewDefaultOptions() Options {
 		MaxAppendSize:       1 << 20,
 		WindowSize:          4 << 20,
 		MaxInlineMergeSize:  128 << 10,
+		MaxMergeSize:        4 << 20,
 		HistoryLength:       1024,
 		HistoryAge:          2 * time.Second,
 	}

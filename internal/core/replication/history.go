@@ -13,6 +13,9 @@ const (
 	maxHistoryGenerationLength = 1 << 18
 	// maxForgottenOriginCount bounds requestHistory.forgotten.
 	maxForgottenOriginCount = 4096
+	// A history without a new entry for idleAgeCount times HistoryAge shrinks to HistoryLength. The
+	// delay covers the retries that wait for a failover.
+	idleAgeCount = 30
 )
 
 // loggedWrite is what a retry needs to know about an entry.
@@ -32,7 +35,8 @@ func newLoggedWrite(entry *protocol.Entry) loggedWrite {
 // for which requests that memory is complete. Recording is a slice append; only retries search.
 type requestHistory struct {
 	current, previous []loggedWrite
-	currentStart      time.Duration
+	// currentStart is when current was started, and recordTime when it was last extended.
+	currentStart, recordTime time.Duration
 	// forgotten holds each origin's highest discarded request number.
 	forgotten map[uint64]uint64
 	// forgottenOrigin is the highest origin that was dropped from forgotten.
@@ -66,6 +70,7 @@ func (r *requestHistory) recordEntries(entries []protocol.Entry, now time.Durati
 		r.forgetPreviousGeneration()
 		r.currentStart = now
 	}
+	r.recordTime = now
 	for i := range entries {
 		if entries[i].Request.Number != 0 {
 			r.current = append(r.current, newLoggedWrite(&entries[i]))
@@ -74,12 +79,43 @@ func (r *requestHistory) recordEntries(entries []protocol.Entry, now time.Durati
 }
 
 func (r *requestHistory) forgetPreviousGeneration() {
+	r.markForgotten(r.previous)
+	reused := r.previous[:0]
+	if cap(reused) > 4*len(r.current) {
+		reused = nil
+	}
+	r.previous, r.current = r.current, reused
+}
+
+// shrinkIdleHistories releases the memory of a burst of writes, which otherwise only further writes would.
+func (h *Host) shrinkIdleHistories() {
+	if h.now < h.nextHistoryScan {
+		return
+	}
+	idleAge := idleAgeCount * h.options.HistoryAge
+	h.nextHistoryScan = h.now + idleAge
+	for _, c := range h.orderedCopies {
+		if r := &c.history; h.now-max(r.recordTime, r.currentStart) >= idleAge {
+			r.retainLast(h.options.HistoryLength)
+		}
+	}
+}
+
+func (r *requestHistory) retainLast(writeCount int) {
+	if excessCount := len(r.previous) + len(r.current) - writeCount; excessCount > 0 {
+		writes := slices.Concat(r.previous, r.current)
+		r.markForgotten(writes[:excessCount])
+		r.previous, r.current = slices.Clone(writes[excessCount:]), nil
+	}
+}
+
+func (r *requestHistory) markForgotten(writes []loggedWrite) {
 	if r.forgotten == nil {
 		r.forgotten = map[uint64]uint64{}
 	}
 	var latest protocol.RequestID
-	for i := len(r.previous) - 1; i >= 0; i-- {
-		if request := r.previous[i].request; request.Origin != latest.Origin || request.Number > latest.Number {
+	for i := len(writes) - 1; i >= 0; i-- {
+		if request := writes[i].request; request.Origin != latest.Origin || request.Number > latest.Number {
 			latest = request
 			r.forgotten[request.Origin] = max(r.forgotten[request.Origin], request.Number)
 		}
@@ -89,11 +125,6 @@ func (r *requestHistory) forgetPreviousGeneration() {
 		r.forgottenOrigin = max(r.forgottenOrigin, origins[len(origins)/2])
 		maps.DeleteFunc(r.forgotten, func(origin, _ uint64) bool { return origin <= r.forgottenOrigin })
 	}
-	reused := r.previous[:0]
-	if cap(reused) > 4*len(r.current) {
-		reused = nil
-	}
-	r.previous, r.current = r.current, reused
 }
 
 // isCompleteFor reports whether every applied entry of the request is remembered, given the

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"testing"
+	"time"
 
 	"syncset/internal/core/protocol"
 )
@@ -25,5 +26,34 @@ func TestHistoryWithManyOriginsIsBoundedAndNeverFalselyComplete(t *testing.T) {
 	}
 	if request := (protocol.RequestID{Origin: originCount - 1000, Number: 2}); !c.history.isCompleteFor(request, 1) {
 		t.Errorf("request %v of a recent origin has isComplete=false, expected true", request)
+	}
+}
+
+func TestHistoryOfIdleCopyShrinks(t *testing.T) {
+	const requestCount = 10_000
+	f := newHostFixture()
+	for number := range uint64(requestCount) {
+		f.deliverAttempt(1+number, protocol.Attempt{Writes: []protocol.Write{{Key: protocol.NewKey("", "id")}}})
+		f.completeJob()
+		f.completeSync()
+	}
+	c := f.copies[1]
+	for _, step := range []struct {
+		idleDuration  time.Duration
+		expectedCount int
+	}{{30 * time.Second, requestCount}, {5 * time.Minute, f.options.HistoryLength}} {
+		for f.now < step.idleDuration {
+			f.advanceClock(time.Second)
+		}
+		for number := 1; number <= requestCount; number += 7 {
+			request := protocol.RequestID{Origin: 2, Number: uint64(number)}
+			isComplete, isFound := c.history.isCompleteFor(request, 1), len(c.findLoggedWrites(request)) == 1
+			if expected := number > requestCount-step.expectedCount; isComplete != expected || isFound != expected {
+				t.Fatalf("request %d has isComplete=%t and isFound=%t after %s, expected %t", number, isComplete, isFound, f.now, expected)
+			}
+		}
+		if capacity := cap(c.history.current) + cap(c.history.previous); capacity > 2*step.expectedCount {
+			t.Fatalf("history has capacity=%d after %s, expected at most %d", capacity, f.now, 2*step.expectedCount)
+		}
 	}
 }

@@ -40,11 +40,13 @@ type Host struct {
 	unsyncedWrites []unsyncedWrite
 
 	// latestAttempts holds each forwarding node's newest write attempt, which fences its older ones.
-	latestAttempts map[protocol.NodeID]caller
-	pendingSize    int
-	barriers       barrierTracker
-	toController   *protocol.NodeMessage
-	nextPurgeScan  time.Duration
+	latestAttempts  map[protocol.NodeID]caller
+	pendingSize     int
+	reads           readTracker
+	barriers        barrierTracker
+	toController    *protocol.NodeMessage
+	nextPurgeScan   time.Duration
+	nextHistoryScan time.Duration
 
 	// Outgoing messages are built in place, because arguments of Effects methods escape to the heap.
 	outgoingAppend       protocol.Append
@@ -79,6 +81,7 @@ func NewHost(nodeID protocol.NodeID, options Options, effects Effects, recovered
 		copies:         map[protocol.CopyID]*shardCopy{},
 		primaries:      map[protocol.ShardID]*primary{},
 		latestAttempts: map[protocol.NodeID]caller{},
+		reads:          readTracker{scans: map[protocol.RequestID]*ReadJob{}},
 	}
 	for _, stored := range recovered {
 		c := h.addCopy(stored.Shard, stored.Copy)
@@ -164,6 +167,7 @@ func (h *Host) Tick() {
 	clear(h.timedCopies[len(remaining):])
 	h.timedCopies = remaining
 	h.purgeTombstones()
+	h.shrinkIdleHistories()
 }
 
 // Flush emits all messages, jobs and log syncs that are due.

@@ -28,6 +28,9 @@ type primary struct {
 	// queuedWrites are not evaluated yet; lookupCount of them are in the running LookupJob.
 	queuedWrites []writeBatch
 	lookupCount  int
+	evaluation   evaluation
+	// mergedSize counts the bytes that updates have produced since the whole log was last applied.
+	mergedSize int
 	// lookupFloor is the applied seq_no when that job started. The tail keeps all later entries.
 	lookupFloor      uint64
 	uncommitted      []writeBatch
@@ -83,9 +86,7 @@ func (c *shardCopy) stepDown() {
 	for i := range p.uncommitted {
 		p.refuseBatch(&p.uncommitted[i], protocol.AttemptInDoubt, false)
 	}
-	for i := range p.queuedWrites {
-		p.refuseBatch(&p.queuedWrites[i], protocol.AttemptUnavailable, false)
-	}
+	p.refuseQueuedWrites()
 	p.refuseConfirmations(func(*confirmation) bool { return true })
 	c.primary = nil
 	delete(c.host.primaries, c.shardID)

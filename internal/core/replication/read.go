@@ -8,8 +8,10 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// confirmationTimeoutCount is the number of failure timeouts after which a waiting read is refused.
-const confirmationTimeoutCount = 2
+// getReadTimeout returns how long a read may wait for its confirmation, or for other scans.
+func (h *Host) getReadTimeout() time.Duration {
+	return 2 * h.options.FailureTimeout
+}
 
 // confirmation is a read, or a batch that wrote nothing, waiting for proof that this copy was still
 // the primary after it arrived.
@@ -82,20 +84,6 @@ func (p *primary) touchesInheritedEntries(read *protocol.Read) bool {
 	}
 }
 
-func (p *primary) startRead(confirmed *confirmation) {
-	p.host.effects.StartRead(&ReadJob{Copy: p.id, Read: confirmed.read, host: p.host, caller: confirmed.batch.caller})
-}
-
-// finishJob replies whatever the copy's role is by now: the engine holds only committed state, and at
-// least all that was committed when the read was confirmed.
-func (job *ReadJob) finishJob() {
-	reply := protocol.AttemptReply{Status: protocol.AttemptCompleted, ReadResult: job.Result}
-	if job.HasFailed {
-		reply = protocol.AttemptReply{Status: protocol.AttemptUnavailable}
-	}
-	job.host.sendAttemptReply(job.caller, reply)
-}
-
 // refuseConfirmations refuses the oldest waiting reads for as long as isSelected holds.
 func (p *primary) refuseConfirmations(isSelected func(*confirmation) bool) {
 	for _, queue := range [...]*[]confirmation{&p.unconfirmed, &p.inheritedReads} {
@@ -110,7 +98,7 @@ func (p *primary) refuseConfirmations(isSelected func(*confirmation) bool) {
 func (p *primary) fireConfirmationTimers() {
 	h := p.host
 	p.refuseConfirmations(func(waiting *confirmation) bool {
-		return h.now-waiting.arrivalTime >= confirmationTimeoutCount*h.options.FailureTimeout
+		return h.now-waiting.arrivalTime >= h.getReadTimeout()
 	})
 	if len(p.unconfirmed) > 0 && h.now-p.unconfirmed[0].arrivalTime >= h.options.BarrierDelay {
 		h.requestBarrier()

@@ -4,17 +4,12 @@ import (
 	"cmp"
 	"slices"
 
-	"syncset/internal/core/document"
 	"syncset/internal/core/protocol"
 )
 
-const (
-	// retryLimitFactor raises the size limits for retries, which must be searched for even when new
-	// writes are refused.
-	retryLimitFactor = 4
-	// maxLookupWriteCount bounds the writes that are merged into one LookupJob.
-	maxLookupWriteCount = 1024
-)
+// retryLimitFactor raises the size limits for retries, which must be searched for even when new writes
+// are refused.
+const retryLimitFactor = 4
 
 // caller identifies an attempt and where its reply goes.
 type caller struct {
@@ -32,6 +27,10 @@ type writeBatch struct {
 	results       []protocol.WriteResult
 	// commitSeqNo must be committed before results are released.
 	commitSeqNo uint64
+}
+
+func (b *writeBatch) getRequestID() protocol.RequestID {
+	return protocol.RequestID{Origin: b.caller.origin, Number: b.requestNumber}
 }
 
 // HandleAttempt processes a forwarded request. It keeps attempt.Writes and attempt.Read.
@@ -52,7 +51,7 @@ func (h *Host) HandleAttempt(from protocol.NodeID, attempt *protocol.Attempt) {
 	case p == nil || p.term != attempt.Term || p.isSealed():
 		h.sendAttemptReply(sender, protocol.AttemptReply{Status: protocol.AttemptUnavailable})
 	case attempt.Read != nil:
-		p.queueConfirmation(confirmation{batch: writeBatch{caller: sender}, read: attempt.Read})
+		p.queueConfirmation(confirmation{batch: writeBatch{caller: sender, requestNumber: attempt.Request.Number}, read: attempt.Read})
 	default:
 		p.admitWrites(sender, attempt)
 	}
@@ -119,119 +118,6 @@ func (p *primary) releaseSize(batch *writeBatch) {
 func (p *primary) refuseBatch(batch *writeBatch, status protocol.AttemptStatus, isFenced bool) {
 	p.releaseSize(batch)
 	p.host.sendAttemptReply(batch.caller, protocol.AttemptReply{Status: status, IsFenced: isFenced})
-}
-
-// startLookup reads the engine for the queued writes. One job at a time keeps them in order.
-func (p *primary) startLookup() {
-	if p.lookupCount > 0 || len(p.queuedWrites) == 0 {
-		return
-	}
-	writes := slices.Clip(p.queuedWrites[0].writes)
-	for p.lookupCount = 1; p.lookupCount < len(p.queuedWrites) && len(writes) < maxLookupWriteCount; p.lookupCount++ {
-		writes = append(writes, p.queuedWrites[p.lookupCount].writes...)
-	}
-	p.lookupFloor = p.applied.SeqNo
-	p.host.effects.StartLookup(&LookupJob{Copy: p.id, Writes: writes, primary: p})
-}
-
-func (job *LookupJob) finishJob() {
-	p := job.primary
-	if !p.isActive() {
-		return
-	}
-	if !job.HasFailed && !job.NeedsMerge && job.estimateMergeSize() > p.host.options.MaxInlineMergeSize {
-		job.NeedsMerge = true
-		p.host.effects.StartLookup(job)
-		return
-	}
-	previous, stored := p.log.getLast().SeqNo, job.Documents
-	for i := range p.lookupCount {
-		batch := &p.queuedWrites[i]
-		if job.HasFailed || p.isSealed() {
-			p.refuseBatch(batch, protocol.AttemptUnavailable, false)
-			continue
-		}
-		writeCount := len(batch.writes)
-		p.evaluateBatch(batch, stored[:writeCount], job.merges)
-		stored = stored[writeCount:]
-	}
-	p.queuedWrites, p.lookupCount = dropFirst(p.queuedWrites, p.lookupCount), 0
-	p.logEntriesAfter(previous)
-	p.markDirty()
-}
-
-// estimateMergeSize assumes that every update merges the job's largest source. If there is an update,
-// it also brings Documents up to date with the log's tail.
-func (job *LookupJob) estimateMergeSize() int {
-	if !slices.ContainsFunc(job.Writes, func(write protocol.Write) bool { return write.Action == protocol.ActionUpdate }) {
-		return 0
-	}
-	updateCount, maxSize := 0, 0
-	for i := range job.Writes {
-		write := &job.Writes[i]
-		job.primary.loadFromTail(write.Key, &job.Documents[i])
-		if maxSize = max(maxSize, write.GetSize()+len(job.Documents[i].Source)); write.Action == protocol.ActionUpdate {
-			updateCount++
-		}
-	}
-	return updateCount * maxSize
-}
-
-// loadFromTail replaces stored if the log's tail has an entry for key.
-func (p *primary) loadFromTail(key protocol.Key, stored *protocol.Document) {
-	if seqNo, isInTail := p.latestSeqNos[key]; isInTail {
-		*stored = p.log.getEntry(seqNo).ToDocument()
-	}
-}
-
-// evaluateBatch numbers the batch's writes, except those that an earlier attempt has logged.
-func (p *primary) evaluateBatch(batch *writeBatch, stored []protocol.Document, merges document.MergeCache) {
-	request := protocol.RequestID{Origin: batch.caller.origin, Number: batch.requestNumber}
-	batch.results = make([]protocol.WriteResult, len(batch.writes))
-	// Items before resumeItem were evaluated by an earlier attempt. Writing one now would reorder it.
-	resumeItem, isComplete := 0, true
-	if batch.inDoubtSince != 0 {
-		isComplete = p.history.isCompleteFor(request, batch.inDoubtSince)
-		for _, logged := range p.findLoggedWrites(request) {
-			batch.results[logged.item] = protocol.WriteResult{
-				Outcome: document.GetLoggedOutcome(logged.operation), Position: logged.position, Version: logged.version,
-			}
-			resumeItem = max(resumeItem, int(logged.item)+1)
-		}
-		if status := p.checkAdmission(true); resumeItem == 0 && status != protocol.AttemptCompleted {
-			p.refuseBatch(batch, status, isComplete && p.isNoopCommitted())
-			return
-		}
-	}
-	previous := p.log.getLast().SeqNo
-	for i := range batch.writes {
-		if isComplete && batch.results[i].Outcome == protocol.OutcomeUnknown {
-			batch.results[i] = p.evaluateWrite(&batch.writes[i], &stored[i], merges, request, i, i >= resumeItem)
-		}
-	}
-	batch.writes, batch.commitSeqNo = nil, p.log.getLast().SeqNo
-	if batch.commitSeqNo > previous {
-		// Committing an entry that was sent after the attempt arrived confirms the primary too.
-		p.uncommitted = append(p.uncommitted, *batch)
-	} else {
-		p.queueConfirmation(confirmation{batch: *batch})
-	}
-}
-
-func (p *primary) evaluateWrite(
-	write *protocol.Write, current *protocol.Document, merges document.MergeCache, request protocol.RequestID, item int, mayWrite bool,
-) protocol.WriteResult {
-	p.loadFromTail(write.Key, current)
-	result, entry, writes := merges.Evaluate(write, current)
-	if !writes {
-		return result
-	}
-	if !mayWrite {
-		return protocol.WriteResult{Outcome: protocol.OutcomeUnavailable}
-	}
-	entry.Request, entry.Item = request, uint32(item)
-	result.Position = p.appendEntry(entry)
-	return result
 }
 
 // acknowledgeCommittedWrites releases the results that the global checkpoint covers.

@@ -234,7 +234,7 @@ func SetOutcome(request *protocol.Request, outcome protocol.Outcome) {
 
 func (s *shard) executeWrite(write *protocol.Write, configuration *protocol.Shard) protocol.WriteResult {
 	current := s.documents[write.Key]
-	result, entry, writes := document.Evaluate(write, &current)
+	result, entry, writes := document.Evaluate(write, &current, nil)
 	if writes {
 		entry.Position = protocol.Position{Term: configuration.PrimaryTerm, SeqNo: protocol.FirstWriteSeqNo + s.writeCount}
 		entry.Key, entry.Source = protocol.Key(strings.Clone(string(entry.Key))), bytes.Clone(entry.Source)

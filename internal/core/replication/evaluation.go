@@ -1,0 +1,108 @@
+package replication
+
+import (
+	"syncset/internal/core/document"
+	"syncset/internal/core/protocol"
+)
+
+// evaluation is the progress of a primary's first queued batch. A batch that updates large documents
+// needs several lookups.
+type evaluation struct {
+	nextItem int
+	// Items before resumeItem were evaluated by an earlier attempt. Writing one now would reorder it.
+	resumeItem int
+	hasLogged  bool
+	// returnedSize is the size of the results' sources.
+	returnedSize int
+}
+
+// evaluateQueuedWrites evaluates and logs the next queued writes, one for each element of stored.
+func (p *primary) evaluateQueuedWrites(stored []protocol.Document, merges document.MergeCache) {
+	previous, finishedCount := p.log.getLast().SeqNo, 0
+	for len(stored) > 0 {
+		batch := &p.queuedWrites[finishedCount]
+		writeCount := min(len(stored), len(batch.writes)-p.evaluation.nextItem)
+		if isFinished := p.evaluateBatch(batch, stored[:writeCount], merges); isFinished {
+			p.evaluation = evaluation{}
+			finishedCount++
+		}
+		stored = stored[writeCount:]
+	}
+	p.queuedWrites = dropFirst(p.queuedWrites, finishedCount)
+	p.logEntriesAfter(previous)
+}
+
+func (p *primary) refuseQueuedWrites() {
+	for i := range p.queuedWrites {
+		status := protocol.AttemptUnavailable
+		if i == 0 && p.evaluation.hasLogged {
+			status = protocol.AttemptInDoubt
+		}
+		p.refuseBatch(&p.queuedWrites[i], status, false)
+	}
+	p.queuedWrites, p.lookupCount, p.evaluation = nil, 0, evaluation{}
+}
+
+// evaluateBatch numbers the batch's next len(stored) writes, except those that an earlier attempt has logged.
+func (p *primary) evaluateBatch(batch *writeBatch, stored []protocol.Document, merges document.MergeCache) (isFinished bool) {
+	e := &p.evaluation
+	if e.nextItem == 0 {
+		batch.results = make([]protocol.WriteResult, len(batch.writes))
+		if batch.inDoubtSince != 0 && !p.admitRetry(batch) {
+			return true
+		}
+	}
+	for firstItem := e.nextItem; e.nextItem < len(batch.writes); e.nextItem++ {
+		if batch.results[e.nextItem].Outcome != protocol.OutcomeUnknown {
+			continue
+		}
+		if e.nextItem-firstItem >= len(stored) {
+			return false
+		}
+		batch.results[e.nextItem] = p.evaluateNextWrite(batch, &stored[e.nextItem-firstItem], merges)
+	}
+	batch.writes, batch.commitSeqNo = nil, p.log.getLast().SeqNo
+	if e.hasLogged {
+		// Committing an entry that was sent after the attempt arrived confirms the primary too.
+		p.uncommitted = append(p.uncommitted, *batch)
+	} else {
+		p.queueConfirmation(confirmation{batch: *batch})
+	}
+	return true
+}
+
+// admitRetry fills in the results that earlier attempts have logged. Without any, it may refuse the batch.
+func (p *primary) admitRetry(batch *writeBatch) (isAdmitted bool) {
+	e, request := &p.evaluation, batch.getRequestID()
+	isComplete := p.history.isCompleteFor(request, batch.inDoubtSince)
+	for _, logged := range p.findLoggedWrites(request) {
+		batch.results[logged.item] = protocol.WriteResult{
+			Outcome: document.GetLoggedOutcome(logged.operation), Position: logged.position, Version: logged.version,
+		}
+		e.resumeItem = max(e.resumeItem, int(logged.item)+1)
+	}
+	if status := p.checkAdmission(true); e.resumeItem == 0 && status != protocol.AttemptCompleted {
+		p.refuseBatch(batch, status, isComplete && p.isNoopCommitted())
+		return false
+	}
+	if !isComplete {
+		e.nextItem = len(batch.writes) // The other outcomes stay unknown.
+	}
+	return true
+}
+
+func (p *primary) evaluateNextWrite(batch *writeBatch, current *protocol.Document, merges document.MergeCache) protocol.WriteResult {
+	e := &p.evaluation
+	write := &batch.writes[e.nextItem]
+	p.loadFromTail(write.Key, current)
+	result, entry, hasEntry := document.Evaluate(write, current, merges)
+	if hasEntry && e.nextItem < e.resumeItem {
+		return protocol.WriteResult{Outcome: protocol.OutcomeUnavailable}
+	}
+	if hasEntry {
+		entry.Request, entry.Item = batch.getRequestID(), uint32(e.nextItem)
+		result.Position, e.hasLogged = p.appendEntry(entry), true
+	}
+	result.LimitSource(&e.returnedSize)
+	return result
+}

@@ -1,0 +1,95 @@
+package replication
+
+import (
+	"syncset/internal/core/protocol"
+)
+
+const (
+	// maxReadJobCount bounds a node's unfinished ReadJobs.
+	maxReadJobCount = 1 << 14
+	// maxRunningScanCount bounds the scans that the driver holds, which cannot expire.
+	maxRunningScanCount = 4
+)
+
+// readTracker holds a node's confirmed reads until they are answered. A sender never cancels a read, but
+// repeats a refused one while its client waits, so a scan that has waited long is refused.
+type readTracker struct {
+	jobCount, runningScanCount int
+	waitingScans               []*ReadJob
+	// scans holds the waiting and running scans, by request.
+	scans map[protocol.RequestID]*ReadJob
+}
+
+func (p *primary) startRead(confirmed *confirmation) {
+	h := p.host
+	job := &ReadJob{Copy: p.id, Read: confirmed.read, host: h, caller: confirmed.batch.caller, request: confirmed.batch.getRequestID()}
+	switch h.reads.jobCount++; {
+	case h.reads.jobCount > maxReadJobCount:
+		job.HasFailed = true
+		job.sendReply()
+	case job.Read.ScansShard():
+		h.queueScan(job)
+	default:
+		h.effects.StartRead(job)
+	}
+}
+
+// queueScan lets a retry join the scan of an earlier attempt, whose reply the sender would ignore.
+// That scan was confirmed after the request started, so its result is valid for the retry.
+func (h *Host) queueScan(job *ReadJob) {
+	r := &h.reads
+	if earlier := r.scans[job.request]; earlier != nil {
+		earlier.caller.number = max(earlier.caller.number, job.caller.number)
+		r.jobCount--
+		return
+	}
+	if job.request.Number != 0 {
+		r.scans[job.request] = job
+	}
+	job.IsScan, job.queueTime = true, h.now
+	r.waitingScans = append(r.waitingScans, job)
+	h.startWaitingScans()
+}
+
+func (h *Host) startWaitingScans() {
+	r := &h.reads
+	for len(r.waitingScans) > 0 {
+		switch job := r.waitingScans[0]; {
+		case h.now-job.queueTime >= h.getReadTimeout():
+			delete(r.scans, job.request)
+			job.HasFailed = true
+			job.sendReply()
+		case r.runningScanCount < maxRunningScanCount:
+			r.runningScanCount++
+			h.effects.StartRead(job)
+		default:
+			return
+		}
+		r.waitingScans[0], r.waitingScans = nil, r.waitingScans[1:]
+	}
+}
+
+func (job *ReadJob) finishJob() {
+	switch h := job.host; {
+	case job.IsScan:
+		h.reads.runningScanCount--
+		delete(h.reads.scans, job.request)
+		job.sendReply()
+		h.startWaitingScans()
+	case job.NeedsScan:
+		h.queueScan(job)
+	default:
+		job.sendReply()
+	}
+}
+
+// sendReply replies whatever the copy's role is by now: the engine holds only committed state, and at
+// least all that was committed when the read was confirmed.
+func (job *ReadJob) sendReply() {
+	reply := protocol.AttemptReply{Status: protocol.AttemptCompleted, ReadResult: job.Result}
+	if job.HasFailed {
+		reply = protocol.AttemptReply{Status: protocol.AttemptUnavailable}
+	}
+	job.host.reads.jobCount--
+	job.host.sendAttemptReply(job.caller, reply)
+}

@@ -1,0 +1,35 @@
+package engine
+
+import (
+	"strconv"
+	"testing"
+
+	"syncset/internal/core/protocol"
+)
+
+func TestBoundedSearchAndLookupStopEarly(t *testing.T) {
+	const documentCount, sourceSize = 48, 256 << 10
+	e, m := openEngineWithCopy(t, 256<<20)
+	var updates []protocol.Write
+	for i := range documentCount {
+		key := protocol.NewKey("depot", strconv.Itoa(i))
+		e.Apply(1, m.appendWrite(key, make([]byte, sourceSize)))
+		updates = append(updates, protocol.Write{Action: protocol.ActionUpdate, Key: key})
+	}
+	search := &protocol.Read{Kind: protocol.ReadSearch, Routing: "depot"}
+	_, err := e.ReadInMemory(1, search)
+	requireErrorIs(t, err, ErrNeedsScan)
+	e.flushThrough(t, 1, m.getSeqNo())
+	_, err = e.ReadBounded(1, search)
+	requireErrorIs(t, err, ErrNeedsScan)
+	result, err := e.Read(1, search)
+	requireNoError(t, err)
+	requireEqual(t, "TotalCount", result.TotalCount, documentCount)
+
+	documents, err := e.Lookup(1, updates)
+	requireNoError(t, err)
+	requireEqual(t, "length of the lookup's prefix", len(documents), maxLookupSourceSize/sourceSize)
+	for i := range documents {
+		requireEqual(t, "document", documents[i], m.getDocument(updates[i].Key, false))
+	}
+}
