@@ -75,6 +75,15 @@ func TestCompletionAndVersion(t *testing.T) {
 	assertContains(t, runCommand(t, true, nil, "version", "--json"), `"max_wire_version":`)
 }
 
+func TestLocalClusterIsReopenedInSecureMode(t *testing.T) {
+	options := devcluster.Options{DataDirectory: t.TempDir()}
+	options.Host, options.Port = testcluster.PickAddress()
+	plaintext := testcluster.Start(t, options)
+	plaintext.RequireStatus(http.StatusCreated, http.MethodPut, "/scans/_doc/1", "{}")
+	plaintext.RequireNoError(errors.Join(plaintext.Stop(), options.EnableSecurity()))
+	testcluster.Start(t, options).RequireStatus(http.StatusOK, http.MethodGet, "/scans/_doc/1", "")
+}
+
 func TestSecureCluster(t *testing.T) {
 	options := devcluster.Options{DataDirectory: t.TempDir()}
 	options.Host, options.Port = testcluster.PickAddress()

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -86,7 +85,7 @@ func (c *Cluster) startProcesses(ctx context.Context) (err error) {
 	if err := StartAll(c.GetControllers()...); err != nil {
 		return err
 	}
-	if !c.layout.IsInitialized {
+	if !c.layout.IsInitialized || c.options.isSecure {
 		if err := c.watchExits(ctx, c.initializeControllers); err != nil {
 			return err
 		}
@@ -126,7 +125,7 @@ func (c *Cluster) addProcess(spec Spec) (*Process, error) {
 			return nil, fmt.Errorf("the HTTP port of %s is not available; choose another --port: %w", spec.Name, err)
 		}
 		process.URL = "http://" + spec.HTTPAddress
-		if c.options.UsesHTTPS {
+		if c.options.isSecure {
 			process.URL = "https://" + spec.HTTPAddress
 		}
 		arguments = append(arguments, "--rack", spec.Rack, "--controllers", c.joinControllerAddresses(), "--http-listen", spec.HTTPAddress)
@@ -151,33 +150,24 @@ func (c *Cluster) joinControllerAddresses() string {
 	return strings.Join(addresses, ",")
 }
 
+// initializeControllers creates the cluster. In an existing one, which may have been created without
+// EnableSecurity, it sets the admin's password instead.
 func (c *Cluster) initializeControllers(ctx context.Context) error {
 	for _, controller := range c.GetControllers() {
 		if err := WaitForListener(ctx, controller.ListenAddress); err != nil {
 			return err
 		}
 	}
-	arguments := append([]string{"init", "--controllers", c.joinControllerAddresses()}, c.options.InitFlags...)
+	subcommand := "init"
+	if c.layout.IsInitialized {
+		subcommand = "users reset-admin"
+	}
+	arguments := slices.Concat(strings.Fields(subcommand), []string{"--controllers", c.joinControllerAddresses()}, c.options.InitFlags)
 	if output, err := exec.CommandContext(ctx, c.options.Executable, arguments...).CombinedOutput(); err != nil {
-		return fmt.Errorf("syncset init: %w: %s", err, output)
+		return fmt.Errorf("syncset %s: %w: %s", subcommand, err, output)
 	}
 	c.layout.IsInitialized = true
 	return c.saveLayout()
-}
-
-// WaitForListener waits until address accepts a TCP connection.
-func WaitForListener(ctx context.Context, address string) error {
-	for {
-		connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-		if err == nil {
-			return connection.Close()
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("wait for a listener on %s: %w", address, err)
-		case <-time.After(pollInterval):
-		}
-	}
 }
 
 func (c *Cluster) watchExits(ctx context.Context, operation func(context.Context) error) error {

@@ -6,12 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
-	"strconv"
-	"syscall"
 
 	"syncset/internal/datadir"
 )
@@ -111,37 +107,6 @@ func (l *layout) addSpec(options *Options, role Role) error {
 		}
 	}
 	return fmt.Errorf("no free port on %s from %d to %d for %s%d", options.Host, firstPort, maxPort, role, index)
-}
-
-// FindFreePort returns a value for Options.Port at which nodeCount loopback ports are free now, for
-// callers that need no particular one. It avoids the default port and the ephemeral range.
-func FindFreePort(nodeCount int) int {
-	const firstPort, portCount, maxAttemptCount = 26000, 4000, 100
-	for attempt := 1; ; attempt++ {
-		port, freeCount := firstPort+rand.IntN(portCount), 0
-		for freeCount < nodeCount && CheckAddressFree(joinAddress(defaultHost, port+freeCount)) == nil {
-			freeCount++
-		}
-		if freeCount == nodeCount || attempt == maxAttemptCount { // Start reports a busy port.
-			return port
-		}
-	}
-}
-
-func joinAddress(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
-
-// CheckAddressFree returns an error unless a TCP listener can be opened on address.
-func CheckAddressFree(address string) error {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return err
-	}
-	// A child that is being forked holds a copy of the descriptor until its exec. On Linux, shutdown
-	// frees the port regardless; elsewhere it fails harmlessly.
-	if rawListener, err := listener.(*net.TCPListener).SyscallConn(); err == nil {
-		_ = rawListener.Control(func(descriptor uintptr) { _ = syscall.Shutdown(int(descriptor), syscall.SHUT_RDWR) })
-	}
-	return listener.Close()
 }
 
 // ManifestEntry is one process in cluster.json.

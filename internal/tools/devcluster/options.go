@@ -46,8 +46,8 @@ type Options struct {
 	// the median latency of 150 nodes from 127 ms to 7 ms. It is off by default because it overrides
 	// the caller's nice value and delays timers. See journal/failure-scenarios.md.
 	IsOversubscribed bool
-	// UsesHTTPS says that NodeFlags enable TLS for clients.
-	UsesHTTPS bool
+	// isSecure is set by EnableSecurity.
+	isSecure bool
 	// Client has the credentials and CA file that the nodes require. Its URLs are ignored.
 	Client client.Options
 	// StartTimeout (2 minutes) bounds the wait until the cluster is ready.

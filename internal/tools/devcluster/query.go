@@ -132,6 +132,3 @@ func (c *Cluster) TakeExitErrors() (err error) {
 	}
 	return err
 }
-
-// GetCPUSeconds returns the CPU time of all nodes and controllers, including their ended runs.
-func (c *Cluster) GetCPUSeconds() (float64, error) { return SumCPUSeconds(c.GetProcesses()...) }

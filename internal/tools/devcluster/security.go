@@ -28,7 +28,7 @@ func (o *Options) EnableSecurity() error {
 	password, err := os.ReadFile(passwordPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		password = []byte(rand.Text())
-		hosts := []string{cmp.Or(o.Host, "127.0.0.1"), "localhost"}
+		hosts := []string{cmp.Or(o.Host, defaultHost), "localhost"}
 		if err = certificates.CreateMemberDirectory(filepath.Join(directory, "ca"), tlsDirectory, hosts, certificateValidity); err == nil {
 			err = os.WriteFile(passwordPath, password, 0o600)
 		}
@@ -39,7 +39,7 @@ func (o *Options) EnableSecurity() error {
 	o.NodeFlags = append(o.NodeFlags, "--tls-dir", tlsDirectory)
 	o.ControllerFlags = append(o.ControllerFlags, "--tls-dir", tlsDirectory)
 	o.InitFlags = append(o.InitFlags, "--tls-dir", tlsDirectory, "--admin-password-file", passwordPath)
-	o.UsesHTTPS = true
+	o.isSecure = true
 	o.Client.Username, o.Client.Password = "admin", string(password)
 	o.Client.CAFile = filepath.Join(tlsDirectory, certificates.AuthorityCertificateFile)
 	return nil
