@@ -3,14 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"maps"
 	"os"
 	"os/signal"
-	"path/filepath"
-	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -23,8 +19,6 @@ import (
 	"syncset/internal/tools/client"
 	"syncset/internal/tools/devcluster"
 )
-
-func init() { newCommandFunctions = append(newCommandFunctions, newBenchCommand) }
 
 // benchFlags holds the flags of `syncset bench`.
 type benchFlags struct {
@@ -43,15 +37,12 @@ type benchFlags struct {
 	isSecure      bool
 }
 
-// benchReportFlags holds the output flags that `bench` and `bench merge` share.
-type benchReportFlags struct{ resultPath, svgPath, title string }
-
 func newBenchCommand() *cobra.Command {
 	var f benchFlags
 	command := &cobra.Command{
 		Use:   "bench",
 		Short: "Run the parcel-tracking load, check every answer, and report latency and cost",
-		Long: "Load the syncset or OpenSearch cluster at --url, or without --url a local cluster that it starts.\n" +
+		Long: "Load the syncset or OpenSearch cluster at --url or $SYNCSET_URL, or else a local cluster that it starts.\n" +
 			"It prints a timeline to standard error, reads back every acknowledged write, and ends with one JSON line\n" +
 			"on standard output. It exits non-zero after a lost write, a stale read or a wrong answer.",
 		Example: "  syncset bench\n  syncset bench --url http://127.0.0.1:9200,http://127.0.0.1:9201 --rate 5000 --duration 1m --svg timeline.svg",
@@ -216,7 +207,8 @@ func (f *benchFlags) runOnCluster(command *cobra.Command, workload bench.Workloa
 			return err
 		}
 	}
-	command.PrintErrf("Running workload %s on index %q: %s of warm-up, then %s\n", f.workloadName, f.index.Name, f.load.WarmUp, f.load.Duration)
+	command.PrintErrf("Running workload %s on index %q at %s: %s of warm-up, then %s\n",
+		f.workloadName, f.index.Name, driver.GetEndpoints()[0], f.load.WarmUp, f.load.Duration)
 	f.load.OnSecond = bench.NewTimelinePrinter(command.ErrOrStderr())
 	result, err := generator.Execute(ctx, f.load)
 	if result == nil {
@@ -228,35 +220,4 @@ func (f *benchFlags) runOnCluster(command *cobra.Command, workload bench.Workloa
 	}
 	f.report.title = cmp.Or(f.report.title, "Workload "+f.workloadName)
 	return errors.Join(err, f.report.writeReport(command, result))
-}
-
-func (f *benchReportFlags) addFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&f.resultPath, "output", "", "write per-second histograms to this file (gzip-compressed JSON), for bench merge")
-	flags.StringVar(&f.svgPath, "svg", "", "draw the timeline into this file")
-	flags.StringVar(&f.title, "title", "", "title of the drawing")
-}
-
-// checkDirectories finds a mistyped output path before the run instead of after it.
-func (f *benchReportFlags) checkDirectories() error {
-	_, resultError := os.Stat(filepath.Dir(f.resultPath))
-	_, svgError := os.Stat(filepath.Dir(f.svgPath))
-	return errors.Join(resultError, svgError)
-}
-
-// writeReport writes the files and the JSON line, and returns an error for an incorrect result.
-func (f *benchReportFlags) writeReport(command *cobra.Command, result *bench.Result) error {
-	failures := []error{result.CheckCorrectness()}
-	if f.resultPath != "" {
-		failures = append(failures, result.WriteFile(f.resultPath))
-	}
-	if f.svgPath != "" {
-		failures = append(failures, result.WriteSVG(f.svgPath, cmp.Or(f.title, "syncset bench")))
-	}
-	for _, warning := range result.Warnings {
-		command.PrintErrln("Warning:", warning)
-	}
-	for _, class := range slices.Sorted(maps.Keys(result.ErrorExamples)) {
-		command.PrintErrf("%d errors of class %s, for example: %s\n", result.Errors[class], class, result.ErrorExamples[class])
-	}
-	return errors.Join(append(failures, json.NewEncoder(command.OutOrStdout()).Encode(result.Summarize()))...)
 }

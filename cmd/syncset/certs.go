@@ -1,15 +1,15 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"syncset/internal/certificates"
 )
-
-func init() { newCommandFunctions = append(newCommandFunctions, newCertsCommand) }
 
 func newCertsCommand() *cobra.Command {
 	var authorityDirectory, outputDirectory string
@@ -24,8 +24,13 @@ func newCertsCommand() *cobra.Command {
 		Example: "  syncset certs --hosts '*.db.example.net'\n  syncset certs --hosts db7,10.0.0.7 --output-dir db7-tls",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if validityDays == 0 {
+				return errors.New("--validity-days is 0, expected at least 1")
+			}
 			validity := time.Duration(validityDays) * 24 * time.Hour
-			if err := certificates.CreateMemberDirectory(authorityDirectory, outputDirectory, hosts, validity); err != nil {
+			if err := certificates.CreateMemberDirectory(authorityDirectory, outputDirectory, hosts, validity); errors.Is(err, fs.ErrExist) {
+				return fmt.Errorf("%w; no file is overwritten, so choose another --output-dir", err)
+			} else if err != nil {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Wrote a certificate to %s, signed by the CA in %s. Use it with --tls-dir.\n",
@@ -38,6 +43,6 @@ func newCertsCommand() *cobra.Command {
 	flags.StringVar(&outputDirectory, "output-dir", "syncset-tls", "directory for ca.crt, tls.crt and tls.key")
 	flags.StringSliceVar(&hosts, "hosts", nil, "advertised DNS names, wildcards and IP addresses, comma-separated (required)")
 	flags.Uint16Var(&validityDays, "validity-days", 730, "lifetime of the certificate")
-	cobra.CheckErr(command.MarkFlagRequired("hosts"))
+	requireFlags(command, "hosts")
 	return command
 }

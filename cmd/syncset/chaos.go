@@ -13,14 +13,12 @@ import (
 	"syncset/internal/tools/devcluster"
 )
 
-func init() { newCommandFunctions = append(newCommandFunctions, newChaosCommand) }
-
 func newChaosCommand() *cobra.Command {
 	var options chaos.Options
 	command := &cobra.Command{
 		Use:   "chaos",
 		Short: "Inject faults into a new local cluster under load, and check every response",
-		Long: "Starts a local cluster and kills, pauses and partitions its processes, and wipes and rolls back their disks.\n" +
+		Long: "Start a local cluster, kill, pause and partition its processes, and wipe and roll back their disks.\n" +
 			"Then it reads back every key, checks that each is linearizable, and compares all copies. It prints one JSON line,\n" +
 			"and exits non-zero on a violation, an unexpected process exit, or a cluster that does not recover. Needs Linux.",
 		Args: cobra.NoArgs,

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"os"
 	"runtime"
 
@@ -15,10 +14,6 @@ import (
 // maxControllerThreadCount limits the idle threads that each heartbeat wakes. With 1,000 nodes and 32
 // threads, that was half of the leader's CPU time. See journal/control-plane-sessions.md.
 const maxControllerThreadCount = 4
-
-func init() {
-	newCommandFunctions = append(newCommandFunctions, newControllerCommand)
-}
 
 func newControllerCommand() *cobra.Command {
 	options := controller.Options{Failover: failover.GetDefaultOptions()}
@@ -60,6 +55,7 @@ func newControllerCommand() *cobra.Command {
 	flags.IntVar(&options.Failover.MaxRecoveriesPerNode, "max-recoveries-per-node", options.Failover.MaxRecoveriesPerNode, "concurrent rebuilds per node")
 	flags.BoolVar(&options.Failover.DisableBatching, "disable-batching", false, "commit one change per Raft entry, to measure what batching gains")
 	security.AddFlags(flags)
-	cobra.CheckErr(errors.Join(flags.MarkHidden("disable-batching"), command.MarkFlagRequired("name"), command.MarkFlagRequired("data-dir")))
+	cobra.CheckErr(flags.MarkHidden("disable-batching"))
+	requireFlags(command, "name", "data-dir")
 	return command
 }

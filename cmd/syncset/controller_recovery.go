@@ -13,10 +13,6 @@ import (
 
 var errDataLossNotAccepted = errors.New("this command can lose acknowledged writes; read --help, then repeat it with --accept-data-loss")
 
-func init() {
-	newCommandFunctions = append(newCommandFunctions, newOverrideRecoveryCommand, newResetControllersCommand)
-}
-
 func addDataLossFlag(command *cobra.Command) {
 	isAccepted := command.Flags().Bool("accept-data-loss", false, "confirm the risk described above")
 	command.PreRunE = func(*cobra.Command, []string) error {
@@ -46,7 +42,8 @@ func newOverrideRecoveryCommand() *cobra.Command {
 			})
 		},
 	}
-	flags.addTo(command, "HOST:PORT of the running controllers, comma-separated (required)")
+	flags.addFlags(command, "HOST:PORT of the running controllers, comma-separated (required)")
+	requireFlags(command, "controllers")
 	addDataLossFlag(command)
 	return command
 }
@@ -57,7 +54,7 @@ func newResetControllersCommand() *cobra.Command {
 		Use:   "reset-controllers",
 		Short: "Make one stopped controller the only member, after a majority of disks is lost",
 		Long: "Make one stopped controller the only member of its cluster. Choose the survivor whose log ends at the\n" +
-			"highest index in `syncset status`, and stop the others for good. Changes that its log lacks are lost,\n" +
+			"highest index in `syncset status`, and stop the others permanently. Changes that its log lacks are lost,\n" +
 			"which can lose acknowledged writes. Then start it, restart the nodes, and add controllers with empty\n" +
 			"data directories by `syncset add-controller`.",
 		Args: cobra.NoArgs,
@@ -72,6 +69,7 @@ func newResetControllersCommand() *cobra.Command {
 	command.Flags().StringVar(&options.Name, "name", "", "the controller's name (required)")
 	command.Flags().StringVar(&options.DataDirectory, "data-dir", "", "its data directory (required)")
 	command.Flags().StringVar(&options.AdvertiseAddress, "advertise", "", "its advertised HOST:PORT (required)")
+	requireFlags(command, "name", "data-dir", "advertise")
 	addDataLossFlag(command)
 	return command
 }

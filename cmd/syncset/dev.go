@@ -9,8 +9,6 @@ import (
 	"syncset/internal/tools/devcluster"
 )
 
-func init() { newCommandFunctions = append(newCommandFunctions, newDevCommand) }
-
 func newDevCommand() *cobra.Command {
 	var options devcluster.Options
 	var isSecure bool

@@ -15,9 +15,6 @@ import (
 	"syncset/internal/version"
 )
 
-// newCommandFunctions has one constructor per subcommand. Each subcommand's file adds its own.
-var newCommandFunctions []func() *cobra.Command
-
 func main() {
 	if err := runRootCommand(); err != nil {
 		fmt.Fprintln(os.Stderr, "syncset:", err)
@@ -28,6 +25,10 @@ func main() {
 func runRootCommand() error {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
+	return newRootCommand().ExecuteContext(ctx)
+}
+
+func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "syncset",
 		Short:         "A sharded, replicated JSON document store that never loses an acknowledged write",
@@ -36,10 +37,21 @@ func runRootCommand() error {
 		SilenceErrors: true,
 	}
 	addGlobalSettings(root)
-	for _, newCommand := range newCommandFunctions {
-		root.AddCommand(newCommand())
+	addGroup := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+		for _, command := range commands {
+			command.GroupID = title
+		}
+		root.AddCommand(commands...)
 	}
-	return root.ExecuteContext(ctx)
+	addGroup("Deployment", newDevCommand(), newNodeCommand(), newControllerCommand(), newInitCommand(), newCertsCommand())
+	addGroup("Data", newImportCommand(), newExportCommand(), newVerifyCommand())
+	addGroup("Operation", newStatusCommand(), newUsersCommand(), newDrainCommand(), newUndrainCommand(), newRemoveNodeCommand(),
+		newAddControllerCommand(), newRemoveControllerCommand())
+	addGroup("Disaster recovery (can lose acknowledged writes)", newAcceptDataLossCommand(), newOverrideRecoveryCommand(), newResetControllersCommand())
+	addGroup("Testing", newBenchCommand(), newChaosCommand(), newScenarioCommand())
+	root.AddCommand(newVersionCommand())
+	return root
 }
 
 // addGlobalSettings makes every subcommand read the environment and a configuration file, and sets

@@ -3,10 +3,10 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"net/url"
 	"os"
 	"runtime/debug"
 	"strconv"
@@ -24,10 +24,6 @@ import (
 
 // shutdownStepTimeout bounds each of draining the HTTP server and handing off the node's roles.
 const shutdownStepTimeout = 10 * time.Second
-
-func init() {
-	newCommandFunctions = append(newCommandFunctions, newNodeCommand)
-}
 
 func newNodeCommand() *cobra.Command {
 	defaults := replication.NewDefaultOptions()
@@ -65,7 +61,7 @@ func newNodeCommand() *cobra.Command {
 	flags.DurationVar(&options.MaxBatchInterval, "max-batch-interval", 3*time.Millisecond, "longest wait of a request for others to share its fsync and packets; 0 disables it")
 	flags.DurationVar(&options.MaxQueueDelay, "max-queue-delay", 50*time.Millisecond, "standing queueing delay above which excess requests get 429")
 	security.AddFlags(flags)
-	cobra.CheckErr(errors.Join(command.MarkFlagRequired("name"), command.MarkFlagRequired("data-dir"), command.MarkFlagRequired("controllers")))
+	requireFlags(command, "name", "data-dir", "controllers")
 	return command
 }
 
@@ -76,24 +72,19 @@ func runNode(ctx context.Context, options node.Options, httpListen string, secur
 	if err != nil {
 		return err
 	}
-	transportAddress := cmp.Or(options.TransportAdvertise, options.TransportListen)
-	if !config.IsDialableHost(config.GetHostName(transportAddress)) {
-		return fmt.Errorf("other nodes cannot dial %q; set --transport-advertise to this node's HOST:PORT", transportAddress)
+	if err := validateAdvertisedAddresses(options); err != nil {
+		return err
 	}
 	listener, err := net.Listen("tcp", httpListen)
 	if err != nil {
 		return fmt.Errorf("--http-listen: %w", err)
 	}
 	if options.HTTPURL == "" {
-		scheme := "http"
-		if options.TLS != nil {
-			scheme = "https"
-		}
 		host := config.GetHostName(httpListen)
 		if !config.IsDialableHost(host) {
-			host = config.GetHostName(transportAddress)
+			host = config.GetHostName(cmp.Or(options.TransportAdvertise, options.TransportListen))
 		}
-		options.HTTPURL = scheme + "://" + net.JoinHostPort(host, strconv.Itoa(listener.Addr().(*net.TCPAddr).Port))
+		options.HTTPURL = getHTTPScheme(options) + "://" + net.JoinHostPort(host, strconv.Itoa(listener.Addr().(*net.TCPAddr).Port))
 	}
 	options.Recorder, options.Logger = metrics.NewRecorder(), slog.Default()
 	if os.Getenv("GOMEMLIMIT") == "" {
@@ -124,4 +115,28 @@ func runNode(ctx context.Context, options node.Options, httpListen string, secur
 	defer cancelHandoff()
 	running.HandOff(handoffContext)
 	return running.Close()
+}
+
+func getHTTPScheme(options node.Options) string {
+	if options.TLS != nil {
+		return "https"
+	}
+	return "http"
+}
+
+// validateAdvertisedAddresses refuses an address that would be registered in the cluster state, and
+// that no peer or client could dial.
+func validateAdvertisedAddresses(options node.Options) error {
+	address := cmp.Or(options.TransportAdvertise, options.TransportListen)
+	host, port, _ := net.SplitHostPort(address)
+	if number, err := strconv.ParseUint(port, 10, 16); err != nil || !config.IsDialableHost(host) || number == 0 && options.TransportAdvertise != "" {
+		return fmt.Errorf("other nodes cannot dial %q; set --transport-advertise to this node's HOST:PORT", address)
+	}
+	if options.HTTPURL == "" {
+		return nil
+	}
+	if parsed, err := url.Parse(options.HTTPURL); err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || !config.IsDialableHost(parsed.Hostname()) {
+		return fmt.Errorf("--http-advertise is %q, expected %s://HOST:PORT", options.HTTPURL, getHTTPScheme(options))
+	}
+	return nil
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -14,11 +13,6 @@ import (
 
 // operationAttemptTimeout exceeds the node's own timeout of a request to the control plane.
 const operationAttemptTimeout = 35 * time.Second
-
-func init() {
-	newCommandFunctions = append(newCommandFunctions, newDrainCommand, newUndrainCommand, newRemoveNodeCommand,
-		newAddControllerCommand, newRemoveControllerCommand, newAcceptDataLossCommand)
-}
 
 // operation returns the line to print after its success.
 type operation func(ctx context.Context, operator admin.Operator, arguments []string) (string, error)
@@ -45,7 +39,7 @@ func bindOperation(command *cobra.Command, defaultTimeout time.Duration, run ope
 }
 
 func newDrainCommand() *cobra.Command {
-	command := &cobra.Command{Use: "drain NODE", Short: "Move all copies off a node", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "drain NODE", Short: "Move all copies off a node", Args: requireOneArgument}
 	shouldWait := command.Flags().Bool("wait", true, "wait until the node has no copy; the drain continues if the wait is interrupted")
 	return bindOperation(command, 24*time.Hour, func(ctx context.Context, operator admin.Operator, arguments []string) (string, error) {
 		name := arguments[0]
@@ -59,7 +53,7 @@ func newDrainCommand() *cobra.Command {
 }
 
 func newUndrainCommand() *cobra.Command {
-	command := &cobra.Command{Use: "undrain NODE", Short: "Let a drained node take copies again", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "undrain NODE", Short: "Let a drained node take copies again", Args: requireOneArgument}
 	return bindOperation(command, time.Minute, func(ctx context.Context, operator admin.Operator, arguments []string) (string, error) {
 		return fmt.Sprintf("Node %s takes copies again.", arguments[0]), operator.SetDraining(ctx, arguments[0], false)
 	})
@@ -67,7 +61,7 @@ func newUndrainCommand() *cobra.Command {
 
 func newRemoveNodeCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "remove-node NODE", Short: "Remove a drained or dead node from the cluster", Args: cobra.ExactArgs(1),
+		Use: "remove-node NODE", Short: "Remove a drained or dead node from the cluster", Args: requireOneArgument,
 		Long: "Remove a drained or dead node from the cluster. It is refused while the node has an in-sync copy.\n" +
 			"A running node exits, so --url must name another one.",
 	}
@@ -78,7 +72,7 @@ func newRemoveNodeCommand() *cobra.Command {
 
 func newAddControllerCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "add-controller HOST:PORT", Short: "Add a running controller with an empty data directory", Args: cobra.ExactArgs(1),
+		Use: "add-controller HOST:PORT", Short: "Add a running controller with an empty data directory", Args: requireOneArgument,
 		Long: "Add a running controller with an empty data directory, and wait until it votes. It replaces an\n" +
 			"unreachable controller of the same name. For a member that has moved, this updates its address.",
 	}
@@ -88,7 +82,7 @@ func newAddControllerCommand() *cobra.Command {
 }
 
 func newRemoveControllerCommand() *cobra.Command {
-	command := &cobra.Command{Use: "remove-controller NAME", Short: "Remove a controller, unless that leaves no majority", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "remove-controller NAME", Short: "Remove a controller, unless that leaves no majority", Args: requireOneArgument}
 	return bindOperation(command, time.Minute, func(ctx context.Context, operator admin.Operator, arguments []string) (string, error) {
 		return fmt.Sprintf("Removed controller %s. Stop its process.", arguments[0]), operator.RemoveController(ctx, arguments[0])
 	})
@@ -103,7 +97,7 @@ func newAcceptDataLossCommand() *cobra.Command {
 	index := command.Flags().String("index", "", "index name (required)")
 	shard := command.Flags().Uint32("shard", 0, "shard number (required)")
 	node := command.Flags().String("node", "", "name of a live node (required)")
-	cobra.CheckErr(errors.Join(command.MarkFlagRequired("index"), command.MarkFlagRequired("shard"), command.MarkFlagRequired("node")))
+	requireFlags(command, "index", "shard", "node")
 	return bindOperation(command, time.Minute, func(ctx context.Context, operator admin.Operator, _ []string) (string, error) {
 		return fmt.Sprintf("The primary of %s/%d is now on node %s.", *index, *shard, *node), operator.AcceptDataLoss(ctx, *index, *shard, *node)
 	})

@@ -17,8 +17,6 @@ import (
 // each collection delays all clients and proxied links by up to 300 ms.
 const scenarioMemoryLimit = 6 << 30
 
-func init() { newCommandFunctions = append(newCommandFunctions, newScenarioCommand) }
-
 func newScenarioCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "scenario NAME",
@@ -26,7 +24,7 @@ func newScenarioCommand() *cobra.Command {
 		Long: "Each scenario prints a timeline, draws it as an SVG and ends with one JSON line. It exits non-zero on a lost write,\n" +
 			"a stale or wrong answer, copies that differ, or an unexpected process exit; never because of a latency. Needs Linux.",
 		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+		RunE: printHelp,
 	}
 	for _, definition := range scenario.ListDefinitions() {
 		command.AddCommand(newScenarioRunCommand(definition))
@@ -68,19 +66,4 @@ func newScenarioRunCommand(definition *scenario.Definition) *cobra.Command {
 	flags.StringVar(&options.Cluster.DataDirectory, "data-dir", "", "empty directory for data and logs (default: a temporary one, kept only after a failure)")
 	flags.StringVar(&svgPath, "svg", definition.Name+".svg", "draw the timeline into this file; empty for none")
 	return command
-}
-
-// runInDataDirectory calls run. If *directory is empty, it first sets it to a new temporary
-// directory, which it deletes unless run fails.
-func runInDataDirectory(directory *string, prefix string, run func() error) (err error) {
-	if *directory != "" {
-		return run()
-	}
-	if *directory, err = os.MkdirTemp("", prefix); err != nil {
-		return err
-	}
-	if err := run(); err != nil {
-		return err
-	}
-	return os.RemoveAll(*directory)
 }

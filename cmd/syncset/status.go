@@ -20,16 +20,14 @@ import (
 // statusAttemptTimeout lets the command go on to the next --url when a node is silent.
 const statusAttemptTimeout = 5 * time.Second
 
-func init() { newCommandFunctions = append(newCommandFunctions, newStatusCommand) }
-
 func newStatusCommand() *cobra.Command {
 	options := client.Options{Timeout: statusAttemptTimeout}
 	var controllers controllerFlags
 	var isJSON bool
 	command := &cobra.Command{
 		Use:   "status",
-		Short: "Say what is wrong with the cluster, and which command helps",
-		Long: "Say what is wrong with the cluster, and which command helps. If no node answers, the controllers\n" +
+		Short: "Report the problems of the cluster, each with its remedy",
+		Long: "Report the problems of the cluster, each with its remedy. If no node answers, the controllers\n" +
 			"in --controllers are asked directly. Exits non-zero if a shard is unavailable or there is no leader.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -41,7 +39,9 @@ func newStatusCommand() *cobra.Command {
 			defer cancel()
 			status, nodeError := admin.Operator{Client: clusterClient}.GetStatus(ctx)
 			if nodeError != nil {
-				if len(controllers.addresses) == 0 {
+				if len(controllers.addresses) == 0 && client.IsAccessError(nodeError) {
+					return nodeError
+				} else if len(controllers.addresses) == 0 {
 					return fmt.Errorf("%w; use --url for another node, or --controllers to ask the controllers directly", nodeError)
 				}
 				if err := controllers.runWithEndpoint(command, func(ctx context.Context, endpoint *transport.Endpoint) error {
@@ -55,7 +55,7 @@ func newStatusCommand() *cobra.Command {
 		},
 	}
 	options.AddFlags(command.Flags())
-	controllers.addTo(command, "HOST:PORT of the controllers to ask if no node answers, comma-separated")
+	controllers.addFlags(command, "HOST:PORT of the controllers to ask if no node answers, comma-separated")
 	command.Flags().BoolVar(&isJSON, "json", false, "print the full status as JSON")
 	return command
 }
@@ -73,7 +73,7 @@ func printStatus(command *cobra.Command, status *operations.Status, isJSON bool)
 	case err != nil:
 		return err
 	case status.Shards.Unavailable > 0:
-		return fmt.Errorf("%d shards are unavailable", status.Shards.Unavailable)
+		return fmt.Errorf("%d of %d shards are unavailable", status.Shards.Unavailable, status.Shards.Total)
 	case status.Leader == "":
 		return errors.New("the control plane has no reachable leader")
 	}

@@ -15,8 +15,6 @@ import (
 	"syncset/internal/tools/transfer"
 )
 
-func init() { newCommandFunctions = append(newCommandFunctions, newImportCommand, newExportCommand) }
-
 // standardStreamPath stands for standard input or output.
 const standardStreamPath = "-"
 
@@ -37,7 +35,7 @@ func newImportCommand() *cobra.Command {
 			"Each line is a document, or a line of `syncset export`. FILE may be gzip-compressed, and - is standard input.\n" +
 			"Repeating an import changes nothing. Rejected lines are reported by number, and make the exit status non-zero.",
 		Example: "  syncset import --index scans --id-field scan_id --routing-field parcel_id scans.jsonl",
-		Args:    cobra.ExactArgs(1),
+		Args:    requireOneArgument,
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			input := os.Stdin
 			if arguments[0] != standardStreamPath {
@@ -81,6 +79,7 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&options.Fields.Routing, "routing-field", "", "document field that holds the routing value (default: an export line's _routing)")
 	flags.IntVar(&options.Concurrency, "concurrency", 4, "number of requests in flight")
 	flags.BoolVar(&printsJSON, "json", false, "print the counts as JSON")
+	requireFlags(command, "index")
 	return command
 }
 
@@ -112,5 +111,6 @@ func newExportCommand() *cobra.Command {
 	}
 	options.AddFlags(command.Flags())
 	command.Flags().StringVarP(&outputPath, "output", "o", standardStreamPath, "output `file`, gzip-compressed if its name ends in .gz; - is standard output")
+	requireFlags(command, "index")
 	return command
 }

@@ -2,13 +2,10 @@ package main
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net/http"
-	"os"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -19,45 +16,10 @@ import (
 	"syncset/internal/tools/client"
 )
 
-func init() { newCommandFunctions = append(newCommandFunctions, newUsersCommand) }
-
 func newUsersCommand() *cobra.Command {
-	command := &cobra.Command{Use: "users", Short: "Manage the users of a secure cluster"}
+	command := &cobra.Command{Use: "users", Short: "Manage the users of a secure cluster", Args: cobra.NoArgs, RunE: printHelp}
 	command.AddCommand(newListUsersCommand(), newSetUserCommand(), newDeleteUserCommand(), newResetAdminCommand())
 	return command
-}
-
-// passwordFlags are the sources of a password that a command sets.
-type passwordFlags struct{ value, path string }
-
-func (f *passwordFlags) addTo(command *cobra.Command, name string) {
-	command.Flags().StringVar(&f.path, name+"-file", "", "file with the password to set, or - for standard input")
-	command.Flags().StringVar(&f.value, name, "", "the password to set; other local users can see a flag, so prefer its environment variable")
-	command.MarkFlagsMutuallyExclusive(name, name+"-file")
-}
-
-func (f *passwordFlags) isSet() bool { return f.value != "" || f.path != "" }
-
-// readPassword returns the given password, or a random one if none is given.
-func (f *passwordFlags) readPassword(command *cobra.Command) (string, error) {
-	const maxFileSize = 4096
-	if !f.isSet() {
-		return rand.Text(), nil
-	}
-	if f.path == "" {
-		return f.value, nil
-	}
-	input := command.InOrStdin()
-	if f.path != "-" {
-		file, err := os.Open(f.path)
-		if err != nil {
-			return "", err
-		}
-		defer file.Close()
-		input = file
-	}
-	content, err := io.ReadAll(io.LimitReader(input, maxFileSize))
-	return strings.TrimRight(string(content), "\r\n"), err
 }
 
 // reportUserSaved prints the password only if it was generated.
@@ -125,7 +87,7 @@ func newSetUserCommand() *cobra.Command {
 		Long: "Create a user, or replace its password or grants.\n" +
 			"A new user needs grants and a password. An existing user keeps whichever is not given.",
 		Example: "  syncset users set scanner --grant 'write:scans-*' --grant read:parcels --generate-password",
-		Args:    cobra.ExactArgs(1),
+		Args:    requireOneArgument,
 		RunE: func(command *cobra.Command, names []string) error {
 			if !source.isSet() && !generatesPassword && update.Grants == nil {
 				return errors.New("nothing to set: pass --grant, --generate-password or --new-password-file")
@@ -144,7 +106,7 @@ func newSetUserCommand() *cobra.Command {
 		},
 	}
 	options.AddFlags(command.Flags())
-	source.addTo(command, "new-password")
+	source.addFlags(command, "new-password")
 	command.Flags().StringSliceVar(&update.Grants, "grant", nil, "ROLE:INDEX_PATTERN, where ROLE is read, write or admin (repeatable)")
 	command.Flags().BoolVar(&generatesPassword, "generate-password", false, "set a random password and print it")
 	command.MarkFlagsMutuallyExclusive("generate-password", "new-password", "new-password-file")
@@ -156,7 +118,7 @@ func newDeleteUserCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "delete NAME",
 		Short: "Delete a user, which revokes its password on open connections too",
-		Args:  cobra.ExactArgs(1),
+		Args:  requireOneArgument,
 		RunE: func(command *cobra.Command, names []string) error {
 			if err := sendUsersRequest(command.Context(), options, http.MethodDelete, names, nil, nil); err != nil {
 				return err

@@ -21,7 +21,7 @@ func newResetAdminCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "reset-admin",
 		Short: "Create or replace the user \"admin\", authorized by a cluster certificate instead of a password",
-		Long:  "Gives the user \"admin\" the grant admin:* and the given password, or a random one that is printed.",
+		Long:  "Give the user \"admin\" the grant admin:* and the given password, or a random one that is printed.",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			saveAdmin, err := prepareAdmin(command, source)
@@ -33,9 +33,9 @@ func newResetAdminCommand() *cobra.Command {
 			})
 		},
 	}
-	flags.addTo(command, "HOST:PORT of the controllers, comma-separated (required)")
-	source.addTo(command, "admin-password")
-	cobra.CheckErr(errors.Join(command.MarkFlagRequired("controllers"), command.MarkFlagRequired("tls-dir")))
+	flags.addFlags(command, "HOST:PORT of the controllers, comma-separated (required)")
+	source.addFlags(command, "admin-password")
+	requireFlags(command, "controllers", "tls-dir")
 	return command
 }
 

@@ -9,8 +9,6 @@ import (
 	"syncset/internal/tools/client"
 )
 
-func init() { newCommandFunctions = append(newCommandFunctions, newVerifyCommand) }
-
 func newVerifyCommand() *cobra.Command {
 	var options client.Options
 	command := &cobra.Command{

@@ -11,8 +11,6 @@ import (
 	"syncset/internal/version"
 )
 
-func init() { newCommandFunctions = append(newCommandFunctions, newVersionCommand) }
-
 func newVersionCommand() *cobra.Command {
 	var printsJSON bool
 	command := &cobra.Command{

@@ -15,8 +15,6 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
-
-	"github.com/tidwall/gjson"
 )
 
 const dialTimeout = 3 * time.Second
@@ -28,6 +26,8 @@ type Client struct {
 	tlsConfig    *tls.Config
 	httpClient   *http.Client
 	currentIndex atomic.Int64
+	// hasResponse is set by the first response, which proves that the TLS settings are right.
+	hasResponse atomic.Bool
 }
 
 // New validates options. It opens no connection.
@@ -87,12 +87,6 @@ func (c *Client) Open(ctx context.Context, method, path string, body []byte) (*h
 	}
 }
 
-// IsDialError reports whether err is a failure to connect, after which nothing was applied.
-func IsDialError(err error) bool {
-	var operationError *net.OpError
-	return errors.As(err, &operationError) && operationError.Op == "dial"
-}
-
 func (c *Client) sendTo(ctx context.Context, endpoint Endpoint, method, path string, body []byte) (*http.Response, error) {
 	request, err := http.NewRequestWithContext(ctx, method, endpoint.URL.String()+path, bytes.NewReader(body))
 	if err != nil {
@@ -106,7 +100,13 @@ func (c *Client) sendTo(ctx context.Context, endpoint Endpoint, method, path str
 	if endpoint.Authorization != "" {
 		request.Header.Set("Authorization", endpoint.Authorization)
 	}
-	return c.httpClient.Do(request)
+	response, err := c.httpClient.Do(request)
+	if err == nil {
+		c.hasResponse.Store(true)
+	} else if !c.hasResponse.Load() {
+		err = addTLSHint(err, endpoint)
+	}
+	return response, err
 }
 
 // Response is a completely read HTTP response.
@@ -151,30 +151,4 @@ func (c *Client) SendJSON(ctx context.Context, method, path string, request, res
 		return fmt.Errorf("%s %s: %w", method, path, err)
 	}
 	return nil
-}
-
-// StatusError is a response with a status outside 2xx.
-type StatusError struct {
-	StatusCode int
-	// Type and Reason come from the body's error object. Without one, Reason is the body's prefix.
-	Type   string
-	Reason string
-}
-
-func (e *StatusError) Error() string {
-	return fmt.Sprintf("status %d %s: %q", e.StatusCode, e.Type, e.Reason)
-}
-
-// CheckStatus returns a *StatusError unless the status is 2xx.
-func (r *Response) CheckStatus() error {
-	if r.StatusCode/100 == 2 {
-		return nil
-	}
-	const maxReasonSize = 500
-	details := gjson.GetBytes(r.Body, "error")
-	statusError := &StatusError{StatusCode: r.StatusCode, Type: details.Get("type").Str, Reason: details.Get("reason").Str}
-	if statusError.Reason == "" {
-		statusError.Reason = string(r.Body[:min(len(r.Body), maxReasonSize)])
-	}
-	return statusError
 }

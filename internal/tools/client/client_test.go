@@ -40,18 +40,28 @@ func TestCredentialsPrecedenceOverTLS(t *testing.T) {
 	if err := os.WriteFile(caFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw}), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	t.Setenv("SYNCSET_CA_FILE", caFile)
-	t.Setenv("SYNCSET_USER", "environment")
-	t.Setenv("SYNCSET_PASSWORD", "1")
 	urlWithCredentials := strings.Replace(server.URL, "://", "://url:2@", 1)
 	for expected, options := range map[string]Options{
-		"environment:1": {URLs: []string{server.URL}},
-		"url:2":         {URLs: []string{urlWithCredentials}},
-		"flag:3":        {URLs: []string{urlWithCredentials}, Username: "flag", Password: "3"},
+		"option:1": {URLs: []string{server.URL}, Username: "option", Password: "1", CAFile: caFile},
+		"url:2":    {URLs: []string{urlWithCredentials}, Username: "option", Password: "1", CAFile: caFile},
 	} {
 		response, err := createClient(t, options).Send(t.Context(), http.MethodGet, "/", nil)
 		if err != nil || string(response.Body) != expected {
 			t.Errorf("result is %+v, %v, expected %s", response, err, expected)
+		}
+	}
+}
+
+func TestErrorsNameTheFlagToChange(t *testing.T) {
+	untrusted := httptest.NewTLSServer(http.NotFoundHandler())
+	defer untrusted.Close()
+	for expected, url := range map[string]string{
+		"--ca-file":    untrusted.URL,
+		"https:// URL": startServer(t, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }),
+		"--user":       startServer(t, func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusUnauthorized) }),
+	} {
+		if _, err := createClient(t, Options{URLs: []string{url}}).GetHealth(t.Context()); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("error is %v, expected %q", err, expected)
 		}
 	}
 }

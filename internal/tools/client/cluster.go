@@ -9,6 +9,8 @@ import (
 	"net/url"
 	"strings"
 	"time"
+
+	"syncset/internal/timeutil"
 )
 
 const (
@@ -37,7 +39,7 @@ func (c *Client) getIndexHealth(ctx context.Context, index string) (Health, erro
 }
 
 // WaitForHealth polls until isSatisfied accepts the health or ctx ends. It retries every error
-// except refused credentials.
+// except those of IsAccessError.
 func (c *Client) WaitForHealth(ctx context.Context, isSatisfied func(Health) bool) error {
 	return c.WaitForIndexHealth(ctx, "", isSatisfied)
 }
@@ -49,22 +51,18 @@ func (c *Client) WaitForIndexHealth(ctx context.Context, index string, isSatisfi
 		attemptContext, cancel := context.WithTimeout(ctx, pollAttemptTimeout)
 		health, err := c.getIndexHealth(attemptContext, index)
 		cancel()
-		var statusError *StatusError
 		switch {
 		case err == nil && isSatisfied(health):
 			return nil
 		case err == nil:
 			lastError = fmt.Errorf("health is %+v", health)
-		case errors.As(err, &statusError) &&
-			(statusError.StatusCode == http.StatusUnauthorized || statusError.StatusCode == http.StatusForbidden):
+		case IsAccessError(err):
 			return err
 		case ctx.Err() == nil || lastError == nil:
 			lastError = err
 		}
-		select {
-		case <-ctx.Done():
+		if !timeutil.SleepFor(ctx, pollInterval) {
 			return fmt.Errorf("wait for cluster health: %w; last result: %w", context.Cause(ctx), lastError)
-		case <-time.After(pollInterval):
 		}
 	}
 }

@@ -22,12 +22,10 @@ const DefaultURL = "http://127.0.0.1:9200"
 type Options struct {
 	// URLs are the nodes' base URLs. A URL without a scheme is http.
 	URLs []string
-	// Username and Password are sent as basic authentication. Each defaults to the one in the URL,
-	// then to $SYNCSET_USER or $SYNCSET_PASSWORD.
+	// Username and Password are sent as basic authentication, unless the URL has its own.
 	Username string
 	Password string
-	// CAFile holds the PEM certificates to trust. It defaults to $SYNCSET_CA_FILE, then to the
-	// system's.
+	// CAFile holds the PEM certificates to trust. The default is the system's.
 	CAFile string
 	// Timeout bounds one attempt on one node, including the response body. With zero, only the
 	// context does.
@@ -64,8 +62,8 @@ func (o *Options) parseEndpoint(rawURL string) (Endpoint, error) {
 		return Endpoint{}, fmt.Errorf("invalid URL %q: expected http://HOST:PORT or https://HOST:PORT", parsed.Redacted())
 	}
 	urlPassword, _ := parsed.User.Password()
-	username := cmp.Or(o.Username, parsed.User.Username(), os.Getenv("SYNCSET_USER"))
-	password := cmp.Or(o.Password, urlPassword, os.Getenv("SYNCSET_PASSWORD"))
+	username := cmp.Or(parsed.User.Username(), o.Username)
+	password := cmp.Or(urlPassword, o.Password)
 	parsed.User = nil
 	parsed.Path = strings.TrimRight(parsed.Path, "/")
 	endpoint := Endpoint{URL: parsed}
@@ -77,17 +75,16 @@ func (o *Options) parseEndpoint(rawURL string) (Endpoint, error) {
 
 func (o *Options) loadTLSConfig() (*tls.Config, error) {
 	config := &tls.Config{MinVersion: tls.VersionTLS12}
-	path := cmp.Or(o.CAFile, os.Getenv("SYNCSET_CA_FILE"))
-	if path == "" {
+	if o.CAFile == "" {
 		return config, nil
 	}
-	certificates, err := os.ReadFile(path)
+	certificates, err := os.ReadFile(o.CAFile)
 	if err != nil {
 		return nil, fmt.Errorf("read CA file: %w", err)
 	}
 	config.RootCAs = x509.NewCertPool()
 	if !config.RootCAs.AppendCertsFromPEM(certificates) {
-		return nil, fmt.Errorf("CA file %s contains no PEM certificate", path)
+		return nil, fmt.Errorf("CA file %s contains no PEM certificate", o.CAFile)
 	}
 	return config, nil
 }

@@ -3,34 +3,44 @@ package transfer
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net/http"
-	"os"
-	"path/filepath"
 	"strconv"
-	"strings"
+	"sync/atomic"
 
-	"github.com/klauspost/compress/gzip"
 	"github.com/schollz/progressbar/v3"
 	"github.com/tidwall/gjson"
 
-	"syncset/internal/datadir"
 	"syncset/internal/tools/client"
 )
 
 const (
 	maxPageDocumentCount = 5000
+	// readAheadShardCount shards have a chunk in flight, so that small shards do not cost two round trips each.
+	readAheadShardCount = 8
+	// A chunk ends with the page that reaches minChunkSize bytes, or with its shard.
+	minChunkSize = 1 << 20
 	// incompleteMarker ends the stream of a failed export. It is not JSON, so every reader rejects it.
-	incompleteMarker = "INCOMPLETE EXPORT\n"
+	incompleteMarker = "INCOMPLETE EXPORT"
 )
 
 type exporter struct {
 	*session
 	// pageDocumentCount is halved whenever a page exceeds a node's memory budget.
-	pageDocumentCount int
+	pageDocumentCount atomic.Int64
+	// The first page sets indexUUID and shardCount, before any concurrent read.
+	indexUUID  string
+	shardCount int
+}
+
+// chunk holds consecutive pages of one shard.
+type chunk struct {
+	shard int
+	lines []byte
+	// after is the cursor of the shard's next page, or empty at its end.
+	after string
+	err   error
 }
 
 // Export writes every document of the index to output, shard by shard in key order, and returns
@@ -41,22 +51,23 @@ func Export(ctx context.Context, options Options, output io.Writer) (documentCou
 		return 0, err
 	}
 	defer opened.client.Close()
-	e := &exporter{session: opened, pageDocumentCount: maxPageDocumentCount}
+	e := &exporter{session: opened}
+	e.pageDocumentCount.Store(maxPageDocumentCount)
 	var expectedCount int64
 	if options.Progress != nil {
 		expectedCount = e.estimateDocumentCount(ctx)
 	}
 	bar := newProgressBar(options.Progress, expectedCount, progressbar.OptionSetDescription("documents"))
 	defer bar.Close()
-	err = e.readPages(ctx, func(page []byte) error {
-		lineCount := bytes.Count(page, []byte{'\n'})
+	err = e.readShards(ctx, func(lines []byte) error {
+		lineCount := bytes.Count(lines, []byte{'\n'})
 		documentCount += lineCount
 		_ = bar.Add(lineCount) // It fails if the index has grown past expectedCount.
-		_, err := output.Write(page)
+		_, err := output.Write(lines)
 		return err
 	})
 	if err != nil && documentCount > 0 {
-		_, _ = io.WriteString(output, incompleteMarker) // The first error is the one to report.
+		_, _ = io.WriteString(output, incompleteMarker+"\n") // The first error is the one to report.
 	}
 	return documentCount, err
 }
@@ -70,93 +81,76 @@ func (e *exporter) estimateDocumentCount(ctx context.Context) int64 {
 	return gjson.GetBytes(response.Body, `0.docs\.count`).Int()
 }
 
-func (e *exporter) readPages(ctx context.Context, handlePage func([]byte) error) error {
-	var indexUUID, after string
-	for shard, shardCount := 0, 1; shard < shardCount; {
-		page, err := e.fetchPage(ctx, shard, after)
-		if err != nil {
-			return fmt.Errorf("read shard %d: %w", shard, err)
+// readShards calls handleLines with each chunk, in shard and key order.
+func (e *exporter) readShards(ctx context.Context, handleLines func([]byte) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	startRead := func(shard int, after string) chan chunk {
+		result := make(chan chunk, 1)
+		go func() { result <- e.readChunk(ctx, shard, after) }()
+		return result
+	}
+	for queue, nextShard := []chan chunk{startRead(0, "")}, 1; len(queue) > 0; {
+		current := <-queue[0]
+		switch {
+		case current.err != nil:
+			return fmt.Errorf("read shard %d: %w", current.shard, current.err)
+		case current.after != "":
+			queue[0] = startRead(current.shard, current.after)
+		default:
+			queue = queue[1:]
 		}
-		pageUUID := page.Header.Get("X-Syncset-Index-Uuid")
-		if indexUUID != "" && pageUUID != indexUUID {
-			return fmt.Errorf("the index was recreated during the export: its uuid is %s, expected %s", pageUUID, indexUUID)
-		}
-		indexUUID = pageUUID
-		if shardCount, err = strconv.Atoi(page.Header.Get("X-Syncset-Shard-Count")); err != nil {
-			return fmt.Errorf("response header X-Syncset-Shard-Count: %w", err)
-		}
-		if err := handlePage(page.Body); err != nil {
+		if err := handleLines(current.lines); err != nil {
 			return err
 		}
-		if after = page.Header.Get("X-Syncset-After"); after == "" {
-			shard++
+		for ; len(queue) < readAheadShardCount && nextShard < e.shardCount; nextShard++ {
+			queue = append(queue, startRead(nextShard, ""))
 		}
+	}
+	return nil
+}
+
+func (e *exporter) readChunk(ctx context.Context, shard int, after string) chunk {
+	result := chunk{shard: shard, after: after}
+	for {
+		page, err := e.fetchPage(ctx, shard, result.after)
+		if err == nil {
+			err = e.checkIndexIdentity(page.Header)
+		}
+		if err != nil {
+			return chunk{shard: shard, err: err}
+		}
+		result.lines, result.after = append(result.lines, page.Body...), page.Header.Get("X-Syncset-After")
+		if result.after == "" || len(result.lines) >= minChunkSize {
+			return result
+		}
+	}
+}
+
+func (e *exporter) checkIndexIdentity(header http.Header) (err error) {
+	switch pageUUID := header.Get("X-Syncset-Index-Uuid"); {
+	case e.shardCount == 0:
+		e.indexUUID = pageUUID
+		if e.shardCount, err = strconv.Atoi(header.Get("X-Syncset-Shard-Count")); err != nil {
+			return fmt.Errorf("response header X-Syncset-Shard-Count: %w", err)
+		}
+	case pageUUID != e.indexUUID:
+		return fmt.Errorf("the index was recreated during the export: its uuid is %s, expected %s", pageUUID, e.indexUUID)
 	}
 	return nil
 }
 
 func (e *exporter) fetchPage(ctx context.Context, shard int, after string) (page *client.Response, err error) {
 	for {
-		path := fmt.Sprintf("/_syncset/export/%s?shard=%d&size=%d&after=%s", e.escapedIndex, shard, e.pageDocumentCount, after)
+		documentCount := e.pageDocumentCount.Load()
+		path := fmt.Sprintf("/_syncset/export/%s?shard=%d&size=%d&after=%s", e.escapedIndex, shard, documentCount, after)
 		err = e.retryOperation(ctx, func() (err error) {
 			page, err = e.sendRequest(ctx, http.MethodGet, path, nil)
 			return err
 		})
-		if getStatusCode(err) != http.StatusRequestEntityTooLarge || e.pageDocumentCount == 1 {
+		if client.GetStatusCode(err) != http.StatusRequestEntityTooLarge || documentCount == 1 {
 			return page, err
 		}
-		e.pageDocumentCount /= 2
+		e.pageDocumentCount.CompareAndSwap(documentCount, documentCount/2)
 	}
-}
-
-// ExportFile is Export to path, gzip-compressed if path ends in ".gz". A regular file is replaced
-// only by a complete, synced export.
-func ExportFile(ctx context.Context, options Options, path string) (documentCount int, err error) {
-	isCompressed := strings.HasSuffix(path, ".gz")
-	writeContent := func(file *os.File) (err error) {
-		if !isCompressed {
-			documentCount, err = Export(ctx, options, file)
-			return err
-		}
-		compressor := gzip.NewWriter(file)
-		if documentCount, err = Export(ctx, options, compressor); err != nil {
-			return err // Without its trailer, the stream does not decompress.
-		}
-		return compressor.Close()
-	}
-	err = writeOutputFile(path, writeContent)
-	return documentCount, err
-}
-
-func writeOutputFile(path string, writeContent func(*os.File) error) error {
-	switch info, err := os.Stat(path); {
-	case errors.Is(err, fs.ErrNotExist):
-	case err != nil:
-		return err
-	case !info.Mode().IsRegular(): // A rename would replace the pipe or device.
-		file, err := os.OpenFile(path, os.O_WRONLY, 0)
-		if err != nil {
-			return err
-		}
-		return errors.Join(writeContent(file), file.Close())
-	default:
-		if path, err = filepath.EvalSymlinks(path); err != nil {
-			return err
-		}
-	}
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*.partial")
-	if err != nil {
-		return err
-	}
-	defer os.Remove(file.Name())
-	if err := writeContent(file); err != nil {
-		return errors.Join(err, file.Close())
-	}
-	if err := errors.Join(file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), path); err != nil {
-		return err
-	}
-	return datadir.Sync(filepath.Dir(path))
 }

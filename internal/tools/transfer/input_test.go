@@ -87,6 +87,9 @@ var parseCases = []struct {
 	{line: `{"_source":{}}`, expectedError: `"_id" is missing`},
 	{line: `{"_id":"a","_version":-1,"_source":{}}`, expectedError: `"_version" is -1`},
 	{line: `{"_id":"a","_source":{"n":2},"_source_text":"{\"n\":1}"}`, expectedError: "differ"},
+	{line: `{"_id":"a","_source":{"n":9007199254740992},"_source_text":"{\"n\":9007199254740993}"}`, expectedError: "differ"},
+	{line: `{"_id":"a","_source":{"n":1},"_source_text":" {\"n\":1.0}"}`, expected: record{id: "a", source: ` {"n":1.0}`}},
+	{line: incompleteMarker, expectedError: "repeat the export"},
 	{fields: Fields{Routing: "parcel"}, line: `{"parcel":null}`, expectedError: `"parcel" is null`},
 	{fields: Fields{ID: "id"}, line: `{"id":"` + strings.Repeat("x", 513) + `"}`, expectedError: "513 bytes"},
 }

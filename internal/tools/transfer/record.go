@@ -36,6 +36,9 @@ type Fields struct {
 
 // parseLine parses a line that has no surrounding whitespace. The record shares its memory.
 func (f Fields) parseLine(line []byte) (parsed record, err error) {
+	if string(line) == incompleteMarker {
+		return parsed, errors.New("the export that wrote this input failed here, so documents are missing; repeat the export")
+	}
 	if bytes.HasPrefix(line, []byte("[")) || string(line) == "{" {
 		return parsed, errors.New("expected a JSON object on one line; convert an array with jq -c '.[]', and indented objects with jq -c")
 	}
@@ -121,7 +124,8 @@ func parseEnvelope(object gjson.Result) (parsed record, err error) {
 // isEquivalentJSON ignores whitespace, member order, and the spelling of strings and numbers.
 func isEquivalentJSON(left, right string) bool {
 	leftValue, rightValue := jsontext.Value(left), jsontext.Value(right)
-	return leftValue.Canonicalize() == nil && rightValue.Canonicalize() == nil && bytes.Equal(leftValue, rightValue)
+	exactIntegers := jsontext.CanonicalizeRawInts(false) // The default rounds them to float64.
+	return leftValue.Canonicalize(exactIntegers) == nil && rightValue.Canonicalize(exactIntegers) == nil && bytes.Equal(leftValue, rightValue)
 }
 
 // findField returns the member with exactly this name, or else follows its dots into nested objects.

@@ -13,6 +13,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"github.com/spf13/pflag"
 
+	"syncset/internal/timeutil"
 	"syncset/internal/tools/client"
 )
 
@@ -50,14 +51,14 @@ type session struct {
 // openSession does not retry, so that a wrong URL, certificate or password is reported at once.
 func openSession(ctx context.Context, options Options) (*session, error) {
 	if options.Index == "" {
-		return nil, errors.New("--index is required")
+		return nil, errors.New("--index is empty")
 	}
 	options.Client.Timeout = attemptTimeout
 	clusterClient, err := client.New(options.Client)
 	if err != nil {
 		return nil, err
 	}
-	if err := clusterClient.SendJSON(ctx, http.MethodGet, "/", nil, nil); err != nil && getStatusCode(err) != http.StatusServiceUnavailable {
+	if err := clusterClient.SendJSON(ctx, http.MethodGet, "/", nil, nil); err != nil && client.GetStatusCode(err) != http.StatusServiceUnavailable {
 		clusterClient.Close()
 		return nil, err
 	}
@@ -84,24 +85,14 @@ func (s *session) retryOperation(ctx context.Context, operation func() error) er
 		if ctx.Err() == nil && time.Now().After(deadline) {
 			return fmt.Errorf("still failing after --retry-timeout %s: %w", s.retryTimeout, err)
 		}
-		select {
-		case <-ctx.Done():
+		if !timeutil.SleepFor(ctx, delay) {
 			return context.Cause(ctx)
-		case <-time.After(delay):
 		}
 	}
 }
 
-// getStatusCode returns zero unless err is an error response.
-func getStatusCode(err error) int {
-	if statusError, hasStatus := errors.AsType[*client.StatusError](err); hasStatus {
-		return statusError.StatusCode
-	}
-	return 0
-}
-
 func isTransient(err error) bool {
-	status := getStatusCode(err)
+	status := client.GetStatusCode(err)
 	return status == 0 || status == http.StatusTooManyRequests || status == http.StatusRequestTimeout || status >= http.StatusInternalServerError
 }
 

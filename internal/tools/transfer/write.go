@@ -69,7 +69,7 @@ func (m *importer) writeRecords(ctx context.Context, pending []record, send func
 				m.incrementCounter(&m.result.Imported)
 			case isTransient(result):
 				unfinished, err = append(unfinished, pending[i]), result
-			case getStatusCode(result) == http.StatusConflict:
+			case client.GetStatusCode(result) == http.StatusConflict:
 				conflicts = append(conflicts, pending[i])
 			case affectsAllDocuments(result):
 				return result

@@ -1,0 +1,67 @@
+package transfer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/klauspost/compress/gzip"
+
+	"syncset/internal/datadir"
+)
+
+// ExportFile is Export to path, gzip-compressed if path ends in ".gz". A regular file is replaced
+// only by a complete, synced export.
+func ExportFile(ctx context.Context, options Options, path string) (documentCount int, err error) {
+	isCompressed := strings.HasSuffix(path, ".gz")
+	writeContent := func(file *os.File) (err error) {
+		if !isCompressed {
+			documentCount, err = Export(ctx, options, file)
+			return err
+		}
+		compressor := gzip.NewWriter(file)
+		if documentCount, err = Export(ctx, options, compressor); err != nil {
+			return err // Without its trailer, the stream does not decompress.
+		}
+		return compressor.Close()
+	}
+	err = writeOutputFile(path, writeContent)
+	return documentCount, err
+}
+
+func writeOutputFile(path string, writeContent func(*os.File) error) error {
+	switch info, err := os.Stat(path); {
+	case errors.Is(err, fs.ErrNotExist):
+	case err != nil:
+		return err
+	case !info.Mode().IsRegular(): // A rename would replace the pipe or device.
+		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+		if err != nil {
+			return err
+		}
+		return errors.Join(writeContent(file), file.Close())
+	default:
+		if path, err = filepath.EvalSymlinks(path); err != nil {
+			return err
+		}
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*.partial")
+	if err != nil {
+		return fmt.Errorf("create %s: %w", path, errors.Unwrap(err))
+	}
+	defer os.Remove(file.Name())
+	if err := writeContent(file); err != nil {
+		return errors.Join(err, file.Close())
+	}
+	if err := errors.Join(file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	return datadir.Sync(filepath.Dir(path))
+}

@@ -1,0 +1,33 @@
+package transfer
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"syncset/internal/httpapi"
+	"syncset/internal/httpapi/apitest"
+	"syncset/internal/tools/client"
+)
+
+func TestReadAheadKeepsShardAndKeyOrder(t *testing.T) {
+	const shardCount, documentCount = 3 * readAheadShardCount, 3 * maxPageDocumentCount
+	server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	server.RequireStatus(200, "PUT /scans", fmt.Sprintf(`{"settings":{"number_of_shards":%d}}`, shardCount))
+	var body, expected, actual strings.Builder
+	for i := range documentCount { // The shard of routing value 30 has several chunks, and some shards are empty.
+		fmt.Fprintf(&body, "{\"create\":{\"_id\":%d,\"routing\":%d}}\n{\"padding\":\"%0200d\"}\n", i, min(i, 30), 0)
+	}
+	server.RequireStatus(200, "POST /scans/_bulk", body.String())
+	for shard, after := 0, ""; shard < shardCount; {
+		page := server.RequireStatus(200, fmt.Sprintf("GET /_syncset/export/scans?size=10000&shard=%d&after=%s", shard, after), "")
+		expected.WriteString(page.Body)
+		if after = page.Header.Get("X-Syncset-After"); after == "" {
+			shard++
+		}
+	}
+	count, err := Export(t.Context(), Options{Client: client.Options{URLs: []string{server.URL}}, Index: "scans"}, &actual)
+	if err != nil || count != documentCount || actual.String() != expected.String() {
+		t.Errorf("export has %d documents and error %v, expected the %d of a sequential read in the same order", count, err, documentCount)
+	}
+}
