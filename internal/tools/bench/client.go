@@ -18,7 +18,7 @@ const (
 // requestPool keeps memory proportional to the requests in flight, not to the connections.
 var requestPool = sync.Pool{New: func() any { return new(Request) }}
 
-// RetryPolicy says how long a client insists on a request.
+// RetryPolicy says how long a client retries a request.
 type RetryPolicy struct {
 	// RequestTimeout bounds one attempt. After it the client tries another node.
 	RequestTimeout time.Duration
@@ -52,8 +52,8 @@ type execution struct {
 	lastError string
 	// isNodeFailed says that the caller had declared the first attempt's node failed.
 	isNodeFailed bool
-	// verdict is set if the first attempt ended with a connection failure or a timeout.
-	verdict *verdict
+	// probe is set if the first attempt ended with a connection failure or a timeout.
+	probe   *probeResult
 	endTime time.Time
 }
 
@@ -136,8 +136,8 @@ func (c *loadClient) sendAttempt(request *Request, result *execution) (errorClas
 	result.endTime = time.Now()
 	if err != nil {
 		c.closeSession()
-		if verdict := c.endpoints.reportFailure(c.target); len(result.errors) == 0 {
-			result.verdict = verdict
+		if probe := c.endpoints.reportFailure(c.target); len(result.errors) == 0 {
+			result.probe = probe
 		}
 		for index := 0; wasSent && index < len(request.Items); index++ {
 			request.Items[index].expectation.hadUnknownOutcome = true

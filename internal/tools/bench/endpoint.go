@@ -24,12 +24,12 @@ type endpoint struct {
 	// faultEpoch is odd while the caller has declared the node failed.
 	faultEpoch atomic.Uint64
 
-	mutex   sync.Mutex
-	verdict *verdict // nil unless the node is being probed
+	mutex sync.Mutex
+	probe *probeResult // nil unless the node is being probed
 }
 
-// verdict tells a failed node from a surviving one that answered too slowly.
-type verdict struct {
+// probeResult distinguishes a failed node from a surviving one that answered too slowly.
+type probeResult struct {
 	decided      chan struct{}
 	isNodeFailed bool
 }
@@ -60,17 +60,17 @@ func (s *endpointSet) findAvailable(firstIndex int) *endpoint {
 }
 
 // reportFailure starts probing target after a connection failure or a timeout, unless that is under way.
-func (s *endpointSet) reportFailure(target *endpoint) *verdict {
+func (s *endpointSet) reportFailure(target *endpoint) *probeResult {
 	target.mutex.Lock()
 	defer target.mutex.Unlock()
-	if target.verdict == nil {
-		target.verdict = &verdict{decided: make(chan struct{})}
-		go s.probeUntilAvailable(target, target.verdict)
+	if target.probe == nil {
+		target.probe = &probeResult{decided: make(chan struct{})}
+		go s.probeUntilAvailable(target, target.probe)
 	}
-	return target.verdict
+	return target.probe
 }
 
-func (s *endpointSet) probeUntilAvailable(target *endpoint, result *verdict) {
+func (s *endpointSet) probeUntilAvailable(target *endpoint, result *probeResult) {
 	isFailed := func() bool { return s.driver.Probe(target.index, time.Now().Add(probeTimeout)) != nil }
 	result.isNodeFailed = isFailed()
 	target.isDown.Store(result.isNodeFailed)
@@ -83,5 +83,5 @@ func (s *endpointSet) probeUntilAvailable(target *endpoint, result *verdict) {
 	}
 	target.mutex.Lock()
 	defer target.mutex.Unlock()
-	target.verdict = nil
+	target.probe = nil
 }

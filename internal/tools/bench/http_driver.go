@@ -90,6 +90,9 @@ func (d *HTTPDriver) createIndex(ctx context.Context, index IndexOptions, nodeCo
 		return err
 	}
 	isNew := response.StatusCode == http.StatusNotFound
+	if isNew && !d.isOpenSearch && nodeCount == 1 && index.ReplicaCount > 0 {
+		return fmt.Errorf("--replicas is %d, but a cluster with one node accepts writes only with --replicas 0", index.ReplicaCount)
+	}
 	if isNew {
 		err := d.client.SendJSON(ctx, http.MethodPut, d.indexPath, body, nil)
 		// Another generator can create the index first.

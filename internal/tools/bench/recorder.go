@@ -23,7 +23,7 @@ type sample struct {
 // recorder builds a Result from samples.
 type recorder struct {
 	startTime time.Time
-	// undecided counts the samples that wait for a verdict on their node.
+	// undecided counts the samples that wait for a probe of their node.
 	undecided      sync.WaitGroup
 	publishedCount int
 
@@ -37,14 +37,14 @@ func newRecorder(startTime time.Time, result *Result) *recorder {
 }
 
 func (r *recorder) recordSample(s sample) {
-	if s.verdict == nil || s.isNodeFailed {
+	if s.probe == nil || s.isNodeFailed {
 		r.addSample(&s)
 		return
 	}
 	deferred := s
 	r.undecided.Go(func() {
-		<-deferred.verdict.decided
-		deferred.isNodeFailed = deferred.verdict.isNodeFailed
+		<-deferred.probe.decided
+		deferred.isNodeFailed = deferred.probe.isNodeFailed
 		r.addSample(&deferred)
 	})
 }

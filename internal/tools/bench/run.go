@@ -164,10 +164,10 @@ func connectClients(ctx context.Context, clients []*loadClient) error {
 			if err == nil {
 				return nil
 			}
-			verdict := client.endpoints.reportFailure(client.home)
-			<-verdict.decided
+			probe := client.endpoints.reportFailure(client.home)
+			<-probe.decided
 			isLocalLimit := errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRNOTAVAIL)
-			if isLocalLimit || !verdict.isNodeFailed || client.endpoints.findAvailable(0).isDown.Load() {
+			if isLocalLimit || !probe.isNodeFailed || client.endpoints.findAvailable(0).isDown.Load() {
 				return fmt.Errorf("open %d connections: %w", len(clients), err)
 			}
 			return nil

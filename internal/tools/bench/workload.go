@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -122,7 +123,7 @@ func (m Mix) validateWeights() error {
 		total += weight
 	}
 	if total == 0 {
-		return fmt.Errorf("--mix has no positive weight")
+		return errors.New("--mix has no positive weight")
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"syncset/internal/core/protocol"
+	"syncset/internal/timeutil"
 	"syncset/internal/tools/devcluster"
 )
 
@@ -22,10 +23,8 @@ func retryUntilTimeout(ctx context.Context, check func(context.Context) error) e
 	defer cancel()
 	err := check(ctx)
 	for err != nil {
-		select {
-		case <-ctx.Done():
+		if !timeutil.SleepFor(ctx, retryInterval) {
 			return fmt.Errorf("%w: %w", context.Cause(ctx), err)
-		case <-time.After(retryInterval):
 		}
 		// The error of a check that the timeout interrupted says less than the previous one.
 		if latest := check(ctx); latest == nil || ctx.Err() == nil {

@@ -25,7 +25,7 @@ const (
 // round is a group of overlapping faults that are undone together. It keeps within the fault model.
 // Nodes, and separately controllers, get at most one old or lost disk until the cluster has
 // converged. A lost disk is not combined with restarts of that role, since the protocol then
-// rightly waits for an operator: too few restarted members could vouch for each other.
+// rightly waits for an operator: too few members would remain to verify the restarted ones.
 type round struct {
 	*runner
 	// targets are the processes that a fault of this round has chosen.

@@ -165,10 +165,5 @@ func (f *rackFault) finishWithoutRack(ctx context.Context) error {
 // recordFailover records the clients' view, from the fault until end. The loads must be stopped.
 func (f *rackFault) recordFailover(end time.Time) {
 	f.RecordPhase("failover", f.faultTime, end)
-	series := bench.SeriesGroupPrefix + unaffectedGroup
-	before := f.SumBetween(f.MainRun.GetStartTime(), f.faultTime, series).GetPercentile(99)
-	during := f.SumBetween(f.faultTime, f.faultTime.Add(failoverWindow), series).GetPercentile(99)
-	f.RecordDuration("unaffected_p99_before_ms", before)
-	f.RecordDuration("unaffected_p99_during_ms", during)
-	f.Record("unaffected_p99_ratio", during.Seconds()/before.Seconds())
+	f.recordP99Ratio("unaffected", bench.SeriesGroupPrefix+unaffectedGroup, f.faultTime, f.faultTime, f.faultTime.Add(failoverWindow))
 }

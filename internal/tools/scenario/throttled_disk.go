@@ -51,15 +51,10 @@ func mountLoopDisk(mountPath string) (unmount func() error, err error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrUnsupported, err)
 	}
-	unmount = func() error {
+	return func() error {
 		_, err := runProgram("umount", mountPath)
 		return errors.Join(err, os.Remove(imagePath))
-	}
-	// A node refuses a data directory with foreign contents.
-	if err := os.Remove(filepath.Join(mountPath, "lost+found")); err != nil {
-		return nil, errors.Join(err, unmount())
-	}
-	return unmount, nil
+	}, nil
 }
 
 // throttleDisk limits the node's writes to the device of its data directory, in a new child of its
