@@ -42,6 +42,25 @@ func TestUnusualKeysRoundTripAndStayDistinct(t *testing.T) {
 	requireField(t, client.RequireStatus(200, "GET /scans/_doc/a+b?routing=a+b", ""), "[_id,_routing]", `["a+b","a b"]`)
 }
 
+func TestSearchKeepsTheFirstHitsOfManyRounds(t *testing.T) {
+	const documentCount, routingCount, hitCount = 6000, 300, 2000
+	client, _ := startServer(t)
+	var body strings.Builder
+	routings := make([]string, routingCount)
+	for i := range documentCount {
+		routings[i%routingCount] = strconv.Itoa(i % routingCount)
+		fmt.Fprintf(&body, "{\"create\":{\"_id\":\"%04d\",\"routing\":%d}}\n{}\n", i, i%routingCount)
+	}
+	client.RequireStatus(200, "POST /scans/_bulk", body.String())
+	response := client.RequireStatus(200, "POST /scans/_search", fmt.Sprintf(`{"size":%d,"query":{"terms":{"_routing":[%s]}}}`, hitCount, strings.Join(routings, ",")))
+	requireField(t, response, "hits.hits.#", strconv.Itoa(hitCount))
+	for i, id := range response.GetField("hits.hits.#._id").Array() {
+		if id.Str != fmt.Sprintf("%04d", i) {
+			t.Fatalf("hit %d has id %s", i, id.Str)
+		}
+	}
+}
+
 func compressText(t *testing.T, text string) string {
 	var compressed strings.Builder
 	writer := gzip.NewWriter(&compressed)

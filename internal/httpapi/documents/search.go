@@ -178,6 +178,7 @@ func (h *handlers) executeReads(call *rest.Call, s *search, reads []shardRead, c
 	b := acquireBatch()
 	defer releaseBatch(b)
 	hitCount, previousShard := s.from+s.size, protocol.ShardID(0)
+	remainingCount, sourceSize := len(reads), 0
 	for round := range slices.Chunk(reads, min(maxRoundReadCount, maxRoundHitCount/max(1, hitCount))) {
 		b.resetRequests()
 		b.reads = slices.Grow(b.reads, len(round))
@@ -205,12 +206,18 @@ func (h *handlers) executeReads(call *rest.Call, s *search, reads []shardRead, c
 			result.totalCount, result.hits = result.totalCount+shardResult.TotalCount, slices.Grow(result.hits, len(shardResult.Documents))
 			for j := range shardResult.Documents {
 				result.hits = append(result.hits, hit{read.index, &shardResult.Documents[j]})
+				sourceSize += len(shardResult.Documents[j].Source)
 			}
+		}
+		// Hits accumulate over small rounds, which amortizes the sort.
+		if remainingCount -= len(round); remainingCount > 0 && len(result.hits) < 2*hitCount && sourceSize <= maxResultSize {
+			continue
 		}
 		if len(reads) > 1 { // One shard's result is already sorted.
 			slices.SortFunc(result.hits, s.compareHits)
 		}
-		if result.hits = slices.Delete(result.hits, min(hitCount, len(result.hits)), len(result.hits)); getSourceSize(result.hits) > maxResultSize {
+		result.hits = slices.Delete(result.hits, min(hitCount, len(result.hits)), len(result.hits))
+		if sourceSize = getSourceSize(result.hits); sourceSize > maxResultSize {
 			return result, newResultTooLargeError()
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"strings"
 
+	"golang.org/x/sync/errgroup"
+
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
@@ -58,15 +60,22 @@ func (h *handlers) expandCurrentIndices(call *rest.Call) ([]*protocol.Index, err
 	return catalog.ExpandIndices(call, state)
 }
 
-// commitChanges skips a request whose index or template was deleted meanwhile.
+// commitChanges sends the requests concurrently, so that they share Raft entries. It skips one whose
+// index or template was deleted meanwhile.
 func (h *handlers) commitChanges(call *rest.Call, requests []*protocol.AdminRequest) error {
+	const maxConcurrentChanges = 64
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentChanges)
+	deadline := call.GetDeadline()
 	for _, request := range requests {
-		_, err := h.catalog.SendAdminRequest(call.GetDeadline(), request)
-		if err != nil && !catalog.IsRefusal(err, protocol.AdminError_ADMIN_ERROR_NOT_FOUND) {
-			return err
-		}
+		group.Go(func() error {
+			if _, err := h.catalog.SendAdminRequest(deadline, request); !catalog.IsRefusal(err, protocol.AdminError_ADMIN_ERROR_NOT_FOUND) {
+				return err
+			}
+			return nil
+		})
 	}
-	return nil
+	return group.Wait()
 }
 
 // handleRefresh has no work to do, because every read sees all acknowledged writes.

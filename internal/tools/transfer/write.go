@@ -156,12 +156,21 @@ func (m *importer) classifyConflicts(ctx context.Context, conflicts []record) er
 	err := m.retryOperation(ctx, func() (err error) {
 		documents, err = m.fetchItems(ctx, "/_mget", body, "docs", len(conflicts))
 		for _, stored := range documents {
-			if failure := stored.Get("error"); failure.Exists() {
+			if failure := stored.Get("error"); failure.Get("type").Str == "illegal_argument_exception" {
+				return newItemError(http.StatusBadRequest, failure)
+			} else if failure.Exists() {
 				return fmt.Errorf("_mget item failed: %s", failure.Raw)
 			}
 		}
 		return err
 	})
+	// The stored documents can exceed the limit of one result, whatever the size of the lines.
+	if status := client.GetStatusCode(err); len(conflicts) > 1 && (status == http.StatusBadRequest || status == http.StatusRequestEntityTooLarge) {
+		if err := m.classifyConflicts(ctx, conflicts[:len(conflicts)/2]); err != nil {
+			return err
+		}
+		return m.classifyConflicts(ctx, conflicts[len(conflicts)/2:])
+	}
 	if err != nil {
 		return fmt.Errorf("compare with the stored documents: %w", err)
 	}
