@@ -34,12 +34,13 @@ type Options struct {
 // Server is a node's HTTP or HTTPS server.
 type Server struct {
 	*httpapi.Server
+	backend   service.Backend
 	tlsConfig *tls.Config
 }
 
 // NewServer returns a server that is not listening yet.
 func NewServer(options Options) *Server {
-	return &Server{Server: httpapi.NewServer(buildAPIOptions(options)), tlsConfig: options.TLS}
+	return &Server{Server: httpapi.NewServer(buildAPIOptions(options)), backend: options.Backend, tlsConfig: options.TLS}
 }
 
 // Serve accepts connections from a TCP listener until Shutdown.
@@ -48,7 +49,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	if s.tlsConfig != nil {
 		config := s.tlsConfig.Clone()
 		config.DynamicRecordSizingDisabled = true // Each record costs a system call.
-		listener = tls.NewListener(listener, config)
+		listener = tls.NewListener(newPacedListener(listener, s.backend.WaitForConnectionTurn), config)
 	}
 	return s.Server.Serve(listener)
 }

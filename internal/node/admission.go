@@ -2,84 +2,68 @@ package node
 
 import (
 	"fmt"
-	"sync"
 	"time"
 
 	"syncset/internal/core/admission"
-	"syncset/internal/core/protocol"
 	"syncset/internal/service"
 )
 
 const (
 	// A request with more than maxInteractiveOperationCount writes is a bulk request.
 	maxInteractiveOperationCount = 16
-	// New bulk requests are refused while earlier ones have been queued for maxBulkDelay.
+	// No bulk request is started while an earlier one has waited maxBulkDelay for the bulk window.
 	maxBulkDelay = 2 * time.Second
 	// A bulk window of at most maxTickedBulkWindow writes is refilled only once per tick.
 	maxTickedBulkWindow = 192
-	// maxRefusalDelay is how long a refusal has a lower priority than new requests.
-	maxRefusalDelay = time.Second
 )
 
-var errBulkBacklog = fmt.Errorf("%w: earlier bulk requests have been queued for over %s", service.ErrOverloaded, maxBulkDelay)
+var errQueueTimeout = fmt.Errorf("%w: the request timed out in the admission queue", service.ErrOverloaded)
 
-// admissionControl shares an admission.Controller among the HTTP handlers, so that a refusal never
-// reaches the event loop.
-type admissionControl struct {
-	startTime  time.Time
-	turns      *turnScheduler
-	mutex      sync.Mutex
-	controller *admission.Controller
-}
+// The event loop implements admission.Effects.
 
-func newAdmissionControl(maxQueueDelay time.Duration, turns *turnScheduler) *admissionControl {
-	return &admissionControl{startTime: time.Now(), turns: turns, controller: admission.NewController(maxQueueDelay)}
-}
-
-// WaitForTurn implements service.Backend.
-func (n *Node) WaitForTurn() {
-	n.admission.turns.requests.waitForTurn(0)
-}
-
-// admitRequests returns the zero Ticket for requests that are large or have several shards.
-func (a *admissionControl) admitRequests(
-	now time.Time, requests []protocol.Request, operationCount int, timeout time.Duration,
-) (ticket admission.Ticket, err error) {
-	var isAdmitted bool
-	a.mutex.Lock()
-	if len(requests) == 1 && operationCount <= maxInteractiveOperationCount {
-		// The wait for a turn counts as queueing.
-		ticket, isAdmitted = a.controller.Admit(now.Sub(a.startTime)-a.turns.requests.getDelay(), requests[0].Shard)
-	} else {
-		isAdmitted = !a.controller.IsAtLimit()
+func (l *eventLoop) IsBlocked(owner any) bool {
+	group := owner.(*callGroup)
+	if delay, _ := l.forwarder.GetBulkDelays(); group.isBulk && delay > maxBulkDelay {
+		return true
 	}
-	a.mutex.Unlock()
-	if !isAdmitted {
-		a.turns.waitForRefusalTurn(min(maxRefusalDelay, timeout))
-		err = service.ErrOverloaded
+	for i := range group.requests {
+		if request := &group.requests[i]; request.Read == nil && l.forwarder.IsShardOverloaded(request.Shard) {
+			return true
+		}
 	}
-	return ticket, err
+	return false
 }
 
-func (a *admissionControl) completeRequests(now time.Time, ticket admission.Ticket) {
-	if ticket != (admission.Ticket{}) {
-		a.mutex.Lock()
-		a.controller.Complete(now.Sub(a.startTime), ticket)
-		a.mutex.Unlock()
-	}
+func (l *eventLoop) StartRequest(owner any, ticket admission.Ticket) {
+	group := owner.(*callGroup)
+	group.ticket, l.gate.groups = ticket, append(l.gate.groups, group)
 }
 
-func (a *admissionControl) updateLimits(now time.Time, bulkDelay time.Duration) (bulkWindow int) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	return a.controller.Tick(now.Sub(a.startTime), bulkDelay)
+func (l *eventLoop) RefuseRequest(owner any, hasExpired bool) {
+	err := service.ErrOverloaded
+	if hasExpired {
+		err = errQueueTimeout
+	}
+	owner.(*callGroup).done <- err
+}
+
+func (l *eventLoop) admitGroup(group *callGroup) {
+	group.deadline = l.now + group.timeout
+	if len(group.requests) == 0 { // A catalog check alone only joins the node's next round.
+		l.StartRequest(group, admission.Ticket{})
+		return
+	}
+	l.admission.Submit(admission.Request{
+		IsInteractive: len(group.requests) == 1 && group.operationCount <= maxInteractiveOperationCount,
+		Shard:         group.requests[0].Shard, OperationCount: group.operationCount, Timeout: group.timeout, Owner: group,
+	})
 }
 
 // tickForwarder applies the current bulk window. It closes a small one between ticks, because any window
 // that is refilled on each reply keeps the logs syncing all the time, which doubles a single write's latency.
 func (l *eventLoop) tickForwarder() {
 	unstartedDelay, startedDelay := l.forwarder.GetBulkDelays()
-	bulkWindow := l.node.admission.updateLimits(l.wallTime, max(unstartedDelay, startedDelay))
+	bulkWindow := l.admission.Tick(max(unstartedDelay, startedDelay))
 	l.forwarder.SetBulkWindow(bulkWindow)
 	l.forwarder.Tick()
 	if bulkWindow <= maxTickedBulkWindow {

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"syncset/internal/core/admission"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/forwarding"
 	"syncset/internal/core/protocol"
@@ -16,10 +17,11 @@ var _ service.Backend = (*Node)(nil)
 
 // callGroup is one client request on its way through the event loop.
 type callGroup struct {
-	requests   []protocol.Request
-	timeout    time.Duration
-	submitTime time.Duration
-	calls      []forwarding.Call
+	requests                      []protocol.Request
+	operationCount                int
+	timeout, deadline, submitTime time.Duration
+	ticket                        admission.Ticket
+	calls                         []forwarding.Call
 	// remainingCount is the number of incomplete calls and catalog checks.
 	remainingCount int
 	isBulk         bool
@@ -55,6 +57,16 @@ func (n *Node) ExecuteAdmin(ctx context.Context, request *protocol.AdminRequest)
 	return n.control.ExecuteAdmin(ctx, request)
 }
 
+// WaitForTurn implements service.Backend.
+func (n *Node) WaitForTurn() {
+	n.turns.requests.waitForTurn()
+}
+
+// WaitForConnectionTurn implements service.Backend.
+func (n *Node) WaitForConnectionTurn() {
+	n.turns.connections.waitForTurn()
+}
+
 // Execute implements service.Backend. A call that is in progress at Close never returns, since
 // shutdown must not release a write.
 func (n *Node) Execute(requests []protocol.Request, timeout time.Duration) error {
@@ -70,37 +82,25 @@ func (n *Node) executeGroup(requests []protocol.Request, timeout time.Duration, 
 	if n.GetState() == nil || n.health.isStopping.Load() {
 		return service.ErrNotReady
 	}
-	if len(requests) == 0 && checksCatalog {
-		// A check alone only joins the node's next round, so it needs no admission.
-		group := &callGroup{timeout: timeout, checksCatalog: true, done: make(chan error, 1)}
-		n.loop.postGroup(group)
-		return <-group.done
-	} else if len(requests) == 0 {
+	if len(requests) == 0 && !checksCatalog {
 		return nil
 	}
 	startTime := time.Now()
 	writeCount, readCount := countOperations(requests)
-	ticket, err := n.admission.admitRequests(startTime, requests, writeCount+readCount, timeout)
-	if err != nil {
-		return err
-	}
 	group := callGroupPool.Get().(*callGroup)
 	group.requests, group.timeout, group.isBulk = requests, timeout, writeCount > maxInteractiveOperationCount
-	group.checksCatalog, group.err = checksCatalog, nil
+	group.operationCount, group.checksCatalog, group.err = writeCount+readCount, checksCatalog, nil
 	group.calls = append(group.calls[:0], make([]forwarding.Call, len(requests))...)
 	n.loop.postGroup(group)
-	err = <-group.done
-	latency := time.Since(startTime)
-	n.admission.completeRequests(startTime.Add(latency), ticket)
-	if err == nil {
-		n.options.Recorder.ObserveRequest(writeCount, readCount, latency)
+	err := <-group.done
+	if err == nil && len(requests) > 0 {
+		n.options.Recorder.ObserveRequest(writeCount, readCount, time.Since(startTime))
 	}
 	clear(group.calls)
 	group.requests = nil
 	callGroupPool.Put(group)
-	if errors.Is(err, errBulkBacklog) {
-		// A client that resends at once would make the node parse more than it writes.
-		time.Sleep(min(maxBulkDelay/2, timeout))
+	if errors.Is(err, errQueueTimeout) {
+		n.WaitForTurn() // Requests that arrived together expire together, and would fill the run queue.
 	}
 	return err
 }
@@ -116,18 +116,8 @@ func countOperations(requests []protocol.Request) (writeCount, readCount int) {
 }
 
 func (l *eventLoop) submitGroup(group *callGroup) {
-	if delay, _ := l.forwarder.GetBulkDelays(); group.isBulk && delay > maxBulkDelay {
-		group.done <- errBulkBacklog
-		return
-	}
-	for i := range group.requests {
-		if request := &group.requests[i]; request.Read == nil && l.forwarder.IsShardOverloaded(request.Shard) {
-			group.done <- service.ErrOverloaded
-			return
-		}
-	}
 	// The last completion hands the group back to its caller, possibly within Submit.
-	requests, calls, deadline := group.requests, group.calls, l.now+group.timeout
+	requests, calls, deadline := group.requests, group.calls, group.deadline
 	group.remainingCount, group.submitTime = len(requests), l.now
 	if group.checksCatalog {
 		group.remainingCount++
@@ -145,6 +135,7 @@ func (l *eventLoop) CompleteCall(call *forwarding.Call) {
 
 func (l *eventLoop) completeGroupMember(group *callGroup) {
 	if group.remainingCount--; group.remainingCount == 0 {
+		l.admission.Complete(group.ticket)
 		l.gate.observeLatency(l.now - group.submitTime)
 		l.load.observeLatency(l.now - group.submitTime)
 		group.done <- group.err

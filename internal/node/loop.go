@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"syncset/internal/core/admission"
 	"syncset/internal/core/forwarding"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/relay"
@@ -25,6 +26,7 @@ const (
 type eventLoop struct {
 	inbox
 	node      *Node
+	admission *admission.Controller
 	host      *replication.Host
 	forwarder *forwarding.Forwarder
 	verifier  *witness.Verifier
@@ -55,6 +57,7 @@ func newEventLoop(n *Node) *eventLoop {
 	l.initialize()
 	l.gate.maxInterval = n.options.MaxBatchInterval
 	l.links, l.workers = newLinkTable(l), newWorkerPool(n)
+	l.admission = admission.NewController(n.options.MaxQueueDelay, l)
 	l.forwarder = forwarding.NewForwarder(forwarding.NewDefaultOptions(), l)
 	l.verifier = witness.NewVerifier(n.GetNodeID(), l)
 	l.router = relay.NewRouter(n.GetNodeID(), n.options.FailureTimeout, l)
@@ -119,7 +122,7 @@ func (l *eventLoop) run() {
 			l.deferRequests()
 		}
 
-		needsTimers := l.host.HasTimers() || l.forwarder.HasTimers() || l.verifier.HasTimers()
+		needsTimers := l.host.HasTimers() || l.forwarder.HasTimers() || l.verifier.HasTimers() || l.admission.HasTimers()
 		if needsTimers && !hasTimers {
 			hasTimers = true
 			ticker.Reset(tickInterval)
@@ -138,6 +141,7 @@ func (l *eventLoop) advanceClock(hasTimers bool) {
 	}
 	l.now, l.wallTime = l.now+step, wallTime
 	l.iterationStart.Store(wallTime.UnixNano())
+	l.admission.SetTime(l.now, l.node.turns.requests.getDelay())
 	l.host.SetTime(l.now)
 	l.forwarder.SetTime(l.now)
 	l.verifier.SetTime(l.now)
@@ -161,7 +165,10 @@ func (l *eventLoop) processInputs() {
 	for _, job := range l.taken.jobs {
 		l.host.HandleJobDone(job)
 	}
-	l.gate.groups = append(l.gate.groups, l.taken.groups...)
+	for _, group := range l.taken.groups {
+		l.admitGroup(group)
+	}
+	l.admission.Flush()
 	l.releaseRequests()
 	l.taken.reset()
 }
@@ -219,6 +226,7 @@ func (l *eventLoop) flushOutputs() {
 			break
 		}
 		l.processFrame(l.links.nodeID, payload)
+		l.admission.Flush()
 		l.releaseRequests()
 		l.host.Flush()
 	}

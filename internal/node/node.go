@@ -47,7 +47,7 @@ type Node struct {
 	loop      *eventLoop
 	exchanger *stateExchanger
 	health    healthMonitor
-	admission *admissionControl
+	turns     *turnScheduler
 
 	published        atomic.Pointer[publishedState]
 	replicationPeers replicationPeerCache
@@ -86,11 +86,10 @@ func Start(options Options) (*Node, error) {
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.published.Store(&publishedState{changed: make(chan struct{})})
 	n.health.checkCPUStarvation = new(schedulerMonitor).checkStarvation
-	turns, err := newTurnScheduler()
-	if err != nil {
+	if n.turns, err = newTurnScheduler(); err != nil {
 		return nil, err
 	}
-	n.admission, n.loop = newAdmissionControl(options.MaxQueueDelay, turns), newEventLoop(n)
+	n.loop = newEventLoop(n)
 	n.exchanger = newStateExchanger(n)
 	n.endpoint, err = transport.Listen(transport.Options{ListenAddress: options.TransportListen, TLS: options.TLS, Logger: options.Logger})
 	if err != nil {
@@ -105,7 +104,7 @@ func Start(options Options) (*Node, error) {
 	n.startServices()
 	n.background.Go(n.monitorDiskSpace)
 	n.background.Go(n.loop.run)
-	n.background.Go(func() { turns.runRounds(n.ctx) })
+	n.background.Go(func() { n.turns.runRounds(n.ctx) })
 	n.background.Go(n.exchanger.processInputs)
 	n.background.Go(n.adaptParallelism)
 	return n, nil

@@ -18,17 +18,17 @@ const (
 	roundSizeStep = 4
 	// maxRoundDuration exceeds the 10 to 20 ms after which a runtime without idle threads polls the network.
 	maxRoundDuration = 25 * time.Millisecond
-	// A round answers one refused request per requestsPerRefusal of its size.
-	requestsPerRefusal = 16
+	// A round has one turn for new connections per requestsPerConnectionTurn of its size.
+	requestsPerConnectionTurn = 16
 )
 
-// turnScheduler gives a node's own goroutines priority over new client requests, and those over refusals.
+// turnScheduler gives a node's own goroutines priority over its clients' requests and new connections.
 // The Go scheduler has no priorities: a peer's frame, the event loop and the log writer would each wait
 // behind the goroutines of all readable client connections, for longer than the failure timeout. So these
 // wait for a turn, and turns are issued in rounds. A round ends as soon as a thread is idle, so nothing
-// waits while CPU time is available. See journal/overload.md.
+// waits while CPU time is available. See journal/client-turns.md.
 type turnScheduler struct {
-	requests, refusals     turnQueue
+	requests, connections  turnQueue
 	needsRound             chan struct{}
 	pipeReader, pipeWriter *os.File
 }
@@ -36,7 +36,7 @@ type turnScheduler struct {
 func newTurnScheduler() (s *turnScheduler, err error) {
 	s = &turnScheduler{needsRound: make(chan struct{}, 1)}
 	s.requests = turnQueue{turns: make(chan struct{}, maxRoundSize), needsRound: s.needsRound}
-	s.refusals = turnQueue{turns: make(chan struct{}, maxRoundSize/requestsPerRefusal), needsRound: s.needsRound}
+	s.connections = turnQueue{turns: make(chan struct{}, maxRoundSize/requestsPerConnectionTurn), needsRound: s.needsRound}
 	if s.pipeReader, s.pipeWriter, err = os.Pipe(); err != nil {
 		return nil, fmt.Errorf("create the turn scheduler's pipe: %w", err)
 	}
@@ -48,7 +48,7 @@ func (s *turnScheduler) runRounds(ctx context.Context) {
 	defer s.pipeReader.Close()
 	defer s.pipeWriter.Close()
 	defer close(s.requests.turns)
-	defer close(s.refusals.turns)
+	defer close(s.connections.turns)
 	for roundSize := maxRoundSize; ; {
 		s.startRound(roundSize)
 		select {
@@ -64,17 +64,9 @@ func (s *turnScheduler) runRounds(ctx context.Context) {
 	}
 }
 
-// waitForRefusalTurn gives a refusal the priority of a request after timeout. It still needs a turn then,
-// since expired refusals would otherwise fill the run queue.
-func (s *turnScheduler) waitForRefusalTurn(timeout time.Duration) {
-	if hasTimedOut := s.refusals.waitForTurn(timeout); hasTimedOut {
-		s.requests.waitForTurn(0)
-	}
-}
-
 func (s *turnScheduler) startRound(roundSize int) {
 	s.requests.issueTurns(roundSize)
-	s.refusals.issueTurns(roundSize / requestsPerRefusal)
+	s.connections.issueTurns(roundSize / requestsPerConnectionTurn)
 }
 
 func getNextRoundSize(roundSize int, roundDuration time.Duration) int {
@@ -117,22 +109,13 @@ type turnQueue struct {
 	latestDelay atomic.Int64
 }
 
-// waitForTurn takes a turn, or gives up after timeout unless that is zero.
-func (q *turnQueue) waitForTurn(timeout time.Duration) (hasTimedOut bool) {
+func (q *turnQueue) waitForTurn() {
 	var delay time.Duration
 	select {
 	case <-q.turns:
 	default:
-		var expiry <-chan time.Time
-		if timeout != 0 {
-			expiry = time.After(timeout)
-		}
 		startTime := time.Now()
-		select {
-		case <-q.turns:
-		case <-expiry:
-			return true
-		}
+		<-q.turns
 		delay = time.Since(startTime)
 	}
 	q.latestDelay.Store(int64(delay))
@@ -142,7 +125,6 @@ func (q *turnQueue) waitForTurn(timeout time.Duration) (hasTimedOut bool) {
 		default:
 		}
 	}
-	return false
 }
 
 // getDelay returns how long the latest turn was waited for.

@@ -25,7 +25,7 @@ func TestRoundStartsLimitedRequestsInArrivalOrder(t *testing.T) {
 		started := make(chan int, 2*minRoundSize)
 		for index := range cap(started) {
 			go func() {
-				s.requests.waitForTurn(0)
+				s.requests.waitForTurn()
 				started <- index
 			}()
 			synctest.Wait()
@@ -48,16 +48,22 @@ func TestRoundStartsLimitedRequestsInArrivalOrder(t *testing.T) {
 	})
 }
 
-func TestRefusalsBeyondRoundTakeRequestTurnAfterTimeout(t *testing.T) {
+func TestNewConnectionsTakeNoRequestTurns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s, startTime := createTurnScheduler(t), time.Now()
+		s := createTurnScheduler(t)
+		defer close(s.connections.turns)
 		s.startRound(maxRoundSize)
 		s.startRound(maxRoundSize) // Unused turns do not accumulate.
-		for range maxRoundSize/requestsPerRefusal + 1 {
-			s.waitForRefusalTurn(time.Second)
+		started := make(chan struct{}, maxRoundSize)
+		for range maxRoundSize {
+			go func() {
+				s.connections.waitForTurn()
+				started <- struct{}{}
+			}()
 		}
-		if elapsed := time.Since(startTime); elapsed != time.Second || len(s.requests.turns) != maxRoundSize-1 {
-			t.Fatalf("elapsed=%s with %d request turns left, expected 1s and %d", elapsed, len(s.requests.turns), maxRoundSize-1)
+		synctest.Wait()
+		if expectedCount := maxRoundSize / requestsPerConnectionTurn; len(started) != expectedCount || len(s.requests.turns) != maxRoundSize {
+			t.Fatalf("%d connections started with %d request turns left, expected %d and %d", len(started), len(s.requests.turns), expectedCount, maxRoundSize)
 		}
 	})
 }
@@ -88,8 +94,8 @@ func TestEveryWaiterGetsTurn(t *testing.T) {
 		for range 4 * maxRoundSize {
 			waiters.Go(func() {
 				for range 10 {
-					s.requests.waitForTurn(0)
-					s.refusals.waitForTurn(0)
+					s.requests.waitForTurn()
+					s.connections.waitForTurn()
 				}
 			})
 		}

@@ -7,7 +7,7 @@ const (
 	fastShareDivisor = 3
 	// The backlog of a failover shrinks, and is gone within a second. So a limit is turned on after
 	// growingWindowCount congested windows in which the queue has grown, or sustainedWindowCount in
-	// which it has not. As many windows without a refusal turn it off.
+	// which it has not. As many windows below the limit turn it off.
 	growingWindowCount   = 3
 	sustainedWindowCount = 10
 	// Each window changes an active limit by these fractions.
@@ -20,7 +20,7 @@ const (
 // limiter bounds the requests in flight while they have a standing queue.
 type limiter struct {
 	minLimit int
-	// limit is zero while nothing is refused.
+	// limit is zero while it is turned off.
 	limit         int
 	inFlightCount int
 	// baseline estimates the latency without queueing: the lowest mean of a window.
@@ -32,21 +32,21 @@ type limiter struct {
 	// congestedWindowCount is halved by each window that is not congested. initialInFlightCount is from
 	// the first of them.
 	congestedWindowCount, initialInFlightCount int
-	// These count consecutive windows.
-	unrefusedWindowCount, idleWindowCount int
+	// belowLimitWindowCount counts consecutive windows.
+	belowLimitWindowCount int
 }
 
 type windowSamples struct {
 	completionCount, sampleCount, fastCount int
 	latencySum                              time.Duration
-	hasRefused                              bool
+	hasReachedLimit                         bool
 }
 
-// checkRefusal reports whether limitFactor times the limit refuses a new request, and records that.
-func (l *limiter) checkRefusal(limitFactor int) bool {
-	isRefused := l.limit != 0 && l.inFlightCount >= limitFactor*l.limit
-	l.window.hasRefused = l.window.hasRefused || isRefused
-	return isRefused
+// checkLimit reports whether a request has to wait for the limit, and records that.
+func (l *limiter) checkLimit() (isReached bool) {
+	isReached = l.limit != 0 && l.inFlightCount >= l.limit
+	l.window.hasReachedLimit = l.window.hasReachedLimit || isReached
+	return isReached
 }
 
 func (l *limiter) getTarget(maxQueueDelay time.Duration) time.Duration {
@@ -82,8 +82,9 @@ func (l *limiter) endWindow(now, elapsed, maxQueueDelay time.Duration) {
 	} else if window.sampleCount > 0 || l.inFlightCount == 0 { // Completions come in batches, with gaps.
 		l.congestedWindowCount /= 2
 	}
-	countConsecutive(&l.unrefusedWindowCount, !window.hasRefused)
-	countConsecutive(&l.idleWindowCount, window.completionCount == 0 && l.inFlightCount == 0)
+	if l.belowLimitWindowCount++; window.hasReachedLimit {
+		l.belowLimitWindowCount = 0
+	}
 	isSustained := isCongested && l.congestedWindowCount >= sustainedWindowCount
 
 	switch {
@@ -93,16 +94,16 @@ func (l *limiter) endWindow(now, elapsed, maxQueueDelay time.Duration) {
 		if (isSustained || isGrowing) && l.inFlightCount >= l.minLimit {
 			// By Little's law, this many requests in flight meet the target at the current throughput.
 			l.decreaseLimit(now, int(time.Duration(window.completionCount)*l.getTarget(maxQueueDelay)/elapsed))
-			l.congestedWindowCount, l.unrefusedWindowCount = 0, 0
+			l.congestedWindowCount, l.belowLimitWindowCount = 0, 0
 		}
-	case l.unrefusedWindowCount >= sustainedWindowCount:
+	case l.belowLimitWindowCount >= sustainedWindowCount:
 		l.limit = 0
 	case isSustained:
-		// Refusals do not lower the latency, so the network or the disks have become slower.
+		// The limit does not lower the latency, so the network or the disks have become slower.
 		l.baseline, l.congestedWindowCount = meanLatency, 0
 	case isCongested:
 		l.decreaseLimit(now, l.limit-l.limit/decreaseDivisor)
-	case window.hasRefused && (window.sampleCount > 0 || window.completionCount == 0):
+	case window.hasReachedLimit && (window.sampleCount > 0 || window.completionCount == 0):
 		// Without completions the requests in flight wait for a failover, and must not block others.
 		l.limit += l.limit / increaseDivisor
 	}
@@ -110,10 +111,4 @@ func (l *limiter) endWindow(now, elapsed, maxQueueDelay time.Duration) {
 
 func (l *limiter) decreaseLimit(now time.Duration, limit int) {
 	l.limit, l.decreaseTime = max(limit, l.minLimit), now
-}
-
-func countConsecutive(count *int, isTrue bool) {
-	if *count++; !isTrue {
-		*count = 0
-	}
 }

@@ -156,6 +156,9 @@ func (b *Backend) GetStateChanged() <-chan struct{} {
 // WaitForTurn implements service.Backend. It never blocks, since this backend has no peers.
 func (b *Backend) WaitForTurn() {}
 
+// WaitForConnectionTurn implements service.Backend. It never blocks either.
+func (b *Backend) WaitForConnectionTurn() {}
+
 // GetLeaderName implements service.Backend.
 func (b *Backend) GetLeaderName() string {
 	b.mutex.Lock()

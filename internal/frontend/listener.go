@@ -1,0 +1,87 @@
+package frontend
+
+import (
+	"net"
+	"sync/atomic"
+)
+
+const (
+	// maxHandshakeCount bounds the handshakes that have taken a turn and not yet used it. Otherwise they
+	// accumulate behind a lock or a garbage collection, and then all run at once.
+	maxHandshakeCount = 8
+	// helloBufferSize holds a ClientHello with a post-quantum key share.
+	helloBufferSize = 2048
+)
+
+// pacedListener lies below TLS, and keeps handshakes from delaying the node's other work. It takes one
+// turn to accept a connection and one to answer its ClientHello. See journal/client-turns.md.
+type pacedListener struct {
+	net.Listener
+	waitForTurn func()
+	permits     chan struct{}
+}
+
+func newPacedListener(inner net.Listener, waitForTurn func()) *pacedListener {
+	return &pacedListener{Listener: inner, waitForTurn: waitForTurn, permits: make(chan struct{}, maxHandshakeCount)}
+}
+
+// Accept implements net.Listener.
+func (l *pacedListener) Accept() (net.Conn, error) {
+	l.waitForTurn()
+	socket, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &pacedConnection{Conn: socket, listener: l}, nil
+}
+
+// pacedConnection paces the reads that precede its first write. It never holds a permit while it waits
+// for the socket, so a slow client delays no other.
+type pacedConnection struct {
+	net.Conn
+	listener              *pacedListener
+	unreadInput           []byte
+	hasPermit, hasWritten atomic.Bool
+}
+
+// Read implements net.Conn.
+func (c *pacedConnection) Read(buffer []byte) (int, error) {
+	if len(c.unreadInput) == 0 {
+		if c.unreadInput = nil; c.hasWritten.Load() {
+			return c.Conn.Read(buffer)
+		}
+		c.releasePermit()
+		input := make([]byte, helloBufferSize)
+		count, err := c.Conn.Read(input)
+		if count == 0 {
+			return 0, err
+		}
+		c.unreadInput = input[:count]
+		c.listener.permits <- struct{}{}
+		c.listener.waitForTurn()
+		c.hasPermit.Store(true)
+	}
+	count := copy(buffer, c.unreadInput)
+	c.unreadInput = c.unreadInput[count:]
+	return count, nil
+}
+
+// Write implements net.Conn.
+func (c *pacedConnection) Write(buffer []byte) (int, error) {
+	if !c.hasWritten.Swap(true) {
+		c.releasePermit()
+	}
+	return c.Conn.Write(buffer)
+}
+
+// Close implements net.Conn. The reading goroutine must call it after a failed handshake.
+func (c *pacedConnection) Close() error {
+	c.releasePermit()
+	return c.Conn.Close()
+}
+
+func (c *pacedConnection) releasePermit() {
+	if c.hasPermit.Swap(false) {
+		<-c.listener.permits
+	}
+}
