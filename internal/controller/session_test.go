@@ -102,6 +102,20 @@ func TestNodeResumesFromPeerState(t *testing.T) {
 	}
 }
 
+func TestNodeExpectsStatesOnlyAtStartOfLeaderSearch(t *testing.T) {
+	g := startGroup(t, 1)
+	node := g.startRegisteredNode()
+	node.putSetting("key", "value")
+	stopTime := time.Now()
+	g.stopControllers(0)
+	waitUntil(t, "the node expects no states", func() bool { return !node.ExpectsStates() })
+	if elapsed := time.Since(stopTime); elapsed < DefaultElectionTimeout {
+		t.Fatalf("the node would fetch a peer's state after %s, expected at least %s", elapsed, DefaultElectionTimeout)
+	}
+	g.startControllers(0)
+	waitUntil(t, "the node expects states", node.ExpectsStates)
+}
+
 func TestNodeFindsLeaderThroughOneFollower(t *testing.T) {
 	g := startGroup(t, 3)
 	options := g.buildNodeOptions()

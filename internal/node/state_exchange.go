@@ -50,6 +50,9 @@ func (e *stateExchanger) compareStates(peers []protocol.NodeID) {
 
 func (e *stateExchanger) receiveFrame(from protocol.NodeID, version uint64, payload []byte) {
 	e.postInput(func(now time.Duration) {
+		if state := e.GetState(); len(payload) > 1 && state != nil && version <= state.Version {
+			return // The snapshot is obsolete, and decoding it takes tens of milliseconds.
+		}
 		message, err := decodeStateMessage(version, payload)
 		if err != nil {
 			e.node.options.Logger.Error("dropped a state frame", "from", from, "error", err)
@@ -80,7 +83,7 @@ func (e *stateExchanger) GetState() *cluster.State {
 }
 
 func (e *stateExchanger) HasSession() bool {
-	return e.node.GetLeaderName() != ""
+	return e.node.control.ExpectsStates()
 }
 
 func (e *stateExchanger) SendStateMessage(to protocol.NodeID, message stateexchange.Message) {

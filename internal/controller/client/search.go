@@ -10,13 +10,24 @@ import (
 	"syncset/internal/transport"
 )
 
-// searchWarningDelay is how long a search may fail before its errors are logged.
-const searchWarningDelay = 3 * time.Second
+const (
+	// searchWarningDelay is how long a search may fail before its errors are logged.
+	searchWarningDelay = 3 * time.Second
+	// expectedSearchDuration covers the search after a pause of the node, and most that overlap an election.
+	expectedSearchDuration = 400 * time.Millisecond
+)
 
 var (
 	errSilent    = errors.New("controller does not answer")
 	errNotLeader = errors.New("controller has not answered as the leader")
 )
+
+// ExpectsStates reports whether a leader sends the node its states, or probably will within milliseconds.
+// Its deltas cost far less than a whole state from another node. See journal/state-distribution.md.
+func (c *Client) ExpectsStates() bool {
+	startTime := c.searchStartTime.Load()
+	return startTime == nil || time.Since(*startTime) < expectedSearchDuration
+}
 
 func (c *Client) isSearching() bool {
 	return c.searchStartTime.Load() != nil

@@ -2,7 +2,9 @@ package wire
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -63,6 +65,12 @@ func TestDeltaRoundTripKeepsEveryField(t *testing.T) {
 
 // buildRackLoss returns a state with 20 shards per node in 10 racks, and the delta that removes rack 0.
 func buildRackLoss(nodeCount int) (*cluster.State, *protocol.StateDelta) {
+	state, changes := buildRackLossChanges(nodeCount)
+	_, delta, _ := cluster.Apply(state, &protocol.Command{Changes: changes})
+	return state, delta
+}
+
+func buildRackLossChanges(nodeCount int) (*cluster.State, []*protocol.Change) {
 	const rackCount = 10
 	random, shardCount := rand.New(rand.NewPCG(1, 1)), 20*nodeCount
 	changes := []*protocol.Change{clustertest.BuildIndexCreation("scans", uint32(shardCount), 2)}
@@ -95,8 +103,7 @@ func buildRackLoss(nodeCount int) (*cluster.State, *protocol.StateDelta) {
 			}}})
 		}
 	}
-	_, delta, _ := cluster.Apply(state, &protocol.Command{Changes: changes})
-	return state, delta
+	return state, changes
 }
 
 func TestRackLossTakesUnderTwoBytesPerShard(t *testing.T) {
@@ -170,5 +177,39 @@ func BenchmarkDeltaEncoding(b *testing.B) {
 			})
 		measureEncoding("compact", func() []byte { return EncodeDelta(base, delta) },
 			func(encoded []byte) (*protocol.StateDelta, error) { return DecodeDelta(base, encoded) })
+	}
+}
+
+// BenchmarkRackLoss measures what one controller and one node spend on the entries of a rack loss, at
+// 1,000 nodes and 20,000 shards.
+func BenchmarkRackLoss(b *testing.B) {
+	base, changes := buildRackLossChanges(1000)
+	rand.New(rand.NewPCG(1, 1)).Shuffle(len(changes), reflect.Swapper(changes))
+	for _, entryCount := range []int{1, 9} {
+		encodeEntries := func() (entries [][]byte) {
+			state := base
+			for chunk := range slices.Chunk(changes, len(changes)/entryCount+1) {
+				next, delta, _ := cluster.Apply(state, &protocol.Command{Changes: chunk})
+				state, entries = next, append(entries, EncodeDelta(state, delta))
+			}
+			return entries
+		}
+		b.Run(fmt.Sprintf("entries=%d/controller", entryCount), func(b *testing.B) {
+			for b.Loop() {
+				encodeEntries()
+			}
+		})
+		b.Run(fmt.Sprintf("entries=%d/node", entryCount), func(b *testing.B) {
+			entries := encodeEntries()
+			for b.Loop() {
+				state := base
+				for _, encoded := range entries {
+					delta, err := DecodeDelta(state, encoded)
+					testutil.RequireNoError(b, err)
+					state, _, err = cluster.ApplyDelta(state, delta)
+					testutil.RequireNoError(b, err)
+				}
+			}
+		})
 	}
 }

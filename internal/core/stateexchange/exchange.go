@@ -43,7 +43,7 @@ type Message struct {
 type Effects interface {
 	// GetState returns the node's state, which is nil before its registration.
 	GetState() *cluster.State
-	// HasSession reports whether a control-plane leader is sending the node its states.
+	// HasSession reports whether a control-plane leader is sending the node its states, or is about to.
 	HasSession() bool
 	SendStateMessage(to protocol.NodeID, message Message)
 	InstallPeerState(state *cluster.State)
