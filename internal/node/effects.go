@@ -17,21 +17,6 @@ func (l *eventLoop) SendAppendReply(to protocol.NodeID, message *protocol.Append
 	link.frame = message.AppendTo(link.frame)
 }
 
-func (l *eventLoop) SendAttempt(to protocol.NodeID, message *protocol.Attempt) {
-	link := l.links.prepareLink(to, true, true)
-	link.frame = message.AppendTo(link.frame)
-}
-
-func (l *eventLoop) SendAttemptReply(to protocol.NodeID, message *protocol.AttemptReply) {
-	if to == l.links.nodeID && len(message.ReadResult.Documents) > 0 {
-		// The result is immutable, and completing a read has no effect on the host.
-		l.forwarder.HandleAttemptReply(message)
-		return
-	}
-	link := l.links.prepareLink(to, false, false)
-	link.frame = message.AppendTo(link.frame)
-}
-
 func (l *eventLoop) SendToController(message *protocol.NodeMessage) {
 	l.node.control.Send(message)
 }

@@ -28,6 +28,8 @@ type Call struct {
 	// The current batch is Request.Writes[batchStart:batchEnd].
 	batchStart, batchEnd int
 	requestNumber        uint64
+	// reservedSize is the batch's part of its shard's window.
+	reservedSize int
 	// returnedSize is the size of the results' sources.
 	returnedSize int
 	// inDoubtSince is the config_version of the batch's first attempt that may have been executed.
@@ -90,7 +92,7 @@ func (f *Forwarder) sendAttempt(call *Call) {
 	call.term, call.configVersion = shard.PrimaryTerm, shard.ConfigVersion
 	node := f.state.FindPrimaryNode(shard)
 	// A state from another node can list this node as down while it is still a primary.
-	if !node.GetIsAlive() && node.GetIncarnation() != f.incarnation {
+	if !node.GetIsAlive() && node.GetIncarnation() != f.incarnation || !f.reserveShardWindow(call) {
 		call.isOverloaded = false
 		f.scheduleRetry(call)
 		return
@@ -147,6 +149,7 @@ func (f *Forwarder) scheduleRetry(call *Call) {
 // could not be ordered with later ones.
 func (f *Forwarder) completeBatch(call *Call, results []protocol.WriteResult) {
 	f.bulk.releaseShare(call)
+	f.releaseShardWindow(call)
 	for i := range results {
 		results[i].LimitSource(&call.returnedSize)
 	}
@@ -164,6 +167,7 @@ func (f *Forwarder) failCall(call *Call, outcome protocol.Outcome) {
 	if f.bulk.releaseShare(call); call.isQueued {
 		f.bulk.removeCall(call)
 	}
+	f.releaseShardWindow(call)
 	f.abandonAttempt(call)
 	call.Request.ReadResult = protocol.ReadResult{Outcome: outcome}
 	first := call.batchStart

@@ -73,6 +73,8 @@ type Forwarder struct {
 
 	calls []*Call
 	bulk  bulkQueue
+	// reservedSizes holds the bytes of each shard's large batches that have been sent and are unfinished.
+	reservedSizes map[protocol.ShardID]int
 	// inFlight maps an attempt's number to its call. Only a call's latest attempt is listed.
 	inFlight         map[uint64]*Call
 	overloadedShards map[protocol.ShardID]bool
@@ -87,7 +89,7 @@ type Forwarder struct {
 func NewForwarder(options Options, effects Effects) *Forwarder {
 	return &Forwarder{
 		options: options, effects: effects, bulk: bulkQueue{window: options.BulkWindow},
-		inFlight: map[uint64]*Call{}, overloadedShards: map[protocol.ShardID]bool{},
+		inFlight: map[uint64]*Call{}, overloadedShards: map[protocol.ShardID]bool{}, reservedSizes: map[protocol.ShardID]int{},
 	}
 }
 

@@ -1,0 +1,16 @@
+package transport
+
+import "syncset/internal/core/protocol"
+
+// GetQueuedSize returns the bytes for the node that the kernel has not accepted yet.
+func (m *Mesh) GetQueuedSize(id protocol.NodeID) int {
+	p := m.getPeer(id)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.conn == nil {
+		return p.pendingSize
+	}
+	p.conn.socket.mutex.Lock()
+	defer p.conn.socket.mutex.Unlock()
+	return p.conn.socket.queuedSize
+}
