@@ -98,7 +98,7 @@ func (p *Planner) UpdateState(state *cluster.State, delta *protocol.StateDelta) 
 		delete(p.nodes, id)
 	}
 	for _, index := range delta.Indices {
-		if p.shards[index.FirstShardId] == nil {
+		if index.Deletion == nil && p.shards[index.FirstShardId] == nil {
 			loads := &indexLoads{}
 			for number := range uint64(index.Settings.GetShardCount()) {
 				p.shards[index.FirstShardId+number] = &shardEntry{index: loads}
