@@ -118,8 +118,8 @@ func (s *Status) findNodeProblems() (problems []Problem) {
 				"Check the disk. If it has failed, restart the node with an empty data directory."})
 		case node.Problem != "":
 			problems = append(problems, Problem{Description: fmt.Sprintf("Node %s %s.", node.Name, node.Problem)})
-		case node.IsDraining && node.CopyCount > 0:
-			problems = append(problems, Problem{fmt.Sprintf("Node %s is draining, and still has %d copies.", node.Name, node.CopyCount),
+		case node.IsDraining && node.CountCopiesToDrain() > 0:
+			problems = append(problems, Problem{fmt.Sprintf("Node %s is draining, and still has %d copies.", node.Name, node.CountCopiesToDrain()),
 				"Wait until they have moved, or cancel with `syncset undrain NODE`."})
 		case node.IsDraining:
 			problems = append(problems, Problem{fmt.Sprintf("Node %s is drained.", node.Name), "Run `syncset remove-node NODE`, or `syncset undrain NODE`."})

@@ -56,6 +56,14 @@ type NodeStatus struct {
 	RecoveringCount int `json:"recovering_count"`
 }
 
+// CountCopiesToDrain includes the recovering copies of a live node, which can still become in-sync copies.
+func (n NodeStatus) CountCopiesToDrain() int {
+	if n.IsAlive {
+		return n.CopyCount + n.RecoveringCount
+	}
+	return n.CopyCount
+}
+
 // ShardCounts counts shards. ReadOnly is a subset of Degraded.
 type ShardCounts struct {
 	Total int `json:"total"`

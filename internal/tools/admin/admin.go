@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"syncset/internal/httpapi/operations"
+	"syncset/internal/timeutil"
 	"syncset/internal/tools/client"
 )
 
@@ -44,7 +45,7 @@ func (o Operator) WaitUntilDrained(ctx context.Context, name string, onProgress 
 		if index < 0 || !status.Nodes[index].IsDraining {
 			return "", fmt.Errorf("node %s is no longer draining", name)
 		}
-		count := status.Nodes[index].CopyCount
+		count := status.Nodes[index].CountCopiesToDrain()
 		if count == 0 {
 			return "", nil
 		}
@@ -103,10 +104,8 @@ func (o Operator) waitForStatus(ctx context.Context, check func(*operations.Stat
 		case err != nil && ctx.Err() == nil:
 			reason = err
 		}
-		select {
-		case <-ctx.Done():
+		if !timeutil.SleepFor(ctx, pollInterval) {
 			return fmt.Errorf("stopped waiting: %w; `syncset status` says why", reason)
-		case <-time.After(pollInterval):
 		}
 	}
 }

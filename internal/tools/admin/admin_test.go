@@ -1,0 +1,38 @@
+package admin
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	"syncset/internal/httpapi/operations"
+	"syncset/internal/testutil"
+	"syncset/internal/tools/client"
+)
+
+func TestDrainWaitsForCopiesThatAreStillArriving(t *testing.T) {
+	var requestCount atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		node := operations.NodeStatus{Name: "node1", IsAlive: true, IsDraining: true}
+		switch requestCount.Add(1) {
+		case 1:
+			node.RecoveringCount = 2
+		case 2:
+			node.CopyCount = 1
+		}
+		if err := json.NewEncoder(writer).Encode(operations.Status{Leader: "c1", Nodes: []operations.NodeStatus{node}}); err != nil {
+			t.Error(err)
+		}
+	}))
+	defer server.Close()
+	httpClient, err := client.New(client.Options{URLs: []string{server.URL}})
+	testutil.RequireNoError(t, err)
+	var counts []int
+	testutil.RequireNoError(t, Operator{httpClient}.WaitUntilDrained(t.Context(), "node1", func(count int) { counts = append(counts, count) }))
+	if !slices.Equal(counts, []int{2, 1}) {
+		t.Fatalf("copy counts are %v, expected [2 1]", counts)
+	}
+}
