@@ -3,10 +3,12 @@ package failover
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
@@ -16,16 +18,8 @@ const MaxWaitCount = 1000
 // ListWaits says what each deleted, unavailable, degraded or moving shard waits for, the worst shards first.
 func (l *Leader) ListWaits(now time.Duration) []*protocol.ShardWait {
 	l.advanceClock(now)
-	var shards []*protocol.Shard
-	for _, id := range l.planner.ListUnsettledShards() {
-		shards = append(shards, l.state.GetShard(id))
-	}
-	slices.SortStableFunc(shards, func(a, b *protocol.Shard) int {
-		return cmp.Or(cmp.Compare(l.state.GetShardHealth(b), l.state.GetShardHealth(a)),
-			cmp.Compare(l.state.CountStartedCopies(a), l.state.CountStartedCopies(b)))
-	})
 	waits := l.listDeletionWaits()
-	for _, shard := range shards {
+	for _, shard := range l.listUnsettledShardsWorstFirst() {
 		if reason := l.describeWait(shard); reason != "" {
 			if waits = append(waits, &protocol.ShardWait{ShardId: shard.Id, Reason: reason}); len(waits) == MaxWaitCount {
 				break
@@ -33,6 +27,25 @@ func (l *Leader) ListWaits(now time.Duration) []*protocol.ShardWait {
 		}
 	}
 	return waits
+}
+
+func (l *Leader) listUnsettledShardsWorstFirst() (shards []*protocol.Shard) {
+	type severity struct {
+		health       cluster.Health
+		startedCount int
+	}
+	groups := map[severity][]*protocol.Shard{}
+	for _, id := range l.planner.ListUnsettledShards() {
+		shard := l.state.GetShard(id)
+		key := severity{l.state.GetShardHealth(shard), l.state.CountStartedCopies(shard)}
+		groups[key] = append(groups[key], shard)
+	}
+	for _, key := range slices.SortedFunc(maps.Keys(groups), func(a, b severity) int {
+		return cmp.Or(cmp.Compare(b.health, a.health), cmp.Compare(a.startedCount, b.startedCount))
+	}) {
+		shards = append(shards, groups[key]...)
+	}
+	return shards
 }
 
 func (l *Leader) describeWait(shard *protocol.Shard) string {
