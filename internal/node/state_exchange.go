@@ -17,6 +17,9 @@ type stateExchanger struct {
 	node     *Node
 	exchange *stateexchange.Exchange
 	inputs   chan func(now time.Duration)
+	// snapshot is the encoding of the state at snapshotVersion, which many peers can request.
+	snapshot        []byte
+	snapshotVersion uint64
 }
 
 func newStateExchanger(n *Node) *stateExchanger {
@@ -89,7 +92,10 @@ func (e *stateExchanger) HasSession() bool {
 func (e *stateExchanger) SendStateMessage(to protocol.NodeID, message stateexchange.Message) {
 	frame := buildFrame(frameState, message.Version, []byte{byte(message.Kind)})
 	if message.State != nil {
-		frame = append(frame, wire.EncodeDelta(nil, message.State.BuildSnapshot())...)
+		if e.snapshotVersion != message.Version {
+			e.snapshot, e.snapshotVersion = wire.EncodeDelta(nil, message.State.BuildSnapshot()), message.Version
+		}
+		frame = append(frame, e.snapshot...)
 	}
 	e.node.mesh.Send(to, frame)
 }
