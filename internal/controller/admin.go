@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/protocol"
@@ -31,30 +30,6 @@ func (l *leadership) executeAdmin(ctx context.Context, request *protocol.AdminRe
 		return nil, err
 	}
 	return &protocol.AdminResponse{Error: outcome.result.Error, ErrorReason: outcome.result.ErrorReason, StateVersion: outcome.stateVersion}, nil
-}
-
-func (l *leadership) buildStatus(ctx context.Context) *protocol.ControlPlaneStatus {
-	status := &protocol.ControlPlaneStatus{UnhealthyNodes: map[protocol.NodeID]*protocol.NodeHealth{}}
-	for _, probe := range l.probeMembers(ctx) {
-		info := probe.BuildInfo(probe.member)
-		if probe.Err == nil && !probe.isPresent() {
-			info = &protocol.ControllerInfo{Name: probe.member.GetName(), Address: probe.member.Address,
-				Problem: fmt.Sprintf("has lost its data directory; controller %s now runs at its address", info.Name)}
-		}
-		info.IsVoter = probe.isVoter
-		status.Controllers = append(status.Controllers, info)
-	}
-	slices.SortStableFunc(status.Controllers, func(a, b *protocol.ControllerInfo) int { return strings.Compare(a.Name, b.Name) })
-	status.Events = l.controller.stateMachine.listEvents()
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	status.Waits, status.NodeProblems = l.machine.ListWaits(time.Since(l.startTime)), l.machine.ListNodeProblems()
-	for id, s := range l.sessions {
-		if s.health.GetIsDiskFull() || s.health.GetIsDiskStalled() {
-			status.UnhealthyNodes[id] = s.health
-		}
-	}
-	return status
 }
 
 func refuseAdmin(code protocol.AdminError, format string, arguments ...any) (*protocol.AdminResponse, error) {

@@ -7,7 +7,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"syncset/internal/controller/wire"
-	"syncset/internal/metrics"
 	"syncset/internal/transport"
 )
 
@@ -74,14 +73,4 @@ func (c *Controller) initializeCluster(initialization *wire.Initialization) erro
 	}
 	c.options.Logger.Info("controller initialized", "cluster_id", initialization.ClusterId)
 	return nil
-}
-
-func (c *Controller) buildStatus() *wire.ControllerStatus {
-	status := &wire.ControllerStatus{Member: c.self, CpuSeconds: metrics.GetCPUSeconds()}
-	if m := c.getMember(); m != nil {
-		m.fillStatus(status)
-	} else {
-		status.Problem = "has an empty data directory, and waits for a leader to add it; for a new cluster, run `syncset init`"
-	}
-	return status
 }

@@ -2,7 +2,6 @@ package controller
 
 import (
 	"fmt"
-	"strings"
 	"sync"
 	"time"
 
@@ -166,45 +165,5 @@ func (m *member) overrideRecovery() {
 	if !m.machine.IsCaughtUp() {
 		m.options.Logger.Warn("an operator overrode the recovery; committed entries can be lost")
 		m.machine.Override()
-	}
-}
-
-// fillStatus adds the member's view to status.
-func (m *member) fillStatus(status *wire.ControllerStatus) {
-	voters, nonVoters := m.getMembers()
-	status.ClusterId = m.initialization.ClusterId
-	status.Voters = voters
-	status.IsLeader = m.raft.State() == raft.Leader
-	status.LastIndex = m.raft.LastIndex()
-	_, leaderID := m.raft.LeaderWithID()
-
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	status.IsRecovered = m.machine.IsRecovered()
-	switch {
-	case !status.IsRecovered:
-		missingCount, pending := m.machine.GetMissingWitnesses(m.buildLocalReport())
-		for i, id := range pending {
-			pending[i] = (&wire.Member{Id: id}).GetName()
-		}
-		status.Problem = fmt.Sprintf("restarted, and waits for %d of the controllers [%s] to confirm that its disk is current; "+
-			"start them, or run `syncset override-recovery`; its log ends at index %d", missingCount, strings.Join(pending, ", "), status.LastIndex)
-	case !m.machine.IsCaughtUp():
-		status.Problem = "restarted, and waits for log entries that other controllers have"
-	case wire.ContainsMember(nonVoters, m.self.Id) || status.LastIndex == 0:
-		status.Problem = "waits to catch up with the leader before it votes"
-	case !wire.ContainsMember(voters, m.self.Id):
-		status.Problem = "was removed from the cluster, and can be stopped"
-	case leaderID == "":
-		status.Problem = fmt.Sprintf("has no leader; an election needs %d of %d controllers; its log ends at index %d",
-			len(voters)/2+1, len(voters), status.LastIndex)
-	}
-}
-
-// sendSignal makes a signal channel of capacity 1 ready, without blocking.
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
 	}
 }

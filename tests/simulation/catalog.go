@@ -3,7 +3,7 @@ package simulation
 import (
 	"time"
 
-	"syncset/internal/core/cluster"
+	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/core/protocol"
 )
 
@@ -62,7 +62,7 @@ type indexPromises struct {
 
 func (c *checker) getIndexPromises(id protocol.ShardID) indexPromises {
 	index := c.state.FindIndexByShard(id)
-	return indexPromises{index == nil || cluster.IsShardFenced(index, id), c.state.GetShard(id).GetMinInSyncCopies(), c.state.Version}
+	return indexPromises{index == nil || clustertest.IsShardFenced(index, id), c.state.GetShard(id).GetMinInSyncCopies(), c.state.Version}
 }
 
 func (c *checker) recordCatalogChange(previous, shard *protocol.Shard) {

@@ -13,6 +13,7 @@ import (
 
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/protocol"
+	"syncset/internal/timeutil"
 	"syncset/internal/transport"
 )
 
@@ -109,10 +110,8 @@ func ExecuteAdminOnce(ctx context.Context, endpoint *transport.Endpoint, address
 			}
 			failures = append(failures, fmt.Errorf("%s: %w", address, cmp.Or(err, errors.New(response.Error))))
 		}
-		select {
-		case <-ctx.Done():
+		if !timeutil.SleepFor(ctx, retryInterval) {
 			return nil, errors.Join(failures...)
-		case <-time.After(retryInterval):
 		}
 	}
 }

@@ -3,8 +3,6 @@ package cluster
 import (
 	"cmp"
 
-	"google.golang.org/protobuf/proto"
-
 	"syncset/internal/core/protocol"
 )
 
@@ -97,93 +95,6 @@ func (e *editor) putSettings(values map[string]string) *protocol.ChangeResult {
 			e.settings.deleteRecords(name)
 		} else {
 			e.settings.putRecord(name, value)
-		}
-	}
-	return nil
-}
-
-func checkIndexSettings(settings *protocol.IndexSettings) *protocol.ChangeResult {
-	if settings.GetShardCount() < 1 || settings.ShardCount > MaxIndexShardCount {
-		return refuseInvalid("number_of_shards=%d, expected 1 to %d", settings.GetShardCount(), MaxIndexShardCount)
-	}
-	if settings.ReplicaCount > MaxReplicaCount {
-		return refuseInvalid("number_of_replicas=%d, expected 0 to %d", settings.ReplicaCount, MaxReplicaCount)
-	}
-	copyCount := settings.ReplicaCount + 1
-	if lowest := min(2, copyCount); settings.MinInSyncCopies < lowest || settings.MinInSyncCopies > copyCount {
-		return refuseInvalid("min_in_sync_copies=%d, expected %d to %d for number_of_replicas=%d",
-			settings.MinInSyncCopies, lowest, copyCount, settings.ReplicaCount)
-	}
-	return nil
-}
-
-// createIndex creates the shards without copies. The leader places them in a later entry, so that
-// the placement algorithm is no part of the replicated state machine.
-func (e *editor) createIndex(request *protocol.Index) *protocol.ChangeResult {
-	if e.Indices[request.GetName()] != nil || e.FindIndexByUUID(request.GetUuid()) != nil {
-		return refuseExisting("index [%s] already exists", request.GetName())
-	}
-	if refusal := checkIndexSettings(request.GetSettings()); refusal != nil {
-		return refusal
-	}
-	if request.Uuid == "" {
-		return refuseInvalid("index [%s] has no uuid", request.Name)
-	}
-	settings := request.Settings
-	shardCount := settings.ShardCount
-	for _, index := range e.Indices {
-		shardCount += index.Settings.GetShardCount()
-	}
-	if shardCount > MaxClusterShardCount {
-		return refuseInvalid("the cluster would have %d shards: the limit is %d", shardCount, MaxClusterShardCount)
-	}
-	index := proto.CloneOf(request)
-	index.FirstShardId = e.lastShardID + 1
-	if refusal := putNamedRecord(&e.indices, "index", index.Name, index); refusal != nil {
-		return refusal
-	}
-	for range settings.ShardCount {
-		e.lastShardID++
-		e.setShard(e.lastShardID, &protocol.Shard{
-			Id: e.lastShardID, ConfigVersion: 1,
-			MinInSyncCopies: settings.MinInSyncCopies, TargetCopyCount: settings.ReplicaCount + 1,
-		})
-	}
-	return nil
-}
-
-func (e *editor) updateIndex(request *protocol.Index, expectedSettings *protocol.IndexSettings) *protocol.ChangeResult {
-	index := e.FindIndexByUUID(request.GetUuid())
-	if index == nil || index.Deletion != nil {
-		return refuseNotFound("no index has uuid [%s]", request.GetUuid())
-	}
-	if expectedSettings != nil && !proto.Equal(index.Settings, expectedSettings) {
-		return &protocol.ChangeResult{
-			Error: protocol.AdminError_ADMIN_ERROR_CONFLICT, ErrorReason: "another request changed the settings of index [" + index.Name + "]",
-		}
-	}
-	settings := request.Settings
-	if refusal := checkIndexSettings(settings); refusal != nil {
-		return refusal
-	}
-	if settings.ShardCount != index.Settings.ShardCount || settings.RoutingShardCount != index.Settings.RoutingShardCount {
-		return refuseInvalid("number_of_shards and number_of_routing_shards of index [%s] cannot change", index.Name)
-	}
-	index = proto.CloneOf(index)
-	index.Settings = settings
-	e.indices.putRecord(index.Name, index)
-	for number := range uint64(settings.ShardCount) {
-		shard := e.GetShard(index.FirstShardId + number)
-		minInSyncCopies := settings.MinInSyncCopies
-		if shard.PrimaryCopyId != 0 {
-			minInSyncCopies = min(minInSyncCopies, uint32(len(shard.InSync)))
-		}
-		if shard.MinInSyncCopies != minInSyncCopies || shard.TargetCopyCount != settings.ReplicaCount+1 {
-			shard = e.editShard(shard)
-			shard.MinInSyncCopies, shard.TargetCopyCount = minInSyncCopies, settings.ReplicaCount+1
-			if e.IsPrimaryAvailable(shard) {
-				removeFailedMembers(shard)
-			}
 		}
 	}
 	return nil

@@ -3,7 +3,6 @@ package cluster_test
 import (
 	"testing"
 
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/core/protocol"
 )
@@ -20,7 +19,7 @@ func TestDeletedIndexKeepsItsNameUntilItsShardsAreFenced(t *testing.T) {
 	for range 2 {
 		f.expectApplied(clustertest.BuildIndexDeletion("scans"))
 		f.expectApplied(buildDeletionProgress(2))
-		if index := f.state.Indices["scans"]; index == nil || f.getShard() != nil || cluster.IsShardFenced(index, 1) {
+		if index := f.state.Indices["scans"]; index == nil || f.getShard() != nil || clustertest.IsShardFenced(index, 1) {
 			t.Fatalf("index={%v} shard={%v}, expected shard 1 to be deleted and unfenced", index, f.getShard())
 		}
 		f.expectRefused(clustertest.BuildIndexCreation("scans", 1, 2), "already exists")

@@ -70,8 +70,3 @@ func FindUnfencedShard(index *protocol.Index, id protocol.ShardID) *protocol.Unf
 	}
 	return shards[position]
 }
-
-// IsShardFenced reports whether index is being deleted and its shard with this id can no longer serve.
-func IsShardFenced(index *protocol.Index, id protocol.ShardID) bool {
-	return index.GetDeletion() != nil && FindUnfencedShard(index, id) == nil
-}

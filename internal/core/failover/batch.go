@@ -73,7 +73,7 @@ func (l *Leader) queueShardChange(node protocol.NodeID, change *protocol.ShardCh
 	shard := l.state.GetShard(change.GetShardId()).ResolveHandoff()
 	if l.state.FindPrimaryNode(shard).GetId() == node && shard.ConfigVersion == change.ConfigVersion && shard.PrimaryTerm == change.PrimaryTerm {
 		l.shardChanges[shard.Id] = change
-		l.recordAccusations(shard, change)
+		l.recordRemovalRequest(shard, change)
 		l.hasNewWork = true
 	}
 }
@@ -117,7 +117,7 @@ func (l *Leader) proposeChanges(changes []*protocol.Change, requests []request) 
 	l.effects.Propose(l.lastProposalID, &protocol.Command{Changes: changes})
 }
 
-// collectNodeChanges publishes the verdicts that differ from the state, and deletes replaced nodes
+// collectNodeChanges proposes each liveness that differs from the state, and deletes replaced nodes
 // that no shard lists.
 func (l *Leader) collectNodeChanges() (changes []*protocol.Change) {
 	for _, monitor := range l.monitorList {
@@ -193,7 +193,7 @@ func (l *Leader) collectShardChanges() (changes []*protocol.Change) {
 func (l *Leader) allowsBalancing() bool {
 	return l.now >= l.balancingStartTime && l.now >= l.graceEndTime && len(l.attempts) == 0 &&
 		!slices.ContainsFunc(l.monitorList, func(monitor *nodeMonitor) bool {
-			return !monitor.status.IsUp && !monitor.status.IsAbandoned && !monitor.record.IsDraining
+			return !monitor.status.IsUp && !monitor.status.NeedsRebuild && !monitor.record.IsDraining
 		})
 }
 

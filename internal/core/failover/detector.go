@@ -48,8 +48,8 @@ type nodeMonitor struct {
 	// reconnectDeadline applies while the node is not connected.
 	reconnectDeadline time.Duration
 	isReachable       bool
-	// isAccused is set if a primary has asked to remove one of its copies while it had no session.
-	isAccused bool
+	// isSuspected is set if a primary has asked to remove one of its copies while it had no session.
+	isSuspected bool
 	// needsMemberCheck is set when another node reports this one as unresponsive.
 	needsMemberCheck    bool
 	nextMemberCheckTime time.Duration
@@ -76,7 +76,7 @@ func (l *Leader) updateMonitor(record *protocol.Node) {
 		}
 		monitor.isConnected, monitor.health, monitor.isReachable = false, nil, record.IsAlive
 		monitor.lastHeardTime, monitor.reconnectDeadline = l.now, l.now+l.options.FailureTimeout
-		monitor.isAccused = false
+		monitor.isSuspected = false
 		monitor.resetIncarnationHistory()
 	}
 	monitor.record = record
@@ -107,7 +107,7 @@ func (l *Leader) HandleSessionOpened(now time.Duration, node protocol.NodeID, in
 			// Nodes are still arriving, so the others may be waiting for their TLS handshakes.
 			l.graceEndTime = max(l.graceEndTime, l.now+l.options.FailureTimeout/2)
 		}
-		monitor.isConnected, monitor.isAccused, monitor.lastHeardTime = true, false, l.now
+		monitor.isConnected, monitor.isSuspected, monitor.lastHeardTime = true, false, l.now
 	}
 }
 
@@ -139,7 +139,7 @@ func (l *Leader) isResponsive(monitor *nodeMonitor) bool {
 	return monitor.isConnected && l.now-monitor.lastHeardTime < l.options.FailureTimeout/2
 }
 
-// scanNodes updates every node's verdict. It is the only periodic work of an idle leader.
+// scanNodes updates every node's liveness. It is the only periodic work of an idle leader.
 func (l *Leader) scanNodes() {
 	l.checkMassSilence()
 	var silentRacks []string
@@ -148,12 +148,12 @@ func (l *Leader) scanNodes() {
 		switch {
 		case !monitor.isReachable:
 			monitor.isReachable = l.isResponsive(monitor) && monitor.health != nil
-		case l.now < l.graceEndTime && !l.hasForfeitedGrace(monitor):
+		case l.now < l.graceEndTime && !l.skipsGracePeriod(monitor):
 		case !monitor.isConnected:
 			if l.now >= monitor.reconnectDeadline && monitor.stopDeadline == 0 {
 				l.rackCrashEndTimes[monitor.record.Rack] = l.now + l.options.FailureTimeout
 			}
-			if l.now >= monitor.reconnectDeadline || l.hasForfeitedGrace(monitor) || l.hasCrashedWithRack(monitor) {
+			if l.now >= monitor.reconnectDeadline || l.skipsGracePeriod(monitor) || l.hasCrashedWithRack(monitor) {
 				l.markUnreachable(monitor)
 			}
 		case silence >= l.options.FailureTimeout:
@@ -176,10 +176,10 @@ func (l *Leader) hasCrashedWithRack(monitor *nodeMonitor) bool {
 	return monitor.health != nil && l.now < l.rackCrashEndTimes[monitor.record.Rack]
 }
 
-// hasForfeitedGrace reports whether a node need not be waited for during the grace period: most nodes
+// skipsGracePeriod reports whether a node need not be waited for during the grace period: most nodes
 // found this leader a while ago, and a primary cannot reach the node either.
-func (l *Leader) hasForfeitedGrace(monitor *nodeMonitor) bool {
-	return monitor.isAccused && l.now < l.graceEndTime && l.now-l.lastMassSilenceTime >= l.options.FailureTimeout/4
+func (l *Leader) skipsGracePeriod(monitor *nodeMonitor) bool {
+	return monitor.isSuspected && l.now < l.graceEndTime && l.now-l.lastMassSilenceTime >= l.options.FailureTimeout/4
 }
 
 // checkMassSilence extends the grace period while most nodes are silent, because the fault is then

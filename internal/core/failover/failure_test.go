@@ -60,7 +60,7 @@ func TestSessionThatReopensAtOnceIsNoFailure(t *testing.T) {
 	h.expectEntryCount(0)
 }
 
-func TestOnlyACrashingRackForfeitsTheReconnectTimeout(t *testing.T) {
+func TestOnlyACrashingRackSkipsTheReconnectTimeout(t *testing.T) {
 	h := newHarness(t, defaultOptions, 12, 3, 12)
 	rack, outsider := h.listRack("rack1"), h.listRack("rack2")[0]
 	h.crashNode(rack[0])
@@ -99,23 +99,23 @@ func TestNewLeaderWaitsForNodesAndFinishesTheFailover(t *testing.T) {
 	}
 }
 
-func TestNewLeaderDoesNotWaitForAnAccusedNode(t *testing.T) {
+func TestNewLeaderDoesNotWaitForASuspectedNode(t *testing.T) {
 	h := newHarness(t, defaultOptions, 9, 3, 1)
 	members := h.listMemberNodes()
-	accused := members[1]
+	suspected := members[1]
 	late := h.nodeList[slices.IndexFunc(h.nodeList, func(node *modelNode) bool { return !slices.Contains(members, node) })]
-	accused.isSilent, late.isSilent = true, true
+	suspected.isSilent, late.isSilent = true, true
 	h.electLeader()
 	h.connectNodes(members[0])
-	h.requestRemoval(accused)
+	h.requestRemoval(suspected)
 	h.runFor(300 * time.Millisecond)
-	if !h.state.IsNodeAlive(accused.id) {
-		t.Fatal("the accused node is down before most nodes have reconnected")
+	if !h.state.IsNodeAlive(suspected.id) {
+		t.Fatal("the suspected node is down before most nodes have reconnected")
 	}
 	h.connectNodes(h.nodeList...)
-	h.runUntil(200*time.Millisecond, "the accused node is down", func() bool { return !h.state.IsNodeAlive(accused.id) })
+	h.runUntil(200*time.Millisecond, "the suspected node is down", func() bool { return !h.state.IsNodeAlive(suspected.id) })
 	if !h.state.IsNodeAlive(late.id) {
-		t.Fatal("a node that nobody accused is down within the grace period")
+		t.Fatal("a node that no primary suspects is down within the grace period")
 	}
 }
 

@@ -50,7 +50,7 @@ func (l *Leader) listSealableMembers(shard *protocol.Shard) []*protocol.Copy {
 }
 
 // shouldPromote reports whether the primary should be replaced and the members that are up could
-// provide a successor. Sealing without that prospect would only stop a primary that may still work.
+// provide a successor. Otherwise a seal would only stop a primary that may still work.
 func (l *Leader) shouldPromote(shard *protocol.Shard) bool {
 	limit := l.getCandidateLimit(shard)
 	if limit == rankFit {
@@ -178,7 +178,7 @@ func (l *Leader) concludeAttempt(shard *protocol.Shard, current *attempt) *proto
 	return buildPlacementChange(&protocol.Placement{ShardId: shard.Id, ConfigVersion: shard.ConfigVersion})
 }
 
-// collectReplies returns the usable replies, and whether every member worth waiting for is among them.
+// collectReplies returns the usable replies, and whether every sealable member on a non-gray node has replied.
 func (l *Leader) collectReplies(shard *protocol.Shard, current *attempt) (replies []*protocol.SealReply, isComplete bool) {
 	isComplete = true
 	for _, member := range l.listSealableMembers(shard) {

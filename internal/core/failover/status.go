@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// failureMemory is how long a node must work before its earlier failures are forgotten.
-	failureMemory = time.Minute
+	// failureCountWindow is how long a node must work before its failure count is reset.
+	failureCountWindow = time.Minute
 	// A node that returns leads no shard for basePrimaryHold, doubled for each recent failure.
 	basePrimaryHold = time.Second
 	// A node that was unreachable stays down for minEvictionDuration unless it restarts, so that the
@@ -64,15 +64,15 @@ type nodeHistory struct {
 	// stopDeadline is nonzero once the node has announced its stop.
 	stopDeadline time.Duration
 	hasStopped   bool
-	isolation    isolationEvidence
+	isolation    isolationDetector
 }
 
 func (h *nodeHistory) resetIncarnationHistory() {
-	h.readmissionTime, h.stopDeadline, h.hasStopped, h.isolation = 0, 0, false, isolationEvidence{}
+	h.readmissionTime, h.stopDeadline, h.hasStopped, h.isolation = 0, 0, false, isolationDetector{}
 }
 
 func (l *Leader) recordFailure(monitor *nodeMonitor) {
-	if l.now-monitor.lastFailureTime > failureMemory {
+	if l.now-monitor.lastFailureTime > failureCountWindow {
 		monitor.failureCount = 0
 	}
 	if monitor.stopDeadline == 0 {
@@ -121,7 +121,7 @@ func (l *Leader) updateStatus(monitor *nodeMonitor) {
 		l.restartHolds(monitor)
 	}
 	isExcluded := isStalled || !previous.IsUp && monitor.isHeld()
-	status.IsUp = monitor.isReachable && !l.hasStopped(monitor) && (!isExcluded || l.isIndispensable(monitor))
+	status.IsUp = monitor.isReachable && !l.hasStopped(monitor) && (!isExcluded || l.isRequiredForMinInSync(monitor))
 	if previous.IsUp && !status.IsUp {
 		monitor.failureCause = describeFailureCause(monitor)
 		l.recordFailure(monitor)
@@ -131,7 +131,7 @@ func (l *Leader) updateStatus(monitor *nodeMonitor) {
 	if status.IsHealthy {
 		monitor.lastHealthyTime = l.now
 	}
-	status.IsAbandoned = monitor.record.IsReplaced || !status.IsHealthy && l.now-monitor.lastHealthyTime >= l.options.RebuildDelay
+	status.NeedsRebuild = monitor.record.IsReplaced || !status.IsHealthy && l.now-monitor.lastHealthyTime >= l.options.RebuildDelay
 	status.rank = l.computeRank(monitor, status)
 	status.AcceptsPrimaries = status.rank == rankFit
 	if status == previous {
@@ -172,13 +172,13 @@ func (l *Leader) hasShardWhere(monitor *nodeMonitor, condition func(*protocol.Sh
 	})
 }
 
-// isIndispensable reports whether some shard lacks min_in_sync_copies working members without the
+// isRequiredForMinInSync reports whether some shard lacks min_in_sync_copies working members without the
 // node. A slow or flapping node is then better than none.
-func (l *Leader) isIndispensable(monitor *nodeMonitor) bool {
-	return l.hasShardWhere(monitor, func(shard *protocol.Shard) bool { return !l.canSpareNode(shard, monitor) })
+func (l *Leader) isRequiredForMinInSync(monitor *nodeMonitor) bool {
+	return l.hasShardWhere(monitor, func(shard *protocol.Shard) bool { return !l.hasMinInSyncWithout(shard, monitor) })
 }
 
-func (l *Leader) canSpareNode(shard *protocol.Shard, monitor *nodeMonitor) bool {
+func (l *Leader) hasMinInSyncWithout(shard *protocol.Shard, monitor *nodeMonitor) bool {
 	workingCount := 0
 	for _, member := range shard.InSync {
 		if other := l.monitors[member.NodeId]; other != monitor && other != nil && other.status.IsUp && !member.IsFailed && !member.IsDamaged {
@@ -201,7 +201,7 @@ func (l *Leader) hasStopped(monitor *nodeMonitor) bool {
 		if !l.isPrimaryUp(shard) {
 			return false
 		}
-		isPrimary, needsNode := shard.GetPrimary().NodeId == monitor.record.Id, !l.canSpareNode(shard, monitor)
+		isPrimary, needsNode := shard.GetPrimary().NodeId == monitor.record.Id, !l.hasMinInSyncWithout(shard, monitor)
 		for listed := range shard.IterateCopies {
 			if other := l.monitors[listed.NodeId]; other != monitor && other.status.IsHealthy && !listed.IsDamaged &&
 				(isPrimary || needsNode && !l.state.IsCopyStarted(listed)) {

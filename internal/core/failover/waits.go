@@ -58,7 +58,7 @@ func (l *Leader) describeWait(shard *protocol.Shard) string {
 			"start more nodes, or lower number_of_replicas", shard.MinInSyncCopies)
 	case !l.isPrimaryUp(shard):
 		return l.describeMissingPrimary(shard)
-	case !l.canSpareNode(shard, nil):
+	case !l.hasMinInSyncWithout(shard, nil):
 		return fmt.Sprintf("refuses writes: fewer than min_in_sync_copies=%d copies work; %s", shard.MinInSyncCopies, l.describeRepair(shard))
 	case startedCount < int(shard.TargetCopyCount):
 		return fmt.Sprintf("%d of %d copies are in sync; %s", startedCount, shard.TargetCopyCount, l.describeRepair(shard))
@@ -136,7 +136,7 @@ func (l *Leader) describeRepair(shard *protocol.Shard) string {
 	for listed := range shard.IterateCopies {
 		if monitor := l.monitors[listed.NodeId]; !monitor.status.IsHealthy && !l.state.IsCopyStarted(listed) {
 			reasons = append(reasons, monitor.record.Name+" "+describeNodeProblem(monitor))
-			if !monitor.status.IsAbandoned {
+			if !monitor.status.NeedsRebuild {
 				remainingDelay = max(remainingDelay, monitor.lastHealthyTime+l.options.RebuildDelay-l.now)
 			}
 		}
@@ -144,7 +144,7 @@ func (l *Leader) describeRepair(shard *protocol.Shard) string {
 	switch {
 	case !l.planner.CanAddCopy(shard):
 		reasons = append(reasons, "no other live node in a suitable rack can take a copy: start or add a node, or lower number_of_replicas")
-	case remainingDelay > 0 && l.canSpareNode(shard, nil):
+	case remainingDelay > 0 && l.hasMinInSyncWithout(shard, nil):
 		reasons = append(reasons, fmt.Sprintf("a rebuild on another node starts in %s", remainingDelay.Round(time.Second)))
 	default:
 		reasons = append(reasons, "a new copy waits for earlier recoveries to finish")

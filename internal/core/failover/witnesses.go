@@ -21,7 +21,7 @@ const (
 // isWitnessCandidate keeps a node that is down in its group for the rebuild delay, so that a failover
 // or a restart starts no epoch.
 func (l *Leader) isWitnessCandidate(monitor *nodeMonitor) bool {
-	return monitor.status.IsUp || l.witnessIDs[monitor.record.Id] && !monitor.status.IsAbandoned
+	return monitor.status.IsUp || l.witnessIDs[monitor.record.Id] && !monitor.status.NeedsRebuild
 }
 
 // planWitnessChange returns the change that confirms the current epoch or starts the next, or nil.

@@ -39,10 +39,10 @@ type copyCounts struct {
 	inIndex, inTotal int32
 }
 
-// isWorthMoving reports whether moving one unit from a node with source counts to a node with
+// improvesBalance reports whether moving one unit from a node with source counts to a node with
 // target counts improves the balance enough. Such a move lowers the sum of squared index counts, or
 // keeps it and lowers that of the totals, so balancing terminates.
-func isWorthMoving(source, target copyCounts) bool {
+func improvesBalance(source, target copyCounts) bool {
 	const minTotalDifference, toleratedTotalFraction = 3, 10
 	indexDifference := source.inIndex - target.inIndex
 	return indexDifference >= 2 ||
@@ -80,19 +80,19 @@ func (p *Planner) planMove(plan *Plan, shard *protocol.Shard, lowest copyCounts)
 	slices.SortStableFunc(sources, func(a, b *nodeEntry) int { return entry.index.compareCopyLoads(b, a) })
 	for number, source := range sources {
 		sourceConflict, sourceCounts := getRackConflict(source, sources), entry.index.getCopyCounts(source)
-		if sourceConflict == 0 && !isWorthMoving(sourceCounts, lowest) {
+		if sourceConflict == 0 && !improvesBalance(sourceCounts, lowest) {
 			continue
 		}
-		keepers := slices.Delete(slices.Clone(sources), number, number+1)
+		retainedNodes := slices.Delete(slices.Clone(sources), number, number+1)
 		// A move waits for the best target. One to the second best would be followed by another move.
 		target := p.findTarget(targetQuery{
-			index: entry.index, excluded: sources, keepers: keepers, allowsSharedRack: sourceConflict > 0, maxIncomingCount: math.MaxInt,
+			index: entry.index, excluded: sources, retainedNodes: retainedNodes, allowsSharedRack: sourceConflict > 0, maxIncomingCount: math.MaxInt,
 		})
 		if target == nil || target.incomingCount >= p.options.MaxRecoveriesPerNode || !target.condition.AcceptsPrimaries {
 			continue
 		}
-		targetConflict := getRackConflict(target, keepers)
-		if targetConflict < sourceConflict || targetConflict == sourceConflict && isWorthMoving(sourceCounts, entry.index.getCopyCounts(target)) {
+		targetConflict := getRackConflict(target, retainedNodes)
+		if targetConflict < sourceConflict || targetConflict == sourceConflict && improvesBalance(sourceCounts, entry.index.getCopyCounts(target)) {
 			entry.moveSource = source
 			p.countNewCopy(shard.Id, target)
 			plan.Placements = append(plan.Placements, &protocol.Placement{
@@ -112,7 +112,7 @@ func (p *Planner) planPrimaryMove(plan *Plan, shard *protocol.Shard, meanPrimary
 	}
 	sourceCounts, targetCounts := entry.index.getPrimaryCounts(entry.primary), entry.index.getPrimaryCounts(p.nodes[target.NodeId])
 	crossesMean := float64(sourceCounts.inIndex) > meanPrimaryCount && float64(targetCounts.inIndex) < meanPrimaryCount
-	shouldMove := isWorthMoving(sourceCounts, targetCounts) && (crossesMean || !p.isDirectPass)
+	shouldMove := improvesBalance(sourceCounts, targetCounts) && (crossesMean || !p.isDirectPass)
 	if p.unsettledShards[shard.Id] {
 		shouldMove = len(shard.InSync) > int(shard.TargetCopyCount) && p.chooseSurplusMember(shard).Id == shard.PrimaryCopyId
 	}

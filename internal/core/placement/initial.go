@@ -120,7 +120,7 @@ func (p *Planner) planInitialCopies(plan *Plan, shard *protocol.Shard, ring []*n
 	chosen := []*nodeEntry{ring[start%len(ring)]}
 	for len(chosen) < int(shard.TargetCopyCount) {
 		target := p.findTarget(targetQuery{
-			index: index, excluded: chosen, keepers: chosen,
+			index: index, excluded: chosen, retainedNodes: chosen,
 			allowsSharedRack: p.allowsSharedRack(shard, len(chosen)), maxIncomingCount: math.MaxInt,
 		})
 		if target == nil {

@@ -139,23 +139,23 @@ type targetQuery struct {
 	index *indexLoads
 	// excluded nodes already have a copy of the shard.
 	excluded []*nodeEntry
-	// keepers hold the copies that stay, whose racks the new copy avoids.
-	keepers []*nodeEntry
-	// allowsSharedRack accepts a keeper's rack if no other is possible.
+	// retainedNodes hold the copies that stay, whose racks the new copy avoids.
+	retainedNodes []*nodeEntry
+	// allowsSharedRack accepts a retained node's rack if no other is possible.
 	allowsSharedRack bool
 	maxIncomingCount int
 }
 
-// getRackConflict is zero if no keeper is in node's rack. Sharing a rack with a keeper that is up
-// weighs more, since only such a keeper protects new writes.
-func getRackConflict(node *nodeEntry, keepers []*nodeEntry) int {
-	const upKeeperWeight = 4
+// getRackConflict is zero if no retained node is in node's rack. Sharing a rack with a retained node that is up
+// weighs more, since only such a retained node protects new writes.
+func getRackConflict(node *nodeEntry, retainedNodes []*nodeEntry) int {
+	const upNodeWeight = 4
 	conflict := 0
-	for _, keeper := range keepers {
+	for _, retained := range retainedNodes {
 		switch {
-		case keeper == node || keeper.record.Rack != node.record.Rack:
-		case keeper.condition.IsUp:
-			conflict += upKeeperWeight
+		case retained == node || retained.record.Rack != node.record.Rack:
+		case retained.condition.IsUp:
+			conflict += upNodeWeight
 		default:
 			conflict++
 		}
@@ -178,7 +178,7 @@ func (p *Planner) findTarget(query targetQuery) *nodeEntry {
 		if !node.acceptsCopies() || slices.Contains(query.excluded, node) {
 			continue
 		}
-		conflict := getRackConflict(node, query.keepers)
+		conflict := getRackConflict(node, query.retainedNodes)
 		if leastConflict < 0 || conflict < leastConflict {
 			best, leastConflict = nil, conflict
 		}

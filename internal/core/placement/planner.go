@@ -23,14 +23,14 @@ type Options struct {
 
 // NodeCondition is the failure detector's current view of a node.
 type NodeCondition struct {
-	// IsUp is the liveness verdict, which may not be committed yet.
+	// IsUp is the detected liveness, which may not be committed yet.
 	IsUp bool
 	// IsHealthy means that the node is up and can store more data.
 	IsHealthy bool
 	// AcceptsPrimaries is false while the node is unhealthy or has failed recently.
 	AcceptsPrimaries bool
-	// IsAbandoned means that the node has been unhealthy for the rebuild delay, or was replaced.
-	IsAbandoned bool
+	// NeedsRebuild means that the node has been unhealthy for the rebuild delay, or was replaced.
+	NeedsRebuild bool
 }
 
 // Plan holds at most one step per shard. The Planner counts the steps as done, so the caller

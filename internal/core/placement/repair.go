@@ -59,19 +59,19 @@ func (p *Planner) listQueuedUnplacedShards() []*protocol.Shard {
 	return shards
 }
 
-// inventory classifies a shard's copies.
-type inventory struct {
+// copySummary classifies a shard's copies.
+type copySummary struct {
 	// usableCount counts the working members and the copies that are being recovered.
 	usableCount int
 	// finalCount counts the started members that need not move.
 	finalCount int
-	// keepers hold the copies that count toward the target: those that need not move and are
+	// retainedNodes hold the copies that count toward the target: those that need not move and are
 	// usable, or whose node may still return.
-	keepers []*nodeEntry
+	retainedNodes []*nodeEntry
 }
 
-func (p *Planner) takeInventory(shard *protocol.Shard) inventory {
-	var result inventory
+func (p *Planner) classifyCopies(shard *protocol.Shard) copySummary {
+	var result copySummary
 	for listed := range shard.IterateCopies {
 		node := p.nodes[listed.NodeId]
 		isUsable := node.condition.IsHealthy
@@ -87,8 +87,8 @@ func (p *Planner) takeInventory(shard *protocol.Shard) inventory {
 		if isUsable && p.state.IsCopyStarted(listed) {
 			result.finalCount++
 		}
-		if (isUsable || !node.condition.IsAbandoned) && !slices.Contains(result.keepers, node) {
-			result.keepers = append(result.keepers, node)
+		if (isUsable || !node.condition.NeedsRebuild) && !slices.Contains(result.retainedNodes, node) {
+			result.retainedNodes = append(result.retainedNodes, node)
 		}
 	}
 	return result
@@ -102,7 +102,7 @@ func (p *Planner) planShardRepair(plan *Plan, shard *protocol.Shard) {
 	if slices.ContainsFunc(entry.holders, func(node *nodeEntry) bool { return node.record.IsDraining }) {
 		entry.moveSource = nil // The move's target replaces the draining node's copy instead.
 	}
-	copies := p.takeInventory(shard)
+	copies := p.classifyCopies(shard)
 	placement := &protocol.Placement{ShardId: shard.Id, ConfigVersion: shard.ConfigVersion}
 	isComplete := copies.finalCount >= int(shard.TargetCopyCount)
 	// A returning node's stale copy and a rebuild both run until one of them completes the shard.
@@ -126,13 +126,13 @@ func (p *Planner) planShardRepair(plan *Plan, shard *protocol.Shard) {
 	}
 }
 
-func (p *Planner) planNewCopies(shard *protocol.Shard, copies inventory) (nodeIDs []protocol.NodeID) {
+func (p *Planner) planNewCopies(shard *protocol.Shard, copies copySummary) (nodeIDs []protocol.NodeID) {
 	entry := p.shards[shard.Id]
 	for {
 		recoveryLimit := p.options.MaxRecoveriesPerNode
 		if copies.usableCount < int(shard.MinInSyncCopies) {
 			recoveryLimit *= urgentRecoveryFactor
-		} else if len(copies.keepers) >= int(shard.TargetCopyCount) {
+		} else if len(copies.retainedNodes) >= int(shard.TargetCopyCount) {
 			return nodeIDs
 		}
 		if entry.primary.outgoingCount >= recoveryLimit {
@@ -144,22 +144,22 @@ func (p *Planner) planNewCopies(shard *protocol.Shard, copies inventory) (nodeID
 		}
 		p.countNewCopy(shard.Id, target)
 		copies.usableCount++
-		copies.keepers = append(copies.keepers, target)
+		copies.retainedNodes = append(copies.retainedNodes, target)
 		nodeIDs = append(nodeIDs, target.record.Id)
 	}
 }
 
-func (p *Planner) findRepairTarget(shard *protocol.Shard, copies inventory, maxIncomingCount int) *nodeEntry {
+func (p *Planner) findRepairTarget(shard *protocol.Shard, copies copySummary, maxIncomingCount int) *nodeEntry {
 	entry := p.shards[shard.Id]
 	return p.findTarget(targetQuery{
-		index: entry.index, excluded: entry.holders, keepers: copies.keepers,
+		index: entry.index, excluded: entry.holders, retainedNodes: copies.retainedNodes,
 		allowsSharedRack: p.allowsSharedRack(shard, copies.usableCount), maxIncomingCount: maxIncomingCount,
 	})
 }
 
 // CanAddCopy reports whether some node could take another copy of the shard, recovery limits aside.
 func (p *Planner) CanAddCopy(shard *protocol.Shard) bool {
-	return p.findRepairTarget(shard, p.takeInventory(shard), math.MaxInt) != nil
+	return p.findRepairTarget(shard, p.classifyCopies(shard), math.MaxInt) != nil
 }
 
 // chooseSurplusMember returns the member that a shard above its target loses first.

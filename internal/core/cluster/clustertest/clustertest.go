@@ -154,3 +154,8 @@ func BuildShardChange(state *cluster.State, shard *protocol.Shard, isCaughtUp fu
 	}
 	return change
 }
+
+// IsShardFenced reports whether index is being deleted and its shard with this id can no longer serve.
+func IsShardFenced(index *protocol.Index, id protocol.ShardID) bool {
+	return index.GetDeletion() != nil && cluster.FindUnfencedShard(index, id) == nil
+}

@@ -1,0 +1,83 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"syncset/internal/controller/wire"
+	"syncset/internal/core/protocol"
+	"syncset/internal/metrics"
+)
+
+// buildStatus returns the leader's view of all controllers, nodes and shards.
+func (l *leadership) buildStatus(ctx context.Context) *protocol.ControlPlaneStatus {
+	status := &protocol.ControlPlaneStatus{UnhealthyNodes: map[protocol.NodeID]*protocol.NodeHealth{}}
+	for _, probe := range l.probeMembers(ctx) {
+		info := probe.BuildInfo(probe.member)
+		if probe.Err == nil && !probe.isPresent() {
+			info = &protocol.ControllerInfo{Name: probe.member.GetName(), Address: probe.member.Address,
+				Problem: fmt.Sprintf("has lost its data directory; controller %s now runs at its address", info.Name)}
+		}
+		info.IsVoter = probe.isVoter
+		status.Controllers = append(status.Controllers, info)
+	}
+	slices.SortStableFunc(status.Controllers, func(a, b *protocol.ControllerInfo) int { return strings.Compare(a.Name, b.Name) })
+	status.Events = l.controller.stateMachine.listEvents()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	status.Waits, status.NodeProblems = l.machine.ListWaits(time.Since(l.startTime)), l.machine.ListNodeProblems()
+	for id, s := range l.sessions {
+		if s.health.GetIsDiskFull() || s.health.GetIsDiskStalled() {
+			status.UnhealthyNodes[id] = s.health
+		}
+	}
+	return status
+}
+
+// buildStatus returns the controller's own view, which needs no leader.
+func (c *Controller) buildStatus() *wire.ControllerStatus {
+	status := &wire.ControllerStatus{Member: c.self, CpuSeconds: metrics.GetCPUSeconds()}
+	if m := c.getMember(); m != nil {
+		m.fillStatus(status)
+	} else {
+		status.Problem = "has an empty data directory, and waits for a leader to add it; for a new cluster, run `syncset init`"
+	}
+	return status
+}
+
+// fillStatus adds the member's view to status.
+func (m *member) fillStatus(status *wire.ControllerStatus) {
+	voters, nonVoters := m.getMembers()
+	status.ClusterId = m.initialization.ClusterId
+	status.Voters = voters
+	status.IsLeader = m.raft.State() == raft.Leader
+	status.LastIndex = m.raft.LastIndex()
+	_, leaderID := m.raft.LeaderWithID()
+
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	status.IsRecovered = m.machine.IsRecovered()
+	switch {
+	case !status.IsRecovered:
+		missingCount, pending := m.machine.GetMissingWitnesses(m.buildLocalReport())
+		for i, id := range pending {
+			pending[i] = (&wire.Member{Id: id}).GetName()
+		}
+		status.Problem = fmt.Sprintf("restarted, and waits for %d of the controllers [%s] to confirm that its disk is current; "+
+			"start them, or run `syncset override-recovery`; its log ends at index %d", missingCount, strings.Join(pending, ", "), status.LastIndex)
+	case !m.machine.IsCaughtUp():
+		status.Problem = "restarted, and waits for log entries that other controllers have"
+	case wire.ContainsMember(nonVoters, m.self.Id) || status.LastIndex == 0:
+		status.Problem = "waits to catch up with the leader before it votes"
+	case !wire.ContainsMember(voters, m.self.Id):
+		status.Problem = "was removed from the cluster, and can be stopped"
+	case leaderID == "":
+		status.Problem = fmt.Sprintf("has no leader; an election needs %d of %d controllers; its log ends at index %d",
+			len(voters)/2+1, len(voters), status.LastIndex)
+	}
+}

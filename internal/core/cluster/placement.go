@@ -1,0 +1,63 @@
+package cluster
+
+import (
+	"slices"
+
+	"syncset/internal/core/protocol"
+)
+
+func (e *editor) placeCopies(placement *protocol.Placement) *protocol.ChangeResult {
+	shard, refusal := e.checkConfigVersion(placement.GetShardId(), placement.GetConfigVersion())
+	if refusal != nil {
+		return refusal
+	}
+	switch {
+	case shard.PrimaryCopyId == 0:
+		return e.placeInitialCopies(shard, placement.InitialNodeIds)
+	case shard.SuccessorCopyId != 0:
+		e.editShard(shard) // Only the increment applies, which keeps both the primary and its successor.
+		return nil
+	case placement.SuccessorCopyId != 0:
+		return e.startHandoff(shard, placement.SuccessorCopyId)
+	}
+	shard = e.editShard(shard)
+	markFailed(shard, placement.FailedCopyIds...)
+	removeFailedMembers(shard)
+	for _, id := range placement.DroppedCopyIds {
+		e.dropCopy(shard, id)
+	}
+	for _, node := range placement.AddedNodeIds {
+		if e.IsNodeAlive(node) && findIndexByNode(shard.InSync, node) < 0 && findIndexByNode(shard.Recovering, node) < 0 {
+			shard.Recovering = append(shard.Recovering, e.allocateCopy(node))
+		}
+	}
+	return nil
+}
+
+func (e *editor) placeInitialCopies(shard *protocol.Shard, nodes []protocol.NodeID) *protocol.ChangeResult {
+	if len(nodes) < int(shard.MinInSyncCopies) {
+		return refuseInvalid("shard %d needs %d initial nodes, got %d", shard.Id, shard.MinInSyncCopies, len(nodes))
+	}
+	for index, node := range nodes {
+		if !e.IsNodeAlive(node) || slices.Contains(nodes[:index], node) {
+			return refuseInvalid("initial node %d of shard %d is not alive, or is repeated", node, shard.Id)
+		}
+	}
+	shard = e.editShard(shard)
+	for _, node := range nodes {
+		member := e.allocateCopy(node)
+		member.VerifiedIncarnation = e.Nodes[node].Incarnation
+		shard.InSync = append(shard.InSync, member)
+	}
+	e.startTerm(shard, shard.InSync[0])
+	return nil
+}
+
+func (e *editor) dropCopy(shard *protocol.Shard, id protocol.CopyID) {
+	hasID := func(listed *protocol.Copy) bool { return listed.Id == id }
+	shard.Recovering = slices.DeleteFunc(shard.Recovering, hasID)
+	remaining := &protocol.Shard{InSync: slices.DeleteFunc(slices.Clone(shard.InSync), hasID)}
+	if id != shard.PrimaryCopyId && e.CountStartedCopies(remaining) >= int(shard.MinInSyncCopies) {
+		shard.InSync = remaining.InSync
+	}
+}
