@@ -37,8 +37,9 @@ func (l *eventLoop) StartSnapshot(job *replication.SnapshotJob) {
 	n := l.node
 	pinLog := func(duration time.Duration) { n.log.Load().Pin(job.Target, job.Source, job.MinSeqNo+1, duration) }
 	pinLog(math.MaxInt64)
+	route := recovery.Route{Node: job.TargetNode, Relay: l.router.GetRelay(job.TargetNode)}
 	n.background.Go(func() {
-		if err := n.recovery.SendSnapshot(n.ctx, n.resolveAddress(job.TargetNode), job.Source, job.Target, job.Term); err != nil {
+		if err := n.recovery.SendSnapshot(n.ctx, route, job.Source, job.Target, job.Term); err != nil {
 			n.options.Logger.Warn("snapshot transfer failed", "source", job.Source, "target", job.Target, "error", err)
 			job.Error = err.Error()
 		}

@@ -143,14 +143,14 @@ func TestPongsRestoreTheDirectPathAtBothEnds(t *testing.T) {
 	loops := startLinkedLoops(t, canReachAll)
 	loops[1].router.HandleFrame(2, 3, false)
 	loops[2].router.HandleFrame(1, 3, false)
-	for pongCount := 0; loops[1].router.IsRelayed(2); pongCount++ {
+	for pongCount := 0; loops[1].router.GetRelay(2) != 0; pongCount++ {
 		if pongCount == 10 {
 			t.Fatalf("node 1 is still relayed at pongCount=%d", pongCount)
 		}
 		advanceRouter(loops[1], time.Second)
 		runPostedFunctions(t, loops[1])
 	}
-	if runPostedFunctions(t, loops[2]); loops[2].router.IsRelayed(1) {
+	if runPostedFunctions(t, loops[2]); loops[2].router.GetRelay(1) != 0 {
 		t.Error("node 2 is still relayed")
 	}
 }

@@ -168,7 +168,7 @@ func (n *Node) startServices() {
 	loop := n.loop
 	n.recovery = recovery.NewService(recovery.Options{
 		Endpoint: n.endpoint, Engine: n.engine, BytesPerSecond: n.options.RecoveryRate,
-		MaxConcurrent: maxConcurrentSnapshots, Logger: n.options.Logger,
+		MaxConcurrent: maxConcurrentSnapshots, ResolveAddress: n.resolveAddress, Logger: n.options.Logger,
 		BeginInstall: func(target protocol.CopyID, term uint64) bool {
 			return queryLoop(loop, func() bool { return loop.host.BeginInstall(target, term) })
 		},

@@ -59,7 +59,7 @@ func (l *eventLoop) IsHandshakeQueued(peer protocol.NodeID) bool {
 
 // handlePeerDown ignores the direct connection to a relayed peer.
 func (l *eventLoop) handlePeerDown(peer protocol.NodeID) {
-	if !l.router.IsRelayed(peer) {
+	if l.router.GetRelay(peer) == 0 {
 		l.host.HandlePeerDown(peer)
 		l.forwarder.HandlePeerDown(peer)
 	}

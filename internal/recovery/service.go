@@ -35,6 +35,8 @@ var ErrRefused = errors.New("target refused the snapshot")
 type Options struct {
 	Endpoint *transport.Endpoint
 	Engine   *engine.Engine
+	// ResolveAddress returns a node's host:port.
+	ResolveAddress func(protocol.NodeID) string
 	// BytesPerSecond limits the compressed bytes that the node sends and, separately, receives. Log
 	// replay has a third limit of this size.
 	BytesPerSecond int64
@@ -88,26 +90,29 @@ func NewService(options Options) *Service {
 	s := &Service{options: options, outgoing: newDirectionLimits(&options), incoming: newDirectionLimits(&options)}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.replayThrottle = newReplayThrottle(options.BytesPerSecond)
-	options.Endpoint.Handle(transport.ServiceSnapshot, func(connection *transport.Conn) {
-		err := s.runTransfer(context.Background(), func(ctx context.Context) error {
-			return s.receiveSnapshot(ctx, connection)
-		})
-		if err != nil && s.lifetime.Err() == nil {
-			options.Logger.Warn("incoming snapshot failed", "peer", connection.GetRemoteAddress(), "error", err)
-		}
-	})
+	s.handleService(transport.ServiceSnapshot, s.receiveSnapshot)
+	s.handleService(transport.ServiceSnapshotRelay, s.relaySnapshot)
 	return s
 }
 
+func (s *Service) handleService(service transport.Service, serve func(context.Context, *transport.Conn) error) {
+	s.options.Endpoint.Handle(service, func(connection *transport.Conn) {
+		err := s.runTransfer(context.Background(), func(ctx context.Context) error { return serve(ctx, connection) })
+		if err != nil && s.lifetime.Err() == nil {
+			s.options.Logger.Warn("incoming snapshot failed", "peer", connection.GetRemoteAddress(), "error", err)
+		}
+	})
+}
+
 // SendSnapshot copies the local copy source, as of the end of its wait for a transfer slot, into
-// the empty copy target on the node at address. It returns nil once the target has it durably.
+// the empty copy target on route.Node. It returns nil once the target has it durably.
 // After an error the target is either empty or complete.
-func (s *Service) SendSnapshot(ctx context.Context, address string, source, target protocol.CopyID, term uint64) error {
+func (s *Service) SendSnapshot(ctx context.Context, route Route, source, target protocol.CopyID, term uint64) error {
 	err := s.runTransfer(ctx, func(ctx context.Context) error {
-		return s.sendSnapshot(ctx, address, source, offer{target: target, term: term})
+		return s.sendSnapshot(ctx, route, source, offer{target: target, term: term})
 	})
 	if err != nil {
-		return fmt.Errorf("send snapshot of copy %d to copy %d at %s: %w", source, target, address, err)
+		return fmt.Errorf("send snapshot of copy %d to copy %d at %s: %w", source, target, s.options.ResolveAddress(route.Node), err)
 	}
 	s.snapshotsSent.Add(1)
 	return nil
@@ -142,14 +147,12 @@ func (s *Service) runTransfer(ctx context.Context, transfer func(context.Context
 	return transfer(ctx)
 }
 
-func (s *Service) sendSnapshot(ctx context.Context, address string, source protocol.CopyID, request offer) error {
+func (s *Service) sendSnapshot(ctx context.Context, route Route, source protocol.CopyID, request offer) error {
 	if err := s.outgoing.slots.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.outgoing.slots.Release(1)
-	dialContext, cancelDial := context.WithTimeout(ctx, s.options.PeerTimeout)
-	defer cancelDial()
-	connection, err := s.options.Endpoint.Dial(dialContext, address, transport.ServiceSnapshot)
+	connection, err := s.dialRoute(ctx, route)
 	if err != nil {
 		return err
 	}

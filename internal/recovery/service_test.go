@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
+	"net/netip"
 	"reflect"
 	"strconv"
 	"sync"
@@ -55,6 +56,11 @@ func startEndpoint(t *testing.T) *transport.Endpoint {
 	return endpoint
 }
 
+// getNodeID returns the endpoint's port, which these tests use as its node id.
+func getNodeID(endpoint *transport.Endpoint) protocol.NodeID {
+	return protocol.NodeID(netip.MustParseAddrPort(endpoint.GetAddress()).Port())
+}
+
 // startNode starts a node with the filled sourceCopy and the empty copies 2 to 9.
 func startNode(t *testing.T, options Options) *testNode {
 	n := &testNode{disk: vfs.NewCrashableMem(), ended: make(chan protocol.Position, 16)}
@@ -72,6 +78,7 @@ func startNode(t *testing.T, options Options) *testNode {
 		}})
 	}
 	options.Endpoint, options.Engine, options.Logger = n.endpoint, n.engine, slog.New(slog.DiscardHandler)
+	options.ResolveAddress = func(id protocol.NodeID) string { return "127.0.0.1:" + strconv.FormatUint(id, 10) }
 	if options.BeginInstall == nil {
 		options.BeginInstall = func(_ protocol.CopyID, term uint64) bool {
 			return term == currentTerm
@@ -85,7 +92,9 @@ func startNode(t *testing.T, options Options) *testNode {
 
 func (n *testNode) startSending(ctx context.Context, receiver *testNode, target protocol.CopyID) <-chan error {
 	result := make(chan error, 1)
-	go func() { result <- n.SendSnapshot(ctx, receiver.endpoint.GetAddress(), sourceCopy, target, currentTerm) }()
+	go func() {
+		result <- n.SendSnapshot(ctx, Route{Node: getNodeID(receiver.endpoint)}, sourceCopy, target, currentTerm)
+	}()
 	return result
 }
 
@@ -115,14 +124,44 @@ func TestInstalledSnapshotIsDurable(t *testing.T) {
 	}
 }
 
+func TestSnapshotPassesThroughARelay(t *testing.T) {
+	sender, relay, receiver := startNode(t, Options{}), startNode(t, Options{}), startNode(t, Options{})
+	route := Route{Node: getNodeID(receiver.endpoint), Relay: getNodeID(relay.endpoint)}
+	if err := sender.SendSnapshot(t.Context(), route, sourceCopy, 2, currentTerm-1); !errors.Is(err, ErrRefused) {
+		t.Fatalf("a stale term gave %v, expected ErrRefused", err)
+	}
+	requireNoError(t, sender.SendSnapshot(t.Context(), route, sourceCopy, 2, currentTerm))
+	receiver.requireEnd(t, sourcePosition)
+	if !reflect.DeepEqual(exportDocuments(t, receiver.engine, 2), exportDocuments(t, sender.engine, sourceCopy)) {
+		t.Fatal("the target differs from the source")
+	}
+}
+
+func TestLossOfTheRelayEndsTheTransfer(t *testing.T) {
+	relay := startNode(t, Options{})
+	ended := make(chan protocol.Position, 1)
+	receiver := startNode(t, Options{
+		BeginInstall: func(protocol.CopyID, uint64) bool {
+			relay.Close()
+			return true
+		},
+		EndInstall: func(_ protocol.CopyID, applied protocol.Position) { ended <- applied },
+	})
+	route := Route{Node: getNodeID(receiver.endpoint), Relay: getNodeID(relay.endpoint)}
+	err := startNode(t, Options{}).SendSnapshot(t.Context(), route, sourceCopy, 2, currentTerm)
+	if applied := <-ended; err == nil || applied != (protocol.Position{}) {
+		t.Fatalf("err=%v and applied=%v, expected an error and the zero position", err, applied)
+	}
+}
+
 func TestFailuresAreReportedToBothSides(t *testing.T) {
 	sender, receiver := startNode(t, Options{}), startNode(t, Options{})
-	address := receiver.endpoint.GetAddress()
-	if err := sender.SendSnapshot(t.Context(), address, sourceCopy, 2, currentTerm-1); !errors.Is(err, ErrRefused) || len(receiver.ended) > 0 {
+	route := Route{Node: getNodeID(receiver.endpoint)}
+	if err := sender.SendSnapshot(t.Context(), route, sourceCopy, 2, currentTerm-1); !errors.Is(err, ErrRefused) || len(receiver.ended) > 0 {
 		t.Fatalf("a stale term gave %v and %d EndInstall calls, expected ErrRefused and none", err, len(receiver.ended))
 	}
 	for name, copies := range map[string][2]protocol.CopyID{"unknown source": {99, 2}, "unknown target": {sourceCopy, 99}} {
-		if sender.SendSnapshot(t.Context(), address, copies[0], copies[1], currentTerm) == nil {
+		if sender.SendSnapshot(t.Context(), route, copies[0], copies[1], currentTerm) == nil {
 			t.Fatalf("%s: the transfer succeeded", name)
 		}
 		receiver.requireEnd(t, protocol.Position{})
@@ -158,7 +197,7 @@ func TestSilentPeersTimeOut(t *testing.T) {
 		_ = connection.WriteFrame([]byte{byte(frameAccepted)})
 		<-t.Context().Done()
 	})
-	if n.SendSnapshot(t.Context(), silent.GetAddress(), sourceCopy, 2, currentTerm) == nil {
+	if n.SendSnapshot(t.Context(), Route{Node: getNodeID(silent)}, sourceCopy, 2, currentTerm) == nil {
 		t.Fatal("a transfer to a silent receiver succeeded")
 	}
 	connection, err := silent.Dial(t.Context(), n.endpoint.GetAddress(), transport.ServiceSnapshot)

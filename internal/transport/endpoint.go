@@ -41,11 +41,12 @@ const (
 	ServiceControl
 	ServiceRaft
 	ServiceControllerPeer
+	ServiceSnapshotRelay
 )
 
 // String returns the service's name.
 func (s Service) String() string {
-	names := [...]string{"data", "snapshot", "control", "raft", "controller-peer"}
+	names := [...]string{"data", "snapshot", "control", "raft", "controller-peer", "snapshot-relay"}
 	if s == 0 || int(s) > len(names) {
 		return fmt.Sprintf("unknown(%d)", uint8(s))
 	}

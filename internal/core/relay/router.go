@@ -100,7 +100,7 @@ func (r *Router) getPath(peer protocol.NodeID) *path {
 	return p
 }
 
-// RouteFrame returns the relay for a frame to peer, or zero for the direct path.
+// RouteFrame records a frame to peer, and returns its relay.
 func (r *Router) RouteFrame(peer protocol.NodeID, expectsReply bool) protocol.NodeID {
 	p := r.getPath(peer)
 	if expectsReply {
@@ -111,9 +111,9 @@ func (r *Router) RouteFrame(peer protocol.NodeID, expectsReply bool) protocol.No
 	return p.relay
 }
 
-// IsRelayed reports whether frames to peer go through a third node.
-func (r *Router) IsRelayed(peer protocol.NodeID) bool {
-	return r.paths[peer] != nil && r.paths[peer].relay != 0
+// GetRelay returns the node through which peer is reached, or zero.
+func (r *Router) GetRelay(peer protocol.NodeID) protocol.NodeID {
+	return r.getPath(peer).relay
 }
 
 // HandleFrame processes a frame from peer that relay passed on, or that came directly if relay is

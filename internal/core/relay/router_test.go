@@ -156,8 +156,8 @@ func (n *network) expectReply(t *testing.T, timeout time.Duration) {
 // expectRelayed checks both ends of the path between nodes 1 and 2.
 func (n *network) expectRelayed(t *testing.T, expected bool) {
 	t.Helper()
-	if first, second := n.nodes[1].IsRelayed(2), n.nodes[2].IsRelayed(1); first != expected || second != expected {
-		t.Fatalf("IsRelayed is %t and %t, expected %t", first, second, expected)
+	if first, second := n.nodes[1].GetRelay(2) != 0, n.nodes[2].GetRelay(1) != 0; first != expected || second != expected {
+		t.Fatalf("isRelayed is %t and %t, expected %t", first, second, expected)
 	}
 }
 
@@ -313,7 +313,7 @@ func TestRestartResetsOnlyABrokenConnection(t *testing.T) {
 	n.expectReply(t, relayDuration)
 	restarted, _, _ := cluster.Apply(n.state, &protocol.Command{Changes: []*protocol.Change{clustertest.BuildRegistration(2, 2, 3, 2)}})
 	for id, expectedCount := range map[protocol.NodeID]int{1: 1, 3: 0} {
-		if n.nodes[id].ApplyState(restarted); n.nodes[id].resetCount != expectedCount || n.nodes[id].IsRelayed(2) {
+		if n.nodes[id].ApplyState(restarted); n.nodes[id].resetCount != expectedCount || n.nodes[id].GetRelay(2) != 0 {
 			t.Errorf("node %d has resetCount=%d and path=%+v, expected %d and a direct path", id, n.nodes[id].resetCount, n.nodes[id].paths[2], expectedCount)
 		}
 	}
