@@ -16,6 +16,9 @@ The packets cannot be batched away: a node pair carries 19 forwards a second. Ro
 Per 3 ms a node has 17 messages; two hops make 34 over 24 links, about 18 packets, which is no gain and one more round trip. Only clients
 that know where primaries are would remove the forward, and stock clients do not.
 
+Bare TCP acknowledgements are 15% of a node's packets at that rate per pair (20 nodes in namespaces: 4,636 of 29,845 in 10 s). Clearing `TCP_QUICKACK` after each
+write left 4,506, in one run, so they presumably come from the 40 ms timer. It was not kept.
+
 **Alternatives**, on 30 machines at the same load per node, one run each:
 
 | Alternative | p50 ms | p99 ms |
@@ -73,6 +76,6 @@ Three things went wrong:
 
 1. From 7 to 17 s after the partition healed, at least 30 requests waited 0.6 to 1.4 s, one 4.3 s, and two timed out at 5 s. In that time a healthy node outside the rack was twice removed as a
    replica, and resets from its machine reached a machine of the rack in the second in which the waits ended. That fits a machine-to-machine tunnel that stayed down. Relaying should have hidden it
-   after 300 ms. One bug that would prevent that is fixed (`link-relay.md`); the run was not repeated, and the frequent 650 ms is not explained.
+   after 300 ms. The 650 ms and 4.3 s waits were later reproduced on one machine and fixed (`link-relay.md`); this run was not repeated.
 2. Eleven of the 100 resumed nodes were declared down once more, within a second of returning.
 3. Eleven replicas were removed and added again in the first second of load, while the nodes dialled each other.
