@@ -18,8 +18,7 @@ func (l *eventLoop) isCongested(peer protocol.NodeID, messageSize int) bool {
 	if messageSize < minRefusableSize || peer == l.links.nodeID {
 		return false
 	}
-	relay := l.router.RouteFrame(peer, false)
-	return l.links.mesh.Load().GetQueuedSize(cmp.Or(relay, peer)) >= congestedQueueSize
+	return l.links.mesh.Load().GetQueuedSize(cmp.Or(l.router.GetRelay(peer), peer)) >= congestedQueueSize
 }
 
 func (l *eventLoop) SendAttempt(to protocol.NodeID, message *protocol.Attempt) {

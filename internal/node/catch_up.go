@@ -1,9 +1,11 @@
 package node
 
 import (
+	"context"
 	"math"
 	"time"
 
+	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
 	"syncset/internal/recovery"
 )
@@ -32,18 +34,37 @@ func (l *eventLoop) StartLogRead(job *replication.LogReadJob) {
 	})
 }
 
-// StartSnapshot keeps the log after the snapshot, which the target needs next.
+// StartSnapshot uses the same path as replication, and keeps the log after the snapshot, which the target
+// needs next.
 func (l *eventLoop) StartSnapshot(job *replication.SnapshotJob) {
 	n := l.node
+	route := recovery.Route{Node: job.TargetNode, Relay: l.router.GetRelay(job.TargetNode)}
 	pinLog := func(duration time.Duration) { n.log.Load().Pin(job.Target, job.Source, job.MinSeqNo+1, duration) }
 	pinLog(math.MaxInt64)
-	route := recovery.Route{Node: job.TargetNode, Relay: l.router.GetRelay(job.TargetNode)}
+	ctx, cancel := context.WithCancel(n.ctx)
 	n.background.Go(func() {
-		if err := n.recovery.SendSnapshot(n.ctx, route, job.Source, job.Target, job.Term); err != nil {
-			n.options.Logger.Warn("snapshot transfer failed", "source", job.Source, "target", job.Target, "error", err)
-			job.Error = err.Error()
+		defer cancel() // An obsolete transfer would keep its slots on both nodes.
+		n.waitUntilUnlisted(ctx, job.Shard, job.Target)
+	})
+	n.background.Go(func() {
+		defer cancel()
+		if err := n.recovery.SendSnapshot(ctx, route, job.Source, job.Target, job.Term); err != nil {
+			if job.Error = err.Error(); ctx.Err() == nil {
+				n.options.Logger.Warn("snapshot transfer failed", "source", job.Source, "target", job.Target, "error", err)
+			}
 		}
 		pinLog(catchUpPinDuration)
 		l.postJobs(job)
 	})
+}
+
+// waitUntilUnlisted returns when the shard no longer lists the copy, or when ctx ends.
+func (n *Node) waitUntilUnlisted(ctx context.Context, shard protocol.ShardID, copyID protocol.CopyID) {
+	for published := n.published.Load(); published.state.GetShard(shard).FindCopy(copyID) != nil; published = n.published.Load() {
+		select {
+		case <-published.changed:
+		case <-ctx.Done():
+			return
+		}
+	}
 }

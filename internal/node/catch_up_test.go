@@ -1,28 +1,38 @@
 package node
 
 import (
+	"context"
 	"errors"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
+	"syncset/internal/recovery"
+	"syncset/internal/transport"
 	"syncset/internal/wal"
 )
+
+func openTestLog(t *testing.T, retentionSize int64) *wal.Log {
+	log, _, err := wal.Open(wal.Options{
+		FS: vfs.NewMem(), Directory: "log", SegmentSize: 16 << 10, RetentionSize: retentionSize,
+		OnSynced: func(uint64) {}, OnFailure: func(err error) { t.Error(err) }, RequestFlush: func() {},
+	}, nil)
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, log.Close()) })
+	return log
+}
 
 // A throttled follower can need much longer than catchUpPinDuration for the log after its snapshot.
 func TestLogStaysPinnedWhileFollowerReadsIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const entryCount, entrySize = 48, 4 << 10
-		log, _, err := wal.Open(wal.Options{
-			FS: vfs.NewMem(), Directory: "log", SegmentSize: 16 << 10, RetentionSize: entryCount * entrySize / 2,
-			OnSynced: func(uint64) {}, OnFailure: func(err error) { t.Error(err) }, RequestFlush: func() {},
-		}, nil)
-		requireNoError(t, err)
-		defer log.Close()
+		log := openTestLog(t, entryCount*entrySize/2)
 		loop := newTestLoop(t, 1)
 		loop.node.log.Store(log)
 		log.Pin(2, 1, 1, catchUpPinDuration) // As after a snapshot.
@@ -44,4 +54,35 @@ func TestLogStaysPinnedWhileFollowerReadsIt(t *testing.T) {
 			t.Fatalf("err=%v after the follower stopped reading, expected %v", err, wal.ErrTrimmed)
 		}
 	})
+}
+
+func TestSnapshotToUnlistedCopyIsCanceled(t *testing.T) {
+	loop := newTestLoop(t, 1)
+	n := loop.node
+	endpoint, err := transport.Listen(transport.Options{ListenAddress: "127.0.0.1:0", Logger: n.options.Logger})
+	requireNoError(t, err)
+	defer endpoint.Close()
+	// The service is also the target, and never answers the offer.
+	offered := make(chan struct{})
+	n.recovery = recovery.NewService(recovery.Options{Endpoint: endpoint, ResolveAddress: n.resolveAddress, BeginInstall: func(protocol.CopyID, uint64) bool {
+		close(offered)
+		<-t.Context().Done()
+		return false
+	}})
+	t.Cleanup(n.recovery.Close)
+	n.log.Store(openTestLog(t, 1<<20))
+	published := &publishedState{changed: make(chan struct{}), state: cluster.BuildState(&protocol.StateDelta{
+		Nodes:  []*protocol.Node{{Id: 2, TransportAddress: endpoint.GetAddress()}},
+		Shards: []*protocol.Shard{{Id: 1, Recovering: []*protocol.Copy{{Id: 2, NodeId: 2}}}},
+	})}
+	n.published.Store(published)
+
+	job := &replication.SnapshotJob{Shard: 1, Source: 1, Target: 2, TargetNode: 2}
+	loop.StartSnapshot(job)
+	<-offered
+	n.published.Store(&publishedState{state: cluster.BuildState(&protocol.StateDelta{})})
+	close(published.changed)
+	if jobs := waitForInputs(t, loop).jobs; len(jobs) != 1 || !strings.Contains(job.Error, context.Canceled.Error()) {
+		t.Fatalf("%d jobs finished with Error=%q, expected one canceled job", len(jobs), job.Error)
+	}
 }

@@ -30,6 +30,13 @@ const (
 	reservedSpaceDivisor = 10
 )
 
+var processStartTime = time.Now()
+
+// getUptime converts now to nanoseconds on the monotonic clock, which a clock jump does not affect.
+func getUptime(now time.Time) int64 {
+	return int64(now.Sub(processStartTime))
+}
+
 // healthMonitor holds what the node tells the control plane about itself.
 type healthMonitor struct {
 	isStopping atomic.Bool
@@ -37,7 +44,7 @@ type healthMonitor struct {
 	// isProbing keeps a slow disk's verdict, even while a probe hangs.
 	isProbing     atomic.Bool
 	diskFreeBytes atomic.Uint64
-	// slowUntil is a Unix time in nanoseconds.
+	// slowUntil is a result of getUptime.
 	slowUntil atomic.Int64
 	// The event loop tracks the current run of slow syncs.
 	firstSlowTime, lastSlowTime time.Time
@@ -45,7 +52,7 @@ type healthMonitor struct {
 	checkCPUStarvation func() bool
 }
 
-// observeSync reports whether the sync makes the disk slow that was not.
+// observeSync reports whether this sync changes the verdict to slow.
 func (m *healthMonitor) observeSync(now time.Time, duration time.Duration) (hasBecomeSlow bool) {
 	if duration < slowSyncDuration {
 		m.lastSlowTime = time.Time{}
@@ -59,7 +66,7 @@ func (m *healthMonitor) observeSync(now time.Time, duration time.Duration) (hasB
 	if m.lastSlowTime = now; now.Sub(m.firstSlowTime) < slowDiskPeriod {
 		return false
 	}
-	return m.slowUntil.Swap(now.Add(slowDiskHold).UnixNano()) < now.UnixNano()
+	return m.slowUntil.Swap(getUptime(now.Add(slowDiskHold))) < getUptime(now)
 }
 
 // probeSlowDisk extends the verdict on a slow disk until it is fast again.
@@ -68,12 +75,12 @@ func (n *Node) probeSlowDisk() {
 		return
 	}
 	defer n.health.isProbing.Store(false)
-	for n.sleepUnlessClosed(probeInterval) && time.Now().UnixNano() < n.health.slowUntil.Load() {
+	for n.sleepUnlessClosed(probeInterval) && getUptime(time.Now()) < n.health.slowUntil.Load() {
 		duration, err := measureSyncs(filepath.Join(n.options.DataDirectory, probeFileName))
 		if err != nil {
 			n.options.Logger.Warn("cannot probe the disk", "error", err)
 		} else if duration >= probeSyncCount*slowSyncDuration {
-			n.health.slowUntil.Store(time.Now().Add(slowDiskHold).UnixNano())
+			n.health.slowUntil.Store(getUptime(time.Now().Add(slowDiskHold)))
 		}
 	}
 }
@@ -92,7 +99,7 @@ func measureSyncs(path string) (time.Duration, error) {
 }
 
 func (n *Node) getHealth() *protocol.NodeHealth {
-	now := time.Now().UnixNano()
+	now := getUptime(time.Now())
 	iterationStart := n.loop.iterationStart.Load()
 	isLoopBlocked := iterationStart != 0 && time.Duration(now-iterationStart) >= n.options.FailureTimeout
 	return &protocol.NodeHealth{

@@ -31,7 +31,7 @@ func TestSlowDiskVerdict(t *testing.T) {
 
 func TestProbeEndsTheVerdictOnAFastDisk(t *testing.T) {
 	n := &Node{ctx: t.Context(), options: Options{DataDirectory: t.TempDir(), Logger: slog.Default()}}
-	n.health.slowUntil.Store(time.Now().Add(2 * probeInterval).UnixNano())
+	n.health.slowUntil.Store(getUptime(time.Now().Add(2 * probeInterval)))
 	n.probeSlowDisk()
 	if entries, err := os.ReadDir(n.options.DataDirectory); err != nil || len(entries) > 0 || n.health.isProbing.Load() {
 		t.Fatalf("entries=%v, err=%v and isProbing=%t, expected an empty directory and no verdict", entries, err, n.health.isProbing.Load())

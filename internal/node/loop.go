@@ -39,7 +39,7 @@ type eventLoop struct {
 	now      time.Duration
 	wallTime time.Time
 
-	// iterationStart is the Unix time in nanoseconds of the running iteration, or zero between two.
+	// iterationStart is getUptime at the start of the running iteration, or zero between two.
 	iterationStart atomic.Int64
 
 	taken   inputs
@@ -140,7 +140,7 @@ func (l *eventLoop) advanceClock(hasTimers bool) {
 		step = min(step, maxClockStep)
 	}
 	l.now, l.wallTime = l.now+step, wallTime
-	l.iterationStart.Store(wallTime.UnixNano())
+	l.iterationStart.Store(getUptime(wallTime))
 	l.admission.SetTime(l.now, l.node.turns.requests.getDelay())
 	l.host.SetTime(l.now)
 	l.forwarder.SetTime(l.now)

@@ -7,19 +7,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"syncset/internal/controller/client"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
-	"syncset/internal/core/replication"
 	"syncset/internal/engine"
 	"syncset/internal/recovery"
 	"syncset/internal/transport"
@@ -30,8 +28,6 @@ const (
 	// Shares of Options.MemoryBudget, in percent. The rest is for HTTP and the Go runtime.
 	engineMemoryPercent  = 55
 	pendingMemoryPercent = 6
-
-	maxConcurrentSnapshots = 4
 )
 
 // Node implements service.Backend.
@@ -50,7 +46,7 @@ type Node struct {
 	turns     *turnScheduler
 
 	published        atomic.Pointer[publishedState]
-	replicationPeers replicationPeerCache
+	replicationPeers atomic.Pointer[[]protocol.NodeID]
 	// pendingQueries maps the id of each outgoing query to its pendingQuery.
 	pendingQueries sync.Map
 	reportQueries  singleflight.Group
@@ -65,8 +61,7 @@ type Node struct {
 
 // publishedState is a state that the event loop has applied.
 type publishedState struct {
-	state       *cluster.State
-	incarnation uint64
+	state *cluster.State
 	// changed is closed when the next state is published.
 	changed chan struct{}
 }
@@ -110,65 +105,11 @@ func Start(options Options) (*Node, error) {
 	return n, nil
 }
 
-// openStorage opens the engine and the log, and joins what they know about each copy.
-func (n *Node) openStorage() ([]replication.RecoveredCopy, error) {
-	var stored []engine.StoredCopy
-	var err error
-	n.engine, stored, err = engine.Open(engine.Options{
-		FS: vfs.Default, Directory: filepath.Join(n.options.DataDirectory, engineDirectoryName),
-		MemoryBudget: n.options.MemoryBudget * engineMemoryPercent / 100,
-		OnFlushed: func(flushed map[protocol.CopyID]uint64) {
-			if log := n.log.Load(); log != nil {
-				log.MarkFlushed(flushed)
-			}
-		},
-		OnDamaged: func(id protocol.CopyID) { n.loop.postFunction(func() { n.loop.host.MarkDamaged(id) }) },
-		OnFailure: n.ReportFailure, Logger: n.options.Logger,
-	})
-	if err != nil {
-		return nil, fmt.Errorf("open engine: %w", err)
-	}
-	flushed := make(map[protocol.CopyID]uint64, len(stored))
-	for _, storedCopy := range stored {
-		flushed[storedCopy.Copy] = storedCopy.Applied.SeqNo
-	}
-	log, logged, err := wal.Open(wal.Options{
-		FS: vfs.Default, Directory: filepath.Join(n.options.DataDirectory, logDirectoryName),
-		SegmentSize: n.options.LogSegmentSize, RetentionSize: n.options.LogRetentionSize, RetentionAge: n.options.LogRetentionAge,
-		OnSynced: n.loop.postLogSynced, OnFailure: n.ReportFailure, RequestFlush: n.engine.RequestFlush,
-	}, flushed)
-	if err != nil {
-		return nil, fmt.Errorf("open log: %w", err)
-	}
-	n.log.Store(log)
-	for id, loggedCopy := range logged {
-		if _, isStored := flushed[id]; !isStored {
-			n.engine.CreateCopy(loggedCopy.Shard, id)
-			stored = append(stored, engine.StoredCopy{Shard: loggedCopy.Shard, Copy: id})
-		}
-	}
-	recovered := make([]replication.RecoveredCopy, len(stored))
-	for i, storedCopy := range stored {
-		c := replication.RecoveredCopy{Shard: storedCopy.Shard, Copy: storedCopy.Copy, Applied: storedCopy.Applied, IsDamaged: storedCopy.IsDamaged}
-		if loggedCopy := logged[c.Copy]; loggedCopy != nil {
-			c.Entries, c.Committed, c.IsDamaged = loggedCopy.Entries, loggedCopy.Committed, c.IsDamaged || loggedCopy.IsDamaged
-		}
-		recovered[i] = c
-		if _, isStored := flushed[c.Copy]; c.IsDamaged && !isStored {
-			// The engine's drop of a copy can be durable before the log's.
-			n.options.Logger.Info("log has a remainder of a copy that the engine lacks; it will not be used", "shard", c.Shard, "copy", c.Copy)
-		} else if c.IsDamaged {
-			n.options.Logger.Error("copy is damaged and will be rebuilt", "shard", c.Shard, "copy", c.Copy)
-		}
-	}
-	return recovered, nil
-}
-
 func (n *Node) startServices() {
 	loop := n.loop
 	n.recovery = recovery.NewService(recovery.Options{
 		Endpoint: n.endpoint, Engine: n.engine, BytesPerSecond: n.options.RecoveryRate,
-		MaxConcurrent: maxConcurrentSnapshots, ResolveAddress: n.resolveAddress, Logger: n.options.Logger,
+		ResolveAddress: n.resolveAddress, Logger: n.options.Logger,
 		BeginInstall: func(target protocol.CopyID, term uint64) bool {
 			return queryLoop(loop, func() bool { return loop.host.BeginInstall(target, term) })
 		},
@@ -211,13 +152,21 @@ func (n *Node) handleState(state *cluster.State, incarnation uint64, changed []p
 	}
 	n.endpoint.SetClusterID(state.ClusterID)
 	queryLoop(n.loop, func() bool {
-		close(n.published.Swap(&publishedState{state, incarnation, make(chan struct{})}).changed)
+		close(n.published.Swap(&publishedState{state, make(chan struct{})}).changed)
 		n.loop.host.ApplyState(state, incarnation, changed, isFull)
+		n.replicationPeers.Store(new(n.loop.host.ListPeerNodes()))
 		n.loop.forwarder.ApplyState(state, incarnation)
 		n.loop.router.ApplyState(state)
 		n.loop.verifier.ApplyState(state, incarnation)
 		return true
 	})
+}
+
+// isReplicationPeer selects the dials that must not wait behind those for forwarding, since a delay
+// of the failure timeout would remove a copy.
+func (n *Node) isReplicationPeer(id protocol.NodeID) bool {
+	peers := n.replicationPeers.Load()
+	return peers != nil && slices.Contains(*peers, id)
 }
 
 func (n *Node) resolveAddress(id protocol.NodeID) string {

@@ -116,8 +116,8 @@ type Log struct {
 }
 
 // Append replaces the copy's entries from entries[0].SeqNo on with entries, which must be
-// consecutive, and records that the copy's log is committed through seq_no committed. Without
-// entries it records only committed. It copies its input and never blocks.
+// consecutive and not empty, and records that the copy's log is committed through seq_no committed.
+// It copies its input and never blocks.
 func (l *Log) Append(shard protocol.ShardID, copyID protocol.CopyID, entries []protocol.Entry, committed uint64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -126,17 +126,11 @@ func (l *Log) Append(shard protocol.ShardID, copyID protocol.CopyID, entries []p
 		state = &copyState{truncationRecordNumber: l.appendedRecordCount + 1}
 		l.copies[copyID] = state
 	}
-	header := recordHeader{kind: kindReplace, shard: shard, copyID: copyID, committed: committed}
-	if len(entries) == 0 {
-		header.kind = kindRetain
-		l.bufferRecord(header, nil)
-		return
-	}
 	if entries[0].SeqNo <= state.lastSeqNo {
 		state.truncationRecordNumber = l.appendedRecordCount + 1
 	}
 	state.lastSeqNo, state.damagedSeqNo = entries[len(entries)-1].SeqNo, 0
-	l.bufferEntries(header, entries)
+	l.bufferEntries(recordHeader{kind: kindReplace, shard: shard, copyID: copyID, committed: committed}, entries)
 }
 
 // bufferEntries splits entries into records of bounded size. It requires l.mutex.
@@ -148,7 +142,7 @@ func (l *Log) bufferEntries(header recordHeader, entries []protocol.Entry) {
 			size += entries[count].GetSize()
 		}
 		header.firstSeqNo, header.entryCount = entries[0].SeqNo, uint64(count)
-		// A crash can keep this record and lose the next, so it vouches for no later entry.
+		// A crash can keep this record and lose the next, so it marks no later entry as committed.
 		header.committed = min(committed, header.getLastSeqNo())
 		l.bufferRecord(header, entries[:count])
 		entries = entries[count:]

@@ -20,7 +20,7 @@ func TestRecoveryOnRealFileSystem(t *testing.T) {
 	first := log.appendEntries(1, 1, 1, 5000)
 	log.syncLog()
 	second := log.appendEntries(2, 1, 1, 3)
-	log.Append(102, 2, nil, 2)
+	log.Append(102, 2, second[2:], 2)
 	log.syncLog()
 	log.requireRead(1, first[1234:])
 	log.requireClose()

@@ -32,8 +32,7 @@ var (
 
 // Record kinds. The values are stored on disk.
 const (
-	// kindRetain repeats entries of an older segment, or only advances the committed seq_no. It
-	// discards nothing.
+	// kindRetain repeats entries of an older segment. It discards nothing.
 	kindRetain uint64 = iota
 	// kindReplace discards the copy's entries from firstSeqNo on, and adds its own.
 	kindReplace

@@ -35,12 +35,10 @@ func (h *Host) ApplyState(state *cluster.State, incarnation uint64, changed []pr
 }
 
 func (h *Host) createAssignedCopies(shard *protocol.Shard) {
-	for _, assignedCopies := range [...][]*protocol.Copy{shard.GetInSync(), shard.GetRecovering()} {
-		for _, assigned := range assignedCopies {
-			if assigned.NodeId == h.nodeID && h.copies[assigned.Id] == nil {
-				h.effects.CreateCopy(shard.Id, assigned.Id)
-				h.addCopy(shard.Id, assigned.Id).resetTo(protocol.Position{})
-			}
+	for assigned := range shard.IterateCopies {
+		if assigned.NodeId == h.nodeID && h.copies[assigned.Id] == nil {
+			h.effects.CreateCopy(shard.Id, assigned.Id)
+			h.addCopy(shard.Id, assigned.Id).resetTo(protocol.Position{})
 		}
 	}
 }

@@ -102,6 +102,7 @@ type LogReadJob struct {
 // SnapshotJob sends the engine's contents of Source to the empty copy Target. The snapshot is at
 // MinSeqNo or later.
 type SnapshotJob struct {
+	Shard          protocol.ShardID
 	Source, Target protocol.CopyID
 	TargetNode     protocol.NodeID
 	Term           uint64

@@ -199,45 +199,6 @@ func (h *Host) getControllerMessage() *protocol.NodeMessage {
 	return h.toController
 }
 
-// CopyStatus describes one copy.
-type CopyStatus struct {
-	Shard protocol.ShardID
-	Copy  protocol.CopyID
-	// Term is the highest term that the copy knows.
-	Term             uint64
-	Last, Applied    protocol.Position
-	GlobalCheckpoint uint64
-	IsPrimary        bool
-	IsDamaged        bool
-	IsInstalling     bool
-	// PendingRemovalAge is how long the primary has been waiting for a removal, or zero.
-	PendingRemovalAge time.Duration
-	// ResyncDuration is how long a promoted primary took to bring all members up to its log, or zero.
-	ResyncDuration time.Duration
-	// SnapshotFailures lists the copies to which the primary cannot transfer a snapshot.
-	SnapshotFailures []SnapshotFailure
-}
-
-// ListCopies returns the status of every copy.
-func (h *Host) ListCopies() []CopyStatus {
-	statuses := make([]CopyStatus, len(h.orderedCopies))
-	for i, c := range h.orderedCopies {
-		statuses[i] = CopyStatus{
-			Shard: c.shardID, Copy: c.id, Term: c.term, Last: c.log.getLast(), Applied: c.applied,
-			GlobalCheckpoint: c.committed, IsPrimary: c.primary != nil, IsDamaged: c.isDamaged,
-			IsInstalling: c.isInstalling,
-		}
-		if c.primary != nil {
-			statuses[i].PendingRemovalAge = c.primary.getPendingRemovalAge()
-			statuses[i].SnapshotFailures = c.primary.listSnapshotFailures()
-		}
-		if c.primary != nil && c.term > 1 {
-			statuses[i].ResyncDuration = c.primary.resyncDuration
-		}
-	}
-	return statuses
-}
-
 // dropFirst removes the first count elements, keeping the slice's storage.
 func dropFirst[Element any](elements []Element, count int) []Element {
 	if count == 0 {

@@ -7,7 +7,7 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// additionStage is how far the addition or verification of a follower has come.
+// additionStage is the progress of a follower's addition or verification.
 type additionStage uint8
 
 const (
@@ -27,7 +27,7 @@ const (
 	stableTimeoutCount = 100
 )
 
-// addition tracks a follower's way into in_sync.
+// addition is the state of a follower's addition to in_sync, or of its verification.
 type addition struct {
 	stage      additionStage
 	target     uint64
@@ -98,7 +98,7 @@ func (p *primary) applyConfigVersion() {
 	}
 	p.voidSealTime, p.needsRound = 0, len(p.unconfirmed) > 0
 	var followers []*follower
-	for _, listed := range slices.Concat(p.config.InSync, p.config.Recovering) {
+	for listed := range p.config.IterateCopies {
 		if listed.Id == p.id {
 			continue
 		}

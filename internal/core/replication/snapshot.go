@@ -15,7 +15,7 @@ func (f *follower) startSnapshot() {
 	f.mode = modeSnapshot
 	f.markFailed()
 	p.host.effects.StartSnapshot(&SnapshotJob{
-		Source: p.id, Target: f.id, TargetNode: f.node, Term: p.term, MinSeqNo: p.applied.SeqNo, follower: f,
+		Shard: p.shardID, Source: p.id, Target: f.id, TargetNode: f.node, Term: p.term, MinSeqNo: p.applied.SeqNo, follower: f,
 	})
 }
 
