@@ -23,6 +23,7 @@ var (
 	benchmarkWriteCount   = flag.Int("engine.writes", 2_000_000, "number of writes in BenchmarkParcelWorkload")
 	benchmarkCopyCount    = flag.Int("engine.copies", 6, "number of copies in BenchmarkParcelWorkload")
 	benchmarkDocumentSize = flag.Int("engine.document-size", 300, "document size in BenchmarkParcelWorkload")
+	benchmarkMemoryMiB    = flag.Int64("engine.memory-mib", DefaultMemoryBudget>>20, "Options.MemoryBudget in BenchmarkParcelWorkload")
 )
 
 const (
@@ -30,6 +31,9 @@ const (
 	// stateWriteInterval makes every fifth write replace a parcel's state document.
 	stateWriteInterval = 5
 	benchmarkBatchSize = 16
+	// Lookups and history reads precede writes at these intervals, so that the key filters are in use, as on a primary.
+	lookupInterval  = 32 * benchmarkBatchSize
+	historyInterval = 4 * lookupInterval
 )
 
 // parcelWorkload generates scans and states. Scan n of a parcel comes n tenths into the parcel's
@@ -147,7 +151,10 @@ func readProcessCounter(b *testing.B, file, name string) float64 {
 //	go test ./internal/engine -run '^$' -bench ParcelWorkload -benchtime 1x -engine.writes 20000000
 func BenchmarkParcelWorkload(b *testing.B) {
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(900 << 20))
-	options := Options{Directory: b.TempDir(), Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { panic(err) }}
+	options := Options{
+		Directory: b.TempDir(), MemoryBudget: *benchmarkMemoryMiB << 20,
+		Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { panic(err) },
+	}
 	e, _, err := Open(options)
 	requireNoError(b, err)
 	defer e.Close()
@@ -164,13 +171,14 @@ func BenchmarkParcelWorkload(b *testing.B) {
 	benchmarkWrites(b, e, w, measureCPU(500_000, func() {
 		newWorkload().generateWrites(500_000, func(protocol.CopyID, []protocol.Entry) {})
 	}))
-	benchmarkReads(b, e, w)
+	benchmarkReads(b, e, w, "")
 	b.ReportMetric(readProcessCounter(b, "status", "VmHWM")/1024, "peak-rss-MiB")
 	requireNoError(b, e.Close())
 	start := time.Now()
 	reopened, _, err := Open(options)
 	requireNoError(b, err)
 	b.ReportMetric(time.Since(start).Seconds()*1e3, "open-ms")
+	benchmarkReads(b, reopened, w, "-reopened")
 	requireNoError(b, reopened.Close())
 }
 
@@ -180,6 +188,14 @@ func benchmarkWrites(b *testing.B, e *Engine, w *parcelWorkload, generatorCost f
 	applyBatch := func(copyID protocol.CopyID, entries []protocol.Entry) {
 		for start := time.Now(); e.GetPressure() != PressureNone; longestStall = max(longestStall, time.Since(start)) {
 			time.Sleep(time.Millisecond)
+		}
+		if len(entries) > 0 && entries[0].SeqNo%lookupInterval == 1 {
+			_, err := e.Lookup(copyID, []protocol.Write{{Action: protocol.ActionCreate, Key: entries[0].Key}})
+			requireNoError(b, err)
+		}
+		if len(entries) > 0 && entries[0].SeqNo%historyInterval == 1 && entries[0].HasRouting {
+			_, err := e.Read(copyID, &protocol.Read{Kind: protocol.ReadSearch, Routing: entries[0].Key.GetRouting(), Limit: 100})
+			requireNoError(b, err)
 		}
 		start := time.Now()
 		e.Apply(copyID, entries)
@@ -206,11 +222,12 @@ func benchmarkWrites(b *testing.B, e *Engine, w *parcelWorkload, generatorCost f
 	b.ReportMetric(longestApply.Seconds()*1e3, "max-apply-ms")
 }
 
-func benchmarkReads(b *testing.B, e *Engine, w *parcelWorkload) {
-	readCount := 200_000 * 300 / max(*benchmarkDocumentSize/4, 300)
+// benchmarkReads reports the CPU time and the bytes read from files, under names that end with nameSuffix.
+func benchmarkReads(b *testing.B, e *Engine, w *parcelWorkload, nameSuffix string) {
+	readCount := 60_000 * 300 / max(*benchmarkDocumentSize/4, 300)
 	firstComplete, completeCount := scansPerParcel*w.stride, w.scanCount/scansPerParcel-scansPerParcel*w.stride
 	zipf := rand.NewZipf(w.random, 1.01, 1, completeCount-1)
-	measureReads := func(unit string, batchSize int, prepareRead func(index uint64) func()) {
+	measureReads := func(name string, batchSize int, prepareRead func(index uint64) func()) {
 		reads := make([]func(), readCount/batchSize)
 		for i := range reads {
 			reads[i] = prepareRead(uint64(i))
@@ -221,7 +238,9 @@ func benchmarkReads(b *testing.B, e *Engine, w *parcelWorkload) {
 			}
 		}
 		runAll(reads[:len(reads)/2]) // Warms the caches.
-		b.ReportMetric(measureCPU(readCount/2, func() { runAll(reads[len(reads)/2:]) }), unit)
+		readBefore := readProcessCounter(b, "io", "rchar")
+		b.ReportMetric(measureCPU(readCount/2, func() { runAll(reads[len(reads)/2:]) }), "us/"+name+nameSuffix)
+		b.ReportMetric((readProcessCounter(b, "io", "rchar")-readBefore)/float64(readCount/2), "read-B/"+name+nameSuffix)
 	}
 	prepareRead := func(copyID protocol.CopyID, read *protocol.Read, expectedCount int) func() {
 		return func() {
@@ -236,7 +255,7 @@ func benchmarkReads(b *testing.B, e *Engine, w *parcelWorkload) {
 		return prepareRead(w.getCopyID(parcel, false), read, expectedCount)
 	}
 	for _, batchSize := range []int{1, benchmarkBatchSize} {
-		measureReads(fmt.Sprintf("us/absent-lookup-%d", batchSize), batchSize, func(uint64) func() {
+		measureReads(fmt.Sprintf("absent-lookup-%d", batchSize), batchSize, func(uint64) func() {
 			// The new scans belong to parcels that the copy already has.
 			var writes []protocol.Write
 			copyID := w.getCopyID(w.random.Uint64(), false)
@@ -253,24 +272,24 @@ func benchmarkReads(b *testing.B, e *Engine, w *parcelWorkload) {
 			}
 		})
 	}
-	measureReads("us/get", 1, func(uint64) func() {
+	measureReads("get", 1, func(uint64) func() {
 		scan := w.random.Uint64N(w.scanCount)
 		return prepareRead(w.getCopyID(w.getParcel(scan), false), &protocol.Read{Keys: []protocol.Key{w.getScanKey(scan)}}, 1)
 	})
-	measureReads("us/state-get", 1, func(uint64) func() {
+	measureReads("state-get", 1, func(uint64) func() {
 		parcel := firstComplete + w.random.Uint64N(completeCount)
 		for !w.hasState[parcel] {
 			parcel++
 		}
 		return prepareRead(w.getCopyID(parcel, true), &protocol.Read{Keys: []protocol.Key{protocol.NewKey(nil, formatParcel(parcel))}}, 1)
 	})
-	measureReads("us/history", 1, func(uint64) func() {
+	measureReads("history", 1, func(uint64) func() {
 		return prepareHistory(firstComplete+w.random.Uint64N(completeCount), scansPerParcel)
 	})
-	measureReads("us/history-zipf", 1, func(uint64) func() {
+	measureReads("history-zipf", 1, func(uint64) func() {
 		return prepareHistory(firstComplete+completeCount-1-zipf.Uint64(), scansPerParcel)
 	})
-	measureReads("us/history-empty", 1, func(index uint64) func() {
+	measureReads("history-empty", 1, func(index uint64) func() {
 		routing := formatParcel(index)
 		routing[len(routing)-1] = 'x'
 		return prepareRead(w.getCopyID(index, false), &protocol.Read{Kind: protocol.ReadSearch, Routing: string(routing), Limit: 100}, 0)

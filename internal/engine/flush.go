@@ -25,9 +25,9 @@ func (e *Engine) RequestFlush() {
 	e.signalFlusher()
 }
 
-// GetBackgroundCount returns the number of running flushes and compactions.
+// GetBackgroundCount returns the number of running flushes, compactions and scans of whole copies.
 func (e *Engine) GetBackgroundCount() int {
-	count := e.store.GetCompactionCount()
+	count := e.store.GetBackgroundCount()
 	if e.isFlushing.Load() {
 		count++
 	}

@@ -56,7 +56,7 @@ type loadSample struct {
 	time                      time.Time
 	coreUsage                 float64
 	hasSyncedLog, hasReadDisk bool
-	// backgroundCount is the number of running flushes and compactions.
+	// backgroundCount is the number of running flushes, compactions and scans of whole copies.
 	backgroundCount int
 	// hasLowLatency is false if no request completed.
 	hasLowLatency bool

@@ -1,8 +1,10 @@
 // Package keyfilter keeps growable in-memory Bloom filters within a shared memory budget. They are
-// caches: a filter that does not fit is discarded, and then excludes nothing.
+// caches: a filter that lacks memory has more false positives, and a discarded one excludes nothing.
+// See journal/key-filters.md.
 package keyfilter
 
 import (
+	"cmp"
 	"hash/maphash"
 	"slices"
 	"sync"
@@ -13,22 +15,20 @@ import (
 )
 
 const (
-	// bitsPerHash gives a full segment 0.2% false positives. Those of all segments add up, so a filter
-	// that grows spends sparseBitsPerHash (0.03%) until it has maxSparseLineCount lines, or until
-	// half of the budget is used.
-	bitsPerHash        = 14
-	sparseBitsPerHash  = 20
-	maxSparseLineCount = 128 << 10
-	hashesPerLine      = 512 / bitsPerHash
-	lineSize           = 64
-	// A filter's capacity grows eightfold up to fastGrowthLineCount, and then doubles. That keeps
+	// The false positives of all segments add up, so a filter spends sparseBitsPerHash (0.03%) instead of
+	// bitsPerHash until it has maxSparseSize, or until half of the budget is used.
+	bitsPerHash       = 14
+	sparseBitsPerHash = 20
+	maxSparseSize     = 8 << 20
+	// With less than minReservedBitsPerHash, a rebuild is not worth its scan.
+	minReservedBitsPerHash = 3
+	// A filter's capacity grows eightfold up to fastGrowthHashCount, and then doubles. That keeps
 	// both the number of segments and the unused memory low.
-	minLineCount        = 16
-	fastGrowthLineCount = 4 << 10
+	fastGrowthHashCount = 100_000
+	// A filter that got no memory asks again after growing by 1/overfillDivisor.
+	overfillDivisor = 16
 	// insertionBatchSize bounds how long AddHashes blocks readers.
 	insertionBatchSize = 256
-	// idleTimeout is the time without a probe after which another filter may take a filter's memory.
-	idleTimeout = 10 * time.Second
 )
 
 var hashSeed = maphash.MakeSeed()
@@ -38,87 +38,34 @@ func ComputeHash(key protocol.Key) uint64 {
 	return maphash.String(hashSeed, string(key))
 }
 
-// segment is a blocked Bloom filter: a hash selects one cache line, and one bit in each word of it.
-type segment [][lineSize / 8]uint64
-
-// selectLine returns the line for hash, and its bit positions as eight 6-bit fields.
-func (s segment) selectLine(hash uint64) (line *[lineSize / 8]uint64, positions uint64) {
-	return &s[hash>>32*uint64(len(s))>>32], hash * 0x9e3779b97f4a7c15 >> 16
-}
-
-// probeHash returns 1 if the segment may contain hash, and else 0. It has no data-dependent branch,
-// so the cache misses of consecutive probes overlap.
-func (s segment) probeHash(hash uint64) uint64 {
-	line, positions := s.selectLine(hash)
-	found := uint64(1)
-	for i := range line {
-		found &= line[i] >> (positions & 63)
-		positions >>= 6
-	}
-	return found
-}
-
-// insertHash returns 1 if it changed the segment, and else 0.
-func (s segment) insertHash(hash uint64) int {
-	line, positions := s.selectLine(hash)
-	found := uint64(1)
-	for i := range line {
-		found &= line[i] >> (positions & 63)
-		line[i] |= 1 << (positions & 63)
-		positions >>= 6
-	}
-	return int(found ^ 1)
-}
-
-// Budget bounds the memory of its filters. It is safe for concurrent use.
-type Budget struct {
-	mutex                    sync.Mutex
-	totalSize, availableSize int64
-	usages                   []*usage
-}
-
-type usage struct {
-	filter *Filter
-	size   int64
-	// lastProbeTime is when reserveMemory last found the filter's wasProbed set.
-	lastProbeTime time.Time
-}
-
-// NewBudget returns a budget of size bytes, which its filters allocate on demand.
-func NewBudget(size int64) *Budget {
-	return &Budget{totalSize: size, availableSize: size}
-}
-
-func (b *Budget) isHalfAvailable() bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	return b.availableSize > b.totalSize/2
-}
-
 // Filter is a set of hashes with false positives. It is safe for concurrent use.
 type Filter struct {
-	budget    *Budget
-	wasProbed atomic.Bool
+	budget *Budget
+	// probeCount counts the calls of MayContain since probeRateTime.
+	probeCount                atomic.Int64
+	isDiscarded, isRebuilding atomic.Bool
 
-	// growthMutex serializes AddHashes and Reserve, and guards the counts.
-	growthMutex sync.Mutex
-	// freeCount is the number of hashes that still fit into the last segment.
-	freeCount, lineCount int
+	// The budget's mutex guards these fields.
+	size          int64
+	probeRate     float64
+	probeRateTime time.Time
+	// lastCapacity is the last segment's hashCount at which the filter asks for another segment.
+	lastCapacity int64
 
-	mutex       sync.RWMutex
-	segments    []segment
-	isDiscarded atomic.Bool
+	// Changes of segments and their words hold both mutex and the budget's mutex.
+	mutex    sync.RWMutex
+	segments []*segment
 }
 
 // NewFilter returns an empty filter, which holds no memory.
 func (b *Budget) NewFilter() *Filter {
-	return &Filter{budget: b}
+	return &Filter{budget: b, probeRate: minProbeRate, probeRateTime: time.Now()}
 }
 
 // MayContain returns false only if hash was never added.
 func (f *Filter) MayContain(hash uint64) bool {
-	if !f.wasProbed.Load() {
-		f.wasProbed.Store(true)
+	if f.probeCount.Add(1); f.isRebuilding.Load() {
+		return true
 	}
 	f.mutex.RLock()
 	defer f.mutex.RUnlock()
@@ -129,58 +76,24 @@ func (f *Filter) MayContain(hash uint64) bool {
 	return found != 0 || f.IsDiscarded()
 }
 
-// IsDiscarded reports whether the filter has lost its contents.
-func (f *Filter) IsDiscarded() bool {
-	return f.isDiscarded.Load()
-}
-
-// Reserve makes room for hashCount hashes, or discards the filter if the budget does not allow it.
-// The filter counts as being in use.
-func (f *Filter) Reserve(hashCount int) {
-	f.growthMutex.Lock()
-	defer f.growthMutex.Unlock()
-	f.wasProbed.Store(true)
-	f.appendSegment(hashCount/hashesPerLine+minLineCount, hashesPerLine)
-}
-
-// AddHashes adds hashes, or discards the filter if the budget does not allow it.
+// AddHashes adds hashes. If the budget allows no new segment, it overfills the last one, and discards
+// the filter once that is saturated.
 func (f *Filter) AddHashes(hashes []uint64) {
-	f.growthMutex.Lock()
-	defer f.growthMutex.Unlock()
+	f.budget.mutex.Lock()
+	defer f.budget.mutex.Unlock()
 	for len(hashes) > 0 && !f.IsDiscarded() {
-		if f.freeCount == 0 {
-			density := hashesPerLine
-			if f.lineCount < maxSparseLineCount && f.budget.isHalfAvailable() {
-				density = 512 / sparseBitsPerHash
-			}
-			f.appendSegment(max(minLineCount, len(hashes)/density+1, f.lineCount, min(7*f.lineCount, 7*fastGrowthLineCount)), density)
+		if len(f.segments) == 0 || f.getLastSegment().hashCount >= f.lastCapacity {
+			f.raiseCapacity(int64(len(hashes)))
 			continue
 		}
-		batch := hashes[:min(len(hashes), f.freeCount, insertionBatchSize)]
+		last := f.getLastSegment()
+		batch := hashes[:min(int64(len(hashes)), f.lastCapacity-last.hashCount, insertionBatchSize)]
 		hashes = hashes[len(batch):]
 		f.mutex.Lock()
-		if !f.IsDiscarded() {
-			last, insertedCount := f.segments[len(f.segments)-1], 0
-			for _, hash := range batch {
-				insertedCount += last.insertHash(hash)
-			}
-			f.freeCount -= insertedCount
+		for _, hash := range batch {
+			last.insertHash(hash)
 		}
 		f.mutex.Unlock()
-	}
-}
-
-// appendSegment adds a segment for density hashes per line.
-func (f *Filter) appendSegment(lineCount, density int) {
-	if !f.budget.reserveMemory(f, int64(lineCount)*lineSize) {
-		return
-	}
-	added := make(segment, lineCount)
-	f.freeCount, f.lineCount = lineCount*density, f.lineCount+lineCount
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if !f.IsDiscarded() {
-		f.segments = append(f.segments, added)
 	}
 }
 
@@ -188,50 +101,101 @@ func (f *Filter) appendSegment(lineCount, density int) {
 func (f *Filter) Discard() {
 	f.budget.mutex.Lock()
 	defer f.budget.mutex.Unlock()
-	f.budget.discardFilter(f)
+	f.discardSegments()
 }
 
-// reserveMemory takes size bytes for f, if necessary from idle filters. Otherwise it discards f.
-// Replicas are never probed, so their filters are the first to go.
-func (b *Budget) reserveMemory(f *Filter, size int64) bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	var idleUsages []*usage
-	reclaimableSize, now := b.availableSize, time.Now()
-	for _, u := range b.usages {
-		if u.filter.wasProbed.Swap(false) {
-			u.lastProbeTime = now
-		}
-		if u.filter != f && now.Sub(u.lastProbeTime) >= idleTimeout {
-			idleUsages, reclaimableSize = append(idleUsages, u), reclaimableSize+u.size
-		}
+// IsDiscarded reports whether the filter has lost its contents.
+func (f *Filter) IsDiscarded() bool {
+	return f.isDiscarded.Load()
+}
+
+// BeginRebuild discards f and returns its empty replacement, which excludes nothing until EndRebuild.
+// It returns nil unless f is discarded, or lacks memory and could now have twice as much.
+func (f *Filter) BeginRebuild() *Filter {
+	f.budget.mutex.Lock()
+	defer f.budget.mutex.Unlock()
+	f.budget.updateProbeRates(f)
+	lacksMemory := slices.ContainsFunc(f.segments, func(s *segment) bool { return 8*s.getSize() <= s.hashCount*bitsPerHash/2 })
+	if !f.IsDiscarded() && (!lacksMemory || !f.budget.canAllocate(f, f.size)) {
+		return nil
 	}
-	if size > reclaimableSize || f.IsDiscarded() {
-		b.discardFilter(f)
+	f.discardSegments()
+	replacement := &Filter{budget: f.budget, probeRate: f.probeRate, probeRateTime: f.probeRateTime}
+	replacement.isRebuilding.Store(true)
+	return replacement
+}
+
+// Reserve adds one segment for hashCount hashes, or discards the filter if the budget does not allow it.
+func (f *Filter) Reserve(hashCount int64) {
+	f.budget.mutex.Lock()
+	defer f.budget.mutex.Unlock()
+	if !f.IsDiscarded() && !f.appendSegment(hashCount, hashCount*minReservedBitsPerHash/8) {
+		f.discardSegments()
+	}
+}
+
+// EndRebuild declares that all hashes have been added.
+func (f *Filter) EndRebuild() {
+	f.isRebuilding.Store(false)
+}
+
+// The following methods require the budget's mutex.
+
+func (f *Filter) getLastSegment() *segment {
+	return f.segments[len(f.segments)-1]
+}
+
+func (f *Filter) raiseCapacity(pendingCount int64) {
+	// A segment smaller than the last one would soon have more false positives than overfilling causes.
+	var hashCount, minSize int64
+	for _, s := range f.segments {
+		hashCount, minSize = hashCount+s.hashCount, s.getSize()
+	}
+	switch {
+	case f.appendSegment(max(pendingCount, hashCount, 7*min(hashCount, fastGrowthHashCount)), minSize):
+	case len(f.segments) == 0 || f.getLastSegment().isSaturated():
+		f.discardSegments()
+	default:
+		f.lastCapacity += f.lastCapacity/overfillDivisor + 1
+	}
+}
+
+// appendSegment reports whether it got at least minSize bytes for a segment of hashCount hashes.
+func (f *Filter) appendSegment(hashCount, minSize int64) bool {
+	bitCount, lineLength := int64(bitsPerHash), uint64(wideLineLength)
+	if sparseSize := hashCount * sparseBitsPerHash / 8; f.budget.availableSize-sparseSize < f.budget.totalSize/2 {
+		lineLength = narrowLineLength
+	} else if f.size+sparseSize <= maxSparseSize {
+		bitCount = sparseBitsPerHash
+	}
+	size := f.budget.allocateMemory(f, minSize, max(minSize, hashCount*bitCount/8, 1))
+	if size == 0 {
 		return false
 	}
-	slices.SortStableFunc(idleUsages, func(x, y *usage) int { return x.lastProbeTime.Compare(y.lastProbeTime) })
-	for i := 0; size > b.availableSize; i++ {
-		b.discardFilter(idleUsages[i].filter)
-	}
-	b.availableSize -= size
-	if index := b.findUsage(f); index >= 0 {
-		b.usages[index].size += size
-	} else {
-		b.usages = append(b.usages, &usage{filter: f, size: size})
-	}
+	added := newSegment(size, lineLength)
+	f.lastCapacity = max(hashCount, 8*size/bitCount)
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.segments = append(f.segments, added)
 	return true
 }
 
-func (b *Budget) findUsage(f *Filter) int {
-	return slices.IndexFunc(b.usages, func(u *usage) bool { return u.filter == f })
+// foldLargestSegment releases some memory of a filter that has any.
+func (f *Filter) foldLargestSegment() {
+	largest := slices.MaxFunc(f.segments, func(a, b *segment) int { return cmp.Compare(a.getSize(), b.getSize()) })
+	folded := largest.foldLines()
+	if folded == nil {
+		f.discardSegments()
+		return
+	}
+	f.budget.addSize(f, -folded.getSize())
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.segments[slices.Index(f.segments, largest)] = folded
 }
 
-func (b *Budget) discardFilter(f *Filter) {
-	if index := b.findUsage(f); index >= 0 {
-		b.availableSize += b.usages[index].size
-		b.usages = slices.Delete(b.usages, index, index+1)
-	}
+func (f *Filter) discardSegments() {
+	f.budget.addSize(f, -f.size)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.isDiscarded.Store(true)

@@ -98,11 +98,13 @@ func (p *Partition) BeginChange() {
 }
 
 // EndChange removes the rows with the given hashes, once readers capture only the new tables.
-func (p *Partition) EndChange(hashes []uint64) {
+func (p *Partition) EndChange(hashLists ...[]uint64) {
 	p.version.Add(1)
-	for batch := range slices.Chunk(hashes, removalBatchSize) {
-		if p.removeRows(batch) == 0 {
-			return
+	for _, hashes := range hashLists {
+		for batch := range slices.Chunk(hashes, removalBatchSize) {
+			if p.removeRows(batch) == 0 {
+				return
+			}
 		}
 	}
 }

@@ -46,12 +46,12 @@ func (v *View) scanRouting(prefix protocol.Key, visit func(protocol.Key, []byte)
 		v.visitRow(row, visit)
 		return nil
 	}
-	if isFound, err := v.seekFiltered(prefix); !isFound {
+	if isFound, err := v.seekFiltered(routingFilter, prefix); !isFound {
 		return err
 	}
 	v.rowBuffer = rowcache.NewRow(v.rowBuffer, prefix)
 	isComplete := true
-	err := v.visitRecords(stateTag, func(key protocol.Key, value []byte) bool {
+	err := v.visitRecords(func(key protocol.Key, value []byte) bool {
 		if isComplete = len(v.rowBuffer)+len(key)+len(value) <= maxRowSize; isComplete {
 			v.rowBuffer = v.rowBuffer.AppendRecord(key, value)
 		}
@@ -63,7 +63,7 @@ func (v *View) scanRouting(prefix protocol.Key, visit func(protocol.Key, []byte)
 	case isComplete:
 		v.visitRow(v.cacheRowBuffer(hash), visit)
 	case v.rowBuffer.VisitRecords(visit):
-		return v.visitRecords(stateTag, visit) // The iterator is at the first record that did not fit.
+		return v.visitRecords(visit) // The iterator is at the first record that did not fit.
 	}
 	return nil
 }

@@ -43,9 +43,14 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 			},
 		},
 	}
-	options.TargetFileSizes[0] = 8 << 20
+	// The limit bounds a table's top-level index, which is read whole.
+	for i := range options.TargetFileSizes {
+		options.TargetFileSizes[i] = min(int64(8<<20)<<i, 64<<20)
+	}
 	options.Experimental.LevelMultiplier = 5
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	options.BlockPropertyCollectors = []func() pebble.BlockPropertyCollector{newBlockFilterCollector}
+	// Only level 0 is small enough for its table filters to stay in the block cache.
+	options.Levels[0].FilterPolicy, options.Levels[1].FilterPolicy = bloom.FilterPolicy(10), pebble.NoFilterPolicy
 	// The deeper levels inherit these sizes. Flushed tables, which are read most often, keep 4 KiB blocks.
 	options.Levels[1].BlockSize, options.Levels[1].IndexBlockSize = 8<<10, 4<<10
 	// Row blocks are cheaper to write, and their writer needs no second goroutine.

@@ -47,11 +47,23 @@ func newComparer() *pebble.Comparer {
 	comparer := *pebble.DefaultComparer
 	comparer.Name = "syncset.routing.1"
 	comparer.ComparePointSuffixes = bytes.Compare
-	comparer.Split = func(pebbleKey []byte) int {
-		if key := protocol.ViewKey(pebbleKey[min(len(pebbleKey), copyPrefixSize):]); IsStorableKey(key) {
-			return copyPrefixSize + len(key.GetRoutingPrefix())
-		}
-		return len(pebbleKey)
-	}
+	comparer.Split = getPrefixLength
 	return &comparer
+}
+
+func getPrefixLength(pebbleKey []byte) int {
+	if key := protocol.ViewKey(pebbleKey[min(len(pebbleKey), copyPrefixSize):]); IsStorableKey(key) {
+		return copyPrefixSize + len(key.GetRoutingPrefix())
+	}
+	return len(pebbleKey)
+}
+
+// appendPrefixEnd appends the lowest key above all those with prefix, which must have a byte below 0xff.
+func appendPrefixEnd(buffer, prefix []byte) []byte {
+	for prefix[len(prefix)-1] == 0xff {
+		prefix = prefix[:len(prefix)-1]
+	}
+	buffer = append(buffer, prefix...)
+	buffer[len(buffer)-1]++
+	return buffer
 }

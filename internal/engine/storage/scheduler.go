@@ -24,11 +24,11 @@ type compactionScheduler struct {
 	granters     sync.WaitGroup
 }
 
-// GetCompactionCount returns the number of running compactions.
-func (s *Store) GetCompactionCount() int {
+// GetBackgroundCount returns the number of running compactions and range scans.
+func (s *Store) GetBackgroundCount() int {
 	s.compactions.mutex.Lock()
 	defer s.compactions.mutex.Unlock()
-	return s.compactions.runningCount
+	return s.compactions.runningCount + int(s.scanCount.Load())
 }
 
 func (c *compactionScheduler) Register(_ int, database pebble.DBForCompaction) {

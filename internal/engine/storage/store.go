@@ -58,6 +58,8 @@ type Store struct {
 	filterBudget    *keyfilter.Budget
 	rowCache        *rowcache.Cache
 	lastTableNumber atomic.Uint64
+	// scanCount counts the running range scans.
+	scanCount atomic.Int32
 
 	// commitMutex serializes all writes to the catalog and the database.
 	commitMutex sync.Mutex
@@ -83,12 +85,10 @@ type Store struct {
 type storedCopy struct {
 	state CopyState
 	rows  *rowcache.Partition
-	// filter, if not nil, receives the keys and routing prefixes of each commit. If isFilterComplete is
-	// set, it has all earlier ones too.
-	filter           *keyfilter.Filter
-	isFilterComplete bool
-	// missCount counts the reads that found nothing and had no filter.
-	missCount uint64
+	// filters receive the hashes of each commit. Replacing one also holds commitMutex.
+	filters [filterKindCount]*keyfilter.Filter
+	// missCounts count the reads that passed a filter and found nothing.
+	missCounts [filterKindCount]uint64
 	// idleViews are closed views of the current generation, for reuse.
 	idleViews []*View
 	purge     purgeProgress
@@ -142,8 +142,10 @@ func Open(ctx context.Context, options Options) (*Store, map[protocol.CopyID]Cop
 
 func (s *Store) newStoredCopy(state CopyState) *storedCopy {
 	c := &storedCopy{state: state, rows: s.rowCache.NewPartition()}
-	if state.Applied.SeqNo == 0 {
-		c.filter, c.isFilterComplete = s.filterBudget.NewFilter(), true
+	for kind := range c.filters {
+		if c.filters[kind] = s.filterBudget.NewFilter(); state.Applied.SeqNo != 0 {
+			c.filters[kind].Discard()
+		}
 	}
 	return c
 }
@@ -228,7 +230,7 @@ func (s *Store) Commit(updates []Update) error {
 	return nil
 }
 
-// prepareCopy creates or removes the copy in memory, and adds the update's keys to its filter.
+// prepareCopy creates or removes the copy in memory, and adds the update's keys to its filters.
 func (s *Store) prepareCopy(update Update) {
 	s.mutex.Lock()
 	c := s.copies[update.Copy]
@@ -236,7 +238,6 @@ func (s *Store) prepareCopy(update Update) {
 		c = s.newStoredCopy(CopyState{Shard: update.State.Shard})
 		s.copies[update.Copy] = c
 	}
-	filter := c.filter
 	var idleViews []*View
 	if update.IsDropped {
 		delete(s.copies, update.Copy)
@@ -249,12 +250,12 @@ func (s *Store) prepareCopy(update Update) {
 	} else if update.Table != nil {
 		c.rows.BeginChange()
 	}
-	switch {
-	case filter == nil:
-	case update.IsDropped || update.Table != nil && !update.Table.hasAllHashes():
-		filter.Discard()
-	case update.Table != nil:
-		filter.AddHashes(update.Table.hashes.values)
+	for kind, filter := range c.filters {
+		if update.IsDropped || update.Table != nil && !update.Table.hasAllHashes() {
+			filter.Discard()
+		} else if update.Table != nil {
+			filter.AddHashes(update.Table.hashes[kind])
+		}
 	}
 }
 
@@ -264,7 +265,7 @@ func (s *Store) removeChangedRows(updates []Update) {
 		switch {
 		case update.Table == nil:
 		case update.Table.hasAllHashes():
-			s.copies[update.Copy].rows.EndChange(update.Table.hashes.values)
+			s.copies[update.Copy].rows.EndChange(update.Table.hashes[:]...)
 		default:
 			s.copies[update.Copy].rows.RemoveAll()
 		}

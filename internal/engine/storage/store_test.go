@@ -17,7 +17,7 @@ var requireNoError = testutil.RequireNoError
 
 func openTestStore(t *testing.T, fileSystem vfs.FS) *Store {
 	s, _, err := Open(t.Context(), Options{
-		FS: fileSystem, Directory: "store", BlockCacheSize: 1 << 20, KeyFilterSize: 1 << 20, Level0Depth: 4, Logger: slog.Default(),
+		FS: fileSystem, Directory: "store", BlockCacheSize: 1 << 20, RowCacheSize: 1 << 20, KeyFilterSize: 1 << 20, Level0Depth: 4, Logger: slog.Default(),
 		OnCorrupted: func(_ protocol.CopyID, err error) { t.Error(err) }, OnFailure: func(err error) { t.Error(err) },
 	})
 	requireNoError(t, err)
@@ -76,7 +76,7 @@ func TestKeyFilterIsRebuiltDuringCommits(t *testing.T) {
 		}
 		commitTable(t, s, 1, seqNo)
 		v := s.OpenView(1)
-		hasFilter = v.filter != nil
+		hasFilter = !v.filters[wholeKeyFilter].MayContain(seqNo)
 		for i := range routingCount * (seqNo + 1) {
 			keySeqNo := 1 + i/routingCount
 			if value, err := v.Get(formatKey(int(i%routingCount), keySeqNo)); err != nil || (value != nil) != (keySeqNo <= seqNo) {

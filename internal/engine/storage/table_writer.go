@@ -18,8 +18,8 @@ const (
 	writebackSize = 512 << 10
 	// maxRawFileSize splits a large snapshot, so that later compactions need not rewrite all of it.
 	maxRawFileSize = 192 << 20
-	// maxTableHashCount bounds the memory for updating the key filter. A larger snapshot discards the
-	// filter instead, which is then rebuilt on demand.
+	// maxTableHashCount bounds the memory for updating the key filters. A larger snapshot discards
+	// them instead, and they are rebuilt on demand.
 	maxTableHashCount = 2 << 20
 )
 
@@ -76,7 +76,7 @@ func (q *fileSequence) discardFiles() {
 type TableWriter struct {
 	copyID              protocol.CopyID
 	records, tombstones fileSequence
-	hashes              hashList
+	hashes              hashLists
 	key                 []byte
 }
 
@@ -99,7 +99,7 @@ func (w *TableWriter) Add(key protocol.Key, value []byte) error {
 }
 
 func (w *TableWriter) hasAllHashes() bool {
-	return len(w.hashes.values) < maxTableHashCount
+	return len(w.hashes[wholeKeyFilter])+len(w.hashes[routingFilter]) < maxTableHashCount
 }
 
 func (w *TableWriter) encodeKey(tag, key protocol.Key) []byte {

@@ -25,11 +25,13 @@ type View struct {
 	copyID     protocol.CopyID
 	generation uint64
 	iterator   *pebble.Iterator
-	// filter, if not nil, has every key and routing prefix of the view.
-	filter    *keyfilter.Filter
-	missCount uint64
-	key       []byte
-	// rows is nil if the copy was not stored. rowVersion precedes the iterator's creation.
+	// blockFilter belongs to the iterator, and the bounds are buffers for setting its bounds.
+	blockFilter            blockFilter
+	lowerBound, upperBound []byte
+	// filters have every key and routing prefix of the view.
+	filters    [filterKindCount]*keyfilter.Filter
+	missCounts [filterKindCount]uint64
+	// rows and filters are nil if the copy was not stored. rowVersion precedes the iterator's creation.
 	rows        *rowcache.Partition
 	rowVersion  uint64
 	rowBuffer   rowcache.Row
@@ -51,15 +53,18 @@ func (s *Store) OpenView(copyID protocol.CopyID) *View {
 			v.rows, v.rowVersion = c.rows, c.rows.GetVersion()
 		}
 	}
-	v.IsMemoryOnly = false
-	if v.filter = nil; c != nil && c.isFilterComplete && !c.filter.IsDiscarded() {
-		v.filter = c.filter
+	if v.IsMemoryOnly = false; c != nil {
+		v.filters = c.filters
 	}
 	s.mutex.Unlock()
 	if v.iterator == nil {
 		keyRange := getKeyRange(copyID)
 		// NewIter fails only for invalid options.
-		v.iterator, _ = s.database.NewIter(&pebble.IterOptions{LowerBound: keyRange.Start, UpperBound: keyRange.End, UseL6Filters: true})
+		v.iterator, _ = s.database.NewIter(&pebble.IterOptions{
+			LowerBound: keyRange.Start, UpperBound: keyRange.End,
+			// Pebble needs one element of spare capacity to open a table without an allocation.
+			PointKeyFilters: append(make([]pebble.BlockPropertyFilter, 0, 2), &v.blockFilter),
+		})
 	}
 	return v
 }
@@ -80,10 +85,10 @@ func (v *View) Close() {
 	s := v.store
 	s.mutex.Lock()
 	c := s.copies[v.copyID]
-	if c != nil && v.missCount > 0 {
-		s.recordMisses(v.copyID, c, v.missCount)
-		v.missCount = 0
+	if c != nil {
+		s.recordMisses(v.copyID, c, v.missCounts)
 	}
+	clear(v.missCounts[:])
 	isReusable := c != nil && v.rows == c.rows && v.generation == s.generation && s.idleViewCount < maxIdleViewCount && v.iterator.Error() == nil
 	if isReusable {
 		c.idleViews = append(c.idleViews, v)
@@ -120,18 +125,29 @@ func closeIterators(views []*View) {
 	}
 }
 
-// seekFiltered positions the iterator at the first key that is at least key and has its routing
-// prefix. It returns false if there is none, or if the filter excludes key.
-func (v *View) seekFiltered(key protocol.Key) (bool, error) {
-	if !IsStorableKey(key) || v.rows == nil || v.filter != nil && !v.filter.MayContain(keyfilter.ComputeHash(key)) {
+// seekFiltered limits the iterator to key or, for routingFilter, to the keys with that prefix. It
+// positions the iterator at the first of them, and returns false if there is none.
+func (v *View) seekFiltered(kind filterKind, key protocol.Key) (bool, error) {
+	if !IsStorableKey(key) || v.rows == nil || !v.filters[kind].MayContain(keyfilter.ComputeHash(key)) {
 		return false, nil
 	} else if v.IsMemoryOnly {
 		return false, ErrNotCached
 	}
-	if v.key, v.isImmutable = appendKey(v.key[:0], v.copyID, key), false; !v.iterator.SeekPrefixGE(v.key) {
-		return false, v.recordMiss()
+	if v.lowerBound = appendKey(v.lowerBound[:0], v.copyID, key); kind == routingFilter {
+		v.upperBound = appendPrefixEnd(v.upperBound[:0], v.lowerBound)
+	} else {
+		v.upperBound = append(append(v.upperBound[:0], v.lowerBound...), 0)
+	}
+	if v.limitIterator(newBlockFilter(v.lowerBound)); !v.iterator.SeekPrefixGE(v.lowerBound) {
+		v.missCounts[kind]++
+		return false, classifyReadError(v.iterator.Error())
 	}
 	return true, nil
+}
+
+func (v *View) limitIterator(filter blockFilter) {
+	v.blockFilter, v.isImmutable = filter, false
+	v.iterator.SetBounds(v.lowerBound, v.upperBound)
 }
 
 func (v *View) getKey() protocol.Key {
@@ -140,20 +156,11 @@ func (v *View) getKey() protocol.Key {
 
 // Get returns the value of key, or nil. The value is valid until the next call on the view.
 func (v *View) Get(key protocol.Key) ([]byte, error) {
-	if isFound, err := v.seekFiltered(key); !isFound {
+	if isFound, err := v.seekFiltered(wholeKeyFilter, key); !isFound {
 		return nil, err
-	} else if v.getKey() != key {
-		return nil, v.recordMiss()
 	}
 	value, err := v.iterator.ValueAndErr()
 	return value, classifyReadError(err)
-}
-
-func (v *View) recordMiss() error {
-	if v.filter == nil {
-		v.missCount++
-	}
-	return classifyReadError(v.iterator.Error())
 }
 
 // Scan visits records in key order until visit returns false: those with routingPrefix or, if that
@@ -167,13 +174,16 @@ func (v *View) Scan(routingPrefix, after protocol.Key, visit func(protocol.Key, 
 
 // scanRange visits the keys from start to before end, which may be in the reserved ranges.
 func (v *View) scanRange(start, end protocol.Key, visit func(protocol.Key, []byte) bool) error {
-	v.key, v.isImmutable = appendKey(v.key[:0], v.copyID, start), false
-	v.iterator.SeekGE(v.key)
-	return v.visitRecords(end, visit)
+	v.lowerBound, v.upperBound = appendKey(v.lowerBound[:0], v.copyID, min(start, end)), appendKey(v.upperBound[:0], v.copyID, end)
+	v.limitIterator(blockFilter{})
+	v.store.scanCount.Add(1)
+	defer v.store.scanCount.Add(-1)
+	v.iterator.First()
+	return v.visitRecords(visit)
 }
 
-func (v *View) visitRecords(end protocol.Key, visit func(protocol.Key, []byte) bool) error {
-	for isValid := v.iterator.Valid(); isValid && v.getKey() < end; isValid = v.iterator.Next() {
+func (v *View) visitRecords(visit func(protocol.Key, []byte) bool) error {
+	for isValid := v.iterator.Valid(); isValid; isValid = v.iterator.Next() {
 		if value, err := v.iterator.ValueAndErr(); err != nil || !visit(v.getKey(), value) {
 			return classifyReadError(err)
 		}
