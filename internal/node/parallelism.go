@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// diskParallelism leaves one thread for requests while another flushes or waits in a system call.
+	// diskParallelism gives a thread each to the event loop, the sockets, and the log's system calls.
 	// It is the minimum until diskIdleDelay after the last log sync, or disk read with high request latency.
-	diskParallelism = 2
+	diskParallelism = 3
 	diskIdleDelay   = 500 * time.Millisecond
 	// Parallelism grows by half when its threads are busier than highUtilization. It shrinks by one
 	// when the rest would have stayed below lowUtilization for shrinkDelay.
@@ -123,7 +123,7 @@ func (p *parallelismPolicy) classifySample(sample loadSample) (minimum int, pref
 
 // adaptParallelism keeps GOMAXPROCS just above the cores in use. With spare threads, the Go scheduler
 // wakes one for nearly every request, which costs more than the request. An explicit GOMAXPROCS turns
-// it off. See journal/batching.md and journal/read-cost.md.
+// it off. See journal/batching.md and journal/thread-count.md.
 func (n *Node) adaptParallelism() {
 	load, policy := &n.loop.load, parallelismPolicy{current: diskParallelism, maximum: runtime.GOMAXPROCS(0)}
 	load.isSingleThreaded.Store(policy.maximum == 1)
