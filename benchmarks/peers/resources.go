@@ -15,7 +15,8 @@ import (
 
 const (
 	// A system is idle during a second in which all its processes use less than idleCoreCount.
-	idleCoreCount = 0.15
+	// That is above the cost of syncset's heartbeats (0.15 to 0.2), and below that of one compaction.
+	idleCoreCount = 0.3
 	idleTimeout   = 20 * time.Second
 )
 
