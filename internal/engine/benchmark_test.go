@@ -3,6 +3,8 @@
 package engine
 
 import (
+	"cmp"
+	"errors"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -20,10 +22,12 @@ import (
 )
 
 var (
-	benchmarkWriteCount   = flag.Int("engine.writes", 2_000_000, "number of writes in BenchmarkParcelWorkload")
-	benchmarkCopyCount    = flag.Int("engine.copies", 6, "number of copies in BenchmarkParcelWorkload")
-	benchmarkDocumentSize = flag.Int("engine.document-size", 300, "document size in BenchmarkParcelWorkload")
-	benchmarkMemoryMiB    = flag.Int64("engine.memory-mib", DefaultMemoryBudget>>20, "Options.MemoryBudget in BenchmarkParcelWorkload")
+	benchmarkWriteCount      = flag.Int("engine.writes", 2_000_000, "number of writes in BenchmarkParcelWorkload")
+	benchmarkCopyCount       = flag.Int("engine.copies", 6, "number of copies in BenchmarkParcelWorkload")
+	benchmarkDocumentSize    = flag.Int("engine.document-size", 300, "document size in BenchmarkParcelWorkload")
+	benchmarkIsPrimary       = flag.Bool("engine.primary", false, "look up each create first in BenchmarkParcelWorkload, and log the time")
+	benchmarkMemoryMiB       = flag.Int64("engine.memory-mib", DefaultMemoryBudget>>20, "Options.MemoryBudget in BenchmarkParcelWorkload")
+	benchmarkReopenMemoryMiB = flag.Int64("engine.reopen-memory-mib", 0, "replaces -engine.memory-mib after reopening, to imitate more data")
 )
 
 const (
@@ -31,9 +35,8 @@ const (
 	// stateWriteInterval makes every fifth write replace a parcel's state document.
 	stateWriteInterval = 5
 	benchmarkBatchSize = 16
-	// Lookups and history reads precede writes at these intervals, so that the key filters are in use, as on a primary.
-	lookupInterval  = 32 * benchmarkBatchSize
-	historyInterval = 4 * lookupInterval
+	// phaseCount divides the writes for logging the time of their lookups.
+	phaseCount = 10
 )
 
 // parcelWorkload generates scans and states. Scan n of a parcel comes n tenths into the parcel's
@@ -174,6 +177,7 @@ func BenchmarkParcelWorkload(b *testing.B) {
 	benchmarkReads(b, e, w, "")
 	b.ReportMetric(readProcessCounter(b, "status", "VmHWM")/1024, "peak-rss-MiB")
 	requireNoError(b, e.Close())
+	options.MemoryBudget = cmp.Or(*benchmarkReopenMemoryMiB, *benchmarkMemoryMiB) << 20
 	start := time.Now()
 	reopened, _, err := Open(options)
 	requireNoError(b, err)
@@ -182,20 +186,49 @@ func BenchmarkParcelWorkload(b *testing.B) {
 	requireNoError(b, reopened.Close())
 }
 
+func newEmptyHistoryRead(parcel uint64) *protocol.Read {
+	routing := formatParcel(parcel)
+	routing[len(routing)-1] = 'x'
+	return &protocol.Read{Kind: protocol.ReadSearch, Routing: string(routing), Limit: 100}
+}
+
+// lookupTimer does a primary's reads during the writes. Its fields cover the current phase.
+type lookupTimer struct {
+	writeCount, createCount int
+	duration                time.Duration
+}
+
+// lookUpCreates looks up a batch of scans, and reads one absent parcel's history.
+func (t *lookupTimer) lookUpCreates(b *testing.B, e *Engine, copyID protocol.CopyID, entries []protocol.Entry) {
+	if len(entries) > 0 && entries[0].HasRouting {
+		writes := make([]protocol.Write, len(entries))
+		for i := range entries {
+			writes[i] = protocol.Write{Action: protocol.ActionCreate, Key: entries[i].Key}
+		}
+		start := time.Now()
+		_, lookupError := e.Lookup(copyID, writes)
+		t.createCount, t.duration = t.createCount+len(writes), t.duration+time.Since(start)
+		_, readError := e.Read(copyID, newEmptyHistoryRead(entries[0].SeqNo))
+		if err := errors.Join(lookupError, readError); err != nil {
+			b.Fatal(err)
+		}
+	}
+	if t.writeCount += len(entries); t.writeCount > *benchmarkWriteCount/phaseCount-benchmarkBatchSize {
+		fmt.Fprintf(os.Stderr, "%.1f us per lookup in the latest %d writes\n", t.duration.Seconds()*1e6/float64(t.createCount), t.writeCount)
+		*t = lookupTimer{}
+	}
+}
+
 func benchmarkWrites(b *testing.B, e *Engine, w *parcelWorkload, generatorCost float64) {
 	var longestStall, longestApply time.Duration
+	var primary lookupTimer
 	writtenBefore := readProcessCounter(b, "io", "wchar")
 	applyBatch := func(copyID protocol.CopyID, entries []protocol.Entry) {
 		for start := time.Now(); e.GetPressure() != PressureNone; longestStall = max(longestStall, time.Since(start)) {
 			time.Sleep(time.Millisecond)
 		}
-		if len(entries) > 0 && entries[0].SeqNo%lookupInterval == 1 {
-			_, err := e.Lookup(copyID, []protocol.Write{{Action: protocol.ActionCreate, Key: entries[0].Key}})
-			requireNoError(b, err)
-		}
-		if len(entries) > 0 && entries[0].SeqNo%historyInterval == 1 && entries[0].HasRouting {
-			_, err := e.Read(copyID, &protocol.Read{Kind: protocol.ReadSearch, Routing: entries[0].Key.GetRouting(), Limit: 100})
-			requireNoError(b, err)
+		if *benchmarkIsPrimary {
+			primary.lookUpCreates(b, e, copyID, entries)
 		}
 		start := time.Now()
 		e.Apply(copyID, entries)
@@ -290,8 +323,6 @@ func benchmarkReads(b *testing.B, e *Engine, w *parcelWorkload, nameSuffix strin
 		return prepareHistory(firstComplete+completeCount-1-zipf.Uint64(), scansPerParcel)
 	})
 	measureReads("history-empty", 1, func(index uint64) func() {
-		routing := formatParcel(index)
-		routing[len(routing)-1] = 'x'
-		return prepareRead(w.getCopyID(index, false), &protocol.Read{Kind: protocol.ReadSearch, Routing: string(routing), Limit: 100}, 0)
+		return prepareRead(w.getCopyID(index, false), newEmptyHistoryRead(index), 0)
 	})
 }

@@ -21,7 +21,9 @@ const (
 	sparseBitsPerHash = 20
 	maxSparseSize     = 8 << 20
 	// With less than minReservedBitsPerHash, a rebuild is not worth its scan.
-	minReservedBitsPerHash = 3
+	minReservedBitsPerHash = 2
+	// A rebuilt filter has the segment of Reserve, and possibly one for a concurrent commit.
+	rebuiltSegmentCount = 2
 	// A filter's capacity grows eightfold up to fastGrowthHashCount, and then doubles. That keeps
 	// both the number of segments and the unused memory low.
 	fastGrowthHashCount = 100_000
@@ -110,13 +112,14 @@ func (f *Filter) IsDiscarded() bool {
 }
 
 // BeginRebuild discards f and returns its empty replacement, which excludes nothing until EndRebuild.
-// It returns nil unless f is discarded, or lacks memory and could now have twice as much.
+// It returns nil unless f is discarded, or lacks memory and would gain from twice as much that is
+// available, or from one segment instead of several.
 func (f *Filter) BeginRebuild() *Filter {
 	f.budget.mutex.Lock()
 	defer f.budget.mutex.Unlock()
 	f.budget.updateProbeRates(f)
 	lacksMemory := slices.ContainsFunc(f.segments, func(s *segment) bool { return 8*s.getSize() <= s.hashCount*bitsPerHash/2 })
-	if !f.IsDiscarded() && (!lacksMemory || !f.budget.canAllocate(f, f.size)) {
+	if !f.IsDiscarded() && (!lacksMemory || len(f.segments) <= rebuiltSegmentCount && !f.budget.canAllocate(f, f.size)) {
 		return nil
 	}
 	f.discardSegments()

@@ -108,14 +108,29 @@ func TestMemoryMovesToTheProbedFilter(t *testing.T) {
 		currentHashes := addRandomHashes(random, current, testCapacity/4, true)
 		checkFilter(t, random, current, currentHashes, 0.03)
 		checkFilter(t, random, previous, previousHashes, 0.5)
-		if current.BeginRebuild() != nil || previous.BeginRebuild() != nil {
-			t.Fatal("expected no rebuild of a filter that has enough memory, or that can get no more")
+		if current.BeginRebuild() != nil {
+			t.Fatal("expected no rebuild of a filter that has enough memory")
 		}
 
 		currentSize := current.size
 		replica.AddHashes(generateHashes(random, testCapacity))
 		if current.size != currentSize {
 			t.Errorf("a filter without probes reduced a probed one from %d to %d bytes", currentSize, current.size)
+		}
+	})
+}
+
+func TestRebuildMergesSegmentsOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		random, f := rand.New(rand.NewPCG(5, 0)), NewBudget(testBudgetSize).NewFilter()
+		hashes := addRandomHashes(random, f, 2*testCapacity, false)
+		f = f.BeginRebuild()
+		f.Reserve(int64(len(hashes)))
+		f.AddHashes(hashes)
+		f.EndRebuild()
+		checkFilter(t, random, f, hashes, 0.07)
+		if f.BeginRebuild() != nil {
+			t.Error("expected no rebuild of a single segment that can get no more memory")
 		}
 	})
 }
