@@ -44,3 +44,8 @@ while a full disk was refusing writes. systemd was not running there, so the uni
 A model-labelled review ran the manual's commands and gave `syncset status` one follower's address, with no node reachable. For a
 healthy group of three it printed "1 of 1 healthy, leader: none" and suggested `reset-controllers`, because only the listed addresses were
 asked. It now also asks the voters that they name, at the cost of a second round of status requests.
+
+## Stuck copies in the status
+
+`syncset status` said "No problems" while a rebalancing copy was stuck, because its shard was green. A progress signal from the nodes was not built: it needs a threshold, and misses a catch-up that advances
+but never converges. The leader instead lists every unfinished copy with its duration, whatever the cause, so a healthy rebalancing is listed too, as a drain already was.

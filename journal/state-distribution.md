@@ -66,6 +66,46 @@ In the larger run 450 nodes apply each delta on the same 18 cores, which is 180 
 declared down, presumably because both saturated the cores that the controllers shared. An earlier run of 300 nodes at 5,400 requests/s overlapped with other benchmarks, had
 too little CPU time throughout, and never recovered: waits reached 66 s, and nothing was lost.
 
+## The power cut at 1,000 nodes
+
+**Nine entries over 350 ms.** In the leader's log of that run, the rack's sessions closed over 190 ms, in groups of whole machines, which took four entries. The cut probably reached the ten machines at
+different times. Each group needs a seal round before its promotions, and the last entry followed 115 ms after the last node. Waiting to merge them would only delay the first shards.
+
+**475 ms to the slowest node.** A single small entry took 48 ms in the same run. `BenchmarkRackLoss -cpu 1`, three runs at a load average of about 70:
+
+| CPU time, ms | One entry | Nine entries |
+|---|---|---|
+| A controller applies and encodes | 67, 64, 53 | 69, 69, 65 |
+| A node decodes and applies | 10.1, 8.5, 8.4 | 15.2, 13.9, 13.7 |
+
+Ten nodes therefore need about 140 ms per machine for the deltas, before dials to dead peers and retries. The sampled survivors had 0.6 to 2 spare cores, so that explains 70 to 230 ms. The rest was not
+profiled. A node with its own cores spends 15 ms, and merging the entries would save it 5, so nothing was changed there.
+
+A status request holds the leader's mutex, and sorted 6,000 shards by recomputing their health. In `BenchmarkListWaits` it took 13, 19 and 25 ms, and with the keys computed once 7, 8 and 6 ms.
+
+## Resumed nodes that were declared down again
+
+In the run's logs the sessions that were examined stayed open, and no disk was reported slow. All ten resumed machines were 94 to 100% busy for 1.1 s, which is 0.33 s of CPU time per node. The evictions came
+0.7 to 1.2 s after the resumption, and five of the eleven were on the machine that stayed saturated longest. So the nodes most likely missed heartbeats for lack of CPU. The leader now logs each eviction's cause.
+
+**Wrong guess:** a stale timer or greeting that closes the new session. With 80 nodes and 1,600 shards on 13 cores, none of 70 resumed nodes was evicted again.
+
+**Reproduction:** 60 nodes with TLS and 20,000 shards. Ten nodes and the leader are paused for 4 s, and the ten resume on one core, which other jobs used too (load average 70 to 135). The **profile** showed avoidable work.
+A resumed node reads its peers' queued version queries before it has a session, and so fetched and decoded a whole state that the leader's deltas were about to supersede. Survivors did the same during the
+election; in one round each spent 146 ms encoding states and 45 ms decoding them. A node now fetches only after 400 ms of searching for a leader, and does not decode an obsolete state. Three alternating runs of two rounds:
+
+| Per round | Before | After |
+|---|---|---|
+| A resumed node decodes peers' states, ms | 28, 23, 27, 14, 17, 8 | 0 in all |
+| Its whole CPU time, ms | 221, 196, 203, 163, 150, 107 | 132, 166, 156, 201, 161, 148 |
+| Resumed nodes evicted again, of 10 | 1, 3, 1, 0, 2, 10 | 8, 0, 2, 0, 0, 0 |
+
+The waste is gone, but **the evictions are not**, and the last two rows are within the noise. What remains is TLS handshakes (23 to 40 ms), the event loop (13 to 39), deltas (14 to 34) and garbage collection (11 to 15).
+A starved node is sometimes evicted for a stalled disk, because that check cannot see the kernel's run queue. A longer timeout after a return was not built: such a node does stall its shards' writes.
+The price of the change is 400 ms more for a shard whose node missed the last entry before a majority loss. A node also encodes each state only once for its peers; that was not measured.
+
+One more run before the change, with 100 nodes on the 13 shared cores, saturated them in its third round, and had no leader for 7 s until the nodes were stopped.
+
 ## Verify
 
 `verify` kept two shards per node in flight, which at 1,000 nodes is 2,000 writes through one node's admission control. It now keeps at most 96 writes in flight, below
