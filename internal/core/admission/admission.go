@@ -129,7 +129,7 @@ func (c *Controller) startOrQueueRequest(request queuedRequest) {
 }
 
 func (c *Controller) startRequest(class *requestClass, request queuedRequest) {
-	ticket := Ticket{shard: request.Shard, operationCount: request.OperationCount, submitTime: request.submitTime, startTime: c.now - c.parseDelay}
+	ticket := Ticket{shard: request.Shard, operationCount: request.OperationCount, submitTime: request.submitTime, startTime: c.now}
 	if request.IsInteractive {
 		ticket.limiter = &class.limiter
 		class.inFlightCount++
@@ -141,8 +141,8 @@ func (c *Controller) startRequest(class *requestClass, request queuedRequest) {
 func (c *Controller) Complete(ticket Ticket) {
 	c.refusals.creditOperations(ticket.operationCount)
 	if ticket.limiter != nil {
-		ticket.limiter.completeRequest(c.now, ticket.startTime, c.maxQueueDelay)
-		c.pacer.observeLatency(c.now - ticket.startTime)
+		ticket.limiter.completeRequest(c.now, ticket.startTime, c.parseDelay, c.maxQueueDelay)
+		c.pacer.observeLatency(c.now - ticket.startTime + c.parseDelay)
 		c.shardLatencySums[ticket.shard] += c.now - ticket.submitTime
 	}
 }

@@ -57,6 +57,14 @@ func TestQueueTimeoutBoundsQueueOfUnlimitedConnections(t *testing.T) {
 	}
 }
 
+func TestDelayBeforeParsingIsNeverTheBaseline(t *testing.T) {
+	m := newNodeModel(t, 3000)
+	m.networkDelay, m.parseDelay = maxQueueDelay/2, 10*maxQueueDelay
+	if m.runPhase(2*time.Second, capacityPerStep); m.common.limit == 0 {
+		t.Fatalf("baseline=%s and no limit, expected a limit at parseDelay=%s", m.common.baseline, m.parseDelay)
+	}
+}
+
 func TestFailoverCausesNoRefusal(t *testing.T) {
 	for stalledShardCount, duration := range map[protocol.ShardID]time.Duration{shardCount / 3: 2 * time.Second, shardCount: 700 * time.Millisecond} {
 		m := newNodeModel(t, math.MaxInt)

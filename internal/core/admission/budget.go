@@ -5,7 +5,7 @@ import "time"
 const (
 	// One operation may be refused on arrival for every completionsPerRefusal completed ones, after an
 	// initial refusalBurstSize.
-	completionsPerRefusal = 8
+	completionsPerRefusal = 16
 	refusalBurstSize      = 256
 	// Each creditInterval counts as one completed operation.
 	creditInterval = time.Millisecond

@@ -5,16 +5,14 @@ import "time"
 const (
 	// A window is congested if at most 1/fastShareDivisor of its completions met the latency target.
 	fastShareDivisor = 3
-	// The backlog of a failover shrinks, and is gone within a second. So a limit is turned on after
-	// growingWindowCount congested windows in which the queue has grown, or sustainedWindowCount in
-	// which it has not. As many windows below the limit turn it off.
-	growingWindowCount   = 3
+	// The backlog of a failover is gone within a second. So a limit is turned on after sustainedWindowCount
+	// congested windows. As many windows below the limit turn it off.
 	sustainedWindowCount = 10
 	// Each window changes an active limit by these fractions.
 	decreaseDivisor = 5
 	increaseDivisor = 10
 	// baselineFactor allows for requests that take more round trips than the fastest ones.
-	baselineFactor = 2
+	baselineFactor = 3
 )
 
 // limiter bounds the requests in flight while they have a standing queue.
@@ -29,9 +27,8 @@ type limiter struct {
 	decreaseTime time.Duration
 
 	window windowSamples
-	// congestedWindowCount is halved by each window that is not congested. initialInFlightCount is from
-	// the first of them.
-	congestedWindowCount, initialInFlightCount int
+	// congestedWindowCount is halved by each window that is not congested.
+	congestedWindowCount int
 	// belowLimitWindowCount counts consecutive windows.
 	belowLimitWindowCount int
 }
@@ -49,17 +46,20 @@ func (l *limiter) checkLimit() (isReached bool) {
 	return isReached
 }
 
+// getTarget is the same on all nodes of a fast network. Of two nodes that share a bottleneck, the one
+// with the lower target would get almost none of it.
 func (l *limiter) getTarget(maxQueueDelay time.Duration) time.Duration {
-	return baselineFactor*l.baseline + maxQueueDelay
+	return max(baselineFactor*l.baseline, maxQueueDelay)
 }
 
-func (l *limiter) completeRequest(now, startTime, maxQueueDelay time.Duration) {
+// completeRequest keeps parseDelay out of the baseline, so that a node that starts overloaded detects it.
+func (l *limiter) completeRequest(now, startTime, parseDelay, maxQueueDelay time.Duration) {
 	l.inFlightCount--
 	l.window.completionCount++
 	if startTime >= l.decreaseTime {
 		l.window.sampleCount++
 		l.window.latencySum += now - startTime
-		if now-startTime <= l.getTarget(maxQueueDelay) {
+		if now-startTime+parseDelay <= l.getTarget(maxQueueDelay) {
 			l.window.fastCount++
 		}
 	}
@@ -76,9 +76,7 @@ func (l *limiter) endWindow(now, elapsed, maxQueueDelay time.Duration) {
 	}
 	isCongested := window.sampleCount > 0 && window.fastCount*fastShareDivisor <= window.sampleCount
 	if isCongested {
-		if l.congestedWindowCount++; l.congestedWindowCount == 1 {
-			l.initialInFlightCount = l.inFlightCount
-		}
+		l.congestedWindowCount++
 	} else if window.sampleCount > 0 || l.inFlightCount == 0 { // Completions come in batches, with gaps.
 		l.congestedWindowCount /= 2
 	}
@@ -89,9 +87,7 @@ func (l *limiter) endWindow(now, elapsed, maxQueueDelay time.Duration) {
 
 	switch {
 	case l.limit == 0:
-		isGrowing := isCongested && l.congestedWindowCount >= growingWindowCount &&
-			l.inFlightCount > l.initialInFlightCount+l.initialInFlightCount/increaseDivisor
-		if (isSustained || isGrowing) && l.inFlightCount >= l.minLimit {
+		if isSustained && l.inFlightCount >= l.minLimit {
 			// By Little's law, this many requests in flight meet the target at the current throughput.
 			l.decreaseLimit(now, int(time.Duration(window.completionCount)*l.getTarget(maxQueueDelay)/elapsed))
 			l.congestedWindowCount, l.belowLimitWindowCount = 0, 0

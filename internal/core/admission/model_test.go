@@ -38,8 +38,8 @@ type nodeModel struct {
 	bulkWindow                                  int
 	result                                      phaseResult
 
-	networkDelay, bulkDelay, timeout time.Duration
-	operationCount                   int
+	networkDelay, parseDelay, bulkDelay, timeout time.Duration
+	operationCount                               int
 	// Shards below stalledShardCount complete nothing.
 	stalledShardCount protocol.ShardID
 	// isHot sends nine requests in ten to shard 0.
@@ -95,7 +95,7 @@ func (m *nodeModel) RefuseRequest(owner any, hasExpired bool) {
 
 func (m *nodeModel) runPhase(duration time.Duration, arrivalsPerStep int) phaseResult {
 	m.result = phaseResult{}
-	for end := m.now + duration; m.now < end; m.SetTime(m.now+step, 0) {
+	for end := m.now + duration; m.now < end; m.SetTime(m.now+step, m.parseDelay) {
 		m.unsentCount += arrivalsPerStep
 		for range min(m.unsentCount, m.idleConnectionCount) {
 			m.sendRequest()
