@@ -15,7 +15,7 @@ func selectFewConnections(options *scenario.Options) {
 
 func TestSaturationLosesNothing(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"overload", "hot-shard", "sustained-load"} {
+	for _, name := range []string{"overload", "hot-shard", "sustained-load", "burst"} {
 		t.Run(name, func(t *testing.T) {
 			requireFigure(t, runSmallScenario(t, name, selectFewConnections), "capacity_errors", 0, 0)
 		})

@@ -38,7 +38,9 @@ func executeBacklog(ctx context.Context, s *Session) error {
 		return err
 	}
 	workload.BulkSize = min(scansPerUpload, s.Options.BacklogScanCount)
-	backlog, err := s.NewLoad(ctx, workload, nil, nil)
+	timer := &responseTimer{}
+	timer.resetHistograms()
+	backlog, err := s.NewLoad(ctx, workload, nil, timer.timeAttempt)
 	if err != nil {
 		return err
 	}
@@ -73,6 +75,7 @@ func executeBacklog(ctx context.Context, s *Session) error {
 	s.Record("uploaded_scans", float64(uploaded.OperationCount))
 	s.Record("uploaded_scans_per_second", float64(uploaded.OperationCount)/uploads.Wait().Duration.Seconds())
 	s.Record("upload_refusals", float64(uploads.Wait().Errors[bench.OutcomeOverloaded.String()]))
+	s.recordResponseTimes(timer, uploads.Wait().Duration)
 	s.RecordPhase("live", startTime, endTime.Add(time.Second))
 	s.recordInterference("live", startTime, startTime, endTime.Add(time.Second))
 	if err := s.recordPeakMemory(); err != nil {

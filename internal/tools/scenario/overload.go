@@ -20,6 +20,7 @@ const (
 	capacityConnectionCount = 1024
 	overloadFactor          = 2
 	sustainedLoadFactor     = 0.8
+	burstDurationDivisor    = 12
 	hotShardWorkloadName    = "hot-key"
 )
 
@@ -37,6 +38,9 @@ func init() {
 		&Definition{Name: "sustained-load", Description: "Offer 80% of the measured capacity for --duration, and count evictions",
 			AdjustDefaults: func(o *Options) { o.selectSmallCluster(); o.Duration = 10 * time.Minute },
 			Execute:        executeSustainedLoad},
+		&Definition{Name: "burst", Description: "As sustained-load, but the requests of the first twelfth of --duration are sent all at once",
+			AdjustDefaults: func(o *Options) { o.selectSmallCluster(); o.Duration = time.Minute },
+			Execute:        executeBurst},
 	)
 }
 
@@ -47,18 +51,24 @@ func (o *Options) selectSmallCluster() {
 }
 
 // measureCapacity returns the operations per second of closed-loop clients over Options.Baseline.
-func (s *Session) measureCapacity(ctx context.Context, keySpace *Load) (float64, error) {
+func (s *Session) measureCapacity(ctx context.Context, keySpace *Load, figureName string, warmUp time.Duration) (float64, error) {
 	run, err := keySpace.Start(ctx, bench.Load{
-		ConnectionCount: min(capacityConnectionCount, s.Options.ConnectionCount), WarmUp: s.Options.WarmUp, Duration: s.Options.Baseline,
+		ConnectionCount: min(capacityConnectionCount, s.Options.ConnectionCount), WarmUp: warmUp, Duration: s.Options.Baseline,
 	})
 	if err != nil {
 		return 0, err
 	}
 	summary := run.Wait().Summarize()
-	fmt.Fprintf(s.Options.Progress, "capacity: %.0f operations per second, p99 %.1f ms\n", summary.Throughput, summary.P99MS)
-	s.Record("capacity_per_second", summary.Throughput)
-	s.Record("capacity_errors", float64(summary.ErrorCount))
+	fmt.Fprintf(s.Options.Progress, "%s: %.0f operations per second, p99 %.1f ms\n", figureName, summary.Throughput, summary.P99MS)
+	s.Record(figureName+"_per_second", summary.Throughput)
+	s.Record(figureName+"_errors", float64(summary.ErrorCount))
 	return summary.Throughput, ctx.Err()
+}
+
+// recordFinalCapacity shows how far the capacity has drifted, with the index's size or the host's other load.
+func (s *Session) recordFinalCapacity(ctx context.Context, keySpace *Load) error {
+	_, err := s.measureCapacity(ctx, keySpace, "final_capacity", 0)
+	return err
 }
 
 // runAtCapacityFactor measures the capacity for a workload, and then runs the main load at factor
@@ -68,7 +78,7 @@ func (s *Session) runAtCapacityFactor(ctx context.Context, keySpace *Load, facto
 	if err != nil {
 		return nil, err
 	}
-	capacity, err := s.measureCapacity(ctx, keySpace)
+	capacity, err := s.measureCapacity(ctx, keySpace, "capacity", s.Options.WarmUp)
 	if err != nil {
 		return nil, err
 	}
@@ -175,12 +185,16 @@ func (s *Session) offerOverload(ctx context.Context, workloadName string, onStar
 	if err != nil {
 		return err
 	}
+	s.recordResponseTimes(timer, result.Duration)
+	return s.recordFinalCapacity(ctx, keySpace)
+}
+
+func (s *Session) recordResponseTimes(timer *responseTimer, duration time.Duration) {
 	for name, histogram := range map[string]*hdrhistogram.Histogram{"answered": timer.answered, "refused": timer.refused} {
-		s.Record(name+"_per_second", float64(histogram.TotalCount())/result.Duration.Seconds())
+		s.Record(name+"_per_second", float64(histogram.TotalCount())/duration.Seconds())
 		s.RecordDuration(name+"_p50_ms", time.Duration(histogram.ValueAtPercentile(50))*time.Microsecond)
 		s.RecordDuration(name+"_p99_ms", time.Duration(histogram.ValueAtPercentile(99))*time.Microsecond)
 	}
-	return nil
 }
 
 func executeHotShard(ctx context.Context, s *Session) error {
@@ -207,8 +221,44 @@ func executeHotShard(ctx context.Context, s *Session) error {
 
 func executeSustainedLoad(ctx context.Context, s *Session) error {
 	keySpace, err := s.newNamedLoad(ctx, MainWorkloadName, nil)
-	if err == nil {
-		_, err = s.runAtCapacityFactor(ctx, keySpace, sustainedLoadFactor, nil)
+	if err != nil {
+		return err
 	}
-	return err
+	if _, err := s.runAtCapacityFactor(ctx, keySpace, sustainedLoadFactor, nil); err != nil {
+		return err
+	}
+	return s.recordFinalCapacity(ctx, keySpace)
+}
+
+// executeBurst records no recovery_seconds if the backlog outlasts the load.
+func executeBurst(ctx context.Context, s *Session) error {
+	var pauseMutex sync.RWMutex
+	keySpace, err := s.newNamedLoad(ctx, MainWorkloadName, func(session bench.Session, request *bench.Request, deadline time.Time) error {
+		timeout := time.Until(deadline)
+		pauseMutex.RLock()
+		deadline = time.Now().Add(timeout)
+		pauseMutex.RUnlock()
+		return session.Execute(request, deadline)
+	})
+	if err != nil {
+		return err
+	}
+	var burstSecond int
+	result, err := s.runAtCapacityFactor(ctx, keySpace, sustainedLoadFactor, func() error {
+		pauseMutex.Lock()
+		defer pauseMutex.Unlock()
+		err := SleepFor(ctx, s.Options.Duration/burstDurationDivisor)
+		burstSecond = s.GetSecond(s.Annotate("clients resume"))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for second := burstSecond; second < int(s.Options.Duration.Seconds()); second++ {
+		if sum := result.SumRange(second, second+1, bench.AllSeries...); sum.OperationCount > 0 && sum.LongestWait < time.Second {
+			s.Record("recovery_seconds", float64(second-burstSecond))
+			break
+		}
+	}
+	return s.recordFinalCapacity(ctx, keySpace)
 }
