@@ -38,3 +38,34 @@ conda-forge's `vector` is an unrelated Python library, and neither it nor Debian
 
 `go test -race ./tests/transfer` failed intermittently. The library's silent bar starts a spinner goroutine that reads the bar's state without its lock, which
 showed only when the first page took longer than the spinner's interval. All bars now run without that timer.
+
+## Export of many small shards
+
+An export read one page at a time, and needed an empty page to end each shard. An empty index of 20,000 shards took 34 s.
+
+| Option | Result |
+|---|---|
+| The server omits the cursor on a short page | Rejected: a page also ends at the engine's size limit, and a wrong guess would truncate an export silently |
+| Shards in parallel, in any order | Not built. It is the only option that speeds up large shards, but two exports of one index would no longer be identical |
+| Read about 1 MiB of the next 8 shards ahead, and write in order | Chosen |
+
+500,000 documents on 3 nodes, old and new alternately on a busy machine, with identical output:
+
+| Shards | Output | Before, s | After, s |
+|---|---|---|---|
+| 3,000 | Plain | 11.3, 10.4, 10.6 | 5.4, 6.3, 4.8 |
+| 3,000 | Gzip | 10.0, 10.7, 8.4 | 3.2, 2.6, 2.9 |
+| 3 | Plain | 2.9, 1.9, 2.0 | 2.0, 1.8, 2.5 |
+| 3 | Gzip | 2.1, 2.7, 2.1 | 2.0, 2.3, 1.9 |
+
+## opensearch-go does not retry every broken connection
+
+Its bulk indexer test, which kills a node, failed in 4 of 880 runs on starved cores. Each time the indexer reported one request of 96 items as failed.
+
+| Error | Runs | Cause |
+|---|---|---|
+| `failed to read body, status: 200` | 3 | The kill fell within a response. The client's retry loop ends at the header |
+| `server closed idle connection` | 1 | Go's transport returns an error that is no `net.Error`, so the client does not retry it |
+
+No server can prevent either, so the test was wrong to expect the client to hide them. It now resends the items of exactly these two errors once, as the
+manual tells an application to. The kill, the load and the check of all 4,000 documents are unchanged, and any other failed request or item still fails it.

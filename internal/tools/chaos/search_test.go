@@ -56,7 +56,7 @@ func TestRestrictedSearchAgreesWithUnrestrictedSearch(t *testing.T) {
 			return applyOperation(state.(registerState), input.(*operation))
 		},
 	}
-	random, verdictCounts := rand.New(rand.NewPCG(1, 2)), map[bool]int{}
+	random, resultCounts := rand.New(rand.NewPCG(1, 2)), map[bool]int{}
 	for range 20_000 {
 		operations := generateHistory(random)
 		var history []porcupine.Operation
@@ -71,9 +71,9 @@ func TestRestrictedSearchAgreesWithUnrestrictedSearch(t *testing.T) {
 		if actual := porcupine.CheckOperations(prepareSearch(operations)); actual != expected {
 			t.Fatalf("restricted search gives %v, expected %v, for %v", actual, expected, operations)
 		}
-		verdictCounts[expected]++
+		resultCounts[expected]++
 	}
-	if verdictCounts[true] < 1000 || verdictCounts[false] < 1000 {
-		t.Fatalf("verdict counts are %v, expected at least 1000 of each", verdictCounts)
+	if resultCounts[true] < 1000 || resultCounts[false] < 1000 {
+		t.Fatalf("result counts are %v, expected at least 1000 of each", resultCounts)
 	}
 }
