@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"math"
 	"time"
 
 	"syncset/internal/core/failover"
@@ -28,6 +29,7 @@ type options struct {
 	maxSnapshotDuration time.Duration
 	flushInterval       time.Duration
 	retainedEntryCount  int
+	maxLookupLength     int
 	keepsUnsyncedPrefix bool
 	reportsDiskStalls   bool
 
@@ -48,7 +50,7 @@ func newDefaultOptions() options {
 		nodeCount: 3, rackCount: 3, controllerCount: 3, shardCount: 1, replicaCount: 2, minInSyncCopies: 2,
 		host: replication.NewDefaultOptions(), forwarder: forwarding.NewDefaultOptions(), leader: failover.GetDefaultOptions(),
 		tickInterval: failover.TickInterval, latency: 200 * time.Microsecond, maxDiskDelay: 100 * time.Microsecond,
-		flushInterval: time.Hour, leaderLease: time.Minute,
+		flushInterval: time.Hour, leaderLease: time.Minute, maxLookupLength: math.MaxInt,
 	}
 }
 
@@ -66,6 +68,8 @@ func drawOptions(s *scheduler) options {
 	}
 	if o.nodeCount == 4 {
 		o.host.MaxMergeSize = 1 // Each update ends a lookup.
+	} else if o.nodeCount == 5 {
+		o.maxLookupLength = 2 // The engine returns a prefix, as it does for large documents.
 	}
 
 	o.host.FailureTimeout = drawElement(s, 150*ms, 300*ms, o.host.FailureTimeout)

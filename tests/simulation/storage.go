@@ -117,8 +117,8 @@ func (p *nodeProcess) StartLookup(job *replication.LookupJob) {
 		if job.HasFailed = stored == nil; job.HasFailed {
 			return
 		}
-		job.Documents = make([]protocol.Document, len(job.Writes))
-		for i := range job.Writes {
+		job.Documents = make([]protocol.Document, min(len(job.Writes), p.world.options.maxLookupLength))
+		for i := range job.Documents {
 			if write := &job.Writes[i]; write.Action != protocol.ActionChecksum {
 				job.Documents[i] = stored.engine.documents[getKeyIndex(write.Key)]
 			}
@@ -164,7 +164,7 @@ func (p *nodeProcess) StartSnapshot(job *replication.SnapshotJob) {
 	transferTime := w.drawSkewedDuration(w.options.maxSnapshotDuration)
 	jobTime := transferTime + 3*w.latency
 	if w.drawBool(w.lossRate) {
-		jobTime = w.drawDuration(jobTime)
+		jobTime, job.Error = w.drawDuration(jobTime), "connection reset"
 	}
 	p.scheduleEvent(jobTime, func() { p.handleInput(func() { p.host.HandleJobDone(job) }) })
 	source := p.disk.findCopy(job.Source)
