@@ -14,7 +14,7 @@ a single run unless two are given. They show whether a failure occurs, and are n
 | 20 clients search 3 million documents for 10 s with `timeout=200ms`, then one more search | 503 after 30 s | 200 after 6.3 s | Waiting scans expire |
 | A search of one routing value with 3 million documents, four times | 2.5 to 4.6 s; a concurrent write and get took up to 1.0 s | 1.3 to 1.5 s; 0.07 s | It leaves the event loop after 512 KiB. A retry joins the running scan |
 | 120 clients get an 8 MiB document twice | 1 and 1 failovers | 0 and 0 | Large results are refused while the send queue is long |
-| 75 clients put 8 MiB twice | 100 and 73 unknown outcomes; 23 and 27 failovers | No unknown outcome or failover. With 12 shards, one failover after a slow-disk verdict | A window of 8 MiB per shard at the forwarding node. The later runs used 256 ids and the earlier ones one |
+| 75 clients put 8 MiB twice | 100 and 73 unknown outcomes; 23 and 27 failovers | Neither in two runs. With 12 shards and 256 ids, one failover after a slow-disk verdict | A window of 8 MiB per shard at the forwarding node |
 | A rebuild whose throttled log replay takes 90 s | The copy was discarded 30 s after its snapshot | Green with one snapshot | Each log read renews the pin |
 
 From the code: a scan of over 8 s could never complete, because each retry made the sender ignore the previous attempt. An idle copy
