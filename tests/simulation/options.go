@@ -66,9 +66,10 @@ func drawOptions(s *scheduler) options {
 	if o.shardCount == 2 {
 		o.host.MaxInlineMergeSize = 0
 	}
-	if o.nodeCount == 4 {
+	switch o.nodeCount {
+	case 4:
 		o.host.MaxMergeSize = 1 // Each update ends a lookup.
-	} else if o.nodeCount == 5 {
+	case 5:
 		o.maxLookupLength = 2 // The engine returns a prefix, as it does for large documents.
 	}
 
