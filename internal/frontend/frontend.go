@@ -67,7 +67,7 @@ func buildAPIOptions(options Options) httpapi.Options {
 		Backend:      options.Backend,
 		MemoryBudget: options.MemoryBudget,
 		Authenticate: authenticate,
-		ObserveCall:  func(route *rest.Route, status int, _ time.Duration) { exporter.ObserveResponse(route.Name, status) },
+		ObserveCall:  func(route *rest.Route, status int) { exporter.ObserveResponse(route.Name, status) },
 		ExtraRoutes: slices.Concat(auth.NewRoutes(clusterCatalog), diagnostics.NewRoutes(options.Backend),
 			statuspage.NewRoutes(clusterCatalog), []rest.Route{newMetricsRoute(exporter)}),
 	}

@@ -130,12 +130,12 @@ func TestLoadSurvivesProcessFaults(t *testing.T) {
 			c := startLoadedCluster(t)
 			for _, target := range targets {
 				process := target.find(c)
-				c.run.Annotate(fmt.Sprintf("%s %s %s", fault.name, target.name, process.Name))
+				c.run.AddAnnotation(fmt.Sprintf("%s %s %s", fault.name, target.name, process.Name))
 				c.setNodeFailed(process, true)
 				c.RequireNoError(fault.inject(process))
 				c.requireReplacement(process)
 				c.requireProgress()
-				c.run.Annotate("restore " + process.Name)
+				c.run.AddAnnotation("restore " + process.Name)
 				c.RequireNoError(fault.restore(process))
 				c.RequireGreen()
 				c.setNodeFailed(process, false)
@@ -158,7 +158,7 @@ func TestLoadSurvivesImmediateRestarts(t *testing.T) {
 	c := startLoadedCluster(t)
 	for _, target := range targets {
 		process := target.find(c)
-		c.run.Annotate(fmt.Sprintf("restart %s %s", target.name, process.Name))
+		c.run.AddAnnotation(fmt.Sprintf("restart %s %s", target.name, process.Name))
 		c.RequireNoError(process.Restart())
 		c.requireProgress()
 		c.RequireGreen()
@@ -170,7 +170,7 @@ func TestLoadSurvivesRestartsOfTheWholeCluster(t *testing.T) {
 	t.Parallel()
 	c := startLoadedCluster(t)
 	for _, isGraceful := range []bool{false, true} {
-		c.run.Annotate(fmt.Sprintf("restart all, isGraceful=%t", isGraceful))
+		c.run.AddAnnotation(fmt.Sprintf("restart all, isGraceful=%t", isGraceful))
 		if isGraceful {
 			c.RequireNoError(devcluster.StopAll(c.GetProcesses()...))
 		} else {

@@ -76,7 +76,7 @@ func findDeletionProblems(state *cluster.State) (problems []Problem) {
 		if deletion := state.Indices[name].Deletion; deletion != nil {
 			problems = append(problems, Problem{
 				fmt.Sprintf("The deletion of index %s waits for %d shards. Its name cannot be used until then.", name, len(deletion.UnfencedShards)),
-				"Start or reconnect the nodes that they wait for. If those are stopped for good: `syncset remove-node NODE`.",
+				"Start or reconnect the nodes that they wait for. If those are stopped permanently: `syncset remove-node NODE`.",
 			})
 		}
 	}

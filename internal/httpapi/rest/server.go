@@ -46,7 +46,7 @@ type Options struct {
 	// RoleRead if no route matches. An error becomes the response. A nil Principal allows everything.
 	Authenticate func(request *fasthttp.RequestCtx, role Role) (Principal, error)
 	// ObserveCall, if set, is called with each response to a matched route.
-	ObserveCall func(route *Route, status int, duration time.Duration)
+	ObserveCall func(route *Route, status int)
 	Logger      *slog.Logger
 }
 
@@ -125,7 +125,7 @@ func (s *Server) HandleRequest(request *fasthttp.RequestCtx) {
 		request.Response.SetBodyRaw(call.Output)
 	}
 	if s.options.ObserveCall != nil && call.Route != nil {
-		s.options.ObserveCall(call.Route, request.Response.StatusCode(), time.Since(request.Time()))
+		s.options.ObserveCall(call.Route, request.Response.StatusCode())
 	}
 }
 

@@ -293,8 +293,8 @@ func (r *Run) sendRequest(ctx context.Context, client *loadClient, scheduledTime
 // GetStartTime returns the start of the measured interval, which is second 0 of the timeline.
 func (r *Run) GetStartTime() time.Time { return r.startTime }
 
-// Annotate marks the present moment on the timeline.
-func (r *Run) Annotate(text string) { r.recorder.addAnnotation(text) }
+// AddAnnotation marks the present moment on the timeline.
+func (r *Run) AddAnnotation(text string) { r.recorder.addAnnotation(text) }
 
 // SetNodeFailed declares that the node at endpoint is about to fail, or serves again. Requests that
 // it receives in between count as those of a failed node's clients. Without a declaration, a request

@@ -47,7 +47,7 @@ func executeBacklog(ctx context.Context, s *Session) error {
 	if err := s.StartMainLoad(ctx, MainLoadOptions{}); err != nil {
 		return err
 	}
-	startTime := s.Annotate("%d depots start", s.Options.DepotCount)
+	startTime := s.AddAnnotation("%d depots start", s.Options.DepotCount)
 	uploads, err := backlog.Start(ctx, bench.Load{
 		ConnectionCount: s.Options.DepotCount, Duration: UntilStopped, RetryPolicy: uploadRetryPolicy,
 		RequestLimit: int64(s.Options.DepotCount * ((s.Options.BacklogScanCount-1)/workload.BulkSize + 1)),
@@ -58,47 +58,31 @@ func executeBacklog(ctx context.Context, s *Session) error {
 	if err := SleepFor(ctx, s.Options.Duration); err != nil {
 		return err
 	}
-	victim := s.Cluster.GetNodes()[0]
-	if err := s.SetNodesFailed(processes{victim}, true); err != nil {
+	crashedNode := s.Cluster.GetNodes()[0]
+	if err := s.SetNodesFailed(processes{crashedNode}, true); err != nil {
 		return err
 	}
-	s.Annotate("%s crashes", victim.Name)
-	victim.Kill()
+	s.AddAnnotation("%s crashes", crashedNode.Name)
+	crashedNode.Kill()
 	uploaded := uploads.Wait().Sum(bench.AllSeries...)
-	endTime := s.Annotate("uploads complete")
+	endTime := s.AddAnnotation("uploads complete")
 	if err := s.FinishLoads(ctx); err != nil {
 		return err
 	}
 	if uploaded.AbandonedCount > 0 {
 		return fmt.Errorf("depots abandoned %d scans: %q", uploaded.AbandonedCount, uploads.Wait().ErrorExamples)
 	}
-	s.Record("uploaded_scans", float64(uploaded.OperationCount))
-	s.Record("uploaded_scans_per_second", float64(uploaded.OperationCount)/uploads.Wait().Duration.Seconds())
-	s.Record("upload_refusals", float64(uploads.Wait().Errors[bench.OutcomeOverloaded.String()]))
+	s.RecordFigure("uploaded_scans", float64(uploaded.OperationCount))
+	s.RecordFigure("uploaded_scans_per_second", float64(uploaded.OperationCount)/uploads.Wait().Duration.Seconds())
+	s.RecordFigure("upload_refusals", float64(uploads.Wait().Errors[bench.OutcomeOverloaded.String()]))
 	s.recordResponseTimes(timer, uploads.Wait().Duration)
 	s.RecordPhase("live", startTime, endTime.Add(time.Second))
 	s.recordInterference("live", startTime, startTime, endTime.Add(time.Second))
 	if err := s.recordPeakMemory(); err != nil {
 		return err
 	}
-	if err := victim.Start(); err != nil {
+	if err := crashedNode.Start(); err != nil {
 		return err
 	}
 	return s.WaitForGreen(ctx)
-}
-
-// recordInterference compares the writes' p99 from start to end with that before baselineEnd and that
-// after end, since either can be disturbed by compactions.
-func (s *Session) recordInterference(name string, baselineEnd, start, end time.Time) {
-	s.recordP99Ratio(name, bench.SeriesWrites, baselineEnd, start, end)
-	s.RecordDuration(name+"_p99_after_ms", s.SumBetween(end, time.Now(), bench.SeriesWrites).GetPercentile(99))
-}
-
-// recordP99Ratio compares a series' p99 from start to end with that before baselineEnd.
-func (s *Session) recordP99Ratio(name, series string, baselineEnd, start, end time.Time) {
-	before := s.SumBetween(s.MainRun.GetStartTime(), baselineEnd, series).GetPercentile(99)
-	during := s.SumBetween(start, end, series).GetPercentile(99)
-	s.RecordDuration(name+"_p99_before_ms", before)
-	s.RecordDuration(name+"_p99_during_ms", during)
-	s.Record(name+"_p99_ratio", during.Seconds()/before.Seconds())
 }

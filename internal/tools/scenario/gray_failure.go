@@ -121,7 +121,7 @@ func (f grayFault) executeScenario(ctx context.Context, s *Session) error {
 	if err := s.SetNodesFailed(processes{node}, f.failsClients); err != nil {
 		return err
 	}
-	faultTime := s.Annotate("%s on %s", f.name, node.Name)
+	faultTime := s.AddAnnotation("%s on %s", f.name, node.Name)
 	undo, err := f.inject(s, node)
 	if err != nil {
 		return err
@@ -134,14 +134,14 @@ func (f grayFault) executeScenario(ctx context.Context, s *Session) error {
 	if err == nil {
 		err = s.recordRoleChanges(ctx, before, faultTime)
 	}
-	endTime := s.Annotate("fault ends")
+	endTime := s.AddAnnotation("fault ends")
 	if err := errors.Join(err, undo()); err != nil {
 		return err
 	}
 	if err := s.WaitForGreen(ctx); err != nil {
 		return err
 	}
-	s.RecordDuration("green_ms", s.Annotate("green").Sub(endTime))
+	s.RecordDuration("green_ms", s.AddAnnotation("green").Sub(endTime))
 	if err := s.FinishLoads(ctx); err != nil {
 		return err
 	}
@@ -184,16 +184,16 @@ func (s *Session) recordRoleChanges(ctx context.Context, before *operations.Stat
 		}
 		s.RecordDuration("first_"+event.Kind+"_ms", time.UnixMilli(event.TimeMs).Sub(faultTime))
 	}
-	s.Record("promotions", float64(promotionCount))
+	s.RecordFigure("promotions", float64(promotionCount))
 	lostRoleCount := 0
 	for index, node := range after.Nodes {
 		if earlier := before.Nodes[index]; node.Name == faultyNodeName {
-			s.Record("faulty_node_primaries", float64(node.PrimaryCount))
-			s.Record("faulty_node_copies", float64(node.CopyCount))
+			s.RecordFigure("faulty_node_primaries", float64(node.PrimaryCount))
+			s.RecordFigure("faulty_node_copies", float64(node.CopyCount))
 		} else {
 			lostRoleCount += max(0, earlier.CopyCount-node.CopyCount)
 		}
 	}
-	s.Record("healthy_nodes_lost_copies", float64(lostRoleCount))
+	s.RecordFigure("healthy_nodes_lost_copies", float64(lostRoleCount))
 	return nil
 }

@@ -85,9 +85,9 @@ func executeLeaderLoss(ctx context.Context, s *Session, isPartition bool) error 
 	healNodes := func() {}
 	if isPartition {
 		healNodes = s.Network.BlockBothWays(processes{leader}, s.Cluster.GetNodes())
-		s.RecordDuration("leader_fault_ms", s.Annotate("leader is cut off").Sub(fault.faultTime))
+		s.RecordDuration("leader_fault_ms", s.AddAnnotation("leader is cut off").Sub(fault.faultTime))
 	} else {
-		s.RecordDuration("leader_fault_ms", s.Annotate("leader crashes").Sub(fault.faultTime))
+		s.RecordDuration("leader_fault_ms", s.AddAnnotation("leader crashes").Sub(fault.faultTime))
 		leader.Kill()
 	}
 	events, err := fault.waitForFailover(ctx)
@@ -97,7 +97,7 @@ func executeLeaderLoss(ctx context.Context, s *Session, isPartition bool) error 
 	if index := slices.IndexFunc(events, func(event *protocol.ClusterEvent) bool { return event.Kind == "leader_elected" }); index >= 0 {
 		s.RecordDuration("election_ms", time.UnixMilli(events[index].TimeMs).Sub(fault.faultTime))
 	}
-	s.Annotate("old leader returns")
+	s.AddAnnotation("old leader returns")
 	healFollowers()
 	healLeader()
 	healNodes()

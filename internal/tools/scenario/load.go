@@ -143,13 +143,6 @@ func (s *Session) SumBetween(start, end time.Time, seriesNames ...string) *bench
 	return s.MainRun.Wait().SumRange(s.GetSecond(start), s.GetSecond(end), seriesNames...)
 }
 
-// RecordPhase records the longest wait and the errors of surviving nodes' clients, as in SumBetween.
-func (s *Session) RecordPhase(name string, start, end time.Time) {
-	statistics := s.SumBetween(start, end, bench.SurvivingSeries...)
-	s.RecordDuration(name+"_longest_wait_ms", statistics.LongestWait)
-	s.Record(name+"_errors", float64(statistics.ErrorCount))
-}
-
 // readBackLoads checks every key space. The main load's result receives the read-back's findings.
 func (s *Session) readBackLoads(ctx context.Context) (err error) {
 	if s.MainRun == nil {

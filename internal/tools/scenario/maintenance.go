@@ -29,7 +29,7 @@ func newMaintenance(operation func(context.Context, *Session) error) func(contex
 		if err := operation(ctx, s); err != nil {
 			return err
 		}
-		s.RecordDuration("operation_ms", s.Annotate("done").Sub(startTime))
+		s.RecordDuration("operation_ms", s.AddAnnotation("done").Sub(startTime))
 		if err := s.FinishLoads(ctx); err != nil {
 			return err
 		}
@@ -40,7 +40,7 @@ func newMaintenance(operation func(context.Context, *Session) error) func(contex
 }
 
 func addNodes(ctx context.Context, s *Session) error {
-	s.Annotate("%d nodes join", s.Options.Cluster.RackCount)
+	s.AddAnnotation("%d nodes join", s.Options.Cluster.RackCount)
 	for range s.Options.Cluster.RackCount {
 		if _, err := s.Cluster.AddNode(""); err != nil {
 			return err
@@ -58,7 +58,7 @@ func removeNode(ctx context.Context, s *Session) error {
 		return err
 	}
 	node := s.Cluster.GetNodes()[0]
-	s.Annotate("%s drains", node.Name)
+	s.AddAnnotation("%s drains", node.Name)
 	drainContext, cancel := context.WithTimeout(ctx, waitTimeout)
 	defer cancel()
 	if err := operator.SetDraining(ctx, node.Name, true); err != nil {
@@ -67,7 +67,7 @@ func removeNode(ctx context.Context, s *Session) error {
 	if err := operator.WaitUntilDrained(drainContext, node.Name, func(int) {}); err != nil {
 		return err
 	}
-	s.Annotate("%s is removed", node.Name)
+	s.AddAnnotation("%s is removed", node.Name)
 	if err := errors.Join(s.SetNodesFailed(processes{node}, true), operator.RemoveNode(ctx, node.Name)); err != nil {
 		return err
 	}
@@ -80,7 +80,7 @@ func changeReplicaCount(ctx context.Context, s *Session) error {
 		return err
 	}
 	for _, replicaCount := range []int{ReplicaCount + 1, ReplicaCount} {
-		s.Annotate("%d replicas", replicaCount)
+		s.AddAnnotation("%d replicas", replicaCount)
 		settings := map[string]any{"index": map[string]int{"number_of_replicas": replicaCount}}
 		if err := operator.Client.SendJSON(ctx, http.MethodPut, "/"+IndexName+"/_settings", settings, nil); err != nil {
 			return err
@@ -104,7 +104,7 @@ func countCopies(status *operations.Status) (count int) {
 }
 
 func restartEveryNode(ctx context.Context, s *Session) error {
-	s.Annotate("restarts begin")
+	s.AddAnnotation("restarts begin")
 	for _, node := range s.Cluster.GetNodes() {
 		// The node's own clients have to reconnect, so they are reported apart.
 		if err := errors.Join(s.SetNodesFailed(processes{node}, true), s.RestartNode(ctx, node), s.SetNodesFailed(processes{node}, false)); err != nil {

@@ -3,15 +3,11 @@ package scenario
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
-	"github.com/prometheus/procfs"
 
-	"syncset/internal/core/protocol"
-	"syncset/internal/httpapi/operations"
 	"syncset/internal/tools/bench"
 )
 
@@ -60,8 +56,8 @@ func (s *Session) measureCapacity(ctx context.Context, keySpace *Load, figureNam
 	}
 	summary := run.Wait().Summarize()
 	fmt.Fprintf(s.Options.Progress, "%s: %.0f operations per second, p99 %.1f ms\n", figureName, summary.Throughput, summary.P99MS)
-	s.Record(figureName+"_per_second", summary.Throughput)
-	s.Record(figureName+"_errors", float64(summary.ErrorCount))
+	s.RecordFigure(figureName+"_per_second", summary.Throughput)
+	s.RecordFigure(figureName+"_errors", float64(summary.ErrorCount))
 	return summary.Throughput, ctx.Err()
 }
 
@@ -88,50 +84,18 @@ func (s *Session) runAtCapacityFactor(ctx context.Context, keySpace *Load, facto
 	if s.MainRun, err = keySpace.Start(ctx, load); err != nil {
 		return nil, err
 	}
-	s.Annotate("%g x %.0f per second", factor, capacity)
+	s.AddAnnotation("%g x %.0f per second", factor, capacity)
 	if onStart != nil {
 		if err := onStart(); err != nil {
 			return nil, err
 		}
 	}
 	result := s.MainRun.Wait()
-	s.Record("goodput_ratio", result.Summarize().Throughput/capacity)
+	s.RecordFigure("goodput_ratio", result.Summarize().Throughput/capacity)
 	if _, _, err := s.recordChanges(ctx, before, s.MainRun.GetStartTime()); err != nil {
 		return nil, err
 	}
 	return result, s.recordPeakMemory()
-}
-
-// recordChanges records the number of Raft entries since before. Every eviction, promotion and
-// verdict on a node takes one. It prints and returns their events.
-func (s *Session) recordChanges(ctx context.Context, before *operations.Status, origin time.Time) (*operations.Status, []*protocol.ClusterEvent, error) {
-	after, err := s.GetStatus(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
-	s.Record("raft_entries", float64(after.StateVersion-before.StateVersion))
-	events := slices.DeleteFunc(after.Events, func(event *protocol.ClusterEvent) bool { return event.StateVersion <= before.StateVersion })
-	s.Record("cluster_events", float64(len(events)))
-	s.printEvents(events, origin)
-	return after, events, nil
-}
-
-// recordPeakMemory records the highest resident size that any running node has had.
-func (s *Session) recordPeakMemory() error {
-	var peakSize uint64
-	for _, node := range s.Cluster.GetActiveNodes() {
-		process, err := procfs.NewProc(node.GetPID())
-		if err != nil {
-			return err
-		}
-		status, err := process.NewStatus()
-		if err != nil {
-			return err
-		}
-		peakSize = max(peakSize, status.VmHWM)
-	}
-	s.Record("peak_node_memory_mib", float64(peakSize>>20))
-	return nil
 }
 
 func (s *Session) newNamedLoad(ctx context.Context, workloadName string, intercept Interceptor) (*Load, error) {
@@ -191,7 +155,7 @@ func (s *Session) offerOverload(ctx context.Context, workloadName string, onStar
 
 func (s *Session) recordResponseTimes(timer *responseTimer, duration time.Duration) {
 	for name, histogram := range map[string]*hdrhistogram.Histogram{"answered": timer.answered, "refused": timer.refused} {
-		s.Record(name+"_per_second", float64(histogram.TotalCount())/duration.Seconds())
+		s.RecordFigure(name+"_per_second", float64(histogram.TotalCount())/duration.Seconds())
 		s.RecordDuration(name+"_p50_ms", time.Duration(histogram.ValueAtPercentile(50))*time.Microsecond)
 		s.RecordDuration(name+"_p99_ms", time.Duration(histogram.ValueAtPercentile(99))*time.Microsecond)
 	}
@@ -214,7 +178,7 @@ func executeHotShard(ctx context.Context, s *Session) error {
 		return err
 	}
 	other := otherRun.Wait().Sum(bench.AllSeries...)
-	s.Record("other_refused_percent", 100*float64(other.AbandonedCount)/float64(other.AbandonedCount+other.OperationCount))
+	s.RecordFigure("other_refused_percent", 100*float64(other.AbandonedCount)/float64(other.AbandonedCount+other.OperationCount))
 	s.RecordDuration("other_p99_ms", other.GetPercentile(99))
 	return nil
 }
@@ -248,7 +212,7 @@ func executeBurst(ctx context.Context, s *Session) error {
 		pauseMutex.Lock()
 		defer pauseMutex.Unlock()
 		err := SleepFor(ctx, s.Options.Duration/burstDurationDivisor)
-		burstSecond = s.GetSecond(s.Annotate("clients resume"))
+		burstSecond = s.GetSecond(s.AddAnnotation("clients resume"))
 		return err
 	})
 	if err != nil {
@@ -256,7 +220,7 @@ func executeBurst(ctx context.Context, s *Session) error {
 	}
 	for second := burstSecond; second < int(s.Options.Duration.Seconds()); second++ {
 		if sum := result.SumRange(second, second+1, bench.AllSeries...); sum.OperationCount > 0 && sum.LongestWait < time.Second {
-			s.Record("recovery_seconds", float64(second-burstSecond))
+			s.RecordFigure("recovery_seconds", float64(second-burstSecond))
 			break
 		}
 	}

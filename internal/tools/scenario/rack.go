@@ -3,9 +3,7 @@ package scenario
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"syncset/internal/core/protocol"
@@ -77,14 +75,14 @@ func (f *rackFault) startLoad(ctx context.Context, intercept Interceptor) error 
 
 // killNodes sends SIGKILL, so the kernel closes the nodes' connections.
 func (f *rackFault) killNodes() {
-	f.faultTime = f.Annotate("%s crashes", f.rack)
+	f.faultTime = f.AddAnnotation("%s crashes", f.rack)
 	devcluster.KillAll(f.nodes...)
 	f.RecordDuration("last_exit_ms", time.Since(f.faultTime))
 }
 
 // pauseNodes sends SIGSTOP, so the nodes' connections stay open.
 func (f *rackFault) pauseNodes() (err error) {
-	f.faultTime = f.Annotate("%s goes silent", f.rack)
+	f.faultTime = f.AddAnnotation("%s goes silent", f.rack)
 	for _, node := range f.nodes {
 		err = errors.Join(err, node.Pause())
 	}
@@ -120,34 +118,26 @@ func (f *rackFault) waitForFailover(ctx context.Context) ([]*protocol.ClusterEve
 		}
 	}
 	f.printEvents(events, f.faultTime)
-	f.Record("raft_entries", float64(status.StateVersion-f.stateVersion))
+	f.RecordFigure("raft_entries", float64(status.StateVersion-f.stateVersion))
 	if len(events) > 0 && events[0].StateVersion <= f.stateVersion+1 { // The leader keeps only its latest events.
-		f.Record("promotions", float64(counts["promotion"]))
-		f.Record("removals", float64(counts["removal"]))
-		f.Record("healthy_nodes_declared_down", float64(int(counts["node_down"])-len(f.nodes)))
+		f.RecordFigure("promotions", float64(counts["promotion"]))
+		f.RecordFigure("removals", float64(counts["removal"]))
+		f.RecordFigure("healthy_nodes_declared_down", float64(int(counts["node_down"])-len(f.nodes)))
 	}
 	return events, nil
-}
-
-// printEvents lists the control plane's events with their offsets from origin.
-func (s *Session) printEvents(events []*protocol.ClusterEvent, origin time.Time) {
-	for _, event := range events[:min(len(events), maxPrintedEventCount)] {
-		fmt.Fprintf(s.Options.Progress, "%+6d ms  entry %d: %d x %s (%s)\n",
-			event.TimeMs-origin.UnixMilli(), event.StateVersion, event.Count, strings.ReplaceAll(event.Kind, "_", " "), event.Description)
-	}
 }
 
 // restartNodes starts the rack's processes again, as after a power cut, and waits for green.
 func (f *rackFault) restartNodes(ctx context.Context) (returnTime time.Time, err error) {
 	devcluster.KillAll(f.nodes...)
-	returnTime = f.Annotate("%s returns", f.rack)
+	returnTime = f.AddAnnotation("%s returns", f.rack)
 	if err := devcluster.StartAll(f.nodes...); err != nil {
 		return returnTime, err
 	}
 	if err := f.WaitForGreen(ctx); err != nil {
 		return returnTime, err
 	}
-	f.RecordDuration("green_ms", f.Annotate("green").Sub(returnTime))
+	f.RecordDuration("green_ms", f.AddAnnotation("green").Sub(returnTime))
 	return returnTime, f.SetNodesFailed(f.nodes, false)
 }
 

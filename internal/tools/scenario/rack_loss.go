@@ -42,14 +42,14 @@ func executeRackLoss(ctx context.Context, s *Session, isSilent bool) error {
 	if err := s.waitForBalance(ctx); err != nil {
 		return err
 	}
-	s.RecordDuration("rebalanced_ms", s.Annotate("primaries balanced").Sub(returnTime))
+	s.RecordDuration("rebalanced_ms", s.AddAnnotation("primaries balanced").Sub(returnTime))
 	if err := s.FinishLoads(ctx); err != nil {
 		return err
 	}
 	fault.recordFailover(returnTime)
 	s.RecordPhase("return", returnTime, time.Now().Add(time.Second))
 	snapshotCount, err := s.CountSnapshots(ctx)
-	s.Record("snapshots", float64(snapshotCount))
+	s.RecordFigure("snapshots", float64(snapshotCount))
 	return err
 }
 

@@ -135,7 +135,7 @@ func executeRebuild(ctx context.Context, s *Session) error {
 		for _, node := range status.Nodes {
 			if node.Rack != firstRack && node.RecoveringCount > 0 {
 				if targetNames[node.Name] = true; startTime.IsZero() {
-					startTime = s.Annotate("rebuild starts")
+					startTime = s.AddAnnotation("rebuild starts")
 				}
 			}
 		}
@@ -144,21 +144,21 @@ func executeRebuild(ctx context.Context, s *Session) error {
 	if err != nil {
 		return err
 	}
-	endTime := s.Annotate("green")
+	endTime := s.AddAnnotation("green")
 	if err := s.FinishLoads(ctx); err != nil {
 		return err
 	}
-	s.Record("smallest_copy_mb", float64(smallestSize)/bytesPerMegabyte)
-	s.Record("lost_mb", float64(lostSize)/bytesPerMegabyte)
+	s.RecordFigure("smallest_copy_mb", float64(smallestSize)/bytesPerMegabyte)
+	s.RecordFigure("lost_mb", float64(lostSize)/bytesPerMegabyte)
 	if !startTime.IsZero() { // Small copies are rebuilt between two polls.
-		s.Record("target_nodes", float64(len(targetNames)))
+		s.RecordFigure("target_nodes", float64(len(targetNames)))
 		s.RecordDuration("rebuild_delay_ms", startTime.Sub(fault.faultTime))
 		s.RecordDuration("rebuild_ms", endTime.Sub(startTime))
-		s.Record("mb_per_second_per_target", float64(lostSize)/bytesPerMegabyte/endTime.Sub(startTime).Seconds()/float64(len(targetNames)))
+		s.RecordFigure("mb_per_second_per_target", float64(lostSize)/bytesPerMegabyte/endTime.Sub(startTime).Seconds()/float64(len(targetNames)))
 		s.RecordPhase("rebuild", startTime, endTime.Add(time.Second))
 		s.recordInterference("rebuild", fault.faultTime, startTime, endTime.Add(time.Second))
 	}
 	snapshotCount, err := s.CountSnapshots(ctx)
-	s.Record("snapshots", float64(snapshotCount))
+	s.RecordFigure("snapshots", float64(snapshotCount))
 	return err
 }

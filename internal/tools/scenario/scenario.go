@@ -98,7 +98,7 @@ func (d *Definition) Run(ctx context.Context, options Options) (report *Report, 
 	s := &Session{Options: options, report: report, unusedProxies: map[string]string{}}
 	if proc, err := procfs.NewDefaultFS(); err == nil {
 		if average, err := proc.LoadAvg(); err == nil {
-			s.Record("load_average_at_start", average.Load1)
+			s.RecordFigure("load_average_at_start", average.Load1)
 		}
 		defer s.startStealMeter(proc)()
 	}
@@ -131,7 +131,7 @@ func (s *Session) startStealMeter(proc procfs.FS) (record func()) {
 	before, startError := proc.Stat()
 	return func() {
 		if after, err := proc.Stat(); err == nil && startError == nil {
-			s.Record("cpu_steal_percent", 100*(after.CPUTotal.Steal-before.CPUTotal.Steal)/time.Since(startTime).Seconds()/float64(len(after.CPU)))
+			s.RecordFigure("cpu_steal_percent", 100*(after.CPUTotal.Steal-before.CPUTotal.Steal)/time.Since(startTime).Seconds()/float64(len(after.CPU)))
 		}
 	}
 }

@@ -3,7 +3,6 @@ package scenario
 import (
 	"context"
 	"fmt"
-	"math"
 	"sync"
 	"time"
 
@@ -42,23 +41,9 @@ type Session struct {
 	report        *Report
 }
 
-// Record adds a figure to the report. It is safe for concurrent use.
-func (s *Session) Record(name string, value float64) {
-	s.figuresMutex.Lock()
-	defer s.figuresMutex.Unlock()
-	if !math.IsNaN(value) && !math.IsInf(value, 0) { // JSON cannot represent a ratio without samples.
-		s.report.Figures[name] = math.Round(value*100) / 100
-	}
-}
-
-// RecordDuration adds a figure in milliseconds.
-func (s *Session) RecordDuration(name string, duration time.Duration) {
-	s.Record(name, duration.Seconds()*1000)
-}
-
-// Annotate marks the present moment on the main load's timeline, and returns it.
-func (s *Session) Annotate(format string, arguments ...any) time.Time {
-	s.MainRun.Annotate(fmt.Sprintf(format, arguments...))
+// AddAnnotation marks the present moment on the main load's timeline, and returns it.
+func (s *Session) AddAnnotation(format string, arguments ...any) time.Time {
+	s.MainRun.AddAnnotation(fmt.Sprintf(format, arguments...))
 	return time.Now()
 }
 
