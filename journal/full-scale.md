@@ -77,5 +77,5 @@ Three things went wrong:
 1. From 7 to 17 s after the partition healed, at least 30 requests waited 0.6 to 1.4 s, one 4.3 s, and two timed out at 5 s. In that time a healthy node outside the rack was twice removed as a
    replica, and resets from its machine reached a machine of the rack in the second in which the waits ended. That fits a machine-to-machine tunnel that stayed down. Relaying should have hidden it
    after 300 ms. The 650 ms and 4.3 s waits were later reproduced on one machine and fixed (`link-relay.md`); this run was not repeated.
-2. Eleven of the 100 resumed nodes were declared down once more, within a second of returning.
+2. Eleven of the 100 resumed nodes were declared down once more, within a second of returning. `state-distribution.md` analyses this and the 475 ms.
 3. Eleven replicas were removed and added again in the first second of load, while the nodes dialled each other.

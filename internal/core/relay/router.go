@@ -104,9 +104,7 @@ func (r *Router) getPath(peer protocol.NodeID) *path {
 func (r *Router) RouteFrame(peer protocol.NodeID, expectsReply bool) protocol.NodeID {
 	p := r.getPath(peer)
 	if expectsReply {
-		if p.requestTime = r.now; !p.isWaiting {
-			p.isWaiting, p.silenceStart = true, r.now
-		}
+		r.expectReply(p)
 	}
 	return p.relay
 }
@@ -131,6 +129,9 @@ func (r *Router) HandleFrame(peer, relay protocol.NodeID, hasReplies bool) {
 	// ends may have changed at once, and must not keep swapping.
 	if relay != 0 && r.now-p.changeTime >= pingDelay {
 		r.setRelay(p, relay)
+	}
+	if relay == 0 && p.relay != 0 {
+		r.expectReply(p) // The peer does not test a relay that it does not use.
 	}
 }
 
@@ -163,7 +164,11 @@ func (r *Router) HandleProbe(peer, relay protocol.NodeID) {
 
 // HandleDirectPath follows a peer that has returned to the direct path.
 func (r *Router) HandleDirectPath(peer protocol.NodeID) {
-	r.setRelay(r.getPath(peer), 0)
+	if p := r.getPath(peer); p.relay != 0 {
+		r.setRelay(p, 0)
+	} else {
+		r.effects.RetryRequests(peer) // Its relay may have lost replies.
+	}
 }
 
 // ApplyState resets the paths to and through nodes that died, returned or restarted. A connection
@@ -223,6 +228,12 @@ func (r *Router) sendPing(p *path) {
 	}
 	p.pingTime, p.hasPong = r.now, false
 	r.effects.SendPing(p.peer, r.now)
+}
+
+func (r *Router) expectReply(p *path) {
+	if p.requestTime = r.now; !p.isWaiting {
+		p.isWaiting, p.silenceStart = true, r.now
+	}
 }
 
 func (r *Router) getSilence(p *path) time.Duration {

@@ -279,6 +279,18 @@ func TestRepliesFollowThePeersNewRelay(t *testing.T) {
 	}
 }
 
+func TestReplyingNodeLeavesARelayThatOnlyItUses(t *testing.T) {
+	n := newNetwork(3, 3)
+	n.nodes[2].HandleFrame(1, 3, false) // Node 3 delivers an old frame, and stops.
+	n.pausedNode = 3
+	n.nodes[1].sendRequest(2)
+	n.advanceTime(relayDuration)
+	n.expectRelayed(t, false)
+	if n.nodes[1].pendingPeers[2] {
+		t.Error("the request whose reply was lost has not been repeated")
+	}
+}
+
 func TestPausedPeerIsReportedButNotRelayed(t *testing.T) {
 	n := newNetwork(6, 3)
 	sender := n.nodes[1]
