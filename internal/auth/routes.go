@@ -1,6 +1,7 @@
 package auth
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"maps"
@@ -72,32 +73,35 @@ func (h userHandlers) putUser(call *rest.Call) error {
 	if decoder.Decode(&update) != nil {
 		return rest.NewArgumentError(`request body must have the form {"password": "...", "grants": ["ROLE:PATTERN"]}`)
 	}
-	state, err := h.catalog.RefreshState(call.GetDeadline())
-	if err != nil {
-		return err
-	}
-	name := call.GetVariable("name")
-	user, err := update.applyTo(name, state.Users[name])
-	if err != nil {
-		return rest.NewArgumentError("%v", err)
-	}
-	if !isAdministrator(user) {
-		if err := checkOtherAdministratorRemains(state, name); err != nil {
-			return err
+	var newPasswordHash []byte
+	if update.Password != nil {
+		if newPasswordHash, err = HashPassword(*update.Password); err != nil {
+			return rest.NewArgumentError("%v", err)
 		}
 	}
-	return h.sendChange(call, &protocol.AdminRequest{Operation: &protocol.AdminRequest_PutUser{PutUser: user}})
+	name := call.GetVariable("name")
+	return h.commitChange(call, func(state *cluster.State, request *protocol.AdminRequest) error {
+		user, err := update.applyTo(name, state.Users[name], newPasswordHash)
+		if err != nil {
+			return rest.NewArgumentError("%v", err)
+		}
+		request.Operation = &protocol.AdminRequest_PutUser{PutUser: user}
+		if isAdministrator(user) {
+			return nil
+		}
+		return checkOtherAdministratorRemains(state, name)
+	})
 }
 
 // applyTo returns the user after the update. existing is nil for a new user.
-func (u *UserUpdate) applyTo(name string, existing *protocol.User) (*protocol.User, error) {
+func (u *UserUpdate) applyTo(name string, existing *protocol.User, newPasswordHash []byte) (*protocol.User, error) {
 	user := &protocol.User{Name: name, PasswordHash: existing.GetPasswordHash(), Grants: existing.GetGrants()}
 	var grantsErr, passwordErr error
 	if u.Grants != nil || existing == nil {
 		user.Grants, grantsErr = parseGrants(u.Grants)
 	}
 	if u.Password != nil {
-		user.PasswordHash, passwordErr = HashPassword(*u.Password)
+		user.PasswordHash = newPasswordHash
 	} else if existing == nil {
 		passwordErr = errors.New("a new user needs a password")
 	}
@@ -105,22 +109,20 @@ func (u *UserUpdate) applyTo(name string, existing *protocol.User) (*protocol.Us
 }
 
 func (h userHandlers) deleteUser(call *rest.Call) error {
-	state, err := h.catalog.RefreshState(call.GetDeadline())
-	if err != nil {
-		return err
-	}
 	name := call.GetVariable("name")
-	if err := checkOtherAdministratorRemains(state, name); err != nil {
-		return err
-	}
-	return h.sendChange(call, &protocol.AdminRequest{Operation: &protocol.AdminRequest_DeleteUser{DeleteUser: name}})
+	return h.commitChange(call, func(state *cluster.State, request *protocol.AdminRequest) error {
+		request.Operation = &protocol.AdminRequest_DeleteUser{DeleteUser: name}
+		return checkOtherAdministratorRemains(state, name)
+	})
 }
 
-func (h userHandlers) sendChange(call *rest.Call, request *protocol.AdminRequest) error {
-	if _, err := h.catalog.SendAdminRequest(call.GetDeadline(), request); err != nil {
-		return err
-	}
-	return call.WriteAcknowledged()
+// commitChange calls setOperation again if any user changes before the request is committed.
+func (h userHandlers) commitChange(call *rest.Call, setOperation func(*cluster.State, *protocol.AdminRequest) error) error {
+	err := h.catalog.CommitConditionalChange(call.GetDeadline(), func(state *cluster.State) (*protocol.AdminRequest, error) {
+		request := &protocol.AdminRequest{ExpectedUsersDigest: state.ComputeUsersDigest()}
+		return request, setOperation(state, request)
+	})
+	return cmp.Or(err, call.WriteAcknowledged())
 }
 
 func checkOtherAdministratorRemains(state *cluster.State, name string) error {

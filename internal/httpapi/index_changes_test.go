@@ -1,9 +1,7 @@
 package httpapi_test
 
 import (
-	"context"
 	"fmt"
-	"sync"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -101,26 +99,34 @@ func TestRaisedMinimumIsShownOnlyOnceItHolds(t *testing.T) {
 	}
 }
 
-// racingBackend raises min_in_sync_copies just before the first settings update.
-type racingBackend struct {
-	*apitest.Backend
-	once sync.Once
+// startRacingServer applies the result of buildRequest just before the server's first change.
+func startRacingServer(t *testing.T, backend *apitest.Backend, buildRequest func() *protocol.AdminRequest) *apitest.Client {
+	return apitest.StartServer(t, httpapi.Options{Backend: &apitest.RacingBackend{Backend: backend, ApplyConcurrentChange: func() {
+		backend.ApplyChange(clustertest.BuildAdminChange(buildRequest()))
+	}}})
 }
 
-func (b *racingBackend) ExecuteAdmin(ctx context.Context, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
-	if request.GetUpdateIndex() != nil {
-		b.once.Do(func() {
-			index := proto.CloneOf(b.GetState().Indices["scans"])
-			index.Settings.MinInSyncCopies = 3
-			b.ApplyChange(clustertest.BuildAdminChange(&protocol.AdminRequest{Operation: &protocol.AdminRequest_UpdateIndex{UpdateIndex: index}}))
+func TestTemplateIsCheckedAgainstConcurrentlyCreatedTemplate(t *testing.T) {
+	for _, test := range []struct {
+		target, pattern string
+		expectedStatus  int
+	}{{"scans?create=true", "parcels*", 400}, {"overlapping", "scans-*", 400}, {"parcels?create=true", "parcels*", 200}} {
+		client := startRacingServer(t, apitest.NewBackend(), func() *protocol.AdminRequest {
+			template := &protocol.Template{Name: "scans", IndexPatterns: []string{"scans*"}}
+			return &protocol.AdminRequest{Operation: &protocol.AdminRequest_PutTemplate{PutTemplate: template}}
 		})
+		client.RequireStatus(test.expectedStatus, "PUT /_index_template/"+test.target, `{"index_patterns":["`+test.pattern+`"]}`)
 	}
-	return b.Backend.ExecuteAdmin(ctx, request)
 }
 
 func TestSettingsUpdateKeepsConcurrentlyRaisedMinimum(t *testing.T) {
-	client := apitest.StartServer(t, httpapi.Options{Backend: &racingBackend{Backend: apitest.NewBackend()}})
+	client, backend := startServer(t)
 	client.RequireStatus(200, "PUT /scans", "")
+	client = startRacingServer(t, backend, func() *protocol.AdminRequest {
+		index := proto.CloneOf(backend.GetState().Indices["scans"])
+		index.Settings.MinInSyncCopies = 3
+		return &protocol.AdminRequest{Operation: &protocol.AdminRequest_UpdateIndex{UpdateIndex: index}}
+	})
 	client.RequireStatus(200, "PUT /scans/_settings", `{"refresh_interval":"5s"}`)
 	requireField(t, client.RequireStatus(200, "GET /scans/_settings/*copies,*interval", ""),
 		"scans.settings.index", `{"min_in_sync_copies":"3","refresh_interval":"5s"}`)

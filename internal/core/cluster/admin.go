@@ -31,6 +31,9 @@ func (e *editor) applyAdminOnce(request *protocol.AdminRequest) *protocol.Change
 }
 
 func (e *editor) applyAdmin(request *protocol.AdminRequest) *protocol.ChangeResult {
+	if refusal := e.checkExpectedDigests(request); refusal != nil {
+		return refusal
+	}
 	switch operation := request.GetOperation().(type) {
 	case *protocol.AdminRequest_CreateIndex:
 		return e.createIndex(operation.CreateIndex)

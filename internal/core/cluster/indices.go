@@ -62,9 +62,7 @@ func (e *editor) updateIndex(request *protocol.Index, expectedSettings *protocol
 		return refuseNotFound("no index has uuid [%s]", request.GetUuid())
 	}
 	if expectedSettings != nil && !proto.Equal(index.Settings, expectedSettings) {
-		return &protocol.ChangeResult{
-			Error: protocol.AdminError_ADMIN_ERROR_CONFLICT, ErrorReason: "another request changed the settings of index [" + index.Name + "]",
-		}
+		return refuseConflict("the settings of index [" + index.Name + "]")
 	}
 	settings := request.Settings
 	if refusal := checkIndexSettings(settings); refusal != nil {

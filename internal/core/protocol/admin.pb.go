@@ -102,8 +102,11 @@ type AdminRequest struct {
 	Operation isAdminRequest_Operation `protobuf_oneof:"operation"`
 	// If set, update_index fails with ADMIN_ERROR_CONFLICT unless the index has these settings.
 	ExpectedSettings *IndexSettings `protobuf:"bytes,18,opt,name=expected_settings,json=expectedSettings,proto3" json:"expected_settings,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If set, the request fails with ADMIN_ERROR_CONFLICT unless the users, or the templates, have this digest.
+	ExpectedUsersDigest     []byte `protobuf:"bytes,19,opt,name=expected_users_digest,json=expectedUsersDigest,proto3" json:"expected_users_digest,omitempty"`
+	ExpectedTemplatesDigest []byte `protobuf:"bytes,20,opt,name=expected_templates_digest,json=expectedTemplatesDigest,proto3" json:"expected_templates_digest,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *AdminRequest) Reset() {
@@ -297,6 +300,20 @@ func (x *AdminRequest) GetDeleteIndex() string {
 func (x *AdminRequest) GetExpectedSettings() *IndexSettings {
 	if x != nil {
 		return x.ExpectedSettings
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetExpectedUsersDigest() []byte {
+	if x != nil {
+		return x.ExpectedUsersDigest
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetExpectedTemplatesDigest() []byte {
+	if x != nil {
+		return x.ExpectedTemplatesDigest
 	}
 	return nil
 }
@@ -929,7 +946,7 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\asyncset\x1a\rsession.proto\x1a\vstate.proto\"\xb2\a\n" +
+	"\vadmin.proto\x12\asyncset\x1a\rsession.proto\x1a\vstate.proto\"\xa2\b\n" +
 	"\fAdminRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x123\n" +
@@ -954,7 +971,9 @@ const file_admin_proto_rawDesc = "" +
 	"get_status\x18\x0f \x01(\bH\x00R\tgetStatus\x12,\n" +
 	"\x11get_state_version\x18\x10 \x01(\bH\x00R\x0fgetStateVersion\x12#\n" +
 	"\fdelete_index\x18\x11 \x01(\tH\x00R\vdeleteIndex\x12C\n" +
-	"\x11expected_settings\x18\x12 \x01(\v2\x16.syncset.IndexSettingsR\x10expectedSettingsB\v\n" +
+	"\x11expected_settings\x18\x12 \x01(\v2\x16.syncset.IndexSettingsR\x10expectedSettings\x122\n" +
+	"\x15expected_users_digest\x18\x13 \x01(\fR\x13expectedUsersDigest\x12:\n" +
+	"\x19expected_templates_digest\x18\x14 \x01(\fR\x17expectedTemplatesDigestB\v\n" +
 	"\toperation\"\x8a\x01\n" +
 	"\x0fClusterSettings\x12<\n" +
 	"\x06values\x18\x01 \x03(\v2$.syncset.ClusterSettings.ValuesEntryR\x06values\x1a9\n" +

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"syncset/internal/core/cluster"
@@ -33,6 +34,8 @@ type Catalog struct {
 	// appliedVersions maps a node's id to the last result of its query in versionQueries.
 	appliedVersions sync.Map
 	versionQueries  singleflight.Group
+	// conditionalChangePermit keeps this node's conditional changes from conflicting with each other.
+	conditionalChangePermit *semaphore.Weighted
 
 	mutex sync.Mutex
 	// nextRefresh collects the callers that arrive while a check is running.
@@ -47,7 +50,7 @@ type refresh struct {
 
 // New returns a catalog over backend.
 func New(backend service.Backend) *Catalog {
-	return &Catalog{Backend: backend}
+	return &Catalog{Backend: backend, conditionalChangePermit: semaphore.NewWeighted(1)}
 }
 
 // RefreshState returns a state that includes every change committed before the call, or a 503.

@@ -28,24 +28,28 @@ func (h *handlers) handlePutTemplate(call *rest.Call) error {
 	if catalog.ValidateIndexName(name) != nil {
 		return newInvalidTemplateError(name, "its name must follow the rules for index names")
 	}
-	state, err := h.catalog.RefreshState(call.GetDeadline())
-	if err != nil {
-		return err
-	}
-	template := &protocol.Template{Name: name, Body: bytes.Clone(call.Body)}
-	if err := parseTemplateBody(state, template); err != nil {
-		return err
-	}
-	for _, other := range state.Templates {
-		if other.Name == name && isCreateOnly {
-			return rest.NewArgumentError("index template [%s] already exists", name)
+	err := h.catalog.CommitConditionalChange(call.GetDeadline(), func(state *cluster.State) (*protocol.AdminRequest, error) {
+		template := &protocol.Template{Name: name, Body: bytes.Clone(call.Body)}
+		if err := parseTemplateBody(state, template); err != nil {
+			return nil, err
 		}
-		if other.Name != name && other.Priority == template.Priority && hasOverlappingPatterns(template, other) {
-			return rest.NewArgumentError("index templates [%s] and [%s] have overlapping patterns and the same priority [%d]", name, other.Name, other.Priority)
-		}
-	}
-	_, err = h.catalog.SendAdminRequest(call.GetDeadline(), &protocol.AdminRequest{Operation: &protocol.AdminRequest_PutTemplate{PutTemplate: template}})
+		return &protocol.AdminRequest{
+			Operation: &protocol.AdminRequest_PutTemplate{PutTemplate: template}, ExpectedTemplatesDigest: state.ComputeTemplatesDigest(),
+		}, checkAgainstExistingTemplates(state, template, isCreateOnly)
+	})
 	return cmp.Or(err, call.WriteAcknowledged())
+}
+
+func checkAgainstExistingTemplates(state *cluster.State, template *protocol.Template, isCreateOnly bool) error {
+	for _, other := range state.Templates {
+		if other.Name == template.Name && isCreateOnly {
+			return rest.NewArgumentError("index template [%s] already exists", template.Name)
+		}
+		if other.Name != template.Name && other.Priority == template.Priority && hasOverlappingPatterns(template, other) {
+			return rest.NewArgumentError("index templates [%s] and [%s] have overlapping patterns and the same priority [%d]", template.Name, other.Name, other.Priority)
+		}
+	}
+	return nil
 }
 
 func newInvalidTemplateError(name, problem string) error {

@@ -1,0 +1,49 @@
+package cluster
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"maps"
+	"slices"
+
+	"syncset/internal/core/protocol"
+)
+
+// Raft entries contain these digests and must replay unchanged, so their encoding must never change.
+
+// ComputeUsersDigest returns the value of AdminRequest.expected_users_digest that this state satisfies.
+func (s *State) ComputeUsersDigest() []byte {
+	hasher := sha256.New()
+	for _, name := range slices.Sorted(maps.Keys(s.Users)) {
+		fmt.Fprintf(hasher, "\n%x %x", name, s.Users[name].PasswordHash)
+		for _, grant := range s.Users[name].Grants {
+			fmt.Fprintf(hasher, " %x:%x", grant.Role, grant.IndexPattern)
+		}
+	}
+	return hasher.Sum(nil)
+}
+
+// ComputeTemplatesDigest returns the value of AdminRequest.expected_templates_digest that this state
+// satisfies. It covers names, priorities and index patterns.
+func (s *State) ComputeTemplatesDigest() []byte {
+	hasher := sha256.New()
+	for _, name := range slices.Sorted(maps.Keys(s.Templates)) {
+		fmt.Fprintf(hasher, "\n%x %d %x", name, s.Templates[name].Priority, s.Templates[name].IndexPatterns)
+	}
+	return hasher.Sum(nil)
+}
+
+func (s *State) checkExpectedDigests(request *protocol.AdminRequest) *protocol.ChangeResult {
+	if expected := request.GetExpectedUsersDigest(); len(expected) > 0 && !bytes.Equal(expected, s.ComputeUsersDigest()) {
+		return refuseConflict("the users")
+	}
+	if expected := request.GetExpectedTemplatesDigest(); len(expected) > 0 && !bytes.Equal(expected, s.ComputeTemplatesDigest()) {
+		return refuseConflict("the templates")
+	}
+	return nil
+}
+
+func refuseConflict(changedRecords string) *protocol.ChangeResult {
+	return &protocol.ChangeResult{Error: protocol.AdminError_ADMIN_ERROR_CONFLICT, ErrorReason: "another request changed " + changedRecords}
+}
