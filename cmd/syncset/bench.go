@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"syncset/internal/config"
 	"syncset/internal/tools/bench"
 	"syncset/internal/tools/client"
 	"syncset/internal/tools/devcluster"
@@ -42,7 +43,7 @@ func newBenchCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "bench",
 		Short: "Run the parcel-tracking load, check every answer, and report latency and cost",
-		Long: "Load the syncset or OpenSearch cluster at --url or $SYNCSET_URL, or else a local cluster that it starts.\n" +
+		Long: "Load the syncset or OpenSearch cluster at --url, or else a local cluster that it starts. $SYNCSET_URL is ignored.\n" +
 			"It prints a timeline to standard error, reads back every acknowledged write, and ends with one JSON line\n" +
 			"on standard output. It exits non-zero after a lost write, a stale read or a wrong answer.",
 		Example: "  syncset bench\n  syncset bench --url http://127.0.0.1:9200,http://127.0.0.1:9201 --rate 5000 --duration 1m --svg timeline.svg",
@@ -84,6 +85,9 @@ func newBenchCommand() *cobra.Command {
 	for _, name := range []string{"secure", "nodes", "racks", "controllers", "port", "node-flag", "controller-flag", "data-dir"} {
 		command.MarkFlagsMutuallyExclusive("url", name)
 	}
+	// A value that is set for other commands must not direct the load at an existing cluster.
+	config.MarkCommandLineOnly(flags.Lookup("url"))
+	config.MarkCommandLineOnly(flags.Lookup("data-dir"))
 	command.AddCommand(newBenchMergeCommand())
 	return command
 }
@@ -163,7 +167,7 @@ func (f *benchFlags) runBenchmark(command *cobra.Command) error {
 			return err
 		}
 	}
-	command.PrintErrf("Starting %d nodes in %s\n", f.cluster.NodeCount, f.cluster.DataDirectory)
+	command.PrintErrf("Starting %d nodes in %s (--url selects an existing cluster instead)\n", f.cluster.NodeCount, f.cluster.DataDirectory)
 	cluster, err := devcluster.Start(command.Context(), f.cluster)
 	if err != nil {
 		return err

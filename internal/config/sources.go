@@ -14,6 +14,21 @@ import (
 // FileFlagName is the flag that names the configuration file.
 const FileFlagName = "config"
 
+const commandLineOnlyAnnotation = "syncset_command_line_only"
+
+// MarkCommandLineOnly makes ApplySources ignore the flag's environment variable and its key in the file.
+func MarkCommandLineOnly(flag *pflag.Flag) {
+	if flag.Annotations == nil {
+		flag.Annotations = map[string][]string{}
+	}
+	flag.Annotations[commandLineOnlyAnnotation] = []string{"true"}
+	flag.Usage += "; never taken from the environment or --" + FileFlagName
+}
+
+func acceptsValue(flag *pflag.Flag) bool {
+	return !flag.Changed && flag.Annotations[commandLineOnlyAnnotation] == nil
+}
+
 func getVariableName(flagName string) string {
 	return "SYNCSET_" + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
 }
@@ -25,7 +40,7 @@ func ApplySources(flags *pflag.FlagSet) error {
 	var failures []error
 	flags.VisitAll(func(flag *pflag.Flag) {
 		name := getVariableName(flag.Name)
-		if value := os.Getenv(name); value != "" && !flag.Changed {
+		if value := os.Getenv(name); value != "" && acceptsValue(flag) {
 			if err := flags.Set(flag.Name, value); err != nil {
 				failures = append(failures, fmt.Errorf("environment variable %s: %w", name, err))
 			}
@@ -79,7 +94,7 @@ func applySetting(flags *pflag.FlagSet, name string, value *yaml.Node) error {
 	if flag == nil || name == FileFlagName {
 		return errors.New("this command has no such setting; --help lists them")
 	}
-	if flag.Changed {
+	if !acceptsValue(flag) {
 		return nil
 	}
 	elements := []*yaml.Node{value}
