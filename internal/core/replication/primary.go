@@ -22,6 +22,8 @@ type primary struct {
 	configRound uint64
 	// needsRound requests a round in which every required follower replies.
 	needsRound bool
+	// checksumSeqNo is that of the last OperationChecksum. A client waits for every follower to apply it.
+	checksumSeqNo uint64
 
 	// latestSeqNos maps each key in the tail to its newest entry.
 	latestSeqNos map[protocol.Key]uint64
@@ -112,6 +114,9 @@ func (p *primary) appendEntry(entry protocol.Entry) protocol.Position {
 	}
 	if entry.Operation.IsDeletion() {
 		p.tombstones.lastDeletion = entry.SeqNo
+	}
+	if entry.Operation == protocol.OperationChecksum {
+		p.checksumSeqNo = entry.SeqNo
 	}
 	return entry.Position
 }

@@ -30,11 +30,19 @@ func (f *follower) sendAppends() {
 		case hasSent || f.mode == modeProbing:
 		case needsConfirmation:
 			f.sendAppend(nil, true)
-		case f.sentCheckpoint < min(p.committed, f.sent.SeqNo) && h.now-f.sendTime >= h.options.CheckpointDelay:
+		case f.isCheckpointDue():
 			f.sendAppend(nil, false)
 		}
 	}
 	f.wasIdle = !f.isOutstanding() && !f.isBusy || !f.isReachable()
+}
+
+// isCheckpointDue reports whether a new global checkpoint must not wait for entries to carry it.
+func (f *follower) isCheckpointDue() bool {
+	p := f.primary
+	checkpoint := min(p.committed, f.sent.SeqNo)
+	commitsChecksum := f.sentCheckpoint < p.checksumSeqNo && p.checksumSeqNo <= checkpoint
+	return commitsChecksum || f.sentCheckpoint < checkpoint && p.host.now-f.sendTime >= p.host.options.CheckpointDelay
 }
 
 // sendProbe asks for the follower's position. Its reply reveals any lost message.

@@ -64,10 +64,11 @@ func (h *handlers) handleVerify(call *rest.Call) error {
 	if err != nil {
 		return err
 	}
-	ctx := context.Background() // rest.DefaultTimeout is too short to hash a whole cluster.
-	if call.GetParameter("timeout") != "" {
+	ctx, stopWatching := call.WatchDisconnection()
+	defer stopWatching()
+	if call.GetParameter("timeout") != "" { // rest.DefaultTimeout is too short to hash a whole cluster.
 		var cancel context.CancelFunc
-		ctx, cancel = call.NewContext()
+		ctx, cancel = context.WithDeadline(ctx, call.GetDeadline())
 		defer cancel()
 	}
 
