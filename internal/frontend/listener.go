@@ -6,28 +6,27 @@ import (
 )
 
 const (
-	// maxHandshakeCount bounds the handshakes that have taken a turn and not yet used it. Otherwise they
-	// accumulate behind a lock or a garbage collection, and then all run at once.
-	maxHandshakeCount = 8
+	// acceptsPerTurn exceeds maxHandshakeCount, so that connections wait for a permit rather than in the
+	// kernel's FIFO backlog.
+	acceptsPerTurn = 64
 	// helloBufferSize holds a ClientHello with a post-quantum key share.
 	helloBufferSize = 2048
 )
 
-// pacedListener lies below TLS, and keeps handshakes from delaying the node's other work. It takes one
-// turn to accept a connection and one to answer its ClientHello. See journal/client-turns.md.
+// pacedListener lies below TLS, and keeps handshakes from delaying the node's other work. It takes turns
+// to accept connections, and one to answer each ClientHello. See journal/client-turns.md.
 type pacedListener struct {
 	net.Listener
 	waitForTurn func()
-	permits     chan struct{}
-}
-
-func newPacedListener(inner net.Listener, waitForTurn func()) *pacedListener {
-	return &pacedListener{Listener: inner, waitForTurn: waitForTurn, permits: make(chan struct{}, maxHandshakeCount)}
+	permits     handshakePermits
+	acceptCount atomic.Uint64
 }
 
 // Accept implements net.Listener.
 func (l *pacedListener) Accept() (net.Conn, error) {
-	l.waitForTurn()
+	if l.acceptCount.Add(1)%acceptsPerTurn == 0 {
+		l.waitForTurn()
+	}
 	socket, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
@@ -56,8 +55,10 @@ func (c *pacedConnection) Read(buffer []byte) (int, error) {
 		if count == 0 {
 			return 0, err
 		}
+		if err := c.listener.permits.acquirePermit(); err != nil {
+			return 0, err
+		}
 		c.unreadInput = input[:count]
-		c.listener.permits <- struct{}{}
 		c.listener.waitForTurn()
 		c.hasPermit.Store(true)
 	}
@@ -82,6 +83,6 @@ func (c *pacedConnection) Close() error {
 
 func (c *pacedConnection) releasePermit() {
 	if c.hasPermit.Swap(false) {
-		<-c.listener.permits
+		c.listener.permits.releasePermit()
 	}
 }

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"errors"
 	"io"
 	"net"
 	"testing"
@@ -23,7 +24,7 @@ func TestOnlyRunnableHandshakesHoldPermits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const connectionCount, hello = 3 * maxHandshakeCount, "hello"
 		inner, turns := &pipeListener{}, make(chan struct{}, 4*connectionCount)
-		listener := newPacedListener(inner, func() { turns <- struct{}{} })
+		listener := &pacedListener{Listener: inner, waitForTurn: func() { turns <- struct{}{} }}
 		ready := make(chan net.Conn, connectionCount)
 		readHello := func(server net.Conn) {
 			input := make([]byte, len(hello))
@@ -49,21 +50,51 @@ func TestOnlyRunnableHandshakesHoldPermits(t *testing.T) {
 			go readHello(server)
 			go func(client net.Conn) { _, _ = io.Copy(io.Discard, client) }(inner.clients[index])
 		}
-		requireCounts("silent clients", 0, connectionCount)
+		requireCounts("silent clients", 0, 0)
 		sendToAll(hello[:1])
-		requireCounts("partial input", 0, 2*connectionCount)
+		requireCounts("partial input", 0, connectionCount)
 		sendToAll(hello[1:])
-		requireCounts("complete input", maxHandshakeCount, 2*connectionCount+maxHandshakeCount)
+		requireCounts("complete input", maxHandshakeCount, connectionCount+maxHandshakeCount)
 		for range maxHandshakeCount {
 			_ = (<-ready).Close()
 		}
-		requireCounts("failed handshakes", maxHandshakeCount, 2*connectionCount+2*maxHandshakeCount)
+		requireCounts("failed handshakes", maxHandshakeCount, connectionCount+2*maxHandshakeCount)
 		for range 2 * maxHandshakeCount {
 			server := <-ready
 			_, _ = io.WriteString(server, hello)
 			go readHello(server)
 		}
 		sendToAll(hello)
-		requireCounts("input after the handshake", 2*maxHandshakeCount, 3*connectionCount)
+		requireCounts("input after the handshake", 2*maxHandshakeCount, 2*connectionCount)
+		for range acceptsPerTurn {
+			_, _ = listener.Accept()
+		}
+		requireCounts("more connections", 2*maxHandshakeCount, 2*connectionCount+1)
+	})
+}
+
+func TestNewestHandshakeIsServedAndOldestIsDropped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var permits handshakePermits
+		startWaiter := func() chan error {
+			result := make(chan error, 1)
+			go func() { result <- permits.acquirePermit() }()
+			synctest.Wait()
+			return result
+		}
+		for range maxHandshakeCount {
+			requireNoError(t, permits.acquirePermit())
+		}
+		var results []chan error
+		for range maxWaitingHandshakeCount + 1 {
+			results = append(results, startWaiter())
+		}
+		if err := <-results[0]; !errors.Is(err, errTooManyHandshakes) {
+			t.Fatalf("the oldest waiter got %v, expected %v", err, errTooManyHandshakes)
+		}
+		for index := maxWaitingHandshakeCount; index > 0; index-- {
+			permits.releasePermit()
+			requireNoError(t, <-results[index]) // Another order is a deadlock, which synctest reports.
+		}
 	})
 }

@@ -34,8 +34,8 @@ type Backend interface {
 	// WaitForTurn precedes the parsing of each client request. It blocks while the node is short of CPU
 	// time, so that clients cannot delay its replies to peers.
 	WaitForTurn()
-	// WaitForConnectionTurn likewise precedes the accepting of each TLS connection, and its
-	// handshake. It does not delay the requests of other connections.
+	// WaitForConnectionTurn likewise precedes the work of each TLS handshake. Its turns are separate from
+	// those of requests.
 	WaitForConnectionTurn()
 	// Execute admits or refuses all requests together, forwards them to their primaries, retries
 	// them until timeout, and fills in their results. The caller may reuse the requests and

@@ -99,6 +99,7 @@ func (l *suspendingListener) isClosed() bool {
 }
 
 func (l *suspendingListener) closeSocket(socket net.Conn) error {
+	l.waitForTurn() // Closing costs as much as a request, and clients can disconnect all at once.
 	l.connectionCount.Add(-1)
 	return socket.Close()
 }
