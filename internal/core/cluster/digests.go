@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"syncset/internal/core/protocol"
 )
@@ -14,24 +15,29 @@ import (
 
 // ComputeUsersDigest returns the value of AdminRequest.expected_users_digest that this state satisfies.
 func (s *State) ComputeUsersDigest() []byte {
-	hasher := sha256.New()
+	var fields []string
 	for _, name := range slices.Sorted(maps.Keys(s.Users)) {
-		fmt.Fprintf(hasher, "\n%x %x", name, s.Users[name].PasswordHash)
+		fields = append(fields, fmt.Sprintf("\n%x %x", name, s.Users[name].PasswordHash))
 		for _, grant := range s.Users[name].Grants {
-			fmt.Fprintf(hasher, " %x:%x", grant.Role, grant.IndexPattern)
+			fields = append(fields, fmt.Sprintf(" %x:%x", grant.Role, grant.IndexPattern))
 		}
 	}
-	return hasher.Sum(nil)
+	return hashFields(fields)
 }
 
 // ComputeTemplatesDigest returns the value of AdminRequest.expected_templates_digest that this state
 // satisfies. It covers names, priorities and index patterns.
 func (s *State) ComputeTemplatesDigest() []byte {
-	hasher := sha256.New()
+	var fields []string
 	for _, name := range slices.Sorted(maps.Keys(s.Templates)) {
-		fmt.Fprintf(hasher, "\n%x %d %x", name, s.Templates[name].Priority, s.Templates[name].IndexPatterns)
+		fields = append(fields, fmt.Sprintf("\n%x %d %x", name, s.Templates[name].Priority, s.Templates[name].IndexPatterns))
 	}
-	return hasher.Sum(nil)
+	return hashFields(fields)
+}
+
+func hashFields(fields []string) []byte {
+	digest := sha256.Sum256([]byte(strings.Join(fields, "")))
+	return digest[:]
 }
 
 func (s *State) checkExpectedDigests(request *protocol.AdminRequest) *protocol.ChangeResult {
