@@ -168,7 +168,7 @@ func (n *Node) buildReport() *service.NodeReport {
 			Shard: status.Shard, Copy: status.Copy, IsPrimary: status.IsPrimary, IsDamaged: status.IsDamaged,
 			IsInstalling: status.IsInstalling, LastSeqNo: status.Last.SeqNo, AppliedSeqNo: status.Applied.SeqNo,
 			DocumentCount: documentCount, SizeBytes: sizeBytes, PendingRemovalSeconds: status.PendingRemovalAge.Seconds(),
-			ResyncSeconds: status.ResyncDuration.Seconds(), SnapshotFailures: snapshotFailures,
+			ResyncSeconds: status.ResyncDuration.Seconds(), SnapshotFailures: snapshotFailures, StalledRecoveryNodes: status.StalledRecoveryNodes,
 		})
 	}
 	return report

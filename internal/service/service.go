@@ -99,6 +99,8 @@ type CopyReport struct {
 	ResyncSeconds float64 `json:"resync_seconds,omitempty"`
 	// SnapshotFailures lists the copies to which a primary cannot transfer a snapshot.
 	SnapshotFailures []SnapshotFailure `json:"snapshot_failures,omitempty"`
+	// StalledRecoveryNodes have a recovering copy whose lag behind this primary has not decreased for a minute.
+	StalledRecoveryNodes []protocol.NodeID `json:"stalled_recovery_nodes,omitempty"`
 }
 
 // SnapshotFailure describes the consecutive failed transfers to one copy.

@@ -17,7 +17,7 @@ import (
 
 const (
 	controlPlaneTimeout = time.Second
-	// maxListLength bounds the problems and the waiting shards.
+	// maxListLength bounds the problems, the activities and the waiting shards.
 	maxListLength = 20
 )
 
@@ -32,6 +32,7 @@ type summary struct {
 	Controllers      []operations.ControllerStatus `json:"controllers,omitempty"`
 	Events           []*protocol.ClusterEvent      `json:"events,omitempty"`
 	Problems         []operations.Problem          `json:"problems,omitempty"`
+	Activities       []string                      `json:"activities,omitempty"`
 	Waits            []operations.ShardWait        `json:"waits,omitempty"`
 }
 
@@ -70,6 +71,7 @@ func collectSummary(clusterCatalog *catalog.Catalog) *summary {
 		Controllers:      status.Controllers,
 		Events:           status.Events,
 		Problems:         status.Problems[:min(len(status.Problems), maxListLength)],
+		Activities:       status.Activities[:min(len(status.Activities), maxListLength)],
 		Waits:            status.Waits[:min(len(status.Waits), maxListLength)],
 	}
 }

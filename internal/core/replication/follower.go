@@ -61,6 +61,7 @@ type follower struct {
 
 	addition        addition
 	snapshotFailure SnapshotFailure
+	recovery        recoveryProgress
 }
 
 type sentBatch struct {
@@ -121,6 +122,7 @@ func (f *follower) startProbing() {
 func (f *follower) resetProgress(incarnation uint64) {
 	f.incarnation, f.localCheckpoint, f.isBusy = incarnation, 0, false
 	f.progressTime = f.primary.host.now
+	f.resetRecoveryProgress()
 	f.addition.cancelUnlessRequested()
 	if f.mode != modeSnapshot {
 		f.rewindTo(f.primary.log.getLast())
@@ -186,6 +188,9 @@ func (f *follower) recordProgress(reply *protocol.AppendReply) {
 	f.confirmedRound = max(f.confirmedRound, reply.Round)
 	hasAdvanced := reply.LocalCheckpoint > f.localCheckpoint
 	f.localCheckpoint = max(f.localCheckpoint, reply.LocalCheckpoint)
+	if f.member == nil {
+		f.updateRecoveryProgress()
+	}
 	count := 0
 	for ; count < len(f.inFlight) && f.inFlight[count].lastSeqNo <= f.localCheckpoint; count++ {
 		f.inFlightSize -= f.inFlight[count].size

@@ -78,6 +78,7 @@ func (p *primary) applyConfiguration() {
 			p.markDirty()
 		}
 		if node.GetIsAlive() != f.isNodeAlive {
+			f.resetRecoveryProgress()
 			if f.isNodeAlive = node.GetIsAlive(); !f.isNodeAlive {
 				f.markFailed()
 			}
@@ -105,6 +106,8 @@ func (p *primary) applyConfigVersion() {
 		f := p.findFollower(listed.Id)
 		if f == nil {
 			f = p.newFollower(listed)
+		} else if f.member != nil {
+			f.resetRecoveryProgress()
 		}
 		f.member = p.config.FindMember(f.id)
 		if f.addition.stage == stageRequested {
@@ -128,6 +131,7 @@ func (p *primary) newFollower(listed *protocol.Copy) *follower {
 		sent: p.log.getLast(), wasIdle: true,
 	}
 	if f.member == nil {
+		f.resetRecoveryProgress()
 		f.startProbing()
 	} else if listed.IsFailed {
 		f.markFailed()

@@ -31,6 +31,7 @@ func (job *SnapshotJob) finishJob() {
 	f.primary.markDirty()
 	if job.Error == "" {
 		f.snapshotFailure = SnapshotFailure{}
+		f.resetRecoveryProgress()
 		return
 	}
 	previousCount := f.snapshotFailure.FailureCount

@@ -23,6 +23,8 @@ type CopyStatus struct {
 	ResyncDuration time.Duration
 	// SnapshotFailures lists the copies to which the primary cannot transfer a snapshot.
 	SnapshotFailures []SnapshotFailure
+	// StalledRecoveryNodes have a recovering copy whose lag has not decreased for recoveryStallTimeout.
+	StalledRecoveryNodes []protocol.NodeID
 }
 
 // ListCopies returns the status of every copy.
@@ -37,6 +39,7 @@ func (h *Host) ListCopies() []CopyStatus {
 		if c.primary != nil {
 			statuses[i].PendingRemovalAge = c.primary.getPendingRemovalAge()
 			statuses[i].SnapshotFailures = c.primary.listSnapshotFailures()
+			statuses[i].StalledRecoveryNodes = c.primary.listStalledRecoveryNodes()
 		}
 		if c.primary != nil && c.term > 1 {
 			statuses[i].ResyncDuration = c.primary.resyncDuration

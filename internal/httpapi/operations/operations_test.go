@@ -82,13 +82,23 @@ func TestStatusDistinguishesRunningNodesFromStoppedOnes(t *testing.T) {
 	}
 }
 
-func TestStatusNamesUnfinishedMoveAndFailingSnapshot(t *testing.T) {
+func TestMoveIsAProblemOnlyIfItStallsOrFails(t *testing.T) {
 	backend, client := startServer(t)
 	backend.ApplyChange(clustertest.BuildRegistration(9, 9, 3, 1))
 	backend.ApplyChange(&protocol.Change{Operation: &protocol.Change_Place{Place: &protocol.Placement{
 		ShardId: 1, ConfigVersion: backend.GetState().GetShard(1).ConfigVersion, AddedNodeIds: []protocol.NodeID{9},
 	}}})
-	requireProblem(t, client, "1 of 2 shards are moving a copy")
+	client.RequireStatus(http.StatusOK, "PUT /_syncset/nodes/node2/drain", "")
+	response := client.RequireStatus(http.StatusOK, "GET /_syncset/status", "")
+	const expected = `["green",[],["1 of 2 shards are moving a copy to another node.","Node node2 is draining, and still has 2 copies."]]`
+	if fields := response.GetField("[health,problems,activities]").Raw; fields != expected {
+		t.Errorf("health, problems and activities are %s, expected %s", fields, expected)
+	}
+
+	stalledReports := map[protocol.NodeID]*service.NodeReport{1: {Copies: []service.CopyReport{{Shard: 1, StalledRecoveryNodes: []protocol.NodeID{9}}}}}
+	if problems := fmt.Sprint(operations.BuildNodeView(backend, nil, stalledReports).Problems); !strings.Contains(problems, "on node node9, such as scans/0, have made no progress") {
+		t.Errorf("problems are %s, expected a stalled recovery", problems)
+	}
 
 	for failureCount, isExpected := range map[int]bool{1: false, 2: true} {
 		failures := []service.SnapshotFailure{{TargetNode: 9, FailureCount: failureCount, LastError: "connection refused"}}

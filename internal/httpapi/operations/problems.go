@@ -32,8 +32,6 @@ func (s *Status) findShardProblems() (problems []Problem) {
 		"Writes resume when another copy has caught up. Start or add a node if none can take one.")
 	addProblem(s.Shards.Degraded-s.Shards.ReadOnly, "lack a copy, but serve reads and writes",
 		"Copies catch up when their node returns, or are rebuilt on other nodes after --rebuild-delay.")
-	addProblem(s.Shards.Moving, "are moving a copy to another node",
-		"No action is needed unless a move takes longer than the copy's size at --recovery-rate.")
 	if s.ClusterID == "" {
 		problems = append(problems, Problem{"No node has answered, so the state of the nodes and shards is unknown.", "Use --url for a running node."})
 	}
@@ -57,6 +55,27 @@ func findSnapshotProblems(state *cluster.State, reports map[protocol.NodeID]*ser
 	}
 	for _, description := range slices.Sorted(maps.Values(descriptions)) {
 		problems = append(problems, Problem{description, "It is retried. Check the logs and disks of both nodes, and the network between them."})
+	}
+	return problems
+}
+
+func findStalledRecoveries(state *cluster.State, reports map[protocol.NodeID]*service.NodeReport) (problems []Problem) {
+	shardNames := map[string][]string{} // by the name of the recovering copy's node
+	for _, report := range reports {
+		for _, copyReport := range report.Copies {
+			for _, target := range copyReport.StalledRecoveryNodes {
+				if index := state.FindIndexByShard(copyReport.Shard); index != nil && state.IsNodeAlive(target) {
+					nodeName := state.Nodes[target].Name
+					shardNames[nodeName] = append(shardNames[nodeName], fmt.Sprintf("%s/%d", index.Name, copyReport.Shard-index.FirstShardId))
+				}
+			}
+		}
+	}
+	for _, nodeName := range slices.Sorted(maps.Keys(shardNames)) {
+		problems = append(problems, Problem{
+			fmt.Sprintf("%d recovering copies on node %s, such as %s, have made no progress for over a minute.", len(shardNames[nodeName]), nodeName, slices.Min(shardNames[nodeName])),
+			"Check that node's log, disk and network. `syncset drain NODE` sends the copies elsewhere.",
+		})
 	}
 	return problems
 }
@@ -119,8 +138,9 @@ func (s *Status) findNodeProblems() (problems []Problem) {
 		case node.Problem != "":
 			problems = append(problems, Problem{Description: fmt.Sprintf("Node %s %s.", node.Name, node.Problem)})
 		case node.IsDraining && node.CountCopiesToDrain() > 0:
-			problems = append(problems, Problem{fmt.Sprintf("Node %s is draining, and still has %d copies.", node.Name, node.CountCopiesToDrain()),
-				"Wait until they have moved, or cancel with `syncset undrain NODE`."})
+			if s.Shards.Moving == 0 {
+				problems = append(problems, Problem{describeDrain(node), "No copy is moving. Add a node that can take them, or cancel with `syncset undrain NODE`."})
+			}
 		case node.IsDraining:
 			problems = append(problems, Problem{fmt.Sprintf("Node %s is drained.", node.Name), "Run `syncset remove-node NODE`, or `syncset undrain NODE`."})
 		}

@@ -28,6 +28,8 @@ type Status struct {
 	Shards      ShardCounts              `json:"shards"`
 	Waits       []ShardWait              `json:"waits"`
 	Events      []*protocol.ClusterEvent `json:"events"`
+	// Activities describe work in progress that needs no action.
+	Activities []string `json:"activities"`
 }
 
 // ControllerStatus describes one controller. Name is empty if no reachable controller knows it.
@@ -112,6 +114,7 @@ func BuildNodeView(backend service.Backend, controlPlane *protocol.ControlPlaneS
 	state := backend.GetState()
 	status := BuildStatus(state, controlPlane)
 	status.Problems = append(status.Problems, findSnapshotProblems(state, reports)...)
+	status.Problems = append(status.Problems, findStalledRecoveries(state, reports)...)
 	status.Problems = append(status.Problems, status.findSessionProblems(backend.GetLeaderName())...)
 	return status
 }
@@ -137,6 +140,7 @@ func BuildStatus(state *cluster.State, controlPlane *protocol.ControlPlaneStatus
 			status.Waits = append(status.Waits, ShardWait{index.Name, wait.ShardId - index.FirstShardId, health.String(), wait.Reason})
 		}
 	}
+	status.Activities = status.listActivities()
 	status.Problems = slices.Concat(status.findShardProblems(), findDeletionProblems(state), status.findControllerProblems(), status.findNodeProblems())
 	if status.Problems == nil {
 		status.Problems = []Problem{}

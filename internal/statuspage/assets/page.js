@@ -159,6 +159,11 @@ function renderProblems({ problems = [{ description: "None.", remedy: "" }] }) {
   renderList("problems", problems, ({ description, remedy }) => createElement("li", "", description, " ", createElement("span", "muted", remedy)));
 }
 
+function renderActivities({ activities = [] }) {
+  getElement("activities").parentElement.hidden = activities.length === 0;
+  renderList("activities", activities, (description) => createElement("li", "", description));
+}
+
 function renderControlPlane({ controllers, events = [] }) {
   const conditions = sortByName(controllers).map(({ name, address, problem, is_leader: isLeader }) => ({ name: name || address, problem, isLeader }));
   renderList("controllers", conditions, ({ name, problem, isLeader }) =>
@@ -190,6 +195,7 @@ async function pollSummary() {
     renderRacks(summary.nodes ?? []);
     renderShards(summary);
     renderProblems(summary);
+    renderActivities(summary);
     renderControlPlane(summary);
     getElement("source").textContent = `cluster ${summary.cluster_id}, as seen by ${summary.served_by}`;
     renderError(summary.leader ? "" : "This node has no control-plane leader. Healthy shards keep working, but nothing fails over, and node and shard states may be outdated.", false);

@@ -58,6 +58,13 @@ func FormatStatus(status *operations.Status) string {
 			addLine("  %s", problem.Remedy)
 		}
 	}
+	if len(status.Activities) > 0 {
+		addLine("")
+		addLine("Activity:")
+	}
+	for _, activity := range status.Activities {
+		addLine("* %s", activity)
+	}
 
 	reasons, shardsByReason := groupWaits(status.Waits)
 	if len(reasons) > 0 {

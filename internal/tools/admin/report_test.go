@@ -23,3 +23,10 @@ func TestFormatStatusGroupsWaitsAndReplacesControlCharacters(t *testing.T) {
 		}
 	}
 }
+
+func TestFormatStatusSeparatesActivityFromProblems(t *testing.T) {
+	const expected = "No problems.\n\nActivity:\n* A shard is moving.\n"
+	if report := FormatStatus(&operations.Status{Activities: []string{"A shard is moving."}}); !strings.HasSuffix(report, expected) {
+		t.Errorf("report does not end with %q:\n%s", expected, report)
+	}
+}
