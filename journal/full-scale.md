@@ -79,3 +79,17 @@ Three things went wrong:
    after 300 ms. The 650 ms and 4.3 s waits were later reproduced on one machine and fixed (`link-relay.md`); this run was not repeated.
 2. Eleven of the 100 resumed nodes were declared down once more, within a second of returning. `state-distribution.md` analyses this and the 475 ms.
 3. Eleven replicas were removed and added again in the first second of load, while the nodes dialled each other.
+
+## How far the 150-machine figures carry over to later code
+
+The machine budget did not allow a second run on 150 machines. Instead `cb09abb` and `3bf3c7e` ran alternately on the same ten 4-core machines, at the full load per node, for
+6 s each. Latency is that of the slowest of three generators, and CPU that of the median node process.
+
+| | `cb09abb` | `3bf3c7e` |
+|---|---|---|
+| p50, ms | 17.7, 18.6, 18.7 | 17.5, 18.6, 16.6 |
+| Write p99, ms | 31.9, 37.4, 33.8 | 31.9, 35.1, 29.3 |
+| Cores per node | 0.91, 0.88, 0.88 | 0.97, 0.94, 0.94 |
+
+Nothing suggests that the steady targets would be met now. Ten machines do not show the cost of sparse forwarding, so this is no substitute for the run. Another set of
+ten machines gave `3bf3c7e` a p50 of 22 ms and p99s of up to 48 ms, so figures from different sets cannot be compared closely.
