@@ -58,7 +58,7 @@ func (e *Engine) lookUpWrites(copyID protocol.CopyID, writes []protocol.Write, m
 	}
 	// Updates of one key share its source, so that a batch of them cannot multiply its memory.
 	var sources map[protocol.Key][]byte
-	copiedSize := 0
+	copiedSize, prefixLength := 0, len(writes)
 	err := e.loadDocuments(copyID, documents, mode, func(index int, isBorrowed bool) error {
 		document := &documents[index]
 		if writes[index].Action != protocol.ActionUpdate {
@@ -69,6 +69,7 @@ func (e *Engine) lookUpWrites(copyID protocol.CopyID, writes []protocol.Write, m
 			}
 			if sources[document.Key] == nil {
 				if copiedSize >= maxLookupSourceSize {
+					prefixLength = min(prefixLength, max(index, len(sources))) // Parallel loads end in any order.
 					return errResultTooLarge
 				}
 				copiedSize += len(document.Source)
@@ -79,7 +80,7 @@ func (e *Engine) lookUpWrites(copyID protocol.CopyID, writes []protocol.Write, m
 		return nil
 	})
 	if errors.Is(err, errResultTooLarge) {
-		return e.lookUpWrites(copyID, writes[:len(sources)], mode)
+		return e.lookUpWrites(copyID, writes[:prefixLength], mode)
 	} else if err != nil {
 		return nil, err
 	}

@@ -33,3 +33,22 @@ func TestBoundedSearchAndLookupStopEarly(t *testing.T) {
 		requireEqual(t, "document", documents[i], m.getDocument(updates[i].Key, false))
 	}
 }
+
+// A shorter prefix would make the primary load the large documents again for each preceding write.
+func TestLookupPrefixEndsAtTheExcessUpdate(t *testing.T) {
+	const smallWriteCount = 100
+	e, m := openEngineWithCopy(t, 256<<20)
+	var writes []protocol.Write
+	for i := range smallWriteCount {
+		writes = append(writes, protocol.Write{Action: protocol.ActionIndex, Key: protocol.NewKey("", strconv.Itoa(i))})
+	}
+	for _, id := range []string{"first", "second"} {
+		key := protocol.NewKey("", id)
+		e.Apply(1, m.appendWrite(key, make([]byte, maxLookupSourceSize)))
+		writes = append(writes, protocol.Write{Action: protocol.ActionUpdate, Key: key})
+	}
+	e.flushThrough(t, 1, m.getSeqNo())
+	documents, err := e.Lookup(1, writes)
+	requireNoError(t, err)
+	requireEqual(t, "length of the lookup's prefix", len(documents), smallWriteCount+1)
+}
