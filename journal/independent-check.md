@@ -99,7 +99,7 @@ Model-labelled, by a model that wrote none of the product and fixed nothing in i
 
 | Promise or path | Addition |
 |---|---|
-| P5 during handoffs and moves, which only [seed 191](final-checks.md) had hit | The majority stops 0 to 256 ms after a drain or an undrain, and no shard of the four permanent indices is exempt. `--drain-only` repeats only this |
+| P5 during handoffs and moves, which only [seed 191](final-checks.md) had hit | The majority stops 0 to 256 ms after a drain or an undrain, and no shard of the four permanent indices is exempt. `--drain-only` (now `--scenarios drain-majority-loss`) repeats only this |
 | Safety of handoffs | Kills, pauses and partitions at the same moments |
 | P5 for patterns whose indices are created and deleted | Their histories must be served, unless a creation failed around the loss of the majority |
 | P7 with a raised minimum | After `min_in_sync_copies` 3 is acknowledged, each acknowledged write must report 3 copies |
@@ -130,7 +130,7 @@ came with a restart of everything. `syncset verify` found equal copies. `record`
 without a majority, all 47,021 operations on the permanent indices were answered.
 
 The second VM run also cut two nodes off from two others, and paused each remaining node, a possible relay, for 2 s. Then 108 of 18,587 operations failed, 18 of them after waiting
-at least 0.9 s. No promise covers that, and it was not analysed.
+at least 0.9 s. The third check explains them.
 
 ### Reading
 
@@ -141,3 +141,44 @@ The mutation showed that a snapshot which its target keeps refusing was retried 
 the shard had all its copies and only a move was stuck.
 
 Still not checked from outside: corruption, full disks, the tombstone purge, sustained overload, and operator commands other than a drain.
+
+## Third check
+
+Model-labelled, by a model that wrote none of the product and fixed nothing in it.
+
+### Gaps that were closed
+
+| Promise or path | Addition (scenario) |
+|---|---|
+| Everything, during a pause | Closed-loop clients all ended up waiting on the paused node: the other five got about 400 operations in 5 s. Clients now avoid it, and they get about 5,000 |
+| P2: copies agree | `verify` after every scenario. A later rebuild could hide a difference from the final one |
+| P3 for no-op updates, `ids` searches and paged histories | Each is a read in the model |
+| P6 for controllers; P8 for their requests | A template's version is a register in the control plane |
+| Exports are complete and exact; `_count` is exact | The final export is a read of every key, and shows keys that nobody wrote |
+| A 429 means "not applied", and has `Retry-After` | 600 unpaced clients and a rack that barely runs (`overload`) |
+| P8 for a partly logged batch | `_bulk` updates of 1 MiB documents under faults (`large-updates`). One ordinary document in 499 now has up to 128 KiB |
+| Corruption and failed writes cause no wrong answer | Bit flips in logs and tables (`corruption`); a file size limit on nodes and controllers (`write-errors`). `prlimit` was refused for processes with another group id, so the latter runs only without `--partitions` |
+| Failover is automatic; a bad link is relayed | From 3 s after the fault, every healthy node must serve (`outage`, `bad-links`) |
+| Lost messages; operator commands | 20% packet loss and connection resets; `replica-count`, `controller-replacement` |
+
+Two promises were checked by throwaway scripts. With `--tombstone-retention 5s` and node kills, 286 tombstones were purged after 5.1 to 17.5 s,
+none early, with equal copies (`c29b34c`). A rolling upgrade from `9bfc4e0` to `57582d2` and back, with TLS, had 213,728 operations and no violation.
+
+### Findings
+
+No run returned a wrong answer.
+
+1. **Snapshots were not relayed.** A copy whose primary was across a bad link stayed recovering for as long as the link was down, and `status` listed no problem.
+   It failed `bad-links` with seeds 302, 306 and 307, and with seed 309, which mixed old and new binaries. Seeds 302 and 306 pass unchanged on `f420a28`.
+2. **The slow-disk hold used the wall clock,** so a backward step prolonged an eviction by its size. Found by reading; fixed in `57582d2`.
+3. The second check's 108 failures with two bad links were no defect. In its record, 90 requests expired at their own timeout of 100 or 400 ms, and the 18 slow ones
+   had been sent to the paused node itself.
+4. The first run with exports reported 35 violations through a bug in the checker, which did not trace upserted documents to their writes.
+
+### Runs
+
+| Commit | Runs | Operations | Violations |
+|---|---|---|---|
+| `9bfc4e0` | Seed 301 before the additions, seeds 304 and 305 with them | 884,413 | 0 |
+| `63390d2` to `3d81326` | Seeds 308, 310 to 313 and 315, with different scenarios, 4 or 5 minutes each | 2,602,634 | 0 |
+| `78bb30c` with the race detector | Seed 314, 4 minutes | 84,363 | 0, and no race |

@@ -139,7 +139,7 @@ func (d *faultDriver) selectScenarios(names []string) error {
 		{"old-disk", func() error { return d.runOldDisk(roleNode) }}, {"old-disk", func() error { return d.runOldDisk(roleController) }},
 		{"empty-disk", func() error { return d.runEmptyDisk(roleNode) }}, {"empty-disk", func() error { return d.runEmptyDisk(roleController) }},
 		{"outage", d.runOutage}, {"overload", d.runOverload}, {"corruption", d.runCorruption},
-		{"replica-count", d.runReplicaCountChange}, {"controller-replacement", d.runControllerReplacement},
+		{"large-updates", d.runLargeUpdates}, {"replica-count", d.runReplicaCountChange}, {"controller-replacement", d.runControllerReplacement},
 	}
 	if d.usePartitions {
 		all = append(all, scenario{"bad-links", d.runBadLinks})

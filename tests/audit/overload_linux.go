@@ -38,3 +38,16 @@ func (d *faultDriver) runOverload() error {
 	}
 	return d.runFaultRounds(1, faultKill, faultPause)
 }
+
+func (d *faultDriver) runLargeUpdates() error {
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	for range 3 {
+		client := d.newWorkloadClient(d.random.Int())
+		group.Go(func() { client.runLargeUpdateLoad(ctx) })
+	}
+	d.sleepUpTo(time.Second)
+	return d.runFaultRounds(2, faultKill, faultStop, faultPause)
+}

@@ -53,6 +53,12 @@ const (
 
 const historyPageSize = 3
 
+// The documents of values from largeValueOffset on have largePaddingSize bytes of padding.
+const (
+	largeValueOffset = 1 << 40
+	largePaddingSize = 1 << 20
+)
+
 // documentKey is a document's identity.
 type documentKey struct {
 	Index   string `json:"index,omitempty"`
@@ -149,7 +155,9 @@ func (o *operation) String() string {
 // up to 128 KiB long, so it spans storage blocks and network buffers.
 func buildSource(value int64) string {
 	paddingSize := int(value * value % 997)
-	if value%499 == 0 {
+	if value >= largeValueOffset {
+		paddingSize = largePaddingSize
+	} else if value%499 == 0 {
 		paddingSize *= 128
 	}
 	return fmt.Sprintf(`{ "z":1.50, "value" :%d,"text":"\u00e9é\/<😀>","large":12345678901234567890123e0,"padding":"%s"}`,

@@ -67,7 +67,7 @@ func (r *recorder) executeRequest(node int, timeout string, operations ...*opera
 	for _, o := range operations {
 		o.Node = node
 		if o.isWrite() || o.Kind == kindPutTemplate {
-			o.Written = r.lastValue.Add(1)
+			o.Written += r.lastValue.Add(1) // The caller may have set largeValueOffset.
 		}
 		if o.isWrite() && len(operations) > 1 {
 			o.Batch = operations[0].Written

@@ -222,3 +222,20 @@ func (c *workloadClient) runTemplateLoad(ctx context.Context) {
 		}
 	}
 }
+
+// runLargeUpdateLoad sends _bulk requests whose updates produce more than a primary evaluates at once, so that a fault can
+// interrupt a partly logged batch.
+func (c *workloadClient) runLargeUpdateLoad(ctx context.Context) {
+	const updateCount = 12
+	for sleepFor(ctx, 50*time.Millisecond) {
+		key := documentKey{Index: c.getRegisterIndex(), ID: fmt.Sprint("large-", c.lastValue.Add(1))}
+		c.sendOperations(&operation{Kind: kindIndex, documentKey: key, Written: largeValueOffset})
+		var updates []*operation
+		for range updateCount {
+			updates = append(updates, &operation{Kind: kindUpdate, documentKey: key})
+		}
+		c.sendOperations(updates...)
+		c.sendOperations(&operation{Kind: kindGet, documentKey: key})
+		c.sendOperations(&operation{Kind: kindDelete, documentKey: key})
+	}
+}
