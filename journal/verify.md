@@ -1,0 +1,21 @@
+# The cost and cancellation of `verify`
+
+`verify` took 8.8 s for 20,000 shards on 1,000 nodes, but over a minute on 6 nodes, and continued after its client had gone.
+
+## Cost
+
+It checks two shards per node at once. A replica hashes only after it learns that the checksum entry is committed, and an idle primary
+withheld that global checkpoint for `CheckpointDelay`. The lower bound was therefore 20,000 x 50 ms / 12 = 83 s, without any data.
+
+Alternating runs with 20,000 empty shards, 6 nodes and 3 controllers, on tmpfs and 13 cores that other jobs also used:
+
+| Option | Seconds |
+|---|---|
+| Before (78bb30c) | 97.2, 98.3, 96.8 |
+| The primary sends the checkpoint of a checksum entry at once (chosen) | 5.5, 5.2, 3.7 |
+| More shards at once | Not measured. A node hashes two copies at a time, and each waiting one pins a view in memory |
+
+## Cancellation
+
+A default timeout would fail large clusters, so the handler reads from its connection in the background, as `net/http` does, and stops at the
+end of the input. Over HTTPS, a client that left after 300 ms caused checksum entries in 1,250 of 10,002 shards. The count was the same 1 s and 4 s later.
