@@ -10,8 +10,8 @@ import (
 
 // The range of wire versions that this release supports.
 const (
-	MinWireVersion = 2
-	MaxWireVersion = 2
+	MinWireVersion = 3
+	MaxWireVersion = 3
 )
 
 const (
