@@ -30,6 +30,8 @@ type Call struct {
 	requestNumber        uint64
 	// reservedSize is the batch's part of its shard's window.
 	reservedSize int
+	// windowQueueDeadline is when the batch leaves that window's queue, or zero if it has not entered it.
+	windowQueueDeadline time.Duration
 	// returnedSize is the size of the results' sources.
 	returnedSize int
 	// inDoubtSince is the config_version of the batch's first attempt that may have been executed.
@@ -92,7 +94,7 @@ func (f *Forwarder) sendAttempt(call *Call) {
 	call.term, call.configVersion = shard.PrimaryTerm, shard.ConfigVersion
 	node := f.state.FindPrimaryNode(shard)
 	// A state from another node can list this node as down while it is still a primary.
-	if !node.GetIsAlive() && node.GetIncarnation() != f.incarnation || !f.reserveShardWindow(call) {
+	if !f.reserveShardWindow(call) || !node.GetIsAlive() && node.GetIncarnation() != f.incarnation {
 		call.isOverloaded = false
 		f.scheduleRetry(call)
 		return

@@ -73,8 +73,8 @@ type Forwarder struct {
 
 	calls []*Call
 	bulk  bulkQueue
-	// reservedSizes holds the bytes of each shard's large batches that have been sent and are unfinished.
-	reservedSizes map[protocol.ShardID]int
+	// shardWindows has no entry for a shard without large batches.
+	shardWindows map[protocol.ShardID]shardWindow
 	// inFlight maps an attempt's number to its call. Only a call's latest attempt is listed.
 	inFlight         map[uint64]*Call
 	overloadedShards map[protocol.ShardID]bool
@@ -89,7 +89,7 @@ type Forwarder struct {
 func NewForwarder(options Options, effects Effects) *Forwarder {
 	return &Forwarder{
 		options: options, effects: effects, bulk: bulkQueue{window: options.BulkWindow},
-		inFlight: map[uint64]*Call{}, overloadedShards: map[protocol.ShardID]bool{}, reservedSizes: map[protocol.ShardID]int{},
+		inFlight: map[uint64]*Call{}, overloadedShards: map[protocol.ShardID]bool{}, shardWindows: map[protocol.ShardID]shardWindow{},
 	}
 }
 
@@ -150,7 +150,9 @@ func (f *Forwarder) HandleAttemptReply(reply *protocol.AttemptReply) {
 		call.Request.ReadResult = reply.ReadResult
 		f.completeCall(call)
 	default:
+		shard := call.Request.Shard // The driver may reuse a completed call at once.
 		f.completeBatch(call, reply.WriteResults)
+		f.sendWaitingBatches(shard)
 		f.sendBulkBatches()
 	}
 }
