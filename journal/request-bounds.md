@@ -29,6 +29,19 @@ kept the request history of its last 2 to 4 s of writes, 56 bytes each, so every
 - **Large puts.** The first guess was that the send queue's overflow was the whole cause, as for gets. With only that fixed there were
   still 31 and 30 failovers: the primary refused all but two writes, and each refused one was sent again, 8 MiB every 64 ms.
 
+## Second reading
+
+Another model-labelled reading found three regressions in these changes, each on a healthy cluster. The setup was the same.
+
+| Requests | Before | After | Cause and change |
+|---|---|---|---|
+| One bulk of 4,800 small writes and 80 updates of a 15 MiB document | 1,063 unknown outcomes and 654 × 503 | All succeed, in 4.9 s | The batch outlasted its attempt, so the reply was ignored, and the history had forgotten its start when the retry was evaluated. A retry now joins the pending batch |
+| One bulk of 4,000 small writes, then updates of two 5 MiB documents | 5.0 s; 944 unknown outcomes | 0.12 s | A partial lookup ended after as many writes as it had loaded sources. It now ends at the excess update |
+| 40 clients put 1 MiB for 12 s, three alternating runs | Maximum 12.1, 12.1, 9.6 s; median 0.04 s; 3,800, 3,690, 3,750 puts | Maximum 0.37, 0.35, 0.33 s; median 0.09 to 0.17 s; 3,647, 2,870, 4,193 puts | Waiting batches polled the shard's window, and new ones overtook them. It now has a queue |
+
+The first version of the join skipped batches that waited for a confirmation. A request could then have two pending batches, and a
+third attempt got the first one's "noop" although the second wrote. The simulator found that at seed 6502, and a mutation now covers it.
+
 ## Remaining
 
 Replication's window is 4 MiB per follower and the send queue holds 128 MiB. A node with a large `--memory-budget` and over 32

@@ -100,6 +100,9 @@ var mutations = []mutation{
 	{name: "refuse a partly logged batch as not executed", patches: []patch{
 		{evaluationSource, "i == 0 && p.evaluation.hasLogged", "false"},
 	}},
+	{name: "let a retry pass a batch that waits for its confirmation", patches: []patch{
+		{writeSource, "batch.getRequestID() == request {", "false {"},
+	}},
 	{name: "execute an attempt that a later one has overtaken", patches: []patch{
 		{writeSource, "cmp.Compare(sender.number, latest.number)) <= 0", "cmp.Compare(sender.number, latest.number)) == 0"},
 	}},

@@ -36,8 +36,10 @@ func TestUpdatesOfLargeDocumentUseBoundedMemory(t *testing.T) {
 	f := newHostFixture()
 	writes := f.buildLargeUpdates()
 	f.deliverAttempt(1, protocol.Attempt{Writes: writes})
-	f.deliverAttempt(1, protocol.Attempt{Writes: writes, InDoubtSince: 1})
-	for range updateCount {
+	for part := range updateCount {
+		if part == updateCount/2 { // The first attempt has been answered.
+			f.deliverAttempt(1, protocol.Attempt{Writes: writes, InDoubtSince: 1})
+		}
 		if f.completeAllJobs(); f.copies[1].log.size > 8*largeSourceSize {
 			t.Fatalf("%d bytes are uncommitted, expected at most %d", f.copies[1].log.size, 8*largeSourceSize)
 		}
@@ -74,6 +76,27 @@ func TestPartlyLoggedBatchIsInDoubtAfterInterruption(t *testing.T) {
 		f.completeAllJobs()
 		if len(f.replies) != 2 || f.replies[0].Status != protocol.AttemptInDoubt || f.replies[1].Status != protocol.AttemptUnavailable {
 			t.Errorf("%s: got %d replies, expected AttemptInDoubt and then AttemptUnavailable", name, len(f.replies))
+		}
+	}
+}
+
+// The sender ignores the reply to the first attempt, and the history forgets the start of a slow batch.
+func TestRetryOfSlowBatchGetsAllResults(t *testing.T) {
+	for _, partCount := range []int{1, 5} { // The retry arrives during the evaluation, or after it.
+		f := newHostFixture()
+		f.options.HistoryLength = 1
+		writes := f.buildLargeUpdates()
+		f.deliverAttempt(1, protocol.Attempt{Writes: writes})
+		for part := range updateCount {
+			if f.completeAllJobs(); part == partCount {
+				f.deliverAttempt(1, protocol.Attempt{Writes: writes, InDoubtSince: 1})
+			}
+			f.advanceClock(f.options.HistoryAge)
+			f.completeSync()
+		}
+		reply := f.replies[len(f.replies)-1]
+		if first := reply.WriteResults[0]; reply.Number != 2 || first.Outcome != protocol.OutcomeUpdated || first.Source == nil {
+			t.Errorf("partCount=%d: attempt %d has outcome=%d, expected attempt 2 with OutcomeUpdated and a source", partCount, reply.Number, first.Outcome)
 		}
 	}
 }

@@ -63,10 +63,32 @@ func (h *Host) sendAttemptReply(to caller, reply protocol.AttemptReply) {
 	h.effects.SendAttemptReply(to.node, &h.outgoingAttemptReply)
 }
 
+// findPendingBatch returns the request's unanswered batch, or nil. There is at most one, because every retry
+// joins it. With two, the reply of the first could deny a write of the second.
+func (p *primary) findPendingBatch(request protocol.RequestID) *writeBatch {
+	for _, batches := range [...][]writeBatch{p.queuedWrites, p.uncommitted} {
+		for i := range batches {
+			if batches[i].getRequestID() == request {
+				return &batches[i]
+			}
+		}
+	}
+	for i := range p.unconfirmed {
+		if batch := &p.unconfirmed[i].batch; batch.getRequestID() == request {
+			return batch
+		}
+	}
+	return nil
+}
+
 func (p *primary) admitWrites(sender caller, attempt *protocol.Attempt) {
 	status := protocol.AttemptCompleted
 	if attempt.InDoubtSince == 0 {
 		status = p.checkAdmission(attempt.Writes[0].Action != protocol.ActionChecksum)
+	} else if pending := p.findPendingBatch(attempt.Request); pending != nil {
+		// A second evaluation could follow a slow first one so late that the history has forgotten it.
+		pending.caller = sender
+		return
 	} else if p.exceedsPendingSize(retryLimitFactor) {
 		status = protocol.AttemptOverloaded
 	}
