@@ -1,5 +1,7 @@
 # Turns for client requests: false evictions, and the time to a 429
 
+[metastable-overload.md](metastable-overload.md) has since replaced the turns for refusals, and added turns for TLS handshakes.
+
 "Idle" runs had a 32-core VM and its disk to themselves, with the cluster on 6 cores. "Shared" runs were on tmpfs at a load average of 40 to 300.
 All are `syncset scenario overload` or `hot-shard` with 12,000 connections for 4 or 5 s, and none lost a write or returned a stale answer.
 
