@@ -163,6 +163,7 @@ Model-labelled, by a model that wrote none of the product and fixed nothing in i
 
 Two promises were checked by throwaway scripts. With `--tombstone-retention 5s` and node kills, 286 tombstones were purged after 5.1 to 17.5 s,
 none early, with equal copies (`c29b34c`). A rolling upgrade from `9bfc4e0` to `57582d2` and back, with TLS, had 213,728 operations and no violation.
+Wire version 3 later excluded that. An upgrade by killing all processes, from `9bfc4e0` to `f03ae2e`, had 106,763 and none.
 
 ### Findings
 
@@ -171,9 +172,13 @@ No run returned a wrong answer.
 1. **Snapshots were not relayed.** A copy whose primary was across a bad link stayed recovering for as long as the link was down, and `status` listed no problem.
    It failed `bad-links` with seeds 302, 306 and 307, and with seed 309, which mixed old and new binaries. Seeds 302 and 306 pass unchanged on `f420a28`.
 2. **The slow-disk hold used the wall clock,** so a backward step prolonged an eviction by its size. Found by reading; fixed in `57582d2`.
-3. The second check's 108 failures with two bad links were no defect. In its record, 90 requests expired at their own timeout of 100 or 400 ms, and the 18 slow ones
+3. **`verify` passed over corrupt table files.** Seed 316 on `f03ae2e` flipped bits in a running node, and `verify` missed at least four damaged copies, presumably because their blocks
+   were cached. Nine seconds later, during a rack outage, a snapshot reached a bad block just as the shard's only other member was killed. The shard then waited for an operator, as
+   `docs/guarantees.md` says, and **the run failed** without its read-back. After `accept-data-loss` on the intact member, all keys of that index were linearizable.
+   The scenario had assumed that `verify` finds all corruption. It now ends with a restart, a second `verify` and an empty disk, so undetected damage no longer overlaps later scenarios.
+4. The second check's 108 failures with two bad links were no defect. In its record, 90 requests expired at their own timeout of 100 or 400 ms, and the 18 slow ones
    had been sent to the paused node itself.
-4. The first run with exports reported 35 violations through a bug in the checker, which did not trace upserted documents to their writes.
+5. The first run with exports reported 35 violations through a bug in the checker, which did not trace upserted documents to their writes.
 
 ### Runs
 
@@ -182,3 +187,5 @@ No run returned a wrong answer.
 | `9bfc4e0` | Seed 301 before the additions, seeds 304 and 305 with them | 884,413 | 0 |
 | `63390d2` to `3d81326` | Seeds 308, 310 to 313 and 315, with different scenarios, 4 or 5 minutes each | 2,602,634 | 0 |
 | `78bb30c` with the race detector | Seed 314, 4 minutes | 84,363 | 0, and no race |
+| `f03ae2e` | Seed 316 | 196,146 | **Failed**: finding 3 |
+| `f03ae2e`, with the corrected scenario | Seed 316; seed 317 with only `corruption` and `outage` | 460,869; 381,737 | 0 |

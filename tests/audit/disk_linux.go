@@ -63,10 +63,16 @@ func (d *faultDriver) runCorruption() error {
 			}
 		}
 	}
-	if err := d.removeFaults(); err != nil {
+	if err := errors.Join(d.removeFaults(), d.runFaultRounds(1, faultPause), d.verifyAfterRecovery()); err != nil {
 		return err
 	}
-	return d.runFaultRounds(1, faultPause)
+	// Cached blocks hide corrupt ones, so the copies are compared again after a restart.
+	killProcesses(targets)
+	if err := errors.Join(d.removeFaults(), d.verifyAfterRecovery()); err != nil {
+		return err
+	}
+	// Undetected damage would be a lost disk during a later scenario's restarts, which can need an operator.
+	return errors.Join(targets[0].replaceDisk(false), targets[0].startChild())
 }
 
 func flipRandomBit(path string, random *rand.Rand) error {
