@@ -24,8 +24,6 @@ const (
 	minReservedBitsPerHash = 2
 	// A rebuilt filter has the segment of Reserve, and possibly one for a concurrent commit.
 	rebuiltSegmentCount = 2
-	// During a rebuild, the replaced segments can exceed the budget by this percentage of it.
-	maxReplacedPercent = 40
 	// A filter's capacity grows eightfold up to fastGrowthHashCount, and then doubles. That keeps
 	// both the number of segments and the unused memory low.
 	fastGrowthHashCount = 100_000
@@ -46,8 +44,8 @@ func ComputeHash(key protocol.Key) uint64 {
 type Filter struct {
 	budget *Budget
 	// probeCount counts the calls of MayContain since probeRateTime.
-	probeCount  atomic.Int64
-	isDiscarded atomic.Bool
+	probeCount                atomic.Int64
+	isDiscarded, isRebuilding atomic.Bool
 
 	// The budget's mutex guards these fields.
 	size          int64
@@ -56,12 +54,9 @@ type Filter struct {
 	// lastCapacity is the last segment's hashCount at which the filter asks for another segment.
 	lastCapacity int64
 
-	// Changes of these fields and of the segments' words hold both mutex and the budget's mutex.
+	// Changes of segments and their words hold both mutex and the budget's mutex.
 	mutex    sync.RWMutex
 	segments []*segment
-	// replacedSegments, if there are any, answer the probes while isRebuilding is set.
-	replacedSegments []*segment
-	isRebuilding     bool
 }
 
 // NewFilter returns an empty filter, which holds no memory.
@@ -71,17 +66,13 @@ func (b *Budget) NewFilter() *Filter {
 
 // MayContain returns false only if hash was never added.
 func (f *Filter) MayContain(hash uint64) bool {
-	f.probeCount.Add(1)
+	if f.probeCount.Add(1); f.isRebuilding.Load() {
+		return true
+	}
 	f.mutex.RLock()
 	defer f.mutex.RUnlock()
-	segments := f.segments
-	if f.isRebuilding {
-		if segments = f.replacedSegments; len(segments) == 0 {
-			return true
-		}
-	}
 	var found uint64
-	for _, s := range segments {
+	for _, s := range f.segments {
 		found |= s.probeHash(hash)
 	}
 	return found != 0 || f.IsDiscarded()
@@ -101,8 +92,8 @@ func (f *Filter) AddHashes(hashes []uint64) {
 		batch := hashes[:min(int64(len(hashes)), f.lastCapacity-last.hashCount, insertionBatchSize)]
 		hashes = hashes[len(batch):]
 		f.mutex.Lock()
-		if last.insertHashes(batch); len(f.replacedSegments) > 0 {
-			f.replacedSegments[len(f.replacedSegments)-1].insertHashes(batch)
+		for _, hash := range batch {
+			last.insertHash(hash)
 		}
 		f.mutex.Unlock()
 	}
@@ -120,9 +111,7 @@ func (f *Filter) IsDiscarded() bool {
 	return f.isDiscarded.Load()
 }
 
-// BeginRebuild discards f and returns its replacement, which answers with f's contents until EndRebuild.
-// Only one filter of a budget may be rebuilt at a time.
-//
+// BeginRebuild discards f and returns its empty replacement, which excludes nothing until EndRebuild.
 // It returns nil unless f is discarded, or lacks memory and would gain from twice as much that is
 // available, or from one segment instead of several.
 func (f *Filter) BeginRebuild() *Filter {
@@ -133,11 +122,9 @@ func (f *Filter) BeginRebuild() *Filter {
 	if !f.IsDiscarded() && (!lacksMemory || len(f.segments) <= rebuiltSegmentCount && !f.budget.canAllocate(f, f.size)) {
 		return nil
 	}
-	for f.size > f.budget.totalSize*maxReplacedPercent/100 {
-		f.foldLargestSegment()
-	}
-	replacement := &Filter{budget: f.budget, probeRate: f.probeRate, probeRateTime: f.probeRateTime, replacedSegments: f.segments, isRebuilding: true}
 	f.discardSegments()
+	replacement := &Filter{budget: f.budget, probeRate: f.probeRate, probeRateTime: f.probeRateTime}
+	replacement.isRebuilding.Store(true)
 	return replacement
 }
 
@@ -152,11 +139,7 @@ func (f *Filter) Reserve(hashCount int64) {
 
 // EndRebuild declares that all hashes have been added.
 func (f *Filter) EndRebuild() {
-	f.budget.mutex.Lock()
-	defer f.budget.mutex.Unlock()
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	f.replacedSegments, f.isRebuilding = nil, false
+	f.isRebuilding.Store(false)
 }
 
 // The following methods require the budget's mutex.
@@ -219,5 +202,5 @@ func (f *Filter) discardSegments() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.isDiscarded.Store(true)
-	f.segments, f.replacedSegments = nil, nil
+	f.segments = nil
 }

@@ -144,23 +144,10 @@ func TestRebuildRestoresAFoldedFilter(t *testing.T) {
 	checkFilter(t, random, folded, hashes, 0.3)
 	rebuilt := folded.BeginRebuild()
 	rebuilt.Reserve(int64(len(hashes)))
-	checkFilter(t, random, folded, hashes, 1)
-	committedHashes := generateHashes(random, 500)
-	rebuilt.AddHashes(committedHashes)
-	checkFilter(t, random, rebuilt, slices.Concat(hashes, committedHashes), 0.3)
+	for _, incomplete := range []*Filter{folded, rebuilt} {
+		checkFilter(t, random, incomplete, hashes, 1)
+	}
 	rebuilt.AddHashes(hashes)
 	rebuilt.EndRebuild()
-	checkFilter(t, random, rebuilt, slices.Concat(hashes, committedHashes), 0.01)
-}
-
-func TestRebuildOfADiscardedFilterExcludesNothingUntilItEnds(t *testing.T) {
-	random, f := rand.New(rand.NewPCG(6, 0)), NewBudget(testBudgetSize).NewFilter()
-	f.Discard()
-	f = f.BeginRebuild()
-	hashes := generateHashes(random, 1000)
-	f.AddHashes(hashes[:500])
-	checkFilter(t, random, f, hashes, 1)
-	f.AddHashes(hashes[500:])
-	f.EndRebuild()
-	checkFilter(t, random, f, hashes, 0.01)
+	checkFilter(t, random, rebuilt, hashes, 0.01)
 }

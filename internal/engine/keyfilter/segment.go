@@ -50,17 +50,15 @@ func (s *segment) probeHash(hash uint64) uint64 {
 	return found
 }
 
-func (s *segment) insertHashes(hashes []uint64) {
-	for _, hash := range hashes {
-		line, positions := s.selectLine(hash)
-		found := uint64(1)
-		for i := range line {
-			found &= line[i] >> (positions & 63)
-			line[i] |= 1 << (positions & 63)
-			positions >>= 6
-		}
-		s.hashCount += int64(found ^ 1)
+func (s *segment) insertHash(hash uint64) {
+	line, positions := s.selectLine(hash)
+	found := uint64(1)
+	for i := range line {
+		found &= line[i] >> (positions & 63)
+		line[i] |= 1 << (positions & 63)
+		positions >>= 6
 	}
+	s.hashCount += int64(found ^ 1)
 }
 
 func (s *segment) isSaturated() bool {
