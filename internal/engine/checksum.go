@@ -96,7 +96,7 @@ func (e *Engine) WaitForChecksum(ctx context.Context, copyID protocol.CopyID, se
 func (r *checksumRegistry) addJob(copyID protocol.CopyID, seqNo uint64, v view) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.pinnedSize+v.pinnedSize > r.maxPinnedSize {
+	if v.pinnedSize > 0 && r.pinnedSize+v.pinnedSize > r.maxPinnedSize {
 		r.discardUnstartedJobs()
 	}
 	jobs := r.jobs[copyID]

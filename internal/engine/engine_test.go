@@ -222,6 +222,17 @@ func createSnapshot(t testing.TB) ([]byte, *model) {
 	return snapshot.Bytes(), m
 }
 
+func TestChecksumWithoutBuffersDiscardsNoOtherJob(t *testing.T) {
+	e, m := openEngineWithCopy(t, 0)
+	e.checksums.maxPinnedSize = 1
+	e.Apply(1, m.appendWrite(protocol.NewKey("", "id"), []byte("{}")))
+	e.Apply(1, m.appendEntry(protocol.Entry{Operation: protocol.OperationChecksum}))
+	e.CreateCopy(testShard, 2)
+	e.Apply(2, newModel(nil).appendEntry(protocol.Entry{Operation: protocol.OperationChecksum}))
+	_, documentCount := e.getChecksum(t, 1, m.getSeqNo())
+	requireEqual(t, "documentCount", documentCount, 1)
+}
+
 func TestInvalidSnapshotLeavesCopyEmpty(t *testing.T) {
 	snapshot, m := createSnapshot(t)
 	e, empty := openEngineWithCopy(t, 0)
