@@ -10,15 +10,17 @@ import (
 const (
 	// executableSize allows for the resident pages of the executable.
 	executableSize = 32 << 20
-	// The runtime's limit is soft, so 1/overshootDivisor of the budget is left for exceeding it.
+	// The runtime's limit is soft, so 1/overshootDivisor of the budget is left for exceeding it, and at
+	// least minOvershootSize.
 	overshootDivisor = 32
+	minOvershootSize = 16 << 20
 	// Below minGoMemoryLimit the garbage collector would run continuously under load.
 	minGoMemoryLimit = 128 << 20
 )
 
 // GetGoMemoryLimit returns the part of MemoryBudget that the Go runtime manages.
 func (o *Options) GetGoMemoryLimit() int64 {
-	limit := o.MemoryBudget - executableSize - o.MemoryBudget/overshootDivisor
+	limit := o.MemoryBudget - executableSize - max(o.MemoryBudget/overshootDivisor, minOvershootSize)
 	if info, isKnown := debug.ReadBuildInfo(); isKnown && slices.Contains(info.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"}) {
 		limit -= engine.GetCacheSize(o.MemoryBudget * engineMemoryPercent / 100)
 	}
