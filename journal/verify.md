@@ -19,3 +19,12 @@ Alternating runs with 20,000 empty shards, 6 nodes and 3 controllers, on tmpfs a
 
 A default timeout would fail large clusters, so the handler reads from its connection in the background, as `net/http` does, and stops at the
 end of the input. Over HTTPS, a client that left after 300 ms caused checksum entries in 1,250 of 10,002 shards. The count was the same 1 s and 4 s later.
+
+## Corrupt files behind the block cache
+
+The independent check saw `verify` pass on a node whose table files had flipped bits (`independent-check.md`). A unit test confirmed the cause: the scan read cached
+blocks. Pebble has no way to bypass its cache for one iterator, and a scan skips filter blocks anyway. Documenting it was rejected, since operators run `verify` to learn exactly this.
+
+Each copy's table files are now opened separately and all their blocks validated before the scan. That reads the data twice. With about 17 million documents per node
+on tmpfs, alternating runs took 11.0, 10.9 and 10.8 s before, and 12.8, 13.0 and 14.8 s after. Where the disk is the limit, expect twice the time; that was not measured.
+The kernel's page cache can still hide a failing medium.

@@ -150,6 +150,9 @@ func (r *checksumRegistry) runJob(ctx context.Context, job *checksumJob) {
 }
 
 func computeChecksum(ctx context.Context, v *view) (hash, documentCount uint64, err error) {
+	if err := v.engine.store.ValidateTables(ctx, v.copyID); err != nil {
+		return 0, 0, v.engine.handleReadError(v.copyID, err)
+	}
 	hasher := xxh3.New()
 	var header []byte
 	err = v.scanDocuments("", func(document *protocol.Document, value []byte) bool {

@@ -33,8 +33,10 @@ func IsDiskFull(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
+const tableSuffix = ".sst"
+
 func isTablePath(path string) bool {
-	return strings.HasSuffix(path, ".sst")
+	return strings.HasSuffix(path, tableSuffix)
 }
 
 // guardedFS gives Pebble the failure behavior that the node needs:

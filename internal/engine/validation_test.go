@@ -1,0 +1,33 @@
+package engine
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"syncset/internal/core/protocol"
+)
+
+func TestChecksumFindsCorruptionBehindTheBlockCache(t *testing.T) {
+	original, m := createClosedStore(t)
+	path := listTablePaths(t, original)[0]
+	size := len(getFileContents(t, original, path))
+	for _, offset := range []int{10, size / 2, size - 200, size - 1} {
+		disk := original.CrashClone(vfs.CrashCloneCfg{})
+		e, position := openTestEngine(t, disk, 0), m.log[len(m.log)-1].Position
+		requestChecksum := func() error {
+			position.SeqNo++
+			e.Apply(1, []protocol.Entry{{Position: position, Operation: protocol.OperationChecksum}})
+			_, _, err := e.WaitForChecksum(t.Context(), 1, position.SeqNo)
+			return err
+		}
+		requireNoError(t, requestChecksum())
+		getFileContents(t, disk, path)[offset] ^= 1
+		if err := requestChecksum(); !errors.Is(err, ErrDamagedCopy) {
+			t.Fatalf("offset=%d: WaitForChecksum returned %v, expected ErrDamagedCopy", offset, err)
+		}
+		requireEqual(t, "damaged copies", e.getDamaged(), []protocol.CopyID{1})
+		requireNoError(t, e.Close())
+	}
+}
