@@ -37,6 +37,13 @@ var buildExecutable = sync.OnceValues(func() (string, error) {
 		cacheDirectory = os.TempDir()
 	}
 	_, sourcePath, _, _ := runtime.Caller(0)
+	// go test would otherwise reuse a cached result after a change to a package that the test does not import.
+	for _, name := range []string{"cmd", "internal"} {
+		root := filepath.Join(filepath.Dir(sourcePath), "..", "..", name)
+		if err := filepath.WalkDir(root, func(_ string, _ os.DirEntry, err error) error { return err }); err != nil {
+			return "", err
+		}
+	}
 	directory := filepath.Join(cacheDirectory, "syncset-tests", fmt.Sprintf("%08x", crc32.ChecksumIEEE([]byte(sourcePath))))
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return "", err
