@@ -34,6 +34,33 @@ that an answer takes 150 ms instead of 70 ms under such overload, and that fewer
 Expiry is outside the budget. With more waiting connections than a node serves in 2 s, refusals again reduce the goodput: six nodes on one core reached 0.61 and 0.73, with
 a median 429 of 340 and 540 ms. The 429s of the HTTP memory budget are outside it too.
 
+## Result
+
+**Burst.** Three clusters at a time, with their cores rotated. A dash means that the backlog outlasted the 55 s.
+
+| | `9bfc4e0` | `3df5305` | `3df5305` without admission control |
+|---|---|---|---|
+| Backlog drained after, s | -, -, - | -, 27, 14 | 26, 20, 16 |
+| 429s, thousands | 486, 294, 430 | 81, 32, 9 | 0 |
+| An earlier series, in which the new version's capacity fell by 15 to 20% | -, -, - | 46, -, - | Not run |
+
+The feedback is weaker but not gone: an active limit and its refusals still cost about a tenth of the throughput.
+
+**The capacity estimate was too high as well.** Two cores serve 25,000 per second in the third minute, 18,800 on average over the next ten, and 16,000 at their end.
+Throughput dips to 6,000 for about 15 s at a time, and compactions were 24% of a late profile. The four earlier ten-minute runs had all served 19,000 to 21,000, whatever their estimate.
+
+**One false eviction** happened in such a dip, in one of three overloaded ten-minute runs. The nodes' logs were not kept. Compactions that occupy both of a node's threads, and garbage
+collection near the memory limit, are suspected.
+
+**Hot-shard goodput had not regressed.** The 0.99 to 1.05 published for `d048d6e` does not reproduce. Goodput / capacity in alternating runs:
+
+| | `d048d6e` | `9bfc4e0` | `3df5305` |
+|---|---|---|---|
+| `hot-shard`, five cores | 0.76, 0.63, 0.68 | 0.76, 0.84, 0.77 | 0.82, 0.84, 0.72 |
+| The same, thousands served per second | 67, 75, 80 | 71, 85, 82 | 90, 87, 94 |
+| `hot-shard`, idle VM | 0.77, 0.82, 0.84 | | 0.93, 1.02, 0.96 |
+| `overload`, idle VM | 0.77, 0.78, 0.80 | | 1.06, 1.10, 1.09 |
+
 ## What each mechanism gains
 
 | Removed | Effect | Verdict |
@@ -80,3 +107,5 @@ continued. Each released goroutine then woke the next into the scheduler's `runn
 **Still open.** Pausing the whole secure cluster for 7 s under `syncset bench` (15,000 connections, 6,000 requests per second, two cores) makes every client reconnect. `9bfc4e0` then served
 almost nothing and made 794 Raft entries. Newest-first served about 3,000 per second with one false eviction; closing a connection now takes a turn too, and four further runs had none and
 served about 4,000 to 6,000. That does not drain the backlog. The likely cause is the generator: it reopens all 2,500 connections of a node whose 1 s probe, a new handshake, times out.
+
+A handshake that fails without an alert, as plain HTTP does, keeps its permit until its close gets a turn. Under overload, many such clients would slow the other handshakes. That was not measured.
