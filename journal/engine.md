@@ -93,7 +93,7 @@ Wrong guess: that compression was the cost to remove. Without it the levels fill
 level, even for an absent parcel. On the routing prefix, a new scan of a known parcel loads blocks to prove that it is absent (23 us). So Pebble gets the prefix, and each
 copy has a growable Bloom filter of keys and routing values at 14 bits each. It is only a cache: 30% of the budget holds about 50 to 100 million keys, and filters that
 are never probed (replicas) go first. After a restart or an eviction, a scan rebuilds a filter once misses have cost about as much as that scan. The 100-million
-run makes no lookups while it loads, so it shows the state without a filter, which a newly promoted replica can also be in.
+run makes no lookups while it loads, so it shows the state without a filter, which a newly promoted replica can also be in. [key-filters.md](key-filters.md) revises this.
 
 **No table spans two copies.** Corruption then names one copy, and a drop removes whole files without reading them. The cost is one file and fsync per copy and
 flush, which is the 2,000-copy row. The largest buffers are flushed first, which doubles the average table.

@@ -36,7 +36,7 @@ always answers it. A version per copy, raised before and after each ingestion, k
 first of those increments fails no engine test, since the window is a few microseconds; only the cache's own test covers that rule.
 
 **Threads.** A node that only reads returns to one thread while its mean latency is under 10 ms, with exponential backoff if that fails. This is a trade:
-closed-loop clients get about half the peak throughput. A node that also writes keeps at least two threads, and gains nothing.
+closed-loop clients get about half the peak throughput. A node that also writes keeps at least two threads, and gains nothing. [thread-count.md](thread-count.md) revises both.
 
 **The gate** rounded its interval up to 1 ms, which is most of a fast write's latency. Below 5 ms of latency it now waits only for batches of eight. That
 costs 15 to 25% more CPU per write at this load.
