@@ -6,24 +6,41 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"sync"
 	"syscall"
 
 	"syncset/internal/timeutil"
 )
 
+// reservations keeps the sockets of reservePort open until the process exits.
+var reservations sync.Map
+
 // FindFreePort returns a value for Options.Port at which nodeCount loopback ports are free now, for
-// callers that need no particular one. It avoids the default port and the ephemeral range.
+// callers that need no particular one. It avoids the default port, the ephemeral range, and the ports
+// that it has returned to any running process.
 func FindFreePort(nodeCount int) int {
 	const firstPort, portCount, maxAttemptCount = 26000, 4000, 100
 	for attempt := 1; ; attempt++ {
 		port, freeCount := firstPort+rand.IntN(portCount), 0
-		for freeCount < nodeCount && CheckAddressFree(joinAddress(defaultHost, port+freeCount)) == nil {
+		for freeCount < nodeCount && reservePort(port+freeCount) {
 			freeCount++
 		}
 		if freeCount == nodeCount || attempt == maxAttemptCount { // Start reports a busy port.
 			return port
 		}
 	}
+}
+
+// reservePort uses the UDP port of the same number as a lock between processes, because the TCP port
+// is unbound before its node starts and whenever that is stopped.
+func reservePort(port int) (isReserved bool) {
+	address := joinAddress(defaultHost, port)
+	lock, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return false
+	}
+	reservations.Store(port, lock)
+	return CheckAddressFree(address) == nil
 }
 
 func joinAddress(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
