@@ -23,6 +23,9 @@ func TestOverloadKeepsGoodputAndRefusesOnArrival(t *testing.T) {
 	if result.completedCount < 45_000 || result.longestLatency > 2*maxQueueDelay {
 		t.Fatalf("%+v, expected 45,000 completions within %s of their start", result, 2*maxQueueDelay)
 	}
+	if maxWait := time.Second / 3; result.longestWait > maxWait {
+		t.Fatalf("%+v, expected at most %s from arrival: 3,000 connections at 9,000 completions per second", result, maxWait)
+	}
 	if result.refusedCount < result.completedCount/completionsPerRefusal || result.expiredCount > 0 {
 		t.Fatalf("%+v, expected one refusal per %d completions, all on arrival", result, completionsPerRefusal)
 	}

@@ -50,8 +50,8 @@ type phaseResult struct {
 	completedCount, refusedCount, expiredCount int
 	// These exclude shard 0.
 	coldRefusedCount, coldQueuedCount int
-	// longestLatency excludes the admission queue.
-	longestLatency time.Duration
+	// longestLatency excludes the admission queue, and longestWait includes it.
+	longestLatency, longestWait time.Duration
 }
 
 func newNodeModel(t *testing.T, connectionCount int) *nodeModel {
@@ -128,5 +128,6 @@ func (m *nodeModel) serveRequest(request *modelRequest) (isComplete bool) {
 	m.Complete(request.ticket)
 	m.idleConnectionCount++
 	m.result.completedCount, m.result.longestLatency = m.result.completedCount+1, max(m.result.longestLatency, latency)
+	m.result.longestWait = max(m.result.longestWait, m.now-request.submitTime)
 	return true
 }
