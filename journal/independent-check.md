@@ -172,13 +172,16 @@ No run returned a wrong answer.
 1. **Snapshots were not relayed.** A copy whose primary was across a bad link stayed recovering for as long as the link was down, and `status` listed no problem.
    It failed `bad-links` with seeds 302, 306 and 307, and with seed 309, which mixed old and new binaries. Seeds 302 and 306 pass unchanged on `f420a28`.
 2. **The slow-disk hold used the wall clock,** so a backward step prolonged an eviction by its size. Found by reading; fixed in `57582d2`.
-3. **`verify` passed over corrupt table files.** Seed 316 on `f03ae2e` flipped bits in a running node, and `verify` missed at least four damaged copies, presumably because their blocks
+3. **`verify` passed over corrupt table files.** Seed 316 on `f03ae2e` flipped bits in a running node, and `verify` missed at least four damaged copies, because their blocks
    were cached. Nine seconds later, during a rack outage, a snapshot reached a bad block just as the shard's only other member was killed. The shard then waited for an operator, as
    `docs/guarantees.md` says, and **the run failed** without its read-back. After `accept-data-loss` on the intact member, all keys of that index were linearizable.
-   The scenario had assumed that `verify` finds all corruption. It now ends with a restart, a second `verify` and an empty disk, so undetected damage no longer overlaps later scenarios.
-4. The second check's 108 failures with two bad links were no defect. In its record, 90 requests expired at their own timeout of 100 or 400 ms, and the 18 slow ones
+   We first changed the scenario to end with an empty disk (`a7532b3`). A model-labelled review found that looser, since it removed an overlap of faults. It is reverted, and
+   [`verify` now validates the files](verify.md).
+4. **One flipped bit crashed a node at every start.** With the original scenario on `da1e89d`, seed 316 changed a table footer's version from 4 to 5. That footer has no checksum,
+   and Pebble panics on the missing key schema. `f03ae2e` panics on the same directory. The other nodes served the complete read-back.
+5. The second check's 108 failures with two bad links were no defect. In its record, 90 requests expired at their own timeout of 100 or 400 ms, and the 18 slow ones
    had been sent to the paused node itself.
-5. The first run with exports reported 35 violations through a bug in the checker, which did not trace upserted documents to their writes.
+6. The first run with exports reported 35 violations through a bug in the checker, which did not trace upserted documents to their writes.
 
 ### Runs
 
@@ -188,4 +191,35 @@ No run returned a wrong answer.
 | `63390d2` to `3d81326` | Seeds 308, 310 to 313 and 315, with different scenarios, 4 or 5 minutes each | 2,602,634 | 0 |
 | `78bb30c` with the race detector | Seed 314, 4 minutes | 84,363 | 0, and no race |
 | `f03ae2e` | Seed 316 | 196,146 | **Failed**: finding 3 |
-| `f03ae2e`, with the corrected scenario | Seed 316; seed 317 with only `corruption` and `outage` | 460,869; 381,737 | 0 |
+| `f03ae2e`, with `a7532b3` | Seed 316; seed 317 with only `corruption` and `outage` | 460,869; 381,737 | 0 |
+| `53c458b` | Seed 318 | 443,700 | 0 |
+| `da1e89d` | Seeds 321 to 323, all scenarios with partitions, 5 minutes each, still with `a7532b3` | 412,479; 438,958; 443,656 | 0 |
+| `da1e89d` | Seed 325: `write-errors`, `overload`, `large-updates` and `old-disk` | 580,611 | 0 |
+| `da1e89d`, original scenario | Seed 324: `corruption` (17 times) and `outage` | 381,743 | 0 |
+| `da1e89d`, original scenario | Seed 316 | 124,567 | 0, but **failed**: finding 4 |
+| `da1e89d` | VMs, 390 s, 223,988 acknowledged writes | 659,136 | 0 |
+| `da1e89d`, mutated so that the log does not sync | VMs, one power loss of everything | 15,328 | **Failed**, as expected: 24 shards had only damaged copies |
+
+The VM run had 6 nodes and 5 controllers with TLS, each on its own one-core machine. Its faults were 12 power losses (6 of everything), 23 clock steps between -4 and +2 days,
+4 partitions, 4 pauses, a kill, a graceful stop, and a period of loss, duplication and reordering. Nodes and controllers each got 3 old disks and an empty one. Twice, an old disk returned from a total power loss
+5 s before another rack, so its shards depended on one copy's fsync. P5 held in 11,657 cases within two intervals without a majority. No process exited by itself.
+
+Still not checked by the audit: a full, slow or hung disk, `remove-node`, authorization, and import.
+
+### Changes to fault tests from `9bfc4e0` to `da1e89d`
+
+From reading. `tests/faults`, `spec`, `core/invariant` and the simulator's scripts are unchanged.
+
+| Change | Verdict |
+|---|---|
+| Admission's model tests (`391aa2b`) | **Looser,** with the redesign. The 100 ms bound now excludes the admission queue, where only the 2 s timeout is asserted. Arrivals are limited to 3,000 connections, recovery gets 1 s instead of 200 ms, and goodput needs 90% instead of 98%, since refusals now cost time |
+| The Go client's node failure (`c0e2f06`) | **Looser, and justified.** Items are resent once after either of two connection errors that a killed server cannot prevent. All 4,000 documents must still be stored |
+| Simulator (`4229db0`, `c176d51`) | As strict. No check changed. Seeds with 4 or 5 nodes now split batches, so an old seed can give another schedule |
+| Mutations | Stricter: three follow moved code, and two are new |
+| `node/links_test.go` | As strict. Relaying starts earlier and needs a probe, and the direct path needs 8 pongs, by design. The removed cases have counterparts in `core/relay` |
+| The controller's lost entries | Stricter: the test moved, and three cases are new |
+| Log and recovery tests | As strict. Only assertions on deleted functions are gone |
+| The status test (`90eff6e`) | As strict for the new rule: a healthy move is an activity, and a stalled or failing one a problem |
+| `crypto/sha256` allowed in the core | As strict: it has no I/O, clock or randomness |
+| Chaos, scenarios, `bench`, `tests/load`, the runbook rehearsal | As strict: moved or renamed code, and added figures |
+| `TestReplicationPeersIncludeRecoveringCopies` (`57582d2`) | Deleted with its function. We found no unit test of the replacement |

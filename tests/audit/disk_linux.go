@@ -63,16 +63,10 @@ func (d *faultDriver) runCorruption() error {
 			}
 		}
 	}
-	if err := errors.Join(d.removeFaults(), d.runFaultRounds(1, faultPause), d.verifyAfterRecovery()); err != nil {
+	if err := d.removeFaults(); err != nil {
 		return err
 	}
-	// Cached blocks hide corrupt ones, so the copies are compared again after a restart.
-	killProcesses(targets)
-	if err := errors.Join(d.removeFaults(), d.verifyAfterRecovery()); err != nil {
-		return err
-	}
-	// Undetected damage would be a lost disk during a later scenario's restarts, which can need an operator.
-	return errors.Join(targets[0].replaceDisk(false), targets[0].startChild())
+	return d.runFaultRounds(1, faultPause)
 }
 
 func flipRandomBit(path string, random *rand.Rand) error {

@@ -170,17 +170,13 @@ func (d *faultDriver) injectFaults(ctx context.Context) error {
 	}
 }
 
-// runScenario runs s and then compares the copies, before a later rebuild can hide a difference.
+// runScenario runs s and then compares the copies, before a later rebuild can hide a difference. The comparison also
+// makes nodes detect corrupt files, so the cluster can need a second recovery.
 func (d *faultDriver) runScenario(s scenario) error {
 	slog.Info("scenario", "name", s.name, "record_time", d.getTime())
 	if err := errors.Join(s.run(), d.removeFaults()); err != nil {
 		return err
 	}
-	return d.verifyAfterRecovery()
-}
-
-// verifyAfterRecovery waits again after the comparison, which can make a node detect a corrupt file.
-func (d *faultDriver) verifyAfterRecovery() error {
 	if err := d.waitUntilHealthy(); err != nil {
 		return err
 	}
