@@ -28,3 +28,7 @@ blocks. Pebble has no way to bypass its cache for one iterator, and a scan skips
 Each copy's table files are now opened separately and all their blocks validated before the scan. That reads the data twice. With about 17 million documents per node
 on tmpfs, alternating runs took 11.0, 10.9 and 10.8 s before, and 12.8, 13.0 and 14.8 s after. Where the disk is the limit, expect twice the time; that was not measured.
 The kernel's page cache can still hide a failing medium.
+
+With that fix the same seed crashed the node. One flipped bit had changed a table's footer version from 4 to 5; that footer has no checksum, and Pebble panics when it
+opens such a table, so the node also crashed at every start. The fault was older than the validation. A `recover` would not cover Pebble's own goroutines, and the checksummed
+footers require columnar blocks, which cost more to write. The version is now checked whenever a table is opened, and a test flips every bit of a footer.

@@ -31,3 +31,23 @@ func TestChecksumFindsCorruptionBehindTheBlockCache(t *testing.T) {
 		requireNoError(t, e.Close())
 	}
 }
+
+// A table's footer has no checksum.
+func TestCorruptFooterDamagesOnlyItsCopy(t *testing.T) {
+	const footerSize = 53
+	original, m := createClosedStore(t)
+	path := listTablePaths(t, original)[0]
+	size := len(getFileContents(t, original, path))
+	for offset := size - footerSize; offset < size; offset++ {
+		for _, mask := range []byte{1, 2, 4, 5, 6, 7, 8, 16, 32, 64, 128} { // 5 to 7 give older versions.
+			disk := original.CrashClone(vfs.CrashCloneCfg{})
+			getFileContents(t, disk, path)[offset] ^= mask
+			e := openTestEngine(t, disk, 0)
+			if _, err := e.Read(1, &protocol.Read{Kind: protocol.ReadExport, Limit: uint32(len(m.log))}); !errors.Is(err, ErrDamagedCopy) {
+				m.checkContents(t, e, 1)
+			}
+			requireEqual(t, "damage flag of the other copy", e.storedCopies[1].IsDamaged, false)
+			requireNoError(t, e.Close())
+		}
+	}
+}

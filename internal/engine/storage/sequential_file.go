@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 
@@ -11,15 +12,26 @@ const sequentialReadSize = 128 << 10
 
 var sequentialBufferPool = sync.Pool{New: func() any { return new([sequentialReadSize]byte) }}
 
-// Open replaces the kernel's readahead for compactions and scans. That reads up to twice the device's
-// read_ahead_kb of every input at once, which can queue hundreds of megabytes ahead of the log's fsync.
+// Open checks a table's version, and replaces the kernel's readahead for compactions and scans. That reads up to twice
+// the device's read_ahead_kb of every input at once, which can queue hundreds of megabytes ahead of the log's fsync.
 func (g *guardedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
-	if !isTablePath(path) || !slices.Contains(options, vfs.SequentialReadsOption) {
+	if !isTablePath(path) {
 		return g.FS.Open(path, options...)
 	}
-	file, err := g.FS.Open(path, vfs.RandomReadsOption)
+	isSequential := slices.Contains(options, vfs.SequentialReadsOption)
+	if isSequential {
+		options = []vfs.OpenOption{vfs.RandomReadsOption}
+	}
+	file, err := g.FS.Open(path, options...)
 	if err != nil {
 		return nil, err
+	}
+	if err := checkTableVersion(file); err != nil {
+		_ = file.Close() // The file was only read.
+		return nil, fmt.Errorf("table %s: %w", path, err)
+	}
+	if !isSequential {
+		return file, nil
 	}
 	return &sequentialFile{File: file, buffer: sequentialBufferPool.Get().(*[sequentialReadSize]byte)}, nil
 }

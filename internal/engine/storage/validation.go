@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,6 +13,27 @@ import (
 
 	"syncset/internal/core/protocol"
 )
+
+// checkTableVersion accepts the version that is written, and those whose footer has a checksum. After a
+// corruption to any other version, Pebble would panic or misread the values.
+func checkTableVersion(file vfs.File) error {
+	magic, expectedVersion := sstable.TableFormatPebblev4.AsTuple()
+	_, firstChecksummedVersion := sstable.TableFormatPebblev6.AsTuple()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	var encoded [4]byte
+	if offset := info.Size() - int64(len(encoded)+len(magic)); offset >= 0 {
+		if _, err := file.ReadAt(encoded[:], offset); err != nil {
+			return err
+		}
+	}
+	if version := binary.LittleEndian.Uint32(encoded[:]); version != expectedVersion && version < firstChecksummedVersion {
+		return fmt.Errorf("%w: footer version=%d, expected %d", pebble.ErrCorruption, version, expectedVersion)
+	}
+	return nil
+}
 
 // ValidateTables checks every block of a copy's table files. A scan does not, because it uses the block
 // cache and skips filters.
