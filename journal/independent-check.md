@@ -179,6 +179,7 @@ No run returned a wrong answer.
    [`verify` now validates the files](verify.md).
 4. **One flipped bit crashed a node at every start.** With the original scenario on `da1e89d`, seed 316 changed a table footer's version from 4 to 5. That footer has no checksum,
    and Pebble panics on the missing key schema. `f03ae2e` panics on the same directory. The other nodes served the complete read-back.
+   `41a4dbf` checks the version when it opens a table; with it that directory starts, becomes green and passes `verify`.
 5. The second check's 108 failures with two bad links were no defect. In its record, 90 requests expired at their own timeout of 100 or 400 ms, and the 18 slow ones
    had been sent to the paused node itself.
 6. The first run with exports reported 35 violations through a bug in the checker, which did not trace upserted documents to their writes.
@@ -199,6 +200,7 @@ No run returned a wrong answer.
 | `da1e89d`, original scenario | Seed 316 | 124,567 | 0, but **failed**: finding 4 |
 | `da1e89d` | VMs, 390 s, 223,988 acknowledged writes | 659,136 | 0 |
 | `da1e89d`, mutated so that the log does not sync | VMs, one power loss of everything | 15,328 | **Failed**, as expected: 24 shards had only damaged copies |
+| `41a4dbf`, original scenario | Seeds 316, 326 and 327, all scenarios with partitions, 5 minutes each. The VM run was not repeated | 450,656; 402,929; 456,801 | 0 |
 
 The VM run had 6 nodes and 5 controllers with TLS, each on its own one-core machine. Its faults were 12 power losses (6 of everything), 23 clock steps between -4 and +2 days,
 4 partitions, 4 pauses, a kill, a graceful stop, and a period of loss, duplication and reordering. Nodes and controllers each got 3 old disks and an empty one. Twice, an old disk returned from a total power loss
@@ -206,13 +208,13 @@ The VM run had 6 nodes and 5 controllers with TLS, each on its own one-core mach
 
 Still not checked by the audit: a full, slow or hung disk, `remove-node`, authorization, and import.
 
-### Changes to fault tests from `9bfc4e0` to `da1e89d`
+### Changes to fault tests from `9bfc4e0` to `41a4dbf`
 
 From reading. `tests/faults`, `spec`, `core/invariant` and the simulator's scripts are unchanged.
 
 | Change | Verdict |
 |---|---|
-| Admission's model tests (`391aa2b`) | **Looser,** with the redesign. The 100 ms bound now excludes the admission queue, where only the 2 s timeout is asserted. Arrivals are limited to 3,000 connections, recovery gets 1 s instead of 200 ms, and goodput needs 90% instead of 98%, since refusals now cost time |
+| Admission's model tests (`391aa2b`) | **Looser,** with the redesign. The 100 ms bound now excludes the admission queue, and the bound from arrival, added after this review, is 333 ms. Arrivals are limited to 3,000 connections, recovery gets 1 s instead of 200 ms, and goodput needs 90% instead of 98%, since refusals now cost time |
 | The Go client's node failure (`c0e2f06`) | **Looser, and justified.** Items are resent once after either of two connection errors that a killed server cannot prevent. All 4,000 documents must still be stored |
 | Simulator (`4229db0`, `c176d51`) | As strict. No check changed. Seeds with 4 or 5 nodes now split batches, so an old seed can give another schedule |
 | Mutations | Stricter: three follow moved code, and two are new |
@@ -222,4 +224,4 @@ From reading. `tests/faults`, `spec`, `core/invariant` and the simulator's scrip
 | The status test (`90eff6e`) | As strict for the new rule: a healthy move is an activity, and a stalled or failing one a problem |
 | `crypto/sha256` allowed in the core | As strict: it has no I/O, clock or randomness |
 | Chaos, scenarios, `bench`, `tests/load`, the runbook rehearsal | As strict: moved or renamed code, and added figures |
-| `TestReplicationPeersIncludeRecoveringCopies` (`57582d2`) | Deleted with its function. We found no unit test of the replacement |
+| `TestReplicationPeersIncludeRecoveringCopies` (`57582d2`) | Deleted with its function. The replacement is tested in `core/replication/status_test.go` |
