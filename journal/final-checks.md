@@ -1,5 +1,26 @@
 # Checks on the finished code
 
+The last change to the server is `41a4dbf`. `da1e89d` lacks only its check of table footers.
+
+| Check | Commit | Result |
+|---|---|---|
+| Simulator, seeds 0 to 999,999 | `da1e89d`, `14d872b` | Pass |
+| `syncset chaos`, seeds 401 to 412, 5 minutes each, 2,035 faults | `da1e89d` | Ten pass. Two did not start because they chose the same ports, and pass with that fixed (`cb96b53`) |
+| The same, seeds 421 to 432, 1,971 faults | `41a4dbf` | Pass |
+| Independent check on one machine | `41a4dbf` | No violation in 1.3 million operations. On earlier commits it found four defects (`independent-check.md`) |
+| Independent check on VMs, with power loss and clock jumps | `da1e89d` | No violation in 659,136 operations |
+
+The full-size scenarios were repeated on `41a4dbf` and tmpfs, to look for regressions. They agree with `docs/failure-scenarios.md`, whose complete series was kept.
+
+| Scenario | Longest wait, ms | p99 ratio of unaffected shards | Green after the return, ms |
+|---|---|---|---|
+| `rack-crash`, 30 s | 169, 124, 126 | 1.9, 1.7, 1.7 | 648, 388, 467 |
+| `rack-silent`, 5 s | 656, 598, 602 | 2.3, 1.8, 1.8 | 448, 352, 464 |
+| `leader-partition` | 802, 950, 866 | 2.3, 3.0, 2.9 | |
+| `resync-behind`, survivors matched after 79 ms | 353 | 2.7 | |
+
+## The second version
+
 After `835b207`, the server changed three times, outside `internal/core`: relaying (`81f99a0`), the turn of an expired refusal (`4396021`), and compactions at startup (`a1b3422`).
 
 | Check | Commit | Result |
