@@ -9,6 +9,7 @@ The last change to the server is `41a4dbf`. `da1e89d` lacks only its check of ta
 | The same, seeds 421 to 432, 1,971 faults | `41a4dbf` | Pass |
 | Independent check on one machine | `41a4dbf` | No violation in 1.3 million operations. On earlier commits it found four defects (`independent-check.md`) |
 | Independent check on VMs, with power loss and clock jumps | `da1e89d` | No violation in 659,136 operations |
+| The same faults and workload on VMs | `41a4dbf` | No violation in 656,247 operations |
 
 The full-size scenarios were repeated on `41a4dbf` and tmpfs, to look for regressions. They agree with `docs/failure-scenarios.md`, whose complete series was kept.
 

@@ -200,11 +200,12 @@ No run returned a wrong answer.
 | `da1e89d`, original scenario | Seed 316 | 124,567 | 0, but **failed**: finding 4 |
 | `da1e89d` | VMs, 390 s, 223,988 acknowledged writes | 659,136 | 0 |
 | `da1e89d`, mutated so that the log does not sync | VMs, one power loss of everything | 15,328 | **Failed**, as expected: 24 shards had only damaged copies |
-| `41a4dbf`, original scenario | Seeds 316, 326 and 327, all scenarios with partitions, 5 minutes each. The VM run was not repeated | 450,656; 402,929; 456,801 | 0 |
+| `41a4dbf`, original scenario | Seeds 316, 326 and 327, all scenarios with partitions, 5 minutes each | 450,656; 402,929; 456,801 | 0 |
+| `41a4dbf` | VMs, 390 s, 222,440 acknowledged writes. Same faults, workload and seed as on `da1e89d`; the mutated build was not repeated | 656,247 | 0 |
 
-The VM run had 6 nodes and 5 controllers with TLS, each on its own one-core machine. Its faults were 12 power losses (6 of everything), 23 clock steps between -4 and +2 days,
+Both 390 s VM runs had 6 nodes and 5 controllers with TLS, each on its own one-core machine. The faults of each run were 12 power losses (6 of everything), 23 clock steps between -4 and +2 days,
 4 partitions, 4 pauses, a kill, a graceful stop, and a period of loss, duplication and reordering. Nodes and controllers each got 3 old disks and an empty one. Twice, an old disk returned from a total power loss
-5 s before another rack, so its shards depended on one copy's fsync. P5 held in 11,657 cases within two intervals without a majority. No process exited by itself.
+5 s before another rack, so its shards depended on one copy's fsync. Within two intervals without a majority, P5 held in 11,657 cases on `da1e89d` and 11,545 on `41a4dbf`. No process exited by itself.
 
 Still not checked by the audit: a full, slow or hung disk, `remove-node`, authorization, and import.
 
