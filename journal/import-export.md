@@ -67,5 +67,6 @@ Its bulk indexer test, which kills a node, failed in 4 of 880 runs on starved co
 | `failed to read body, status: 200` | 3 | The kill fell within a response. The client's retry loop ends at the header |
 | `server closed idle connection` | 1 | Go's transport returns an error that is no `net.Error`, so the client does not retry it |
 
-No server can prevent either, so the test was wrong to expect the client to hide them. It now resends the items of exactly these two errors once, as the
-manual tells an application to. The kill, the load and the check of all 4,000 documents are unchanged, and any other failed request or item still fails it.
+No server can prevent either, so the test was wrong to expect the client to hide them. A first replacement tolerated these two errors and resent their items,
+which was looser. The original assertion of no failed item is restored. Instead, the test's transport reports a broken connection to the killed node as a `net.Error`, which
+the client retries by itself. That passed 880 of 880 runs. An application with the default transport must still resend such items, as the manual says.
