@@ -69,4 +69,4 @@ Its bulk indexer test, which kills a node, failed in 4 of 880 runs on starved co
 
 No server can prevent either, so the test was wrong to expect the client to hide them. A first replacement tolerated these two errors and resent their items,
 which was looser. The original assertion of no failed item is restored. Instead, the test's transport reports a broken connection to the killed node as a `net.Error`, which
-the client retries by itself. That passed 880 of 880 runs. An application with the default transport must still resend such items, as the manual says.
+the client retries by itself. A model-labelled review found that this would hide errors before the kill, so those now fail the test. An application with the default transport must still resend such items, as the manual says.

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -52,9 +53,11 @@ func assertScansAreStored(t *testing.T, cluster *testcluster.Cluster) {
 
 // gzipRecorder records the hosts that received compressed requests.
 type gzipRecorder struct {
+	t     *testing.T
 	hosts sync.Map
-	// killedHost is the only host whose broken connections are made retryable.
-	killedHost string
+	// killedHost is the only host whose broken connections are made retryable, once isKillStarted is set.
+	killedHost    string
+	isKillStarted atomic.Bool
 }
 
 func (r *gzipRecorder) RoundTrip(request *http.Request) (*http.Response, error) {
@@ -66,7 +69,10 @@ func (r *gzipRecorder) RoundTrip(request *http.Request) (*http.Response, error) 
 	}
 	response, err := receiveWholeResponse(request)
 	if err != nil {
-		// This client version retries a net.Error, which a truncated body or a closed idle connection is not.
+		if !r.isKillStarted.Load() {
+			r.t.Errorf("%s %s failed before the kill: %v", request.Method, request.URL, err)
+		}
+		// This client version reads bodies after its retry loop, and a closed idle connection is no net.Error.
 		return nil, &net.OpError{Op: "read", Net: "tcp", Err: err}
 	}
 	return response, nil
@@ -85,7 +91,7 @@ func receiveWholeResponse(request *http.Request) (*http.Response, error) {
 
 func TestGoBulkIndexerWithDiscoveryAndGzipSurvivesANodeFailure(t *testing.T) {
 	cluster, seedNode := startScanCluster(t)
-	recorder := gzipRecorder{killedHost: seedNode.HTTPAddress}
+	recorder := gzipRecorder{t: t, killedHost: seedNode.HTTPAddress}
 	client, err := opensearchapi.NewClient(opensearchapi.Config{Client: opensearch.Config{
 		Addresses: []string{seedNode.URL}, CompressRequestBody: true, Transport: &recorder, Context: t.Context(),
 		DiscoverNodesOnStart: new(true), DiscoverNodesInterval: time.Second,
@@ -109,6 +115,7 @@ func TestGoBulkIndexerWithDiscoveryAndGzipSurvivesANodeFailure(t *testing.T) {
 	cluster.RequireNoError(err)
 	for number := range scanCount {
 		if number == scanCount/2 {
+			recorder.isKillStarted.Store(true)
 			seedNode.Kill()
 		}
 		cluster.RequireNoError(indexer.Add(t.Context(), opensearchutil.BulkIndexerItem{
