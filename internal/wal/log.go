@@ -133,14 +133,11 @@ func (l *Log) Append(shard protocol.ShardID, copyID protocol.CopyID, entries []p
 	l.bufferEntries(recordHeader{kind: kindReplace, shard: shard, copyID: copyID, committed: committed}, entries)
 }
 
-// bufferEntries splits entries into records of bounded size. It requires l.mutex.
+// bufferEntries splits entries into records of bounded size, which hold whole atomic groups. It requires l.mutex.
 func (l *Log) bufferEntries(header recordHeader, entries []protocol.Entry) {
 	committed := header.committed
 	for len(entries) > 0 {
-		count := 0
-		for size := 0; count < len(entries) && size < maxRecordEntrySize; count++ {
-			size += entries[count].GetSize()
-		}
+		count := len(protocol.SelectEntryPrefix(entries, maxRecordEntrySize))
 		header.firstSeqNo, header.entryCount = entries[0].SeqNo, uint64(count)
 		// A crash can keep this record and lose the next, so it marks no later entry as committed.
 		header.committed = min(committed, header.getLastSeqNo())

@@ -30,7 +30,8 @@ type span struct {
 }
 
 // Read returns consecutive synced entries of the copy from fromSeqNo on: at least one, and more
-// while their total size is below maxBytes. It returns ErrTrimmed if that entry is absent or corrupt.
+// while their total size is below maxBytes or an atomic group is incomplete. It returns ErrTrimmed if that
+// entry is absent or corrupt.
 func (l *Log) Read(copyID protocol.CopyID, fromSeqNo uint64, maxBytes int) ([]protocol.Entry, error) {
 	// If the segment is recycled during the first attempt, the second finds the repeated entries.
 	for range 2 {
@@ -90,7 +91,7 @@ func (d directory) readEntries(views []extentView, fromSeqNo uint64, maxBytes in
 		}
 		for count := previousCount; count < len(entries); count++ {
 			index = -1 // Any extent can hold the next entry.
-			if maxBytes -= entries[count].GetSize(); maxBytes <= 0 {
+			if maxBytes -= entries[count].GetSize(); maxBytes <= 0 && !entries[count].ContinuesGroup {
 				return entries[:count+1], nil
 			}
 		}

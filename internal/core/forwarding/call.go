@@ -72,7 +72,8 @@ func (f *Forwarder) startNextBatch(call *Call) {
 	f.sendAttempt(call)
 }
 
-// selectBatch extends the empty current batch to at most maxWriteCount writes, and numbers it.
+// selectBatch extends the empty current batch to at most maxWriteCount writes, or to the end of an atomic
+// group, and numbers it.
 func (f *Forwarder) selectBatch(call *Call, maxWriteCount int) {
 	writes := call.Request.Writes
 	end := min(len(writes), call.batchStart+maxWriteCount)
@@ -80,6 +81,9 @@ func (f *Forwarder) selectBatch(call *Call, maxWriteCount int) {
 		if size += writes[call.batchEnd].GetSize(); writes[call.batchEnd].Action == protocol.ActionUpdate {
 			size += updateSizeEstimate
 		}
+	}
+	for call.batchEnd > 0 && writes[call.batchEnd-1].ContinuesGroup() {
+		call.batchEnd++
 	}
 	f.lastNumber++
 	call.requestNumber = f.lastNumber

@@ -42,9 +42,11 @@ type Entry struct {
 	Operation Operation
 	// HasRouting is set if the client gave an explicit routing value.
 	HasRouting bool
-	Version    uint64
-	Key        Key
-	Source     []byte
+	// ContinuesGroup is set if the next entry belongs to the same atomic group.
+	ContinuesGroup bool
+	Version        uint64
+	Key            Key
+	Source         []byte
 }
 
 // entryOverheadSize approximates the memory of an Entry without its key and source.

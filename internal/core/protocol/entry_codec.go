@@ -2,12 +2,20 @@ package protocol
 
 const minEncodedEntrySize = 10
 
+// The bits of an encoded entry's flags.
+const (
+	entryHasRouting = 1 << iota
+	entryContinuesGroup
+	entryFlagLimit
+)
+
 // AppendEntries appends the encoding of entries, which the log and Append messages share.
 func AppendEntries(buffer []byte, entries []Entry) []byte {
 	buffer = AppendUvarints(buffer, uint64(len(entries)))
 	for i := range entries {
 		entry := &entries[i]
-		buffer = append(buffer, byte(entry.Operation), encodeBool(entry.HasRouting))
+		flags := encodeBool(entry.HasRouting)*entryHasRouting | encodeBool(entry.ContinuesGroup)*entryContinuesGroup
+		buffer = append(buffer, byte(entry.Operation), flags)
 		buffer = AppendUvarints(buffer, entry.Term, entry.SeqNo, entry.Request.Origin, entry.Request.Number,
 			uint64(entry.Item), entry.Version)
 		buffer = appendText(appendText(buffer, entry.Key), entry.Source)
@@ -28,13 +36,15 @@ func DecodeEntries(destination []Entry, encoded []byte) ([]Entry, error) {
 
 func (d *decoder) readEntries(destination []Entry) []Entry {
 	for range d.readCount(minEncodedEntrySize) {
+		operation, flags := Operation(d.readByte(int(operationCount))), d.readByte(entryFlagLimit)
 		entry := Entry{
-			Operation:  Operation(d.readByte(int(operationCount))),
-			HasRouting: d.readBool(),
-			Position:   d.readPosition(),
-			Request:    RequestID{Origin: d.readUvarint(), Number: d.readUvarint()},
-			Item:       uint32(d.readUvarint()),
-			Version:    d.readUvarint(),
+			Operation:      operation,
+			HasRouting:     flags&entryHasRouting != 0,
+			ContinuesGroup: flags&entryContinuesGroup != 0,
+			Position:       d.readPosition(),
+			Request:        RequestID{Origin: d.readUvarint(), Number: d.readUvarint()},
+			Item:           uint32(d.readUvarint()),
+			Version:        d.readUvarint(),
 		}
 		entry.Key = d.readKey(entry.Operation.HasKey())
 		entry.Source = d.readBytes()

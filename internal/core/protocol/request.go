@@ -42,6 +42,8 @@ const (
 	FlagDetectNoop
 	// FlagReturnSource requests the resulting document in WriteResult.Source.
 	FlagReturnSource
+	// FlagContinuesGroup is set if the next write belongs to the same atomic group.
+	FlagContinuesGroup
 )
 
 // Write is one validated write request.

@@ -3,6 +3,7 @@ package replication
 import (
 	"time"
 
+	"syncset/internal/core/invariant"
 	"syncset/internal/core/protocol"
 )
 
@@ -89,6 +90,9 @@ func (c *shardCopy) applyCommitted() {
 		return
 	}
 	entries := c.log.getRange(c.applied.SeqNo, through)
+	if entries[len(entries)-1].ContinuesGroup {
+		invariant.ReportViolation("copyID=%d applies through seq_no=%d, inside an atomic group", c.id, through)
+	}
 	c.host.effects.Apply(c.id, entries)
 	c.history.recordEntries(entries, c.host.now, &c.host.options)
 	c.applied = entries[len(entries)-1].Position

@@ -54,8 +54,10 @@ type LookupJob struct {
 	// caller's goroutine. The driver calls PrepareMerges instead of reading the engine.
 	NeedsMerge bool
 
-	merges  document.MergeCache
-	primary *primary
+	// groupPrefix holds the documents of the writes that precede Writes in their atomic group.
+	groupPrefix []protocol.Document
+	merges      document.MergeCache
+	primary     *primary
 }
 
 // PrepareMerges may run on any goroutine.
@@ -82,6 +84,7 @@ type ReadJob struct {
 }
 
 // LogReadJob reads about MaxSize bytes of a copy's log, starting at FromSeqNo, for the follower Target.
+// The entries must not end inside an atomic group.
 type LogReadJob struct {
 	Copy, Target protocol.CopyID
 	FromSeqNo    uint64

@@ -12,12 +12,15 @@ type evaluation struct {
 	// Items before resumeItem were evaluated by an earlier attempt. Writing one now would reorder it.
 	resumeItem int
 	hasLogged  bool
+	// isTooLarge marks an atomic group that exceeds protocol.MaxGroupMergeSize.
+	isTooLarge bool
 	// returnedSize is the size of the results' sources.
 	returnedSize int
 }
 
 // evaluateQueuedWrites evaluates and logs the next queued writes, one for each element of stored.
 func (p *primary) evaluateQueuedWrites(stored []protocol.Document, merges document.MergeCache) {
+	p.lookupCount = 0
 	previous, finishedCount := p.log.getLast().SeqNo, 0
 	for len(stored) > 0 {
 		batch := &p.queuedWrites[finishedCount]
@@ -81,6 +84,9 @@ func (p *primary) admitRetry(batch *writeBatch) (isAdmitted bool) {
 		}
 		e.resumeItem = max(e.resumeItem, int(logged.item)+1)
 	}
+	if e.resumeItem > 0 && batch.writes[0].ContinuesGroup() {
+		e.resumeItem = len(batch.writes) // The group is logged whole, so no item may join it later.
+	}
 	if status := p.checkAdmission(true); e.resumeItem == 0 && status != protocol.AttemptCompleted {
 		p.refuseBatch(batch, status, isComplete && p.isNoopCommitted())
 		return false
@@ -93,6 +99,9 @@ func (p *primary) admitRetry(batch *writeBatch) (isAdmitted bool) {
 
 func (p *primary) evaluateNextWrite(batch *writeBatch, current *protocol.Document, merges document.MergeCache) protocol.WriteResult {
 	e := &p.evaluation
+	if e.isTooLarge {
+		return protocol.WriteResult{Outcome: protocol.OutcomeTooLarge}
+	}
 	write := &batch.writes[e.nextItem]
 	p.loadFromTail(write.Key, current)
 	result, entry, hasEntry := document.Evaluate(write, current, merges)
@@ -100,6 +109,9 @@ func (p *primary) evaluateNextWrite(batch *writeBatch, current *protocol.Documen
 		return protocol.WriteResult{Outcome: protocol.OutcomeUnavailable}
 	}
 	if hasEntry {
+		if e.hasLogged && batch.writes[0].ContinuesGroup() {
+			p.log.getEntry(p.log.getLast().SeqNo).ContinuesGroup = true
+		}
 		entry.Request, entry.Item = batch.getRequestID(), uint32(e.nextItem)
 		result.Position, e.hasLogged = p.appendEntry(entry), true
 	}

@@ -38,35 +38,67 @@ func (job *LookupJob) finishJob() {
 		return
 	}
 	if !job.NeedsMerge {
-		mergeSize := job.limitMergeSize()
+		if job.groupPrefix != nil {
+			job.Writes, job.Documents = p.queuedWrites[0].writes, append(job.groupPrefix, job.Documents...)
+		}
+		writeCount, mergeSize := job.selectWrites()
+		if writeCount == 0 {
+			job.continueGroup(mergeSize)
+			return
+		}
+		job.Writes, job.Documents = job.Writes[:writeCount], job.Documents[:writeCount]
 		if p.mergedSize += mergeSize; mergeSize > p.host.options.MaxInlineMergeSize {
 			job.NeedsMerge = true
 			p.host.effects.StartLookup(job)
 			return
 		}
 	}
-	p.lookupCount = 0
 	p.evaluateQueuedWrites(job.Documents, job.merges)
 }
 
-// limitMergeSize ends the job with the update at which the merged documents reach MaxMergeSize, and
-// returns an upper bound of their size. If there is an update, it also brings Documents up to date with
-// the log's tail.
-func (job *LookupJob) limitMergeSize() (mergeSize int) {
-	job.Writes = job.Writes[:len(job.Documents)]
-	if !slices.ContainsFunc(job.Writes, func(write protocol.Write) bool { return write.Action == protocol.ActionUpdate }) {
-		return 0
+// selectWrites returns how many of the loaded writes to evaluate now, and an upper bound of the size of
+// the documents that their updates produce. The writes end where that size reaches MaxMergeSize, but never
+// inside an atomic group. If the job starts with a group that is too large or not fully loaded, writeCount
+// is zero and mergeSize describes that group. An update's document is brought up to date with the log's tail.
+func (job *LookupJob) selectWrites() (writeCount, mergeSize int) {
+	var addedSizes map[protocol.Key]int
+	if slices.ContainsFunc(job.Writes, func(write protocol.Write) bool { return write.Action == protocol.ActionUpdate }) {
+		addedSizes = map[protocol.Key]int{}
 	}
-	count, addedSizes := 0, map[protocol.Key]int{}
-	for ; count < len(job.Writes) && mergeSize < job.primary.host.options.MaxMergeSize; count++ {
-		write, stored := &job.Writes[count], &job.Documents[count]
-		job.primary.loadFromTail(write.Key, stored)
-		if addedSizes[write.Key] += len(write.Source) + len(write.Upsert); write.Action == protocol.ActionUpdate {
-			mergeSize += len(stored.Source) + addedSizes[write.Key]
+	groupSize := 0
+	for i := 0; i < len(job.Documents) && mergeSize < job.primary.host.options.MaxMergeSize; i++ {
+		write, stored := &job.Writes[i], &job.Documents[i]
+		if addedSizes != nil {
+			job.primary.loadFromTail(write.Key, stored)
+			addedSizes[write.Key] += len(write.Source) + len(write.Upsert)
+		}
+		if write.Action == protocol.ActionUpdate {
+			groupSize += len(stored.Source) + addedSizes[write.Key]
+		}
+		if i > writeCount && groupSize > protocol.MaxGroupMergeSize {
+			break
+		}
+		if !write.ContinuesGroup() {
+			writeCount, mergeSize, groupSize = i+1, mergeSize+groupSize, 0
 		}
 	}
-	job.Writes, job.Documents = job.Writes[:count], job.Documents[:count]
-	return mergeSize
+	if writeCount == 0 {
+		return 0, groupSize
+	}
+	return writeCount, mergeSize
+}
+
+// continueGroup loads the remaining documents of the first queued batch, which is an atomic group, or
+// refuses it for its mergeSize. lookupFloor stays, so the tail covers what changes between the lookups.
+func (job *LookupJob) continueGroup(mergeSize int) {
+	p := job.primary
+	writes := p.queuedWrites[0].writes
+	if mergeSize > protocol.MaxGroupMergeSize {
+		p.evaluation.isTooLarge = true
+		p.evaluateQueuedWrites(make([]protocol.Document, len(writes)), nil)
+		return
+	}
+	p.host.effects.StartLookup(&LookupJob{Copy: p.id, Writes: writes[len(job.Documents):], groupPrefix: job.Documents, primary: p})
 }
 
 // loadFromTail replaces stored if the log's tail has an entry for key.

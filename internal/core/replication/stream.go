@@ -66,12 +66,7 @@ func (f *follower) sendEntries() (hasSent bool) {
 			f.startLogRead()
 			break
 		}
-		entries := p.log.getEntriesAfter(f.sent.SeqNo)
-		count := 0
-		for size := 0; count < len(entries) && size < options.MaxAppendSize; count++ {
-			size += entries[count].GetSize()
-		}
-		f.sendAppend(entries[:count], false)
+		f.sendAppend(protocol.SelectEntryPrefix(p.log.getEntriesAfter(f.sent.SeqNo), options.MaxAppendSize), false)
 		hasSent = true
 	}
 	return hasSent
