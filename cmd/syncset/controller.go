@@ -53,9 +53,7 @@ func newControllerCommand() *cobra.Command {
 	flags.DurationVar(&options.Failover.RebuildDelay, "rebuild-delay", options.Failover.RebuildDelay, "time that a node may be down before its copies are rebuilt elsewhere")
 	flags.IntVar(&options.Failover.PeersPerNode, "peers-per-node", options.Failover.PeersPerNode, "number of other nodes that each node should share shards with")
 	flags.IntVar(&options.Failover.MaxRecoveriesPerNode, "max-recoveries-per-node", options.Failover.MaxRecoveriesPerNode, "concurrent rebuilds per node")
-	flags.BoolVar(&options.Failover.DisableBatching, "disable-batching", false, "commit one change per Raft entry, to measure what batching gains")
 	security.AddFlags(flags)
-	cobra.CheckErr(flags.MarkHidden("disable-batching"))
 	requireFlags(command, "name", "data-dir")
 	return command
 }

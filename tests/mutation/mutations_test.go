@@ -26,13 +26,13 @@ var mutations = []mutation{
 		{"cluster/handoff.go", "!e.IsCopyStarted(successor)", "successor == nil"},
 		{"cluster/handoff.go", "shard.SuccessorCopyId = successorID",
 			"shard.SuccessorCopyId, shard.FindMember(successorID).VerifiedIncarnation = successorID, e.Nodes[successor.NodeId].Incarnation"},
-		{"failover/promotion.go", "!l.state.IsCopyStarted(member) ||", ""},
+		{"failover/promotion.go", "!p.state.IsCopyStarted(member) ||", ""},
 	}},
 	{name: "record the term of a successor before it has started", patches: []patch{
 		{"cluster/handoff.go", "shard.SuccessorCopyId = successorID", "shard.StartTerm(successor)"},
 	}},
 	{name: "seal for a planned handoff", patches: []patch{
-		{"failover/promotion.go", "case l.chooseSuccessor(shard) != nil:", "case false:"},
+		{"failover/promotion.go", "case p.chooseSuccessor(shard) != nil:", "case false:"},
 	}},
 	{name: "take states only from the control plane", patches: []patch{
 		{"stateexchange/exchange.go", "e.effects.InstallPeerState(message.State)", ""},
@@ -41,7 +41,7 @@ var mutations = []mutation{
 		{"cluster/admin.go", "e.deleteIndex(operation.DeleteIndex, true)", "e.deleteIndex(operation.DeleteIndex, false)"},
 	}},
 	{name: "place an index before the witnesses know it", patches: []patch{
-		{"failover/witnesses.go", "return id > l.publishedShardID &&", "return false &&"},
+		{"failover/witnesses.go", "return id > c.publishedShardID &&", "return false &&"},
 	}},
 	{name: "count the answer of a witness to an earlier round", patches: []patch{
 		{"witness/verifier.go", "if p.round == v.round && p.catalogVersion", "if p.round != 0 && p.catalogVersion"},
@@ -92,7 +92,7 @@ var mutations = []mutation{
 		{readSource, "case len(p.inheritedRouting) == 0:", "case true:"},
 	}},
 	{name: "answer a barrier without a quorum", scenario: "hazard_04_false_confirmation", patches: []patch{
-		{"failover/quorum.go", "next.quorumRound > l.confirmedRound ||", ""},
+		{"failover/quorum.go", "next.quorumRound > q.confirmedRound ||", ""},
 	}},
 	{name: "report a conflict without confirmation", scenario: "hazard_19_stale_read_around_handover", patches: []patch{
 		{evaluationSource, "if e.hasLogged {", "if true {"},

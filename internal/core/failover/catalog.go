@@ -20,6 +20,7 @@ const (
 // catalogTracker holds back the steps that nodes must learn of first: the removal of a deleted index,
 // the placement of a new one, and the end of a witness epoch. A new leader asks the nodes again.
 type catalogTracker struct {
+	*clusterView
 	// appliedVersions holds the highest state version that each node has reported. It stays true after
 	// a restart, because a process loads a state at least as new as its registration.
 	appliedVersions map[protocol.NodeID]uint64
@@ -40,71 +41,72 @@ type catalogTracker struct {
 	nextEpochTime time.Duration
 }
 
-func (l *Leader) startCatalogTracker() {
-	l.appliedVersions, l.deletions = map[protocol.NodeID]uint64{}, map[string]time.Duration{}
-	l.publishedShardID = l.state.GetLastShardID()
-	for shard := range l.state.IterateShards {
+func newCatalogTracker(view *clusterView) *catalogTracker {
+	c := &catalogTracker{clusterView: view, appliedVersions: map[protocol.NodeID]uint64{}, deletions: map[string]time.Duration{}}
+	c.publishedShardID = c.state.GetLastShardID()
+	for shard := range c.state.IterateShards {
 		if shard.PrimaryCopyId == 0 {
-			l.publishedShardID = shard.Id - 1
+			c.publishedShardID = shard.Id - 1
 			break
 		}
 	}
-	l.trackCatalogDelta(&protocol.StateDelta{Indices: slices.Collect(maps.Values(l.state.Indices)), Witnesses: l.state.Witnesses})
+	c.trackCatalogDelta(&protocol.StateDelta{Indices: slices.Collect(maps.Values(c.state.Indices)), Witnesses: c.state.Witnesses})
+	return c
 }
 
-func (l *Leader) trackCatalogDelta(delta *protocol.StateDelta) {
+func (c *catalogTracker) trackCatalogDelta(delta *protocol.StateDelta) {
 	for _, id := range delta.DeletedNodeIds {
-		delete(l.appliedVersions, id)
+		delete(c.appliedVersions, id)
 	}
 	for _, name := range delta.DeletedIndexNames {
-		delete(l.deletions, name)
+		delete(c.deletions, name)
 	}
 	for _, index := range delta.Indices {
-		if delete(l.deletions, index.Name); index.Deletion != nil {
-			l.deletions[index.Name] = l.now + deletionProgressInterval
+		if delete(c.deletions, index.Name); index.Deletion != nil {
+			c.deletions[index.Name] = c.now + deletionProgressInterval
 		}
 	}
 	if delta.Witnesses != nil {
-		l.epochVersion, l.witnessIDs = l.state.Version, map[protocol.NodeID]bool{}
+		c.epochVersion, c.witnessIDs = c.state.Version, map[protocol.NodeID]bool{}
 		for _, group := range delta.Witnesses.Groups {
 			for _, id := range group.NodeIds {
-				l.witnessIDs[id] = true
+				c.witnessIDs[id] = true
 			}
 		}
 	}
-	l.startPublication()
+	c.startPublication()
 }
 
 // requestAppliedVersions asks the nodes for the highest state version that any step waits for.
-func (l *Leader) requestAppliedVersions() {
+func (c *catalogTracker) requestAppliedVersions() {
 	var awaitedVersion uint64
-	if l.publicationShardID > l.publishedShardID {
-		awaitedVersion = l.publicationVersion
+	if c.publicationShardID > c.publishedShardID {
+		awaitedVersion = c.publicationVersion
 	}
-	if len(l.state.Witnesses.GetPreviousGroups()) > 0 {
-		awaitedVersion = max(awaitedVersion, l.epochVersion)
+	if len(c.state.Witnesses.GetPreviousGroups()) > 0 {
+		awaitedVersion = max(awaitedVersion, c.epochVersion)
 	}
-	for name := range l.deletions {
-		awaitedVersion = max(awaitedVersion, l.state.Indices[name].Deletion.StateVersion)
+	for name := range c.deletions {
+		awaitedVersion = max(awaitedVersion, c.state.Indices[name].Deletion.StateVersion)
 	}
-	if awaitedVersion == 0 || awaitedVersion <= l.requestedVersion && l.now < l.nextVersionRequestTime {
+	if awaitedVersion == 0 || awaitedVersion <= c.requestedVersion && c.now < c.nextVersionRequestTime {
 		return
 	}
-	l.requestedVersion, l.nextVersionRequestTime = awaitedVersion, l.now+versionRequestInterval
-	for _, monitor := range l.monitorList {
-		if id := monitor.record.Id; monitor.isConnected && l.appliedVersions[id] < awaitedVersion {
-			l.effects.SendToNode(id, &protocol.ControllerMessage{AwaitedStateVersion: awaitedVersion})
+	c.requestedVersion, c.nextVersionRequestTime = awaitedVersion, c.now+versionRequestInterval
+	for _, monitor := range c.monitorList {
+		if id := monitor.record.Id; monitor.isConnected && c.appliedVersions[id] < awaitedVersion {
+			c.effects.SendToNode(id, &protocol.ControllerMessage{AwaitedStateVersion: awaitedVersion})
 		}
 	}
 }
 
 // listAwaitedNodes returns the nodes that have not applied stateVersion, or nil once requiredCount have.
 // A node that is presumed stopped never reports, so it is not waited for. It does not count either.
-func (l *Leader) listAwaitedNodes(nodes []protocol.NodeID, requiredCount int, stateVersion uint64) (awaited []*protocol.Node) {
+func (c *catalogTracker) listAwaitedNodes(nodes []protocol.NodeID, requiredCount int, stateVersion uint64) (awaited []*protocol.Node) {
 	for _, id := range nodes {
-		if l.appliedVersions[id] >= stateVersion {
+		if c.appliedVersions[id] >= stateVersion {
 			requiredCount--
-		} else if record := l.state.Nodes[id]; !l.isPresumedStopped(record) {
+		} else if record := c.state.Nodes[id]; !c.isPresumedStopped(record) {
 			awaited = append(awaited, record)
 		}
 		if requiredCount == 0 {
@@ -116,21 +118,21 @@ func (l *Leader) listAwaitedNodes(nodes []protocol.NodeID, requiredCount int, st
 
 // isPresumedStopped reports whether the operator has removed the node, or its replacement has taken its
 // address. A node that was replaced at another address may only be partitioned.
-func (l *Leader) isPresumedStopped(record *protocol.Node) bool {
-	return record == nil || record.IsReplaced && l.state.FindNodeByName(record.Name).GetTransportAddress() == record.TransportAddress
+func (c *catalogTracker) isPresumedStopped(record *protocol.Node) bool {
+	return record == nil || record.IsReplaced && c.state.FindNodeByName(record.Name).GetTransportAddress() == record.TransportAddress
 }
 
 // mayAwaitNode reports whether deleting the record of a replaced node could end a wait for it.
-func (l *Leader) mayAwaitNode(record *protocol.Node) bool {
-	isListed := l.witnessIDs[record.Id] || slices.ContainsFunc(l.state.Witnesses.GetPreviousGroups(), func(group *protocol.WitnessGroup) bool {
+func (c *catalogTracker) mayAwaitNode(record *protocol.Node) bool {
+	isListed := c.witnessIDs[record.Id] || slices.ContainsFunc(c.state.Witnesses.GetPreviousGroups(), func(group *protocol.WitnessGroup) bool {
 		return slices.Contains(group.NodeIds, record.Id)
 	})
-	for _, index := range l.listDeletedIndices() {
+	for _, index := range c.listDeletedIndices() {
 		isListed = isListed || slices.ContainsFunc(index.Deletion.UnfencedShards, func(shard *protocol.UnfencedShard) bool {
 			return slices.Contains(shard.MemberNodeIds, record.Id)
 		})
 	}
-	return isListed && !l.isPresumedStopped(record)
+	return isListed && !c.isPresumedStopped(record)
 }
 
 func describeAwaitedNodes(nodes []*protocol.Node) string {
@@ -145,42 +147,39 @@ func describeAwaitedNodes(nodes []*protocol.Node) string {
 	return "start or reconnect " + strings.Join(names, ", ") + "; if they are stopped for good, run `syncset remove-node` for each"
 }
 
-func (l *Leader) collectCatalogChanges() (changes []*protocol.Change) {
-	for _, index := range l.listDeletedIndices() {
+func (c *catalogTracker) collectCatalogChanges() (changes []*protocol.Change) {
+	for _, index := range c.listDeletedIndices() {
 		var fencedIDs []protocol.ShardID
 		for _, shard := range index.Deletion.UnfencedShards {
-			if l.listAwaitedNodes(shard.MemberNodeIds, 1, index.Deletion.StateVersion) == nil {
+			if c.listAwaitedNodes(shard.MemberNodeIds, 1, index.Deletion.StateVersion) == nil {
 				fencedIDs = append(fencedIDs, shard.Id)
 			}
 		}
-		if len(fencedIDs) == len(index.Deletion.UnfencedShards) || len(fencedIDs) > 0 && l.now >= l.deletions[index.Name] {
+		if len(fencedIDs) == len(index.Deletion.UnfencedShards) || len(fencedIDs) > 0 && c.now >= c.deletions[index.Name] {
 			changes = append(changes, &protocol.Change{Operation: &protocol.Change_AdvanceDeletion{
 				AdvanceDeletion: &protocol.DeletionProgress{IndexUuid: index.Uuid, FencedShardIds: fencedIDs},
 			}})
 		}
 	}
-	if change := l.planWitnessChange(); change != nil {
+	if change := c.planWitnessChange(); change != nil {
 		changes = append(changes, change)
 	}
-	l.advancePublication()
+	c.advancePublication()
 	return changes
 }
 
 // listDeletedIndices returns the indices that are being deleted, in name order.
-func (l *Leader) listDeletedIndices() (indices []*protocol.Index) {
-	if len(l.deletions) == 0 {
-		return nil
-	}
-	for _, name := range slices.Sorted(maps.Keys(l.deletions)) {
-		indices = append(indices, l.state.Indices[name])
+func (c *catalogTracker) listDeletedIndices() (indices []*protocol.Index) {
+	for _, name := range slices.Sorted(maps.Keys(c.deletions)) {
+		indices = append(indices, c.state.Indices[name])
 	}
 	return indices
 }
 
-func (l *Leader) listDeletionWaits() (waits []*protocol.ShardWait) {
-	for _, index := range l.listDeletedIndices() {
+func (c *catalogTracker) listDeletionWaits() (waits []*protocol.ShardWait) {
+	for _, index := range c.listDeletedIndices() {
 		for _, shard := range index.Deletion.UnfencedShards {
-			if awaited := l.listAwaitedNodes(shard.MemberNodeIds, 1, index.Deletion.StateVersion); awaited != nil && len(waits) < MaxWaitCount/2 {
+			if awaited := c.listAwaitedNodes(shard.MemberNodeIds, 1, index.Deletion.StateVersion); awaited != nil && len(waits) < MaxWaitCount/2 {
 				waits = append(waits, &protocol.ShardWait{
 					ShardId: shard.Id, Reason: "is being deleted, and no member has confirmed that it stopped serving; " + describeAwaitedNodes(awaited),
 				})

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"syncset/internal/core/invariant"
 	"syncset/internal/core/protocol"
 )
 
@@ -17,19 +18,16 @@ const (
 	maxMassSilenceFactor = 3
 )
 
-// detector holds the liveness state of all nodes.
+// detector decides which nodes are reachable, from their sessions and heartbeats.
 type detector struct {
-	monitors    map[protocol.NodeID]*nodeMonitor
-	monitorList []*nodeMonitor
+	*clusterView
+	statuses *statusTracker
 	// No node is declared unreachable before graceEndTime.
 	graceEndTime time.Duration
 	// massSilenceEndTime is nonzero while most nodes are silent, and limits the wait for them.
 	massSilenceEndTime time.Duration
 	// lastMassSilenceTime is when most nodes were last silent.
 	lastMassSilenceTime time.Duration
-	// balancingStartTime postpones balancing until the set of nodes has been stable for a while.
-	balancingStartTime time.Duration
-	grayNodeCount      int
 	// rackCrashEndTimes holds, for a rack in which a node has just crashed, until when its other nodes
 	// get no sessionResetGrace. See journal/rack-crash.md.
 	rackCrashEndTimes map[string]time.Duration
@@ -58,43 +56,108 @@ type nodeMonitor struct {
 }
 
 // startReconnectGrace gives every node time to find this leader.
-func (l *Leader) startReconnectGrace() {
-	l.graceEndTime = max(l.graceEndTime, l.now+l.options.FailureTimeout*4/3)
+func (d *detector) startReconnectGrace() {
+	d.graceEndTime = max(d.graceEndTime, d.now+d.options.FailureTimeout*4/3)
 }
 
 // updateMonitor follows a change of the node's record.
-func (l *Leader) updateMonitor(record *protocol.Node) {
-	monitor := l.monitors[record.Id]
+func (d *detector) updateMonitor(record *protocol.Node) {
+	monitor := d.monitors[record.Id]
 	if monitor == nil {
-		monitor = &nodeMonitor{nodeHistory: nodeHistory{lastHealthyTime: l.now}}
-		l.monitors[record.Id] = monitor
-		l.monitorList = append(l.monitorList, monitor)
+		monitor = &nodeMonitor{nodeHistory: nodeHistory{lastHealthyTime: d.now}}
+		d.monitors[record.Id] = monitor
+		d.monitorList = append(d.monitorList, monitor)
+	}
+	if record.Incarnation < monitor.record.GetIncarnation() {
+		invariant.ReportViolation("incarnation of node %s decreased from %d to %d", record.Name, monitor.record.Incarnation, record.Incarnation)
 	}
 	if monitor.record.GetIncarnation() != record.Incarnation || record.IsReplaced {
 		if monitor.status.IsUp {
-			l.recordFailure(monitor)
+			d.statuses.recordFailure(monitor)
 		}
 		monitor.isConnected, monitor.health, monitor.isReachable = false, nil, record.IsAlive
-		monitor.lastHeardTime, monitor.reconnectDeadline = l.now, l.now+l.options.FailureTimeout
+		monitor.lastHeardTime, monitor.reconnectDeadline = d.now, d.now+d.options.FailureTimeout
 		monitor.isSuspected = false
 		monitor.resetIncarnationHistory()
 	}
 	monitor.record = record
-	l.updateStatus(monitor)
-	l.markShardsDirty(monitor)
+	d.statuses.updateStatus(monitor)
+	d.markShardsDirty(monitor)
 }
 
-func (l *Leader) deleteMonitor(id protocol.NodeID) {
-	if monitor := l.monitors[id]; monitor != nil && monitor.status.isGray {
-		l.grayNodeCount--
+func (d *detector) deleteMonitor(id protocol.NodeID) {
+	if monitor := d.monitors[id]; monitor != nil && monitor.status.isDegraded {
+		d.statuses.degradedNodeCount--
 	}
-	delete(l.monitors, id)
-	l.monitorList = slices.DeleteFunc(l.monitorList, func(monitor *nodeMonitor) bool { return monitor.record.Id == id })
+	delete(d.monitors, id)
+	d.monitorList = slices.DeleteFunc(d.monitorList, func(monitor *nodeMonitor) bool { return monitor.record.Id == id })
 }
 
-func (l *Leader) markShardsDirty(monitor *nodeMonitor) {
-	for _, id := range l.planner.ListShardsOnNode(monitor.record.Id) {
-		l.dirtyShards[id] = true
+// scanNodes updates every node's liveness. It is the only periodic work of an idle leader.
+func (d *detector) scanNodes() {
+	d.checkMassSilence()
+	var silentRacks []string
+	for _, monitor := range d.monitorList {
+		silence := d.now - monitor.lastHeardTime
+		switch {
+		case !monitor.isReachable:
+			monitor.isReachable = d.isResponsive(monitor) && monitor.health != nil
+		case d.now < d.graceEndTime && !d.skipsGracePeriod(monitor):
+		case !monitor.isConnected:
+			if d.now >= monitor.reconnectDeadline && monitor.stopDeadline == 0 {
+				d.rackCrashEndTimes[monitor.record.Rack] = d.now + d.options.FailureTimeout
+			}
+			if d.now >= monitor.reconnectDeadline || d.skipsGracePeriod(monitor) || d.hasCrashedWithRack(monitor) {
+				d.statuses.markUnreachable(monitor)
+			}
+		case silence >= d.options.FailureTimeout:
+			d.statuses.markUnreachable(monitor)
+			silentRacks = append(silentRacks, monitor.record.Rack)
+		}
+	}
+	rackTimeout := max(d.options.FailureTimeout-rackTimeoutMargin, d.options.FailureTimeout*3/4)
+	for _, monitor := range d.monitorList {
+		if d.now-monitor.lastHeardTime >= rackTimeout && slices.Contains(silentRacks, monitor.record.Rack) {
+			d.statuses.markUnreachable(monitor)
+		}
+		d.statuses.updateStatus(monitor)
+		d.statuses.requestMemberCheck(monitor)
+	}
+}
+
+// hasCrashedWithRack reports whether a node without a session has lost one, in a rack that is crashing.
+func (d *detector) hasCrashedWithRack(monitor *nodeMonitor) bool {
+	return monitor.health != nil && d.now < d.rackCrashEndTimes[monitor.record.Rack]
+}
+
+// skipsGracePeriod reports whether a node need not be waited for during the grace period: most nodes
+// found this leader a while ago, and a primary cannot reach the node either.
+func (d *detector) skipsGracePeriod(monitor *nodeMonitor) bool {
+	return monitor.isSuspected && d.now < d.graceEndTime && d.now-d.lastMassSilenceTime >= d.options.FailureTimeout/4
+}
+
+// checkMassSilence extends the grace period while most nodes are silent, because the fault is then
+// more likely the leader's: its network, its CPU, or an election that the nodes have not noticed.
+func (d *detector) checkMassSilence() {
+	reachableCount, silentCount := 0, 0
+	for _, monitor := range d.monitorList {
+		if monitor.isReachable {
+			reachableCount++
+			if !d.isResponsive(monitor) {
+				silentCount++
+			}
+		}
+	}
+	if silentCount*2 <= reachableCount {
+		d.massSilenceEndTime = 0
+		return
+	}
+	d.lastMassSilenceTime = d.now
+	if d.massSilenceEndTime == 0 {
+		d.massSilenceEndTime = d.now + d.options.FailureTimeout*maxMassSilenceFactor
+	}
+	if d.now < d.massSilenceEndTime {
+		d.graceEndTime = max(d.graceEndTime, d.now+d.options.FailureTimeout/2)
 	}
 }
 
@@ -103,9 +166,9 @@ func (l *Leader) markShardsDirty(monitor *nodeMonitor) {
 func (l *Leader) HandleSessionOpened(now time.Duration, node protocol.NodeID, incarnation uint64) {
 	l.advanceClock(now)
 	if monitor := l.monitors[node]; monitor != nil && monitor.record.Incarnation == incarnation && !monitor.record.IsReplaced {
-		if isFirstSession := monitor.lastHeardTime == 0; isFirstSession && l.now < l.graceEndTime {
+		if isFirstSession := monitor.lastHeardTime == 0; isFirstSession && l.now < l.detector.graceEndTime {
 			// Nodes are still arriving, so the others may be waiting for their TLS handshakes.
-			l.graceEndTime = max(l.graceEndTime, l.now+l.options.FailureTimeout/2)
+			l.detector.graceEndTime = max(l.detector.graceEndTime, l.now+l.options.FailureTimeout/2)
 		}
 		monitor.isConnected, monitor.isSuspected, monitor.lastHeardTime = true, false, l.now
 	}
@@ -117,7 +180,7 @@ func (l *Leader) HandleSessionClosed(now time.Duration, node protocol.NodeID) {
 	l.advanceClock(now)
 	if monitor := l.monitors[node]; monitor != nil && monitor.isConnected {
 		monitor.isConnected, monitor.reconnectDeadline = false, l.now+sessionResetGrace
-		if l.now < l.rackCrashEndTimes[monitor.record.Rack] {
+		if l.now < l.detector.rackCrashEndTimes[monitor.record.Rack] {
 			l.nextScanTime = l.now
 		}
 	}
@@ -131,78 +194,5 @@ func (l *Leader) HandleHeartbeat(now time.Duration, node protocol.NodeID, health
 			health = &protocol.NodeHealth{}
 		}
 		monitor.health, monitor.lastHeardTime = health, l.now
-	}
-}
-
-// isResponsive reports whether the node has a session and has not missed several heartbeats.
-func (l *Leader) isResponsive(monitor *nodeMonitor) bool {
-	return monitor.isConnected && l.now-monitor.lastHeardTime < l.options.FailureTimeout/2
-}
-
-// scanNodes updates every node's liveness. It is the only periodic work of an idle leader.
-func (l *Leader) scanNodes() {
-	l.checkMassSilence()
-	var silentRacks []string
-	for _, monitor := range l.monitorList {
-		silence := l.now - monitor.lastHeardTime
-		switch {
-		case !monitor.isReachable:
-			monitor.isReachable = l.isResponsive(monitor) && monitor.health != nil
-		case l.now < l.graceEndTime && !l.skipsGracePeriod(monitor):
-		case !monitor.isConnected:
-			if l.now >= monitor.reconnectDeadline && monitor.stopDeadline == 0 {
-				l.rackCrashEndTimes[monitor.record.Rack] = l.now + l.options.FailureTimeout
-			}
-			if l.now >= monitor.reconnectDeadline || l.skipsGracePeriod(monitor) || l.hasCrashedWithRack(monitor) {
-				l.markUnreachable(monitor)
-			}
-		case silence >= l.options.FailureTimeout:
-			l.markUnreachable(monitor)
-			silentRacks = append(silentRacks, monitor.record.Rack)
-		}
-	}
-	rackTimeout := max(l.options.FailureTimeout-rackTimeoutMargin, l.options.FailureTimeout*3/4)
-	for _, monitor := range l.monitorList {
-		if l.now-monitor.lastHeardTime >= rackTimeout && slices.Contains(silentRacks, monitor.record.Rack) {
-			l.markUnreachable(monitor)
-		}
-		l.updateStatus(monitor)
-		l.requestMemberCheck(monitor)
-	}
-}
-
-// hasCrashedWithRack reports whether a node without a session has lost one, in a rack that is crashing.
-func (l *Leader) hasCrashedWithRack(monitor *nodeMonitor) bool {
-	return monitor.health != nil && l.now < l.rackCrashEndTimes[monitor.record.Rack]
-}
-
-// skipsGracePeriod reports whether a node need not be waited for during the grace period: most nodes
-// found this leader a while ago, and a primary cannot reach the node either.
-func (l *Leader) skipsGracePeriod(monitor *nodeMonitor) bool {
-	return monitor.isSuspected && l.now < l.graceEndTime && l.now-l.lastMassSilenceTime >= l.options.FailureTimeout/4
-}
-
-// checkMassSilence extends the grace period while most nodes are silent, because the fault is then
-// more likely the leader's: its network, its CPU, or an election that the nodes have not noticed.
-func (l *Leader) checkMassSilence() {
-	reachableCount, silentCount := 0, 0
-	for _, monitor := range l.monitorList {
-		if monitor.isReachable {
-			reachableCount++
-			if !l.isResponsive(monitor) {
-				silentCount++
-			}
-		}
-	}
-	if silentCount*2 <= reachableCount {
-		l.massSilenceEndTime = 0
-		return
-	}
-	l.lastMassSilenceTime = l.now
-	if l.massSilenceEndTime == 0 {
-		l.massSilenceEndTime = l.now + l.options.FailureTimeout*maxMassSilenceFactor
-	}
-	if l.now < l.massSilenceEndTime {
-		l.graceEndTime = max(l.graceEndTime, l.now+l.options.FailureTimeout/2)
 	}
 }

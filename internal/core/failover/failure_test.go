@@ -12,30 +12,20 @@ import (
 var defaultOptions = failover.GetDefaultOptions()
 
 func TestRackCrashIsBatched(t *testing.T) {
-	for _, disableBatching := range []bool{false, true} {
-		options := defaultOptions
-		options.DisableBatching = disableBatching
-		h := newHarness(t, options, 150, 10, 3000)
-		for _, node := range h.listRack("rack3") {
-			h.crashNode(node)
-		}
-		elapsed := h.runUntil(100*time.Millisecond, "all shards are writable", h.isWritable)
-		h.runFor(3 * time.Second)
-		t.Logf("disableBatching=%t: writable after %s, %d entries", disableBatching, elapsed, h.entryCount)
-		if disableBatching {
-			if h.entryCount != 915 {
-				t.Fatalf("entryCount=%d, expected one for each of 15 nodes and 900 shards", h.entryCount)
-			}
-			continue
-		}
-		h.expectEntryCount(2)
-		counts := map[string]uint32{}
-		for _, event := range h.events.ListEvents() {
-			counts[event.Kind] += event.Count
-		}
-		if counts["node_down"] != 15 || counts["promotion"] != 300 || counts["removal"] != 900 {
-			t.Fatalf("event counts=%v, expected 15 nodes down, 300 promotions and 900 removals", counts)
-		}
+	h := newHarness(t, defaultOptions, 150, 10, 3000)
+	for _, node := range h.listRack("rack3") {
+		h.crashNode(node)
+	}
+	elapsed := h.runUntil(100*time.Millisecond, "all shards are writable", h.isWritable)
+	h.runFor(3 * time.Second)
+	t.Logf("writable after %s, %d entries", elapsed, h.entryCount)
+	h.expectEntryCount(2)
+	counts := map[string]uint32{}
+	for _, event := range h.events.ListEvents() {
+		counts[event.Kind] += event.Count
+	}
+	if counts["node_down"] != 15 || counts["promotion"] != 300 || counts["removal"] != 900 {
+		t.Fatalf("event counts=%v, expected 15 nodes down, 300 promotions and 900 removals", counts)
 	}
 }
 

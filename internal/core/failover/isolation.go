@@ -10,7 +10,7 @@ import (
 const (
 	// removalRequestWindow is how long a primary's request to remove a copy counts against either node.
 	removalRequestWindow = 3 * time.Second
-	// isolationDuration is how long a node that could not reach its replicas is treated as gray.
+	// isolationDuration is how long a node that could not reach its replicas is treated as degraded.
 	isolationDuration = 10 * time.Second
 )
 
@@ -23,11 +23,11 @@ type isolationDetector struct {
 	isolationEndTime time.Duration
 }
 
-func (l *Leader) recordRemovalRequest(shard *protocol.Shard, change *protocol.ShardChange) {
+func (t *statusTracker) recordRemovalRequest(shard *protocol.Shard, change *protocol.ShardChange) {
 	if len(change.Removals) == 0 {
 		return
 	}
-	isolation := &l.monitors[shard.GetPrimary().NodeId].isolation
+	isolation := &t.monitors[shard.GetPrimary().NodeId].isolation
 	if isolation.removalRequestTimes == nil {
 		isolation.removalRequestTimes = map[protocol.NodeID]time.Duration{}
 	}
@@ -37,72 +37,72 @@ func (l *Leader) recordRemovalRequest(shard *protocol.Shard, change *protocol.Sh
 			removesAllReplicas = removesAllReplicas && (member.Id == shard.PrimaryCopyId || member.IsFailed)
 			continue
 		}
-		suspected := l.monitors[member.NodeId]
+		suspected := t.monitors[member.NodeId]
 		suspected.isSuspected = !suspected.isConnected
-		if earlier, exists := isolation.removalRequestTimes[member.NodeId]; !exists || l.now-earlier > removalRequestWindow {
-			isolation.removalRequestTimes[member.NodeId] = l.now
+		if earlier, exists := isolation.removalRequestTimes[member.NodeId]; !exists || t.now-earlier > removalRequestWindow {
+			isolation.removalRequestTimes[member.NodeId] = t.now
 		}
 	}
 	if removesAllReplicas {
-		isolation.suspicionEndTime = l.now + l.options.FailureTimeout
+		isolation.suspicionEndTime = t.now + t.options.FailureTimeout
 	}
 }
 
 // isIsolated reports whether the node has recently asked to remove all replicas of a shard, and has
 // reported at least two healthy nodes. One faulty node is more likely than two. A reported node
 // counts only once it has been heard again, because a primary can notice a crash before the leader.
-func (l *Leader) isIsolated(monitor *nodeMonitor) bool {
+func (t *statusTracker) isIsolated(monitor *nodeMonitor) bool {
 	isolation := &monitor.isolation
-	if l.now < isolation.suspicionEndTime && l.now >= isolation.isolationEndTime {
+	if t.now < isolation.suspicionEndTime && t.now >= isolation.isolationEndTime {
 		healthyCount := 0
 		for id, requestTime := range isolation.removalRequestTimes {
-			if suspected := l.monitors[id]; suspected == nil || l.now-requestTime > removalRequestWindow {
+			if suspected := t.monitors[id]; suspected == nil || t.now-requestTime > removalRequestWindow {
 				delete(isolation.removalRequestTimes, id)
-			} else if l.hasWorkedSince(suspected, requestTime) {
+			} else if t.hasWorkedSince(suspected, requestTime) {
 				healthyCount++
 			}
 		}
 		if healthyCount >= 2 {
-			isolation.isolationEndTime = l.now + isolationDuration
+			isolation.isolationEndTime = t.now + isolationDuration
 		}
 	}
-	return l.now < isolation.isolationEndTime
+	return t.now < isolation.isolationEndTime
 }
 
 // hasWorkedSince reports whether the node has been heard working after requestTime. One that
 // has failed recently, or is draining, must do so for a whole failure timeout.
-func (l *Leader) hasWorkedSince(suspected *nodeMonitor, requestTime time.Duration) bool {
-	margin := l.options.FailureTimeout
-	if suspected.status.rank == rankFit {
+func (t *statusTracker) hasWorkedSince(suspected *nodeMonitor, requestTime time.Duration) bool {
+	margin := t.options.FailureTimeout
+	if suspected.status.rank == rankEligible {
 		margin = sessionResetGrace
 	}
-	return suspected.status.rank <= rankDraining && l.isResponsive(suspected) && !suspected.health.GetIsDiskStalled() &&
+	return suspected.status.rank <= rankDraining && t.isResponsive(suspected) && !suspected.health.GetIsDiskStalled() &&
 		suspected.lastHeardTime >= requestTime+margin
 }
 
 // requestMemberCheck makes the primaries of a node that was reported as unresponsive contact their
 // members. If they reach none, their removal requests reveal the isolation. A false report costs one
 // round.
-func (l *Leader) requestMemberCheck(monitor *nodeMonitor) {
-	if !monitor.needsMemberCheck || l.now < monitor.nextMemberCheckTime {
+func (t *statusTracker) requestMemberCheck(monitor *nodeMonitor) {
+	if !monitor.needsMemberCheck || t.now < monitor.nextMemberCheckTime {
 		return
 	}
-	monitor.needsMemberCheck, monitor.nextMemberCheckTime = false, l.now+l.options.FailureTimeout
-	l.effects.SendToNode(monitor.record.Id, &protocol.ControllerMessage{RequestsMemberCheck: true})
+	monitor.needsMemberCheck, monitor.nextMemberCheckTime = false, t.now+t.options.FailureTimeout
+	t.effects.SendToNode(monitor.record.Id, &protocol.ControllerMessage{RequestsMemberCheck: true})
 	// A primary does not repeat a removal that is recorded, so failed members renew its requests.
-	for _, id := range l.planner.ListShardsOnNode(monitor.record.Id) {
-		shard, recorded := l.state.GetShard(id), &protocol.ShardChange{}
+	for _, id := range t.planner.ListShardsOnNode(monitor.record.Id) {
+		shard, recorded := t.state.GetShard(id), &protocol.ShardChange{}
 		for _, member := range shard.InSync {
 			if member.IsFailed {
 				recorded.Removals = append(recorded.Removals, member.Id)
 			}
 		}
 		if shard.GetPrimary().GetNodeId() == monitor.record.Id {
-			l.recordRemovalRequest(shard, recorded)
+			t.recordRemovalRequest(shard, recorded)
 		}
 	}
 	// With another node's report, the suspicion outlasts the longer margin of hasWorkedSince.
-	if isolation := &monitor.isolation; l.now < isolation.suspicionEndTime {
-		isolation.suspicionEndTime = l.now + 2*l.options.FailureTimeout
+	if isolation := &monitor.isolation; t.now < isolation.suspicionEndTime {
+		isolation.suspicionEndTime = t.now + 2*t.options.FailureTimeout
 	}
 }

@@ -4,11 +4,11 @@ package failover
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/invariant"
 	"syncset/internal/core/placement"
 	"syncset/internal/core/protocol"
 )
@@ -33,9 +33,7 @@ type Options struct {
 	// PeersPerNode and MaxRecoveriesPerNode are described in placement.Options.
 	PeersPerNode         int
 	MaxRecoveriesPerNode int
-	// DisableBatching proposes each change as its own Raft entry, without pacing. It gains nothing
-	// in production, where it makes a rack loss cost one entry and one delta per shard; turn it on
-	// only to measure that. See journal/control-plane-batching.md.
+	// DisableBatching has no effect.
 	DisableBatching bool
 }
 
@@ -59,33 +57,25 @@ type Effects interface {
 }
 
 // Leader lives for one Raft leadership. It is not safe for concurrent use.
+//
+// Inputs only update its components. Each Tick then runs them in order: the detector marks the shards of
+// changed nodes as dirty, the promoter reviews those, and the proposalQueue commits the resulting changes.
 type Leader struct {
-	options Options
-	effects Effects
-	state   *cluster.State
-	planner *placement.Planner
+	*clusterView
+	detector  *detector
+	quorum    *quorumTracker
+	promoter  *promoter
+	catalog   *catalogTracker
+	proposals *proposalQueue
+	waits     *waitReporter
 
-	// now is the Leader's own clock, which stands still while the leader does not run. callerNow is
-	// the caller's latest time.
-	now, callerNow time.Duration
-	nextScanTime   time.Duration
-	// hasNewWork is set by whatever may give the next Raft entry a change.
-	hasNewWork bool
-
-	detector
-	quorumTracker
-	batcher
-	catalogTracker
-	// dirtyShards may need a promotion or the removal of a member.
-	dirtyShards map[protocol.ShardID]bool
-	// degradedShards have a member to remove.
-	degradedShards map[protocol.ShardID]bool
-	// handoffShards have a working primary on a node that is draining or stopping.
-	handoffShards map[protocol.ShardID]bool
-	attempts      map[protocol.ShardID]*attempt
-	needsSealing  bool
-	// catchUpStartTimes holds since when each shard has had a copy that is catching up.
-	catchUpStartTimes map[protocol.ShardID]time.Duration
+	// callerNow is the caller's latest time.
+	callerNow, nextScanTime time.Duration
+	// shardChanges and damageReports are the nodes' requests since the last entry.
+	shardChanges  map[protocol.ShardID]*protocol.ShardChange
+	damageReports map[protocol.CopyID]*protocol.DamageReport
+	// removalShards have a member to remove.
+	removalShards map[protocol.ShardID]bool
 }
 
 // NewLeader starts a leadership. state, which may be nil, must include every entry that earlier
@@ -95,23 +85,26 @@ func NewLeader(now time.Duration, options Options, state *cluster.State, effects
 	options.FailureTimeout = cmp.Or(options.FailureTimeout, defaults.FailureTimeout)
 	options.MaxRecoveriesPerNode = cmp.Or(options.MaxRecoveriesPerNode, defaults.MaxRecoveriesPerNode)
 	state = cmp.Or(state, &cluster.State{})
+	view := &clusterView{
+		options: options, effects: effects, state: state,
+		planner:  placement.NewPlanner(placement.Options{PeersPerNode: options.PeersPerNode, MaxRecoveriesPerNode: options.MaxRecoveriesPerNode}, state),
+		monitors: map[protocol.NodeID]*nodeMonitor{}, dirtyShards: map[protocol.ShardID]bool{},
+	}
 	l := &Leader{
-		options: options, effects: effects, state: state, callerNow: now,
-		planner: placement.NewPlanner(
-			placement.Options{PeersPerNode: options.PeersPerNode, MaxRecoveriesPerNode: options.MaxRecoveriesPerNode}, state),
-		detector:          detector{monitors: map[protocol.NodeID]*nodeMonitor{}, rackCrashEndTimes: map[string]time.Duration{}},
-		batcher:           newBatcher(),
-		dirtyShards:       map[protocol.ShardID]bool{},
-		degradedShards:    map[protocol.ShardID]bool{},
-		handoffShards:     map[protocol.ShardID]bool{},
-		attempts:          map[protocol.ShardID]*attempt{},
-		catchUpStartTimes: map[protocol.ShardID]time.Duration{},
+		clusterView: view, callerNow: now, catalog: newCatalogTracker(view),
+		detector:      &detector{clusterView: view, statuses: &statusTracker{clusterView: view}, rackCrashEndTimes: map[string]time.Duration{}},
+		proposals:     &proposalQueue{clusterView: view, shards: map[protocol.ShardID]bool{}},
+		shardChanges:  map[protocol.ShardID]*protocol.ShardChange{},
+		damageReports: map[protocol.CopyID]*protocol.DamageReport{},
+		removalShards: map[protocol.ShardID]bool{},
 	}
-	l.startReconnectGrace()
+	l.quorum = &quorumTracker{clusterView: view, proposals: l.proposals}
+	l.promoter = &promoter{clusterView: view, quorum: l.quorum, promotions: map[protocol.ShardID]*promotion{}, handoffShards: map[protocol.ShardID]bool{}}
+	l.waits = &waitReporter{clusterView: view, promoter: l.promoter, catalog: l.catalog, catchUpStartTimes: map[protocol.ShardID]time.Duration{}}
+	l.detector.startReconnectGrace()
 	for _, id := range listSortedKeys(state.Nodes) {
-		l.updateMonitor(state.Nodes[id])
+		l.detector.updateMonitor(state.Nodes[id])
 	}
-	l.startCatalogTracker()
 	return l
 }
 
@@ -120,7 +113,7 @@ func (l *Leader) advanceClock(now time.Duration) {
 	l.callerNow = now
 	l.now += min(step, maxClockStep)
 	if step > max(maxClockStep, l.options.FailureTimeout/2) {
-		l.startReconnectGrace()
+		l.detector.startReconnectGrace()
 	}
 }
 
@@ -131,31 +124,35 @@ func (l *Leader) Tick(now time.Duration) {
 	if l.now >= l.nextScanTime {
 		// Half the interval, so that a timer that fires slightly early does not skip a scan.
 		l.nextScanTime = l.now + TickInterval/2
-		l.scanNodes()
-		l.expireProposals()
-		l.hasNewWork, l.needsSealing = true, true
+		l.detector.scanNodes()
+		l.hasNewWork, l.promoter.needsSealing = true, true
 	}
-	l.completeRequests()
+	l.proposals.completeRequests()
 	l.reviewDirtyShards()
-	l.proposeBatch()
-	l.sendSeals()
-	l.requestAppliedVersions()
-	l.answerBarriers()
-	l.requestQuorumRound()
+	l.proposals.proposeBatch(func() []*protocol.Change {
+		return slices.Concat(l.collectNodeChanges(), l.catalog.collectCatalogChanges(), l.collectShardChanges())
+	})
+	l.promoter.sendSeals(l.proposals.shards)
+	l.catalog.requestAppliedVersions()
+	l.quorum.answerBarriers()
+	l.quorum.requestQuorumRound()
 }
 
 // HandleState installs the state that delta produced. Call it for every applied entry that has a
 // delta, in order.
 func (l *Leader) HandleState(now time.Duration, state *cluster.State, delta *protocol.StateDelta) {
 	l.advanceClock(now)
+	if state.Version != delta.Version || state.Version <= l.state.Version {
+		invariant.ReportViolation("state version %d with delta version %d follows version %d", state.Version, delta.Version, l.state.Version)
+	}
 	l.state = state
 	l.planner.UpdateState(state, delta)
-	l.trackCatalogDelta(delta)
+	l.catalog.trackCatalogDelta(delta)
 	for _, id := range delta.DeletedNodeIds {
-		l.deleteMonitor(id)
+		l.detector.deleteMonitor(id)
 	}
 	for _, record := range delta.Nodes {
-		l.updateMonitor(record)
+		l.detector.updateMonitor(record)
 	}
 	for _, shard := range delta.Shards {
 		l.dirtyShards[shard.Id] = true
@@ -177,7 +174,7 @@ func (l *Leader) HandleNodeMessage(now time.Duration, node protocol.NodeID, mess
 		l.queueShardChange(node, change)
 	}
 	for _, reply := range message.GetSealReplies() {
-		l.recordSealReply(node, reply)
+		l.promoter.recordSealReply(node, reply)
 	}
 	for _, report := range message.GetDamageReports() {
 		l.queueDamageReport(node, report)
@@ -187,59 +184,27 @@ func (l *Leader) HandleNodeMessage(now time.Duration, node protocol.NodeID, mess
 			monitor.needsMemberCheck = true
 		}
 	}
-	if version := message.GetAppliedStateVersion(); version > l.appliedVersions[node] {
-		l.appliedVersions[node] = version
+	if version := message.GetAppliedStateVersion(); version > l.catalog.appliedVersions[node] {
+		l.catalog.appliedVersions[node] = version
 	}
 	if message.GetBarrierId() != 0 {
-		l.queueBarrier(node, message.BarrierId)
+		l.quorum.queueBarrier(node, message.BarrierId)
 	}
 }
 
-// reviewDirtyShards starts and ends promotion attempts, and finds the members to remove.
+// reviewDirtyShards starts and ends promotions, and finds the members to remove.
 func (l *Leader) reviewDirtyShards() {
 	if len(l.dirtyShards) == 0 {
 		return
 	}
 	for _, id := range listSortedKeys(l.dirtyShards) {
 		shard := l.state.GetShard(id).ResolveHandoff()
-		l.reviewAttempt(id, shard)
-		l.trackCatchUp(id, shard)
+		l.promoter.reviewShard(id, shard)
+		l.waits.trackCatchUp(id, shard)
 		if len(l.listRemovableMembers(shard)) > 0 {
-			l.degradedShards[id] = true
+			l.removalShards[id] = true
 		}
 	}
 	l.dirtyShards = map[protocol.ShardID]bool{}
 	l.hasNewWork = true
-}
-
-// isPrimaryUp reports whether the shard's term has an intact owner that the detector considers up.
-func (l *Leader) isPrimaryUp(shard *protocol.Shard) bool {
-	node := l.state.FindPrimaryNode(shard)
-	return node != nil && l.monitors[node.Id].status.IsUp && !shard.GetPrimary().IsDamaged
-}
-
-// listRemovableMembers returns the members that are failed or down, if marking them as failed
-// changes the shard. Without a primary nothing is removed, so that every member stays promotable.
-func (l *Leader) listRemovableMembers(shard *protocol.Shard) (ids []protocol.CopyID) {
-	if !l.isPrimaryUp(shard) {
-		return nil
-	}
-	hasUnmarkedMember := false
-	for _, member := range shard.InSync {
-		if member.IsFailed || !l.monitors[member.NodeId].status.IsUp {
-			ids = append(ids, member.Id)
-			hasUnmarkedMember = hasUnmarkedMember || !member.IsFailed
-		}
-	}
-	if !hasUnmarkedMember && len(shard.InSync)-len(ids) < int(shard.MinInSyncCopies) {
-		return nil
-	}
-	return ids
-}
-
-func listSortedKeys[V any](records map[uint64]V) []uint64 {
-	if len(records) == 0 {
-		return nil
-	}
-	return slices.Sorted(maps.Keys(records))
 }

@@ -41,7 +41,7 @@ func describeNodeProblem(monitor *nodeMonitor) string {
 		return "has a full disk"
 	case monitor.health.GetIsDiskStalled():
 		return "has a stalled disk"
-	case monitor.status.isGray:
+	case monitor.status.isDegraded:
 		return "could not reach its peers"
 	default:
 		return "has failed recently and is readmitted after a delay"

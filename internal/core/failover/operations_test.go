@@ -255,7 +255,7 @@ func TestReplicaCountChanges(t *testing.T) {
 func TestClusterSettlesAfterRandomFaults(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		options := defaultOptions
-		options.RebuildDelay, options.DisableBatching = 2*time.Second, rapid.Bool().Draw(t, "disableBatching")
+		options.RebuildDelay = 2 * time.Second
 		nodeCount, rackCount := rapid.IntRange(3, 9).Draw(t, "nodeCount"), rapid.IntRange(1, 4).Draw(t, "rackCount")
 		shardCount := rapid.Uint32Range(1, 12).Draw(t, "shardCount")
 		h := newHarness(t, options, nodeCount, rackCount, shardCount)

@@ -3,6 +3,7 @@ package failover
 import (
 	"time"
 
+	"syncset/internal/core/invariant"
 	"syncset/internal/core/protocol"
 )
 
@@ -15,6 +16,8 @@ const (
 
 // quorumTracker shares each quorum confirmation among all seals and barriers that wait for one.
 type quorumTracker struct {
+	*clusterView
+	proposals *proposalQueue
 	// neededRound is the latest round that something waits for.
 	neededRound, startedRound, confirmedRound uint64
 	roundStartTime                            time.Duration
@@ -32,40 +35,42 @@ type barrier struct {
 }
 
 // reserveQuorumRound returns the number of a round that starts after this call.
-func (l *Leader) reserveQuorumRound() uint64 {
-	l.neededRound = l.startedRound + 1
-	return l.neededRound
+func (q *quorumTracker) reserveQuorumRound() uint64 {
+	q.neededRound = q.startedRound + 1
+	return q.neededRound
 }
 
-func (l *Leader) requestQuorumRound() {
-	isOutstanding := l.confirmedRound < l.startedRound && l.now-l.roundStartTime < quorumRetryInterval
-	if l.confirmedRound < l.neededRound && !isOutstanding {
-		l.startedRound++
-		l.roundStartTime = l.now
-		l.effects.ConfirmQuorum(l.startedRound)
+func (q *quorumTracker) requestQuorumRound() {
+	isOutstanding := q.confirmedRound < q.startedRound && q.now-q.roundStartTime < quorumRetryInterval
+	if q.confirmedRound < q.neededRound && !isOutstanding {
+		q.startedRound++
+		q.roundStartTime = q.now
+		q.effects.ConfirmQuorum(q.startedRound)
+	}
+}
+
+func (q *quorumTracker) queueBarrier(node protocol.NodeID, id uint64) {
+	if len(q.barriers) < maxBarrierCount {
+		q.barriers = append(q.barriers, barrier{node: node, id: id, quorumRound: q.reserveQuorumRound(), lastProposalID: q.proposals.lastID})
+	}
+}
+
+func (q *quorumTracker) answerBarriers() {
+	for len(q.barriers) > 0 {
+		next := q.barriers[0]
+		if next.quorumRound > q.confirmedRound || q.proposals.isOutstanding && q.proposals.lastID == next.lastProposalID {
+			return
+		}
+		q.barriers = q.barriers[1:]
+		q.effects.SendToNode(next.node, &protocol.ControllerMessage{BarrierId: next.id, BarrierStateVersion: q.state.Version})
 	}
 }
 
 // HandleQuorumConfirmed reports the success of Effects.ConfirmQuorum.
 func (l *Leader) HandleQuorumConfirmed(now time.Duration, round uint64) {
 	l.advanceClock(now)
-	l.confirmedRound = max(l.confirmedRound, round)
-	l.needsSealing = true
-}
-
-func (l *Leader) queueBarrier(node protocol.NodeID, id uint64) {
-	if len(l.barriers) < maxBarrierCount {
-		l.barriers = append(l.barriers, barrier{node: node, id: id, quorumRound: l.reserveQuorumRound(), lastProposalID: l.lastProposalID})
+	if round > l.quorum.startedRound {
+		invariant.ReportViolation("quorum round %d is confirmed, but startedRound=%d", round, l.quorum.startedRound)
 	}
-}
-
-func (l *Leader) answerBarriers() {
-	for len(l.barriers) > 0 {
-		next := l.barriers[0]
-		if next.quorumRound > l.confirmedRound || len(l.proposals) > 0 && l.firstProposalID <= next.lastProposalID {
-			return
-		}
-		l.barriers = l.barriers[1:]
-		l.effects.SendToNode(next.node, &protocol.ControllerMessage{BarrierId: next.id, BarrierStateVersion: l.state.Version})
-	}
+	l.quorum.confirmedRound, l.promoter.needsSealing = max(l.quorum.confirmedRound, round), true
 }

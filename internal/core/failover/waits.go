@@ -15,12 +15,21 @@ import (
 // MaxWaitCount bounds the result of ListWaits.
 const MaxWaitCount = 1000
 
+// waitReporter explains to the operator why shards are not settled. No decision depends on it.
+type waitReporter struct {
+	*clusterView
+	promoter *promoter
+	catalog  *catalogTracker
+	// catchUpStartTimes holds since when each shard has had a copy that is catching up.
+	catchUpStartTimes map[protocol.ShardID]time.Duration
+}
+
 // ListWaits says what each deleted, unavailable, degraded or moving shard waits for, the worst shards first.
 func (l *Leader) ListWaits(now time.Duration) []*protocol.ShardWait {
 	l.advanceClock(now)
-	waits := l.listDeletionWaits()
-	for _, shard := range l.listUnsettledShardsWorstFirst() {
-		if reason := l.describeWait(shard); reason != "" {
+	waits := l.catalog.listDeletionWaits()
+	for _, shard := range l.waits.listUnsettledShardsWorstFirst() {
+		if reason := l.waits.describeWait(shard); reason != "" {
 			if waits = append(waits, &protocol.ShardWait{ShardId: shard.Id, Reason: reason}); len(waits) == MaxWaitCount {
 				break
 			}
@@ -29,15 +38,15 @@ func (l *Leader) ListWaits(now time.Duration) []*protocol.ShardWait {
 	return waits
 }
 
-func (l *Leader) listUnsettledShardsWorstFirst() (shards []*protocol.Shard) {
+func (r *waitReporter) listUnsettledShardsWorstFirst() (shards []*protocol.Shard) {
 	type severity struct {
 		health       cluster.Health
 		startedCount int
 	}
 	groups := map[severity][]*protocol.Shard{}
-	for _, id := range l.planner.ListUnsettledShards() {
-		shard := l.state.GetShard(id)
-		key := severity{l.state.GetShardHealth(shard), l.state.CountStartedCopies(shard)}
+	for _, id := range r.planner.ListUnsettledShards() {
+		shard := r.state.GetShard(id)
+		key := severity{r.state.GetShardHealth(shard), r.state.CountStartedCopies(shard)}
 		groups[key] = append(groups[key], shard)
 	}
 	for _, key := range slices.SortedFunc(maps.Keys(groups), func(a, b severity) int {
@@ -48,70 +57,70 @@ func (l *Leader) listUnsettledShardsWorstFirst() (shards []*protocol.Shard) {
 	return shards
 }
 
-func (l *Leader) describeWait(shard *protocol.Shard) string {
-	startedCount := l.state.CountStartedCopies(shard)
+func (r *waitReporter) describeWait(shard *protocol.Shard) string {
+	startedCount := r.state.CountStartedCopies(shard)
 	switch {
-	case l.isUnpublished(shard.Id) && l.listPublicationBlockers() != nil:
-		return "not placed yet: too few nodes have confirmed that they know the index; " + describeAwaitedNodes(l.listPublicationBlockers())
+	case r.catalog.isUnpublished(shard.Id) && r.catalog.listPublicationBlockers() != nil:
+		return "not placed yet: too few nodes have confirmed that they know the index; " + describeAwaitedNodes(r.catalog.listPublicationBlockers())
 	case shard.PrimaryCopyId == 0:
 		return fmt.Sprintf("not placed yet: min_in_sync_copies=%d needs as many live nodes with free disk space; "+
 			"start more nodes, or lower number_of_replicas", shard.MinInSyncCopies)
-	case !l.isPrimaryUp(shard):
-		return l.describeMissingPrimary(shard)
-	case !l.hasMinInSyncWithout(shard, nil):
-		return fmt.Sprintf("refuses writes: fewer than min_in_sync_copies=%d copies work; %s", shard.MinInSyncCopies, l.describeRepair(shard))
+	case !r.isPrimaryUp(shard):
+		return r.describeMissingPrimary(shard)
+	case !r.hasMinInSyncWithout(shard, nil):
+		return fmt.Sprintf("refuses writes: fewer than min_in_sync_copies=%d copies work; %s", shard.MinInSyncCopies, r.describeRepair(shard))
 	case startedCount < int(shard.TargetCopyCount):
-		return fmt.Sprintf("%d of %d copies are in sync; %s", startedCount, shard.TargetCopyCount, l.describeRepair(shard))
+		return fmt.Sprintf("%d of %d copies are in sync; %s", startedCount, shard.TargetCopyCount, r.describeRepair(shard))
 	}
-	if draining := l.listNodeNames(shard.InSync, func(monitor *nodeMonitor, _ *protocol.Copy) bool { return monitor.record.IsDraining }); draining != "" {
-		return fmt.Sprintf("has to move off %s; %s", draining, l.describeRepair(shard))
+	if draining := r.listNodeNames(shard.InSync, func(monitor *nodeMonitor, _ *protocol.Copy) bool { return monitor.record.IsDraining }); draining != "" {
+		return fmt.Sprintf("has to move off %s; %s", draining, r.describeRepair(shard))
 	}
-	if reason := l.describeCatchUp(shard); reason != "" {
+	if reason := r.describeCatchUp(shard); reason != "" {
 		return "moves a copy; " + reason
 	}
 	return ""
 }
 
-func (l *Leader) isCatchingUp(monitor *nodeMonitor, listed *protocol.Copy) bool {
-	return monitor.status.IsHealthy && !listed.IsDamaged && !l.state.IsCopyStarted(listed)
+func (r *waitReporter) isCatchingUp(monitor *nodeMonitor, listed *protocol.Copy) bool {
+	return monitor.status.IsHealthy && !listed.IsDamaged && !r.state.IsCopyStarted(listed)
 }
 
 // trackCatchUp times the shard and not the copy, whose id changes with each rebuild. shard may be nil.
-func (l *Leader) trackCatchUp(id protocol.ShardID, shard *protocol.Shard) {
+func (r *waitReporter) trackCatchUp(id protocol.ShardID, shard *protocol.Shard) {
 	for listed := range shard.IterateCopies {
-		if l.isCatchingUp(l.monitors[listed.NodeId], listed) {
-			if _, isTracked := l.catchUpStartTimes[id]; !isTracked {
-				l.catchUpStartTimes[id] = l.now
+		if r.isCatchingUp(r.monitors[listed.NodeId], listed) {
+			if _, isTracked := r.catchUpStartTimes[id]; !isTracked {
+				r.catchUpStartTimes[id] = r.now
 			}
 			return
 		}
 	}
-	delete(l.catchUpStartTimes, id)
+	delete(r.catchUpStartTimes, id)
 }
 
 // describeCatchUp returns "" if no copy of the shard is catching up.
-func (l *Leader) describeCatchUp(shard *protocol.Shard) string {
-	names := l.listNodeNames(slices.Collect(shard.IterateCopies), l.isCatchingUp)
+func (r *waitReporter) describeCatchUp(shard *protocol.Shard) string {
+	names := r.listNodeNames(slices.Collect(shard.IterateCopies), r.isCatchingUp)
 	if names == "" {
 		return ""
 	}
 	// Whole minutes keep the reasons of many shards equal, so that a report can group them.
-	if startTime, isTracked := l.catchUpStartTimes[shard.Id]; isTracked && l.now-startTime >= time.Minute {
-		return fmt.Sprintf("has waited %d min for %s to catch up", (l.now-startTime)/time.Minute, names)
+	if startTime, isTracked := r.catchUpStartTimes[shard.Id]; isTracked && r.now-startTime >= time.Minute {
+		return fmt.Sprintf("has waited %d min for %s to catch up", (r.now-startTime)/time.Minute, names)
 	}
 	return "waits for " + names + " to catch up"
 }
 
-func (l *Leader) describeMissingPrimary(shard *protocol.Shard) string {
-	if current := l.attempts[shard.Id]; current != nil && l.shouldPromote(shard) {
-		silent := l.listNodeNames(l.listSealableMembers(shard), func(_ *nodeMonitor, member *protocol.Copy) bool {
+func (r *waitReporter) describeMissingPrimary(shard *protocol.Shard) string {
+	if current := r.promoter.promotions[shard.Id]; current != nil && r.promoter.shouldPromote(shard) {
+		silent := r.listNodeNames(r.promoter.listSealableMembers(shard), func(_ *nodeMonitor, member *protocol.Copy) bool {
 			return current.findReply(member.Id) == nil
 		})
 		return "no primary: a promotion waits for " + cmp.Or(silent, "its Raft entry")
 	}
 	reasons := []string{"no primary"}
 	addReason := func(format string, condition func(*nodeMonitor, *protocol.Copy) bool) {
-		if names := l.listNodeNames(shard.InSync, condition); names != "" {
+		if names := r.listNodeNames(shard.InSync, condition); names != "" {
 			reasons = append(reasons, fmt.Sprintf(format, names))
 		}
 	}
@@ -127,24 +136,24 @@ func (l *Leader) describeMissingPrimary(shard *protocol.Shard) string {
 	return strings.Join(reasons, "; ") + "; if the other copies are lost for good, `syncset accept-data-loss` makes one node's copy the primary"
 }
 
-func (l *Leader) describeRepair(shard *protocol.Shard) string {
-	if reason := l.describeCatchUp(shard); reason != "" {
+func (r *waitReporter) describeRepair(shard *protocol.Shard) string {
+	if reason := r.describeCatchUp(shard); reason != "" {
 		return reason
 	}
 	var reasons []string
 	var remainingDelay time.Duration
 	for listed := range shard.IterateCopies {
-		if monitor := l.monitors[listed.NodeId]; !monitor.status.IsHealthy && !l.state.IsCopyStarted(listed) {
+		if monitor := r.monitors[listed.NodeId]; !monitor.status.IsHealthy && !r.state.IsCopyStarted(listed) {
 			reasons = append(reasons, monitor.record.Name+" "+describeNodeProblem(monitor))
 			if !monitor.status.NeedsRebuild {
-				remainingDelay = max(remainingDelay, monitor.lastHealthyTime+l.options.RebuildDelay-l.now)
+				remainingDelay = max(remainingDelay, monitor.lastHealthyTime+r.options.RebuildDelay-r.now)
 			}
 		}
 	}
 	switch {
-	case !l.planner.CanAddCopy(shard):
+	case !r.planner.CanAddCopy(shard):
 		reasons = append(reasons, "no other live node in a suitable rack can take a copy: start or add a node, or lower number_of_replicas")
-	case remainingDelay > 0 && l.hasMinInSyncWithout(shard, nil):
+	case remainingDelay > 0 && r.hasMinInSyncWithout(shard, nil):
 		reasons = append(reasons, fmt.Sprintf("a rebuild on another node starts in %s", remainingDelay.Round(time.Second)))
 	default:
 		reasons = append(reasons, "a new copy waits for earlier recoveries to finish")
@@ -153,10 +162,10 @@ func (l *Leader) describeRepair(shard *protocol.Shard) string {
 }
 
 // listNodeNames returns the comma-separated node names of the copies that meet condition.
-func (l *Leader) listNodeNames(copies []*protocol.Copy, condition func(*nodeMonitor, *protocol.Copy) bool) string {
+func (r *waitReporter) listNodeNames(copies []*protocol.Copy, condition func(*nodeMonitor, *protocol.Copy) bool) string {
 	var names []string
 	for _, listed := range copies {
-		if monitor := l.monitors[listed.NodeId]; condition(monitor, listed) && !slices.Contains(names, monitor.record.Name) {
+		if monitor := r.monitors[listed.NodeId]; condition(monitor, listed) && !slices.Contains(names, monitor.record.Name) {
 			names = append(names, monitor.record.Name)
 		}
 	}

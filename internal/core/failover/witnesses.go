@@ -20,45 +20,45 @@ const (
 
 // isWitnessCandidate keeps a node that is down in its group for the rebuild delay, so that a failover
 // or a restart starts no epoch.
-func (l *Leader) isWitnessCandidate(monitor *nodeMonitor) bool {
-	return monitor.status.IsUp || l.witnessIDs[monitor.record.Id] && !monitor.status.NeedsRebuild
+func (c *catalogTracker) isWitnessCandidate(monitor *nodeMonitor) bool {
+	return monitor.status.IsUp || c.witnessIDs[monitor.record.Id] && !monitor.status.NeedsRebuild
 }
 
 // planWitnessChange returns the change that confirms the current epoch or starts the next, or nil.
-func (l *Leader) planWitnessChange() *protocol.Change {
-	layout := l.state.Witnesses
+func (c *catalogTracker) planWitnessChange() *protocol.Change {
+	layout := c.state.Witnesses
 	if len(layout.GetPreviousGroups()) > 0 {
-		if l.listAwaitedWitnesses(layout.PreviousGroups, l.epochVersion) != nil {
+		if c.listAwaitedWitnesses(layout.PreviousGroups, c.epochVersion) != nil {
 			return nil
 		}
 		return &protocol.Change{Operation: &protocol.Change_ConfirmWitnessEpoch{ConfirmWitnessEpoch: layout.Epoch}}
 	}
-	if l.now < l.nextEpochTime || !l.needsWitnessEpoch() {
+	if c.now < c.nextEpochTime || !c.needsWitnessEpoch() {
 		return nil
 	}
 	var nodes []*protocol.Node
-	for _, monitor := range l.monitorList {
-		if l.isWitnessCandidate(monitor) {
+	for _, monitor := range c.monitorList {
+		if c.isWitnessCandidate(monitor) {
 			nodes = append(nodes, monitor.record)
 		}
 	}
-	l.nextEpochTime = l.now + time.Duration(len(nodes))*epochIntervalPerNode
+	c.nextEpochTime = c.now + time.Duration(len(nodes))*epochIntervalPerNode
 	return &protocol.Change{Operation: &protocol.Change_StartWitnessEpoch{
 		StartWitnessEpoch: &protocol.WitnessLayout{Epoch: layout.GetEpoch() + 1, Groups: buildWitnessGroups(nodes)},
 	}}
 }
 
 // needsWitnessEpoch reports whether there are candidates, and they differ from the witnesses.
-func (l *Leader) needsWitnessEpoch() bool {
+func (c *catalogTracker) needsWitnessEpoch() bool {
 	candidateCount := 0
-	for _, monitor := range l.monitorList {
-		if l.isWitnessCandidate(monitor) {
-			if candidateCount++; !l.witnessIDs[monitor.record.Id] {
+	for _, monitor := range c.monitorList {
+		if c.isWitnessCandidate(monitor) {
+			if candidateCount++; !c.witnessIDs[monitor.record.Id] {
 				return true
 			}
 		}
 	}
-	return candidateCount > 0 && candidateCount != len(l.witnessIDs)
+	return candidateCount > 0 && candidateCount != len(c.witnessIDs)
 }
 
 // buildWitnessGroups spreads each rack's nodes evenly over the groups. It reorders nodes.
@@ -77,9 +77,9 @@ func buildWitnessGroups(nodes []*protocol.Node) []*protocol.WitnessGroup {
 
 // listAwaitedWitnesses returns the missing nodes of the first group in which no write quorum has applied
 // stateVersion, or nil.
-func (l *Leader) listAwaitedWitnesses(groups []*protocol.WitnessGroup, stateVersion uint64) []*protocol.Node {
+func (c *catalogTracker) listAwaitedWitnesses(groups []*protocol.WitnessGroup, stateVersion uint64) []*protocol.Node {
 	for _, group := range groups {
-		if awaited := l.listAwaitedNodes(group.NodeIds, cluster.GetWriteQuorumSize(len(group.NodeIds)), stateVersion); awaited != nil {
+		if awaited := c.listAwaitedNodes(group.NodeIds, cluster.GetWriteQuorumSize(len(group.NodeIds)), stateVersion); awaited != nil {
 			return awaited
 		}
 	}
@@ -87,32 +87,32 @@ func (l *Leader) listAwaitedWitnesses(groups []*protocol.WitnessGroup, stateVers
 }
 
 // listPublicationBlockers includes the previous groups, which a node with an older state still asks.
-func (l *Leader) listPublicationBlockers() []*protocol.Node {
-	layout := l.state.Witnesses
-	return l.listAwaitedWitnesses(slices.Concat(layout.GetGroups(), layout.GetPreviousGroups()), l.publicationVersion)
+func (c *catalogTracker) listPublicationBlockers() []*protocol.Node {
+	layout := c.state.Witnesses
+	return c.listAwaitedWitnesses(slices.Concat(layout.GetGroups(), layout.GetPreviousGroups()), c.publicationVersion)
 }
 
 // advancePublication releases new shards to the planner once the witnesses know them.
-func (l *Leader) advancePublication() {
-	if l.publicationShardID > l.publishedShardID && l.listPublicationBlockers() == nil {
-		for l.publishedShardID < l.publicationShardID {
-			l.publishedShardID++
-			if shard := l.state.GetShard(l.publishedShardID); shard != nil && shard.PrimaryCopyId == 0 {
-				l.planner.RefreshShard(shard.Id)
+func (c *catalogTracker) advancePublication() {
+	if c.publicationShardID > c.publishedShardID && c.listPublicationBlockers() == nil {
+		for c.publishedShardID < c.publicationShardID {
+			c.publishedShardID++
+			if shard := c.state.GetShard(c.publishedShardID); shard != nil && shard.PrimaryCopyId == 0 {
+				c.planner.RefreshShard(shard.Id)
 			}
 		}
 	}
-	l.startPublication()
+	c.startPublication()
 }
 
 // startPublication does not extend a running publication, which frequent creations would never let end.
-func (l *Leader) startPublication() {
-	if l.publicationShardID <= l.publishedShardID {
-		l.publicationShardID, l.publicationVersion = l.state.GetLastShardID(), l.state.Version
+func (c *catalogTracker) startPublication() {
+	if c.publicationShardID <= c.publishedShardID {
+		c.publicationShardID, c.publicationVersion = c.state.GetLastShardID(), c.state.Version
 	}
 }
 
 // isUnpublished reports whether the shard must not be placed yet.
-func (l *Leader) isUnpublished(id protocol.ShardID) bool {
-	return id > l.publishedShardID && l.state.GetShard(id).GetPrimaryCopyId() == 0
+func (c *catalogTracker) isUnpublished(id protocol.ShardID) bool {
+	return id > c.publishedShardID && c.state.GetShard(id).GetPrimaryCopyId() == 0
 }

@@ -1,0 +1,112 @@
+package failover
+
+import (
+	"slices"
+
+	"syncset/internal/core/invariant"
+	"syncset/internal/core/protocol"
+)
+
+// queueShardChange keeps the latest change of each shard's primary.
+func (l *Leader) queueShardChange(node protocol.NodeID, change *protocol.ShardChange) {
+	shard := l.state.GetShard(change.GetShardId()).ResolveHandoff()
+	if l.state.FindPrimaryNode(shard).GetId() == node && shard.ConfigVersion == change.ConfigVersion && shard.PrimaryTerm == change.PrimaryTerm {
+		l.shardChanges[shard.Id] = change
+		l.detector.statuses.recordRemovalRequest(shard, change)
+		l.hasNewWork = true
+	}
+}
+
+func (l *Leader) queueDamageReport(node protocol.NodeID, report *protocol.DamageReport) {
+	if damaged := l.state.GetShard(report.GetShardId()).FindCopy(report.GetCopyId()); damaged.GetNodeId() == node && !damaged.IsDamaged {
+		l.damageReports[report.CopyId] = report
+		l.hasNewWork = true
+	}
+}
+
+// collectNodeChanges proposes each liveness that differs from the state, and deletes replaced nodes
+// that no shard lists.
+func (l *Leader) collectNodeChanges() (changes []*protocol.Change) {
+	for _, monitor := range l.monitorList {
+		switch record := monitor.record; {
+		case record.IsAlive != monitor.status.IsUp:
+			changes = append(changes, &protocol.Change{Operation: &protocol.Change_SetLiveness{
+				SetLiveness: &protocol.Liveness{NodeId: record.Id, Incarnation: record.Incarnation, IsAlive: monitor.status.IsUp},
+			}})
+		case record.IsReplaced && len(l.planner.ListShardsOnNode(record.Id)) == 0 && !l.catalog.mayAwaitNode(record):
+			changes = append(changes, &protocol.Change{Operation: &protocol.Change_DeleteReplacedNode{DeleteReplacedNode: record.Id}})
+		}
+	}
+	return changes
+}
+
+// collectShardChanges returns at most one change per shard, since a second one would fail its
+// compare-and-set. The kinds are in order of priority. A shard with a promotion in progress gets no
+// routine change, which would void the seal, and one with a successor waits for that copy's request.
+func (l *Leader) collectShardChanges() (changes []*protocol.Change) {
+	addChange := func(id protocol.ShardID, change *protocol.Change) {
+		if l.proposals.shards[id] && change.GetReportDamage() == nil {
+			invariant.ReportViolation("second change of shard %d in one entry: %v", id, change)
+		}
+		l.proposals.shards[id] = true
+		changes = append(changes, change)
+	}
+	isChanging := func(id protocol.ShardID) bool { return l.proposals.shards[id] || l.promoter.promotions[id] != nil }
+	isBusy := func(id protocol.ShardID) bool {
+		return isChanging(id) || l.state.GetShard(id).GetSuccessorCopyId() != 0
+	}
+
+	for _, copyID := range listSortedKeys(l.damageReports) {
+		report := l.damageReports[copyID]
+		addChange(report.ShardId, &protocol.Change{Operation: &protocol.Change_ReportDamage{ReportDamage: report}})
+	}
+	for _, id := range listSortedKeys(l.promoter.promotions) {
+		if l.proposals.shards[id] {
+			continue
+		}
+		if change := l.promoter.concludePromotion(l.state.GetShard(id).ResolveHandoff(), l.promoter.promotions[id]); change != nil {
+			addChange(id, change)
+		}
+	}
+	for _, id := range listSortedKeys(l.shardChanges) {
+		if change := l.shardChanges[id]; !isChanging(id) && l.state.GetShard(id).GetConfigVersion() == change.ConfigVersion {
+			addChange(id, &protocol.Change{Operation: &protocol.Change_ChangeShard{ChangeShard: change}})
+		}
+	}
+	for _, id := range listSortedKeys(l.removalShards) {
+		shard := l.state.GetShard(id)
+		if failedIDs := l.listRemovableMembers(shard); len(failedIDs) > 0 && !isBusy(id) {
+			addChange(id, buildPlacementChange(&protocol.Placement{ShardId: id, ConfigVersion: shard.ConfigVersion, FailedCopyIds: failedIDs}))
+		}
+	}
+	for _, id := range listSortedKeys(l.promoter.handoffShards) {
+		shard := l.state.GetShard(id)
+		if successor := l.promoter.chooseSuccessor(shard); successor != nil && !isBusy(id) {
+			l.planner.CountNewPrimary(id, successor.NodeId)
+			addChange(id, buildPlacementChange(&protocol.Placement{ShardId: id, ConfigVersion: shard.ConfigVersion, SuccessorCopyId: successor.Id}))
+		}
+	}
+	clear(l.promoter.handoffShards)
+	clear(l.damageReports)
+	clear(l.shardChanges)
+	clear(l.removalShards)
+
+	isUnplannable := func(id protocol.ShardID) bool { return isBusy(id) || l.catalog.isUnpublished(id) }
+	plan := l.planner.BuildPlan(isUnplannable, len(changes) == 0 && l.allowsBalancing())
+	for _, placement := range plan.Placements {
+		addChange(placement.ShardId, buildPlacementChange(placement))
+	}
+	return changes
+}
+
+// allowsBalancing is false during a failover, and while a node that is down may still return.
+func (l *Leader) allowsBalancing() bool {
+	return l.now >= l.detector.statuses.balancingStartTime && l.now >= l.detector.graceEndTime && len(l.promoter.promotions) == 0 &&
+		!slices.ContainsFunc(l.monitorList, func(monitor *nodeMonitor) bool {
+			return !monitor.status.IsUp && !monitor.status.NeedsRebuild && !monitor.record.IsDraining
+		})
+}
+
+func buildPlacementChange(placement *protocol.Placement) *protocol.Change {
+	return &protocol.Change{Operation: &protocol.Change_Place{Place: placement}}
+}
