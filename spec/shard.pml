@@ -1,6 +1,7 @@
 /*
  * One shard with three copies and min_in_sync_copies = 2: writes, removal, addition,
- * seal-then-commit promotion, planned handoff, restart with an old disk, and read confirmation.
+ * seal-then-commit promotion, planned handoff, restart with an old disk, read confirmation, and
+ * atomic groups.
  *
  * Every step of the main loop is one atomic action, and any enabled action may run next, so
  * pauses, partitions and lost messages are schedules that omit an action. README.md lists the
@@ -19,6 +20,9 @@
 #ifndef HAS_HANDOFFS
 #define HAS_HANDOFFS 1
 #endif
+#ifndef HAS_GROUPS
+#define HAS_GROUPS 1
+#endif
 #ifndef MAX_RESTARTS
 #define MAX_RESTARTS 1
 #endif
@@ -29,8 +33,13 @@
 #define CONTAINS(set, n) (((set) & BIT(n)) != 0)
 #define COUNT(set) (((set) & 1) + (((set) >> 1) & 1) + (((set) >> 2) & 1))
 
+/* An entry is its term, plus CONTINUES_GROUP if the next entry belongs to the same atomic group. */
+#define CONTINUES_GROUP 8
+#define TERM_OF(entry) ((entry) % CONTINUES_GROUP)
+#define IS_GROUP_BOUNDARY(n, count) (count == 0 || copies[n].log[(count + MAX_LOG_LENGTH - 1) % MAX_LOG_LENGTH] < CONTINUES_GROUP)
+
 typedef Copy {
-  byte log[MAX_LOG_LENGTH]; /* The term of each entry; (term, index) identifies an operation. */
+  byte log[MAX_LOG_LENGTH]; /* (term, index) identifies an operation. */
   byte length;
   byte synced_length;
   byte term;
@@ -108,10 +117,23 @@ inline append_entry(p) {
 
 #define CAN_WRITE(p) (IS_SERVING(p) && copies[p].length < MAX_LOG_LENGTH)
 
+#define CAN_WRITE_GROUP(p) (HAS_GROUPS && IS_SERVING(p) && copies[p].length + 1 < MAX_LOG_LENGTH)
+inline append_group(p) {
+  append_entry(p);
+  copies[p].log[copies[p].length - 1] = copies[p].term + CONTINUES_GROUP;
+  append_entry(p)
+}
+
+#ifdef MUTATION_END_APPEND_INSIDE_GROUP
+#define CAN_END_APPEND(p, count) true
+#else
+#define CAN_END_APPEND(p, count) IS_GROUP_BOUNDARY(p, count)
+#endif
+
 /* Replica r receives the first count entries of primary p. A reply only enables further actions,
  * so its loss is a separate case only if it would have reset an outdated checkpoint. */
 #define CAN_REPLICATE(p, r, count) (IS_PRIMARY(p) && ACCEPTS(r, p) && count <= copies[p].length && \
-  (count > copies[p].checkpoint[r] || CONTAINS(copies[p].outdated_replies, r)))
+  CAN_END_APPEND(p, count) && (count > copies[p].checkpoint[r] || CONTAINS(copies[p].outdated_replies, r)))
 #define CAN_LOSE_REPLY(p, r, count) (CAN_REPLICATE(p, r, count) && count < copies[p].checkpoint[r])
 inline replicate(p, r, count, is_reply_delivered) {
   drop_role(r);
@@ -138,7 +160,7 @@ inline replicate(p, r, count, is_reply_delivered) {
 
 #define IS_COVERED(p, r, count) (p == r || !CONTAINS(copies[p].required, r) || copies[p].checkpoint[r] >= count)
 #define CAN_ACKNOWLEDGE(p, count) (IS_PRIMARY(p) && count > copies[p].global_checkpoint && \
-  count >= copies[p].noop_length && count <= copies[p].length && \
+  count >= copies[p].noop_length && count <= copies[p].length && IS_GROUP_BOUNDARY(p, count) && \
   IS_COVERED(p, 0, count) && IS_COVERED(p, 1, count) && IS_COVERED(p, 2, count))
 inline acknowledge(p, count) {
 #ifndef MUTATION_ACKNOWLEDGE_BEFORE_FSYNC
@@ -148,6 +170,8 @@ inline acknowledge(p, count) {
   for (i : 0 .. count - 1) {
     /* P2: two primaries never acknowledge different operations under one seq_no. */
     assert(i >= acknowledged_length || acknowledged[i] == copies[p].log[i]);
+    /* An entry of a group is committed only with the next one, which the same term wrote. */
+    assert(i == 0 || acknowledged[i - 1] < CONTINUES_GROUP || TERM_OF(acknowledged[i - 1]) == TERM_OF(copies[p].log[i]));
     acknowledged[i] = copies[p].log[i]
   }
   acknowledged_length = (count > acknowledged_length -> count : acknowledged_length);
@@ -210,7 +234,7 @@ inline seal_copy(n) {
   copies[n].synced_length = copies[n].length;
   answered = answered | BIT(n);
   outdated_answers = outdated_answers & ~BIT(n);
-  answer[n] = (copies[n].length == 0 -> 0 : copies[n].log[copies[n].length - 1] * 16 + copies[n].length)
+  answer[n] = (copies[n].length == 0 -> 0 : TERM_OF(copies[n].log[copies[n].length - 1]) * 16 + copies[n].length)
 }
 
 #ifdef MUTATION_PROMOTE_UNVERIFIED_ALONE
@@ -287,9 +311,14 @@ inline learn_configuration(n) {
 
 /* ---- Restart ---- */
 
+#ifdef MUTATION_END_LOG_RECORD_INSIDE_GROUP
+#define CAN_END_LOG_RECORD(n, count) true
+#else
+#define CAN_END_LOG_RECORD(n, count) IS_GROUP_BOUNDARY(n, count)
+#endif
 /* A crash keeps at least the synced prefix. One disk at a time may keep less. */
 #define CAN_RESTART(n, kept_length) (restart_count < MAX_RESTARTS && kept_length <= copies[n].length && \
-  (kept_length >= copies[n].synced_length || (old_disks & ~BIT(n)) == 0))
+  CAN_END_LOG_RECORD(n, kept_length) && (kept_length >= copies[n].synced_length || (old_disks & ~BIT(n)) == 0))
 inline restart_node(n, kept_length) {
   restart_count++;
   old_disks = (kept_length < copies[n].synced_length -> BIT(n) : old_disks);
@@ -365,6 +394,7 @@ inline normalize_copy(n) {
 
 #define COPY_ACTIONS(n, a, b) \
   ACTION(CAN_WRITE(n), append_entry(n)) \
+  ACTION(CAN_WRITE_GROUP(n), append_group(n)) \
   ACTION(CAN_REMOVE(n), commit_removal(n)) \
   ACTION(CAN_ADD(n), commit_addition(n)) \
   ACTION(CAN_SEAL(n), seal_copy(n)) \

@@ -13,11 +13,9 @@ func TestRecordsAndReadsHoldWholeGroups(t *testing.T) {
 	for i := range entries {
 		entries[i].ContinuesGroup = i%groupLength != groupLength-1
 	}
-	f.Append(101, 1, entries, 0)
-	f.mutex.Lock()
-	records := f.pending
-	f.mutex.Unlock()
-	recordCount := 0
+	var encoder Log
+	encoder.bufferEntries(recordHeader{kind: kindReplace}, entries)
+	records, recordCount := encoder.pending, 0
 	for ; len(records) > 0; recordCount++ {
 		header, _ := parseHeader(records)
 		if header.entryCount%groupLength != 0 {
@@ -28,6 +26,7 @@ func TestRecordsAndReadsHoldWholeGroups(t *testing.T) {
 	if recordCount < 2 {
 		t.Fatalf("the append has %d records, expected several", recordCount)
 	}
+	f.Append(101, 1, entries, 0)
 	f.syncLog()
 	for _, maxBytes := range []int{1, 1000, 200_000} {
 		read, err := f.Read(1, groupLength+1, maxBytes)
