@@ -8,12 +8,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"syncset/internal/controller"
+	"syncset/internal/core/cluster"
 	"syncset/internal/transport"
 )
 
 func newInitCommand() *cobra.Command {
 	var flags controllerFlags
 	var source passwordFlags
+	var clusterVersion uint32
 	command := &cobra.Command{
 		Use:   "init",
 		Short: "Create a cluster from running controllers",
@@ -31,7 +33,7 @@ func newInitCommand() *cobra.Command {
 				return err
 			}
 			return flags.runWithEndpoint(command, func(ctx context.Context, endpoint *transport.Endpoint) error {
-				clusterID, isCreated, err := controller.Initialize(ctx, endpoint, flags.addresses)
+				clusterID, isCreated, err := controller.Initialize(ctx, endpoint, flags.addresses, clusterVersion)
 				if err != nil {
 					return err
 				}
@@ -52,6 +54,7 @@ func newInitCommand() *cobra.Command {
 	}
 	flags.addFlags(command, "advertised HOST:PORT of every controller, comma-separated (required)")
 	source.addFlags(command, "admin-password")
+	command.Flags().Uint32Var(&clusterVersion, "cluster-version", cluster.LatestVersion, "cluster version of a new cluster; 1 lets the previous release join")
 	requireFlags(command, "controllers")
 	return command
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"syncset/internal/controller/wire"
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
@@ -24,8 +25,19 @@ func (l *leadership) executeAdmin(ctx context.Context, request *protocol.AdminRe
 		return l.addController(ctx, operation.AddController.GetAddress())
 	case *protocol.AdminRequest_RemoveController:
 		return l.removeController(ctx, operation.RemoveController)
+	case *protocol.AdminRequest_FinalizeUpgrade:
+		return l.finalizeUpgrade(ctx)
+	case nil:
+		return refuseAdmin(protocol.AdminError_ADMIN_ERROR_INVALID, "the control-plane leader does not know this operation; upgrade the controllers")
 	}
-	outcome, err := l.submitChange(ctx, &protocol.Change{Operation: &protocol.Change_Admin{Admin: request}})
+	if !cluster.IsInPreviousVersion(request) && !l.controller.stateMachine.getState().IsUpgradeFinalized() {
+		return refuseAdmin(protocol.AdminError_ADMIN_ERROR_INVALID, "%s", cluster.DescribeUnfinalizedUpgrade("this operation"))
+	}
+	return l.submitAdminChange(ctx, &protocol.Change{Operation: &protocol.Change_Admin{Admin: request}})
+}
+
+func (l *leadership) submitAdminChange(ctx context.Context, change *protocol.Change) (*protocol.AdminResponse, error) {
+	outcome, err := l.submitChange(ctx, change)
 	if err != nil {
 		return nil, err
 	}

@@ -67,9 +67,9 @@ func Start(options Options) (*Controller, error) {
 			return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.DataDirectory, err), c.Close())
 		}
 	}
+	options.Logger.Info("controller started", "address", c.self.Address, "id", c.self.Id, "is_initialized", c.directory.identity.Initialization != nil)
 	c.endpoint.Handle(transport.ServiceControl, c.serveNode)
 	c.endpoint.Handle(transport.ServiceControllerPeer, c.serveManagement)
-	options.Logger.Info("controller started", "address", c.self.Address, "id", c.self.Id, "is_initialized", c.directory.identity.Initialization != nil)
 	return c, nil
 }
 

@@ -14,12 +14,11 @@ import (
 	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
 
 	"syncset/internal/controller/wire"
+	"syncset/internal/core/cluster"
 	"syncset/internal/datadir"
 )
 
 const (
-	formatVersion = 1
-
 	databaseFileName     = "controller.db"
 	nodeIdentityFileName = "node.json"
 
@@ -35,7 +34,7 @@ type directory struct {
 	lock      *flock.Flock
 	store     *store
 	snapshots raft.SnapshotStore
-	// identity is the value at the time of opening.
+	// identity is guarded by Controller.mutex.
 	identity *wire.Identity
 	// isNew is true if this process created the identity.
 	isNew bool
@@ -72,8 +71,8 @@ func (d *directory) loadStores(path, name string, logger hclog.Logger, onFailure
 	if d.identity.Id == "" {
 		return d.createIdentity(path, name)
 	}
-	if d.identity.FormatVersion != formatVersion {
-		return fmt.Errorf("format version is %d, expected %d", d.identity.FormatVersion, formatVersion)
+	if d.identity.FormatVersion < cluster.PreviousVersion || d.identity.FormatVersion > cluster.LatestVersion {
+		return fmt.Errorf("format version is %d, expected %d to %d", d.identity.FormatVersion, cluster.PreviousVersion, cluster.LatestVersion)
 	}
 	if storedName := (&wire.Member{Id: d.identity.Id}).GetName(); storedName != name {
 		return fmt.Errorf("belongs to controller %q, but --name is %q", storedName, name)
@@ -90,7 +89,7 @@ func (d *directory) createIdentity(path, name string) error {
 		return fmt.Errorf("has Raft state but no identity in %s; empty the data directory, and the controller rejoins from its peers", databaseFileName)
 	}
 	d.isNew = true
-	d.identity = &wire.Identity{FormatVersion: formatVersion, Id: generateID(name)}
+	d.identity = &wire.Identity{FormatVersion: cluster.PreviousVersion, Id: generateID(name)}
 	if err := d.store.saveRecord(identityKey, d.identity); err != nil {
 		return err
 	}

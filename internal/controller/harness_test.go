@@ -64,7 +64,7 @@ func startUninitializedGroup(t *testing.T, count int) *testGroup {
 
 func startGroup(t *testing.T, count int) *testGroup {
 	g := startUninitializedGroup(t, count)
-	_, _, err := Initialize(newTimeoutContext(t, testTimeout), newEndpoint(t), g.listAddresses())
+	_, _, err := Initialize(newTimeoutContext(t, testTimeout), newEndpoint(t), g.listAddresses(), cluster.LatestVersion)
 	requireNoError(t, err)
 	return g
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"syncset/internal/controller/wire"
+	"syncset/internal/core/cluster"
 	"syncset/internal/timeutil"
 	"syncset/internal/transport"
 )
@@ -17,8 +18,12 @@ const initializePollInterval = 20 * time.Millisecond
 
 // Initialize makes the controllers at addresses a new cluster, and waits for its first leader. If
 // one of them already belongs to a cluster it creates none, and only completes an interrupted
-// initialization. It retries unreachable controllers until ctx ends.
-func Initialize(ctx context.Context, endpoint *transport.Endpoint, addresses []string) (clusterID string, isCreated bool, err error) {
+// initialization. It retries unreachable controllers until ctx ends. A new cluster starts at
+// clusterVersion, or at the highest version that all controllers support if that is lower.
+func Initialize(ctx context.Context, endpoint *transport.Endpoint, addresses []string, clusterVersion uint32) (clusterID string, isCreated bool, err error) {
+	if clusterVersion < cluster.PreviousVersion || clusterVersion > cluster.LatestVersion {
+		return "", false, fmt.Errorf("--cluster-version is %d, expected %d to %d", clusterVersion, cluster.PreviousVersion, cluster.LatestVersion)
+	}
 	if err := validateAddresses(addresses); err != nil {
 		return "", false, err
 	}
@@ -29,7 +34,7 @@ func Initialize(ctx context.Context, endpoint *transport.Endpoint, addresses []s
 	if err != nil {
 		return "", false, err
 	}
-	plan, err := planInitialization(addresses, statuses)
+	plan, err := planInitialization(addresses, statuses, clusterVersion)
 	if err != nil {
 		return "", false, err
 	}
@@ -97,7 +102,7 @@ func validateAddresses(addresses []string) error {
 	return nil
 }
 
-func planInitialization(addresses []string, statuses []*wire.ControllerStatus) (*wire.Initialization, error) {
+func planInitialization(addresses []string, statuses []*wire.ControllerStatus, clusterVersion uint32) (*wire.Initialization, error) {
 	plan := &wire.Initialization{ClusterId: rand.Text(), IsFounder: true}
 	var members []*wire.Member
 	for i, status := range statuses {
@@ -110,13 +115,16 @@ func planInitialization(addresses []string, statuses []*wire.ControllerStatus) (
 		switch {
 		case status.ClusterId == "":
 		case plan.IsFounder:
-			plan = &wire.Initialization{ClusterId: status.ClusterId, Voters: status.Voters}
+			plan = &wire.Initialization{ClusterId: status.ClusterId, Voters: status.Voters, ClusterVersion: status.InitialClusterVersion}
 		case status.ClusterId != plan.ClusterId:
 			return nil, fmt.Errorf("the controllers belong to different clusters, %s and %s", plan.ClusterId, status.ClusterId)
 		}
 	}
 	if plan.IsFounder {
-		plan.Voters = members
+		plan.Voters, plan.ClusterVersion = members, clusterVersion
+		for _, status := range statuses {
+			plan.ClusterVersion = min(plan.ClusterVersion, status.MaxClusterVersion)
+		}
 	}
 	return plan, nil
 }

@@ -90,6 +90,10 @@ func (c *Controller) runLeadership(ctx context.Context, m *member) {
 	for ctx.Err() == nil && c.stateMachine.getState().ClusterID == "" {
 		_, _ = l.submitChange(ctx, &protocol.Change{Operation: &protocol.Change_CreateCluster{CreateCluster: m.initialization.ClusterId}})
 	}
+	// A new cluster gets its version before the first node registers.
+	for ctx.Err() == nil && len(state.Nodes) == 0 && m.initialization.ClusterVersion >= cluster.LatestVersion && !c.stateMachine.getState().IsUpgradeFinalized() {
+		_, _ = l.submitChange(ctx, buildVersionChange(false))
+	}
 
 	c.options.Logger.Info("became the leader", "term", l.term, "state_version", state.Version)
 	c.setLeadership(l)

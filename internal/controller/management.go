@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
 	"syncset/internal/controller/wire"
 	"syncset/internal/transport"
 )
@@ -40,6 +38,9 @@ func (c *Controller) handleManagementRequest(request *wire.ManagementRequest, re
 	if request.Initialization != nil {
 		return c.initializeCluster(request.Initialization)
 	}
+	if request.RaisesFormatVersion {
+		return c.raiseFormatVersion()
+	}
 	if m := c.getMember(); m != nil && request.OverridesRecovery {
 		m.overrideRecovery()
 	}
@@ -61,9 +62,9 @@ func (c *Controller) initializeCluster(initialization *wire.Initialization) erro
 	case initialization.ClusterId == "" || len(initialization.Voters) == 0:
 		return errors.New("initialization needs cluster_id and voters")
 	}
-	identity := proto.CloneOf(c.directory.identity)
-	identity.Initialization = initialization
-	err := c.directory.store.saveRecord(identityKey, identity)
+	err := c.updateIdentity(func(identity *wire.Identity) {
+		identity.Initialization, identity.FormatVersion = initialization, max(identity.FormatVersion, initialization.ClusterVersion)
+	})
 	if err == nil {
 		err = c.startRaft(initialization)
 	}

@@ -74,7 +74,8 @@ func (l *leadership) reconcileMember(probe memberProbe, commitIndex uint64) erro
 	case probe.Status.ClusterId == "":
 		ctx, cancel := context.WithTimeout(l.ctx, diskCallTimeout)
 		defer cancel()
-		initialization := &wire.Initialization{TargetId: found.Id, ClusterId: l.member.initialization.ClusterId, Voters: voters}
+		initialization := &wire.Initialization{TargetId: found.Id, ClusterId: l.member.initialization.ClusterId, Voters: voters,
+			ClusterVersion: l.controller.stateMachine.getState().RequiredVersion}
 		_, err := l.controller.management.Manage(ctx, found.Address, &wire.ManagementRequest{Initialization: initialization})
 		return err
 	case !probe.isVoter && probe.Status.IsRecovered && probe.Status.LastIndex >= commitIndex:

@@ -7,6 +7,7 @@ import (
 
 	"syncset/internal/controller/client"
 	"syncset/internal/controller/wire"
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
@@ -28,7 +29,7 @@ func TestInitializeCompletesInterruptedInitialization(t *testing.T) {
 	g.stopControllers(0, 1)
 	g.startControllers(0, 1)
 	for range 2 {
-		clusterID, isCreated, err := Initialize(newTimeoutContext(t, testTimeout), newEndpoint(t), g.listAddresses())
+		clusterID, isCreated, err := Initialize(newTimeoutContext(t, testTimeout), newEndpoint(t), g.listAddresses(), cluster.LatestVersion)
 		if err != nil || isCreated || clusterID != "first" {
 			t.Fatalf("clusterID=%q isCreated=%t err=%v", clusterID, isCreated, err)
 		}
@@ -58,7 +59,7 @@ func TestInitializeRefusesBadInput(t *testing.T) {
 		"is empty": nil, "not a dialable": {"c0"}, "twice": {addresses[0], addresses[0]},
 		"same name": addresses[:2], "unreachable": {addresses[0], addresses[2]},
 	} {
-		_, _, err := Initialize(newTimeoutContext(t, 2*time.Second), newEndpoint(t), listed)
+		_, _, err := Initialize(newTimeoutContext(t, 2*time.Second), newEndpoint(t), listed, cluster.LatestVersion)
 		if err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("addresses %v gave %v, expected %q", listed, err, expected)
 		}
@@ -74,7 +75,7 @@ func TestWipedMajorityStartsNoCluster(t *testing.T) {
 	g.wipeDisk(0)
 	g.wipeDisk(1)
 	g.startControllers(0, 1, 2)
-	if _, isCreated, err := Initialize(newTimeoutContext(t, time.Second), newEndpoint(t), g.listAddresses()); err == nil || isCreated {
+	if _, isCreated, err := Initialize(newTimeoutContext(t, time.Second), newEndpoint(t), g.listAddresses(), cluster.LatestVersion); err == nil || isCreated {
 		t.Fatalf("isCreated=%t err=%v", isCreated, err)
 	}
 	g.requireNoLeader()

@@ -165,7 +165,7 @@ func TestStartRefusesUnusableDirectory(t *testing.T) {
 	identity.FormatVersion++
 	requireNoError(t, opened.store.saveRecord(identityKey, identity))
 	requireNoError(t, opened.closeStores())
-	requireStartError(t, g.options[0], "format version is 2, expected 1")
+	requireStartError(t, g.options[0], "format version is 3, expected 1 to 2")
 }
 
 func FuzzVerifyChecksum(f *testing.F) {

@@ -187,7 +187,7 @@ func TestNodeRegistersAgainAfterHigherIncarnation(t *testing.T) {
 	node.waitForRegistration()
 
 	// A late registration of an earlier process.
-	late := &protocol.Node{Id: node.id, Name: options.Node.Name, RegistrationId: 2}
+	late := &protocol.Node{Id: node.id, Name: options.Node.Name, RegistrationId: 2, MaxClusterVersion: cluster.LatestVersion}
 	leadership, _ := g.controllers[0].getLeadership()
 	outcome, err := leadership.submitChange(t.Context(), &protocol.Change{Operation: &protocol.Change_RegisterNode{RegisterNode: late}})
 	requireNoError(t, err)

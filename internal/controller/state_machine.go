@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"slices"
@@ -48,6 +49,9 @@ func encodeDelta(base *cluster.State, delta *protocol.StateDelta) *encodedDelta 
 // from their version after an election.
 type stateMachine struct {
 	onFailure func(error)
+	// failure is why an entry was not applied. No later entry is applied, and no snapshot is taken, since
+	// either would skip that entry. It belongs to the goroutine that calls Apply and Snapshot.
+	failure error
 
 	mutex sync.Mutex
 	state *cluster.State
@@ -133,11 +137,16 @@ func (s *stateMachine) findCommandID(version uint64) uint64 {
 // Apply returns the entry's []*protocol.ChangeResult.
 func (s *stateMachine) Apply(entry *raft.Log) any {
 	command := &protocol.Command{}
-	if err := proto.Unmarshal(entry.Data, command); err != nil {
-		s.onFailure(fmt.Errorf("decode Raft entry %d: %w", entry.Index, err))
+	previous := s.getState()
+	if s.failure == nil {
+		if err := cmp.Or(proto.Unmarshal(entry.Data, command), cluster.CheckCommand(previous, command)); err != nil {
+			s.failure = fmt.Errorf("decode Raft entry %d: %w", entry.Index, err)
+			s.onFailure(s.failure)
+		}
+	}
+	if s.failure != nil {
 		return nil
 	}
-	previous := s.getState()
 	state, delta, results := cluster.Apply(previous, command)
 	if delta == nil {
 		return results
@@ -165,7 +174,7 @@ func (s *stateMachine) Apply(entry *raft.Log) any {
 }
 
 func (s *stateMachine) Snapshot() (raft.FSMSnapshot, error) {
-	return stateSnapshot{s.getState()}, nil
+	return stateSnapshot{s.getState()}, s.failure
 }
 
 func (s *stateMachine) Restore(reader io.ReadCloser) error {

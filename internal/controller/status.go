@@ -10,6 +10,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"syncset/internal/controller/wire"
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/metrics"
 )
@@ -41,7 +42,7 @@ func (l *leadership) buildStatus(ctx context.Context) *protocol.ControlPlaneStat
 
 // buildStatus returns the controller's own view, which needs no leader.
 func (c *Controller) buildStatus() *wire.ControllerStatus {
-	status := &wire.ControllerStatus{Member: c.self, CpuSeconds: metrics.GetCPUSeconds()}
+	status := &wire.ControllerStatus{Member: c.self, CpuSeconds: metrics.GetCPUSeconds(), MaxClusterVersion: cluster.LatestVersion}
 	if m := c.getMember(); m != nil {
 		m.fillStatus(status)
 	} else {
@@ -53,7 +54,7 @@ func (c *Controller) buildStatus() *wire.ControllerStatus {
 // fillStatus adds the member's view to status.
 func (m *member) fillStatus(status *wire.ControllerStatus) {
 	voters, nonVoters := m.getMembers()
-	status.ClusterId = m.initialization.ClusterId
+	status.ClusterId, status.InitialClusterVersion = m.initialization.ClusterId, m.initialization.ClusterVersion
 	status.Voters = voters
 	status.IsLeader = m.raft.State() == raft.Leader
 	status.LastIndex = m.raft.LastIndex()

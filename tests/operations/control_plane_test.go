@@ -85,7 +85,7 @@ func startControlPlane(b *testing.B) *controlPlane {
 	requireNoError(b, devcluster.StartAll(p.processes...))
 	ctx, cancel := context.WithTimeout(b.Context(), testcluster.WaitTimeout)
 	defer cancel()
-	_, _, err = controller.Initialize(ctx, endpoint, p.addresses)
+	_, _, err = controller.Initialize(ctx, endpoint, p.addresses, cluster.LatestVersion)
 	requireNoError(b, err)
 	return p
 }

@@ -198,7 +198,7 @@ func (c *Client) handleEvent(received event) error {
 // switchSession ends the search, and opens a session with the sender of greeting.
 func (c *Client) switchSession(connection *connection, greeting *wire.LeaderGreeting) {
 	hello := &wire.Hello{Node: proto.CloneOf(c.options.Node), ClusterId: c.options.ClusterID, Incarnation: c.incarnation}
-	hello.Node.RegistrationId = c.registrationID
+	hello.Node.RegistrationId, hello.Node.MaxClusterVersion = c.registrationID, cluster.LatestVersion
 	if c.sessionState = c.newestState; c.newestState != nil {
 		hello.NewestVersion, hello.NewestCommandId = c.newestState.Version, c.newestState.CommandID
 	}

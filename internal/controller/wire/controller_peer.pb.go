@@ -214,9 +214,11 @@ type Initialization struct {
 	// The voters at that time.
 	Voters []*Member `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
 	// If true, voters becomes the first Raft entry. Otherwise the log comes from a leader.
-	IsFounder     bool `protobuf:"varint,4,opt,name=is_founder,json=isFounder,proto3" json:"is_founder,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsFounder bool `protobuf:"varint,4,opt,name=is_founder,json=isFounder,proto3" json:"is_founder,omitempty"`
+	// The cluster version that the receiver must support from now on, and that a new cluster starts at.
+	ClusterVersion uint32 `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Initialization) Reset() {
@@ -275,6 +277,13 @@ func (x *Initialization) GetIsFounder() bool {
 		return x.IsFounder
 	}
 	return false
+}
+
+func (x *Initialization) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
 }
 
 // GenerationTable is stored in a controller's database.
@@ -552,9 +561,11 @@ type ManagementRequest struct {
 	Initialization    *Initialization        `protobuf:"bytes,1,opt,name=initialization,proto3" json:"initialization,omitempty"`
 	OverridesRecovery bool                   `protobuf:"varint,2,opt,name=overrides_recovery,json=overridesRecovery,proto3" json:"overrides_recovery,omitempty"`
 	// Only the leader executes it. Other controllers respond with an error.
-	AdminRequest  *protocol.AdminRequest `protobuf:"bytes,3,opt,name=admin_request,json=adminRequest,proto3" json:"admin_request,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AdminRequest *protocol.AdminRequest `protobuf:"bytes,3,opt,name=admin_request,json=adminRequest,proto3" json:"admin_request,omitempty"`
+	// Makes the controller store the latest Identity.format_version.
+	RaisesFormatVersion bool `protobuf:"varint,4,opt,name=raises_format_version,json=raisesFormatVersion,proto3" json:"raises_format_version,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ManagementRequest) Reset() {
@@ -606,6 +617,13 @@ func (x *ManagementRequest) GetAdminRequest() *protocol.AdminRequest {
 		return x.AdminRequest
 	}
 	return nil
+}
+
+func (x *ManagementRequest) GetRaisesFormatVersion() bool {
+	if x != nil {
+		return x.RaisesFormatVersion
+	}
+	return false
 }
 
 type ManagementResponse struct {
@@ -679,10 +697,14 @@ type ControllerStatus struct {
 	IsRecovered bool      `protobuf:"varint,5,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
 	LastIndex   uint64    `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// What the controller waits for, or empty.
-	Problem       string  `protobuf:"bytes,7,opt,name=problem,proto3" json:"problem,omitempty"`
-	CpuSeconds    float64 `protobuf:"fixed64,8,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Problem    string  `protobuf:"bytes,7,opt,name=problem,proto3" json:"problem,omitempty"`
+	CpuSeconds float64 `protobuf:"fixed64,8,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
+	// Zero for the previous release.
+	MaxClusterVersion uint32 `protobuf:"varint,9,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	// Initialization.cluster_version, for a repeated `syncset init`.
+	InitialClusterVersion uint32 `protobuf:"varint,10,opt,name=initial_cluster_version,json=initialClusterVersion,proto3" json:"initial_cluster_version,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ControllerStatus) Reset() {
@@ -771,6 +793,20 @@ func (x *ControllerStatus) GetCpuSeconds() float64 {
 	return 0
 }
 
+func (x *ControllerStatus) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
+}
+
+func (x *ControllerStatus) GetInitialClusterVersion() uint32 {
+	if x != nil {
+		return x.InitialClusterVersion
+	}
+	return 0
+}
+
 var File_controller_peer_proto protoreflect.FileDescriptor
 
 const file_controller_peer_proto_rawDesc = "" +
@@ -782,14 +818,15 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12J\n" +
-	"\x0einitialization\x18\x03 \x01(\v2\".syncset.controller.InitializationR\x0einitialization\"\x9f\x01\n" +
+	"\x0einitialization\x18\x03 \x01(\v2\".syncset.controller.InitializationR\x0einitialization\"\xc8\x01\n" +
 	"\x0eInitialization\x12\x1b\n" +
 	"\ttarget_id\x18\x01 \x01(\tR\btargetId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x122\n" +
 	"\x06voters\x18\x03 \x03(\v2\x1a.syncset.controller.MemberR\x06voters\x12\x1d\n" +
 	"\n" +
-	"is_founder\x18\x04 \x01(\bR\tisFounder\"\xa9\x01\n" +
+	"is_founder\x18\x04 \x01(\bR\tisFounder\x12'\n" +
+	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\"\xa9\x01\n" +
 	"\x0fGenerationTable\x12V\n" +
 	"\vgenerations\x18\x01 \x03(\v24.syncset.controller.GenerationTable.GenerationsEntryR\vgenerations\x1a>\n" +
 	"\x10GenerationsEntry\x12\x10\n" +
@@ -818,15 +855,16 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\tlast_term\x18\x01 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x122\n" +
-	"\x06voters\x18\x03 \x03(\v2\x1a.syncset.controller.MemberR\x06voters\"\xca\x01\n" +
+	"\x06voters\x18\x03 \x03(\v2\x1a.syncset.controller.MemberR\x06voters\"\xfe\x01\n" +
 	"\x11ManagementRequest\x12J\n" +
 	"\x0einitialization\x18\x01 \x01(\v2\".syncset.controller.InitializationR\x0einitialization\x12-\n" +
 	"\x12overrides_recovery\x18\x02 \x01(\bR\x11overridesRecovery\x12:\n" +
-	"\radmin_request\x18\x03 \x01(\v2\x15.syncset.AdminRequestR\fadminRequest\"\xa7\x01\n" +
+	"\radmin_request\x18\x03 \x01(\v2\x15.syncset.AdminRequestR\fadminRequest\x122\n" +
+	"\x15raises_format_version\x18\x04 \x01(\bR\x13raisesFormatVersion\"\xa7\x01\n" +
 	"\x12ManagementResponse\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12<\n" +
 	"\x06status\x18\x02 \x01(\v2$.syncset.controller.ControllerStatusR\x06status\x12=\n" +
-	"\x0eadmin_response\x18\x03 \x01(\v2\x16.syncset.AdminResponseR\radminResponse\"\xb3\x02\n" +
+	"\x0eadmin_response\x18\x03 \x01(\v2\x16.syncset.AdminResponseR\radminResponse\"\x9b\x03\n" +
 	"\x10ControllerStatus\x122\n" +
 	"\x06member\x18\x01 \x01(\v2\x1a.syncset.controller.MemberR\x06member\x12\x1d\n" +
 	"\n" +
@@ -838,7 +876,10 @@ const file_controller_peer_proto_rawDesc = "" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x18\n" +
 	"\aproblem\x18\a \x01(\tR\aproblem\x12\x1f\n" +
 	"\vcpu_seconds\x18\b \x01(\x01R\n" +
-	"cpuSeconds*\xec\x01\n" +
+	"cpuSeconds\x12.\n" +
+	"\x13max_cluster_version\x18\t \x01(\rR\x11maxClusterVersion\x126\n" +
+	"\x17initial_cluster_version\x18\n" +
+	" \x01(\rR\x15initialClusterVersion*\xec\x01\n" +
 	"\bPeerCall\x12\x19\n" +
 	"\x15PEER_CALL_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18PEER_CALL_APPEND_ENTRIES\x10\x01\x12\x1a\n" +

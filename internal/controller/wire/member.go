@@ -33,6 +33,8 @@ func (r StatusResult) BuildInfo(member *Member) *protocol.ControllerInfo {
 		IsLeader:   r.Status.GetIsLeader(),
 		Problem:    r.Status.GetProblem(),
 		CpuSeconds: r.Status.GetCpuSeconds(),
+
+		MaxClusterVersion: r.Status.GetMaxClusterVersion(),
 	}
 }
 

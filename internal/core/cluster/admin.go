@@ -34,6 +34,9 @@ func (e *editor) applyAdmin(request *protocol.AdminRequest) *protocol.ChangeResu
 	if refusal := e.checkExpectedDigests(request); refusal != nil {
 		return refusal
 	}
+	if !e.IsUpgradeFinalized() && !IsInPreviousVersion(request) {
+		request = nil // The previous release decodes no operation, and the stored result must equal its result.
+	}
 	switch operation := request.GetOperation().(type) {
 	case *protocol.AdminRequest_CreateIndex:
 		return e.createIndex(operation.CreateIndex)

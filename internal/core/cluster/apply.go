@@ -17,7 +17,7 @@ func Apply(base *State, command *protocol.Command) (*State, *protocol.StateDelta
 	for index, change := range command.GetChanges() {
 		results[index] = cmp.Or(e.applyChange(change), &protocol.ChangeResult{})
 	}
-	if e.ClusterID == base.ClusterID && !e.hasRecordChanges() {
+	if e.ClusterID == base.ClusterID && e.ClusterVersion == base.ClusterVersion && e.RequiredVersion == base.RequiredVersion && !e.hasRecordChanges() {
 		return base, nil, results
 	}
 	e.Version, e.CommandID = base.Version+1, command.Id
@@ -54,6 +54,8 @@ func (e *editor) applyChange(change *protocol.Change) *protocol.ChangeResult {
 		return e.startWitnessEpoch(operation.StartWitnessEpoch)
 	case *protocol.Change_ConfirmWitnessEpoch:
 		return e.confirmWitnessEpoch(operation.ConfirmWitnessEpoch)
+	case *protocol.Change_RaiseVersion:
+		return e.raiseVersion(operation.RaiseVersion)
 	case *protocol.Change_Admin:
 		return e.applyAdminOnce(operation.Admin)
 	default:

@@ -36,6 +36,9 @@ func ApplyDelta(base *State, delta *protocol.StateDelta) (*State, []protocol.Sha
 	if delta.GetFormatVersion() != FormatVersion {
 		return nil, nil, fmt.Errorf("state delta has format_version=%d, expected %d", delta.GetFormatVersion(), FormatVersion)
 	}
+	if delta.RequiredVersion > LatestVersion {
+		return nil, nil, fmt.Errorf("state has required_version=%d, expected at most %d; run a newer release", delta.RequiredVersion, LatestVersion)
+	}
 	base = cmp.Or(base, &State{})
 	e := newEditor(base)
 	if delta.BaseVersion == 0 {
@@ -70,6 +73,7 @@ func BuildState(records *protocol.StateDelta) *State {
 
 func (e *editor) applyDelta(delta *protocol.StateDelta) {
 	e.ClusterID, e.Version, e.CommandID = delta.ClusterId, delta.Version, delta.CommandId
+	e.ClusterVersion, e.RequiredVersion = delta.ClusterVersion, delta.RequiredVersion
 	e.lastIncarnation, e.lastShardID, e.lastCopyID = delta.LastIncarnation, delta.LastShardId, delta.LastCopyId
 	applyRecords(&e.nodes, delta.Nodes, (*protocol.Node).GetId, delta.DeletedNodeIds)
 	applyRecords(&e.indices, delta.Indices, (*protocol.Index).GetName, delta.DeletedIndexNames)
@@ -101,6 +105,7 @@ func (s *State) buildDeltaHeader(baseVersion uint64) *protocol.StateDelta {
 	return &protocol.StateDelta{
 		FormatVersion: FormatVersion, ClusterId: s.ClusterID, BaseVersion: baseVersion, Version: s.Version, CommandId: s.CommandID,
 		LastIncarnation: s.lastIncarnation, LastShardId: s.lastShardID, LastCopyId: s.lastCopyID,
+		ClusterVersion: s.ClusterVersion, RequiredVersion: s.RequiredVersion,
 	}
 }
 

@@ -23,6 +23,9 @@ func (e *editor) registerNode(request *protocol.Node) *protocol.ChangeResult {
 	if e.IsNodeRemoved(request.Id) {
 		return refuseInvalid("node %s was removed from the cluster; start it with an empty data directory to add it again", request.Name)
 	}
+	if request.MaxClusterVersion < e.RequiredVersion {
+		return refuseInvalid("node %s does not support cluster version %d; upgrade it", request.Name, e.RequiredVersion)
+	}
 	previous := e.Nodes[request.Id]
 	if previous.GetRegistrationId() == request.RegistrationId && !previous.IsReplaced {
 		return &protocol.ChangeResult{Incarnation: previous.Incarnation}

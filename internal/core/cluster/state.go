@@ -26,6 +26,9 @@ type State struct {
 	Settings  map[string]string
 	// Witnesses is nil before the first epoch.
 	Witnesses *protocol.WitnessLayout
+	// ClusterVersion is zero until finalization; see IsUpgradeFinalized. RequiredVersion, which every process
+	// must support, is raised just before it.
+	ClusterVersion, RequiredVersion uint32
 
 	// shardChunks is keyed by shard id / shardChunkSize, so that a change copies one chunk and
 	// this small map instead of an entry for every shard.

@@ -99,6 +99,7 @@ type AdminRequest struct {
 	//	*AdminRequest_GetStatus
 	//	*AdminRequest_GetStateVersion
 	//	*AdminRequest_DeleteIndex
+	//	*AdminRequest_FinalizeUpgrade
 	Operation isAdminRequest_Operation `protobuf_oneof:"operation"`
 	// If set, update_index fails with ADMIN_ERROR_CONFLICT unless the index has these settings.
 	ExpectedSettings *IndexSettings `protobuf:"bytes,18,opt,name=expected_settings,json=expectedSettings,proto3" json:"expected_settings,omitempty"`
@@ -297,6 +298,15 @@ func (x *AdminRequest) GetDeleteIndex() string {
 	return ""
 }
 
+func (x *AdminRequest) GetFinalizeUpgrade() bool {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_FinalizeUpgrade); ok {
+			return x.FinalizeUpgrade
+		}
+	}
+	return false
+}
+
 func (x *AdminRequest) GetExpectedSettings() *IndexSettings {
 	if x != nil {
 		return x.ExpectedSettings
@@ -394,6 +404,11 @@ type AdminRequest_DeleteIndex struct {
 	DeleteIndex string `protobuf:"bytes,17,opt,name=delete_index,json=deleteIndex,proto3,oneof"`
 }
 
+type AdminRequest_FinalizeUpgrade struct {
+	// Raises the cluster version to the latest. Operations with a higher field number need that version.
+	FinalizeUpgrade bool `protobuf:"varint,21,opt,name=finalize_upgrade,json=finalizeUpgrade,proto3,oneof"`
+}
+
 func (*AdminRequest_CreateIndex) isAdminRequest_Operation() {}
 
 func (*AdminRequest_DeleteIndexWithoutFencing) isAdminRequest_Operation() {}
@@ -425,6 +440,8 @@ func (*AdminRequest_GetStatus) isAdminRequest_Operation() {}
 func (*AdminRequest_GetStateVersion) isAdminRequest_Operation() {}
 
 func (*AdminRequest_DeleteIndex) isAdminRequest_Operation() {}
+
+func (*AdminRequest_FinalizeUpgrade) isAdminRequest_Operation() {}
 
 // ClusterSettings sets each named setting. An empty value deletes it.
 type ClusterSettings struct {
@@ -586,9 +603,11 @@ type ControllerInfo struct {
 	// Empty for a healthy controller; otherwise what is wrong or what it waits for.
 	Problem string `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
 	// The CPU time that the process has used since it started.
-	CpuSeconds    float64 `protobuf:"fixed64,6,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CpuSeconds float64 `protobuf:"fixed64,6,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
+	// Zero for the previous release, and for a controller that does not answer.
+	MaxClusterVersion uint32 `protobuf:"varint,7,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ControllerInfo) Reset() {
@@ -659,6 +678,13 @@ func (x *ControllerInfo) GetProblem() string {
 func (x *ControllerInfo) GetCpuSeconds() float64 {
 	if x != nil {
 		return x.CpuSeconds
+	}
+	return 0
+}
+
+func (x *ControllerInfo) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
 	}
 	return 0
 }
@@ -946,7 +972,7 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\asyncset\x1a\rsession.proto\x1a\vstate.proto\"\xa2\b\n" +
+	"\vadmin.proto\x12\asyncset\x1a\rsession.proto\x1a\vstate.proto\"\xcf\b\n" +
 	"\fAdminRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x123\n" +
@@ -970,7 +996,8 @@ const file_admin_proto_rawDesc = "" +
 	"\n" +
 	"get_status\x18\x0f \x01(\bH\x00R\tgetStatus\x12,\n" +
 	"\x11get_state_version\x18\x10 \x01(\bH\x00R\x0fgetStateVersion\x12#\n" +
-	"\fdelete_index\x18\x11 \x01(\tH\x00R\vdeleteIndex\x12C\n" +
+	"\fdelete_index\x18\x11 \x01(\tH\x00R\vdeleteIndex\x12+\n" +
+	"\x10finalize_upgrade\x18\x15 \x01(\bH\x00R\x0ffinalizeUpgrade\x12C\n" +
 	"\x11expected_settings\x18\x12 \x01(\v2\x16.syncset.IndexSettingsR\x10expectedSettings\x122\n" +
 	"\x15expected_users_digest\x18\x13 \x01(\fR\x13expectedUsersDigest\x12:\n" +
 	"\x19expected_templates_digest\x18\x14 \x01(\fR\x17expectedTemplatesDigestB\v\n" +
@@ -986,7 +1013,7 @@ const file_admin_proto_rawDesc = "" +
 	"isDraining\"H\n" +
 	"\x12DataLossAcceptance\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"\xb1\x01\n" +
+	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"\xe1\x01\n" +
 	"\x0eControllerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x19\n" +
@@ -994,7 +1021,8 @@ const file_admin_proto_rawDesc = "" +
 	"\tis_leader\x18\x04 \x01(\bR\bisLeader\x12\x18\n" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x1f\n" +
 	"\vcpu_seconds\x18\x06 \x01(\x01R\n" +
-	"cpuSeconds\">\n" +
+	"cpuSeconds\x12.\n" +
+	"\x13max_cluster_version\x18\a \x01(\rR\x11maxClusterVersion\">\n" +
 	"\tShardWait\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x98\x01\n" +
@@ -1113,6 +1141,7 @@ func file_admin_proto_init() {
 		(*AdminRequest_GetStatus)(nil),
 		(*AdminRequest_GetStateVersion)(nil),
 		(*AdminRequest_DeleteIndex)(nil),
+		(*AdminRequest_FinalizeUpgrade)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -92,6 +92,7 @@ type Change struct {
 	//	*Change_AdvanceDeletion
 	//	*Change_StartWitnessEpoch
 	//	*Change_ConfirmWitnessEpoch
+	//	*Change_RaiseVersion
 	Operation     isChange_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -242,6 +243,15 @@ func (x *Change) GetConfirmWitnessEpoch() uint64 {
 	return 0
 }
 
+func (x *Change) GetRaiseVersion() *VersionChange {
+	if x != nil {
+		if x, ok := x.Operation.(*Change_RaiseVersion); ok {
+			return x.RaiseVersion
+		}
+	}
+	return nil
+}
+
 type isChange_Operation interface {
 	isChange_Operation()
 }
@@ -299,6 +309,10 @@ type Change_ConfirmWitnessEpoch struct {
 	ConfirmWitnessEpoch uint64 `protobuf:"varint,12,opt,name=confirm_witness_epoch,json=confirmWitnessEpoch,proto3,oneof"`
 }
 
+type Change_RaiseVersion struct {
+	RaiseVersion *VersionChange `protobuf:"bytes,13,opt,name=raise_version,json=raiseVersion,proto3,oneof"`
+}
+
 func (*Change_CreateCluster) isChange_Operation() {}
 
 func (*Change_RegisterNode) isChange_Operation() {}
@@ -323,6 +337,62 @@ func (*Change_StartWitnessEpoch) isChange_Operation() {}
 
 func (*Change_ConfirmWitnessEpoch) isChange_Operation() {}
 
+func (*Change_RaiseVersion) isChange_Operation() {}
+
+// VersionChange is conditional on every node supporting version.
+type VersionChange struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// If true, only StateDelta.required_version is raised.
+	IsPreparation bool `protobuf:"varint,2,opt,name=is_preparation,json=isPreparation,proto3" json:"is_preparation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VersionChange) Reset() {
+	*x = VersionChange{}
+	mi := &file_command_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VersionChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VersionChange) ProtoMessage() {}
+
+func (x *VersionChange) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VersionChange.ProtoReflect.Descriptor instead.
+func (*VersionChange) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *VersionChange) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *VersionChange) GetIsPreparation() bool {
+	if x != nil {
+		return x.IsPreparation
+	}
+	return false
+}
+
 // DeletionProgress lists deleted shards that can no longer serve. The last one removes the index.
 type DeletionProgress struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -335,7 +405,7 @@ type DeletionProgress struct {
 
 func (x *DeletionProgress) Reset() {
 	*x = DeletionProgress{}
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +417,7 @@ func (x *DeletionProgress) String() string {
 func (*DeletionProgress) ProtoMessage() {}
 
 func (x *DeletionProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +430,7 @@ func (x *DeletionProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionProgress.ProtoReflect.Descriptor instead.
 func (*DeletionProgress) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{2}
+	return file_command_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DeletionProgress) GetIndexUuid() string {
@@ -389,7 +459,7 @@ type Liveness struct {
 
 func (x *Liveness) Reset() {
 	*x = Liveness{}
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -401,7 +471,7 @@ func (x *Liveness) String() string {
 func (*Liveness) ProtoMessage() {}
 
 func (x *Liveness) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -414,7 +484,7 @@ func (x *Liveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Liveness.ProtoReflect.Descriptor instead.
 func (*Liveness) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{3}
+	return file_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Liveness) GetNodeId() uint64 {
@@ -453,7 +523,7 @@ type Promotion struct {
 
 func (x *Promotion) Reset() {
 	*x = Promotion{}
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +535,7 @@ func (x *Promotion) String() string {
 func (*Promotion) ProtoMessage() {}
 
 func (x *Promotion) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +548,7 @@ func (x *Promotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
 func (*Promotion) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{4}
+	return file_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Promotion) GetShardId() uint64 {
@@ -532,7 +602,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +614,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +627,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{5}
+	return file_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Placement) GetShardId() uint64 {
@@ -622,7 +692,7 @@ type ChangeResult struct {
 
 func (x *ChangeResult) Reset() {
 	*x = ChangeResult{}
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +704,7 @@ func (x *ChangeResult) String() string {
 func (*ChangeResult) ProtoMessage() {}
 
 func (x *ChangeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +717,7 @@ func (x *ChangeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResult.ProtoReflect.Descriptor instead.
 func (*ChangeResult) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{6}
+	return file_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ChangeResult) GetError() AdminError {
@@ -682,7 +752,7 @@ type AdminOutcome struct {
 
 func (x *AdminOutcome) Reset() {
 	*x = AdminOutcome{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -694,7 +764,7 @@ func (x *AdminOutcome) String() string {
 func (*AdminOutcome) ProtoMessage() {}
 
 func (x *AdminOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -707,7 +777,7 @@ func (x *AdminOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminOutcome.ProtoReflect.Descriptor instead.
 func (*AdminOutcome) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AdminOutcome) GetRequestId() uint64 {
@@ -753,14 +823,17 @@ type StateDelta struct {
 	// Absent if it is unchanged.
 	Witnesses *WitnessLayout `protobuf:"bytes,22,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// The id of the Command that produced version, or zero if it is unknown.
-	CommandId     uint64 `protobuf:"fixed64,23,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CommandId uint64 `protobuf:"fixed64,23,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
+	// Both are zero until an upgrade from the previous release is finalized. See cluster.State.
+	ClusterVersion  uint32 `protobuf:"varint,24,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	RequiredVersion uint32 `protobuf:"varint,25,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StateDelta) Reset() {
 	*x = StateDelta{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +845,7 @@ func (x *StateDelta) String() string {
 func (*StateDelta) ProtoMessage() {}
 
 func (x *StateDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +858,7 @@ func (x *StateDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateDelta.ProtoReflect.Descriptor instead.
 func (*StateDelta) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StateDelta) GetFormatVersion() uint32 {
@@ -949,6 +1022,20 @@ func (x *StateDelta) GetCommandId() uint64 {
 	return 0
 }
 
+func (x *StateDelta) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *StateDelta) GetRequiredVersion() uint32 {
+	if x != nil {
+		return x.RequiredVersion
+	}
+	return 0
+}
+
 type Setting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -959,7 +1046,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -971,7 +1058,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -984,7 +1071,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Setting) GetName() string {
@@ -1008,7 +1095,7 @@ const file_command_proto_rawDesc = "" +
 	"\rcommand.proto\x12\asyncset\x1a\vadmin.proto\x1a\rsession.proto\x1a\vstate.proto\"D\n" +
 	"\aCommand\x12)\n" +
 	"\achanges\x18\x01 \x03(\v2\x0f.syncset.ChangeR\achanges\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x06R\x02id\"\xac\x05\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"\xeb\x05\n" +
 	"\x06Change\x12'\n" +
 	"\x0ecreate_cluster\x18\x01 \x01(\tH\x00R\rcreateCluster\x124\n" +
 	"\rregister_node\x18\x02 \x01(\v2\r.syncset.NodeH\x00R\fregisterNode\x126\n" +
@@ -1022,8 +1109,12 @@ const file_command_proto_rawDesc = "" +
 	"\x10advance_deletion\x18\n" +
 	" \x01(\v2\x19.syncset.DeletionProgressH\x00R\x0fadvanceDeletion\x12H\n" +
 	"\x13start_witness_epoch\x18\v \x01(\v2\x16.syncset.WitnessLayoutH\x00R\x11startWitnessEpoch\x124\n" +
-	"\x15confirm_witness_epoch\x18\f \x01(\x04H\x00R\x13confirmWitnessEpochB\v\n" +
-	"\toperation\"[\n" +
+	"\x15confirm_witness_epoch\x18\f \x01(\x04H\x00R\x13confirmWitnessEpoch\x12=\n" +
+	"\rraise_version\x18\r \x01(\v2\x16.syncset.VersionChangeH\x00R\fraiseVersionB\v\n" +
+	"\toperation\"P\n" +
+	"\rVersionChange\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
+	"\x0eis_preparation\x18\x02 \x01(\bR\risPreparation\"[\n" +
 	"\x10DeletionProgress\x12\x1d\n" +
 	"\n" +
 	"index_uuid\x18\x01 \x01(\tR\tindexUuid\x12(\n" +
@@ -1052,7 +1143,7 @@ const file_command_proto_rawDesc = "" +
 	"\fAdminOutcome\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12-\n" +
-	"\x06result\x18\x02 \x01(\v2\x15.syncset.ChangeResultR\x06result\"\xd6\a\n" +
+	"\x06result\x18\x02 \x01(\v2\x15.syncset.ChangeResultR\x06result\"\xaa\b\n" +
 	"\n" +
 	"StateDelta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -1081,7 +1172,9 @@ const file_command_proto_rawDesc = "" +
 	"\x10removed_node_ids\x18\x15 \x03(\x04R\x0eremovedNodeIds\x124\n" +
 	"\twitnesses\x18\x16 \x01(\v2\x16.syncset.WitnessLayoutR\twitnesses\x12\x1d\n" +
 	"\n" +
-	"command_id\x18\x17 \x01(\x06R\tcommandId\"3\n" +
+	"command_id\x18\x17 \x01(\x06R\tcommandId\x12'\n" +
+	"\x0fcluster_version\x18\x18 \x01(\rR\x0eclusterVersion\x12)\n" +
+	"\x10required_version\x18\x19 \x01(\rR\x0frequiredVersion\"3\n" +
 	"\aSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05valueB Z\x1esyncset/internal/core/protocolb\x06proto3"
@@ -1098,57 +1191,59 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),          // 0: syncset.Command
 	(*Change)(nil),           // 1: syncset.Change
-	(*DeletionProgress)(nil), // 2: syncset.DeletionProgress
-	(*Liveness)(nil),         // 3: syncset.Liveness
-	(*Promotion)(nil),        // 4: syncset.Promotion
-	(*Placement)(nil),        // 5: syncset.Placement
-	(*ChangeResult)(nil),     // 6: syncset.ChangeResult
-	(*AdminOutcome)(nil),     // 7: syncset.AdminOutcome
-	(*StateDelta)(nil),       // 8: syncset.StateDelta
-	(*Setting)(nil),          // 9: syncset.Setting
-	(*Node)(nil),             // 10: syncset.Node
-	(*ShardChange)(nil),      // 11: syncset.ShardChange
-	(*DamageReport)(nil),     // 12: syncset.DamageReport
-	(*AdminRequest)(nil),     // 13: syncset.AdminRequest
-	(*WitnessLayout)(nil),    // 14: syncset.WitnessLayout
-	(*SealReply)(nil),        // 15: syncset.SealReply
-	(AdminError)(0),          // 16: syncset.AdminError
-	(*Index)(nil),            // 17: syncset.Index
-	(*Shard)(nil),            // 18: syncset.Shard
-	(*Template)(nil),         // 19: syncset.Template
-	(*User)(nil),             // 20: syncset.User
+	(*VersionChange)(nil),    // 2: syncset.VersionChange
+	(*DeletionProgress)(nil), // 3: syncset.DeletionProgress
+	(*Liveness)(nil),         // 4: syncset.Liveness
+	(*Promotion)(nil),        // 5: syncset.Promotion
+	(*Placement)(nil),        // 6: syncset.Placement
+	(*ChangeResult)(nil),     // 7: syncset.ChangeResult
+	(*AdminOutcome)(nil),     // 8: syncset.AdminOutcome
+	(*StateDelta)(nil),       // 9: syncset.StateDelta
+	(*Setting)(nil),          // 10: syncset.Setting
+	(*Node)(nil),             // 11: syncset.Node
+	(*ShardChange)(nil),      // 12: syncset.ShardChange
+	(*DamageReport)(nil),     // 13: syncset.DamageReport
+	(*AdminRequest)(nil),     // 14: syncset.AdminRequest
+	(*WitnessLayout)(nil),    // 15: syncset.WitnessLayout
+	(*SealReply)(nil),        // 16: syncset.SealReply
+	(AdminError)(0),          // 17: syncset.AdminError
+	(*Index)(nil),            // 18: syncset.Index
+	(*Shard)(nil),            // 19: syncset.Shard
+	(*Template)(nil),         // 20: syncset.Template
+	(*User)(nil),             // 21: syncset.User
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: syncset.Command.changes:type_name -> syncset.Change
-	10, // 1: syncset.Change.register_node:type_name -> syncset.Node
-	3,  // 2: syncset.Change.set_liveness:type_name -> syncset.Liveness
-	11, // 3: syncset.Change.change_shard:type_name -> syncset.ShardChange
-	4,  // 4: syncset.Change.promote:type_name -> syncset.Promotion
-	5,  // 5: syncset.Change.place:type_name -> syncset.Placement
-	12, // 6: syncset.Change.report_damage:type_name -> syncset.DamageReport
-	13, // 7: syncset.Change.admin:type_name -> syncset.AdminRequest
-	2,  // 8: syncset.Change.advance_deletion:type_name -> syncset.DeletionProgress
-	14, // 9: syncset.Change.start_witness_epoch:type_name -> syncset.WitnessLayout
-	15, // 10: syncset.Promotion.replies:type_name -> syncset.SealReply
-	16, // 11: syncset.ChangeResult.error:type_name -> syncset.AdminError
-	6,  // 12: syncset.AdminOutcome.result:type_name -> syncset.ChangeResult
-	10, // 13: syncset.StateDelta.nodes:type_name -> syncset.Node
-	17, // 14: syncset.StateDelta.indices:type_name -> syncset.Index
-	18, // 15: syncset.StateDelta.shards:type_name -> syncset.Shard
-	19, // 16: syncset.StateDelta.templates:type_name -> syncset.Template
-	20, // 17: syncset.StateDelta.users:type_name -> syncset.User
-	9,  // 18: syncset.StateDelta.settings:type_name -> syncset.Setting
-	7,  // 19: syncset.StateDelta.admin_outcomes:type_name -> syncset.AdminOutcome
-	14, // 20: syncset.StateDelta.witnesses:type_name -> syncset.WitnessLayout
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	11, // 1: syncset.Change.register_node:type_name -> syncset.Node
+	4,  // 2: syncset.Change.set_liveness:type_name -> syncset.Liveness
+	12, // 3: syncset.Change.change_shard:type_name -> syncset.ShardChange
+	5,  // 4: syncset.Change.promote:type_name -> syncset.Promotion
+	6,  // 5: syncset.Change.place:type_name -> syncset.Placement
+	13, // 6: syncset.Change.report_damage:type_name -> syncset.DamageReport
+	14, // 7: syncset.Change.admin:type_name -> syncset.AdminRequest
+	3,  // 8: syncset.Change.advance_deletion:type_name -> syncset.DeletionProgress
+	15, // 9: syncset.Change.start_witness_epoch:type_name -> syncset.WitnessLayout
+	2,  // 10: syncset.Change.raise_version:type_name -> syncset.VersionChange
+	16, // 11: syncset.Promotion.replies:type_name -> syncset.SealReply
+	17, // 12: syncset.ChangeResult.error:type_name -> syncset.AdminError
+	7,  // 13: syncset.AdminOutcome.result:type_name -> syncset.ChangeResult
+	11, // 14: syncset.StateDelta.nodes:type_name -> syncset.Node
+	18, // 15: syncset.StateDelta.indices:type_name -> syncset.Index
+	19, // 16: syncset.StateDelta.shards:type_name -> syncset.Shard
+	20, // 17: syncset.StateDelta.templates:type_name -> syncset.Template
+	21, // 18: syncset.StateDelta.users:type_name -> syncset.User
+	10, // 19: syncset.StateDelta.settings:type_name -> syncset.Setting
+	8,  // 20: syncset.StateDelta.admin_outcomes:type_name -> syncset.AdminOutcome
+	15, // 21: syncset.StateDelta.witnesses:type_name -> syncset.WitnessLayout
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -1172,6 +1267,7 @@ func file_command_proto_init() {
 		(*Change_AdvanceDeletion)(nil),
 		(*Change_StartWitnessEpoch)(nil),
 		(*Change_ConfirmWitnessEpoch)(nil),
+		(*Change_RaiseVersion)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1179,7 +1275,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,9 +39,12 @@ type Node struct {
 	// Chosen at random for each registration. Repeating a registration does not raise incarnation.
 	RegistrationId uint64 `protobuf:"varint,9,opt,name=registration_id,json=registrationId,proto3" json:"registration_id,omitempty"`
 	// Another node id has registered under this name, so this node's disk is presumed lost.
-	IsReplaced    bool `protobuf:"varint,10,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsReplaced bool `protobuf:"varint,10,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
+	// The highest cluster version that the registered process supports, or zero for the previous release. That
+	// release's controllers keep the field, as they keep every unknown field of a record.
+	MaxClusterVersion uint32 `protobuf:"varint,11,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -142,6 +145,13 @@ func (x *Node) GetIsReplaced() bool {
 		return x.IsReplaced
 	}
 	return false
+}
+
+func (x *Node) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
 }
 
 type IndexSettings struct {
@@ -932,7 +942,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\asyncset\"\xae\x02\n" +
+	"\vstate.proto\x12\asyncset\"\xde\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -946,7 +956,8 @@ const file_state_proto_rawDesc = "" +
 	"\x0fregistration_id\x18\t \x01(\x04R\x0eregistrationId\x12\x1f\n" +
 	"\vis_replaced\x18\n" +
 	" \x01(\bR\n" +
-	"isReplaced\"\x92\x03\n" +
+	"isReplaced\x12.\n" +
+	"\x13max_cluster_version\x18\v \x01(\rR\x11maxClusterVersion\"\x92\x03\n" +
 	"\rIndexSettings\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12.\n" +

@@ -56,6 +56,13 @@ type shard struct {
 
 // NewBackend returns a backend without indices.
 func NewBackend() *Backend {
+	b := NewUnfinalizedBackend()
+	b.ApplyChange(clustertest.BuildFinalization())
+	return b
+}
+
+// NewUnfinalizedBackend is NewBackend at cluster.PreviousVersion.
+func NewUnfinalizedBackend() *Backend {
 	b := &Backend{changed: make(chan struct{}), shards: map[protocol.ShardID]*shard{}}
 	b.applyChange(&protocol.Change{Operation: &protocol.Change_CreateCluster{CreateCluster: "test-cluster"}})
 	for id := protocol.NodeID(1); id <= NodeCount; id++ {
@@ -91,6 +98,9 @@ func (b *Backend) ApplyChange(change *protocol.Change) {
 }
 
 func (b *Backend) applyChange(change *protocol.Change) *protocol.ChangeResult {
+	if node := change.GetRegisterNode(); node != nil {
+		node.MaxClusterVersion = cmp.Or(node.MaxClusterVersion, cluster.LatestVersion)
+	}
 	var results []*protocol.ChangeResult
 	b.committed, _, results = cluster.Apply(b.committed, &protocol.Command{Changes: []*protocol.Change{change}})
 	return results[0]

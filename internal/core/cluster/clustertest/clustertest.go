@@ -14,13 +14,27 @@ import (
 func BuildRegistration(id protocol.NodeID, nameNumber uint64, rackCount int, registrationID uint64) *protocol.Change {
 	return &protocol.Change{Operation: &protocol.Change_RegisterNode{RegisterNode: &protocol.Node{
 		Id: id, Name: fmt.Sprintf("node%d", nameNumber), Rack: fmt.Sprintf("rack%d", nameNumber%uint64(rackCount)),
-		TransportAddress: fmt.Sprintf("db%d.example:9300", nameNumber), RegistrationId: registrationID,
+		TransportAddress: fmt.Sprintf("db%d.example:9300", nameNumber), RegistrationId: registrationID, MaxClusterVersion: cluster.LatestVersion,
 	}}}
 }
 
 // BuildCluster returns a cluster with the live nodes 1 to nodeCount. Node i is in rack i % rackCount.
 func BuildCluster(nodeCount, rackCount int) *cluster.State {
-	command := &protocol.Command{Changes: []*protocol.Change{{Operation: &protocol.Change_CreateCluster{CreateCluster: "test"}}}}
+	return buildCluster(nodeCount, rackCount, BuildFinalization())
+}
+
+// BuildUnfinalizedCluster is BuildCluster at cluster.PreviousVersion.
+func BuildUnfinalizedCluster(nodeCount, rackCount int) *cluster.State {
+	return buildCluster(nodeCount, rackCount)
+}
+
+// BuildFinalization raises the cluster version to the latest.
+func BuildFinalization() *protocol.Change {
+	return &protocol.Change{Operation: &protocol.Change_RaiseVersion{RaiseVersion: &protocol.VersionChange{Version: cluster.LatestVersion}}}
+}
+
+func buildCluster(nodeCount, rackCount int, changes ...*protocol.Change) *cluster.State {
+	command := &protocol.Command{Changes: append([]*protocol.Change{{Operation: &protocol.Change_CreateCluster{CreateCluster: "test"}}}, changes...)}
 	for id := uint64(1); id <= uint64(nodeCount); id++ {
 		command.Changes = append(command.Changes, BuildRegistration(id, id, rackCount, 1))
 	}

@@ -1,0 +1,102 @@
+package controller
+
+import (
+	"context"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"syncset/internal/controller/wire"
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+	"syncset/internal/timeutil"
+)
+
+const upgradePollInterval = 20 * time.Millisecond
+
+// finalizeUpgrade raises the cluster version in three steps, so that no data directory holds a new format
+// while the previous release would still open it:
+//  1. Every controller fsyncs its new format_version.
+//  2. The required version is committed. Older nodes can no longer register, and each node fsyncs its new
+//     format_version before it reports that state as applied.
+//  3. Once all live nodes have reported it, the cluster version is committed.
+//
+// Each step is idempotent, so a repeated request completes an interrupted one.
+func (l *leadership) finalizeUpgrade(ctx context.Context) (*protocol.AdminResponse, error) {
+	// No controller may be added between its check and the commit.
+	l.membershipMutex.Lock()
+	defer l.membershipMutex.Unlock()
+	state := l.controller.stateMachine.getState()
+	if state.IsUpgradeFinalized() {
+		return &protocol.AdminResponse{StateVersion: state.Version}, nil
+	}
+	probes := l.probeMembers(ctx)
+	var obstacles []string
+	for _, probe := range probes {
+		if !probe.isPresent() {
+			obstacles = append(obstacles, "controller "+probe.member.GetName()+" does not answer")
+		} else if probe.Status.MaxClusterVersion < cluster.LatestVersion {
+			obstacles = append(obstacles, "controller "+probe.member.GetName()+" runs the previous release")
+		}
+	}
+	for _, name := range state.ListOutdatedNodes() {
+		obstacles = append(obstacles, "node "+name+" last ran the previous release")
+	}
+	if len(obstacles) > 0 {
+		return refuseAdmin(protocol.AdminError_ADMIN_ERROR_INVALID, "upgrade or remove these processes first: %s", strings.Join(obstacles, "; "))
+	}
+	for _, probe := range probes {
+		callContext, cancel := context.WithTimeout(ctx, diskCallTimeout)
+		status, err := l.controller.management.Manage(callContext, probe.member.Address, &wire.ManagementRequest{RaisesFormatVersion: true})
+		cancel()
+		if err != nil || status.GetMember().GetId() != probe.member.Id || status.MaxClusterVersion < cluster.LatestVersion {
+			return nil, errOutcomeUnknown // The repeated request names the controller.
+		}
+	}
+	response, err := l.submitAdminChange(ctx, buildVersionChange(true))
+	if err != nil || response.Error != protocol.AdminError_ADMIN_ERROR_NONE {
+		return response, err
+	}
+	for !l.haveLiveNodesApplied(response.StateVersion) {
+		if !timeutil.SleepFor(ctx, upgradePollInterval) {
+			return nil, errOutcomeUnknown
+		}
+	}
+	return l.submitAdminChange(ctx, buildVersionChange(false))
+}
+
+func buildVersionChange(isPreparation bool) *protocol.Change {
+	return &protocol.Change{Operation: &protocol.Change_RaiseVersion{
+		RaiseVersion: &protocol.VersionChange{Version: cluster.LatestVersion, IsPreparation: isPreparation},
+	}}
+}
+
+func (l *leadership) haveLiveNodesApplied(stateVersion uint64) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for id, node := range l.state.Nodes {
+		if s := l.sessions[id]; node.IsAlive && (s == nil || s.stateVersion < stateVersion) {
+			return false
+		}
+	}
+	return true
+}
+
+// updateIdentity stores a changed identity durably. It requires c.mutex.
+func (c *Controller) updateIdentity(update func(*wire.Identity)) error {
+	identity := proto.CloneOf(c.directory.identity)
+	update(identity)
+	err := c.directory.store.saveRecord(identityKey, identity)
+	if err == nil {
+		c.directory.identity = identity
+	}
+	return err
+}
+
+// raiseFormatVersion makes the previous release refuse the data directory.
+func (c *Controller) raiseFormatVersion() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.updateIdentity(func(identity *wire.Identity) { identity.FormatVersion = cluster.LatestVersion })
+}
