@@ -150,7 +150,7 @@ func (r *checksumRegistry) runJob(ctx context.Context, job *checksumJob) {
 }
 
 func computeChecksum(ctx context.Context, v *view) (hash, documentCount uint64, err error) {
-	if err := v.engine.store.ValidateTables(ctx, v.copyID); err != nil {
+	if err := v.engine.store.ValidateTables(ctx, v.copyID, nil); err != nil {
 		return 0, 0, v.engine.handleReadError(v.copyID, err)
 	}
 	hasher := xxh3.New()

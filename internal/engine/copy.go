@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -30,7 +29,7 @@ type shardCopy struct {
 	isDropped, isClosed, isInstalling bool
 }
 
-// checkUsable returns the reason why the copy accepts neither entries nor reads, or nil.
+// checkUsable returns the reason why the copy refuses reads, or nil.
 func (c *shardCopy) checkUsable() error {
 	switch {
 	case c.isClosed:
@@ -47,12 +46,17 @@ func newCopyError(copyID protocol.CopyID, cause error) error {
 	return fmt.Errorf("copyID=%d: %w", copyID, cause)
 }
 
+// getBufferedSize is the copy's share of Engine.bufferedSize. A damaged copy has none, because no flush
+// could release it.
 func (c *shardCopy) getBufferedSize() int64 {
+	if c.state.IsDamaged {
+		return 0
+	}
 	return c.active.GetSize() + c.frozen.GetSize()
 }
 
 // Apply applies committed entries, which must continue the copy's log without a gap. It skips
-// entries that are already applied, and does nothing for an unknown or damaged copy. It never waits
+// entries that are already applied, and does nothing for an unknown copy. It never waits
 // for the disk and retains no reference to entries, which reads see once it returns.
 func (e *Engine) Apply(copyID protocol.CopyID, entries []protocol.Entry) {
 	c := e.findCopy(copyID)
@@ -61,10 +65,10 @@ func (e *Engine) Apply(copyID protocol.CopyID, entries []protocol.Entry) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.checkUsable() != nil {
+	if c.isClosed || c.isDropped {
 		return
 	}
-	previousSize := c.active.GetSize()
+	previousSize := c.getBufferedSize()
 	for i := range entries {
 		if i%writebuffer.PrefetchCount == 0 {
 			c.active.PrefetchSlots(entries[i:])
@@ -73,7 +77,7 @@ func (e *Engine) Apply(copyID protocol.CopyID, entries []protocol.Entry) {
 			e.applyEntry(c, &entries[i])
 		}
 	}
-	growth := c.active.GetSize() - previousSize
+	growth := c.getBufferedSize() - previousSize
 	if size := e.bufferedSize.Add(growth); size >= e.limits.flush && size-growth < e.limits.flush {
 		e.signalFlusher()
 	}
@@ -98,7 +102,9 @@ func (e *Engine) applyEntry(c *shardCopy, entry *protocol.Entry) {
 		// The limit keeps later tombstones visible, whatever the entry says.
 		c.state.PurgeHorizon = max(c.state.PurgeHorizon, min(entry.Version, entry.SeqNo))
 	case protocol.OperationChecksum:
-		e.checksums.addJob(c.id, entry.SeqNo, e.captureView(c, ""))
+		if !c.state.IsDamaged {
+			e.checksums.addJob(c.id, entry.SeqNo, e.captureView(c, ""))
+		}
 	}
 	if entry.Operation.HasKey() {
 		var header [storage.MaxValueHeaderSize]byte
@@ -120,41 +126,9 @@ func (e *Engine) lockReadableCopy(copyID protocol.CopyID) (*shardCopy, error) {
 	return c, nil
 }
 
-// discardMemory releases the buffers and checksum jobs of a dropped or damaged copy, whose mutex
-// must be locked.
+// discardMemory releases the buffers and checksum jobs of a dropped copy, whose mutex must be locked.
 func (e *Engine) discardMemory(c *shardCopy) {
 	e.bufferedSize.Add(-c.getBufferedSize())
 	c.active, c.frozen = nil, nil
 	e.checksums.discardCopy(c.id)
-}
-
-// handleReadError marks the copy damaged if err reports corruption, and returns the error for the
-// reader.
-func (e *Engine) handleReadError(copyID protocol.CopyID, err error) error {
-	if !errors.Is(err, storage.ErrCorrupted) {
-		return err
-	}
-	e.reportCorruptedCopy(copyID, err)
-	return newCopyError(copyID, fmt.Errorf("%w: %w", ErrDamagedCopy, err))
-}
-
-func (e *Engine) reportCorruptedCopy(copyID protocol.CopyID, cause error) {
-	c := e.findCopy(copyID)
-	if c == nil {
-		return
-	}
-	c.mutex.Lock()
-	if c.isDropped || c.state.IsDamaged {
-		c.mutex.Unlock()
-		return
-	}
-	c.state.IsDamaged = true
-	e.discardMemory(c)
-	isClosed := c.isClosed
-	c.mutex.Unlock()
-	e.signalFlusher()
-	e.options.Logger.Error("copy is damaged", "copy", copyID, "error", cause)
-	if e.options.OnDamaged != nil && !isClosed {
-		e.options.OnDamaged(copyID)
-	}
 }

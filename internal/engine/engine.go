@@ -42,9 +42,11 @@ type Options struct {
 	MemoryBudget int64
 	// OnFlushed reports the durable applied seq_no of copies whose position advanced.
 	OnFlushed func(map[protocol.CopyID]uint64)
-	// OnDamaged reports, once, that a copy's stored data is corrupted. The copy then refuses reads
-	// and ignores Apply, also after a restart. Its files are kept until DropCopy.
+	// OnDamaged reports that a copy has become damaged. It refuses reads and is not flushed, also after
+	// a restart, until RestoreCopy. Its files and write buffers are kept until DropCopy.
 	OnDamaged func(protocol.CopyID)
+	// OnUnreadable reports each failed system call on a copy's files. The copy stays usable.
+	OnUnreadable func(protocol.CopyID, error)
 	// OnFailure reports, once, a failed write or fsync other than a full disk. Nothing is flushed
 	// afterwards, and the node must exit.
 	OnFailure func(error)
@@ -110,7 +112,7 @@ func Open(options Options) (*Engine, []StoredCopy, error) {
 	store, states, err := storage.Open(e.lifetime, storage.Options{
 		FS: options.FS, Directory: options.Directory, Level0Depth: options.level0Depth,
 		BlockCacheSize: GetCacheSize(options.MemoryBudget), RowCacheSize: options.MemoryBudget / 8, KeyFilterSize: options.MemoryBudget * 3 / 10,
-		OnCorrupted: e.reportCorruptedCopy, OnFailure: e.reportFailure, Logger: options.Logger,
+		OnReadError: e.reportReadError, OnFailure: e.reportFailure, Logger: options.Logger,
 	})
 	if err != nil {
 		e.endLifetime()

@@ -375,28 +375,6 @@ func TestCloseInterruptsWaitForDiskSpace(t *testing.T) {
 	checkRecoveredCopy(t, openTestEngine(t, disk, 0), 1, m.log, flushedSeqNo)
 }
 
-// An I/O error is not one of Pebble's corruption errors, so it must be attributed by the engine.
-func TestUnreadableTableDamagesOnlyItsCopy(t *testing.T) {
-	disk, m := createClosedStore(t)
-	path := listTablePaths(t, disk)[0]
-	var isFailing atomic.Bool
-	e := openTestEngine(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isFailing.Load() && operation.Kind == errorfs.OpFileReadAt && operation.Path == path {
-			return syscall.EIO
-		}
-		return nil
-	})), 0)
-	isFailing.Store(true)
-	entries := m.appendRandomEntries(rand.New(rand.NewPCG(9, 0)), 20)
-	e.Apply(1, entries)
-	e.Apply(2, entries)
-	e.flushThrough(t, 2, m.getSeqNo())
-	m.checkContents(t, e, 2)
-	_, err := e.Read(1, exportAll)
-	requireErrorIs(t, err, ErrDamagedCopy)
-	requireNoError(t, e.getFailure())
-}
-
 func TestOpenDoesNotWaitForCompactions(t *testing.T) {
 	disk, m, random := newTestDisk(), newModel(nil), rand.New(rand.NewPCG(10, 0))
 	var allowsCompactions, wasBlocked atomic.Bool

@@ -44,7 +44,7 @@ func (e *Engine) signalFlusher() {
 // isTransientError reports whether a flush can succeed later. Corruption in a table that the flush
 // overlaps makes that copy damaged, which excludes it from the next attempt.
 func isTransientError(err error) bool {
-	return storage.IsDiskFull(err) || errors.Is(err, storage.ErrCorrupted)
+	return storage.IsDiskFull(err) || errors.Is(err, storage.ErrCorrupted) || errors.Is(err, storage.ErrUnreadable)
 }
 
 func (e *Engine) runFlusher() {
@@ -57,8 +57,8 @@ func (e *Engine) runFlusher() {
 		}
 		selected, oldestTime := e.selectCopies(requestTime)
 		err := e.flushCopies(selected)
-		if len(selected) == 1 && errors.Is(err, storage.ErrCorrupted) {
-			e.reportCorruptedCopy(selected[0].id, err)
+		if len(selected) == 1 {
+			e.reportReadError(selected[0].id, err)
 		}
 		var timeout <-chan time.Time
 		signal := e.flushSignal
@@ -101,6 +101,7 @@ func (e *Engine) selectCopies(requestTime time.Time) (selected []*shardCopy, old
 	for _, c := range e.listCopies() {
 		c.mutex.RLock()
 		switch {
+		case c.state.IsDamaged:
 		case c.frozen != nil:
 			selected = append(selected, c)
 		case c.active != nil:
@@ -168,7 +169,7 @@ func discardTables(updates []storage.Update) {
 // buffer to a table.
 func (e *Engine) writeBuffer(c *shardCopy, pacer *flushPacer) (update storage.Update, hasBuffer bool, err error) {
 	c.mutex.Lock()
-	if c.frozen == nil {
+	if c.frozen == nil && !c.state.IsDamaged {
 		c.frozen, c.frozenState, c.active = c.active, c.state, nil
 	}
 	frozen := c.frozen
@@ -291,8 +292,9 @@ func (e *Engine) finishUpdate(update storage.Update) bool {
 	hasAdvanced := update.State.Applied != c.durableState.Applied
 	c.durableState = update.State
 	if hasAdvanced {
-		e.bufferedSize.Add(-c.frozen.GetSize())
+		previousSize := c.getBufferedSize()
 		c.frozen = nil
+		e.bufferedSize.Add(c.getBufferedSize() - previousSize)
 		if c.isInstalling {
 			isDamaged := c.state.IsDamaged
 			c.state, c.isInstalling = update.State, false

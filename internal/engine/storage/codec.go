@@ -7,8 +7,12 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// ErrCorrupted reports stored bytes that fail their checksum, are malformed, or cannot be read.
-var ErrCorrupted = errors.New("stored data is corrupted")
+var (
+	// ErrCorrupted reports stored bytes that fail their checksum, are malformed, or are missing.
+	ErrCorrupted = errors.New("stored data is corrupted")
+	// ErrUnreadable reports a failed system call. The same read may succeed later.
+	ErrUnreadable = errors.New("stored data cannot be read")
+)
 
 // decoder reads from a byte slice. After the first failure all reads return zero values.
 type decoder struct {

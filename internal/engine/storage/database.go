@@ -7,11 +7,12 @@ import (
 	"io/fs"
 	"math"
 	"slices"
-	"syscall"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -39,7 +40,7 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 			CompactionEnd:   func(pebble.CompactionInfo) { s.signalMaintenance() },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				// The caller can hold Pebble's locks.
-				go s.options.OnCorrupted(getCopyID(info.Bounds.Start), info.Details)
+				go s.options.OnReadError(getCopyID(info.Bounds.Start), classifyReadError(info.Details))
 			},
 		},
 	}
@@ -87,13 +88,35 @@ func (s *Store) handleBackgroundError(err error) {
 	}
 }
 
+// checkDatabaseFormat refuses a format marker that this build does not know. It changes no file.
+func checkDatabaseFormat(fileSystem vfs.FS, directory string) error {
+	if _, err := pebble.Peek(directory, fileSystem); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("no file was changed; if a newer syncset wrote this directory, start that version: %w", err)
+	}
+	return nil
+}
+
+// removeOptionsFiles keeps Pebble from validating its previous options. That file has no checksum, holds
+// no data, and is written again by every Open.
+func (s *Store) removeOptionsFiles() error {
+	names, err := s.options.FS.List(s.options.Directory)
+	for _, name := range names {
+		if strings.HasPrefix(name, "OPTIONS-") {
+			err = errors.Join(err, s.options.FS.Remove(s.getPath(name)))
+		}
+	}
+	return err
+}
+
 // openDatabase opens Pebble. If its metadata is corrupted, it marks all copies damaged, keeps the
 // files in the quarantine directory and starts an empty database, so that the copies get rebuilt.
 func (s *Store) openDatabase() error {
+	if err := s.removeOptionsFiles(); err != nil {
+		return err
+	}
 	err := s.openPebble()
-	var errno syscall.Errno
-	isOperationalError := errors.As(err, &errno) && !errors.Is(err, fs.ErrNotExist) || s.fileSystem.getFailure() != nil
-	if err == nil || isOperationalError {
+	// ErrDBNotPristine means that the format marker is missing, which leaves the format unknown.
+	if err == nil || isSystemCallError(err) || errors.Is(err, pebble.ErrDBNotPristine) || s.fileSystem.getFailure() != nil {
 		return err
 	}
 	s.options.Logger.Error("database is corrupted; all copies are damaged", "error", err)

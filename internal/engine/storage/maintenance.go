@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"errors"
 	"math"
 
 	"syncset/internal/core/protocol"
@@ -57,7 +56,7 @@ func (s *Store) runMaintenance() {
 }
 
 func (s *Store) reportReadError(copyID protocol.CopyID, err error) {
-	if errors.Is(err, ErrCorrupted) {
-		s.options.OnCorrupted(copyID, err)
+	if err != nil {
+		s.options.OnReadError(copyID, err)
 	}
 }

@@ -41,8 +41,8 @@ type Options struct {
 	BlockCacheSize, RowCacheSize, KeyFilterSize int64
 	// Level0Depth is the number of overlapping flushes that are compacted together.
 	Level0Depth int
-	// OnCorrupted reports corruption in a copy's tables, possibly more than once.
-	OnCorrupted func(protocol.CopyID, error)
+	// OnReadError reports an error of background work on a copy's tables, possibly more than once.
+	OnReadError func(protocol.CopyID, error)
 	// OnFailure reports a failed write or fsync, other than a full disk.
 	OnFailure func(error)
 	Logger    *slog.Logger
@@ -112,7 +112,10 @@ func Open(ctx context.Context, options Options) (*Store, map[protocol.CopyID]Cop
 		options: options, filterBudget: keyfilter.NewBudget(options.KeyFilterSize), rowCache: rowcache.New(options.RowCacheSize),
 		copies: map[protocol.CopyID]*storedCopy{}, maintenanceSignal: make(chan struct{}, 1),
 	}
-	var err error
+	err := checkDatabaseFormat(options.FS, options.Directory)
+	if err != nil {
+		return nil, nil, err
+	}
 	if s.catalog, err = openCatalog(options.FS, options.Directory); err != nil {
 		return nil, nil, err
 	}
@@ -188,7 +191,7 @@ func (s *Store) readState(copyID protocol.CopyID) (encoded []byte, err error) {
 }
 
 // Commit applies updates durably, each one atomically, and takes ownership of their tables. If the
-// error is a full disk or ErrCorrupted, no table is committed and the call can be repeated.
+// error is a full disk, ErrCorrupted or ErrUnreadable, no table is committed and the call can be repeated.
 func (s *Store) Commit(updates []Update) error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
@@ -281,10 +284,11 @@ func (s *Store) commitCatalog(updates []Update, isIngested bool) error {
 	for _, update := range updates {
 		entry := catalogEntry{id: update.Copy, shard: update.State.Shard, isDamaged: update.State.IsDamaged}
 		index, exists := slices.BinarySearchFunc(entries, entry, compareCatalogEntries)
-		if isIngested {
-			entry.flushedSeqNo = update.State.Applied.SeqNo
-		} else if exists {
+		if exists {
 			entry.flushedSeqNo = entries[index].flushedSeqNo
+		}
+		if isIngested {
+			entry.flushedSeqNo = max(entry.flushedSeqNo, update.State.Applied.SeqNo)
 		}
 		switch {
 		case exists && update.IsDropped:

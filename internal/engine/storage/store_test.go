@@ -18,7 +18,7 @@ var requireNoError = testutil.RequireNoError
 func openTestStore(t *testing.T, fileSystem vfs.FS) *Store {
 	s, _, err := Open(t.Context(), Options{
 		FS: fileSystem, Directory: "store", BlockCacheSize: 1 << 20, RowCacheSize: 1 << 20, KeyFilterSize: 1 << 20, Level0Depth: 4, Logger: slog.Default(),
-		OnCorrupted: func(_ protocol.CopyID, err error) { t.Error(err) }, OnFailure: func(err error) { t.Error(err) },
+		OnReadError: func(_ protocol.CopyID, err error) { t.Error(err) }, OnFailure: func(err error) { t.Error(err) },
 	})
 	requireNoError(t, err)
 	return s

@@ -36,10 +36,14 @@ func checkTableVersion(file vfs.File) error {
 }
 
 // ValidateTables checks every block of a copy's table files. A scan does not, because it uses the block
-// cache and skips filters.
-func (s *Store) ValidateTables(ctx context.Context, copyID protocol.CopyID) error {
-	s.scanCount.Add(1)
-	defer s.scanCount.Add(-1)
+// cache and skips filters. throttle, if not nil, precedes each read with its size. It may fail only once
+// ctx has ended.
+func (s *Store) ValidateTables(ctx context.Context, copyID protocol.CopyID, throttle func(size int) error) error {
+	if throttle == nil {
+		s.scanCount.Add(1)
+		defer s.scanCount.Add(-1)
+		throttle = func(int) error { return nil }
+	}
 	paths, err := s.listTablePaths(copyID)
 	if err != nil {
 		return err
@@ -48,7 +52,10 @@ func (s *Store) ValidateTables(ctx context.Context, copyID protocol.CopyID) erro
 		if err := ctx.Err(); err != nil {
 			return err
 		}
-		if validationError := s.validateTable(ctx, path); validationError != nil {
+		if validationError := s.validateTable(ctx, path, throttle); validationError != nil {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
 			// A compaction may have deleted the file.
 			if current, err := s.listTablePaths(copyID); err != nil {
 				return err
@@ -69,12 +76,34 @@ func (s *Store) listTablePaths(copyID protocol.CopyID) (paths []string, err erro
 	return paths, err
 }
 
-func (s *Store) validateTable(ctx context.Context, path string) error {
+// HasAllTables reports whether the database holds all that the catalog records as flushed for the copy.
+// It is false for a copy that was never flushed, or whose tables were quarantined.
+func (s *Store) HasAllTables(copyID protocol.CopyID) bool {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	index, exists := slices.BinarySearchFunc(s.catalog.entries, catalogEntry{id: copyID}, compareCatalogEntries)
+	return exists && s.copies[copyID] != nil && s.copies[copyID].state.Applied.SeqNo >= max(1, s.catalog.entries[index].flushedSeqNo)
+}
+
+// throttledFile calls throttle before each read.
+type throttledFile struct {
+	vfs.File
+	throttle func(size int) error
+}
+
+func (f throttledFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if err := f.throttle(len(buffer)); err != nil {
+		return 0, err
+	}
+	return f.File.ReadAt(buffer, offset)
+}
+
+func (s *Store) validateTable(ctx context.Context, path string, throttle func(size int) error) error {
 	file, err := s.fileSystem.Open(path, vfs.SequentialReadsOption)
 	if err != nil {
 		return err
 	}
-	readable, err := sstable.NewSimpleReadable(file)
+	readable, err := sstable.NewSimpleReadable(throttledFile{file, throttle})
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}

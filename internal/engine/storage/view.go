@@ -1,8 +1,10 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -191,10 +193,19 @@ func (v *View) visitRecords(visit func(protocol.Key, []byte) bool) error {
 	return classifyReadError(v.iterator.Error())
 }
 
-// classifyReadError treats every failed read as corruption, unless the process lacked a resource.
+// classifyReadError separates a failed system call, which says nothing about the stored bytes, from
+// bytes that were read and are invalid. A missing file counts as the latter.
 func classifyReadError(err error) error {
-	if err == nil || errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM) {
+	switch {
+	case err == nil || errors.Is(err, context.Canceled):
 		return err
+	case isSystemCallError(err):
+		return fmt.Errorf("%w: %w", ErrUnreadable, err)
 	}
 	return fmt.Errorf("%w: %w", ErrCorrupted, err)
+}
+
+func isSystemCallError(err error) bool {
+	var errno syscall.Errno
+	return errors.As(err, &errno) && !errors.Is(errno, fs.ErrNotExist)
 }

@@ -1,0 +1,94 @@
+package engine
+
+import (
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"syncset/internal/core/protocol"
+)
+
+// injectReadErrors fails the reads of path with EIO while isFailing is set.
+func injectReadErrors(disk vfs.FS, path string, isFailing *atomic.Bool) vfs.FS {
+	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if isFailing.Load() && operation.Kind == errorfs.OpFileReadAt && operation.Path == path {
+			return syscall.EIO
+		}
+		return nil
+	}))
+}
+
+func TestReadErrorDoesNotDamageCopy(t *testing.T) {
+	disk, m := createClosedStore(t)
+	var isFailing atomic.Bool
+	e := openTestEngine(t, injectReadErrors(disk, listTablePaths(t, disk)[0], &isFailing), 0)
+	isFailing.Store(true)
+	_, err := e.Read(1, exportAll)
+	requireErrorIs(t, err, syscall.EIO)
+	m.checkContents(t, e, 2)
+	e.Apply(1, m.appendRandomEntries(rand.New(rand.NewPCG(9, 0)), 20))
+	e.RequestFlush()
+	isFailing.Store(false)
+	m.checkContents(t, e, 1)
+	e.flushThrough(t, 1, m.getSeqNo())
+	requireNoError(t, errors.Join(e.Close(), e.getFailure()))
+	requireEqual(t, "damaged copies", len(e.getDamaged()), 0)
+	checkRecoveredCopy(t, openTestEngine(t, disk, 0), 1, m.log, m.getSeqNo())
+}
+
+func TestReadErrorDuringOpenDamagesNoCopy(t *testing.T) {
+	disk, m := createClosedStore(t)
+	var isFailing atomic.Bool
+	isFailing.Store(true)
+	_, err := tryOpenTestEngine(t, injectReadErrors(disk, listTablePaths(t, disk)[0], &isFailing), 0)
+	requireErrorIs(t, err, syscall.EIO)
+	m.checkContents(t, openTestEngine(t, disk, 0), 1)
+}
+
+func findEngineFile(t *testing.T, disk vfs.FS, prefix string) (path string) {
+	names, err := disk.List(testDirectory)
+	requireNoError(t, err)
+	for _, name := range names {
+		if strings.HasPrefix(name, prefix) {
+			path = max(path, disk.PathJoin(testDirectory, name))
+		}
+	}
+	return path
+}
+
+func TestUnknownFormatMarkerRefusesOpenAndChangesNothing(t *testing.T) {
+	disk, m := createClosedStore(t)
+	marker, unknownMarker := findEngineFile(t, disk, "marker.format-version"), testDirectory+"/marker.format-version.000099.099"
+	requireNoError(t, disk.Rename(marker, unknownMarker))
+	_, err := tryOpenTestEngine(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpFileClose {
+			t.Errorf("Open performed the write operation %v on %s", operation.Kind, operation.Path)
+		}
+		return nil
+	})), 0)
+	if err == nil || !strings.Contains(err.Error(), "unknown format major version 99") {
+		t.Fatalf("Open returned %v, expected an error that names the format version", err)
+	}
+	requireNoError(t, disk.Rename(unknownMarker, marker))
+	m.checkContents(t, openTestEngine(t, disk, 0), 1)
+}
+
+func TestBitFlipInOptionsDamagesNoCopy(t *testing.T) {
+	original, m := createClosedStore(t)
+	path := findEngineFile(t, original, "OPTIONS")
+	for offset := 0; offset < len(getFileContents(t, original, path)); offset += 41 {
+		disk := original.CrashClone(vfs.CrashCloneCfg{})
+		getFileContents(t, disk, path)[offset] ^= 1 << (offset % 8)
+		e := openTestEngine(t, disk, 0)
+		for _, copyID := range []protocol.CopyID{1, 2} {
+			m.checkRead(t, e, copyID, exportAll)
+		}
+		requireNoError(t, e.Close())
+	}
+}
