@@ -13,7 +13,7 @@ func buildSampleFrame() *Frame {
 			Shard: 1, Copy: 2, Term: 3, ConfigVersion: 4, Round: 5, Previous: Position{2, 6}, GlobalCheckpoint: 7, NeedsReply: true,
 			Entries: []Entry{
 				{Position: Position{3, 7}},
-				{Position{3, 8}, RequestID{9, 10}, 11, OperationReplace, true, true, 1 << 62, key, []byte(`{}`)},
+				{Position{3, 8}, RequestID{9, 10}, 11, OperationReplace, true, true, 1 << 62, key, []byte(`{}`), 5},
 			},
 		}},
 		AppendReplies: []AppendReply{{1, 2, 3, 4, 5, AppendMismatch, 6, Position{7, 8}, true, true}},

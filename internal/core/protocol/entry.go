@@ -19,6 +19,17 @@ const (
 	OperationPurge
 	// OperationChecksum makes every copy compute a checksum of its contents at this entry.
 	OperationChecksum
+	// OperationClosePartition ends the open partition with this entry. It and the following operations
+	// need a finalized upgrade.
+	OperationClosePartition
+	// OperationStampPartitions gives the retention clock reading Entry.Version to the unstamped
+	// partitions that were closed at or before Entry.TargetSeqNo.
+	OperationStampPartitions
+	// OperationExpirePartitions discards the live documents of the partitions that were closed at or
+	// before Entry.TargetSeqNo. Their tombstones stay until they are purged.
+	OperationExpirePartitions
+	// OperationForceMerge makes every copy remove the replaced and deleted documents from its tables.
+	OperationForceMerge
 	operationCount
 )
 
@@ -47,6 +58,9 @@ type Entry struct {
 	Version        uint64
 	Key            Key
 	Source         []byte
+	// TargetSeqNo names an earlier entry. An OperationReplace or OperationDelete must have the seq_no of
+	// the live document if that is in a closed partition, and otherwise zero.
+	TargetSeqNo uint64
 }
 
 // entryOverheadSize approximates the memory of an Entry without its key and source.

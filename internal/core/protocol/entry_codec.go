@@ -6,6 +6,7 @@ const minEncodedEntrySize = 10
 const (
 	entryHasRouting = 1 << iota
 	entryContinuesGroup
+	entryHasTarget
 	entryFlagLimit
 )
 
@@ -14,11 +15,15 @@ func AppendEntries(buffer []byte, entries []Entry) []byte {
 	buffer = AppendUvarints(buffer, uint64(len(entries)))
 	for i := range entries {
 		entry := &entries[i]
-		flags := encodeBool(entry.HasRouting)*entryHasRouting | encodeBool(entry.ContinuesGroup)*entryContinuesGroup
+		flags := encodeBool(entry.HasRouting)*entryHasRouting | encodeBool(entry.ContinuesGroup)*entryContinuesGroup |
+			encodeBool(entry.TargetSeqNo != 0)*entryHasTarget
 		buffer = append(buffer, byte(entry.Operation), flags)
 		buffer = AppendUvarints(buffer, entry.Term, entry.SeqNo, entry.Request.Origin, entry.Request.Number,
 			uint64(entry.Item), entry.Version)
 		buffer = appendText(appendText(buffer, entry.Key), entry.Source)
+		if entry.TargetSeqNo != 0 {
+			buffer = AppendUvarints(buffer, entry.TargetSeqNo)
+		}
 	}
 	return buffer
 }
@@ -48,6 +53,9 @@ func (d *decoder) readEntries(destination []Entry) []Entry {
 		}
 		entry.Key = d.readKey(entry.Operation.HasKey())
 		entry.Source = d.readBytes()
+		if flags&entryHasTarget != 0 {
+			entry.TargetSeqNo = d.readUvarint()
+		}
 		destination = append(destination, entry)
 	}
 	return destination
