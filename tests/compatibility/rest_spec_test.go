@@ -75,6 +75,7 @@ func TestRESTSpec(t *testing.T) {
 }
 
 func resetCluster(client *apitest.Client) {
+	client.RequireStatus(200, "PUT /_cluster/settings", `{"persistent":{"action.destructive_requires_name":false}}`)
 	client.RequireStatus(200, "DELETE /_all", "")
 	client.RequireStatus(200, "DELETE /_index_template/*", "")
 	client.RequireStatus(200, "PUT /_cluster/settings", `{"persistent":{"action.auto_create_index":null}}`)

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -36,6 +37,8 @@ type Catalog struct {
 	versionQueries  singleflight.Group
 	// conditionalChangePermit keeps this node's conditional changes from conflicting with each other.
 	conditionalChangePermit *semaphore.Weighted
+	// pendingMetadataGrowth is the size of the changes that this node has sent and GetState may lack.
+	pendingMetadataGrowth atomic.Int64
 
 	mutex sync.Mutex
 	// nextRefresh collects the callers that arrive while a check is running.
@@ -134,6 +137,13 @@ func (c *Catalog) WaitForState(deadline time.Time, condition func(*cluster.State
 func (c *Catalog) SendAdminRequest(deadline time.Time, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
+	if growth := computeMetadataGrowth(c.GetState(), request); growth > 0 {
+		defer c.pendingMetadataGrowth.Add(-growth)
+		pendingGrowth := c.pendingMetadataGrowth.Add(growth)
+		if err := checkMetadataSize(c.GetState(), pendingGrowth); err != nil {
+			return nil, err
+		}
+	}
 	request.RequestId = rand.Uint64() | 1
 	response, err := c.ExecuteAdmin(ctx, request)
 	if err != nil {

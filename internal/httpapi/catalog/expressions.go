@@ -39,51 +39,83 @@ func AllowsMissingIndices(call *rest.Call) bool {
 }
 
 // ExpandIndices returns the indices, sorted by name, of the call's {index} variable: a
-// comma-separated list of names, patterns and -exclusions. It authorizes each of them. Without the
-// variable, it returns all indices; on a read route, only those that the client may read.
+// comma-separated list of names, patterns and -exclusions. Without the variable, it returns all indices.
+//
+// Authorization depends on the expression alone, so that its result reveals no index name: a grant must
+// cover each name or pattern. On a read route, "all indices" means those that the client may read.
 func ExpandIndices(call *rest.Call, state *cluster.State) (indices []*protocol.Index, err error) {
 	expression := call.GetVariable("index")
 	ignoresMissing, allowsNone := call.GetBool("ignore_unavailable", false), call.GetBool("allow_no_indices", true)
 	expandsPatterns, err := parseExpandWildcards(call)
-	if err = cmp.Or(err, call.GetParameterError()); err != nil {
+	terms, termError := splitExpression(expression)
+	if err = cmp.Or(err, termError, call.GetParameterError()); err != nil {
 		return nil, err
 	}
-	hasPattern, skipsForbidden := false, expression == "" && call.Route.Role == rest.RoleRead
-	for term := range strings.SplitSeq(cmp.Or(expression, "*"), ",") {
-		if term == "_all" {
-			term = "*"
+	hasPattern := false
+	for _, term := range terms {
+		isExclusion := hasPattern && strings.HasPrefix(term, "-")
+		if isExclusion {
+			term = term[1:]
 		}
-		switch isPattern := strings.Contains(term, "*"); {
-		case hasPattern && strings.HasPrefix(term, "-"):
-			indices = slices.DeleteFunc(indices, func(index *protocol.Index) bool { return MatchPattern(term[1:], index.Name) })
-			continue
-		case isPattern:
-			hasPattern = true
+		isPattern, isAllowed := strings.Contains(term, "*"), call.IsAllowed(term)
+		hasPattern = hasPattern || isPattern
+		switch previousCount := len(indices); {
+		case !isAllowed && !isExclusion && (term != "*" || call.Route.Role != rest.RoleRead):
+			return nil, call.NewForbiddenError(term)
+		case isAllowed && !isPattern && state.Indices[term] == nil:
+			// A misspelled exclusion must not leave the intended index in the list.
+			if !ignoresMissing {
+				return nil, NewIndexNotFoundError(term, "")
+			}
+		case isExclusion:
+			indices = slices.DeleteFunc(indices, func(index *protocol.Index) bool { return MatchPattern(term, index.Name) })
+		case !isPattern:
+			indices = append(indices, state.Indices[term])
+		default:
 			for name, index := range state.Indices {
-				if expandsPatterns && MatchPattern(term, name) && (!skipsForbidden || call.IsAllowed(name)) {
+				if expandsPatterns && MatchPattern(term, name) && (isAllowed || call.IsAllowed(name)) {
 					indices = append(indices, index)
 				}
 			}
-		case term == "":
-			continue
-		case !call.IsAllowed(term):
-			return nil, call.NewForbiddenError(term)
-		case state.Indices[term] != nil:
-			indices = append(indices, state.Indices[term])
-		case !ignoresMissing:
-			return nil, NewIndexNotFoundError(term, "")
+			if len(indices) == previousCount && !allowsNone {
+				return nil, NewIndexNotFoundError(term, "")
+			}
 		}
 		if len(indices) > len(state.Indices) {
 			indices = sortIndices(indices)
 		}
 	}
-	if slices.ContainsFunc(indices, func(index *protocol.Index) bool { return !call.IsAllowed(index.Name) }) {
-		return nil, call.NewForbiddenError(expression)
-	}
 	if len(indices) == 0 && !allowsNone {
 		return nil, NewIndexNotFoundError(expression, "")
 	}
 	return sortIndices(indices), nil
+}
+
+func splitExpression(expression string) ([]string, error) {
+	if expression == "" || expression == "_all" {
+		return []string{"*"}, nil
+	}
+	terms := rest.SplitList(expression)
+	if len(terms) == 0 {
+		return nil, rest.NewArgumentError("index expression [%s] names no index", expression)
+	}
+	for _, term := range terms {
+		if strings.HasPrefix(term, "_") { // This includes _all within a list.
+			return nil, ValidateIndexName(term)
+		}
+	}
+	return terms, checkExpressionSyntax(expression)
+}
+
+// checkExpressionSyntax refuses the forms that OpenSearch would resolve, and that would match no index here.
+func checkExpressionSyntax(expression string) error {
+	switch {
+	case strings.ContainsAny(expression, "<>"):
+		return rest.NewUnsupportedError("date math in the index expression [%s]", expression)
+	case strings.Contains(expression, ":"):
+		return rest.NewUnsupportedError("a remote cluster in the index expression [%s]", expression)
+	}
+	return nil
 }
 
 func sortIndices(indices []*protocol.Index) []*protocol.Index {

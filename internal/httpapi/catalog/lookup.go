@@ -45,6 +45,9 @@ func (c *Catalog) fetchIndex(name string, deadline time.Time) (*protocol.Index, 
 
 // FindIndex returns the index, or a 404 once the control plane has confirmed that it is missing.
 func (c *Catalog) FindIndex(name string, deadline time.Time) (*protocol.Index, error) {
+	if err := checkExpressionSyntax(name); err != nil {
+		return nil, err
+	}
 	if strings.ContainsAny(name, "*,") {
 		return nil, NewIndexNotFoundError(name, "; this request takes one index name, not a pattern or a list")
 	}

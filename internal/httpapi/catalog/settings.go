@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -34,6 +35,7 @@ const (
 var inertSettingPatterns = []string{
 	"index.refresh_interval", "index.translog.*", "index.codec*", "index.merge.*", "index.mapping.*", "index.analysis.*",
 	"index.queries.cache.*", "index.requests.cache.*", "index.*.slowlog.*", "index.search.idle.after", "index.priority",
+	"index.replication.type",
 }
 
 // Settings holds values by flat name. An empty value stands for null, which selects the default.
@@ -78,6 +80,9 @@ func ParseIndexSettings(object gjson.Result) (Settings, error) {
 		isInert := slices.ContainsFunc(inertSettingPatterns, func(pattern string) bool { return MatchPattern(pattern, fullName) })
 		if !isInert && !slices.Contains([]string{SettingShardCount, SettingRoutingShardCount, SettingReplicaCount, SettingMinInSyncCopies}, fullName) {
 			return nil, rest.NewUnsupportedError("setting [%s]", fullName)
+		}
+		if _, isDuplicate := settings[fullName]; isDuplicate {
+			return nil, rest.NewArgumentError("setting [%s] is given both with and without the prefix [index.]", fullName)
 		}
 		settings[fullName] = flattened[name]
 	}
@@ -124,6 +129,13 @@ func ParseDefinition(object gjson.Result) (definition Definition, err error) {
 		}
 	}
 	return definition, err
+}
+
+// ParseNewDefinition is ParseDefinition for a request. It also refuses mapping options that a stored
+// definition may have from an earlier release.
+func ParseNewDefinition(object gjson.Result) (Definition, error) {
+	definition, err := ParseDefinition(object)
+	return definition, cmp.Or(err, ValidateMappings(jsonvalue.View(definition.Mappings)))
 }
 
 // applyOverrides changes d as an explicit create request overrides a template.

@@ -7,6 +7,7 @@ import (
 	"strconv"
 
 	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/jsonvalue"
 	"syncset/internal/httpapi/rest"
 )
@@ -37,6 +38,9 @@ func (h *handlers) handleExport(call *rest.Call) error {
 	if err != nil {
 		return err
 	}
+	if catalog.IsSourceDisabled(index) {
+		return rest.NewArgumentError("index [%s] has the mapping option _source.enabled=false; enable it with PUT /%[1]s/_mapping first", name)
+	}
 	shardCount := int(index.Settings.ShardCount)
 	if shardNumber >= shardCount {
 		return rest.NewArgumentError("parameter [shard] is [%d], but index [%s] has %d shards", shardNumber, name, shardCount)
@@ -53,7 +57,7 @@ func (h *handlers) handleExport(call *rest.Call) error {
 	}
 	documents := requests[0].ReadResult.Documents
 	for i := range documents {
-		call.Output = appendExportLine(call.Output, &documents[i])
+		call.Output = appendExportLine(call.Output, index, documents[i])
 	}
 	if err := call.ReserveMemory(len(call.Output)); err != nil {
 		return err
@@ -69,7 +73,8 @@ func (h *handlers) handleExport(call *rest.Call) error {
 }
 
 // appendExportLine adds _source_text, the exact bytes, if _source cannot hold them on one line.
-func appendExportLine(output []byte, stored *protocol.Document) []byte {
+func appendExportLine(output []byte, index *protocol.Index, stored protocol.Document) []byte {
+	stored.Source = catalog.FilterStoredSource(index, stored.Source)
 	output = jsonvalue.AppendString(output, `{"_id":`, stored.Key.GetID())
 	if stored.HasRouting {
 		output = jsonvalue.AppendString(output, `,"_routing":`, stored.Key.GetRouting())

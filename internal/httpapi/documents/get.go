@@ -13,7 +13,7 @@ func parseReadParameters(call *rest.Call) (*fieldSelection, error) {
 	call.GetBool("refresh", false)
 	call.GetBool("realtime", true)
 	selection, err := parseSelectionParameters(call)
-	return selection, cmp.Or(err, call.GetParameterError())
+	return selection, cmp.Or(err, validateCopyPreference(call.GetParameter("preference")), call.GetParameterError())
 }
 
 // setExpectedVersion makes a read fail with a 409 unless the document has the version in options.
@@ -69,7 +69,7 @@ func writeSourceResponse(call *rest.Call, item *item) error {
 	if !item.document.IsLive {
 		return rest.NewError(http.StatusNotFound, "resource_not_found_exception", "Document not found [%s]/[%s]", item.indexName, item.id)
 	}
-	call.Output = item.selection.appendSource(call.Output, item.document.Source)
+	call.Output = item.selection.appendSource(call.Output, item.index, item.document.Source)
 	return nil
 }
 

@@ -29,6 +29,9 @@ type search struct {
 	from, size    int
 	after         string
 	selection     *fieldSelection
+	// totalLimit is a number in track_total_hits, above which the total is reported as a lower bound.
+	totalLimit    int
+	hasTotalLimit bool
 
 	isSorted, isDescending          bool
 	returnsPosition, returnsVersion bool
@@ -56,15 +59,19 @@ func parseSearch(call *rest.Call) (s search, err error) {
 			return s, err
 		}
 	}
-	selection, err := parseSelectionParameters(call)
-	s.selection = cmp.Or(selection, s.selection)
+	call.GetChoice("search_type", "query_then_fetch", "dfs_query_then_fetch")
+	s.selection, err = s.selection.applyParameters(call)
 	switch {
+	case call.GetCount("max_concurrent_shard_requests", 1) == 0:
+		err = rest.NewArgumentError("parameter [max_concurrent_shard_requests] is [0], expected at least 1")
+	case s.hasTotalLimit && s.returnsTotalAsInt:
+		err = rest.NewArgumentError("[rest_total_hits_as_int] requires [track_total_hits] to be [true] or [false], found [%d]", s.totalLimit)
 	case s.from+s.size > maxHitCount:
 		err = rest.NewArgumentError("from + size is [%d], which exceeds the limit of %d; page with [search_after]", s.from+s.size, maxHitCount)
 	case s.after != "" && (!s.isSorted || s.from > 0):
 		err = rest.NewArgumentError("[search_after] requires [sort] on [_id], and no [from]")
 	}
-	return s, err
+	return s, cmp.Or(err, call.GetParameterError())
 }
 
 func (s *search) setMember(call *rest.Call, name string, value gjson.Result) (err error) {
@@ -105,9 +112,10 @@ func (s *search) setOption(name, text string) (isKnown bool, err error) {
 		s.returnsVersion, err = parseBool(name, cmp.Or(text, "true"))
 	case "rest_total_hits_as_int":
 		s.returnsTotalAsInt, err = parseBool(name, cmp.Or(text, "true"))
-	case "track_total_hits": // The total is exact, whatever threshold is given.
-		if s.omitsTotal = text == "false"; !s.omitsTotal && text != "true" && text != "" {
-			_, err = parseHitCount(name, text)
+	case "track_total_hits":
+		s.omitsTotal = text == "false" || text == "-1"
+		if s.hasTotalLimit = !s.omitsTotal && text != "true" && text != ""; s.hasTotalLimit {
+			s.totalLimit, err = parseHitCount(name, text)
 		}
 	case "sort":
 		field, order, _ := strings.Cut(text, ":")
@@ -145,8 +153,11 @@ func (s *search) setSort(field, order string) error {
 	if field != "_id" {
 		return rest.NewUnsupportedError("sorting by [%s]", field)
 	}
-	s.isSorted, s.isDescending = true, strings.EqualFold(order, "desc")
-	if order != "" && !s.isDescending && !strings.EqualFold(order, "asc") {
+	isDescending := strings.EqualFold(order, "desc")
+	if !s.isSorted { // A later clause only breaks the first one's ties.
+		s.isSorted, s.isDescending = true, isDescending
+	}
+	if order != "" && !isDescending && !strings.EqualFold(order, "asc") {
 		return rest.NewArgumentError("sort order is [%s], expected [asc] or [desc]", order)
 	}
 	return nil
@@ -183,6 +194,9 @@ func (s *search) addQuery(query gjson.Result) error {
 		}
 		return newParsingError("[ids] query is %s, expected only [values]", arguments.Raw)
 	case "match_all", "bool", "constant_score":
+		if option, filter, isSingle := getOnlyMember(arguments); kind == "constant_score" && (!isSingle || option != "filter" || !filter.IsObject()) {
+			return newParsingError("[constant_score] query is %s, expected only [filter] with one query", arguments.Raw)
+		}
 		for occurrence, clauses := range arguments.ForEach {
 			if kind == "match_all" || (occurrence.Str != "filter" && occurrence.Str != "must") {
 				return rest.NewUnsupportedError("[%s] in a [%s] query", occurrence.Str, kind)

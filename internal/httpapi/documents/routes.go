@@ -31,7 +31,7 @@ func NewRoutes(indexCatalog *catalog.Catalog) []rest.Route {
 		count     = slices.Concat([]string{"routing", "timeout", "preference", "ignore_throttled"}, catalog.ExpansionParameters)
 		search    = slices.Concat(count, source, []string{
 			"size", "from", "sort", "seq_no_primary_term", "version", "stored_fields", "track_total_hits", "rest_total_hits_as_int",
-			"typed_keys", "request_cache", "search_type", "allow_partial_search_results",
+			"typed_keys", "request_cache", "search_type", "allow_partial_search_results", "max_concurrent_shard_requests",
 		})
 	)
 	routes := []rest.Route{
@@ -62,7 +62,7 @@ func NewRoutes(indexCatalog *catalog.Catalog) []rest.Route {
 			Parameters: []string{"shard", "after", "size", "timeout"}, Handle: h.handleExport},
 	}
 	for i := range routes {
-		routes[i].AuthorizesIndices = true
+		routes[i].AuthorizesIndices, routes[i].DefaultTimeout = true, rest.DocumentTimeout
 	}
 	return routes
 }

@@ -58,6 +58,8 @@ func (h *handlers) handleSearch(call *rest.Call) error {
 		output = append(output, `"total":-1,`...)
 	case s.returnsTotalAsInt:
 		output = append(jsonvalue.AppendUint(output, `"total":`, result.totalCount), ',')
+	case s.hasTotalLimit && result.totalCount > uint64(s.totalLimit):
+		output = append(jsonvalue.AppendUint(output, `"total":{"value":`, uint64(s.totalLimit)), `,"relation":"gte"},`...)
 	case !s.omitsTotal:
 		output = append(jsonvalue.AppendUint(output, `"total":{"value":`, result.totalCount), `,"relation":"eq"},`...)
 	}
@@ -138,8 +140,8 @@ func (s *search) splitRoutingParameter(parameter string) []string {
 	return rest.SplitList(parameter)
 }
 
-// planReads returns the reads in shard order. routingParameter, if not nil, restricts the shards.
-func (s *search) planReads(indices []*protocol.Index, routingParameter []string) ([]shardRead, error) {
+// planReads returns the reads in shard order. routingParameter and shardNumbers, if not nil, restrict the shards.
+func (s *search) planReads(indices []*protocol.Index, routingParameter []string, shardNumbers []uint64) ([]shardRead, error) {
 	if len(indices)*len(s.routings) > maxSearchReadCount {
 		return nil, rest.NewArgumentError("%d routing values in %d indices exceed the limit of %d shard reads", len(s.routings), len(indices), maxSearchReadCount)
 	}
@@ -154,7 +156,8 @@ func (s *search) planReads(indices []*protocol.Index, routingParameter []string)
 			allowedShards = append(allowedShards, document.GetShardID(index, routing))
 		}
 		addRead := func(shard protocol.ShardID, routing string) {
-			if routingParameter == nil || slices.Contains(allowedShards, shard) {
+			_, isListed := slices.BinarySearch(shardNumbers, shard-index.FirstShardId)
+			if (routingParameter == nil || slices.Contains(allowedShards, shard)) && (shardNumbers == nil || isListed) {
 				reads = append(reads, shardRead{index, shard, routing})
 			}
 		}

@@ -32,7 +32,11 @@ func (h *handlers) searchIndices(call *rest.Call, s *search, isListConfirmed boo
 	if err != nil {
 		return searchResult{}, err
 	}
-	reads, err := s.planReads(indices, s.splitRoutingParameter(call.GetParameter("routing")))
+	shardNumbers, err := parseShardPreference(call.GetParameter("preference"))
+	if err != nil {
+		return searchResult{}, err
+	}
+	reads, err := s.planReads(indices, s.splitRoutingParameter(call.GetParameter("routing")), shardNumbers)
 	if err != nil {
 		return searchResult{}, err
 	}

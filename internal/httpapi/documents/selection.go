@@ -7,6 +7,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/jsonvalue"
 	"syncset/internal/httpapi/rest"
 )
@@ -23,19 +24,24 @@ type fieldSelection struct {
 // filterMemorySize is charged to the memory budget for each filter that a request body defines.
 const filterMemorySize = 16 << 10
 
-func parseSelectionParameters(call *rest.Call) (selection *fieldSelection, err error) {
+// applyParameters returns the selection after the query parameters.
+func (s *fieldSelection) applyParameters(call *rest.Call) (_ *fieldSelection, err error) {
 	includes, excludes := call.GetList("_source_includes"), call.GetList("_source_excludes")
 	source := call.GetParameter("_source")
 	if source != "true" && source != "false" && includes == nil {
 		includes = rest.SplitList(source)
 	}
 	if source != "" || includes != nil || excludes != nil {
-		selection, err = selection.replaceSource(source == "false", includes, excludes)
+		s, err = s.replaceSource(source == "false", includes, excludes)
 	}
-	if storedFields := call.GetList("stored_fields"); storedFields != nil {
-		selection = selection.replaceStoredFields(storedFields)
+	if storedFields := call.GetList("stored_fields"); storedFields != nil && err == nil {
+		return s.replaceStoredFields(storedFields)
 	}
-	return selection, err
+	return s, err
+}
+
+func parseSelectionParameters(call *rest.Call) (*fieldSelection, error) {
+	return (*fieldSelection)(nil).applyParameters(call)
 }
 
 // applyMember returns the selection after a body's "_source" or "stored_fields" member.
@@ -64,7 +70,7 @@ func (s *fieldSelection) applyMember(call *rest.Call, name string, value gjson.R
 		return nil, rest.NewArgumentError("[%s] is %s, expected field names", name, value.Raw)
 	}
 	if name != "_source" {
-		return s.replaceStoredFields(includes), nil
+		return s.replaceStoredFields(includes)
 	}
 	const compiledSizePerPatternByte = 256
 	if err := call.ReserveMemory(filterMemorySize + compiledSizePerPatternByte*min(len(value.Raw), 2*jsonvalue.MaxPatternsSize)); err != nil {
@@ -86,7 +92,12 @@ func (s *fieldSelection) replaceSource(omitsSource bool, includes, excludes []st
 	return replaced, nil
 }
 
-func (s *fieldSelection) replaceStoredFields(storedFields []string) *fieldSelection {
+func (s *fieldSelection) replaceStoredFields(storedFields []string) (*fieldSelection, error) {
+	for _, name := range storedFields {
+		if strings.Contains(name, "*") || name == "_none_" {
+			return nil, rest.NewUnsupportedError("[%s] in [stored_fields]", name)
+		}
+	}
 	var replaced fieldSelection
 	if s != nil {
 		replaced = *s
@@ -95,7 +106,7 @@ func (s *fieldSelection) replaceStoredFields(storedFields []string) *fieldSelect
 	if !replaced.hasSourceOption {
 		replaced.omitsSource = !slices.Contains(storedFields, "_source")
 	}
-	return &replaced
+	return &replaced, nil
 }
 
 func (s *fieldSelection) includesSource() bool {
@@ -107,7 +118,8 @@ func (s *fieldSelection) needsSource() bool {
 	return s.includesSource() || slices.ContainsFunc(s.storedFields, func(name string) bool { return !strings.HasPrefix(name, "_") })
 }
 
-func (s *fieldSelection) appendSource(output, source []byte) []byte {
+func (s *fieldSelection) appendSource(output []byte, index *protocol.Index, source []byte) []byte {
+	source = catalog.FilterStoredSource(index, source)
 	if s == nil || s.filter == nil {
 		return append(output, source...)
 	}
@@ -118,7 +130,7 @@ func (s *fieldSelection) appendSource(output, source []byte) []byte {
 // fields has those of stored_fields that the mappings declare with "store": true.
 func (s *fieldSelection) appendMembers(output []byte, index *protocol.Index, source []byte) []byte {
 	if s.includesSource() {
-		output = s.appendSource(append(output, `,"_source":`...), source)
+		output = s.appendSource(append(output, `,"_source":`...), index, source)
 	}
 	if s == nil {
 		return output

@@ -16,12 +16,26 @@ func (h *handlers) handleGetClusterSettings(call *rest.Call) error {
 	response := map[string]any{"persistent": formatSettings(call, state.Settings), "transient": struct{}{}}
 	if call.GetBool("include_defaults", false) {
 		defaults := catalog.Settings{}
-		if state.Settings[catalog.SettingAutoCreateIndex] == "" {
-			defaults[catalog.SettingAutoCreateIndex] = "true"
+		for _, name := range []string{catalog.SettingAutoCreateIndex, settingDestructiveRequiresName} {
+			if state.Settings[name] == "" {
+				defaults[name] = "true"
+			}
 		}
 		response["defaults"] = formatSettings(call, defaults)
 	}
 	return cmp.Or(call.GetParameterError(), call.WriteJSON(response))
+}
+
+func validateClusterSetting(name, value string) error {
+	switch {
+	case name == catalog.SettingAutoCreateIndex:
+		return catalog.ValidateAutoCreateRule(value)
+	case name != settingDestructiveRequiresName:
+		return rest.NewUnsupportedError("cluster setting [%s]", name)
+	case value != "true" && value != "false" && value != "":
+		return rest.NewArgumentError("setting [%s] is [%s], expected [true] or [false]", name, value)
+	}
+	return nil
 }
 
 func (h *handlers) handlePutClusterSettings(call *rest.Call) error {
@@ -45,10 +59,7 @@ func (h *handlers) handlePutClusterSettings(call *rest.Call) error {
 		return rest.NewValidationError("no settings to update")
 	}
 	for name, value := range changes {
-		if name != catalog.SettingAutoCreateIndex {
-			return rest.NewUnsupportedError("cluster setting [%s]", name)
-		}
-		if err := catalog.ValidateAutoCreateRule(value); err != nil {
+		if err := validateClusterSetting(name, value); err != nil {
 			return err
 		}
 	}

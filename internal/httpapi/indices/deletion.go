@@ -1,19 +1,38 @@
 package indices
 
 import (
+	"strings"
+
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/rest"
 )
 
+// settingDestructiveRequiresName is the cluster setting that, unless it is false, refuses the deletion of a pattern.
+const settingDestructiveRequiresName = "action.destructive_requires_name"
+
 // handleDelete succeeds only once no shard of the indices can serve any more.
 func (h *handlers) handleDelete(call *rest.Call) error {
-	indices, err := h.expandCurrentIndices(call)
+	expression := call.GetVariable("index")
+	if call.HasTrailingSlash() {
+		return rest.NewArgumentError("the path of an index deletion must not end with a slash, because clients normalize /%s/_doc/.. to that; "+
+			"to delete the document with the id [..], use _bulk", expression)
+	}
+	state, err := h.catalog.RefreshState(call.GetDeadline())
 	if err != nil {
 		return err
 	}
+	indices, err := catalog.ExpandIndices(call, state)
+	if err != nil {
+		return err
+	}
+	if (expression == "_all" || strings.Contains(expression, "*")) && state.Settings[settingDestructiveRequiresName] != "false" {
+		return rest.NewArgumentError("[%s] is a pattern, and the cluster setting [%s] is [true]; name each index", expression, settingDestructiveRequiresName)
+	}
 	var requests []*protocol.AdminRequest
 	for _, index := range indices {
+		call.Logger.Info("deleting index", "index", index.Name, "uuid", index.Uuid, "user", call.GetUserName(), "remote_address", call.HTTP.RemoteAddr().String())
 		requests = append(requests, &protocol.AdminRequest{Operation: &protocol.AdminRequest_DeleteIndex{DeleteIndex: index.Uuid}})
 	}
 	if err := h.commitChanges(call, requests); err != nil {

@@ -17,7 +17,7 @@ import (
 func (h *handlers) handleCreate(call *rest.Call) error {
 	name, requestedCount := call.GetVariable("index"), call.GetActiveCopyCount(1)
 	body, bodyError := call.ParseBody()
-	definition, definitionError := catalog.ParseDefinition(body)
+	definition, definitionError := catalog.ParseNewDefinition(body)
 	if err := cmp.Or(call.Authorize(name), catalog.ValidateIndexName(name), call.GetParameterError(), bodyError, definitionError); err != nil {
 		return err
 	}
@@ -106,6 +106,8 @@ type indexDescription struct {
 	Aliases  json.RawMessage `json:"aliases,omitempty"`
 	Mappings json.RawMessage `json:"mappings,omitempty"`
 	Settings map[string]any  `json:"settings,omitempty"`
+	// Defaults is always empty, because Settings has every setting that has an effect.
+	Defaults json.RawMessage `json:"defaults,omitempty"`
 }
 
 func (h *handlers) newDescriptionHandler(describe func(*rest.Call, *cluster.State, *protocol.Index) indexDescription) func(*rest.Call) error {
@@ -124,6 +126,9 @@ func (h *handlers) newDescriptionHandler(describe func(*rest.Call, *cluster.Stat
 		descriptions := map[string]indexDescription{}
 		for _, index := range indices {
 			if description := describe(call, state, index); description.Mappings != nil || len(description.Settings) > 0 {
+				if description.Settings != nil && call.GetBool("include_defaults", false) {
+					description.Defaults = json.RawMessage("{}")
+				}
 				descriptions[index.Name] = description
 			}
 		}

@@ -34,6 +34,8 @@ func NewRoutes(indexCatalog *catalog.Catalog) []rest.Route {
 			Parameters: describe, Handle: h.newDescriptionHandler(describeIndex)},
 		{Name: "indices.get_mapping", Methods: get, Paths: []string{"/_mapping", "/{index}/_mapping"}, Role: rest.RoleRead, AuthorizesIndices: true,
 			Parameters: describe, Handle: h.newDescriptionHandler(describeMappings)},
+		{Name: "indices.put_mapping", Methods: []string{http.MethodPut, http.MethodPost}, Paths: []string{"/{index}/_mapping"}, Role: rest.RoleAdmin,
+			AuthorizesIndices: true, Parameters: change, MaxBodySize: rest.MaxQueryBodySize, Handle: h.handlePutMapping},
 		{Name: "indices.get_settings", Methods: get, Paths: []string{"/_settings", "/_settings/{name}", "/{index}/_settings", "/{index}/_settings/{name}"},
 			Role: rest.RoleRead, AuthorizesIndices: true, Parameters: describe, Handle: h.newDescriptionHandler(describeSettings)},
 		{Name: "indices.put_settings", Methods: put, Paths: []string{"/_settings", "/{index}/_settings"}, Role: rest.RoleAdmin, AuthorizesIndices: true,
@@ -48,6 +50,8 @@ func NewRoutes(indexCatalog *catalog.Catalog) []rest.Route {
 		{Name: "indices.delete_index_template", Methods: remove, Paths: []string{"/_index_template/{name}"}, Role: rest.RoleAdmin,
 			Parameters: timeouts, Handle: h.handleDeleteTemplates},
 
+		{Name: "cluster.state", Methods: get, Paths: []string{"/_cluster/state/metadata", "/_cluster/state/metadata/{index}"}, Role: rest.RoleRead,
+			AuthorizesIndices: true, Parameters: slices.Concat(change, []string{"local", "flat_settings"}), Handle: h.handleGetMetadata},
 		{Name: "cluster.get_settings", Methods: get, Paths: []string{"/_cluster/settings"}, Role: rest.RoleAdmin,
 			Parameters: slices.Concat(timeouts, display), Handle: h.handleGetClusterSettings},
 		{Name: "cluster.put_settings", Methods: put, Paths: []string{"/_cluster/settings"}, Role: rest.RoleAdmin,

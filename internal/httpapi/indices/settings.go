@@ -77,20 +77,11 @@ func (h *handlers) handlePutSettings(call *rest.Call) error {
 			return rest.NewArgumentError("setting [%s] cannot change after an index is created", name)
 		}
 	}
-	indices, err := h.expandCurrentIndices(call)
+	indices, err := h.updateIndices(call, func(index *protocol.Index) (*protocol.IndexSettings, error) {
+		return h.mergeSettings(index, changes, preservesExisting)
+	})
 	if err != nil {
 		return err
-	}
-	// Every index is validated before any is changed.
-	for _, index := range indices {
-		if _, err := h.mergeSettings(index, changes, preservesExisting); err != nil {
-			return err
-		}
-	}
-	for _, index := range indices {
-		if err := h.updateSettings(call, index, changes, preservesExisting); err != nil {
-			return err
-		}
 	}
 	_, changesMinimum := changes[catalog.SettingMinInSyncCopies]
 	_, changesReplicas := changes[catalog.SettingReplicaCount]
@@ -111,10 +102,25 @@ func (h *handlers) mergeSettings(index *protocol.Index, changes catalog.Settings
 	return definition.Resolve(h.catalog.GetState())
 }
 
-// updateSettings merges changes again after a concurrent update, which it would otherwise undo.
-func (h *handlers) updateSettings(call *rest.Call, index *protocol.Index, changes catalog.Settings, preservesExisting bool) error {
+// settingsUpdate returns the new settings and mappings of an index.
+type settingsUpdate func(*protocol.Index) (*protocol.IndexSettings, error)
+
+// updateIndices validates the update for every index of the call before it changes any.
+func (h *handlers) updateIndices(call *rest.Call, update settingsUpdate) ([]*protocol.Index, error) {
+	indices, err := h.expandCurrentIndices(call)
+	for i := 0; i < len(indices) && err == nil; i++ {
+		_, err = update(indices[i])
+	}
+	for i := 0; i < len(indices) && err == nil; i++ {
+		err = h.updateIndex(call, indices[i], update)
+	}
+	return indices, err
+}
+
+// updateIndex calls update again after a concurrent change, which it would otherwise undo.
+func (h *handlers) updateIndex(call *rest.Call, index *protocol.Index, update settingsUpdate) error {
 	for ; index != nil; index = h.catalog.GetState().FindIndexByUUID(index.Uuid) {
-		settings, err := h.mergeSettings(index, changes, preservesExisting)
+		settings, err := update(index)
 		if err != nil {
 			return err
 		}

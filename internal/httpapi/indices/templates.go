@@ -68,7 +68,7 @@ func parseTemplateBody(state *cluster.State, template *protocol.Template) (err e
 			}
 		case key.Str == "template" && value.IsObject():
 			var definition catalog.Definition
-			if definition, err = catalog.ParseDefinition(value); err == nil {
+			if definition, err = catalog.ParseNewDefinition(value); err == nil {
 				_, err = definition.Resolve(state)
 			}
 		case key.Str == "version" && value.Type == gjson.Number, key.Str == "_meta" && value.IsObject():

@@ -17,7 +17,8 @@ func TestFilters(t *testing.T) {
 		{includes: "x (", expected: `{}`},
 		{filterPath: "*.d", expected: `{}`},
 		{filterPath: "**.d a.b", expected: `{"a":{"b":1.10,"c":[{"d":2}]}}`},
-		{filterPath: "-a", expected: `{"ab":{}}`},
+		{filterPath: "-a", expected: `{"a.f":5,"ab":{}}`},
+		{filterPath: `a\.f`, expected: `{"a.f":5}`},
 	} {
 		filter, err := NewSourceFilter(strings.Fields(testCase.includes), strings.Fields(testCase.excludes))
 		if testCase.filterPath != "" {

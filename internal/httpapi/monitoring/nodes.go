@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
@@ -34,6 +35,14 @@ func (h *handlers) handleInfo(call *rest.Call) error {
 		version{"opensearch", compatibleVersion, "syncset", false, compatibleVersion},
 		"syncset: a document store that serves the OpenSearch document API",
 	})
+}
+
+// handleOptions answers HAProxy's default health check, which has no credentials. It fails while the node
+// is starting or stopping.
+func (h *handlers) handleOptions(call *rest.Call) error {
+	call.ContentType = "text/plain"
+	call.HTTP.Response.Header.Set("Allow", "GET,HEAD,OPTIONS")
+	return h.catalog.ExecuteRequests(nil, time.Now().Add(rest.DefaultTimeout), false)
 }
 
 // getLiveNodes returns the live nodes by name.
@@ -76,11 +85,16 @@ func (h *handlers) handleNodesInfo(call *rest.Call) error {
 	if !isMetricList(metrics) || slices.Contains([]string{"stats", "usage", "hot_threads"}, selectors) {
 		return rest.NewUnsupportedError("[_nodes/%s]", strings.TrimSuffix(selectors+"/"+metrics, "/"))
 	}
+	for _, selector := range rest.SplitList(selectors) {
+		if strings.Contains(selector, ":") || selector == "_master" || selector == "_cluster_manager" {
+			return rest.NewUnsupportedError("node selector [%s]", selector)
+		}
+	}
 	nodes := map[string]any{}
 	for _, node := range getLiveNodes(h.catalog.GetState()) {
 		isSelected := slices.ContainsFunc(rest.SplitList(selectors), func(selector string) bool {
 			return selector == "_all" || (selector == "_local" && node.Id == h.catalog.GetNodeID()) ||
-				selector == formatNodeID(node.Id) || catalog.MatchPattern(selector, node.Name)
+				selector == formatNodeID(node.Id) || catalog.MatchPattern(selector, node.Name) || catalog.MatchPattern(selector, getNodeHost(node))
 		})
 		if isSelected {
 			nodes[formatNodeID(node.Id)] = map[string]any{

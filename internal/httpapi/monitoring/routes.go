@@ -25,6 +25,7 @@ func NewRoutes(indexCatalog *catalog.Catalog) []rest.Route {
 	get := []string{http.MethodGet}
 	return append(h.newCatRoutes(), []rest.Route{
 		{Name: "info", Methods: []string{http.MethodGet, http.MethodHead}, Paths: []string{"/"}, Role: rest.RoleRead, Handle: h.handleInfo},
+		{Name: "options", Methods: []string{http.MethodOptions}, Paths: []string{"/"}, Role: rest.RoleNone, Handle: h.handleOptions},
 		{Name: "cluster.health", Methods: get, Paths: []string{"/_cluster/health", "/_cluster/health/{index}"}, Role: rest.RoleRead,
 			Parameters: []string{
 				"level", "local", "timeout", "cluster_manager_timeout", "master_timeout", "expand_wildcards", "wait_for_status", "wait_for_nodes",

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/klauspost/compress/gzip"
 )
 
@@ -19,9 +20,13 @@ const (
 	MaxQueryBodySize = 1 << 20
 )
 
-// smallRequestSize is the first reservation for a body, and the most that a request may hold while
-// less than an eighth of the budget is free. So large requests cannot starve single writes.
-const smallRequestSize = 64 << 10
+const (
+	// smallRequestSize is the most that a complete request may hold while less than an eighth of the budget
+	// is free. So neither large requests nor stalled uploads can starve single writes.
+	smallRequestSize = 64 << 10
+	// firstReadSize bytes of a body count as connection buffers, outside the budget, until more have arrived.
+	firstReadSize = 16 << 10
+)
 
 var byteOrderMark = []byte("\xef\xbb\xbf")
 
@@ -41,8 +46,17 @@ func (b *memoryBudget) getLimit(requestSize int64) int64 {
 // ReserveMemory charges size bytes to the memory budget until the handler returns. It returns a
 // 429 if they are not free, or a 413 if they never can be.
 func (c *Call) ReserveMemory(size int) error {
+	return c.reserveWithinLimit(size, c.budget.getLimit(c.reservedSize+int64(size)))
+}
+
+// ReleaseMemory returns size reserved bytes before the handler does.
+func (c *Call) ReleaseMemory(size int) {
+	c.budget.usedSize.Add(-int64(size))
+	c.reservedSize -= int64(size)
+}
+
+func (c *Call) reserveWithinLimit(size int, limit int64) error {
 	requestSize := c.reservedSize + int64(size)
-	limit := c.budget.getLimit(requestSize)
 	if requestSize > limit {
 		return newTooLargeError("request needs more than the %d bytes of memory that this node allows one request; split it", limit)
 	}
@@ -52,6 +66,19 @@ func (c *Call) ReserveMemory(size int) error {
 	}
 	c.reservedSize = requestSize
 	return nil
+}
+
+// indentOutput implements the pretty parameter. Indentation can multiply the size of nested JSON by 100,
+// and a write's response cannot be refused, so output stays compact unless the budget has space.
+func (c *Call) indentOutput() {
+	size, decoder := len(c.Output), jsontext.NewDecoder(bytes.NewBuffer(c.Output))
+	for _, err := decoder.ReadToken(); err == nil; _, err = decoder.ReadToken() {
+		size += 2*decoder.StackDepth() + 2
+	}
+	// The library formats into a buffer that grows by doubling, and then copies it.
+	if c.ReserveMemory(3*size) == nil && (*jsontext.Value)(&c.Output).Indent(jsontext.WithIndent("  ")) == nil {
+		c.Output = append(c.Output, '\n')
+	}
 }
 
 // chargeResponse replaces the call's reservation with its response's size. The response of an
@@ -109,17 +136,17 @@ func (c *Call) readWithinBudget(reader io.Reader, expectedSize int) error {
 	if expectedSize < 0 {
 		sizeLimit = c.Route.MaxBodySize + 1
 	}
-	reservedSize := 0
+	capacity := min(firstReadSize, sizeLimit)
 	for len(c.bodyBuffer) < sizeLimit {
 		size := len(c.bodyBuffer)
-		if size == reservedSize {
-			reservedSize = min(max(2*size, smallRequestSize), sizeLimit)
-			if err := c.ReserveMemory(reservedSize - size); err != nil {
+		if size == capacity {
+			capacity = min(2*size, sizeLimit)
+			if err := c.reserveWithinLimit(capacity-int(c.reservedSize), c.budget.getLimit(c.budget.totalSize)); err != nil {
 				return err
 			}
-			c.bodyBuffer = slices.Grow(c.bodyBuffer, reservedSize-size)
 		}
-		count, err := reader.Read(c.bodyBuffer[size:reservedSize])
+		c.bodyBuffer = slices.Grow(c.bodyBuffer, capacity-size)
+		count, err := reader.Read(c.bodyBuffer[size:capacity])
 		c.bodyBuffer = c.bodyBuffer[:size+count]
 		if errors.Is(err, io.EOF) {
 			break
@@ -132,6 +159,9 @@ func (c *Call) readWithinBudget(reader io.Reader, expectedSize int) error {
 	}
 	if len(c.bodyBuffer) > c.Route.MaxBodySize {
 		return c.newBodySizeError()
+	}
+	if c.reservedSize == 0 {
+		return c.ReserveMemory(len(c.bodyBuffer))
 	}
 	return nil
 }

@@ -3,8 +3,10 @@ package rest
 import (
 	"context"
 	"encoding/json"
+	"log/slog"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -31,6 +33,7 @@ type Call struct {
 	Route *Route
 	// Principal is nil if the server has no authentication.
 	Principal Principal
+	Logger    *slog.Logger
 	// Body is the decompressed request body, without a byte-order mark.
 	Body []byte
 
@@ -80,6 +83,21 @@ func (c *Call) GetVariable(name string) string {
 		return c.variableValues[i]
 	}
 	return ""
+}
+
+// HasTrailingSlash reports whether the request's path ends with a slash, which routing ignores.
+func (c *Call) HasTrailingSlash() bool {
+	path, _ := splitRequestTarget(string(c.HTTP.Request.Header.RequestURI()))
+	return strings.HasSuffix(path, "/")
+}
+
+// GetUserName returns the authenticated user's name, or "" if the server has no authentication.
+func (c *Call) GetUserName() (name string) {
+	if c.Principal != nil {
+		request := http.Request{Header: http.Header{"Authorization": {string(c.HTTP.Request.Header.Peek("Authorization"))}}}
+		name, _, _ = request.BasicAuth()
+	}
+	return name
 }
 
 // IsAllowed reports whether the client has the route's role on index.

@@ -3,6 +3,7 @@ package rest
 import (
 	"errors"
 	"io"
+	"log/slog"
 	"net"
 	"os"
 	"sync"
@@ -10,6 +11,9 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+	"golang.org/x/time/rate"
+
+	"syncset/internal/resources"
 )
 
 const (
@@ -29,6 +33,7 @@ const (
 type suspendingListener struct {
 	net.Listener
 	waitForTurn     func()
+	logger          *slog.Logger
 	readable        chan *connection
 	closed          chan struct{}
 	connectionCount atomic.Int64
@@ -38,9 +43,9 @@ type suspendingListener struct {
 	suspended map[net.Conn]struct{}
 }
 
-func newSuspendingListener(inner net.Listener, waitForTurn func()) *suspendingListener {
+func newSuspendingListener(inner net.Listener, options *Options) *suspendingListener {
 	listener := &suspendingListener{
-		Listener: inner, waitForTurn: waitForTurn,
+		Listener: inner, waitForTurn: options.WaitForTurn, logger: options.Logger,
 		readable: make(chan *connection), closed: make(chan struct{}), suspended: map[net.Conn]struct{}{},
 	}
 	go listener.acceptConnections()
@@ -48,6 +53,9 @@ func newSuspendingListener(inner net.Listener, waitForTurn func()) *suspendingLi
 }
 
 func (l *suspendingListener) acceptConnections() {
+	// The other half of the descriptors is for files and peers: a node exits if it cannot open a log segment.
+	connectionLimit := int64(min(maxConnectionCount, resources.GetDescriptorLimit()/2))
+	warningLimiter := rate.Sometimes{Interval: time.Minute}
 	for {
 		socket, err := l.Listener.Accept()
 		switch {
@@ -56,7 +64,10 @@ func (l *suspendingListener) acceptConnections() {
 			return
 		case err != nil: // Typically the file descriptor limit, which is transient.
 			time.Sleep(acceptRetryDelay)
-		case l.connectionCount.Add(1) > maxConnectionCount:
+		case l.connectionCount.Add(1) > connectionLimit:
+			warningLimiter.Do(func() {
+				l.logger.Warn("refusing client connections; the limit is half of RLIMIT_NOFILE, and at most 100000", "limit", connectionLimit)
+			})
 			_ = l.closeSocket(socket)
 		default:
 			go l.waitForRequest(socket)

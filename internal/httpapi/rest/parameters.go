@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"cmp"
 	"net/url"
 	"slices"
 	"strconv"
@@ -12,8 +13,11 @@ import (
 // Bounds of the timeout parameter. A value outside them is clamped.
 const (
 	DefaultTimeout = 30 * time.Second
-	minTimeout     = 100 * time.Millisecond
-	maxTimeout     = 10 * time.Minute
+	// DocumentTimeout is the default of document requests. It is below the 10 s of opensearch-py and the
+	// 30 s of the JavaScript client, which would otherwise resend a write whose outcome is unknown.
+	DocumentTimeout = 8 * time.Second
+	minTimeout      = 100 * time.Millisecond
+	maxTimeout      = 10 * time.Minute
 )
 
 // parseQuery decodes the query string, and refuses parameters that the route does not declare.
@@ -38,7 +42,11 @@ func (c *Call) parseQuery(query string) error {
 		}
 	}
 	c.getTimeout()
-	c.GetBool("pretty", false)
+	if len(c.parameters) > 0 {
+		for _, name := range booleanParameters {
+			c.GetBool(name, false)
+		}
+	}
 	return c.GetParameterError()
 }
 
@@ -153,7 +161,7 @@ func (c *Call) getTimeout() time.Duration {
 			return timeout
 		}
 	}
-	return DefaultTimeout
+	return cmp.Or(c.Route.DefaultTimeout, DefaultTimeout)
 }
 
 // ParseTimeout parses an OpenSearch time value and clamps it to the supported range.

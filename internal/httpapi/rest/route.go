@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 )
 
@@ -36,12 +37,20 @@ type Route struct {
 	Parameters []string
 	// MaxBodySize bounds the request body in bytes, after decompression. Zero refuses any body.
 	MaxBodySize int
+	// DefaultTimeout, if not zero, replaces the constant of that name.
+	DefaultTimeout time.Duration
 	// Handle appends the response to Call.Output, or returns an error, preferably an *Error.
 	Handle func(*Call) error
 }
 
 // commonParameters are accepted by every route.
 var commonParameters = []string{"pretty", "filter_path", "human", "error_trace"}
+
+// booleanParameters are validated for every route that accepts them, whether or not its handler reads them.
+var booleanParameters = []string{
+	"pretty", "human", "error_trace", "local", "flat_settings", "include_defaults", "typed_keys", "request_cache", "ignore_throttled",
+	"allow_partial_search_results",
+}
 
 // routeNode is a node of the trie of path segments.
 type routeNode struct {

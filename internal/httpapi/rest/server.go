@@ -13,7 +13,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/go-json-experiment/json/jsontext"
 	"github.com/valyala/fasthttp"
 
 	"syncset/internal/httpapi/jsonvalue"
@@ -87,7 +86,7 @@ func NewServer(options Options) *Server {
 
 // Serve blocks until Shutdown or until listener is closed.
 func (s *Server) Serve(listener net.Listener) error {
-	if err := s.http.Serve(newSuspendingListener(listener, s.options.WaitForTurn)); !errors.Is(err, net.ErrClosed) {
+	if err := s.http.Serve(newSuspendingListener(listener, &s.options)); !errors.Is(err, net.ErrClosed) {
 		return err
 	}
 	return nil
@@ -105,6 +104,7 @@ type callKey struct{}
 func (s *Server) HandleRequest(request *fasthttp.RequestCtx) {
 	call := callPool.Get().(*Call)
 	call.HTTP, call.budget, call.Status, call.ContentType = request, &s.budget, http.StatusOK, ContentTypeJSON
+	call.Logger = s.options.Logger
 	request.SetUserValue(callKey{}, (*callReleaser)(call))
 
 	if err := s.dispatchCall(call); err != nil {
@@ -112,9 +112,7 @@ func (s *Server) HandleRequest(request *fasthttp.RequestCtx) {
 		call.Status, call.ContentType, call.Output = failure.Status, ContentTypeJSON, failure.appendResponse(call.Output[:0])
 	}
 	if call.ContentType == ContentTypeJSON && len(call.Output) > 0 && call.GetBool("pretty", false) {
-		if err := (*jsontext.Value)(&call.Output).Indent(jsontext.WithIndent("  ")); err == nil {
-			call.Output = append(call.Output, '\n')
-		}
+		call.indentOutput()
 	}
 	call.chargeResponse()
 	if call.Status == http.StatusTooManyRequests {

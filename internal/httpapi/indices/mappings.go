@@ -1,0 +1,35 @@
+package indices
+
+import (
+	"cmp"
+
+	"syncset/internal/core/document"
+	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/catalog"
+	"syncset/internal/httpapi/rest"
+)
+
+// handlePutMapping merges the body into each index's mappings. As in OpenSearch, _meta is replaced whole.
+func (h *handlers) handlePutMapping(call *rest.Call) error {
+	body, err := call.ParseBody()
+	if err = cmp.Or(err, catalog.ValidateMappings(body)); err != nil {
+		return err
+	}
+	_, err = h.updateIndices(call, func(index *protocol.Index) (*protocol.IndexSettings, error) {
+		if len(call.Body) == 0 {
+			return nil, rest.NewValidationError("mapping source is missing")
+		}
+		mappings := []byte(cmp.Or(string(index.Settings.Mappings), "{}"))
+		if body.Get("_meta").Exists() {
+			mappings, _ = document.Merge(mappings, []byte(`{"_meta":null}`))
+		}
+		mappings, _ = document.Merge(mappings, call.Body)
+		definition := catalog.Definition{Settings: catalog.FormatIndexSettings(index.Settings), Mappings: mappings}
+		settings, err := definition.Resolve(h.catalog.GetState())
+		if err == nil && settings.IsRoutingRequired != index.Settings.IsRoutingRequired {
+			return nil, rest.NewArgumentError("mapping option [_routing.required] of index [%s] cannot change after its creation", index.Name)
+		}
+		return settings, err
+	})
+	return cmp.Or(err, call.WriteAcknowledged())
+}
