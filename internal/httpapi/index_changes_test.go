@@ -15,6 +15,7 @@ import (
 
 func TestUnfencedIndexIsNeitherUsableNorMissing(t *testing.T) {
 	client, backend := startServer(t)
+	client.RequireStatus(200, "PUT /_cluster/settings", `{"persistent":{"action.destructive_requires_name":false}}`)
 	client.RequireStatus(201, "PUT /scans/_doc/1", "{}")
 	backend.SetFaults(apitest.Faults{UnfencedShard: 1})
 	for _, expression := range []string{"scans", "sc*"} {
