@@ -160,7 +160,9 @@ func (f *benchFlags) runBenchmark(command *cobra.Command) error {
 		f.cluster.DataDirectory = directory
 	}
 	if !command.Flags().Changed("port") {
-		f.cluster.Port = devcluster.FindFreePort(f.cluster.NodeCount)
+		if err := f.cluster.ReservePorts(); err != nil {
+			return err
+		}
 	}
 	if f.isSecure {
 		if err := f.cluster.EnableSecurity(); err != nil {

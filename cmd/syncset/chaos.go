@@ -10,7 +10,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"syncset/internal/tools/chaos"
-	"syncset/internal/tools/devcluster"
 )
 
 func newChaosCommand() *cobra.Command {
@@ -30,7 +29,9 @@ func newChaosCommand() *cobra.Command {
 				options.Seed = uint64(rand.Uint32())
 			}
 			if !command.Flags().Changed("port") {
-				options.Cluster.Port = devcluster.FindFreePort(options.Cluster.NodeCount)
+				if err := options.Cluster.ReservePorts(); err != nil {
+					return err
+				}
 			}
 			options.Progress = command.ErrOrStderr()
 			return runInDataDirectory(&options.Cluster.DataDirectory, "syncset-chaos-", func() error {

@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"syncset/internal/tools/devcluster"
 	"syncset/internal/tools/scenario"
 )
 
@@ -39,7 +38,9 @@ func newScenarioRunCommand(definition *scenario.Definition) *cobra.Command {
 		Use: definition.Name, Short: definition.Description, Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if !command.Flags().Changed("port") {
-				options.Cluster.Port = devcluster.FindFreePort(options.Cluster.NodeCount)
+				if err := options.Cluster.ReservePorts(); err != nil {
+					return err
+				}
 			}
 			if err := options.Validate(); err != nil {
 				return err

@@ -210,11 +210,8 @@ func TestRebuildUnderLoad(t *testing.T) {
 
 func TestShortChaosRun(t *testing.T) {
 	t.Parallel()
-	host, port := testcluster.PickAddress()
 	result, err := chaos.Run(t.Context(), chaos.Options{
-		Cluster: devcluster.Options{
-			Executable: testcluster.GetExecutable(t), DataDirectory: t.TempDir(), NodeCount: 4, RackCount: 3, ControllerCount: 3, Host: host, Port: port,
-		},
+		Cluster:  testcluster.Prepare(t, devcluster.Options{NodeCount: 4}),
 		Duration: 15 * time.Second, Seed: 1, ShardCount: shardCount, Rate: requestRate, Faults: chaos.GetFaultNames(), Progress: t.Output(),
 	})
 	if err != nil || result.FaultCount == 0 {

@@ -75,7 +75,7 @@ func requireClosedPort(t *testing.T, url string) {
 
 func TestDevFollowsTheLocalClusterContract(t *testing.T) {
 	t.Parallel()
-	executable, directory, port := testcluster.GetExecutable(t), t.TempDir(), devcluster.FindFreePort(6)
+	executable, directory, port := testcluster.GetExecutable(t), t.TempDir(), testcluster.ReserveDefaultHostPorts(t, 6)
 	dev, manifest := startDev(t, directory, port)
 	var urls []string
 	for _, entry := range manifest.Processes {
@@ -155,7 +155,7 @@ func TestDevFollowsTheLocalClusterContract(t *testing.T) {
 
 func TestDevNamesABusyPort(t *testing.T) {
 	t.Parallel()
-	port := devcluster.FindFreePort(6)
+	port := testcluster.ReserveDefaultHostPorts(t, 6)
 	address := fmt.Sprintf("127.0.0.1:%d", port+2)
 	listener, err := net.Listen("tcp", address)
 	requireNoError(t, err)
@@ -168,6 +168,7 @@ func TestDevNamesABusyPort(t *testing.T) {
 
 func TestBenchRunsEveryWorkload(t *testing.T) {
 	t.Parallel()
+	testcluster.AcquireCapacity(t, 6)
 	executable := testcluster.GetExecutable(t)
 	arguments := []string{"bench", "--warm-up", "0s", "--duration", "1m", "--requests", "60", "--connections", "6", "--parcels", "3"}
 	output, err := runSyncset(t.Context(), executable, append(arguments, "--nodes", "3", "--controllers", "1")...)

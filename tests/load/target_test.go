@@ -15,6 +15,7 @@ import (
 
 func TestBenchTargetsExistingClusterOnlyThroughFlag(t *testing.T) {
 	t.Parallel()
+	testcluster.AcquireCapacity(t, 11)
 	var lastCredentials atomic.Value
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		name, password, _ := request.BasicAuth()

@@ -21,9 +21,8 @@ func runSmallScenario(t *testing.T, name string, adjust func(*scenario.Options))
 	t.Parallel()
 	definition := scenario.FindDefinition(name)
 	options := definition.GetDefaultOptions()
-	options.Cluster.Executable, options.Cluster.DataDirectory = testcluster.GetExecutable(t), t.TempDir()
-	options.Cluster.Host, options.Cluster.Port = testcluster.PickAddress()
 	options.Cluster.NodeCount, options.Cluster.RackCount, options.Cluster.ControllerCount = 8, 4, 3
+	options.Cluster = testcluster.Prepare(t, options.Cluster)
 	options.ShardCount, options.Rate, options.ConnectionCount = 24, 300, 200
 	options.WarmUp, options.Baseline, options.Duration, options.Progress = 0, time.Second, time.Second, t.Output()
 	options.Cluster.IsOversubscribed = false

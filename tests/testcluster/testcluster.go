@@ -6,82 +6,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"log/slog"
-	"math/rand/v2"
 	"os"
-	"os/exec"
 	"path/filepath"
-	"runtime"
-	"sync"
 	"testing"
 	"time"
 
-	"github.com/gofrs/flock"
-
+	"syncset/internal/testutil"
 	"syncset/internal/tools/client"
 	"syncset/internal/tools/devcluster"
 )
 
 // WaitTimeout bounds each wait. It allows for a heavily loaded machine.
 const WaitTimeout = 90 * time.Second
-
-// buildExecutable builds into one cache directory per checkout. Concurrent test processes take turns,
-// and all but the first find the binary up to date.
-var buildExecutable = sync.OnceValues(func() (string, error) {
-	if path := os.Getenv("SYNCSET_TEST_EXECUTABLE"); path != "" {
-		return filepath.Abs(path)
-	}
-	cacheDirectory, err := os.UserCacheDir()
-	if err != nil {
-		cacheDirectory = os.TempDir()
-	}
-	_, sourcePath, _, _ := runtime.Caller(0)
-	// go test would otherwise reuse a cached result after a change to a package that the test does not import.
-	for _, name := range []string{"cmd", "internal"} {
-		root := filepath.Join(filepath.Dir(sourcePath), "..", "..", name)
-		if err := filepath.WalkDir(root, func(_ string, _ os.DirEntry, err error) error { return err }); err != nil {
-			return "", err
-		}
-	}
-	directory := filepath.Join(cacheDirectory, "syncset-tests", fmt.Sprintf("%08x", crc32.ChecksumIEEE([]byte(sourcePath))))
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return "", err
-	}
-	lock := flock.New(filepath.Join(directory, "build.lock"))
-	if err := lock.Lock(); err != nil {
-		return "", err
-	}
-	defer lock.Close()
-	path := filepath.Join(directory, "syncset")
-	command := exec.Command("go", "build", "-buildvcs=false", "-o", path, "syncset/cmd/syncset")
-	command.Env = append(os.Environ(), "CGO_ENABLED=0")
-	if output, err := command.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build syncset: %w\n%s", err, output)
-	}
-	return path, nil
-})
-
-// GetExecutable builds syncset once per test process and returns its path. The environment variable
-// SYNCSET_TEST_EXECUTABLE selects another binary, such as one built with -race.
-func GetExecutable(t testing.TB) string {
-	t.Helper()
-	path, err := buildExecutable()
-	if err != nil {
-		t.Fatal(err)
-	}
-	return path
-}
-
-// PickAddress returns a host and the first of 1,000 ports below the ephemeral range. On Linux the
-// host is a random loopback address, so concurrent tests do not collide.
-func PickAddress() (host string, port int) {
-	host = "127.0.0.1"
-	if runtime.GOOS == "linux" {
-		host = fmt.Sprintf("127.%d.%d.%d", 1+rand.IntN(254), rand.IntN(256), 1+rand.IntN(254))
-	}
-	return host, devcluster.FindFreePort(1)
-}
 
 // Cluster is a devcluster.Cluster whose helper methods fail the test on an error. They must be
 // called from the test's goroutine.
@@ -90,17 +27,30 @@ type Cluster struct {
 	t testing.TB
 }
 
-// Start starts a cluster, by default with 3 nodes in 3 racks and 3 controllers. The test's cleanup
-// kills it, fails the test if a process exited unexpectedly (see Process.TakeExitError), and prints
-// the end of each log after a failure. If $SYNCSET_TEST_LOG_DIR is set, it copies whole logs there.
-func Start(t testing.TB, options devcluster.Options) *Cluster {
+// Prepare completes options for a test that starts the cluster through a tool, such as chaos.Run. The
+// defaults are 3 nodes in 3 racks, 3 controllers, a temporary directory and a private address. It calls
+// AcquireCapacity.
+func Prepare(t testing.TB, options devcluster.Options) devcluster.Options {
 	t.Helper()
-	host, port := PickAddress()
-	options.Host, options.Port = cmp.Or(options.Host, host), cmp.Or(options.Port, port)
+	options.NodeCount = cmp.Or(options.NodeCount, 3)
+	options.RackCount = cmp.Or(options.RackCount, 3)
+	options.ControllerCount = cmp.Or(options.ControllerCount, 3)
 	options.Executable = cmp.Or(options.Executable, GetExecutable(t))
 	options.DataDirectory = cmp.Or(options.DataDirectory, t.TempDir())
-	options.NodeCount = cmp.Or(options.NodeCount, 3)
-	options.ControllerCount = cmp.Or(options.ControllerCount, 3)
+	if options.Port == 0 {
+		options.Host = cmp.Or(options.Host, reserveHost())
+		testutil.RequireNoError(t, options.ReservePorts())
+	}
+	AcquireCapacity(t, options.NodeCount+options.ControllerCount)
+	return options
+}
+
+// Start starts a cluster with the defaults of Prepare. The test's cleanup kills it, fails the test if a
+// process exited unexpectedly (see Process.TakeExitError), and prints the end of each log after a
+// failure. If $SYNCSET_TEST_LOG_DIR is set, it copies whole logs there.
+func Start(t testing.TB, options devcluster.Options) *Cluster {
+	t.Helper()
+	options = Prepare(t, options)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	cluster, err := devcluster.Start(t.Context(), options)
 	if err != nil {

@@ -3,7 +3,6 @@ package chaos
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"net/netip"
 	"sync"
@@ -22,9 +21,9 @@ type link struct{ from, to string }
 // back. Each process listens on its own loopback IP address and dials from it, which identifies the
 // source of a connection without privileges. Client traffic does not pass through it.
 type Network struct {
-	subnet [2]byte
-
-	mutex        sync.Mutex
+	mutex sync.Mutex
+	// nextAddress is invalid until the first process is added.
+	nextAddress  netip.Addr
 	linksChanged sync.Cond
 	names        map[netip.Addr]string
 	// blockCounts and delays sum the active faults of each link.
@@ -35,12 +34,10 @@ type Network struct {
 	isClosed    bool
 }
 
-// NewNetwork returns a network in a random /24 of 127.0.0.0/8, so that concurrent runs do not
-// collide. Pass its AddProcess as devcluster.Options.Configure.
+// NewNetwork returns a network without processes. Pass its AddProcess as devcluster.Options.Configure.
 func NewNetwork() *Network {
 	n := &Network{
-		subnet: [2]byte{byte(1 + rand.IntN(254)), byte(rand.IntN(256))},
-		names:  map[netip.Addr]string{}, blockCounts: map[link]int{}, delays: map[link]time.Duration{}, connections: map[net.Conn]link{},
+		names: map[netip.Addr]string{}, blockCounts: map[link]int{}, delays: map[link]time.Duration{}, connections: map[net.Conn]link{},
 	}
 	n.linksChanged.L = &n.mutex
 	return n
@@ -57,10 +54,16 @@ func (n *Network) AddProcess(spec *devcluster.Spec) error {
 	if len(n.names) == MaxProcessCount {
 		return fmt.Errorf("a fault network holds at most %d processes", MaxProcessCount)
 	}
-	address := netip.AddrFrom4([4]byte{127, n.subnet[0], n.subnet[1], byte(1 + len(n.names))})
+	if len(n.names) == 0 {
+		if n.nextAddress, err = devcluster.ReserveSubnet(); err != nil {
+			return fmt.Errorf("partitions need all of 127.0.0.0/8 on the loopback interface, as on Linux: %w", err)
+		}
+	}
+	address := n.nextAddress
+	n.nextAddress = address.Next()
 	listener, err := net.Listen("tcp", net.JoinHostPort(address.String(), "0"))
 	if err != nil {
-		return fmt.Errorf("partitions need all of 127.0.0.0/8 on the loopback interface, as on Linux: %w", err)
+		return err
 	}
 	n.names[address], n.listeners = spec.Name, append(n.listeners, listener)
 	spec.ListenAddress, spec.AdvertiseAddress = net.JoinHostPort(address.String(), port), listener.Addr().String()

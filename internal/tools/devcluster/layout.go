@@ -94,7 +94,7 @@ func (l *layout) addSpec(options *Options, role Role) error {
 	for _, spec := range l.Specs {
 		assigned[spec.ListenAddress] = true
 	}
-	firstPort := options.Port + max(internalPortOffset, 2*options.NodeCount)
+	firstPort := getFirstInternalPort(options.Port, options.NodeCount)
 	if firstPort+options.NodeCount+options.ControllerCount > maxPort {
 		firstPort = options.Port + options.NodeCount
 	}

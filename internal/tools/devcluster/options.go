@@ -56,12 +56,14 @@ type Options struct {
 	Logger *slog.Logger
 }
 
+// DefaultHost is the address on which the commands' local clusters listen.
+const DefaultHost = "127.0.0.1"
+
 // Default sizes and port of the local cluster contract.
 const (
 	defaultNodeCount       = 6
 	defaultRackCount       = 3
 	defaultControllerCount = 5
-	defaultHost            = "127.0.0.1"
 	defaultPort            = 9200
 	maxProcessCount        = 2000
 )
@@ -98,7 +100,7 @@ func (o *Options) applyDefaults() (err error) {
 	o.RackCount = cmp.Or(o.RackCount, defaultRackCount)
 	o.ControllerCount = cmp.Or(o.ControllerCount, defaultControllerCount)
 	o.Port = cmp.Or(o.Port, defaultPort)
-	o.Host = cmp.Or(o.Host, defaultHost)
+	o.Host = cmp.Or(o.Host, DefaultHost)
 	o.StartTimeout = cmp.Or(o.StartTimeout, 2*time.Minute)
 	o.Logger = cmp.Or(o.Logger, slog.Default())
 	o.Client.Timeout = cmp.Or(o.Client.Timeout, time.Minute)

@@ -1,10 +1,12 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"strconv"
 	"sync"
 	"syscall"
@@ -12,35 +14,77 @@ import (
 	"syncset/internal/timeutil"
 )
 
-// reservations keeps the sockets of reservePort open until the process exits.
+// A TCP port is unbound before its process starts and whenever that is stopped, so binding cannot
+// reserve it. A reservation is instead a UDP socket on the same address, which the kernel releases
+// when the reserving process exits. Reserved ports are below the ephemeral range of every supported
+// system, so no outgoing connection takes one either.
+const (
+	subnetLockPort      = 9999
+	firstReservablePort = 10000
+	reservablePortCount = 5000
+	// spareProcessCount is the number of reserved ports for controllers and for processes that are added later.
+	spareProcessCount          = 20
+	maxReservationAttemptCount = 1000
+)
+
+// reservations keeps the locks reachable, so that the garbage collector does not close them.
 var reservations sync.Map
 
-// FindFreePort returns a value for Options.Port at which nodeCount loopback ports are free now, for
-// callers that need no particular one. It avoids the default port, the ephemeral range, and the ports
-// that it has returned to any running process.
-func FindFreePort(nodeCount int) int {
-	const firstPort, portCount, maxAttemptCount = 26000, 4000, 100
-	for attempt := 1; ; attempt++ {
-		port, freeCount := firstPort+rand.IntN(portCount), 0
-		for freeCount < nodeCount && reservePort(port+freeCount) {
-			freeCount++
-		}
-		if freeCount == nodeCount || attempt == maxAttemptCount { // Start reports a busy port.
-			return port
+// ReserveSubnet returns the first address of a /24 in 127.0.0.0/8 that it returns to no other caller
+// while this process runs. It fails on a system whose only loopback address is 127.0.0.1.
+func ReserveSubnet() (address netip.Addr, err error) {
+	for range maxReservationAttemptCount {
+		address = netip.AddrFrom4([4]byte{127, byte(1 + rand.IntN(254)), byte(rand.IntN(256)), 1})
+		if err = lockPorts(address.String(), []int{subnetLockPort}); err == nil {
+			return address, nil
 		}
 	}
+	return address, fmt.Errorf("reserve a subnet of 127.0.0.0/8: %w", err)
 }
 
-// reservePort uses the UDP port of the same number as a lock between processes, because the TCP port
-// is unbound before its node starts and whenever that is stopped.
-func reservePort(port int) (isReserved bool) {
-	address := joinAddress(defaultHost, port)
-	lock, err := net.ListenPacket("udp", address)
-	if err != nil {
-		return false
+// ReservePorts returns a value for Options.Port, for callers that need no particular one. Until this
+// process exits, no other caller gets any HTTP or internal port of that cluster of nodeCount nodes on host.
+func ReservePorts(host string, nodeCount int) (firstPort int, err error) {
+	for range maxReservationAttemptCount {
+		firstPort = firstReservablePort + rand.IntN(reservablePortCount)
+		var ports []int
+		for offset := range nodeCount + spareProcessCount {
+			ports = append(ports, firstPort+offset, getFirstInternalPort(firstPort, nodeCount)+offset)
+		}
+		if err = lockPorts(host, ports); err == nil {
+			return firstPort, nil
+		}
 	}
-	reservations.Store(port, lock)
-	return CheckAddressFree(address) == nil
+	return 0, fmt.Errorf("reserve ports for %d nodes: %w", nodeCount, err)
+}
+
+// ReservePorts sets Port to the result of the function ReservePorts.
+func (o *Options) ReservePorts() (err error) {
+	o.Port, err = ReservePorts(cmp.Or(o.Host, DefaultHost), cmp.Or(o.NodeCount, defaultNodeCount))
+	return err
+}
+
+func getFirstInternalPort(firstPort, nodeCount int) int {
+	return firstPort + max(internalPortOffset, 2*nodeCount)
+}
+
+// lockPorts reserves all of the ports, or none if one is reserved or has a listener.
+func lockPorts(host string, ports []int) error {
+	var locks []net.PacketConn
+	for _, port := range ports {
+		lock, err := net.ListenPacket("udp", joinAddress(host, port))
+		if err == nil {
+			locks, err = append(locks, lock), CheckAddressFree(joinAddress(host, port))
+		}
+		if err != nil {
+			for _, lock := range locks {
+				lock.Close()
+			}
+			return err
+		}
+	}
+	reservations.Store(&locks, nil)
+	return nil
 }
 
 func joinAddress(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }

@@ -28,7 +28,7 @@ func (o *Options) EnableSecurity() error {
 	password, err := os.ReadFile(passwordPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		password = []byte(rand.Text())
-		hosts := []string{cmp.Or(o.Host, defaultHost), "localhost"}
+		hosts := []string{cmp.Or(o.Host, DefaultHost), "localhost"}
 		if err = certificates.CreateMemberDirectory(filepath.Join(directory, "ca"), tlsDirectory, hosts, certificateValidity); err == nil {
 			err = os.WriteFile(passwordPath, password, 0o600)
 		}
