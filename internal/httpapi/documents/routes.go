@@ -47,7 +47,7 @@ func NewRoutes(indexCatalog *catalog.Catalog) []rest.Route {
 			Parameters:  slices.Concat(write, condition, source, []string{"retry_on_conflict"}),
 			MaxBodySize: protocol.MaxSourceSize, Handle: h.newWriteHandler(protocol.ActionUpdate)},
 		{Name: "bulk", Methods: putOrPost, Paths: []string{"/_bulk", "/{index}/_bulk"}, Role: rest.RoleWrite,
-			Parameters: slices.Concat(write, source), MaxBodySize: rest.MaxBulkBodySize, Handle: h.handleBulk},
+			Parameters: slices.Concat(write, source, []string{"atomic"}), MaxBodySize: rest.MaxBulkBodySize, Handle: h.handleBulk},
 		{Name: "get", Methods: getOrHead, Paths: []string{"/{index}/_doc/{id}"}, Role: rest.RoleRead,
 			Parameters: slices.Concat(get, []string{"stored_fields"}), Handle: h.handleGet},
 		{Name: "get_source", Methods: getOrHead, Paths: []string{"/{index}/_source/{id}"}, Role: rest.RoleRead,

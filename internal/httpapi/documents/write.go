@@ -71,7 +71,7 @@ func isRefreshRequested(call *rest.Call) bool {
 	return isPresent && (refresh == "" || refresh == "true")
 }
 
-type writeOperation struct{}
+type writeOperation struct{ isGroup bool }
 
 // createsIndex is false for a delete, unless its tombstone must hold an external version.
 func (writeOperation) createsIndex(item *item) bool {
@@ -79,13 +79,16 @@ func (writeOperation) createsIndex(item *item) bool {
 		item.write.Condition == protocol.ConditionExternal || item.write.Condition == protocol.ConditionExternalGTE
 }
 
-func (writeOperation) executePending(indexCatalog *catalog.Catalog, call *rest.Call, b *batch, deadline time.Time) error {
+func (o writeOperation) executePending(indexCatalog *catalog.Catalog, call *rest.Call, b *batch, deadline time.Time) error {
 	if err := waitForActiveCopies(indexCatalog, call, b, deadline); err != nil {
 		return err
 	}
 	b.writes = slices.Grow(b.writes, len(b.pending))
 	for _, pending := range b.pending {
 		b.writes = append(b.writes, b.items[pending.itemIndex].write)
+	}
+	if o.isGroup {
+		protocol.MarkGroup(b.writes)
 	}
 	for start, end := range b.iterateShardRanges {
 		b.requests = append(b.requests, protocol.Request{Shard: b.pending[start].shard, Writes: b.writes[start:end:end]})
@@ -142,6 +145,9 @@ func getWriteError(item *item) *rest.Error {
 	case protocol.OutcomeMissing:
 		return item.newShardError(http.StatusNotFound, "document_missing_exception", "[%s]: document missing", item.id)
 	case protocol.OutcomeTooLarge:
+		if item.isBulkItem() {
+			return newGroupTooLargeError()
+		}
 		return newDocumentTooLargeError()
 	case protocol.OutcomeOverloaded:
 		return item.newShardError(http.StatusTooManyRequests, "rejected_execution_exception", "[%s]: the shard is overloaded; the write was not applied", item.id)
