@@ -29,7 +29,7 @@ func newNodeCommand() *cobra.Command {
 	defaults := replication.NewDefaultOptions()
 	options := node.Options{
 		MemoryBudget: int64(config.GiB), LogSegmentSize: int64(16 * config.MiB), LogRetentionSize: int64(2 * config.GiB),
-		RecoveryRate: int64(100 * config.MiB),
+		DiskReserve: int64(2 * config.GiB), RecoveryRate: int64(100 * config.MiB),
 	}
 	var httpListen string
 	var security config.Security
@@ -55,6 +55,7 @@ func newNodeCommand() *cobra.Command {
 	flags.Var((*config.ByteSize)(&options.LogSegmentSize), "log-segment-size", "size of one log file")
 	flags.Var((*config.ByteSize)(&options.LogRetentionSize), "log-retention-size", "log kept so that a returning node needs no full copy")
 	flags.DurationVar(&options.LogRetentionAge, "log-retention-age", 12*time.Hour, "age after which that log is discarded")
+	flags.Var((*config.ByteSize)(&options.DiskReserve), "disk-reserve", "free space below which writes are refused; at most a tenth of the disk")
 	flags.Var((*config.ByteSize)(&options.RecoveryRate), "recovery-rate", "bytes per second of snapshot transfers in each direction, and of catching up from the log")
 	flags.DurationVar(&options.FailureTimeout, "failure-timeout", defaults.FailureTimeout, "time without progress after which a replica's removal is requested")
 	flags.DurationVar(&options.TombstoneRetention, "tombstone-retention", defaults.TombstoneRetention, "time that a deleted document's version is remembered")

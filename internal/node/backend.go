@@ -2,35 +2,26 @@ package node
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"sync"
 	"time"
 
-	"syncset/internal/core/admission"
 	"syncset/internal/core/cluster"
-	"syncset/internal/core/forwarding"
+	"syncset/internal/core/dataplane"
 	"syncset/internal/core/protocol"
 	"syncset/internal/service"
 )
 
 var _ service.Backend = (*Node)(nil)
 
-// callGroup is one client request on its way through the event loop.
-type callGroup struct {
-	requests                      []protocol.Request
-	operationCount                int
-	timeout, deadline, submitTime time.Duration
-	ticket                        admission.Ticket
-	calls                         []forwarding.Call
-	// remainingCount is the number of incomplete calls and catalog checks.
-	remainingCount int
-	isBulk         bool
-	checksCatalog  bool
-	err            error
-	done           chan error
-}
+// requestPool holds requests whose Owner is the channel that signals their completion.
+var requestPool = sync.Pool{New: func() any { return &dataplane.Request{Owner: make(chan struct{}, 1)} }}
 
-var callGroupPool = sync.Pool{New: func() any { return &callGroup{done: make(chan error, 1)} }}
+var errorsByStatus = [...]error{
+	dataplane.StatusRefused:            service.ErrOverloaded,
+	dataplane.StatusExpired:            fmt.Errorf("%w: the request timed out in the admission queue", service.ErrOverloaded),
+	dataplane.StatusCatalogUnconfirmed: service.ErrCatalogUnconfirmed,
+}
 
 // GetNodeID implements service.Backend.
 func (n *Node) GetNodeID() protocol.NodeID {
@@ -70,74 +61,38 @@ func (n *Node) WaitForConnectionTurn() {
 // Execute implements service.Backend. A call that is in progress at Close never returns, since
 // shutdown must not release a write.
 func (n *Node) Execute(requests []protocol.Request, timeout time.Duration) error {
-	return n.executeGroup(requests, timeout, false)
+	return n.executeRequest(requests, timeout, false)
 }
 
 // ExecuteWithCatalogCheck implements service.Backend.
 func (n *Node) ExecuteWithCatalogCheck(requests []protocol.Request, timeout time.Duration) error {
-	return n.executeGroup(requests, timeout, true)
+	return n.executeRequest(requests, timeout, true)
 }
 
-func (n *Node) executeGroup(requests []protocol.Request, timeout time.Duration, checksCatalog bool) error {
+func (n *Node) executeRequest(requests []protocol.Request, timeout time.Duration, checksCatalog bool) error {
 	if n.GetState() == nil || n.health.isStopping.Load() {
 		return service.ErrNotReady
 	}
 	if len(requests) == 0 && !checksCatalog {
 		return nil
 	}
-	startTime := time.Now()
-	writeCount, readCount := countOperations(requests)
-	group := callGroupPool.Get().(*callGroup)
-	group.requests, group.timeout, group.isBulk = requests, timeout, writeCount > maxInteractiveOperationCount
-	group.operationCount, group.checksCatalog, group.err = writeCount+readCount, checksCatalog, nil
-	group.calls = append(group.calls[:0], make([]forwarding.Call, len(requests))...)
-	n.loop.postGroup(group)
-	err := <-group.done
-	if err == nil && len(requests) > 0 {
-		n.options.Recorder.ObserveRequest(writeCount, readCount, time.Since(startTime))
-	}
-	clear(group.calls)
-	group.requests = nil
-	callGroupPool.Put(group)
-	if errors.Is(err, errQueueTimeout) {
+	startTime, request := time.Now(), requestPool.Get().(*dataplane.Request)
+	defer requestPool.Put(request)
+	request.Parts, request.Timeout, request.ChecksCatalog = requests, timeout, checksCatalog
+	n.loop.postRequest(request)
+	<-request.Owner.(chan struct{})
+	request.Parts = nil
+	if request.Status == dataplane.StatusCompleted && len(requests) > 0 {
+		n.options.Recorder.ObserveRequest(request.WriteCount, request.ReadCount, time.Since(startTime))
+	} else if request.Status == dataplane.StatusExpired {
 		n.WaitForTurn() // Requests that arrived together expire together, and would fill the run queue.
 	}
-	return err
+	return errorsByStatus[request.Status]
 }
 
-func countOperations(requests []protocol.Request) (writeCount, readCount int) {
-	for i := range requests {
-		writeCount += len(requests[i].Writes)
-		if read := requests[i].Read; read != nil {
-			readCount += max(1, len(read.Keys))
-		}
+func (l *eventLoop) CompleteRequest(request *dataplane.Request) {
+	if request.Status == dataplane.StatusCompleted {
+		l.load.observeLatency(request.Latency)
 	}
-	return writeCount, readCount
-}
-
-func (l *eventLoop) submitGroup(group *callGroup) {
-	// The last completion hands the group back to its caller, possibly within Submit.
-	requests, calls, deadline := group.requests, group.calls, group.deadline
-	group.remainingCount, group.submitTime = len(requests), l.now
-	if group.checksCatalog {
-		group.remainingCount++
-		l.verifier.StartCheck(group, deadline)
-	}
-	for i := range requests {
-		calls[i].Request, calls[i].Deadline, calls[i].IsBulk, calls[i].Owner = &requests[i], deadline, group.isBulk, group
-		l.forwarder.Submit(&calls[i])
-	}
-}
-
-func (l *eventLoop) CompleteCall(call *forwarding.Call) {
-	l.completeGroupMember(call.Owner.(*callGroup))
-}
-
-func (l *eventLoop) completeGroupMember(group *callGroup) {
-	if group.remainingCount--; group.remainingCount == 0 {
-		l.admission.Complete(group.ticket)
-		l.gate.observeLatency(l.now - group.submitTime)
-		l.load.observeLatency(l.now - group.submitTime)
-		group.done <- group.err
-	}
+	request.Owner.(chan struct{}) <- struct{}{}
 }

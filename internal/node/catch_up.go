@@ -38,7 +38,7 @@ func (l *eventLoop) StartLogRead(job *replication.LogReadJob) {
 // needs next.
 func (l *eventLoop) StartSnapshot(job *replication.SnapshotJob) {
 	n := l.node
-	route := recovery.Route{Node: job.TargetNode, Relay: l.router.GetRelay(job.TargetNode)}
+	route := recovery.Route{Node: job.TargetNode, Relay: l.plane.GetRelay(job.TargetNode)}
 	pinLog := func(duration time.Duration) { n.log.Load().Pin(job.Target, job.Source, job.MinSeqNo+1, duration) }
 	pinLog(math.MaxInt64)
 	ctx, cancel := context.WithCancel(n.ctx)

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -11,12 +12,32 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/dataplane"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
 	"syncset/internal/recovery"
 	"syncset/internal/transport"
 	"syncset/internal/wal"
 )
+
+// newTestLoop returns the event loop of a node without storage. The test drives it.
+func newTestLoop(t testing.TB) *eventLoop {
+	n := &Node{ctx: t.Context(), options: newMinimalOptions()}
+	n.options.Logger, n.loop = slog.New(slog.DiscardHandler), newEventLoop(n)
+	n.loop.plane = dataplane.NewPlane(1, n.options.getPlaneOptions(), n.loop, nil, nil, nil)
+	return n.loop
+}
+
+func waitForInputs(t *testing.T, loop *eventLoop) (taken inputs) {
+	t.Helper()
+	select {
+	case <-loop.wakeup:
+	case <-time.After(30 * time.Second):
+		t.Fatal("the event loop received no input")
+	}
+	loop.swapInputs(&taken)
+	return taken
+}
 
 func openTestLog(t *testing.T, retentionSize int64) *wal.Log {
 	log, _, err := wal.Open(wal.Options{
@@ -33,7 +54,7 @@ func TestLogStaysPinnedWhileFollowerReadsIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const entryCount, entrySize = 48, 4 << 10
 		log := openTestLog(t, entryCount*entrySize/2)
-		loop := newTestLoop(t, 1)
+		loop := newTestLoop(t)
 		loop.node.log.Store(log)
 		log.Pin(2, 1, 1, catchUpPinDuration) // As after a snapshot.
 		for seqNo := uint64(1); seqNo <= entryCount; seqNo++ {
@@ -57,7 +78,7 @@ func TestLogStaysPinnedWhileFollowerReadsIt(t *testing.T) {
 }
 
 func TestSnapshotToUnlistedCopyIsCanceled(t *testing.T) {
-	loop := newTestLoop(t, 1)
+	loop := newTestLoop(t)
 	n := loop.node
 	endpoint, err := transport.Listen(transport.Options{ListenAddress: "127.0.0.1:0", Logger: n.options.Logger})
 	requireNoError(t, err)
@@ -82,7 +103,7 @@ func TestSnapshotToUnlistedCopyIsCanceled(t *testing.T) {
 	<-offered
 	n.published.Store(&publishedState{state: cluster.BuildState(&protocol.StateDelta{})})
 	close(published.changed)
-	if jobs := waitForInputs(t, loop).jobs; len(jobs) != 1 || !strings.Contains(job.Error, context.Canceled.Error()) {
+	if jobs := waitForInputs(t, loop).Jobs; len(jobs) != 1 || !strings.Contains(job.Error, context.Canceled.Error()) {
 		t.Fatalf("%d jobs finished with Error=%q, expected one canceled job", len(jobs), job.Error)
 	}
 }

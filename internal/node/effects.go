@@ -5,24 +5,18 @@ import (
 	"syncset/internal/core/replication"
 )
 
-// The event loop implements replication.Effects and forwarding.Effects.
-
-func (l *eventLoop) SendAppend(to protocol.NodeID, message *protocol.Append) {
-	link := l.links.prepareLink(to, message.NeedsReply || len(message.Entries) > 0, false)
-	link.frame = message.AppendTo(link.frame)
-}
-
-func (l *eventLoop) SendAppendReply(to protocol.NodeID, message *protocol.AppendReply) {
-	link := l.links.prepareLink(to, false, false)
-	link.frame = message.AppendTo(link.frame)
-}
+// The event loop implements dataplane.Driver and dataplane.Storage.
 
 func (l *eventLoop) SendToController(message *protocol.NodeMessage) {
 	l.node.control.Send(message)
 }
 
-func (l *eventLoop) CompareStates(peers []protocol.NodeID) {
-	l.node.exchanger.compareStates(peers)
+func (l *eventLoop) ReportMalformedFrame(from protocol.NodeID, err error) {
+	l.node.options.Logger.Error("dropped a frame", "from", from, "error", err)
+}
+
+func (l *eventLoop) RunCachedJobs() bool {
+	return l.workers.runCachedJobs()
 }
 
 func (l *eventLoop) AppendLog(shard protocol.ShardID, copyID protocol.CopyID, entries []protocol.Entry, committed uint64) {

@@ -24,9 +24,8 @@ const (
 	probeFileName    = "disk-probe"
 
 	diskSpaceInterval = 250 * time.Millisecond
-	// Writes are refused below the smaller of maxReservedSpace and 1/reservedSpaceDivisor of the disk,
+	// Writes are refused below the smaller of Options.DiskReserve and 1/reservedSpaceDivisor of the disk,
 	// which leaves room for flushes and compactions.
-	maxReservedSpace     = 2 << 30
 	reservedSpaceDivisor = 10
 )
 
@@ -117,7 +116,7 @@ func (n *Node) monitorDiskSpace() {
 			continue
 		}
 		n.health.diskFreeBytes.Store(usage.AvailBytes)
-		reserved := min(maxReservedSpace, usage.TotalBytes/reservedSpaceDivisor)
+		reserved := min(uint64(n.options.DiskReserve), usage.TotalBytes/reservedSpaceDivisor)
 		if isFull := usage.AvailBytes < reserved; n.health.isDiskFull.Swap(isFull) != isFull {
 			n.options.Logger.Warn("free disk space crossed the watermark", "refuses_writes", isFull,
 				"free_bytes", usage.AvailBytes, "watermark_bytes", reserved)

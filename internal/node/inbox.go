@@ -3,7 +3,7 @@ package node
 import (
 	"sync"
 
-	"syncset/internal/core/protocol"
+	"syncset/internal/core/dataplane"
 	"syncset/internal/core/replication"
 )
 
@@ -11,30 +11,18 @@ import (
 // inputs are bounded by their sources.
 const maxInboxFrameSize = 32 << 20
 
-type receivedFrame struct {
-	from protocol.NodeID
-	// relay is the node that passed the frame on, or zero.
-	relay   protocol.NodeID
-	payload []byte
-	// hasOnlyRequests means that the frame would wait at the batch gate anyway.
-	hasOnlyRequests bool
-}
-
 // inputs is one iteration's work for the event loop.
 type inputs struct {
-	functions   []func()
-	frames      []receivedFrame
-	jobs        []replication.Job
-	groups      []*callGroup
-	syncedBatch uint64
+	dataplane.Inputs
+	functions []func()
 }
 
 func (i *inputs) reset() {
 	clear(i.functions)
-	clear(i.frames)
-	clear(i.jobs)
-	clear(i.groups)
-	*i = inputs{functions: i.functions[:0], frames: i.frames[:0], jobs: i.jobs[:0], groups: i.groups[:0]}
+	clear(i.Frames)
+	clear(i.Jobs)
+	clear(i.Requests)
+	i.functions, i.Inputs = i.functions[:0], dataplane.Inputs{Frames: i.Frames[:0], Jobs: i.Jobs[:0], Requests: i.Requests[:0]}
 }
 
 // inbox collects inputs from any goroutine. The event loop takes all of them at once, which is what
@@ -79,31 +67,31 @@ func (b *inbox) postFunction(function func()) {
 }
 
 // postFrame blocks while the inbox is full.
-func (b *inbox) postFrame(frame receivedFrame) {
+func (b *inbox) postFrame(frame dataplane.Frame) {
 	b.mutex.Lock()
 	for b.frameSize > maxInboxFrameSize {
 		b.hasSpace.Wait()
 	}
-	b.frameSize += len(frame.payload)
-	b.pending.frames = append(b.pending.frames, frame)
-	b.unlockAfterPost(frame.hasOnlyRequests)
+	b.frameSize += len(frame.Payload)
+	b.pending.Frames = append(b.pending.Frames, frame)
+	b.unlockAfterPost(frame.Kind == dataplane.FrameRequests)
 }
 
 func (b *inbox) postJobs(jobs ...replication.Job) {
 	b.mutex.Lock()
-	b.pending.jobs = append(b.pending.jobs, jobs...)
+	b.pending.Jobs = append(b.pending.Jobs, jobs...)
 	b.unlockAndWake()
 }
 
-func (b *inbox) postGroup(group *callGroup) {
+func (b *inbox) postRequest(request *dataplane.Request) {
 	b.mutex.Lock()
-	b.pending.groups = append(b.pending.groups, group)
+	b.pending.Requests = append(b.pending.Requests, request)
 	b.unlockAfterPost(true)
 }
 
 func (b *inbox) postLogSynced(batch uint64) {
 	b.mutex.Lock()
-	b.pending.syncedBatch = batch
+	b.pending.SyncedBatch = batch
 	b.unlockAndWake()
 }
 

@@ -1,5 +1,5 @@
-// Package node runs the data plane of one process: an event loop drives the replication and
-// forwarding state machines and performs their I/O on the log, the engine and the network.
+// Package node runs the data plane of one process: an event loop drives a dataplane.Plane and
+// performs its I/O on the log, the engine and the network.
 package node
 
 import (
@@ -17,7 +17,9 @@ import (
 
 	"syncset/internal/controller/client"
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/dataplane"
 	"syncset/internal/core/protocol"
+	"syncset/internal/core/replication"
 	"syncset/internal/engine"
 	"syncset/internal/recovery"
 	"syncset/internal/transport"
@@ -35,13 +37,12 @@ type Node struct {
 	options   Options
 	directory *dataDirectory
 	endpoint  *transport.Endpoint
-	mesh      *transport.Mesh
+	mesh      atomic.Pointer[transport.Mesh]
 	engine    *engine.Engine
 	log       atomic.Pointer[wal.Log]
 	recovery  *recovery.Service
 	control   *client.Client
 	loop      *eventLoop
-	exchanger *stateExchanger
 	health    healthMonitor
 	turns     *turnScheduler
 
@@ -85,7 +86,6 @@ func Start(options Options) (*Node, error) {
 		return nil, err
 	}
 	n.loop = newEventLoop(n)
-	n.exchanger = newStateExchanger(n)
 	n.endpoint, err = transport.Listen(transport.Options{ListenAddress: options.TransportListen, TLS: options.TLS, Logger: options.Logger})
 	if err != nil {
 		return nil, fmt.Errorf("--transport-listen: %w", err)
@@ -95,36 +95,35 @@ func Start(options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n.loop.recoverCopies(recovered)
-	n.startServices()
+	n.startServices(recovered)
 	n.background.Go(n.monitorDiskSpace)
 	n.background.Go(n.loop.run)
 	n.background.Go(func() { n.turns.runRounds(n.ctx) })
-	n.background.Go(n.exchanger.processInputs)
 	n.background.Go(n.adaptParallelism)
 	return n, nil
 }
 
-func (n *Node) startServices() {
+func (n *Node) startServices(recovered []replication.RecoveredCopy) {
 	loop := n.loop
 	n.recovery = recovery.NewService(recovery.Options{
 		Endpoint: n.endpoint, Engine: n.engine, BytesPerSecond: n.options.RecoveryRate,
 		ResolveAddress: n.resolveAddress, Logger: n.options.Logger,
 		BeginInstall: func(target protocol.CopyID, term uint64) bool {
-			return queryLoop(loop, func() bool { return loop.host.BeginInstall(target, term) })
+			return queryLoop(loop, func() bool { return loop.plane.Host.BeginInstall(target, term) })
 		},
 		EndInstall: func(target protocol.CopyID, applied protocol.Position) {
-			loop.postFunction(func() { loop.host.EndInstall(target, applied) })
+			loop.postFunction(func() { loop.plane.Host.EndInstall(target, applied) })
 		},
 	})
-	n.mesh = transport.NewMesh(n.endpoint, transport.MeshOptions{
+	mesh := transport.NewMesh(n.endpoint, transport.MeshOptions{
 		NodeID: n.GetNodeID(), ResolveAddress: n.resolveAddress, HasPriority: n.isReplicationPeer,
-		OnFrame: loop.links.receiveFrame, OnPeerDown: func(peer protocol.NodeID) {
+		OnFrame: n.receiveFrame, OnPeerDown: func(peer protocol.NodeID) {
 			n.failQueries(peer)
-			loop.postFunction(func() { loop.handlePeerDown(peer) })
+			loop.postFunction(func() { loop.plane.HandlePeerDown(peer) })
 		},
 	})
-	loop.links.mesh.Store(n.mesh)
+	n.mesh.Store(mesh)
+	loop.plane = dataplane.NewPlane(n.GetNodeID(), n.options.getPlaneOptions(), loop, mesh, loop, recovered)
 	address := n.options.TransportAdvertise
 	if address == "" {
 		address = n.endpoint.GetAddress()
@@ -136,10 +135,7 @@ func (n *Node) startServices() {
 		},
 		GetHealth: n.getHealth, OnState: n.handleState, OnFailure: n.ReportFailure,
 		OnMessage: func(message *protocol.ControllerMessage) {
-			loop.postFunction(func() {
-				loop.host.HandleControllerMessage(message)
-				loop.verifier.HandleControllerMessage(message)
-			})
+			loop.postFunction(func() { loop.plane.HandleControllerMessage(message) })
 		},
 	})
 }
@@ -153,13 +149,29 @@ func (n *Node) handleState(state *cluster.State, incarnation uint64, changed []p
 	n.endpoint.SetClusterID(state.ClusterID)
 	queryLoop(n.loop, func() bool {
 		close(n.published.Swap(&publishedState{state, make(chan struct{})}).changed)
-		n.loop.host.ApplyState(state, incarnation, changed, isFull)
-		n.replicationPeers.Store(new(n.loop.host.ListPeerNodes()))
-		n.loop.forwarder.ApplyState(state, incarnation)
-		n.loop.router.ApplyState(state)
-		n.loop.verifier.ApplyState(state, incarnation)
+		n.loop.plane.ApplyState(state, incarnation, changed, isFull)
+		n.replicationPeers.Store(new(n.loop.plane.Host.ListPeerNodes()))
 		return true
 	})
+}
+
+// receiveFrame runs on the transport's goroutines.
+func (n *Node) receiveFrame(from protocol.NodeID, encoded []byte) {
+	mesh := n.mesh.Load()
+	if mesh == nil {
+		return
+	}
+	switch frame, isInput := dataplane.ReceiveFrame(mesh, from, encoded); {
+	case !isInput:
+	case frame.Kind == dataplane.FrameQuery:
+		n.handleQuery(from, frame.Argument, frame.Payload)
+	case frame.Kind == dataplane.FrameAnswer:
+		n.handleAnswer(frame.Argument, frame.Payload)
+	case frame.Kind == dataplane.FrameState && len(frame.Payload) > 1:
+		n.loop.receiveSnapshot(frame)
+	default:
+		n.loop.postFrame(frame)
+	}
 }
 
 // isReplicationPeer selects the dials that must not wait behind those for forwarding, since a delay
@@ -215,7 +227,7 @@ func (n *Node) HandOff(ctx context.Context) {
 func (n *Node) Close() error {
 	n.cancel()
 	n.control.Close()
-	n.mesh.Close()
+	n.mesh.Load().Close()
 	n.recovery.Close()
 	err := n.endpoint.Close()
 	n.background.Wait()

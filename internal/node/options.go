@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"syncset/internal/config"
+	"syncset/internal/core/dataplane"
 	"syncset/internal/metrics"
 )
 
@@ -28,6 +29,8 @@ type Options struct {
 	LogSegmentSize   int64
 	LogRetentionSize int64
 	LogRetentionAge  time.Duration
+	// DiskReserve is the free space below which writes are refused.
+	DiskReserve int64
 	// RecoveryRate limits snapshot transfers, in bytes per second.
 	RecoveryRate       int64
 	FailureTimeout     time.Duration
@@ -39,6 +42,16 @@ type Options struct {
 
 	Recorder *metrics.Recorder
 	Logger   *slog.Logger
+}
+
+func (o *Options) getPlaneOptions() dataplane.Options {
+	options := dataplane.NewDefaultOptions()
+	options.MaxBatchInterval, options.MaxQueueDelay = o.MaxBatchInterval, o.MaxQueueDelay
+	host := &options.Replication
+	host.FailureTimeout, host.TombstoneRetention = o.FailureTimeout, o.TombstoneRetention
+	host.MaxPendingSize = int(o.MemoryBudget * pendingMemoryPercent / 100)
+	host.MaxShardPendingSize = min(host.MaxShardPendingSize, host.MaxPendingSize/2)
+	return options
 }
 
 func (o *Options) validate() error {

@@ -11,7 +11,9 @@ import (
 	"time"
 
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/dataplane"
 	"syncset/internal/core/protocol"
+	"syncset/internal/core/replication"
 	"syncset/internal/metrics"
 	"syncset/internal/service"
 )
@@ -54,7 +56,7 @@ func (n *Node) GetNodeReport(ctx context.Context, node protocol.NodeID) (*servic
 
 // GetAppliedStateVersion implements service.Backend.
 func (n *Node) GetAppliedStateVersion(ctx context.Context, node protocol.NodeID) (uint64, error) {
-	n.exchanger.compareStates([]protocol.NodeID{node})
+	n.loop.postFunction(func() { n.loop.plane.CompareStates(node) })
 	answer, err := n.queryNode(ctx, node, nodeQuery{AsksStateVersion: true})
 	return answer.StateVersion, err
 }
@@ -83,7 +85,7 @@ func (n *Node) queryPeer(ctx context.Context, node protocol.NodeID, query nodeQu
 	id, answers := rand.Uint64(), make(chan []byte, 1)
 	n.pendingQueries.Store(id, pendingQuery{node, answers})
 	defer n.pendingQueries.Delete(id)
-	if err := n.sendJSONFrame(node, frameQuery, id, query); err != nil {
+	if err := n.sendJSONFrame(node, dataplane.FrameQuery, id, query); err != nil {
 		return err
 	}
 	select {
@@ -107,7 +109,7 @@ func (n *Node) handleQuery(from protocol.NodeID, id uint64, encoded []byte) {
 		defer n.querySlots.Release(1)
 		ctx, cancel := context.WithTimeout(n.ctx, maxQueryDuration)
 		defer cancel()
-		if err := n.sendJSONFrame(from, frameAnswer, id, n.answerQuery(ctx, query)); err != nil {
+		if err := n.sendJSONFrame(from, dataplane.FrameAnswer, id, n.answerQuery(ctx, query)); err != nil {
 			n.options.Logger.Error("cannot answer a query", "error", err)
 		}
 	}()
@@ -127,10 +129,10 @@ func (n *Node) failQueries(peer protocol.NodeID) {
 	}
 }
 
-func (n *Node) sendJSONFrame(to protocol.NodeID, kind byte, id uint64, value any) error {
+func (n *Node) sendJSONFrame(to protocol.NodeID, kind dataplane.FrameKind, id uint64, value any) error {
 	encoded, err := json.Marshal(value)
 	if err == nil {
-		n.loop.links.mesh.Load().Send(to, buildFrame(kind, id, encoded))
+		n.mesh.Load().Send(to, dataplane.BuildFrame(kind, id, encoded))
 	}
 	return err
 }
@@ -153,12 +155,12 @@ func (n *Node) answerQuery(ctx context.Context, query nodeQuery) nodeAnswer {
 func (n *Node) buildReport() *service.NodeReport {
 	report := &service.NodeReport{
 		DiskFreeBytes: n.health.diskFreeBytes.Load(), IsDiskFull: n.health.isDiskFull.Load(),
-		PeerCount: n.loop.links.mesh.Load().GetPeerCount(), RecentP99Seconds: n.options.Recorder.GetRecentP99().Seconds(),
+		PeerCount: n.mesh.Load().GetPeerCount(), RecentP99Seconds: n.options.Recorder.GetRecentP99().Seconds(),
 	}
 	report.CPUSeconds, report.ResidentBytes = metrics.GetCPUSeconds(), metrics.GetResidentBytes()
 	report.WriteCount, report.ReadCount = n.options.Recorder.GetOperationCounts()
 	report.SnapshotsSent, report.SnapshotBytes = n.recovery.GetStats()
-	for _, status := range queryLoop(n.loop, n.loop.host.ListCopies) {
+	for _, status := range queryLoop(n.loop, func() []replication.CopyStatus { return n.loop.plane.Host.ListCopies() }) {
 		documentCount, sizeBytes := n.engine.GetCopyStats(status.Copy)
 		var snapshotFailures []service.SnapshotFailure
 		for _, failure := range status.SnapshotFailures {

@@ -4,20 +4,21 @@ import (
 	"testing"
 
 	"syncset/internal/controller/wire"
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/cluster/clustertest"
+	"syncset/internal/core/dataplane"
 	"syncset/internal/core/stateexchange"
 )
 
-func FuzzDecodeStateMessage(f *testing.F) {
-	snapshot := wire.EncodeDelta(nil, clustertest.BuildCluster(3, 3).BuildSnapshot())
-	for kind := range byte(stateexchange.KindState + 2) {
-		f.Add([]byte{kind})
-		f.Add(append([]byte{kind}, snapshot...))
-	}
-	f.Fuzz(func(t *testing.T, payload []byte) {
-		message, err := decodeStateMessage(1, payload)
-		if err == nil && (message.Kind > stateexchange.KindState || (message.State != nil) != (message.Kind == stateexchange.KindState)) {
-			t.Fatalf("message=%+v, expected a known kind, and a state exactly for KindState", message)
+func FuzzReceiveSnapshot(f *testing.F) {
+	f.Add([]byte{0})
+	f.Add(wire.EncodeDelta(nil, clustertest.BuildCluster(3, 3).BuildSnapshot()))
+	f.Fuzz(func(t *testing.T, snapshot []byte) {
+		loop := newTestLoop(t)
+		loop.node.published.Store(&publishedState{state: &cluster.State{}})
+		loop.receiveSnapshot(dataplane.Frame{Kind: dataplane.FrameState, Argument: 1, Payload: append([]byte{byte(stateexchange.KindState)}, snapshot...)})
+		if frames := loop.pending.Frames; len(frames) > 0 && frames[0].State == nil {
+			t.Fatal("a frame without State was posted")
 		}
 	})
 }

@@ -24,7 +24,7 @@ func (n *Node) openStorage() ([]replication.RecoveredCopy, error) {
 				log.MarkFlushed(flushed)
 			}
 		},
-		OnDamaged: func(id protocol.CopyID) { n.loop.postFunction(func() { n.loop.host.MarkDamaged(id) }) },
+		OnDamaged: func(id protocol.CopyID) { n.loop.postFunction(func() { n.loop.plane.Host.MarkDamaged(id) }) },
 		OnFailure: n.ReportFailure, Logger: n.options.Logger,
 	})
 	if err != nil {

@@ -82,7 +82,7 @@ func (p *workerPool) runCachedJobs() bool {
 			}
 			p.executeJob(job)
 		}
-		p.node.loop.host.HandleJobDone(job)
+		p.node.loop.plane.Host.HandleJobDone(job)
 	}
 	clear(jobs)
 	p.cachedJobs, p.cachedKeyCount = jobs[:0], 0

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"syncset/internal/core/cluster/clustertest"
+	"syncset/internal/core/dataplane"
 	"syncset/internal/core/protocol"
 )
 
@@ -22,18 +23,11 @@ func (w *world) startCatalogCheck(p *nodeProcess, timeout time.Duration) *catalo
 	if p.state.GetLastShardID() < started.placedShardID {
 		w.countEvent("catalog check on an outdated node")
 	}
-	p.dispatchEvent(func() {
-		p.handleInput(func() { p.verifier.StartCheck(started, p.getTime()+timeout) })
-	})
+	p.submitRequest(&dataplane.Request{ChecksCatalog: true, Timeout: timeout, Owner: started})
 	return started
 }
 
-func (p *nodeProcess) SendCatalogProbe(to protocol.NodeID, probe protocol.CatalogProbe) {
-	p.sendToPeer(to, probe, func(receiver *nodeProcess) { receiver.verifier.HandleProbe(p.disk.nodeID, probe) })
-}
-
-func (p *nodeProcess) CompleteCheck(owner any, isConfirmed bool) {
-	check := owner.(*catalogCheck)
+func (p *nodeProcess) completeCatalogCheck(check *catalogCheck, isConfirmed bool) {
 	check.isComplete, check.isConfirmed = true, isConfirmed
 	if isConfirmed && p.state.GetLastShardID() < check.placedShardID {
 		reportViolation("P3", "node %s confirms a list of indices that ends at shard %d, but shard %d was placed before the check",

@@ -156,7 +156,7 @@ func (c *checker) checkVerifiedMembers(shard *protocol.Shard) {
 // successor, whose term is higher and not recorded yet, may send it older entries.
 func (c *checker) checkLogAppend(p *nodeProcess, shardID protocol.ShardID, copyID protocol.CopyID, entries []protocol.Entry) {
 	shard := c.state.GetShard(shardID)
-	isFromSuccessor := shard.GetSuccessorCopyId() != 0 && p.appendTerm == shard.PrimaryTerm+1
+	isFromSuccessor := shard.GetSuccessorCopyId() != 0 && p.isHandlingAppend(copyID, shard.PrimaryTerm+1)
 	if shard.GetPrimaryCopyId() == copyID && shard.PrimaryIncarnation == p.incarnation && !isFromSuccessor &&
 		entries[0].Term < shard.PrimaryTerm && !c.getHistory(shardID).hasAcceptedDataLoss {
 		reportViolation("P4", "copy %d on node %s logs entry %s after its own term %d has committed",
@@ -174,10 +174,11 @@ func (c *checker) recordFsync(stored *storedCopy, entries []protocol.Entry) {
 }
 
 func (c *checker) checkAppendReply(p *nodeProcess, reply *protocol.AppendReply) {
-	if reply.Status != protocol.AppendAccepted {
+	stored := p.disk.findCopy(reply.Copy)
+	if reply.Status != protocol.AppendAccepted || stored == nil { // A copy can be dropped before its reply is flushed.
 		return
 	}
-	if last := p.disk.findCopy(reply.Copy).getLastDurable(); reply.LocalCheckpoint > last.SeqNo {
+	if last := stored.getLastDurable(); reply.LocalCheckpoint > last.SeqNo {
 		reportViolation("P7", "copy %d reports local_checkpoint=%d with only %s fsynced", reply.Copy, reply.LocalCheckpoint, last)
 	}
 }

@@ -126,7 +126,7 @@ func (c *controllerProcess) runLeaderTicks(leader *failover.Leader) {
 	tick = func() {
 		if c.leader == leader {
 			leader.Tick(c.getTime())
-			c.scheduleEvent(c.world.options.tickInterval, tick)
+			c.scheduleEvent(c.world.options.plane.TickInterval, tick)
 		}
 	}
 	c.scheduleEvent(0, tick)
@@ -190,10 +190,7 @@ func (c *controllerProcess) SendToNode(node protocol.NodeID, message *protocol.C
 	if s := c.sessions[node]; s != nil {
 		s.sendToNode(message, func(p *nodeProcess) {
 			if p.client.isOpen {
-				p.handleInput(func() {
-					p.host.HandleControllerMessage(message)
-					p.verifier.HandleControllerMessage(message)
-				})
+				p.handleInput(func() { p.plane.HandleControllerMessage(message) })
 			}
 		})
 	}

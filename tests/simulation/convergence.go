@@ -193,7 +193,7 @@ func (w *world) findShardProblem() string {
 
 func (w *world) findCopyProblem() string {
 	for _, n := range w.nodes {
-		if n.running.host.HasTimers() || n.running.forwarder.HasTimers() || n.running.isFlushScheduled || n.running.isSyncing {
+		if n.running.plane.HasTimers() || n.running.isFlushScheduled || n.running.isSyncing {
 			return "node " + n.name + " is not idle"
 		}
 		for _, stored := range n.disk.copies {

@@ -61,9 +61,6 @@ func (n *network) sendMessage(from, to *machine, body any, deliver func()) {
 	switch {
 	case n.intercept != nil && n.intercept(m):
 		n.traceMessage("intercepted", m)
-	case from == to:
-		from.process.scheduleEvent(0, deliver)
-		n.traceMessage("local", m)
 	case !from.canReach(to) || n.drawBool(n.lossRate):
 		n.traceMessage("lost", m)
 	default:

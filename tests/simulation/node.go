@@ -1,19 +1,11 @@
 package simulation
 
 import (
-	"slices"
 	"time"
 
 	"syncset/internal/core/cluster"
-	"syncset/internal/core/forwarding"
-	"syncset/internal/core/protocol"
-	"syncset/internal/core/replication"
-	"syncset/internal/core/stateexchange"
-	"syncset/internal/core/witness"
+	"syncset/internal/core/dataplane"
 )
-
-// idleTickInterval separates the ticks of a node without timers.
-const idleTickInterval = 500 * time.Millisecond
 
 // node is a storage machine.
 type node struct {
@@ -29,27 +21,25 @@ type node struct {
 	running *nodeProcess
 }
 
-// nodeProcess drives one Host and one Forwarder, and performs their effects.
+// nodeProcess drives one Plane, and performs its effects.
 type nodeProcess struct {
 	*process
-	world     *world
-	node      *node
-	disk      *disk
-	host      *replication.Host
-	forwarder *forwarding.Forwarder
-	exchange  *stateexchange.Exchange
-	verifier  *witness.Verifier
+	world *world
+	node  *node
+	disk  *disk
+	plane *dataplane.Plane
 
 	// state is the latest one that the Host has. It is nil before the registration.
 	state       *cluster.State
 	incarnation uint64
 	client      controlClient
 	isStopping  bool
-	// appendTerm is the term of the Append that the Host is handling, or zero.
-	appendTerm uint64
+	// steppedFrame is the input of the running Step, or nil.
+	steppedFrame *dataplane.Frame
 
-	isFlushScheduled, isTickScheduled bool
-	isSyncing                         bool
+	// wakeTime is the earliest pending wake-up on the process's clock, or zero.
+	wakeTime                    time.Duration
+	isFlushScheduled, isSyncing bool
 	// The next fsync covers requestedBatch, which ends with record number requestedRecordCount.
 	requestedBatch       uint64
 	requestedRecordCount int
@@ -73,17 +63,15 @@ func (n *node) startNode() {
 	n.process = &process{scheduler: w.scheduler, clockOffset: w.drawDuration(time.Hour) - w.now}
 	p := &nodeProcess{process: n.process, world: w, node: n, disk: n.disk}
 	n.running = p
-	p.host = replication.NewHost(n.disk.nodeID, w.options.host, p, n.disk.listRecoveredCopies(w.drawBool(0.5)))
-	p.forwarder = forwarding.NewForwarder(w.options.forwarder, p)
-	p.exchange = stateexchange.NewExchange(n.disk.nodeID, p)
-	p.verifier = witness.NewVerifier(n.disk.nodeID, p)
+	options := w.options.plane
+	options.OnAttempt = w.checker.recordAttempt
+	p.plane = dataplane.NewPlane(n.disk.nodeID, options, p, p, p, n.disk.listRecoveredCopies(w.drawBool(0.5)))
 	for _, stored := range n.disk.copies {
 		if stored.isCorrupt {
 			p.scheduleDamageDetection(stored.id)
 		}
 	}
 	p.startClient()
-	p.runIdleTicks()
 	p.runEngineFlushes()
 }
 
@@ -110,21 +98,21 @@ func (n *node) resetConnectionTo(peer *node) {
 	id := n.disk.nodeID
 	n.world.sendMessage(n.machine, peer.machine, connectionReset{}, func() {
 		p := peer.running
-		p.handleInput(func() {
-			p.host.HandlePeerDown(id)
-			p.forwarder.HandlePeerDown(id)
-		})
+		p.handleInput(func() { p.plane.HandlePeerDown(id) })
 	})
 }
 
-// handleInput passes one input to the state machines. Inputs that arrive before a delayed flush form
-// one batch.
 func (p *nodeProcess) handleInput(input func()) {
-	p.host.SetTime(p.getTime())
-	p.host.SetBusy(p.node.isDiskFull)
-	p.forwarder.SetTime(p.getTime())
-	p.verifier.SetTime(p.getTime())
-	input()
+	p.handleInputs(dataplane.Inputs{}, input)
+}
+
+// handleInputs steps the Plane, and then calls otherInput unless it is nil. Inputs that arrive before a
+// delayed flush form one batch.
+func (p *nodeProcess) handleInputs(inputs dataplane.Inputs, otherInput func()) {
+	inputs.IsStorageBusy = p.node.isDiskFull
+	if p.plane.Step(p.getTime(), &inputs); otherInput != nil {
+		otherInput()
+	}
 	switch {
 	case p.isFlushScheduled:
 	case p.world.drawBool(p.world.options.batchRate):
@@ -137,71 +125,39 @@ func (p *nodeProcess) handleInput(input func()) {
 
 func (p *nodeProcess) flushOutputs() {
 	p.isFlushScheduled = false
-	p.host.Flush()
-	p.verifier.Flush()
-	if !p.isTickScheduled && (p.host.HasTimers() || p.forwarder.HasTimers() || p.verifier.HasTimers()) {
-		p.isTickScheduled = true
-		p.scheduleEvent(p.world.options.tickInterval, func() {
-			p.isTickScheduled = false
-			p.fireTimers()
+	p.plane.Tick()
+	if wakeTime, _ := p.plane.Flush(); p.wakeTime == 0 || wakeTime < p.wakeTime || p.wakeTime < p.getTime() {
+		p.wakeTime = wakeTime
+		p.scheduleEvent(max(0, wakeTime-p.getTime()), func() {
+			if p.wakeTime == wakeTime {
+				p.wakeTime = 0
+				p.handleInput(nil)
+			}
 		})
 	}
 }
 
-func (p *nodeProcess) fireTimers() {
-	p.handleInput(func() {
-		p.host.Tick()
-		p.forwarder.Tick()
-		p.verifier.Tick()
-	})
+func (p *nodeProcess) CompleteRequest(request *dataplane.Request) {
+	switch owner := request.Owner.(type) {
+	case *operation:
+		p.world.completeOperation(owner, request)
+	case *catalogCheck:
+		p.completeCatalogCheck(owner, request.Status == dataplane.StatusCompleted)
+	}
 }
 
-func (p *nodeProcess) runIdleTicks() {
-	p.scheduleEvent(idleTickInterval, func() {
-		p.fireTimers()
-		p.runIdleTicks()
-	})
+func (p *nodeProcess) HasSession() bool {
+	return p.client.isOpen
 }
 
-// sendToPeer delivers a message to whichever process of the node with that id runs at its arrival.
-func (p *nodeProcess) sendToPeer(to protocol.NodeID, body any, handle func(receiver *nodeProcess)) {
-	target := p.world.nodesByID[to]
-	p.world.sendMessage(p.node.machine, target.machine, body, func() {
-		if receiver := target.running; receiver.disk.nodeID == to {
-			receiver.handleInput(func() { handle(receiver) })
+func (p *nodeProcess) InstallPeerState(state *cluster.State) {
+	p.world.countEvent("state fetched from a node")
+	incarnation := p.incarnation
+	p.scheduleEvent(0, func() {
+		if p.incarnation == incarnation {
+			p.installState(state, incarnation, nil, true)
 		}
 	})
-}
-
-func (p *nodeProcess) SendAppend(to protocol.NodeID, message *protocol.Append) {
-	sent := *message
-	sent.Entries = slices.Clone(sent.Entries)
-	p.sendToPeer(to, &sent, func(receiver *nodeProcess) {
-		receiver.appendTerm = sent.Term
-		receiver.host.HandleAppend(p.disk.nodeID, &sent)
-		receiver.appendTerm = 0
-	})
-}
-
-func (p *nodeProcess) SendAppendReply(to protocol.NodeID, message *protocol.AppendReply) {
-	sent := *message
-	p.world.checker.checkAppendReply(p, &sent)
-	p.sendToPeer(to, &sent, func(receiver *nodeProcess) { receiver.host.HandleAppendReply(&sent) })
-}
-
-func (p *nodeProcess) SendAttempt(to protocol.NodeID, message *protocol.Attempt) {
-	sent := *message
-	p.world.checker.recordAttempt(&sent)
-	p.sendToPeer(to, &sent, func(receiver *nodeProcess) { receiver.host.HandleAttempt(p.disk.nodeID, &sent) })
-}
-
-func (p *nodeProcess) SendAttemptReply(to protocol.NodeID, message *protocol.AttemptReply) {
-	sent := *message
-	p.sendToPeer(to, &sent, func(receiver *nodeProcess) { receiver.forwarder.HandleAttemptReply(&sent) })
-}
-
-func (p *nodeProcess) CompleteCall(call *forwarding.Call) {
-	p.world.completeOperation(call.Owner.(*operation))
 }
 
 func (p *nodeProcess) RaiseAlarm(description string) {

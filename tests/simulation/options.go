@@ -4,9 +4,8 @@ import (
 	"math"
 	"time"
 
+	"syncset/internal/core/dataplane"
 	"syncset/internal/core/failover"
-	"syncset/internal/core/forwarding"
-	"syncset/internal/core/replication"
 )
 
 // options is everything that differs between runs before the first event.
@@ -15,10 +14,10 @@ type options struct {
 	shardCount, replicaCount              int
 	minReplicaCount, minInSyncCopies      int
 
-	host         replication.Options
-	forwarder    forwarding.Options
-	leader       failover.Options
-	tickInterval time.Duration
+	plane  dataplane.Options
+	leader failover.Options
+	// allowsRelays is false if partitions also separate the nodes that a third one could connect.
+	allowsRelays bool
 	// leaderLease is how long a controller leads without a quorum. A long one keeps deposed leaders active.
 	leaderLease time.Duration
 	// batchRate is the probability that a node delays a flush.
@@ -46,10 +45,12 @@ type options struct {
 
 // newDefaultOptions returns a fault-free cluster with the production timeouts and limits.
 func newDefaultOptions() options {
+	plane := dataplane.NewDefaultOptions()
+	plane.MaxClockStep = time.Hour // The machines see a clock jump in full.
 	return options{
 		nodeCount: 3, rackCount: 3, controllerCount: 3, shardCount: 1, replicaCount: 2, minInSyncCopies: 2,
-		host: replication.NewDefaultOptions(), forwarder: forwarding.NewDefaultOptions(), leader: failover.GetDefaultOptions(),
-		tickInterval: failover.TickInterval, latency: 200 * time.Microsecond, maxDiskDelay: 100 * time.Microsecond,
+		plane: plane, leader: failover.GetDefaultOptions(),
+		latency: 200 * time.Microsecond, maxDiskDelay: 100 * time.Microsecond,
 		flushInterval: time.Hour, leaderLease: time.Minute, maxLookupLength: math.MaxInt,
 	}
 }
@@ -59,43 +60,46 @@ func newDefaultOptions() options {
 func drawOptions(s *scheduler) options {
 	const ms = time.Millisecond
 	o := newDefaultOptions()
+	host, forwarder := &o.plane.Replication, &o.plane.Forwarding
 	o.nodeCount, o.controllerCount = drawElement(s, 3, 3, 4, 4, 5), drawElement(s, 1, 1, 3, 3, 3, 5)
 	o.rackCount, o.shardCount = drawElement(s, 1, 3, o.nodeCount, o.nodeCount), drawElement(s, 1, 1, 1, 2, 3)
 	o.minReplicaCount, o.minInSyncCopies = drawElement(s, 0, 1, 1, 1, 2, 2, 2, 2), drawElement(s, 2, 2, 2, 2, 2, 2, 2, 3)
 	o.replicaCount = o.drawReplicaCount(s)
 	if o.shardCount == 2 {
-		o.host.MaxInlineMergeSize = 0
+		host.MaxInlineMergeSize = 0
 	}
 	switch o.nodeCount {
 	case 4:
-		o.host.MaxMergeSize = 1 // Each update ends a lookup.
+		host.MaxMergeSize = 1 // Each update ends a lookup.
 	case 5:
 		o.maxLookupLength = 2 // The engine returns a prefix, as it does for large documents.
 	}
 
-	o.host.FailureTimeout = drawElement(s, 150*ms, 300*ms, o.host.FailureTimeout)
-	o.host.SealTimeout = drawElement(s, 20*ms, 200*ms, o.host.SealTimeout)
-	o.host.CheckpointDelay = drawElement(s, 0, o.host.CheckpointDelay, 300*ms)
-	o.host.TombstoneRetention = drawElement(s, 400*ms, o.host.TombstoneRetention)
+	host.FailureTimeout = drawElement(s, 150*ms, 300*ms, host.FailureTimeout)
+	host.SealTimeout = drawElement(s, 20*ms, 200*ms, host.SealTimeout)
+	host.CheckpointDelay = drawElement(s, 0, host.CheckpointDelay, 300*ms)
+	host.TombstoneRetention = drawElement(s, 400*ms, host.TombstoneRetention)
 	if s.drawBool(0.5) {
-		o.host.MaxAppendSize, o.host.WindowSize = drawElement(s, 1, 300, 2000), drawElement(s, 300, 1000, 4000)
+		host.MaxAppendSize, host.WindowSize = drawElement(s, 1, 300, 2000), drawElement(s, 300, 1000, 4000)
 	}
 	if s.drawBool(0.2) {
-		o.host.MaxShardPendingSize, o.host.MaxPendingSize = drawElement(s, 200, 2000), drawElement(s, 400, 4000)
+		host.MaxShardPendingSize, host.MaxPendingSize = drawElement(s, 200, 2000), drawElement(s, 400, 4000)
 	}
 	if s.drawBool(0.3) {
-		o.host.HistoryLength, o.host.HistoryAge = drawElement(s, 1, 4), drawElement(s, 0, 100*ms)
+		host.HistoryLength, host.HistoryAge = drawElement(s, 1, 4), drawElement(s, 0, 100*ms)
 	}
-	o.forwarder.AttemptTimeout = drawElement(s, 20*ms, 200*ms, o.forwarder.AttemptTimeout)
-	o.forwarder.MaxBatchSize = drawElement(s, 1, 200, o.forwarder.MaxBatchSize)
-	if o.forwarder.MaxBatchSize == 200 {
-		o.forwarder.BulkWindow, o.forwarder.MinBulkBatchLength = 3, 1 // Bulk calls queue, and are split in two.
+	forwarder.AttemptTimeout = drawElement(s, 20*ms, 200*ms, forwarder.AttemptTimeout)
+	forwarder.MaxBatchSize = drawElement(s, 1, 200, forwarder.MaxBatchSize)
+	if forwarder.MaxBatchSize == 200 {
+		forwarder.BulkWindow, forwarder.MinBulkBatchLength = 3, 1 // Bulk calls queue, and are split in two.
 	}
 	o.leader.FailureTimeout = drawElement(s, 300*ms, o.leader.FailureTimeout)
 	o.leader.RebuildDelay = drawElement(s, 200*ms, time.Second, o.leader.RebuildDelay)
-	o.leader.MaxRecoveriesPerNode, o.leader.DisableBatching = drawElement(s, 1, 4), s.drawBool(0.1)
+	o.leader.MaxRecoveriesPerNode = drawElement(s, 1, 4)
 	o.leaderLease = drawElement(s, minElectionTimeout, o.leaderLease)
-	o.tickInterval, o.batchRate = drawElement(s, 10*ms, 25*ms, 25*ms), drawElement(s, 0, 0.2, 0.9)
+	o.plane.TickInterval, o.batchRate = drawElement(s, 10*ms, 25*ms, 25*ms), drawElement(s, 0, 0.2, 0.9)
+	o.plane.MaxClockStep, o.allowsRelays = drawElement(s, 100*ms, o.plane.MaxClockStep), s.drawBool(0.5)
+	o.plane.MaxLiveOperationCount = 1
 
 	o.latency, o.maxDiskDelay = drawElement(s, ms/10, ms, 4*ms), drawElement(s, ms, 10*ms, 40*ms)
 	o.maxSnapshotDuration, o.flushInterval = drawElement(s, 10*ms, time.Second), drawElement(s, 100*ms, time.Second, time.Hour)

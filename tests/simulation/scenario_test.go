@@ -81,8 +81,8 @@ func (s *scenario) createWorld() {
 	o := newDefaultOptions()
 	o.nodeCount, o.controllerCount = s.getInteger("nodes", o.nodeCount), s.getInteger("controllers", o.controllerCount)
 	o.shardCount, o.replicaCount, o.rackCount = s.getInteger("shards", o.shardCount), s.getInteger("replicas", o.replicaCount), o.nodeCount
-	o.host.TombstoneRetention = s.getDuration("tombstone-retention", o.host.TombstoneRetention)
-	o.forwarder.MaxBatchSize = s.getInteger("max-batch-size", o.forwarder.MaxBatchSize)
+	o.plane.Replication.TombstoneRetention = s.getDuration("tombstone-retention", o.plane.Replication.TombstoneRetention)
+	o.plane.Forwarding.MaxBatchSize = s.getInteger("max-batch-size", o.plane.Forwarding.MaxBatchSize)
 	o.reportsDiskStalls = true
 	s.world = newWorld(newScheduler(0, trace), o)
 	s.intercept = s.holdMessage

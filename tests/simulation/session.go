@@ -179,9 +179,5 @@ func (p *nodeProcess) installState(state *cluster.State, incarnation uint64, cha
 		p.world.writeTrace("%s installs state version=%d incarnation=%d", p.node.name, state.Version, incarnation)
 	}
 	p.state, p.incarnation = state, incarnation
-	p.handleInput(func() {
-		p.host.ApplyState(state, p.incarnation, changed, isFull)
-		p.forwarder.ApplyState(state, p.incarnation)
-		p.verifier.ApplyState(state, p.incarnation)
-	})
+	p.handleInput(func() { p.plane.ApplyState(state, incarnation, changed, isFull) })
 }

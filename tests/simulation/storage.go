@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"syncset/internal/core/dataplane"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
 )
@@ -39,7 +40,7 @@ func (p *nodeProcess) startSync() {
 		if p.isSyncing = false; p.requestedBatch > batch {
 			p.startSync()
 		}
-		p.handleInput(func() { p.host.HandleLogSynced(batch) })
+		p.handleInputs(dataplane.Inputs{SyncedBatch: batch}, nil)
 	}
 	p.isSyncing = true
 	p.scheduleEvent(p.drawDiskDelay(), finishSync)
@@ -82,7 +83,7 @@ func (p *nodeProcess) Apply(copyID protocol.CopyID, entries []protocol.Entry) {
 // scheduleDamageDetection reports a corrupt copy to the Host later. Its reads fail meanwhile.
 func (p *nodeProcess) scheduleDamageDetection(copyID protocol.CopyID) {
 	p.scheduleEvent(p.world.drawSkewedDuration(time.Second), func() {
-		p.handleInput(func() { p.host.MarkDamaged(copyID) })
+		p.handleInput(func() { p.plane.Host.MarkDamaged(copyID) })
 	})
 }
 
@@ -104,8 +105,13 @@ func (p *nodeProcess) runJob(job replication.Job, copyID protocol.CopyID, execut
 		if !isEarly {
 			executeOnCopy()
 		}
-		p.handleInput(func() { p.host.HandleJobDone(job) })
+		p.handleInputs(dataplane.Inputs{Jobs: []replication.Job{job}}, nil)
 	})
+}
+
+// RunCachedJobs finishes no job, because runJob covers short durations too.
+func (p *nodeProcess) RunCachedJobs() bool {
+	return false
 }
 
 func (p *nodeProcess) StartLookup(job *replication.LookupJob) {
@@ -166,14 +172,15 @@ func (p *nodeProcess) StartSnapshot(job *replication.SnapshotJob) {
 	if w.drawBool(w.lossRate) {
 		jobTime, job.Error = w.drawDuration(jobTime), "connection reset"
 	}
-	p.scheduleEvent(jobTime, func() { p.handleInput(func() { p.host.HandleJobDone(job) }) })
+	p.scheduleEvent(jobTime, func() { p.handleInputs(dataplane.Inputs{Jobs: []replication.Job{job}}, nil) })
 	source := p.disk.findCopy(job.Source)
 	if source.isCorrupt {
 		return
 	}
 	contents := source.engine
 	p.sendToPeer(job.TargetNode, job, func(receiver *nodeProcess) {
-		if !receiver.host.BeginInstall(job.Target, job.Term) {
+		isAccepted := false
+		if receiver.handleInput(func() { isAccepted = receiver.plane.Host.BeginInstall(job.Target, job.Term) }); !isAccepted {
 			return
 		}
 		w.triggerFault(receiver.node)
@@ -197,5 +204,5 @@ func (p *nodeProcess) finishInstall(copyID protocol.CopyID, installed engineStat
 	if installed.applied.SeqNo != 0 {
 		p.world.countEvent("snapshot installed")
 	}
-	p.handleInput(func() { p.host.EndInstall(copyID, installed.applied) })
+	p.handleInput(func() { p.plane.Host.EndInstall(copyID, installed.applied) })
 }

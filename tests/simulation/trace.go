@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"strings"
 
+	"syncset/internal/core/dataplane"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
-	"syncset/internal/core/stateexchange"
 )
 
 var (
@@ -42,8 +42,14 @@ func describeBody(body any) string {
 		return fmt.Sprintf("registration node=%d registration=%d", m.Id, m.RegistrationId)
 	case *protocol.NodeMessage, *protocol.ControllerMessage, consensusMessage:
 		return fmt.Sprint(m)
-	case stateexchange.Message:
-		return fmt.Sprintf("state-exchange kind=%d version=%d", m.Kind, m.Version)
+	case dataplane.Frame:
+		description := fmt.Sprintf("frame kind=%d argument=%d", m.Kind, m.Argument)
+		if carriesMessages(&m) {
+			for _, single := range listMessages(m.Payload) {
+				description += "; " + describeBody(single)
+			}
+		}
+		return description
 	case connectionReset:
 		return "connection-reset"
 	default:

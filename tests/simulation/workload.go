@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"time"
 
-	"syncset/internal/core/forwarding"
+	"syncset/internal/core/dataplane"
 	"syncset/internal/core/protocol"
 )
 
@@ -48,18 +48,21 @@ func (w *world) startOperation(p *nodeProcess, request protocol.Request, timeout
 	if w.trace != nil {
 		w.writeTrace("operation %d starts on %s: %s", started.number, p.node.name, describeRequest(request.Shard, request.Writes, request.Read))
 	}
-	p.dispatchEvent(func() {
-		p.handleInput(func() {
-			p.forwarder.Submit(&forwarding.Call{
-				Request: &started.request, Deadline: p.getTime() + timeout, IsBulk: len(request.Writes) > 1, Owner: started,
-			})
-		})
-	})
+	p.submitRequest(&dataplane.Request{Parts: []protocol.Request{request}, Timeout: timeout, Owner: started})
 	return started
 }
 
-func (w *world) completeOperation(completed *operation) {
-	completed.isComplete = true
+func (p *nodeProcess) submitRequest(request *dataplane.Request) {
+	p.dispatchEvent(func() { p.handleInputs(dataplane.Inputs{Requests: []*dataplane.Request{request}}, nil) })
+}
+
+func (w *world) completeOperation(completed *operation, request *dataplane.Request) {
+	completed.isComplete, completed.request = true, request.Parts[0]
+	if request.Status != dataplane.StatusCompleted {
+		w.countEvent("request refused")
+		completed.request.ReadResult.Outcome = protocol.OutcomeOverloaded
+		completed.request.WriteResults = slices.Repeat([]protocol.WriteResult{{Outcome: protocol.OutcomeOverloaded}}, len(completed.writes))
+	}
 	if w.trace != nil {
 		w.writeTrace("operation %d ends: %s", completed.number, describeResults(&completed.request))
 	}

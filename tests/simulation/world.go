@@ -31,6 +31,9 @@ type world struct {
 	oldNode       *node
 	oldController *controller
 
+	// decoded is scratch space.
+	decoded protocol.Frame
+
 	lastID                  uint64
 	operationCount          int
 	readCounts, writeCounts [len(outcomeNames)]int

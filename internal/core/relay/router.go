@@ -5,6 +5,8 @@
 package relay
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"syncset/internal/core/cluster"
@@ -54,6 +56,10 @@ type Router struct {
 	now   time.Duration
 	state *cluster.State
 	paths map[protocol.NodeID]*path
+	// nodeIDs lists the nodes of state in ascending order, which makes iteration deterministic.
+	nodeIDs []protocol.NodeID
+	// choiceCount varies the node at which chooseRelay starts.
+	choiceCount uint64
 }
 
 type path struct {
@@ -175,10 +181,11 @@ func (r *Router) HandleDirectPath(peer protocol.NodeID) {
 // that outlived a partition would otherwise wait for TCP's retransmission backoff.
 func (r *Router) ApplyState(state *cluster.State) {
 	previous := r.state
-	if r.state = state; previous == nil {
+	if r.state, r.nodeIDs = state, slices.Sorted(maps.Keys(state.Nodes)); previous == nil {
 		return
 	}
-	for id, p := range r.paths {
+	for _, id := range slices.Sorted(maps.Keys(r.paths)) {
+		p := r.paths[id]
 		if p.relay != 0 && previous.IsNodeAlive(p.relay) && !state.IsNodeAlive(p.relay) {
 			r.setRelay(p, 0)
 		}
@@ -196,8 +203,8 @@ func (r *Router) ApplyState(state *cluster.State) {
 
 // Tick tests the silent and the relayed paths, and replaces those that do not work.
 func (r *Router) Tick() {
-	for _, p := range r.paths {
-		if r.state != nil && !r.isWorkingDirectly(p) && r.state.IsNodeAlive(p.peer) {
+	for _, id := range r.nodeIDs {
+		if p := r.paths[id]; p != nil && !r.isWorkingDirectly(p) && r.state.IsNodeAlive(p.peer) {
 			r.testPath(p)
 		}
 	}

@@ -41,8 +41,12 @@ func (r *Router) searchRelay(p *path) {
 // chooseRelay returns an arbitrary node of at least sufficientRank, or else the best one, or zero.
 func (r *Router) chooseRelay(p *path, sufficientRank relayRank) (best protocol.NodeID) {
 	bestRank := rankUnusable
-	for id, node := range r.state.Nodes {
-		if rank := r.rankRelay(p, node); rank >= sufficientRank {
+	r.choiceCount++
+	// A multiplicative hash spreads the choices of all nodes over the relays.
+	start := (r.nodeID + r.choiceCount) * 0x9e3779b97f4a7c15 >> 32
+	for offset := range uint64(len(r.nodeIDs)) {
+		id := r.nodeIDs[(start+offset)%uint64(len(r.nodeIDs))]
+		if rank := r.rankRelay(p, r.state.Nodes[id]); rank >= sufficientRank {
 			return id
 		} else if rank > bestRank {
 			best, bestRank = id, rank

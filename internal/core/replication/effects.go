@@ -10,12 +10,16 @@ import (
 // Effects performs a Host's I/O. No method may block or call back into the Host. Messages and
 // entry slices are valid only during the call; the keys and sources in them stay valid.
 type Effects interface {
+	Storage
 	SendAppend(to protocol.NodeID, message *protocol.Append)
 	SendAppendReply(to protocol.NodeID, message *protocol.AppendReply)
 	SendAttemptReply(to protocol.NodeID, message *protocol.AttemptReply)
 	// SendToController takes ownership of message.
 	SendToController(message *protocol.NodeMessage)
+}
 
+// Storage is the part of Effects that only a Host with copies calls.
+type Storage interface {
 	// AppendLog replaces the copy's log from entries[0].SeqNo on. All entries up to committed are final.
 	AppendLog(shard protocol.ShardID, copyID protocol.CopyID, entries []protocol.Entry, committed uint64)
 	// SyncLog makes all earlier appends durable, then leads to HandleLogSynced.

@@ -1,4 +1,4 @@
-package node
+package dataplane
 
 import (
 	"cmp"
@@ -14,31 +14,34 @@ const (
 	congestedQueueSize = 16 << 20
 )
 
-func (l *eventLoop) isCongested(peer protocol.NodeID, messageSize int) bool {
-	if messageSize < minRefusableSize || peer == l.links.nodeID {
+func (e *effects) isCongested(peer protocol.NodeID, messageSize int) bool {
+	if messageSize < minRefusableSize || peer == e.nodeID {
 		return false
 	}
-	return l.links.mesh.Load().GetQueuedSize(cmp.Or(l.router.GetRelay(peer), peer)) >= congestedQueueSize
+	return e.GetQueuedSize(cmp.Or(e.router.GetRelay(peer), peer)) >= congestedQueueSize
 }
 
-func (l *eventLoop) SendAttempt(to protocol.NodeID, message *protocol.Attempt) {
+func (e *effects) SendAttempt(to protocol.NodeID, message *protocol.Attempt) {
+	if e.options.OnAttempt != nil {
+		e.options.OnAttempt(message)
+	}
 	size := 0
 	for i := range message.Writes {
 		size += message.Writes[i].GetSize()
 	}
-	if l.isCongested(to, size) {
-		l.refuseAttempt(l.links.nodeID, message.Request.Origin, message.Number)
+	if e.isCongested(to, size) {
+		e.refuseAttempt(e.nodeID, message.Request.Origin, message.Number)
 		return
 	}
-	link := l.links.prepareLink(to, true, true)
+	link := e.prepareLink(to, FrameRequests, true)
 	link.frame = message.AppendTo(link.frame)
 }
 
-func (l *eventLoop) SendAttemptReply(to protocol.NodeID, message *protocol.AttemptReply) {
+func (e *effects) SendAttemptReply(to protocol.NodeID, message *protocol.AttemptReply) {
 	documents := message.ReadResult.Documents
-	if to == l.links.nodeID && len(documents) > 0 {
+	if to == e.nodeID && len(documents) > 0 {
 		// The result is immutable, and completing a read has no effect on the host.
-		l.forwarder.HandleAttemptReply(message)
+		e.forwarder.HandleAttemptReply(message)
 		return
 	}
 	// Only a read can be refused after its execution.
@@ -46,16 +49,16 @@ func (l *eventLoop) SendAttemptReply(to protocol.NodeID, message *protocol.Attem
 	for i := range documents {
 		size += len(documents[i].Key) + len(documents[i].Source)
 	}
-	if l.isCongested(to, size) {
-		l.refuseAttempt(to, message.Origin, message.Number)
+	if e.isCongested(to, size) {
+		e.refuseAttempt(to, message.Origin, message.Number)
 		return
 	}
-	link := l.links.prepareLink(to, false, false)
+	link := e.prepareLink(to, FrameMessages, false)
 	link.frame = message.AppendTo(link.frame)
 }
 
-func (l *eventLoop) refuseAttempt(sender protocol.NodeID, origin, number uint64) {
+func (e *effects) refuseAttempt(sender protocol.NodeID, origin, number uint64) {
 	refusal := protocol.AttemptReply{Origin: origin, Number: number, Status: protocol.AttemptUnavailable}
-	link := l.links.prepareLink(sender, false, false)
+	link := e.prepareLink(sender, FrameMessages, false)
 	link.frame = refusal.AppendTo(link.frame)
 }

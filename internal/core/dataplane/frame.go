@@ -1,0 +1,155 @@
+package dataplane
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+	"syncset/internal/core/stateexchange"
+)
+
+// FrameKind is the first byte of a frame. A little-endian 64-bit argument and a payload follow.
+type FrameKind byte
+
+// The values are sent on the wire.
+const (
+	// FrameMessages carries the messages of a protocol.Frame. Its argument is unused.
+	FrameMessages FrameKind = iota
+	// FrameRequests is a FrameMessages that carries only attempts.
+	FrameRequests
+	// FrameToRelay asks the receiver to pass its messages on to the node in the argument.
+	FrameToRelay
+	// FrameRelayed carries the messages of the node in the argument.
+	FrameRelayed
+	// FramePing and FramePong have the ping's time as their argument.
+	FramePing
+	FramePong
+	// FrameQuery and FrameAnswer belong to the drivers. They carry JSON, and a query id as their argument.
+	FrameQuery
+	FrameAnswer
+	// FrameState carries a stateexchange.Kind and then any snapshot. Its argument is a state version.
+	FrameState
+	// FrameProbe tests a relay to the node in the argument. It carries a probeRoute.
+	FrameProbe
+
+	frameHeaderSize = 9
+)
+
+// Frame is a received frame.
+type Frame struct {
+	From     protocol.NodeID
+	Kind     FrameKind
+	Argument uint64
+	Payload  []byte
+	// State is the snapshot of a FrameState, which the driver has decoded.
+	State *cluster.State
+}
+
+// BuildFrame returns an encoded frame.
+func BuildFrame(kind FrameKind, argument uint64, payload []byte) []byte {
+	return append(setFrameHeader(make([]byte, frameHeaderSize, frameHeaderSize+len(payload)), kind, argument), payload...)
+}
+
+func setFrameHeader(encoded []byte, kind FrameKind, argument uint64) []byte {
+	encoded[0] = byte(kind)
+	binary.LittleEndian.PutUint64(encoded[1:], argument)
+	return encoded
+}
+
+// ParseFrame splits encoded, which must have a complete header.
+func ParseFrame(from protocol.NodeID, encoded []byte) Frame {
+	return Frame{From: from, Kind: FrameKind(encoded[0]), Argument: binary.LittleEndian.Uint64(encoded[1:]), Payload: encoded[frameHeaderSize:]}
+}
+
+// ReceiveFrame takes ownership of encoded, and reports whether the frame is an input of this node.
+// Otherwise it has answered a ping or passed the frame on. It uses no Plane, so that a driver can call
+// it on any goroutine, and pings and relaying do not wait for an iteration.
+func ReceiveFrame(network Network, from protocol.NodeID, encoded []byte) (frame Frame, isInput bool) {
+	if len(encoded) < frameHeaderSize {
+		return frame, false
+	}
+	switch frame = ParseFrame(from, encoded); frame.Kind {
+	case FrameToRelay:
+		network.Send(frame.Argument, setFrameHeader(encoded, FrameRelayed, from))
+	case FramePing:
+		network.Send(from, setFrameHeader(encoded, FramePong, frame.Argument))
+	case FrameProbe:
+		return frame, receiveProbe(network, &frame)
+	default:
+		return frame, true
+	}
+	return frame, false
+}
+
+func (p *Plane) handleFrame(frame *Frame) {
+	switch frame.Kind {
+	case FrameMessages, FrameRequests:
+		p.router.HandleFrame(frame.From, 0, p.handleMessages(frame.From, frame.Payload))
+	case FrameRelayed:
+		p.router.HandleFrame(frame.Argument, frame.From, p.handleMessages(frame.Argument, frame.Payload))
+	case FrameProbe:
+		p.router.HandleProbe(frame.Argument, frame.From)
+	case FramePong:
+		if frame.Argument == directPathPong {
+			p.router.HandleDirectPath(frame.From)
+		} else {
+			p.router.HandlePong(frame.From, time.Duration(frame.Argument))
+		}
+	case FrameState:
+		p.handleStateFrame(frame)
+	default: // ReceiveFrame and the driver handle the other kinds.
+	}
+}
+
+// handleMessages reports whether payload had a reply, which shows that the path works in both directions.
+func (p *Plane) handleMessages(from protocol.NodeID, payload []byte) (hasReplies bool) {
+	messages := &p.decoded
+	if err := messages.Decode(payload); err != nil {
+		p.effects.ReportMalformedFrame(from, err)
+		return false
+	}
+	for i := range messages.Appends {
+		p.Host.HandleAppend(from, &messages.Appends[i])
+	}
+	for i := range messages.AppendReplies {
+		p.Host.HandleAppendReply(&messages.AppendReplies[i])
+	}
+	for i := range messages.Attempts {
+		p.batcher.attempts = append(p.batcher.attempts, heldAttempt{from, messages.Attempts[i]})
+	}
+	for i := range messages.AttemptReplies {
+		p.forwarder.HandleAttemptReply(&messages.AttemptReplies[i])
+	}
+	for _, probe := range messages.CatalogProbes {
+		p.verifier.HandleProbe(from, probe)
+	}
+	return len(messages.AppendReplies)+len(messages.AttemptReplies) > 0 ||
+		slices.ContainsFunc(messages.CatalogProbes, func(probe protocol.CatalogProbe) bool { return probe.IsReply })
+}
+
+func (p *Plane) handleStateFrame(frame *Frame) {
+	if len(frame.Payload) == 0 || stateexchange.Kind(frame.Payload[0]) > stateexchange.KindState ||
+		(stateexchange.Kind(frame.Payload[0]) == stateexchange.KindState) != (frame.State != nil) {
+		p.effects.ReportMalformedFrame(frame.From, protocol.ErrMalformed)
+		return
+	}
+	p.exchange.HandleMessage(p.now, frame.From, stateexchange.Message{Kind: stateexchange.Kind(frame.Payload[0]), Version: frame.Argument, State: frame.State})
+}
+
+func (e *effects) SendStateMessage(to protocol.NodeID, message stateexchange.Message) {
+	if encoded := BuildFrame(FrameState, message.Version, []byte{byte(message.Kind)}); message.State == nil {
+		e.Send(to, encoded)
+	} else {
+		e.SendState(to, encoded, message.State)
+	}
+}
+
+func (e *effects) CompareStates(peers []protocol.NodeID) {
+	e.exchange.CompareStates(peers)
+}
+
+func (e *effects) GetState() *cluster.State {
+	return e.state
+}

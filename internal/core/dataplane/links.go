@@ -1,0 +1,115 @@
+package dataplane
+
+import (
+	"bytes"
+
+	"syncset/internal/core/protocol"
+)
+
+const (
+	// maxFrameSize ends a frame early, and maxIdleFrameCapacity bounds the buffer that an idle link keeps.
+	maxFrameSize         = 1 << 20
+	maxIdleFrameCapacity = 16 << 10
+)
+
+// link collects one iteration's messages to a peer.
+type link struct {
+	peer protocol.NodeID
+	// frame is empty, or holds a header and messages. The local link has no header.
+	frame        []byte
+	expectsReply bool
+	// isSent marks a link that has sent since the last tick.
+	isSent bool
+}
+
+type linkTable struct {
+	byPeer map[protocol.NodeID]*link
+	local  link
+	// unsent lists the links with a frame, in the order of their first message.
+	unsent []*link
+}
+
+// prepareLink returns the link whose frame takes the next message to peer. kind is FrameRequests for
+// a message that may wait for the peer's next batch.
+func (p *Plane) prepareLink(peer protocol.NodeID, kind FrameKind, expectsReply bool) *link {
+	if peer == p.nodeID {
+		return &p.links.local
+	}
+	l := p.links.byPeer[peer]
+	if l == nil {
+		l = &link{peer: peer}
+		p.links.byPeer[peer] = l
+	}
+	if len(l.frame) == 0 {
+		p.links.unsent = append(p.links.unsent, l)
+	} else if len(l.frame) >= maxFrameSize {
+		p.sendFrame(l)
+	}
+	if len(l.frame) == 0 {
+		l.frame = setFrameHeader(append(l.frame, make([]byte, frameHeaderSize)...), kind, 0)
+	} else if kind == FrameMessages {
+		l.frame[0] = byte(kind)
+	}
+	l.expectsReply = l.expectsReply || expectsReply
+	return l
+}
+
+func (e *effects) SendAppend(to protocol.NodeID, message *protocol.Append) {
+	l := e.prepareLink(to, FrameMessages, message.NeedsReply || len(message.Entries) > 0)
+	l.frame = message.AppendTo(l.frame)
+}
+
+func (e *effects) SendAppendReply(to protocol.NodeID, message *protocol.AppendReply) {
+	l := e.prepareLink(to, FrameMessages, false)
+	l.frame = message.AppendTo(l.frame)
+}
+
+func (e *effects) SendCatalogProbe(to protocol.NodeID, probe protocol.CatalogProbe) {
+	kind := FrameRequests
+	if probe.IsReply {
+		kind = FrameMessages
+	}
+	l := e.prepareLink(to, kind, !probe.IsReply)
+	l.frame = probe.AppendTo(l.frame)
+}
+
+// takeLocalFrame returns a copy of this node's messages to itself, or nil. Like a received payload, the
+// copy may be retained.
+func (t *linkTable) takeLocalFrame() []byte {
+	if len(t.local.frame) == 0 {
+		return nil
+	}
+	payload := bytes.Clone(t.local.frame)
+	t.local.frame, t.local.isSent = t.local.frame[:0], true
+	return payload
+}
+
+func (p *Plane) sendFrames() {
+	for _, l := range p.links.unsent {
+		p.sendFrame(l)
+	}
+	p.links.unsent = p.links.unsent[:0]
+}
+
+func (p *Plane) sendFrame(l *link) {
+	if relay := p.router.RouteFrame(l.peer, l.expectsReply); relay == 0 {
+		p.effects.Send(l.peer, l.frame)
+	} else {
+		p.effects.Send(relay, setFrameHeader(l.frame, FrameToRelay, l.peer))
+	}
+	l.frame, l.expectsReply, l.isSent = l.frame[:0], false, true
+}
+
+func (t *linkTable) releaseIdleBuffers() {
+	t.local.releaseIdleBuffer()
+	for _, l := range t.byPeer {
+		l.releaseIdleBuffer()
+	}
+}
+
+func (l *link) releaseIdleBuffer() {
+	if !l.isSent && len(l.frame) == 0 && cap(l.frame) > maxIdleFrameCapacity {
+		l.frame = nil
+	}
+	l.isSent = false
+}

@@ -1,0 +1,186 @@
+// Package dataplane is one node as a single state machine, without I/O, clock or goroutine. It connects
+// replication, forwarding, flow control, relaying, the state exchange and catalog checks, and encodes
+// their messages into frames. Package node and the simulator drive the same Plane.
+//
+// One iteration of a driver is Step with everything that has arrived, any other input methods, Tick,
+// then Flush. Flush emits the iteration's frames and log sync together, so batches grow with the load.
+package dataplane
+
+import (
+	"time"
+
+	"syncset/internal/core/admission"
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/forwarding"
+	"syncset/internal/core/protocol"
+	"syncset/internal/core/relay"
+	"syncset/internal/core/replication"
+	"syncset/internal/core/stateexchange"
+	"syncset/internal/core/witness"
+)
+
+// Plane is not safe for concurrent use.
+type Plane struct {
+	nodeID  protocol.NodeID
+	options Options
+	effects *effects
+
+	// Host holds the node's copies. A driver calls it only for MarkDamaged, BeginInstall, EndInstall,
+	// HandleJobDone and queries.
+	Host      *replication.Host
+	forwarder *forwarding.Forwarder
+	verifier  *witness.Verifier
+	router    *relay.Router
+	exchange  *stateexchange.Exchange
+	admission *admission.Controller
+	batcher   requestBatcher
+	links     linkTable
+	decoded   protocol.Frame
+
+	// state is nil until the node has registered.
+	state *cluster.State
+	// now is the machines' clock. It lags behind driverTime by the pauses that MaxClockStep has cut off.
+	now, driverTime time.Duration
+	// tickTime is on the driver's clock. hasTimers means that it was set with TickInterval.
+	tickTime  time.Duration
+	hasTimers bool
+}
+
+// Inputs is what has arrived since the previous Step.
+type Inputs struct {
+	Frames   []Frame
+	Jobs     []replication.Job
+	Requests []*Request
+	// SyncedBatch is the latest durable batch of Storage.SyncLog, or zero if no sync has finished.
+	SyncedBatch uint64
+	// IsStorageBusy makes the primaries of this node's copies refuse new writes.
+	IsStorageBusy bool
+	// ParseDelay is how long client requests currently wait before they become Requests.
+	ParseDelay time.Duration
+}
+
+// NewPlane returns a Plane that answers nothing until the first ApplyState. storage is nil for a node
+// to which the control plane assigns no copies.
+func NewPlane(nodeID protocol.NodeID, options Options, driver Driver, network Network, storage Storage, recovered []replication.RecoveredCopy) *Plane {
+	p := &Plane{nodeID: nodeID, options: options, batcher: requestBatcher{maxInterval: options.MaxBatchInterval}}
+	p.effects = &effects{p, driver, network, storage}
+	p.links.byPeer = map[protocol.NodeID]*link{}
+	p.Host = replication.NewHost(nodeID, options.Replication, p.effects, recovered)
+	p.forwarder = forwarding.NewForwarder(options.Forwarding, p.effects)
+	p.verifier = witness.NewVerifier(nodeID, p.effects)
+	p.router = relay.NewRouter(nodeID, options.Replication.FailureTimeout, p.effects)
+	p.exchange = stateexchange.NewExchange(nodeID, p.effects)
+	p.admission = admission.NewController(options.MaxQueueDelay, p.effects)
+	return p
+}
+
+// Step begins an iteration at the driver's monotonic time driverTime. It keeps the frames' payloads and
+// the requests, but not the slices of inputs.
+func (p *Plane) Step(driverTime time.Duration, inputs *Inputs) {
+	elapsed := driverTime - p.driverTime
+	if p.hasTimers {
+		elapsed = min(elapsed, p.options.MaxClockStep)
+	}
+	p.now, p.driverTime = p.now+elapsed, driverTime
+	p.admission.SetTime(p.now, inputs.ParseDelay)
+	p.Host.SetTime(p.now)
+	p.forwarder.SetTime(p.now)
+	p.verifier.SetTime(p.now)
+	p.router.SetTime(p.now)
+	p.batcher.beginIteration(p.now)
+
+	p.Host.SetBusy(inputs.IsStorageBusy)
+	if inputs.SyncedBatch != 0 {
+		p.Host.HandleLogSynced(inputs.SyncedBatch)
+	}
+	for i := range inputs.Frames {
+		p.handleFrame(&inputs.Frames[i])
+	}
+	for _, job := range inputs.Jobs {
+		p.Host.HandleJobDone(job)
+	}
+	for _, request := range inputs.Requests {
+		p.admitRequest(request)
+	}
+}
+
+// ApplyState installs a newer cluster state. changed lists the shards that differ, unless isFull is set.
+func (p *Plane) ApplyState(state *cluster.State, incarnation uint64, changed []protocol.ShardID, isFull bool) {
+	p.state = state
+	p.Host.ApplyState(state, incarnation, changed, isFull)
+	p.forwarder.ApplyState(state, incarnation)
+	p.router.ApplyState(state)
+	p.verifier.ApplyState(state, incarnation)
+}
+
+// HandleControllerMessage processes a message of the control-plane leader.
+func (p *Plane) HandleControllerMessage(message *protocol.ControllerMessage) {
+	p.Host.HandleControllerMessage(message)
+	p.verifier.HandleControllerMessage(message)
+}
+
+// HandlePeerDown reports that the connection to peer has ended, so frames in either direction may have
+// been lost. It has no effect on a peer that is reached through a relay.
+func (p *Plane) HandlePeerDown(peer protocol.NodeID) {
+	if p.router.GetRelay(peer) == 0 {
+		p.Host.HandlePeerDown(peer)
+		p.forwarder.HandlePeerDown(peer)
+	}
+}
+
+// CompareStates starts a state exchange with peer.
+func (p *Plane) CompareStates(peer protocol.NodeID) {
+	p.effects.CompareStates([]protocol.NodeID{peer})
+}
+
+// GetRelay returns the node through which peer is reached, or zero for the direct path.
+func (p *Plane) GetRelay(peer protocol.NodeID) protocol.NodeID {
+	return p.router.GetRelay(peer)
+}
+
+// HasTimers reports whether any request or copy waits for something.
+func (p *Plane) HasTimers() bool {
+	return p.Host.HasTimers() || p.forwarder.HasTimers() || p.verifier.HasTimers() || p.admission.HasTimers()
+}
+
+// Tick fires the machines' timers if a tick is due.
+func (p *Plane) Tick() {
+	if p.driverTime < p.tickTime {
+		return
+	}
+	p.tickTime, p.hasTimers = p.driverTime+p.options.IdleTickInterval, false
+	p.links.releaseIdleBuffers()
+	p.router.Tick()
+	p.Host.Tick()
+	p.tickForwarder()
+	p.verifier.Tick()
+}
+
+// Flush ends an iteration. It delivers this node's messages to itself until there are none, and then
+// sends one frame per peer.
+//
+// The driver must begin another iteration by wakeTime. If defersRequests is set, new requests would
+// only be held until then, so they need not begin an iteration earlier.
+func (p *Plane) Flush() (wakeTime time.Duration, defersRequests bool) {
+	p.releaseRequests()
+	for isFlushed := false; ; isFlushed = true {
+		hadJobs := p.effects.Storage != nil && p.effects.RunCachedJobs()
+		payload := p.links.takeLocalFrame()
+		if payload == nil && !hadJobs && isFlushed {
+			break
+		}
+		p.handleMessages(p.nodeID, payload)
+		p.releaseRequests()
+		p.Host.Flush()
+	}
+	p.verifier.Flush()
+	p.sendFrames()
+
+	if !p.hasTimers && p.HasTimers() {
+		p.tickTime, p.hasTimers = p.driverTime+p.options.TickInterval, true
+	}
+	if p.batcher.isHolding() {
+		return min(p.tickTime, p.driverTime+p.batcher.openTime-p.now), true
+	}
+	return p.tickTime, false
+}

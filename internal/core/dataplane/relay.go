@@ -1,0 +1,65 @@
+package dataplane
+
+import (
+	"encoding/binary"
+	"time"
+
+	"syncset/internal/core/protocol"
+)
+
+const (
+	// pingPaddingSize fills an Ethernet packet, so that a link that drops only large packets fails the test.
+	pingPaddingSize = 1500
+	// directPathPong instead of a ping's time announces that the sender has returned to the direct path.
+	directPathPong = 0
+)
+
+// probeRoute is the payload of a FrameProbe, before its padding.
+type probeRoute struct {
+	MayDial bool
+	// Hops lists the next receivers, followed by zeros.
+	Hops [3]protocol.NodeID
+}
+
+func (e *effects) SendPing(peer protocol.NodeID, sendTime time.Duration) {
+	e.Send(peer, BuildFrame(FramePing, uint64(sendTime), make([]byte, pingPaddingSize)))
+}
+
+func (e *effects) SendProbe(peer, relay protocol.NodeID, mayDial bool) {
+	forwardProbe(e.Network, relay, peer, probeRoute{mayDial, [...]protocol.NodeID{peer, relay, e.nodeID}})
+}
+
+func (e *effects) AnnounceDirectPath(peer protocol.NodeID) {
+	e.Send(peer, BuildFrame(FramePong, directPathPong, nil))
+}
+
+// RetryRequests concerns only the forwarder, because replication repeats its messages by itself.
+func (e *effects) RetryRequests(peer protocol.NodeID) {
+	e.forwarder.HandlePeerDown(peer)
+}
+
+func (e *effects) ReportUnresponsive(peer protocol.NodeID) {
+	e.forwarder.MarkUnresponsive(peer)
+}
+
+func (e *effects) ResetConnection(peer protocol.NodeID) {
+	e.Disconnect(peer)
+}
+
+// receiveProbe passes a probe on to its next hop, or reports that it has returned to its sender.
+func receiveProbe(network Network, frame *Frame) (hasReturned bool) {
+	var route probeRoute
+	_, err := binary.Decode(frame.Payload, binary.LittleEndian, &route)
+	if next := route.Hops[0]; next != 0 {
+		forwardProbe(network, next, frame.Argument, probeRoute{route.MayDial, [...]protocol.NodeID{route.Hops[1], route.Hops[2], 0}})
+	}
+	return err == nil && route.Hops[0] == 0
+}
+
+func forwardProbe(network Network, to, peer protocol.NodeID, route probeRoute) {
+	if route.MayDial || network.IsConnected(to) {
+		payload := make([]byte, pingPaddingSize)
+		_, _ = binary.Encode(payload, binary.LittleEndian, route) // The route has a fixed, smaller size.
+		network.Send(to, BuildFrame(FrameProbe, peer, payload))
+	}
+}
