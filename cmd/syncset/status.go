@@ -28,7 +28,7 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Report the problems of the cluster, each with its remedy",
 		Long: "Report the problems of the cluster, each with its remedy. If no node answers, the controllers\n" +
-			"in --controllers are asked directly. Exits non-zero if a shard is unavailable or there is no leader.",
+			"in --controllers are asked directly. Exits non-zero if the health is red or unknown.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			clusterClient, err := client.New(options)
@@ -76,6 +76,8 @@ func printStatus(command *cobra.Command, status *operations.Status, isJSON bool)
 		return fmt.Errorf("%d of %d shards are unavailable", status.Shards.Unavailable, status.Shards.Total)
 	case status.Leader == "":
 		return errors.New("the control plane has no reachable leader")
+	case status.Health == operations.HealthRed || status.Health == operations.HealthUnknown:
+		return fmt.Errorf("the health is %s", status.Health)
 	}
 	return nil
 }

@@ -15,7 +15,7 @@ func newVerifyCommand() *cobra.Command {
 		Use:   "verify",
 		Short: "Compare all copies of every shard at a common checkpoint",
 		Long: "Compare all copies of every shard at a common checkpoint.\n" +
-			"Exits non-zero if copies differ or one cannot be compared. Writes can continue meanwhile.",
+			"Exits non-zero if copies differ or an in-sync copy cannot be compared. Writes can continue meanwhile.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			clusterClient, err := client.New(options)
@@ -27,6 +27,9 @@ func newVerifyCommand() *cobra.Command {
 				return err
 			}
 			fmt.Fprintf(command.OutOrStdout(), "OK: %d copies of %d shards match\n", verification.CopyCount, verification.ShardCount)
+			if verification.UncomparedCount > 0 {
+				fmt.Fprintf(command.OutOrStdout(), "Not compared: %d copies that are out of sync or missing; `syncset status` says why\n", verification.UncomparedCount)
+			}
 			return nil
 		},
 	}

@@ -20,7 +20,8 @@ func (l *leadership) executeAdmin(ctx context.Context, request *protocol.AdminRe
 		if !l.quorum.confirmQuorum(ctx) {
 			return nil, errOutcomeUnknown
 		}
-		return &protocol.AdminResponse{StateVersion: l.controller.stateMachine.getState().Version}, nil
+		status := &protocol.ControlPlaneStatus{UnhealthyNodes: l.listUnhealthyNodes()}
+		return &protocol.AdminResponse{Status: status, StateVersion: l.controller.stateMachine.getState().Version}, nil
 	case *protocol.AdminRequest_AddController:
 		return l.addController(ctx, operation.AddController.GetAddress())
 	case *protocol.AdminRequest_RemoveController:

@@ -17,7 +17,7 @@ import (
 
 // buildStatus returns the leader's view of all controllers, nodes and shards.
 func (l *leadership) buildStatus(ctx context.Context) *protocol.ControlPlaneStatus {
-	status := &protocol.ControlPlaneStatus{UnhealthyNodes: map[protocol.NodeID]*protocol.NodeHealth{}}
+	status := &protocol.ControlPlaneStatus{UnhealthyNodes: l.listUnhealthyNodes()}
 	for _, probe := range l.probeMembers(ctx) {
 		info := probe.BuildInfo(probe.member)
 		if probe.Err == nil && !probe.isPresent() {
@@ -32,12 +32,19 @@ func (l *leadership) buildStatus(ctx context.Context) *protocol.ControlPlaneStat
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	status.Waits, status.NodeProblems = l.machine.ListWaits(time.Since(l.startTime)), l.machine.ListNodeProblems()
+	return status
+}
+
+func (l *leadership) listUnhealthyNodes() map[protocol.NodeID]*protocol.NodeHealth {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	unhealthyNodes := map[protocol.NodeID]*protocol.NodeHealth{}
 	for id, s := range l.sessions {
 		if s.health.GetIsDiskFull() || s.health.GetIsDiskStalled() {
-			status.UnhealthyNodes[id] = s.health
+			unhealthyNodes[id] = s.health
 		}
 	}
-	return status
+	return unhealthyNodes
 }
 
 // buildStatus returns the controller's own view, which needs no leader.

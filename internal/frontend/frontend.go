@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"syncset/internal/auth"
+	"syncset/internal/core/cluster"
 	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/diagnostics"
@@ -61,13 +62,21 @@ func buildAPIOptions(options Options) httpapi.Options {
 		authenticate = auth.NewAuthenticator(options.Backend.GetState).Authenticate
 		certificateExpiry = options.TLS.Certificates[0].Leaf.NotAfter
 	}
-	exporter := metrics.NewExporter(metrics.ExporterOptions{Backend: options.Backend, Recorder: options.Recorder, CertificateExpiry: certificateExpiry})
 	clusterCatalog := catalog.New(options.Backend)
+	exporter := metrics.NewExporter(metrics.ExporterOptions{
+		Backend: options.Backend, Recorder: options.Recorder, CertificateExpiry: certificateExpiry,
+		ObserveCluster: func() *cluster.Observation { return clusterCatalog.ObserveCluster(false) },
+	})
 	return httpapi.Options{
 		Backend:      options.Backend,
 		MemoryBudget: options.MemoryBudget,
 		Authenticate: authenticate,
-		ObserveCall:  func(route *rest.Route, status int) { exporter.ObserveResponse(route.Name, status) },
+		ObserveCall: func(call *rest.Call) {
+			exporter.ObserveResponse(call.Route.Name, call.HTTP.Response.StatusCode())
+			if call.Route.ServesDocuments {
+				options.Recorder.ObserveOutcomes(call.Route.Role == rest.RoleWrite, call.GetOutcomes())
+			}
+		},
 		ExtraRoutes: slices.Concat(auth.NewRoutes(clusterCatalog), diagnostics.NewRoutes(options.Backend),
 			statuspage.NewRoutes(clusterCatalog), []rest.Route{newMetricsRoute(exporter)}),
 	}

@@ -27,7 +27,7 @@ type Options struct {
 	MemoryBudget    int64
 	TransferTimeout time.Duration
 	Authenticate    func(request *fasthttp.RequestCtx, role rest.Role) (rest.Principal, error)
-	ObserveCall     func(route *rest.Route, status int)
+	ObserveCall     func(*rest.Call)
 	Logger          *slog.Logger
 }
 

@@ -48,8 +48,8 @@ func (v *blockedVerification) sendRequest(t *testing.T, requestLine string) {
 func startBlockedVerification(t *testing.T) *blockedVerification {
 	v := &blockedVerification{Backend: apitest.NewBackend()}
 	v.released, v.releaseChecksums = context.WithCancel(t.Context())
-	client := apitest.StartServer(t, httpapi.Options{Backend: v, ObserveCall: func(route *rest.Route, _ int) {
-		v.hasEnded.Store(route.Name == "syncset.verify")
+	client := apitest.StartServer(t, httpapi.Options{Backend: v, ObserveCall: func(call *rest.Call) {
+		v.hasEnded.Store(call.Route.Name == "syncset.verify")
 	}})
 	client.RequireStatus(200, "PUT /scans", fmt.Sprintf(`{"settings":{"number_of_shards":%d}}`, verifiedShardCount))
 	var err error

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/common/expfmt"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/service"
 )
@@ -26,6 +27,8 @@ const (
 type ExporterOptions struct {
 	Backend  service.Backend
 	Recorder *Recorder
+	// ObserveCluster is called only while Backend has a state.
+	ObserveCluster func() *cluster.Observation
 	// CertificateExpiry is zero without TLS.
 	CertificateExpiry time.Time
 }
@@ -85,11 +88,13 @@ func (e *Exporter) Collect(output chan<- prometheus.Metric) {
 	e.collectRecorded(output)
 	ctx, cancel := context.WithTimeout(context.Background(), queryTimeout)
 	defer cancel()
-	if report, err := backend.GetNodeReport(ctx, backend.GetNodeID()); err == nil {
+	report, err := backend.GetNodeReport(ctx, backend.GetNodeID())
+	sampleWriter(output).writeGauge("event_loop_responsive", "1 if this node's event loop answered the scrape.", convertToNumber(err == nil))
+	if err == nil {
 		collectNodeReport(output, report)
 	}
 	if state := backend.GetState(); state != nil {
-		collectState(output, state)
+		collectState(output, e.options.ObserveCluster())
 		e.collectPromotions(output, state)
 		e.collectControlPlane(output, state)
 	}

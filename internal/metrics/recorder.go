@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"syncset/internal/service"
 )
 
 // snapshotInterval makes the recent p99 cover the last 2 to 4 s.
@@ -15,13 +17,25 @@ const snapshotInterval = 2 * time.Second
 type Recorder struct {
 	writeLatency, readLatency, fsyncLatency histogram
 	writeCount, readCount                   atomic.Uint64
+	writeOutcomes, readOutcomes             outcomeCounter
 
 	// getUptime is replaced by tests.
 	getUptime          func() time.Duration
 	nextSnapshotUptime atomic.Int64
 	snapshotMutex      sync.Mutex
-	// The request latency counts at the two most recent snapshots.
-	olderSnapshot, newerSnapshot bucketCounts
+	// The counts at the two most recent snapshots.
+	olderSnapshot, newerSnapshot snapshot
+}
+
+type snapshot struct {
+	latencies     bucketCounts
+	writes, reads service.OutcomeCounts
+}
+
+type outcomeCounter struct{ succeededCount, failedCount atomic.Uint64 }
+
+func (c *outcomeCounter) getCounts() service.OutcomeCounts {
+	return service.OutcomeCounts{SucceededCount: c.succeededCount.Load(), FailedCount: c.failedCount.Load()}
 }
 
 // NewRecorder returns a Recorder with all counts at zero.
@@ -43,6 +57,30 @@ func (r *Recorder) ObserveRequest(writeCount, readCount int, duration time.Durat
 	}
 }
 
+// ObserveOutcomes records the responses to the operations of one client request.
+func (r *Recorder) ObserveOutcomes(isWrite bool, counts service.OutcomeCounts) {
+	counter := &r.readOutcomes
+	if isWrite {
+		counter = &r.writeOutcomes
+	}
+	r.rotateSnapshots()
+	counter.succeededCount.Add(counts.SucceededCount)
+	if counts.FailedCount > 0 {
+		counter.failedCount.Add(counts.FailedCount)
+	}
+}
+
+// GetOutcomes returns the sums of the counts passed to ObserveOutcomes.
+func (r *Recorder) GetOutcomes() service.Outcomes {
+	r.rotateSnapshots()
+	r.snapshotMutex.Lock()
+	defer r.snapshotMutex.Unlock()
+	writes, reads := r.writeOutcomes.getCounts(), r.readOutcomes.getCounts()
+	return service.Outcomes{
+		Writes: writes, Reads: reads, RecentWrites: writes.Subtract(r.olderSnapshot.writes), RecentReads: reads.Subtract(r.olderSnapshot.reads),
+	}
+}
+
 // ObserveFsync records the duration of one write and fsync of the log.
 func (r *Recorder) ObserveFsync(duration time.Duration) {
 	r.fsyncLatency.observeDuration(duration)
@@ -59,7 +97,7 @@ func (r *Recorder) GetRecentP99() time.Duration {
 	r.snapshotMutex.Lock()
 	defer r.snapshotMutex.Unlock()
 	counts := r.getRequestCounts()
-	return counts.computeQuantileSince(&r.olderSnapshot, 0.99)
+	return counts.computeQuantileSince(&r.olderSnapshot.latencies, 0.99)
 }
 
 func (r *Recorder) getRequestCounts() (counts bucketCounts) {
@@ -76,7 +114,7 @@ func (r *Recorder) rotateSnapshots() {
 	}
 	r.snapshotMutex.Lock()
 	defer r.snapshotMutex.Unlock()
-	r.olderSnapshot, r.newerSnapshot = r.newerSnapshot, r.getRequestCounts()
+	r.olderSnapshot, r.newerSnapshot = r.newerSnapshot, snapshot{r.getRequestCounts(), r.writeOutcomes.getCounts(), r.readOutcomes.getCounts()}
 	if delay > snapshotInterval {
 		// Nothing was observed for a whole interval, so no counted request is recent.
 		r.olderSnapshot = r.newerSnapshot

@@ -26,6 +26,11 @@ func (e *Exporter) collectRecorded(w sampleWriter) {
 	w.writeHistogram("request_duration_seconds", requestHelp, &recorder.readLatency, "kind", "read")
 	w.writeCounter("operations_total", operationHelp, writeCount, "kind", "write")
 	w.writeCounter("operations_total", operationHelp, readCount, "kind", "read")
+	outcomes := recorder.GetOutcomes()
+	for kind, counts := range map[string]service.OutcomeCounts{"write": outcomes.Writes, "read": outcomes.Reads} {
+		w.writeCounter("operations_succeeded_total", "Acknowledged writes and answered reads.", counts.SucceededCount, "kind", kind)
+		w.writeCounter("operations_failed_total", "Client operations with status 429 or 5xx, including _bulk items.", counts.FailedCount, "kind", kind)
+	}
 	w.writeHistogram("fsync_duration_seconds", "Latency of the log's group commits.", &recorder.fsyncLatency)
 	w.writeGauge("build_info", "Always 1.", 1, "version", version.Get())
 	if expiry := e.options.CertificateExpiry; !expiry.IsZero() {
@@ -63,7 +68,7 @@ func collectNodeReport(w sampleWriter, report *service.NodeReport) {
 	w.writeGauge("peer_connections", "Replication connections to other nodes.", float64(report.PeerCount))
 }
 
-func collectState(w sampleWriter, state *cluster.State) {
+func collectState(w sampleWriter, state *cluster.Observation) {
 	var healthCounts [cluster.HealthRed + 1]float64
 	var recoveringCount, belowMinimumCount float64
 	countsBySetSize := map[int]float64{}
@@ -71,7 +76,7 @@ func collectState(w sampleWriter, state *cluster.State) {
 		healthCounts[state.GetShardHealth(shard)]++
 		countsBySetSize[len(shard.InSync)]++
 		recoveringCount += float64(len(shard.Recovering))
-		belowMinimumCount += convertToNumber(state.CountStartedCopies(shard) < int(shard.MinInSyncCopies))
+		belowMinimumCount += convertToNumber(!state.IsShardWritable(shard))
 	}
 	for health, count := range healthCounts {
 		w.writeGauge("cluster_shards", "Shards by health.", count, "health", cluster.Health(health).String())
@@ -79,7 +84,7 @@ func collectState(w sampleWriter, state *cluster.State) {
 	for size, count := range countsBySetSize {
 		w.writeGauge("cluster_in_sync_sets", "Shards by the size of their in-sync set.", count, "size", strconv.Itoa(size))
 	}
-	w.writeGauge("cluster_shards_below_min_in_sync", "Shards with fewer started copies than min_in_sync_copies.", belowMinimumCount)
+	w.writeGauge("cluster_shards_below_min_in_sync", "Shards that refuse writes: without a primary, min_in_sync_copies started copies or disk space.", belowMinimumCount)
 	w.writeGauge("cluster_recovering_copies", "Copies that are catching up or waiting for their node.", recoveringCount)
 	w.writeGauge("cluster_state_version", "Version of the cluster state that this node has.", float64(state.Version))
 
@@ -92,7 +97,7 @@ func collectState(w sampleWriter, state *cluster.State) {
 		}
 	}
 	for rack, counts := range countsByRack {
-		const help = "Nodes by rack and by their liveness in the cluster state."
+		const help = "Nodes by rack and liveness."
 		w.writeGauge("cluster_nodes", help, counts.up, "rack", rack, "state", "up")
 		w.writeGauge("cluster_nodes", help, counts.down, "rack", rack, "state", "down")
 	}

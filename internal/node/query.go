@@ -69,7 +69,7 @@ func (n *Node) GetChecksum(ctx context.Context, node protocol.NodeID, copyID pro
 
 func (n *Node) queryNode(ctx context.Context, node protocol.NodeID, query nodeQuery) (answer nodeAnswer, err error) {
 	if node == n.GetNodeID() {
-		answer = n.answerQuery(ctx, query)
+		answer = n.answerLocalQuery(ctx, query)
 	} else if err := n.queryPeer(ctx, node, query, &answer); err != nil {
 		return answer, fmt.Errorf("query node %d: %w", node, err)
 	}
@@ -77,6 +77,24 @@ func (n *Node) queryNode(ctx context.Context, node protocol.NodeID, query nodeQu
 		return answer, errors.New(answer.Error)
 	}
 	return answer, nil
+}
+
+// answerLocalQuery returns when ctx ends even if the event loop is blocked.
+func (n *Node) answerLocalQuery(ctx context.Context, query nodeQuery) nodeAnswer {
+	if err := n.querySlots.Acquire(ctx, 1); err != nil {
+		return nodeAnswer{Error: err.Error()}
+	}
+	answers := make(chan nodeAnswer, 1)
+	go func() {
+		defer n.querySlots.Release(1)
+		answers <- n.answerQuery(ctx, query)
+	}()
+	select {
+	case answer := <-answers:
+		return answer
+	case <-ctx.Done():
+		return nodeAnswer{Error: ctx.Err().Error()}
+	}
 }
 
 func (n *Node) queryPeer(ctx context.Context, node protocol.NodeID, query nodeQuery, answer *nodeAnswer) error {
@@ -159,6 +177,7 @@ func (n *Node) buildReport() *service.NodeReport {
 	}
 	report.CPUSeconds, report.ResidentBytes = metrics.GetCPUSeconds(), metrics.GetResidentBytes()
 	report.WriteCount, report.ReadCount = n.options.Recorder.GetOperationCounts()
+	report.Outcomes = n.options.Recorder.GetOutcomes()
 	report.SnapshotsSent, report.SnapshotBytes = n.recovery.GetStats()
 	for _, status := range queryLoop(n.loop, func() []replication.CopyStatus { return n.loop.plane.Host.ListCopies() }) {
 		documentCount, sizeBytes := n.engine.GetCopyStats(status.Copy)

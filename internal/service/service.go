@@ -75,6 +75,8 @@ type NodeReport struct {
 	// WriteCount and ReadCount count the client operations that this node received.
 	WriteCount uint64 `json:"write_count"`
 	ReadCount  uint64 `json:"read_count"`
+	// Outcomes counts the responses to them, and to those refused earlier.
+	Outcomes Outcomes `json:"outcomes"`
 	// RecentP99Seconds is the p99 latency of those operations over the last few seconds.
 	RecentP99Seconds float64      `json:"recent_p99_seconds"`
 	SnapshotsSent    uint64       `json:"snapshots_sent"`

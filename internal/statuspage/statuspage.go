@@ -29,7 +29,7 @@ type page struct {
 	catalog *catalog.Catalog
 
 	mutex      sync.Mutex
-	summary    *summary
+	summary    summary
 	expiryTime time.Time
 }
 
@@ -37,7 +37,7 @@ type page struct {
 func NewRoutes(clusterCatalog *catalog.Catalog) []rest.Route {
 	get, handlers := []string{http.MethodGet}, &page{catalog: clusterCatalog}
 	return []rest.Route{
-		{Name: "status_page", Methods: get, Paths: []string{Path, Path + "/{file}"}, Role: rest.RoleRead, Handle: serveAsset},
+		{Name: "status_page", Methods: get, Paths: []string{Path, Path + "/{file}"}, Role: rest.RoleRead, IgnoresQuery: true, Handle: serveAsset},
 		{Name: "status_page.summary", Methods: get, Paths: []string{Path + "/summary"}, Role: rest.RoleRead,
 			AuthorizesIndices: true, Handle: handlers.serveSummary},
 	}
@@ -67,5 +67,6 @@ func (p *page) serveSummary(call *rest.Call) error {
 		p.expiryTime = time.Now().Add(maxSummaryAge)
 	}
 	call.HTTP.Response.Header.Set("Cache-Control", "no-store")
+	p.summary.IsAdministrator = call.Principal == nil || call.Principal.IsAllowed(rest.RoleAdmin, "")
 	return call.WriteJSON(p.summary)
 }

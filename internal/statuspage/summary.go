@@ -1,39 +1,38 @@
 package statuspage
 
 import (
-	"maps"
-	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
-	"syncset/internal/httpapi/monitoring"
 	"syncset/internal/httpapi/operations"
 	"syncset/internal/service"
 )
 
 const (
-	controlPlaneTimeout = time.Second
+	controlPlaneTimeout = 1500 * time.Millisecond
 	// maxListLength bounds the problems, the activities and the waiting shards.
 	maxListLength = 20
 )
 
 // summary is the JSON document that the page renders. It is not a stable interface.
 type summary struct {
-	TimeMilliseconds int64                         `json:"time_ms"`
-	ClusterID        string                        `json:"cluster_id"`
-	ServedBy         string                        `json:"served_by"`
-	LeaderName       string                        `json:"leader"`
-	Nodes            []*nodeSummary                `json:"nodes,omitempty"`
-	Indices          []indexSummary                `json:"indices,omitempty"`
-	Controllers      []operations.ControllerStatus `json:"controllers,omitempty"`
-	Events           []*protocol.ClusterEvent      `json:"events,omitempty"`
-	Problems         []operations.Problem          `json:"problems,omitempty"`
-	Activities       []string                      `json:"activities,omitempty"`
-	Waits            []operations.ShardWait        `json:"waits,omitempty"`
+	TimeMilliseconds int64                               `json:"time_ms"`
+	ClusterID        string                              `json:"cluster_id"`
+	ServedBy         string                              `json:"served_by"`
+	Health           string                              `json:"health"`
+	Headline         string                              `json:"headline"`
+	Nodes            []*nodeSummary                      `json:"nodes,omitempty"`
+	Indices          []indexSummary                      `json:"indices,omitempty"`
+	Controllers      []operations.ControllerStatus       `json:"controllers,omitempty"`
+	Events           []*protocol.ClusterEvent            `json:"events,omitempty"`
+	Problems         truncatedList[operations.Problem]   `json:"problems"`
+	Activities       truncatedList[string]               `json:"activities"`
+	Waits            truncatedList[operations.ShardWait] `json:"waits"`
+	// IsAdministrator means that the viewer may run the commands in the remedies.
+	IsAdministrator bool `json:"is_administrator"`
 }
 
 type nodeSummary struct {
@@ -48,32 +47,34 @@ type indexSummary struct {
 	ShardHealth string `json:"shard_health"`
 }
 
-func collectSummary(clusterCatalog *catalog.Catalog) *summary {
+func collectSummary(clusterCatalog *catalog.Catalog) summary {
 	startTime := time.Now()
-	var response *protocol.AdminResponse // nil if the control plane does not answer
-	var query sync.WaitGroup
-	query.Go(func() {
-		request := &protocol.AdminRequest{Operation: &protocol.AdminRequest_GetStatus{GetStatus: true}}
-		response, _ = clusterCatalog.SendAdminRequest(startTime.Add(controlPlaneTimeout), request)
-	})
-	nodes := slices.Collect(maps.Values(clusterCatalog.GetState().Nodes))
-	reports := monitoring.CollectReports(clusterCatalog, slices.DeleteFunc(nodes, func(node *protocol.Node) bool { return !node.IsAlive }))
-	query.Wait()
-
-	state, status := clusterCatalog.GetState(), operations.BuildNodeView(clusterCatalog, response.GetStatus(), reports)
-	return &summary{
+	status, view, reports := operations.CollectStatus(clusterCatalog, startTime.Add(controlPlaneTimeout))
+	return summary{
 		TimeMilliseconds: startTime.UnixMilli(),
-		ClusterID:        state.ClusterID,
-		ServedBy:         state.Nodes[clusterCatalog.GetNodeID()].GetName(),
-		LeaderName:       clusterCatalog.GetLeaderName(),
-		Nodes:            summarizeNodes(state, status.Nodes, reports),
-		Indices:          summarizeIndices(state),
+		ClusterID:        view.ClusterID,
+		ServedBy:         view.Nodes[clusterCatalog.GetNodeID()].GetName(),
+		Health:           status.Health,
+		Headline:         status.Headline,
+		Nodes:            summarizeNodes(view.State, status.Nodes, reports),
+		Indices:          summarizeIndices(view),
 		Controllers:      status.Controllers,
 		Events:           status.Events,
-		Problems:         status.Problems[:min(len(status.Problems), maxListLength)],
-		Activities:       status.Activities[:min(len(status.Activities), maxListLength)],
-		Waits:            status.Waits[:min(len(status.Waits), maxListLength)],
+		Problems:         truncateList(status.Problems, len(status.Problems)),
+		Activities:       truncateList(status.Activities, len(status.Activities)),
+		// The control plane itself truncates the waits, so the count comes from the shards.
+		Waits: truncateList(status.Waits, max(len(status.Waits), status.Shards.Unavailable+status.Shards.Degraded)),
 	}
+}
+
+type truncatedList[Item any] struct {
+	Items        []Item `json:"items,omitempty"`
+	OmittedCount int    `json:"omitted_count"`
+}
+
+func truncateList[Item any](items []Item, totalCount int) truncatedList[Item] {
+	items = items[:min(len(items), maxListLength)]
+	return truncatedList[Item]{items, totalCount - len(items)}
 }
 
 func summarizeNodes(state *cluster.State, nodes []operations.NodeStatus, reports map[protocol.NodeID]*service.NodeReport) (summaries []*nodeSummary) {
@@ -89,10 +90,10 @@ func summarizeNodes(state *cluster.State, nodes []operations.NodeStatus, reports
 	return summaries
 }
 
-func summarizeIndices(state *cluster.State) (summaries []indexSummary) {
+func summarizeIndices(state *cluster.Observation) (summaries []indexSummary) {
 	for name, index := range state.Indices {
 		var letters strings.Builder
-		for _, shard := range catalog.IterateShards(state, index) {
+		for _, shard := range catalog.IterateShards(state.State, index) {
 			letters.WriteByte(state.GetShardHealth(shard).String()[0])
 		}
 		summaries = append(summaries, indexSummary{name, letters.String()})

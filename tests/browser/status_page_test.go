@@ -4,6 +4,7 @@ package browser
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -60,7 +61,7 @@ func TestStatusPageThroughNodeFailure(t *testing.T) {
 	cluster := testcluster.Start(t, options)
 	cluster.RequireIndex("scans", 6, 2)
 	serving, failing := cluster.GetNodes()[0], cluster.GetNodes()[1]
-	pageURL := strings.Replace(serving.URL, "://", "://admin:"+options.Client.Password+"@", 1) + statuspage.Path
+	pageURL := strings.Replace(serving.URL, "://", "://admin:"+options.Client.Password+"@", 1) + statuspage.Path + "?x=1"
 	cluster.RequireNoError(chromedp.Do(tab, chromedp.Navigate(pageURL)))
 	waitForPage(t, tab, `getText("#health") === "green" && getText(".node.green") === "node0|node1|node2" && getText("#controllers").includes("leader")`)
 	waitForPage(t, tab, fmt.Sprintf(`getText("#racks").includes(%q) && !document.querySelector("#racks b")`, markup))
@@ -79,8 +80,15 @@ func TestStatusPageThroughNodeFailure(t *testing.T) {
 
 	cluster.RequireNoError(failing.Start())
 	waitForPage(t, tab, `getText("#health") === "green" && getText(".node.red") === "" && getText("#events .label").includes("addition")`)
-	waitForPage(t, tab, `getText("#problems").trim() === "None."`)
+	waitForPage(t, tab, `getText("#problem-count") === "none" && getText("#problems") === ""`)
 
+	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/_syncset/nodes/node2/drain", "")
+	waitForPage(t, tab, `getText("#events .label").includes("handoff") && /^\d+ \w+,? (at )?\d\d:/.test(getText("#events .muted"))`)
+
+	// The recorded texts show that the page reports the silence before its request times out.
+	_, err := chromedp.Run(tab, chromedp.Evaluate[bool](`window.errorTexts = []; new MutationObserver(() => error.hidden || errorTexts.push(error.textContent)).observe(error, {childList: true}); true`))
+	cluster.RequireNoError(errors.Join(err, serving.Pause()))
+	waitForPage(t, tab, `getText("#health") === "unknown" && errorTexts[0]?.startsWith("This node does not answer")`)
 	serving.Kill()
 	waitForPage(t, tab, `getText("#health") === "unknown" && getText("#error").startsWith("Cannot load")`)
 }

@@ -36,7 +36,8 @@ type pendingRequest struct {
 // is zero. When it returns a response, OnState has been called with at least its state_version.
 // After an error the outcome is unknown.
 //
-// Without a leader, get_status is answered with each controller's own view and no shard waits.
+// Without a leader, get_status is answered with each controller's own view, the events that this client
+// has received, and no shard waits.
 func (c *Client) ExecuteAdmin(ctx context.Context, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
 	if _, isStatus := request.Operation.(*protocol.AdminRequest_GetStatus); !isStatus {
 		return c.askLeader(ctx, request)
@@ -49,7 +50,9 @@ func (c *Client) ExecuteAdmin(ctx context.Context, request *protocol.AdminReques
 		}
 	}
 	controllers := listControllers(ctx, c.management, *c.addresses.Load())
-	return &protocol.AdminResponse{Status: &protocol.ControlPlaneStatus{Controllers: controllers}}, nil
+	c.eventMutex.Lock()
+	defer c.eventMutex.Unlock()
+	return &protocol.AdminResponse{Status: &protocol.ControlPlaneStatus{Controllers: controllers, Events: c.eventLog.ListEvents()}}, nil
 }
 
 // ListControllers asks each address, and each other voter that they name, for its own view. It needs

@@ -17,6 +17,7 @@ import (
 
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/failover"
 	"syncset/internal/core/protocol"
 	"syncset/internal/transport"
 )
@@ -70,6 +71,10 @@ type Client struct {
 	applied   atomic.Pointer[appliedState]
 	// searchStartTime is nil unless the client searches for a leader.
 	searchStartTime atomic.Pointer[time.Time]
+
+	// eventLog replaces the timeline of the leader while there is none.
+	eventMutex sync.Mutex
+	eventLog   failover.EventLog
 
 	adminMutex    sync.Mutex
 	adminRequests map[uint64]*pendingRequest

@@ -59,7 +59,16 @@ func (c *Client) handleDeltaChunk(chunk *wire.DeltaChunk) error {
 	if err != nil {
 		return fmt.Errorf("decode cluster state: %w", err)
 	}
+	defer c.recordEvents(c.sessionState, delta) // The node applies the change first.
 	return c.handleSessionState(state, changed, delta.BaseVersion == 0)
+}
+
+func (c *Client) recordEvents(previous *cluster.State, delta *protocol.StateDelta) {
+	c.eventMutex.Lock()
+	defer c.eventMutex.Unlock()
+	if previous != nil {
+		c.eventLog.RecordDelta(time.Now().UnixMilli(), previous, delta)
+	}
 }
 
 func (c *Client) handleSessionState(state *cluster.State, changed []protocol.ShardID, isFull bool) error {

@@ -24,7 +24,7 @@ type EventLog struct {
 // RecordDelta adds one event for each kind of change in delta, which follows previous.
 func (e *EventLog) RecordDelta(timeMs int64, previous *cluster.State, delta *protocol.StateDelta) {
 	previous = cmp.Or(previous, &cluster.State{})
-	var up, down, promotions, removals, additions []string
+	var up, down, promotions, handoffs, removals, additions []string
 	for _, node := range delta.GetNodes() {
 		old := previous.Nodes[node.Id]
 		if node.IsAlive && (!old.GetIsAlive() || old.Incarnation != node.Incarnation) {
@@ -38,7 +38,11 @@ func (e *EventLog) RecordDelta(timeMs int64, previous *cluster.State, delta *pro
 		if old.GetPrimaryCopyId() == 0 {
 			continue
 		}
-		if shard.PrimaryTerm != old.PrimaryTerm {
+		oldPrimaryNode := previous.FindPrimaryNode(old)
+		isPlanned := shard.PrimaryCopyId == old.SuccessorCopyId && oldPrimaryNode.GetIsAlive()
+		if shard.PrimaryTerm != old.PrimaryTerm && isPlanned {
+			handoffs = append(handoffs, oldPrimaryNode.Name)
+		} else if shard.PrimaryTerm != old.PrimaryTerm {
 			promotions = append(promotions, previous.Nodes[old.GetPrimary().NodeId].GetName())
 		}
 		removals = appendMissingMembers(removals, previous, old, shard)
@@ -51,6 +55,7 @@ func (e *EventLog) RecordDelta(timeMs int64, previous *cluster.State, delta *pro
 		{"node_down", "down:", down},
 		{"node_up", "up:", up},
 		{"promotion", "replaced primaries on", promotions},
+		{"handoff", "handed off primaries from", handoffs},
 		{"removal", "removed in-sync copies on", removals},
 		{"addition", "added in-sync copies on", additions},
 	} {

@@ -40,6 +40,10 @@ type Catalog struct {
 	// pendingMetadataGrowth is the size of the changes that this node has sent and GetState may lack.
 	pendingMetadataGrowth atomic.Int64
 
+	// refreshedStatus is from the last successful refresh, and has only the unhealthy nodes.
+	refreshedStatus atomic.Pointer[protocol.ControlPlaneStatus]
+	silenceCache    silenceCache
+
 	mutex sync.Mutex
 	// nextRefresh collects the callers that arrive while a check is running.
 	nextRefresh  *refresh
@@ -91,8 +95,11 @@ func (c *Catalog) runRefreshes() {
 		if current == nil {
 			return
 		}
-		_, current.err = c.SendAdminRequest(time.Now().Add(refreshTimeout),
+		response, err := c.SendAdminRequest(time.Now().Add(refreshTimeout),
 			&protocol.AdminRequest{Operation: &protocol.AdminRequest_GetStateVersion{GetStateVersion: true}})
+		if current.err = err; err == nil {
+			c.refreshedStatus.Store(response.Status)
+		}
 		close(current.done)
 	}
 }

@@ -2,12 +2,17 @@
 package diagnostics
 
 import (
+	"context"
 	"errors"
+	"math/rand/v2"
 	"net/http"
 	"net/http/pprof"
 
 	"github.com/valyala/fasthttp/fasthttpadaptor"
 
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/rest"
 	"syncset/internal/service"
 )
@@ -18,9 +23,9 @@ const profilerPath = "/_syncset/debug/pprof"
 func NewRoutes(backend service.Backend) []rest.Route {
 	getOrHead := []string{http.MethodGet, http.MethodHead}
 	return []rest.Route{
-		{Name: "liveness", Methods: getOrHead, Paths: []string{"/_syncset/live"}, Role: rest.RoleNone,
+		{Name: "liveness", Methods: getOrHead, Paths: []string{"/_syncset/live"}, Role: rest.RoleNone, IgnoresQuery: true,
 			Handle: func(call *rest.Call) error { return call.WriteJSON(map[string]bool{"live": true}) }},
-		{Name: "readiness", Methods: getOrHead, Paths: []string{"/_syncset/ready"}, Role: rest.RoleNone,
+		{Name: "readiness", Methods: getOrHead, Paths: []string{"/_syncset/ready"}, Role: rest.RoleNone, IgnoresQuery: true,
 			Handle: func(call *rest.Call) error { return reportReadiness(call, backend) }},
 		{Name: "profiler", Methods: []string{http.MethodGet}, Paths: []string{profilerPath, profilerPath + "/{profile}"},
 			Role: rest.RoleAdmin, Parameters: []string{"seconds", "debug", "gc"}, Handle: serveProfile},
@@ -38,10 +43,46 @@ func reportReadiness(call *rest.Call, backend service.Backend) error {
 		reason = "this node is stopping or registering again"
 	case !state.IsNodeAlive(backend.GetNodeID()):
 		reason = "the control plane considers this node down"
+	case !isAnyNodeResponsive(backend, []protocol.NodeID{backend.GetNodeID()}):
+		reason = "this node's event loop is blocked"
+	case backend.GetLeaderName() == "" && isIsolated(backend, state):
+		reason = "this node reaches neither the control plane nor another node"
 	default:
 		return call.WriteJSON(map[string]bool{"ready": true})
 	}
 	return rest.NewError(http.StatusServiceUnavailable, "node_not_ready_exception", "%s", reason)
+}
+
+// isIsolated probes a random sample of the other live nodes. It is false if there are none.
+func isIsolated(backend service.Backend, state *cluster.State) bool {
+	const maxSampleSize = 16
+	var sample []protocol.NodeID
+	for id, node := range state.Nodes {
+		if node.IsAlive && id != backend.GetNodeID() {
+			sample = append(sample, id)
+		}
+	}
+	rand.Shuffle(len(sample), func(i, j int) { sample[i], sample[j] = sample[j], sample[i] })
+	return len(sample) > 0 && !isAnyNodeResponsive(backend, sample[:min(len(sample), maxSampleSize)])
+}
+
+// isAnyNodeResponsive reports whether the event loop of one of nodes answers within catalog.NodeQueryTimeout.
+func isAnyNodeResponsive(backend service.Backend, nodes []protocol.NodeID) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), catalog.NodeQueryTimeout)
+	defer cancel()
+	results := make(chan error, len(nodes))
+	for _, id := range nodes {
+		go func() {
+			_, err := backend.GetAppliedStateVersion(ctx, id)
+			results <- err
+		}()
+	}
+	for range nodes {
+		if <-results == nil {
+			return true
+		}
+	}
+	return false
 }
 
 func serveProfile(call *rest.Call) error {

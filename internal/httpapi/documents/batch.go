@@ -128,6 +128,7 @@ type operation interface {
 
 // executeItems gives every item a result or an error. If it returns an error, nothing was applied.
 func (h *handlers) executeItems(call *rest.Call, b *batch, kind operation) error {
+	defer b.countItems(call)
 	deadline := call.GetDeadline()
 	for attempt := range maxAttemptCount {
 		if h.routeItems(call, b, kind, deadline); len(b.pending) == 0 {
@@ -154,6 +155,19 @@ func (h *handlers) executeItems(call *rest.Call, b *batch, kind operation) error
 		}
 	}
 	return nil
+}
+
+// errItemUnfinished stands for the error of a whole request in countItems.
+var errItemUnfinished = rest.NewValidationError("the item was not executed")
+
+func (b *batch) countItems(call *rest.Call) {
+	for i := range b.items {
+		if item := &b.items[i]; item.isDone {
+			call.CountItem(item.err)
+		} else {
+			call.CountItem(errItemUnfinished)
+		}
+	}
 }
 
 // routeItems authorizes the unfinished items, finds their shards and fills b.pending.

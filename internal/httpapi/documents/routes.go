@@ -63,6 +63,7 @@ func NewRoutes(indexCatalog *catalog.Catalog) []rest.Route {
 	}
 	for i := range routes {
 		routes[i].AuthorizesIndices, routes[i].DefaultTimeout = true, rest.DocumentTimeout
+		routes[i].ServesDocuments = true
 	}
 	return routes
 }

@@ -16,6 +16,7 @@ import (
 // catQuery is the input of one _cat table.
 type catQuery struct {
 	call    *rest.Call
+	view    *cluster.Observation
 	state   *cluster.State
 	indices []*protocol.Index
 }
@@ -30,11 +31,14 @@ func (h *handlers) newCatRoutes() []rest.Route {
 			Name: "cat." + name, Methods: []string{http.MethodGet}, Paths: paths, Role: rest.RoleRead,
 			Parameters: append(parameters, "format", "h", "s", "v", "help", "bytes", "time", "local", "cluster_manager_timeout", "master_timeout"),
 			Handle: func(call *rest.Call) (err error) {
-				h.catalog.GetRecentState(call)
-				query := catQuery{call: call}
+				query := catQuery{call: call, view: h.catalog.ObserveCluster(call.GetBool("local", false))}
 				if query.state, query.indices, err = h.catalog.ResolveIndices(call); err != nil {
 					return err
 				}
+				if query.view.HasLeader {
+					query.view.State = query.state
+				}
+				query.state = query.view.State
 				rows, err := listRows(query)
 				if err != nil {
 					return err
@@ -61,9 +65,9 @@ func (h *handlers) newCatRoutes() []rest.Route {
 }
 
 func (h *handlers) listHealthRows(query catQuery) ([]row, error) {
-	now, counts, nodeCount := time.Now().UTC(), countCopies(query.state, query.indices...), len(getLiveNodes(query.state))
+	now, counts, nodeCount := time.Now().UTC(), summarizeHealth(query.call, query.view, query.indices), len(getLiveNodes(query.state))
 	return []row{{
-		now.Unix(), now.Format(time.TimeOnly), clusterName, counts.health.String(), nodeCount, nodeCount, h.catalog.GetLeaderName() != "",
+		now.Unix(), now.Format(time.TimeOnly), clusterName, counts.health.String(), nodeCount, nodeCount, query.view.HasLeader,
 		counts.ActiveCount, counts.ActivePrimaryCount, counts.RelocatingCount, counts.InitializingCount, counts.UnassignedCount,
 		0, "-", counts.formatActivePercentage() + "%",
 	}}, nil
@@ -110,7 +114,7 @@ func (h *handlers) listIndexRows(query catQuery) (rows []row, _ error) {
 			isComplete             = true
 		)
 		for _, shard := range catalog.IterateShards(query.state, index) {
-			health, isComplete = max(health, query.state.GetShardHealth(shard)), isComplete && reports[shard.PrimaryCopyId] != nil
+			health, isComplete = max(health, query.view.GetShardHealth(shard)), isComplete && reports[shard.PrimaryCopyId] != nil
 			for _, member := range shard.InSync {
 				if report := reports[member.Id]; report != nil {
 					if totalSize += byteSize(report.SizeBytes); member.Id == shard.PrimaryCopyId {
@@ -136,8 +140,10 @@ func (h *handlers) listIndexRows(query catQuery) (rows []row, _ error) {
 }
 
 func (h *handlers) listShardRows(query catQuery) (rows []row, _ error) {
-	// The reports can take reportTimeout, so the configuration is read after them.
-	reports, state := h.collectCopyReports(query), h.catalog.GetState()
+	reports, state := h.collectCopyReports(query), query.state
+	if query.view.HasLeader {
+		state = h.catalog.GetState() // The reports can take catalog.NodeQueryTimeout.
+	}
 	for _, index := range query.indices {
 		for number, shard := range catalog.IterateShards(state, index) {
 			for _, listed := range listCopies(state, shard) {

@@ -1,11 +1,14 @@
 package monitoring
 
 import (
+	"maps"
+	"slices"
 	"strconv"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
+	"syncset/internal/httpapi/rest"
 )
 
 // The states of a copy, by their OpenSearch names.
@@ -60,16 +63,16 @@ type copyCounts struct {
 	UnassignedCount    int `json:"unassigned_shards"`
 }
 
-func (c *copyCounts) addShard(state *cluster.State, shard *protocol.Shard) {
+func (c *copyCounts) addShard(state *cluster.Observation, shard *protocol.Shard) {
 	health, activeCount := state.GetShardHealth(shard), 0
 	if c.health = max(c.health, health); health != cluster.HealthRed {
 		c.ActivePrimaryCount++
 	}
-	for _, listed := range listCopies(state, shard) {
+	for _, listed := range listCopies(state.State, shard) {
 		switch {
 		case listed.state == copyStarted && activeCount < int(shard.TargetCopyCount):
 			activeCount++
-		case health == cluster.HealthGreen:
+		case state.State.GetShardHealth(shard) == cluster.HealthGreen:
 			c.RelocatingCount++
 		case listed.state == copyUnassigned:
 			c.UnassignedCount++
@@ -80,11 +83,24 @@ func (c *copyCounts) addShard(state *cluster.State, shard *protocol.Shard) {
 	c.ActiveCount += activeCount
 }
 
-func countCopies(state *cluster.State, indices ...*protocol.Index) (counts copyCounts) {
+func countCopies(state *cluster.Observation, indices ...*protocol.Index) (counts copyCounts) {
 	for _, index := range indices {
-		for _, shard := range catalog.IterateShards(state, index) {
+		for _, shard := range catalog.IterateShards(state.State, index) {
 			counts.addShard(state, shard)
 		}
+	}
+	return counts
+}
+
+// summarizeHealth is countCopies with the overall health. Without an index expression that covers all
+// indices, also those that the client may not read. It is never green without a leader.
+func summarizeHealth(call *rest.Call, view *cluster.Observation, indices []*protocol.Index) copyCounts {
+	counts := countCopies(view, indices...)
+	if call.GetVariable("index") == "" && len(indices) < len(view.Indices) {
+		counts.health = countCopies(view, slices.Collect(maps.Values(view.Indices))...).health
+	}
+	if !view.HasLeader {
+		counts.health = max(counts.health, cluster.HealthYellow)
 	}
 	return counts
 }

@@ -6,12 +6,16 @@ import (
 	"net/http"
 	"regexp"
 	"strconv"
+	"time"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/rest"
 )
+
+// observationInterval is how often a waiting request looks for changes that the state does not record.
+const observationInterval = 250 * time.Millisecond
 
 type clusterHealth struct {
 	ClusterName       string `json:"cluster_name"`
@@ -46,12 +50,12 @@ type shardHealth struct {
 	copyCounts
 }
 
-func describeIndexHealth(state *cluster.State, index *protocol.Index, includesShards bool) indexHealth {
+func describeIndexHealth(state *cluster.Observation, index *protocol.Index, includesShards bool) indexHealth {
 	counts := countCopies(state, index)
 	description := indexHealth{Status: counts.health.String(), ShardCount: index.Settings.ShardCount, ReplicaCount: index.Settings.ReplicaCount, copyCounts: counts}
 	if includesShards {
 		description.Shards = map[uint32]shardHealth{}
-		for number, shard := range catalog.IterateShards(state, index) {
+		for number, shard := range catalog.IterateShards(state.State, index) {
 			var counts copyCounts
 			counts.addShard(state, shard)
 			description.Shards[number] = shardHealth{counts.health.String(), counts.health != cluster.HealthRed, counts}
@@ -60,8 +64,7 @@ func describeIndexHealth(state *cluster.State, index *protocol.Index, includesSh
 	return description
 }
 
-// handleHealth works from the node's own state when the control plane is unreachable, and says so
-// in discovered_cluster_manager.
+// handleHealth also works when the control plane is unreachable, and says so in discovered_cluster_manager.
 func (h *handlers) handleHealth(call *rest.Call) error {
 	level := call.GetChoice("level", "cluster", "indices", "shards")
 	isConditionMet, err := parseWaitConditions(call)
@@ -69,30 +72,40 @@ func (h *handlers) handleHealth(call *rest.Call) error {
 		return err
 	}
 	var (
-		counts  copyCounts
-		indices []*protocol.Index
+		view        *cluster.Observation
+		counts      copyCounts
+		indices     []*protocol.Index
+		nodeCount   int
+		isSatisfied bool
 	)
-	h.catalog.GetRecentState(call)
-	state, isSatisfied := h.catalog.WaitForState(call.GetDeadline(), func(state *cluster.State) bool {
-		indices, err = catalog.ExpandIndices(call, state)
-		if counts = countCopies(state, indices...); err != nil && rest.ToError(err).Status == http.StatusNotFound {
-			counts.health, err = cluster.HealthRed, nil // As OpenSearch does, wait for the index to be created.
-			return false
+	for {
+		changed := h.catalog.GetStateChanged()
+		view = h.catalog.ObserveCluster(call.GetBool("local", false))
+		indices, err = catalog.ExpandIndices(call, view.State)
+		if err != nil && rest.ToError(err).Status != http.StatusNotFound {
+			return err
 		}
-		return err != nil || isConditionMet(&counts, len(getLiveNodes(state)))
-	})
-	if err != nil {
-		return err
+		counts, nodeCount = summarizeHealth(call, view, indices), len(getLiveNodes(view.State))
+		if err != nil {
+			counts.health = cluster.HealthRed // As OpenSearch does, wait for the index to be created.
+		}
+		remainingTime := time.Until(call.GetDeadline())
+		if isSatisfied = err == nil && isConditionMet(&counts, nodeCount); isSatisfied || remainingTime <= 0 {
+			break
+		}
+		select {
+		case <-changed:
+		case <-time.After(min(remainingTime, observationInterval)):
+		}
 	}
-	nodeCount, hasLeader := len(getLiveNodes(state)), h.catalog.GetLeaderName() != ""
 	response := clusterHealth{
 		ClusterName: clusterName, Status: counts.health.String(), HasTimedOut: !isSatisfied, NodeCount: nodeCount, DataNodeCount: nodeCount,
-		HasMaster: hasLeader, HasClusterManager: hasLeader, copyCounts: counts, ActivePercentage: json.Number(counts.formatActivePercentage()),
+		HasMaster: view.HasLeader, HasClusterManager: view.HasLeader, copyCounts: counts, ActivePercentage: json.Number(counts.formatActivePercentage()),
 	}
 	if level == "indices" || level == "shards" {
 		response.Indices = map[string]indexHealth{}
 		for _, index := range indices {
-			response.Indices[index.Name] = describeIndexHealth(state, index, level == "shards")
+			response.Indices[index.Name] = describeIndexHealth(view, index, level == "shards")
 		}
 	}
 	if !isSatisfied {

@@ -2,51 +2,23 @@ package monitoring
 
 import (
 	"cmp"
-	"context"
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/rest"
 	"syncset/internal/service"
 )
 
-const (
-	// reportTimeout bounds the wait for a node that is unreachable but not yet marked as dead.
-	reportTimeout        = time.Second
-	maxConcurrentReports = 256
-)
-
-// CollectReports asks nodes for their reports concurrently, and omits those that do not answer
-// within reportTimeout.
+// CollectReports asks nodes for their reports concurrently, and omits those that do not answer.
 func CollectReports(backend service.Backend, nodes []*protocol.Node) map[protocol.NodeID]*service.NodeReport {
-	var (
-		group   errgroup.Group
-		mutex   sync.Mutex
-		reports = map[protocol.NodeID]*service.NodeReport{}
-	)
-	group.SetLimit(maxConcurrentReports)
-	for _, node := range nodes {
-		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(context.Background(), reportTimeout)
-			defer cancel()
-			if report, err := backend.GetNodeReport(ctx, node.GetId()); err == nil {
-				mutex.Lock()
-				defer mutex.Unlock()
-				reports[node.GetId()] = report
-			}
-			return nil
-		})
-	}
-	_ = group.Wait()
-	return reports
+	return catalog.QueryNodes(nodes, backend.GetNodeReport)
 }
 
-// getControllers returns nil if the control plane does not answer within reportTimeout.
+// getControllers returns nil if the control plane does not answer within catalog.NodeQueryTimeout.
 func (h *handlers) getControllers() []*protocol.ControllerInfo {
-	response, _ := h.catalog.SendAdminRequest(time.Now().Add(reportTimeout),
+	response, _ := h.catalog.SendAdminRequest(time.Now().Add(catalog.NodeQueryTimeout),
 		&protocol.AdminRequest{Operation: &protocol.AdminRequest_GetStatus{GetStatus: true}})
 	return response.GetStatus().GetControllers()
 }

@@ -36,17 +36,20 @@ const (
 var errConfigurationChanged = errors.New("the shard's configuration changed during each attempt")
 
 type verifyResponse struct {
-	ShardCount  int               `json:"shard_count"`
-	CopyCount   int               `json:"copy_count"`
-	Differences []shardComparison `json:"differences"`
-	Errors      []string          `json:"errors"`
+	ShardCount int `json:"shard_count"`
+	CopyCount  int `json:"copy_count"`
+	// UncomparedCount is the number of copies that the indices ask for and CopyCount lacks.
+	UncomparedCount int               `json:"uncompared_copy_count"`
+	Differences     []shardComparison `json:"differences"`
+	Errors          []string          `json:"errors"`
 }
 
 type shardComparison struct {
-	Index  string         `json:"index"`
-	Shard  uint32         `json:"shard"`
-	Copies []copyChecksum `json:"copies"`
-	err    error
+	Index           string         `json:"index"`
+	Shard           uint32         `json:"shard"`
+	Copies          []copyChecksum `json:"copies"`
+	err             error
+	targetCopyCount int
 }
 
 type copyChecksum struct {
@@ -80,7 +83,7 @@ func (h *handlers) handleVerify(call *rest.Call) error {
 	group.SetLimit(concurrentShardsPerNode * max(1, len(getLiveNodes(state))))
 	for _, index := range indices {
 		for number, shard := range catalog.IterateShards(state, index) {
-			comparison := &shardComparison{Index: index.Name, Shard: number, err: errConfigurationChanged}
+			comparison := &shardComparison{Index: index.Name, Shard: number, err: errConfigurationChanged, targetCopyCount: int(shard.TargetCopyCount)}
 			comparisons = append(comparisons, comparison)
 			group.Go(func() error {
 				for attempt := 0; attempt < maxVerifyAttemptCount && errors.Is(comparison.err, errConfigurationChanged); attempt++ {
@@ -94,7 +97,11 @@ func (h *handlers) handleVerify(call *rest.Call) error {
 
 	response := verifyResponse{ShardCount: len(comparisons), Differences: []shardComparison{}, Errors: []string{}}
 	for _, comparison := range comparisons {
-		if response.CopyCount += len(comparison.Copies); comparison.err != nil {
+		// A moving shard briefly has a further member. It is compared, but not counted.
+		comparedCount := min(len(comparison.Copies), comparison.targetCopyCount)
+		response.CopyCount += comparedCount
+		response.UncomparedCount += comparison.targetCopyCount - comparedCount
+		if comparison.err != nil {
 			response.Errors = append(response.Errors, fmt.Sprintf("[%s][%d]: %v", comparison.Index, comparison.Shard, comparison.err))
 		}
 		if slices.ContainsFunc(comparison.Copies, func(other copyChecksum) bool { return other.Checksum != comparison.Copies[0].Checksum }) {

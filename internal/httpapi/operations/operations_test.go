@@ -1,15 +1,20 @@
 package operations_test
 
 import (
+	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/apitest"
+	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/operations"
 	"syncset/internal/service"
 )
@@ -26,6 +31,35 @@ func requireProblem(t *testing.T, client *apitest.Client, expected string) {
 	if problems := client.RequireStatus(http.StatusOK, "GET /_syncset/status", "").GetField("problems").Raw; !strings.Contains(problems, expected) {
 		t.Fatalf("problems are %s, expected %q", problems, expected)
 	}
+}
+
+// reportingBackend replaces the control plane's status and the nodes' reports. A nil report is a silent node.
+type reportingBackend struct {
+	*apitest.Backend
+	controlPlane *protocol.ControlPlaneStatus
+	reports      map[protocol.NodeID]*service.NodeReport
+}
+
+func (b reportingBackend) ExecuteAdmin(context.Context, *protocol.AdminRequest) (*protocol.AdminResponse, error) {
+	return &protocol.AdminResponse{Status: b.controlPlane}, nil
+}
+
+func (b reportingBackend) GetNodeReport(_ context.Context, node protocol.NodeID) (*service.NodeReport, error) {
+	report, isListed := b.reports[node]
+	if isListed && report == nil {
+		return nil, errors.New("the node is silent")
+	}
+	return cmp.Or(report, &service.NodeReport{}), nil
+}
+
+func (b reportingBackend) GetAppliedStateVersion(ctx context.Context, node protocol.NodeID) (uint64, error) {
+	_, err := b.GetNodeReport(ctx, node)
+	return 0, err
+}
+
+func collectStatus(backend *apitest.Backend, controlPlane *protocol.ControlPlaneStatus, reports map[protocol.NodeID]*service.NodeReport) *operations.Status {
+	status, _, _ := operations.CollectStatus(catalog.New(reportingBackend{backend, controlPlane, reports}), time.Now().Add(time.Minute))
+	return status
 }
 
 func TestStatusNamesProblems(t *testing.T) {
@@ -96,13 +130,13 @@ func TestMoveIsAProblemOnlyIfItStallsOrFails(t *testing.T) {
 	}
 
 	stalledReports := map[protocol.NodeID]*service.NodeReport{1: {Copies: []service.CopyReport{{Shard: 1, StalledRecoveryNodes: []protocol.NodeID{9}}}}}
-	if problems := fmt.Sprint(operations.BuildNodeView(backend, nil, stalledReports).Problems); !strings.Contains(problems, "on node node9, such as scans/0, have made no progress") {
+	if problems := fmt.Sprint(collectStatus(backend, nil, stalledReports).Problems); !strings.Contains(problems, "on node node9, such as scans/0, have made no progress") {
 		t.Errorf("problems are %s, expected a stalled recovery", problems)
 	}
 
 	for failureCount, isExpected := range map[int]bool{1: false, 2: true} {
 		failures := []service.SnapshotFailure{{TargetNode: 9, FailureCount: failureCount, LastError: "connection refused"}}
-		status := operations.BuildNodeView(backend, nil, map[protocol.NodeID]*service.NodeReport{1: {Copies: []service.CopyReport{{SnapshotFailures: failures}}}})
+		status := collectStatus(backend, nil, map[protocol.NodeID]*service.NodeReport{1: {Copies: []service.CopyReport{{SnapshotFailures: failures}}}})
 		if problems := fmt.Sprint(status.Problems); strings.Contains(problems, "from node node1 to node node9 has failed") != isExpected {
 			t.Errorf("after %d failures the problems are %s", failureCount, problems)
 		}
@@ -114,7 +148,7 @@ func TestStatusNamesOutdatedOrMissingNodeView(t *testing.T) {
 	backend.SetFaults(apitest.Faults{IsControlPlaneDown: true})
 	controlPlane := &protocol.ControlPlaneStatus{Controllers: []*protocol.ControllerInfo{{Name: "c1", IsLeader: true}}}
 	for expected, status := range map[string]*operations.Status{
-		"no session with the leader c1": operations.BuildNodeView(backend, controlPlane, nil),
+		"no session with the leader c1": collectStatus(backend, controlPlane, nil),
 		"No node has answered":          operations.BuildStatus(nil, controlPlane),
 	} {
 		if problems := fmt.Sprint(status.Problems); !strings.Contains(problems, expected) {

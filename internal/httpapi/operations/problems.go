@@ -28,7 +28,7 @@ func (s *Status) findShardProblems() (problems []Problem) {
 	}
 	addProblem(s.Shards.Unavailable, "have no primary, and serve neither reads nor writes",
 		"Start or add the nodes that they wait for. Only if disks with their data are lost: `syncset accept-data-loss --index INDEX --shard N --node NODE`.")
-	addProblem(s.Shards.ReadOnly, "refuse writes, because fewer than min_in_sync_copies copies work",
+	addProblem(s.Shards.ReadOnly, "refuse writes, because of a full disk or because fewer than min_in_sync_copies copies work",
 		"Writes resume when another copy has caught up. Start or add a node if none can take one.")
 	addProblem(s.Shards.Degraded-s.Shards.ReadOnly, "lack a copy, but serve reads and writes",
 		"Copies catch up when their node returns, or are rebuilt on other nodes after --rebuild-delay.")
@@ -80,14 +80,20 @@ func findStalledRecoveries(state *cluster.State, reports map[protocol.NodeID]*se
 	return problems
 }
 
-func (s *Status) findSessionProblems(sessionLeaderName string) []Problem {
-	if s.Leader == "" || sessionLeaderName != "" {
-		return nil
+func (s *Status) findLeaderProblems(hasSession bool) []Problem {
+	switch {
+	case s.Leader == "":
+		return []Problem{{
+			"The control plane has no reachable leader. Healthy shards still serve reads and writes, but no failed copy can be removed or promoted.",
+			"Start the missing controllers. If a majority of their disks is lost: `syncset reset-controllers --help`.",
+		}}
+	case !hasSession:
+		return []Problem{{
+			fmt.Sprintf("The answering node is blocked or has no session with the leader %s, so its view can be outdated.", s.Leader),
+			"Check that node's log, or ask another node.",
+		}}
 	}
-	return []Problem{{
-		fmt.Sprintf("The answering node has no session with the leader %s, so its view of the nodes and shards can be outdated.", s.Leader),
-		"Check that node's log, or ask another node.",
-	}}
+	return nil
 }
 
 func findDeletionProblems(state *cluster.State) (problems []Problem) {
@@ -103,12 +109,6 @@ func findDeletionProblems(state *cluster.State) (problems []Problem) {
 }
 
 func (s *Status) findControllerProblems() (problems []Problem) {
-	if s.Leader == "" {
-		problems = append(problems, Problem{
-			"The control plane has no reachable leader. Healthy shards still serve reads and writes, but no failed copy can be removed or promoted.",
-			"Start the missing controllers. If a majority of their disks is lost: `syncset reset-controllers --help`.",
-		})
-	}
 	for _, controller := range s.Controllers {
 		if controller.Problem == "" {
 			continue
@@ -137,6 +137,8 @@ func (s *Status) findNodeProblems() (problems []Problem) {
 				"Check the disk. If it has failed, restart the node with an empty data directory."})
 		case node.Problem != "":
 			problems = append(problems, Problem{Description: fmt.Sprintf("Node %s %s.", node.Name, node.Problem)})
+		case node.IsSilent:
+			problems = append(problems, Problem{fmt.Sprintf("Node %s does not answer the reporting node.", node.Name), "Check its load, and the network between them."})
 		case node.IsDraining && node.CountCopiesToDrain() > 0:
 			if s.Shards.Moving == 0 {
 				problems = append(problems, Problem{describeDrain(node), "No copy is moving. Add a node that can take them, or cancel with `syncset undrain NODE`."})
@@ -145,12 +147,15 @@ func (s *Status) findNodeProblems() (problems []Problem) {
 			problems = append(problems, Problem{fmt.Sprintf("Node %s is drained.", node.Name), "Run `syncset remove-node NODE`, or `syncset undrain NODE`."})
 		}
 	}
+	var downDescriptions []string
 	for _, rack := range slices.Sorted(maps.Keys(downNames)) {
 		names := downNames[rack]
-		problems = append(problems, Problem{
-			fmt.Sprintf("%d of %d nodes in rack %s are down: %s.", len(names), nodeCounts[rack], rack, strings.Join(names, ", ")),
-			"Start them. For a node that will not return, run `syncset remove-node NODE` once its copies are rebuilt.",
-		})
+		downDescriptions = append(downDescriptions, fmt.Sprintf("%d of %d nodes in rack %s are down: %s.", len(names), nodeCounts[rack], rack, strings.Join(names, ", ")))
 	}
-	return problems
+	if downDescriptions == nil {
+		return problems
+	}
+	return slices.Insert(problems, 0, Problem{
+		strings.Join(downDescriptions, " "), "Start them. For a node that will not return, run `syncset remove-node NODE` once its copies are rebuilt.",
+	})
 }

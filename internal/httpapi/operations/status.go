@@ -2,13 +2,14 @@ package operations
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"strings"
+	"sync"
+	"time"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
-	"syncset/internal/httpapi/monitoring"
+	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/rest"
 	"syncset/internal/service"
 )
@@ -17,10 +18,10 @@ import (
 type Status struct {
 	ClusterID    string `json:"cluster_id"`
 	StateVersion uint64 `json:"state_version"`
-	// Health is green, yellow or red, and covers only the shards. It is empty if no node was asked.
-	Health string `json:"health"`
-	// Leader is empty without a control-plane leader. Nodes and Shards can then be out of date, and
-	// Waits and Events are empty.
+	// Health says whether the shards serve reads and writes, and Headline says so in a sentence.
+	Health   string `json:"health"`
+	Headline string `json:"headline"`
+	// Leader is empty without a control-plane leader. Waits is then empty too.
 	Leader      string                   `json:"leader"`
 	Problems    []Problem                `json:"problems"`
 	Controllers []ControllerStatus       `json:"controllers"`
@@ -50,12 +51,19 @@ type NodeStatus struct {
 	IsDraining    bool   `json:"is_draining"`
 	IsDiskFull    bool   `json:"is_disk_full"`
 	IsDiskStalled bool   `json:"is_disk_stalled"`
+	// IsSilent marks a node that did not answer the reporting node, although IsAlive is set.
+	IsSilent bool `json:"is_silent"`
 	// Problem says why a node that sends heartbeats is not healthy, or is empty.
 	Problem string `json:"problem"`
 	// CopyCount counts the copies in an in-sync set, PrimaryCount included.
 	CopyCount       int `json:"copy_count"`
 	PrimaryCount    int `json:"primary_count"`
 	RecoveringCount int `json:"recovering_count"`
+}
+
+// IsUp reports whether the node is alive and has answered.
+func (n NodeStatus) IsUp() bool {
+	return n.IsAlive && !n.IsSilent
 }
 
 // CountCopiesToDrain includes the recovering copies of a live node, which can still become in-sync copies.
@@ -71,9 +79,9 @@ type ShardCounts struct {
 	Total int `json:"total"`
 	// Unavailable shards have no primary.
 	Unavailable int `json:"unavailable"`
-	// Degraded shards have a primary, and fewer started copies than their index asks for.
+	// Degraded shards have a primary, and fewer started copies with free disk space than their index asks for.
 	Degraded int `json:"degraded"`
-	// ReadOnly shards have fewer started copies than min_in_sync_copies.
+	// ReadOnly shards have fewer such copies than min_in_sync_copies, or a primary on a full disk.
 	ReadOnly int `json:"read_only"`
 	// Moving shards have all of their copies, and a further one that will replace one of them.
 	Moving int `json:"moving"`
@@ -88,40 +96,47 @@ type ShardWait struct {
 }
 
 func (h *handlers) handleStatus(call *rest.Call) error {
-	response, err := h.catalog.SendAdminRequest(call.GetDeadline(), &protocol.AdminRequest{Operation: &protocol.AdminRequest_GetStatus{GetStatus: true}})
-	if err != nil {
-		response = &protocol.AdminResponse{} // The node's own state is still worth reporting.
-	}
-	reports := monitoring.CollectReports(h.catalog, listRecoverySources(h.catalog.GetState()))
-	return call.WriteJSON(BuildNodeView(h.catalog, response.Status, reports))
+	status, _, _ := CollectStatus(h.catalog, call.GetDeadline())
+	return call.WriteJSON(status)
 }
 
-// listRecoverySources returns the nodes whose primaries are bringing a copy on a live node up to date.
-func listRecoverySources(state *cluster.State) []*protocol.Node {
-	sources := map[*protocol.Node]bool{}
-	for shard := range state.IterateShards {
-		for _, recovering := range shard.Recovering {
-			if state.IsNodeAlive(recovering.NodeId) && state.IsPrimaryAvailable(shard) {
-				sources[state.FindPrimaryNode(shard)] = true
-			}
-		}
-	}
-	return slices.Collect(maps.Keys(sources))
-}
+// CollectStatus asks the control plane until deadline, and every live node. It also returns the view and
+// the reports from which the status was built.
+func CollectStatus(indexCatalog *catalog.Catalog, deadline time.Time) (*Status, *cluster.Observation, map[protocol.NodeID]*service.NodeReport) {
+	var response *protocol.AdminResponse // nil if the control plane does not answer
+	var query sync.WaitGroup
+	query.Go(func() {
+		response, _ = indexCatalog.SendAdminRequest(deadline, &protocol.AdminRequest{Operation: &protocol.AdminRequest_GetStatus{GetStatus: true}})
+	})
+	askedState := indexCatalog.GetState()
+	reports := catalog.QueryNodes(catalog.ListLiveNodes(askedState), indexCatalog.GetNodeReport)
+	query.Wait()
+	isSilent := func(id protocol.NodeID) bool { return askedState.IsNodeAlive(id) && reports[id] == nil }
 
-// BuildNodeView is BuildStatus for the state of backend, with the problems that only nodes know of.
-func BuildNodeView(backend service.Backend, controlPlane *protocol.ControlPlaneStatus, reports map[protocol.NodeID]*service.NodeReport) *Status {
-	state := backend.GetState()
-	status := BuildStatus(state, controlPlane)
-	status.Problems = append(status.Problems, findSnapshotProblems(state, reports)...)
-	status.Problems = append(status.Problems, findStalledRecoveries(state, reports)...)
-	status.Problems = append(status.Problems, status.findSessionProblems(backend.GetLeaderName())...)
-	return status
+	// A node whose own event loop is blocked cannot apply the leader's changes.
+	view := &cluster.Observation{State: indexCatalog.GetState(), HasLeader: indexCatalog.GetLeaderName() != "" && !isSilent(indexCatalog.GetNodeID())}
+	if !view.HasLeader {
+		view.MarkNodesDown(isSilent)
+	}
+	return buildStatus(view, response.GetStatus(), reports, isSilent), view, reports
 }
 
 // BuildStatus combines a node's state with the control plane's report. Either may be nil.
 func BuildStatus(state *cluster.State, controlPlane *protocol.ControlPlaneStatus) *Status {
-	state = cmp.Or(state, &cluster.State{})
+	view := &cluster.Observation{State: cmp.Or(state, &cluster.State{}), HasLeader: true}
+	return buildStatus(view, controlPlane, nil, func(protocol.NodeID) bool { return false })
+}
+
+// buildStatus sets view.UnhealthyNodes.
+func buildStatus(view *cluster.Observation, controlPlane *protocol.ControlPlaneStatus, reports map[protocol.NodeID]*service.NodeReport, isSilent func(protocol.NodeID) bool) *Status {
+	state := view.State
+	view.UnhealthyNodes = map[protocol.NodeID]*protocol.NodeHealth{}
+	for id := range state.Nodes {
+		health := controlPlane.GetUnhealthyNodes()[id]
+		view.UnhealthyNodes[id] = &protocol.NodeHealth{
+			IsDiskFull: health.GetIsDiskFull() || reports[id] != nil && reports[id].IsDiskFull, IsDiskStalled: health.GetIsDiskStalled(),
+		}
+	}
 	status := &Status{
 		ClusterID: state.ClusterID, StateVersion: state.Version,
 		Controllers: []ControllerStatus{}, Nodes: []NodeStatus{}, Waits: []ShardWait{},
@@ -133,36 +148,37 @@ func BuildStatus(state *cluster.State, controlPlane *protocol.ControlPlaneStatus
 			status.Leader = info.Name
 		}
 	}
-	status.fillNodesAndShards(state, controlPlane)
+	status.fillNodesAndShards(view, controlPlane, isSilent)
 	for _, wait := range controlPlane.GetWaits() {
 		if index := state.FindIndexByShard(wait.ShardId); index != nil {
-			health := state.GetShardHealth(state.GetShard(wait.ShardId))
+			health := view.GetShardHealth(state.GetShard(wait.ShardId))
 			status.Waits = append(status.Waits, ShardWait{index.Name, wait.ShardId - index.FirstShardId, health.String(), wait.Reason})
 		}
 	}
 	status.Activities = status.listActivities()
-	status.Problems = slices.Concat(status.findShardProblems(), findDeletionProblems(state), status.findControllerProblems(), status.findNodeProblems())
+	failureProblems, failurePercentage := findFailureProblems(reports)
+	status.setHealth(view.HasLeader && status.Leader != "" && state.ClusterID != "", failureProblems, failurePercentage)
+	// Causes precede their effects, so that the first remedy is the one to apply.
+	status.Problems = slices.Concat(status.findLeaderProblems(view.HasLeader), status.findNodeProblems(), status.findShardProblems(), failureProblems,
+		status.findControllerProblems(), findDeletionProblems(state), findSnapshotProblems(state, reports), findStalledRecoveries(state, reports))
 	if status.Problems == nil {
 		status.Problems = []Problem{}
 	}
 	return status
 }
 
-func (s *Status) fillNodesAndShards(state *cluster.State, controlPlane *protocol.ControlPlaneStatus) {
-	nodes, unhealthyNodes := map[protocol.NodeID]*NodeStatus{}, controlPlane.GetUnhealthyNodes()
+func (s *Status) fillNodesAndShards(state *cluster.Observation, controlPlane *protocol.ControlPlaneStatus, isSilent func(protocol.NodeID) bool) {
+	nodes, unhealthyNodes := map[protocol.NodeID]*NodeStatus{}, state.UnhealthyNodes
 	for id, node := range state.Nodes {
 		nodes[id] = &NodeStatus{
 			Name: node.Name, Rack: node.Rack, URL: node.HttpUrl, IsAlive: node.IsAlive, IsDraining: node.IsDraining,
 			IsDiskFull: unhealthyNodes[id].GetIsDiskFull(), IsDiskStalled: unhealthyNodes[id].GetIsDiskStalled(),
-			Problem: controlPlane.GetNodeProblems()[id],
+			IsSilent: node.IsAlive && isSilent(id), Problem: controlPlane.GetNodeProblems()[id],
 		}
 	}
-	worst := cluster.HealthGreen
 	for shard := range state.IterateShards {
-		health := state.GetShardHealth(shard)
-		worst = max(worst, health)
 		s.Shards.Total++
-		switch health {
+		switch state.GetShardHealth(shard) {
 		case cluster.HealthGreen:
 			if len(shard.Recovering) > 0 {
 				s.Shards.Moving++
@@ -171,7 +187,7 @@ func (s *Status) fillNodesAndShards(state *cluster.State, controlPlane *protocol
 			s.Shards.Unavailable++
 		case cluster.HealthYellow:
 			s.Shards.Degraded++
-			if state.CountStartedCopies(shard) < int(shard.MinInSyncCopies) {
+			if !state.IsShardWritable(shard) {
 				s.Shards.ReadOnly++
 			}
 		}
@@ -184,9 +200,6 @@ func (s *Status) fillNodesAndShards(state *cluster.State, controlPlane *protocol
 		for _, recovering := range shard.Recovering {
 			nodes[recovering.NodeId].RecoveringCount++
 		}
-	}
-	if state.ClusterID != "" {
-		s.Health = worst.String()
 	}
 	for id, node := range nodes {
 		if !state.Nodes[id].IsReplaced {

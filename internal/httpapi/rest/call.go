@@ -14,6 +14,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"syncset/internal/httpapi/jsonvalue"
+	"syncset/internal/service"
 )
 
 // maxPooledBufferSize bounds each buffer that a pooled Call retains.
@@ -41,6 +42,10 @@ type Call struct {
 	Status      int
 	ContentType string
 	Output      []byte
+
+	// itemCount and itemOutcomes are the sums of CountItem.
+	itemCount    uint64
+	itemOutcomes service.OutcomeCounts
 
 	// startTime is when the body was complete, so a slow upload does not consume the timeout.
 	startTime      time.Time
@@ -120,6 +125,31 @@ func (c *Call) NewForbiddenError(expression string) *Error {
 		resource = "[" + expression + "]"
 	}
 	return NewError(http.StatusForbidden, "security_exception", "[%s] requires role [%s] on %s", c.Route.Name, c.Route.Role, resource)
+}
+
+// CountItem records the result of one document's read or write. failure is nil after a success.
+func (c *Call) CountItem(failure *Error) {
+	c.itemCount++
+	if failure == nil {
+		c.itemOutcomes.SucceededCount++
+	} else if isServiceFailure(failure.Status) {
+		c.itemOutcomes.FailedCount++
+	}
+}
+
+// GetOutcomes counts the operations of a completed call. A call without items is one operation.
+func (c *Call) GetOutcomes() service.OutcomeCounts {
+	switch {
+	case isServiceFailure(c.Status):
+		return service.OutcomeCounts{FailedCount: max(1, c.itemCount)}
+	case c.itemCount == 0 && c.Status < http.StatusBadRequest:
+		return service.OutcomeCounts{SucceededCount: 1}
+	}
+	return c.itemOutcomes
+}
+
+func isServiceFailure(status int) bool {
+	return status == http.StatusTooManyRequests || status >= http.StatusInternalServerError
 }
 
 // GetDeadline returns the time at which the request's timeout parameter expires.

@@ -35,6 +35,10 @@ type Route struct {
 	AuthorizesIndices bool
 	// Parameters lists the accepted query parameters, besides commonParameters.
 	Parameters []string
+	// IgnoresQuery accepts any query string, as browsers and load balancers append to bypass caches.
+	IgnoresQuery bool
+	// ServesDocuments marks the reads and writes whose outcomes count for the cluster's health.
+	ServesDocuments bool
 	// MaxBodySize bounds the request body in bytes, after decompression. Zero refuses any body.
 	MaxBodySize int
 	// DefaultTimeout, if not zero, replaces the constant of that name.

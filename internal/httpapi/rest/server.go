@@ -46,7 +46,7 @@ type Options struct {
 	// RoleRead if no route matches. An error becomes the response. A nil Principal allows everything.
 	Authenticate func(request *fasthttp.RequestCtx, role Role) (Principal, error)
 	// ObserveCall, if set, is called with each response to a matched route.
-	ObserveCall func(route *Route, status int)
+	ObserveCall func(*Call)
 	Logger      *slog.Logger
 }
 
@@ -124,7 +124,7 @@ func (s *Server) HandleRequest(request *fasthttp.RequestCtx) {
 		request.Response.SetBodyRaw(call.Output)
 	}
 	if s.options.ObserveCall != nil && call.Route != nil {
-		s.options.ObserveCall(call.Route, request.Response.StatusCode())
+		s.options.ObserveCall(call)
 	}
 }
 
@@ -147,6 +147,9 @@ func (s *Server) dispatchCall(call *Call) (err error) {
 	path, query := splitRequestTarget(string(call.HTTP.Request.Header.RequestURI()))
 	if err := s.admitCall(call, s.routes.findRoute(call, getMethod(call.HTTP), path)); err != nil {
 		return err
+	}
+	if call.Route.IgnoresQuery {
+		query = ""
 	}
 	if err := call.parseQuery(query); err != nil {
 		return err

@@ -1,19 +1,23 @@
 // Polls the summary and renders it. All cluster data enters the document as text nodes.
 
 const POLL_INTERVAL_MS = 1000;
+// A poll that waits for silent nodes takes about a second.
+const OVERDUE_RESPONSE_MS = 2000;
 const REQUEST_TIMEOUT_MS = 8000;
 const CHART_WINDOW_MS = 120_000;
 const MAX_INDEX_COUNT = 30;
 const MAX_SHARD_CELL_COUNT = 3000;
 const HEALTH_BY_LETTER = { g: "green", y: "yellow", r: "red" };
-const EVENT_TONES = { promotion: "blue", removal: "yellow", addition: "green", node_up: "green", node_down: "red" };
+const EVENT_TONES = { promotion: "red", handoff: "blue", removal: "yellow", addition: "green", node_up: "green", node_down: "red" };
 
 const collator = new Intl.Collator("en", { numeric: true });
 const getElement = (id) => document.getElementById(id);
 const sortByName = (items = []) => items.toSorted((left, right) => collator.compare(left.name, right.name));
 const formatCount = (count) => Math.round(count).toLocaleString("en");
-const formatMilliseconds = (value) => `${value < 100 ? value.toFixed(1) : formatCount(value)} ms`;
-const formatTime = (time) => new Date(time).toLocaleTimeString("en-GB", { hour: "2-digit", minute: "2-digit", second: "2-digit", fractionalSecondDigits: 3 });
+// A latency of zero means that no request has completed.
+const formatMilliseconds = (value) => (value ? `${value < 100 ? value.toFixed(1) : formatCount(value)} ms` : "–");
+const formatTime = (time) => new Date(time).toLocaleString("en-GB", { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit", second: "2-digit", fractionalSecondDigits: 3 });
+const isNodeUp = (node) => node.is_alive && !node.is_silent;
 const countLetter = (text, letter) => text.split(letter).length - 1;
 
 let samples = [];
@@ -38,16 +42,25 @@ function renderList(id, items, createItem) {
   }
 }
 
+// Turns each `command` of text into a code element.
+const formatCommands = (text) => text.split("`").map((part, index) => (index % 2 ? createElement("code", "", part) : part));
+
+function renderTruncatedList(id, { items = [], omitted_count: omittedCount }, createItem) {
+  renderList(id, omittedCount > 0 ? [...items, omittedCount] : items, (item) =>
+    typeof item === "number" ? createElement("li", "muted", `and ${formatCount(item)} more`) : createItem(item));
+}
+
 // Rates are computed per node, because a restart resets one node's counters.
 function addSample({ time_ms: time, nodes = [] }) {
   if (time === lastSummary?.time_ms) return;
-  const sample = { time, writes: 0, reads: 0, p99: 0 };
+  const sample = { time, writes: 0, reads: 0, errors: 0, p99: 0 };
   for (const { name, report } of nodes.filter((node) => node.report)) {
     const previous = lastReports.get(name);
     if (previous && time > previous.time) {
-      const computeRate = (field) => (1000 * Math.max(report[field] - previous.report[field], 0)) / (time - previous.time);
-      sample.writes += computeRate("write_count");
-      sample.reads += computeRate("read_count");
+      const computeRate = (kind, field) => (1000 * Math.max(report.outcomes[kind][field] - previous.report.outcomes[kind][field], 0)) / (time - previous.time);
+      sample.writes += computeRate("writes", "succeeded_count");
+      sample.reads += computeRate("reads", "succeeded_count");
+      sample.errors += computeRate("writes", "failed_count") + computeRate("reads", "failed_count");
     }
     sample.p99 = Math.max(sample.p99, 1000 * report.recent_p99_seconds);
     lastReports.set(name, { time, report });
@@ -67,7 +80,7 @@ function renderChart(field, formatValue) {
   const maximum = Math.max(...samples.map((sample) => sample[field]));
   const spanMilliseconds = Math.max(samples.at(-1).time - samples[0].time, POLL_INTERVAL_MS);
   context.font = "11px system-ui, sans-serif";
-  context.fillText(`last ${Math.round(spanMilliseconds / 1000)} s, maximum ${formatValue(maximum)}`, 0, 10);
+  context.fillText(`${Math.round(spanMilliseconds / 1000)} s, maximum ${formatValue(maximum)}`, 0, 10);
   for (const sample of samples) {
     context.lineTo((width * (sample.time - samples[0].time)) / spanMilliseconds, height - 1 - ((height - 17) * sample[field]) / (maximum || 1));
   }
@@ -111,14 +124,14 @@ function renderNodeDetail(nodes) {
 function renderRacks(nodes) {
   const racks = [...Map.groupBy(sortByName(nodes), (node) => node.rack)].map(([name, members]) => ({
     name,
-    upCount: members.filter((node) => node.is_alive).length,
+    upCount: members.filter(isNodeUp).length,
     members: members.map((node) => ({ name: node.name, ...getNodeCondition(node) })),
   }));
   renderList("racks", sortByName(racks), ({ name, upCount, members }) =>
     createElement("div", "row",
       createElement("div", upCount === 0 ? "label red" : "", name, " ", createElement("span", "muted", `${upCount}/${members.length}`)),
       createElement("div", "nodes", ...members.map(createNodeButton))));
-  getElement("node-counts").textContent = `${nodes.filter((node) => node.is_alive).length} of ${nodes.length} up`;
+  getElement("node-counts").textContent = `${nodes.filter(isNodeUp).length} of ${nodes.length} up`;
   renderNodeDetail(nodes);
 }
 
@@ -135,53 +148,57 @@ function createIndexRow({ name, shard_health: letters }) {
   return createElement("div", "row", createElement("div", "", name), cells);
 }
 
-function renderShards({ indices = [], waits = [] }) {
+function renderShards({ indices = [], waits }) {
   const letters = indices.map((index) => index.shard_health).join("");
   const [green, yellow, red] = ["g", "y", "r"].map((letter) => countLetter(letters, letter));
   const omission = indices.length > MAX_INDEX_COUNT ? `; showing ${MAX_INDEX_COUNT} of ${indices.length} indices, unhealthy first` : "";
   getElement("shard-counts").textContent = `${formatCount(green)} green, ${formatCount(yellow)} yellow, ${formatCount(red)} red${omission}`;
   const indicesByHealth = Object.groupBy(sortByName(indices), (index) => getWorstHealth(index.shard_health));
   renderList("indices", ["red", "yellow", "green"].flatMap((health) => indicesByHealth[health] ?? []).slice(0, MAX_INDEX_COUNT), createIndexRow);
-  renderList("waits", waits, ({ index, shard, reason }) => createElement("li", "", createElement("b", "", `${index}/${shard} `), reason));
+  renderTruncatedList("waits", waits, ({ index, shard, reason }) => createElement("li", "", createElement("b", "", `${index}/${shard} `), ...formatCommands(reason)));
+}
 
-  const health = getWorstHealth(letters);
+function renderHealth(health, headline) {
   getElement("health").textContent = health;
   getElement("health").className = `badge ${health}`;
+  getElement("verdict").textContent = headline;
   document.title = `syncset: ${health}`;
-  getElement("verdict").textContent = {
-    green: letters ? "Every shard has all of its copies." : "The cluster has no index yet.",
-    yellow: `Every shard has a primary. Shards with missing copies: ${formatCount(yellow)}.`,
-    red: `Unavailable shards: ${formatCount(red)}. Run "syncset status" for the next step.`,
-  }[health];
 }
 
-function renderProblems({ problems = [{ description: "None.", remedy: "" }] }) {
-  renderList("problems", problems, ({ description, remedy }) => createElement("li", "", description, " ", createElement("span", "muted", remedy)));
+function renderProblems({ problems, is_administrator: isAdministrator }) {
+  const problemCount = (problems.items?.length ?? 0) + problems.omitted_count;
+  getElement("problem-count").textContent = problemCount ? formatCount(problemCount) : "none";
+  renderTruncatedList("problems", problems, ({ description, remedy }) =>
+    createElement("li", "", ...formatCommands(description),
+      createElement("div", "remedy", remedy && !isAdministrator ? "For an administrator: " : "", ...formatCommands(remedy))));
 }
 
-function renderActivities({ activities = [] }) {
-  getElement("activities").parentElement.hidden = activities.length === 0;
-  renderList("activities", activities, (description) => createElement("li", "", description));
+function renderActivities({ activities }) {
+  getElement("activities").parentElement.hidden = !activities.items;
+  renderTruncatedList("activities", activities, (description) => createElement("li", "", ...formatCommands(description)));
 }
 
 function renderControlPlane({ controllers, events = [] }) {
   const conditions = sortByName(controllers).map(({ name, address, problem, is_leader: isLeader }) => ({ name: name || address, problem, isLeader }));
   renderList("controllers", conditions, ({ name, problem, isLeader }) =>
-    createElement("li", "", createElement("span", `label ${problem ? "red" : "green"}`, name), " ", problem || (isLeader ? "leader" : "follower")));
+    createElement("li", "", createElement("span", `label ${problem ? "red" : "green"}`, name), " ", ...formatCommands(problem || (isLeader ? "leader" : "follower"))));
   renderList("events", events.toReversed(), ({ time_ms: time, kind, count, description = "" }) =>
     createElement("li", "",
       createElement("span", "muted", formatTime(time)),
-      createElement("span", `label ${EVENT_TONES[kind] ?? "blue"}`, kind.replace("_", " "), count > 1 ? createElement("div", "muted", `× ${formatCount(count)}`) : ""),
+      createElement("span", `label ${EVENT_TONES[kind] ?? "blue"}`, kind.replace("_", " "), count > 1 ? createElement("span", "muted", ` ×\u00a0${formatCount(count)}`) : ""),
       createElement("span", "", description)));
 }
 
-function renderError(message, isStale) {
+function renderError(message) {
+  if (message) renderHealth("unknown", "");
   getElement("error").hidden = !message;
-  getElement("error").textContent = message;
-  document.querySelector("main").classList.toggle("stale", isStale);
+  getElement("error").textContent = `${message} The figures below are outdated. Retrying; every node serves this page.`;
+  document.querySelector("main").classList.toggle("stale", Boolean(message));
 }
 
 async function pollSummary() {
+  const startTime = performance.now();
+  const overdueTimer = setTimeout(() => renderError("This node does not answer."), OVERDUE_RESPONSE_MS);
   try {
     // location.origin omits credentials in the page's URL, which fetch refuses.
     const response = await fetch(`${location.origin}/_syncset/ui/summary`, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
@@ -190,6 +207,7 @@ async function pollSummary() {
     addSample(summary);
     lastSummary = summary;
     renderChart("writes", formatCount);
+    renderChart("errors", formatCount);
     renderChart("reads", formatCount);
     renderChart("p99", formatMilliseconds);
     renderRacks(summary.nodes ?? []);
@@ -198,15 +216,13 @@ async function pollSummary() {
     renderActivities(summary);
     renderControlPlane(summary);
     getElement("source").textContent = `cluster ${summary.cluster_id}, as seen by ${summary.served_by}`;
-    renderError(summary.leader ? "" : "This node has no control-plane leader. Healthy shards keep working, but nothing fails over, and node and shard states may be outdated.", false);
+    renderHealth(summary.health, summary.headline);
+    renderError("");
   } catch (error) {
-    getElement("health").textContent = "unknown";
-    getElement("health").className = "badge";
-    getElement("verdict").textContent = "";
-    document.title = "syncset: unknown";
-    renderError(`Cannot load the status (${error.message}). Retrying; every node serves this page.`, true);
+    renderError(`Cannot load the status (${error.message}).`);
   }
-  setTimeout(pollSummary, POLL_INTERVAL_MS);
+  clearTimeout(overdueTimer);
+  setTimeout(pollSummary, startTime + POLL_INTERVAL_MS - performance.now());
 }
 
 pollSummary();

@@ -33,11 +33,11 @@ func FormatStatus(status *operations.Status) string {
 		aliveCount, racks := 0, map[string]bool{}
 		for _, node := range status.Nodes {
 			racks[node.Rack] = true
-			if node.IsAlive {
+			if node.IsUp() {
 				aliveCount++
 			}
 		}
-		addLine("Health:       %s", status.Health)
+		addLine("Health:       %s. %s", status.Health, status.Headline)
 		addLine("Shards:       %d, %d unavailable, %d degraded", status.Shards.Total, status.Shards.Unavailable, status.Shards.Degraded)
 		addLine("Nodes:        %d of %d up, in %d racks", aliveCount, len(status.Nodes), len(racks))
 	}

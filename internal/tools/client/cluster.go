@@ -145,6 +145,8 @@ func (c *Client) GetCPUSeconds(ctx context.Context) (map[string]float64, error) 
 type Verification struct {
 	ShardCount int `json:"shard_count"`
 	CopyCount  int `json:"copy_count"`
+	// UncomparedCount counts the copies that are out of sync, missing or in Errors.
+	UncomparedCount int `json:"uncompared_copy_count"`
 	// Differences has one element per shard whose copies differ.
 	Differences []json.RawMessage `json:"differences"`
 	// Errors has one element per shard or copy that could not be compared.
@@ -152,7 +154,7 @@ type Verification struct {
 }
 
 // VerifyCopies compares all copies of every shard at a common checkpoint. It returns an error
-// unless every copy was compared and none differs; the error lists each finding.
+// unless every in-sync copy was compared and none differs; the error lists each finding.
 func (c *Client) VerifyCopies(ctx context.Context) (Verification, error) {
 	var verification Verification
 	if err := c.SendJSON(ctx, http.MethodPost, "/_syncset/verify", nil, &verification); err != nil {

@@ -179,7 +179,7 @@ func (s *Session) recordRoleChanges(ctx context.Context, before *operations.Stat
 	}
 	promotionCount := uint32(0)
 	for _, event := range slices.Backward(events) {
-		if event.Kind == "promotion" {
+		if event.Kind == "promotion" || event.Kind == "handoff" {
 			promotionCount += event.Count
 		}
 		s.RecordDuration("first_"+event.Kind+"_ms", time.UnixMilli(event.TimeMs).Sub(faultTime))

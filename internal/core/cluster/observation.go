@@ -1,0 +1,59 @@
+package cluster
+
+import (
+	"maps"
+
+	"google.golang.org/protobuf/proto"
+
+	"syncset/internal/core/protocol"
+)
+
+// Observation is a State corrected by facts that the control plane has not committed, for health
+// reports. No protocol decision may use it.
+type Observation struct {
+	*State
+	// HasLeader is false if no control-plane leader keeps State current.
+	HasLeader bool
+	// UnhealthyNodes holds the nodes with a full or stalled disk.
+	UnhealthyNodes map[protocol.NodeID]*protocol.NodeHealth
+}
+
+// MarkNodesDown replaces o.State by a copy in which the nodes that satisfy isDown are not alive.
+func (o *Observation) MarkNodesDown(isDown func(protocol.NodeID) bool) {
+	o.State = new(*o.State)
+	o.Nodes = maps.Clone(o.Nodes)
+	for id, node := range o.Nodes {
+		if node.IsAlive && isDown(id) {
+			o.Nodes[id] = proto.CloneOf(node)
+			o.Nodes[id].IsAlive = false
+		}
+	}
+}
+
+func (o *Observation) isCopyWritable(member *protocol.Copy) bool {
+	return o.IsCopyStarted(member) && !o.UnhealthyNodes[member.GetNodeId()].GetIsDiskFull()
+}
+
+func (o *Observation) countWritableCopies(shard *protocol.Shard) (writableCount uint32) {
+	for _, member := range shard.GetInSync() {
+		if o.isCopyWritable(member) {
+			writableCount++
+		}
+	}
+	return writableCount
+}
+
+// IsShardWritable reports whether the primary and min_in_sync_copies members can store a write.
+func (o *Observation) IsShardWritable(shard *protocol.Shard) bool {
+	return o.IsPrimaryAvailable(shard) && !o.UnhealthyNodes[shard.GetPrimary().NodeId].GetIsDiskFull() &&
+		o.countWritableCopies(shard) >= shard.MinInSyncCopies
+}
+
+// GetShardHealth is State.GetShardHealth, except that a copy on a full disk does not count as started.
+func (o *Observation) GetShardHealth(shard *protocol.Shard) Health {
+	health := o.State.GetShardHealth(shard)
+	if health == HealthGreen && (o.countWritableCopies(shard) < shard.TargetCopyCount || !o.IsShardWritable(shard)) {
+		return HealthYellow
+	}
+	return health
+}

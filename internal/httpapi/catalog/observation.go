@@ -1,0 +1,87 @@
+package catalog
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+)
+
+// NodeQueryTimeout bounds the wait for a node that is unreachable but not yet marked as down.
+const NodeQueryTimeout = time.Second
+
+// QueryNodes calls query for all nodes concurrently, and omits those that fail or exceed NodeQueryTimeout.
+func QueryNodes[Answer any](nodes []*protocol.Node, query func(context.Context, protocol.NodeID) (Answer, error)) map[protocol.NodeID]Answer {
+	ctx, cancel := context.WithTimeout(context.Background(), NodeQueryTimeout)
+	defer cancel()
+	var (
+		queries sync.WaitGroup
+		mutex   sync.Mutex
+		answers = map[protocol.NodeID]Answer{}
+	)
+	for _, node := range nodes {
+		queries.Go(func() {
+			if answer, err := query(ctx, node.GetId()); err == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				answers[node.GetId()] = answer
+			}
+		})
+	}
+	queries.Wait()
+	return answers
+}
+
+// ListLiveNodes returns the nodes that are alive in state, in no particular order.
+func ListLiveNodes(state *cluster.State) (nodes []*protocol.Node) {
+	for _, node := range state.Nodes {
+		if node.IsAlive {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
+}
+
+// silenceCache limits a node to one round of probes per NodeQueryTimeout, whatever the rate of health requests.
+type silenceCache struct {
+	mutex       sync.Mutex
+	expiryTime  time.Time
+	silentNodes map[protocol.NodeID]bool
+}
+
+func (c *Catalog) findSilentNodes() map[protocol.NodeID]bool {
+	cache := &c.silenceCache
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if time.Now().After(cache.expiryTime) {
+		nodes := ListLiveNodes(c.GetState())
+		versions := QueryNodes(nodes, c.GetAppliedStateVersion)
+		cache.silentNodes, cache.expiryTime = map[protocol.NodeID]bool{}, time.Now().Add(NodeQueryTimeout)
+		for _, node := range nodes {
+			_, hasAnswered := versions[node.Id]
+			cache.silentNodes[node.Id] = !hasAnswered
+		}
+	}
+	return cache.silentNodes
+}
+
+// ObserveCluster returns the view for health reports. The leader supplies the current state and the full
+// disks. Without a leader nothing marks a failed node as down, so this node probes them itself. With
+// isLocal it asks nobody.
+func (c *Catalog) ObserveCluster(isLocal bool) *cluster.Observation {
+	observation := &cluster.Observation{HasLeader: c.GetLeaderName() != ""}
+	if observation.HasLeader && !isLocal {
+		_, _ = c.RefreshState(time.Now().Add(optionalRefreshTimeout)) // After a failure, the previous answer applies.
+	}
+	observation.State = c.GetState()
+	if !isLocal {
+		observation.UnhealthyNodes = c.refreshedStatus.Load().GetUnhealthyNodes()
+	}
+	if !observation.HasLeader && !isLocal {
+		silentNodes := c.findSilentNodes()
+		observation.MarkNodesDown(func(id protocol.NodeID) bool { return silentNodes[id] })
+	}
+	return observation
+}
