@@ -67,7 +67,7 @@ func NewPlane(nodeID protocol.NodeID, options Options, driver Driver, network Ne
 	p.links.byPeer = map[protocol.NodeID]*link{}
 	p.Host = replication.NewHost(nodeID, options.Replication, p.effects, recovered)
 	p.forwarder = forwarding.NewForwarder(options.Forwarding, p.effects)
-	p.verifier = witness.NewVerifier(nodeID, p.effects)
+	p.verifier = witness.NewVerifier(nodeID, p.effects, p.Host)
 	p.router = relay.NewRouter(nodeID, options.Replication.FailureTimeout, p.effects)
 	p.exchange = stateexchange.NewExchange(nodeID, p.effects)
 	p.admission = admission.NewController(options.MaxQueueDelay, p.effects)

@@ -33,8 +33,6 @@ type Options struct {
 	// PeersPerNode and MaxRecoveriesPerNode are described in placement.Options.
 	PeersPerNode         int
 	MaxRecoveriesPerNode int
-	// DisableBatching has no effect.
-	DisableBatching bool
 }
 
 // GetDefaultOptions returns the production defaults.

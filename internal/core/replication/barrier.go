@@ -9,7 +9,8 @@ import (
 // incarnation, so that a reply to an earlier process confirms nothing.
 const barrierIncarnationShift = 32
 
-// barrierTracker batches the node's linearizable control-plane checks. A barrier is confirmed once
+// barrierTracker batches the node's linearizable control-plane checks, for reads and catalog checks.
+// A barrier is confirmed once
 // the node has applied the state version in its reply: every copy that is still a primary then was
 // the primary when the barrier started.
 type barrierTracker struct {
@@ -23,18 +24,23 @@ type barrierReply struct {
 	id, stateVersion uint64
 }
 
-// getNextBarrierID returns the lowest id of a barrier that has not started yet.
-func (h *Host) getNextBarrierID() uint64 {
+// GetNextBarrierID returns the lowest id of a barrier that has not started yet.
+func (h *Host) GetNextBarrierID() uint64 {
 	return max(h.barriers.sentID, h.incarnation<<barrierIncarnationShift) + 1
 }
 
-// requestBarrier starts a barrier unless a recent one is in progress.
-func (h *Host) requestBarrier() {
+// RequestBarrier starts a barrier unless a recent one is in progress.
+func (h *Host) RequestBarrier() {
 	b := &h.barriers
 	if b.sentID <= b.confirmedID || h.now-b.sendTime >= h.options.RetryInterval {
-		b.sentID, b.sendTime = h.getNextBarrierID(), h.now
+		b.sentID, b.sendTime = h.GetNextBarrierID(), h.now
 		h.getControllerMessage().BarrierId = b.sentID
 	}
+}
+
+// GetConfirmedBarrierID returns the id of the latest confirmed barrier, which also confirms all earlier ones.
+func (h *Host) GetConfirmedBarrierID() uint64 {
+	return h.barriers.confirmedID
 }
 
 func (h *Host) handleBarrierReply(id, stateVersion uint64) {

@@ -25,7 +25,7 @@ type confirmation struct {
 
 func (p *primary) queueConfirmation(waiting confirmation) {
 	h := p.host
-	waiting.round, waiting.barrier, waiting.arrivalTime = p.round+1, h.getNextBarrierID(), h.now
+	waiting.round, waiting.barrier, waiting.arrivalTime = p.round+1, h.GetNextBarrierID(), h.now
 	p.unconfirmed, p.needsRound = append(p.unconfirmed, waiting), true
 	p.markDirty()
 }
@@ -65,7 +65,7 @@ func (p *primary) releaseConfirmations() {
 	}
 	p.unconfirmed = dropFirst(p.unconfirmed, count)
 	if len(p.unconfirmed) > 0 && slices.ContainsFunc(p.followers, func(f *follower) bool { return f.isRequired() && f.hasFailed }) {
-		p.host.requestBarrier()
+		p.host.RequestBarrier()
 	}
 }
 
@@ -101,6 +101,6 @@ func (p *primary) fireConfirmationTimers() {
 		return h.now-waiting.arrivalTime >= h.getReadTimeout()
 	})
 	if len(p.unconfirmed) > 0 && h.now-p.unconfirmed[0].arrivalTime >= h.options.BarrierDelay {
-		h.requestBarrier()
+		h.RequestBarrier()
 	}
 }

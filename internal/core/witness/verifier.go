@@ -22,12 +22,13 @@ const (
 	barrierDelay = 40 * time.Millisecond
 )
 
-// A barrier id has barrierIDFlag, which separates it from those of package replication, and then the
-// origin, so that a reply to an earlier process confirms nothing.
-const (
-	barrierIDFlag      = 1 << 63
-	barrierOriginShift = 32
-)
+// Barriers runs the node's linearizable control-plane checks. replication.Host implements it, and must
+// receive each state and controller message before the Verifier does.
+type Barriers interface {
+	GetNextBarrierID() uint64
+	RequestBarrier()
+	GetConfirmedBarrierID() uint64
+}
 
 // Effects performs a Verifier's I/O. No method may block or call back into the Verifier.
 type Effects interface {
@@ -43,9 +44,10 @@ type Effects interface {
 
 // Verifier runs one node's catalog checks, one round at a time, and answers those of other nodes.
 type Verifier struct {
-	nodeID  protocol.NodeID
-	effects Effects
-	now     time.Duration
+	nodeID   protocol.NodeID
+	effects  Effects
+	barriers Barriers
+	now      time.Duration
 	// state is nil until the node has registered. origin is the process's first incarnation.
 	state  *cluster.State
 	origin uint64
@@ -62,8 +64,8 @@ type Verifier struct {
 	round           uint64
 	roundStartTime  time.Duration
 	retryTime       time.Duration
-	// barrierID is zero until the round asks the control plane.
-	barrierID, barrierCount uint64
+	// barrierID is the first barrier that starts after the current round.
+	barrierID uint64
 }
 
 type peer struct {
@@ -78,9 +80,9 @@ type check struct {
 }
 
 // NewVerifier returns the Verifier of the node with this id. ApplyState must precede StartCheck.
-func NewVerifier(nodeID protocol.NodeID, effects Effects) *Verifier {
+func NewVerifier(nodeID protocol.NodeID, effects Effects, barriers Barriers) *Verifier {
 	// Without a witness group, only the control plane can confirm a round.
-	return &Verifier{nodeID: nodeID, effects: effects, requiredCount: 1}
+	return &Verifier{nodeID: nodeID, effects: effects, barriers: barriers, requiredCount: 1}
 }
 
 // SetTime sets the monotonic time of the following inputs.
@@ -132,7 +134,7 @@ func (v *Verifier) Flush() {
 	}
 	v.running, v.queued = v.queued, v.running
 	v.round++
-	v.roundStartTime, v.retryTime, v.barrierID = v.now, v.now+wideningDelay, 0
+	v.roundStartTime, v.retryTime, v.barrierID = v.now, v.now+wideningDelay, v.barriers.GetNextBarrierID()
 	v.sendProbes(v.peers[:min(v.requiredCount, len(v.peers))])
 	v.countAnswers()
 }
@@ -162,8 +164,8 @@ func (v *Verifier) HandleProbe(from protocol.NodeID, probe protocol.CatalogProbe
 	}
 }
 
-// countAnswers confirms the round if a read quorum knows of no newer catalog than this node. The answer
-// of a peer that does counts once this node has caught up.
+// countAnswers confirms the round by a barrier, or if a read quorum knows of no newer catalog than this node.
+// The answer of a peer that does counts once this node has caught up.
 func (v *Verifier) countAnswers() {
 	if len(v.running) == 0 {
 		return
@@ -175,12 +177,9 @@ func (v *Verifier) countAnswers() {
 			answerCount++
 		}
 	}
-	if answerCount >= v.requiredCount {
-		v.confirmRound()
+	if answerCount < v.requiredCount && v.barriers.GetConfirmedBarrierID() < v.barrierID {
+		return
 	}
-}
-
-func (v *Verifier) confirmRound() {
 	for _, confirmed := range v.running {
 		v.effects.CompleteCheck(confirmed.owner, true)
 	}
@@ -190,9 +189,7 @@ func (v *Verifier) confirmRound() {
 
 // HandleControllerMessage processes barrier replies and requests for the applied state version.
 func (v *Verifier) HandleControllerMessage(message *protocol.ControllerMessage) {
-	if v.barrierID != 0 && message.BarrierId == v.barrierID && message.BarrierStateVersion <= v.state.Version {
-		v.confirmRound()
-	}
+	v.countAnswers()
 	v.awaitedVersion = max(v.awaitedVersion, message.AwaitedStateVersion)
 	v.reportStateVersion()
 }
@@ -234,11 +231,7 @@ func (v *Verifier) expireChecks(checks []check) []check {
 
 // requestNewerState asks the control plane for a barrier, and the peers that are ahead for their state.
 func (v *Verifier) requestNewerState() {
-	if v.barrierID == 0 {
-		v.barrierCount++
-		v.barrierID = barrierIDFlag | (v.origin<<barrierOriginShift + v.barrierCount)
-	}
-	v.effects.SendToController(&protocol.NodeMessage{BarrierId: v.barrierID})
+	v.barriers.RequestBarrier()
 	var newerPeers []protocol.NodeID
 	for _, p := range v.peers {
 		if p.catalogVersion > v.state.GetCatalogVersion() {

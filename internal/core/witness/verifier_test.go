@@ -8,6 +8,7 @@ import (
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
+	"syncset/internal/core/replication"
 	"syncset/internal/core/witness"
 )
 
@@ -20,6 +21,9 @@ const (
 // fixture records a Verifier's effects.
 type fixture struct {
 	*witness.Verifier
+	// Effects is nil, because a Host without copies calls only SendToController.
+	replication.Effects
+	host                       *replication.Host
 	t                          *testing.T
 	probedNodes, comparedNodes []protocol.NodeID
 	lastProbe                  protocol.CatalogProbe
@@ -36,7 +40,9 @@ func buildState(lastShardID uint64) *cluster.State {
 // newFixture returns a Verifier whose first round runs the check "first".
 func newFixture(t *testing.T, nodeID protocol.NodeID, state *cluster.State) *fixture {
 	f := &fixture{t: t, results: map[any]bool{}}
-	f.Verifier = witness.NewVerifier(nodeID, f)
+	f.host = replication.NewHost(nodeID, replication.NewDefaultOptions(), f, nil)
+	f.Verifier = witness.NewVerifier(nodeID, f, f.host)
+	f.host.ApplyState(state, origin, nil, true)
 	f.ApplyState(state, origin)
 	f.StartCheck("first", time.Second)
 	f.Flush()
@@ -51,6 +57,11 @@ func (f *fixture) SendToController(message *protocol.NodeMessage) { f.lastMessag
 func (f *fixture) CompareStates(peers []protocol.NodeID)          { f.comparedNodes = peers }
 func (f *fixture) CompleteCheck(owner any, isConfirmed bool)      { f.results[owner] = isConfirmed }
 
+func (f *fixture) HandleControllerMessage(message *protocol.ControllerMessage) {
+	f.host.HandleControllerMessage(message)
+	f.Verifier.HandleControllerMessage(message)
+}
+
 func (f *fixture) deliverReplies(round, version uint64, nodes ...protocol.NodeID) {
 	for _, node := range nodes {
 		f.HandleProbe(node, protocol.CatalogProbe{IsReply: true, Origin: origin, Round: round, CatalogVersion: version})
@@ -61,6 +72,7 @@ func (f *fixture) deliverReplies(round, version uint64, nodes ...protocol.NodeID
 func (f *fixture) advanceClock(now time.Duration) {
 	f.SetTime(now)
 	f.Tick()
+	f.host.Flush()
 }
 
 func (f *fixture) expectProbes(expected ...protocol.NodeID) {
