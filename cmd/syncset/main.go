@@ -47,7 +47,7 @@ func newRootCommand() *cobra.Command {
 	addGroup("Deployment", newDevCommand(), newNodeCommand(), newControllerCommand(), newInitCommand(), newCertsCommand())
 	addGroup("Data", newImportCommand(), newExportCommand(), newVerifyCommand())
 	addGroup("Operation", newStatusCommand(), newUsersCommand(), newDrainCommand(), newUndrainCommand(), newRemoveNodeCommand(),
-		newAddControllerCommand(), newRemoveControllerCommand())
+		newAddControllerCommand(), newRemoveControllerCommand(), newFinalizeUpgradeCommand())
 	addGroup("Disaster recovery (can lose acknowledged writes)", newAcceptDataLossCommand(), newOverrideRecoveryCommand(), newResetControllersCommand())
 	addGroup("Testing", newBenchCommand(), newChaosCommand(), newScenarioCommand())
 	root.AddCommand(newVersionCommand())

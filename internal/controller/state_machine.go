@@ -49,6 +49,8 @@ func encodeDelta(base *cluster.State, delta *protocol.StateDelta) *encodedDelta 
 // from their version after an election.
 type stateMachine struct {
 	onFailure func(error)
+	// onFinalized, which may be nil, is called before each finalized state is installed.
+	onFinalized func()
 	// failure is why an entry was not applied. No later entry is applied, and no snapshot is taken, since
 	// either would skip that entry. It belongs to the goroutine that calls Apply and Snapshot.
 	failure error
@@ -153,6 +155,7 @@ func (s *stateMachine) Apply(entry *raft.Log) any {
 	}
 	encoded := encodeDelta(previous, delta)
 	encoded.baseCommandID = previous.CommandID
+	s.reportFinalization(state)
 
 	s.mutex.Lock()
 	s.state = state
@@ -173,6 +176,12 @@ func (s *stateMachine) Apply(entry *raft.Log) any {
 	return results
 }
 
+func (s *stateMachine) reportFinalization(state *cluster.State) {
+	if s.onFinalized != nil && state.IsUpgradeFinalized() {
+		s.onFinalized()
+	}
+}
+
 func (s *stateMachine) Snapshot() (raft.FSMSnapshot, error) {
 	return stateSnapshot{s.getState()}, s.failure
 }
@@ -190,6 +199,7 @@ func (s *stateMachine) Restore(reader io.ReadCloser) error {
 	if err != nil {
 		return err
 	}
+	s.reportFinalization(state)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.state, s.history, s.historySize = state, nil, 0

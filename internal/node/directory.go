@@ -12,22 +12,23 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/datadir"
 )
 
 const (
-	directoryFormatVersion = 1
-	identityFileName       = "node.json"
-	engineDirectoryName    = "engine"
-	logDirectoryName       = "log"
+	identityFileName    = "node.json"
+	controllerFileName  = "controller.db"
+	engineDirectoryName = "engine"
+	logDirectoryName    = "log"
 	// Node ids stay below 2^53, so that they survive JSON parsers that use floating point.
 	maxNodeID = 1<<53 - 1
 )
 
 // identity is the content of the identity file.
 type identity struct {
-	FormatVersion int             `json:"format_version"`
+	FormatVersion uint32          `json:"format_version"`
 	NodeID        protocol.NodeID `json:"node_id"`
 	// ClusterID is empty until the first registration.
 	ClusterID string `json:"cluster_id"`
@@ -46,6 +47,11 @@ type dataDirectory struct {
 }
 
 func openDataDirectory(path string) (*dataDirectory, error) {
+	// The remedy for a damaged controller is to empty its directory, which must not delete a node's data.
+	_, controllerErr := os.Stat(filepath.Join(path, controllerFileName))
+	if _, err := os.Stat(filepath.Join(path, identityFileName)); err != nil && controllerErr == nil {
+		return nil, fmt.Errorf("--data-dir %s belongs to a controller; give the node its own directory", path)
+	}
 	lock, err := datadir.Lock(path)
 	d := &dataDirectory{path: path, lock: lock}
 	if err == nil {
@@ -70,13 +76,13 @@ func (d *dataDirectory) loadIdentity() error {
 	if err := json.Unmarshal(encoded, &d.identity); err != nil {
 		return fmt.Errorf("%s is damaged: %w", identityFileName, err)
 	}
-	if version := d.identity.FormatVersion; version != directoryFormatVersion {
-		return fmt.Errorf("%s has format_version %d, expected %d", identityFileName, version, directoryFormatVersion)
+	if version := d.identity.FormatVersion; version < cluster.PreviousVersion || version > cluster.LatestVersion {
+		return fmt.Errorf("%s has format_version %d, expected %d to %d", identityFileName, version, cluster.PreviousVersion, cluster.LatestVersion)
 	}
 	if d.identity.Checksum != d.identity.computeChecksum() {
 		return fmt.Errorf("%s is damaged: checksum mismatch", identityFileName)
 	}
-	return nil
+	return datadir.Sync(d.path) // An earlier process may have stopped before its rename was durable.
 }
 
 // createIdentity refuses existing data, which a new node id would cause to be deleted.
@@ -86,7 +92,7 @@ func (d *dataDirectory) createIdentity() error {
 			return fmt.Errorf("has %s/ but no %s; restore that file, or empty the directory to start as a new node", name, identityFileName)
 		}
 	}
-	d.identity = identity{FormatVersion: directoryFormatVersion, NodeID: 1 + rand.Uint64N(maxNodeID)}
+	d.identity = identity{FormatVersion: cluster.PreviousVersion, NodeID: 1 + rand.Uint64N(maxNodeID)}
 	return d.saveIdentity()
 }
 
@@ -110,6 +116,15 @@ func (d *dataDirectory) bindToCluster(clusterID string) error {
 	default:
 		return fmt.Errorf("--data-dir %s belongs to cluster %s, but the controllers have %s", d.path, d.identity.ClusterID, clusterID)
 	}
+}
+
+// raiseFormatVersion makes releases that do not support version refuse the directory.
+func (d *dataDirectory) raiseFormatVersion(version uint32) error {
+	if version <= d.identity.FormatVersion {
+		return nil
+	}
+	d.identity.FormatVersion = version
+	return d.saveIdentity()
 }
 
 func (d *dataDirectory) close() error {

@@ -66,22 +66,32 @@ func TestDirectoryWithDataNeedsItsIdentity(t *testing.T) {
 	}
 }
 
+func TestDirectoryOfAControllerIsRefused(t *testing.T) {
+	path := t.TempDir()
+	requireNoError(t, os.WriteFile(filepath.Join(path, "controller.db"), nil, 0o600))
+	_, err := openDataDirectory(path)
+	requireErrorContains(t, err, "belongs to a controller")
+	if entries, err := os.ReadDir(path); err != nil || len(entries) != 1 {
+		t.Errorf("entries=%v and err=%v, expected only controller.db", entries, err)
+	}
+}
+
 func TestInvalidIdentityIsRefusedAndKept(t *testing.T) {
-	encodeIdentity := func(formatVersion int) string {
+	encodeIdentity := func(formatVersion uint32) string {
 		stored := identity{FormatVersion: formatVersion, NodeID: 1234567, ClusterID: "first"}
 		stored.Checksum = stored.computeChecksum()
 		encoded, err := json.Marshal(stored)
 		requireNoError(t, err)
 		return string(encoded)
 	}
-	valid := encodeIdentity(directoryFormatVersion)
+	valid := encodeIdentity(1)
 	for name, test := range map[string]struct{ content, expectedError string }{
 		"empty":           {"", "node.json is damaged"},
 		"truncated":       {valid[:len(valid)/2], "node.json is damaged"},
 		"altered node":    {strings.Replace(valid, "1234567", "1234568", 1), "checksum mismatch"},
 		"altered cluster": {strings.Replace(valid, "first", "other", 1), "checksum mismatch"},
 		"no version":      {"{}", "format_version 0, expected 1"},
-		"future version":  {encodeIdentity(2), "format_version 2, expected 1"},
+		"future version":  {encodeIdentity(3), "format_version 3, expected 1 to 2"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			path := t.TempDir()

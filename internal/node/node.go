@@ -142,17 +142,29 @@ func (n *Node) startServices(recovered []replication.RecoveredCopy) {
 
 // handleState returns once the state is published, so that an admin response implies it.
 func (n *Node) handleState(state *cluster.State, incarnation uint64, changed []protocol.ShardID, isFull bool) {
-	if err := n.directory.bindToCluster(state.ClusterID); err != nil {
+	if err := n.prepareForState(state); err != nil {
 		n.ReportFailure(err)
+		<-n.ctx.Done() // Returning would report the state as applied.
 		return
 	}
-	n.endpoint.SetClusterID(state.ClusterID)
 	queryLoop(n.loop, func() bool {
 		close(n.published.Swap(&publishedState{state, make(chan struct{})}).changed)
 		n.loop.plane.ApplyState(state, incarnation, changed, isFull)
 		n.replicationPeers.Store(new(n.loop.plane.Host.ListPeerNodes()))
 		return true
 	})
+}
+
+// prepareForState makes durable what must be before the node acts on state.
+func (n *Node) prepareForState(state *cluster.State) error {
+	if err := n.directory.bindToCluster(state.ClusterID); err != nil {
+		return err
+	}
+	n.endpoint.SetClusterID(state.ClusterID)
+	if state.IsUpgradeFinalized() {
+		n.endpoint.RequireLatestWireVersion()
+	}
+	return n.directory.raiseFormatVersion(state.RequiredVersion)
 }
 
 // receiveFrame runs on the transport's goroutines.

@@ -25,11 +25,12 @@ type Conn struct {
 	endpoint *Endpoint
 	socket   *socket
 	// stream is socket, or the TLS connection on top of it.
-	stream      net.Conn
-	reader      *bufio.Reader
-	wireVersion uint16
-	writeMutex  sync.Mutex
-	closeOnce   sync.Once
+	stream        net.Conn
+	reader        *bufio.Reader
+	wireVersion   uint16
+	peerClusterID string
+	writeMutex    sync.Mutex
+	closeOnce     sync.Once
 }
 
 // WriteFrame sends payload, which the caller may reuse on return.
@@ -94,6 +95,9 @@ func (c *Conn) GetRemoteAddress() string { return c.socket.RemoteAddr().String()
 
 // GetWireVersion returns the negotiated wire version.
 func (c *Conn) GetWireVersion() int { return int(c.wireVersion) }
+
+// GetPeerClusterID returns the cluster id in the peer's handshake, or "" if it belongs to no cluster yet.
+func (c *Conn) GetPeerClusterID() string { return c.peerClusterID }
 
 // Close interrupts pending reads and writes. It never waits for the peer and may be repeated.
 func (c *Conn) Close() error {

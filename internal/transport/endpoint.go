@@ -83,9 +83,11 @@ type Endpoint struct {
 
 	mutex     sync.Mutex
 	clusterID string
-	handlers  map[Service]func(*Conn)
-	mesh      *Mesh
-	conns     map[*Conn]struct{} // nil once closed
+	// minWireVersion only rises.
+	minWireVersion uint16
+	handlers       map[Service]func(*Conn)
+	mesh           *Mesh
+	conns          map[*Conn]struct{} // nil once closed
 }
 
 // Listen creates an Endpoint. Until a service has a handler, its connections are refused.
@@ -96,6 +98,7 @@ func Listen(options Options) (*Endpoint, error) {
 		warningLimiter: rate.Sometimes{Interval: warningInterval},
 		acceptLimiter:  newHandshakeLimiter(),
 		maxConnCount:   max(getDescriptorLimit()-2*reservedDescriptorCount, reservedDescriptorCount),
+		minWireVersion: MinWireVersion,
 		handlers:       map[Service]func(*Conn){},
 		conns:          map[*Conn]struct{}{},
 	}
@@ -135,6 +138,24 @@ func (e *Endpoint) SetClusterID(clusterID string) {
 	e.clusterID = clusterID
 }
 
+// RequireLatestWireVersion refuses processes of the previous release from now on, and closes their connections.
+func (e *Endpoint) RequireLatestWireVersion() {
+	var outdated []*Conn
+	e.mutex.Lock()
+	if e.minWireVersion < MaxWireVersion {
+		e.minWireVersion = MaxWireVersion
+		for conn := range e.conns {
+			if conn.wireVersion != 0 && conn.wireVersion < MaxWireVersion {
+				outdated = append(outdated, conn)
+			}
+		}
+	}
+	e.mutex.Unlock()
+	for _, conn := range outdated {
+		conn.Close()
+	}
+}
+
 // Handle runs handler on a new goroutine for each accepted connection of service, and closes the
 // connection when handler returns.
 func (e *Endpoint) Handle(service Service, handler func(*Conn)) {
@@ -153,12 +174,21 @@ func (e *Endpoint) GetAddress() string {
 
 // Dial connects to service at address. ctx bounds only the connection setup.
 func (e *Endpoint) Dial(ctx context.Context, address string, service Service) (*Conn, error) {
-	tcpConn, err := e.dialer.DialContext(ctx, "tcp", address)
+	tcpConn, err := e.dialTCP(ctx, address)
 	if err != nil {
 		return nil, err
 	}
 	conn, _, err := e.completeDial(ctx, tcpConn, address, e.newHandshake(service), service.hasPriority())
 	return conn, err
+}
+
+// dialTCP connects from the listening IP address, unless address has only the other IP version.
+func (e *Endpoint) dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	tcpConn, err := e.dialer.DialContext(ctx, "tcp", address)
+	if _, isAddressError := errors.AsType[*net.AddrError](err); isAddressError {
+		return (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
+	}
+	return tcpConn, err
 }
 
 // Close closes the listener and all connections. It does not wait for handlers.
@@ -180,7 +210,7 @@ func (e *Endpoint) Close() error {
 func (e *Endpoint) newHandshake(service Service) *handshake {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	header := handshakeHeader{Magic: handshakeMagic, MinVersion: MinWireVersion, MaxVersion: MaxWireVersion, Service: service}
+	header := handshakeHeader{Magic: handshakeMagic, MinVersion: e.minWireVersion, MaxVersion: MaxWireVersion, Service: service}
 	return &handshake{handshakeHeader: header, clusterID: e.clusterID}
 }
 
@@ -256,7 +286,7 @@ func (c *Conn) exchangeHandshakes(local *handshake) (*handshake, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.wireVersion, err = checkCompatibility(local, remote); err != nil {
+	if err := c.negotiateVersion(local, remote); err != nil {
 		return nil, err
 	}
 	return remote, c.SetDeadline(time.Time{})
@@ -326,7 +356,7 @@ func (e *Endpoint) serveConnection(conn *Conn) error {
 	} else if mesh = nil; handler == nil {
 		local.Status = statusServiceUnavailable
 	}
-	if conn.wireVersion, err = checkCompatibility(local, remote); err != nil {
+	if err := conn.negotiateVersion(local, remote); err != nil {
 		local.Status = max(local.Status, statusRefused)
 		return errors.Join(err, conn.WriteFrame(local.encodePayload()))
 	}

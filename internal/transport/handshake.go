@@ -8,10 +8,10 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// The range of wire versions that this release supports.
+// The range of wire versions that this release supports. MinWireVersion is that of the previous release.
 const (
 	MinWireVersion = 3
-	MaxWireVersion = 3
+	MaxWireVersion = 4
 )
 
 const (
@@ -107,6 +107,15 @@ func checkCompatibility(local, remote *handshake) (uint16, error) {
 	default:
 		return 0, fmt.Errorf("peer refused the connection: status=%d", remote.Status)
 	}
+}
+
+// negotiateVersion also applies a RequireLatestWireVersion call that was made during the handshake.
+func (c *Conn) negotiateVersion(local, remote *handshake) (err error) {
+	c.endpoint.mutex.Lock()
+	defer c.endpoint.mutex.Unlock()
+	local.MinVersion, c.peerClusterID = max(local.MinVersion, c.endpoint.minWireVersion), remote.clusterID
+	c.wireVersion, err = checkCompatibility(local, remote)
+	return err
 }
 
 func (c *Conn) readHandshake() (*handshake, error) {

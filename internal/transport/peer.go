@@ -142,7 +142,7 @@ func (p *peer) dialOnce(ctx context.Context) (*Conn, *handshake, error) {
 	if address == "" {
 		return nil, nil, errAddressUnknown
 	}
-	tcpConn, err := p.mesh.endpoint.dialer.DialContext(ctx, "tcp", address)
+	tcpConn, err := p.mesh.endpoint.dialTCP(ctx, address)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -4,83 +4,22 @@ package load
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
-	"strings"
-	"sync/atomic"
 	"testing"
-	"time"
 
-	"syncset/internal/tools/bench"
 	"syncset/internal/tools/devcluster"
 	"syncset/tests/testcluster"
 )
 
-const indexName = "scans"
+const indexName = testcluster.LoadIndexName
 
-// loadedCluster is a cluster with a bench run in progress.
 type loadedCluster struct {
-	*testcluster.Cluster
-	t         *testing.T
-	generator *bench.Generator
-	run       *bench.Run
-	// lastWrittenSecond is the latest second of the timeline in which a write completed.
-	lastWrittenSecond atomic.Int64
+	*testcluster.LoadedCluster
+	t *testing.T
 }
 
 func startLoadedCluster(t *testing.T) *loadedCluster {
-	c := &loadedCluster{Cluster: testcluster.Start(t, devcluster.Options{NodeCount: 6, ControllerCount: 5}), t: t}
-	c.lastWrittenSecond.Store(-1)
-	driver, err := bench.NewHTTPDriver(t.Context(), c.RequireClient(), bench.IndexOptions{Name: indexName, ShardCount: 12, ReplicaCount: 2})
-	c.RequireNoError(err)
-	workload, err := bench.GetWorkload("main")
-	c.RequireNoError(err)
-	workload.ParcelCount, workload.BulkSize = 2000, 20
-	workload.Mix[bench.OperationBulk], workload.Mix[bench.OperationMultiGet] = 1, 1
-	workload.Mix[bench.OperationUpdate], workload.Mix[bench.OperationDelete] = 3, 3
-	c.generator, err = bench.NewGenerator(t.Context(), driver, workload, 0)
-	c.RequireNoError(err)
-	c.run, err = c.generator.Start(t.Context(), bench.Load{Rate: 1000, ConnectionCount: 120, Duration: time.Hour,
-		RetryPolicy: bench.RetryPolicy{RequestTimeout: time.Second, OperationTimeout: testcluster.WaitTimeout},
-		OnSecond: func(point bench.TimelinePoint) {
-			if point.WriteCount > 0 {
-				c.lastWrittenSecond.Store(int64(point.Second))
-			}
-		}})
-	c.RequireNoError(err)
-	c.requireProgress()
-	return c
-}
-
-// requireProgress waits for a write to complete in a second that has not begun yet.
-func (c *loadedCluster) requireProgress() {
-	c.t.Helper()
-	currentSecond := int64(time.Since(c.run.GetStartTime()) / time.Second)
-	testcluster.WaitUntil(c.t, func(context.Context) error {
-		if c.lastWrittenSecond.Load() <= currentSecond {
-			return fmt.Errorf("no write completed after second %d", currentSecond)
-		}
-		return nil
-	})
-}
-
-// requireCorrectResult ends the load and checks that nothing was lost, stale or abandoned.
-func (c *loadedCluster) requireCorrectResult() {
-	c.t.Helper()
-	result := c.run.Stop()
-	readBackError := c.generator.ReadBack(c.t.Context(), result)
-	var timeline strings.Builder
-	result.PrintTimeline(&timeline)
-	summary := result.Summarize()
-	line, _ := json.Marshal(summary)
-	c.t.Logf("\n%s%s\nerrors: %q", &timeline, line, result.ErrorExamples)
-	c.RequireNoError(readBackError)
-	c.RequireNoError(result.CheckCorrectness())
-	if summary.AbandonedCount > 0 || !summary.AreHistoriesChecked {
-		c.t.Errorf("abandoned=%d and histories_checked=%t, expected 0 and true", summary.AbandonedCount, summary.AreHistoriesChecked)
-	}
-	c.RequireGreen()
-	c.RequireEqualCopies()
+	return &loadedCluster{testcluster.Start(t, devcluster.Options{NodeCount: 6, ControllerCount: 5}).StartLoad(1000), t}
 }
 
 // targets select the process to fail.
@@ -130,25 +69,25 @@ func TestLoadSurvivesProcessFaults(t *testing.T) {
 			c := startLoadedCluster(t)
 			for _, target := range targets {
 				process := target.find(c)
-				c.run.AddAnnotation(fmt.Sprintf("%s %s %s", fault.name, target.name, process.Name))
+				c.Run.AddAnnotation(fmt.Sprintf("%s %s %s", fault.name, target.name, process.Name))
 				c.setNodeFailed(process, true)
 				c.RequireNoError(fault.inject(process))
 				c.requireReplacement(process)
-				c.requireProgress()
-				c.run.AddAnnotation("restore " + process.Name)
+				c.RequireProgress()
+				c.Run.AddAnnotation("restore " + process.Name)
 				c.RequireNoError(fault.restore(process))
 				c.RequireGreen()
 				c.setNodeFailed(process, false)
-				c.requireProgress()
+				c.RequireProgress()
 			}
-			c.requireCorrectResult()
+			c.RequireCorrectResult()
 		})
 	}
 }
 
 func (c *loadedCluster) setNodeFailed(process *devcluster.Process, isFailed bool) {
 	if process.Role == devcluster.RoleNode {
-		c.RequireNoError(c.run.SetNodeFailed(process.URL, isFailed))
+		c.RequireNoError(c.Run.SetNodeFailed(process.URL, isFailed))
 	}
 }
 
@@ -158,19 +97,19 @@ func TestLoadSurvivesImmediateRestarts(t *testing.T) {
 	c := startLoadedCluster(t)
 	for _, target := range targets {
 		process := target.find(c)
-		c.run.AddAnnotation(fmt.Sprintf("restart %s %s", target.name, process.Name))
+		c.Run.AddAnnotation(fmt.Sprintf("restart %s %s", target.name, process.Name))
 		c.RequireNoError(process.Restart())
-		c.requireProgress()
+		c.RequireProgress()
 		c.RequireGreen()
 	}
-	c.requireCorrectResult()
+	c.RequireCorrectResult()
 }
 
 func TestLoadSurvivesRestartsOfTheWholeCluster(t *testing.T) {
 	t.Parallel()
 	c := startLoadedCluster(t)
 	for _, isGraceful := range []bool{false, true} {
-		c.run.AddAnnotation(fmt.Sprintf("restart all, isGraceful=%t", isGraceful))
+		c.Run.AddAnnotation(fmt.Sprintf("restart all, isGraceful=%t", isGraceful))
 		if isGraceful {
 			c.RequireNoError(devcluster.StopAll(c.GetProcesses()...))
 		} else {
@@ -178,7 +117,7 @@ func TestLoadSurvivesRestartsOfTheWholeCluster(t *testing.T) {
 		}
 		c.RequireNoError(devcluster.StartAll(c.GetProcesses()...))
 		c.RequireGreen()
-		c.requireProgress()
+		c.RequireProgress()
 	}
-	c.requireCorrectResult()
+	c.RequireCorrectResult()
 }

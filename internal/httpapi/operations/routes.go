@@ -30,6 +30,7 @@ func NewRoutes(indexCatalog *catalog.Catalog) []rest.Route {
 		newRoute("remove_node", http.MethodDelete, "nodes/{name}", h.newChangeHandler(buildRemoveNodeRequest)),
 		newRoute("add_controller", http.MethodPost, "controllers", h.newChangeHandler(buildAddControllerRequest), "address"),
 		newRoute("remove_controller", http.MethodDelete, "controllers/{name}", h.newChangeHandler(buildRemoveControllerRequest)),
+		newRoute("finalize_upgrade", http.MethodPost, "finalize_upgrade", h.handleFinalizeUpgrade),
 		newRoute("accept_data_loss", http.MethodPost, "shards/{index}/{shard}/promote", h.newChangeHandler(buildDataLossRequest), "node", "accept_data_loss"),
 	}
 }

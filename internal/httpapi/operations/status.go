@@ -155,7 +155,7 @@ func buildStatus(view *cluster.Observation, controlPlane *protocol.ControlPlaneS
 			status.Waits = append(status.Waits, ShardWait{index.Name, wait.ShardId - index.FirstShardId, health.String(), wait.Reason})
 		}
 	}
-	status.Activities = status.listActivities()
+	status.Activities = append(status.listActivities(), describeUpgrade(state, controlPlane)...)
 	failureProblems, failurePercentage := findFailureProblems(reports)
 	status.setHealth(view.HasLeader && status.Leader != "" && state.ClusterID != "", failureProblems, failurePercentage)
 	// Causes precede their effects, so that the first remedy is the one to apply.

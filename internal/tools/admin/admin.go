@@ -82,6 +82,11 @@ func (o Operator) RemoveController(ctx context.Context, name string) error {
 	return o.Client.SendJSON(ctx, http.MethodDelete, "/_syncset/controllers/"+url.PathEscape(name), nil, nil)
 }
 
+// FinalizeUpgrade raises the cluster version to the latest.
+func (o Operator) FinalizeUpgrade(ctx context.Context) error {
+	return o.Client.SendJSON(ctx, http.MethodPost, "/_syncset/finalize_upgrade?timeout=30s", nil, nil)
+}
+
 // AcceptDataLoss makes the copy on node, or an empty one, the primary of an unavailable shard.
 func (o Operator) AcceptDataLoss(ctx context.Context, index string, shard uint32, node string) error {
 	path := fmt.Sprintf("/_syncset/shards/%s/%d/promote?accept_data_loss=true&node=%s", url.PathEscape(index), shard, url.QueryEscape(node))

@@ -1,0 +1,181 @@
+// Package upgrade tests a rolling upgrade from the previous release, which it builds from Git.
+package upgrade
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"syncset/internal/testutil"
+	"syncset/internal/tools/admin"
+	"syncset/internal/tools/devcluster"
+	"syncset/tests/testcluster"
+)
+
+const (
+	enablingVariable = "SYNCSET_UPGRADE_TESTS"
+	previousRelease  = "c95852f"
+)
+
+func buildPreviousRelease(t *testing.T) string {
+	directory := t.TempDir()
+	archivePath, executable := filepath.Join(directory, "source.tar"), filepath.Join(directory, "syncset-"+previousRelease)
+	for _, arguments := range [][]string{
+		{"git", "-C", "../..", "archive", "--output", archivePath, previousRelease},
+		{"tar", "-C", directory, "-xf", archivePath},
+		{"go", "build", "-C", directory, "-buildvcs=false", "-trimpath", "-o", executable, "./cmd/syncset"},
+	} {
+		command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
+		command.Env = append(os.Environ(), "CGO_ENABLED=0")
+		if output, err := command.CombinedOutput(); err != nil {
+			t.Fatalf("%s: %v\n%s", command, err, output)
+		}
+	}
+	return executable
+}
+
+type fixture struct {
+	*testcluster.LoadedCluster
+	t           *testing.T
+	clientFlags []string
+	// stepCount is the number of replaced processes. Each step adds a template and a user.
+	stepCount int
+}
+
+func (f *fixture) runCommand(node *devcluster.Process, name string) (string, error) {
+	return testcluster.RunCommand(f.t, slices.Concat([]string{name, "--url", node.URL}, f.clientFlags)...)
+}
+
+// waitUntilHealthy waits as an operator does between two restarts.
+func (f *fixture) waitUntilHealthy() {
+	f.t.Helper()
+	f.RequireGreen()
+	testcluster.WaitUntil(f.t, func(ctx context.Context) error {
+		status, err := admin.Operator{Client: f.RequireClient()}.GetStatus(ctx)
+		if err == nil && len(status.Problems) > 0 {
+			return fmt.Errorf("status has problems: %v", status.Problems)
+		}
+		return err
+	})
+}
+
+// commitChange sends an idempotent change until it is acknowledged, since a restart can change the leader.
+func (f *fixture) commitChange(node *devcluster.Process, path, body string) {
+	f.t.Helper()
+	testcluster.WaitUntil(f.t, func(ctx context.Context) error {
+		return f.RequireClient(node).SendJSON(ctx, http.MethodPut, path, json.RawMessage(body), nil)
+	})
+}
+
+// replaceProcesses restarts one process at a time with executable.
+func (f *fixture) replaceProcesses(executable string, processes ...*devcluster.Process) {
+	f.t.Helper()
+	for _, process := range processes {
+		f.t.Logf("restarting %s with %s", process.Name, filepath.Base(executable))
+		f.RequireNoError(process.Stop())
+		process.Command[0] = executable
+		f.RequireNoError(process.Start())
+		f.waitUntilHealthy()
+		f.stepCount++
+		node := f.GetNodes()[f.stepCount%len(f.GetNodes())]
+		f.commitChange(node, fmt.Sprint("/_index_template/step", f.stepCount), fmt.Sprintf(`{"index_patterns":["step%d-*"]}`, f.stepCount))
+		f.commitChange(node, fmt.Sprint("/_syncset/users/step", f.stepCount), `{"password":"a long test password","grants":["read:scans"]}`)
+		f.RequireProgress()
+	}
+}
+
+// rebuildNode makes the other nodes send all of their data to node.
+func (f *fixture) rebuildNode(node *devcluster.Process) {
+	f.t.Helper()
+	f.RequireNoError(errors.Join(node.Stop(), node.Wipe(), node.Start()))
+	f.waitUntilHealthy()
+}
+
+func (f *fixture) requireRefusedFinalization(node *devcluster.Process, outdated *devcluster.Process) {
+	f.t.Helper()
+	testcluster.WaitUntil(f.t, func(context.Context) error {
+		_, err := f.runCommand(node, "finalize-upgrade")
+		if err == nil {
+			f.t.Fatalf("finalize-upgrade succeeded while %s runs the previous release", outdated.Name)
+		}
+		if !strings.Contains(err.Error(), string(outdated.Role)+" "+outdated.Name) {
+			return fmt.Errorf("expected a refusal that names %s: %w", outdated.Name, err)
+		}
+		return nil
+	})
+}
+
+func (f *fixture) waitForSuggestion(isExpected bool) {
+	f.t.Helper()
+	testcluster.WaitUntil(f.t, func(context.Context) error {
+		report, err := f.runCommand(f.GetNodes()[0], "status")
+		if err == nil && strings.Contains(report, "Run `syncset finalize-upgrade`") != isExpected {
+			return fmt.Errorf("expected suggestion=%t in the report:\n%s", isExpected, report)
+		}
+		return err
+	})
+}
+
+// requireRefusedRollback checks that executable exits with expectedError, then restarts the process as it was.
+func (f *fixture) requireRefusedRollback(executable string, process *devcluster.Process, expectedError string) {
+	f.t.Helper()
+	f.RequireNoError(process.Stop())
+	ctx, cancel := context.WithTimeout(f.t.Context(), testcluster.WaitTimeout)
+	defer cancel()
+	if output, _ := exec.CommandContext(ctx, executable, process.Command[1:]...).CombinedOutput(); !strings.Contains(string(output), expectedError) {
+		f.t.Fatalf("the previous release printed %q as %s, expected %q", output, process.Name, expectedError)
+	}
+	f.RequireNoError(process.Start())
+	f.waitUntilHealthy()
+}
+
+func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) {
+	if os.Getenv(enablingVariable) == "" {
+		t.Skipf("set %s=1 to build commit %s and upgrade from it", enablingVariable, previousRelease)
+	}
+	previous, latest := buildPreviousRelease(t), testcluster.GetExecutable(t)
+	options := testcluster.Prepare(t, devcluster.Options{Executable: previous})
+	testutil.RequireNoError(t, options.EnableSecurity())
+	f := &fixture{LoadedCluster: testcluster.Start(t, options).StartLoad(300), t: t,
+		clientFlags: []string{"--user", options.Client.Username, "--password", options.Client.Password, "--ca-file", options.Client.CAFile}}
+	controllers, nodes := f.GetControllers(), f.GetNodes()
+
+	// The first upgrade starts with the nodes, and the second with the controllers.
+	f.replaceProcesses(latest, nodes[0])
+	f.rebuildNode(nodes[0])
+	f.replaceProcesses(latest, nodes[1:]...)
+	f.requireRefusedFinalization(nodes[0], controllers[0])
+	f.replaceProcesses(latest, controllers...)
+	f.waitForSuggestion(true)
+
+	f.replaceProcesses(previous, nodes[0])
+	f.requireRefusedFinalization(nodes[1], nodes[0])
+	f.rebuildNode(nodes[0])
+	f.replaceProcesses(previous, slices.Concat(controllers, nodes[1:])...)
+
+	f.replaceProcesses(latest, slices.Concat(controllers, nodes)...)
+	f.waitForSuggestion(true)
+	testcluster.WaitUntil(t, func(context.Context) error {
+		_, err := f.runCommand(nodes[0], "finalize-upgrade") // It is refused while a controller is too slow to answer.
+		return err
+	})
+	f.waitForSuggestion(false)
+	f.RequireProgress()
+
+	f.requireRefusedRollback(previous, nodes[0], "format_version 2, expected 1")
+	f.requireRefusedRollback(previous, controllers[0], "format version is 2, expected 1")
+	f.RequireProgress()
+	f.RequireCorrectResult()
+	for step := 1; step <= f.stepCount; step++ {
+		f.RequireStatus(http.StatusOK, http.MethodGet, fmt.Sprint("/_index_template/step", step), "")
+		f.RequireStatus(http.StatusOK, http.MethodDelete, fmt.Sprint("/_syncset/users/step", step), "")
+	}
+}
