@@ -129,6 +129,7 @@ func (c *Controller) startRaft(initialization *wire.Initialization) error {
 	c.member = m
 	c.endpoint.Handle(transport.ServiceRaft, m.servePeer)
 	c.goroutines.Go(m.runRecovery)
+	c.goroutines.Go(func() { m.elections.runChecks(c.stateMachine) })
 	c.goroutines.Go(func() { c.followElections(m) })
 	return nil
 }

@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"syncset/internal/core/protocol"
 )
 
 // Sending a delta costs one packet per session. Above maxNotificationRate, in sessions per second,
@@ -53,6 +55,20 @@ func (l *leadership) distributeDeltas() {
 	if d := &l.distributor; d.needsNotification && d.notificationLimiter.AllowN(time.Now(), min(len(l.sessions), maxNotificationBurst)) {
 		d.needsNotification = false
 		l.notifySessions()
+	}
+}
+
+// notifyCopyHolders wakes the sessions of the nodes that hold a changed shard before all others, and
+// without pacing, because the shard's writes wait for them.
+func (l *leadership) notifyCopyHolders(delta *protocol.StateDelta) {
+	holders := map[protocol.NodeID]bool{}
+	for _, shard := range delta.Shards {
+		for _, member := range shard.InSync {
+			if s := l.sessions[member.NodeId]; s != nil && !holders[member.NodeId] {
+				holders[member.NodeId] = true
+				sendSignal(s.hasOutput)
+			}
+		}
 	}
 }
 

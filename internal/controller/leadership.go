@@ -139,6 +139,7 @@ func (l *leadership) handleState(state *cluster.State, delta *protocol.StateDelt
 			}
 		}
 		l.state = state
+		l.notifyCopyHolders(delta)
 		l.distributor.recordDelta(now)
 		l.distributeDeltas()
 	})

@@ -48,6 +48,8 @@ type member struct {
 	// addresses has the address of each voter that a report has named, by id.
 	addresses map[string]string
 
+	elections *electionMonitor
+
 	isHeartbeatQueued atomic.Bool
 	isSteppingDown    atomic.Bool
 }
@@ -67,6 +69,7 @@ func startMember(ctx context.Context, options Options, d *directory, self *wire.
 		machine:   rejoin.New(rejoin.Options{ID: self.Id, Nonce: rand.Uint64(), Generations: table.Generations, IsNew: d.isNew}),
 		addresses: map[string]string{},
 	}
+	m.elections = &electionMonitor{member: m, startTime: time.Now(), hasEvidence: make(chan struct{}, 1)}
 	config := newRaftConfig(options, self.Id)
 	if initialization.IsFounder {
 		err := raft.BootstrapCluster(config, d.store, d.store, d.snapshots, m, buildConfiguration(initialization.Voters))

@@ -19,10 +19,14 @@ func (m *member) Consumer() <-chan raft.RPC { return m.consumer }
 func (m *member) SetHeartbeatHandler(func(raft.RPC)) {}
 
 func (m *member) servePeer(conn *transport.Conn) {
+	defer m.elections.recordClosedConnection(conn)
 	for {
 		var request wire.PeerRequest
 		if conn.ReadMessage(&request) != nil {
 			return
+		}
+		if request.Call == wire.PeerCall_PEER_CALL_APPEND_ENTRIES || request.Call == wire.PeerCall_PEER_CALL_REQUEST_VOTE {
+			m.elections.recordLeaderContact(conn)
 		}
 		response := &wire.PeerResponse{}
 		if err := m.handlePeerRequest(&request, response); err != nil {
@@ -77,6 +81,10 @@ func (m *member) handleRaftRequest(request *wire.PeerRequest) (any, error) {
 	case wire.PeerCall_PEER_CALL_REQUEST_PRE_VOTE:
 		return decodeAndHandle(request.Body, func(vote *raft.RequestPreVoteRequest) (any, error) {
 			return m.handleVote(vote, vote.Term, vote.LastLogTerm, vote.LastLogIndex)
+		})
+	case wire.PeerCall_PEER_CALL_REQUEST_EARLY_ELECTION:
+		return decodeAndHandle(request.Body, func(vote *raft.RequestPreVoteRequest) (any, error) {
+			return m.elections.handlePreVote(request.SenderId, vote)
 		})
 	case wire.PeerCall_PEER_CALL_INSTALL_SNAPSHOT:
 		return decodeAndHandle(request.Body, func(install *raft.InstallSnapshotRequest) (any, error) {

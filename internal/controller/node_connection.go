@@ -37,9 +37,10 @@ func (c *Controller) serveNode(conn *transport.Conn) {
 	context.AfterFunc(n.ctx, func() { conn.Close() })
 	go n.readFrames()
 
-	// greeted is the leadership of the last greeting. leadershipChanged is nil unless that was a referral.
+	// greeted is the leadership of the last greeting, or nil after a referral.
 	var greeted *leadership
-	var leadershipChanged <-chan struct{}
+	_, leadershipChanged := c.getLeadership()
+	awaitsLeader := false
 	for err := error(nil); err == nil; {
 		select {
 		case <-n.ctx.Done():
@@ -52,13 +53,16 @@ func (c *Controller) serveNode(conn *transport.Conn) {
 			continue
 		case <-n.hasQuery:
 		case <-leadershipChanged:
+			// A new leader also greets the nodes that have not noticed the loss of the previous one.
+			var current *leadership
+			if current, leadershipChanged = c.getLeadership(); !awaitsLeader && (current == nil || !c.stateMachine.getState().IsUpgradeFinalized()) {
+				continue
+			}
 		}
 		greeted, leadershipChanged = c.getLeadership()
 		greeting := n.buildGreeting(greeted)
-		if greeting.Name == "" {
+		if awaitsLeader = greeting.Name == ""; awaitsLeader {
 			greeted = nil
-		} else {
-			leadershipChanged = nil
 		}
 		err = conn.WriteMessage(&wire.LeaderFrame{Greeting: greeting})
 	}
@@ -102,7 +106,10 @@ func (n *nodeConnection) readFrames() {
 			n.renewDeadline()
 		}
 		switch s := n.session.Load(); {
+		case frame.NeedsLeader:
+			n.controller.checkLeader()
 		case frame.IsLeaderQuery:
+			n.controller.checkLeader()
 			sendSignal(n.hasQuery)
 		case frame.Hello != nil:
 			select {

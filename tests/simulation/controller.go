@@ -189,7 +189,9 @@ func (c *controllerProcess) sendState(s *session) {
 func (c *controllerProcess) SendToNode(node protocol.NodeID, message *protocol.ControllerMessage) {
 	if s := c.sessions[node]; s != nil {
 		s.sendToNode(message, func(p *nodeProcess) {
-			if p.client.isOpen {
+			if message.IsProbe {
+				p.sendHeartbeat()
+			} else if p.client.isOpen {
 				p.handleInput(func() { p.plane.HandleControllerMessage(message) })
 			}
 		})

@@ -32,6 +32,8 @@ const (
 	// refusalTimeout is how long a temporary refusal is retried.
 	refusalTimeout = 5 * time.Second
 	retryInterval  = 100 * time.Millisecond
+	// maxQueuedEventCount lets a connection's reader reach a probe while OnState runs.
+	maxQueuedEventCount = 64
 )
 
 // Options configures a Client. OnState, OnMessage and OnFailure run on one goroutine.
@@ -44,7 +46,7 @@ type Options struct {
 	// ClusterID is "" on a first start.
 	ClusterID string
 	Logger    *slog.Logger
-	// GetHealth is called for each heartbeat, on any goroutine. It must not block.
+	// GetHealth is called for each heartbeat, on any goroutine. It must not block, and the client keeps its result.
 	GetHealth func() *protocol.NodeHealth
 	// OnState is called in version order. The first state of each incarnation is full, and at least
 	// as new as its registration. changed includes deleted shards.
@@ -76,6 +78,8 @@ type Client struct {
 	eventMutex sync.Mutex
 	eventLog   failover.EventLog
 
+	evidence evidence
+
 	adminMutex    sync.Mutex
 	adminRequests map[uint64]*pendingRequest
 
@@ -104,7 +108,8 @@ func Start(options Options) *Client {
 		options:       options,
 		management:    wire.NewCaller(options.Endpoint, transport.ServiceControllerPeer),
 		stopped:       make(chan struct{}),
-		events:        make(chan event),
+		events:        make(chan event, maxQueuedEventCount),
+		evidence:      evidence{startTime: time.Now(), needsLeader: make(chan struct{}, 1)},
 		peerStates:    make(chan *cluster.State),
 		dialers:       map[string]*dialer{},
 		searchTimer:   time.NewTimer(0),
@@ -128,6 +133,9 @@ func Start(options Options) *Client {
 // Send never blocks. The message is lost if there is no session or its queue is full. The caller
 // must not change it afterwards.
 func (c *Client) Send(message *protocol.NodeMessage) {
+	if len(message.Suspicions) > 0 {
+		c.evidence.recordSuspicions(message.Suspicions)
+	}
 	c.active.Load().sendFrame(&wire.NodeFrame{Message: message})
 }
 
@@ -172,6 +180,8 @@ func (c *Client) runSessions() error {
 		case <-c.searchTimer.C:
 			c.isSilent.Store(true)
 			c.searchForLeader()
+		case <-c.evidence.needsLeader:
+			c.announceNeedForLeader()
 		case state := <-c.peerStates:
 			c.handlePeerState(state)
 		case received := <-c.events:
@@ -301,6 +311,7 @@ func (c *Client) handleWelcome(welcome *wire.Welcome) error {
 	c.incarnation, c.refusedSince = welcome.Incarnation, time.Time{}
 	c.options.Logger.Info("connected to the control-plane leader", "leader", c.current.greeting.Name, "incarnation", c.incarnation)
 	c.active.Store(c.current)
+	c.evidence.resendSuspicions(c.current)
 	c.resendAdminRequests()
 	return nil
 }

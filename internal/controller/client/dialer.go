@@ -107,8 +107,11 @@ func (c *Client) startConnection(ctx context.Context, d *dialer, conn *transport
 	go func() {
 		for err := error(nil); err == nil; {
 			frame := &wire.LeaderFrame{}
-			err = conn.ReadMessage(frame)
-			c.postEvent(event{d, opened, frame, err})
+			if err = conn.ReadMessage(frame); err == nil && frame.Message.GetIsProbe() {
+				c.active.Load().sendFrame(c.buildHeartbeat()) // Not through events, which wait for OnState.
+			} else {
+				c.postEvent(event{d, opened, frame, err})
+			}
 		}
 	}()
 	return ctx.Done()
@@ -136,5 +139,9 @@ func (n *connection) dropConnection(reason error) {
 
 func (n *connection) sendLeaderQuery() {
 	n.queryTime = time.Now()
-	go func() { _ = n.conn.WriteMessage(&wire.NodeFrame{IsLeaderQuery: true}) }() // The reader reports a broken connection.
+	n.startWrite(&wire.NodeFrame{IsLeaderQuery: true})
+}
+
+func (n *connection) startWrite(frame *wire.NodeFrame) {
+	go func() { _ = n.conn.WriteMessage(frame) }() // The reader reports a broken connection.
 }

@@ -66,7 +66,8 @@ func (c *Client) searchForLeader() {
 
 func (c *Client) handleGreeting(from *connection, greeting *wire.LeaderGreeting) {
 	from.queryTime = time.Time{}
-	if !c.isSearching() || from.hasSession || from.ctx.Err() != nil {
+	isNewerLeader := c.current != nil && greeting.Term > c.current.greeting.Term
+	if !c.isSearching() && !isNewerLeader || from.hasSession || from.ctx.Err() != nil {
 		return
 	}
 	c.startDialers(greeting.Referrals)

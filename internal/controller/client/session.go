@@ -43,18 +43,28 @@ func (s *session) sendFrame(frame *wire.NodeFrame) {
 func (c *Client) writeFrames(ctx context.Context, s *session, hello *wire.Hello) {
 	conn, ticker := s.connection.conn, time.NewTicker(failover.HeartbeatInterval)
 	defer ticker.Stop()
-	hello.Health = c.options.GetHealth()
+	hello.Health = c.buildHeartbeat().Health
 	for frame := (&wire.NodeFrame{Hello: hello}); conn.WriteMessage(frame) == nil; {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
-			frame = &wire.NodeFrame{Health: c.options.GetHealth()}
-			if applied := c.applied.Load(); applied != nil {
-				frame.StateVersion, frame.StateAgeMs = applied.version, time.Since(applied.time).Milliseconds()
-			}
+		case tickTime := <-ticker.C:
+			c.evidence.recordSchedulingDelay(time.Since(tickTime))
+			frame = c.buildHeartbeat()
 		case frame = <-s.frames:
 		}
 	}
 	conn.Close()
+}
+
+// buildHeartbeat may run on any goroutine.
+func (c *Client) buildHeartbeat() *wire.NodeFrame {
+	frame := &wire.NodeFrame{Health: c.options.GetHealth()}
+	if applied := c.applied.Load(); applied != nil {
+		frame.StateVersion, frame.StateAgeMs = applied.state.Version, time.Since(applied.time).Milliseconds()
+		if frame.Health != nil && applied.state.IsUpgradeFinalized() {
+			frame.Health.SchedulingDelayMs = uint32(c.evidence.getSchedulingDelay().Milliseconds())
+		}
+	}
+	return frame
 }

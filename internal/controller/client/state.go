@@ -10,10 +10,10 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// appliedState records when OnState returned for a version.
+// appliedState records when OnState returned for a state.
 type appliedState struct {
-	version uint64
-	time    time.Time
+	state *cluster.State
+	time  time.Time
 }
 
 // InstallPeerState passes a state from another node to OnState, if it is newer than the last one and has
@@ -36,7 +36,7 @@ func (c *Client) handlePeerState(state *cluster.State) {
 func (c *Client) publishState(state *cluster.State, changed []protocol.ShardID, isFull bool) {
 	c.newestState = state
 	c.options.OnState(state, c.incarnation, changed, isFull)
-	c.applied.Store(&appliedState{state.Version, time.Now()})
+	c.applied.Store(&appliedState{state, time.Now()})
 }
 
 func (c *Client) handleDeltaChunk(chunk *wire.DeltaChunk) error {

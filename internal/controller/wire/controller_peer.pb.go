@@ -35,6 +35,8 @@ const (
 	PeerCall_PEER_CALL_GET_TERM PeerCall = 6
 	// Returns a WitnessReport.
 	PeerCall_PEER_CALL_GET_REPORT PeerCall = 7
+	// A pre-vote that a follower grants as soon as it does not hear the leader either. Needs cluster version 2.
+	PeerCall_PEER_CALL_REQUEST_EARLY_ELECTION PeerCall = 8
 )
 
 // Enum value maps for PeerCall.
@@ -48,16 +50,18 @@ var (
 		5: "PEER_CALL_TIMEOUT_NOW",
 		6: "PEER_CALL_GET_TERM",
 		7: "PEER_CALL_GET_REPORT",
+		8: "PEER_CALL_REQUEST_EARLY_ELECTION",
 	}
 	PeerCall_value = map[string]int32{
-		"PEER_CALL_UNSPECIFIED":      0,
-		"PEER_CALL_APPEND_ENTRIES":   1,
-		"PEER_CALL_REQUEST_VOTE":     2,
-		"PEER_CALL_REQUEST_PRE_VOTE": 3,
-		"PEER_CALL_INSTALL_SNAPSHOT": 4,
-		"PEER_CALL_TIMEOUT_NOW":      5,
-		"PEER_CALL_GET_TERM":         6,
-		"PEER_CALL_GET_REPORT":       7,
+		"PEER_CALL_UNSPECIFIED":            0,
+		"PEER_CALL_APPEND_ENTRIES":         1,
+		"PEER_CALL_REQUEST_VOTE":           2,
+		"PEER_CALL_REQUEST_PRE_VOTE":       3,
+		"PEER_CALL_INSTALL_SNAPSHOT":       4,
+		"PEER_CALL_TIMEOUT_NOW":            5,
+		"PEER_CALL_GET_TERM":               6,
+		"PEER_CALL_GET_REPORT":             7,
+		"PEER_CALL_REQUEST_EARLY_ELECTION": 8,
 	}
 )
 
@@ -879,7 +883,7 @@ const file_controller_peer_proto_rawDesc = "" +
 	"cpuSeconds\x12.\n" +
 	"\x13max_cluster_version\x18\t \x01(\rR\x11maxClusterVersion\x126\n" +
 	"\x17initial_cluster_version\x18\n" +
-	" \x01(\rR\x15initialClusterVersion*\xec\x01\n" +
+	" \x01(\rR\x15initialClusterVersion*\x92\x02\n" +
 	"\bPeerCall\x12\x19\n" +
 	"\x15PEER_CALL_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18PEER_CALL_APPEND_ENTRIES\x10\x01\x12\x1a\n" +
@@ -888,7 +892,8 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\x1aPEER_CALL_INSTALL_SNAPSHOT\x10\x04\x12\x19\n" +
 	"\x15PEER_CALL_TIMEOUT_NOW\x10\x05\x12\x16\n" +
 	"\x12PEER_CALL_GET_TERM\x10\x06\x12\x18\n" +
-	"\x14PEER_CALL_GET_REPORT\x10\aB\"Z syncset/internal/controller/wireb\x06proto3"
+	"\x14PEER_CALL_GET_REPORT\x10\a\x12$\n" +
+	" PEER_CALL_REQUEST_EARLY_ELECTION\x10\bB\"Z syncset/internal/controller/wireb\x06proto3"
 
 var (
 	file_controller_peer_proto_rawDescOnce sync.Once

@@ -27,7 +27,7 @@ type LeaderGreeting struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// Sent alone by a controller that is not the leader: the members and the leader that it knows. Another
-	// greeting follows if it wins an election.
+	// greeting follows if it wins an election. From cluster version 2 on, a new leader greets every connection.
 	Referrals     []string `protobuf:"bytes,3,rep,name=referrals,proto3" json:"referrals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -188,8 +188,11 @@ type NodeFrame struct {
 	IsLeaderQuery bool                   `protobuf:"varint,4,opt,name=is_leader_query,json=isLeaderQuery,proto3" json:"is_leader_query,omitempty"`
 	Hello         *Hello                 `protobuf:"bytes,5,opt,name=hello,proto3" json:"hello,omitempty"`
 	// In a heartbeat, the version of the node's state and the time since the node applied it.
-	StateVersion  uint64 `protobuf:"varint,6,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
-	StateAgeMs    int64  `protobuf:"varint,7,opt,name=state_age_ms,json=stateAgeMs,proto3" json:"state_age_ms,omitempty"`
+	StateVersion uint64 `protobuf:"varint,6,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	StateAgeMs   int64  `protobuf:"varint,7,opt,name=state_age_ms,json=stateAgeMs,proto3" json:"state_age_ms,omitempty"`
+	// Sent alone, outside a session: the node suspects a peer, so a silent leader must be replaced soon.
+	// Needs cluster version 2.
+	NeedsLeader   bool `protobuf:"varint,15,opt,name=needs_leader,json=needsLeader,proto3" json:"needs_leader,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -271,6 +274,13 @@ func (x *NodeFrame) GetStateAgeMs() int64 {
 		return x.StateAgeMs
 	}
 	return 0
+}
+
+func (x *NodeFrame) GetNeedsLeader() bool {
+	if x != nil {
+		return x.NeedsLeader
+	}
+	return false
 }
 
 // LeaderFrame has at most one part. A session's first frame has welcome.
@@ -641,7 +651,7 @@ const file_controller_session_proto_rawDesc = "" +
 	"\rstate_version\x18\x04 \x01(\x04R\fstateVersion\x12+\n" +
 	"\x06health\x18\x05 \x01(\v2\x13.syncset.NodeHealthR\x06health\x12%\n" +
 	"\x0enewest_version\x18\x06 \x01(\x04R\rnewestVersion\x12*\n" +
-	"\x11newest_command_id\x18\a \x01(\x06R\x0fnewestCommandId\"\xc4\x02\n" +
+	"\x11newest_command_id\x18\a \x01(\x06R\x0fnewestCommandId\"\xe7\x02\n" +
 	"\tNodeFrame\x12+\n" +
 	"\x06health\x18\x01 \x01(\v2\x13.syncset.NodeHealthR\x06health\x12.\n" +
 	"\amessage\x18\x02 \x01(\v2\x14.syncset.NodeMessageR\amessage\x12:\n" +
@@ -650,7 +660,8 @@ const file_controller_session_proto_rawDesc = "" +
 	"\x05hello\x18\x05 \x01(\v2\x19.syncset.controller.HelloR\x05hello\x12#\n" +
 	"\rstate_version\x18\x06 \x01(\x04R\fstateVersion\x12 \n" +
 	"\fstate_age_ms\x18\a \x01(\x03R\n" +
-	"stateAgeMs\"\x95\x03\n" +
+	"stateAgeMs\x12!\n" +
+	"\fneeds_leader\x18\x0f \x01(\bR\vneedsLeader\"\x95\x03\n" +
 	"\vLeaderFrame\x125\n" +
 	"\awelcome\x18\x01 \x01(\v2\x1b.syncset.controller.WelcomeR\awelcome\x12?\n" +
 	"\vdelta_chunk\x18\x02 \x01(\v2\x1e.syncset.controller.DeltaChunkR\n" +

@@ -86,12 +86,13 @@ func ReceiveFrame(network Network, from protocol.NodeID, encoded []byte) (frame 
 func (p *Plane) handleFrame(frame *Frame) {
 	switch frame.Kind {
 	case FrameMessages, FrameRequests:
-		p.router.HandleFrame(frame.From, 0, p.handleMessages(frame.From, frame.Payload))
+		p.handlePeerMessages(frame.From, 0, frame.Payload)
 	case FrameRelayed:
-		p.router.HandleFrame(frame.Argument, frame.From, p.handleMessages(frame.Argument, frame.Payload))
+		p.handlePeerMessages(frame.Argument, frame.From, frame.Payload)
 	case FrameProbe:
 		p.router.HandleProbe(frame.Argument, frame.From)
 	case FramePong:
+		p.suspicions.HandleFrame(frame.From, false)
 		if frame.Argument == directPathPong {
 			p.router.HandleDirectPath(frame.From)
 		} else {
@@ -101,6 +102,12 @@ func (p *Plane) handleFrame(frame *Frame) {
 		p.handleStateFrame(frame)
 	default: // ReceiveFrame and the driver handle the other kinds.
 	}
+}
+
+func (p *Plane) handlePeerMessages(peer, relay protocol.NodeID, payload []byte) {
+	hasReplies := p.handleMessages(peer, payload)
+	p.router.HandleFrame(peer, relay, hasReplies)
+	p.suspicions.HandleFrame(peer, hasReplies)
 }
 
 // handleMessages reports whether payload had a reply, which shows that the path works in both directions.

@@ -92,6 +92,9 @@ func (p *Plane) sendFrames() {
 }
 
 func (p *Plane) sendFrame(l *link) {
+	if l.expectsReply {
+		p.suspicions.ExpectReply(l.peer)
+	}
 	if relay := p.router.RouteFrame(l.peer, l.expectsReply); relay == 0 {
 		p.effects.Send(l.peer, l.frame)
 	} else {

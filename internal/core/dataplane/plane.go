@@ -16,6 +16,7 @@ import (
 	"syncset/internal/core/relay"
 	"syncset/internal/core/replication"
 	"syncset/internal/core/stateexchange"
+	"syncset/internal/core/suspicion"
 	"syncset/internal/core/witness"
 )
 
@@ -27,15 +28,16 @@ type Plane struct {
 
 	// Host holds the node's copies. A driver calls it only for MarkDamaged, BeginInstall, EndInstall,
 	// HandleJobDone and queries.
-	Host      *replication.Host
-	forwarder *forwarding.Forwarder
-	verifier  *witness.Verifier
-	router    *relay.Router
-	exchange  *stateexchange.Exchange
-	admission *admission.Controller
-	batcher   requestBatcher
-	links     linkTable
-	decoded   protocol.Frame
+	Host       *replication.Host
+	forwarder  *forwarding.Forwarder
+	verifier   *witness.Verifier
+	router     *relay.Router
+	suspicions *suspicion.Monitor
+	exchange   *stateexchange.Exchange
+	admission  *admission.Controller
+	batcher    requestBatcher
+	links      linkTable
+	decoded    protocol.Frame
 
 	// state is nil until the node has registered.
 	state *cluster.State
@@ -69,6 +71,7 @@ func NewPlane(nodeID protocol.NodeID, options Options, driver Driver, network Ne
 	p.forwarder = forwarding.NewForwarder(options.Forwarding, p.effects)
 	p.verifier = witness.NewVerifier(nodeID, p.effects, p.Host)
 	p.router = relay.NewRouter(nodeID, options.Replication.FailureTimeout, p.effects)
+	p.suspicions = suspicion.NewMonitor(options.Replication.FailureTimeout, p.effects)
 	p.exchange = stateexchange.NewExchange(nodeID, p.effects)
 	p.admission = admission.NewController(options.MaxQueueDelay, p.effects)
 	return p
@@ -87,6 +90,7 @@ func (p *Plane) Step(driverTime time.Duration, inputs *Inputs) {
 	p.forwarder.SetTime(p.now)
 	p.verifier.SetTime(p.now)
 	p.router.SetTime(p.now)
+	p.suspicions.SetTime(p.now)
 	p.batcher.beginIteration(p.now)
 
 	p.Host.SetBusy(inputs.IsStorageBusy)
@@ -151,6 +155,7 @@ func (p *Plane) Tick() {
 	p.tickTime, p.hasTimers = p.driverTime+p.options.IdleTickInterval, false
 	p.links.releaseIdleBuffers()
 	p.router.Tick()
+	p.suspicions.Tick(p.state)
 	p.Host.Tick()
 	p.tickForwarder()
 	p.verifier.Tick()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"syncset/internal/core/invariant"
+	"syncset/internal/core/jitter"
 	"syncset/internal/core/protocol"
 )
 
@@ -31,6 +32,8 @@ type detector struct {
 	// rackCrashEndTimes holds, for a rack in which a node has just crashed, until when its other nodes
 	// get no sessionResetGrace. See journal/rack-crash.md.
 	rackCrashEndTimes map[string]time.Duration
+	// leaderJitter is how late the leader's own ticks have been.
+	leaderJitter jitter.Peak
 }
 
 // nodeMonitor holds what the leader knows about one node beyond its record.
@@ -51,6 +54,12 @@ type nodeMonitor struct {
 	// needsMemberCheck is set when another node reports this one as unresponsive.
 	needsMemberCheck    bool
 	nextMemberCheckTime time.Duration
+
+	evidence nodeEvidence
+	// jitter is how late the node's heartbeats and answers to probes have been.
+	jitter jitter.Peak
+	// isProvisionallyDown is set from a verdict by evidence until the node is heard, or FailureTimeout confirms it.
+	isProvisionallyDown bool
 
 	nodeHistory
 }
@@ -77,7 +86,11 @@ func (d *detector) updateMonitor(record *protocol.Node) {
 		}
 		monitor.isConnected, monitor.health, monitor.isReachable = false, nil, record.IsAlive
 		monitor.lastHeardTime, monitor.reconnectDeadline = d.now, d.now+d.options.FailureTimeout
-		monitor.isSuspected = false
+		monitor.isSuspected, monitor.isProvisionallyDown, monitor.evidence = false, false, nodeEvidence{}
+		if monitor.record != nil {
+			// A restarted node is busy with catching up.
+			monitor.jitter.AddSample(d.now, d.options.FailureTimeout/2)
+		}
 		monitor.resetIncarnationHistory()
 	}
 	monitor.record = record
@@ -96,12 +109,14 @@ func (d *detector) deleteMonitor(id protocol.NodeID) {
 // scanNodes updates every node's liveness. It is the only periodic work of an idle leader.
 func (d *detector) scanNodes() {
 	d.checkMassSilence()
+	d.evaluateEvidence()
 	var silentRacks []string
 	for _, monitor := range d.monitorList {
 		silence := d.now - monitor.lastHeardTime
 		switch {
 		case !monitor.isReachable:
-			monitor.isReachable = d.isResponsive(monitor) && monitor.health != nil
+			monitor.isReachable = d.isResponsive(monitor) && monitor.health != nil && !monitor.evidence.isProbed
+			d.reviewProvisionalVerdict(monitor)
 		case d.now < d.graceEndTime && !d.skipsGracePeriod(monitor):
 		case !monitor.isConnected:
 			if d.now >= monitor.reconnectDeadline && monitor.stopDeadline == 0 {
@@ -193,6 +208,6 @@ func (l *Leader) HandleHeartbeat(now time.Duration, node protocol.NodeID, health
 		if health == nil {
 			health = &protocol.NodeHealth{}
 		}
-		monitor.health, monitor.lastHeardTime = health, l.now
+		l.detector.recordHeartbeat(monitor, health)
 	}
 }

@@ -110,6 +110,7 @@ func (l *Leader) advanceClock(now time.Duration) {
 	step := max(0, now-l.callerNow)
 	l.callerNow = now
 	l.now += min(step, maxClockStep)
+	l.detector.leaderJitter.AddSample(l.now, step-TickInterval)
 	if step > max(maxClockStep, l.options.FailureTimeout/2) {
 		l.detector.startReconnectGrace()
 	}
@@ -177,6 +178,7 @@ func (l *Leader) HandleNodeMessage(now time.Duration, node protocol.NodeID, mess
 	for _, report := range message.GetDamageReports() {
 		l.queueDamageReport(node, report)
 	}
+	l.detector.recordSuspicions(l.monitors[node], message.GetSuspicions())
 	for _, id := range message.GetUnresponsiveNodeIds() {
 		if monitor := l.monitors[id]; monitor != nil {
 			monitor.needsMemberCheck = true

@@ -22,6 +22,8 @@ func describeFailureCause(monitor *nodeMonitor) string {
 	switch {
 	case monitor.isReachable || monitor.record.IsReplaced:
 		return describeNodeProblem(monitor)
+	case monitor.isProvisionallyDown:
+		return "answered neither its peers nor a probe"
 	case monitor.isConnected:
 		return "sent no heartbeat"
 	default:

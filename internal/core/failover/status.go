@@ -83,11 +83,11 @@ func (t *statusTracker) recordFailure(monitor *nodeMonitor) {
 	if t.now-monitor.lastFailureTime > failureCountWindow {
 		monitor.failureCount = 0
 	}
-	if monitor.stopDeadline == 0 {
+	if monitor.stopDeadline == 0 && !monitor.isProvisionallyDown {
 		monitor.failureCount++
 		monitor.lastFailureTime = t.now
 	}
-	if !monitor.isReachable {
+	if !monitor.isReachable && !monitor.isProvisionallyDown {
 		monitor.readmissionTime = t.now + minEvictionDuration
 	}
 	t.resetBackoff(monitor)

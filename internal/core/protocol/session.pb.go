@@ -364,6 +364,59 @@ func (x *DamageReport) GetCopyId() uint64 {
 	return 0
 }
 
+// Suspicion says that a node has sent no frame for silence_ms, although a reply and a ping are overdue.
+type Suspicion struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	SilenceMs     uint32                 `protobuf:"varint,2,opt,name=silence_ms,json=silenceMs,proto3" json:"silence_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Suspicion) Reset() {
+	*x = Suspicion{}
+	mi := &file_session_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Suspicion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Suspicion) ProtoMessage() {}
+
+func (x *Suspicion) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Suspicion.ProtoReflect.Descriptor instead.
+func (*Suspicion) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Suspicion) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *Suspicion) GetSilenceMs() uint32 {
+	if x != nil {
+		return x.SilenceMs
+	}
+	return 0
+}
+
 type NodeMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Changes       []*ShardChange         `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
@@ -376,13 +429,15 @@ type NodeMessage struct {
 	UnresponsiveNodeIds []uint64 `protobuf:"varint,5,rep,packed,name=unresponsive_node_ids,json=unresponsiveNodeIds,proto3" json:"unresponsive_node_ids,omitempty"`
 	// If not zero, a state version that the node's copies have applied.
 	AppliedStateVersion uint64 `protobuf:"varint,6,opt,name=applied_state_version,json=appliedStateVersion,proto3" json:"applied_state_version,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Repeated every few milliseconds while they last. Needs cluster version 2.
+	Suspicions    []*Suspicion `protobuf:"bytes,7,rep,name=suspicions,proto3" json:"suspicions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeMessage) Reset() {
 	*x = NodeMessage{}
-	mi := &file_session_proto_msgTypes[5]
+	mi := &file_session_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +449,7 @@ func (x *NodeMessage) String() string {
 func (*NodeMessage) ProtoMessage() {}
 
 func (x *NodeMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[5]
+	mi := &file_session_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +462,7 @@ func (x *NodeMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMessage.ProtoReflect.Descriptor instead.
 func (*NodeMessage) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{5}
+	return file_session_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeMessage) GetChanges() []*ShardChange {
@@ -452,6 +507,13 @@ func (x *NodeMessage) GetAppliedStateVersion() uint64 {
 	return 0
 }
 
+func (x *NodeMessage) GetSuspicions() []*Suspicion {
+	if x != nil {
+		return x.Suspicions
+	}
+	return nil
+}
+
 type ControllerMessage struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Seals               []*Seal                `protobuf:"bytes,1,rep,name=seals,proto3" json:"seals,omitempty"`
@@ -462,13 +524,15 @@ type ControllerMessage struct {
 	RequestsMemberCheck bool `protobuf:"varint,4,opt,name=requests_member_check,json=requestsMemberCheck,proto3" json:"requests_member_check,omitempty"`
 	// If not zero, asks for an applied_state_version that is at least this.
 	AwaitedStateVersion uint64 `protobuf:"varint,5,opt,name=awaited_state_version,json=awaitedStateVersion,proto3" json:"awaited_state_version,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Asks for a heartbeat at once. Sent alone. Needs cluster version 2.
+	IsProbe       bool `protobuf:"varint,6,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControllerMessage) Reset() {
 	*x = ControllerMessage{}
-	mi := &file_session_proto_msgTypes[6]
+	mi := &file_session_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +544,7 @@ func (x *ControllerMessage) String() string {
 func (*ControllerMessage) ProtoMessage() {}
 
 func (x *ControllerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[6]
+	mi := &file_session_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +557,7 @@ func (x *ControllerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerMessage.ProtoReflect.Descriptor instead.
 func (*ControllerMessage) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{6}
+	return file_session_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ControllerMessage) GetSeals() []*Seal {
@@ -531,6 +595,13 @@ func (x *ControllerMessage) GetAwaitedStateVersion() uint64 {
 	return 0
 }
 
+func (x *ControllerMessage) GetIsProbe() bool {
+	if x != nil {
+		return x.IsProbe
+	}
+	return false
+}
+
 // NodeHealth accompanies each heartbeat.
 type NodeHealth struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -539,14 +610,16 @@ type NodeHealth struct {
 	// Free disk space is below the watermark.
 	IsDiskFull bool `protobuf:"varint,2,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	// The node is about to stop, and asks for its roles to be handed off.
-	IsStopping    bool `protobuf:"varint,3,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsStopping bool `protobuf:"varint,3,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	// The recent peak of how late the process ran its heartbeat timer. Needs cluster version 2.
+	SchedulingDelayMs uint32 `protobuf:"varint,10,opt,name=scheduling_delay_ms,json=schedulingDelayMs,proto3" json:"scheduling_delay_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeHealth) Reset() {
 	*x = NodeHealth{}
-	mi := &file_session_proto_msgTypes[7]
+	mi := &file_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -558,7 +631,7 @@ func (x *NodeHealth) String() string {
 func (*NodeHealth) ProtoMessage() {}
 
 func (x *NodeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[7]
+	mi := &file_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -571,7 +644,7 @@ func (x *NodeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
 func (*NodeHealth) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{7}
+	return file_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeHealth) GetIsDiskStalled() bool {
@@ -593,6 +666,13 @@ func (x *NodeHealth) GetIsStopping() bool {
 		return x.IsStopping
 	}
 	return false
+}
+
+func (x *NodeHealth) GetSchedulingDelayMs() uint32 {
+	if x != nil {
+		return x.SchedulingDelayMs
+	}
+	return 0
 }
 
 var File_session_proto protoreflect.FileDescriptor
@@ -623,7 +703,11 @@ const file_session_proto_rawDesc = "" +
 	"\vlast_seq_no\x18\x06 \x01(\x04R\tlastSeqNo\"B\n" +
 	"\fDamageReport\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x17\n" +
-	"\acopy_id\x18\x02 \x01(\x04R\x06copyId\"\xb9\x02\n" +
+	"\acopy_id\x18\x02 \x01(\x04R\x06copyId\"C\n" +
+	"\tSuspicion\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
+	"\n" +
+	"silence_ms\x18\x02 \x01(\rR\tsilenceMs\"\xed\x02\n" +
 	"\vNodeMessage\x12.\n" +
 	"\achanges\x18\x01 \x03(\v2\x14.syncset.ShardChangeR\achanges\x125\n" +
 	"\fseal_replies\x18\x02 \x03(\v2\x12.syncset.SealReplyR\vsealReplies\x12<\n" +
@@ -631,21 +715,27 @@ const file_session_proto_rawDesc = "" +
 	"\n" +
 	"barrier_id\x18\x04 \x01(\x04R\tbarrierId\x122\n" +
 	"\x15unresponsive_node_ids\x18\x05 \x03(\x04R\x13unresponsiveNodeIds\x122\n" +
-	"\x15applied_state_version\x18\x06 \x01(\x04R\x13appliedStateVersion\"\xf3\x01\n" +
+	"\x15applied_state_version\x18\x06 \x01(\x04R\x13appliedStateVersion\x122\n" +
+	"\n" +
+	"suspicions\x18\a \x03(\v2\x12.syncset.SuspicionR\n" +
+	"suspicions\"\x8e\x02\n" +
 	"\x11ControllerMessage\x12#\n" +
 	"\x05seals\x18\x01 \x03(\v2\r.syncset.SealR\x05seals\x12\x1d\n" +
 	"\n" +
 	"barrier_id\x18\x02 \x01(\x04R\tbarrierId\x122\n" +
 	"\x15barrier_state_version\x18\x03 \x01(\x04R\x13barrierStateVersion\x122\n" +
 	"\x15requests_member_check\x18\x04 \x01(\bR\x13requestsMemberCheck\x122\n" +
-	"\x15awaited_state_version\x18\x05 \x01(\x04R\x13awaitedStateVersion\"w\n" +
+	"\x15awaited_state_version\x18\x05 \x01(\x04R\x13awaitedStateVersion\x12\x19\n" +
+	"\bis_probe\x18\x06 \x01(\bR\aisProbe\"\xa7\x01\n" +
 	"\n" +
 	"NodeHealth\x12&\n" +
 	"\x0fis_disk_stalled\x18\x01 \x01(\bR\risDiskStalled\x12 \n" +
 	"\fis_disk_full\x18\x02 \x01(\bR\n" +
 	"isDiskFull\x12\x1f\n" +
 	"\vis_stopping\x18\x03 \x01(\bR\n" +
-	"isStoppingB Z\x1esyncset/internal/core/protocolb\x06proto3"
+	"isStopping\x12.\n" +
+	"\x13scheduling_delay_ms\x18\n" +
+	" \x01(\rR\x11schedulingDelayMsB Z\x1esyncset/internal/core/protocolb\x06proto3"
 
 var (
 	file_session_proto_rawDescOnce sync.Once
@@ -659,28 +749,30 @@ func file_session_proto_rawDescGZIP() []byte {
 	return file_session_proto_rawDescData
 }
 
-var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_session_proto_goTypes = []any{
 	(*ShardChange)(nil),       // 0: syncset.ShardChange
 	(*Addition)(nil),          // 1: syncset.Addition
 	(*Seal)(nil),              // 2: syncset.Seal
 	(*SealReply)(nil),         // 3: syncset.SealReply
 	(*DamageReport)(nil),      // 4: syncset.DamageReport
-	(*NodeMessage)(nil),       // 5: syncset.NodeMessage
-	(*ControllerMessage)(nil), // 6: syncset.ControllerMessage
-	(*NodeHealth)(nil),        // 7: syncset.NodeHealth
+	(*Suspicion)(nil),         // 5: syncset.Suspicion
+	(*NodeMessage)(nil),       // 6: syncset.NodeMessage
+	(*ControllerMessage)(nil), // 7: syncset.ControllerMessage
+	(*NodeHealth)(nil),        // 8: syncset.NodeHealth
 }
 var file_session_proto_depIdxs = []int32{
 	1, // 0: syncset.ShardChange.additions:type_name -> syncset.Addition
 	0, // 1: syncset.NodeMessage.changes:type_name -> syncset.ShardChange
 	3, // 2: syncset.NodeMessage.seal_replies:type_name -> syncset.SealReply
 	4, // 3: syncset.NodeMessage.damage_reports:type_name -> syncset.DamageReport
-	2, // 4: syncset.ControllerMessage.seals:type_name -> syncset.Seal
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 4: syncset.NodeMessage.suspicions:type_name -> syncset.Suspicion
+	2, // 5: syncset.ControllerMessage.seals:type_name -> syncset.Seal
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_session_proto_init() }
@@ -694,7 +786,7 @@ func file_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_session_proto_rawDesc), len(file_session_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,69 @@
+package client
+
+import (
+	"sync"
+	"time"
+
+	"syncset/internal/controller/wire"
+	"syncset/internal/core/jitter"
+	"syncset/internal/core/protocol"
+)
+
+// suspicionLifetime is how long the latest suspicions are worth sending to a new leader, and the interval
+// at which the other controllers are told that the node needs a leader.
+const suspicionLifetime = 100 * time.Millisecond
+
+// evidence is what the node contributes to failure detection beside its heartbeats. It is safe for concurrent use.
+type evidence struct {
+	startTime time.Time
+	// needsLeader is signaled at most once per suspicionLifetime.
+	needsLeader chan struct{}
+
+	mutex                     sync.Mutex
+	schedulingDelay           jitter.Peak
+	suspicions                []*protocol.Suspicion
+	suspicionTime, signalTime time.Time
+}
+
+func (e *evidence) recordSchedulingDelay(delay time.Duration) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.schedulingDelay.AddSample(time.Since(e.startTime), delay)
+}
+
+func (e *evidence) getSchedulingDelay() time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.schedulingDelay.GetValue(time.Since(e.startTime))
+}
+
+func (e *evidence) recordSuspicions(suspicions []*protocol.Suspicion) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.suspicions, e.suspicionTime = suspicions, time.Now()
+	if e.suspicionTime.Sub(e.signalTime) >= suspicionLifetime {
+		e.signalTime = e.suspicionTime
+		select {
+		case e.needsLeader <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// resendSuspicions gives a new session the suspicions that the previous leader may not have acted on.
+func (e *evidence) resendSuspicions(s *session) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if time.Since(e.suspicionTime) < suspicionLifetime {
+		s.sendFrame(&wire.NodeFrame{Message: &protocol.NodeMessage{Suspicions: e.suspicions}})
+	}
+}
+
+// announceNeedForLeader makes the other controllers check whether they still hear the leader.
+func (c *Client) announceNeedForLeader() {
+	for _, d := range c.dialers {
+		if idle := d.connection; idle != nil && !idle.hasSession {
+			idle.startWrite(&wire.NodeFrame{NeedsLeader: true})
+		}
+	}
+}

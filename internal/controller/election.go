@@ -1,0 +1,179 @@
+package controller
+
+import (
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"syncset/internal/controller/wire"
+	"syncset/internal/core/jitter"
+	"syncset/internal/core/protocol"
+	"syncset/internal/timeutil"
+	"syncset/internal/transport"
+)
+
+const (
+	// electionPollInterval separates a follower's checks, and the checks of followers with consecutive ranks.
+	electionPollInterval = 5 * time.Millisecond
+	// electionJitterFactor times the recent lateness of the leader's heartbeats extends the tolerated silence.
+	electionJitterFactor = 3
+)
+
+var errEarlyElectionRefused = errors.New("early election is refused")
+
+// electionMonitor replaces a leader before ElectionTimeout, if there is evidence that it has failed: its
+// connection has closed, or nodes need it and its heartbeats are overdue. Raft's own timers cannot be
+// shortened for that, so the followers run a pre-vote of their own, and its winner starts a Raft election at
+// once. A wrong guess costs one election, and nothing that is safe in Raft depends on it.
+// See journal/leader-change.md.
+type electionMonitor struct {
+	member    *member
+	startTime time.Time
+	// hasEvidence starts a period of checks.
+	hasEvidence chan struct{}
+
+	mutex sync.Mutex
+	// contactTime is that of the last request of a leader or candidate, which arrived on leaderConnection.
+	// Counting candidates makes jitter back off elections that are slow.
+	contactTime      time.Duration
+	leaderConnection *transport.Conn
+	isLeaderClosed   bool
+	jitter           jitter.Peak
+	// Only candidateID gets this member's pre-vote until grantEndTime, so that the Raft vote does not split.
+	candidateID  string
+	grantEndTime time.Duration
+}
+
+// getMaxHeartbeatInterval returns the longest interval of Raft's heartbeats, which is random.
+func (e *electionMonitor) getMaxHeartbeatInterval() time.Duration {
+	return e.member.options.ElectionTimeout / 5
+}
+
+func (e *electionMonitor) recordLeaderContact(connection *transport.Conn) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	now := time.Since(e.startTime)
+	if e.leaderConnection != nil {
+		e.jitter.AddSample(now, now-e.contactTime-e.getMaxHeartbeatInterval())
+	}
+	e.contactTime, e.leaderConnection, e.isLeaderClosed = now, connection, false
+}
+
+func (e *electionMonitor) recordClosedConnection(connection *transport.Conn) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if connection == e.leaderConnection {
+		e.isLeaderClosed = true
+		sendSignal(e.hasEvidence)
+	}
+}
+
+// grantPreVote reports whether the leader is silent, and reserves the pre-vote for candidateID. The candidate
+// itself needs a longer silence than the members that agree with it.
+func (e *electionMonitor) grantPreVote(candidateID string) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	now, timeout := time.Since(e.startTime), e.member.options.ElectionTimeout/3
+	minSilence := e.getMaxHeartbeatInterval()
+	if candidateID == e.member.self.Id {
+		minSilence = timeout
+	}
+	isSilent := e.isLeaderClosed || now-e.contactTime >= minSilence+electionJitterFactor*e.jitter.GetValue(now)
+	if !isSilent || e.member.raft.State() != raft.Follower || now < e.grantEndTime && e.candidateID != candidateID {
+		return false
+	}
+	e.candidateID, e.grantEndTime = candidateID, now+timeout
+	return true
+}
+
+func (e *electionMonitor) releaseOwnPreVote() {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.candidateID == e.member.self.Id {
+		e.grantEndTime = 0
+	}
+}
+
+// handlePreVote refuses a candidate that would lose this member's Raft vote.
+func (e *electionMonitor) handlePreVote(candidateID string, request *raft.RequestPreVoteRequest) (any, error) {
+	m := e.member
+	isLogCurrent := protocol.Position{Term: request.LastLogTerm, SeqNo: request.LastLogIndex}.Compare(m.getLastPosition()) >= 0
+	if err := m.checkVote(request.Term, request.LastLogTerm, request.LastLogIndex); err != nil {
+		return nil, err
+	}
+	if request.Term <= m.raft.CurrentTerm() || !isLogCurrent || !e.grantPreVote(candidateID) {
+		return nil, errEarlyElectionRefused
+	}
+	return &raft.RequestPreVoteResponse{Granted: true}, nil
+}
+
+// runChecks checks the leader for one ElectionTimeout after each piece of evidence, until the member stops.
+func (e *electionMonitor) runChecks(stateMachine *stateMachine) {
+	m := e.member
+	for {
+		select {
+		case <-m.ctx.Done():
+			return
+		case <-e.hasEvidence:
+		}
+		voters, _ := m.getMembers()
+		rank := slices.IndexFunc(voters, func(voter *wire.Member) bool { return voter.Id == m.self.Id })
+		if rank < 0 || !stateMachine.getState().IsUpgradeFinalized() {
+			continue
+		}
+		// The first delay also lets a member that was paused read the heartbeats in its sockets.
+		delay, endTime := time.Duration(1+rank)*electionPollInterval, time.Now().Add(m.options.ElectionTimeout)
+		for ; timeutil.SleepFor(m.ctx, delay) && time.Now().Before(endTime); delay = electionPollInterval {
+			if !e.grantPreVote(m.self.Id) {
+				continue
+			}
+			if term := m.raft.CurrentTerm(); !e.collectPreVotes(voters, term+1) || m.raft.CurrentTerm() != term {
+				e.releaseOwnPreVote()
+				continue
+			}
+			m.options.Logger.Info("starting an election because a majority does not hear the leader")
+			_, _ = m.deliverToRaft(&raft.TimeoutNowRequest{RPCHeader: localHeader}, nil) // Fails only at shutdown.
+			break
+		}
+	}
+}
+
+// collectPreVotes asks every voter but the leader, and reports whether a majority has agreed.
+func (e *electionMonitor) collectPreVotes(voters []*wire.Member, term uint64) bool {
+	m := e.member
+	_, leaderID := m.raft.LeaderWithID()
+	last := m.getLastPosition()
+	request := &raft.RequestPreVoteRequest{Term: term, LastLogTerm: last.Term, LastLogIndex: last.SeqNo}
+	peers := slices.DeleteFunc(slices.Clone(voters), func(voter *wire.Member) bool { return voter.Id == m.self.Id || voter.Id == string(leaderID) })
+	results := make(chan error, len(peers))
+	for _, peer := range peers {
+		go func() {
+			results <- m.callForVote(formatRaftAddress(peer), wire.PeerCall_PEER_CALL_REQUEST_EARLY_ELECTION, term, last.Term, last.SeqNo,
+				request, &raft.RequestPreVoteResponse{})
+		}()
+	}
+	// A peer that has failed together with the leader must not delay the next attempt for callTimeout.
+	timeout := time.After(e.getMaxHeartbeatInterval())
+	missingCount := len(voters) / 2
+	for pendingCount := len(peers); missingCount > 0 && pendingCount >= missingCount; pendingCount-- {
+		select {
+		case err := <-results:
+			if err == nil {
+				missingCount--
+			}
+		case <-timeout:
+			return false
+		}
+	}
+	return missingCount == 0
+}
+
+// checkLeader reports that a node needs the leader.
+func (c *Controller) checkLeader() {
+	if m := c.getMember(); m != nil {
+		sendSignal(m.elections.hasEvidence)
+	}
+}

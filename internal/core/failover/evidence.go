@@ -1,0 +1,192 @@
+package failover
+
+import (
+	"slices"
+	"time"
+
+	"syncset/internal/core/protocol"
+)
+
+// The detector declares a node down before FailureTimeout if observers in several racks suspect it, and the
+// leader's own probe stays unanswered. The probe's timeout grows with the recent jitter of the node, of the
+// cluster and of the leader, so that a lossy network or a shortage of CPU time falls back to FailureTimeout.
+// See journal/evidence-based-detection.md.
+const (
+	// minProbeTimeoutDivisor divides FailureTimeout into the shortest probe timeout. A suspicion expires after as long.
+	minProbeTimeoutDivisor = 10
+	// requiredLocationCount is the number of observers' racks that must agree. Each observer in the suspect's
+	// own rack counts as another location, so that a cluster with one rack has enough.
+	requiredLocationCount = 2
+	// rackProbeDelay is how long a probe is unanswered before the other nodes of the rack are probed too.
+	rackProbeDelay = 10 * time.Millisecond
+	// A silent rack's probe timeout is rackJitterFactor times the jitter. A single node stalls far more often
+	// than a whole rack, so its timeout grows by nodeJitterFactor times the jitter above a third of the minimum.
+	rackJitterFactor = 2
+	nodeJitterFactor = 8
+)
+
+// nodeEvidence is what indicates, since the node was last heard, that it has failed.
+type nodeEvidence struct {
+	// suspicionTimes holds the time of the latest suspicion from each location.
+	suspicionTimes map[string]time.Duration
+	// reportedSilence is the longest of those suspicions.
+	reportedSilence time.Duration
+	isProbed        bool
+	probeTime       time.Duration
+}
+
+// rackEvidence summarizes the nodes of a rack that were up until the current evidence.
+type rackEvidence struct {
+	monitors []*nodeMonitor
+	// probeTime is that of the oldest unanswered probe of a suspect.
+	probeTime time.Duration
+}
+
+func (d *detector) getMinProbeTimeout() time.Duration {
+	return d.options.FailureTimeout / minProbeTimeoutDivisor
+}
+
+// recordSuspicions ignores an observer that was itself short of CPU time.
+func (d *detector) recordSuspicions(observer *nodeMonitor, suspicions []*protocol.Suspicion) {
+	if !d.state.IsUpgradeFinalized() || getSchedulingDelay(observer.health) >= d.options.FailureTimeout/3 {
+		return
+	}
+	for _, suspicion := range suspicions {
+		suspect := d.monitors[suspicion.NodeId]
+		if suspect == nil {
+			continue
+		}
+		location, evidence := observer.record.Rack, &suspect.evidence
+		if location == suspect.record.Rack {
+			location += "/" + observer.record.Name
+		}
+		if evidence.suspicionTimes == nil {
+			evidence.suspicionTimes = map[string]time.Duration{}
+		}
+		evidence.suspicionTimes[location] = d.now
+		evidence.reportedSilence = max(evidence.reportedSilence, time.Duration(suspicion.SilenceMs)*time.Millisecond)
+	}
+}
+
+// recordHeartbeat refutes the evidence against the node, and measures how late the heartbeat is.
+func (d *detector) recordHeartbeat(monitor *nodeMonitor, health *protocol.NodeHealth) {
+	if monitor.health != nil {
+		monitor.jitter.AddSample(d.now, d.now-monitor.lastHeardTime-HeartbeatInterval)
+		if monitor.evidence.isProbed {
+			monitor.jitter.AddSample(d.now, d.now-monitor.evidence.probeTime)
+		}
+	}
+	monitor.jitter.AddSample(d.now, getSchedulingDelay(health))
+	monitor.health, monitor.lastHeardTime, monitor.evidence = health, d.now, nodeEvidence{}
+}
+
+func getSchedulingDelay(health *protocol.NodeHealth) time.Duration {
+	return time.Duration(health.GetSchedulingDelayMs()) * time.Millisecond
+}
+
+func (d *detector) isSuspect(monitor *nodeMonitor) bool {
+	locationCount := 0
+	for _, suspicionTime := range monitor.evidence.suspicionTimes {
+		if d.now-suspicionTime <= d.getMinProbeTimeout() {
+			locationCount++
+		}
+	}
+	return locationCount >= requiredLocationCount && monitor.status.IsUp || monitor.isProvisionallyDown && monitor.evidence.isProbed
+}
+
+// sendProbe keeps at most one probe outstanding. A node without a session is timed as if it had been probed.
+func (d *detector) sendProbe(monitor *nodeMonitor) {
+	if evidence := &monitor.evidence; !evidence.isProbed {
+		evidence.isProbed, evidence.probeTime = true, d.now
+		d.effects.SendToNode(monitor.record.Id, &protocol.ControllerMessage{IsProbe: true})
+	}
+}
+
+// evaluateEvidence probes the suspects, and declares those unreachable whose probes have timed out.
+func (d *detector) evaluateEvidence() {
+	var suspects []*nodeMonitor
+	racks := map[string]*rackEvidence{}
+	for _, monitor := range d.monitorList {
+		if d.isSuspect(monitor) {
+			d.sendProbe(monitor)
+			suspects = append(suspects, monitor)
+			if rack := racks[monitor.record.Rack]; rack == nil || monitor.evidence.probeTime < rack.probeTime {
+				racks[monitor.record.Rack] = &rackEvidence{probeTime: monitor.evidence.probeTime}
+			}
+		}
+	}
+	// If most nodes are silent or suspected, the fault is more likely the leader's.
+	if len(suspects) == 0 || 2*len(suspects) > len(d.monitorList) || d.now-d.lastMassSilenceTime < sessionResetGrace {
+		return
+	}
+	var answering []*nodeMonitor
+	for _, monitor := range d.monitorList {
+		if rack := racks[monitor.record.Rack]; rack != nil && (monitor.status.IsUp || monitor.isProvisionallyDown) {
+			rack.monitors = append(rack.monitors, monitor)
+			if d.now-rack.probeTime >= rackProbeDelay && monitor.lastHeardTime <= rack.probeTime {
+				d.sendProbe(monitor)
+			}
+		}
+		if monitor.status.IsUp && monitor.isConnected {
+			answering = append(answering, monitor)
+		}
+	}
+	commonJitter := max(d.leaderJitter.GetValue(d.now), d.getJitterQuantile(answering, 0.75))
+	minTimeout := d.getMinProbeTimeout()
+	for _, suspect := range suspects {
+		excess := max(0, max(commonJitter, suspect.jitter.GetValue(d.now))-minTimeout/3)
+		if d.hasProbeTimedOut(suspect, minTimeout+nodeJitterFactor*excess) {
+			d.markProvisionallyDown(suspect)
+		}
+		rack := racks[suspect.record.Rack]
+		if rack.probeTime == suspect.evidence.probeTime && d.isRackSilent(rack.monitors) &&
+			d.hasProbeTimedOut(suspect, max(minTimeout, rackJitterFactor*max(commonJitter, d.getJitterQuantile(rack.monitors, 0.5)))) {
+			for _, monitor := range rack.monitors {
+				d.markProvisionallyDown(monitor)
+			}
+			rack.monitors = nil
+		}
+	}
+}
+
+// hasProbeTimedOut accepts the observers' measurement for a node that has never reached this leader. The
+// silence that has elapsed during the election then need not elapse again.
+func (d *detector) hasProbeTimedOut(monitor *nodeMonitor, timeout time.Duration) bool {
+	if monitor.health == nil && !monitor.isConnected && monitor.evidence.reportedSilence >= 2*timeout {
+		timeout = sessionResetGrace
+	}
+	return d.now-monitor.evidence.probeTime >= timeout
+}
+
+func (d *detector) isRackSilent(monitors []*nodeMonitor) bool {
+	return len(monitors) > 1 && !slices.ContainsFunc(monitors, func(monitor *nodeMonitor) bool {
+		return !monitor.evidence.isProbed || !d.hasProbeTimedOut(monitor, d.getMinProbeTimeout()/2)
+	})
+}
+
+func (d *detector) getJitterQuantile(monitors []*nodeMonitor, quantile float64) time.Duration {
+	values := []time.Duration{0}
+	for _, monitor := range monitors {
+		values = append(values, monitor.jitter.GetValue(d.now))
+	}
+	slices.Sort(values)
+	return values[int(quantile*float64(len(values)))]
+}
+
+// markProvisionallyDown evicts the node without counting a failure, unless it stays silent for
+// FailureTimeout. After a wrong verdict it is therefore readmitted by its next heartbeat.
+func (d *detector) markProvisionallyDown(monitor *nodeMonitor) {
+	if monitor.isReachable && monitor.evidence.isProbed {
+		monitor.isReachable, monitor.isProvisionallyDown = false, true
+	}
+}
+
+// reviewProvisionalVerdict counts the failure once the node has been silent for FailureTimeout.
+func (d *detector) reviewProvisionalVerdict(monitor *nodeMonitor) {
+	if monitor.isReachable {
+		monitor.isProvisionallyDown = false
+	} else if monitor.isProvisionallyDown && d.now-monitor.lastHeardTime >= d.options.FailureTimeout {
+		monitor.isProvisionallyDown = false
+		d.statuses.recordFailure(monitor)
+	}
+}
