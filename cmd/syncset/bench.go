@@ -23,19 +23,20 @@ import (
 
 // benchFlags holds the flags of `syncset bench`.
 type benchFlags struct {
-	client        client.Options
-	cluster       devcluster.Options
-	index         bench.IndexOptions
-	load          bench.Load
-	report        benchReportFlags
-	workloadName  string
-	overrides     bench.Workload
-	mix           map[string]string
-	seed          uint64
-	startAt       string
-	serverPIDs    []int
-	skipsReadBack bool
-	isSecure      bool
+	client          client.Options
+	cluster         devcluster.Options
+	index           bench.IndexOptions
+	load            bench.Load
+	report          benchReportFlags
+	workloadName    string
+	overrides       bench.Workload
+	mix             map[string]string
+	seed            uint64
+	startAt         string
+	serverPIDs      []int
+	skipsReadBack   bool
+	routesToPrimary bool
+	isSecure        bool
 }
 
 func newBenchCommand() *cobra.Command {
@@ -63,7 +64,7 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&f.load.RequestTimeout, "request-timeout", bench.DefaultRetryPolicy.RequestTimeout, "wait for a response before retrying on another node")
 	flags.DurationVar(&f.load.OperationTimeout, "operation-timeout", bench.DefaultRetryPolicy.OperationTimeout, "time from a request's schedule after which it is abandoned")
 	flags.BoolVar(&f.load.DropsOverloaded, "drop-overloaded", false, "abandon a request at its first 429 instead of retrying")
-	flags.StringToStringVar(&f.mix, "mix", nil, "request weights, such as scan=8,get=2, of: scan, repeat-scan, bulk, state, late-state, update, delete, get, mget, history")
+	flags.StringToStringVar(&f.mix, "mix", nil, "request weights, such as scan=8,get=2, of: scan, repeat-scan, bulk, group, state, late-state, update, delete, get, mget, history")
 	flags.IntVar(&f.overrides.ParcelCount, "parcels", 0, "parcels in transit (main: 100000)")
 	flags.Float64Var(&f.overrides.Skew, "skew", 0, "Zipf exponent of the parcels' popularity; 0 is uniform (main: 0.99)")
 	flags.IntVar(&f.overrides.HistoryLength, "history-length", 0, "scans after which a new parcel replaces one (main: 20)")
@@ -71,10 +72,13 @@ func newBenchCommand() *cobra.Command {
 	flags.IntVar(&f.overrides.BulkSize, "bulk-size", 0, "scans per _bulk request (main: 100)")
 	flags.IntVar(&f.overrides.MultiGetSize, "mget-size", 0, "documents per _mget request (main: 20)")
 	flags.IntVar(&f.overrides.PreloadScanCount, "preload", 0, "scans to write for every parcel first, with its state (main: 0)")
+	flags.StringVar((*string)(&f.overrides.IDShape), "id-shape", string(bench.IDShapeParcelFirst), fmt.Sprint("format of scan ids, one of ", bench.IDShapes))
+	flags.BoolVar(&f.routesToPrimary, "route-to-primary", false, "send each request for one shard to the node of its primary, if --url lists that node")
 	flags.Uint64Var(&f.seed, "seed", 0, "selects the keys and documents; each run on an index needs its own (default random)")
 	flags.StringVar(&f.index.Name, "index", "bench", "index to write to; it is created if absent and never deleted")
 	flags.IntVar(&f.index.ShardCount, "shards", 0, "shards of a new index (default 2 per node)")
 	flags.IntVar(&f.index.ReplicaCount, "replicas", 2, "replicas of a new index")
+	flags.StringToStringVar(&f.index.Settings, "index-setting", nil, "setting of the index, such as index.retention=90d (repeatable)")
 	flags.StringVar(&f.startAt, "start-at", "", "RFC 3339 or Unix time at which the warm-up begins, to align several generators")
 	flags.IntSliceVar(&f.serverPIDs, "server-pids", nil, "local processes whose CPU time to count (default: ask syncset's nodes)")
 	flags.BoolVar(&f.skipsReadBack, "skip-read-back", false, "do not read the writes back; lost is then null")
@@ -105,6 +109,7 @@ func (f *benchFlags) buildWorkload(flags *pflag.FlagSet) (bench.Workload, error)
 		"document-size":  func() { workload.DocumentSize = f.overrides.DocumentSize },
 		"bulk-size":      func() { workload.BulkSize = f.overrides.BulkSize },
 		"mget-size":      func() { workload.MultiGetSize = f.overrides.MultiGetSize },
+		"id-shape":       func() { workload.IDShape = f.overrides.IDShape },
 		"preload":        func() { workload.PreloadScanCount = f.overrides.PreloadScanCount },
 	} {
 		if flags.Changed(name) {
@@ -191,7 +196,8 @@ func newProcessCPUMeter(pids []int) bench.CPUMeter {
 }
 
 func (f *benchFlags) runOnCluster(command *cobra.Command, workload bench.Workload) error {
-	ctx := command.Context()
+	ctx, cancel := context.WithCancel(command.Context())
+	defer cancel()
 	clusterClient, err := client.New(f.client)
 	if err != nil {
 		return err
@@ -202,6 +208,11 @@ func (f *benchFlags) runOnCluster(command *cobra.Command, workload bench.Workloa
 	}
 	if f.load.MeasureCPU == nil && driver.IsLinearizable() {
 		f.load.MeasureCPU = clusterClient.GetCPUSeconds
+	}
+	if f.routesToPrimary {
+		if f.load.FindEndpoint, err = driver.StartRouter(ctx); err != nil {
+			return fmt.Errorf("--route-to-primary: %w", err)
+		}
 	}
 	generator, err := bench.NewGenerator(ctx, driver, workload, f.seed)
 	if err != nil {

@@ -3,7 +3,6 @@ package bench
 import (
 	"bytes"
 	"fmt"
-	"strconv"
 	"sync"
 
 	"github.com/tidwall/gjson"
@@ -75,7 +74,7 @@ func (c *checker) checkItem(request *Request, item *Item) {
 		c.reportUnexpectedOutcome(item)
 		return
 	}
-	switch request.Action {
+	switch request.GetItemAction(item) {
 	case ActionCreate:
 		c.checkCreate(item)
 	case ActionPutVersion:
@@ -100,7 +99,7 @@ func (c *checker) checkItem(request *Request, item *Item) {
 
 // abandonItem records that the client gave up on an item.
 func (c *checker) abandonItem(request *Request, item *Item) {
-	if expected := &item.expectation; request.Action == ActionCreate && expected.flags == 0 && !expected.hadUnknownOutcome {
+	if expected := &item.expectation; request.GetItemAction(item) == ActionCreate && expected.flags == 0 && !expected.hadUnknownOutcome {
 		c.setScanFlags(expected, scanRefused)
 	}
 }
@@ -208,16 +207,26 @@ func (c *checker) checkHistory(request *Request, item *Item) {
 		return 0
 	}
 	isFound := make([]bool, sentCount)
+	state := Item{ID: item.ID, Outcome: OutcomeNotFound, expectation: expectation{kind: kindState, parcel: expected.parcel}}
+	if c.isLinearizable {
+		state.expectation.record = expected.record
+	}
 	for _, hit := range request.Hits {
-		prefix, suffix, _ := bytes.Cut(hit.ID, []byte("-"))
-		number, err := strconv.ParseUint(string(suffix), 10, 32)
-		if err != nil || !bytes.Equal(prefix, item.Routing) || number >= uint64(sentCount) || isFound[number] {
+		var idBuffer [64]byte
+		if c.workload.IsStateRouted && state.Outcome != OutcomeOK && bytes.Equal(hit.ID, c.factory.appendID(idBuffer[:0], kindState, expected.parcel, 0)) {
+			state.Outcome, state.ResultSource = OutcomeOK, hit.Source
+			state.ResultVersion = firstEventTime + gjson.GetBytes(hit.Source, "revision").Uint()
+			continue
+		}
+		number := gjson.GetBytes(hit.Source, "scan_number").Uint()
+		if number >= uint64(sentCount) || isFound[number] || !bytes.Equal(hit.ID, c.factory.appendID(idBuffer[:0], kindScan, expected.parcel, uint32(number))) {
 			c.reportWrong(item, "history has the unexpected or repeated id %q", hit.ID)
 			continue
 		}
 		isFound[number] = true
 		c.checkScanRead(request, item, uint32(number), getFlags(int(number)), hit.Source, true)
 	}
+	c.checkStateRead(request, &state)
 	for number := range expected.history {
 		if !isFound[number] {
 			c.checkScanRead(request, item, uint32(number), getFlags(number), nil, false)

@@ -148,7 +148,7 @@ func TestSeedCannotBeReused(t *testing.T) {
 
 func TestDocumentsAreValidDistinctAndSized(t *testing.T) {
 	for _, size := range []int{300, 2000, 500_000} {
-		factory := newDocumentFactory(1, size)
+		factory := newDocumentFactory(1, Workload{DocumentSize: size})
 		var previous []byte
 		for index := range uint32(300) {
 			source := factory.appendSource(nil, documentKind(index%3), parcel{index % 7, index}, index*33)

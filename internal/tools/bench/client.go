@@ -38,10 +38,11 @@ type loadClient struct {
 	checker   *checker
 	random    *rand.Rand
 	home      *endpoint
+	// findEndpoint is Load.FindEndpoint.
+	findEndpoint func(routingKey []byte) (endpointIndex int, isFound bool)
 
-	target        *endpoint
-	session       Session // nil or connected to target
-	recoveryCount uint64  // target's, when session was opened
+	target  *endpoint
+	session endpointSession // zero or connected to target
 }
 
 // execution summarizes all attempts of one request.
@@ -58,17 +59,37 @@ type execution struct {
 }
 
 func (c *loadClient) closeSession() {
-	if c.session != nil {
+	if c.session.Session != nil {
 		c.session.Close()
-		c.session = nil
+		c.session = endpointSession{}
 	}
 }
 
+// setTarget leaves the client with a current session of target, or with none.
 func (c *loadClient) setTarget(target *endpoint) {
-	if target != c.target || target.recoveryCount.Load() != c.recoveryCount {
+	if c.findEndpoint != nil && target != c.target {
+		if c.session.Session != nil {
+			c.target.putIdleSession(c.session)
+		}
+		c.target, c.session = target, target.takeIdleSession()
+	}
+	if target != c.target || target.recoveryCount.Load() != c.session.recoveryCount {
 		c.closeSession()
 		c.target = target
 	}
+}
+
+// getPreferredEndpoint returns the node of the request's primary if the client routes, and else home.
+func (c *loadClient) getPreferredEndpoint(request *Request) *endpoint {
+	if c.findEndpoint == nil {
+		return c.home
+	}
+	if routingKey := request.getRoutingKey(); routingKey != nil {
+		if index, isFound := c.findEndpoint(routingKey); isFound {
+			return c.endpoints.endpoints[index]
+		}
+	}
+	return c.home
 }
 
 func (c *loadClient) selectOtherTarget() {
@@ -77,9 +98,9 @@ func (c *loadClient) selectOtherTarget() {
 }
 
 func (c *loadClient) openSession(deadline time.Time) (err error) {
-	if c.session == nil {
-		c.recoveryCount = c.target.recoveryCount.Load()
-		c.session, err = c.endpoints.driver.Connect(c.target.index, deadline)
+	if c.session.Session == nil {
+		c.session.recoveryCount = c.target.recoveryCount.Load()
+		c.session.Session, err = c.endpoints.driver.Connect(c.target.index, deadline)
 	}
 	return err
 }
@@ -87,9 +108,9 @@ func (c *loadClient) openSession(deadline time.Time) (err error) {
 // executeRequest retries request until every item has a final outcome, which it checks, or until the policy
 // or ctx ends it.
 func (c *loadClient) executeRequest(ctx context.Context, request *Request, scheduledTime time.Time) (result execution) {
-	switch {
-	case !c.home.isDown.Load():
-		c.setTarget(c.home)
+	switch preferred := c.getPreferredEndpoint(request); {
+	case !preferred.isDown.Load():
+		c.setTarget(preferred)
 	case c.target.isDown.Load():
 		c.selectOtherTarget()
 	}
@@ -161,6 +182,9 @@ func (c *loadClient) sendAttempt(request *Request, result *execution) (errorClas
 		}
 		item.expectation.hadUnknownOutcome = item.expectation.hadUnknownOutcome || item.Outcome == OutcomeUnknown
 		remaining = append(remaining, *item)
+	}
+	if len(remaining) < len(request.Items) || errorClass == OutcomeOverloaded.String() {
+		c.target.responseCount.Add(1)
 	}
 	request.Items = remaining
 	return errorClass

@@ -3,6 +3,7 @@ package bench
 import (
 	"encoding/base64"
 	"encoding/binary"
+	"fmt"
 	"math/rand/v2"
 	"strconv"
 	"time"
@@ -21,8 +22,7 @@ const (
 )
 
 const (
-	scanNumberDigits = 5
-	paddingPoolSize  = 4 << 20
+	paddingPoolSize = 4 << 20
 	// firstEventTime is 2025-01-01 in Unix milliseconds. A state's version is this plus its revision.
 	firstEventTime = 1_735_689_600_000
 )
@@ -35,17 +35,17 @@ var (
 
 // documentFactory derives every id and document from the seed, so the checker stores none of them.
 type documentFactory struct {
-	key          uint64
-	documentSize int
-	padding      []byte // random base64 text
+	key      uint64
+	workload Workload
+	padding  []byte // random base64 text
 }
 
-func newDocumentFactory(seed uint64, documentSize int) *documentFactory {
+func newDocumentFactory(seed uint64, workload Workload) *documentFactory {
 	var streamSeed [32]byte
 	binary.LittleEndian.PutUint64(streamSeed[:], seed)
-	randomBytes := make([]byte, base64.RawURLEncoding.DecodedLen(paddingPoolSize)+documentSize)
+	randomBytes := make([]byte, base64.RawURLEncoding.DecodedLen(paddingPoolSize)+workload.DocumentSize)
 	_, _ = rand.NewChaCha8(streamSeed).Read(randomBytes) // It never fails.
-	return &documentFactory{key: mixBits(seed), documentSize: documentSize, padding: base64.RawURLEncoding.AppendEncode(nil, randomBytes)}
+	return &documentFactory{key: mixBits(seed), workload: workload, padding: base64.RawURLEncoding.AppendEncode(nil, randomBytes)}
 }
 
 // mixBits is the SplitMix64 finalizer, a bijection.
@@ -58,6 +58,27 @@ func mixBits(value uint64) uint64 {
 
 func (f *documentFactory) hashParcel(p parcel) uint64 {
 	return mixBits(f.key ^ (uint64(p.slot)<<32 | uint64(p.generation)))
+}
+
+func (f *documentFactory) hashDocument(kind documentKind, p parcel, number uint32) uint64 {
+	return mixBits(f.hashParcel(p) + uint64(number)<<2 + uint64(kind))
+}
+
+// getEventTime returns Unix milliseconds.
+func (f *documentFactory) getEventTime(kind documentKind, p parcel, number uint32) int64 {
+	hash := f.hashDocument(kind, p, number)
+	if kind == kindScan && f.workload.IsChronological {
+		return f.getScanTime(p, number, mixBits(^hash))
+	}
+	return firstEventTime + int64(f.hashParcel(p)%86_400_000) + int64(number)*60_000 + int64(hash%60_000)
+}
+
+// appendRouting appends nothing for a document that is routed by its id.
+func (f *documentFactory) appendRouting(output []byte, kind documentKind, p parcel) []byte {
+	if kind == kindScan || kind == kindState && f.workload.IsStateRouted {
+		return f.appendParcelID(output, p)
+	}
+	return output
 }
 
 // appendParcelID appends an id of fixed length that is uniformly distributed over the key order.
@@ -78,6 +99,14 @@ func (f *documentFactory) appendID(output []byte, kind documentKind, p parcel, n
 	case kindPreferences:
 		return f.appendParcelID(append(output, "preferences-"...), p)
 	}
+	switch f.workload.IDShape {
+	case IDShapeUUID:
+		high := mixBits(f.hashParcel(p) ^ mixBits(uint64(number)))
+		low := mixBits(high + f.hashParcel(p))
+		return fmt.Appendf(output, "%08x-%04x-4%03x-%04x-%012x", high>>32, high>>16&0xffff, high&0xfff, low>>50|0x8000, low&(1<<48-1))
+	case IDShapeTimeFirst:
+		output = append(strconv.AppendInt(output, f.getEventTime(kindScan, p, number), 10), '-')
+	}
 	output = append(f.appendParcelID(output, p), "-00000"...)
 	for index := len(output) - 1; number > 0; index, number = index-1, number/10 {
 		output[index] = '0' + byte(number%10)
@@ -86,11 +115,11 @@ func (f *documentFactory) appendID(output []byte, kind documentKind, p parcel, n
 }
 
 // appendSource appends the JSON document with the given scan number or revision. It has
-// documentSize bytes, unless the fields before the signature are longer.
+// Workload.DocumentSize bytes, unless the fields before the signature are longer.
 func (f *documentFactory) appendSource(output []byte, kind documentKind, p parcel, number uint32) []byte {
 	start := len(output)
 	parcelHash := f.hashParcel(p)
-	hash := mixBits(parcelHash + uint64(number)<<2 + uint64(kind))
+	hash := f.hashDocument(kind, p, number)
 	appendNumber := func(prefix string, value uint64) { output = strconv.AppendUint(append(output, prefix...), value, 10) }
 	appendText := func(prefix, text string) { output = append(append(output, prefix...), text...) }
 
@@ -101,8 +130,7 @@ func (f *documentFactory) appendSource(output []byte, kind documentKind, p parce
 		appendNumber(`","revision":`, uint64(number))
 	}
 	appendText(`,"event":"`, eventNames[hash%uint64(len(eventNames))])
-	eventTime := time.UnixMilli(firstEventTime + int64(parcelHash%86_400_000) + int64(number)*60_000 + int64(hash%60_000))
-	output = eventTime.UTC().AppendFormat(append(output, `","event_time":"`...), time.RFC3339Nano)
+	output = time.UnixMilli(f.getEventTime(kind, p, number)).UTC().AppendFormat(append(output, `","event_time":"`...), time.RFC3339Nano)
 	appendText(`","depot":"`, depotNames[hash>>8%uint64(len(depotNames))])
 	appendNumber(`","device_id":"scanner-`, hash>>12%20_000)
 	appendNumber(`","location":{"lat":`, 38+hash>>16%20)
@@ -112,7 +140,7 @@ func (f *documentFactory) appendSource(output []byte, kind documentKind, p parce
 	appendNumber(`},"weight_grams":`, 50+parcelHash>>8%30_000)
 	appendText(`,"service":"`, serviceNames[parcelHash>>32%uint64(len(serviceNames))])
 	output = append(output, `","signature":"`...)
-	paddingSize := max(0, f.documentSize-(len(output)-start)-len(`"}`))
+	paddingSize := max(0, f.workload.DocumentSize-(len(output)-start)-len(`"}`))
 	output = append(output, f.padding[mixBits(hash)%paddingPoolSize:][:paddingSize]...)
 	return append(output, `"}`...)
 }

@@ -4,7 +4,10 @@
 // one load against a Driver, and Generator.ReadBack reads all acknowledged writes back.
 package bench
 
-import "time"
+import (
+	"bytes"
+	"time"
+)
 
 // Driver connects the generator to one kind of store. It is safe for concurrent use.
 type Driver interface {
@@ -42,8 +45,8 @@ const (
 	ActionDelete
 	// ActionGet sets ResultVersion and ResultSource.
 	ActionGet
-	// ActionHistory sets Request.Hits to the documents with the single item's Routing. Their ids
-	// all begin with Routing.
+	// ActionHistory sets Request.Hits to the documents with the single item's Routing. With
+	// IDShapeParcelFirst, the ids of all scans begin with Routing.
 	ActionHistory
 )
 
@@ -98,6 +101,28 @@ type Request struct {
 	Hits     []Hit
 
 	buffer []byte
+}
+
+// GetItemAction returns Action, except for the state in a batch of ActionCreate that is an atomic group.
+func (r *Request) GetItemAction(item *Item) Action {
+	if item.Version > 0 {
+		return ActionPutVersion
+	}
+	return r.Action
+}
+
+// getRoutingKey returns the value that selects the shard of all items, or nil if there is none.
+func (r *Request) getRoutingKey() []byte {
+	first := &r.Items[0]
+	if len(first.Routing) == 0 && len(r.Items) == 1 {
+		return first.ID
+	}
+	for index := range r.Items {
+		if len(first.Routing) == 0 || !bytes.Equal(r.Items[index].Routing, first.Routing) {
+			return nil
+		}
+	}
+	return first.Routing
 }
 
 // CopyText returns a copy of text that is valid as long as the request.

@@ -2,6 +2,8 @@ package bench
 
 import (
 	"context"
+	"errors"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,9 +25,41 @@ type endpoint struct {
 	recoveryCount atomic.Uint64
 	// faultEpoch is odd while the caller has declared the node failed.
 	faultEpoch atomic.Uint64
+	// responseCount counts the responses that completed an item or reported overload.
+	responseCount atomic.Uint64
 
 	mutex sync.Mutex
 	probe *probeResult // nil unless the node is being probed
+	// idleSessions are shared by routing clients.
+	idleSessions []endpointSession
+}
+
+// endpointSession is a session with its endpoint's recoveryCount from when it was opened.
+type endpointSession struct {
+	Session
+	recoveryCount uint64
+}
+
+func (e *endpoint) putIdleSession(session endpointSession) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.idleSessions = append(e.idleSessions, session)
+}
+
+// takeIdleSession returns the zero value if no session is idle.
+func (e *endpoint) takeIdleSession() (session endpointSession) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if len(e.idleSessions) > 0 {
+		session, e.idleSessions = e.idleSessions[0], e.idleSessions[1:]
+	}
+	return session
+}
+
+func (e *endpoint) closeIdleSessions() {
+	for session := e.takeIdleSession(); session.Session != nil; session = e.takeIdleSession() {
+		session.Close()
+	}
 }
 
 // probeResult distinguishes a failed node from a surviving one that answered too slowly.
@@ -70,13 +104,22 @@ func (s *endpointSet) reportFailure(target *endpoint) *probeResult {
 	return target.probe
 }
 
+// probeNode reports whether the node has failed. An overloaded node can be too slow for a probe, which
+// needs a new connection, and still answer requests. Moving its clients would overload the others.
+func (s *endpointSet) probeNode(target *endpoint) (isFailed bool) {
+	responseCount := target.responseCount.Load()
+	err := s.driver.Probe(target.index, time.Now().Add(probeTimeout))
+	networkError, _ := errors.AsType[net.Error](err)
+	isTimeout := networkError != nil && networkError.Timeout()
+	return err != nil && (!isTimeout || target.responseCount.Load() == responseCount)
+}
+
 func (s *endpointSet) probeUntilAvailable(target *endpoint, result *probeResult) {
-	isFailed := func() bool { return s.driver.Probe(target.index, time.Now().Add(probeTimeout)) != nil }
-	result.isNodeFailed = isFailed()
+	result.isNodeFailed = s.probeNode(target)
 	target.isDown.Store(result.isNodeFailed)
 	close(result.decided)
 	for target.isDown.Load() && timeutil.SleepFor(s.ctx, probeInterval) {
-		if !isFailed() {
+		if !s.probeNode(target) {
 			target.recoveryCount.Add(1)
 			target.isDown.Store(false)
 		}

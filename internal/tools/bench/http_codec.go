@@ -38,10 +38,12 @@ func (s *httpSession) appendRequest(output []byte, request *Request, body []byte
 		if request.Action != ActionHistory {
 			output = append(output, item.ID...)
 		}
+		separator := byte('?')
 		if len(item.Routing) > 0 {
-			output = appendField(output, "?routing=", item.Routing)
-		} else if request.Action == ActionPutVersion {
-			output = strconv.AppendUint(append(output, "?version_type=external&version="...), item.Version, 10)
+			output, separator = appendField(output, "?routing=", item.Routing), '&'
+		}
+		if request.Action == ActionPutVersion {
+			output = strconv.AppendUint(append(append(output, separator), "version_type=external&version="...), item.Version, 10)
 		}
 	}
 	output = append(output, s.endpoint.requestSuffix...)
@@ -68,11 +70,11 @@ func appendItemMetadata(output []byte, item *Item) []byte {
 func appendRequestBody(output []byte, request *Request) []byte {
 	switch first := &request.Items[0]; {
 	case request.IsBatch && request.Action.IsWrite():
-		actionPrefix := `{"create":`
-		if request.Action == ActionPutVersion {
-			actionPrefix = `{"index":`
-		}
 		for index := range request.Items {
+			actionPrefix := `{"create":`
+			if request.GetItemAction(&request.Items[index]) == ActionPutVersion {
+				actionPrefix = `{"index":`
+			}
 			output = appendItemMetadata(append(output, actionPrefix...), &request.Items[index])
 			output = append(appendField(output, "}\n", request.Items[index].Source), '\n')
 		}

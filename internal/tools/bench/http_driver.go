@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"strings"
 	"sync"
 	"time"
 
@@ -23,14 +24,16 @@ type IndexOptions struct {
 	Name string
 	// ShardCount defaults to two per node. It and ReplicaCount apply only if the index does not exist.
 	ShardCount, ReplicaCount int
+	// Settings, such as index.retention, are those of a new index, and are applied to an existing one.
+	Settings map[string]string
 }
 
 // HTTPDriver drives syncset or OpenSearch with one HTTP/1.1 connection per session.
 type HTTPDriver struct {
-	client       *client.Client
-	indexPath    string
-	isOpenSearch bool
-	endpoints    []httpEndpoint
+	client               *client.Client
+	indexName, indexPath string
+	isOpenSearch         bool
+	endpoints            []httpEndpoint
 }
 
 type httpEndpoint struct {
@@ -44,7 +47,7 @@ type httpEndpoint struct {
 // NewHTTPDriver finds out which store clusterClient reaches, creates the index unless it exists, and
 // waits until all its primaries and, if it is new, its replicas are started.
 func NewHTTPDriver(ctx context.Context, clusterClient *client.Client, index IndexOptions) (*HTTPDriver, error) {
-	d := &HTTPDriver{client: clusterClient, indexPath: "/" + url.PathEscape(index.Name)}
+	d := &HTTPDriver{client: clusterClient, indexName: index.Name, indexPath: "/" + url.PathEscape(index.Name)}
 	for _, endpoint := range clusterClient.GetEndpoints() {
 		d.endpoints = append(d.endpoints, newHTTPEndpoint(endpoint, clusterClient.GetTLSConfig()))
 	}
@@ -85,6 +88,9 @@ func (d *HTTPDriver) createIndex(ctx context.Context, index IndexOptions, nodeCo
 		settings["translog.durability"], settings["refresh_interval"] = "request", "30s"
 		body["mappings"] = map[string]any{"enabled": false}
 	}
+	for name, value := range index.Settings {
+		settings[strings.TrimPrefix(name, "index.")] = value
+	}
 	response, err := d.client.Send(ctx, http.MethodHead, d.indexPath, nil)
 	if err != nil {
 		return err
@@ -97,6 +103,10 @@ func (d *HTTPDriver) createIndex(ctx context.Context, index IndexOptions, nodeCo
 		err := d.client.SendJSON(ctx, http.MethodPut, d.indexPath, body, nil)
 		// Another generator can create the index first.
 		if statusError, _ := errors.AsType[*client.StatusError](err); err != nil && (statusError == nil || statusError.Type != "resource_already_exists_exception") {
+			return err
+		}
+	} else if len(index.Settings) > 0 {
+		if err := d.client.SendJSON(ctx, http.MethodPut, d.indexPath+"/_settings", index.Settings, nil); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package bench
 import (
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 )
 
 // scanFlags is everything that the generator remembers about one scan.
@@ -58,10 +59,16 @@ type ledger struct {
 	workload Workload
 	factory  *documentFactory
 	slots    []slot
+	// scanCount is the number of scans that a chronological workload has drawn.
+	scanCount atomic.Uint64
 }
 
 func newLedger(workload Workload, seed uint64) *ledger {
-	return &ledger{workload: workload, factory: newDocumentFactory(seed, workload.DocumentSize), slots: make([]slot, workload.ParcelCount)}
+	l := &ledger{workload: workload, factory: newDocumentFactory(seed, workload), slots: make([]slot, workload.ParcelCount)}
+	for index := 0; workload.IsChronological && index < len(l.slots); index++ {
+		l.slots[index].scans = make([]scanFlags, workload.countSkippedScans(uint32(index)))
+	}
+	return l
 }
 
 // The methods from here to lockSlot require the slot's mutex.
@@ -145,13 +152,27 @@ func (l *ledger) buildRequest(request *Request, operation Operation, random *ran
 	case OperationMultiGet:
 		itemCount = l.workload.MultiGetSize
 	}
-	request.resetItems(ActionCreate, operation == OperationBulk || operation == OperationMultiGet)
+	request.resetItems(ActionCreate, operation == OperationBulk || operation == OperationMultiGet || operation == OperationGroup)
 	for range itemCount {
-		l.addOperation(request, operation, drawZipfRank(random, len(l.slots), l.workload.Skew), random)
+		l.addOperation(request, operation, l.drawSlot(operation, random), random)
 	}
 }
 
-// addOperation appends one item on the slot's current parcel, and sets request.Action.
+func (l *ledger) drawSlot(operation Operation, random *rand.Rand) uint32 {
+	const recentScanCount = 1000
+	if slotCount := uint64(len(l.slots)); l.workload.IsChronological {
+		switch operation {
+		case OperationScan, OperationBulk, OperationGroup:
+			return uint32((l.scanCount.Add(1) - 1) % slotCount)
+		case OperationRepeatScan, OperationState, OperationLateState:
+			scanCount := l.scanCount.Load()
+			return uint32((scanCount - random.Uint64N(1+min(scanCount, recentScanCount))) % slotCount)
+		}
+	}
+	return drawZipfRank(random, len(l.slots), l.workload.Skew)
+}
+
+// addOperation appends one item, or two for OperationGroup, on the slot's current parcel, and sets request.Action.
 func (l *ledger) addOperation(request *Request, operation Operation, slotIndex uint32, random *rand.Rand) {
 	mutex := l.lockSlot(slotIndex)
 	action, expected := l.planItem(operation, slotIndex, random)
@@ -161,22 +182,31 @@ func (l *ledger) addOperation(request *Request, operation Operation, slotIndex u
 			extended = append(extended, byte(flags))
 		}
 		expected.history, request.HitLimit = request.extendBuffer(extended), l.workload.HistoryLength
+		if l.workload.IsStateRouted {
+			expected.record = *l.getRecord(expected.parcel)
+			request.HitLimit++
+		}
+	}
+	var expectedState expectation
+	if operation == OperationGroup {
+		_, expectedState = l.planItem(OperationState, slotIndex, random)
 	}
 	mutex.Unlock()
 	request.Action = action
 	l.addItem(request, expected)
+	if operation == OperationGroup {
+		l.addItem(request, expectedState)
+	}
 }
 
 func (l *ledger) addItem(request *Request, expected expectation) {
 	item := Item{expectation: expected}
 	item.ID = request.extendBuffer(l.factory.appendID(request.buffer, expected.kind, expected.parcel, expected.number))
-	if expected.kind == kindScan {
-		item.Routing = item.ID[:len(item.ID)-1-scanNumberDigits]
-	}
+	item.Routing = request.extendBuffer(l.factory.appendRouting(request.buffer, expected.kind, expected.parcel))
 	if request.Action.IsWrite() && request.Action != ActionDelete {
 		item.Source = request.extendBuffer(l.factory.appendSource(request.buffer, expected.kind, expected.parcel, expected.number))
 	}
-	if request.Action == ActionPutVersion {
+	if request.Action.IsWrite() && expected.kind == kindState {
 		item.Version = firstEventTime + uint64(expected.number)
 	}
 	request.Items = append(request.Items, item)

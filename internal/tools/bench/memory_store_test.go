@@ -73,7 +73,7 @@ func (s *memoryStore) applyRequest(request *Request) {
 		}
 		current, exists := documents[string(item.ID)]
 		item.Outcome = OutcomeOK
-		switch action := request.Action; {
+		switch action := request.GetItemAction(item); {
 		case action == ActionHistory:
 			for id, document := range documents {
 				request.Hits = append(request.Hits, Hit{request.CopyText(id), request.CopyText(document.source)})
@@ -112,6 +112,7 @@ func createTestWorkload() Workload {
 	for _, operation := range allOperations {
 		workload.Mix[operation] = 1
 	}
+	delete(workload.Mix, OperationGroup)
 	return workload
 }
 

@@ -48,6 +48,9 @@ type Load struct {
 	// Classify, if set, names the group of each single-document request from its routing key, or
 	// returns "". Groups get their own latency series. It is called concurrently.
 	Classify func(routingKey []byte) string
+	// FindEndpoint, if set, returns the index of the endpoint that gets the first attempt of a request
+	// for one shard. The clients then share their connections. See HTTPDriver.StartRouter.
+	FindEndpoint func(routingKey []byte) (endpointIndex int, isFound bool)
 	// OnSecond, if set, receives each second of the timeline shortly after it ends.
 	OnSecond func(TimelinePoint)
 }
@@ -113,16 +116,25 @@ func (g *Generator) Start(ctx context.Context, load Load) (*Run, error) {
 	if load.Mix == nil {
 		load.Mix = g.ledger.workload.Mix
 	}
+	if err := g.ledger.workload.validateMix(load.Mix); err != nil {
+		return nil, err
+	}
 	load.RequestTimeout = cmp.Or(load.RequestTimeout, DefaultRetryPolicy.RequestTimeout)
 	load.OperationTimeout = cmp.Or(load.OperationTimeout, DefaultRetryPolicy.OperationTimeout)
 	ctx, cancel := context.WithCancel(ctx)
 	r := &Run{generator: g, load: load, sampler: newOperationSampler(load.Mix), checker: g.createChecker(), finished: make(chan struct{})}
 	clients := g.createClients(ctx, load.ConnectionCount, load.RetryPolicy, r.checker)
 	r.endpoints = clients[0].endpoints
+	for _, client := range clients {
+		client.findEndpoint = load.FindEndpoint
+	}
 	closeClients := func() {
 		cancel()
 		for _, client := range clients {
 			client.closeSession()
+		}
+		for _, target := range r.endpoints.endpoints {
+			target.closeIdleSessions()
 		}
 	}
 	err := connectClients(ctx, clients)
@@ -277,12 +289,8 @@ func (r *Run) sendRequest(ctx context.Context, client *loadClient, scheduledTime
 	defer requestPool.Put(request)
 	r.generator.ledger.buildRequest(request, r.sampler.drawOperation(client.random), client.random)
 	sample.isWrite = request.Action.IsWrite()
-	if item := &request.Items[0]; r.load.Classify != nil && !request.IsBatch {
-		routingKey := item.Routing
-		if len(routingKey) == 0 {
-			routingKey = item.ID
-		}
-		sample.group = r.load.Classify(routingKey)
+	if r.load.Classify != nil && !request.IsBatch {
+		sample.group = r.load.Classify(request.getRoutingKey())
 	}
 	sample.execution = client.executeRequest(ctx, request, scheduledTime)
 	if !scheduledTime.Before(r.startTime) && ctx.Err() == nil {

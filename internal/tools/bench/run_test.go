@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -73,4 +74,48 @@ func TestCPUTimeIsNotReportedAcrossARestart(t *testing.T) {
 			t.Errorf("end %v gave no error", end)
 		}
 	}
+}
+
+func TestProbeTimeoutSparesANodeThatAnswersRequests(t *testing.T) {
+	generator, store := createTestGenerator(t, createTestWorkload(), 1)
+	client := generator.createClients(t.Context(), 1, DefaultRetryPolicy, generator.createChecker())[0]
+	for _, test := range []struct {
+		probeError        error
+		answers, isFailed bool
+	}{{os.ErrDeadlineExceeded, true, false}, {os.ErrDeadlineExceeded, false, true}, {errConnectionReset, true, true}} {
+		client.endpoints.driver = probedDriver{store, func() error {
+			if test.answers {
+				request := new(Request)
+				generator.ledger.buildRequest(request, OperationScan, client.random)
+				client.executeRequest(t.Context(), request, time.Now())
+			}
+			return test.probeError
+		}}
+		if isFailed := client.endpoints.probeNode(client.home); isFailed != test.isFailed {
+			t.Errorf("probeNode=%t for %+v", isFailed, test)
+		}
+	}
+}
+
+type probedDriver struct {
+	Driver
+	probe func() error
+}
+
+func (d probedDriver) Probe(int, time.Time) error { return d.probe() }
+
+func TestRoutingClientsSendToTheSelectedEndpoint(t *testing.T) {
+	generator, store := createTestGenerator(t, createTestWorkload(), 1)
+	findEndpoint := func(routingKey []byte) (int, bool) { return int(routingKey[len(routingKey)-1]) % 3, true }
+	store.intercept = func(endpointIndex int, request *Request) error {
+		if expectedIndex, _ := findEndpoint(request.getRoutingKey()); endpointIndex != expectedIndex {
+			t.Errorf("%s went to endpoint %d, expected %d", request.Items[0].ID, endpointIndex, expectedIndex)
+		}
+		store.applyRequest(request)
+		return nil
+	}
+	result, err := generator.Execute(t.Context(), Load{Mix: Mix{OperationScan: 1, OperationState: 1, OperationHistory: 1},
+		ConnectionCount: 12, Duration: time.Hour, RequestLimit: 1000, FindEndpoint: findEndpoint})
+	requireNoError(t, err)
+	requireNoError(t, result.CheckCorrectness())
 }

@@ -18,6 +18,7 @@ const (
 	OperationScan       Operation = "scan"        // create a new scan
 	OperationRepeatScan Operation = "repeat-scan" // create an acknowledged scan again; expects a conflict
 	OperationBulk       Operation = "bulk"        // create BulkSize new scans
+	OperationGroup      Operation = "group"       // create a new scan and write its state in one _bulk, which is an atomic group
 	OperationState      Operation = "state"       // write the delivery state with a newer external version
 	OperationLateState  Operation = "late-state"  // write it with an older version; expects a conflict
 	OperationUpdate     Operation = "update"      // _update the preferences
@@ -28,7 +29,20 @@ const (
 )
 
 var allOperations = []Operation{OperationScan, OperationRepeatScan, OperationBulk, OperationState, OperationLateState,
-	OperationUpdate, OperationDelete, OperationGet, OperationMultiGet, OperationHistory}
+	OperationUpdate, OperationDelete, OperationGet, OperationMultiGet, OperationHistory, OperationGroup}
+
+// IDShape is the format of scan ids.
+type IDShape string
+
+// The zero value is IDShapeParcelFirst.
+const (
+	IDShapeParcelFirst IDShape = "parcel-first" // PARCEL-NUMBER
+	IDShapeTimeFirst   IDShape = "time-first"   // MILLISECONDS-PARCEL-NUMBER
+	IDShapeUUID        IDShape = "uuid"         // a random UUID
+)
+
+// IDShapes lists the valid values of Workload.IDShape.
+var IDShapes = []IDShape{IDShapeParcelFirst, IDShapeTimeFirst, IDShapeUUID}
 
 // Mix gives each operation's relative share of the requests.
 type Mix map[Operation]float64
@@ -47,6 +61,11 @@ type Workload struct {
 	MultiGetSize int
 	// PreloadScanCount is the number of scans that Generator.Preload writes for each parcel.
 	PreloadScanCount int
+	IDShape          IDShape
+	// IsChronological sends scans in the order of chronology.go. Skew then applies only to the other operations.
+	IsChronological bool
+	// IsStateRouted gives a state its parcel's routing value, which puts it in the shard and the history of its scans.
+	IsStateRouted bool
 }
 
 // presets are changes to the main workload.
@@ -55,6 +74,11 @@ var presets = map[string]func(*Workload){
 	"peak": func(w *Workload) {
 		w.Mix = Mix{OperationScan: 73, OperationRepeatScan: 2, OperationState: 24, OperationLateState: 1, OperationGet: 12, OperationHistory: 8}
 	},
+	"lifecycle": func(w *Workload) {
+		w.Mix = Mix{OperationScan: 73, OperationRepeatScan: 1.5, OperationState: 24, OperationLateState: 1.3, OperationGet: 12, OperationHistory: 8}
+		w.IsChronological, w.IsStateRouted = true, true
+	},
+	"groups": func(w *Workload) { w.Mix, w.IsChronological, w.IsStateRouted = Mix{OperationGroup: 1}, true, true },
 	"writes": func(w *Workload) { w.Mix = Mix{OperationScan: 1} },
 	"bulk":   func(w *Workload) { w.Mix = Mix{OperationBulk: 1} },
 	"gets":   func(w *Workload) { w.Mix, w.PreloadScanCount = Mix{OperationGet: 1}, 1 },
@@ -105,10 +129,20 @@ func (w *Workload) Validate() error {
 			return fmt.Errorf("--%s is %d, expected %d to %d", field.flag, field.value, field.minimum, field.maximum)
 		}
 	}
+	if w.IDShape != "" && !slices.Contains(IDShapes, w.IDShape) {
+		return fmt.Errorf("--id-shape is %q, expected one of %v", w.IDShape, IDShapes)
+	}
 	if !(w.Skew >= 0 && w.Skew <= 10) {
 		return fmt.Errorf("--skew is %g, expected 0 to 10", w.Skew)
 	}
-	return w.Mix.validateWeights()
+	return w.validateMix(w.Mix)
+}
+
+func (w *Workload) validateMix(mix Mix) error {
+	if mix[OperationGroup] > 0 && !w.IsStateRouted {
+		return errors.New("--mix has the operation group, which needs --workload lifecycle or groups")
+	}
+	return mix.validateWeights()
 }
 
 func (m Mix) validateWeights() error {

@@ -63,6 +63,11 @@ func New(options Options) (*Client, error) {
 // GetEndpoints returns the parsed URLs, for callers that manage their own connections.
 func (c *Client) GetEndpoints() []Endpoint { return c.endpoints }
 
+// SelectEndpoint returns a client of only GetEndpoints()[index] that shares this client's connections.
+func (c *Client) SelectEndpoint(index int) *Client {
+	return &Client{endpoints: c.endpoints[index : index+1], tlsConfig: c.tlsConfig, httpClient: c.httpClient}
+}
+
 // GetTLSConfig returns a copy of the configuration for https endpoints.
 func (c *Client) GetTLSConfig() *tls.Config { return c.tlsConfig.Clone() }
 
