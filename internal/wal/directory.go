@@ -17,6 +17,9 @@ import (
 const (
 	segmentSuffix = ".log"
 	indexSuffix   = ".index"
+	// damagedSuffix marks the saved records of a damaged copy. The file's generation is the copy's id.
+	damagedSuffix = ".damaged"
+	temporaryName = "replacement.tmp"
 	writeCategory = vfs.WriteCategoryUnspecified
 )
 
@@ -73,12 +76,24 @@ func (d directory) removeSegment(generation uint64) error {
 	return errors.Join(d.removeFile(generation, segmentSuffix), d.removeFile(generation, indexSuffix), d.syncDirectory())
 }
 
-func (d directory) writeIndexFile(generation uint64, encoded []byte) error {
-	file, err := d.fileSystem.Create(d.getPath(generation, indexSuffix), writeCategory)
+// replaceFile atomically and durably gives a file new contents.
+func (d directory) replaceFile(generation uint64, suffix string, data []byte) error {
+	temporaryPath := d.fileSystem.PathJoin(d.path, temporaryName)
+	if err := d.writeFile(temporaryPath, data); err != nil {
+		return errors.Join(err, d.fileSystem.Remove(temporaryPath))
+	}
+	if err := d.fileSystem.Rename(temporaryPath, d.getPath(generation, suffix)); err != nil {
+		return err
+	}
+	return d.syncDirectory()
+}
+
+func (d directory) writeFile(path string, data []byte) error {
+	file, err := d.fileSystem.Create(path, writeCategory)
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(encoded, 0); err == nil {
+	if _, err = file.WriteAt(data, 0); err == nil {
 		err = file.SyncData()
 	}
 	return errors.Join(err, file.Close())

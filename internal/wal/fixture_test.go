@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	testSegmentSize   = 16 << 10
+	// testSegmentSize holds six batches of one block, and the end record.
+	testSegmentSize   = 7 * blockSize
 	testRetentionSize = 4 * testSegmentSize
 	testTimeout       = 30 * time.Second
 )

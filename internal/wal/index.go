@@ -55,7 +55,7 @@ func (s *segment) getSequenceNumber() uint64 {
 }
 
 func (s *segment) addRecord(header *recordHeader, offset int) {
-	if header.kind == kindEnd {
+	if header.kind == kindEnd || header.copyID == paddingCopyID {
 		return
 	}
 	target := s.extents[header.copyID]

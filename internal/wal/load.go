@@ -44,17 +44,19 @@ func (d directory) loadLog(flushed map[protocol.CopyID]uint64) (*loadedLog, erro
 			return nil, err
 		}
 	}
+	delete(loaded.shards, paddingCopyID)
 	return loaded, nil
 }
 
-// removeEmptySegments removes the trailing segments that were prepared and never written.
+// removeEmptySegments removes the trailing segments that were prepared and never written. One segment
+// always remains, so that a log without any is known to be lost.
 func (d directory) removeEmptySegments(generations []uint64) ([]uint64, error) {
-	for ; len(generations) > 0; generations = generations[:len(generations)-1] {
+	for ; len(generations) > 1; generations = generations[:len(generations)-1] {
 		newest := generations[len(generations)-1]
 		if _, err := d.readSummary(newest); err == nil {
 			break
 		}
-		if records, err := d.scanSegment(newest); err != nil || len(records) > 0 {
+		if _, records, err := d.scanFile(newest, segmentSuffix); err != nil || len(records) > 0 {
 			return generations, err
 		}
 		if err := d.removeSegment(newest); err != nil {
@@ -64,16 +66,18 @@ func (d directory) removeEmptySegments(generations []uint64) ([]uint64, error) {
 	return generations, nil
 }
 
-func (d directory) scanSegment(generation uint64) ([]scannedRecord, error) {
-	info, err := d.fileSystem.Stat(d.getPath(generation, segmentSuffix))
+// scanFile returns a file's contents and its records.
+func (d directory) scanFile(generation uint64, suffix string) ([]byte, []scannedRecord, error) {
+	info, err := d.fileSystem.Stat(d.getPath(generation, suffix))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	data, err := d.readRange(generation, segmentSuffix, 0, uint64(info.Size()))
+	data, err := d.readRange(generation, suffix, 0, uint64(info.Size()))
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return scanRecords(data, generation)
+	records, err := scanRecords(data, generation)
+	return data, records, err
 }
 
 func (d directory) loadSegment(loaded *loadedLog, generation uint64, isNewest bool, flushed map[protocol.CopyID]uint64) error {
@@ -81,8 +85,9 @@ func (d directory) loadSegment(loaded *loadedLog, generation uint64, isNewest bo
 	if err != nil {
 		return err
 	}
+	fileSize := info.Size()
 	addSegment := func() *segment {
-		added := newSegment(generation, info.Size())
+		added := newSegment(generation, fileSize)
 		added.closeTime = info.ModTime()
 		loaded.segments = append(loaded.segments, added)
 		return added
@@ -99,9 +104,11 @@ func (d directory) loadSegment(loaded *loadedLog, generation uint64, isNewest bo
 		return err
 	}
 
-	records, err := d.scanSegment(generation)
-	if err == nil && isNewest && len(records) > 0 {
-		records, err = d.closeNewestSegment(generation, records)
+	data, records, err := d.scanFile(generation, segmentSuffix)
+	if err == nil && isNewest {
+		records, err = d.closeNewestSegment(generation, data, records)
+		fileSize = int64(getEndOffset(records))
+		current.fileSize = fileSize
 	}
 	if !hasEndRecord(records) {
 		records = append(records, newEndRecord(0, 1))

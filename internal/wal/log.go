@@ -75,6 +75,8 @@ type copyState struct {
 	lastSeqNo    uint64
 	// damagedSeqNo is the first lost entry of a damaged copy, or zero.
 	damagedSeqNo uint64
+	// unreadableSeqNo is the highest seq_no that Read failed to return although later ones exist.
+	unreadableSeqNo uint64
 	// truncationRecordNumber is the number of the latest record that may have discarded entries.
 	truncationRecordNumber uint64
 }
@@ -109,6 +111,8 @@ type Log struct {
 	spareChanged  sync.Cond
 	isSpareNeeded bool
 	isDiskFull    bool
+	// maxSize is the total size of segments that the disk has room for.
+	maxSize int64
 	// isAwaitingSync makes the writer wake the maintenance goroutine after the next batch.
 	isAwaitingSync bool
 	isClosing      bool

@@ -105,8 +105,19 @@ func TestRetentionBySizeAndPin(t *testing.T) {
 	}
 
 	log.Pin(7, 1, nextSeqNo, time.Hour)
-	log.appendFlushedSegments(1, nextSeqNo, 30)
-	waitUntil(t, "the pin's bound applies", func() bool { return log.isTrimmed(1, nextSeqNo) })
+	endSeqNo := log.appendFlushedSegments(1, nextSeqNo, 30)
+	log.requireRead(1, newEntries(1, 1, nextSeqNo, int(endSeqNo-nextSeqNo)))
+}
+
+func TestLackOfSpaceOverridesRetentionAndPins(t *testing.T) {
+	log := openFixture(t, newUntrimmedOptions(vfs.NewMem()), nil)
+	log.Pin(7, 1, 1, time.Hour)
+	nextSeqNo := log.appendFlushedSegments(1, 1, 8)
+	if size := log.LimitGrowth(-3 * testSegmentSize); size != 7*testSegmentSize {
+		t.Fatalf("trimmableSize=%d, expected %d", size, 7*testSegmentSize)
+	}
+	waitUntil(t, "three segments are trimmed", func() bool { return log.getLogSize() == 5*testSegmentSize })
+	log.requireRead(1, newEntries(1, 1, nextSeqNo-250, 250))
 }
 
 func TestRetentionByAge(t *testing.T) {

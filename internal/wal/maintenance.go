@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -38,7 +39,7 @@ func (l *Log) runMaintenance() {
 // spare, and returns the delay until the next step.
 func (l *Log) runMaintenanceStep() (time.Duration, error) {
 	delay, err := l.trimOldestSegment()
-	if err != nil {
+	if err = errors.Join(err, l.removeDamagedFiles()); err != nil {
 		return 0, err
 	}
 	if err = l.createSpareIfNeeded(); isNoSpaceError(err) {
@@ -101,7 +102,7 @@ func (l *Log) saveNextIndex() (isSaved bool, err error) {
 	// Only this goroutine modifies a closed segment.
 	closed := segments[index]
 	encoded := encodeIndex(closed)
-	if err := l.directory.writeIndexFile(closed.generation, encoded); err != nil {
+	if err := l.directory.writeFile(l.directory.getPath(closed.generation, indexSuffix), encoded); err != nil {
 		return false, err
 	}
 	extents, err := decodeSummary(encoded[:getSummarySize(encoded)], closed.generation)

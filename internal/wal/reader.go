@@ -32,22 +32,35 @@ type span struct {
 // Read returns consecutive synced entries of the copy from fromSeqNo on: at least one, and more
 // while their total size is below maxBytes or an atomic group is incomplete. It returns ErrTrimmed if that
 // entry is absent or corrupt.
+//
+// The log can have a gap: a corrupt record, or trimmed entries after those that retainExtent repeated.
+// Once a read has met a gap, the entries before it count as trimmed too. Otherwise every new copy would
+// replay the log up to the gap and then be replaced, instead of receiving a snapshot.
 func (l *Log) Read(copyID protocol.CopyID, fromSeqNo uint64, maxBytes int) ([]protocol.Entry, error) {
+	var entries []protocol.Entry
+	var err error
+	var views []extentView
 	// If the segment is recycled during the first attempt, the second finds the repeated entries.
 	for range 2 {
-		var views []extentView
 		l.mutex.Lock()
-		if l.copies[copyID] != nil {
-			views = collectExtents(l.segments, copyID, fromSeqNo)
+		state := l.copies[copyID]
+		if state == nil || fromSeqNo <= state.unreadableSeqNo {
+			l.mutex.Unlock()
+			return nil, ErrTrimmed
 		}
+		views = collectExtents(l.segments, copyID, fromSeqNo)
 		l.mutex.Unlock()
-		entries, err := l.directory.readEntries(views, fromSeqNo, max(maxBytes, 1))
-		if len(entries) > 0 {
+		if entries, err = l.directory.readEntries(views, fromSeqNo, max(maxBytes, 1)); len(entries) > 0 {
 			return entries, nil
 		}
-		if err != nil {
-			return nil, fmt.Errorf("read log of copy %d from seq_no %d: %w", copyID, fromSeqNo, err)
-		}
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if state := l.copies[copyID]; state != nil && (len(views) > 0 || fromSeqNo <= state.flushedSeqNo) {
+		state.unreadableSeqNo = max(state.unreadableSeqNo, fromSeqNo)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read log of copy %d from seq_no %d: %w", copyID, fromSeqNo, err)
 	}
 	return nil, ErrTrimmed
 }

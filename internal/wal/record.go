@@ -21,9 +21,13 @@ const (
 	syncedSizeOffset      = 20
 	versionOffset         = 24
 	fixedHeaderSize       = 25
-	// endRecordSize is the size of a kindEnd record, whose uvarint fields have one byte each.
+	// endRecordSize is the size of a kindEnd record and of a padding record's header, whose uvarint
+	// fields have one byte each.
 	endRecordSize = fixedHeaderSize + 6
 )
+
+// paddingCopyID is no copy's id. A kindDrop record for it fills the rest of a batch's last block.
+const paddingCopyID = 0
 
 var (
 	errCorrupt      = errors.New("log data is corrupt")
@@ -83,6 +87,21 @@ func appendRecord(buffer []byte, header recordHeader, entries []protocol.Entry) 
 		buffer = protocol.AppendEntries(buffer, entries)
 		binary.LittleEndian.PutUint32(buffer[start+payloadSizeOffset:], uint32(len(buffer)-payloadStart))
 	}
+	return buffer
+}
+
+// appendPadding appends the sealed record that extends a batch from offset to a block boundary. Zeros
+// would not do, because recovery takes bytes between records for lost records.
+func appendPadding(buffer []byte, generation uint64, offset, syncedSize int) []byte {
+	if offset%blockSize == 0 {
+		return buffer
+	}
+	header := recordHeader{kind: kindDrop, copyID: paddingCopyID, headerSize: endRecordSize}
+	header.payloadSize = roundUpToBlock(offset+endRecordSize) - offset - endRecordSize
+	start := len(buffer)
+	buffer = append(appendRecord(buffer, header, nil), make([]byte, header.payloadSize)...)
+	binary.LittleEndian.PutUint32(buffer[start+payloadSizeOffset:], uint32(header.payloadSize))
+	sealRecord(buffer[start:], &header, generation, offset, syncedSize)
 	return buffer
 }
 

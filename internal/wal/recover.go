@@ -2,11 +2,16 @@ package wal
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"math"
 
 	"syncset/internal/core/protocol"
 )
+
+var errMissingLog = errors.New("the log is missing, but the engine has copies whose latest writes may have been only there; " +
+	"restore the log or, if the shards have other copies, empty the node's data directory to rebuild it")
 
 // RecoveredCopy is the part of a copy's log that the engine has not flushed.
 type RecoveredCopy struct {
@@ -38,6 +43,7 @@ func Open(options Options, flushed map[protocol.CopyID]uint64) (*Log, map[protoc
 		copies:            map[protocol.CopyID]*copyState{},
 		pins:              map[uint64]pin{},
 		isSpareNeeded:     true,
+		maxSize:           math.MaxInt64,
 		// Record number 1 stands for all records of earlier processes.
 		appendedRecordCount: 1,
 		syncedRecordCount:   1,
@@ -54,6 +60,11 @@ func Open(options Options, flushed map[protocol.CopyID]uint64) (*Log, map[protoc
 }
 
 func (l *Log) recoverCopies(flushed map[protocol.CopyID]uint64) (map[protocol.CopyID]*RecoveredCopy, error) {
+	if generations, err := l.directory.listGenerations(segmentSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	} else if len(generations) == 0 && len(flushed) > 0 {
+		return nil, errMissingLog
+	}
 	if err := l.directory.createDirectory(); err != nil {
 		return nil, err
 	}
@@ -83,11 +94,24 @@ func (l *Log) recoverCopies(flushed map[protocol.CopyID]uint64) (map[protocol.Co
 	}
 	// The damage must be durable before the files that prove it are removed.
 	if len(l.pending) > 0 {
+		if err := l.directory.saveDamagedRecords(recovered, flushed); err != nil {
+			return nil, err
+		}
 		if err := l.writePendingWithoutGoroutines(); err != nil {
 			return nil, err
 		}
 	}
-	return recovered, l.directory.removeObsoleteFiles(l.segments)
+	if l.retention.damagedFileIDs, err = l.directory.listGenerations(damagedSuffix); err != nil {
+		return nil, err
+	}
+	if err := l.directory.removeObsoleteFiles(l.segments); err != nil || len(l.segments) > 0 {
+		return recovered, err
+	}
+	// A new log has a segment before the engine has a copy.
+	if err := l.createSpareIfNeeded(); err != nil && !isNoSpaceError(err) {
+		return nil, err
+	}
+	return recovered, nil
 }
 
 // copyHistory summarizes a copy's records since it was last dropped.
@@ -151,7 +175,7 @@ func (l *Log) recoverCopy(loaded *loadedLog, copyID protocol.CopyID, flushedSeqN
 
 // writePendingWithoutGoroutines writes the buffered records to one new segment during Open.
 func (l *Log) writePendingWithoutGoroutines() error {
-	spare, err := l.directory.createSegment(l.getNextGeneration(), max(len(l.pending)+endRecordSize, int(l.retention.nextSegmentSize)))
+	spare, err := l.directory.createSegment(l.getNextGeneration(), max(len(l.pending)+reservedSize, int(l.retention.nextSegmentSize)))
 	if err != nil {
 		return err
 	}

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// maxPinnedRetentionFactor bounds the size of a pinned log, as a multiple of RetentionSize.
-	maxPinnedRetentionFactor = 4
 	// pinCheckInterval is how often a pinned segment is checked again.
 	pinCheckInterval = time.Second
 	// flushTimeout is how long after RequestFlush unflushed entries count as stalled.
@@ -25,6 +23,8 @@ type retentionState struct {
 	// The latest RequestFlush covers the segments through flushGeneration.
 	flushRequestTime time.Time
 	flushGeneration  uint64
+	// damagedFileIDs are the copies that have a file with damagedSuffix.
+	damagedFileIDs []protocol.CopyID
 }
 
 type pin struct {
@@ -34,12 +34,27 @@ type pin struct {
 	duration  time.Duration
 }
 
-// Pin retains the copy's entries from seqNo on for duration, unless the log grows beyond four times
-// RetentionSize or the disk is full. It replaces the previous pin of readerID.
+// Pin retains the copy's entries from seqNo on for duration, beyond RetentionSize too, unless the disk
+// lacks the space. It replaces the previous pin of readerID.
 func (l *Log) Pin(readerID uint64, copyID protocol.CopyID, seqNo uint64, duration time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.pins[readerID] = pin{copyID, seqNo, time.Now(), duration}
+}
+
+// LimitGrowth lets the log grow by size bytes or, if size is negative, makes it trim that much whatever
+// the retention and the pins. It returns the size of the closed segments, which trimming could release.
+func (l *Log) LimitGrowth(size int64) (trimmableSize int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	trimmableSize = l.getTotalSize()
+	if l.maxSize = trimmableSize + size; size < 0 {
+		sendWakeup(l.maintenanceWakeup)
+	}
+	if count := len(l.segments); count > 0 && l.segments[count-1].closeTime.IsZero() {
+		trimmableSize -= l.segments[count-1].fileSize
+	}
+	return trimmableSize
 }
 
 // trimOldestSegment recycles or removes the oldest segment if retention allows that, and returns
@@ -57,7 +72,8 @@ func (l *Log) trimOldestSegment() (time.Duration, error) {
 		return l.releaseBlockedSegment(oldest, blockingCopies)
 	}
 	l.segments = slices.Delete(l.segments, 0, 1)
-	isRecycled := l.spare == nil && oldest.fileSize >= l.retention.nextSegmentSize
+	// The last segment file is never removed: see removeEmptySegments.
+	isRecycled := l.spare == nil && (oldest.fileSize >= l.retention.nextSegmentSize || len(l.segments) == 0)
 	l.mutex.Unlock()
 	if !isRecycled {
 		return 0, l.directory.removeSegment(oldest.generation)
@@ -75,7 +91,7 @@ func (l *Log) getExpiryDelay() time.Duration {
 		return l.options.RetentionAge
 	}
 	oldest, totalSize := l.segments[0], l.getTotalSize()
-	if l.isDiskFull || totalSize/maxPinnedRetentionFactor > l.options.RetentionSize || !l.hasLiveCopy(oldest) {
+	if l.isDiskFull || totalSize > l.maxSize || !l.hasLiveCopy(oldest) {
 		return 0
 	}
 	maps.DeleteFunc(l.pins, func(_ uint64, current pin) bool { return time.Since(current.startTime) >= current.duration })

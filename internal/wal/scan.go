@@ -80,29 +80,16 @@ func hasEndRecord(records []scannedRecord) bool {
 	return len(records) > 0 && records[len(records)-1].kind == kindEnd
 }
 
-// closeNewestSegment makes the records before a torn tail durable, since they may be only in the
-// page cache, and then replaces the tail with an end record. It returns the segment's records.
-func (d directory) closeNewestSegment(generation uint64, scanned []scannedRecord) (records []scannedRecord, err error) {
-	if records = removeTornTail(scanned); !hasEndRecord(records) {
+// closeNewestSegment replaces a segment by a copy that ends with an end record instead of a torn tail, and
+// returns its records. It writes a new file for two reasons: the last block of the old one can hold
+// acknowledged writes, and after a failed fsync the page cache can hold pages that the disk lacks.
+func (d directory) closeNewestSegment(generation uint64, data []byte, scanned []scannedRecord) ([]scannedRecord, error) {
+	records := removeTornTail(scanned)
+	if !hasEndRecord(records) {
 		records = append(slices.Clip(records), newEndRecord(getEndOffset(records), 0))
 	}
 	end := &records[len(records)-1]
-	tail := appendRecord(nil, end.recordHeader, nil)
-	sealRecord(tail, &end.recordHeader, generation, end.offset, end.offset)
-	// Zeros overwrite the headers of discarded records.
-	last := &scanned[len(scanned)-1]
-	tail = append(tail, make([]byte, max(last.offset+last.headerSize-end.offset-len(tail), 0))...)
-
-	file, err := d.fileSystem.OpenReadWrite(d.getPath(generation, segmentSuffix), writeCategory)
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, file.Close()) }()
-	if err := file.SyncData(); err != nil {
-		return nil, err
-	}
-	if _, err := file.WriteAt(tail, int64(end.offset)); err != nil {
-		return nil, err
-	}
-	return records, file.SyncData()
+	data = appendRecord(data[:end.offset], end.recordHeader, nil)
+	sealRecord(data[end.offset:], &end.recordHeader, generation, end.offset, end.offset)
+	return records, d.replaceFile(generation, segmentSuffix, data)
 }

@@ -11,21 +11,24 @@ import (
 const (
 	// blockSize is the alignment of the buffers, offsets and sizes of direct writes.
 	blockSize = 4096
+	// reservedSize is kept free in a segment for the last batch's padding and the end record's block.
+	reservedSize = endRecordSize + blockSize
 	// maxWriteSize bounds one write system call.
 	maxWriteSize = 512 << 10
 )
 
 var getZeroBlocks = sync.OnceValue(func() []byte { return newAlignedBuffer(maxWriteSize) })
 
-// segmentWriter appends to a segment file in whole blocks. The file's blocks are written in
-// advance, so that an fdatasync has no metadata to commit (journal/log-design.md).
+// segmentWriter appends to a segment file in whole blocks. Each batch starts a new block, so a torn
+// write cannot destroy an earlier one. The file's blocks are zeroed in advance, so that an fdatasync
+// has no metadata to commit (journal/log-design.md).
 type segmentWriter struct {
 	segment *segment
 	file    vfs.File
 	// capacity is the file's size, and size the length of its records.
 	capacity, size int
-	// buffer starts with the contents of the last, partially filled block.
-	buffer []byte
+	// buffer is aligned for direct writes. It and padding are reused by every batch.
+	buffer, padding []byte
 }
 
 func (d directory) openSegmentWriter(generation uint64, capacity int64) (*segmentWriter, error) {
@@ -74,23 +77,20 @@ func (w *segmentWriter) growFile(capacity int) error {
 	return w.file.SyncData()
 }
 
-// appendDurably writes data after the segment's records and syncs the file.
-func (w *segmentWriter) appendDurably(data []byte) error {
-	for len(data) > 0 {
-		prefixSize := w.size % blockSize
-		if size := min(maxWriteSize, roundUpToBlock(prefixSize+len(data))); size > len(w.buffer) {
-			grown := newAlignedBuffer(min(maxWriteSize, 2*size))
-			copy(grown, w.buffer[:prefixSize])
-			w.buffer = grown
+// appendDurably writes sealed records and their padding after the segment's records, and syncs the file.
+func (w *segmentWriter) appendDurably(records []byte) error {
+	w.padding = appendPadding(w.padding[:0], w.segment.generation, w.size+len(records), w.size)
+	for padding := w.padding; len(records)+len(padding) > 0; {
+		size := min(maxWriteSize, len(records)+len(padding))
+		if size > len(w.buffer) {
+			w.buffer = newAlignedBuffer(min(maxWriteSize, 2*size))
 		}
-		count := copy(w.buffer[prefixSize:], data)
-		end := prefixSize + count
-		clear(w.buffer[end:roundUpToBlock(end)])
-		if _, err := w.file.WriteAt(w.buffer[:roundUpToBlock(end)], int64(w.size-prefixSize)); err != nil {
+		count := copy(w.buffer[:size], records)
+		records, padding = records[count:], padding[copy(w.buffer[count:size], padding):]
+		if _, err := w.file.WriteAt(w.buffer[:size], int64(w.size)); err != nil {
 			return err
 		}
-		copy(w.buffer, w.buffer[end-end%blockSize:end])
-		w.size, data = w.size+count, data[count:]
+		w.size += size
 	}
 	return w.file.SyncData()
 }

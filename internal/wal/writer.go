@@ -54,11 +54,11 @@ func (l *Log) writeBatch(records []byte, recordCount uint64) error {
 	for len(records) > 0 {
 		if l.active == nil {
 			header, _ := parseHeader(records)
-			if err := l.activateSpare(header.getRecordSize() + endRecordSize); err != nil {
+			if err := l.activateSpare(header.getRecordSize() + reservedSize); err != nil {
 				return err
 			}
 		}
-		writtenSize, err := l.writeRecords(records, l.active.capacity-endRecordSize)
+		writtenSize, err := l.writeRecords(records, l.active.capacity-reservedSize)
 		if records = records[writtenSize:]; err == nil && len(records) > 0 {
 			err = l.closeActiveSegment()
 		}

@@ -54,7 +54,8 @@ func TestTornLogTail(t *testing.T) {
 	node.Kill()
 	f.modifyFiles(node, "log/*.log", func(data []byte, isNewest bool) {
 		if isNewest {
-			clear(data[len(data)-10:])
+			const paddingHeaderSize = 26 // Without its trailing zeros.
+			clear(data[len(data)-paddingHeaderSize-10:])
 		}
 	})
 	f.RequireNoError(node.Start())
