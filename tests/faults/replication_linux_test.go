@@ -67,7 +67,9 @@ func TestReplyWaitsForRemovalAndStaleCopyIsNotPromoted(t *testing.T) {
 	devcluster.KillAll(primary, current)
 	healStale()
 	testcluster.WaitUntil(t, func(ctx context.Context) error {
-		return f.RequireClient(stale).WaitForHealth(ctx, func(health client.Health) bool { return health.Status == "red" && health.NodeCount == 1 })
+		return f.RequireClient(stale).WaitForHealth(ctx, func(health client.Health) bool {
+			return health.HasLeader && health.Status == "red" && health.NodeCount == 1
+		})
 	})
 	for deadline := time.Now().Add(observationPeriod); time.Now().Before(deadline); {
 		shortPath := getDocumentPath(0, "scan", 200*time.Millisecond)

@@ -20,12 +20,14 @@ const (
 
 // Health is the response of GET /_cluster/health.
 type Health struct {
-	Status                 string `json:"status"`
-	NodeCount              int    `json:"number_of_data_nodes"`
-	ActiveShardCount       int    `json:"active_shards"`
-	RelocatingShardCount   int    `json:"relocating_shards"`
-	InitializingShardCount int    `json:"initializing_shards"`
-	UnassignedShardCount   int    `json:"unassigned_shards"`
+	Status    string `json:"status"`
+	NodeCount int    `json:"number_of_data_nodes"`
+	// HasLeader is false if the other fields come from the node's own probes, not from the committed state.
+	HasLeader              bool `json:"discovered_cluster_manager"`
+	ActiveShardCount       int  `json:"active_shards"`
+	RelocatingShardCount   int  `json:"relocating_shards"`
+	InitializingShardCount int  `json:"initializing_shards"`
+	UnassignedShardCount   int  `json:"unassigned_shards"`
 }
 
 // GetHealth returns one node's view of the cluster's health.
