@@ -1,6 +1,7 @@
 package node
 
 import (
+	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
 )
@@ -40,6 +41,10 @@ func (l *eventLoop) DropCopy(copyID protocol.CopyID) {
 
 func (l *eventLoop) Apply(copyID protocol.CopyID, entries []protocol.Entry) {
 	l.node.engine.Apply(copyID, entries)
+}
+
+func (l *eventLoop) GetSummary(copyID protocol.CopyID) partition.Summary {
+	return partition.Summary{}
 }
 
 func (l *eventLoop) StartLookup(job *replication.LookupJob) {

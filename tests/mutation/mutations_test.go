@@ -4,6 +4,8 @@ const (
 	copySource       = "replication/copy.go"
 	evaluationSource = "replication/evaluation.go"
 	followerSource   = "replication/follower.go"
+	lookupSource     = "replication/lookup.go"
+	retentionSource  = "replication/retention.go"
 	membershipSource = "replication/membership.go"
 	primarySource    = "replication/primary.go"
 	readSource       = "replication/read.go"
@@ -120,5 +122,35 @@ var mutations = []mutation{
 	}},
 	{name: "add a copy under an earlier incarnation", scenario: "hazard_08_delayed_addition", patches: []patch{
 		{"cluster/membership.go", "node.Incarnation != addition.Incarnation ||", ""},
+	}},
+	{name: "send an atomic group in several attempts", scenario: "group_with_partial_lookups", patches: []patch{
+		{"forwarding/call.go", "writes[call.batchEnd-1].ContinuesGroup()", "false"},
+		{lookupSource, "if !write.ContinuesGroup() {", "if !write.ContinuesGroup() || i == len(job.Writes)-1 {"},
+	}},
+	{name: "evaluate an atomic group in parts", scenario: "group_with_partial_lookups", patches: []patch{
+		{lookupSource, "if !write.ContinuesGroup() {", "if true {"},
+		{evaluationSource, ".ContinuesGroup = true", ".ContinuesGroup = false"},
+	}},
+	{name: "end an append inside an atomic group", patches: []patch{
+		{evaluationSource, ".ContinuesGroup = true", ".ContinuesGroup = false"},
+	}},
+	{name: "age partitions by a jump of the leader's clock", scenario: "retention_bounds_with_clock_jumps", patches: []patch{
+		{"failover/retention_clock.go", " && step <= maxClockStep", ""},
+	}},
+	{name: "count a replaced document of a closed partition twice", scenario: "retention_bounds_with_clock_jumps", patches: []patch{
+		{evaluationSource, "entry.TargetSeqNo = current.SeqNo", ""},
+	}},
+	{name: "stamp a partition with the tick that closes it", scenario: "retention_stamp_before_commit", patches: []patch{
+		{retentionSource, "protocol.OperationClosePartition})", `protocol.OperationClosePartition})
+			p.logEntry(protocol.Entry{Operation: protocol.OperationStampPartitions, TargetSeqNo: p.log.getLast().SeqNo, Version: uint64(p.host.state.RetentionClock)})`},
+	}},
+	{name: "stamp a partition before its close commits", scenario: "retention_stamp_before_commit", patches: []patch{
+		{retentionSource, " && closeSeqNo <= p.applied.SeqNo", ""},
+	}},
+	{name: "evaluate a write without the uncommitted expiry", scenario: "retention_write_beside_uncommitted_expiry", patches: []patch{
+		{lookupSource, "stored.IsLive && stored.SeqNo <= p.retention.logged.ExpiryHorizon", "false"},
+	}},
+	{name: "read without waiting for an inherited expiry", scenario: "retention_read_of_inherited_expiry", patches: []patch{
+		{readSource, "case p.retention.hasInheritedExpiry:", "case false:"},
 	}},
 }

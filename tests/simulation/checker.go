@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
@@ -39,6 +40,9 @@ type checker struct {
 	placedShardID protocol.ShardID
 	// loweredMinimumVersion is the last state version that lowered a shard's min_in_sync_copies.
 	loweredMinimumVersion uint64
+	retentionPeriods      []retentionPeriod
+	// undetectableJumpTotal sums the clock jumps of at most maxUndetectableClockJump.
+	undetectableJumpTotal time.Duration
 }
 
 func newChecker(w *world) *checker {
@@ -82,6 +86,7 @@ func (c *checker) checkConsensusCommit(index int, entry *consensusEntry) {
 	previous := c.state
 	entry.state, entry.delta, entry.results = cluster.Apply(previous, entry.command)
 	c.consensusLog, c.state = append(c.consensusLog, entry), entry.state
+	c.recordRetention()
 	if c.world.trace != nil {
 		c.world.traceCommit(entry)
 	}

@@ -24,6 +24,7 @@ const (
 // and ends with equal copies. Some runs then serve the shards without a controller majority, or with
 // one failed node.
 func (w *world) checkConvergence() {
+	w.waitForExpiry()
 	if w.drawBool(0.5) {
 		// The other runs show that recovery needs no traffic.
 		w.runUntil(serviceTimeout, func() string { return w.probeShards(w.nodes) })
@@ -166,7 +167,7 @@ func (w *world) findLeaderProblem() string {
 }
 
 func (w *world) findOperatorProblem() string {
-	return describeIf(len(w.listOperatorRequests()) > 0, "an operator request is not committed")
+	return describeIf(w.isFinalizationDue() || len(w.listOperatorRequests()) > 0, "an operator request is not committed")
 }
 
 func (w *world) findNodeProblem() string {

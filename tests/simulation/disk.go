@@ -3,6 +3,7 @@ package simulation
 import (
 	"slices"
 
+	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
 )
@@ -11,18 +12,18 @@ import (
 type engineState struct {
 	applied   protocol.Position
 	documents [keyCount]protocol.Document
+	summary   partition.Summary
 }
 
 func (e *engineState) applyEntry(entry *protocol.Entry) {
-	e.applied = entry.Position
+	e.applied, e.summary = entry.Position, e.summary.Clone()
+	e.summary.ApplyEntry(entry)
 	if entry.Operation.HasKey() {
 		e.documents[getKeyIndex(entry.Key)] = entry.ToDocument()
 	}
-	if entry.Operation == protocol.OperationPurge {
-		for i := range e.documents {
-			if stored := &e.documents[i]; !stored.IsLive && stored.SeqNo <= entry.Version {
-				*stored = protocol.Document{}
-			}
+	for i := range e.documents {
+		if stored := &e.documents[i]; !e.summary.IsVisible(stored.SeqNo, stored.IsLive) {
+			*stored = protocol.Document{}
 		}
 	}
 }

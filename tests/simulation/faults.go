@@ -46,6 +46,8 @@ var allFaults = slices.Concat(restartFaults, []fault{
 	{"old controller disk", func(w *world, _ *node) { w.rollBackController(drawElement(w.scheduler, w.controllers...)) }},
 	{"drain", func(w *world, n *node) { w.operator.drainedNode = drawElement(w.scheduler, n, n, nil) }},
 	{"replica count change", func(w *world, _ *node) { w.operator.replicaCount = w.options.drawReplicaCount(w.scheduler) }},
+	{"retention change", func(w *world, _ *node) { w.operator.retention = drawRetention(w.scheduler) }},
+	{"upgrade finalization", func(w *world, _ *node) { w.operator.finalizesUpgrade = true }},
 	{"index deletion", func(w *world, _ *node) { w.operator.indexGeneration++ }},
 })
 
@@ -192,7 +194,14 @@ func (w *world) pauseMachine(m *machine) {
 
 func (w *world) advanceClock(m *machine) {
 	if m.process != nil {
-		m.process.clockOffset += w.drawSkewedDuration(time.Minute)
+		const year = 365 * 24 * time.Hour
+		w.jumpClock(m, w.drawSkewedDuration(drawElement(w.scheduler, time.Minute, time.Minute, year)))
+	}
+}
+
+func (w *world) jumpClock(m *machine, jump time.Duration) {
+	if m.process.clockOffset += jump; jump > 0 && jump <= maxUndetectableClockJump {
+		w.checker.undetectableJumpTotal += jump
 	}
 }
 

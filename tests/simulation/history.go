@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"time"
 
 	"syncset/internal/core/document"
 	"syncset/internal/core/protocol"
@@ -14,8 +15,10 @@ import (
 // and its end. That is stricter than a check of client-visible events, and needs no search.
 type shardHistory struct {
 	committed []protocol.Entry
-	// versions holds each key's successive documents and tombstones.
+	// versions holds each key's successive documents, tombstones and expiry markers, and writeTimes when
+	// its last write committed.
 	versions      [keyCount][]protocol.Document
+	writeTimes    [keyCount]time.Duration
 	purgedThrough uint64
 	// fsyncedCopies lists the copies that have ever fsynced each entry before it committed.
 	fsyncedCopies map[protocol.Position][]protocol.CopyID
@@ -26,6 +29,8 @@ type shardHistory struct {
 // writeRecord is what the checker knows about one write of a client.
 type writeRecord struct {
 	write *protocol.Write
+	// group has all writes of an atomic group, and is nil for any other write.
+	group []writeRecord
 	// committed is the write's entry, or the zero position.
 	committed protocol.Position
 	// outcome is OutcomeUnknown until the client has a definite answer.
@@ -38,7 +43,8 @@ func (h *shardHistory) hasStateSince(key protocol.Key, seqNo uint64, matches fun
 	versions := h.versions[getKeyIndex(key)]
 	for i := len(versions) - 1; i >= 0; i-- {
 		state := &versions[i]
-		if matches(state) || (!state.IsLive && state.SeqNo <= h.purgedThrough && matches(&protocol.Document{})) {
+		mayBeAbsent := isExpiryMarker(state) || (!state.IsLive && state.SeqNo <= h.purgedThrough)
+		if (!isExpiryMarker(state) && matches(state)) || (mayBeAbsent && matches(&protocol.Document{})) {
 			return true
 		}
 		if state.SeqNo <= seqNo {
@@ -54,6 +60,9 @@ func (c *checker) recordStart(started *operation) {
 	started.writes = make([]writeRecord, len(writes))
 	for i := range writes {
 		started.writes[i].write = &writes[i]
+		if writes[0].ContinuesGroup() {
+			started.writes[i].group = started.writes
+		}
 		c.writesByAddress[&writes[i]] = started.writes[i:]
 	}
 }
@@ -90,7 +99,10 @@ func (c *checker) commitEntry(history *shardHistory, entry *protocol.Entry) {
 	history.committed = append(history.committed, *entry)
 	if entry.Operation.HasKey() {
 		versions := &history.versions[getKeyIndex(entry.Key)]
-		*versions = append(*versions, entry.ToDocument())
+		*versions, history.writeTimes[getKeyIndex(entry.Key)] = append(*versions, entry.ToDocument()), c.world.now
+	}
+	if entry.Operation == protocol.OperationExpirePartitions {
+		c.commitExpiry(history, entry)
 	}
 	if entry.Operation == protocol.OperationPurge {
 		c.world.countEvent("tombstones purged")

@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"time"
 
+	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/core/protocol"
 )
 
@@ -17,7 +18,10 @@ type operator struct {
 	// indexGeneration is the uuid of the index. Raising it deletes and creates the index.
 	indexGeneration int
 	replicaCount    int
-	drainedNode     *node
+	// retention is requested once the upgrade is finalized.
+	retention        time.Duration
+	finalizesUpgrade bool
+	drainedNode      *node
 	// acceptsDataLoss lets the operator revive a shard that the fault model has stranded.
 	acceptsDataLoss bool
 }
@@ -33,12 +37,26 @@ func (w *world) findLeader() (leader *controllerProcess) {
 }
 
 func (w *world) runOperator() {
-	if w.findLeader() != nil {
+	if leader := w.findLeader(); leader != nil {
+		if w.isFinalizationDue() {
+			leader.submitChange(clustertest.BuildFinalization())
+		}
 		for _, request := range w.listOperatorRequests() {
 			w.submitAdmin(request)
 		}
 	}
 	w.scheduleEvent(operatorInterval, nil, w.runOperator)
+}
+
+func (w *world) isFinalizationDue() bool {
+	return w.operator.finalizesUpgrade && !w.checker.state.IsUpgradeFinalized()
+}
+
+func (w *world) getRequestedRetention() time.Duration {
+	if !w.checker.state.IsUpgradeFinalized() {
+		return 0
+	}
+	return w.operator.retention
 }
 
 // submitAdmin requires a leader.
@@ -61,6 +79,7 @@ func (w *world) buildIndex() *protocol.Index {
 	copyCount := uint32(w.operator.replicaCount + 1)
 	return &protocol.Index{Name: indexName, Uuid: strconv.Itoa(w.operator.indexGeneration), Settings: &protocol.IndexSettings{
 		ShardCount: uint32(w.options.shardCount), ReplicaCount: copyCount - 1, MinInSyncCopies: min(uint32(w.options.minInSyncCopies), copyCount),
+		RetentionNs: int64(w.getRequestedRetention()),
 	}}
 }
 
@@ -71,7 +90,7 @@ func (w *world) listOperatorRequests() (requests []*protocol.AdminRequest) {
 		requests = append(requests, &protocol.AdminRequest{Operation: &protocol.AdminRequest_CreateIndex{CreateIndex: w.buildIndex()}})
 	case index.Uuid != strconv.Itoa(w.operator.indexGeneration):
 		requests = append(requests, &protocol.AdminRequest{Operation: &protocol.AdminRequest_DeleteIndex{DeleteIndex: index.Uuid}})
-	case int(index.Settings.ReplicaCount) != w.operator.replicaCount:
+	case int(index.Settings.ReplicaCount) != w.operator.replicaCount || index.GetRetention() != w.getRequestedRetention():
 		requests = append(requests, &protocol.AdminRequest{Operation: &protocol.AdminRequest_UpdateIndex{UpdateIndex: w.buildIndex()}})
 	}
 	for _, n := range w.nodes {

@@ -13,6 +13,9 @@ type options struct {
 	nodeCount, rackCount, controllerCount int
 	shardCount, replicaCount              int
 	minReplicaCount, minInSyncCopies      int
+	retention                             time.Duration
+	// startsUnfinalized starts the cluster at the previous cluster version.
+	startsUnfinalized bool
 
 	plane  dataplane.Options
 	leader failover.Options
@@ -64,7 +67,10 @@ func drawOptions(s *scheduler) options {
 	o.nodeCount, o.controllerCount = drawElement(s, 3, 3, 4, 4, 5), drawElement(s, 1, 1, 3, 3, 3, 5)
 	o.rackCount, o.shardCount = drawElement(s, 1, 3, o.nodeCount, o.nodeCount), drawElement(s, 1, 1, 1, 2, 3)
 	o.minReplicaCount, o.minInSyncCopies = drawElement(s, 0, 1, 1, 1, 2, 2, 2, 2), drawElement(s, 2, 2, 2, 2, 2, 2, 2, 3)
-	o.replicaCount = o.drawReplicaCount(s)
+	o.replicaCount, o.startsUnfinalized = o.drawReplicaCount(s), s.drawBool(0.25)
+	if s.drawBool(0.3) {
+		o.retention = drawRetention(s)
+	}
 	if o.shardCount == 2 {
 		host.MaxInlineMergeSize = 0
 	}

@@ -26,7 +26,7 @@ var scenarioCommands = map[string]func(*scenario){
 	"start":      addSettleTime(forEachMachine(func(s *scenario, m *machine) { s.startMachine(m) })),
 	"pause":      forEachMachine(func(_ *scenario, m *machine) { m.process.isPaused = true }),
 	"resume":     addSettleTime(forEachMachine(func(_ *scenario, m *machine) { m.process.resumeEvents() })),
-	"jump-clock": forEachMachine(func(s *scenario, m *machine) { m.process.clockOffset += s.getDuration("by", time.Hour) }),
+	"jump-clock": forEachMachine(func(s *scenario, m *machine) { s.jumpClock(m, s.getDuration("by", time.Hour)) }),
 
 	"partition": (*scenario).addPartition,
 	"heal":      func(s *scenario) { s.healPartitions() },
@@ -45,6 +45,7 @@ var scenarioCommands = map[string]func(*scenario){
 	"trim-log":     forEachNode(func(n *node) { n.disk.flushEngine(0) }),
 
 	"set-replicas":      addSettleTime((*scenario).setReplicaCount),
+	"set-retention":     addSettleTime((*scenario).setRetention),
 	"drain":             forEachNode((*node).drainNode),
 	"remove-node":       addSettleTime(forEachNode((*node).removeNode)),
 	"accept-data-loss":  addSettleTime(forEachNode((*node).acceptDataLoss)),
@@ -111,6 +112,11 @@ func (s *scenario) setReplicaCount() {
 	s.submitAdmin(&protocol.AdminRequest{Operation: &protocol.AdminRequest_UpdateIndex{UpdateIndex: s.buildIndex()}})
 }
 
+func (s *scenario) setRetention() {
+	s.operator.retention = s.getDuration("to", 0)
+	s.submitAdmin(&protocol.AdminRequest{Operation: &protocol.AdminRequest_UpdateIndex{UpdateIndex: s.buildIndex()}})
+}
+
 func (n *node) drainNode() {
 	n.world.operator.drainedNode = n
 	n.world.submitAdmin(buildDrainRequest(n, true))
@@ -161,6 +167,9 @@ func (s *scenario) submitWrites() {
 			write.Condition = protocol.ConditionExternal
 		}
 		writes = append(writes, write)
+	}
+	if s.data.HasArg("atomic") {
+		protocol.MarkGroup(writes)
 	}
 	s.submitRequest(protocol.Request{Shard: scenarioShardID, Writes: writes})
 }

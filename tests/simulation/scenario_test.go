@@ -83,7 +83,7 @@ func (s *scenario) createWorld() {
 	o.shardCount, o.replicaCount, o.rackCount = s.getInteger("shards", o.shardCount), s.getInteger("replicas", o.replicaCount), o.nodeCount
 	o.plane.Replication.TombstoneRetention = s.getDuration("tombstone-retention", o.plane.Replication.TombstoneRetention)
 	o.plane.Forwarding.MaxBatchSize = s.getInteger("max-batch-size", o.plane.Forwarding.MaxBatchSize)
-	o.reportsDiskStalls = true
+	o.maxLookupLength, o.reportsDiskStalls = s.getInteger("max-lookup-length", o.maxLookupLength), true
 	s.world = newWorld(newScheduler(0, trace), o)
 	s.intercept = s.holdMessage
 }

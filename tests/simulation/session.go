@@ -49,7 +49,8 @@ func (p *nodeProcess) openSession() {
 		}
 	}
 	s := &session{client: p, target: target, record: &protocol.Node{
-		Id: p.disk.nodeID, Name: p.node.name, Rack: p.node.rack, TransportAddress: p.node.name, RegistrationId: p.client.registrationID,
+		MaxClusterVersion: cluster.LatestVersion,
+		Id:                p.disk.nodeID, Name: p.node.name, Rack: p.node.rack, TransportAddress: p.node.name, RegistrationId: p.client.registrationID,
 	}}
 	p.client.session, p.client.isOpen, p.client.lastHeardTime = s, false, p.getTime()
 	w.sendMessage(p.node.machine, target.machine, s.record, func() { target.running.handleRegistration(s) })

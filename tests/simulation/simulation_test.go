@@ -25,7 +25,7 @@ var (
 // expectedEvents must each occur in the default number of seeds. Otherwise the simulator has stopped
 // reaching a situation, and passes without testing it.
 var expectedEvents = []string{
-	"promotion", "commit by a deposed primary", "snapshot installed", "tombstones purged", "retry in doubt",
+	"promotion", "commit by a deposed primary", "snapshot installed", "tombstones purged", "document expired", "write of a group applied", "retry in doubt",
 	"node rolled back", "controller rolled back", "registration superseded", "data loss accepted", "service without a majority",
 	"service with a failed node", "read ok", "read unavailable", "write created", "write conflict", "write noop", "write missing", "write unknown",
 	"write overloaded", "write unavailable", "write index-deleted", "planned handoff", "handoff without a majority",

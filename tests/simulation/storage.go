@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"syncset/internal/core/dataplane"
+	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
 )
@@ -78,6 +79,12 @@ func (p *nodeProcess) Apply(copyID protocol.CopyID, entries []protocol.Entry) {
 		p.world.checker.checkApply(p, stored, &entries[i])
 		stored.engine.applyEntry(&entries[i])
 	}
+	p.world.checker.checkWholeGroups(stored, entries)
+	checkDocumentCount(stored)
+}
+
+func (p *nodeProcess) GetSummary(copyID protocol.CopyID) partition.Summary {
+	return p.disk.findCopy(copyID).engine.summary.Clone()
 }
 
 // scheduleDamageDetection reports a corrupt copy to the Host later. Its reads fail meanwhile.
@@ -155,11 +162,7 @@ func (p *nodeProcess) StartLogRead(job *replication.LogReadJob) {
 		if stored == nil {
 			return
 		}
-		entries, count := stored.getLogAfter(job.FromSeqNo-1), 0
-		for size := 0; count < len(entries) && size < job.MaxSize; count++ {
-			size += entries[count].GetSize()
-		}
-		job.Entries = entries[:count:count]
+		job.Entries = slices.Clip(protocol.SelectEntryPrefix(stored.getLogAfter(job.FromSeqNo-1), job.MaxSize))
 	})
 }
 

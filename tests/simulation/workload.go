@@ -107,6 +107,9 @@ func (w *world) startRandomOperation(n *node) {
 		for i := range request.Writes {
 			request.Writes[i] = w.drawWrite(request.Shard)
 		}
+		if p.state.IsUpgradeFinalized() && w.drawBool(0.5) {
+			protocol.MarkGroup(request.Writes)
+		}
 	}
 	w.startOperation(p, request, drawElement(w.scheduler, 100*time.Millisecond, time.Second, 3*time.Second))
 }

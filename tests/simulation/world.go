@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/core/protocol"
 )
 
@@ -47,7 +48,8 @@ func newScheduler(seed uint64, trace io.Writer) *scheduler {
 // newWorld creates the machines, with nodes named a, b, c and controllers named m1, m2, m3.
 func newWorld(s *scheduler, o options) *world {
 	w := &world{
-		network: &network{scheduler: s, latency: o.latency}, options: o, operator: operator{replicaCount: o.replicaCount},
+		network: &network{scheduler: s, latency: o.latency}, options: o,
+		operator:  operator{replicaCount: o.replicaCount, retention: o.retention, finalizesUpgrade: !o.startsUnfinalized},
 		nodesByID: map[protocol.NodeID]*node{}, eventCounts: map[string]int{},
 	}
 	w.checker = newChecker(w)
@@ -77,6 +79,9 @@ func (w *world) startCluster() {
 	}
 	w.runUntil(time.Second, w.findLeaderProblem)
 	w.findLeader().submitChange(&protocol.Change{Operation: &protocol.Change_CreateCluster{CreateCluster: "simulation"}})
+	if w.operator.finalizesUpgrade {
+		w.findLeader().submitChange(clustertest.BuildFinalization())
+	}
 	for _, n := range w.nodes {
 		w.startMachine(n.machine)
 	}

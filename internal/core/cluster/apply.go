@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"fmt"
+	"time"
 
 	"syncset/internal/core/protocol"
 )
@@ -17,7 +18,8 @@ func Apply(base *State, command *protocol.Command) (*State, *protocol.StateDelta
 	for index, change := range command.GetChanges() {
 		results[index] = cmp.Or(e.applyChange(change), &protocol.ChangeResult{})
 	}
-	if e.ClusterID == base.ClusterID && e.ClusterVersion == base.ClusterVersion && e.RequiredVersion == base.RequiredVersion && !e.hasRecordChanges() {
+	if e.ClusterID == base.ClusterID && e.ClusterVersion == base.ClusterVersion && e.RequiredVersion == base.RequiredVersion &&
+		e.RetentionClock == base.RetentionClock && !e.hasRecordChanges() {
 		return base, nil, results
 	}
 	e.Version, e.CommandID = base.Version+1, command.Id
@@ -56,6 +58,8 @@ func (e *editor) applyChange(change *protocol.Change) *protocol.ChangeResult {
 		return e.confirmWitnessEpoch(operation.ConfirmWitnessEpoch)
 	case *protocol.Change_RaiseVersion:
 		return e.raiseVersion(operation.RaiseVersion)
+	case *protocol.Change_AdvanceRetentionClockNs:
+		return e.advanceRetentionClock(time.Duration(operation.AdvanceRetentionClockNs))
 	case *protocol.Change_Admin:
 		return e.applyAdminOnce(operation.Admin)
 	default:

@@ -5,6 +5,7 @@ package cluster
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"syncset/internal/core/protocol"
 )
@@ -29,6 +30,8 @@ type State struct {
 	// ClusterVersion is zero until finalization; see IsUpgradeFinalized. RequiredVersion, which every process
 	// must support, is raised just before it.
 	ClusterVersion, RequiredVersion uint32
+	// RetentionClock is the time that leaders have measured while any index had a retention.
+	RetentionClock time.Duration
 
 	// shardChunks is keyed by shard id / shardChunkSize, so that a change copies one chunk and
 	// this small map instead of an entry for every shard.

@@ -65,6 +65,7 @@ type Leader struct {
 	promoter  *promoter
 	catalog   *catalogTracker
 	proposals *proposalQueue
+	retention *retentionClock
 	waits     *waitReporter
 
 	// callerNow is the caller's latest time.
@@ -89,14 +90,14 @@ func NewLeader(now time.Duration, options Options, state *cluster.State, effects
 		monitors: map[protocol.NodeID]*nodeMonitor{}, dirtyShards: map[protocol.ShardID]bool{},
 	}
 	l := &Leader{
-		clusterView: view, callerNow: now, catalog: newCatalogTracker(view),
+		clusterView: view, callerNow: now, catalog: newCatalogTracker(view), retention: newRetentionClock(view),
 		detector:      &detector{clusterView: view, statuses: &statusTracker{clusterView: view}, rackCrashEndTimes: map[string]time.Duration{}},
 		proposals:     &proposalQueue{clusterView: view, shards: map[protocol.ShardID]bool{}},
 		shardChanges:  map[protocol.ShardID]*protocol.ShardChange{},
 		damageReports: map[protocol.CopyID]*protocol.DamageReport{},
 		removalShards: map[protocol.ShardID]bool{},
 	}
-	l.quorum = &quorumTracker{clusterView: view, proposals: l.proposals}
+	l.quorum = &quorumTracker{clusterView: view, proposals: l.proposals, retention: l.retention}
 	l.promoter = &promoter{clusterView: view, quorum: l.quorum, promotions: map[protocol.ShardID]*promotion{}, handoffShards: map[protocol.ShardID]bool{}}
 	l.waits = &waitReporter{clusterView: view, promoter: l.promoter, catalog: l.catalog, catchUpStartTimes: map[protocol.ShardID]time.Duration{}}
 	l.detector.startReconnectGrace()
@@ -109,6 +110,7 @@ func NewLeader(now time.Duration, options Options, state *cluster.State, effects
 func (l *Leader) advanceClock(now time.Duration) {
 	step := max(0, now-l.callerNow)
 	l.callerNow = now
+	l.retention.addElapsedTime(step)
 	l.now += min(step, maxClockStep)
 	l.detector.leaderJitter.AddSample(l.now, step-TickInterval)
 	if step > max(maxClockStep, l.options.FailureTimeout/2) {
@@ -129,7 +131,7 @@ func (l *Leader) Tick(now time.Duration) {
 	l.proposals.completeRequests()
 	l.reviewDirtyShards()
 	l.proposals.proposeBatch(func() []*protocol.Change {
-		return slices.Concat(l.collectNodeChanges(), l.catalog.collectCatalogChanges(), l.collectShardChanges())
+		return slices.Concat(l.collectNodeChanges(), l.catalog.collectCatalogChanges(), l.collectShardChanges(), l.retention.collectTick())
 	})
 	l.promoter.sendSeals(l.proposals.shards)
 	l.catalog.requestAppliedVersions()
@@ -147,6 +149,7 @@ func (l *Leader) HandleState(now time.Duration, state *cluster.State, delta *pro
 	l.state = state
 	l.planner.UpdateState(state, delta)
 	l.catalog.trackCatalogDelta(delta)
+	l.retention.trackState(len(delta.Indices)+len(delta.DeletedIndexNames) > 0)
 	for _, id := range delta.DeletedNodeIds {
 		l.detector.deleteMonitor(id)
 	}

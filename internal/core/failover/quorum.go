@@ -18,6 +18,7 @@ const (
 type quorumTracker struct {
 	*clusterView
 	proposals *proposalQueue
+	retention *retentionClock
 	// neededRound is the latest round that something waits for.
 	neededRound, startedRound, confirmedRound uint64
 	roundStartTime                            time.Duration
@@ -62,7 +63,9 @@ func (q *quorumTracker) answerBarriers() {
 			return
 		}
 		q.barriers = q.barriers[1:]
-		q.effects.SendToNode(next.node, &protocol.ControllerMessage{BarrierId: next.id, BarrierStateVersion: q.state.Version})
+		q.effects.SendToNode(next.node, &protocol.ControllerMessage{
+			BarrierId: next.id, BarrierStateVersion: q.state.Version, BarrierRetentionClockNs: int64(q.retention.reading),
+		})
 	}
 }
 

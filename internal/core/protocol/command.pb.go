@@ -93,6 +93,7 @@ type Change struct {
 	//	*Change_StartWitnessEpoch
 	//	*Change_ConfirmWitnessEpoch
 	//	*Change_RaiseVersion
+	//	*Change_AdvanceRetentionClockNs
 	Operation     isChange_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -252,6 +253,15 @@ func (x *Change) GetRaiseVersion() *VersionChange {
 	return nil
 }
 
+func (x *Change) GetAdvanceRetentionClockNs() int64 {
+	if x != nil {
+		if x, ok := x.Operation.(*Change_AdvanceRetentionClockNs); ok {
+			return x.AdvanceRetentionClockNs
+		}
+	}
+	return 0
+}
+
 type isChange_Operation interface {
 	isChange_Operation()
 }
@@ -313,6 +323,11 @@ type Change_RaiseVersion struct {
 	RaiseVersion *VersionChange `protobuf:"bytes,13,opt,name=raise_version,json=raiseVersion,proto3,oneof"`
 }
 
+type Change_AdvanceRetentionClockNs struct {
+	// The leader's reading of the retention clock.
+	AdvanceRetentionClockNs int64 `protobuf:"varint,20,opt,name=advance_retention_clock_ns,json=advanceRetentionClockNs,proto3,oneof"`
+}
+
 func (*Change_CreateCluster) isChange_Operation() {}
 
 func (*Change_RegisterNode) isChange_Operation() {}
@@ -338,6 +353,8 @@ func (*Change_StartWitnessEpoch) isChange_Operation() {}
 func (*Change_ConfirmWitnessEpoch) isChange_Operation() {}
 
 func (*Change_RaiseVersion) isChange_Operation() {}
+
+func (*Change_AdvanceRetentionClockNs) isChange_Operation() {}
 
 // VersionChange is conditional on every node supporting version.
 type VersionChange struct {
@@ -825,10 +842,11 @@ type StateDelta struct {
 	// The id of the Command that produced version, or zero if it is unknown.
 	CommandId uint64 `protobuf:"fixed64,23,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
 	// Both are zero until an upgrade from the previous release is finalized. See cluster.State.
-	ClusterVersion  uint32 `protobuf:"varint,24,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	RequiredVersion uint32 `protobuf:"varint,25,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	ClusterVersion   uint32 `protobuf:"varint,24,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	RequiredVersion  uint32 `protobuf:"varint,25,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
+	RetentionClockNs int64  `protobuf:"varint,40,opt,name=retention_clock_ns,json=retentionClockNs,proto3" json:"retention_clock_ns,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *StateDelta) Reset() {
@@ -1036,6 +1054,13 @@ func (x *StateDelta) GetRequiredVersion() uint32 {
 	return 0
 }
 
+func (x *StateDelta) GetRetentionClockNs() int64 {
+	if x != nil {
+		return x.RetentionClockNs
+	}
+	return 0
+}
+
 type Setting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1095,7 +1120,7 @@ const file_command_proto_rawDesc = "" +
 	"\rcommand.proto\x12\asyncset\x1a\vadmin.proto\x1a\rsession.proto\x1a\vstate.proto\"D\n" +
 	"\aCommand\x12)\n" +
 	"\achanges\x18\x01 \x03(\v2\x0f.syncset.ChangeR\achanges\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x06R\x02id\"\xeb\x05\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"\xaa\x06\n" +
 	"\x06Change\x12'\n" +
 	"\x0ecreate_cluster\x18\x01 \x01(\tH\x00R\rcreateCluster\x124\n" +
 	"\rregister_node\x18\x02 \x01(\v2\r.syncset.NodeH\x00R\fregisterNode\x126\n" +
@@ -1110,7 +1135,8 @@ const file_command_proto_rawDesc = "" +
 	" \x01(\v2\x19.syncset.DeletionProgressH\x00R\x0fadvanceDeletion\x12H\n" +
 	"\x13start_witness_epoch\x18\v \x01(\v2\x16.syncset.WitnessLayoutH\x00R\x11startWitnessEpoch\x124\n" +
 	"\x15confirm_witness_epoch\x18\f \x01(\x04H\x00R\x13confirmWitnessEpoch\x12=\n" +
-	"\rraise_version\x18\r \x01(\v2\x16.syncset.VersionChangeH\x00R\fraiseVersionB\v\n" +
+	"\rraise_version\x18\r \x01(\v2\x16.syncset.VersionChangeH\x00R\fraiseVersion\x12=\n" +
+	"\x1aadvance_retention_clock_ns\x18\x14 \x01(\x03H\x00R\x17advanceRetentionClockNsB\v\n" +
 	"\toperation\"P\n" +
 	"\rVersionChange\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
@@ -1143,7 +1169,7 @@ const file_command_proto_rawDesc = "" +
 	"\fAdminOutcome\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12-\n" +
-	"\x06result\x18\x02 \x01(\v2\x15.syncset.ChangeResultR\x06result\"\xaa\b\n" +
+	"\x06result\x18\x02 \x01(\v2\x15.syncset.ChangeResultR\x06result\"\xd8\b\n" +
 	"\n" +
 	"StateDelta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -1174,7 +1200,8 @@ const file_command_proto_rawDesc = "" +
 	"\n" +
 	"command_id\x18\x17 \x01(\x06R\tcommandId\x12'\n" +
 	"\x0fcluster_version\x18\x18 \x01(\rR\x0eclusterVersion\x12)\n" +
-	"\x10required_version\x18\x19 \x01(\rR\x0frequiredVersion\"3\n" +
+	"\x10required_version\x18\x19 \x01(\rR\x0frequiredVersion\x12,\n" +
+	"\x12retention_clock_ns\x18( \x01(\x03R\x10retentionClockNs\"3\n" +
 	"\aSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05valueB Z\x1esyncset/internal/core/protocolb\x06proto3"
@@ -1268,6 +1295,7 @@ func file_command_proto_init() {
 		(*Change_StartWitnessEpoch)(nil),
 		(*Change_ConfirmWitnessEpoch)(nil),
 		(*Change_RaiseVersion)(nil),
+		(*Change_AdvanceRetentionClockNs)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

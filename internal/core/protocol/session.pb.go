@@ -519,6 +519,8 @@ type ControllerMessage struct {
 	Seals               []*Seal                `protobuf:"bytes,1,rep,name=seals,proto3" json:"seals,omitempty"`
 	BarrierId           uint64                 `protobuf:"varint,2,opt,name=barrier_id,json=barrierId,proto3" json:"barrier_id,omitempty"`
 	BarrierStateVersion uint64                 `protobuf:"varint,3,opt,name=barrier_state_version,json=barrierStateVersion,proto3" json:"barrier_state_version,omitempty"`
+	// The leader's reading of the retention clock when it answered the barrier.
+	BarrierRetentionClockNs int64 `protobuf:"varint,30,opt,name=barrier_retention_clock_ns,json=barrierRetentionClockNs,proto3" json:"barrier_retention_clock_ns,omitempty"`
 	// Asks each primary to contact its members. An idle primary cannot otherwise notice that it is cut
 	// off from all other nodes.
 	RequestsMemberCheck bool `protobuf:"varint,4,opt,name=requests_member_check,json=requestsMemberCheck,proto3" json:"requests_member_check,omitempty"`
@@ -577,6 +579,13 @@ func (x *ControllerMessage) GetBarrierId() uint64 {
 func (x *ControllerMessage) GetBarrierStateVersion() uint64 {
 	if x != nil {
 		return x.BarrierStateVersion
+	}
+	return 0
+}
+
+func (x *ControllerMessage) GetBarrierRetentionClockNs() int64 {
+	if x != nil {
+		return x.BarrierRetentionClockNs
 	}
 	return 0
 }
@@ -718,12 +727,13 @@ const file_session_proto_rawDesc = "" +
 	"\x15applied_state_version\x18\x06 \x01(\x04R\x13appliedStateVersion\x122\n" +
 	"\n" +
 	"suspicions\x18\a \x03(\v2\x12.syncset.SuspicionR\n" +
-	"suspicions\"\x8e\x02\n" +
+	"suspicions\"\xcb\x02\n" +
 	"\x11ControllerMessage\x12#\n" +
 	"\x05seals\x18\x01 \x03(\v2\r.syncset.SealR\x05seals\x12\x1d\n" +
 	"\n" +
 	"barrier_id\x18\x02 \x01(\x04R\tbarrierId\x122\n" +
-	"\x15barrier_state_version\x18\x03 \x01(\x04R\x13barrierStateVersion\x122\n" +
+	"\x15barrier_state_version\x18\x03 \x01(\x04R\x13barrierStateVersion\x12;\n" +
+	"\x1abarrier_retention_clock_ns\x18\x1e \x01(\x03R\x17barrierRetentionClockNs\x122\n" +
 	"\x15requests_member_check\x18\x04 \x01(\bR\x13requestsMemberCheck\x122\n" +
 	"\x15awaited_state_version\x18\x05 \x01(\x04R\x13awaitedStateVersion\x12\x19\n" +
 	"\bis_probe\x18\x06 \x01(\bR\aisProbe\"\xa7\x01\n" +

@@ -165,6 +165,8 @@ type IndexSettings struct {
 	Mappings []byte `protobuf:"bytes,6,opt,name=mappings,proto3" json:"mappings,omitempty"`
 	// Settings that are stored and have no effect, by flat name.
 	OtherSettings map[string]string `protobuf:"bytes,7,rep,name=other_settings,json=otherSettings,proto3" json:"other_settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// index.retention, or zero if documents never expire. It needs a finalized upgrade.
+	RetentionNs   int64 `protobuf:"varint,8,opt,name=retention_ns,json=retentionNs,proto3" json:"retention_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -246,6 +248,13 @@ func (x *IndexSettings) GetOtherSettings() map[string]string {
 		return x.OtherSettings
 	}
 	return nil
+}
+
+func (x *IndexSettings) GetRetentionNs() int64 {
+	if x != nil {
+		return x.RetentionNs
+	}
+	return 0
 }
 
 type Index struct {
@@ -957,7 +966,7 @@ const file_state_proto_rawDesc = "" +
 	"\vis_replaced\x18\n" +
 	" \x01(\bR\n" +
 	"isReplaced\x12.\n" +
-	"\x13max_cluster_version\x18\v \x01(\rR\x11maxClusterVersion\"\x92\x03\n" +
+	"\x13max_cluster_version\x18\v \x01(\rR\x11maxClusterVersion\"\xb5\x03\n" +
 	"\rIndexSettings\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12.\n" +
@@ -966,7 +975,8 @@ const file_state_proto_rawDesc = "" +
 	"\x12min_in_sync_copies\x18\x04 \x01(\rR\x0fminInSyncCopies\x12.\n" +
 	"\x13is_routing_required\x18\x05 \x01(\bR\x11isRoutingRequired\x12\x1a\n" +
 	"\bmappings\x18\x06 \x01(\fR\bmappings\x12P\n" +
-	"\x0eother_settings\x18\a \x03(\v2).syncset.IndexSettings.OtherSettingsEntryR\rotherSettings\x1a@\n" +
+	"\x0eother_settings\x18\a \x03(\v2).syncset.IndexSettings.OtherSettingsEntryR\rotherSettings\x12!\n" +
+	"\fretention_ns\x18\b \x01(\x03R\vretentionNs\x1a@\n" +
 	"\x12OtherSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe7\x01\n" +

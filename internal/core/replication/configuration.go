@@ -11,6 +11,7 @@ import (
 // ApplyState installs a newer cluster state and the node's own incarnation. changed lists the
 // shards that differ from the previous state; with isFull it is ignored.
 func (h *Host) ApplyState(state *cluster.State, incarnation uint64, changed []protocol.ShardID, isFull bool) {
+	hasTicked := h.state != nil && state.RetentionClock != h.state.RetentionClock
 	h.state, h.incarnation, h.firstIncarnation = state, incarnation, cmp.Or(h.firstIncarnation, incarnation)
 	if isFull {
 		for shard := range state.IterateShards {
@@ -30,6 +31,9 @@ func (h *Host) ApplyState(state *cluster.State, incarnation uint64, changed []pr
 		if c.primary == nil && c.isAssignedPrimary() {
 			c.becomePrimary()
 		}
+	}
+	if hasTicked {
+		h.applyRetentionClock()
 	}
 	h.confirmBarriers()
 }

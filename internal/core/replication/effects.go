@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"syncset/internal/core/document"
+	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 )
 
@@ -29,6 +30,8 @@ type Storage interface {
 	DropCopy(copyID protocol.CopyID)
 	// Apply makes committed entries visible to all later lookups and reads.
 	Apply(copyID protocol.CopyID, entries []protocol.Entry)
+	// GetSummary describes the copy after all applied entries. The caller may modify the result.
+	GetSummary(copyID protocol.CopyID) partition.Summary
 
 	// Each of these fills in the job's results, then leads to HandleJobDone.
 	StartLookup(job *LookupJob)

@@ -112,6 +112,9 @@ func (p *primary) evaluateNextWrite(batch *writeBatch, current *protocol.Documen
 		if e.hasLogged && batch.writes[0].ContinuesGroup() {
 			p.log.getEntry(p.log.getLast().SeqNo).ContinuesGroup = true
 		}
+		if current.IsLive && current.SeqNo <= p.retention.logged.GetLastCloseSeqNo() {
+			entry.TargetSeqNo = current.SeqNo
+		}
 		entry.Request, entry.Item = batch.getRequestID(), uint32(e.nextItem)
 		result.Position, e.hasLogged = p.appendEntry(entry), true
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 )
 
@@ -54,11 +55,12 @@ func (f *hostFixture) Apply(_ protocol.CopyID, entries []protocol.Entry) {
 	}
 }
 
-func (f *hostFixture) SyncLog(batch uint64)           { f.syncBatch = batch }
-func (f *hostFixture) StartLookup(job *LookupJob)     { f.jobs = append(f.jobs, job) }
-func (f *hostFixture) StartRead(job *ReadJob)         { f.jobs = append(f.jobs, job) }
-func (f *hostFixture) StartLogRead(job *LogReadJob)   { f.jobs = append(f.jobs, job) }
-func (f *hostFixture) StartSnapshot(job *SnapshotJob) { f.jobs = append(f.jobs, job) }
+func (f *hostFixture) GetSummary(protocol.CopyID) partition.Summary { return partition.Summary{} }
+func (f *hostFixture) SyncLog(batch uint64)                         { f.syncBatch = batch }
+func (f *hostFixture) StartLookup(job *LookupJob)                   { f.jobs = append(f.jobs, job) }
+func (f *hostFixture) StartRead(job *ReadJob)                       { f.jobs = append(f.jobs, job) }
+func (f *hostFixture) StartLogRead(job *LogReadJob)                 { f.jobs = append(f.jobs, job) }
+func (f *hostFixture) StartSnapshot(job *SnapshotJob)               { f.jobs = append(f.jobs, job) }
 
 func (*hostFixture) SendAppendReply(protocol.NodeID, *protocol.AppendReply)                {}
 func (*hostFixture) SendToController(*protocol.NodeMessage)                                {}

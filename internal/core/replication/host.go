@@ -147,7 +147,7 @@ func (h *Host) HandleControllerMessage(message *protocol.ControllerMessage) {
 			}
 		}
 	}
-	h.handleBarrierReply(message.BarrierId, message.BarrierStateVersion)
+	h.handleBarrierReply(message)
 }
 
 // HasTimers reports whether any copy waits for something.

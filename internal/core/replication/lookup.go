@@ -101,9 +101,12 @@ func (job *LookupJob) continueGroup(mergeSize int) {
 	p.host.effects.StartLookup(&LookupJob{Copy: p.id, Writes: writes[len(job.Documents):], groupPrefix: job.Documents, primary: p})
 }
 
-// loadFromTail replaces stored if the log's tail has an entry for key.
+// loadFromTail replaces stored if the log's tail has an entry for key, or one that expires the document.
 func (p *primary) loadFromTail(key protocol.Key, stored *protocol.Document) {
 	if seqNo, isInTail := p.latestSeqNos[key]; isInTail {
 		*stored = p.log.getEntry(seqNo).ToDocument()
+	}
+	if stored.IsLive && stored.SeqNo <= p.retention.logged.ExpiryHorizon {
+		*stored = protocol.Document{Key: key}
 	}
 }

@@ -22,8 +22,8 @@ type primary struct {
 	configRound uint64
 	// needsRound requests a round in which every required follower replies.
 	needsRound bool
-	// checksumSeqNo is that of the last OperationChecksum. A client waits for every follower to apply it.
-	checksumSeqNo uint64
+	// urgentSeqNo is that of the last entry for which isUrgent holds.
+	urgentSeqNo uint64
 
 	// latestSeqNos maps each key in the tail to its newest entry.
 	latestSeqNos map[protocol.Key]uint64
@@ -50,6 +50,7 @@ type primary struct {
 	changeTime   time.Duration
 
 	tombstones tombstoneSchedule
+	retention  retentionState
 }
 
 func (c *shardCopy) becomePrimary() {
@@ -65,8 +66,11 @@ func (c *shardCopy) becomePrimary() {
 		if entry.Operation.HasKey() {
 			p.latestSeqNos[entry.Key] = entry.SeqNo
 			p.inheritedRouting[entry.Key.GetRoutingPrefix()] = true
+		} else if isUrgent(entry.Operation) {
+			p.urgentSeqNo = entry.SeqNo
 		}
 	}
+	p.loadRetentionState()
 	p.applyConfiguration()
 }
 
@@ -74,8 +78,7 @@ func (c *shardCopy) becomePrimary() {
 // must stay true, so a sealed primary waits for the next configuration.
 func (p *primary) appendNoop() {
 	if p.log.getLast().SeqNo < p.noopSeqNo && !p.isSealed() {
-		p.appendEntry(protocol.Entry{Operation: protocol.OperationNoop})
-		p.logEntriesAfter(p.noopSeqNo - 1)
+		p.logEntry(protocol.Entry{Operation: protocol.OperationNoop})
 	}
 }
 
@@ -109,16 +112,28 @@ func (p *primary) isSealed() bool {
 func (p *primary) appendEntry(entry protocol.Entry) protocol.Position {
 	entry.Position = protocol.Position{Term: p.term, SeqNo: p.log.getLast().SeqNo + 1}
 	p.log.appendEntries([]protocol.Entry{entry})
+	p.retention.logged.ApplyEntry(&entry)
 	if entry.Operation.HasKey() {
 		p.latestSeqNos[entry.Key] = entry.SeqNo
 	}
 	if entry.Operation.IsDeletion() {
 		p.tombstones.lastDeletion = entry.SeqNo
 	}
-	if entry.Operation == protocol.OperationChecksum {
-		p.checksumSeqNo = entry.SeqNo
+	if isUrgent(entry.Operation) {
+		p.urgentSeqNo = entry.SeqNo
 	}
 	return entry.Position
+}
+
+// isUrgent reports whether every member must apply such an entry even if no write follows it. Its commit is
+// therefore sent in a round that needs replies. Any other global checkpoint is sent once, and may be lost.
+func isUrgent(operation protocol.Operation) bool {
+	return operation == protocol.OperationChecksum || operation == protocol.OperationExpirePartitions || operation == protocol.OperationForceMerge
+}
+
+// logEntry numbers and logs an entry that no client has requested.
+func (p *primary) logEntry(entry protocol.Entry) {
+	p.logEntriesAfter(p.appendEntry(entry).SeqNo - 1)
 }
 
 func (p *primary) flushOutputs() {
@@ -129,6 +144,7 @@ func (p *primary) flushOutputs() {
 	p.advanceGlobalCheckpoint()
 	p.releaseConfirmations()
 	p.acknowledgeCommittedWrites()
+	p.stampClosedPartitions()
 	p.startLookup()
 	p.round++
 	for _, f := range p.followers {
@@ -151,8 +167,9 @@ func (p *primary) advanceGlobalCheckpoint() {
 		if !p.isNoopCommitted() {
 			p.resyncDuration = p.host.now - p.startTime
 		}
+		p.needsRound = p.needsRound || (p.committed < p.urgentSeqNo && checkpoint > p.committed)
 		p.committed = max(p.committed, checkpoint)
-		p.inheritedRouting = nil
+		p.inheritedRouting, p.retention.hasInheritedExpiry = nil, false
 	}
 	p.applyCommitted()
 }
@@ -186,7 +203,7 @@ func (p *primary) trimTail() {
 }
 
 func (p *primary) needsTimer() bool {
-	return len(p.unconfirmed)+len(p.inheritedReads) > 0 || p.isSealed() || p.lastChange != nil ||
+	return len(p.unconfirmed)+len(p.inheritedReads) > 0 || p.isSealed() || p.lastChange != nil || p.hasUnstampedPartition() ||
 		slices.ContainsFunc(p.followers, (*follower).needsTimer)
 }
 

@@ -73,6 +73,8 @@ func (p *primary) releaseConfirmations() {
 // acknowledged, could change the read's result.
 func (p *primary) touchesInheritedEntries(read *protocol.Read) bool {
 	switch {
+	case p.retention.hasInheritedExpiry:
+		return true
 	case len(p.inheritedRouting) == 0:
 		return false
 	case read.Kind == protocol.ReadKeys:

@@ -41,8 +41,8 @@ func (f *follower) sendAppends() {
 func (f *follower) isCheckpointDue() bool {
 	p := f.primary
 	checkpoint := min(p.committed, f.sent.SeqNo)
-	commitsChecksum := f.sentCheckpoint < p.checksumSeqNo && p.checksumSeqNo <= checkpoint
-	return commitsChecksum || f.sentCheckpoint < checkpoint && p.host.now-f.sendTime >= p.host.options.CheckpointDelay
+	commitsUrgentEntry := f.sentCheckpoint < p.urgentSeqNo && p.urgentSeqNo <= checkpoint
+	return commitsUrgentEntry || f.sentCheckpoint < checkpoint && p.host.now-f.sendTime >= p.host.options.CheckpointDelay
 }
 
 // sendProbe asks for the follower's position. Its reply reveals any lost message.

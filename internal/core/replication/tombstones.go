@@ -38,8 +38,7 @@ func (p *primary) purgeDueTombstones() {
 		if h.now-schedule.markTime < h.options.TombstoneRetention {
 			return
 		}
-		position := p.appendEntry(protocol.Entry{Operation: protocol.OperationPurge, Version: schedule.markedSeqNo})
-		p.logEntriesAfter(position.SeqNo - 1)
+		p.logEntry(protocol.Entry{Operation: protocol.OperationPurge, Version: schedule.markedSeqNo})
 	}
 	*schedule = tombstoneSchedule{markedSeqNo: schedule.lastDeletion, markTime: h.now}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -23,11 +24,14 @@ const (
 	SettingRoutingShardCount = "index.number_of_routing_shards"
 	SettingReplicaCount      = "index.number_of_replicas"
 	SettingMinInSyncCopies   = "index.min_in_sync_copies"
+	SettingRetention         = "index.retention"
 )
 
 const (
 	defaultReplicaCount  = 2
 	maxRoutingShardCount = 1 << 30
+	minRetention         = 10 * time.Second
+	maxRetention         = 36500 * 24 * time.Hour
 )
 
 // inertSettingPatterns match the settings that are stored and have no effect, because they tune
@@ -78,7 +82,7 @@ func ParseIndexSettings(object gjson.Result) (Settings, error) {
 	for _, name := range slices.Sorted(maps.Keys(flattened)) {
 		fullName := "index." + strings.TrimPrefix(name, "index.")
 		isInert := slices.ContainsFunc(inertSettingPatterns, func(pattern string) bool { return MatchPattern(pattern, fullName) })
-		if !isInert && !slices.Contains([]string{SettingShardCount, SettingRoutingShardCount, SettingReplicaCount, SettingMinInSyncCopies}, fullName) {
+		if !isInert && !slices.Contains([]string{SettingShardCount, SettingRoutingShardCount, SettingReplicaCount, SettingMinInSyncCopies, SettingRetention}, fullName) {
 			return nil, rest.NewUnsupportedError("setting [%s]", fullName)
 		}
 		if _, isDuplicate := settings[fullName]; isDuplicate {
@@ -182,8 +186,24 @@ func (d *Definition) Resolve(state *cluster.State) (resolved *protocol.IndexSett
 		return nil, rest.NewArgumentError("setting [%s] is [%d], expected a multiple of [%s], which is [%d]",
 			SettingRoutingShardCount, resolved.RoutingShardCount, SettingShardCount, shardCount)
 	}
+	if resolved.RetentionNs, err = parseRetention(state, remaining[SettingRetention]); err != nil {
+		return nil, err
+	}
 	resolved.IsRoutingRequired, err = isRoutingRequired(d.Mappings)
 	return resolved, err
+}
+
+// parseRetention returns zero for an absent setting. The text itself stays among the other settings, so that
+// clients read back the unit that they wrote.
+func parseRetention(state *cluster.State, text string) (nanoseconds int64, err error) {
+	if text == "" {
+		return 0, nil
+	}
+	retention, isValid := rest.ParseDuration(text)
+	if !isValid || retention < minRetention || retention > maxRetention {
+		return 0, rest.NewArgumentError("setting [%s] is [%s], expected a duration from 10s to 36500d, such as 90d, or null for no expiry", SettingRetention, text)
+	}
+	return int64(retention), rest.RequireFinalizedUpgrade(state, "setting ["+SettingRetention+"]")
 }
 
 // isRoutingRequired refuses a malformed _routing mapping, which would silently allow writes

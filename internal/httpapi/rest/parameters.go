@@ -2,6 +2,7 @@ package rest
 
 import (
 	"cmp"
+	"math"
 	"net/url"
 	"slices"
 	"strconv"
@@ -172,14 +173,22 @@ func ParseTimeout(value string) (timeout time.Duration, isValid bool) {
 	case "0":
 		return minTimeout, true
 	}
+	if timeout, isValid = ParseDuration(value); !isValid {
+		return DefaultTimeout, false
+	}
+	return min(max(timeout, minTimeout), maxTimeout), true
+}
+
+// ParseDuration parses an OpenSearch time value, such as 90d. One that overflows gives the longest duration.
+func ParseDuration(value string) (duration time.Duration, isValid bool) {
 	unitName := strings.TrimLeft(value, "0123456789")
 	unit := durationUnits[unitName]
 	count, err := strconv.ParseInt(value[:len(value)-len(unitName)], 10, 64)
 	if err != nil || unit == 0 {
-		return DefaultTimeout, false
+		return 0, false
 	}
-	if count > int64(maxTimeout/unit) {
-		return maxTimeout, true
+	if count > math.MaxInt64/int64(unit) {
+		return math.MaxInt64, true
 	}
-	return max(time.Duration(count)*unit, minTimeout), true
+	return time.Duration(count) * unit, true
 }

@@ -1,0 +1,51 @@
+package failover
+
+import (
+	"time"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+)
+
+// retentionTickCount is the number of ticks in the shortest retention of any index.
+const retentionTickCount = 64
+
+// retentionClock measures the time that ages partitions, and commits it as cluster.State.RetentionClock.
+//
+// A document must not expire early, so between any two moments the committed clock must gain no more than
+// real time. A leader therefore starts from the committed value and adds only intervals that it has
+// measured itself. Whatever it loses, such as the uncommitted part at a leader change, only delays expiry.
+type retentionClock struct {
+	*clusterView
+	// reading is at least state.RetentionClock.
+	reading time.Duration
+	// tickInterval is zero while no index has a retention. The clock then stands still.
+	tickInterval time.Duration
+}
+
+func newRetentionClock(view *clusterView) *retentionClock {
+	c := &retentionClock{clusterView: view}
+	c.trackState(true)
+	return c
+}
+
+func (c *retentionClock) trackState(haveIndicesChanged bool) {
+	c.reading = max(c.reading, c.state.RetentionClock)
+	if haveIndicesChanged {
+		c.tickInterval = min(c.state.GetShortestRetention()/retentionTickCount, cluster.MaxRetentionClockStep/2)
+	}
+}
+
+// addElapsedTime ignores a step above maxClockStep, since a pause cannot be told from a jump of the clock.
+func (c *retentionClock) addElapsedTime(step time.Duration) {
+	if c.tickInterval > 0 && step <= maxClockStep {
+		c.reading = min(c.reading+step, c.state.RetentionClock+cluster.MaxRetentionClockStep)
+	}
+}
+
+func (c *retentionClock) collectTick() []*protocol.Change {
+	if c.tickInterval == 0 || c.reading-c.state.RetentionClock < c.tickInterval {
+		return nil
+	}
+	return []*protocol.Change{{Operation: &protocol.Change_AdvanceRetentionClockNs{AdvanceRetentionClockNs: int64(c.reading)}}}
+}

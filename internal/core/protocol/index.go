@@ -1,0 +1,8 @@
+package protocol
+
+import "time"
+
+// GetRetention returns the index's index.retention, or zero if its documents never expire. x may be nil.
+func (x *Index) GetRetention() time.Duration {
+	return time.Duration(x.GetSettings().GetRetentionNs())
+}

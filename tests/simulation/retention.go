@@ -1,0 +1,88 @@
+package simulation
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"syncset/internal/core/protocol"
+)
+
+// maxUndetectableClockJump is the largest jump that a leader cannot tell from the interval between two ticks.
+const maxUndetectableClockJump = 100 * time.Millisecond
+
+// retentionPeriod is a value of index.retention, and when the control plane replaced it.
+type retentionPeriod struct {
+	retention, endTime time.Duration
+}
+
+func drawRetention(s *scheduler) time.Duration {
+	return drawElement(s, 0, 300*time.Millisecond, time.Second, 2*time.Second)
+}
+
+func (c *checker) recordRetention() {
+	retention := c.state.Indices[indexName].GetRetention()
+	if count := len(c.retentionPeriods); count > 0 {
+		if c.retentionPeriods[count-1].retention == retention {
+			return
+		}
+		c.retentionPeriods[count-1].endTime = c.world.now
+	}
+	c.retentionPeriods = append(c.retentionPeriods, retentionPeriod{retention, math.MaxInt64})
+}
+
+// commitExpiry verifies that each expired document was older than a retention while that was the setting.
+func (c *checker) commitExpiry(history *shardHistory, entry *protocol.Entry) {
+	for index, versions := range history.versions {
+		if len(versions) == 0 || !versions[len(versions)-1].IsLive || versions[len(versions)-1].SeqNo > entry.TargetSeqNo {
+			continue
+		}
+		writeTime := history.writeTimes[index]
+		if !slices.ContainsFunc(c.retentionPeriods, func(period retentionPeriod) bool {
+			return period.retention > 0 && min(period.endTime, c.world.now)-writeTime+c.undetectableJumpTotal >= period.retention
+		}) {
+			reportViolation("P1", "entry %s expires key %s, written at %v, under the retentions %v", entry.Position, keys[index].GetID(), writeTime, c.retentionPeriods)
+		}
+		c.world.countEvent("document expired")
+		history.versions[index] = append(versions, protocol.Document{Position: protocol.Position{SeqNo: entry.SeqNo}})
+	}
+}
+
+// isExpiryMarker reports whether a state of shardHistory.versions stands for the absence after an expiry.
+func isExpiryMarker(state *protocol.Document) bool {
+	return state.Term == 0
+}
+
+// checkDocumentCount verifies the count that an engine derives from the entries alone.
+func checkDocumentCount(stored *storedCopy) {
+	liveCount := uint64(0)
+	for i := range stored.engine.documents {
+		if stored.engine.documents[i].IsLive {
+			liveCount++
+		}
+	}
+	if summary := &stored.engine.summary; summary.DocumentCount != liveCount {
+		reportViolation("P3", "copy %d counts %d documents at %s, but has %d", stored.id, summary.DocumentCount, summary.Applied, liveCount)
+	}
+}
+
+// waitForExpiry verifies that every document expires once the faults and the writes have ended. It then
+// removes the retention, whose ticks would keep the cluster from becoming idle.
+func (w *world) waitForExpiry() {
+	if w.operator.retention > 0 && w.operator.finalizesUpgrade {
+		w.runUntil(convergenceTimeout, w.findUnexpiredDocument)
+	}
+	w.operator.retention = 0
+}
+
+func (w *world) findUnexpiredDocument() string {
+	for shard := range w.checker.state.IterateShards {
+		for _, member := range shard.InSync {
+			if stored := w.nodesByID[member.NodeId].disk.findCopy(member.Id); stored != nil && stored.engine.summary.DocumentCount > 0 {
+				return fmt.Sprintf("copy %d has unexpired documents: %+v", member.Id, stored.engine.summary)
+			}
+		}
+	}
+	return ""
+}
