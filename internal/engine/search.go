@@ -99,7 +99,7 @@ func (c *hitCollector) addMatch(document *protocol.Document, isImmutable bool) {
 	if c.read.Limit == 0 || c.worstKey != "" && c.compareKeys(document.Key, c.worstKey) > 0 {
 		return
 	}
-	if id, after := document.Key.GetID(), c.read.After; after != "" && (id == after || id < after != c.read.IsDescending) {
+	if !c.read.IsAfterCursor(document.Key) {
 		return
 	}
 	if c.read.OmitsSource {

@@ -158,6 +158,9 @@ func (f *Forwarder) completeBatch(call *Call, results []protocol.WriteResult) {
 	f.releaseShardWindow(call)
 	for i := range results {
 		results[i].LimitSource(&call.returnedSize)
+		if !call.Request.ReserveResult(2 * len(results[i].Source)) { // The response holds a second copy.
+			results[i].Source = nil
+		}
 	}
 	copy(call.Request.WriteResults[call.batchStart:call.batchEnd], results)
 	if slices.ContainsFunc(results, func(result protocol.WriteResult) bool { return result.Outcome == protocol.OutcomeUnknown }) {

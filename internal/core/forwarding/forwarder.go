@@ -147,7 +147,7 @@ func (f *Forwarder) HandleAttemptReply(reply *protocol.AttemptReply) {
 	case reply.Status != protocol.AttemptCompleted:
 		f.handleRefusal(call, reply)
 	case call.Request.Read != nil:
-		call.Request.ReadResult = reply.ReadResult
+		call.Request.SetReadResult(reply.ReadResult)
 		f.completeCall(call)
 	default:
 		shard := call.Request.Shard // The driver may reuse a completed call at once.

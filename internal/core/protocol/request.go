@@ -144,6 +144,8 @@ const (
 // Read is one validated read request for one shard.
 type Read struct {
 	Kind ReadKind
+	// Keys, in a ReadSearch, has at most one element: an inclusive bound that replaces After. It requires a
+	// finalized upgrade, because the first release ignores it.
 	Keys []Key
 	// Routing, if not empty, restricts a search to documents with this explicit routing value.
 	Routing string
@@ -176,6 +178,8 @@ type Request struct {
 	// Writes are applied in order.
 	Writes []Write
 	Read   *Read
+	// ResultBudget, unless nil, is charged for the documents of the results as they arrive.
+	ResultBudget ResultBudget
 
 	// WriteResults has one element per write once the request is complete.
 	WriteResults []WriteResult

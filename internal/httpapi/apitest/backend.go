@@ -214,7 +214,7 @@ func (b *Backend) Execute(requests []protocol.Request, _ time.Duration) error {
 			b.publishState() // A node gives this outcome only once its own state lacks the shard.
 			SetOutcome(request, protocol.OutcomeIndexDeleted)
 		case request.Read != nil:
-			request.ReadResult = b.shards[request.Shard].executeRead(request.Read)
+			request.SetReadResult(b.shards[request.Shard].executeRead(request.Read))
 		default:
 			for _, write := range request.Writes {
 				request.WriteResults = append(request.WriteResults, b.shards[request.Shard].executeWrite(&write, configuration))
@@ -286,7 +286,8 @@ func (s *shard) executeRead(read *protocol.Read) protocol.ReadResult {
 			continue
 		}
 		result.TotalCount++
-		if len(result.Documents) < int(read.Limit) && (read.After == "" || cmp.Compare(getSortKey(key), read.After) == direction) {
+		isAfterCursor := read.Kind == protocol.ReadExport && string(key) > read.After || read.Kind == protocol.ReadSearch && read.IsAfterCursor(key)
+		if len(result.Documents) < int(read.Limit) && isAfterCursor {
 			result.Documents = append(result.Documents, stored)
 		}
 	}

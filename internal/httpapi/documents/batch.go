@@ -53,6 +53,7 @@ type batch struct {
 	reads    []protocol.Read
 	keys     []protocol.Key
 	keyBytes []byte
+	budget   resultBudget
 }
 
 type pendingItem struct {
@@ -71,7 +72,7 @@ func releaseBatch(b *batch) {
 		return
 	}
 	b.resetRequests()
-	b.items, b.keyBytes = clearSlice(b.items), b.keyBytes[:0]
+	b.items, b.keyBytes, b.budget = clearSlice(b.items), b.keyBytes[:0], resultBudget{}
 	batchPool.Put(b)
 }
 
@@ -255,5 +256,7 @@ func (b *batch) reserveItemMemory(call *rest.Call) error {
 	if len(b.items)%itemsPerReservation != 0 {
 		return nil
 	}
-	return call.ReserveMemory(itemsPerReservation * itemMemorySize)
+	// Every item can repeat the URL's routing value in its key, and its index name in an error.
+	inheritedSize := len(call.GetParameter("routing")) + 6*len(call.GetVariable("index"))
+	return call.ReserveMemory(itemsPerReservation * (itemMemorySize + inheritedSize))
 }

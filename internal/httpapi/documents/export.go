@@ -45,11 +45,13 @@ func (h *handlers) handleExport(call *rest.Call) error {
 	if shardNumber >= shardCount {
 		return rest.NewArgumentError("parameter [shard] is [%d], but index [%s] has %d shards", shardNumber, name, shardCount)
 	}
+	budget := resultBudget{call: call}
 	requests := []protocol.Request{{
 		Shard: index.FirstShardId + uint64(shardNumber),
-		Read:  &protocol.Read{Kind: protocol.ReadExport, After: string(after), Limit: uint32(pageSize)},
+		Read:  &protocol.Read{Kind: protocol.ReadExport, After: string(after), Limit: uint32(pageSize)}, ResultBudget: &budget,
 	}}
-	if err := h.catalog.ExecuteRequests(requests, call.GetDeadline(), false); err != nil {
+	err = h.catalog.ExecuteRequests(requests, call.GetDeadline(), false)
+	if err = cmp.Or(err, budget.err, reserveOutput(call, budget.reservedSize, 0)); err != nil {
 		return err
 	}
 	if requests[0].ReadResult.Outcome != protocol.OutcomeOK {
@@ -58,9 +60,6 @@ func (h *handlers) handleExport(call *rest.Call) error {
 	documents := requests[0].ReadResult.Documents
 	for i := range documents {
 		call.Output = appendExportLine(call.Output, index, documents[i])
-	}
-	if err := call.ReserveMemory(len(call.Output)); err != nil {
-		return err
 	}
 	call.ContentType = "application/x-ndjson"
 	header := &call.HTTP.Response.Header

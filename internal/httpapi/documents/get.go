@@ -40,7 +40,7 @@ func (h *handlers) executeGet(call *rest.Call, writeResponse func(*rest.Call, *i
 	if item.err != nil {
 		return item.err
 	}
-	if err := call.ReserveMemory(len(item.document.Source)); err != nil {
+	if err := reserveOutput(call, len(item.document.Source), 1); err != nil {
 		return err
 	}
 	return writeResponse(call, item)

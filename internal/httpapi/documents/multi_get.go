@@ -25,7 +25,7 @@ func (h *handlers) handleMultiGet(call *rest.Call) error {
 	for i := range b.items {
 		resultSize += len(b.items[i].document.Source)
 	}
-	if err := reserveResultMemory(call, resultSize); err != nil {
+	if err := reserveOutput(call, resultSize, len(b.items)); err != nil {
 		return err
 	}
 	output := append(call.Output, `{"docs":[`...)

@@ -27,7 +27,7 @@ type search struct {
 	// routings and ids are sorted sets of allowed values. nil allows any.
 	routings, ids []string
 	from, size    int
-	after         string
+	after         cursor
 	selection     *fieldSelection
 	// totalLimit is a number in track_total_hits, above which the total is reported as a lower bound.
 	totalLimit    int
@@ -68,7 +68,7 @@ func parseSearch(call *rest.Call) (s search, err error) {
 		err = rest.NewArgumentError("[rest_total_hits_as_int] requires [track_total_hits] to be [true] or [false], found [%d]", s.totalLimit)
 	case s.from+s.size > maxHitCount:
 		err = rest.NewArgumentError("from + size is [%d], which exceeds the limit of %d; page with [search_after]", s.from+s.size, maxHitCount)
-	case s.after != "" && (!s.isSorted || s.from > 0):
+	case s.after.id != "" && (!s.isSorted || s.from > 0):
 		err = rest.NewArgumentError("[search_after] requires [sort] on [_id], and no [from]")
 	}
 	return s, cmp.Or(err, call.GetParameterError())
@@ -83,11 +83,7 @@ func (s *search) setMember(call *rest.Call, name string, value gjson.Result) (er
 			err = cmp.Or(err, s.addSortClause(clause))
 		}
 	case "search_after":
-		values, areScalars := jsonvalue.GetScalarTexts(value)
-		if !value.IsArray() || !areScalars || len(values) != 1 || values[0] == "" || len(values[0]) > protocol.MaxIDLength {
-			return rest.NewArgumentError("[search_after] is %s, expected an array of one id", value.Raw)
-		}
-		s.after = values[0]
+		s.after, err = parseCursor(value)
 	case "_source", "stored_fields":
 		s.selection, err = s.selection.applyMember(call, name, value)
 	default:

@@ -1,6 +1,7 @@
 package documents
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"time"
@@ -13,15 +14,40 @@ import (
 // maxResultSize bounds the sources of one _mget or _search response.
 const maxResultSize = 2 * protocol.MaxReadResultSize
 
+// resultBudget implements protocol.ResultBudget. The node uses it while the handler waits in Execute.
+type resultBudget struct {
+	call         *rest.Call
+	reservedSize int
+	// err is the latest refusal.
+	err error
+}
+
+// ReserveResult implements protocol.ResultBudget.
+func (r *resultBudget) ReserveResult(size int) bool {
+	if err := r.call.ReserveMemory(size); err != nil {
+		r.err = err
+		return false
+	}
+	r.reservedSize += size
+	return true
+}
+
+// shrinkTo releases all but size reserved bytes.
+func (r *resultBudget) shrinkTo(size int) {
+	r.call.ReleaseMemory(r.reservedSize - size)
+	r.reservedSize = size
+}
+
 type readOperation struct{}
 
 func (readOperation) createsIndex(*item) bool {
 	return false
 }
 
-func (readOperation) executePending(indexCatalog *catalog.Catalog, _ *rest.Call, b *batch, deadline time.Time) error {
+func (readOperation) executePending(indexCatalog *catalog.Catalog, call *rest.Call, b *batch, deadline time.Time) error {
 	// The requests point into these slices, so they must not be reallocated.
 	b.keys, b.reads = slices.Grow(b.keys, len(b.pending)), slices.Grow(b.reads, len(b.pending))
+	b.budget.call = call
 	for start, end := range b.iterateShardRanges {
 		needsSource := false
 		for _, pending := range b.pending[start:end] {
@@ -29,9 +55,16 @@ func (readOperation) executePending(indexCatalog *catalog.Catalog, _ *rest.Call,
 			b.keys, needsSource = append(b.keys, item.write.Key), needsSource || item.selection.needsSource()
 		}
 		b.reads = append(b.reads, protocol.Read{Kind: protocol.ReadKeys, Keys: b.keys[start:end:end], OmitsSource: !needsSource})
-		b.requests = append(b.requests, protocol.Request{Shard: b.pending[start].shard, Read: &b.reads[len(b.reads)-1]})
+		read := &b.reads[len(b.reads)-1]
+		// The result repeats the keys, so it would be refused too. A larger read might not fit one frame.
+		if size := read.GetSize(); size > protocol.MaxReadResultSize {
+			return rest.NewArgumentError("the ids and routing values for one shard have %d bytes, which exceeds the limit of %d; request fewer documents",
+				size, protocol.MaxReadResultSize)
+		}
+		b.requests = append(b.requests, protocol.Request{Shard: b.pending[start].shard, Read: read, ResultBudget: &b.budget})
 	}
-	if err := indexCatalog.ExecuteRequests(b.requests, deadline, false); err != nil {
+	err := indexCatalog.ExecuteRequests(b.requests, deadline, false)
+	if err = cmp.Or(err, b.budget.err); err != nil {
 		return err
 	}
 	pending := b.pending
@@ -75,10 +108,16 @@ func newResultTooLargeError() error {
 		protocol.MaxReadResultSize, maxResultSize)
 }
 
-// reserveResultMemory charges a result of size bytes to the memory budget.
-func reserveResultMemory(call *rest.Call, size int) error {
-	if size > maxResultSize {
+// reserveOutput charges a response with sourceSize bytes of documents to the memory budget, and allocates it.
+func reserveOutput(call *rest.Call, sourceSize, documentCount int) error {
+	const metadataSizeEstimate = 256
+	if sourceSize > maxResultSize {
 		return newResultTooLargeError()
 	}
-	return call.ReserveMemory(size)
+	size := sourceSize + documentCount*metadataSizeEstimate
+	err := call.ReserveMemory(size)
+	if err == nil {
+		call.Output = slices.Grow(call.Output, size)
+	}
+	return err
 }

@@ -3,7 +3,6 @@ package documents
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"syncset/internal/core/document"
 	"syncset/internal/core/protocol"
@@ -11,18 +10,14 @@ import (
 	"syncset/internal/httpapi/rest"
 )
 
-// A search sends its shard reads in rounds and keeps only the best hits in between, so its memory
-// does not grow with the number of shards.
-const (
-	maxRoundReadCount = 256
-	maxRoundHitCount  = 50_000
-	// maxSearchReadCount bounds the product of routing values and indices.
-	maxSearchReadCount = 200_000
-)
+// maxSearchReadCount bounds the product of routing values and indices.
+const maxSearchReadCount = 200_000
 
 type hit struct {
 	index    *protocol.Index
 	document *protocol.Document
+	// isCopied is set once document no longer shares memory with the rest of its shard's result.
+	isCopied bool
 }
 
 type searchResult struct {
@@ -46,8 +41,8 @@ func (h *handlers) handleSearch(call *rest.Call) error {
 	if err != nil {
 		return err
 	}
-	hits := result.hits[min(s.from, len(result.hits)):]
-	if err := reserveResultMemory(call, getSourceSize(hits)); err != nil {
+	start, end := min(s.from, len(result.hits)), min(s.from+s.size, len(result.hits))
+	if err := reserveOutput(call, getSourceSize(result.hits[start:end]), end-start); err != nil {
 		return err
 	}
 
@@ -68,8 +63,9 @@ func (h *handlers) handleSearch(call *rest.Call) error {
 	} else {
 		output = append(output, `"max_score":1.0,"hits":[`...)
 	}
-	for _, hit := range hits {
-		output = s.appendHit(jsonvalue.AppendSeparator(output), hit)
+	for i := start; i < end; i++ {
+		hasTie := i+1 < len(result.hits) && result.hits[i+1].document.Key.GetID() == result.hits[i].document.Key.GetID()
+		output = s.appendHit(jsonvalue.AppendSeparator(output), result.hits[i], hasTie)
 	}
 	call.Output = append(output, "]}}"...)
 	return nil
@@ -102,7 +98,7 @@ func appendShardCounts(output []byte, shardCount uint64) []byte {
 	return append(jsonvalue.AppendUint(output, `,"successful":`, shardCount), `,"skipped":0,"failed":0}`...)
 }
 
-func (s *search) appendHit(output []byte, hit hit) []byte {
+func (s *search) appendHit(output []byte, hit hit, hasTie bool) []byte {
 	stored := hit.document
 	output = appendIdentity(output, hit.index.Name, stored.Key.GetID())
 	if s.returnsVersion {
@@ -120,7 +116,7 @@ func (s *search) appendHit(output []byte, hit hit) []byte {
 		output = jsonvalue.AppendString(output, `,"_routing":`, stored.Key.GetRouting())
 	}
 	if output = s.selection.appendMembers(output, hit.index, stored.Source); s.isSorted {
-		output = append(jsonvalue.AppendString(output, `,"sort":[`, stored.Key.GetID()), ']')
+		output = hit.getCursor().appendValues(append(output, `,"sort":`...), hasTie)
 	}
 	return append(output, '}')
 }
@@ -172,69 +168,4 @@ func (s *search) planReads(indices []*protocol.Index, routingParameter []string,
 	}
 	slices.SortFunc(reads, func(left, right shardRead) int { return cmp.Compare(left.shard, right.shard) })
 	return reads, nil
-}
-
-func (h *handlers) executeReads(call *rest.Call, s *search, reads []shardRead, checksCatalog bool) (result searchResult, err error) {
-	if len(reads) == 0 {
-		return result, h.catalog.ExecuteRequests(nil, call.GetDeadline(), checksCatalog)
-	}
-	b := acquireBatch()
-	defer releaseBatch(b)
-	hitCount, previousShard := s.from+s.size, protocol.ShardID(0)
-	remainingCount, sourceSize := len(reads), 0
-	for round := range slices.Chunk(reads, min(maxRoundReadCount, maxRoundHitCount/max(1, hitCount))) {
-		b.resetRequests()
-		b.reads = slices.Grow(b.reads, len(round))
-		for i, read := range round {
-			b.reads = append(b.reads, protocol.Read{
-				Kind: protocol.ReadSearch, Routing: read.routing, IDs: s.ids, After: s.after,
-				Limit: uint32(hitCount), IsDescending: s.isDescending, OmitsSource: !s.selection.needsSource(),
-			})
-			b.requests = append(b.requests, protocol.Request{Shard: read.shard, Read: &b.reads[i]})
-		}
-		if err := h.catalog.ExecuteRequests(b.requests, call.GetDeadline(), checksCatalog); err != nil {
-			return result, err
-		}
-		checksCatalog = false
-		for i, read := range round {
-			shardResult := &b.requests[i].ReadResult
-			if shardResult.Outcome == protocol.OutcomeIndexDeleted {
-				return result, errIndicesChanged
-			} else if shardResult.Outcome != protocol.OutcomeOK {
-				return result, newReadError(&b.requests[i], read.index)
-			}
-			if read.shard != previousShard {
-				result.shardCount, previousShard = result.shardCount+1, read.shard
-			}
-			result.totalCount, result.hits = result.totalCount+shardResult.TotalCount, slices.Grow(result.hits, len(shardResult.Documents))
-			for j := range shardResult.Documents {
-				result.hits = append(result.hits, hit{read.index, &shardResult.Documents[j]})
-				sourceSize += len(shardResult.Documents[j].Source)
-			}
-		}
-		// Hits accumulate over small rounds, which amortizes the sort.
-		if remainingCount -= len(round); remainingCount > 0 && len(result.hits) < 2*hitCount && sourceSize <= maxResultSize {
-			continue
-		}
-		if len(reads) > 1 { // One shard's result is already sorted.
-			slices.SortFunc(result.hits, s.compareHits)
-		}
-		result.hits = slices.Delete(result.hits, min(hitCount, len(result.hits)), len(result.hits))
-		if sourceSize = getSourceSize(result.hits); sourceSize > maxResultSize {
-			return result, newResultTooLargeError()
-		}
-	}
-	return result, nil
-}
-
-// compareHits extends the shards' (id, routing) order by the index name.
-func (s *search) compareHits(left, right hit) int {
-	order := strings.Compare(left.document.Key.GetID(), right.document.Key.GetID())
-	if order == 0 {
-		order = cmp.Or(strings.Compare(left.document.Key.GetRouting(), right.document.Key.GetRouting()), strings.Compare(left.index.Name, right.index.Name))
-	}
-	if s.isDescending {
-		return -order
-	}
-	return order
 }

@@ -32,6 +32,11 @@ func (h *handlers) searchIndices(call *rest.Call, s *search, isListConfirmed boo
 	if err != nil {
 		return searchResult{}, err
 	}
+	if s.after.hasTieBreakers() && s.routings == nil {
+		if err := rest.RequireFinalizedUpgrade(state, "[search_after] within equal ids, without a query on [_routing],"); err != nil {
+			return searchResult{}, err
+		}
+	}
 	shardNumbers, err := parseShardPreference(call.GetParameter("preference"))
 	if err != nil {
 		return searchResult{}, err

@@ -83,7 +83,7 @@ func (o writeOperation) executePending(indexCatalog *catalog.Catalog, call *rest
 	if err := waitForActiveCopies(indexCatalog, call, b, deadline); err != nil {
 		return err
 	}
-	b.writes = slices.Grow(b.writes, len(b.pending))
+	b.budget.call, b.writes = call, slices.Grow(b.writes, len(b.pending))
 	for _, pending := range b.pending {
 		b.writes = append(b.writes, b.items[pending.itemIndex].write)
 	}
@@ -91,7 +91,7 @@ func (o writeOperation) executePending(indexCatalog *catalog.Catalog, call *rest
 		protocol.MarkGroup(b.writes)
 	}
 	for start, end := range b.iterateShardRanges {
-		b.requests = append(b.requests, protocol.Request{Shard: b.pending[start].shard, Writes: b.writes[start:end:end]})
+		b.requests = append(b.requests, protocol.Request{Shard: b.pending[start].shard, Writes: b.writes[start:end:end], ResultBudget: &b.budget})
 	}
 	if err := indexCatalog.ExecuteRequests(b.requests, deadline, false); err != nil {
 		return err

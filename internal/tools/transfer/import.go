@@ -103,7 +103,7 @@ func (m *importer) dispatchLines(ctx context.Context, input io.Reader, queues []
 		}
 		batches[queueIndex], batchSizes[queueIndex] = nil, 0
 	}
-	for ctx.Err() == nil {
+	for isFirstLine := true; ctx.Err() == nil; isFirstLine = false {
 		line, err := lines.readLine()
 		if err != nil && !errors.Is(err, errLineTooLong) {
 			for queueIndex := range queues {
@@ -114,9 +114,17 @@ func (m *importer) dispatchLines(ctx context.Context, input io.Reader, queues []
 			}
 			return fmt.Errorf("read line %d: %w", lines.lineNumber, err)
 		}
+		if err == nil && isFirstLine {
+			if err := m.options.Fields.checkLayout(line); err != nil {
+				return fmt.Errorf("nothing was imported: line %d: %w", lines.lineNumber, err)
+			}
+		}
 		var parsed record
 		if err == nil {
 			parsed, err = m.options.Fields.parseLine(line)
+		}
+		if errors.Is(err, errBulkFormat) { // The following lines would lose their ids and routing values.
+			return fmt.Errorf("line %d: %w", lines.lineNumber, err)
 		}
 		if parsed.lineNumber = lines.lineNumber; err != nil {
 			m.rejectLine(parsed.lineNumber, err)

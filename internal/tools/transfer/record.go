@@ -19,6 +19,8 @@ import (
 // contentIDSize is the number of hash bytes in an id that is derived from a document.
 const contentIDSize = 18
 
+var errMultipleLines = errors.New("expected a JSON object on one line; convert an array with jq -c '.[]', and indented objects with jq -c")
+
 // record is one document to import.
 type record struct {
 	lineNumber int
@@ -40,13 +42,16 @@ func (f Fields) parseLine(line []byte) (parsed record, err error) {
 		return parsed, errors.New("the export that wrote this input failed here, so documents are missing; repeat the export")
 	}
 	if bytes.HasPrefix(line, []byte("[")) || string(line) == "{" {
-		return parsed, errors.New("expected a JSON object on one line; convert an array with jq -c '.[]', and indented objects with jq -c")
+		return parsed, errMultipleLines
 	}
 	// The server checks the nesting depth, which an export line's envelope would increase by one.
 	if value := jsontext.Value(line); value.Kind() != '{' || !value.IsValid() {
 		return parsed, jsonvalue.ValidateObject(line)
 	}
 	object := jsonvalue.View(line)
+	if isBulkAction(object) {
+		return parsed, errBulkFormat
+	}
 	if f == (Fields{}) {
 		parsed, err = parseEnvelope(object)
 	}
@@ -76,18 +81,26 @@ func (f Fields) parseDocument(object gjson.Result) (parsed record, err error) {
 // parseEnvelope parses an export line. It returns the zero record if object is a plain document.
 func parseEnvelope(object gjson.Result) (parsed record, err error) {
 	var id, routing, version, source, sourceText gjson.Result
+	var unknownName string
 	for name, value := range object.ForEach {
 		switch name.Str {
 		case "_id":
 			id = value
-		case "_routing":
+		case "_routing", "routing":
 			routing = value
+		case "fields": // elasticdump puts the routing value here.
+			if nested := value.Get("_routing"); nested.Exists() {
+				routing = nested
+			}
+		case "_index", "_type", "_score", "_seq_no", "_primary_term", "_ignored", "found", "sort": // A hit or a get result has these.
 		case "_version":
 			version = value
 		case "_source":
 			source = value
 		case "_source_text":
 			sourceText = value
+		default:
+			unknownName = name.Str
 		}
 	}
 	if !id.Exists() && !source.Exists() {
@@ -95,6 +108,9 @@ func parseEnvelope(object gjson.Result) (parsed record, err error) {
 	}
 	if !source.IsObject() {
 		return parsed, errors.New(`field "_source" is missing or not an object; if the whole line is the document, pass --id-field`)
+	}
+	if unknownName != "" {
+		return parsed, fmt.Errorf(`field %q beside "_source" would be lost; if the whole line is the document, pass --id-field`, unknownName)
 	}
 	if parsed.id, err = parseKeyPart("_id", id, protocol.MaxIDLength); err != nil {
 		return parsed, err

@@ -3,11 +3,14 @@ package transfer
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net/http"
 	"net/url"
+	"sync"
 	"time"
 
 	"github.com/schollz/progressbar/v3"
@@ -18,7 +21,7 @@ import (
 )
 
 const (
-	// attemptTimeout exceeds the 30 s for which a node itself retries a request.
+	// attemptTimeout exceeds the time for which a node itself retries a request.
 	attemptTimeout = time.Minute
 	minRetryDelay  = 50 * time.Millisecond
 	maxRetryDelay  = 2 * time.Second
@@ -48,7 +51,7 @@ type session struct {
 	retryTimeout time.Duration
 }
 
-// openSession does not retry, so that a wrong URL, certificate or password is reported at once.
+// openSession logs its first failure at once, because a wrong URL looks like a node that is restarting.
 func openSession(ctx context.Context, options Options) (*session, error) {
 	if options.Index == "" {
 		return nil, errors.New("--index is empty")
@@ -58,11 +61,20 @@ func openSession(ctx context.Context, options Options) (*session, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := clusterClient.SendJSON(ctx, http.MethodGet, "/", nil, nil); err != nil && client.GetStatusCode(err) != http.StatusServiceUnavailable {
+	opened := &session{client: clusterClient, escapedIndex: url.PathEscape(options.Index), retryTimeout: options.RetryTimeout}
+	var warning sync.Once
+	err = opened.retryOperation(ctx, func() error {
+		err := clusterClient.SendJSON(ctx, http.MethodGet, "/", nil, nil)
+		if err != nil && isTransient(err) {
+			warning.Do(func() { slog.Warn("retrying until --retry-timeout", "error", err) })
+		}
+		return err
+	})
+	if err != nil {
 		clusterClient.Close()
 		return nil, err
 	}
-	return &session{client: clusterClient, escapedIndex: url.PathEscape(options.Index), retryTimeout: options.RetryTimeout}, nil
+	return opened, nil
 }
 
 // sendRequest returns a *client.StatusError for a status outside 2xx.
@@ -92,6 +104,9 @@ func (s *session) retryOperation(ctx context.Context, operation func() error) er
 }
 
 func isTransient(err error) bool {
+	if errors.As(err, new(*tls.CertificateVerificationError)) || errors.Is(err, http.ErrSchemeMismatch) {
+		return false
+	}
 	status := client.GetStatusCode(err)
 	return status == 0 || status == http.StatusTooManyRequests || status == http.StatusRequestTimeout || status >= http.StatusInternalServerError
 }

@@ -80,6 +80,20 @@ func (m *importer) writeRecords(ctx context.Context, pending []record, send func
 		pending = unfinished
 		return err
 	})
+	// A proxy, or a node with a small memory budget, has refused the whole request.
+	if client.GetStatusCode(err) == http.StatusRequestEntityTooLarge {
+		if len(pending) == 1 {
+			m.rejectLine(pending[0].lineNumber, err)
+			return conflicts, nil
+		}
+		for half := range slices.Chunk(pending, (len(pending)+1)/2) {
+			var halfConflicts []record
+			if halfConflicts, err = m.writeRecords(ctx, half, send); err != nil {
+				break
+			}
+			conflicts = append(conflicts, halfConflicts...)
+		}
+	}
 	return conflicts, err
 }
 

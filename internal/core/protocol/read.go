@@ -1,0 +1,57 @@
+package protocol
+
+import "cmp"
+
+// GetSize returns the read's approximate encoded size in bytes. A nil read has none.
+func (r *Read) GetSize() (size int) {
+	if r == nil {
+		return 0
+	}
+	for _, key := range r.Keys {
+		size += len(key) + 2
+	}
+	for _, id := range r.IDs {
+		size += len(id) + 2
+	}
+	return size + len(r.Routing) + len(r.After)
+}
+
+// IsAfterCursor reports whether key is within the bound that After or Keys sets for a ReadSearch.
+func (r *Read) IsAfterCursor(key Key) bool {
+	if len(r.Keys) == 0 {
+		return r.After == "" || key.GetID() != r.After && key.GetID() < r.After == r.IsDescending
+	}
+	order := cmp.Or(cmp.Compare(key.GetID(), r.Keys[0].GetID()), cmp.Compare(key.GetRouting(), r.Keys[0].GetRouting()))
+	return order == 0 || order < 0 == r.IsDescending
+}
+
+// ResultBudget is the memory budget of the client request that a Request belongs to. Result sizes are
+// unknown in advance, so without it any number of requests could each hold MaxReadResultSize per shard.
+type ResultBudget interface {
+	// ReserveResult reports whether size more bytes may be retained. It does not block.
+	ReserveResult(size int) bool
+}
+
+// DocumentOverheadSize approximates the size in bytes of a Document without its key and source.
+const DocumentOverheadSize = 64
+
+// GetResultSize returns what the document counts toward a ResultBudget.
+func (d *Document) GetResultSize() int {
+	return DocumentOverheadSize + len(d.Key) + len(d.Source)
+}
+
+// SetReadResult stores result, or OutcomeOverloaded if the ResultBudget refuses it.
+func (r *Request) SetReadResult(result ReadResult) {
+	size := 0
+	for i := range result.Documents {
+		size += result.Documents[i].GetResultSize()
+	}
+	if r.ReadResult = result; !r.ReserveResult(size) {
+		r.ReadResult = ReadResult{Outcome: OutcomeOverloaded}
+	}
+}
+
+// ReserveResult charges size bytes to the ResultBudget, if there is one.
+func (r *Request) ReserveResult(size int) bool {
+	return size == 0 || r.ResultBudget == nil || r.ResultBudget.ReserveResult(size)
+}
