@@ -14,12 +14,14 @@ const (
 	documentOverheadSize = 48
 	// maxBoundedSearchSize is the size of the documents and tombstones that a bounded search may visit.
 	maxBoundedSearchSize = 512 << 10
+	// maxBoundedKeysSize is the result size of a bounded read by keys. Few larger reads run at once, which bounds their memory.
+	maxBoundedKeysSize = 4 << 20
 	// maxLookupSourceSize bounds the sources that a lookup of several writes copies.
 	maxLookupSourceSize = 4 << 20
 )
 
-// ErrNeedsScan is the error of ReadBounded and ReadInMemory for a search that visits many documents.
-var ErrNeedsScan = errors.New("search exceeds maxBoundedSearchSize")
+// ErrNeedsScan is the error of ReadBounded and ReadInMemory for a read that visits many bytes.
+var ErrNeedsScan = errors.New("read exceeds maxBoundedSearchSize or maxBoundedKeysSize")
 
 var errResultTooLarge = errors.New("result exceeds its size limit")
 
@@ -140,6 +142,8 @@ func (e *Engine) readKeys(copyID protocol.CopyID, read *protocol.Read, mode read
 		}
 		if resultSize += getDocumentSize(document); resultSize > protocol.MaxReadResultSize {
 			return errResultTooLarge
+		} else if mode.isBounded && resultSize > maxBoundedKeysSize {
+			return ErrNeedsScan
 		}
 		if isBorrowed {
 			document.Source = bytes.Clone(document.Source)

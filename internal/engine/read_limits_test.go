@@ -22,6 +22,12 @@ func TestBoundedSearchAndLookupStopEarly(t *testing.T) {
 	e.flushThrough(t, 1, m.getSeqNo())
 	_, err = e.ReadBounded(1, search)
 	requireErrorIs(t, err, ErrNeedsScan)
+	byKeys := &protocol.Read{Kind: protocol.ReadKeys}
+	for _, update := range updates {
+		byKeys.Keys = append(byKeys.Keys, update.Key)
+	}
+	_, err = e.ReadBounded(1, byKeys)
+	requireErrorIs(t, err, ErrNeedsScan)
 	result, err := e.Read(1, search)
 	requireNoError(t, err)
 	requireEqual(t, "TotalCount", result.TotalCount, documentCount)

@@ -18,6 +18,10 @@ import (
 	"syncset/internal/httpapi/rest"
 )
 
+// A document above minCopyChargedSize counts twice toward the memory budget. It exceeds the batches that
+// bound the copies in frames and logs, so those copies grow with the number of requests.
+const minCopyChargedSize = 1 << 20
+
 // writeOptions are the options that a query string and a _bulk action line have in common.
 type writeOptions struct {
 	version, ifSeqNo, ifPrimaryTerm optionalNumber
@@ -107,6 +111,11 @@ func prepareWrite(call *rest.Call, item *item, options *writeOptions, body []byt
 	}
 	if item.id == "" && !item.isDone {
 		item.id, write.Action = generateID(), protocol.ActionCreate
+	}
+	if len(body) > minCopyChargedSize && len(body) <= protocol.MaxSourceSize {
+		if err := call.ReserveMemory(len(body)); err != nil {
+			return err
+		}
 	}
 	if len(body) > protocol.MaxSourceSize {
 		item.setError(newDocumentTooLargeError())
