@@ -23,12 +23,14 @@ func newControllerCommand() *cobra.Command {
 		Short: "Run one process of the control plane",
 		Long: "Run one process of the control plane. With an empty data directory it waits for `syncset init`,\n" +
 			"for `syncset add-controller`, or for the leader to replace the controller of the same name and address.",
-		Args: cobra.NoArgs,
+		Args:              cobra.NoArgs,
+		PersistentPreRunE: prepareServer,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			options.TLS, err = security.LoadTLS(config.Listener{FlagName: "listen", Address: options.ListenAddress, Advertised: options.AdvertiseAddress})
 			if err != nil {
 				return err
 			}
+			reloadOnHangup(&security)
 			if os.Getenv("GOMAXPROCS") == "" {
 				runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxControllerThreadCount))
 			}

@@ -20,6 +20,7 @@ import (
 	"syncset/internal/frontend"
 	"syncset/internal/metrics"
 	"syncset/internal/node"
+	"syncset/internal/resources"
 )
 
 // shutdownStepTimeout bounds each of draining the HTTP server and handing off the node's roles.
@@ -28,16 +29,17 @@ const shutdownStepTimeout = 10 * time.Second
 func newNodeCommand() *cobra.Command {
 	defaults := replication.NewDefaultOptions()
 	options := node.Options{
-		MemoryBudget: int64(config.GiB), LogSegmentSize: int64(16 * config.MiB), LogRetentionSize: int64(2 * config.GiB),
+		MemoryBudget: resources.GetDefaultMemoryBudget(), LogSegmentSize: int64(16 * config.MiB), LogRetentionSize: int64(2 * config.GiB),
 		DiskReserve: int64(2 * config.GiB), RecoveryRate: int64(100 * config.MiB),
 	}
 	var httpListen string
 	var security config.Security
 	command := &cobra.Command{
-		Use:   "node",
-		Short: "Run one storage node",
-		Long:  "Run one storage node. On SIGINT or SIGTERM it finishes its requests and hands off its primaries first.",
-		Args:  cobra.NoArgs,
+		Use:               "node",
+		Short:             "Run one storage node",
+		Long:              "Run one storage node. On SIGINT or SIGTERM it finishes its requests and hands off its primaries first.",
+		Args:              cobra.NoArgs,
+		PersistentPreRunE: prepareServer,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return runNode(command.Context(), options, httpListen, security)
 		},
@@ -51,7 +53,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&options.HTTPURL, "http-advertise", "", "URL that clients use (default: from --http-listen)")
 	flags.StringVar(&options.TransportListen, "transport-listen", "127.0.0.1:9300", "HOST:PORT for other nodes")
 	flags.StringVar(&options.TransportAdvertise, "transport-advertise", "", "HOST:PORT that other nodes dial (default: --transport-listen)")
-	flags.Var((*config.ByteSize)(&options.MemoryBudget), "memory-budget", "memory of the process under load")
+	flags.Var((*config.ByteSize)(&options.MemoryBudget), "memory-budget", "memory of the process under load; the default is at most 3/4 of a cgroup's limit")
 	flags.Var((*config.ByteSize)(&options.LogSegmentSize), "log-segment-size", "size of one log file")
 	flags.Var((*config.ByteSize)(&options.LogRetentionSize), "log-retention-size", "log kept so that a returning node needs no full copy")
 	flags.DurationVar(&options.LogRetentionAge, "log-retention-age", 12*time.Hour, "age after which that log is discarded")
@@ -73,6 +75,7 @@ func runNode(ctx context.Context, options node.Options, httpListen string, secur
 	if err != nil {
 		return err
 	}
+	reloadOnHangup(&security)
 	if err := validateAdvertisedAddresses(options); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/url"
 	"strings"
@@ -18,6 +19,8 @@ import (
 type Security struct {
 	TLSDirectory string
 	IsInsecure   bool
+	// reload is set once LoadTLS has loaded TLSDirectory.
+	reload func() error
 }
 
 // Listener describes one listening socket of a process.
@@ -67,11 +70,23 @@ func (s *Security) LoadTLS(listeners ...Listener) (*tls.Config, error) {
 	if s.TLSDirectory == "" {
 		return nil, nil
 	}
-	tlsConfig, err := certificates.LoadMemberDirectory(s.TLSDirectory, advertisedHosts...)
+	tlsConfig, reload, err := certificates.LoadReloadable(s.TLSDirectory, advertisedHosts...)
 	if err != nil {
 		return nil, fmt.Errorf("--tls-dir: %w", err)
 	}
+	s.reload = reload
 	return tlsConfig, nil
+}
+
+// ReloadTLS makes new connections use the current files of TLSDirectory, if they are valid, and logs the result.
+func (s *Security) ReloadTLS() {
+	if s.reload == nil {
+		slog.Info("no certificates to reload without --tls-dir")
+	} else if err := s.reload(); err != nil {
+		slog.Error("cannot reload --tls-dir; the previous certificates stay in use", "error", err)
+	} else {
+		slog.Info("reloaded certificates", "tls_dir", s.TLSDirectory)
+	}
 }
 
 // IsDialableHost reports whether host names one machine, unlike "" or 0.0.0.0.

@@ -19,6 +19,9 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"syncset/internal/certificates"
+	"syncset/internal/resources"
 )
 
 const (
@@ -97,7 +100,7 @@ func Listen(options Options) (*Endpoint, error) {
 		logger:         cmp.Or(options.Logger, slog.Default()),
 		warningLimiter: rate.Sometimes{Interval: warningInterval},
 		acceptLimiter:  newHandshakeLimiter(),
-		maxConnCount:   max(getDescriptorLimit()-2*reservedDescriptorCount, reservedDescriptorCount),
+		maxConnCount:   max(resources.GetDescriptorLimit()-2*reservedDescriptorCount, reservedDescriptorCount),
 		minWireVersion: MinWireVersion,
 		handlers:       map[Service]func(*Conn){},
 		conns:          map[*Conn]struct{}{},
@@ -106,13 +109,7 @@ func Listen(options Options) (*Endpoint, error) {
 		if options.TLS.RootCAs == nil {
 			return nil, errors.New("transport: Options.TLS.RootCAs must hold the cluster CA")
 		}
-		config := options.TLS.Clone()
-		config.MinVersion = tls.VersionTLS13
-		config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, config.RootCAs
-		config.SessionTicketsDisabled = true
-		config.DynamicRecordSizingDisabled = true // Each record costs a system call.
-		config.GetConfigForClient = endpoint.admitHandshake
-		endpoint.tlsConfig = config
+		endpoint.tlsConfig = options.TLS
 	}
 	if options.ListenAddress == "" {
 		return endpoint, nil
@@ -214,6 +211,17 @@ func (e *Endpoint) newHandshake(service Service) *handshake {
 	return &handshake{handshakeHeader: header, clusterID: e.clusterID}
 }
 
+// buildTLSConfig returns the configuration of one connection, with the latest certificates.
+func (e *Endpoint) buildTLSConfig() *tls.Config {
+	config := certificates.GetCurrent(e.tlsConfig).Clone()
+	config.MinVersion = tls.VersionTLS13
+	config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, config.RootCAs
+	config.SessionTicketsDisabled = true
+	config.DynamicRecordSizingDisabled = true // Each record costs a system call.
+	config.GetConfigForClient = e.admitHandshake
+	return config
+}
+
 // addConn takes ownership of tcpConn and starts its handshake timeout. dialedAddress is "" for an
 // accepted connection.
 func (e *Endpoint) addConn(tcpConn net.Conn, dialedAddress string, hasPriority bool) (*Conn, error) {
@@ -222,9 +230,9 @@ func (e *Endpoint) addConn(tcpConn net.Conn, dialedAddress string, hasPriority b
 	case e.tlsConfig == nil:
 		conn.stream = conn.socket
 	case dialedAddress == "":
-		conn.stream = tls.Server(conn.socket, e.tlsConfig)
+		conn.stream = tls.Server(conn.socket, e.buildTLSConfig())
 	default:
-		config := e.tlsConfig.Clone()
+		config := e.buildTLSConfig()
 		config.ServerName, _, _ = net.SplitHostPort(dialedAddress) // The dial has validated the address.
 		if hasPriority {
 			config.NextProtos = []string{priorityProtocol}

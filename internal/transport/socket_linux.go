@@ -2,7 +2,6 @@ package transport
 
 import (
 	"cmp"
-	"math"
 	"syscall"
 	"time"
 	"unsafe"
@@ -30,12 +29,6 @@ func transferBytes(trap, descriptor uintptr, buffer []byte) (int, error) {
 			return 0, errno
 		}
 	}
-}
-
-func getDescriptorLimit() int {
-	limit := unix.Rlimit{Cur: math.MaxInt32}
-	_ = unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) // After a failure there is no known limit.
-	return int(min(limit.Cur, math.MaxInt32))
 }
 
 func setSocketOption(rawConn syscall.RawConn, level, option, value int) error {

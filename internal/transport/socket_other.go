@@ -3,7 +3,6 @@
 package transport
 
 import (
-	"math"
 	"syscall"
 	"time"
 )
@@ -20,5 +19,3 @@ func writeDescriptor(descriptor uintptr, data []byte) (int, error) {
 func setStallTimeout(syscall.RawConn, time.Duration) error { return nil }
 
 func deferPortSelection(_, _ string, _ syscall.RawConn) error { return nil }
-
-func getDescriptorLimit() int { return math.MaxInt32 }

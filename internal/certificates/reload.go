@@ -1,0 +1,34 @@
+package certificates
+
+import (
+	"crypto/tls"
+	"sync/atomic"
+)
+
+// LoadReloadable is LoadMemberDirectory. After a successful call of reload, GetCurrent(config) has the
+// directory's new certificate and CA. A server that uses config follows that by itself.
+func LoadReloadable(directory string, advertisedHosts ...string) (config *tls.Config, reload func() error, err error) {
+	var current atomic.Pointer[tls.Config]
+	reload = func() error {
+		loaded, err := LoadMemberDirectory(directory, advertisedHosts...)
+		if err == nil {
+			loaded.DynamicRecordSizingDisabled = true // Each record costs a system call.
+			current.Store(loaded)
+		}
+		return err
+	}
+	if err := reload(); err != nil {
+		return nil, nil, err
+	}
+	config = current.Load().Clone()
+	config.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) { return current.Load(), nil }
+	return config, reload, nil
+}
+
+// GetCurrent returns the latest version of a configuration from LoadReloadable, or else config itself.
+func GetCurrent(config *tls.Config) *tls.Config {
+	if config.GetConfigForClient != nil {
+		config, _ = config.GetConfigForClient(nil) // That of LoadReloadable never fails.
+	}
+	return config
+}
