@@ -17,7 +17,7 @@ func newChaosCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "chaos",
 		Short: "Inject faults into a new local cluster under load, and check every response",
-		Long: "Start a local cluster, kill, pause and partition its processes, and wipe and roll back their disks.\n" +
+		Long: "Start a local cluster, kill, pause and partition its processes, exhaust their descriptors, and fail, fill, hang, wipe and roll back their disks.\n" +
 			"Then it reads back every key, checks that each is linearizable, and compares all copies. It prints one JSON line,\n" +
 			"and exits non-zero on a violation, an unexpected process exit, or a cluster that does not recover. Needs Linux.",
 		Args: cobra.NoArgs,

@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"syncset/internal/tools/devcluster"
@@ -54,7 +55,12 @@ type Result struct {
 	DurationSeconds float64        `json:"duration_seconds"`
 	FaultCount      int            `json:"fault_count"`
 	FaultCounts     map[string]int `json:"faults"`
-	KeyCount        int            `json:"key_count"`
+	// PhaseCounts counts the resource faults that began during a snapshot or during log trimming.
+	PhaseCounts map[string]int `json:"faults_by_phase"`
+	// AffectedDiskOperationCount counts the system calls that disk faults failed or blocked.
+	AffectedDiskOperationCount int64  `json:"affected_disk_operations"`
+	ParcelDocumentCount        uint64 `json:"parcel_documents"`
+	KeyCount                   int    `json:"key_count"`
 	OperationCounts
 	// LongestRecoverySeconds is the longest time from undoing a round's faults to convergence.
 	LongestRecoverySeconds float64 `json:"longest_recovery_seconds"`
@@ -85,12 +91,15 @@ func (o *Options) Validate() error {
 }
 
 type runner struct {
-	options        Options
-	cluster        *devcluster.Cluster
-	network        *Network
-	workload       *Workload
-	random         *rand.Rand
-	weightedFaults []fault
+	options Options
+	cluster *devcluster.Cluster
+	network *Network
+	// disks is nil unless a selected fault needs it, because it slows every system call.
+	disks                  *Disks
+	affectedOperationCount atomic.Int64
+	workload               *Workload
+	random                 *rand.Rand
+	weightedFaults         []fault
 	// isConverged is set if the cluster converged after the previous round.
 	isConverged bool
 	result      Result
@@ -101,7 +110,7 @@ type runner struct {
 func Run(ctx context.Context, options Options) (Result, error) {
 	r := &runner{
 		options: options, network: NewNetwork(), random: rand.New(rand.NewPCG(options.Seed, 0)), isConverged: true,
-		result: Result{Seed: options.Seed, FaultCounts: map[string]int{}},
+		result: Result{Seed: options.Seed, FaultCounts: map[string]int{}, PhaseCounts: map[string]int{}},
 	}
 	defer r.network.Close()
 	if err := options.Validate(); err != nil {
@@ -117,6 +126,10 @@ func Run(ctx context.Context, options Options) (Result, error) {
 		}
 	}
 	options.Cluster.Configure = r.network.AddProcess
+	if slices.ContainsFunc(r.weightedFaults, func(selected fault) bool { return selected.needsInjector }) {
+		r.disks = AttachDisks(&options.Cluster)
+		defer r.disks.Close()
+	}
 	options.Cluster.NodeFlags = slices.Concat(defaultNodeFlags, options.Cluster.NodeFlags)
 	options.Cluster.ControllerFlags = slices.Concat(defaultControllerFlags, options.Cluster.ControllerFlags)
 	var err error
@@ -124,7 +137,7 @@ func Run(ctx context.Context, options Options) (Result, error) {
 		return r.result, err
 	}
 	err = errors.Join(r.runWorkload(ctx), r.cluster.Kill(), r.cluster.TakeExitErrors())
-	r.result.IsPassed = err == nil
+	r.result.IsPassed, r.result.AffectedDiskOperationCount = err == nil, r.affectedOperationCount.Load()
 	return r.result, err
 }
 
@@ -145,6 +158,14 @@ func (r *runner) runWorkload(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var finishLoads []finishLoad
+	for _, startLoad := range additionalLoads {
+		if finish, startError := startLoad(ctx, r); startError == nil {
+			finishLoads = append(finishLoads, finish)
+		} else {
+			err = errors.Join(err, startError)
+		}
+	}
 	for err == nil && ctx.Err() == nil && r.workload.history.getElapsedTime() < r.options.Duration {
 		err = r.runRound(ctx)
 	}
@@ -154,6 +175,10 @@ func (r *runner) runWorkload(ctx context.Context) error {
 	ctx = context.WithoutCancel(ctx)
 	if err == nil {
 		err = r.waitForConvergence(ctx)
+	}
+	isConverged := err == nil
+	for _, finish := range finishLoads {
+		err = errors.Join(err, finish(ctx, isConverged))
 	}
 	if err == nil {
 		r.reportEvent("read back all keys")

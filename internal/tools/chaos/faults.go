@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"syncset/internal/tools/devcluster"
+	"syncset/internal/tools/diskfault"
 )
 
 type processes = []*devcluster.Process
@@ -27,7 +28,9 @@ type fault struct {
 	// restartsProcess is set if the target comes back unverified.
 	restartsProcess bool
 	disk            diskEffect
-	inject          func(r *round, target *devcluster.Process) (description string, err error)
+	// needsInjector is set if inject uses runner.disks.
+	needsInjector bool
+	inject        func(r *round, target *devcluster.Process) (description string, err error)
 }
 
 var allFaults = []fault{
@@ -47,12 +50,19 @@ var allFaults = []fault{
 	{name: "rollback", weight: 3, restartsProcess: true, disk: diskRolledBack, inject: (*round).rollBackDisk},
 	{name: "wipe", weight: 3, disk: diskLost, inject: (*round).wipeDisk},
 	{name: "corrupt", weight: 3, disk: diskLost, inject: (*round).corruptDisk},
+	{name: "read-error", weight: 3, needsInjector: true, inject: injectInAnyPhase(buildDiskFault(diskfault.ReadError))},
+	{name: "hung-disk", weight: 3, needsInjector: true, inject: injectInAnyPhase(buildDiskFault(diskfault.Hang))},
+	{name: "full-disk", weight: 3, needsInjector: true, inject: injectInAnyPhase(buildDiskFault(diskfault.Full))},
+	{name: "descriptor-limit", weight: 3, needsInjector: true, inject: injectInAnyPhase((*round).limitDescriptors)},
+	{name: "bad-disk-start", weight: 2, needsInjector: true, restartsProcess: true, inject: (*round).startOnBadDisk},
 }
 
-// GetFaultNames returns the valid elements of Options.Faults.
+// GetFaultNames returns the valid elements of Options.Faults on this machine.
 func GetFaultNames() (names []string) {
 	for _, candidate := range allFaults {
-		names = append(names, candidate.name)
+		if !candidate.needsInjector || diskfault.CheckSupport() == nil {
+			names = append(names, candidate.name)
+		}
 	}
 	return names
 }
@@ -94,7 +104,7 @@ func (r *round) killAll(target *devcluster.Process) (string, error) {
 
 func (r *round) killRestartable(isSelected func(*devcluster.Process) bool) (string, error) {
 	return r.killGroup(r.cluster.SelectProcesses(func(process *devcluster.Process) bool {
-		return isSelected(process) && process.IsActive() && !r.targets[process] && r.diskEffects[process.Role] != diskLost
+		return isSelected(process) && r.isUnaffected(process) && r.diskEffects[process.Role] != diskLost
 	}))
 }
 

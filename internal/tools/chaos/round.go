@@ -99,10 +99,14 @@ func (r *round) injectRandomFault(ctx context.Context) error {
 	return nil
 }
 
+func (r *round) isUnaffected(process *devcluster.Process) bool {
+	return process.IsActive() && !r.targets[process]
+}
+
 func (r *round) isAllowed(chosen fault, target *devcluster.Process) bool {
 	previous := r.diskEffects[target.Role]
 	switch {
-	case r.targets[target] || !target.IsActive():
+	case !r.isUnaffected(target):
 		return false
 	case chosen.disk != diskUnchanged && previous != diskUnchanged:
 		return false

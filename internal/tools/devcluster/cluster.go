@@ -135,7 +135,7 @@ func (c *Cluster) addProcess(spec Spec) (*Process, error) {
 	if spec.AdvertiseAddress != "" {
 		arguments = append(arguments, advertiseFlag, spec.AdvertiseAddress)
 	}
-	process.Command = slices.Concat(c.options.CommandPrefix, arguments, roleFlags, spec.Flags)
+	process.Command = slices.Concat(spec.CommandPrefix, c.options.CommandPrefix, arguments, roleFlags, spec.Flags)
 	c.processes = append(c.processes, process)
 	return process, nil
 }

@@ -44,6 +44,8 @@ type Spec struct {
 	AdvertiseAddress string `json:"-"`
 	// HTTPAddress is empty for a controller.
 	HTTPAddress string `json:"-"`
+	// CommandPrefix is a wrapper that execs its arguments. It precedes that of Options.
+	CommandPrefix []string `json:"-"`
 	// Flags are appended to the command, after those of Options.
 	Flags []string `json:"-"`
 	// Environment has additional NAME=VALUE pairs.

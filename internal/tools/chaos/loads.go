@@ -1,0 +1,52 @@
+package chaos
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"syncset/internal/tools/bench"
+)
+
+// finishLoad stops a load, reads back what it wrote, and checks every response that it got. If the
+// cluster has not converged, it must not need the cluster.
+type finishLoad func(ctx context.Context, isConverged bool) error
+
+// additionalLoads run beside the Workload through all faults. To test a feature under faults, add a
+// function that creates its index, starts its clients and returns their check.
+var additionalLoads = []func(context.Context, *runner) (finishLoad, error){
+	startParcelLoad,
+}
+
+// startParcelLoad runs the benchmark's workload and checks. Its volume fills tables and log segments,
+// and its histories read them back from the disk.
+func startParcelLoad(ctx context.Context, r *runner) (finishLoad, error) {
+	const rateDivisor, connectionCount, parcelCount = 5, 32, 2000
+	activeClient, clientError := r.cluster.GetClient()
+	workload, err := bench.GetWorkload("lifecycle")
+	if err := errors.Join(clientError, err); err != nil {
+		return nil, err
+	}
+	workload.ParcelCount, workload.Skew, workload.BulkSize, workload.IDShape = parcelCount, 0, 20, bench.IDShapes[r.options.Seed%uint64(len(bench.IDShapes))]
+	workload.Mix[bench.OperationGroup], workload.Mix[bench.OperationBulk], workload.Mix[bench.OperationDelete] = 20, 5, 5
+	driver, err := bench.NewHTTPDriver(ctx, activeClient, bench.IndexOptions{Name: "parcels", ShardCount: r.options.ShardCount, ReplicaCount: replicaCount})
+	if err != nil {
+		return nil, err
+	}
+	generator, err := bench.NewGenerator(ctx, driver, workload, r.options.Seed)
+	if err != nil {
+		return nil, err
+	}
+	run, err := generator.Start(context.WithoutCancel(ctx), bench.Load{
+		Rate: float64(r.options.Rate) / rateDivisor, ConnectionCount: connectionCount, Duration: r.options.Duration + time.Hour,
+		RetryPolicy: bench.RetryPolicy{RequestTimeout: time.Second, OperationTimeout: 3 * time.Second},
+	})
+	return func(ctx context.Context, isConverged bool) (err error) {
+		result := run.Stop()
+		if isConverged {
+			err = generator.ReadBack(ctx, result)
+			r.result.ParcelDocumentCount = result.ReadBackCount
+		}
+		return errors.Join(err, result.CheckCorrectness())
+	}, err
+}
