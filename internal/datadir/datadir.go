@@ -33,7 +33,7 @@ func Sync(path string) error {
 // ReplaceFile writes a file in the directory atomically and durably.
 func ReplaceFile(path, name string, content []byte) error {
 	temporaryPath := filepath.Join(path, name+".tmp")
-	if err := os.WriteFile(temporaryPath, content, 0o600); err != nil {
+	if _, err := waitForDescriptor(func() (any, error) { return nil, os.WriteFile(temporaryPath, content, 0o600) }); err != nil {
 		return err
 	}
 	if err := syncPath(temporaryPath); err != nil {
@@ -46,7 +46,7 @@ func ReplaceFile(path, name string, content []byte) error {
 }
 
 func syncPath(path string) error {
-	file, err := os.Open(path)
+	file, err := FileSystem.Open(path)
 	if err != nil {
 		return err
 	}

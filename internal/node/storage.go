@@ -4,10 +4,9 @@ import (
 	"fmt"
 	"path/filepath"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
+	"syncset/internal/datadir"
 	"syncset/internal/engine"
 	"syncset/internal/wal"
 )
@@ -17,7 +16,7 @@ func (n *Node) openStorage() ([]replication.RecoveredCopy, error) {
 	var stored []engine.StoredCopy
 	var err error
 	n.engine, stored, err = engine.Open(engine.Options{
-		FS: vfs.Default, Directory: filepath.Join(n.options.DataDirectory, engineDirectoryName),
+		FS: datadir.FileSystem, Directory: filepath.Join(n.options.DataDirectory, engineDirectoryName),
 		MemoryBudget: n.options.MemoryBudget * engineMemoryPercent / 100,
 		OnFlushed: func(flushed map[protocol.CopyID]uint64) {
 			if log := n.log.Load(); log != nil {
@@ -35,7 +34,7 @@ func (n *Node) openStorage() ([]replication.RecoveredCopy, error) {
 		flushed[storedCopy.Copy] = storedCopy.Applied.SeqNo
 	}
 	log, logged, err := wal.Open(wal.Options{
-		FS: vfs.Default, Directory: filepath.Join(n.options.DataDirectory, logDirectoryName),
+		FS: datadir.FileSystem, Directory: filepath.Join(n.options.DataDirectory, logDirectoryName),
 		SegmentSize: n.options.LogSegmentSize, RetentionSize: n.options.LogRetentionSize, RetentionAge: n.options.LogRetentionAge,
 		OnSynced: n.loop.postLogSynced, OnFailure: n.ReportFailure, RequestFlush: n.engine.RequestFlush,
 	}, flushed)

@@ -1,4 +1,4 @@
-// Package timeutil has a cancellable sleep.
+// Package timeutil has a cancellable sleep and a retry loop.
 package timeutil
 
 import (

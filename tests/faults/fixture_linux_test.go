@@ -3,7 +3,6 @@ package faults
 import (
 	"context"
 	"fmt"
-	"net/http"
 	"slices"
 	"testing"
 
@@ -65,7 +64,7 @@ func (f *fixture) waitForWrites(writeCount int) {
 
 func (f *fixture) requireConvergence() {
 	f.t.Helper()
-	f.RequireNoError(chaos.WaitForConvergence(f.t.Context(), f.Cluster.Cluster))
+	f.RequireNoError(f.WaitForConvergence(f.t.Context()))
 }
 
 // requirePromises waits for recovery under load, then reads back every key and checks the history.
@@ -90,17 +89,13 @@ func (f *fixture) requireNodeStatus(node *devcluster.Process, method, path, body
 }
 
 func (f *fixture) getNodeReports(ctx context.Context) (map[string]service.NodeReport, error) {
-	var response struct{ Nodes map[string]service.NodeReport }
-	err := f.RequireClient().SendJSON(ctx, http.MethodGet, "/_syncset/nodes", nil, &response)
-	return response.Nodes, err
+	reports, err := f.RequireClient().GetProcessReports(ctx, false)
+	return reports.Nodes, err
 }
 
-func (f *fixture) countSnapshots() (snapshotCount uint64) {
+func (f *fixture) countSnapshots() uint64 {
 	f.t.Helper()
-	reports, err := f.getNodeReports(f.t.Context())
+	reports, err := f.RequireClient().GetProcessReports(f.t.Context(), false)
 	f.RequireNoError(err)
-	for _, report := range reports {
-		snapshotCount += report.SnapshotsSent
-	}
-	return snapshotCount
+	return reports.CountSnapshots()
 }

@@ -14,7 +14,12 @@ func TestVerifyCompletesAtTheShardLimit(t *testing.T) {
 		t.Skip("starts 80 nodes")
 	}
 	const shardCount = 20_000
-	c := testcluster.Start(t, devcluster.Options{NodeCount: 80, RackCount: 10, NodeFlags: []string{"--max-queue-delay=1ms", "--log-segment-size=1MiB"}})
+	// On a busy machine, one of 83 processes can wait longer for a core than the default timeout.
+	const failureTimeoutFlag = "--failure-timeout=30s"
+	c := testcluster.Start(t, devcluster.Options{
+		NodeCount: 80, RackCount: 10, NodeFlags: []string{"--max-queue-delay=1ms", "--log-segment-size=1MiB", failureTimeoutFlag},
+		ControllerFlags: []string{failureTimeoutFlag},
+	})
 	c.RequireIndex(indexName, shardCount, 2)
 	verification, err := c.RequireClient().VerifyCopies(t.Context())
 	c.RequireNoError(err)

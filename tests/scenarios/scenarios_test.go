@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"syncset/internal/tools/diskfault"
 	"syncset/internal/tools/scenario"
 	"syncset/tests/testcluster"
 )
@@ -31,7 +32,7 @@ func runSmallScenario(t *testing.T, name string, adjust func(*scenario.Options))
 	}
 	report, err := definition.Run(t.Context(), options)
 	t.Logf("figures: %v", report.Figures)
-	if errors.Is(err, scenario.ErrUnsupported) {
+	if errors.Is(err, diskfault.ErrUnsupported) {
 		t.Skip(err)
 	} else if err != nil {
 		t.Fatal(err)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"syncset/internal/testutil"
+	"syncset/internal/timeutil"
 	"syncset/internal/tools/client"
 	"syncset/internal/tools/devcluster"
 )
@@ -94,16 +95,8 @@ func WaitUntil(t testing.TB, check func(ctx context.Context) error) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), WaitTimeout)
 	defer cancel()
-	for {
-		err := check(ctx)
-		if err == nil {
-			return
-		}
-		select {
-		case <-ctx.Done():
-			t.Fatalf("condition not met within %s: %v", WaitTimeout, err)
-		case <-time.After(50 * time.Millisecond):
-		}
+	if err := timeutil.RetryUntilSuccess(ctx, 50*time.Millisecond, check); err != nil {
+		t.Fatalf("condition not met within %s: %v", WaitTimeout, err)
 	}
 }
 

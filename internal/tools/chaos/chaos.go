@@ -95,7 +95,7 @@ type runner struct {
 	cluster *devcluster.Cluster
 	network *Network
 	// disks is nil unless a selected fault needs it, because it slows every system call.
-	disks                  *Disks
+	disks                  *devcluster.Disks
 	affectedOperationCount atomic.Int64
 	workload               *Workload
 	random                 *rand.Rand
@@ -127,7 +127,7 @@ func Run(ctx context.Context, options Options) (Result, error) {
 	}
 	options.Cluster.Configure = r.network.AddProcess
 	if slices.ContainsFunc(r.weightedFaults, func(selected fault) bool { return selected.needsInjector }) {
-		r.disks = AttachDisks(&options.Cluster)
+		r.disks = devcluster.AttachDisks(&options.Cluster)
 		defer r.disks.Close()
 	}
 	options.Cluster.NodeFlags = slices.Concat(defaultNodeFlags, options.Cluster.NodeFlags)
@@ -149,7 +149,7 @@ func (r *runner) runWorkload(ctx context.Context) error {
 	if err := activeClient.CreateIndex(ctx, IndexName, r.options.ShardCount, replicaCount); err != nil {
 		return err
 	}
-	if err := WaitForConvergence(ctx, r.cluster); err != nil {
+	if err := r.cluster.WaitForConvergence(ctx); err != nil {
 		return err
 	}
 	r.workload, err = StartWorkload(r.cluster, WorkloadOptions{
@@ -195,7 +195,7 @@ func (r *runner) runWorkload(ctx context.Context) error {
 
 func (r *runner) waitForConvergence(ctx context.Context) error {
 	startTime := time.Now()
-	if err := WaitForConvergence(ctx, r.cluster); err != nil {
+	if err := r.cluster.WaitForConvergence(ctx); err != nil {
 		return err
 	}
 	duration := time.Since(startTime).Round(10 * time.Millisecond)

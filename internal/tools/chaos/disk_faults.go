@@ -37,7 +37,7 @@ func pauseAllThreads(process *devcluster.Process) error {
 	if err := process.Pause(); err != nil {
 		return err
 	}
-	return retryUntilTimeout(context.Background(), func(context.Context) error {
+	return devcluster.RetryUntilRecovered(context.Background(), func(context.Context) error {
 		threads, err := procfs.AllThreads(process.GetPID())
 		for _, thread := range threads {
 			if status, err := thread.Stat(); err != nil || status.State != "T" {

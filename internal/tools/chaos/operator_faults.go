@@ -34,7 +34,7 @@ func (r *round) putUntilUndo(path, body string) error {
 	}
 	// A repeated request gets a 4xx if an earlier attempt was applied.
 	send := func(ctx context.Context, method, body string, repeatedStatus int) error {
-		return retryUntilTimeout(ctx, func(ctx context.Context) error {
+		return devcluster.RetryUntilRecovered(ctx, func(ctx context.Context) error {
 			ctx, cancel := context.WithTimeout(ctx, operatorRequestTimeout)
 			defer cancel()
 			response, err := clusterClient.Send(ctx, method, path, []byte(body))

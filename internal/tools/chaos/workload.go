@@ -117,7 +117,7 @@ func (w *Workload) ReadBackKeys(ctx context.Context) error {
 	w.StopLoad()
 	nodes := w.cluster.GetActiveNodes()
 	for keys := range slices.Chunk(w.generator.getKeyNames(), readBackKeyCount) {
-		err := retryUntilTimeout(ctx, func(context.Context) error {
+		err := devcluster.RetryUntilRecovered(ctx, func(context.Context) error {
 			node := nodes[rand.IntN(len(nodes))]
 			nodeClient, err := w.cluster.GetClient(node)
 			if err != nil {

@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"syncset/internal/core/protocol"
+	"syncset/internal/service"
 	"syncset/internal/timeutil"
 )
 
@@ -48,25 +50,21 @@ func (c *Client) WaitForHealth(ctx context.Context, isSatisfied func(Health) boo
 
 // WaitForIndexHealth is WaitForHealth for one index.
 func (c *Client) WaitForIndexHealth(ctx context.Context, index string, isSatisfied func(Health) bool) error {
-	var lastError error
-	for {
-		attemptContext, cancel := context.WithTimeout(ctx, pollAttemptTimeout)
-		health, err := c.getIndexHealth(attemptContext, index)
-		cancel()
-		switch {
-		case err == nil && isSatisfied(health):
-			return nil
-		case err == nil:
-			lastError = fmt.Errorf("health is %+v", health)
-		case IsAccessError(err):
-			return err
-		case ctx.Err() == nil || lastError == nil:
-			lastError = err
+	err := timeutil.RetryUntilSuccess(ctx, pollInterval, func(ctx context.Context) error {
+		ctx, cancel := context.WithTimeout(ctx, pollAttemptTimeout)
+		defer cancel()
+		health, err := c.getIndexHealth(ctx, index)
+		if IsAccessError(err) {
+			return timeutil.StopRetrying(err)
+		} else if err == nil && !isSatisfied(health) {
+			return fmt.Errorf("health is %+v", health)
 		}
-		if !timeutil.SleepFor(ctx, pollInterval) {
-			return fmt.Errorf("wait for cluster health: %w; last result: %w", context.Cause(ctx), lastError)
-		}
+		return err
+	})
+	if err != nil && !IsAccessError(err) {
+		return fmt.Errorf("wait for cluster health: %w", err)
 	}
+	return err
 }
 
 // WaitForGreen waits until the cluster is green with at least nodeCount live nodes.
@@ -119,18 +117,36 @@ func (c *Client) CreateIndex(ctx context.Context, name string, shardCount, repli
 	return c.SendJSON(ctx, http.MethodPut, "/"+url.PathEscape(name), map[string]any{"settings": settings}, nil)
 }
 
+// ProcessReports is the response of GET /_syncset/nodes.
+type ProcessReports struct {
+	// Nodes has the nodes that answered, by name.
+	Nodes       map[string]service.NodeReport
+	Controllers []*protocol.ControllerInfo
+}
+
+// GetProcessReports returns the statistics of all processes, or with isLocal only of the node that is asked.
+func (c *Client) GetProcessReports(ctx context.Context, isLocal bool) (reports ProcessReports, err error) {
+	path := "/_syncset/nodes"
+	if isLocal {
+		path += "?local=true"
+	}
+	err = c.SendJSON(ctx, http.MethodGet, path, nil, &reports)
+	return reports, err
+}
+
+// CountSnapshots returns the number of full copies that the nodes have sent since they started.
+func (r ProcessReports) CountSnapshots() (count uint64) {
+	for _, report := range r.Nodes {
+		count += report.SnapshotsSent
+	}
+	return count
+}
+
 // GetCPUSeconds returns the CPU time of each syncset process that reports one, by a name that is
 // unique in the cluster. A process's counter starts at zero when it restarts.
 func (c *Client) GetCPUSeconds(ctx context.Context) (map[string]float64, error) {
-	type process struct {
-		Name       string  `json:"name"`
-		CPUSeconds float64 `json:"cpu_seconds"`
-	}
-	var report struct {
-		Nodes       map[string]process `json:"nodes"`
-		Controllers []process          `json:"controllers"`
-	}
-	if err := c.SendJSON(ctx, http.MethodGet, "/_syncset/nodes", nil, &report); err != nil {
+	report, err := c.GetProcessReports(ctx, false)
+	if err != nil {
 		return nil, err
 	}
 	seconds := make(map[string]float64)
@@ -138,7 +154,7 @@ func (c *Client) GetCPUSeconds(ctx context.Context) (map[string]float64, error) 
 		seconds["node/"+name] = node.CPUSeconds
 	}
 	for index, controller := range report.Controllers {
-		seconds[fmt.Sprintf("controller/%d/%s", index, controller.Name)] = controller.CPUSeconds
+		seconds[fmt.Sprintf("controller/%d/%s", index, controller.Name)] = controller.CpuSeconds
 	}
 	return seconds, nil
 }

@@ -94,35 +94,54 @@ func (c *Cluster) FindLeader(ctx context.Context) (*Process, error) {
 	return c.FindProcess(name)
 }
 
-// FindCopies returns the nodes of a shard's primary and started replicas, as an active node sees
-// them. It fails if the shard has no started primary.
-func (c *Cluster) FindCopies(ctx context.Context, index string, shard int) (primary *Process, replicas []*Process, err error) {
-	activeClient, err := c.GetClient()
+// ShardLayout lists the nodes of a shard's started copies.
+type ShardLayout struct {
+	Primary  *Process
+	Replicas []*Process
+}
+
+// HasCopyOn reports whether one of nodes holds a copy.
+func (l ShardLayout) HasCopyOn(nodes []*Process) bool {
+	return slices.ContainsFunc(nodes, func(node *Process) bool { return node == l.Primary || slices.Contains(l.Replicas, node) })
+}
+
+// ListShardLayouts returns the layout of each shard of index by number, as one of nodes, or of all
+// active nodes, sees it.
+func (c *Cluster) ListShardLayouts(ctx context.Context, index string, nodes ...*Process) (layouts []ShardLayout, err error) {
+	nodeClient, err := c.GetClient(nodes...)
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	copies, err := activeClient.ListShards(ctx)
-	if err != nil {
-		return nil, nil, err
-	}
+	copies, err := nodeClient.ListShards(ctx)
 	for _, shardCopy := range copies {
-		if shardCopy.Index != index || shardCopy.Shard != shard || !shardCopy.IsStarted() {
+		for shardCopy.Index == index && len(layouts) <= shardCopy.Shard {
+			layouts = append(layouts, ShardLayout{})
+		}
+		if shardCopy.Index != index || !shardCopy.IsStarted() {
 			continue
 		}
 		node, err := c.FindProcess(shardCopy.Node)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		if shardCopy.IsPrimary() {
-			primary = node
+		if layout := &layouts[shardCopy.Shard]; shardCopy.IsPrimary() {
+			layout.Primary = node
 		} else {
-			replicas = append(replicas, node)
+			layout.Replicas = append(layout.Replicas, node)
 		}
 	}
-	if primary == nil {
-		return nil, replicas, fmt.Errorf("shard %d of index %q has no started primary", shard, index)
+	return layouts, err
+}
+
+// FindCopies is ListShardLayouts for one shard. It fails if the shard has no started primary.
+func (c *Cluster) FindCopies(ctx context.Context, index string, shard int) (primary *Process, replicas []*Process, err error) {
+	layouts, err := c.ListShardLayouts(ctx, index)
+	if err != nil {
+		return nil, nil, err
+	} else if shard >= len(layouts) || layouts[shard].Primary == nil {
+		return nil, nil, fmt.Errorf("shard %d of index %q has no started primary", shard, index)
 	}
-	return primary, replicas, nil
+	return layouts[shard].Primary, layouts[shard].Replicas, nil
 }
 
 // TakeExitErrors returns and clears the errors of all processes that exited unexpectedly.

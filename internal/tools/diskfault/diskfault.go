@@ -37,6 +37,9 @@ type Operation struct {
 	Path string
 }
 
+// IsWriteOrSync reports whether the operation stores data.
+func (o Operation) IsWriteOrSync() bool { return o.Action == ActionWrite || o.Action == ActionSync }
+
 // Effect is what a Fault does.
 type Effect uint8
 
@@ -49,8 +52,8 @@ const (
 	Full
 	// Hang blocks every operation until the fault ends. Only SIGKILL interrupts a blocked one.
 	Hang
-	// SlowSync delays each sync by Fault.Delay.
-	SlowSync
+	// Slow delays every operation by Fault.Delay.
+	Slow
 )
 
 // Fault describes one fault.
@@ -148,10 +151,10 @@ func (i *Injector) findInjection(operation Operation, extendsFile bool) *Injecti
 		}
 		hasEffect := [...]bool{
 			ReadError:  operation.Action == ActionRead,
-			WriteError: operation.Action == ActionWrite || operation.Action == ActionSync,
+			WriteError: operation.IsWriteOrSync(),
 			Full:       operation.Action == ActionGetFreeSpace || extendsFile,
 			Hang:       true,
-			SlowSync:   operation.Action == ActionSync,
+			Slow:       true,
 		}[injection.Effect]
 		if injection.isStarted && hasEffect && (injection.IsAffected == nil || injection.IsAffected(operation)) {
 			injection.affectedCount++

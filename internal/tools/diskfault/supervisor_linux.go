@@ -86,10 +86,10 @@ func (i *Injector) superviseProcess(listener int) {
 		switch injection := i.matchCall(call); {
 		case injection == nil:
 			sendAnswer()
-		case injection.Effect == Hang || injection.Effect == SlowSync:
+		case injection.Effect == Hang || injection.Effect == Slow:
 			delayedCalls.Go(func() {
 				var timeout <-chan time.Time
-				if injection.Effect == SlowSync {
+				if injection.Effect == Slow {
 					timeout = time.After(injection.Delay)
 				}
 				select {

@@ -3,13 +3,13 @@ package scenario
 import (
 	"context"
 	"errors"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"syncset/internal/httpapi/operations"
 	"syncset/internal/tools/bench"
 	"syncset/internal/tools/devcluster"
+	"syncset/internal/tools/diskfault"
 )
 
 const (
@@ -20,8 +20,7 @@ const (
 	// recoveryDelay after the fault, latency should be back to normal.
 	recoveryDelay = 2 * time.Second
 
-	slowDiskWritesPerSecond = 10
-	hungDiskBytesPerSecond  = 2
+	slowDiskDelay = 100 * time.Millisecond
 	// A flapping node is paused for flapPeriod, and then runs for as long.
 	flapPeriod = time.Second
 )
@@ -29,7 +28,7 @@ const (
 // grayFault degrades a node that the control plane may still hear.
 type grayFault struct {
 	name, description string
-	needsLoopDisk     bool
+	needsDisk         bool
 	needsProxies      bool
 	// failsClients says that the node cannot serve its own clients, which are then reported apart.
 	failsClients bool
@@ -39,14 +38,8 @@ type grayFault struct {
 }
 
 var grayFaults = []grayFault{
-	{name: "slow-disk", description: "A node's disk completes 10 writes per second", needsLoopDisk: true,
-		inject: func(_ *Session, node *devcluster.Process) (func() error, error) {
-			return throttleDisk(node, writeOperationLimit, slowDiskWritesPerSecond)
-		}},
-	{name: "hung-disk", description: "A node's disk completes no write", needsLoopDisk: true, blocksPrimaries: true,
-		inject: func(_ *Session, node *devcluster.Process) (func() error, error) {
-			return throttleDisk(node, writeByteLimit, hungDiskBytesPerSecond)
-		}},
+	{name: "slow-disk", description: "Each write and sync of a node's disk takes 100 ms", needsDisk: true, inject: buildWriteFault(diskfault.Slow)},
+	{name: "hung-disk", description: "A node's disk completes no write", needsDisk: true, blocksPrimaries: true, inject: buildWriteFault(diskfault.Hang)},
 	{name: "bad-link", description: "Two nodes cannot reach each other", needsProxies: true,
 		inject: func(s *Session, node *devcluster.Process) (func() error, error) {
 			return s.blockPeers(node, s.Cluster.GetNodes()[1:2]), nil
@@ -70,12 +63,20 @@ func init() {
 		if fault.needsProxies {
 			definition.IsProxied = func(spec *devcluster.Spec) bool { return spec.Role == devcluster.RoleNode }
 		}
-		if fault.needsLoopDisk {
-			definition.Prepare = func(o *Options) (func() error, error) {
-				return mountLoopDisk(filepath.Join(o.Cluster.DataDirectory, faultyNodeName))
-			}
+		if fault.needsDisk {
+			definition.FaultyDisks = []string{faultyNodeName}
 		}
 		definitions = append(definitions, definition)
+	}
+}
+
+func buildWriteFault(effect diskfault.Effect) func(*Session, *devcluster.Process) (func() error, error) {
+	return func(s *Session, node *devcluster.Process) (func() error, error) {
+		injection := s.Disks.Inject(node, diskfault.Fault{Effect: effect, Delay: slowDiskDelay, IsAffected: diskfault.Operation.IsWriteOrSync})
+		return func() error {
+			injection.End()
+			return nil
+		}, nil
 	}
 }
 

@@ -15,7 +15,6 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"syncset/internal/core/document"
 	"syncset/internal/tools/bench"
 	"syncset/internal/tools/chaos"
 	"syncset/internal/tools/devcluster"
@@ -36,6 +35,8 @@ type Definition struct {
 	// Session.Network. Only those connections can be blocked. Each costs two file descriptors and
 	// CPU time in this process, so a large cluster cannot proxy all its nodes.
 	IsProxied func(*devcluster.Spec) bool
+	// FaultyDisks names the processes that Session.Disks controls. Their system calls are slower.
+	FaultyDisks []string
 	// Prepare, if set, precedes the start of the cluster, and can change its options. cleanUp, which
 	// can be nil, follows the exit of all processes.
 	Prepare func(*Options) (cleanUp func() error, err error)
@@ -114,6 +115,10 @@ func (d *Definition) Run(ctx context.Context, options Options) (report *Report, 
 			return err
 		}
 	}
+	if len(d.FaultyDisks) > 0 {
+		s.Disks = devcluster.AttachDisks(&options.Cluster, d.FaultyDisks...)
+		defer s.Disks.Close()
+	}
 	// Nodes that start together fill their log segments together. Zeroing 150 segments of the default
 	// size at once would stall the one machine that they share.
 	options.Cluster.NodeFlags = append([]string{"--log-segment-size=1MiB"}, options.Cluster.NodeFlags...)
@@ -148,7 +153,7 @@ func (s *Session) executeAndCheck(ctx context.Context, definition *Definition) e
 	}
 	s.StopLoads()
 	if err == nil {
-		err = chaos.WaitForConvergence(ctx, s.Cluster)
+		err = s.Cluster.WaitForConvergence(ctx)
 	}
 	if err == nil {
 		err = s.readBackLoads(ctx)
@@ -177,7 +182,6 @@ func (s *Session) createIndex(ctx context.Context) error {
 		return err
 	}
 	s.RecordDuration("index_creation_ms", time.Since(startTime))
-	s.indexSettings.ShardCount = uint32(s.Options.ShardCount)
-	s.indexSettings.RoutingShardCount = document.GetDefaultRoutingShardCount(s.indexSettings.ShardCount)
-	return nil
+	s.indexSettings, err = operator.Client.GetShardSettings(ctx, IndexName)
+	return err
 }

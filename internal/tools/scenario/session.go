@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -30,10 +31,12 @@ type Session struct {
 	Cluster *devcluster.Cluster
 	// Network is nil unless the Definition has IsProxied.
 	Network *chaos.Network
+	// Disks is nil unless the Definition has FaultyDisks.
+	Disks *devcluster.Disks
 	// MainRun is set by StartMainLoad.
 	MainRun *bench.Run
 
-	indexSettings protocol.IndexSettings
+	indexSettings *protocol.IndexSettings
 	loads         []*Load
 	// unusedProxies holds the proxy address of each process that does not advertise it.
 	unusedProxies map[string]string
@@ -49,7 +52,7 @@ func (s *Session) AddAnnotation(format string, arguments ...any) time.Time {
 
 // GetShardNumber returns the shard of IndexName that holds a routing key.
 func (s *Session) GetShardNumber(routingKey []byte) int {
-	return int(document.GetShardNumber(&s.indexSettings, string(routingKey)))
+	return int(document.GetShardNumber(s.indexSettings, string(routingKey)))
 }
 
 // GetOperator returns a client of the last active node. Scenarios fail the first ones.
@@ -118,17 +121,16 @@ func (s *Session) RestartBehindProxy(ctx context.Context, node *devcluster.Proce
 func WaitUntil(ctx context.Context, description string, interval time.Duration, check func(context.Context) (bool, error)) error {
 	ctx, cancel := context.WithTimeout(ctx, waitTimeout)
 	defer cancel()
-	for {
-		isDone, err := check(ctx)
-		if err == nil && !isDone {
-			err = SleepFor(ctx, interval)
+	err := timeutil.RetryUntilSuccess(ctx, interval, func(ctx context.Context) error {
+		if isDone, err := check(ctx); isDone || err != nil {
+			return timeutil.StopRetrying(err)
 		}
-		if err != nil {
-			return fmt.Errorf("wait for %s: %w", description, err)
-		} else if isDone {
-			return nil
-		}
+		return errors.New("the condition is false")
+	})
+	if err != nil {
+		return fmt.Errorf("wait for %s: %w", description, err)
 	}
+	return nil
 }
 
 // SleepFor returns ctx's error if it ends first.

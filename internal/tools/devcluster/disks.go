@@ -1,34 +1,39 @@
-package chaos
+package devcluster
 
 import (
 	"path/filepath"
+	"slices"
 	"sync"
 
-	"syncset/internal/tools/devcluster"
 	"syncset/internal/tools/diskfault"
 )
 
-// Disks holds a fault injector for the data directory of each process of a local cluster.
+// Disks holds a fault injector for the data directory of processes of a local cluster.
 type Disks struct {
 	mutex     sync.Mutex
 	injectors map[string]*diskfault.Injector
 }
 
-// AttachDisks makes every process of a cluster that starts with options run under an injector. The
-// caller closes the result after it has stopped the cluster.
-func AttachDisks(options *devcluster.Options) *Disks {
+// AttachDisks makes the named processes of a cluster that starts with options, or all if none is named,
+// run under an injector. The caller closes the result after it has stopped the cluster.
+func AttachDisks(options *Options, names ...string) *Disks {
 	d := &Disks{injectors: map[string]*diskfault.Injector{}}
 	configure, clusterDirectory := options.Configure, options.DataDirectory
-	options.Configure = func(spec *devcluster.Spec) error {
-		if err := d.addProcess(spec, clusterDirectory); err != nil || configure == nil {
-			return err
+	options.Configure = func(spec *Spec) error {
+		if len(names) == 0 || slices.Contains(names, spec.Name) {
+			if err := d.addProcess(spec, clusterDirectory); err != nil {
+				return err
+			}
+		}
+		if configure == nil {
+			return nil
 		}
 		return configure(spec)
 	}
 	return d
 }
 
-func (d *Disks) addProcess(spec *devcluster.Spec, clusterDirectory string) error {
+func (d *Disks) addProcess(spec *Spec, clusterDirectory string) error {
 	directory, err := filepath.Abs(clusterDirectory)
 	if err == nil {
 		directory, err = filepath.EvalSymlinks(directory)
@@ -47,7 +52,7 @@ func (d *Disks) addProcess(spec *devcluster.Spec, clusterDirectory string) error
 }
 
 // Inject starts a fault on the disk of process.
-func (d *Disks) Inject(process *devcluster.Process, fault diskfault.Fault) *diskfault.Injection {
+func (d *Disks) Inject(process *Process, fault diskfault.Fault) *diskfault.Injection {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return d.injectors[process.Name].Inject(fault)
