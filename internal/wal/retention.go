@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -148,11 +147,9 @@ func (l *Log) releaseBlockedSegment(oldest *segment, copyIDs []protocol.CopyID) 
 	}
 	isComplete := l.isMostlyFlushed()
 	for index := 0; isComplete && index < len(copyIDs); index++ {
-		var err error
-		// A corrupt entry cannot be repeated, so its segment stays until the engine has flushed it.
-		if isComplete, err = l.retainExtent(oldest, copyIDs[index]); err != nil && !errors.Is(err, errCorrupt) {
-			return 0, err
-		}
+		// An entry that cannot be read cannot be repeated, so its segment stays until a later attempt
+		// succeeds or the engine has flushed it.
+		isComplete, _ = l.retainExtent(oldest, copyIDs[index])
 	}
 	if !isComplete {
 		l.requestFlush()
