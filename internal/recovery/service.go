@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -28,8 +29,13 @@ const (
 	DefaultPeerTimeout    = 10 * time.Second
 )
 
-// ErrRefused means that the target's BeginInstall returned false.
-var ErrRefused = errors.New("target refused the snapshot")
+var (
+	// ErrRefused means that the target's BeginInstall returned false.
+	ErrRefused = errors.New("target refused the snapshot")
+	// ErrDiskStalled means that the engine neither read nor wrote any of a snapshot for PeerTimeout.
+	ErrDiskStalled = errors.New("disk made no progress")
+	errObsolete    = errors.New("the copy is no longer listed, or its shard has a newer primary")
+)
 
 // Options configures a Service. Limits that are not positive get their defaults.
 type Options struct {
@@ -42,7 +48,7 @@ type Options struct {
 	BytesPerSecond int64
 	// MaxConcurrent limits outgoing and, separately, incoming transfers. Others wait in FIFO order.
 	MaxConcurrent int
-	// PeerTimeout ends a transfer whose peer sends neither data nor heartbeats.
+	// PeerTimeout ends a transfer whose peer sends neither data nor heartbeats, or whose disk stalls.
 	PeerTimeout time.Duration
 	Logger      *slog.Logger
 	// BeginInstall decides whether the empty copy target accepts a snapshot from the primary of
@@ -51,6 +57,12 @@ type Options struct {
 	// EndInstall reports the durable position of the installed snapshot. The zero position means
 	// that the transfer failed and the copy is still empty.
 	EndInstall func(target protocol.CopyID, applied protocol.Position)
+	// WaitUntilObsolete returns when ctx ends, or when target no longer needs a snapshot from the primary of term.
+	WaitUntilObsolete func(ctx context.Context, target protocol.CopyID, term uint64)
+	// GetAvailableSize returns the bytes that new copies may take on the disk. It can be negative.
+	GetAvailableSize func() int64
+	// IsUpgradeFinalized reports whether all nodes support cluster version 2.
+	IsUpgradeFinalized func() bool
 }
 
 // directionLimits bound either the outgoing or the incoming transfers. The directions are
@@ -73,6 +85,9 @@ type Service struct {
 	outgoing, incoming       directionLimits
 	replayThrottle           *rate.Limiter
 	snapshotsSent, bytesSent atomic.Uint64
+	// stalledCount counts the engine calls that have stalled and not yet returned.
+	stalledCount atomic.Int32
+	space        spaceReservations
 
 	// mutex orders the start of a transfer with the end of lifetime.
 	mutex       sync.Mutex
@@ -89,6 +104,7 @@ func NewService(options Options) *Service {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	s := &Service{options: options, outgoing: newDirectionLimits(&options), incoming: newDirectionLimits(&options)}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
+	s.space = spaceReservations{getAvailableSize: options.GetAvailableSize, byCopy: map[protocol.CopyID]*reservation{}}
 	s.replayThrottle = newReplayThrottle(options.BytesPerSecond)
 	s.handleService(transport.ServiceSnapshot, s.receiveSnapshot)
 	s.handleService(transport.ServiceSnapshotRelay, s.relaySnapshot)
@@ -123,6 +139,11 @@ func (s *Service) GetStats() (snapshotsSent, bytesSent uint64) {
 	return s.snapshotsSent.Load(), s.bytesSent.Load()
 }
 
+// IsDiskStalled reports whether a snapshot has been waiting for the disk for longer than PeerTimeout.
+func (s *Service) IsDiskStalled() bool {
+	return s.stalledCount.Load() > 0
+}
+
 // Close cancels all transfers and waits for them, including their calls to EndInstall.
 func (s *Service) Close() {
 	s.mutex.Lock()
@@ -148,10 +169,17 @@ func (s *Service) runTransfer(ctx context.Context, transfer func(context.Context
 }
 
 func (s *Service) sendSnapshot(ctx context.Context, route Route, source protocol.CopyID, request offer) error {
+	// An obsolete transfer would keep its slots on both nodes.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go s.cancelWhenObsolete(ctx, cancel, request)
 	if err := s.outgoing.slots.Acquire(ctx, 1); err != nil {
-		return err
+		return context.Cause(ctx)
 	}
 	defer s.outgoing.slots.Release(1)
+	if s.options.IsUpgradeFinalized() {
+		_, request.size = s.options.Engine.GetCopyStats(source)
+	}
 	connection, err := s.dialRoute(ctx, route)
 	if err != nil {
 		return err
@@ -172,9 +200,20 @@ func (s *Service) sendSnapshot(ctx context.Context, route Route, source protocol
 		result <- err
 		peer.close() // It interrupts a write to a failed or silent peer.
 	}()
-	output := bufio.NewWriterSize(peer, maxChunkSize)
-	if err = s.options.Engine.WriteSnapshot(source, output); err == nil {
-		err = output.Flush()
+	// A read of a hung disk cannot be interrupted, so the transfer ends without it.
+	written := make(chan error, 1)
+	go func() {
+		output := bufio.NewWriterSize(peer, maxChunkSize)
+		written <- s.runWatched(peer, cancel, func() error {
+			if err := s.options.Engine.WriteSnapshot(source, output); err != nil {
+				return err
+			}
+			return output.Flush()
+		})
+	}()
+	select {
+	case err = <-written:
+	case <-peer.ctx.Done():
 	}
 	if err == nil {
 		return <-result
@@ -187,6 +226,8 @@ func (s *Service) sendSnapshot(ctx context.Context, route Route, source protocol
 }
 
 func (s *Service) receiveSnapshot(ctx context.Context, connection *transport.Conn) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
 	peer := newStream(ctx, connection, s.options.PeerTimeout, s.incoming.throttle)
 	defer peer.close()
 	encoded, err := peer.readFrame(frameOffer)
@@ -206,14 +247,49 @@ func (s *Service) receiveSnapshot(ctx context.Context, connection *transport.Con
 	if !s.options.BeginInstall(request.target, request.term) {
 		return peer.sendResult(frameRefused, nil)
 	}
-	var applied protocol.Position
-	if err = peer.writeFrame(frameAccepted, nil); err == nil {
-		applied, err = s.options.Engine.InstallSnapshot(request.target, peer)
-	}
+	// The copy accepts nothing from a newer primary until this installation ends.
+	go s.cancelWhenObsolete(ctx, cancel, request)
+	applied, err := s.installSnapshot(peer, request)
 	s.options.EndInstall(request.target, applied)
 	releaseSlot()
 	if err != nil {
 		return peer.sendResult(frameFailed, fmt.Errorf("install into copy %d: %w", request.target, err))
 	}
 	return peer.sendResult(frameInstalled, nil)
+}
+
+func (s *Service) installSnapshot(peer *stream, request offer) (applied protocol.Position, err error) {
+	if peer.checkChunk, err = s.space.reserveSpace(request.target, int64(min(request.size, math.MaxInt64))); err != nil {
+		return applied, err
+	}
+	defer s.space.releaseSpace(request.target)
+	if err := peer.writeFrame(frameAccepted, nil); err != nil {
+		return applied, err
+	}
+	reportStall := func(cause error) { _ = peer.writeFrame(frameFailed, []byte(cause.Error())) } // The sender then closes.
+	err = s.runWatched(peer, reportStall, func() (err error) {
+		applied, err = s.options.Engine.InstallSnapshot(request.target, peer)
+		return err
+	})
+	return applied, err
+}
+
+func (s *Service) cancelWhenObsolete(ctx context.Context, cancel context.CancelCauseFunc, request offer) {
+	s.options.WaitUntilObsolete(ctx, request.target, request.term)
+	cancel(errObsolete)
+}
+
+// runWatched runs transfer, which moves data between the disk and peer, and calls onStall if the disk stalls.
+func (s *Service) runWatched(peer *stream, onStall func(error), transfer func() error) error {
+	finished := make(chan struct{})
+	defer close(finished)
+	go func() {
+		if peer.waitForStall(finished) {
+			s.stalledCount.Add(1)
+			defer s.stalledCount.Add(-1)
+			onStall(fmt.Errorf("%w for %s", ErrDiskStalled, peer.timeout))
+			<-finished
+		}
+	}()
+	return transfer()
 }

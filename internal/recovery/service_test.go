@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine"
@@ -34,16 +35,19 @@ var sourcePosition = protocol.Position{Term: currentTerm, SeqNo: documentCount}
 
 type testNode struct {
 	*Service
-	disk     *vfs.MemFS
-	engine   *engine.Engine
-	endpoint *transport.Endpoint
-	ended    chan protocol.Position
+	disk *vfs.MemFS
+	// diskMutex blocks the reads and writes of tables while it is locked.
+	diskMutex sync.RWMutex
+	engine    *engine.Engine
+	endpoint  *transport.Endpoint
+	ended     chan protocol.Position
+	flushed   chan struct{}
 }
 
 var requireNoError = testutil.RequireNoError
 
-func openEngine(t *testing.T, disk vfs.FS) *engine.Engine {
-	e, _, err := engine.Open(engine.Options{FS: disk, Directory: "engine"})
+func openEngine(t *testing.T, disk vfs.FS, onFlushed func(map[protocol.CopyID]uint64)) *engine.Engine {
+	e, _, err := engine.Open(engine.Options{FS: disk, Directory: "engine", OnFlushed: onFlushed})
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, e.Close()) })
 	return e
@@ -63,8 +67,8 @@ func getNodeID(endpoint *transport.Endpoint) protocol.NodeID {
 
 // startNode starts a node with the filled sourceCopy and the empty copies 2 to 9.
 func startNode(t *testing.T, options Options) *testNode {
-	n := &testNode{disk: vfs.NewCrashableMem(), ended: make(chan protocol.Position, 16)}
-	n.engine, n.endpoint = openEngine(t, n.disk), startEndpoint(t)
+	n := &testNode{disk: vfs.NewCrashableMem(), ended: make(chan protocol.Position, 16), flushed: make(chan struct{}, 16)}
+	n.engine, n.endpoint = openEngine(t, errorfs.Wrap(n.disk, errorfs.InjectorFunc(n.waitForDisk)), func(map[protocol.CopyID]uint64) { n.flushed <- struct{}{} }), startEndpoint(t)
 	for copyID := range protocol.CopyID(9) {
 		n.engine.CreateCopy(testShard, copyID+1)
 	}
@@ -84,6 +88,15 @@ func startNode(t *testing.T, options Options) *testNode {
 			return term == currentTerm
 		}
 		options.EndInstall = func(_ protocol.CopyID, applied protocol.Position) { n.ended <- applied }
+	}
+	if options.WaitUntilObsolete == nil {
+		options.WaitUntilObsolete = func(ctx context.Context, _ protocol.CopyID, _ uint64) { <-ctx.Done() }
+	}
+	if options.GetAvailableSize == nil {
+		options.GetAvailableSize = func() int64 { return 100 * sourceSize }
+	}
+	if options.IsUpgradeFinalized == nil {
+		options.IsUpgradeFinalized = func() bool { return true }
 	}
 	n.Service = NewService(options)
 	t.Cleanup(n.Close)
@@ -115,7 +128,7 @@ func TestInstalledSnapshotIsDurable(t *testing.T) {
 	sender, receiver := startNode(t, Options{}), startNode(t, Options{})
 	requireNoError(t, <-sender.startSending(t.Context(), receiver, 2))
 	receiver.requireEnd(t, sourcePosition)
-	restarted := openEngine(t, receiver.disk.CrashClone(vfs.CrashCloneCfg{}))
+	restarted := openEngine(t, receiver.disk.CrashClone(vfs.CrashCloneCfg{}), nil)
 	if !reflect.DeepEqual(exportDocuments(t, restarted, 2), exportDocuments(t, sender.engine, sourceCopy)) {
 		t.Fatal("the restarted target differs from the source")
 	}
@@ -238,6 +251,7 @@ func TestLimitsApplyInBothDirections(t *testing.T) {
 
 func FuzzDecodeOffer(f *testing.F) {
 	f.Add(offer{target: 2, term: 3}.encodePayload())
+	f.Add(offer{target: 2, term: 3, size: 4}.encodePayload())
 	f.Add([]byte{formatVersion + 1})
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if decoded, err := decodeOffer(encoded); err == nil && !reflect.DeepEqual(decoded.encodePayload(), encoded) {

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"bytes"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -28,8 +29,10 @@ const (
 )
 
 const (
-	formatVersion = 1
-	offerSize     = 17
+	// An offer of sizedOfferVersion also has the copy's size. It needs cluster version 2.
+	formatVersion     = 1
+	sizedOfferVersion = 2
+	offerSize         = 17
 	// maxChunkSize is small, so that a snapshot delays other traffic on the link only briefly.
 	maxChunkSize         = 64 << 10
 	heartbeatsPerTimeout = 5
@@ -39,18 +42,30 @@ const (
 type offer struct {
 	target protocol.CopyID
 	term   uint64
+	// size estimates the copy's bytes on disk. It is zero if it is unknown.
+	size uint64
 }
 
 func (o offer) encodePayload() []byte {
-	return binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64([]byte{formatVersion}, o.target), o.term)
+	encoded := binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64([]byte{formatVersion}, o.target), o.term)
+	if o.size > 0 {
+		encoded = binary.LittleEndian.AppendUint64(encoded, o.size)
+		encoded[0] = sizedOfferVersion
+	}
+	return encoded
 }
 
-func decodeOffer(encoded []byte) (offer, error) {
-	if len(encoded) != offerSize || encoded[0] != formatVersion {
-		return offer{}, fmt.Errorf("%w: expected a snapshot offer of version %d and %d bytes",
-			protocol.ErrMalformed, formatVersion, offerSize)
+func decodeOffer(encoded []byte) (decoded offer, err error) {
+	if len(encoded) >= offerSize {
+		decoded = offer{target: binary.LittleEndian.Uint64(encoded[1:]), term: binary.LittleEndian.Uint64(encoded[9:])}
 	}
-	return offer{target: binary.LittleEndian.Uint64(encoded[1:]), term: binary.LittleEndian.Uint64(encoded[9:])}, nil
+	if len(encoded) >= offerSize+8 {
+		decoded.size = binary.LittleEndian.Uint64(encoded[offerSize:])
+	}
+	if !bytes.Equal(encoded, decoded.encodePayload()) {
+		return offer{}, fmt.Errorf("%w: expected a snapshot offer of version %d or %d", protocol.ErrMalformed, formatVersion, sizedOfferVersion)
+	}
+	return decoded, nil
 }
 
 // stream is one side of a transfer. Its Read and Write carry the snapshot in throttled chunks. Both
@@ -63,6 +78,10 @@ type stream struct {
 	timeout    time.Duration
 	throttle   *rate.Limiter
 	bytesSent  *atomic.Uint64
+	// checkChunk precedes the delivery of each received chunk, and may end the transfer.
+	checkChunk func(size int) error
+	// progress counts the starts and the ends of Read and Write, so it is even while their caller runs.
+	progress atomic.Uint64
 	// unread is the rest of the last received chunk.
 	unread []byte
 }
@@ -86,7 +105,7 @@ func (s *stream) readFrame(expected frameKind) ([]byte, error) {
 		frame, err := s.connection.ReadFrame()
 		switch {
 		case err != nil && s.ctx.Err() != nil:
-			return nil, s.ctx.Err()
+			return nil, context.Cause(s.ctx)
 		case err != nil:
 			return nil, fmt.Errorf("read from peer: %w", err)
 		case len(frame) == 0 || len(frame) > 1+maxChunkSize:
@@ -122,6 +141,24 @@ func (s *stream) sendHeartbeats() {
 	}
 }
 
+// waitForStall returns true once the caller of Read or Write has not called again for the timeout, and false
+// when finished is closed. That caller waits for its disk, which the peer cannot tell: heartbeats continue.
+func (s *stream) waitForStall(finished <-chan struct{}) bool {
+	ticker := time.NewTicker(s.timeout / heartbeatsPerTimeout)
+	defer ticker.Stop()
+	for previous, idleCount := s.progress.Load(), 0; idleCount < heartbeatsPerTimeout; idleCount++ {
+		select {
+		case <-finished:
+			return false
+		case <-ticker.C:
+		}
+		if current := s.progress.Load(); current != previous || current%2 == 1 {
+			previous, idleCount = current, -1
+		}
+	}
+	return true
+}
+
 // sendResult sends the receiver's last frame and returns cause. It then reads until the sender
 // closes the connection, because closing with unread data could discard that frame.
 func (s *stream) sendResult(kind frameKind, cause error) error {
@@ -139,6 +176,8 @@ func (s *stream) sendResult(kind frameKind, cause error) error {
 
 // Write implements io.Writer.
 func (s *stream) Write(data []byte) (int, error) {
+	s.progress.Add(1)
+	defer s.progress.Add(1)
 	writtenSize := 0
 	for writtenSize < len(data) {
 		chunk := data[writtenSize:min(len(data), writtenSize+maxChunkSize)]
@@ -156,8 +195,13 @@ func (s *stream) Write(data []byte) (int, error) {
 
 // Read implements io.Reader. The snapshot's own trailer marks its end.
 func (s *stream) Read(buffer []byte) (int, error) {
+	s.progress.Add(1)
+	defer s.progress.Add(1)
 	for len(s.unread) == 0 {
 		chunk, err := s.readFrame(frameChunk)
+		if err == nil {
+			err = s.checkChunk(len(chunk))
+		}
 		if err == nil {
 			err = s.throttle.WaitN(s.ctx, len(chunk))
 		}
