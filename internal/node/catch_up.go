@@ -41,15 +41,9 @@ func (l *eventLoop) StartSnapshot(job *replication.SnapshotJob) {
 	route := recovery.Route{Node: job.TargetNode, Relay: l.plane.GetRelay(job.TargetNode)}
 	pinLog := func(duration time.Duration) { n.log.Load().Pin(job.Target, job.Source, job.MinSeqNo+1, duration) }
 	pinLog(math.MaxInt64)
-	ctx, cancel := context.WithCancel(n.ctx)
 	n.background.Go(func() {
-		defer cancel() // An obsolete transfer would keep its slots on both nodes.
-		n.waitUntilUnlisted(ctx, job.Shard, job.Target)
-	})
-	n.background.Go(func() {
-		defer cancel()
-		if err := n.recovery.SendSnapshot(ctx, route, job.Source, job.Target, job.Term); err != nil {
-			if job.Error = err.Error(); ctx.Err() == nil {
+		if err := n.recovery.SendSnapshot(n.ctx, route, job.Source, job.Target, job.Term); err != nil {
+			if job.Error = err.Error(); n.ctx.Err() == nil {
 				n.options.Logger.Warn("snapshot transfer failed", "source", job.Source, "target", job.Target, "error", err)
 			}
 		}
@@ -58,9 +52,20 @@ func (l *eventLoop) StartSnapshot(job *replication.SnapshotJob) {
 	})
 }
 
-// waitUntilUnlisted returns when the shard no longer lists the copy, or when ctx ends.
-func (n *Node) waitUntilUnlisted(ctx context.Context, shard protocol.ShardID, copyID protocol.CopyID) {
-	for published := n.published.Load(); published.state.GetShard(shard).FindCopy(copyID) != nil; published = n.published.Load() {
+// waitUntilSnapshotObsolete returns when no shard lists target, when its shard has a term above term, or when ctx ends.
+func (n *Node) waitUntilSnapshotObsolete(ctx context.Context, target protocol.CopyID, term uint64) {
+	published := n.published.Load()
+	var shardID protocol.ShardID
+	for shard := range published.state.IterateShards {
+		if shard.FindCopy(target) != nil {
+			shardID = shard.Id
+			break
+		}
+	}
+	for ; ; published = n.published.Load() {
+		if shard := published.state.GetShard(shardID).ResolveHandoff(); shard.FindCopy(target) == nil || shard.PrimaryTerm > term {
+			return
+		}
 		select {
 		case <-published.changed:
 		case <-ctx.Done():

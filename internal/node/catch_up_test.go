@@ -1,10 +1,9 @@
 package node
 
 import (
-	"context"
 	"errors"
 	"log/slog"
-	"strings"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,8 +14,6 @@ import (
 	"syncset/internal/core/dataplane"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
-	"syncset/internal/recovery"
-	"syncset/internal/transport"
 	"syncset/internal/wal"
 )
 
@@ -26,17 +23,6 @@ func newTestLoop(t testing.TB) *eventLoop {
 	n.options.Logger, n.loop = slog.New(slog.DiscardHandler), newEventLoop(n)
 	n.loop.plane = dataplane.NewPlane(1, n.options.getPlaneOptions(), n.loop, nil, nil, nil)
 	return n.loop
-}
-
-func waitForInputs(t *testing.T, loop *eventLoop) (taken inputs) {
-	t.Helper()
-	select {
-	case <-loop.wakeup:
-	case <-time.After(30 * time.Second):
-		t.Fatal("the event loop received no input")
-	}
-	loop.swapInputs(&taken)
-	return taken
 }
 
 func openTestLog(t *testing.T, retentionSize int64) *wal.Log {
@@ -77,33 +63,32 @@ func TestLogStaysPinnedWhileFollowerReadsIt(t *testing.T) {
 	})
 }
 
-func TestSnapshotToUnlistedCopyIsCanceled(t *testing.T) {
-	loop := newTestLoop(t)
-	n := loop.node
-	endpoint, err := transport.Listen(transport.Options{ListenAddress: "127.0.0.1:0", Logger: n.options.Logger})
-	requireNoError(t, err)
-	defer endpoint.Close()
-	// The service is also the target, and never answers the offer.
-	offered := make(chan struct{})
-	n.recovery = recovery.NewService(recovery.Options{Endpoint: endpoint, ResolveAddress: n.resolveAddress, BeginInstall: func(protocol.CopyID, uint64) bool {
-		close(offered)
-		<-t.Context().Done()
-		return false
-	}})
-	t.Cleanup(n.recovery.Close)
-	n.log.Store(openTestLog(t, 1<<20))
-	published := &publishedState{changed: make(chan struct{}), state: cluster.BuildState(&protocol.StateDelta{
-		Nodes:  []*protocol.Node{{Id: 2, TransportAddress: endpoint.GetAddress()}},
-		Shards: []*protocol.Shard{{Id: 1, Recovering: []*protocol.Copy{{Id: 2, NodeId: 2}}}},
-	})}
-	n.published.Store(published)
-
-	job := &replication.SnapshotJob{Shard: 1, Source: 1, Target: 2, TargetNode: 2}
-	loop.StartSnapshot(job)
-	<-offered
-	n.published.Store(&publishedState{state: cluster.BuildState(&protocol.StateDelta{})})
-	close(published.changed)
-	if jobs := waitForInputs(t, loop).Jobs; len(jobs) != 1 || !strings.Contains(job.Error, context.Canceled.Error()) {
-		t.Fatalf("%d jobs finished with Error=%q, expected one canceled job", len(jobs), job.Error)
+func TestSnapshotIsObsoleteOnceItsTargetIsUnlistedOrItsTermIsOver(t *testing.T) {
+	buildShard := func(term uint64, target protocol.CopyID) *protocol.Shard {
+		return &protocol.Shard{Id: 1, PrimaryTerm: term, Recovering: []*protocol.Copy{{Id: target, NodeId: 2}}}
+	}
+	for name, obsolete := range map[string]*protocol.Shard{"unlisted": buildShard(3, 9), "higher term": buildShard(4, 2)} {
+		synctest.Test(t, func(t *testing.T) {
+			n := newTestLoop(t).node
+			publishShard := func(shard *protocol.Shard) {
+				state := cluster.BuildState(&protocol.StateDelta{Shards: []*protocol.Shard{shard}})
+				if previous := n.published.Swap(&publishedState{state, make(chan struct{})}); previous != nil {
+					close(previous.changed)
+				}
+			}
+			publishShard(buildShard(3, 2))
+			var hasReturned atomic.Bool
+			go func() {
+				n.waitUntilSnapshotObsolete(t.Context(), 2, 3)
+				hasReturned.Store(true)
+			}()
+			for _, shard := range []*protocol.Shard{buildShard(3, 2), obsolete} {
+				synctest.Wait()
+				publishShard(shard)
+				if synctest.Wait(); hasReturned.Load() != (shard == obsolete) {
+					t.Fatalf("%s: hasReturned=%t after shard %v", name, hasReturned.Load(), shard)
+				}
+			}
+		})
 	}
 }

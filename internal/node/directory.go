@@ -96,6 +96,19 @@ func (d *dataDirectory) createIdentity() error {
 	return d.saveIdentity()
 }
 
+// prepareStorage frees the startup reserve, and refuses a registered node that has lost its engine or log.
+// Its copies would return under their ids, without acknowledged writes.
+func (d *dataDirectory) prepareStorage() error {
+	for _, name := range []string{engineDirectoryName, logDirectoryName} {
+		entries, err := os.ReadDir(filepath.Join(d.path, name))
+		if d.identity.ClusterID != "" && (errors.Is(err, fs.ErrNotExist) || err == nil && len(entries) == 0 && name == engineDirectoryName) {
+			return fmt.Errorf("--data-dir %s: %s/ is missing or empty; restore it or, if the shards have other copies, "+
+				"empty the directory to rebuild the node", d.path, name)
+		}
+	}
+	return os.RemoveAll(filepath.Join(d.path, startupReserveName))
+}
+
 func (d *dataDirectory) saveIdentity() error {
 	d.identity.Checksum = d.identity.computeChecksum()
 	encoded, err := json.Marshal(&d.identity)

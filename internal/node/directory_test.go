@@ -110,3 +110,26 @@ func TestInvalidIdentityIsRefusedAndKept(t *testing.T) {
 		})
 	}
 }
+
+func TestRegisteredNodeNeedsItsEngineAndLog(t *testing.T) {
+	directory := openTestDirectory(t, t.TempDir())
+	requireNoError(t, directory.prepareStorage())
+	requireNoError(t, directory.bindToCluster("first"))
+	requireErrorContains(t, directory.prepareStorage(), "engine/ is missing or empty")
+	requireNoError(t, os.Mkdir(filepath.Join(directory.path, engineDirectoryName), 0o700))
+	requireErrorContains(t, directory.prepareStorage(), "engine/ is missing or empty")
+	requireNoError(t, os.WriteFile(filepath.Join(directory.path, engineDirectoryName, "catalog-0"), nil, 0o600))
+	requireErrorContains(t, directory.prepareStorage(), "log/ is missing")
+	requireNoError(t, os.Mkdir(filepath.Join(directory.path, logDirectoryName), 0o700))
+	requireNoError(t, directory.prepareStorage())
+}
+
+func TestStartupReserveIsFreedBeforeStorageOpens(t *testing.T) {
+	directory := openTestDirectory(t, t.TempDir())
+	path := filepath.Join(directory.path, startupReserveName)
+	requireNoError(t, createStartupReserve(path))
+	requireNoError(t, directory.prepareStorage())
+	if _, err := os.Stat(path); !os.IsNotExist(err) {
+		t.Fatalf("Stat returned %v, expected that %s is removed", err, path)
+	}
+}

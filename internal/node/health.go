@@ -7,8 +7,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"syncset/internal/core/protocol"
 )
 
@@ -22,11 +20,8 @@ const (
 	probeInterval    = 500 * time.Millisecond
 	probeSyncCount   = 4
 	probeFileName    = "disk-probe"
-
-	diskSpaceInterval = 250 * time.Millisecond
-	// Writes are refused below the smaller of Options.DiskReserve and 1/reservedSpaceDivisor of the disk,
-	// which leaves room for flushes and compactions.
-	reservedSpaceDivisor = 10
+	// minDiskBytesPerSecond is the log's write rate on the slowest disk that counts as healthy.
+	minDiskBytesPerSecond = 32 << 20
 )
 
 var processStartTime = time.Now()
@@ -49,11 +44,13 @@ type healthMonitor struct {
 	firstSlowTime, lastSlowTime time.Time
 	// checkCPUStarvation covers the time since its previous call.
 	checkCPUStarvation func() bool
+	// getTransferTime returns the part of a sync's duration that its bytes explain.
+	getTransferTime func() time.Duration
 }
 
 // observeSync reports whether this sync changes the verdict to slow.
 func (m *healthMonitor) observeSync(now time.Time, duration time.Duration) (hasBecomeSlow bool) {
-	if duration < slowSyncDuration {
+	if duration < slowSyncDuration || duration-m.getTransferTime() < slowSyncDuration {
 		m.lastSlowTime = time.Time{}
 		return false
 	}
@@ -97,29 +94,19 @@ func measureSyncs(path string) (time.Duration, error) {
 	return time.Since(startTime), errors.Join(err, file.Close(), os.Remove(path))
 }
 
+// getTransferTime keeps the large batches of a node that catches up from counting as a slow disk.
+func (n *Node) getTransferTime() time.Duration {
+	return time.Duration(n.log.Load().GetRecentBatchSize()) * time.Second / minDiskBytesPerSecond
+}
+
 func (n *Node) getHealth() *protocol.NodeHealth {
 	now := getUptime(time.Now())
 	iterationStart := n.loop.iterationStart.Load()
 	isLoopBlocked := iterationStart != 0 && time.Duration(now-iterationStart) >= n.options.FailureTimeout
+	isSyncOverdue := n.log.Load().GetPendingSyncDuration()-n.getTransferTime() >= n.options.FailureTimeout
 	return &protocol.NodeHealth{
-		IsDiskStalled: isLoopBlocked || n.log.Load().GetPendingSyncDuration() >= n.options.FailureTimeout || n.health.isProbing.Load(),
+		IsDiskStalled: isLoopBlocked || isSyncOverdue || n.health.isProbing.Load() || n.recovery.IsDiskStalled(),
 		IsDiskFull:    n.health.isDiskFull.Load(),
 		IsStopping:    n.health.isStopping.Load(),
-	}
-}
-
-func (n *Node) monitorDiskSpace() {
-	for isRunning := true; isRunning; isRunning = n.sleepUnlessClosed(diskSpaceInterval) {
-		usage, err := vfs.Default.GetDiskUsage(n.options.DataDirectory)
-		if err != nil {
-			n.options.Logger.Warn("cannot read free disk space", "error", err)
-			continue
-		}
-		n.health.diskFreeBytes.Store(usage.AvailBytes)
-		reserved := min(uint64(n.options.DiskReserve), usage.TotalBytes/reservedSpaceDivisor)
-		if isFull := usage.AvailBytes < reserved; n.health.isDiskFull.Swap(isFull) != isFull {
-			n.options.Logger.Warn("free disk space crossed the watermark", "refuses_writes", isFull,
-				"free_bytes", usage.AvailBytes, "watermark_bytes", reserved)
-		}
 	}
 }

@@ -10,13 +10,18 @@ import (
 func TestSlowDiskVerdict(t *testing.T) {
 	for name, test := range map[string]struct {
 		durations              []time.Duration
+		transferTime           time.Duration
 		isCPUStarved, expected bool
 	}{
-		"every sync is slow":  {[]time.Duration{100 * time.Millisecond}, false, true},
-		"some syncs are fast": {[]time.Duration{400 * time.Millisecond, time.Millisecond}, false, false},
-		"the CPU is starved":  {[]time.Duration{100 * time.Millisecond}, true, false},
+		"every sync is slow":    {[]time.Duration{100 * time.Millisecond}, time.Millisecond, false, true},
+		"some syncs are fast":   {[]time.Duration{400 * time.Millisecond, time.Millisecond}, 0, false, false},
+		"the CPU is starved":    {[]time.Duration{100 * time.Millisecond}, 0, true, false},
+		"the batches are large": {[]time.Duration{100 * time.Millisecond}, 60 * time.Millisecond, false, false},
 	} {
-		monitor := healthMonitor{checkCPUStarvation: func() bool { return test.isCPUStarved }}
+		monitor := healthMonitor{
+			checkCPUStarvation: func() bool { return test.isCPUStarved },
+			getTransferTime:    func() time.Duration { return test.transferTime },
+		}
 		now, isSlow := time.Now(), false
 		for index := range 40 {
 			duration := test.durations[index%len(test.durations)]

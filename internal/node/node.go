@@ -81,7 +81,7 @@ func Start(options Options) (*Node, error) {
 	n := &Node{options: options, directory: directory, failures: make(chan error, 1), querySlots: semaphore.NewWeighted(maxConcurrentQueries)}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.published.Store(&publishedState{changed: make(chan struct{})})
-	n.health.checkCPUStarvation = new(schedulerMonitor).checkStarvation
+	n.health.checkCPUStarvation, n.health.getTransferTime = new(schedulerMonitor).checkStarvation, n.getTransferTime
 	if n.turns, err = newTurnScheduler(); err != nil {
 		return nil, err
 	}
@@ -91,6 +91,9 @@ func Start(options Options) (*Node, error) {
 		return nil, fmt.Errorf("--transport-listen: %w", err)
 	}
 	n.endpoint.SetClusterID(directory.identity.ClusterID)
+	if err := directory.prepareStorage(); err != nil {
+		return nil, err
+	}
 	recovered, err := n.openStorage()
 	if err != nil {
 		return nil, err
@@ -108,6 +111,8 @@ func (n *Node) startServices(recovered []replication.RecoveredCopy) {
 	n.recovery = recovery.NewService(recovery.Options{
 		Endpoint: n.endpoint, Engine: n.engine, BytesPerSecond: n.options.RecoveryRate,
 		ResolveAddress: n.resolveAddress, Logger: n.options.Logger,
+		WaitUntilObsolete: n.waitUntilSnapshotObsolete, GetAvailableSize: n.measureDiskSpace,
+		IsUpgradeFinalized: func() bool { return n.GetState().IsUpgradeFinalized() },
 		BeginInstall: func(target protocol.CopyID, term uint64) bool {
 			return queryLoop(loop, func() bool { return loop.plane.Host.BeginInstall(target, term) })
 		},

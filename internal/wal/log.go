@@ -106,6 +106,8 @@ type Log struct {
 	// requestTime and writingRequestTime are the times of the oldest Sync call that the writer has
 	// not taken, and of the oldest that it is serving. They are zero if there is none.
 	requestTime, writingRequestTime time.Time
+	// recentBatchSizes are those of the writer's latest batches, the running one included.
+	recentBatchSizes [3]int
 	// spare is the next segment. spareChanged signals the conditions that takeSpare waits for.
 	spare         *segmentWriter
 	spareChanged  sync.Cond
@@ -200,6 +202,13 @@ func (l *Log) GetPendingSyncDuration() time.Duration {
 		return 0
 	}
 	return time.Since(oldest)
+}
+
+// GetRecentBatchSize returns the bytes that a pending or just answered Sync call can have waited for.
+func (l *Log) GetRecentBatchSize() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.recentBatchSizes[0] + l.recentBatchSizes[1] + l.recentBatchSizes[2]
 }
 
 // Close makes all appends durable, without calling OnSynced, and stops the log.

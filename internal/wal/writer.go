@@ -27,6 +27,9 @@ func (l *Log) runWriter() {
 		l.mutex.Lock()
 		records, l.pending = l.pending, records[:0]
 		l.writingRequestTime, l.requestTime = l.requestTime, time.Time{}
+		if len(records) > 0 {
+			l.recentBatchSizes = [...]int{len(records), l.recentBatchSizes[0], l.recentBatchSizes[1]}
+		}
 		batch, recordCount, isClosing, hasFailed := l.requestedBatch, l.appendedRecordCount, l.isClosing, l.failure != nil
 		l.mutex.Unlock()
 		if hasFailed {
