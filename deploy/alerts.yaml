@@ -15,7 +15,15 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $value }} shards have fewer copies than min_in_sync_copies. Run `syncset status`."
+          summary: "{{ $value }} shards refuse writes. Run `syncset status`."
+      - alert: SyncsetOperationsFail
+        expr: >
+          sum by (kind) (rate(syncset_operations_failed_total[2m]))
+          / sum by (kind) (rate(syncset_operations_failed_total[2m]) + rate(syncset_operations_succeeded_total[2m])) > 0.05
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of {{ $labels.kind }} operations are refused or time out. Run `syncset status`."
       - alert: SyncsetNoControlPlane
         expr: avg(syncset_control_plane_connected) < 0.5
         for: 30s
@@ -28,7 +36,8 @@ groups:
         annotations:
           summary: "Writes on {{ $labels.instance }} wait for the control plane to remove a replica."
       - alert: SyncsetRackDown
-        expr: quantile by (rack) (0.5, syncset_cluster_nodes{state="up"}) == 0
+        # If the scraped target has its own label "rack", Prometheus renames the series' label to "exported_rack".
+        expr: quantile by (rack) (0.5, label_replace(syncset_cluster_nodes{state="up"}, "rack", "$1", "exported_rack", "(.+)")) == 0
         for: 30s
         labels: {severity: page}
         annotations:
@@ -45,7 +54,7 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} fills within two days. Runbook: full disk."
       - alert: SyncsetNodeNotScraped
-        expr: up{job="syncset"} == 0
+        expr: up{job="syncset"} == 0 or syncset_event_loop_responsive == 0
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -86,7 +95,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses requests with status 429."
       - alert: SyncsetCertificateExpiring
-        expr: min(syncset_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        expr: min(syncset_certificate_expiry_timestamp_seconds or syncset_cluster_controller_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: ticket}
         annotations:
-          summary: "A certificate expires in {{ $value | humanizeDuration }}. See docs/security.md."
+          summary: "A certificate or its CA expires in {{ $value | humanizeDuration }}. See docs/security.md."

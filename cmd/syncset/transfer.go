@@ -110,6 +110,7 @@ func newExportCommand() *cobra.Command {
 		},
 	}
 	options.AddFlags(command.Flags())
+	command.Flags().BoolVar(&options.IsOpenSearch, "from-opensearch", false, "--url is an OpenSearch cluster, to migrate from")
 	command.Flags().StringVarP(&outputPath, "output", "o", standardStreamPath, "output `file`, gzip-compressed if its name ends in .gz; - is standard output")
 	requireFlags(command, "index")
 	return command

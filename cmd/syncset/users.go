@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -64,52 +63,15 @@ func newListUsersCommand() *cobra.Command {
 				return json.NewEncoder(command.OutOrStdout()).Encode(users)
 			}
 			table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
-			fmt.Fprintln(table, "USER\tGRANTS")
+			fmt.Fprintln(table, "USER\tOLD PASSWORDS\tGRANTS")
 			for _, user := range users {
-				fmt.Fprintf(table, "%s\t%s\n", user.Name, strings.Join(user.Grants, ","))
+				fmt.Fprintf(table, "%s\t%d\t%s\n", user.Name, user.OldPasswordCount, strings.Join(user.Grants, ","))
 			}
 			return table.Flush()
 		},
 	}
 	options.AddFlags(command.Flags())
 	command.Flags().BoolVar(&printsJSON, "json", false, "print JSON")
-	return command
-}
-
-func newSetUserCommand() *cobra.Command {
-	var options client.Options
-	var update auth.UserUpdate
-	var source passwordFlags
-	var generatesPassword bool
-	command := &cobra.Command{
-		Use:   "set NAME",
-		Short: "Create a user, or replace its password or grants",
-		Long: "Create a user, or replace its password or grants.\n" +
-			"A new user needs grants and a password. An existing user keeps whichever is not given.",
-		Example: "  syncset users set scanner --grant 'write:scans-*' --grant read:parcels --generate-password",
-		Args:    requireOneArgument,
-		RunE: func(command *cobra.Command, names []string) error {
-			if !source.isSet() && !generatesPassword && update.Grants == nil {
-				return errors.New("nothing to set: pass --grant, --generate-password or --new-password-file")
-			}
-			password, err := source.readPassword(command)
-			if err != nil {
-				return err
-			}
-			if source.isSet() || generatesPassword {
-				update.Password = &password
-			}
-			if err := sendUsersRequest(command.Context(), options, http.MethodPut, names, update, nil); err != nil {
-				return err
-			}
-			return reportUserSaved(command, names[0], password, generatesPassword)
-		},
-	}
-	options.AddFlags(command.Flags())
-	source.addFlags(command, "new-password")
-	command.Flags().StringSliceVar(&update.Grants, "grant", nil, "ROLE:INDEX_PATTERN, where ROLE is read, write or admin (repeatable)")
-	command.Flags().BoolVar(&generatesPassword, "generate-password", false, "set a random password and print it")
-	command.MarkFlagsMutuallyExclusive("generate-password", "new-password", "new-password-file")
 	return command
 }
 

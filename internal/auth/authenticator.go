@@ -8,6 +8,7 @@ import (
 	"encoding/base64"
 	"net/http"
 	"net/netip"
+	"slices"
 	"sync"
 
 	"github.com/valyala/fasthttp"
@@ -31,16 +32,22 @@ const (
 // digest is the salted SHA-256 of "name:password". The caches hold it instead of the password.
 type digest [sha256.Size]byte
 
-// attempt identifies one bcrypt comparison. Its result never changes, so a cached result needs no
-// invalidation: a new password has a new passwordHash, and a deleted user has none.
+// attempt identifies the bcrypt comparisons of one login. Their result never changes, so a cached result
+// needs no invalidation: a new password has a new hash, and a deleted user has none.
 type attempt struct {
-	digest       digest
-	passwordHash string
+	digest digest
+	// passwordHashes is the concatenation of the user's hashes.
+	passwordHashes string
+}
+
+func newAttempt(user *protocol.User, credentialsDigest digest) attempt {
+	return attempt{credentialsDigest, string(bytes.Join(listHashes(user), nil))}
 }
 
 // Authenticator checks HTTP basic credentials. It is safe for concurrent use.
 type Authenticator struct {
-	getState func() *cluster.State
+	getState     func() *cluster.State
+	refreshState func()
 	// compareHash is replaced by tests.
 	compareHash func(hash, password []byte) error
 	salt        [saltSize]byte
@@ -48,16 +55,17 @@ type Authenticator struct {
 	scheduler   hashScheduler
 
 	mutex      sync.RWMutex
-	accepted   map[string]attempt // by user name
+	accepted   map[string]digest // by bcrypt hash
 	rejections map[attempt]struct{}
 }
 
 // NewAuthenticator reads the users from getState on each request, so that a revocation applies as
-// soon as this node knows it.
-func NewAuthenticator(getState func() *cluster.State) *Authenticator {
+// soon as this node knows it. refreshState precedes the check of unfamiliar credentials, so that a password
+// works on every node once its change is acknowledged.
+func NewAuthenticator(getState func() *cluster.State, refreshState func()) *Authenticator {
 	authenticator := &Authenticator{
-		getState: getState, compareHash: bcrypt.CompareHashAndPassword, scheduler: newHashScheduler(),
-		accepted: map[string]attempt{}, rejections: map[attempt]struct{}{},
+		getState: getState, refreshState: refreshState, compareHash: bcrypt.CompareHashAndPassword, scheduler: newHashScheduler(),
+		accepted: map[string]digest{}, rejections: map[attempt]struct{}{},
 	}
 	rand.Read(authenticator.salt[:])
 	return authenticator
@@ -75,8 +83,11 @@ func (a *Authenticator) Authenticate(request *fasthttp.RequestCtx, role rest.Rol
 	if !hasPassword || len(password) > maxPasswordLength {
 		return nil, newUnauthorizedError(request, "request has no valid Authorization header with Basic credentials")
 	}
-	credentialsDigest := digest(sha256.Sum256(buffer[:saltSize+len(credentials)]))
 	user := a.getState().Users[string(name)]
+	if matchesFastHash(user, credentials) {
+		return (*principal)(user), nil
+	}
+	credentialsDigest := digest(sha256.Sum256(buffer[:saltSize+len(credentials)]))
 	if !a.isAccepted(user, credentialsDigest) {
 		source, _ := netip.AddrFromSlice(request.RemoteIP())
 		var err error
@@ -111,59 +122,68 @@ func newUnauthorizedError(request *fasthttp.RequestCtx, reason string) error {
 
 func (a *Authenticator) isAccepted(user *protocol.User, credentialsDigest digest) bool {
 	a.mutex.RLock()
-	cached, isCached := a.accepted[user.GetName()]
-	a.mutex.RUnlock()
-	return isCached && cached.passwordHash == string(user.GetPasswordHash()) &&
-		subtle.ConstantTimeCompare(cached.digest[:], credentialsDigest[:]) == 1
+	defer a.mutex.RUnlock()
+	return hasHashWhere(user, func(hash []byte) bool {
+		cached, isCached := a.accepted[string(hash)]
+		return isCached && subtle.ConstantTimeCompare(cached[:], credentialsDigest[:]) == 1
+	})
+}
+
+func (a *Authenticator) isRejected(current attempt) bool {
+	a.mutex.RLock()
+	defer a.mutex.RUnlock()
+	_, isRejected := a.rejections[current]
+	return isRejected
 }
 
 // verifyPassword returns the user, or nil if the credentials are wrong. It repeats the comparison if
 // the user was created, changed or deleted meanwhile.
 func (a *Authenticator) verifyPassword(name string, password []byte, credentialsDigest digest, source netip.Addr) (*protocol.User, error) {
+	if !a.isRejected(newAttempt(a.getState().Users[name], credentialsDigest)) {
+		a.refreshState()
+	}
+	var compared attempt
 	for {
 		user := a.getState().Users[name]
-		current := attempt{credentialsDigest, string(user.GetPasswordHash())}
-		_, err, _ := a.comparisons.Do(string(current.digest[:])+current.passwordHash, func() (any, error) {
-			return nil, a.compareAndCache(user, current, password, source)
-		})
-		if err != nil {
-			return nil, err
-		}
-		if user = a.getState().Users[name]; a.isAccepted(user, credentialsDigest) {
+		if a.isAccepted(user, credentialsDigest) || matchesFastHash(user, append([]byte(name+":"), password...)) {
 			return user, nil
 		}
-		if string(user.GetPasswordHash()) == current.passwordHash {
+		current := newAttempt(user, credentialsDigest)
+		if current == compared {
 			return nil, nil
+		}
+		_, err, _ := a.comparisons.Do(string(current.digest[:])+current.passwordHashes, func() (any, error) {
+			return nil, a.compareAndCache(user, current, password, source)
+		})
+		if compared = current; err != nil {
+			return nil, err
 		}
 	}
 }
 
 func (a *Authenticator) compareAndCache(user *protocol.User, current attempt, password []byte, source netip.Addr) error {
-	a.mutex.RLock()
-	_, isRejected := a.rejections[current]
-	a.mutex.RUnlock()
-	if isRejected || a.isAccepted(user, current.digest) {
+	if a.isRejected(current) || a.isAccepted(user, current.digest) {
 		return nil
 	}
 	return a.scheduler.runComparison(source, func() bool {
-		passwordHash := []byte(unknownUserHash)
-		if user != nil {
-			passwordHash = user.PasswordHash
+		slowHashes := slices.DeleteFunc(listHashes(user), isFastHash)
+		if len(slowHashes) == 0 {
+			_ = a.compareHash([]byte(unknownUserHash), password)
 		}
-		isMatch := a.compareHash(passwordHash, password) == nil && user != nil
+		matchIndex := slices.IndexFunc(slowHashes, func(hash []byte) bool { return a.compareHash(hash, password) == nil })
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
-		if len(a.accepted) >= 2*cluster.MaxNamedRecordCount { // Most entries belong to deleted users.
+		if len(a.accepted) >= 2*cluster.MaxUserCount { // Most entries belong to replaced passwords.
 			clear(a.accepted)
 		}
 		if len(a.rejections) >= maxRejectionCount {
 			clear(a.rejections)
 		}
-		if isMatch {
-			a.accepted[user.Name] = current
+		if matchIndex >= 0 {
+			a.accepted[string(slowHashes[matchIndex])] = current.digest
 		} else {
 			a.rejections[current] = struct{}{}
 		}
-		return isMatch
+		return matchIndex >= 0
 	})
 }

@@ -32,7 +32,7 @@ type testAuthenticator struct {
 
 func newTestAuthenticator() *testAuthenticator {
 	a := &testAuthenticator{}
-	a.Authenticator = NewAuthenticator(a.state.Load)
+	a.Authenticator = NewAuthenticator(a.state.Load, func() {})
 	a.compareHash = func(hash, password []byte) error {
 		a.hashCount.Add(1)
 		time.Sleep(simulatedHashDuration)
@@ -188,7 +188,7 @@ func TestGrantsLimitRoleAndIndex(t *testing.T) {
 			}
 		}
 	}
-	for _, text := range []string{"", "read", "read:", "none:*", "READ:*", "read:a,b", "read:_all"} {
+	for _, text := range []string{"", "read", "read:", "none:*", "READ:*", "read:a,b", "read:_all", "write:a:b", "create:a:", "create:a:b*", "create::b"} {
 		if _, err := parseGrants([]string{text}); err == nil {
 			t.Errorf("grant %q was accepted", text)
 		}

@@ -3,7 +3,6 @@ package auth
 import (
 	"cmp"
 	"encoding/json"
-	"errors"
 	"maps"
 	"net/http"
 	"slices"
@@ -18,17 +17,15 @@ import (
 // UsersPath lists the users. UsersPath/NAME is one user.
 const UsersPath = "/_syncset/users"
 
-// UserUpdate is the body that creates or changes a user. An omitted member keeps its value.
-type UserUpdate struct {
-	Password *string `json:"password,omitempty"`
-	// Grants have the form ROLE:INDEX_PATTERN.
-	Grants []string `json:"grants,omitempty"`
-}
+// MaxBatchSize is the most users that one PUT of UsersPath changes. Its body maps names to UserUpdates.
+const MaxBatchSize = 500
 
 // UserDescription is one element of the list of users.
 type UserDescription struct {
 	Name   string   `json:"name"`
 	Grants []string `json:"grants"`
+	// OldPasswordCount counts the replaced passwords that are still valid.
+	OldPasswordCount int `json:"old_password_count,omitempty"`
 }
 
 type userHandlers struct {
@@ -42,6 +39,8 @@ func NewRoutes(clusterCatalog *catalog.Catalog) []rest.Route {
 		{Name: "list_users", Methods: []string{http.MethodGet}, Paths: []string{UsersPath}, Role: rest.RoleAdmin, Handle: handlers.listUsers},
 		{Name: "put_user", Methods: []string{http.MethodPut}, Paths: userPaths, Role: rest.RoleAdmin,
 			Parameters: []string{"timeout"}, MaxBodySize: rest.MaxQueryBodySize, Handle: handlers.putUser},
+		{Name: "put_users", Methods: []string{http.MethodPut}, Paths: []string{UsersPath}, Role: rest.RoleAdmin,
+			Parameters: []string{"timeout"}, MaxBodySize: rest.MaxQueryBodySize, Handle: handlers.putUsers},
 		{Name: "delete_user", Methods: []string{http.MethodDelete}, Paths: userPaths, Role: rest.RoleAdmin,
 			Parameters: []string{"timeout"}, Handle: handlers.deleteUser},
 	}
@@ -50,16 +49,16 @@ func NewRoutes(clusterCatalog *catalog.Catalog) []rest.Route {
 func (h userHandlers) listUsers(call *rest.Call) error {
 	users, descriptions := h.catalog.GetRecentState(call).Users, []UserDescription{}
 	for _, name := range slices.Sorted(maps.Keys(users)) {
-		description := UserDescription{Name: name}
+		description := UserDescription{Name: name, OldPasswordCount: len(users[name].OldPasswordHashes)}
 		for _, grant := range users[name].Grants {
-			description.Grants = append(description.Grants, grant.Role+":"+grant.IndexPattern)
+			description.Grants = append(description.Grants, formatGrant(grant))
 		}
 		descriptions = append(descriptions, description)
 	}
 	return call.WriteJSON(descriptions)
 }
 
-func (h userHandlers) putUser(call *rest.Call) error {
+func decodeUpdate(call *rest.Call, update any, expectedForm string) error {
 	if call.Principal == nil {
 		return rest.NewArgumentError("this node does not authenticate clients, so a user would have no effect; start the cluster with --tls-dir")
 	}
@@ -67,72 +66,102 @@ func (h userHandlers) putUser(call *rest.Call) error {
 	if err != nil {
 		return err
 	}
-	var update UserUpdate
 	decoder := json.NewDecoder(strings.NewReader(body.Raw))
 	decoder.DisallowUnknownFields()
-	if decoder.Decode(&update) != nil {
-		return rest.NewArgumentError(`request body must have the form {"password": "...", "grants": ["ROLE:PATTERN"]}`)
+	if decoder.Decode(update) != nil {
+		return rest.NewArgumentError("request body must have the form %s", expectedForm)
 	}
-	var newPasswordHash []byte
-	if update.Password != nil {
-		if newPasswordHash, err = HashPassword(*update.Password); err != nil {
-			return rest.NewArgumentError("%v", err)
-		}
-	}
-	name := call.GetVariable("name")
-	return h.commitChange(call, func(state *cluster.State, request *protocol.AdminRequest) error {
-		user, err := update.applyTo(name, state.Users[name], newPasswordHash)
-		if err != nil {
-			return rest.NewArgumentError("%v", err)
-		}
-		request.Operation = &protocol.AdminRequest_PutUser{PutUser: user}
-		if isAdministrator(user) {
-			return nil
-		}
-		return checkOtherAdministratorRemains(state, name)
-	})
+	return nil
 }
 
-// applyTo returns the user after the update. existing is nil for a new user.
-func (u *UserUpdate) applyTo(name string, existing *protocol.User, newPasswordHash []byte) (*protocol.User, error) {
-	user := &protocol.User{Name: name, PasswordHash: existing.GetPasswordHash(), Grants: existing.GetGrants()}
-	var grantsErr, passwordErr error
-	if u.Grants != nil || existing == nil {
-		user.Grants, grantsErr = parseGrants(u.Grants)
+const updateForm = `{"password": "...", "keep_old_password": false, "grants": ["ROLE:PATTERN"]}`
+
+func (h userHandlers) putUser(call *rest.Call) error {
+	var update UserUpdate
+	if err := decodeUpdate(call, &update, updateForm); err != nil {
+		return err
 	}
-	if u.Password != nil {
-		user.PasswordHash = newPasswordHash
-	} else if existing == nil {
-		passwordErr = errors.New("a new user needs a password")
+	return h.commitUpdates(call, map[string]UserUpdate{call.GetVariable("name"): update})
+}
+
+func (h userHandlers) putUsers(call *rest.Call) error {
+	var updates map[string]UserUpdate
+	if err := decodeUpdate(call, &updates, `{"NAME": `+updateForm+`}`); err != nil {
+		return err
 	}
-	return user, errors.Join(ValidateUserName(name), grantsErr, passwordErr)
+	if len(updates) == 0 || len(updates) > MaxBatchSize {
+		return rest.NewArgumentError("request has %d users, expected 1 to %d", len(updates), MaxBatchSize)
+	}
+	return h.commitUpdates(call, updates)
+}
+
+func (h userHandlers) commitUpdates(call *rest.Call, updates map[string]UserUpdate) error {
+	recentState := h.catalog.GetRecentState(call)
+	if err := rest.RequireFinalizedUpgrade(recentState, "changing several users at once"); err != nil && len(updates) > 1 {
+		return err
+	}
+	hashes, err := hashPasswords(updates, recentState.IsUpgradeFinalized())
+	if err != nil {
+		return rest.NewArgumentError("%v", err)
+	}
+	return h.commitChanges(call, func(state *cluster.State) (*protocol.UserChanges, error) {
+		changes := &protocol.UserChanges{}
+		for name, update := range updates {
+			user, err := update.applyTo(state, name, hashes[name])
+			if err != nil {
+				return nil, rest.NewArgumentError("user [%s]: %v", name, err)
+			}
+			changes.Users = append(changes.Users, user)
+		}
+		return changes, nil
+	})
 }
 
 func (h userHandlers) deleteUser(call *rest.Call) error {
-	name := call.GetVariable("name")
-	return h.commitChange(call, func(state *cluster.State, request *protocol.AdminRequest) error {
-		request.Operation = &protocol.AdminRequest_DeleteUser{DeleteUser: name}
-		return checkOtherAdministratorRemains(state, name)
+	return h.commitChanges(call, func(*cluster.State) (*protocol.UserChanges, error) {
+		return &protocol.UserChanges{DeletedNames: []string{call.GetVariable("name")}}, nil
 	})
 }
 
-// commitChange calls setOperation again if any user changes before the request is committed.
-func (h userHandlers) commitChange(call *rest.Call, setOperation func(*cluster.State, *protocol.AdminRequest) error) error {
+// commitChanges calls buildChanges again if a user on which its result depends changes before the commit.
+func (h userHandlers) commitChanges(call *rest.Call, buildChanges func(*cluster.State) (*protocol.UserChanges, error)) error {
 	err := h.catalog.CommitConditionalChange(call.GetDeadline(), func(state *cluster.State) (*protocol.AdminRequest, error) {
-		request := &protocol.AdminRequest{ExpectedUsersDigest: state.ComputeUsersDigest()}
-		return request, setOperation(state, request)
+		changes, err := buildChanges(state)
+		if err == nil {
+			err = addExpectedUsers(state, changes)
+		}
+		switch {
+		case err != nil:
+			return nil, err
+		case state.IsUpgradeFinalized():
+			return &protocol.AdminRequest{Operation: &protocol.AdminRequest_ChangeUsers{ChangeUsers: changes}}, nil
+		case len(changes.Users) > 0:
+			return &protocol.AdminRequest{ExpectedUsersDigest: state.ComputeUsersDigest(), Operation: &protocol.AdminRequest_PutUser{PutUser: changes.Users[0]}}, nil
+		}
+		return &protocol.AdminRequest{ExpectedUsersDigest: state.ComputeUsersDigest(), Operation: &protocol.AdminRequest_DeleteUser{DeleteUser: changes.DeletedNames[0]}}, nil
 	})
 	return cmp.Or(err, call.WriteAcknowledged())
 }
 
-func checkOtherAdministratorRemains(state *cluster.State, name string) error {
-	if !isAdministrator(state.Users[name]) {
+// addExpectedUsers makes changes conditional on the users that it changes. If those include an administrator
+// and leave none, it also expects another administrator, and fails if there is none.
+func addExpectedUsers(state *cluster.State, changes *protocol.UserChanges) error {
+	names := slices.Clone(changes.DeletedNames)
+	for _, user := range changes.Users {
+		names = append(names, user.Name)
+	}
+	for _, name := range names {
+		changes.ExpectedUsers = append(changes.ExpectedUsers, state.GetExpectedUser(name))
+	}
+	administratorIndex := slices.IndexFunc(changes.ExpectedUsers, isAdministrator)
+	if administratorIndex < 0 || slices.ContainsFunc(changes.Users, isAdministrator) {
 		return nil
 	}
-	for otherName, user := range state.Users {
-		if otherName != name && isAdministrator(user) {
+	for name, user := range state.Users {
+		if isAdministrator(user) && !slices.Contains(names, name) {
+			changes.ExpectedUsers = append(changes.ExpectedUsers, user)
 			return nil
 		}
 	}
-	return rest.NewArgumentError("user [%s] is the only one with admin:*; give another user that grant first", name)
+	return rest.NewArgumentError("without user [%s], nobody has admin:*; give another user that grant first", names[administratorIndex])
 }

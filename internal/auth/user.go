@@ -7,8 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-
-	"golang.org/x/crypto/bcrypt"
+	"unicode"
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
@@ -19,9 +18,9 @@ const (
 	// AllIndices is the index pattern of a grant on the whole cluster.
 	AllIndices = "*"
 
-	minPasswordLength = 8
-	// maxPasswordLength is bcrypt's limit, in bytes.
-	maxPasswordLength = 72
+	// roleCreate is outside roles: it allows no read, and only some writes.
+	roleCreate = "create"
+
 	maxUserNameLength = 64
 	maxGrantCount     = 100
 )
@@ -39,17 +38,9 @@ func ValidateUserName(name string) error {
 	return nil
 }
 
-// HashPassword validates password and returns its salted hash.
-func HashPassword(password string) ([]byte, error) {
-	if len(password) < minPasswordLength || len(password) > maxPasswordLength {
-		return nil, fmt.Errorf("password must have %d to %d bytes", minPasswordLength, maxPasswordLength)
-	}
-	return bcrypt.GenerateFromPassword([]byte(password), bcrypt.DefaultCost)
-}
-
 // NewAdministrator returns a user with the admin role on the whole cluster.
 func NewAdministrator(name, password string) (*protocol.User, error) {
-	passwordHash, err := HashPassword(password)
+	passwordHash, err := computeSlowHash(password)
 	if err = errors.Join(ValidateUserName(name), err); err != nil {
 		return nil, err
 	}
@@ -57,7 +48,7 @@ func NewAdministrator(name, password string) (*protocol.User, error) {
 	return &protocol.User{Name: name, PasswordHash: passwordHash, Grants: []*protocol.Grant{grant}}, nil
 }
 
-// parseGrants parses texts of the form ROLE:INDEX_PATTERN.
+// parseGrants parses texts of the form ROLE:INDEX_PATTERN or create:INDEX_PATTERN:ID_PREFIX.
 func parseGrants(texts []string) ([]*protocol.Grant, error) {
 	if len(texts) == 0 || len(texts) > maxGrantCount {
 		return nil, fmt.Errorf("a user must have 1 to %d grants, such as write:scans-*", maxGrantCount)
@@ -65,12 +56,28 @@ func parseGrants(texts []string) ([]*protocol.Grant, error) {
 	var grants []*protocol.Grant
 	for _, text := range texts {
 		role, pattern, _ := strings.Cut(text, ":")
-		if !slices.Contains(roles, rest.Role(role)) || !catalog.IsValidIndexPattern(pattern) {
-			return nil, fmt.Errorf("grant %q must be ROLE:PATTERN, where ROLE is read, write or admin and PATTERN is an index name with optional * wildcards", text)
+		pattern, idPrefix, hasIDPrefix := strings.Cut(pattern, ":")
+		if hasIDPrefix && (role != roleCreate || idPrefix == "" || len(idPrefix) > protocol.MaxIDLength || strings.ContainsFunc(idPrefix, isInvalidPrefixCharacter)) {
+			return nil, fmt.Errorf("grant %q must be create:PATTERN:ID_PREFIX, where ID_PREFIX has 1 to %d bytes and no wildcard or control character", text, protocol.MaxIDLength)
 		}
-		grants = append(grants, &protocol.Grant{Role: role, IndexPattern: pattern})
+		if role != roleCreate && !slices.Contains(roles, rest.Role(role)) || !catalog.IsValidIndexPattern(pattern) {
+			return nil, fmt.Errorf("grant %q must be ROLE:PATTERN, where ROLE is create, read, write or admin and PATTERN is an index name with optional * wildcards", text)
+		}
+		grants = append(grants, &protocol.Grant{Role: role, IndexPattern: pattern, IdPrefix: idPrefix})
 	}
 	return grants, nil
+}
+
+func isInvalidPrefixCharacter(character rune) bool {
+	return character == '*' || unicode.IsControl(character)
+}
+
+func formatGrant(grant *protocol.Grant) string {
+	text := grant.Role + ":" + grant.IndexPattern
+	if grant.IdPrefix != "" {
+		text += ":" + grant.IdPrefix
+	}
+	return text
 }
 
 // principal is an authenticated user.
@@ -83,15 +90,18 @@ func (p *principal) IsAllowed(role rest.Role, index string) bool {
 	if requiredRank < 0 {
 		return false
 	}
-	for _, grant := range p.Grants {
-		if slices.Index(roles, rest.Role(grant.Role)) < requiredRank {
-			continue
-		}
-		if index == "" && role == rest.RoleRead || catalog.MatchPattern(grant.IndexPattern, index) {
-			return true
-		}
-	}
-	return false
+	return slices.ContainsFunc(p.Grants, func(grant *protocol.Grant) bool {
+		return index == "" && role == rest.RoleRead ||
+			slices.Index(roles, rest.Role(grant.Role)) >= requiredRank && catalog.MatchPattern(grant.IndexPattern, index)
+	})
+}
+
+// IsCreationAllowed implements rest.Principal.
+func (p *principal) IsCreationAllowed(index, id string, isExternallyVersioned bool) bool {
+	return slices.ContainsFunc(p.Grants, func(grant *protocol.Grant) bool {
+		return grant.Role == roleCreate && catalog.MatchPattern(grant.IndexPattern, index) &&
+			(!isExternallyVersioned || grant.IdPrefix != "" && strings.HasPrefix(id, grant.IdPrefix))
+	})
 }
 
 func isAdministrator(user *protocol.User) bool {

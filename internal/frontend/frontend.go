@@ -7,7 +7,6 @@ import (
 	"net"
 	"net/http"
 	"slices"
-	"time"
 
 	"syncset/internal/auth"
 	"syncset/internal/core/cluster"
@@ -56,15 +55,13 @@ func (s *Server) Serve(listener net.Listener) error {
 }
 
 func buildAPIOptions(options Options) httpapi.Options {
-	authenticate := options.OpenAccess.Authenticate
-	var certificateExpiry time.Time
-	if options.TLS != nil {
-		authenticate = auth.NewAuthenticator(options.Backend.GetState).Authenticate
-		certificateExpiry = options.TLS.Certificates[0].Leaf.NotAfter
-	}
 	clusterCatalog := catalog.New(options.Backend)
+	authenticate := options.OpenAccess.Authenticate
+	if options.TLS != nil {
+		authenticate = auth.NewAuthenticator(options.Backend.GetState, clusterCatalog.TryRefreshState).Authenticate
+	}
 	exporter := metrics.NewExporter(metrics.ExporterOptions{
-		Backend: options.Backend, Recorder: options.Recorder, CertificateExpiry: certificateExpiry,
+		Backend: options.Backend, Recorder: options.Recorder, TLS: options.TLS,
 		ObserveCluster: func() *cluster.Observation { return clusterCatalog.ObserveCluster(false) },
 	})
 	return httpapi.Options{

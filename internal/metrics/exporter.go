@@ -3,6 +3,7 @@ package metrics
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"net/http"
 	"strconv"
 	"sync"
@@ -29,8 +30,8 @@ type ExporterOptions struct {
 	Recorder *Recorder
 	// ObserveCluster is called only while Backend has a state.
 	ObserveCluster func() *cluster.Observation
-	// CertificateExpiry is zero without TLS.
-	CertificateExpiry time.Time
+	// TLS is nil outside secure mode.
+	TLS *tls.Config
 }
 
 // Exporter computes a node's Prometheus metrics when they are scraped.

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"strconv"
 
+	"syncset/internal/certificates"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/service"
@@ -33,8 +34,9 @@ func (e *Exporter) collectRecorded(w sampleWriter) {
 	}
 	w.writeHistogram("fsync_duration_seconds", "Latency of the log's group commits.", &recorder.fsyncLatency)
 	w.writeGauge("build_info", "Always 1.", 1, "version", version.Get())
-	if expiry := e.options.CertificateExpiry; !expiry.IsZero() {
-		w.writeGauge("certificate_expiry_timestamp_seconds", "When this node's certificate expires.", float64(expiry.Unix()))
+	if e.options.TLS != nil {
+		expiry := certificates.GetExpiryTime(e.options.TLS)
+		w.writeGauge("certificate_expiry_timestamp_seconds", "When this node's certificate or its CA expires.", float64(expiry.Unix()))
 	}
 }
 
@@ -135,10 +137,15 @@ func (e *Exporter) collectControlPlane(w sampleWriter, state *cluster.State) {
 		RequestId: rand.Uint64() | 1, Operation: &protocol.AdminRequest_GetStatus{GetStatus: true},
 	})
 	isHealthyByName := map[string]bool{} // A replaced controller briefly appears twice.
+	expiryTimes := map[string]int64{}
 	for _, controller := range response.GetStatus().GetControllers() {
+		expiryTimes[controller.Name] = max(expiryTimes[controller.Name], controller.CertificateExpiryTime)
 		isHealthyByName[controller.Name] = isHealthyByName[controller.Name] || controller.Problem == ""
 	}
 	for name, isHealthy := range isHealthyByName {
 		w.writeGauge("cluster_controller_healthy", "1 for a healthy controller. One node exports this.", convertToNumber(isHealthy), "controller", name)
+		if expiryTime := expiryTimes[name]; expiryTime > 0 {
+			w.writeGauge("cluster_controller_certificate_expiry_timestamp_seconds", "When a controller's certificate or its CA expires.", float64(expiryTime), "controller", name)
+		}
 	}
 }

@@ -14,8 +14,10 @@ const (
 	MaxClusterShardCount = 200_000
 	// MaxReplicaCount is the largest number_of_replicas.
 	MaxReplicaCount = 100
-	// MaxNamedRecordCount is the largest number of indices, of templates, of users and of settings.
+	// MaxNamedRecordCount is the largest number of indices, of templates and of settings.
 	MaxNamedRecordCount = 10_000
+	// MaxUserCount is the largest number of users. Until an upgrade is finalized, MaxNamedRecordCount is.
+	MaxUserCount = 100_000
 )
 
 // applyAdminOnce returns the stored result if the request_id is among the recent ones.
@@ -51,9 +53,14 @@ func (e *editor) applyAdmin(request *protocol.AdminRequest) *protocol.ChangeResu
 	case *protocol.AdminRequest_DeleteTemplate:
 		return deleteNamedRecord(&e.templates, "template", operation.DeleteTemplate)
 	case *protocol.AdminRequest_PutUser:
+		if e.IsUpgradeFinalized() {
+			return e.changeUsers(&protocol.UserChanges{Users: []*protocol.User{operation.PutUser}})
+		}
 		return putNamedRecord(&e.users, "user", operation.PutUser.GetName(), operation.PutUser)
 	case *protocol.AdminRequest_DeleteUser:
 		return deleteNamedRecord(&e.users, "user", operation.DeleteUser)
+	case *protocol.AdminRequest_ChangeUsers:
+		return e.changeUsers(operation.ChangeUsers)
 	case *protocol.AdminRequest_PutClusterSettings:
 		return e.putSettings(operation.PutClusterSettings.GetValues())
 	case *protocol.AdminRequest_DrainNode:

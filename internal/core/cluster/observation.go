@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"maps"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -43,8 +44,12 @@ func (o *Observation) countWritableCopies(shard *protocol.Shard) (writableCount 
 	return writableCount
 }
 
-// IsShardWritable reports whether the primary and min_in_sync_copies members can store a write.
+// IsShardWritable reports whether the primary and min_in_sync_copies members can store a write. Without a
+// leader every member must be up, because none can be removed.
 func (o *Observation) IsShardWritable(shard *protocol.Shard) bool {
+	if !o.HasLeader && slices.ContainsFunc(shard.GetInSync(), func(member *protocol.Copy) bool { return !o.IsNodeAlive(member.NodeId) }) {
+		return false
+	}
 	return o.IsPrimaryAvailable(shard) && !o.UnhealthyNodes[shard.GetPrimary().NodeId].GetIsDiskFull() &&
 		o.countWritableCopies(shard) >= shard.MinInSyncCopies
 }

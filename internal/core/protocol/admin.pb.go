@@ -100,6 +100,7 @@ type AdminRequest struct {
 	//	*AdminRequest_GetStateVersion
 	//	*AdminRequest_DeleteIndex
 	//	*AdminRequest_FinalizeUpgrade
+	//	*AdminRequest_ChangeUsers
 	Operation isAdminRequest_Operation `protobuf_oneof:"operation"`
 	// If set, update_index fails with ADMIN_ERROR_CONFLICT unless the index has these settings.
 	ExpectedSettings *IndexSettings `protobuf:"bytes,18,opt,name=expected_settings,json=expectedSettings,proto3" json:"expected_settings,omitempty"`
@@ -307,6 +308,15 @@ func (x *AdminRequest) GetFinalizeUpgrade() bool {
 	return false
 }
 
+func (x *AdminRequest) GetChangeUsers() *UserChanges {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_ChangeUsers); ok {
+			return x.ChangeUsers
+		}
+	}
+	return nil
+}
+
 func (x *AdminRequest) GetExpectedSettings() *IndexSettings {
 	if x != nil {
 		return x.ExpectedSettings
@@ -409,6 +419,10 @@ type AdminRequest_FinalizeUpgrade struct {
 	FinalizeUpgrade bool `protobuf:"varint,21,opt,name=finalize_upgrade,json=finalizeUpgrade,proto3,oneof"`
 }
 
+type AdminRequest_ChangeUsers struct {
+	ChangeUsers *UserChanges `protobuf:"bytes,30,opt,name=change_users,json=changeUsers,proto3,oneof"`
+}
+
 func (*AdminRequest_CreateIndex) isAdminRequest_Operation() {}
 
 func (*AdminRequest_DeleteIndexWithoutFencing) isAdminRequest_Operation() {}
@@ -443,6 +457,71 @@ func (*AdminRequest_DeleteIndex) isAdminRequest_Operation() {}
 
 func (*AdminRequest_FinalizeUpgrade) isAdminRequest_Operation() {}
 
+func (*AdminRequest_ChangeUsers) isAdminRequest_Operation() {}
+
+// UserChanges applies entirely or not at all. Its cost does not grow with the users that it leaves out.
+type UserChanges struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Users        []*User                `protobuf:"bytes,1,rep,name=users,proto3" json:"users,omitempty"`
+	DeletedNames []string               `protobuf:"bytes,2,rep,name=deleted_names,json=deletedNames,proto3" json:"deleted_names,omitempty"`
+	// The request fails with ADMIN_ERROR_CONFLICT unless each of these equals the stored user. A record
+	// with only a name expects no user.
+	ExpectedUsers []*User `protobuf:"bytes,3,rep,name=expected_users,json=expectedUsers,proto3" json:"expected_users,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UserChanges) Reset() {
+	*x = UserChanges{}
+	mi := &file_admin_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UserChanges) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UserChanges) ProtoMessage() {}
+
+func (x *UserChanges) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UserChanges.ProtoReflect.Descriptor instead.
+func (*UserChanges) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *UserChanges) GetUsers() []*User {
+	if x != nil {
+		return x.Users
+	}
+	return nil
+}
+
+func (x *UserChanges) GetDeletedNames() []string {
+	if x != nil {
+		return x.DeletedNames
+	}
+	return nil
+}
+
+func (x *UserChanges) GetExpectedUsers() []*User {
+	if x != nil {
+		return x.ExpectedUsers
+	}
+	return nil
+}
+
 // ClusterSettings sets each named setting. An empty value deletes it.
 type ClusterSettings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -453,7 +532,7 @@ type ClusterSettings struct {
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_admin_proto_msgTypes[1]
+	mi := &file_admin_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -465,7 +544,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[1]
+	mi := &file_admin_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -478,7 +557,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{1}
+	return file_admin_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ClusterSettings) GetValues() map[string]string {
@@ -498,7 +577,7 @@ type NodeDrain struct {
 
 func (x *NodeDrain) Reset() {
 	*x = NodeDrain{}
-	mi := &file_admin_proto_msgTypes[2]
+	mi := &file_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +589,7 @@ func (x *NodeDrain) String() string {
 func (*NodeDrain) ProtoMessage() {}
 
 func (x *NodeDrain) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[2]
+	mi := &file_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +602,7 @@ func (x *NodeDrain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDrain.ProtoReflect.Descriptor instead.
 func (*NodeDrain) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{2}
+	return file_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NodeDrain) GetNodeId() uint64 {
@@ -552,7 +631,7 @@ type DataLossAcceptance struct {
 
 func (x *DataLossAcceptance) Reset() {
 	*x = DataLossAcceptance{}
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +643,7 @@ func (x *DataLossAcceptance) String() string {
 func (*DataLossAcceptance) ProtoMessage() {}
 
 func (x *DataLossAcceptance) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +656,7 @@ func (x *DataLossAcceptance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DataLossAcceptance.ProtoReflect.Descriptor instead.
 func (*DataLossAcceptance) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{3}
+	return file_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DataLossAcceptance) GetShardId() uint64 {
@@ -606,13 +685,15 @@ type ControllerInfo struct {
 	CpuSeconds float64 `protobuf:"fixed64,6,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
 	// Zero for the previous release, and for a controller that does not answer.
 	MaxClusterVersion uint32 `protobuf:"varint,7,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// When its certificate or that certificate's CA expires, in Unix seconds. Zero if unknown.
+	CertificateExpiryTime int64 `protobuf:"varint,15,opt,name=certificate_expiry_time,json=certificateExpiryTime,proto3" json:"certificate_expiry_time,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ControllerInfo) Reset() {
 	*x = ControllerInfo{}
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -624,7 +705,7 @@ func (x *ControllerInfo) String() string {
 func (*ControllerInfo) ProtoMessage() {}
 
 func (x *ControllerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -637,7 +718,7 @@ func (x *ControllerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerInfo.ProtoReflect.Descriptor instead.
 func (*ControllerInfo) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{4}
+	return file_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ControllerInfo) GetName() string {
@@ -689,6 +770,13 @@ func (x *ControllerInfo) GetMaxClusterVersion() uint32 {
 	return 0
 }
 
+func (x *ControllerInfo) GetCertificateExpiryTime() int64 {
+	if x != nil {
+		return x.CertificateExpiryTime
+	}
+	return 0
+}
+
 // ShardWait says what an unavailable or degraded shard waits for.
 type ShardWait struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -700,7 +788,7 @@ type ShardWait struct {
 
 func (x *ShardWait) Reset() {
 	*x = ShardWait{}
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +800,7 @@ func (x *ShardWait) String() string {
 func (*ShardWait) ProtoMessage() {}
 
 func (x *ShardWait) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +813,7 @@ func (x *ShardWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardWait.ProtoReflect.Descriptor instead.
 func (*ShardWait) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{5}
+	return file_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardWait) GetShardId() uint64 {
@@ -747,7 +835,7 @@ type ClusterEvent struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	TimeMs       int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	StateVersion uint64                 `protobuf:"varint,2,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
-	// promotion, removal, addition, node_up, node_down or leader_elected.
+	// promotion, handoff, removal, addition, node_up, node_down or leader_elected.
 	Kind          string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	Count         uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
 	Description   string `protobuf:"bytes,5,opt,name=description,proto3" json:"description,omitempty"`
@@ -757,7 +845,7 @@ type ClusterEvent struct {
 
 func (x *ClusterEvent) Reset() {
 	*x = ClusterEvent{}
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +857,7 @@ func (x *ClusterEvent) String() string {
 func (*ClusterEvent) ProtoMessage() {}
 
 func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +870,7 @@ func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterEvent.ProtoReflect.Descriptor instead.
 func (*ClusterEvent) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{6}
+	return file_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClusterEvent) GetTimeMs() int64 {
@@ -836,7 +924,7 @@ type ControlPlaneStatus struct {
 
 func (x *ControlPlaneStatus) Reset() {
 	*x = ControlPlaneStatus{}
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +936,7 @@ func (x *ControlPlaneStatus) String() string {
 func (*ControlPlaneStatus) ProtoMessage() {}
 
 func (x *ControlPlaneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +949,7 @@ func (x *ControlPlaneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlPlaneStatus.ProtoReflect.Descriptor instead.
 func (*ControlPlaneStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{7}
+	return file_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ControlPlaneStatus) GetControllers() []*ControllerInfo {
@@ -912,7 +1000,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1012,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1025,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{8}
+	return file_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AdminResponse) GetError() AdminError {
@@ -972,7 +1060,7 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\asyncset\x1a\rsession.proto\x1a\vstate.proto\"\xcf\b\n" +
+	"\vadmin.proto\x12\asyncset\x1a\rsession.proto\x1a\vstate.proto\"\x8a\t\n" +
 	"\fAdminRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x123\n" +
@@ -997,11 +1085,16 @@ const file_admin_proto_rawDesc = "" +
 	"get_status\x18\x0f \x01(\bH\x00R\tgetStatus\x12,\n" +
 	"\x11get_state_version\x18\x10 \x01(\bH\x00R\x0fgetStateVersion\x12#\n" +
 	"\fdelete_index\x18\x11 \x01(\tH\x00R\vdeleteIndex\x12+\n" +
-	"\x10finalize_upgrade\x18\x15 \x01(\bH\x00R\x0ffinalizeUpgrade\x12C\n" +
+	"\x10finalize_upgrade\x18\x15 \x01(\bH\x00R\x0ffinalizeUpgrade\x129\n" +
+	"\fchange_users\x18\x1e \x01(\v2\x14.syncset.UserChangesH\x00R\vchangeUsers\x12C\n" +
 	"\x11expected_settings\x18\x12 \x01(\v2\x16.syncset.IndexSettingsR\x10expectedSettings\x122\n" +
 	"\x15expected_users_digest\x18\x13 \x01(\fR\x13expectedUsersDigest\x12:\n" +
 	"\x19expected_templates_digest\x18\x14 \x01(\fR\x17expectedTemplatesDigestB\v\n" +
-	"\toperation\"\x8a\x01\n" +
+	"\toperation\"\x8d\x01\n" +
+	"\vUserChanges\x12#\n" +
+	"\x05users\x18\x01 \x03(\v2\r.syncset.UserR\x05users\x12#\n" +
+	"\rdeleted_names\x18\x02 \x03(\tR\fdeletedNames\x124\n" +
+	"\x0eexpected_users\x18\x03 \x03(\v2\r.syncset.UserR\rexpectedUsers\"\x8a\x01\n" +
 	"\x0fClusterSettings\x12<\n" +
 	"\x06values\x18\x01 \x03(\v2$.syncset.ClusterSettings.ValuesEntryR\x06values\x1a9\n" +
 	"\vValuesEntry\x12\x10\n" +
@@ -1013,7 +1106,7 @@ const file_admin_proto_rawDesc = "" +
 	"isDraining\"H\n" +
 	"\x12DataLossAcceptance\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"\xe1\x01\n" +
+	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"\x99\x02\n" +
 	"\x0eControllerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x19\n" +
@@ -1022,7 +1115,8 @@ const file_admin_proto_rawDesc = "" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x1f\n" +
 	"\vcpu_seconds\x18\x06 \x01(\x01R\n" +
 	"cpuSeconds\x12.\n" +
-	"\x13max_cluster_version\x18\a \x01(\rR\x11maxClusterVersion\">\n" +
+	"\x13max_cluster_version\x18\a \x01(\rR\x11maxClusterVersion\x126\n" +
+	"\x17certificate_expiry_time\x18\x0f \x01(\x03R\x15certificateExpiryTime\">\n" +
 	"\tShardWait\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x98\x01\n" +
@@ -1070,51 +1164,55 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_admin_proto_goTypes = []any{
 	(AdminError)(0),            // 0: syncset.AdminError
 	(*AdminRequest)(nil),       // 1: syncset.AdminRequest
-	(*ClusterSettings)(nil),    // 2: syncset.ClusterSettings
-	(*NodeDrain)(nil),          // 3: syncset.NodeDrain
-	(*DataLossAcceptance)(nil), // 4: syncset.DataLossAcceptance
-	(*ControllerInfo)(nil),     // 5: syncset.ControllerInfo
-	(*ShardWait)(nil),          // 6: syncset.ShardWait
-	(*ClusterEvent)(nil),       // 7: syncset.ClusterEvent
-	(*ControlPlaneStatus)(nil), // 8: syncset.ControlPlaneStatus
-	(*AdminResponse)(nil),      // 9: syncset.AdminResponse
-	nil,                        // 10: syncset.ClusterSettings.ValuesEntry
-	nil,                        // 11: syncset.ControlPlaneStatus.UnhealthyNodesEntry
-	nil,                        // 12: syncset.ControlPlaneStatus.NodeProblemsEntry
-	(*Index)(nil),              // 13: syncset.Index
-	(*Template)(nil),           // 14: syncset.Template
-	(*User)(nil),               // 15: syncset.User
-	(*IndexSettings)(nil),      // 16: syncset.IndexSettings
-	(*NodeHealth)(nil),         // 17: syncset.NodeHealth
+	(*UserChanges)(nil),        // 2: syncset.UserChanges
+	(*ClusterSettings)(nil),    // 3: syncset.ClusterSettings
+	(*NodeDrain)(nil),          // 4: syncset.NodeDrain
+	(*DataLossAcceptance)(nil), // 5: syncset.DataLossAcceptance
+	(*ControllerInfo)(nil),     // 6: syncset.ControllerInfo
+	(*ShardWait)(nil),          // 7: syncset.ShardWait
+	(*ClusterEvent)(nil),       // 8: syncset.ClusterEvent
+	(*ControlPlaneStatus)(nil), // 9: syncset.ControlPlaneStatus
+	(*AdminResponse)(nil),      // 10: syncset.AdminResponse
+	nil,                        // 11: syncset.ClusterSettings.ValuesEntry
+	nil,                        // 12: syncset.ControlPlaneStatus.UnhealthyNodesEntry
+	nil,                        // 13: syncset.ControlPlaneStatus.NodeProblemsEntry
+	(*Index)(nil),              // 14: syncset.Index
+	(*Template)(nil),           // 15: syncset.Template
+	(*User)(nil),               // 16: syncset.User
+	(*IndexSettings)(nil),      // 17: syncset.IndexSettings
+	(*NodeHealth)(nil),         // 18: syncset.NodeHealth
 }
 var file_admin_proto_depIdxs = []int32{
-	13, // 0: syncset.AdminRequest.create_index:type_name -> syncset.Index
-	13, // 1: syncset.AdminRequest.update_index:type_name -> syncset.Index
-	14, // 2: syncset.AdminRequest.put_template:type_name -> syncset.Template
-	2,  // 3: syncset.AdminRequest.put_cluster_settings:type_name -> syncset.ClusterSettings
-	15, // 4: syncset.AdminRequest.put_user:type_name -> syncset.User
-	3,  // 5: syncset.AdminRequest.drain_node:type_name -> syncset.NodeDrain
-	4,  // 6: syncset.AdminRequest.accept_data_loss:type_name -> syncset.DataLossAcceptance
-	5,  // 7: syncset.AdminRequest.add_controller:type_name -> syncset.ControllerInfo
-	16, // 8: syncset.AdminRequest.expected_settings:type_name -> syncset.IndexSettings
-	10, // 9: syncset.ClusterSettings.values:type_name -> syncset.ClusterSettings.ValuesEntry
-	5,  // 10: syncset.ControlPlaneStatus.controllers:type_name -> syncset.ControllerInfo
-	6,  // 11: syncset.ControlPlaneStatus.waits:type_name -> syncset.ShardWait
-	7,  // 12: syncset.ControlPlaneStatus.events:type_name -> syncset.ClusterEvent
-	11, // 13: syncset.ControlPlaneStatus.unhealthy_nodes:type_name -> syncset.ControlPlaneStatus.UnhealthyNodesEntry
-	12, // 14: syncset.ControlPlaneStatus.node_problems:type_name -> syncset.ControlPlaneStatus.NodeProblemsEntry
-	0,  // 15: syncset.AdminResponse.error:type_name -> syncset.AdminError
-	8,  // 16: syncset.AdminResponse.status:type_name -> syncset.ControlPlaneStatus
-	17, // 17: syncset.ControlPlaneStatus.UnhealthyNodesEntry.value:type_name -> syncset.NodeHealth
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	14, // 0: syncset.AdminRequest.create_index:type_name -> syncset.Index
+	14, // 1: syncset.AdminRequest.update_index:type_name -> syncset.Index
+	15, // 2: syncset.AdminRequest.put_template:type_name -> syncset.Template
+	3,  // 3: syncset.AdminRequest.put_cluster_settings:type_name -> syncset.ClusterSettings
+	16, // 4: syncset.AdminRequest.put_user:type_name -> syncset.User
+	4,  // 5: syncset.AdminRequest.drain_node:type_name -> syncset.NodeDrain
+	5,  // 6: syncset.AdminRequest.accept_data_loss:type_name -> syncset.DataLossAcceptance
+	6,  // 7: syncset.AdminRequest.add_controller:type_name -> syncset.ControllerInfo
+	2,  // 8: syncset.AdminRequest.change_users:type_name -> syncset.UserChanges
+	17, // 9: syncset.AdminRequest.expected_settings:type_name -> syncset.IndexSettings
+	16, // 10: syncset.UserChanges.users:type_name -> syncset.User
+	16, // 11: syncset.UserChanges.expected_users:type_name -> syncset.User
+	11, // 12: syncset.ClusterSettings.values:type_name -> syncset.ClusterSettings.ValuesEntry
+	6,  // 13: syncset.ControlPlaneStatus.controllers:type_name -> syncset.ControllerInfo
+	7,  // 14: syncset.ControlPlaneStatus.waits:type_name -> syncset.ShardWait
+	8,  // 15: syncset.ControlPlaneStatus.events:type_name -> syncset.ClusterEvent
+	12, // 16: syncset.ControlPlaneStatus.unhealthy_nodes:type_name -> syncset.ControlPlaneStatus.UnhealthyNodesEntry
+	13, // 17: syncset.ControlPlaneStatus.node_problems:type_name -> syncset.ControlPlaneStatus.NodeProblemsEntry
+	0,  // 18: syncset.AdminResponse.error:type_name -> syncset.AdminError
+	9,  // 19: syncset.AdminResponse.status:type_name -> syncset.ControlPlaneStatus
+	18, // 20: syncset.ControlPlaneStatus.UnhealthyNodesEntry.value:type_name -> syncset.NodeHealth
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -1142,6 +1240,7 @@ func file_admin_proto_init() {
 		(*AdminRequest_GetStateVersion)(nil),
 		(*AdminRequest_DeleteIndex)(nil),
 		(*AdminRequest_FinalizeUpgrade)(nil),
+		(*AdminRequest_ChangeUsers)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1149,7 +1248,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -836,9 +836,11 @@ func (x *Template) GetBody() []byte {
 
 // Grant gives a role on the indices that match a pattern.
 type Grant struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Role          string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
-	IndexPattern  string                 `protobuf:"bytes,2,opt,name=index_pattern,json=indexPattern,proto3" json:"index_pattern,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Role         string                 `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	IndexPattern string                 `protobuf:"bytes,2,opt,name=index_pattern,json=indexPattern,proto3" json:"index_pattern,omitempty"`
+	// If set, the role "create" may also replace the documents whose id starts with it, by external version.
+	IdPrefix      string `protobuf:"bytes,3,opt,name=id_prefix,json=idPrefix,proto3" json:"id_prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -887,13 +889,22 @@ func (x *Grant) GetIndexPattern() string {
 	return ""
 }
 
+func (x *Grant) GetIdPrefix() string {
+	if x != nil {
+		return x.IdPrefix
+	}
+	return ""
+}
+
 type User struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	PasswordHash  []byte                 `protobuf:"bytes,2,opt,name=password_hash,json=passwordHash,proto3" json:"password_hash,omitempty"`
-	Grants        []*Grant               `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Name         string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	PasswordHash []byte                 `protobuf:"bytes,2,opt,name=password_hash,json=passwordHash,proto3" json:"password_hash,omitempty"`
+	Grants       []*Grant               `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`
+	// The replaced passwords that are still accepted.
+	OldPasswordHashes [][]byte `protobuf:"bytes,4,rep,name=old_password_hashes,json=oldPasswordHashes,proto3" json:"old_password_hashes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *User) Reset() {
@@ -943,6 +954,13 @@ func (x *User) GetPasswordHash() []byte {
 func (x *User) GetGrants() []*Grant {
 	if x != nil {
 		return x.Grants
+	}
+	return nil
+}
+
+func (x *User) GetOldPasswordHashes() [][]byte {
+	if x != nil {
+		return x.OldPasswordHashes
 	}
 	return nil
 }
@@ -1024,14 +1042,16 @@ const file_state_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eindex_patterns\x18\x02 \x03(\tR\rindexPatterns\x12\x1a\n" +
 	"\bpriority\x18\x03 \x01(\x03R\bpriority\x12\x12\n" +
-	"\x04body\x18\x04 \x01(\fR\x04body\"@\n" +
+	"\x04body\x18\x04 \x01(\fR\x04body\"]\n" +
 	"\x05Grant\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12#\n" +
-	"\rindex_pattern\x18\x02 \x01(\tR\findexPattern\"g\n" +
+	"\rindex_pattern\x18\x02 \x01(\tR\findexPattern\x12\x1b\n" +
+	"\tid_prefix\x18\x03 \x01(\tR\bidPrefix\"\x97\x01\n" +
 	"\x04User\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rpassword_hash\x18\x02 \x01(\fR\fpasswordHash\x12&\n" +
-	"\x06grants\x18\x03 \x03(\v2\x0e.syncset.GrantR\x06grantsB Z\x1esyncset/internal/core/protocolb\x06proto3"
+	"\x06grants\x18\x03 \x03(\v2\x0e.syncset.GrantR\x06grants\x12.\n" +
+	"\x13old_password_hashes\x18\x04 \x03(\fR\x11oldPasswordHashesB Z\x1esyncset/internal/core/protocolb\x06proto3"
 
 var (
 	file_state_proto_rawDescOnce sync.Once

@@ -189,7 +189,7 @@ func (b *Backend) ExecuteAdmin(_ context.Context, request *protocol.AdminRequest
 		return nil, errors.New("no control-plane leader")
 	case request.GetGetStatus():
 		response.Status = &protocol.ControlPlaneStatus{Controllers: []*protocol.ControllerInfo{
-			{Name: "controller1", Address: "127.0.0.1:9401", IsVoter: true, IsLeader: true},
+			{Name: "controller1", Address: "127.0.0.1:9401", IsVoter: true, IsLeader: true, CertificateExpiryTime: 1 << 32},
 		}}
 	case !request.GetGetStateVersion():
 		result := b.applyChange(&protocol.Change{Operation: &protocol.Change_Admin{Admin: request}})

@@ -115,10 +115,17 @@ func (c *Catalog) GetRequestedState(call *rest.Call) (*cluster.State, error) {
 // GetRecentState is RefreshState for diagnostics that must not depend on the control plane. If that
 // does not answer promptly, or the call has local=true, it returns the node's own state.
 func (c *Catalog) GetRecentState(call *rest.Call) *cluster.State {
-	if c.GetLeaderName() != "" && !call.GetBool("local", false) {
-		_, _ = c.RefreshState(time.Now().Add(optionalRefreshTimeout))
+	if !call.GetBool("local", false) {
+		c.TryRefreshState()
 	}
 	return c.GetState()
+}
+
+// TryRefreshState is RefreshState if the control plane answers promptly, and otherwise has no effect.
+func (c *Catalog) TryRefreshState() {
+	if c.GetLeaderName() != "" {
+		_, _ = c.RefreshState(time.Now().Add(optionalRefreshTimeout))
+	}
 }
 
 // WaitForState returns the first state that satisfies condition, or the latest one at deadline.

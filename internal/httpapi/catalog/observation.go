@@ -72,8 +72,8 @@ func (c *Catalog) findSilentNodes() map[protocol.NodeID]bool {
 // isLocal it asks nobody.
 func (c *Catalog) ObserveCluster(isLocal bool) *cluster.Observation {
 	observation := &cluster.Observation{HasLeader: c.GetLeaderName() != ""}
-	if observation.HasLeader && !isLocal {
-		_, _ = c.RefreshState(time.Now().Add(optionalRefreshTimeout)) // After a failure, the previous answer applies.
+	if !isLocal {
+		c.TryRefreshState() // After a failure, the previous answer applies.
 	}
 	observation.State = c.GetState()
 	if !isLocal {

@@ -109,6 +109,15 @@ func (i *item) validateKey() error {
 	return nil
 }
 
+// isAllowedCreation authorizes one write of a client that lacks the write role. Neither of the two allowed
+// kinds returns stored content.
+func (i *item) isAllowedCreation(call *rest.Call) bool {
+	isExternallyVersioned := i.write.Action == protocol.ActionIndex &&
+		(i.write.Condition == protocol.ConditionExternal || i.write.Condition == protocol.ConditionExternalGTE)
+	return call.Route.Role == rest.RoleWrite && (i.write.Action == protocol.ActionCreate || isExternallyVersioned) &&
+		call.Principal.IsCreationAllowed(i.indexName, i.id, isExternallyVersioned)
+}
+
 func (i *item) setError(err error) {
 	i.isDone, i.err = true, rest.ToError(err)
 }
@@ -180,7 +189,7 @@ func (h *handlers) routeItems(call *rest.Call, b *batch, kind operation, deadlin
 	}
 	var failedLookups map[lookup]error
 	var index *protocol.Index
-	var hasCheckedCatalog bool
+	var hasRole, hasCheckedCatalog bool
 	var checkError error
 	for itemIndex := range b.items {
 		item := &b.items[itemIndex]
@@ -188,11 +197,11 @@ func (h *handlers) routeItems(call *rest.Call, b *batch, kind operation, deadlin
 			continue
 		}
 		if index == nil || index.Name != item.indexName {
-			if err := call.Authorize(item.indexName); err != nil {
-				item.setError(err)
-				continue
-			}
-			index = h.catalog.GetOpenIndex(item.indexName)
+			index, hasRole = h.catalog.GetOpenIndex(item.indexName), call.IsAllowed(item.indexName)
+		}
+		if !hasRole && !item.isAllowedCreation(call) {
+			item.setError(call.NewForbiddenError(item.indexName))
+			continue
 		}
 		if item.routing == "" && index.GetSettings().GetIsRoutingRequired() {
 			// No shard will see this item, so none would reveal that another index has taken the name.
@@ -206,7 +215,7 @@ func (h *handlers) routeItems(call *rest.Call, b *batch, kind operation, deadlin
 			index = h.catalog.GetOpenIndex(item.indexName)
 		}
 		if index == nil {
-			key := lookup{item.indexName, kind.createsIndex(item)}
+			key := lookup{item.indexName, hasRole && kind.createsIndex(item)}
 			err := failedLookups[key]
 			if err == nil && key.createsIndex {
 				index, err = h.catalog.EnsureIndex(item.indexName, deadline)

@@ -28,8 +28,8 @@ func (s *Status) findShardProblems() (problems []Problem) {
 	}
 	addProblem(s.Shards.Unavailable, "have no primary, and serve neither reads nor writes",
 		"Start or add the nodes that they wait for. Only if disks with their data are lost: `syncset accept-data-loss --index INDEX --shard N --node NODE`.")
-	addProblem(s.Shards.ReadOnly, "refuse writes, because of a full disk or because fewer than min_in_sync_copies copies work",
-		"Writes resume when another copy has caught up. Start or add a node if none can take one.")
+	addProblem(s.Shards.ReadOnly, "refuse writes, for lack of working copies or disk space",
+		"Writes resume once min_in_sync_copies copies work and a leader has removed the others. Start or add a node if none can take one.")
 	addProblem(s.Shards.Degraded-s.Shards.ReadOnly, "lack a copy, but serve reads and writes",
 		"Copies catch up when their node returns, or are rebuilt on other nodes after --rebuild-delay.")
 	if s.ClusterID == "" {
@@ -113,7 +113,7 @@ func (s *Status) findControllerProblems() (problems []Problem) {
 		if controller.Problem == "" {
 			continue
 		}
-		problem := Problem{Description: fmt.Sprintf("Controller %s at %s %s.", cmp.Or(controller.Name, "?"), controller.Address, controller.Problem)}
+		problem := Problem{Description: fmt.Sprintf("Controller %s at %s %s.", cmp.Or(controller.Name, "(name unknown)"), controller.Address, controller.Problem)}
 		if s.Leader != "" && strings.HasPrefix(controller.Problem, wire.ProblemUnreachable) {
 			problem.Remedy = fmt.Sprintf("Start it, with an empty data directory if its disk is lost, or run `syncset remove-controller %s`.", controller.Name)
 		}

@@ -25,6 +25,9 @@ type Principal interface {
 	// IsAllowed reports whether the client has role on index. An empty index means the cluster as
 	// a whole. The implementation must not retain index.
 	IsAllowed(role Role, index string) bool
+	// IsCreationAllowed reports whether a client without RoleWrite may create the document or, with
+	// isExternallyVersioned, also replace it. The implementation must not retain index or id.
+	IsCreationAllowed(index, id string, isExternallyVersioned bool) bool
 }
 
 // Call is one request and its response. It is pooled, so a handler must not retain it, Body or

@@ -46,7 +46,7 @@ function renderList(id, items, createItem) {
 const formatCommands = (text) => text.split("`").map((part, index) => (index % 2 ? createElement("code", "", part) : part));
 
 function renderTruncatedList(id, { items = [], omitted_count: omittedCount }, createItem) {
-  renderList(id, omittedCount > 0 ? [...items, omittedCount] : items, (item) =>
+  renderList(id, omittedCount > 0 && items.length > 0 ? [...items, omittedCount] : items, (item) =>
     typeof item === "number" ? createElement("li", "muted", `and ${formatCount(item)} more`) : createItem(item));
 }
 
@@ -170,7 +170,7 @@ function renderProblems({ problems, is_administrator: isAdministrator }) {
   getElement("problem-count").textContent = problemCount ? formatCount(problemCount) : "none";
   renderTruncatedList("problems", problems, ({ description, remedy }) =>
     createElement("li", "", ...formatCommands(description),
-      createElement("div", "remedy", remedy && !isAdministrator ? "For an administrator: " : "", ...formatCommands(remedy))));
+      createElement("div", "remedy", remedy.includes("`") && !isAdministrator ? "For an administrator: " : "", ...formatCommands(remedy))));
 }
 
 function renderActivities({ activities }) {

@@ -59,7 +59,11 @@ func Export(ctx context.Context, options Options, output io.Writer) (documentCou
 	}
 	bar := newProgressBar(options.Progress, expectedCount, progressbar.OptionSetDescription("documents"))
 	defer bar.Close()
-	err = e.readShards(ctx, func(lines []byte) error {
+	readDocuments := e.readShards
+	if options.IsOpenSearch {
+		readDocuments = e.readScroll
+	}
+	err = readDocuments(ctx, func(lines []byte) error {
 		lineCount := bytes.Count(lines, []byte{'\n'})
 		documentCount += lineCount
 		_ = bar.Add(lineCount) // It fails if the index has grown past expectedCount.

@@ -33,6 +33,8 @@ type Options struct {
 	Index  string
 	// RetryTimeout is the time after which a request that keeps failing ends the transfer.
 	RetryTimeout time.Duration
+	// IsOpenSearch makes Export read from an OpenSearch cluster.
+	IsOpenSearch bool
 	// Progress, unless nil, is the terminal that shows a progress bar.
 	Progress io.Writer
 }

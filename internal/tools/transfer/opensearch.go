@@ -1,0 +1,68 @@
+package transfer
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+
+	"github.com/go-json-experiment/json/jsontext"
+	"github.com/tidwall/gjson"
+)
+
+const (
+	scrollLifetime = "10m"
+	// scrollQuery asks for the versions, which hits omit by default.
+	scrollQuery = `{"size":1000,"sort":["_doc"],"version":true,"track_total_hits":true}`
+)
+
+// readScroll calls handleLines with each page of hits of an OpenSearch cluster. It retries nothing,
+// because a repeated scroll request skips a page.
+func (e *exporter) readScroll(ctx context.Context, handleLines func([]byte) error) error {
+	path, body := "/"+e.escapedIndex+"/_search?scroll="+scrollLifetime, []byte(scrollQuery)
+	for hitCount, expectedCount := int64(0), int64(0); ; {
+		response, err := e.sendRequest(ctx, http.MethodPost, path, body)
+		if err != nil {
+			return err
+		}
+		page := gjson.ParseBytes(response.Body)
+		if page.Get("timed_out").Bool() || page.Get("_shards.failed").Int() > 0 || page.Get("_shards.successful").Int() < page.Get("_shards.total").Int() {
+			return fmt.Errorf("some shards did not answer: %.500s", page.Get("_shards").Raw)
+		}
+		if hitCount == 0 {
+			expectedCount = page.Get("hits.total.value").Int()
+		}
+		hits := page.Get("hits.hits").Array()
+		lines, err := formatHits(hits)
+		if hitCount += int64(len(hits)); err != nil {
+			return err
+		}
+		scrollID, _ := json.Marshal(page.Get("_scroll_id").Str)
+		if len(hits) == 0 {
+			_, _ = e.sendRequest(ctx, http.MethodDelete, "/_search/scroll", fmt.Appendf(nil, `{"scroll_id":[%s]}`, scrollID)) // It also expires.
+			if hitCount != expectedCount {
+				return fmt.Errorf("the scroll returned %d documents, expected %d", hitCount, expectedCount)
+			}
+			return nil
+		}
+		if err := handleLines(lines); err != nil {
+			return err
+		}
+		path, body = "/_search/scroll", fmt.Appendf(nil, `{"scroll":%q,"scroll_id":%s}`, scrollLifetime, scrollID)
+	}
+}
+
+// formatHits returns export lines. It keeps the text of numbers, since a version can exceed 2^53.
+func formatHits(hits []gjson.Result) (lines []byte, err error) {
+	for _, hit := range hits {
+		if !hit.Get("_source").IsObject() || !hit.Get("_version").Exists() {
+			return nil, fmt.Errorf("document %s has no _source or no _version", hit.Get("_id").Raw)
+		}
+		line := jsontext.Value(hit.Get(`{_id,_routing,_version,_source}`).Raw)
+		if err := line.Compact(); err != nil {
+			return nil, fmt.Errorf("document %s: %w", hit.Get("_id").Raw, err)
+		}
+		lines = append(append(lines, line...), '\n')
+	}
+	return lines, nil
+}
