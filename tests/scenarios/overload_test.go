@@ -22,6 +22,10 @@ func TestSaturationLosesNothing(t *testing.T) {
 	}
 }
 
+func TestPausedSecureClusterLosesNothing(t *testing.T) {
+	runSmallScenario(t, "cluster-pause", selectFewConnections)
+}
+
 func TestBacklogIsCompleteAfterCrash(t *testing.T) {
 	report := runSmallScenario(t, "backlog", func(options *scenario.Options) { options.DepotCount, options.BacklogScanCount = 10, 3000 })
 	requireFigure(t, report, "uploaded_scans", 30_000, 30_000)

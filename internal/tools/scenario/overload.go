@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -17,6 +18,7 @@ const (
 	overloadFactor          = 2
 	sustainedLoadFactor     = 0.8
 	burstDurationDivisor    = 12
+	pauseDurationDivisor    = 9
 	hotShardWorkloadName    = "hot-key"
 )
 
@@ -37,6 +39,13 @@ func init() {
 		&Definition{Name: "burst", Description: "As sustained-load, but the requests of the first twelfth of --duration are sent all at once",
 			AdjustDefaults: func(o *Options) { o.selectSmallCluster(); o.Duration = time.Minute },
 			Execute:        executeBurst},
+		&Definition{Name: "cluster-pause", Description: "Pause every process of a secure cluster for the first ninth of --duration, so that all clients reconnect",
+			AdjustDefaults: func(o *Options) {
+				o.selectSmallCluster()
+				o.Rate, o.ConnectionCount, o.Duration = 6000, 15_000, 63*time.Second
+			},
+			Prepare: func(o *Options) (func() error, error) { return nil, o.Cluster.EnableSecurity() },
+			Execute: executeClusterPause},
 	)
 }
 
@@ -194,7 +203,6 @@ func executeSustainedLoad(ctx context.Context, s *Session) error {
 	return s.recordFinalCapacity(ctx, keySpace)
 }
 
-// executeBurst records no recovery_seconds if the backlog outlasts the load.
 func executeBurst(ctx context.Context, s *Session) error {
 	var pauseMutex sync.RWMutex
 	keySpace, err := s.newNamedLoad(ctx, MainWorkloadName, func(session bench.Session, request *bench.Request, deadline time.Time) error {
@@ -207,22 +215,54 @@ func executeBurst(ctx context.Context, s *Session) error {
 	if err != nil {
 		return err
 	}
-	var burstSecond int
-	result, err := s.runAtCapacityFactor(ctx, keySpace, sustainedLoadFactor, func() error {
+	var resumeTime time.Time
+	_, err = s.runAtCapacityFactor(ctx, keySpace, sustainedLoadFactor, func() error {
 		pauseMutex.Lock()
 		defer pauseMutex.Unlock()
 		err := SleepFor(ctx, s.Options.Duration/burstDurationDivisor)
-		burstSecond = s.GetSecond(s.AddAnnotation("clients resume"))
+		resumeTime = s.AddAnnotation("clients resume")
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	for second := burstSecond; second < int(s.Options.Duration.Seconds()); second++ {
-		if sum := result.SumRange(second, second+1, bench.AllSeries...); sum.OperationCount > 0 && sum.LongestWait < time.Second {
-			s.RecordFigure("recovery_seconds", float64(second-burstSecond))
-			break
+	s.recordRecovery(resumeTime, s.MainRun.GetStartTime().Add(s.Options.Duration))
+	return s.recordFinalCapacity(ctx, keySpace)
+}
+
+// recordRecovery records the seconds from resumeTime until no request waits a second, unless the backlog
+// lasts until endTime.
+func (s *Session) recordRecovery(resumeTime, endTime time.Time) {
+	for second := s.GetSecond(resumeTime); second < s.GetSecond(endTime); second++ {
+		if sum := s.MainRun.Wait().SumRange(second, second+1, bench.AllSeries...); sum.OperationCount > 0 && sum.LongestWait < time.Second {
+			s.RecordFigure("recovery_seconds", float64(second-s.GetSecond(resumeTime)))
+			return
 		}
 	}
-	return s.recordFinalCapacity(ctx, keySpace)
+}
+
+func executeClusterPause(ctx context.Context, s *Session) error {
+	before, err := s.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	if err := s.StartMainLoad(ctx, MainLoadOptions{}); err != nil {
+		return err
+	}
+	endTime := s.AddAnnotation("all processes pause").Add(s.Options.Duration)
+	for _, process := range s.Cluster.GetProcesses() {
+		err = errors.Join(err, process.Pause())
+	}
+	err = errors.Join(err, SleepFor(ctx, s.Options.Duration/pauseDurationDivisor))
+	for _, process := range s.Cluster.GetProcesses() {
+		err = errors.Join(err, process.Resume())
+	}
+	resumeTime := s.AddAnnotation("all processes resume")
+	if err := errors.Join(err, SleepFor(ctx, time.Until(endTime))); err != nil {
+		return err
+	}
+	s.StopLoads()
+	s.recordRecovery(resumeTime, endTime)
+	_, _, err = s.recordChanges(ctx, before, s.MainRun.GetStartTime())
+	return errors.Join(err, s.recordPeakMemory())
 }
