@@ -20,9 +20,9 @@ type shardCopy struct {
 	// term is the highest term known, from the configuration or from an Append.
 	term uint64
 	// sealedVersion is the highest sealed config_version. It is not persisted.
-	sealedVersion  uint64
-	owesSealReply  bool
-	nextDamageTime time.Duration
+	sealedVersion      uint64
+	isSealReplyPending bool
+	nextDamageTime     time.Duration
 
 	log       tail
 	persisted uint64
@@ -74,6 +74,7 @@ func (c *shardCopy) logEntriesAfter(seqNo uint64) {
 
 // truncateAfter discards uncommitted entries. Syncs in progress no longer count for their seq_nos.
 func (c *shardCopy) truncateAfter(seqNo uint64) {
+	c.assertTruncatable(seqNo)
 	c.log.truncateAfter(seqNo)
 	c.persisted = min(c.persisted, seqNo)
 	for i := range c.host.unsyncedWrites {
@@ -85,6 +86,7 @@ func (c *shardCopy) truncateAfter(seqNo uint64) {
 
 // applyCommitted passes the entries at or below both checkpoints to the engine.
 func (c *shardCopy) applyCommitted() {
+	c.assertCheckpointOrder()
 	through := min(c.committed, c.persisted)
 	if through <= c.applied.SeqNo {
 		return
@@ -100,7 +102,7 @@ func (c *shardCopy) applyCommitted() {
 
 func (c *shardCopy) handleSeal(configVersion uint64) {
 	if configVersion >= c.sealedVersion {
-		c.sealedVersion, c.owesSealReply = configVersion, true
+		c.sealedVersion, c.isSealReplyPending = configVersion, true
 		c.markDirty()
 	}
 }
@@ -117,8 +119,8 @@ func (c *shardCopy) flushOutputs() {
 	default:
 		c.flushReplica()
 	}
-	if last := c.log.getLast(); c.owesSealReply && c.persisted == last.SeqNo {
-		c.owesSealReply = false
+	if last := c.log.getLast(); c.isSealReplyPending && c.persisted == last.SeqNo {
+		c.isSealReplyPending = false
 		message := c.host.getControllerMessage()
 		message.SealReplies = append(message.SealReplies, &protocol.SealReply{
 			ShardId: c.shardID, CopyId: c.id, ConfigVersion: c.sealedVersion,

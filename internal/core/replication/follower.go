@@ -188,6 +188,7 @@ func (f *follower) recordProgress(reply *protocol.AppendReply) {
 	f.confirmedRound = max(f.confirmedRound, reply.Round)
 	hasAdvanced := reply.LocalCheckpoint > f.localCheckpoint
 	f.localCheckpoint = max(f.localCheckpoint, reply.LocalCheckpoint)
+	f.assertCheckpointInLog()
 	if f.member == nil {
 		f.updateRecoveryProgress()
 	}

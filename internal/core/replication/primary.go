@@ -54,6 +54,7 @@ type primary struct {
 }
 
 func (c *shardCopy) becomePrimary() {
+	c.assertPromotable()
 	last := c.log.getLast()
 	p := &primary{
 		shardCopy: c, noopSeqNo: last.SeqNo + 1, sealTimeout: c.host.options.SealTimeout,
@@ -110,6 +111,7 @@ func (p *primary) isSealed() bool {
 
 // appendEntry numbers entry and adds it to the tail. The caller logs it.
 func (p *primary) appendEntry(entry protocol.Entry) protocol.Position {
+	p.assertAppendable()
 	entry.Position = protocol.Position{Term: p.term, SeqNo: p.log.getLast().SeqNo + 1}
 	p.log.appendEntries([]protocol.Entry{entry})
 	p.retention.logged.ApplyEntry(&entry)

@@ -38,6 +38,7 @@ func (t *tail) getEntriesAfter(seqNo uint64) []protocol.Entry {
 }
 
 func (t *tail) appendEntries(entries []protocol.Entry) {
+	t.assertContinuation(entries)
 	if len(t.storage)+len(entries) > cap(t.storage) && t.start > len(t.storage)/2 {
 		t.storage, t.start = dropFirst(t.storage, t.start), 0
 	}

@@ -39,7 +39,9 @@ func (h *Host) HandleAttempt(from protocol.NodeID, attempt *protocol.Attempt) {
 	if attempt.Read == nil {
 		latest := h.latestAttempts[from]
 		if cmp.Or(cmp.Compare(sender.origin, latest.origin), cmp.Compare(sender.number, latest.number)) <= 0 {
-			return // A duplicate may have been executed, so no reply would be true.
+			// Drop a duplicate or overtaken attempt without a reply: the original may have been applied, so
+			// neither success nor refusal is safe to report.
+			return
 		}
 		h.latestAttempts[from] = sender
 	}
@@ -152,6 +154,7 @@ func (p *primary) acknowledgeCommittedWrites() {
 }
 
 func (p *primary) acknowledgeBatch(batch *writeBatch) {
+	p.assertAcknowledgeable(batch)
 	// A requested addition may have committed, and with it a raised min_in_sync_copies.
 	copyCount := uint8(1)
 	for _, f := range p.followers {
