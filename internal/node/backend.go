@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"time"
 
@@ -19,7 +18,6 @@ var requestPool = sync.Pool{New: func() any { return &dataplane.Request{Owner: m
 
 var errorsByStatus = [...]error{
 	dataplane.StatusRefused:            service.ErrOverloaded,
-	dataplane.StatusExpired:            fmt.Errorf("%w: the request timed out in the admission queue", service.ErrOverloaded),
 	dataplane.StatusCatalogUnconfirmed: service.ErrCatalogUnconfirmed,
 }
 
@@ -84,7 +82,7 @@ func (n *Node) executeRequest(requests []protocol.Request, timeout time.Duration
 	request.Parts = nil
 	if request.Status == dataplane.StatusCompleted && len(requests) > 0 {
 		n.options.Recorder.ObserveRequest(request.WriteCount, request.ReadCount, time.Since(startTime))
-	} else if request.Status == dataplane.StatusExpired {
+	} else if request.Status == dataplane.StatusRefused {
 		n.WaitForTurn() // Requests that arrived together expire together, and would fill the run queue.
 	}
 	return errorsByStatus[request.Status]

@@ -81,7 +81,6 @@ func (l *eventLoop) runIteration() time.Duration {
 
 	l.swapInputs(&l.taken)
 	l.taken.IsStorageBusy = l.node.engine.GetPressure() != engine.PressureNone || l.node.health.isDiskFull.Load()
-	l.taken.ParseDelay = l.node.turns.requests.getDelay()
 	if l.taken.SyncedBatch != 0 {
 		l.observeSync(l.taken.SyncedBatch)
 	}

@@ -37,7 +37,7 @@ type Options struct {
 	TombstoneRetention time.Duration
 	// MaxBatchInterval bounds how long a request waits for others at each node.
 	MaxBatchInterval time.Duration
-	// MaxQueueDelay is the sustained queueing delay above which requests are refused.
+	// MaxQueueDelay is the latency to which an overloaded node limits its requests in flight.
 	MaxQueueDelay time.Duration
 
 	Recorder *metrics.Recorder
@@ -46,7 +46,7 @@ type Options struct {
 
 func (o *Options) getPlaneOptions() dataplane.Options {
 	options := dataplane.NewDefaultOptions()
-	options.MaxBatchInterval, options.MaxQueueDelay = o.MaxBatchInterval, o.MaxQueueDelay
+	options.FlowControl.MaxBatchInterval, options.FlowControl.TargetLatency = o.MaxBatchInterval, o.MaxQueueDelay
 	host := &options.Replication
 	host.FailureTimeout, host.TombstoneRetention = o.FailureTimeout, o.TombstoneRetention
 	host.MaxPendingSize = int(o.MemoryBudget * pendingMemoryPercent / 100)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"runtime"
-	"sync/atomic"
 	"time"
 )
 
@@ -105,31 +104,16 @@ func (s *turnScheduler) waitForPoller() error {
 type turnQueue struct {
 	turns      chan struct{}
 	needsRound chan<- struct{}
-	// latestDelay is in nanoseconds.
-	latestDelay atomic.Int64
 }
 
 func (q *turnQueue) waitForTurn() {
-	var delay time.Duration
-	select {
-	case <-q.turns:
-	default:
-		startTime := time.Now()
-		<-q.turns
-		delay = time.Since(startTime)
-	}
-	q.latestDelay.Store(int64(delay))
+	<-q.turns
 	if len(q.turns) <= cap(q.turns)/2 {
 		select {
 		case q.needsRound <- struct{}{}:
 		default:
 		}
 	}
-}
-
-// getDelay returns how long the latest turn was waited for.
-func (q *turnQueue) getDelay() time.Duration {
-	return time.Duration(q.latestDelay.Load())
 }
 
 // issueTurns counts the unused turns toward turnCount.

@@ -41,9 +41,6 @@ func TestRoundStartsLimitedRequestsInArrivalOrder(t *testing.T) {
 			if len(indices) != minRoundSize || slices.Max(indices) != round*minRoundSize-1 {
 				t.Fatalf("round %d started requests %v, expected the next %d", round, indices, minRoundSize)
 			}
-			if delay := s.requests.getDelay(); delay != time.Duration(round)*time.Second {
-				t.Fatalf("delay=%s, expected %ds", delay, round)
-			}
 		}
 	})
 }

@@ -97,8 +97,9 @@ func drawOptions(s *scheduler) options {
 	forwarder.AttemptTimeout = drawElement(s, 20*ms, 200*ms, forwarder.AttemptTimeout)
 	forwarder.MaxBatchSize = drawElement(s, 1, 200, forwarder.MaxBatchSize)
 	if forwarder.MaxBatchSize == 200 {
-		forwarder.BulkWindow, forwarder.MinBulkBatchLength = 3, 1 // Bulk calls queue, and are split in two.
+		o.plane.FlowControl.WindowSize = 400 // All calls wait for credit, and bulk calls are split.
 	}
+	o.plane.FlowControl.MaxQueueLength = drawElement(s, 4, 16, o.plane.FlowControl.MaxQueueLength)
 	o.leader.FailureTimeout = drawElement(s, 300*ms, o.leader.FailureTimeout)
 	o.leader.RebuildDelay = drawElement(s, 200*ms, time.Second, o.leader.RebuildDelay)
 	o.leader.MaxRecoveriesPerNode = drawElement(s, 1, 4)

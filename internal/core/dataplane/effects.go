@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/flowcontrol"
 	"syncset/internal/core/forwarding"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
@@ -60,15 +61,12 @@ type effects struct {
 type Options struct {
 	Replication replication.Options
 	Forwarding  forwarding.Options
+	FlowControl flowcontrol.Options
 	// TickInterval separates ticks while HasTimers is true, and IdleTickInterval otherwise.
 	TickInterval, IdleTickInterval time.Duration
 	// MaxClockStep bounds how far one Step advances the machines' clock while they wait for something,
 	// so that a process that was paused or starved does not report its peers as failed.
 	MaxClockStep time.Duration
-	// MaxBatchInterval bounds how long a request waits for others at each node. Zero disables that wait.
-	MaxBatchInterval time.Duration
-	// MaxQueueDelay is the sustained queueing delay above which requests are limited.
-	MaxQueueDelay time.Duration
 	// A request with more than MaxLiveOperationCount writes is a bulk request.
 	MaxLiveOperationCount int
 	// OnAttempt, if not nil, sees each attempt before it is encoded. The simulator's checker uses it.
@@ -80,6 +78,6 @@ func NewDefaultOptions() Options {
 	return Options{
 		Replication: replication.NewDefaultOptions(), Forwarding: forwarding.NewDefaultOptions(),
 		TickInterval: 10 * time.Millisecond, IdleTickInterval: time.Second, MaxClockStep: 100 * time.Millisecond,
-		MaxBatchInterval: 3 * time.Millisecond, MaxQueueDelay: 50 * time.Millisecond, MaxLiveOperationCount: 16,
+		FlowControl: flowcontrol.NewDefaultOptions(), MaxLiveOperationCount: 16,
 	}
 }

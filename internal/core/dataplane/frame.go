@@ -124,7 +124,7 @@ func (p *Plane) handleMessages(from protocol.NodeID, payload []byte) (hasReplies
 		p.Host.HandleAppendReply(&messages.AppendReplies[i])
 	}
 	for i := range messages.Attempts {
-		p.batcher.attempts = append(p.batcher.attempts, heldAttempt{from, messages.Attempts[i]})
+		p.heldAttempts = append(p.heldAttempts, heldAttempt{from, messages.Attempts[i]})
 	}
 	for i := range messages.AttemptReplies {
 		p.forwarder.HandleAttemptReply(&messages.AttemptReplies[i])

@@ -9,8 +9,8 @@ package dataplane
 import (
 	"time"
 
-	"syncset/internal/core/admission"
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/flowcontrol"
 	"syncset/internal/core/forwarding"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/relay"
@@ -28,16 +28,17 @@ type Plane struct {
 
 	// Host holds the node's copies. A driver calls it only for MarkDamaged, BeginInstall, EndInstall,
 	// HandleJobDone and queries.
-	Host       *replication.Host
-	forwarder  *forwarding.Forwarder
-	verifier   *witness.Verifier
-	router     *relay.Router
-	suspicions *suspicion.Monitor
-	exchange   *stateexchange.Exchange
-	admission  *admission.Controller
-	batcher    requestBatcher
-	links      linkTable
-	decoded    protocol.Frame
+	Host         *replication.Host
+	forwarder    *forwarding.Forwarder
+	verifier     *witness.Verifier
+	router       *relay.Router
+	suspicions   *suspicion.Monitor
+	exchange     *stateexchange.Exchange
+	admission    *flowcontrol.Admission
+	credits      *flowcontrol.Credits
+	heldAttempts []heldAttempt
+	links        linkTable
+	decoded      protocol.Frame
 
 	// state is nil until the node has registered.
 	state *cluster.State
@@ -57,23 +58,21 @@ type Inputs struct {
 	SyncedBatch uint64
 	// IsStorageBusy makes the primaries of this node's copies refuse new writes.
 	IsStorageBusy bool
-	// ParseDelay is how long client requests currently wait before they become Requests.
-	ParseDelay time.Duration
 }
 
 // NewPlane returns a Plane that answers nothing until the first ApplyState. storage is nil for a node
 // to which the control plane assigns no copies.
 func NewPlane(nodeID protocol.NodeID, options Options, driver Driver, network Network, storage Storage, recovered []replication.RecoveredCopy) *Plane {
-	p := &Plane{nodeID: nodeID, options: options, batcher: requestBatcher{maxInterval: options.MaxBatchInterval}}
+	p := &Plane{nodeID: nodeID, options: options, credits: flowcontrol.NewCredits(options.FlowControl.WindowSize)}
 	p.effects = &effects{p, driver, network, storage}
 	p.links.byPeer = map[protocol.NodeID]*link{}
 	p.Host = replication.NewHost(nodeID, options.Replication, p.effects, recovered)
-	p.forwarder = forwarding.NewForwarder(options.Forwarding, p.effects)
+	p.forwarder = forwarding.NewForwarder(options.Forwarding, p.credits, p.effects)
 	p.verifier = witness.NewVerifier(nodeID, p.effects, p.Host)
 	p.router = relay.NewRouter(nodeID, options.Replication.FailureTimeout, p.effects)
 	p.suspicions = suspicion.NewMonitor(options.Replication.FailureTimeout, p.effects)
 	p.exchange = stateexchange.NewExchange(nodeID, p.effects)
-	p.admission = admission.NewController(options.MaxQueueDelay, p.effects)
+	p.admission = flowcontrol.NewAdmission(options.FlowControl, p.effects)
 	return p
 }
 
@@ -85,13 +84,12 @@ func (p *Plane) Step(driverTime time.Duration, inputs *Inputs) {
 		elapsed = min(elapsed, p.options.MaxClockStep)
 	}
 	p.now, p.driverTime = p.now+elapsed, driverTime
-	p.admission.SetTime(p.now, inputs.ParseDelay)
+	p.admission.SetTime(p.now)
 	p.Host.SetTime(p.now)
 	p.forwarder.SetTime(p.now)
 	p.verifier.SetTime(p.now)
 	p.router.SetTime(p.now)
 	p.suspicions.SetTime(p.now)
-	p.batcher.beginIteration(p.now)
 
 	p.Host.SetBusy(inputs.IsStorageBusy)
 	if inputs.SyncedBatch != 0 {
@@ -104,7 +102,7 @@ func (p *Plane) Step(driverTime time.Duration, inputs *Inputs) {
 		p.Host.HandleJobDone(job)
 	}
 	for _, request := range inputs.Requests {
-		p.admitRequest(request)
+		p.submitRequest(request)
 	}
 }
 
@@ -144,7 +142,7 @@ func (p *Plane) GetRelay(peer protocol.NodeID) protocol.NodeID {
 
 // HasTimers reports whether any request or copy waits for something.
 func (p *Plane) HasTimers() bool {
-	return p.Host.HasTimers() || p.forwarder.HasTimers() || p.verifier.HasTimers() || p.admission.HasTimers()
+	return p.Host.HasTimers() || p.forwarder.HasTimers() || p.verifier.HasTimers() || p.admission.HasQueuedRequests()
 }
 
 // Tick fires the machines' timers if a tick is due.
@@ -157,7 +155,9 @@ func (p *Plane) Tick() {
 	p.router.Tick()
 	p.suspicions.Tick(p.state)
 	p.Host.Tick()
-	p.tickForwarder()
+	p.admission.Tick()
+	p.credits.Tick(p.now)
+	p.forwarder.Tick()
 	p.verifier.Tick()
 }
 
@@ -167,7 +167,7 @@ func (p *Plane) Tick() {
 // The driver must begin another iteration by wakeTime. If defersRequests is set, new requests would
 // only be held until then, so they need not begin an iteration earlier.
 func (p *Plane) Flush() (wakeTime time.Duration, defersRequests bool) {
-	p.releaseRequests()
+	p.startBatch()
 	for isFlushed := false; ; isFlushed = true {
 		hadJobs := p.effects.Storage != nil && p.effects.RunCachedJobs()
 		payload := p.links.takeLocalFrame()
@@ -175,7 +175,7 @@ func (p *Plane) Flush() (wakeTime time.Duration, defersRequests bool) {
 			break
 		}
 		p.handleMessages(p.nodeID, payload)
-		p.releaseRequests()
+		p.startBatch()
 		p.Host.Flush()
 	}
 	p.verifier.Flush()
@@ -184,8 +184,8 @@ func (p *Plane) Flush() (wakeTime time.Duration, defersRequests bool) {
 	if !p.hasTimers && p.HasTimers() {
 		p.tickTime, p.hasTimers = p.driverTime+p.options.TickInterval, true
 	}
-	if p.batcher.isHolding() {
-		return min(p.tickTime, p.driverTime+p.batcher.openTime-p.now), true
+	if delay := p.admission.GetBatchDelay(); delay > 0 && (p.admission.HasQueuedRequests() || len(p.heldAttempts) > 0) {
+		return min(p.tickTime, p.driverTime+delay), true
 	}
 	return p.tickTime, false
 }

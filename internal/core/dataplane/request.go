@@ -3,7 +3,7 @@ package dataplane
 import (
 	"time"
 
-	"syncset/internal/core/admission"
+	"syncset/internal/core/flowcontrol"
 	"syncset/internal/core/forwarding"
 	"syncset/internal/core/protocol"
 )
@@ -14,10 +14,8 @@ type Status uint8
 const (
 	// StatusCompleted means that each part has its results.
 	StatusCompleted Status = iota
-	// StatusRefused and StatusExpired mean that no part was started, because of overload. The first is
-	// decided on arrival, and the second after a wait in the admission queue.
+	// StatusRefused means that no part was started, because of overload.
 	StatusRefused
-	StatusExpired
 	// StatusCatalogUnconfirmed means that each part has its results, but the catalog check failed.
 	StatusCatalogUnconfirmed
 )
@@ -38,10 +36,9 @@ type Request struct {
 	// Latency excludes the waits for admission and for a batch. It is set unless the request was refused.
 	Latency time.Duration
 
-	isBulk              bool
-	deadline, startTime time.Duration
-	ticket              admission.Ticket
-	calls               []forwarding.Call
+	deadline time.Duration
+	ticket   flowcontrol.Ticket
+	calls    []forwarding.Call
 	// remainingCount is the number of incomplete calls and catalog checks.
 	remainingCount int
 }
@@ -60,18 +57,46 @@ func (r *Request) isAtomicGroup() bool {
 	return len(r.Parts) == 1 && len(r.Parts[0].Writes) > 0 && r.Parts[0].Writes[0].ContinuesGroup()
 }
 
-func (p *Plane) startRequest(request *Request) {
-	// The last completion returns the request to the driver, possibly within Submit.
+func (p *Plane) submitRequest(request *Request) {
+	request.countOperations()
+	isLive := len(request.Parts) == 1 && request.WriteCount+request.ReadCount <= p.options.MaxLiveOperationCount
+	request.deadline, request.ticket = p.now+request.Timeout, flowcontrol.Ticket{Owner: request, IsLive: isLive}
+	p.admission.Submit(&request.ticket, request.Timeout)
+}
+
+// startBatch starts the admitted requests and the held attempts if a batch is due, and the attempts that
+// have got their credits.
+func (p *Plane) startBatch() {
+	if p.admission.StartBatch(len(p.heldAttempts)) {
+		for i := range p.heldAttempts {
+			p.Host.HandleAttempt(p.heldAttempts[i].from, &p.heldAttempts[i].attempt)
+		}
+		clear(p.heldAttempts)
+		p.heldAttempts = p.heldAttempts[:0]
+	}
+	p.forwarder.Flush()
+}
+
+func (e *effects) RefuseRequest(ticket *flowcontrol.Ticket) {
+	request := ticket.Owner.(*Request)
+	request.Status = StatusRefused
+	e.CompleteRequest(request)
+}
+
+func (e *effects) StartRequest(ticket *flowcontrol.Ticket) {
+	request := ticket.Owner.(*Request)
 	request.calls = append(request.calls[:0], make([]forwarding.Call, len(request.Parts))...)
-	parts, calls, deadline, isBulk := request.Parts, request.calls, request.deadline, request.isBulk
-	request.Status, request.remainingCount, request.startTime = StatusCompleted, len(parts), p.now
+	request.Status, request.remainingCount = StatusCompleted, len(request.Parts)
+	// The last completion returns the request to the driver, possibly within Submit.
+	parts, calls, deadline := request.Parts, request.calls, request.deadline
+	isBulk := request.WriteCount > e.options.MaxLiveOperationCount && !request.isAtomicGroup()
 	if request.ChecksCatalog {
 		request.remainingCount++
-		p.verifier.StartCheck(request, deadline)
+		e.verifier.StartCheck(request, deadline)
 	}
 	for i := range parts {
 		calls[i].Request, calls[i].Deadline, calls[i].IsBulk, calls[i].Owner = &parts[i], deadline, isBulk, request
-		p.forwarder.Submit(&calls[i])
+		e.forwarder.Submit(&calls[i])
 	}
 }
 
@@ -89,10 +114,10 @@ func (e *effects) CompleteCheck(owner any, isConfirmed bool) {
 
 func (p *Plane) completePart(request *Request) {
 	if request.remainingCount--; request.remainingCount == 0 {
-		request.Latency = p.now - request.startTime
 		clear(request.calls)
-		p.admission.Complete(request.ticket)
-		p.batcher.observeLatency(request.Latency)
+		if request.Latency = p.admission.Complete(&request.ticket); request.ticket.IsLive {
+			p.credits.ObserveLiveLatency(request.Latency)
+		}
 		p.effects.CompleteRequest(request)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"syncset/internal/core/flowcontrol"
 	"syncset/internal/core/protocol"
 )
 
@@ -19,7 +20,7 @@ const (
 type Call struct {
 	Request  *protocol.Request
 	Deadline time.Duration
-	// IsBulk subjects the call's writes to the window of SetBulkWindow.
+	// IsBulk gives the call the lower priority of flowcontrol.Credits.
 	IsBulk bool
 	// Owner is for the driver's use.
 	Owner any
@@ -28,10 +29,7 @@ type Call struct {
 	// The current batch is Request.Writes[batchStart:batchEnd].
 	batchStart, batchEnd int
 	requestNumber        uint64
-	// reservedSize is the batch's part of its shard's window.
-	reservedSize int
-	// windowQueueDeadline is when the batch leaves that window's queue, or zero if it has not entered it.
-	windowQueueDeadline time.Duration
+	credit               flowcontrol.Credit
 	// returnedSize is the size of the results' sources.
 	returnedSize int
 	// inDoubtSince is the config_version of the batch's first attempt that may have been executed.
@@ -42,51 +40,42 @@ type Call struct {
 	node                protocol.NodeID
 	term, configVersion uint64
 
-	retryTime, backoff time.Duration
-	timeoutCount       int
-	isOverloaded       bool
-	overloadTime       time.Duration
-
-	// A bulk call is queued for the window, or has held windowShare of it since shareTime.
-	isQueued              bool
-	windowShare           int
-	submitTime, shareTime time.Duration
+	retryTime, backoff       time.Duration
+	timeoutCount             int
+	isOverloaded             bool
+	overloadTime, submitTime time.Duration
 }
 
-// startNextBatch sends or queues the next writes. Batches are consecutive, which keeps each key's writes
-// in order.
+// startNextBatch sends the next writes. Batches are consecutive, which keeps each key's writes in order.
 func (f *Forwarder) startNextBatch(call *Call) {
-	if writes := call.Request.Writes; call.Request.Read == nil {
+	if call.Request.Read == nil {
 		call.batchStart, call.inDoubtSince = call.batchEnd, 0
 		call.backoff, call.timeoutCount, call.isOverloaded = 0, 0, false
-		switch {
-		case call.batchStart == len(writes):
+		if call.batchStart == len(call.Request.Writes) {
 			f.completeCall(call)
 			return
-		case call.IsBulk:
-			f.queueBulkCall(call)
-			return
 		}
+		f.selectBatch(call)
 	}
-	f.selectBatch(call, len(call.Request.Writes)) // It numbers a read too, so that a retry can join a running scan.
+	f.lastNumber++
+	call.requestNumber = f.lastNumber // A read has one too, so that a retry can join a running scan.
 	f.sendAttempt(call)
 }
 
-// selectBatch extends the empty current batch to at most maxWriteCount writes, or to the end of an atomic
-// group, and numbers it.
-func (f *Forwarder) selectBatch(call *Call, maxWriteCount int) {
-	writes := call.Request.Writes
-	end := min(len(writes), call.batchStart+maxWriteCount)
-	for size := 0; call.batchEnd < end && size < f.options.MaxBatchSize; call.batchEnd++ {
+// selectBatch extends the empty current batch to its size limit, and then to the end of an atomic group.
+func (f *Forwarder) selectBatch(call *Call) {
+	writes, maxSize := call.Request.Writes, f.options.MaxBatchSize
+	if call.IsBulk {
+		maxSize = min(maxSize, f.credits.GetBulkBatchSize())
+	}
+	for size := 0; call.batchEnd < len(writes) && size < maxSize; call.batchEnd++ {
 		if size += writes[call.batchEnd].GetSize(); writes[call.batchEnd].Action == protocol.ActionUpdate {
 			size += updateSizeEstimate
 		}
 	}
-	for call.batchEnd > 0 && writes[call.batchEnd-1].ContinuesGroup() {
+	for writes[call.batchEnd-1].ContinuesGroup() {
 		call.batchEnd++
 	}
-	f.lastNumber++
-	call.requestNumber = f.lastNumber
 }
 
 func (f *Forwarder) sendAttempt(call *Call) {
@@ -97,11 +86,19 @@ func (f *Forwarder) sendAttempt(call *Call) {
 	}
 	call.term, call.configVersion = shard.PrimaryTerm, shard.ConfigVersion
 	node := f.state.FindPrimaryNode(shard)
+	writes, size := call.Request.Writes[call.batchStart:call.batchEnd], call.Request.Read.GetSize()
+	for i := range writes {
+		size += writes[i].GetSize()
+	}
 	// A state from another node can list this node as down while it is still a primary.
-	if !f.reserveShardWindow(call) || !node.GetIsAlive() && node.GetIncarnation() != f.incarnation {
+	if !node.GetIsAlive() && node.GetIncarnation() != f.incarnation || !f.effects.CanSend(node.Id, size) {
+		call.credit.Release()
 		call.isOverloaded = false
 		f.scheduleRetry(call)
 		return
+	}
+	if !f.credits.Acquire(&call.credit, f.now, size, call.IsBulk) {
+		return // Flush sends it.
 	}
 	f.lastNumber++
 	call.attemptNumber, call.node = f.lastNumber, node.Id
@@ -111,7 +108,7 @@ func (f *Forwarder) sendAttempt(call *Call) {
 		Request: protocol.RequestID{Origin: f.origin, Number: call.requestNumber},
 		Number:  call.attemptNumber, Shard: shard.Id, Term: call.term,
 		PrimaryIncarnation: node.Incarnation, InDoubtSince: call.inDoubtSince,
-		Writes: call.Request.Writes[call.batchStart:call.batchEnd], Read: call.Request.Read,
+		Writes: writes, Read: call.Request.Read,
 	}
 	f.effects.SendAttempt(node.Id, &f.outgoingAttempt)
 }
@@ -119,6 +116,7 @@ func (f *Forwarder) sendAttempt(call *Call) {
 func (f *Forwarder) endAttempt(call *Call) {
 	delete(f.inFlight, call.attemptNumber)
 	call.attemptNumber = 0
+	call.credit.Release()
 }
 
 // abandonAttempt stops waiting for the attempt in flight, if any, which may still be executed.
@@ -154,8 +152,6 @@ func (f *Forwarder) scheduleRetry(call *Call) {
 // completeBatch stores a batch's results. Nothing is sent after an unknown outcome, since that write
 // could not be ordered with later ones.
 func (f *Forwarder) completeBatch(call *Call, results []protocol.WriteResult) {
-	f.bulk.releaseShare(call)
-	f.releaseShardWindow(call)
 	for i := range results {
 		results[i].LimitSource(&call.returnedSize)
 		if !call.Request.ReserveResult(2 * len(results[i].Source)) { // The response holds a second copy.
@@ -173,10 +169,7 @@ func (f *Forwarder) completeBatch(call *Call, results []protocol.WriteResult) {
 
 // failCall gives outcome to all unfinished writes, except those of a batch that may be applied.
 func (f *Forwarder) failCall(call *Call, outcome protocol.Outcome) {
-	if f.bulk.releaseShare(call); call.isQueued {
-		f.bulk.removeCall(call)
-	}
-	f.releaseShardWindow(call)
+	call.credit.Release()
 	f.abandonAttempt(call)
 	call.Request.ReadResult = protocol.ReadResult{Outcome: outcome}
 	first := call.batchStart

@@ -1,7 +1,7 @@
 // Package forwarding sends requests to their primaries and retries them, so that a client sees a
 // failover as latency and each write is applied at most once. docs/protocol.md specifies it.
 //
-// A Forwarder is driven from one goroutine: SetTime, then input methods, and Tick every few
+// A Forwarder is driven from one goroutine: SetTime, then input methods, then Flush, and Tick every few
 // milliseconds while HasTimers is true.
 package forwarding
 
@@ -10,8 +10,8 @@ import (
 	"slices"
 	"time"
 
-	"syncset/internal/core/admission"
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/flowcontrol"
 	"syncset/internal/core/protocol"
 )
 
@@ -20,6 +20,8 @@ const stalledCallAge = 200 * time.Millisecond
 
 // Effects performs a Forwarder's I/O. No method may block or call back into the Forwarder.
 type Effects interface {
+	// CanSend reports whether the connection to node has space for an attempt of size bytes.
+	CanSend(node protocol.NodeID, size int) bool
 	// SendAttempt must copy what it keeps. The destination may be this node.
 	SendAttempt(to protocol.NodeID, attempt *protocol.Attempt)
 	// SendToController takes ownership of message.
@@ -37,32 +39,24 @@ type Options struct {
 	AttemptTimeout time.Duration
 	// MinBackoff and MaxBackoff bound the exponential delay after a refusal.
 	MinBackoff, MaxBackoff time.Duration
-	// OverloadDelay is how long a shard may refuse a call as overloaded before IsShardOverloaded holds.
-	OverloadDelay time.Duration
+	// OverloadTimeout is how long a shard may refuse a call as overloaded before the call fails.
+	OverloadTimeout time.Duration
 	// MaxBatchSize bounds one attempt. A larger request is sent as consecutive batches.
 	MaxBatchSize int
-	// BulkWindow is the initial value of SetBulkWindow.
-	BulkWindow int
-	// A bulk call is split into batches of half the window, but at least MinBulkBatchLength writes. Each
-	// batch costs a log sync on every copy, whatever its length.
-	MinBulkBatchLength int
-	// BulkShareTimeout is how long a batch counts toward the window, so that shards that wait for a
-	// failover do not block the others.
-	BulkShareTimeout time.Duration
 }
 
 // NewDefaultOptions returns the production options.
 func NewDefaultOptions() Options {
 	return Options{
 		AttemptTimeout: time.Second, MinBackoff: 2 * time.Millisecond, MaxBackoff: 64 * time.Millisecond,
-		OverloadDelay: 100 * time.Millisecond, MaxBatchSize: 1 << 20,
-		BulkWindow: admission.MaxBulkWindow, MinBulkBatchLength: 32, BulkShareTimeout: 200 * time.Millisecond,
+		OverloadTimeout: 2 * time.Second, MaxBatchSize: 1 << 20,
 	}
 }
 
 // Forwarder owns the requests that one node has received from clients.
 type Forwarder struct {
 	options Options
+	credits *flowcontrol.Credits
 	effects Effects
 	now     time.Duration
 	state   *cluster.State
@@ -72,13 +66,9 @@ type Forwarder struct {
 	lastNumber uint64
 
 	calls []*Call
-	bulk  bulkQueue
-	// shardWindows has no entry for a shard without large batches.
-	shardWindows map[protocol.ShardID]shardWindow
 	// inFlight maps an attempt's number to its call. Only a call's latest attempt is listed.
-	inFlight         map[uint64]*Call
-	overloadedShards map[protocol.ShardID]bool
-	outgoingAttempt  protocol.Attempt
+	inFlight        map[uint64]*Call
+	outgoingAttempt protocol.Attempt
 	// unresponsiveNodes have left an attempt unanswered since the last report to the control plane.
 	unresponsiveNodes  []protocol.NodeID
 	nextReportTime     time.Duration
@@ -86,11 +76,8 @@ type Forwarder struct {
 }
 
 // NewForwarder returns a Forwarder. ApplyState must precede the first Submit.
-func NewForwarder(options Options, effects Effects) *Forwarder {
-	return &Forwarder{
-		options: options, effects: effects, bulk: bulkQueue{window: options.BulkWindow},
-		inFlight: map[uint64]*Call{}, overloadedShards: map[protocol.ShardID]bool{}, shardWindows: map[protocol.ShardID]shardWindow{},
-	}
+func NewForwarder(options Options, credits *flowcontrol.Credits, effects Effects) *Forwarder {
+	return &Forwarder{options: options, credits: credits, effects: effects, inFlight: map[uint64]*Call{}}
 }
 
 // SetTime sets the monotonic time of the following inputs.
@@ -104,7 +91,7 @@ func (f *Forwarder) ApplyState(state *cluster.State, incarnation uint64) {
 		f.origin = incarnation
 	}
 	f.visitCalls(func(call *Call) {
-		if call.isQueued {
+		if call.credit.IsQueued() {
 			return
 		}
 		shard := state.GetShard(call.Request.Shard).ResolveHandoff()
@@ -118,18 +105,18 @@ func (f *Forwarder) ApplyState(state *cluster.State, incarnation uint64) {
 
 // Submit starts a call, whose Request and Deadline are set and whose other fields are zero.
 func (f *Forwarder) Submit(call *Call) {
-	call.index, call.submitTime, f.calls = len(f.calls), f.now, append(f.calls, call)
+	call.index, call.submitTime, call.credit.Owner, f.calls = len(f.calls), f.now, call, append(f.calls, call)
 	if request := call.Request; request.Read == nil {
 		request.WriteResults = append(request.WriteResults[:0], make([]protocol.WriteResult, len(request.Writes))...)
 	}
 	f.startNextBatch(call)
-	f.sendBulkBatches()
 }
 
-// IsShardOverloaded reports whether calls have been waiting out the shard's backpressure, so that new
-// writes should be refused rather than queued.
-func (f *Forwarder) IsShardOverloaded(shard protocol.ShardID) bool {
-	return len(f.overloadedShards) > 0 && f.overloadedShards[shard]
+// Flush sends the attempts whose credits are available.
+func (f *Forwarder) Flush() {
+	for credit := f.credits.GrantNext(f.now); credit != nil; credit = f.credits.GrantNext(f.now) {
+		f.sendAttempt(credit.Owner.(*Call))
+	}
 }
 
 // HandleAttemptReply processes a primary's reply. It keeps the reply's results.
@@ -150,10 +137,7 @@ func (f *Forwarder) HandleAttemptReply(reply *protocol.AttemptReply) {
 		call.Request.SetReadResult(reply.ReadResult)
 		f.completeCall(call)
 	default:
-		shard := call.Request.Shard // The driver may reuse a completed call at once.
 		f.completeBatch(call, reply.WriteResults)
-		f.sendWaitingBatches(shard)
-		f.sendBulkBatches()
 	}
 }
 
@@ -170,25 +154,18 @@ func (f *Forwarder) HandlePeerDown(node protocol.NodeID) {
 
 // HasTimers reports whether any call or report is pending.
 func (f *Forwarder) HasTimers() bool {
-	return len(f.calls) > 0 || len(f.overloadedShards) > 0 || len(f.unresponsiveNodes) > 0
+	return len(f.calls) > 0 || len(f.unresponsiveNodes) > 0
 }
 
 // Tick retries and expires the calls that are due.
 func (f *Forwarder) Tick() {
-	clear(f.overloadedShards)
 	f.visitCalls(func(call *Call) {
-		if call.isOverloaded && f.now-call.overloadTime >= f.options.OverloadDelay {
-			f.overloadedShards[call.Request.Shard] = true
-		}
-		if f.now-call.shareTime >= f.options.BulkShareTimeout {
-			f.bulk.releaseShare(call)
-		}
-		switch {
-		case f.now >= call.Deadline && (call.isOverloaded || call.isQueued):
+		switch call.credit.ReleaseIfExpired(f.now); {
+		case f.hasOverloadExpired(call):
 			f.failCall(call, protocol.OutcomeOverloaded)
 		case f.now >= call.Deadline:
 			f.failCall(call, protocol.OutcomeUnavailable)
-		case f.now >= call.retryTime && !call.isQueued:
+		case f.now >= call.retryTime && !call.credit.IsQueued():
 			if call.attemptNumber != 0 {
 				call.timeoutCount++
 				f.MarkUnresponsive(call.node)
@@ -197,12 +174,22 @@ func (f *Forwarder) Tick() {
 			f.sendAttempt(call)
 		}
 	})
-	f.sendBulkBatches()
 	f.reportStalledCalls()
 	if len(f.unresponsiveNodes) > 0 && f.now >= f.nextReportTime {
 		f.effects.SendToController(&protocol.NodeMessage{UnresponsiveNodeIds: f.unresponsiveNodes})
 		f.unresponsiveNodes, f.nextReportTime = nil, f.now+f.options.AttemptTimeout
 	}
+}
+
+// hasOverloadExpired ends a wait for credit or for an overloaded shard before the deadline if the refusal
+// is certain. An attempt that the deadline cuts off would have an unknown outcome.
+func (f *Forwarder) hasOverloadExpired(call *Call) bool {
+	isQueued := call.credit.IsQueued()
+	if f.now >= call.Deadline || call.attemptNumber != 0 || call.inDoubtSince != 0 {
+		return f.now >= call.Deadline && (isQueued || call.isOverloaded)
+	}
+	return isQueued && 4*(call.Deadline-f.now) <= call.Deadline-call.submitTime ||
+		call.isOverloaded && f.now-call.overloadTime >= f.options.OverloadTimeout
 }
 
 func (f *Forwarder) reportStalledCalls() {

@@ -1,0 +1,168 @@
+package flowcontrol
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// queueTimeout is the longest wait of a request before it is started or refused.
+	queueTimeout = 2 * time.Second
+	// minBatchInterval is the resolution of the runtime's timers.
+	minBatchInterval = time.Millisecond
+	// The interval is this fraction of the recent request latency, so waiting for a batch costs a
+	// slow network relatively no more than a fast one.
+	latencyPerBatchInterval = 5
+	// minBatchSize is the number of requests per interval below which waiting would save nothing.
+	minBatchSize = 2
+	// minRoundedBatchSize replaces it if minBatchInterval exceeds that fraction of the latency.
+	minRoundedBatchSize = 8
+	// rateWindow is the period over which the arrival rate is measured.
+	rateWindow = 50 * time.Millisecond
+	// latencySmoothing is the reciprocal weight of one sample in the latency average.
+	latencySmoothing = 64
+)
+
+// Ticket is one request's state in an Admission.
+type Ticket struct {
+	// Owner is for the caller's use.
+	Owner any
+	// IsLive means that the request has few operations, all on one shard. Other requests wait for the limit
+	// but do not count toward it, since their latency depends on their size.
+	IsLive bool
+
+	expiryTime, startTime time.Duration
+}
+
+// Effects is an Admission's access to its owner. Each submitted ticket gets exactly one call.
+type Effects interface {
+	// StartRequest admits a request. Complete must follow, and may do so within the call.
+	StartRequest(ticket *Ticket)
+	// RefuseRequest ends a request that was never started.
+	RefuseRequest(ticket *Ticket)
+}
+
+// Admission is the one point at which a node delays requests.
+//
+// A busy node starts them in batches, once per interval. The log syncs, frames and wake-ups that follow
+// are then shared by the batch without any further delay. See journal/batching.md.
+//
+// A refusal costs over half the CPU time of a served request, and its client sends it again. So an
+// overloaded node refuses nothing as long as waiting slows its clients down: each has a bounded number
+// of connections. Only MaxQueueLength slow requests turn the limit on, and as many may then queue. Once
+// that queue overflows, the oldest are refused and the newest are served first, until it is empty. New
+// requests then have a low latency both during and right after the overload. See journal/flow-control.md.
+type Admission struct {
+	options Options
+	effects Effects
+	now     time.Duration
+
+	// queue is in order of arrival.
+	queue         []*Ticket
+	hasOverflowed bool
+	limiter       limiter
+
+	// The next batch starts at batchTime. isBatchDue holds for a whole iteration.
+	batchTime, interval time.Duration
+	isBatchDue          bool
+	averageLatency      time.Duration
+	// startCount requests have started since rateTime.
+	rateTime   time.Duration
+	startCount int
+}
+
+// NewAdmission returns an Admission without a limit. Its owner calls SetTime, then Submit and Complete,
+// then StartBatch. It calls Tick every few milliseconds while requests are queued or in flight.
+func NewAdmission(options Options, effects Effects) *Admission {
+	return &Admission{options: options, effects: effects}
+}
+
+// SetTime begins an iteration at the monotonic time now.
+func (a *Admission) SetTime(now time.Duration) {
+	if elapsed := now - a.rateTime; elapsed >= rateWindow {
+		a.interval = min(max(a.averageLatency/latencyPerBatchInterval, minBatchInterval), a.options.MaxBatchInterval)
+		requiredSize := time.Duration(minBatchSize)
+		if a.averageLatency < latencyPerBatchInterval*a.interval {
+			requiredSize = minRoundedBatchSize
+		}
+		if time.Duration(a.startCount)*a.interval < requiredSize*elapsed {
+			a.interval = 0
+		}
+		a.rateTime, a.startCount = now, 0
+	}
+	a.now, a.isBatchDue = now, now >= a.batchTime
+}
+
+// Submit queues a request for at most half of its timeout.
+func (a *Admission) Submit(ticket *Ticket, timeout time.Duration) {
+	ticket.expiryTime, a.queue = a.now+min(queueTimeout, timeout/2), append(a.queue, ticket)
+}
+
+// StartBatch starts queued requests up to the limit if a batch is due, and reports whether it was. The
+// owner then starts its forwardedCount requests from other nodes, which those nodes have admitted.
+func (a *Admission) StartBatch(forwardedCount int) bool {
+	if !a.isBatchDue {
+		return false
+	}
+	batchSize := forwardedCount
+	for ; len(a.queue) > 0 && !a.limiter.checkLimit(); batchSize++ {
+		ticket := a.takeTicket(a.hasOverflowed)
+		if ticket.startTime = a.now; ticket.IsLive {
+			a.limiter.inFlightCount++
+		}
+		a.effects.StartRequest(ticket)
+	}
+	a.hasOverflowed = a.hasOverflowed && len(a.queue) > 0 || len(a.queue) > a.options.MaxQueueLength
+	for len(a.queue) > a.options.MaxQueueLength {
+		a.effects.RefuseRequest(a.takeTicket(false))
+	}
+	if batchSize > 0 {
+		a.batchTime, a.startCount = a.now+a.interval, a.startCount+batchSize
+	}
+	return true
+}
+
+func (a *Admission) takeTicket(isNewest bool) (ticket *Ticket) {
+	if lastIndex := len(a.queue) - 1; isNewest || lastIndex == 0 {
+		ticket, a.queue[lastIndex], a.queue = a.queue[lastIndex], nil, a.queue[:lastIndex]
+	} else {
+		ticket, a.queue[0], a.queue = a.queue[0], nil, a.queue[1:]
+	}
+	return ticket
+}
+
+// GetBatchDelay returns how long new requests would wait for their batch.
+func (a *Admission) GetBatchDelay() time.Duration {
+	if a.isBatchDue {
+		return 0
+	}
+	return a.batchTime - a.now
+}
+
+// Complete ends a started request, and returns the time since its start.
+func (a *Admission) Complete(ticket *Ticket) time.Duration {
+	latency := a.now - ticket.startTime
+	// An outlier counts only as much as the longest interval needs.
+	a.averageLatency += (min(latency, 2*latencyPerBatchInterval*a.options.MaxBatchInterval) - a.averageLatency) / latencySmoothing
+	if ticket.IsLive {
+		a.limiter.completeRequest(ticket.startTime, latency, &a.options)
+	}
+	return latency
+}
+
+// HasQueuedRequests reports whether any request waits for a batch or for the limit.
+func (a *Admission) HasQueuedRequests() bool {
+	return len(a.queue) > 0
+}
+
+// Tick adapts the limit, and refuses the requests that have waited for it too long.
+func (a *Admission) Tick() {
+	a.limiter.updateLimit(a.now, &a.options)
+	a.queue = slices.DeleteFunc(a.queue, func(ticket *Ticket) bool {
+		isExpired := a.now >= ticket.expiryTime && a.limiter.limit != 0
+		if isExpired {
+			a.effects.RefuseRequest(ticket)
+		}
+		return isExpired
+	})
+}

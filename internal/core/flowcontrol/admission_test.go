@@ -1,0 +1,134 @@
+package flowcontrol
+
+import (
+	"math"
+	"testing"
+	"time"
+)
+
+var targetLatency = NewDefaultOptions().TargetLatency
+
+func requireNoRefusal(t *testing.T, result phaseResult) phaseResult {
+	t.Helper()
+	if result.refusedCount > 0 {
+		t.Fatalf("%+v, expected no refusal", result)
+	}
+	return result
+}
+
+func requireIdleAdmission(t *testing.T, m *nodeModel) {
+	t.Helper()
+	if m.runPhase(2*time.Second, 0); m.limiter.limit != 0 || m.limiter.inFlightCount != 0 || m.HasQueuedRequests() {
+		t.Fatalf("an idle node has limiter=%+v and %d queued requests, expected no limit and no request", m.limiter, len(m.queue))
+	}
+}
+
+// The clients have unlimited connections, so waiting does not slow them down, and half of their requests
+// must be refused. That is possible only if refusals do not use the bottleneck, as with a slow disk.
+func TestOverloadKeepsGoodputAndBoundsLatency(t *testing.T) {
+	m := newNodeModel(t, math.MaxInt, 0)
+	requireNoRefusal(t, m.runPhase(time.Second, capacityPerStep*9/10))
+	m.runPhase(2*time.Second, 2*capacityPerStep)
+	if result := m.runPhase(5*time.Second, 2*capacityPerStep); result.completedCount < 49_000 || result.longestWait > 2*targetLatency {
+		t.Fatalf("%+v, expected 49,000 completions within %s of their arrival", result, 2*targetLatency)
+	}
+	m.runPhase(200*time.Millisecond, capacityPerStep/2)
+	if result := requireNoRefusal(t, m.runPhase(3*time.Second, capacityPerStep/2)); result.longestNewWait > 2*targetLatency {
+		t.Fatalf("%+v, expected new requests to complete within %s", result, 2*targetLatency)
+	}
+	requireIdleAdmission(t, m)
+}
+
+// The bottleneck is the node's CPU, so each refusal lowers the goodput.
+func TestOverloadKeepsGoodputIfRefusalsAreCostly(t *testing.T) {
+	for _, connectionCount := range []int{3000, NewDefaultOptions().MaxQueueLength + 100} {
+		m := newNodeModel(t, connectionCount, measuredRefusalCost)
+		requireNoRefusal(t, m.runPhase(time.Second, capacityPerStep*9/10))
+		m.runPhase(2*time.Second, 2*capacityPerStep)
+		// By Little's law, no policy without refusals has a lower mean wait.
+		maxWait := time.Duration(connectionCount)*requestCost + tickInterval
+		if result := m.runPhase(5*time.Second, 2*capacityPerStep); result.completedCount < 49_000 || result.longestWait > maxWait {
+			t.Fatalf("connectionCount=%d: %+v, expected 49,000 completions within %s of their arrival", connectionCount, result, maxWait)
+		}
+		m.unsentCount = 0
+		m.runPhase(200*time.Millisecond, capacityPerStep/2)
+		requireNoRefusal(t, m.runPhase(3*time.Second, capacityPerStep/2))
+		requireIdleAdmission(t, m)
+	}
+}
+
+// A backlog of 40,000 takes 20 s at the spare 2,000 requests per second.
+func TestBacklogDrainsAfterStallAt80PercentOfCapacity(t *testing.T) {
+	m := newNodeModel(t, 3000, measuredRefusalCost)
+	m.resendsRefused = true
+	m.runPhase(time.Second, capacityPerStep*8/10)
+	m.stalledShardCount = shardCount
+	m.runPhase(5*time.Second, capacityPerStep*8/10)
+	m.stalledShardCount = 0
+	m.runPhase(20*time.Second+200*time.Millisecond, capacityPerStep*8/10)
+	if result := requireNoRefusal(t, m.runPhase(time.Second, capacityPerStep*8/10)); m.unsentCount > 0 || result.longestWait > targetLatency {
+		t.Fatalf("%+v with %d unsent requests, expected no backlog", result, m.unsentCount)
+	}
+}
+
+func TestQueueIsBoundedInLengthAndTime(t *testing.T) {
+	for timeout, maxAge := range map[time.Duration]time.Duration{time.Minute: queueTimeout, time.Second: time.Second / 2} {
+		m := newNodeModel(t, math.MaxInt, 0)
+		m.timeout = timeout
+		m.runPhase(time.Second, capacityPerStep/2)
+		m.runPhase(5*time.Second, 2*capacityPerStep)
+		if maxLength := m.options.MaxQueueLength + 3*2*capacityPerStep; len(m.queue) > maxLength {
+			t.Fatalf("%d requests are queued, expected at most %d, which includes one batch", len(m.queue), maxLength)
+		}
+		// At the capacity, the newest requests keep passing the queued ones.
+		m.runPhase(maxAge+tickInterval, capacityPerStep)
+		for _, ticket := range m.queue {
+			if age := m.now - ticket.Owner.(*modelRequest).arrivalTime; age > maxAge+tickInterval {
+				t.Fatalf("timeout=%s: a request is queued for %s, expected at most %s", timeout, age, maxAge)
+			}
+		}
+	}
+}
+
+func TestFailoverCausesNoRefusal(t *testing.T) {
+	for stalledShardCount, duration := range map[int]time.Duration{shardCount / 3: 2 * time.Second, shardCount: 1500 * time.Millisecond} {
+		m := newNodeModel(t, math.MaxInt, measuredRefusalCost)
+		m.runPhase(time.Second, capacityPerStep/2)
+		m.stalledShardCount = stalledShardCount
+		requireNoRefusal(t, m.runPhase(duration, capacityPerStep/2))
+		m.stalledShardCount = 0
+		requireNoRefusal(t, m.runPhase(3*time.Second, capacityPerStep/2))
+	}
+}
+
+func TestUnavailableShardsDoNotExhaustAnActiveLimit(t *testing.T) {
+	m := newNodeModel(t, math.MaxInt, measuredRefusalCost)
+	m.runPhase(time.Second, capacityPerStep/2)
+	if m.runPhase(2*time.Second, 2*capacityPerStep); m.limiter.limit == 0 {
+		t.Fatal("the limit is not active")
+	}
+	m.stalledShardCount = shardCount / 4
+	m.runPhase(3*time.Second, capacityPerStep/2)
+	if result := m.runPhase(2*time.Second, capacityPerStep/2); result.completedCount < 7000 {
+		t.Fatalf("%+v, expected the 7,368 requests of the other shards to complete", result)
+	}
+}
+
+func TestHotShardDoesNotDisplaceOthers(t *testing.T) {
+	m := newNodeModel(t, 3000, measuredRefusalCost)
+	m.runPhase(time.Second, capacityPerStep/2)
+	m.isHot = true
+	if requireNoRefusal(t, m.runPhase(5*time.Second, 2*capacityPerStep)); m.limiter.limit != 0 {
+		t.Fatalf("limit=%d, expected no request to wait for a limit", m.limiter.limit)
+	}
+}
+
+func TestNetworkLatencyIsNotQueueing(t *testing.T) {
+	m := newNodeModel(t, math.MaxInt, measuredRefusalCost)
+	m.networkDelay = 3 * targetLatency
+	requireNoRefusal(t, m.runPhase(3*time.Second, capacityPerStep/2))
+	// A later change is learned from a limit that does not help. This one keeps 5,000 requests in flight.
+	m.networkDelay = 20 * targetLatency
+	m.runPhase(25*time.Second, capacityPerStep/2)
+	requireNoRefusal(t, m.runPhase(2*time.Second, capacityPerStep/2))
+}

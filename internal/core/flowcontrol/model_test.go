@@ -1,0 +1,121 @@
+package flowcontrol
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+const (
+	step         = time.Millisecond
+	tickInterval = 10 * step
+	// capacityPerStep is 10,000 requests per second.
+	capacityPerStep = 10
+	requestCost     = step / capacityPerStep
+	// measuredRefusalCost is the CPU time of a 429, from journal/client-turns.md.
+	measuredRefusalCost = requestCost * 6 / 10
+	shardCount          = 20
+)
+
+type modelRequest struct {
+	Ticket
+	shard       int
+	arrivalTime time.Duration
+	isDecided   bool
+}
+
+// nodeModel is one FIFO server behind a network, with the production options, and its clients.
+type nodeModel struct {
+	*Admission
+	t       *testing.T
+	started []*modelRequest
+	// cpuTime is what the server may still spend in this step. Refusals can make it negative.
+	cpuTime time.Duration
+	// unsentCount requests wait for one of the clients' connections.
+	unsentCount, idleConnectionCount, sentCount int
+	phaseStartTime                              time.Duration
+	result                                      phaseResult
+
+	networkDelay, refusalCost, timeout time.Duration
+	// Shards below stalledShardCount complete nothing.
+	stalledShardCount int
+	// isHot sends nine requests in ten to shard 0.
+	isHot, resendsRefused bool
+}
+
+type phaseResult struct {
+	completedCount, refusedCount int
+	// longestWait runs from arrival at the node to completion. longestNewWait covers only the requests
+	// that arrived in the phase.
+	longestWait, longestNewWait time.Duration
+}
+
+func newNodeModel(t *testing.T, connectionCount int, refusalCost time.Duration) *nodeModel {
+	m := &nodeModel{t: t, idleConnectionCount: connectionCount, refusalCost: refusalCost, networkDelay: step, timeout: time.Minute}
+	m.Admission = NewAdmission(NewDefaultOptions(), m)
+	return m
+}
+
+func (m *nodeModel) recordDecision(ticket *Ticket) *modelRequest {
+	request := ticket.Owner.(*modelRequest)
+	if request.isDecided {
+		m.t.Fatalf("request %+v was started or refused twice", request)
+	}
+	request.isDecided = true
+	return request
+}
+
+func (m *nodeModel) StartRequest(ticket *Ticket) {
+	m.started = append(m.started, m.recordDecision(ticket))
+}
+
+func (m *nodeModel) RefuseRequest(ticket *Ticket) {
+	m.recordDecision(ticket)
+	m.cpuTime -= m.refusalCost
+	m.idleConnectionCount++
+	if m.result.refusedCount++; m.resendsRefused {
+		m.unsentCount++
+	}
+}
+
+func (m *nodeModel) runPhase(duration time.Duration, arrivalsPerStep int) phaseResult {
+	m.result, m.phaseStartTime = phaseResult{}, m.now
+	for end := m.now + duration; m.now < end; m.SetTime(m.now + step) {
+		m.unsentCount += arrivalsPerStep
+		for range min(m.unsentCount, m.idleConnectionCount) {
+			m.sendRequest()
+		}
+		if m.now%tickInterval == 0 {
+			m.Tick()
+		}
+		m.StartBatch(0)
+		m.cpuTime = min(m.cpuTime+step, step)
+		m.started = slices.DeleteFunc(m.started, m.serveRequest)
+	}
+	return m.result
+}
+
+func (m *nodeModel) sendRequest() {
+	m.unsentCount, m.idleConnectionCount, m.sentCount = m.unsentCount-1, m.idleConnectionCount-1, m.sentCount+1
+	request := &modelRequest{shard: m.sentCount * 7 % 19, arrivalTime: m.now}
+	if m.isHot && m.sentCount%10 != 0 {
+		request.shard = 0
+	}
+	request.Owner, request.IsLive = request, true
+	m.Submit(&request.Ticket, m.timeout)
+}
+
+func (m *nodeModel) serveRequest(request *modelRequest) (isComplete bool) {
+	if m.cpuTime <= 0 || request.shard < m.stalledShardCount || m.now-request.startTime < m.networkDelay {
+		return false
+	}
+	m.cpuTime -= requestCost
+	m.Complete(&request.Ticket)
+	m.idleConnectionCount++
+	wait := m.now - request.arrivalTime
+	m.result.completedCount, m.result.longestWait = m.result.completedCount+1, max(m.result.longestWait, wait)
+	if request.arrivalTime >= m.phaseStartTime {
+		m.result.longestNewWait = max(m.result.longestNewWait, wait)
+	}
+	return true
+}
