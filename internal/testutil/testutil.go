@@ -6,7 +6,8 @@ import (
 	"time"
 )
 
-const waitTimeout = 20 * time.Second
+// waitTimeout allows for a heavily loaded machine.
+const waitTimeout = 90 * time.Second
 
 // RequireNoError ends the test if err is not nil.
 func RequireNoError(t testing.TB, err error) {

@@ -102,6 +102,8 @@ type runner struct {
 	weightedFaults         []fault
 	// isConverged is set if the cluster converged after the previous round.
 	isConverged bool
+	// startedPIDs has the process ids at the last convergence, when every process had completed its start.
+	startedPIDs map[int]bool
 	result      Result
 }
 
@@ -152,6 +154,7 @@ func (r *runner) runWorkload(ctx context.Context) error {
 	if err := r.cluster.WaitForConvergence(ctx); err != nil {
 		return err
 	}
+	r.recordStartedProcesses()
 	r.workload, err = StartWorkload(r.cluster, WorkloadOptions{
 		Seed: r.options.Seed, ShardCount: r.options.ShardCount, Rate: r.options.Rate, OutputDirectory: r.options.Cluster.DataDirectory,
 	})
@@ -198,12 +201,20 @@ func (r *runner) waitForConvergence(ctx context.Context) error {
 	if err := r.cluster.WaitForConvergence(ctx); err != nil {
 		return err
 	}
+	r.recordStartedProcesses()
 	duration := time.Since(startTime).Round(10 * time.Millisecond)
 	r.result.LongestRecoverySeconds = max(r.result.LongestRecoverySeconds, duration.Seconds())
 	counts := r.workload.GetCounts()
 	r.reportEvent(fmt.Sprintf("green with equal copies after %s; so far %d faults, %d acknowledged writes, %d reads, %d unknown outcomes",
 		duration, r.result.FaultCount, counts.AcknowledgedWrites, counts.Reads, counts.Unknown))
 	return nil
+}
+
+func (r *runner) recordStartedProcesses() {
+	r.startedPIDs = map[int]bool{}
+	for _, process := range r.cluster.GetProcesses() {
+		r.startedPIDs[process.GetPID()] = true
+	}
 }
 
 func (r *runner) reportEvent(description string) {

@@ -43,12 +43,20 @@ func (r *round) limitDescriptors(process *devcluster.Process) error {
 	return err
 }
 
+// mustSurviveResourceFault is false for a process that may still be starting, and may then rightly
+// refuse to. startOnBadDisk covers that case.
+func (r *round) mustSurviveResourceFault(process *devcluster.Process) bool {
+	return r.isUnaffected(process) && r.startedPIDs[process.GetPID()]
+}
+
 // injectInAnyPhase returns a fault's inject function. It starts the resource fault at once, on one
 // process or on all nodes, or when a node is trimming its log or transferring a snapshot.
 func injectInAnyPhase(start resourceFault) func(*round, *devcluster.Process) (string, error) {
 	return func(r *round, target *devcluster.Process) (string, error) {
 		group, phase, resume := processes{target}, "", func() {}
 		switch choice := r.random.IntN(8); {
+		case !r.mustSurviveResourceFault(target):
+			return "", nil
 		case target.Role != devcluster.RoleNode:
 		case choice < 2:
 			phase = "snapshot"
@@ -61,7 +69,9 @@ func injectInAnyPhase(start resourceFault) func(*round, *devcluster.Process) (st
 				return "", nil
 			}
 		case choice == 4:
-			group = r.cluster.SelectProcesses(func(node *devcluster.Process) bool { return node.Role == devcluster.RoleNode && r.isUnaffected(node) })
+			group = r.cluster.SelectProcesses(func(node *devcluster.Process) bool {
+				return node.Role == devcluster.RoleNode && r.mustSurviveResourceFault(node)
+			})
 		}
 		defer resume()
 		for _, process := range group {
@@ -114,7 +124,7 @@ func (r *round) waitForSnapshot(node *devcluster.Process) (participant processes
 			if newCopy.State != "INITIALIZING" || index < 0 {
 				continue
 			}
-			if process, err := r.cluster.FindProcess(copies[index].Node); err == nil && r.isUnaffected(process) {
+			if process, err := r.cluster.FindProcess(copies[index].Node); err == nil && r.mustSurviveResourceFault(process) {
 				return processes{process}
 			}
 		}
