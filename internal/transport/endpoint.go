@@ -258,10 +258,13 @@ func (e *Endpoint) removeConn(conn *Conn) {
 	delete(e.conns, conn)
 }
 
-// countExcessConns returns the number of connections minus maxConnCount.
+// countExcessConns returns the number of connections minus their limit.
 func (e *Endpoint) countExcessConns() int {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
+	if e.mesh != nil { // A node leaves half of its descriptors to clients and a quarter to files.
+		return len(e.conns) - e.maxConnCount/4
+	}
 	return len(e.conns) - e.maxConnCount
 }
 

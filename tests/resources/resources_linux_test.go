@@ -27,7 +27,7 @@ func waitForWrite(t *testing.T, nodeClient *client.Client) {
 }
 
 func TestExcessConnectionsAreRefused(t *testing.T) {
-	const descriptorLimit = 256
+	const descriptorLimit = 512
 	cluster := testcluster.Start(t, devcluster.Options{
 		NodeCount: 1, ControllerCount: 1, NodeFlags: []string{"--log-segment-size=16KiB"},
 		CommandPrefix: []string{"sh", "-c", fmt.Sprintf(`ulimit -n %d && exec "$@"`, descriptorLimit), "sh"},
@@ -36,11 +36,14 @@ func TestExcessConnectionsAreRefused(t *testing.T) {
 	writer := cluster.RequireClient()
 	waitForWrite(t, writer)
 	var connections []net.Conn
-	for range 2 * descriptorLimit {
-		connection, err := net.Dial("tcp", strings.TrimPrefix(cluster.GetNodes()[0].URL, "http://"))
-		cluster.RequireNoError(err)
-		defer connection.Close()
-		connections = append(connections, connection)
+	node := cluster.GetNodes()[0]
+	for address, connectionCount := range map[string]int{strings.TrimPrefix(node.URL, "http://"): descriptorLimit + 64, node.ListenAddress: descriptorLimit / 2} {
+		for range connectionCount {
+			connection, err := net.Dial("tcp", address)
+			cluster.RequireNoError(err)
+			defer connection.Close()
+			connections = append(connections, connection)
+		}
 	}
 	for range 50 { // These need new log segments, and use the connection that is already open.
 		cluster.RequireNoError(writer.SendJSON(t.Context(), http.MethodPost, "/scans/_doc?timeout=1m", map[string]string{"text": strings.Repeat("x", 8<<10)}, nil))

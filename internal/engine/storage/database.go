@@ -13,6 +13,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"syncset/internal/resources"
 )
 
 const (
@@ -30,7 +32,7 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 		DisableWAL: true, MemTableSize: 64 << 10,
 		// Statistics serve only to find deletions, and loading them retries a corrupted table forever.
 		DisableTableStats:   true,
-		MaxManifestFileSize: 8 << 20, MaxOpenFiles: 8192,
+		MaxManifestFileSize: 8 << 20, MaxOpenFiles: min(8192, resources.GetDescriptorLimit()/8),
 		// Pebble compacts level 0 at half of its threshold.
 		L0CompactionThreshold: 2 * s.options.Level0Depth, L0CompactionFileThreshold: 8000, LBaseMaxBytes: 1 << 30,
 		L0StopWritesThreshold:      math.MaxInt32, // GetBacklog provides the backpressure.
