@@ -2,14 +2,12 @@ package engine
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/zeebo/xxh3"
 	"golang.org/x/sync/semaphore"
 
 	"syncset/internal/core/protocol"
@@ -31,7 +29,9 @@ const (
 // WaitForChecksum, so an entry that is applied again after a restart reads nothing.
 type checksumJob struct {
 	seqNo uint64
-	view  view
+	// kind is the Version of the entry.
+	kind uint64
+	view view
 	// cancel is nil until the job is started.
 	cancel context.CancelFunc
 	// done is closed once the fields below it are set.
@@ -93,7 +93,7 @@ func (e *Engine) WaitForChecksum(ctx context.Context, copyID protocol.CopyID, se
 }
 
 // addJob takes ownership of v.
-func (r *checksumRegistry) addJob(copyID protocol.CopyID, seqNo uint64, v view) {
+func (r *checksumRegistry) addJob(copyID protocol.CopyID, entry *protocol.Entry, v view) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if v.pinnedSize > 0 && r.pinnedSize+v.pinnedSize > r.maxPinnedSize {
@@ -104,7 +104,7 @@ func (r *checksumRegistry) addJob(copyID protocol.CopyID, seqNo uint64, v view) 
 		r.discardJob(jobs[0])
 		jobs = slices.Delete(jobs, 0, 1)
 	}
-	r.jobs[copyID] = append(jobs, &checksumJob{seqNo: seqNo, view: v, done: make(chan struct{})})
+	r.jobs[copyID] = append(jobs, &checksumJob{seqNo: entry.SeqNo, kind: entry.Version, view: v, done: make(chan struct{})})
 	r.pinnedSize += v.pinnedSize
 	r.idleTimer.Reset(checksumIdleTimeout)
 	r.closeChanged(copyID)
@@ -135,7 +135,7 @@ func (r *checksumRegistry) startJob(copyID protocol.CopyID, seqNo uint64) (*chec
 
 func (r *checksumRegistry) runJob(ctx context.Context, job *checksumJob) {
 	if job.err = r.slots.Acquire(ctx, 1); job.err == nil {
-		job.hash, job.documentCount, job.err = computeChecksum(ctx, &job.view)
+		job.hash, job.documentCount, job.err = job.view.computeChecksum(ctx, job.kind)
 		r.slots.Release(1)
 	}
 	if errors.Is(job.err, context.Canceled) {
@@ -147,33 +147,6 @@ func (r *checksumRegistry) runJob(ctx context.Context, job *checksumJob) {
 	r.runningCount--
 	r.idleTimer.Reset(checksumIdleTimeout)
 	close(job.done)
-}
-
-func computeChecksum(ctx context.Context, v *view) (hash, documentCount uint64, err error) {
-	if err := v.engine.store.ValidateTables(ctx, v.copyID, nil); err != nil {
-		return 0, 0, v.engine.handleReadError(v.copyID, err)
-	}
-	hasher := xxh3.New()
-	var header []byte
-	err = v.scanDocuments("", func(document *protocol.Document, value []byte) bool {
-		if document.IsLive {
-			documentCount++
-		}
-		header = appendRecordHeader(header[:0], document.Key, value)
-		_, _ = hasher.Write(header) // A hasher never fails.
-		_, _ = hasher.Write(value)
-		return ctx.Err() == nil
-	})
-	if err == nil {
-		err = ctx.Err()
-	}
-	return hasher.Sum64(), documentCount, err
-}
-
-// appendRecordHeader appends what precedes a value in checksums and snapshots.
-func appendRecordHeader(buffer []byte, key protocol.Key, value []byte) []byte {
-	buffer = binary.LittleEndian.AppendUint16(buffer, uint16(len(key)))
-	return append(binary.LittleEndian.AppendUint32(buffer, uint32(len(value))), key...)
 }
 
 func (r *checksumRegistry) discardCopy(copyID protocol.CopyID) {

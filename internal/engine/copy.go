@@ -6,27 +6,56 @@ import (
 	"time"
 
 	"syncset/internal/core/invariant"
+	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine/storage"
 	"syncset/internal/engine/writebuffer"
 )
 
 // shardCopy is the in-memory part of a copy. Its contents are active over frozen over the store's
-// tables. frozen is cleared only after the store has its records, so a reader that captures all
+// tables. A buffer leaves frozen only after the store has its records, so a reader that captures all
 // three under mutex sees exactly the contents at state.Applied.
 type shardCopy struct {
 	id protocol.CopyID
 
 	mutex sync.RWMutex
-	// state describes the contents with active, frozenState without it, and durableState without
-	// either buffer. durableState is zero until the copy's first commit.
-	state, frozenState, durableState storage.CopyState
+	// state describes the contents with all buffers, and durableState without any. durableState is zero
+	// until the copy's first commit.
+	state, durableState storage.CopyState
 	// active receives applied entries. It is nil until the first one, and activeSince is its time.
 	active      *writebuffer.Buffer
 	activeSince time.Time
-	// frozen is being flushed, or waits for a retry of its flush.
-	frozen                            *writebuffer.Buffer
+	// frozen has the buffers that are being flushed or wait for that, oldest first.
+	frozen                            []frozenBuffer
 	isDropped, isClosed, isInstalling bool
+}
+
+// frozenBuffer holds entries of one partition. state describes the contents with it.
+type frozenBuffer struct {
+	*writebuffer.Buffer
+	state storage.CopyState
+}
+
+// cloneState returns a state that later entries do not change.
+func (c *shardCopy) cloneState() storage.CopyState {
+	state := c.state
+	state.Summary = state.Clone()
+	return state
+}
+
+func (c *shardCopy) freezeActive() {
+	if c.active != nil {
+		c.frozen, c.active = append(c.frozen, frozenBuffer{Buffer: c.active, state: c.cloneState()}), nil
+	}
+}
+
+// getBufferedValue returns the latest value of key in the buffers, or nil.
+func (c *shardCopy) getBufferedValue(key protocol.Key) []byte {
+	value := c.active.Get(key)
+	for i := len(c.frozen) - 1; i >= 0 && value == nil; i-- {
+		value = c.frozen[i].Get(key)
+	}
+	return value
 }
 
 // checkUsable returns the reason why the copy refuses reads, or nil.
@@ -52,7 +81,11 @@ func (c *shardCopy) getBufferedSize() int64 {
 	if c.state.IsDamaged {
 		return 0
 	}
-	return c.active.GetSize() + c.frozen.GetSize()
+	size := c.active.GetSize()
+	for _, buffer := range c.frozen {
+		size += buffer.GetSize()
+	}
+	return size
 }
 
 // Apply applies committed entries, which must continue the copy's log without a gap. It skips
@@ -92,24 +125,34 @@ func (e *Engine) applyEntry(c *shardCopy, entry *protocol.Entry) {
 		c.active, c.activeSince = &writebuffer.Buffer{}, time.Now()
 		e.signalFlusher() // It schedules the flush by age.
 	}
-	c.state.Applied = entry.Position
+	c.state.ApplyEntry(entry)
 	switch entry.Operation {
-	case protocol.OperationCreate:
-		c.state.DocumentCount++
-	case protocol.OperationDelete:
-		c.state.DocumentCount--
-	case protocol.OperationPurge:
-		// The limit keeps later tombstones visible, whatever the entry says.
-		c.state.PurgeHorizon = max(c.state.PurgeHorizon, min(entry.Version, entry.SeqNo))
 	case protocol.OperationChecksum:
 		if !c.state.IsDamaged {
-			e.checksums.addJob(c.id, entry.SeqNo, e.captureView(c, ""))
+			e.checksums.addJob(c.id, entry, e.captureView(c, ""))
 		}
+	case protocol.OperationClosePartition, protocol.OperationExpirePartitions, protocol.OperationForceMerge:
+		// Merges start once the entry is flushed. The node may not yet know of the finalization that it implies.
+		e.EnablePartitions()
+		c.freezeActive()
+		e.signalFlusher()
 	}
 	if entry.Operation.HasKey() {
 		var header [storage.MaxValueHeaderSize]byte
 		c.active.Put(entry.Key, storage.AppendValueHeader(header[:0], entry), entry.Source)
 	}
+}
+
+// GetSummary returns the state of a copy as of its last applied entry, without accessing the disk. It
+// is zero for an unknown copy.
+func (e *Engine) GetSummary(copyID protocol.CopyID) partition.Summary {
+	c := e.findCopy(copyID)
+	if c == nil {
+		return partition.Summary{}
+	}
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	return c.state.Clone()
 }
 
 // lockReadableCopy returns a usable copy with its mutex locked for reading.

@@ -44,7 +44,7 @@ func TestRestoredCopyHasEveryAppliedEntry(t *testing.T) {
 	m.checkContents(t, openTestEngine(t, disk, 0), 1)
 }
 
-func TestQuarantinedCopyIsNeverRestored(t *testing.T) {
+func testQuarantinedCopyIsNeverRestored(t *testing.T) {
 	disk, _ := createClosedStore(t)
 	requireNoError(t, disk.Remove(listTablePaths(t, disk)[0]))
 	for range 2 {

@@ -53,6 +53,8 @@ type Options struct {
 	Logger    *slog.Logger
 	// level0Depth lets tests reach compactions with few flushes.
 	level0Depth int
+	// minKeyRangeSize lets tests reach parallel checksums with small tables.
+	minKeyRangeSize int64
 }
 
 // StoredCopy describes a copy that Open found.
@@ -82,10 +84,12 @@ type Engine struct {
 	// bufferedSize is the memory of all write buffers in bytes, less the flushPacer's credit.
 	bufferedSize     atomic.Int64
 	isFlushRequested atomic.Bool
-	isFlushing       atomic.Bool
-	flushSignal      chan struct{}
-	hasFailed        atomic.Bool
-	checksums        checksumRegistry
+	// isPartitioned is passed on to the store between flushes.
+	isPartitioned atomic.Bool
+	isFlushing    atomic.Bool
+	flushSignal   chan struct{}
+	hasFailed     atomic.Bool
+	checksums     checksumRegistry
 
 	// lifetime ends with Close, which then waits for users: the flusher, views and installations.
 	lifetime    context.Context
@@ -99,6 +103,7 @@ func Open(options Options) (*Engine, []StoredCopy, error) {
 		return nil, nil, fmt.Errorf("MemoryBudget=%d must not be negative", options.MemoryBudget)
 	}
 	options.MemoryBudget = cmp.Or(options.MemoryBudget, DefaultMemoryBudget)
+	options.minKeyRangeSize = cmp.Or(options.minKeyRangeSize, minKeyRangeSize)
 	options.FS = cmp.Or(options.FS, vfs.Default)
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	e := &Engine{
@@ -119,16 +124,27 @@ func Open(options Options) (*Engine, []StoredCopy, error) {
 		return nil, nil, fmt.Errorf("open engine in %s: %w", options.Directory, err)
 	}
 	e.store = store
+	e.isPartitioned.Store(store.IsPartitioned())
 	var storedCopies []StoredCopy
 	for _, copyID := range slices.Sorted(maps.Keys(states)) {
 		state := states[copyID]
 		e.copies[copyID] = &shardCopy{id: copyID, state: state, durableState: state}
+		e.copies[copyID].state.Summary = state.Clone()
 		e.copies[copyID].durableState.IsDamaged = false // The flusher commits damage that Open found.
 		storedCopies = append(storedCopies,
 			StoredCopy{Shard: state.Shard, Copy: copyID, Applied: state.Applied, IsDamaged: state.IsDamaged})
 	}
 	e.users.Go(e.runFlusher)
 	return e, storedCopies, nil
+}
+
+// EnablePartitions must be called once the cluster's upgrade is finalized. From then on flushes and
+// snapshots use formats that the previous release cannot read, and its tables are converted in the
+// background.
+func (e *Engine) EnablePartitions() {
+	if !e.isPartitioned.Swap(true) {
+		e.signalFlusher()
+	}
 }
 
 // CreateCopy adds an empty copy. It does nothing if the copy exists.
@@ -192,7 +208,7 @@ func (e *Engine) Close() error {
 	e.users.Wait()
 	var err error
 	if !e.hasFailed.Load() {
-		if err = e.flushCopies(e.listCopies()); isTransientError(err) {
+		if err = e.flushAllBuffers(); isTransientError(err) {
 			err = nil // The log still holds the unflushed entries.
 		}
 	}

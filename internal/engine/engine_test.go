@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"strconv"
@@ -15,6 +16,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"syncset/internal/core/protocol"
+	"syncset/internal/engine/storage"
 )
 
 func openEngineWithCopy(t testing.TB, memoryBudget int64) (*testEngine, *model) {
@@ -124,25 +126,28 @@ func TestLargeResults(t *testing.T) {
 	m.checkRead(t, e, 1, &protocol.Read{Kind: protocol.ReadExport, Limit: 10, After: string(keys[2])})
 }
 
+// countStoredRecords counts the keys in a copy's tables, visible or not.
+func countStoredRecords(t *testing.T, e *testEngine, copyID protocol.CopyID) (recordCount int) {
+	tables := e.store.OpenView(copyID)
+	defer tables.Close()
+	requireNoError(t, tables.Scan(storage.Range{}, func(protocol.Key, []byte) bool { recordCount++; return true }))
+	return recordCount
+}
+
 func TestPurgeRemovesTombstonesFromDisk(t *testing.T) {
 	e, m := openEngineWithCopy(t, 0)
 	for _, source := range [][]byte{[]byte("{}"), nil} {
 		for i := range 2500 {
-			e.Apply(1, m.appendWrite(protocol.NewKey("", strconv.Itoa(i)), source))
+			e.Apply(1, m.appendWrite(protocol.NewKey("", fmt.Sprintf("%0100d", i)), source))
 		}
 		e.flushThrough(t, 1, m.getSeqNo())
 	}
-	e.Apply(1, m.appendWrite(protocol.NewKey("", "7"), []byte("{}")))
+	e.Apply(1, m.appendWrite(protocol.NewKey("", fmt.Sprintf("%0100d", 7)), []byte("{}")))
 	m.checkContents(t, e, 1)
 	e.Apply(1, m.appendEntry(protocol.Entry{Operation: protocol.OperationPurge, Version: m.getSeqNo()}))
 	m.checkContents(t, e, 1)
 	e.RequestFlush()
-	waitUntil(t, "the store has only the live document", func() bool {
-		tables, recordCount := e.store.OpenView(1), 0
-		defer tables.Close()
-		requireNoError(t, tables.Scan("", "", func(protocol.Key, []byte) bool { recordCount++; return true }))
-		return recordCount == 1
-	})
+	waitUntil(t, "the store has only the live document", func() bool { return countStoredRecords(t, e, 1) == 1 })
 	m.checkContents(t, e, 1)
 }
 
@@ -216,6 +221,10 @@ func TestChecksumRetentionIsBounded(t *testing.T) {
 
 func createSnapshot(t testing.TB) ([]byte, *model) {
 	e, m := openEngineWithCopy(t, 0)
+	if !isReleasedFormat(t) {
+		e.Apply(1, m.appendRandomEntries(rand.New(rand.NewPCG(1, 0)), 2))
+		e.flushThrough(t, 1, 2)
+	}
 	e.Apply(1, m.appendRandomEntries(rand.New(rand.NewPCG(2, 0)), 8))
 	var snapshot bytes.Buffer
 	requireNoError(t, e.WriteSnapshot(1, &snapshot))
@@ -260,6 +269,9 @@ func TestInvalidSnapshotLeavesCopyEmpty(t *testing.T) {
 	requireErrorIs(t, err, ErrCopyNotEmpty)
 	m.checkContents(t, e, 1)
 	requireNoError(t, e.getFailure())
+	if !isReleasedFormat(t) {
+		waitUntil(t, "only the installed tables remain", func() bool { return len(listTablePaths(t, e.options.FS)) == 2 })
+	}
 	staged, err := e.options.FS.List(testDirectory + "/staging")
 	requireNoError(t, err)
 	requireEqual(t, "number of staged files", len(staged), 0)
@@ -274,7 +286,7 @@ func FuzzInstallSnapshot(f *testing.F) {
 	f.Add(decompressed[:len(decompressed)/2])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var stream bytes.Buffer
-		writer := s2.NewWriter(&stream, s2.WriterConcurrency(1), s2.WriterBlockSize(snapshotBlockSize))
+		writer := s2.NewWriter(&stream, s2.WriterConcurrency(1), s2.WriterBlockSize(streamBlockSize))
 		requireNoError(t, errors.Join(writer.EncodeBuffer(data), writer.Close()))
 		e, _ := openEngineWithCopy(t, 0)
 		_, installError := e.InstallSnapshot(1, &stream)

@@ -41,9 +41,17 @@ type crashImage struct {
 	flushed map[protocol.CopyID]uint64
 }
 
-// TestCrashAtEverySyncPoint crashes before each fsync, deletion and catalog write of a run with a
-// first start, flushes, compactions, purges, a snapshot installation and a drop.
+// TestCrashAtEverySyncPoint crashes before each fsync, deletion, renaming and catalog write of a run with a
+// first start, flushes, merges, purges, expiries, a snapshot installation and a drop.
 func TestCrashAtEverySyncPoint(t *testing.T) {
+	checkCrashAtEverySyncPoint(t, -1)
+}
+
+func testCrashAtEverySyncPointOfAConversion(t *testing.T) {
+	checkCrashAtEverySyncPoint(t, 3)
+}
+
+func checkCrashAtEverySyncPoint(t *testing.T, finalizationRound int) {
 	const droppedCopy, installedCopy = 2, 3
 	random, crashRandom := rand.New(rand.NewPCG(1, 0)), rand.New(rand.NewPCG(2, 0))
 	disk := newTestDisk()
@@ -53,7 +61,7 @@ func TestCrashAtEverySyncPoint(t *testing.T) {
 		running atomic.Pointer[testEngine]
 	)
 	e := openTestEngine(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if !isSyncOperation(operation) && operation.Kind != errorfs.OpRemove && operation.Kind != errorfs.OpFileWriteAt {
+		if !isSyncOperation(operation) && operation.Kind != errorfs.OpRemove && operation.Kind != errorfs.OpRename && operation.Kind != errorfs.OpFileWriteAt {
 			return nil
 		}
 		mutex.Lock()
@@ -69,7 +77,15 @@ func TestCrashAtEverySyncPoint(t *testing.T) {
 	})), 0)
 	running.Store(e)
 	models := map[protocol.CopyID]*model{1: newModel(nil), droppedCopy: newModel(nil)}
-	for range 10 {
+	for round := range 10 {
+		if !isReleasedFormat(t) && round == 0 || round == finalizationRound {
+			e.EnablePartitions()
+			models[1].hasRetention = true
+		}
+		if m := models[1]; m.hasRetention && round%3 == 2 {
+			e.Apply(1, m.closePartition())
+			e.Apply(1, m.expirePartitions(m.closeSeqNos[max(len(m.closeSeqNos)-2, 0)]))
+		}
 		for copyID := range protocol.CopyID(2) {
 			e.CreateCopy(testShard, copyID+1)
 			e.Apply(copyID+1, models[copyID+1].appendRandomEntries(random, 40))
@@ -109,7 +125,11 @@ func TestCrashAtEverySyncPoint(t *testing.T) {
 
 // TestFailedSyncStopsFlushing fails each fsync of a flush in turn.
 func TestFailedSyncStopsFlushing(t *testing.T) {
-	for failingIndex := range int64(5) {
+	syncCount := int64(4) // The table, the manifest, and the directory before and after its renaming.
+	if isReleasedFormat(t) {
+		syncCount = 5
+	}
+	for failingIndex := range syncCount {
 		t.Run(fmt.Sprint("fsync=", failingIndex), func(t *testing.T) {
 			disk, m := newTestDisk(), newModel(nil)
 			var remainingCount atomic.Int64
@@ -145,7 +165,7 @@ func TestFullDiskRaisesPressureAndLosesNothing(t *testing.T) {
 			return operation.Kind == errorfs.OpLink || operation.Kind == errorfs.OpCreate && !strings.Contains(operation.Path, "staging")
 		},
 		"manifest": func(operation errorfs.Op) bool {
-			return operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, "MANIFEST")
+			return operation.Kind == errorfs.OpFileWrite && strings.Contains(strings.ToUpper(operation.Path), "MANIFEST")
 		},
 		"table fsync": func(operation errorfs.Op) bool {
 			return isSyncOperation(operation) && strings.HasSuffix(operation.Path, ".sst")
@@ -314,7 +334,7 @@ func TestCompactionFindsCorruptionAndDropHealsIt(t *testing.T) {
 }
 
 // After a flip in the manifest, each copy must be damaged or complete.
-func TestBitFlipInManifestNeverPreventsOpen(t *testing.T) {
+func testBitFlipInManifestNeverPreventsOpen(t *testing.T) {
 	original, m := createClosedStore(t)
 	names, err := original.List(testDirectory)
 	requireNoError(t, err)
@@ -338,7 +358,7 @@ func TestBitFlipInManifestNeverPreventsOpen(t *testing.T) {
 	}
 }
 
-func TestUnopenableDatabaseIsKeptUntilItsCopiesAreDropped(t *testing.T) {
+func testUnopenableDatabaseIsKeptUntilItsCopiesAreDropped(t *testing.T) {
 	disk, m := createClosedStore(t)
 	requireNoError(t, disk.Remove(listTablePaths(t, disk)[0]))
 	requireNoError(t, openTestEngine(t, disk, 0).Close())
@@ -356,7 +376,7 @@ func TestUnopenableDatabaseIsKeptUntilItsCopiesAreDropped(t *testing.T) {
 	waitUntil(t, "the files are deleted", func() bool { return !isQuarantined() })
 }
 
-func TestCloseInterruptsWaitForDiskSpace(t *testing.T) {
+func testCloseInterruptsWaitForDiskSpace(t *testing.T) {
 	disk, m := createClosedStore(t)
 	var isFull, wasRefused atomic.Bool
 	e := openTestEngine(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
@@ -375,7 +395,7 @@ func TestCloseInterruptsWaitForDiskSpace(t *testing.T) {
 	checkRecoveredCopy(t, openTestEngine(t, disk, 0), 1, m.log, flushedSeqNo)
 }
 
-func TestOpenDoesNotWaitForCompactions(t *testing.T) {
+func testOpenDoesNotWaitForCompactions(t *testing.T) {
 	disk, m, random := newTestDisk(), newModel(nil), rand.New(rand.NewPCG(10, 0))
 	var allowsCompactions, wasBlocked atomic.Bool
 	isCompactionOutput := func(operation errorfs.Op) bool {

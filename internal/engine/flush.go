@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -55,7 +56,7 @@ func (e *Engine) runFlusher() {
 		if e.isFlushRequested.Swap(false) {
 			requestTime = time.Now()
 		}
-		selected, oldestTime := e.selectCopies(requestTime)
+		selected, oldestTime := e.selectCopies(requestTime, isRetrying)
 		err := e.flushCopies(selected)
 		if len(selected) == 1 {
 			e.reportReadError(selected[0].id, err)
@@ -90,7 +91,7 @@ func (e *Engine) runFlusher() {
 // selectCopies returns the copies for one commit, and the creation time of the oldest buffer.
 // Under memory pressure it takes the largest buffers, which makes tables twice as large on average
 // as flushing all buffers together would.
-func (e *Engine) selectCopies(requestTime time.Time) (selected []*shardCopy, oldestTime time.Time) {
+func (e *Engine) selectCopies(requestTime time.Time, isRetrying bool) (selected []*shardCopy, oldestTime time.Time) {
 	type candidate struct {
 		copy *shardCopy
 		size int64
@@ -102,7 +103,7 @@ func (e *Engine) selectCopies(requestTime time.Time) (selected []*shardCopy, old
 		c.mutex.RLock()
 		switch {
 		case c.state.IsDamaged:
-		case c.frozen != nil:
+		case len(c.frozen) > 0:
 			selected = append(selected, c)
 		case c.active != nil:
 			if isOverLimit || !c.activeSince.After(requestTime) || now.Sub(c.activeSince) >= maxBufferAge {
@@ -114,7 +115,7 @@ func (e *Engine) selectCopies(requestTime time.Time) (selected []*shardCopy, old
 		}
 		c.mutex.RUnlock()
 	}
-	if len(selected) > 0 {
+	if isRetrying && len(selected) > 0 {
 		// A failed flush is retried before more buffers are frozen, one copy at a time, which shows
 		// the copy whose tables cannot be read.
 		return selected[:1], oldestTime
@@ -130,31 +131,69 @@ func (e *Engine) selectCopies(requestTime time.Time) (selected []*shardCopy, old
 	return selected, oldestTime
 }
 
-// flushCopies writes one buffer of each selected copy and commits them together with all pending
+// flushAllBuffers runs when no entry is applied any more.
+func (e *Engine) flushAllBuffers() error {
+	for copies := e.listCopies(); ; {
+		err := e.flushCopies(copies)
+		copies = slices.DeleteFunc(copies, func(c *shardCopy) bool {
+			c.mutex.RLock()
+			defer c.mutex.RUnlock()
+			return c.state.IsDamaged || c.active == nil && len(c.frozen) == 0
+		})
+		if err != nil || len(copies) == 0 {
+			return err
+		}
+	}
+}
+
+// flushCopies writes the oldest buffer of each selected copy and commits them together with all pending
 // creations, drops and damage flags. Drops are committed first, because they free disk space.
 func (e *Engine) flushCopies(selected []*shardCopy) error {
-	if err := e.commitUpdates(nil); err != nil || len(selected) == 0 {
+	if err := e.commitUpdates(nil); err != nil {
 		return err
+	}
+	buffers, flushedSize := map[protocol.CopyID]frozenBuffer{}, int64(0)
+	for _, c := range selected {
+		if buffer, exists := c.getOldestBuffer(); exists {
+			buffers[c.id], flushedSize = buffer, flushedSize+buffer.GetSize()
+		}
+	}
+	// This follows the freezing, so that it covers the entries of all these buffers.
+	if e.isPartitioned.Load() {
+		e.store.EnablePartitions()
+	}
+	if len(buffers) == 0 {
+		return nil
 	}
 	e.isFlushing.Store(true)
 	defer e.isFlushing.Store(false)
-	pacer := e.startPacer(selected)
+	pacer := e.startPacer(flushedSize)
 	defer pacer.revokeCredit()
 	var updates []storage.Update
-	for _, c := range selected {
-		update, hasBuffer, err := e.writeBuffer(c, pacer)
+	for _, copyID := range slices.Sorted(maps.Keys(buffers)) {
+		update, err := e.writeBuffer(copyID, buffers[copyID], pacer)
 		if err != nil {
 			discardTables(updates)
 			return err
 		}
-		if hasBuffer {
-			updates = append(updates, update)
-		}
-	}
-	if len(updates) == 0 {
-		return nil
+		updates = append(updates, update)
 	}
 	return e.commitUpdates(updates)
+}
+
+// getOldestBuffer freezes the active buffer, unless one is frozen already.
+func (c *shardCopy) getOldestBuffer() (buffer frozenBuffer, exists bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.frozen) == 0 && !c.state.IsDamaged {
+		c.freezeActive()
+	}
+	if len(c.frozen) == 0 || c.state.IsDamaged {
+		return frozenBuffer{}, false
+	}
+	buffer = c.frozen[0]
+	buffer.state.IsDamaged = false // It can have been frozen before RestoreCopy.
+	return buffer, true
 }
 
 func discardTables(updates []storage.Update) {
@@ -165,21 +204,9 @@ func discardTables(updates []storage.Update) {
 	}
 }
 
-// writeBuffer freezes the copy's active buffer, unless one is frozen already, and writes the frozen
-// buffer to a table.
-func (e *Engine) writeBuffer(c *shardCopy, pacer *flushPacer) (update storage.Update, hasBuffer bool, err error) {
-	c.mutex.Lock()
-	if c.frozen == nil && !c.state.IsDamaged {
-		c.frozen, c.frozenState, c.active = c.active, c.state, nil
-	}
-	frozen := c.frozen
-	update = storage.Update{Copy: c.id, State: c.frozenState}
-	c.mutex.Unlock()
-	if frozen == nil {
-		return update, false, nil
-	}
-	records := frozen.SelectAll().SortAfter("")
-	err = e.writeTable(&update, func(table *storage.TableWriter) error {
+func (e *Engine) writeBuffer(copyID protocol.CopyID, buffer frozenBuffer, pacer *flushPacer) (storage.Update, error) {
+	update, records := storage.Update{Copy: copyID, State: buffer.state}, buffer.SelectAll().SortAfter("")
+	err := e.writeTable(&update, false, func(table *storage.TableWriter) error {
 		for i := range records.GetCount() {
 			if i%writebuffer.PrefetchCount == 0 {
 				records.PrefetchRecords(i)
@@ -192,12 +219,12 @@ func (e *Engine) writeBuffer(c *shardCopy, pacer *flushPacer) (update storage.Up
 		}
 		return nil
 	})
-	return update, true, err
+	return update, err
 }
 
 // writeTable sets update.Table to a finished table with the records that addRecords adds.
-func (e *Engine) writeTable(update *storage.Update, addRecords func(*storage.TableWriter) error) error {
-	table := e.store.CreateTable(update.Copy)
+func (e *Engine) writeTable(update *storage.Update, isPartitioned bool, addRecords func(*storage.TableWriter) error) error {
+	table := e.store.CreateTable(update.Copy, isPartitioned)
 	err := addRecords(table)
 	if err == nil {
 		err = table.Finish(update.State)
@@ -264,9 +291,8 @@ func (e *Engine) listStateUpdates() []storage.Update {
 	}
 	for _, c := range e.copies {
 		c.mutex.RLock()
-		state := c.durableState
-		state.Shard, state.IsDamaged = c.state.Shard, c.state.IsDamaged
-		if state != c.durableState {
+		if state := c.durableState; state.Shard != c.state.Shard || state.IsDamaged != c.state.IsDamaged {
+			state.Shard, state.IsDamaged = c.state.Shard, c.state.IsDamaged
 			updates = append(updates, storage.Update{Copy: c.id, State: state})
 		}
 		c.mutex.RUnlock()
@@ -293,12 +319,10 @@ func (e *Engine) finishUpdate(update storage.Update) bool {
 	c.durableState = update.State
 	if hasAdvanced {
 		previousSize := c.getBufferedSize()
-		c.frozen = nil
+		c.frozen = slices.Delete(c.frozen, 0, min(len(c.frozen), 1))
 		e.bufferedSize.Add(c.getBufferedSize() - previousSize)
 		if c.isInstalling {
-			isDamaged := c.state.IsDamaged
-			c.state, c.isInstalling = update.State, false
-			c.state.IsDamaged = isDamaged
+			c.state.Summary, c.isInstalling = update.State.Clone(), false
 			e.checksums.notifyWaiters(c.id)
 		}
 	}

@@ -71,7 +71,8 @@ func tryOpenTestEngine(t testing.TB, fs vfs.FS, memoryBudget int64) (*testEngine
 	e := &testEngine{flushed: map[protocol.CopyID]uint64{}}
 	var err error
 	e.Engine, e.storedCopies, err = Open(Options{
-		FS: fs, Directory: testDirectory, MemoryBudget: memoryBudget, level0Depth: 4, Logger: slog.New(slog.DiscardHandler),
+		FS: fs, Directory: testDirectory, MemoryBudget: memoryBudget, level0Depth: 4, minKeyRangeSize: 1 << 10,
+		Logger:    slog.New(slog.DiscardHandler),
 		OnFlushed: func(flushed map[protocol.CopyID]uint64) { e.runLocked(func() { maps.Copy(e.flushed, flushed) }) },
 		OnDamaged: func(copyID protocol.CopyID) { e.runLocked(func() { e.damaged = append(e.damaged, copyID) }) },
 		OnFailure: func(err error) { e.runLocked(func() { e.failure = err }) },
@@ -84,6 +85,9 @@ func tryOpenTestEngine(t testing.TB, fs vfs.FS, memoryBudget int64) (*testEngine
 			e.flushed[stored.Copy] = stored.Applied.SeqNo
 		}
 	})
+	if !isReleasedFormat(t) {
+		e.EnablePartitions()
+	}
 	t.Cleanup(func() { _ = e.Close() })
 	return e, nil
 }
@@ -146,6 +150,10 @@ func requireEqual[Value any](t testing.TB, description string, actual, expected 
 type model struct {
 	log       []protocol.Entry
 	documents map[protocol.Key]protocol.Document
+	// closeSeqNos are those of all OperationClosePartition entries.
+	closeSeqNos []uint64
+	// hasRetention adds the entries of partitions to appendRandomEntries.
+	hasRetention bool
 }
 
 func newModel(log []protocol.Entry) *model {
@@ -164,11 +172,18 @@ func (m *model) getSeqNo() uint64 {
 func (m *model) appendEntry(entry protocol.Entry) []protocol.Entry {
 	entry.Position = protocol.Position{Term: 1 + m.getSeqNo()/100, SeqNo: m.getSeqNo() + 1}
 	m.log = append(m.log, entry)
-	if entry.Operation.HasKey() {
+	switch {
+	case entry.Operation.HasKey():
 		m.documents[entry.Key] = entry.ToDocument()
-	} else if entry.Operation == protocol.OperationPurge {
+	case entry.Operation == protocol.OperationClosePartition:
+		m.closeSeqNos = append(m.closeSeqNos, entry.SeqNo)
+	case entry.Operation == protocol.OperationPurge:
 		maps.DeleteFunc(m.documents, func(_ protocol.Key, document protocol.Document) bool {
 			return !document.IsLive && document.SeqNo <= entry.Version
+		})
+	case entry.Operation == protocol.OperationExpirePartitions:
+		maps.DeleteFunc(m.documents, func(_ protocol.Key, document protocol.Document) bool {
+			return document.IsLive && document.SeqNo <= entry.TargetSeqNo
 		})
 	}
 	return m.log[len(m.log)-1:]
@@ -179,6 +194,9 @@ func (m *model) appendWrite(key protocol.Key, source []byte) []protocol.Entry {
 	current := m.documents[key]
 	entry := protocol.Entry{Key: key, Source: source, Version: current.Version + 1}
 	entry.HasRouting = key.GetRouting() != key.GetID() || entry.Version%2 == 0
+	if current.IsLive && len(m.closeSeqNos) > 0 && current.SeqNo < slices.Max(m.closeSeqNos) {
+		entry.TargetSeqNo = current.SeqNo
+	}
 	switch {
 	case source == nil && current.IsLive:
 		entry.Operation = protocol.OperationDelete
@@ -190,6 +208,14 @@ func (m *model) appendWrite(key protocol.Key, source []byte) []protocol.Entry {
 		entry.Operation = protocol.OperationCreate
 	}
 	return m.appendEntry(entry)
+}
+
+func (m *model) closePartition() []protocol.Entry {
+	return m.appendEntry(protocol.Entry{Operation: protocol.OperationClosePartition})
+}
+
+func (m *model) expirePartitions(closeSeqNo uint64) []protocol.Entry {
+	return m.appendEntry(protocol.Entry{Operation: protocol.OperationExpirePartitions, TargetSeqNo: closeSeqNo})
 }
 
 func generateName(random *rand.Rand, nameCount int) string {
@@ -221,6 +247,12 @@ func (m *model) appendRandomEntries(random *rand.Rand, entryCount int) []protoco
 			m.appendEntry(protocol.Entry{Operation: protocol.OperationNoop})
 		case choice == 2:
 			m.appendWrite(generateKey(random), generateSource(random, 20_000))
+		case choice == 3 && m.hasRetention:
+			m.closePartition()
+		case choice == 4 && m.hasRetention && random.IntN(4) == 0:
+			m.appendEntry(protocol.Entry{Operation: protocol.OperationForceMerge})
+		case choice == 4 && len(m.closeSeqNos) > 0:
+			m.expirePartitions(m.closeSeqNos[max(0, len(m.closeSeqNos)-1-random.IntN(12))])
 		case choice < 50:
 			m.appendWrite(generateKey(random), nil)
 		default:
@@ -312,6 +344,27 @@ func (m *model) checkRead(t testing.TB, e *testEngine, copyID protocol.CopyID, r
 	result, err := e.Read(copyID, read)
 	requireNoError(t, err)
 	requireEqual(t, fmt.Sprintf("copyID=%d, read=%+v", copyID, read), result, m.computeResult(read))
+}
+
+// checkChanges compares a random window of ScanChanges.
+func (m *model) checkChanges(t testing.TB, e *testEngine, copyID protocol.CopyID, random *rand.Rand) {
+	t.Helper()
+	afterSeqNo := m.getSeqNo() - random.Uint64N(min(m.getSeqNo(), 3000)+1)
+	throughSeqNo, afterKey := afterSeqNo+random.Uint64N(3000), []protocol.Key{"", generateKey(random)}[random.IntN(2)]
+	var actual, expected []protocol.Document
+	for _, key := range slices.Sorted(maps.Keys(m.documents)) {
+		if document := m.documents[key]; key > afterKey && document.SeqNo > afterSeqNo && document.SeqNo <= throughSeqNo {
+			expected = append(expected, document)
+		}
+	}
+	var memory resultArena
+	summary, err := e.ScanChanges(copyID, afterSeqNo, throughSeqNo, afterKey, func(document *protocol.Document) bool {
+		actual = append(actual, memory.cloneDocument(document))
+		return true
+	})
+	requireNoError(t, err)
+	requireEqual(t, "applied seq_no", summary.Applied.SeqNo, m.getSeqNo())
+	requireEqual(t, fmt.Sprintf("changes in (%d, %d] after %q", afterSeqNo, throughSeqNo, afterKey), actual, expected)
 }
 
 func (m *model) checkLookup(t testing.TB, e *testEngine, copyID protocol.CopyID, keys []protocol.Key) {

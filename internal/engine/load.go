@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine/storage"
 )
@@ -22,9 +23,10 @@ const (
 
 // documentLoader completes one call of loadDocuments.
 type documentLoader struct {
-	documents    []protocol.Document
-	mode         readMode
-	purgeHorizon uint64
+	documents []protocol.Document
+	mode      readMode
+	// summary is used only for its horizons.
+	summary partition.Summary
 	// mutex serializes the calls of onLoaded.
 	mutex    sync.Mutex
 	onLoaded func(index int, isBorrowed bool) error
@@ -45,12 +47,10 @@ func (e *Engine) loadDocuments(copyID protocol.CopyID, documents []protocol.Docu
 	needsTables := false
 	for i := range documents {
 		document := &documents[i]
-		if document.Source = c.active.Get(document.Key); document.Source == nil {
-			document.Source = c.frozen.Get(document.Key)
-		}
+		document.Source = c.getBufferedValue(document.Key)
 		needsTables = needsTables || document.Source == nil
 	}
-	loader := documentLoader{documents: documents, mode: mode, purgeHorizon: c.state.PurgeHorizon, onLoaded: onLoaded}
+	loader := documentLoader{documents: documents, mode: mode, summary: c.state.Summary, onLoaded: onLoaded}
 	var v view
 	if needsTables {
 		v = e.captureTables(c)
@@ -120,12 +120,14 @@ func (l *documentLoader) loadDocument(tables *storage.View, index int) (err erro
 		}
 		isBorrowed = !tables.IsImmutable()
 	}
-	if document.Source = nil; err != nil || value == nil || storage.IsPurged(value, l.purgeHorizon) {
+	if document.Source = nil; err != nil || value == nil {
 		return err
 	}
-	if *document, err = storage.DecodeValue(document.Key, value); err != nil {
+	stored, err := storage.DecodeValue(document.Key, value)
+	if err != nil || !l.summary.IsVisible(stored.SeqNo, stored.IsLive) {
 		return err
 	}
+	*document = stored
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return l.onLoaded(index, isBorrowed)

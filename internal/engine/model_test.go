@@ -11,8 +11,8 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// TestRandomOperationsMatchModel mixes writes, reads, flushes, checksums, snapshots and crashes.
-// The small memory budget makes flushes and compactions run concurrently with all of them.
+// TestRandomOperationsMatchModel mixes writes, reads, flushes, checksums, snapshots, expiries and crashes.
+// The small memory budget makes flushes and merges run concurrently with all of them.
 func TestRandomOperationsMatchModel(t *testing.T) {
 	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
@@ -26,17 +26,27 @@ func runRandomOperations(t *testing.T, random *rand.Rand, memoryBudget int64) {
 	fs := newTestDisk()
 	e := openTestEngine(t, fs, memoryBudget)
 	copyIDs, models := []protocol.CopyID{1, 2, 3}, []*model{newModel(nil), newModel(nil), newModel(nil)}
-	nextCopyID := protocol.CopyID(4)
+	nextCopyID, finalizationStep := protocol.CopyID(4), 0
+	if isReleasedFormat(t) {
+		finalizationStep = 500 + random.IntN(900)
+	}
 	for i, copyID := range copyIDs {
 		e.CreateCopy(testShard, copyID)
 		e.Apply(copyID, models[i].appendRandomEntries(random, 1))
 	}
-	for range 1500 {
+	for step := range 1500 {
+		// The third copy never gets a retention.
+		if step == finalizationStep {
+			e.EnablePartitions()
+			models[0].hasRetention, models[1].hasRetention = true, true
+		}
 		index := random.IntN(len(copyIDs))
 		copyID, m := copyIDs[index], models[index]
 		switch choice := random.IntN(200); {
 		case choice < 70:
 			e.Apply(copyID, m.appendRandomEntries(random, 1+random.IntN(40)))
+		case choice < 80:
+			m.checkChanges(t, e, copyID, random)
 		case choice < 160:
 			m.checkRead(t, e, copyID, generateRead(random))
 		case choice < 180:
@@ -51,7 +61,7 @@ func runRandomOperations(t *testing.T, random *rand.Rand, memoryBudget int64) {
 			applied, err := e.InstallSnapshot(nextCopyID, &snapshot)
 			requireNoError(t, err)
 			requireEqual(t, "installed position", applied, m.log[len(m.log)-1].Position)
-			checksum := m.appendEntry(protocol.Entry{Operation: protocol.OperationChecksum})
+			checksum := m.appendEntry(protocol.Entry{Operation: protocol.OperationChecksum, Version: random.Uint64N(2)})
 			expectedCount := m.computeResult(&protocol.Read{Kind: protocol.ReadSearch}).TotalCount
 			e.Apply(copyID, checksum)
 			e.Apply(nextCopyID, checksum)

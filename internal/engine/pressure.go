@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,15 +61,9 @@ type flushPacer struct {
 	timer        sync.WaitGroup
 }
 
-// startPacer starts pacing the flush of the selected copies.
-func (e *Engine) startPacer(selected []*shardCopy) *flushPacer {
+// startPacer starts pacing the flush of buffers with flushedSize bytes.
+func (e *Engine) startPacer(flushedSize int64) *flushPacer {
 	p := &flushPacer{engine: e, stop: make(chan struct{})}
-	var flushedSize int64
-	for _, c := range selected {
-		c.mutex.RLock()
-		flushedSize += cmp.Or(c.frozen, c.active).GetSize()
-		c.mutex.RUnlock()
-	}
 	stepCredit := min(flushedSize, e.limits.full-e.limits.high) / 2 / creditStepCount
 	p.timer.Go(func() {
 		for range creditStepCount {

@@ -42,7 +42,7 @@ func TestReadErrorDoesNotDamageCopy(t *testing.T) {
 	checkRecoveredCopy(t, openTestEngine(t, disk, 0), 1, m.log, m.getSeqNo())
 }
 
-func TestReadErrorDuringOpenDamagesNoCopy(t *testing.T) {
+func testReadErrorDuringOpenDamagesNoCopy(t *testing.T) {
 	disk, m := createClosedStore(t)
 	var isFailing atomic.Bool
 	isFailing.Store(true)

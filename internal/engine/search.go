@@ -27,7 +27,7 @@ func (e *Engine) searchDocuments(copyID protocol.CopyID, read *protocol.Read, mo
 		return nil, 0, err
 	}
 	defer v.closeView()
-	if mode.isBounded && (v.buffers[0].GetCount()+v.buffers[1].GetCount())*documentOverheadSize > maxBoundedSearchSize {
+	if mode.isBounded && v.countBufferedRecords()*documentOverheadSize > maxBoundedSearchSize {
 		return nil, 0, ErrNeedsScan // The scan would first sort all of these records.
 	}
 	v.tables.IsMemoryOnly = mode.isMemoryOnly

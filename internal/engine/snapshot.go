@@ -1,35 +1,144 @@
 package engine
 
 import (
-	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
 
-	"github.com/klauspost/compress/s2"
-
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine/storage"
+	"syncset/internal/engine/table"
 )
 
-// A snapshot is an S2 stream, whose blocks have CRC-32C checksums. It contains a snapshotHeader,
-// the records in key order, a record header with zero lengths, and the record count as a uint64.
-const (
-	snapshotFormatVersion = 1
-	snapshotBlockSize     = 256 << 10
-	recordLengthsSize     = 6
-	maxValueSize          = storage.MaxValueHeaderSize + protocol.MaxSourceSize
-)
+// Manifest lists the contents of a snapshot. It can be encoded as JSON.
+type Manifest = storage.Manifest
 
-// Errors of InstallSnapshot.
-var (
-	ErrInvalidSnapshot = errors.New("invalid snapshot")
-	ErrCopyNotEmpty    = errors.New("copy is not empty, or is already installing a snapshot")
-)
+// TableInfo identifies a table file by its Hash. All copies normally have the same files for a closed partition.
+type TableInfo = table.Info
 
-type snapshotHeader struct {
+// Snapshot is a copy's contents at one applied position: table files, and a record stream for the
+// rest. It pins them until Close. WriteTable is safe for concurrent use.
+type Snapshot struct {
+	// Manifest has an external run for each sequence of the record stream.
+	Manifest *Manifest
+	view     view
+	// tables are in the order of the manifest.
+	tables []*table.Table
+	// databaseSeqNo is the LastSeqNo of the run that is in the database, or zero.
+	databaseSeqNo uint64
+}
+
+// OpenSnapshot captures a copy without accessing the disk. The snapshot must be closed before the engine.
+func (e *Engine) OpenSnapshot(copyID protocol.CopyID) (*Snapshot, error) {
+	v, err := e.openView(copyID, "")
+	if err != nil {
+		return nil, err
+	}
+	s := &Snapshot{Manifest: v.tables.GetManifest(), view: v, tables: v.tables.ListTables()}
+	if runs := s.Manifest.Runs; len(runs) > 0 && runs[0].IsExternal {
+		s.databaseSeqNo = runs[0].LastSeqNo
+	}
+	// A flush makes its run visible before it releases the buffer.
+	flushedSeqNo := s.Manifest.Summary.Applied.SeqNo
+	s.view.buffers = slices.DeleteFunc(v.buffers, func(buffer bufferedRun) bool { return buffer.lastSeqNo <= flushedSeqNo })
+	for _, buffer := range s.view.buffers {
+		s.Manifest.Runs = append(s.Manifest.Runs, storage.Run{LastSeqNo: buffer.lastSeqNo, IsExternal: true})
+	}
+	s.Manifest.Shard, s.Manifest.Summary = v.state.Shard, v.state.Summary
+	return s, nil
+}
+
+// Close releases the snapshot's files and buffers.
+func (s *Snapshot) Close() {
+	s.view.closeView()
+}
+
+// ListTables returns the table files of all runs.
+func (s *Snapshot) ListTables() []TableInfo {
+	infos := make([]TableInfo, len(s.tables))
+	for i, t := range s.tables {
+		infos[i] = t.Info
+	}
+	return infos
+}
+
+// WriteTable writes the file at that index of ListTables. It never completes a corrupted one.
+func (s *Snapshot) WriteTable(index int, output io.Writer) error {
+	v := &s.view
+	if _, err := v.engine.getDocumentCount(v.copyID); err != nil {
+		return err
+	}
+	recorder := errorRecorder{output: output}
+	if err := s.tables[index].CopyTo(&recorder); recorder.err == nil {
+		return v.engine.handleReadError(v.copyID, storage.ClassifyReadError(err))
+	}
+	return recorder.err
+}
+
+// errorRecorder tells the errors of a destination from those of the source.
+type errorRecorder struct {
+	output io.Writer
+	err    error
+}
+
+func (r *errorRecorder) Write(data []byte) (size int, err error) {
+	size, r.err = r.output.Write(data)
+	return size, r.err
+}
+
+// WriteRecords writes the record stream.
+func (s *Snapshot) WriteRecords(output io.Writer) error {
+	v, stream := &s.view, newRecordWriter(output)
+	if s.databaseSeqNo != 0 {
+		var copyError error
+		err := v.tables.ScanDatabase(func(key protocol.Key, value []byte) bool {
+			if stream.recordCount%cancellationInterval == 0 {
+				_, copyError = v.engine.getDocumentCount(v.copyID)
+			}
+			seqNo, _ := storage.PeekValue(value)
+			return copyError == nil && (seqNo > s.databaseSeqNo || stream.writeRecord(key, value))
+		})
+		if err = cmp.Or(v.engine.handleReadError(v.copyID, err), copyError); err != nil {
+			return err
+		}
+		stream.endSequence()
+	}
+	v.sortBuffers("")
+	for _, buffer := range v.buffers {
+		for i := 0; i < buffer.GetCount() && stream.writeRecord(buffer.GetRecord(i)); i++ {
+		}
+		stream.endSequence()
+	}
+	return stream.Close()
+}
+
+// WriteSnapshot writes the copy's current contents to output, for InstallSnapshot: the encoded
+// manifest, the table files and the record stream. Before EnablePartitions it writes the released format.
+func (e *Engine) WriteSnapshot(copyID protocol.CopyID, output io.Writer) error {
+	s, err := e.OpenSnapshot(copyID)
+	if err != nil {
+		return err
+	}
+	defer s.Close()
+	if !e.isPartitioned.Load() {
+		return s.view.writeUnpartitioned(output)
+	}
+	_, err = output.Write(s.Manifest.Encode())
+	for i := 0; i < len(s.tables) && err == nil; i++ {
+		err = s.WriteTable(i, output)
+	}
+	if err != nil {
+		return err
+	}
+	return s.WriteRecords(output)
+}
+
+// unpartitionedHeader starts the record stream of a snapshot in the released format. One sequence with
+// all visible records follows.
+type unpartitionedHeader struct {
 	FormatVersion uint64
 	Shard         protocol.ShardID
 	Applied       protocol.Position
@@ -37,169 +146,18 @@ type snapshotHeader struct {
 	PurgeHorizon  uint64
 }
 
-// WriteSnapshot writes the copy's current contents to output, for InstallSnapshot.
-func (e *Engine) WriteSnapshot(copyID protocol.CopyID, output io.Writer) error {
-	v, err := e.openView(copyID, "")
-	if err != nil {
-		return err
-	}
-	defer v.closeView()
-	stream := s2.NewWriter(output, s2.WriterConcurrency(1), s2.WriterBlockSize(snapshotBlockSize))
-	writeError := binary.Write(stream, binary.LittleEndian, snapshotHeader{
-		FormatVersion: snapshotFormatVersion, Shard: v.state.Shard, Applied: v.state.Applied,
+const unpartitionedFormatVersion = 1
+
+func (v *view) writeUnpartitioned(output io.Writer) error {
+	stream := newRecordWriter(output)
+	writeError := binary.Write(stream, binary.LittleEndian, unpartitionedHeader{
+		FormatVersion: unpartitionedFormatVersion, Shard: v.state.Shard, Applied: v.state.Applied,
 		DocumentCount: v.state.DocumentCount, PurgeHorizon: v.state.PurgeHorizon,
 	})
-	var header []byte
-	var recordCount uint64
-	err = v.scanDocuments("", func(document *protocol.Document, value []byte) bool {
-		recordCount++
-		header = appendRecordHeader(header[:0], document.Key, value)
-		if _, writeError = stream.Write(header); writeError == nil {
-			_, writeError = stream.Write(value)
-		}
-		return writeError == nil
-	})
+	err := v.scanDocuments("", func(document *protocol.Document, value []byte) bool { return stream.writeRecord(document.Key, value) })
 	if err = errors.Join(err, writeError); err != nil {
-		return err
+		return fmt.Errorf("write snapshot: %w", err)
 	}
-	_, err = stream.Write(binary.LittleEndian.AppendUint64(appendRecordHeader(nil, "", nil), recordCount))
-	return errors.Join(err, stream.Close())
-}
-
-// InstallSnapshot fills an empty copy of the same shard from the output of WriteSnapshot, and
-// returns its applied position. On success the contents are durable; after an error or a crash
-// before that the copy is still empty. The caller must not call Apply on the copy meanwhile.
-func (e *Engine) InstallSnapshot(copyID protocol.CopyID, input io.Reader) (protocol.Position, error) {
-	c, shard, err := e.beginInstall(copyID)
-	if err != nil {
-		return protocol.Position{}, err
-	}
-	defer e.endInstall(c)
-	reader := snapshotReader{input: bufio.NewReader(s2.NewReader(input, s2.ReaderMaxBlockSize(snapshotBlockSize)))}
-	update := storage.Update{Copy: copyID}
-	if update.State, err = reader.readHeader(shard); err != nil {
-		return protocol.Position{}, err
-	}
-	var readError error
-	err = e.writeTable(&update, func(output *storage.TableWriter) error {
-		for readError = reader.readRecord(); readError == nil && reader.key != ""; readError = reader.readRecord() {
-			if err := output.Add(reader.key, reader.value); err != nil {
-				return err
-			}
-			if e.lifetime.Err() != nil {
-				readError = ErrClosed
-				break
-			}
-		}
-		return readError
-	})
-	if err == nil {
-		err = e.commitUpdates([]storage.Update{update})
-	}
-	if err != nil {
-		if readError == nil && !isTransientError(err) && e.lifetime.Err() == nil {
-			e.reportFailure(err)
-		}
-		return protocol.Position{}, err
-	}
-	if e.isCopyObsolete(copyID) {
-		return protocol.Position{}, newCopyError(copyID, ErrUnknownCopy)
-	}
-	return update.State.Applied, nil
-}
-
-func (e *Engine) beginInstall(copyID protocol.CopyID) (*shardCopy, protocol.ShardID, error) {
-	c := e.findCopy(copyID)
-	if c == nil {
-		return nil, 0, newCopyError(copyID, ErrUnknownCopy)
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if err := c.checkUsable(); err != nil {
-		return nil, 0, err
-	}
-	if c.isInstalling || c.state.Applied.SeqNo != 0 {
-		return nil, 0, newCopyError(copyID, ErrCopyNotEmpty)
-	}
-	c.isInstalling = true
-	e.users.Add(1)
-	return c, c.state.Shard, nil
-}
-
-func (e *Engine) endInstall(c *shardCopy) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.isInstalling = false
-	e.users.Done()
-}
-
-// snapshotReader decodes and validates a decompressed snapshot.
-type snapshotReader struct {
-	input  *bufio.Reader
-	header snapshotHeader
-	// key is empty after the last record. It and value are valid until the next readRecord.
-	key                        protocol.Key
-	value                      []byte
-	record, previousKey        []byte
-	recordCount, documentCount uint64
-}
-
-func (r *snapshotReader) readHeader(shard protocol.ShardID) (storage.CopyState, error) {
-	if err := binary.Read(r.input, binary.LittleEndian, &r.header); err != nil {
-		return storage.CopyState{}, fmt.Errorf("read snapshot header: %w", err)
-	}
-	if r.header.FormatVersion != snapshotFormatVersion || r.header.Shard != shard || r.header.Applied.SeqNo == 0 {
-		return storage.CopyState{}, fmt.Errorf("%w: header %+v, expected FormatVersion=%d, Shard=%d and an applied entry",
-			ErrInvalidSnapshot, r.header, snapshotFormatVersion, shard)
-	}
-	return storage.CopyState{
-		Shard: shard, Applied: r.header.Applied, DocumentCount: r.header.DocumentCount, PurgeHorizon: r.header.PurgeHorizon,
-	}, nil
-}
-
-func (r *snapshotReader) readBytes(size int) error {
-	r.record = slices.Grow(r.record[:0], size)[:size]
-	if _, err := io.ReadFull(r.input, r.record); err != nil {
-		return fmt.Errorf("read snapshot record %d: %w", r.recordCount, err)
-	}
-	return nil
-}
-
-func (r *snapshotReader) readRecord() error {
-	r.previousKey = append(r.previousKey[:0], r.key...)
-	r.key = ""
-	if err := r.readBytes(recordLengthsSize); err != nil {
-		return err
-	}
-	keySize, valueSize := int(binary.LittleEndian.Uint16(r.record)), binary.LittleEndian.Uint32(r.record[2:])
-	if keySize == 0 && valueSize == 0 {
-		return r.readTrailer()
-	}
-	if valueSize > maxValueSize {
-		return fmt.Errorf("%w: valueSize=%d exceeds %d", ErrInvalidSnapshot, valueSize, maxValueSize)
-	}
-	if err := r.readBytes(keySize + int(valueSize)); err != nil {
-		return err
-	}
-	r.key, r.value = protocol.ViewKey(r.record[:keySize]), r.record[keySize:]
-	document, err := storage.DecodeValue(r.key, r.value)
-	if err != nil || !storage.IsStorableKey(r.key) || r.key <= protocol.ViewKey(r.previousKey) || document.SeqNo > r.header.Applied.SeqNo {
-		return fmt.Errorf("%w: record %d is malformed or out of order", ErrInvalidSnapshot, r.recordCount)
-	}
-	r.recordCount++
-	if document.IsLive {
-		r.documentCount++
-	}
-	return nil
-}
-
-func (r *snapshotReader) readTrailer() error {
-	if err := r.readBytes(8); err != nil {
-		return err
-	}
-	if expected := binary.LittleEndian.Uint64(r.record); r.recordCount != expected || r.documentCount != r.header.DocumentCount {
-		return fmt.Errorf("%w: recordCount=%d and documentCount=%d, expected %d and %d",
-			ErrInvalidSnapshot, r.recordCount, r.documentCount, expected, r.header.DocumentCount)
-	}
-	return nil
+	stream.endSequence()
+	return stream.Close()
 }

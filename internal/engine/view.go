@@ -13,15 +13,26 @@ const cancellationInterval = 1024
 // view is the contents of a copy, or of one of its routing values, at one applied position. It
 // pins write buffers and table files until it is closed.
 type view struct {
-	engine        *Engine
-	copyID        protocol.CopyID
+	engine *Engine
+	copyID protocol.CopyID
+	// state.Closed is nil in the view of a routing value.
 	state         storage.CopyState
 	routingPrefix protocol.Key
-	// buffers are the records of the active and the frozen buffer, in that order.
-	buffers    [2]writebuffer.Records
+	// buffers are those with selected records, oldest first.
+	buffers    []bufferedRun
 	pinnedSize int64
 	tables     *storage.View
 }
+
+// bufferedRun has a write buffer's records of the entries through lastSeqNo.
+type bufferedRun struct {
+	writebuffer.Records
+	lastSeqNo uint64
+}
+
+// recordVisitor receives a document or tombstone and its encoded value, which are valid only during
+// the call. It returns false to end the scan.
+type recordVisitor func(document *protocol.Document, value []byte) bool
 
 // openView captures a copy's keys with routingPrefix, or all keys if that is empty.
 func (e *Engine) openView(copyID protocol.CopyID, routingPrefix protocol.Key) (view, error) {
@@ -36,21 +47,34 @@ func (e *Engine) openView(copyID protocol.CopyID, routingPrefix protocol.Key) (v
 // captureView is openView for a usable copy whose mutex is locked. It does not access the disk.
 func (e *Engine) captureView(c *shardCopy, routingPrefix protocol.Key) view {
 	v := e.captureTables(c)
-	v.routingPrefix, v.pinnedSize = routingPrefix, c.getBufferedSize()
-	for i, buffer := range [...]*writebuffer.Buffer{c.active, c.frozen} {
-		if routingPrefix == "" {
-			v.buffers[i] = buffer.SelectAll()
-		} else {
-			v.buffers[i] = buffer.SelectRouting(routingPrefix)
-		}
+	if v.routingPrefix, v.pinnedSize = routingPrefix, c.getBufferedSize(); routingPrefix == "" {
+		v.state = c.cloneState()
 	}
+	for _, buffer := range c.frozen {
+		v.addBuffer(buffer.Buffer, buffer.state.Applied.SeqNo)
+	}
+	v.addBuffer(c.active, c.state.Applied.SeqNo)
 	return v
+}
+
+func (v *view) addBuffer(buffer *writebuffer.Buffer, lastSeqNo uint64) {
+	var records writebuffer.Records
+	if v.routingPrefix == "" {
+		records = buffer.SelectAll()
+	} else {
+		records = buffer.SelectRouting(v.routingPrefix)
+	}
+	if records.GetCount() > 0 {
+		v.buffers = append(v.buffers, bufferedRun{Records: records, lastSeqNo: lastSeqNo})
+	}
 }
 
 // captureTables returns a view without the write buffers.
 func (e *Engine) captureTables(c *shardCopy) view {
 	e.users.Add(1)
-	return view{engine: e, copyID: c.id, state: c.state, tables: e.store.OpenView(c.id)}
+	v := view{engine: e, copyID: c.id, state: c.state, tables: e.store.OpenView(c.id)}
+	v.state.Closed = nil // Apply modifies it.
+	return v
 }
 
 func (v *view) closeView() {
@@ -58,14 +82,30 @@ func (v *view) closeView() {
 	v.engine.users.Done()
 }
 
-// scanDocuments visits the documents and unpurged tombstones whose key exceeds after, in key order,
-// until visit returns false. The document and its encoded value are valid only during the call.
-// after must be empty for a view of one routing value. A later scan of the same view must not
-// use a lower bound.
-func (v *view) scanDocuments(after protocol.Key, visit func(document *protocol.Document, value []byte) bool) error {
-	for i := range v.buffers {
-		v.buffers[i] = v.buffers[i].SortAfter(after)
+func (v *view) countBufferedRecords() (count int) {
+	for _, buffer := range v.buffers {
+		count += buffer.GetCount()
 	}
+	return count
+}
+
+func (v *view) sortBuffers(after protocol.Key) {
+	for i := range v.buffers {
+		v.buffers[i].Records = v.buffers[i].SortAfter(after)
+	}
+}
+
+// scanDocuments visits the visible documents and tombstones whose key exceeds after, in key order.
+// after must be empty for a view of one routing value. A later scan of the same view must not use a
+// lower bound.
+func (v *view) scanDocuments(after protocol.Key, visit recordVisitor) error {
+	v.sortBuffers(after)
+	return v.mergeRecords(v.tables, storage.Range{After: after}, visit)
+}
+
+// mergeRecords is scanDocuments for sorted buffers. It does not modify the view, and reads tables
+// instead of v.tables.
+func (v *view) mergeRecords(tables *storage.View, selected storage.Range, visit recordVisitor) error {
 	var (
 		document    protocol.Document
 		visitError  error
@@ -78,12 +118,11 @@ func (v *view) scanDocuments(after protocol.Key, visit func(document *protocol.D
 			if visitError == nil {
 				document, visitError = storage.DecodeValue(key, value)
 			}
-			isStopped = visitError != nil || !storage.IsPurged(value, v.state.PurgeHorizon) && !visit(&document, value)
+			isStopped = visitError != nil || v.state.IsVisible(document.SeqNo, document.IsLive) && !visit(&document, value)
 		}
 	)
-	buffered := bufferCursor{buffers: v.buffers}
-	buffered.advanceCursor()
-	err := v.tables.Scan(v.routingPrefix, after, func(key protocol.Key, value []byte) bool {
+	buffered := newBufferCursor(v.buffers, selected.After)
+	visitStored := func(key protocol.Key, value []byte) bool {
 		isShadowed := false
 		for ; !isStopped && buffered.key != "" && buffered.key <= key; buffered.advanceCursor() {
 			isShadowed = buffered.key == key
@@ -93,7 +132,13 @@ func (v *view) scanDocuments(after protocol.Key, visit func(document *protocol.D
 			visitRecord(key, value)
 		}
 		return !isStopped
-	})
+	}
+	var err error
+	if v.routingPrefix == "" {
+		err = tables.Scan(selected, visitStored)
+	} else {
+		err = tables.ScanRouting(v.routingPrefix, visitStored)
+	}
 	if err == nil {
 		for ; !isStopped && buffered.key != ""; buffered.advanceCursor() {
 			visitRecord(buffered.key, buffered.value)
@@ -103,22 +148,37 @@ func (v *view) scanDocuments(after protocol.Key, visit func(document *protocol.D
 	return v.engine.handleReadError(v.copyID, err)
 }
 
-// bufferCursor merges sorted buffers. For equal keys the first buffer takes precedence.
+// bufferCursor merges sorted buffers. For equal keys the last buffer takes precedence.
 type bufferCursor struct {
-	buffers [2]writebuffer.Records
-	indexes [2]int
+	buffers []bufferPosition
 	// key is empty after the last record.
 	key   protocol.Key
 	value []byte
 }
 
+type bufferPosition struct {
+	records writebuffer.Records
+	index   int
+}
+
+func newBufferCursor(buffers []bufferedRun, after protocol.Key) bufferCursor {
+	c := bufferCursor{buffers: make([]bufferPosition, len(buffers))}
+	for i, buffer := range buffers {
+		if c.buffers[i].records = buffer.Records; after != "" {
+			c.buffers[i].records = buffer.SkipThrough(after)
+		}
+	}
+	c.advanceCursor()
+	return c
+}
+
 func (c *bufferCursor) advanceCursor() {
 	previousKey := c.key
 	c.key = ""
-	for i, records := range c.buffers {
-		for ; c.indexes[i] < records.GetCount(); c.indexes[i]++ {
-			if key, value := records.GetRecord(c.indexes[i]); key != previousKey {
-				if c.key == "" || key < c.key {
+	for i := range c.buffers {
+		for buffer := &c.buffers[i]; buffer.index < buffer.records.GetCount(); buffer.index++ {
+			if key, value := buffer.records.GetRecord(buffer.index); key != previousKey {
+				if c.key == "" || key <= c.key {
 					c.key, c.value = key, value
 				}
 				break

@@ -44,7 +44,7 @@ func (l *eventLoop) Apply(copyID protocol.CopyID, entries []protocol.Entry) {
 }
 
 func (l *eventLoop) GetSummary(copyID protocol.CopyID) partition.Summary {
-	return partition.Summary{}
+	return l.node.engine.GetSummary(copyID)
 }
 
 func (l *eventLoop) StartLookup(job *replication.LookupJob) {

@@ -169,7 +169,11 @@ func (n *Node) prepareForState(state *cluster.State) error {
 	if state.IsUpgradeFinalized() {
 		n.endpoint.RequireLatestWireVersion()
 	}
-	return n.directory.raiseFormatVersion(state.RequiredVersion)
+	err := n.directory.raiseFormatVersion(state.RequiredVersion)
+	if err == nil && state.IsUpgradeFinalized() {
+		n.engine.EnablePartitions()
+	}
+	return err
 }
 
 // receiveFrame runs on the transport's goroutines.

@@ -88,7 +88,7 @@ func TestBitFlipsAreRepaired(t *testing.T) {
 	}{
 		"log":             {"log/*.log", false},
 		"engine tables":   {"engine/*.sst", true},
-		"engine manifest": {"engine/MANIFEST-*", true},
+		"engine manifest": {"engine/*.manifest", true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

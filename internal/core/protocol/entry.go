@@ -33,6 +33,14 @@ const (
 	operationCount
 )
 
+// The Version of an OperationChecksum, and of its Write, selects the hash.
+const (
+	// ChecksumSequential is one hash of all records in key order.
+	ChecksumSequential = iota
+	// ChecksumSum adds the hashes of the records, and so can be computed in parallel. It needs a finalized upgrade.
+	ChecksumSum
+)
+
 // HasKey reports whether the operation stores a document or a tombstone.
 func (o Operation) HasKey() bool {
 	return o >= OperationCreate && o <= OperationDeleteAbsent

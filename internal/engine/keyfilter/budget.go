@@ -30,6 +30,13 @@ func NewBudget(size int64) *Budget {
 	return &Budget{totalSize: size, availableSize: size}
 }
 
+// GetAvailableSize returns the bytes that no filter holds.
+func (b *Budget) GetAvailableSize() int64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.availableSize
+}
+
 // allocateMemory returns between minSize and maxSize bytes for f, as a multiple of segmentSizeUnit, or
 // zero. The methods from here on require the budget's mutex.
 func (b *Budget) allocateMemory(f *Filter, minSize, maxSize int64) int64 {

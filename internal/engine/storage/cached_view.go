@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"errors"
 	"slices"
 
 	"syncset/internal/core/protocol"
@@ -11,9 +10,6 @@ import (
 
 // maxRowSize keeps large documents and long histories out of the row cache.
 const maxRowSize = 32 << 10
-
-// ErrNotCached reports that a view with IsMemoryOnly would have to read a table.
-var ErrNotCached = errors.New("the read needs a table")
 
 // GetCached is Get through the row cache.
 func (v *View) GetCached(key protocol.Key) (value []byte, err error) {
@@ -36,8 +32,8 @@ func (v *View) GetCached(key protocol.Key) (value []byte, err error) {
 	return value, nil
 }
 
-// scanRouting visits the records with prefix through the row cache.
-func (v *View) scanRouting(prefix protocol.Key, visit func(protocol.Key, []byte) bool) error {
+// ScanRouting is Scan for the records with a routing prefix, through the row cache.
+func (v *View) ScanRouting(prefix protocol.Key, visit func(protocol.Key, []byte) bool) error {
 	if v.rows == nil {
 		return nil // The copy has no tables yet.
 	}
@@ -46,26 +42,21 @@ func (v *View) scanRouting(prefix protocol.Key, visit func(protocol.Key, []byte)
 		v.visitRow(row, visit)
 		return nil
 	}
-	if isFound, err := v.seekFiltered(routingFilter, prefix); !isFound {
-		return err
-	}
 	v.rowBuffer = rowcache.NewRow(v.rowBuffer, prefix)
-	isComplete := true
-	err := v.visitRecords(func(key protocol.Key, value []byte) bool {
-		if isComplete = len(v.rowBuffer)+len(key)+len(value) <= maxRowSize; isComplete {
-			v.rowBuffer = v.rowBuffer.AppendRecord(key, value)
+	emptySize, fitsInRow := len(v.rowBuffer), true
+	err := v.mergeRouting(prefix, func(key protocol.Key, value []byte) bool {
+		if !fitsInRow {
+			return visit(key, value)
+		} else if fitsInRow = len(v.rowBuffer)+len(key)+len(value) <= maxRowSize; !fitsInRow {
+			return v.rowBuffer.VisitRecords(visit) && visit(key, value)
 		}
-		return isComplete
+		v.rowBuffer = v.rowBuffer.AppendRecord(key, value)
+		return true
 	})
-	switch {
-	case err != nil:
-		return err
-	case isComplete:
+	if err == nil && fitsInRow && len(v.rowBuffer) > emptySize {
 		v.visitRow(v.cacheRowBuffer(hash), visit)
-	case v.rowBuffer.VisitRecords(visit):
-		return v.visitRecords(visit) // The iterator is at the first record that did not fit.
 	}
-	return nil
+	return err
 }
 
 func (v *View) cacheRowBuffer(hash uint64) rowcache.Row {

@@ -25,6 +25,11 @@ const (
 	checksumSize      = 8
 )
 
+const (
+	flagDamaged = 1 << iota
+	flagHasManifest
+)
+
 var (
 	catalogNames          = [2]string{"catalog-0", "catalog-1"}
 	errUnsupportedCatalog = errors.New("unsupported catalog version")
@@ -34,6 +39,8 @@ type catalogEntry struct {
 	id        protocol.CopyID
 	shard     protocol.ShardID
 	isDamaged bool
+	// hasManifest exposes the loss of that file. The flag is set some time after its first write.
+	hasManifest bool
 	// flushedSeqNo is a lower bound of the applied seq_no in the database. It exposes a corrupted
 	// manifest record, which Pebble takes for a torn write and drops with all later ones.
 	flushedSeqNo uint64
@@ -62,7 +69,10 @@ func encodeCatalog(generation uint64, entries []catalogEntry) []byte {
 	for _, entry := range entries {
 		var flags uint64
 		if entry.isDamaged {
-			flags = 1
+			flags |= flagDamaged
+		}
+		if entry.hasManifest {
+			flags |= flagHasManifest
 		}
 		encoded = protocol.AppendUvarints(encoded, entry.id, entry.shard, flags, entry.flushedSeqNo)
 	}
@@ -83,8 +93,9 @@ func decodeCatalog(encoded []byte) (generation uint64, entries []catalogEntry, e
 	}
 	input := decoder{remaining: encoded[catalogHeaderSize:size]}
 	for generation = input.readUvarint(); len(input.remaining) > 0; {
+		id, shard, flags := input.readUvarint(), input.readUvarint(), input.readUvarint()
 		entries = append(entries, catalogEntry{
-			id: input.readUvarint(), shard: input.readUvarint(), isDamaged: input.readUvarint() != 0, flushedSeqNo: input.readUvarint(),
+			id: id, shard: shard, isDamaged: flags&flagDamaged != 0, hasManifest: flags&flagHasManifest != 0, flushedSeqNo: input.readUvarint(),
 		})
 	}
 	if input.hasFailed {

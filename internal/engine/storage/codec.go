@@ -1,8 +1,12 @@
 package storage
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
+	"io/fs"
+	"syscall"
 
 	"syncset/internal/core/protocol"
 )
@@ -13,6 +17,23 @@ var (
 	// ErrUnreadable reports a failed system call. The same read may succeed later.
 	ErrUnreadable = errors.New("stored data cannot be read")
 )
+
+// ClassifyReadError separates a failed system call, which says nothing about the stored bytes, from
+// bytes that were read and are invalid. A missing file counts as the latter.
+func ClassifyReadError(err error) error {
+	switch {
+	case err == nil || errors.Is(err, context.Canceled) || errors.Is(err, ErrNotCached):
+		return err
+	case isSystemCallError(err):
+		return fmt.Errorf("%w: %w", ErrUnreadable, err)
+	}
+	return fmt.Errorf("%w: %w", ErrCorrupted, err)
+}
+
+func isSystemCallError(err error) bool {
+	var errno syscall.Errno
+	return errors.As(err, &errno) && !errors.Is(errno, fs.ErrNotExist)
+}
 
 // decoder reads from a byte slice. After the first failure all reads return zero values.
 type decoder struct {

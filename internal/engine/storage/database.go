@@ -26,7 +26,7 @@ const (
 // newPebbleOptions returns the settings that journal/engine.md compares.
 func (s *Store) newPebbleOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS: s.fileSystem, Comparer: newComparer(), CacheSize: s.options.BlockCacheSize, Logger: pebbleLogger{s},
+		FS: s.fileSystem, Comparer: newComparer(), Cache: s.blockCache, Logger: pebbleLogger{s},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		// Only ingestion writes to the database, so the memtable stays empty.
 		DisableWAL: true, MemTableSize: 64 << 10,
@@ -42,7 +42,7 @@ func (s *Store) newPebbleOptions() *pebble.Options {
 			CompactionEnd:   func(pebble.CompactionInfo) { s.signalMaintenance() },
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				// The caller can hold Pebble's locks.
-				go s.options.OnReadError(getCopyID(info.Bounds.Start), classifyReadError(info.Details))
+				go s.options.OnReadError(getCopyID(info.Bounds.Start), ClassifyReadError(info.Details))
 			},
 		},
 	}
@@ -110,7 +110,7 @@ func (s *Store) removeOptionsFiles() error {
 	return err
 }
 
-// openDatabase opens Pebble. If its metadata is corrupted, it marks all copies damaged, keeps the
+// openDatabase opens Pebble. If its metadata is corrupted, it marks its copies damaged, keeps the
 // files in the quarantine directory and starts an empty database, so that the copies get rebuilt.
 func (s *Store) openDatabase() error {
 	if err := s.removeOptionsFiles(); err != nil {
@@ -121,10 +121,14 @@ func (s *Store) openDatabase() error {
 	if err == nil || isSystemCallError(err) || errors.Is(err, pebble.ErrDBNotPristine) || s.fileSystem.getFailure() != nil {
 		return err
 	}
-	s.options.Logger.Error("database is corrupted; all copies are damaged", "error", err)
+	s.options.Logger.Error("database is corrupted; its copies are damaged", "error", err)
 	entries := slices.Clone(s.catalog.entries)
 	for i := range entries {
-		entries[i].isDamaged = true
+		manifest, err := s.loadManifest(entries[i])
+		if errors.Is(err, ErrUnreadable) {
+			return err
+		}
+		entries[i].isDamaged = entries[i].isDamaged || manifest == nil || len(manifest.Runs) > 0 && manifest.Runs[0].IsExternal
 	}
 	if err := s.catalog.writeEntries(entries); err != nil {
 		return err
@@ -153,21 +157,6 @@ func (s *Store) openPebble() (err error) {
 	return err
 }
 
-func (s *Store) loadCopies() error {
-	for _, entry := range s.catalog.entries {
-		state, err := s.loadState(entry)
-		if err != nil {
-			return err
-		}
-		if !state.IsDamaged && state.Applied.SeqNo < entry.flushedSeqNo {
-			return fmt.Errorf("%w: copyID=%d is at seq_no %d, but was flushed through %d",
-				ErrCorrupted, entry.id, state.Applied.SeqNo, entry.flushedSeqNo)
-		}
-		s.copies[entry.id] = s.newStoredCopy(state)
-	}
-	return nil
-}
-
 func (s *Store) quarantineFiles() error {
 	fileSystem := s.options.FS
 	target := s.getPath(quarantineName, time.Now().UTC().Format("20060102T150405.000000000"))
@@ -178,7 +167,7 @@ func (s *Store) quarantineFiles() error {
 	// Tables move first: after a crash midway, a new database would delete those that remain.
 	for _, movesTables := range []bool{true, false} {
 		for _, name := range names {
-			isKept := name == quarantineName || name == stagingName || slices.Contains(catalogNames[:], name)
+			isKept := name == quarantineName || name == stagingName || strings.HasPrefix(name, copyFilePrefix) || slices.Contains(catalogNames[:], name)
 			if !isKept && isTablePath(name) == movesTables {
 				if err := fileSystem.Rename(s.getPath(name), fileSystem.PathJoin(target, name)); err != nil {
 					return err
@@ -192,7 +181,7 @@ func (s *Store) quarantineFiles() error {
 	return nil
 }
 
-// exciseUnlistedCopies finishes the drops that a crash interrupted.
+// exciseUnlistedCopies finishes the drops and conversions that a crash interrupted.
 func (s *Store) exciseUnlistedCopies() error {
 	levels, err := s.database.SSTables()
 	if err != nil {
@@ -200,7 +189,8 @@ func (s *Store) exciseUnlistedCopies() error {
 	}
 	isExcised := map[uint64]bool{}
 	for _, table := range slices.Concat(levels...) {
-		if copyID := getCopyID(table.Smallest.UserKey); s.copies[copyID] == nil && !isExcised[copyID] {
+		copyID := getCopyID(table.Smallest.UserKey)
+		if c := s.copies[copyID]; (c == nil || c.current.hasManifest && !c.hasLostTables && !c.current.usesDatabase()) && !isExcised[copyID] {
 			isExcised[copyID] = true
 			if err := s.database.Excise(context.Background(), getKeyRange(copyID)); err != nil {
 				return err

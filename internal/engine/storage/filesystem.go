@@ -41,8 +41,8 @@ func isTablePath(path string) bool {
 
 // guardedFS gives Pebble the failure behavior that the node needs:
 //
-//   - A table that meets a full disk fails, and is written again later. Any other file waits for
-//     space, because Pebble cannot recover from a failed manifest write.
+//   - A table or a copy's manifest that meets a full disk fails, and is written again later. Any other
+//     file waits for space, because Pebble cannot recover from a failed manifest write.
 //   - After any other failed write or fsync nothing more is changed, as if the process had crashed.
 //   - Compactions are paced, because their writes delay the log's fsyncs.
 type guardedFS struct {
@@ -85,7 +85,7 @@ func (g *guardedFS) runMutation(path string, canRepeat bool, mutate func() error
 			return failure
 		}
 		err := mutate()
-		if err == nil || IsDiskFull(err) && isTablePath(path) {
+		if err == nil || IsDiskFull(err) && (isTablePath(path) || strings.HasSuffix(path, manifestSuffix+temporarySuffix)) {
 			return err
 		}
 		if !IsDiskFull(err) || !canRepeat || !g.isOpen.Load() || !timeutil.SleepFor(g.lifetime, DiskFullRetryInterval) {

@@ -35,8 +35,8 @@ func FuzzDecodeValue(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, value []byte) {
 		document, err := DecodeValue(protocol.NewKey("a", "b"), value)
-		if isPurged := IsPurged(value, document.SeqNo); err == nil && isPurged == document.IsLive {
-			t.Fatalf("IsPurged=%v for %+v", isPurged, document)
+		if seqNo, isLive := PeekValue(value); err == nil && (seqNo != document.SeqNo || isLive != document.IsLive) {
+			t.Fatalf("PeekValue returned seqNo=%d and isLive=%v for %+v", seqNo, isLive, document)
 		}
 	})
 }

@@ -13,7 +13,8 @@ const (
 	rebuildBatchSize    = 4096
 )
 
-// filterKind selects one of a copy's in-memory filters. They are separate because an index that is no
+// filterKind selects one of the in-memory filters of a copy's part of the database.
+// They are separate because an index that is no
 // longer written needs only the much smaller routingFilter, and one without histories only wholeKeyFilter.
 type filterKind int
 
@@ -33,11 +34,17 @@ func (l *hashLists) addKey(key protocol.Key) {
 	}
 }
 
+func (c *storedCopy) discardFilters() {
+	for _, filter := range c.filters {
+		filter.Discard()
+	}
+}
+
 // recordMisses starts a rebuild of one of the copy's filters once that pays off. It requires s.mutex.
 func (s *Store) recordMisses(copyID protocol.CopyID, c *storedCopy, missCounts [filterKindCount]uint64) {
 	for kind := range filterKindCount {
 		c.missCounts[kind] += missCounts[kind]
-		if c.missCounts[kind] >= minRebuildMissCount+c.state.DocumentCount/documentsPerMiss && s.lifetime.Err() == nil && s.rebuildMutex.TryLock() {
+		if c.missCounts[kind] >= minRebuildMissCount+c.current.state.DocumentCount/documentsPerMiss && s.lifetime.Err() == nil && s.rebuildMutex.TryLock() {
 			s.background.Go(func() {
 				defer s.rebuildMutex.Unlock()
 				s.reportReadError(copyID, s.rebuildFilter(copyID, c, kind))
@@ -52,8 +59,8 @@ func (s *Store) recordMisses(copyID protocol.CopyID, c *storedCopy, missCounts [
 func (s *Store) rebuildFilter(copyID protocol.CopyID, c *storedCopy, kind filterKind) error {
 	// With commitMutex, every key is either in the view or added to the filter by a later commit.
 	s.commitMutex.Lock()
-	filter, documentCount := c.filters[kind].BeginRebuild(), int64(c.state.DocumentCount)
-	if filter == nil || s.copies[copyID] != c {
+	filter, documentCount := c.filters[kind].BeginRebuild(), int64(c.current.state.DocumentCount)
+	if filter == nil || s.copies[copyID] != c || !c.current.usesDatabase() {
 		s.commitMutex.Unlock()
 		return nil
 	}
@@ -66,7 +73,7 @@ func (s *Store) rebuildFilter(copyID protocol.CopyID, c *storedCopy, kind filter
 
 	var hashes hashLists
 	isReserved := false
-	err := v.Scan("", "", func(key protocol.Key, _ []byte) bool {
+	err := v.database.scanRange("", stateTag, func(key protocol.Key, _ []byte) bool {
 		if hashes.addKey(key); len(hashes[wholeKeyFilter]) < rebuildBatchSize {
 			return true
 		}

@@ -17,35 +17,31 @@ const (
 	baseCompactionBytesPerSecond = 24 << 20
 )
 
-// GetBacklog returns how far compactions lag behind flushes, from 0 (not at all) to 1.
+// GetBacklog returns how far compactions or merges lag behind flushes, from 0 (not at all) to 1.
 func (s *Store) GetBacklog() float64 {
-	return min(max(float64(s.excessDepth.Load()-maxExcessDepth)/backlogDepthRange, 0), 1)
+	return min(max(float64(max(s.excessDepth.Load(), s.merges.excessRunCount.Load())-maxExcessDepth)/backlogDepthRange, 0), 1)
+}
+
+// getSpeedup returns the factor for the pace of compactions or merges.
+func getSpeedup(excessDepth int64) float64 {
+	return math.Exp2(float64(min(excessDepth, maxExcessDepth)) / 2)
 }
 
 func (s *Store) setLevel0Depth(depth int64) {
 	s.excessDepth.Store(max(depth-int64(s.options.Level0Depth)-allowedDepthGrowth, 0))
-	excess := min(s.excessDepth.Load(), maxExcessDepth)
-	s.fileSystem.compactionBytesPerSecond.Store(int64(baseCompactionBytesPerSecond * math.Exp2(float64(excess)/2)))
+	s.fileSystem.compactionBytesPerSecond.Store(int64(baseCompactionBytesPerSecond * getSpeedup(s.excessDepth.Load())))
 }
 
 func (s *Store) signalMaintenance() {
-	select {
-	case s.maintenanceSignal <- struct{}{}:
-	default:
-	}
+	sendSignal(s.maintenanceSignal)
 }
 
-// runMaintenance runs after every commit and compaction.
+// runMaintenance runs after every ingestion and compaction of the database.
 func (s *Store) runMaintenance() {
-	for {
-		select {
-		case <-s.maintenanceSignal:
-		case <-s.lifetime.Done():
-			return
-		}
+	for waitForSignal(s.lifetime, s.maintenanceSignal) {
 		s.setLevel0Depth(int64(s.database.Metrics().Levels[0].Sublevels))
 		s.invalidateViews()
-		if copyID, isFound := s.findPurgeableCopy(); isFound && s.fileSystem.getFailure() == nil {
+		if copyID, isFound := s.findPurgeableCopy(); isFound && !s.isPartitioned.Load() && s.fileSystem.getFailure() == nil {
 			if err := s.runPurgeStep(copyID); err != nil {
 				s.reportReadError(copyID, err)
 				timeutil.SleepFor(s.lifetime, compactionRetryInterval)

@@ -25,25 +25,25 @@ func (s *Store) findPurgeableCopy() (protocol.CopyID, bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for copyID, c := range s.copies {
-		if c.state.PurgeHorizon > c.purge.finishedHorizon && !c.state.IsDamaged {
+		if state := &c.current.state; state.PurgeHorizon > c.purge.finishedHorizon && !state.IsDamaged && c.current.usesDatabase() {
 			return copyID, true
 		}
 	}
 	return 0, false
 }
 
-// runPurgeStep deletes some purged tombstones. commitMutex keeps a flush from replacing one of them
+// runPurgeStep deletes some purged tombstones from the database. commitMutex keeps a flush from replacing one of them
 // between its check and its deletion.
 func (s *Store) runPurgeStep(copyID protocol.CopyID) error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
-	c := s.copies[copyID] // Changes of the map and of c.state also hold commitMutex.
-	if c == nil {
+	c := s.copies[copyID] // Changes of the map and of c.current also hold commitMutex.
+	if c == nil || c.current.hasManifest {
 		return nil
 	}
 	progress := c.purge
 	if progress.nextKey == "" {
-		progress.horizon, progress.nextKey = c.state.PurgeHorizon, tombstoneTag
+		progress.horizon, progress.nextKey = c.current.state.PurgeHorizon, tombstoneTag
 	}
 	v := s.OpenView(copyID)
 	defer v.Close()
@@ -51,11 +51,11 @@ func (s *Store) runPurgeStep(copyID protocol.CopyID) error {
 	if err != nil {
 		return err
 	}
-	deletions := s.CreateTable(copyID)
-	defer deletions.Discard()
+	deletions := s.newDatabaseWriter(copyID)
+	defer deletions.discardFiles()
 	for _, key := range keys {
 		value, err := v.Get(key)
-		if err == nil && IsPurged(value, progress.horizon) {
+		if seqNo, isLive := PeekValue(value); value != nil && !isLive && seqNo <= progress.horizon {
 			err = deletions.records.addRecord(deletions.encodeKey("", key), nil)
 		}
 		if err = errors.Join(err, deletions.tombstones.addRecord(deletions.encodeKey(tombstoneTag, key), nil)); err != nil {
@@ -77,7 +77,7 @@ func (s *Store) runPurgeStep(copyID protocol.CopyID) error {
 // listPurgedKeys returns keys that had a purged tombstone, and where the pass continues.
 func listPurgedKeys(v *View, progress purgeProgress) (keys []protocol.Key, nextKey protocol.Key, err error) {
 	scanCount := 0
-	err = v.scanRange(progress.nextKey, tombstoneTag+stateTag, func(indexKey protocol.Key, value []byte) bool {
+	err = v.database.scanRange(progress.nextKey, tombstoneTag+stateTag, func(indexKey protocol.Key, value []byte) bool {
 		if scanCount++; scanCount > maxPurgeScanCount || len(keys) == maxPurgeDeleteCount {
 			nextKey = protocol.Key(strings.Clone(string(indexKey)))
 			return false

@@ -24,11 +24,11 @@ type compactionScheduler struct {
 	granters     sync.WaitGroup
 }
 
-// GetBackgroundCount returns the number of running compactions and range scans.
+// GetBackgroundCount returns the number of running compactions, merges and range scans.
 func (s *Store) GetBackgroundCount() int {
 	s.compactions.mutex.Lock()
 	defer s.compactions.mutex.Unlock()
-	return s.compactions.runningCount + int(s.scanCount.Load())
+	return s.compactions.runningCount + int(s.scanCount.Load()+s.merges.runningCount.Load())
 }
 
 func (c *compactionScheduler) Register(_ int, database pebble.DBForCompaction) {

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 	"syncset/internal/testutil"
 )
@@ -33,7 +34,7 @@ const routingCount = 100
 // commitTable commits one key for each routing value.
 func commitTable(t *testing.T, s *Store, copyID protocol.CopyID, seqNo uint64) {
 	entry := protocol.Entry{Position: protocol.Position{Term: 1, SeqNo: seqNo}, Operation: protocol.OperationCreate}
-	update := Update{Copy: copyID, State: CopyState{Shard: 1, Applied: entry.Position}, Table: s.CreateTable(copyID)}
+	update := Update{Copy: copyID, State: CopyState{Shard: 1, Summary: partition.Summary{Applied: entry.Position}}, Table: s.CreateTable(copyID, false)}
 	for routing := range routingCount {
 		requireNoError(t, update.Table.Add(formatKey(routing, seqNo), AppendValueHeader(nil, &entry)))
 	}
@@ -76,7 +77,7 @@ func TestKeyFilterIsRebuiltDuringCommits(t *testing.T) {
 		}
 		commitTable(t, s, 1, seqNo)
 		v := s.OpenView(1)
-		hasFilter = !v.filters[wholeKeyFilter].MayContain(seqNo)
+		hasFilter = !v.database.filters[wholeKeyFilter].MayContain(seqNo)
 		for i := range routingCount * (seqNo + 1) {
 			keySeqNo := 1 + i/routingCount
 			if value, err := v.Get(formatKey(int(i%routingCount), keySeqNo)); err != nil || (value != nil) != (keySeqNo <= seqNo) {

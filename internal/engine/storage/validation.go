@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -12,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"syncset/internal/core/protocol"
+	"syncset/internal/engine/table"
 )
 
 // checkTableVersion accepts the version that is written, and those whose footer has a checksum. After a
@@ -36,14 +38,61 @@ func checkTableVersion(file vfs.File) error {
 }
 
 // ValidateTables checks every block of a copy's table files. A scan does not, because it uses the block
-// cache and skips filters. throttle, if not nil, precedes each read with its size. It may fail only once
+// cache and skips filters. throttle is called with the size of each read. It may fail only once
 // ctx has ended.
 func (s *Store) ValidateTables(ctx context.Context, copyID protocol.CopyID, throttle func(size int) error) error {
-	if throttle == nil {
-		s.scanCount.Add(1)
-		defer s.scanCount.Add(-1)
-		throttle = func(int) error { return nil }
+	current := s.acquireCurrent(copyID)
+	if current == nil {
+		return nil
 	}
+	tables := slices.Collect(current.listTables())
+	s.releaseVersion(current) // A throttled validation must not delay the deletion of expired files.
+	for _, t := range tables {
+		if validationError := t.CopyTo(throttledWriter{ctx, throttle}); validationError != nil && s.hasTable(copyID, t) {
+			return ClassifyReadError(cmp.Or(ctx.Err(), validationError))
+		}
+	}
+	return s.validateDatabase(ctx, copyID, throttle)
+}
+
+// ValidateUnscanned checks the blocks that a sequential Scan of the view does not read from their files.
+func (v *View) ValidateUnscanned(ctx context.Context) error {
+	v.store.scanCount.Add(1)
+	defer v.store.scanCount.Add(-1)
+	for t := range v.version.listTables() {
+		if err := cmp.Or(ctx.Err(), t.ValidateFilters()); err != nil {
+			return ClassifyReadError(err)
+		}
+	}
+	if !v.version.usesDatabase() {
+		return nil
+	}
+	return v.store.validateDatabase(ctx, v.copyID, func(int) error { return nil })
+}
+
+func (s *Store) hasTable(copyID protocol.CopyID, expected *table.Table) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	c := s.copies[copyID]
+	return c != nil && slices.Contains(slices.Collect(c.current.listTables()), expected)
+}
+
+// throttledWriter discards its input.
+type throttledWriter struct {
+	ctx      context.Context
+	throttle func(size int) error
+}
+
+func (w throttledWriter) Write(data []byte) (int, error) {
+	for piece := range slices.Chunk(data, sequentialReadSize) {
+		if err := cmp.Or(w.throttle(len(piece)), w.ctx.Err()); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}
+
+func (s *Store) validateDatabase(ctx context.Context, copyID protocol.CopyID, throttle func(size int) error) error {
 	paths, err := s.listTablePaths(copyID)
 	if err != nil {
 		return err
@@ -60,7 +109,7 @@ func (s *Store) ValidateTables(ctx context.Context, copyID protocol.CopyID, thro
 			if current, err := s.listTablePaths(copyID); err != nil {
 				return err
 			} else if slices.Contains(current, path) {
-				return classifyReadError(fmt.Errorf("table %s: %w", path, validationError))
+				return ClassifyReadError(fmt.Errorf("table %s: %w", path, validationError))
 			}
 		}
 	}
@@ -70,19 +119,19 @@ func (s *Store) ValidateTables(ctx context.Context, copyID protocol.CopyID, thro
 func (s *Store) listTablePaths(copyID protocol.CopyID) (paths []string, err error) {
 	keyRange := getKeyRange(copyID)
 	levels, err := s.database.SSTables(pebble.WithKeyRangeFilter(keyRange.Start, keyRange.End))
-	for _, table := range slices.Concat(levels...) {
-		paths = append(paths, s.getPath(table.BackingSSTNum.String()+tableSuffix))
+	for _, t := range slices.Concat(levels...) {
+		paths = append(paths, s.getPath(t.BackingSSTNum.String()+tableSuffix))
 	}
 	return paths, err
 }
 
-// HasAllTables reports whether the database holds all that the catalog records as flushed for the copy.
-// It is false for a copy that was never flushed, or whose tables were quarantined.
+// HasAllTables reports whether the copy's list of tables is complete. It is false for a copy that was
+// never flushed, whose manifest is unreadable, or whose tables were quarantined.
 func (s *Store) HasAllTables(copyID protocol.CopyID) bool {
-	s.commitMutex.Lock()
-	defer s.commitMutex.Unlock()
-	index, exists := slices.BinarySearchFunc(s.catalog.entries, catalogEntry{id: copyID}, compareCatalogEntries)
-	return exists && s.copies[copyID] != nil && s.copies[copyID].state.Applied.SeqNo >= max(1, s.catalog.entries[index].flushedSeqNo)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	c := s.copies[copyID]
+	return c != nil && !c.hasLostTables && c.current.state.Applied.SeqNo > 0
 }
 
 // throttledFile calls throttle before each read.

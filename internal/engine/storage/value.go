@@ -48,17 +48,10 @@ func DecodeValue(key protocol.Key, value []byte) (protocol.Document, error) {
 	return document, nil
 }
 
-// getTombstoneSeqNo returns the seq_no of value if it encodes a tombstone.
-func getTombstoneSeqNo(value []byte) (seqNo uint64, isTombstone bool) {
-	if len(value) == 0 || value[0]&flagLive != 0 {
-		return 0, false
-	}
-	input := decoder{remaining: value[1:]}
-	return input.readPosition().SeqNo, true
-}
-
-// IsPurged reports whether value encodes a tombstone that purgeHorizon makes absent.
-func IsPurged(value []byte, purgeHorizon uint64) bool {
-	seqNo, isTombstone := getTombstoneSeqNo(value)
-	return isTombstone && seqNo <= purgeHorizon
+// PeekValue decodes only a value's seq_no and whether it is a live document. The seq_no of a
+// malformed value is zero.
+func PeekValue(value []byte) (seqNo uint64, isLive bool) {
+	input := decoder{remaining: value}
+	flags := input.readUvarint()
+	return input.readPosition().SeqNo, flags&flagLive != 0
 }

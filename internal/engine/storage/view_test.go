@@ -8,11 +8,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 )
 
 func countRecords(t *testing.T, v *View, routing int) (recordCount int) {
-	requireNoError(t, v.Scan(formatKey(routing, 0).GetRoutingPrefix(), "", func(protocol.Key, []byte) bool {
+	requireNoError(t, v.ScanRouting(formatKey(routing, 0).GetRoutingPrefix(), func(protocol.Key, []byte) bool {
 		recordCount++
 		return true
 	}))
@@ -38,7 +39,7 @@ func TestCommitExcludesEarlierViewsBeforeItsIngestion(t *testing.T) {
 	isRowCached := func() bool {
 		earlier.IsMemoryOnly = true
 		defer func() { earlier.IsMemoryOnly = false }()
-		return earlier.Scan(formatKey(0, 0).GetRoutingPrefix(), "", func(protocol.Key, []byte) bool { return true }) == nil
+		return earlier.ScanRouting(formatKey(0, 0).GetRoutingPrefix(), func(protocol.Key, []byte) bool { return true }) == nil
 	}
 	if countRecords(t, earlier, 0) != 1 || !isRowCached() {
 		t.Fatal("expected one record, in the row cache")
@@ -69,7 +70,7 @@ func TestBlockFiltersSkipDataBlocks(t *testing.T) {
 	defer s.Close()
 	entry, source := protocol.Entry{Operation: protocol.OperationCreate}, make([]byte, valueSize)
 	for entry.SeqNo = 1; entry.SeqNo <= 2; entry.SeqNo++ {
-		update := Update{Copy: 1, State: CopyState{Shard: 1, Applied: entry.Position}, Table: s.CreateTable(1)}
+		update := Update{Copy: 1, State: CopyState{Shard: 1, Summary: partition.Summary{Applied: entry.Position}}, Table: s.CreateTable(1, false)}
 		for routing := range routingCount {
 			_, _ = rand.NewChaCha8([32]byte{byte(routing)}).Read(source)
 			requireNoError(t, update.Table.Add(formatKey(2*routing, 2*entry.SeqNo), append(AppendValueHeader(nil, &entry), source...)))
@@ -82,13 +83,13 @@ func TestBlockFiltersSkipDataBlocks(t *testing.T) {
 	}
 	for _, tables := range []string{"flushed", "compacted"} {
 		v := s.OpenView(1)
-		v.iterator.ResetStats()
+		v.database.iterator.ResetStats()
 		for routing := range routingCount {
 			if value, err := v.Get(formatKey(2*routing, 3)); value != nil || err != nil || countRecords(t, v, 2*routing+1) != 0 {
 				t.Errorf("found an absent key or routing value near %d, with error %v", 2*routing, err)
 			}
 		}
-		if size := v.iterator.Stats().InternalStats.BlockBytes / lookupCount; size > valueSize/4 {
+		if size := v.database.iterator.Stats().InternalStats.BlockBytes / lookupCount; size > valueSize/4 {
 			t.Errorf("a lookup in %s tables loaded %d bytes, expected far less than a data block of %d", tables, size, valueSize)
 		}
 		for routing := range routingCount {
@@ -111,7 +112,7 @@ func TestReusedViewMatchesModel(t *testing.T) {
 	var seqNos [modelRoutingCount][idCount]uint64
 	for seqNo := uint64(1); seqNo <= 7; seqNo++ {
 		entry := protocol.Entry{Position: protocol.Position{Term: 1, SeqNo: seqNo}, Operation: protocol.OperationCreate}
-		update := Update{Copy: 1, State: CopyState{Shard: 1, Applied: entry.Position, DocumentCount: 1 << 40}, Table: s.CreateTable(1)}
+		update := Update{Copy: 1, State: CopyState{Shard: 1, Summary: partition.Summary{Applied: entry.Position, DocumentCount: 1 << 40}}, Table: s.CreateTable(1, false)}
 		for routing := range modelRoutingCount {
 			for id := range uint64(idCount) {
 				if routing%3 != 0 && random.IntN(6) == 0 {
@@ -128,7 +129,7 @@ func TestReusedViewMatchesModel(t *testing.T) {
 	v := s.OpenView(1)
 	defer v.Close()
 	v.rows.BeginChange() // The reads bypass the row cache, and the large DocumentCount prevents a rebuild.
-	for _, filter := range v.filters {
+	for _, filter := range v.database.filters {
 		filter.Discard()
 	}
 	for i, position := 0, 0; i < 100_000; i++ {

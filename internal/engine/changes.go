@@ -1,0 +1,31 @@
+package engine
+
+import (
+	"syncset/internal/core/partition"
+	"syncset/internal/core/protocol"
+	"syncset/internal/engine/storage"
+)
+
+// ScanChanges visits, in key order from behind afterKey, the documents and unpurged tombstones whose
+// seq_no is above afterSeqNo and at most throughSeqNo, until visit returns false. A key that has been
+// written again since is omitted. The document is valid only during the call. The result describes the
+// copy at the position that was read.
+//
+// It reads no run, table or chunk that has only records through afterSeqNo.
+func (e *Engine) ScanChanges(copyID protocol.CopyID, afterSeqNo, throughSeqNo uint64, afterKey protocol.Key, visit func(*protocol.Document) bool) (partition.Summary, error) {
+	v, err := e.openView(copyID, "")
+	if err != nil {
+		return partition.Summary{}, err
+	}
+	defer v.closeView()
+	for i := range v.buffers {
+		v.buffers[i].Records = v.buffers[i].SelectValues(func(value []byte) bool {
+			seqNo, _ := storage.PeekValue(value)
+			return seqNo > afterSeqNo
+		})
+	}
+	v.sortBuffers(afterKey)
+	return v.state.Summary, v.mergeRecords(v.tables, storage.Range{After: afterKey, AfterSeqNo: afterSeqNo}, func(document *protocol.Document, _ []byte) bool {
+		return document.SeqNo <= afterSeqNo || document.SeqNo > throughSeqNo || visit(document)
+	})
+}

@@ -1,0 +1,155 @@
+package engine
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"syncset/internal/core/partition"
+	"syncset/internal/core/protocol"
+	"syncset/internal/engine/storage"
+)
+
+// Errors of InstallSnapshot and InstallParts.
+var (
+	ErrInvalidSnapshot = errors.New("invalid snapshot")
+	ErrCopyNotEmpty    = errors.New("copy is not empty, or is already installing a snapshot")
+)
+
+// InstallSnapshot fills an empty copy of the same shard from the output of WriteSnapshot, and
+// returns its applied position. On success the contents are durable; after an error or a crash
+// before that the copy is still empty. The caller must not call Apply on the copy meanwhile.
+func (e *Engine) InstallSnapshot(copyID protocol.CopyID, input io.Reader) (protocol.Position, error) {
+	return e.installCopy(copyID, func(update *storage.Update) error {
+		buffered := bufio.NewReader(input)
+		if magic, _ := buffered.Peek(len(storage.ManifestMagic)); string(magic) != storage.ManifestMagic {
+			return e.receiveUnpartitioned(update, newRecordReader(buffered))
+		}
+		manifest, err := storage.ReadManifest(buffered)
+		if err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
+		} else if manifest.Shard != update.State.Shard {
+			return fmt.Errorf("%w: Shard=%d, expected %d", ErrInvalidSnapshot, manifest.Shard, update.State.Shard)
+		}
+		return e.receiveParts(update, manifest, func(TableInfo) (io.ReadCloser, error) { return io.NopCloser(buffered), nil }, buffered)
+	})
+}
+
+// InstallParts is InstallSnapshot for the parts of a Snapshot of any shard. openTable is called for one
+// file at a time, and records is read after the last. The caller may have changed the manifest's stamps.
+func (e *Engine) InstallParts(copyID protocol.CopyID, manifest *Manifest, openTable func(TableInfo) (io.ReadCloser, error), records io.Reader) (protocol.Position, error) {
+	return e.installCopy(copyID, func(update *storage.Update) error {
+		if err := manifest.Validate(); err != nil {
+			return fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
+		}
+		return e.receiveParts(update, manifest, openTable, records)
+	})
+}
+
+// installCopy commits the update that receive completes. The file system reports failed writes itself.
+func (e *Engine) installCopy(copyID protocol.CopyID, receive func(*storage.Update) error) (protocol.Position, error) {
+	c, shard, err := e.beginInstall(copyID)
+	if err != nil {
+		return protocol.Position{}, err
+	}
+	defer e.endInstall(c)
+	update := storage.Update{Copy: copyID, State: storage.CopyState{Shard: shard}}
+	if err := receive(&update); err != nil {
+		return protocol.Position{}, err
+	}
+	if err := e.commitUpdates([]storage.Update{update}); err != nil {
+		if !isTransientError(err) && e.lifetime.Err() == nil {
+			e.reportFailure(err)
+		}
+		return protocol.Position{}, err
+	}
+	if e.isCopyObsolete(copyID) {
+		return protocol.Position{}, newCopyError(copyID, ErrUnknownCopy)
+	}
+	return update.State.Applied, nil
+}
+
+func (e *Engine) receiveParts(update *storage.Update, manifest *Manifest, openTable func(TableInfo) (io.ReadCloser, error), records io.Reader) error {
+	e.EnablePartitions()
+	update.State.Summary = manifest.Summary.Clone()
+	return e.writeTable(update, true, func(output *storage.TableWriter) error {
+		// The files precede the record stream in a transfer, but a run in the database precedes them.
+		for _, run := range manifest.Runs {
+			if !run.IsExternal {
+				if err := errors.Join(output.CopyRun(run, openTable), e.checkOpen()); err != nil {
+					return err
+				}
+			}
+		}
+		stream := newRecordReader(records)
+		for _, run := range manifest.Runs {
+			if run.IsExternal {
+				if _, err := e.receiveSequence(output, stream, run.LastSeqNo); err != nil {
+					return err
+				} else if err := output.EndRun(run.LastSeqNo); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+}
+
+func (e *Engine) receiveUnpartitioned(update *storage.Update, stream *recordReader) error {
+	var header unpartitionedHeader
+	if err := binary.Read(stream, binary.LittleEndian, &header); err != nil {
+		return fmt.Errorf("read snapshot header: %w", err)
+	}
+	if header.FormatVersion != unpartitionedFormatVersion || header.Shard != update.State.Shard || header.Applied.SeqNo == 0 {
+		return fmt.Errorf("%w: header %+v, expected FormatVersion=%d, Shard=%d and an applied entry",
+			ErrInvalidSnapshot, header, unpartitionedFormatVersion, update.State.Shard)
+	}
+	update.State.Summary = partition.NewUnpartitioned(header.Applied, header.DocumentCount, header.PurgeHorizon)
+	return e.writeTable(update, false, func(output *storage.TableWriter) error {
+		documentCount, err := e.receiveSequence(output, stream, header.Applied.SeqNo)
+		if err == nil && documentCount != header.DocumentCount {
+			return fmt.Errorf("%w: documentCount=%d, expected %d", ErrInvalidSnapshot, documentCount, header.DocumentCount)
+		}
+		return err
+	})
+}
+
+func (e *Engine) receiveSequence(output *storage.TableWriter, stream *recordReader, lastSeqNo uint64) (documentCount uint64, err error) {
+	return stream.readSequence(lastSeqNo, func(key protocol.Key, value []byte) error {
+		return errors.Join(output.Add(key, value), e.checkOpen())
+	})
+}
+
+func (e *Engine) checkOpen() error {
+	if e.lifetime.Err() != nil {
+		return ErrClosed
+	}
+	return nil
+}
+
+func (e *Engine) beginInstall(copyID protocol.CopyID) (*shardCopy, protocol.ShardID, error) {
+	c := e.findCopy(copyID)
+	if c == nil {
+		return nil, 0, newCopyError(copyID, ErrUnknownCopy)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := c.checkUsable(); err != nil {
+		return nil, 0, err
+	}
+	if c.isInstalling || c.state.Applied.SeqNo != 0 {
+		return nil, 0, newCopyError(copyID, ErrCopyNotEmpty)
+	}
+	c.isInstalling = true
+	e.users.Add(1)
+	return c, c.state.Shard, nil
+}
+
+func (e *Engine) endInstall(c *shardCopy) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isInstalling = false
+	e.users.Done()
+}

@@ -1,0 +1,203 @@
+package storage
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"syncset/internal/core/protocol"
+)
+
+// Update changes one copy, and creates it if necessary.
+type Update struct {
+	Copy  protocol.CopyID
+	State CopyState
+	// Table, if not nil, was finished with State. Without it, only State.Shard and State.IsDamaged are used.
+	Table     *TableWriter
+	IsDropped bool
+}
+
+// Commit applies updates durably, each one atomically, and takes ownership of their tables, which must
+// have one format. If the error is a full disk, ErrCorrupted or ErrUnreadable, no table is committed and
+// the call can be repeated.
+func (s *Store) Commit(updates []Update) error {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	defer s.signalChange()
+	for _, update := range updates {
+		if update.Table != nil {
+			defer update.Table.Discard()
+		}
+	}
+	if err := s.commitCatalog(updates); err != nil {
+		return fmt.Errorf("write catalog: %w", err)
+	}
+	for _, update := range updates {
+		if update.IsDropped {
+			s.dropCopy(update.Copy)
+		} else {
+			s.prepareCopy(update)
+		}
+	}
+	s.invalidateViews() // Their rowVersion is obsolete.
+	err := s.commitTables(updates)
+	if s.removeChangedRows(updates); err != nil {
+		return err
+	}
+	// A full disk only leaves the catalog's lower bounds behind.
+	if err := s.commitCatalog(updates); err != nil && !IsDiskFull(err) {
+		return fmt.Errorf("write catalog: %w", err)
+	}
+	return nil
+}
+
+// prepareCopy creates the copy in memory, and adds the update's keys to its filters. It and the
+// following methods require commitMutex.
+func (s *Store) prepareCopy(update Update) {
+	s.mutex.Lock()
+	c := s.copies[update.Copy]
+	if c == nil {
+		c = s.newStoredCopy(&version{state: CopyState{Shard: update.State.Shard}})
+		s.copies[update.Copy] = c
+	}
+	if update.Table != nil {
+		c.recentWriteCount += int64(len(update.Table.hashes[wholeKeyFilter]))
+	}
+	s.mutex.Unlock()
+	if update.Table == nil {
+		return
+	}
+	c.rows.BeginChange()
+	if update.Table.database == nil {
+		return
+	} else if !update.Table.hasAllHashes() {
+		c.discardFilters()
+		return
+	}
+	for kind, filter := range c.filters {
+		filter.AddHashes(update.Table.hashes[kind])
+	}
+}
+
+// dropCopy follows the copy's removal from the catalog.
+func (s *Store) dropCopy(copyID protocol.CopyID) {
+	s.mutex.Lock()
+	c := s.copies[copyID]
+	if c == nil {
+		s.mutex.Unlock()
+		return
+	}
+	delete(s.copies, copyID)
+	idleViews := s.takeIdleViews(c)
+	s.mutex.Unlock()
+	destroyViews(idleViews)
+	c.rows.RemoveAll()
+	c.discardFilters()
+	if c.current.hasManifest {
+		_ = s.fileSystem.Remove(s.getManifestPath(copyID)) // If this fails, the next Open does it.
+	}
+	for _, path := range c.unlistedPaths {
+		s.deleter.deleteFile(path)
+	}
+	if s.releaseVersion(c.current); c.hasLostTables {
+		s.deleteRun(&run{Run: Run{IsExternal: true}, copyID: copyID})
+	}
+}
+
+// commitTables makes the updates' tables durable parts of their copies, and then visible.
+func (s *Store) commitTables(updates []Update) error {
+	var databasePaths []string
+	versions, manifests := map[protocol.CopyID]*version{}, map[protocol.CopyID]*version{}
+	for _, update := range updates {
+		if update.IsDropped {
+			continue
+		}
+		previous := s.copies[update.Copy].current
+		if update.Table == nil {
+			next := previous.deriveVersion(previous.state, previous.runs)
+			next.state.Shard, next.state.IsDamaged, versions[update.Copy] = update.State.Shard, update.State.IsDamaged, next
+		} else if versions[update.Copy] = update.Table.buildVersion(previous, update.State); update.Table.database != nil {
+			databasePaths = append(databasePaths, update.Table.database.listPaths()...)
+		} else {
+			manifests[update.Copy] = versions[update.Copy]
+		}
+	}
+	if err := s.ingestTables(databasePaths); err != nil {
+		return err
+	}
+	if err := s.writeManifests(manifests); err != nil {
+		return err
+	}
+	for _, update := range updates {
+		if update.Table != nil {
+			update.Table.runs = nil // The version owns their files.
+		}
+		if !update.IsDropped {
+			s.replaceVersion(s.copies[update.Copy], versions[update.Copy])
+		}
+	}
+	s.invalidateViews()
+	return nil
+}
+
+func (s *Store) removeChangedRows(updates []Update) {
+	for _, update := range updates {
+		switch {
+		case update.Table == nil:
+		case update.Table.hasAllHashes():
+			s.copies[update.Copy].rows.EndChange(update.Table.hashes[:]...)
+		default:
+			s.copies[update.Copy].rows.RemoveAll()
+		}
+	}
+	s.invalidateViews() // Their rowVersion is obsolete.
+}
+
+// commitCatalog stores the updates' creations, drops and damage flags, and what their copies have committed so far.
+func (s *Store) commitCatalog(updates []Update) error {
+	if failure := s.fileSystem.getFailure(); failure != nil {
+		return failure
+	}
+	entries := slices.Clone(s.catalog.entries)
+	for _, update := range updates {
+		entry := catalogEntry{id: update.Copy, shard: update.State.Shard, isDamaged: update.State.IsDamaged}
+		index, exists := slices.BinarySearchFunc(entries, entry, compareCatalogEntries)
+		if c := s.copies[update.Copy]; exists && c != nil {
+			entry.flushedSeqNo, entry.hasManifest = max(entries[index].flushedSeqNo, c.current.databaseSeqNo), c.current.hasManifest
+		}
+		switch {
+		case exists && update.IsDropped:
+			entries = slices.Delete(entries, index, index+1)
+		case exists:
+			entries[index] = entry
+		case !update.IsDropped:
+			entries = slices.Insert(entries, index, entry)
+		}
+	}
+	if slices.Equal(entries, s.catalog.entries) {
+		return nil
+	}
+	err := s.catalog.writeEntries(entries)
+	if err != nil && !IsDiskFull(err) {
+		return s.fileSystem.recordFailure(err)
+	}
+	if err == nil && !slices.ContainsFunc(entries, func(entry catalogEntry) bool { return entry.isDamaged }) {
+		_ = s.options.FS.RemoveAll(s.getPath(quarantineName)) // The next change tries again.
+	}
+	return err
+}
+
+func (s *Store) ingestTables(paths []string) error {
+	if len(paths) == 0 {
+		return nil
+	}
+	defer s.signalMaintenance()
+	err := s.database.Ingest(context.Background(), paths)
+	if failure := s.fileSystem.getFailure(); err != nil && failure != nil {
+		return failure
+	} else if err != nil && !IsDiskFull(err) {
+		return ClassifyReadError(err) // Ingestion reads the tables that it overlaps.
+	}
+	s.invalidateViews()
+	return err
+}

@@ -1,0 +1,108 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"syncset/internal/core/protocol"
+)
+
+// The files of a partitioned copy share the database's directory. Pebble ignores their names.
+const (
+	copyFilePrefix  = "copy"
+	tableNameFormat = copyFilePrefix + "%d-%d" + tableSuffix
+	manifestSuffix  = ".manifest"
+	temporarySuffix = ".tmp"
+)
+
+func (s *Store) getTablePath(copyID protocol.CopyID, number uint64) string {
+	return s.getPath(fmt.Sprintf(tableNameFormat, copyID, number))
+}
+
+func (s *Store) getManifestPath(copyID protocol.CopyID) string {
+	return s.getPath(fmt.Sprint(copyFilePrefix, copyID, manifestSuffix))
+}
+
+// writeManifests durably replaces the manifests of the given copies, each one atomically. If the error
+// is a full disk, none is replaced. It requires commitMutex.
+func (s *Store) writeManifests(versions map[protocol.CopyID]*version) error {
+	if len(versions) == 0 {
+		return nil
+	}
+	for copyID, next := range versions {
+		file, err := s.fileSystem.Create(s.getManifestPath(copyID)+temporarySuffix, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		_, err = file.Write(next.buildManifest().Encode())
+		if err = errors.Join(err, file.SyncData(), file.Close()); err != nil {
+			return err
+		}
+	}
+	// The names of new tables must be durable before a manifest that lists them.
+	if err := syncDirectory(s.fileSystem, s.options.Directory); err != nil {
+		return err
+	}
+	for copyID := range versions {
+		path := s.getManifestPath(copyID)
+		if err := s.fileSystem.runMutation(path, true, func() error { return s.options.FS.Rename(path+temporarySuffix, path) }); err != nil {
+			return err
+		}
+	}
+	return syncDirectory(s.fileSystem, s.options.Directory)
+}
+
+// loadManifest returns nil if the copy is entirely in the database.
+func (s *Store) loadManifest(entry catalogEntry) (*Manifest, error) {
+	file, err := s.options.FS.Open(s.getManifestPath(entry.id))
+	if errors.Is(err, fs.ErrNotExist) && !entry.hasManifest {
+		return nil, nil
+	} else if err != nil {
+		return nil, ClassifyReadError(err)
+	}
+	defer file.Close()
+	manifest, err := ReadManifest(file)
+	if err != nil {
+		return nil, ClassifyReadError(fmt.Errorf("%s: %w", s.getManifestPath(entry.id), err))
+	}
+	return manifest, nil
+}
+
+// reconcileFiles compares the directory with the loaded copies. A missing table damages its copy.
+// Files that a crash left unlisted are deleted, except those of a copy whose manifest is unreadable.
+func (s *Store) reconcileFiles() error {
+	names, err := s.options.FS.List(s.options.Directory)
+	isMissing := map[string]protocol.CopyID{}
+	for copyID, c := range s.copies {
+		for t := range c.current.listTables() {
+			isMissing[t.Path] = copyID
+			s.lastTableNumber.Store(max(s.lastTableNumber.Load(), t.Number))
+		}
+	}
+	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, copyFilePrefix) }) {
+		var copyID, number uint64
+		_, _ = fmt.Sscanf(name, tableNameFormat, &copyID, &number) // The name of a manifest has only copyID.
+		s.lastTableNumber.Store(max(s.lastTableNumber.Load(), number))
+		path, c := s.getPath(name), s.copies[copyID]
+		_, isListed := isMissing[path]
+		switch delete(isMissing, path); {
+		case isListed || c != nil && path == s.getManifestPath(copyID):
+		case c != nil && c.hasLostTables:
+			c.unlistedPaths = append(c.unlistedPaths, path)
+		case isTablePath(name):
+			s.deleter.deleteFile(path)
+		default:
+			err = errors.Join(err, s.options.FS.Remove(path))
+		}
+	}
+	for path, copyID := range isMissing {
+		s.options.Logger.Error("copy is damaged", "copy", copyID, "error", "missing table "+path)
+		s.copies[copyID].current.state.IsDamaged = true
+	}
+	return err
+}

@@ -1,0 +1,88 @@
+package storage
+
+import (
+	"cmp"
+
+	"syncset/internal/core/protocol"
+)
+
+// cursor reads the records of one run in key order.
+type cursor interface {
+	// GetRecord returns the current record, which is valid until Next.
+	GetRecord() (protocol.Key, []byte)
+	Next() bool
+	// Close returns the error that made Next or a seek return false, if any.
+	Close() error
+}
+
+// cursorMerger merges the cursors of several runs. It keeps its memory for the next merge.
+type cursorMerger struct {
+	// heap is a binary heap by key, and then by descending runIndex.
+	heap       []mergedCursor
+	visitedKey []byte
+	err        error
+}
+
+type mergedCursor struct {
+	cursor
+	key      protocol.Key
+	value    []byte
+	runIndex int
+}
+
+func (c *mergedCursor) isBefore(other *mergedCursor) bool {
+	return c.key < other.key || c.key == other.key && c.runIndex > other.runIndex
+}
+
+// addCursor takes ownership of a cursor whose seek returned isValid.
+func (m *cursorMerger) addCursor(c cursor, runIndex int, isValid bool) {
+	if !isValid {
+		m.err = cmp.Or(m.err, c.Close())
+		return
+	}
+	key, value := c.GetRecord()
+	m.heap = append(m.heap, mergedCursor{cursor: c, key: key, value: value, runIndex: runIndex})
+}
+
+// visitRecords visits each key's record in its latest run until visit returns false, and closes the cursors.
+func (m *cursorMerger) visitRecords(visit func(protocol.Key, []byte) bool) error {
+	for i := len(m.heap)/2 - 1; i >= 0; i-- {
+		m.siftDown(i)
+	}
+	// After an error, a record of an earlier run could be taken for its key's latest.
+	for m.err == nil && len(m.heap) > 0 && visit(m.heap[0].key, m.heap[0].value) {
+		m.visitedKey = append(m.visitedKey[:0], m.heap[0].key...)
+		for len(m.heap) > 0 && m.heap[0].key == protocol.ViewKey(m.visitedKey) {
+			m.advanceFirst()
+		}
+	}
+	err := m.err
+	for _, c := range m.heap {
+		err = cmp.Or(err, c.Close())
+	}
+	clear(m.heap)
+	m.heap, m.err = m.heap[:0], nil
+	return ClassifyReadError(err)
+}
+
+func (m *cursorMerger) advanceFirst() {
+	if first, last := &m.heap[0], len(m.heap)-1; first.Next() {
+		first.key, first.value = first.GetRecord()
+	} else {
+		m.err = cmp.Or(m.err, first.Close())
+		*first, m.heap[last], m.heap = m.heap[last], mergedCursor{}, m.heap[:last]
+	}
+	m.siftDown(0)
+}
+
+func (m *cursorMerger) siftDown(index int) {
+	for child := 2*index + 1; child < len(m.heap); index, child = child, 2*child+1 {
+		if child+1 < len(m.heap) && m.heap[child+1].isBefore(&m.heap[child]) {
+			child++
+		}
+		if !m.heap[child].isBefore(&m.heap[index]) {
+			return
+		}
+		m.heap[index], m.heap[child] = m.heap[child], m.heap[index]
+	}
+}

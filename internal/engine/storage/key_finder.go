@@ -1,0 +1,49 @@
+package storage
+
+import (
+	"errors"
+
+	"syncset/internal/core/protocol"
+	"syncset/internal/engine/table"
+)
+
+// keyFinder looks up ascending keys in runs, and so reads each chunk at most once.
+type keyFinder struct {
+	runs    []*run
+	cursors []table.Cursor
+}
+
+func newKeyFinder(runs []*run) keyFinder {
+	f := keyFinder{runs: runs, cursors: make([]table.Cursor, len(runs))}
+	for i, r := range runs {
+		f.cursors[i].Open(r.tables, table.Selection{})
+	}
+	return f
+}
+
+// mayHaveKey is exact unless a run is external, or closeCursors returns an error.
+func (f *keyFinder) mayHaveKey(key protocol.Key) bool {
+	if len(f.runs) == 0 {
+		return false
+	}
+	probe := table.NewKeyProbe(key)
+	for i, r := range f.runs {
+		// A filter that is not loaded costs a read per key, and the cursor at most one per chunk.
+		mayMatch, err := probe.MayMatch(r.tables, func() error { return ErrNotCached })
+		if r.IsExternal {
+			return true
+		} else if (mayMatch || err != nil) && f.cursors[i].Seek(key) {
+			if foundKey, _ := f.cursors[i].GetRecord(); foundKey == key {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func (f *keyFinder) closeCursors() (err error) {
+	for i := range f.cursors {
+		err = errors.Join(err, f.cursors[i].Close())
+	}
+	return ClassifyReadError(err)
+}

@@ -1,0 +1,172 @@
+package storage
+
+import (
+	"slices"
+
+	"syncset/internal/core/partition"
+	"syncset/internal/engine/table"
+)
+
+const (
+	// mergeRunCount runs of similar size are merged. journal/partitions.md compares other counts.
+	mergeRunCount = 6
+	// maxMergeRunCount bounds the memory of a merge that has fallen behind.
+	maxMergeRunCount = 4 * mergeRunCount
+	// Sizes are similar within a factor of similarSizeRatio, or below minRunSize. All are uncompressed.
+	similarSizeRatio = 4
+	minRunSize       = 256 << 10
+	// A run of largeRunSize is seldom merged again, so it gets the compact compression.
+	largeRunSize = 512 << 20
+	// A partition is cleaned once 1/garbageDivisor of it, and at least minRunSize, is garbage.
+	garbageDivisor = 3
+)
+
+// mergeKind is in order of urgency.
+type mergeKind uint8
+
+const (
+	// mergeDelete removes expired runs that have no unpurged tombstone. It reads nothing.
+	mergeDelete mergeKind = iota
+	// mergeExpire keeps only the unpurged tombstones of expired runs.
+	mergeExpire
+	// mergeCombine replaces runs of one partition by one. Its result does not depend on later
+	// partitions, so all copies seal a closed partition as the same files.
+	mergeCombine
+	// mergeClean rewrites a whole partition, also without the records that later partitions replace.
+	mergeClean
+	// mergeConvert is mergeCombine for the database's run.
+	mergeConvert
+)
+
+// mergePlan replaces the runs from start to before end.
+type mergePlan struct {
+	kind       mergeKind
+	start, end int
+	isSealing  bool
+	// size is that of the inputs, and at least largeRunSize for the database.
+	size uint64
+}
+
+func (p *mergePlan) getCompression() table.Compression {
+	if p.isSealing || p.size >= largeRunSize {
+		return table.Compact
+	}
+	return table.Fast
+}
+
+func (r *run) getRawSize() uint64 {
+	if r.IsExternal {
+		return largeRunSize
+	}
+	return r.LiveSize + r.TombstoneSize
+}
+
+// planMerges returns the due merges, running or not. They can overlap.
+func (v *version) planMerges() (plans []mergePlan) {
+	for start, end := 0, 0; start < len(v.runs); start = end {
+		owner := v.state.FindPartition(v.getLastSeqNo(v.runs[start]))
+		for end < len(v.runs) && v.state.FindPartition(v.getLastSeqNo(v.runs[end])) == owner {
+			end++
+		}
+		runs, isOpen := v.runs[start:end], owner == &v.state.Open
+		whole := mergePlan{start: start, end: end, isSealing: !isOpen}
+		switch {
+		case owner == nil && !v.hasUnpurgedTombstone(runs):
+			whole.kind = mergeDelete
+		case owner == nil && (len(runs) > 1 || runs[0].LiveCount > 0 || runs[0].IsExternal || v.needsForcedMerge(runs, nil)):
+			whole.kind = mergeExpire
+		case owner == nil:
+			continue
+		case v.needsForcedMerge(runs, owner) || v.hasMuchGarbage(runs, owner):
+			whole.kind = mergeClean
+		case runs[0].IsExternal:
+			whole.kind = mergeConvert
+		case !isOpen && (len(runs) > 1 || !runs[0].IsSealed):
+			whole.kind = mergeCombine
+		default:
+			whole.end = start
+		}
+		if whole.end > start {
+			plans = append(plans, whole)
+		}
+		if isOpen {
+			plans = v.appendTierMerges(plans, start)
+		}
+	}
+	for i := range plans {
+		for _, r := range v.runs[plans[i].start:plans[i].end] {
+			plans[i].size += r.getRawSize()
+		}
+	}
+	return plans
+}
+
+// appendTierMerges groups the runs from start on into tiers: each ends with the last run that is
+// similar to the largest remaining one. So sizes fall geometrically from tier to tier.
+func (v *version) appendTierMerges(plans []mergePlan, start int) []mergePlan {
+	if v.runs[start].IsExternal {
+		start++
+	}
+	for start < len(v.runs) {
+		var largestSize uint64
+		for _, r := range v.runs[start:] {
+			largestSize = max(largestSize, r.getRawSize())
+		}
+		end := len(v.runs)
+		for max(v.runs[end-1].getRawSize(), minRunSize)*similarSizeRatio < largestSize {
+			end--
+		}
+		// The runs up to the last one that is being merged wait for that result.
+		idleStart := end
+		for idleStart > start && !v.runs[idleStart-1].isMerging {
+			idleStart--
+		}
+		if end-idleStart >= mergeRunCount {
+			plans = append(plans, mergePlan{kind: mergeCombine, start: idleStart, end: min(end, idleStart+maxMergeRunCount)})
+		}
+		start = end
+	}
+	return plans
+}
+
+func (v *version) hasUnpurgedTombstone(runs []*run) bool {
+	return slices.ContainsFunc(runs, func(r *run) bool {
+		return r.LastTombstoneSeqNo > v.state.PurgeHorizon || r.IsExternal && v.databaseSeqNo > v.state.PurgeHorizon
+	})
+}
+
+// countReplaced returns the number of live records in a partition's runs, and how many of them are not
+// their key's latest. The latter is exact, because the summary counts the others.
+func countReplaced(runs []*run, owner *partition.Partition) (liveCount, replacedCount uint64) {
+	for _, r := range runs {
+		liveCount += r.LiveCount
+	}
+	if owner == nil {
+		return liveCount, liveCount
+	}
+	return liveCount, liveCount - min(liveCount, owner.DocumentCount)
+}
+
+// needsForcedMerge reports whether a partition may have garbage from before the last OperationForceMerge.
+func (v *version) needsForcedMerge(runs []*run, owner *partition.Partition) bool {
+	_, replacedCount := countReplaced(runs, owner)
+	mayHavePurged := v.state.PurgeHorizon > 0 && slices.ContainsFunc(runs, func(r *run) bool { return r.LastTombstoneSeqNo > 0 })
+	return runs[0].CleanSeqNo < v.state.ForceMergeSeqNo && (replacedCount > 0 || mayHavePurged || runs[0].IsExternal)
+}
+
+// hasMuchGarbage assumes that replaced documents have the average size.
+func (v *version) hasMuchGarbage(runs []*run, owner *partition.Partition) bool {
+	if runs[0].IsExternal || runs[0].CleanSeqNo == v.state.Applied.SeqNo {
+		return false
+	}
+	liveCount, replacedCount := countReplaced(runs, owner)
+	var size, garbageSize float64
+	for _, r := range runs {
+		size += float64(r.getRawSize())
+		garbageSize += float64(r.LiveSize) * float64(replacedCount) / float64(max(liveCount, 1))
+		if r.LastTombstoneSeqNo <= v.state.PurgeHorizon {
+			garbageSize += float64(r.TombstoneSize)
+		}
+	}
+	return garbageSize >= max(size/garbageDivisor, minRunSize)
+}

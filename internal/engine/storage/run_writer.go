@@ -1,0 +1,95 @@
+package storage
+
+import (
+	"errors"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"syncset/internal/core/protocol"
+	"syncset/internal/engine/table"
+)
+
+// runWriter writes the tables of one run. Its files belong to it until a version has the run.
+type runWriter struct {
+	store       *Store
+	copyID      protocol.CopyID
+	compression table.Compression
+	// purgeHorizon is that of the copy when the records were selected.
+	purgeHorizon uint64
+	run          Run
+	// current writes the last of run.Tables, or is nil.
+	current *table.Writer
+}
+
+// createFile starts the run's next table.
+func (w *runWriter) createFile() (vfs.File, error) {
+	number := w.store.lastTableNumber.Add(1)
+	w.run.Tables = append(w.run.Tables, table.Info{Number: number})
+	return w.store.createTableFile(w.store.getTablePath(w.copyID, number))
+}
+
+func (w *runWriter) setLastInfo(info table.Info) {
+	last := &w.run.Tables[len(w.run.Tables)-1]
+	info.Number = last.Number
+	*last = info
+}
+
+func (w *runWriter) addRecord(key protocol.Key, value []byte) error {
+	if w.current == nil {
+		file, err := w.createFile()
+		if err != nil {
+			return err
+		}
+		w.current = table.NewWriter(file, w.compression)
+	}
+	seqNo, isLive := PeekValue(value)
+	if size := uint64(len(key) + len(value)); isLive {
+		w.run.LiveCount, w.run.LiveSize = w.run.LiveCount+1, w.run.LiveSize+size
+	} else if w.run.LastTombstoneSeqNo = max(w.run.LastTombstoneSeqNo, seqNo); seqNo > w.purgeHorizon {
+		w.run.TombstoneSize += size
+	}
+	if err := w.current.Add(key, value, seqNo); err != nil || !w.current.IsFull() {
+		return err
+	}
+	return w.finishTable()
+}
+
+// copyTable adds a table whose file is the next info.Size bytes of input.
+func (w *runWriter) copyTable(info table.Info, input io.Reader) error {
+	file, err := w.createFile()
+	if err != nil {
+		return err
+	}
+	w.setLastInfo(info)
+	if err = table.CopyFile(file, input, &info); err == nil {
+		err = file.SyncData()
+	}
+	return errors.Join(err, file.Close())
+}
+
+func (w *runWriter) finishTable() error {
+	current := w.current
+	if w.current = nil; current == nil {
+		return nil
+	}
+	info, err := current.Finish()
+	w.setLastInfo(info)
+	return err
+}
+
+// openRuns returns the finished run, or nothing if it has no record.
+func (w *runWriter) openRuns() []*run {
+	if len(w.run.Tables) == 0 {
+		return nil
+	}
+	return []*run{w.store.openRun(w.copyID, w.run)}
+}
+
+func (w *runWriter) discardFiles() {
+	_ = w.finishTable()
+	for _, info := range w.run.Tables {
+		_ = w.store.fileSystem.Remove(w.store.getTablePath(w.copyID, info.Number)) // If this fails, the next Open does it.
+	}
+	w.run.Tables = nil
+}

@@ -1,0 +1,141 @@
+package storage
+
+import (
+	"context"
+	"iter"
+	"sync/atomic"
+
+	"syncset/internal/core/protocol"
+	"syncset/internal/engine/table"
+)
+
+// run is an opened Run. Its files are deleted when the last version that has it is released.
+type run struct {
+	// The LastSeqNo of the database's run is zero, because flushes extend that run until the copy has a
+	// manifest. version.databaseSeqNo replaces it.
+	Run
+	copyID       protocol.CopyID
+	tables       []*table.Table
+	versionCount atomic.Int32
+	// isMerging is guarded by the store's mutex.
+	isMerging bool
+}
+
+// version is the immutable result of one commit of a copy.
+type version struct {
+	state CopyState
+	// runs are in seq_no order. Only the first can be external, and it then ends at databaseSeqNo.
+	runs          []*run
+	databaseSeqNo uint64
+	hasManifest   bool
+	// userCount includes the store for as long as this is the copy's current version.
+	userCount atomic.Int32
+}
+
+func (s *Store) openRun(copyID protocol.CopyID, description Run) *run {
+	r := &run{Run: description, copyID: copyID}
+	for _, info := range description.Tables {
+		r.tables = append(r.tables, s.tableCache.NewTable(s.getTablePath(copyID, info.Number), info))
+	}
+	return r
+}
+
+// deriveVersion returns a version that is not yet in use.
+func (v *version) deriveVersion(state CopyState, runs []*run) *version {
+	return &version{state: state, runs: runs, databaseSeqNo: v.databaseSeqNo, hasManifest: v.hasManifest}
+}
+
+func (v *version) usesDatabase() bool {
+	return len(v.runs) > 0 && v.runs[0].IsExternal
+}
+
+func (v *version) getLastSeqNo(r *run) uint64 {
+	if r.IsExternal {
+		return v.databaseSeqNo
+	}
+	return r.LastSeqNo
+}
+
+func (v *version) buildManifest() *Manifest {
+	manifest := &Manifest{Shard: v.state.Shard, Summary: v.state.Summary}
+	for i, r := range v.runs {
+		manifest.Runs = append(manifest.Runs, r.Run)
+		manifest.Runs[i].LastSeqNo = v.getLastSeqNo(r)
+	}
+	return manifest
+}
+
+func (v *version) listTables() iter.Seq[*table.Table] {
+	return func(yield func(*table.Table) bool) {
+		for _, r := range v.runs {
+			for _, t := range r.tables {
+				if !yield(t) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// acquireVersion adds a user. The caller must be one, or hold the mutex under which v is current.
+func (v *version) acquireVersion() *version {
+	if v.userCount.Add(1) == 1 {
+		for _, r := range v.runs {
+			r.versionCount.Add(1)
+		}
+	}
+	return v
+}
+
+// releaseVersion does not access the disk.
+func (s *Store) releaseVersion(v *version) {
+	if v.userCount.Add(-1) > 0 {
+		return
+	}
+	for _, r := range v.runs {
+		if r.versionCount.Add(-1) == 0 {
+			s.deleteRun(r)
+		}
+	}
+}
+
+func (s *Store) deleteRun(r *run) {
+	if r.IsExternal {
+		s.deleter.addDeletion(0, func() error { return s.exciseDatabase(r.copyID) })
+	}
+	for _, t := range r.tables {
+		s.deleter.addDeletion(t.Size, func() error {
+			t.CloseFile()
+			return s.fileSystem.Remove(t.Path)
+		})
+	}
+}
+
+func (s *Store) exciseDatabase(copyID protocol.CopyID) error {
+	s.commitMutex.Lock()
+	defer s.commitMutex.Unlock()
+	defer s.invalidateViews()
+	return s.database.Excise(context.Background(), getKeyRange(copyID))
+}
+
+// replaceVersion requires commitMutex, and must be followed by invalidateViews.
+func (s *Store) replaceVersion(c *storedCopy, next *version) {
+	s.mutex.Lock()
+	previous := c.current
+	c.current = next.acquireVersion()
+	s.mutex.Unlock()
+	if previous.usesDatabase() && !next.usesDatabase() {
+		c.discardFilters()
+	}
+	s.releaseVersion(previous)
+}
+
+// acquireCurrent returns the copy's current version, or nil if it is not stored.
+func (s *Store) acquireCurrent(copyID protocol.CopyID) *version {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if c := s.copies[copyID]; c != nil {
+		return c.current.acquireVersion()
+	}
+	return nil
+}

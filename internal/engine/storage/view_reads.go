@@ -1,0 +1,133 @@
+package storage
+
+import (
+	"cmp"
+
+	"syncset/internal/core/protocol"
+	"syncset/internal/engine/table"
+)
+
+// maxIdleCursorCount covers the runs that a history usually reads.
+const maxIdleCursorCount = 8
+
+// ErrNotCached reports that a view with IsMemoryOnly would have to read a table.
+var ErrNotCached = table.ErrNotCached
+
+// Range selects the records of a scan in key order.
+type Range struct {
+	// After, if not empty, is below the first key.
+	After protocol.Key
+	// AfterSeqNo lets the scan omit records with this seq_no or a lower one.
+	AfterSeqNo uint64
+	// IsSequential suits a scan that is expected to reach the end. It bypasses the block cache of runs.
+	IsSequential bool
+}
+
+// openCursor returns the view's cursor with that index, ready for a seek in r.
+func (v *View) openCursor(index int, r *run, selection table.Selection) *table.Cursor {
+	for index >= len(v.cursors) {
+		v.cursors = append(v.cursors, &table.Cursor{})
+	}
+	v.cursors[index].Open(r.tables, selection)
+	return v.cursors[index]
+}
+
+// mayMatch probes a run's filters for key, which is a routing prefix if kind is routingFilter. It
+// returns true only if the view may then read the run.
+func (v *View) mayMatch(r *run, probe *table.Probe, kind filterKind, key protocol.Key) (mayMatch bool, err error) {
+	if r.IsExternal {
+		mayMatch = v.database.mayContain(kind, key)
+	} else if mayMatch, err = probe.MayMatch(r.tables, v.allowFilterRead); err != nil {
+		return false, err
+	}
+	if mayMatch && v.IsMemoryOnly {
+		return false, ErrNotCached
+	}
+	return mayMatch, nil
+}
+
+func (v *View) allowFilterRead() error {
+	if v.IsMemoryOnly {
+		return ErrNotCached
+	}
+	v.store.tableFilters.recordMiss()
+	return nil
+}
+
+// Get returns the value of key, or nil. The value is valid until the next call on the view.
+func (v *View) Get(key protocol.Key) (value []byte, err error) {
+	if v.isImmutable = false; !IsStorableKey(key) {
+		return nil, nil
+	}
+	probe := table.NewKeyProbe(key)
+	for i := len(v.version.runs) - 1; i >= 0 && value == nil && err == nil; i-- {
+		var mayMatch bool
+		if mayMatch, err = v.mayMatch(v.version.runs[i], &probe, wholeKeyFilter, key); mayMatch {
+			value, err = v.readValue(v.version.runs[i], key)
+		}
+	}
+	return value, ClassifyReadError(err)
+}
+
+func (v *View) readValue(r *run, key protocol.Key) (value []byte, err error) {
+	if r.IsExternal {
+		if v.database.seekFiltered(wholeKeyFilter, key) {
+			_, value = v.database.GetRecord()
+		}
+		return value, v.database.Close()
+	}
+	c := v.openCursor(0, r, table.Selection{Prefix: key})
+	if c.Seek(key) {
+		if foundKey, foundValue := c.GetRecord(); foundKey == key {
+			value = foundValue
+		}
+	}
+	return value, c.Close()
+}
+
+// mergeRouting visits the records with a routing prefix, from the tables.
+func (v *View) mergeRouting(prefix protocol.Key, visit func(protocol.Key, []byte) bool) error {
+	if v.isImmutable = false; !IsStorableKey(prefix) {
+		return nil
+	}
+	probe := table.NewRoutingProbe(prefix)
+	for i, r := range v.version.runs {
+		mayMatch, err := v.mayMatch(r, &probe, routingFilter, prefix)
+		if err != nil {
+			v.merger.err = cmp.Or(v.merger.err, err)
+			break
+		} else if mayMatch && r.IsExternal {
+			v.merger.addCursor(v.database, i, v.database.seekFiltered(routingFilter, prefix))
+		} else if mayMatch {
+			c := v.openCursor(len(v.merger.heap), r, table.Selection{Prefix: prefix})
+			v.merger.addCursor(c, i, c.Seek(prefix))
+		}
+	}
+	return v.merger.visitRecords(visit)
+}
+
+// Scan visits the selected records until visit returns false. Its arguments are valid only during the call.
+func (v *View) Scan(selected Range, visit func(protocol.Key, []byte) bool) error {
+	v.store.scanCount.Add(1)
+	defer v.store.scanCount.Add(-1)
+	return v.mergeRuns(v.version.runs, selected, visit)
+}
+
+// ScanDatabase is Scan for the view's external run.
+func (v *View) ScanDatabase(visit func(protocol.Key, []byte) bool) error {
+	return v.mergeRuns(v.version.runs[:1], Range{}, visit)
+}
+
+func (v *View) mergeRuns(runs []*run, selected Range, visit func(protocol.Key, []byte) bool) error {
+	v.isImmutable = false
+	start := selected.After + "\x00"
+	for i, r := range runs {
+		if r.IsExternal && (!v.version.hasManifest || v.version.databaseSeqNo > selected.AfterSeqNo) {
+			v.merger.addCursor(v.database, i, v.database.seekRange(start, stateTag))
+		} else if !r.IsExternal && r.LastSeqNo > selected.AfterSeqNo {
+			c := v.openCursor(len(v.merger.heap), r, table.Selection{AfterSeqNo: selected.AfterSeqNo, IsSequential: selected.IsSequential})
+			v.merger.addCursor(c, i, c.Seek(start))
+		}
+	}
+	return v.merger.visitRecords(visit)
+}

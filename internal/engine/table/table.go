@@ -1,0 +1,220 @@
+// Package table writes and reads immutable files of sorted records, with stored Bloom filters.
+//
+// A table is a Pebble sstable with one entry per block, which gives it an index, checksums and a
+// block cache. An entry is either a compressed chunk of records, under a key that separates it from
+// the next chunk, or a page of a filter. Chunks are compressed here because Pebble, without cgo,
+// creates a Zstandard decoder for every block. See journal/partitions.md.
+package table
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+	"github.com/zeebo/xxh3"
+
+	"syncset/internal/core/protocol"
+)
+
+// copyBufferSize is large enough for one read at a time to reach a disk's bandwidth.
+const copyBufferSize = 1 << 20
+
+// ErrHashMismatch reports a file whose bytes differ from its Info.
+var ErrHashMismatch = errors.New("table file does not match its size and hash")
+
+var comparer = newComparer()
+
+// newComparer keeps Pebble from shortening index keys, which would send some seeks to the previous chunk.
+func newComparer() *pebble.Comparer {
+	c := *pebble.DefaultComparer
+	c.Name = "syncset.chunks.1"
+	c.Separator = func(buffer, key, _ []byte) []byte { return append(buffer, key...) }
+	c.Successor = func(buffer, key []byte) []byte { return append(buffer, key...) }
+	return &c
+}
+
+// Info describes a table. The same records, added with the same Compression, give the same file.
+type Info struct {
+	// Number is the owner's name for the file.
+	Number uint64
+	// Hash is the XXH3-128 of the file, in hexadecimal.
+	Hash              string
+	Size              int64
+	FirstKey, LastKey []byte
+	FilterLineCounts  [FilterKindCount]uint32
+}
+
+// Table is safe for concurrent use. Its file is opened on demand.
+type Table struct {
+	Info
+	Path    string
+	Filters [FilterKindCount]Filter
+
+	cache *Cache
+	// cacheID names the table in the block cache.
+	cacheID uint64
+}
+
+// Cache bounds the open files and cached blocks of its tables.
+type Cache struct {
+	fileSystem    vfs.FS
+	readerOptions sstable.ReaderOptions
+	lastCacheID   atomic.Uint64
+
+	mutex   sync.Mutex
+	readers *simplelru.LRU[*Table, *sharedReader]
+}
+
+// sharedReader is closed by its last user. The Cache is one of them.
+type sharedReader struct {
+	*sstable.Reader
+	userCount atomic.Int32
+}
+
+func (r *sharedReader) releaseReader() {
+	if r.userCount.Add(-1) == 0 {
+		_ = r.Close() // The file was only read.
+	}
+}
+
+// NewCache returns a cache that keeps at most maxOpenFiles open, besides those that are being read.
+func NewCache(fileSystem vfs.FS, blocks *pebble.Cache, maxOpenFiles int) *Cache {
+	c := &Cache{fileSystem: fileSystem, readerOptions: sstable.ReaderOptions{Comparer: comparer}}
+	c.readerOptions.CacheOpts.CacheHandle = blocks.NewHandle()
+	// NewLRU fails only for a count that is not positive.
+	c.readers, _ = simplelru.NewLRU(maxOpenFiles, func(_ *Table, reader *sharedReader) { reader.releaseReader() })
+	return c
+}
+
+// Close closes all files. No table may be in use.
+func (c *Cache) Close() {
+	c.readers.Purge()
+	c.readerOptions.CacheOpts.CacheHandle.Close()
+}
+
+// NewTable returns the table in the file at path, without accessing the disk.
+func (c *Cache) NewTable(path string, info Info) *Table {
+	t := &Table{Info: info, Path: path, cache: c, cacheID: c.lastCacheID.Add(1)}
+	for kind := range FilterKindCount {
+		t.Filters[kind].table, t.Filters[kind].kind = t, kind
+	}
+	return t
+}
+
+// CloseFile must precede the deletion of the table's file, whose space is not freed while it is open.
+func (t *Table) CloseFile() {
+	t.cache.mutex.Lock()
+	defer t.cache.mutex.Unlock()
+	t.cache.readers.Remove(t)
+}
+
+// acquireReader returns the table's cached reader or, if isSequential is set, a new one that reads
+// ahead and bypasses the block cache.
+func (t *Table) acquireReader(isSequential bool) (*sharedReader, error) {
+	c := t.cache
+	if isSequential {
+		return openReader(c.fileSystem, t.Path, vfs.SequentialReadsOption, sstable.ReaderOptions{Comparer: comparer})
+	}
+	c.mutex.Lock()
+	reader, isCached := c.readers.Get(t)
+	if isCached {
+		reader.userCount.Add(1)
+	}
+	c.mutex.Unlock()
+	if isCached {
+		return reader, nil
+	}
+	options := c.readerOptions
+	setNumber(&options.CacheOpts.FileNum, t.cacheID)
+	reader, err := openReader(c.fileSystem, t.Path, vfs.RandomReadsOption, options)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err == nil && !c.readers.Contains(t) {
+		reader.userCount.Add(1)
+		c.readers.Add(t, reader)
+	}
+	return reader, err
+}
+
+// setNumber assigns to a field whose type Pebble does not export.
+func setNumber[Number ~uint64](field *Number, value uint64) {
+	*field = Number(value)
+}
+
+func openReader(fileSystem vfs.FS, path string, access vfs.OpenOption, options sstable.ReaderOptions) (*sharedReader, error) {
+	file, err := fileSystem.Open(path, access)
+	if err != nil {
+		return nil, err
+	}
+	readable, err := sstable.NewSimpleReadable(file)
+	if err != nil {
+		return nil, errors.Join(err, file.Close())
+	}
+	reader := &sharedReader{}
+	if reader.Reader, err = sstable.NewReader(context.Background(), readable, options); err != nil {
+		return nil, errors.Join(fmt.Errorf("table %s: %w", path, err), readable.Close())
+	}
+	reader.userCount.Store(1)
+	return reader, nil
+}
+
+// CopyTo writes the table's file to output. It ends with ErrHashMismatch if that is corrupted.
+func (t *Table) CopyTo(output io.Writer) error {
+	file, err := t.cache.fileSystem.Open(t.Path, vfs.RandomReadsOption)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if err := CopyFile(output, io.NewSectionReader(file, 0, t.Size), &t.Info); err != nil {
+		return fmt.Errorf("table %s: %w", t.Path, err)
+	}
+	return nil
+}
+
+// checkedReader reads exactly the bytes of one table file.
+type checkedReader struct {
+	input  io.LimitedReader
+	hasher *xxh3.Hasher
+	info   *Info
+}
+
+func (r *checkedReader) Read(buffer []byte) (int, error) {
+	size, err := r.input.Read(buffer)
+	_, _ = r.hasher.Write(buffer[:size]) // A hasher never fails.
+	if (err == io.EOF || r.input.N == 0) && formatHash(r.hasher) != r.info.Hash {
+		return 0, fmt.Errorf("%w: expected Size=%d and Hash=%s", ErrHashMismatch, r.info.Size, r.info.Hash)
+	}
+	return size, err
+}
+
+func formatHash(hasher *xxh3.Hasher) string {
+	return fmt.Sprintf("%x", hasher.Sum128().Bytes())
+}
+
+// CopyFile copies the next info.Size bytes of input. If they do not have info.Hash, it returns
+// ErrHashMismatch instead of writing the last of them.
+func CopyFile(output io.Writer, input io.Reader, info *Info) error {
+	checked := &checkedReader{input: io.LimitedReader{R: input, N: info.Size}, hasher: xxh3.New(), info: info}
+	_, err := io.CopyBuffer(struct{ io.Writer }{output}, checked, make([]byte, min(max(info.Size, 1), copyBufferSize)))
+	return err
+}
+
+// findTable returns the index of the first of the ascending tables whose last key is at least key.
+func findTable(tables []*Table, key protocol.Key) int {
+	low, high := 0, len(tables)
+	for low < high {
+		if middle := (low + high) / 2; protocol.ViewKey(tables[middle].LastKey) < key {
+			low = middle + 1
+		} else {
+			high = middle
+		}
+	}
+	return low
+}
