@@ -67,6 +67,8 @@ func (e *editor) applyAdmin(request *protocol.AdminRequest) *protocol.ChangeResu
 		return e.drainNode(operation.DrainNode)
 	case *protocol.AdminRequest_RemoveNode:
 		return e.removeNode(operation.RemoveNode)
+	case *protocol.AdminRequest_DiscardKeptCopies:
+		return e.discardKeptCopies(operation.DiscardKeptCopies)
 	case *protocol.AdminRequest_AcceptDataLoss:
 		return e.acceptDataLoss(operation.AcceptDataLoss)
 	default:

@@ -48,6 +48,8 @@ func (e *editor) applyChange(change *protocol.Change) *protocol.ChangeResult {
 		return e.promoteCopy(operation.Promote)
 	case *protocol.Change_Place:
 		return e.placeCopies(operation.Place)
+	case *protocol.Change_RestoreCopy:
+		return e.restoreCopy(operation.RestoreCopy)
 	case *protocol.Change_ReportDamage:
 		return e.reportDamage(operation.ReportDamage)
 	case *protocol.Change_AdvanceDeletion:

@@ -161,3 +161,25 @@ func (e *editor) reportDamage(report *protocol.DamageReport) *protocol.ChangeRes
 	}
 	return nil
 }
+
+// restoreCopy lets a damaged member be promoted and verified again. It has stayed in in_sync, so no write was
+// acknowledged without it.
+func (e *editor) restoreCopy(restoration *protocol.Restoration) *protocol.ChangeResult {
+	shard, refusal := e.checkConfigVersion(restoration.GetShardId(), restoration.GetConfigVersion())
+	if refusal != nil {
+		return refusal
+	}
+	if !shard.FindMember(restoration.CopyId).GetIsDamaged() {
+		return refuseInvalid("copy %d is not a damaged member of shard %d", restoration.CopyId, shard.Id)
+	}
+	shard = e.editShard(shard)
+	shard.FindMember(restoration.CopyId).IsDamaged = false
+	if restoration.CopyId == shard.SuccessorCopyId {
+		e.completeHandoff(shard)
+	}
+	// A primary that has stepped down must not resume its term: late replies would confirm its new rounds.
+	if restoration.CopyId == shard.PrimaryCopyId {
+		shard.PrimaryIncarnation = 0
+	}
+	return nil
+}

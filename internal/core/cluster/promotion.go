@@ -103,6 +103,9 @@ func (e *editor) acceptDataLoss(request *protocol.DataLossAcceptance) *protocol.
 		return refuseInvalid("shard %d has an available primary on node %s", shard.Id, e.FindPrimaryNode(shard).Name)
 	}
 	shard = e.editShard(shard)
+	if e.IsUpgradeFinalized() {
+		shard.LastKeptCopyId = e.lastCopyID
+	}
 	var primary *protocol.Copy
 	for listed := range shard.IterateCopies {
 		if primary == nil && listed.NodeId == node.Id && !listed.IsDamaged {
@@ -123,5 +126,14 @@ func (e *editor) acceptDataLoss(request *protocol.DataLossAcceptance) *protocol.
 	}
 	shard.InSync, shard.Recovering, shard.SuccessorCopyId = members, nil, 0
 	e.startTerm(shard, primary)
+	return nil
+}
+
+func (e *editor) discardKeptCopies(id protocol.ShardID) *protocol.ChangeResult {
+	shard := e.GetShard(id)
+	if shard == nil {
+		return refuseNotFound("shard %d does not exist", id)
+	}
+	e.editShard(shard).LastKeptCopyId = 0
 	return nil
 }

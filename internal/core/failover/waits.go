@@ -151,6 +151,8 @@ func (r *waitReporter) describeRepair(shard *protocol.Shard) string {
 		}
 	}
 	switch {
+	case r.planner.LacksSpaceForCopy(shard):
+		reasons = append(reasons, "no suitable node has the disk space for a copy: free space or add a node")
 	case !r.planner.CanAddCopy(shard):
 		reasons = append(reasons, "no other live node in a suitable rack can take a copy: start or add a node, or lower number_of_replicas")
 	case remainingDelay > 0 && r.hasMinInSyncWithout(shard, nil):

@@ -87,6 +87,7 @@ func (p *Planner) planMove(plan *Plan, shard *protocol.Shard, lowest copyCounts)
 		// A move waits for the best target. One to the second best would be followed by another move.
 		target := p.findTarget(targetQuery{
 			index: entry.index, excluded: sources, retainedNodes: retainedNodes, allowsSharedRack: sourceConflict > 0, maxIncomingCount: math.MaxInt,
+			size: p.getCopySize(shard),
 		})
 		if target == nil || target.incomingCount >= p.options.MaxRecoveriesPerNode || !target.condition.AcceptsPrimaries {
 			continue

@@ -21,6 +21,9 @@ type nodeEntry struct {
 	total  load
 	// The recoveries in progress that the node receives and sends.
 	incomingCount, outgoingCount int
+	// disk is nil until the node's first report. hasRefusedCopy is set if a copy has not fit since the latest one.
+	disk           *protocol.DiskReport
+	hasRefusedCopy bool
 }
 
 func (n *nodeEntry) acceptsCopies() bool {
@@ -144,6 +147,8 @@ type targetQuery struct {
 	// allowsSharedRack accepts a retained node's rack if no other is possible.
 	allowsSharedRack bool
 	maxIncomingCount int
+	// size is the copy's bytes, or zero if it is small or unknown.
+	size int64
 }
 
 // getRackConflict is zero if no retained node is in node's rack. Sharing a rack with a retained node that is up
@@ -175,7 +180,7 @@ func (p *Planner) findTarget(query targetQuery) *nodeEntry {
 		if leastConflict == 0 && best != nil && query.index.compareCopyLoads(node, best) >= 0 {
 			continue
 		}
-		if !node.acceptsCopies() || slices.Contains(query.excluded, node) {
+		if !node.acceptsCopies() || slices.Contains(query.excluded, node) || !p.checkSpace(node, query.size) {
 			continue
 		}
 		conflict := getRackConflict(node, query.retainedNodes)

@@ -107,7 +107,7 @@ func (p *Planner) planShardRepair(plan *Plan, shard *protocol.Shard) {
 	isComplete := copies.finalCount >= int(shard.TargetCopyCount)
 	// A returning node's stale copy and a rebuild both run until one of them completes the shard.
 	for _, recovering := range shard.Recovering {
-		if isComplete || p.nodes[recovering.NodeId].record.IsReplaced {
+		if isComplete || p.nodes[recovering.NodeId].record.IsReplaced || p.exceedsSpace(shard, recovering) {
 			placement.DroppedCopyIds = append(placement.DroppedCopyIds, recovering.Id)
 		}
 	}
@@ -138,7 +138,7 @@ func (p *Planner) planNewCopies(shard *protocol.Shard, copies copySummary) (node
 		if entry.primary.outgoingCount >= recoveryLimit {
 			return nodeIDs
 		}
-		target := p.findRepairTarget(shard, copies, recoveryLimit)
+		target := p.findRepairTarget(shard, copies, recoveryLimit, p.getCopySize(shard))
 		if target == nil {
 			return nodeIDs
 		}
@@ -149,17 +149,22 @@ func (p *Planner) planNewCopies(shard *protocol.Shard, copies copySummary) (node
 	}
 }
 
-func (p *Planner) findRepairTarget(shard *protocol.Shard, copies copySummary, maxIncomingCount int) *nodeEntry {
+func (p *Planner) findRepairTarget(shard *protocol.Shard, copies copySummary, maxIncomingCount int, size int64) *nodeEntry {
 	entry := p.shards[shard.Id]
 	return p.findTarget(targetQuery{
 		index: entry.index, excluded: entry.holders, retainedNodes: copies.retainedNodes,
-		allowsSharedRack: p.allowsSharedRack(shard, copies.usableCount), maxIncomingCount: maxIncomingCount,
+		allowsSharedRack: p.allowsSharedRack(shard, copies.usableCount), maxIncomingCount: maxIncomingCount, size: size,
 	})
 }
 
-// CanAddCopy reports whether some node could take another copy of the shard, recovery limits aside.
+// CanAddCopy reports whether some node could take another copy of the shard, recovery limits and disk space aside.
 func (p *Planner) CanAddCopy(shard *protocol.Shard) bool {
-	return p.findRepairTarget(shard, p.classifyCopies(shard), math.MaxInt) != nil
+	return p.findRepairTarget(shard, p.classifyCopies(shard), math.MaxInt, 0) != nil
+}
+
+// LacksSpaceForCopy reports whether the shard's size is all that keeps every node from taking another copy.
+func (p *Planner) LacksSpaceForCopy(shard *protocol.Shard) bool {
+	return p.CanAddCopy(shard) && p.findRepairTarget(shard, p.classifyCopies(shard), math.MaxInt, p.getCopySize(shard)) == nil
 }
 
 // chooseSurplusMember returns the member that a shard above its target loses first.

@@ -100,6 +100,7 @@ type AdminRequest struct {
 	//	*AdminRequest_GetStateVersion
 	//	*AdminRequest_DeleteIndex
 	//	*AdminRequest_FinalizeUpgrade
+	//	*AdminRequest_DiscardKeptCopies
 	//	*AdminRequest_ChangeUsers
 	Operation isAdminRequest_Operation `protobuf_oneof:"operation"`
 	// If set, update_index fails with ADMIN_ERROR_CONFLICT unless the index has these settings.
@@ -308,6 +309,15 @@ func (x *AdminRequest) GetFinalizeUpgrade() bool {
 	return false
 }
 
+func (x *AdminRequest) GetDiscardKeptCopies() uint64 {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_DiscardKeptCopies); ok {
+			return x.DiscardKeptCopies
+		}
+	}
+	return 0
+}
+
 func (x *AdminRequest) GetChangeUsers() *UserChanges {
 	if x != nil {
 		if x, ok := x.Operation.(*AdminRequest_ChangeUsers); ok {
@@ -419,6 +429,11 @@ type AdminRequest_FinalizeUpgrade struct {
 	FinalizeUpgrade bool `protobuf:"varint,21,opt,name=finalize_upgrade,json=finalizeUpgrade,proto3,oneof"`
 }
 
+type AdminRequest_DiscardKeptCopies struct {
+	// A shard's id. It resets last_kept_copy_id.
+	DiscardKeptCopies uint64 `protobuf:"varint,35,opt,name=discard_kept_copies,json=discardKeptCopies,proto3,oneof"`
+}
+
 type AdminRequest_ChangeUsers struct {
 	ChangeUsers *UserChanges `protobuf:"bytes,30,opt,name=change_users,json=changeUsers,proto3,oneof"`
 }
@@ -456,6 +471,8 @@ func (*AdminRequest_GetStateVersion) isAdminRequest_Operation() {}
 func (*AdminRequest_DeleteIndex) isAdminRequest_Operation() {}
 
 func (*AdminRequest_FinalizeUpgrade) isAdminRequest_Operation() {}
+
+func (*AdminRequest_DiscardKeptCopies) isAdminRequest_Operation() {}
 
 func (*AdminRequest_ChangeUsers) isAdminRequest_Operation() {}
 
@@ -1060,7 +1077,7 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\asyncset\x1a\rsession.proto\x1a\vstate.proto\"\x8a\t\n" +
+	"\vadmin.proto\x12\asyncset\x1a\rsession.proto\x1a\vstate.proto\"\xbc\t\n" +
 	"\fAdminRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x123\n" +
@@ -1085,7 +1102,8 @@ const file_admin_proto_rawDesc = "" +
 	"get_status\x18\x0f \x01(\bH\x00R\tgetStatus\x12,\n" +
 	"\x11get_state_version\x18\x10 \x01(\bH\x00R\x0fgetStateVersion\x12#\n" +
 	"\fdelete_index\x18\x11 \x01(\tH\x00R\vdeleteIndex\x12+\n" +
-	"\x10finalize_upgrade\x18\x15 \x01(\bH\x00R\x0ffinalizeUpgrade\x129\n" +
+	"\x10finalize_upgrade\x18\x15 \x01(\bH\x00R\x0ffinalizeUpgrade\x120\n" +
+	"\x13discard_kept_copies\x18# \x01(\x04H\x00R\x11discardKeptCopies\x129\n" +
 	"\fchange_users\x18\x1e \x01(\v2\x14.syncset.UserChangesH\x00R\vchangeUsers\x12C\n" +
 	"\x11expected_settings\x18\x12 \x01(\v2\x16.syncset.IndexSettingsR\x10expectedSettings\x122\n" +
 	"\x15expected_users_digest\x18\x13 \x01(\fR\x13expectedUsersDigest\x12:\n" +
@@ -1240,6 +1258,7 @@ func file_admin_proto_init() {
 		(*AdminRequest_GetStateVersion)(nil),
 		(*AdminRequest_DeleteIndex)(nil),
 		(*AdminRequest_FinalizeUpgrade)(nil),
+		(*AdminRequest_DiscardKeptCopies)(nil),
 		(*AdminRequest_ChangeUsers)(nil),
 	}
 	type x struct{}

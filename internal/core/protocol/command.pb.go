@@ -93,6 +93,7 @@ type Change struct {
 	//	*Change_StartWitnessEpoch
 	//	*Change_ConfirmWitnessEpoch
 	//	*Change_RaiseVersion
+	//	*Change_RestoreCopy
 	//	*Change_AdvanceRetentionClockNs
 	Operation     isChange_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -253,6 +254,15 @@ func (x *Change) GetRaiseVersion() *VersionChange {
 	return nil
 }
 
+func (x *Change) GetRestoreCopy() *Restoration {
+	if x != nil {
+		if x, ok := x.Operation.(*Change_RestoreCopy); ok {
+			return x.RestoreCopy
+		}
+	}
+	return nil
+}
+
 func (x *Change) GetAdvanceRetentionClockNs() int64 {
 	if x != nil {
 		if x, ok := x.Operation.(*Change_AdvanceRetentionClockNs); ok {
@@ -323,6 +333,10 @@ type Change_RaiseVersion struct {
 	RaiseVersion *VersionChange `protobuf:"bytes,13,opt,name=raise_version,json=raiseVersion,proto3,oneof"`
 }
 
+type Change_RestoreCopy struct {
+	RestoreCopy *Restoration `protobuf:"bytes,25,opt,name=restore_copy,json=restoreCopy,proto3,oneof"`
+}
+
 type Change_AdvanceRetentionClockNs struct {
 	// The leader's reading of the retention clock.
 	AdvanceRetentionClockNs int64 `protobuf:"varint,20,opt,name=advance_retention_clock_ns,json=advanceRetentionClockNs,proto3,oneof"`
@@ -353,6 +367,8 @@ func (*Change_StartWitnessEpoch) isChange_Operation() {}
 func (*Change_ConfirmWitnessEpoch) isChange_Operation() {}
 
 func (*Change_RaiseVersion) isChange_Operation() {}
+
+func (*Change_RestoreCopy) isChange_Operation() {}
 
 func (*Change_AdvanceRetentionClockNs) isChange_Operation() {}
 
@@ -1120,7 +1136,7 @@ const file_command_proto_rawDesc = "" +
 	"\rcommand.proto\x12\asyncset\x1a\vadmin.proto\x1a\rsession.proto\x1a\vstate.proto\"D\n" +
 	"\aCommand\x12)\n" +
 	"\achanges\x18\x01 \x03(\v2\x0f.syncset.ChangeR\achanges\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x06R\x02id\"\xaa\x06\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"\xe5\x06\n" +
 	"\x06Change\x12'\n" +
 	"\x0ecreate_cluster\x18\x01 \x01(\tH\x00R\rcreateCluster\x124\n" +
 	"\rregister_node\x18\x02 \x01(\v2\r.syncset.NodeH\x00R\fregisterNode\x126\n" +
@@ -1135,7 +1151,8 @@ const file_command_proto_rawDesc = "" +
 	" \x01(\v2\x19.syncset.DeletionProgressH\x00R\x0fadvanceDeletion\x12H\n" +
 	"\x13start_witness_epoch\x18\v \x01(\v2\x16.syncset.WitnessLayoutH\x00R\x11startWitnessEpoch\x124\n" +
 	"\x15confirm_witness_epoch\x18\f \x01(\x04H\x00R\x13confirmWitnessEpoch\x12=\n" +
-	"\rraise_version\x18\r \x01(\v2\x16.syncset.VersionChangeH\x00R\fraiseVersion\x12=\n" +
+	"\rraise_version\x18\r \x01(\v2\x16.syncset.VersionChangeH\x00R\fraiseVersion\x129\n" +
+	"\frestore_copy\x18\x19 \x01(\v2\x14.syncset.RestorationH\x00R\vrestoreCopy\x12=\n" +
 	"\x1aadvance_retention_clock_ns\x18\x14 \x01(\x03H\x00R\x17advanceRetentionClockNsB\v\n" +
 	"\toperation\"P\n" +
 	"\rVersionChange\x12\x18\n" +
@@ -1236,12 +1253,13 @@ var file_command_proto_goTypes = []any{
 	(*DamageReport)(nil),     // 13: syncset.DamageReport
 	(*AdminRequest)(nil),     // 14: syncset.AdminRequest
 	(*WitnessLayout)(nil),    // 15: syncset.WitnessLayout
-	(*SealReply)(nil),        // 16: syncset.SealReply
-	(AdminError)(0),          // 17: syncset.AdminError
-	(*Index)(nil),            // 18: syncset.Index
-	(*Shard)(nil),            // 19: syncset.Shard
-	(*Template)(nil),         // 20: syncset.Template
-	(*User)(nil),             // 21: syncset.User
+	(*Restoration)(nil),      // 16: syncset.Restoration
+	(*SealReply)(nil),        // 17: syncset.SealReply
+	(AdminError)(0),          // 18: syncset.AdminError
+	(*Index)(nil),            // 19: syncset.Index
+	(*Shard)(nil),            // 20: syncset.Shard
+	(*Template)(nil),         // 21: syncset.Template
+	(*User)(nil),             // 22: syncset.User
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: syncset.Command.changes:type_name -> syncset.Change
@@ -1255,22 +1273,23 @@ var file_command_proto_depIdxs = []int32{
 	3,  // 8: syncset.Change.advance_deletion:type_name -> syncset.DeletionProgress
 	15, // 9: syncset.Change.start_witness_epoch:type_name -> syncset.WitnessLayout
 	2,  // 10: syncset.Change.raise_version:type_name -> syncset.VersionChange
-	16, // 11: syncset.Promotion.replies:type_name -> syncset.SealReply
-	17, // 12: syncset.ChangeResult.error:type_name -> syncset.AdminError
-	7,  // 13: syncset.AdminOutcome.result:type_name -> syncset.ChangeResult
-	11, // 14: syncset.StateDelta.nodes:type_name -> syncset.Node
-	18, // 15: syncset.StateDelta.indices:type_name -> syncset.Index
-	19, // 16: syncset.StateDelta.shards:type_name -> syncset.Shard
-	20, // 17: syncset.StateDelta.templates:type_name -> syncset.Template
-	21, // 18: syncset.StateDelta.users:type_name -> syncset.User
-	10, // 19: syncset.StateDelta.settings:type_name -> syncset.Setting
-	8,  // 20: syncset.StateDelta.admin_outcomes:type_name -> syncset.AdminOutcome
-	15, // 21: syncset.StateDelta.witnesses:type_name -> syncset.WitnessLayout
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	16, // 11: syncset.Change.restore_copy:type_name -> syncset.Restoration
+	17, // 12: syncset.Promotion.replies:type_name -> syncset.SealReply
+	18, // 13: syncset.ChangeResult.error:type_name -> syncset.AdminError
+	7,  // 14: syncset.AdminOutcome.result:type_name -> syncset.ChangeResult
+	11, // 15: syncset.StateDelta.nodes:type_name -> syncset.Node
+	19, // 16: syncset.StateDelta.indices:type_name -> syncset.Index
+	20, // 17: syncset.StateDelta.shards:type_name -> syncset.Shard
+	21, // 18: syncset.StateDelta.templates:type_name -> syncset.Template
+	22, // 19: syncset.StateDelta.users:type_name -> syncset.User
+	10, // 20: syncset.StateDelta.settings:type_name -> syncset.Setting
+	8,  // 21: syncset.StateDelta.admin_outcomes:type_name -> syncset.AdminOutcome
+	15, // 22: syncset.StateDelta.witnesses:type_name -> syncset.WitnessLayout
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -1295,6 +1314,7 @@ func file_command_proto_init() {
 		(*Change_StartWitnessEpoch)(nil),
 		(*Change_ConfirmWitnessEpoch)(nil),
 		(*Change_RaiseVersion)(nil),
+		(*Change_RestoreCopy)(nil),
 		(*Change_AdvanceRetentionClockNs)(nil),
 	}
 	type x struct{}

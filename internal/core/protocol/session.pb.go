@@ -417,6 +417,123 @@ func (x *Suspicion) GetSilenceMs() uint32 {
 	return 0
 }
 
+// Restoration says that a member which is marked as damaged has passed a validation of all its data. It is
+// conditional on config_version, and needs cluster version 2.
+type Restoration struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	CopyId        uint64                 `protobuf:"varint,2,opt,name=copy_id,json=copyId,proto3" json:"copy_id,omitempty"`
+	ConfigVersion uint64                 `protobuf:"varint,3,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restoration) Reset() {
+	*x = Restoration{}
+	mi := &file_session_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restoration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restoration) ProtoMessage() {}
+
+func (x *Restoration) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restoration.ProtoReflect.Descriptor instead.
+func (*Restoration) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Restoration) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *Restoration) GetCopyId() uint64 {
+	if x != nil {
+		return x.CopyId
+	}
+	return 0
+}
+
+func (x *Restoration) GetConfigVersion() uint64 {
+	if x != nil {
+		return x.ConfigVersion
+	}
+	return 0
+}
+
+// DiskReport tells placement what fits on a node. It is sent about once a second, and needs cluster version 2.
+type DiskReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// What new copies may take, in bytes.
+	AvailableSize int64 `protobuf:"varint,1,opt,name=available_size,json=availableSize,proto3" json:"available_size,omitempty"`
+	// Bytes by copy id. A copy that is being installed has its final size. Small copies are left out.
+	CopySizes     map[uint64]int64 `protobuf:"bytes,2,rep,name=copy_sizes,json=copySizes,proto3" json:"copy_sizes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DiskReport) Reset() {
+	*x = DiskReport{}
+	mi := &file_session_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DiskReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DiskReport) ProtoMessage() {}
+
+func (x *DiskReport) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
+func (*DiskReport) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *DiskReport) GetAvailableSize() int64 {
+	if x != nil {
+		return x.AvailableSize
+	}
+	return 0
+}
+
+func (x *DiskReport) GetCopySizes() map[uint64]int64 {
+	if x != nil {
+		return x.CopySizes
+	}
+	return nil
+}
+
 type NodeMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Changes       []*ShardChange         `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
@@ -430,14 +547,16 @@ type NodeMessage struct {
 	// If not zero, a state version that the node's copies have applied.
 	AppliedStateVersion uint64 `protobuf:"varint,6,opt,name=applied_state_version,json=appliedStateVersion,proto3" json:"applied_state_version,omitempty"`
 	// Repeated every few milliseconds while they last. Needs cluster version 2.
-	Suspicions    []*Suspicion `protobuf:"bytes,7,rep,name=suspicions,proto3" json:"suspicions,omitempty"`
+	Suspicions    []*Suspicion   `protobuf:"bytes,7,rep,name=suspicions,proto3" json:"suspicions,omitempty"`
+	Restorations  []*Restoration `protobuf:"bytes,20,rep,name=restorations,proto3" json:"restorations,omitempty"`
+	DiskReport    *DiskReport    `protobuf:"bytes,21,opt,name=disk_report,json=diskReport,proto3" json:"disk_report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeMessage) Reset() {
 	*x = NodeMessage{}
-	mi := &file_session_proto_msgTypes[6]
+	mi := &file_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -449,7 +568,7 @@ func (x *NodeMessage) String() string {
 func (*NodeMessage) ProtoMessage() {}
 
 func (x *NodeMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[6]
+	mi := &file_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -462,7 +581,7 @@ func (x *NodeMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMessage.ProtoReflect.Descriptor instead.
 func (*NodeMessage) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{6}
+	return file_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *NodeMessage) GetChanges() []*ShardChange {
@@ -514,6 +633,20 @@ func (x *NodeMessage) GetSuspicions() []*Suspicion {
 	return nil
 }
 
+func (x *NodeMessage) GetRestorations() []*Restoration {
+	if x != nil {
+		return x.Restorations
+	}
+	return nil
+}
+
+func (x *NodeMessage) GetDiskReport() *DiskReport {
+	if x != nil {
+		return x.DiskReport
+	}
+	return nil
+}
+
 type ControllerMessage struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Seals               []*Seal                `protobuf:"bytes,1,rep,name=seals,proto3" json:"seals,omitempty"`
@@ -527,14 +660,16 @@ type ControllerMessage struct {
 	// If not zero, asks for an applied_state_version that is at least this.
 	AwaitedStateVersion uint64 `protobuf:"varint,5,opt,name=awaited_state_version,json=awaitedStateVersion,proto3" json:"awaited_state_version,omitempty"`
 	// Asks for a heartbeat at once. Sent alone. Needs cluster version 2.
-	IsProbe       bool `protobuf:"varint,6,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsProbe bool `protobuf:"varint,6,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
+	// Answers a DiskReport while any disk is full, so that a refused write can name the cause.
+	FullDiskNodeIds []uint64 `protobuf:"varint,20,rep,packed,name=full_disk_node_ids,json=fullDiskNodeIds,proto3" json:"full_disk_node_ids,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ControllerMessage) Reset() {
 	*x = ControllerMessage{}
-	mi := &file_session_proto_msgTypes[7]
+	mi := &file_session_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -546,7 +681,7 @@ func (x *ControllerMessage) String() string {
 func (*ControllerMessage) ProtoMessage() {}
 
 func (x *ControllerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[7]
+	mi := &file_session_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -559,7 +694,7 @@ func (x *ControllerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerMessage.ProtoReflect.Descriptor instead.
 func (*ControllerMessage) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{7}
+	return file_session_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ControllerMessage) GetSeals() []*Seal {
@@ -611,6 +746,13 @@ func (x *ControllerMessage) GetIsProbe() bool {
 	return false
 }
 
+func (x *ControllerMessage) GetFullDiskNodeIds() []uint64 {
+	if x != nil {
+		return x.FullDiskNodeIds
+	}
+	return nil
+}
+
 // NodeHealth accompanies each heartbeat.
 type NodeHealth struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -628,7 +770,7 @@ type NodeHealth struct {
 
 func (x *NodeHealth) Reset() {
 	*x = NodeHealth{}
-	mi := &file_session_proto_msgTypes[8]
+	mi := &file_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -640,7 +782,7 @@ func (x *NodeHealth) String() string {
 func (*NodeHealth) ProtoMessage() {}
 
 func (x *NodeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[8]
+	mi := &file_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -653,7 +795,7 @@ func (x *NodeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
 func (*NodeHealth) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{8}
+	return file_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeHealth) GetIsDiskStalled() bool {
@@ -716,7 +858,19 @@ const file_session_proto_rawDesc = "" +
 	"\tSuspicion\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
-	"silence_ms\x18\x02 \x01(\rR\tsilenceMs\"\xed\x02\n" +
+	"silence_ms\x18\x02 \x01(\rR\tsilenceMs\"h\n" +
+	"\vRestoration\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x17\n" +
+	"\acopy_id\x18\x02 \x01(\x04R\x06copyId\x12%\n" +
+	"\x0econfig_version\x18\x03 \x01(\x04R\rconfigVersion\"\xb4\x01\n" +
+	"\n" +
+	"DiskReport\x12%\n" +
+	"\x0eavailable_size\x18\x01 \x01(\x03R\ravailableSize\x12A\n" +
+	"\n" +
+	"copy_sizes\x18\x02 \x03(\v2\".syncset.DiskReport.CopySizesEntryR\tcopySizes\x1a<\n" +
+	"\x0eCopySizesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xdd\x03\n" +
 	"\vNodeMessage\x12.\n" +
 	"\achanges\x18\x01 \x03(\v2\x14.syncset.ShardChangeR\achanges\x125\n" +
 	"\fseal_replies\x18\x02 \x03(\v2\x12.syncset.SealReplyR\vsealReplies\x12<\n" +
@@ -727,7 +881,10 @@ const file_session_proto_rawDesc = "" +
 	"\x15applied_state_version\x18\x06 \x01(\x04R\x13appliedStateVersion\x122\n" +
 	"\n" +
 	"suspicions\x18\a \x03(\v2\x12.syncset.SuspicionR\n" +
-	"suspicions\"\xcb\x02\n" +
+	"suspicions\x128\n" +
+	"\frestorations\x18\x14 \x03(\v2\x14.syncset.RestorationR\frestorations\x124\n" +
+	"\vdisk_report\x18\x15 \x01(\v2\x13.syncset.DiskReportR\n" +
+	"diskReport\"\xf8\x02\n" +
 	"\x11ControllerMessage\x12#\n" +
 	"\x05seals\x18\x01 \x03(\v2\r.syncset.SealR\x05seals\x12\x1d\n" +
 	"\n" +
@@ -736,7 +893,8 @@ const file_session_proto_rawDesc = "" +
 	"\x1abarrier_retention_clock_ns\x18\x1e \x01(\x03R\x17barrierRetentionClockNs\x122\n" +
 	"\x15requests_member_check\x18\x04 \x01(\bR\x13requestsMemberCheck\x122\n" +
 	"\x15awaited_state_version\x18\x05 \x01(\x04R\x13awaitedStateVersion\x12\x19\n" +
-	"\bis_probe\x18\x06 \x01(\bR\aisProbe\"\xa7\x01\n" +
+	"\bis_probe\x18\x06 \x01(\bR\aisProbe\x12+\n" +
+	"\x12full_disk_node_ids\x18\x14 \x03(\x04R\x0ffullDiskNodeIds\"\xa7\x01\n" +
 	"\n" +
 	"NodeHealth\x12&\n" +
 	"\x0fis_disk_stalled\x18\x01 \x01(\bR\risDiskStalled\x12 \n" +
@@ -759,7 +917,7 @@ func file_session_proto_rawDescGZIP() []byte {
 	return file_session_proto_rawDescData
 }
 
-var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_session_proto_goTypes = []any{
 	(*ShardChange)(nil),       // 0: syncset.ShardChange
 	(*Addition)(nil),          // 1: syncset.Addition
@@ -767,22 +925,28 @@ var file_session_proto_goTypes = []any{
 	(*SealReply)(nil),         // 3: syncset.SealReply
 	(*DamageReport)(nil),      // 4: syncset.DamageReport
 	(*Suspicion)(nil),         // 5: syncset.Suspicion
-	(*NodeMessage)(nil),       // 6: syncset.NodeMessage
-	(*ControllerMessage)(nil), // 7: syncset.ControllerMessage
-	(*NodeHealth)(nil),        // 8: syncset.NodeHealth
+	(*Restoration)(nil),       // 6: syncset.Restoration
+	(*DiskReport)(nil),        // 7: syncset.DiskReport
+	(*NodeMessage)(nil),       // 8: syncset.NodeMessage
+	(*ControllerMessage)(nil), // 9: syncset.ControllerMessage
+	(*NodeHealth)(nil),        // 10: syncset.NodeHealth
+	nil,                       // 11: syncset.DiskReport.CopySizesEntry
 }
 var file_session_proto_depIdxs = []int32{
-	1, // 0: syncset.ShardChange.additions:type_name -> syncset.Addition
-	0, // 1: syncset.NodeMessage.changes:type_name -> syncset.ShardChange
-	3, // 2: syncset.NodeMessage.seal_replies:type_name -> syncset.SealReply
-	4, // 3: syncset.NodeMessage.damage_reports:type_name -> syncset.DamageReport
-	5, // 4: syncset.NodeMessage.suspicions:type_name -> syncset.Suspicion
-	2, // 5: syncset.ControllerMessage.seals:type_name -> syncset.Seal
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	1,  // 0: syncset.ShardChange.additions:type_name -> syncset.Addition
+	11, // 1: syncset.DiskReport.copy_sizes:type_name -> syncset.DiskReport.CopySizesEntry
+	0,  // 2: syncset.NodeMessage.changes:type_name -> syncset.ShardChange
+	3,  // 3: syncset.NodeMessage.seal_replies:type_name -> syncset.SealReply
+	4,  // 4: syncset.NodeMessage.damage_reports:type_name -> syncset.DamageReport
+	5,  // 5: syncset.NodeMessage.suspicions:type_name -> syncset.Suspicion
+	6,  // 6: syncset.NodeMessage.restorations:type_name -> syncset.Restoration
+	7,  // 7: syncset.NodeMessage.disk_report:type_name -> syncset.DiskReport
+	2,  // 8: syncset.ControllerMessage.seals:type_name -> syncset.Seal
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_session_proto_init() }
@@ -796,7 +960,7 @@ func file_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_session_proto_rawDesc), len(file_session_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

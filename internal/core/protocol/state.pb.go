@@ -568,7 +568,7 @@ type Copy struct {
 	VerifiedIncarnation uint64 `protobuf:"varint,3,opt,name=verified_incarnation,json=verifiedIncarnation,proto3" json:"verified_incarnation,omitempty"`
 	// Set on a member whose removal was refused because of min_in_sync_copies.
 	IsFailed bool `protobuf:"varint,4,opt,name=is_failed,json=isFailed,proto3" json:"is_failed,omitempty"`
-	// Set on a member that reported corrupt data. It is never promoted or verified again.
+	// Set on a member that reported corrupt data. It is neither promoted nor verified until a Restoration.
 	IsDamaged     bool `protobuf:"varint,5,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -660,8 +660,11 @@ type Shard struct {
 	// During a planned handoff, the member for which the next term is reserved. The term is recorded only
 	// once that member has stopped accepting appends of the current one. See Shard.ResolveHandoff.
 	SuccessorCopyId uint64 `protobuf:"varint,10,opt,name=successor_copy_id,json=successorCopyId,proto3" json:"successor_copy_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Nodes keep their unlisted copies with an id up to this one, which predate an acceptance of data loss and may
+	// hold what was lost. Needs cluster version 2.
+	LastKeptCopyId uint64 `protobuf:"varint,20,opt,name=last_kept_copy_id,json=lastKeptCopyId,proto3" json:"last_kept_copy_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
@@ -760,6 +763,13 @@ func (x *Shard) GetTargetCopyCount() uint32 {
 func (x *Shard) GetSuccessorCopyId() uint64 {
 	if x != nil {
 		return x.SuccessorCopyId
+	}
+	return 0
+}
+
+func (x *Shard) GetLastKeptCopyId() uint64 {
+	if x != nil {
+		return x.LastKeptCopyId
 	}
 	return 0
 }
@@ -1023,7 +1033,7 @@ const file_state_proto_rawDesc = "" +
 	"\x14verified_incarnation\x18\x03 \x01(\x04R\x13verifiedIncarnation\x12\x1b\n" +
 	"\tis_failed\x18\x04 \x01(\bR\bisFailed\x12\x1d\n" +
 	"\n" +
-	"is_damaged\x18\x05 \x01(\bR\tisDamaged\"\x96\x03\n" +
+	"is_damaged\x18\x05 \x01(\bR\tisDamaged\"\xc1\x03\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12!\n" +
@@ -1037,7 +1047,8 @@ const file_state_proto_rawDesc = "" +
 	"\x12min_in_sync_copies\x18\b \x01(\rR\x0fminInSyncCopies\x12*\n" +
 	"\x11target_copy_count\x18\t \x01(\rR\x0ftargetCopyCount\x12*\n" +
 	"\x11successor_copy_id\x18\n" +
-	" \x01(\x04R\x0fsuccessorCopyId\"u\n" +
+	" \x01(\x04R\x0fsuccessorCopyId\x12)\n" +
+	"\x11last_kept_copy_id\x18\x14 \x01(\x04R\x0elastKeptCopyId\"u\n" +
 	"\bTemplate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eindex_patterns\x18\x02 \x03(\tR\rindexPatterns\x12\x1a\n" +

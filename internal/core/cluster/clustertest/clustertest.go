@@ -107,7 +107,8 @@ func findViolation(state *cluster.State, old, shard *protocol.Shard) string {
 	case shard.GetPrimary() == nil || shard.GetPrimary().IsFailed:
 		return "the primary is not a working member"
 	case shard.PrimaryTerm <= old.GetPrimaryTerm() &&
-		(shard.PrimaryTerm != old.PrimaryTerm || shard.PrimaryCopyId != old.PrimaryCopyId || shard.PrimaryIncarnation != old.PrimaryIncarnation):
+		(shard.PrimaryTerm != old.PrimaryTerm || shard.PrimaryCopyId != old.PrimaryCopyId ||
+			shard.PrimaryIncarnation != old.PrimaryIncarnation && (shard.PrimaryIncarnation != 0 || !old.GetPrimary().IsDamaged)):
 		return "the term changed its owner"
 	}
 	for _, copies := range [][]*protocol.Copy{shard.InSync, shard.Recovering} {

@@ -1,0 +1,67 @@
+package placement
+
+import (
+	"slices"
+
+	"syncset/internal/core/protocol"
+)
+
+// growthMarginDivisor adds a quarter to a new copy's size, for the writes that arrive while it is built.
+const growthMarginDivisor = 4
+
+// SetDiskReport updates the free space and the copy sizes of a node that exists in the state.
+func (p *Planner) SetDiskReport(id protocol.NodeID, report *protocol.DiskReport) {
+	node := p.nodes[id]
+	if node.hasRefusedCopy {
+		p.requestPasses()
+	}
+	p.needsRepairPass = p.needsRepairPass || node.incomingCount > 0
+	node.disk, node.hasRefusedCopy = report, false
+}
+
+// getCopySize returns the size of the shard's primary copy, or zero if it is small or unknown.
+func (p *Planner) getCopySize(shard *protocol.Shard) int64 {
+	if node := p.nodes[shard.GetPrimary().GetNodeId()]; node != nil {
+		return node.disk.GetCopySizes()[shard.PrimaryCopyId]
+	}
+	return 0
+}
+
+// checkSpace reports whether a new copy of size bytes fits on the node, beside those that it is receiving.
+func (p *Planner) checkSpace(node *nodeEntry, size int64) bool {
+	if size == 0 {
+		return true
+	}
+	neededSize := size + size/growthMarginDivisor
+	if node.incomingCount > 0 {
+		for id := range node.shards {
+			neededSize += p.getMissingSize(p.state.GetShard(id), node)
+		}
+	}
+	hasSpace := neededSize <= node.disk.GetAvailableSize()
+	node.hasRefusedCopy = node.hasRefusedCopy || !hasSpace
+	return hasSpace
+}
+
+// getMissingSize returns the bytes that node has yet to receive for the shard, whose copy there may be only planned.
+func (p *Planner) getMissingSize(shard *protocol.Shard, node *nodeEntry) int64 {
+	if shard == nil || !slices.Contains(p.shards[shard.Id].receivers, node) {
+		return 0
+	}
+	missingSize := p.getCopySize(shard)
+	for _, recovering := range shard.Recovering {
+		if recovering.NodeId == node.record.Id {
+			missingSize -= node.disk.GetCopySizes()[recovering.Id]
+		}
+	}
+	return max(0, missingSize)
+}
+
+// exceedsSpace reports whether a recovering copy should go elsewhere, because most of it is missing and does not
+// fit. The replacement of a member on the same node stays, since its primary would ask for it again.
+func (p *Planner) exceedsSpace(shard *protocol.Shard, recovering *protocol.Copy) bool {
+	node := p.nodes[recovering.NodeId]
+	missingSize := p.getMissingSize(shard, node)
+	return node.disk != nil && missingSize > max(p.getCopySize(shard)/2, node.disk.AvailableSize) &&
+		!slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool { return member.NodeId == recovering.NodeId })
+}
