@@ -82,7 +82,7 @@ func (e *electionMonitor) grantPreVote(candidateID string) bool {
 		minSilence = timeout
 	}
 	isSilent := e.isLeaderClosed || now-e.contactTime >= minSilence+electionJitterFactor*e.jitter.GetValue(now)
-	if !isSilent || e.member.raft.State() != raft.Follower || now < e.grantEndTime && e.candidateID != candidateID {
+	if !isSilent || now < e.grantEndTime && e.candidateID != candidateID {
 		return false
 	}
 	e.candidateID, e.grantEndTime = candidateID, now+timeout
@@ -104,7 +104,7 @@ func (e *electionMonitor) handlePreVote(candidateID string, request *raft.Reques
 	if err := m.checkVote(request.Term, request.LastLogTerm, request.LastLogIndex); err != nil {
 		return nil, err
 	}
-	if request.Term <= m.raft.CurrentTerm() || !isLogCurrent || !e.grantPreVote(candidateID) {
+	if request.Term <= m.raft.CurrentTerm() || !isLogCurrent || m.raft.State() != raft.Follower || !e.grantPreVote(candidateID) {
 		return nil, errEarlyElectionRefused
 	}
 	return &raft.RequestPreVoteResponse{Granted: true}, nil
@@ -127,7 +127,7 @@ func (e *electionMonitor) runChecks(stateMachine *stateMachine) {
 		// The first delay also lets a member that was paused read the heartbeats in its sockets.
 		delay, endTime := time.Duration(1+rank)*electionPollInterval, time.Now().Add(m.options.ElectionTimeout)
 		for ; timeutil.SleepFor(m.ctx, delay) && time.Now().Before(endTime); delay = electionPollInterval {
-			if !e.grantPreVote(m.self.Id) {
+			if m.raft.State() != raft.Follower || !e.grantPreVote(m.self.Id) {
 				continue
 			}
 			if term := m.raft.CurrentTerm(); !e.collectPreVotes(voters, term+1) || m.raft.CurrentTerm() != term {

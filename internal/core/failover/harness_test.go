@@ -59,6 +59,7 @@ type harness struct {
 	blocksCatchUp    bool
 	entryCount       int
 	sealCount        int
+	probeCount       int
 }
 
 // newHarness returns a settled cluster with the three-copy index "scans".
@@ -169,6 +170,12 @@ func (h *harness) SendToNode(id protocol.NodeID, message *protocol.ControllerMes
 	node, answer := h.nodes[id], &protocol.NodeMessage{AppliedStateVersion: message.AwaitedStateVersion}
 	if message.BarrierId != 0 {
 		node.barrierAnswers = append(node.barrierAnswers, message)
+	}
+	if message.IsProbe {
+		if h.probeCount++; node.isWorking() {
+			h.deliveries = append(h.deliveries, func() { h.leader.HandleHeartbeat(h.now, id, node.health) })
+		}
+		return
 	}
 	h.sealCount += len(message.Seals)
 	if !node.isWorking() || node.ignoresSeals || node.health.GetIsDiskStalled() {

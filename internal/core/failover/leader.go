@@ -130,6 +130,7 @@ func (l *Leader) Tick(now time.Duration) {
 	}
 	l.proposals.completeRequests()
 	l.reviewDirtyShards()
+	l.promoter.checkReplies()
 	l.proposals.proposeBatch(func() []*protocol.Change {
 		return slices.Concat(l.collectNodeChanges(), l.catalog.collectCatalogChanges(), l.collectShardChanges(), l.retention.collectTick())
 	})

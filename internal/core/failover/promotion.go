@@ -26,8 +26,8 @@ type promoter struct {
 	quorum     *quorumTracker
 	promotions map[protocol.ShardID]*promotion
 	// handoffShards have a working primary on a node that is draining or stopping.
-	handoffShards map[protocol.ShardID]bool
-	needsSealing  bool
+	handoffShards               map[protocol.ShardID]bool
+	needsSealing, hasNewReplies bool
 }
 
 // promotion is the replacement of one shard's primary in progress: confirm the quorum, seal, then commit.
@@ -154,7 +154,21 @@ func (p *promoter) recordSealReply(node protocol.NodeID, reply *protocol.SealRep
 	}
 	current.replies = slices.DeleteFunc(current.replies, func(other *protocol.SealReply) bool { return other.CopyId == reply.CopyId })
 	current.replies = append(current.replies, reply)
-	p.hasNewWork = true
+	p.hasNewWork, p.hasNewReplies = true, true
+}
+
+// checkReplies starts the next entry early if no promotion waits for a reply any more.
+func (p *promoter) checkReplies() {
+	if !p.hasNewReplies {
+		return
+	}
+	p.hasNewReplies = false
+	for id, current := range p.promotions {
+		if _, isComplete := p.collectReplies(p.state.GetShard(id), current); !isComplete {
+			return
+		}
+	}
+	p.skipsBatchInterval = true
 }
 
 // concludePromotion returns the change that ends current: the next term, or a version increment that

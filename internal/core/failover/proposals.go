@@ -71,11 +71,11 @@ func (q *proposalQueue) proposeBatch(collectChanges func() []*protocol.Change) {
 		q.finishProposal(nil)
 		return // Its shards are reviewed first.
 	}
-	if !q.hasNewWork || q.isOutstanding || q.now < q.nextProposalTime {
+	if !q.hasNewWork || q.isOutstanding || q.now < q.nextProposalTime && !q.skipsBatchInterval {
 		return
 	}
 	count := min(len(q.queued), maxBatchRequestCount)
-	q.hasNewWork, q.proposed, q.queued = false, q.queued[:count], q.queued[count:]
+	q.hasNewWork, q.skipsBatchInterval, q.proposed, q.queued = false, false, q.queued[:count], q.queued[count:]
 	var changes []*protocol.Change
 	for _, submitted := range q.proposed {
 		changes = append(changes, submitted.change)

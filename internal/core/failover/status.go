@@ -121,8 +121,10 @@ func (t *statusTracker) resetBackoff(monitor *nodeMonitor) {
 func (t *statusTracker) updateStatus(monitor *nodeMonitor) {
 	previous, health := monitor.status, monitor.health
 	status := nodeStatus{isHandoffDelayed: t.now < monitor.handoffRetryTime}
+	// A process that is short of CPU time, or was paused, measures long fsyncs on a healthy disk.
+	isDiskStalled := health.GetIsDiskStalled() && (previous.isDegraded || getSchedulingDelay(health) < t.options.FailureTimeout/6)
 	// If many nodes look degraded at once, the cause is load, and taking their roles would add to it.
-	status.isDegraded = monitor.isReachable && (health.GetIsDiskStalled() || t.isIsolated(monitor)) &&
+	status.isDegraded = monitor.isReachable && (isDiskStalled || t.isIsolated(monitor)) &&
 		(previous.isDegraded || t.degradedNodeCount < max(1, len(t.monitorList)/3))
 	isStalled := status.isDegraded && health.GetIsDiskStalled()
 	if !monitor.isReachable || isStalled {

@@ -25,6 +25,8 @@ type clusterView struct {
 	dirtyShards map[protocol.ShardID]bool
 	// hasNewWork is set by every event that may add a change to the next Raft entry.
 	hasNewWork bool
+	// skipsBatchInterval is set when the last awaited seal reply has arrived, so that waiting would merge nothing.
+	skipsBatchInterval bool
 }
 
 // isPrimaryUp reports whether the shard's term has an intact owner that the detector considers up.

@@ -1,0 +1,89 @@
+package controller
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"syncset/internal/controller/wire"
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+	"syncset/internal/transport"
+)
+
+func TestFollowersStartAnElectionWithoutRaftsTimeout(t *testing.T) {
+	g := startGroup(t, 5)
+	g.startRegisteredNode()
+	waitUntil(t, "all controllers know the cluster version", func() bool {
+		return !slices.ContainsFunc(g.controllers, func(c *Controller) bool { return !c.stateMachine.getState().IsUpgradeFinalized() })
+	})
+	leader := g.waitForLeader()
+	followers := slices.Delete(slices.Clone(g.controllers), leader, leader+1)
+	term := g.controllers[leader].getMember().raft.CurrentTerm()
+	for _, follower := range followers {
+		config := follower.getMember().raft.ReloadableConfig()
+		config.HeartbeatTimeout, config.ElectionTimeout = time.Hour, time.Hour
+		requireNoError(t, follower.getMember().raft.ReloadConfig(config))
+	}
+	g.stopControllers(leader)
+	waitUntil(t, "a later term starts", func() bool {
+		return slices.ContainsFunc(followers, func(c *Controller) bool { return c.getMember().raft.CurrentTerm() > term })
+	})
+}
+
+func TestPreVoteNeedsASilentLeaderAndGoesToOneCandidate(t *testing.T) {
+	// With this timeout, a member agrees after 12 hours of silence, and is a candidate after 20.
+	m := &member{options: Options{ElectionTimeout: 60 * time.Hour}, self: &wire.Member{Id: "self"}}
+	e := &electionMonitor{member: m, startTime: time.Now(), hasEvidence: make(chan struct{}, 1)}
+	requireGrant := func(elapsed time.Duration, candidateID string, expected bool) {
+		t.Helper()
+		e.startTime = e.startTime.Add(-elapsed)
+		if actual := e.grantPreVote(candidateID); actual != expected {
+			t.Fatalf("grantPreVote(%q)=%t, expected %t", candidateID, actual, expected)
+		}
+	}
+	connection := &transport.Conn{}
+	e.recordLeaderContact(connection)
+	requireGrant(11*time.Hour, "a", false)
+	requireGrant(2*time.Hour, "self", false)
+	requireGrant(0, "a", true)
+	requireGrant(10*time.Hour, "b", false)
+	requireGrant(0, "self", false)
+	requireGrant(11*time.Hour, "self", true)
+	requireGrant(0, "b", false)
+	e.releaseOwnPreVote()
+	requireGrant(0, "b", true)
+
+	e.recordLeaderContact(connection)
+	e.recordClosedConnection(&transport.Conn{})
+	requireGrant(0, "b", false)
+	e.recordClosedConnection(connection)
+	requireGrant(0, "b", true)
+}
+
+func TestProbesAreAnsweredWhileAStateIsApplied(t *testing.T) {
+	g := startGroup(t, 1)
+	var heartbeatCount atomic.Int64
+	release := make(chan struct{})
+	defer close(release)
+	options := g.buildNodeOptions()
+	options.OnState = func(*cluster.State, uint64, []protocol.ShardID, bool) { <-release }
+	options.GetHealth = func() *protocol.NodeHealth {
+		heartbeatCount.Add(1)
+		return nil
+	}
+	node := startNode(t, options)
+	node.waitForRegistration()
+	// The heartbeat timer alone would take minutes.
+	waitUntil(t, "2,000 heartbeats are sent", func() bool {
+		if l, _ := g.controllers[0].getLeadership(); l != nil {
+			l.updateMachine(func(time.Duration) {
+				for range 100 {
+					l.SendToNode(node.id, &protocol.ControllerMessage{IsProbe: true})
+				}
+			})
+		}
+		return heartbeatCount.Load() >= 2000
+	})
+}
