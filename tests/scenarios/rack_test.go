@@ -7,7 +7,7 @@ import (
 
 func TestRackReturnsWithoutSnapshot(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"rack-crash", "rack-silent"} {
+	for _, name := range []string{"rack-crash", "rack-silent", "node-silent"} {
 		t.Run(name, func(t *testing.T) {
 			report := runSmallScenario(t, name, nil)
 			requireFigure(t, report, "promotions", 1, math.MaxInt)
@@ -25,6 +25,17 @@ func TestLeaderLossReleasesNoWriteEarly(t *testing.T) {
 			requireFigure(t, report, "first_release_ms", report.Figures["leader_fault_ms"], math.MaxInt)
 		})
 	}
+}
+
+func TestSilentLeaderIsReplacedTogetherWithARack(t *testing.T) {
+	report := runSmallScenario(t, "leader-silent", nil)
+	requireFigure(t, report, "election_ms", 0, math.MaxInt)
+	requireFigure(t, report, "promotions", 1, math.MaxInt)
+}
+
+// Whether the stall leads to an eviction depends on the machine's load. Either way the copies end up equal.
+func TestStalledNodeLosesNoWrite(t *testing.T) {
+	requireFigure(t, runSmallScenario(t, "node-stall", nil), "all_copies_percent", 0, 100)
 }
 
 func TestSurvivorBehindIsResynchronized(t *testing.T) {

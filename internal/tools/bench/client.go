@@ -92,8 +92,16 @@ func (c *loadClient) getPreferredEndpoint(request *Request) *endpoint {
 	return c.home
 }
 
+// selectOtherTarget prefers a node that has answered recently, so that a silent rack costs a request one timeout.
 func (c *loadClient) selectOtherTarget() {
-	offset := 1 + c.random.IntN(max(1, len(c.endpoints.endpoints)-1))
+	endpoints, minResponseTime := c.endpoints.endpoints, time.Now().Add(-c.policy.RequestTimeout/2).UnixNano()
+	offset := 1 + c.random.IntN(max(1, len(endpoints)-1))
+	for index := range endpoints {
+		if other := endpoints[(c.target.index+offset+index)%len(endpoints)]; other != c.target && !other.isDown.Load() && other.responseTime.Load() >= minResponseTime {
+			c.setTarget(other)
+			return
+		}
+	}
 	c.setTarget(c.endpoints.findAvailable(c.target.index + offset))
 }
 
@@ -185,6 +193,7 @@ func (c *loadClient) sendAttempt(request *Request, result *execution) (errorClas
 	}
 	if len(remaining) < len(request.Items) || errorClass == OutcomeOverloaded.String() {
 		c.target.responseCount.Add(1)
+		c.target.responseTime.Store(result.endTime.UnixNano())
 	}
 	request.Items = remaining
 	return errorClass

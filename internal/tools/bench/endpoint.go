@@ -27,6 +27,8 @@ type endpoint struct {
 	faultEpoch atomic.Uint64
 	// responseCount counts the responses that completed an item or reported overload.
 	responseCount atomic.Uint64
+	// responseTime is that of the latest such response, in Unix nanoseconds.
+	responseTime atomic.Int64
 
 	mutex sync.Mutex
 	probe *probeResult // nil unless the node is being probed

@@ -6,8 +6,7 @@ import (
 )
 
 // Summary is the JSON line that ends a benchmark. Latencies run from a request's scheduled time
-// through all its retries. Unless a name says otherwise, they and the errors are those of clients of
-// surviving nodes, which without a fault are all clients; counts and rates cover all clients.
+// through all its retries. Unless a field says otherwise, it covers all clients.
 type Summary struct {
 	// Throughput is in operations per second. Each item of a batch is one operation.
 	Throughput       float64 `json:"throughput"`
@@ -25,11 +24,13 @@ type Summary struct {
 	Lost  *uint64 `json:"lost"`
 	Stale uint64  `json:"stale"`
 	Wrong uint64  `json:"wrong"`
-	// ErrorCount counts failed attempts, and AbandonedCount the operations that never got a final answer.
-	ErrorCount        uint64             `json:"errors"`
-	ErrorsByClass     map[string]uint64  `json:"errors_by_class,omitempty"`
-	AbandonedCount    uint64             `json:"abandoned"`
-	FailedNodeClients *FailedNodeSummary `json:"failed_node_clients,omitempty"`
+	// ErrorCount counts failed attempts of surviving nodes' clients, and AbandonedCount the operations that never got a final answer.
+	ErrorCount     uint64            `json:"errors"`
+	ErrorsByClass  map[string]uint64 `json:"errors_by_class,omitempty"`
+	AbandonedCount uint64            `json:"abandoned"`
+	// The latencies above count all clients. These divide them, if a node has failed.
+	FailedNodeClients    *ClientSummary `json:"failed_node_clients,omitempty"`
+	SurvivingNodeClients *ClientSummary `json:"surviving_node_clients,omitempty"`
 	// SendDelayP99MS is the generator's own share of the latency: pacing and waiting for a connection.
 	SendDelayP99MS      float64  `json:"send_delay_p99_ms"`
 	OperationCount      uint64   `json:"operations"`
@@ -41,13 +42,17 @@ type Summary struct {
 	Seeds               []uint64 `json:"seeds"`
 }
 
-// FailedNodeSummary describes the requests that were first sent to a failed node.
-type FailedNodeSummary struct {
-	OperationCount uint64  `json:"operations"`
-	ErrorCount     uint64  `json:"errors"`
-	LongestWaitMS  float64 `json:"longest_wait_ms"`
-	// The worst second's p99 over the clients of all nodes.
-	OverallWorstSecondP99MS float64 `json:"overall_worst_second_p99_ms"`
+// ClientSummary describes the requests that were first sent to a failed node, or those to a surviving one.
+type ClientSummary struct {
+	OperationCount   uint64  `json:"operations"`
+	ErrorCount       uint64  `json:"errors"`
+	LongestWaitMS    float64 `json:"longest_wait_ms"`
+	WorstSecondP99MS float64 `json:"worst_second_p99_ms"`
+}
+
+func (r *Result) summarizeClients(seriesNames []string) *ClientSummary {
+	total := r.Sum(seriesNames...)
+	return &ClientSummary{total.OperationCount, total.ErrorCount, convertToMilliseconds(total.LongestWait), convertToMilliseconds(r.FindWorstP99(seriesNames...))}
 }
 
 func convertToMilliseconds(duration time.Duration) float64 {
@@ -61,12 +66,12 @@ func (r *Result) Summarize() Summary {
 	summary := Summary{
 		Throughput:          math.Round(float64(all.OperationCount) / seconds),
 		WritesPerSecond:     math.Round(float64(r.Sum(SeriesWrites, SeriesFailedWrites).OperationCount) / seconds),
-		P50MS:               convertToMilliseconds(surviving.GetPercentile(50)),
-		P99MS:               convertToMilliseconds(surviving.GetPercentile(99)),
-		WriteP99MS:          convertToMilliseconds(r.Sum(SeriesWrites).GetPercentile(99)),
-		ReadP99MS:           convertToMilliseconds(r.Sum(SeriesReads).GetPercentile(99)),
-		WorstSecondP99MS:    convertToMilliseconds(r.FindWorstP99(SurvivingSeries...)),
-		LongestWaitMS:       convertToMilliseconds(surviving.LongestWait),
+		P50MS:               convertToMilliseconds(all.GetPercentile(50)),
+		P99MS:               convertToMilliseconds(all.GetPercentile(99)),
+		WriteP99MS:          convertToMilliseconds(r.Sum(SeriesWrites, SeriesFailedWrites).GetPercentile(99)),
+		ReadP99MS:           convertToMilliseconds(r.Sum(SeriesReads, SeriesFailedReads).GetPercentile(99)),
+		WorstSecondP99MS:    convertToMilliseconds(r.FindWorstP99(AllSeries...)),
+		LongestWaitMS:       convertToMilliseconds(all.LongestWait),
 		ServerCPUSeconds:    math.Round(r.ServerCPUSeconds*100) / 100,
 		Stale:               r.Violations.Stale,
 		Wrong:               r.Violations.Wrong,
@@ -89,8 +94,7 @@ func (r *Result) Summarize() Summary {
 		summary.Lost = new(r.Violations.Lost)
 	}
 	if failed.OperationCount+failed.AbandonedCount > 0 {
-		summary.FailedNodeClients = &FailedNodeSummary{OperationCount: failed.OperationCount, ErrorCount: failed.ErrorCount,
-			LongestWaitMS: convertToMilliseconds(failed.LongestWait), OverallWorstSecondP99MS: convertToMilliseconds(r.FindWorstP99(AllSeries...))}
+		summary.FailedNodeClients, summary.SurvivingNodeClients = r.summarizeClients(FailedNodeSeries), r.summarizeClients(SurvivingSeries)
 	}
 	return summary
 }

@@ -29,11 +29,14 @@ func (s *Session) RecordDuration(name string, duration time.Duration) {
 	s.RecordFigure(name, duration.Seconds()*1000)
 }
 
-// RecordPhase records the longest wait and the errors of surviving nodes' clients, as in SumBetween.
+// RecordPhase records the longest wait and the errors as in SumBetween: of all clients, and of those
+// of surviving nodes.
 func (s *Session) RecordPhase(name string, start, end time.Time) {
-	statistics := s.SumBetween(start, end, bench.SurvivingSeries...)
-	s.RecordDuration(name+"_longest_wait_ms", statistics.LongestWait)
-	s.RecordFigure(name+"_errors", float64(statistics.ErrorCount))
+	for prefix, seriesNames := range map[string][]string{name: bench.AllSeries, name + "_surviving": bench.SurvivingSeries} {
+		statistics := s.SumBetween(start, end, seriesNames...)
+		s.RecordDuration(prefix+"_longest_wait_ms", statistics.LongestWait)
+		s.RecordFigure(prefix+"_errors", float64(statistics.ErrorCount))
+	}
 }
 
 // recordP99Ratio compares a series' p99 from start to end with that before baselineEnd.

@@ -23,6 +23,7 @@ func init() {
 			IsProxied: isController, Execute: func(ctx context.Context, s *Session) error { return executeLeaderLoss(ctx, s, false) }},
 		&Definition{Name: "leader-partition", Description: "A rack crashes, and the control-plane leader is cut off while the removals are pending",
 			IsProxied: isController, Execute: func(ctx context.Context, s *Session) error { return executeLeaderLoss(ctx, s, true) }},
+		&Definition{Name: "leader-silent", Description: "A rack and the control-plane leader stop answering at the same moment", Execute: executeSilentLeaderLoss},
 	)
 }
 
@@ -94,14 +95,30 @@ func executeLeaderLoss(ctx context.Context, s *Session, isPartition bool) error 
 	if err != nil {
 		return err
 	}
-	if index := slices.IndexFunc(events, func(event *protocol.ClusterEvent) bool { return event.Kind == "leader_elected" }); index >= 0 {
-		s.RecordDuration("election_ms", time.UnixMilli(events[index].TimeMs).Sub(fault.faultTime))
-	}
 	s.AddAnnotation("old leader returns")
 	healFollowers()
 	healLeader()
 	healNodes()
 	return errors.Join(devcluster.StartAll(leader), fault.finishWithoutRack(ctx), observer.checkOrder(events))
+}
+
+func executeSilentLeaderLoss(ctx context.Context, s *Session) error {
+	fault, err := s.startRackFaultLoad(ctx, firstRack, nil)
+	if err != nil {
+		return err
+	}
+	leader, err := s.Cluster.FindLeader(ctx)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(leader.Pause(), fault.pauseNodes()); err != nil {
+		return err
+	}
+	if _, err := fault.waitForFailover(ctx); err != nil {
+		return err
+	}
+	s.AddAnnotation("old leader returns")
+	return errors.Join(leader.Resume(), fault.finishWithoutRack(ctx))
 }
 
 // waitForPendingRemoval waits until a surviving primary reports that it waits for a removal.

@@ -77,7 +77,10 @@ func (l *Load) Start(ctx context.Context, load bench.Load) (*bench.Run, error) {
 }
 
 func (o *Options) buildMainLoad() bench.Load {
-	return bench.Load{Rate: o.Rate, ConnectionCount: o.ConnectionCount, WarmUp: o.WarmUp, Duration: UntilStopped, OnSecond: bench.NewTimelinePrinter(o.Progress)}
+	return bench.Load{
+		Rate: o.Rate, ConnectionCount: o.ConnectionCount, WarmUp: o.WarmUp, Duration: UntilStopped, OnSecond: bench.NewTimelinePrinter(o.Progress),
+		RetryPolicy: bench.RetryPolicy{RequestTimeout: o.RequestTimeout},
+	}
 }
 
 // MainLoadOptions customizes StartMainLoad. Every field is optional.

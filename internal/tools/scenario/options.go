@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"syncset/internal/config"
+	"syncset/internal/tools/bench"
 	"syncset/internal/tools/chaos"
 	"syncset/internal/tools/devcluster"
 )
@@ -23,6 +24,8 @@ type Options struct {
 	Rate float64
 	// ConnectionCount bounds the main load's outstanding requests.
 	ConnectionCount int
+	// RequestTimeout is how long a client of the main load waits before it tries another node.
+	RequestTimeout time.Duration
 	// WarmUp is unmeasured load. Baseline is the measured load before the first fault and after the last.
 	WarmUp, Baseline time.Duration
 	// Duration is how long the fault lasts, in scenarios that choose it.
@@ -40,7 +43,7 @@ type Options struct {
 func (d *Definition) GetDefaultOptions() Options {
 	options := Options{
 		Cluster:    devcluster.Options{NodeCount: 150, RackCount: 10, ControllerCount: 5, IsOversubscribed: true},
-		ShardCount: 3000, Rate: 18_300, ConnectionCount: 9000,
+		ShardCount: 3000, Rate: 18_300, ConnectionCount: 9000, RequestTimeout: bench.DefaultRetryPolicy.RequestTimeout,
 		WarmUp: 4 * time.Second, Baseline: 5 * time.Second, Duration: 30 * time.Second, Progress: io.Discard,
 	}
 	if d.AdjustDefaults != nil {
@@ -60,6 +63,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.ShardCount, "shards", o.ShardCount, "number of shards, each with 3 copies")
 	flags.Float64Var(&o.Rate, "rate", o.Rate, "requests per second, open-loop; five in six are writes")
 	flags.IntVar(&o.ConnectionCount, "connections", o.ConnectionCount, "client connections, each with one request at a time")
+	flags.DurationVar(&o.RequestTimeout, "request-timeout", o.RequestTimeout, "time after which a client tries another node")
 	flags.DurationVar(&o.WarmUp, "warm-up", o.WarmUp, "unmeasured load at the start")
 	flags.DurationVar(&o.Baseline, "baseline", o.Baseline, "measured load before the first fault and after the last")
 	flags.DurationVar(&o.Duration, "duration", o.Duration, "duration of the fault, in scenarios that have one")

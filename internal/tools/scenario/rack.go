@@ -19,9 +19,10 @@ const (
 	maxPrintedEventCount = 40
 )
 
-// rackFault is the loss of all nodes of one rack.
+// rackFault is the loss of all nodes of one rack, or of a single node.
 type rackFault struct {
 	*Session
+	// rack is the name of what fails.
 	rack  string
 	nodes processes
 	// clientNodes, if set, are the only ones that receive the main load.
@@ -45,8 +46,12 @@ func (s *Session) startRackFaultLoad(ctx context.Context, rack string, intercept
 	return f, f.startLoad(ctx, intercept)
 }
 
+// newRackFault also accepts the name of a node as rack.
 func (s *Session) newRackFault(ctx context.Context, rack string) (f *rackFault, err error) {
 	f = &rackFault{Session: s, rack: rack, nodes: s.Cluster.GetRackNodes(rack)}
+	if node, err := s.Cluster.FindProcess(rack); err == nil {
+		f.nodes = processes{node}
+	}
 	f.layouts, err = s.ListShardLayouts(ctx)
 	for _, layout := range f.layouts {
 		f.isAffected = append(f.isAffected, layout.HasCopyOn(f.nodes))
@@ -98,7 +103,7 @@ func (f *rackFault) waitForFailover(ctx context.Context) ([]*protocol.ClusterEve
 	}
 	status, err := f.WaitForStatus(ctx, "the removal of "+f.rack, func(status *operations.Status) bool {
 		return status.Shards.Unavailable == 0 && !slices.ContainsFunc(status.Nodes, func(node operations.NodeStatus) bool {
-			return node.Rack == f.rack && (node.IsAlive || node.CopyCount > 0)
+			return (node.Rack == f.rack || node.Name == f.rack) && (node.IsAlive || node.CopyCount > 0)
 		})
 	})
 	if err != nil {
@@ -113,6 +118,8 @@ func (f *rackFault) waitForFailover(ctx context.Context) ([]*protocol.ClusterEve
 		switch event.Kind {
 		case "promotion", "removal":
 			f.RecordDuration("last_entry_ms", time.UnixMilli(event.TimeMs).Sub(f.faultTime))
+		case "leader_elected":
+			f.RecordDuration("election_ms", time.UnixMilli(event.TimeMs).Sub(f.faultTime))
 		case "node_down":
 			f.RecordDuration("last_node_down_ms", time.UnixMilli(event.TimeMs).Sub(f.faultTime))
 		}

@@ -13,14 +13,16 @@ const firstRack = "rack0"
 func init() {
 	definitions = append(definitions,
 		&Definition{Name: "rack-crash", Description: "A rack's processes are killed, and return after --duration",
-			Execute: func(ctx context.Context, s *Session) error { return executeRackLoss(ctx, s, false) }},
+			Execute: func(ctx context.Context, s *Session) error { return executeRackLoss(ctx, s, firstRack, false) }},
 		&Definition{Name: "rack-silent", Description: "A rack stops answering with its connections open, and restarts after --duration",
-			Execute: func(ctx context.Context, s *Session) error { return executeRackLoss(ctx, s, true) }},
+			Execute: func(ctx context.Context, s *Session) error { return executeRackLoss(ctx, s, firstRack, true) }},
+		&Definition{Name: "node-silent", Description: "One node stops answering with its connections open, and restarts after --duration",
+			Execute: func(ctx context.Context, s *Session) error { return executeRackLoss(ctx, s, faultyNodeName, true) }},
 	)
 }
 
-func executeRackLoss(ctx context.Context, s *Session, isSilent bool) error {
-	fault, err := s.startRackFaultLoad(ctx, firstRack, nil)
+func executeRackLoss(ctx context.Context, s *Session, rack string, isSilent bool) error {
+	fault, err := s.startRackFaultLoad(ctx, rack, nil)
 	if err != nil {
 		return err
 	}
