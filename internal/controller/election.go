@@ -121,7 +121,7 @@ func (e *electionMonitor) runChecks(stateMachine *stateMachine) {
 		}
 		voters, _ := m.getMembers()
 		rank := slices.IndexFunc(voters, func(voter *wire.Member) bool { return voter.Id == m.self.Id })
-		if true || rank < 0 || !stateMachine.getState().IsUpgradeFinalized() {
+		if rank < 0 || !stateMachine.getState().IsUpgradeFinalized() {
 			continue
 		}
 		// The first delay also lets a member that was paused read the heartbeats in its sockets.

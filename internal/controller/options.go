@@ -17,7 +17,7 @@ import (
 
 const (
 	// DefaultElectionTimeout replaces a lost leader in 300 to 900 ms if the electionMonitor has no evidence.
-	DefaultElectionTimeout = 100 * time.Millisecond
+	DefaultElectionTimeout = 300 * time.Millisecond
 	minElectionTimeout     = 50 * time.Millisecond
 
 	defaultSnapshotEntryCount = 1024

@@ -153,6 +153,7 @@ func (p *Plane) Tick() {
 	p.tickTime, p.hasTimers = p.driverTime+p.options.IdleTickInterval, false
 	p.links.releaseIdleBuffers()
 	p.router.Tick()
+	p.suspicions.Tick(p.state)
 	p.Host.Tick()
 	p.admission.Tick()
 	p.credits.Tick(p.now)

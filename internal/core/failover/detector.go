@@ -109,6 +109,7 @@ func (d *detector) deleteMonitor(id protocol.NodeID) {
 // scanNodes updates every node's liveness. It is the only periodic work of an idle leader.
 func (d *detector) scanNodes() {
 	d.checkMassSilence()
+	d.evaluateEvidence()
 	var silentRacks []string
 	for _, monitor := range d.monitorList {
 		silence := d.now - monitor.lastHeardTime

@@ -15,7 +15,7 @@ import (
 
 const (
 	// HeartbeatInterval is how often a node sends a heartbeat.
-	HeartbeatInterval = 25 * time.Millisecond
+	HeartbeatInterval = 100 * time.Millisecond
 	// TickInterval is the longest time that the caller should leave between calls of Tick.
 	TickInterval = 10 * time.Millisecond
 	// maxClockStep is the most that the Leader's clock advances between two calls. Any more is time in
@@ -37,7 +37,7 @@ type Options struct {
 
 // GetDefaultOptions returns the production defaults.
 func GetDefaultOptions() Options {
-	return Options{FailureTimeout: 150 * time.Millisecond, RebuildDelay: time.Minute, PeersPerNode: 8, MaxRecoveriesPerNode: 4}
+	return Options{FailureTimeout: 600 * time.Millisecond, RebuildDelay: time.Minute, PeersPerNode: 8, MaxRecoveriesPerNode: 4}
 }
 
 // Effects performs a Leader's outputs. The Leader calls it only from Tick. Its methods must neither

@@ -158,7 +158,7 @@ type Options struct {
 // NewDefaultOptions returns the production options.
 func NewDefaultOptions() Options {
 	return Options{
-		FailureTimeout:      200 * time.Millisecond,
+		FailureTimeout:      600 * time.Millisecond,
 		RetryInterval:       100 * time.Millisecond,
 		CheckpointDelay:     50 * time.Millisecond,
 		BarrierDelay:        40 * time.Millisecond,
