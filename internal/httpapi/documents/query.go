@@ -135,7 +135,7 @@ func (s *search) addSortClause(clause gjson.Result) error {
 		return s.setSort(clause.String(), "")
 	}
 	for field, order := range clause.ForEach {
-		if option, value, isSingle := getOnlyMember(order); isSingle && option == "order" {
+		if option, value, isSingle := jsonvalue.GetOnlyMember(order); isSingle && option == "order" {
 			order = value
 		}
 		if err := s.setSort(field.Str, order.String()); err != nil {
@@ -159,25 +159,16 @@ func (s *search) setSort(field, order string) error {
 	return nil
 }
 
-// getOnlyMember returns the member of an object that has exactly one.
-func getOnlyMember(object gjson.Result) (name string, value gjson.Result, isSingle bool) {
-	memberCount := 0
-	for key, member := range object.ForEach {
-		name, value, memberCount = key.Str, member, memberCount+1
-	}
-	return name, value, memberCount == 1 && object.IsObject()
-}
-
 // addQuery restricts the search to the documents that query matches.
 func (s *search) addQuery(query gjson.Result) error {
-	kind, arguments, isSingle := getOnlyMember(query)
+	kind, arguments, isSingle := jsonvalue.GetOnlyMember(query)
 	if !isSingle || !arguments.IsObject() {
 		return newParsingError("query is %s, expected an object with one query type", query.Raw)
 	}
 	switch kind {
 	case "term", "terms":
-		field, values, isSingle := getOnlyMember(arguments)
-		if option, value, isSingle := getOnlyMember(values); isSingle && option == "value" {
+		field, values, isSingle := jsonvalue.GetOnlyMember(arguments)
+		if option, value, isSingle := jsonvalue.GetOnlyMember(values); isSingle && option == "value" {
 			values = value
 		}
 		if !isSingle || values.IsArray() != (kind == "terms") {
@@ -185,12 +176,12 @@ func (s *search) addQuery(query gjson.Result) error {
 		}
 		return s.restrictField(field, values)
 	case "ids":
-		if option, values, isSingle := getOnlyMember(arguments); isSingle && option == "values" {
+		if option, values, isSingle := jsonvalue.GetOnlyMember(arguments); isSingle && option == "values" {
 			return s.restrictField("_id", values)
 		}
 		return newParsingError("[ids] query is %s, expected only [values]", arguments.Raw)
 	case "match_all", "bool", "constant_score":
-		if option, filter, isSingle := getOnlyMember(arguments); kind == "constant_score" && (!isSingle || option != "filter" || !filter.IsObject()) {
+		if option, filter, isSingle := jsonvalue.GetOnlyMember(arguments); kind == "constant_score" && (!isSingle || option != "filter" || !filter.IsObject()) {
 			return newParsingError("[constant_score] query is %s, expected only [filter] with one query", arguments.Raw)
 		}
 		for occurrence, clauses := range arguments.ForEach {

@@ -110,3 +110,12 @@ func AppendSeparator(output []byte) []byte {
 	}
 	return append(output, ',')
 }
+
+// GetOnlyMember returns the member of an object that has exactly one.
+func GetOnlyMember(object gjson.Result) (name string, value gjson.Result, isSingle bool) {
+	memberCount := 0
+	for key, member := range object.ForEach {
+		name, value, memberCount = key.Str, member, memberCount+1
+	}
+	return name, value, memberCount == 1 && object.IsObject()
+}

@@ -28,32 +28,21 @@ func (f Fields) checkLayout(firstLine []byte) error {
 		return nil
 	}
 	object := jsonvalue.View(firstLine)
-	switch name, value := getOnlyMember(object); {
+	switch name, value, isSingle := jsonvalue.GetOnlyMember(object); {
 	case isBulkAction(object):
 		return errBulkFormat
 	case object.Get("hits.hits").IsArray():
 		return errors.New("this is a search response; convert it with jq -c '.hits.hits[]'")
-	case f.ID == "" && value.IsArray() && value.Get("0").IsObject():
+	case f.ID == "" && isSingle && value.IsArray() && value.Get("0").IsObject():
 		return errors.New("the object holds only an array of objects; to import its elements, convert it with jq -c '.[\"" + name +
 			"\"][]', and to import it as one document, pass --id-field")
 	}
 	return nil
 }
 
-// getOnlyMember returns zero values unless object has exactly one member.
-func getOnlyMember(object gjson.Result) (name string, value gjson.Result) {
-	for key, member := range object.ForEach {
-		if value.Exists() {
-			return "", gjson.Result{}
-		}
-		name, value = key.Str, member
-	}
-	return name, value
-}
-
 func isBulkAction(object gjson.Result) bool {
-	name, metadata := getOnlyMember(object)
-	if !metadata.IsObject() || !slices.Contains([]string{"index", "create", "update", "delete"}, name) {
+	name, metadata, isSingle := jsonvalue.GetOnlyMember(object)
+	if !isSingle || !metadata.IsObject() || !slices.Contains([]string{"index", "create", "update", "delete"}, name) {
 		return false
 	}
 	for key := range metadata.ForEach {
