@@ -35,6 +35,7 @@ var allFaults = slices.Concat(restartFaults, []fault{
 	{"network split", (*world).splitNetwork},
 	{"partition with the leader", (*world).partitionWithLeader},
 	{"connection reset", (*world).resetConnections},
+	{"overload", (*world).overloadNodes},
 	{"disk stall", func(w *world, n *node) { w.setTemporarily(&n.isDiskStalled) }},
 	{"disk full", func(w *world, n *node) { w.setTemporarily(&n.isDiskFull) }},
 	{"empty disk", func(w *world, n *node) { w.restartMachine(n.machine, n.replaceDisk) }},
@@ -343,7 +344,7 @@ func (w *world) stopFaults() {
 	w.isInjectingFaults, w.networkFaults = false, networkFaults{}
 	w.healPartitions()
 	for _, n := range w.nodes {
-		n.isDiskStalled, n.isDiskFull = false, false
+		n.isDiskStalled, n.isDiskFull, n.costs = false, false, costs{}
 		if n.running != nil && n.running.isStopping {
 			w.stopMachine(n.machine, false)
 		}

@@ -74,11 +74,14 @@ func (p *nodeProcess) sendFrame(to protocol.NodeID, body any, encoded []byte, st
 	}
 	p.sendToPeer(to, body, func(receiver *nodeProcess) {
 		frame, isInput := dataplane.ReceiveFrame(receiver, p.disk.nodeID, bytes.Clone(encoded))
-		if frame.State = state; isInput {
+		if frame.State = state; !isInput {
+			return
+		}
+		receiver.spendCPUTime(receiver.getFrameCost(encoded), func() {
 			receiver.steppedFrame = &frame
 			receiver.handleInputs(dataplane.Inputs{Frames: []dataplane.Frame{frame}}, nil)
 			receiver.steppedFrame = nil
-		}
+		})
 	})
 }
 

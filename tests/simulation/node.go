@@ -17,6 +17,7 @@ type node struct {
 	image         *disk
 	isDiskStalled bool
 	isDiskFull    bool
+	costs
 	// running is nil while the node is down.
 	running *nodeProcess
 }
@@ -28,6 +29,7 @@ type nodeProcess struct {
 	node  *node
 	disk  *disk
 	plane *dataplane.Plane
+	cpu   processor
 
 	// state is the latest one that the Host has. It is nil before the registration.
 	state       *cluster.State

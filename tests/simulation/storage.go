@@ -44,7 +44,7 @@ func (p *nodeProcess) startSync() {
 		p.handleInputs(dataplane.Inputs{SyncedBatch: batch}, nil)
 	}
 	p.isSyncing = true
-	p.scheduleEvent(p.drawDiskDelay(), finishSync)
+	p.scheduleEvent(p.drawDiskDelay()+p.getSyncCost(), finishSync)
 }
 
 func (p *nodeProcess) drawDiskDelay() time.Duration {

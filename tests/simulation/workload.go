@@ -52,10 +52,6 @@ func (w *world) startOperation(p *nodeProcess, request protocol.Request, timeout
 	return started
 }
 
-func (p *nodeProcess) submitRequest(request *dataplane.Request) {
-	p.dispatchEvent(func() { p.handleInputs(dataplane.Inputs{Requests: []*dataplane.Request{request}}, nil) })
-}
-
 func (w *world) completeOperation(completed *operation, request *dataplane.Request) {
 	completed.isComplete, completed.request = true, request.Parts[0]
 	if request.Status != dataplane.StatusCompleted {
