@@ -27,6 +27,7 @@ import (
 	"syncset/internal/engine/keyfilter"
 	"syncset/internal/engine/rowcache"
 	"syncset/internal/engine/table"
+	"syncset/internal/resources"
 )
 
 // maxOpenTableCount bounds the open files of runs. The database has the same limit.
@@ -131,7 +132,7 @@ func Open(ctx context.Context, options Options) (*Store, map[protocol.CopyID]Cop
 	s.lifetime, s.endLifetime = context.WithCancel(ctx)
 	s.fileSystem = &guardedFS{FS: options.FS, lifetime: s.lifetime, onFailure: options.OnFailure}
 	s.blockCache = pebble.NewCache(options.BlockCacheSize)
-	s.tableCache = table.NewCache(s.fileSystem, s.blockCache, maxOpenTableCount)
+	s.tableCache = table.NewCache(s.fileSystem, s.blockCache, min(maxOpenTableCount, resources.GetDescriptorLimit()/8))
 	s.deleter = deleter{fileSystem: s.fileSystem, signal: make(chan struct{}, 1)}
 	s.merges.signal, s.tableFilters.signal = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.setLevel0Depth(0)
