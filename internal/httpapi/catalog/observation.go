@@ -72,8 +72,10 @@ func (c *Catalog) findSilentNodes() map[protocol.NodeID]bool {
 // isLocal it asks nobody.
 func (c *Catalog) ObserveCluster(isLocal bool) *cluster.Observation {
 	observation := &cluster.Observation{HasLeader: c.GetLeaderName() != ""}
-	if !isLocal {
+	if observation.HasLeader && !isLocal {
 		c.TryRefreshState() // After a failure, the previous answer applies.
+		// A node whose own event loop is blocked cannot apply the leader's changes.
+		observation.HasLeader = len(QueryNodes([]*protocol.Node{{Id: c.GetNodeID()}}, c.GetAppliedStateVersion)) > 0
 	}
 	observation.State = c.GetState()
 	if !isLocal {

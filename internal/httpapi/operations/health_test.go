@@ -36,7 +36,7 @@ func TestEveryInterfaceReportsTheObservedHealth(t *testing.T) {
 		"isolated": {isControlPlaneDown: true, reports: reports{2: nil, 3: nil},
 			expectedStatus: "red", expectedHealth: "red", expectedNodeCount: 1, isUnready: true},
 		"silent peer":        {reports: reports{2: nil}, expectedStatus: "yellow: 1 of 3 nodes do not answer", expectedHealth: "green", expectedNodeCount: 3},
-		"blocked event loop": {reports: reports{1: nil}, expectedStatus: "red", expectedHealth: "green", expectedNodeCount: 3, isUnready: true},
+		"blocked event loop": {reports: reports{1: nil}, expectedStatus: "red", expectedHealth: "yellow", expectedNodeCount: 2, isUnready: true},
 		"full disk of a replica": {unhealthyNodes: map[protocol.NodeID]*protocol.NodeHealth{1: fullDisk},
 			expectedStatus: "yellow", expectedHealth: "yellow", expectedNodeCount: 3},
 		"full disks": {unhealthyNodes: map[protocol.NodeID]*protocol.NodeHealth{1: fullDisk, 2: fullDisk, 3: fullDisk},
