@@ -32,7 +32,8 @@ func saveScreenshot(t *testing.T, tab context.Context, name string) {
 
 func TestStatusPageThroughOutages(t *testing.T) {
 	tab := startBrowser(t)
-	options := devcluster.Options{DataDirectory: t.TempDir(), ControllerCount: 1}
+	// A node that a busy host delays must not be marked as down just before the controller stops.
+	options := devcluster.Options{DataDirectory: t.TempDir(), ControllerCount: 1, ControllerFlags: []string{"--failure-timeout=20s"}}
 	options.Host, options.Port = testcluster.PickAddress()
 	if err := options.EnableSecurity(); err != nil {
 		t.Fatal(err)

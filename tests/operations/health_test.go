@@ -27,7 +27,8 @@ func (f *fixture) waitForResponse(path string, expected ...string) {
 }
 
 func TestHealthWithoutControllersCountsNoSilentNode(t *testing.T) {
-	f := startFixture(t, devcluster.Options{ControllerCount: 1}, 3, 2)
+	// A node that a busy host delays must not be marked as down just before the controller stops.
+	f := startFixture(t, devcluster.Options{ControllerCount: 1, ControllerFlags: []string{"--failure-timeout=20s"}}, 3, 2)
 	devcluster.KillAll(f.GetControllers()...)
 	f.waitForReport("Health:       unknown", "3 of 3 up")
 	f.waitForResponse("/_cluster/health", `"status":"yellow"`)
