@@ -45,8 +45,8 @@ func TestUpdatesOfLargeDocumentUseBoundedMemory(t *testing.T) {
 		}
 		f.completeSync()
 	}
-	if len(f.replies) != 2 || f.pendingSize != 0 {
-		t.Fatalf("got %d replies and pendingSize=%d, expected 2 and 0", len(f.replies), f.pendingSize)
+	if len(f.replies) != 2 || !f.budget.Reserve(0, 0) {
+		t.Fatalf("got %d replies and isBudgetUnused=%t, expected 2 and true", len(f.replies), f.budget.Reserve(0, 0))
 	}
 	for _, reply := range f.replies {
 		for i := range updateCount {

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/flowcontrol"
 	"syncset/internal/core/protocol"
 )
 
@@ -41,7 +42,7 @@ type Host struct {
 
 	// latestAttempts holds each forwarding node's newest write attempt, which fences its older ones.
 	latestAttempts  map[protocol.NodeID]caller
-	pendingSize     int
+	budget          flowcontrol.Budget
 	reads           readTracker
 	barriers        barrierTracker
 	toController    *protocol.NodeMessage
@@ -77,7 +78,7 @@ type RecoveredCopy struct {
 // nothing until the first ApplyState.
 func NewHost(nodeID protocol.NodeID, options Options, effects Effects, recovered []RecoveredCopy) *Host {
 	h := &Host{
-		options: options, effects: effects, nodeID: nodeID, logBatch: 1,
+		options: options, effects: effects, nodeID: nodeID, logBatch: 1, budget: flowcontrol.Budget{TotalSize: int64(options.MaxPendingSize)},
 		copies:         map[protocol.CopyID]*shardCopy{},
 		primaries:      map[protocol.ShardID]*primary{},
 		latestAttempts: map[protocol.NodeID]caller{},

@@ -105,7 +105,7 @@ func (p *primary) admitWrites(sender caller, attempt *protocol.Attempt) {
 		batch.size += batch.writes[i].GetSize()
 	}
 	p.pendingSize += batch.size
-	p.host.pendingSize += batch.size
+	p.host.budget.Charge(int64(batch.size))
 	p.queuedWrites = append(p.queuedWrites, batch)
 	p.markDirty()
 }
@@ -127,16 +127,12 @@ func (p *primary) checkAdmission(needsSpace bool) protocol.AttemptStatus {
 // limit, so that stalled or bulk-loaded shards cannot starve the others.
 func (p *primary) exceedsPendingSize(factor int) bool {
 	h := p.host
-	shardLimit := factor * h.options.MaxShardPendingSize
-	if h.pendingSize > factor*h.options.MaxPendingSize {
-		shardLimit = factor * h.options.MaxPendingSize / (4 * len(h.primaries))
-	}
-	return p.pendingSize > shardLimit
+	return p.pendingSize > factor*h.options.MaxShardPendingSize || h.budget.IsShareExceeded(p.pendingSize, len(h.primaries), factor)
 }
 
 func (p *primary) releaseSize(batch *writeBatch) {
 	p.pendingSize -= batch.size
-	p.host.pendingSize -= batch.size
+	p.host.budget.Charge(-int64(batch.size))
 }
 
 func (p *primary) refuseBatch(batch *writeBatch, status protocol.AttemptStatus, isFenced bool) {

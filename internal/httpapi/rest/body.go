@@ -8,7 +8,6 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/klauspost/compress/gzip"
@@ -20,38 +19,20 @@ const (
 	MaxQueryBodySize = 1 << 20
 )
 
-const (
-	// smallRequestSize is the most that a complete request may hold while less than an eighth of the budget
-	// is free. So neither large requests nor stalled uploads can starve single writes.
-	smallRequestSize = 64 << 10
-	// firstReadSize bytes of a body count as connection buffers, outside the budget, until more have arrived.
-	firstReadSize = 16 << 10
-)
+// firstReadSize bytes of a body count as connection buffers, outside the budget, until more have arrived.
+const firstReadSize = 16 << 10
 
 var byteOrderMark = []byte("\xef\xbb\xbf")
-
-// memoryBudget bounds the memory of all requests and responses in flight.
-type memoryBudget struct {
-	totalSize int64
-	usedSize  atomic.Int64
-}
-
-func (b *memoryBudget) getLimit(requestSize int64) int64 {
-	if requestSize <= smallRequestSize {
-		return b.totalSize
-	}
-	return b.totalSize - b.totalSize/8
-}
 
 // ReserveMemory charges size bytes to the memory budget until the handler returns. It returns a
 // 429 if they are not free, or a 413 if they never can be.
 func (c *Call) ReserveMemory(size int) error {
-	return c.reserveWithinLimit(size, c.budget.getLimit(c.reservedSize+int64(size)))
+	return c.reserveWithinLimit(size, c.budget.GetLimit(c.reservedSize+int64(size)))
 }
 
 // ReleaseMemory returns size reserved bytes before the handler does.
 func (c *Call) ReleaseMemory(size int) {
-	c.budget.usedSize.Add(-int64(size))
+	c.budget.Charge(-int64(size))
 	c.reservedSize -= int64(size)
 }
 
@@ -60,9 +41,8 @@ func (c *Call) reserveWithinLimit(size int, limit int64) error {
 	if requestSize > limit {
 		return newTooLargeError("request needs more than the %d bytes of memory that this node allows one request; split it", limit)
 	}
-	if c.budget.usedSize.Add(int64(size)) > limit {
-		c.budget.usedSize.Add(-int64(size))
-		return NewOverloadedError("requests in flight exhaust the memory budget of %d bytes", c.budget.totalSize)
+	if !c.budget.Reserve(int64(size), limit) {
+		return NewOverloadedError("requests in flight exhaust the memory budget of %d bytes", c.budget.TotalSize)
 	}
 	c.reservedSize = requestSize
 	return nil
@@ -85,7 +65,7 @@ func (c *Call) indentOutput() {
 // applied write cannot be refused, so it may overdraw the budget.
 func (c *Call) chargeResponse() {
 	responseSize := int64(len(c.Output))
-	c.budget.usedSize.Add(responseSize - c.reservedSize)
+	c.budget.Charge(responseSize - c.reservedSize)
 	c.reservedSize, c.Body, c.bodyBuffer = responseSize, nil, getReusableBuffer(c.bodyBuffer)
 }
 
@@ -141,7 +121,7 @@ func (c *Call) readWithinBudget(reader io.Reader, expectedSize int) error {
 		size := len(c.bodyBuffer)
 		if size == capacity {
 			capacity = min(2*size, sizeLimit)
-			if err := c.reserveWithinLimit(capacity-int(c.reservedSize), c.budget.getLimit(c.budget.totalSize)); err != nil {
+			if err := c.reserveWithinLimit(capacity-int(c.reservedSize), c.budget.GetLimit(c.budget.TotalSize)); err != nil {
 				return err
 			}
 		}

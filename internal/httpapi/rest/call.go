@@ -13,6 +13,7 @@ import (
 	"github.com/tidwall/gjson"
 	"github.com/valyala/fasthttp"
 
+	"syncset/internal/core/flowcontrol"
 	"syncset/internal/httpapi/jsonvalue"
 	"syncset/internal/service"
 )
@@ -57,7 +58,7 @@ type Call struct {
 	parameters     []Field
 	parameterError *Error
 	bodyBuffer     []byte
-	budget         *memoryBudget
+	budget         *flowcontrol.Budget
 	reservedSize   int64
 }
 
@@ -69,7 +70,7 @@ type callReleaser Call
 
 // Close implements io.Closer.
 func (r *callReleaser) Close() error {
-	r.budget.usedSize.Add(-r.reservedSize)
+	r.budget.Charge(-r.reservedSize)
 	*r = callReleaser{
 		Output: getReusableBuffer(r.Output), bodyBuffer: getReusableBuffer(r.bodyBuffer),
 		variableValues: r.variableValues[:0], parameters: r.parameters[:0],

@@ -15,6 +15,7 @@ import (
 
 	"github.com/valyala/fasthttp"
 
+	"syncset/internal/core/flowcontrol"
 	"syncset/internal/httpapi/jsonvalue"
 )
 
@@ -54,7 +55,7 @@ type Options struct {
 type Server struct {
 	options Options
 	routes  *routeNode
-	budget  memoryBudget
+	budget  flowcontrol.Budget
 	http    *fasthttp.Server
 }
 
@@ -62,7 +63,7 @@ type Server struct {
 func NewServer(options Options) *Server {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	server := &Server{options: options, routes: newRouteTrie(options.Routes)}
-	server.budget.totalSize = cmp.Or(options.MemoryBudget, defaultMemoryBudget)
+	server.budget.TotalSize = cmp.Or(options.MemoryBudget, defaultMemoryBudget)
 	transferTimeout := cmp.Or(options.TransferTimeout, defaultTransferTimeout)
 	server.http = &fasthttp.Server{
 		Handler:                      server.HandleRequest,
