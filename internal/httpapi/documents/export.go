@@ -59,7 +59,9 @@ func (h *handlers) handleExport(call *rest.Call) error {
 	}
 	documents := requests[0].ReadResult.Documents
 	for i := range documents {
-		call.Output = appendExportLine(call.Output, index, documents[i])
+		stored := documents[i]
+		stored.Source = catalog.FilterStoredSource(index, stored.Source)
+		call.Output = AppendExportLine(call.Output, &stored)
 	}
 	call.ContentType = "application/x-ndjson"
 	header := &call.HTTP.Response.Header
@@ -71,9 +73,8 @@ func (h *handlers) handleExport(call *rest.Call) error {
 	return nil
 }
 
-// appendExportLine adds _source_text, the exact bytes, if _source cannot hold them on one line.
-func appendExportLine(output []byte, index *protocol.Index, stored protocol.Document) []byte {
-	stored.Source = catalog.FilterStoredSource(index, stored.Source)
+// AppendExportLine encodes a document for import. It adds _source_text, the exact bytes, if _source cannot hold them on one line.
+func AppendExportLine(output []byte, stored *protocol.Document) []byte {
 	output = jsonvalue.AppendString(output, `{"_id":`, stored.Key.GetID())
 	if stored.HasRouting {
 		output = jsonvalue.AppendString(output, `,"_routing":`, stored.Key.GetRouting())

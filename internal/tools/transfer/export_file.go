@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -14,23 +15,28 @@ import (
 	"syncset/internal/datadir"
 )
 
-// ExportFile is Export to path, gzip-compressed if path ends in ".gz". A regular file is replaced
-// only by a complete, synced export.
+// ExportFile is Export to a file, as described by WriteFile.
 func ExportFile(ctx context.Context, options Options, path string) (documentCount int, err error) {
-	isCompressed := strings.HasSuffix(path, ".gz")
-	writeContent := func(file *os.File) (err error) {
-		if !isCompressed {
-			documentCount, err = Export(ctx, options, file)
-			return err
+	err = WriteFile(path, func(output io.Writer) (err error) {
+		documentCount, err = Export(ctx, options, output)
+		return err
+	})
+	return documentCount, err
+}
+
+// WriteFile passes path to writeContent, gzip-compressed if it ends in ".gz". A regular file is replaced
+// only by complete, synced content.
+func WriteFile(path string, writeContent func(io.Writer) error) error {
+	return writeOutputFile(path, func(file *os.File) error {
+		if !strings.HasSuffix(path, ".gz") {
+			return writeContent(file)
 		}
 		compressor := gzip.NewWriter(file)
-		if documentCount, err = Export(ctx, options, compressor); err != nil {
+		if err := writeContent(compressor); err != nil {
 			return err // Without its trailer, the stream does not decompress.
 		}
 		return compressor.Close()
-	}
-	err = writeOutputFile(path, writeContent)
-	return documentCount, err
+	})
 }
 
 func writeOutputFile(path string, writeContent func(*os.File) error) error {

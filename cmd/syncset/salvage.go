@@ -1,0 +1,40 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"syncset/internal/tools/salvage"
+	"syncset/internal/tools/transfer"
+)
+
+func newSalvageCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "salvage --shard-id ID --data-dir DIR --output FILE", Short: "Export what is readable of a shard's damaged or kept copies", Args: cobra.NoArgs,
+		Long: "Read a shard's copies from the data directories of stopped nodes, skip the bad blocks, and write the newest version of\n" +
+			"each document for `syncset import`. Several directories fill each other's gaps. Where all lack a document's latest\n" +
+			"change, an older version or a deleted document can reappear. The directories are not changed; $TMPDIR needs room for the shard.",
+		Example: "  syncset salvage --shard-id 17 --data-dir /mnt/node1 --data-dir /mnt/node2 --output shard17.jsonl.gz",
+	}
+	shard := command.Flags().Uint64("shard-id", 0, "the id that syncset status prints for the shard (required)")
+	dataDirectories := command.Flags().StringArray("data-dir", nil, "a node's data directory; repeat it for each copy (required)")
+	outputPath := command.Flags().StringP("output", "o", "", "output `file`, gzip-compressed if its name ends in .gz (required)")
+	requireFlags(command, "shard-id", "data-dir", "output")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		var result salvage.Result
+		if err := transfer.WriteFile(*outputPath, func(output io.Writer) (err error) {
+			result, err = salvage.Export(command.Context(), *dataDirectories, *shard, output)
+			return err
+		}); err != nil {
+			return err
+		}
+		if result.Skipped != nil {
+			fmt.Fprintf(command.ErrOrStderr(), "skipped as unreadable:\n%v\n", result.Skipped)
+		}
+		fmt.Fprintf(command.ErrOrStderr(), "%d exported from %d copies\n", result.DocumentCount, result.CopyCount)
+		return nil
+	}
+	return command
+}

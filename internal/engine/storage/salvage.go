@@ -1,0 +1,91 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"syncset/internal/core/protocol"
+	"syncset/internal/engine/table"
+)
+
+// Salvager reads what is left of the copies in a directory. It needs no manifest, and changes no file.
+type Salvager struct {
+	// store serves only for paths and manifests.
+	store   *Store
+	entries []catalogEntry
+}
+
+// OpenSalvager reads the catalog of the store in directory.
+func OpenSalvager(fileSystem vfs.FS, directory string) (*Salvager, error) {
+	s := &Salvager{store: &Store{options: Options{FS: fileSystem, Directory: directory}}}
+	var newestGeneration uint64
+	var readErrors error
+	for _, name := range catalogNames {
+		generation, entries, err := readCatalog(fileSystem, s.store.getPath(name))
+		if readErrors = errors.Join(readErrors, err); generation > newestGeneration {
+			newestGeneration, s.entries = generation, entries
+		}
+	}
+	if newestGeneration == 0 {
+		return nil, fmt.Errorf("%s has no intact catalog: %w", directory, readErrors)
+	}
+	return s, nil
+}
+
+// ListCopies returns the ids of the shard's copies.
+func (s *Salvager) ListCopies(shard protocol.ShardID) (copyIDs []protocol.CopyID) {
+	for _, entry := range s.entries {
+		if entry.shard == shard {
+			copyIDs = append(copyIDs, entry.id)
+		}
+	}
+	return copyIDs
+}
+
+// GetExpiryHorizon returns the seq_no through which the copy's documents have expired, or zero if that is unknown.
+func (s *Salvager) GetExpiryHorizon(copyID protocol.CopyID) uint64 {
+	if manifest, err := s.store.loadManifest(catalogEntry{id: copyID}); err == nil && manifest != nil {
+		return manifest.Summary.ExpiryHorizon
+	}
+	return 0
+}
+
+// VisitDocuments visits every readable version of the copy's documents and tombstones, in any order and in
+// quarantined tables too. The argument of visit is valid only during the call. The errors name what was skipped.
+func (s *Salvager) VisitDocuments(copyID protocol.CopyID, visit func(*protocol.Document)) (err error) {
+	visitRecord := func(key protocol.Key, value []byte) error {
+		document, err := DecodeValue(key, value)
+		if err == nil {
+			visit(&document)
+		}
+		return err
+	}
+	visitEntry := func(pebbleKey, value []byte) error {
+		if key := protocol.ViewKey(pebbleKey[min(len(pebbleKey), copyPrefixSize):]); getCopyID(pebbleKey) == copyID && IsStorableKey(key) {
+			return visitRecord(key, value)
+		}
+		return nil
+	}
+	fileSystem, directories := s.store.options.FS, []string{s.store.getPath()}
+	quarantined, _ := fileSystem.List(s.store.getPath(quarantineName)) // It rarely exists.
+	for _, name := range quarantined {
+		directories = append(directories, s.store.getPath(quarantineName, name))
+	}
+	for _, directory := range directories {
+		names, listError := fileSystem.List(directory)
+		err = errors.Join(err, listError)
+		for _, name := range slices.DeleteFunc(names, func(name string) bool { return !isTablePath(name) }) {
+			switch path := fileSystem.PathJoin(directory, name); {
+			case strings.HasPrefix(name, fmt.Sprint(copyFilePrefix, copyID, "-")):
+				err = errors.Join(err, table.SalvageRecords(fileSystem, path, visitRecord))
+			case !strings.HasPrefix(name, copyFilePrefix):
+				err = errors.Join(err, table.SalvageEntries(fileSystem, path, newComparer(), visitEntry))
+			}
+		}
+	}
+	return err
+}

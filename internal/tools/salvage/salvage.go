@@ -1,0 +1,125 @@
+// Package salvage exports what is readable of a shard's copies, straight from data directories.
+package salvage
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"syncset/internal/core/protocol"
+	"syncset/internal/engine/storage"
+	"syncset/internal/httpapi/documents"
+	"syncset/internal/wal"
+)
+
+// positionSize is the size of a sorter key's suffix.
+const positionSize = 16
+
+// Result describes a finished export.
+type Result struct {
+	CopyCount, DocumentCount int
+	// Skipped names the data that could not be read. It is nil if there was none.
+	Skipped error
+}
+
+// sorter orders all versions of each document by position, on disk, because a shard can exceed memory. Its keys are
+// the size of the document's key, that key and the position. A value is an export line, or empty for a tombstone.
+type sorter struct {
+	ctx       context.Context
+	database  *pebble.DB
+	key, line []byte
+	err       error
+}
+
+type quietLogger struct{ pebble.Logger }
+
+func (quietLogger) Infof(string, ...any) {}
+
+// Export writes the newest readable version of each document in any of the shard's copies, in the format of the
+// export command. It changes nothing in dataDirectories.
+func Export(ctx context.Context, dataDirectories []string, shard protocol.ShardID, output io.Writer) (result Result, err error) {
+	temporaryDirectory, err := os.MkdirTemp("", "syncset-salvage-")
+	if err != nil {
+		return result, err
+	}
+	defer os.RemoveAll(temporaryDirectory)
+	database, err := pebble.Open(temporaryDirectory, &pebble.Options{DisableWAL: true, MemTableSize: 64 << 20, Logger: quietLogger{pebble.DefaultLogger}})
+	if err != nil {
+		return result, err
+	}
+	defer database.Close()
+	s := &sorter{ctx: ctx, database: database}
+	for _, directory := range dataDirectories {
+		if err := s.addCopies(directory, shard, &result); err != nil {
+			return result, err
+		}
+	}
+	if result.CopyCount == 0 {
+		return result, fmt.Errorf("no --data-dir has a copy with --shard-id %d", shard)
+	}
+	result.DocumentCount, err = s.writeNewestVersions(output)
+	return result, err
+}
+
+func (s *sorter) addCopies(dataDirectory string, shard protocol.ShardID, result *Result) error {
+	tables, err := storage.OpenSalvager(vfs.Default, filepath.Join(dataDirectory, "engine"))
+	if err != nil {
+		return err
+	}
+	for _, copyID := range tables.ListCopies(shard) {
+		// The log also retains flushed entries, which can replace those of a bad block.
+		entries, logError := wal.SalvageEntries(vfs.Default, filepath.Join(dataDirectory, "log"), copyID, 0)
+		expiryHorizon := tables.GetExpiryHorizon(copyID)
+		addVersion := func(document *protocol.Document) {
+			s.addVersion(document, document.IsLive && document.SeqNo > expiryHorizon)
+		}
+		for i := range entries {
+			if entries[i].Operation.HasKey() {
+				addVersion(new(entries[i].ToDocument()))
+			}
+		}
+		result.CopyCount++
+		result.Skipped = errors.Join(result.Skipped, logError, tables.VisitDocuments(copyID, addVersion))
+	}
+	return s.err
+}
+
+func (s *sorter) addVersion(document *protocol.Document, isLive bool) {
+	if s.err = cmp.Or(s.err, s.ctx.Err()); s.err != nil {
+		return
+	}
+	s.key = append(binary.AppendUvarint(s.key[:0], uint64(len(document.Key))), document.Key...)
+	s.key = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(s.key, document.Term), document.SeqNo)
+	if s.line = s.line[:0]; isLive {
+		s.line = documents.AppendExportLine(s.line, document)
+	}
+	s.err = s.database.Set(s.key, s.line, pebble.NoSync)
+}
+
+func (s *sorter) writeNewestVersions(output io.Writer) (documentCount int, err error) {
+	iterator, err := s.database.NewIter(nil)
+	if err != nil {
+		return 0, err
+	}
+	buffered := bufio.NewWriter(output)
+	var previousKey []byte
+	for iterator.Last(); iterator.Valid() && s.ctx.Err() == nil; iterator.Prev() {
+		key := iterator.Key()[:len(iterator.Key())-positionSize]
+		if !bytes.Equal(key, previousKey) && len(iterator.Value()) > 0 {
+			_, _ = buffered.Write(iterator.Value()) // Flush returns the error.
+			documentCount++
+		}
+		previousKey = append(previousKey[:0], key...)
+	}
+	return documentCount, errors.Join(iterator.Close(), s.ctx.Err(), buffered.Flush())
+}

@@ -1,0 +1,136 @@
+package salvage
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"syncset/internal/core/protocol"
+	"syncset/internal/engine"
+	"syncset/internal/testutil"
+	"syncset/internal/wal"
+)
+
+const (
+	testShard     = 7
+	documentCount = 2000
+)
+
+var requireNoError = testutil.RequireNoError
+
+// buildHistory creates documentCount documents, and then replaces the first and deletes the second. It also returns
+// the sorted lines of a complete export.
+func buildHistory() (entries []protocol.Entry, lines []string) {
+	random := rand.New(rand.NewPCG(1, 2))
+	addEntry := func(operation protocol.Operation, number int, version uint64) {
+		entry := protocol.Entry{
+			Position: protocol.Position{Term: 1, SeqNo: uint64(len(entries) + 1)}, Operation: operation, Version: version,
+			Key: protocol.NewKey("parcel", fmt.Sprint(number)), HasRouting: true,
+		}
+		if operation != protocol.OperationDelete {
+			entry.Source = fmt.Appendf(nil, `{"scan":"%x%x%x"}`, random.Uint64(), random.Uint64(), random.Uint64())
+		}
+		if entries = append(entries, entry); number > 1 || operation == protocol.OperationReplace {
+			lines = append(lines, fmt.Sprintf(`{"_id":"%d","_routing":"parcel","_version":%d,"_source":%s}`, number, version, entry.Source))
+		}
+	}
+	for number := range documentCount {
+		addEntry(protocol.OperationCreate, number, 1)
+	}
+	addEntry(protocol.OperationReplace, 0, 2)
+	addEntry(protocol.OperationDelete, 1, 2)
+	slices.Sort(lines)
+	return entries, lines
+}
+
+// createDataDirectory flushes the creations to the engine, and writes the later entries only to the log.
+func createDataDirectory(t *testing.T, copyID protocol.CopyID, entries []protocol.Entry, isPartitioned bool) string {
+	directory := t.TempDir()
+	log, _, err := wal.Open(wal.Options{Directory: filepath.Join(directory, "log")}, nil)
+	requireNoError(t, err)
+	log.Append(testShard, copyID, entries[documentCount:], 0)
+	requireNoError(t, log.Close())
+	e := openEngine(t, directory)
+	if isPartitioned {
+		e.EnablePartitions()
+	}
+	e.CreateCopy(testShard, copyID)
+	e.Apply(copyID, entries[:documentCount])
+	// Another shard's documents must stay out of the export.
+	e.CreateCopy(testShard+1, copyID*10)
+	e.Apply(copyID*10, []protocol.Entry{{Position: entries[0].Position, Operation: protocol.OperationCreate, Key: protocol.NewKey("", "other"), Version: 1, Source: []byte("{}")}})
+	requireNoError(t, e.Close())
+	return directory
+}
+
+func openEngine(t *testing.T, directory string) *engine.Engine {
+	e, _, err := engine.Open(engine.Options{Directory: filepath.Join(directory, "engine"), MemoryBudget: 32 << 20, Logger: slog.New(slog.DiscardHandler)})
+	requireNoError(t, err)
+	return e
+}
+
+// flipBits corrupts every file that matches pattern and is larger than minSize, at the given tenth of its size.
+func flipBits(t *testing.T, directory, pattern string, minSize, tenth int) {
+	paths, err := filepath.Glob(filepath.Join(directory, "engine", pattern))
+	requireNoError(t, err)
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		if requireNoError(t, err); len(data) > minSize {
+			data[len(data)*tenth/10] ^= 1
+			requireNoError(t, os.WriteFile(path, data, 0o600))
+		}
+	}
+}
+
+func exportLines(t *testing.T, directories ...string) ([]string, Result) {
+	var output bytes.Buffer
+	result, err := Export(t.Context(), directories, testShard, &output)
+	requireNoError(t, err)
+	return slices.Sorted(slices.Values(strings.Fields(output.String()))), result
+}
+
+func TestCopiesWithDifferentBadBlocksGiveTheWholeShard(t *testing.T) {
+	for _, isPartitioned := range []bool{false, true} {
+		entries, expected := buildHistory()
+		first, second := createDataDirectory(t, 1, entries, isPartitioned), createDataDirectory(t, 2, entries, isPartitioned)
+		flipBits(t, first, "*.sst", 50_000, 2)
+		flipBits(t, second, "*.sst", 50_000, 6)
+		lines, result := exportLines(t, first)
+		isWrong := func(line string) bool { _, isFound := slices.BinarySearch(expected, line); return !isFound }
+		if missingCount := len(expected) - len(lines); missingCount == 0 || missingCount > documentCount/5 || slices.ContainsFunc(lines, isWrong) || result.Skipped == nil {
+			t.Fatalf("isPartitioned=%t: missingCount=%d and Skipped=%v, expected one skipped block and no wrong line", isPartitioned, missingCount, result.Skipped)
+		}
+		if lines, result := exportLines(t, first, second); !slices.Equal(lines, expected) || result.DocumentCount != len(expected) || result.CopyCount != 2 {
+			t.Fatalf("isPartitioned=%t: %d lines and %+v, expected all %d documents of 2 copies", isPartitioned, len(lines), result, len(expected))
+		}
+	}
+}
+
+func TestCopyWithCorruptManifestIsExportedWhole(t *testing.T) {
+	for _, isPartitioned := range []bool{false, true} {
+		entries, expected := buildHistory()
+		directory := createDataDirectory(t, 1, entries, isPartitioned)
+		flipBits(t, directory, map[bool]string{false: "MANIFEST-*", true: "*.manifest"}[isPartitioned], 0, 5)
+		e := openEngine(t, directory)
+		isDamaged := e.ListCopies()[1]
+		requireNoError(t, e.Close())
+		if lines, result := exportLines(t, directory); !isDamaged || !slices.Equal(lines, expected) || result.Skipped != nil {
+			t.Fatalf("isPartitioned=%t: isDamaged=%t, %d lines and %+v, expected all %d documents", isPartitioned, isDamaged, len(lines), result, len(expected))
+		}
+	}
+}
+
+func TestMissingCopyIsAnError(t *testing.T) {
+	entries, _ := buildHistory()
+	for directory, expected := range map[string]string{t.TempDir(): "no intact catalog", createDataDirectory(t, 1, entries, true): "--shard-id 99"} {
+		if _, err := Export(t.Context(), []string{directory}, 99, nil); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("err=%v, expected one that contains %q", err, expected)
+		}
+	}
+}
