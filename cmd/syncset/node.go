@@ -30,7 +30,7 @@ func newNodeCommand() *cobra.Command {
 	defaults := replication.NewDefaultOptions()
 	options := node.Options{
 		MemoryBudget: resources.GetDefaultMemoryBudget(), LogSegmentSize: int64(16 * config.MiB), LogRetentionSize: int64(2 * config.GiB),
-		DiskReserve: int64(2 * config.GiB), RecoveryRate: int64(100 * config.MiB),
+		DiskReserve: int64(2 * config.GiB), RecoveryRate: int64(100 * config.MiB), ScrubRate: int64(4 * config.MiB),
 	}
 	var httpListen string
 	var security config.Security
@@ -59,6 +59,8 @@ func newNodeCommand() *cobra.Command {
 	flags.DurationVar(&options.LogRetentionAge, "log-retention-age", 12*time.Hour, "age after which that log is discarded")
 	flags.Var((*config.ByteSize)(&options.DiskReserve), "disk-reserve", "free space below which writes are refused; at most a tenth of the disk")
 	flags.Var((*config.ByteSize)(&options.RecoveryRate), "recovery-rate", "bytes per second of snapshot transfers in each direction, and of catching up from the log")
+	flags.Var((*config.ByteSize)(&options.ScrubRate), "scrub-rate", "bytes per second at which all stored files are checked in the background")
+	flags.DurationVar(&options.ScrubInterval, "scrub-interval", time.Minute, "shortest pause before such a check; a long check is followed by three times its duration")
 	flags.DurationVar(&options.FailureTimeout, "failure-timeout", defaults.FailureTimeout, "time without progress after which a replica's removal is requested")
 	flags.DurationVar(&options.TombstoneRetention, "tombstone-retention", defaults.TombstoneRetention, "time that a deleted document's version is remembered")
 	flags.DurationVar(&options.MaxBatchInterval, "max-batch-interval", 3*time.Millisecond, "longest wait of a request for others to share its fsync and packets; 0 disables it")

@@ -92,13 +92,24 @@ func newAcceptDataLossCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "accept-data-loss", Short: "Force a primary for an unavailable shard, losing the writes that its copy lacks", Args: cobra.NoArgs,
 		Long: "Make the copy on --node the primary of an unavailable shard. Acknowledged writes that this copy lacks\n" +
-			"are lost, and the other copies are discarded. If the node has no copy, the shard starts empty.",
+			"are lost. The other copies are replaced, and stay on their disks for `syncset salvage` until `syncset discard-kept-copies`.",
 	}
 	index := command.Flags().String("index", "", "index name (required)")
 	shard := command.Flags().Uint32("shard", 0, "shard number (required)")
 	node := command.Flags().String("node", "", "name of a live node (required)")
+	allowsEmpty := command.Flags().Bool("allow-empty-primary", false, "start the shard with no documents if --node has no intact copy")
 	requireFlags(command, "index", "shard", "node")
 	return bindOperation(command, time.Minute, func(ctx context.Context, operator admin.Operator, _ []string) (string, error) {
-		return fmt.Sprintf("The primary of %s/%d is now on node %s.", *index, *shard, *node), operator.AcceptDataLoss(ctx, *index, *shard, *node)
+		return fmt.Sprintf("The primary of %s/%d is now on node %s.", *index, *shard, *node), operator.AcceptDataLoss(ctx, *index, *shard, *node, *allowsEmpty)
+	})
+}
+
+func newDiscardKeptCopiesCommand() *cobra.Command {
+	command := &cobra.Command{Use: "discard-kept-copies", Short: "Delete a shard's copies from before accept-data-loss", Args: cobra.NoArgs}
+	index := command.Flags().String("index", "", "index name (required)")
+	shard := command.Flags().Uint32("shard", 0, "shard number (required)")
+	requireFlags(command, "index", "shard")
+	return bindOperation(command, time.Minute, func(ctx context.Context, operator admin.Operator, _ []string) (string, error) {
+		return fmt.Sprintf("The nodes delete their kept copies of %s/%d once it has all its replicas.", *index, *shard), operator.DiscardKeptCopies(ctx, *index, *shard)
 	})
 }

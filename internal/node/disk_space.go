@@ -3,9 +3,12 @@ package node
 import (
 	"errors"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"syncset/internal/core/protocol"
 )
 
 const (
@@ -16,6 +19,12 @@ const (
 	// The startup reserve is a file that a starting node deletes, so that it can open its storage on a full disk.
 	startupReserveName = "startup-reserve"
 	startupReserveSize = 4 << 20
+
+	diskReportInterval = time.Second
+	// minReportedCopySize keeps a report short on a node with thousands of small copies.
+	minReportedCopySize = 1 << 20
+	// fullDiskListDuration is how long the leader's answer to a report holds.
+	fullDiskListDuration = 3 * diskReportInterval
 )
 
 func (n *Node) monitorDiskSpace() {
@@ -51,4 +60,36 @@ func (n *Node) measureDiskSpace() (availableSize int64) {
 	}
 	availableSize = int64(usage.AvailBytes) - int64(watermark+watermark/2)
 	return availableSize + n.log.Load().LimitGrowth(availableSize)
+}
+
+// sendDiskReports tells the control plane which copies fit on this node.
+func (n *Node) sendDiskReports() {
+	for n.sleepUnlessClosed(diskReportInterval) {
+		if !n.GetState().IsUpgradeFinalized() {
+			continue
+		}
+		report := &protocol.DiskReport{}
+		report.CopySizes, report.AvailableSize = n.recovery.ListReservations()
+		for copyID := range n.engine.ListCopies() {
+			if _, size := n.engine.GetCopyStats(copyID); size >= minReportedCopySize {
+				report.CopySizes[copyID] = int64(size)
+			}
+		}
+		n.control.Send(&protocol.NodeMessage{DiskReport: report})
+	}
+}
+
+// fullDiskList holds the nodes that the leader has most recently named as full.
+type fullDiskList struct {
+	nodeIDs     []protocol.NodeID
+	receiveTime time.Time
+}
+
+// IsDiskFull implements service.Backend.
+func (n *Node) IsDiskFull(id protocol.NodeID) bool {
+	if id == n.GetNodeID() {
+		return n.health.isDiskFull.Load()
+	}
+	list := n.fullDisks.Load()
+	return list != nil && time.Since(list.receiveTime) < fullDiskListDuration && slices.Contains(list.nodeIDs, id)
 }

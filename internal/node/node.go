@@ -48,6 +48,7 @@ type Node struct {
 
 	published        atomic.Pointer[publishedState]
 	replicationPeers atomic.Pointer[[]protocol.NodeID]
+	fullDisks        atomic.Pointer[fullDiskList]
 	// pendingQueries maps the id of each outgoing query to its pendingQuery.
 	pendingQueries sync.Map
 	reportQueries  singleflight.Group
@@ -100,6 +101,7 @@ func Start(options Options) (*Node, error) {
 	}
 	n.startServices(recovered)
 	n.background.Go(n.monitorDiskSpace)
+	n.background.Go(n.sendDiskReports)
 	n.background.Go(n.loop.run)
 	n.background.Go(func() { n.turns.runRounds(n.ctx) })
 	n.background.Go(n.adaptParallelism)
@@ -140,6 +142,9 @@ func (n *Node) startServices(recovered []replication.RecoveredCopy) {
 		},
 		GetHealth: n.getHealth, OnState: n.handleState, OnFailure: n.ReportFailure,
 		OnMessage: func(message *protocol.ControllerMessage) {
+			if ids := message.FullDiskNodeIds; ids != nil {
+				n.fullDisks.Store(&fullDiskList{ids, time.Now()})
+			}
 			loop.postFunction(func() { loop.plane.HandleControllerMessage(message) })
 		},
 	})

@@ -31,6 +31,9 @@ type Options struct {
 	LogRetentionAge  time.Duration
 	// DiskReserve is the free space below which writes are refused.
 	DiskReserve int64
+	// ScrubRate limits the background check of all files, in bytes per second. ScrubInterval is the shortest pause before one.
+	ScrubRate     int64
+	ScrubInterval time.Duration
 	// RecoveryRate limits snapshot transfers, in bytes per second.
 	RecoveryRate       int64
 	FailureTimeout     time.Duration
@@ -61,6 +64,8 @@ func (o *Options) validate() error {
 		checkMinimum("log-retention-size", config.ByteSize(o.LogRetentionSize), 1), // The log treats zero as its default.
 		checkMinimum("log-retention-age", o.LogRetentionAge, time.Second),
 		checkMinimum("recovery-rate", config.ByteSize(o.RecoveryRate), 64*config.KiB),
+		checkMinimum("scrub-rate", config.ByteSize(o.ScrubRate), 64*config.KiB),
+		checkMinimum("scrub-interval", o.ScrubInterval, time.Second),
 		checkMinimum("failure-timeout", o.FailureTimeout, 200*time.Millisecond),
 		checkMinimum("max-batch-interval", o.MaxBatchInterval, 0),
 		checkMinimum("max-queue-delay", o.MaxQueueDelay, time.Millisecond),

@@ -12,6 +12,7 @@ func newMinimalOptions() Options {
 	return Options{
 		Name: "a", DataDirectory: "data", Controllers: []string{"127.0.0.1:9400", "[::1]:9400"},
 		MemoryBudget: int64(32 * config.MiB), LogSegmentSize: int64(16 * config.KiB), RecoveryRate: int64(64 * config.KiB),
+		ScrubRate: int64(64 * config.KiB), ScrubInterval: time.Second,
 		LogRetentionSize: 1, LogRetentionAge: time.Second, TombstoneRetention: time.Second, FailureTimeout: 200 * time.Millisecond, MaxQueueDelay: time.Millisecond,
 	}
 }
@@ -28,6 +29,8 @@ func TestOptionErrorsNameTheFlag(t *testing.T) {
 		"--log-segment-size":     func(o *Options) { o.LogSegmentSize-- },
 		"--log-retention-size":   func(o *Options) { o.LogRetentionSize-- },
 		"--log-retention-age":    func(o *Options) { o.LogRetentionAge-- },
+		"--scrub-rate":           func(o *Options) { o.ScrubRate-- },
+		"--scrub-interval":       func(o *Options) { o.ScrubInterval-- },
 		"--recovery-rate":        func(o *Options) { o.RecoveryRate-- },
 		"--max-batch-interval":   func(o *Options) { o.MaxBatchInterval-- },
 		"--max-queue-delay":      func(o *Options) { o.MaxQueueDelay-- },

@@ -30,6 +30,8 @@ type Backend interface {
 	GetStateChanged() <-chan struct{}
 	// GetLeaderName returns the control-plane leader's name, or "" if none is connected.
 	GetLeaderName() string
+	// IsDiskFull reports whether any node's free space was recently below its watermark, as far as this node knows.
+	IsDiskFull(node protocol.NodeID) bool
 
 	// WaitForTurn precedes the parsing of each client request. It blocks while the node is short of CPU
 	// time, so that clients cannot delay its replies to peers.

@@ -106,12 +106,7 @@ func (e *editor) acceptDataLoss(request *protocol.DataLossAcceptance) *protocol.
 	if e.IsUpgradeFinalized() {
 		shard.LastKeptCopyId = e.lastCopyID
 	}
-	var primary *protocol.Copy
-	for listed := range shard.IterateCopies {
-		if primary == nil && listed.NodeId == node.Id && !listed.IsDamaged {
-			primary = listed
-		}
-	}
+	primary := shard.FindIntactCopy(node.Id)
 	if primary == nil {
 		primary = e.allocateCopy(node.Id)
 	}

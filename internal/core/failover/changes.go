@@ -24,6 +24,26 @@ func (l *Leader) queueDamageReport(node protocol.NodeID, report *protocol.Damage
 	}
 }
 
+func (l *Leader) queueRestoration(node protocol.NodeID, restoration *protocol.Restoration) {
+	if l.state.IsUpgradeFinalized() && l.state.GetShard(restoration.GetShardId()).FindMember(restoration.GetCopyId()).GetNodeId() == node {
+		l.restorations[restoration.ShardId] = restoration
+		l.hasNewWork = true
+	}
+}
+
+func (l *Leader) handleDiskReport(node protocol.NodeID, report *protocol.DiskReport) {
+	l.planner.SetDiskReport(node, report)
+	var fullNodeIDs []protocol.NodeID
+	for _, monitor := range l.monitorList {
+		if monitor.status.IsUp && monitor.health.GetIsDiskFull() {
+			fullNodeIDs = append(fullNodeIDs, monitor.record.Id)
+		}
+	}
+	if fullNodeIDs != nil {
+		l.effects.SendToNode(node, &protocol.ControllerMessage{FullDiskNodeIds: fullNodeIDs})
+	}
+}
+
 // collectNodeChanges proposes each liveness that differs from the state, and deletes replaced nodes
 // that no shard lists.
 func (l *Leader) collectNodeChanges() (changes []*protocol.Change) {
@@ -60,6 +80,11 @@ func (l *Leader) collectShardChanges() (changes []*protocol.Change) {
 		report := l.damageReports[copyID]
 		addChange(report.ShardId, &protocol.Change{Operation: &protocol.Change_ReportDamage{ReportDamage: report}})
 	}
+	for _, id := range listSortedKeys(l.restorations) {
+		if restoration := l.restorations[id]; !l.proposals.shards[id] && l.state.GetShard(id).GetConfigVersion() == restoration.ConfigVersion {
+			addChange(id, &protocol.Change{Operation: &protocol.Change_RestoreCopy{RestoreCopy: restoration}})
+		}
+	}
 	for _, id := range listSortedKeys(l.promoter.promotions) {
 		if l.proposals.shards[id] {
 			continue
@@ -88,6 +113,7 @@ func (l *Leader) collectShardChanges() (changes []*protocol.Change) {
 	}
 	clear(l.promoter.handoffShards)
 	clear(l.damageReports)
+	clear(l.restorations)
 	clear(l.shardChanges)
 	clear(l.removalShards)
 

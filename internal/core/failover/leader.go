@@ -73,6 +73,7 @@ type Leader struct {
 	// shardChanges and damageReports are the nodes' requests since the last entry.
 	shardChanges  map[protocol.ShardID]*protocol.ShardChange
 	damageReports map[protocol.CopyID]*protocol.DamageReport
+	restorations  map[protocol.ShardID]*protocol.Restoration
 	// removalShards have a member to remove.
 	removalShards map[protocol.ShardID]bool
 }
@@ -95,6 +96,7 @@ func NewLeader(now time.Duration, options Options, state *cluster.State, effects
 		proposals:     &proposalQueue{clusterView: view, shards: map[protocol.ShardID]bool{}},
 		shardChanges:  map[protocol.ShardID]*protocol.ShardChange{},
 		damageReports: map[protocol.CopyID]*protocol.DamageReport{},
+		restorations:  map[protocol.ShardID]*protocol.Restoration{},
 		removalShards: map[protocol.ShardID]bool{},
 	}
 	l.quorum = &quorumTracker{clusterView: view, proposals: l.proposals, retention: l.retention}
@@ -181,6 +183,12 @@ func (l *Leader) HandleNodeMessage(now time.Duration, node protocol.NodeID, mess
 	}
 	for _, report := range message.GetDamageReports() {
 		l.queueDamageReport(node, report)
+	}
+	for _, restoration := range message.GetRestorations() {
+		l.queueRestoration(node, restoration)
+	}
+	if report := message.GetDiskReport(); report != nil {
+		l.handleDiskReport(node, report)
 	}
 	l.detector.recordSuspicions(l.monitors[node], message.GetSuspicions())
 	for _, id := range message.GetUnresponsiveNodeIds() {

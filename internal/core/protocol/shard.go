@@ -20,6 +20,21 @@ func (s *Shard) GetPrimary() *Copy {
 	return s.FindMember(s.GetPrimaryCopyId())
 }
 
+// FindIntactCopy returns the node's first listed copy that is not marked as damaged, or nil.
+func (s *Shard) FindIntactCopy(node NodeID) *Copy {
+	for listed := range s.IterateCopies {
+		if listed.NodeId == node && !listed.IsDamaged {
+			return listed
+		}
+	}
+	return nil
+}
+
+// IsCopyKept reports whether id is an unlisted copy from before an acceptance of data loss.
+func (s *Shard) IsCopyKept(id CopyID) bool {
+	return s.GetLastKeptCopyId() >= max(id, 1) && s.FindCopy(id) == nil
+}
+
 // ResolveHandoff returns the configuration on which nodes act: during a planned handoff, a copy of s in
 // which the successor is the primary of the next term, and otherwise s, which may be nil.
 func (s *Shard) ResolveHandoff() *Shard {

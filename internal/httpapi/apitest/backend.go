@@ -169,6 +169,11 @@ func (b *Backend) WaitForTurn() {}
 // WaitForConnectionTurn implements service.Backend. It never blocks either.
 func (b *Backend) WaitForConnectionTurn() {}
 
+// IsDiskFull implements service.Backend.
+func (*Backend) IsDiskFull(protocol.NodeID) bool {
+	return false
+}
+
 // GetLeaderName implements service.Backend.
 func (b *Backend) GetLeaderName() string {
 	b.mutex.Lock()

@@ -102,7 +102,7 @@ func (o writeOperation) executePending(indexCatalog *catalog.Catalog, call *rest
 		for j := range request.Writes {
 			item := &b.items[pending[j].itemIndex]
 			if item.writeResult = request.WriteResults[j]; item.writeResult.Outcome != protocol.OutcomeIndexDeleted {
-				item.isDone, item.err = true, getWriteError(item)
+				item.isDone, item.err = true, getWriteError(indexCatalog, item)
 			}
 			if item.writeResult.Outcome == protocol.OutcomeNoop {
 				item.writeResult.CopyCount = uint8(len(indexCatalog.GetState().GetShard(item.shard).GetInSync()))
@@ -136,7 +136,7 @@ func waitForActiveCopies(indexCatalog *catalog.Catalog, call *rest.Call, b *batc
 }
 
 // getWriteError returns nil for an outcome that has a normal response.
-func getWriteError(item *item) *rest.Error {
+func getWriteError(indexCatalog *catalog.Catalog, item *item) *rest.Error {
 	switch item.writeResult.Outcome {
 	case protocol.OutcomeCreated, protocol.OutcomeUpdated, protocol.OutcomeDeleted, protocol.OutcomeDeletedAbsent, protocol.OutcomeNoop:
 		return nil
@@ -150,13 +150,24 @@ func getWriteError(item *item) *rest.Error {
 		}
 		return newDocumentTooLargeError()
 	case protocol.OutcomeOverloaded:
-		return item.newShardError(http.StatusTooManyRequests, "rejected_execution_exception", "[%s]: the shard is overloaded; the write was not applied", item.id)
+		return item.newShardError(http.StatusTooManyRequests, "rejected_execution_exception", "[%s]: %s; the write was not applied",
+			item.id, describeOverload(indexCatalog, item.shard))
 	case protocol.OutcomeUnavailable:
 		return item.newShardError(http.StatusServiceUnavailable, "unavailable_shards_exception",
 			"[%s]: the shard did not become writable within the timeout; the write was not applied", item.id)
 	default:
 		return rest.NewUnknownOutcomeError("[%s]: the write to index [%s] was not confirmed, and may or may not be applied", item.id, item.indexName)
 	}
+}
+
+func describeOverload(indexCatalog *catalog.Catalog, shard protocol.ShardID) string {
+	state := indexCatalog.GetState()
+	for _, member := range state.GetShard(shard).GetInSync() {
+		if indexCatalog.IsDiskFull(member.NodeId) {
+			return "the disk of node [" + state.Nodes[member.NodeId].Name + "] is full: its free space is below --disk-reserve"
+		}
+	}
+	return "the shard is overloaded"
 }
 
 func newConflictError(item *item) *rest.Error {

@@ -31,7 +31,9 @@ func NewRoutes(indexCatalog *catalog.Catalog) []rest.Route {
 		newRoute("add_controller", http.MethodPost, "controllers", h.newChangeHandler(buildAddControllerRequest), "address"),
 		newRoute("remove_controller", http.MethodDelete, "controllers/{name}", h.newChangeHandler(buildRemoveControllerRequest)),
 		newRoute("finalize_upgrade", http.MethodPost, "finalize_upgrade", h.handleFinalizeUpgrade),
-		newRoute("accept_data_loss", http.MethodPost, "shards/{index}/{shard}/promote", h.newChangeHandler(buildDataLossRequest), "node", "accept_data_loss"),
+		newRoute("accept_data_loss", http.MethodPost, "shards/{index}/{shard}/promote", h.newChangeHandler(h.buildDataLossRequest),
+			"node", "accept_data_loss", "allow_empty_primary"),
+		newRoute("discard_kept_copies", http.MethodDelete, "shards/{index}/{shard}/kept_copies", h.newChangeHandler(buildDiscardRequest)),
 	}
 }
 
@@ -85,21 +87,4 @@ func buildAddControllerRequest(call *rest.Call, _ *cluster.State) (*protocol.Adm
 
 func buildRemoveControllerRequest(call *rest.Call, _ *cluster.State) (*protocol.AdminRequest, error) {
 	return &protocol.AdminRequest{Operation: &protocol.AdminRequest_RemoveController{RemoveController: call.GetVariable("name")}}, nil
-}
-
-func buildDataLossRequest(call *rest.Call, state *cluster.State) (*protocol.AdminRequest, error) {
-	if !call.GetBool("accept_data_loss", false) {
-		return nil, rest.NewArgumentError("this promotion can lose acknowledged writes, and needs accept_data_loss=true")
-	}
-	index := state.Indices[call.GetVariable("index")]
-	if index == nil {
-		return nil, catalog.NewIndexNotFoundError(call.GetVariable("index"), "")
-	}
-	number, err := strconv.ParseUint(call.GetVariable("shard"), 10, 32)
-	if err != nil || number >= uint64(index.Settings.ShardCount) {
-		return nil, rest.NewArgumentError("shard is [%s], expected a number from 0 to %d", call.GetVariable("shard"), index.Settings.ShardCount-1)
-	}
-	id, err := findNodeID(state, call.GetParameter("node"))
-	acceptance := &protocol.DataLossAcceptance{ShardId: index.FirstShardId + number, NodeId: id}
-	return &protocol.AdminRequest{Operation: &protocol.AdminRequest_AcceptDataLoss{AcceptDataLoss: acceptance}}, err
 }

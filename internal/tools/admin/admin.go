@@ -87,10 +87,18 @@ func (o Operator) FinalizeUpgrade(ctx context.Context) error {
 	return o.Client.SendJSON(ctx, http.MethodPost, "/_syncset/finalize_upgrade?timeout=30s", nil, nil)
 }
 
-// AcceptDataLoss makes the copy on node, or an empty one, the primary of an unavailable shard.
-func (o Operator) AcceptDataLoss(ctx context.Context, index string, shard uint32, node string) error {
+// AcceptDataLoss makes the copy on node the primary of an unavailable shard. It may be empty only if allowsEmpty is set.
+func (o Operator) AcceptDataLoss(ctx context.Context, index string, shard uint32, node string, allowsEmpty bool) error {
 	path := fmt.Sprintf("/_syncset/shards/%s/%d/promote?accept_data_loss=true&node=%s", url.PathEscape(index), shard, url.QueryEscape(node))
+	if allowsEmpty {
+		path += "&allow_empty_primary=true"
+	}
 	return o.Client.SendJSON(ctx, http.MethodPost, path, nil, nil)
+}
+
+// DiscardKeptCopies lets the nodes delete the shard's copies from before AcceptDataLoss.
+func (o Operator) DiscardKeptCopies(ctx context.Context, index string, shard uint32) error {
+	return o.Client.SendJSON(ctx, http.MethodDelete, fmt.Sprintf("/_syncset/shards/%s/%d/kept_copies", url.PathEscape(index), shard), nil, nil)
 }
 
 // waitForStatus polls until check returns an error or nothing pending. It skips failed requests, and

@@ -1,0 +1,103 @@
+package operations
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/catalog"
+	"syncset/internal/httpapi/rest"
+	"syncset/internal/service"
+)
+
+func findShardID(call *rest.Call, state *cluster.State) (protocol.ShardID, error) {
+	index := state.Indices[call.GetVariable("index")]
+	if index == nil {
+		return 0, catalog.NewIndexNotFoundError(call.GetVariable("index"), "")
+	}
+	number, err := strconv.ParseUint(call.GetVariable("shard"), 10, 32)
+	if err != nil || number >= uint64(index.Settings.ShardCount) {
+		return 0, rest.NewArgumentError("shard is [%s], expected a number from 0 to %d", call.GetVariable("shard"), index.Settings.ShardCount-1)
+	}
+	return index.FirstShardId + number, nil
+}
+
+func (h *handlers) buildDataLossRequest(call *rest.Call, state *cluster.State) (*protocol.AdminRequest, error) {
+	if !call.GetBool("accept_data_loss", false) {
+		return nil, rest.NewArgumentError("this promotion can lose acknowledged writes, and needs accept_data_loss=true")
+	}
+	shardID, err := findShardID(call, state)
+	if err != nil {
+		return nil, err
+	}
+	nodeID, err := findNodeID(state, call.GetParameter("node"))
+	// The control plane refuses an available shard and a node that is down.
+	if shard := state.GetShard(shardID).ResolveHandoff(); err == nil && !call.GetBool("allow_empty_primary", false) && !state.IsPrimaryAvailable(shard) && state.IsNodeAlive(nodeID) {
+		err = h.requireCopyWithData(call, state, shard, nodeID)
+	}
+	acceptance := &protocol.DataLossAcceptance{ShardId: shardID, NodeId: nodeID}
+	return &protocol.AdminRequest{Operation: &protocol.AdminRequest_AcceptDataLoss{AcceptDataLoss: acceptance}}, err
+}
+
+// requireCopyWithData asks the node, because the state cannot tell whether a rebuild has received anything.
+func (h *handlers) requireCopyWithData(call *rest.Call, state *cluster.State, shard *protocol.Shard, nodeID protocol.NodeID) error {
+	ctx, cancel := context.WithDeadline(context.Background(), call.GetDeadline())
+	defer cancel()
+	name := state.Nodes[nodeID].Name
+	report, err := h.catalog.GetNodeReport(ctx, nodeID)
+	if err != nil {
+		return rest.NewArgumentError("node [%s] did not say whether it has a copy of the shard: %v", name, err)
+	}
+	promoted := shard.FindIntactCopy(nodeID)
+	if slices.ContainsFunc(report.Copies, func(c service.CopyReport) bool { return c.Copy == promoted.GetId() && !c.IsDamaged && c.LastSeqNo > 0 }) {
+		return nil
+	}
+	oldCopies := "The old copies stay on their disks"
+	if !state.IsUpgradeFinalized() {
+		oldCopies = "Until `syncset finalize-upgrade` the old copies are then deleted, so first stop their nodes"
+	}
+	return rest.NewArgumentError("node [%s] has no intact copy of the shard, which would start with no documents; that needs --allow-empty-primary "+
+		"(allow_empty_primary=true). %s for `syncset salvage --shard-id %d`", name, oldCopies, shard.GetId())
+}
+
+func buildDiscardRequest(call *rest.Call, state *cluster.State) (*protocol.AdminRequest, error) {
+	id, err := findShardID(call, state)
+	return &protocol.AdminRequest{Operation: &protocol.AdminRequest_DiscardKeptCopies{DiscardKeptCopies: id}}, err
+}
+
+// findSalvageableCopies reports the damaged members of unavailable shards, and the copies that an acceptance of data loss has kept.
+func findSalvageableCopies(state *cluster.State, reports map[protocol.NodeID]*service.NodeReport) (problems []Problem) {
+	const maxProblemCount = 10
+	nodeNames := map[protocol.ShardID][]string{}
+	for nodeID, report := range reports {
+		for _, c := range report.Copies {
+			shard := state.GetShard(c.Shard)
+			if shard.IsCopyKept(c.Copy) || shard.FindMember(c.Copy).GetIsDamaged() && !state.IsPrimaryAvailable(shard) {
+				nodeNames[c.Shard] = append(nodeNames[c.Shard], state.Nodes[nodeID].GetName())
+			}
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(nodeNames)) {
+		if len(problems) == maxProblemCount {
+			return append(problems, Problem{Description: fmt.Sprintf("%d more shards have damaged or kept copies.", len(nodeNames)-maxProblemCount)})
+		}
+		index, names := state.FindIndexByShard(id), strings.Join(slices.Compact(slices.Sorted(slices.Values(nodeNames[id]))), ", ")
+		problem := Problem{
+			fmt.Sprintf("Shard %s/%d has damaged copies on %s.", index.Name, id-index.FirstShardId, names),
+			fmt.Sprintf("A copy returns by itself if its files pass a validation. Otherwise `syncset salvage --shard-id %d` exports what is readable.", id),
+		}
+		if state.IsPrimaryAvailable(state.GetShard(id)) {
+			problem = Problem{
+				fmt.Sprintf("Shard %s/%d keeps copies from before accept-data-loss on %s.", index.Name, id-index.FirstShardId, names),
+				fmt.Sprintf("Export them with `syncset salvage --shard-id %d`, then run `syncset discard-kept-copies --index %s --shard %d`.", id, index.Name, id-index.FirstShardId),
+			}
+		}
+		problems = append(problems, problem)
+	}
+	return problems
+}
