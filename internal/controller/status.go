@@ -9,6 +9,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"syncset/internal/certificates"
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
@@ -50,6 +51,9 @@ func (l *leadership) listUnhealthyNodes() map[protocol.NodeID]*protocol.NodeHeal
 // buildStatus returns the controller's own view, which needs no leader.
 func (c *Controller) buildStatus() *wire.ControllerStatus {
 	status := &wire.ControllerStatus{Member: c.self, CpuSeconds: metrics.GetCPUSeconds(), MaxClusterVersion: cluster.LatestVersion}
+	if c.options.TLS != nil {
+		status.CertificateExpiryTime = certificates.GetExpiryTime(c.options.TLS).Unix()
+	}
 	if m := c.getMember(); m != nil {
 		m.fillStatus(status)
 	} else {

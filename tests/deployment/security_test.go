@@ -109,8 +109,28 @@ func TestSecureCluster(t *testing.T) {
 		}
 	}
 
+	testcluster.WaitUntil(t, func(ctx context.Context) error {
+		var exposition []byte // One of the nodes reports on the controllers.
+		for _, node := range cluster.GetNodes() {
+			if response, err := cluster.RequireClient(node).Send(ctx, http.MethodGet, "/metrics", nil); err == nil {
+				exposition = append(exposition, response.Body...)
+			}
+		}
+		if count := bytes.Count(exposition, []byte("syncset_cluster_controller_certificate_expiry_timestamp_seconds{")); count != len(cluster.GetControllers()) {
+			return fmt.Errorf("/metrics has the certificate expiry of %d controllers", count)
+		}
+		return nil
+	})
+
 	scannerPassword := getLastWord(runCommand(t, true, environment, "users", "set", "scanner", "--grant=write:scans*", "--generate-password"))
 	waitForWriteStatus("scanner", scannerPassword, http.StatusCreated)
+	rotatedPassword := getLastWord(runCommand(t, true, environment, "users", "set", "scanner", "--generate-password", "--keep-old-password"))
+	waitForWriteStatus("scanner", rotatedPassword, http.StatusCreated)
+	waitForWriteStatus("scanner", scannerPassword, http.StatusCreated)
+	runCommand(t, true, environment, "users", "set", "scanner", "--revoke-old-passwords")
+	waitForWriteStatus("scanner", scannerPassword, http.StatusUnauthorized)
+	scannerPassword = rotatedPassword
+	assertContains(t, runCommand(t, true, environment, "users", "set", "a", "b", "--grant=create:scans", "--generate-password", "--json"), `{"name":"b","password":"ssk_`)
 	runCommand(t, true, environment, "users", "set", "scanner", "--grant=read:scans*")
 	waitForWriteStatus("scanner", scannerPassword, http.StatusForbidden)
 	assertContains(t, runCommand(t, true, environment, "users", "list", "--json"), `{"name":"scanner","grants":["read:scans*"]}`)

@@ -707,6 +707,8 @@ type ControllerStatus struct {
 	MaxClusterVersion uint32 `protobuf:"varint,9,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	// Initialization.cluster_version, for a repeated `syncset init`.
 	InitialClusterVersion uint32 `protobuf:"varint,10,opt,name=initial_cluster_version,json=initialClusterVersion,proto3" json:"initial_cluster_version,omitempty"`
+	// As in ControllerInfo.
+	CertificateExpiryTime int64 `protobuf:"varint,15,opt,name=certificate_expiry_time,json=certificateExpiryTime,proto3" json:"certificate_expiry_time,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -811,6 +813,13 @@ func (x *ControllerStatus) GetInitialClusterVersion() uint32 {
 	return 0
 }
 
+func (x *ControllerStatus) GetCertificateExpiryTime() int64 {
+	if x != nil {
+		return x.CertificateExpiryTime
+	}
+	return 0
+}
+
 var File_controller_peer_proto protoreflect.FileDescriptor
 
 const file_controller_peer_proto_rawDesc = "" +
@@ -868,7 +877,7 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\x12ManagementResponse\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12<\n" +
 	"\x06status\x18\x02 \x01(\v2$.syncset.controller.ControllerStatusR\x06status\x12=\n" +
-	"\x0eadmin_response\x18\x03 \x01(\v2\x16.syncset.AdminResponseR\radminResponse\"\x9b\x03\n" +
+	"\x0eadmin_response\x18\x03 \x01(\v2\x16.syncset.AdminResponseR\radminResponse\"\xd3\x03\n" +
 	"\x10ControllerStatus\x122\n" +
 	"\x06member\x18\x01 \x01(\v2\x1a.syncset.controller.MemberR\x06member\x12\x1d\n" +
 	"\n" +
@@ -883,7 +892,8 @@ const file_controller_peer_proto_rawDesc = "" +
 	"cpuSeconds\x12.\n" +
 	"\x13max_cluster_version\x18\t \x01(\rR\x11maxClusterVersion\x126\n" +
 	"\x17initial_cluster_version\x18\n" +
-	" \x01(\rR\x15initialClusterVersion*\x92\x02\n" +
+	" \x01(\rR\x15initialClusterVersion\x126\n" +
+	"\x17certificate_expiry_time\x18\x0f \x01(\x03R\x15certificateExpiryTime*\x92\x02\n" +
 	"\bPeerCall\x12\x19\n" +
 	"\x15PEER_CALL_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18PEER_CALL_APPEND_ENTRIES\x10\x01\x12\x1a\n" +

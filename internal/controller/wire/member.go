@@ -27,12 +27,13 @@ func (r StatusResult) BuildInfo(member *Member) *protocol.ControllerInfo {
 		return &protocol.ControllerInfo{Name: member.GetName(), Address: member.Address, Problem: ProblemUnreachable + r.Err.Error()}
 	}
 	return &protocol.ControllerInfo{
-		Name:       r.Status.GetMember().GetName(),
-		Address:    member.Address,
-		IsVoter:    ContainsMember(r.Status.GetVoters(), r.Status.GetMember().GetId()),
-		IsLeader:   r.Status.GetIsLeader(),
-		Problem:    r.Status.GetProblem(),
-		CpuSeconds: r.Status.GetCpuSeconds(),
+		Name:                  r.Status.GetMember().GetName(),
+		Address:               member.Address,
+		IsVoter:               ContainsMember(r.Status.GetVoters(), r.Status.GetMember().GetId()),
+		IsLeader:              r.Status.GetIsLeader(),
+		Problem:               r.Status.GetProblem(),
+		CertificateExpiryTime: r.Status.GetCertificateExpiryTime(),
+		CpuSeconds:            r.Status.GetCpuSeconds(),
 
 		MaxClusterVersion: r.Status.GetMaxClusterVersion(),
 	}
