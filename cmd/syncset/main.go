@@ -48,7 +48,8 @@ func newRootCommand() *cobra.Command {
 	addGroup("Data", newImportCommand(), newExportCommand(), newVerifyCommand())
 	addGroup("Operation", newStatusCommand(), newUsersCommand(), newDrainCommand(), newUndrainCommand(), newRemoveNodeCommand(),
 		newAddControllerCommand(), newRemoveControllerCommand(), newFinalizeUpgradeCommand())
-	addGroup("Disaster recovery (can lose acknowledged writes)", newAcceptDataLossCommand(), newOverrideRecoveryCommand(), newResetControllersCommand())
+	addGroup("Disaster recovery (can lose acknowledged writes)", newAcceptDataLossCommand(), newSalvageCommand(), newDiscardKeptCopiesCommand(),
+		newOverrideRecoveryCommand(), newResetControllersCommand())
 	addGroup("Testing", newBenchCommand(), newChaosCommand(), newScenarioCommand())
 	root.AddCommand(newVersionCommand())
 	return root
