@@ -56,12 +56,13 @@ func newResetControllersCommand() *cobra.Command {
 		Long: "Make one stopped controller the only member of its cluster. Choose the survivor whose log ends at the\n" +
 			"highest index in `syncset status`, and stop the others permanently. Changes that its log lacks are lost,\n" +
 			"which can lose acknowledged writes. Then start it, restart the nodes, and add controllers with empty\n" +
-			"data directories by `syncset add-controller`.",
+			"data directories by `syncset add-controller`. While all nodes have their disks, prefer\n" +
+			"`syncset recover-cluster`, which loses no acknowledged write.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			stateVersion, err := controller.ResetMembership(options)
 			if err == nil {
-				_, err = fmt.Fprintf(command.OutOrStdout(), "Controller %s is the only member, at state version %d.\n", options.Name, stateVersion)
+				_, err = fmt.Fprintf(command.OutOrStdout(), "Controller %s is the only member, with the changes through state version %d.\n", options.Name, stateVersion)
 			}
 			return err
 		},

@@ -21,6 +21,7 @@ func newInitCommand() *cobra.Command {
 		Short: "Create a cluster from running controllers",
 		Long: "Create a cluster from running controllers with empty data directories. If one of them already\n" +
 			"belongs to a cluster, no new one is created, so the command is safe to repeat.\n" +
+			"It is refused while the nodes of an existing cluster are connecting; see `syncset recover-cluster`.\n" +
 			"With --tls-dir a new cluster gets the user \"admin\", with the given password or a random one that is printed.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -47,9 +47,9 @@ func newRootCommand() *cobra.Command {
 	addGroup("Deployment", newDevCommand(), newNodeCommand(), newControllerCommand(), newInitCommand(), newCertsCommand())
 	addGroup("Data", newImportCommand(), newExportCommand(), newVerifyCommand())
 	addGroup("Operation", newStatusCommand(), newUsersCommand(), newDrainCommand(), newUndrainCommand(), newRemoveNodeCommand(),
-		newAddControllerCommand(), newRemoveControllerCommand(), newFinalizeUpgradeCommand())
+		newAddControllerCommand(), newRemoveControllerCommand(), newRelocateControllersCommand(), newFinalizeUpgradeCommand())
 	addGroup("Disaster recovery (can lose acknowledged writes)", newAcceptDataLossCommand(), newSalvageCommand(), newDiscardKeptCopiesCommand(),
-		newOverrideRecoveryCommand(), newResetControllersCommand())
+		newOverrideRecoveryCommand(), newRecoverClusterCommand(), newResetControllersCommand())
 	addGroup("Testing", newBenchCommand(), newChaosCommand(), newScenarioCommand())
 	root.AddCommand(newVersionCommand())
 	return root

@@ -11,11 +11,13 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/hashicorp/raft"
 
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
 	"syncset/internal/transport"
 )
 
@@ -30,6 +32,8 @@ type Controller struct {
 	endpoint     *transport.Endpoint
 	management   *wire.Caller
 	stateMachine *stateMachine
+	collector    reportCollector
+	startTime    time.Time
 	goroutines   sync.WaitGroup
 
 	mutex      sync.Mutex
@@ -45,6 +49,7 @@ func Start(options Options) (*Controller, error) {
 		return nil, err
 	}
 	c := &Controller{options: options, leadershipChanged: make(chan struct{})}
+	c.collector.reports = map[*nodeConnection]*protocol.RecoveryReport{}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.stateMachine = &stateMachine{state: &cluster.State{}, onFailure: c.cancel}
 	var err error
@@ -54,6 +59,7 @@ func Start(options Options) (*Controller, error) {
 	if c.endpoint, err = transport.Listen(transport.Options{ListenAddress: options.ListenAddress, TLS: options.TLS, Logger: options.Logger}); err != nil {
 		return nil, errors.Join(err, c.directory.closeStores())
 	}
+	c.stateMachine.onFinalized = c.endpoint.RequireLatestWireVersion
 	c.management = wire.NewCaller(c.endpoint, transport.ServiceControllerPeer)
 	c.self = &wire.Member{Id: c.directory.identity.Id, Address: cmp.Or(options.AdvertiseAddress, c.endpoint.GetAddress())}
 	if err := ValidateAddress(c.self.Address); err != nil {
@@ -68,6 +74,7 @@ func Start(options Options) (*Controller, error) {
 		}
 	}
 	options.Logger.Info("controller started", "address", c.self.Address, "id", c.self.Id, "is_initialized", c.directory.identity.Initialization != nil)
+	c.startTime = time.Now()
 	c.endpoint.Handle(transport.ServiceControl, c.serveNode)
 	c.endpoint.Handle(transport.ServiceControllerPeer, c.serveManagement)
 	return c, nil

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -19,8 +20,9 @@ import (
 )
 
 const (
-	databaseFileName     = "controller.db"
-	nodeIdentityFileName = "node.json"
+	databaseFileName      = "controller.db"
+	snapshotDirectoryName = "snapshots"
+	nodeIdentityFileName  = "node.json"
 
 	identityKey    = "Identity"
 	generationsKey = "Generations"
@@ -57,12 +59,19 @@ func openDirectory(path, name string, logger hclog.Logger, onFailure func(error)
 }
 
 func (d *directory) loadStores(path, name string, logger hclog.Logger, onFailure func(error)) error {
+	// An earlier process may have stopped on a failed fsync.
+	if err := datadir.Rewrite(filepath.Join(path, databaseFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
 	database, err := raftboltdb.New(raftboltdb.Options{Path: filepath.Join(path, databaseFileName), MsgpackUseNewTimeFormat: true})
 	if err != nil {
 		return err
 	}
 	d.store = &store{database: database, onFailure: onFailure}
 	if d.snapshots, err = raft.NewFileSnapshotStoreWithLogger(path, retainedSnapshotCount, logger); err != nil {
+		return err
+	}
+	if err := datadir.Sync(filepath.Join(path, snapshotDirectoryName)); err != nil {
 		return err
 	}
 	if err := d.store.loadRecord(identityKey, d.identity); err != nil {

@@ -209,7 +209,9 @@ func startNode(t testing.TB, options client.Options) *testNode {
 		update(&n.observed)
 	}
 	onState := options.OnState
-	options.Endpoint = newEndpoint(t)
+	if options.Endpoint == nil {
+		options.Endpoint = newEndpoint(t)
+	}
 	if options.GetHealth == nil {
 		options.GetHealth = func() *protocol.NodeHealth { return nil }
 	}

@@ -30,7 +30,12 @@ func Initialize(ctx context.Context, endpoint *transport.Endpoint, addresses []s
 	// Concurrent calls meet at the first controller, which accepts only one.
 	addresses = slices.Sorted(slices.Values(addresses))
 	caller := wire.NewCaller(endpoint, transport.ServiceControllerPeer)
-	statuses, err := waitForStatuses(ctx, caller, addresses, func([]*wire.ControllerStatus) error { return nil })
+	statuses, err := waitForStatuses(ctx, caller, addresses, func(statuses []*wire.ControllerStatus) error {
+		if slices.ContainsFunc(statuses, (*wire.ControllerStatus).GetIsStarting) {
+			return errors.New("a controller is still starting")
+		}
+		return nil
+	})
 	if err != nil {
 		return "", false, err
 	}
@@ -38,6 +43,19 @@ func Initialize(ctx context.Context, endpoint *transport.Endpoint, addresses []s
 	if err != nil {
 		return "", false, err
 	}
+	for _, status := range statuses {
+		for id, nodeCount := range status.NodeCounts {
+			if plan.IsFounder {
+				return "", false, fmt.Errorf("%d nodes of cluster %s are connecting to controller %s, and could not join a new cluster; "+
+					"run `syncset recover-cluster` to restore theirs, or stop them", nodeCount, id, status.Member.GetName())
+			}
+		}
+	}
+	return plan.ClusterId, plan.IsFounder, sendInitialization(ctx, caller, addresses, statuses, plan)
+}
+
+// sendInitialization sends plan to the empty controllers among its voters, and waits for a leader.
+func sendInitialization(ctx context.Context, caller *wire.Caller, addresses []string, statuses []*wire.ControllerStatus, plan *wire.Initialization) error {
 	for i, status := range statuses {
 		// A wiped controller has a new id. Only a leader may add it.
 		if status.ClusterId != "" || !wire.ContainsMember(plan.Voters, status.Member.Id) {
@@ -45,10 +63,10 @@ func Initialize(ctx context.Context, endpoint *transport.Endpoint, addresses []s
 		}
 		plan.TargetId = status.Member.Id
 		if _, err := caller.Manage(ctx, addresses[i], &wire.ManagementRequest{Initialization: plan}); err != nil {
-			return "", false, fmt.Errorf("initialize controller at %s (the command is safe to repeat): %w", addresses[i], err)
+			return fmt.Errorf("initialize controller at %s (`syncset init` completes this step): %w", addresses[i], err)
 		}
 	}
-	_, err = waitForStatuses(ctx, caller, addresses, func(statuses []*wire.ControllerStatus) error {
+	_, err := waitForStatuses(ctx, caller, addresses, func(statuses []*wire.ControllerStatus) error {
 		problems := []error{fmt.Errorf("cluster %s exists, but has no leader", plan.ClusterId)}
 		for _, status := range statuses {
 			if status.IsLeader {
@@ -58,7 +76,7 @@ func Initialize(ctx context.Context, endpoint *transport.Endpoint, addresses []s
 		}
 		return errors.Join(problems...)
 	})
-	return plan.ClusterId, plan.IsFounder, err
+	return err
 }
 
 // OverrideRecovery lets the restarted controllers at addresses proceed with a majority of their

@@ -41,10 +41,22 @@ func (c *Controller) handleManagementRequest(request *wire.ManagementRequest, re
 	if request.RaisesFormatVersion {
 		return c.raiseFormatVersion()
 	}
-	if m := c.getMember(); m != nil && request.OverridesRecovery {
-		m.overrideRecovery()
+	m := c.getMember()
+	if request.CollectionId != 0 && m != nil {
+		return fmt.Errorf("controller %s already belongs to cluster %s", c.options.Name, m.initialization.ClusterId)
 	}
-	return nil
+	if request.CollectionId != 0 {
+		response.RecoveryPlan, err = c.collector.planRecovery(request.CollectionId)
+	}
+	if m != nil {
+		for _, moved := range request.MovedMembers {
+			m.movedAddresses.Store(moved.Id, moved.Address)
+		}
+		if request.OverridesRecovery {
+			m.overrideRecovery()
+		}
+	}
+	return err
 }
 
 func (c *Controller) initializeCluster(initialization *wire.Initialization) error {

@@ -48,6 +48,9 @@ type member struct {
 	// addresses has the address of each voter that a report has named, by id.
 	addresses map[string]string
 
+	// movedAddresses maps a member's id to the address from Relocate.
+	movedAddresses sync.Map
+
 	elections *electionMonitor
 
 	isHeartbeatQueued atomic.Bool
@@ -74,6 +77,11 @@ func startMember(ctx context.Context, options Options, d *directory, self *wire.
 	if initialization.IsFounder {
 		err := raft.BootstrapCluster(config, d.store, d.store, d.snapshots, m, buildConfiguration(initialization.Voters))
 		if err != nil && !errors.Is(err, raft.ErrCantBootstrap) {
+			return nil, err
+		}
+	}
+	if len(initialization.RecoveredState) > 0 {
+		if err := m.seedSnapshot(d.snapshots); err != nil {
 			return nil, err
 		}
 	}

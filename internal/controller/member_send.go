@@ -56,7 +56,7 @@ func (m *member) callPeer(target *wire.Member, request *wire.PeerRequest, timeou
 	ctx, cancel := context.WithTimeout(m.ctx, timeout)
 	defer cancel()
 	var response wire.PeerResponse
-	if err := m.caller.Call(ctx, target.Address, request, &response); err != nil {
+	if err := m.caller.Call(ctx, m.resolveAddress(target), request, &response); err != nil {
 		return nil, err
 	}
 	err := m.mergeGenerations(target.Id, response.Generations)
@@ -96,17 +96,20 @@ func (m *member) callForVote(target raft.ServerAddress, call wire.PeerCall, term
 
 func (m *member) AppendEntries(id raft.ServerID, target raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse) error {
 	call := &wire.PeerRequest{Call: wire.PeerCall_PEER_CALL_APPEND_ENTRIES}
-	if isHeartbeat(request) {
-		// Heartbeats need no disk, so they would keep a leader that cannot commit from being replaced.
-		if m.store.getPendingAppendDuration() > diskCallTimeout {
+	sendRequest := func(timeout time.Duration) error {
+		// Heartbeats and empty appends need no disk, so they would keep a leader that cannot commit from being replaced.
+		if m.store.isAppendStalled() {
 			return errDiskStalled
 		}
-		return m.callRaft(target, call, request.Term, callTimeout, request, response)
+		return m.callRaft(target, call, request.Term, timeout, request, response)
+	}
+	if isHeartbeat(request) {
+		return sendRequest(callTimeout)
 	}
 	// Raft backs off for up to 10 s after failed appends, which would delay a follower's return.
 	// Retrying here keeps its failure count at zero.
 	for {
-		err := m.callRaft(target, call, request.Term, diskCallTimeout, request, response)
+		err := sendRequest(diskCallTimeout)
 		if err == nil || !m.isLeaderIn(request.Term) || !m.isConfigured(id, target) || !timeutil.SleepFor(m.ctx, appendRetryInterval) {
 			return err
 		}

@@ -44,6 +44,9 @@ func (l *leadership) runMembership() {
 		commitIndex := l.member.raft.CommitIndex()
 		probes := l.probeMembers(l.ctx)
 		l.membershipMutex.Lock()
+		if err := l.storeMovedAddresses(); err != nil && l.ctx.Err() == nil {
+			l.controller.options.Logger.Warn("address change failed", "error", err)
+		}
 		for _, probe := range probes {
 			if err := l.reconcileMember(probe, commitIndex); err != nil && l.ctx.Err() == nil {
 				l.controller.options.Logger.Warn("membership change failed", "member", probe.member.Id, "error", err)

@@ -35,6 +35,7 @@ func (c *Controller) serveNode(conn *transport.Conn) {
 	n.ctx, n.closeConnection = context.WithCancel(c.ctx)
 	defer n.closeConnection()
 	context.AfterFunc(n.ctx, func() { conn.Close() })
+	defer c.collector.trackConnection(n)()
 	go n.readFrames()
 
 	// greeted is the leadership of the last greeting, or nil after a referral.
@@ -71,7 +72,7 @@ func (c *Controller) serveNode(conn *transport.Conn) {
 // buildGreeting returns referrals unless a quorum confirms l, which may be nil. They let a node find a
 // leader that is missing from its addresses.
 func (n *nodeConnection) buildGreeting(l *leadership) *wire.LeaderGreeting {
-	if l != nil && l.quorum.confirmQuorum(l.ctx) {
+	if l != nil && !l.member.store.isAppendStalled() && l.quorum.confirmQuorum(l.ctx) {
 		return &wire.LeaderGreeting{Name: n.controller.options.Name, Term: l.term}
 	}
 	greeting := &wire.LeaderGreeting{}
@@ -80,6 +81,8 @@ func (n *nodeConnection) buildGreeting(l *leadership) *wire.LeaderGreeting {
 		if address, _ := m.raft.LeaderWithID(); address != "" {
 			greeting.Referrals = append(greeting.Referrals, parseRaftAddress(address).Address)
 		}
+	} else {
+		greeting.CollectionId = n.controller.collector.getAwaitedCollection(n)
 	}
 	return greeting
 }
@@ -111,6 +114,10 @@ func (n *nodeConnection) readFrames() {
 		case frame.IsLeaderQuery:
 			n.controller.checkLeader()
 			sendSignal(n.hasQuery)
+		case frame.ReportResponse != nil:
+			if err := n.controller.collector.recordReport(n, frame.ReportResponse); err != nil {
+				n.controller.options.Logger.Warn("ignored a recovery report", "error", err)
+			}
 		case frame.Hello != nil:
 			select {
 			case n.hellos <- frame.Hello:

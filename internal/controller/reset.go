@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/hashicorp/raft"
 
@@ -14,7 +15,7 @@ import (
 )
 
 // ResetMembership makes a stopped controller the only member of its cluster, after a majority has
-// been lost for good. Changes that its log lacks are lost. It gets a new id, so former members
+// been lost for good. Changes that its log lacks are lost, and their ids are not reused. It gets a new id, so former members
 // cannot reach its Raft instance. options.AdvertiseAddress is required.
 func ResetMembership(options Options) (stateVersion uint64, err error) {
 	options.ListenAddress = options.AdvertiseAddress
@@ -42,11 +43,20 @@ func ResetMembership(options Options) (stateVersion uint64, err error) {
 	voters := []*wire.Member{self}
 	machine := &stateMachine{state: &cluster.State{}, onFailure: onFailure}
 	// RecoverCluster uses the transport only to encode addresses.
-	err = raft.RecoverCluster(newRaftConfig(options, self.Id), machine, d.store, d.store, d.snapshots, &member{}, buildConfiguration(voters))
+	err = raft.RecoverCluster(newRaftConfig(options, self.Id), resettingMachine{machine}, d.store, d.store, d.snapshots, &member{}, buildConfiguration(voters))
 	if err := cmp.Or(err, failure); err != nil {
 		return 0, err
 	}
 	d.identity.Id = self.Id
 	d.identity.Initialization = &wire.Initialization{ClusterId: d.identity.Initialization.ClusterId, Voters: voters}
 	return machine.getState().Version, d.store.saveRecord(identityKey, d.identity)
+}
+
+// resettingMachine gives the snapshot that raft.RecoverCluster takes fresh identifiers.
+type resettingMachine struct {
+	*stateMachine
+}
+
+func (r resettingMachine) Snapshot() (raft.FSMSnapshot, error) {
+	return stateSnapshot{cluster.ResetIdentifiers(r.getState(), uint64(time.Now().Unix()))}, r.failure
 }

@@ -14,6 +14,8 @@ import (
 const (
 	maxQueuedFrameCount  = 256
 	maxAdminRequestCount = 64
+	// activeSessionTimeout is below the time for which a node retries a temporary refusal.
+	activeSessionTimeout = 2 * time.Second
 )
 
 // session is the leader's side of a node's session. Its own goroutine writes to it and reads the
@@ -32,6 +34,8 @@ type session struct {
 	stateVersion uint64
 	// stateTime is when the node applied stateVersion, plus the delay of the heartbeat.
 	stateTime time.Duration
+	// frameTime is that of the Hello or the latest heartbeat.
+	frameTime time.Duration
 }
 
 // serveSession returns when the node is refused, or the leadership or the connection ends.
@@ -80,6 +84,9 @@ func (s *session) admitNode(hello *wire.Hello) (*wire.Welcome, error) {
 		return &wire.Welcome{Incarnation: record.Incarnation}, nil
 	case hello.Incarnation != 0:
 		return &wire.Welcome{}, nil
+	case record != nil && l.hasActiveSession(record.Id):
+		return &wire.Welcome{IsRefusalTemporary: true, Refusal: fmt.Sprintf("node %s is running at %s with the same node id, so this data directory is a copy of "+
+			"its directory; start a new node with an empty one", record.Name, record.TransportAddress)}, nil
 	}
 	outcome, err := l.submitChange(s.ctx, &protocol.Change{Operation: &protocol.Change_RegisterNode{RegisterNode: hello.Node}})
 	return &wire.Welcome{
@@ -87,6 +94,15 @@ func (s *session) admitNode(hello *wire.Hello) (*wire.Welcome, error) {
 		Refusal:            outcome.result.GetErrorReason(),
 		IsRefusalTemporary: outcome.result.GetError() == protocol.AdminError_ADMIN_ERROR_ALREADY_EXISTS,
 	}, err
+}
+
+// hasActiveSession reports whether a process of the node is still sending heartbeats. A restarted node is
+// refused only until its previous process has been silent for activeSessionTimeout.
+func (l *leadership) hasActiveSession(id protocol.NodeID) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	s := l.sessions[id]
+	return s != nil && l.state.IsNodeAlive(id) && time.Since(l.startTime)-s.frameTime < activeSessionTimeout
 }
 
 // openSession makes s the node's current session, unless a later incarnation has registered meanwhile.
@@ -101,7 +117,7 @@ func (s *session) openSession(incarnation uint64, health *protocol.NodeHealth) {
 		if previous := l.sessions[s.nodeID]; previous != nil {
 			previous.connection.closeConnection()
 		}
-		l.sessions[s.nodeID] = s
+		l.sessions[s.nodeID], s.frameTime = s, now
 		l.machine.HandleSessionOpened(now, s.nodeID, incarnation)
 		l.machine.HandleHeartbeat(now, s.nodeID, health)
 	})
@@ -135,6 +151,7 @@ func (s *session) handleFrame(frame *wire.NodeFrame) {
 		if s.health = frame.Health; frame.StateVersion != s.stateVersion {
 			s.stateVersion, s.stateTime = frame.StateVersion, now-time.Duration(frame.StateAgeMs)*time.Millisecond
 		}
+		s.frameTime = now
 		l.machine.HandleHeartbeat(now, s.nodeID, frame.Health)
 	}
 }
@@ -182,6 +199,11 @@ func (s *session) writeFrames(version uint64) {
 		case last = <-s.frames:
 		case <-heartbeatTimer.C:
 			last = &wire.LeaderFrame{}
+		}
+		if s.leadership.member.store.isAppendStalled() {
+			// Raft cannot step down while its goroutine waits for the disk. Silence makes the node find the successor.
+			heartbeatTimer.Reset(wire.LeaderHeartbeatInterval)
+			continue
 		}
 		var chunks [][]byte
 		for _, delta := range s.leadership.controller.stateMachine.listDeltas(version) {

@@ -16,6 +16,9 @@ import (
 	"syncset/internal/metrics"
 )
 
+// nodeRedialTime exceeds the interval at which a node without a leader dials a stopped controller.
+const nodeRedialTime = 250 * time.Millisecond
+
 // buildStatus returns the leader's view of all controllers, nodes and shards.
 func (l *leadership) buildStatus(ctx context.Context) *protocol.ControlPlaneStatus {
 	status := &protocol.ControlPlaneStatus{UnhealthyNodes: l.listUnhealthyNodes()}
@@ -56,8 +59,12 @@ func (c *Controller) buildStatus() *wire.ControllerStatus {
 	}
 	if m := c.getMember(); m != nil {
 		m.fillStatus(status)
-	} else {
-		status.Problem = "has an empty data directory, and waits for a leader to add it; for a new cluster, run `syncset init`"
+		return status
+	}
+	status.NodeCounts, status.IsStarting = c.collector.countNodesByCluster(), time.Since(c.startTime) < nodeRedialTime
+	status.Problem = "has an empty data directory, and waits for a leader to add it; for a new cluster, run `syncset init`"
+	if len(status.NodeCounts) > 0 {
+		status.Problem = "has an empty data directory, and waits for a leader to add it; if no controller has its disk, run `syncset recover-cluster`"
 	}
 	return status
 }
@@ -70,11 +77,15 @@ func (m *member) fillStatus(status *wire.ControllerStatus) {
 	status.IsLeader = m.raft.State() == raft.Leader
 	status.LastIndex = m.raft.LastIndex()
 	_, leaderID := m.raft.LeaderWithID()
+	_, isRelocating := m.movedAddresses.Load(m.self.Id)
 
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	status.IsRecovered = m.machine.IsRecovered()
-	switch {
+	switch storedAddress := findAddress(voters, m.self.Id); {
+	case leaderID == "" && storedAddress != "" && storedAddress != m.self.Address && !isRelocating:
+		status.Problem = fmt.Sprintf("has moved from %s, where the other controllers still dial it; "+
+			"run `syncset relocate-controllers` with the current address of each", storedAddress)
 	case !status.IsRecovered:
 		missingCount, pending := m.machine.GetMissingWitnesses(m.buildLocalReport())
 		for i, id := range pending {

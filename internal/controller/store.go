@@ -33,12 +33,10 @@ func encodeLogKey(entry *raft.Log) []byte {
 	return append(binary.LittleEndian.AppendUint64(key, entry.Term), byte(entry.Type))
 }
 
-// getPendingAppendDuration returns the age of the pending log write, or zero.
-func (s *store) getPendingAppendDuration() time.Duration {
-	if start := s.appendStart.Load(); start != nil {
-		return time.Since(*start)
-	}
-	return 0
+// isAppendStalled reports whether a log write has been pending for longer than diskCallTimeout.
+func (s *store) isAppendStalled() bool {
+	start := s.appendStart.Load()
+	return start != nil && time.Since(*start) > diskCallTimeout
 }
 
 // IsMonotonic makes Raft discard the whole log when it installs a snapshot. Otherwise entries of a

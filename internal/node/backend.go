@@ -43,7 +43,11 @@ func (n *Node) GetLeaderName() string {
 
 // ExecuteAdmin implements service.Backend.
 func (n *Node) ExecuteAdmin(ctx context.Context, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
-	return n.control.ExecuteAdmin(ctx, request)
+	response, err := n.control.ExecuteAdmin(ctx, request)
+	if err == nil && response.Error == protocol.AdminError_ADMIN_ERROR_NONE && !request.GetGetStatus() && !request.GetGetStateVersion() {
+		n.waitUntilStateIsSaved(ctx)
+	}
+	return response, err
 }
 
 // WaitForTurn implements service.Backend.

@@ -46,6 +46,12 @@ type Node struct {
 	health    healthMonitor
 	turns     *turnScheduler
 
+	states *stateStore
+	// initialCopies are those on the disk when the process started.
+	initialCopies []*protocol.CopyReport
+	// acceptedState may be ahead of published while it is being saved.
+	acceptedState atomic.Pointer[cluster.State]
+
 	published        atomic.Pointer[publishedState]
 	replicationPeers atomic.Pointer[[]protocol.NodeID]
 	fullDisks        atomic.Pointer[fullDiskList]
@@ -95,6 +101,9 @@ func Start(options Options) (*Node, error) {
 	if err := directory.prepareStorage(); err != nil {
 		return nil, err
 	}
+	if n.states, err = openStateStore(options.DataDirectory); err != nil {
+		return nil, fmt.Errorf("open the saved cluster state: %w", err)
+	}
 	recovered, err := n.openStorage()
 	if err != nil {
 		return nil, err
@@ -103,6 +112,7 @@ func Start(options Options) (*Node, error) {
 	n.background.Go(n.monitorDiskSpace)
 	n.background.Go(n.sendDiskReports)
 	n.background.Go(n.loop.run)
+	n.background.Go(n.saveStatesPeriodically)
 	n.background.Go(func() { n.turns.runRounds(n.ctx) })
 	n.background.Go(n.adaptParallelism)
 	return n, nil
@@ -140,7 +150,7 @@ func (n *Node) startServices(recovered []replication.RecoveredCopy) {
 		Node: &protocol.Node{
 			Id: n.GetNodeID(), Name: n.options.Name, Rack: n.options.Rack, TransportAddress: address, HttpUrl: n.options.HTTPURL,
 		},
-		GetHealth: n.getHealth, OnState: n.handleState, OnFailure: n.ReportFailure,
+		GetHealth: n.getHealth, OnState: n.handleState, StopServing: n.stopForRecovery, OnFailure: n.ReportFailure,
 		OnMessage: func(message *protocol.ControllerMessage) {
 			if ids := message.FullDiskNodeIds; ids != nil {
 				n.fullDisks.Store(&fullDiskList{ids, time.Now()})
@@ -152,7 +162,7 @@ func (n *Node) startServices(recovered []replication.RecoveredCopy) {
 
 // handleState returns once the state is published, so that an admin response implies it.
 func (n *Node) handleState(state *cluster.State, incarnation uint64, changed []protocol.ShardID, isFull bool) {
-	if err := n.prepareForState(state); err != nil {
+	if err := n.prepareForState(state, isFull); err != nil {
 		n.ReportFailure(err)
 		<-n.ctx.Done() // Returning would report the state as applied.
 		return
@@ -166,7 +176,7 @@ func (n *Node) handleState(state *cluster.State, incarnation uint64, changed []p
 }
 
 // prepareForState makes durable what must be before the node acts on state.
-func (n *Node) prepareForState(state *cluster.State) error {
+func (n *Node) prepareForState(state *cluster.State, isFull bool) error {
 	if err := n.directory.bindToCluster(state.ClusterID); err != nil {
 		return err
 	}
@@ -175,6 +185,9 @@ func (n *Node) prepareForState(state *cluster.State) error {
 		n.endpoint.RequireLatestWireVersion()
 	}
 	err := n.directory.raiseFormatVersion(state.RequiredVersion)
+	if err == nil {
+		err = n.acceptState(state, isFull)
+	}
 	if err == nil && state.IsUpgradeFinalized() {
 		n.engine.EnablePartitions()
 	}

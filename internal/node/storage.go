@@ -55,6 +55,7 @@ func (n *Node) openStorage() ([]replication.RecoveredCopy, error) {
 			c.Entries, c.Committed, c.IsDamaged = loggedCopy.Entries, loggedCopy.Committed, c.IsDamaged || loggedCopy.IsDamaged
 		}
 		recovered[i] = c
+		n.initialCopies = append(n.initialCopies, c.BuildReport(logged[c.Copy] == nil || !logged[c.Copy].IsDamaged))
 		if _, isStored := flushed[c.Copy]; c.IsDamaged && !isStored {
 			// The engine's drop of a copy can be durable before the log's.
 			n.options.Logger.Info("log has a remainder of a copy that the engine lacks; it will not be used", "shard", c.Shard, "copy", c.Copy)

@@ -153,4 +153,24 @@ var mutations = []mutation{
 	{name: "read without waiting for an inherited expiry", scenario: "retention_read_of_inherited_expiry", patches: []patch{
 		{readSource, "case p.retention.hasInheritedExpiry:", "case false:"},
 	}},
+	{name: "recover a shard from its lowest copy", scenario: "recovery_from_highest_copy", patches: []patch{
+		{"cluster/recovery.go", "b.GetPosition().Compare(a.GetPosition())", "a.GetPosition().Compare(b.GetPosition())"},
+		{"cluster/recovery.go", "else if stored.GetPosition()", "else if stored.IsDamaged && stored.GetPosition()"},
+	}},
+	{name: "recover without naming a higher damaged copy", scenario: "recovery_names_damaged_copy", patches: []patch{
+		{"cluster/recovery.go", "stored.GetPosition().Compare(highest) > 0", "false"},
+	}},
+	{name: "keep serving after a recovery report", scenario: "recovery_stops_nodes", patches: []patch{
+		{"replication/recovery_report.go", "h.incarnation, isDurable = 0, true", "isDurable = true"},
+		{"replication/recovery_report.go", "c.stepDown()", ""},
+	}},
+	{name: "report a position that is not fsynced", scenario: "recovery_waits_for_fsync", patches: []patch{
+		{"replication/recovery_report.go", "c.persisted == last.SeqNo", "true"},
+	}},
+	{name: "create a copy before its index is saved", scenario: "recovery_from_highest_copy", patches: []patch{
+		{"cluster/saved_state.go", "listed.NodeId == node", "listed.NodeId == 0"},
+	}},
+	{name: "acknowledge a deletion before it is saved", scenario: "recovery_after_deletion", patches: []patch{
+		{"cluster/saved_state.go", "saved.Version < index.Deletion.StateVersion", "false"},
+	}},
 }

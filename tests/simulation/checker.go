@@ -106,7 +106,7 @@ func (c *checker) checkConfiguration(previous, shard *protocol.Shard) {
 	if shard.ConfigVersion <= previous.GetConfigVersion() || shard.PrimaryTerm < previous.GetPrimaryTerm() {
 		reportViolation("control plane", "shard went from {%v} to {%v}", previous, shard)
 	}
-	if shard.PrimaryTerm == 0 {
+	if shard.PrimaryCopyId == 0 {
 		return
 	}
 	var nodeIDs []protocol.NodeID
@@ -146,7 +146,7 @@ func (c *checker) checkVerifiedMembers(shard *protocol.Shard) {
 	last := history.committed[len(history.committed)-1].Position
 	for _, member := range shard.GetInSync() {
 		p := c.findProcess(member.NodeId, member.VerifiedIncarnation)
-		if p == nil {
+		if p == nil || member.VerifiedIncarnation == 0 { // Zero also matches a process that has not registered.
 			continue
 		}
 		if stored := p.disk.findCopy(member.Id); stored == nil || !stored.holdsDurably(last) {

@@ -77,8 +77,11 @@ type consensusMessage string
 
 // sendToPeer follows the rules of package rejoin for every message between controllers.
 func (c *controllerProcess) sendToPeer(to *controller, name consensusMessage, handle func(receiver *controllerProcess, isCurrent bool)) {
-	generations := c.recovery.GetGenerations()
+	generations, recoveryCount := c.recovery.GetGenerations(), c.world.recoveryCount
 	c.world.sendMessage(c.controller.machine, to.machine, name, func() {
+		if recoveryCount != c.world.recoveryCount {
+			return // The receiver has a new id.
+		}
 		receiver := to.running
 		if receiver.recovery.MergeGenerations(generations) {
 			receiver.stepDown()

@@ -198,7 +198,7 @@ func (w *world) findCopyProblem() string {
 			return "node " + n.name + " is not idle"
 		}
 		for _, stored := range n.disk.copies {
-			if !stored.isDropped && (stored.isCorrupt || w.checker.state.GetShard(stored.shard).FindMember(stored.id) == nil) {
+			if !stored.isDropped && w.checker.state.HasIssuedCopy(stored.shard, stored.id) && (stored.isCorrupt || w.checker.state.GetShard(stored.shard).FindMember(stored.id) == nil) {
 				return fmt.Sprintf("node %s keeps the corrupt or unlisted copy %d", n.name, stored.id)
 			}
 		}

@@ -3,6 +3,7 @@ package simulation
 import (
 	"slices"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
@@ -78,9 +79,11 @@ type logRecord struct {
 
 // disk is a node's data directory.
 type disk struct {
-	nodeID   protocol.NodeID
-	copies   []*storedCopy
-	unsynced []logRecord
+	nodeID protocol.NodeID
+	// savedState is nil before the first registration.
+	savedState *cluster.State
+	copies     []*storedCopy
+	unsynced   []logRecord
 	// syncedCount is the number of records that precede unsynced.
 	syncedCount int
 }
@@ -123,7 +126,7 @@ func (d *disk) flushEngine(retainedCount int) {
 
 // cloneDurableState returns the disk as a power loss would leave it.
 func (d *disk) cloneDurableState() *disk {
-	image := &disk{nodeID: d.nodeID}
+	image := &disk{nodeID: d.nodeID, savedState: d.savedState}
 	for _, stored := range d.copies {
 		cloned := *stored
 		cloned.log, cloned.engine, cloned.isDropped = slices.Clip(stored.log), stored.flushed, false

@@ -50,6 +50,12 @@ var scenarioCommands = map[string]func(*scenario){
 	"remove-node":       addSettleTime(forEachNode((*node).removeNode)),
 	"accept-data-loss":  addSettleTime(forEachNode((*node).acceptDataLoss)),
 	"override-recovery": forEachMachine(func(s *scenario, m *machine) { s.getController(m).running.recovery.Override() }),
+	"erase-controllers": func(s *scenario) { s.eraseControllers() },
+	"report-copies":     forEachNode((*node).requestReport),
+	"recover-cluster":   addSettleTime(func(s *scenario) { s.printLine("%s", cmp.Or(strings.Join(s.recoverCluster(), "\n"), "no risk")) }),
+	"delete-index": addSettleTime(func(s *scenario) {
+		s.submitAdmin(&protocol.AdminRequest{Operation: &protocol.AdminRequest_DeleteIndex{DeleteIndex: s.buildIndex().Uuid}})
+	}),
 	"leave-fault-model": func(s *scenario) { s.checker.endSafetyChecks(scenarioShardID) },
 
 	"show-shard":  (*scenario).showShard,

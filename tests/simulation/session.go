@@ -48,12 +48,16 @@ func (p *nodeProcess) openSession() {
 			target = other
 		}
 	}
-	s := &session{client: p, target: target, record: &protocol.Node{
-		MaxClusterVersion: cluster.LatestVersion,
-		Id:                p.disk.nodeID, Name: p.node.name, Rack: p.node.rack, TransportAddress: p.node.name, RegistrationId: p.client.registrationID,
-	}}
+	s := &session{client: p, target: target, record: p.buildRegistration()}
 	p.client.session, p.client.isOpen, p.client.lastHeardTime = s, false, p.getTime()
 	w.sendMessage(p.node.machine, target.machine, s.record, func() { target.running.handleRegistration(s) })
+}
+
+func (p *nodeProcess) buildRegistration() *protocol.Node {
+	return &protocol.Node{
+		Id: p.disk.nodeID, Name: p.node.name, Rack: p.node.rack, TransportAddress: p.node.name,
+		RegistrationId: p.client.registrationID, MaxClusterVersion: cluster.LatestVersion,
+	}
 }
 
 func (p *nodeProcess) closeSession() {
@@ -70,6 +74,9 @@ func (p *nodeProcess) runHeartbeats() {
 	p.scheduleEvent(failover.HeartbeatInterval, func() {
 		if p.client.session == nil || p.getTime()-p.client.lastHeardTime >= sessionTimeout {
 			p.openSession()
+		}
+		if p.world.savesStatesPeriodically && p.state != nil && p.getTime()%stateSaveInterval < failover.HeartbeatInterval {
+			p.disk.savedState = p.state
 		}
 		p.sendHeartbeat()
 		p.runHeartbeats()
@@ -179,6 +186,7 @@ func (p *nodeProcess) installState(state *cluster.State, incarnation uint64, cha
 	if p.world.trace != nil {
 		p.world.writeTrace("%s installs state version=%d incarnation=%d", p.node.name, state.Version, incarnation)
 	}
+	p.acceptState(state)
 	p.state, p.incarnation = state, incarnation
 	p.handleInput(func() { p.plane.ApplyState(state, incarnation, changed, isFull) })
 }

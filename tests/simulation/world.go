@@ -32,6 +32,12 @@ type world struct {
 	oldNode       *node
 	oldController *controller
 
+	// collection is set between the loss of all controllers and the recovery.
+	collection    *recoveryCollection
+	recoveryCount int
+	// Without savesStatesPeriodically, a node saves only the states that it must.
+	savesStatesPeriodically bool
+
 	// decoded is scratch space.
 	decoded protocol.Frame
 
@@ -94,6 +100,7 @@ func (w *world) startCluster() {
 func RunSeed(seed uint64, trace io.Writer) (eventCounts map[string]int, err error) {
 	s := newScheduler(seed, trace)
 	w := newWorld(s, drawOptions(s))
+	w.savesStatesPeriodically = seed%(2*recoverySeedInterval) != 0
 	if trace != nil {
 		w.traceOptions()
 	}
@@ -105,6 +112,9 @@ func RunSeed(seed uint64, trace io.Writer) (eventCounts map[string]int, err erro
 		w.runWorkload()
 		w.runFaults()
 		w.runFor(w.options.faultPeriod)
+		if seed%recoverySeedInterval == 0 {
+			w.loseControlPlane()
+		}
 		w.stopFaults()
 		w.checkConvergence()
 	})

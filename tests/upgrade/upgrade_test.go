@@ -172,6 +172,14 @@ func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) {
 
 	f.requireRefusedRollback(previous, nodes[0], "format_version 2, expected 1")
 	f.requireRefusedRollback(previous, controllers[0], "format version is 2, expected 1")
+	testcluster.WaitUntil(t, func(ctx context.Context) error {
+		// Without credentials for the node, status asks the controller.
+		arguments := []string{"status", "--url", nodes[0].URL, "--controllers", controllers[1].ListenAddress, options.InitFlags[0], options.InitFlags[1]}
+		if output, _ := exec.CommandContext(ctx, previous, arguments...).CombinedOutput(); !strings.Contains(string(output), "no common wire version") {
+			return fmt.Errorf("the previous release printed %q, expected a refusal of its wire version", output)
+		}
+		return nil
+	})
 	f.RequireProgress()
 	f.RequireCorrectResult()
 	for step := 1; step <= f.stepCount; step++ {

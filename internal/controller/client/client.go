@@ -53,6 +53,9 @@ type Options struct {
 	OnState func(state *cluster.State, incarnation uint64, changed []protocol.ShardID, isFull bool)
 	// OnMessage follows the states that the leader had applied when it sent the message.
 	OnMessage func(*protocol.ControllerMessage)
+	// StopServing, which is nil for a node without data, makes the node serve nothing until OnState has a new
+	// incarnation. It returns the newest state that the node knows, if any, and its copies' final positions.
+	StopServing func() (*cluster.State, []*protocol.CopyReport)
 	// OnFailure reports that the node can never join. The client has stopped.
 	OnFailure func(error)
 }
@@ -172,6 +175,12 @@ func (c *Client) resetRegistration() {
 	c.registrationID, c.incarnation, c.needsFullState = rand.Uint64()|1, 0, true
 }
 
+func (c *Client) buildRegistration() *protocol.Node {
+	node := proto.CloneOf(c.options.Node)
+	node.RegistrationId, node.MaxClusterVersion = c.registrationID, cluster.LatestVersion
+	return node
+}
+
 func (c *Client) runSessions() error {
 	for {
 		select {
@@ -212,8 +221,7 @@ func (c *Client) handleEvent(received event) error {
 
 // switchSession ends the search, and opens a session with the sender of greeting.
 func (c *Client) switchSession(connection *connection, greeting *wire.LeaderGreeting) {
-	hello := &wire.Hello{Node: proto.CloneOf(c.options.Node), ClusterId: c.options.ClusterID, Incarnation: c.incarnation}
-	hello.Node.RegistrationId, hello.Node.MaxClusterVersion = c.registrationID, cluster.LatestVersion
+	hello := &wire.Hello{Node: c.buildRegistration(), ClusterId: c.options.ClusterID, Incarnation: c.incarnation}
 	if c.sessionState = c.newestState; c.newestState != nil {
 		hello.NewestVersion, hello.NewestCommandId = c.newestState.Version, c.newestState.CommandID
 	}

@@ -70,6 +70,9 @@ func (c *Client) handleGreeting(from *connection, greeting *wire.LeaderGreeting)
 	if !c.isSearching() && !isNewerLeader || from.hasSession || from.ctx.Err() != nil {
 		return
 	}
+	if greeting.CollectionId != 0 && c.options.StopServing != nil {
+		c.sendRecoveryReport(from, greeting.CollectionId)
+	}
 	c.startDialers(greeting.Referrals)
 	isCurrentLeader := c.current != nil && c.current.greeting.Term == greeting.Term
 	if greeting.Name != "" && (!isCurrentLeader || time.Since(c.lastFrameTime) >= stalledTimeout) {
@@ -91,6 +94,9 @@ func (c *Client) handleDialError(failed *dialer, err error) error {
 		}
 	}
 	if mismatchCount > len(c.dialers)/2 {
+		if errors.Is(err, transport.ErrClusterMismatch) {
+			err = fmt.Errorf("%w; check --controllers, or if this cluster's controllers have lost their disks, see `syncset recover-cluster --help`", err)
+		}
 		return fmt.Errorf("controller at %s: %w", failed.address, err)
 	}
 	return nil

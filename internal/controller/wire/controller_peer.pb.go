@@ -221,6 +221,8 @@ type Initialization struct {
 	IsFounder bool `protobuf:"varint,4,opt,name=is_founder,json=isFounder,proto3" json:"is_founder,omitempty"`
 	// The cluster version that the receiver must support from now on, and that a new cluster starts at.
 	ClusterVersion uint32 `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// For a founder, the first state of a recovered cluster, from EncodeState.
+	RecoveredState []byte `protobuf:"bytes,6,opt,name=recovered_state,json=recoveredState,proto3" json:"recovered_state,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -288,6 +290,13 @@ func (x *Initialization) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *Initialization) GetRecoveredState() []byte {
+	if x != nil {
+		return x.RecoveredState
+	}
+	return nil
 }
 
 // GenerationTable is stored in a controller's database.
@@ -568,8 +577,13 @@ type ManagementRequest struct {
 	AdminRequest *protocol.AdminRequest `protobuf:"bytes,3,opt,name=admin_request,json=adminRequest,proto3" json:"admin_request,omitempty"`
 	// Makes the controller store the latest Identity.format_version.
 	RaisesFormatVersion bool `protobuf:"varint,4,opt,name=raises_format_version,json=raisesFormatVersion,proto3" json:"raises_format_version,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// If not zero, an empty controller collects the nodes' reports, and responds with a RecoveryPlan. A new id
+	// discards the earlier reports.
+	CollectionId uint64 `protobuf:"fixed64,5,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	// Addresses to dial until the Raft configuration has them.
+	MovedMembers  []*Member `protobuf:"bytes,6,rep,name=moved_members,json=movedMembers,proto3" json:"moved_members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ManagementRequest) Reset() {
@@ -630,11 +644,26 @@ func (x *ManagementRequest) GetRaisesFormatVersion() bool {
 	return false
 }
 
+func (x *ManagementRequest) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *ManagementRequest) GetMovedMembers() []*Member {
+	if x != nil {
+		return x.MovedMembers
+	}
+	return nil
+}
+
 type ManagementResponse struct {
 	state         protoimpl.MessageState  `protogen:"open.v1"`
 	Error         string                  `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	Status        *ControllerStatus       `protobuf:"bytes,2,opt,name=status,proto3" json:"status,omitempty"`
 	AdminResponse *protocol.AdminResponse `protobuf:"bytes,3,opt,name=admin_response,json=adminResponse,proto3" json:"admin_response,omitempty"`
+	RecoveryPlan  *RecoveryPlan           `protobuf:"bytes,4,opt,name=recovery_plan,json=recoveryPlan,proto3" json:"recovery_plan,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -690,6 +719,92 @@ func (x *ManagementResponse) GetAdminResponse() *protocol.AdminResponse {
 	return nil
 }
 
+func (x *ManagementResponse) GetRecoveryPlan() *RecoveryPlan {
+	if x != nil {
+		return x.RecoveryPlan
+	}
+	return nil
+}
+
+// RecoveryPlan is the cluster.Recovery from the reports so far.
+type RecoveryPlan struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// From EncodeState. Empty until a node has reported a state.
+	State        []byte   `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"`
+	MissingNodes []string `protobuf:"bytes,3,rep,name=missing_nodes,json=missingNodes,proto3" json:"missing_nodes,omitempty"`
+	Risks        []string `protobuf:"bytes,4,rep,name=risks,proto3" json:"risks,omitempty"`
+	// The connected nodes that have not reported.
+	PendingNodeCount uint32 `protobuf:"varint,5,opt,name=pending_node_count,json=pendingNodeCount,proto3" json:"pending_node_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *RecoveryPlan) Reset() {
+	*x = RecoveryPlan{}
+	mi := &file_controller_peer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryPlan) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryPlan) ProtoMessage() {}
+
+func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
+	mi := &file_controller_peer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryPlan.ProtoReflect.Descriptor instead.
+func (*RecoveryPlan) Descriptor() ([]byte, []int) {
+	return file_controller_peer_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RecoveryPlan) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *RecoveryPlan) GetState() []byte {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *RecoveryPlan) GetMissingNodes() []string {
+	if x != nil {
+		return x.MissingNodes
+	}
+	return nil
+}
+
+func (x *RecoveryPlan) GetRisks() []string {
+	if x != nil {
+		return x.Risks
+	}
+	return nil
+}
+
+func (x *RecoveryPlan) GetPendingNodeCount() uint32 {
+	if x != nil {
+		return x.PendingNodeCount
+	}
+	return 0
+}
+
 // ControllerStatus is a controller's own view. It needs no leader.
 type ControllerStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -709,13 +824,17 @@ type ControllerStatus struct {
 	InitialClusterVersion uint32 `protobuf:"varint,10,opt,name=initial_cluster_version,json=initialClusterVersion,proto3" json:"initial_cluster_version,omitempty"`
 	// As in ControllerInfo.
 	CertificateExpiryTime int64 `protobuf:"varint,15,opt,name=certificate_expiry_time,json=certificateExpiryTime,proto3" json:"certificate_expiry_time,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// For a controller that is not initialized, the connected nodes by the cluster that they belong to.
+	NodeCounts map[string]uint32 `protobuf:"bytes,11,rep,name=node_counts,json=nodeCounts,proto3" json:"node_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Set for a moment after the start, while running nodes may not have connected yet.
+	IsStarting    bool `protobuf:"varint,12,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_controller_peer_proto_msgTypes[9]
+	mi := &file_controller_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -727,7 +846,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_peer_proto_msgTypes[9]
+	mi := &file_controller_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -740,7 +859,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_controller_peer_proto_rawDescGZIP(), []int{9}
+	return file_controller_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ControllerStatus) GetMember() *Member {
@@ -820,6 +939,20 @@ func (x *ControllerStatus) GetCertificateExpiryTime() int64 {
 	return 0
 }
 
+func (x *ControllerStatus) GetNodeCounts() map[string]uint32 {
+	if x != nil {
+		return x.NodeCounts
+	}
+	return nil
+}
+
+func (x *ControllerStatus) GetIsStarting() bool {
+	if x != nil {
+		return x.IsStarting
+	}
+	return false
+}
+
 var File_controller_peer_proto protoreflect.FileDescriptor
 
 const file_controller_peer_proto_rawDesc = "" +
@@ -831,7 +964,7 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12J\n" +
-	"\x0einitialization\x18\x03 \x01(\v2\".syncset.controller.InitializationR\x0einitialization\"\xc8\x01\n" +
+	"\x0einitialization\x18\x03 \x01(\v2\".syncset.controller.InitializationR\x0einitialization\"\xf1\x01\n" +
 	"\x0eInitialization\x12\x1b\n" +
 	"\ttarget_id\x18\x01 \x01(\tR\btargetId\x12\x1d\n" +
 	"\n" +
@@ -839,7 +972,8 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\x06voters\x18\x03 \x03(\v2\x1a.syncset.controller.MemberR\x06voters\x12\x1d\n" +
 	"\n" +
 	"is_founder\x18\x04 \x01(\bR\tisFounder\x12'\n" +
-	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\"\xa9\x01\n" +
+	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\x12'\n" +
+	"\x0frecovered_state\x18\x06 \x01(\fR\x0erecoveredState\"\xa9\x01\n" +
 	"\x0fGenerationTable\x12V\n" +
 	"\vgenerations\x18\x01 \x03(\v24.syncset.controller.GenerationTable.GenerationsEntryR\vgenerations\x1a>\n" +
 	"\x10GenerationsEntry\x12\x10\n" +
@@ -868,16 +1002,26 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\tlast_term\x18\x01 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x122\n" +
-	"\x06voters\x18\x03 \x03(\v2\x1a.syncset.controller.MemberR\x06voters\"\xfe\x01\n" +
+	"\x06voters\x18\x03 \x03(\v2\x1a.syncset.controller.MemberR\x06voters\"\xe4\x02\n" +
 	"\x11ManagementRequest\x12J\n" +
 	"\x0einitialization\x18\x01 \x01(\v2\".syncset.controller.InitializationR\x0einitialization\x12-\n" +
 	"\x12overrides_recovery\x18\x02 \x01(\bR\x11overridesRecovery\x12:\n" +
 	"\radmin_request\x18\x03 \x01(\v2\x15.syncset.AdminRequestR\fadminRequest\x122\n" +
-	"\x15raises_format_version\x18\x04 \x01(\bR\x13raisesFormatVersion\"\xa7\x01\n" +
+	"\x15raises_format_version\x18\x04 \x01(\bR\x13raisesFormatVersion\x12#\n" +
+	"\rcollection_id\x18\x05 \x01(\x06R\fcollectionId\x12?\n" +
+	"\rmoved_members\x18\x06 \x03(\v2\x1a.syncset.controller.MemberR\fmovedMembers\"\xee\x01\n" +
 	"\x12ManagementResponse\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12<\n" +
 	"\x06status\x18\x02 \x01(\v2$.syncset.controller.ControllerStatusR\x06status\x12=\n" +
-	"\x0eadmin_response\x18\x03 \x01(\v2\x16.syncset.AdminResponseR\radminResponse\"\xd3\x03\n" +
+	"\x0eadmin_response\x18\x03 \x01(\v2\x16.syncset.AdminResponseR\radminResponse\x12E\n" +
+	"\rrecovery_plan\x18\x04 \x01(\v2 .syncset.controller.RecoveryPlanR\frecoveryPlan\"\xac\x01\n" +
+	"\fRecoveryPlan\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x14\n" +
+	"\x05state\x18\x02 \x01(\fR\x05state\x12#\n" +
+	"\rmissing_nodes\x18\x03 \x03(\tR\fmissingNodes\x12\x14\n" +
+	"\x05risks\x18\x04 \x03(\tR\x05risks\x12,\n" +
+	"\x12pending_node_count\x18\x05 \x01(\rR\x10pendingNodeCount\"\x8a\x05\n" +
 	"\x10ControllerStatus\x122\n" +
 	"\x06member\x18\x01 \x01(\v2\x1a.syncset.controller.MemberR\x06member\x12\x1d\n" +
 	"\n" +
@@ -893,7 +1037,14 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\t \x01(\rR\x11maxClusterVersion\x126\n" +
 	"\x17initial_cluster_version\x18\n" +
 	" \x01(\rR\x15initialClusterVersion\x126\n" +
-	"\x17certificate_expiry_time\x18\x0f \x01(\x03R\x15certificateExpiryTime*\x92\x02\n" +
+	"\x17certificate_expiry_time\x18\x0f \x01(\x03R\x15certificateExpiryTime\x12U\n" +
+	"\vnode_counts\x18\v \x03(\v24.syncset.controller.ControllerStatus.NodeCountsEntryR\n" +
+	"nodeCounts\x12\x1f\n" +
+	"\vis_starting\x18\f \x01(\bR\n" +
+	"isStarting\x1a=\n" +
+	"\x0fNodeCountsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01*\x92\x02\n" +
 	"\bPeerCall\x12\x19\n" +
 	"\x15PEER_CALL_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18PEER_CALL_APPEND_ENTRIES\x10\x01\x12\x1a\n" +
@@ -918,7 +1069,7 @@ func file_controller_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_controller_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_controller_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_controller_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_controller_peer_proto_goTypes = []any{
 	(PeerCall)(0),                  // 0: syncset.controller.PeerCall
 	(*Member)(nil),                 // 1: syncset.controller.Member
@@ -930,33 +1081,38 @@ var file_controller_peer_proto_goTypes = []any{
 	(*WitnessReport)(nil),          // 7: syncset.controller.WitnessReport
 	(*ManagementRequest)(nil),      // 8: syncset.controller.ManagementRequest
 	(*ManagementResponse)(nil),     // 9: syncset.controller.ManagementResponse
-	(*ControllerStatus)(nil),       // 10: syncset.controller.ControllerStatus
-	nil,                            // 11: syncset.controller.GenerationTable.GenerationsEntry
-	nil,                            // 12: syncset.controller.PeerRequest.GenerationsEntry
-	nil,                            // 13: syncset.controller.PeerResponse.GenerationsEntry
-	(*protocol.AdminRequest)(nil),  // 14: syncset.AdminRequest
-	(*protocol.AdminResponse)(nil), // 15: syncset.AdminResponse
+	(*RecoveryPlan)(nil),           // 10: syncset.controller.RecoveryPlan
+	(*ControllerStatus)(nil),       // 11: syncset.controller.ControllerStatus
+	nil,                            // 12: syncset.controller.GenerationTable.GenerationsEntry
+	nil,                            // 13: syncset.controller.PeerRequest.GenerationsEntry
+	nil,                            // 14: syncset.controller.PeerResponse.GenerationsEntry
+	nil,                            // 15: syncset.controller.ControllerStatus.NodeCountsEntry
+	(*protocol.AdminRequest)(nil),  // 16: syncset.AdminRequest
+	(*protocol.AdminResponse)(nil), // 17: syncset.AdminResponse
 }
 var file_controller_peer_proto_depIdxs = []int32{
 	3,  // 0: syncset.controller.Identity.initialization:type_name -> syncset.controller.Initialization
 	1,  // 1: syncset.controller.Initialization.voters:type_name -> syncset.controller.Member
-	11, // 2: syncset.controller.GenerationTable.generations:type_name -> syncset.controller.GenerationTable.GenerationsEntry
+	12, // 2: syncset.controller.GenerationTable.generations:type_name -> syncset.controller.GenerationTable.GenerationsEntry
 	0,  // 3: syncset.controller.PeerRequest.call:type_name -> syncset.controller.PeerCall
-	12, // 4: syncset.controller.PeerRequest.generations:type_name -> syncset.controller.PeerRequest.GenerationsEntry
-	13, // 5: syncset.controller.PeerResponse.generations:type_name -> syncset.controller.PeerResponse.GenerationsEntry
+	13, // 4: syncset.controller.PeerRequest.generations:type_name -> syncset.controller.PeerRequest.GenerationsEntry
+	14, // 5: syncset.controller.PeerResponse.generations:type_name -> syncset.controller.PeerResponse.GenerationsEntry
 	7,  // 6: syncset.controller.PeerResponse.report:type_name -> syncset.controller.WitnessReport
 	1,  // 7: syncset.controller.WitnessReport.voters:type_name -> syncset.controller.Member
 	3,  // 8: syncset.controller.ManagementRequest.initialization:type_name -> syncset.controller.Initialization
-	14, // 9: syncset.controller.ManagementRequest.admin_request:type_name -> syncset.AdminRequest
-	10, // 10: syncset.controller.ManagementResponse.status:type_name -> syncset.controller.ControllerStatus
-	15, // 11: syncset.controller.ManagementResponse.admin_response:type_name -> syncset.AdminResponse
-	1,  // 12: syncset.controller.ControllerStatus.member:type_name -> syncset.controller.Member
-	1,  // 13: syncset.controller.ControllerStatus.voters:type_name -> syncset.controller.Member
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	16, // 9: syncset.controller.ManagementRequest.admin_request:type_name -> syncset.AdminRequest
+	1,  // 10: syncset.controller.ManagementRequest.moved_members:type_name -> syncset.controller.Member
+	11, // 11: syncset.controller.ManagementResponse.status:type_name -> syncset.controller.ControllerStatus
+	17, // 12: syncset.controller.ManagementResponse.admin_response:type_name -> syncset.AdminResponse
+	10, // 13: syncset.controller.ManagementResponse.recovery_plan:type_name -> syncset.controller.RecoveryPlan
+	1,  // 14: syncset.controller.ControllerStatus.member:type_name -> syncset.controller.Member
+	1,  // 15: syncset.controller.ControllerStatus.voters:type_name -> syncset.controller.Member
+	15, // 16: syncset.controller.ControllerStatus.node_counts:type_name -> syncset.controller.ControllerStatus.NodeCountsEntry
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_controller_peer_proto_init() }
@@ -970,7 +1126,7 @@ func file_controller_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controller_peer_proto_rawDesc), len(file_controller_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

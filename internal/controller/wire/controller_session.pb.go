@@ -28,7 +28,9 @@ type LeaderGreeting struct {
 	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// Sent alone by a controller that is not the leader: the members and the leader that it knows. Another
 	// greeting follows if it wins an election. From cluster version 2 on, a new leader greets every connection.
-	Referrals     []string `protobuf:"bytes,3,rep,name=referrals,proto3" json:"referrals,omitempty"`
+	Referrals []string `protobuf:"bytes,3,rep,name=referrals,proto3" json:"referrals,omitempty"`
+	// If not zero, a node without a leader stops serving and sends a ReportResponse.
+	CollectionId  uint64 `protobuf:"fixed64,30,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -82,6 +84,13 @@ func (x *LeaderGreeting) GetReferrals() []string {
 		return x.Referrals
 	}
 	return nil
+}
+
+func (x *LeaderGreeting) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
 }
 
 type Hello struct {
@@ -192,9 +201,11 @@ type NodeFrame struct {
 	StateAgeMs   int64  `protobuf:"varint,7,opt,name=state_age_ms,json=stateAgeMs,proto3" json:"state_age_ms,omitempty"`
 	// Sent alone, outside a session: the node suspects a peer, so a silent leader must be replaced soon.
 	// Needs cluster version 2.
-	NeedsLeader   bool `protobuf:"varint,15,opt,name=needs_leader,json=needsLeader,proto3" json:"needs_leader,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NeedsLeader bool `protobuf:"varint,15,opt,name=needs_leader,json=needsLeader,proto3" json:"needs_leader,omitempty"`
+	// Sent alone, outside a session.
+	ReportResponse *ReportResponse `protobuf:"bytes,30,opt,name=report_response,json=reportResponse,proto3" json:"report_response,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeFrame) Reset() {
@@ -283,6 +294,83 @@ func (x *NodeFrame) GetNeedsLeader() bool {
 	return false
 }
 
+func (x *NodeFrame) GetReportResponse() *ReportResponse {
+	if x != nil {
+		return x.ReportResponse
+	}
+	return nil
+}
+
+// ReportResponse answers LeaderGreeting.collection_id.
+type ReportResponse struct {
+	state        protoimpl.MessageState   `protogen:"open.v1"`
+	CollectionId uint64                   `protobuf:"fixed64,1,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
+	Report       *protocol.RecoveryReport `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"`
+	// The newest state that the node knows, from EncodeState. Both are empty if it has none.
+	StateVersion  uint64 `protobuf:"varint,3,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
+	State         []byte `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportResponse) Reset() {
+	*x = ReportResponse{}
+	mi := &file_controller_session_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportResponse) ProtoMessage() {}
+
+func (x *ReportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_controller_session_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
+func (*ReportResponse) Descriptor() ([]byte, []int) {
+	return file_controller_session_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ReportResponse) GetCollectionId() uint64 {
+	if x != nil {
+		return x.CollectionId
+	}
+	return 0
+}
+
+func (x *ReportResponse) GetReport() *protocol.RecoveryReport {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
+func (x *ReportResponse) GetStateVersion() uint64 {
+	if x != nil {
+		return x.StateVersion
+	}
+	return 0
+}
+
+func (x *ReportResponse) GetState() []byte {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
 // LeaderFrame has at most one part. A session's first frame has welcome.
 type LeaderFrame struct {
 	state               protoimpl.MessageState      `protogen:"open.v1"`
@@ -300,7 +388,7 @@ type LeaderFrame struct {
 
 func (x *LeaderFrame) Reset() {
 	*x = LeaderFrame{}
-	mi := &file_controller_session_proto_msgTypes[3]
+	mi := &file_controller_session_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +400,7 @@ func (x *LeaderFrame) String() string {
 func (*LeaderFrame) ProtoMessage() {}
 
 func (x *LeaderFrame) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_session_proto_msgTypes[3]
+	mi := &file_controller_session_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +413,7 @@ func (x *LeaderFrame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderFrame.ProtoReflect.Descriptor instead.
 func (*LeaderFrame) Descriptor() ([]byte, []int) {
-	return file_controller_session_proto_rawDescGZIP(), []int{3}
+	return file_controller_session_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LeaderFrame) GetWelcome() *Welcome {
@@ -390,7 +478,7 @@ type Welcome struct {
 
 func (x *Welcome) Reset() {
 	*x = Welcome{}
-	mi := &file_controller_session_proto_msgTypes[4]
+	mi := &file_controller_session_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -402,7 +490,7 @@ func (x *Welcome) String() string {
 func (*Welcome) ProtoMessage() {}
 
 func (x *Welcome) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_session_proto_msgTypes[4]
+	mi := &file_controller_session_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -415,7 +503,7 @@ func (x *Welcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Welcome.ProtoReflect.Descriptor instead.
 func (*Welcome) Descriptor() ([]byte, []int) {
-	return file_controller_session_proto_rawDescGZIP(), []int{4}
+	return file_controller_session_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Welcome) GetIncarnation() uint64 {
@@ -459,7 +547,7 @@ type CompactDelta struct {
 
 func (x *CompactDelta) Reset() {
 	*x = CompactDelta{}
-	mi := &file_controller_session_proto_msgTypes[5]
+	mi := &file_controller_session_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -471,7 +559,7 @@ func (x *CompactDelta) String() string {
 func (*CompactDelta) ProtoMessage() {}
 
 func (x *CompactDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_session_proto_msgTypes[5]
+	mi := &file_controller_session_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -484,7 +572,7 @@ func (x *CompactDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompactDelta.ProtoReflect.Descriptor instead.
 func (*CompactDelta) Descriptor() ([]byte, []int) {
-	return file_controller_session_proto_rawDescGZIP(), []int{5}
+	return file_controller_session_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CompactDelta) GetRemainder() *protocol.StateDelta {
@@ -540,7 +628,7 @@ type DeltaChunk struct {
 
 func (x *DeltaChunk) Reset() {
 	*x = DeltaChunk{}
-	mi := &file_controller_session_proto_msgTypes[6]
+	mi := &file_controller_session_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +640,7 @@ func (x *DeltaChunk) String() string {
 func (*DeltaChunk) ProtoMessage() {}
 
 func (x *DeltaChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_session_proto_msgTypes[6]
+	mi := &file_controller_session_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +653,7 @@ func (x *DeltaChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeltaChunk.ProtoReflect.Descriptor instead.
 func (*DeltaChunk) Descriptor() ([]byte, []int) {
-	return file_controller_session_proto_rawDescGZIP(), []int{6}
+	return file_controller_session_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DeltaChunk) GetData() []byte {
@@ -592,7 +680,7 @@ type AdminReply struct {
 
 func (x *AdminReply) Reset() {
 	*x = AdminReply{}
-	mi := &file_controller_session_proto_msgTypes[7]
+	mi := &file_controller_session_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +692,7 @@ func (x *AdminReply) String() string {
 func (*AdminReply) ProtoMessage() {}
 
 func (x *AdminReply) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_session_proto_msgTypes[7]
+	mi := &file_controller_session_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +705,7 @@ func (x *AdminReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminReply.ProtoReflect.Descriptor instead.
 func (*AdminReply) Descriptor() ([]byte, []int) {
-	return file_controller_session_proto_rawDescGZIP(), []int{7}
+	return file_controller_session_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AdminReply) GetRequestId() uint64 {
@@ -638,11 +726,12 @@ var File_controller_session_proto protoreflect.FileDescriptor
 
 const file_controller_session_proto_rawDesc = "" +
 	"\n" +
-	"\x18controller_session.proto\x12\x12syncset.controller\x1a\vadmin.proto\x1a\rcommand.proto\x1a\rsession.proto\x1a\vstate.proto\"V\n" +
+	"\x18controller_session.proto\x12\x12syncset.controller\x1a\vadmin.proto\x1a\rcommand.proto\x1a\x0erecovery.proto\x1a\rsession.proto\x1a\vstate.proto\"{\n" +
 	"\x0eLeaderGreeting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
-	"\treferrals\x18\x03 \x03(\tR\treferrals\"\x90\x02\n" +
+	"\treferrals\x18\x03 \x03(\tR\treferrals\x12#\n" +
+	"\rcollection_id\x18\x1e \x01(\x06R\fcollectionId\"\x90\x02\n" +
 	"\x05Hello\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.syncset.NodeR\x04node\x12\x1d\n" +
 	"\n" +
@@ -651,7 +740,7 @@ const file_controller_session_proto_rawDesc = "" +
 	"\rstate_version\x18\x04 \x01(\x04R\fstateVersion\x12+\n" +
 	"\x06health\x18\x05 \x01(\v2\x13.syncset.NodeHealthR\x06health\x12%\n" +
 	"\x0enewest_version\x18\x06 \x01(\x04R\rnewestVersion\x12*\n" +
-	"\x11newest_command_id\x18\a \x01(\x06R\x0fnewestCommandId\"\xe7\x02\n" +
+	"\x11newest_command_id\x18\a \x01(\x06R\x0fnewestCommandId\"\xb4\x03\n" +
 	"\tNodeFrame\x12+\n" +
 	"\x06health\x18\x01 \x01(\v2\x13.syncset.NodeHealthR\x06health\x12.\n" +
 	"\amessage\x18\x02 \x01(\v2\x14.syncset.NodeMessageR\amessage\x12:\n" +
@@ -661,7 +750,13 @@ const file_controller_session_proto_rawDesc = "" +
 	"\rstate_version\x18\x06 \x01(\x04R\fstateVersion\x12 \n" +
 	"\fstate_age_ms\x18\a \x01(\x03R\n" +
 	"stateAgeMs\x12!\n" +
-	"\fneeds_leader\x18\x0f \x01(\bR\vneedsLeader\"\x95\x03\n" +
+	"\fneeds_leader\x18\x0f \x01(\bR\vneedsLeader\x12K\n" +
+	"\x0freport_response\x18\x1e \x01(\v2\".syncset.controller.ReportResponseR\x0ereportResponse\"\xa1\x01\n" +
+	"\x0eReportResponse\x12#\n" +
+	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12/\n" +
+	"\x06report\x18\x02 \x01(\v2\x17.syncset.RecoveryReportR\x06report\x12#\n" +
+	"\rstate_version\x18\x03 \x01(\x04R\fstateVersion\x12\x14\n" +
+	"\x05state\x18\x04 \x01(\fR\x05state\"\x95\x03\n" +
 	"\vLeaderFrame\x125\n" +
 	"\awelcome\x18\x01 \x01(\v2\x1b.syncset.controller.WelcomeR\awelcome\x12?\n" +
 	"\vdelta_chunk\x18\x02 \x01(\v2\x1e.syncset.controller.DeltaChunkR\n" +
@@ -705,43 +800,47 @@ func file_controller_session_proto_rawDescGZIP() []byte {
 	return file_controller_session_proto_rawDescData
 }
 
-var file_controller_session_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_controller_session_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_controller_session_proto_goTypes = []any{
 	(*LeaderGreeting)(nil),             // 0: syncset.controller.LeaderGreeting
 	(*Hello)(nil),                      // 1: syncset.controller.Hello
 	(*NodeFrame)(nil),                  // 2: syncset.controller.NodeFrame
-	(*LeaderFrame)(nil),                // 3: syncset.controller.LeaderFrame
-	(*Welcome)(nil),                    // 4: syncset.controller.Welcome
-	(*CompactDelta)(nil),               // 5: syncset.controller.CompactDelta
-	(*DeltaChunk)(nil),                 // 6: syncset.controller.DeltaChunk
-	(*AdminReply)(nil),                 // 7: syncset.controller.AdminReply
-	(*protocol.Node)(nil),              // 8: syncset.Node
-	(*protocol.NodeHealth)(nil),        // 9: syncset.NodeHealth
-	(*protocol.NodeMessage)(nil),       // 10: syncset.NodeMessage
-	(*protocol.AdminRequest)(nil),      // 11: syncset.AdminRequest
-	(*protocol.ControllerMessage)(nil), // 12: syncset.ControllerMessage
-	(*protocol.StateDelta)(nil),        // 13: syncset.StateDelta
-	(*protocol.AdminResponse)(nil),     // 14: syncset.AdminResponse
+	(*ReportResponse)(nil),             // 3: syncset.controller.ReportResponse
+	(*LeaderFrame)(nil),                // 4: syncset.controller.LeaderFrame
+	(*Welcome)(nil),                    // 5: syncset.controller.Welcome
+	(*CompactDelta)(nil),               // 6: syncset.controller.CompactDelta
+	(*DeltaChunk)(nil),                 // 7: syncset.controller.DeltaChunk
+	(*AdminReply)(nil),                 // 8: syncset.controller.AdminReply
+	(*protocol.Node)(nil),              // 9: syncset.Node
+	(*protocol.NodeHealth)(nil),        // 10: syncset.NodeHealth
+	(*protocol.NodeMessage)(nil),       // 11: syncset.NodeMessage
+	(*protocol.AdminRequest)(nil),      // 12: syncset.AdminRequest
+	(*protocol.RecoveryReport)(nil),    // 13: syncset.RecoveryReport
+	(*protocol.ControllerMessage)(nil), // 14: syncset.ControllerMessage
+	(*protocol.StateDelta)(nil),        // 15: syncset.StateDelta
+	(*protocol.AdminResponse)(nil),     // 16: syncset.AdminResponse
 }
 var file_controller_session_proto_depIdxs = []int32{
-	8,  // 0: syncset.controller.Hello.node:type_name -> syncset.Node
-	9,  // 1: syncset.controller.Hello.health:type_name -> syncset.NodeHealth
-	9,  // 2: syncset.controller.NodeFrame.health:type_name -> syncset.NodeHealth
-	10, // 3: syncset.controller.NodeFrame.message:type_name -> syncset.NodeMessage
-	11, // 4: syncset.controller.NodeFrame.admin_request:type_name -> syncset.AdminRequest
+	9,  // 0: syncset.controller.Hello.node:type_name -> syncset.Node
+	10, // 1: syncset.controller.Hello.health:type_name -> syncset.NodeHealth
+	10, // 2: syncset.controller.NodeFrame.health:type_name -> syncset.NodeHealth
+	11, // 3: syncset.controller.NodeFrame.message:type_name -> syncset.NodeMessage
+	12, // 4: syncset.controller.NodeFrame.admin_request:type_name -> syncset.AdminRequest
 	1,  // 5: syncset.controller.NodeFrame.hello:type_name -> syncset.controller.Hello
-	4,  // 6: syncset.controller.LeaderFrame.welcome:type_name -> syncset.controller.Welcome
-	6,  // 7: syncset.controller.LeaderFrame.delta_chunk:type_name -> syncset.controller.DeltaChunk
-	12, // 8: syncset.controller.LeaderFrame.message:type_name -> syncset.ControllerMessage
-	7,  // 9: syncset.controller.LeaderFrame.admin_reply:type_name -> syncset.controller.AdminReply
-	0,  // 10: syncset.controller.LeaderFrame.greeting:type_name -> syncset.controller.LeaderGreeting
-	13, // 11: syncset.controller.CompactDelta.remainder:type_name -> syncset.StateDelta
-	14, // 12: syncset.controller.AdminReply.response:type_name -> syncset.AdminResponse
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	3,  // 6: syncset.controller.NodeFrame.report_response:type_name -> syncset.controller.ReportResponse
+	13, // 7: syncset.controller.ReportResponse.report:type_name -> syncset.RecoveryReport
+	5,  // 8: syncset.controller.LeaderFrame.welcome:type_name -> syncset.controller.Welcome
+	7,  // 9: syncset.controller.LeaderFrame.delta_chunk:type_name -> syncset.controller.DeltaChunk
+	14, // 10: syncset.controller.LeaderFrame.message:type_name -> syncset.ControllerMessage
+	8,  // 11: syncset.controller.LeaderFrame.admin_reply:type_name -> syncset.controller.AdminReply
+	0,  // 12: syncset.controller.LeaderFrame.greeting:type_name -> syncset.controller.LeaderGreeting
+	15, // 13: syncset.controller.CompactDelta.remainder:type_name -> syncset.StateDelta
+	16, // 14: syncset.controller.AdminReply.response:type_name -> syncset.AdminResponse
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_controller_session_proto_init() }
@@ -755,7 +854,7 @@ func file_controller_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controller_session_proto_rawDesc), len(file_controller_session_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

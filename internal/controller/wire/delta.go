@@ -115,3 +115,18 @@ func DecodeDelta(base *cluster.State, encoded []byte) (*protocol.StateDelta, err
 	}
 	return delta, nil
 }
+
+// EncodeState returns the whole state in the form of EncodeDelta.
+func EncodeState(state *cluster.State) []byte {
+	return EncodeDelta(nil, state.BuildSnapshot())
+}
+
+// DecodeState is the inverse of EncodeState.
+func DecodeState(encoded []byte) (*cluster.State, error) {
+	snapshot, err := DecodeDelta(nil, encoded)
+	if err != nil {
+		return nil, err
+	}
+	state, _, err := cluster.ApplyDelta(nil, snapshot)
+	return state, err
+}

@@ -10,5 +10,5 @@ func HaveDiverged(commandID, otherCommandID uint64) bool {
 // DescribeLostChanges says why a node stops when the leader's history lacks the node's state.
 func DescribeLostChanges(leaderVersion, nodeVersion uint64) string {
 	return fmt.Sprintf("the control plane has lost committed changes: its state version %d does not follow the version %d that the node has seen; "+
-		"restart the node to accept that", leaderVersion, nodeVersion)
+		"restart the node, which rejoins unless the loss affects its data", leaderVersion, nodeVersion)
 }

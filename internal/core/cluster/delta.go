@@ -27,6 +27,7 @@ func (s *State) BuildSnapshot() *protocol.StateDelta {
 	delta.Settings = s.listSettings(slices.Sorted(maps.Keys(s.Settings)))
 	delta.Shards = slices.Collect(s.IterateShards)
 	delta.AdminOutcomes, delta.RemovedNodeIds, delta.Witnesses = s.adminOutcomes, s.removedNodeIDs, s.Witnesses
+	delta.IdentifierGaps = s.gaps
 	return delta
 }
 
@@ -91,6 +92,7 @@ func (e *editor) applyDelta(delta *protocol.StateDelta) {
 	for _, id := range delta.DeletedShardIds {
 		e.setShard(id, nil)
 	}
+	e.gaps = append(slices.Clip(e.gaps), delta.IdentifierGaps...)
 	e.recordAdminOutcomes(delta.AdminOutcomes...)
 	e.recordRemovedNodes(delta.RemovedNodeIds...)
 	e.Witnesses = cmp.Or(delta.Witnesses, e.Witnesses)

@@ -39,6 +39,8 @@ type State struct {
 	lastIncarnation uint64
 	lastShardID     protocol.ShardID
 	lastCopyID      protocol.CopyID
+	// gaps has one entry for each recovery of the control plane, oldest first.
+	gaps []*protocol.IdentifierGap
 	// adminOutcomes and removedNodeIDs hold the last maxHistoryLength entries, oldest first.
 	adminOutcomes  []*protocol.AdminOutcome
 	removedNodeIDs []protocol.NodeID

@@ -858,9 +858,11 @@ type StateDelta struct {
 	// The id of the Command that produced version, or zero if it is unknown.
 	CommandId uint64 `protobuf:"fixed64,23,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
 	// Both are zero until an upgrade from the previous release is finalized. See cluster.State.
-	ClusterVersion   uint32 `protobuf:"varint,24,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	RequiredVersion  uint32 `protobuf:"varint,25,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
-	RetentionClockNs int64  `protobuf:"varint,40,opt,name=retention_clock_ns,json=retentionClockNs,proto3" json:"retention_clock_ns,omitempty"`
+	ClusterVersion  uint32 `protobuf:"varint,24,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	RequiredVersion uint32 `protobuf:"varint,25,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
+	// Only a snapshot has them.
+	IdentifierGaps   []*IdentifierGap `protobuf:"bytes,26,rep,name=identifier_gaps,json=identifierGaps,proto3" json:"identifier_gaps,omitempty"`
+	RetentionClockNs int64            `protobuf:"varint,40,opt,name=retention_clock_ns,json=retentionClockNs,proto3" json:"retention_clock_ns,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1070,6 +1072,13 @@ func (x *StateDelta) GetRequiredVersion() uint32 {
 	return 0
 }
 
+func (x *StateDelta) GetIdentifierGaps() []*IdentifierGap {
+	if x != nil {
+		return x.IdentifierGaps
+	}
+	return nil
+}
+
 func (x *StateDelta) GetRetentionClockNs() int64 {
 	if x != nil {
 		return x.RetentionClockNs
@@ -1133,7 +1142,7 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\asyncset\x1a\vadmin.proto\x1a\rsession.proto\x1a\vstate.proto\"D\n" +
+	"\rcommand.proto\x12\asyncset\x1a\vadmin.proto\x1a\x0erecovery.proto\x1a\rsession.proto\x1a\vstate.proto\"D\n" +
 	"\aCommand\x12)\n" +
 	"\achanges\x18\x01 \x03(\v2\x0f.syncset.ChangeR\achanges\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\"\xe5\x06\n" +
@@ -1186,7 +1195,7 @@ const file_command_proto_rawDesc = "" +
 	"\fAdminOutcome\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12-\n" +
-	"\x06result\x18\x02 \x01(\v2\x15.syncset.ChangeResultR\x06result\"\xd8\b\n" +
+	"\x06result\x18\x02 \x01(\v2\x15.syncset.ChangeResultR\x06result\"\x99\t\n" +
 	"\n" +
 	"StateDelta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -1217,7 +1226,8 @@ const file_command_proto_rawDesc = "" +
 	"\n" +
 	"command_id\x18\x17 \x01(\x06R\tcommandId\x12'\n" +
 	"\x0fcluster_version\x18\x18 \x01(\rR\x0eclusterVersion\x12)\n" +
-	"\x10required_version\x18\x19 \x01(\rR\x0frequiredVersion\x12,\n" +
+	"\x10required_version\x18\x19 \x01(\rR\x0frequiredVersion\x12?\n" +
+	"\x0fidentifier_gaps\x18\x1a \x03(\v2\x16.syncset.IdentifierGapR\x0eidentifierGaps\x12,\n" +
 	"\x12retention_clock_ns\x18( \x01(\x03R\x10retentionClockNs\"3\n" +
 	"\aSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
@@ -1260,6 +1270,7 @@ var file_command_proto_goTypes = []any{
 	(*Shard)(nil),            // 20: syncset.Shard
 	(*Template)(nil),         // 21: syncset.Template
 	(*User)(nil),             // 22: syncset.User
+	(*IdentifierGap)(nil),    // 23: syncset.IdentifierGap
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: syncset.Command.changes:type_name -> syncset.Change
@@ -1285,11 +1296,12 @@ var file_command_proto_depIdxs = []int32{
 	10, // 20: syncset.StateDelta.settings:type_name -> syncset.Setting
 	8,  // 21: syncset.StateDelta.admin_outcomes:type_name -> syncset.AdminOutcome
 	15, // 22: syncset.StateDelta.witnesses:type_name -> syncset.WitnessLayout
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	23, // 23: syncset.StateDelta.identifier_gaps:type_name -> syncset.IdentifierGap
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -1298,6 +1310,7 @@ func file_command_proto_init() {
 		return
 	}
 	file_admin_proto_init()
+	file_recovery_proto_init()
 	file_session_proto_init()
 	file_state_proto_init()
 	file_command_proto_msgTypes[1].OneofWrappers = []any{

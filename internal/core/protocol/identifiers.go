@@ -6,7 +6,7 @@
 // without copying.
 package protocol
 
-//go:generate protoc --go_out=. --go_opt=paths=source_relative state.proto session.proto admin.proto command.proto
+//go:generate protoc --go_out=. --go_opt=paths=source_relative state.proto session.proto admin.proto recovery.proto command.proto
 
 import (
 	"cmp"

@@ -61,6 +61,9 @@ func (h *Host) dropObsoleteCopies() {
 		if c.isListed || c.isInstalling || (c.config != nil && len(c.config.InSync) < int(c.config.TargetCopyCount)) {
 			return false
 		}
+		if !h.state.HasIssuedCopy(c.shardID, c.id) {
+			return false // The control plane has lost the change that created the copy.
+		}
 		c.isDropped = true
 		delete(h.copies, c.id)
 		h.effects.DropCopy(c.id)
@@ -73,7 +76,7 @@ func (c *shardCopy) applyConfiguration(config *protocol.Shard) {
 	c.config = config
 	c.isListed = config.FindCopy(c.id) != nil
 	c.adoptTerm(config.GetPrimaryTerm())
-	if config.FindMember(c.id).GetVerifiedIncarnation() == c.host.incarnation {
+	if config.FindMember(c.id).GetVerifiedIncarnation() == c.host.incarnation && !c.host.isStopped() {
 		c.history.markVerified(config.ConfigVersion)
 	}
 	if c.isDamaged {

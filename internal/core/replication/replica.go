@@ -23,7 +23,7 @@ type replica struct {
 
 // HandleAppend processes a message from a primary.
 func (h *Host) HandleAppend(from protocol.NodeID, message *protocol.Append) {
-	if h.state == nil {
+	if h.isStopped() {
 		return
 	}
 	status, c := protocol.AppendNotReady, h.copies[message.Copy]

@@ -1,0 +1,45 @@
+package controller
+
+import (
+	"os"
+	"path/filepath"
+	"reflect"
+	"syscall"
+	"testing"
+	"unsafe"
+
+	"go.etcd.io/bbolt"
+)
+
+// blockDatabase makes every write to the controller's database wait until the test ends, as a hung disk does.
+func blockDatabase(t *testing.T, c *Controller) {
+	field := reflect.ValueOf(c.directory.store.database).Elem().FieldByName("conn")
+	transaction, err := (*(**bbolt.DB)(unsafe.Pointer(field.UnsafeAddr()))).Begin(true)
+	requireNoError(t, err)
+	t.Cleanup(func() { requireNoError(t, transaction.Rollback()) })
+}
+
+func TestNodesLeaveLeaderWithHungDisk(t *testing.T) {
+	g := startUninitializedGroup(t, 3)
+	g.initializePreviousVersion() // In the latest version, the new leader also greets the nodes by itself.
+	node := g.startRegisteredNode()
+	g.waitForVoters()
+	blockDatabase(t, g.controllers[g.waitForLeader()])
+	node.putSetting("key", "value")
+}
+
+// A hole is the only kind of page that a test can make readable without having it on the disk, as the pages of a
+// failed fsync are.
+func TestStartWritesEveryPageOfTheDatabase(t *testing.T) {
+	const size = 4 << 20
+	g := startUninitializedGroup(t, 1)
+	g.stopControllers(0)
+	path := filepath.Join(g.options[0].DataDirectory, databaseFileName)
+	requireNoError(t, os.Truncate(path, size))
+	g.startControllers(0)
+	info, err := os.Stat(path)
+	requireNoError(t, err)
+	if writtenSize := info.Sys().(*syscall.Stat_t).Blocks * 512; writtenSize < size {
+		t.Errorf("%s has %d bytes on the disk, expected at least %d", databaseFileName, writtenSize, size)
+	}
+}

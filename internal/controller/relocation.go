@@ -1,0 +1,89 @@
+package controller
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/hashicorp/raft"
+
+	"syncset/internal/controller/wire"
+	"syncset/internal/transport"
+)
+
+// The Raft configuration holds the members' addresses, and only a leader can change it. When a majority has
+// moved, an operator therefore gives each controller the new addresses, which it dials until the configuration
+// has them.
+
+// Relocate tells the running controllers at addresses about each other, and waits until a leader has stored
+// their advertised addresses.
+func Relocate(ctx context.Context, endpoint *transport.Endpoint, addresses []string) error {
+	if err := validateAddresses(addresses); err != nil {
+		return err
+	}
+	caller := wire.NewCaller(endpoint, transport.ServiceControllerPeer)
+	statuses, err := waitForStatuses(ctx, caller, addresses, func([]*wire.ControllerStatus) error { return nil })
+	if err != nil {
+		return err
+	}
+	var moved []*wire.Member
+	for i, status := range statuses {
+		if wire.ContainsMember(moved, status.Member.Id) {
+			return fmt.Errorf("--controllers has two addresses of controller %s, or two copies of its data directory are running", status.Member.GetName())
+		}
+		if !wire.ContainsMember(status.Voters, status.Member.Id) {
+			return fmt.Errorf("the controller at %s is not a voter; use `syncset add-controller` once there is a leader", addresses[i])
+		}
+		moved = append(moved, status.Member)
+	}
+	for _, address := range addresses {
+		if _, err := caller.Manage(ctx, address, &wire.ManagementRequest{MovedMembers: moved}); err != nil {
+			return fmt.Errorf("controller at %s: %w", address, err)
+		}
+	}
+	_, err = waitForStatuses(ctx, caller, addresses, func(statuses []*wire.ControllerStatus) error {
+		for _, status := range statuses {
+			for _, member := range moved {
+				if findAddress(status.Voters, member.Id) != member.Address {
+					return fmt.Errorf("controller %s has not stored the address of %s; it %s", status.Member.GetName(), member.GetName(), status.Problem)
+				}
+			}
+		}
+		return nil
+	})
+	return err
+}
+
+// findAddress returns "" if no member has this id.
+func findAddress(members []*wire.Member, id string) string {
+	if index := slices.IndexFunc(members, func(member *wire.Member) bool { return member.Id == id }); index >= 0 {
+		return members[index].Address
+	}
+	return ""
+}
+
+// resolveAddress returns the address to dial for target.
+func (m *member) resolveAddress(target *wire.Member) string {
+	moved, isMoved := m.movedAddresses.Load(target.Id)
+	if !isMoved {
+		return target.Address
+	}
+	if voters, _ := m.getMembers(); findAddress(voters, target.Id) == moved {
+		m.movedAddresses.CompareAndDelete(target.Id, moved) // A later `syncset add-controller` may move it again.
+	}
+	return moved.(string)
+}
+
+// storeMovedAddresses commits the addresses from Relocate. It requires membershipMutex.
+func (l *leadership) storeMovedAddresses() error {
+	voters, _ := l.member.getMembers()
+	for _, voter := range voters {
+		if moved := (&wire.Member{Id: voter.Id, Address: l.member.resolveAddress(voter)}); moved.Address != voter.Address {
+			l.controller.options.Logger.Info("changing the address of a controller", "member", moved.Id, "address", moved.Address)
+			if err := waitForFuture(l.ctx, l.member.raft.AddVoter(raft.ServerID(moved.Id), formatRaftAddress(moved), 0, 0)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,60 @@
+package cluster
+
+import (
+	"slices"
+
+	"syncset/internal/core/protocol"
+)
+
+// After the control plane has lost changes, nodes can hold ids, terms and incarnations that its state lacks.
+// A recovery therefore continues all counters far above those values, and records the gap. See
+// journal/control-plane-recovery.md.
+
+const (
+	// minGapSize exceeds the number of values that lost changes can have issued from one counter.
+	minGapSize = 1 << 26
+	// identifiersPerSecond separates two recoveries that start from the same state, such as one backup.
+	// It keeps all values below 2^53, the limit of JSON parsers that use floating point, for two centuries.
+	identifiersPerSecond = 1 << 20
+)
+
+// ResetIdentifiers returns the successor of base for a control plane that may have lost later changes.
+// Every node must register again and every shard needs a promotion, because base may name deposed primaries
+// and removed members. unixSeconds is the current time; a wrong one only weakens identifiersPerSecond.
+func ResetIdentifiers(base *State, unixSeconds uint64) *State {
+	e := newEditor(base)
+	e.skipIdentifiers(unixSeconds)
+	return e.State
+}
+
+func (e *editor) skipIdentifiers(unixSeconds uint64) {
+	highest := max(e.Version, e.lastIncarnation, e.lastShardID, e.lastCopyID) // Version bounds terms and config versions.
+	first := max(highest+minGapSize, unixSeconds*identifiersPerSecond) / identifiersPerSecond * identifiersPerSecond
+	e.gaps = append(slices.Clip(e.gaps), &protocol.IdentifierGap{LastShardId: e.lastShardID, LastCopyId: e.lastCopyID, FirstNewId: first})
+	e.Version, e.CommandID, e.lastIncarnation, e.lastShardID, e.lastCopyID = first, 0, first, first, first
+	for _, node := range listRecords(e.Nodes) {
+		e.lastIncarnation++
+		node = e.editNode(node.Id)
+		node.Incarnation, node.RegistrationId = e.lastIncarnation, 0
+	}
+	for _, shard := range slices.Collect(e.IterateShards) {
+		shard = e.editShard(shard)
+		shard.ConfigVersion, shard.PrimaryTerm, shard.SuccessorCopyId = first, first, 0
+	}
+}
+
+// GetRecoveryID returns a number that rises with each recovery of the control plane, or zero before the first.
+func (s *State) GetRecoveryID() uint64 {
+	if len(s.gaps) == 0 {
+		return 0
+	}
+	return s.gaps[len(s.gaps)-1].FirstNewId
+}
+
+// HasIssuedCopy reports whether both ids come from changes that s includes. If not, the absence of the copy
+// from s does not mean that it is obsolete, so it must be kept.
+func (s *State) HasIssuedCopy(shard protocol.ShardID, copyID protocol.CopyID) bool {
+	return shard <= s.lastShardID && copyID <= s.lastCopyID && !slices.ContainsFunc(s.gaps, func(gap *protocol.IdentifierGap) bool {
+		return gap.LastShardId < shard && shard < gap.FirstNewId || gap.LastCopyId < copyID && copyID < gap.FirstNewId
+	})
+}

@@ -1,0 +1,160 @@
+package cluster
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"syncset/internal/core/protocol"
+)
+
+// Recovery is a control-plane state that was rebuilt from the nodes.
+type Recovery struct {
+	State *State
+	// MissingNodes names the nodes that have not reported.
+	MissingNodes []string
+	// Risks describes each copy that may hold acknowledged writes that State does not use.
+	Risks []string
+}
+
+// reportedCopy is a CopyReport with its sender.
+type reportedCopy struct {
+	*protocol.CopyReport
+	node *protocol.Node
+}
+
+// RecoverState rebuilds the state after all controllers' disks are lost. base is the newest state that a node
+// knows, and each report comes from a node that has stopped serving. Everything but the nodes' liveness, the
+// shards' configurations and the counters is taken from base unchanged.
+//
+// A copy with the highest last position has every committed entry: a log that ends in a higher term, or later
+// in the same term, extends the log of a primary that had them all.
+func RecoverState(base *State, reports map[protocol.NodeID]*protocol.RecoveryReport, unixSeconds uint64) Recovery {
+	var recovery Recovery
+	e := newEditor(base)
+	copies := map[protocol.ShardID][]reportedCopy{}
+	var reportedNodes []*protocol.Node
+	for _, report := range listRecords(reports) {
+		if base.IsNodeRemoved(report.Node.Id) || base.Nodes[report.Node.Id].GetIsReplaced() {
+			continue
+		}
+		reportedNodes = append(reportedNodes, report.Node)
+		for _, stored := range report.Copies {
+			if base.mayHoldLatestWrites(stored) {
+				copies[stored.ShardId] = append(copies[stored.ShardId], reportedCopy{stored, report.Node})
+				e.lastCopyID = max(e.lastCopyID, stored.CopyId)
+			} else if stored.ShardId > base.lastShardID {
+				recovery.Risks = append(recovery.Risks, fmt.Sprintf("copy %d on node %s belongs to an unknown index; it is kept, but not served", stored.CopyId, report.Node.Name))
+			}
+		}
+	}
+	e.skipIdentifiers(unixSeconds)
+	recovery.MissingNodes = e.recoverNodes(reportedNodes)
+	for _, index := range listRecords(base.Indices) {
+		if index.Deletion != nil {
+			e.indices.deleteRecords(index.Name)
+			continue
+		}
+		for number := range uint64(index.Settings.ShardCount) {
+			id := index.FirstShardId + number
+			for _, risk := range e.recoverShard(e.GetShard(id), copies[id]) {
+				recovery.Risks = append(recovery.Risks, fmt.Sprintf("%s/%d: %s", index.Name, number, risk))
+			}
+		}
+	}
+	recovery.State = e.State
+	return recovery
+}
+
+// mayHoldLatestWrites is false for a copy of a deleted or unknown shard, for a damaged copy that has been replaced,
+// and for a copy in an identifier gap, whose history is not comparable with the shard's.
+func (s *State) mayHoldLatestWrites(stored *protocol.CopyReport) bool {
+	shard := s.GetShard(stored.ShardId)
+	return shard != nil && (stored.CopyId > s.lastCopyID || shard.FindCopy(stored.CopyId) != nil ||
+		!stored.IsDamaged && s.HasIssuedCopy(stored.ShardId, stored.CopyId))
+}
+
+// recoverNodes registers reportedNodes, declares all others down, and returns the names of those.
+func (e *editor) recoverNodes(reportedNodes []*protocol.Node) (missingNames []string) {
+	for _, id := range slices.Sorted(maps.Keys(e.Nodes)) {
+		e.editNode(id).IsAlive = false
+	}
+	for _, node := range reportedNodes {
+		e.registerNode(node) // A node that is refused stays down, and its copies are not used.
+	}
+	for _, node := range listRecords(e.Nodes) {
+		if !node.IsAlive && !node.IsReplaced {
+			missingNames = append(missingNames, node.Name)
+		}
+	}
+	return missingNames
+}
+
+// recoverShard gives the shard to the intact copy with the highest position. A shard without one keeps its
+// members, so that they can still return.
+func (e *editor) recoverShard(shard *protocol.Shard, copies []reportedCopy) (risks []string) {
+	copies = slices.DeleteFunc(copies, func(stored reportedCopy) bool { return !e.IsNodeAlive(stored.node.Id) })
+	for _, member := range shard.InSync {
+		isReported := slices.ContainsFunc(copies, func(stored reportedCopy) bool { return stored.CopyId == member.Id })
+		if !isReported && member.VerifiedIncarnation != 0 {
+			risks = append(risks, "the in-sync copy on node "+e.Nodes[member.NodeId].Name+" is missing")
+		}
+	}
+	// Among equal positions, the last-known primary comes first, and then the other members.
+	getPriority := func(stored reportedCopy) int {
+		return slices.Index([]bool{stored.CopyId == shard.PrimaryCopyId, shard.FindMember(stored.CopyId) != nil, true}, true)
+	}
+	slices.SortStableFunc(copies, func(a, b reportedCopy) int {
+		return cmp.Or(b.GetPosition().Compare(a.GetPosition()), cmp.Compare(getPriority(a), getPriority(b)))
+	})
+	intact := slices.DeleteFunc(slices.Clone(copies), func(stored reportedCopy) bool { return stored.IsDamaged })
+	var highest protocol.Position
+	if len(intact) > 0 {
+		highest = intact[0].GetPosition()
+	}
+	for _, stored := range copies {
+		if stored.IsPositionUnknown {
+			risks = append(risks, "the copy on node "+stored.node.Name+" is damaged, and its position is unknown")
+		} else if stored.GetPosition().Compare(highest) > 0 {
+			risks = append(risks, fmt.Sprintf("the copy on node %s is damaged, and ends at %s, after the highest intact copy at %s", stored.node.Name, stored.GetPosition(), highest))
+		}
+	}
+	// An empty copy is the shard's data only if nothing indicates that there was more.
+	if len(intact) > 0 && (highest.SeqNo > 0 || len(risks) == 0) {
+		e.assignCopies(shard, intact)
+	}
+	return risks
+}
+
+// assignCopies makes intact[0] the primary. Copies that end in its last term have a prefix of its log, and catch
+// up from it. Others may have diverged through accept_data_loss, and are rebuilt.
+func (e *editor) assignCopies(old *protocol.Shard, intact []reportedCopy) {
+	shard := proto.CloneOf(old)
+	shard.InSync, shard.Recovering = nil, nil
+	isUnused := func(node protocol.NodeID) bool {
+		return findIndexByNode(shard.InSync, node) < 0 && findIndexByNode(shard.Recovering, node) < 0
+	}
+	for _, stored := range intact {
+		// Without verified_incarnation, a member is no witness in a promotion until it has caught up.
+		switch listed := (&protocol.Copy{Id: stored.CopyId, NodeId: stored.node.Id}); {
+		case stored.LastTerm != intact[0].LastTerm || !isUnused(listed.NodeId):
+		case len(shard.InSync) < int(shard.MinInSyncCopies):
+			shard.InSync = append(shard.InSync, listed)
+		case len(shard.InSync)+len(shard.Recovering) < int(shard.TargetCopyCount):
+			shard.Recovering = append(shard.Recovering, listed)
+		}
+	}
+	// Empty failed members keep in_sync at its minimum, so writes wait until one is rebuilt or replaced.
+	for _, node := range listRecords(e.Nodes) {
+		if len(shard.InSync) < int(shard.MinInSyncCopies) && isUnused(node.Id) {
+			member := e.allocateCopy(node.Id)
+			member.IsFailed = true
+			shard.InSync = append(shard.InSync, member)
+		}
+	}
+	e.startTerm(shard, shard.InSync[0])
+	e.setShard(shard.Id, shard)
+}

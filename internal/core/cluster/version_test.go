@@ -1,0 +1,43 @@
+package cluster_test
+
+import (
+	"testing"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/cluster/clustertest"
+	"syncset/internal/core/protocol"
+)
+
+func TestFinalizationExcludesNodesOfThePreviousRelease(t *testing.T) {
+	f := newFixture(t, 0)
+	f.replaceState(clustertest.BuildUnfinalizedCluster(2, 2))
+	buildRollback := func(registrationID uint64) *protocol.Change {
+		change := clustertest.BuildRegistration(2, 2, 2, registrationID)
+		change.GetRegisterNode().MaxClusterVersion = 0
+		return change
+	}
+	preparation := clustertest.BuildFinalization()
+	preparation.GetRaiseVersion().IsPreparation = true
+	f.expectApplied(buildRollback(2))
+	f.expectRefused(preparation, "node2")
+	f.expectApplied(clustertest.BuildRegistration(2, 2, 2, 3))
+	f.expectApplied(preparation)
+	f.expectRefused(buildRollback(4), "does not support cluster version 2")
+	wasFinalized := f.state.IsUpgradeFinalized()
+	if f.expectApplied(clustertest.BuildFinalization()); wasFinalized || !f.state.IsUpgradeFinalized() {
+		t.Errorf("finalized=%t after the preparation and %t after the second step, expected false and true", wasFinalized, f.state.IsUpgradeFinalized())
+	}
+}
+
+// The previous release's leader commits a request that it cannot decode, and stores this result.
+func TestNewRequestHasThePreviousResultBeforeFinalization(t *testing.T) {
+	const expected = "admin operation <nil> does not change the cluster state"
+	state := clustertest.BuildUnfinalizedCluster(1, 1)
+	for _, request := range []*protocol.AdminRequest{{}, {Operation: &protocol.AdminRequest_FinalizeUpgrade{FinalizeUpgrade: true}}} {
+		command := &protocol.Command{Changes: []*protocol.Change{clustertest.BuildAdminChange(request)}}
+		_, delta, results := cluster.Apply(state, command)
+		if err := cluster.CheckCommand(state, command); err != nil || results[0].ErrorReason != expected || delta.ClusterVersion+delta.RequiredVersion != 0 {
+			t.Errorf("request {%v} gave err=%v and delta {%v}, expected the result %q and no version", request, err, delta, expected)
+		}
+	}
+}

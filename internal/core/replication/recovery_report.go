@@ -1,0 +1,44 @@
+package replication
+
+import "syncset/internal/core/protocol"
+
+// BuildReport describes the copy at process start. isLogIntact means that no entry after Entries can have been lost.
+func (r *RecoveredCopy) BuildReport(isLogIntact bool) *protocol.CopyReport {
+	last := r.Applied
+	if len(r.Entries) > 0 {
+		last = r.Entries[len(r.Entries)-1].Position
+	}
+	return &protocol.CopyReport{
+		ShardId: r.Shard, CopyId: r.Copy, LastTerm: last.Term, LastSeqNo: last.SeqNo,
+		IsDamaged: r.IsDamaged, IsPositionUnknown: r.IsDamaged && (!isLogIntact || last.SeqNo == 0),
+	}
+}
+
+// StopServing ends the incarnation and all roles, and returns the copies' final positions. They are usable only
+// if isDurable is set; until then the caller repeats the call. The next ApplyState must have a new incarnation.
+// initialReports come from BuildReport, because a Host does not load the log of a damaged copy.
+func (h *Host) StopServing(initialReports []*protocol.CopyReport) (reports []*protocol.CopyReport, isDurable bool) {
+	damagedReports := map[protocol.CopyID]*protocol.CopyReport{}
+	for _, report := range initialReports {
+		if report.IsDamaged {
+			damagedReports[report.CopyId] = report
+		}
+	}
+	h.incarnation, isDurable = 0, true
+	for _, c := range h.orderedCopies {
+		c.stepDown()
+		last := c.log.getLast()
+		isDurable = isDurable && (c.isDamaged || c.persisted == last.SeqNo)
+		report := &protocol.CopyReport{ShardId: c.shardID, CopyId: c.id, LastTerm: last.Term, LastSeqNo: last.SeqNo, IsDamaged: c.isDamaged}
+		if initial := damagedReports[c.id]; c.isDamaged && initial != nil && initial.GetPosition().Compare(last) >= 0 {
+			report = initial
+		}
+		reports = append(reports, report)
+	}
+	return reports, isDurable
+}
+
+// isStopped is true before the first state, and after StopServing.
+func (h *Host) isStopped() bool {
+	return h.incarnation == 0
+}

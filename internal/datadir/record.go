@@ -1,0 +1,104 @@
+package datadir
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"math/bits"
+	"os"
+	"path/filepath"
+)
+
+const (
+	// recordHeaderSize covers a CRC-32 of the rest, a sequence number and the size of the value.
+	recordHeaderSize  = 4 + 8 + 4
+	minRecordFileSize = 64 << 10
+)
+
+// Record is a value that is saved alternately in two files, so that a torn write leaves the previous value.
+// The files are overwritten in place and have spare space, so a full disk fails only a value that has grown.
+type Record struct {
+	directory, name string
+	// sequence is that of the newest valid file, or zero.
+	sequence uint64
+}
+
+// OpenRecord returns the newest intact value of name in directory, or nil if there is none.
+func OpenRecord(directory, name string) (record *Record, value []byte, err error) {
+	record = &Record{directory: directory, name: name}
+	for fileIndex := range uint64(2) {
+		if err := Rewrite(record.getPath(fileIndex)); errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return nil, nil, err
+		}
+		content, err := os.ReadFile(record.getPath(fileIndex))
+		if err != nil {
+			return nil, nil, err
+		}
+		if len(content) < recordHeaderSize {
+			continue
+		}
+		sequence, end := binary.BigEndian.Uint64(content[4:]), recordHeaderSize+int(binary.BigEndian.Uint32(content[12:]))
+		if end <= len(content) && crc32.ChecksumIEEE(content[4:end]) == binary.BigEndian.Uint32(content) && sequence > record.sequence {
+			record.sequence, value = sequence, content[recordHeaderSize:end]
+		}
+	}
+	return record, value, nil
+}
+
+func (r *Record) getPath(sequence uint64) string {
+	return filepath.Join(r.directory, fmt.Sprintf("%s.%d", r.name, sequence%2))
+}
+
+// Save replaces the value durably. After an error it may be called again.
+func (r *Record) Save(value []byte) error {
+	content := binary.BigEndian.AppendUint64(make([]byte, 4), r.sequence+1)
+	content = append(binary.BigEndian.AppendUint32(content, uint32(len(value))), value...)
+	binary.BigEndian.PutUint32(content, crc32.ChecksumIEEE(content[4:]))
+	for _, sequence := range []uint64{r.sequence, r.sequence + 1} {
+		if err := r.reserveSpace(r.getPath(sequence), max(minRecordFileSize, int64(1)<<bits.Len(uint(len(content)*3/2)))); err != nil {
+			return err
+		}
+	}
+	err := writeAt(r.getPath(r.sequence+1), content, 0)
+	if err == nil {
+		r.sequence++
+	}
+	return err
+}
+
+// reserveSpace creates the file, or appends zeros to it, unless it has size bytes.
+func (r *Record) reserveSpace(path string, size int64) error {
+	var currentSize int64
+	if info, err := os.Stat(path); err == nil {
+		currentSize = info.Size()
+	} else if !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if currentSize >= size {
+		return nil
+	}
+	return errors.Join(writeAt(path, make([]byte, size-currentSize), currentSize), syncPath(r.directory))
+}
+
+func writeAt(path string, content []byte, offset int64) error {
+	file, err := waitForDescriptor(func() (*os.File, error) { return os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600) })
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(content, offset)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// Rewrite makes the content that a file appears to have durable. After a failed fsync, Linux keeps the
+// unwritten pages readable and marks them clean, so that another fsync alone would not write them.
+func Rewrite(path string) error {
+	content, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return writeAt(path, content, 0)
+}

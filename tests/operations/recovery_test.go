@@ -1,0 +1,182 @@
+package operations
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"syncset/internal/testutil"
+	"syncset/internal/tools/client"
+	"syncset/internal/tools/devcluster"
+	"syncset/tests/testcluster"
+)
+
+func joinAddresses(controllers []*devcluster.Process) string {
+	var addresses []string
+	for _, controller := range controllers {
+		addresses = append(addresses, controller.ListenAddress)
+	}
+	return strings.Join(addresses, ",")
+}
+
+func requireErrorContains(t *testing.T, err error, expectedParts ...string) {
+	t.Helper()
+	for _, expected := range expectedParts {
+		if err == nil || !strings.Contains(err.Error(), expected) {
+			t.Fatalf("err=%v, expected one that contains %q", err, expected)
+		}
+	}
+}
+
+func eraseControllers(c *testcluster.Cluster) {
+	devcluster.KillAll(c.GetControllers()...)
+	for _, controller := range c.GetControllers() {
+		c.RequireNoError(controller.Wipe())
+	}
+	c.RequireNoError(devcluster.StartAll(c.GetControllers()...))
+}
+
+func TestRecoverClusterUnderLoad(t *testing.T) {
+	t.Parallel()
+	options := testcluster.Prepare(t, devcluster.Options{NodeCount: 4})
+	testutil.RequireNoError(t, options.EnableSecurity())
+	c := testcluster.Start(t, options).StartLoad(300)
+	runOnControllers := func(arguments ...string) error {
+		_, err := testcluster.RunCommand(t, slices.Concat(arguments, options.InitFlags[:2], []string{"--controllers", joinAddresses(c.GetControllers())})...)
+		return err
+	}
+	c.RequireIndex("deleted", 2, 1)
+	c.RequireStatus(http.StatusOK, http.MethodDelete, "/deleted", "")
+	c.RequireStatus(http.StatusOK, http.MethodPut, "/_cluster/settings", `{"persistent":{"action.auto_create_index":"false"}}`)
+	c.RequireStatus(http.StatusOK, http.MethodPut, "/_index_template/daily", `{"index_patterns":["daily-*"]}`)
+	c.RequireStatus(http.StatusOK, http.MethodPut, "/_syncset/users/tracker", `{"password":"a long test password","grants":["read:scans"]}`)
+	paths := []string{"/_cluster/settings", "/_index_template/daily", "/_syncset/users", "/_all/_settings"}
+	var expectedBodies []string
+	for _, path := range paths {
+		expectedBodies = append(expectedBodies, string(c.RequireStatus(http.StatusOK, http.MethodGet, path, "")))
+	}
+	requireRecovery := func() {
+		t.Helper()
+		c.RequireNoError(runOnControllers("recover-cluster", "--timeout", testcluster.WaitTimeout.String()))
+		c.RequireProgress()
+		c.RequireGreen()
+		for i, path := range paths {
+			if body := string(c.RequireStatus(http.StatusOK, http.MethodGet, path, "")); body != expectedBodies[i] {
+				t.Errorf("%s is %s, expected %s", path, body, expectedBodies[i])
+			}
+		}
+	}
+
+	devcluster.KillAll(c.GetProcesses()...)
+	eraseControllers(c.Cluster)
+	c.RequireNoError(devcluster.StartAll(c.GetNodes()...))
+	requireRecovery()
+
+	// The second time the nodes keep serving until the command stops them.
+	eraseControllers(c.Cluster)
+	c.RequireProgress()
+	requireRecovery()
+
+	c.RequireCorrectResult()
+	trackerOptions := options.Client
+	trackerOptions.URLs, trackerOptions.Username, trackerOptions.Password = []string{c.GetNodes()[0].URL}, "tracker", "a long test password"
+	tracker, err := client.New(trackerOptions)
+	c.RequireNoError(err)
+	defer tracker.Close()
+	c.RequireNoError(tracker.SendJSON(t.Context(), http.MethodGet, "/scans/_count", nil, nil))
+}
+
+func TestRecoverClusterNamesMissingNode(t *testing.T) {
+	f := startFixture(t, devcluster.Options{ControllerCount: 1}, 1, 2)
+	missing, addresses := f.GetNodes()[2], joinAddresses(f.GetControllers())
+	missing.Kill()
+	eraseControllers(f.Cluster)
+	f.waitForReport("syncset recover-cluster")
+	_, err := f.runCommand("init", "--controllers", addresses)
+	requireErrorContains(t, err, "syncset recover-cluster")
+	testcluster.WaitUntil(t, func(context.Context) error {
+		_, err := f.runCommand("recover-cluster", "--controllers", addresses, "--timeout", "2s")
+		if err == nil {
+			t.Fatal("the recovery ran without --accept-data-loss")
+		}
+		if !strings.Contains(err.Error(), "node "+missing.Name+" has not reported") {
+			return err
+		}
+		return nil
+	})
+	_, err = f.runCommand("recover-cluster", "--controllers", addresses, "--timeout", "5s", "--accept-data-loss")
+	f.RequireNoError(err)
+	f.RequireNoError(missing.Start())
+	f.RequireGreen()
+	f.requireDocuments()
+	f.RequireEqualCopies()
+}
+
+// loseIndexCreation creates the index "a" with documents, then stops all processes and gives the controller the
+// disk that it had before.
+func (f *fixture) loseIndexCreation() {
+	controller, image := f.GetControllers()[0], f.t.TempDir()
+	f.RequireNoError(controller.Stop())
+	f.RequireNoError(os.CopyFS(image, os.DirFS(controller.DataDirectory)))
+	f.RequireNoError(controller.Start())
+	f.RequireLeader()
+	f.RequireIndex("a", 2, 2)
+	for id := range documentCount {
+		f.RequireStatus(http.StatusCreated, http.MethodPut, fmt.Sprint("/a/_doc/", id), `{"index":"a"}`)
+	}
+	devcluster.KillAll(f.GetProcesses()...)
+	f.RequireNoError(controller.Wipe())
+	f.RequireNoError(os.CopyFS(controller.DataDirectory, os.DirFS(image)))
+}
+
+func (f *fixture) requireDocumentCount(index string, expected int) {
+	f.t.Helper()
+	var response struct{ Count int }
+	f.RequireNoError(f.RequireClient().SendJSON(f.t.Context(), http.MethodGet, "/"+index+"/_count", nil, &response))
+	if response.Count != expected {
+		f.t.Fatalf("index %s has %d documents, expected %d", index, response.Count, expected)
+	}
+}
+
+func TestResetControllersReusesNoIdentifier(t *testing.T) {
+	f := startFixture(t, devcluster.Options{ControllerCount: 1}, 1, 2)
+	f.loseIndexCreation()
+	survivor, late := f.GetControllers()[0], f.GetNodes()[2]
+	_, err := f.runCommand("reset-controllers", "--name", survivor.Name, "--data-dir", survivor.DataDirectory,
+		"--advertise", survivor.ListenAddress, "--accept-data-loss")
+	f.RequireNoError(err)
+	f.RequireNoError(devcluster.StartAll(survivor, f.GetNodes()[0], f.GetNodes()[1]))
+	f.RequireNoError(f.WaitUntilReady(t.Context()))
+	f.RequireNoError(f.RequireClient().CreateIndex(t.Context(), "b", 2, 2))
+	f.RequireNoError(late.Start())
+	f.RequireGreen()
+	f.RequireStatus(http.StatusCreated, http.MethodPut, "/b/_doc/new", `{"index":"b"}`)
+	f.RequireEqualCopies()
+	f.requireDocumentCount("b", 1)
+	f.requireDocuments()
+}
+
+func TestNodesKeepTheirCopiesAfterLostEntries(t *testing.T) {
+	f := startFixture(t, devcluster.Options{ControllerCount: 1}, 1, 2)
+	f.loseIndexCreation()
+	f.RequireNoError(devcluster.StartAll(f.GetProcesses()...))
+	for _, node := range f.GetNodes() {
+		testcluster.WaitUntil(t, func(context.Context) error {
+			if node.GetPID() != 0 {
+				return fmt.Errorf("%s runs, although the control plane lacks its index", node.Name)
+			}
+			return nil
+		})
+		requireErrorContains(t, node.TakeExitError(), "has lost committed changes", "syncset recover-cluster")
+	}
+	eraseControllers(f.Cluster)
+	f.RequireNoError(devcluster.StartAll(f.GetNodes()...))
+	_, err := f.runCommand("recover-cluster", "--controllers", joinAddresses(f.GetControllers()), "--timeout", testcluster.WaitTimeout.String())
+	f.RequireNoError(err)
+	f.RequireGreen()
+	f.requireDocumentCount("a", documentCount)
+}

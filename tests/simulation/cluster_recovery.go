@@ -1,0 +1,155 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+)
+
+const (
+	// recoverySeedInterval selects the seeds that lose all controllers at the end of their fault period.
+	recoverySeedInterval = 8
+	stateSaveInterval    = time.Second
+)
+
+// recoveryCollection holds the nodes' answers to recover-cluster.
+type recoveryCollection struct {
+	reports     map[protocol.NodeID]*protocol.RecoveryReport
+	newestState *cluster.State
+}
+
+// acceptState makes the checks and the write that precede each ApplyState.
+func (p *nodeProcess) acceptState(state *cluster.State) {
+	if p.state == nil {
+		if err := state.CheckContinuity(p.disk.savedState, p.listInitialCopies()); err != nil {
+			reportViolation("control plane", "node %s refuses a state within the fault model: %v", p.node.name, err)
+		}
+	}
+	if state.NeedsSaving(p.disk.savedState, p.disk.nodeID) {
+		p.disk.savedState = state
+	}
+}
+
+// listInitialCopies reads the disk again, which still has the log of each damaged copy.
+func (p *nodeProcess) listInitialCopies() (reports []*protocol.CopyReport) {
+	for _, recovered := range p.disk.listRecoveredCopies(true) {
+		reports = append(reports, recovered.BuildReport(true))
+	}
+	return reports
+}
+
+// eraseControllers destroys every controller. None starts until recoverCluster.
+func (w *world) eraseControllers() {
+	for _, c := range w.controllers {
+		w.stopMachine(c.machine, true)
+		c.startProcess = func() {}
+	}
+	w.collection = &recoveryCollection{reports: map[protocol.NodeID]*protocol.RecoveryReport{}, newestState: &cluster.State{}}
+}
+
+// requestReport stops the node, and records its report if its log is fsynced.
+func (n *node) requestReport() {
+	p, collection := n.running, n.world.collection
+	if p == nil || p.isPaused || p.disk.savedState == nil || collection.reports[p.disk.nodeID] != nil {
+		return
+	}
+	p.client, p.incarnation = controlClient{registrationID: n.world.allocateID()}, 0
+	p.handleInput(func() {
+		copies, isDurable := p.plane.Host.StopServing(p.listInitialCopies())
+		if !isDurable {
+			return
+		}
+		for _, report := range copies {
+			if last := p.disk.findCopy(report.CopyId).getLastDurable(); !report.IsDamaged && report.GetPosition() != last {
+				reportViolation("P7", "copy %d reports %s for a recovery, but its fsynced log ends at %s", report.CopyId, report.GetPosition(), last)
+			}
+		}
+		collection.reports[p.disk.nodeID] = &protocol.RecoveryReport{Node: p.buildRegistration(), Copies: copies}
+		for _, state := range []*cluster.State{p.state, p.disk.savedState} {
+			if state != nil && state.Version > collection.newestState.Version {
+				collection.newestState = state
+			}
+		}
+	})
+}
+
+// recoverCluster starts new controllers with the recovered state. It accepts any data loss that the recovery
+// names, and returns that list.
+func (w *world) recoverCluster() []string {
+	recovery := cluster.RecoverState(w.collection.newestState, w.collection.reports, 0)
+	risks := recovery.Risks
+	for _, name := range recovery.MissingNodes {
+		risks = append(risks, "node "+name+" has not reported")
+	}
+	w.writeTrace("cluster recovered from state version=%d with risks %q", w.collection.newestState.Version, risks)
+	w.checker.checkRecovery(recovery.State, len(risks) > 0)
+	first := &consensusEntry{term: 1, state: recovery.State}
+	w.checker.consensusLog, w.checker.state, w.checker.leaderTerms = []*consensusEntry{first}, recovery.State, map[uint64]*controllerProcess{}
+	w.collection, w.oldController = nil, nil
+	w.recoveryCount++
+	for _, n := range w.nodes {
+		if p := n.running; p != nil {
+			p.client = controlClient{registrationID: p.client.registrationID}
+		}
+	}
+	for _, c := range w.controllers {
+		c.disk = consensusDisk{term: 1, log: []*consensusEntry{first}}
+		c.image, c.hasStarted, c.startProcess = c.disk, false, c.startController
+		w.startMachine(c.machine)
+	}
+	return risks
+}
+
+// checkRecovery verifies that a recovery loses and revives no index, and that it loses no committed entry
+// unless it has named a risk.
+func (c *checker) checkRecovery(recovered *cluster.State, hasRisks bool) {
+	w := c.world
+	hasAllDisks := w.oldNode == nil && len(w.nodesByID) == len(w.nodes) && len(w.collection.reports) == len(w.nodes)
+	for shard := range c.state.IterateShards {
+		if recovered.GetShard(shard.Id) == nil && len(c.getHistory(shard.Id).committed) > 0 && (hasAllDisks || !hasRisks) {
+			reportViolation("P1", "recovery loses shard %d, which has committed entries", shard.Id)
+		}
+	}
+	for shard := range recovered.IterateShards {
+		// No member saves the deletion of a shard that was never placed. The node that answers the request does.
+		if hasAllDisks && shard.Id <= c.placedShardID && c.state.FindIndexByShard(shard.Id) == nil {
+			reportViolation("P3", "recovery revives shard %d, whose deletion was complete", shard.Id)
+		}
+		if hasRisks {
+			c.endSafetyChecks(shard.Id)
+		}
+		c.checkVerifiedMembers(shard)
+		history := c.getHistory(shard.Id)
+		if primary := shard.GetPrimary(); len(history.committed) > 0 && !history.hasAcceptedDataLoss {
+			report := w.collection.reports[primary.GetNodeId()]
+			if !slices.ContainsFunc(report.GetCopies(), func(stored *protocol.CopyReport) bool {
+				return stored.CopyId == primary.Id && stored.GetPosition().Compare(history.committed[len(history.committed)-1].Position) >= 0
+			}) {
+				reportViolation("P1", "the recovered primary of {%v} reported a position before the last committed entry", shard)
+			}
+		}
+	}
+	w.countEvent("cluster recovered" + describeIf(hasRisks, " with data loss"))
+}
+
+// loseControlPlane erases the controllers and recovers the cluster, while the other faults and the workload continue.
+func (w *world) loseControlPlane() {
+	w.writeTrace("FAULT all controllers are erased")
+	w.eraseControllers()
+	if w.drawBool(0.5) {
+		w.crashAllNodes(nil)
+	}
+	for deadline := w.now + 2*maxFaultDuration; len(w.collection.reports) < len(w.nodes) && (w.now < deadline || len(w.collection.reports) == 0); {
+		w.runFor(w.drawSkewedDuration(100 * time.Millisecond))
+		n := drawElement(w.scheduler, w.nodes...)
+		w.startMachine(n.machine)
+		if n.requestReport(); !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.disk.savedState != nil }) {
+			w.collection.newestState = w.checker.state // No disk is left to recover from.
+			break
+		}
+	}
+	w.recoverCluster()
+	w.runFor(w.drawDuration(time.Second))
+}
