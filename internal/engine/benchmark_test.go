@@ -3,8 +3,7 @@
 package engine
 
 import (
-	"cmp"
-	"errors"
+	"context"
 	"flag"
 	"fmt"
 	"log/slog"
@@ -12,132 +11,76 @@ import (
 	"os"
 	"regexp"
 	"runtime/debug"
-	"slices"
+	"runtime/pprof"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"syncset/internal/core/document"
 	"syncset/internal/core/protocol"
+	"syncset/internal/tools/bench"
 )
 
 var (
-	benchmarkWriteCount      = flag.Int("engine.writes", 2_000_000, "number of writes in BenchmarkParcelWorkload")
-	benchmarkCopyCount       = flag.Int("engine.copies", 6, "number of copies in BenchmarkParcelWorkload")
-	benchmarkDocumentSize    = flag.Int("engine.document-size", 300, "document size in BenchmarkParcelWorkload")
-	benchmarkIsPrimary       = flag.Bool("engine.primary", false, "look up each create first in BenchmarkParcelWorkload, and log the time")
-	benchmarkMemoryMiB       = flag.Int64("engine.memory-mib", DefaultMemoryBudget>>20, "Options.MemoryBudget in BenchmarkParcelWorkload")
-	benchmarkReopenMemoryMiB = flag.Int64("engine.reopen-memory-mib", 0, "replaces -engine.memory-mib after reopening, to imitate more data")
+	benchmarkDocumentCount  = flag.Uint64("engine.documents", 2_000_000, "number of documents in the benchmarks")
+	benchmarkCopyCount      = flag.Uint64("engine.copies", 7, "number of copies in BenchmarkLifecycle")
+	benchmarkPartitionCount = flag.Uint64("engine.partitions", 16, "partitions per copy in BenchmarkLifecycle; 0 is an index without retention")
+	benchmarkIDShape        = flag.String("engine.id-shape", string(bench.IDShapeUUID), "as the flag of syncset bench")
+	benchmarkMemoryMiB      = flag.Int64("engine.memory-mib", 512, "the node's memory budget, of which the engine gets 55%")
+	benchmarkReadCount      = flag.Int("engine.reads", 100_000, "operations per measurement of reads")
+	benchmarkIsReleased     = flag.Bool("engine.released", false, "use the released format; needs -engine.partitions=0")
 )
 
 const (
-	scansPerParcel = 10
-	// stateWriteInterval makes every fifth write replace a parcel's state document.
-	stateWriteInterval = 5
-	benchmarkBatchSize = 16
-	// phaseCount divides the writes for logging the time of their lookups.
-	phaseCount = 10
+	benchmarkBatchSize = 32
+	// The fill lasts 90 days, in which each slot has 18 parcels of 20 scans and one state.
+	scansPerSlot, documentsPerSlot = 18 * 20, 18 * 21
+	tenthCount                     = 10
 )
 
-// parcelWorkload generates scans and states. Scan n of a parcel comes n tenths into the parcel's
-// lifetime, which is a fifth of the run, so that a history spans many flushes.
-type parcelWorkload struct {
-	random *rand.Rand
-	// stride is the number of parcels that start between two scans of one parcel.
-	stride, scanCount uint64
-	seqNos            []uint64
-	hasState          []bool
+// countingFS counts the reads that reach the disk, while isCounting is set and one goroutine reads.
+type countingFS struct {
+	vfs.FS
+	isCounting    atomic.Bool
+	diskReadCount atomic.Int64
 }
 
-func mixBits(value uint64) uint64 {
-	value = (value ^ value>>30) * 0xbf58476d1ce4e5b9
-	value = (value ^ value>>27) * 0x94d049bb133111eb
-	return value ^ value>>31
+type countingFile struct {
+	vfs.File
+	owner *countingFS
 }
 
-func appendPadded(buffer []byte, value uint64) []byte {
-	return strconv.AppendUint(buffer, 1e11+value%9e11, 10)
-}
-
-// formatParcel gives distinct parcels distinct, scattered ids: the factor is coprime to the modulus.
-func formatParcel(parcel uint64) []byte {
-	return appendPadded(append(make([]byte, 0, 16), "PK"...), parcel*55_623_058_987)
-}
-
-func (w *parcelWorkload) getParcel(scan uint64) uint64 {
-	return scan/scansPerParcel + (scansPerParcel-1-scan%scansPerParcel)*w.stride
-}
-
-// getCopyID puts scans and states in separate copies, as separate indices do.
-func (w *parcelWorkload) getCopyID(parcel uint64, isState bool) protocol.CopyID {
-	copyID := 1 + mixBits(^parcel)%uint64(len(w.seqNos)/2)*2
-	if isState {
-		copyID++
+func (c *countingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := c.FS.Open(path, options...)
+	if err != nil {
+		return nil, err
 	}
-	return copyID
+	return countingFile{file, c}, nil
 }
 
-func (w *parcelWorkload) getScanKey(scan uint64) protocol.Key {
-	return protocol.NewKey(formatParcel(w.getParcel(scan)), appendPadded(append(make([]byte, 0, 20), "scan-"...), scan))
-}
-
-func (w *parcelWorkload) appendSource(source []byte, key protocol.Key) []byte {
-	start, bits := len(source), w.random.Uint64()
-	source = append(append(source, `{"parcel":"`...), key.GetRouting()...)
-	source = appendPadded(append(source, `","time":`...), w.scanCount*7)
-	source = append(append(source, `,"event":"`...), []string{"arrived", "sorted", "loaded", "departed"}[bits&3]...)
-	source = strconv.AppendUint(append(source, `","depot":"depot-`...), bits>>2&255, 10)
-	source = strconv.AppendUint(append(source, `","scanner":"handheld-`...), bits>>10&0xffff, 10)
-	source = strconv.AppendUint(append(source, `","location":{"lat":52.`...), bits>>26&0xfffff, 10)
-	source = strconv.AppendUint(append(source, `,"lon":13.`...), bits>>44, 10)
-	source = append(source, `},"service":"standard","signature_required":false,"notes":"`...)
-	for len(source)-start < *benchmarkDocumentSize-20 {
-		bits = w.random.Uint64()
-		source = append(source, []string{"conveyor belt ", "label checked ", "weight in grams ", "loading door "}[bits&3]...)
-		source = append(strconv.AppendUint(source, bits>>2&0xfff, 16), ' ')
+func (f countingFile) ReadAt(data []byte, offset int64) (int, error) {
+	if f.owner.isCounting.Load() {
+		defer func(blockCount int64) { f.owner.diskReadCount.Add(min(getUsage().Inblock-blockCount, 1)) }(getUsage().Inblock)
 	}
-	return append(source, `"}`...)
+	return f.File.ReadAt(data, offset)
 }
 
-// generateWrites generates writeCount writes and passes them to consume in per-copy batches.
-func (w *parcelWorkload) generateWrites(writeCount int, consume func(protocol.CopyID, []protocol.Entry)) {
-	batches, sources := make([][]protocol.Entry, len(w.seqNos)), make([][]byte, len(w.seqNos))
-	w.hasState = make([]bool, w.getParcel(0)+uint64(writeCount/scansPerParcel))
-	for i := range writeCount {
-		parcel, isState := w.getParcel(w.scanCount), i%stateWriteInterval == 0
-		entry := protocol.Entry{Operation: protocol.OperationCreate, HasRouting: !isState, Version: 1}
-		if isState {
-			parcel = w.getParcel(w.scanCount - min(w.scanCount, w.random.Uint64N(scansPerParcel)))
-			entry.Key, entry.Operation, entry.Version = protocol.NewKey(nil, formatParcel(parcel)), protocol.OperationReplace, w.scanCount
-			if !w.hasState[parcel] {
-				entry.Operation, w.hasState[parcel] = protocol.OperationCreate, true
-			}
-		} else {
-			entry.Key = w.getScanKey(w.scanCount)
-			w.scanCount++
-		}
-		index := w.getCopyID(parcel, isState) - 1
-		w.seqNos[index]++
-		start := len(sources[index])
-		sources[index] = w.appendSource(sources[index], entry.Key)
-		entry.Position, entry.Source = protocol.Position{Term: 1, SeqNo: w.seqNos[index]}, sources[index][start:]
-		if batches[index] = append(batches[index], entry); len(batches[index]) == benchmarkBatchSize {
-			consume(index+1, batches[index])
-			batches[index], sources[index] = batches[index][:0], sources[index][:0]
-		}
-	}
-	for index, batch := range batches {
-		consume(uint64(index+1), batch)
-	}
+func getUsage() (usage syscall.Rusage) {
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return usage
 }
 
-// measureCPU returns the process's CPU microseconds per operation during run.
-func measureCPU(operationCount int, run func()) float64 {
-	var before, after syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &before)
+// measureCPU returns the process's CPU microseconds during run.
+func measureCPU(run func()) float64 {
+	before := getUsage()
 	run()
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &after)
-	return float64(after.Utime.Nano()+after.Stime.Nano()-before.Utime.Nano()-before.Stime.Nano()) / 1e3 / float64(operationCount)
+	after := getUsage()
+	return float64(after.Utime.Nano()+after.Stime.Nano()-before.Utime.Nano()-before.Stime.Nano()) / 1e3
 }
 
 func readProcessCounter(b *testing.B, file, name string) float64 {
@@ -148,181 +91,296 @@ func readProcessCounter(b *testing.B, file, name string) float64 {
 	return value
 }
 
-// BenchmarkParcelWorkload loads a fresh engine on the real file system and then reads from it. It
-// reports process CPU per operation, with background work and without the generator's share.
+// benchmarkEngine is an engine on the real file system, with a node's memory limits.
+type benchmarkEngine struct {
+	*Engine
+	b          *testing.B
+	fileSystem *countingFS
+	// longestStall is the longest wait for PressureNone, in nanoseconds.
+	longestStall atomic.Int64
+}
+
+func openBenchmarkEngine(b *testing.B, directory string) *benchmarkEngine {
+	previousLimit := debug.SetMemoryLimit(max(*benchmarkMemoryMiB-48, min(*benchmarkMemoryMiB, 128)) << 20)
+	e := &benchmarkEngine{b: b, fileSystem: &countingFS{FS: vfs.Default}}
+	var err error
+	e.Engine, _, err = Open(Options{
+		FS: e.fileSystem, Directory: directory, MemoryBudget: *benchmarkMemoryMiB << 20 * 55 / 100,
+		Logger: slog.Default(), OnFailure: func(err error) { panic(err) },
+	})
+	if requireNoError(b, err); !*benchmarkIsReleased {
+		e.EnablePartitions()
+	}
+	b.Cleanup(func() { debug.SetMemoryLimit(previousLimit); _ = e.Close() })
+	return e
+}
+
+// waitUntilIdle flushes the buffers, and waits for the merges that are due.
+func (e *benchmarkEngine) waitUntilIdle() {
+	e.RequestFlush()
+	for idleCount := 0; idleCount < 20; time.Sleep(50 * time.Millisecond) {
+		if idleCount++; e.GetBackgroundCount() > 0 {
+			idleCount = 0
+		}
+	}
+}
+
+func (e *benchmarkEngine) measureDirectory() (size float64, fileCount int) {
+	files, err := os.ReadDir(e.options.Directory)
+	requireNoError(e.b, err)
+	for _, file := range files {
+		if info, err := file.Info(); err == nil {
+			size += float64(info.Size())
+		}
+	}
+	return size, len(files)
+}
+
+// benchmarkPrimary looks up, evaluates and applies the writes of one copy.
+type benchmarkPrimary struct {
+	engine            *benchmarkEngine
+	copyID            protocol.CopyID
+	stream            *bench.Stream
+	seqNo, closeSeqNo uint64
+	entries           []protocol.Entry
+}
+
+func (p *benchmarkPrimary) applyEntries(entries ...protocol.Entry) {
+	for i := range entries {
+		p.seqNo++
+		if entries[i].Position = (protocol.Position{Term: 1, SeqNo: p.seqNo}); entries[i].Operation == protocol.OperationClosePartition {
+			p.closeSeqNo = p.seqNo
+		}
+	}
+	p.engine.Apply(p.copyID, entries)
+}
+
+// executeWrites needs distinct keys.
+func (p *benchmarkPrimary) executeWrites(writes []protocol.Write) {
+	e := p.engine
+	for start := time.Now(); e.GetPressure() != PressureNone; e.longestStall.Store(max(e.longestStall.Load(), int64(time.Since(start)))) {
+		time.Sleep(time.Millisecond)
+	}
+	stored, err := e.Lookup(p.copyID, writes)
+	if err != nil {
+		panic(err)
+	}
+	p.entries = p.entries[:0]
+	for i := range writes {
+		if _, entry, hasEntry := document.Evaluate(&writes[i], &stored[i], nil); hasEntry {
+			if stored[i].IsLive && stored[i].SeqNo <= p.closeSeqNo {
+				entry.TargetSeqNo = stored[i].SeqNo
+			}
+			p.entries = append(p.entries, entry)
+		}
+	}
+	p.applyEntries(p.entries...)
+}
+
+// generateBatches passes the writes of a range of scans to consume, which must not retain them.
+func (p *benchmarkPrimary) generateBatches(firstScan, endScan uint64, consume func([]protocol.Write)) (writeCount int) {
+	var writes []protocol.Write
+	var memory []byte
+	for next := range p.stream.IterateWrites(firstScan, endScan) {
+		if len(writes) == benchmarkBatchSize || next.IsRepeated { // The original can be in the batch.
+			consume(writes)
+			writes, memory = writes[:0], memory[:0]
+		}
+		keyStart := len(memory)
+		memory = append(protocol.AppendKey(memory, next.Routing, next.ID), next.Source...)
+		sourceStart := len(memory) - len(next.Source)
+		write := protocol.Write{
+			Action: protocol.ActionCreate, Flags: protocol.FlagHasRouting, Key: protocol.ViewKey(memory[keyStart:sourceStart]), Source: memory[sourceStart:],
+		}
+		if next.Version > 0 {
+			write.Action, write.Condition, write.Version = protocol.ActionIndex, protocol.ConditionExternal, next.Version
+		}
+		writes, writeCount = append(writes, write), writeCount+1
+	}
+	consume(writes)
+	return writeCount
+}
+
+// writeScans closes a partition after every partitionLength scans.
+func (p *benchmarkPrimary) writeScans(firstScan, endScan, partitionLength uint64) (writeCount int) {
+	for end := firstScan; firstScan < endScan; firstScan = end {
+		end = min(endScan, (firstScan/partitionLength+1)*partitionLength)
+		if writeCount += p.generateBatches(firstScan, end, p.executeWrites); end%partitionLength == 0 {
+			p.applyEntries(protocol.Entry{Operation: protocol.OperationClosePartition})
+		}
+	}
+	return writeCount
+}
+
+// BenchmarkLifecycle fills an engine with 90 days of the workload "lifecycle", as the primary of all its
+// copies, and then reads from it. Times are process CPU. Limit the page cache with a memory cgroup.
 //
-//	go test ./internal/engine -run '^$' -bench ParcelWorkload -benchtime 1x -engine.writes 20000000
-func BenchmarkParcelWorkload(b *testing.B) {
-	defer debug.SetMemoryLimit(debug.SetMemoryLimit(900 << 20))
-	options := Options{
-		Directory: b.TempDir(), MemoryBudget: *benchmarkMemoryMiB << 20,
-		Logger: slog.New(slog.DiscardHandler), OnFailure: func(err error) { panic(err) },
+//	CGO_ENABLED=0 go test ./internal/engine -run '^$' -bench Lifecycle -benchtime 1x -timeout 1h -engine.documents 300000000
+func BenchmarkLifecycle(b *testing.B) {
+	directory, parcelCount := b.TempDir(), *benchmarkDocumentCount / *benchmarkCopyCount / documentsPerSlot
+	e, scanCount := openBenchmarkEngine(b, directory), parcelCount*scansPerSlot
+	var primaries []*benchmarkPrimary
+	for copyID := range *benchmarkCopyCount {
+		stream, err := bench.NewStream(rand.Uint64(), int(parcelCount), bench.IDShape(*benchmarkIDShape))
+		requireNoError(b, err)
+		primaries = append(primaries, &benchmarkPrimary{engine: e, copyID: copyID + 1, stream: stream})
+		e.CreateCopy(copyID+1, copyID+1)
 	}
-	e, _, err := Open(options)
-	requireNoError(b, err)
-	defer e.Close()
-	newWorkload := func() *parcelWorkload {
-		return &parcelWorkload{
-			random: rand.New(rand.NewPCG(rand.Uint64(), 0)), seqNos: make([]uint64, *benchmarkCopyCount),
-			stride: uint64(*benchmarkWriteCount/scansPerParcel/scansPerParcel/5) + 1,
-		}
+	partitionLength := scanCount + 1
+	if *benchmarkPartitionCount > 0 {
+		partitionLength = 2 * scanCount / (2**benchmarkPartitionCount + 1) // The open partition ends half full.
 	}
-	w := newWorkload()
-	for index := range w.seqNos {
-		e.CreateCopy(uint64(index+1), uint64(index+1))
-	}
-	benchmarkWrites(b, e, w, measureCPU(500_000, func() {
-		newWorkload().generateWrites(500_000, func(protocol.CopyID, []protocol.Entry) {})
-	}))
-	benchmarkReads(b, e, w, "")
+	benchmarkFill(e, primaries, scanCount, partitionLength)
+	benchmarkReads(e, primaries, scanCount)
 	b.ReportMetric(readProcessCounter(b, "status", "VmHWM")/1024, "peak-rss-MiB")
+	openFiles, _ := os.ReadDir("/proc/self/fd")
+	b.ReportMetric(float64(len(openFiles)), "open-files")
+
 	requireNoError(b, e.Close())
-	options.MemoryBudget = cmp.Or(*benchmarkReopenMemoryMiB, *benchmarkMemoryMiB) << 20
 	start := time.Now()
-	reopened, _, err := Open(options)
-	requireNoError(b, err)
+	reopened := openBenchmarkEngine(b, directory)
 	b.ReportMetric(time.Since(start).Seconds()*1e3, "open-ms")
-	benchmarkReads(b, reopened, w, "-reopened")
-	requireNoError(b, reopened.Close())
-}
-
-func newEmptyHistoryRead(parcel uint64) *protocol.Read {
-	routing := formatParcel(parcel)
-	routing[len(routing)-1] = 'x'
-	return &protocol.Read{Kind: protocol.ReadSearch, Routing: string(routing), Limit: 100}
-}
-
-// lookupTimer does a primary's reads during the writes. Its fields cover the current phase.
-type lookupTimer struct {
-	writeCount, createCount int
-	duration                time.Duration
-}
-
-// lookUpCreates looks up a batch of scans, and reads one absent parcel's history.
-func (t *lookupTimer) lookUpCreates(b *testing.B, e *Engine, copyID protocol.CopyID, entries []protocol.Entry) {
-	if len(entries) > 0 && entries[0].HasRouting {
-		writes := make([]protocol.Write, len(entries))
-		for i := range entries {
-			writes[i] = protocol.Write{Action: protocol.ActionCreate, Key: entries[i].Key}
+	if summary := reopened.GetSummary(1); len(summary.Closed) > 0 {
+		_, fileCount := reopened.measureDirectory()
+		for _, p := range primaries {
+			p.engine, summary = reopened, reopened.GetSummary(p.copyID)
+			p.applyEntries(protocol.Entry{Operation: protocol.OperationExpirePartitions, TargetSeqNo: summary.Closed[0].CloseSeqNo})
 		}
+		start = time.Now()
+		for previous, lastChange := fileCount, start; time.Since(lastChange) < 3*time.Second; time.Sleep(10 * time.Millisecond) {
+			if _, fileCount = reopened.measureDirectory(); fileCount != previous {
+				previous, lastChange = fileCount, time.Now()
+				b.ReportMetric(lastChange.Sub(start).Seconds(), "expiry-s")
+			}
+		}
+	}
+}
+
+func benchmarkFill(e *benchmarkEngine, primaries []*benchmarkPrimary, scanCount, partitionLength uint64) {
+	b, writtenSize := e.b, readProcessCounter(e.b, "io", "wchar")
+	var totalCount, totalCPU float64
+	for tenth := range uint64(tenthCount) {
+		var writeCount atomic.Int64
 		start := time.Now()
-		_, lookupError := e.Lookup(copyID, writes)
-		t.createCount, t.duration = t.createCount+len(writes), t.duration+time.Since(start)
-		_, readError := e.Read(copyID, newEmptyHistoryRead(entries[0].SeqNo))
-		if err := errors.Join(lookupError, readError); err != nil {
-			b.Fatal(err)
-		}
-	}
-	if t.writeCount += len(entries); t.writeCount > *benchmarkWriteCount/phaseCount-benchmarkBatchSize {
-		fmt.Fprintf(os.Stderr, "%.1f us per lookup in the latest %d writes\n", t.duration.Seconds()*1e6/float64(t.createCount), t.writeCount)
-		*t = lookupTimer{}
-	}
-}
-
-func benchmarkWrites(b *testing.B, e *Engine, w *parcelWorkload, generatorCost float64) {
-	var longestStall, longestApply time.Duration
-	var primary lookupTimer
-	writtenBefore := readProcessCounter(b, "io", "wchar")
-	applyBatch := func(copyID protocol.CopyID, entries []protocol.Entry) {
-		for start := time.Now(); e.GetPressure() != PressureNone; longestStall = max(longestStall, time.Since(start)) {
-			time.Sleep(time.Millisecond)
-		}
-		if *benchmarkIsPrimary {
-			primary.lookUpCreates(b, e, copyID, entries)
-		}
-		start := time.Now()
-		e.Apply(copyID, entries)
-		longestApply = max(longestApply, time.Since(start))
-	}
-	start := time.Now()
-	cost := measureCPU(*benchmarkWriteCount, func() {
-		w.generateWrites(*benchmarkWriteCount, applyBatch)
-		b.ReportMetric(float64(*benchmarkWriteCount)/time.Since(start).Seconds(), "writes/s")
-		e.RequestFlush()
-		for previous, written := -1.0, 0.0; previous != written; time.Sleep(time.Second) {
-			previous, written = written, readProcessCounter(b, "io", "wchar")
-		}
-	})
-	var diskSize float64
-	for index := range w.seqNos {
-		_, size := e.GetCopyStats(uint64(index + 1))
-		diskSize += float64(size)
-	}
-	b.ReportMetric(cost-generatorCost, "us/write")
-	b.ReportMetric(diskSize/float64(*benchmarkWriteCount), "disk-B/write")
-	b.ReportMetric((readProcessCounter(b, "io", "wchar")-writtenBefore)/float64(*benchmarkWriteCount), "written-B/write")
-	b.ReportMetric(longestStall.Seconds()*1e3, "max-stall-ms")
-	b.ReportMetric(longestApply.Seconds()*1e3, "max-apply-ms")
-}
-
-// benchmarkReads reports the CPU time and the bytes read from files, under names that end with nameSuffix.
-func benchmarkReads(b *testing.B, e *Engine, w *parcelWorkload, nameSuffix string) {
-	readCount := 60_000 * 300 / max(*benchmarkDocumentSize/4, 300)
-	firstComplete, completeCount := scansPerParcel*w.stride, w.scanCount/scansPerParcel-scansPerParcel*w.stride
-	zipf := rand.NewZipf(w.random, 1.01, 1, completeCount-1)
-	measureReads := func(name string, batchSize int, prepareRead func(index uint64) func()) {
-		reads := make([]func(), readCount/batchSize)
-		for i := range reads {
-			reads[i] = prepareRead(uint64(i))
-		}
-		runAll := func(reads []func()) {
-			for _, read := range reads {
-				read()
+		cpu := measureCPU(func() {
+			var writers sync.WaitGroup
+			for _, p := range primaries {
+				writers.Go(func() {
+					writeCount.Add(int64(p.writeScans(scanCount*tenth/tenthCount, scanCount*(tenth+1)/tenthCount, partitionLength)))
+				})
 			}
-		}
-		runAll(reads[:len(reads)/2]) // Warms the caches.
-		readBefore := readProcessCounter(b, "io", "rchar")
-		b.ReportMetric(measureCPU(readCount/2, func() { runAll(reads[len(reads)/2:]) }), "us/"+name+nameSuffix)
-		b.ReportMetric((readProcessCounter(b, "io", "rchar")-readBefore)/float64(readCount/2), "read-B/"+name+nameSuffix)
-	}
-	prepareRead := func(copyID protocol.CopyID, read *protocol.Read, expectedCount int) func() {
-		return func() {
-			result, err := e.Read(copyID, read)
-			if err != nil || len(result.Documents) != expectedCount || expectedCount > 0 && !result.Documents[0].IsLive {
-				b.Fatalf("read %+v returned %d documents and error %v, expected %d", read, len(result.Documents), err, expectedCount)
-			}
-		}
-	}
-	prepareHistory := func(parcel uint64, expectedCount int) func() {
-		read := &protocol.Read{Kind: protocol.ReadSearch, Routing: string(formatParcel(parcel)), Limit: 100}
-		return prepareRead(w.getCopyID(parcel, false), read, expectedCount)
-	}
-	for _, batchSize := range []int{1, benchmarkBatchSize} {
-		measureReads(fmt.Sprintf("absent-lookup-%d", batchSize), batchSize, func(uint64) func() {
-			// The new scans belong to parcels that the copy already has.
-			var writes []protocol.Write
-			copyID := w.getCopyID(w.random.Uint64(), false)
-			for len(writes) < batchSize {
-				if scan := w.scanCount + w.random.Uint64N(scansPerParcel*w.stride); w.getCopyID(w.getParcel(scan), false) == copyID {
-					writes = append(writes, protocol.Write{Action: protocol.ActionCreate, Key: w.getScanKey(scan)})
-				}
-			}
-			return func() {
-				documents, err := e.Lookup(copyID, writes)
-				if err != nil || slices.ContainsFunc(documents, func(document protocol.Document) bool { return document.IsStored() }) {
-					b.Fatalf("Lookup of absent keys returned %+v and error %v", documents, err)
-				}
-			}
+			writers.Wait()
 		})
+		count := float64(writeCount.Load())
+		totalCount, totalCPU = totalCount+count, totalCPU+cpu
+		fmt.Fprintf(os.Stderr, "tenth %d: %.0f writes/s, %.1f us per write\n", tenth+1, count/time.Since(start).Seconds(), cpu/count)
 	}
-	measureReads("get", 1, func(uint64) func() {
-		scan := w.random.Uint64N(w.scanCount)
-		return prepareRead(w.getCopyID(w.getParcel(scan), false), &protocol.Read{Keys: []protocol.Key{w.getScanKey(scan)}}, 1)
-	})
-	measureReads("state-get", 1, func(uint64) func() {
-		parcel := firstComplete + w.random.Uint64N(completeCount)
-		for !w.hasState[parcel] {
-			parcel++
+	totalCPU += measureCPU(e.waitUntilIdle)
+	var documentCount uint64
+	for _, p := range primaries {
+		documentCount += e.GetSummary(p.copyID).DocumentCount
+	}
+	// The first parcel of each slot is incomplete, and adds a state.
+	if expected := uint64(len(primaries)) * scanCount / scansPerSlot * documentsPerSlot; documentCount < expected || documentCount > expected+expected/300 {
+		b.Fatalf("documentCount=%d, expected slightly more than %d", documentCount, expected)
+	}
+	storedSize, fileCount := e.measureDirectory()
+	b.ReportMetric(totalCPU/totalCount, "us/write")
+	b.ReportMetric((readProcessCounter(b, "io", "wchar")-writtenSize)/totalCount, "written-B/write")
+	b.ReportMetric(storedSize/totalCount, "stored-B/write")
+	b.ReportMetric(storedSize/float64(documentCount), "stored-B/document")
+	b.ReportMetric(float64(fileCount), "files")
+	b.ReportMetric(float64(e.longestStall.Load())/1e6, "max-stall-ms")
+}
+
+// measureReads runs three passes: to warm the caches, to time, and to count disk reads. A pass gets
+// new operations from preparePass, which also returns their number.
+func (e *benchmarkEngine) measureReads(name string, preparePass func() (run func(), count int)) {
+	for pass := range 3 {
+		run, count := preparePass()
+		e.fileSystem.isCounting.Store(pass == 2)
+		var cpu float64
+		pprof.Do(e.lifetime, pprof.Labels("read", name), func(context.Context) { cpu = measureCPU(run) })
+		if pass == 1 {
+			e.b.ReportMetric(cpu/float64(count), "us/"+name)
 		}
-		return prepareRead(w.getCopyID(parcel, true), &protocol.Read{Keys: []protocol.Key{protocol.NewKey(nil, formatParcel(parcel))}}, 1)
+		e.b.ReportMetric(float64(e.fileSystem.diskReadCount.Swap(0))/float64(count), "disk-reads/"+name)
+	}
+	e.fileSystem.isCounting.Store(false)
+}
+
+func benchmarkReads(e *benchmarkEngine, primaries []*benchmarkPrimary, scanCount uint64) {
+	e.measureReads("history", func() (func(), int) {
+		return func() {
+			for range *benchmarkReadCount {
+				p := primaries[rand.IntN(len(primaries))]
+				routing, expectedCount := p.stream.GetHistory(rand.Uint64N(scanCount), scanCount)
+				result, err := e.Read(p.copyID, &protocol.Read{Kind: protocol.ReadSearch, Routing: string(routing), Limit: 100})
+				if count := len(result.Documents); err != nil || count != expectedCount && count != expectedCount+1 {
+					e.b.Fatalf("history %s has %d documents and error %v, expected %d scans and at most a state", routing, count, err, expectedCount)
+				}
+			}
+		}, *benchmarkReadCount
 	})
-	measureReads("history", 1, func(uint64) func() {
-		return prepareHistory(firstComplete+w.random.Uint64N(completeCount), scansPerParcel)
+	// The histories have evicted the recent tables from the page cache. The next scans include the repeated ones.
+	nextScan, passLength := scanCount, uint64(*benchmarkReadCount/len(primaries))
+	e.measureReads("create-lookup", func() (func(), int) {
+		creates, count := make([][]protocol.Write, len(primaries)), 0
+		for i, p := range primaries {
+			for next := range p.stream.IterateWrites(nextScan, nextScan+passLength) {
+				if next.Version == 0 {
+					creates[i], count = append(creates[i], protocol.Write{Action: protocol.ActionCreate, Key: protocol.NewKey(next.Routing, next.ID)}), count+1
+				}
+			}
+		}
+		nextScan += passLength
+		return func() {
+			for index := range int(passLength) {
+				for i, p := range primaries {
+					if _, err := e.Lookup(p.copyID, creates[i][index:index+1]); err != nil {
+						e.b.Fatal(err)
+					}
+				}
+			}
+		}, int(passLength) * len(primaries)
 	})
-	measureReads("history-zipf", 1, func(uint64) func() {
-		return prepareHistory(firstComplete+completeCount-1-zipf.Uint64(), scansPerParcel)
-	})
-	measureReads("history-empty", 1, func(index uint64) func() {
-		return prepareRead(w.getCopyID(index, false), newEmptyHistoryRead(index), 0)
-	})
+}
+
+// BenchmarkDeletes writes documents of 2 KB, 100,000 to a routing value, and deletes them all.
+//
+//	CGO_ENABLED=0 go test ./internal/engine -run '^$' -bench Deletes -benchtime 1x -timeout 1h -engine.documents 16000000
+func BenchmarkDeletes(b *testing.B) {
+	const historyLength = 100_000
+	e, random := openBenchmarkEngine(b, b.TempDir()), rand.New(rand.NewPCG(1, 0))
+	e.CreateCopy(1, 1)
+	p, sources := &benchmarkPrimary{engine: e, copyID: 1}, generateSource(random, 4<<20)
+	reportState := func(name string) {
+		e.waitUntilIdle()
+		size, fileCount := e.measureDirectory()
+		b.ReportMetric(size/1e6, name+"-MB")
+		b.ReportMetric(float64(fileCount), name+"-files")
+		b.ReportMetric(measureCPU(func() {
+			_, err := e.Read(1, &protocol.Read{Kind: protocol.ReadSearch, Routing: "0", Limit: 10})
+			requireNoError(b, err)
+		})/1e3, name+"-history-ms")
+	}
+	for _, action := range []protocol.Action{protocol.ActionCreate, protocol.ActionDelete} {
+		start := time.Now()
+		var writes []protocol.Write
+		for number := range *benchmarkDocumentCount {
+			writes = append(writes, protocol.Write{
+				Action: action, Flags: protocol.FlagHasRouting, Source: sources[random.IntN(len(sources)-2000):][:2000],
+				Key: protocol.NewKey(strconv.FormatUint(number/historyLength, 10), strconv.FormatUint(number, 10)),
+			})
+			if len(writes) == benchmarkBatchSize || number+1 == *benchmarkDocumentCount {
+				p.executeWrites(writes)
+				writes = writes[:0]
+			}
+		}
+		name := map[protocol.Action]string{protocol.ActionCreate: "created", protocol.ActionDelete: "deleted"}[action]
+		b.ReportMetric(float64(*benchmarkDocumentCount)/time.Since(start).Seconds(), name+"/s")
+		reportState(name)
+	}
+	p.applyEntries(protocol.Entry{Operation: protocol.OperationPurge, Version: p.seqNo})
+	reportState("purged")
 }
