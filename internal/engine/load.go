@@ -19,6 +19,8 @@ const (
 	// are then read by up to maxHelperCount more goroutines.
 	diskReadDuration = 150 * time.Microsecond
 	maxHelperCount   = 24
+	// Reads from the page cache are spread over one helper for each cachedReadsPerHelper.
+	cachedReadsPerHelper = 32
 )
 
 // documentLoader completes one call of loadDocuments.
@@ -76,11 +78,19 @@ func (e *Engine) loadDocuments(copyID protocol.CopyID, documents []protocol.Docu
 // loadPending overlaps disk reads. A primary runs one lookup at a time, so sequential reads would
 // limit a shard's writes to the reciprocal of the disk's latency.
 func (l *documentLoader) loadPending(tables *storage.View) error {
-	if err := l.loadUntilSlow(tables, diskReadDuration); err != nil {
-		return err
-	}
 	var helpers errgroup.Group
-	for range min(maxHelperCount, int64(len(l.pendingIndexes))-l.takenCount.Load()-1) {
+	cachedHelperCount := min(maxHelperCount, int64(len(l.pendingIndexes)/cachedReadsPerHelper))
+	l.startHelpers(&helpers, tables, cachedHelperCount)
+	err := l.loadUntilSlow(tables, diskReadDuration)
+	if err == nil {
+		l.startHelpers(&helpers, tables, min(maxHelperCount-cachedHelperCount, int64(len(l.pendingIndexes))-l.takenCount.Load()-1))
+		err = l.loadUntilSlow(tables, math.MaxInt64)
+	}
+	return errors.Join(err, helpers.Wait())
+}
+
+func (l *documentLoader) startHelpers(helpers *errgroup.Group, tables *storage.View, helperCount int64) {
+	for range helperCount {
 		helpers.Go(func() error {
 			if l.takenCount.Load() >= int64(len(l.pendingIndexes)) {
 				return nil
@@ -93,7 +103,6 @@ func (l *documentLoader) loadPending(tables *storage.View) error {
 			return l.loadUntilSlow(duplicate, math.MaxInt64)
 		})
 	}
-	return errors.Join(l.loadUntilSlow(tables, math.MaxInt64), helpers.Wait())
 }
 
 // loadUntilSlow loads pending documents until none is left, or until one has taken slowDuration.

@@ -29,7 +29,8 @@ func (f *keyFinder) mayHaveKey(key protocol.Key) bool {
 	probe := table.NewKeyProbe(key)
 	for i, r := range f.runs {
 		// A filter that is not loaded costs a read per key, and the cursor at most one per chunk.
-		mayMatch, err := probe.MayMatch(r.tables, func() error { return ErrNotCached })
+		location := probe.Locate(r.tables)
+		mayMatch, err := probe.MayMatch(&location, func() error { return ErrNotCached })
 		if r.IsExternal {
 			return true
 		} else if (mayMatch || err != nil) && f.cursors[i].Seek(key) {

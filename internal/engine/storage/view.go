@@ -25,8 +25,9 @@ type View struct {
 	// database is nil unless the version uses it.
 	database *databaseReader
 	// cursors are reused by each read, from the first on.
-	cursors []*table.Cursor
-	merger  cursorMerger
+	cursors   []*table.Cursor
+	merger    cursorMerger
+	locations []table.Location
 	// rows is nil if the copy was not stored. rowVersion was read together with version.
 	rows        *rowcache.Partition
 	rowVersion  uint64
@@ -64,15 +65,14 @@ func (s *Store) OpenView(copyID protocol.CopyID) *View {
 // received a commit since v was opened. Otherwise the records can differ from v's only by the commit
 // that was in progress then.
 func (v *View) TryDuplicate() *View {
-	if v.database == nil {
-		return &View{store: v.store, copyID: v.copyID, generation: v.generation, version: v.version.acquireVersion(), rows: v.rows, rowVersion: v.rowVersion}
-	}
 	duplicate := v.store.OpenView(v.copyID)
-	if duplicate.rowVersion != v.rowVersion || v.rows.GetVersion() != v.rowVersion || duplicate.rows != v.rows {
-		duplicate.Close()
+	if duplicate.version == v.version && duplicate.rowVersion == v.rowVersion && v.rows.GetVersion() == v.rowVersion {
+		return duplicate
+	}
+	if duplicate.Close(); v.database != nil {
 		return nil
 	}
-	return duplicate
+	return &View{store: v.store, copyID: v.copyID, generation: v.generation, version: v.version.acquireVersion(), rows: v.rows, rowVersion: v.rowVersion}
 }
 
 // Close releases the view without accessing the disk.

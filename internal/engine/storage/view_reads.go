@@ -32,12 +32,21 @@ func (v *View) openCursor(index int, r *run, selection table.Selection) *table.C
 	return v.cursors[index]
 }
 
-// mayMatch probes a run's filters for key, which is a routing prefix if kind is routingFilter. It
-// returns true only if the view may then read the run.
-func (v *View) mayMatch(r *run, probe *table.Probe, kind filterKind, key protocol.Key) (mayMatch bool, err error) {
-	if r.IsExternal {
+// locateProbe prepares the calls of mayMatch.
+func (v *View) locateProbe(probe *table.Probe) {
+	v.locations = v.locations[:0]
+	for _, r := range v.version.runs {
+		v.locations = append(v.locations, probe.Locate(r.tables))
+	}
+	table.PrefetchLines(v.locations)
+}
+
+// mayMatch probes the filters of the run at runIndex for key, which is a routing prefix if kind is
+// routingFilter. It returns true only if the view may then read the run.
+func (v *View) mayMatch(runIndex int, probe *table.Probe, kind filterKind, key protocol.Key) (mayMatch bool, err error) {
+	if runIndex == 0 && v.database != nil {
 		mayMatch = v.database.mayContain(kind, key)
-	} else if mayMatch, err = probe.MayMatch(r.tables, v.allowFilterRead); err != nil {
+	} else if mayMatch, err = probe.MayMatch(&v.locations[runIndex], v.allowFilterRead); err != nil {
 		return false, err
 	}
 	if mayMatch && v.IsMemoryOnly {
@@ -60,9 +69,10 @@ func (v *View) Get(key protocol.Key) (value []byte, err error) {
 		return nil, nil
 	}
 	probe := table.NewKeyProbe(key)
+	v.locateProbe(&probe)
 	for i := len(v.version.runs) - 1; i >= 0 && value == nil && err == nil; i-- {
 		var mayMatch bool
-		if mayMatch, err = v.mayMatch(v.version.runs[i], &probe, wholeKeyFilter, key); mayMatch {
+		if mayMatch, err = v.mayMatch(i, &probe, wholeKeyFilter, key); mayMatch {
 			value, err = v.readValue(v.version.runs[i], key)
 		}
 	}
@@ -91,8 +101,9 @@ func (v *View) mergeRouting(prefix protocol.Key, visit func(protocol.Key, []byte
 		return nil
 	}
 	probe := table.NewRoutingProbe(prefix)
+	v.locateProbe(&probe)
 	for i, r := range v.version.runs {
-		mayMatch, err := v.mayMatch(r, &probe, routingFilter, prefix)
+		mayMatch, err := v.mayMatch(i, &probe, routingFilter, prefix)
 		if err != nil {
 			v.merger.err = cmp.Or(v.merger.err, err)
 			break

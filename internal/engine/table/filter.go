@@ -36,6 +36,9 @@ const (
 	filterTag    = 0xff
 )
 
+// probeSampleInterval spares most probes an atomic instruction, which would wait for the earlier cache misses.
+const probeSampleInterval = 32
+
 // bitsPerHash gives 0.1% and 0.4% of false positives.
 var bitsPerHash = [FilterKindCount]int{RoutingFilter: 16, KeyFilter: 12}
 
@@ -44,7 +47,7 @@ var ErrNotCached = errors.New("the read needs a table")
 
 // Filter answers from memory between Load and Unload, and otherwise reads one page per probe.
 type Filter struct {
-	// ProbeCount is increased by every probe.
+	// ProbeCount estimates the number of probes from a sample.
 	ProbeCount atomic.Int64
 
 	table *Table
@@ -76,35 +79,84 @@ func NewRoutingProbe(prefix protocol.Key) Probe {
 	return Probe{key: prefix, hashes: [FilterKindCount]uint64{RoutingFilter: xxh3.HashString(string(prefix))}, kindCount: 1, isPrefix: true}
 }
 
-// MayMatch returns false only if the ascending tables have no key that the probe selects. onMiss is
-// called before a filter's page is read, and can prevent that with an error.
-func (p *Probe) MayMatch(tables []*Table, onMiss func() error) (bool, error) {
-	index := findTable(tables, p.key)
-	if index == len(tables) {
-		return false, nil
-	}
-	t := tables[index]
-	if first := protocol.ViewKey(t.FirstKey); p.key < first {
-		return p.isPrefix && strings.HasPrefix(string(first), string(p.key)), nil
-	}
-	for kind := range p.kindCount {
-		if mayContain, err := t.Filters[kind].probeHash(p.hashes[kind], onMiss); !mayContain {
-			return false, err
-		}
-	}
-	return true, nil
+// Location is where a probe would find its keys in one sequence of tables.
+type Location struct {
+	// table is nil if the keys are outside all tables.
+	table *Table
+	// lines are those of the probe's hashes, in the filters that are loaded.
+	lines [FilterKindCount]*[LineSize]byte
 }
 
-func selectLine(hash uint64, lineCount uint32) (index int, positions uint64) {
-	return int(hash >> 32 * uint64(lineCount) >> 32), hash * 0x9e3779b97f4a7c15 >> 16
+// Locate finds the probe in ascending tables. It does not touch the filters' memory.
+func (p *Probe) Locate(tables []*Table) (location Location) {
+	index := findTable(tables, p.key)
+	if index == len(tables) {
+		return location
+	}
+	t := tables[index]
+	if first := protocol.ViewKey(t.FirstKey); p.key < first && (!p.isPrefix || !strings.HasPrefix(string(first), string(p.key))) {
+		return location
+	}
+	location.table = t
+	for kind := range p.kindCount {
+		if lines := t.Filters[kind].lines.Load(); lines != nil {
+			location.lines[kind] = getLine(*lines, selectLine(p.hashes[kind], t.FilterLineCounts[kind]))
+		}
+	}
+	return location
+}
+
+// PrefetchLines loads the lines of locations in a tight loop, so that their cache misses overlap. The
+// result keeps the compiler from removing the loads.
+//
+//go:noinline
+func PrefetchLines(locations []Location) (bits byte) {
+	for i := range locations {
+		for _, line := range locations[i].lines {
+			if line != nil {
+				bits |= line[0]
+			}
+		}
+	}
+	return bits
+}
+
+// MayMatch returns false only if the location has no key that the probe selects. onMiss is called
+// before a filter's page is read, and can prevent that with an error.
+func (p *Probe) MayMatch(location *Location, onMiss func() error) (mayMatch bool, err error) {
+	mayMatch = location.table != nil
+	for kind := FilterKind(0); kind < p.kindCount && mayMatch; kind++ {
+		f, hash := &location.table.Filters[kind], p.hashes[kind]
+		if hash%probeSampleInterval == 0 {
+			f.ProbeCount.Add(probeSampleInterval)
+		}
+		if line := location.lines[kind]; line != nil {
+			mayMatch = probeLine(line, hash)
+		} else {
+			mayMatch, err = f.probeStored(hash, onMiss)
+		}
+	}
+	return mayMatch, err
+}
+
+func selectLine(hash uint64, lineCount uint32) int {
+	return int(hash >> 32 * uint64(lineCount) >> 32)
+}
+
+// selectBits returns a hash's bit in each word of its line, as 6-bit fields.
+func selectBits(hash uint64) uint64 {
+	return hash * 0x9e3779b97f4a7c15 >> 16
+}
+
+func getLine(lines []byte, index int) *[LineSize]byte {
+	return (*[LineSize]byte)(lines[index*LineSize:])
 }
 
 func buildFilter(hashes []uint64, kind FilterKind) []byte {
 	lineCount := (len(hashes)*bitsPerHash[kind] + 8*LineSize - 1) / (8 * LineSize)
 	lines := make([]byte, lineCount*LineSize)
 	for _, hash := range hashes {
-		index, positions := selectLine(hash, uint32(lineCount))
-		line := (*[LineSize]byte)(lines[index*LineSize:])
+		line, positions := getLine(lines, selectLine(hash, uint32(lineCount))), selectBits(hash)
 		for offset := 0; offset < LineSize; offset, positions = offset+8, positions>>6 {
 			line[offset+int(positions&63/8)] |= 1 << (positions & 7)
 		}
@@ -113,28 +165,22 @@ func buildFilter(hashes []uint64, kind FilterKind) []byte {
 }
 
 // probeLine has no data-dependent branch.
-func probeLine(lines []byte, index int, positions uint64) bool {
-	line, found := (*[LineSize]byte)(lines[index*LineSize:]), uint64(1)
+func probeLine(line *[LineSize]byte, hash uint64) bool {
+	found, positions := uint64(1), selectBits(hash)
 	for offset := 0; offset < LineSize; offset, positions = offset+8, positions>>6 {
 		found &= binary.LittleEndian.Uint64(line[offset:]) >> (positions & 63)
 	}
 	return found != 0
 }
 
-func (f *Filter) probeHash(hash uint64, onMiss func() error) (mayContain bool, err error) {
-	lineCount := f.table.FilterLineCounts[f.kind]
-	if lineCount == 0 {
+func (f *Filter) probeStored(hash uint64, onMiss func() error) (mayContain bool, err error) {
+	if f.GetSize() == 0 {
 		return false, nil
-	}
-	f.ProbeCount.Add(1)
-	index, positions := selectLine(hash, lineCount)
-	if lines := f.lines.Load(); lines != nil {
-		return probeLine(*lines, index, positions), nil
-	}
-	if err := onMiss(); err != nil {
+	} else if err := onMiss(); err != nil {
 		return false, err
 	}
-	err = f.readPages(index/linesPerPage, 1, false, func(page []byte) { mayContain = probeLine(page, index%linesPerPage, positions) })
+	index := selectLine(hash, f.table.FilterLineCounts[f.kind])
+	err = f.readPages(index/linesPerPage, 1, false, func(page []byte) { mayContain = probeLine(getLine(page, index%linesPerPage), hash) })
 	return mayContain && err == nil, err
 }
 
