@@ -40,7 +40,7 @@ func getDocumentSize(document *protocol.Document) int {
 }
 
 // Lookup returns the stored document or tombstone for each write. Only ActionUpdate gets a Source.
-// An absent key has the zero position, and ActionChecksum gets the zero Document. If the sources are
+// An absent key has the zero position, and a write without a key gets the zero Document. If the sources are
 // large, the result covers only a non-empty prefix of writes.
 func (e *Engine) Lookup(copyID protocol.CopyID, writes []protocol.Write) ([]protocol.Document, error) {
 	return e.lookUpWrites(copyID, writes, readMode{skipsRowCache: true})
@@ -54,7 +54,7 @@ func (e *Engine) LookupInMemory(copyID protocol.CopyID, writes []protocol.Write)
 func (e *Engine) lookUpWrites(copyID protocol.CopyID, writes []protocol.Write, mode readMode) ([]protocol.Document, error) {
 	documents := make([]protocol.Document, len(writes))
 	for i := range writes {
-		if writes[i].Action != protocol.ActionChecksum {
+		if writes[i].Action.HasKey() {
 			documents[i].Key = writes[i].Key
 		}
 	}

@@ -24,12 +24,14 @@ const (
 	maxConcurrentQueries = 4096
 )
 
-// nodeQuery asks for a checksum if Copy is set, and without any field for a report. Queries use the data
+// nodeQuery asks for a checksum or a force merge if Copy is set, and without any field for a report. Queries use the data
 // connections, because a TLS handshake with every node for each status request would stall the asker.
 type nodeQuery struct {
 	Copy             protocol.CopyID `json:"copy,omitempty"`
 	SeqNo            uint64          `json:"seq_no,omitempty"`
 	AsksStateVersion bool            `json:"asks_state_version,omitempty"`
+	IsForceMerge     bool            `json:"is_force_merge,omitempty"`
+	ErasesLog        bool            `json:"erases_log,omitempty"`
 }
 
 type nodeAnswer struct {
@@ -65,6 +67,12 @@ func (n *Node) GetAppliedStateVersion(ctx context.Context, node protocol.NodeID)
 func (n *Node) GetChecksum(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64) (service.Checksum, error) {
 	answer, err := n.queryNode(ctx, node, nodeQuery{Copy: copyID, SeqNo: seqNo})
 	return answer.Checksum, err
+}
+
+// WaitForForceMerge implements service.Backend.
+func (n *Node) WaitForForceMerge(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64, erasesLog bool) error {
+	_, err := n.queryNode(ctx, node, nodeQuery{Copy: copyID, SeqNo: seqNo, IsForceMerge: true, ErasesLog: erasesLog})
+	return err
 }
 
 func (n *Node) queryNode(ctx context.Context, node protocol.NodeID, query nodeQuery) (answer nodeAnswer, err error) {
@@ -163,11 +171,17 @@ func (n *Node) answerQuery(ctx context.Context, query nodeQuery) nodeAnswer {
 	if query.Copy == 0 {
 		return nodeAnswer{Report: n.buildReport()}
 	}
-	hash, documentCount, err := n.engine.WaitForChecksum(ctx, query.Copy, query.SeqNo)
+	var answer nodeAnswer
+	var err error
+	if !query.IsForceMerge {
+		answer.Checksum.Hash, answer.Checksum.DocumentCount, err = n.engine.WaitForChecksum(ctx, query.Copy, query.SeqNo)
+	} else if err = n.engine.WaitForForceMerge(ctx, query.Copy, query.SeqNo); err == nil && query.ErasesLog {
+		err = n.log.Load().EraseHistory(ctx)
+	}
 	if err != nil {
 		return nodeAnswer{Error: err.Error()}
 	}
-	return nodeAnswer{Checksum: service.Checksum{Hash: hash, DocumentCount: documentCount}}
+	return answer
 }
 
 func (n *Node) buildReport() *service.NodeReport {

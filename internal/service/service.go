@@ -59,6 +59,9 @@ type Backend interface {
 	// GetChecksum waits for the checksum that a copy on any node computes for the
 	// OperationChecksum at seqNo.
 	GetChecksum(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64) (Checksum, error)
+	// WaitForForceMerge waits until a copy on any node has executed the OperationForceMerge at seqNo and,
+	// if erasesLog is set, until that node's log has no older flushed entry of any copy.
+	WaitForForceMerge(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64, erasesLog bool) error
 }
 
 // Checksum summarizes a copy's documents and tombstones, with their versions and positions.

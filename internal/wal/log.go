@@ -117,8 +117,11 @@ type Log struct {
 	maxSize int64
 	// isAwaitingSync makes the writer wake the maintenance goroutine after the next batch.
 	isAwaitingSync bool
-	isClosing      bool
-	failure        error
+	// Segments through erasedSequenceNumber are deleted as soon as possible, and never recycled.
+	erasedSequenceNumber uint64
+	isErasureRequested   bool
+	isClosing            bool
+	failure              error
 }
 
 // Append replaces the copy's entries from entries[0].SeqNo on with entries, which must be

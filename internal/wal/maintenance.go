@@ -38,6 +38,7 @@ func (l *Log) runMaintenance() {
 // runMaintenanceStep does a bounded amount of work, so that the writer never waits long for a
 // spare, and returns the delay until the next step.
 func (l *Log) runMaintenanceStep() (time.Duration, error) {
+	l.startErasure()
 	delay, err := l.trimOldestSegment()
 	if err = errors.Join(err, l.removeDamagedFiles()); err != nil {
 		return 0, err

@@ -72,7 +72,7 @@ func (l *Log) trimOldestSegment() (time.Duration, error) {
 	}
 	l.segments = slices.Delete(l.segments, 0, 1)
 	// The last segment file is never removed: see removeEmptySegments.
-	isRecycled := l.spare == nil && (oldest.fileSize >= l.retention.nextSegmentSize || len(l.segments) == 0)
+	isRecycled := l.spare == nil && (oldest.fileSize >= l.retention.nextSegmentSize && !l.isErased(oldest) || len(l.segments) == 0)
 	l.mutex.Unlock()
 	if !isRecycled {
 		return 0, l.directory.removeSegment(oldest.generation)
@@ -90,6 +90,9 @@ func (l *Log) getExpiryDelay() time.Duration {
 		return l.options.RetentionAge
 	}
 	oldest, totalSize := l.segments[0], l.getTotalSize()
+	if l.isErased(oldest) && len(l.segments) == 1 && !l.isDiskFull {
+		return pinCheckInterval // The last segment would be recycled.
+	}
 	if l.isDiskFull || totalSize > l.maxSize || !l.hasLiveCopy(oldest) {
 		return 0
 	}
@@ -99,7 +102,7 @@ func (l *Log) getExpiryDelay() time.Duration {
 			return pinCheckInterval
 		}
 	}
-	if totalSize > l.options.RetentionSize {
+	if totalSize > l.options.RetentionSize || l.isErased(oldest) {
 		return 0
 	}
 	return l.options.RetentionAge - time.Since(oldest.closeTime)

@@ -49,6 +49,10 @@ func (l *Log) runWriter() {
 			reportedBatch = batch
 			l.options.OnSynced(batch)
 		}
+		if err := l.skipErasedSegment(); err != nil {
+			l.reportFailure(err)
+			return
+		}
 	}
 }
 

@@ -16,7 +16,9 @@ import (
 // result may share memory with write and current.
 func Evaluate(write *protocol.Write, current *protocol.Document, merges MergeCache) (result protocol.WriteResult, entry protocol.Entry, hasEntry bool) {
 	if write.Action == protocol.ActionChecksum {
-		return protocol.WriteResult{Outcome: protocol.OutcomeOK}, protocol.Entry{Operation: protocol.OperationChecksum}, true
+		return protocol.WriteResult{Outcome: protocol.OutcomeOK}, protocol.Entry{Operation: protocol.OperationChecksum, Version: write.Version}, true
+	} else if write.Action == protocol.ActionForceMerge {
+		return protocol.WriteResult{Outcome: protocol.OutcomeOK}, protocol.Entry{Operation: protocol.OperationForceMerge}, true
 	}
 	result = protocol.WriteResult{Position: current.Position, Version: current.Version}
 	if write.Action == protocol.ActionUpdate && !current.IsLive && getUpsertSource(write) == nil {

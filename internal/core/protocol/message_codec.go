@@ -128,7 +128,7 @@ func (d *decoder) readWrite() Write {
 		Action: Action(d.readByte(int(actionCount))), Condition: Condition(d.readByte(int(conditionCount))),
 		Flags: WriteFlags(d.readByte(byteLimit)), Version: d.readUvarint(), IfPosition: d.readPosition(),
 	}
-	write.Key = d.readKey(write.Action != ActionChecksum)
+	write.Key = d.readKey(write.Action.HasKey())
 	write.Source, write.Upsert = d.readBytes(), d.readBytes()
 	return write
 }

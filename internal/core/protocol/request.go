@@ -9,10 +9,17 @@ const (
 	ActionCreate
 	ActionDelete
 	ActionUpdate
-	// ActionChecksum logs an OperationChecksum. It has no key.
+	// ActionChecksum logs an OperationChecksum.
 	ActionChecksum
+	// ActionForceMerge logs an OperationForceMerge. It needs a finalized upgrade.
+	ActionForceMerge
 	actionCount
 )
+
+// HasKey reports whether the action writes a document or a tombstone.
+func (a Action) HasKey() bool {
+	return a <= ActionUpdate
+}
 
 // Condition selects the precondition of a write.
 type Condition uint8
@@ -92,7 +99,7 @@ const (
 	OutcomeUnavailable
 	// OutcomeIndexDeleted means that the shard no longer exists.
 	OutcomeIndexDeleted
-	// OutcomeOK is a completed read or a logged ActionChecksum.
+	// OutcomeOK is a completed read or a logged action without a key.
 	OutcomeOK
 	outcomeCount
 )

@@ -86,7 +86,7 @@ func (p *primary) findPendingBatch(request protocol.RequestID) *writeBatch {
 func (p *primary) admitWrites(sender caller, attempt *protocol.Attempt) {
 	status := protocol.AttemptCompleted
 	if attempt.InDoubtSince == 0 {
-		status = p.checkAdmission(attempt.Writes[0].Action != protocol.ActionChecksum)
+		status = p.checkAdmission(attempt.Writes[0].Action.HasKey())
 	} else if pending := p.findPendingBatch(attempt.Request); pending != nil {
 		// A second evaluation could follow a slow first one so late that the history has forgotten it.
 		pending.caller = sender

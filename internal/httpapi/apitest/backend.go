@@ -332,6 +332,12 @@ func (b *Backend) GetAppliedStateVersion(_ context.Context, node protocol.NodeID
 	return b.committed.Version, nil
 }
 
+// WaitForForceMerge implements service.Backend.
+func (b *Backend) WaitForForceMerge(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64, _ bool) error {
+	_, err := b.GetChecksum(ctx, node, copyID, seqNo)
+	return err
+}
+
 // GetChecksum implements service.Backend.
 func (b *Backend) GetChecksum(_ context.Context, node protocol.NodeID, _ protocol.CopyID, seqNo uint64) (service.Checksum, error) {
 	b.mutex.Lock()

@@ -1,5 +1,5 @@
 // Package monitoring serves the endpoints that describe the cluster: information, health, _cat
-// tables, node reports and the comparison of copies.
+// tables, node reports, and the operations on all copies: comparison and force merge.
 package monitoring
 
 import (
@@ -37,5 +37,7 @@ func NewRoutes(indexCatalog *catalog.Catalog) []rest.Route {
 			Parameters: []string{"local"}, Handle: h.handleNodeReports},
 		{Name: "syncset.verify", Methods: []string{http.MethodPost}, Paths: []string{"/_syncset/verify", "/_syncset/verify/{index}"}, Role: rest.RoleAdmin,
 			Parameters: []string{"timeout"}, Handle: h.handleVerify},
+		{Name: "indices.forcemerge", Methods: []string{http.MethodPost}, Paths: []string{"/_forcemerge", "/{index}/_forcemerge"}, Role: rest.RoleAdmin,
+			Parameters: append([]string{"timeout", "flush", "max_num_segments", "only_expunge_deletes"}, catalog.ExpansionParameters...), Handle: h.handleForceMerge},
 	}...)
 }

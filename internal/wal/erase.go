@@ -1,0 +1,70 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"syncset/internal/timeutil"
+)
+
+const erasePollInterval = 10 * time.Millisecond
+
+var errErasureWithoutSpace = errors.New("the disk has no space for a new log segment")
+
+// EraseHistory returns once no file holds the bytes of an entry that had been flushed before the call.
+// It deletes all current segments, whatever their retention, because a recycled one keeps old bytes. It
+// waits for pins.
+func (l *Log) EraseHistory(ctx context.Context) error {
+	l.mutex.Lock()
+	l.isErasureRequested = true
+	l.mutex.Unlock()
+	for {
+		sendWakeup(l.maintenanceWakeup)
+		sendWakeup(l.writerWakeup)
+		if !timeutil.SleepFor(ctx, erasePollInterval) {
+			return ctx.Err()
+		}
+		l.mutex.Lock()
+		isDone, err := !l.isErasureRequested && len(l.segments) > 0 && !l.isErased(l.segments[0]), l.failure
+		if l.isDiskFull {
+			err = errErasureWithoutSpace
+		}
+		l.mutex.Unlock()
+		if isDone || err != nil {
+			return err
+		}
+	}
+}
+
+// startErasure runs on the maintenance goroutine, so no older file is being recycled.
+func (l *Log) startErasure() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isErasureRequested {
+		l.isErasureRequested, l.erasedSequenceNumber = false, l.retention.lastSequenceNumber
+	}
+}
+
+// isErased requires l.mutex.
+func (l *Log) isErased(source *segment) bool {
+	return source.getSequenceNumber() <= l.erasedSequenceNumber
+}
+
+// skipErasedSegment moves the writer from an erased segment to the spare, once that is ready.
+func (l *Log) skipErasedSegment() error {
+	l.mutex.Lock()
+	isDue := l.erasedSequenceNumber > 0 && (len(l.segments) == 0 || l.isErased(l.segments[len(l.segments)-1]))
+	hasSpare := l.spare != nil
+	l.isSpareNeeded = l.isSpareNeeded || isDue && !hasSpare
+	l.mutex.Unlock()
+	if !isDue || !hasSpare {
+		return nil
+	}
+	if l.active != nil {
+		if err := l.closeActiveSegment(); err != nil {
+			return err
+		}
+	}
+	return l.activateSpare(reservedSize)
+}
