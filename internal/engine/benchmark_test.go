@@ -37,7 +37,7 @@ var (
 )
 
 const (
-	benchmarkBatchSize = 32
+	benchmarkBatchSize = 256
 	// The fill lasts 90 days, in which each slot has 18 parcels of 20 scans and one state.
 	scansPerSlot, documentsPerSlot = 18 * 20, 18 * 21
 	tenthCount                     = 10
@@ -229,6 +229,9 @@ func BenchmarkLifecycle(b *testing.B) {
 	partitionLength := scanCount + 1
 	if *benchmarkPartitionCount > 0 {
 		partitionLength = 2 * scanCount / (2**benchmarkPartitionCount + 1) // The open partition ends half full.
+		for _, p := range primaries {
+			p.applyEntries(protocol.Entry{Operation: protocol.OperationClosePartition})
+		}
 	}
 	benchmarkFill(e, primaries, scanCount, partitionLength)
 	benchmarkReads(e, primaries, scanCount)
@@ -240,11 +243,11 @@ func BenchmarkLifecycle(b *testing.B) {
 	start := time.Now()
 	reopened := openBenchmarkEngine(b, directory)
 	b.ReportMetric(time.Since(start).Seconds()*1e3, "open-ms")
-	if summary := reopened.GetSummary(1); len(summary.Closed) > 0 {
+	if summary := reopened.GetSummary(1); len(summary.Closed) > 1 {
 		_, fileCount := reopened.measureDirectory()
 		for _, p := range primaries {
 			p.engine, summary = reopened, reopened.GetSummary(p.copyID)
-			p.applyEntries(protocol.Entry{Operation: protocol.OperationExpirePartitions, TargetSeqNo: summary.Closed[0].CloseSeqNo})
+			p.applyEntries(protocol.Entry{Operation: protocol.OperationExpirePartitions, TargetSeqNo: summary.Closed[1].CloseSeqNo})
 		}
 		start = time.Now()
 		for previous, lastChange := fileCount, start; time.Since(lastChange) < 3*time.Second; time.Sleep(10 * time.Millisecond) {

@@ -3,10 +3,12 @@ package storage
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"syncset/internal/core/protocol"
+	"syncset/internal/engine/table"
 	"syncset/internal/timeutil"
 )
 
@@ -16,7 +18,10 @@ const (
 	mergeStepSize = 256 << 10
 )
 
-var errMergeObsolete = errors.New("the copy was dropped or damaged, or the merged partition has expired")
+var (
+	errMergeObsolete   = errors.New("the copy was dropped or damaged, or the merged partition has expired")
+	errMergeLacksSpace = errors.New("the disk lacks space for a merge")
+)
 
 // merge executes one plan.
 type merge struct {
@@ -36,7 +41,37 @@ type merge struct {
 	pacedUntil time.Time
 }
 
+// getCompression spends time on the runs that are likely to stay.
+func (m *merge) getCompression() table.Compression {
+	if m.isSealing || m.size >= largeRunSize && m.state.GetLastCloseSeqNo() == 0 {
+		return table.Compact
+	}
+	return table.Fast
+}
+
+// checkSpace keeps a large merge, which frees its inputs only at its end, from filling the disk under the log.
+func (m *merge) checkSpace() error {
+	if m.size < largeRunSize || m.isExpiry() {
+		return nil
+	}
+	var size uint64
+	for _, r := range m.inputs {
+		size += m.store.getRunSize(r)
+	}
+	if m.kind == mergeClean && !m.inputs[0].IsExternal {
+		liveCount, replacedCount := countReplaced(m.inputs, m.state.FindPartition(m.inputs[0].LastSeqNo))
+		size -= uint64(float64(size) * float64(replacedCount) / float64(liveCount+1))
+	}
+	if usage, err := m.store.options.FS.GetDiskUsage(m.store.options.Directory); err == nil && usage.AvailBytes < maxLargeMergeCount*size {
+		return fmt.Errorf("%w: availableSize=%d, expected %d times the output's size=%d", errMergeLacksSpace, usage.AvailBytes, maxLargeMergeCount, size)
+	}
+	return nil
+}
+
 func (m *merge) executeMerge() error {
+	if err := m.checkSpace(); err != nil {
+		return err
+	}
 	inputs, state := m.inputs, &m.state
 	output := &runWriter{store: m.store, copyID: m.copyID, compression: m.getCompression(), purgeHorizon: state.PurgeHorizon}
 	output.run = Run{LastSeqNo: m.version.getLastSeqNo(inputs[len(inputs)-1]), IsSealed: m.isSealing, CleanSeqNo: inputs[0].CleanSeqNo}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"syncset/internal/core/partition"
-	"syncset/internal/engine/table"
 )
 
 const (
@@ -15,7 +14,7 @@ const (
 	// Sizes are similar within a factor of similarSizeRatio, or below minRunSize. All are uncompressed.
 	similarSizeRatio = 4
 	minRunSize       = 256 << 10
-	// A run of largeRunSize is seldom merged again, so it gets the compact compression.
+	// A run of largeRunSize is seldom merged again, unless its partition is closed.
 	largeRunSize = 512 << 20
 	// A partition is cleaned once 1/garbageDivisor of it, and at least minRunSize, is garbage.
 	garbageDivisor = 3
@@ -45,13 +44,6 @@ type mergePlan struct {
 	isSealing  bool
 	// size is that of the inputs, and at least largeRunSize for the database.
 	size uint64
-}
-
-func (p *mergePlan) getCompression() table.Compression {
-	if p.isSealing || p.size >= largeRunSize {
-		return table.Compact
-	}
-	return table.Fast
 }
 
 func (r *run) getRawSize() uint64 {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/timeutil"
@@ -16,6 +17,8 @@ const (
 	maxLargeMergeCount = 2
 	// allowedDueRunCount runs of a copy can wait for their merges before those are sped up.
 	allowedDueRunCount = mergeRunCount
+	// The inputs of a failed merge cannot expire before its retry, so this is well below a minute.
+	lackOfSpaceRetryInterval = 20 * time.Second
 )
 
 // mergeScheduler starts the merges of all copies.
@@ -62,11 +65,12 @@ func (s *Store) startMerges() {
 	var due []*merge
 	var maxDueRunCount int
 	for copyID, c := range s.copies {
-		if c.current.state.IsDamaged {
+		if c.isMerged || c.current.state.IsDamaged {
 			continue
 		}
-		dueRunCount := 0
-		for _, plan := range c.current.planMerges() {
+		plans, dueRunCount := c.current.planMerges(), 0
+		c.isMerged = len(plans) == 0 && !slices.ContainsFunc(c.current.runs, func(r *run) bool { return r.isMerging })
+		for _, plan := range plans {
 			inputs := c.current.runs[plan.start:plan.end]
 			due = append(due, &merge{mergePlan: plan, store: s, copyID: copyID, state: c.current.state, inputs: inputs, version: c.current})
 			if plan.kind == mergeCombine && !plan.isSealing {
@@ -105,7 +109,11 @@ func (s *Store) runMerge(m *merge) {
 	if err != nil && !errors.Is(err, errMergeObsolete) && s.lifetime.Err() == nil {
 		s.options.Logger.Warn("merge failed and will be retried", "copy", m.copyID, "error", err)
 		s.options.OnReadError(m.copyID, err)
-		timeutil.SleepFor(s.lifetime, compactionRetryInterval)
+		delay := compactionRetryInterval
+		if errors.Is(err, errMergeLacksSpace) {
+			delay = lackOfSpaceRetryInterval
+		}
+		timeutil.SleepFor(s.lifetime, delay)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

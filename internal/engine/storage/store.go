@@ -103,6 +103,8 @@ type storedCopy struct {
 	// hasLostTables is set if Open could not list all tables. unlistedPaths may be among them.
 	hasLostTables bool
 	unlistedPaths []string
+	// isMerged is set while current is known to need no merge.
+	isMerged bool
 	// recentWriteCount decays like the probe counts of table filters.
 	recentWriteCount int64
 	// filters cover the database, and receive the hashes of each ingestion. Replacing one also holds commitMutex.
@@ -200,10 +202,18 @@ func (s *Store) GetSize(copyID protocol.CopyID) (size uint64) {
 		return 0
 	}
 	defer s.releaseVersion(current)
-	if keyRange := getKeyRange(copyID); current.usesDatabase() {
+	for _, r := range current.runs {
+		size += s.getRunSize(r)
+	}
+	return size
+}
+
+func (s *Store) getRunSize(r *run) (size uint64) {
+	if r.IsExternal {
+		keyRange := getKeyRange(r.copyID)
 		size, _ = s.database.EstimateDiskUsage(keyRange.Start, keyRange.End) // An error leaves it zero.
 	}
-	for t := range current.listTables() {
+	for _, t := range r.tables {
 		size += uint64(t.Size)
 	}
 	return size

@@ -122,7 +122,7 @@ func (s *Store) exciseDatabase(copyID protocol.CopyID) error {
 func (s *Store) replaceVersion(c *storedCopy, next *version) {
 	s.mutex.Lock()
 	previous := c.current
-	c.current = next.acquireVersion()
+	c.current, c.isMerged = next.acquireVersion(), false
 	s.mutex.Unlock()
 	if previous.usesDatabase() && !next.usesDatabase() {
 		c.discardFilters()
