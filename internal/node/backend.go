@@ -86,9 +86,8 @@ func (n *Node) executeRequest(requests []protocol.Request, timeout time.Duration
 	request.Parts = nil
 	if request.Status == dataplane.StatusCompleted && len(requests) > 0 {
 		n.options.Recorder.ObserveRequest(request.WriteCount, request.ReadCount, time.Since(startTime))
-	} else if request.Status == dataplane.StatusRefused {
-		n.WaitForTurn() // Requests that arrived together expire together, and would fill the run queue.
 	}
+	n.WaitForTurn() // Thousands of requests can complete at once, and their responses would fill the run queue.
 	return errorsByStatus[request.Status]
 }
 
