@@ -328,3 +328,8 @@ func (e *Engine) finishUpdate(update storage.Update) bool {
 	}
 	return hasAdvanced
 }
+
+// GetBufferedSize returns the bytes that a flush of all copies would write, before compression.
+func (e *Engine) GetBufferedSize() int64 {
+	return max(0, e.bufferedSize.Load())
+}

@@ -92,3 +92,26 @@ func TestBitFlipInOptionsDamagesNoCopy(t *testing.T) {
 		requireNoError(t, e.Close())
 	}
 }
+
+// The disk becomes full at each of Open's writes in turn.
+func TestOpenOnFullDiskReturnsAndDamagesNoCopy(t *testing.T) {
+	original, m := createClosedStore(t)
+	for allowedCount, hasFailed := int64(0), true; hasFailed; allowedCount++ {
+		disk := original.CrashClone(vfs.CrashCloneCfg{})
+		var writeCount atomic.Int64
+		e, err := tryOpenTestEngine(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if (operation.Kind == errorfs.OpCreate || operation.Kind == errorfs.OpFileWrite) && writeCount.Add(1) > allowedCount {
+				return syscall.ENOSPC
+			}
+			return nil
+		})), 0)
+		if hasFailed = err != nil; !hasFailed {
+			_ = e.Close() // The disk may be full by now.
+		} else if !strings.Contains(err.Error(), syscall.ENOSPC.Error()) {
+			t.Fatalf("allowedCount=%d: Open returned %v, expected it to name the full disk", allowedCount, err)
+		}
+		e = openTestEngine(t, disk, 0)
+		m.checkRead(t, e, 1, exportAll)
+		requireNoError(t, e.Close())
+	}
+}

@@ -16,6 +16,8 @@ const (
 	// Writes are refused below the watermark: the smaller of Options.DiskReserve and 1/reservedSpaceDivisor of the
 	// disk, which leaves room for flushes and compactions.
 	reservedSpaceDivisor = 10
+	// Write buffers are flushed before they exceed this fraction of the free space.
+	maxBufferedSizeDivisor = 4
 	// The startup reserve is a file that a starting node deletes, so that it can open its storage on a full disk.
 	startupReserveName = "startup-reserve"
 	startupReserveSize = 4 << 20
@@ -32,6 +34,10 @@ func (n *Node) monitorDiskSpace() {
 	for isRunning := true; isRunning; isRunning = n.sleepUnlessClosed(diskSpaceInterval) {
 		if n.measureDiskSpace() > startupReserveSize && !hasReserve {
 			hasReserve = createStartupReserve(filepath.Join(n.options.DataDirectory, startupReserveName)) == nil
+		}
+		// The log cannot be trimmed before a flush, which needs space of its own.
+		if uint64(n.engine.GetBufferedSize()) > n.health.diskFreeBytes.Load()/maxBufferedSizeDivisor {
+			n.engine.RequestFlush()
 		}
 	}
 }

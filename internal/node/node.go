@@ -22,6 +22,7 @@ import (
 	"syncset/internal/core/replication"
 	"syncset/internal/engine"
 	"syncset/internal/recovery"
+	"syncset/internal/scrub"
 	"syncset/internal/transport"
 	"syncset/internal/wal"
 )
@@ -41,6 +42,7 @@ type Node struct {
 	engine    *engine.Engine
 	log       atomic.Pointer[wal.Log]
 	recovery  *recovery.Service
+	scrubber  *scrub.Scrubber
 	control   *client.Client
 	loop      *eventLoop
 	health    healthMonitor
@@ -111,6 +113,7 @@ func Start(options Options) (*Node, error) {
 	n.startServices(recovered)
 	n.background.Go(n.monitorDiskSpace)
 	n.background.Go(n.sendDiskReports)
+	n.background.Go(func() { n.scrubber.Run(n.ctx, n.engine) })
 	n.background.Go(n.loop.run)
 	n.background.Go(n.saveStatesPeriodically)
 	n.background.Go(func() { n.turns.runRounds(n.ctx) })

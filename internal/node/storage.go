@@ -3,16 +3,21 @@ package node
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
 	"syncset/internal/datadir"
 	"syncset/internal/engine"
+	"syncset/internal/scrub"
 	"syncset/internal/wal"
 )
 
 // openStorage opens the engine and the log, and joins what they know about each copy.
 func (n *Node) openStorage() ([]replication.RecoveredCopy, error) {
+	// Validation covers only the engine's files.
+	var logDamagedIDs []protocol.CopyID
+	n.scrubber = n.newScrubber(func(id protocol.CopyID) bool { return slices.Contains(logDamagedIDs, id) })
 	var stored []engine.StoredCopy
 	var err error
 	n.engine, stored, err = engine.Open(engine.Options{
@@ -23,8 +28,8 @@ func (n *Node) openStorage() ([]replication.RecoveredCopy, error) {
 				log.MarkFlushed(flushed)
 			}
 		},
-		OnDamaged: func(id protocol.CopyID) { n.loop.postFunction(func() { n.loop.plane.Host.MarkDamaged(id) }) },
-		OnFailure: n.ReportFailure, Logger: n.options.Logger,
+		OnDamaged:    func(id protocol.CopyID) { n.loop.postFunction(func() { n.loop.plane.Host.MarkDamaged(id) }) },
+		OnUnreadable: n.scrubber.ReportReadError, OnFailure: n.ReportFailure, Logger: n.options.Logger,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open engine: %w", err)
@@ -43,6 +48,9 @@ func (n *Node) openStorage() ([]replication.RecoveredCopy, error) {
 	}
 	n.log.Store(log)
 	for id, loggedCopy := range logged {
+		if loggedCopy.IsDamaged {
+			logDamagedIDs = append(logDamagedIDs, id)
+		}
 		if _, isStored := flushed[id]; !isStored {
 			n.engine.CreateCopy(loggedCopy.Shard, id)
 			stored = append(stored, engine.StoredCopy{Shard: loggedCopy.Shard, Copy: id})
@@ -60,8 +68,26 @@ func (n *Node) openStorage() ([]replication.RecoveredCopy, error) {
 			// The engine's drop of a copy can be durable before the log's.
 			n.options.Logger.Info("log has a remainder of a copy that the engine lacks; it will not be used", "shard", c.Shard, "copy", c.Copy)
 		} else if c.IsDamaged {
-			n.options.Logger.Error("copy is damaged and will be rebuilt", "shard", c.Shard, "copy", c.Copy)
+			n.options.Logger.Error("copy is damaged", "shard", c.Shard, "copy", c.Copy)
 		}
 	}
 	return recovered, nil
+}
+
+func (n *Node) newScrubber(isLogDamaged func(protocol.CopyID) bool) *scrub.Scrubber {
+	return scrub.NewScrubber(scrub.Options{
+		BytesPerSecond: n.options.ScrubRate, UrgentBytesPerSecond: n.options.RecoveryRate, MinInterval: n.options.ScrubInterval, Logger: n.options.Logger,
+		ListRestorableCopies: func() []protocol.CopyID {
+			return slices.DeleteFunc(queryLoop(n.loop, n.loop.plane.Host.ListRestorableCopies), isLogDamaged)
+		},
+		// On the event loop, any later OnDamaged follows MarkValidated.
+		OnValidated: func(id protocol.CopyID) {
+			n.loop.postFunction(func() {
+				if n.engine.RestoreCopy(id) || !n.engine.ListCopies()[id] {
+					n.options.Logger.Info("damaged copy has passed its validation", "copy", id)
+					n.loop.plane.Host.MarkValidated(id)
+				}
+			})
+		},
+	})
 }

@@ -52,7 +52,7 @@ var mutations = []mutation{
 		{followerSource, "f.member != nil || f.addition.stage >= stageRequired", "f.member != nil"},
 	}},
 	{name: "promote an unverified member alone", patches: []patch{
-		{promotionSource, "len(replies) < min(2, len(shard.InSync))", "false"},
+		{promotionSource, "witnessCount < min(2, len(shard.InSync))", "witnessCount == 0"},
 		{"failover/promotion.go", "len(members) >= min(2, len(shard.InSync))", "true"},
 	}},
 	{name: "check only the incarnation of the candidate", scenario: "seal_forgotten_by_restart", patches: []patch{

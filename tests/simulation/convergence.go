@@ -198,7 +198,9 @@ func (w *world) findCopyProblem() string {
 			return "node " + n.name + " is not idle"
 		}
 		for _, stored := range n.disk.copies {
-			if !stored.isDropped && w.checker.state.HasIssuedCopy(stored.shard, stored.id) && (stored.isCorrupt || w.checker.state.GetShard(stored.shard).FindMember(stored.id) == nil) {
+			shard := w.checker.state.GetShard(stored.shard)
+			isKept := !w.checker.state.HasIssuedCopy(stored.shard, stored.id) || shard.IsCopyKept(stored.id)
+			if !stored.isDropped && !isKept && (stored.isCorrupt || shard.FindMember(stored.id) == nil) {
 				return fmt.Sprintf("node %s keeps the corrupt or unlisted copy %d", n.name, stored.id)
 			}
 		}

@@ -40,6 +40,8 @@ type storedCopy struct {
 	engine    engineState
 	flushed   engineState
 	isCorrupt bool
+	// isRepairable marks a corruption that ends by itself, as read errors do.
+	isRepairable bool
 	// isDropped copies are deleted by the next engine flush. A crash before that restores them.
 	isDropped bool
 }
@@ -130,6 +132,7 @@ func (d *disk) cloneDurableState() *disk {
 	for _, stored := range d.copies {
 		cloned := *stored
 		cloned.log, cloned.engine, cloned.isDropped = slices.Clip(stored.log), stored.flushed, false
+		cloned.isCorrupt = stored.isCorrupt && !stored.isRepairable
 		image.copies = append(image.copies, &cloned)
 	}
 	return image

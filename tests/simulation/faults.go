@@ -40,6 +40,7 @@ var allFaults = slices.Concat(restartFaults, []fault{
 	{"disk full", func(w *world, n *node) { w.setTemporarily(&n.isDiskFull) }},
 	{"empty disk", func(w *world, n *node) { w.restartMachine(n.machine, n.replaceDisk) }},
 	{"damaged copy", (*world).corruptCopy},
+	{"read errors", (*world).failReadsTemporarily},
 	{"controller crash", func(w *world, _ *node) { w.restartMachine(w.drawController().machine, nil) }},
 	{"controller pause", func(w *world, _ *node) { w.pauseMachine(w.drawController().machine) }},
 	{"controller partition", func(w *world, _ *node) { w.partitionMachine(w.drawController().machine, w.machines[len(w.nodes):]) }},
@@ -289,9 +290,34 @@ func (w *world) corruptCopy(n *node) {
 	}
 	stored := drawElement(w.scheduler, n.disk.copies...)
 	w.writeTrace("copy %d on %s is corrupt", stored.id, n.name)
-	stored.isCorrupt = true
+	stored.isCorrupt, stored.isRepairable = true, false
 	if n.running != nil {
 		n.running.scheduleDamageDetection(stored.id)
+	}
+}
+
+// failReadsTemporarily makes the intact copies of one node, or of all, count as damaged for a while.
+func (w *world) failReadsTemporarily(n *node) {
+	for _, affected := range drawElement(w.scheduler, []*node{n}, w.nodes) {
+		affected.failReads()
+		w.scheduleEvent(w.drawDuration(3*time.Second), nil, affected.endReadErrors)
+	}
+}
+
+func (n *node) failReads() {
+	n.world.writeTrace("reads on %s fail", n.name)
+	for _, stored := range n.disk.copies {
+		if !stored.isCorrupt && stored.getLastDurable().SeqNo > 0 {
+			if stored.isCorrupt, stored.isRepairable = true, true; n.running != nil {
+				n.running.scheduleDamageDetection(stored.id)
+			}
+		}
+	}
+}
+
+func (n *node) endReadErrors() {
+	for _, stored := range n.disk.copies {
+		stored.isCorrupt = stored.isCorrupt && !stored.isRepairable
 	}
 }
 

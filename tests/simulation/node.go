@@ -75,6 +75,7 @@ func (n *node) startNode() {
 	}
 	p.startClient()
 	p.runEngineFlushes()
+	p.runValidations()
 }
 
 // stopNode crashes the process. A prefix of its unsynced log records may survive.

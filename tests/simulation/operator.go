@@ -112,17 +112,25 @@ func (w *world) listOperatorRequests() (requests []*protocol.AdminRequest) {
 // isStranded reports whether lost disks and damaged copies leave no member that the protocol may
 // promote: no verified one, and fewer than two others.
 func (w *world) isStranded(shard *protocol.Shard) bool {
-	intactCount, hasEverBeenVerified := 0, false
+	intactCount, witnessCount := 0, 0
 	for _, member := range shard.InSync {
 		stored := w.nodesByID[member.NodeId].disk
-		if copied := stored.findCopy(member.Id); stored.nodeID != member.NodeId || member.IsDamaged || (copied != nil && copied.isCorrupt) {
+		copied := stored.findCopy(member.Id)
+		if copied != nil && copied.isRepairable && (member.IsDamaged || copied.isCorrupt) && w.checker.state.IsUpgradeFinalized() {
+			return false // It will be restored.
+		}
+		if stored.nodeID != member.NodeId || member.IsDamaged || (copied != nil && copied.isCorrupt) {
 			continue
 		}
 		if w.checker.state.IsCopyVerified(member) {
 			return false
 		}
-		intactCount++
-		hasEverBeenVerified = hasEverBeenVerified || member.VerifiedIncarnation != 0
+		if intactCount++; member.VerifiedIncarnation != 0 {
+			witnessCount++
+		}
 	}
-	return len(shard.InSync) > 0 && (intactCount < min(2, len(shard.InSync)) || !hasEverBeenVerified)
+	if witnessCount > 0 && !w.checker.state.IsUpgradeFinalized() {
+		witnessCount = intactCount
+	}
+	return witnessCount < min(2, len(shard.InSync))
 }

@@ -59,6 +59,16 @@ func (p *nodeProcess) runEngineFlushes() {
 	})
 }
 
+func (p *nodeProcess) runValidations() {
+	p.scheduleEvent(500*time.Millisecond, p.runValidations)
+	for _, copyID := range p.plane.Host.ListRestorableCopies() {
+		if !p.disk.findCopy(copyID).isCorrupt {
+			p.world.countEvent("copy validated")
+			p.handleInput(func() { p.plane.Host.MarkValidated(copyID) })
+		}
+	}
+}
+
 func (p *nodeProcess) CreateCopy(shard protocol.ShardID, copyID protocol.CopyID) {
 	p.disk.copies = append(p.disk.copies, &storedCopy{shard: shard, id: copyID})
 }

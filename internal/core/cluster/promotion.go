@@ -19,19 +19,25 @@ func (s *State) CheckPromotion(shard *protocol.Shard, candidateID protocol.CopyI
 	if candidateReply == nil {
 		return fmt.Errorf("candidate copy %d has no seal reply", candidateID)
 	}
-	// A member that accept_data_loss created is empty until it is verified, and proves nothing.
-	hasWitness := false
+	// A member that accept_data_loss or a cluster recovery added may lack committed entries until it is
+	// verified, and proves nothing.
+	witnessCount := 0
 	for index, reply := range replies {
 		if !s.IsSealReplyCurrent(shard, reply) || findReply(replies[:index], reply.CopyId) != nil {
 			return fmt.Errorf("seal reply of copy %d (config_version=%d, incarnation=%d) is stale or repeated",
 				reply.CopyId, reply.ConfigVersion, reply.Incarnation)
 		}
-		hasWitness = hasWitness || shard.FindMember(reply.CopyId).VerifiedIncarnation != 0
+		if shard.FindMember(reply.CopyId).VerifiedIncarnation != 0 {
+			witnessCount++
+		}
+	}
+	if witnessCount > 0 && !s.IsUpgradeFinalized() {
+		witnessCount = len(replies) // The previous release counts every reply beside one witness.
 	}
 	if s.IsCopyVerified(shard.FindMember(candidateID)) {
 		return nil
 	}
-	if len(replies) < min(2, len(shard.InSync)) || !hasWitness {
+	if witnessCount < min(2, len(shard.InSync)) {
 		return errTooFewReplies
 	}
 	for _, reply := range replies {

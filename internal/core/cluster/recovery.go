@@ -124,6 +124,10 @@ func (e *editor) recoverShard(shard *protocol.Shard, copies []reportedCopy) (ris
 	}
 	// An empty copy is the shard's data only if nothing indicates that there was more.
 	if len(intact) > 0 && (highest.SeqNo > 0 || len(risks) == 0) {
+		shard = proto.CloneOf(shard)
+		if len(risks) > 0 && e.IsUpgradeFinalized() {
+			shard.LastKeptCopyId = e.lastCopyID
+		}
 		e.assignCopies(shard, intact)
 	}
 	return risks
@@ -131,8 +135,7 @@ func (e *editor) recoverShard(shard *protocol.Shard, copies []reportedCopy) (ris
 
 // assignCopies makes intact[0] the primary. Copies that end in its last term have a prefix of its log, and catch
 // up from it. Others may have diverged through accept_data_loss, and are rebuilt.
-func (e *editor) assignCopies(old *protocol.Shard, intact []reportedCopy) {
-	shard := proto.CloneOf(old)
+func (e *editor) assignCopies(shard *protocol.Shard, intact []reportedCopy) {
 	shard.InSync, shard.Recovering = nil, nil
 	isUnused := func(node protocol.NodeID) bool {
 		return findIndexByNode(shard.InSync, node) < 0 && findIndexByNode(shard.Recovering, node) < 0

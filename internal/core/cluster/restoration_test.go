@@ -49,3 +49,12 @@ func TestAcceptanceOfDataLossKeepsEarlierCopiesUntilTheyAreDiscarded(t *testing.
 		t.Fatalf("LastKeptCopyId=%d, expected 0", id)
 	}
 }
+
+// The restarted primary may have an old disk, which an empty member cannot reveal.
+func TestMemberThatWasNeverVerifiedConfirmsNoLog(t *testing.T) {
+	f := newFixture(t, 2)
+	f.applyChanges(f.buildLiveness(1, false), f.buildLiveness(2, false))
+	f.expectApplied(buildDataLossAcceptance(3))
+	f.applyChanges(f.buildRegistration(1, 1), f.buildRegistration(3, 3))
+	f.expectRefused(f.buildPromotion(3, map[uint64]uint64{3: 5, 4: 0}), "two members")
+}

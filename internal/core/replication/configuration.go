@@ -58,7 +58,7 @@ func (h *Host) addCopy(shard protocol.ShardID, id protocol.CopyID) *shardCopy {
 // fully replicated elsewhere.
 func (h *Host) dropObsoleteCopies() {
 	h.orderedCopies = slices.DeleteFunc(h.orderedCopies, func(c *shardCopy) bool {
-		if c.isListed || c.isInstalling || (c.config != nil && len(c.config.InSync) < int(c.config.TargetCopyCount)) {
+		if c.isListed || c.isInstalling || c.mayHoldMissingData() {
 			return false
 		}
 		if !h.state.HasIssuedCopy(c.shardID, c.id) {
@@ -71,6 +71,18 @@ func (h *Host) dropObsoleteCopies() {
 	})
 }
 
+// mayHoldMissingData reports whether the shard could still need an unlisted copy: it lacks a working member,
+// or it has accepted a data loss since the copy was listed.
+func (c *shardCopy) mayHoldMissingData() bool {
+	workingCount := uint32(0)
+	for _, member := range c.config.GetInSync() {
+		if !member.IsFailed && !member.IsDamaged {
+			workingCount++
+		}
+	}
+	return workingCount < c.config.GetTargetCopyCount() || c.config.IsCopyKept(c.id) && (c.isDamaged || c.log.getLast().SeqNo > 0)
+}
+
 // applyConfiguration installs the shard's configuration, which is nil for a deleted shard.
 func (c *shardCopy) applyConfiguration(config *protocol.Shard) {
 	c.config = config
@@ -79,9 +91,7 @@ func (c *shardCopy) applyConfiguration(config *protocol.Shard) {
 	if config.FindMember(c.id).GetVerifiedIncarnation() == c.host.incarnation && !c.host.isStopped() {
 		c.history.markVerified(config.ConfigVersion)
 	}
-	if c.isDamaged {
-		c.markDirty()
-	}
+	c.applyDamageFlag()
 	if c.primary == nil {
 		return
 	}
@@ -96,13 +106,4 @@ func (c *shardCopy) applyConfiguration(config *protocol.Shard) {
 func (c *shardCopy) isAssignedPrimary() bool {
 	return c.config.GetPrimaryCopyId() == c.id && c.config.PrimaryTerm == c.term &&
 		c.config.PrimaryIncarnation == c.host.incarnation && !c.isDamaged && !c.isInstalling
-}
-
-// MarkDamaged stops a copy whose stored data is corrupt, and reports it to the control plane.
-func (h *Host) MarkDamaged(id protocol.CopyID) {
-	if c := h.copies[id]; c != nil && !c.isDamaged {
-		c.isDamaged = true
-		c.stepDown()
-		c.markDirty()
-	}
 }

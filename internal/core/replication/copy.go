@@ -36,7 +36,9 @@ type shardCopy struct {
 
 	isListed, isDropped     bool
 	isDamaged, isInstalling bool
-	isDirty, isTimed        bool
+	// isValidated marks a damaged copy that has asked for its restoration.
+	isValidated      bool
+	isDirty, isTimed bool
 }
 
 // resetTo gives a copy without log entries the position of its engine.
@@ -126,14 +128,6 @@ func (c *shardCopy) flushOutputs() {
 			ShardId: c.shardID, CopyId: c.id, ConfigVersion: c.sealedVersion,
 			Incarnation: c.host.incarnation, LastTerm: last.Term, LastSeqNo: last.SeqNo,
 		})
-	}
-}
-
-func (c *shardCopy) reportDamage() {
-	if h := c.host; c.isListed && h.now >= c.nextDamageTime {
-		c.nextDamageTime = h.now + h.options.FailureTimeout
-		message := h.getControllerMessage()
-		message.DamageReports = append(message.DamageReports, &protocol.DamageReport{ShardId: c.shardID, CopyId: c.id})
 	}
 }
 

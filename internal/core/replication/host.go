@@ -87,10 +87,10 @@ func NewHost(nodeID protocol.NodeID, options Options, effects Effects, recovered
 	for _, stored := range recovered {
 		c := h.addCopy(stored.Shard, stored.Copy)
 		c.resetTo(stored.Applied)
-		if c.isDamaged = stored.IsDamaged; !c.isDamaged {
-			c.log.appendEntries(stored.Entries)
-			c.persisted = c.log.getLast().SeqNo
-			c.committed = max(c.committed, min(stored.Committed, c.persisted))
+		c.log.appendEntries(stored.Entries)
+		c.persisted, c.isDamaged = c.log.getLast().SeqNo, stored.IsDamaged
+		c.committed = max(c.committed, min(stored.Committed, c.persisted))
+		if !c.isDamaged {
 			c.applyCommitted()
 			c.log.trimThrough(c.applied.SeqNo)
 		}

@@ -109,6 +109,9 @@ func (p *primary) applyConfigVersion() {
 		} else if f.member != nil {
 			f.resetRecoveryProgress()
 		}
+		if f.member.GetIsDamaged() && !listed.IsDamaged && f.mode == modeRebuild {
+			f.startProbing() // The copy has been restored.
+		}
 		f.member = p.config.FindMember(f.id)
 		if f.addition.stage == stageRequested {
 			f.addition.stage = stageNone

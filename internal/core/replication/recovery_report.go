@@ -16,7 +16,7 @@ func (r *RecoveredCopy) BuildReport(isLogIntact bool) *protocol.CopyReport {
 
 // StopServing ends the incarnation and all roles, and returns the copies' final positions. They are usable only
 // if isDurable is set; until then the caller repeats the call. The next ApplyState must have a new incarnation.
-// initialReports come from BuildReport, because a Host does not load the log of a damaged copy.
+// initialReports come from BuildReport, because a Host does not know whether the log of a damaged copy is complete.
 func (h *Host) StopServing(initialReports []*protocol.CopyReport) (reports []*protocol.CopyReport, isDurable bool) {
 	damagedReports := map[protocol.CopyID]*protocol.CopyReport{}
 	for _, report := range initialReports {

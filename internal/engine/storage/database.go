@@ -149,7 +149,10 @@ func (s *Store) openPebble() (err error) {
 	}
 	s.writerOptions = options.MakeWriterOptions(0, s.database.TableFormat())
 	s.writerOptions.DisableValueBlocks = true
-	if err = s.loadCopies(); err != nil {
+	if err = s.fileSystem.getFailure(); err == nil {
+		err = s.loadCopies()
+	}
+	if err != nil {
 		clear(s.copies)
 		err = errors.Join(err, s.database.Close())
 		s.database = nil

@@ -79,7 +79,17 @@ func (g *guardedFS) recordFailure(cause error) error {
 }
 
 // runMutation runs mutate, which changes the file at path. canRepeat allows another attempt.
+//
+// During Open it hides a failure, because pebble.Open would retry its first flush forever. Nothing reaches
+// the disk from then on, and openPebble returns the failure.
 func (g *guardedFS) runMutation(path string, canRepeat bool, mutate func() error) error {
+	if err := g.repeatMutation(path, canRepeat, mutate); g.isOpen.Load() || g.getFailure() == nil {
+		return err
+	}
+	return nil
+}
+
+func (g *guardedFS) repeatMutation(path string, canRepeat bool, mutate func() error) error {
 	for {
 		if failure := g.getFailure(); failure != nil {
 			return failure
@@ -106,6 +116,9 @@ func (g *guardedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.Fil
 	if err != nil {
 		return nil, err
 	}
+	if file.File == nil { // runMutation has hidden the failure.
+		return vfs.NewMem().Create("discarded", category)
+	}
 	if isTablePath(path) {
 		return &bufferedFile{File: file, buffer: bufio.NewWriterSize(file, tableWriteSize)}, nil
 	}
@@ -118,6 +131,10 @@ func (g *guardedFS) OpenDir(path string) (vfs.File, error) {
 		return nil, err
 	}
 	return &guardedFile{File: directory, fileSystem: g, path: path}, nil
+}
+
+func (g *guardedFS) Rename(oldPath, newPath string) error {
+	return g.runMutation(newPath, true, func() error { return g.FS.Rename(oldPath, newPath) })
 }
 
 func (g *guardedFS) Remove(path string) error {
@@ -171,6 +188,9 @@ func (f *guardedFile) Write(data []byte) (int, error) {
 		writtenSize += size
 		return err
 	})
+	if err == nil {
+		writtenSize = len(data)
+	}
 	return writtenSize, err
 }
 
