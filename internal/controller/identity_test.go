@@ -2,6 +2,7 @@ package controller
 
 import (
 	"cmp"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -66,5 +67,21 @@ func TestCopyOfRunningNodeIsRefused(t *testing.T) {
 	waitUntil(t, "one process is refused", func() bool {
 		failure := cmp.Or(duplicate.getObservation().failure, original.getObservation().failure)
 		return failure != nil && strings.Contains(failure.Error(), "with the same node id")
+	})
+}
+
+func TestCopyOfRunningControllerIsRefused(t *testing.T) {
+	g := startGroup(t, 1)
+	duplicate := g.options[0]
+	duplicate.DataDirectory, duplicate.AdvertiseAddress = t.TempDir(), ""
+	g.stopControllers(0)
+	requireNoError(t, os.CopyFS(duplicate.DataDirectory, os.DirFS(g.options[0].DataDirectory)))
+	g.startControllers(0)
+	waitUntil(t, "the copy is refused", func() bool {
+		started, err := Start(duplicate)
+		if err == nil {
+			requireNoError(t, started.Close()) // The original was too slow to answer.
+		}
+		return err != nil && strings.Contains(err.Error(), "is a copy of the directory")
 	})
 }

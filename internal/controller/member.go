@@ -50,6 +50,8 @@ type member struct {
 
 	// movedAddresses maps a member's id to the address from Relocate.
 	movedAddresses sync.Map
+	// pause is nil except during a change of address.
+	pause atomic.Pointer[replicationPause]
 
 	elections *electionMonitor
 
@@ -93,6 +95,9 @@ func startMember(ctx context.Context, options Options, d *directory, self *wire.
 		return nil, err
 	}
 	close(m.started)
+	if err := m.checkForOriginal(endpoint); err != nil {
+		return nil, errors.Join(err, m.raft.Shutdown().Error())
+	}
 	return m, nil
 }
 

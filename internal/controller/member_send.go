@@ -25,10 +25,11 @@ const (
 )
 
 var (
-	errRecovering    = errors.New("controller is recovering")
-	errOldGeneration = errors.New("message is from an earlier process of the controller")
-	errFenced        = errors.New("a controller restarted during the term")
-	errDiskStalled   = errors.New("log write is stalled")
+	errRecovering      = errors.New("controller is recovering")
+	errOldGeneration   = errors.New("message is from an earlier process of the controller")
+	errFenced          = errors.New("a controller restarted during the term")
+	errAddressChanging = errors.New("controller's address is being changed")
+	errDiskStalled     = errors.New("log write is stalled")
 
 	// localHeader marks the requests that the member delivers to its own Raft instance.
 	localHeader   = raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax}
@@ -109,6 +110,10 @@ func (m *member) AppendEntries(id raft.ServerID, target raft.ServerAddress, requ
 	// Raft backs off for up to 10 s after failed appends, which would delay a follower's return.
 	// Retrying here keeps its failure count at zero.
 	for {
+		if pause := m.pause.Load(); pause != nil && pause.address == target {
+			sendSignal(pause.isInEffect)
+			return errAddressChanging
+		}
 		err := sendRequest(diskCallTimeout)
 		if err == nil || !m.isLeaderIn(request.Term) || !m.isConfigured(id, target) || !timeutil.SleepFor(m.ctx, appendRetryInterval) {
 			return err

@@ -96,7 +96,8 @@ func (l *leadership) reconcileMember(probe memberProbe, commitIndex uint64) erro
 }
 
 func (l *leadership) addNonVoter(member *wire.Member) error {
-	l.controller.options.Logger.Info("adding a controller", "member", member.Id, "address", member.Address)
+	l.controller.options.Logger.Info("adding a controller, or changing its address", "member", member.Id, "address", member.Address)
+	defer l.pauseReplication(member)()
 	return waitForFuture(l.ctx, l.member.raft.AddNonvoter(raft.ServerID(member.Id), formatRaftAddress(member), 0, 0))
 }
 

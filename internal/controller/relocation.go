@@ -54,6 +54,20 @@ func Relocate(ctx context.Context, endpoint *transport.Endpoint, addresses []str
 	return err
 }
 
+// checkForOriginal returns an error if another process answers with this member's id at its stored address.
+// Each of the two would keep superseding the other's generation, and so cause elections without end.
+func (m *member) checkForOriginal(endpoint *transport.Endpoint) error {
+	storedAddress := findAddress(slices.Concat(m.getMembers()), m.self.Id)
+	if storedAddress == "" || storedAddress == m.self.Address {
+		return nil
+	}
+	other := wire.NewCaller(endpoint, transport.ServiceControllerPeer).GetStatuses(m.ctx, []string{storedAddress}, diskCallTimeout)[0].Status.GetMember()
+	if other.GetId() == m.self.Id {
+		return fmt.Errorf("is a copy of the directory of the controller that is running at %s; start a new controller with an empty one", storedAddress)
+	}
+	return nil
+}
+
 // findAddress returns "" if no member has this id.
 func findAddress(members []*wire.Member, id string) string {
 	if index := slices.IndexFunc(members, func(member *wire.Member) bool { return member.Id == id }); index >= 0 {
@@ -74,13 +88,35 @@ func (m *member) resolveAddress(target *wire.Member) string {
 	return moved.(string)
 }
 
+// replicationPause fails the appends to one Raft address.
+type replicationPause struct {
+	address raft.ServerAddress
+	// isInEffect is signaled by the replicating goroutine, which then has no successful append in progress.
+	isInEffect chan struct{}
+}
+
+// pauseReplication stops the appends to the stored address of member, if that is about to change, until resume is
+// called. Raft's replicating goroutine reads the peer without its lock after each successful append, which would
+// be a data race with the change. It requires membershipMutex.
+func (l *leadership) pauseReplication(member *wire.Member) (resume func()) {
+	m := l.member
+	if stored := findAddress(slices.Concat(m.getMembers()), member.Id); stored != "" && stored != member.Address && member.Id != m.self.Id {
+		pause := &replicationPause{formatRaftAddress(&wire.Member{Id: member.Id, Address: stored}), make(chan struct{}, 1)}
+		m.pause.Store(pause)
+		select {
+		case <-pause.isInEffect:
+		case <-l.ctx.Done():
+		}
+	}
+	return func() { m.pause.Store(nil) }
+}
+
 // storeMovedAddresses commits the addresses from Relocate. It requires membershipMutex.
 func (l *leadership) storeMovedAddresses() error {
 	voters, _ := l.member.getMembers()
 	for _, voter := range voters {
 		if moved := (&wire.Member{Id: voter.Id, Address: l.member.resolveAddress(voter)}); moved.Address != voter.Address {
-			l.controller.options.Logger.Info("changing the address of a controller", "member", moved.Id, "address", moved.Address)
-			if err := waitForFuture(l.ctx, l.member.raft.AddVoter(raft.ServerID(moved.Id), formatRaftAddress(moved), 0, 0)); err != nil {
+			if err := l.addNonVoter(moved); err != nil { // For a voter this only updates the address.
 				return err
 			}
 		}

@@ -178,9 +178,10 @@ func (p *nodeProcess) applyDelta(s *session, delta *protocol.StateDelta) {
 	}
 }
 
-// installState ignores a state that is older than one fetched from another node.
+// installState ignores a state that is older than one fetched from another node, and any state
+// from another node after a recovery report.
 func (p *nodeProcess) installState(state *cluster.State, incarnation uint64, changed []protocol.ShardID, isFull bool) {
-	if p.state != nil && state.Version < p.state.Version {
+	if incarnation == 0 || p.state != nil && state.Version < p.state.Version {
 		return
 	}
 	if p.world.trace != nil {
