@@ -30,7 +30,7 @@ user and system time per sync, in microseconds. Each cell has both runs.
 
 A batch rewrites the last partial 4 KiB block instead of padding it, which is what the page cache would do too. Padding would spend
 4 KiB of retention on each small batch. `BenchmarkSync` (4 records per batch, through both goroutines) took 221 us per batch and
-0 allocations.
+0 allocations. Rewriting turned out to be unsafe, and batches are now padded: see [storage-faults.md](storage-faults.md).
 
 A process starts with a 256 KiB segment and quadruples the size up to `--log-segment-size`. The next segment is prepared only after
 128 KiB are written, so 150 idle nodes hold 38 MiB of log.
