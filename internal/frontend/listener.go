@@ -58,6 +58,11 @@ func (c *pacedConnection) Read(buffer []byte) (int, error) {
 		if err := c.listener.permits.acquirePermit(); err != nil {
 			return 0, err
 		}
+		// A handshake costs as much as ten requests, and its client may have timed out during the wait.
+		if socket, canCheck := c.Conn.(interface{ IsClosedByPeer() bool }); canCheck && socket.IsClosedByPeer() {
+			c.listener.permits.releasePermit()
+			return 0, net.ErrClosed
+		}
 		c.unreadInput = input[:count]
 		c.listener.waitForTurn()
 		c.hasPermit.Store(true)

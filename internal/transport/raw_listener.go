@@ -75,3 +75,12 @@ func (c *rawConnection) Write(data []byte) (writtenSize int, err error) {
 func (c *rawConnection) CloseWrite() error {
 	return c.Conn.(*net.TCPConn).CloseWrite()
 }
+
+// IsClosedByPeer reports whether a Read would fail now.
+func (c *rawConnection) IsClosedByPeer() (isClosed bool) {
+	_ = c.rawConn.Control(func(descriptor uintptr) {
+		size, _, err := syscall.Recvfrom(int(descriptor), make([]byte, 1), syscall.MSG_PEEK)
+		isClosed = size <= 0 && !errors.Is(err, syscall.EAGAIN)
+	})
+	return isClosed
+}
