@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -39,10 +40,10 @@ func init() {
 		&Definition{Name: "burst", Description: "As sustained-load, but the requests of the first twelfth of --duration are sent all at once",
 			AdjustDefaults: func(o *Options) { o.selectSmallCluster(); o.Duration = time.Minute },
 			Execute:        executeBurst},
-		&Definition{Name: "cluster-pause", Description: "Pause every process of a secure cluster for the first ninth of --duration, so that all clients reconnect",
+		&Definition{Name: "cluster-pause", Description: "Pause every process of a secure cluster for --duration, so that all clients reconnect",
 			AdjustDefaults: func(o *Options) {
 				o.selectSmallCluster()
-				o.Rate, o.ConnectionCount, o.Duration = 6000, 15_000, 63*time.Second
+				o.Rate, o.ConnectionCount, o.Duration = 6000, 15_000, 7*time.Second
 			},
 			Prepare: func(o *Options) (func() error, error) { return nil, o.Cluster.EnableSecurity() },
 			Execute: executeClusterPause},
@@ -203,6 +204,7 @@ func executeSustainedLoad(ctx context.Context, s *Session) error {
 	return s.recordFinalCapacity(ctx, keySpace)
 }
 
+// executeBurst records no recovery_seconds if the backlog outlasts the load.
 func executeBurst(ctx context.Context, s *Session) error {
 	var pauseMutex sync.RWMutex
 	keySpace, err := s.newNamedLoad(ctx, MainWorkloadName, func(session bench.Session, request *bench.Request, deadline time.Time) error {
@@ -226,43 +228,55 @@ func executeBurst(ctx context.Context, s *Session) error {
 	if err != nil {
 		return err
 	}
-	s.recordRecovery(resumeTime, s.MainRun.GetStartTime().Add(s.Options.Duration))
+	for second := s.GetSecond(resumeTime); second < int(s.Options.Duration.Seconds()); second++ {
+		if sum := s.MainRun.Wait().SumRange(second, second+1, bench.AllSeries...); sum.OperationCount > 0 && sum.LongestWait < time.Second {
+			s.RecordFigure("recovery_seconds", float64(second-s.GetSecond(resumeTime)))
+			break
+		}
+	}
 	return s.recordFinalCapacity(ctx, keySpace)
 }
 
-// recordRecovery records the seconds from resumeTime until no request waits a second, unless the backlog
-// lasts until endTime.
-func (s *Session) recordRecovery(resumeTime, endTime time.Time) {
-	for second := s.GetSecond(resumeTime); second < s.GetSecond(endTime); second++ {
-		if sum := s.MainRun.Wait().SumRange(second, second+1, bench.AllSeries...); sum.OperationCount > 0 && sum.LongestWait < time.Second {
-			s.RecordFigure("recovery_seconds", float64(second-s.GetSecond(resumeTime)))
-			return
-		}
-	}
-}
-
+// executeClusterPause ends after twice Options.Baseline without a request that took a second. It records no
+// recovery_seconds if the backlog outlasts waitTimeout.
 func executeClusterPause(ctx context.Context, s *Session) error {
 	before, err := s.GetStatus(ctx)
 	if err != nil {
 		return err
 	}
-	if err := s.StartMainLoad(ctx, MainLoadOptions{}); err != nil {
+	var lastSlowSecond, lastSecond atomic.Int64
+	err = s.StartMainLoad(ctx, MainLoadOptions{Adjust: func(load *bench.Load) {
+		printSecond := load.OnSecond
+		load.OnSecond = func(point bench.TimelinePoint) {
+			if printSecond(point); point.WriteCount == 0 || max(point.LongestWait, point.FailedNodeLongestWait) >= time.Second {
+				lastSlowSecond.Store(int64(point.Second))
+			}
+			lastSecond.Store(int64(point.Second))
+		}
+	}})
+	if err != nil {
 		return err
 	}
-	endTime := s.AddAnnotation("all processes pause").Add(s.Options.Duration)
+	s.AddAnnotation("all processes pause")
 	for _, process := range s.Cluster.GetProcesses() {
 		err = errors.Join(err, process.Pause())
 	}
-	err = errors.Join(err, SleepFor(ctx, s.Options.Duration/pauseDurationDivisor))
+	err = errors.Join(err, SleepFor(ctx, s.Options.Duration))
 	for _, process := range s.Cluster.GetProcesses() {
 		err = errors.Join(err, process.Resume())
 	}
-	resumeTime := s.AddAnnotation("all processes resume")
-	if err := errors.Join(err, SleepFor(ctx, time.Until(endTime))); err != nil {
+	if err != nil {
 		return err
 	}
-	s.StopLoads()
-	s.recordRecovery(resumeTime, endTime)
+	resumeSecond := int64(s.GetSecond(s.AddAnnotation("all processes resume")))
+	var drainedSecond int64
+	drainError := WaitUntil(ctx, "the backlog to drain", statusPollInterval, func(context.Context) (bool, error) {
+		drainedSecond = max(resumeSecond, lastSlowSecond.Load()+1)
+		return time.Duration(lastSecond.Load()+1-drainedSecond)*time.Second >= 2*s.Options.Baseline, nil
+	})
+	if drainError == nil {
+		s.RecordFigure("recovery_seconds", float64(drainedSecond-resumeSecond))
+	}
 	_, _, err = s.recordChanges(ctx, before, s.MainRun.GetStartTime())
 	return errors.Join(err, s.recordPeakMemory())
 }
