@@ -112,7 +112,7 @@ func (w *world) listOperatorRequests() (requests []*protocol.AdminRequest) {
 // isStranded reports whether lost disks and damaged copies leave no member that the protocol may
 // promote: no verified one, and fewer than two others.
 func (w *world) isStranded(shard *protocol.Shard) bool {
-	intactCount, witnessCount := 0, 0
+	witnessCount := 0
 	for _, member := range shard.InSync {
 		stored := w.nodesByID[member.NodeId].disk
 		copied := stored.findCopy(member.Id)
@@ -125,12 +125,9 @@ func (w *world) isStranded(shard *protocol.Shard) bool {
 		if w.checker.state.IsCopyVerified(member) {
 			return false
 		}
-		if intactCount++; member.VerifiedIncarnation != 0 {
+		if member.VerifiedIncarnation != 0 {
 			witnessCount++
 		}
-	}
-	if witnessCount > 0 && !w.checker.state.IsUpgradeFinalized() {
-		witnessCount = intactCount
 	}
 	return witnessCount < min(2, len(shard.InSync))
 }

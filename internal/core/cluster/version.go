@@ -69,3 +69,11 @@ func CheckCommand(base *State, command *protocol.Command) error {
 	}
 	return nil
 }
+
+// CheckNewPromotion is CheckPromotion with the stricter rule of LatestVersion. The leader applies it before it
+// proposes a promotion, which is safe at any cluster version.
+func (s *State) CheckNewPromotion(shard *protocol.Shard, candidateID protocol.CopyID, replies []*protocol.SealReply) error {
+	latest := *s
+	latest.ClusterVersion = LatestVersion
+	return latest.CheckPromotion(shard, candidateID, replies)
+}

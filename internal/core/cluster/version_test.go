@@ -41,3 +41,13 @@ func TestNewRequestHasThePreviousResultBeforeFinalization(t *testing.T) {
 		}
 	}
 }
+
+func TestLeaderNeedsTwoVerifiedRepliesBeforeFinalization(t *testing.T) {
+	state := clustertest.BuildUnfinalizedCluster(3, 3)
+	// Copy 1 may be on an old disk, and copy 2 has never caught up.
+	shard := &protocol.Shard{Id: 1, ConfigVersion: 1, InSync: []*protocol.Copy{{Id: 1, NodeId: 1, VerifiedIncarnation: 3}, {Id: 2, NodeId: 2}}}
+	replies := []*protocol.SealReply{clustertest.BuildSealReply(state, shard, shard.InSync[0], 5), clustertest.BuildSealReply(state, shard, shard.InSync[1], 0)}
+	if applied, proposed := state.CheckPromotion(shard, 1, replies), state.CheckNewPromotion(shard, 1, replies); applied != nil || proposed == nil {
+		t.Errorf("CheckPromotion=%v and CheckNewPromotion=%v, expected the previous release's result and a refusal", applied, proposed)
+	}
+}
