@@ -86,7 +86,7 @@ func newBenchCommand() *cobra.Command {
 	f.cluster.AddFlags(flags)
 	flags.StringVar(&f.cluster.DataDirectory, "data-dir", "", "directory of the local cluster (default: a temporary one)")
 	flags.BoolVar(&f.isSecure, "secure", false, "use mutual TLS, HTTPS and authentication in the local cluster")
-	for _, name := range []string{"secure", "nodes", "racks", "controllers", "port", "node-flag", "controller-flag", "data-dir"} {
+	for _, name := range []string{"secure", "nodes", "racks", "controllers", "gateways", "port", "node-flag", "gateway-flag", "controller-flag", "data-dir"} {
 		command.MarkFlagsMutuallyExclusive("url", name)
 	}
 	// A value that is set for other commands must not direct the load at an existing cluster.
@@ -179,7 +179,7 @@ func (f *benchFlags) runBenchmark(command *cobra.Command) error {
 	if err != nil {
 		return err
 	}
-	f.client, f.load.MeasureCPU = cluster.GetClientOptions(), bench.NewTotalCPUMeter(cluster.GetCPUSeconds)
+	f.client, f.load.MeasureCPU = cluster.GetClientOptions(cluster.GetLoadTargets()...), bench.NewTotalCPUMeter(cluster.GetCPUSeconds)
 	return errors.Join(f.runOnCluster(command, workload), cluster.Kill(), cluster.TakeExitErrors())
 }
 

@@ -15,20 +15,26 @@ func newCertsCommand() *cobra.Command {
 	var authorityDirectory, outputDirectory string
 	var hosts []string
 	var validityDays uint16
+	var isGateway bool
 	command := &cobra.Command{
 		Use:   "certs",
-		Short: "Create a cluster CA and a certificate for nodes and controllers",
+		Short: "Create a cluster CA and a certificate for nodes and controllers, or for gateways",
 		Long: "Create the CA in --ca-dir unless it exists, and write a certificate for --hosts to --output-dir.\n" +
 			"Copy that directory to each of the hosts and pass it as --tls-dir. Clients need only its ca.crt.\n" +
 			"Keep --ca-dir private: it is needed only to issue more certificates. No file is overwritten.",
-		Example: "  syncset certs --hosts '*.db.example.net'\n  syncset certs --hosts db7,10.0.0.7 --output-dir db7-tls",
-		Args:    cobra.NoArgs,
+		Example: "  syncset certs --hosts '*.db.example.net'\n  syncset certs --hosts db7,10.0.0.7 --output-dir db7-tls\n" +
+			"  syncset certs --gateway --hosts localhost,127.0.0.1 --output-dir gateway-tls",
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if validityDays == 0 {
 				return errors.New("--validity-days is 0, expected at least 1")
 			}
 			validity := time.Duration(validityDays) * 24 * time.Hour
-			if err := certificates.CreateMemberDirectory(authorityDirectory, outputDirectory, hosts, validity); errors.Is(err, fs.ErrExist) {
+			createDirectory := certificates.CreateMemberDirectory
+			if isGateway {
+				createDirectory = certificates.CreateGatewayDirectory
+			}
+			if err := createDirectory(authorityDirectory, outputDirectory, hosts, validity); errors.Is(err, fs.ErrExist) {
 				return fmt.Errorf("%w; no file is overwritten, so choose another --output-dir", err)
 			} else if err != nil {
 				return err
@@ -43,6 +49,7 @@ func newCertsCommand() *cobra.Command {
 	flags.StringVar(&outputDirectory, "output-dir", "syncset-tls", "directory for ca.crt, tls.crt and tls.key")
 	flags.StringSliceVar(&hosts, "hosts", nil, "advertised DNS names, wildcards and IP addresses, comma-separated (required)")
 	flags.Uint16Var(&validityDays, "validity-days", 730, "lifetime of the certificate")
+	flags.BoolVar(&isGateway, "gateway", false, "issue a certificate that can run only 'syncset gateway'; --hosts are the names under which applications reach it")
 	requireFlags(command, "hosts")
 	return command
 }

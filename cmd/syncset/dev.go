@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -14,7 +15,7 @@ func newDevCommand() *cobra.Command {
 	var isSecure bool
 	command := &cobra.Command{
 		Use:   "dev",
-		Short: "Run a local cluster, one process per node and controller",
+		Short: "Run a local cluster, one process per node, controller and gateway",
 		Long: "Create a cluster on loopback, or reopen the one in --data-dir, and run it until SIGINT or SIGTERM.\n" +
 			"Once it is ready, cluster.json in --data-dir lists each process with its pid and the command that restarts it.",
 		Args: cobra.NoArgs,
@@ -34,7 +35,7 @@ func newDevCommand() *cobra.Command {
 				return err
 			}
 			output := command.OutOrStdout()
-			for _, node := range cluster.GetNodes() {
+			for _, node := range slices.Concat(cluster.GetNodes(), cluster.GetGateways()) {
 				fmt.Fprintf(output, "%-8s %-7s %s\n", node.Name, node.Rack, node.URL)
 			}
 			if len(cluster.GetNodes()) == 1 {

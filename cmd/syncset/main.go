@@ -44,7 +44,7 @@ func newRootCommand() *cobra.Command {
 		}
 		root.AddCommand(commands...)
 	}
-	addGroup("Deployment", newDevCommand(), newNodeCommand(), newControllerCommand(), newInitCommand(), newCertsCommand())
+	addGroup("Deployment", newDevCommand(), newNodeCommand(), newGatewayCommand(), newControllerCommand(), newInitCommand(), newCertsCommand())
 	addGroup("Data", newImportCommand(), newExportCommand(), newVerifyCommand())
 	addGroup("Operation", newStatusCommand(), newUsersCommand(), newDrainCommand(), newUndrainCommand(), newRemoveNodeCommand(),
 		newAddControllerCommand(), newRemoveControllerCommand(), newRelocateControllersCommand(), newFinalizeUpgradeCommand())

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"syncset/internal/auth"
 	"syncset/internal/config"
@@ -48,8 +49,6 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&options.Name, "name", "", "name, unique among the nodes (required)")
 	flags.StringVar(&options.Rack, "rack", "", "failure domain; copies of a shard go to different racks (default: --name)")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "data directory (required)")
-	flags.StringSliceVar(&options.Controllers, "controllers", nil, "HOST:PORT of each controller (required)")
-	flags.StringVar(&httpListen, "http-listen", "127.0.0.1:9200", "HOST:PORT for clients")
 	flags.StringVar(&options.HTTPURL, "http-advertise", "", "URL that clients use (default: from --http-listen)")
 	flags.StringVar(&options.TransportListen, "transport-listen", "127.0.0.1:9300", "HOST:PORT for other nodes")
 	flags.StringVar(&options.TransportAdvertise, "transport-advertise", "", "HOST:PORT that other nodes dial (default: --transport-listen)")
@@ -63,11 +62,18 @@ func newNodeCommand() *cobra.Command {
 	flags.DurationVar(&options.ScrubInterval, "scrub-interval", time.Minute, "shortest pause before such a check; a long check is followed by three times its duration")
 	flags.DurationVar(&options.FailureTimeout, "failure-timeout", defaults.FailureTimeout, "time without progress after which a replica's removal is requested")
 	flags.DurationVar(&options.TombstoneRetention, "tombstone-retention", defaults.TombstoneRetention, "time that a deleted document's version is remembered")
+	addFrontendFlags(flags, &options, &httpListen, &security)
+	requireFlags(command, "name", "data-dir", "controllers")
+	return command
+}
+
+// addFrontendFlags registers the flags that nodes and gateways share.
+func addFrontendFlags(flags *pflag.FlagSet, options *node.Options, httpListen *string, security *config.Security) {
+	flags.StringSliceVar(&options.Controllers, "controllers", nil, "HOST:PORT of each controller (required)")
+	flags.StringVar(httpListen, "http-listen", "127.0.0.1:9200", "HOST:PORT for clients")
 	flags.DurationVar(&options.MaxBatchInterval, "max-batch-interval", 3*time.Millisecond, "longest wait of a request for others to share its fsync and packets; 0 disables it")
 	flags.DurationVar(&options.MaxQueueDelay, "max-queue-delay", 50*time.Millisecond, "standing queueing delay above which excess requests get 429")
 	security.AddFlags(flags)
-	requireFlags(command, "name", "data-dir", "controllers")
-	return command
 }
 
 func runNode(ctx context.Context, options node.Options, httpListen string, security config.Security) (err error) {
@@ -77,10 +83,15 @@ func runNode(ctx context.Context, options node.Options, httpListen string, secur
 	if err != nil {
 		return err
 	}
-	reloadOnHangup(&security)
 	if err := validateAdvertisedAddresses(options); err != nil {
 		return err
 	}
+	return serveClients(ctx, options, httpListen, security, node.Start)
+}
+
+// serveClients runs the result of start behind the HTTP server until ctx ends. security must have loaded options.TLS.
+func serveClients(ctx context.Context, options node.Options, httpListen string, security config.Security, start func(node.Options) (*node.Node, error)) error {
+	reloadOnHangup(&security)
 	listener, err := net.Listen("tcp", httpListen)
 	if err != nil {
 		return fmt.Errorf("--http-listen: %w", err)
@@ -88,7 +99,7 @@ func runNode(ctx context.Context, options node.Options, httpListen string, secur
 	if options.HTTPURL == "" {
 		host := config.GetHostName(httpListen)
 		if !config.IsDialableHost(host) {
-			host = config.GetHostName(cmp.Or(options.TransportAdvertise, options.TransportListen))
+			host = config.GetHostName(cmp.Or(options.TransportAdvertise, options.TransportListen, "localhost"))
 		}
 		options.HTTPURL = getHTTPScheme(options) + "://" + net.JoinHostPort(host, strconv.Itoa(listener.Addr().(*net.TCPAddr).Port))
 	}
@@ -96,7 +107,7 @@ func runNode(ctx context.Context, options node.Options, httpListen string, secur
 	if os.Getenv("GOMEMLIMIT") == "" {
 		debug.SetMemoryLimit(options.GetGoMemoryLimit())
 	}
-	running, err := node.Start(options)
+	running, err := start(options)
 	if err != nil {
 		return err
 	}

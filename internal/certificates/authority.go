@@ -22,6 +22,9 @@ const (
 	authorityValidity = 10 * 365 * 24 * time.Hour
 	// maxClockSkew backdates each certificate, so that a host with a slow clock accepts it at once.
 	maxClockSkew = time.Hour
+	// The subject's common name gives a certificate's role. Any name but gatewayName is a member's.
+	memberName  = "syncset member"
+	gatewayName = "syncset gateway"
 )
 
 var hostNamePattern = regexp.MustCompile(`^(\*\.)?[A-Za-z0-9_-]{1,63}(\.[A-Za-z0-9_-]{1,63})*$`)
@@ -43,9 +46,9 @@ func CreateAuthority() (KeyPair, error) {
 	}, authorityValidity, nil)
 }
 
-// IssueCertificate returns a client and server certificate for hosts, which are IP addresses, DNS
+// issueCertificate returns a client and server certificate for hosts, which are IP addresses, DNS
 // names or wildcards such as "*.example.net".
-func IssueCertificate(authority KeyPair, hosts []string, validity time.Duration) (KeyPair, error) {
+func issueCertificate(authority KeyPair, name string, hosts []string, validity time.Duration) (KeyPair, error) {
 	issuer, err := tls.X509KeyPair(authority.Certificate, authority.PrivateKey)
 	if err != nil {
 		return KeyPair{}, fmt.Errorf("parse the CA: %w", err)
@@ -57,7 +60,7 @@ func IssueCertificate(authority KeyPair, hosts []string, validity time.Duration)
 		return KeyPair{}, fmt.Errorf("validity=%v must be positive", validity)
 	}
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: "syncset member"},
+		Subject:     pkix.Name{CommonName: name},
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
@@ -71,6 +74,11 @@ func IssueCertificate(authority KeyPair, hosts []string, validity time.Duration)
 		}
 	}
 	return createKeyPair(template, validity, &issuer)
+}
+
+// IsGateway reports whether certificate has only the rights of a gateway.
+func IsGateway(certificate *x509.Certificate) bool {
+	return certificate != nil && certificate.Subject.CommonName == gatewayName
 }
 
 // createKeyPair self-signs template if issuer is nil.

@@ -22,11 +22,20 @@ const (
 // CreateMemberDirectory writes a new certificate for hosts, its key and the CA's certificate to
 // outputDirectory. It creates the CA if authorityDirectory has none, and never overwrites a file.
 func CreateMemberDirectory(authorityDirectory, outputDirectory string, hosts []string, validity time.Duration) error {
+	return createDirectory(authorityDirectory, outputDirectory, memberName, hosts, validity)
+}
+
+// CreateGatewayDirectory is CreateMemberDirectory for a certificate that satisfies IsGateway.
+func CreateGatewayDirectory(authorityDirectory, outputDirectory string, hosts []string, validity time.Duration) error {
+	return createDirectory(authorityDirectory, outputDirectory, gatewayName, hosts, validity)
+}
+
+func createDirectory(authorityDirectory, outputDirectory, name string, hosts []string, validity time.Duration) error {
 	authority, isNew, err := loadOrCreateAuthority(authorityDirectory)
 	if err != nil {
 		return err
 	}
-	member, err := IssueCertificate(authority, hosts, validity)
+	member, err := issueCertificate(authority, name, hosts, validity)
 	if err != nil {
 		return err
 	}

@@ -52,7 +52,7 @@ func (d *distributor) recordDelta(now time.Duration) {
 // The methods below require l.mutex.
 
 func (l *leadership) distributeDeltas() {
-	if d := &l.distributor; d.needsNotification && d.notificationLimiter.AllowN(time.Now(), min(len(l.sessions), maxNotificationBurst)) {
+	if d := &l.distributor; d.needsNotification && d.notificationLimiter.AllowN(time.Now(), min(len(l.sessions)+len(l.gateways), maxNotificationBurst)) {
 		d.needsNotification = false
 		l.notifySessions()
 	}
@@ -73,8 +73,10 @@ func (l *leadership) notifyCopyHolders(delta *protocol.StateDelta) {
 }
 
 func (l *leadership) notifySessions() {
-	for _, s := range l.sessions {
-		sendSignal(s.hasOutput)
+	for _, sessions := range [...]map[protocol.NodeID]*session{l.sessions, l.gateways} {
+		for _, s := range sessions {
+			sendSignal(s.hasOutput)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -41,6 +42,7 @@ type leadership struct {
 	machine       *failover.Leader
 	state         *cluster.State // the latest that machine has received
 	sessions      map[protocol.NodeID]*session
+	gateways      map[protocol.NodeID]*session
 	requests      map[uint64]chan requestOutcome
 	lastRequestID uint64
 	distributor   distributor
@@ -63,6 +65,7 @@ func (c *Controller) runLeadership(ctx context.Context, m *member) {
 		hasInput:    make(chan struct{}, 1),
 		proposals:   make(chan proposal, maxQueuedProposalCount),
 		sessions:    map[protocol.NodeID]*session{},
+		gateways:    map[protocol.NodeID]*session{},
 		requests:    map[uint64]chan requestOutcome{},
 		distributor: newDistributor(),
 	}
@@ -207,7 +210,7 @@ func (l *leadership) ConfirmQuorum(round uint64) {
 }
 
 func (l *leadership) SendToNode(node protocol.NodeID, message *protocol.ControllerMessage) {
-	if s := l.sessions[node]; s != nil {
+	if s := cmp.Or(l.sessions[node], l.gateways[node]); s != nil {
 		s.sendMessage(message)
 	}
 }

@@ -4,7 +4,10 @@ import (
 	"errors"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"syncset/internal/controller/wire"
+	"syncset/internal/core/protocol"
 	"syncset/internal/transport"
 )
 
@@ -15,7 +18,10 @@ func (c *Controller) serveManagement(conn *transport.Conn) {
 			return
 		}
 		response := &wire.ManagementResponse{}
-		if err := c.handleManagementRequest(&request, response); err != nil {
+		if conn.HasGatewayCertificate() && proto.Size(&request) > 0 { // An empty request only asks for the status.
+			response.Error = transport.ErrGatewayCertificate.Error()
+			response.AdminResponse = &protocol.AdminResponse{Error: protocol.AdminError_ADMIN_ERROR_INVALID, ErrorReason: response.Error} // It ends the retries.
+		} else if err := c.handleManagementRequest(&request, response); err != nil {
 			response.Error = err.Error()
 		} else {
 			response.Status = c.buildStatus()

@@ -14,7 +14,7 @@ const (
 	// sessionTimeout frees the session of a node that has been silent for long. The failover.Leader
 	// has declared the node down much earlier. TCP keepalives free a connection without a session.
 	sessionTimeout        = time.Minute
-	deadlineRenewalPeriod = 100 // frames
+	deadlineRenewalPeriod = 20 // frames
 )
 
 // nodeConnection is a node's connection to this controller. It is idle while another controller leads,

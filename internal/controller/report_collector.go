@@ -30,7 +30,7 @@ type reportCollector struct {
 func (r *reportCollector) trackConnection(n *nodeConnection) func() {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if n.conn.GetPeerClusterID() != "" {
+	if n.conn.GetPeerClusterID() != "" && !n.conn.HasGatewayCertificate() {
 		r.reports[n] = nil
 	}
 	return func() {

@@ -9,6 +9,7 @@ import (
 
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/protocol"
+	"syncset/internal/transport"
 )
 
 const (
@@ -25,8 +26,10 @@ type session struct {
 	leadership *leadership
 	connection *nodeConnection
 	nodeID     protocol.NodeID
-	hasOutput  chan struct{}
-	frames     chan *wire.LeaderFrame
+	// gateway is nil in the session of a node.
+	gateway   *protocol.Node
+	hasOutput chan struct{}
+	frames    chan *wire.LeaderFrame
 	// adminSemaphore bounds the admin requests in progress.
 	adminSemaphore chan struct{}
 	// These are from the latest heartbeat. leadership.mutex guards them.
@@ -56,7 +59,9 @@ func (n *nodeConnection) serveSession(l *leadership, hello *wire.Hello) {
 	if err != nil {
 		return
 	}
-	if welcome.Incarnation != 0 {
+	if welcome.Incarnation != 0 && protocol.IsGateway(s.nodeID) {
+		defer s.openGatewaySession(hello)()
+	} else if welcome.Incarnation != 0 {
 		s.openSession(welcome.Incarnation, hello.Health)
 		defer s.closeSession()
 	}
@@ -71,6 +76,8 @@ func (s *session) admitNode(hello *wire.Hello) (*wire.Welcome, error) {
 	state := l.controller.stateMachine.getState()
 	record, newestVersion := state.Nodes[hello.Node.GetId()], max(hello.NewestVersion, hello.StateVersion)
 	switch {
+	case s.connection.conn.HasGatewayCertificate() && !protocol.IsGateway(s.nodeID):
+		return &wire.Welcome{Refusal: transport.ErrGatewayCertificate.Error()}, nil
 	case hello.ClusterId != "" && hello.ClusterId != state.ClusterID:
 		return &wire.Welcome{Refusal: fmt.Sprintf("the node belongs to cluster %s, but the controllers to cluster %s", hello.ClusterId, state.ClusterID)}, nil
 	case newestVersion > state.Version, record != nil && hello.Incarnation > record.Incarnation,
@@ -80,6 +87,8 @@ func (s *session) admitNode(hello *wire.Hello) (*wire.Welcome, error) {
 			return nil, errOutcomeUnknown
 		}
 		return &wire.Welcome{Refusal: wire.DescribeLostChanges(state.Version, newestVersion)}, nil
+	case protocol.IsGateway(s.nodeID):
+		return s.admitGateway(hello, state)
 	case record != nil && !record.IsReplaced && record.RegistrationId == hello.Node.RegistrationId:
 		return &wire.Welcome{Incarnation: record.Incarnation}, nil
 	case hello.Incarnation != 0:
@@ -88,7 +97,11 @@ func (s *session) admitNode(hello *wire.Hello) (*wire.Welcome, error) {
 		return &wire.Welcome{IsRefusalTemporary: true, Refusal: fmt.Sprintf("node %s is running at %s with the same node id, so this data directory is a copy of "+
 			"its directory; start a new node with an empty one", record.Name, record.TransportAddress)}, nil
 	}
-	outcome, err := l.submitChange(s.ctx, &protocol.Change{Operation: &protocol.Change_RegisterNode{RegisterNode: hello.Node}})
+	return s.registerNode(hello.Node)
+}
+
+func (s *session) registerNode(node *protocol.Node) (*wire.Welcome, error) {
+	outcome, err := s.leadership.submitChange(s.ctx, &protocol.Change{Operation: &protocol.Change_RegisterNode{RegisterNode: node}})
 	return &wire.Welcome{
 		Incarnation:        outcome.result.GetIncarnation(),
 		Refusal:            outcome.result.GetErrorReason(),
@@ -143,6 +156,8 @@ func (s *session) handleFrame(frame *wire.NodeFrame) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	switch now := time.Since(l.startTime); {
+	case s.gateway != nil:
+		s.handleGatewayFrame(frame)
 	case l.sessions[s.nodeID] != s:
 	case frame.Message != nil:
 		l.machine.HandleNodeMessage(now, s.nodeID, frame.Message)
@@ -165,7 +180,7 @@ func (s *session) startAdminRequest(request *protocol.AdminRequest) {
 	}
 	go func() {
 		defer func() { <-s.adminSemaphore }()
-		response, err := s.leadership.executeAdmin(s.ctx, request)
+		response, err := s.executeAdmin(request)
 		if err != nil {
 			return
 		}

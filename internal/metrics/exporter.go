@@ -91,10 +91,19 @@ func (e *Exporter) Collect(output chan<- prometheus.Metric) {
 	defer cancel()
 	report, err := backend.GetNodeReport(ctx, backend.GetNodeID())
 	sampleWriter(output).writeGauge("event_loop_responsive", "1 if this node's event loop answered the scrape.", convertToNumber(err == nil))
+	// A gateway leaves the cluster's metrics to the nodes, and has none about copies or disks.
+	isGateway := protocol.IsGateway(backend.GetNodeID())
 	if err == nil {
-		collectNodeReport(output, report)
+		sampleWriter(output).writeGauge("peer_connections", "Data connections to nodes and gateways.", float64(report.PeerCount))
+		if !isGateway {
+			collectNodeReport(output, report)
+		}
 	}
-	if state := backend.GetState(); state != nil {
+	state := backend.GetState()
+	if state != nil || isGateway {
+		sampleWriter(output).writeGauge("control_plane_connected", "1 while this process has a session with the control-plane leader.", convertToNumber(backend.GetLeaderName() != ""))
+	}
+	if state != nil && !isGateway {
 		collectState(output, e.options.ObserveCluster())
 		e.collectPromotions(output, state)
 		e.collectControlPlane(output, state)

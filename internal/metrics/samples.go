@@ -67,7 +67,6 @@ func collectNodeReport(w sampleWriter, report *service.NodeReport) {
 	w.writeCounter("recovery_sent_bytes_total", "Snapshot bytes that this node sent.", report.SnapshotBytes)
 	w.writeGauge("disk_free_bytes", "Free space in the data directory.", float64(report.DiskFreeBytes))
 	w.writeGauge("disk_full", "1 while free space is below the watermark.", convertToNumber(report.IsDiskFull))
-	w.writeGauge("peer_connections", "Replication connections to other nodes.", float64(report.PeerCount))
 }
 
 func collectState(w sampleWriter, state *cluster.Observation) {
@@ -125,7 +124,6 @@ func (e *Exporter) collectPromotions(w sampleWriter, state *cluster.State) {
 func (e *Exporter) collectControlPlane(w sampleWriter, state *cluster.State) {
 	backend := e.options.Backend
 	isConnected := backend.GetLeaderName() != ""
-	w.writeGauge("control_plane_connected", "1 while this node has a session with the control-plane leader.", convertToNumber(isConnected))
 	for id, node := range state.Nodes {
 		if !isConnected || node.IsAlive && id < backend.GetNodeID() {
 			return
@@ -136,6 +134,9 @@ func (e *Exporter) collectControlPlane(w sampleWriter, state *cluster.State) {
 	response, _ := backend.ExecuteAdmin(ctx, &protocol.AdminRequest{ // After an error there are no controllers to report.
 		RequestId: rand.Uint64() | 1, Operation: &protocol.AdminRequest_GetStatus{GetStatus: true},
 	})
+	if response != nil {
+		w.writeGauge("cluster_gateways", "Gateways that are connected to the leader. One node exports this.", float64(len(response.Status.GetGateways())))
+	}
 	isHealthyByName := map[string]bool{} // A replaced controller briefly appears twice.
 	expiryTimes := map[string]int64{}
 	for _, controller := range response.GetStatus().GetControllers() {

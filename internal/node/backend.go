@@ -23,7 +23,12 @@ var errorsByStatus = [...]error{
 
 // GetNodeID implements service.Backend.
 func (n *Node) GetNodeID() protocol.NodeID {
-	return n.directory.identity.NodeID
+	return n.local.Id
+}
+
+// GetLocalNode implements service.Backend.
+func (n *Node) GetLocalNode() *protocol.Node {
+	return n.local
 }
 
 // GetState implements service.Backend.

@@ -100,6 +100,9 @@ func (n *Node) getTransferTime() time.Duration {
 }
 
 func (n *Node) getHealth() *protocol.NodeHealth {
+	if n.isGateway() {
+		return n.getGatewayHealth()
+	}
 	now := getUptime(time.Now())
 	iterationStart := n.loop.iterationStart.Load()
 	isLoopBlocked := iterationStart != 0 && time.Duration(now-iterationStart) >= n.options.FailureTimeout

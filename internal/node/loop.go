@@ -80,7 +80,7 @@ func (l *eventLoop) runIteration() time.Duration {
 	defer l.iterationStart.Store(0)
 
 	l.swapInputs(&l.taken)
-	l.taken.IsStorageBusy = l.node.engine.GetPressure() != engine.PressureNone || l.node.health.isDiskFull.Load()
+	l.taken.IsStorageBusy = !l.node.isGateway() && l.node.engine.GetPressure() != engine.PressureNone || l.node.health.isDiskFull.Load()
 	if l.taken.SyncedBatch != 0 {
 		l.observeSync(l.taken.SyncedBatch)
 	}

@@ -21,7 +21,7 @@ const (
 // GetGoMemoryLimit returns the part of MemoryBudget that the Go runtime manages.
 func (o *Options) GetGoMemoryLimit() int64 {
 	limit := o.MemoryBudget - executableSize - max(o.MemoryBudget/overshootDivisor, minOvershootSize)
-	if info, isKnown := debug.ReadBuildInfo(); isKnown && slices.Contains(info.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"}) {
+	if info, isKnown := debug.ReadBuildInfo(); isKnown && o.DataDirectory != "" && slices.Contains(info.Settings, debug.BuildSetting{Key: "CGO_ENABLED", Value: "1"}) {
 		limit -= engine.GetCacheSize(o.MemoryBudget * engineMemoryPercent / 100)
 	}
 	return max(limit, min(o.MemoryBudget, minGoMemoryLimit))

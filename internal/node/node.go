@@ -35,7 +35,10 @@ const (
 
 // Node implements service.Backend.
 type Node struct {
-	options   Options
+	options Options
+	// local is the record that the process registers.
+	local *protocol.Node
+	// directory, engine, log, recovery and states are nil in a gateway.
 	directory *dataDirectory
 	endpoint  *transport.Endpoint
 	mesh      atomic.Pointer[transport.Mesh]
@@ -87,14 +90,11 @@ func Start(options Options) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{options: options, directory: directory, failures: make(chan error, 1), querySlots: semaphore.NewWeighted(maxConcurrentQueries)}
-	n.ctx, n.cancel = context.WithCancel(context.Background())
-	n.published.Store(&publishedState{changed: make(chan struct{})})
-	n.health.checkCPUStarvation, n.health.getTransferTime = new(schedulerMonitor).checkStarvation, n.getTransferTime
-	if n.turns, err = newTurnScheduler(); err != nil {
+	n, err := newNode(options, directory.identity.NodeID)
+	if err != nil {
 		return nil, err
 	}
-	n.loop = newEventLoop(n)
+	n.directory = directory
 	n.endpoint, err = transport.Listen(transport.Options{ListenAddress: options.TransportListen, TLS: options.TLS, Logger: options.Logger})
 	if err != nil {
 		return nil, fmt.Errorf("--transport-listen: %w", err)
@@ -114,11 +114,26 @@ func Start(options Options) (*Node, error) {
 	n.background.Go(n.monitorDiskSpace)
 	n.background.Go(n.sendDiskReports)
 	n.background.Go(func() { n.scrubber.Run(n.ctx, n.engine) })
-	n.background.Go(n.loop.run)
 	n.background.Go(n.saveStatesPeriodically)
+	n.startLoop()
+	return n, nil
+}
+
+func newNode(options Options, id protocol.NodeID) (n *Node, err error) {
+	n = &Node{options: options, failures: make(chan error, 1), querySlots: semaphore.NewWeighted(maxConcurrentQueries)}
+	n.local = &protocol.Node{Id: id, Name: options.Name, Rack: options.Rack, HttpUrl: options.HTTPURL}
+	n.ctx, n.cancel = context.WithCancel(context.Background())
+	n.published.Store(&publishedState{changed: make(chan struct{})})
+	n.health.checkCPUStarvation, n.health.getTransferTime = new(schedulerMonitor).checkStarvation, n.getTransferTime
+	n.loop = newEventLoop(n)
+	n.turns, err = newTurnScheduler()
+	return n, err
+}
+
+func (n *Node) startLoop() {
+	n.background.Go(n.loop.run)
 	n.background.Go(func() { n.turns.runRounds(n.ctx) })
 	n.background.Go(n.adaptParallelism)
-	return n, nil
 }
 
 func (n *Node) startServices(recovered []replication.RecoveredCopy) {
@@ -135,6 +150,13 @@ func (n *Node) startServices(recovered []replication.RecoveredCopy) {
 			loop.postFunction(func() { loop.plane.Host.EndInstall(target, applied) })
 		},
 	})
+	n.local.TransportAddress = cmp.Or(n.options.TransportAdvertise, n.endpoint.GetAddress())
+	loop.plane = dataplane.NewPlane(n.GetNodeID(), n.options.getPlaneOptions(), loop, n.startMesh(), loop, recovered)
+	n.startSession(n.directory.identity.ClusterID, n.stopForRecovery)
+}
+
+func (n *Node) startMesh() *transport.Mesh {
+	loop := n.loop
 	mesh := transport.NewMesh(n.endpoint, transport.MeshOptions{
 		NodeID: n.GetNodeID(), ResolveAddress: n.resolveAddress, HasPriority: n.isReplicationPeer,
 		OnFrame: n.receiveFrame, OnPeerDown: func(peer protocol.NodeID) {
@@ -143,17 +165,14 @@ func (n *Node) startServices(recovered []replication.RecoveredCopy) {
 		},
 	})
 	n.mesh.Store(mesh)
-	loop.plane = dataplane.NewPlane(n.GetNodeID(), n.options.getPlaneOptions(), loop, mesh, loop, recovered)
-	address := n.options.TransportAdvertise
-	if address == "" {
-		address = n.endpoint.GetAddress()
-	}
+	return mesh
+}
+
+func (n *Node) startSession(clusterID string, stopServing func() (*cluster.State, []*protocol.CopyReport)) {
+	loop := n.loop
 	n.control = client.Start(client.Options{
-		Endpoint: n.endpoint, Addresses: n.options.Controllers, ClusterID: n.directory.identity.ClusterID, Logger: n.options.Logger,
-		Node: &protocol.Node{
-			Id: n.GetNodeID(), Name: n.options.Name, Rack: n.options.Rack, TransportAddress: address, HttpUrl: n.options.HTTPURL,
-		},
-		GetHealth: n.getHealth, OnState: n.handleState, StopServing: n.stopForRecovery, OnFailure: n.ReportFailure,
+		Endpoint: n.endpoint, Addresses: n.options.Controllers, ClusterID: clusterID, Logger: n.options.Logger, Node: n.local,
+		GetHealth: n.getHealth, OnState: n.handleState, StopServing: stopServing, OnFailure: n.ReportFailure,
 		OnMessage: func(message *protocol.ControllerMessage) {
 			if ids := message.FullDiskNodeIds; ids != nil {
 				n.fullDisks.Store(&fullDiskList{ids, time.Now()})
@@ -180,6 +199,9 @@ func (n *Node) handleState(state *cluster.State, incarnation uint64, changed []p
 
 // prepareForState makes durable what must be before the node acts on state.
 func (n *Node) prepareForState(state *cluster.State, isFull bool) error {
+	if n.isGateway() {
+		return nil // Its handshakes name no cluster, so `syncset recover-cluster` does not wait for it. Its session does.
+	}
 	if err := n.directory.bindToCluster(state.ClusterID); err != nil {
 		return err
 	}
@@ -270,6 +292,10 @@ func (n *Node) Close() error {
 	n.cancel()
 	n.control.Close()
 	n.mesh.Load().Close()
+	if n.isGateway() {
+		defer n.background.Wait()
+		return n.endpoint.Close()
+	}
 	n.recovery.Close()
 	err := n.endpoint.Close()
 	n.background.Wait()

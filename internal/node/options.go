@@ -20,6 +20,8 @@ type Options struct {
 	Controllers   []string
 	// TransportAdvertise defaults to the bound TransportListen address.
 	TransportListen, TransportAdvertise string
+	// SourceIP, if not nil, is the origin of a gateway's connections.
+	SourceIP net.IP
 	// HTTPURL is the advertised base URL for clients.
 	HTTPURL string
 	// TLS is nil for plaintext.
@@ -59,20 +61,30 @@ func (o *Options) getPlaneOptions() dataplane.Options {
 
 func (o *Options) validate() error {
 	errs := []error{
-		checkMinimum("memory-budget", config.ByteSize(o.MemoryBudget), 32*config.MiB),
 		checkMinimum("log-segment-size", config.ByteSize(o.LogSegmentSize), 16*config.KiB),
 		checkMinimum("log-retention-size", config.ByteSize(o.LogRetentionSize), 1), // The log treats zero as its default.
 		checkMinimum("log-retention-age", o.LogRetentionAge, time.Second),
 		checkMinimum("recovery-rate", config.ByteSize(o.RecoveryRate), 64*config.KiB),
 		checkMinimum("scrub-rate", config.ByteSize(o.ScrubRate), 64*config.KiB),
 		checkMinimum("scrub-interval", o.ScrubInterval, time.Second),
+		checkMinimum("tombstone-retention", o.TombstoneRetention, time.Second),
+	}
+	if o.DataDirectory == "" {
+		errs = append(errs, errors.New("--data-dir must not be empty"))
+	}
+	return errors.Join(append(errs, o.validateCommon())...)
+}
+
+// validateCommon checks the options that a gateway has too.
+func (o *Options) validateCommon() error {
+	errs := []error{
+		checkMinimum("memory-budget", config.ByteSize(o.MemoryBudget), 32*config.MiB),
 		checkMinimum("failure-timeout", o.FailureTimeout, 200*time.Millisecond),
 		checkMinimum("max-batch-interval", o.MaxBatchInterval, 0),
 		checkMinimum("max-queue-delay", o.MaxQueueDelay, time.Millisecond),
-		checkMinimum("tombstone-retention", o.TombstoneRetention, time.Second),
 	}
-	if o.Name == "" || o.DataDirectory == "" || len(o.Controllers) == 0 {
-		errs = append(errs, errors.New("--name, --data-dir and --controllers must not be empty"))
+	if o.Name == "" || len(o.Controllers) == 0 {
+		errs = append(errs, errors.New("--name and --controllers must not be empty"))
 	}
 	for _, address := range o.Controllers {
 		if _, _, err := net.SplitHostPort(address); err != nil {

@@ -138,8 +138,10 @@ func (n *Node) adaptParallelism() {
 		sample := loadSample{
 			time: sampleTime, coreUsage: (cpuSeconds - previousSeconds) / sampleTime.Sub(previousTime).Seconds(),
 			hasSyncedLog: load.hasSyncedLog.Swap(false), hasReadDisk: load.hasReadDisk.Swap(false),
-			backgroundCount: n.engine.GetBackgroundCount(),
-			hasLowLatency:   load.latencySum.Swap(0) < load.requestCount.Swap(0)*int64(maxBatchingLatency),
+			hasLowLatency: load.latencySum.Swap(0) < load.requestCount.Swap(0)*int64(maxBatchingLatency),
+		}
+		if !n.isGateway() {
+			sample.backgroundCount = n.engine.GetBackgroundCount()
 		}
 		if interval = busySampleInterval; sample.coreUsage < idleCoreUsage {
 			interval = idleSampleInterval

@@ -128,7 +128,7 @@ func (n *Node) queryPeer(ctx context.Context, node protocol.NodeID, query nodeQu
 // handleQuery drops a query past the limit. Its sender then times out.
 func (n *Node) handleQuery(from protocol.NodeID, id uint64, encoded []byte) {
 	var query nodeQuery
-	if json.Unmarshal(encoded, &query) != nil || !n.querySlots.TryAcquire(1) {
+	if n.isGateway() || json.Unmarshal(encoded, &query) != nil || !n.querySlots.TryAcquire(1) {
 		return
 	}
 	go func() {
@@ -192,7 +192,9 @@ func (n *Node) buildReport() *service.NodeReport {
 	report.CPUSeconds, report.ResidentBytes = metrics.GetCPUSeconds(), metrics.GetResidentBytes()
 	report.WriteCount, report.ReadCount = n.options.Recorder.GetOperationCounts()
 	report.Outcomes = n.options.Recorder.GetOutcomes()
-	report.SnapshotsSent, report.SnapshotBytes = n.recovery.GetStats()
+	if !n.isGateway() {
+		report.SnapshotsSent, report.SnapshotBytes = n.recovery.GetStats()
+	}
 	for _, status := range queryLoop(n.loop, func() []replication.CopyStatus { return n.loop.plane.Host.ListCopies() }) {
 		documentCount, sizeBytes := n.engine.GetCopyStats(status.Copy)
 		var snapshotFailures []service.SnapshotFailure

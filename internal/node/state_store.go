@@ -101,6 +101,9 @@ func (n *Node) saveLatestState() {
 // waitUntilStateIsSaved lets an acknowledged change of users or settings survive the loss of all controllers.
 // The control plane has committed the change, so a hung disk does not fail it.
 func (n *Node) waitUntilStateIsSaved(ctx context.Context) {
+	if n.isGateway() {
+		return // The nodes save it within their interval.
+	}
 	ctx, cancel := context.WithTimeout(ctx, stateSaveInterval)
 	defer cancel()
 	go func() {

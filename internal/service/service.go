@@ -24,6 +24,8 @@ var ErrCatalogUnconfirmed = errors.New("neither a quorum of witness nodes nor th
 type Backend interface {
 	// GetNodeID returns this node's id.
 	GetNodeID() protocol.NodeID
+	// GetLocalNode returns this process's id, name, rack and addresses. The state has no record of a gateway.
+	GetLocalNode() *protocol.Node
 	// GetState returns the latest known cluster state, or nil before the first registration.
 	GetState() *cluster.State
 	// GetStateChanged returns a channel that is closed by the next change of the state.
@@ -87,6 +89,14 @@ type NodeReport struct {
 	SnapshotsSent    uint64       `json:"snapshots_sent"`
 	SnapshotBytes    uint64       `json:"snapshot_bytes"`
 	Copies           []CopyReport `json:"copies"`
+}
+
+// GatewayReport holds the statistics that a gateway sends to the control-plane leader.
+type GatewayReport struct {
+	// TimeMilliseconds is when it was built, on the gateway's monotonic clock.
+	TimeMilliseconds int64    `json:"time_ms"`
+	Outcomes         Outcomes `json:"outcomes"`
+	RecentP99Seconds float64  `json:"recent_p99_seconds"`
 }
 
 // CopyReport describes one copy on a node.

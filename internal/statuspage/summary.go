@@ -25,6 +25,7 @@ type summary struct {
 	Health           string                              `json:"health"`
 	Headline         string                              `json:"headline"`
 	Nodes            []*nodeSummary                      `json:"nodes,omitempty"`
+	Gateways         []operations.GatewayStatus          `json:"gateways,omitempty"`
 	Indices          []indexSummary                      `json:"indices,omitempty"`
 	Controllers      []operations.ControllerStatus       `json:"controllers,omitempty"`
 	Events           []*protocol.ClusterEvent            `json:"events,omitempty"`
@@ -53,10 +54,11 @@ func collectSummary(clusterCatalog *catalog.Catalog) summary {
 	return summary{
 		TimeMilliseconds: startTime.UnixMilli(),
 		ClusterID:        view.ClusterID,
-		ServedBy:         view.Nodes[clusterCatalog.GetNodeID()].GetName(),
+		ServedBy:         clusterCatalog.GetLocalNode().GetName(),
 		Health:           status.Health,
 		Headline:         status.Headline,
 		Nodes:            summarizeNodes(view.State, status.Nodes, reports),
+		Gateways:         status.Gateways,
 		Indices:          summarizeIndices(view),
 		Controllers:      status.Controllers,
 		Events:           status.Events,

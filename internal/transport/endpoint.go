@@ -66,6 +66,8 @@ type Options struct {
 	// ListenAddress is a host:port, or "" for an endpoint that only dials. If it names a specific
 	// IP address, outgoing connections originate from it.
 	ListenAddress string
+	// SourceIP, if not nil, is the origin of the connections of an endpoint that only dials.
+	SourceIP net.IP
 	// TLS has this process's certificate and, in RootCAs, the cluster's CA. Both sides of each
 	// connection must present a certificate of that CA. Nil selects plaintext.
 	TLS *tls.Config
@@ -112,7 +114,11 @@ func Listen(options Options) (*Endpoint, error) {
 		endpoint.tlsConfig = options.TLS
 	}
 	if options.ListenAddress == "" {
+		endpoint.bindDialer(options.SourceIP)
 		return endpoint, nil
+	}
+	if options.TLS != nil && slices.ContainsFunc(options.TLS.Certificates, func(own tls.Certificate) bool { return certificates.IsGateway(own.Leaf) }) {
+		return nil, ErrGatewayCertificate
 	}
 	var listenConfig net.ListenConfig
 	listenConfig.SetMultipathTCP(false) // MPTCP sockets do not support TCP_USER_TIMEOUT.
@@ -121,11 +127,15 @@ func Listen(options Options) (*Endpoint, error) {
 		return nil, err
 	}
 	endpoint.listener = listener
-	if ip := listener.Addr().(*net.TCPAddr).IP; !ip.IsUnspecified() {
-		endpoint.dialer.LocalAddr, endpoint.dialer.Control = &net.TCPAddr{IP: ip}, deferPortSelection
-	}
+	endpoint.bindDialer(listener.Addr().(*net.TCPAddr).IP)
 	go endpoint.acceptConnections()
 	return endpoint, nil
+}
+
+func (e *Endpoint) bindDialer(ip net.IP) {
+	if ip != nil && !ip.IsUnspecified() {
+		e.dialer.LocalAddr, e.dialer.Control = &net.TCPAddr{IP: ip}, deferPortSelection
+	}
 }
 
 // SetClusterID makes later handshakes refuse peers that have a different, non-empty id.
@@ -297,6 +307,9 @@ func (c *Conn) exchangeHandshakes(local *handshake) (*handshake, error) {
 	if err != nil {
 		return nil, err
 	}
+	if c.HasGatewayCertificate() {
+		return nil, ErrGatewayCertificate
+	}
 	if err := c.negotiateVersion(local, remote); err != nil {
 		return nil, err
 	}
@@ -367,7 +380,10 @@ func (e *Endpoint) serveConnection(conn *Conn) error {
 	} else if mesh = nil; handler == nil {
 		local.Status = statusServiceUnavailable
 	}
-	if err := conn.negotiateVersion(local, remote); err != nil {
+	if err = conn.negotiateVersion(local, remote); conn.HasGatewayCertificate() && !remote.isAllowedForGateway() {
+		err = ErrGatewayCertificate
+	}
+	if err != nil {
 		local.Status = max(local.Status, statusRefused)
 		return errors.Join(err, conn.WriteFrame(local.encodePayload()))
 	}

@@ -53,7 +53,9 @@ func NewMesh(endpoint *Endpoint, options MeshOptions) *Mesh {
 // Send sends frame to another node, and dials it if necessary. It never blocks, and the caller may
 // reuse frame on return. OnPeerDown follows if the frame is lost or exceeds MaxFrameSize.
 func (m *Mesh) Send(to protocol.NodeID, frame []byte) {
-	m.getPeer(to).sendFrame(frame)
+	if p := m.findPeer(to); p != nil {
+		p.sendFrame(frame)
+	}
 }
 
 // Disconnect closes the connection to the node, cancels a dial and drops unsent frames. OnPeerDown
@@ -71,7 +73,10 @@ func (m *Mesh) IsHandshakeQueued(id protocol.NodeID) bool {
 
 // IsConnected reports whether Send would not have to dial the node.
 func (m *Mesh) IsConnected(id protocol.NodeID) bool {
-	p := m.getPeer(id)
+	p := m.findPeer(id)
+	if p == nil {
+		return false
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	return p.conn != nil
@@ -110,7 +115,11 @@ func (m *Mesh) getPeer(id protocol.NodeID) *peer {
 
 // serveAccepted answers the handshake of an accepted connection and reads from it until it ends.
 func (m *Mesh) serveAccepted(conn *Conn, local, remote *handshake) error {
-	receiveFrames, err := m.getPeer(remote.SenderID).acceptConn(conn, local, remote)
+	p := m.getPeer(remote.SenderID)
+	if protocol.IsGateway(p.id) {
+		defer m.forgetGateway(p)
+	}
+	receiveFrames, err := p.acceptConn(conn, local, remote)
 	if receiveFrames != nil {
 		receiveFrames()
 	}

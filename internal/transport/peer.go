@@ -35,6 +35,8 @@ type peer struct {
 
 	mutex sync.Mutex
 	conn  *Conn
+	// isForgotten means that the Mesh no longer lists this record.
+	isForgotten bool
 	// cancelDial is not nil while dialing. pendingFrames wait for that dial.
 	cancelDial     context.CancelFunc
 	pendingFrames  [][]byte
@@ -55,7 +57,7 @@ func (p *peer) sendFrame(frame []byte) {
 		return
 	}
 	if p.startDial(); p.cancelDial == nil {
-		return // The mesh is closed.
+		return // The mesh is closed, or the peer is a gateway.
 	}
 	if p.pendingSize += frameHeaderSize + len(frame); p.pendingSize > maxQueuedSize {
 		p.failDial(errQueueFull)
@@ -80,7 +82,7 @@ func (p *peer) acceptConn(conn *Conn, local, remote *handshake) (receiveFrames f
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.mesh.isClosed.Load() {
+	if p.mesh.isClosed.Load() || p.isForgotten {
 		return nil, net.ErrClosed
 	}
 	isStale := remote.LastDial.Session == p.lastRemoteDial.Session && remote.LastDial.Number <= p.lastRemoteDial.Number
@@ -214,7 +216,7 @@ func (p *peer) closeConn() {
 }
 
 func (p *peer) startDial() {
-	if p.cancelDial == nil && !p.mesh.isClosed.Load() {
+	if p.cancelDial == nil && !p.mesh.isClosed.Load() && !protocol.IsGateway(p.id) {
 		var ctx context.Context
 		ctx, p.cancelDial = context.WithCancel(context.Background())
 		go p.runDial(ctx, time.Until(p.nextDialTime))

@@ -4,7 +4,10 @@ import "syncset/internal/core/protocol"
 
 // GetQueuedSize returns the bytes for the node that the kernel has not accepted yet.
 func (m *Mesh) GetQueuedSize(id protocol.NodeID) int {
-	p := m.getPeer(id)
+	p := m.findPeer(id)
+	if p == nil {
+		return 0
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.conn == nil {

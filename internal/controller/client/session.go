@@ -41,7 +41,11 @@ func (s *session) sendFrame(frame *wire.NodeFrame) {
 }
 
 func (c *Client) writeFrames(ctx context.Context, s *session, hello *wire.Hello) {
-	conn, ticker := s.connection.conn, time.NewTicker(failover.HeartbeatInterval)
+	interval := failover.HeartbeatInterval
+	if c.isGateway() {
+		interval = wire.GatewayHeartbeatInterval
+	}
+	conn, ticker := s.connection.conn, time.NewTicker(interval)
 	defer ticker.Stop()
 	hello.Health = c.buildHeartbeat().Health
 	for frame := (&wire.NodeFrame{Hello: hello}); conn.WriteMessage(frame) == nil; {

@@ -25,8 +25,20 @@ func (c *Client) InstallPeerState(state *cluster.State) {
 	}
 }
 
+func (c *Client) isGateway() bool {
+	return protocol.IsGateway(c.options.Node.Id)
+}
+
+// findOwnRecord returns nil for a removed node. No state lists a gateway, and none ends its registration.
+func (c *Client) findOwnRecord(state *cluster.State) *protocol.Node {
+	if c.isGateway() {
+		return &protocol.Node{Incarnation: c.incarnation}
+	}
+	return state.Nodes[c.options.Node.Id]
+}
+
 func (c *Client) handlePeerState(state *cluster.State) {
-	record := state.Nodes[c.options.Node.Id]
+	record := c.findOwnRecord(state)
 	if c.newestState != nil && state.Version > c.newestState.Version && record != nil && record.Incarnation == c.incarnation {
 		c.options.Logger.Info("fetched the cluster state from another node", "state_version", state.Version)
 		c.publishState(state, nil, true)
@@ -76,7 +88,7 @@ func (c *Client) handleSessionState(state *cluster.State, changed []protocol.Sha
 	if newest != nil && (state.Version < c.sessionState.Version || state.Version == newest.Version && wire.HaveDiverged(state.CommandID, newest.CommandID)) {
 		return errors.New(wire.DescribeLostChanges(state.Version, newest.Version))
 	}
-	record := state.Nodes[c.options.Node.Id]
+	record := c.findOwnRecord(state)
 	if record == nil || record.IsReplaced {
 		return fmt.Errorf("node %s was removed from the cluster, or replaced by another node of that name", c.options.Node.Name)
 	}

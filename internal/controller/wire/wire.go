@@ -9,6 +9,9 @@ import "time"
 // LeaderHeartbeatInterval is the longest time that a leader leaves between two frames of a session.
 const LeaderHeartbeatInterval = 200 * time.Millisecond
 
+// GatewayHeartbeatInterval is long, because a gateway's heartbeats serve only status reports.
+const GatewayHeartbeatInterval = time.Second
+
 // MaxAdminRequestSize bounds an encoded AdminRequest, and with it the size of a Raft entry.
 const MaxAdminRequestSize = 2 << 20
 

@@ -19,7 +19,7 @@ func Apply(base *State, command *protocol.Command) (*State, *protocol.StateDelta
 		results[index] = cmp.Or(e.applyChange(change), &protocol.ChangeResult{})
 	}
 	if e.ClusterID == base.ClusterID && e.ClusterVersion == base.ClusterVersion && e.RequiredVersion == base.RequiredVersion &&
-		e.RetentionClock == base.RetentionClock && !e.hasRecordChanges() {
+		e.RetentionClock == base.RetentionClock && e.lastIncarnation == base.lastIncarnation && !e.hasRecordChanges() {
 		return base, nil, results
 	}
 	e.Version, e.CommandID = base.Version+1, command.Id

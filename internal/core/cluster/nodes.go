@@ -20,6 +20,11 @@ func (e *editor) registerNode(request *protocol.Node) *protocol.ChangeResult {
 		return refuseInvalid("registration needs id, name and registration_id, got id=%d name=%q registration_id=%d",
 			request.GetId(), request.GetName(), request.GetRegistrationId())
 	}
+	if protocol.IsGateway(request.Id) {
+		// A gateway needs only a unique origin for its requests, so it leaves no record.
+		e.lastIncarnation++
+		return &protocol.ChangeResult{Incarnation: e.lastIncarnation}
+	}
 	if e.IsNodeRemoved(request.Id) {
 		return refuseInvalid("node %s was removed from the cluster; start it with an empty data directory to add it again", request.Name)
 	}

@@ -70,7 +70,11 @@ func ReceiveFrame(network Network, from protocol.NodeID, encoded []byte) (frame 
 	if len(encoded) < frameHeaderSize {
 		return frame, false
 	}
-	switch frame = ParseFrame(from, encoded); frame.Kind {
+	frame = ParseFrame(from, encoded)
+	if protocol.IsGateway(from) && !frame.isAllowedForGateway() {
+		return frame, false
+	}
+	switch frame.Kind {
 	case FrameToRelay:
 		network.Send(frame.Argument, setFrameHeader(encoded, FrameRelayed, from))
 	case FramePing:
@@ -115,6 +119,10 @@ func (p *Plane) handleMessages(from protocol.NodeID, payload []byte) (hasReplies
 	messages := &p.decoded
 	if err := messages.Decode(payload); err != nil {
 		p.effects.ReportMalformedFrame(from, err)
+		return false
+	}
+	if protocol.IsGateway(from) && !hasOnlyRequests(messages) {
+		p.effects.ReportMalformedFrame(from, errForbiddenForGateway)
 		return false
 	}
 	for i := range messages.Appends {

@@ -105,7 +105,10 @@ func (p *Plane) sendFrame(l *link) {
 
 func (t *linkTable) releaseIdleBuffers() {
 	t.local.releaseIdleBuffer()
-	for _, l := range t.byPeer {
+	for peer, l := range t.byPeer {
+		if protocol.IsGateway(peer) && !l.isSent && len(l.frame) == 0 {
+			delete(t.byPeer, peer) // The gateway may have stopped.
+		}
 		l.releaseIdleBuffer()
 	}
 }

@@ -60,14 +60,13 @@ type Inputs struct {
 	IsStorageBusy bool
 }
 
-// NewPlane returns a Plane that answers nothing until the first ApplyState. storage is nil for a node
-// to which the control plane assigns no copies.
+// NewPlane returns a Plane that answers nothing until the first ApplyState. storage is nil for a gateway.
 func NewPlane(nodeID protocol.NodeID, options Options, driver Driver, network Network, storage Storage, recovered []replication.RecoveredCopy) *Plane {
 	p := &Plane{nodeID: nodeID, options: options, credits: flowcontrol.NewCredits(options.FlowControl.WindowSize)}
 	p.effects = &effects{p, driver, network, storage}
 	p.links.byPeer = map[protocol.NodeID]*link{}
 	p.Host = replication.NewHost(nodeID, options.Replication, p.effects, recovered)
-	p.forwarder = forwarding.NewForwarder(options.Forwarding, p.credits, p.effects)
+	p.forwarder = forwarding.NewForwarder(nodeID, options.Forwarding, p.credits, p.effects)
 	p.verifier = witness.NewVerifier(nodeID, p.effects, p.Host)
 	p.router = relay.NewRouter(nodeID, options.Replication.FailureTimeout, p.effects)
 	p.suspicions = suspicion.NewMonitor(options.Replication.FailureTimeout, p.effects)

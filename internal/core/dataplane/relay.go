@@ -48,12 +48,16 @@ func (e *effects) ResetConnection(peer protocol.NodeID) {
 
 // receiveProbe passes a probe on to its next hop, or reports that it has returned to its sender.
 func receiveProbe(network Network, frame *Frame) (hasReturned bool) {
-	var route probeRoute
-	_, err := binary.Decode(frame.Payload, binary.LittleEndian, &route)
+	route, isValid := parseProbeRoute(frame.Payload)
 	if next := route.Hops[0]; next != 0 {
 		forwardProbe(network, next, frame.Argument, probeRoute{route.MayDial, [...]protocol.NodeID{route.Hops[1], route.Hops[2], 0}})
 	}
-	return err == nil && route.Hops[0] == 0
+	return isValid && route.Hops[0] == 0
+}
+
+func parseProbeRoute(payload []byte) (route probeRoute, isValid bool) {
+	_, err := binary.Decode(payload, binary.LittleEndian, &route)
+	return route, err == nil
 }
 
 func forwardProbe(network Network, to, peer protocol.NodeID, route probeRoute) {

@@ -190,18 +190,10 @@ func (l *Leader) HandleNodeMessage(now time.Duration, node protocol.NodeID, mess
 	if report := message.GetDiskReport(); report != nil {
 		l.handleDiskReport(node, report)
 	}
-	l.detector.recordSuspicions(l.monitors[node], message.GetSuspicions())
-	for _, id := range message.GetUnresponsiveNodeIds() {
-		if monitor := l.monitors[id]; monitor != nil {
-			monitor.needsMemberCheck = true
-		}
-	}
 	if version := message.GetAppliedStateVersion(); version > l.catalog.appliedVersions[node] {
 		l.catalog.appliedVersions[node] = version
 	}
-	if message.GetBarrierId() != 0 {
-		l.quorum.queueBarrier(node, message.BarrierId)
-	}
+	l.handleForwarderMessage(l.monitors[node], message)
 }
 
 // reviewDirtyShards starts and ends promotions, and finds the members to remove.

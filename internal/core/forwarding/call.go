@@ -79,7 +79,7 @@ func (f *Forwarder) selectBatch(call *Call) {
 }
 
 func (f *Forwarder) sendAttempt(call *Call) {
-	shard := f.state.GetShard(call.Request.Shard).ResolveHandoff()
+	shard := f.resolveShard(call.Request.Shard)
 	if shard == nil {
 		f.failCall(call, protocol.OutcomeIndexDeleted)
 		return
@@ -91,7 +91,7 @@ func (f *Forwarder) sendAttempt(call *Call) {
 		size += writes[i].GetSize()
 	}
 	// A state from another node can list this node as down while it is still a primary.
-	if !node.GetIsAlive() && node.GetIncarnation() != f.incarnation || !f.effects.CanSend(node.Id, size) {
+	if node == nil || !node.IsAlive && node.Incarnation != f.incarnation || !f.effects.CanSend(node.Id, size) {
 		call.credit.Release()
 		call.isOverloaded = false
 		f.scheduleRetry(call)

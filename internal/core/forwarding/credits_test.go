@@ -35,7 +35,7 @@ func (f *creditFixture) CompleteCall(call *Call)           { f.completed = appen
 
 func newCreditFixture() *creditFixture {
 	f := &creditFixture{}
-	f.Forwarder = NewForwarder(NewDefaultOptions(), flowcontrol.NewCredits(testWindow*writeSize), f)
+	f.Forwarder = NewForwarder(1, NewDefaultOptions(), flowcontrol.NewCredits(testWindow*writeSize), f)
 	f.ApplyState(cluster.BuildState(&protocol.StateDelta{
 		Nodes:  []*protocol.Node{{Id: 1, IsAlive: true, Incarnation: 1}},
 		Shards: []*protocol.Shard{{Id: 1, ConfigVersion: 1, PrimaryTerm: 1, PrimaryCopyId: 1, PrimaryIncarnation: 1, InSync: []*protocol.Copy{{Id: 1, NodeId: 1}}}},

@@ -55,11 +55,14 @@ func NewDefaultOptions() Options {
 
 // Forwarder owns the requests that one node has received from clients.
 type Forwarder struct {
-	options Options
-	credits *flowcontrol.Credits
-	effects Effects
-	now     time.Duration
-	state   *cluster.State
+	options   Options
+	credits   *flowcontrol.Credits
+	effects   Effects
+	now       time.Duration
+	state     *cluster.State
+	isGateway bool
+	// handoffs is used only on a gateway.
+	handoffs map[protocol.ShardID]*handoff
 	// origin is the process's first incarnation, and incarnation its current one.
 	origin, incarnation uint64
 	// lastNumber numbers both requests and attempts.
@@ -76,8 +79,11 @@ type Forwarder struct {
 }
 
 // NewForwarder returns a Forwarder. ApplyState must precede the first Submit.
-func NewForwarder(options Options, credits *flowcontrol.Credits, effects Effects) *Forwarder {
-	return &Forwarder{options: options, credits: credits, effects: effects, inFlight: map[uint64]*Call{}}
+func NewForwarder(nodeID protocol.NodeID, options Options, credits *flowcontrol.Credits, effects Effects) *Forwarder {
+	return &Forwarder{
+		options: options, credits: credits, effects: effects, inFlight: map[uint64]*Call{},
+		isGateway: protocol.IsGateway(nodeID), handoffs: map[protocol.ShardID]*handoff{},
+	}
 }
 
 // SetTime sets the monotonic time of the following inputs.
@@ -90,11 +96,16 @@ func (f *Forwarder) ApplyState(state *cluster.State, incarnation uint64) {
 	if f.state, f.incarnation = state, incarnation; f.origin == 0 {
 		f.origin = incarnation
 	}
+	f.forgetRecordedHandoffs()
+	f.redirectCalls()
+}
+
+func (f *Forwarder) redirectCalls() {
 	f.visitCalls(func(call *Call) {
 		if call.credit.IsQueued() {
 			return
 		}
-		shard := state.GetShard(call.Request.Shard).ResolveHandoff()
+		shard := f.resolveShard(call.Request.Shard)
 		if shard.GetPrimaryTerm() != call.term || (call.attemptNumber == 0 && shard.GetConfigVersion() != call.configVersion) {
 			f.abandonAttempt(call)
 			call.backoff = 0
@@ -122,7 +133,11 @@ func (f *Forwarder) Flush() {
 // HandleAttemptReply processes a primary's reply. It keeps the reply's results.
 func (f *Forwarder) HandleAttemptReply(reply *protocol.AttemptReply) {
 	call := f.inFlight[reply.Number]
-	if call == nil || reply.Origin != f.origin {
+	if reply.Origin != f.origin {
+		return
+	}
+	if call == nil {
+		f.handleProbeReply(reply)
 		return
 	}
 	if reply.Status == protocol.AttemptInDoubt {
@@ -159,6 +174,9 @@ func (f *Forwarder) HasTimers() bool {
 
 // Tick retries and expires the calls that are due.
 func (f *Forwarder) Tick() {
+	if len(f.handoffs) > 0 {
+		f.redirectCalls() // It repeats the probes for calls that wait for a silent old primary.
+	}
 	f.visitCalls(func(call *Call) {
 		switch call.credit.ReleaseIfExpired(f.now); {
 		case f.hasOverloadExpired(call):

@@ -925,6 +925,68 @@ func (x *ClusterEvent) GetDescription() string {
 	return ""
 }
 
+type GatewayInfo struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The address from which its session comes.
+	Host string `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	// See NodeHealth.gateway_report.
+	Report        []byte `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GatewayInfo) Reset() {
+	*x = GatewayInfo{}
+	mi := &file_admin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GatewayInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GatewayInfo) ProtoMessage() {}
+
+func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GatewayInfo.ProtoReflect.Descriptor instead.
+func (*GatewayInfo) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *GatewayInfo) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *GatewayInfo) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *GatewayInfo) GetReport() []byte {
+	if x != nil {
+		return x.Report
+	}
+	return nil
+}
+
 type ControlPlaneStatus struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Controllers []*ControllerInfo      `protobuf:"bytes,1,rep,name=controllers,proto3" json:"controllers,omitempty"`
@@ -934,14 +996,16 @@ type ControlPlaneStatus struct {
 	// By node id, for the nodes whose latest heartbeat reports a full or stalled disk.
 	UnhealthyNodes map[uint64]*NodeHealth `protobuf:"bytes,4,rep,name=unhealthy_nodes,json=unhealthyNodes,proto3" json:"unhealthy_nodes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// By node id, why a node that sends heartbeats is not healthy, such as "could not reach its peers".
-	NodeProblems  map[uint64]string `protobuf:"bytes,5,rep,name=node_problems,json=nodeProblems,proto3" json:"node_problems,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	NodeProblems map[uint64]string `protobuf:"bytes,5,rep,name=node_problems,json=nodeProblems,proto3" json:"node_problems,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The gateways that have a session and were heard recently, by name.
+	Gateways      []*GatewayInfo `protobuf:"bytes,40,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControlPlaneStatus) Reset() {
 	*x = ControlPlaneStatus{}
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1017,7 @@ func (x *ControlPlaneStatus) String() string {
 func (*ControlPlaneStatus) ProtoMessage() {}
 
 func (x *ControlPlaneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1030,7 @@ func (x *ControlPlaneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlPlaneStatus.ProtoReflect.Descriptor instead.
 func (*ControlPlaneStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{8}
+	return file_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ControlPlaneStatus) GetControllers() []*ControllerInfo {
@@ -1004,6 +1068,13 @@ func (x *ControlPlaneStatus) GetNodeProblems() map[uint64]string {
 	return nil
 }
 
+func (x *ControlPlaneStatus) GetGateways() []*GatewayInfo {
+	if x != nil {
+		return x.Gateways
+	}
+	return nil
+}
+
 type AdminResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Error       AdminError             `protobuf:"varint,1,opt,name=error,proto3,enum=syncset.AdminError" json:"error,omitempty"`
@@ -1017,7 +1088,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1029,7 +1100,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1042,7 +1113,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{9}
+	return file_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AdminResponse) GetError() AdminError {
@@ -1143,13 +1214,18 @@ const file_admin_proto_rawDesc = "" +
 	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\x12\x12\n" +
 	"\x04kind\x18\x03 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12 \n" +
-	"\vdescription\x18\x05 \x01(\tR\vdescription\"\xef\x03\n" +
+	"\vdescription\x18\x05 \x01(\tR\vdescription\"M\n" +
+	"\vGatewayInfo\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\x12\x16\n" +
+	"\x06report\x18\x03 \x01(\fR\x06report\"\xa1\x04\n" +
 	"\x12ControlPlaneStatus\x129\n" +
 	"\vcontrollers\x18\x01 \x03(\v2\x17.syncset.ControllerInfoR\vcontrollers\x12(\n" +
 	"\x05waits\x18\x02 \x03(\v2\x12.syncset.ShardWaitR\x05waits\x12-\n" +
 	"\x06events\x18\x03 \x03(\v2\x15.syncset.ClusterEventR\x06events\x12X\n" +
 	"\x0funhealthy_nodes\x18\x04 \x03(\v2/.syncset.ControlPlaneStatus.UnhealthyNodesEntryR\x0eunhealthyNodes\x12R\n" +
-	"\rnode_problems\x18\x05 \x03(\v2-.syncset.ControlPlaneStatus.NodeProblemsEntryR\fnodeProblems\x1aV\n" +
+	"\rnode_problems\x18\x05 \x03(\v2-.syncset.ControlPlaneStatus.NodeProblemsEntryR\fnodeProblems\x120\n" +
+	"\bgateways\x18( \x03(\v2\x14.syncset.GatewayInfoR\bgateways\x1aV\n" +
 	"\x13UnhealthyNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.syncset.NodeHealthR\x05value:\x028\x01\x1a?\n" +
@@ -1182,7 +1258,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_admin_proto_goTypes = []any{
 	(AdminError)(0),            // 0: syncset.AdminError
 	(*AdminRequest)(nil),       // 1: syncset.AdminRequest
@@ -1193,44 +1269,46 @@ var file_admin_proto_goTypes = []any{
 	(*ControllerInfo)(nil),     // 6: syncset.ControllerInfo
 	(*ShardWait)(nil),          // 7: syncset.ShardWait
 	(*ClusterEvent)(nil),       // 8: syncset.ClusterEvent
-	(*ControlPlaneStatus)(nil), // 9: syncset.ControlPlaneStatus
-	(*AdminResponse)(nil),      // 10: syncset.AdminResponse
-	nil,                        // 11: syncset.ClusterSettings.ValuesEntry
-	nil,                        // 12: syncset.ControlPlaneStatus.UnhealthyNodesEntry
-	nil,                        // 13: syncset.ControlPlaneStatus.NodeProblemsEntry
-	(*Index)(nil),              // 14: syncset.Index
-	(*Template)(nil),           // 15: syncset.Template
-	(*User)(nil),               // 16: syncset.User
-	(*IndexSettings)(nil),      // 17: syncset.IndexSettings
-	(*NodeHealth)(nil),         // 18: syncset.NodeHealth
+	(*GatewayInfo)(nil),        // 9: syncset.GatewayInfo
+	(*ControlPlaneStatus)(nil), // 10: syncset.ControlPlaneStatus
+	(*AdminResponse)(nil),      // 11: syncset.AdminResponse
+	nil,                        // 12: syncset.ClusterSettings.ValuesEntry
+	nil,                        // 13: syncset.ControlPlaneStatus.UnhealthyNodesEntry
+	nil,                        // 14: syncset.ControlPlaneStatus.NodeProblemsEntry
+	(*Index)(nil),              // 15: syncset.Index
+	(*Template)(nil),           // 16: syncset.Template
+	(*User)(nil),               // 17: syncset.User
+	(*IndexSettings)(nil),      // 18: syncset.IndexSettings
+	(*NodeHealth)(nil),         // 19: syncset.NodeHealth
 }
 var file_admin_proto_depIdxs = []int32{
-	14, // 0: syncset.AdminRequest.create_index:type_name -> syncset.Index
-	14, // 1: syncset.AdminRequest.update_index:type_name -> syncset.Index
-	15, // 2: syncset.AdminRequest.put_template:type_name -> syncset.Template
+	15, // 0: syncset.AdminRequest.create_index:type_name -> syncset.Index
+	15, // 1: syncset.AdminRequest.update_index:type_name -> syncset.Index
+	16, // 2: syncset.AdminRequest.put_template:type_name -> syncset.Template
 	3,  // 3: syncset.AdminRequest.put_cluster_settings:type_name -> syncset.ClusterSettings
-	16, // 4: syncset.AdminRequest.put_user:type_name -> syncset.User
+	17, // 4: syncset.AdminRequest.put_user:type_name -> syncset.User
 	4,  // 5: syncset.AdminRequest.drain_node:type_name -> syncset.NodeDrain
 	5,  // 6: syncset.AdminRequest.accept_data_loss:type_name -> syncset.DataLossAcceptance
 	6,  // 7: syncset.AdminRequest.add_controller:type_name -> syncset.ControllerInfo
 	2,  // 8: syncset.AdminRequest.change_users:type_name -> syncset.UserChanges
-	17, // 9: syncset.AdminRequest.expected_settings:type_name -> syncset.IndexSettings
-	16, // 10: syncset.UserChanges.users:type_name -> syncset.User
-	16, // 11: syncset.UserChanges.expected_users:type_name -> syncset.User
-	11, // 12: syncset.ClusterSettings.values:type_name -> syncset.ClusterSettings.ValuesEntry
+	18, // 9: syncset.AdminRequest.expected_settings:type_name -> syncset.IndexSettings
+	17, // 10: syncset.UserChanges.users:type_name -> syncset.User
+	17, // 11: syncset.UserChanges.expected_users:type_name -> syncset.User
+	12, // 12: syncset.ClusterSettings.values:type_name -> syncset.ClusterSettings.ValuesEntry
 	6,  // 13: syncset.ControlPlaneStatus.controllers:type_name -> syncset.ControllerInfo
 	7,  // 14: syncset.ControlPlaneStatus.waits:type_name -> syncset.ShardWait
 	8,  // 15: syncset.ControlPlaneStatus.events:type_name -> syncset.ClusterEvent
-	12, // 16: syncset.ControlPlaneStatus.unhealthy_nodes:type_name -> syncset.ControlPlaneStatus.UnhealthyNodesEntry
-	13, // 17: syncset.ControlPlaneStatus.node_problems:type_name -> syncset.ControlPlaneStatus.NodeProblemsEntry
-	0,  // 18: syncset.AdminResponse.error:type_name -> syncset.AdminError
-	9,  // 19: syncset.AdminResponse.status:type_name -> syncset.ControlPlaneStatus
-	18, // 20: syncset.ControlPlaneStatus.UnhealthyNodesEntry.value:type_name -> syncset.NodeHealth
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	13, // 16: syncset.ControlPlaneStatus.unhealthy_nodes:type_name -> syncset.ControlPlaneStatus.UnhealthyNodesEntry
+	14, // 17: syncset.ControlPlaneStatus.node_problems:type_name -> syncset.ControlPlaneStatus.NodeProblemsEntry
+	9,  // 18: syncset.ControlPlaneStatus.gateways:type_name -> syncset.GatewayInfo
+	0,  // 19: syncset.AdminResponse.error:type_name -> syncset.AdminError
+	10, // 20: syncset.AdminResponse.status:type_name -> syncset.ControlPlaneStatus
+	19, // 21: syncset.ControlPlaneStatus.UnhealthyNodesEntry.value:type_name -> syncset.NodeHealth
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -1267,7 +1345,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -764,8 +764,10 @@ type NodeHealth struct {
 	IsStopping bool `protobuf:"varint,3,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
 	// The recent peak of how late the process ran its heartbeat timer. Needs cluster version 2.
 	SchedulingDelayMs uint32 `protobuf:"varint,10,opt,name=scheduling_delay_ms,json=schedulingDelayMs,proto3" json:"scheduling_delay_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A gateway's service.GatewayReport, as JSON. Nobody can dial a gateway, so the leader keeps it for status requests.
+	GatewayReport []byte `protobuf:"bytes,40,opt,name=gateway_report,json=gatewayReport,proto3" json:"gateway_report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeHealth) Reset() {
@@ -824,6 +826,13 @@ func (x *NodeHealth) GetSchedulingDelayMs() uint32 {
 		return x.SchedulingDelayMs
 	}
 	return 0
+}
+
+func (x *NodeHealth) GetGatewayReport() []byte {
+	if x != nil {
+		return x.GatewayReport
+	}
+	return nil
 }
 
 var File_session_proto protoreflect.FileDescriptor
@@ -894,7 +903,7 @@ const file_session_proto_rawDesc = "" +
 	"\x15requests_member_check\x18\x04 \x01(\bR\x13requestsMemberCheck\x122\n" +
 	"\x15awaited_state_version\x18\x05 \x01(\x04R\x13awaitedStateVersion\x12\x19\n" +
 	"\bis_probe\x18\x06 \x01(\bR\aisProbe\x12+\n" +
-	"\x12full_disk_node_ids\x18\x14 \x03(\x04R\x0ffullDiskNodeIds\"\xa7\x01\n" +
+	"\x12full_disk_node_ids\x18\x14 \x03(\x04R\x0ffullDiskNodeIds\"\xce\x01\n" +
 	"\n" +
 	"NodeHealth\x12&\n" +
 	"\x0fis_disk_stalled\x18\x01 \x01(\bR\risDiskStalled\x12 \n" +
@@ -903,7 +912,8 @@ const file_session_proto_rawDesc = "" +
 	"\vis_stopping\x18\x03 \x01(\bR\n" +
 	"isStopping\x12.\n" +
 	"\x13scheduling_delay_ms\x18\n" +
-	" \x01(\rR\x11schedulingDelayMsB Z\x1esyncset/internal/core/protocolb\x06proto3"
+	" \x01(\rR\x11schedulingDelayMs\x12%\n" +
+	"\x0egateway_report\x18( \x01(\fR\rgatewayReportB Z\x1esyncset/internal/core/protocolb\x06proto3"
 
 var (
 	file_session_proto_rawDescOnce sync.Once

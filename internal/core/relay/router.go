@@ -56,6 +56,9 @@ type Router struct {
 	now   time.Duration
 	state *cluster.State
 	paths map[protocol.NodeID]*path
+	// gatewayRelays holds the relay of each gateway whose last frame came through one. Only the gateway tests
+	// and chooses its path, so it has no entry in paths.
+	gatewayRelays map[protocol.NodeID]protocol.NodeID
 	// nodeIDs lists the nodes of state in ascending order, which makes iteration deterministic.
 	nodeIDs []protocol.NodeID
 	// choiceCount varies the node at which chooseRelay starts.
@@ -88,7 +91,7 @@ type path struct {
 func NewRouter(nodeID protocol.NodeID, failureTimeout time.Duration, effects Effects) *Router {
 	return &Router{
 		nodeID: nodeID, effects: effects, failureTimeout: failureTimeout, searchDelay: max(failureTimeout/3, 2*pingDelay),
-		paths: map[protocol.NodeID]*path{},
+		paths: map[protocol.NodeID]*path{}, gatewayRelays: map[protocol.NodeID]protocol.NodeID{},
 	}
 }
 
@@ -108,21 +111,27 @@ func (r *Router) getPath(peer protocol.NodeID) *path {
 
 // RouteFrame records a frame to peer, and returns its relay.
 func (r *Router) RouteFrame(peer protocol.NodeID, expectsReply bool) protocol.NodeID {
-	p := r.getPath(peer)
 	if expectsReply {
-		r.expectReply(p)
+		r.expectReply(r.getPath(peer))
 	}
-	return p.relay
+	return r.GetRelay(peer)
 }
 
 // GetRelay returns the node through which peer is reached, or zero.
 func (r *Router) GetRelay(peer protocol.NodeID) protocol.NodeID {
+	if protocol.IsGateway(peer) {
+		return r.gatewayRelays[peer]
+	}
 	return r.getPath(peer).relay
 }
 
 // HandleFrame processes a frame from peer that relay passed on, or that came directly if relay is
 // zero. Only replies show that the path works in both directions.
 func (r *Router) HandleFrame(peer, relay protocol.NodeID, hasReplies bool) {
+	if protocol.IsGateway(peer) {
+		r.setGatewayRelay(peer, relay)
+		return
+	}
 	p := r.getPath(peer)
 	if hasReplies {
 		r.endSilence(p)
@@ -170,7 +179,9 @@ func (r *Router) HandleProbe(peer, relay protocol.NodeID) {
 
 // HandleDirectPath follows a peer that has returned to the direct path.
 func (r *Router) HandleDirectPath(peer protocol.NodeID) {
-	if p := r.getPath(peer); p.relay != 0 {
+	if protocol.IsGateway(peer) {
+		r.setGatewayRelay(peer, 0)
+	} else if p := r.getPath(peer); p.relay != 0 {
 		r.setRelay(p, 0)
 	} else {
 		r.effects.RetryRequests(peer) // Its relay may have lost replies.
@@ -265,5 +276,13 @@ func (r *Router) setRelay(p *path, relay protocol.NodeID) {
 		p.relay, p.changeTime, p.pongCount = relay, r.now, 0
 		r.endSilence(p)
 		r.effects.RetryRequests(p.peer)
+	}
+}
+
+func (r *Router) setGatewayRelay(gateway, relay protocol.NodeID) {
+	if relay == 0 {
+		delete(r.gatewayRelays, gateway)
+	} else {
+		r.gatewayRelays[gateway] = relay
 	}
 }

@@ -1,6 +1,7 @@
 // Package stateexchange lets a node without a control-plane session fetch a newer cluster state from
 // another node. A change that reached only some nodes before the controller majority failed would
 // otherwise stop a healthy shard. Nodes hold only committed states, so any of them is a safe source.
+// A gateway is not trusted as one: a node that hears of a newer state from a gateway asks other nodes for it.
 package stateexchange
 
 import (
@@ -47,14 +48,16 @@ type Effects interface {
 	HasSession() bool
 	SendStateMessage(to protocol.NodeID, message Message)
 	InstallPeerState(state *cluster.State)
+	// ListStateSources returns the nodes that share a shard with this one, and all nodes, each in a fixed order.
+	ListStateSources() (peers, allNodes []protocol.NodeID)
 }
 
 // Exchange is one node's side of the protocol. It is not safe for concurrent use.
 type Exchange struct {
-	nodeID          protocol.NodeID
-	effects         Effects
-	nextRequestTime time.Duration
-	queryCount      uint64
+	nodeID                          protocol.NodeID
+	effects                         Effects
+	nextRequestTime, nextSearchTime time.Duration
+	queryCount, searchCount         uint64
 }
 
 // NewExchange returns the Exchange of the node with this id.
@@ -65,9 +68,13 @@ func NewExchange(nodeID protocol.NodeID, effects Effects) *Exchange {
 // CompareStates starts an exchange with up to maxQueryCount of peers. Repeated calls cover them all. A
 // node with a session does so too, because a peer may have none.
 func (e *Exchange) CompareStates(peers []protocol.NodeID) {
-	for range min(len(peers), maxQueryCount) {
-		e.queryCount++
-		if peer := peers[(e.nodeID+e.queryCount)%uint64(len(peers))]; peer != e.nodeID {
+	e.sendQueries(peers, e.queryCount+1)
+	e.queryCount += uint64(min(len(peers), maxQueryCount))
+}
+
+func (e *Exchange) sendQueries(peers []protocol.NodeID, offset uint64) {
+	for index := range uint64(min(len(peers), maxQueryCount)) {
+		if peer := peers[(e.nodeID+offset+index)%uint64(len(peers))]; peer != e.nodeID {
 			e.effects.SendStateMessage(peer, Message{Kind: KindQuery, Version: e.effects.GetState().Version})
 		}
 	}
@@ -80,15 +87,27 @@ func (e *Exchange) HandleMessage(now time.Duration, from protocol.NodeID, messag
 	case state == nil || message.Version == state.Version:
 	case message.Version < state.Version:
 		e.answerOutdatedPeer(from, message.Kind, state)
+	case protocol.IsGateway(from):
+		e.searchForState(now)
 	case message.Kind == KindState:
 		// Only a session may tell the node that its registration has ended.
 		record := message.State.Nodes[e.nodeID]
-		if record.GetIncarnation() == state.Nodes[e.nodeID].Incarnation && !record.IsReplaced {
+		if protocol.IsGateway(e.nodeID) || record.GetIncarnation() == state.Nodes[e.nodeID].Incarnation && !record.IsReplaced {
 			e.effects.InstallPeerState(message.State)
 		}
 	case now >= e.nextRequestTime && !e.effects.HasSession():
 		e.nextRequestTime = now + requestInterval
 		e.effects.SendStateMessage(from, Message{Kind: KindRequest, Version: state.Version})
+	}
+}
+
+func (e *Exchange) searchForState(now time.Duration) {
+	if now >= e.nextSearchTime && !e.effects.HasSession() {
+		e.nextSearchTime = now + requestInterval
+		peers, allNodes := e.effects.ListStateSources()
+		e.searchCount++
+		e.sendQueries(peers, e.searchCount*maxQueryCount)
+		e.sendQueries(allNodes, e.searchCount*maxQueryCount)
 	}
 }
 

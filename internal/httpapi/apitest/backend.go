@@ -149,6 +149,11 @@ func (b *Backend) GetNodeID() protocol.NodeID {
 	return 1
 }
 
+// GetLocalNode implements service.Backend.
+func (b *Backend) GetLocalNode() *protocol.Node {
+	return b.GetState().Nodes[b.GetNodeID()]
+}
+
 // GetState implements service.Backend.
 func (b *Backend) GetState() *cluster.State {
 	b.mutex.Lock()

@@ -41,7 +41,7 @@ func reportReadiness(call *rest.Call, backend service.Backend) error {
 		reason = "this node has not registered with the control plane yet"
 	case errors.Is(backend.Execute(nil, rest.DefaultTimeout), service.ErrNotReady):
 		reason = "this node is stopping or registering again"
-	case !state.IsNodeAlive(backend.GetNodeID()):
+	case !state.IsNodeAlive(backend.GetNodeID()) && !protocol.IsGateway(backend.GetNodeID()):
 		reason = "the control plane considers this node down"
 	case !isAnyNodeResponsive(backend, []protocol.NodeID{backend.GetNodeID()}):
 		reason = "this node's event loop is blocked"

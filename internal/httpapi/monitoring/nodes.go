@@ -1,6 +1,7 @@
 package monitoring
 
 import (
+	"cmp"
 	"maps"
 	"net"
 	"net/url"
@@ -31,7 +32,7 @@ func (h *handlers) handleInfo(call *rest.Call) error {
 		Version     version `json:"version"`
 		Tagline     string  `json:"tagline"`
 	}{
-		state.Nodes[h.catalog.GetNodeID()].GetName(), clusterName, state.ClusterID,
+		h.catalog.GetLocalNode().GetName(), clusterName, state.ClusterID,
 		version{"opensearch", compatibleVersion, "syncset", false, compatibleVersion},
 		"syncset: a document store that serves the OpenSearch document API",
 	})
@@ -76,6 +77,20 @@ func isMetricList(list string) bool {
 	return !slices.ContainsFunc(rest.SplitList(list), func(metric string) bool { return !slices.Contains(nodeMetrics, metric) })
 }
 
+// listDiscoverableNodes returns only the gateway itself on a gateway, under the address that the client has used.
+// A client that switched to the nodes would again wait for a silent one.
+func (h *handlers) listDiscoverableNodes(call *rest.Call) []*protocol.Node {
+	local := h.catalog.GetLocalNode()
+	if !protocol.IsGateway(local.GetId()) {
+		return getLiveNodes(h.catalog.GetState())
+	}
+	address := cmp.Or(string(call.HTTP.Host()), getHTTPAddress(local))
+	if _, _, err := net.SplitHostPort(address); err != nil {
+		address += map[bool]string{false: ":80", true: ":443"}[call.HTTP.IsTLS()]
+	}
+	return []*protocol.Node{{Id: local.Id, Name: local.Name, TransportAddress: address, HttpUrl: "//" + address}}
+}
+
 // handleNodesInfo serves the node discovery of clients.
 func (h *handlers) handleNodesInfo(call *rest.Call) error {
 	selectors, metrics := call.GetVariable("first"), call.GetVariable("metrics")
@@ -91,7 +106,7 @@ func (h *handlers) handleNodesInfo(call *rest.Call) error {
 		}
 	}
 	nodes := map[string]any{}
-	for _, node := range getLiveNodes(h.catalog.GetState()) {
+	for _, node := range h.listDiscoverableNodes(call) {
 		isSelected := slices.ContainsFunc(rest.SplitList(selectors), func(selector string) bool {
 			return selector == "_all" || (selector == "_local" && node.Id == h.catalog.GetNodeID()) ||
 				selector == formatNodeID(node.Id) || catalog.MatchPattern(selector, node.Name) || catalog.MatchPattern(selector, getNodeHost(node))

@@ -28,15 +28,20 @@ func (h *handlers) handleNodeReports(call *rest.Call) error {
 		Nodes       map[string]*service.NodeReport `json:"nodes"`
 		Controllers []*protocol.ControllerInfo     `json:"controllers"`
 	}{map[string]*service.NodeReport{}, []*protocol.ControllerInfo{}}
-	state := h.catalog.GetState()
-	nodes := []*protocol.Node{state.Nodes[h.catalog.GetNodeID()]}
+	nodes := []*protocol.Node{h.catalog.GetLocalNode()}
 	var controllerQuery sync.WaitGroup
 	if !call.GetBool("local", false) {
-		nodes = getLiveNodes(state)
+		if !protocol.IsGateway(h.catalog.GetNodeID()) {
+			nodes = nil
+		}
+		nodes = append(nodes, getLiveNodes(h.catalog.GetState())...)
 		controllerQuery.Go(func() { response.Controllers = append(response.Controllers, h.getControllers()...) })
 	}
-	for id, report := range CollectReports(h.catalog, nodes) {
-		response.Nodes[state.Nodes[id].GetName()] = report
+	reports := CollectReports(h.catalog, nodes)
+	for _, node := range nodes {
+		if report := reports[node.GetId()]; report != nil {
+			response.Nodes[node.GetName()] = report
+		}
 	}
 	controllerQuery.Wait()
 	return cmp.Or(call.GetParameterError(), call.WriteJSON(response))

@@ -23,10 +23,13 @@ const (
 )
 
 // findFailureProblems also returns the higher of the failure percentages of writes and reads.
-func findFailureProblems(reports map[protocol.NodeID]*service.NodeReport) (problems []Problem, maxPercentage uint64) {
+func findFailureProblems(reports map[protocol.NodeID]*service.NodeReport, gateways []GatewayStatus) (problems []Problem, maxPercentage uint64) {
 	var writes, reads service.OutcomeCounts
 	for _, report := range reports {
 		writes, reads = writes.Add(report.Outcomes.RecentWrites), reads.Add(report.Outcomes.RecentReads)
+	}
+	for _, gateway := range gateways {
+		writes, reads = writes.Add(gateway.Report.Outcomes.RecentWrites), reads.Add(gateway.Report.Outcomes.RecentReads)
 	}
 	addProblem := func(kind string, counts service.OutcomeCounts) {
 		if percentage := 100 * counts.FailedCount / max(1, counts.FailedCount+counts.SucceededCount); percentage >= minYellowFailurePercentage {

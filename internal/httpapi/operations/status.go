@@ -22,13 +22,15 @@ type Status struct {
 	Health   string `json:"health"`
 	Headline string `json:"headline"`
 	// Leader is empty without a control-plane leader. Waits is then empty too.
-	Leader      string                   `json:"leader"`
-	Problems    []Problem                `json:"problems"`
-	Controllers []ControllerStatus       `json:"controllers"`
-	Nodes       []NodeStatus             `json:"nodes"`
-	Shards      ShardCounts              `json:"shards"`
-	Waits       []ShardWait              `json:"waits"`
-	Events      []*protocol.ClusterEvent `json:"events"`
+	Leader      string             `json:"leader"`
+	Problems    []Problem          `json:"problems"`
+	Controllers []ControllerStatus `json:"controllers"`
+	Nodes       []NodeStatus       `json:"nodes"`
+	// Gateways lists those that the leader has heard in the last few seconds. A missing one is no problem.
+	Gateways []GatewayStatus          `json:"gateways"`
+	Shards   ShardCounts              `json:"shards"`
+	Waits    []ShardWait              `json:"waits"`
+	Events   []*protocol.ClusterEvent `json:"events"`
 	// Activities describe work in progress that needs no action.
 	Activities []string `json:"activities"`
 }
@@ -139,7 +141,7 @@ func buildStatus(view *cluster.Observation, controlPlane *protocol.ControlPlaneS
 	}
 	status := &Status{
 		ClusterID: state.ClusterID, StateVersion: state.Version,
-		Controllers: []ControllerStatus{}, Nodes: []NodeStatus{}, Waits: []ShardWait{},
+		Controllers: []ControllerStatus{}, Nodes: []NodeStatus{}, Waits: []ShardWait{}, Gateways: listGateways(controlPlane),
 		Events: append([]*protocol.ClusterEvent{}, controlPlane.GetEvents()...),
 	}
 	for _, info := range controlPlane.GetControllers() {
@@ -156,7 +158,7 @@ func buildStatus(view *cluster.Observation, controlPlane *protocol.ControlPlaneS
 		}
 	}
 	status.Activities = append(status.listActivities(), describeUpgrade(state, controlPlane)...)
-	failureProblems, failurePercentage := findFailureProblems(reports)
+	failureProblems, failurePercentage := findFailureProblems(reports, status.Gateways)
 	status.setHealth(view.HasLeader && status.Leader != "" && state.ClusterID != "", failureProblems, failurePercentage)
 	// Causes precede their effects, so that the first remedy is the one to apply.
 	status.Problems = slices.Concat(status.findLeaderProblems(view.HasLeader), status.findNodeProblems(), status.findShardProblems(), failureProblems,

@@ -6,6 +6,7 @@ const OVERDUE_RESPONSE_MS = 2000;
 const REQUEST_TIMEOUT_MS = 8000;
 const CHART_WINDOW_MS = 120_000;
 const MAX_INDEX_COUNT = 30;
+const MAX_GATEWAY_COUNT = 10;
 const MAX_SHARD_CELL_COUNT = 3000;
 const HEALTH_BY_LETTER = { g: "green", y: "yellow", r: "red" };
 const EVENT_TONES = { promotion: "red", handoff: "blue", removal: "yellow", addition: "green", node_up: "green", node_down: "red" };
@@ -23,7 +24,7 @@ const countLetter = (text, letter) => text.split(letter).length - 1;
 let samples = [];
 let lastSummary = null;
 let selectedNodeName = null;
-const lastReports = new Map(); // node name -> {time, report}
+const lastReports = new Map(); // node name, or gateway name and host -> {time, report, rates}
 const renderedContents = new Map(); // element id -> JSON of what it shows
 
 function createElement(tag, className, ...children) {
@@ -50,20 +51,26 @@ function renderTruncatedList(id, { items = [], omitted_count: omittedCount }, cr
     typeof item === "number" ? createElement("li", "muted", `and ${formatCount(item)} more`) : createItem(item));
 }
 
-// Rates are computed per node, because a restart resets one node's counters.
-function addSample({ time_ms: time, nodes = [] }) {
+// Rates are computed per node, because a restart resets one node's counters. A gateway's report has its own
+// time, and can be the same in two polls.
+function addSample({ time_ms: time, nodes = [], gateways = [] }) {
   if (time === lastSummary?.time_ms) return;
   const sample = { time, writes: 0, reads: 0, errors: 0, p99: 0 };
-  for (const { name, report } of nodes.filter((node) => node.report)) {
-    const previous = lastReports.get(name);
-    if (previous && time > previous.time) {
-      const computeRate = (kind, field) => (1000 * Math.max(report.outcomes[kind][field] - previous.report.outcomes[kind][field], 0)) / (time - previous.time);
-      sample.writes += computeRate("writes", "succeeded_count");
-      sample.reads += computeRate("reads", "succeeded_count");
-      sample.errors += computeRate("writes", "failed_count") + computeRate("reads", "failed_count");
+  for (const { name, host, report } of [...nodes, ...gateways].filter((source) => source.report)) {
+    const [key, reportTime] = [JSON.stringify([name, host]), report.time_ms ?? time];
+    const previous = lastReports.get(key);
+    let rates = previous?.rates ?? {};
+    if (previous && reportTime > previous.time) {
+      const computeRate = (kind, field) => (1000 * Math.max(report.outcomes[kind][field] - previous.report.outcomes[kind][field], 0)) / (reportTime - previous.time);
+      rates = {
+        writes: computeRate("writes", "succeeded_count"),
+        reads: computeRate("reads", "succeeded_count"),
+        errors: computeRate("writes", "failed_count") + computeRate("reads", "failed_count"),
+      };
     }
+    for (const [field, rate] of Object.entries(rates)) sample[field] += rate;
     sample.p99 = Math.max(sample.p99, 1000 * report.recent_p99_seconds);
-    lastReports.set(name, { time, report });
+    lastReports.set(key, { time: reportTime, report, rates });
   }
   if (lastSummary) samples = [...samples.filter((old) => old.time >= time - CHART_WINDOW_MS), sample];
 }
@@ -189,6 +196,14 @@ function renderControlPlane({ controllers, events = [] }) {
       createElement("span", "", description)));
 }
 
+function renderGateways(gateways) {
+  getElement("gateways").parentElement.hidden = gateways.length === 0;
+  getElement("gateway-count").textContent = `${formatCount(gateways.length)} connected`;
+  const items = sortByName(gateways).slice(0, MAX_GATEWAY_COUNT).map(({ name, host }) => ({ name, host }));
+  renderTruncatedList("gateways", { items, omitted_count: gateways.length - items.length }, ({ name, host }) =>
+    createElement("li", "", createElement("span", "label green", name), " ", host));
+}
+
 function renderError(message) {
   if (message) renderHealth("unknown", "");
   getElement("error").hidden = !message;
@@ -215,6 +230,7 @@ async function pollSummary() {
     renderProblems(summary);
     renderActivities(summary);
     renderControlPlane(summary);
+    renderGateways(summary.gateways ?? []);
     getElement("source").textContent = `cluster ${summary.cluster_id}, as seen by ${summary.served_by}`;
     renderHealth(summary.health, summary.headline);
     renderError("");

@@ -84,8 +84,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("--rate is %d, expected 1 to %d", o.Rate, maxRate)
 	case o.Cluster.NodeCount <= replicaCount || o.Cluster.ControllerCount < 3:
 		return fmt.Errorf("--nodes is %d and --controllers is %d, expected at least 3 of each", o.Cluster.NodeCount, o.Cluster.ControllerCount)
-	case o.Cluster.NodeCount+o.Cluster.ControllerCount > MaxProcessCount:
-		return fmt.Errorf("--nodes and --controllers add up to %d, expected at most %d", o.Cluster.NodeCount+o.Cluster.ControllerCount, MaxProcessCount)
+	case o.Cluster.CountProcesses() > MaxProcessCount:
+		return fmt.Errorf("--nodes, --controllers and --gateways add up to %d, expected at most %d", o.Cluster.CountProcesses(), MaxProcessCount)
 	}
 	return o.Cluster.Validate()
 }

@@ -79,7 +79,7 @@ func formatNames(group processes) string {
 func (r *round) killGroup(group processes) (string, error) {
 	devcluster.KillAll(group...)
 	r.addUndo(func() error { return devcluster.StartAll(group...) })
-	if saved := group[r.random.IntN(len(group))]; !hasImage(saved) || r.random.IntN(2) == 0 {
+	if saved := group[r.random.IntN(len(group))]; saved.Role != devcluster.RoleGateway && (!hasImage(saved) || r.random.IntN(2) == 0) {
 		return formatNames(group), saveImage(saved)
 	}
 	return formatNames(group), nil
@@ -154,7 +154,7 @@ func (r *round) blockOneWay(target *devcluster.Process) (string, error) {
 func (r *round) blockControlPlane(target *devcluster.Process) (string, error) {
 	group := processes{target}
 	if r.random.IntN(4) == 0 {
-		group = r.cluster.GetNodes()
+		group = slices.Concat(r.cluster.GetNodes(), r.cluster.GetGateways())
 	}
 	r.addHeal(r.network.BlockBothWays(group, r.cluster.GetControllers()))
 	return formatNames(group) + " from the controllers", nil

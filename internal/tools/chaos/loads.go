@@ -22,7 +22,7 @@ var additionalLoads = []func(context.Context, *runner) (finishLoad, error){
 // and its histories read them back from the disk.
 func startParcelLoad(ctx context.Context, r *runner) (finishLoad, error) {
 	const rateDivisor, connectionCount, parcelCount = 5, 32, 2000
-	activeClient, clientError := r.cluster.GetClient()
+	activeClient, clientError := r.cluster.GetClient(r.cluster.GetLoadTargets()...)
 	workload, err := bench.GetWorkload("lifecycle")
 	if err := errors.Join(clientError, err); err != nil {
 		return nil, err

@@ -108,6 +108,8 @@ func (r *round) isAllowed(chosen fault, target *devcluster.Process) bool {
 	switch {
 	case !r.isUnaffected(target):
 		return false
+	case target.Role == devcluster.RoleGateway:
+		return chosen.disk == diskUnchanged && !chosen.needsInjector
 	case chosen.disk != diskUnchanged && previous != diskUnchanged:
 		return false
 	case chosen.disk == diskLost:

@@ -40,7 +40,7 @@ type WorkloadOptions struct {
 	OutputDirectory string
 }
 
-// Workload sends recorded reads and writes to every node of a cluster, whether it is up or not.
+// Workload sends recorded reads and writes to every node and gateway of a cluster, whether it is up or not.
 type Workload struct {
 	options   WorkloadOptions
 	cluster   *devcluster.Cluster
@@ -59,7 +59,7 @@ func StartWorkload(cluster *devcluster.Cluster, options WorkloadOptions) (*Workl
 	}
 	w := &Workload{options: options, cluster: cluster, generator: newGenerator(options.Seed, options.ShardCount), history: recorded}
 	w.context, w.cancel = context.WithCancel(context.Background())
-	for _, node := range cluster.GetNodes() {
+	for _, node := range slices.Concat(cluster.GetNodes(), cluster.GetGateways()) {
 		if _, err := w.AddLoad(node, anyShard); err != nil {
 			return nil, errors.Join(err, w.Close())
 		}
@@ -74,7 +74,7 @@ func (w *Workload) AddLoad(node *devcluster.Process, shard int) (stop func(), er
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(w.context)
-	limiter := rate.NewLimiter(rate.Limit(w.options.Rate)/rate.Limit(len(w.cluster.GetNodes())), maxItemsPerRequest)
+	limiter := rate.NewLimiter(rate.Limit(w.options.Rate)/rate.Limit(len(w.cluster.GetNodes())+len(w.cluster.GetGateways())), maxItemsPerRequest)
 	for range maxRequestsInFlight {
 		w.requests.Go(func() {
 			for limiter.Wait(ctx) == nil {

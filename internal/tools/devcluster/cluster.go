@@ -79,7 +79,7 @@ func (c *Cluster) startProcesses(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if err := c.saveLayout(); err != nil {
+	if err := errors.Join(c.addGateways(), c.saveLayout()); err != nil {
 		return err
 	}
 	if err := StartAll(c.GetControllers()...); err != nil {
@@ -90,7 +90,7 @@ func (c *Cluster) startProcesses(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if err := StartAll(c.GetNodes()...); err != nil {
+	if err := StartAll(slices.Concat(c.GetNodes(), c.GetGateways())...); err != nil {
 		return err
 	}
 	return c.WaitUntilReady(ctx)
@@ -105,8 +105,8 @@ func (c *Cluster) saveLayout() error { return writeJSONFile(c.getPath(layoutFile
 // addProcess builds the command of spec, and checks that its ports are free. The caller holds the
 // mutex or is Start.
 func (c *Cluster) addProcess(spec Spec) (*Process, error) {
-	if spec.Role == RoleNode {
-		spec.HTTPAddress = joinAddress(c.options.Host, c.options.Port+spec.Index)
+	if port := c.options.getHTTPPort(&spec); port != 0 {
+		spec.HTTPAddress = joinAddress(c.options.Host, port)
 	}
 	if c.options.Configure != nil {
 		if err := c.options.Configure(&spec); err != nil {
@@ -118,9 +118,7 @@ func (c *Cluster) addProcess(spec Spec) (*Process, error) {
 	}
 	process := &Process{Spec: spec, DataDirectory: c.getPath(spec.Name), LogPath: c.getPath("logs", spec.Name+".log"),
 		environment: c.options.buildEnvironment(&spec), logger: c.options.Logger, isOversubscribed: c.options.IsOversubscribed}
-	arguments := []string{c.options.Executable, string(spec.Role), "--name", spec.Name, "--data-dir", process.DataDirectory}
-	listenFlag, advertiseFlag, roleFlags := "--listen", "--advertise", c.options.ControllerFlags
-	if spec.Role == RoleNode {
+	if spec.HTTPAddress != "" {
 		if err := CheckAddressFree(spec.HTTPAddress); err != nil {
 			return nil, fmt.Errorf("the HTTP port of %s is not available; choose another --port: %w", spec.Name, err)
 		}
@@ -128,16 +126,31 @@ func (c *Cluster) addProcess(spec Spec) (*Process, error) {
 		if c.options.isSecure {
 			process.URL = "https://" + spec.HTTPAddress
 		}
-		arguments = append(arguments, "--rack", spec.Rack, "--controllers", c.joinControllerAddresses(), "--http-listen", spec.HTTPAddress)
-		listenFlag, advertiseFlag, roleFlags = "--transport-listen", "--transport-advertise", c.options.NodeFlags
 	}
-	arguments = append(arguments, listenFlag, spec.ListenAddress)
-	if spec.AdvertiseAddress != "" {
-		arguments = append(arguments, advertiseFlag, spec.AdvertiseAddress)
+	var arguments []string
+	if spec.Role == RoleGateway {
+		process.DataDirectory, arguments = "", c.buildGatewayArguments(&spec)
+	} else {
+		arguments = c.buildMemberArguments(process)
 	}
-	process.Command = slices.Concat(spec.CommandPrefix, c.options.CommandPrefix, arguments, roleFlags, spec.Flags)
+	command := []string{c.options.Executable, string(spec.Role), "--name", spec.Name}
+	process.Command = slices.Concat(spec.CommandPrefix, c.options.CommandPrefix, command, arguments, spec.Flags)
 	c.processes = append(c.processes, process)
 	return process, nil
+}
+
+func (c *Cluster) buildMemberArguments(process *Process) []string {
+	arguments := []string{"--data-dir", process.DataDirectory}
+	listenFlag, advertiseFlag, roleFlags := "--listen", "--advertise", c.options.ControllerFlags
+	if process.Role == RoleNode {
+		arguments = append(arguments, "--rack", process.Rack, "--controllers", c.joinControllerAddresses(), "--http-listen", process.HTTPAddress)
+		listenFlag, advertiseFlag, roleFlags = "--transport-listen", "--transport-advertise", c.options.NodeFlags
+	}
+	arguments = append(arguments, listenFlag, process.ListenAddress)
+	if process.AdvertiseAddress != "" {
+		arguments = append(arguments, advertiseFlag, process.AdvertiseAddress)
+	}
+	return append(arguments, roleFlags...)
 }
 
 func (c *Cluster) joinControllerAddresses() string {
@@ -203,7 +216,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 		return err
 	}
 	var manifest Manifest
-	for _, p := range slices.Concat(c.GetNodes(), c.GetControllers()) {
+	for _, p := range slices.Concat(c.GetNodes(), c.GetControllers(), c.GetGateways()) {
 		manifest.Processes = append(manifest.Processes, ManifestEntry{Name: p.Name, Role: p.Role, Rack: p.Rack,
 			PID: p.GetPID(), URL: p.URL, DataDirectory: p.DataDirectory, Command: p.Command})
 	}
@@ -223,7 +236,7 @@ func (c *Cluster) WaitForGreen(ctx context.Context) error {
 func (c *Cluster) waitForEachNode(ctx context.Context, isSatisfied func(client.Health) bool) error {
 	return c.watchExits(ctx, func(ctx context.Context) error {
 		nodes := c.GetActiveNodes()
-		for _, node := range nodes {
+		for _, node := range slices.Concat(nodes, c.listActiveGateways()) {
 			nodeClient, err := c.GetClient(node)
 			if err != nil {
 				return err
@@ -261,9 +274,9 @@ func (c *Cluster) AddNode(rack string) (*Process, error) {
 	return process, process.Start()
 }
 
-// Stop stops the nodes and then the controllers with SIGTERM, and releases the data directory.
+// Stop stops the gateways, the nodes and then the controllers with SIGTERM, and releases the data directory.
 func (c *Cluster) Stop() error {
-	return errors.Join(StopAll(c.GetNodes()...), StopAll(c.GetControllers()...), c.Kill())
+	return errors.Join(StopAll(c.GetGateways()...), StopAll(c.GetNodes()...), StopAll(c.GetControllers()...), c.Kill())
 }
 
 // Kill kills all processes, deletes cluster.json and releases the data directory.

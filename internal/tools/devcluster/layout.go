@@ -29,6 +29,7 @@ type Role string
 const (
 	RoleNode       Role = "node"
 	RoleController Role = "controller"
+	RoleGateway    Role = "gateway"
 )
 
 // Spec describes one process.
@@ -38,7 +39,7 @@ type Spec struct {
 	// Index numbers the processes of one role from zero.
 	Index int    `json:"index"`
 	Rack  string `json:"rack"`
-	// ListenAddress is a node's transport address or a controller's address.
+	// ListenAddress is a node's transport address or a controller's address. A gateway only dials from its host.
 	ListenAddress string `json:"listen_address"`
 	// AdvertiseAddress, if set, is what other processes dial, such as a proxy to ListenAddress.
 	AdvertiseAddress string `json:"-"`
@@ -96,9 +97,9 @@ func (l *layout) addSpec(options *Options, role Role) error {
 	for _, spec := range l.Specs {
 		assigned[spec.ListenAddress] = true
 	}
-	firstPort := getFirstInternalPort(options.Port, options.NodeCount)
+	firstPort := getFirstInternalPort(options.Port, options.NodeCount+options.GatewayCount)
 	if firstPort+options.NodeCount+options.ControllerCount > maxPort {
-		firstPort = options.Port + options.NodeCount
+		firstPort = options.Port + options.NodeCount + options.GatewayCount
 	}
 	for port := firstPort; port <= maxPort; port++ {
 		address := joinAddress(options.Host, port)
@@ -117,7 +118,7 @@ type ManifestEntry struct {
 	Role Role   `json:"role"`
 	Rack string `json:"rack"`
 	PID  int    `json:"pid"`
-	// URL is empty for a controller.
+	// URL is empty for a controller. A gateway has no Rack or DataDirectory.
 	URL           string   `json:"url"`
 	DataDirectory string   `json:"data_dir"`
 	Command       []string `json:"command"`

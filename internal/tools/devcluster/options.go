@@ -28,12 +28,15 @@ type Options struct {
 	RackCount int
 	// ControllerCount (5) applies only to a new cluster.
 	ControllerCount int
+	// GatewayCount gateways serve HTTP on the ports after those of the nodes. A reopened cluster does not remember them.
+	GatewayCount int
 	// Host (127.0.0.1) is the IP address that all processes listen on.
 	Host string
 	// Port (9200): node i serves HTTP on Port+i. Internal ports are the free ones from Port+500 on.
 	Port int
-	// NodeFlags, ControllerFlags and InitFlags are appended to the respective commands.
+	// NodeFlags, GatewayFlags, ControllerFlags and InitFlags are appended to the respective commands.
 	NodeFlags       []string
+	GatewayFlags    []string
 	ControllerFlags []string
 	InitFlags       []string
 	// CommandPrefix is a wrapper that execs its arguments, such as {"taskset", "-c", "0-11"}.
@@ -73,8 +76,10 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.NodeCount, "nodes", defaultNodeCount, "number of nodes")
 	flags.IntVar(&o.RackCount, "racks", defaultRackCount, "number of racks")
 	flags.IntVar(&o.ControllerCount, "controllers", defaultControllerCount, "number of controllers of a new cluster")
+	flags.IntVar(&o.GatewayCount, "gateways", 0, "number of gateways, on the ports after those of the nodes")
 	flags.IntVar(&o.Port, "port", defaultPort, "node i serves HTTP on port+i")
 	flags.StringArrayVar(&o.NodeFlags, "node-flag", nil, "additional argument for every node, such as --node-flag=--memory-budget=256MiB (repeatable)")
+	flags.StringArrayVar(&o.GatewayFlags, "gateway-flag", nil, "additional argument for every gateway (repeatable)")
 	flags.StringArrayVar(&o.ControllerFlags, "controller-flag", nil, "additional argument for every controller (repeatable)")
 }
 
@@ -89,10 +94,18 @@ func (o *Options) Validate() error {
 			return fmt.Errorf("--%s is %d, expected 1 to %d", count.flag, count.value, maxProcessCount)
 		}
 	}
-	if highestPort := maxPort - 2*o.NodeCount - o.ControllerCount; o.Port < 1 || o.Port > highestPort {
+	if o.GatewayCount < 0 || o.GatewayCount > maxProcessCount {
+		return fmt.Errorf("--gateways is %d, expected 0 to %d", o.GatewayCount, maxProcessCount)
+	}
+	if highestPort := maxPort - 2*o.NodeCount - o.GatewayCount - o.ControllerCount; o.Port < 1 || o.Port > highestPort {
 		return fmt.Errorf("--port is %d, expected 1 to %d", o.Port, highestPort)
 	}
 	return nil
+}
+
+// CountProcesses returns the number of nodes, controllers and gateways.
+func (o *Options) CountProcesses() int {
+	return o.NodeCount + o.ControllerCount + o.GatewayCount
 }
 
 func (o *Options) applyDefaults() (err error) {
@@ -122,7 +135,7 @@ func (o *Options) applyDefaults() (err error) {
 // Go runtime sizes itself for the whole machine, and its idle threads take CPU from the others.
 func (o *Options) buildEnvironment(spec *Spec) []string {
 	var limit []string
-	if coreCount := runtime.GOMAXPROCS(0); o.NodeCount > defaultNodeCount {
+	if coreCount := runtime.GOMAXPROCS(0); o.NodeCount > defaultNodeCount && spec.Role != RoleGateway {
 		limit = []string{fmt.Sprintf("GOMAXPROCS=%d", max(2, 2*coreCount/o.NodeCount))}
 	}
 	return slices.Concat(limit, os.Environ(), spec.Environment) // The last value of a name applies.

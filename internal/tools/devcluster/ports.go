@@ -60,7 +60,7 @@ func ReservePorts(host string, nodeCount int) (firstPort int, err error) {
 
 // ReservePorts sets Port to the result of the function ReservePorts.
 func (o *Options) ReservePorts() (err error) {
-	o.Port, err = ReservePorts(cmp.Or(o.Host, DefaultHost), cmp.Or(o.NodeCount, defaultNodeCount))
+	o.Port, err = ReservePorts(cmp.Or(o.Host, DefaultHost), cmp.Or(o.NodeCount, defaultNodeCount)+o.GatewayCount)
 	return err
 }
 

@@ -25,16 +25,23 @@ func (o *Options) EnableSecurity() error {
 		return err
 	}
 	tlsDirectory, passwordPath := filepath.Join(directory, "tls"), filepath.Join(directory, AdminPasswordFileName)
+	hosts := []string{cmp.Or(o.Host, DefaultHost), "localhost"}
 	password, err := os.ReadFile(passwordPath)
 	if errors.Is(err, fs.ErrNotExist) {
 		password = []byte(rand.Text())
-		hosts := []string{cmp.Or(o.Host, DefaultHost), "localhost"}
 		if err = certificates.CreateMemberDirectory(filepath.Join(directory, "ca"), tlsDirectory, hosts, certificateValidity); err == nil {
 			err = os.WriteFile(passwordPath, password, 0o600)
 		}
 	}
 	if err != nil {
 		return err
+	}
+	if o.GatewayCount > 0 {
+		gatewayDirectory := filepath.Join(directory, "gateway-tls")
+		if err := certificates.CreateGatewayDirectory(filepath.Join(directory, "ca"), gatewayDirectory, hosts, certificateValidity); err != nil && !errors.Is(err, fs.ErrExist) {
+			return err
+		}
+		o.GatewayFlags = append(o.GatewayFlags, "--tls-dir", gatewayDirectory)
 	}
 	o.NodeFlags = append(o.NodeFlags, "--tls-dir", tlsDirectory)
 	o.ControllerFlags = append(o.ControllerFlags, "--tls-dir", tlsDirectory)

@@ -46,9 +46,10 @@ type Load struct {
 	runs      []*bench.Run
 }
 
-// NewLoad creates a key space whose clients use nodes, or all active nodes. intercept can be nil.
+// NewLoad creates a key space whose clients use nodes, or all active nodes, unless the cluster has gateways.
+// intercept can be nil.
 func (s *Session) NewLoad(ctx context.Context, workload bench.Workload, nodes processes, intercept Interceptor) (*Load, error) {
-	nodeClient, err := s.Cluster.GetClient(nodes...)
+	nodeClient, err := s.Cluster.GetClient(s.Cluster.GetLoadTargets(nodes...)...)
 	if err != nil {
 		return nil, err
 	}
@@ -115,6 +116,9 @@ func (s *Session) StartMainLoad(ctx context.Context, options MainLoadOptions) er
 // SetNodesFailed tells the main load that nodes are about to fail, or serve again. Their clients are
 // reported apart from those of surviving nodes.
 func (s *Session) SetNodesFailed(nodes processes, isFailed bool) (err error) {
+	if s.Options.Cluster.GatewayCount > 0 {
+		return nil // No client is connected to a node.
+	}
 	for _, node := range nodes {
 		err = errors.Join(err, s.MainRun.SetNodeFailed(node.URL, isFailed))
 	}

@@ -89,8 +89,8 @@ func (o *Options) Validate() error {
 	case o.Cluster.RackCount <= ReplicaCount || o.Cluster.NodeCount < o.Cluster.RackCount || o.Cluster.ControllerCount < 3:
 		return fmt.Errorf("--racks is %d, --nodes is %d and --controllers is %d, expected at least 3 of each and a node in every rack",
 			o.Cluster.RackCount, o.Cluster.NodeCount, o.Cluster.ControllerCount)
-	case o.Cluster.NodeCount+o.Cluster.ControllerCount > chaos.MaxProcessCount:
-		return fmt.Errorf("--nodes and --controllers add up to %d, expected at most %d", o.Cluster.NodeCount+o.Cluster.ControllerCount, chaos.MaxProcessCount)
+	case o.Cluster.CountProcesses() > chaos.MaxProcessCount:
+		return fmt.Errorf("--nodes, --controllers and --gateways add up to %d, expected at most %d", o.Cluster.CountProcesses(), chaos.MaxProcessCount)
 	}
 	load := o.buildMainLoad()
 	if err := load.Validate(); err != nil {

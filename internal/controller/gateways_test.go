@@ -1,0 +1,48 @@
+package controller
+
+import (
+	"fmt"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"syncset/internal/core/protocol"
+	"syncset/internal/testutil"
+)
+
+func TestGatewaysLeaveNoRecordAndKeepTheirIncarnation(t *testing.T) {
+	const gatewayCount = 100
+	g := startGroup(t, 1)
+	node := g.startRegisteredNode()
+	gateways := make([]*testNode, gatewayCount)
+	for i := range gateways {
+		options := g.buildNodeOptions()
+		options.Node = &protocol.Node{Id: options.Node.Id | protocol.GatewayIDFlag, Name: fmt.Sprint("gateway", i)}
+		gateways[i] = startNode(t, options)
+	}
+	incarnations := map[uint64]*testNode{node.getObservation().incarnation: node}
+	for _, gateway := range gateways {
+		testutil.WaitUntil(t, "the gateway has a state", func() bool { return gateway.getObservation().state != nil })
+		incarnations[gateway.getObservation().incarnation] = gateway
+	}
+	if len(incarnations) != gatewayCount+1 {
+		t.Fatalf("%d processes have %d distinct incarnations", gatewayCount+1, len(incarnations))
+	}
+	testutil.WaitUntil(t, "the status lists every gateway", func() bool { return len(node.getStatus().Gateways) == gatewayCount })
+
+	for _, gateway := range gateways[1:] {
+		gateway.Close()
+	}
+	testutil.WaitUntil(t, "the status lists one gateway", func() bool { return len(node.getStatus().Gateways) == 1 })
+	g.stopControllers(0)
+	g.startControllers(0)
+	gateways[0].putSetting("a", "1")
+	observed := gateways[0].getObservation()
+	if incarnations[observed.incarnation] != gateways[0] {
+		t.Errorf("the gateway has the new incarnation %d after a leader change", observed.incarnation)
+	}
+	// A record for each gateway would take several kilobytes.
+	if size := proto.Size(observed.state.BuildSnapshot()); len(observed.state.Nodes) != 1 || size > 500 {
+		t.Errorf("the state has %d nodes and %d bytes, expected 1 node and at most 500 bytes", len(observed.state.Nodes), size)
+	}
+}
