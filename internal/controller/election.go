@@ -76,16 +76,16 @@ func (e *electionMonitor) recordClosedConnection(connection *transport.Conn) {
 func (e *electionMonitor) grantPreVote(candidateID string) bool {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	now, timeout := time.Since(e.startTime), e.member.options.ElectionTimeout/3
+	now, timeout := time.Since(e.startTime), e.member.options.ElectionTimeout
 	minSilence := e.getMaxHeartbeatInterval()
 	if candidateID == e.member.self.Id {
-		minSilence = timeout
+		minSilence = timeout / 4
 	}
 	isSilent := e.isLeaderClosed || now-e.contactTime >= minSilence+electionJitterFactor*e.jitter.GetValue(now)
 	if !isSilent || now < e.grantEndTime && e.candidateID != candidateID {
 		return false
 	}
-	e.candidateID, e.grantEndTime = candidateID, now+timeout
+	e.candidateID, e.grantEndTime = candidateID, now+timeout/3
 	return true
 }
 

@@ -33,7 +33,7 @@ func TestFollowersStartAnElectionWithoutRaftsTimeout(t *testing.T) {
 }
 
 func TestPreVoteNeedsASilentLeaderAndGoesToOneCandidate(t *testing.T) {
-	// With this timeout, a member agrees after 12 hours of silence, and is a candidate after 20.
+	// With this timeout, a member agrees after 12 hours of silence, and is a candidate after 15. A grant lasts 20.
 	m := &member{options: Options{ElectionTimeout: 60 * time.Hour}, self: &wire.Member{Id: "self"}}
 	e := &electionMonitor{member: m, startTime: time.Now(), hasEvidence: make(chan struct{}, 1)}
 	requireGrant := func(elapsed time.Duration, candidateID string, expected bool) {

@@ -1,7 +1,9 @@
 package operations
 
 import (
+	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/failover"
+	"syncset/internal/core/protocol"
 	"syncset/internal/transport"
 )
 
@@ -19,6 +22,9 @@ type simulatedNode struct {
 	index      int
 	hello      *wire.Hello
 	deltaCount atomic.Uint64
+	isSilent   atomic.Bool
+	// deltaTimesMs maps the count of each delta to its arrival, in Unix milliseconds.
+	deltaTimesMs sync.Map
 }
 
 func (p *controlPlane) startSimulatedNode(address string, index int, stateVersion uint64) *simulatedNode {
@@ -36,7 +42,7 @@ func (n *simulatedNode) readFrames() {
 	}
 	go func() {
 		for range time.Tick(failover.HeartbeatInterval) {
-			if n.conn.WriteMessage(&wire.NodeFrame{}) != nil {
+			if n.isSilent.Load() || n.conn.WriteMessage(&wire.NodeFrame{}) != nil {
 				return
 			}
 		}
@@ -44,19 +50,56 @@ func (n *simulatedNode) readFrames() {
 	var incarnation uint64
 	for frame := (&wire.LeaderFrame{}); n.conn.ReadMessage(frame) == nil; {
 		switch {
+		case n.isSilent.Load():
 		case frame.Welcome != nil:
 			incarnation = frame.Welcome.Incarnation
 		case frame.DeltaChunk.GetIsLast():
+			n.deltaTimesMs.Store(n.deltaCount.Load()+1, time.Now().UnixMilli())
 			n.deltaCount.Add(1)
+		case frame.Message.GetIsProbe():
+			_ = n.conn.WriteMessage(&wire.NodeFrame{}) // The next read reports a broken connection.
 		case frame.Message != nil && n.conn.WriteMessage(&wire.NodeFrame{Message: buildReply(frame.Message, incarnation)}) != nil:
 			return
 		}
 	}
 }
 
+// reportSuspicions reports ten of the suspects as a loaded node would, until the next delta arrives.
+func (n *simulatedNode) reportSuspicions(suspects []*simulatedNode) {
+	const reportInterval = 20 * time.Millisecond
+	message, deltaCount := &protocol.NodeMessage{}, n.deltaCount.Load()
+	for offset := range 10 {
+		message.Suspicions = append(message.Suspicions, &protocol.Suspicion{NodeId: suspects[(n.index+offset)%len(suspects)].hello.Node.Id})
+	}
+	time.Sleep(2*reportInterval + rand.N(reportInterval))
+	for n.deltaCount.Load() == deltaCount && n.conn.WriteMessage(&wire.NodeFrame{Message: message}) == nil {
+		time.Sleep(reportInterval)
+	}
+}
+
+// measureDistribution returns the longest time from the proposal of an entry after version until a node had it.
+func measureDistribution(b *testing.B, observer *clientNode, nodes []*simulatedNode, version uint64) (longest time.Duration) {
+	response, err := observer.client.ExecuteAdmin(b.Context(), &protocol.AdminRequest{Operation: &protocol.AdminRequest_GetStatus{GetStatus: true}})
+	requireNoError(b, err)
+	for _, event := range response.Status.Events {
+		for _, n := range nodes {
+			if timeMs, exists := n.deltaTimesMs.Load(event.StateVersion - n.hello.StateVersion); exists && event.StateVersion > version {
+				longest = max(longest, time.Duration(timeMs.(int64)-event.TimeMs)*time.Millisecond)
+			}
+		}
+	}
+	return longest
+}
+
 // BenchmarkControlPlaneAtScale measures the leader process with 1,000 sessions and 20,000 shards.
 // Run it with -benchtime=1x.
 func BenchmarkControlPlaneAtScale(b *testing.B) {
+	for _, fault := range []string{"rack-crash", "rack-silent"} {
+		b.Run(fault, func(b *testing.B) { measureControlPlane(b, fault) })
+	}
+}
+
+func measureControlPlane(b *testing.B, fault string) {
 	const nodeCount, shardCount, idleDuration = 1000, 20_000, 10 * time.Second
 	p := startControlPlane(b)
 	observer := p.startClientNode(nodeCount - 1)
@@ -96,12 +139,22 @@ func BenchmarkControlPlaneAtScale(b *testing.B) {
 		return observer.state.Load()
 	})
 	version := observer.state.Load().Version
-	measurePhase("rack-loss", func() *cluster.State {
-		nodes = slices.DeleteFunc(nodes, func(n *simulatedNode) bool { return n.index%rackCount == 0 && n.conn.Close() == nil })
+	measurePhase(fault, func() *cluster.State {
+		lost := slices.DeleteFunc(slices.Clone(nodes), func(n *simulatedNode) bool { return n.index%rackCount != 0 })
+		nodes = slices.DeleteFunc(nodes, func(n *simulatedNode) bool { return n.index%rackCount == 0 })
+		for _, n := range lost {
+			if n.isSilent.Store(true); fault == "rack-crash" {
+				n.conn.Close()
+			}
+		}
+		for _, n := range nodes {
+			go n.reportSuspicions(lost)
+		}
 		state := observer.waitForRackRemoval(b, nodeCount/rackCount)
-		b.ReportMetric(float64(state.Version-version), "rack-loss-entries")
+		b.ReportMetric(float64(state.Version-version), fault+"-entries")
 		return state
 	})
+	reportMilliseconds(b, measureDistribution(b, observer, nodes, version), fault+"-distribution")
 	measurePhase("full-state", func() *cluster.State {
 		for position, n := range nodes {
 			nodes[position] = p.startSimulatedNode(address, n.index, 0)

@@ -150,9 +150,9 @@ func (d *detector) evaluateEvidence() {
 }
 
 // hasProbeTimedOut accepts the observers' measurement for a node that has never reached this leader. The
-// silence that has elapsed during the election then need not elapse again.
+// silence that has elapsed during the election then need not elapse again, if it covers a suspicion and a probe.
 func (d *detector) hasProbeTimedOut(monitor *nodeMonitor, timeout time.Duration) bool {
-	if monitor.health == nil && !monitor.isConnected && monitor.evidence.reportedSilence >= 2*timeout {
+	if monitor.health == nil && !monitor.isConnected && monitor.evidence.reportedSilence >= timeout+d.getMinProbeTimeout()*2/3 {
 		timeout = sessionResetGrace
 	}
 	return d.now-monitor.evidence.probeTime >= timeout
