@@ -12,6 +12,7 @@ import (
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/failover"
 	"syncset/internal/core/protocol"
+	"syncset/internal/core/suspicion"
 	"syncset/internal/transport"
 )
 
@@ -66,12 +67,13 @@ func (n *simulatedNode) readFrames() {
 
 // reportSuspicions reports ten of the suspects as a loaded node would, until the next delta arrives.
 func (n *simulatedNode) reportSuspicions(suspects []*simulatedNode) {
-	const reportInterval = 20 * time.Millisecond
+	const suspicionDelay = 40 * time.Millisecond
+	reportInterval := suspicion.GetReportInterval(failover.GetDefaultOptions().FailureTimeout, len(suspects)*rackCount)
 	message, deltaCount := &protocol.NodeMessage{}, n.deltaCount.Load()
 	for offset := range 10 {
 		message.Suspicions = append(message.Suspicions, &protocol.Suspicion{NodeId: suspects[(n.index+offset)%len(suspects)].hello.Node.Id})
 	}
-	time.Sleep(2*reportInterval + rand.N(reportInterval))
+	time.Sleep(suspicionDelay + rand.N(suspicionDelay/2))
 	for n.deltaCount.Load() == deltaCount && n.conn.WriteMessage(&wire.NodeFrame{Message: message}) == nil {
 		time.Sleep(reportInterval)
 	}

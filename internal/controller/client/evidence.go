@@ -20,7 +20,7 @@ type evidence struct {
 	needsLeader chan struct{}
 
 	mutex                     sync.Mutex
-	schedulingDelay           jitter.Peak
+	schedulingDelay           jitter.SchedulingDelay
 	suspicions                []*protocol.Suspicion
 	suspicionTime, signalTime time.Time
 }
@@ -31,10 +31,11 @@ func (e *evidence) recordSchedulingDelay(delay time.Duration) {
 	e.schedulingDelay.AddSample(time.Since(e.startTime), delay)
 }
 
-func (e *evidence) getSchedulingDelay() time.Duration {
+func (e *evidence) addSchedulingDelay(health *protocol.NodeHealth) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	return e.schedulingDelay.GetValue(time.Since(e.startTime))
+	now := time.Since(e.startTime)
+	health.SchedulingDelayMs, health.IsShortOfCpu = uint32(e.schedulingDelay.GetValue(now).Milliseconds()), e.schedulingDelay.IsShortOfCPU(now)
 }
 
 func (e *evidence) recordSuspicions(suspicions []*protocol.Suspicion) {

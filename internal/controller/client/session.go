@@ -67,7 +67,7 @@ func (c *Client) buildHeartbeat() *wire.NodeFrame {
 	if applied := c.applied.Load(); applied != nil {
 		frame.StateVersion, frame.StateAgeMs = applied.state.Version, time.Since(applied.time).Milliseconds()
 		if frame.Health != nil && applied.state.IsUpgradeFinalized() {
-			frame.Health.SchedulingDelayMs = uint32(c.evidence.getSchedulingDelay().Milliseconds())
+			c.evidence.addSchedulingDelay(frame.Health)
 		}
 	}
 	return frame

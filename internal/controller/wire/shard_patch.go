@@ -4,8 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
@@ -29,7 +27,7 @@ type shardPatcher struct {
 
 func (p *shardPatcher) buildPatch(shard *protocol.Shard) *protocol.Shard {
 	p.updateChecksum(shard)
-	old, patch := p.base.GetShard(shard.Id), proto.CloneOf(shard)
+	old, patch := p.base.GetShard(shard.Id), shard.Clone()
 	patch.Id = 0
 	patch.ConfigVersion -= old.GetConfigVersion()
 	patch.PrimaryTerm -= old.GetPrimaryTerm()
@@ -48,7 +46,7 @@ func (p *shardPatcher) buildPatch(shard *protocol.Shard) *protocol.Shard {
 			p.swapIncarnation(listed)
 			listed.Id, p.lastNewCopyID = listed.Id-p.lastNewCopyID, listed.Id
 			listed.NodeId = p.assignNodeNumber(listed.NodeId)
-		case proto.Equal(listed, oldCopies[index]):
+		case listed.IsEqual(oldCopies[index]):
 			listed.Reset()
 			listed.Id = uint64(index)<<1 | unchangedBit
 		default:

@@ -3,8 +3,6 @@ package cluster
 import (
 	"slices"
 
-	"google.golang.org/protobuf/proto"
-
 	"syncset/internal/core/protocol"
 )
 
@@ -16,7 +14,7 @@ import (
 // editShard replaces the shard's record with a copy at the next config_version, which the caller
 // may change.
 func (e *editor) editShard(shard *protocol.Shard) *protocol.Shard {
-	shard = proto.CloneOf(shard)
+	shard = shard.Clone()
 	shard.ConfigVersion++
 	e.setShard(shard.Id, shard)
 	return shard

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"syncset/internal/core/protocol"
+	"syncset/internal/core/suspicion"
 )
 
 // The detector declares a node down before FailureTimeout if observers in several racks suspect it, and the
@@ -12,8 +13,10 @@ import (
 // cluster and of the leader, so that a lossy network or a shortage of CPU time falls back to FailureTimeout.
 // See journal/evidence-based-detection.md.
 const (
-	// minProbeTimeoutDivisor divides FailureTimeout into the shortest probe timeout. A suspicion expires after as long.
+	// minProbeTimeoutDivisor divides FailureTimeout into the shortest probe timeout.
 	minProbeTimeoutDivisor = 10
+	// A suspicion expires after suspicionLifetimeFactor report intervals.
+	suspicionLifetimeFactor = 3
 	// requiredLocationCount is the number of observers' racks that must agree. Each observer in the suspect's
 	// own rack counts as another location, so that a cluster with one rack has enough.
 	requiredLocationCount = 2
@@ -51,9 +54,9 @@ func (d *detector) recordSuspicions(observer *nodeMonitor, suspicions []*protoco
 	if !d.state.IsUpgradeFinalized() || getSchedulingDelay(observer.health) >= d.options.FailureTimeout/3 {
 		return
 	}
-	for _, suspicion := range suspicions {
-		suspect := d.monitors[suspicion.NodeId]
-		if suspect == nil {
+	for _, reported := range suspicions {
+		suspect := d.monitors[reported.NodeId]
+		if suspect == nil || !suspect.isReachable {
 			continue
 		}
 		location, evidence := observer.record.Rack, &suspect.evidence
@@ -64,7 +67,7 @@ func (d *detector) recordSuspicions(observer *nodeMonitor, suspicions []*protoco
 			evidence.suspicionTimes = map[string]time.Duration{}
 		}
 		evidence.suspicionTimes[location] = d.now
-		evidence.reportedSilence = max(evidence.reportedSilence, time.Duration(suspicion.SilenceMs)*time.Millisecond)
+		evidence.reportedSilence = max(evidence.reportedSilence, time.Duration(reported.SilenceMs)*time.Millisecond)
 	}
 }
 
@@ -87,7 +90,7 @@ func getSchedulingDelay(health *protocol.NodeHealth) time.Duration {
 func (d *detector) isSuspect(monitor *nodeMonitor) bool {
 	locationCount := 0
 	for _, suspicionTime := range monitor.evidence.suspicionTimes {
-		if d.now-suspicionTime <= d.getMinProbeTimeout() {
+		if d.now-suspicionTime <= suspicionLifetimeFactor*suspicion.GetReportInterval(d.options.FailureTimeout, len(d.monitorList)) {
 			locationCount++
 		}
 	}
@@ -120,6 +123,7 @@ func (d *detector) evaluateEvidence() {
 		return
 	}
 	var answering []*nodeMonitor
+	shortOfCPUCount := 0
 	for _, monitor := range d.monitorList {
 		if rack := racks[monitor.record.Rack]; rack != nil && (monitor.status.IsUp || monitor.isProvisionallyDown) {
 			rack.monitors = append(rack.monitors, monitor)
@@ -130,12 +134,17 @@ func (d *detector) evaluateEvidence() {
 		if monitor.status.IsUp && monitor.isConnected {
 			answering = append(answering, monitor)
 		}
+		if monitor.status.IsUp && monitor.health.GetIsShortOfCpu() {
+			shortOfCPUCount++
+		}
 	}
 	commonJitter := max(d.leaderJitter.GetValue(d.now), d.getJitterQuantile(answering, 0.75))
 	minTimeout := d.getMinProbeTimeout()
 	for _, suspect := range suspects {
 		excess := max(0, max(commonJitter, suspect.jitter.GetValue(d.now))-minTimeout/3)
-		if d.hasProbeTimedOut(suspect, minTimeout+nodeJitterFactor*excess) {
+		// Without spare CPU time, a flush or a garbage collection stalls one process for longer than its jitter predicts.
+		mayBeStalled := suspect.health.GetIsShortOfCpu() || 4*shortOfCPUCount > len(answering)
+		if !mayBeStalled && d.hasProbeTimedOut(suspect, minTimeout+nodeJitterFactor*excess) {
 			d.markProvisionallyDown(suspect)
 		}
 		rack := racks[suspect.record.Rack]

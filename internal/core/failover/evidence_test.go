@@ -95,13 +95,23 @@ func TestWeakEvidenceFallsBackToTheFailureTimeout(t *testing.T) {
 			h.listObservers()[0].health = &protocol.NodeHealth{SchedulingDelayMs: 300}
 			return h.listObservers()
 		},
-		"suspect short of CPU time": func(h *harness, suspect *modelNode) []*modelNode {
+		"jittery suspect": func(h *harness, suspect *modelNode) []*modelNode {
 			suspect.health = &protocol.NodeHealth{SchedulingDelayMs: 100}
+			return h.listObservers()
+		},
+		"jittery cluster": func(h *harness, _ *modelNode) []*modelNode {
+			for _, node := range h.nodeList[20:] {
+				node.health = &protocol.NodeHealth{SchedulingDelayMs: 100}
+			}
+			return h.listObservers()
+		},
+		"suspect short of CPU time": func(h *harness, suspect *modelNode) []*modelNode {
+			suspect.health = &protocol.NodeHealth{IsShortOfCpu: true}
 			return h.listObservers()
 		},
 		"cluster short of CPU time": func(h *harness, _ *modelNode) []*modelNode {
 			for _, node := range h.nodeList[20:] {
-				node.health = &protocol.NodeHealth{SchedulingDelayMs: 100}
+				node.health = &protocol.NodeHealth{IsShortOfCpu: true}
 			}
 			return h.listObservers()
 		},
@@ -141,7 +151,7 @@ func TestWeakEvidenceFallsBackToTheFailureTimeout(t *testing.T) {
 func TestRackEvidenceOutweighsModerateJitter(t *testing.T) {
 	h := newHarness(t, defaultOptions, 30, 10, 90)
 	for _, node := range h.nodeList {
-		node.health = &protocol.NodeHealth{SchedulingDelayMs: 40}
+		node.health = &protocol.NodeHealth{SchedulingDelayMs: 40, IsShortOfCpu: true}
 	}
 	h.runFor(time.Second)
 	rack := h.listRack("rack3")

@@ -29,3 +29,32 @@ func (p *Peak) AddSample(now, delay time.Duration) {
 func (p *Peak) GetValue(now time.Duration) time.Duration {
 	return time.Duration(float64(p.value) * math.Exp2(float64(p.sampleTime-now)/float64(halfLife)))
 }
+
+const (
+	// A process is short of CPU time while the mean of about meanSampleCount scheduling delays exceeds
+	// shortageDelay, and for shortageDuration afterwards. Clipping keeps one long pause from counting as that.
+	shortageDelay    = 2 * time.Millisecond
+	maxClippedDelay  = 10 * time.Millisecond
+	meanSampleCount  = 32
+	shortageDuration = 30 * time.Second
+)
+
+// SchedulingDelay summarizes how late a process runs its timers. The zero value has no samples.
+type SchedulingDelay struct {
+	Peak
+	mean, shortageEndTime time.Duration
+}
+
+// AddSample records the lateness of a timer at the monotonic time now.
+func (s *SchedulingDelay) AddSample(now, delay time.Duration) {
+	s.Peak.AddSample(now, delay)
+	s.mean += (min(delay, maxClippedDelay) - s.mean) / meanSampleCount
+	if s.mean > shortageDelay {
+		s.shortageEndTime = now + shortageDuration
+	}
+}
+
+// IsShortOfCPU reports whether the timers have recently been late throughout.
+func (s *SchedulingDelay) IsShortOfCPU(now time.Duration) bool {
+	return now < s.shortageEndTime
+}

@@ -766,6 +766,8 @@ type NodeHealth struct {
 	SchedulingDelayMs uint32 `protobuf:"varint,10,opt,name=scheduling_delay_ms,json=schedulingDelayMs,proto3" json:"scheduling_delay_ms,omitempty"`
 	// A gateway's service.GatewayReport, as JSON. Nobody can dial a gateway, so the leader keeps it for status requests.
 	GatewayReport []byte `protobuf:"bytes,40,opt,name=gateway_report,json=gatewayReport,proto3" json:"gateway_report,omitempty"`
+	// That timer has recently been late throughout, so the process can stall without warning. Needs cluster version 2.
+	IsShortOfCpu  bool `protobuf:"varint,11,opt,name=is_short_of_cpu,json=isShortOfCpu,proto3" json:"is_short_of_cpu,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -833,6 +835,13 @@ func (x *NodeHealth) GetGatewayReport() []byte {
 		return x.GatewayReport
 	}
 	return nil
+}
+
+func (x *NodeHealth) GetIsShortOfCpu() bool {
+	if x != nil {
+		return x.IsShortOfCpu
+	}
+	return false
 }
 
 var File_session_proto protoreflect.FileDescriptor
@@ -903,7 +912,7 @@ const file_session_proto_rawDesc = "" +
 	"\x15requests_member_check\x18\x04 \x01(\bR\x13requestsMemberCheck\x122\n" +
 	"\x15awaited_state_version\x18\x05 \x01(\x04R\x13awaitedStateVersion\x12\x19\n" +
 	"\bis_probe\x18\x06 \x01(\bR\aisProbe\x12+\n" +
-	"\x12full_disk_node_ids\x18\x14 \x03(\x04R\x0ffullDiskNodeIds\"\xce\x01\n" +
+	"\x12full_disk_node_ids\x18\x14 \x03(\x04R\x0ffullDiskNodeIds\"\xf5\x01\n" +
 	"\n" +
 	"NodeHealth\x12&\n" +
 	"\x0fis_disk_stalled\x18\x01 \x01(\bR\risDiskStalled\x12 \n" +
@@ -913,7 +922,8 @@ const file_session_proto_rawDesc = "" +
 	"isStopping\x12.\n" +
 	"\x13scheduling_delay_ms\x18\n" +
 	" \x01(\rR\x11schedulingDelayMs\x12%\n" +
-	"\x0egateway_report\x18( \x01(\fR\rgatewayReportB Z\x1esyncset/internal/core/protocolb\x06proto3"
+	"\x0egateway_report\x18( \x01(\fR\rgatewayReport\x12%\n" +
+	"\x0fis_short_of_cpu\x18\v \x01(\bR\fisShortOfCpuB Z\x1esyncset/internal/core/protocolb\x06proto3"
 
 var (
 	file_session_proto_rawDescOnce sync.Once

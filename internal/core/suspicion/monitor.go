@@ -19,6 +19,8 @@ const (
 	maxDelayDivisor = 6
 	// A peer is no longer reported after maxSilenceFactor failure timeouts. The leader must be hearing it then.
 	maxSilenceFactor = 2
+	// reportIntervalPerNode limits all nodes together to 10,000 reports a second.
+	reportIntervalPerNode = 100 * time.Microsecond
 )
 
 // Effects performs a Monitor's I/O. No method may block or call back into the Monitor.
@@ -34,9 +36,8 @@ type Effects interface {
 // Monitor suspects a peer in two steps: a reply is overdue against the link's own latency, and then a ping
 // is too. Any frame from the peer ends the suspicion.
 type Monitor struct {
-	effects Effects
-	// minDelay is also the interval at which a suspicion is repeated.
-	minDelay, maxDelay, maxSilence time.Duration
+	effects                            Effects
+	failureTimeout, minDelay, maxDelay time.Duration
 
 	now, tickTime, reportTime time.Duration
 	links                     map[protocol.NodeID]*link
@@ -52,16 +53,21 @@ type link struct {
 	isTimingReply      bool
 
 	// isSilent means that no frame has arrived since a request at silenceStart.
-	isSilent, isPinged, isReported, isListed bool
-	silenceStart, pingTime                   time.Duration
+	isSilent, isPinged, isListed bool
+	silenceStart, pingTime       time.Duration
 }
 
 // NewMonitor returns a Monitor whose delays are fractions of failureTimeout.
 func NewMonitor(failureTimeout time.Duration, effects Effects) *Monitor {
 	return &Monitor{
 		effects: effects, links: map[protocol.NodeID]*link{},
-		minDelay: failureTimeout / minDelayDivisor, maxDelay: failureTimeout / maxDelayDivisor, maxSilence: failureTimeout * maxSilenceFactor,
+		minDelay: failureTimeout / minDelayDivisor, maxDelay: failureTimeout / maxDelayDivisor, failureTimeout: failureTimeout,
 	}
+}
+
+// GetReportInterval returns the time between a node's reports while it suspects any peer.
+func GetReportInterval(failureTimeout time.Duration, nodeCount int) time.Duration {
+	return max(failureTimeout/minDelayDivisor, time.Duration(nodeCount)*reportIntervalPerNode)
 }
 
 // SetTime sets the monotonic time of the following inputs.
@@ -80,7 +86,7 @@ func (m *Monitor) ExpectReply(peer protocol.NodeID) {
 		l.isTimingReply, l.requestTime = true, m.now
 	}
 	if !l.isSilent {
-		l.isSilent, l.isPinged, l.isReported, l.silenceStart = true, false, false, m.now
+		l.isSilent, l.isPinged, l.silenceStart = true, false, m.now
 	}
 	if !l.isListed {
 		l.isListed, m.listed = true, append(m.listed, l)
@@ -108,12 +114,11 @@ func (m *Monitor) Tick(state *cluster.State) {
 	wasStalled := m.now-m.tickTime > 2*m.minDelay
 	m.tickTime = m.now
 	m.listed = slices.DeleteFunc(m.listed, func(l *link) bool {
-		l.isSilent = l.isSilent && state.IsUpgradeFinalized() && state.IsNodeAlive(l.peer) && m.now-l.silenceStart < m.maxSilence
+		l.isSilent = l.isSilent && state.IsUpgradeFinalized() && state.IsNodeAlive(l.peer) && m.now-l.silenceStart < m.failureTimeout*maxSilenceFactor
 		l.isListed = l.isSilent
 		return !l.isListed
 	})
 	var suspicions []*protocol.Suspicion
-	isReportDue := m.now-m.reportTime >= m.minDelay
 	for _, l := range m.listed {
 		delay := min(max(l.latency+4*l.deviation, m.minDelay), m.maxDelay)
 		switch silence := m.now - l.silenceStart; {
@@ -124,11 +129,10 @@ func (m *Monitor) Tick(state *cluster.State) {
 		case wasStalled || m.effects.IsHandshakeQueued(l.peer):
 			l.pingTime = m.now
 		case m.now-l.pingTime >= max(delay/2, m.minDelay):
-			isReportDue, l.isReported = isReportDue || !l.isReported, true
 			suspicions = append(suspicions, &protocol.Suspicion{NodeId: l.peer, SilenceMs: uint32(silence / time.Millisecond)})
 		}
 	}
-	if isReportDue && len(suspicions) > 0 {
+	if len(suspicions) > 0 && m.now-m.reportTime >= GetReportInterval(m.failureTimeout, len(state.Nodes)) {
 		m.reportTime = m.now
 		m.effects.SendToController(&protocol.NodeMessage{Suspicions: suspicions})
 	}

@@ -1,0 +1,34 @@
+package protocol
+
+import "bytes"
+
+// Clone returns a deep copy. A rack loss copies thousands of shards twice, and proto.Clone takes several
+// times as long. A test fails if a field is missing here.
+func (s *Shard) Clone() *Shard {
+	return &Shard{
+		Id: s.Id, ConfigVersion: s.ConfigVersion, PrimaryTerm: s.PrimaryTerm, PrimaryCopyId: s.PrimaryCopyId, PrimaryIncarnation: s.PrimaryIncarnation,
+		InSync: cloneCopies(s.InSync), Recovering: cloneCopies(s.Recovering), MinInSyncCopies: s.MinInSyncCopies, TargetCopyCount: s.TargetCopyCount,
+		SuccessorCopyId: s.SuccessorCopyId, LastKeptCopyId: s.LastKeptCopyId, unknownFields: bytes.Clone(s.unknownFields),
+	}
+}
+
+func cloneCopies(copies []*Copy) []*Copy {
+	if len(copies) == 0 {
+		return nil
+	}
+	clones, records := make([]*Copy, len(copies)), make([]Copy, len(copies))
+	for index, c := range copies {
+		records[index] = Copy{
+			Id: c.Id, NodeId: c.NodeId, VerifiedIncarnation: c.VerifiedIncarnation, IsFailed: c.IsFailed, IsDamaged: c.IsDamaged,
+			unknownFields: bytes.Clone(c.unknownFields),
+		}
+		clones[index] = &records[index]
+	}
+	return clones
+}
+
+// IsEqual is a faster proto.Equal.
+func (c *Copy) IsEqual(other *Copy) bool {
+	return c.Id == other.Id && c.NodeId == other.NodeId && c.VerifiedIncarnation == other.VerifiedIncarnation &&
+		c.IsFailed == other.IsFailed && c.IsDamaged == other.IsDamaged && bytes.Equal(c.unknownFields, other.unknownFields)
+}
