@@ -147,9 +147,7 @@ func (d *detector) evaluateEvidence() {
 		if !mayBeStalled && d.hasProbeTimedOut(suspect, minTimeout+nodeJitterFactor*excess) {
 			d.markProvisionallyDown(suspect)
 		}
-		rack := racks[suspect.record.Rack]
-		if rack.probeTime == suspect.evidence.probeTime && d.isRackSilent(rack.monitors) &&
-			d.hasProbeTimedOut(suspect, max(minTimeout, rackJitterFactor*max(commonJitter, d.getJitterQuantile(rack.monitors, 0.5)))) {
+		if rack := racks[suspect.record.Rack]; rack.probeTime == suspect.evidence.probeTime && d.isRackSilent(suspect, rack.monitors, commonJitter) {
 			for _, monitor := range rack.monitors {
 				d.markProvisionallyDown(monitor)
 			}
@@ -167,10 +165,15 @@ func (d *detector) hasProbeTimedOut(monitor *nodeMonitor, timeout time.Duration)
 	return d.now-monitor.evidence.probeTime >= timeout
 }
 
-func (d *detector) isRackSilent(monitors []*nodeMonitor) bool {
-	return len(monitors) > 1 && !slices.ContainsFunc(monitors, func(monitor *nodeMonitor) bool {
-		return !monitor.evidence.isProbed || !d.hasProbeTimedOut(monitor, d.getMinProbeTimeout()/2)
-	})
+// isRackSilent reports whether the probes of all monitors have timed out. Those after that of firstSuspect may
+// be slightly younger, so that the rack fails in one Raft entry.
+func (d *detector) isRackSilent(firstSuspect *nodeMonitor, monitors []*nodeMonitor, commonJitter time.Duration) bool {
+	if len(monitors) < 2 || slices.ContainsFunc(monitors, func(monitor *nodeMonitor) bool { return !monitor.evidence.isProbed }) {
+		return false
+	}
+	timeout := max(d.getMinProbeTimeout(), rackJitterFactor*max(commonJitter, d.getJitterQuantile(monitors, 0.5)))
+	return d.hasProbeTimedOut(firstSuspect, timeout) &&
+		!slices.ContainsFunc(monitors, func(monitor *nodeMonitor) bool { return !d.hasProbeTimedOut(monitor, timeout-2*rackProbeDelay) })
 }
 
 func (d *detector) getJitterQuantile(monitors []*nodeMonitor, quantile float64) time.Duration {

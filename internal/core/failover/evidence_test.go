@@ -159,6 +159,22 @@ func TestRackEvidenceOutweighsModerateJitter(t *testing.T) {
 	h.expectVerdictTime(h.runSuspicions(time.Second, h.listObservers(), rack...), 110*time.Millisecond, 130*time.Millisecond)
 }
 
+func TestBriefStallsOfTwoBusyNodesAreNoSilentRack(t *testing.T) {
+	h := newHarness(t, defaultOptions, 6, 3, 12)
+	for _, node := range h.nodeList {
+		node.health = &protocol.NodeHealth{SchedulingDelayMs: 60, IsShortOfCpu: true}
+	}
+	h.runFor(time.Second)
+	rack := h.listRack("rack0")
+	rack[0].isSilent = true
+	h.runSuspicions(200*time.Millisecond, h.listObservers(), rack[0])
+	rack[1].isSilent = true
+	h.runSuspicions(120*time.Millisecond, h.listObservers(), rack...)
+	setSilent(false, rack...)
+	h.runFor(time.Second)
+	h.expectEntryCount(0)
+}
+
 func TestWronglyEvictedNodeIsReadmittedAtOnceAndNotEvictedAgain(t *testing.T) {
 	h := newHarness(t, defaultOptions, 30, 10, 90)
 	suspect := h.listRack("rack3")[0]

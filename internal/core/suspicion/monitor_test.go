@@ -58,7 +58,7 @@ func (f *fixture) runFor(duration time.Duration) {
 
 func (f *fixture) expectTimesMs(t *testing.T, expectedPings, expectedReports []time.Duration) {
 	t.Helper()
-	isEqual := func(actual, expectedMs time.Duration) bool { return actual == expectedMs*time.Millisecond }
+	isEqual := func(actual, expected time.Duration) bool { return actual == expected*time.Millisecond }
 	if !slices.EqualFunc(f.pingTimes, expectedPings, isEqual) || !slices.EqualFunc(f.reportTimes, expectedReports, isEqual) {
 		t.Fatalf("pings at %v and reports at %v, expected %d and %d ms", f.pingTimes, f.reportTimes, expectedPings, expectedReports)
 	}
