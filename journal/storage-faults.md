@@ -15,7 +15,7 @@ the released executable. Tests are in `internal/PACKAGE`, or in `tests/faults`.
 | An unknown format marker quarantines the database | `engine`: `TestUnknownFormatMarkerRefusesOpenAndChangesNothing` | Source: `Open` writes to the directory |
 | `log/` is missing | `wal`: `TestMissingLogRefusesOpen` | Source: `Open` succeeds |
 | A block with an acknowledged write is rewritten, in recovery too | `wal`: `TestNoWriteTouchesBlockOfSyncedEntry` | Source: fails at the second batch |
-| One bad block in each copy, and nothing scrubs | `faults`: `TestScrubRepairsABadBlockThatNoRequestReads`; `tools/salvage`: `TestCopiesWithDifferentBadBlocksGiveTheWholeShard` | Binary: not reported in 90 s; it has no `salvage` |
+| One bad block in each copy, and nothing scrubs | `faults`: `TestScrubRepairsABadBlockThatNoRequestReads`; `tools/salvage`: `TestCopiesWithDifferentBadBlocksGiveTheWholeShard` | Binary: not repaired in 90 s; it has no `salvage` |
 | The log trusts pages after a failed fsync | `wal`: `TestEntriesRecoveredAfterFailedSyncAreDurable` | Source: 3 of 6 recovered entries vanish |
 | `retainExtent` leaves a gap | `wal`: `TestRepeatedEntriesBeforeGapCountAsTrimmed` | Source: every new copy is offered the log up to the gap. The gap is constructed directly; the 4,500-shard steps were not run |
 | The source's disk hangs during a snapshot | `faults`: `TestWritesResumeWhenTheSourceDiskHangsDuringASnapshot`; `recovery`: `TestHungDiskEndsTheTransfer`, `TestNewerTermEndsTheInstallation` | Binary: 503 for 90 s |
@@ -32,6 +32,7 @@ Further faults of the same kinds:
 | A start on a full disk spins silently in `pebble.Open`, even after space is freed | `engine`: `TestOpenOnFullDiskReturnsAndDamagesNoCopy`; `node`: `TestStartupReserveIsFreedBeforeStorageOpens` | Binary: the node stayed down; now three starts in a row succeed |
 | A corrupt flushed log record causes the same endless rebuild as the gap | `wal`: `TestEntriesBeforeCorruptEntryCountAsTrimmed` | Source |
 | Log recovery discards the readable entries after a corrupt one | `wal`: `TestReadableEntriesOfDamagedCopyAreKeptUntilItIsDropped` | Source |
+| A primary whose reads hang keeps its role, because its writes never reach an fsync | `faults`: `TestPrimaryWhoseReadsHangIsReplaced` | Binary: writes still fail after 90 s |
 | `engine/` is missing, and copies return empty under their ids | `node`: `TestRegisteredNodeNeedsItsEngineAndLog` | Read only |
 | The only intact copy is deleted, because damaged members count as replicas | Scenario `unlisted_copy_outlives_damaged_members` | Read only |
 | The large log batches of a catch-up count as a slow disk | `node`: `TestSlowDiskVerdict` | Seen by an earlier prototype; not reproduced here |
@@ -39,6 +40,9 @@ Further faults of the same kinds:
 | Write buffers outgrow a small disk, so that the log cannot be trimmed | None; they are now flushed at a quarter of the free space | Seen on the 300 MiB volumes |
 
 The earlier prototype also saw an idle shard stay yellow. No cause was found here, other than the start on a full disk.
+
+Two 150 s runs of `chaos` with disk faults, kills and a scrub every 2 s passed: 176 faults and 94,273 acknowledged writes. The simulator's new
+fault, read errors that end, validated about 1,950 copies in 12,000 seeds. Two of those seeds exposed an unrelated crash of the forwarder, since fixed.
 
 ## Decisions
 

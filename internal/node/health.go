@@ -20,6 +20,8 @@ const (
 	probeInterval    = 500 * time.Millisecond
 	probeSyncCount   = 4
 	probeFileName    = "disk-probe"
+	// A bounded read counts as hung after this many failure timeouts.
+	readTimeoutFactor = 5
 	// minDiskBytesPerSecond is the log's write rate on the slowest disk that counts as healthy.
 	minDiskBytesPerSecond = 32 << 20
 )
@@ -107,8 +109,11 @@ func (n *Node) getHealth() *protocol.NodeHealth {
 	iterationStart := n.loop.iterationStart.Load()
 	isLoopBlocked := iterationStart != 0 && time.Duration(now-iterationStart) >= n.options.FailureTimeout
 	isSyncOverdue := n.log.Load().GetPendingSyncDuration()-n.getTransferTime() >= n.options.FailureTimeout
+	// A write that waits for a read requests no sync, so a hung disk may show only here.
+	workers, overdueTime := n.loop.workers, now-int64(readTimeoutFactor*n.options.FailureTimeout)
+	isReadOverdue := workers.points.hasTaskSince(overdueTime) || workers.logReads.hasTaskSince(overdueTime)
 	return &protocol.NodeHealth{
-		IsDiskStalled: isLoopBlocked || isSyncOverdue || n.health.isProbing.Load() || n.recovery.IsDiskStalled(),
+		IsDiskStalled: isLoopBlocked || isSyncOverdue || isReadOverdue || n.health.isProbing.Load() || n.recovery.IsDiskStalled(),
 		IsDiskFull:    n.health.isDiskFull.Load(),
 		IsStopping:    n.health.isStopping.Load(),
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -131,6 +132,8 @@ type workQueue struct {
 	mutex                  sync.Mutex
 	tasks                  [][]replication.Job
 	workerCount, idleCount int
+	// taskStartTimes has, for each worker, getUptime at the start of its task, or zero.
+	taskStartTimes []*atomic.Int64
 }
 
 func newWorkQueue(n *Node, maxWorkerCount int) *workQueue {
@@ -146,17 +149,31 @@ func (q *workQueue) submit(task ...replication.Job) {
 		q.handoff <- task
 	case q.workerCount < q.maxWorkerCount:
 		q.workerCount++
-		q.node.background.Go(func() { q.runWorker(task) })
+		startTime := new(atomic.Int64)
+		q.taskStartTimes = append(q.taskStartTimes, startTime)
+		q.node.background.Go(func() { q.runWorker(task, startTime) })
 	default:
 		q.tasks = append(q.tasks, task)
 	}
 }
 
-func (q *workQueue) runWorker(task []replication.Job) {
+// hasTaskSince reports whether a running task started before uptime.
+func (q *workQueue) hasTaskSince(uptime int64) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return slices.ContainsFunc(q.taskStartTimes, func(startTime *atomic.Int64) bool {
+		loaded := startTime.Load()
+		return loaded != 0 && loaded < uptime
+	})
+}
+
+func (q *workQueue) runWorker(task []replication.Job, startTime *atomic.Int64) {
 	for ; task != nil; task = q.waitForTask() {
+		startTime.Store(getUptime(time.Now()))
 		for _, job := range task {
 			q.node.loop.workers.executeJob(job)
 		}
+		startTime.Store(0)
 		q.node.loop.postJobs(task...)
 	}
 }

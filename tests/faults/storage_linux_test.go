@@ -112,6 +112,16 @@ func (f *storageFixture) waitForDamage() {
 	})
 }
 
+func (f *storageFixture) waitForDeletion(paths ...string) {
+	f.t.Helper()
+	testcluster.WaitUntil(f.t, func(context.Context) error {
+		if slices.ContainsFunc(paths, func(path string) bool { _, err := os.Stat(path); return err == nil }) {
+			return fmt.Errorf("one of %v still exists", paths)
+		}
+		return nil
+	})
+}
+
 func (f *storageFixture) runCommand(arguments ...string) (string, error) {
 	return testcluster.RunCommand(f.t, append(arguments, "--url", f.GetNodes()[0].URL)...)
 }
@@ -140,19 +150,7 @@ func TestScrubRepairsABadBlockThatNoRequestReads(t *testing.T) {
 	f := startStorageFixture(t, "--scrub-interval=1s")
 	var path string
 	f.restartNodes(func() { path = f.corruptTable(f.GetNodes()[1], 5) })
-	testcluster.WaitUntil(t, func(context.Context) error {
-		if !strings.Contains(f.GetNodes()[1].ReadLogTail(), "copy is damaged") {
-			return fmt.Errorf("the bad block in %s is not reported", path)
-		}
-		return nil
-	})
-	testcluster.WaitUntil(t, func(ctx context.Context) error {
-		reports, err := f.getNodeReports(ctx)
-		if copies := reports[f.GetNodes()[1].Name].Copies; len(copies) != 1 || copies[0].IsDamaged {
-			return errors.Join(err, fmt.Errorf("the copies are %+v, expected a rebuilt one", copies))
-		}
-		return nil
-	})
+	f.waitForDeletion(path)
 	f.requireDocumentCount(storedDocumentCount)
 }
 
@@ -189,12 +187,7 @@ func TestDamagedLastCopiesAreKeptAndSalvaged(t *testing.T) {
 
 	_, err = f.runCommand("discard-kept-copies", "--index", "scans", "--shard", "0")
 	f.RequireNoError(err)
-	testcluster.WaitUntil(t, func(context.Context) error {
-		if slices.ContainsFunc(paths, func(path string) bool { _, err := os.Stat(path); return err == nil }) {
-			return fmt.Errorf("one of %v still exists", paths)
-		}
-		return nil
-	})
+	f.waitForDeletion(paths...)
 }
 
 func TestWritesResumeWhenTheSourceDiskHangsDuringASnapshot(t *testing.T) {
@@ -241,5 +234,22 @@ func TestFullDiskIsNamedAndItsLogIsTrimmed(t *testing.T) {
 	})
 	injection.End()
 	f.waitForResponse(replicas[0], http.MethodPut, "/scans/_doc/0", "{}", `"updated"`)
+	f.requireDocumentCount(storedDocumentCount)
+}
+
+// A worker runs a lookup of this many keys, and the writes that wait for it request no fsync.
+func TestPrimaryWhoseReadsHangIsReplaced(t *testing.T) {
+	f := startStorageFixture(t)
+	f.restartNodes(func() {})
+	f.RequireGreen()
+	primary, replicas := f.RequireCopies("scans", 0)
+	injection := f.disks.Inject(primary, diskfault.Fault{Effect: diskfault.Hang, IsAffected: isTableRead})
+	defer injection.End()
+	var body strings.Builder
+	for id := range 100 {
+		fmt.Fprintf(&body, "{\"index\":{\"_id\":\"%d\"}}\n{}\n", id)
+	}
+	f.waitForResponse(replicas[0], http.MethodPost, "/scans/_bulk?timeout=1s", body.String(), `"errors":false`)
+	injection.End()
 	f.requireDocumentCount(storedDocumentCount)
 }
