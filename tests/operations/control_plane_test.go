@@ -100,7 +100,7 @@ func (p *controlPlane) findLeader(node *clientNode) *devcluster.Process {
 
 func buildNode(index int) *protocol.Node {
 	name := fmt.Sprint("node", index)
-	id := rand.NewPCG(uint64(index), 1).Uint64() // A production id is random, so it does not compress.
+	id := rand.NewPCG(uint64(index), 1).Uint64() &^ protocol.GatewayIDFlag // A production id is random, so it does not compress.
 	return &protocol.Node{Id: id, Name: name, Rack: fmt.Sprint("rack", index%rackCount), TransportAddress: name + ":9300", RegistrationId: 1, MaxClusterVersion: cluster.LatestVersion}
 }
 

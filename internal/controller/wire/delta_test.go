@@ -76,7 +76,7 @@ func buildRackLossChanges(nodeCount int) (*cluster.State, []*protocol.Change) {
 	changes := []*protocol.Change{clustertest.BuildIndexCreation("scans", uint32(shardCount), 2)}
 	nodeIDs := make([]protocol.NodeID, nodeCount)
 	for index := range nodeIDs {
-		nodeIDs[index] = random.Uint64()
+		nodeIDs[index] = random.Uint64() &^ protocol.GatewayIDFlag
 		changes = append(changes, clustertest.BuildRegistration(nodeIDs[index], uint64(index), rackCount, random.Uint64()))
 	}
 	for id := range uint64(shardCount) {
