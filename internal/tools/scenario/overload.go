@@ -19,7 +19,6 @@ const (
 	overloadFactor          = 2
 	sustainedLoadFactor     = 0.8
 	burstDurationDivisor    = 12
-	pauseDurationDivisor    = 9
 	hotShardWorkloadName    = "hot-key"
 )
 
