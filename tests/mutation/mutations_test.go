@@ -173,4 +173,13 @@ var mutations = []mutation{
 	{name: "acknowledge a deletion before it is saved", scenario: "recovery_after_deletion", patches: []patch{
 		{"cluster/saved_state.go", "saved.Version < index.Deletion.StateVersion", "false"},
 	}},
+	{name: "use a reserved term on a gateway without a probe", scenario: "gateway_alone_knows_handoff", patches: []patch{
+		{"forwarding/handoff.go", "if pending.isStarted {", "if true {"},
+	}},
+	{name: "ignore a gateway's newer state version", scenario: "gateway_after_handoff_known_to_old_primary", patches: []patch{
+		{"stateexchange/exchange.go", "e.searchForState(now)", ""},
+	}},
+	{name: "give two gateway processes one incarnation", scenario: "gateway_restart_with_late_attempt", patches: []patch{
+		{"cluster/nodes.go", "e.lastIncarnation++\n\t\treturn &protocol.ChangeResult{Incarnation: e.lastIncarnation}", "return &protocol.ChangeResult{Incarnation: 1000}"},
+	}},
 }

@@ -38,6 +38,9 @@ func (p *nodeProcess) completeCatalogCheck(check *catalogCheck, isConfirmed bool
 // probeCatalog runs a catalog check on each of the registered nodes.
 func (w *world) probeCatalog(nodes []*node) string {
 	for _, n := range nodes {
+		if n.running.state == nil {
+			return n.name + " is not registered"
+		}
 		check := w.startCatalogCheck(n.running, probeTimeout)
 		w.runUntil(2*probeTimeout, func() string { return describeIf(!check.isComplete, "a catalog check has outlived its deadline") })
 		if !check.isConfirmed {

@@ -122,7 +122,9 @@ func (c *checker) checkConfiguration(previous, shard *protocol.Shard) {
 		c.world.triggerFault(c.world.nodesByID[shard.GetPrimary().NodeId])
 	}
 	if shard.SuccessorCopyId != 0 && previous.SuccessorCopyId == 0 {
-		c.world.countEvent("planned handoff")
+		if c.world.countEvent("planned handoff"); c.world.onHandoff != nil {
+			c.world.onHandoff()
+		}
 		c.world.triggerFault(c.world.nodesByID[shard.FindMember(shard.SuccessorCopyId).NodeId])
 	}
 	c.checkVerifiedMembers(shard)

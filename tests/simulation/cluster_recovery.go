@@ -89,7 +89,7 @@ func (w *world) recoverCluster() []string {
 	w.checker.consensusLog, w.checker.state, w.checker.leaderTerms = []*consensusEntry{first}, recovery.State, map[uint64]*controllerProcess{}
 	w.collection, w.oldController = nil, nil
 	w.recoveryCount++
-	for _, n := range w.nodes {
+	for _, n := range w.listForwarders() {
 		if p := n.running; p != nil {
 			p.client = controlClient{registrationID: p.client.registrationID}
 		}

@@ -158,6 +158,10 @@ func (c *controllerProcess) handleRegistration(s *session) {
 		s.resetConnection()
 		return
 	}
+	if s.client.isGateway() && s.incarnation != 0 {
+		c.resumeGatewaySession(s)
+		return
+	}
 	c.registrations[c.submitChange(&protocol.Change{Operation: &protocol.Change_RegisterNode{RegisterNode: s.record}})] = s
 }
 
@@ -173,7 +177,9 @@ func (c *controllerProcess) CompleteRequest(requestID uint64, result *protocol.C
 			return
 		}
 		s.incarnation, c.sessions[s.record.Id] = result.Incarnation, s
-		leader.HandleSessionOpened(c.getTime(), s.record.Id, s.incarnation)
+		if !s.client.isGateway() {
+			leader.HandleSessionOpened(c.getTime(), s.record.Id, s.incarnation)
+		}
 		c.sendState(s)
 	})
 }

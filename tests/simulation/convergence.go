@@ -27,15 +27,16 @@ func (w *world) checkConvergence() {
 	w.waitForExpiry()
 	if w.drawBool(0.5) {
 		// The other runs show that recovery needs no traffic.
-		w.runUntil(serviceTimeout, func() string { return w.probeShards(w.nodes) })
+		w.runUntil(serviceTimeout, func() string { return w.probeShards(w.listForwarders()) })
 	}
 	w.runUntil(convergenceTimeout, w.findProblem)
 	// Late messages can still cause a failover.
-	w.runUntil(convergenceTimeout, func() string { return cmp.Or(w.probeShards(w.nodes), w.waitForEqualCopies()) })
-	switch w.random.IntN(10) {
-	case 0:
+	w.runUntil(convergenceTimeout, func() string { return cmp.Or(w.probeShards(w.listForwarders()), w.waitForEqualCopies()) })
+	// The choice favors the check that gateways make harder.
+	switch choice := w.random.IntN(10); {
+	case choice == 0 || choice >= 5 && len(w.gateways) > 0:
 		w.checkServiceWithoutMajority()
-	case 1, 2:
+	case choice <= 2:
 		w.checkServiceWithFailedNode()
 	}
 }
@@ -57,10 +58,10 @@ func (w *world) checkServiceWithFailedNode() {
 	case 3:
 		w.partitionSides([]*machine{failed.machine}, w.machines[:len(w.nodes)], time.Hour)
 	default:
-		w.partitionSides([]*machine{failed.machine}, w.machines[len(w.nodes):], time.Hour)
+		w.partitionSides([]*machine{failed.machine}, w.listControllerMachines(), time.Hour)
 	}
 	w.countEvent("service with a failed node")
-	survivors := slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n == failed })
+	survivors := slices.DeleteFunc(w.listForwarders(), func(n *node) bool { return n == failed })
 	w.runUntil(serviceTimeout, func() string { return cmp.Or(w.probeShards(survivors), w.probeCatalog(survivors)) })
 }
 
@@ -94,12 +95,16 @@ func (w *world) checkServiceWithoutMajority() {
 		} else {
 			w.operator.drainedNode = nil
 		}
-		entryCount, deadline := len(w.checker.consensusLog)+1+w.random.IntN(5), w.now+time.Second
-		for len(w.checker.consensusLog) < entryCount && w.now < deadline {
-			w.runFor(w.latency)
-		}
-		for _, m := range w.machines[len(w.nodes):] {
-			m.blockedTargets = w.random.Uint32N(1 << len(w.nodes))
+		if len(w.gateways) > 0 && w.drawBool(0.8) {
+			w.loseStatesFromNextHandoff()
+		} else {
+			entryCount, deadline := len(w.checker.consensusLog)+1+w.random.IntN(5), w.now+time.Second
+			for len(w.checker.consensusLog) < entryCount && w.now < deadline {
+				w.runFor(w.latency)
+			}
+			for _, m := range w.listControllerMachines() {
+				m.blockedTargets = w.random.Uint32N(1 << len(w.nodes))
+			}
 		}
 		w.runFor(w.drawSkewedDuration(maxStateLossDuration))
 	}
@@ -113,8 +118,11 @@ func (w *world) checkServiceWithoutMajority() {
 			w.countEvent("handoff without a majority")
 		}
 	}
-	for _, index := range w.random.Perm(len(w.nodes)) {
-		if problem := cmp.Or(w.probeCatalog(w.nodes[index:index+1]), w.probeShards(w.nodes[index:index+1])); problem != "" {
+	w.countStateOnlyOnGateways()
+	w.putGatewayWritesInDoubt()
+	forwarders := w.listForwarders()
+	for _, index := range w.random.Perm(len(forwarders)) {
+		if problem := cmp.Or(w.probeCatalog(forwarders[index:index+1]), w.probeShards(forwarders[index:index+1])); problem != "" {
 			reportViolation("P5", "without a controller majority: %s", problem)
 		}
 	}
@@ -151,7 +159,7 @@ func describeIf(condition bool, problem string) string {
 
 // findProblem returns why the cluster is not green and idle, or "".
 func (w *world) findProblem() string {
-	for _, find := range [...]func() string{w.findLeaderProblem, w.findNodeProblem, w.findOperatorProblem, w.findShardProblem, w.findCopyProblem} {
+	for _, find := range [...]func() string{w.findLeaderProblem, w.findNodeProblem, w.findGatewayProblem, w.findOperatorProblem, w.findShardProblem, w.findCopyProblem} {
 		if problem := find(); problem != "" {
 			return problem
 		}

@@ -28,7 +28,7 @@ var allFaults = slices.Concat(restartFaults, []fault{
 	{"clock jump", func(w *world, _ *node) { w.advanceClock(drawElement(w.scheduler, w.machines...)) }},
 	{"node partition", func(w *world, n *node) { w.partitionMachine(n.machine, w.machines) }},
 	{"partition from nodes", func(w *world, n *node) { w.partitionMachine(n.machine, w.machines[:len(w.nodes)]) }},
-	{"partition from controllers", func(w *world, n *node) { w.partitionMachine(n.machine, w.machines[len(w.nodes):]) }},
+	{"partition from controllers", func(w *world, n *node) { w.partitionMachine(n.machine, w.listControllerMachines()) }},
 	{"link failure", func(w *world, n *node) {
 		w.partitionMachine(n.machine, []*machine{drawElement(w.scheduler, w.nodes...).machine})
 	}},
@@ -43,7 +43,7 @@ var allFaults = slices.Concat(restartFaults, []fault{
 	{"read errors", (*world).failReadsTemporarily},
 	{"controller crash", func(w *world, _ *node) { w.restartMachine(w.drawController().machine, nil) }},
 	{"controller pause", func(w *world, _ *node) { w.pauseMachine(w.drawController().machine) }},
-	{"controller partition", func(w *world, _ *node) { w.partitionMachine(w.drawController().machine, w.machines[len(w.nodes):]) }},
+	{"controller partition", func(w *world, _ *node) { w.partitionMachine(w.drawController().machine, w.listControllerMachines()) }},
 	{"controller majority loss", (*world).crashControllerMajority},
 	{"old controller disk", func(w *world, _ *node) { w.rollBackController(drawElement(w.scheduler, w.controllers...)) }},
 	{"drain", func(w *world, n *node) { w.operator.drainedNode = drawElement(w.scheduler, n, n, nil) }},
@@ -101,7 +101,7 @@ func (w *world) triggerControllerFault(source *controller) {
 			return
 		}
 		if w.drawBool(0.5) {
-			w.partitionMachine(source.machine, w.machines[len(w.nodes):])
+			w.partitionMachine(source.machine, w.listControllerMachines())
 		}
 		w.rollBackController(drawElement(w.scheduler, source, drawElement(w.scheduler, w.controllers...)))
 	})
@@ -276,7 +276,7 @@ func (w *world) resetConnections(n *node) {
 	if p := n.running; p != nil && !p.isPaused && w.drawBool(0.3) {
 		p.openSession()
 	}
-	for _, peer := range w.nodes {
+	for _, peer := range w.listForwarders() {
 		if peer != n && w.drawBool(0.5) {
 			n.resetConnectionTo(peer)
 			peer.resetConnectionTo(n)

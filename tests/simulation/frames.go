@@ -87,7 +87,7 @@ func (p *nodeProcess) sendFrame(to protocol.NodeID, body any, encoded []byte, st
 
 // sendToPeer calls handle in whichever process of the node with that id runs at the message's arrival.
 func (p *nodeProcess) sendToPeer(to protocol.NodeID, body any, handle func(receiver *nodeProcess)) {
-	target := p.world.nodesByID[to]
+	target := p.world.findForwarder(to)
 	p.world.sendMessage(p.node.machine, target.machine, body, func() {
 		if receiver := target.running; receiver.disk.nodeID == to {
 			handle(receiver)
@@ -105,7 +105,7 @@ func (p *nodeProcess) isHandlingAppend(copyID protocol.CopyID, term uint64) bool
 
 func (p *nodeProcess) Disconnect(peer protocol.NodeID) {
 	p.scheduleEvent(0, func() { p.handleInput(func() { p.plane.HandlePeerDown(peer) }) })
-	p.node.resetConnectionTo(p.world.nodesByID[peer])
+	p.node.resetConnectionTo(p.world.findForwarder(peer))
 }
 
 func (p *nodeProcess) IsConnected(protocol.NodeID) bool       { return true }

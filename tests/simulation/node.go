@@ -7,7 +7,7 @@ import (
 	"syncset/internal/core/dataplane"
 )
 
-// node is a storage machine.
+// node is a storage machine, or a gateway.
 type node struct {
 	*machine
 	world *world
@@ -67,7 +67,11 @@ func (n *node) startNode() {
 	n.running = p
 	options := w.options.plane
 	options.OnAttempt = w.checker.recordAttempt
-	p.plane = dataplane.NewPlane(n.disk.nodeID, options, p, p, p, n.disk.listRecoveredCopies(w.drawBool(0.5)))
+	var storage dataplane.Storage
+	if !p.isGateway() {
+		storage = p
+	}
+	p.plane = dataplane.NewPlane(n.disk.nodeID, options, p, p, storage, n.disk.listRecoveredCopies(w.drawBool(0.5)))
 	for _, stored := range n.disk.copies {
 		if stored.isCorrupt {
 			p.scheduleDamageDetection(stored.id)
@@ -86,7 +90,7 @@ func (n *node) stopNode(isSilent bool) {
 	}
 	if !isSilent {
 		p.closeSession()
-		for _, peer := range w.nodes {
+		for _, peer := range w.listForwarders() {
 			if peer != n {
 				n.resetConnectionTo(peer)
 			}

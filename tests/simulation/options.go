@@ -10,10 +10,10 @@ import (
 
 // options is everything that differs between runs before the first event.
 type options struct {
-	nodeCount, rackCount, controllerCount int
-	shardCount, replicaCount              int
-	minReplicaCount, minInSyncCopies      int
-	retention                             time.Duration
+	nodeCount, rackCount, controllerCount, gatewayCount int
+	shardCount, replicaCount                            int
+	minReplicaCount, minInSyncCopies                    int
+	retention                                           time.Duration
 	// startsUnfinalized starts the cluster at the previous cluster version.
 	startsUnfinalized bool
 
@@ -129,6 +129,14 @@ func drawOptions(s *scheduler) options {
 	o.shortFaultRate, o.triggerRate = drawElement(s, 0.1, 0.5, 0.9), drawElement(s, 0, 0.05, 0.3)
 	o.controllerTriggerRate = drawElement(s, 0, 0, 0, 0, 0.05, 0.3)
 	return o
+}
+
+// drawGateways adds gateways, which need a finalized cluster, and their faults.
+func (o *options) drawGateways(s *scheduler) {
+	o.gatewayCount, o.startsUnfinalized = drawElement(s, 1, 2), false
+	for range drawElement(s, 0, 1, 1+len(o.faults)/2) {
+		o.faults = append(o.faults, fault{"gateway fault", (*world).injectGatewayFault})
+	}
 }
 
 func (o *options) drawReplicaCount(s *scheduler) int {

@@ -15,11 +15,12 @@ import (
 const settleTime = 60 * time.Millisecond
 
 var scenarioCommands = map[string]func(*scenario){
-	"create-cluster": (*scenario).createCluster,
-	"write":          (*scenario).submitWrites,
-	"read":           (*scenario).submitRead,
-	"run":            func(s *scenario) { s.runFor(s.getDuration("for", settleTime)) },
-	"converge":       (*scenario).convergeCluster,
+	"create-cluster":  (*scenario).createCluster,
+	"write":           (*scenario).submitWrites,
+	"read":            (*scenario).submitRead,
+	"run":             func(s *scenario) { s.runFor(s.getDuration("for", settleTime)) },
+	"require-service": (*scenario).requireService,
+	"converge":        (*scenario).convergeCluster,
 
 	"crash":      forEachMachine(func(s *scenario, m *machine) { s.stopMachine(m, false) }),
 	"cut-power":  forEachMachine(func(s *scenario, m *machine) { s.stopMachine(m, true) }),
@@ -186,8 +187,18 @@ func (s *scenario) submitRead() {
 	s.submitRequest(protocol.Request{Shard: scenarioShardID, Read: &protocol.Read{Keys: s.getKeys()}})
 }
 
+func (s *scenario) getForwarders() []*node {
+	return slices.DeleteFunc(s.listForwarders(), func(n *node) bool { return !slices.Contains(s.getMachines("via"), n.machine) })
+}
+
+func (s *scenario) requireService() {
+	if problem := s.probeShards(s.getForwarders()); problem != "" {
+		reportViolation("P5", "%s", problem)
+	}
+}
+
 func (s *scenario) submitRequest(request protocol.Request) {
-	started := s.startOperation(s.nodes[s.getMachines("via")[0].index].running, request, s.getDuration("timeout", 30*time.Second))
+	started := s.startOperation(s.getForwarders()[0].running, request, s.getDuration("timeout", 30*time.Second))
 	s.pendingOperations = append(s.pendingOperations, started)
 	s.runFor(s.getDuration("for", settleTime))
 	if s.reportCompletedOperations(); !started.isComplete {

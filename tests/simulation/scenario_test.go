@@ -84,6 +84,7 @@ func (s *scenario) createWorld() {
 	o.plane.Replication.TombstoneRetention = s.getDuration("tombstone-retention", o.plane.Replication.TombstoneRetention)
 	o.plane.Forwarding.MaxBatchSize = s.getInteger("max-batch-size", o.plane.Forwarding.MaxBatchSize)
 	o.maxLookupLength, o.reportsDiskStalls = s.getInteger("max-lookup-length", o.maxLookupLength), true
+	o.gatewayCount = s.getInteger("gateways", 0)
 	s.world = newWorld(newScheduler(0, trace), o)
 	s.intercept = s.holdMessage
 }
@@ -129,7 +130,7 @@ func (s *scenario) findMachines(names []string) (found []*machine) {
 		case name == "nodes":
 			found = append(found, s.machines[:len(s.nodes)]...)
 		case name == "controllers":
-			found = append(found, s.machines[len(s.nodes):]...)
+			found = append(found, s.listControllerMachines()...)
 		case index < 0:
 			s.data.Fatalf(s.t, "unknown machine %q", name)
 		default:

@@ -49,6 +49,9 @@ func (p *nodeProcess) openSession() {
 		}
 	}
 	s := &session{client: p, target: target, record: p.buildRegistration()}
+	if p.isGateway() {
+		s.incarnation = p.incarnation
+	}
 	p.client.session, p.client.isOpen, p.client.lastHeardTime = s, false, p.getTime()
 	w.sendMessage(p.node.machine, target.machine, s.record, func() { target.running.handleRegistration(s) })
 }
@@ -64,7 +67,9 @@ func (p *nodeProcess) closeSession() {
 	if s := p.client.session; s != nil {
 		s.sendToLeader(connectionReset{}, func(c *controllerProcess) {
 			delete(c.sessions, s.record.Id)
-			c.leader.HandleSessionClosed(c.getTime(), s.record.Id)
+			if !p.isGateway() {
+				c.leader.HandleSessionClosed(c.getTime(), s.record.Id)
+			}
 		})
 	}
 	p.client.session, p.client.isOpen = nil, false
@@ -93,7 +98,9 @@ func (p *nodeProcess) sendHeartbeat() {
 		IsDiskFull:    p.node.isDiskFull, IsStopping: p.isStopping,
 	}
 	s.sendToLeader(health, func(c *controllerProcess) {
-		c.leader.HandleHeartbeat(c.getTime(), s.record.Id, health)
+		if !p.isGateway() {
+			c.leader.HandleHeartbeat(c.getTime(), s.record.Id, health)
+		}
 		c.sendState(s)
 	})
 }
@@ -128,7 +135,9 @@ func (p *nodeProcess) SendToController(message *protocol.NodeMessage) {
 	if len(message.SealReplies)+len(message.Changes) > 0 {
 		p.world.triggerFault(p.node)
 	}
-	if s := p.client.session; p.client.isOpen {
+	if s := p.client.session; p.client.isOpen && p.isGateway() {
+		s.sendToLeader(message, func(c *controllerProcess) { c.leader.HandleGatewayMessage(c.getTime(), s.record, nil, message) })
+	} else if p.client.isOpen {
 		s.sendToLeader(message, func(c *controllerProcess) { c.leader.HandleNodeMessage(c.getTime(), s.record.Id, message) })
 	}
 }
@@ -166,6 +175,9 @@ func (p *nodeProcess) applyDelta(s *session, delta *protocol.StateDelta) {
 	}
 	client.received = state
 	record := state.Nodes[p.disk.nodeID]
+	if p.isGateway() {
+		record = &protocol.Node{Incarnation: s.incarnation}
+	}
 	isReplaced := record == nil || record.IsReplaced
 	if !isReplaced {
 		p.installState(state, s.incarnation, changed, delta.BaseVersion == 0)
@@ -187,7 +199,9 @@ func (p *nodeProcess) installState(state *cluster.State, incarnation uint64, cha
 	if p.world.trace != nil {
 		p.world.writeTrace("%s installs state version=%d incarnation=%d", p.node.name, state.Version, incarnation)
 	}
-	p.acceptState(state)
+	if !p.isGateway() {
+		p.acceptState(state)
+	}
 	p.state, p.incarnation = state, incarnation
 	p.handleInput(func() { p.plane.ApplyState(state, incarnation, changed, isFull) })
 }

@@ -18,6 +18,7 @@ const defaultSeedCount = 2000
 var (
 	firstSeed       = flag.Uint64("first-seed", 0, "first seed of TestSeeds")
 	seedCount       = flag.Uint64("seed-count", defaultSeedCount, "number of seeds of TestSeeds")
+	seedStep        = flag.Uint64("seed-step", 1, "distance between the seeds of TestSeeds; with 3, every seed has gateways")
 	maxFailureCount = flag.Int("max-failures", 1, "number of failed seeds after which TestSeeds stops")
 	replayedSeed    = flag.Int64("seed", -1, "seed that TestReplay runs with a trace on standard output")
 )
@@ -30,7 +31,7 @@ var expectedEvents = []string{
 	"service with a failed node", "read ok", "read unavailable", "write created", "write conflict", "write noop", "write missing", "write unknown",
 	"write overloaded", "write unavailable", "write index-deleted", "planned handoff", "handoff without a majority",
 	"state fetched from a node", "catalog check on an outdated node", "service during a deletion", "frame relayed", "request refused",
-	"cluster recovered", "cluster recovered with data loss",
+	"operation through a gateway", "handoff known only to gateways", "cluster recovered", "cluster recovered with data loss",
 }
 
 func TestSeeds(t *testing.T) {
@@ -49,7 +50,8 @@ func TestSeeds(t *testing.T) {
 		if offset >= *seedCount {
 			return false
 		}
-		eventCounts, err := RunSeed(*firstSeed+offset, nil)
+		seed := *firstSeed + offset**seedStep
+		eventCounts, err := RunSeed(seed, nil)
 		mutex.Lock()
 		defer mutex.Unlock()
 		for name, count := range eventCounts {
@@ -57,7 +59,7 @@ func TestSeeds(t *testing.T) {
 		}
 		if err != nil {
 			failureCount++
-			t.Errorf("seed %d: %v\nreplay: go test ./tests/simulation -run TestReplay -seed %[1]d", *firstSeed+offset, err)
+			t.Errorf("seed %d: %v\nreplay: go test ./tests/simulation -run TestReplay -seed %[1]d", seed, err)
 		}
 		return failureCount < *maxFailureCount
 	}

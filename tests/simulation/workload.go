@@ -42,7 +42,9 @@ type operation struct {
 
 // startOperation submits request to a registered process.
 func (w *world) startOperation(p *nodeProcess, request protocol.Request, timeout time.Duration) *operation {
-	w.operationCount++
+	if w.operationCount++; p.isGateway() {
+		w.countEvent("operation through a gateway")
+	}
 	started := &operation{number: w.operationCount, request: request, promises: w.checker.getIndexPromises(request.Shard)}
 	w.checker.recordStart(started)
 	if w.trace != nil {
@@ -78,7 +80,9 @@ func (w *world) runWorkload() {
 		return
 	}
 	for range 1 + w.random.IntN(w.options.maxBurstLength) {
-		w.scheduleEvent(w.drawSkewedDuration(10*time.Millisecond), nil, func() { w.startRandomOperation(drawElement(w.scheduler, w.nodes...)) })
+		w.scheduleEvent(w.drawSkewedDuration(10*time.Millisecond), nil, func() {
+			w.startRandomOperation(drawElement(w.scheduler, slices.Concat(w.listForwarders(), w.gateways)...))
+		})
 	}
 	w.scheduleEvent(w.drawDuration(2*w.options.burstInterval), nil, w.runWorkload)
 }

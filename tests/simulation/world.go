@@ -20,14 +20,18 @@ type world struct {
 	*network
 	options options
 	checker *checker
-	// machines lists nodes first, then controllers.
+	// machines lists nodes first, then controllers, then gateways.
 	nodes           []*node
 	nodesByID       map[protocol.NodeID]*node
+	gateways        []*node
+	gatewaysByID    map[protocol.NodeID]*node
 	controllers     []*controller
 	controllerNames []string
 	operator        operator
 
 	isInjectingFaults bool
+	// onHandoff, if not nil, runs when a planned handoff commits, before any process is sent that state.
+	onHandoff func()
 	// oldNode and oldController were the latest to get an old disk.
 	oldNode       *node
 	oldController *controller
@@ -56,7 +60,7 @@ func newWorld(s *scheduler, o options) *world {
 	w := &world{
 		network: &network{scheduler: s, latency: o.latency}, options: o,
 		operator:  operator{replicaCount: o.replicaCount, retention: o.retention, finalizesUpgrade: !o.startsUnfinalized},
-		nodesByID: map[protocol.NodeID]*node{}, eventCounts: map[string]int{},
+		nodesByID: map[protocol.NodeID]*node{}, gatewaysByID: map[protocol.NodeID]*node{}, eventCounts: map[string]int{},
 	}
 	w.checker = newChecker(w)
 	for i := range o.nodeCount {
@@ -65,6 +69,7 @@ func newWorld(s *scheduler, o options) *world {
 	for i := range o.controllerCount {
 		w.addController("m" + strconv.Itoa(i+1))
 	}
+	w.addGateways(o.gatewayCount)
 	return w
 }
 
@@ -88,7 +93,7 @@ func (w *world) startCluster() {
 	if w.operator.finalizesUpgrade {
 		w.findLeader().submitChange(clustertest.BuildFinalization())
 	}
-	for _, n := range w.nodes {
+	for _, n := range w.listForwarders() {
 		w.startMachine(n.machine)
 	}
 	w.runUntil(time.Second, w.findNodeProblem)
@@ -99,7 +104,11 @@ func (w *world) startCluster() {
 // the run.
 func RunSeed(seed uint64, trace io.Writer) (eventCounts map[string]int, err error) {
 	s := newScheduler(seed, trace)
-	w := newWorld(s, drawOptions(s))
+	o := drawOptions(s)
+	if seed%gatewaySeedInterval == 0 {
+		o.drawGateways(s)
+	}
+	w := newWorld(s, o)
 	w.savesStatesPeriodically = seed%(2*recoverySeedInterval) != 0
 	if trace != nil {
 		w.traceOptions()
