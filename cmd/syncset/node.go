@@ -63,6 +63,12 @@ func newNodeCommand() *cobra.Command {
 	flags.DurationVar(&options.FailureTimeout, "failure-timeout", defaults.FailureTimeout, "time without progress after which a replica's removal is requested")
 	flags.DurationVar(&options.TombstoneRetention, "tombstone-retention", defaults.TombstoneRetention, "time that a deleted document's version is remembered")
 	addFrontendFlags(flags, &options, &httpListen, &security)
+	repositories := &options.Repositories
+	flags.StringSliceVar(&repositories.Paths, "repository-path", nil, "directory, shared by all nodes, that may contain snapshot repositories of type fs")
+	flags.StringVar(&repositories.S3.Endpoint, "s3-endpoint", "", "URL of the server for snapshot repositories of type s3")
+	flags.StringVar(&repositories.S3.Region, "s3-region", "", "region of that server (default: that of each bucket)")
+	flags.StringVar(&repositories.S3.AccessKeyID, "s3-access-key-id", "", "access key for that server")
+	flags.StringVar(&repositories.S3.SecretKeyFile, "s3-secret-key-file", "", "file with the secret of that key")
 	requireFlags(command, "name", "data-dir", "controllers")
 	return command
 }

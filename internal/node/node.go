@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"syncset/internal/backup"
 	"syncset/internal/controller/client"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/dataplane"
@@ -45,6 +46,7 @@ type Node struct {
 	engine    *engine.Engine
 	log       atomic.Pointer[wal.Log]
 	recovery  *recovery.Service
+	backup    *backup.Service
 	scrubber  *scrub.Scrubber
 	control   *client.Client
 	loop      *eventLoop
@@ -115,6 +117,7 @@ func Start(options Options) (*Node, error) {
 	n.background.Go(n.sendDiskReports)
 	n.background.Go(func() { n.scrubber.Run(n.ctx, n.engine) })
 	n.background.Go(n.saveStatesPeriodically)
+	n.background.Go(func() { n.backup.Run(n.ctx) })
 	n.startLoop()
 	return n, nil
 }
@@ -150,6 +153,7 @@ func (n *Node) startServices(recovered []replication.RecoveredCopy) {
 			loop.postFunction(func() { loop.plane.Host.EndInstall(target, applied) })
 		},
 	})
+	n.backup = n.newBackupService()
 	n.local.TransportAddress = cmp.Or(n.options.TransportAdvertise, n.endpoint.GetAddress())
 	loop.plane = dataplane.NewPlane(n.GetNodeID(), n.options.getPlaneOptions(), loop, n.startMesh(), loop, recovered)
 	n.startSession(n.directory.identity.ClusterID, n.stopForRecovery)

@@ -8,6 +8,7 @@ import (
 	"net"
 	"time"
 
+	"syncset/internal/backup/repository"
 	"syncset/internal/config"
 	"syncset/internal/core/dataplane"
 	"syncset/internal/metrics"
@@ -44,6 +45,8 @@ type Options struct {
 	MaxBatchInterval time.Duration
 	// MaxQueueDelay is the latency to which an overloaded node limits its requests in flight.
 	MaxQueueDelay time.Duration
+
+	Repositories repository.Config
 
 	Recorder *metrics.Recorder
 	Logger   *slog.Logger

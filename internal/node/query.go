@@ -32,6 +32,8 @@ type nodeQuery struct {
 	AsksStateVersion bool            `json:"asks_state_version,omitempty"`
 	IsForceMerge     bool            `json:"is_force_merge,omitempty"`
 	ErasesLog        bool            `json:"erases_log,omitempty"`
+
+	Repository *service.RepositoryRequest `json:"repository,omitempty"`
 }
 
 type nodeAnswer struct {
@@ -39,6 +41,8 @@ type nodeAnswer struct {
 	Report       *service.NodeReport `json:"report,omitempty"`
 	Checksum     service.Checksum    `json:"checksum"`
 	StateVersion uint64              `json:"state_version,omitempty"`
+
+	Repository *service.RepositoryResponse `json:"repository,omitempty"`
 }
 
 type pendingQuery struct {
@@ -167,6 +171,12 @@ func (n *Node) answerQuery(ctx context.Context, query nodeQuery) nodeAnswer {
 	if query.AsksStateVersion {
 		// The loop publishes a state and applies it to the copies in one step.
 		return nodeAnswer{StateVersion: cmp.Or(queryLoop(n.loop, n.GetState), &cluster.State{}).Version}
+	}
+	if query.Repository != nil {
+		if n.isGateway() || !n.GetState().IsUpgradeFinalized() {
+			return nodeAnswer{Error: "this process cannot access repositories"}
+		}
+		return nodeAnswer{Repository: n.backup.HandleRequest(ctx, query.Repository)}
 	}
 	if query.Copy == 0 {
 		return nodeAnswer{Report: n.buildReport()}

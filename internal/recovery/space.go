@@ -54,6 +54,12 @@ func (r *spaceReservations) releaseSpace(copyID protocol.CopyID) {
 	delete(r.byCopy, copyID)
 }
 
+// ReserveSpace accounts for a copy of about size bytes that is installed from elsewhere, until release.
+func (s *Service) ReserveSpace(copyID protocol.CopyID, size int64) (checkChunk func(size int) error, release func(), err error) {
+	checkChunk, err = s.space.reserveSpace(copyID, size)
+	return checkChunk, func() { s.space.releaseSpace(copyID) }, err
+}
+
 // ListReservations returns the expected size of each copy that is being installed, and the bytes that will
 // then remain available.
 func (s *Service) ListReservations() (sizes map[protocol.CopyID]int64, unreservedSize int64) {

@@ -58,6 +58,8 @@ type Backend interface {
 	// GetAppliedStateVersion asks any node, including this one, for a state version that its copies have
 	// applied. It also starts a state exchange with that node.
 	GetAppliedStateVersion(ctx context.Context, node protocol.NodeID) (uint64, error)
+	// CallRepository asks any node, including this one, to access a repository. After an error the outcome is unknown.
+	CallRepository(ctx context.Context, node protocol.NodeID, request *RepositoryRequest) (*RepositoryResponse, error)
 	// GetChecksum waits for the checksum that a copy on any node computes for the
 	// OperationChecksum at seqNo.
 	GetChecksum(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64) (Checksum, error)

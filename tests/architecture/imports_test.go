@@ -20,7 +20,7 @@ var layers = [][]string{
 	{"internal/core"},
 	{"internal/certificates", "internal/config", "internal/datadir", "internal/resources", "internal/service", "internal/testutil", "internal/timeutil", "internal/version"},
 	{"internal/engine", "internal/metrics", "internal/transport", "internal/wal"},
-	{"internal/controller", "internal/recovery", "internal/scrub"},
+	{"internal/backup", "internal/controller", "internal/recovery", "internal/scrub"},
 	{"internal/node"},
 	{"internal/auth", "internal/frontend", "internal/httpapi", "internal/statuspage"},
 	{"internal/tools"},

@@ -63,6 +63,10 @@ func (e *editor) applyAdmin(request *protocol.AdminRequest) *protocol.ChangeResu
 		return e.changeUsers(operation.ChangeUsers)
 	case *protocol.AdminRequest_PutClusterSettings:
 		return e.putSettings(operation.PutClusterSettings.GetValues())
+	case *protocol.AdminRequest_ChangeRepository:
+		return e.changeRepository(operation.ChangeRepository)
+	case *protocol.AdminRequest_ReportRestore:
+		return e.reportRestore(operation.ReportRestore)
 	case *protocol.AdminRequest_DrainNode:
 		return e.drainNode(operation.DrainNode)
 	case *protocol.AdminRequest_RemoveNode:

@@ -24,6 +24,7 @@ func (s *State) BuildSnapshot() *protocol.StateDelta {
 	delta.Indices = listRecords(s.Indices)
 	delta.Templates = listRecords(s.Templates)
 	delta.Users = listRecords(s.Users)
+	delta.Repositories = listRecords(s.Repositories)
 	delta.Settings = s.listSettings(slices.Sorted(maps.Keys(s.Settings)))
 	delta.Shards = slices.Collect(s.IterateShards)
 	delta.AdminOutcomes, delta.RemovedNodeIds, delta.Witnesses = s.adminOutcomes, s.removedNodeIDs, s.Witnesses
@@ -82,6 +83,7 @@ func (e *editor) applyDelta(delta *protocol.StateDelta) {
 	applyRecords(&e.indices, delta.Indices, (*protocol.Index).GetName, delta.DeletedIndexNames)
 	applyRecords(&e.templates, delta.Templates, (*protocol.Template).GetName, delta.DeletedTemplateNames)
 	applyRecords(&e.users, delta.Users, (*protocol.User).GetName, delta.DeletedUserNames)
+	applyRecords(&e.repositories, delta.Repositories, (*protocol.Repository).GetName, delta.DeletedRepositoryNames)
 	for _, setting := range delta.Settings {
 		e.settings.putRecord(setting.Name, setting.Value)
 	}

@@ -67,6 +67,8 @@ type editor struct {
 	settings  mapEditor[string, string]
 	chunks    mapEditor[uint64, *shardChunk]
 
+	repositories mapEditor[string, *protocol.Repository]
+
 	changedShardIDs   []protocol.ShardID
 	newAdminOutcomes  []*protocol.AdminOutcome
 	newRemovedNodeIDs []protocol.NodeID
@@ -81,6 +83,7 @@ func newEditor(base *State) *editor {
 	e.templates.records = &next.Templates
 	e.users.records = &next.Users
 	e.settings.records = &next.Settings
+	e.repositories.records = &next.Repositories
 	e.chunks.records = &next.shardChunks
 	return e
 }
@@ -139,6 +142,7 @@ func (e *editor) buildDelta(baseVersion uint64) *protocol.StateDelta {
 	delta.Indices, delta.DeletedIndexNames = e.indices.listChangedRecords()
 	delta.Templates, delta.DeletedTemplateNames = e.templates.listChangedRecords()
 	delta.Users, delta.DeletedUserNames = e.users.listChangedRecords()
+	delta.Repositories, delta.DeletedRepositoryNames = e.repositories.listChangedRecords()
 	settingNames, deletedSettingNames := e.settings.listChanges()
 	delta.Settings, delta.DeletedSettingNames = e.listSettings(settingNames), deletedSettingNames
 	for _, id := range e.listChangedShardIDs() {

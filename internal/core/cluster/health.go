@@ -10,7 +10,7 @@ const (
 	HealthGreen Health = iota
 	// HealthYellow means that the primary is available and fewer copies are started.
 	HealthYellow
-	// HealthRed means that the shard has no available primary.
+	// HealthRed means that the shard has no available primary, or is being restored.
 	HealthRed
 )
 
@@ -51,7 +51,7 @@ func (s *State) IsPrimaryAvailable(shard *protocol.Shard) bool {
 // GetShardHealth returns the shard's health.
 func (s *State) GetShardHealth(shard *protocol.Shard) Health {
 	switch {
-	case !s.IsPrimaryAvailable(shard):
+	case !s.IsPrimaryAvailable(shard) || shard.IsRestoring:
 		return HealthRed
 	case s.CountStartedCopies(shard) < int(shard.TargetCopyCount):
 		return HealthYellow

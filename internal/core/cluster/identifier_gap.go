@@ -28,7 +28,10 @@ func ResetIdentifiers(base *State, unixSeconds uint64) *State {
 }
 
 func (e *editor) skipIdentifiers(unixSeconds uint64) {
-	highest := max(e.Version, e.lastIncarnation, e.lastShardID, e.lastCopyID) // Version bounds terms and config versions.
+	highest := max(e.Version, e.lastIncarnation, e.lastShardID, e.lastCopyID) // Version bounds config versions.
+	for shard := range e.IterateShards {
+		highest = max(highest, shard.PrimaryTerm) // A restored shard continues the terms of another cluster.
+	}
 	first := max(highest+minGapSize, unixSeconds*identifiersPerSecond) / identifiersPerSecond * identifiersPerSecond
 	e.gaps = append(slices.Clip(e.gaps), &protocol.IdentifierGap{LastShardId: e.lastShardID, LastCopyId: e.lastCopyID, FirstNewId: first})
 	e.Version, e.CommandID, e.lastIncarnation, e.lastShardID, e.lastCopyID = first, 0, first, first, first

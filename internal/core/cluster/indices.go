@@ -49,7 +49,7 @@ func (e *editor) createIndex(request *protocol.Index) *protocol.ChangeResult {
 	for range settings.ShardCount {
 		e.lastShardID++
 		e.setShard(e.lastShardID, &protocol.Shard{
-			Id: e.lastShardID, ConfigVersion: 1,
+			Id: e.lastShardID, ConfigVersion: 1, IsRestoring: index.Restore != nil, PrimaryTerm: index.Restore.GetLastTerm(),
 			MinInSyncCopies: settings.MinInSyncCopies, TargetCopyCount: settings.ReplicaCount + 1,
 		})
 	}

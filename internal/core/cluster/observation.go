@@ -50,7 +50,7 @@ func (o *Observation) IsShardWritable(shard *protocol.Shard) bool {
 	if !o.HasLeader && slices.ContainsFunc(shard.GetInSync(), func(member *protocol.Copy) bool { return !o.IsNodeAlive(member.NodeId) }) {
 		return false
 	}
-	return o.IsPrimaryAvailable(shard) && !o.UnhealthyNodes[shard.GetPrimary().NodeId].GetIsDiskFull() &&
+	return o.IsPrimaryAvailable(shard) && !shard.IsRestoring && !o.UnhealthyNodes[shard.GetPrimary().NodeId].GetIsDiskFull() &&
 		o.countWritableCopies(shard) >= shard.MinInSyncCopies
 }
 

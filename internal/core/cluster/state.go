@@ -25,6 +25,8 @@ type State struct {
 	Templates map[string]*protocol.Template
 	Users     map[string]*protocol.User
 	Settings  map[string]string
+	// Repositories holds the locations of snapshots, by name.
+	Repositories map[string]*protocol.Repository
 	// Witnesses is nil before the first epoch.
 	Witnesses *protocol.WitnessLayout
 	// ClusterVersion is zero until finalization; see IsUpgradeFinalized. RequiredVersion, which every process

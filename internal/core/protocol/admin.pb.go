@@ -102,6 +102,8 @@ type AdminRequest struct {
 	//	*AdminRequest_FinalizeUpgrade
 	//	*AdminRequest_DiscardKeptCopies
 	//	*AdminRequest_ChangeUsers
+	//	*AdminRequest_ChangeRepository
+	//	*AdminRequest_ReportRestore
 	Operation isAdminRequest_Operation `protobuf_oneof:"operation"`
 	// If set, update_index fails with ADMIN_ERROR_CONFLICT unless the index has these settings.
 	ExpectedSettings *IndexSettings `protobuf:"bytes,18,opt,name=expected_settings,json=expectedSettings,proto3" json:"expected_settings,omitempty"`
@@ -327,6 +329,24 @@ func (x *AdminRequest) GetChangeUsers() *UserChanges {
 	return nil
 }
 
+func (x *AdminRequest) GetChangeRepository() *RepositoryChange {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_ChangeRepository); ok {
+			return x.ChangeRepository
+		}
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetReportRestore() *RestoreReport {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_ReportRestore); ok {
+			return x.ReportRestore
+		}
+	}
+	return nil
+}
+
 func (x *AdminRequest) GetExpectedSettings() *IndexSettings {
 	if x != nil {
 		return x.ExpectedSettings
@@ -438,6 +458,14 @@ type AdminRequest_ChangeUsers struct {
 	ChangeUsers *UserChanges `protobuf:"bytes,30,opt,name=change_users,json=changeUsers,proto3,oneof"`
 }
 
+type AdminRequest_ChangeRepository struct {
+	ChangeRepository *RepositoryChange `protobuf:"bytes,50,opt,name=change_repository,json=changeRepository,proto3,oneof"`
+}
+
+type AdminRequest_ReportRestore struct {
+	ReportRestore *RestoreReport `protobuf:"bytes,51,opt,name=report_restore,json=reportRestore,proto3,oneof"`
+}
+
 func (*AdminRequest_CreateIndex) isAdminRequest_Operation() {}
 
 func (*AdminRequest_DeleteIndexWithoutFencing) isAdminRequest_Operation() {}
@@ -475,6 +503,10 @@ func (*AdminRequest_FinalizeUpgrade) isAdminRequest_Operation() {}
 func (*AdminRequest_DiscardKeptCopies) isAdminRequest_Operation() {}
 
 func (*AdminRequest_ChangeUsers) isAdminRequest_Operation() {}
+
+func (*AdminRequest_ChangeRepository) isAdminRequest_Operation() {}
+
+func (*AdminRequest_ReportRestore) isAdminRequest_Operation() {}
 
 // UserChanges applies entirely or not at all. Its cost does not grow with the users that it leaves out.
 type UserChanges struct {
@@ -539,6 +571,122 @@ func (x *UserChanges) GetExpectedUsers() []*User {
 	return nil
 }
 
+// RepositoryChange fails with ADMIN_ERROR_CONFLICT unless expected is the stored record. An absent record
+// stands for no repository.
+type RepositoryChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Expected      *Repository            `protobuf:"bytes,1,opt,name=expected,proto3" json:"expected,omitempty"`
+	Replacement   *Repository            `protobuf:"bytes,2,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RepositoryChange) Reset() {
+	*x = RepositoryChange{}
+	mi := &file_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RepositoryChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RepositoryChange) ProtoMessage() {}
+
+func (x *RepositoryChange) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RepositoryChange.ProtoReflect.Descriptor instead.
+func (*RepositoryChange) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RepositoryChange) GetExpected() *Repository {
+	if x != nil {
+		return x.Expected
+	}
+	return nil
+}
+
+func (x *RepositoryChange) GetReplacement() *Repository {
+	if x != nil {
+		return x.Replacement
+	}
+	return nil
+}
+
+// RestoreReport sets IndexRestore.failure or, without one, ends Shard.is_restoring.
+type RestoreReport struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ShardId uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	// The configuration whose members all hold the data.
+	ConfigVersion uint64 `protobuf:"varint,2,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
+	Failure       string `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreReport) Reset() {
+	*x = RestoreReport{}
+	mi := &file_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreReport) ProtoMessage() {}
+
+func (x *RestoreReport) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreReport.ProtoReflect.Descriptor instead.
+func (*RestoreReport) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RestoreReport) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *RestoreReport) GetConfigVersion() uint64 {
+	if x != nil {
+		return x.ConfigVersion
+	}
+	return 0
+}
+
+func (x *RestoreReport) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 // ClusterSettings sets each named setting. An empty value deletes it.
 type ClusterSettings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -549,7 +697,7 @@ type ClusterSettings struct {
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_admin_proto_msgTypes[2]
+	mi := &file_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -561,7 +709,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[2]
+	mi := &file_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -574,7 +722,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{2}
+	return file_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ClusterSettings) GetValues() map[string]string {
@@ -594,7 +742,7 @@ type NodeDrain struct {
 
 func (x *NodeDrain) Reset() {
 	*x = NodeDrain{}
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +754,7 @@ func (x *NodeDrain) String() string {
 func (*NodeDrain) ProtoMessage() {}
 
 func (x *NodeDrain) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +767,7 @@ func (x *NodeDrain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDrain.ProtoReflect.Descriptor instead.
 func (*NodeDrain) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{3}
+	return file_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeDrain) GetNodeId() uint64 {
@@ -648,7 +796,7 @@ type DataLossAcceptance struct {
 
 func (x *DataLossAcceptance) Reset() {
 	*x = DataLossAcceptance{}
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -660,7 +808,7 @@ func (x *DataLossAcceptance) String() string {
 func (*DataLossAcceptance) ProtoMessage() {}
 
 func (x *DataLossAcceptance) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -673,7 +821,7 @@ func (x *DataLossAcceptance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DataLossAcceptance.ProtoReflect.Descriptor instead.
 func (*DataLossAcceptance) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{4}
+	return file_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DataLossAcceptance) GetShardId() uint64 {
@@ -710,7 +858,7 @@ type ControllerInfo struct {
 
 func (x *ControllerInfo) Reset() {
 	*x = ControllerInfo{}
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -722,7 +870,7 @@ func (x *ControllerInfo) String() string {
 func (*ControllerInfo) ProtoMessage() {}
 
 func (x *ControllerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -735,7 +883,7 @@ func (x *ControllerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerInfo.ProtoReflect.Descriptor instead.
 func (*ControllerInfo) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{5}
+	return file_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ControllerInfo) GetName() string {
@@ -805,7 +953,7 @@ type ShardWait struct {
 
 func (x *ShardWait) Reset() {
 	*x = ShardWait{}
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +965,7 @@ func (x *ShardWait) String() string {
 func (*ShardWait) ProtoMessage() {}
 
 func (x *ShardWait) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +978,7 @@ func (x *ShardWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardWait.ProtoReflect.Descriptor instead.
 func (*ShardWait) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{6}
+	return file_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShardWait) GetShardId() uint64 {
@@ -862,7 +1010,7 @@ type ClusterEvent struct {
 
 func (x *ClusterEvent) Reset() {
 	*x = ClusterEvent{}
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +1022,7 @@ func (x *ClusterEvent) String() string {
 func (*ClusterEvent) ProtoMessage() {}
 
 func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +1035,7 @@ func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterEvent.ProtoReflect.Descriptor instead.
 func (*ClusterEvent) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{7}
+	return file_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ClusterEvent) GetTimeMs() int64 {
@@ -938,7 +1086,7 @@ type GatewayInfo struct {
 
 func (x *GatewayInfo) Reset() {
 	*x = GatewayInfo{}
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1098,7 @@ func (x *GatewayInfo) String() string {
 func (*GatewayInfo) ProtoMessage() {}
 
 func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1111,7 @@ func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayInfo.ProtoReflect.Descriptor instead.
 func (*GatewayInfo) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{8}
+	return file_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GatewayInfo) GetName() string {
@@ -1005,7 +1153,7 @@ type ControlPlaneStatus struct {
 
 func (x *ControlPlaneStatus) Reset() {
 	*x = ControlPlaneStatus{}
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1017,7 +1165,7 @@ func (x *ControlPlaneStatus) String() string {
 func (*ControlPlaneStatus) ProtoMessage() {}
 
 func (x *ControlPlaneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1030,7 +1178,7 @@ func (x *ControlPlaneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlPlaneStatus.ProtoReflect.Descriptor instead.
 func (*ControlPlaneStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{9}
+	return file_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ControlPlaneStatus) GetControllers() []*ControllerInfo {
@@ -1088,7 +1236,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1248,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1261,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{10}
+	return file_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AdminResponse) GetError() AdminError {
@@ -1148,7 +1296,8 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\asyncset\x1a\rsession.proto\x1a\vstate.proto\"\xbc\t\n" +
+	"\vadmin.proto\x12\asyncset\x1a\rsession.proto\x1a\vstate.proto\"\xc7\n" +
+	"\n" +
 	"\fAdminRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x123\n" +
@@ -1175,7 +1324,9 @@ const file_admin_proto_rawDesc = "" +
 	"\fdelete_index\x18\x11 \x01(\tH\x00R\vdeleteIndex\x12+\n" +
 	"\x10finalize_upgrade\x18\x15 \x01(\bH\x00R\x0ffinalizeUpgrade\x120\n" +
 	"\x13discard_kept_copies\x18# \x01(\x04H\x00R\x11discardKeptCopies\x129\n" +
-	"\fchange_users\x18\x1e \x01(\v2\x14.syncset.UserChangesH\x00R\vchangeUsers\x12C\n" +
+	"\fchange_users\x18\x1e \x01(\v2\x14.syncset.UserChangesH\x00R\vchangeUsers\x12H\n" +
+	"\x11change_repository\x182 \x01(\v2\x19.syncset.RepositoryChangeH\x00R\x10changeRepository\x12?\n" +
+	"\x0ereport_restore\x183 \x01(\v2\x16.syncset.RestoreReportH\x00R\rreportRestore\x12C\n" +
 	"\x11expected_settings\x18\x12 \x01(\v2\x16.syncset.IndexSettingsR\x10expectedSettings\x122\n" +
 	"\x15expected_users_digest\x18\x13 \x01(\fR\x13expectedUsersDigest\x12:\n" +
 	"\x19expected_templates_digest\x18\x14 \x01(\fR\x17expectedTemplatesDigestB\v\n" +
@@ -1183,7 +1334,14 @@ const file_admin_proto_rawDesc = "" +
 	"\vUserChanges\x12#\n" +
 	"\x05users\x18\x01 \x03(\v2\r.syncset.UserR\x05users\x12#\n" +
 	"\rdeleted_names\x18\x02 \x03(\tR\fdeletedNames\x124\n" +
-	"\x0eexpected_users\x18\x03 \x03(\v2\r.syncset.UserR\rexpectedUsers\"\x8a\x01\n" +
+	"\x0eexpected_users\x18\x03 \x03(\v2\r.syncset.UserR\rexpectedUsers\"z\n" +
+	"\x10RepositoryChange\x12/\n" +
+	"\bexpected\x18\x01 \x01(\v2\x13.syncset.RepositoryR\bexpected\x125\n" +
+	"\vreplacement\x18\x02 \x01(\v2\x13.syncset.RepositoryR\vreplacement\"k\n" +
+	"\rRestoreReport\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12%\n" +
+	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12\x18\n" +
+	"\afailure\x18\x03 \x01(\tR\afailure\"\x8a\x01\n" +
 	"\x0fClusterSettings\x12<\n" +
 	"\x06values\x18\x01 \x03(\v2$.syncset.ClusterSettings.ValuesEntryR\x06values\x1a9\n" +
 	"\vValuesEntry\x12\x10\n" +
@@ -1258,57 +1416,64 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_admin_proto_goTypes = []any{
 	(AdminError)(0),            // 0: syncset.AdminError
 	(*AdminRequest)(nil),       // 1: syncset.AdminRequest
 	(*UserChanges)(nil),        // 2: syncset.UserChanges
-	(*ClusterSettings)(nil),    // 3: syncset.ClusterSettings
-	(*NodeDrain)(nil),          // 4: syncset.NodeDrain
-	(*DataLossAcceptance)(nil), // 5: syncset.DataLossAcceptance
-	(*ControllerInfo)(nil),     // 6: syncset.ControllerInfo
-	(*ShardWait)(nil),          // 7: syncset.ShardWait
-	(*ClusterEvent)(nil),       // 8: syncset.ClusterEvent
-	(*GatewayInfo)(nil),        // 9: syncset.GatewayInfo
-	(*ControlPlaneStatus)(nil), // 10: syncset.ControlPlaneStatus
-	(*AdminResponse)(nil),      // 11: syncset.AdminResponse
-	nil,                        // 12: syncset.ClusterSettings.ValuesEntry
-	nil,                        // 13: syncset.ControlPlaneStatus.UnhealthyNodesEntry
-	nil,                        // 14: syncset.ControlPlaneStatus.NodeProblemsEntry
-	(*Index)(nil),              // 15: syncset.Index
-	(*Template)(nil),           // 16: syncset.Template
-	(*User)(nil),               // 17: syncset.User
-	(*IndexSettings)(nil),      // 18: syncset.IndexSettings
-	(*NodeHealth)(nil),         // 19: syncset.NodeHealth
+	(*RepositoryChange)(nil),   // 3: syncset.RepositoryChange
+	(*RestoreReport)(nil),      // 4: syncset.RestoreReport
+	(*ClusterSettings)(nil),    // 5: syncset.ClusterSettings
+	(*NodeDrain)(nil),          // 6: syncset.NodeDrain
+	(*DataLossAcceptance)(nil), // 7: syncset.DataLossAcceptance
+	(*ControllerInfo)(nil),     // 8: syncset.ControllerInfo
+	(*ShardWait)(nil),          // 9: syncset.ShardWait
+	(*ClusterEvent)(nil),       // 10: syncset.ClusterEvent
+	(*GatewayInfo)(nil),        // 11: syncset.GatewayInfo
+	(*ControlPlaneStatus)(nil), // 12: syncset.ControlPlaneStatus
+	(*AdminResponse)(nil),      // 13: syncset.AdminResponse
+	nil,                        // 14: syncset.ClusterSettings.ValuesEntry
+	nil,                        // 15: syncset.ControlPlaneStatus.UnhealthyNodesEntry
+	nil,                        // 16: syncset.ControlPlaneStatus.NodeProblemsEntry
+	(*Index)(nil),              // 17: syncset.Index
+	(*Template)(nil),           // 18: syncset.Template
+	(*User)(nil),               // 19: syncset.User
+	(*IndexSettings)(nil),      // 20: syncset.IndexSettings
+	(*Repository)(nil),         // 21: syncset.Repository
+	(*NodeHealth)(nil),         // 22: syncset.NodeHealth
 }
 var file_admin_proto_depIdxs = []int32{
-	15, // 0: syncset.AdminRequest.create_index:type_name -> syncset.Index
-	15, // 1: syncset.AdminRequest.update_index:type_name -> syncset.Index
-	16, // 2: syncset.AdminRequest.put_template:type_name -> syncset.Template
-	3,  // 3: syncset.AdminRequest.put_cluster_settings:type_name -> syncset.ClusterSettings
-	17, // 4: syncset.AdminRequest.put_user:type_name -> syncset.User
-	4,  // 5: syncset.AdminRequest.drain_node:type_name -> syncset.NodeDrain
-	5,  // 6: syncset.AdminRequest.accept_data_loss:type_name -> syncset.DataLossAcceptance
-	6,  // 7: syncset.AdminRequest.add_controller:type_name -> syncset.ControllerInfo
+	17, // 0: syncset.AdminRequest.create_index:type_name -> syncset.Index
+	17, // 1: syncset.AdminRequest.update_index:type_name -> syncset.Index
+	18, // 2: syncset.AdminRequest.put_template:type_name -> syncset.Template
+	5,  // 3: syncset.AdminRequest.put_cluster_settings:type_name -> syncset.ClusterSettings
+	19, // 4: syncset.AdminRequest.put_user:type_name -> syncset.User
+	6,  // 5: syncset.AdminRequest.drain_node:type_name -> syncset.NodeDrain
+	7,  // 6: syncset.AdminRequest.accept_data_loss:type_name -> syncset.DataLossAcceptance
+	8,  // 7: syncset.AdminRequest.add_controller:type_name -> syncset.ControllerInfo
 	2,  // 8: syncset.AdminRequest.change_users:type_name -> syncset.UserChanges
-	18, // 9: syncset.AdminRequest.expected_settings:type_name -> syncset.IndexSettings
-	17, // 10: syncset.UserChanges.users:type_name -> syncset.User
-	17, // 11: syncset.UserChanges.expected_users:type_name -> syncset.User
-	12, // 12: syncset.ClusterSettings.values:type_name -> syncset.ClusterSettings.ValuesEntry
-	6,  // 13: syncset.ControlPlaneStatus.controllers:type_name -> syncset.ControllerInfo
-	7,  // 14: syncset.ControlPlaneStatus.waits:type_name -> syncset.ShardWait
-	8,  // 15: syncset.ControlPlaneStatus.events:type_name -> syncset.ClusterEvent
-	13, // 16: syncset.ControlPlaneStatus.unhealthy_nodes:type_name -> syncset.ControlPlaneStatus.UnhealthyNodesEntry
-	14, // 17: syncset.ControlPlaneStatus.node_problems:type_name -> syncset.ControlPlaneStatus.NodeProblemsEntry
-	9,  // 18: syncset.ControlPlaneStatus.gateways:type_name -> syncset.GatewayInfo
-	0,  // 19: syncset.AdminResponse.error:type_name -> syncset.AdminError
-	10, // 20: syncset.AdminResponse.status:type_name -> syncset.ControlPlaneStatus
-	19, // 21: syncset.ControlPlaneStatus.UnhealthyNodesEntry.value:type_name -> syncset.NodeHealth
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	3,  // 9: syncset.AdminRequest.change_repository:type_name -> syncset.RepositoryChange
+	4,  // 10: syncset.AdminRequest.report_restore:type_name -> syncset.RestoreReport
+	20, // 11: syncset.AdminRequest.expected_settings:type_name -> syncset.IndexSettings
+	19, // 12: syncset.UserChanges.users:type_name -> syncset.User
+	19, // 13: syncset.UserChanges.expected_users:type_name -> syncset.User
+	21, // 14: syncset.RepositoryChange.expected:type_name -> syncset.Repository
+	21, // 15: syncset.RepositoryChange.replacement:type_name -> syncset.Repository
+	14, // 16: syncset.ClusterSettings.values:type_name -> syncset.ClusterSettings.ValuesEntry
+	8,  // 17: syncset.ControlPlaneStatus.controllers:type_name -> syncset.ControllerInfo
+	9,  // 18: syncset.ControlPlaneStatus.waits:type_name -> syncset.ShardWait
+	10, // 19: syncset.ControlPlaneStatus.events:type_name -> syncset.ClusterEvent
+	15, // 20: syncset.ControlPlaneStatus.unhealthy_nodes:type_name -> syncset.ControlPlaneStatus.UnhealthyNodesEntry
+	16, // 21: syncset.ControlPlaneStatus.node_problems:type_name -> syncset.ControlPlaneStatus.NodeProblemsEntry
+	11, // 22: syncset.ControlPlaneStatus.gateways:type_name -> syncset.GatewayInfo
+	0,  // 23: syncset.AdminResponse.error:type_name -> syncset.AdminError
+	12, // 24: syncset.AdminResponse.status:type_name -> syncset.ControlPlaneStatus
+	22, // 25: syncset.ControlPlaneStatus.UnhealthyNodesEntry.value:type_name -> syncset.NodeHealth
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -1338,6 +1503,8 @@ func file_admin_proto_init() {
 		(*AdminRequest_FinalizeUpgrade)(nil),
 		(*AdminRequest_DiscardKeptCopies)(nil),
 		(*AdminRequest_ChangeUsers)(nil),
+		(*AdminRequest_ChangeRepository)(nil),
+		(*AdminRequest_ReportRestore)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1345,7 +1512,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -861,10 +861,12 @@ type StateDelta struct {
 	ClusterVersion  uint32 `protobuf:"varint,24,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	RequiredVersion uint32 `protobuf:"varint,25,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
 	// Only a snapshot has them.
-	IdentifierGaps   []*IdentifierGap `protobuf:"bytes,26,rep,name=identifier_gaps,json=identifierGaps,proto3" json:"identifier_gaps,omitempty"`
-	RetentionClockNs int64            `protobuf:"varint,40,opt,name=retention_clock_ns,json=retentionClockNs,proto3" json:"retention_clock_ns,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	IdentifierGaps         []*IdentifierGap `protobuf:"bytes,26,rep,name=identifier_gaps,json=identifierGaps,proto3" json:"identifier_gaps,omitempty"`
+	RetentionClockNs       int64            `protobuf:"varint,40,opt,name=retention_clock_ns,json=retentionClockNs,proto3" json:"retention_clock_ns,omitempty"`
+	Repositories           []*Repository    `protobuf:"bytes,50,rep,name=repositories,proto3" json:"repositories,omitempty"`
+	DeletedRepositoryNames []string         `protobuf:"bytes,51,rep,name=deleted_repository_names,json=deletedRepositoryNames,proto3" json:"deleted_repository_names,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *StateDelta) Reset() {
@@ -1086,6 +1088,20 @@ func (x *StateDelta) GetRetentionClockNs() int64 {
 	return 0
 }
 
+func (x *StateDelta) GetRepositories() []*Repository {
+	if x != nil {
+		return x.Repositories
+	}
+	return nil
+}
+
+func (x *StateDelta) GetDeletedRepositoryNames() []string {
+	if x != nil {
+		return x.DeletedRepositoryNames
+	}
+	return nil
+}
+
 type Setting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1195,7 +1211,8 @@ const file_command_proto_rawDesc = "" +
 	"\fAdminOutcome\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12-\n" +
-	"\x06result\x18\x02 \x01(\v2\x15.syncset.ChangeResultR\x06result\"\x99\t\n" +
+	"\x06result\x18\x02 \x01(\v2\x15.syncset.ChangeResultR\x06result\"\x8c\n" +
+	"\n" +
 	"\n" +
 	"StateDelta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -1228,7 +1245,9 @@ const file_command_proto_rawDesc = "" +
 	"\x0fcluster_version\x18\x18 \x01(\rR\x0eclusterVersion\x12)\n" +
 	"\x10required_version\x18\x19 \x01(\rR\x0frequiredVersion\x12?\n" +
 	"\x0fidentifier_gaps\x18\x1a \x03(\v2\x16.syncset.IdentifierGapR\x0eidentifierGaps\x12,\n" +
-	"\x12retention_clock_ns\x18( \x01(\x03R\x10retentionClockNs\"3\n" +
+	"\x12retention_clock_ns\x18( \x01(\x03R\x10retentionClockNs\x127\n" +
+	"\frepositories\x182 \x03(\v2\x13.syncset.RepositoryR\frepositories\x128\n" +
+	"\x18deleted_repository_names\x183 \x03(\tR\x16deletedRepositoryNames\"3\n" +
 	"\aSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05valueB Z\x1esyncset/internal/core/protocolb\x06proto3"
@@ -1271,6 +1290,7 @@ var file_command_proto_goTypes = []any{
 	(*Template)(nil),         // 21: syncset.Template
 	(*User)(nil),             // 22: syncset.User
 	(*IdentifierGap)(nil),    // 23: syncset.IdentifierGap
+	(*Repository)(nil),       // 24: syncset.Repository
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: syncset.Command.changes:type_name -> syncset.Change
@@ -1297,11 +1317,12 @@ var file_command_proto_depIdxs = []int32{
 	8,  // 21: syncset.StateDelta.admin_outcomes:type_name -> syncset.AdminOutcome
 	15, // 22: syncset.StateDelta.witnesses:type_name -> syncset.WitnessLayout
 	23, // 23: syncset.StateDelta.identifier_gaps:type_name -> syncset.IdentifierGap
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	24, // 24: syncset.StateDelta.repositories:type_name -> syncset.Repository
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }

@@ -266,7 +266,9 @@ type Index struct {
 	CreationTimeMs int64          `protobuf:"varint,4,opt,name=creation_time_ms,json=creationTimeMs,proto3" json:"creation_time_ms,omitempty"`
 	Settings       *IndexSettings `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
 	// Set once the index's shards are deleted. Its name stays in use until none of them can serve.
-	Deletion      *IndexDeletion `protobuf:"bytes,6,opt,name=deletion,proto3" json:"deletion,omitempty"`
+	Deletion *IndexDeletion `protobuf:"bytes,6,opt,name=deletion,proto3" json:"deletion,omitempty"`
+	// Set while any shard has is_restoring.
+	Restore       *IndexRestore `protobuf:"bytes,50,opt,name=restore,proto3" json:"restore,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -343,6 +345,242 @@ func (x *Index) GetDeletion() *IndexDeletion {
 	return nil
 }
 
+func (x *Index) GetRestore() *IndexRestore {
+	if x != nil {
+		return x.Restore
+	}
+	return nil
+}
+
+// IndexRestore names the snapshot from which the empty copies of a new index load their data.
+type IndexRestore struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Only the name, type and settings.
+	Repository      *Repository `protobuf:"bytes,1,opt,name=repository,proto3" json:"repository,omitempty"`
+	SnapshotId      string      `protobuf:"bytes,2,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	SourceIndexUuid string      `protobuf:"bytes,3,opt,name=source_index_uuid,json=sourceIndexUuid,proto3" json:"source_index_uuid,omitempty"`
+	// The highest primary term in the snapshot. The shards' terms continue from it.
+	LastTerm uint64 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	// A reading of this cluster's retention clock, at which each partition has the age that it had in the snapshot.
+	RetentionClockNs int64 `protobuf:"varint,5,opt,name=retention_clock_ns,json=retentionClockNs,proto3" json:"retention_clock_ns,omitempty"`
+	// The latest error of a copy that keeps failing.
+	Failure       string `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexRestore) Reset() {
+	*x = IndexRestore{}
+	mi := &file_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexRestore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexRestore) ProtoMessage() {}
+
+func (x *IndexRestore) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexRestore.ProtoReflect.Descriptor instead.
+func (*IndexRestore) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *IndexRestore) GetRepository() *Repository {
+	if x != nil {
+		return x.Repository
+	}
+	return nil
+}
+
+func (x *IndexRestore) GetSnapshotId() string {
+	if x != nil {
+		return x.SnapshotId
+	}
+	return ""
+}
+
+func (x *IndexRestore) GetSourceIndexUuid() string {
+	if x != nil {
+		return x.SourceIndexUuid
+	}
+	return ""
+}
+
+func (x *IndexRestore) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *IndexRestore) GetRetentionClockNs() int64 {
+	if x != nil {
+		return x.RetentionClockNs
+	}
+	return 0
+}
+
+func (x *IndexRestore) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+// Repository is a location for snapshots. It needs cluster version 2.
+type Repository struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Type     string                 `protobuf:"bytes,2,opt,name=type,proto3" json:"type,omitempty"`
+	Settings map[string]string      `protobuf:"bytes,3,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Tasks    []*SnapshotTask        `protobuf:"bytes,4,rep,name=tasks,proto3" json:"tasks,omitempty"`
+	// The latest task that failed. The repository itself may have been unreachable.
+	FailedTask    *SnapshotTask `protobuf:"bytes,5,opt,name=failed_task,json=failedTask,proto3" json:"failed_task,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Repository) Reset() {
+	*x = Repository{}
+	mi := &file_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Repository) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Repository) ProtoMessage() {}
+
+func (x *Repository) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Repository.ProtoReflect.Descriptor instead.
+func (*Repository) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Repository) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Repository) GetType() string {
+	if x != nil {
+		return x.Type
+	}
+	return ""
+}
+
+func (x *Repository) GetSettings() map[string]string {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+func (x *Repository) GetTasks() []*SnapshotTask {
+	if x != nil {
+		return x.Tasks
+	}
+	return nil
+}
+
+func (x *Repository) GetFailedTask() *SnapshotTask {
+	if x != nil {
+		return x.FailedTask
+	}
+	return nil
+}
+
+// SnapshotTask is a running snapshot.
+type SnapshotTask struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotId string                 `protobuf:"bytes,1,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	// For the uuid of each index to upload, the id of the snapshot whose files may be reused, or "".
+	ParentIds     map[string]string `protobuf:"bytes,2,rep,name=parent_ids,json=parentIds,proto3" json:"parent_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Failure       string            `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotTask) Reset() {
+	*x = SnapshotTask{}
+	mi := &file_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotTask) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotTask) ProtoMessage() {}
+
+func (x *SnapshotTask) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotTask.ProtoReflect.Descriptor instead.
+func (*SnapshotTask) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SnapshotTask) GetSnapshotId() string {
+	if x != nil {
+		return x.SnapshotId
+	}
+	return ""
+}
+
+func (x *SnapshotTask) GetParentIds() map[string]string {
+	if x != nil {
+		return x.ParentIds
+	}
+	return nil
+}
+
+func (x *SnapshotTask) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 type IndexDeletion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first state version without the shards.
@@ -355,7 +593,7 @@ type IndexDeletion struct {
 
 func (x *IndexDeletion) Reset() {
 	*x = IndexDeletion{}
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +605,7 @@ func (x *IndexDeletion) String() string {
 func (*IndexDeletion) ProtoMessage() {}
 
 func (x *IndexDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +618,7 @@ func (x *IndexDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexDeletion.ProtoReflect.Descriptor instead.
 func (*IndexDeletion) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{3}
+	return file_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *IndexDeletion) GetStateVersion() uint64 {
@@ -409,7 +647,7 @@ type UnfencedShard struct {
 
 func (x *UnfencedShard) Reset() {
 	*x = UnfencedShard{}
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +659,7 @@ func (x *UnfencedShard) String() string {
 func (*UnfencedShard) ProtoMessage() {}
 
 func (x *UnfencedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +672,7 @@ func (x *UnfencedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfencedShard.ProtoReflect.Descriptor instead.
 func (*UnfencedShard) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{4}
+	return file_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UnfencedShard) GetId() uint64 {
@@ -466,7 +704,7 @@ type WitnessLayout struct {
 
 func (x *WitnessLayout) Reset() {
 	*x = WitnessLayout{}
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +716,7 @@ func (x *WitnessLayout) String() string {
 func (*WitnessLayout) ProtoMessage() {}
 
 func (x *WitnessLayout) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +729,7 @@ func (x *WitnessLayout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessLayout.ProtoReflect.Descriptor instead.
 func (*WitnessLayout) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{5}
+	return file_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WitnessLayout) GetEpoch() uint64 {
@@ -524,7 +762,7 @@ type WitnessGroup struct {
 
 func (x *WitnessGroup) Reset() {
 	*x = WitnessGroup{}
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +774,7 @@ func (x *WitnessGroup) String() string {
 func (*WitnessGroup) ProtoMessage() {}
 
 func (x *WitnessGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +787,7 @@ func (x *WitnessGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessGroup.ProtoReflect.Descriptor instead.
 func (*WitnessGroup) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{6}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WitnessGroup) GetNodeIds() []uint64 {
@@ -576,7 +814,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -588,7 +826,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -601,7 +839,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{7}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Copy) GetId() uint64 {
@@ -663,13 +901,15 @@ type Shard struct {
 	// Nodes keep their unlisted copies with an id up to this one, which predate an acceptance of data loss and may
 	// hold what was lost. Needs cluster version 2.
 	LastKeptCopyId uint64 `protobuf:"varint,20,opt,name=last_kept_copy_id,json=lastKeptCopyId,proto3" json:"last_kept_copy_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Until every member holds the data of Index.restore, the shard serves no request.
+	IsRestoring   bool `protobuf:"varint,50,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +921,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +934,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -774,6 +1014,13 @@ func (x *Shard) GetLastKeptCopyId() uint64 {
 	return 0
 }
 
+func (x *Shard) GetIsRestoring() bool {
+	if x != nil {
+		return x.IsRestoring
+	}
+	return false
+}
+
 // Template holds the settings for new indices whose names match a pattern.
 type Template struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -788,7 +1035,7 @@ type Template struct {
 
 func (x *Template) Reset() {
 	*x = Template{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -800,7 +1047,7 @@ func (x *Template) String() string {
 func (*Template) ProtoMessage() {}
 
 func (x *Template) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -813,7 +1060,7 @@ func (x *Template) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Template.ProtoReflect.Descriptor instead.
 func (*Template) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Template) GetName() string {
@@ -857,7 +1104,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +1116,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +1129,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10}
+	return file_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Grant) GetRole() string {
@@ -919,7 +1166,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -931,7 +1178,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -944,7 +1191,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{11}
+	return file_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *User) GetName() string {
@@ -1007,14 +1254,45 @@ const file_state_proto_rawDesc = "" +
 	"\fretention_ns\x18\b \x01(\x03R\vretentionNs\x1a@\n" +
 	"\x12OtherSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe7\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x98\x02\n" +
 	"\x05Index\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04uuid\x18\x02 \x01(\tR\x04uuid\x12$\n" +
 	"\x0efirst_shard_id\x18\x03 \x01(\x04R\ffirstShardId\x12(\n" +
 	"\x10creation_time_ms\x18\x04 \x01(\x03R\x0ecreationTimeMs\x122\n" +
 	"\bsettings\x18\x05 \x01(\v2\x16.syncset.IndexSettingsR\bsettings\x122\n" +
-	"\bdeletion\x18\x06 \x01(\v2\x16.syncset.IndexDeletionR\bdeletion\"u\n" +
+	"\bdeletion\x18\x06 \x01(\v2\x16.syncset.IndexDeletionR\bdeletion\x12/\n" +
+	"\arestore\x182 \x01(\v2\x15.syncset.IndexRestoreR\arestore\"\xf5\x01\n" +
+	"\fIndexRestore\x123\n" +
+	"\n" +
+	"repository\x18\x01 \x01(\v2\x13.syncset.RepositoryR\n" +
+	"repository\x12\x1f\n" +
+	"\vsnapshot_id\x18\x02 \x01(\tR\n" +
+	"snapshotId\x12*\n" +
+	"\x11source_index_uuid\x18\x03 \x01(\tR\x0fsourceIndexUuid\x12\x1b\n" +
+	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12,\n" +
+	"\x12retention_clock_ns\x18\x05 \x01(\x03R\x10retentionClockNs\x12\x18\n" +
+	"\afailure\x18\x06 \x01(\tR\afailure\"\x95\x02\n" +
+	"\n" +
+	"Repository\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
+	"\x04type\x18\x02 \x01(\tR\x04type\x12=\n" +
+	"\bsettings\x18\x03 \x03(\v2!.syncset.Repository.SettingsEntryR\bsettings\x12+\n" +
+	"\x05tasks\x18\x04 \x03(\v2\x15.syncset.SnapshotTaskR\x05tasks\x126\n" +
+	"\vfailed_task\x18\x05 \x01(\v2\x15.syncset.SnapshotTaskR\n" +
+	"failedTask\x1a;\n" +
+	"\rSettingsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcc\x01\n" +
+	"\fSnapshotTask\x12\x1f\n" +
+	"\vsnapshot_id\x18\x01 \x01(\tR\n" +
+	"snapshotId\x12C\n" +
+	"\n" +
+	"parent_ids\x18\x02 \x03(\v2$.syncset.SnapshotTask.ParentIdsEntryR\tparentIds\x12\x18\n" +
+	"\afailure\x18\x03 \x01(\tR\afailure\x1a<\n" +
+	"\x0eParentIdsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"u\n" +
 	"\rIndexDeletion\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\x04R\fstateVersion\x12?\n" +
 	"\x0funfenced_shards\x18\x02 \x03(\v2\x16.syncset.UnfencedShardR\x0eunfencedShards\"G\n" +
@@ -1033,7 +1311,7 @@ const file_state_proto_rawDesc = "" +
 	"\x14verified_incarnation\x18\x03 \x01(\x04R\x13verifiedIncarnation\x12\x1b\n" +
 	"\tis_failed\x18\x04 \x01(\bR\bisFailed\x12\x1d\n" +
 	"\n" +
-	"is_damaged\x18\x05 \x01(\bR\tisDamaged\"\xc1\x03\n" +
+	"is_damaged\x18\x05 \x01(\bR\tisDamaged\"\xe4\x03\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12!\n" +
@@ -1048,7 +1326,8 @@ const file_state_proto_rawDesc = "" +
 	"\x11target_copy_count\x18\t \x01(\rR\x0ftargetCopyCount\x12*\n" +
 	"\x11successor_copy_id\x18\n" +
 	" \x01(\x04R\x0fsuccessorCopyId\x12)\n" +
-	"\x11last_kept_copy_id\x18\x14 \x01(\x04R\x0elastKeptCopyId\"u\n" +
+	"\x11last_kept_copy_id\x18\x14 \x01(\x04R\x0elastKeptCopyId\x12!\n" +
+	"\fis_restoring\x182 \x01(\bR\visRestoring\"u\n" +
 	"\bTemplate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eindex_patterns\x18\x02 \x03(\tR\rindexPatterns\x12\x1a\n" +
@@ -1076,37 +1355,48 @@ func file_state_proto_rawDescGZIP() []byte {
 	return file_state_proto_rawDescData
 }
 
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_state_proto_goTypes = []any{
 	(*Node)(nil),          // 0: syncset.Node
 	(*IndexSettings)(nil), // 1: syncset.IndexSettings
 	(*Index)(nil),         // 2: syncset.Index
-	(*IndexDeletion)(nil), // 3: syncset.IndexDeletion
-	(*UnfencedShard)(nil), // 4: syncset.UnfencedShard
-	(*WitnessLayout)(nil), // 5: syncset.WitnessLayout
-	(*WitnessGroup)(nil),  // 6: syncset.WitnessGroup
-	(*Copy)(nil),          // 7: syncset.Copy
-	(*Shard)(nil),         // 8: syncset.Shard
-	(*Template)(nil),      // 9: syncset.Template
-	(*Grant)(nil),         // 10: syncset.Grant
-	(*User)(nil),          // 11: syncset.User
-	nil,                   // 12: syncset.IndexSettings.OtherSettingsEntry
+	(*IndexRestore)(nil),  // 3: syncset.IndexRestore
+	(*Repository)(nil),    // 4: syncset.Repository
+	(*SnapshotTask)(nil),  // 5: syncset.SnapshotTask
+	(*IndexDeletion)(nil), // 6: syncset.IndexDeletion
+	(*UnfencedShard)(nil), // 7: syncset.UnfencedShard
+	(*WitnessLayout)(nil), // 8: syncset.WitnessLayout
+	(*WitnessGroup)(nil),  // 9: syncset.WitnessGroup
+	(*Copy)(nil),          // 10: syncset.Copy
+	(*Shard)(nil),         // 11: syncset.Shard
+	(*Template)(nil),      // 12: syncset.Template
+	(*Grant)(nil),         // 13: syncset.Grant
+	(*User)(nil),          // 14: syncset.User
+	nil,                   // 15: syncset.IndexSettings.OtherSettingsEntry
+	nil,                   // 16: syncset.Repository.SettingsEntry
+	nil,                   // 17: syncset.SnapshotTask.ParentIdsEntry
 }
 var file_state_proto_depIdxs = []int32{
-	12, // 0: syncset.IndexSettings.other_settings:type_name -> syncset.IndexSettings.OtherSettingsEntry
+	15, // 0: syncset.IndexSettings.other_settings:type_name -> syncset.IndexSettings.OtherSettingsEntry
 	1,  // 1: syncset.Index.settings:type_name -> syncset.IndexSettings
-	3,  // 2: syncset.Index.deletion:type_name -> syncset.IndexDeletion
-	4,  // 3: syncset.IndexDeletion.unfenced_shards:type_name -> syncset.UnfencedShard
-	6,  // 4: syncset.WitnessLayout.groups:type_name -> syncset.WitnessGroup
-	6,  // 5: syncset.WitnessLayout.previous_groups:type_name -> syncset.WitnessGroup
-	7,  // 6: syncset.Shard.in_sync:type_name -> syncset.Copy
-	7,  // 7: syncset.Shard.recovering:type_name -> syncset.Copy
-	10, // 8: syncset.User.grants:type_name -> syncset.Grant
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	6,  // 2: syncset.Index.deletion:type_name -> syncset.IndexDeletion
+	3,  // 3: syncset.Index.restore:type_name -> syncset.IndexRestore
+	4,  // 4: syncset.IndexRestore.repository:type_name -> syncset.Repository
+	16, // 5: syncset.Repository.settings:type_name -> syncset.Repository.SettingsEntry
+	5,  // 6: syncset.Repository.tasks:type_name -> syncset.SnapshotTask
+	5,  // 7: syncset.Repository.failed_task:type_name -> syncset.SnapshotTask
+	17, // 8: syncset.SnapshotTask.parent_ids:type_name -> syncset.SnapshotTask.ParentIdsEntry
+	7,  // 9: syncset.IndexDeletion.unfenced_shards:type_name -> syncset.UnfencedShard
+	9,  // 10: syncset.WitnessLayout.groups:type_name -> syncset.WitnessGroup
+	9,  // 11: syncset.WitnessLayout.previous_groups:type_name -> syncset.WitnessGroup
+	10, // 12: syncset.Shard.in_sync:type_name -> syncset.Copy
+	10, // 13: syncset.Shard.recovering:type_name -> syncset.Copy
+	13, // 14: syncset.User.grants:type_name -> syncset.Grant
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -1120,7 +1410,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -47,6 +47,11 @@ func (h *Host) GetConfirmedBarrierID() uint64 {
 	return h.barriers.confirmedID
 }
 
+// GetRetentionClock returns the leader's reading of the retention clock during the latest confirmed barrier.
+func (h *Host) GetRetentionClock() time.Duration {
+	return h.barriers.retentionClock
+}
+
 func (h *Host) handleBarrierReply(message *protocol.ControllerMessage) {
 	if b, id := &h.barriers, message.BarrierId; id > b.confirmedID && id <= b.sentID {
 		b.replies = append(b.replies, barrierReply{id, message.BarrierStateVersion, time.Duration(message.BarrierRetentionClockNs)})

@@ -105,5 +105,5 @@ func (c *shardCopy) applyConfiguration(config *protocol.Shard) {
 // isAssignedPrimary reports whether the highest known term belongs to this copy and incarnation.
 func (c *shardCopy) isAssignedPrimary() bool {
 	return c.config.GetPrimaryCopyId() == c.id && c.config.PrimaryTerm == c.term &&
-		c.config.PrimaryIncarnation == c.host.incarnation && !c.isDamaged && !c.isInstalling
+		c.config.PrimaryIncarnation == c.host.incarnation && !c.isDamaged && !c.isInstalling && !c.needsRestore()
 }

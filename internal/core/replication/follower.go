@@ -172,6 +172,9 @@ func (f *follower) handleReply(reply *protocol.AppendReply) {
 		f.mode, f.isEmpty = modeStreaming, reply.IsEmpty
 		f.rewindTo(reply.Applied)
 	case reply.Status == protocol.AppendNotReady:
+		if p.config.IsRestoring {
+			f.progressTime = p.host.now // The follower is loading its data, and no write waits for it.
+		}
 		if f.mode == modeStreaming {
 			f.startProbing()
 			f.probeTime += f.probeInterval

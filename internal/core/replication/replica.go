@@ -52,7 +52,7 @@ func (c *shardCopy) acceptAppend(from protocol.NodeID, message *protocol.Append)
 		return protocol.AppendSealed
 	case c.isDamaged:
 		return protocol.AppendDamaged
-	case c.isInstalling || !c.isListed:
+	case c.isInstalling || !c.isListed || c.needsRestore():
 		return protocol.AppendNotReady
 	}
 	c.adoptTerm(message.Term)

@@ -50,7 +50,7 @@ func (h *Host) HandleAttempt(from protocol.NodeID, attempt *protocol.Attempt) {
 	case h.state == nil || attempt.PrimaryIncarnation < h.firstIncarnation:
 		// This may be a duplicate of an attempt that an earlier process executed.
 		h.sendAttemptReply(sender, protocol.AttemptReply{Status: protocol.AttemptInDoubt})
-	case p == nil || p.term != attempt.Term || p.isSealed():
+	case p == nil || p.term != attempt.Term || p.isSealed() || p.config.IsRestoring:
 		h.sendAttemptReply(sender, protocol.AttemptReply{Status: protocol.AttemptUnavailable})
 	case attempt.Read != nil:
 		p.queueConfirmation(confirmation{batch: writeBatch{caller: sender, requestNumber: attempt.Request.Number}, read: attempt.Read})

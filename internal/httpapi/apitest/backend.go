@@ -343,6 +343,11 @@ func (b *Backend) WaitForForceMerge(ctx context.Context, node protocol.NodeID, c
 	return err
 }
 
+// CallRepository implements service.Backend for nodes without a repository.
+func (b *Backend) CallRepository(context.Context, protocol.NodeID, *service.RepositoryRequest) (*service.RepositoryResponse, error) {
+	return &service.RepositoryResponse{Failure: "no --repository-path is set"}, nil
+}
+
 // GetChecksum implements service.Backend.
 func (b *Backend) GetChecksum(_ context.Context, node protocol.NodeID, _ protocol.CopyID, seqNo uint64) (service.Checksum, error) {
 	b.mutex.Lock()

@@ -36,7 +36,7 @@ func listCopies(state *cluster.State, shard *protocol.Shard) []shardCopy {
 				continue
 			}
 			listed := shardCopy{member.Id, state.Nodes[member.NodeId], copyInitializing, member.Id == shard.PrimaryCopyId}
-			if shard.FindMember(member.Id) != nil && state.IsCopyStarted(member) && (!listed.isPrimary || state.IsPrimaryAvailable(shard)) {
+			if !shard.IsRestoring && shard.FindMember(member.Id) != nil && state.IsCopyStarted(member) && (!listed.isPrimary || state.IsPrimaryAvailable(shard)) {
 				listed.state = copyStarted
 			}
 			if listed.isPrimary {

@@ -1,0 +1,97 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"syncset/internal/backup/repository"
+	"syncset/internal/core/protocol"
+	"syncset/internal/service"
+)
+
+// probeTimeout bounds each node's part in the verification of a repository.
+const probeTimeout = 20 * time.Second
+
+// HandleRequest answers service.Backend.CallRepository.
+func (s *Service) HandleRequest(ctx context.Context, request *service.RepositoryRequest) *service.RepositoryResponse {
+	response := &service.RepositoryResponse{}
+	err := s.useRepository(request.Repository, func(r *repository.Repository) error { return s.executeRequest(ctx, r, request, response) })
+	if err != nil {
+		return &service.RepositoryResponse{Failure: s.describeFailure(err), IsNameInUse: errors.Is(err, repository.ErrNameInUse)}
+	}
+	return response
+}
+
+func (s *Service) executeRequest(ctx context.Context, r *repository.Repository, request *service.RepositoryRequest, response *service.RepositoryResponse) (err error) {
+	snapshot, operation := cmp.Or(request.Snapshot, &service.Snapshot{}), request.Operation
+	if r.Settings.IsReadOnly && (operation == service.RepositoryStart || operation == service.RepositoryDelete || operation == service.RepositoryCleanUp) {
+		return errors.New("the repository is read-only")
+	}
+	switch operation {
+	case service.RepositoryVerify:
+		err = r.Verify(ctx, func(probeName string) error { return s.checkProbeOnAllNodes(ctx, request, probeName) })
+	case service.RepositoryCheckProbe:
+		err = r.CheckProbe(ctx, request.Name)
+	case service.RepositoryList:
+		response.Snapshots, err = r.ListSnapshots(ctx, request.Name)
+	case service.RepositoryStart:
+		response.Snapshots, err = []*service.Snapshot{snapshot}, s.startSnapshot(ctx, r, snapshot, request.Metadata.GetIndices())
+	case service.RepositoryCountPending:
+		var shards []repository.Shard
+		shards, err = r.ListPendingShards(ctx, snapshot)
+		response.PendingCounts = map[string]uint32{}
+		for _, shard := range shards {
+			response.PendingCounts[shard.IndexUUID]++
+		}
+	case service.RepositoryDelete:
+		err = r.DeleteSnapshot(ctx, snapshot.ID)
+	case service.RepositoryCleanUp:
+		response.Removed, err = r.RemoveGarbage(ctx)
+	case service.RepositoryPrepareRestore:
+		if response.Metadata, err = r.ReadMetadata(ctx, snapshot.ID); err == nil {
+			err = r.CheckShards(ctx, snapshot.ID, repository.ListShards(snapshot.Indices))
+		}
+		if err == nil {
+			response.RetentionClock, err = s.Node.ReadRetentionClock(ctx)
+		}
+	default:
+		err = fmt.Errorf("unknown operation %q", operation)
+	}
+	return err
+}
+
+// startSnapshot takes the users from this node's state, because a gateway is not trusted to supply them.
+func (s *Service) startSnapshot(ctx context.Context, r *repository.Repository, snapshot *service.Snapshot, indices []*protocol.Index) error {
+	if _, err := s.Node.ReadRetentionClock(ctx); err != nil {
+		return err
+	}
+	all := s.Node.GetState().BuildSnapshot()
+	metadata := &protocol.StateDelta{ClusterId: all.ClusterId, Indices: indices}
+	if snapshot.IncludesGlobalState {
+		metadata.Templates, metadata.Users, metadata.Settings = all.Templates, all.Users, all.Settings
+	}
+	return r.StartSnapshot(ctx, snapshot, metadata)
+}
+
+func (s *Service) checkProbeOnAllNodes(ctx context.Context, request *service.RepositoryRequest, probeName string) error {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var checks errgroup.Group
+	for _, id := range s.Node.GetState().ListLiveNodeIDs() {
+		checks.Go(func() error {
+			response, err := s.Node.CallRepository(ctx, id, &service.RepositoryRequest{
+				Operation: service.RepositoryCheckProbe, Repository: request.Repository, Name: probeName,
+			})
+			if err == nil && response.Failure != "" {
+				return errors.New(response.Failure)
+			}
+			return err
+		})
+	}
+	return checks.Wait()
+}

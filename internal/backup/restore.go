@@ -1,0 +1,106 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"time"
+
+	"syncset/internal/backup/repository"
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+	"syncset/internal/engine"
+	"syncset/internal/timeutil"
+)
+
+// failedRestoreDelay follows a reported failure. The restore then continues if its cause has been removed.
+const failedRestoreDelay = time.Minute
+
+// restoreJob loads one copy from a repository.
+type restoreJob struct {
+	*Service
+	restore *protocol.IndexRestore
+	source  repository.Shard
+	shardID protocol.ShardID
+	copyID  protocol.CopyID
+}
+
+func (s *Service) addRestoreJobs(jobs jobSet, state *cluster.State) {
+	for _, index := range state.Indices {
+		for number := uint32(0); index.Restore != nil && number < index.Settings.ShardCount; number++ {
+			shard := state.GetShard(index.FirstShardId + uint64(number))
+			for listed := range shard.IterateCopies {
+				if shard.IsRestoring && listed.NodeId == s.Node.GetNodeID() {
+					source := repository.Shard{IndexUUID: index.Restore.SourceIndexUuid, Number: number}
+					jobs[jobKey{index.Restore.SnapshotId, listed.Id}] = restoreJob{s, index.Restore, source, shard.Id, listed.Id}.restoreCopy
+				}
+			}
+		}
+	}
+}
+
+// restoreCopy loads the copy. It then waits to end the shard's restore, in case the copy is or becomes the primary.
+func (j restoreJob) restoreCopy(ctx context.Context) {
+	for ; ; timeutil.SleepFor(ctx, failedRestoreDelay) {
+		err := j.retryWithRepository(ctx, j.restore.Repository, func(r *repository.Repository) error {
+			return j.downloads.runTransfer(ctx, r.Settings.DownloadRate, func(admitBytes func(int) error) error {
+				return j.installCopy(ctx, r, admitBytes)
+			})
+		})
+		if err == nil || ctx.Err() != nil {
+			break
+		}
+		failure := j.describeFailure(fmt.Errorf("shard %d: %w", j.source.Number, err))
+		j.commitChange(ctx, func(*cluster.State) *protocol.AdminRequest { return j.buildReport(0, failure) })
+	}
+	j.commitChange(ctx, func(*cluster.State) *protocol.AdminRequest {
+		if configVersion := j.Node.GetCommittedConfigVersion(j.copyID); configVersion != 0 {
+			return j.buildReport(configVersion, "")
+		}
+		return nil
+	})
+}
+
+func (j restoreJob) buildReport(configVersion uint64, failure string) *protocol.AdminRequest {
+	report := &protocol.RestoreReport{ShardId: j.shardID, ConfigVersion: configVersion, Failure: failure}
+	return &protocol.AdminRequest{Operation: &protocol.AdminRequest_ReportRestore{ReportRestore: report}}
+}
+
+// installCopy does nothing if the copy already has data, or is damaged and will be replaced.
+func (j restoreJob) installCopy(ctx context.Context, r *repository.Repository, admitBytes func(int) error) error {
+	if !j.Node.BeginRestore(j.copyID) {
+		return nil
+	}
+	var applied protocol.Position
+	defer func() { j.Node.EndInstall(j.copyID, applied) }()
+	manifest, err := r.ReadManifest(ctx, j.restore.SnapshotId, j.source)
+	if err != nil {
+		return err
+	} else if term := manifest.Contents.Summary.Applied.Term; term > j.restore.LastTerm {
+		return fmt.Errorf("%w: the manifest has Term=%d, expected at most %d", repository.ErrCorrupt, term, j.restore.LastTerm)
+	}
+	checkChunk, releaseSpace, err := j.ReserveSpace(j.copyID, manifest.GetSize())
+	if err != nil {
+		return err
+	}
+	defer releaseSpace()
+	restampPartitions(manifest, time.Duration(j.restore.RetentionClockNs))
+	transfer := repository.Transfer{Repository: r, Shard: j.source, AdmitBytes: func(size int) error { return cmp.Or(admitBytes(size), checkChunk(size)) }}
+	openTable := func(table engine.TableInfo) (io.ReadCloser, error) {
+		return io.NopCloser(transfer.OpenFile(ctx, manifest.Tables[table.Hash])), nil
+	}
+	applied, err = j.Engine.InstallParts(j.copyID, manifest.Contents, openTable, transfer.OpenFile(ctx, manifest.Records))
+	return err
+}
+
+// restampPartitions gives each partition, at the reading retentionClock, the age that it had in the snapshot. The
+// clock in the manifest can be behind a stamp, but never ahead of the time of the upload, so no age is too high.
+func restampPartitions(manifest *repository.ShardManifest, retentionClock time.Duration) {
+	for i := range manifest.Contents.Summary.Closed {
+		if closed := &manifest.Contents.Summary.Closed[i]; closed.IsStamped {
+			age := max(manifest.RetentionClock-time.Duration(closed.Stamp), 0)
+			closed.Stamp = int64(retentionClock - age)
+		}
+	}
+}

@@ -1,0 +1,26 @@
+package replication
+
+import "syncset/internal/core/protocol"
+
+// While a shard has is_restoring, each empty copy loads the same position from the repository, and has no role
+// until then. The flag is cleared once a no-op has committed, which proves that every member has loaded it.
+
+// needsRestore reports whether the copy is empty and its shard's data is in a repository.
+func (c *shardCopy) needsRestore() bool {
+	return c.config.GetIsRestoring() && c.log.getLast().SeqNo == 0
+}
+
+// BeginRestore is BeginInstall for data from a repository.
+func (h *Host) BeginRestore(id protocol.CopyID) bool {
+	c := h.copies[id]
+	return c != nil && c.needsRestore() && h.BeginInstall(id, c.term)
+}
+
+// GetCommittedConfigVersion returns zero unless the copy is a primary whose no-op has committed. Its engine then
+// has every write that was acknowledged before the node's current state was committed.
+func (h *Host) GetCommittedConfigVersion(id protocol.CopyID) uint64 {
+	if c := h.copies[id]; c != nil && c.primary != nil && c.primary.isNoopCommitted() {
+		return c.primary.configVersion
+	}
+	return 0
+}

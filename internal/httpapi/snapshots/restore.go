@@ -1,0 +1,203 @@
+package snapshots
+
+import (
+	"cmp"
+	"crypto/rand"
+	"maps"
+	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/catalog"
+	"syncset/internal/httpapi/rest"
+	"syncset/internal/service"
+)
+
+// restoreOptions is the body of a _restore request.
+type restoreOptions struct {
+	indexTerms, ignoredSettings                        []string
+	renamePattern, renameReplacement                   string
+	indexSettings                                      gjson.Result
+	ignoresMissing, includesGlobalState, includesUsers bool
+}
+
+// groupReference matches $1. Go would take the letters, digits and underscores after it as part of the group's name.
+var groupReference = regexp.MustCompile(`\$(\d)`)
+
+func (r *request) restoreSnapshot() error {
+	var options restoreOptions
+	name, waitsForCompletion := r.GetVariable("snapshot"), r.GetBool("wait_for_completion", false)
+	err := cmp.Or(validateName("invalid_snapshot_name_exception", name), r.decodeBody(map[string]any{
+		"indices": &options.indexTerms, "ignore_unavailable": &options.ignoresMissing, "include_aliases": new(bool), "partial": new(bool),
+		"include_global_state": &options.includesGlobalState, "include_users": &options.includesUsers,
+		"rename_pattern": &options.renamePattern, "rename_replacement": &options.renameReplacement,
+		"index_settings": &options.indexSettings, "ignore_index_settings": &options.ignoredSettings,
+	}))
+	if err != nil {
+		return err
+	}
+	snapshots, err := r.findSnapshots(r.GetDeadline(), name, false)
+	if err != nil {
+		return err
+	}
+	snapshot, missingName := snapshots[0], ""
+	snapshot.Indices, missingName = selectByName(snapshot.Indices, func(index service.SnapshotIndex) string { return index.Name }, options.indexTerms)
+	switch {
+	case !snapshot.IsComplete():
+		return r.newRestoreError("its state is %s, expected %s. %s", snapshot.getState(), stateSuccess, snapshot.getFailure())
+	case missingName != "" && !options.ignoresMissing:
+		return catalog.NewIndexNotFoundError(missingName, " in the snapshot")
+	case (options.includesGlobalState || options.includesUsers) && !snapshot.IncludesGlobalState:
+		return r.newRestoreError("it was taken without the global state")
+	}
+	stored, err := r.callRepository(r.GetDeadline(), service.RepositoryRequest{Operation: service.RepositoryPrepareRestore, Snapshot: snapshot.Snapshot})
+	if err != nil {
+		return err
+	}
+	indices, err := r.buildIndices(snapshot.Snapshot, stored, &options)
+	if err != nil {
+		return err
+	}
+	response, err := r.commitRestore(indices, stored.Metadata, &options)
+	if err != nil {
+		return err
+	}
+	if response["accepted"] = true; waitsForCompletion {
+		response["snapshot"], err = r.waitForRestore(indices)
+	}
+	return cmp.Or(err, r.WriteJSON(response))
+}
+
+func (r *request) newRestoreError(format string, arguments ...any) error {
+	return r.newSnapshotError(http.StatusBadRequest, "snapshot_restore_exception", r.GetVariable("snapshot"), "cannot be restored: "+format, arguments...)
+}
+
+// buildIndices returns a new index for each of snapshot.Indices.
+func (r *request) buildIndices(snapshot *service.Snapshot, stored *service.RepositoryResponse, options *restoreOptions) (indices []*protocol.Index, err error) {
+	pattern, err := regexp.Compile(options.renamePattern)
+	if err != nil || options.renamePattern == "" && options.renameReplacement != "" {
+		return nil, rest.NewArgumentError("[rename_pattern] is [%s], expected a regular expression", options.renamePattern)
+	}
+	state, sources, isNameUsed := r.catalog.GetState(), cluster.BuildState(stored.Metadata), map[string]bool{}
+	for _, listed := range snapshot.Indices {
+		index := &protocol.Index{Name: listed.Name, Uuid: rand.Text(), CreationTimeMs: time.Now().UnixMilli(), Restore: &protocol.IndexRestore{
+			Repository: r.repository.CopyLocation(), SnapshotId: snapshot.ID, SourceIndexUuid: listed.UUID,
+			LastTerm: snapshot.Result.LastTerms[listed.UUID], RetentionClockNs: int64(stored.RetentionClock),
+		}}
+		if options.renamePattern != "" {
+			index.Name = pattern.ReplaceAllString(index.Name, groupReference.ReplaceAllString(options.renameReplacement, "$${$1}"))
+		}
+		index.Settings, err = overrideSettings(state, sources.Indices[listed.Name].GetSettings(), options)
+		switch err = cmp.Or(err, catalog.ValidateIndexName(index.Name)); {
+		case err != nil:
+			return nil, err
+		case state.Indices[index.Name] != nil || isNameUsed[index.Name]:
+			return nil, r.newRestoreError("the index name [%s] is in use; delete that index, or choose another name with [rename_pattern] and [rename_replacement]", index.Name)
+		case int(index.Settings.MinInSyncCopies) > len(state.ListLiveNodeIDs()):
+			return nil, r.newRestoreError("index [%s] needs %d live nodes; start more, or lower [%s] in [index_settings]", index.Name, index.Settings.MinInSyncCopies, catalog.SettingReplicaCount)
+		}
+		indices, isNameUsed[index.Name] = append(indices, index), true
+	}
+	return indices, nil
+}
+
+func overrideSettings(state *cluster.State, stored *protocol.IndexSettings, options *restoreOptions) (*protocol.IndexSettings, error) {
+	overrides, err := catalog.ParseIndexSettings(options.indexSettings)
+	if err != nil {
+		return nil, err
+	}
+	definition := catalog.Definition{Settings: catalog.FormatIndexSettings(stored), Mappings: stored.Mappings}
+	for _, pattern := range options.ignoredSettings {
+		maps.DeleteFunc(definition.Settings, func(name, _ string) bool {
+			return catalog.MatchPattern(pattern, name) || catalog.MatchPattern("index."+pattern, name)
+		})
+	}
+	if replicaCount, err := strconv.Atoi(overrides[catalog.SettingReplicaCount]); err == nil && (replicaCount+1 < int(stored.MinInSyncCopies) || stored.ReplicaCount == 0) {
+		delete(definition.Settings, catalog.SettingMinInSyncCopies) // The stored value is invalid for that count.
+	}
+	maps.Copy(definition.Settings, overrides)
+	settings, err := definition.Resolve(state)
+	if err == nil && (settings.ShardCount != stored.ShardCount || settings.RoutingShardCount != stored.RoutingShardCount) {
+		return nil, rest.NewArgumentError("a restore cannot change [%s] or [%s]", catalog.SettingShardCount, catalog.SettingRoutingShardCount)
+	}
+	return settings, err
+}
+
+// commitRestore creates the indices and restores the global state. It returns the members of the response about users.
+func (r *request) commitRestore(indices []*protocol.Index, metadata *protocol.StateDelta, options *restoreOptions) (response map[string]any, err error) {
+	// The users go first, because a gateway's request to change them is refused.
+	if response = map[string]any{}; options.includesGlobalState || options.includesUsers {
+		if response["users"], err = r.restoreUsers(metadata, options.includesUsers); err != nil {
+			return nil, err
+		}
+	}
+	var requests []*protocol.AdminRequest
+	for _, index := range indices {
+		requests = append(requests, &protocol.AdminRequest{Operation: &protocol.AdminRequest_CreateIndex{CreateIndex: index}})
+	}
+	if options.includesGlobalState {
+		for _, template := range metadata.Templates {
+			requests = append(requests, &protocol.AdminRequest{Operation: &protocol.AdminRequest_PutTemplate{PutTemplate: template}})
+		}
+		settings := &protocol.ClusterSettings{Values: cluster.BuildState(metadata).Settings}
+		requests = append(requests, &protocol.AdminRequest{Operation: &protocol.AdminRequest_PutClusterSettings{PutClusterSettings: settings}})
+	}
+	for _, request := range requests {
+		if _, err := r.catalog.SendAdminRequest(r.GetDeadline(), request); err != nil {
+			return nil, err
+		}
+	}
+	return response, nil
+}
+
+// restoreUsers never changes an existing user, so it can neither bring back an old password nor lock anybody out.
+// A missing user may have been revoked, so it is added only on request, or to a new cluster with just its first user.
+func (r *request) restoreUsers(metadata *protocol.StateDelta, isRequested bool) (counts map[string]int, err error) {
+	state, changes := r.catalog.GetState(), &protocol.UserChanges{}
+	counts = map[string]int{"restored": 0, "existing": 0, "skipped": 0}
+	for _, user := range metadata.Users {
+		switch {
+		case state.Users[user.Name] != nil:
+			counts["existing"]++
+		case isRequested || state.ClusterID != metadata.ClusterId && len(state.Users) <= 1:
+			counts["restored"]++
+			changes.Users, changes.ExpectedUsers = append(changes.Users, user), append(changes.ExpectedUsers, state.GetExpectedUser(user.Name))
+		default:
+			counts["skipped"]++
+		}
+	}
+	if len(changes.Users) > 0 {
+		_, err = r.catalog.SendAdminRequest(r.GetDeadline(), &protocol.AdminRequest{Operation: &protocol.AdminRequest_ChangeUsers{ChangeUsers: changes}})
+	}
+	return counts, err
+}
+
+// waitForRestore returns when all shards of indices serve, or when one keeps failing.
+func (r *request) waitForRestore(indices []*protocol.Index) (summary map[string]any, err error) {
+	var failure string
+	_, err = r.waitForState(func(state *cluster.State) bool {
+		for _, index := range indices {
+			if current := state.Indices[index.Name]; current.GetUuid() != index.Uuid || current.Deletion != nil {
+				failure = "index [" + index.Name + "] was deleted"
+			} else if text := current.Restore.GetFailure(); text != "" {
+				failure = "index [" + index.Name + "] is incomplete; remove the cause, or delete the index: " + text
+			}
+		}
+		return failure != "" || !slices.ContainsFunc(indices, func(index *protocol.Index) bool { return state.Indices[index.Name].Restore != nil })
+	})
+	if failure != "" {
+		return nil, r.newSnapshotError(http.StatusInternalServerError, "snapshot_restore_exception", r.GetVariable("snapshot"), "%s", failure)
+	}
+	names, shardCount := []string{}, uint32(0)
+	for _, index := range indices {
+		names, shardCount = append(names, index.Name), shardCount+index.Settings.ShardCount
+	}
+	shards := map[string]uint32{"total": shardCount, "failed": 0, "successful": shardCount}
+	return map[string]any{"snapshot": r.GetVariable("snapshot"), "indices": names, "shards": shards}, err
+}

@@ -1,0 +1,112 @@
+package service
+
+import (
+	"time"
+
+	"syncset/internal/core/protocol"
+)
+
+// RepositoryOperation is what a node does in a repository on behalf of any process that serves HTTP.
+type RepositoryOperation string
+
+// The operations, and the fields of RepositoryRequest and RepositoryResponse that they use.
+const (
+	// RepositoryVerify writes a probe, and asks every live node for a RepositoryCheckProbe.
+	RepositoryVerify RepositoryOperation = "verify"
+	// RepositoryCheckProbe reads the probe Name.
+	RepositoryCheckProbe RepositoryOperation = "check_probe"
+	// RepositoryList returns the Snapshots with Name, or all if that is empty.
+	RepositoryList RepositoryOperation = "list"
+	// RepositoryStart records the start of Snapshot, with the indices of Metadata, and returns it in Snapshots.
+	RepositoryStart RepositoryOperation = "start"
+	// RepositoryCountPending returns the PendingCounts of Snapshot.
+	RepositoryCountPending RepositoryOperation = "count_pending"
+	// RepositoryDelete deletes Snapshot, and RepositoryCleanUp then frees its files, which it counts in Removed.
+	RepositoryDelete  RepositoryOperation = "delete"
+	RepositoryCleanUp RepositoryOperation = "clean_up"
+	// RepositoryPrepareRestore checks that the files of Snapshot.Indices exist, and returns Metadata and RetentionClock.
+	RepositoryPrepareRestore RepositoryOperation = "prepare_restore"
+)
+
+// RepositoryRequest is the argument of Backend.CallRepository.
+type RepositoryRequest struct {
+	Operation  RepositoryOperation
+	Repository *protocol.Repository
+	Name       string
+	Snapshot   *Snapshot
+	Metadata   *protocol.StateDelta
+}
+
+// RepositoryResponse is the result of Backend.CallRepository.
+type RepositoryResponse struct {
+	// Failure is an error of the repository or of the node's configuration.
+	Failure     string
+	IsNameInUse bool
+	Snapshots   []*Snapshot
+	Metadata    *protocol.StateDelta
+	// PendingCounts holds, by index uuid, the number of shards that are not uploaded yet.
+	PendingCounts  map[string]uint32
+	Removed        FileCount
+	RetentionClock time.Duration
+}
+
+// Snapshot describes a backup. Its JSON encoding is stored in repositories.
+type Snapshot struct {
+	FormatVersion       int
+	ID, Name, ClusterID string
+	StartTime           time.Time
+	Indices             []SnapshotIndex
+	IncludesGlobalState bool
+	// UserMetadata is the JSON object that the client attached, or "".
+	UserMetadata string
+	// Result is nil while the snapshot runs, and after an interruption.
+	Result    *SnapshotResult `json:",omitempty"`
+	IsCorrupt bool            `json:",omitempty"`
+}
+
+// IsComplete reports whether the snapshot can be restored.
+func (s *Snapshot) IsComplete() bool {
+	return s.Result != nil && s.Result.Failure == ""
+}
+
+// SnapshotIndex is an index in a Snapshot.
+type SnapshotIndex struct {
+	Name, UUID string
+	ShardCount uint32
+	// ParentID is the snapshot whose files of this index may be reused, or "".
+	ParentID string
+}
+
+// SnapshotResult is the outcome of a Snapshot. Its maps are keyed by index uuid, and empty after a Failure.
+type SnapshotResult struct {
+	EndTime time.Time
+	Failure string
+	// LastTerms holds the highest primary term of any entry.
+	LastTerms map[string]uint64
+	Stats     map[string]SnapshotStats
+}
+
+// SnapshotStats counts all files of a snapshot, and those that it uploaded itself.
+type SnapshotStats struct {
+	Total       FileCount `json:"total"`
+	Incremental FileCount `json:"incremental"`
+}
+
+// AddStats returns the sum of s and other.
+func (s SnapshotStats) AddStats(other SnapshotStats) SnapshotStats {
+	return SnapshotStats{
+		Total:       FileCount{s.Total.Count + other.Total.Count, s.Total.Size + other.Total.Size},
+		Incremental: FileCount{s.Incremental.Count + other.Incremental.Count, s.Incremental.Size + other.Incremental.Size},
+	}
+}
+
+// FileCount counts files and their bytes.
+type FileCount struct {
+	Count int   `json:"file_count"`
+	Size  int64 `json:"size_in_bytes"`
+}
+
+// AddFile counts one file of size bytes.
+func (c *FileCount) AddFile(size int64) {
+	c.Count, c.Size = c.Count+1, c.Size+size
+}
