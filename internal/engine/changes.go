@@ -1,10 +1,17 @@
 package engine
 
 import (
+	"syncset/internal/core/feed"
 	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine/storage"
 )
+
+func (e *Engine) newScanner(copyID protocol.CopyID) feed.Scanner {
+	return func(afterSeqNo, throughSeqNo uint64, afterKey protocol.Key, visit func(*protocol.Document) bool) (partition.Summary, error) {
+		return e.ScanChanges(copyID, afterSeqNo, throughSeqNo, afterKey, visit)
+	}
+}
 
 // ScanChanges visits, in key order from behind afterKey, the documents and unpurged tombstones whose
 // seq_no is above afterSeqNo and at most throughSeqNo, until visit returns false. A key that has been

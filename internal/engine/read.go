@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"syncset/internal/core/feed"
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine/storage"
 )
@@ -117,7 +118,9 @@ func (e *Engine) executeRead(copyID protocol.CopyID, read *protocol.Read, mode r
 	case protocol.ReadSearch:
 		result.Documents, result.TotalCount, err = e.searchDocuments(copyID, read, mode)
 	case protocol.ReadExport:
-		result.Documents, err = e.exportDocuments(copyID, read)
+		result.Documents, err = feed.ScanLiveDocuments(read, e.newScanner(copyID), new(resultArena).cloneDocument)
+	case protocol.ReadChanges:
+		result, err = feed.ScanWindow(read, e.newScanner(copyID), new(resultArena).cloneDocument)
 	default:
 		err = fmt.Errorf("unknown read.Kind=%d", read.Kind)
 	}
@@ -150,32 +153,6 @@ func (e *Engine) readKeys(copyID protocol.CopyID, read *protocol.Read, mode read
 		}
 		return nil
 	})
-}
-
-func (e *Engine) exportDocuments(copyID protocol.CopyID, read *protocol.Read) ([]protocol.Document, error) {
-	v, err := e.openView(copyID, "")
-	if err != nil {
-		return nil, err
-	}
-	defer v.closeView()
-	var documents []protocol.Document
-	var memory resultArena
-	resultSize := 0
-	err = v.scanDocuments(protocol.Key(read.After), func(document *protocol.Document, _ []byte) bool {
-		if !document.IsLive {
-			return true
-		}
-		if read.OmitsSource {
-			document.Source = nil
-		}
-		resultSize += getDocumentSize(document)
-		if resultSize > protocol.MaxReadResultSize || len(documents) == int(read.Limit) {
-			return false
-		}
-		documents = append(documents, memory.cloneDocument(document))
-		return true
-	})
-	return documents, err
 }
 
 // resultArena copies the keys and sources of a result with few allocations.

@@ -9,7 +9,7 @@ import (
 	"syncset/internal/engine"
 )
 
-// eventLoop drives the node's Plane. Everything but the inbox and snapshots is confined to its goroutine.
+// eventLoop drives the node's Plane. Everything but the inbox, snapshots and watchers is confined to its goroutine.
 type eventLoop struct {
 	inbox
 	node      *Node
@@ -17,6 +17,7 @@ type eventLoop struct {
 	workers   *workerPool
 	load      loadMonitor
 	snapshots snapshotCache
+	watchers  shardWatchers
 
 	// wallTime is the start of the running iteration.
 	wallTime time.Time

@@ -10,7 +10,6 @@ import (
 	"syncset/internal/core/replication"
 	"syncset/internal/engine"
 	"syncset/internal/timeutil"
-	"syncset/internal/wal"
 )
 
 const (
@@ -211,17 +210,14 @@ func (p *workerPool) executeJob(job replication.Job) {
 		job.HasFailed = err != nil
 	case *replication.ReadJob:
 		if job.IsScan {
-			job.Result, err = n.engine.Read(job.Copy, job.Read)
+			job.Result, err = n.executeScan(job)
 		} else {
 			job.Result, err = n.engine.ReadBounded(job.Copy, job.Read)
 			p.scoreJob(startTime, len(job.Result.Documents))
 		}
 		job.HasFailed, job.NeedsScan = err != nil, errors.Is(err, engine.ErrNeedsScan)
 	case *replication.LogReadJob:
-		job.Entries, err = n.log.Load().Read(job.Copy, job.FromSeqNo, job.MaxSize)
-		if err != nil && !errors.Is(err, wal.ErrTrimmed) {
-			n.options.Logger.Warn("log read failed", "copy", job.Copy, "seq_no", job.FromSeqNo, "error", err)
-		}
+		job.Entries = n.readLog(job.Copy, job.FromSeqNo, job.MaxSize)
 	}
 }
 

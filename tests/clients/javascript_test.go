@@ -9,10 +9,14 @@ import (
 	"testing"
 )
 
-func TestJavaScriptBulkHelperWithDiscoveryAndGzipSurvivesANodeFailure(t *testing.T) {
+func skipWithoutJavaScript(t *testing.T) {
 	if os.Getenv("SYNCSET_JAVASCRIPT_TESTS") == "" {
 		t.Skip("run npm ci in tests/clients/javascript, and set SYNCSET_JAVASCRIPT_TESTS=1 to run this test")
 	}
+}
+
+func TestJavaScriptBulkHelperWithDiscoveryAndGzipSurvivesANodeFailure(t *testing.T) {
+	skipWithoutJavaScript(t)
 	cluster, seedNode := startScanCluster(t)
 	command := exec.CommandContext(t.Context(), "node", "javascript/scanner.js", seedNode.URL, strconv.Itoa(scanCount), strconv.Itoa(parcelCount))
 	var errorOutput strings.Builder

@@ -32,6 +32,7 @@ func (w *world) checkConvergence() {
 	w.runUntil(convergenceTimeout, w.findProblem)
 	// Late messages can still cause a failover.
 	w.runUntil(convergenceTimeout, func() string { return cmp.Or(w.probeShards(w.listForwarders()), w.waitForEqualCopies()) })
+	w.checkConsumers()
 	// The choice favors the check that gateways make harder.
 	switch choice := w.random.IntN(10); {
 	case choice == 0 || choice >= 5 && len(w.gateways) > 0:

@@ -112,6 +112,10 @@ func (p *nodeProcess) IsConnected(protocol.NodeID) bool       { return true }
 func (p *nodeProcess) IsHandshakeQueued(protocol.NodeID) bool { return false }
 func (p *nodeProcess) GetQueuedSize(protocol.NodeID) int      { return 0 }
 
+func (p *nodeProcess) ReportShardChange(shard protocol.ShardID) {
+	p.world.wakeConsumers(p, shard)
+}
+
 func (p *nodeProcess) ReportMalformedFrame(from protocol.NodeID, err error) {
 	reportViolation("codec", "node %s cannot decode a frame of node %d: %v", p.node.name, from, err)
 }

@@ -148,6 +148,8 @@ func (p *nodeProcess) CompleteRequest(request *dataplane.Request) {
 	switch owner := request.Owner.(type) {
 	case *operation:
 		p.world.completeOperation(owner, request)
+	case *feedRead:
+		p.world.completeFeedRead(owner, request.Parts[0].ReadResult)
 	case *catalogCheck:
 		p.completeCatalogCheck(owner, request.Status == dataplane.StatusCompleted)
 	}

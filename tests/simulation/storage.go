@@ -156,6 +156,10 @@ func (p *nodeProcess) StartRead(job *replication.ReadJob) {
 		if job.HasFailed = stored == nil; job.HasFailed {
 			return
 		}
+		if job.Read.Kind == protocol.ReadChanges {
+			job.Result = executeChangesRead(job, stored)
+			return
+		}
 		// The second routing value stands for one with many documents.
 		if job.NeedsScan = !job.IsScan && job.Read.Routing == keys[keyCount-1].GetRouting(); job.NeedsScan {
 			return

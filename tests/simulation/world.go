@@ -28,6 +28,7 @@ type world struct {
 	controllers     []*controller
 	controllerNames []string
 	operator        operator
+	consumers       []*consumer
 
 	isInjectingFaults bool
 	// onHandoff, if not nil, runs when a planned handoff commits, before any process is sent that state.
@@ -119,6 +120,9 @@ func RunSeed(seed uint64, trace io.Writer) (eventCounts map[string]int, err erro
 		w.runFor(w.drawDuration(150 * time.Millisecond))
 		w.isInjectingFaults, w.networkFaults = true, w.options.networkFaults
 		w.runWorkload()
+		if seed%feedSeedInterval == 0 {
+			w.runConsumers()
+		}
 		w.runFaults()
 		w.runFor(w.options.faultPeriod)
 		if seed%recoverySeedInterval == 0 {

@@ -24,6 +24,9 @@ const (
 func ResetIdentifiers(base *State, unixSeconds uint64) *State {
 	e := newEditor(base)
 	e.skipIdentifiers(unixSeconds)
+	for _, shard := range slices.Collect(e.IterateShards) {
+		e.startHistory(e.editShard(shard))
+	}
 	return e.State
 }
 

@@ -127,7 +127,15 @@ func (e *editor) acceptDataLoss(request *protocol.DataLossAcceptance) *protocol.
 	}
 	shard.InSync, shard.Recovering, shard.SuccessorCopyId = members, nil, 0
 	e.startTerm(shard, primary)
+	e.startHistory(shard)
 	return nil
+}
+
+// startHistory invalidates the shard's feed cursors. Its term must be new, and is never used again.
+func (e *editor) startHistory(shard *protocol.Shard) {
+	if e.IsUpgradeFinalized() {
+		shard.HistoryId = shard.PrimaryTerm
+	}
 }
 
 func (e *editor) discardKeptCopies(id protocol.ShardID) *protocol.ChangeResult {

@@ -60,7 +60,11 @@ func RecoverState(base *State, reports map[protocol.NodeID]*protocol.RecoveryRep
 		}
 		for number := range uint64(index.Settings.ShardCount) {
 			id := index.FirstShardId + number
-			for _, risk := range e.recoverShard(e.GetShard(id), copies[id]) {
+			risks := e.recoverShard(e.GetShard(id), copies[id])
+			if len(risks)+len(recovery.MissingNodes) > 0 {
+				e.startHistory(e.editShard(e.GetShard(id)))
+			}
+			for _, risk := range risks {
 				recovery.Risks = append(recovery.Risks, fmt.Sprintf("%s/%d: %s", index.Name, number, risk))
 			}
 		}

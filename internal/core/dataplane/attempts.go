@@ -32,6 +32,11 @@ func (e *effects) SendAttempt(to protocol.NodeID, message *protocol.Attempt) {
 	l.frame = message.AppendTo(l.frame)
 }
 
+func (e *effects) SendChangeNotice(to protocol.NodeID, shard protocol.ShardID) {
+	l := e.prepareLink(to, FrameMessages, false)
+	l.frame = protocol.AppendChangeNotice(l.frame, shard)
+}
+
 func (e *effects) SendAttemptReply(to protocol.NodeID, message *protocol.AttemptReply) {
 	documents := message.ReadResult.Documents
 	if to == e.nodeID && len(documents) > 0 {

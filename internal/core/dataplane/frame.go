@@ -137,6 +137,9 @@ func (p *Plane) handleMessages(from protocol.NodeID, payload []byte) (hasReplies
 	for i := range messages.AttemptReplies {
 		p.forwarder.HandleAttemptReply(&messages.AttemptReplies[i])
 	}
+	for _, shard := range messages.ChangeNotices {
+		p.effects.ReportShardChange(shard)
+	}
 	for _, probe := range messages.CatalogProbes {
 		p.verifier.HandleProbe(from, probe)
 	}

@@ -45,6 +45,7 @@ func (n *testNode) GetQueuedSize(protocol.NodeID) int                 { return n
 func (n *testNode) IsConnected(protocol.NodeID) bool                  { return true }
 func (n *testNode) IsHandshakeQueued(protocol.NodeID) bool            { return false }
 func (n *testNode) HasSession() bool                                  { return true }
+func (n *testNode) ReportShardChange(protocol.ShardID)                {}
 func (n *testNode) Disconnect(protocol.NodeID)                        {}
 func (n *testNode) CompleteRequest(*Request)                          {}
 func (n *testNode) SendToController(*protocol.NodeMessage)            {}

@@ -19,13 +19,15 @@ func buildSampleFrame() *Frame {
 		AppendReplies: []AppendReply{{1, 2, 3, 4, 5, AppendMismatch, 6, Position{7, 8}, true, true}},
 		Attempts: []Attempt{
 			{RequestID{1, 2}, 3, 4, 5, 7, 6, []Write{{ActionUpdate, ConditionPosition, FlagDetectNoop, key, 7, Position{8, 9}, []byte("a"), []byte("b")}}, nil},
-			{Number: 1, Read: &Read{ReadSearch, []Key{key}, "parcel", []string{"x", ""}, "after", 10, true, true}},
+			{Number: 1, Read: &Read{ReadSearch, []Key{key}, "parcel", []string{"x", ""}, "after", 10, true, true, false, 0, nil}},
+			{Number: 2, Read: &Read{Kind: ReadChanges, RequestsNotice: true, MaxSize: 3, Cursor: &Cursor{4, 5, 6, key, true}}},
 		},
 		AttemptReplies: []AttemptReply{{
 			1, 2, AttemptOverloaded, true, []WriteResult{{OutcomeNoop, 3, Position{4, 5}, 6, []byte("c")}},
-			ReadResult{OutcomeOK, 7, []Document{{key, Position{8, 9}, 10, true, true, []byte("d")}, {}}},
+			ReadResult{OutcomeOK, 7, []Document{{key, Position{8, 9}, 10, true, true, []byte("d")}, {}}, &Cursor{1, 2, 3, key, true}},
 		}},
 		CatalogProbes: []CatalogProbe{{true, 1, 2, 3}},
+		ChangeNotices: []ShardID{4},
 	}
 }
 
@@ -44,6 +46,9 @@ func encodeFrame(frame *Frame) (encoded []byte) {
 	}
 	for i := range frame.CatalogProbes {
 		encoded = frame.CatalogProbes[i].AppendTo(encoded)
+	}
+	for _, shard := range frame.ChangeNotices {
+		encoded = AppendChangeNotice(encoded, shard)
 	}
 	return encoded
 }

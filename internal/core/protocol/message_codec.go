@@ -7,6 +7,7 @@ const (
 	tagAttempt
 	tagAttemptReply
 	tagCatalogProbe
+	tagChangeNotice
 	tagCount
 )
 
@@ -17,6 +18,13 @@ const (
 	byteLimit              = 256
 )
 
+// The bits of an encoded AttemptReply's flags.
+const (
+	replyIsFenced = 1 << iota
+	replyHasCursor
+	replyFlagLimit
+)
+
 // Frame holds the messages that one node sends to another in one transport frame. Order is kept
 // within each kind.
 type Frame struct {
@@ -25,6 +33,8 @@ type Frame struct {
 	Attempts       []Attempt
 	AttemptReplies []AttemptReply
 	CatalogProbes  []CatalogProbe
+	// ChangeNotices name the shards that have new entries for a Read with RequestsNotice.
+	ChangeNotices []ShardID
 
 	// entries backs Append.Entries.
 	entries []Entry
@@ -36,6 +46,7 @@ func (f *Frame) Decode(encoded []byte) error {
 	f.Appends, f.AppendReplies = clearSlice(f.Appends), clearSlice(f.AppendReplies)
 	f.Attempts, f.AttemptReplies = clearSlice(f.Attempts), clearSlice(f.AttemptReplies)
 	f.CatalogProbes, f.entries = f.CatalogProbes[:0], clearSlice(f.entries)
+	f.ChangeNotices = f.ChangeNotices[:0]
 	input := decoder{remaining: encoded}
 	for len(input.remaining) > 0 {
 		switch input.readByte(tagCount) {
@@ -53,9 +64,16 @@ func (f *Frame) Decode(encoded []byte) error {
 			f.AttemptReplies = append(f.AttemptReplies, input.readAttemptReply())
 		case tagCatalogProbe:
 			f.CatalogProbes = append(f.CatalogProbes, input.readCatalogProbe())
+		case tagChangeNotice:
+			f.ChangeNotices = append(f.ChangeNotices, input.readUvarint())
 		}
 	}
 	return input.getError()
+}
+
+// AppendChangeNotice appends an element of Frame.ChangeNotices to a frame.
+func AppendChangeNotice(frame []byte, shard ShardID) []byte {
+	return AppendUvarints(append(frame, tagChangeNotice), shard)
 }
 
 func clearSlice[Element any](elements []Element) []Element {
@@ -136,7 +154,11 @@ func (d *decoder) readWrite() Write {
 func appendRead(frame []byte, read *Read) []byte {
 	frame = append(frame, byte(read.Kind), encodeBool(read.IsDescending), encodeBool(read.OmitsSource))
 	frame = appendText(appendText(AppendUvarints(frame, uint64(read.Limit)), read.Routing), read.After)
-	return appendTexts(appendTexts(frame, read.Keys), read.IDs)
+	frame = appendTexts(appendTexts(frame, read.Keys), read.IDs)
+	if read.Kind == ReadChanges {
+		frame = appendCursor(AppendUvarints(append(frame, encodeBool(read.RequestsNotice)), uint64(read.MaxSize)), read.Cursor)
+	}
+	return frame
 }
 
 func appendTexts[Text ~string](frame []byte, texts []Text) []byte {
@@ -148,17 +170,21 @@ func appendTexts[Text ~string](frame []byte, texts []Text) []byte {
 }
 
 func (d *decoder) readRead() *Read {
-	return &Read{
+	read := &Read{
 		Kind: ReadKind(d.readByte(int(readKindCount))), IsDescending: d.readBool(), OmitsSource: d.readBool(),
 		Limit: uint32(d.readUvarint()), Routing: d.readString(), After: d.readString(),
 		Keys: readSlice(d, 1, func(d *decoder) Key { return d.readKey(true) }),
 		IDs:  readSlice(d, 1, (*decoder).readString),
 	}
+	if read.Kind == ReadChanges {
+		read.RequestsNotice, read.MaxSize, read.Cursor = d.readBool(), uint32(d.readUvarint()), d.readCursor()
+	}
+	return read
 }
 
 // AppendTo appends the message's encoding to a frame.
 func (m *AttemptReply) AppendTo(frame []byte) []byte {
-	frame = append(frame, tagAttemptReply, byte(m.Status), encodeBool(m.IsFenced))
+	frame = append(frame, tagAttemptReply, byte(m.Status), encodeBool(m.IsFenced)*replyIsFenced|encodeBool(m.ReadResult.Cursor != nil)*replyHasCursor)
 	frame = AppendUvarints(frame, m.Origin, m.Number, uint64(len(m.WriteResults)))
 	for i := range m.WriteResults {
 		result := &m.WriteResults[i]
@@ -173,12 +199,16 @@ func (m *AttemptReply) AppendTo(frame []byte) []byte {
 		frame = AppendUvarints(frame, document.Term, document.SeqNo, document.Version)
 		frame = appendText(appendText(frame, document.Key), document.Source)
 	}
+	if m.ReadResult.Cursor != nil {
+		frame = appendCursor(frame, m.ReadResult.Cursor)
+	}
 	return frame
 }
 
 func (d *decoder) readAttemptReply() AttemptReply {
-	return AttemptReply{
-		Status: AttemptStatus(d.readByte(int(attemptStatusCount))), IsFenced: d.readBool(),
+	status, flags := AttemptStatus(d.readByte(int(attemptStatusCount))), d.readByte(replyFlagLimit)
+	reply := AttemptReply{
+		Status: status, IsFenced: flags&replyIsFenced != 0,
 		Origin: d.readUvarint(), Number: d.readUvarint(),
 		WriteResults: readSlice(d, minEncodedResultSize, (*decoder).readWriteResult),
 		ReadResult: ReadResult{
@@ -186,6 +216,10 @@ func (d *decoder) readAttemptReply() AttemptReply {
 			Documents: readSlice(d, minEncodedDocumentSize, (*decoder).readDocument),
 		},
 	}
+	if flags&replyHasCursor != 0 {
+		reply.ReadResult.Cursor = d.readCursor()
+	}
+	return reply
 }
 
 func (d *decoder) readWriteResult() WriteResult {

@@ -101,6 +101,10 @@ const (
 	OutcomeIndexDeleted
 	// OutcomeOK is a completed read or a logged action without a key.
 	OutcomeOK
+	// OutcomeCursorExpired means that a purge or an expiry has removed a change after Read.Cursor.
+	OutcomeCursorExpired
+	// OutcomeHistoryChanged means that Read.Cursor predates a step that may have lost writes.
+	OutcomeHistoryChanged
 	outcomeCount
 )
 
@@ -137,6 +141,8 @@ const (
 	// ReadExport returns all live documents after Read.After in key order. It stops early at
 	// MaxReadResultSize, so only an empty result marks the end.
 	ReadExport
+	// ReadChanges returns the documents and tombstones after Read.Cursor. It needs a finalized upgrade.
+	ReadChanges
 	readKindCount
 )
 
@@ -165,11 +171,17 @@ type Read struct {
 	Limit        uint32
 	IsDescending bool
 	OmitsSource  bool
+
+	// RequestsNotice asks for a change notice if a ReadChanges finds no entry after Cursor.
+	RequestsNotice bool
+	// MaxSize is the size in bytes at which a ReadChanges ends its page.
+	MaxSize uint32
+	Cursor  *Cursor
 }
 
 // ScansShard reports whether the read iterates over a whole copy. The number of all documents is stored.
 func (r *Read) ScansShard() bool {
-	return r.Kind == ReadExport || (r.Kind == ReadSearch && r.Routing == "" && (r.Limit > 0 || len(r.IDs) > 0))
+	return r.Kind == ReadExport || r.Kind == ReadChanges || (r.Kind == ReadSearch && r.Routing == "" && (r.Limit > 0 || len(r.IDs) > 0))
 }
 
 // ReadResult answers a Read.
@@ -177,6 +189,8 @@ type ReadResult struct {
 	Outcome    Outcome
 	TotalCount uint64
 	Documents  []Document
+	// Cursor follows the documents of a ReadChanges.
+	Cursor *Cursor
 }
 
 // Request is the part of a client request that concerns one shard: either Writes or Read.

@@ -901,6 +901,9 @@ type Shard struct {
 	// Nodes keep their unlisted copies with an id up to this one, which predate an acceptance of data loss and may
 	// hold what was lost. Needs cluster version 2.
 	LastKeptCopyId uint64 `protobuf:"varint,20,opt,name=last_kept_copy_id,json=lastKeptCopyId,proto3" json:"last_kept_copy_id,omitempty"`
+	// Rises with every step that can lose committed entries, whose seq_nos are then used again. Feed cursors hold it.
+	// Needs cluster version 2.
+	HistoryId uint64 `protobuf:"varint,25,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// Until every member holds the data of Index.restore, the shard serves no request.
 	IsRestoring   bool `protobuf:"varint,50,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1010,6 +1013,13 @@ func (x *Shard) GetSuccessorCopyId() uint64 {
 func (x *Shard) GetLastKeptCopyId() uint64 {
 	if x != nil {
 		return x.LastKeptCopyId
+	}
+	return 0
+}
+
+func (x *Shard) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
 	}
 	return 0
 }
@@ -1311,7 +1321,7 @@ const file_state_proto_rawDesc = "" +
 	"\x14verified_incarnation\x18\x03 \x01(\x04R\x13verifiedIncarnation\x12\x1b\n" +
 	"\tis_failed\x18\x04 \x01(\bR\bisFailed\x12\x1d\n" +
 	"\n" +
-	"is_damaged\x18\x05 \x01(\bR\tisDamaged\"\xe4\x03\n" +
+	"is_damaged\x18\x05 \x01(\bR\tisDamaged\"\x83\x04\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12!\n" +
@@ -1326,7 +1336,9 @@ const file_state_proto_rawDesc = "" +
 	"\x11target_copy_count\x18\t \x01(\rR\x0ftargetCopyCount\x12*\n" +
 	"\x11successor_copy_id\x18\n" +
 	" \x01(\x04R\x0fsuccessorCopyId\x12)\n" +
-	"\x11last_kept_copy_id\x18\x14 \x01(\x04R\x0elastKeptCopyId\x12!\n" +
+	"\x11last_kept_copy_id\x18\x14 \x01(\x04R\x0elastKeptCopyId\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x19 \x01(\x04R\thistoryId\x12!\n" +
 	"\fis_restoring\x182 \x01(\bR\visRestoring\"u\n" +
 	"\bTemplate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +

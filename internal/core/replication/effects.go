@@ -15,6 +15,7 @@ type Effects interface {
 	SendAppend(to protocol.NodeID, message *protocol.Append)
 	SendAppendReply(to protocol.NodeID, message *protocol.AppendReply)
 	SendAttemptReply(to protocol.NodeID, message *protocol.AttemptReply)
+	SendChangeNotice(to protocol.NodeID, shard protocol.ShardID)
 	// SendToController takes ownership of message.
 	SendToController(message *protocol.NodeMessage)
 }
@@ -78,6 +79,8 @@ type ReadJob struct {
 	Read *protocol.Read
 	// IsScan marks a job that may visit any number of documents.
 	IsScan bool
+	// LastLogSeqNo, unless zero, makes the driver try feed.ReadLog, through that entry, before the engine.
+	LastLogSeqNo uint64
 
 	Result    protocol.ReadResult
 	HasFailed bool

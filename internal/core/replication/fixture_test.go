@@ -45,6 +45,8 @@ func (f *hostFixture) SendAppend(_ protocol.NodeID, message *protocol.Append) {
 	f.appends = append(f.appends, *message)
 }
 
+func (*hostFixture) SendChangeNotice(protocol.NodeID, protocol.ShardID) {}
+
 func (f *hostFixture) SendAttemptReply(_ protocol.NodeID, message *protocol.AttemptReply) {
 	f.replies = append(f.replies, *message)
 }

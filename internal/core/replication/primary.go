@@ -51,6 +51,7 @@ type primary struct {
 
 	tombstones tombstoneSchedule
 	retention  retentionState
+	feed       feedState
 }
 
 func (c *shardCopy) becomePrimary() {
@@ -95,6 +96,7 @@ func (c *shardCopy) stepDown() {
 	p.refuseQueuedWrites()
 	p.refuseConfirmations(func(*confirmation) bool { return true })
 	c.primary = nil
+	p.notifyWatchers()
 	delete(c.host.primaries, c.shardID)
 	c.markDirty()
 }
@@ -146,6 +148,7 @@ func (p *primary) flushOutputs() {
 	p.advanceGlobalCheckpoint()
 	p.releaseConfirmations()
 	p.acknowledgeCommittedWrites()
+	p.notifyWatchers()
 	p.stampClosedPartitions()
 	p.startLookup()
 	p.round++
@@ -181,11 +184,11 @@ func (p *primary) isNoopCommitted() bool {
 }
 
 // trimTail drops applied entries, except those that a running lookup may have missed and a
-// bounded amount that lets a follower switch from the log on disk to the tail.
+// bounded amount that lets a follower, or a consumer of the feed, switch from the log on disk to the tail.
 func (p *primary) trimTail() {
-	through := p.applied.SeqNo
+	through := p.updateFeedFloor()
 	if p.lookupCount > 0 {
-		through = p.lookupFloor
+		through = min(through, p.lookupFloor)
 	}
 	for _, f := range p.followers {
 		if f.isStreaming() && f.sent.SeqNo < through && p.log.size < p.host.options.WindowSize {
@@ -206,7 +209,7 @@ func (p *primary) trimTail() {
 
 func (p *primary) needsTimer() bool {
 	return len(p.unconfirmed)+len(p.inheritedReads) > 0 || p.isSealed() || p.lastChange != nil || p.hasUnstampedPartition() ||
-		slices.ContainsFunc(p.followers, (*follower).needsTimer)
+		p.retainsFeedEntries() || slices.ContainsFunc(p.followers, (*follower).needsTimer)
 }
 
 func (p *primary) fireTimers() {

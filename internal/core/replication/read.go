@@ -73,6 +73,8 @@ func (p *primary) releaseConfirmations() {
 // acknowledged, could change the read's result.
 func (p *primary) touchesInheritedEntries(read *protocol.Read) bool {
 	switch {
+	case read.Kind == protocol.ReadChanges: // A cursor can be at any inherited entry, with or without a key.
+		return !p.isNoopCommitted()
 	case p.retention.hasInheritedExpiry:
 		return true
 	case len(p.inheritedRouting) == 0:

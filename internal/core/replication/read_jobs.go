@@ -27,6 +27,8 @@ func (p *primary) startRead(confirmed *confirmation) {
 	case h.reads.jobCount > maxReadJobCount:
 		job.HasFailed = true
 		job.sendReply()
+	case job.Read.Kind == protocol.ReadChanges && p.serveChanges(job):
+		job.sendReply()
 	case job.Read.ScansShard():
 		h.queueScan(job)
 	default:

@@ -223,6 +223,8 @@ func (b *Backend) Execute(requests []protocol.Request, _ time.Duration) error {
 		case configuration == nil:
 			b.publishState() // A node gives this outcome only once its own state lacks the shard.
 			SetOutcome(request, protocol.OutcomeIndexDeleted)
+		case request.Read != nil && request.Read.Kind == protocol.ReadChanges:
+			request.SetReadResult(b.shards[request.Shard].readChanges(request.Read))
 		case request.Read != nil:
 			request.SetReadResult(b.shards[request.Shard].executeRead(request.Read))
 		default:

@@ -12,34 +12,24 @@ import (
 	"syncset/internal/httpapi/rest"
 )
 
-const defaultExportPageSize = 1000
-
 // handleExport returns one page of one shard as JSON Lines. A page without the X-Syncset-After
 // header is empty and the shard's last.
 func (h *handlers) handleExport(call *rest.Call) error {
-	name, shardNumber, pageSize := call.GetVariable("index"), call.GetCount("shard", 0), call.GetCount("size", defaultExportPageSize)
-	if err := cmp.Or(call.Authorize(name), call.GetParameterError()); err != nil {
+	name, shardNumber := call.GetVariable("index"), call.GetCount("shard", 0)
+	pageSize, err := parsePageSize(call)
+	if err := cmp.Or(call.Authorize(name), err); err != nil {
 		return err
 	}
 	after, err := base64.RawURLEncoding.DecodeString(call.GetParameter("after"))
 	if err != nil || (len(after) > 0 && !protocol.ViewKey(after).IsValid()) {
 		return rest.NewArgumentError("parameter [after] is [%s], expected the value of an X-Syncset-After header", call.GetParameter("after"))
 	}
-	if pageSize < 1 || pageSize > maxHitCount {
-		return rest.NewArgumentError("parameter [size] is [%d], expected 1 to %d", pageSize, maxHitCount)
-	}
-	if known := h.catalog.GetOpenIndex(name); known != nil && shardNumber >= int(known.Settings.ShardCount) {
-		// An index with more shards may have taken the name.
-		if _, err := h.catalog.ConfirmIndexList(call.GetDeadline()); err != nil {
-			return err
-		}
-	}
-	index, err := h.catalog.FindIndex(name, call.GetDeadline())
+	index, err := h.findReadableIndex(call, name, func(known *protocol.Index) bool { return shardNumber < int(known.Settings.ShardCount) })
 	if err != nil {
 		return err
 	}
-	if catalog.IsSourceDisabled(index) {
-		return rest.NewArgumentError("index [%s] has the mapping option _source.enabled=false; enable it with PUT /%[1]s/_mapping first", name)
+	if err := checkSourceEnabled(index); err != nil {
+		return err
 	}
 	shardCount := int(index.Settings.ShardCount)
 	if shardNumber >= shardCount {
@@ -48,9 +38,9 @@ func (h *handlers) handleExport(call *rest.Call) error {
 	budget := resultBudget{call: call}
 	requests := []protocol.Request{{
 		Shard: index.FirstShardId + uint64(shardNumber),
-		Read:  &protocol.Read{Kind: protocol.ReadExport, After: string(after), Limit: uint32(pageSize)}, ResultBudget: &budget,
+		Read:  &protocol.Read{Kind: protocol.ReadExport, After: string(after), Limit: uint32(pageSize)},
 	}}
-	err = h.catalog.ExecuteRequests(requests, call.GetDeadline(), false)
+	err = h.executePageReads(&budget, requests, call.GetDeadline())
 	if err = cmp.Or(err, budget.err, reserveOutput(call, budget.reservedSize, 0)); err != nil {
 		return err
 	}
@@ -64,28 +54,41 @@ func (h *handlers) handleExport(call *rest.Call) error {
 		call.Output = AppendExportLine(call.Output, &stored)
 	}
 	call.ContentType = "application/x-ndjson"
-	header := &call.HTTP.Response.Header
-	header.Set("X-Syncset-Shard-Count", strconv.Itoa(shardCount))
-	header.Set("X-Syncset-Index-Uuid", index.Uuid)
-	if len(documents) > 0 {
-		header.Set("X-Syncset-After", base64.RawURLEncoding.EncodeToString([]byte(documents[len(documents)-1].Key)))
+	if setIndexHeaders(call, index); len(documents) > 0 {
+		call.HTTP.Response.Header.Set("X-Syncset-After", base64.RawURLEncoding.EncodeToString([]byte(documents[len(documents)-1].Key)))
 	}
 	return nil
 }
 
 // AppendExportLine encodes a document for import. It adds _source_text, the exact bytes, if _source cannot hold them on one line.
 func AppendExportLine(output []byte, stored *protocol.Document) []byte {
-	output = jsonvalue.AppendString(output, `{"_id":`, stored.Key.GetID())
-	if stored.HasRouting {
-		output = jsonvalue.AppendString(output, `,"_routing":`, stored.Key.GetRouting())
-	}
-	output = append(jsonvalue.AppendUint(output, `,"_version":`, stored.Version), `,"_source":`...)
-	if trimmed := bytes.TrimSpace(stored.Source); len(trimmed) == len(stored.Source) && !bytes.ContainsAny(trimmed, "\r\n") {
-		output = append(output, trimmed...)
-	} else {
-		// In valid JSON, a line break can only be whitespace between tokens.
-		output = append(output, bytes.Join(bytes.FieldsFunc(trimmed, func(character rune) bool { return character == '\r' || character == '\n' }), nil)...)
+	output, isExact := appendSourceOnOneLine(jsonvalue.AppendUint(appendKey(output, stored), `,"_version":`, stored.Version), stored.Source)
+	if !isExact {
 		output = jsonvalue.AppendString(output, `,"_source_text":`, string(stored.Source))
 	}
 	return append(output, "}\n"...)
+}
+
+// appendKey opens an object with the document's _id, and its _routing if it has one.
+func appendKey(output []byte, stored *protocol.Document) []byte {
+	output = jsonvalue.AppendString(output, `{"_id":`, stored.Key.GetID())
+	if stored.HasRouting {
+		return jsonvalue.AppendString(output, `,"_routing":`, stored.Key.GetRouting())
+	}
+	return output
+}
+
+// appendSourceOnOneLine appends the _source member, and reports whether it has the exact bytes of source.
+func appendSourceOnOneLine(output, source []byte) (_ []byte, isExact bool) {
+	output, trimmed := append(output, `,"_source":`...), bytes.TrimSpace(source)
+	if bytes.IndexByte(trimmed, '\n') < 0 && bytes.IndexByte(trimmed, '\r') < 0 {
+		return append(output, trimmed...), len(trimmed) == len(source)
+	}
+	// In valid JSON, a line break can only be whitespace between tokens.
+	return append(output, bytes.Join(bytes.FieldsFunc(trimmed, func(character rune) bool { return character == '\r' || character == '\n' }), nil)...), false
+}
+
+func setIndexHeaders(call *rest.Call, index *protocol.Index) {
+	call.HTTP.Response.Header.Set("X-Syncset-Shard-Count", strconv.Itoa(int(index.Settings.ShardCount)))
+	call.HTTP.Response.Header.Set("X-Syncset-Index-Uuid", index.Uuid)
 }

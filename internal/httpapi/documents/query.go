@@ -32,6 +32,10 @@ type search struct {
 	// totalLimit is a number in track_total_hits, above which the total is reported as a lower bound.
 	totalLimit    int
 	hasTotalLimit bool
+	// Unless sliceCount is zero, the search reads the shards whose id modulo sliceCount is sliceID.
+	sliceID, sliceCount uint64
+	// allowsAnyOrder is set by sorting on _doc. Outside a scroll, that is the order of ids.
+	allowsAnyOrder bool
 
 	isSorted, isDescending          bool
 	returnsPosition, returnsVersion bool
@@ -82,6 +86,8 @@ func (s *search) setMember(call *rest.Call, name string, value gjson.Result) (er
 		for _, clause := range value.Array() {
 			err = cmp.Or(err, s.addSortClause(clause))
 		}
+	case "slice":
+		err = s.setSlice(value)
 	case "search_after":
 		s.after, err = parseCursor(value)
 	case "_source", "stored_fields":
@@ -93,6 +99,20 @@ func (s *search) setMember(call *rest.Call, name string, value gjson.Result) (er
 		}
 	}
 	return err
+}
+
+func (s *search) setSlice(slice gjson.Result) error {
+	for name, value := range slice.ForEach {
+		if name.Str != "id" && name.Str != "max" && (name.Str != "field" || value.Str != "_id") {
+			return rest.NewUnsupportedError("[%s] with the value %s in [slice]", name.Str, value.Raw)
+		}
+	}
+	id, idError := parseHitCount("slice.id", slice.Get("id").String())
+	count, countError := parseHitCount("slice.max", slice.Get("max").String())
+	if s.sliceID, s.sliceCount = uint64(id), uint64(count); cmp.Or(idError, countError) != nil || count < 2 || id >= count {
+		return rest.NewArgumentError("[slice] is %s, expected a [max] above 1 and an [id] from 0 to max - 1", slice.Raw)
+	}
+	return nil
 }
 
 // setOption handles the options that can be in the body or in the query string.
@@ -146,12 +166,12 @@ func (s *search) addSortClause(clause gjson.Result) error {
 }
 
 func (s *search) setSort(field, order string) error {
-	if field != "_id" {
+	if field != "_id" && field != "_doc" {
 		return rest.NewUnsupportedError("sorting by [%s]", field)
 	}
 	isDescending := strings.EqualFold(order, "desc")
 	if !s.isSorted { // A later clause only breaks the first one's ties.
-		s.isSorted, s.isDescending = true, isDescending
+		s.isSorted, s.isDescending, s.allowsAnyOrder = true, isDescending, field == "_doc" && !isDescending
 	}
 	if order != "" && !isDescending && !strings.EqualFold(order, "asc") {
 		return rest.NewArgumentError("sort order is [%s], expected [asc] or [desc]", order)

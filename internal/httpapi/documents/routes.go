@@ -14,7 +14,7 @@ type handlers struct {
 	catalog *catalog.Catalog
 }
 
-// NewRoutes returns the document, search and export endpoints.
+// NewRoutes returns the document, search, scroll, export and change feed endpoints.
 func NewRoutes(indexCatalog *catalog.Catalog) []rest.Route {
 	h := &handlers{catalog: indexCatalog}
 	var (
@@ -31,7 +31,7 @@ func NewRoutes(indexCatalog *catalog.Catalog) []rest.Route {
 		count     = slices.Concat([]string{"routing", "timeout", "preference", "ignore_throttled"}, catalog.ExpansionParameters)
 		search    = slices.Concat(count, source, []string{
 			"size", "from", "sort", "seq_no_primary_term", "version", "stored_fields", "track_total_hits", "rest_total_hits_as_int",
-			"typed_keys", "request_cache", "search_type", "allow_partial_search_results", "max_concurrent_shard_requests",
+			"typed_keys", "request_cache", "search_type", "allow_partial_search_results", "max_concurrent_shard_requests", "scroll",
 		})
 	)
 	routes := []rest.Route{
@@ -60,6 +60,12 @@ func NewRoutes(indexCatalog *catalog.Catalog) []rest.Route {
 			Parameters: count, MaxBodySize: rest.MaxQueryBodySize, Handle: h.handleCount},
 		{Name: "export", Methods: []string{http.MethodGet}, Paths: []string{"/_syncset/export/{index}"}, Role: rest.RoleRead,
 			Parameters: []string{"shard", "after", "size", "timeout"}, Handle: h.handleExport},
+		{Name: "changes", Methods: getOrPost, Paths: []string{"/_syncset/changes/{index}"}, Role: rest.RoleRead,
+			Parameters: []string{"shard", "cursor", "size", "wait", "timeout"}, MaxBodySize: rest.MaxQueryBodySize, Handle: h.handleChanges},
+		{Name: "scroll", Methods: getOrPost, Paths: []string{"/_search/scroll", "/_search/scroll/{scroll_id}"}, Role: rest.RoleRead,
+			Parameters: []string{"scroll", "scroll_id", "rest_total_hits_as_int", "timeout"}, MaxBodySize: maxScrollBodySize, Handle: h.handleScroll},
+		{Name: "clear_scroll", Methods: []string{http.MethodDelete}, Paths: []string{"/_search/scroll", "/_search/scroll/{scroll_id}"}, Role: rest.RoleRead,
+			Parameters: []string{"scroll_id"}, MaxBodySize: maxScrollBodySize, Handle: handleClearScroll},
 	}
 	for i := range routes {
 		routes[i].AuthorizesIndices, routes[i].DefaultTimeout = true, rest.DocumentTimeout

@@ -23,6 +23,7 @@ type hit struct {
 type searchResult struct {
 	shardCount, totalCount uint64
 	hits                   []hit
+	indices                []*protocol.Index
 }
 
 // shardRead is the search of one shard, for one routing value or for all.
@@ -37,16 +38,29 @@ func (h *handlers) handleSearch(call *rest.Call) error {
 	if err != nil {
 		return err
 	}
+	if lifetime, isScroll := call.LookupParameter("scroll"); isScroll {
+		return h.startScroll(call, &s, lifetime)
+	} else if s.sliceCount > 0 {
+		return rest.NewValidationError("[slice] can only be used with [scroll]")
+	}
 	result, err := h.executeSearch(call, &s)
 	if err != nil {
 		return err
 	}
+	return s.writeResult(call, result, "")
+}
+
+func (s *search) writeResult(call *rest.Call, result searchResult, scrollID string) error {
 	start, end := min(s.from, len(result.hits)), min(s.from+s.size, len(result.hits))
 	if err := reserveOutput(call, getSourceSize(result.hits[start:end]), end-start); err != nil {
 		return err
 	}
 
-	output := jsonvalue.AppendUint(call.Output, `{"took":`, call.GetElapsedMilliseconds())
+	output := append(call.Output, '{')
+	if scrollID != "" {
+		output = append(jsonvalue.AppendString(output, `"_scroll_id":`, scrollID), ',')
+	}
+	output = jsonvalue.AppendUint(output, `"took":`, call.GetElapsedMilliseconds())
 	output = append(appendShardCounts(append(output, `,"timed_out":false`...), result.shardCount), `,"hits":{`...)
 	switch {
 	case s.omitsTotal && s.returnsTotalAsInt:
@@ -64,11 +78,15 @@ func (h *handlers) handleSearch(call *rest.Call) error {
 		output = append(output, `"max_score":1.0,"hits":[`...)
 	}
 	for i := start; i < end; i++ {
-		hasTie := i+1 < len(result.hits) && result.hits[i+1].document.Key.GetID() == result.hits[i].document.Key.GetID()
-		output = s.appendHit(jsonvalue.AppendSeparator(output), result.hits[i], hasTie)
+		output = s.appendHit(jsonvalue.AppendSeparator(output), result.hits[i], hasTie(result.hits, i))
 	}
 	call.Output = append(output, "]}}"...)
 	return nil
+}
+
+// hasTie reports whether the hit after hits[index] has the same id.
+func hasTie(hits []hit, index int) bool {
+	return index+1 < len(hits) && hits[index+1].document.Key.GetID() == hits[index].document.Key.GetID()
 }
 
 func (h *handlers) handleCount(call *rest.Call) error {
@@ -153,7 +171,8 @@ func (s *search) planReads(indices []*protocol.Index, routingParameter []string,
 		}
 		addRead := func(shard protocol.ShardID, routing string) {
 			_, isListed := slices.BinarySearch(shardNumbers, shard-index.FirstShardId)
-			if (routingParameter == nil || slices.Contains(allowedShards, shard)) && (shardNumbers == nil || isListed) {
+			isInSlice := s.sliceCount == 0 || shard%s.sliceCount == s.sliceID
+			if (routingParameter == nil || slices.Contains(allowedShards, shard)) && (shardNumbers == nil || isListed) && isInSlice {
 				reads = append(reads, shardRead{index, shard, routing})
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/rest"
 )
@@ -37,15 +38,8 @@ func (h *handlers) searchIndices(call *rest.Call, s *search, isListConfirmed boo
 			return searchResult{}, err
 		}
 	}
-	shardNumbers, err := parseShardPreference(call.GetParameter("preference"))
+	reads, err := h.planCallReads(call, s, state, indices)
 	if err != nil {
-		return searchResult{}, err
-	}
-	reads, err := s.planReads(indices, s.splitRoutingParameter(call.GetParameter("routing")), shardNumbers)
-	if err != nil {
-		return searchResult{}, err
-	}
-	if reads, err = h.omitEmptyShards(call, state, reads); err != nil {
 		return searchResult{}, err
 	}
 	// A successful read proves that its index has not been replaced under the same name.
@@ -56,7 +50,21 @@ func (h *handlers) searchIndices(call *rest.Call, s *search, isListConfirmed boo
 			err = errIndicesChanged
 		}
 	}
+	result.indices = indices
 	return result, err
+}
+
+// planCallReads is planReads with the call's routing and preference parameters, and without empty shards.
+func (h *handlers) planCallReads(call *rest.Call, s *search, state *cluster.State, indices []*protocol.Index) ([]shardRead, error) {
+	shardNumbers, err := parseShardPreference(call.GetParameter("preference"))
+	if err != nil {
+		return nil, err
+	}
+	reads, err := s.planReads(indices, s.splitRoutingParameter(call.GetParameter("routing")), shardNumbers)
+	if err != nil {
+		return nil, err
+	}
+	return h.omitEmptyShards(call, state, reads)
 }
 
 // countIndices requires reads in shard order.

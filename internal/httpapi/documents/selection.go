@@ -94,7 +94,7 @@ func (s *fieldSelection) replaceSource(omitsSource bool, includes, excludes []st
 
 func (s *fieldSelection) replaceStoredFields(storedFields []string) (*fieldSelection, error) {
 	for _, name := range storedFields {
-		if strings.Contains(name, "*") || name == "_none_" {
+		if name != "*" && strings.Contains(name, "*") || name == "_none_" {
 			return nil, rest.NewUnsupportedError("[%s] in [stored_fields]", name)
 		}
 	}
@@ -126,6 +126,17 @@ func (s *fieldSelection) appendSource(output []byte, index *protocol.Index, sour
 	return s.filter.AppendFiltered(output, source)
 }
 
+// listMappedFields appends the dotted names of the fields under properties that have "store": true.
+func listMappedFields(names []string, prefix string, properties gjson.Result) []string {
+	for name, field := range properties.ForEach {
+		if field.Get("store").Bool() {
+			names = append(names, prefix+name.Str)
+		}
+		names = listMappedFields(names, prefix+name.Str+".", field.Get("properties"))
+	}
+	return names
+}
+
 // appendMembers appends the _source and fields members, each after a comma. As in OpenSearch,
 // fields has those of stored_fields that the mappings declare with "store": true.
 func (s *fieldSelection) appendMembers(output []byte, index *protocol.Index, source []byte) []byte {
@@ -136,7 +147,11 @@ func (s *fieldSelection) appendMembers(output []byte, index *protocol.Index, sou
 		return output
 	}
 	separator := `,"fields":{`
-	for _, name := range s.storedFields {
+	storedFields := s.storedFields
+	if slices.Contains(storedFields, "*") {
+		storedFields = listMappedFields(nil, "", gjson.GetBytes(index.Settings.Mappings, "properties"))
+	}
+	for _, name := range storedFields {
 		path := strings.Split(name, ".")
 		for i := range path {
 			path[i] = gjson.Escape(path[i])

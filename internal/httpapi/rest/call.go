@@ -60,6 +60,7 @@ type Call struct {
 	bodyBuffer     []byte
 	budget         *flowcontrol.Budget
 	reservedSize   int64
+	serverStopping <-chan struct{}
 }
 
 var callPool = sync.Pool{New: func() any { return &Call{} }}
@@ -92,6 +93,18 @@ func (c *Call) GetVariable(name string) string {
 		return c.variableValues[i]
 	}
 	return ""
+}
+
+// RestoreRequest makes the call stand for an earlier request with this index variable and body. The call's
+// own parameters take precedence over the earlier ones.
+func (c *Call) RestoreRequest(index string, parameters []Field, body []byte) {
+	c.variableNames, c.variableValues = []string{"index"}, append(c.variableValues[:0], index)
+	c.parameters, c.Body = append(c.parameters, parameters...), body
+}
+
+// GetServerStopping returns a channel that Shutdown closes. A handler that waits must then respond.
+func (c *Call) GetServerStopping() <-chan struct{} {
+	return c.serverStopping
 }
 
 // HasTrailingSlash reports whether the request's path ends with a slash, which routing ignores.
@@ -158,7 +171,7 @@ func isServiceFailure(status int) bool {
 
 // GetDeadline returns the time at which the request's timeout parameter expires.
 func (c *Call) GetDeadline() time.Time {
-	return c.startTime.Add(c.getTimeout())
+	return c.startTime.Add(c.GetTimeout())
 }
 
 // NewContext returns a context that ends at GetDeadline.

@@ -42,7 +42,7 @@ func (c *Call) parseQuery(query string) error {
 			return NewArgumentError("parameter [%s] has two values: [%s] and [%s]", name, previous, value)
 		}
 	}
-	c.getTimeout()
+	c.GetTimeout()
 	if len(c.parameters) > 0 {
 		for _, name := range booleanParameters {
 			c.GetBool(name, false)
@@ -152,7 +152,8 @@ var durationUnits = map[string]time.Duration{
 	"s": time.Second, "m": time.Minute, "h": time.Hour, "d": 24 * time.Hour,
 }
 
-func (c *Call) getTimeout() time.Duration {
+// GetTimeout returns the request's timeout parameter, or the route's default.
+func (c *Call) GetTimeout() time.Duration {
 	for _, name := range [...]string{"timeout", "cluster_manager_timeout", "master_timeout"} {
 		if value, isPresent := c.LookupParameter(name); isPresent {
 			timeout, isValid := ParseTimeout(value)

@@ -57,12 +57,16 @@ type Server struct {
 	routes  *routeNode
 	budget  flowcontrol.Budget
 	http    *fasthttp.Server
+	// stopping ends when Shutdown begins.
+	stopping      context.Context
+	beginStopping context.CancelFunc
 }
 
 // NewServer returns a server that is not listening yet.
 func NewServer(options Options) *Server {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	server := &Server{options: options, routes: newRouteTrie(options.Routes)}
+	server.stopping, server.beginStopping = context.WithCancel(context.Background())
 	server.budget.TotalSize = cmp.Or(options.MemoryBudget, defaultMemoryBudget)
 	transferTimeout := cmp.Or(options.TransferTimeout, defaultTransferTimeout)
 	server.http = &fasthttp.Server{
@@ -95,6 +99,7 @@ func (s *Server) Serve(listener net.Listener) error {
 
 // Shutdown stops listening, and waits for the requests in flight until ctx ends.
 func (s *Server) Shutdown(ctx context.Context) error {
+	s.beginStopping()
 	return s.http.ShutdownWithContext(ctx)
 }
 
@@ -105,7 +110,7 @@ type callKey struct{}
 func (s *Server) HandleRequest(request *fasthttp.RequestCtx) {
 	call := callPool.Get().(*Call)
 	call.HTTP, call.budget, call.Status, call.ContentType = request, &s.budget, http.StatusOK, ContentTypeJSON
-	call.Logger = s.options.Logger
+	call.Logger, call.serverStopping = s.options.Logger, s.stopping.Done()
 	request.SetUserValue(callKey{}, (*callReleaser)(call))
 
 	if err := s.dispatchCall(call); err != nil {

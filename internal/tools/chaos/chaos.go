@@ -61,6 +61,9 @@ type Result struct {
 	AffectedDiskOperationCount int64  `json:"affected_disk_operations"`
 	ParcelDocumentCount        uint64 `json:"parcel_documents"`
 	KeyCount                   int    `json:"key_count"`
+	FeedChangeCount            int    `json:"feed_changes"`
+	ConsumerKillCount          int    `json:"consumer_kills"`
+	ExpiredDocumentCount       int    `json:"expired_documents"`
 	OperationCounts
 	// LongestRecoverySeconds is the longest time from undoing a round's faults to convergence.
 	LongestRecoverySeconds float64 `json:"longest_recovery_seconds"`

@@ -1,0 +1,118 @@
+package httpapi_test
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+
+	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi"
+	"syncset/internal/httpapi/apitest"
+	"syncset/internal/testutil"
+)
+
+func requireReason(t *testing.T, response apitest.Response, expected string) {
+	t.Helper()
+	if reason := response.GetField("error.reason").Str; !strings.Contains(reason, expected) {
+		t.Errorf("the reason is %q, expected it to contain %q", reason, expected)
+	}
+}
+
+func TestFeedReturnsEachChangeOnce(t *testing.T) {
+	client, _ := startServer(t)
+	fillScans(t, client)
+	cursor, counts := "", map[string]int{}
+	for isCaughtUp := false; !isCaughtUp; {
+		page := client.RequireStatus(200, "POST /_syncset/changes/scans-0?size=30", `{"cursor":"`+cursor+`"}`)
+		changes := page.GetField("changes").Array()
+		for _, change := range changes {
+			counts[change.Get("[_routing,_id]").Raw]++
+		}
+		if cursor, isCaughtUp = page.GetField("cursor").Str, page.GetField("caught_up").Bool(); len(changes) > 30 {
+			t.Errorf("the page has %d changes, expected at most 30", len(changes))
+		}
+	}
+	for key, count := range counts {
+		if count != 1 || len(counts) != 120 {
+			t.Fatalf("%s arrived %d times among %d keys, expected once among 120", key, count, len(counts))
+		}
+	}
+	seqNo := client.RequireStatus(200, "DELETE /scans-0/_doc/s2?routing=P3", "").GetField("_seq_no").Raw
+	page := client.RequireStatus(200, "GET /_syncset/changes/scans-0?wait=30s&cursor="+cursor, "")
+	requireField(t, page, "changes", `[{"_id":"s2","_routing":"P3","_seq_no":`+seqNo+`,"_version":2,"deleted":true}]`)
+	cursor = page.GetField("cursor").Str
+	requireField(t, client.RequireStatus(200, "GET /_syncset/changes/scans-0?wait=1ms&cursor="+cursor, ""), "@this", `{"changes":[],"cursor":"`+cursor+`","caught_up":true}`)
+}
+
+func TestFeedFiltersTheSourceAndKeepsItOnOneLine(t *testing.T) {
+	client, backend := startServer(t)
+	// Only the previous release accepts this mapping.
+	backend.ApplyChange(&protocol.Change{Operation: &protocol.Change_Admin{Admin: &protocol.AdminRequest{Operation: &protocol.AdminRequest_PutTemplate{PutTemplate: &protocol.Template{
+		Name: "private", IndexPatterns: []string{"private"}, Body: []byte(`{"template":{"mappings":{"_source":{"excludes":["secret"]}}}}`),
+	}}}}})
+	client.RequireStatus(201, "PUT /private/_doc/1", `{"secret":1,"a":2}`)
+	client.RequireStatus(201, "PUT /indented/_doc/1", "{\r\n \"a\": \"\\n\"\r\n}\n")
+	for index, source := range map[string]string{"private": `{"a":2}`, "indented": `{ "a": "\n"}`} {
+		requireField(t, client.RequireStatus(200, "GET /_syncset/changes/"+index, ""), "changes", `[{"_id":"1","_seq_no":0,"_version":1,"deleted":false,"_source":`+source+`}]`)
+	}
+}
+
+func TestUnusableCursorsGetClearErrors(t *testing.T) {
+	client, backend := startServer(t)
+	fillScans(t, client)
+	cursor := client.RequireStatus(200, "GET /_syncset/changes/scans-0?shard=1", "").GetField("cursor").Str
+	scrollID := client.RequireStatus(200, "GET /scans-0/_search?scroll=1m", "").GetField("_scroll_id").Str
+	request := "GET /_syncset/changes/scans-0?shard=1&cursor="
+	for i := range cursor {
+		requireReason(t, client.RequireStatus(400, request+cursor[:i]+"."+cursor[i+1:], ""), "is malformed")
+		requireReason(t, client.RequireStatus(400, request+cursor[:i]+map[bool]string{true: "B", false: "A"}[cursor[i] == 'A']+cursor[i+1:], ""), "is malformed")
+	}
+	requireReason(t, client.RequireStatus(400, request+scrollID, ""), "[cursor] is malformed")
+	requireReason(t, client.RequireStatus(400, "GET /_search/scroll/"+cursor, ""), "[scroll_id] is malformed")
+	requireReason(t, client.RequireStatus(400, "GET /_syncset/changes/scans-1?shard=1&cursor="+cursor, ""), "belongs to index [scans-0]")
+	requireReason(t, client.RequireStatus(400, "GET /_syncset/changes/scans-0?shard=2&cursor="+cursor, ""), "belongs to other shards")
+	for outcome, reason := range map[protocol.Outcome]string{protocol.OutcomeCursorExpired: "is too old", protocol.OutcomeHistoryChanged: "may have lost writes"} {
+		backend.SetFaults(apitest.Faults{InterceptExecute: func(requests []protocol.Request) error {
+			apitest.SetOutcome(&requests[0], outcome)
+			return nil
+		}})
+		requireReason(t, client.RequireStatus(410, request+cursor, ""), reason)
+	}
+	backend.SetFaults(apitest.Faults{})
+	client.RequireStatus(200, "DELETE /scans-0", "")
+	client.RequireStatus(404, request+cursor, "")
+	client.RequireStatus(200, "PUT /scans-0", `{"settings":{"number_of_shards":7}}`)
+	requireReason(t, client.RequireStatus(410, request+cursor, ""), "belongs to another index named [scans-0]")
+}
+
+func TestFeedNeedsAFinalizedUpgrade(t *testing.T) {
+	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewUnfinalizedBackend()})
+	client.RequireStatus(200, "PUT /scans", "")
+	requireReason(t, client.RequireStatus(400, "GET /_syncset/changes/scans", ""), "finalize-upgrade")
+}
+
+func TestShutdownEndsALongPoll(t *testing.T) {
+	client, backend := startServer(t)
+	client.RequireStatus(200, "PUT /scans", "")
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testutil.RequireNoError(t, err)
+	server, readCount := httpapi.NewServer(httpapi.Options{Backend: backend}), 0
+	var background sync.WaitGroup
+	defer background.Wait()
+	background.Go(func() { _ = server.Serve(listener) })
+	backend.SetFaults(apitest.Faults{InterceptExecute: func(requests []protocol.Request) error {
+		if readCount++; readCount == 1 {
+			background.Go(func() { _ = server.Shutdown(context.Background()) })
+		}
+		requests[0].ReadResult = protocol.ReadResult{Outcome: protocol.OutcomeOK, Cursor: &protocol.Cursor{IsCaughtUp: true}}
+		return nil
+	}})
+	response := apitest.NewClient(t, fmt.Sprint("http://", listener.Addr())).RequireStatus(200, "GET /_syncset/changes/scans?shard=0&wait=1m", "")
+	// A poll that lasted its whole minute would have read 30 times.
+	if backend.SetFaults(apitest.Faults{}); readCount > 15 || !response.GetField("caught_up").Bool() {
+		t.Errorf("after %d reads the response is %s, expected an early empty page", readCount, response.Body)
+	}
+}

@@ -1,0 +1,252 @@
+package documents
+
+import (
+	"cmp"
+	"encoding/json"
+	"math"
+	"net/http"
+	"slices"
+
+	"github.com/tidwall/gjson"
+
+	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/jsonvalue"
+	"syncset/internal/httpapi/rest"
+)
+
+const (
+	// maxScrollBodySize leaves space for a scroll id that holds the largest search.
+	maxScrollBodySize = 4 * rest.MaxQueryBodySize
+	// maxScrollRoundSize bounds the shards that are read at once to fill a page.
+	maxScrollRoundSize = 64
+	// A shard's result that is below both its limit and completeResultSize was not cut short by a large document.
+	completeResultSize = protocol.MaxReadResultSize - protocol.MaxSourceSize - 4096
+	endOfScroll        = math.MaxUint64
+)
+
+// perRequestParameters apply to one response, so a scroll does not repeat them.
+var perRequestParameters = []string{"scroll", "timeout", "pretty", "filter_path", "human", "error_trace", "rest_total_hits_as_int"}
+
+// scroll is the content of a scroll id. No node keeps any state, so any node continues a scroll, and a
+// repeated request returns the same page. The client can forge all of it, so every page is authorized.
+type scroll struct {
+	Expression string       `json:"e,omitempty"`
+	Parameters []rest.Field `json:"p,omitempty"`
+	Body       string       `json:"b,omitempty"`
+	// IndexUUIDs has, by name, the indices that are not finished.
+	IndexUUIDs map[string]string `json:"i"`
+	ShardCount uint64            `json:"s"`
+	TotalCount uint64            `json:"t"`
+	// After is the last hit of a scroll in id order.
+	After []string `json:"a,omitempty"`
+
+	// position is that of a scroll in key order. Its Number is a ShardID, or endOfScroll.
+	position protocol.ShardCursor
+}
+
+// isInKeyOrder reports whether a scroll reads whole shards, for which a page in id order would scan them all.
+func (s *search) isInKeyOrder() bool {
+	return s.routings == nil && s.ids == nil && (!s.isSorted || s.allowsAnyOrder)
+}
+
+func validateScrollLifetime(text string) error {
+	if _, isValid := rest.ParseDuration(text); !isValid {
+		return rest.NewArgumentError("[scroll] is [%s], expected a duration such as 1m", text)
+	}
+	return nil
+}
+
+func (h *handlers) startScroll(call *rest.Call, s *search, lifetime string) error {
+	if s.size == 0 || s.from > 0 || s.after.id != "" {
+		return rest.NewValidationError("a scroll takes a [size] above 0, and neither [from] nor [search_after]")
+	}
+	if err := validateScrollLifetime(lifetime); err != nil {
+		return err
+	}
+	count := *s
+	count.size = 0
+	result, err := h.executeSearch(call, &count)
+	if err != nil {
+		return err
+	}
+	state := &scroll{
+		Expression: call.GetVariable("index"), Body: string(call.Body), IndexUUIDs: map[string]string{}, ShardCount: result.shardCount, TotalCount: result.totalCount,
+		Parameters: slices.DeleteFunc(slices.Clone(call.GetParameters()), func(field rest.Field) bool { return slices.Contains(perRequestParameters, field.Name) }),
+	}
+	for _, index := range result.indices {
+		if index.Deletion == nil {
+			state.IndexUUIDs[index.Name] = index.Uuid
+		}
+	}
+	return h.writeScrollPage(call, s, state)
+}
+
+// listScrollIDs takes the ids from the path, the query string or the body.
+func listScrollIDs(call *rest.Call) (ids []string, err error) {
+	body, err := call.ParseBody()
+	ids = rest.SplitList(cmp.Or(call.GetVariable("scroll_id"), call.GetParameter("scroll_id")))
+	if lifetime, isPresent := call.LookupParameter("scroll"); isPresent {
+		err = cmp.Or(err, validateScrollLifetime(lifetime))
+	}
+	for name, value := range body.ForEach {
+		switch name.Str {
+		case "scroll_id":
+			ids, _ = jsonvalue.GetScalarTexts(value)
+		case "scroll":
+			err = cmp.Or(err, validateScrollLifetime(value.String()))
+		default:
+			err = rest.NewUnsupportedError("[%s] in a scroll request", name.Str)
+		}
+	}
+	if err == nil && len(ids) == 0 {
+		err = rest.NewValidationError("scroll_id is missing")
+	}
+	return ids, err
+}
+
+func (h *handlers) handleScroll(call *rest.Call) error {
+	ids, err := listScrollIDs(call)
+	if err != nil {
+		return err
+	}
+	token, err := decodeToken("scroll_id", ids[0])
+	if err != nil {
+		return err
+	}
+	var state scroll
+	if len(ids) > 1 || len(token.Shards) != 1 || json.Unmarshal(token.Scroll, &state) != nil {
+		return rest.NewArgumentError("[scroll_id] is malformed, expected the [_scroll_id] of one response")
+	}
+	state.position = token.Shards[0]
+	call.RestoreRequest(state.Expression, state.Parameters, []byte(state.Body))
+	s, err := parseSearch(call)
+	if err != nil {
+		return err
+	}
+	return h.writeScrollPage(call, &s, &state)
+}
+
+// handleClearScroll only validates the ids, because a scroll holds no resources.
+func handleClearScroll(call *rest.Call) error {
+	ids, err := listScrollIDs(call)
+	ids = slices.DeleteFunc(ids, func(id string) bool { return id == "_all" })
+	for _, id := range ids {
+		_, decodeError := decodeToken("scroll_id", id)
+		err = cmp.Or(err, decodeError)
+	}
+	call.Output = append(jsonvalue.AppendUint(call.Output, `{"succeeded":true,"num_freed":`, uint64(len(ids))), '}')
+	return err
+}
+
+func (h *handlers) writeScrollPage(call *rest.Call, s *search, state *scroll) error {
+	indices, err := h.findScrolledIndices(call, state)
+	result := searchResult{shardCount: state.ShardCount, totalCount: state.TotalCount}
+	switch {
+	case err != nil:
+	case s.isInKeyOrder():
+		result.hits, err = h.readInKeyOrder(call, s, state, indices)
+	default:
+		result.hits, err = h.readInIDOrder(call, *s, state)
+	}
+	if err != nil {
+		return err
+	}
+	encoded, err := json.Marshal(state)
+	if err != nil {
+		return err
+	}
+	return s.writeResult(call, result, encodeToken(&protocol.CursorToken{Shards: []protocol.ShardCursor{state.position}, Scroll: encoded}))
+}
+
+func (h *handlers) findScrolledIndices(call *rest.Call, state *scroll) (indices []*protocol.Index, err error) {
+	for name, uuid := range state.IndexUUIDs {
+		index, err := h.findReadableIndex(call, name, func(known *protocol.Index) bool { return known.Uuid == uuid })
+		if err == nil && index.Uuid != uuid || err != nil && rest.ToError(err).Status == http.StatusNotFound {
+			return nil, newScrolledIndexDeletedError(name)
+		} else if err != nil {
+			return nil, err
+		}
+		indices = append(indices, index)
+	}
+	return indices, nil
+}
+
+func newScrolledIndexDeletedError(name string) error {
+	return rest.NewError(http.StatusNotFound, "search_context_missing_exception", "index [%s] was deleted during the scroll", name)
+}
+
+// readInIDOrder continues the search with search_after.
+func (h *handlers) readInIDOrder(call *rest.Call, s search, state *scroll) ([]hit, error) {
+	if s.isSorted = true; state.After != nil {
+		encoded, _ := json.Marshal(state.After)
+		var err error
+		if s.after, err = parseCursor(gjson.ParseBytes(encoded)); err != nil {
+			return nil, err
+		}
+	}
+	result, err := h.executeSearch(call, &s)
+	if count := min(s.size, len(result.hits)); count > 0 {
+		last := result.hits[count-1].getCursor()
+		if state.After = []string{last.id}; hasTie(result.hits, count-1) {
+			state.After = append(state.After, last.routing, last.indexName)
+		}
+	}
+	return result.hits, err
+}
+
+// readInKeyOrder fills a page from consecutive shards. It reads twice as many at once after each round that
+// leaves the page short, so that small shards do not cost a round trip each.
+func (h *handlers) readInKeyOrder(call *rest.Call, s *search, state *scroll, indices []*protocol.Index) (hits []hit, err error) {
+	reads, err := h.planCallReads(call, s, h.catalog.GetState(), indices)
+	reads = slices.DeleteFunc(reads, func(read shardRead) bool { return read.shard < state.position.Number })
+	budget := resultBudget{call: call}
+	for roundSize, isFull := 1, false; err == nil && !isFull && len(reads) > 0; roundSize = min(2*roundSize, maxScrollRoundSize) {
+		requests := make([]protocol.Request, min(roundSize, len(reads), max(1, maxRoundHitCount/s.size)))
+		for i := range requests {
+			read := &protocol.Read{Kind: protocol.ReadExport, Limit: uint32(s.size - len(hits)), OmitsSource: !s.selection.needsSource()}
+			if requests[i] = (protocol.Request{Shard: reads[i].shard, Read: read}); reads[i].shard == state.position.Number {
+				read.After = string(state.position.AfterKey)
+			}
+		}
+		err = h.executePageReads(&budget, requests, call.GetDeadline())
+		for i := 0; err == nil && !isFull && i < len(requests); i++ {
+			switch outcome := requests[i].ReadResult.Outcome; {
+			case outcome == protocol.OutcomeOK:
+				if hits, isFull = state.takeHits(hits, s.size, reads[0], requests[i].ReadResult.Documents); !isFull {
+					reads = reads[1:]
+				}
+			case outcome == protocol.OutcomeIndexDeleted:
+				err = newScrolledIndexDeletedError(reads[0].index.Name)
+			case len(hits) > 0 && budget.err != nil:
+				isFull = true
+			default:
+				err = cmp.Or(budget.err, newReadError(&requests[i], reads[0].index))
+			}
+		}
+	}
+	if len(reads) == 0 {
+		state.position = protocol.ShardCursor{Number: endOfScroll}
+	}
+	for _, index := range indices {
+		if index.FirstShardId+uint64(index.Settings.ShardCount) <= state.position.Number {
+			delete(state.IndexUUIDs, index.Name)
+		}
+	}
+	return hits, err
+}
+
+// takeHits adds a shard's documents to the page and advances the position. Unless isFull, the shard is finished.
+func (state *scroll) takeHits(hits []hit, pageSize int, read shardRead, documents []protocol.Document) (_ []hit, isFull bool) {
+	size := 0
+	for i := range hits {
+		size += hits[i].document.GetResultSize()
+	}
+	for i := range documents {
+		hits, size = append(hits, hit{index: read.index, document: &documents[i]}), size+documents[i].GetResultSize()
+		state.position = protocol.ShardCursor{Number: read.shard, Cursor: protocol.Cursor{AfterKey: documents[i].Key}}
+		if len(hits) == pageSize || size >= completeResultSize {
+			return hits, true
+		}
+	}
+	return hits, false
+}

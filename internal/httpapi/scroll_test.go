@@ -1,0 +1,114 @@
+package httpapi_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"syncset/internal/httpapi"
+	"syncset/internal/httpapi/apitest"
+)
+
+// fillScans stores 120 documents in each of scans-0 and scans-1. Every id occurs under several routing values.
+func fillScans(t *testing.T, client *apitest.Client) {
+	var body strings.Builder
+	for i := range 240 {
+		if i < 2 {
+			client.RequireStatus(200, fmt.Sprint("PUT /scans-", i), `{"settings":{"number_of_shards":7}}`)
+		}
+		fmt.Fprintf(&body, `{"create":{"_index":"scans-%d","_id":"s%d","routing":"P%d"}}`+"\n"+`{"number":%d,"city":"Oslo"}`+"\n", i%2, i%20, i/20, i)
+	}
+	requireField(t, client.RequireStatus(200, "POST /_bulk", body.String()), "errors", "false")
+}
+
+// scrollHits returns the sorted hits of a scroll. It requires full pages, a constant total and repeatable requests.
+func scrollHits(t *testing.T, client *apitest.Client, target, body string, pageSize int) (hits []string) {
+	t.Helper()
+	page := client.RequireStatus(200, fmt.Sprintf("POST %sscroll=1m&size=%d", target, pageSize), body)
+	totalCount := int(page.GetField("hits.total.value").Int())
+	for {
+		pageHits := page.GetField("hits.hits").Array()
+		if len(pageHits) != min(pageSize, totalCount-len(hits)) || int(page.GetField("hits.total.value").Int()) != totalCount {
+			t.Fatalf("%s %s: after %d of %d hits, the page is %s", target, body, len(hits), totalCount, page.Body)
+		}
+		scrollID := page.GetField("_scroll_id").Str
+		if len(pageHits) == 0 {
+			requireField(t, client.RequireStatus(200, "DELETE /_search/scroll", `{"scroll_id":["`+scrollID+`"]}`), "num_freed", "1")
+			slices.Sort(hits)
+			return hits
+		}
+		for _, hit := range pageHits {
+			hits = append(hits, hit.Get("[_index,_routing,_id,_version,_source]").Raw)
+		}
+		page = client.RequireStatus(200, "POST /_search/scroll", `{"scroll":"1m","scroll_id":"`+scrollID+`"}`)
+		requireField(t, client.RequireStatus(200, "GET /_search/scroll/"+scrollID, ""), "hits", page.GetField("hits").Raw)
+	}
+}
+
+func TestScrollReturnsTheHitsOfTheSameSearch(t *testing.T) {
+	client, _ := startServer(t)
+	fillScans(t, client)
+	for target, bodies := range map[string][]string{
+		"/scans-*/_search?": {
+			``, `{"sort":["_doc"],"version":true}`, `{"sort":{"_id":"desc"}}`, `{"_source":["city"]}`, `{"stored_fields":["*"],"_source":true}`,
+			`{"query":{"terms":{"_routing":["P1","P7"]}}}`, `{"query":{"ids":{"values":["s3","s4"]}},"sort":"_doc"}`,
+		},
+		"/scans-1/_search?_source=false&routing=P2&":   {``},
+		"/scans-0/_search?preference=_shards:1,2,3,4&": {``},
+	} {
+		for _, body := range bodies {
+			var expected []string
+			for _, hit := range client.RequireStatus(200, "POST "+target+"size=1000", body).GetField("hits.hits").Array() {
+				expected = append(expected, hit.Get("[_index,_routing,_id,_version,_source]").Raw)
+			}
+			slices.Sort(expected)
+			for _, pageSize := range []int{7, 120, 1000} {
+				if hits := scrollHits(t, client, target, body, pageSize); len(expected) == 0 || !slices.Equal(hits, expected) {
+					t.Errorf("%s %s size=%d: %d hits, expected the %d of the search", target, body, pageSize, len(hits), len(expected))
+				}
+			}
+		}
+	}
+}
+
+func TestSlicesDivideAScroll(t *testing.T) {
+	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewUnfinalizedBackend()})
+	fillScans(t, client)
+	expected := scrollHits(t, client, "/_search?", "", 50)
+	for _, sliceCount := range []int{2, 5, 20} {
+		var hits []string
+		for id := range sliceCount {
+			hits = append(hits, scrollHits(t, client, "/_search?", fmt.Sprintf(`{"slice":{"id":%d,"max":%d}}`, id, sliceCount), 50)...)
+		}
+		if slices.Sort(hits); len(hits) != 240 || !slices.Equal(hits, expected) {
+			t.Errorf("%d slices have %d hits, expected each of 240 once", sliceCount, len(hits))
+		}
+	}
+}
+
+func TestScrollOfLargeDocumentsEndsPagesEarly(t *testing.T) {
+	client, _ := startServer(t)
+	client.RequireStatus(200, "PUT /large", `{"settings":{"number_of_shards":1}}`)
+	for id := range 5 {
+		client.RequireStatus(201, fmt.Sprint("PUT /large/_doc/", id), `{"text":"`+strings.Repeat("x", 12<<20)+`"}`)
+	}
+	var ids []string
+	for page := client.RequireStatus(200, "GET /large/_search?scroll=1m", ""); page.GetField("hits.hits.#").Int() > 0; {
+		ids = append(ids, page.GetField("hits.hits.#._id").Raw)
+		page = client.RequireStatus(200, "GET /_search/scroll?scroll_id="+page.GetField("_scroll_id").Str, "")
+	}
+	if expected := []string{`["0","1"]`, `["2","3"]`, `["4"]`}; !slices.Equal(ids, expected) {
+		t.Errorf("the pages are %v, expected %v", ids, expected)
+	}
+}
+
+func TestScrollOfARecreatedIndexFails(t *testing.T) {
+	client, _ := startServer(t)
+	fillScans(t, client)
+	request := "GET /_search/scroll?scroll_id=" + client.RequireStatus(200, "GET /scans-0/_search?scroll=1m", "").GetField("_scroll_id").Str
+	for _, change := range []string{"DELETE /scans-0", "PUT /scans-0"} {
+		client.RequireStatus(200, change, "")
+		requireField(t, client.RequireStatus(404, request, ""), "error.type", "search_context_missing_exception")
+	}
+}

@@ -1,0 +1,219 @@
+package transfer
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/gofrs/flock"
+	"github.com/tidwall/gjson"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"syncset/internal/tools/client"
+)
+
+const (
+	// shardsPerRequest makes 94 cursors of 3,000 shards. A shard that is unavailable delays its whole range.
+	shardsPerRequest = 32
+	// maxCatchUpCount bounds the requests in flight for ranges that are not caught up, and so the memory of full pages.
+	maxCatchUpCount = 16
+	changesPageSize = 10_000
+	// followWait is below the idle timeouts of common proxies.
+	followWait         = 20 * time.Second
+	cursorSaveInterval = 200 * time.Millisecond
+)
+
+// ChangesOptions configure PrintChanges.
+type ChangesOptions struct {
+	Options
+	CursorPath string
+	// Follows keeps waiting for changes after every shard has caught up.
+	Follows bool
+}
+
+// changeReader prints the changes of all shards. Its cursors, by shard range, never precede its output.
+type changeReader struct {
+	*session
+	options  ChangesOptions
+	output   io.Writer
+	catchUps *semaphore.Weighted
+
+	mutex   sync.Mutex
+	cursors map[string]string
+	// savedCursors is the content of the cursor file.
+	savedCursors map[string]string
+}
+
+// PrintChanges writes the changes after the cursor file's position to output as JSON Lines. It saves a cursor
+// only after the output before it, so a process that is killed repeats changes and never skips one.
+func PrintChanges(ctx context.Context, options ChangesOptions, output io.Writer) error {
+	lock := flock.New(options.CursorPath + ".lock")
+	if isLocked, err := lock.TryLock(); err != nil {
+		return fmt.Errorf("--cursor-file: %w", err)
+	} else if !isLocked {
+		return fmt.Errorf("another process is using --cursor-file %s", options.CursorPath)
+	}
+	defer lock.Close()
+	cursors, err := loadCursors(options.CursorPath)
+	if err != nil {
+		return err
+	}
+	opened, err := openSession(ctx, options.Options)
+	if err != nil {
+		return err
+	}
+	defer opened.client.Close()
+	r := &changeReader{
+		session: opened, options: options, output: output, catchUps: semaphore.NewWeighted(maxCatchUpCount), cursors: cursors, savedCursors: maps.Clone(cursors),
+	}
+	shardRanges, err := r.listShardRanges(ctx)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	readers, readContext := errgroup.WithContext(ctx)
+	for _, shardRange := range shardRanges {
+		readers.Go(func() error { return r.readShardRange(readContext, shardRange) })
+	}
+	done, ticker := make(chan error, 1), time.NewTicker(cursorSaveInterval)
+	defer ticker.Stop()
+	go func() { done <- readers.Wait() }()
+	for {
+		select {
+		case err := <-done:
+			if options.Follows && ctx.Err() != nil {
+				err = nil // A signal is the regular end.
+			}
+			return errors.Join(err, r.saveCursors())
+		case <-ticker.C:
+			if err := r.saveCursors(); err != nil {
+				cancel()
+				<-done
+				return err
+			}
+		}
+	}
+}
+
+// loadCursors takes a missing or empty file for the start of the feed.
+func loadCursors(path string) (map[string]string, error) {
+	cursors := map[string]string{}
+	content, err := os.ReadFile(path)
+	if content = bytes.TrimSpace(bytes.TrimPrefix(content, []byte("\ufeff"))); len(content) > 0 {
+		err = json.Unmarshal(content, &cursors)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) || cursors == nil {
+		return nil, errors.Join(fmt.Errorf("--cursor-file %s is not a readable JSON object of cursors by shard range", path), err)
+	}
+	return cursors, nil
+}
+
+// saveCursors first syncs an output file, so that a power loss cannot keep a cursor without its changes.
+func (r *changeReader) saveCursors() error {
+	r.mutex.Lock()
+	cursors := maps.Clone(r.cursors)
+	r.mutex.Unlock()
+	if maps.Equal(cursors, r.savedCursors) {
+		return nil
+	}
+	if file, isFile := r.output.(*os.File); isFile {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			if err := file.Sync(); err != nil {
+				return err
+			}
+		}
+	}
+	r.savedCursors = cursors
+	return writeOutputFile(r.options.CursorPath, func(file *os.File) error {
+		encoder := json.NewEncoder(file)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(cursors)
+	})
+}
+
+func (r *changeReader) listShardRanges(ctx context.Context) (shardRanges []string, err error) {
+	page, err := r.fetchChanges(ctx, "shard=0&size=1", "")
+	if err != nil {
+		return nil, err
+	}
+	shardCount, err := strconv.Atoi(page.Header.Get("X-Syncset-Shard-Count"))
+	unusedCursors := maps.Clone(r.cursors)
+	for first := 0; first < shardCount; first += shardsPerRequest {
+		shardRanges = append(shardRanges, fmt.Sprintf("%d-%d", first, min(first+shardsPerRequest, shardCount)-1))
+		delete(unusedCursors, shardRanges[len(shardRanges)-1])
+	}
+	if err == nil && len(unusedCursors) > 0 {
+		err = fmt.Errorf("--cursor-file %s belongs to another index: its shard ranges do not fit the %d shards of %s", r.options.CursorPath, shardCount, r.options.Index)
+	}
+	return shardRanges, err
+}
+
+func (r *changeReader) fetchChanges(ctx context.Context, query, cursor string) (page *client.Response, err error) {
+	body, _ := json.Marshal(map[string]string{"cursor": cursor})
+	err = r.retryOperation(ctx, func() (err error) {
+		page, err = r.sendRequest(ctx, http.MethodPost, "/_syncset/changes/"+r.escapedIndex+"?"+query, body)
+		return err
+	})
+	return page, err
+}
+
+func (r *changeReader) readShardRange(ctx context.Context, shardRange string) (err error) {
+	for isCaughtUp := false; err == nil && (!isCaughtUp || r.options.Follows); {
+		if isCaughtUp {
+			isCaughtUp, err = r.printPage(ctx, shardRange, followWait)
+		} else if err = r.catchUps.Acquire(ctx, 1); err == nil {
+			isCaughtUp, err = r.printPage(ctx, shardRange, 0)
+			r.catchUps.Release(1)
+		}
+	}
+	if client.GetStatusCode(err) == http.StatusGone {
+		return fmt.Errorf("%w\nto read shards %s from the start, remove their cursor from %s", err, shardRange, r.options.CursorPath)
+	}
+	return err
+}
+
+func (r *changeReader) printPage(ctx context.Context, shardRange string, wait time.Duration) (isCaughtUp bool, err error) {
+	r.mutex.Lock()
+	cursor := r.cursors[shardRange]
+	r.mutex.Unlock()
+	page, err := r.fetchChanges(ctx, fmt.Sprintf("shard=%s&size=%d&wait=%dms", shardRange, changesPageSize, wait.Milliseconds()), cursor)
+	if err != nil {
+		return false, err
+	}
+	lines := make([]byte, 0, len(page.Body))
+	cursor = ""
+	for name, value := range gjson.ParseBytes(page.Body).ForEach {
+		switch name.Str {
+		case "changes":
+			for _, change := range value.ForEach {
+				lines = append(append(lines, change.Raw...), '\n')
+			}
+		case "cursor":
+			cursor = strings.Clone(value.Str) // It must not keep the page in memory.
+		case "caught_up":
+			isCaughtUp = value.Bool()
+		}
+	}
+	if cursor == "" {
+		return false, fmt.Errorf("the response for shards %s has no cursor: %.200s", shardRange, page.Body)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if _, err = r.output.Write(lines); err == nil {
+		r.cursors[shardRange] = cursor
+	}
+	return isCaughtUp, err
+}
