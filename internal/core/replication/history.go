@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -37,15 +38,22 @@ type requestHistory struct {
 	current, previous []loggedWrite
 	// currentStart is when current was started, and recordTime when it was last extended.
 	currentStart, recordTime time.Duration
-	// forgotten holds each origin's highest discarded request number.
-	forgotten map[uint64]uint64
-	// forgottenOrigin is the highest origin that was dropped from forgotten.
-	forgottenOrigin uint64
+	// forgotten holds each origin's highest discarded request number, and forgottenCount counts its updates.
+	forgotten      map[uint64]forgottenRequest
+	forgottenCount uint64
+	// dropped has the highest origin and the highest number of all that were dropped from forgotten.
+	dropped protocol.RequestID
 	// completeSince is the lowest config_version such that all requests first sent under it or later
 	// were recorded, or zero if none is known yet.
 	completeSince uint64
 	// staleVersion is a config_version known to predate the first recorded entry.
 	staleVersion uint64
+}
+
+type forgottenRequest struct {
+	number uint64
+	// updateIndex is the forgottenCount of its latest update.
+	updateIndex uint64
 }
 
 func newRequestHistory(startsAtFirstEntry bool, staleVersion uint64) requestHistory {
@@ -111,27 +119,43 @@ func (r *requestHistory) retainLast(writeCount int) {
 
 func (r *requestHistory) markForgotten(writes []loggedWrite) {
 	if r.forgotten == nil {
-		r.forgotten = map[uint64]uint64{}
+		r.forgotten = map[uint64]forgottenRequest{}
 	}
 	var latest protocol.RequestID
 	for i := len(writes) - 1; i >= 0; i-- {
 		if request := writes[i].request; request.Origin != latest.Origin || request.Number > latest.Number {
 			latest = request
-			r.forgotten[request.Origin] = max(r.forgotten[request.Origin], request.Number)
+			r.forgottenCount++
+			r.forgotten[request.Origin] = forgottenRequest{max(r.getForgottenNumber(request.Origin), request.Number), r.forgottenCount}
 		}
 	}
 	if len(r.forgotten) > maxForgottenOriginCount {
-		origins := slices.Sorted(maps.Keys(r.forgotten))
-		r.forgottenOrigin = max(r.forgottenOrigin, origins[len(origins)/2])
-		maps.DeleteFunc(r.forgotten, func(origin, _ uint64) bool { return origin <= r.forgottenOrigin })
+		r.dropInactiveOrigins()
 	}
+}
+
+// dropInactiveOrigins drops the half that was updated least recently. Each start of a gateway adds an origin, so
+// the lowest origins are often those of processes that still run.
+func (r *requestHistory) dropInactiveOrigins() {
+	origins := slices.SortedFunc(maps.Keys(r.forgotten), func(a, b uint64) int { return cmp.Compare(r.forgotten[a].updateIndex, r.forgotten[b].updateIndex) })
+	for _, origin := range origins[:len(origins)/2] {
+		r.dropped = protocol.RequestID{Origin: max(r.dropped.Origin, origin), Number: max(r.dropped.Number, r.forgotten[origin].number)}
+		delete(r.forgotten, origin)
+	}
+}
+
+// getForgottenNumber returns an upper bound of the origin's discarded request numbers.
+func (r *requestHistory) getForgottenNumber(origin uint64) uint64 {
+	if request, isListed := r.forgotten[origin]; isListed || origin > r.dropped.Origin {
+		return request.number
+	}
+	return r.dropped.Number
 }
 
 // isCompleteFor reports whether every applied entry of the request is remembered, given the
 // config_version under which its first unanswered attempt was sent.
 func (r *requestHistory) isCompleteFor(request protocol.RequestID, inDoubtSince uint64) bool {
-	return r.completeSince != 0 && inDoubtSince >= r.completeSince &&
-		request.Origin > r.forgottenOrigin && request.Number > r.forgotten[request.Origin]
+	return r.completeSince != 0 && inDoubtSince >= r.completeSince && request.Number > r.getForgottenNumber(request.Origin)
 }
 
 // findLoggedWrites returns the request's remembered entries, applied or not.

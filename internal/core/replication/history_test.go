@@ -29,6 +29,17 @@ func TestHistoryWithManyOriginsIsBoundedAndNeverFalselyComplete(t *testing.T) {
 	}
 }
 
+func TestOldActiveOriginOutlastsManyNewerOnes(t *testing.T) {
+	history, options := newRequestHistory(true, 0), Options{HistoryLength: 100}
+	for number := uint64(1); number <= 3*maxForgottenOriginCount; number++ {
+		active, transient := protocol.RequestID{Origin: 1, Number: number}, protocol.RequestID{Origin: 1 + number, Number: 1 << 40}
+		history.recordEntries([]protocol.Entry{{Request: active}, {Request: transient}}, 0, &options)
+		if !history.isCompleteFor(active, 1) {
+			t.Fatalf("request %v has isComplete=false, expected true", active)
+		}
+	}
+}
+
 func TestHistoryOfIdleCopyShrinks(t *testing.T) {
 	const requestCount = 10_000
 	f := newHostFixture()
