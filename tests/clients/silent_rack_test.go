@@ -237,8 +237,8 @@ func BenchmarkSilentRack(b *testing.B) {
 				b.Run(fmt.Sprint(language, "-", mode, "-", workerCount), func(b *testing.B) {
 					cluster := testcluster.Start(b, devcluster.Options{NodeCount: 30, RackCount: 10, ControllerCount: 5, GatewayCount: 1,
 						IsOversubscribed: true, NodeFlags: []string{"--log-segment-size=1MiB"}})
-					cluster.RequireIndex("scans", 300, 2)
-					time.Sleep(3 * time.Second) // The detector's jitter estimates still include the start.
+					cluster.RequireIndex("scans", 3000, 2)
+					time.Sleep(2 * time.Second) // The detector's jitter estimates still include the start.
 					w := startWriter(b, cluster, buildWriterOptions(cluster, mode, workerCount))
 					b.ReportMetric(runThroughSilentRack(b, cluster, []*writer{w}, 100)[w.name].Seconds()*1000, "longest-wait-ms")
 				})

@@ -118,6 +118,9 @@ func (p *Plane) ApplyState(state *cluster.State, incarnation uint64, changed []p
 func (p *Plane) HandleControllerMessage(message *protocol.ControllerMessage) {
 	p.Host.HandleControllerMessage(message)
 	p.verifier.HandleControllerMessage(message)
+	if message.SuspectedNodeId != 0 {
+		p.suspicions.CheckPeer(message.SuspectedNodeId)
+	}
 }
 
 // HandlePeerDown reports that the connection to peer has ended, so frames in either direction may have
@@ -141,7 +144,7 @@ func (p *Plane) GetRelay(peer protocol.NodeID) protocol.NodeID {
 
 // HasTimers reports whether any request or copy waits for something.
 func (p *Plane) HasTimers() bool {
-	return p.Host.HasTimers() || p.forwarder.HasTimers() || p.verifier.HasTimers() || p.admission.HasQueuedRequests()
+	return p.Host.HasTimers() || p.forwarder.HasTimers() || p.verifier.HasTimers() || p.suspicions.HasTimers() || p.admission.HasQueuedRequests()
 }
 
 // Tick fires the machines' timers if a tick is due.

@@ -33,9 +33,10 @@ type nodeEvidence struct {
 	// suspicionTimes holds the time of the latest suspicion from each location.
 	suspicionTimes map[string]time.Duration
 	// reportedSilence is the longest of those suspicions.
-	reportedSilence time.Duration
-	isProbed        bool
-	probeTime       time.Duration
+	reportedSilence      time.Duration
+	hasRequestedOpinions bool
+	isProbed             bool
+	probeTime            time.Duration
 }
 
 // rackEvidence summarizes the nodes of a rack that were up until the current evidence.
@@ -110,6 +111,7 @@ func (d *detector) evaluateEvidence() {
 	var suspects []*nodeMonitor
 	racks := map[string]*rackEvidence{}
 	for _, monitor := range d.monitorList {
+		d.requestSecondOpinions(monitor)
 		if d.isSuspect(monitor) {
 			d.sendProbe(monitor)
 			suspects = append(suspects, monitor)

@@ -661,6 +661,8 @@ type ControllerMessage struct {
 	AwaitedStateVersion uint64 `protobuf:"varint,5,opt,name=awaited_state_version,json=awaitedStateVersion,proto3" json:"awaited_state_version,omitempty"`
 	// Asks for a heartbeat at once. Sent alone. Needs cluster version 2.
 	IsProbe bool `protobuf:"varint,6,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
+	// If not zero, asks the node to ping this one, and to report a Suspicion unless it answers. Needs cluster version 2.
+	SuspectedNodeId uint64 `protobuf:"varint,40,opt,name=suspected_node_id,json=suspectedNodeId,proto3" json:"suspected_node_id,omitempty"`
 	// Answers a DiskReport while any disk is full, so that a refused write can name the cause.
 	FullDiskNodeIds []uint64 `protobuf:"varint,20,rep,packed,name=full_disk_node_ids,json=fullDiskNodeIds,proto3" json:"full_disk_node_ids,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -744,6 +746,13 @@ func (x *ControllerMessage) GetIsProbe() bool {
 		return x.IsProbe
 	}
 	return false
+}
+
+func (x *ControllerMessage) GetSuspectedNodeId() uint64 {
+	if x != nil {
+		return x.SuspectedNodeId
+	}
+	return 0
 }
 
 func (x *ControllerMessage) GetFullDiskNodeIds() []uint64 {
@@ -902,7 +911,7 @@ const file_session_proto_rawDesc = "" +
 	"suspicions\x128\n" +
 	"\frestorations\x18\x14 \x03(\v2\x14.syncset.RestorationR\frestorations\x124\n" +
 	"\vdisk_report\x18\x15 \x01(\v2\x13.syncset.DiskReportR\n" +
-	"diskReport\"\xf8\x02\n" +
+	"diskReport\"\xa4\x03\n" +
 	"\x11ControllerMessage\x12#\n" +
 	"\x05seals\x18\x01 \x03(\v2\r.syncset.SealR\x05seals\x12\x1d\n" +
 	"\n" +
@@ -911,7 +920,8 @@ const file_session_proto_rawDesc = "" +
 	"\x1abarrier_retention_clock_ns\x18\x1e \x01(\x03R\x17barrierRetentionClockNs\x122\n" +
 	"\x15requests_member_check\x18\x04 \x01(\bR\x13requestsMemberCheck\x122\n" +
 	"\x15awaited_state_version\x18\x05 \x01(\x04R\x13awaitedStateVersion\x12\x19\n" +
-	"\bis_probe\x18\x06 \x01(\bR\aisProbe\x12+\n" +
+	"\bis_probe\x18\x06 \x01(\bR\aisProbe\x12*\n" +
+	"\x11suspected_node_id\x18( \x01(\x04R\x0fsuspectedNodeId\x12+\n" +
 	"\x12full_disk_node_ids\x18\x14 \x03(\x04R\x0ffullDiskNodeIds\"\xf5\x01\n" +
 	"\n" +
 	"NodeHealth\x12&\n" +

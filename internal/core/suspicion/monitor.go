@@ -40,7 +40,9 @@ type Monitor struct {
 	failureTimeout, minDelay, maxDelay time.Duration
 
 	now, tickTime, reportTime time.Duration
-	links                     map[protocol.NodeID]*link
+	// checkEndTime is when the latest CheckPeer stops needing ticks.
+	checkEndTime time.Duration
+	links        map[protocol.NodeID]*link
 	// listed has every link with isSilent, and others until the next Tick.
 	listed []*link
 }
@@ -77,13 +79,30 @@ func (m *Monitor) SetTime(now time.Duration) {
 
 // ExpectReply records a frame with a request to peer.
 func (m *Monitor) ExpectReply(peer protocol.NodeID) {
+	if l := m.startSilence(peer); !l.isTimingReply {
+		l.isTimingReply, l.requestTime = true, m.now
+	}
+}
+
+// CheckPeer pings a peer that another process suspects. That process has already waited for a reply, so only
+// the ping's delay remains.
+func (m *Monitor) CheckPeer(peer protocol.NodeID) {
+	if l := m.startSilence(peer); !l.isPinged {
+		l.isPinged, l.pingTime, m.checkEndTime = true, m.now, m.now+2*m.maxDelay
+		m.effects.SendPing(peer, m.now)
+	}
+}
+
+// HasTimers reports whether a CheckPeer may still need ticks.
+func (m *Monitor) HasTimers() bool {
+	return m.now < m.checkEndTime
+}
+
+func (m *Monitor) startSilence(peer protocol.NodeID) *link {
 	l := m.links[peer]
 	if l == nil {
 		l = &link{peer: peer}
 		m.links[peer] = l
-	}
-	if !l.isTimingReply {
-		l.isTimingReply, l.requestTime = true, m.now
 	}
 	if !l.isSilent {
 		l.isSilent, l.isPinged, l.silenceStart = true, false, m.now
@@ -91,6 +110,7 @@ func (m *Monitor) ExpectReply(peer protocol.NodeID) {
 	if !l.isListed {
 		l.isListed, m.listed = true, append(m.listed, l)
 	}
+	return l
 }
 
 // HandleFrame records any frame that peer has sent, on any path.
@@ -122,7 +142,7 @@ func (m *Monitor) Tick(state *cluster.State) {
 	for _, l := range m.listed {
 		delay := min(max(l.latency+4*l.deviation, m.minDelay), m.maxDelay)
 		switch silence := m.now - l.silenceStart; {
-		case silence < delay:
+		case silence < delay && !l.isPinged:
 		case !l.isPinged:
 			l.isPinged, l.pingTime = true, m.now
 			m.effects.SendPing(l.peer, m.now)
