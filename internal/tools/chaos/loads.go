@@ -16,6 +16,8 @@ type finishLoad func(ctx context.Context, isConverged bool) error
 // function that creates its index, starts its clients and returns their check.
 var additionalLoads = []func(context.Context, *runner) (finishLoad, error){
 	startParcelLoad,
+	startFeedLoad,
+	startRetentionLoad,
 }
 
 // startParcelLoad runs the benchmark's workload and checks. Its volume fills tables and log segments,
