@@ -112,7 +112,6 @@ func (d *detector) scanNodes() {
 	d.evaluateEvidence()
 	var silentRacks []string
 	for _, monitor := range d.monitorList {
-		silence := d.now - monitor.lastHeardTime
 		switch {
 		case !monitor.isReachable:
 			monitor.isReachable = d.isResponsive(monitor) && monitor.health != nil && !monitor.evidence.isProbed
@@ -125,7 +124,7 @@ func (d *detector) scanNodes() {
 			if d.now >= monitor.reconnectDeadline || d.skipsGracePeriod(monitor) || d.hasCrashedWithRack(monitor) {
 				d.statuses.markUnreachable(monitor)
 			}
-		case silence >= d.options.FailureTimeout:
+		case d.hasHeartbeatTimedOut(monitor, d.options.FailureTimeout):
 			d.statuses.markUnreachable(monitor)
 			silentRacks = append(silentRacks, monitor.record.Rack)
 		}

@@ -20,12 +20,16 @@ const (
 	// requiredLocationCount is the number of observers' racks that must agree. Each observer in the suspect's
 	// own rack counts as another location, so that a cluster with one rack has enough.
 	requiredLocationCount = 2
+	// Unanswered probes in more than maxOverdueRackCount racks indicate congestion, and lead to no early verdict.
+	maxOverdueRackCount = 2
 	// rackProbeDelay is how long a probe is unanswered before the other nodes of the rack are probed too.
 	rackProbeDelay = 10 * time.Millisecond
 	// A silent rack's probe timeout is rackJitterFactor times the jitter. A single node stalls far more often
 	// than a whole rack, so its timeout grows by nodeJitterFactor times the jitter above a third of the minimum.
 	rackJitterFactor = 2
 	nodeJitterFactor = 8
+	// A node that no peer misses may omit heartbeats for heartbeatJitterFactor times the common jitter longer.
+	heartbeatJitterFactor = 4
 )
 
 // nodeEvidence is what indicates, since the node was last heard, that it has failed.
@@ -124,8 +128,7 @@ func (d *detector) evaluateEvidence() {
 	if len(suspects) == 0 || 2*len(suspects) > len(d.monitorList) || d.now-d.lastMassSilenceTime < sessionResetGrace {
 		return
 	}
-	var answering []*nodeMonitor
-	shortOfCPUCount := 0
+	upCount, shortOfCPUCount := 0, 0
 	for _, monitor := range d.monitorList {
 		if rack := racks[monitor.record.Rack]; rack != nil && (monitor.status.IsUp || monitor.isProvisionallyDown) {
 			rack.monitors = append(rack.monitors, monitor)
@@ -133,19 +136,26 @@ func (d *detector) evaluateEvidence() {
 				d.sendProbe(monitor)
 			}
 		}
-		if monitor.status.IsUp && monitor.isConnected {
-			answering = append(answering, monitor)
+		if monitor.status.IsUp {
+			upCount++
 		}
 		if monitor.status.IsUp && monitor.health.GetIsShortOfCpu() {
 			shortOfCPUCount++
 		}
 	}
-	commonJitter := max(d.leaderJitter.GetValue(d.now), d.getJitterQuantile(answering, 0.75))
-	minTimeout := d.getMinProbeTimeout()
+	commonJitter, minTimeout, overdueRackCount := d.getCommonJitter(), d.getMinProbeTimeout(), 0
+	for _, rack := range racks {
+		if d.now-rack.probeTime >= minTimeout {
+			overdueRackCount++
+		}
+	}
+	if overdueRackCount > maxOverdueRackCount {
+		return
+	}
 	for _, suspect := range suspects {
 		excess := max(0, max(commonJitter, suspect.jitter.GetValue(d.now))-minTimeout/3)
 		// Without spare CPU time, a flush or a garbage collection stalls one process for longer than its jitter predicts.
-		mayBeStalled := suspect.health.GetIsShortOfCpu() || 4*shortOfCPUCount > len(answering)
+		mayBeStalled := suspect.health.GetIsShortOfCpu() || 4*shortOfCPUCount > upCount
 		if !mayBeStalled && d.hasProbeTimedOut(suspect, minTimeout+nodeJitterFactor*excess) {
 			d.markProvisionallyDown(suspect)
 		}
@@ -176,6 +186,19 @@ func (d *detector) isRackSilent(firstSuspect *nodeMonitor, monitors []*nodeMonit
 	timeout := max(d.getMinProbeTimeout(), rackJitterFactor*max(commonJitter, d.getJitterQuantile(monitors, 0.5)))
 	return d.hasProbeTimedOut(firstSuspect, timeout) &&
 		!slices.ContainsFunc(monitors, func(monitor *nodeMonitor) bool { return !d.hasProbeTimedOut(monitor, timeout-2*rackProbeDelay) })
+}
+
+// hasHeartbeatTimedOut applies timeout exactly if a peer waits for the node. Otherwise an eviction gains nothing,
+// and on a lossy network TCP's backoff alone can hold back heartbeats for that long.
+func (d *detector) hasHeartbeatTimedOut(monitor *nodeMonitor, timeout time.Duration) bool {
+	excess := d.now - monitor.lastHeardTime - timeout
+	return excess >= 0 && (!d.state.IsUpgradeFinalized() || monitor.evidence.reportedSilence >= timeout/2 || excess >= heartbeatJitterFactor*d.getCommonJitter())
+}
+
+// getCommonJitter returns the jitter of the leader, or that which a quarter of the nodes exceed.
+func (d *detector) getCommonJitter() time.Duration {
+	connected := slices.DeleteFunc(slices.Clone(d.monitorList), func(monitor *nodeMonitor) bool { return !monitor.status.IsUp || !monitor.isConnected })
+	return max(d.leaderJitter.GetValue(d.now), d.getJitterQuantile(connected, 0.75))
 }
 
 func (d *detector) getJitterQuantile(monitors []*nodeMonitor, quantile float64) time.Duration {

@@ -175,6 +175,28 @@ func TestBriefStallsOfTwoBusyNodesAreNoSilentRack(t *testing.T) {
 	h.expectEntryCount(0)
 }
 
+func TestSilenceInManyRacksIsCongestion(t *testing.T) {
+	h := newHarness(t, defaultOptions, 30, 10, 90)
+	suspects := append(h.listRack("rack3"), h.listRack("rack4")[0], h.listRack("rack5")[0])
+	setSilent(true, suspects...)
+	h.expectVerdictTime(h.runSuspicions(time.Second, h.listObservers(), suspects...), 500*time.Millisecond, 620*time.Millisecond)
+}
+
+func TestLateHeartbeatsOnALossyNetworkEvictOnlyANodeThatPeersMiss(t *testing.T) {
+	h := newHarness(t, defaultOptions, 30, 10, 90)
+	for _, node := range h.nodeList {
+		node.health = &protocol.NodeHealth{SchedulingDelayMs: 150}
+	}
+	h.runFor(time.Second)
+	late, failed := h.listRack("rack3")[0], h.listRack("rack4")[0]
+	setSilent(true, late, failed)
+	h.expectVerdictTime(h.runSuspicions(time.Second, h.listObservers(), failed), 500*time.Millisecond, 620*time.Millisecond)
+	if h.runFor(400 * time.Millisecond); !h.state.IsNodeAlive(late.id) {
+		t.Fatal("a node that no peer misses is down after 1 s, expected it to be alive")
+	}
+	h.runUntil(400*time.Millisecond, "the late node is down", func() bool { return !h.state.IsNodeAlive(late.id) })
+}
+
 func TestWronglyEvictedNodeIsReadmittedAtOnceAndNotEvictedAgain(t *testing.T) {
 	h := newHarness(t, defaultOptions, 30, 10, 90)
 	suspect := h.listRack("rack3")[0]
