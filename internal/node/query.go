@@ -30,8 +30,10 @@ type nodeQuery struct {
 	Copy             protocol.CopyID `json:"copy,omitempty"`
 	SeqNo            uint64          `json:"seq_no,omitempty"`
 	AsksStateVersion bool            `json:"asks_state_version,omitempty"`
-	IsForceMerge     bool            `json:"is_force_merge,omitempty"`
-	ErasesLog        bool            `json:"erases_log,omitempty"`
+	// SavedStateVersion asks the node to save a state that is at least this new.
+	SavedStateVersion uint64 `json:"saved_state_version,omitempty"`
+	IsForceMerge      bool   `json:"is_force_merge,omitempty"`
+	ErasesLog         bool   `json:"erases_log,omitempty"`
 
 	Repository *service.RepositoryRequest `json:"repository,omitempty"`
 }
@@ -171,6 +173,10 @@ func (n *Node) answerQuery(ctx context.Context, query nodeQuery) nodeAnswer {
 	if query.AsksStateVersion {
 		// The loop publishes a state and applies it to the copies in one step.
 		return nodeAnswer{StateVersion: cmp.Or(queryLoop(n.loop, n.GetState), &cluster.State{}).Version}
+	}
+	if query.SavedStateVersion != 0 {
+		n.saveStateVersion(ctx, query.SavedStateVersion)
+		return nodeAnswer{}
 	}
 	if query.Repository != nil {
 		if n.isGateway() || !n.GetState().IsUpgradeFinalized() {

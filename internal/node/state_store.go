@@ -101,16 +101,43 @@ func (n *Node) saveLatestState() {
 // waitUntilStateIsSaved lets an acknowledged change of users or settings survive the loss of all controllers.
 // The control plane has committed the change, so a hung disk does not fail it.
 func (n *Node) waitUntilStateIsSaved(ctx context.Context) {
-	if n.isGateway() {
-		return // The nodes save it within their interval.
-	}
 	ctx, cancel := context.WithTimeout(ctx, stateSaveInterval)
 	defer cancel()
 	go func() {
 		defer cancel()
-		n.saveLatestState()
+		if n.isGateway() {
+			n.saveStateOnAnyNode(ctx)
+		} else {
+			n.saveLatestState()
+		}
 	}()
 	<-ctx.Done()
+}
+
+// saveStateOnAnyNode replaces the disk that a gateway lacks.
+func (n *Node) saveStateOnAnyNode(ctx context.Context) {
+	state := n.GetState()
+	for id, node := range state.Nodes {
+		if node.IsAlive {
+			if _, err := n.queryNode(ctx, id, nodeQuery{SavedStateVersion: state.Version}); err == nil || ctx.Err() != nil {
+				return
+			}
+		}
+	}
+}
+
+// saveStateVersion waits for a state of at least version, and saves it.
+func (n *Node) saveStateVersion(ctx context.Context, version uint64) {
+	ctx, cancel := context.WithTimeout(ctx, stateSaveInterval)
+	defer cancel()
+	for published := n.published.Load(); published.state == nil || published.state.Version < version; published = n.published.Load() {
+		select {
+		case <-published.changed:
+		case <-ctx.Done():
+			return
+		}
+	}
+	n.saveLatestState()
 }
 
 // stopForRecovery implements client.Options.StopServing.

@@ -120,6 +120,10 @@ func (c *checker) checkRecovery(recovered *cluster.State, hasRisks bool) {
 		if hasRisks {
 			c.endSafetyChecks(shard.Id)
 		}
+		// A raise that no node has saved is lost with the controllers. A gateway's request can outlast that.
+		if shard.MinInSyncCopies < c.state.GetShard(shard.Id).GetMinInSyncCopies() {
+			c.loweredMinimumVersion = recovered.Version
+		}
 		c.checkVerifiedMembers(shard)
 		history := c.getHistory(shard.Id)
 		if primary := shard.GetPrimary(); len(history.committed) > 0 && !history.hasAcceptedDataLoss {
