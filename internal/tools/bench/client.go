@@ -31,7 +31,7 @@ type RetryPolicy struct {
 // DefaultRetryPolicy outlasts any failover.
 var DefaultRetryPolicy = RetryPolicy{RequestTimeout: 5 * time.Second, OperationTimeout: time.Minute}
 
-// loadClient is one connection's state. It uses its home node whenever that is available.
+// loadClient is one connection's state. It returns to its home node when that is available.
 type loadClient struct {
 	policy    RetryPolicy
 	endpoints *endpointSet
@@ -118,7 +118,12 @@ func (c *loadClient) openSession(deadline time.Time) (err error) {
 func (c *loadClient) executeRequest(ctx context.Context, request *Request, scheduledTime time.Time) (result execution) {
 	switch preferred := c.getPreferredEndpoint(request); {
 	case !preferred.isDown.Load():
-		c.setTarget(preferred)
+		if c.findEndpoint != nil || c.target == preferred || c.target.isDown.Load() {
+			c.setTarget(preferred)
+		} else if !preferred.hasReturningClient.Swap(true) {
+			defer preferred.hasReturningClient.Store(false)
+			c.setTarget(preferred)
+		}
 	case c.target.isDown.Load():
 		c.selectOtherTarget()
 	}

@@ -23,6 +23,9 @@ type endpoint struct {
 	isDown atomic.Bool
 	// recoveryCount invalidates the sessions that were opened before the last outage ended.
 	recoveryCount atomic.Uint64
+	// hasReturningClient makes clients return one at a time. Each gives up a working connection for that, which
+	// a pooling client would keep, and all of them at once would overload a secure node with handshakes.
+	hasReturningClient atomic.Bool
 	// faultEpoch is odd while the caller has declared the node failed.
 	faultEpoch atomic.Uint64
 	// responseCount counts the responses that completed an item or reported overload.
