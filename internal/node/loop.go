@@ -82,6 +82,7 @@ func (l *eventLoop) runIteration() time.Duration {
 
 	l.swapInputs(&l.taken)
 	l.taken.IsStorageBusy = !l.node.isGateway() && l.node.engine.GetPressure() != engine.PressureNone || l.node.health.isDiskFull.Load()
+	l.taken.IsShortOfCPU = l.node.control.IsShortOfCPU()
 	if l.taken.SyncedBatch != 0 {
 		l.observeSync(l.taken.SyncedBatch)
 	}

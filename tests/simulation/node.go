@@ -116,7 +116,7 @@ func (p *nodeProcess) handleInput(input func()) {
 // handleInputs steps the Plane, and then calls otherInput unless it is nil. Inputs that arrive before a
 // delayed flush form one batch.
 func (p *nodeProcess) handleInputs(inputs dataplane.Inputs, otherInput func()) {
-	inputs.IsStorageBusy = p.node.isDiskFull
+	inputs.IsStorageBusy, inputs.IsShortOfCPU = p.node.isDiskFull, p.node.requestCPUTime > 0
 	if p.plane.Step(p.getTime(), &inputs); otherInput != nil {
 		otherInput()
 	}

@@ -47,3 +47,20 @@ func TestTwiceTheCapacityKeepsGoodputAndEvictsNothing(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestCPUShortageDelaysTheRemovalOfAStalledReplica(t *testing.T) {
+	for requestCPUTime, expectedTimeout := range map[time.Duration]time.Duration{0: 600 * time.Millisecond, time.Microsecond: 1800 * time.Millisecond} {
+		s := &scenario{t: t, world: newWorld(newScheduler(0, nil), newDefaultOptions())}
+		err := s.catchViolation(func() {
+			s.createCluster()
+			s.nodes[0].requestCPUTime, s.nodes[2].isDiskStalled = requestCPUTime, true // The stall is not reported.
+			earlyCount, _ := s.offerWrites(100, expectedTimeout-50*time.Millisecond)
+			if lateCount, _ := s.offerWrites(100, 100*time.Millisecond); earlyCount > 0 || lateCount == 0 {
+				t.Errorf("earlyCount=%d and lateCount=%d, expected the first acknowledgement after %s", earlyCount, lateCount, expectedTimeout)
+			}
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+}

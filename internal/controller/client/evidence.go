@@ -38,6 +38,13 @@ func (e *evidence) addSchedulingDelay(health *protocol.NodeHealth) {
 	health.SchedulingDelayMs, health.IsShortOfCpu = uint32(e.schedulingDelay.GetValue(now).Milliseconds()), e.schedulingDelay.IsShortOfCPU(now)
 }
 
+// IsShortOfCPU reports whether the process's timers have recently been late throughout.
+func (c *Client) IsShortOfCPU() bool {
+	c.evidence.mutex.Lock()
+	defer c.evidence.mutex.Unlock()
+	return c.evidence.schedulingDelay.IsShortOfCPU(time.Since(c.evidence.startTime))
+}
+
 func (e *evidence) recordSuspicions(suspicions []*protocol.Suspicion) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

@@ -58,6 +58,8 @@ type Inputs struct {
 	SyncedBatch uint64
 	// IsStorageBusy makes the primaries of this node's copies refuse new writes.
 	IsStorageBusy bool
+	// IsShortOfCPU makes this node's primaries wait longer for their replicas.
+	IsShortOfCPU bool
 }
 
 // NewPlane returns a Plane that answers nothing until the first ApplyState. storage is nil for a gateway.
@@ -91,6 +93,7 @@ func (p *Plane) Step(driverTime time.Duration, inputs *Inputs) {
 	p.suspicions.SetTime(p.now)
 
 	p.Host.SetBusy(inputs.IsStorageBusy)
+	p.Host.SetShortOfCPU(inputs.IsShortOfCPU)
 	if inputs.SyncedBatch != 0 {
 		p.Host.HandleLogSynced(inputs.SyncedBatch)
 	}

@@ -25,8 +25,8 @@ type Host struct {
 	state       *cluster.State
 	incarnation uint64
 	// firstIncarnation is this process's lowest. All lower ones belong to earlier processes.
-	firstIncarnation uint64
-	isBusy           bool
+	firstIncarnation     uint64
+	isBusy, isShortOfCPU bool
 
 	copies    map[protocol.CopyID]*shardCopy
 	primaries map[protocol.ShardID]*primary
@@ -106,6 +106,13 @@ func (h *Host) SetTime(now time.Duration) {
 // SetBusy makes the primaries of all of this node's copies refuse new writes while isBusy is set.
 func (h *Host) SetBusy(isBusy bool) {
 	h.isBusy = isBusy
+}
+
+// SetShortOfCPU triples the time after which a member without progress is reported. Under overload a garbage
+// collection can delay a healthy replica that long, and removing it adds load. The control plane still
+// detects a silent node or a stalled disk by itself.
+func (h *Host) SetShortOfCPU(isShortOfCPU bool) {
+	h.isShortOfCPU = isShortOfCPU
 }
 
 // HandleLogSynced reports that all appends before SyncLog(batch) are durable.

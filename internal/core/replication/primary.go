@@ -220,6 +220,9 @@ func (p *primary) fireTimers() {
 	// Members that stall together are reported together, so that the control plane can tell a primary
 	// that is cut off from a replica that is.
 	timeout := p.host.options.FailureTimeout
+	if p.host.isShortOfCPU {
+		timeout *= 3
+	}
 	if slices.ContainsFunc(p.followers, func(f *follower) bool { return f.isRequired() && f.hasStalledFor(timeout) }) {
 		timeout /= 2
 	}
