@@ -49,7 +49,7 @@ func (s *Server) Serve(listener net.Listener) error {
 	if s.tlsConfig != nil {
 		config := s.tlsConfig.Clone()
 		config.DynamicRecordSizingDisabled = true // Each record costs a system call.
-		listener = tls.NewListener(&pacedListener{Listener: listener, waitForTurn: s.backend.WaitForConnectionTurn}, config)
+		listener = tls.NewListener(&pacedListener{Listener: listener, acquireCPUPermit: s.backend.AcquireConnectionPermit}, config)
 	}
 	return s.Server.Serve(listener)
 }

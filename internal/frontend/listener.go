@@ -6,26 +6,26 @@ import (
 )
 
 const (
-	// acceptsPerTurn exceeds maxHandshakeCount, so that connections wait for a permit rather than in the
+	// acceptsPerCPUPermit exceeds maxHandshakeCount, so that connections wait for a permit rather than in the
 	// kernel's FIFO backlog.
-	acceptsPerTurn = 64
+	acceptsPerCPUPermit = 64
 	// helloBufferSize holds a ClientHello with a post-quantum key share.
 	helloBufferSize = 2048
 )
 
-// pacedListener lies below TLS, and keeps handshakes from delaying the node's other work. It takes turns
+// pacedListener lies below TLS, and keeps handshakes from delaying the node's other work. It takes CPU permits
 // to accept connections, and one to answer each ClientHello. See journal/client-turns.md.
 type pacedListener struct {
 	net.Listener
-	waitForTurn func()
-	permits     handshakePermits
-	acceptCount atomic.Uint64
+	acquireCPUPermit func()
+	permits          handshakePermits
+	acceptCount      atomic.Uint64
 }
 
 // Accept implements net.Listener.
 func (l *pacedListener) Accept() (net.Conn, error) {
-	if l.acceptCount.Add(1)%acceptsPerTurn == 0 {
-		l.waitForTurn()
+	if l.acceptCount.Add(1)%acceptsPerCPUPermit == 0 {
+		l.acquireCPUPermit()
 	}
 	socket, err := l.Listener.Accept()
 	if err != nil {
@@ -64,7 +64,7 @@ func (c *pacedConnection) Read(buffer []byte) (int, error) {
 			return 0, net.ErrClosed
 		}
 		c.unreadInput = input[:count]
-		c.listener.waitForTurn()
+		c.listener.acquireCPUPermit()
 		c.hasPermit.Store(true)
 	}
 	count := copy(buffer, c.unreadInput)

@@ -23,8 +23,8 @@ func (l *pipeListener) Accept() (net.Conn, error) {
 func TestOnlyRunnableHandshakesHoldPermits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const connectionCount, hello = 3 * maxHandshakeCount, "hello"
-		inner, turns := &pipeListener{}, make(chan struct{}, 4*connectionCount)
-		listener := &pacedListener{Listener: inner, waitForTurn: func() { turns <- struct{}{} }}
+		inner, cpuPermits := &pipeListener{}, make(chan struct{}, 4*connectionCount)
+		listener := &pacedListener{Listener: inner, acquireCPUPermit: func() { cpuPermits <- struct{}{} }}
 		ready := make(chan net.Conn, connectionCount)
 		readHello := func(server net.Conn) {
 			input := make([]byte, len(hello))
@@ -33,10 +33,10 @@ func TestOnlyRunnableHandshakesHoldPermits(t *testing.T) {
 			}
 			ready <- server
 		}
-		requireCounts := func(stage string, expectedReadyCount, expectedTurnCount int) {
+		requireCounts := func(stage string, expectedReadyCount, expectedPermitCount int) {
 			t.Helper()
-			if synctest.Wait(); len(ready) != expectedReadyCount || len(turns) != expectedTurnCount {
-				t.Fatalf("%s: %d complete reads and %d turns, expected %d and %d", stage, len(ready), len(turns), expectedReadyCount, expectedTurnCount)
+			if synctest.Wait(); len(ready) != expectedReadyCount || len(cpuPermits) != expectedPermitCount {
+				t.Fatalf("%s: %d complete reads and %d CPU permits, expected %d and %d", stage, len(ready), len(cpuPermits), expectedReadyCount, expectedPermitCount)
 			}
 		}
 		sendToAll := func(text string) {
@@ -66,7 +66,7 @@ func TestOnlyRunnableHandshakesHoldPermits(t *testing.T) {
 		}
 		sendToAll(hello)
 		requireCounts("input after the handshake", 2*maxHandshakeCount, 2*connectionCount)
-		for range acceptsPerTurn {
+		for range acceptsPerCPUPermit {
 			_, _ = listener.Accept()
 		}
 		requireCounts("more connections", 2*maxHandshakeCount, 2*connectionCount+1)

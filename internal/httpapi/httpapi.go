@@ -50,7 +50,7 @@ func NewServer(options Options) *Server {
 		MemoryBudget:    options.MemoryBudget,
 		TransferTimeout: options.TransferTimeout,
 		IsReady:         func() bool { return options.Backend.GetState() != nil },
-		WaitForTurn:     options.Backend.WaitForTurn,
+		AcquirePermit:   options.Backend.AcquirePermit,
 		Authenticate:    options.Authenticate,
 		ObserveCall:     options.ObserveCall,
 		Logger:          options.Logger,

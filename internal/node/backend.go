@@ -55,14 +55,14 @@ func (n *Node) ExecuteAdmin(ctx context.Context, request *protocol.AdminRequest)
 	return response, err
 }
 
-// WaitForTurn implements service.Backend.
-func (n *Node) WaitForTurn() {
-	n.turns.requests.waitForTurn()
+// AcquirePermit implements service.Backend.
+func (n *Node) AcquirePermit() {
+	n.permits.requests.acquirePermit()
 }
 
-// WaitForConnectionTurn implements service.Backend.
-func (n *Node) WaitForConnectionTurn() {
-	n.turns.connections.waitForTurn()
+// AcquireConnectionPermit implements service.Backend.
+func (n *Node) AcquireConnectionPermit() {
+	n.permits.connections.acquirePermit()
 }
 
 // Execute implements service.Backend. A call that is in progress at Close never returns, since
@@ -92,7 +92,7 @@ func (n *Node) executeRequest(requests []protocol.Request, timeout time.Duration
 	if request.Status == dataplane.StatusCompleted && len(requests) > 0 {
 		n.options.Recorder.ObserveRequest(request.WriteCount, request.ReadCount, time.Since(startTime))
 	}
-	n.WaitForTurn() // Thousands of requests can complete at once, and their responses would fill the run queue.
+	n.AcquirePermit() // Thousands of requests can complete at once, and their responses would fill the run queue.
 	return errorsByStatus[request.Status]
 }
 

@@ -51,7 +51,7 @@ type Node struct {
 	control   *client.Client
 	loop      *eventLoop
 	health    healthMonitor
-	turns     *turnScheduler
+	permits   *permitScheduler
 
 	states *stateStore
 	// initialCopies are those on the disk when the process started.
@@ -129,13 +129,13 @@ func newNode(options Options, id protocol.NodeID) (n *Node, err error) {
 	n.published.Store(&publishedState{changed: make(chan struct{})})
 	n.health.checkCPUStarvation, n.health.getTransferTime = new(schedulerMonitor).checkStarvation, n.getTransferTime
 	n.loop = newEventLoop(n)
-	n.turns, err = newTurnScheduler()
+	n.permits, err = newPermitScheduler()
 	return n, err
 }
 
 func (n *Node) startLoop() {
 	n.background.Go(n.loop.run)
-	n.background.Go(func() { n.turns.runRounds(n.ctx) })
+	n.background.Go(func() { n.permits.runRounds(n.ctx) })
 	n.background.Go(n.adaptParallelism)
 }
 

@@ -35,12 +35,12 @@ type Backend interface {
 	// IsDiskFull reports whether any node's free space was recently below its watermark, as far as this node knows.
 	IsDiskFull(node protocol.NodeID) bool
 
-	// WaitForTurn precedes the parsing of each client request. It blocks while the node is short of CPU
+	// AcquirePermit precedes the parsing of each client request. It blocks while the node is short of CPU
 	// time, so that clients cannot delay its replies to peers.
-	WaitForTurn()
-	// WaitForConnectionTurn likewise precedes the work of each TLS handshake. Its turns are separate from
+	AcquirePermit()
+	// AcquireConnectionPermit likewise precedes the work of each TLS handshake. Its permits are separate from
 	// those of requests.
-	WaitForConnectionTurn()
+	AcquireConnectionPermit()
 	// Execute admits or refuses all requests together, forwards them to their primaries, retries
 	// them until timeout, and fills in their results. The caller may reuse the requests and
 	// the bytes that they refer to once it returns.

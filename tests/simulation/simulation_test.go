@@ -30,7 +30,7 @@ var expectedEvents = []string{
 	"node rolled back", "controller rolled back", "registration superseded", "data loss accepted", "service without a majority",
 	"service with a failed node", "read ok", "read unavailable", "write created", "write conflict", "write noop", "write missing", "write unknown",
 	"write overloaded", "write unavailable", "write index-deleted", "planned handoff", "handoff without a majority",
-	"state fetched from a node", "catalog check on an outdated node", "service during a deletion", "frame relayed", "request refused",
+	"state fetched from a node", "catalog check on an outdated node", "service during a deletion", "frame relayed", "request refused", "overload",
 	"feed ok", "feed cursor-expired", "feed history-changed", "change notice",
 	"operation through a gateway", "handoff known only to gateways", "cluster recovered", "cluster recovered with data loss",
 }

@@ -168,11 +168,11 @@ func (b *Backend) GetStateChanged() <-chan struct{} {
 	return b.changed
 }
 
-// WaitForTurn implements service.Backend. It never blocks, since this backend has no peers.
-func (b *Backend) WaitForTurn() {}
+// AcquirePermit implements service.Backend. It never blocks, since this backend has no peers.
+func (b *Backend) AcquirePermit() {}
 
-// WaitForConnectionTurn implements service.Backend. It never blocks either.
-func (b *Backend) WaitForConnectionTurn() {}
+// AcquireConnectionPermit implements service.Backend. It never blocks either.
+func (b *Backend) AcquireConnectionPermit() {}
 
 // IsDiskFull implements service.Backend.
 func (*Backend) IsDiskFull(protocol.NodeID) bool {

@@ -32,7 +32,7 @@ const (
 // goroutine, until its next byte makes Accept return it again. See journal/http-server.md.
 type suspendingListener struct {
 	net.Listener
-	waitForTurn     func()
+	acquirePermit   func()
 	logger          *slog.Logger
 	readable        chan *connection
 	closed          chan struct{}
@@ -45,7 +45,7 @@ type suspendingListener struct {
 
 func newSuspendingListener(inner net.Listener, options *Options) *suspendingListener {
 	listener := &suspendingListener{
-		Listener: inner, waitForTurn: options.WaitForTurn, logger: options.Logger,
+		Listener: inner, acquirePermit: options.AcquirePermit, logger: options.Logger,
 		readable: make(chan *connection), closed: make(chan struct{}), suspended: map[net.Conn]struct{}{},
 	}
 	go listener.acceptConnections()
@@ -80,7 +80,7 @@ func (l *suspendingListener) waitForRequest(socket net.Conn) {
 	if l.setSuspended(socket, true) && socket.SetDeadline(time.Now().Add(idleTimeout)) == nil {
 		_, err := io.ReadFull(socket, resumed.firstByte[:])
 		if l.setSuspended(socket, false) && err == nil {
-			l.waitForTurn() // It precedes the allocation of fasthttp's buffers, which costs more than a request.
+			l.acquirePermit() // It precedes the allocation of fasthttp's buffers, which costs more than a request.
 			select {
 			case l.readable <- resumed:
 				return
@@ -110,7 +110,7 @@ func (l *suspendingListener) isClosed() bool {
 }
 
 func (l *suspendingListener) closeSocket(socket net.Conn) error {
-	l.waitForTurn() // Closing costs as much as a request, and clients can disconnect all at once.
+	l.acquirePermit() // Closing costs as much as a request, and clients can disconnect all at once.
 	l.connectionCount.Add(-1)
 	return socket.Close()
 }
@@ -157,7 +157,7 @@ func handleConnectionState(conn net.Conn, state fasthttp.ConnState) {
 		c.isIdle.Store(true)
 	} else if state == fasthttp.StateActive {
 		c.isIdle.Store(false)
-		c.listener.waitForTurn()
+		c.listener.acquirePermit()
 	}
 }
 

@@ -40,9 +40,9 @@ type Options struct {
 	TransferTimeout time.Duration
 	// IsReady reports whether routes other than those of RoleNone can be served.
 	IsReady func() bool
-	// WaitForTurn is called when a request's first bytes have arrived, before they are parsed, and before
+	// AcquirePermit is called when a request's first bytes have arrived, before they are parsed, and before
 	// a connection is closed.
-	WaitForTurn func()
+	AcquirePermit func()
 	// Authenticate, if set, sees every request before its body is read. role is the route's, or
 	// RoleRead if no route matches. An error becomes the response. A nil Principal allows everything.
 	Authenticate func(request *fasthttp.RequestCtx, role Role) (Principal, error)

@@ -17,37 +17,37 @@ const (
 	roundSizeStep = 4
 	// maxRoundDuration exceeds the 10 to 20 ms after which a runtime without idle threads polls the network.
 	maxRoundDuration = 25 * time.Millisecond
-	// A round has one turn for new connections per requestsPerConnectionTurn of its size.
-	requestsPerConnectionTurn = 16
+	// A round has one permit for new connections per requestsPerConnectionPermit of its size.
+	requestsPerConnectionPermit = 16
 )
 
-// turnScheduler gives a node's own goroutines priority over its clients' requests and new connections.
+// permitScheduler gives a node's own goroutines priority over its clients' requests and new connections.
 // The Go scheduler has no priorities: a peer's frame, the event loop and the log writer would each wait
 // behind the goroutines of all readable client connections, for longer than the failure timeout. So these
-// wait for a turn, and turns are issued in rounds. A round ends as soon as a thread is idle, so nothing
+// wait for a permit, and permits are issued in rounds. A round ends as soon as a thread is idle, so nothing
 // waits while CPU time is available. See journal/client-turns.md.
-type turnScheduler struct {
-	requests, connections  turnQueue
+type permitScheduler struct {
+	requests, connections  permitQueue
 	needsRound             chan struct{}
 	pipeReader, pipeWriter *os.File
 }
 
-func newTurnScheduler() (s *turnScheduler, err error) {
-	s = &turnScheduler{needsRound: make(chan struct{}, 1)}
-	s.requests = turnQueue{turns: make(chan struct{}, maxRoundSize), needsRound: s.needsRound}
-	s.connections = turnQueue{turns: make(chan struct{}, maxRoundSize/requestsPerConnectionTurn), needsRound: s.needsRound}
+func newPermitScheduler() (s *permitScheduler, err error) {
+	s = &permitScheduler{needsRound: make(chan struct{}, 1)}
+	s.requests = permitQueue{permits: make(chan struct{}, maxRoundSize), needsRound: s.needsRound}
+	s.connections = permitQueue{permits: make(chan struct{}, maxRoundSize/requestsPerConnectionPermit), needsRound: s.needsRound}
 	if s.pipeReader, s.pipeWriter, err = os.Pipe(); err != nil {
-		return nil, fmt.Errorf("create the turn scheduler's pipe: %w", err)
+		return nil, fmt.Errorf("create the permit scheduler's pipe: %w", err)
 	}
 	return s, nil
 }
 
-// runRounds issues turns until ctx ends, after which nothing waits for one.
-func (s *turnScheduler) runRounds(ctx context.Context) {
+// runRounds issues permits until ctx ends, after which nothing waits for one.
+func (s *permitScheduler) runRounds(ctx context.Context) {
 	defer s.pipeReader.Close()
 	defer s.pipeWriter.Close()
-	defer close(s.requests.turns)
-	defer close(s.connections.turns)
+	defer close(s.requests.permits)
+	defer close(s.connections.permits)
 	for roundSize := maxRoundSize; ; {
 		s.startRound(roundSize)
 		select {
@@ -63,9 +63,9 @@ func (s *turnScheduler) runRounds(ctx context.Context) {
 	}
 }
 
-func (s *turnScheduler) startRound(roundSize int) {
-	s.requests.issueTurns(roundSize)
-	s.connections.issueTurns(roundSize / requestsPerConnectionTurn)
+func (s *permitScheduler) startRound(roundSize int) {
+	s.requests.issuePermits(roundSize)
+	s.connections.issuePermits(roundSize / requestsPerConnectionPermit)
 }
 
 func getNextRoundSize(roundSize int, roundDuration time.Duration) int {
@@ -77,7 +77,7 @@ func getNextRoundSize(roundSize int, roundDuration time.Duration) int {
 
 // waitForPoller returns after the runtime has polled the network, which it does when a thread is idle.
 // Every socket that was ready earlier has then been reported. runtime.Gosched does not ensure that.
-func (s *turnScheduler) waitForPoller() error {
+func (s *permitScheduler) waitForPoller() error {
 	rawReader, err := s.pipeReader.SyscallConn()
 	if err != nil {
 		return err
@@ -100,15 +100,15 @@ func (s *turnScheduler) waitForPoller() error {
 	return err
 }
 
-// turnQueue is a token bucket whose waiters are served in FIFO order.
-type turnQueue struct {
-	turns      chan struct{}
+// permitQueue is a token bucket whose waiters are served in FIFO order.
+type permitQueue struct {
+	permits    chan struct{}
 	needsRound chan<- struct{}
 }
 
-func (q *turnQueue) waitForTurn() {
-	<-q.turns
-	if len(q.turns) <= cap(q.turns)/2 {
+func (q *permitQueue) acquirePermit() {
+	<-q.permits
+	if len(q.permits) <= cap(q.permits)/2 {
 		select {
 		case q.needsRound <- struct{}{}:
 		default:
@@ -116,9 +116,9 @@ func (q *turnQueue) waitForTurn() {
 	}
 }
 
-// issueTurns counts the unused turns toward turnCount.
-func (q *turnQueue) issueTurns(turnCount int) {
-	for range turnCount - len(q.turns) {
-		q.turns <- struct{}{}
+// issuePermits counts the unused permits toward permitCount.
+func (q *permitQueue) issuePermits(permitCount int) {
+	for range permitCount - len(q.permits) {
+		q.permits <- struct{}{}
 	}
 }

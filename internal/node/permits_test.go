@@ -9,9 +9,9 @@ import (
 	"time"
 )
 
-func createTurnScheduler(t *testing.T) *turnScheduler {
+func createPermitScheduler(t *testing.T) *permitScheduler {
 	t.Helper()
-	s, err := newTurnScheduler()
+	s, err := newPermitScheduler()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -21,11 +21,11 @@ func createTurnScheduler(t *testing.T) *turnScheduler {
 
 func TestRoundStartsLimitedRequestsInArrivalOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := createTurnScheduler(t)
+		s := createPermitScheduler(t)
 		started := make(chan int, 2*minRoundSize)
 		for index := range cap(started) {
 			go func() {
-				s.requests.waitForTurn()
+				s.requests.acquirePermit()
 				started <- index
 			}()
 			synctest.Wait()
@@ -45,22 +45,22 @@ func TestRoundStartsLimitedRequestsInArrivalOrder(t *testing.T) {
 	})
 }
 
-func TestNewConnectionsTakeNoRequestTurns(t *testing.T) {
+func TestNewConnectionsTakeNoRequestPermits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := createTurnScheduler(t)
-		defer close(s.connections.turns)
+		s := createPermitScheduler(t)
+		defer close(s.connections.permits)
 		s.startRound(maxRoundSize)
-		s.startRound(maxRoundSize) // Unused turns do not accumulate.
+		s.startRound(maxRoundSize) // Unused permits do not accumulate.
 		started := make(chan struct{}, maxRoundSize)
 		for range maxRoundSize {
 			go func() {
-				s.connections.waitForTurn()
+				s.connections.acquirePermit()
 				started <- struct{}{}
 			}()
 		}
 		synctest.Wait()
-		if expectedCount := maxRoundSize / requestsPerConnectionTurn; len(started) != expectedCount || len(s.requests.turns) != maxRoundSize {
-			t.Fatalf("%d connections started with %d request turns left, expected %d and %d", len(started), len(s.requests.turns), expectedCount, maxRoundSize)
+		if expectedCount := maxRoundSize / requestsPerConnectionPermit; len(started) != expectedCount || len(s.requests.permits) != maxRoundSize {
+			t.Fatalf("%d connections started with %d request permits left, expected %d and %d", len(started), len(s.requests.permits), expectedCount, maxRoundSize)
 		}
 	})
 }
@@ -78,8 +78,8 @@ func TestRoundSizeFollowsRoundDuration(t *testing.T) {
 }
 
 // A lost wake-up makes this test time out.
-func TestEveryWaiterGetsTurn(t *testing.T) {
-	s := createTurnScheduler(t)
+func TestEveryWaiterGetsPermit(t *testing.T) {
+	s := createPermitScheduler(t)
 	if err := s.waitForPoller(); err != nil {
 		t.Fatal(err)
 	}
@@ -91,8 +91,8 @@ func TestEveryWaiterGetsTurn(t *testing.T) {
 		for range 4 * maxRoundSize {
 			waiters.Go(func() {
 				for range 10 {
-					s.requests.waitForTurn()
-					s.connections.waitForTurn()
+					s.requests.acquirePermit()
+					s.connections.acquirePermit()
 				}
 			})
 		}
