@@ -114,15 +114,16 @@ func findLastRoutingStart(documents []protocol.Document) int {
 // ScanLiveDocuments returns the page of a ReadExport: a window that has all seq_nos and no tombstones.
 func ScanLiveDocuments(read *protocol.Read, scan Scanner, copyDocument func(*protocol.Document) protocol.Document) ([]protocol.Document, error) {
 	p := page{read: read}
+	var documents []protocol.Document
 	_, err := scan(0, math.MaxUint64, protocol.Key(read.After), func(document *protocol.Document) bool {
 		if read.OmitsSource {
 			document.Source = nil
 		}
 		hasSpace := !document.IsLive || p.addDocument(copyDocument(document))
-		if !hasSpace {
-			p.documents = p.documents[:len(p.documents)-1]
+		if hasSpace {
+			documents = p.documents
 		}
 		return hasSpace
 	})
-	return p.documents, err
+	return documents, err
 }
