@@ -1,6 +1,8 @@
 package engine
 
 import (
+	"slices"
+
 	"syncset/internal/core/feed"
 	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
@@ -25,13 +27,10 @@ func (e *Engine) ScanChanges(copyID protocol.CopyID, afterSeqNo, throughSeqNo ui
 		return partition.Summary{}, err
 	}
 	defer v.closeView()
+	v.buffers = slices.DeleteFunc(v.buffers, func(buffer bufferedRun) bool { return buffer.lastSeqNo <= afterSeqNo })
 	for i := range v.buffers {
-		v.buffers[i].Records = v.buffers[i].SelectValues(func(value []byte) bool {
-			seqNo, _ := storage.PeekValue(value)
-			return seqNo > afterSeqNo
-		})
+		v.buffers[i].Records = v.buffers[i].SortAll()
 	}
-	v.sortBuffers(afterKey)
 	return v.state.Summary, v.mergeRecords(v.tables, storage.Range{After: afterKey, AfterSeqNo: afterSeqNo}, func(document *protocol.Document, _ []byte) bool {
 		return document.SeqNo <= afterSeqNo || document.SeqNo > throughSeqNo || visit(document)
 	})

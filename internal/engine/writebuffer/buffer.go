@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"hash/maphash"
 	"slices"
+	"sync/atomic"
 
 	"syncset/internal/core/protocol"
 )
@@ -48,6 +49,8 @@ type Buffer struct {
 	// list. Tolerating collisions spares Put the cache misses of comparing with an earlier record.
 	previousInRouting []uint32
 	byKey, byRouting  hashIndex
+	// keyOrder has the indices of a prefix of addresses, sorted by key. Only Records.SortAll fills it.
+	keyOrder atomic.Pointer[[]uint32]
 }
 
 // GetSize returns the buffer's approximate memory size in bytes.
@@ -97,7 +100,7 @@ func (b *Buffer) SelectAll() Records {
 	if b == nil {
 		return Records{}
 	}
-	return Records{chunks: b.chunks, addresses: slices.Clone(b.addresses)}
+	return Records{chunks: b.chunks, addresses: slices.Clone(b.addresses), keyOrder: &b.keyOrder}
 }
 
 // SelectRouting returns the latest record of every key that has this routing prefix.

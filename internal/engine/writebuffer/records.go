@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"syncset/internal/core/protocol"
 )
@@ -12,6 +13,8 @@ import (
 type Records struct {
 	chunks    arena
 	addresses []address
+	// keyOrder is that of the Buffer in the result of SelectAll, and otherwise nil.
+	keyOrder *atomic.Pointer[[]uint32]
 }
 
 // GetCount returns the number of records.
