@@ -3,6 +3,8 @@ package scenarios
 import (
 	"math"
 	"testing"
+
+	"syncset/internal/tools/scenario"
 )
 
 func TestRackReturnsWithoutSnapshot(t *testing.T) {
@@ -14,6 +16,11 @@ func TestRackReturnsWithoutSnapshot(t *testing.T) {
 			requireFigure(t, report, "snapshots", 0, 0)
 		})
 	}
+}
+
+func TestSilentRackLosesNoWriteThroughGateways(t *testing.T) {
+	report := runSmallScenario(t, "rack-silent", func(options *scenario.Options) { options.Cluster.GatewayCount = 2 })
+	requireFigure(t, report, "promotions", 1, math.MaxInt)
 }
 
 // The scenario itself fails if a write is released before the first removal is committed.

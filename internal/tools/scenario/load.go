@@ -46,10 +46,13 @@ type Load struct {
 	runs      []*bench.Run
 }
 
-// NewLoad creates a key space whose clients use nodes, or all active nodes, unless the cluster has gateways.
+// NewLoad creates a key space whose clients use nodes, or else the gateways, or else all active nodes.
 // intercept can be nil.
 func (s *Session) NewLoad(ctx context.Context, workload bench.Workload, nodes processes, intercept Interceptor) (*Load, error) {
-	nodeClient, err := s.Cluster.GetClient(s.Cluster.GetLoadTargets(nodes...)...)
+	if len(nodes) == 0 {
+		nodes = s.Cluster.GetLoadTargets()
+	}
+	nodeClient, err := s.Cluster.GetClient(nodes...)
 	if err != nil {
 		return nil, err
 	}
@@ -98,7 +101,7 @@ func (s *Session) StartMainLoad(ctx context.Context, options MainLoadOptions) er
 	if err != nil {
 		return err
 	}
-	keySpace, err := s.NewLoad(ctx, workload, options.Nodes, options.Intercept)
+	keySpace, err := s.NewLoad(ctx, workload, s.Cluster.GetLoadTargets(options.Nodes...), options.Intercept)
 	if err != nil {
 		return err
 	}
