@@ -58,14 +58,14 @@ func (c *pacedConnection) Read(buffer []byte) (int, error) {
 		if err := c.listener.permits.acquirePermit(); err != nil {
 			return 0, err
 		}
+		c.listener.acquireCPUPermit()
+		c.hasPermit.Store(true)
 		// A handshake costs as much as ten requests, and its client may have timed out during the wait.
 		if socket, canCheck := c.Conn.(interface{ IsClosedByPeer() bool }); canCheck && socket.IsClosedByPeer() {
-			c.listener.permits.releasePermit()
+			c.releasePermit()
 			return 0, net.ErrClosed
 		}
 		c.unreadInput = input[:count]
-		c.listener.acquireCPUPermit()
-		c.hasPermit.Store(true)
 	}
 	count := copy(buffer, c.unreadInput)
 	c.unreadInput = c.unreadInput[count:]

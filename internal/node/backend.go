@@ -92,7 +92,7 @@ func (n *Node) executeRequest(requests []protocol.Request, timeout time.Duration
 	if request.Status == dataplane.StatusCompleted && len(requests) > 0 {
 		n.options.Recorder.ObserveRequest(request.WriteCount, request.ReadCount, time.Since(startTime))
 	}
-	n.AcquirePermit() // Thousands of requests can complete at once, and their responses would fill the run queue.
+	n.permits.responses.acquirePermit() // Thousands of requests can complete at once, and their responses would fill the run queue.
 	return errorsByStatus[request.Status]
 }
 

@@ -18,7 +18,7 @@ const (
 	// maxRoundDuration exceeds the 10 to 20 ms after which a runtime without idle threads polls the network.
 	maxRoundDuration = 25 * time.Millisecond
 	// A round has one permit for new connections per requestsPerConnectionPermit of its size.
-	requestsPerConnectionPermit = 16
+	requestsPerConnectionPermit = 8
 )
 
 // permitScheduler gives a node's own goroutines priority over its clients' requests and new connections.
@@ -27,14 +27,16 @@ const (
 // wait for a permit, and permits are issued in rounds. A round ends as soon as a thread is idle, so nothing
 // waits while CPU time is available. See journal/client-turns.md.
 type permitScheduler struct {
-	requests, connections  permitQueue
-	needsRound             chan struct{}
-	pipeReader, pipeWriter *os.File
+	// Responses have their own queue, so that finished work never waits behind new requests.
+	requests, responses, connections permitQueue
+	needsRound                       chan struct{}
+	pipeReader, pipeWriter           *os.File
 }
 
 func newPermitScheduler() (s *permitScheduler, err error) {
 	s = &permitScheduler{needsRound: make(chan struct{}, 1)}
 	s.requests = permitQueue{permits: make(chan struct{}, maxRoundSize), needsRound: s.needsRound}
+	s.responses = permitQueue{permits: make(chan struct{}, maxRoundSize), needsRound: s.needsRound}
 	s.connections = permitQueue{permits: make(chan struct{}, maxRoundSize/requestsPerConnectionPermit), needsRound: s.needsRound}
 	if s.pipeReader, s.pipeWriter, err = os.Pipe(); err != nil {
 		return nil, fmt.Errorf("create the permit scheduler's pipe: %w", err)
@@ -47,6 +49,7 @@ func (s *permitScheduler) runRounds(ctx context.Context) {
 	defer s.pipeReader.Close()
 	defer s.pipeWriter.Close()
 	defer close(s.requests.permits)
+	defer close(s.responses.permits)
 	defer close(s.connections.permits)
 	for roundSize := maxRoundSize; ; {
 		s.startRound(roundSize)
@@ -65,6 +68,7 @@ func (s *permitScheduler) runRounds(ctx context.Context) {
 
 func (s *permitScheduler) startRound(roundSize int) {
 	s.requests.issuePermits(roundSize)
+	s.responses.issuePermits(roundSize)
 	s.connections.issuePermits(roundSize / requestsPerConnectionPermit)
 }
 

@@ -155,8 +155,7 @@ type connection struct {
 func handleConnectionState(conn net.Conn, state fasthttp.ConnState) {
 	if c := conn.(*connection); state == fasthttp.StateIdle {
 		c.isIdle.Store(true)
-	} else if state == fasthttp.StateActive {
-		c.isIdle.Store(false)
+	} else if state == fasthttp.StateActive && c.isIdle.Swap(false) { // waitForRequest has the first request's permit.
 		c.listener.acquirePermit()
 	}
 }
