@@ -203,7 +203,7 @@ func (c *comparison) measureRow(ctx context.Context, s *system, r row, connectio
 			return bench.Summary{}, err
 		}
 	}
-	countsDeferredWork := c.fillDuration > 0 && isScored && isWrite && !r.isLatency
+	countsDeferredWork := c.documentCount > 0 && isScored && isWrite && !r.isLatency
 	if countsDeferredWork {
 		load.WarmUp = 0
 	}
@@ -216,7 +216,7 @@ func (c *comparison) measureRow(ctx context.Context, s *system, r row, connectio
 	if err == nil && isWrite {
 		count, fraction := generator.CountDocuments(), 1.0
 		s.acknowledgedCount += count
-		if c.fillDuration > 0 {
+		if c.documentCount > 0 {
 			fraction = rowSampleSize / float64(count)
 		}
 		if isScored {

@@ -19,8 +19,10 @@ const (
 	// probeRate is the rate of the open-loop single writes that detect stalls.
 	probeRate      = 100
 	stallThreshold = 100 * time.Millisecond
-	// minFreeDiskBytes ends a fill early, and leaves space for compactions and the rounds.
-	minFreeDiskBytes = 14 << 30
+	// minFreeDiskBytes leaves space for compactions.
+	minFreeDiskBytes     = 1 << 30
+	singleWritesPerCycle = 10_000
+	fillTimeout          = 24 * time.Hour
 )
 
 // fillReport describes one system's fill, and the checks after its rounds.
@@ -32,6 +34,8 @@ type fillReport struct {
 	// Probe covers the whole fill, and so does its ServerCPUSeconds.
 	Probe              bench.Summary `json:"probe"`
 	StalledSecondCount int           `json:"stalled_seconds"`
+	// DeferredCPUSeconds is the server CPU time from the end of the fill until the system is idle.
+	DeferredCPUSeconds float64 `json:"deferred_cpu_seconds"`
 	// At the end of the fill. The bytes are those of all nodes.
 	DocumentCount uint64 `json:"documents"`
 	DiskBytes     int64  `json:"disk_bytes"`
@@ -44,7 +48,7 @@ type fillReport struct {
 	RestartSeconds    float64 `json:"restart_seconds,omitempty"`
 }
 
-// fillSystem saturates s with writes for fillDuration.
+// fillSystem saturates s with writes until it has documentCount documents.
 func (c *comparison) fillSystem(ctx context.Context, s *system) (*bench.Generator, *fillReport, error) {
 	workload, err := bench.GetWorkload("writes")
 	if err != nil {
@@ -55,7 +59,7 @@ func (c *comparison) fillSystem(ctx context.Context, s *system) (*bench.Generato
 	if err != nil {
 		return nil, nil, err
 	}
-	load := s.createLoad(workload.Mix, probeRate, 2*c.fillDuration+time.Hour)
+	load := s.createLoad(workload.Mix, probeRate, fillTimeout)
 	load.Rate = probeRate
 	probe, err := generator.Start(ctx, load)
 	if err != nil {
@@ -72,22 +76,24 @@ func (c *comparison) fillSystem(ctx context.Context, s *system) (*bench.Generato
 			report.StalledSecondCount++
 		}
 	}
+	if report.DeferredCPUSeconds, err = s.waitUntilIdle(ctx); err != nil {
+		return nil, nil, err
+	}
 	s.acknowledgedCount += generator.CountDocuments()
 	report.Probe, report.DocumentCount, report.DiskBytes = result.Summarize(), s.acknowledgedCount, sumFileSizes(s.directory)
 	report.WrittenBytes, report.PeakResidentBytes, err = s.measureProcesses()
 	return generator, report, err
 }
 
-// runFillCycles alternates two closed-loop phases. Bulk writes run until the cycle's share of
-// documentCount exists, for at most 90% of the cycle. Single writes take the rest. Three quarters of
-// those overwrite a state, so that a fast system stays saturated without filling the disk.
+// runFillCycles alternates two closed-loop phases. Both are bounded by a request count, so every system
+// receives the same writes. Bulk writes run until the cycle's share of documentCount exists. Three
+// quarters of the single writes that follow overwrite a state.
 func (c *comparison) runFillCycles(ctx context.Context, s *system, generator *bench.Generator, report *fillReport) error {
-	cycleDuration, startTime := c.fillDuration/fillCycleCount, time.Now()
-	createdCount := int64(s.acknowledgedCount) // A lower estimate: it omits the states.
+	startTime := time.Now()
+	createdCount := int64(s.acknowledgedCount) // It omits the states and the probe's documents.
 	for cycle := int64(1); cycle <= fillCycleCount; cycle++ {
 		if isDiskSpaceBelow(s.directory, minFreeDiskBytes) {
-			reportProgress("ending the fill of %s: less than %d GiB of disk are free", s.name, minFreeDiskBytes>>30)
-			break
+			return fmt.Errorf("less than %d GiB of disk are free at %d documents; lower --documents", minFreeDiskBytes>>30, createdCount)
 		}
 		runPhase := func(name string, load bench.Load, summaries *[]bench.Summary, writesPerScan uint64) error {
 			result, err := generator.Execute(ctx, load)
@@ -103,13 +109,14 @@ func (c *comparison) runFillCycles(ctx context.Context, s *system, generator *be
 			reportRun(fmt.Sprint("cycle ", cycle), s, row{name: fmt.Sprintf("%s to %.1fM", name, float64(createdCount)/1e6)}, summary)
 			return nil
 		}
-		load := s.createLoad(bench.Mix{bench.OperationBulk: 1}, c.bulkConnectionCount, cycleDuration*9/10)
-		load.RequestLimit = max(100, 1+(int64(c.documentCount)*cycle/fillCycleCount-createdCount)/int64(c.bulkSize))
+		probeCount := int64(time.Since(startTime).Seconds() * probeRate)
+		load := s.createLoad(bench.Mix{bench.OperationBulk: 1}, c.bulkConnectionCount, fillTimeout)
+		load.RequestLimit = max(1, (int64(c.documentCount)*cycle/fillCycleCount-createdCount-probeCount)/int64(c.bulkSize))
 		if err := runPhase("Bulk", load, &report.BulkPhases, 1); err != nil {
 			return err
 		}
-		remaining := max(cycleDuration/20, time.Duration(cycle)*cycleDuration-time.Since(startTime))
-		load = s.createLoad(bench.Mix{bench.OperationScan: 1, bench.OperationState: 3}, slices.Max(c.connectionCounts), remaining)
+		load = s.createLoad(bench.Mix{bench.OperationScan: 1, bench.OperationState: 3}, slices.Max(c.connectionCounts), fillTimeout)
+		load.RequestLimit = singleWritesPerCycle
 		if err := runPhase("Single", load, &report.SinglePhases, 4); err != nil {
 			return err
 		}
@@ -117,7 +124,7 @@ func (c *comparison) runFillCycles(ctx context.Context, s *system, generator *be
 	return nil
 }
 
-var fillColumns = []string{"Fill", "Documents", "Bulk writes/s, first and last sixth", "Single writes/s, first and last sixth",
+var fillColumns = []string{"Fill", "Documents", "Per CPU-second, with deferred work", "Bulk writes/s, first and last sixth", "Single writes/s, first and last sixth",
 	"Probe p99, longest wait, seconds with a stall", "Disk bytes, written bytes per document and node", "Peak resident MiB", "Stored, acknowledged, read back", "Restart"}
 
 func (f *fillReport) formatCells() []string {
@@ -125,7 +132,8 @@ func (f *fillReport) formatCells() []string {
 	if f.RestartSeconds > 0 {
 		restart = fmt.Sprintf("%.1f s", f.RestartSeconds)
 	}
-	return []string{f.System, fmt.Sprintf("%d in %.0f s", f.DocumentCount, f.Probe.DurationSeconds), formatTrend(f.BulkPhases), formatTrend(f.SinglePhases),
+	return []string{f.System, fmt.Sprintf("%d in %.0f s", f.DocumentCount, f.Probe.DurationSeconds),
+		fmt.Sprintf("%.0f", float64(f.DocumentCount)/(f.Probe.ServerCPUSeconds+f.DeferredCPUSeconds)), formatTrend(f.BulkPhases), formatTrend(f.SinglePhases),
 		fmt.Sprintf("%.0f ms, %.0f ms, %d", f.Probe.P99MS, f.Probe.LongestWaitMS, f.StalledSecondCount),
 		fmt.Sprintf("%.0f, %.0f", float64(f.DiskBytes)/copyCount, float64(f.WrittenBytes)/copyCount), fmt.Sprint(f.PeakResidentBytes >> 20),
 		fmt.Sprintf("%d, %d, %d", f.StoredCount, f.AcknowledgedCount, f.ReadBackCount), restart}

@@ -98,7 +98,7 @@ func runComparison() error {
 		return err
 	}
 	c := &comparison{options: o}
-	if o.fillDuration > 0 {
+	if o.documentCount > 0 {
 		err = c.runSustained(ctx)
 	} else {
 		err = c.runAlternating(ctx)

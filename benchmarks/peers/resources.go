@@ -17,7 +17,7 @@ const (
 	// A system is idle during a second in which all its processes use less than idleCoreCount.
 	// That is above the cost of syncset's heartbeats (0.15 to 0.2), and below that of one compaction.
 	idleCoreCount = 0.3
-	idleTimeout   = 20 * time.Second
+	idleTimeout   = 2 * time.Minute
 )
 
 // waitUntilIdle returns the CPU seconds that the system spends on deferred flushes and compactions.

@@ -25,26 +25,24 @@ const (
 
 // sustainedOptions holds the flags of the comparison on data that does not fit in memory.
 type sustainedOptions struct {
-	fillDuration              time.Duration
 	documentCount, sampleSize uint64
 	pageCacheGiB              int
 	resumes                   bool
 }
 
 func (o *sustainedOptions) addSustainedFlags() {
-	pflag.DurationVar(&o.fillDuration, "sustained", 0, "run one system at a time, and saturate it with writes for this long before its rounds")
-	pflag.Uint64Var(&o.documentCount, "documents", 100_000_000, "with --sustained: documents per node to reach")
-	pflag.Uint64Var(&o.sampleSize, "read-back", 500_000, "with --sustained: documents to read back at the end")
-	pflag.IntVar(&o.pageCacheGiB, "page-cache", 2, "with --sustained: GiB per node that a memory cgroup allows beyond the processes' own memory; 0 sets no limit")
-	pflag.BoolVar(&o.resumes, "resume", false, "with --sustained: keep the results in --output, and skip their systems")
+	pflag.Uint64Var(&o.documentCount, "documents", 0, "run one system at a time, and fill it with this many documents per node before its rounds")
+	pflag.Uint64Var(&o.sampleSize, "read-back", 500_000, "with --documents: documents to read back at the end")
+	pflag.IntVar(&o.pageCacheGiB, "page-cache", 2, "with --documents: GiB per node that a memory cgroup allows beyond the processes' own memory; 0 sets no limit")
+	pflag.BoolVar(&o.resumes, "resume", false, "with --documents: keep the results in --output, and skip their systems")
 }
 
 func (o *options) validateSustainedOptions() error {
-	if o.fillDuration < 0 || o.pageCacheGiB < 0 {
-		return errors.New("--sustained and --page-cache must not be negative")
+	if o.pageCacheGiB < 0 {
+		return errors.New("--page-cache must not be negative")
 	}
-	if o.resumes && (o.fillDuration == 0 || o.outputPath == "") {
-		return errors.New("--resume requires --sustained and --output")
+	if o.resumes && (o.documentCount == 0 || o.outputPath == "") {
+		return errors.New("--resume requires --documents and --output")
 	}
 	return nil
 }
