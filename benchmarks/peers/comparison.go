@@ -18,17 +18,26 @@ type row struct {
 	// isLatency selects an open-loop run that is scored by p99. Other rows saturate, and are scored
 	// by operations per server CPU-second.
 	isLatency bool
-	// The ratios to the best peer that syncset must reach, and aims for.
+	// isRouted sends each request to its primary. Otherwise a client of syncset or OpenSearch uses any node.
+	isRouted bool
+	// The ratios to the best of peerNames that syncset must reach, and aims for.
+	peerNames               []string
 	requiredRatio, aimRatio float64
 }
 
+// documentStoreNames are the peers that, like syncset, hold more data than fits in memory.
+var documentStoreNames = []string{openSearchName, mongoDBName}
+
 // rows are in running order. Reads come first, so that no work deferred by writes is charged to them.
+// A routed row follows its unrouted one.
 var rows = []row{
-	{name: "Gets", operation: bench.OperationGet, requiredRatio: 3, aimRatio: 5},
-	{name: "Parcel history reads", operation: bench.OperationHistory, requiredRatio: 5, aimRatio: 10},
-	{name: "Write p99", operation: bench.OperationScan, isLatency: true, requiredRatio: 3, aimRatio: 5},
-	{name: "Single-document writes", operation: bench.OperationScan, requiredRatio: 5, aimRatio: 10},
-	{name: "Bulk writes", operation: bench.OperationBulk, requiredRatio: 3, aimRatio: 5},
+	{name: "Gets", operation: bench.OperationGet, peerNames: documentStoreNames, requiredRatio: 3, aimRatio: 5},
+	{name: "Histories", operation: bench.OperationHistory, peerNames: documentStoreNames, requiredRatio: 5, aimRatio: 10},
+	{name: "Histories, routed", operation: bench.OperationHistory, isRouted: true, peerNames: documentStoreNames, requiredRatio: 5, aimRatio: 10},
+	{name: "Write p99", operation: bench.OperationScan, isLatency: true, peerNames: documentStoreNames, requiredRatio: 3, aimRatio: 5},
+	{name: "Single writes", operation: bench.OperationScan, peerNames: documentStoreNames, requiredRatio: 8, aimRatio: 15},
+	{name: "Single writes, routed", operation: bench.OperationScan, isRouted: true, peerNames: []string{valkeyName}, requiredRatio: 1, aimRatio: 2},
+	{name: "Bulk writes", operation: bench.OperationBulk, peerNames: documentStoreNames, requiredRatio: 4, aimRatio: 6},
 }
 
 // measurement is one run of one row.
@@ -41,7 +50,7 @@ type measurement struct {
 
 // results is the content of the --output file.
 type results struct {
-	// LatencyRate is half of the faster peer's maximum rate of single-document writes.
+	// LatencyRate is half of the faster document store's maximum rate of single writes, or of any system's without one.
 	LatencyRate  float64       `json:"latency_rate"`
 	Measurements []measurement `json:"measurements"`
 	Fills        []*fillReport `json:"fills,omitempty"`
@@ -105,7 +114,17 @@ func flushSystems(ctx context.Context, systems []*system) error {
 
 func (c *comparison) runRound(ctx context.Context, s *system, round int) error {
 	for _, r := range rows {
-		summary, err := c.measureRow(ctx, s, r, s.connectionCounts[r.name], c.duration, true)
+		if r.isRouted && s.findEndpoint == nil { // The previous row was routed too.
+			previous := c.Measurements[len(c.Measurements)-1]
+			previous.Row = r.name
+			c.Measurements = append(c.Measurements, previous)
+			continue
+		}
+		connectionCount := s.connectionCounts[r.operation]
+		if r.isLatency {
+			connectionCount = slices.Max(c.connectionCounts)
+		}
+		summary, err := c.measureRow(ctx, s, r, connectionCount, c.duration, true)
 		if err != nil {
 			return fmt.Errorf("%s on %s: %w", r.name, s.name, err)
 		}
@@ -133,7 +152,7 @@ func (c *comparison) preloadParcels(ctx context.Context, s *system) error {
 
 // warmSystem warms every code path, and calibrates.
 func (c *comparison) warmSystem(ctx context.Context, s *system) error {
-	if err := s.refresh(ctx); err != nil {
+	if err := s.refreshDocuments(ctx); err != nil {
 		return err
 	}
 	warmUp := c.warmUp
@@ -152,14 +171,11 @@ func (c *comparison) warmSystem(ctx context.Context, s *system) error {
 // calibrateSystem chooses each row's connection count, and raises LatencyRate. A store with a thread
 // per connection is most efficient with few, and one that batches with many.
 func (c *comparison) calibrateSystem(ctx context.Context, s *system) error {
-	s.connectionCounts = make(map[string]int)
+	s.connectionCounts = map[bench.Operation]int{bench.OperationBulk: c.bulkConnectionCount}
+	isDocumentStore := func(name string) bool { return slices.Contains(documentStoreNames, name) }
+	setsLatencyRate := isDocumentStore(s.name) || !slices.ContainsFunc(c.systemNames, isDocumentStore)
 	for _, r := range rows {
-		if r.isLatency {
-			s.connectionCounts[r.name] = slices.Max(c.connectionCounts)
-			continue
-		}
-		if r.operation == bench.OperationBulk {
-			s.connectionCounts[r.name] = c.bulkConnectionCount
+		if r.isLatency || s.connectionCounts[r.operation] > 0 {
 			continue
 		}
 		bestScore := 0.0
@@ -170,9 +186,9 @@ func (c *comparison) calibrateSystem(ctx context.Context, s *system) error {
 			}
 			reportRun("calibration", s, r, summary)
 			if *summary.OperationsPerCPUSecond >= bestScore {
-				bestScore, s.connectionCounts[r.name] = *summary.OperationsPerCPUSecond, count
+				bestScore, s.connectionCounts[r.operation] = *summary.OperationsPerCPUSecond, count
 			}
-			if r.operation == bench.OperationScan && (s.name != syncsetName || len(c.systemNames) == 1) {
+			if r.operation == bench.OperationScan && setsLatencyRate {
 				c.LatencyRate = max(c.LatencyRate, summary.Throughput/2)
 			}
 		}
@@ -191,6 +207,9 @@ func (c *comparison) measureRow(ctx context.Context, s *system, r row, connectio
 	load.WarmUp = duration / 8
 	if r.isLatency {
 		load.Rate = c.LatencyRate
+	}
+	if r.isRouted {
+		load.FindEndpoint = s.findEndpoint
 	}
 	generator, isWrite := s.reader, r.operation == bench.OperationScan || r.operation == bench.OperationBulk
 	if isWrite {

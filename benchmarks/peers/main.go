@@ -1,9 +1,9 @@
-// Command peers compares syncset with OpenSearch and MongoDB at equal durability: three copies, each
-// fsynced before the reply. It needs Linux. From the repository's root:
+// Command peers compares syncset with OpenSearch, MongoDB, Valkey and etcd. Each keeps three copies,
+// and all but etcd fsync all three before the reply. It needs Linux. From the repository's root:
 //
 //	go run -C benchmarks/peers .
 //
-// It is a separate module so that the syncset binary does not depend on the MongoDB driver.
+// It is a separate module so that the syncset binary does not depend on the peers' clients.
 package main
 
 import (
@@ -22,17 +22,17 @@ import (
 
 // options holds the command-line flags.
 type options struct {
-	systemNames                          []string
-	syncsetExecutable                    string
-	syncsetNodeFlags                     []string
-	openSearchPrefix, mongoDBPrefix      string
-	dataDirectory, outputPath            string
-	serverCores, clientCores             string
-	port, roundCount, shardCount         int
-	connectionCounts                     []int
-	bulkConnectionCount                  int
-	bulkSize, parcelCount, peerMemoryGiB int
-	duration, warmUp                     time.Duration
+	systemNames                           []string
+	syncsetExecutable, baselineExecutable string
+	syncsetNodeFlags                      []string
+	installationPrefix                    string
+	dataDirectory, outputPath             string
+	serverCores, clientCores              string
+	port, roundCount, shardCount          int
+	connectionCounts                      []int
+	bulkConnectionCount                   int
+	bulkSize, parcelCount, peerMemoryGiB  int
+	duration, warmUp                      time.Duration
 	sustainedOptions
 }
 
@@ -40,11 +40,11 @@ func parseFlags() (*options, error) {
 	o := new(options)
 	serverCoreCount := max(1, min(12, runtime.NumCPU()*2/3))
 	pflag.CommandLine.SortFlags = false
-	pflag.StringSliceVar(&o.systemNames, "systems", []string{syncsetName, openSearchName, mongoDBName}, "systems to run")
+	pflag.StringSliceVar(&o.systemNames, "systems", nil, "systems to run (default: syncset, opensearch, mongodb, and without --documents valkey and etcd)")
 	pflag.StringVar(&o.syncsetExecutable, "syncset", "", "syncset binary (default: build this checkout)")
+	pflag.StringVar(&o.baselineExecutable, "baseline", "", "another syncset binary, to run as the additional system "+baselineName)
 	pflag.StringArrayVar(&o.syncsetNodeFlags, "node-flag", nil, "additional argument for every syncset node (repeatable)")
-	pflag.StringVar(&o.openSearchPrefix, "opensearch-prefix", "", "conda environment with "+openSearchPackage+" (default: install it with micromamba)")
-	pflag.StringVar(&o.mongoDBPrefix, "mongodb-prefix", "", "conda environment with "+mongoDBPackage+" (default: install it with micromamba)")
+	pflag.StringVar(&o.installationPrefix, "prefix", "", "conda environment that has the peers' packages (default: install them with micromamba)")
 	pflag.StringVar(&o.dataDirectory, "data-dir", os.TempDir(), "parent of the temporary directory for all data; it must be on a real disk")
 	pflag.StringVar(&o.outputPath, "output", "", "write every run's summary to this JSON file")
 	pflag.StringVar(&o.serverCores, "server-cores", fmt.Sprintf("0-%d", serverCoreCount-1), "cores of all server processes, in taskset's list format")
@@ -67,10 +67,19 @@ func parseFlags() (*options, error) {
 	if o.roundCount < 1 || o.duration <= 0 || o.warmUp <= 0 || o.peerMemoryGiB < 1 || len(o.connectionCounts) == 0 {
 		return nil, errors.New("--rounds, --duration, --warm-up, --connections and --peer-memory must be positive")
 	}
-	for _, name := range o.systemNames {
-		if startFunctions[name] == nil {
-			return nil, fmt.Errorf("--systems has %q, expected %s, %s or %s", name, syncsetName, openSearchName, mongoDBName)
+	if o.systemNames == nil {
+		o.systemNames = append([]string{syncsetName}, documentStoreNames...)
+		if o.documentCount == 0 {
+			o.systemNames = append(o.systemNames, valkeyName, etcdName)
 		}
+	}
+	for _, name := range o.systemNames {
+		if startFunctions[name] == nil || name == baselineName {
+			return nil, fmt.Errorf("--systems has %q, expected syncset, opensearch, mongodb, valkey or etcd", name)
+		}
+	}
+	if o.baselineExecutable != "" {
+		o.systemNames = append(o.systemNames, baselineName)
 	}
 	return o, o.validateSustainedOptions()
 }

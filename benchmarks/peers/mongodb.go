@@ -2,10 +2,7 @@ package main
 
 import (
 	"context"
-	"fmt"
-	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"time"
 
@@ -24,24 +21,18 @@ const (
 )
 
 func startMongoDB(ctx context.Context, o *options, s *system) error {
-	prefix, err := o.resolvePrefix(ctx, o.mongoDBPrefix, mongoDBPackage)
+	prefix, err := o.resolvePrefix(ctx, mongoDBPackage)
 	if err != nil {
 		return err
 	}
-	for index := range memberCount {
-		name := fmt.Sprintf("%s%d", mongoDBName, index)
-		directory := filepath.Join(s.directory, name)
-		if err := os.Mkdir(directory, 0o755); err != nil {
-			return err
-		}
-		command := append(slices.Clone(s.commandPrefix), filepath.Join(prefix, "bin", "mongod"), "--replSet", replicaSetName, "--dbpath", directory,
-			"--bind_ip", "127.0.0.1", "--port", strconv.Itoa(o.port+mongoDBPortOffset+index), "--nounixsocket",
+	err = s.addMembers(func(index int, directory string) []string {
+		return []string{filepath.Join(prefix, "bin", "mongod"), "--replSet", replicaSetName, "--dbpath", directory,
+			"--bind_ip", "127.0.0.1", "--port", strconv.Itoa(o.port + mongoDBPortOffset + index), "--nounixsocket",
 			"--wiredTigerCacheSizeGB", strconv.Itoa(o.peerMemoryGiB), "--oplogSize", "2048",
 			// Work that the other systems do not do: compressing loopback traffic, diagnostics and request logs.
-			"--networkMessageCompressors", "disabled", "--setParameter", "diagnosticDataCollectionEnabled=false", "--quiet", "--slowms", "10000")
-		s.processes = append(s.processes, devcluster.NewProcess(devcluster.Spec{Name: name}, command, directory+".log"))
-	}
-	if err := checkPortsFree(o.port + mongoDBPortOffset); err != nil {
+			"--networkMessageCompressors", "disabled", "--setParameter", "diagnosticDataCollectionEnabled=false", "--quiet", "--slowms", "10000"}
+	}, o.port+mongoDBPortOffset)
+	if err != nil {
 		return err
 	}
 	return s.startMembers(ctx, func(ctx context.Context) error {
@@ -58,7 +49,6 @@ func startMongoDB(ctx context.Context, o *options, s *system) error {
 		}
 		database := mongoClient.Database(indexName)
 		s.driver = &mongoDriver{collection: database.Collection(indexName)}
-		s.refresh = func(context.Context) error { return nil } // Every acknowledged write is visible.
 		s.countDocuments = func(ctx context.Context) (int64, error) {
 			return database.Collection(indexName).EstimatedDocumentCount(ctx)
 		}

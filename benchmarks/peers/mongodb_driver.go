@@ -56,7 +56,7 @@ func (d *mongoDriver) Execute(request *bench.Request, deadline time.Time) error 
 	case bench.ActionHistory:
 		return d.readHistory(ctx, request)
 	}
-	request.SetOutcomes(bench.OutcomeInvalid, "no row of the comparison updates or deletes, so the MongoDB driver does not")
+	request.SetOutcomes(bench.OutcomeInvalid, unsupportedActionMessage)
 	return nil
 }
 

@@ -35,7 +35,7 @@ var openSearchSettings = []string{
 }
 
 func startOpenSearch(ctx context.Context, o *options, s *system) error {
-	prefix, err := o.resolvePrefix(ctx, o.openSearchPrefix, openSearchPackage)
+	prefix, err := o.resolvePrefix(ctx, openSearchPackage)
 	if err != nil {
 		return err
 	}

@@ -17,13 +17,13 @@ func (r row) getScore(m measurement) float64 {
 	return *m.OperationsPerCPUSecond
 }
 
-// computeRatios returns, for each round in which syncset and a peer ran, how many times better
-// syncset's score is than that round's best peer's.
-func (c *comparison) computeRatios(r row) (ratios []float64) {
-	for _, own := range c.selectMeasurements(r, syncsetName) {
+// computeRatios returns, for each round in which ownName and one of r.peerNames ran, how many times
+// better its score is than the best of theirs.
+func (c *comparison) computeRatios(r row, ownName string) (ratios []float64) {
+	for _, own := range c.selectMeasurements(r, ownName) {
 		ratio := math.Inf(1)
 		for _, peer := range c.Measurements {
-			if peer.Row != r.name || peer.Round != own.Round || peer.System == syncsetName {
+			if peer.Row != r.name || peer.Round != own.Round || !slices.Contains(r.peerNames, peer.System) {
 				continue
 			}
 			if r.isLatency {
@@ -64,6 +64,11 @@ func formatList[Element any](elements []Element, format string, getValue func(El
 	return strings.Join(texts, ", ")
 }
 
+// formatRatios rounds down, so that a missed target never looks met.
+func formatRatios(ratios []float64) string {
+	return formatList(ratios, "%.2fx", func(ratio float64) float64 { return math.Floor(ratio*100) / 100 })
+}
+
 // writeTable writes Markdown with every round's figure.
 func (c *comparison) writeTable(output io.Writer) {
 	writeCells := func(cells ...string) { fmt.Fprintf(output, "| %s |\n", strings.Join(cells, " | ")) }
@@ -80,15 +85,19 @@ func (c *comparison) writeTable(output io.Writer) {
 		return cells
 	}
 	fmt.Fprintf(output, "Servers on cores %s, %d rounds of %s, %d scans per bulk request.\n", c.serverCores, c.roundCount, c.duration, c.bulkSize)
-	writeHeader(slices.Concat([]string{"Per server CPU-second"}, c.systemNames, []string{"Against the best peer", "Required, aim", "Worst round"})...)
+	writeHeader(append([]string{"Per server CPU-second"}, c.systemNames...)...)
 	for _, r := range rows {
 		title, format := r.name, "%.0f"
 		if r.isLatency {
 			title, format = fmt.Sprintf("%s in ms at %.0f/s", r.name, c.LatencyRate), "%.1f"
 		}
-		ratios := c.computeRatios(r)
-		writeCells(append(listCells(r, title, format, r.getScore), formatList(ratios, "%.1fx", func(ratio float64) float64 { return math.Floor(ratio*10) / 10 }),
-			fmt.Sprintf("%gx, %gx", r.requiredRatio, r.aimRatio), r.judgeRatios(ratios))...)
+		writeCells(listCells(r, title, format, r.getScore)...)
+	}
+	writeHeader("Ratio", "To the best of", syncsetName, baselineName, "Required, aim", "Worst round")
+	for _, r := range rows {
+		ratios := c.computeRatios(r, syncsetName)
+		writeCells(r.name, strings.Join(r.peerNames, ", "), formatRatios(ratios), formatRatios(c.computeRatios(r, baselineName)),
+			fmt.Sprintf("%gx, %gx", r.requiredRatio, r.aimRatio), r.judgeRatios(ratios))
 	}
 	writeHeader(append([]string{"Per second (connections)"}, c.systemNames...)...)
 	for _, r := range rows {

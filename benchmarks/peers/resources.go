@@ -24,7 +24,7 @@ const (
 // Work that remains after idleTimeout is not counted.
 func (s *system) waitUntilIdle(ctx context.Context) (float64, error) {
 	startSeconds, err := s.getCPUSeconds()
-	if err = errors.Join(err, s.refresh(ctx)); err != nil {
+	if err = errors.Join(err, s.refreshDocuments(ctx)); err != nil {
 		return 0, err
 	}
 	previousSeconds := startSeconds

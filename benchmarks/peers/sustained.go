@@ -41,6 +41,9 @@ func (o *options) validateSustainedOptions() error {
 	if o.pageCacheGiB < 0 {
 		return errors.New("--page-cache must not be negative")
 	}
+	if o.documentCount > 0 && (slices.Contains(o.systemNames, valkeyName) || slices.Contains(o.systemNames, etcdName)) {
+		return errors.New("--documents cannot run valkey or etcd, which keep every key in memory")
+	}
 	if o.resumes && (o.documentCount == 0 || o.outputPath == "") {
 		return errors.New("--resume requires --documents and --output")
 	}
@@ -59,7 +62,7 @@ func (c *comparison) runSustained(ctx context.Context) error {
 			return fmt.Errorf("--resume: %w", err)
 		}
 	}
-	for _, name := range []string{openSearchName, mongoDBName, syncsetName} {
+	for _, name := range []string{openSearchName, mongoDBName, baselineName, syncsetName} {
 		if slices.Contains(c.systemNames, name) && !slices.ContainsFunc(c.Fills, func(fill *fillReport) bool { return fill.System == name }) {
 			if err := c.runSustainedSystem(ctx, &system{name: name}); err != nil {
 				return fmt.Errorf("%s: %w", name, err)
@@ -72,7 +75,7 @@ func (c *comparison) runSustained(ctx context.Context) error {
 func (c *comparison) runSustainedSystem(ctx context.Context, s *system) error {
 	if c.pageCacheGiB > 0 {
 		processGiB := c.peerMemoryGiB + peerOverheadGiB
-		if s.name == syncsetName {
+		if s.isSyncset() {
 			processGiB = syncsetMemoryGiB
 		}
 		cgroupDirectory, err := createMemoryCgroup(memberCount * (processGiB + c.pageCacheGiB) << 30)
@@ -122,7 +125,7 @@ func (c *comparison) verifyDocuments(ctx context.Context, s *system, generator *
 	if report.StoredCount, err = s.countDocuments(ctx); err != nil {
 		return err
 	}
-	if s.name == syncsetName {
+	if s.isSyncset() {
 		if report.RestartSeconds, err = s.measureRestart(ctx); err != nil {
 			return err
 		}

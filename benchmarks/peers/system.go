@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -20,6 +21,11 @@ const (
 	syncsetName    = "syncset"
 	openSearchName = "opensearch"
 	mongoDBName    = "mongodb"
+	valkeyName     = "valkey"
+	etcdName       = "etcd"
+	// baselineName is another version of syncset, which --baseline names.
+	baselineName       = "baseline"
+	baselinePortOffset = 50
 
 	memberCount  = 3
 	indexName    = "bench"
@@ -32,6 +38,11 @@ var startFunctions = map[string]func(context.Context, *options, *system) error{
 	syncsetName:    startSyncset,
 	openSearchName: startOpenSearch,
 	mongoDBName:    startMongoDB,
+	valkeyName:     startValkey,
+	etcdName:       startEtcd,
+	baselineName: func(ctx context.Context, o *options, s *system) error {
+		return startSyncsetCluster(ctx, o, s, o.baselineExecutable, o.port+baselinePortOffset, nil)
+	},
 }
 
 // system is one running store.
@@ -43,19 +54,21 @@ type system struct {
 	directory string
 	// commandPrefix confines a process to the system's cores and memory.
 	commandPrefix []string
-	// refresh makes all writes visible to history reads.
+	// refresh, if set, makes all writes visible to history reads.
 	refresh func(context.Context) error
 	// flush, if set, performs the checkpoint that a timer would start later.
 	flush func(context.Context) error
 	// waitForGreen is set for the systems with an HTTP API.
 	waitForGreen func(context.Context) error
+	// findEndpoint routes requests to their primaries. It is nil if the system's client always does that.
+	findEndpoint func(routingKey []byte) (endpointIndex int, isFound bool)
 	// countDocuments asks the store, and acknowledgedCount is the minimum correct answer.
 	countDocuments    func(context.Context) (int64, error)
 	acknowledgedCount uint64
 	// reader owns the preloaded parcels.
 	reader *bench.Generator
-	// connectionCounts has the count to use for each row, by name.
-	connectionCounts map[string]int
+	// connectionCounts has the count to use for each saturating operation.
+	connectionCounts map[bench.Operation]int
 }
 
 // start runs the servers on the server cores, and moves this process to the client cores.
@@ -70,6 +83,15 @@ func (s *system) start(ctx context.Context, o *options) error {
 		return fmt.Errorf("start %s: %w", s.name, err)
 	}
 	return runCommand(exec.CommandContext(ctx, "taskset", "--all-tasks", "--pid", "--cpu-list", o.clientCores, strconv.Itoa(os.Getpid())))
+}
+
+func (s *system) isSyncset() bool { return s.name == syncsetName || s.name == baselineName }
+
+func (s *system) refreshDocuments(ctx context.Context) error {
+	if s.refresh == nil {
+		return nil
+	}
+	return s.refresh(ctx)
 }
 
 func (s *system) stop() { devcluster.KillAll(s.processes...) }
@@ -97,7 +119,23 @@ func (s *system) connectHTTP(ctx context.Context, o *options, clientOptions clie
 		err := clusterClient.SendJSON(ctx, http.MethodGet, "/"+indexName+"/_count", nil, &response)
 		return response.Count, err
 	}
-	return nil
+	// ctx ends with the start, and the router runs until this process exits.
+	s.findEndpoint, err = driver.StartRouter(context.WithoutCancel(ctx))
+	return err
+}
+
+// addMembers creates a directory and a process for each member. Member i listens on each of firstPorts plus i.
+func (s *system) addMembers(buildCommand func(index int, directory string) []string, firstPorts ...int) error {
+	for index := range memberCount {
+		name := fmt.Sprint(s.name, index)
+		directory := filepath.Join(s.directory, name)
+		if err := os.Mkdir(directory, 0o755); err != nil {
+			return err
+		}
+		command := slices.Concat(s.commandPrefix, buildCommand(index, directory))
+		s.processes = append(s.processes, devcluster.NewProcess(devcluster.Spec{Name: name}, command, directory+".log"))
+	}
+	return checkPortsFree(firstPorts...)
 }
 
 // startMembers runs the system's processes and then connect, which fails early if one exits.
@@ -117,15 +155,15 @@ func listAddresses(firstPort int) (addresses []string) {
 	return addresses
 }
 
-// resolvePrefix returns prefix if it is set. Otherwise it installs the package from conda-forge into
+// resolvePrefix returns --prefix if it is set. Otherwise it installs the package from conda-forge into
 // the temporary directory of this run; micromamba caches the download.
-func (o *options) resolvePrefix(ctx context.Context, prefix, packageSpec string) (string, error) {
-	if prefix != "" {
-		return filepath.Abs(prefix)
+func (o *options) resolvePrefix(ctx context.Context, packageSpec string) (string, error) {
+	if o.installationPrefix != "" {
+		return filepath.Abs(o.installationPrefix)
 	}
 	name, _, _ := strings.Cut(packageSpec, "=")
-	prefix = filepath.Join(o.dataDirectory, name+"-install")
-	reportProgress("installing %s with micromamba; --%s-prefix selects an existing installation", packageSpec, name)
+	prefix := filepath.Join(o.dataDirectory, name+"-install")
+	reportProgress("installing %s with micromamba; --prefix selects an existing installation", packageSpec)
 	return prefix, runCommand(exec.CommandContext(ctx, "micromamba", "create", "--yes", "--prefix", prefix, "--channel", "conda-forge", packageSpec))
 }
 
@@ -143,8 +181,12 @@ func startSyncset(ctx context.Context, o *options, s *system) error {
 			return err
 		}
 	}
+	return startSyncsetCluster(ctx, o, s, executable, o.port, o.syncsetNodeFlags)
+}
+
+func startSyncsetCluster(ctx context.Context, o *options, s *system, executable string, port int, nodeFlags []string) error {
 	cluster, err := devcluster.Start(ctx, devcluster.Options{Executable: executable, DataDirectory: s.directory,
-		NodeCount: memberCount, ControllerCount: memberCount, Port: o.port, NodeFlags: o.syncsetNodeFlags, CommandPrefix: s.commandPrefix})
+		NodeCount: memberCount, ControllerCount: memberCount, Port: port, NodeFlags: nodeFlags, CommandPrefix: s.commandPrefix})
 	if err != nil {
 		return err
 	}
