@@ -69,13 +69,17 @@ func (l *feedLoad) writeParcel(ctx context.Context, writer int, parcel string) e
 	l.mutex.Unlock()
 	path, deletesFirstPair := "/"+feedIndexName+"/_bulk?atomic=true&routing="+parcel, rand.IntN(2) == 0
 	for number := 1; number <= scansPerParcel; number++ {
-		const format = `{"create":{"_id":"%[1]s/%[2]d/scan"}}` + "\n%[3]s\n" + `{"create":{"_id":"%[1]s/%[2]d/receipt"}}` + "\n%[3]s\n" +
-			`{"index":{"_id":"%[1]s/state","version_type":"external","version":%[2]d}}` + "\n%[3]s\n"
-		response, err := l.sendUntilAnswered(ctx, path, fmt.Sprintf(format, parcel, number, buildSource(uint64(number))))
+		isDeletedLater, source := deletesFirstPair && number == 1, buildSource(uint64(number))+"\n"
+		pair := buildPair("create", parcel, number, "", source)
+		if isDeletedLater {
+			// An abandoned attempt can still arrive after the delete. Its version keeps it from storing the pair again.
+			pair = buildPair("index", parcel, number, formatVersion(1), source)
+		}
+		response, err := l.sendUntilAnswered(ctx, path, fmt.Sprintf(`%s{"index":{"_id":"%s/state"%s}}`+"\n%s", pair, parcel, formatVersion(number), source))
 		if err != nil {
 			return err
 		}
-		if scan := response.Get("items.0.create"); number > 1 || !deletesFirstPair {
+		if scan := response.Get("items.0.create"); !isDeletedLater {
 			seqNo := int64(-1)
 			if scan.Get("_seq_no").Exists() {
 				seqNo = scan.Get("_seq_no").Int()
@@ -89,8 +93,20 @@ func (l *feedLoad) writeParcel(ctx context.Context, writer int, parcel string) e
 	if !deletesFirstPair {
 		return nil
 	}
-	_, err := l.sendUntilAnswered(ctx, path, fmt.Sprintf(`{"delete":{"_id":"%s/1/scan"}}`+"\n"+`{"delete":{"_id":"%[1]s/1/receipt"}}`+"\n", parcel))
+	_, err := l.sendUntilAnswered(ctx, path, buildPair("delete", parcel, 1, formatVersion(2), ""))
 	return err
+}
+
+func formatVersion(version int) string {
+	return fmt.Sprintf(`,"version_type":"external","version":%d`, version)
+}
+
+// buildPair returns the _bulk items for a scan and its receipt.
+func buildPair(action, parcel string, number int, condition, sourceLine string) (items string) {
+	for _, kind := range []string{"scan", "receipt"} {
+		items += fmt.Sprintf(`{%q:{"_id":"%s/%d/%s"%s}}`+"\n%s", action, parcel, number, kind, condition, sourceLine)
+	}
+	return items
 }
 
 // readParcel reads the parcel that a writer is writing, with one search or one _mget.
