@@ -11,11 +11,14 @@ import (
 	"net/http/httptest"
 	"os"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
 	"syncset/internal/statuspage"
+	"syncset/internal/timeutil"
 	"syncset/internal/tools/devcluster"
 	"syncset/tests/testcluster"
 )
@@ -112,4 +115,23 @@ func TestPageOfAnotherOriginIsRefused(t *testing.T) {
 	if expected := `syncset_http_errors_total{route="syncset.verify",status="403"} 1`; !strings.Contains(string(exposition), expected) {
 		t.Errorf("/metrics lacks %s", expected)
 	}
+}
+
+func TestStatusPageCountsTheTrafficOfGateways(t *testing.T) {
+	tab := startBrowser(t)
+	const name = "<b>gateway"
+	cluster := testcluster.Start(t, devcluster.Options{NodeCount: 1, ControllerCount: 1, GatewayCount: 1, GatewayFlags: []string{"--name", name}})
+	cluster.RequireIndex("scans", 1, 0)
+	gatewayClient := cluster.RequireClient(cluster.GetGateways()[0])
+	ctx, cancel := context.WithCancel(t.Context())
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	defer cancel()
+	writer.Go(func() {
+		for timeutil.SleepFor(ctx, 20*time.Millisecond) {
+			_, _ = gatewayClient.Send(ctx, http.MethodPost, "/scans/_doc", []byte("{}")) // The page shows whether they succeed.
+		}
+	})
+	cluster.RequireNoError(chromedp.Do(tab, chromedp.Navigate(cluster.GetNodes()[0].URL+statuspage.Path)))
+	waitForPage(t, tab, fmt.Sprintf(`getText("#gateways .label") === %q && parseFloat(getText("#writes-value")) > 0`, name))
 }
