@@ -20,6 +20,24 @@ var mutations = []mutation{
 	{name: "acknowledge on a removal timeout", patches: []patch{
 		{followerSource, "return f.member != nil || f.addition.stage", "return (f.member != nil && !f.hasFailed) || f.addition.stage"},
 	}},
+	{name: "feed uncommitted entries", scenario: "feed_returns_only_committed_groups", patches: []patch{
+		{"replication/feed.go", "feed.ReadLog(read, p.applied.SeqNo,", "feed.ReadLog(read, p.log.getLast().SeqNo,"},
+	}},
+	{name: "end a feed page inside an atomic group", scenario: "feed_returns_only_committed_groups", patches: []patch{
+		{"feed/page.go", "if !entry.ContinuesGroup {", "if true {"},
+	}},
+	{name: "serve the feed before the no-op commits", scenario: "feed_waits_for_noop", patches: []patch{
+		{readSource, "return !p.isNoopCommitted()", "return false"},
+	}},
+	{name: "continue after a window at the current position", scenario: "feed_window_and_purge", patches: []patch{
+		{"feed/page.go", "AfterSeqNo: next.ThroughSeqNo,", "AfterSeqNo: summary.Applied.SeqNo,"},
+	}},
+	{name: "accept a cursor that a purge has overtaken", scenario: "feed_window_and_purge", patches: []patch{
+		{"feed/page.go", "return summary.RemovedSeqNo >", "return false && summary.RemovedSeqNo >"},
+	}},
+	{name: "keep cursors valid after accepting data loss", scenario: "feed_after_data_loss", patches: []patch{
+		{promotionSource, "shard.HistoryId = shard.PrimaryTerm", ""},
+	}},
 	{name: "promote without a seal", patches: []patch{
 		{replicaSource, "case message.ConfigVersion <= c.sealedVersion:", "case false:"},
 		{primarySource, "max(p.sealedVersion, p.followerSealVersion) >= p.configVersion", "false"},

@@ -18,6 +18,7 @@ var scenarioCommands = map[string]func(*scenario){
 	"create-cluster":  (*scenario).createCluster,
 	"write":           (*scenario).submitWrites,
 	"read":            (*scenario).submitRead,
+	"read-changes":    (*scenario).readChanges,
 	"run":             func(s *scenario) { s.runFor(s.getDuration("for", settleTime)) },
 	"require-service": (*scenario).requireService,
 	"converge":        (*scenario).convergeCluster,
@@ -197,6 +198,22 @@ func (s *scenario) requireService() {
 	}
 }
 
+// readChanges continues the shard's consumer. It prints only a result that arrives during the command.
+func (s *scenario) readChanges() {
+	read := s.startFeedRead(s.getConsumer(scenarioShardID), s.nodes[s.getMachines("via")[0].index].running, s.getInteger("size", 100))
+	switch s.runFor(s.getDuration("for", settleTime)); {
+	case read.result == nil:
+		s.printLine("pending")
+	case read.result.Cursor == nil:
+		s.printLine("%s", outcomeNames[read.result.Outcome])
+	default:
+		for _, change := range read.result.Documents {
+			s.printLine("%s at %s%s", change.Key.GetID(), change.Position, describeIf(!change.IsLive, " deleted"))
+		}
+		s.printLine("caught_up=%t", read.result.Cursor.IsCaughtUp)
+	}
+}
+
 func (s *scenario) submitRequest(request protocol.Request) {
 	started := s.startOperation(s.getForwarders()[0].running, request, s.getDuration("timeout", 30*time.Second))
 	s.pendingOperations = append(s.pendingOperations, started)
@@ -248,6 +265,7 @@ func (s *scenario) convergeCluster() {
 	s.endHolds(true)
 	s.stopFaults()
 	s.runUntil(convergenceTimeout, s.waitForEqualCopies)
+	s.checkConsumers()
 	s.printLine("converged")
 }
 
