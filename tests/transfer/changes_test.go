@@ -79,6 +79,8 @@ func TestChangesCommandThroughAGateway(t *testing.T) {
 	cluster.RequireNoError(err)
 	defer output.Close()
 	for round := 1; round <= 2; round++ {
+		_, err := output.WriteString(`{"_id":"partial`)
+		cluster.RequireNoError(err)
 		follower := exec.Command(testcluster.GetExecutable(t), append(arguments, "--follow")...)
 		follower.Stdout = output
 		killFollower := startKillable(t, follower)
@@ -89,11 +91,14 @@ func TestChangesCommandThroughAGateway(t *testing.T) {
 		waitForText(t, fmt.Sprint(100*round), func() string {
 			content, _ := os.ReadFile(outputPath)
 			ids := map[string]bool{}
-			for _, id := range regexp.MustCompile(`"scan-\d+"`).FindAllString(string(content), -1) {
+			for _, id := range regexp.MustCompile(`(?m)^\{"_id":"scan-\d+"`).FindAllString(string(content), -1) {
 				ids[id] = true
 			}
 			return fmt.Sprint(len(ids))
 		})
+		if content, _ := os.ReadFile(outputPath); strings.Count(string(content), "partial\n") != round {
+			t.Errorf("round %d continued the partial line that preceded it", round)
+		}
 		requireCommandError(t, "another process is using --cursor-file", arguments...)
 		killFollower()
 	}

@@ -11,8 +11,8 @@ import (
 const (
 	// While a consumer follows a shard, the tail keeps each applied entry for one to two feedRetentionPeriods.
 	feedRetentionPeriod = 250 * time.Millisecond
-	// A consumer counts as following for followerTimeout after its last read in the order of the log.
-	followerTimeout = 2 * time.Second
+	// A consumer counts as following for consumerTimeout after its last read in the order of the log.
+	consumerTimeout = 5 * time.Second
 )
 
 // feedState lets a primary serve the consumers that follow it from memory. It only saves work: without it
@@ -46,7 +46,7 @@ func (p *primary) serveChanges(job *ReadJob) (isServed bool) {
 	case !feed.FollowsLog(cursor):
 		return false
 	}
-	f.expiryTime = h.now + followerTimeout
+	f.expiryTime = h.now + consumerTimeout
 	if position < p.log.base.SeqNo {
 		job.LastLogSeqNo = p.applied.SeqNo
 		return false

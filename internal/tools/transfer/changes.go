@@ -67,7 +67,7 @@ func PrintChanges(ctx context.Context, options ChangesOptions, output io.Writer)
 	}
 	defer lock.Close()
 	cursors, err := loadCursors(options.CursorPath)
-	if err != nil {
+	if err = errors.Join(err, endPartialLine(output)); err != nil {
 		return err
 	}
 	opened, err := openSession(ctx, options.Options)
@@ -101,7 +101,7 @@ func PrintChanges(ctx context.Context, options ChangesOptions, output io.Writer)
 		case <-ticker.C:
 			if err := r.saveCursors(); err != nil {
 				cancel()
-				<-done
+				_ = <-done // The readers report only the cancellation.
 				return err
 			}
 		}
@@ -121,6 +121,33 @@ func loadCursors(path string) (map[string]string, error) {
 	return cursors, nil
 }
 
+// getRegularFile returns nil unless output is a regular file.
+func getRegularFile(output io.Writer) (file *os.File, size int64) {
+	if file, isFile := output.(*os.File); isFile {
+		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
+			return file, info.Size()
+		}
+	}
+	return nil, 0
+}
+
+// endPartialLine keeps the first change of this run off the incomplete line that a killed run left in an output file.
+func endPartialLine(output io.Writer) (err error) {
+	file, size := getRegularFile(output)
+	if size == 0 {
+		return nil
+	}
+	lastByte := []byte{'\n'}
+	if readable, err := os.Open(fmt.Sprint("/dev/fd/", file.Fd())); err == nil { // A shell opens it only for writing.
+		defer readable.Close()
+		_, _ = readable.ReadAt(lastByte, size-1)
+	}
+	if lastByte[0] != '\n' {
+		_, err = file.WriteString("\n")
+	}
+	return err
+}
+
 // saveCursors first syncs an output file, so that a power loss cannot keep a cursor without its changes.
 func (r *changeReader) saveCursors() error {
 	r.mutex.Lock()
@@ -129,11 +156,9 @@ func (r *changeReader) saveCursors() error {
 	if maps.Equal(cursors, r.savedCursors) {
 		return nil
 	}
-	if file, isFile := r.output.(*os.File); isFile {
-		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
-			if err := file.Sync(); err != nil {
-				return err
-			}
+	if file, _ := getRegularFile(r.output); file != nil {
+		if err := file.Sync(); err != nil {
+			return err
 		}
 	}
 	r.savedCursors = cursors
