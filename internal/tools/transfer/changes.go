@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -101,8 +102,7 @@ func PrintChanges(ctx context.Context, options ChangesOptions, output io.Writer)
 		case <-ticker.C:
 			if err := r.saveCursors(); err != nil {
 				cancel()
-				_ = <-done // The readers report only the cancellation.
-				return err
+				return cmp.Or(err, <-done)
 			}
 		}
 	}
