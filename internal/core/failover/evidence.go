@@ -159,7 +159,9 @@ func (d *detector) evaluateEvidence() {
 		if !mayBeStalled && d.hasProbeTimedOut(suspect, minTimeout+nodeJitterFactor*excess) {
 			d.markProvisionallyDown(suspect)
 		}
-		if rack := racks[suspect.record.Rack]; rack.probeTime == suspect.evidence.probeTime && d.isRackSilent(suspect, rack.monitors, commonJitter) {
+		// Two such processes can stall at the same time.
+		if rack := racks[suspect.record.Rack]; rack.probeTime == suspect.evidence.probeTime && (!mayBeStalled || len(rack.monitors) > 2) &&
+			d.isRackSilent(suspect, rack.monitors, commonJitter) {
 			for _, monitor := range rack.monitors {
 				d.markProvisionallyDown(monitor)
 			}

@@ -171,6 +171,10 @@ func TestBriefStallsOfTwoBusyNodesAreNoSilentRack(t *testing.T) {
 	rack[1].isSilent = true
 	h.runSuspicions(120*time.Millisecond, h.listObservers(), rack...)
 	setSilent(false, rack...)
+	h.runFor(10 * time.Second)
+	setSilent(true, rack...)
+	h.runSuspicions(300*time.Millisecond, h.listObservers(), rack...)
+	setSilent(false, rack...)
 	h.runFor(time.Second)
 	h.expectEntryCount(0)
 }
