@@ -88,6 +88,26 @@ func TestUnusableCursorsGetClearErrors(t *testing.T) {
 	requireReason(t, client.RequireStatus(410, request+cursor, ""), "belongs to another index named [scans-0]")
 }
 
+func TestLargeDocumentsOnManyShardsFitTheMemoryBudget(t *testing.T) {
+	const documentCount = 24
+	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend(), MemoryBudget: 80 << 20})
+	client.RequireStatus(200, "PUT /large", `{"settings":{"number_of_shards":64}}`)
+	for id := range documentCount {
+		client.RequireStatus(201, fmt.Sprint("PUT /large/_doc/", id), `{"text":"`+strings.Repeat("x", 4<<20)+`"}`)
+	}
+	var changeCount, hitCount int64
+	for page := (apitest.Response{}); !page.GetField("caught_up").Bool(); changeCount += page.GetField("changes.#").Int() {
+		page = client.RequireStatus(200, "GET /_syncset/changes/large?cursor="+page.GetField("cursor").Str, "")
+	}
+	for page := client.RequireStatus(200, "GET /large/_search?scroll=1m&size=100", ""); page.GetField("hits.hits.#").Int() > 0; {
+		hitCount += page.GetField("hits.hits.#").Int()
+		page = client.RequireStatus(200, "GET /_search/scroll/"+page.GetField("_scroll_id").Str, "")
+	}
+	if changeCount != documentCount || hitCount != documentCount {
+		t.Errorf("the feed has %d changes and the scroll %d hits, expected %d", changeCount, hitCount, documentCount)
+	}
+}
+
 func TestFeedNeedsAFinalizedUpgrade(t *testing.T) {
 	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewUnfinalizedBackend()})
 	client.RequireStatus(200, "PUT /scans", "")

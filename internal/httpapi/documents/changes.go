@@ -50,7 +50,7 @@ func (h *handlers) handleChanges(call *rest.Call) error {
 	} else {
 		_, err = h.readChanges(f, f.listShards())
 	}
-	if err = cmp.Or(err, reserveOutput(call, min(f.budget.reservedSize, maxResultSize), 0)); err != nil {
+	if err = cmp.Or(err, reserveOutput(call, f.budget.reservedSize, 0)); err != nil {
 		return err
 	}
 	output := append(call.Output, `{"changes":[`...)
@@ -70,7 +70,7 @@ func (h *handlers) handleChanges(call *rest.Call) error {
 }
 
 func (h *handlers) parseFeedRead(call *rest.Call) (f *feedRead, err error) {
-	f = &feedRead{call: call, budget: resultBudget{call: call}}
+	f = &feedRead{call: call, budget: resultBudget{call: call, pageSize: maxFeedPageSize}}
 	name := call.GetVariable("index")
 	cursorText, err := getFeedCursorText(call)
 	if err == nil && cursorText != "" {

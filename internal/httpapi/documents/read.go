@@ -14,16 +14,24 @@ import (
 // maxResultSize bounds the sources of one _mget or _search response.
 const maxResultSize = 2 * protocol.MaxReadResultSize
 
+var errPageFull = rest.NewOverloadedError("the results of other shards fill the page")
+
 // resultBudget implements protocol.ResultBudget. The node uses it while the handler waits in Execute.
 type resultBudget struct {
 	call         *rest.Call
 	reservedSize int
+	// pageSize, unless zero, refuses the results after that many bytes, which leaves memory for the response.
+	pageSize int
 	// err is the latest refusal.
 	err error
 }
 
 // ReserveResult implements protocol.ResultBudget.
 func (r *resultBudget) ReserveResult(size int) bool {
+	if r.pageSize > 0 && r.reservedSize > r.pageSize {
+		r.err = errPageFull
+		return false
+	}
 	if err := r.call.ReserveMemory(size); err != nil {
 		r.err = err
 		return false

@@ -199,8 +199,8 @@ func (h *handlers) readInIDOrder(call *rest.Call, s search, state *scroll) ([]hi
 func (h *handlers) readInKeyOrder(call *rest.Call, s *search, state *scroll, indices []*protocol.Index) (hits []hit, err error) {
 	reads, err := h.planCallReads(call, s, h.catalog.GetState(), indices)
 	reads = slices.DeleteFunc(reads, func(read shardRead) bool { return read.shard < state.position.Number })
-	budget := resultBudget{call: call}
-	for roundSize, isFull := 1, false; err == nil && !isFull && len(reads) > 0; roundSize = min(2*roundSize, maxScrollRoundSize) {
+	budget := resultBudget{call: call, pageSize: protocol.MaxReadResultSize}
+	for roundSize, isFull := 1, false; err == nil && !isFull && len(reads) > 0; roundSize = min(max(1, 2*roundSize), maxScrollRoundSize) {
 		requests := make([]protocol.Request, min(roundSize, len(reads), max(1, maxRoundHitCount/s.size)))
 		for i := range requests {
 			read := &protocol.Read{Kind: protocol.ReadExport, Limit: uint32(s.size - len(hits)), OmitsSource: !s.selection.needsSource()}
@@ -219,6 +219,9 @@ func (h *handlers) readInKeyOrder(call *rest.Call, s *search, state *scroll, ind
 				err = newScrolledIndexDeletedError(reads[0].index.Name)
 			case len(hits) > 0 && budget.err != nil:
 				isFull = true
+			case len(requests) > 1 && budget.err != nil: // Later shards took the memory, so this one is read alone.
+				budget.shrinkTo(0)
+				requests, roundSize, budget.err = nil, 0, nil
 			default:
 				err = cmp.Or(budget.err, newReadError(&requests[i], reads[0].index))
 			}
