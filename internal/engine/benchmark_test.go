@@ -32,6 +32,7 @@ var (
 	benchmarkPartitionCount = flag.Uint64("engine.partitions", 16, "partitions per copy in BenchmarkLifecycle; 0 is an index without retention")
 	benchmarkIDShape        = flag.String("engine.id-shape", string(bench.IDShapeUUID), "as the flag of syncset bench")
 	benchmarkMemoryMiB      = flag.Int64("engine.memory-mib", 512, "the node's memory budget, of which the engine gets 55%")
+	benchmarkDocumentSize   = flag.Int("engine.document-size", 2000, "bytes per document in BenchmarkDeletes")
 	benchmarkReadCount      = flag.Int("engine.reads", 100_000, "operations per measurement of reads")
 	benchmarkIsReleased     = flag.Bool("engine.released", false, "use the released format; needs -engine.partitions=0")
 )
@@ -349,9 +350,9 @@ func benchmarkReads(e *benchmarkEngine, primaries []*benchmarkPrimary, scanCount
 	})
 }
 
-// BenchmarkDeletes writes documents of 2 KB, 100,000 to a routing value, and deletes them all.
+// BenchmarkDeletes writes documents, 100,000 to a routing value, and deletes them all.
 //
-//	CGO_ENABLED=0 go test ./internal/engine -run '^$' -bench Deletes -benchtime 1x -timeout 1h -engine.documents 16000000
+//	CGO_ENABLED=0 go test ./internal/engine -run '^$' -bench Deletes -benchtime 1x -timeout 1h -engine.documents 100000
 func BenchmarkDeletes(b *testing.B) {
 	const historyLength = 100_000
 	e, random := openBenchmarkEngine(b, b.TempDir()), rand.New(rand.NewPCG(1, 0))
@@ -372,7 +373,7 @@ func BenchmarkDeletes(b *testing.B) {
 		var writes []protocol.Write
 		for number := range *benchmarkDocumentCount {
 			writes = append(writes, protocol.Write{
-				Action: action, Flags: protocol.FlagHasRouting, Source: sources[random.IntN(len(sources)-2000):][:2000],
+				Action: action, Flags: protocol.FlagHasRouting, Source: sources[random.IntN(len(sources)-*benchmarkDocumentSize):][:*benchmarkDocumentSize],
 				Key: protocol.NewKey(strconv.FormatUint(number/historyLength, 10), strconv.FormatUint(number, 10)),
 			})
 			if len(writes) == benchmarkBatchSize || number+1 == *benchmarkDocumentCount {
