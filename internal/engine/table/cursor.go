@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 
 	"syncset/internal/core/protocol"
 )
@@ -29,6 +30,8 @@ type Cursor struct {
 	tables   []*Table
 	reader   *sharedReader
 	iterator sstable.Iterator
+	// blocks holds the iterator's blocks in a sequential scan.
+	blocks block.BufferPool
 	// separator is at least the last key of chunk, of which remainder follows the current record.
 	separator, chunk, remainder []byte
 	key, value                  []byte
@@ -124,6 +127,9 @@ func (c *Cursor) openTable() (err error) {
 		return err
 	}
 	options := sstable.IterOptions{Env: sstable.NoReadEnv, BlobContext: sstable.AssertNoBlobHandles}
+	if c.selection.IsSequential {
+		options.Env.Block.BufferPool = &c.blocks
+	}
 	if after := c.selection.AfterSeqNo; after > 0 {
 		filter := sstable.NewBlockIntervalFilter(seqNoProperty, after+1, math.MaxUint64, nil)
 		options.Filterer, err = sstable.IntersectsTable([]sstable.BlockPropertyFilter{filter}, nil, c.reader.UserProperties, nil)
@@ -145,6 +151,7 @@ func (c *Cursor) closeTable() {
 		c.reader.releaseReader()
 	}
 	c.iterator, c.reader = nil, nil
+	c.blocks.Release()
 }
 
 // Close releases the cursor's file, and returns the error that ended it, if any. The current record stays valid.
