@@ -30,7 +30,7 @@ type Cursor struct {
 	tables   []*Table
 	reader   *sharedReader
 	iterator sstable.Iterator
-	// blocks holds those of the iterator's blocks that are not in the block cache. It adds none to that.
+	// blocks holds the iterator's blocks in a sequential scan.
 	blocks block.BufferPool
 	// separator is at least the last key of chunk, of which remainder follows the current record.
 	separator, chunk, remainder []byte
@@ -102,9 +102,6 @@ func (c *Cursor) loadChunk(start []byte, isSeek bool) bool {
 
 func (c *Cursor) readEntry(start []byte, isSeek bool) (isFound bool) {
 	if isSeek {
-		if !c.selection.IsSequential {
-			_, _ = c.reader.EstimateDiskUsage(start, start, sstable.NoReadEnv) // It caches the index blocks. An error recurs below.
-		}
 		if entry := c.iterator.SeekGE(start, 0); entry != nil {
 			return c.decodeEntry(entry.K.UserKey, entry.InPlaceValue())
 		}
@@ -130,7 +127,9 @@ func (c *Cursor) openTable() (err error) {
 		return err
 	}
 	options := sstable.IterOptions{Env: sstable.NoReadEnv, BlobContext: sstable.AssertNoBlobHandles}
-	options.Env.Block.BufferPool = &c.blocks
+	if c.selection.IsSequential {
+		options.Env.Block.BufferPool = &c.blocks
+	}
 	if after := c.selection.AfterSeqNo; after > 0 {
 		filter := sstable.NewBlockIntervalFilter(seqNoProperty, after+1, math.MaxUint64, nil)
 		options.Filterer, err = sstable.IntersectsTable([]sstable.BlockPropertyFilter{filter}, nil, c.reader.UserProperties, nil)
