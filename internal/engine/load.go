@@ -19,8 +19,9 @@ const (
 	// are then read by up to maxHelperCount more goroutines.
 	diskReadDuration = 150 * time.Microsecond
 	maxHelperCount   = 24
-	// Reads from the page cache are spread over one helper for each cachedReadsPerHelper.
-	cachedReadsPerHelper = 32
+	// Work that needs no disk is spread too, over one goroutine for each keysPerGoroutine.
+	keysPerGoroutine  = 128
+	maxGoroutineCount = 8
 )
 
 // documentLoader completes one call of loadDocuments.
@@ -32,7 +33,7 @@ type documentLoader struct {
 	// mutex serializes the calls of onLoaded.
 	mutex    sync.Mutex
 	onLoaded func(index int, isBorrowed bool) error
-	// pendingIndexes are the documents that need a table read. takenCount of them have been started.
+	// pendingIndexes are the documents that may need a table read. takenCount of them have been started.
 	pendingIndexes []int
 	takenCount     atomic.Int64
 }
@@ -61,8 +62,14 @@ func (e *Engine) loadDocuments(copyID protocol.CopyID, documents []protocol.Docu
 	}
 	c.mutex.RUnlock()
 
+	goroutineCount := 1
+	if needsTables && !mode.isMemoryOnly {
+		goroutineCount = min(max(len(documents)/keysPerGoroutine, 1), maxGoroutineCount)
+	}
 	for i := range documents {
-		if err := loader.loadDocument(v.tables, i); errors.Is(err, ErrNotCached) && !mode.isMemoryOnly {
+		if goroutineCount > 1 {
+			loader.pendingIndexes = append(loader.pendingIndexes, i)
+		} else if err := loader.loadDocument(v.tables, i); errors.Is(err, ErrNotCached) && !mode.isMemoryOnly {
 			loader.pendingIndexes = append(loader.pendingIndexes, i)
 		} else if err != nil {
 			return e.handleReadError(copyID, err)
@@ -72,18 +79,17 @@ func (e *Engine) loadDocuments(copyID protocol.CopyID, documents []protocol.Docu
 		return nil
 	}
 	v.tables.IsMemoryOnly = false
-	return e.handleReadError(copyID, loader.loadPending(v.tables))
+	return e.handleReadError(copyID, loader.loadPending(v.tables, int64(goroutineCount-1)))
 }
 
 // loadPending overlaps disk reads. A primary runs one lookup at a time, so sequential reads would
 // limit a shard's writes to the reciprocal of the disk's latency.
-func (l *documentLoader) loadPending(tables *storage.View) error {
+func (l *documentLoader) loadPending(tables *storage.View, initialHelperCount int64) error {
 	var helpers errgroup.Group
-	cachedHelperCount := min(maxHelperCount, int64(len(l.pendingIndexes)/cachedReadsPerHelper))
-	l.startHelpers(&helpers, tables, cachedHelperCount)
+	l.startHelpers(&helpers, tables, initialHelperCount)
 	err := l.loadUntilSlow(tables, diskReadDuration)
 	if err == nil {
-		l.startHelpers(&helpers, tables, min(maxHelperCount-cachedHelperCount, int64(len(l.pendingIndexes))-l.takenCount.Load()-1))
+		l.startHelpers(&helpers, tables, min(maxHelperCount-initialHelperCount, int64(len(l.pendingIndexes))-l.takenCount.Load()-1))
 		err = l.loadUntilSlow(tables, math.MaxInt64)
 	}
 	return errors.Join(err, helpers.Wait())
