@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -35,7 +36,10 @@ type Cursor struct {
 	// separator is at least the last key of chunk, of which remainder follows the current record.
 	separator, chunk, remainder []byte
 	key, value                  []byte
-	err                         error
+	// decodedTable and decodedSeparator identify chunk beyond Close, since the next seek often needs it again.
+	decodedTable     *Table
+	decodedSeparator []byte
+	err              error
 }
 
 // Open prepares the cursor for Seek.
@@ -116,7 +120,12 @@ func (c *Cursor) decodeEntry(separator, stored []byte) (isChunk bool) {
 		return false
 	}
 	c.separator = append(c.separator[:0], separator...)
-	c.chunk, c.err = decompressChunk(c.chunk, stored)
+	if c.decodedTable != c.tables[0] || !bytes.Equal(c.decodedSeparator, separator) || len(c.chunk) == 0 || c.selection.IsSequential {
+		c.decodedTable, c.decodedSeparator = c.tables[0], append(c.decodedSeparator[:0], separator...)
+		if c.chunk, c.err = decompressChunk(c.chunk, stored); c.err != nil {
+			c.chunk = nil
+		}
+	}
 	c.remainder = c.chunk
 	return true
 }
