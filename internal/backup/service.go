@@ -6,6 +6,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -85,9 +86,7 @@ func (l *transferLimits) runTransfer(ctx context.Context, bytesPerSecond uint64,
 		return err
 	}
 	defer l.slots.Release(1)
-	if l.throttle.SetLimit(rate.Inf); bytesPerSecond > 0 {
-		l.throttle.SetLimit(rate.Limit(bytesPerSecond))
-	}
+	l.throttle.SetLimit(cmp.Or(rate.Limit(bytesPerSecond), rate.Inf))
 	return transfer(func(size int) (err error) {
 		for ; size > 0 && err == nil; size -= maxBurstSize {
 			err = l.throttle.WaitN(ctx, min(size, maxBurstSize))

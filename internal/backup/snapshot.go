@@ -77,7 +77,8 @@ func (j snapshotJob) uploadShard(ctx context.Context, copyID protocol.CopyID, sh
 			}
 			defer source.Close()
 			transfer := repository.Transfer{Repository: r, SnapshotID: j.snapshotID, Shard: shard, AdmitBytes: admitBytes}
-			return transfer.UploadShard(ctx, source, j.Node.GetState().RetentionClock, parentID)
+			manifest := repository.ShardManifest{Contents: source.Manifest, RetentionClock: j.Node.GetState().RetentionClock}
+			return transfer.UploadShard(ctx, source, manifest, parentID)
 		})
 	})
 	if err != nil {

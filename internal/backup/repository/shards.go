@@ -126,8 +126,15 @@ func (t *Transfer) getPartPath(file File, offset int64) string {
 	return path.Join(dataDirectory, t.Shard.String(), file.getPartName(offset))
 }
 
-// UploadShard stores source, without reading the tables that snapshot parentID has.
-func (t *Transfer) UploadShard(ctx context.Context, source *engine.Snapshot, retentionClock time.Duration, parentID string) (err error) {
+// Source is an engine.Snapshot.
+type Source interface {
+	ListTables() []engine.TableInfo
+	WriteTable(index int, output io.Writer) error
+	WriteRecords(output io.Writer) error
+}
+
+// UploadShard stores source and adds its files to manifest. It does not read the tables that snapshot parentID has.
+func (t *Transfer) UploadShard(ctx context.Context, source Source, manifest ShardManifest, parentID string) (err error) {
 	r, parent, sizes := t.Repository, &ShardManifest{}, map[string]int64{}
 	if parentID != "" {
 		if parent, err = r.ReadManifest(ctx, parentID, t.Shard); err == nil {
@@ -137,7 +144,7 @@ func (t *Transfer) UploadShard(ctx context.Context, source *engine.Snapshot, ret
 			return err
 		}
 	}
-	manifest := ShardManifest{Contents: source.Manifest, RetentionClock: retentionClock, Tables: map[string]File{}}
+	manifest.Tables = map[string]File{}
 	for i, table := range source.ListTables() {
 		file := parent.Tables[table.Hash]
 		if file.Size != table.Size || file.checkParts(t.Shard, sizes) != nil {

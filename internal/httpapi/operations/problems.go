@@ -26,7 +26,7 @@ func (s *Status) findShardProblems() (problems []Problem) {
 			problems = append(problems, Problem{fmt.Sprintf("%d of %d shards %s.", count, s.Shards.Total, effect), remedy})
 		}
 	}
-	addProblem(s.Shards.Unavailable, "have no primary, and serve neither reads nor writes",
+	addProblem(s.Shards.Unavailable-s.Shards.Restoring, "have no primary, and serve neither reads nor writes",
 		"Start or add the nodes that they wait for. Only if disks with their data are lost: `syncset accept-data-loss --index INDEX --shard N --node NODE`.")
 	addProblem(s.Shards.ReadOnly, "refuse writes, for lack of working copies or disk space",
 		"Writes resume once min_in_sync_copies copies work and a leader has removed the others. Start or add a node if none can take one.")

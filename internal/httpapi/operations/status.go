@@ -81,6 +81,8 @@ type ShardCounts struct {
 	Total int `json:"total"`
 	// Unavailable shards have no primary.
 	Unavailable int `json:"unavailable"`
+	// Restoring counts the unavailable shards that wait for the data of a snapshot.
+	Restoring int `json:"restoring,omitempty"`
 	// Degraded shards have a primary, and fewer started copies with free disk space than their index asks for.
 	Degraded int `json:"degraded"`
 	// ReadOnly shards have fewer such copies than min_in_sync_copies, or a primary on a full disk.
@@ -157,11 +159,12 @@ func buildStatus(view *cluster.Observation, controlPlane *protocol.ControlPlaneS
 			status.Waits = append(status.Waits, ShardWait{index.Name, wait.ShardId - index.FirstShardId, health.String(), wait.Reason})
 		}
 	}
-	status.Activities = append(status.listActivities(), describeUpgrade(state, controlPlane)...)
+	backupActivities, restoreProblems := describeBackups(state)
+	status.Activities = append(status.listActivities(), slices.Concat(backupActivities, describeUpgrade(state, controlPlane))...)
 	failureProblems, failurePercentage := findFailureProblems(reports, status.Gateways)
 	status.setHealth(view.HasLeader && status.Leader != "" && state.ClusterID != "", failureProblems, failurePercentage)
 	// Causes precede their effects, so that the first remedy is the one to apply.
-	status.Problems = slices.Concat(status.findLeaderProblems(view.HasLeader), status.findNodeProblems(), status.findShardProblems(), failureProblems,
+	status.Problems = slices.Concat(status.findLeaderProblems(view.HasLeader), status.findNodeProblems(), restoreProblems, status.findShardProblems(), failureProblems,
 		status.findControllerProblems(), findDeletionProblems(state), findSnapshotProblems(state, reports), findStalledRecoveries(state, reports),
 		findSalvageableCopies(state, reports))
 	if status.Problems == nil {
@@ -187,7 +190,9 @@ func (s *Status) fillNodesAndShards(state *cluster.Observation, controlPlane *pr
 				s.Shards.Moving++
 			}
 		case cluster.HealthRed:
-			s.Shards.Unavailable++
+			if s.Shards.Unavailable++; shard.IsRestoring {
+				s.Shards.Restoring++
+			}
 		case cluster.HealthYellow:
 			s.Shards.Degraded++
 			if !state.IsShardWritable(shard) {

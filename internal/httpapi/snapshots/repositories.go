@@ -22,8 +22,7 @@ const maxSettingsSize = 8 << 10
 
 func (r *request) putRepository() (err error) {
 	r.repository = &protocol.Repository{Name: r.GetVariable("name")}
-	var settings gjson.Result
-	isVerified := r.GetBool("verify", true)
+	settings, isVerified := gjson.Parse("{}"), r.GetBool("verify", true)
 	if err := r.decodeBody(map[string]any{"type": &r.repository.Type, "settings": &settings, "verify": &isVerified}); err != nil {
 		return err
 	} else if len(settings.Raw) > maxSettingsSize {

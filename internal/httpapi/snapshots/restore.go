@@ -31,7 +31,7 @@ type restoreOptions struct {
 var groupReference = regexp.MustCompile(`\$(\d)`)
 
 func (r *request) restoreSnapshot() error {
-	var options restoreOptions
+	options := restoreOptions{indexSettings: gjson.Parse("{}")}
 	name, waitsForCompletion := r.GetVariable("snapshot"), r.GetBool("wait_for_completion", false)
 	err := cmp.Or(validateName("invalid_snapshot_name_exception", name), r.decodeBody(map[string]any{
 		"indices": &options.indexTerms, "ignore_unavailable": &options.ignoresMissing, "include_aliases": new(bool), "partial": new(bool),
