@@ -13,8 +13,15 @@ import (
 // examplePattern captures a request line, a body, a status and the expected part of the response.
 var examplePattern = regexp.MustCompile("(?s)```http\n([^\n]+)\n(.*?)\n(\\d{3}) (.*?)```")
 
-func TestParcelTrackingExamples(t *testing.T) {
-	page, err := os.ReadFile("../../docs/parcel-tracking.md")
+func TestParcelTrackingExamples(t *testing.T) { checkExamples(t, "../../docs/parcel-tracking.md") }
+
+func TestBackupExamples(t *testing.T) {
+	t.Setenv("SYNCSET_REPOSITORY_PATH", t.TempDir())
+	checkExamples(t, "../../docs/backup.md")
+}
+
+func checkExamples(t *testing.T, path string) {
+	page, err := os.ReadFile(path)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -64,6 +64,7 @@ type Result struct {
 	FeedChangeCount            int    `json:"feed_changes"`
 	ConsumerKillCount          int    `json:"consumer_kills"`
 	ExpiredDocumentCount       int    `json:"expired_documents"`
+	RestoredSnapshotCount      int    `json:"restored_snapshots"`
 	OperationCounts
 	// LongestRecoverySeconds is the longest time from undoing a round's faults to convergence.
 	LongestRecoverySeconds float64 `json:"longest_recovery_seconds"`
@@ -135,7 +136,11 @@ func Run(ctx context.Context, options Options) (Result, error) {
 		r.disks = devcluster.AttachDisks(&options.Cluster)
 		defer r.disks.Close()
 	}
-	options.Cluster.NodeFlags = slices.Concat(defaultNodeFlags, options.Cluster.NodeFlags)
+	repositoryDirectory := filepath.Join(options.Cluster.DataDirectory, "repository")
+	if err := os.MkdirAll(repositoryDirectory, 0o700); err != nil {
+		return r.result, err
+	}
+	options.Cluster.NodeFlags = slices.Concat(defaultNodeFlags, []string{"--repository-path=" + repositoryDirectory}, options.Cluster.NodeFlags)
 	options.Cluster.ControllerFlags = slices.Concat(defaultControllerFlags, options.Cluster.ControllerFlags)
 	var err error
 	if r.cluster, err = devcluster.Start(ctx, options.Cluster); err != nil {

@@ -18,6 +18,7 @@ var additionalLoads = []func(context.Context, *runner) (finishLoad, error){
 	startParcelLoad,
 	startFeedLoad,
 	startRetentionLoad,
+	startSnapshotLoad,
 }
 
 // startParcelLoad runs the benchmark's workload and checks. Its volume fills tables and log segments,

@@ -19,8 +19,10 @@ const (
 	backedUpIndexName = "backed-up"
 	repositoryPath    = "/_snapshot/chaos"
 	snapshotInterval  = time.Second
-	// keptSnapshotCount bounds the snapshots in the repository, apart from those whose deletion has failed.
-	keptSnapshotCount = 3
+	// One in keptSnapshotPeriod snapshots is kept, and each other is deleted after its successor has started.
+	keptSnapshotPeriod = 3
+	// About checkedSnapshotCount of the kept ones are restored.
+	checkedSnapshotCount = 4
 )
 
 // snapshotLoad takes and deletes snapshots during the faults. Afterwards it restores those listed as complete, and
@@ -78,16 +80,18 @@ func (l *snapshotLoad) replaceSnapshot(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, loadRequestTimeout+snapshotInterval)
 	defer cancel()
 	_, _ = l.sendRequired(ctx, http.MethodPut, fmt.Sprintf("%s/s%d", repositoryPath, number), `{"indices":"`+backedUpIndexName+`"}`)
-	_, _ = l.sendRequired(ctx, http.MethodDelete, fmt.Sprintf("%s/s%d", repositoryPath, number-keptSnapshotCount), "")
+	if previous := number - 1; previous%keptSnapshotPeriod > 0 {
+		_, _ = l.sendRequired(ctx, http.MethodDelete, fmt.Sprintf("%s/s%d", repositoryPath, previous), "")
+	}
 	timeutil.SleepFor(ctx, snapshotInterval)
 	return nil
 }
 
-// checkSnapshots omits the snapshots whose deletion was requested, since that may still take effect.
 func (l *snapshotLoad) checkSnapshots(ctx context.Context) (restoredCount int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
-	for number := max(0, len(l.minCounts)-keptSnapshotCount); number < len(l.minCounts); number++ {
+	step := keptSnapshotPeriod * max(1, len(l.minCounts)/keptSnapshotPeriod/checkedSnapshotCount)
+	for number := 0; number < len(l.minCounts); number += step {
 		path, index := fmt.Sprintf("%s/s%d", repositoryPath, number), fmt.Sprint("restored-", number)
 		listed, err := l.sendRequired(ctx, http.MethodGet, path+"?ignore_unavailable=true", "")
 		if err == nil && listed.Get("snapshots.0.state").Str != "SUCCESS" {
