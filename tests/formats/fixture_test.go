@@ -4,6 +4,7 @@ package formats
 import (
 	"archive/zip"
 	"bytes"
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -138,8 +140,43 @@ func TestFixturesOpen(t *testing.T) {
 			cluster.RequireGreen()
 			assertContents(t, cluster)
 			cluster.RequireEqualCopies()
+			assertRetentionCountsFromNow(t, cluster)
 		})
 	}
+}
+
+// assertRetentionCountsFromNow gives the fixture's old documents a retention. Its only assertion on
+// time is a lower bound, which a slow machine cannot break.
+func assertRetentionCountsFromNow(t *testing.T, cluster *testcluster.Cluster) {
+	const retention = 10 * time.Second
+	// The fixture records another controller address. Either command is refused while the controller is slow to answer.
+	for _, arguments := range [][]string{
+		{"relocate-controllers", "--controllers", cluster.GetControllers()[0].ListenAddress}, {"finalize-upgrade", "--url", cluster.GetNodes()[0].URL},
+	} {
+		testcluster.WaitUntil(t, func(context.Context) error {
+			_, err := testcluster.RunCommand(t, arguments...)
+			return err
+		})
+	}
+	cluster.RequireGreen()
+	cluster.RequireEqualCopies()
+	startTime := time.Now()
+	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/"+indexName+"/_settings", `{"retention": "10s"}`)
+	client := cluster.RequireClient()
+	testcluster.WaitUntil(t, func(ctx context.Context) error {
+		response, err := client.Send(ctx, http.MethodGet, "/"+indexName+"/_count", nil)
+		if err != nil || response.StatusCode != http.StatusOK {
+			return fmt.Errorf("_count failed: %v, %w", response, err)
+		}
+		count := gjson.GetBytes(response.Body, "count").Int()
+		if age := time.Since(startTime); count != scanCount-1 && age < retention {
+			t.Fatalf("%d documents remain %v after a retention of %v was set", count, age, retention)
+		} else if count > 0 {
+			return fmt.Errorf("%d documents have not expired", count)
+		}
+		return nil
+	})
+	cluster.RequireStatus(http.StatusConflict, http.MethodPut, getScanPath(flushedDeletion)+"&version=2&version_type=external&timeout=60s", "{}")
 }
 
 func assertContents(t *testing.T, cluster *testcluster.Cluster) {
