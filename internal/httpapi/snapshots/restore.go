@@ -46,7 +46,8 @@ func (r *request) restoreSnapshot() error {
 	if err != nil {
 		return err
 	}
-	snapshot, missingName := snapshots[0], ""
+	var missingName string
+	snapshot := snapshots[0]
 	snapshot.Indices, missingName = selectByName(snapshot.Indices, func(index service.SnapshotIndex) string { return index.Name }, options.indexTerms)
 	switch {
 	case !snapshot.IsComplete():

@@ -133,7 +133,7 @@ func (r *request) waitForState(condition func(*cluster.State) bool) (*cluster.St
 func (r *request) decodeBody(fields map[string]any) error {
 	body, err := r.ParseBody()
 	for key, value := range body.ForEach {
-		isValid := true
+		var isValid bool
 		switch field := fields[key.Str].(type) {
 		case *gjson.Result:
 			*field, isValid = value, value.IsObject()

@@ -1,0 +1,38 @@
+package cluster_test
+
+import (
+	"testing"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/cluster/clustertest"
+	"syncset/internal/core/protocol"
+)
+
+func TestRestoredShardContinuesTermsAndEndsOnlyAtItsConfigVersion(t *testing.T) {
+	const lastTerm = 1 << 52
+	state := clustertest.BuildCluster(1, 1)
+	applyChange := func(change *protocol.Change) *protocol.Shard {
+		state, _, _ = cluster.Apply(state, &protocol.Command{Changes: []*protocol.Change{change}})
+		return state.GetShard(1)
+	}
+	reportCompletion := func(configVersion uint64) *protocol.Shard {
+		report := &protocol.RestoreReport{ShardId: 1, ConfigVersion: configVersion}
+		return applyChange(clustertest.BuildAdminChange(&protocol.AdminRequest{Operation: &protocol.AdminRequest_ReportRestore{ReportRestore: report}}))
+	}
+	creation := clustertest.BuildIndexCreation("scans", 1, 0)
+	creation.GetAdmin().GetCreateIndex().Restore = &protocol.IndexRestore{LastTerm: lastTerm}
+	applyChange(creation)
+	shard := applyChange(&protocol.Change{Operation: &protocol.Change_Place{Place: &protocol.Placement{ShardId: 1, ConfigVersion: 1, InitialNodeIds: state.ListLiveNodeIDs()}}})
+	if shard.PrimaryTerm != lastTerm+1 || state.GetShardHealth(shard) != cluster.HealthRed {
+		t.Fatalf("shard is %v, expected a red one with primary_term=%d", shard, uint64(lastTerm+1))
+	}
+	if !reportCompletion(shard.ConfigVersion - 1).IsRestoring {
+		t.Error("a report from an earlier configuration has ended the restore")
+	}
+	if reportCompletion(shard.ConfigVersion).IsRestoring || state.Indices["scans"].Restore != nil {
+		t.Error("the report of the last shard has not ended the restore")
+	}
+	if term := cluster.ResetIdentifiers(state, 0).GetShard(1).PrimaryTerm; term <= lastTerm+1 {
+		t.Errorf("a recovery of the control plane has lowered primary_term to %d", term)
+	}
+}
