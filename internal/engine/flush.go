@@ -10,6 +10,7 @@ import (
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine/storage"
 	"syncset/internal/engine/writebuffer"
+	"syncset/internal/resources"
 )
 
 const (
@@ -165,6 +166,7 @@ func (e *Engine) flushCopies(selected []*shardCopy) error {
 	if len(buffers) == 0 {
 		return nil
 	}
+	defer resources.ReserveThread()()
 	e.isFlushing.Store(true)
 	defer e.isFlushing.Store(false)
 	pacer := e.startPacer(flushedSize)

@@ -1,4 +1,4 @@
-// Package resources reports the limits that the operating system sets for this process.
+// Package resources reports the limits that the operating system sets for this process, and sets its thread count.
 package resources
 
 import (

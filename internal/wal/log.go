@@ -112,6 +112,8 @@ type Log struct {
 	spare         *segmentWriter
 	spareChanged  sync.Cond
 	isSpareNeeded bool
+	// isSpareUrgent means that the active segment is missing or half full.
+	isSpareUrgent bool
 	isDiskFull    bool
 	// maxSize is the total size of segments that the disk has room for.
 	maxSize int64

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"syncset/internal/resources"
 )
 
 const (
@@ -13,6 +15,8 @@ const (
 	initialSegmentSize   = 256 << 10
 	segmentGrowthFactor  = 4
 	noSpaceRetryInterval = 100 * time.Millisecond
+	// zeroingPause separates the writes that fill a new segment, which would delay syncs if they came in one burst.
+	zeroingPause = 20 * time.Millisecond
 )
 
 func (l *Log) runMaintenance() {
@@ -38,12 +42,21 @@ func (l *Log) runMaintenance() {
 // runMaintenanceStep does a bounded amount of work, so that the writer never waits long for a
 // spare, and returns the delay until the next step.
 func (l *Log) runMaintenanceStep() (time.Duration, error) {
+	releaseThread := resources.ReserveThread()
+	defer func() { releaseThread() }()
+	pauseZeroing := func() {
+		if l.canPauseZeroing() {
+			releaseThread()
+			time.Sleep(zeroingPause)
+			releaseThread = resources.ReserveThread()
+		}
+	}
 	l.startErasure()
 	delay, err := l.trimOldestSegment()
 	if err = errors.Join(err, l.removeDamagedFiles()); err != nil {
 		return 0, err
 	}
-	if err = l.createSpareIfNeeded(); isNoSpaceError(err) {
+	if err = l.createSpareIfNeeded(pauseZeroing); isNoSpaceError(err) {
 		return min(delay, noSpaceRetryInterval), nil
 	} else if err != nil {
 		return 0, err
@@ -58,14 +71,14 @@ func (l *Log) runMaintenanceStep() (time.Duration, error) {
 	return delay, err
 }
 
-func (l *Log) createSpareIfNeeded() error {
+func (l *Log) createSpareIfNeeded(pause func()) error {
 	l.mutex.Lock()
 	isNeeded := l.isSpareNeeded
 	l.mutex.Unlock()
 	if !isNeeded {
 		return nil
 	}
-	spare, err := l.directory.createSegment(l.getNextGeneration(), int(l.retention.nextSegmentSize))
+	spare, err := l.directory.createSegment(l.getNextGeneration(), int(l.retention.nextSegmentSize), pause)
 	if err == nil {
 		l.retention.nextSegmentSize = min(l.retention.nextSegmentSize*segmentGrowthFactor, l.options.SegmentSize)
 		l.publishSpare(spare)
@@ -77,6 +90,13 @@ func (l *Log) createSpareIfNeeded() error {
 		l.mutex.Unlock()
 	}
 	return err
+}
+
+// canPauseZeroing reports whether the spare will not be needed soon.
+func (l *Log) canPauseZeroing() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return !l.isSpareUrgent && !l.isClosing
 }
 
 func (l *Log) getNextGeneration() uint64 {

@@ -108,7 +108,7 @@ func (l *Log) recoverCopies(flushed map[protocol.CopyID]uint64) (map[protocol.Co
 		return recovered, err
 	}
 	// A new log has a segment before the engine has a copy.
-	if err := l.createSpareIfNeeded(); err != nil && !isNoSpaceError(err) {
+	if err := l.createSpareIfNeeded(nil); err != nil && !isNoSpaceError(err) {
 		return nil, err
 	}
 	return recovered, nil
@@ -175,7 +175,7 @@ func (l *Log) recoverCopy(loaded *loadedLog, copyID protocol.CopyID, flushedSeqN
 
 // writePendingWithoutGoroutines writes the buffered records to one new segment during Open.
 func (l *Log) writePendingWithoutGoroutines() error {
-	spare, err := l.directory.createSegment(l.getNextGeneration(), max(len(l.pending)+reservedSize, int(l.retention.nextSegmentSize)))
+	spare, err := l.directory.createSegment(l.getNextGeneration(), max(len(l.pending)+reservedSize, int(l.retention.nextSegmentSize)), nil)
 	if err != nil {
 		return err
 	}

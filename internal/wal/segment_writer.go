@@ -40,13 +40,13 @@ func (d directory) openSegmentWriter(generation uint64, capacity int64) (*segmen
 	return &segmentWriter{segment: newSegment(generation, capacity), file: file, capacity: int(capacity) &^ (blockSize - 1)}, nil
 }
 
-// createSegment creates a zero-filled segment file. It leaves no file behind after an error.
-func (d directory) createSegment(generation uint64, capacity int) (*segmentWriter, error) {
+// createSegment creates a zero-filled segment file. It leaves no file behind after an error. pause is that of growFile.
+func (d directory) createSegment(generation uint64, capacity int, pause func()) (*segmentWriter, error) {
 	writer, err := d.openSegmentWriter(generation, 0)
 	if err != nil {
 		return nil, err
 	}
-	if err = writer.growFile(capacity); err == nil {
+	if err = writer.growFile(capacity, pause); err == nil {
 		err = d.syncDirectory()
 	}
 	if err != nil {
@@ -66,9 +66,13 @@ func (d directory) recycleSegment(old *segment, generation uint64) (*segmentWrit
 	return d.openSegmentWriter(generation, old.fileSize)
 }
 
-func (w *segmentWriter) growFile(capacity int) error {
+// growFile calls pause, unless it is nil, between two writes.
+func (w *segmentWriter) growFile(capacity int, pause func()) error {
 	capacity = roundUpToBlock(capacity)
 	for offset := w.capacity; offset < capacity; offset += maxWriteSize {
+		if pause != nil && offset > w.capacity {
+			pause()
+		}
 		if _, err := w.file.WriteAt(getZeroBlocks()[:min(maxWriteSize, capacity-offset)], int64(offset)); err != nil {
 			return err
 		}

@@ -80,6 +80,7 @@ func (l *Log) writeBatch(records []byte, recordCount uint64) error {
 		l.isAwaitingSync = false
 		sendWakeup(l.maintenanceWakeup)
 	}
+	l.isSpareUrgent = l.active == nil || l.active.size > l.active.capacity/2
 	if l.active != nil && l.spare == nil && !l.isSpareNeeded && l.active.size > min(spareThresholdSize, l.active.capacity/2) {
 		l.isSpareNeeded = true
 		sendWakeup(l.maintenanceWakeup)
@@ -136,7 +137,7 @@ func (l *Log) activateSpare(minCapacity int) error {
 		return err
 	}
 	for l.active.capacity < minCapacity {
-		err := l.active.growFile(minCapacity)
+		err := l.active.growFile(minCapacity, nil)
 		// growFile sets the capacity before it syncs, so a failed fsync is not retried.
 		if err != nil && (!isNoSpaceError(err) || l.active.capacity >= minCapacity) {
 			return err
@@ -163,7 +164,7 @@ func (l *Log) takeSpare() error {
 		if l.failure != nil || (l.isClosing && l.isDiskFull) {
 			return cmp.Or(l.failure, errClosedWithoutSpace)
 		}
-		if !l.isSpareNeeded {
+		if l.isSpareUrgent = true; !l.isSpareNeeded {
 			l.isSpareNeeded = true
 			sendWakeup(l.maintenanceWakeup)
 		}
