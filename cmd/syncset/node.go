@@ -121,6 +121,7 @@ func serveClients(ctx context.Context, options node.Options, httpListen string, 
 		Backend: running, Recorder: options.Recorder, MemoryBudget: options.MemoryBudget / 4, TLS: options.TLS,
 		OpenAccess: auth.OpenAccess{AllowsAnyHost: security.IsInsecure, AdvertisedHost: config.GetHostName(options.HTTPURL)},
 	})
+	running.SetConnectionCounter(server.CountActiveConnections)
 	go func() {
 		if err := server.Serve(listener); err != nil {
 			running.ReportFailure(fmt.Errorf("serve --http-listen: %w", err))

@@ -25,9 +25,9 @@ func (l *eventLoop) AppendLog(shard protocol.ShardID, copyID protocol.CopyID, en
 }
 
 func (l *eventLoop) SyncLog(batch uint64) {
-	l.syncs = append(l.syncs, pendingSync{batch, l.wallTime})
-	l.load.hasSyncedLog.Store(true)
-	l.node.log.Load().Sync(batch)
+	if l.deferredBatch = batch; !l.defersSync {
+		l.startDeferredSync()
+	}
 }
 
 func (l *eventLoop) CreateCopy(shard protocol.ShardID, copyID protocol.CopyID) {

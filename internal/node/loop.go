@@ -26,6 +26,11 @@ type eventLoop struct {
 
 	taken inputs
 	syncs []pendingSync
+
+	poller pollerProbe
+	// While defersSync is set, SyncLog only records its batch in deferredBatch.
+	defersSync    bool
+	deferredBatch uint64
 }
 
 type pendingSync struct {
@@ -54,6 +59,7 @@ func queryLoop[Result any](l *eventLoop, query func() Result) (result Result) {
 func (l *eventLoop) run() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	defer l.poller.closePipe()
 	for timerTime := time.Duration(0); ; {
 		select {
 		case <-l.wakeup:
@@ -61,6 +67,11 @@ func (l *eventLoop) run() {
 			timerTime = 0
 		case <-l.node.ctx.Done():
 			return
+		}
+		if l.load.isPolling.Load() {
+			l.pollPeriodically()
+			l.defersSync = false
+			l.startDeferredSync()
 		}
 		if l.load.isSingleThreaded.Load() {
 			// A woken goroutine runs next. Yielding lets the other runnable ones add their inputs first.
@@ -82,6 +93,7 @@ func (l *eventLoop) runIteration() time.Duration {
 
 	l.swapInputs(&l.taken)
 	l.taken.IsStorageBusy = !l.node.isGateway() && l.node.engine.GetPressure() != engine.PressureNone || l.node.health.isDiskFull.Load()
+	l.taken.IsBatched = l.defersSync
 	l.taken.IsShortOfCPU = l.node.control.IsShortOfCPU()
 	if l.taken.SyncedBatch != 0 {
 		l.observeSync(l.taken.SyncedBatch)
@@ -98,6 +110,18 @@ func (l *eventLoop) runIteration() time.Duration {
 		l.deferRequests()
 	}
 	return wakeTime
+}
+
+// startDeferredSync reports whether a sync was waiting.
+func (l *eventLoop) startDeferredSync() bool {
+	if l.deferredBatch == 0 {
+		return false
+	}
+	l.syncs = append(l.syncs, pendingSync{l.deferredBatch, l.wallTime})
+	l.load.hasSyncedLog.Store(true)
+	l.node.log.Load().Sync(l.deferredBatch)
+	l.deferredBatch = 0
+	return true
 }
 
 func (l *eventLoop) observeSync(batch uint64) {

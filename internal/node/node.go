@@ -129,7 +129,9 @@ func newNode(options Options, id protocol.NodeID) (n *Node, err error) {
 	n.published.Store(&publishedState{changed: make(chan struct{})})
 	n.health.checkCPUStarvation, n.health.getTransferTime = new(schedulerMonitor).checkStarvation, n.getTransferTime
 	n.loop = newEventLoop(n)
-	n.permits, err = newPermitScheduler()
+	if n.loop.poller, err = newPollerProbe(); err == nil {
+		n.permits, err = newPermitScheduler()
+	}
 	return n, err
 }
 

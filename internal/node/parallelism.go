@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"syncset/internal/metrics"
+	"syncset/internal/resources"
 )
 
 const (
@@ -40,7 +41,8 @@ const (
 
 // loadMonitor connects the event loop with adaptParallelism.
 type loadMonitor struct {
-	isSingleThreaded atomic.Bool
+	isSingleThreaded, isPolling atomic.Bool
+	countConnections            atomic.Pointer[func() int]
 	// The others cover the time since the last sample.
 	hasSyncedLog, hasReadDisk atomic.Bool
 	requestCount, latencySum  atomic.Int64
@@ -60,6 +62,9 @@ type loadSample struct {
 	backgroundCount int
 	// hasLowLatency is false if no request completed.
 	hasLowLatency bool
+	requestCount  int
+	// connectionCount is the number of client connections with recent requests, or zero if polling is disabled.
+	connectionCount int
 }
 
 // parallelismPolicy chooses GOMAXPROCS.
@@ -121,24 +126,34 @@ func (p *parallelismPolicy) classifySample(sample loadSample) (minimum int, pref
 	return 1 + sample.backgroundCount, hasLowLatency
 }
 
+// SetConnectionCounter installs a function that returns the number of client connections with recent requests.
+func (n *Node) SetConnectionCounter(countConnections func() int) {
+	n.loop.load.countConnections.Store(&countConnections)
+}
+
 // adaptParallelism keeps GOMAXPROCS just above the cores in use. With spare threads, the Go scheduler
-// wakes one for nearly every request, which costs more than the request. An explicit GOMAXPROCS turns
-// it off. See journal/batching.md and journal/thread-count.md.
+// wakes one for nearly every request, which costs more than the request. It also starts and ends polling.
+// An explicit GOMAXPROCS turns both off. See journal/batching.md and journal/thread-count.md.
 func (n *Node) adaptParallelism() {
 	load, policy := &n.loop.load, parallelismPolicy{current: diskParallelism, maximum: runtime.GOMAXPROCS(0)}
 	load.isSingleThreaded.Store(policy.maximum == 1)
 	if os.Getenv("GOMAXPROCS") != "" || policy.maximum == 1 {
 		return
 	}
-	runtime.GOMAXPROCS(policy.current)
+	resources.SetThreadCount(policy.current)
 	sampleTime, cpuSeconds := time.Now(), metrics.GetCPUSeconds()
+	polling, allowsPolling := newPollingPolicy(sampleTime), n.options.MaxBatchInterval >= pollsPerSync*pollInterval
 	for interval := busySampleInterval; n.sleepUnlessClosed(interval); {
 		previousTime, previousSeconds, previous := sampleTime, cpuSeconds, policy.current
 		sampleTime, cpuSeconds = time.Now(), metrics.GetCPUSeconds()
 		sample := loadSample{
 			time: sampleTime, coreUsage: (cpuSeconds - previousSeconds) / sampleTime.Sub(previousTime).Seconds(),
 			hasSyncedLog: load.hasSyncedLog.Swap(false), hasReadDisk: load.hasReadDisk.Swap(false),
-			hasLowLatency: load.latencySum.Swap(0) < load.requestCount.Swap(0)*int64(maxBatchingLatency),
+			requestCount: int(load.requestCount.Swap(0)),
+		}
+		sample.hasLowLatency = load.latencySum.Swap(0) < int64(sample.requestCount)*int64(maxBatchingLatency)
+		if countConnections := load.countConnections.Load(); countConnections != nil && allowsPolling {
+			sample.connectionCount = (*countConnections)()
 		}
 		if !n.isGateway() {
 			sample.backgroundCount = n.engine.GetBackgroundCount()
@@ -146,8 +161,16 @@ func (n *Node) adaptParallelism() {
 		if interval = busySampleInterval; sample.coreUsage < idleCoreUsage {
 			interval = idleSampleInterval
 		}
-		if policy.applySample(sample); policy.current != previous {
-			runtime.GOMAXPROCS(policy.current)
+		if polling.applySample(sample); load.isPolling.Swap(polling.isPolling) != polling.isPolling {
+			n.options.Logger.Debug("polling mode changed", "is_polling", polling.isPolling, "request_rate", int(polling.requestRate))
+		}
+		if polling.isPolling {
+			policy.current = min(1+sample.backgroundCount, policy.maximum)
+		} else {
+			policy.applySample(sample)
+		}
+		if policy.current != previous {
+			resources.SetThreadCount(policy.current)
 			load.isSingleThreaded.Store(policy.current == 1)
 		}
 	}

@@ -2,9 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
-	"fmt"
-	"os"
 	"runtime"
 	"time"
 )
@@ -30,7 +27,7 @@ type permitScheduler struct {
 	// Responses have their own queue, so that finished work never waits behind new requests.
 	requests, responses, connections permitQueue
 	needsRound                       chan struct{}
-	pipeReader, pipeWriter           *os.File
+	pollerProbe
 }
 
 func newPermitScheduler() (s *permitScheduler, err error) {
@@ -38,16 +35,13 @@ func newPermitScheduler() (s *permitScheduler, err error) {
 	s.requests = permitQueue{permits: make(chan struct{}, maxRoundSize), needsRound: s.needsRound}
 	s.responses = permitQueue{permits: make(chan struct{}, maxRoundSize), needsRound: s.needsRound}
 	s.connections = permitQueue{permits: make(chan struct{}, maxRoundSize/requestsPerConnectionPermit), needsRound: s.needsRound}
-	if s.pipeReader, s.pipeWriter, err = os.Pipe(); err != nil {
-		return nil, fmt.Errorf("create the permit scheduler's pipe: %w", err)
-	}
-	return s, nil
+	s.pollerProbe, err = newPollerProbe()
+	return s, err
 }
 
 // runRounds issues permits until ctx ends, after which nothing waits for one.
 func (s *permitScheduler) runRounds(ctx context.Context) {
-	defer s.pipeReader.Close()
-	defer s.pipeWriter.Close()
+	defer s.closePipe()
 	defer close(s.requests.permits)
 	defer close(s.responses.permits)
 	defer close(s.connections.permits)
@@ -77,31 +71,6 @@ func getNextRoundSize(roundSize int, roundDuration time.Duration) int {
 		return max(roundSize/2, minRoundSize)
 	}
 	return min(roundSize+roundSizeStep, maxRoundSize)
-}
-
-// waitForPoller returns after the runtime has polled the network, which it does when a thread is idle.
-// Every socket that was ready earlier has then been reported. runtime.Gosched does not ensure that.
-func (s *permitScheduler) waitForPoller() error {
-	rawReader, err := s.pipeReader.SyscallConn()
-	if err != nil {
-		return err
-	}
-	var message [1]byte
-	var writeError error
-	isWritten := false
-	// The callback writes, because Read discards the readiness events that precede it.
-	err = rawReader.Read(func(uintptr) (isDone bool) {
-		if isWritten {
-			return true
-		}
-		_, writeError = s.pipeWriter.Write(message[:])
-		isWritten = true
-		return writeError != nil
-	})
-	if err = errors.Join(err, writeError); err == nil {
-		_, err = s.pipeReader.Read(message[:])
-	}
-	return err
 }
 
 // permitQueue is a token bucket whose waiters are served in FIFO order.

@@ -60,6 +60,8 @@ type Inputs struct {
 	IsStorageBusy bool
 	// IsShortOfCPU makes this node's primaries wait longer for their replicas.
 	IsShortOfCPU bool
+	// IsBatched means that the driver has already delayed the inputs to batch them, so no request waits again.
+	IsBatched bool
 }
 
 // NewPlane returns a Plane that answers nothing until the first ApplyState. storage is nil for a gateway.
@@ -86,6 +88,9 @@ func (p *Plane) Step(driverTime time.Duration, inputs *Inputs) {
 	}
 	p.now, p.driverTime = p.now+elapsed, driverTime
 	p.admission.SetTime(p.now)
+	if inputs.IsBatched {
+		p.admission.EndBatchDelay()
+	}
 	p.Host.SetTime(p.now)
 	p.forwarder.SetTime(p.now)
 	p.verifier.SetTime(p.now)

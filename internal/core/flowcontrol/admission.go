@@ -93,6 +93,11 @@ func (a *Admission) SetTime(now time.Duration) {
 	a.now, a.isBatchDue = now, now >= a.batchTime
 }
 
+// EndBatchDelay makes a batch due in this iteration.
+func (a *Admission) EndBatchDelay() {
+	a.isBatchDue = true
+}
+
 // Submit queues a request for at most half of its timeout.
 func (a *Admission) Submit(ticket *Ticket, timeout time.Duration) {
 	ticket.expiryTime, a.queue = a.now+min(queueTimeout, timeout/2), append(a.queue, ticket)

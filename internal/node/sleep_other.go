@@ -1,0 +1,9 @@
+//go:build !linux
+
+package node
+
+import "time"
+
+func sleepOnProcessor(wakeTime time.Time) {
+	time.Sleep(time.Until(wakeTime))
+}
