@@ -32,7 +32,7 @@ func (m *member) servePeer(conn *transport.Conn) {
 		if err := m.handlePeerRequest(&request, response); err != nil {
 			response = &wire.PeerResponse{Error: err.Error(), Report: response.Report}
 		}
-		// Read last: an append that a witness report omits is acknowledged with the new generation.
+		// Read last: an append that a recovery report omits is acknowledged with the new generation.
 		response.Generations = m.getGenerations()
 		if m.ctx.Err() != nil || conn.WriteMessage(response) != nil {
 			return
@@ -43,14 +43,14 @@ func (m *member) servePeer(conn *transport.Conn) {
 func (m *member) handlePeerRequest(request *wire.PeerRequest, response *wire.PeerResponse) error {
 	if request.TargetId != m.self.Id {
 		if request.Call == wire.PeerCall_PEER_CALL_GET_REPORT {
-			response.Report = m.buildWitnessReport() // The sender's list of voters is out of date.
+			response.Report = m.buildRecoveryReport() // The sender's list of voters is out of date.
 		}
 		return fmt.Errorf("request is for controller %s, but this is %s", request.TargetId, m.self.Id)
 	}
 	err := m.mergeGenerations(request.SenderId, request.Generations)
 	// A controller that has yet to learn its generation sends an old one.
 	if request.Call == wire.PeerCall_PEER_CALL_GET_REPORT && (err == nil || errors.Is(err, errOldGeneration)) {
-		response.Report, response.Term = m.buildWitnessReport(), m.raft.CurrentTerm()
+		response.Report, response.Term = m.buildRecoveryReport(), m.raft.CurrentTerm()
 		return nil
 	}
 	if err != nil {

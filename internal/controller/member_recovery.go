@@ -29,10 +29,10 @@ func (m *member) runRecovery() {
 		isRecovered, isCaughtUp := m.machine.IsRecovered(), m.machine.IsCaughtUp()
 		for _, request := range requests {
 			if _, isPending := pendingCalls.LoadOrStore(request, true); !isPending {
-				witness := &wire.Member{Id: request.To, Address: m.addresses[request.To]}
+				reporter := &wire.Member{Id: request.To, Address: m.addresses[request.To]}
 				go func() {
 					defer pendingCalls.Delete(request)
-					if m.requestReport(witness, request.Round) && !isRecovered {
+					if m.requestReport(reporter, request.Round) && !isRecovered {
 						sendSignal(replied)
 					}
 				}()
@@ -57,8 +57,8 @@ func (m *member) runRecovery() {
 	}
 }
 
-func (m *member) requestReport(witness *wire.Member, round rejoin.Round) bool {
-	response, err := m.callPeer(witness, &wire.PeerRequest{Call: wire.PeerCall_PEER_CALL_GET_REPORT}, callTimeout)
+func (m *member) requestReport(reporter *wire.Member, round rejoin.Round) bool {
+	response, err := m.callPeer(reporter, &wire.PeerRequest{Call: wire.PeerCall_PEER_CALL_GET_REPORT}, callTimeout)
 	if response.GetReport() == nil || (err != nil && response.Error == "") {
 		return false
 	}
@@ -68,23 +68,23 @@ func (m *member) requestReport(witness *wire.Member, round rejoin.Round) bool {
 		m.machine.HandleSuccessorReport(round, m.convertReport(response.Term, response.Report))
 		return false
 	}
-	m.machine.HandleReply(rejoin.Reply{From: witness.Id, Round: round, Report: m.convertReport(response.Term, response.Report)})
+	m.machine.HandleReply(rejoin.Reply{From: reporter.Id, Round: round, Report: m.convertReport(response.Term, response.Report)})
 	return true
 }
 
-func (m *member) buildWitnessReport() *wire.WitnessReport {
+func (m *member) buildRecoveryReport() *wire.RecoveryReport {
 	last := m.getLastPosition()
 	voters, _ := m.getMembers()
-	return &wire.WitnessReport{LastTerm: last.Term, LastIndex: last.SeqNo, Voters: voters}
+	return &wire.RecoveryReport{LastTerm: last.Term, LastIndex: last.SeqNo, Voters: voters}
 }
 
 // buildLocalReport requires m.mutex.
 func (m *member) buildLocalReport() rejoin.Report {
-	return m.convertReport(m.raft.CurrentTerm(), m.buildWitnessReport())
+	return m.convertReport(m.raft.CurrentTerm(), m.buildRecoveryReport())
 }
 
 // convertReport also records the voters' addresses. It requires m.mutex.
-func (m *member) convertReport(term uint64, report *wire.WitnessReport) rejoin.Report {
+func (m *member) convertReport(term uint64, report *wire.RecoveryReport) rejoin.Report {
 	converted := rejoin.Report{Term: term, Last: protocol.Position{Term: report.LastTerm, SeqNo: report.LastIndex}}
 	for _, voter := range report.Voters {
 		converted.Voters = append(converted.Voters, voter.Id)

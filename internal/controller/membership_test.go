@@ -113,7 +113,7 @@ func TestDiskFromBeforeReplacementRejoins(t *testing.T) {
 	g.waitForVoters()
 }
 
-// Every other voter that the old disk lists has been replaced, so none of its witnesses exists.
+// Every other voter that the old disk lists has been replaced, so none of its reporters exists.
 func TestOldDiskRecoversAfterAllPeersWereReplaced(t *testing.T) {
 	g := startGroup(t, 3)
 	g.waitForVoters()

@@ -88,7 +88,7 @@ func (m *member) fillStatus(status *wire.ControllerStatus) {
 		status.Problem = fmt.Sprintf("has moved from %s, where the other controllers still dial it; "+
 			"run `syncset relocate-controllers` with the current address of each", storedAddress)
 	case !status.IsRecovered:
-		missingCount, pending := m.machine.GetMissingWitnesses(m.buildLocalReport())
+		missingCount, pending := m.machine.GetMissingReporters(m.buildLocalReport())
 		for i, id := range pending {
 			pending[i] = (&wire.Member{Id: id}).GetName()
 		}

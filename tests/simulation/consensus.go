@@ -123,8 +123,8 @@ func (c *controllerProcess) runRecovery() {
 	c.disk.generations = c.recovery.GetGenerations()
 	c.raiseTerm(c.recovery.GetTermFloor())
 	for _, request := range requests {
-		witness := c.world.controllers[slices.Index(c.world.controllerNames, request.To)]
-		c.sendToPeer(witness, "rejoin request", func(receiver *controllerProcess, _ bool) {
+		reporter := c.world.controllers[slices.Index(c.world.controllerNames, request.To)]
+		c.sendToPeer(reporter, "rejoin request", func(receiver *controllerProcess, _ bool) {
 			reply := receiver.recovery.BuildReply(request.Round, receiver.buildReport())
 			receiver.sendToPeer(c.controller, "rejoin reply", func(requester *controllerProcess, _ bool) {
 				requester.recovery.HandleReply(reply)

@@ -33,7 +33,7 @@ const (
 	PeerCall_PEER_CALL_TIMEOUT_NOW      PeerCall = 5
 	// Returns the Raft term of a recovered controller.
 	PeerCall_PEER_CALL_GET_TERM PeerCall = 6
-	// Returns a WitnessReport.
+	// Returns a RecoveryReport.
 	PeerCall_PEER_CALL_GET_REPORT PeerCall = 7
 	// A pre-vote that a follower grants as soon as it does not hear the leader either. Needs cluster version 2.
 	PeerCall_PEER_CALL_REQUEST_EARLY_ELECTION PeerCall = 8
@@ -435,9 +435,9 @@ type PeerResponse struct {
 	Error       string                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	Generations map[string]uint64      `protobuf:"bytes,2,rep,name=generations,proto3" json:"generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The hashicorp/raft response, as MessagePack.
-	Body          []byte         `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
-	Term          uint64         `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	Report        *WitnessReport `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
+	Body          []byte          `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
+	Term          uint64          `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Report        *RecoveryReport `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -500,14 +500,14 @@ func (x *PeerResponse) GetTerm() uint64 {
 	return 0
 }
 
-func (x *PeerResponse) GetReport() *WitnessReport {
+func (x *PeerResponse) GetReport() *RecoveryReport {
 	if x != nil {
 		return x.Report
 	}
 	return nil
 }
 
-type WitnessReport struct {
+type RecoveryReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LastTerm      uint64                 `protobuf:"varint,1,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex     uint64                 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
@@ -516,20 +516,20 @@ type WitnessReport struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *WitnessReport) Reset() {
-	*x = WitnessReport{}
+func (x *RecoveryReport) Reset() {
+	*x = RecoveryReport{}
 	mi := &file_controller_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *WitnessReport) String() string {
+func (x *RecoveryReport) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*WitnessReport) ProtoMessage() {}
+func (*RecoveryReport) ProtoMessage() {}
 
-func (x *WitnessReport) ProtoReflect() protoreflect.Message {
+func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
 	mi := &file_controller_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -541,26 +541,26 @@ func (x *WitnessReport) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use WitnessReport.ProtoReflect.Descriptor instead.
-func (*WitnessReport) Descriptor() ([]byte, []int) {
+// Deprecated: Use RecoveryReport.ProtoReflect.Descriptor instead.
+func (*RecoveryReport) Descriptor() ([]byte, []int) {
 	return file_controller_peer_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *WitnessReport) GetLastTerm() uint64 {
+func (x *RecoveryReport) GetLastTerm() uint64 {
 	if x != nil {
 		return x.LastTerm
 	}
 	return 0
 }
 
-func (x *WitnessReport) GetLastIndex() uint64 {
+func (x *RecoveryReport) GetLastIndex() uint64 {
 	if x != nil {
 		return x.LastIndex
 	}
 	return 0
 }
 
-func (x *WitnessReport) GetVoters() []*Member {
+func (x *RecoveryReport) GetVoters() []*Member {
 	if x != nil {
 		return x.Voters
 	}
@@ -988,17 +988,17 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\bsnapshot\x18\x06 \x01(\fR\bsnapshot\x1a>\n" +
 	"\x10GenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9c\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9d\x02\n" +
 	"\fPeerResponse\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12S\n" +
 	"\vgenerations\x18\x02 \x03(\v21.syncset.controller.PeerResponse.GenerationsEntryR\vgenerations\x12\x12\n" +
 	"\x04body\x18\x03 \x01(\fR\x04body\x12\x12\n" +
-	"\x04term\x18\x04 \x01(\x04R\x04term\x129\n" +
-	"\x06report\x18\x05 \x01(\v2!.syncset.controller.WitnessReportR\x06report\x1a>\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\x12:\n" +
+	"\x06report\x18\x05 \x01(\v2\".syncset.controller.RecoveryReportR\x06report\x1a>\n" +
 	"\x10GenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x7f\n" +
-	"\rWitnessReport\x12\x1b\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x80\x01\n" +
+	"\x0eRecoveryReport\x12\x1b\n" +
 	"\tlast_term\x18\x01 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x122\n" +
@@ -1078,7 +1078,7 @@ var file_controller_peer_proto_goTypes = []any{
 	(*GenerationTable)(nil),        // 4: syncset.controller.GenerationTable
 	(*PeerRequest)(nil),            // 5: syncset.controller.PeerRequest
 	(*PeerResponse)(nil),           // 6: syncset.controller.PeerResponse
-	(*WitnessReport)(nil),          // 7: syncset.controller.WitnessReport
+	(*RecoveryReport)(nil),         // 7: syncset.controller.RecoveryReport
 	(*ManagementRequest)(nil),      // 8: syncset.controller.ManagementRequest
 	(*ManagementResponse)(nil),     // 9: syncset.controller.ManagementResponse
 	(*RecoveryPlan)(nil),           // 10: syncset.controller.RecoveryPlan
@@ -1097,8 +1097,8 @@ var file_controller_peer_proto_depIdxs = []int32{
 	0,  // 3: syncset.controller.PeerRequest.call:type_name -> syncset.controller.PeerCall
 	13, // 4: syncset.controller.PeerRequest.generations:type_name -> syncset.controller.PeerRequest.GenerationsEntry
 	14, // 5: syncset.controller.PeerResponse.generations:type_name -> syncset.controller.PeerResponse.GenerationsEntry
-	7,  // 6: syncset.controller.PeerResponse.report:type_name -> syncset.controller.WitnessReport
-	1,  // 7: syncset.controller.WitnessReport.voters:type_name -> syncset.controller.Member
+	7,  // 6: syncset.controller.PeerResponse.report:type_name -> syncset.controller.RecoveryReport
+	1,  // 7: syncset.controller.RecoveryReport.voters:type_name -> syncset.controller.Member
 	3,  // 8: syncset.controller.ManagementRequest.initialization:type_name -> syncset.controller.Initialization
 	16, // 9: syncset.controller.ManagementRequest.admin_request:type_name -> syncset.AdminRequest
 	1,  // 10: syncset.controller.ManagementRequest.moved_members:type_name -> syncset.controller.Member

@@ -16,8 +16,8 @@ const (
 	noMutation mutation = "none"
 	// withoutGenerations neither steps down nor drops messages of earlier processes.
 	withoutGenerations mutation = "peer reports without generations"
-	// storageNodeWitnesses answers each Request with the newest commit that a leader has published.
-	storageNodeWitnesses mutation = "storage nodes as witnesses"
+	// storageNodeReporters answers each Request with the newest commit that a leader has published.
+	storageNodeReporters mutation = "storage nodes as reporters"
 	withoutTermFloor     mutation = "no term floor"
 	withoutLogBound      mutation = "no log bound"
 )
@@ -29,8 +29,8 @@ const (
 	voteResponse
 	appendRequest
 	appendResponse
-	witnessRequest
-	witnessResponse
+	reporterRequest
+	reporterResponse
 )
 
 // entry is unique: value is never reused.
@@ -146,11 +146,11 @@ func (m *model) canVote(c *modelController, term uint64, log []entry) bool {
 func (m *model) tickController(index int) {
 	c := m.controllers[index]
 	for _, request := range c.machine.Tick(m.buildReport(c)) {
-		if m.mutation == storageNodeWitnesses {
+		if m.mutation == storageNodeReporters {
 			c.machine.HandleReply(Reply{From: request.To, Round: request.Round, Report: m.published})
 			continue
 		}
-		m.sendMessage(index, slices.Index(m.ids, request.To), message{kind: witnessRequest, round: request.Round})
+		m.sendMessage(index, slices.Index(m.ids, request.To), message{kind: reporterRequest, round: request.Round})
 	}
 	if index == m.oldDiskIndex && c.machine.IsCaughtUp() {
 		m.oldDiskIndex = -1
@@ -193,10 +193,10 @@ func (m *model) deliverMessage(received message) {
 		}
 	}
 	switch {
-	case received.kind == witnessRequest:
-		m.sendMessage(received.to, received.from, message{kind: witnessResponse, reply: c.machine.BuildReply(received.round, m.buildReport(c))})
+	case received.kind == reporterRequest:
+		m.sendMessage(received.to, received.from, message{kind: reporterResponse, reply: c.machine.BuildReply(received.round, m.buildReport(c))})
 	case m.mutation != withoutGenerations && !c.machine.IsCurrent(m.ids[received.from], received.generations):
-	case received.kind == witnessResponse:
+	case received.kind == reporterResponse:
 		c.machine.HandleReply(received.reply)
 		if !c.machine.IsRecovered() && m.random.IntN(2) == 0 {
 			m.tickController(received.to)
@@ -359,7 +359,7 @@ func TestModelIsSafeAndConverges(t *testing.T) {
 }
 
 func TestModelCatchesMutations(t *testing.T) {
-	for _, mutation := range []mutation{withoutGenerations, storageNodeWitnesses, withoutTermFloor, withoutLogBound} {
+	for _, mutation := range []mutation{withoutGenerations, storageNodeReporters, withoutTermFloor, withoutLogBound} {
 		t.Run(string(mutation), func(t *testing.T) {
 			t.Parallel()
 			for seed := range uint64(40_000) {

@@ -1,7 +1,7 @@
 // Package rejoin is the recovery of a restarted controller, whose disk may be old and may lack
 // Raft entries that it acknowledged and votes that it cast.
 //
-// The controller learns its highest generation from k witnesses, has k witnesses persist the next
+// The controller learns its highest generation from k reporters, has k reporters persist the next
 // one, and takes a vote floor and a log bound from their reports. The caller places the Machine
 // between Raft and the network, and follows these rules:
 //
@@ -35,13 +35,13 @@ type Round struct {
 	Number uint64
 }
 
-// Request asks the witness To for a Reply.
+// Request asks the reporter To for a Reply.
 type Request struct {
 	To    string
 	Round Round
 }
 
-// Reply is a witness's answer to a Request.
+// Reply is a reporter's answer to a Request.
 type Reply struct {
 	From   string
 	Round  Round
@@ -74,8 +74,8 @@ type Machine struct {
 	generations Generations
 	phase       phase
 	round       Round
-	replies     []Reply // of round, one per witness
-	// successorReport is the newest report of round from a controller that replaced a witness.
+	replies     []Reply // of round, one per reporter
+	// successorReport is the newest report of round from a controller that replaced a reporter.
 	successorReport Report
 
 	// termFloor is the highest term in which the controller may have voted.
@@ -145,14 +145,14 @@ func (m *Machine) BuildReply(round Round, local Report) Reply {
 	return Reply{From: m.id, Round: round, Report: local}
 }
 
-// HandleReply records a witness's reply. The next Tick acts on it.
+// HandleReply records a reporter's reply. The next Tick acts on it.
 func (m *Machine) HandleReply(reply Reply) {
 	if reply.Round == m.round && reply.From != m.id && !m.hasReplied(reply.From) {
 		m.replies = append(m.replies, reply)
 	}
 }
 
-// HandleSuccessorReport records the report of another controller that now has a witness's address.
+// HandleSuccessorReport records the report of another controller that now has a reporter's address.
 // It does not count as a reply. It lets a disk whose voters were all replaced learn the current ones.
 func (m *Machine) HandleSuccessorReport(round Round, report Report) {
 	if round == m.round && report.Last.Compare(m.successorReport.Last) > 0 {
@@ -161,7 +161,7 @@ func (m *Machine) HandleSuccessorReport(round Round, report Report) {
 }
 
 // Override makes the recovery accept replies from a majority, the controller included, instead of
-// k witnesses, and removes the bound. If the disk is old, committed entries can be lost.
+// k reporters, and removes the bound. If the disk is old, committed entries can be lost.
 func (m *Machine) Override() {
 	m.isOverridden = true
 }
@@ -170,19 +170,19 @@ func (m *Machine) Override() {
 // which also repeats lost requests. local is the controller's current state.
 func (m *Machine) Tick(local Report) []Request {
 	if m.phase != phaseCaughtUp {
-		if missingCount, _ := m.GetMissingWitnesses(local); missingCount == 0 {
+		if missingCount, _ := m.GetMissingReporters(local); missingCount == 0 {
 			m.completeRound(local)
 		}
 	}
 	// The disk counts as repaired only once it has the term too. Until then the controller's own
-	// reports as a witness could hide a vote.
+	// reports as a reporter could hide a vote.
 	if m.phase == phaseCatchingUp && local.Term >= m.termFloor && (m.isOverridden || local.Last.Compare(m.bound) >= 0) {
 		m.phase, m.bound, m.isOverridden = phaseCaughtUp, protocol.Position{}, false
 	}
 	if m.phase == phaseCaughtUp {
 		return nil
 	}
-	_, pending := m.GetMissingWitnesses(local)
+	_, pending := m.GetMissingReporters(local)
 	requests := make([]Request, len(pending))
 	for i, id := range pending {
 		requests[i] = Request{To: id, Round: m.round}
@@ -190,9 +190,9 @@ func (m *Machine) Tick(local Report) []Request {
 	return requests
 }
 
-// GetMissingWitnesses returns how many more replies the current round needs, and the voters that
+// GetMissingReporters returns how many more replies the current round needs, and the voters that
 // have not replied. The voters are those of the newest log, since the local one may be old.
-func (m *Machine) GetMissingWitnesses(local Report) (missingCount int, pending []string) {
+func (m *Machine) GetMissingReporters(local Report) (missingCount int, pending []string) {
 	voters := m.findNewestReport(local).Voters
 	otherCount := 0
 	for _, id := range voters {
