@@ -116,7 +116,7 @@ func Open(options Options) (*Engine, []StoredCopy, error) {
 	defer e.copiesMutex.Unlock()
 	store, states, err := storage.Open(e.lifetime, storage.Options{
 		FS: options.FS, Directory: options.Directory, Level0Depth: options.level0Depth,
-		BlockCacheSize: GetCacheSize(options.MemoryBudget), RowCacheSize: options.MemoryBudget / 8, KeyFilterSize: options.MemoryBudget * 9 / 20,
+		BlockCacheSize: GetCacheSize(options.MemoryBudget), RowCacheSize: options.MemoryBudget / 8, KeyFilterSize: options.MemoryBudget * 3 / 10,
 		OnReadError: e.reportReadError, OnFailure: e.reportFailure, Logger: options.Logger,
 	})
 	if err != nil {
