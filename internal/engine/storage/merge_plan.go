@@ -8,7 +8,7 @@ import (
 
 const (
 	// mergeRunCount runs of similar size are merged. journal/partitions.md compares other counts.
-	mergeRunCount = 4
+	mergeRunCount = 6
 	// maxMergeRunCount bounds the memory of a merge that has fallen behind.
 	maxMergeRunCount = 4 * mergeRunCount
 	// Sizes are similar within a factor of similarSizeRatio, or below minRunSize. All are uncompressed.
