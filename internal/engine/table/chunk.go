@@ -55,7 +55,7 @@ func compressChunk(buffer, chunk []byte, compression Compression) []byte {
 	buffer = append(buffer[:0], byte(compression))
 	if compression == Fast {
 		buffer = slices.Grow(buffer, s2.MaxEncodedLen(len(chunk)))
-		return buffer[:1+len(s2.Encode(buffer[1:cap(buffer)], chunk))]
+		return buffer[:1+len(s2.Encode(buffer[1:cap(buffer)], chunk))] //nolint:staticcheck // Pebble pins its successor MinLZ to a commit between releases.
 	}
 	encoder := zstdEncoders.Get().(*zstd.Encoder)
 	defer zstdEncoders.Put(encoder)

@@ -188,7 +188,7 @@ type checkedReader struct {
 func (r *checkedReader) Read(buffer []byte) (int, error) {
 	size, err := r.input.Read(buffer)
 	_, _ = r.hasher.Write(buffer[:size]) // A hasher never fails.
-	if (err == io.EOF || r.input.N == 0) && formatHash(r.hasher) != r.info.Hash {
+	if (errors.Is(err, io.EOF) || r.input.N == 0) && formatHash(r.hasher) != r.info.Hash {
 		return 0, fmt.Errorf("%w: expected Size=%d and Hash=%s", ErrHashMismatch, r.info.Size, r.info.Hash)
 	}
 	return size, err
