@@ -1,0 +1,65 @@
+# Flow control: wait before refusing
+
+This replaces the admission design of [metastable-overload.md](metastable-overload.md).
+
+## Problem
+
+Eight mechanisms in five packages limited a node's work. Two of six bursts drained within 30 s, a paused secure cluster never did, and the
+model test had been loosened from 98% goodput to 90%. The earlier journal already had the cause: every run *without* admission control
+was the best of its series. A refusal costs 0.6 of a served request, and its client comes back.
+
+## Design
+
+| Before | Now |
+|---|---|
+| `admission.Controller`, with a refusal budget, a class for hot shards and a queue of blocked requests | `Admission`: no limit below 4,096 slow requests, then one limit and one queue |
+| `batchGate` | The release step of that queue |
+| `bulkQueue`, `shardWindow` | `Credits`: one window of bytes per priority |
+| `isCongested` | A check before `Credits` grants, and before a large read result is sent |
+| `memoryBudget`, the sizes in `checkAdmission` | `Budget`, with one instance each. With a single one, clients could hold the memory that their own writes need |
+| `turnScheduler` | **Kept** in `node`, as `permitScheduler`. It refuses nothing; it replaces goroutine priorities |
+
+Credits are per node and not per peer: the bulk window is often one batch, which cannot be divided among 150 peers. A stalled shard loses its credit after 200 ms.
+
+**The model test.** Clients with unlimited connections must be refused, and then goodput g needs g + 0.6(2 - g) <= 1, which no policy meets. The original
+test passed because its refusals were free. So there are two tests now, both with 98% goodput and no refusal 0.2 s after the overload: the original one with its
+own clients and limits, and one with costly refusals and up to 4,196 connections. Serving the newest request first after an overflow gives the first its 100 ms from arrival.
+Between the two, with more connections than 4,096 plus the limit, costly refusals and clients that resend at once, goodput still falls, and a hot shard then displaces others.
+
+## Measurements
+
+Six nodes and three controllers share two cores and tmpfs, on virtual machines of 4 or 8 cores whose capacity ranged from 16,000 to 35,000 requests per second.
+Each figure is one run. None lost a write. The removals were made together, in `82c1d97`; only the rows below were measured by themselves.
+
+| Variant | `overload`: goodput / capacity before it | Runs that evicted | `cluster-pause` |
+|---|---|---|---|
+| `c95852f` | 0.64 | 0 of 1 | Not run |
+| No permits at all | 0.85 | 1 of 1, 71 Raft entries | Not drained; 613 entries |
+| Three mechanisms (`9ec093f`) | 1.09, 0.93, 0.72, 0.83 | 3 of 4 | Not drained; 31 entries |
+| Responses take permits too (`8e26168`) | 0.99, 0.76, 0.80, 0.81, 0.70, 0.77 | 2 of 6 | Not drained, twice |
+| With `GOGC=300` | 0.87 | 0 of 1 | |
+| The generator resets its connections; abandoned handshakes are skipped (`61e26e4`) | | | Drained after 19, 33 and 67 s, and once not in 160 s; one of the three evicted |
+| Primaries wait longer when short of CPU; clients return home one at a time (`e84761e`) | 0.86, 0.82, 0.89 | 0 of 3 | 73 s; one eviction |
+| The same, responses without permits | 0.89, 0.83, 0.77, 0.55 | 1 of 4 | |
+| One permit per request, and a queue for responses (`14f6b93`) | | | 45 and 42 s; no eviction, nothing abandoned |
+
+The first three rows had 5 s of warm-up and the others 20 s. In most runs the capacity afterwards was 5 to 40% lower than before, because the engine had begun to flush.
+
+`burst` drained after 14, 11 and 16 s at `9ec093f`, and after 15, 22, 23, **45**, 14 and 11 s at `34284bc`. The 45 s run had measured 26,200 per second and sustained 23,000, so it
+offered 91% and not 80%. Each series had one early verdict on a stalled node; `197612a` and `71dd4db` answer those.
+
+## What was found
+
+- **Completions are a burst too.** Without a limit, 2,000 requests complete at once, and their goroutines delayed a replica's replies beyond 600 ms.
+- **Wrong guess: the servers collapsed after the pause.** They served nothing for seconds because the *generator* did: its six cores spent 80 to 100% in the kernel,
+  searching for free ports among 39,000 in TIME_WAIT.
+- **The generator also dropped working connections.** A client that had reached another node closed that connection to return home, and usually lost the race for a handshake.
+- **A new connection waited three times** in the queue of 2,500 others, which exceeded its 5 s timeout, so it reconnected.
+- **Skipping abandoned handshakes first caused an eviction.** Thousands of them woke each other in a chain, without a permit.
+
+**Profile** of a node 25 s after the pause: TLS handshakes 56%, of which key exchange 28 points; requests 13%; event loop 8%.
+**Roofline:** 15,000 handshakes at about 1.3 ms and a backlog of 42,000 requests at 0.15 ms are 26 CPU-seconds. The live load leaves about 1.1 cores, so draining takes at least 24 s there.
+
+**Why the capacity falls under a backlog** on these machines: 12,000 active connections touch about 600 MB of new stacks and buffers, and page faults are slow in a nested VM.
+The first one to three seconds of `overload` serve a quarter of the capacity. In profiles of 15 s, `memmove` rose from 8 to 12%, and system calls fell from 41 to 29%.
+Garbage collections took 0.5 to 2 s. Refusals cost nothing, since there were none.
