@@ -198,8 +198,13 @@ func (w *world) checkConsumers() {
 			w.runUntil(2*probeTimeout, func() string { return describeIf(read.result == nil, "a feed read has outlived its deadline") })
 			return describeIf(read.result.Cursor == nil || !c.cursor.IsCaughtUp, "a consumer is not caught up")
 		})
-		primary := w.checker.state.GetShard(c.shard).GetPrimary()
-		engine := &w.nodesByID[primary.NodeId].disk.findCopy(primary.Id).engine
+		// During a handoff the recorded primary can be behind the successor that answered.
+		var engine *engineState
+		w.runUntil(serviceTimeout, func() string {
+			primary := w.checker.state.GetShard(c.shard).GetPrimary()
+			engine = &w.nodesByID[primary.NodeId].disk.findCopy(primary.Id).engine
+			return describeIf(engine.applied.SeqNo < c.cursor.AfterSeqNo, "the primary has not applied what a consumer has read")
+		})
 		for i, consumed := range c.documents {
 			isRemoved := !engine.documents[i].IsStored() && !engine.summary.IsVisible(consumed.SeqNo, consumed.IsLive)
 			if engine.documents[i].SeqNo <= c.cursor.AfterSeqNo && !isRemoved && !areDocumentsEqual(&consumed, &engine.documents[i]) {
