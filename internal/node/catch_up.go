@@ -16,6 +16,7 @@ const catchUpPinDuration = 30 * time.Second
 
 // StartLogRead throttles a copy that catches up from the log.
 func (l *eventLoop) StartLogRead(job *replication.LogReadJob) {
+	l.load.reportDisruption()
 	n := l.node
 	var delay time.Duration
 	if job.GainedCount > 0 {

@@ -167,6 +167,7 @@ func (n *Node) startMesh() *transport.Mesh {
 		NodeID: n.GetNodeID(), ResolveAddress: n.resolveAddress, HasPriority: n.isReplicationPeer,
 		OnFrame: n.receiveFrame, OnPeerDown: func(peer protocol.NodeID) {
 			n.failQueries(peer)
+			loop.load.reportDisruption()
 			loop.postFunction(func() { loop.plane.HandlePeerDown(peer) })
 		},
 	})
@@ -194,6 +195,9 @@ func (n *Node) handleState(state *cluster.State, incarnation uint64, changed []p
 		n.ReportFailure(err)
 		<-n.ctx.Done() // Returning would report the state as applied.
 		return
+	}
+	if isFull || len(changed) > 0 {
+		n.loop.load.reportDisruption()
 	}
 	queryLoop(n.loop, func() bool {
 		close(n.published.Swap(&publishedState{state, make(chan struct{})}).changed)

@@ -44,8 +44,8 @@ type loadMonitor struct {
 	isSingleThreaded, isPolling atomic.Bool
 	countConnections            atomic.Pointer[func() int]
 	// The others cover the time since the last sample.
-	hasSyncedLog, hasReadDisk atomic.Bool
-	requestCount, latencySum  atomic.Int64
+	hasSyncedLog, hasReadDisk, hasDisruption atomic.Bool
+	requestCount, latencySum                 atomic.Int64
 }
 
 func (m *loadMonitor) observeLatency(latency time.Duration) {
@@ -58,6 +58,8 @@ type loadSample struct {
 	time                      time.Time
 	coreUsage                 float64
 	hasSyncedLog, hasReadDisk bool
+	// hasDisruption means that a peer was lost, a shard changed or a copy was catching up.
+	hasDisruption bool
 	// backgroundCount is the number of running flushes, compactions and scans of whole copies.
 	backgroundCount int
 	// hasLowLatency is false if no request completed.
@@ -144,12 +146,12 @@ func (n *Node) adaptParallelism() {
 	sampleTime, cpuSeconds := time.Now(), metrics.GetCPUSeconds()
 	polling, allowsPolling := newPollingPolicy(sampleTime), n.options.MaxBatchInterval >= pollsPerSync*pollInterval
 	for interval := busySampleInterval; n.sleepUnlessClosed(interval); {
-		previousTime, previousSeconds, previous := sampleTime, cpuSeconds, policy.current
+		previousTime, previousSeconds := sampleTime, cpuSeconds
 		sampleTime, cpuSeconds = time.Now(), metrics.GetCPUSeconds()
 		sample := loadSample{
 			time: sampleTime, coreUsage: (cpuSeconds - previousSeconds) / sampleTime.Sub(previousTime).Seconds(),
 			hasSyncedLog: load.hasSyncedLog.Swap(false), hasReadDisk: load.hasReadDisk.Swap(false),
-			requestCount: int(load.requestCount.Swap(0)),
+			hasDisruption: load.hasDisruption.Swap(false), requestCount: int(load.requestCount.Swap(0)),
 		}
 		sample.hasLowLatency = load.latencySum.Swap(0) < int64(sample.requestCount)*int64(maxBatchingLatency)
 		if countConnections := load.countConnections.Load(); countConnections != nil && allowsPolling {
@@ -169,9 +171,7 @@ func (n *Node) adaptParallelism() {
 		} else {
 			policy.applySample(sample)
 		}
-		if policy.current != previous {
-			resources.SetThreadCount(policy.current)
-			load.isSingleThreaded.Store(policy.current == 1)
-		}
+		resources.SetThreadCount(policy.current)
+		load.isSingleThreaded.Store(policy.current == 1)
 	}
 }

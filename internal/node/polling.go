@@ -3,6 +3,8 @@ package node
 import (
 	"runtime"
 	"time"
+
+	"syncset/internal/resources"
 )
 
 const (
@@ -35,8 +37,11 @@ func (l *eventLoop) pollPeriodically() {
 		}
 		yieldProcessor()
 		l.runIteration()
+		yieldProcessor() // The responses must not wait for the sync.
 		isSyncing := pollCount%pollsPerSync == 0 && l.startDeferredSync()
-		yieldProcessor()
+		if isSyncing {
+			yieldProcessor()
+		}
 
 		now := time.Now()
 		if pollTime = pollTime.Add(pollInterval); pollTime.Before(now) {
@@ -50,6 +55,13 @@ func (l *eventLoop) pollPeriodically() {
 		} else if handoffCount >= handoffThreshold && now.Sub(backOffTime) >= backOffInterval {
 			backOffTime, pollTime = now, now.Add(backOffDuration)
 		}
+	}
+}
+
+// reportDisruption ends polling at once, because a failover or a catch-up needs more than one thread.
+func (m *loadMonitor) reportDisruption() {
+	if m.hasDisruption.Store(true); m.isPolling.Swap(false) {
+		resources.SetThreadCount(diskParallelism)
 	}
 }
 

@@ -22,7 +22,7 @@ const (
 )
 
 // pollingPolicy decides whether a node that writes runs eventLoop.pollPeriodically. High latency ends that,
-// which covers a saturated thread, a slow disk, a slow network and a failover.
+// which covers a saturated thread, a slow disk and a slow network.
 type pollingPolicy struct {
 	isPolling   bool
 	requestRate float64
@@ -47,7 +47,7 @@ func (p *pollingPolicy) applySample(sample loadSample) {
 	if p.isPolling {
 		margin = 1
 	}
-	isWorthwhile := sample.time.Sub(p.lowLatencyTime) < highLatencyDelay && p.requestRate >= minPollingRate*margin &&
+	isWorthwhile := !sample.hasDisruption && sample.time.Sub(p.lowLatencyTime) < highLatencyDelay && p.requestRate >= minPollingRate*margin &&
 		p.requestRate*margin <= min(maxPollingRate, maxConnectionRate*float64(sample.connectionCount))
 	switch {
 	case !isWorthwhile:

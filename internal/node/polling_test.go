@@ -51,6 +51,7 @@ func TestPollingNeedsEveryCondition(t *testing.T) {
 		"closed-loop":      func(m *pollingModel) { m.sample.connectionCount = 16 },
 		"high latency":     func(m *pollingModel) { m.sample.hasLowLatency = false },
 		"disk reads":       func(m *pollingModel) { m.sample.hasReadDisk = true },
+		"failover":         func(m *pollingModel) { m.sample.hasDisruption = true },
 		"reads or gateway": func(m *pollingModel) { m.sample.hasSyncedLog = false },
 	} {
 		m := newPollingModel(2800)
