@@ -9,8 +9,8 @@ import (
 
 const (
 	// pollInterval is the period of a polling node's iterations. One in pollsPerSync may sync the log.
-	pollInterval = time.Millisecond
-	pollsPerSync = 2
+	pollInterval = 700 * time.Microsecond
+	pollsPerSync = 3
 
 	// The runtime's monitor thread takes a processor away from any system call that spans two of its checks.
 	// It checks every 20 us after having done so, and backs off to 10 ms only after backOffDuration without

@@ -3,7 +3,7 @@ package node
 import "time"
 
 const (
-	// Polling adds about 3 ms to a request. It halves the CPU time between minPollingRate and maxPollingRate
+	// Polling adds about 2.5 ms to a request. It saves two thirds of the CPU time between minPollingRate and maxPollingRate
 	// client requests a second. Below, a poll has too little to batch, and above, one thread is not enough.
 	minPollingRate = 1750
 	maxPollingRate = 6000
