@@ -1,6 +1,7 @@
 package node
 
 import (
+	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -60,6 +61,10 @@ func (l *eventLoop) run() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	defer l.poller.closePipe()
+	if v := os.Getenv("PACE"); v != "" {
+		l.runPaced(v)
+		return
+	}
 	for timerTime := time.Duration(0); ; {
 		select {
 		case <-l.wakeup:

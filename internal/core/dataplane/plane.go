@@ -20,6 +20,9 @@ import (
 	"syncset/internal/core/witness"
 )
 
+// Hold keeps the frames of an iteration for the next one.
+var Hold bool
+
 // Plane is not safe for concurrent use.
 type Plane struct {
 	nodeID  protocol.NodeID
@@ -189,7 +192,9 @@ func (p *Plane) Flush() (wakeTime time.Duration, defersRequests bool) {
 		p.Host.Flush()
 	}
 	p.verifier.Flush()
-	p.sendFrames()
+	if !Hold {
+		p.sendFrames()
+	}
 
 	if !p.hasTimers && p.HasTimers() {
 		p.tickTime, p.hasTimers = p.driverTime+p.options.TickInterval, true
