@@ -1,7 +1,6 @@
 package node
 
 import (
-	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -61,10 +60,6 @@ func (l *eventLoop) run() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	defer l.poller.closePipe()
-	if v := os.Getenv("PACE"); v != "" {
-		l.runPaced(v)
-		return
-	}
 	for timerTime := time.Duration(0); ; {
 		select {
 		case <-l.wakeup:

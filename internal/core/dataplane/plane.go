@@ -20,9 +20,6 @@ import (
 	"syncset/internal/core/witness"
 )
 
-// Hold keeps the frames of an iteration for the next one.
-var Hold bool
-
 // Plane is not safe for concurrent use.
 type Plane struct {
 	nodeID  protocol.NodeID
@@ -192,9 +189,7 @@ func (p *Plane) Flush() (wakeTime time.Duration, defersRequests bool) {
 		p.Host.Flush()
 	}
 	p.verifier.Flush()
-	if !Hold {
-		p.sendFrames()
-	}
+	p.sendFrames()
 
 	if !p.hasTimers && p.HasTimers() {
 		p.tickTime, p.hasTimers = p.driverTime+p.options.TickInterval, true
