@@ -51,10 +51,8 @@ func TestGatewayCertificateIsRefusedForAServer(t *testing.T) {
 	}
 	// A reload can give a running server that certificate.
 	serverConfig := member.Clone()
+	serverConfig.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) { return gateway, nil }
 	server := startEchoEndpoint(t, serverConfig)
-	server.mutex.Lock()
-	serverConfig.Certificates = gateway.Certificates
-	server.mutex.Unlock()
 	if _, err := startDialingEndpoint(t, member).Dial(t.Context(), server.GetAddress(), ServiceControl); !errors.Is(err, ErrGatewayCertificate) {
 		t.Errorf("Dial returned %v, expected %v", err, ErrGatewayCertificate)
 	}
