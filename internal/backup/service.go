@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -68,16 +69,22 @@ type Service struct {
 
 // transferLimits are shared by all transfers in one direction.
 type transferLimits struct {
-	slots    *semaphore.Weighted
-	throttle *rate.Limiter
+	slots        *semaphore.Weighted
+	throttle     *rate.Limiter
+	runningCount *atomic.Int32
 }
 
 // NewService returns a service whose jobs start with Run.
 func NewService(options Options) *Service {
 	newLimits := func() transferLimits {
-		return transferLimits{semaphore.NewWeighted(maxTransferCount), rate.NewLimiter(rate.Inf, maxBurstSize)}
+		return transferLimits{semaphore.NewWeighted(maxTransferCount), rate.NewLimiter(rate.Inf, maxBurstSize), new(atomic.Int32)}
 	}
 	return &Service{Options: options, uploads: newLimits(), downloads: newLimits()}
+}
+
+// GetTransferCount returns the number of shards that are being uploaded or downloaded.
+func (s *Service) GetTransferCount() int {
+	return int(s.uploads.runningCount.Load() + s.downloads.runningCount.Load())
 }
 
 // runTransfer calls transfer within the limits. The latest transfer sets the rate of all.
@@ -86,6 +93,8 @@ func (l *transferLimits) runTransfer(ctx context.Context, bytesPerSecond uint64,
 		return err
 	}
 	defer l.slots.Release(1)
+	l.runningCount.Add(1)
+	defer l.runningCount.Add(-1)
 	l.throttle.SetLimit(cmp.Or(rate.Limit(bytesPerSecond), rate.Inf))
 	return transfer(func(size int) (err error) {
 		for ; size > 0 && err == nil; size -= maxBurstSize {

@@ -158,7 +158,7 @@ func (n *Node) adaptParallelism() {
 			sample.connectionCount = (*countConnections)()
 		}
 		if !n.isGateway() {
-			sample.backgroundCount = n.engine.GetBackgroundCount()
+			sample.backgroundCount = n.engine.GetBackgroundCount() + n.backup.GetTransferCount()
 		}
 		if interval = busySampleInterval; sample.coreUsage < idleCoreUsage {
 			interval = idleSampleInterval
