@@ -16,7 +16,7 @@ import (
 )
 
 // partSize bounds an object, and so the memory of a transfer and what a failed request repeats.
-const partSize = 1 << 20
+const partSize = 8 << 20
 
 // Shard identifies a shard of the index that a snapshot was taken from.
 type Shard struct {
