@@ -2,6 +2,7 @@ package dataplane
 
 import (
 	"cmp"
+	"time"
 
 	"syncset/internal/core/protocol"
 )
@@ -18,6 +19,31 @@ const (
 type heldAttempt struct {
 	from    protocol.NodeID
 	attempt protocol.Attempt
+}
+
+// timedAttempt samples the latency of gateways' attempts, one at a time. Without it, a node that serves only
+// gateways would know no latency, and so would not batch on a slow network.
+type timedAttempt struct {
+	// gateway is zero while no attempt is timed.
+	gateway   protocol.NodeID
+	number    uint64
+	startTime time.Duration
+}
+
+func (p *Plane) startTiming(held *heldAttempt) {
+	// An attempt can be dropped without a reply.
+	isAvailable := p.timedAttempt.gateway == 0 || p.now-p.timedAttempt.startTime > p.options.Replication.FailureTimeout
+	if isAvailable && protocol.IsGateway(held.from) {
+		p.timedAttempt = timedAttempt{held.from, held.attempt.Number, p.now}
+	}
+}
+
+func (p *Plane) endTiming(to protocol.NodeID, number uint64) {
+	if p.timedAttempt.gateway == to && p.timedAttempt.number == number {
+		// The request takes a second round trip, between the gateway and this node.
+		p.admission.ObserveLatency(2 * (p.now - p.timedAttempt.startTime))
+		p.timedAttempt.gateway = 0
+	}
 }
 
 func (e *effects) CanSend(peer protocol.NodeID, size int) bool {
@@ -38,6 +64,7 @@ func (e *effects) SendChangeNotice(to protocol.NodeID, shard protocol.ShardID) {
 }
 
 func (e *effects) SendAttemptReply(to protocol.NodeID, message *protocol.AttemptReply) {
+	e.endTiming(to, message.Number)
 	documents := message.ReadResult.Documents
 	if to == e.nodeID && len(documents) > 0 {
 		// The result is immutable, and completing a read has no effect on the host.

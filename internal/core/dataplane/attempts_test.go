@@ -2,6 +2,7 @@ package dataplane
 
 import (
 	"testing"
+	"time"
 
 	"syncset/internal/core/protocol"
 )
@@ -24,5 +25,25 @@ func TestLargeMessagesDoNotOverflowTheSendQueue(t *testing.T) {
 	readReply, writeReply := frame.AttemptReplies[0], frame.AttemptReplies[len(frame.AttemptReplies)-1]
 	if readReply.Status != protocol.AttemptUnavailable || writeReply.Status != protocol.AttemptCompleted {
 		t.Errorf("the read has status=%d and the executed write status=%d, expected only the read to be refused", readReply.Status, writeReply.Status)
+	}
+}
+
+func TestNodeBatchesAGatewaysAttemptsOnlyOnASlowNetwork(t *testing.T) {
+	const arrivalInterval = 400 * time.Microsecond
+	for latency, expectsBatches := range map[time.Duration]bool{2 * arrivalInterval: false, 20 * arrivalInterval: true} {
+		node, defersRequests := newTestNodes(canReachAll)[1], false
+		for number := uint64(1); number < 10_000; number++ {
+			node.Step(node.driverTime+arrivalInterval, &Inputs{})
+			node.endTiming(testGatewayID, number-uint64(latency/arrivalInterval))
+			// This stands for an attempt that waits for its replicas. The node has no copy, so it would refuse one at once.
+			if node.admission.StartBatch(1) {
+				node.startTiming(&heldAttempt{testGatewayID, *newAttempt(number)})
+			} else {
+				defersRequests = true
+			}
+		}
+		if defersRequests != expectsBatches {
+			t.Errorf("latency=%v: defersRequests=%t, expected %t", latency, defersRequests, expectsBatches)
+		}
 	}
 }

@@ -37,6 +37,7 @@ type Plane struct {
 	admission    *flowcontrol.Admission
 	credits      *flowcontrol.Credits
 	heldAttempts []heldAttempt
+	timedAttempt timedAttempt
 	links        linkTable
 	decoded      protocol.Frame
 

@@ -69,6 +69,7 @@ func (p *Plane) submitRequest(request *Request) {
 func (p *Plane) startBatch() {
 	if p.admission.StartBatch(len(p.heldAttempts)) {
 		for i := range p.heldAttempts {
+			p.startTiming(&p.heldAttempts[i])
 			p.Host.HandleAttempt(p.heldAttempts[i].from, &p.heldAttempts[i].attempt)
 		}
 		clear(p.heldAttempts)

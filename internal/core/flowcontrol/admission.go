@@ -147,12 +147,17 @@ func (a *Admission) GetBatchDelay() time.Duration {
 // Complete ends a started request, and returns the time since its start.
 func (a *Admission) Complete(ticket *Ticket) time.Duration {
 	latency := a.now - ticket.startTime
-	// An outlier counts only as much as the longest interval needs.
-	a.averageLatency += (min(latency, 2*latencyPerBatchInterval*a.options.MaxBatchInterval) - a.averageLatency) / latencySmoothing
+	a.ObserveLatency(latency)
 	if ticket.IsLive {
 		a.limiter.completeRequest(ticket.startTime, latency, &a.options)
 	}
 	return latency
+}
+
+// ObserveLatency adds a request's latency to the average that sets the batch interval.
+func (a *Admission) ObserveLatency(latency time.Duration) {
+	// An outlier counts only as much as the longest interval needs.
+	a.averageLatency += (min(latency, 2*latencyPerBatchInterval*a.options.MaxBatchInterval) - a.averageLatency) / latencySmoothing
 }
 
 // HasQueuedRequests reports whether any request waits for a batch or for the limit.
