@@ -3,8 +3,8 @@ package node
 import "time"
 
 const (
-	// Polling adds about 2.5 ms to a request. It saves two thirds of the CPU time between minPollingRate and maxPollingRate
-	// client requests a second. Below, a poll has too little to batch, and above, one thread is not enough.
+	// Polling saves two thirds of the CPU time, and adds about 2.5 ms to a request. Below minPollingRate client
+	// requests a second, a node needs less than a core anyway. Above maxPollingRate, one thread is not enough.
 	minPollingRate = 1750
 	maxPollingRate = 6000
 	// Polling starts only this factor inside those bounds.
