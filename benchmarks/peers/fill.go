@@ -91,6 +91,7 @@ func (c *comparison) fillSystem(ctx context.Context, s *system) (*bench.Generato
 func (c *comparison) runFillCycles(ctx context.Context, s *system, generator *bench.Generator, report *fillReport) error {
 	startTime := time.Now()
 	createdCount := int64(s.acknowledgedCount) // It omits the states and the probe's documents.
+	preloadedCount := createdCount
 	for cycle := int64(1); cycle <= fillCycleCount; cycle++ {
 		if isDiskSpaceBelow(s.directory, minFreeDiskBytes) {
 			return fmt.Errorf("less than %d GiB of disk are free at %d documents; lower --documents", minFreeDiskBytes>>30, createdCount)
@@ -111,7 +112,8 @@ func (c *comparison) runFillCycles(ctx context.Context, s *system, generator *be
 		}
 		probeCount := int64(time.Since(startTime).Seconds() * probeRate)
 		load := s.createLoad(bench.Mix{bench.OperationBulk: 1}, c.bulkConnectionCount, fillTimeout)
-		load.RequestLimit = max(1, (int64(c.documentCount)*cycle/fillCycleCount-createdCount-probeCount)/int64(c.bulkSize))
+		targetCount := preloadedCount + (int64(c.documentCount)-preloadedCount)*cycle/fillCycleCount
+		load.RequestLimit = max(1, (targetCount-createdCount-probeCount)/int64(c.bulkSize))
 		if err := runPhase("Bulk", load, &report.BulkPhases, 1); err != nil {
 			return err
 		}
