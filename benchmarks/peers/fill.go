@@ -126,7 +126,7 @@ func (c *comparison) runFillCycles(ctx context.Context, s *system, generator *be
 	return nil
 }
 
-var fillColumns = []string{"Fill", "Documents", "Per CPU-second, with deferred work", "Bulk writes/s, first and last sixth", "Single writes/s, first and last sixth",
+var fillColumns = []string{"Fill", "Documents", "Writes per CPU-second, with deferred work", "Bulk writes/s, first and last sixth", "Single writes/s, first and last sixth",
 	"Probe p99, longest wait, seconds with a stall", "Disk bytes, written bytes per document and node", "Peak resident MiB", "Stored, acknowledged, read back", "Restart"}
 
 func (f *fillReport) formatCells() []string {
@@ -134,8 +134,12 @@ func (f *fillReport) formatCells() []string {
 	if f.RestartSeconds > 0 {
 		restart = fmt.Sprintf("%.1f s", f.RestartSeconds)
 	}
+	writeCount := f.Probe.OperationCount
+	for _, phase := range slices.Concat(f.BulkPhases, f.SinglePhases) {
+		writeCount += phase.OperationCount
+	}
 	return []string{f.System, fmt.Sprintf("%d in %.0f s", f.DocumentCount, f.Probe.DurationSeconds),
-		fmt.Sprintf("%.0f", float64(f.DocumentCount)/(f.Probe.ServerCPUSeconds+f.DeferredCPUSeconds)), formatTrend(f.BulkPhases), formatTrend(f.SinglePhases),
+		fmt.Sprintf("%.0f", float64(writeCount)/(f.Probe.ServerCPUSeconds+f.DeferredCPUSeconds)), formatTrend(f.BulkPhases), formatTrend(f.SinglePhases),
 		fmt.Sprintf("%.0f ms, %.0f ms, %d", f.Probe.P99MS, f.Probe.LongestWaitMS, f.StalledSecondCount),
 		fmt.Sprintf("%.0f, %.0f", float64(f.DiskBytes)/copyCount, float64(f.WrittenBytes)/copyCount), fmt.Sprint(f.PeakResidentBytes >> 20),
 		fmt.Sprintf("%d, %d, %d", f.StoredCount, f.AcknowledgedCount, f.ReadBackCount), restart}
