@@ -78,17 +78,20 @@ func (c *comparison) runAlternating(ctx context.Context) error {
 		if err == nil {
 			err = c.warmSystem(ctx, s)
 		}
+		if err == nil {
+			err = s.finishDeferredWork(ctx)
+		}
 		if err != nil {
 			return fmt.Errorf("prepare %s: %w", s.name, err)
 		}
 	}
 	for round := range c.roundCount {
 		for turn := range systems {
-			if err := flushSystems(ctx, systems); err != nil {
+			s := systems[(round+turn)%len(systems)] // Each round starts with another system.
+			if err := c.runRound(ctx, s, round+1); err != nil {
 				return err
 			}
-			// Each round starts with another system.
-			if err := c.runRound(ctx, systems[(round+turn)%len(systems)], round+1); err != nil {
+			if err := s.finishDeferredWork(ctx); err != nil {
 				return err
 			}
 		}
@@ -96,20 +99,16 @@ func (c *comparison) runAlternating(ctx context.Context) error {
 	return nil
 }
 
-// flushSystems keeps one system's deferred disk writes out of the next one's latency.
-func flushSystems(ctx context.Context, systems []*system) error {
-	for _, s := range systems {
-		if s.flush != nil {
-			if err := s.flush(ctx); err != nil {
-				return fmt.Errorf("flush %s: %w", s.name, err)
-			}
-		}
-		if _, err := s.waitUntilIdle(ctx); err != nil {
-			return err
+// finishDeferredWork keeps one system's deferred disk writes out of the next one's latency.
+func (s *system) finishDeferredWork(ctx context.Context) error {
+	if s.flush != nil {
+		if err := s.flush(ctx); err != nil {
+			return fmt.Errorf("flush %s: %w", s.name, err)
 		}
 	}
+	_, err := s.waitUntilIdle(ctx)
 	syscall.Sync()
-	return nil
+	return err
 }
 
 func (c *comparison) runRound(ctx context.Context, s *system, round int) error {
