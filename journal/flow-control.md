@@ -48,6 +48,19 @@ The first three rows had 5 s of warm-up and the others 20 s. In most runs the ca
 `burst` drained after 14, 11 and 16 s at `9ec093f`, and after 15, 22, 23, **45**, 14 and 11 s at `34284bc`. The 45 s run had measured 26,200 per second and sustained 23,000, so it
 offered 91% and not 80%. Each series had one early verdict on a stalled node; `197612a` and `71dd4db` answer those.
 
+On an idle 32-core machine at `da2df1a`, with no eviction in any run:
+
+| Scenario | Result |
+|---|---|
+| `overload`, six cores | Goodput 1.02, 1.02, 1.13, 1.09 |
+| `burst`, two cores | 11, 15, 16, 20, 23 and **54** s. That run measured 29,828 per second before and 26,200 after |
+
+**The burst goal of 30 s is missed in one of six.** Roofline: a 5 s burst at a share u of the capacity drains in 5u / (1 - u) seconds, which is 20 s at 0.8, 30 s at 0.857 and 51 s
+at the 0.91 of both slow runs. So the drain follows the roofline, and the 10 s probe on a young index overestimated the sustained capacity. A longer probe was not run.
+
+`backlog` was run only on an 8-core VM with `--backlog 15000`, where both versions miss 2x: live p99 rose 12.0x at `34284bc` and 14.9x at `c95852f`, at 30,000 scans per second each.
+The uploads' first second (240 and 261 ms) dominates; typical seconds were at about 14 and 12 ms, from 6.4 and 4.5 ms.
+
 ## What was found
 
 - **Completions are a burst too.** Without a limit, 2,000 requests complete at once, and their goroutines delayed a replica's replies beyond 600 ms.
@@ -58,8 +71,8 @@ offered 91% and not 80%. Each series had one early verdict on a stalled node; `1
 - **Skipping abandoned handshakes first caused an eviction.** Thousands of them woke each other in a chain, without a permit.
 
 **Profile** of a node 25 s after the pause: TLS handshakes 56%, of which key exchange 28 points; requests 13%; event loop 8%.
-**Roofline:** 15,000 handshakes at about 1.3 ms and a backlog of 42,000 requests at 0.15 ms are 26 CPU-seconds. The live load leaves about 1.1 cores, so draining takes at least 24 s there.
+**Roofline:** 15,000 handshakes at an estimated 1.3 ms and a backlog of 42,000 requests at 0.15 ms are 26 CPU-seconds. The live load leaves about 1.1 cores, so draining takes at least 24 s there.
 
 **Why the capacity falls under a backlog** on these machines: 12,000 active connections touch about 600 MB of new stacks and buffers, and page faults are slow in a nested VM.
 The first one to three seconds of `overload` serve a quarter of the capacity. In profiles of 15 s, `memmove` rose from 8 to 12%, and system calls fell from 41 to 29%.
-Garbage collections took 0.5 to 2 s. Refusals cost nothing, since there were none.
+After the pause, garbage collections took 0.5 to 2 s. Refusals cost nothing, since there were none.

@@ -44,3 +44,17 @@ Lines of the server without tests, generated code, comments, blank lines, assert
 | Three mechanisms of flow control (`82c1d97`, `8e73779`) | -224 |
 | Five fixes for overload, in [flow-control.md](flow-control.md) | +27 |
 | Total | -80 |
+
+## Speed
+
+`syncset bench --duration 8s` on 8 idle cores and tmpfs, alternately. Before is `89de2e2`. After is that with the extraction, the assertions, the three mechanisms and
+permits for responses, and no other change. Thousands of operations per second:
+
+| Workload | Before | After | Ratio of the medians |
+|---|---|---|---|
+| `writes` | 41.4, 49.9, 47.3 | 46.1, 49.8, 49.4 | 1.04 |
+| `peak` | 39.9, 46.0, 46.7 | 43.5, 46.1, 47.0 | 1.00 |
+| `bulk` | 200, 365, 383 | 321, 369, 358 | 0.98 |
+| `gets` | 66.9, 68.5, 69.4 | 66.5, 70.0, 71.8 | 1.02 |
+
+All differences are within the spread. The machine's very first run was slow.
