@@ -4,7 +4,7 @@
 //	go build -o lossynetwork ./benchmarks/lossynetwork
 //	unshare --net ./lossynetwork --executable ./syncset --scenario steady --nodes 30 --rate 500 --connections 1000 --duration 10m
 //
-// Process N listens on 10.77.0.N and advertises 10.77.1.N, which is routed to a TUN device. This program reads
+// Process N listens on 198.18.0.N and advertises 198.18.1.N, which is routed to a TUN device. This program reads
 // each packet there, exchanges the subnets of its two addresses, which preserves the checksums, and writes it back.
 // One core forwards about 10,000 packets a second, and a request takes about 20.
 package main
@@ -84,8 +84,8 @@ func runScenario() error {
 		hostCount++
 		spec.Flags = append(spec.Flags, "--insecure") // The namespace has no route to any other host.
 		_, port, err := net.SplitHostPort(spec.ListenAddress)
-		spec.ListenAddress, spec.AdvertiseAddress = fmt.Sprintf("10.77.0.%d:%s", hostCount, port), fmt.Sprintf("10.77.1.%d:%s", hostCount, port)
-		return errors.Join(err, runIPCommand(fmt.Sprintf("address add 10.77.0.%d/32 dev %s", hostCount, deviceName)))
+		spec.ListenAddress, spec.AdvertiseAddress = fmt.Sprintf("198.18.0.%d:%s", hostCount, port), fmt.Sprintf("198.18.1.%d:%s", hostCount, port)
+		return errors.Join(err, runIPCommand(fmt.Sprintf("address add 198.18.0.%d/32 dev %s", hostCount, deviceName)))
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, unix.SIGTERM)
 	defer stop()
@@ -122,7 +122,7 @@ func createDevice() (int, error) {
 		return 0, fmt.Errorf("create device %s: %w", deviceName, err)
 	}
 	return descriptor, errors.Join(runIPCommand("link set lo up"),
-		runIPCommand("link set "+deviceName+" txqueuelen 20000 up"), runIPCommand("route add 10.77.1.0/24 dev "+deviceName))
+		runIPCommand("link set "+deviceName+" txqueuelen 20000 up"), runIPCommand("route add 198.18.1.0/24 dev "+deviceName))
 }
 
 // forwardPackets keeps the order of the packets between two hosts, as a queue in a switch does.
