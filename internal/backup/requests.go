@@ -14,8 +14,12 @@ import (
 	"syncset/internal/service"
 )
 
-// probeTimeout bounds each node's part in the verification of a repository.
-const probeTimeout = 20 * time.Second
+const (
+	// probeTimeout bounds each node's part in the verification of a repository.
+	probeTimeout = 20 * time.Second
+	// checkTimeout ends the search for missing files before a large restore. Each file is checked again when it is read.
+	checkTimeout = time.Minute
+)
 
 // HandleRequest answers service.Backend.CallRepository.
 func (s *Service) HandleRequest(ctx context.Context, request *service.RepositoryRequest) *service.RepositoryResponse {
@@ -54,7 +58,7 @@ func (s *Service) executeRequest(ctx context.Context, r *repository.Repository, 
 		response.Removed, err = r.RemoveGarbage(ctx)
 	case service.RepositoryPrepareRestore:
 		if response.Metadata, err = r.ReadMetadata(ctx, snapshot.ID); err == nil {
-			err = r.CheckShards(ctx, snapshot.ID, repository.ListShards(snapshot.Indices))
+			err = checkFiles(ctx, r, snapshot)
 		}
 		if err == nil {
 			response.RetentionClock, err = s.Node.ReadRetentionClock(ctx)
@@ -63,6 +67,15 @@ func (s *Service) executeRequest(ctx context.Context, r *repository.Repository, 
 		err = fmt.Errorf("unknown operation %q", operation)
 	}
 	return err
+}
+
+func checkFiles(ctx context.Context, r *repository.Repository, snapshot *service.Snapshot) error {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	if err := r.CheckShards(ctx, snapshot.ID, repository.ListShards(snapshot.Indices)); ctx.Err() == nil {
+		return err
+	}
+	return nil
 }
 
 // startSnapshot takes the users from this node's state, because a gateway is not trusted to supply them.

@@ -30,7 +30,7 @@ import (
 
 const (
 	// maxTransferCount bounds the shards that a node uploads and, separately, downloads at once.
-	maxTransferCount = 4
+	maxTransferCount = 8
 	// pollInterval separates the checks of a local condition.
 	pollInterval = 20 * time.Millisecond
 	// A job is reported as failed after maxAttemptCount attempts. The delay between two starts at retryDelay, and doubles.

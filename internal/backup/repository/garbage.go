@@ -1,8 +1,8 @@
 package repository
 
 import (
-	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -18,41 +18,51 @@ import (
 // after its start record was written. So once no live snapshot and no parent of an unfinished one refers to a file
 // of a deleted snapshot, none ever will, and the file can be removed at any later time without a lock.
 
-// garbageList holds base names by directory.
-type garbageList struct {
+var errRecordsChanged = errors.New("a snapshot has started, ended or been deleted")
+
+// cleanup is one pass of RemoveGarbage. It holds the names of only a few directories at a time.
+type cleanup struct {
+	*Repository
+	records recordList
 	mutex   sync.Mutex
-	objects map[string][]string
 	removed service.FileCount
 }
 
 // RemoveGarbage deletes the objects of deleted snapshots that no other needs.
-func (r *Repository) RemoveGarbage(ctx context.Context) (service.FileCount, error) {
+func (r *Repository) RemoveGarbage(ctx context.Context) (_ service.FileCount, err error) {
+	c := &cleanup{Repository: r}
 	for {
-		records, err := r.listRecords(ctx, "")
-		if err != nil {
-			return service.FileCount{}, err
+		if c.records, err = r.listRecords(ctx, ""); err != nil {
+			return c.removed, err
 		}
-		garbage, findError := r.findGarbage(ctx, records)
-		// Neither a listing nor the search is atomic, so its result counts only if no record has changed.
-		if laterRecords, err := r.listRecords(ctx, ""); err == nil && !maps.Equal(records, laterRecords) {
-			continue
-		} else if err = cmp.Or(err, findError); err != nil {
-			return service.FileCount{}, err
+		// An object that a concurrent deletion has removed is no reason to fail.
+		if err = c.removeUnusedObjects(ctx); err == nil || !errors.Is(c.checkRecords(ctx), errRecordsChanged) && !errors.Is(err, errRecordsChanged) {
+			return c.removed, err
 		}
-		directories := slices.Collect(maps.Keys(garbage.objects))
-		return garbage.removed, visitConcurrently(ctx, directories, func(ctx context.Context, _ int, directory string) error {
-			return r.deleteObjects(ctx, directory, garbage.objects[directory])
-		})
 	}
 }
 
-func (g *garbageList) addObjects(directory string, sizes map[string]int64) {
-	g.mutex.Lock()
-	defer g.mutex.Unlock()
-	for name, size := range sizes {
-		g.objects[directory] = append(g.objects[directory], name)
-		g.removed.AddFile(size)
+func (c *cleanup) checkRecords(ctx context.Context) error {
+	records, err := c.listRecords(ctx, "")
+	if err == nil && !maps.Equal(records, c.records) {
+		return errRecordsChanged
 	}
+	return err
+}
+
+// removeObjects acts only if no record has changed, because neither a listing nor the search for sizes is atomic.
+func (c *cleanup) removeObjects(ctx context.Context, directory string, sizes map[string]int64) error {
+	if len(sizes) == 0 {
+		return nil
+	} else if err := c.checkRecords(ctx); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	for _, size := range sizes {
+		c.removed.AddFile(size)
+	}
+	c.mutex.Unlock()
+	return c.deleteObjects(ctx, directory, slices.Collect(maps.Keys(sizes)))
 }
 
 // selectDeleted returns the objects whose name starts with the id of a deleted snapshot.
@@ -65,16 +75,16 @@ func (l recordList) selectDeleted(sizes map[string]int64) map[string]int64 {
 	return sizes
 }
 
-func (r *Repository) findGarbage(ctx context.Context, records recordList) (*garbageList, error) {
-	snapshots, err := r.ListSnapshots(ctx, "")
+func (c *cleanup) removeUnusedObjects(ctx context.Context) error {
+	snapshots, err := c.ListSnapshots(ctx, "")
 	if err != nil {
-		return nil, err
+		return err
 	}
 	// userIDs holds, by index uuid, the snapshots whose manifests keep files.
 	userIDs, isUsed := map[string][]string{}, map[string]bool{}
 	for _, snapshot := range snapshots {
 		if snapshot.IsCorrupt {
-			return nil, fmt.Errorf("delete snapshot [%s] first, whose files are unknown: %s", snapshot.Name, snapshot.Result.Failure)
+			return fmt.Errorf("delete snapshot [%s] first, whose files are unknown: %s", snapshot.Name, snapshot.Result.Failure)
 		}
 		for _, index := range snapshot.Indices {
 			id := snapshot.ID
@@ -86,23 +96,38 @@ func (r *Repository) findGarbage(ctx context.Context, records recordList) (*garb
 			}
 		}
 	}
-	garbage := &garbageList{objects: map[string][]string{}}
-	garbage.addObjects(recordDirectory, records.selectDeleted(records))
-	shardNames, shardError := r.listNames(ctx, dataDirectory)
-	ids, err := r.listNames(ctx, manifestDirectory)
-	ids = slices.DeleteFunc(ids, func(id string) bool { return isUsed[id] || !records.hasRecord(id, deletedSuffix) })
-	return garbage, cmp.Or(err, shardError,
-		visitConcurrently(ctx, ids, func(ctx context.Context, _ int, id string) error {
-			sizes, err := r.listObjects(ctx, path.Join(manifestDirectory, id), "")
-			garbage.addObjects(path.Join(manifestDirectory, id), sizes)
+	err = c.cleanDirectories(ctx, dataDirectory, func(ctx context.Context, shardName string) (map[string]int64, error) {
+		indexUUID, _, _ := strings.Cut(shardName, "-")
+		return c.findUnusedParts(ctx, c.records, shardName, userIDs[indexUUID])
+	})
+	if err != nil {
+		return err
+	}
+	err = c.cleanDirectories(ctx, manifestDirectory, func(ctx context.Context, id string) (map[string]int64, error) {
+		if isUsed[id] || !c.records.hasRecord(id, deletedSuffix) {
+			return nil, nil
+		}
+		return c.listObjects(ctx, path.Join(manifestDirectory, id), "")
+	})
+	if err != nil {
+		return err
+	}
+	return c.removeObjects(ctx, recordDirectory, c.records.selectDeleted(c.records))
+}
+
+// cleanDirectories removes the result of findUnused from each subdirectory of parent.
+func (c *cleanup) cleanDirectories(ctx context.Context, parent string, findUnused func(ctx context.Context, name string) (map[string]int64, error)) error {
+	names, err := c.listNames(ctx, parent)
+	if err != nil {
+		return err
+	}
+	return visitConcurrently(ctx, names, func(ctx context.Context, _ int, name string) error {
+		sizes, err := findUnused(ctx, name)
+		if err != nil {
 			return err
-		}),
-		visitConcurrently(ctx, shardNames, func(ctx context.Context, _ int, shardName string) error {
-			indexUUID, _, _ := strings.Cut(shardName, "-")
-			sizes, err := r.findUnusedParts(ctx, records, shardName, userIDs[indexUUID])
-			garbage.addObjects(path.Join(dataDirectory, shardName), sizes)
-			return err
-		}))
+		}
+		return c.removeObjects(ctx, path.Join(parent, name), sizes)
+	})
 }
 
 func (r *Repository) findUnusedParts(ctx context.Context, records recordList, shardName string, userIDs []string) (map[string]int64, error) {

@@ -15,8 +15,8 @@ import (
 	"syncset/internal/service"
 )
 
-// partSize bounds an object, and so the memory of a transfer and what a failed request repeats.
-const partSize = 8 << 20
+// partSize is part of the format. A part crosses the network in one burst, which delays replication if it is larger.
+const partSize = 1 << 20
 
 // Shard identifies a shard of the index that a snapshot was taken from.
 type Shard struct {
