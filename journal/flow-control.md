@@ -38,7 +38,7 @@ Each figure is one run. None lost a write. The removals were made together, in `
 | Three mechanisms (`9ec093f`) | 1.09, 0.93, 0.72, 0.83 | 3 of 4 | Not drained; 31 entries |
 | Responses take permits too (`8e26168`) | 0.99, 0.76, 0.80, 0.81, 0.70, 0.77 | 2 of 6 | Not drained, twice |
 | With `GOGC=300` | 0.87 | 0 of 1 | |
-| The generator resets its connections; abandoned handshakes are skipped (`61e26e4`) | | | Drained after 19, 33 and 67 s, and once not in 160 s; one of the three evicted |
+| The generator resets its connections; abandoned handshakes are skipped (`c5d4570`, `34284bc`) | | | Drained after 19, 33 and 67 s, and once not in 160 s; one of the three evicted |
 | Primaries wait longer when short of CPU; clients return home one at a time (`e84761e`) | 0.86, 0.82, 0.89 | 0 of 3 | 73 s; one eviction |
 | The same, responses without permits | 0.89, 0.83, 0.77, 0.55 | 1 of 4 | |
 | One permit per request, and a queue for responses (`14f6b93`) | | | 45 and 42 s; no eviction, nothing abandoned |
@@ -58,7 +58,7 @@ On an idle 32-core machine at `da2df1a`, with no eviction in any run:
 **The burst goal of 30 s is missed in one of six.** Roofline: a 5 s burst at a share u of the capacity drains in 5u / (1 - u) seconds, which is 20 s at 0.8, 30 s at 0.857 and 51 s
 at the 0.91 of both slow runs. So the drain follows the roofline, and the 10 s probe on a young index overestimated the sustained capacity. A longer probe was not run.
 
-`backlog` was run only on an 8-core VM with `--backlog 15000`, where both versions miss 2x: live p99 rose 12.0x at `34284bc` and 14.9x at `c95852f`, at 30,000 scans per second each.
+`backlog` was run only on an 8-core VM with `--backlog 15000`, where both versions miss 2x: live p99 rose 12.0x at `c5d4570` and 14.9x at `c95852f`, at 30,000 scans per second each.
 The uploads' first second (240 and 261 ms) dominates; typical seconds were at about 14 and 12 ms, from 6.4 and 4.5 ms.
 
 ## What was found
