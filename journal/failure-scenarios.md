@@ -1,6 +1,6 @@
 # Measuring failures with 150 nodes on one machine
 
-The published figures are in [docs/failure-scenarios.md](../docs/failure-scenarios.md), and [rack-crash.md](rack-crash.md) analyses the missed ones. The trial runs below were single runs on a
+The published figures are in [previous-release/failure-scenarios.md](previous-release/failure-scenarios.md), and [rack-crash.md](rack-crash.md) analyses the missed ones. The trial runs below were single runs on a
 machine that other work kept busy (load average 40 to 180), so differences under a factor of two mean little.
 
 ## The first runs measured the machine

@@ -11,7 +11,7 @@ The last change to the server is `41a4dbf`. `da1e89d` lacks only its check of ta
 | Independent check on VMs, with power loss and clock jumps | `da1e89d` | No violation in 659,136 operations |
 | The same faults and workload on VMs | `41a4dbf` | No violation in 656,247 operations |
 
-The full-size scenarios were repeated on `41a4dbf` and tmpfs, to look for regressions. They agree with `docs/failure-scenarios.md`, whose complete series was kept.
+The full-size scenarios were repeated on `41a4dbf` and tmpfs, to look for regressions. They agree with `previous-release/failure-scenarios.md`, whose complete series was kept.
 
 | Scenario | Longest wait, ms | p99 ratio of unaffected shards | Green after the return, ms |
 |---|---|---|---|

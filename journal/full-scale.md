@@ -1,6 +1,6 @@
 # Running on 150 and 250 machines
 
-The figures are in `docs/benchmarks.md`. This page has what stood in the way.
+The figures are in `previous-release/benchmarks.md`. This page has what stood in the way.
 
 ## Why p99 is 73 ms and not 25
 

@@ -1,7 +1,7 @@
 # Overload, bulk pacing and false verdicts
 
 All runs shared a 32-core machine whose load average was 60 to 300, so single runs are weak evidence. The product's figures and their method
-are in docs/overload.md. [client-turns.md](client-turns.md) has since replaced the 2 s delay of 429s and fixed the evictions, and
+are in previous-release/overload.md. [client-turns.md](client-turns.md) has since replaced the 2 s delay of 429s and fixed the evictions, and
 [background-load.md](background-load.md) continues bulk pacing and the rebuild.
 
 ## Problem

@@ -57,7 +57,7 @@ None lost a write or returned a stale answer. [rack-crash.md](rack-crash.md), [f
 | Median latency of the run, ms |  | 5 | 5 |
 | CPU steal time, % |  | 0 | 0 |
 
-![Timeline of resync-ahead](../docs/images/scenario-resync-ahead.svg)
+![Timeline of resync-ahead](previous-release/images/scenario-resync-ahead.svg)
 
 ## Maintenance
 
@@ -71,7 +71,7 @@ None lost a write or returned a stale answer. [rack-crash.md](rack-crash.md), [f
 | Median latency of the run, ms |  | 11, 26, 8 | 8, 22, 10 | 7, 6, 7 | 9, 10, 3 |
 | Load average at the start |  | 170, 182, 158 | 181, 225, 179 | 157, 74, 74 | 108, 112, 45 |
 
-![Timeline of rolling-restart](../docs/images/scenario-rolling-restart.svg)
+![Timeline of rolling-restart](previous-release/images/scenario-rolling-restart.svg)
 
 ## Gray failures
 

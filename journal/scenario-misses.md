@@ -1,7 +1,7 @@
 # Missed scenario figures: profiles, rooflines and alternatives
 
 The scenarios were repeated on commit `473fb24`, one at a time, with no other job in the VM. Every run is either here or in
-[docs/failure-scenarios.md](../docs/failure-scenarios.md) and [docs/overload.md](../docs/overload.md), and none lost a
+[previous-release/failure-scenarios.md](previous-release/failure-scenarios.md) and [previous-release/overload.md](previous-release/overload.md), and none lost a
 write or returned a stale answer. The replaced figures are in [scenario-earlier-runs.md](scenario-earlier-runs.md). Each alternative is a single run, and no default was
 changed. Profiles are from `/_syncset/debug/pprof/profile`, merged over four to six nodes and taken during a published run. Shares are cumulative.
 

@@ -1,6 +1,6 @@
 # Thirty minutes and 100 million documents per node
 
-The figures are in [docs/efficiency.md](../docs/efficiency.md).
+The figures are in [previous-release/efficiency.md](previous-release/efficiency.md).
 
 ## The earlier runs, without peers
 

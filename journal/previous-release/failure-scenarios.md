@@ -1,5 +1,7 @@
 # Failure scenarios
 
+These figures were published with release `c95852f`. [Benchmarks](../../docs/benchmarks.md) has the current ones.
+
 `syncset scenario NAME` starts a local cluster, runs one failure or operation under load, and reports what the clients saw. It
 prints a timeline, draws it into `NAME.svg` and ends with one JSON line. It exits non-zero on a lost write, a stale or wrong answer,
 copies that differ, or an unexpected process exit. A missed latency target does not fail it. It needs Linux.
@@ -16,10 +18,10 @@ go test ./tests/scenarios                                # small versions, which
 | | |
 |---|---|
 | Cluster | 150 node processes in 10 racks, 5 controllers, one index of 3,000 shards x 3, default timeouts. Not default: 1 MiB log segments, and 1 ms of timer slack |
-| Load | The [`peak` workload](load-testing.md): Zipf 0.99, 18,300 requests/s open-loop on 9,000 connections to all nodes. At least 15,160 of them per second were writes |
+| Load | The `peak` workload: Zipf 0.99, 18,300 requests/s open-loop on 9,000 connections to all nodes. At least 15,160 of them per second were writes |
 | Wait | From a request's scheduled time through all retries. Unless a row says otherwise, of clients of surviving nodes |
 | Checks | Every answer; then a read-back of every acknowledged write and `verify` of all copies |
-| Machine | One 32-core AMD EPYC VM with 128 GB, loopback network. No other job ran in the VM. The servers need about 18 cores, so a host that withholds CPU time (steal time) can [saturate the cluster](../journal/rack-crash.md) without any fault |
+| Machine | One 32-core AMD EPYC VM with 128 GB, loopback network. No other job ran in the VM. The servers need about 18 cores, so a host that withholds CPU time (steal time) can [saturate the cluster](../rack-crash.md) without any fault |
 | Storage | `--data-dir` on tmpfs, where **fsync costs nothing**, except in the columns that say disk. There all 155 processes share one virtual disk |
 
 Each cell lists three consecutive runs: of commit `81f99a0` for maintenance and `idle`, and otherwise of `835b207`. Each plot shows the run with the
@@ -28,12 +30,39 @@ longest wait, which for a rack loss is on disk. **Every run had 0 lost writes, 0
 
 ## Rack loss
 
-`rack-crash` sends SIGKILL to a rack, so its connections close. `rack-silent` sends SIGSTOP, which like a power cut closes nothing. `node-silent` does that to
-one node, and `leader-silent` to a rack and the leader. `steady` and `node-stall` count wrong evictions. [Benchmarks](benchmarks.md#failover-on-one-machine) has the results.
+15 nodes fail together. `rack-crash` sends SIGKILL, so their connections close. `rack-silent` sends SIGSTOP, which like a power cut
+closes nothing. Unaffected shards have no copy in the rack; their p99 is that of the 2 s from the fault over that of the 5 s before.
+
+| Figure | Target | Crash, tmpfs | Crash, disk | Silent, tmpfs | Silent, disk |
+|---|---|---|---|---|---|
+| Longest wait, ms | 300 for a crash, 1,000 if silent | 129, 142, 133 | 170, 156, 151 | 626, 587, 623 | 686, 667, 621 |
+| Last killed process exited after, ms |  | 47, 54, 53 | 69, 52, 49 |  |  |
+| Last node declared down after, ms |  | 48, 61, 62 | 111, 92, 80 | 523, 523, 547 | 535, 533, 506 |
+| Last removal or promotion proposed after, ms |  | 116, 114, 112 | 111, 92, 80 | 572, 549, 601 | 608, 583, 555 |
+| Raft entries | 20 | 4, 4, 4 | 4, 3, 3 | 2, 2, 3 | 2, 2, 2 |
+| Healthy nodes declared down | 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| Client errors | 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 | 0, 0, 0 |
+| p99 of unaffected shards before, ms |  | 12.6, 12.0, 6.9 | 26.6, 30.2, 22.4 | 9.1, 17.4, 6.5 | 28.9, 28.7, 19.2 |
+| p99 of unaffected shards, ratio | 2 | 1.9, 1.5, 1.6 | 1.0, 1.0, 1.1 | **2.1, 3.0, 2.2** | 1.2, **2.1**, 1.1 |
+| Median latency of the run, ms |  | 3, 3, 2 | 12, 13, 11 | 3, 3, 2 | 14, 13, 8 |
+| CPU steal time, % |  | 2, 2, 0 | 1, 1, 0 | 1, 2, 0 | 2, 0, 0 |
+
+Every run removed 900 copies and promoted 300.
+
+**Missed:** the p99 ratio exceeded 2 in four of six silent losses. All 135 nodes apply the failover at once, on the cores that they share. The
+[journal](../rack-crash.md#missed-p99-of-unaffected-shards-within-2x) has a profile, a roofline and two alternatives.
+
+A client of a silent node waits for its own request timeout, 5 s here, before it tries another node.
+
+With `--controller-flag=--disable-batching`, `rack-crash` took 915 Raft entries, and the longest wait was 554, 731 and 555 ms (commit `78394fe`).
+
+![Timeline of rack-crash](images/scenario-rack-crash.svg)
+
+![Timeline of rack-silent](images/scenario-rack-silent.svg)
 
 ## Rack return
 
-`rack-crash` and `rack-silent` restart the rack's processes on their old data: after 30 s on tmpfs, and after 3 s
+The same runs restart the rack's processes on their old data: after 30 s on tmpfs, and after 3 s
 (`--duration 3s`) on disk. Balanced means that every node has 18 to 22 primaries.
 
 | Figure | Target | Crash, tmpfs | Crash, disk | Silent, tmpfs | Silent, disk |
@@ -49,6 +78,21 @@ one node, and `leader-silent` to a rack and the leader. `steady` and `node-stall
 A proxy holds back what the control-plane leader sends to the other controllers, so nothing can commit. The rack is killed. Once a
 surviving primary reports a pending removal, the leader is killed or cut off from every process. The run fails if a write that was
 sent to an affected shard after the rack's death is acknowledged before the entry with the first committed removal was appended.
+Times count from the rack's death.
+
+| Figure | Target | `leader-crash` | `leader-partition` |
+|---|---|---|---|
+| Longest wait, ms | 2,000 | 815, 799, 586 | 898, 972, 645 |
+| Leader fails after, ms |  | 99, 69, 50 | 62, 57, 65 |
+| New leader after, ms |  | 536, 529, 334 | 606, 681, 372 |
+| First removal appended after, ms |  | 575, 590, 386 | 652, 732, 425 |
+| First such write acknowledged after, ms | Later | 601, 614, 397 | 680, 738, 433 |
+| Healthy nodes declared down | 0 | 0, 0, 0 | 0, 0, 0 |
+| Client errors | 0 | 0, 0, 0 | 0, 0, 0 |
+| Median latency of the run, ms |  | 3, 3, 2 | 3, 3, 2 |
+| CPU steal time, % |  | 1, 0, 0 | 1, 0, 0 |
+
+![Timeline of leader-partition](images/scenario-leader-partition.svg)
 
 ## Resynchronization after a promotion
 

@@ -1,8 +1,10 @@
 # Efficiency
 
+These figures were published with release `c95852f`. [Benchmarks](../../docs/benchmarks.md) has the current ones.
+
 ## Against OpenSearch and MongoDB
 
-`go run -C benchmarks/peers .` at commit 14d872b, with the [method](load-testing.md#comparing-with-opensearch-and-mongodb) of that command: three copies, each
+`go run -C benchmarks/peers .` at commit 14d872b, with the method of that command: three copies, each
 fsynced before the reply, and the CPU time of all server processes. The machine is a virtual one with 32 AMD EPYC cores and 125 GB, on a host with other
 tenants. Servers share 12 cores. The peers are OpenSearch 3.5.0 and MongoDB 8.3.7. Each cell lists three alternating rounds of 7 s.
 
@@ -22,11 +24,11 @@ tenants. Servers share 12 cores. The peers are OpenSearch 3.5.0 and MongoDB 8.3.
 | Histories | 85,465, 114,177, 104,632 (512) | 18,797, 17,478, 20,050 (512) | 41,088, 42,264, 36,838 (128) |
 
 Only syncset's reads are linearizable. Its efficiency comes from batching, so it needs concurrency. The runs are short and the data fits in memory.
-[The journal](../journal/row-cache.md) analyses the miss.
+[The journal](../row-cache.md) analyses the miss.
 
 ## With 100 million documents per node
 
-The [sustained comparison](load-testing.md#on-data-that-does-not-fit-in-memory) at commit 835b207, run once. Servers share 10 cores and one disk, and other work
+The sustained comparison at commit 835b207, run once. Servers share 10 cores and one disk, and other work
 loaded 18 of the machine's 32 cores throughout. A syncset node has 3 GiB with its page cache, and a peer's node 7 GiB.
 
 | Thirty minutes of saturating writes | syncset | OpenSearch | MongoDB | Target |
@@ -39,7 +41,7 @@ loaded 18 of the machine's 32 cores throughout. A syncset node has 3 GiB with it
 | Peak resident memory, MiB | 977 | 7,179 | 4,694 | 1 GiB, met |
 | Disk bytes per 300-byte document, log included | 163 | 186 | 329 | |
 | Bytes written to disk per byte of writes | 3.0 | 4.2 | 15.9 | |
-| Restart of all processes after `kill -9` | 2.0 to 3.0 s, in a [separate run](../journal/sustained-load.md#restart) after a fix; 27.8 s in this one | | | 5 s, met |
+| Restart of all processes after `kill -9` | 2.0 to 3.0 s, in a [separate run](../sustained-load.md#restart) after a fix; 27.8 s in this one | | | 5 s, met |
 
 | Then, per server CPU-second | syncset | OpenSearch | MongoDB | Against the best peer | Target |
 |---|---|---|---|---|---|
@@ -51,7 +53,7 @@ loaded 18 of the machine's 32 cores throughout. A syncset node has 3 GiB with it
 
 No system gave a wrong answer or an error. Each one's final count equalled the acknowledged documents (117,084,629 for syncset), and 2 million of syncset's and
 500,000 of each peer's were read back. The peers held fewer documents, which favours them. Compactions outlast the 20 s that a write row counts, so syncset's
-and OpenSearch's bulk figures are too high, and syncset's later gets too low. [The journal](../journal/sustained-load.md) analyses the misses.
+and OpenSearch's bulk figures are too high, and syncset's later gets too low. [The journal](../sustained-load.md) analyses the misses.
 
 ## Beyond the memory budget
 
@@ -65,7 +67,7 @@ that receive writes. Above that, the cost rises gradually. `BenchmarkParcelWorkl
 
 Without a filter, as after a restart or while one is rebuilt, that lookup takes 40 to 70 microseconds. An uncached get takes 40 to 90, also with a thirteenth of the
 memory, which imitates a node of 800 GB. A whole node under saturating bulk writes slows down more: at 2.5 times the filters' capacity, a write cost five times
-its initial CPU. [The journal](../journal/key-filters.md) has those runs.
+its initial CPU. [The journal](../key-filters.md) has those runs.
 
 ## Other workloads
 
@@ -105,4 +107,4 @@ is saturated, at 36,000 to 52,000 writes/s, so those figures do not predict sepa
 `syncset bench --nodes 3 --controllers 3 --duration 4s` at commit bb91828 on all 32 cores, alternating, gave 7,200, 7,188 and 6,771 operations per server CPU-second, and with
 `--secure` 6,367, 6,792 and 7,369: medians 6% apart. Confined to 8 cores as above, the figures with `--secure` were 7,856, 13,375 and 10,634: a median 17% below `main`'s.
 
-[The journal](../journal/read-cost.md) has the profiles, each change's gain, the cost of read confirmation, and the reasons for the misses.
+[The journal](../read-cost.md) has the profiles, each change's gain, the cost of read confirmation, and the reasons for the misses.

@@ -1,17 +1,22 @@
 # Gray failures
 
+These figures were published with release `c95852f`. [Benchmarks](../../docs/benchmarks.md) has the current ones.
+
 `syncset scenario NAME --rate 1500 --connections 1500 --duration 15s --warm-up 2s` degrades one of 9 nodes, with 90 shards and the load and checks of the other
 [failure scenarios](failure-scenarios.md). The faulty node holds 10 primaries and 20 replicas, and shards of each kind are timed separately.
 
 | Scenario | Fault |
 |---|---|
-| `slow-disk`, `hung-disk` | Each write and sync of the node takes 100 ms, or never ends. Needs Linux 5.19 |
+| `slow-disk`, `hung-disk` | The node's own loop device takes 10 writes, or 2 bytes, per second. Needs root and the blkio controller of cgroup v1 |
 | `bad-link` | Two nodes cannot reach each other. They relay through a third, so neither loses a role |
 | `isolated-primary` | The node reaches only the controllers. Its own clients time out and move to another node. After its 10 primaries are replaced, about 9 more move between healthy nodes |
 | `flapping-node` | The node is paused for every other second. It is evicted once, and stays out until the pauses end |
 
 A disk is slow when every sync for a second takes 50 ms while the process is not short of CPU time. The node then probes it, and returns
 3 s after the last slow probe.
+
+A node that was unreachable stays out for at least 2 s. If it fails again within a minute, it must first send heartbeats for 2 s, doubled for each further eviction
+up to 10 s. It returns at once if it restarts, or if a shard lacks `min_in_sync_copies` without it.
 
 ## Results
 
@@ -31,7 +36,7 @@ No run lost a write or returned a stale answer, no client of a healthy node got 
 | Copies left on the node | 0, 0, 0 | 0, 0, 0 | 30, 30, 30 | 0, 0, 0 | 0, 0, 0 |
 | Green after the fault ends, ms | 2941, 2927, 3243 | 309, 100, 154 | always | 81, 135, 138 | 2163, 2152, 2125 |
 
-On disk and under steal time, `flapping-node` has once [**missed** the ratio](../journal/flapping-nodes.md), at 2.2.
+On disk and under steal time, `flapping-node` has once [**missed** the ratio](../flapping-nodes.md), at 2.2.
 
 The plots are from separate runs of `835b207`, on tmpfs and beside other jobs.
 
