@@ -204,11 +204,12 @@ func (p *benchmarkPrimary) generateBatches(firstScan, endScan uint64, consume fu
 
 // writeScans closes a partition after every partitionLength scans.
 func (p *benchmarkPrimary) writeScans(firstScan, endScan, partitionLength uint64) (writeCount int) {
-	for end := uint64(0); firstScan < endScan; firstScan = end {
-		end = min(endScan, (firstScan/partitionLength+1)*partitionLength)
+	for firstScan < endScan {
+		end := min(endScan, (firstScan/partitionLength+1)*partitionLength)
 		if writeCount += p.generateBatches(firstScan, end, p.executeWrites); end%partitionLength == 0 {
 			p.applyEntries(protocol.Entry{Operation: protocol.OperationClosePartition})
 		}
+		firstScan = end
 	}
 	return writeCount
 }
