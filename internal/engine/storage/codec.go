@@ -22,7 +22,7 @@ var (
 // bytes that were read and are invalid. A missing file counts as the latter.
 func ClassifyReadError(err error) error {
 	switch {
-	case err == nil || errors.Is(err, context.Canceled) || errors.Is(err, ErrNotCached):
+	case err == nil || errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, ErrNotCached):
 		return err
 	case isSystemCallError(err):
 		return fmt.Errorf("%w: %w", ErrUnreadable, err)
