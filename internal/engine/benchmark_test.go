@@ -222,9 +222,10 @@ func BenchmarkLifecycle(b *testing.B) {
 	directory, parcelCount := b.TempDir(), *benchmarkDocumentCount / *benchmarkCopyCount / documentsPerSlot
 	e, scanCount := openBenchmarkEngine(b, directory), parcelCount*scansPerSlot
 	var primaries []*benchmarkPrimary
+	// The copies share a stream, whose memory would otherwise count against the budget many times.
+	stream, err := bench.NewStream(rand.Uint64(), int(parcelCount), bench.IDShape(*benchmarkIDShape))
+	requireNoError(b, err)
 	for copyID := range *benchmarkCopyCount {
-		stream, err := bench.NewStream(rand.Uint64(), int(parcelCount), bench.IDShape(*benchmarkIDShape))
-		requireNoError(b, err)
 		primaries = append(primaries, &benchmarkPrimary{engine: e, copyID: copyID + 1, stream: stream})
 		e.CreateCopy(copyID+1, copyID+1)
 	}
