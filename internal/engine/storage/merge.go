@@ -14,7 +14,7 @@ import (
 
 const (
 	// baseMergeRate, in uncompressed bytes per second, is about half a core. A backlog raises it.
-	baseMergeRate = 24 << 20
+	baseMergeRate = 64 << 20
 	mergeStepSize = 256 << 10
 )
 
