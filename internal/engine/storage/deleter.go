@@ -13,7 +13,7 @@ import (
 const (
 	// Freeing many gigabytes at once delays the log's fsyncs. Files are deleted at minDeletionRate, in
 	// bytes per second, or as fast as it takes to finish those that are queued within maxDeletionTime.
-	minDeletionRate = 64 << 20
+	minDeletionRate = 256 << 20
 	maxDeletionTime = 30 * time.Second
 )
 

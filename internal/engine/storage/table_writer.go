@@ -15,7 +15,7 @@ import (
 const (
 	// writebackSize is the most dirty data that a table accumulates before its writeback starts, so
 	// that its final fsync does not queue a burst ahead of the log's.
-	writebackSize = 128 << 10
+	writebackSize = 512 << 10
 	// maxTableHashCount bounds the memory for updating the row cache and the database's key filters. A
 	// larger snapshot discards them instead.
 	maxTableHashCount = 2 << 20
