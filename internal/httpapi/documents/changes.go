@@ -23,7 +23,7 @@ const (
 	maxFeedWait     = time.Minute
 	// feedBatchDelay precedes the read of a waiting consumer that was caught up. Without it, a follower
 	// would send one request per write. See journal/change-feed.md.
-	feedBatchDelay = 40 * time.Millisecond
+	feedBatchDelay = 65 * time.Millisecond
 	// feedPollInterval repeats the reads of a waiting request, because a change notice can be lost.
 	feedPollInterval = 2 * time.Second
 )
