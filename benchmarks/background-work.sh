@@ -22,7 +22,7 @@ put_setting() {
 	curl -sf -o /dev/null -X PUT -H content-type:application/json "$url/bench/_settings" -d "$1"
 }
 
-"$syncset" dev --nodes 3 --controllers 1 --port "$port" --data-dir "$directory/cluster" >/dev/null 2>&1 &
+"$syncset" dev --nodes 3 --controllers 1 --node-flag=--log-retention-size=32MiB --port "$port" --data-dir "$directory/cluster" >/dev/null 2>&1 &
 until [ -f "$directory/cluster/cluster.json" ]; do sleep 0.1; done
 run_bench --mix bulk=1 --bulk-size 500 --connections 16 --route-to-primary --requests $((document_count / 500)) --duration 1h 2>/dev/null |
 	grep -o '"writes_per_second":[0-9]*'
