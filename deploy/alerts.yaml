@@ -1,6 +1,6 @@
 # Prometheus alert rules for one cluster, scraped as job "syncset". Every node exports the
 # syncset_cluster_* series. The rules take the median, so that one node with an outdated cluster
-# state neither raises nor hides an alert. Runbook entries are in docs/operations.md.
+# state neither raises nor hides an alert. Runbook entries are in docs/runbook.md.
 groups:
   - name: syncset
     rules:
@@ -75,7 +75,7 @@ groups:
         expr: syncset_damaged_copies > 0
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} has corrupt data. Runbook: replacing a disk."
+          summary: "{{ $labels.instance }} has corrupt data. Runbook: damaged copies."
       - alert: SyncsetSlowWrites
         expr: histogram_quantile(0.99, sum by (le) (rate(syncset_request_duration_seconds_bucket{kind="write"}[5m]))) > 0.1
         for: 10m

@@ -1,7 +1,7 @@
 # Bugs found by faults on real processes
 
 `syncset chaos` and `tests/faults` run the shipped binary, so they cover what the simulator replaces: hashicorp/raft, Pebble, the
-log, sockets and HTTP. `docs/chaos.md` describes them. They found three bugs, all of which left a process down or waiting. They
+log, sockets and HTTP. `tests/README.md` describes them. They found three bugs, all of which left a process down or waiting. They
 found no lost write, stale read or double application.
 
 ## Bugs

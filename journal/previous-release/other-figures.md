@@ -78,3 +78,13 @@ For 20,000 empty shards `syncset verify` took 3.7 to 5.5 s (three runs on `syncs
 Seeds 0 to 999,999 passed at commit `14d872b`: 2.0 million promotions, 370,000 planned handoffs, 650,000 snapshots and 920,000 old disks. That took about
 65 CPU-minutes on an AMD EPYC machine. The default seeds and the scenarios covered over 90% of the statements in `replication`, `forwarding`, `placement`,
 `witness` and `rejoin`, and about 80% in `cluster` and `failover`.
+
+## OpenSearch compatibility
+
+| Check | Command | Result |
+|---|---|---|
+| OpenSearch's REST cases for the document APIs (51 files of commit `f81134c7`) | `SYNCSET_REST_SPEC_DIR=DIR go test ./tests/compatibility -run RESTSpec -v`, where `DIR` has the suite's `api` and `test` directories | 61 of 72 pass and 11 are skipped: 5 use aliases, 4 expect a write to stay invisible until a refresh, 1 disables `_source` in a mapping, and 1 is disabled in the suite |
+| Random request sequences, compared with a running OpenSearch 3.5.0 | `SYNCSET_OPENSEARCH_URL=URL SYNCSET_DIFFERENTIAL_SEEDS=50 go test ./tests/compatibility -run Differential` | No difference in 20,000 requests, apart from error wording, scores, a search's `_shards` and the differences above |
+| `opensearch-go` 4.7.3: bulk indexer, discovery and gzip, while the only configured node is killed. The test's transport makes that node's broken connections retryable | `go test ./tests/clients` | All 4,000 documents stored |
+| `@opensearch-project/opensearch` 3.10.0: the same with its bulk helper | `npm ci --prefix tests/clients/javascript`, then `SYNCSET_JAVASCRIPT_TESTS=1 go test ./tests/clients` | All 4,000 documents stored |
+| Fluent Bit, Vector, Logstash | | Not tested |

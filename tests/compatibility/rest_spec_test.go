@@ -153,7 +153,7 @@ var supportedAPIPattern = regexp.MustCompile(`^(bulk|count|create|delete|exists|
 	`cluster\.(health|get_settings|put_settings)|nodes\.info|cat\.(health|nodes|indices|shards|recovery|cluster_manager)|` +
 	`indices\.(create|delete|exists|get|get_mapping|get_settings|put_settings|refresh|(put|get|delete|exists)_index_template))$`)
 
-// excludedFeatures are the deliberate differences and unsupported features of docs/api.md. Each
+// excludedFeatures are the deliberate differences and unsupported features of docs/migration.md. Each
 // pattern is matched against the JSON of a case's requests.
 var excludedFeatures = []struct {
 	name    string

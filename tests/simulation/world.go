@@ -1,6 +1,6 @@
 // Package simulation is a seeded deterministic simulator of a whole cluster. It drives the production
 // state machines of internal/core, and supplies only the network, disks, clocks and a consensus log.
-// docs/guarantees.md lists its faults and checks.
+// tests/README.md lists its faults and checks.
 package simulation
 
 import (

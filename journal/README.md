@@ -1,0 +1,100 @@
+# Journal
+
+Each entry records one decision: the problem, the options with their numbers, and what failed. An entry describes the code at the time that it was written.
+The [manual](../README.md#documentation) describes the product today.
+
+## Replication
+
+- [What we take from PacificA and OpenSearch, and where we differ](prior-art.md)
+- [One state machine for the node and the simulator](one-data-plane.md)
+- [At-most-once forwarding](at-most-once-forwarding.md)
+- [Atomic groups](atomic-groups.md)
+- [Where a replica resumes](catch-up-position.md)
+- [Planned handoffs without the controller majority](planned-handoff.md)
+- [Raising `min_in_sync_copies`](raised-minimum.md)
+- [One bad link](link-relay.md)
+- [The mesh between nodes](transport.md)
+- [Deleting an index in two steps](index-deletion.md)
+- [A complete list of indices for patterns](index-list-freshness.md)
+- [The cluster version](cluster-version.md)
+
+## Control plane
+
+- [Failure detection and promotion](failure-detection.md)
+- [Failure detection from evidence](evidence-based-detection.md)
+- [A cheap leader change](leader-change.md)
+- [Flapping nodes](flapping-nodes.md)
+- [Placement](placement.md)
+- [Batching control-plane changes](control-plane-batching.md)
+- [Node sessions with the leader](control-plane-sessions.md)
+- [Sending the state to 1,000 nodes](state-distribution.md)
+- [TLS handshake storms](handshake-storms.md)
+- [Controller recovery on hashicorp/raft](controller-recovery.md)
+- [Recovering the control plane](control-plane-recovery.md)
+
+## Storage
+
+- [The write-ahead log](log-design.md)
+- [Storage engine](engine.md)
+- [Lookups beyond the memory budget](key-filters.md)
+- [The row cache, threads for reads, and the batch gate at low load](row-cache.md)
+- [The retention clock, and when a primary closes and expires partitions](retention-clock.md)
+- [Storage and rebuild faults](storage-faults.md)
+- [The cost and cancellation of `verify`](verify.md)
+- [Snapshots and restores](backup.md)
+
+## API, clients and operations
+
+- [Matching OpenSearch, and not answering from a stale index list](opensearch-compatibility.md)
+- [The HTTP server's cost](http-server.md)
+- [Merging a partial update](update-merge.md)
+- [Bounds on what one request costs a node](request-bounds.md)
+- [Wrong results and exhausted resources in the HTTP layer](request-faults.md)
+- [Gateways](gateway.md)
+- [Import, export and real clients](import-export.md)
+- [Authentication and TLS](security.md)
+- [Credentials for 20,000 scanners](scanner-credentials.md)
+- [Configuration, monitoring and the runbook](operations.md)
+- [Health is never reported as better than it is](health-faults.md)
+
+## CPU and overload
+
+- [Batching and thread wake-ups in the node](batching.md)
+- [How many threads a node runs](thread-count.md)
+- [The cost of reads, and the missed targets](read-cost.md)
+- [Flow control: wait before refusing](flow-control.md)
+- [Overload, bulk pacing and false verdicts](overload.md)
+- [Overload that outlasts its cause](metastable-overload.md)
+- [Turns for client requests: false evictions, and the time to a 429](client-turns.md)
+- [Live latency beside backlog uploads and rebuilds](background-load.md)
+
+## Measurements
+
+- [Measurement method](measurement-method.md)
+- [The baseline](baseline.md)
+- [Thirty minutes and 100 million documents per node](sustained-load.md)
+- [Running on 150 and 250 machines](full-scale.md)
+- [Measuring failures with 150 nodes on one machine](failure-scenarios.md)
+- [Where the wait in a rack loss goes](rack-crash.md)
+- [Missed scenario figures: profiles, rooflines and alternatives](scenario-misses.md)
+- [Earlier runs of the scenarios](scenario-earlier-runs.md)
+- [Earlier runs of the rack, maintenance and gray-failure scenarios](rack-loss-earlier-runs.md)
+
+## Checking
+
+- [Design of the model and the simulator](simulator-design.md)
+- [Bugs found by the model and the simulator](bugs-found-by-simulation.md)
+- [Injecting disk faults, and tests that run side by side](fault-injection.md)
+- [Bugs found by faults on real processes](bugs-found-by-chaos.md)
+- [Independent check](independent-check.md)
+- [Review of changes to fault tests](review-of-test-changes.md)
+- [Checks on the finished code](final-checks.md)
+
+## Figures of the previous release
+
+- [Benchmarks](previous-release/benchmarks.md)
+- [Efficiency](previous-release/efficiency.md)
+- [Failure scenarios](previous-release/failure-scenarios.md)
+- [Gray failures](previous-release/gray-failures.md)
+- [Other figures](previous-release/other-figures.md)
+- [Overload and rebuilds](previous-release/overload.md)
