@@ -21,8 +21,10 @@ func RetryUntilSuccess(ctx context.Context, interval time.Duration, attempt func
 		if permanent, isPermanent := errors.AsType[permanentError](err); isPermanent || err == nil {
 			return permanent.error
 		}
-		// The error of an attempt that ctx interrupted says less than the previous one.
-		if ctx.Err() == nil || lastError == nil {
+		// The error of an attempt that ctx interrupted says less than the previous one. A socket can reach
+		// the deadline before ctx reports it.
+		deadline, hasDeadline := ctx.Deadline()
+		if isInterrupted := ctx.Err() != nil || (hasDeadline && !time.Now().Before(deadline)); !isInterrupted || lastError == nil {
 			lastError = err
 		}
 		if !SleepFor(ctx, interval) {

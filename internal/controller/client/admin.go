@@ -101,7 +101,8 @@ func ExecuteAdminOnce(ctx context.Context, endpoint *transport.Endpoint, address
 		return refusal, nil
 	}
 	caller := wire.NewCaller(endpoint, transport.ServiceControllerPeer)
-	for {
+	var answer *protocol.AdminResponse
+	err := timeutil.RetryUntilSuccess(ctx, retryInterval, func(ctx context.Context) error {
 		failures := []error{errors.New("no response from the control-plane leader")}
 		for _, address := range addresses {
 			var response wire.ManagementResponse
@@ -109,14 +110,14 @@ func ExecuteAdminOnce(ctx context.Context, endpoint *transport.Endpoint, address
 			err := caller.Call(callContext, address, &wire.ManagementRequest{AdminRequest: request}, &response)
 			cancel()
 			if err == nil && response.AdminResponse != nil {
-				return response.AdminResponse, nil
+				answer = response.AdminResponse
+				return nil
 			}
 			failures = append(failures, fmt.Errorf("%s: %w", address, cmp.Or(err, errors.New(response.Error))))
 		}
-		if !timeutil.SleepFor(ctx, retryInterval) {
-			return nil, errors.Join(failures...)
-		}
-	}
+		return errors.Join(failures...)
+	})
+	return answer, err
 }
 
 // prepareRequest returns a copy of request that has a request_id, or a refusal. Sending a request

@@ -118,7 +118,12 @@ func executeRebuild(ctx context.Context, s *Session) error {
 	if err != nil {
 		return err
 	}
-	smallestSize, lostSize, err := s.measureCopies(ctx, fault.nodes)
+	// On a busy machine, a copy can fall behind the short log during the fill. It is empty until its snapshot ends.
+	var smallestSize, lostSize uint64
+	err = WaitUntil(ctx, "the copies of the rack", statusPollInterval, func(ctx context.Context) (isFilled bool, err error) {
+		smallestSize, lostSize, err = s.measureCopies(ctx, fault.nodes)
+		return smallestSize > 0, err
+	})
 	if err != nil {
 		return err
 	}
