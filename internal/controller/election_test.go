@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/hashicorp/raft"
+
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
@@ -30,6 +32,18 @@ func TestFollowersStartAnElectionWithoutRaftsTimeout(t *testing.T) {
 	waitUntil(t, "a later term starts", func() bool {
 		return slices.ContainsFunc(followers, func(c *Controller) bool { return c.getMember().raft.CurrentTerm() > term })
 	})
+}
+
+func TestDeposedLeaderIsNoEvidence(t *testing.T) {
+	g := startGroup(t, 1)
+	m, connection := g.controllers[g.waitForLeader()].getMember(), &transport.Conn{}
+	body, err := encodeBody(&raft.AppendEntriesRequest{RPCHeader: localHeader, Term: m.raft.CurrentTerm() - 1})
+	requireNoError(t, err)
+	_, err = m.handleRaftRequest(connection, &wire.PeerRequest{Call: wire.PeerCall_PEER_CALL_APPEND_ENTRIES, Body: body})
+	requireNoError(t, err)
+	if m.elections.recordClosedConnection(connection); m.elections.isLeaderClosed {
+		t.Fatal("the closed connection of an earlier term's leader counts as the current leader's")
+	}
 }
 
 func TestPreVoteNeedsASilentLeaderAndGoesToOneCandidate(t *testing.T) {

@@ -25,11 +25,8 @@ func (m *member) servePeer(conn *transport.Conn) {
 		if conn.ReadMessage(&request) != nil {
 			return
 		}
-		if request.Call == wire.PeerCall_PEER_CALL_APPEND_ENTRIES || request.Call == wire.PeerCall_PEER_CALL_REQUEST_VOTE {
-			m.elections.recordLeaderContact(conn)
-		}
 		response := &wire.PeerResponse{}
-		if err := m.handlePeerRequest(&request, response); err != nil {
+		if err := m.handlePeerRequest(conn, &request, response); err != nil {
 			response = &wire.PeerResponse{Error: err.Error(), Report: response.Report}
 		}
 		// Read last: an append that a recovery report omits is acknowledged with the new generation.
@@ -40,7 +37,7 @@ func (m *member) servePeer(conn *transport.Conn) {
 	}
 }
 
-func (m *member) handlePeerRequest(request *wire.PeerRequest, response *wire.PeerResponse) error {
+func (m *member) handlePeerRequest(conn *transport.Conn, request *wire.PeerRequest, response *wire.PeerResponse) error {
 	if request.TargetId != m.self.Id {
 		if request.Call == wire.PeerCall_PEER_CALL_GET_REPORT {
 			response.Report = m.buildRecoveryReport() // The sender's list of voters is out of date.
@@ -63,19 +60,31 @@ func (m *member) handlePeerRequest(request *wire.PeerRequest, response *wire.Pee
 		response.Term = m.raft.CurrentTerm()
 		return nil
 	}
-	result, err := m.handleRaftRequest(request)
+	result, err := m.handleRaftRequest(conn, request)
 	if err == nil {
 		response.Body, err = encodeBody(result)
 	}
 	return err
 }
 
-func (m *member) handleRaftRequest(request *wire.PeerRequest) (any, error) {
+// recordContact ignores a deposed leader. Its requests can arrive long after a partition has healed, and the
+// end of their connection would look like a crash of the current leader.
+func (m *member) recordContact(conn *transport.Conn, term uint64) {
+	if term >= m.raft.CurrentTerm() {
+		m.elections.recordLeaderContact(conn)
+	}
+}
+
+func (m *member) handleRaftRequest(conn *transport.Conn, request *wire.PeerRequest) (any, error) {
 	switch request.Call {
 	case wire.PeerCall_PEER_CALL_APPEND_ENTRIES:
-		return decodeAndHandle(request.Body, m.handleAppendEntries)
+		return decodeAndHandle(request.Body, func(entries *raft.AppendEntriesRequest) (any, error) {
+			m.recordContact(conn, entries.Term)
+			return m.handleAppendEntries(entries)
+		})
 	case wire.PeerCall_PEER_CALL_REQUEST_VOTE:
 		return decodeAndHandle(request.Body, func(vote *raft.RequestVoteRequest) (any, error) {
+			m.recordContact(conn, vote.Term)
 			return m.handleVote(vote, vote.Term, vote.LastLogTerm, vote.LastLogIndex)
 		})
 	case wire.PeerCall_PEER_CALL_REQUEST_PRE_VOTE:
