@@ -60,6 +60,7 @@ The [manual](../README.md#documentation) describes the product today.
 ## CPU and overload
 
 - [Batching and thread wake-ups in the node](batching.md)
+- [Polling instead of waking for each packet](polling.md)
 - [How many threads a node runs](thread-count.md)
 - [The cost of reads, and the missed targets](read-cost.md)
 - [Flow control: wait before refusing](flow-control.md)
