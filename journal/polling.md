@@ -160,7 +160,14 @@ Only one thread per node comes near Valkey's cost, as in Valkey itself, and it c
 
 The target of 0.65 is met at the real request rate, and missed at saturation. If a share *s* of a request's cost is per document, the ratio is (1 + *s*) / 2, so 0.65 needs *s* of at most 0.3. It is 0.37 there.
 A profile of saturated groups has 12% in applying entries, 8% in the log, 8% in receiving frames and 6% in parsing the body, of which the action lines are 3. Page faults of the growing heap are 16%, spread over those.
-Removing the action lines' cost entirely would give 0.66. No alternative was built for it.
+Removing the action lines' cost entirely would give 0.66. Two runtime settings were tried instead, with both workloads side by side for 2 s on a machine with a load average of 250.
+Neither beat the default there, and the noise exceeds the miss:
+
+| | Groups' efficiency | Ratio |
+|---|---|---|
+| Default | 14,306, 17,793, 20,216 | 0.65, 0.49, 0.58 |
+| `GOGC=400` | 17,318, 17,804, 18,981 | 0.53, 0.65, 0.64 |
+| One thread | 16,565, 18,474, 18,275 | 0.71, 0.62, 0.67 |
 
 Groups halve the request rate, which can take a node below the rate at which it polls. It then has the lower latency and uses more CPU time than it did for single requests.
 
