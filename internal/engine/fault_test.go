@@ -426,3 +426,29 @@ func testOpenDoesNotWaitForCompactions(t *testing.T) {
 	waitUntil(t, "a compaction reduces the number of tables", func() bool { return len(listTablePaths(t, disk)) < flushCount })
 	m.checkContents(t, e, 1)
 }
+
+// TestFailedDirectoryOpenKeepsListedTables fails each opening of the directory during a flush and its merge in turn.
+// The tables of a manifest that has been renamed must not be discarded.
+func TestFailedDirectoryOpenKeepsListedTables(t *testing.T) {
+	for failingIndex := range int64(2) {
+		t.Run(fmt.Sprint("open=", failingIndex), func(t *testing.T) {
+			disk, m, random := newTestDisk(), newModel(nil), rand.New(rand.NewPCG(3, 0))
+			var remainingCount atomic.Int64
+			e := openTestEngine(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpOpenDir && remainingCount.Add(-1) == 0 {
+					return syscall.EIO
+				}
+				return nil
+			})), 0)
+			e.CreateCopy(testShard, 1)
+			e.Apply(1, m.appendScans(random, 0, 50, 100))
+			e.flushThrough(t, 1, 50)
+			remainingCount.Store(failingIndex + 1)
+			e.Apply(1, m.appendScans(random, 50, 100, 100))
+			e.Apply(1, m.closePartition())
+			waitUntil(t, "the opening has failed", func() bool { return remainingCount.Load() <= 0 })
+			requireNoError(t, e.Close())
+			checkRecoveredCopy(t, openTestEngine(t, disk, 0), 1, m.log, 50)
+		})
+	}
+}

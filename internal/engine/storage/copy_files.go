@@ -44,8 +44,15 @@ func (s *Store) writeManifests(versions map[protocol.CopyID]*version) error {
 			return err
 		}
 	}
+	// The caller discards its tables after an error. So from the first rename on, only calls may fail whose
+	// failure stops all deletions, which opening the directory does not.
+	directory, err := s.fileSystem.OpenDir(s.options.Directory)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
 	// The names of new tables must be durable before a manifest that lists them.
-	if err := syncDirectory(s.fileSystem, s.options.Directory); err != nil {
+	if err := directory.Sync(); err != nil {
 		return err
 	}
 	for copyID := range versions {
@@ -54,7 +61,7 @@ func (s *Store) writeManifests(versions map[protocol.CopyID]*version) error {
 			return err
 		}
 	}
-	return syncDirectory(s.fileSystem, s.options.Directory)
+	return directory.Sync()
 }
 
 // loadManifest returns nil if the copy is entirely in the database.
