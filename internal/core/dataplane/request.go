@@ -61,6 +61,9 @@ func (p *Plane) submitRequest(request *Request) {
 	request.countOperations()
 	isLive := len(request.Parts) == 1 && request.WriteCount+request.ReadCount <= p.options.MaxLiveOperationCount
 	request.deadline, request.ticket = p.now+request.Timeout, flowcontrol.Ticket{Owner: request, IsLive: isLive}
+	if isLive {
+		request.ticket.Shard = request.Parts[0].Shard
+	}
 	p.admission.Submit(&request.ticket, request.Timeout)
 }
 

@@ -3,6 +3,8 @@ package flowcontrol
 import (
 	"slices"
 	"time"
+
+	"syncset/internal/core/protocol"
 )
 
 const (
@@ -21,6 +23,8 @@ const (
 	rateWindow = 50 * time.Millisecond
 	// latencySmoothing is the reciprocal weight of one sample in the latency average.
 	latencySmoothing = 64
+	// A shard with at most 1/exemptShareDivisor of an equal share of the limit is exempt from it.
+	exemptShareDivisor = 2
 )
 
 // Ticket is one request's state in an Admission.
@@ -30,7 +34,11 @@ type Ticket struct {
 	// IsLive means that the request has few operations, all on one shard. Other requests wait for the limit
 	// but do not count toward it, since their latency depends on their size.
 	IsLive bool
+	// Shard is set if IsLive is.
+	Shard protocol.ShardID
 
+	// isCounted means that the ticket is included in Admission.shardTicketCounts.
+	isCounted, isExempt   bool
 	expiryTime, startTime time.Duration
 }
 
@@ -51,7 +59,8 @@ type Effects interface {
 // overloaded node refuses nothing as long as waiting slows its clients down: each has a bounded number
 // of connections. Only MaxQueueLength slow requests turn the limit on, and as many may then queue. Once
 // that queue overflows, the oldest are refused and the newest are served first, until it is empty. New
-// requests then have a low latency both during and right after the overload. See journal/flow-control.md.
+// requests then have a low latency both during and right after the overload. Requests for shards with
+// little load are exempt from the limit, so a hot or stalled shard does not displace them. See journal/flow-control.md.
 type Admission struct {
 	options Options
 	effects Effects
@@ -61,6 +70,12 @@ type Admission struct {
 	queue         []*Ticket
 	hasOverflowed bool
 	limiter       limiter
+
+	// shardTicketCounts counts the incomplete live tickets that were started or exempted under a limit.
+	shardTicketCounts map[protocol.ShardID]int
+	// exemptQueue waits only for the next batch. exemptCount includes the exempt tickets in flight.
+	exemptQueue []*Ticket
+	exemptCount int
 
 	// The next batch starts at batchTime. isBatchDue holds for a whole iteration.
 	batchTime, interval time.Duration
@@ -74,7 +89,7 @@ type Admission struct {
 // NewAdmission returns an Admission without a limit. Its owner calls SetTime, then Submit and Complete,
 // then StartBatch. It calls Tick every few milliseconds while requests are queued or in flight.
 func NewAdmission(options Options, effects Effects) *Admission {
-	return &Admission{options: options, effects: effects}
+	return &Admission{options: options, effects: effects, shardTicketCounts: map[protocol.ShardID]int{}}
 }
 
 // SetTime begins an iteration at the monotonic time now.
@@ -100,7 +115,29 @@ func (a *Admission) EndBatchDelay() {
 
 // Submit queues a request for at most half of its timeout.
 func (a *Admission) Submit(ticket *Ticket, timeout time.Duration) {
+	// With thousands of shards most have no ticket, so the exempt tickets need a bound too.
+	if limit := a.limiter.limit; ticket.IsLive && a.exemptCount < limit &&
+		a.shardTicketCounts[ticket.Shard]*len(a.shardTicketCounts)*exemptShareDivisor <= limit {
+		a.countTicket(ticket)
+		ticket.isExempt, a.exemptCount, a.exemptQueue = true, a.exemptCount+1, append(a.exemptQueue, ticket)
+		return
+	}
 	ticket.expiryTime, a.queue = a.now+min(queueTimeout, timeout/2), append(a.queue, ticket)
+}
+
+func (a *Admission) countTicket(ticket *Ticket) {
+	if a.limiter.limit != 0 && !ticket.isCounted {
+		ticket.isCounted = true
+		a.shardTicketCounts[ticket.Shard]++
+	}
+}
+
+func (a *Admission) startTicket(ticket *Ticket) {
+	if ticket.startTime = a.now; ticket.IsLive {
+		a.limiter.inFlightCount++
+		a.countTicket(ticket)
+	}
+	a.effects.StartRequest(ticket)
 }
 
 // StartBatch starts queued requests up to the limit if a batch is due, and reports whether it was. The
@@ -109,13 +146,13 @@ func (a *Admission) StartBatch(forwardedCount int) bool {
 	if !a.isBatchDue {
 		return false
 	}
-	batchSize := forwardedCount
+	batchSize := forwardedCount + len(a.exemptQueue)
+	for _, ticket := range a.exemptQueue {
+		a.startTicket(ticket)
+	}
+	a.exemptQueue = nil
 	for ; len(a.queue) > 0 && !a.limiter.checkLimit(); batchSize++ {
-		ticket := a.takeTicket(a.hasOverflowed)
-		if ticket.startTime = a.now; ticket.IsLive {
-			a.limiter.inFlightCount++
-		}
-		a.effects.StartRequest(ticket)
+		a.startTicket(a.takeTicket(a.hasOverflowed))
 	}
 	a.hasOverflowed = a.hasOverflowed && len(a.queue) > 0 || len(a.queue) > a.options.MaxQueueLength
 	for len(a.queue) > a.options.MaxQueueLength {
@@ -146,6 +183,14 @@ func (a *Admission) GetBatchDelay() time.Duration {
 
 // Complete ends a started request, and returns the time since its start.
 func (a *Admission) Complete(ticket *Ticket) time.Duration {
+	if ticket.isCounted {
+		if a.shardTicketCounts[ticket.Shard]--; a.shardTicketCounts[ticket.Shard] == 0 {
+			delete(a.shardTicketCounts, ticket.Shard)
+		}
+	}
+	if ticket.isExempt {
+		a.exemptCount--
+	}
 	latency := a.now - ticket.startTime
 	a.ObserveLatency(latency)
 	if ticket.IsLive {
@@ -162,7 +207,7 @@ func (a *Admission) ObserveLatency(latency time.Duration) {
 
 // HasQueuedRequests reports whether any request waits for a batch or for the limit.
 func (a *Admission) HasQueuedRequests() bool {
-	return len(a.queue) > 0
+	return len(a.queue) > 0 || len(a.exemptQueue) > 0
 }
 
 // Tick adapts the limit, and refuses the requests that have waited for it too long.

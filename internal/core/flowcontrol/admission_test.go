@@ -2,6 +2,7 @@ package flowcontrol
 
 import (
 	"math"
+	"strconv"
 	"testing"
 	"time"
 )
@@ -21,12 +22,23 @@ func requireIdleAdmission(t *testing.T, m *nodeModel) {
 	if m.runPhase(2*time.Second, 0); m.limiter.limit != 0 || m.limiter.inFlightCount != 0 || m.HasQueuedRequests() {
 		t.Fatalf("an idle node has limiter=%+v and %d queued requests, expected no limit and no request", m.limiter, len(m.queue))
 	}
+	if len(m.shardTicketCounts) != 0 || m.exemptCount != 0 {
+		t.Fatalf("an idle node has shardTicketCounts=%v and exemptCount=%d, expected no ticket", m.shardTicketCounts, m.exemptCount)
+	}
 }
 
 // The clients have unlimited connections, so waiting does not slow them down, and half of their requests
 // must be refused. That is possible only if refusals do not use the bottleneck, as with a slow disk.
 func TestOverloadKeepsGoodputAndBoundsLatency(t *testing.T) {
+	for _, loadedShardCount := range []int{19, 2999, 19_997} {
+		t.Run(strconv.Itoa(loadedShardCount), func(t *testing.T) { checkGoodputAndLatency(t, loadedShardCount) })
+	}
+}
+
+func checkGoodputAndLatency(t *testing.T, loadedShardCount int) {
+	t.Helper()
 	m := newNodeModel(t, math.MaxInt, 0)
+	m.loadedShardCount = loadedShardCount
 	requireNoRefusal(t, m.runPhase(time.Second, capacityPerStep*9/10))
 	m.runPhase(2*time.Second, 2*capacityPerStep)
 	if result := m.runPhase(5*time.Second, 2*capacityPerStep); result.completedCount < 49_000 || result.longestWait > 2*targetLatency {
@@ -120,6 +132,24 @@ func TestHotShardDoesNotDisplaceOthers(t *testing.T) {
 	m.isHot = true
 	if requireNoRefusal(t, m.runPhase(5*time.Second, 2*capacityPerStep)); m.limiter.limit != 0 {
 		t.Fatalf("limit=%d, expected no request to wait for a limit", m.limiter.limit)
+	}
+}
+
+// The hot shard is slow, and in the second case it also stops while it holds the whole limit. Of the
+// 60,000 requests in the last phase, 5,684 are for other shards.
+func TestOnlyHotShardIsRefusedUnderLimit(t *testing.T) {
+	for _, stalledShardCount := range []int{0, 1} {
+		m := newNodeModel(t, math.MaxInt, 0)
+		m.runPhase(time.Second, capacityPerStep/2)
+		m.isHot = true
+		m.runPhase(2*time.Second, 2*capacityPerStep)
+		m.stalledShardCount = stalledShardCount
+		if result := m.runPhase(3*time.Second, 2*capacityPerStep); result.refusedCount == 0 || result.otherRefusedCount > 0 || result.otherCompletedCount < 5600 {
+			t.Fatalf("stalledShardCount=%d: %+v, expected refusals for shard 0 only, and 5,600 completions for the others", stalledShardCount, result)
+		}
+		m.stalledShardCount = 0
+		m.runPhase(3*time.Second, 0)
+		requireIdleAdmission(t, m)
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"syncset/internal/core/protocol"
 )
 
 const (
@@ -39,19 +41,23 @@ type nodeModel struct {
 	networkDelay, refusalCost, timeout time.Duration
 	// Shards below stalledShardCount complete nothing.
 	stalledShardCount int
+	// loadedShardCount shards get requests. It is a prime number.
+	loadedShardCount int
 	// isHot sends nine requests in ten to shard 0.
 	isHot, resendsRefused bool
 }
 
 type phaseResult struct {
 	completedCount, refusedCount int
+	// These two leave out shard 0.
+	otherCompletedCount, otherRefusedCount int
 	// longestWait runs from arrival at the node to completion. longestNewWait covers only the requests
 	// that arrived in the phase.
 	longestWait, longestNewWait time.Duration
 }
 
 func newNodeModel(t *testing.T, connectionCount int, refusalCost time.Duration) *nodeModel {
-	m := &nodeModel{t: t, idleConnectionCount: connectionCount, refusalCost: refusalCost, networkDelay: step, timeout: time.Minute}
+	m := &nodeModel{t: t, idleConnectionCount: connectionCount, refusalCost: refusalCost, networkDelay: step, timeout: time.Minute, loadedShardCount: 19}
 	m.Admission = NewAdmission(NewDefaultOptions(), m)
 	return m
 }
@@ -70,7 +76,9 @@ func (m *nodeModel) StartRequest(ticket *Ticket) {
 }
 
 func (m *nodeModel) RefuseRequest(ticket *Ticket) {
-	m.recordDecision(ticket)
+	if m.recordDecision(ticket).shard != 0 {
+		m.result.otherRefusedCount++
+	}
 	m.cpuTime -= m.refusalCost
 	m.idleConnectionCount++
 	if m.result.refusedCount++; m.resendsRefused {
@@ -97,11 +105,11 @@ func (m *nodeModel) runPhase(duration time.Duration, arrivalsPerStep int) phaseR
 
 func (m *nodeModel) sendRequest() {
 	m.unsentCount, m.idleConnectionCount, m.sentCount = m.unsentCount-1, m.idleConnectionCount-1, m.sentCount+1
-	request := &modelRequest{shard: m.sentCount * 7 % 19, arrivalTime: m.now}
+	request := &modelRequest{shard: m.sentCount * 7 % m.loadedShardCount, arrivalTime: m.now}
 	if m.isHot && m.sentCount%10 != 0 {
 		request.shard = 0
 	}
-	request.Owner, request.IsLive = request, true
+	request.Owner, request.IsLive, request.Shard = request, true, protocol.ShardID(request.shard)
 	m.Submit(&request.Ticket, m.timeout)
 }
 
@@ -112,6 +120,9 @@ func (m *nodeModel) serveRequest(request *modelRequest) (isComplete bool) {
 	m.cpuTime -= requestCost
 	m.Complete(&request.Ticket)
 	m.idleConnectionCount++
+	if request.shard != 0 {
+		m.result.otherCompletedCount++
+	}
 	wait := m.now - request.arrivalTime
 	m.result.completedCount, m.result.longestWait = m.result.completedCount+1, max(m.result.longestWait, wait)
 	if request.arrivalTime >= m.phaseStartTime {
