@@ -47,6 +47,10 @@ func executeBacklog(ctx context.Context, s *Session) error {
 	if err := s.StartMainLoad(ctx, MainLoadOptions{}); err != nil {
 		return err
 	}
+	before, err := s.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
 	startTime := s.AddAnnotation("%d depots start", s.Options.DepotCount)
 	uploads, err := backlog.Start(ctx, bench.Load{
 		ConnectionCount: s.Options.DepotCount, Duration: UntilStopped, RetryPolicy: uploadRetryPolicy,
@@ -78,6 +82,9 @@ func executeBacklog(ctx context.Context, s *Session) error {
 	s.recordResponseTimes(timer, uploads.Wait().Duration)
 	s.RecordPhase("live", startTime, endTime.Add(time.Second))
 	s.recordInterference("live", startTime, startTime, endTime.Add(time.Second))
+	if _, _, err := s.recordChanges(ctx, before, startTime); err != nil {
+		return err
+	}
 	if err := s.recordPeakMemory(); err != nil {
 		return err
 	}
