@@ -1,5 +1,7 @@
 # Storage engine
 
+This is the engine of the previous release, which is still written until `finalize-upgrade`. [partitions.md](partitions.md) replaces it.
+
 ## Problem
 
 Every write is applied on three nodes, and the first estimate (17 to 19 us per Pebble insert, 7 us per absent-key lookup) made the engine half
