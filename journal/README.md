@@ -35,7 +35,8 @@ The [manual](../README.md#documentation) describes the product today.
 ## Storage
 
 - [The write-ahead log](log-design.md)
-- [Storage engine](engine.md)
+- [Partitions: the storage engine, expiry by file and stored filters](partitions.md)
+- [The previous release's storage engine](engine.md)
 - [Lookups beyond the memory budget](key-filters.md)
 - [The row cache, threads for reads, and the batch gate at low load](row-cache.md)
 - [The retention clock, and when a primary closes and expires partitions](retention-clock.md)

@@ -52,7 +52,6 @@ Times are process CPU. **Each row is one run.** The quarter-scale rows (75 milli
 
 | Run | Lookup us, reads | History us, reads | Bytes written | Stored per write, per document | Thousands of writes/s: first, second, last tenth | Peak MiB |
 |---|---|---|---|---|---|---|
-ROW300
 | 300M, UUID, idle machine, stopped by a 15-minute limit in the eighth tenth (`c492d73`) | | | | | 384, 328, and 301 in the seventh | |
 | 75M, UUID (`c492d73`) | **11.2**, 0.037 | 285, 1.89 | 543 | 95, 122 | 163, 136, **102** | 141 |
 | 75M, parcel first (`6eee411`, as below) | **10.6**, 0.036 | 293, 1.86 | 463 | 76, 98 | 187, 159, **138** | 141 |
@@ -72,7 +71,7 @@ leave memory. Their floor is about 2 us of 28. To be within 20% of an empty stor
 
 **Without retention** the last two tenths contain a merge of the whole copy, and five days of states are spread over larger runs.
 
-**Memory and files at 2.6 billion documents.** The rows above have that node's ratio of documents to memory. Filters, caches and buffers are bounded by the budget, and open tables by a list of 8,192. ROWMANY
+**Memory and files at 2.6 billion documents.** The rows above have that node's ratio of documents to memory. Filters, caches and buffers are bounded by the budget, and open tables by a list of 8,192. With 60 copies, as a real node has, and 8 million documents in 128 MiB, the engine had 1,163 files and 1,110 open, and peaked at 152 MiB; the longest stall was 642 ms, on a machine at a load of 170. A full node would have about 6,700 tables.
 
 ### Each change by itself
 
@@ -105,10 +104,10 @@ the session closed; the rest of that second is the killed process's exit and the
 graceful stop no second above 13. In the first promotion and in these two alternatives, the seconds *before* the kill alternated between normal and about 200 ms. Two other cold primaries never did that. We suspect one VM's disk, and did not establish it.
 
 **Fill.** 165,000 writes of 400 bytes are 66 MB/s to each replica, which is the link's rate. The primary's profile: event loop 58% of a core, lookups 75% over several, merges 35%, HTTP 18%, flush 18%. The loop's 3.6 us per write allow 280,000/s.
-Alternatives: 64 connections instead of 16 changed nothing, and without replicas a new index took 295,000/s. BOXFILL
+Alternatives: 64 connections instead of 16 changed nothing, and without replicas a new index took 295,000/s.
 
 **Background work.** The default `--recovery-rate` exceeds this link, so the rebuild saturated it. The rewritten partition had 12 million documents, four times the real size. The sender's profile is 74% of a core at 350 MB/s, nearly all
-in `read` and `write`; a rewrite is paced to about half a core and 25 MB/s. BOXWORK
+in `read` and `write`; a rewrite is paced to about half a core and 25 MB/s.
 
 **`verify`** uses 4.6 cores: decompression 42%, reading 20%, merging and hashing the rest. The first run also had a cold host cache.
 
