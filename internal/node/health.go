@@ -20,8 +20,8 @@ const (
 	probeInterval    = 500 * time.Millisecond
 	probeSyncCount   = 4
 	probeFileName    = "disk-probe"
-	// A bounded read counts as hung after this many failure timeouts.
-	readTimeoutFactor = 5
+	// A bounded read, or the saving of a state, counts as hung after this many failure timeouts.
+	hangTimeoutFactor = 5
 	// minDiskBytesPerSecond is the log's write rate on the slowest disk that counts as healthy.
 	minDiskBytesPerSecond = 32 << 20
 )
@@ -42,6 +42,8 @@ type healthMonitor struct {
 	diskFreeBytes atomic.Uint64
 	// slowUntil is a result of getUptime.
 	slowUntil atomic.Int64
+	// preparationStart is the getUptime at which the running prepareForState began, or zero.
+	preparationStart atomic.Int64
 	// The event loop tracks the current run of slow syncs.
 	firstSlowTime, lastSlowTime time.Time
 	// checkCPUStarvation covers the time since its previous call.
@@ -101,6 +103,12 @@ func (n *Node) getTransferTime() time.Duration {
 	return time.Duration(n.log.Load().GetRecentBatchSize()) * time.Second / minDiskBytesPerSecond
 }
 
+// IsStateBlocked implements service.Backend.
+func (n *Node) IsStateBlocked() bool {
+	start := n.health.preparationStart.Load()
+	return start != 0 && time.Duration(getUptime(time.Now())-start) >= hangTimeoutFactor*n.options.FailureTimeout
+}
+
 func (n *Node) getHealth() *protocol.NodeHealth {
 	if n.isGateway() {
 		return n.getGatewayHealth()
@@ -110,10 +118,10 @@ func (n *Node) getHealth() *protocol.NodeHealth {
 	isLoopBlocked := iterationStart != 0 && time.Duration(now-iterationStart) >= n.options.FailureTimeout
 	isSyncOverdue := n.log.Load().GetPendingSyncDuration()-n.getTransferTime() >= n.options.FailureTimeout
 	// A write that waits for a read requests no sync, so a hung disk may show only here.
-	workers, overdueTime := n.loop.workers, now-int64(readTimeoutFactor*n.options.FailureTimeout)
+	workers, overdueTime := n.loop.workers, now-int64(hangTimeoutFactor*n.options.FailureTimeout)
 	isReadOverdue := workers.points.hasTaskSince(overdueTime) || workers.logReads.hasTaskSince(overdueTime)
 	return &protocol.NodeHealth{
-		IsDiskStalled: isLoopBlocked || isSyncOverdue || isReadOverdue || n.health.isProbing.Load() || n.recovery.IsDiskStalled(),
+		IsDiskStalled: isLoopBlocked || isSyncOverdue || isReadOverdue || n.IsStateBlocked() || n.health.isProbing.Load() || n.recovery.IsDiskStalled(),
 		IsDiskFull:    n.health.isDiskFull.Load(),
 		IsStopping:    n.health.isStopping.Load(),
 	}

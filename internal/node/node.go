@@ -212,6 +212,8 @@ func (n *Node) prepareForState(state *cluster.State, isFull bool) error {
 	if n.isGateway() {
 		return nil // Its handshakes name no cluster, so `syncset recover-cluster` does not wait for it. Its session does.
 	}
+	n.health.preparationStart.Store(getUptime(time.Now()))
+	defer n.health.preparationStart.Store(0)
 	if err := n.directory.bindToCluster(state.ClusterID); err != nil {
 		return err
 	}

@@ -30,6 +30,8 @@ type Backend interface {
 	GetState() *cluster.State
 	// GetStateChanged returns a channel that is closed by the next change of the state.
 	GetStateChanged() <-chan struct{}
+	// IsStateBlocked reports whether GetState stays behind, because the disk hangs while a newer state is being saved.
+	IsStateBlocked() bool
 	// GetLeaderName returns the control-plane leader's name, or "" if none is connected.
 	GetLeaderName() string
 	// IsDiskFull reports whether any node's free space was recently below its watermark, as far as this node knows.

@@ -179,6 +179,11 @@ func (*Backend) IsDiskFull(protocol.NodeID) bool {
 	return false
 }
 
+// IsStateBlocked implements service.Backend.
+func (*Backend) IsStateBlocked() bool {
+	return false
+}
+
 // GetLeaderName implements service.Backend.
 func (b *Backend) GetLeaderName() string {
 	b.mutex.Lock()

@@ -43,6 +43,8 @@ func reportReadiness(call *rest.Call, backend service.Backend) error {
 		reason = "this node is stopping or registering again"
 	case !state.IsNodeAlive(backend.GetNodeID()) && !protocol.IsGateway(backend.GetNodeID()):
 		reason = "the control plane considers this node down"
+	case backend.IsStateBlocked():
+		reason = "this node's disk hangs, so it cannot apply changes of the cluster state"
 	case !isAnyNodeResponsive(backend, []protocol.NodeID{backend.GetNodeID()}):
 		reason = "this node's event loop is blocked"
 	case backend.GetLeaderName() == "" && isIsolated(backend, state):
