@@ -56,6 +56,16 @@ func (e *testEngine) waitUntilSealed(t *testing.T, copyID protocol.CopyID, runCo
 	return runs
 }
 
+// waitForFilters waits until no background work reads the copy's tables.
+func (e *testEngine) waitForFilters(t *testing.T, copyID protocol.CopyID) {
+	t.Helper()
+	waitUntil(t, "the filters are loaded", func() bool {
+		tables := e.store.OpenView(copyID)
+		defer tables.Close()
+		return !slices.ContainsFunc(tables.ListTables(), func(t *table.Table) bool { return !t.Filters[0].IsLoaded() || !t.Filters[1].IsLoaded() })
+	})
+}
+
 func (e *testEngine) waitForTableCount(t *testing.T, expectedCount int) {
 	t.Helper()
 	waitUntil(t, fmt.Sprint("the directory has ", expectedCount, " tables"), func() bool { return len(listTablePaths(t, e.options.FS)) == expectedCount })
@@ -234,11 +244,7 @@ func TestFiltersBeyondTheBudgetAreReadByPage(t *testing.T) {
 
 func TestScanChangesSkipsOlderTablesAndChunks(t *testing.T) {
 	e, m, readCount := openCountedCopy(t, 4, 0)
-	waitUntil(t, "the filters are loaded", func() bool {
-		tables := e.store.OpenView(1)
-		defer tables.Close()
-		return !slices.ContainsFunc(tables.ListTables(), func(t *table.Table) bool { return !t.Filters[0].IsLoaded() || !t.Filters[1].IsLoaded() })
-	})
+	e.waitForFilters(t, 1)
 	const maxReadCount = 10 // The last table alone has 40 chunks.
 	changeCount, before := 0, readCount.Load()
 	_, err := e.ScanChanges(1, m.getSeqNo()-11, m.getSeqNo(), "", func(*protocol.Document) bool { changeCount++; return true })

@@ -22,6 +22,7 @@ func TestChecksumFindsCorruptionBehindTheBlockCache(t *testing.T) {
 			_, _, err := e.WaitForChecksum(t.Context(), 1, position.SeqNo)
 			return err
 		}
+		e.waitForFilters(t, 1)
 		requireNoError(t, requestChecksum())
 		getFileContents(t, disk, path)[offset] ^= 1
 		if err := requestChecksum(); !errors.Is(err, ErrDamagedCopy) {
