@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"net/http"
 	"slices"
+	"strings"
 )
 
 // checkRecord checks operations against every promise.
@@ -23,7 +24,9 @@ func checkRecord(operations []*operation) *report {
 	r.checkTemplate(operations)
 	r.checkIntervals(operations)
 	r.checkRolloverHistories(operations)
-	r.checkKeys(groupByKey(operations, writesByValue))
+	r.checkExpiryCompletes(operations)
+	feedExports := r.checkFeeds(operations, r.checkGroups(operations))
+	r.checkKeys(groupByKey(slices.Concat(operations, feedExports), writesByValue))
 	return r
 }
 
@@ -59,6 +62,12 @@ func (r *report) checkResponses(operations []*operation) {
 		if o.Kind == kindRaiseMinimum {
 			minimumsByIndex[o.Index] = o.CopyCount // 0 unless the change was acknowledged
 		}
+		if o.IsScanner {
+			r.expectTrue(checkScannerRole, o.isForbidden() && o.isRefused() || !o.isForbidden() && o.Status != http.StatusForbidden, "%v", o)
+		}
+		if o.Kind == kindErasure {
+			r.expectTrue(checkErasure, o.Total == 0 && o.CopyCount > 0, "%v", o)
+		}
 		if o.Kind == kindVerify {
 			isVerified = o.IsFinal
 			r.expectTrue(checkEqualCopies, o.Total == 0 && o.CopyCount > 0, "%v", o)
@@ -74,6 +83,7 @@ func (r *report) checkValues(operations []*operation, writesByValue map[int64]*o
 	addPosition := func(write *operation, document hit, source *operation) {
 		document.revision = revision{Version: document.Version, SeqNo: document.SeqNo, Term: document.Term}
 		if first, ok := applied[write]; ok {
+			first.Term, document.Term = cmp.Or(first.Term, document.Term), cmp.Or(document.Term, first.Term) // the feed has no terms
 			isSame := first.revision == document.revision && (first.ID == "" || document.ID == "" || first.ID == document.ID)
 			r.expectTrue(checkAtMostOnce, isSame, "value %d is at %+v and at %+v in %v", write.Written, first, document, source)
 			document.ID = cmp.Or(document.ID, first.ID)
@@ -88,15 +98,18 @@ func (r *report) checkValues(operations []*operation, writesByValue map[int64]*o
 			addPosition(o, hit{o.documentKey, o.revision}, o)
 		}
 		for _, document := range documents {
+			if document.IsDeleted {
+				continue
+			}
 			write := writesByValue[document.getLastWritten()]
 			isPossible := write != nil && (write.isAcknowledged() || !write.isAnswered() && !write.isRefused()) && write.Call <= o.Return &&
 				write.documentKey == documentKey{document.Index, document.Routing, write.ID} && (write.ID == "" || write.ID == document.ID)
-			r.expectTrue(checkNotApplied, isPossible, "%v returned the value of %v", o, write)
+			r.expectTrue(checkNotApplied, isPossible, "the %s %s at %d returned %+v, the value of %v", o.Kind, o.Via, o.Call, document, write)
 			if write != nil && o.Kind != kindExport { // an export has no positions
 				addPosition(write, document, o)
 			}
 			if document.Patch == 0 {
-				r.expectTrue(checkSourceBytes, document.Checksum == computeChecksum(buildSource(document.Value)), "%v", o)
+				r.expectTrue(checkSourceBytes, document.Checksum == computeChecksum(buildSource(document.Value)), "the %s %s at %d returned %+v", o.Kind, o.Via, o.Call, document)
 			}
 		}
 	}
@@ -120,8 +133,9 @@ func (r *report) checkWriteOrder(operations []*operation, applied map[*operation
 		slices.SortFunc(writes, func(a, b *operation) int { return cmp.Compare(applied[a].SeqNo, applied[b].SeqNo) })
 		for i := 1; i < len(writes); i++ {
 			previous, next := applied[writes[i-1]], applied[writes[i]]
-			isNewer := previous.Version < next.Version || previous.Version == next.Version && writes[i].VersionType == "external_gte"
-			r.expectTrue(checkPositions, isNewer && previous.SeqNo < next.SeqNo && previous.Term <= next.Term, "%+v precedes %+v", previous, next)
+			isNewer := previous.Version < next.Version || previous.Version == next.Version && writes[i].VersionType == "external_gte" ||
+				next.Version == 1 && next.isOnExpiringIndex()
+			r.expectTrue(checkPositions, isNewer && previous.SeqNo < next.SeqNo && (previous.Term <= next.Term || next.Term == 0), "%+v precedes %+v", previous, next)
 		}
 	}
 }
@@ -154,8 +168,8 @@ func (r *report) checkHistories(operations []*operation) {
 			returned[keyRange] = append(returned[keyRange], document.SeqNo)
 		}
 		r.expectTrue(checkHistoryForm, isWellFormed, "%v", o)
-		if o.Via == viaPages {
-			continue // pages are not one snapshot
+		if o.Via == viaPages || strings.HasPrefix(o.Routing, groupPrefix) {
+			continue // pages are not one snapshot, and states are replaced
 		}
 		for keyRange, seqNos := range returned {
 			isPrefix, highest := true, slices.Max(seqNos)
@@ -177,7 +191,7 @@ func (r *report) checkExports(operations []*operation) {
 		for _, document := range o.Hits {
 			keys[document.documentKey] = true
 		}
-		r.expectTrue(checkExportCount, len(keys) == o.Total && len(o.Hits) == o.Total, "%s has %d hits, %d keys and _count %d", o.Index, len(o.Hits), len(keys), o.Total)
+		r.expectTrue(checkExportCount, len(keys) == len(o.Hits) && (len(keys) == o.Total || o.Via == viaScroll), "%s has %d hits, %d keys and _count %d", o.Index, len(o.Hits), len(keys), o.Total)
 	}
 }
 

@@ -104,10 +104,7 @@ func TestCorrectRecordPassesAfterRoundTrip(t *testing.T) {
 
 func TestAlteredRecordsFail(t *testing.T) {
 	getHit := func(r *namedRecord, index int) hit { return r.byName["history"].Hits[index] }
-	cases := []struct {
-		name, expectedCheck string
-		alterRecord         func(r *namedRecord)
-	}{
+	runAlterations(t, buildCorrectRecord, []alteration{
 		{"lost write", checkLinearizable, func(r *namedRecord) { r.setResult("final item read", 200, newRevision(1, 3, 11)) }},
 		{"stale read", checkLinearizable, func(r *namedRecord) { r.setResult("read", 200, newRevision(1, 0, 1)) }},
 		{"dirty read", checkLinearizable, func(r *namedRecord) { r.setResult("final read", 200, newRevision(2, 1, 2)) }},
@@ -169,10 +166,20 @@ func TestAlteredRecordsFail(t *testing.T) {
 		{"no service after a failover", checkFailover, func(r *namedRecord) { r.addIntervalAround(kindFailedOver, "refused") }},
 		{"no service without a majority", checkNoMajority, func(r *namedRecord) { r.addIntervalAround(kindNoMajority, "refused") }},
 		{"acknowledgement without a removal", checkRemovalBlocked, func(r *namedRecord) { r.addIntervalAround(kindRemovalBlocked, "second") }},
-	}
-	for _, c := range cases {
+	})
+}
+
+// alteration is a change to a correct record that expectedCheck must report.
+type alteration struct {
+	name, expectedCheck string
+	alterRecord         func(r *namedRecord)
+}
+
+func runAlterations(t *testing.T, buildRecord func() *namedRecord, alterations []alteration) {
+	t.Helper()
+	for _, c := range alterations {
 		t.Run(c.name, func(t *testing.T) {
-			record := buildCorrectRecord()
+			record := buildRecord()
 			c.alterRecord(record)
 			if violations := checkRecord(record.operations).violations; len(violations[c.expectedCheck]) == 0 {
 				t.Errorf("expected a violation of %q, got %v", c.expectedCheck, violations)

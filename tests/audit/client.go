@@ -75,9 +75,13 @@ func (c *apiClient) sendRequestForHeader(node int, method, path, body string) (i
 }
 
 func (c *apiClient) getJSON(node int, path string, result any) error {
-	status, content := c.sendRequest(node, http.MethodGet, path, "")
+	return c.requestJSON(node, http.MethodGet, path, "", result)
+}
+
+func (c *apiClient) requestJSON(node int, method, path, body string, result any) error {
+	status, content := c.sendRequest(node, method, path, body)
 	if status != http.StatusOK {
-		return fmt.Errorf("GET %s: status %d: %s", path, status, content)
+		return fmt.Errorf("%s %s: status %d: %s", method, path, status, content)
 	}
 	return json.Unmarshal(content, result)
 }
@@ -117,7 +121,7 @@ type apiResponse struct {
 func (d *documentResponse) getRevision() revision {
 	var fields struct{ Value, Patch int64 }
 	_ = json.Unmarshal(d.Source, &fields) // a wrong source fails the check of its checksum
-	return revision{d.Version, d.SeqNo, d.Term, fields.Value, fields.Patch, computeChecksum(string(d.Source))}
+	return revision{Version: d.Version, SeqNo: d.SeqNo, Term: d.Term, Value: fields.Value, Patch: fields.Patch, Checksum: computeChecksum(string(d.Source))}
 }
 
 func (d *documentResponse) copyResultTo(o *operation, status int) {
@@ -254,7 +258,11 @@ func (c *apiClient) sendBulk(operations []*operation, timeout string) {
 			body.WriteString(o.buildBody() + "\n")
 		}
 	}
-	response := c.exchange(operations, http.MethodPost, "/_bulk?timeout="+timeout, body.String())
+	path := "/_bulk?timeout=" + timeout
+	if operations[0].Via == viaGroup {
+		path += "&atomic=true"
+	}
+	response := c.exchange(operations, http.MethodPost, path, body.String())
 	if response == nil || !checkItemCount(operations, len(response.Items)) {
 		return
 	}

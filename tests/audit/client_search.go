@@ -56,8 +56,18 @@ func (c *apiClient) sendIDSearch(operations []*operation, timeout string) {
 	}
 }
 
-// sendExport reads every page of every shard of o.Index, and then its _count.
+func (c *apiClient) getCount(node int, index string) (int, error) {
+	var response struct{ Count int }
+	err := c.getJSON(node, "/"+index+"/_count", &response)
+	return response.Count, err
+}
+
+// sendExport reads every page of every shard of o.Index. It fails if the index's _count changes meanwhile, as by expiry.
 func (c *apiClient) sendExport(o *operation, shardCount int) error {
+	firstCount, err := c.getCount(o.Node, o.Index)
+	if err != nil {
+		return err
+	}
 	for shard, after := 0, ""; shard < shardCount; {
 		path := fmt.Sprintf("/_syncset/export/%s?shard=%d&size=200&after=%s", o.Index, shard, url.QueryEscape(after))
 		status, header, content := c.sendRequestForHeader(o.Node, http.MethodGet, path, "")
@@ -79,8 +89,9 @@ func (c *apiClient) sendExport(o *operation, shardCount int) error {
 			shard++
 		}
 	}
-	var response struct{ Count int }
-	err := c.getJSON(o.Node, "/"+o.Index+"/_count", &response)
-	o.Status, o.Total = http.StatusOK, response.Count
+	o.Status = http.StatusOK
+	if o.Total, err = c.getCount(o.Node, o.Index); err == nil && o.Total != firstCount {
+		return fmt.Errorf("_count of %s changed from %d to %d during the export", o.Index, firstCount, o.Total)
+	}
 	return err
 }

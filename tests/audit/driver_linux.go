@@ -20,6 +20,9 @@ type faultDriver struct {
 	scenarios     []scenario
 	random        *rand.Rand
 	blockedLinks  []link
+	snapshotCount int
+	// previousBinary is empty unless the run starts with an upgrade.
+	binary, previousBinary string
 }
 
 func (d *faultDriver) getProcesses(role string) []*process {
@@ -33,7 +36,7 @@ func (d *faultDriver) getRackNodes(rack string) []*process {
 func (d *faultDriver) selectProcesses(role string, count int) []*process {
 	processes := d.getProcesses(role)
 	d.random.Shuffle(len(processes), func(i, j int) { processes[i], processes[j] = processes[j], processes[i] })
-	return processes[:count]
+	return processes[:min(count, len(processes))]
 }
 
 func (d *faultDriver) sleepUpTo(limit time.Duration) {
@@ -94,9 +97,9 @@ func (d *faultDriver) waitUntilHealthy() error {
 		}
 		for node := range d.client.urls {
 			var status struct {
-				Health, Leader string
-				Problems       []struct{ Description string }
-				Controllers    []struct {
+				Leader      string
+				Problems    []struct{ Description string }
+				Controllers []struct {
 					IsVoter bool `json:"is_voter"`
 					Problem string
 				}
@@ -104,12 +107,14 @@ func (d *faultDriver) waitUntilHealthy() error {
 					RecoveringCount int `json:"recovering_count"`
 				}
 			}
-			if err := d.client.getJSON(node, "/_syncset/status", &status); err != nil {
+			// The health in the status also counts recently failed requests, which every fault causes.
+			var health struct{ Status string }
+			if err := errors.Join(d.client.getJSON(node, "/_syncset/status", &status), d.client.getJSON(node, "/_cluster/health", &health)); err != nil {
 				return err
 			}
-			isHealthy := status.Health == "green" && status.Leader != "" && len(status.Controllers) == len(d.getProcesses(roleController))
+			isHealthy := health.Status == "green" && status.Leader != "" && len(status.Controllers) == len(d.getProcesses(roleController))
 			for _, problem := range status.Problems {
-				isHealthy = isHealthy && strings.HasSuffix(problem.Description, " is drained.")
+				isHealthy = isHealthy && (strings.HasSuffix(problem.Description, " is drained.") || strings.Contains(problem.Description, "% of recent "))
 			}
 			for _, controller := range status.Controllers {
 				isHealthy = isHealthy && controller.IsVoter && controller.Problem == ""
@@ -118,7 +123,7 @@ func (d *faultDriver) waitUntilHealthy() error {
 				isHealthy = isHealthy && member.RecoveringCount == 0
 			}
 			if !isHealthy {
-				return fmt.Errorf("the cluster is not healthy after --settle-timeout: %s, problems %s, controllers %+v", status.Health, status.Problems, status.Controllers)
+				return fmt.Errorf("the cluster is not healthy after --settle-timeout: %s, problems %s, controllers %+v", health.Status, status.Problems, status.Controllers)
 			}
 		}
 		return nil
@@ -140,6 +145,7 @@ func (d *faultDriver) selectScenarios(names []string) error {
 		{"empty-disk", func() error { return d.runEmptyDisk(roleNode) }}, {"empty-disk", func() error { return d.runEmptyDisk(roleController) }},
 		{"outage", d.runOutage}, {"overload", d.runOverload}, {"corruption", d.runCorruption},
 		{"large-updates", d.runLargeUpdates}, {"replica-count", d.runReplicaCountChange}, {"controller-replacement", d.runControllerReplacement},
+		{"backup", d.runBackup}, {"forcemerge", d.runForceMerge}, {"recover-cluster", d.runClusterRecovery},
 	}
 	if d.usePartitions {
 		all = append(all, scenario{"bad-links", d.runBadLinks})
@@ -156,8 +162,13 @@ func (d *faultDriver) selectScenarios(names []string) error {
 	return nil
 }
 
-// injectFaults runs the scenarios in random order, repeatedly, until ctx ends.
+// injectFaults runs the scenarios in random order, repeatedly, until ctx ends. An upgrade comes first.
 func (d *faultDriver) injectFaults(ctx context.Context) error {
+	if d.previousBinary != "" {
+		if err := d.runScenario(scenario{"upgrade", d.runUpgrade}); err != nil {
+			return fmt.Errorf("upgrade: %w", err)
+		}
+	}
 	for {
 		for _, i := range d.random.Perm(len(d.scenarios)) {
 			if !sleepFor(ctx, 500*time.Millisecond) {

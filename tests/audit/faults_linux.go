@@ -22,7 +22,7 @@ const (
 	faultResets            = "connection_resets"
 )
 
-// selectTargets returns a node, several nodes, a rack, the leader, controllers, a mixture, or everything.
+// selectTargets returns a node, several nodes, a rack, the leader, controllers, a mixture, a node and a gateway, or everything.
 func (d *faultDriver) selectTargets() []*process {
 	switch d.random.IntN(10) {
 	case 0:
@@ -37,6 +37,8 @@ func (d *faultDriver) selectTargets() []*process {
 		return append(d.selectProcesses(roleNode, 1), d.findLeader()...)
 	case 5:
 		return d.processes
+	case 6:
+		return append(d.selectProcesses(roleNode, 1), d.selectProcesses(roleGateway, 1)...)
 	}
 	return d.selectProcesses(roleNode, 1)
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"net/http"
 	"runtime"
@@ -47,6 +48,8 @@ func applyOperation(state keyState, o *operation) (bool, keyState) {
 	switch {
 	case o.Kind == kindDeleteIndex:
 		return true, keyState{}
+	case o.Kind == kindExpire:
+		return state.exists && cmp.Or(state.patch, state.value) == o.Written, keyState{}
 	case o.Kind == kindGet && o.Status == http.StatusNotFound:
 		return !state.exists, state
 	case o.Kind == kindGet:
@@ -70,6 +73,7 @@ func getLogicalKey(o *operation) documentKey {
 
 // groupByKey returns the operations that constrain each key. A history is a get of every key of its routing value,
 // and an export of every key of its index. Refused writes are left out, so any effect of one is a violation.
+// A value in the expiring index may expire at any time from a retention after its write was sent.
 func groupByKey(operations []*operation, writesByValue map[int64]*operation) map[documentKey][]*operation {
 	groups := map[documentKey][]*operation{}
 	keysByRouting := map[string][]documentKey{}
@@ -85,6 +89,9 @@ func groupByKey(operations []*operation, writesByValue map[int64]*operation) map
 			isRejected := o.isWrite() && o.Status == http.StatusNotFound && o.ErrorType != ""
 			if !isRejected && (o.isAnswered() || o.isWrite() && !o.isRefused()) {
 				groups[key] = append(groups[key], o)
+				if o.isWrite() && o.Kind != kindDelete && o.isOnExpiringIndex() {
+					groups[key] = append(groups[key], &operation{Kind: kindExpire, documentKey: key, Written: o.Written, Call: o.Call + shortRetention.Microseconds()})
+				}
 			}
 		}
 	}
@@ -109,7 +116,7 @@ func groupByKey(operations []*operation, writesByValue map[int64]*operation) map
 		}
 		for _, key := range keys {
 			read := &operation{Kind: kindGet, documentKey: key, Node: o.Node, Call: o.Call, Return: o.Return,
-				IsFinal: o.IsFinal, Status: http.StatusNotFound, Detail: "from " + o.Kind}
+				IsFinal: o.IsFinal, Status: http.StatusNotFound, Detail: "from " + o.Kind, Via: o.Via}
 			if found, ok := revisions[key]; ok {
 				read.Status, read.revision = http.StatusOK, found
 			}
@@ -127,6 +134,8 @@ func (r *report) checkKeys(groups map[documentKey][]*operation) {
 		name := checkLinearizable
 		if len(operations) > 0 && operations[0].isOnLifecycleIndex() {
 			name = checkIndexDeletion
+		} else if key.isOnExpiringIndex() {
+			name = checkRetention
 		}
 		if slices.ContainsFunc(operations, (*operation).isWrite) {
 			r.expectTrue(checkReadBack, slices.ContainsFunc(operations, func(o *operation) bool { return o.IsFinal }), "no final read of %v", key)

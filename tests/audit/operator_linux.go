@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -24,17 +23,6 @@ func (d *faultDriver) runDrainCycle(injectFaults func() error) error {
 		}
 	}
 	return nil
-}
-
-func (d *faultDriver) sendOperatorRequest(method, path, body string) error {
-	ctx, cancel := context.WithTimeout(context.Background(), d.options.settleTimeout)
-	defer cancel()
-	return d.retryOnNodes(ctx, func(node int) error {
-		if status, content := d.client.sendRequest(node, method, path, body); status != http.StatusOK {
-			return fmt.Errorf("%s %s: status %d: %s", method, path, status, content)
-		}
-		return nil
-	})
 }
 
 // sleepLogUniformly sleeps for up to 0.5 to 256 ms, because the steps of a drain take from under a millisecond to seconds.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -18,6 +19,7 @@ import (
 const (
 	roleNode       = "node"
 	roleController = "controller"
+	roleGateway    = "gateway"
 )
 
 // process is one entry of cluster.json, which the fault driver runs as its own child.
@@ -34,10 +36,10 @@ type process struct {
 
 // createCluster lets `syncset dev` create a cluster in directory, stops it, and returns its processes.
 // Small logs and memory budgets make flushes, log trimming and snapshots happen within a short run.
-func createCluster(ctx context.Context, binary, directory string, port int) ([]*process, error) {
-	launcher := &process{Name: "dev", DataDirectory: directory, Command: []string{binary, "dev", "--data-dir", directory,
+func createCluster(ctx context.Context, binary, directory string, port int, flags ...string) ([]*process, error) {
+	launcher := &process{Name: "dev", DataDirectory: directory, Command: append([]string{binary, "dev", "--secure", "--data-dir", directory,
 		"--port", strconv.Itoa(port), "--controller-flag=--rebuild-delay=5s", "--node-flag=--memory-budget=128MiB",
-		"--node-flag=--log-segment-size=256KiB", "--node-flag=--log-retention-size=1MiB"}}
+		"--node-flag=--log-segment-size=256KiB", "--node-flag=--log-retention-size=1MiB"}, flags...)}
 	if err := launcher.startChild(); err != nil {
 		return nil, err
 	}
@@ -57,6 +59,9 @@ func createCluster(ctx context.Context, binary, directory string, port int) ([]*
 	})
 	launcher.sendSignal(syscall.SIGTERM)
 	<-launcher.exited
+	for _, p := range description.Processes {
+		p.DataDirectory = cmp.Or(p.DataDirectory, filepath.Join(directory, p.Name)) // names a gateway's log
+	}
 	return description.Processes, err
 }
 
@@ -68,6 +73,8 @@ func (p *process) startChild() error {
 	defer logFile.Close()
 	child, exited := exec.Command(p.Command[0], p.Command[1:]...), make(chan struct{})
 	child.Stdout, child.Stderr = logFile, logFile
+	// The previous release refuses the flag, but ignores the variable.
+	child.Env = append(os.Environ(), "SYNCSET_REPOSITORY_PATH="+filepath.Join(filepath.Dir(p.DataDirectory), "repositories"))
 	child.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	if p.groupID != 0 {
 		child.SysProcAttr.Credential = &syscall.Credential{Gid: p.groupID}
@@ -155,10 +162,18 @@ func (p *process) replaceDisk(useImage bool) error {
 	return os.Rename(p.getImageDirectory(), p.DataDirectory)
 }
 
-// getInternalPort returns the port on which the process accepts other processes.
+// getInternalPort returns the port on which the process accepts other processes, or 0 for a gateway.
 func (p *process) getInternalPort() string {
-	address := p.Command[1+slices.IndexFunc(p.Command, func(flag string) bool { return flag == "--listen" || flag == "--transport-listen" })]
+	address := cmp.Or(p.getFlag("--listen"), p.getFlag("--transport-listen"), "0")
 	return address[strings.LastIndex(address, ":")+1:]
+}
+
+// getFlag returns the value of a flag in the process's command, or "".
+func (p *process) getFlag(name string) string {
+	if i := slices.Index(p.Command, name); i >= 0 {
+		return p.Command[i+1]
+	}
+	return ""
 }
 
 func runProgram(input, name string, arguments ...string) error {

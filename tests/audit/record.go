@@ -14,7 +14,7 @@ import (
 	"strings"
 )
 
-const recordFormatVersion = 2
+const recordFormatVersion = 3
 
 const raisedMinimum = 3
 
@@ -31,7 +31,10 @@ const (
 	kindRaiseMinimum   = "raise_minimum" // sets min_in_sync_copies to raisedMinimum
 	kindPutTemplate    = "put_template"  // sets a template's version to Written
 	kindGetTemplate    = "get_template"
-	kindExport         = "export" // all documents of an index, and its _count
+	kindExport         = "export"  // all documents of an index, and its _count
+	kindChanges        = "changes" // a page of the consumer Batch, with at most Total changes per shard
+	kindExpire         = "expire"  // the checker's own operation: the expiry of the value Written
+	kindErasure        = "erasure" // the files with a deleted document: CopyCount before a _forcemerge, and Total after it
 	kindVerify         = "verify"
 	kindFault          = "fault"
 	kindNoMajority     = "no_majority"     // an interval without a controller majority, with all nodes healthy
@@ -50,6 +53,15 @@ const (
 	viaNoopUpdate = "noop_update" // an update that changes nothing and returns the source
 	viaPages      = "pages"       // a history in pages of historyPageSize, with search_after
 )
+
+// Other values of Via.
+const (
+	viaGroup   = "group"   // an item of an atomic group, or of an _mget of one routing value
+	viaScroll  = "scroll"  // an export by scroll, without a _count
+	viaRestore = "restore" // an export of a restored index, with the name of the original and the times of the snapshot
+)
+
+const faultRecoverCluster = "recover_cluster"
 
 const historyPageSize = 3
 
@@ -75,6 +87,8 @@ type revision struct {
 	Value    int64  `json:"value,omitempty"`
 	Patch    int64  `json:"patch,omitempty"`
 	Checksum uint32 `json:"checksum,omitempty"`
+	// IsDeleted marks a tombstone in the change feed.
+	IsDeleted bool `json:"is_deleted,omitempty"`
 }
 
 func (r revision) getLastWritten() int64 { return cmp.Or(r.Patch, r.Value) }
@@ -94,7 +108,7 @@ type operation struct {
 	// Call and Return are microseconds on the recorder's monotonic clock.
 	Call   int64 `json:"call"`
 	Return int64 `json:"return"`
-	// Batch identifies the _bulk request. Its items are recorded in request order.
+	// Batch identifies the _bulk or _mget request. Its items are recorded in request order.
 	Batch int64 `json:"batch,omitempty"`
 	// Written is the value that a write sends. It is unique in the record.
 	Written         int64     `json:"written,omitempty"`
@@ -102,6 +116,8 @@ type operation struct {
 	VersionType     string    `json:"version_type,omitempty"`
 	ExternalVersion int64     `json:"external_version,omitempty"`
 	IsFinal         bool      `json:"is_final,omitempty"`
+	IsScanner       bool      `json:"is_scanner,omitempty"`
+	IsCaughtUp      bool      `json:"is_caught_up,omitempty"`
 	// FaultyNodes are the nodes that need not answer in an interval.
 	FaultyNodes []int `json:"faulty_nodes,omitempty"`
 
@@ -138,10 +154,13 @@ func (o *operation) isAnswered() bool {
 	return o.isSuccessful() || o.Status == http.StatusConflict || o.Status == http.StatusNotFound
 }
 
-// isRefused reports whether the status means "not applied, retry".
+// isRefused reports whether o must have no effect. A node with an old state may not know the scanner's user yet.
 func (o *operation) isRefused() bool {
-	return o.Status == statusNotSent || o.Status == http.StatusTooManyRequests || o.Status == http.StatusServiceUnavailable
+	return o.Status == statusNotSent || o.Status == http.StatusTooManyRequests || o.Status == http.StatusServiceUnavailable ||
+		o.IsScanner && o.Status == http.StatusUnauthorized || o.isForbidden() && (o.Status == http.StatusForbidden || o.Status == statusNoResponse)
 }
+
+func (k documentKey) isOnExpiringIndex() bool { return strings.HasSuffix(k.Index, expiringIndexSuffix) }
 
 func (o *operation) isOnLifecycleIndex() bool { return strings.Contains(o.Index, lifecycleIndexPart) }
 

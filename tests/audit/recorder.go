@@ -27,6 +27,8 @@ type loadOptions struct {
 	clientCount, shardCount, operationLimit int
 	seed                                    uint64
 	outputPath                              string
+	// isUnfinalized means that the cluster runs the previous release, until the fault driver calls enableFeatures.
+	isUnfinalized bool
 }
 
 // recorder sends operations and keeps their results.
@@ -42,6 +44,9 @@ type recorder struct {
 	revisions sync.Map
 	// pendingCounts has each node's number of unanswered requests.
 	pendingCounts []atomic.Int32
+	// scannerClient has the role create. It is set before areFeaturesEnabled, and stays nil without authentication.
+	scannerClient      *apiClient
+	areFeaturesEnabled atomic.Bool
 
 	mutex      sync.Mutex
 	operations []*operation
@@ -64,13 +69,17 @@ func (r *recorder) addOperations(operations ...*operation) {
 
 // executeRequest sends operations to node in one request. Several must be all writes or all gets.
 func (r *recorder) executeRequest(node int, timeout string, operations ...*operation) {
+	client, batch := r.client, r.lastValue.Add(1)
+	if operations[0].IsScanner {
+		client = r.scannerClient
+	}
 	for _, o := range operations {
 		o.Node = node
 		if o.isWrite() || o.Kind == kindPutTemplate {
 			o.Written += r.lastValue.Add(1) // The caller may have set largeValueOffset.
 		}
-		if o.isWrite() && len(operations) > 1 {
-			o.Batch = operations[0].Written
+		if len(operations) > 1 {
+			o.Batch = batch
 		}
 	}
 	callTime := r.getTime()
@@ -78,19 +87,19 @@ func (r *recorder) executeRequest(node int, timeout string, operations ...*opera
 	defer r.pendingCounts[node].Add(-1)
 	switch first := operations[0]; {
 	case first.Via == viaSearch:
-		r.client.sendIDSearch(operations, timeout)
+		client.sendIDSearch(operations, timeout)
 	case first.Via == viaNoopUpdate:
-		r.client.sendNoopUpdate(first, timeout)
+		client.sendNoopUpdate(first, timeout)
 	case first.Kind == kindHistory:
-		r.client.sendHistory(first, timeout)
+		client.sendHistory(first, timeout)
 	case first.isOnTemplate():
-		r.client.sendTemplateRequest(first, timeout)
+		client.sendTemplateRequest(first, timeout)
 	case len(operations) == 1:
-		r.client.sendSingle(first, timeout)
+		client.sendSingle(first, timeout)
 	case first.isWrite():
-		r.client.sendBulk(operations, timeout)
+		client.sendBulk(operations, timeout)
 	default:
-		r.client.sendMultiGet(operations, timeout)
+		client.sendMultiGet(operations, timeout)
 	}
 	returnTime := r.getTime()
 	for _, o := range operations {
@@ -111,6 +120,11 @@ func (r *recorder) recordLoad(ctx context.Context, injectFaults func(context.Con
 	if err := r.createIndices(ctx); err != nil {
 		return err
 	}
+	if !r.options.isUnfinalized {
+		if err := r.enableFeatures(); err != nil {
+			return err
+		}
+	}
 	slog.Info("load started", "prefix", r.prefix)
 	loadContext, cancel := context.WithTimeout(ctx, r.options.duration)
 	defer cancel()
@@ -122,6 +136,13 @@ func (r *recorder) recordLoad(ctx context.Context, injectFaults func(context.Con
 	group.Go(func() { r.newWorkloadClient(r.options.clientCount).runRolloverLoad(loadContext) })
 	group.Go(func() { r.newWorkloadClient(r.options.clientCount + 1).runMinimumLoad(loadContext) })
 	group.Go(func() { r.newWorkloadClient(r.options.clientCount + 2).runTemplateLoad(loadContext) })
+	group.Go(func() { r.runScrollLoad(loadContext) })
+	var consumers []*feedConsumer
+	for _, index := range []string{r.getRegisterIndex(), r.getParcelIndex(), r.getGroupIndex(), r.getExpiringIndex()} {
+		consumer := &feedConsumer{recorder: r, index: index}
+		consumers = append(consumers, consumer)
+		group.Go(func() { consumer.followFeed(loadContext) })
+	}
 	var faultError error
 	if injectFaults != nil {
 		faultError = injectFaults(loadContext)
@@ -132,6 +153,9 @@ func (r *recorder) recordLoad(ctx context.Context, injectFaults func(context.Con
 	finalContext, cancelFinal := context.WithTimeout(context.WithoutCancel(ctx), r.options.settleTimeout)
 	defer cancelFinal()
 	finalError := r.readBack(finalContext)
+	if finalError == nil && r.areFeaturesEnabled.Load() {
+		finalError = r.finishFeeds(finalContext, consumers)
+	}
 	if finalError == nil {
 		finalError = errors.Join(r.exportIndices(finalContext), r.verifyCopies(finalContext, true))
 	}
@@ -141,6 +165,23 @@ func (r *recorder) recordLoad(ctx context.Context, injectFaults func(context.Con
 // retryOnNodes calls attempt with random nodes until it returns nil or ctx ends.
 func (r *recorder) retryOnNodes(ctx context.Context, attempt func(node int) error) error {
 	return retryUntilSuccess(ctx, func() error { return attempt(rand.IntN(len(r.client.urls))) })
+}
+
+// sendOperatorRequest retries an idempotent request until its status is 200 or one of otherStatuses.
+func (r *recorder) sendOperatorRequest(method, path, body string, otherStatuses ...int) error {
+	return r.retryUntilSettled(func(node int) error {
+		if status, content := r.client.sendRequest(node, method, path, body); status != http.StatusOK && !slices.Contains(otherStatuses, status) {
+			return fmt.Errorf("%s %s: status %d: %s", method, path, status, content)
+		}
+		return nil
+	})
+}
+
+// retryUntilSettled calls attempt with random nodes until it returns nil or --settle-timeout expires.
+func (r *recorder) retryUntilSettled(attempt func(node int) error) error {
+	ctx, cancel := context.WithTimeout(context.Background(), r.options.settleTimeout)
+	defer cancel()
+	return r.retryOnNodes(ctx, attempt)
 }
 
 func retryUntilSuccess(ctx context.Context, attempt func() error) error {
@@ -192,7 +233,7 @@ func (r *recorder) createIndices(ctx context.Context) error {
 }
 
 func (r *recorder) getPermanentIndices() []string {
-	indices := []string{r.getRegisterIndex(), r.getParcelIndex()}
+	indices := []string{r.getRegisterIndex(), r.getParcelIndex(), r.getGroupIndex(), r.getExpiringIndex()}
 	for i := range scanIndexCount {
 		indices = append(indices, r.getScanIndex(i))
 	}
@@ -215,13 +256,15 @@ func (r *recorder) newHistoryRead(routing string) *operation {
 	pattern := r.prefix + "-scans-*"
 	if strings.HasPrefix(routing, rolloverPrefix) {
 		pattern = r.getRolloverIndex("*")
+	} else if strings.HasPrefix(routing, groupPrefix) {
+		pattern = r.getGroupIndex()
 	}
 	return &operation{Kind: kindHistory, documentKey: documentKey{Index: pattern, Routing: routing}}
 }
 
-// readBack reads every key and every history that a write was sent for.
+// readBack reads every key and every history that a write was sent for. It waits until overdue documents have expired.
 func (r *recorder) readBack(ctx context.Context) error {
-	reads := map[documentKey]*operation{}
+	reads, isOverdue := map[documentKey]*operation{}, findOverdueKeys(r.operations)
 	for _, o := range r.operations {
 		if o.isWrite() {
 			read := &operation{Kind: kindGet, documentKey: o.documentKey}
@@ -239,7 +282,7 @@ func (r *recorder) readBack(ctx context.Context) error {
 				err := r.retryOnNodes(ctx, func(node int) error {
 					read := *part[i]
 					read.IsFinal = true
-					if r.executeRequest(node, "5s", &read); !read.isAnswered() {
+					if r.executeRequest(node, "5s", &read); !read.isAnswered() || read.isSuccessful() && isOverdue[read.documentKey] {
 						return fmt.Errorf("final read failed until --settle-timeout: %s", &read)
 					}
 					return nil

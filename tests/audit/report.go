@@ -29,6 +29,13 @@ const (
 	checkExportCount    = "an export has each key once, and agrees with _count"
 	checkControlPlane   = "a template is linearizable (P6 for controllers, P8)"
 	checkIndexDeletion  = "index deletion is linearizable"
+	checkAtomicGroups   = "no response or backup has a part of an atomic group"
+	checkRetention      = "nothing expires early, and nothing expired returns"
+	checkExpiry         = "overdue documents expire"
+	checkFeedOrder      = "the feed has a key's changes in order, at most once"
+	checkFeedComplete   = "a caught-up consumer has every acknowledged write"
+	checkScannerRole    = "a scanner can only create, and write states"
+	checkErasure        = "no file has a deleted document after _forcemerge"
 )
 
 const printedViolationLimit = 5
@@ -70,6 +77,10 @@ func summarizeRecord(operations []*operation) string {
 		switch {
 		case o.Kind == kindFault:
 			faults[o.ID]++
+		case o.Kind == kindExport && o.Via != "":
+			outcomes["indices_read_by_"+o.Via]++
+		case o.Kind == kindChanges:
+			outcomes[fmt.Sprint("feed_pages_", o.Status)]++
 		case o.isRead() && o.isAnswered():
 			outcomes["reads_answered"]++
 		case o.isRead():

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"flag"
@@ -19,6 +20,7 @@ func runLocalCommand(ctx context.Context, arguments []string) (err error) {
 	flags := flag.NewFlagSet("run", flag.ExitOnError)
 	options := addLoadFlags(flags)
 	binary := flags.String("binary", "", "syncset executable (default: build the module's)")
+	previousBinary := flags.String("upgrade-from", "", "syncset executable of the previous release, which creates the cluster, without gateways")
 	port := flags.Int("port", 16000, "first HTTP port")
 	usePartitions := flags.Bool("partitions", false, "also partition, in a new network namespace; needs root, ip and nft")
 	var scenarioNames []string
@@ -56,17 +58,30 @@ func runLocalCommand(ctx context.Context, arguments []string) (err error) {
 			return err
 		}
 	}
-	processes, err := createCluster(ctx, *binary, filepath.Join(directory, "cluster"), *port)
+	driver.binary, driver.previousBinary, options.isUnfinalized = *binary, *previousBinary, *previousBinary != ""
+	var devFlags []string
+	if !options.isUnfinalized {
+		devFlags = append(devFlags, "--gateways=2")
+	}
+	clusterDirectory := filepath.Join(directory, "cluster")
+	if err := os.MkdirAll(filepath.Join(clusterDirectory, "repositories"), 0o755); err != nil {
+		return err
+	}
+	processes, err := createCluster(ctx, cmp.Or(*previousBinary, *binary), clusterDirectory, *port, devFlags...)
 	if err != nil {
 		return err
 	}
 	defer killProcesses(processes)
 	driver.processes = processes
 	var urls []string
-	for _, node := range driver.getProcesses(roleNode) {
+	for _, node := range append(driver.getProcesses(roleNode), driver.getProcesses(roleGateway)...) {
 		urls = append(urls, node.URL)
 	}
-	client, err := newAPIClient(urls, "", "", "")
+	password, err := os.ReadFile(filepath.Join(clusterDirectory, "admin-password"))
+	if err != nil {
+		return err
+	}
+	client, err := newAPIClient(urls, filepath.Join(processes[0].getFlag("--tls-dir"), "ca.crt"), "admin", strings.TrimSpace(string(password)))
 	if err != nil {
 		return err
 	}

@@ -72,8 +72,8 @@ func (s *linearizationSearch) findFrontier(isOrdered []byte) (first *operation, 
 		if first == nil || o.Return < first.Return {
 			first = o
 		}
-		// Only an index's deletion lowers a version.
-		if (o.isAcknowledged() || o.isSuccessful()) && !o.isOnLifecycleIndex() {
+		// Only an index's deletion and expiry lower a version.
+		if (o.isAcknowledged() || o.isSuccessful()) && !o.isOnLifecycleIndex() && !o.isOnExpiringIndex() {
 			lowestVersion = min(lowestVersion, o.Version)
 		}
 	}
@@ -135,7 +135,7 @@ func (s *linearizationSearch) getWriteClass(o *operation) writeClass {
 	if o.Condition != nil {
 		class.conditionVersion = o.Condition.Version
 	}
-	if s.isValueRead[o.Written] {
+	if s.isValueRead[o.Written] || o.isOnExpiringIndex() { // there, each value has its own time of expiry
 		class.readValue = o.Written
 	}
 	return class

@@ -112,6 +112,11 @@ func (c *workloadClient) newIndirectRead() []*operation {
 
 // newRequest returns the operations of one request.
 func (c *workloadClient) newRequest() []*operation {
+	if choice := c.random.IntN(10); choice < 2 && c.areFeaturesEnabled.Load() {
+		return c.newGroupRequest()
+	} else if choice < 4 && c.areFeaturesEnabled.Load() {
+		return c.newExpiringRequest()
+	}
 	if c.random.IntN(12) == 0 {
 		return []*operation{c.newHistoryRead("p" + c.selectName(48))}
 	}
@@ -152,7 +157,7 @@ func (c *workloadClient) runDocumentLoad(ctx context.Context) {
 		operations := c.newRequest()
 		c.sendOperations(operations...)
 		for _, o := range operations {
-			if o.Kind == kindCreate && o.Routing != "" && !o.isAnswered() && len(c.pendingScans) < 4 {
+			if o.Kind == kindCreate && o.Routing != "" && o.Via != viaGroup && !o.isAnswered() && len(c.pendingScans) < 4 {
 				c.pendingScans = append(c.pendingScans, o.documentKey)
 			}
 		}
