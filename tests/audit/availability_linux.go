@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"syscall"
@@ -84,6 +85,36 @@ func (d *faultDriver) stopMajority() (string, error) {
 	return name, err
 }
 
+// checkServiceWithoutMajority records an interval in which no request may wait long. With --untimed it instead waits until
+// every node and gateway has written to and read from every shard, which a slow machine cannot make fail.
+func (d *faultDriver) checkServiceWithoutMajority() error {
+	const probeKeyCount = 48
+	if !d.isUntimed {
+		d.recordInterval(kindNoMajority, 3*time.Second)
+		return nil
+	}
+	for node := range d.client.urls {
+		err := d.retryUntilSettled(func(int) error {
+			var writes []*operation
+			for _, index := range d.getPermanentIndices() {
+				for i := range probeKeyCount {
+					writes = append(writes, &operation{Kind: kindIndex, documentKey: documentKey{Index: index, ID: fmt.Sprint("probe-", i)}})
+				}
+			}
+			d.executeRequest(node, "5s", writes...)
+			if i := slices.IndexFunc(writes, func(o *operation) bool { return !o.isAcknowledged() }); i >= 0 {
+				return fmt.Errorf("no service without a controller majority (P5): %v", writes[i])
+			}
+			_, err := d.client.getCount(node, strings.Join(d.getPermanentIndices(), ","))
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // runMajorityLoss stops the controller majority, and then a rack that has a member of every shard.
 func (d *faultDriver) runMajorityLoss() error {
 	name, err := d.stopMajority()
@@ -107,7 +138,9 @@ func (d *faultDriver) runMajorityLoss() error {
 		shard := row.Index + "/" + row.Shard
 		hasMemberInRack[shard] = hasMemberInRack[shard] || slices.ContainsFunc(rack, func(p *process) bool { return p.Name == row.Node })
 	}
-	d.recordInterval(kindNoMajority, 3*time.Second)
+	if err := d.checkServiceWithoutMajority(); err != nil {
+		return err
+	}
 	if err := d.injectFault(name, rack); err != nil {
 		return err
 	}

@@ -21,6 +21,8 @@ type faultDriver struct {
 	random        *rand.Rand
 	blockedLinks  []link
 	snapshotCount int
+	erasure       *operation // nil until runForceMerge
+	isUntimed     bool
 	// previousBinary is empty unless the run starts with an upgrade.
 	binary, previousBinary string
 }
@@ -172,7 +174,7 @@ func (d *faultDriver) injectFaults(ctx context.Context) error {
 	for {
 		for _, i := range d.random.Perm(len(d.scenarios)) {
 			if !sleepFor(ctx, 500*time.Millisecond) {
-				return nil
+				return d.recordErasure()
 			}
 			if err := d.runScenario(d.scenarios[i]); err != nil {
 				return fmt.Errorf("scenario %s: %w", d.scenarios[i].name, err)

@@ -3,7 +3,6 @@ package main
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -13,6 +12,8 @@ import (
 	"slices"
 	"strings"
 )
+
+const erasureMarker = "Zq7Kx2Wv9Jm4Hb6Yt1Rc8Nd3Fg5Lp0Se"
 
 // startOperation sends a request that is not idempotent, until it succeeds or a GET of resultPath shows that an earlier one has.
 func (d *faultDriver) startOperation(method, path, body, resultPath string) error {
@@ -84,23 +85,28 @@ func (d *faultDriver) deleteResource(path string) error {
 	return d.sendOperatorRequest(http.MethodDelete, path, "", http.StatusNotFound)
 }
 
-// runForceMerge deletes a document, and merges all indices during faults. It then repeats the merge of the document's
-// index until that succeeds, and records the files that still have the document on the nodes with a copy.
+func (d *faultDriver) getErasureIndex() string { return d.prefix + lifecycleIndexPart + "erasure" }
+
+// runForceMerge deletes a document that has the text erasureMarker, and merges all indices during faults.
 func (d *faultDriver) runForceMerge() error {
 	d.recordFault("forcemerge", nil)
-	marker := rand.Text()
-	index := d.prefix + lifecycleIndexPart + "erasure-" + strings.ToLower(rand.Text())
-	path := "/" + index + "/_doc/document?version_type=external_gte&version="
-	if err := errors.Join(d.sendOperatorRequest(http.MethodPut, path+"1", `{"marker":"`+marker+`"}`, http.StatusCreated),
-		d.sendOperatorRequest(http.MethodDelete, path+"2", "", http.StatusNotFound)); err != nil {
+	path := fmt.Sprintf("/%s/_doc/%d?version_type=external_gte&version=", d.getErasureIndex(), d.lastValue.Add(1))
+	if err := d.sendOperatorRequest(http.MethodPut, path+"1", `{"marker":"`+erasureMarker+`"}`, http.StatusCreated); err != nil {
 		return err
 	}
-	o := &operation{Kind: kindErasure, Call: d.getTime(), CopyCount: len(findFilesWithText(d.getProcesses(roleNode), marker))}
-	go d.client.sendRequest(0, http.MethodPost, "/"+strings.Join(append(d.getPermanentIndices(), index), ",")+"/_forcemerge", "")
+	d.erasure = &operation{Kind: kindErasure, Call: d.getTime(), CopyCount: len(findFilesWithText(d.getProcesses(roleNode), erasureMarker))}
+	go d.client.sendRequest(0, http.MethodPost, "/"+strings.Join(append(d.getPermanentIndices(), d.getErasureIndex()), ",")+"/_forcemerge", "")
 	d.sleepLogUniformly()
-	if err := errors.Join(d.runFaultRounds(1, faultKill, faultPause), d.waitUntilHealthy()); err != nil {
-		return err
+	return errors.Join(d.runFaultRounds(1, faultKill, faultPause), d.sendOperatorRequest(http.MethodDelete, path+"2", "", http.StatusNotFound))
+}
+
+// recordErasure repeats a _forcemerge until it succeeds, and records the files with erasureMarker on the nodes with a copy.
+// It runs after the load, because each copy that catches up delays the erasure of a log.
+func (d *faultDriver) recordErasure() error {
+	if d.erasure == nil {
+		return nil
 	}
+	index := d.getErasureIndex()
 	var copies []struct{ Node, State string }
 	if err := d.retryUntilSettled(func(node int) error {
 		var response struct {
@@ -116,10 +122,10 @@ func (d *faultDriver) runForceMerge() error {
 	}
 	paths := findFilesWithText(slices.DeleteFunc(d.getProcesses(roleNode), func(p *process) bool {
 		return !slices.Contains(copies, struct{ Node, State string }{p.Name, "STARTED"})
-	}), marker)
-	o.Return, o.Total, o.Detail = d.getTime(), len(paths), strings.Join(paths, " ")
-	d.addOperations(o)
-	return d.deleteResource("/" + index)
+	}), erasureMarker)
+	d.erasure.Return, d.erasure.Total, d.erasure.Detail = d.getTime(), len(paths), strings.Join(paths, " ")
+	d.addOperations(d.erasure)
+	return nil
 }
 
 // findFilesWithText cannot find text that is compressed. It ignores files that are deleted meanwhile.

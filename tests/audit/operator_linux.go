@@ -37,8 +37,7 @@ func (d *faultDriver) runMajorityLossDuringDrain() error {
 		if _, err := d.stopMajority(); err != nil {
 			return err
 		}
-		d.recordInterval(kindNoMajority, 3*time.Second)
-		return nil
+		return d.checkServiceWithoutMajority()
 	})
 }
 

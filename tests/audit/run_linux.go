@@ -23,6 +23,7 @@ func runLocalCommand(ctx context.Context, arguments []string) (err error) {
 	previousBinary := flags.String("upgrade-from", "", "syncset executable of the previous release, which creates the cluster, without gateways")
 	port := flags.Int("port", 16000, "first HTTP port")
 	usePartitions := flags.Bool("partitions", false, "also partition, in a new network namespace; needs root, ip and nft")
+	isUntimed := flags.Bool("untimed", false, "check the majority-loss scenarios without time limits, on a cluster that suspects no slow process")
 	var scenarioNames []string
 	flags.Func("scenarios", "comma-separated names from selectScenarios, such as old-disk,overload (default: all)", func(value string) error {
 		scenarioNames = strings.Split(value, ",")
@@ -32,7 +33,7 @@ func runLocalCommand(ctx context.Context, arguments []string) (err error) {
 	if *usePartitions && !isInOwnNamespace() {
 		return runInNewNamespace(ctx)
 	}
-	driver := &faultDriver{usePartitions: *usePartitions, random: rand.New(rand.NewPCG(options.seed, 0))}
+	driver := &faultDriver{usePartitions: *usePartitions, isUntimed: *isUntimed, random: rand.New(rand.NewPCG(options.seed, 0))}
 	if err := driver.selectScenarios(scenarioNames); err != nil {
 		return err
 	}
@@ -62,6 +63,9 @@ func runLocalCommand(ctx context.Context, arguments []string) (err error) {
 	var devFlags []string
 	if !options.isUnfinalized {
 		devFlags = append(devFlags, "--gateways=2")
+	}
+	if *isUntimed {
+		devFlags = append(devFlags, "--node-flag=--failure-timeout=1m", "--controller-flag=--failure-timeout=1m")
 	}
 	clusterDirectory := filepath.Join(directory, "cluster")
 	if err := os.MkdirAll(filepath.Join(clusterDirectory, "repositories"), 0o755); err != nil {
