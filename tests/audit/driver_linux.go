@@ -116,7 +116,8 @@ func (d *faultDriver) waitUntilHealthy() error {
 			}
 			isHealthy := health.Status == "green" && status.Leader != "" && len(status.Controllers) == len(d.getProcesses(roleController))
 			for _, problem := range status.Problems {
-				isHealthy = isHealthy && (strings.HasSuffix(problem.Description, " is drained.") || strings.Contains(problem.Description, "% of recent "))
+				isHealthy = isHealthy && (strings.HasSuffix(problem.Description, " is drained.") || strings.Contains(problem.Description, "% of recent ") ||
+					len(d.blockedLinks) > 0 && strings.HasSuffix(problem.Description, " does not answer the reporting node."))
 			}
 			for _, controller := range status.Controllers {
 				isHealthy = isHealthy && controller.IsVoter && controller.Problem == ""
