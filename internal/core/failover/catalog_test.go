@@ -5,8 +5,10 @@ import (
 	"testing"
 	"time"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/core/failover"
+	"syncset/internal/core/protocol"
 )
 
 func setSilence(nodes []*modelNode, isSilent bool) {
@@ -47,6 +49,16 @@ func TestDeletionWaitsForOneMemberOrTheRemovalOfAll(t *testing.T) {
 			h.runUntil(time.Second, "the index is removed", func() bool { return h.state.Indices["scans"] == nil })
 		})
 	}
+}
+
+func TestIndexFromBeforeRecoveryIsPlacedAfterIt(t *testing.T) {
+	h := newHarness(t, failover.GetDefaultOptions(), 6, 3, 1)
+	h.state, _, _ = cluster.Apply(h.state, &protocol.Command{Changes: []*protocol.Change{clustertest.BuildIndexCreation("unplaced", 1, 2)}})
+	unplacedID := h.state.GetLastShardID()
+	h.state = cluster.ResetIdentifiers(h.state, 1_800_000_000)
+	h.electLeader()
+	h.connectNodes(h.nodeList...)
+	h.runUntil(time.Minute, "the index is placed", func() bool { return h.state.GetShard(unplacedID).PrimaryCopyId != 0 })
 }
 
 func TestPlacementWaitsForWriteQuorumOfEveryWitnessGroup(t *testing.T) {

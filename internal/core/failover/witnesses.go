@@ -95,9 +95,11 @@ func (c *catalogTracker) listPublicationBlockers() []*protocol.Node {
 // advancePublication releases new shards to the planner once the witnesses know them.
 func (c *catalogTracker) advancePublication() {
 	if c.publicationShardID > c.publishedShardID && c.listPublicationBlockers() == nil {
-		for c.publishedShardID < c.publicationShardID {
-			c.publishedShardID++
-			if shard := c.state.GetShard(c.publishedShardID); shard != nil && shard.PrimaryCopyId == 0 {
+		// The range of ids can span the identifier gap of a recovery, so it is too large to enumerate.
+		previousID := c.publishedShardID
+		c.publishedShardID = c.publicationShardID
+		for shard := range c.state.IterateShards {
+			if shard.Id > previousID && shard.Id <= c.publishedShardID && shard.PrimaryCopyId == 0 {
 				c.planner.RefreshShard(shard.Id)
 			}
 		}
