@@ -75,14 +75,15 @@ func (r *report) checkGroups(operations []*operation) atomicGroups {
 func (r *report) checkFeeds(operations []*operation, groups atomicGroups) (exports []*operation) {
 	pagesByConsumer, acknowledgedByIndex := map[int64][]*operation{}, map[string][]*operation{}
 	deletesByKey, writeCountsByRouting := map[documentKey][]*operation{}, map[string]int{}
-	isRecovered := false
+	isRecovered, hasLargeWrite := false, slices.ContainsFunc(operations, func(o *operation) bool { return o.Written >= largeValueOffset })
 	for _, o := range operations {
 		isRecovered = isRecovered || o.Kind == kindFault && o.ID == faultRecoverCluster
 		switch {
 		case o.Kind == kindChanges && o.isSuccessful():
 			pagesByConsumer[o.Batch] = append(pagesByConsumer[o.Batch], o)
 		case o.Kind == kindChanges:
-			isExplained := o.Status == http.StatusGone && (isRecovered || o.isOnExpiringIndex())
+			// One atomic group of large documents can exceed the memory that a small node allows a request.
+			isExplained := o.Status == http.StatusGone && (isRecovered || o.isOnExpiringIndex()) || o.Status == http.StatusRequestEntityTooLarge && hasLargeWrite
 			r.expectTrue(checkStatuses, isExplained || o.isRefused() || o.Status == statusNoResponse, "%v", o)
 		case o.isWrite() && !o.isRefused():
 			writeCountsByRouting[o.Routing]++

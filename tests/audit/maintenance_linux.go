@@ -159,8 +159,15 @@ func (d *faultDriver) runClusterRecovery() error {
 		return err
 	}
 	node := d.getProcesses(roleNode)[0]
-	return runProgram("", d.binary, "recover-cluster", "--controllers", node.getFlag("--controllers"), "--tls-dir", node.getFlag("--tls-dir"),
-		"--timeout", d.options.settleTimeout.String())
+	arguments := []string{"recover-cluster", "--controllers", node.getFlag("--controllers"), "--tls-dir", node.getFlag("--tls-dir"),
+		"--timeout", d.options.settleTimeout.String()}
+	err := runProgram("", d.binary, arguments...)
+	// A node may not have created its copy of a new index yet. The command then asks for consent, but must still lose nothing.
+	if output := fmt.Sprint(err); strings.Contains(output, "* ") && strings.Count(output, "* ") == strings.Count(output, "* "+d.prefix+lifecycleIndexPart) {
+		d.recordFault("accept_data_loss", nil)
+		return runProgram("", d.binary, append(arguments, "--accept-data-loss")...)
+	}
+	return err
 }
 
 // runUpgrade gives each process the new binary, rolls three back and forward again, and finalizes, with faults in between.

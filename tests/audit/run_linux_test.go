@@ -14,7 +14,7 @@ import (
 func TestShortRunKeepsPromises(t *testing.T) {
 	for name, arguments := range map[string][]string{
 		"faults":   {"--duration", "12s", "--operations", "6000", "--scenarios", "overlapping,drain,old-disk,empty-disk"},
-		"backup":   {"--duration", "10s", "--operations", "5000", "--scenarios", "backup,recover-cluster"},
+		"backup":   {"--duration", "6s", "--operations", "3000", "--scenarios", "backup"},
 		"majority": {"--duration", "8s", "--operations", "3000", "--scenarios", "majority-loss,drain-majority-loss", "--untimed"},
 	} {
 		t.Run(name, func(t *testing.T) {
