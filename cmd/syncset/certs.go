@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -34,10 +36,14 @@ func newCertsCommand() *cobra.Command {
 			if isGateway {
 				createDirectory = certificates.CreateGatewayDirectory
 			}
+			_, authorityError := os.Stat(filepath.Join(authorityDirectory, certificates.AuthorityKeyFile))
 			if err := createDirectory(authorityDirectory, outputDirectory, hosts, validity); errors.Is(err, fs.ErrExist) {
 				return fmt.Errorf("%w; no file is overwritten, so choose another --output-dir", err)
 			} else if err != nil {
 				return err
+			}
+			if authorityError != nil {
+				fmt.Fprintf(command.OutOrStdout(), "Created a new CA in %s. An existing cluster does not trust it; for one, pass its --ca-dir.\n", authorityDirectory)
 			}
 			fmt.Fprintf(command.OutOrStdout(), "Wrote a certificate to %s, signed by the CA in %s. Use it with --tls-dir.\n",
 				outputDirectory, authorityDirectory)

@@ -150,26 +150,19 @@ func planInitialization(addresses []string, statuses []*wire.ControllerStatus, c
 // waitForStatuses polls until all addresses answer and check returns nil. When ctx ends it returns
 // the last reason.
 func waitForStatuses(ctx context.Context, caller *wire.Caller, addresses []string, check func([]*wire.ControllerStatus) error) ([]*wire.ControllerStatus, error) {
-	var reason error
-	for {
-		var statuses []*wire.ControllerStatus
-		var err error
+	var statuses []*wire.ControllerStatus
+	err := timeutil.RetryUntilSuccess(ctx, initializePollInterval, func(ctx context.Context) (err error) {
+		statuses = nil
 		for i, result := range caller.GetStatuses(ctx, addresses, diskCallTimeout) {
 			if result.Err != nil {
 				err = errors.Join(err, fmt.Errorf("controller at %s is unreachable: %w", addresses[i], result.Err))
 			}
 			statuses = append(statuses, result.Status)
 		}
-		if err == nil {
-			if err = check(statuses); err == nil {
-				return statuses, nil
-			}
+		if err != nil {
+			return err
 		}
-		if ctx.Err() == nil || reason == nil {
-			reason = err
-		}
-		if !timeutil.SleepFor(ctx, initializePollInterval) {
-			return nil, reason
-		}
-	}
+		return check(statuses)
+	})
+	return statuses, err
 }

@@ -139,7 +139,7 @@ func TestSecureCluster(t *testing.T) {
 
 	controllers := "--controllers=" + cluster.RequireLeader().ListenAddress
 	otherDirectory := filepath.Join(t.TempDir(), "tls")
-	runCommand(t, true, nil, "certs", "--hosts", options.Host, "--output-dir", otherDirectory)
+	assertContains(t, runCommand(t, true, nil, "certs", "--hosts", options.Host, "--output-dir", otherDirectory), "Created a new CA")
 	assertContains(t, runCommand(t, false, nil, "users", "reset-admin", controllers, "--tls-dir", otherDirectory, "--timeout=2s"), "certificate")
 	assertContains(t, runCommand(t, false, nil, "init", controllers, "--timeout=2s"), "TLS")
 	waitForWriteStatus("admin", options.Client.Password, http.StatusCreated)
