@@ -76,6 +76,7 @@ The [manual](../README.md#documentation) describes the product today.
 - [The baseline](baseline.md)
 - [Thirty minutes and 100 million documents per node](sustained-load.md)
 - [Running on 150 and 250 machines](full-scale.md)
+- [Rack faults and latency on 30 machines](thirty-machines.md)
 - [Measuring failures with 150 nodes on one machine](failure-scenarios.md)
 - [Where the wait in a rack loss goes](rack-crash.md)
 - [Missed scenario figures: profiles, rooflines and alternatives](scenario-misses.md)

@@ -61,7 +61,8 @@ The variants replaced one constant through `go build -overlay`: `feedBatchDelay`
 
 - The cost follows the number of reads. The last row has 50 times the primaries per node of the 150-node cluster.
 - One long poll per shard missed the 15% in two runs, so **the delay is now 65 ms**. That sends about 38% fewer requests, and should give about +9% and a p99 near 80 ms.
-  These are estimates. The only runs at 65 ms shared the machine at a load average of 110 to 150: +2%, -2% and +6% CPU, and a p99 of 128, 140 and 107 ms. At 40 ms, a similarly loaded machine gave 162 and 211 ms.
+  An otherwise idle 8-core VM then measured a p99 of 73 to 81 ms and -15% to +14%. Its baselines were 0.521 and 0.543, 0.510 and 0.450, and 0.392 and 0.542 cores, so against
+  the lowest alone, the third run cost +30% and +35%. The first runs at 65 ms shared the machine at a load average of 110 to 150: +2%, -2% and +6% CPU, and a p99 of 128, 140 and 107 ms. At 40 ms, a similarly loaded machine gave 162 and 211 ms.
 - The tail showed no gain in its one run. It stays because it keeps followers off the disk and out of the queue of scans; that benefit was not measured.
 - An earlier prototype had a lag p99 of 45 to 91 ms and at most +14% CPU.
 
@@ -77,7 +78,8 @@ Milliseconds per 1,000 documents of 300 bytes on one shard, one run each, in pag
 | Resuming after 20,000 changes, from the log | 2.5 | 2.3 | 3.0 | 2.5 |
 | The same once the log is trimmed | 3.4 | 3.2 | 3.7 | 2.6 |
 
-The first row's large shard still had a full write buffer. The 11.2 probably includes its one sort; the pages were not timed singly. On the loaded machine, scroll took 4.9 and 6.1 ms
+The first row's large shard still had a full write buffer. Timing the pages singly (8-core VM, six runs) put 42 to 102 ms in the first page, which sorts that buffer, and 3.1 to 5.2 in the later ones,
+against 1.9 to 3.4 on the small shard. Once the buffer is flushed, the large shard costs 2.3 to 2.7 and the small one 1.2 to 2.6. So the cost follows the write buffer, which the memory budget bounds, and not the shard. On the loaded machine, scroll took 4.9 and 6.1 ms
 at 30,000 and 1 million documents, against 16.3 and 31.5 with a sort per page. Once a merge has mixed new records into older tables, a resume from the tables
 reads one chunk per change at worst. That case was not measured.
 

@@ -176,13 +176,20 @@ func BenchmarkPages(b *testing.B) {
 		printRate := func(name string, count int, duration time.Duration) {
 			fmt.Printf("%8d documents: %-28s %7.2f ms per 1000 (%d in %v)\n", documentCount, name, duration.Seconds()*1e6/float64(count), count, duration.Round(time.Millisecond))
 		}
-		var duration time.Duration
-		for page, path := 0, "/"+index+"/_search?scroll=1m&size=1000"; page < pageCount; page++ {
-			startTime := time.Now()
-			body := cluster.RequireStatus(http.StatusOK, http.MethodGet, path, "")
-			duration, path = duration+time.Since(startTime), "/_search/scroll/"+gjson.GetBytes(body, "_scroll_id").Str
+		timeScroll := func(name string) {
+			var duration time.Duration
+			for page, path := 0, "/"+index+"/_search?scroll=1m&size=1000"; page < pageCount; page++ {
+				startTime := time.Now()
+				body := cluster.RequireStatus(http.StatusOK, http.MethodGet, path, "")
+				duration, path = duration+time.Since(startTime), "/_search/scroll/"+gjson.GetBytes(body, "_scroll_id").Str
+				if page == 0 { // It sorts the write buffer.
+					printRate(name+", first page", 1000, duration)
+					duration = 0
+				}
+			}
+			printRate(name+", later pages", (pageCount-1)*1000, duration)
 		}
-		printRate("scroll, first pages", pageCount*1000, duration)
+		timeScroll("scroll")
 		_, count, duration := readFeed(cluster, index, "", pageCount)
 		printRate("feed, first pages", count, duration)
 		cursor, count, duration := readFeed(cluster, index, "", documentCount)
@@ -200,5 +207,6 @@ func BenchmarkPages(b *testing.B) {
 		fillIndex(cluster, index+"-other", 0, 400_000) // This trims the log.
 		_, count, duration = readFeed(cluster, index, cursor, documentCount)
 		printRate("resume from the tables", count, duration)
+		timeScroll("flushed scroll")
 	}
 }
