@@ -90,6 +90,7 @@ The [manual](../README.md#documentation) describes the product today.
 - [Injecting disk faults, and tests that run side by side](fault-injection.md)
 - [Bugs found by faults on real processes](bugs-found-by-chaos.md)
 - [Independent check](independent-check.md)
+- [A newcomer's walkthrough](newcomer-walkthrough.md) (model-labelled)
 - [Review of changes to fault tests](review-of-test-changes.md)
 - [Checks on the finished code](final-checks.md)
 
