@@ -1,8 +1,10 @@
 package engine
 
 import (
+	"runtime"
 	"strconv"
 	"testing"
+	"weak"
 
 	"syncset/internal/core/protocol"
 )
@@ -57,4 +59,21 @@ func TestLookupPrefixEndsAtTheExcessUpdate(t *testing.T) {
 	documents, err := e.Lookup(1, writes)
 	requireNoError(t, err)
 	requireEqual(t, "length of the lookup's prefix", len(documents), smallWriteCount+1)
+}
+
+// Hundreds of closed views wait for reuse, outside the memory budget.
+func TestIdleViewRetainsNoLargeDocument(t *testing.T) {
+	e, m := openEngineWithCopy(t, 256<<20)
+	key := protocol.NewKey("", "large")
+	e.Apply(1, m.appendWrite(key, make([]byte, 1<<20)))
+	e.flushThrough(t, 1, m.getSeqNo())
+	view := e.store.OpenView(1)
+	value, err := view.Get(key)
+	requireNoError(t, err)
+	chunk := weak.Make(&value[0])
+	view.Close()
+	waitUntil(t, "the document's chunk is collected", func() bool {
+		runtime.GC()
+		return chunk.Value() == nil
+	})
 }

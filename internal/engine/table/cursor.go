@@ -171,3 +171,8 @@ func (c *Cursor) Close() error {
 	}
 	return c.err
 }
+
+// ReleaseRecord ends the validity of a closed cursor's record, whose value keeps a large chunk in memory.
+func (c *Cursor) ReleaseRecord() {
+	c.value = nil
+}
