@@ -59,8 +59,9 @@ type Effects interface {
 // overloaded node refuses nothing as long as waiting slows its clients down: each has a bounded number
 // of connections. Only MaxQueueLength slow requests turn the limit on, and as many may then queue. Once
 // that queue overflows, the oldest are refused and the newest are served first, until it is empty. New
-// requests then have a low latency both during and right after the overload. Requests for shards with
-// little load are exempt from the limit, so a hot or stalled shard does not displace them. See journal/flow-control.md.
+// requests then have a low latency both during and right after the overload. If those refusals lower the
+// throughput, the queue grows instead. Requests for shards with little load are exempt from the limit, so
+// a hot or stalled shard does not displace them. See journal/flow-control.md.
 type Admission struct {
 	options Options
 	effects Effects
@@ -154,8 +155,9 @@ func (a *Admission) StartBatch(forwardedCount int) bool {
 	for ; len(a.queue) > 0 && !a.limiter.checkLimit(); batchSize++ {
 		a.startTicket(a.takeTicket(a.hasOverflowed))
 	}
-	a.hasOverflowed = a.hasOverflowed && len(a.queue) > 0 || len(a.queue) > a.options.MaxQueueLength
-	for len(a.queue) > a.options.MaxQueueLength {
+	a.hasOverflowed = a.hasOverflowed && len(a.queue) > 0
+	for len(a.queue) > a.limiter.getMaxQueueLength(&a.options) {
+		a.hasOverflowed, a.limiter.period.hasOverflowed = true, true
 		a.effects.RefuseRequest(a.takeTicket(false))
 	}
 	if batchSize > 0 {
@@ -212,7 +214,10 @@ func (a *Admission) HasQueuedRequests() bool {
 
 // Tick adapts the limit, and refuses the requests that have waited for it too long.
 func (a *Admission) Tick() {
+	maxQueueLength := a.limiter.getMaxQueueLength(&a.options)
 	a.limiter.updateLimit(a.now, &a.options)
+	// A queue that has grown is served in order again, or its oldest requests would expire.
+	a.hasOverflowed = a.hasOverflowed && a.limiter.getMaxQueueLength(&a.options) == maxQueueLength
 	a.queue = slices.DeleteFunc(a.queue, func(ticket *Ticket) bool {
 		isExpired := a.now >= ticket.expiryTime && a.limiter.limit != 0
 		if isExpired {

@@ -7,7 +7,11 @@ import (
 	"time"
 )
 
-var targetLatency = NewDefaultOptions().TargetLatency
+// These repeat the production values, so that a change of those cannot loosen a test.
+const (
+	targetLatency        = 50 * time.Millisecond
+	expectedQueueTimeout = 2 * time.Second
+)
 
 func requireNoRefusal(t *testing.T, result phaseResult) phaseResult {
 	t.Helper()
@@ -21,6 +25,9 @@ func requireIdleAdmission(t *testing.T, m *nodeModel) {
 	t.Helper()
 	if m.runPhase(2*time.Second, 0); m.limiter.limit != 0 || m.limiter.inFlightCount != 0 || m.HasQueuedRequests() {
 		t.Fatalf("an idle node has limiter=%+v and %d queued requests, expected no limit and no request", m.limiter, len(m.queue))
+	}
+	if m.hasOverflowed || m.limiter.lossCount != 0 {
+		t.Fatalf("an idle node has hasOverflowed=%t and lossCount=%d, expected neither", m.hasOverflowed, m.limiter.lossCount)
 	}
 	if len(m.shardTicketCounts) != 0 || m.exemptCount != 0 {
 		t.Fatalf("an idle node has shardTicketCounts=%v and exemptCount=%d, expected no ticket", m.shardTicketCounts, m.exemptCount)
@@ -43,6 +50,8 @@ func checkGoodputAndLatency(t *testing.T, loadedShardCount int) {
 	m.runPhase(2*time.Second, 2*capacityPerStep)
 	if result := m.runPhase(5*time.Second, 2*capacityPerStep); result.completedCount < 49_000 || result.longestWait > 2*targetLatency {
 		t.Fatalf("%+v, expected 49,000 completions within %s of their arrival", result, 2*targetLatency)
+	} else if result.longestRefusalWait > 500*time.Millisecond {
+		t.Fatalf("%+v, expected every refusal within 500 ms of its arrival", result)
 	}
 	m.runPhase(200*time.Millisecond, capacityPerStep/2)
 	if result := requireNoRefusal(t, m.runPhase(3*time.Second, capacityPerStep/2)); result.longestNewWait > 2*targetLatency {
@@ -51,9 +60,10 @@ func checkGoodputAndLatency(t *testing.T, loadedShardCount int) {
 	requireIdleAdmission(t, m)
 }
 
-// The bottleneck is the node's CPU, so each refusal lowers the goodput.
+// The bottleneck is the node's CPU, so each refusal lowers the goodput. From 20,000 connections, the wait
+// reaches expectedQueueTimeout.
 func TestOverloadKeepsGoodputIfRefusalsAreCostly(t *testing.T) {
-	for _, connectionCount := range []int{3000, NewDefaultOptions().MaxQueueLength + 100} {
+	for _, connectionCount := range []int{3000, 4196, 5000, 10_000, 19_000} {
 		m := newNodeModel(t, connectionCount, measuredRefusalCost)
 		requireNoRefusal(t, m.runPhase(time.Second, capacityPerStep*9/10))
 		m.runPhase(2*time.Second, 2*capacityPerStep)
@@ -84,7 +94,7 @@ func TestBacklogDrainsAfterStallAt80PercentOfCapacity(t *testing.T) {
 }
 
 func TestQueueIsBoundedInLengthAndTime(t *testing.T) {
-	for timeout, maxAge := range map[time.Duration]time.Duration{time.Minute: queueTimeout, time.Second: time.Second / 2} {
+	for timeout, maxAge := range map[time.Duration]time.Duration{time.Minute: expectedQueueTimeout, time.Second: time.Second / 2} {
 		m := newNodeModel(t, math.MaxInt, 0)
 		m.timeout = timeout
 		m.runPhase(time.Second, capacityPerStep/2)
@@ -100,6 +110,23 @@ func TestQueueIsBoundedInLengthAndTime(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestWaitingForABatchCausesNoRefusal(t *testing.T) {
+	m := newNodeModel(t, math.MaxInt, measuredRefusalCost)
+	m.networkDelay, m.timeout = 20*step, step
+	requireNoRefusal(t, m.runPhase(2*time.Second, capacityPerStep/2))
+}
+
+// This keeps 5,000 large requests in flight, whose latency says nothing about queueing.
+func TestSlowLargeRequestsDoNotCountTowardTheLimit(t *testing.T) {
+	m := newNodeModel(t, math.MaxInt, measuredRefusalCost)
+	m.runPhase(time.Second, capacityPerStep/2)
+	m.sendsLargeRequests, m.networkDelay = true, time.Second
+	if requireNoRefusal(t, m.runPhase(3*time.Second, capacityPerStep/2)); m.limiter.limit != 0 {
+		t.Fatalf("limit=%d, expected no limit", m.limiter.limit)
+	}
+	requireIdleAdmission(t, m)
 }
 
 func TestFailoverCausesNoRefusal(t *testing.T) {
@@ -123,6 +150,12 @@ func TestUnavailableShardsDoNotExhaustAnActiveLimit(t *testing.T) {
 	m.runPhase(3*time.Second, capacityPerStep/2)
 	if result := m.runPhase(2*time.Second, capacityPerStep/2); result.completedCount < 7000 {
 		t.Fatalf("%+v, expected the 7,368 requests of the other shards to complete", result)
+	}
+	// Large requests are never exempt from the limit.
+	m.sendsLargeRequests = true
+	m.runPhase(3*time.Second, capacityPerStep/2)
+	if result := m.runPhase(2*time.Second, capacityPerStep/2); result.completedCount < 7000 {
+		t.Fatalf("%+v, expected the 7,368 large requests of the other shards to complete", result)
 	}
 }
 
@@ -156,9 +189,15 @@ func TestOnlyHotShardIsRefusedUnderLimit(t *testing.T) {
 func TestNetworkLatencyIsNotQueueing(t *testing.T) {
 	m := newNodeModel(t, math.MaxInt, measuredRefusalCost)
 	m.networkDelay = 3 * targetLatency
-	requireNoRefusal(t, m.runPhase(3*time.Second, capacityPerStep/2))
+	requireNoQueueing := func(duration time.Duration) {
+		t.Helper()
+		if result := requireNoRefusal(t, m.runPhase(duration, capacityPerStep/2)); result.longestWait > m.networkDelay+tickInterval || m.limiter.limit != 0 {
+			t.Fatalf("%+v and limit=%d, expected only networkDelay=%s and no limit", result, m.limiter.limit, m.networkDelay)
+		}
+	}
+	requireNoQueueing(3 * time.Second)
 	// A later change is learned from a limit that does not help. This one keeps 5,000 requests in flight.
 	m.networkDelay = 20 * targetLatency
 	m.runPhase(25*time.Second, capacityPerStep/2)
-	requireNoRefusal(t, m.runPhase(2*time.Second, capacityPerStep/2))
+	requireNoQueueing(2 * time.Second)
 }

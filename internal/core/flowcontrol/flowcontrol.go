@@ -27,7 +27,7 @@ type Options struct {
 	// TargetLatency is the latency of started requests that an active admission limit maintains.
 	TargetLatency time.Duration
 	// MaxQueueLength requests may be in flight before the admission limit is turned on, and as many may
-	// then wait for it.
+	// then wait for it, or eight times as many if refusals lower the throughput.
 	MaxQueueLength int
 	// WindowSize bounds the bytes in flight of each priority.
 	WindowSize int

@@ -12,6 +12,14 @@ const (
 	minLimitDivisor = 32
 	// baselineFactor allows for requests that take more round trips than the fastest ones.
 	baselineFactor = 3
+	// Refusals are costly once minLossCount periods in a row had some, and lost 1/costlyLossDivisor of
+	// the throughput. The queue then grows by queueGrowthFactor until the limit is turned off.
+	// Fewer periods can be the gap between two batches of completions.
+	minLossCount      = 6
+	costlyLossDivisor = 4
+	queueGrowthFactor = 8
+	// throughputSmoothing is the reciprocal weight of one period in the throughput average.
+	throughputSmoothing = 5
 )
 
 // limiter bounds the live requests in flight while they have a standing queue.
@@ -27,12 +35,16 @@ type limiter struct {
 	// congestedCount counts periods, and is halved by each that is not congested.
 	congestedCount int
 	period         periodSamples
+	// unlimitedThroughput averages the completions per second while the limit is turned off.
+	unlimitedThroughput float64
+	// lossCount counts consecutive periods with refusals and a lower throughput.
+	lossCount int
 }
 
 type periodSamples struct {
 	startTime, latencySum                   time.Duration
 	completionCount, sampleCount, fastCount int
-	hasReachedLimit                         bool
+	hasReachedLimit, hasOverflowed          bool
 }
 
 // checkLimit reports whether a request has to wait for the limit, and records that.
@@ -59,6 +71,25 @@ func (l *limiter) completeRequest(startTime, latency time.Duration, options *Opt
 	}
 }
 
+func (l *limiter) getMaxQueueLength(options *Options) int {
+	if l.lossCount < minLossCount {
+		return options.MaxQueueLength
+	}
+	return queueGrowthFactor * options.MaxQueueLength
+}
+
+func (l *limiter) updateThroughput(throughput float64, hasOverflowed bool) {
+	switch {
+	case l.limit == 0:
+		l.unlimitedThroughput += (throughput - l.unlimitedThroughput) / throughputSmoothing
+	case l.lossCount == minLossCount:
+	case hasOverflowed && throughput < l.unlimitedThroughput-l.unlimitedThroughput/costlyLossDivisor:
+		l.lossCount++
+	default:
+		l.lossCount = 0
+	}
+}
+
 func (l *limiter) updateLimit(now time.Duration, options *Options) {
 	period, elapsed := l.period, now-l.period.startTime
 	if elapsed < updateInterval {
@@ -78,6 +109,7 @@ func (l *limiter) updateLimit(now time.Duration, options *Options) {
 	if period.hasReachedLimit {
 		l.reachedTime = now
 	}
+	l.updateThroughput(float64(period.completionCount)/elapsed.Seconds(), period.hasOverflowed)
 	decreaseLimit := func(limit int) { l.limit, l.decreaseTime = max(limit, options.MaxQueueLength/minLimitDivisor, 1), now }
 
 	switch {
@@ -88,7 +120,7 @@ func (l *limiter) updateLimit(now time.Duration, options *Options) {
 			l.congestedCount, l.reachedTime = 0, now
 		}
 	case now-l.reachedTime >= sustainedUpdateCount*updateInterval:
-		l.limit = 0
+		l.limit, l.lossCount = 0, 0
 	case isCongested && l.congestedCount >= sustainedUpdateCount:
 		// The limit does not lower the latency, so the network or the disks have become slower.
 		l.baseline, l.congestedCount = meanLatency, 0

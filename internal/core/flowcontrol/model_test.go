@@ -44,7 +44,7 @@ type nodeModel struct {
 	// loadedShardCount shards get requests. It is a prime number.
 	loadedShardCount int
 	// isHot sends nine requests in ten to shard 0.
-	isHot, resendsRefused bool
+	isHot, resendsRefused, sendsLargeRequests bool
 }
 
 type phaseResult struct {
@@ -53,7 +53,7 @@ type phaseResult struct {
 	otherCompletedCount, otherRefusedCount int
 	// longestWait runs from arrival at the node to completion. longestNewWait covers only the requests
 	// that arrived in the phase.
-	longestWait, longestNewWait time.Duration
+	longestWait, longestNewWait, longestRefusalWait time.Duration
 }
 
 func newNodeModel(t *testing.T, connectionCount int, refusalCost time.Duration) *nodeModel {
@@ -76,9 +76,11 @@ func (m *nodeModel) StartRequest(ticket *Ticket) {
 }
 
 func (m *nodeModel) RefuseRequest(ticket *Ticket) {
-	if m.recordDecision(ticket).shard != 0 {
+	request := m.recordDecision(ticket)
+	if request.shard != 0 {
 		m.result.otherRefusedCount++
 	}
+	m.result.longestRefusalWait = max(m.result.longestRefusalWait, m.now-request.arrivalTime)
 	m.cpuTime -= m.refusalCost
 	m.idleConnectionCount++
 	if m.result.refusedCount++; m.resendsRefused {
@@ -109,7 +111,7 @@ func (m *nodeModel) sendRequest() {
 	if m.isHot && m.sentCount%10 != 0 {
 		request.shard = 0
 	}
-	request.Owner, request.IsLive, request.Shard = request, true, protocol.ShardID(request.shard)
+	request.Owner, request.IsLive, request.Shard = request, !m.sendsLargeRequests, protocol.ShardID(request.shard)
 	m.Submit(&request.Ticket, m.timeout)
 }
 
