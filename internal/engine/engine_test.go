@@ -136,13 +136,17 @@ func countStoredRecords(t *testing.T, e *testEngine, copyID protocol.CopyID) (re
 
 func TestPurgeRemovesTombstonesFromDisk(t *testing.T) {
 	e, m := openEngineWithCopy(t, 0)
+	idFormat := "%d"
+	if !isReleasedFormat(t) {
+		idFormat = "%0100d" // A partition is cleaned only once it has 256 KiB of garbage.
+	}
 	for _, source := range [][]byte{[]byte("{}"), nil} {
 		for i := range 2500 {
-			e.Apply(1, m.appendWrite(protocol.NewKey("", fmt.Sprintf("%0100d", i)), source))
+			e.Apply(1, m.appendWrite(protocol.NewKey("", fmt.Sprintf(idFormat, i)), source))
 		}
 		e.flushThrough(t, 1, m.getSeqNo())
 	}
-	e.Apply(1, m.appendWrite(protocol.NewKey("", fmt.Sprintf("%0100d", 7)), []byte("{}")))
+	e.Apply(1, m.appendWrite(protocol.NewKey("", fmt.Sprintf(idFormat, 7)), []byte("{}")))
 	m.checkContents(t, e, 1)
 	e.Apply(1, m.appendEntry(protocol.Entry{Operation: protocol.OperationPurge, Version: m.getSeqNo()}))
 	m.checkContents(t, e, 1)

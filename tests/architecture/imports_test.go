@@ -30,7 +30,7 @@ var layers = [][]string{
 // purePackages are the external packages that internal/core may import.
 var purePackages = []string{
 	"bytes", "cmp", "crypto/sha256", "encoding/binary", "errors", "fmt", "iter", "maps", "math", "math/big", "math/bits", "slices", "strconv",
-	"strings", "sync/atomic", "time", "unicode/utf16", "unicode/utf8", "unsafe",
+	"strings", "time", "unicode/utf16", "unicode/utf8", "unsafe",
 	"github.com/go-json-experiment/json/jsontext", "github.com/twmb/murmur3", "github.com/zeebo/xxh3", "google.golang.org/protobuf/proto",
 }
 
@@ -94,7 +94,9 @@ func TestCoreIsPure(t *testing.T) {
 	for filePath, file := range parseSources(t, "internal/core") {
 		for _, spec := range file.Imports {
 			imported := getImportPath(spec)
-			if !strings.HasPrefix(imported, "syncset/") && !slices.Contains(purePackages, imported) {
+			// The HTTP handlers share one Budget.
+			isBudgetCounter := imported == "sync/atomic" && filePath == "internal/core/flowcontrol/budget.go"
+			if !strings.HasPrefix(imported, "syncset/") && !slices.Contains(purePackages, imported) && !isBudgetCounter {
 				t.Errorf("%s imports %s, which is not in purePackages", filePath, imported)
 			}
 			if spec.Name != nil && pureNames[imported] != nil {
