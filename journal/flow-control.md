@@ -23,8 +23,20 @@ Credits are per node and not per peer: the bulk window is often one batch, which
 
 **The model test.** Clients with unlimited connections must be refused, and then goodput g needs g + 0.6(2 - g) <= 1, which no policy meets. The original
 test passed because its refusals were free. So there are two tests now, both with 98% goodput and no refusal 0.2 s after the overload: the original one with its
-own clients and limits, and one with costly refusals and up to 4,196 connections. Serving the newest request first after an overflow gives the first its 100 ms from arrival.
-Between the two, with more connections than 4,096 plus the limit, costly refusals and clients that resend at once, goodput still falls, and a hot shard then displaces others.
+own clients and limits, and one with costly refusals and up to 19,000 connections. Serving the newest request first after an overflow gives the first its 100 ms from arrival.
+
+**A longer queue if refusals are costly.** The first version of that second test stopped at 4,196 connections, just below the count at which the queue overflows. The table has the model's
+goodput at twice the capacity, with refusals at 0.6 of a request. It was not measured on processes.
+
+| Connections | 4,196 | 5,000 | 10,000 | 19,000 or 20,000 | 25,000 |
+|---|---|---|---|---|---|
+| `c95852f` | 96% | 96% | 96% | 94% (20,000) | Not run |
+| A fixed queue of 4,096 | 100% | 48% | 48% | 42% (20,000) | Not run |
+| The queue grows eightfold after six periods with refusals and a quarter less throughput | At least 98% | At least 98% | At least 98% | At least 98% (19,000) | About 75%, with three periods |
+
+From 20,000 connections the wait reaches the queue's 2 s timeout, and refusals then continue for more than 0.2 s after the overload. A queue that is always long fails the 0.2 s with free refusals.
+Reacting to one period, or to three, mistook a long fsync for costly refusals, and failed the simulator's 0.2 s. Ignoring periods without completions missed the model's 3 s
+in which refusals took the whole CPU.
 
 ## Measurements
 

@@ -118,3 +118,58 @@ after `3b66f4a` through `4396021`. Verdicts come from reading. No fault test has
 | The transport, session, fuzz and benchmark fixtures; the overload scenario's event count | Adapted to new interfaces, or extended. No assertion is weaker |
 | `ReadBack` | Unchanged in effect: it is a sample with the fraction 1. Only the sustained peer comparison reads less |
 | `tests/audit` | This reviewer's own change, so not reviewed. It only adds scenarios, clients and checks, except that its wait for health accepts the notice of a drained node. An old seed now gives another schedule |
+
+## Fifth review: changes since `c95852f`
+
+Model-labelled, by a model that wrote none of the reviewed code. Verdicts come from reading, except where a run is named. Its own changes, marked **Fixed**, have had no second reader.
+
+### The admission model test
+
+`TestOverloadKeepsGoodputAndBoundsLatency` is **as strict as the original** (`391aa2b^`). It has the same phases, unlimited connections and free refusals. It requires 49,000 of 50,000
+completions, 100 ms from arrival, no refusal from 0.2 s after the overload, and an idle controller at the end. It also bounds the latency of new requests after the overload.
+The design differs in two ways: a refusal follows a wait instead of being immediate, and requests that are queued when the overload ends can take longer than 0.2 s.
+
+| Finding | Result |
+|---|---|
+| The test with costly refusals stopped at 4,196 connections. From 4,800, goodput was 40 to 48%, against 94 to 96% at `c95852f` | **Fixed** in the controller, and tested up to 19,000: see [flow-control.md](flow-control.md) |
+| The limits of 100 ms and 2 s were read from the production values, so raising those passed | **Fixed:** they are constants of the test |
+| Nothing bounded the wait before a refusal | **Fixed:** 500 ms |
+| 7 of 31 manual mutations of the controller passed. With the hot-shard exemption and the longer queue, three more did, because only refusals were checked | **Fixed** with checks of waiting, large requests and the idle state. 34 of 35 now fail. The other turns the limit on after one congested period instead of three |
+| The hot-shard test covered only 3,000 connections | Restored by `cc4795b`: unlimited connections, and refusals only for the hot shard. Unlike at `c95852f`, it does not require that other shards never queue |
+| The tests of the refusal budget, the parse delay and the minimum bulk batch | Deleted with their mechanisms |
+
+### Other changes
+
+| Change | Verdict |
+|---|---|
+| `TestPurgeRemovesTombstonesFromDisk` uses 100-byte ids | **Looser.** The old ids time out in the new format, which keeps up to 256 KiB or a third of a partition as garbage by design. **Fixed** for the released format |
+| `internal/core` may import `sync/atomic` | Looser than needed. **Fixed:** only `budget.go` may |
+| The load generator resets connections, returns clients one at a time, retries on a node that answered recently, and keeps a node whose probe times out while it answers | **A lighter load** after faults. No correctness check changed. The results of `cluster-pause` and the silent racks depend on such clients: compare commits only with one generator |
+| `testutil.WaitUntil` waits 90 s instead of 20 s | **Looser** for in-process liveness. No condition changed |
+| `TestVerifyCompletesAtTheShardLimit` has a 30 s failure timeout | **Looser:** it no longer shows that verifying 20,000 shards evicts nothing at the default timeout |
+| The rebuild scenario waits for nonempty copies | Justified: its size limit is unchanged. It tolerates a copy that needs a snapshot during the fill |
+| Slow and hung disks are injected into system calls | Justified, and they need no loop device. The slow disk delays each call instead of limiting their rate, so figures are not comparable |
+| `TestReadErrorDoesNotDamageCopy`, `TestRetentionBySizeAndPin` | Reversed with the design: one read error damages no copy, and a pin yields only to a lack of space. Persistent errors and the lack of space have new tests |
+| Four tests of Pebble's manifest and start run only in the released format | Justified: they concern Pebble. Lost or corrupt files of the new format have their own test |
+| `TestTornLogTail` | As strict: it skips the new padding, and still tears a record |
+| `TestSnapshotToUnlistedCopyIsCanceled` | Split in two, and covers a higher term too. No unit test connects the halves |
+| `TestReplyWaitsForRemovalAndStaleCopyIsNotPromoted` waits for a leader | As strict: health without a leader is now a local estimate, and the test needs the committed state |
+| `verify` counts at most the target number of copies | As strict: every copy is still compared |
+| `destructive_requires_name=false`; `clear_scroll` needs only the read role; `OPTIONS /` needs no user | Intended. The new default has its own test, and neither route changes or returns data |
+| `seal_forgotten_by_restart` runs 1 s longer | Stricter: its mutation escaped otherwise |
+| `checkVerifiedMembers` skips incarnation 0; `checkAppendReply` skips a dropped copy | Justified: an unverified member promises nothing, and replies are now checked when they are flushed |
+| `isStranded` | Follows the stricter promotion rule, so the operator accepts data loss in more states. It is stricter for read errors, which must heal |
+| Kept and unissued copies may remain after convergence | Intended. The check uses the product's own predicates, so only the scenarios and process tests would notice wrong ones |
+| The P7 exemption after `recover-cluster` (`c7c3872`) | Justified: it is the existing rule for a lowered minimum, and covers only writes that started before the recovery |
+| The feed checker waits for the primary (`b22a047`) | As strict: the wait is bounded, and the comparison is unchanged |
+| Chaos writes a pair that it later deletes with external versions (`02cb4cb`) | The workload was wrong: an abandoned `create` may rightly succeed after a delete. All other pairs still use `create` |
+| Chaos injects resource faults only after a start (`b664c8f`) | Justified: `bad-disk-start` covers the start |
+| The audit's short test checks a lost majority by a condition, with a one-minute failure timeout (`846d1ba`) | **Looser in CI:** it requires service on every shard through every node, but bounds no wait. A run without `--untimed` is as before |
+| The audit's new exemptions (`b749a01`) | They apply to expiring indices, groups, scrolls and the feed, which it did not cover before |
+| `TestRackCrashIsBatched` | The unbatched half went with its switch |
+| Other fixtures and harnesses | Adapted to new interfaces. No weaker assertion was found |
+
+### Chance failures
+
+On a machine with a load average of about 150, the new process tests of backup, deployment, faults, operations and transfer passed 8 times each, those of clients 12 times,
+the browser's 6 times and the upgrade 4 times. The S3 test was not among them. No run was on an idle machine.
