@@ -52,6 +52,7 @@ Times are process CPU. **Each row is one run.** The quarter-scale rows (75 milli
 
 | Run | Lookup us, reads | History us, reads | Bytes written | Stored per write, per document | Thousands of writes/s: first, second, last tenth | Peak MiB |
 |---|---|---|---|---|---|---|
+| 300M, time first, on a machine whose load varied from 30 to 220 (`c492d73`) | 9.6, 0.033 | 285, 1.81 | 462 | 80, 103 | 169, 118, 61, which follow that load | 469 |
 | 300M, UUID, idle machine, stopped by a 15-minute limit in the eighth tenth (`c492d73`) | | | | | 384, 328, and 301 in the seventh | |
 | 75M, UUID (`c492d73`) | **11.2**, 0.037 | 285, 1.89 | 543 | 95, 122 | 163, 136, **102** | 141 |
 | 75M, parcel first (`6eee411`, as below) | **10.6**, 0.036 | 293, 1.86 | 463 | 76, 98 | 187, 159, **138** | 141 |
@@ -61,9 +62,13 @@ Times are process CPU. **Each row is one run.** The quarter-scale rows (75 milli
 | Alternative: tiers of four (`1400711`) | 8.5, 0.034 | 278, 1.83 | 696 | 95, 122 | 174, 159, 89 | 141 |
 
 No alternative won beyond the differences between machines, and all three are reverted. At 128 MiB the Go limit is the whole budget, so the executable's pages exceed it. Expired files were gone after 1.6 to 1.9 s, and reopening took 9 to 18 ms.
+The complete 300M run had 716 files, deleted a partition of every copy in 6.9 s, reopened in 36 ms, and stalled for at most 199 ms. Its CPU per write rose from 25.5 us in the first tenth to 34.7 in the last.
 
 **Profile** of the 75M UUID run. A write costs 30 us: reading the previous state 9.4 (3.6 in `pread`), merges 6.5, filter probes 3.0, scheduler and new stacks 2.4, flush 1.6, collector 1.1, generator and `Apply` 1.7.
 A create's lookup: probes 3.2 us, chunks 3.0, filter pages that are not in memory 2.2, the call itself 1.9. A history: `pread` 115 us, Zstandard 48, Pebble's cache and allocation 34, probes 10.
+
+**The lookup is at its limit**: 9.6 us at full scale, and 10.6 and 11.2 on VMs at quarter scale. The floor is the 2.7 us of its disk reads and about 1 us of overlapped probes. The two alternatives that got below 10 us cost memory
+that the caches need, or 28% more bytes written, and their gain is no larger than the spread between VMs.
 
 **The last tenth is missed**, by 22% at the seventh tenth of the quiet run and by 26 to 38% at quarter scale. The first tenth starts empty: for half of it most states are new, the page cache holds everything, and
 no partition is sealed until its sixth day. Most of the drop is therefore between the first two tenths; from the second to the seventh the quiet run lost 8%. What still grows is the probes, from 8 runs to 25, and key filters that
@@ -104,10 +109,25 @@ the session closed; the rest of that second is the killed process's exit and the
 graceful stop no second above 13. In the first promotion and in these two alternatives, the seconds *before* the kill alternated between normal and about 200 ms. Two other cold primaries never did that. We suspect one VM's disk, and did not establish it.
 
 **Fill.** 165,000 writes of 400 bytes are 66 MB/s to each replica, which is the link's rate. The primary's profile: event loop 58% of a core, lookups 75% over several, merges 35%, HTTP 18%, flush 18%. The loop's 3.6 us per write allow 280,000/s.
-Alternatives: 64 connections instead of 16 changed nothing, and without replicas a new index took 295,000/s.
+Alternatives: 64 connections instead of 16 changed nothing, and without replicas a new index took 295,000/s. With all three nodes and the client on one 8-core VM, seven fills of 2.7 or 8 million
+documents ran at 188,000 to 242,000/s. No full copy was filled over a faster link.
 
 **Background work.** The default `--recovery-rate` exceeds this link, so the rebuild saturated it. The rewritten partition had 12 million documents, four times the real size. The sender's profile is 74% of a core at 350 MB/s, nearly all
-in `read` and `write`; a rewrite is paced to about half a core and 25 MB/s.
+in `read` and `write`; a rewrite is paced to about half a core and 25 MB/s. So with a spare core and a tenth of the disk, the floor is no slowdown.
+
+The alternatives ran with `benchmarks/background-work.sh` on one VM, whose three nodes share a disk but no slow link. It has one partition of the real size, not a full copy. Ranges of each second's p99, in ms, for each run:
+
+| Work | Before | During |
+|---|---|---|
+| Rewrite | 2.4-4.1; 5.0-6.1 | 2.9-7.1; 3.3-17.7 |
+| Rewrite at 24 MiB/s instead of 64 (`440a309`) | 4.7-7.6; 4.1-7.7 | 4.3-6.6; 3.2-14.0 |
+| Rewrite with writeback every 128 KiB, and deletion at 64 MiB/s (`5e80443`) | 6.1-10.5; 5.2-12.8 | 2.9-8.2; 2.9-8.6 |
+| Rebuild at the default 100 MiB/s | 6.2-12.7; 2.7-6.1 | 5.5-13.9; 3.0-11.1 |
+| Rebuild at 50 MiB/s | 5.1-5.6 | 3.1-10.5 |
+| Rebuild at 25 MiB/s | 5.7-10.2 | 2.7-4.3 |
+
+The seconds around the expiry were at 4.7 to 12.8 ms in all variants. The idle seconds vary as much as the variants do, so two runs cannot rank them, and both commits are reverted. The smaller writeback had the best worst second
+and deserves more runs. On a link below about 2 Gbit/s, `--recovery-rate` should be lowered. Latency while a large index is deleted was not measured.
 
 **`verify`** uses 4.6 cores: decompression 42%, reading 20%, merging and hashing the rest. The first run also had a cold host cache.
 
