@@ -15,9 +15,10 @@ import (
 // sets the position of entry and result. Otherwise result describes current. The entry and the
 // result may share memory with write and current.
 func Evaluate(write *protocol.Write, current *protocol.Document, merges MergeCache) (result protocol.WriteResult, entry protocol.Entry, hasEntry bool) {
-	if write.Action == protocol.ActionChecksum {
+	switch write.Action {
+	case protocol.ActionChecksum:
 		return protocol.WriteResult{Outcome: protocol.OutcomeOK}, protocol.Entry{Operation: protocol.OperationChecksum, Version: write.Version}, true
-	} else if write.Action == protocol.ActionForceMerge {
+	case protocol.ActionForceMerge:
 		return protocol.WriteResult{Outcome: protocol.OutcomeOK}, protocol.Entry{Operation: protocol.OperationForceMerge}, true
 	}
 	result = protocol.WriteResult{Position: current.Position, Version: current.Version}
