@@ -179,7 +179,8 @@ func (c *comparison) calibrateSystem(ctx context.Context, s *system) error {
 		}
 		bestScore := 0.0
 		for _, count := range c.connectionCounts {
-			summary, err := c.measureRow(ctx, s, r, count, c.duration/4, false)
+			// Valkey can leave all clients waiting for a second, until its replicas next report their fsyncs.
+			summary, err := c.measureRow(ctx, s, r, count, max(c.duration/4, time.Second), false)
 			if err != nil {
 				return err
 			}
