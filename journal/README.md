@@ -92,7 +92,7 @@ The [manual](../README.md#documentation) describes the product today.
 - [Independent check](independent-check.md)
 - [A newcomer's walkthrough](newcomer-walkthrough.md) (model-labelled)
 - [Review of changes to fault tests](review-of-test-changes.md)
-- [Review of the server changes](review-of-the-round.md)
+- [Review of the server changes](review-of-server-changes.md)
 - [Checks on the finished code](final-checks.md)
 
 ## Figures of the previous release

@@ -1,7 +1,7 @@
 # A newcomer's walkthrough
 
 **Model-labelled:** the reader was a language model, not a person, and it chose the mistakes and judged the messages. It had only `README.md`,
-`CHANGELOG.md`, `docs/`, `deploy/` and the program's output. One run, on the release archive of `94e65a0`, for issue 19.
+`CHANGELOG.md`, `docs/`, `deploy/` and the program's output. One run, on the release archive of `94e65a0`.
 
 ## Method
 

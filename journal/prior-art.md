@@ -1,7 +1,7 @@
 # What we take from PacificA and OpenSearch, and where we differ
 
 Sources opened: the MIT reading group's summary of PacificA (dsrg.pdos.csail.mit.edu/2013/06/06/pacifica), a second
-summary of its lease mechanism (lmlphp.com/user/77294/article/item/2042650), and the project brief's survey of
+summary of its lease mechanism (lmlphp.com/user/77294/article/item/2042650), and the requirements' survey of
 OpenSearch, Kafka and Pegasus. The full paper was not available. `ReplicationTracker.java` was read in part.
 
 ## Taken
