@@ -5,6 +5,7 @@ import (
 	"math"
 	"time"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
 	"syncset/internal/recovery"
@@ -51,6 +52,19 @@ func (l *eventLoop) StartSnapshot(job *replication.SnapshotJob) {
 		pinLog(catchUpPinDuration)
 		l.postJobs(job)
 	})
+}
+
+// unpinInSyncCopies ends the pins of the changed shards' in-sync copies, which have every flushed entry.
+func (n *Node) unpinInSyncCopies(state *cluster.State, changed []protocol.ShardID) {
+	log := n.log.Load()
+	if log == nil {
+		return
+	}
+	for _, id := range changed {
+		for _, member := range state.GetShard(id).GetInSync() {
+			log.Unpin(member.Id)
+		}
+	}
 }
 
 // waitUntilSnapshotObsolete returns when no shard lists target, when its shard has a term above term, or when ctx ends.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"log/slog"
 	"sync/atomic"
@@ -91,4 +92,26 @@ func TestSnapshotIsObsoleteOnceItsTargetIsUnlistedOrItsTermIsOver(t *testing.T) 
 			}
 		})
 	}
+}
+
+func TestLogErasureWaitsOnlyUntilTheFollowerIsInSync(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, n := openTestLog(t, 1<<20), newTestLoop(t).node
+		n.log.Store(log)
+		log.Pin(2, 1, 1, catchUpPinDuration)
+		log.Append(1, 1, []protocol.Entry{{Position: protocol.Position{Term: 1, SeqNo: 1}}}, 0)
+		log.Sync(1)
+		log.MarkFlushed(map[protocol.CopyID]uint64{1: 1})
+		synctest.Wait()
+		follower := []*protocol.Copy{{Id: 2, NodeId: 2}}
+		for _, shard := range []*protocol.Shard{{Id: 1, Recovering: follower}, {Id: 1, InSync: follower}} {
+			n.unpinInSyncCopies(cluster.BuildState(&protocol.StateDelta{Shards: []*protocol.Shard{shard}}), []protocol.ShardID{1, 9})
+			ctx, cancel := context.WithTimeout(t.Context(), catchUpPinDuration/3)
+			answer := n.answerQuery(ctx, nodeQuery{ErasesLog: true})
+			cancel()
+			if isErased := answer.Error == ""; isErased != (shard.InSync != nil) {
+				t.Errorf("isErased=%t with shard %v", isErased, shard)
+			}
+		}
+	})
 }

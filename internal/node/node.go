@@ -205,6 +205,7 @@ func (n *Node) handleState(state *cluster.State, incarnation uint64, changed []p
 		n.replicationPeers.Store(new(n.loop.plane.Host.ListPeerNodes()))
 		return true
 	})
+	n.unpinInSyncCopies(state, changed)
 }
 
 // prepareForState makes durable what must be before the node acts on state.

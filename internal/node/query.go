@@ -76,8 +76,14 @@ func (n *Node) GetChecksum(ctx context.Context, node protocol.NodeID, copyID pro
 }
 
 // WaitForForceMerge implements service.Backend.
-func (n *Node) WaitForForceMerge(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64, erasesLog bool) error {
-	_, err := n.queryNode(ctx, node, nodeQuery{Copy: copyID, SeqNo: seqNo, IsForceMerge: true, ErasesLog: erasesLog})
+func (n *Node) WaitForForceMerge(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64) error {
+	_, err := n.queryNode(ctx, node, nodeQuery{Copy: copyID, SeqNo: seqNo, IsForceMerge: true})
+	return err
+}
+
+// EraseLog implements service.Backend.
+func (n *Node) EraseLog(ctx context.Context, node protocol.NodeID) error {
+	_, err := n.queryNode(ctx, node, nodeQuery{ErasesLog: true})
 	return err
 }
 
@@ -184,15 +190,20 @@ func (n *Node) answerQuery(ctx context.Context, query nodeQuery) nodeAnswer {
 		}
 		return nodeAnswer{Repository: n.backup.HandleRequest(ctx, query.Repository)}
 	}
-	if query.Copy == 0 {
+	if query.Copy == 0 && !query.ErasesLog {
 		return nodeAnswer{Report: n.buildReport()}
 	}
 	var answer nodeAnswer
 	var err error
-	if !query.IsForceMerge {
-		answer.Checksum.Hash, answer.Checksum.DocumentCount, err = n.engine.WaitForChecksum(ctx, query.Copy, query.SeqNo)
-	} else if err = n.engine.WaitForForceMerge(ctx, query.Copy, query.SeqNo); err == nil && query.ErasesLog {
+	switch {
+	case query.ErasesLog && n.log.Load() == nil:
+		err = errors.New("the log is not open")
+	case query.ErasesLog:
 		err = n.log.Load().EraseHistory(ctx)
+	case query.IsForceMerge:
+		err = n.engine.WaitForForceMerge(ctx, query.Copy, query.SeqNo)
+	default:
+		answer.Checksum.Hash, answer.Checksum.DocumentCount, err = n.engine.WaitForChecksum(ctx, query.Copy, query.SeqNo)
 	}
 	if err != nil {
 		return nodeAnswer{Error: err.Error()}

@@ -67,9 +67,10 @@ type Backend interface {
 	// GetChecksum waits for the checksum that a copy on any node computes for the
 	// OperationChecksum at seqNo.
 	GetChecksum(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64) (Checksum, error)
-	// WaitForForceMerge waits until a copy on any node has executed the OperationForceMerge at seqNo and,
-	// if erasesLog is set, until that node's log has no older flushed entry of any copy.
-	WaitForForceMerge(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64, erasesLog bool) error
+	// WaitForForceMerge waits until a copy on any node has executed the OperationForceMerge at seqNo.
+	WaitForForceMerge(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64) error
+	// EraseLog waits until the log of any node has no entry that had been flushed before the call.
+	EraseLog(ctx context.Context, node protocol.NodeID) error
 }
 
 // Checksum summarizes a copy's documents and tombstones, with their versions and positions.

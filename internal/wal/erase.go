@@ -3,6 +3,7 @@ package wal
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"syncset/internal/timeutil"
@@ -19,6 +20,8 @@ func (l *Log) EraseHistory(ctx context.Context) error {
 	l.mutex.Lock()
 	l.isErasureRequested = true
 	l.mutex.Unlock()
+	// Later calls raise l.erasedSequenceNumber, and this call does not wait for their segments.
+	lastSequenceNumber := uint64(math.MaxUint64)
 	for {
 		sendWakeup(l.maintenanceWakeup)
 		sendWakeup(l.writerWakeup)
@@ -26,7 +29,10 @@ func (l *Log) EraseHistory(ctx context.Context) error {
 			return ctx.Err()
 		}
 		l.mutex.Lock()
-		isDone, err := !l.isErasureRequested && len(l.segments) > 0 && !l.isErased(l.segments[0]), l.failure
+		if !l.isErasureRequested {
+			lastSequenceNumber = min(lastSequenceNumber, l.erasedSequenceNumber)
+		}
+		isDone, err := len(l.segments) > 0 && l.segments[0].getSequenceNumber() > lastSequenceNumber, l.failure
 		if l.isDiskFull {
 			err = errErasureWithoutSpace
 		}

@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -32,4 +35,27 @@ func TestEraseHistoryLeavesOnlyUnflushedEntries(t *testing.T) {
 		}
 	}
 	openFixture(t, newTestOptions(fileSystem), flushedSeqNos{1: nextSeqNo - 1}).requireRecovered(2, unflushed, false)
+}
+
+func TestEraseHistoryDoesNotWaitForSegmentsOfALaterCall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := openFixture(t, newTestOptions(vfs.NewMem()), nil)
+		var hasReturned [2]atomic.Bool
+		for index := range hasReturned {
+			id := uint64(index + 1)
+			f.Pin(id, id, 1, time.Hour)
+			f.appendFlushedSegments(id, 1, 2)
+			go func() { hasReturned[index].Store(f.EraseHistory(t.Context()) == nil) }()
+			time.Sleep(10 * time.Second)
+		}
+		for unpinnedCount := range len(hasReturned) + 1 {
+			f.Unpin(uint64(unpinnedCount))
+			time.Sleep(10 * time.Second)
+			for index := range hasReturned {
+				if actual := hasReturned[index].Load(); actual != (index < unpinnedCount) {
+					t.Errorf("call %d: hasReturned=%t with unpinnedCount=%d", index, actual, unpinnedCount)
+				}
+			}
+		}
+	})
 }

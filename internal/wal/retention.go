@@ -41,6 +41,13 @@ func (l *Log) Pin(readerID uint64, copyID protocol.CopyID, seqNo uint64, duratio
 	l.pins[readerID] = pin{copyID, seqNo, time.Now(), duration}
 }
 
+// Unpin ends the pin of readerID, if it has one.
+func (l *Log) Unpin(readerID uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	delete(l.pins, readerID)
+}
+
 // LimitGrowth lets the log grow by size bytes or, if size is negative, makes it trim that much whatever
 // the retention and the pins. It returns the size of the closed segments, which trimming could release.
 func (l *Log) LimitGrowth(size int64) (trimmableSize int64) {

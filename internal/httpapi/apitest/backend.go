@@ -345,9 +345,14 @@ func (b *Backend) GetAppliedStateVersion(_ context.Context, node protocol.NodeID
 }
 
 // WaitForForceMerge implements service.Backend.
-func (b *Backend) WaitForForceMerge(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64, _ bool) error {
+func (b *Backend) WaitForForceMerge(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64) error {
 	_, err := b.GetChecksum(ctx, node, copyID, seqNo)
 	return err
+}
+
+// EraseLog implements service.Backend.
+func (b *Backend) EraseLog(context.Context, protocol.NodeID) error {
+	return nil
 }
 
 // CallRepository implements service.Backend for nodes without a repository.

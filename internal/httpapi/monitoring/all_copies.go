@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/rest"
@@ -39,6 +40,8 @@ var errConfigurationChanged = errors.New("the shard's configuration changed duri
 type copyOperation struct {
 	write protocol.Write
 	query func(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64) (service.Checksum, error)
+	// finishNode, if set, runs after all shards, once for each node on which a query succeeded.
+	finishNode func(ctx context.Context, node protocol.NodeID) error
 }
 
 type shardResult struct {
@@ -52,6 +55,7 @@ type shardResult struct {
 type copyChecksum struct {
 	Node string `json:"node"`
 	service.Checksum
+	nodeID protocol.NodeID
 }
 
 // runOnAllCopies executes operation in each shard of the call's indices.
@@ -90,8 +94,41 @@ func (h *handlers) runOnAllCopies(call *rest.Call, operation copyOperation) ([]*
 		}
 	}
 	_ = group.Wait()
-
+	if operation.finishNode != nil {
+		h.finishNodes(ctx, results, operation.finishNode)
+	}
 	return results, nil
+}
+
+// finishNodes calls finishNode for the nodes in results, concurrently. A failure applies to every copy on that node.
+func (h *handlers) finishNodes(ctx context.Context, results []*shardResult, finishNode func(context.Context, protocol.NodeID) error) {
+	var calls sync.WaitGroup
+	failures := map[protocol.NodeID]*error{}
+	for _, result := range results {
+		for _, member := range result.Copies {
+			if failures[member.nodeID] != nil {
+				continue
+			}
+			failure := new(error)
+			failures[member.nodeID] = failure
+			calls.Go(func() {
+				ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+				defer cancel()
+				go h.cancelOnState(ctx, cancel, func(state *cluster.State) bool { return !state.IsNodeAlive(member.nodeID) })
+				*failure = retryQuery(ctx, func() error { return finishNode(ctx, member.nodeID) })
+			})
+		}
+	}
+	calls.Wait()
+	for _, result := range results {
+		result.Copies = slices.DeleteFunc(result.Copies, func(member copyChecksum) bool {
+			err := *failures[member.nodeID]
+			if err != nil {
+				result.err = errors.Join(result.err, fmt.Errorf("node %s: %w", member.Node, err))
+			}
+			return err != nil
+		})
+	}
 }
 
 // runOnShard logs the operation and collects each member's result. It returns nothing
@@ -119,16 +156,20 @@ func (h *handlers) runOnShard(ctx context.Context, id protocol.ShardID, operatio
 
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	go h.cancelOnConfigurationChange(ctx, cancel, shard)
+	go h.cancelOnState(ctx, cancel, func(state *cluster.State) bool { return state.GetShard(id).GetConfigVersion() != shard.ConfigVersion })
 	var queries sync.WaitGroup
 	checksums, failures := make([]copyChecksum, len(shard.InSync)), make([]error, len(shard.InSync))
 	for i, member := range shard.InSync {
 		queries.Go(func() {
 			name := state.Nodes[member.NodeId].GetName()
-			if checksum, err := operation.queryMember(ctx, member, result.SeqNo); err != nil {
+			var checksum service.Checksum
+			if err := retryQuery(ctx, func() (err error) {
+				checksum, err = operation.query(ctx, member.NodeId, member.Id, result.SeqNo)
+				return err
+			}); err != nil {
 				failures[i] = fmt.Errorf("node %s: %w", name, err)
 			} else {
-				checksums[i] = copyChecksum{name, checksum}
+				checksums[i] = copyChecksum{name, checksum, member.NodeId}
 			}
 		})
 	}
@@ -154,21 +195,21 @@ func (h *handlers) logOperation(ctx context.Context, id protocol.ShardID, write 
 	}
 }
 
-// queryMember retries, so that one broken connection does not fail the whole request.
-func (o copyOperation) queryMember(ctx context.Context, member *protocol.Copy, seqNo uint64) (service.Checksum, error) {
+// retryQuery retries, so that one broken connection does not fail the whole request.
+func retryQuery(ctx context.Context, query func() error) error {
 	for attemptCount := 1; ; attemptCount++ {
-		checksum, err := o.query(ctx, member.NodeId, member.Id, seqNo)
+		err := query()
 		if err == nil || attemptCount == maxAttemptCount || !timeutil.SleepFor(ctx, retryInterval) {
-			return checksum, err
+			return err
 		}
 	}
 }
 
-func (h *handlers) cancelOnConfigurationChange(ctx context.Context, cancel context.CancelFunc, shard *protocol.Shard) {
+func (h *handlers) cancelOnState(ctx context.Context, cancel context.CancelFunc, isObsolete func(*cluster.State) bool) {
 	defer cancel()
 	for {
 		changed := h.catalog.GetStateChanged()
-		if h.catalog.GetState().GetShard(shard.Id).GetConfigVersion() != shard.ConfigVersion {
+		if isObsolete(h.catalog.GetState()) {
 			return
 		}
 		select {

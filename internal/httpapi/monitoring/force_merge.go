@@ -20,13 +20,16 @@ func (h *handlers) handleForceMerge(call *rest.Call) error {
 	if err := rest.RequireFinalizedUpgrade(h.catalog.GetRecentState(call), "_forcemerge"); err != nil {
 		return err
 	}
-	erasesLog := call.GetParameter("flush") != "false"
-	results, err := h.runOnAllCopies(call, copyOperation{
+	operation := copyOperation{
 		write: protocol.Write{Action: protocol.ActionForceMerge},
 		query: func(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64) (service.Checksum, error) {
-			return service.Checksum{}, h.catalog.WaitForForceMerge(ctx, node, copyID, seqNo, erasesLog)
+			return service.Checksum{}, h.catalog.WaitForForceMerge(ctx, node, copyID, seqNo)
 		},
-	})
+	}
+	if call.GetParameter("flush") != "false" {
+		operation.finishNode = h.catalog.EraseLog // A node's copies share one log.
+	}
+	results, err := h.runOnAllCopies(call, operation)
 	if err != nil {
 		return err
 	}
