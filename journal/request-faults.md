@@ -86,3 +86,9 @@ The limit on metadata is checked by the receiving node, so changes sent to sever
 With `GET /_cluster/state/metadata` and `max_concurrent_shard_requests`, 900 of 900 routed creates, gets and searches reached their primary in each
 of four runs. The client's `filter_path` needed the fix above for index names with dots. A wrong guess: a trailing slash does not make a
 seed URL differ from the published address. The seed node was then never selected, and about two thirds of the requests reached their primary.
+
+## Memory again, with the partitioned engine
+
+One node with the default budget of 1,024 MiB and 300 documents of 1 MiB, 100 clients that search or `_mget` 20 of them, on a heavily loaded machine. The static build of a release peaked at
+1,013 and 979 MiB. A build with cgo, which `go build` gives by default, peaked at **1,134**, and at 1,023 with `MALLOC_ARENA_MAX=2`. There the block cache lives in the C allocator, whose free memory the budget does not see.
+Nine in ten of these requests were refused with 429 or timed out with 503.
