@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -159,6 +160,12 @@ func (r *checksumRegistry) discardCopy(copyID protocol.CopyID) {
 	r.closeChanged(copyID)
 }
 
+func (r *checksumRegistry) discardUnstartedJobsBefore(copyID protocol.CopyID, seqNo uint64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.discardUnstartedJobsOfCopy(copyID, seqNo)
+}
+
 func (r *checksumRegistry) notifyWaiters(copyID protocol.CopyID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -175,12 +182,19 @@ func (r *checksumRegistry) closeChanged(copyID protocol.CopyID) {
 }
 
 func (r *checksumRegistry) discardUnstartedJobs() {
-	for copyID, jobs := range r.jobs {
+	for copyID := range r.jobs {
+		r.discardUnstartedJobsOfCopy(copyID, math.MaxUint64)
+	}
+}
+
+func (r *checksumRegistry) discardUnstartedJobsOfCopy(copyID protocol.CopyID, beforeSeqNo uint64) {
+	if jobs := r.jobs[copyID]; len(jobs) > 0 {
 		r.jobs[copyID] = slices.DeleteFunc(jobs, func(job *checksumJob) bool {
-			if job.cancel == nil {
+			isDiscarded := job.cancel == nil && job.seqNo < beforeSeqNo
+			if isDiscarded {
 				r.discardJob(job)
 			}
-			return job.cancel == nil
+			return isDiscarded
 		})
 	}
 }

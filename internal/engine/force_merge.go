@@ -8,12 +8,20 @@ import (
 	"syncset/internal/timeutil"
 )
 
-const forceMergePollInterval = 20 * time.Millisecond
+const (
+	forceMergePollInterval = 20 * time.Millisecond
+	// checksumRequestTimeout is how long a force merge waits for a concurrent verify to request an earlier checksum.
+	checksumRequestTimeout = time.Second
+)
 
 // WaitForForceMerge returns once the copy's tables no longer hold a document that was replaced, deleted
-// or expired before the OperationForceMerge at seqNo. The merge continues if ctx ends, and after a restart.
+// or expired before the OperationForceMerge at seqNo. It waits for the views of older files.
+// The merge continues if ctx ends, and after a restart.
 func (e *Engine) WaitForForceMerge(ctx context.Context, copyID protocol.CopyID, seqNo uint64) error {
-	for !e.store.HasFinishedForceMerge(copyID, seqNo) {
+	for startTime := time.Now(); !e.store.HasFinishedForceMerge(copyID, seqNo); {
+		if time.Since(startTime) >= checksumRequestTimeout {
+			e.checksums.discardUnstartedJobsBefore(copyID, seqNo) // Their views keep the old files.
+		}
 		if _, err := e.getDocumentCount(copyID); err != nil {
 			return err
 		} else if !timeutil.SleepFor(ctx, forceMergePollInterval) {

@@ -79,6 +79,20 @@ func (e *testEngine) forceMerge(t *testing.T, copyID protocol.CopyID, m *model) 
 	requireNoError(t, e.WaitForForceMerge(ctx, copyID, m.getSeqNo()))
 }
 
+func TestForceMergeDeletesFilesThatAnUnrequestedChecksumKeeps(t *testing.T) {
+	e, m := openEngineWithCopy(t, 0)
+	random := rand.New(rand.NewPCG(1, 0))
+	e.Apply(1, m.appendScans(random, 0, 100, 100))
+	e.forceMerge(t, 1, m)
+	oldPaths := listTablePaths(t, e.options.FS)
+	e.Apply(1, m.appendEntry(protocol.Entry{Operation: protocol.OperationChecksum})) // as replayed after a restart
+	e.Apply(1, m.appendScans(random, 0, 100, 100))
+	e.forceMerge(t, 1, m)
+	if paths := listTablePaths(t, e.options.FS); len(oldPaths) == 0 || slices.Contains(paths, oldPaths[0]) {
+		t.Errorf("tables after the force merge=%v, expected none of %v", paths, oldPaths)
+	}
+}
+
 func TestExpiryDeletesWholeFilesWithoutWritingAny(t *testing.T) {
 	e, m := openEngineWithCopy(t, 0)
 	random := rand.New(rand.NewPCG(1, 0))

@@ -122,7 +122,7 @@ func (s *Store) runMerge(m *merge) {
 }
 
 // HasFinishedForceMerge reports whether the copy has flushed the OperationForceMerge at seqNo, has
-// merged away the garbage from before it, and has deleted the files that no view still uses.
+// merged away the garbage from before it, and has deleted the files that held it.
 func (s *Store) HasFinishedForceMerge(copyID protocol.CopyID, seqNo uint64) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -136,5 +136,7 @@ func (s *Store) HasFinishedForceMerge(copyID protocol.CopyID, seqNo uint64) bool
 	isRunning := func(m *merge) bool {
 		return m.copyID == copyID && m.kind != mergeCombine && m.inputs[0].CleanSeqNo < seqNo
 	}
-	return !slices.ContainsFunc(c.current.planMerges(), isDue) && !slices.ContainsFunc(s.merges.running, isRunning) && s.deleter.isIdle()
+	isKept := func(r *run) bool { return r.CleanSeqNo < seqNo && !r.isDeletionQueued.Load() }
+	return !slices.ContainsFunc(c.current.planMerges(), isDue) && !slices.ContainsFunc(s.merges.running, isRunning) &&
+		!slices.ContainsFunc(c.obsoleteRuns, isKept) && s.deleter.isIdle()
 }

@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"iter"
+	"slices"
 	"sync/atomic"
 
 	"syncset/internal/core/protocol"
@@ -17,6 +18,8 @@ type run struct {
 	copyID       protocol.CopyID
 	tables       []*table.Table
 	versionCount atomic.Int32
+	// isDeletionQueued is set once the deleter has all of the run's files.
+	isDeletionQueued atomic.Bool
 	// isMerging is guarded by the store's mutex.
 	isMerging bool
 }
@@ -109,6 +112,7 @@ func (s *Store) deleteRun(r *run) {
 			return s.fileSystem.Remove(t.Path)
 		})
 	}
+	r.isDeletionQueued.Store(true)
 }
 
 func (s *Store) exciseDatabase(copyID protocol.CopyID) error {
@@ -123,6 +127,12 @@ func (s *Store) replaceVersion(c *storedCopy, next *version) {
 	s.mutex.Lock()
 	previous := c.current
 	c.current, c.isMerged = next.acquireVersion(), false
+	c.obsoleteRuns = slices.DeleteFunc(c.obsoleteRuns, func(r *run) bool { return r.isDeletionQueued.Load() })
+	for _, r := range previous.runs {
+		if !slices.Contains(next.runs, r) {
+			c.obsoleteRuns = append(c.obsoleteRuns, r)
+		}
+	}
 	s.mutex.Unlock()
 	if previous.usesDatabase() && !next.usesDatabase() {
 		c.discardFilters()
