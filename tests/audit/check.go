@@ -134,7 +134,7 @@ func (r *report) checkWriteOrder(operations []*operation, applied map[*operation
 		for i := 1; i < len(writes); i++ {
 			previous, next := applied[writes[i-1]], applied[writes[i]]
 			isNewer := previous.Version < next.Version || previous.Version == next.Version && writes[i].VersionType == "external_gte" ||
-				next.Version == 1 && next.isOnExpiringIndex()
+				next.isOnExpiringIndex() // a version starts again after an expiry
 			r.expectTrue(checkPositions, isNewer && previous.SeqNo < next.SeqNo && (previous.Term <= next.Term || next.Term == 0), "%+v precedes %+v", previous, next)
 		}
 	}
