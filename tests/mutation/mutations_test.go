@@ -135,7 +135,7 @@ var mutations = []mutation{
 	{name: "refuse an attempt for an earlier process as not executed", scenario: "duplicate_attempt_after_restart", patches: []patch{
 		{writeSource, "case h.state == nil || attempt.PrimaryIncarnation < h.firstIncarnation:", "case false:"},
 	}},
-	{name: "accept a reply of an earlier incarnation", patches: []patch{
+	{name: "accept a reply of an earlier incarnation", scenario: "reply_of_earlier_incarnation", patches: []patch{
 		{followerSource, "f != nil && reply.Incarnation >= f.incarnation", "f != nil"},
 	}},
 	{name: "add a copy under an earlier incarnation", scenario: "hazard_08_delayed_addition", patches: []patch{
