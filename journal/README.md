@@ -74,6 +74,7 @@ The [manual](../README.md#documentation) describes the product today.
 
 - [Measurement method](measurement-method.md)
 - [The baseline](baseline.md)
+- [Each feature through each interface](feature-timings.md)
 - [Thirty minutes and 100 million documents per node](sustained-load.md)
 - [Running on 150 and 250 machines](full-scale.md)
 - [Rack faults and latency on 30 machines](thirty-machines.md)
