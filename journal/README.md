@@ -76,6 +76,7 @@ The [manual](../README.md#documentation) describes the product today.
 - [The baseline](baseline.md)
 - [Each feature through each interface](feature-timings.md)
 - [Thirty minutes and 100 million documents per node](sustained-load.md)
+- [Valkey, etcd, and peers of equal size](peer-comparison.md)
 - [Running on 150 and 250 machines](full-scale.md)
 - [Rack faults and latency on 30 machines](thirty-machines.md)
 - [Measuring failures with 150 nodes on one machine](failure-scenarios.md)
