@@ -172,4 +172,7 @@ The design differs in two ways: a refusal follows a wait instead of being immedi
 ### Chance failures
 
 On a machine with a load average of about 150, the new process tests of backup, deployment, faults, operations and transfer passed 8 times each, those of clients 12 times,
-the browser's 6 times and the upgrade 4 times. The S3 test was not among them. No run was on an idle machine.
+the browser's 6 times, the upgrade 4 times and the audit's short test 10 times. The S3 test was not among them. No run was on an idle machine.
+
+The search for the mutation "accept a reply of an earlier incarnation" took over four minutes there, so a change of the draws could have moved it past the 60,000 seeds.
+**Fixed:** the scenario `reply_of_earlier_incarnation` detects it. The other 25 searches each find a violation by seed 1,583.
