@@ -226,3 +226,69 @@ From reading. `tests/faults`, `spec`, `core/invariant` and the simulator's scrip
 | `crypto/sha256` allowed in the core | As strict: it has no I/O, clock or randomness |
 | Chaos, scenarios, `bench`, `tests/load`, the runbook rehearsal | As strict: moved or renamed code, and added figures |
 | `TestReplicationPeersIncludeRecoveringCopies` (`57582d2`) | Deleted with its function. The replacement is tested in `core/replication/status_test.go` |
+
+## Fourth check
+
+Model-labelled, by a model that wrote none of the features. It then made the two fixes below.
+
+The cluster now has TLS, users and two gateways, which get a quarter of the requests and all kinds of fault but disk faults.
+
+### New promises
+
+| Promise | Check |
+|---|---|
+| No response shows a part of an atomic group | A group has two new scans around one to three states with external versions. If a history, an `_mget`, a feed page or a restored index has one item, it must have every other that it covers, at that version or a higher one. No group is partly refused |
+| Nothing expires early; nothing expired, replaced or deleted returns | One index has a retention of 10 s. Its model has one more operation per value, the expiry, which may happen from 10 s after the write was sent, or never |
+| Documents do expire; counts stay exact; copies agree | The final reads wait for overdue keys to be absent. `_count` equals the export, and `verify` runs after each scenario. Two other indices have a long retention, so that writes replace documents of closed partitions |
+| Gateways keep P1 to P8 | All checks apply to their requests |
+| The feed has only committed changes, each key's in order and at most once | Four consumers change the node and the page size with each page, and sometimes pause for up to 20 s. Each change is traced to its write |
+| `caught_up` means every acknowledged write; a 410 has a cause | Checked at each such page. At the end, the documents of each consumer, and of a new one, are a read of every key |
+| A scroll returns each lasting document once | It is a read of every key, without duplicates |
+| A snapshot has every earlier acknowledged write, and a failover only delays it (`backup`) | The restored index is a read of every key during the snapshot. Faults hit both steps, and the previous snapshot is deleted before the restore |
+| `_forcemerge` changes no answer, and erases (`forcemerge`) | It runs under faults. After the load and `"failed":0`, no file of a node with a copy has a deleted document's text, which was found before. Compressed text would be missed |
+| `recover-cluster` loses no write, index, template or user (`recover-cluster`) | All checks continue through the loss of all controller disks |
+| The role `create` | Half of the groups come from a scanner. Its gets, searches, updates, deletes and overwrites must get 403 and have no effect |
+| The upgrade from `c95852f` (`--upgrade-from`) | Each process is upgraded, three are rolled back and upgraded again, and the upgrade is finalized, with faults in between. The new features start then |
+
+Each of 21 new altered records fails the expected check. A server with three mutations (no groups in the log, expiry at 8 s, and
+`caught_up` two entries early) had 2, 31 and 45 violations of those three checks in 43,348 operations.
+
+Not checked: the upper bound of lateness for expiry, the ages of restored documents, S3, sliced scrolls, password rotation, and, in these runs, power loss and clock jumps.
+
+### Findings
+
+No run lost a write or returned a wrong document.
+
+1. **The control plane hung for good after `recover-cluster`** (seed 502). An index had been created but not placed, and the leader enumerated
+   the shard ids from that index to the newest one, across the recovery's gap of 2^51. The next leader did the same. Shards kept serving, but no copy
+   was added and nothing expired. The leader now iterates over existing shards. Test: `TestIndexFromBeforeRecoveryIsPlacedAfterIt`.
+2. **`_forcemerge` answered `"failed":0` while a table still had the deleted document** (seed 501). A restarted node had replayed a `verify` entry, whose
+   view keeps the old files for a minute. The merge now discards such views and waits for all others. Test: `TestForceMergeDeletesFilesThatAnUnrequestedChecksumKeeps`.
+3. `_forcemerge` can fail for as long as copies keep moving. Erasing a log waits for 30 s after each catch-up, every further request moves the target of those that
+   wait, and five configuration changes end a shard's attempts. It reports that truthfully, and is not changed. The audit erases after the load.
+4. `recover-cluster` asks for `--accept-data-loss` if a node had not yet created its copy of an index that was a few milliseconds old. That is as documented.
+   The audit consents only for its short-lived indices.
+5. A feed page with a group of twelve 1 MiB documents got 413 on a node with a budget of 128 MiB. That is the documented limit for one request.
+
+### Changes to the audit
+
+| Change | Reason |
+|---|---|
+| The wait for health uses `_cluster/health`, and ignores the status's recent failures and, while links are blocked, its unanswered nodes | The status now reports both. The first delayed each scenario, and the second failed `bad-links` with seed 501 |
+| In `go test`, P5 is a condition: without a majority, every node and gateway must write to and read from every shard, on a cluster with `--failure-timeout 1m` | The limit of 0.9 s, and a promotion for a slow node just before the fault, depend on the machine's load. Long runs keep the limit |
+| Versions in the expiring index need not rise | Two runs had one false violation each: a key expired, and an unanswered delete gave it version 1 again. The model still checks each version |
+
+### Runs
+
+All ran on one machine with a load average of 120 to 240 on 32 cores. "Faults" counts injected faults and operator actions.
+
+| Commit | Run | Operations | Faults | Result |
+|---|---|---|---|---|
+| `164532b` | Seed 501, partitions | 264,106 | 75 | **Failed** in `bad-links` through the audit's wait; finding 5 |
+| `20beea6` | Seed 502, partitions | 154,024 | 2 | **Failed** without its read-back: finding 1 |
+| `20beea6` | Seed 503, mostly backups, recovery and disk faults | 261,773 | 139 | 0 violations |
+| `20beea6` | Seeds 501 to 504, 25 recoveries | 54,441 | 50 | 0 |
+| `011e20e` with fix 1 | Seed 502, partitions | 259,175 | 100 | 0, after the checker's correction |
+| `011e20e` with fix 1 | Seed 501, partitions | 264,977 | 97 | **1**: finding 2 |
+| `011e20e` with fix 1 | Seed 504, upgrade, partitions | 156,113 | 95 | 0 |
+| Just before `26fb8d8`, with both fixes | Seed 501 with partitions; seed 505 | 265,717; 257,631 | 100; 128 | 0 |
