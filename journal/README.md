@@ -43,6 +43,7 @@ The [manual](../README.md#documentation) describes the product today.
 - [Storage and rebuild faults](storage-faults.md)
 - [The cost and cancellation of `verify`](verify.md)
 - [Snapshots and restores](backup.md)
+- [The change feed and scroll](change-feed.md)
 
 ## API, clients and operations
 
