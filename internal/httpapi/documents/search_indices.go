@@ -91,10 +91,11 @@ func (h *handlers) omitEmptyShards(call *rest.Call, state *cluster.State, reads 
 			}
 			continue
 		case h.catalog.GetLeaderName() != "":
-			// Only the control plane can confirm that the shard is still unplaced.
+			// Only the control plane can confirm that the shard is still unplaced. If the leader fails
+			// meanwhile, the read is sent, since other nodes may know the placement.
 			if refreshed == nil {
 				if refreshed, err = h.catalog.RefreshState(call.GetDeadline()); err != nil {
-					return nil, err
+					refreshed = &cluster.State{}
 				}
 			}
 			if shard := refreshed.GetShard(read.shard); shard != nil && shard.PrimaryCopyId == 0 {
