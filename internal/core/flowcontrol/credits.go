@@ -11,10 +11,8 @@ const (
 	// failover does not block the others.
 	holdTimeout = 200 * time.Millisecond
 	// A unit is 1/unitsPerWindow of Options.WindowSize: 16 KiB, or about 40 scans. A smaller live attempt
-	// needs no credit.
+	// needs no credit, and the bulk window is at least one unit.
 	unitsPerWindow = 512
-	// The bulk window is at least 1/minBulkDivisor of a unit, which allows one attempt per tick.
-	minBulkDivisor = 4
 	// initialBulkUnits is the largest window that a new backlog gets beside live requests.
 	initialBulkUnits = 8
 	// A window of at most maxTickedBulkUnits is refilled only once per tick. Refilling it on each reply
@@ -177,5 +175,5 @@ func (c *Credits) adaptBulkWindow(meanLatency time.Duration) {
 	default:
 		limit += limit / increaseDivisor
 	}
-	c.bulk.limit = min(max(limit, c.unitSize/minBulkDivisor, 1), c.live.limit)
+	c.bulk.limit = min(max(limit, c.unitSize), c.live.limit)
 }

@@ -15,9 +15,9 @@ func TestBulkWindowFollowsLiveLatency(t *testing.T) {
 		expectedLimit int
 	}{
 		{"no backlog", 3 * step, false, initialBulkUnits * unitSize},
-		{"backlog that slows live requests", 6 * step, true, unitSize / minBulkDivisor},
+		{"backlog that slows live requests", 6 * step, true, unitSize},
 		{"no live requests", 0, true, windowSize},
-		{"live requests return", 6 * step, true, unitSize / minBulkDivisor},
+		{"live requests return", 6 * step, true, unitSize},
 		{"backlog ends", 6 * step, false, initialBulkUnits * unitSize},
 		{"harmless backlog", 6 * step, true, windowSize},
 	} {
