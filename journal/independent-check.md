@@ -292,3 +292,4 @@ All ran on one machine with a load average of 120 to 240 on 32 cores. "Faults" c
 | `011e20e` with fix 1 | Seed 501, partitions | 264,977 | 97 | **1**: finding 2 |
 | `011e20e` with fix 1 | Seed 504, upgrade, partitions | 156,113 | 95 | 0 |
 | Just before `26fb8d8`, with both fixes | Seed 501 with partitions; seed 505 | 265,717; 257,631 | 100; 128 | 0 |
+| `26cfabd` | Seed 506, partitions, mostly the new scenarios; seed 507, upgrade | 316,809; 265,007 | 129; 167 | 0 |
