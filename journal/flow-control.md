@@ -68,9 +68,9 @@ On an idle 32-core machine at `da2df1a`, with no eviction in any run:
 | `burst`, two cores | 11, 15, 16, 20, 23 and **54** s. That run measured 29,828 per second before and 26,200 after |
 
 **The burst goal of 30 s is missed in one of six.** Roofline: a 5 s burst at a share u of the capacity drains in 5u / (1 - u) seconds, which is 20 s at 0.8, 30 s at 0.857 and 51 s
-at the 0.91 of both slow runs. So the drain follows the roofline, and the 10 s probe on a young index overestimated the sustained capacity. A longer probe was not run.
+at the 0.91 of both slow runs. So the drain follows the roofline, and the 10 s probe on a young index overestimated the sustained capacity. A longer probe follows below.
 
-`backlog` was run only on an 8-core VM with `--backlog 15000`, where both versions miss 2x: live p99 rose 12.0x at `c5d4570` and 14.9x at `c95852f`, at 30,000 scans per second each.
+`backlog` was first run on an 8-core VM with `--backlog 15000`, where both versions miss 2x: live p99 rose 12.0x at `c5d4570` and 14.9x at `c95852f`, at 30,000 scans per second each.
 The uploads' first second (240 and 261 ms) dominates; typical seconds were at about 14 and 12 ms, from 6.4 and 4.5 ms.
 
 ## What was found
@@ -88,3 +88,47 @@ The uploads' first second (240 and 261 ms) dominates; typical seconds were at ab
 **Why the capacity falls under a backlog** on these machines: 12,000 active connections touch about 600 MB of new stacks and buffers, and page faults are slow in a nested VM.
 The first one to three seconds of `overload` serve a quarter of the capacity. In profiles of 15 s, `memmove` rose from 8 to 12%, and system calls fell from 41 to 29%.
 After the pause, garbage collections took 0.5 to 2 s. Refusals cost nothing, since there were none.
+
+## Bursts and pauses at `caf6a5c`
+
+On 32 cores and tmpfs, with no Raft entry, lost write or abandoned request in any run.
+
+- **Six bursts drained after 12, 15, 15, 12, 13 and 13 s**, with `--warm-up 40s --baseline 20s`. The capacity was 20,145 to 20,651 per second before and 2 to 5% lower afterwards.
+  That is a quarter to a third below the 54 s run's, on another host with 4.9% of steal time. The drains beat the roofline of 20 s, so the cluster served more under the backlog
+  than in the probe; the cause was not measured. The flow control below 4,096 requests is unchanged, so this series does not show that the 54 s run cannot recur with a short probe.
+  Profile of one node: client connections 68%, of which request handlers 19 points; event loop 18%; flushes 4%.
+- **Three secure pauses drained after 17, 21 and 17 s.**
+
+## A hot shard
+
+With the class for hot shards removed, an active limit refused all shards alike. Since `cc4795b`, a shard with at most half of an equal share of the limit in flight is exempt from it.
+At most as many requests as the limit are exempt, because with thousands of shards most have none in flight. Nothing is counted while the limit is off.
+In the model, with nine requests in ten for one shard at twice the capacity, no other shard is refused, also if the hot one then stalls.
+**Wrong first version:** it counted queued requests too. Those queued before the limit began kept their shards above the share, and 2,828 of 5,684 other requests were refused.
+
+Below 4,096 slow requests there is no limit, and so no isolation of latency when the hot shard uses up the CPU. In one run of `hot-shard` on four cores, goodput was 1.15 of the
+capacity and nothing was refused, but the other shards' p99 was 307 ms, against 326 ms for the hot one. The exemption is therefore tested only in the model and the simulator.
+
+## Depot uploads: live p99 within 2x is missed
+
+`syncset scenario backlog` at `caf6a5c`, alone on 32 cores and one disk. Only the crashed node lost copies, and no upload was refused. The previous release had 1.87 to 1.98 at this size,
+on another day and without a run beside these, so a regression is not ruled out.
+
+| Variant, one run each | Scans per depot | Scans/s | p99 before; during, ms | Ratio | p99 of most seconds | First second | Crash |
+|---|---|---|---|---|---|---|---|
+| Unchanged, with 1.8% of steal time | 50,000 | 31,448 | 2.78; 13.06 | **4.69** | 4.2 to 20 | 23 | 48 |
+| Unchanged, with 0.03% | 50,000 | 33,306 | 2.86; 7.68 | **2.68** | 4.5 to 6.2 | 33 | 25 |
+| Alternative: a minimum window of 4 KiB instead of 16 (`047bbaa`, reverted) | 2,000 | 34,107 | 2.98; 11.26 | 3.79 | 3.5 to 5.1 | 33 | 33 |
+| Alternative: `GOMAXPROCS=8` | 3,500 | 40,949 | 3.18; 17.15 | 5.39 | 4.3 to 19 | 51 | 40 |
+
+The alternatives' ratios cover only 11 s, with the first second and the crash, so compare their other columns. The smaller minimum did not lower the upload rate, so on a quiet
+host the window is not held at its minimum. More threads did not help. [background-load.md](background-load.md) has earlier alternatives.
+
+**Profile** of one node (first run, 0.67 cores): event loop 33%, of which frames to peers 14 points; log writer 18%; HTTP 16%; Go scheduler 16%; receiving frames 10%. CPU time is not short.
+
+**Why live writes wait.** They share the log with the uploads. In the second run one node's log went from 1,036 syncs per second of 0.56 ms to 1,239 of 0.69 ms, so from 58% to 86% busy,
+and the share of syncs above 1 ms rose from 4% to 13%. The credits cannot see that tail: they hold the *mean* within a quarter, and most medians did stay at 1.8 to 2.0 ms, from 1.5.
+
+**Roofline.** At 86% nearly every live write waits for a running sync and then for its own, on the slowest of three copies, which tends toward 2x; most seconds are at 1.6x to 2.2x.
+The slowest 1% of a 150 s run is only 1.5 s of requests. The first second, the crash and above all the rebuild exceed that: its 17 s had p99 values of 6 to 109 ms. A rebuild is paced
+by `--recovery-rate` and not by credits. Not tried: credits that follow a high percentile, a rebuild that yields to live latency, and bulk entries that wait for a live write's sync.
