@@ -92,12 +92,18 @@ func (v *Verifier) SetTime(now time.Duration) {
 
 // ApplyState installs a newer cluster state. The node's copies must have applied it already.
 func (v *Verifier) ApplyState(state *cluster.State, incarnation uint64) {
-	if v.state == nil || v.state.Witnesses.GetEpoch() != state.Witnesses.GetEpoch() {
+	if v.state == nil || !isSameLayout(v.state.Witnesses, state.Witnesses) {
 		v.selectPeers(state.Witnesses.GetGroups())
 	}
 	v.state, v.origin = state, cmp.Or(v.origin, incarnation)
 	v.reportStateVersion()
 	v.countAnswers()
+}
+
+// isSameLayout also compares the groups, because a cluster recovery can issue an epoch number again.
+func isSameLayout(a, b *protocol.WitnessLayout) bool {
+	return a == b || a.GetEpoch() == b.GetEpoch() &&
+		slices.EqualFunc(a.GetGroups(), b.GetGroups(), func(x, y *protocol.WitnessGroup) bool { return slices.Equal(x.NodeIds, y.NodeIds) })
 }
 
 // selectPeers uses the node's own group, or any group if it is in none. Each node starts with its

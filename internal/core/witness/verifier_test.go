@@ -167,3 +167,15 @@ func TestAwaitedStateVersionIsReportedOnceApplied(t *testing.T) {
 		t.Fatalf("sent {%v}, expected applied_state_version=20", f.lastMessage)
 	}
 }
+
+func TestEpochReissuedByClusterRecoveryReplacesThePeers(t *testing.T) {
+	f := newFixture(t, 1, buildState(1))
+	f.expectProbes(2, 3, 4)
+	recovered := buildState(2)
+	recovered.Witnesses.Groups[0].NodeIds = []uint64{1, 7, 8}
+	f.ApplyState(recovered, origin)
+	f.advanceClock(10 * time.Millisecond)
+	f.expectProbes(7, 8)
+	f.deliverReplies(1, recovered.GetCatalogVersion(), 7)
+	f.expectResults(map[any]bool{"first": true})
+}
