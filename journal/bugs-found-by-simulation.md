@@ -20,6 +20,8 @@ the simulator at the time; its random choices have changed since, so the lasting
 | A primary that reaches the controllers and no node stays primary | About half of the seeds that isolated a node permanently, as soon as that check existed | An idle primary times nothing, and requests for it could not reach it. Every earlier partition had healed, which hid this | Forwarding nodes report unanswered attempts, and the leader makes the reported node contact its members. Scenario `idle_primary_cut_off_from_nodes` |
 | The same, with replicas that had failed recently | 30 of about 17,000 seeds after that fix; then 11 of 25,000; then 2 in the first 53,000 of a longer run | Isolation was judged once, and counted only accused nodes without a recent failure. My first two fixes were each incomplete: renewing the accusations did not help during a hold, and the longer margin for held nodes exceeded the suspicion's lifetime | A report renews the accusations and extends the suspicion; a held node counts after one failure timeout |
 | Messages multiply without bound | One seed, which used 80 GB before it was stopped | A lagging follower can never be sent the full global checkpoint, so with `CheckpointDelay` 0 every flush sent it another empty append, and each refusal caused a flush. The production delay limited this to one useless message per 50 ms | Send only a checkpoint that the follower can use. The simulator now ends a run after 1,000,000 events |
+| An isolated primary with one in-sync replica and one recovering copy stays primary | Seed 1491634, in a run of a million | `c` still relayed to `b` through `a` when `a` was cut off, so `c` was judged isolated and `a` was promoted. Isolation needs removal requests against two healthy nodes, and a primary never asks to remove a recovering copy | Once all replicas have failed, the primary's report of a recovering copy's node as unresponsive counts too. In this seed the shard still waits 10 s: only one node of three may be degraded, and the wrong verdict on `c` lasts that long. `TestUnresponsiveRecoveringCopyAlsoRevealsAnIsolatedPrimary` |
+| A gateway cannot confirm its list of indices without a controller majority (P5) | Seeds 1509000 and 1845792, in the same run | A cluster recovery from an older state issued a witness epoch number again, with other nodes. The gateway compared only the numbers, and kept probing replaced nodes | The verifier also compares the groups. `TestEpochReissuedByClusterRecoveryReplacesThePeers` |
 
 ## Corrections to the promises
 

@@ -294,6 +294,26 @@ func TestSuccessiveRemovalsAlsoRevealAnIsolatedPrimary(t *testing.T) {
 	h.runUntil(200*time.Millisecond, "a replica leads", func() bool { return h.getPrimaryNode() != members[0] })
 }
 
+func TestUnresponsiveRecoveringCopyAlsoRevealsAnIsolatedPrimary(t *testing.T) {
+	h := newHarness(t, defaultOptions, 3, 3, 1)
+	members := h.listMemberNodes()
+	reportUnresponsive := func(sender, reported *modelNode) {
+		h.leader.HandleNodeMessage(h.now, sender.id, &protocol.NodeMessage{UnresponsiveNodeIds: []uint64{reported.id}})
+	}
+	h.blocksCatchUp = true
+	h.requestRemoval(members[2])
+	h.runFor(5 * time.Second) // The removal request expires.
+	h.requestRemoval(members[1])
+	reportUnresponsive(members[1], members[0])
+	h.runFor(time.Second)
+	if h.getPrimaryNode() != members[0] {
+		t.Fatalf("shard={%v}, expected the primary to stay while it reaches the recovering copy", h.state.GetShard(1))
+	}
+	reportUnresponsive(members[0], members[2])
+	reportUnresponsive(members[1], members[0])
+	h.runUntil(time.Second, "the replica leads", func() bool { return h.getPrimaryNode() == members[1] })
+}
+
 func TestPrimaryThatReportsTwoCrashesFirstKeepsItsRoles(t *testing.T) {
 	h := newHarness(t, defaultOptions, 9, 3, 27)
 	members := h.listMemberNodes()

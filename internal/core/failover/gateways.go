@@ -19,6 +19,7 @@ func (l *Leader) handleForwarderMessage(sender *nodeMonitor, message *protocol.N
 	for _, id := range message.GetUnresponsiveNodeIds() {
 		if monitor := l.monitors[id]; monitor != nil {
 			monitor.needsMemberCheck = true
+			sender.isolation.recordUnresponsiveReport(l.now, id)
 		}
 	}
 	if message.GetBarrierId() != 0 {

@@ -18,6 +18,8 @@ const (
 type isolationDetector struct {
 	// removalRequestTimes holds when the node began to ask for the removal of copies on each other node.
 	removalRequestTimes map[protocol.NodeID]time.Duration
+	// unresponsiveReportTimes holds when the node last reported each other node as unresponsive.
+	unresponsiveReportTimes map[protocol.NodeID]time.Duration
 	// suspicionEndTime follows a request that leaves a shard without any working replica.
 	suspicionEndTime time.Duration
 	isolationEndTime time.Duration
@@ -39,13 +41,30 @@ func (t *statusTracker) recordRemovalRequest(shard *protocol.Shard, change *prot
 		}
 		suspected := t.monitors[member.NodeId]
 		suspected.isSuspected = !suspected.isConnected
-		if earlier, exists := isolation.removalRequestTimes[member.NodeId]; !exists || t.now-earlier > removalRequestWindow {
-			isolation.removalRequestTimes[member.NodeId] = t.now
-		}
+		isolation.recordRequestTime(t.now, member.NodeId)
 	}
 	if removesAllReplicas {
 		isolation.suspicionEndTime = t.now + t.options.FailureTimeout
+		// A primary never asks to remove a recovering copy, so its report of that node counts instead.
+		for _, recovering := range shard.Recovering {
+			if reportTime, exists := isolation.unresponsiveReportTimes[recovering.NodeId]; exists && t.now-reportTime <= removalRequestWindow {
+				isolation.recordRequestTime(t.now, recovering.NodeId)
+			}
+		}
 	}
+}
+
+func (d *isolationDetector) recordRequestTime(now time.Duration, node protocol.NodeID) {
+	if earlier, exists := d.removalRequestTimes[node]; !exists || now-earlier > removalRequestWindow {
+		d.removalRequestTimes[node] = now
+	}
+}
+
+func (d *isolationDetector) recordUnresponsiveReport(now time.Duration, node protocol.NodeID) {
+	if d.unresponsiveReportTimes == nil {
+		d.unresponsiveReportTimes = map[protocol.NodeID]time.Duration{}
+	}
+	d.unresponsiveReportTimes[node] = now
 }
 
 // isIsolated reports whether the node has recently asked to remove all replicas of a shard, and has
