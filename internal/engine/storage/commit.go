@@ -24,6 +24,7 @@ func (s *Store) Commit(updates []Update) error {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	defer s.signalChange()
+	defer s.signalMaintenance() // The signal of an ingestion can precede the publication of a new purge horizon.
 	for _, update := range updates {
 		if update.Table != nil {
 			defer update.Table.Discard()
