@@ -58,3 +58,6 @@ state first. The held replies of `retention_stamp_before_commit` reach the same 
 
 Seed search found one fault in the first version. On an idle shard, the message with the checkpoint of an expiry is sent once. If it was lost, the
 replica kept the expired documents and their files until the next write. That checkpoint now travels in a round that is repeated until each member replies.
+
+A run of a million seeds found its counterpart (seed 1457798). The only document of a partition was deleted, and the checkpoint of that delete was lost. The primary saw an empty
+partition and never closed it, so an idle replica kept the document's bytes. A partition now closes if it has had any write.

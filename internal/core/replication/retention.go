@@ -76,7 +76,7 @@ func (p *primary) expireDuePartitions(retention time.Duration) {
 // The spans are fixed on the clock, so a failover does not restart them.
 func (p *primary) closeDuePartition(span time.Duration) {
 	logged := &p.retention.logged
-	isDue := logged.Open.DocumentCount > 0
+	isDue := logged.Open.LastWriteSeqNo != 0 // Even if all are deleted: only an expiry is certain to reach idle replicas.
 	if count := len(logged.Closed); isDue && count > 0 {
 		last, phase := logged.Closed[count-1], time.Duration(p.shardID*closePhaseMultiplier%uint64(span))
 		spanStart := p.host.state.RetentionClock - (p.host.state.RetentionClock+phase)%span
