@@ -47,3 +47,9 @@ test, which is not about failure detection, raises the failure timeout.
 An earlier prototype showed that `bench` moved all clients away from a node whose health probe took over 1 s. An overloaded node is slow to accept the probe's new
 connection while it answers on old ones, so its load went to the others, which then failed their probes too. A node now stays in use
 if it completed or refused a request during the probe.
+
+## Thirty minutes with every fault
+
+`syncset chaos --duration 30m --gateways 1` passed at a268df4 (seed 191080948), at a load average of 150 to 280: 677 faults, 973,697 acknowledged writes and 1.7 million reads. The faults included 24 read errors, 42 hung disks,
+39 full disks and 34 descriptor limits; 22 started during a snapshot and 7 during log trimming. The cluster turned green by itself within 10.9 s each time. The feed's consumer was killed 558 times, 17,371 documents expired,
+and five snapshots were restored.

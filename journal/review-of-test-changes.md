@@ -176,3 +176,15 @@ the browser's 6 times, the upgrade 4 times and the audit's short test 10 times. 
 
 The search for the mutation "accept a reply of an earlier incarnation" took over four minutes there, so a change of the draws could have moved it past the 60,000 seeds.
 **Fixed:** the scenario `reply_of_earlier_incarnation` detects it. The other 25 searches each find a violation by seed 1,583.
+
+## Failures in repeated runs beside a load on every core
+
+`go test ./...` ran repeatedly on the newest commit at a load average of 130 to 250. Five of the first 20 runs failed, and one run of the race detector:
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestSecureCluster`, twice | An attempt that the deadline interrupted hid the TLS error of the earlier ones | Product: both commands use `RetryUntilSuccess`, which keeps the cause |
+| `TestLostRackIsRebuilt` | A copy was being rebuilt when the scenario measured it | The scenario waits for its precondition |
+| `TestSecureGateway` | A search got 503 if the leader died while it checked a shard that looked unplaced | Product: the read is sent |
+| `TestPurgeRemovesTombstonesFromDisk`, released format | The purge could miss its wake-up, and then waited for the next compaction | Product: a commit wakes it |
+| `TestLeaderChangesNeedNoNewConnection` | By design, a node drops the connection of an old leader that has not ended its session when the new one answers | Test: one reconnection is allowed for each such session, and none otherwise |

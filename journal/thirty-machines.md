@@ -44,3 +44,14 @@ nodes were within 11 ms of that. Direct clients of the lost rack were not part o
 - **Three writes ended as unknown** in one second, eight seconds after a rack had restarted, when primaries were being handed back. None was lost or applied twice. The cause was not established. A restarted copy
   cannot vouch for requests from before its verification, which would fit.
 - The fill used 2 KB documents, so that 3 GiB per node took under a minute. The index had no retention.
+
+## Thirty minutes without a fault
+
+151 million requests at 33a46a3, with 97 million documents read back: 0 lost, 0 stale, 0 wrong. Nodes peaked at 717 to 898 MiB of their 1,024.
+
+- The control plane's state did not change for 29 minutes 24 seconds. Then the provider lost one node's virtual machine. That verdict was right, but it makes the run 36 seconds short of 30 fault-free minutes.
+  Its direct clients waited 1,061 ms, one timeout. The longest wait of the others in that second was 253 ms.
+- One needless election occurred, among controllers with one core each. It evicted nobody. Its cause was not established.
+- The overall p99 of 117 ms and the longest wait of 1.6 s come from one generator that fell behind. The other eight had a p99 of 60 to 81 ms. That is more than the 45 ms of the earlier run, and
+  was not investigated; the data had grown, and the machines' speeds vary.
+- The jittery network was not repeated on these machines, for lack of budget.
