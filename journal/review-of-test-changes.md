@@ -188,3 +188,5 @@ The search for the mutation "accept a reply of an earlier incarnation" took over
 | `TestSecureGateway` | A search got 503 if the leader died while it checked a shard that looked unplaced | Product: the read is sent |
 | `TestPurgeRemovesTombstonesFromDisk`, released format | The purge could miss its wake-up, and then waited for the next compaction | Product: a commit wakes it |
 | `TestLeaderChangesNeedNoNewConnection` | By design, a node drops the connection of an old leader that has not ended its session when the new one answers | Test: one reconnection is allowed for each such session, and none otherwise |
+
+An independent, model-labelled check found the first version of that last change too loose: a node that dropped its connection at every end of a session passed. The test now counts every ended session, and that mutation fails 5 of 5 runs.

@@ -44,11 +44,11 @@ func TestNodeLeavesSilentLeader(t *testing.T) {
 	}
 }
 
-// sessionCounter counts the sessions in a node's log that a controller has not ended.
+// sessionCounter counts the sessions in a node's log that have not ended.
 type sessionCounter struct{ openCount atomic.Int64 }
 
 func (c *sessionCounter) Write(line []byte) (int, error) {
-	c.openCount.Add(int64(bytes.Count(line, []byte("connected to the control-plane leader")) - bytes.Count(line, []byte("the controller ended it"))))
+	c.openCount.Add(int64(bytes.Count(line, []byte("connected to the control-plane leader")) - bytes.Count(line, []byte("control-plane session ended"))))
 	return len(line), nil
 }
 
