@@ -58,6 +58,19 @@ leader asks three replication peers of the suspect to ping it. One worker then w
 [Benchmarks](../docs/benchmarks.md#gateways) has the tables. One of three rack crashes took 128 ms against a limit of 100, and the others 61 and 63. That run's
 timeline was not kept, so the cause is unknown. Repeats on a machine with a load average above 100 showed nothing usable.
 
+The rack crash was then repeated on the idle machine, alternating the two commits:
+
+| Longest wait, ms | Runs |
+|---|---|
+| 787f52e again | 74, **179**, 98 |
+| 48c2397 | 80, 69, 90 |
+| The same with `--max-batch-interval=0` on the gateways | 89, 77, 94 |
+| The same with six gateways | 77, 92, 70 |
+
+All nine runs of the later commit meet the limit, but no change was aimed at the outliers, so they may remain. By the controllers' logs, the nodes are recorded as down 30 to 41 ms after the kill, with all 300 promotions in
+that entry or the next, and all nodes have applied the change 49 to 58 ms after it was committed. That is 80 to 100 ms before the last node knows, which is the floor for a request at that node and leaves no slack. The run with 179 ms had the
+same figures there (40 and 52 ms), so its delay came after the distribution. It is still unexplained.
+
 On loopback a gateway is an extra hop: 0.25 ms over a client that routes by itself at 2,000 requests/s, and 0.8 to 1.3 ms at 20,000 through one gateway.
 Direct clients with the documented settings waited 1.02 s in the test, which is one timeout (one run).
 
