@@ -293,3 +293,11 @@ All ran on one machine with a load average of 120 to 240 on 32 cores. "Faults" c
 | `011e20e` with fix 1 | Seed 504, upgrade, partitions | 156,113 | 95 | 0 |
 | Just before `26fb8d8`, with both fixes | Seed 501 with partitions; seed 505 | 265,717; 257,631 | 100; 128 | 0 |
 | `26cfabd` | Seed 506, partitions, mostly the new scenarios; seed 507, upgrade | 316,809; 265,007 | 129; 167 | 0 |
+| `336f4f7` | Seed 508, partitions; seed 509, upgrade | 286,750; 284,149 | 100; 169 | 0 |
+| `48c2397`, after the last fixes | Seed 510, partitions; seed 511, upgrade; 4 minutes each | 225,304; 210,800 | 91; 138 | 0 |
+
+### Review of `5cfb2f7`
+
+That change to `TestLeaderChangesNeedNoNewConnection` was **looser**: it allowed a reconnection for every session that ended with another error than the
+controller's notice. A node that drops its connection after each session passed it 5 times of 5, and failed the earlier test each time. Counting every logged
+end of a session fails that mutation 5 times of 5, and passed 60 runs without it.
