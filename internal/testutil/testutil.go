@@ -2,6 +2,7 @@
 package testutil
 
 import (
+	"os"
 	"testing"
 	"time"
 )
@@ -24,5 +25,13 @@ func WaitUntil(t testing.TB, description string, condition func() bool) {
 		if time.Now().After(deadline) {
 			t.Fatalf("timeout after %s waiting until %s", waitTimeout, description)
 		}
+	}
+}
+
+// SkipUnlessLong skips a test that takes too long for the default suite. CI sets SYNCSET_LONG_TESTS.
+func SkipUnlessLong(t testing.TB) {
+	t.Helper()
+	if os.Getenv("SYNCSET_LONG_TESTS") == "" {
+		t.Skip("set SYNCSET_LONG_TESTS=1 to run this test")
 	}
 }
