@@ -78,7 +78,8 @@ func countIndices(reads []shardRead) (indexCount int) {
 }
 
 // omitEmptyShards removes the reads of shards that are deleted and fenced, or were never placed, so that
-// a creation or deletion that waits for nodes fails no search that can do without them.
+// a creation or deletion that waits for nodes fails no search that can do without them. A shard that is being
+// restored is not empty, even before its placement, so its read waits for the data.
 func (h *handlers) omitEmptyShards(call *rest.Call, state *cluster.State, reads []shardRead) (_ []shardRead, err error) {
 	var refreshed *cluster.State
 	remaining := reads[:0]
@@ -90,7 +91,7 @@ func (h *handlers) omitEmptyShards(call *rest.Call, state *cluster.State, reads 
 				return nil, err
 			}
 			continue
-		case h.catalog.GetLeaderName() != "":
+		case index.Restore == nil && h.catalog.GetLeaderName() != "":
 			// Only the control plane can confirm that the shard is still unplaced. If the leader fails
 			// meanwhile, the read is sent, since other nodes may know the placement.
 			if refreshed == nil {

@@ -104,6 +104,12 @@ func (h *handlers) collectCopyReports(query catQuery) map[protocol.CopyID]*servi
 	return copyReports
 }
 
+// hasStatistics reports whether report counts the shard's documents. A copy that is damaged or waits for a restore
+// would report zero.
+func hasStatistics(shard *protocol.Shard, report *service.CopyReport) bool {
+	return report != nil && !report.IsDamaged && !shard.IsRestoring
+}
+
 func (h *handlers) listIndexRows(query catQuery) (rows []row, _ error) {
 	reports, selectedHealth := h.collectCopyReports(query), query.call.GetChoice("health", "green", "yellow", "red")
 	for _, index := range query.indices {
@@ -114,7 +120,8 @@ func (h *handlers) listIndexRows(query catQuery) (rows []row, _ error) {
 			isComplete             = true
 		)
 		for _, shard := range catalog.IterateShards(query.state, index) {
-			health, isComplete = max(health, query.view.GetShardHealth(shard)), isComplete && reports[shard.PrimaryCopyId] != nil
+			health = max(health, query.view.GetShardHealth(shard))
+			isComplete = isComplete && hasStatistics(shard, reports[shard.PrimaryCopyId])
 			for _, member := range shard.InSync {
 				if report := reports[member.Id]; report != nil {
 					if totalSize += byteSize(report.SizeBytes); member.Id == shard.PrimaryCopyId {
@@ -151,7 +158,7 @@ func (h *handlers) listShardRows(query catQuery) (rows []row, _ error) {
 				if listed.isPrimary {
 					role = "p"
 				}
-				if report := reports[listed.id]; report != nil {
+				if report := reports[listed.id]; hasStatistics(shard, report) {
 					statistics = row{report.DocumentCount, byteSize(report.SizeBytes)}
 				}
 				if node := listed.node; node != nil {
