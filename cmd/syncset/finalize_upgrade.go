@@ -15,7 +15,7 @@ func newFinalizeUpgradeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "finalize-upgrade", Short: "Enable this release's features once every process runs it", Args: cobra.NoArgs,
 		Long: "Raise the cluster version, which enables this release's formats and features. It is refused while a\n" +
-			"node or controller runs the previous release. Afterwards that release can no longer join the cluster\n" +
+			"node, gateway or controller runs the previous release. Afterwards that release can no longer join the cluster\n" +
 			"or open its data directories. The command is safe to repeat.",
 	}
 	return bindOperation(command, time.Minute, func(ctx context.Context, operator admin.Operator, _ []string) (string, error) {

@@ -80,9 +80,7 @@ func (f *setUserFlags) saveBatch(command *cobra.Command, names []string, update 
 		}
 		updates[name] = update
 	}
-	if len(names) == 1 { // A node of the previous release has only this route.
-		err = sendUsersRequest(command.Context(), f.options, http.MethodPut, names, update, nil)
-	} else if err = sendUsersRequest(command.Context(), f.options, http.MethodPut, nil, updates, nil); err != nil {
+	if err = sendUsersRequest(command.Context(), f.options, http.MethodPut, nil, updates, nil); err != nil && len(names) > 1 {
 		err = fmt.Errorf("save the users %s to %s: %w", names[0], names[len(names)-1], err)
 	}
 	for i := 0; i < len(names) && err == nil; i++ {

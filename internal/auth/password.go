@@ -44,7 +44,7 @@ func isFastHash(hash []byte) bool {
 	return bytes.HasPrefix(hash, []byte(fastHashPrefix))
 }
 
-// computeSlowHash validates password and returns its bcrypt hash, which the previous release also reads.
+// computeSlowHash validates password and returns its bcrypt hash.
 func computeSlowHash(password string) ([]byte, error) {
 	if len(password) < minPasswordLength || len(password) > maxPasswordLength {
 		return nil, fmt.Errorf("password must have %d to %d bytes", minPasswordLength, maxPasswordLength)

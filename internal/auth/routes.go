@@ -96,11 +96,7 @@ func (h userHandlers) putUsers(call *rest.Call) error {
 }
 
 func (h userHandlers) commitUpdates(call *rest.Call, updates map[string]UserUpdate) error {
-	recentState := h.catalog.GetRecentState(call)
-	if err := rest.RequireFinalizedUpgrade(recentState, "changing several users at once"); err != nil && len(updates) > 1 {
-		return err
-	}
-	hashes, err := hashPasswords(updates, recentState.IsUpgradeFinalized())
+	hashes, err := hashPasswords(updates)
 	if err != nil {
 		return rest.NewArgumentError("%v", err)
 	}
@@ -130,15 +126,7 @@ func (h userHandlers) commitChanges(call *rest.Call, buildChanges func(*cluster.
 		if err == nil {
 			err = addExpectedUsers(state, changes)
 		}
-		switch {
-		case err != nil:
-			return nil, err
-		case state.IsUpgradeFinalized():
-			return &protocol.AdminRequest{Operation: &protocol.AdminRequest_ChangeUsers{ChangeUsers: changes}}, nil
-		case len(changes.Users) > 0:
-			return &protocol.AdminRequest{ExpectedUsersDigest: state.ComputeUsersDigest(), Operation: &protocol.AdminRequest_PutUser{PutUser: changes.Users[0]}}, nil
-		}
-		return &protocol.AdminRequest{ExpectedUsersDigest: state.ComputeUsersDigest(), Operation: &protocol.AdminRequest_DeleteUser{DeleteUser: changes.DeletedNames[0]}}, nil
+		return &protocol.AdminRequest{Operation: &protocol.AdminRequest_ChangeUsers{ChangeUsers: changes}}, err
 	})
 	return cmp.Or(err, call.WriteAcknowledged())
 }

@@ -24,12 +24,12 @@ type UserUpdate struct {
 }
 
 // hashPasswords returns the hash of each new password, by user name.
-func hashPasswords(updates map[string]UserUpdate, allowsFastHash bool) (hashes map[string][]byte, err error) {
+func hashPasswords(updates map[string]UserUpdate) (hashes map[string][]byte, err error) {
 	hashes, slowHashCount := map[string][]byte{}, 0
 	for name, update := range updates {
 		switch {
 		case update.Password == nil:
-		case allowsFastHash && isGeneratedPassword(*update.Password):
+		case isGeneratedPassword(*update.Password):
 			hash := computeFastHash([]byte(name + ":" + *update.Password))
 			hashes[name] = hash[:]
 		case slowHashCount == maxSlowHashCount:
@@ -48,7 +48,7 @@ func hashPasswords(updates map[string]UserUpdate, allowsFastHash bool) (hashes m
 func (u *UserUpdate) applyTo(state *cluster.State, name string, newPasswordHash []byte) (*protocol.User, error) {
 	existing := state.Users[name]
 	user := &protocol.User{Name: name, PasswordHash: existing.GetPasswordHash(), OldPasswordHashes: existing.GetOldPasswordHashes(), Grants: existing.GetGrants()}
-	var grantsErr, passwordErr, versionErr error
+	var grantsErr, passwordErr error
 	if u.Grants != nil || existing == nil {
 		user.Grants, grantsErr = parseGrants(u.Grants)
 	}
@@ -69,9 +69,5 @@ func (u *UserUpdate) applyTo(state *cluster.State, name string, newPasswordHash 
 	case u.KeepsOldPassword != nil:
 		user.OldPasswordHashes = nil
 	}
-	hasCreateRole := slices.ContainsFunc(user.Grants, func(grant *protocol.Grant) bool { return grant.Role == roleCreate })
-	if (hasCreateRole || keepsOldPassword) && !state.IsUpgradeFinalized() {
-		versionErr = errors.New(cluster.DescribeUnfinalizedUpgrade("the role create or keep_old_password"))
-	}
-	return user, errors.Join(ValidateUserName(name), grantsErr, passwordErr, versionErr)
+	return user, errors.Join(ValidateUserName(name), grantsErr, passwordErr)
 }

@@ -31,8 +31,8 @@ func (l *leadership) executeAdmin(ctx context.Context, request *protocol.AdminRe
 	case nil:
 		return refuseAdmin(protocol.AdminError_ADMIN_ERROR_INVALID, "the control-plane leader does not know this operation; upgrade the controllers")
 	}
-	if !cluster.IsInPreviousVersion(request) && !l.controller.stateMachine.getState().IsUpgradeFinalized() {
-		return refuseAdmin(protocol.AdminError_ADMIN_ERROR_INVALID, "%s", cluster.DescribeUnfinalizedUpgrade("this operation"))
+	if version := cluster.GetOperationVersion(request); !l.controller.stateMachine.getState().HasVersion(version) {
+		return refuseAdmin(protocol.AdminError_ADMIN_ERROR_INVALID, "%s", cluster.DescribeMissingVersion(version, "this operation"))
 	}
 	return l.submitAdminChange(ctx, &protocol.Change{Operation: &protocol.Change_Admin{Admin: request}})
 }

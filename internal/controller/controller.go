@@ -56,6 +56,9 @@ func Start(options Options) (*Controller, error) {
 	if c.directory, err = openDirectory(options.DataDirectory, options.Name, newRaftLogger(options.Logger), c.cancel); err != nil {
 		return nil, err
 	}
+	if err := c.directory.leaveVersion1(options.ConvertsVersion1); err != nil {
+		return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.DataDirectory, err), c.directory.closeStores())
+	}
 	if c.endpoint, err = transport.Listen(transport.Options{ListenAddress: options.ListenAddress, TLS: options.TLS, Logger: options.Logger}); err != nil {
 		return nil, errors.Join(err, c.directory.closeStores())
 	}
@@ -136,7 +139,7 @@ func (c *Controller) startRaft(initialization *wire.Initialization) error {
 	c.member = m
 	c.endpoint.Handle(transport.ServiceRaft, m.servePeer)
 	c.goroutines.Go(m.runRecovery)
-	c.goroutines.Go(func() { m.elections.runChecks(c.stateMachine) })
+	c.goroutines.Go(m.elections.runChecks)
 	c.goroutines.Go(func() { c.followElections(m) })
 	return nil
 }

@@ -80,13 +80,26 @@ func (d *directory) loadStores(path, name string, logger hclog.Logger, onFailure
 	if d.identity.Id == "" {
 		return d.createIdentity(path, name)
 	}
-	if d.identity.FormatVersion < cluster.PreviousVersion || d.identity.FormatVersion > cluster.LatestVersion {
-		return fmt.Errorf("format version is %d, expected %d to %d", d.identity.FormatVersion, cluster.PreviousVersion, cluster.LatestVersion)
+	if d.identity.FormatVersion < cluster.Version1 || d.identity.FormatVersion > cluster.LatestVersion {
+		return fmt.Errorf("format version is %d, expected %d to %d", d.identity.FormatVersion, cluster.Version1, cluster.LatestVersion)
 	}
 	if storedName := (&wire.Member{Id: d.identity.Id}).GetName(); storedName != name {
 		return fmt.Errorf("belongs to controller %q, but --name is %q", storedName, name)
 	}
 	return d.verifyLog()
+}
+
+// leaveVersion1 makes the releases of version 1 refuse the directory. A member needs isAllowed, because as
+// the leader it would raise the cluster version.
+func (d *directory) leaveVersion1(isAllowed bool) error {
+	if d.identity.FormatVersion > cluster.Version1 {
+		return nil
+	}
+	if !isAllowed && d.identity.Initialization != nil {
+		return errors.New("has format version 1; " + cluster.Version1Advice)
+	}
+	d.identity.FormatVersion = cluster.Version2
+	return d.store.saveRecord(identityKey, d.identity)
 }
 
 func (d *directory) createIdentity(path, name string) error {

@@ -21,7 +21,7 @@ func blockDatabase(t *testing.T, c *Controller) {
 
 func TestNodesLeaveLeaderWithHungDisk(t *testing.T) {
 	g := startUninitializedGroup(t, 3)
-	g.initializePreviousVersion() // In the latest version, the new leader also greets the nodes by itself.
+	g.initializePreviousVersion()
 	node := g.startRegisteredNode()
 	g.waitForVoters()
 	blockDatabase(t, g.controllers[g.waitForLeader()])

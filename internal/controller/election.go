@@ -111,7 +111,7 @@ func (e *electionMonitor) handlePreVote(candidateID string, request *raft.Reques
 }
 
 // runChecks checks the leader for one ElectionTimeout after each piece of evidence, until the member stops.
-func (e *electionMonitor) runChecks(stateMachine *stateMachine) {
+func (e *electionMonitor) runChecks() {
 	m := e.member
 	for {
 		select {
@@ -121,7 +121,7 @@ func (e *electionMonitor) runChecks(stateMachine *stateMachine) {
 		}
 		voters, _ := m.getMembers()
 		rank := slices.IndexFunc(voters, func(voter *wire.Member) bool { return voter.Id == m.self.Id })
-		if rank < 0 || !stateMachine.getState().IsUpgradeFinalized() {
+		if rank < 0 {
 			continue
 		}
 		// The first delay also lets a member that was paused read the heartbeats in its sockets.

@@ -18,7 +18,7 @@ func TestFollowersStartAnElectionWithoutRaftsTimeout(t *testing.T) {
 	g := startGroup(t, 5)
 	g.startRegisteredNode()
 	waitUntil(t, "all controllers know the cluster version", func() bool {
-		return !slices.ContainsFunc(g.controllers, func(c *Controller) bool { return !c.stateMachine.getState().IsUpgradeFinalized() })
+		return !slices.ContainsFunc(g.controllers, func(c *Controller) bool { return !c.stateMachine.getState().HasVersion(cluster.LatestVersion) })
 	})
 	leader := g.waitForLeader()
 	followers := slices.Delete(slices.Clone(g.controllers), leader, leader+1)

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"syncset/internal/controller/wire"
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
@@ -24,10 +23,8 @@ const (
 
 // admitGateway commits one entry for a gateway's first session, and none for later ones. An incarnation is
 // resumed only together with a state, for which admitNode has checked that this leader's history has it.
-func (s *session) admitGateway(hello *wire.Hello, state *cluster.State) (*wire.Welcome, error) {
+func (s *session) admitGateway(hello *wire.Hello) (*wire.Welcome, error) {
 	switch {
-	case !state.IsUpgradeFinalized():
-		return &wire.Welcome{Refusal: cluster.DescribeUnfinalizedUpgrade("`syncset gateway`")}, nil
 	case len(hello.Node.Name) > maxGatewayNameSize:
 		return &wire.Welcome{Refusal: fmt.Sprintf("--name has %d bytes, expected at most %d", len(hello.Node.Name), maxGatewayNameSize)}, nil
 	case hello.Incarnation != 0 && hello.NewestVersion != 0:
@@ -88,7 +85,7 @@ func (l *leadership) listGateways() (gateways []*protocol.GatewayInfo) {
 	for _, s := range l.gateways {
 		if time.Since(l.startTime)-s.frameTime < gatewayListingTimeout {
 			host, _, _ := net.SplitHostPort(s.connection.conn.GetRemoteAddress()) // A TCP address has a port.
-			gateways = append(gateways, &protocol.GatewayInfo{Name: s.gateway.Name, Host: host, Report: s.health.GetGatewayReport()})
+			gateways = append(gateways, &protocol.GatewayInfo{Name: s.gateway.Name, Host: host, Report: s.health.GetGatewayReport(), MaxClusterVersion: s.gateway.MaxClusterVersion})
 		}
 	}
 	slices.SortFunc(gateways, func(a, b *protocol.GatewayInfo) int {

@@ -94,8 +94,13 @@ func (c *Controller) runLeadership(ctx context.Context, m *member) {
 		_, _ = l.submitChange(ctx, &protocol.Change{Operation: &protocol.Change_CreateCluster{CreateCluster: m.initialization.ClusterId}})
 	}
 	// A new cluster gets its version before the first node registers.
-	for ctx.Err() == nil && len(state.Nodes) == 0 && m.initialization.ClusterVersion >= cluster.LatestVersion && !c.stateMachine.getState().IsUpgradeFinalized() {
-		_, _ = l.submitChange(ctx, buildVersionChange(false))
+	initialVersion := m.initialization.ClusterVersion
+	for ctx.Err() == nil && len(state.Nodes) == 0 && !c.stateMachine.getState().HasVersion(initialVersion) {
+		_, _ = l.submitChange(ctx, buildVersionChange(initialVersion, false))
+	}
+	// This controller has such a state only after --convert-version-1.
+	for ctx.Err() == nil && !c.stateMachine.getState().HasVersion(cluster.Version2) {
+		_, _ = l.submitChange(ctx, &protocol.Change{Operation: &protocol.Change_LeaveVersion1{LeaveVersion1: true}})
 	}
 
 	c.options.Logger.Info("became the leader", "term", l.term, "state_version", state.Version)

@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"syncset/internal/controller/wire"
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/transport"
 )
@@ -79,6 +80,9 @@ func (c *Controller) initializeCluster(initialization *wire.Initialization) erro
 		return fmt.Errorf("controller %s already belongs to cluster %s", c.options.Name, c.member.initialization.ClusterId)
 	case initialization.ClusterId == "" || len(initialization.Voters) == 0:
 		return errors.New("initialization needs cluster_id and voters")
+	case initialization.ClusterVersion < cluster.PreviousVersion:
+		c.options.Logger.Error("cannot join a cluster of version 1: " + cluster.Version1Advice)
+		return fmt.Errorf("controller %s cannot join a cluster of version 1", c.options.Name)
 	}
 	err := c.updateIdentity(func(identity *wire.Identity) {
 		identity.Initialization, identity.FormatVersion = initialization, max(identity.FormatVersion, initialization.ClusterVersion)

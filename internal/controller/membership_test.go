@@ -25,7 +25,7 @@ func TestInitializeCompletesInterruptedInitialization(t *testing.T) {
 	for _, running := range g.controllers {
 		voters = append(voters, running.self)
 	}
-	requireNoError(t, g.controllers[0].initializeCluster(&wire.Initialization{TargetId: voters[0].Id, ClusterId: "first", Voters: voters, IsFounder: true}))
+	requireNoError(t, g.controllers[0].initializeCluster(&wire.Initialization{TargetId: voters[0].Id, ClusterId: "first", Voters: voters, IsFounder: true, ClusterVersion: cluster.LatestVersion}))
 	g.stopControllers(0, 1)
 	g.startControllers(0, 1)
 	for range 2 {

@@ -56,7 +56,7 @@ func (c *Controller) serveNode(conn *transport.Conn) {
 		case <-leadershipChanged:
 			// A new leader also greets the nodes that have not noticed the loss of the previous one.
 			var current *leadership
-			if current, leadershipChanged = c.getLeadership(); !awaitsLeader && (current == nil || !c.stateMachine.getState().IsUpgradeFinalized()) {
+			if current, leadershipChanged = c.getLeadership(); !awaitsLeader && current == nil {
 				continue
 			}
 		}

@@ -30,7 +30,9 @@ type Options struct {
 	// Name is unique among the cluster's controllers.
 	Name          string
 	DataDirectory string
-	ListenAddress string
+	// ConvertsVersion1 allows opening a data directory of cluster version 1.
+	ConvertsVersion1 bool
+	ListenAddress    string
 	// AdvertiseAddress is the host:port that other processes dial. It defaults to the bound address.
 	AdvertiseAddress string
 	// TLS is as in transport.Options.

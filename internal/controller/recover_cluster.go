@@ -48,7 +48,7 @@ func RecoverCluster(ctx context.Context, endpoint *transport.Endpoint, addresses
 			return nil, nil, fmt.Errorf("controller %s already belongs to cluster %s; restart all controllers with empty data directories to recover", status.Member.GetName(), status.ClusterId)
 		}
 		if status.MaxClusterVersion < cluster.LatestVersion {
-			return nil, nil, fmt.Errorf("controller %s runs the previous release, which cannot recover a cluster", status.Member.GetName())
+			return nil, nil, fmt.Errorf("controller %s runs the previous release; upgrade it, or run the command of that release", status.Member.GetName())
 		}
 	}
 	initialization, err := planInitialization(addresses, statuses, cluster.PreviousVersion)
@@ -63,7 +63,7 @@ func RecoverCluster(ctx context.Context, endpoint *transport.Endpoint, addresses
 		risks = append(risks, "node "+name+" has not reported")
 	}
 	if plan.PendingNodeCount > 0 {
-		risks = append(risks, fmt.Sprintf("%d connected nodes have not reported; they run the previous release, have a hung disk or still reach a leader", plan.PendingNodeCount))
+		risks = append(risks, fmt.Sprintf("%d connected nodes have not reported; they have a hung disk or still reach a leader", plan.PendingNodeCount))
 	}
 	if risks = append(risks, plan.Risks...); len(risks) > 0 && !acceptsDataLoss {
 		return nil, risks, ErrDataLossNotAccepted

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"syncset/internal/core/cluster"
 )
 
 func (g *testGroup) waitForProblem(index int, expected string) {
@@ -165,7 +167,7 @@ func TestStartRefusesUnusableDirectory(t *testing.T) {
 	identity.FormatVersion++
 	requireNoError(t, opened.store.saveRecord(identityKey, identity))
 	requireNoError(t, opened.closeStores())
-	requireStartError(t, g.options[0], "format version is 3, expected 1 to 2")
+	requireStartError(t, g.options[0], "format version is 4, expected 1 to 3")
 }
 
 func FuzzVerifyChecksum(f *testing.F) {
@@ -187,8 +189,15 @@ func TestOpensDirectoryOfFormatVersion1(t *testing.T) {
 	g.stopControllers(0)
 	g.wipeDisk(0)
 	requireNoError(t, os.CopyFS(g.options[0].DataDirectory, archive))
+	if _, err := Start(g.options[0]); err == nil || !strings.Contains(err.Error(), "--convert-version-1") {
+		t.Fatalf("Start returned %v, expected a refusal that names --convert-version-1", err)
+	}
+	g.options[0].ConvertsVersion1 = true
 	g.startControllers(0)
 	node := g.startRegisteredNode()
+	if version := node.getObservation().state.ClusterVersion; version != cluster.Version2 {
+		t.Errorf("ClusterVersion=%d, expected 2", version)
+	}
 	node.requireSetting("in snapshot", "1")
 	node.requireSetting("in log", "2")
 }

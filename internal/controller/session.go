@@ -88,7 +88,7 @@ func (s *session) admitNode(hello *wire.Hello) (*wire.Welcome, error) {
 		}
 		return &wire.Welcome{Refusal: wire.DescribeLostChanges(state.Version, newestVersion)}, nil
 	case protocol.IsGateway(s.nodeID):
-		return s.admitGateway(hello, state)
+		return s.admitGateway(hello)
 	case record != nil && !record.IsReplaced && record.RegistrationId == hello.Node.RegistrationId:
 		return &wire.Welcome{Incarnation: record.Incarnation}, nil
 	case hello.Incarnation != 0:

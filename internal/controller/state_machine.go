@@ -177,7 +177,7 @@ func (s *stateMachine) Apply(entry *raft.Log) any {
 }
 
 func (s *stateMachine) reportFinalization(state *cluster.State) {
-	if s.onFinalized != nil && state.IsUpgradeFinalized() {
+	if s.onFinalized != nil && state.HasVersion(cluster.LatestVersion) {
 		s.onFinalized()
 	}
 }

@@ -28,7 +28,7 @@ func (l *leadership) finalizeUpgrade(ctx context.Context) (*protocol.AdminRespon
 	l.membershipMutex.Lock()
 	defer l.membershipMutex.Unlock()
 	state := l.controller.stateMachine.getState()
-	if state.IsUpgradeFinalized() {
+	if state.HasVersion(cluster.LatestVersion) {
 		return &protocol.AdminResponse{StateVersion: state.Version}, nil
 	}
 	probes := l.probeMembers(ctx)
@@ -40,9 +40,16 @@ func (l *leadership) finalizeUpgrade(ctx context.Context) (*protocol.AdminRespon
 			obstacles = append(obstacles, "controller "+probe.member.GetName()+" runs the previous release")
 		}
 	}
-	for _, name := range state.ListOutdatedNodes() {
+	for _, name := range state.ListOutdatedNodes(cluster.LatestVersion) {
 		obstacles = append(obstacles, "node "+name+" last ran the previous release")
 	}
+	l.mutex.Lock()
+	for _, gateway := range l.listGateways() {
+		if gateway.MaxClusterVersion < cluster.LatestVersion {
+			obstacles = append(obstacles, "gateway "+gateway.Name+" runs the previous release")
+		}
+	}
+	l.mutex.Unlock()
 	if len(obstacles) > 0 {
 		return refuseAdmin(protocol.AdminError_ADMIN_ERROR_INVALID, "upgrade or remove these processes first: %s", strings.Join(obstacles, "; "))
 	}
@@ -54,7 +61,7 @@ func (l *leadership) finalizeUpgrade(ctx context.Context) (*protocol.AdminRespon
 			return nil, errOutcomeUnknown // The repeated request names the controller.
 		}
 	}
-	response, err := l.submitAdminChange(ctx, buildVersionChange(true))
+	response, err := l.submitAdminChange(ctx, buildVersionChange(cluster.LatestVersion, true))
 	if err != nil || response.Error != protocol.AdminError_ADMIN_ERROR_NONE {
 		return response, err
 	}
@@ -63,12 +70,12 @@ func (l *leadership) finalizeUpgrade(ctx context.Context) (*protocol.AdminRespon
 			return nil, errOutcomeUnknown
 		}
 	}
-	return l.submitAdminChange(ctx, buildVersionChange(false))
+	return l.submitAdminChange(ctx, buildVersionChange(cluster.LatestVersion, false))
 }
 
-func buildVersionChange(isPreparation bool) *protocol.Change {
+func buildVersionChange(version uint32, isPreparation bool) *protocol.Change {
 	return &protocol.Change{Operation: &protocol.Change_RaiseVersion{
-		RaiseVersion: &protocol.VersionChange{Version: cluster.LatestVersion, IsPreparation: isPreparation},
+		RaiseVersion: &protocol.VersionChange{Version: version, IsPreparation: isPreparation},
 	}}
 }
 

@@ -41,7 +41,7 @@ func TestFinalizationNeedsEveryControllerAndRaisesItsFormat(t *testing.T) {
 
 	g.startControllers(2)
 	waitUntil(t, "the upgrade is finalized", func() bool { return node.executeAdmin(request).ErrorReason == "" })
-	if !node.getObservation().state.IsUpgradeFinalized() {
+	if !node.getObservation().state.HasVersion(cluster.LatestVersion) {
 		t.Fatal("the node's state is not finalized after the response")
 	}
 	for index := range g.controllers {

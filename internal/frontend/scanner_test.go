@@ -12,7 +12,6 @@ import (
 	"syncset/internal/auth"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
-	"syncset/internal/httpapi/apitest"
 	"syncset/internal/httpapi/rest"
 )
 
@@ -131,26 +130,6 @@ func TestFleetOf20000ScannersNeedsNoSlowHash(t *testing.T) {
 	f.requireAdminStatus(http.StatusBadRequest, "PUT /_syncset/users", `{"admin":{"grants":["read:*"]},"scanner1":{"grants":["read:*"]}}`)
 	f.requireAdminStatus(http.StatusBadRequest, "PUT /_syncset/users", `{"scanner1":{"grants":["read:*"]},"new":{}}`)
 	f.RequireStatus(http.StatusForbidden, "GET /public/_doc/1", "", buildAuthorization("scanner1", passwords["scanner1"])...)
-}
-
-func TestUsersKeepTheReleasedFormatUntilFinalization(t *testing.T) {
-	f := startFixture(t)
-	f.backend = apitest.NewUnfinalizedBackend()
-	f.options.Backend = f.backend
-	f.Client = apitest.StartServer(t, buildAPIOptions(f.options))
-	f.putUser("admin", rest.RoleAdmin, "*")
-	f.RequireStatus(http.StatusOK, "GET /", "", f.setGeneratedPassword("scanner", `,"grants":["write:*"]`)...)
-	if hash := f.backend.GetState().Users["scanner"].PasswordHash; !strings.HasPrefix(string(hash), "$2a$") {
-		t.Errorf("the hash is %q, expected bcrypt", hash)
-	}
-	for path, body := range map[string]string{
-		"/scanner": `{"grants":["create:scans"]}`, "/admin": `{"password":"long-enough","keep_old_password":true}`, "": `{"admin":{},"scanner":{}}`,
-	} {
-		if response := f.requireAdminStatus(http.StatusBadRequest, "PUT /_syncset/users"+path, body); !strings.Contains(response.Body, "finalize-upgrade") {
-			t.Errorf("%s: response is %s, expected the command that finalizes", body, response.Body)
-		}
-	}
-	f.requireAdminStatus(http.StatusOK, "DELETE /_syncset/users/scanner", "")
 }
 
 func TestClusterHealthCoversIndicesThatTheUserCannotRead(t *testing.T) {

@@ -108,12 +108,6 @@ func TestLargeDocumentsOnManyShardsFitTheMemoryBudget(t *testing.T) {
 	}
 }
 
-func TestFeedNeedsAFinalizedUpgrade(t *testing.T) {
-	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewUnfinalizedBackend()})
-	client.RequireStatus(200, "PUT /scans", "")
-	requireReason(t, client.RequireStatus(400, "GET /_syncset/changes/scans", ""), "finalize-upgrade")
-}
-
 func TestShutdownEndsALongPoll(t *testing.T) {
 	client, backend := startServer(t)
 	client.RequireStatus(200, "PUT /scans", "")

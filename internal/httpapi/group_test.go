@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"syncset/internal/core/protocol"
-	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/apitest"
 )
 
@@ -63,16 +62,4 @@ func TestBulkIsGroupWithinLimits(t *testing.T) {
 		}
 	}
 	client.RequireStatus(400, "POST /_bulk?atomic=yes", scan)
-}
-
-func TestBulkIsNoGroupBeforeFinalization(t *testing.T) {
-	backend := apitest.NewUnfinalizedBackend()
-	client, groupedCount := apitest.StartServer(t, httpapi.Options{Backend: backend}), countGroupedWrites(backend)
-	body := buildCreateItem("scans", "scan", "P1", "") + buildCreateItem("scans", "state", "P1", "")
-	if client.RequireStatus(200, "POST /_bulk", body); groupedCount.Load() != 0 {
-		t.Error("a _bulk is a group at the previous cluster version")
-	}
-	if response := client.RequireStatus(400, "POST /_bulk?atomic=true", body); !strings.Contains(response.Body, "finalize-upgrade") {
-		t.Errorf("got %s, expected the name of the command", response.Body)
-	}
 }

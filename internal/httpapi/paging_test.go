@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/apitest"
 )
 
@@ -42,19 +41,5 @@ func TestSearchAfterReturnsEveryDocumentWithAnEqualID(t *testing.T) {
 				}
 			}
 		}
-	}
-}
-
-func TestTieBreakersBeforeFinalizationWorkOrAreRefused(t *testing.T) {
-	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewUnfinalizedBackend()})
-	for _, index := range []string{"scans-1", "scans-2"} {
-		client.RequireStatus(201, "PUT /"+index+"/_doc/a?routing=P1", "{}")
-	}
-	if hits := listHits(client, `{"term":{"_routing":"P1"}}`, "asc", 1); len(hits) != 2 {
-		t.Errorf("hits are %v, expected 2", hits)
-	}
-	response := client.RequireStatus(400, "POST /scans-*/_search", `{"sort":"_id","search_after":["a","P1","scans-1"]}`)
-	if !strings.Contains(response.Body, "finalize-upgrade") {
-		t.Errorf("response %s does not name finalize-upgrade", response.Body)
 	}
 }

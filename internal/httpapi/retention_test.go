@@ -1,12 +1,8 @@
 package httpapi_test
 
 import (
-	"strings"
 	"testing"
 	"time"
-
-	"syncset/internal/httpapi"
-	"syncset/internal/httpapi/apitest"
 )
 
 func TestRetentionSetting(t *testing.T) {
@@ -29,18 +25,4 @@ func TestRetentionSetting(t *testing.T) {
 	requireRetention(10*time.Second, "10s")
 	client.RequireStatus(200, "PUT /scans/_settings", `{"index.retention": null}`)
 	requireRetention(0, "")
-}
-
-func TestRetentionNeedsFinalizedUpgrade(t *testing.T) {
-	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewUnfinalizedBackend()})
-	client.RequireStatus(200, "PUT /existing", "")
-	for requestLine, body := range map[string]string{
-		"PUT /scans":                 `{"settings": {"retention": "90d"}}`,
-		"PUT /existing/_settings":    `{"retention": "90d"}`,
-		"PUT /_index_template/scans": `{"index_patterns": ["scans"], "template": {"settings": {"retention": "90d"}}}`,
-	} {
-		if response := client.RequireStatus(400, requestLine, body); !strings.Contains(response.Body, "finalize-upgrade") {
-			t.Errorf("%s: got %s, expected the name of the command", requestLine, response.Body)
-		}
-	}
 }

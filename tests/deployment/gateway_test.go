@@ -29,12 +29,6 @@ func TestExampleGatewayConfigurationIsAccepted(t *testing.T) {
 	assertContains(t, runCommand(t, false, nil, "gateway", "--controllers=127.0.0.1:1", "--http-listen=0.0.0.0:0"), "is not a loopback address")
 }
 
-func TestGatewayNeedsAFinalizedUpgrade(t *testing.T) {
-	cluster := testcluster.Start(t, devcluster.Options{NodeCount: 1, ControllerCount: 1, InitFlags: []string{"--cluster-version=1"}})
-	output := runCommand(t, false, nil, "gateway", "--controllers", cluster.GetControllers()[0].ListenAddress, "--http-listen=127.0.0.1:0")
-	assertContains(t, output, "syncset finalize-upgrade")
-}
-
 func TestSecureGateway(t *testing.T) {
 	options := testcluster.Prepare(t, devcluster.Options{ControllerCount: 1, GatewayCount: 1})
 	if err := options.EnableSecurity(); err != nil {

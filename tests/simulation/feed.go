@@ -79,7 +79,7 @@ func (w *world) runConsumers() {
 }
 
 func (w *world) continueConsumer(c *consumer) {
-	if p := drawElement(w.scheduler, w.listForwarders()...).running; w.isInjectingFaults && p != nil && p.state.IsUpgradeFinalized() {
+	if p := drawElement(w.scheduler, w.listForwarders()...).running; w.isInjectingFaults && p != nil && p.state != nil {
 		w.startFeedRead(c, p, drawElement(w.scheduler, 1, 2, 100))
 	}
 }
@@ -190,7 +190,7 @@ func (h *shardHistory) getRemovalHorizon() uint64 {
 // loss. The feed does not report expiry.
 func (w *world) checkConsumers() {
 	for _, c := range w.consumers {
-		if w.checker.state.GetShard(c.shard) == nil || !w.checker.state.IsUpgradeFinalized() {
+		if w.checker.state.GetShard(c.shard) == nil {
 			continue
 		}
 		w.runUntil(serviceTimeout, func() string {

@@ -78,7 +78,7 @@ func (c *controllerProcess) resumeGatewaySession(s *session) {
 // findGatewayProblem returns why a gateway is not idle with the latest state, or "".
 func (w *world) findGatewayProblem() string {
 	for _, n := range w.gateways {
-		if p := n.running; w.checker.state.IsUpgradeFinalized() && (p.state == nil || p.state.Version != w.checker.state.Version || p.plane.HasTimers()) {
+		if p := n.running; p.state == nil || p.state.Version != w.checker.state.Version || p.plane.HasTimers() {
 			return "gateway " + n.name + " is not idle, or lacks the latest state"
 		}
 	}

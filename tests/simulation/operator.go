@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"time"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/core/protocol"
 )
@@ -16,9 +17,8 @@ const (
 // operator holds the administrative state that the simulated operator requests until it is committed.
 type operator struct {
 	// indexGeneration is the uuid of the index. Raising it deletes and creates the index.
-	indexGeneration int
-	replicaCount    int
-	// retention is requested once the upgrade is finalized.
+	indexGeneration  int
+	replicaCount     int
 	retention        time.Duration
 	finalizesUpgrade bool
 	drainedNode      *node
@@ -49,14 +49,7 @@ func (w *world) runOperator() {
 }
 
 func (w *world) isFinalizationDue() bool {
-	return w.operator.finalizesUpgrade && !w.checker.state.IsUpgradeFinalized()
-}
-
-func (w *world) getRequestedRetention() time.Duration {
-	if !w.checker.state.IsUpgradeFinalized() {
-		return 0
-	}
-	return w.operator.retention
+	return w.operator.finalizesUpgrade && !w.checker.state.HasVersion(cluster.LatestVersion)
 }
 
 // submitAdmin requires a leader.
@@ -79,7 +72,7 @@ func (w *world) buildIndex() *protocol.Index {
 	copyCount := uint32(w.operator.replicaCount + 1)
 	return &protocol.Index{Name: indexName, Uuid: strconv.Itoa(w.operator.indexGeneration), Settings: &protocol.IndexSettings{
 		ShardCount: uint32(w.options.shardCount), ReplicaCount: copyCount - 1, MinInSyncCopies: min(uint32(w.options.minInSyncCopies), copyCount),
-		RetentionNs: int64(w.getRequestedRetention()),
+		RetentionNs: int64(w.operator.retention),
 	}}
 }
 
@@ -90,7 +83,7 @@ func (w *world) listOperatorRequests() (requests []*protocol.AdminRequest) {
 		requests = append(requests, &protocol.AdminRequest{Operation: &protocol.AdminRequest_CreateIndex{CreateIndex: w.buildIndex()}})
 	case index.Uuid != strconv.Itoa(w.operator.indexGeneration):
 		requests = append(requests, &protocol.AdminRequest{Operation: &protocol.AdminRequest_DeleteIndex{DeleteIndex: index.Uuid}})
-	case int(index.Settings.ReplicaCount) != w.operator.replicaCount || index.GetRetention() != w.getRequestedRetention():
+	case int(index.Settings.ReplicaCount) != w.operator.replicaCount || index.GetRetention() != w.operator.retention:
 		requests = append(requests, &protocol.AdminRequest{Operation: &protocol.AdminRequest_UpdateIndex{UpdateIndex: w.buildIndex()}})
 	}
 	for _, n := range w.nodes {
@@ -116,7 +109,7 @@ func (w *world) isStranded(shard *protocol.Shard) bool {
 	for _, member := range shard.InSync {
 		stored := w.nodesByID[member.NodeId].disk
 		copied := stored.findCopy(member.Id)
-		if copied != nil && copied.isRepairable && (member.IsDamaged || copied.isCorrupt) && w.checker.state.IsUpgradeFinalized() {
+		if copied != nil && copied.isRepairable && (member.IsDamaged || copied.isCorrupt) {
 			return false // It will be restored.
 		}
 		if stored.nodeID != member.NodeId || member.IsDamaged || (copied != nil && copied.isCorrupt) {

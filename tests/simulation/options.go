@@ -131,9 +131,9 @@ func drawOptions(s *scheduler) options {
 	return o
 }
 
-// drawGateways adds gateways, which need a finalized cluster, and their faults.
+// drawGateways adds gateways and their faults.
 func (o *options) drawGateways(s *scheduler) {
-	o.gatewayCount, o.startsUnfinalized = drawElement(s, 1, 2), false
+	o.gatewayCount = drawElement(s, 1, 2)
 	for range drawElement(s, 0, 1, 1+len(o.faults)/2) {
 		o.faults = append(o.faults, fault{"gateway fault", (*world).injectGatewayFault})
 	}

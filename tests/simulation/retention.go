@@ -70,7 +70,7 @@ func checkDocumentCount(stored *storedCopy) {
 // waitForExpiry verifies that every document expires once the faults and the writes have ended. It then
 // removes the retention, whose ticks would keep the cluster from becoming idle.
 func (w *world) waitForExpiry() {
-	if w.operator.retention > 0 && w.operator.finalizesUpgrade {
+	if w.operator.retention > 0 {
 		w.runUntil(convergenceTimeout, w.findUnexpiredDocument)
 	}
 	w.operator.retention = 0

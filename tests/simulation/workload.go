@@ -107,7 +107,7 @@ func (w *world) startRandomOperation(n *node) {
 		for i := range request.Writes {
 			request.Writes[i] = w.drawWrite(request.Shard)
 		}
-		if p.state.IsUpgradeFinalized() && w.drawBool(0.5) {
+		if w.drawBool(0.5) {
 			protocol.MarkGroup(request.Writes)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"time"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/core/protocol"
 )
@@ -91,6 +92,7 @@ func (w *world) startCluster() {
 	}
 	w.runUntil(time.Second, w.findLeaderProblem)
 	w.findLeader().submitChange(&protocol.Change{Operation: &protocol.Change_CreateCluster{CreateCluster: "simulation"}})
+	w.findLeader().submitChange(clustertest.BuildVersionChange(cluster.PreviousVersion))
 	if w.operator.finalizesUpgrade {
 		w.findLeader().submitChange(clustertest.BuildFinalization())
 	}

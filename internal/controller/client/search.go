@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"syncset/internal/controller/wire"
-	"syncset/internal/core/cluster"
 	"syncset/internal/transport"
 )
 
@@ -97,9 +96,6 @@ func (c *Client) handleDialError(failed *dialer, err error) error {
 	if mismatchCount > len(c.dialers)/2 {
 		if errors.Is(err, transport.ErrClusterMismatch) {
 			err = fmt.Errorf("%w; check --controllers, or if this cluster's controllers have lost their disks, see `syncset recover-cluster --help`", err)
-		}
-		if errors.Is(err, transport.ErrUnsupportedVersion) && c.isGateway() {
-			err = fmt.Errorf("%w; %s", err, cluster.DescribeUnfinalizedUpgrade("`syncset gateway`"))
 		}
 		return fmt.Errorf("controller at %s: %w", failed.address, err)
 	}

@@ -66,7 +66,7 @@ func (c *Client) buildHeartbeat() *wire.NodeFrame {
 	frame := &wire.NodeFrame{Health: c.options.GetHealth()}
 	if applied := c.applied.Load(); applied != nil {
 		frame.StateVersion, frame.StateAgeMs = applied.state.Version, time.Since(applied.time).Milliseconds()
-		if frame.Health != nil && applied.state.IsUpgradeFinalized() {
+		if frame.Health != nil {
 			c.evidence.addSchedulingDelay(frame.Health)
 		}
 	}

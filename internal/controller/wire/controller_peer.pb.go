@@ -816,10 +816,9 @@ type ControllerStatus struct {
 	IsRecovered bool      `protobuf:"varint,5,opt,name=is_recovered,json=isRecovered,proto3" json:"is_recovered,omitempty"`
 	LastIndex   uint64    `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// What the controller waits for, or empty.
-	Problem    string  `protobuf:"bytes,7,opt,name=problem,proto3" json:"problem,omitempty"`
-	CpuSeconds float64 `protobuf:"fixed64,8,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
-	// Zero for the previous release.
-	MaxClusterVersion uint32 `protobuf:"varint,9,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	Problem           string  `protobuf:"bytes,7,opt,name=problem,proto3" json:"problem,omitempty"`
+	CpuSeconds        float64 `protobuf:"fixed64,8,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
+	MaxClusterVersion uint32  `protobuf:"varint,9,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	// Initialization.cluster_version, for a repeated `syncset init`.
 	InitialClusterVersion uint32 `protobuf:"varint,10,opt,name=initial_cluster_version,json=initialClusterVersion,proto3" json:"initial_cluster_version,omitempty"`
 	// As in ControllerInfo.

@@ -16,7 +16,7 @@ const (
 	MaxReplicaCount = 100
 	// MaxNamedRecordCount is the largest number of indices, of templates and of settings.
 	MaxNamedRecordCount = 10_000
-	// MaxUserCount is the largest number of users. Until an upgrade is finalized, MaxNamedRecordCount is.
+	// MaxUserCount is the largest number of users. In cluster version 1, MaxNamedRecordCount was.
 	MaxUserCount = 100_000
 )
 
@@ -36,8 +36,8 @@ func (e *editor) applyAdmin(request *protocol.AdminRequest) *protocol.ChangeResu
 	if refusal := e.checkExpectedDigests(request); refusal != nil {
 		return refusal
 	}
-	if !e.IsUpgradeFinalized() && !IsInPreviousVersion(request) {
-		request = nil // The previous release decodes no operation, and the stored result must equal its result.
+	if !e.HasVersion(GetOperationVersion(request)) {
+		request = nil // An older release decodes no operation, and the stored result must equal its result.
 	}
 	switch operation := request.GetOperation().(type) {
 	case *protocol.AdminRequest_CreateIndex:
@@ -53,7 +53,7 @@ func (e *editor) applyAdmin(request *protocol.AdminRequest) *protocol.ChangeResu
 	case *protocol.AdminRequest_DeleteTemplate:
 		return deleteNamedRecord(&e.templates, "template", operation.DeleteTemplate)
 	case *protocol.AdminRequest_PutUser:
-		if e.IsUpgradeFinalized() {
+		if e.HasVersion(Version2) {
 			return e.changeUsers(&protocol.UserChanges{Users: []*protocol.User{operation.PutUser}})
 		}
 		return putNamedRecord(&e.users, "user", operation.PutUser.GetName(), operation.PutUser)

@@ -60,6 +60,8 @@ func (e *editor) applyChange(change *protocol.Change) *protocol.ChangeResult {
 		return e.confirmWitnessEpoch(operation.ConfirmWitnessEpoch)
 	case *protocol.Change_RaiseVersion:
 		return e.raiseVersion(operation.RaiseVersion)
+	case *protocol.Change_LeaveVersion1:
+		return e.leaveVersion1()
 	case *protocol.Change_AdvanceRetentionClockNs:
 		return e.advanceRetentionClock(time.Duration(operation.AdvanceRetentionClockNs))
 	case *protocol.Change_Admin:

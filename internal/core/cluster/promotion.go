@@ -31,8 +31,8 @@ func (s *State) CheckPromotion(shard *protocol.Shard, candidateID protocol.CopyI
 			witnessCount++
 		}
 	}
-	if witnessCount > 0 && !s.IsUpgradeFinalized() {
-		witnessCount = len(replies) // The previous release counts every reply beside one witness.
+	if witnessCount > 0 && !s.HasVersion(Version2) {
+		witnessCount = len(replies) // Version 1 counted every reply beside one witness.
 	}
 	if s.IsCopyVerified(shard.FindMember(candidateID)) {
 		return nil
@@ -109,7 +109,7 @@ func (e *editor) acceptDataLoss(request *protocol.DataLossAcceptance) *protocol.
 		return refuseInvalid("shard %d has an available primary on node %s", shard.Id, e.FindPrimaryNode(shard).Name)
 	}
 	shard = e.editShard(shard)
-	if e.IsUpgradeFinalized() {
+	if e.HasVersion(Version2) {
 		shard.LastKeptCopyId = e.lastCopyID
 	}
 	primary := shard.FindIntactCopy(node.Id)
@@ -133,7 +133,7 @@ func (e *editor) acceptDataLoss(request *protocol.DataLossAcceptance) *protocol.
 
 // startHistory invalidates the shard's feed cursors. Its term must be new, and is never used again.
 func (e *editor) startHistory(shard *protocol.Shard) {
-	if e.IsUpgradeFinalized() {
+	if e.HasVersion(Version2) {
 		shard.HistoryId = shard.PrimaryTerm
 	}
 }

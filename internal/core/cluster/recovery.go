@@ -35,6 +35,7 @@ type reportedCopy struct {
 func RecoverState(base *State, reports map[protocol.NodeID]*protocol.RecoveryReport, unixSeconds uint64) Recovery {
 	var recovery Recovery
 	e := newEditor(base)
+	e.leaveVersion1()
 	copies := map[protocol.ShardID][]reportedCopy{}
 	var reportedNodes []*protocol.Node
 	for _, report := range listRecords(reports) {
@@ -129,7 +130,7 @@ func (e *editor) recoverShard(shard *protocol.Shard, copies []reportedCopy) (ris
 	// An empty copy is the shard's data only if nothing indicates that there was more.
 	if len(intact) > 0 && (highest.SeqNo > 0 || len(risks) == 0) {
 		shard = proto.CloneOf(shard)
-		if len(risks) > 0 && e.IsUpgradeFinalized() {
+		if len(risks) > 0 {
 			shard.LastKeptCopyId = e.lastCopyID
 		}
 		e.assignCopies(shard, intact)

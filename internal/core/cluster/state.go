@@ -29,7 +29,7 @@ type State struct {
 	Repositories map[string]*protocol.Repository
 	// Witnesses is nil before the first epoch.
 	Witnesses *protocol.WitnessLayout
-	// ClusterVersion is zero until finalization; see IsUpgradeFinalized. RequiredVersion, which every process
+	// ClusterVersion is zero in version 1; see HasVersion. RequiredVersion, which every process
 	// must support, is raised just before it.
 	ClusterVersion, RequiredVersion uint32
 	// RetentionClock is the time that leaders have measured while any index had a retention.

@@ -8,29 +8,41 @@ import (
 )
 
 // The cluster version selects the formats, commands and messages that processes may use. It is also the
-// format_version of their data directories. See journal/cluster-version.md.
+// format_version of their data directories. A feature declares a named constant for the version that
+// introduced it, and asks State.HasVersion. See journal/cluster-version.md.
 const (
-	// PreviousVersion is that of the previous release, whose states have no cluster_version.
-	PreviousVersion = 1
-	// LatestVersion is the highest that this build supports.
-	LatestVersion = 2
+	// Version1 is no longer served. Its rules remain only to replay Raft logs; its states have no cluster_version.
+	Version1 = 1
+	// Version2 has partitioned tables, retention, snapshots, the change feed, atomic groups and gateways.
+	Version2 = 2
+	// Version3 has the features that CHANGELOG.md lists as needing finalize-upgrade.
+	Version3 = 3
+
+	// PreviousVersion is that of the previous release, and the lowest at which a cluster serves.
+	PreviousVersion = Version2
+	// LatestVersion is the highest that this build supports. No feature may depend on it, since it rises.
+	LatestVersion = Version3
 )
 
-// IsUpgradeFinalized reports whether the features of LatestVersion may be used. It never changes back to
-// false. While it is false, any process may still be of the previous release. s may be nil.
-func (s *State) IsUpgradeFinalized() bool {
-	return s != nil && s.ClusterVersion >= LatestVersion
+// Version1Advice tells an operator who has met a process, directory or cluster of version 1 how to upgrade it.
+const Version1Advice = "a rolling upgrade must start from the previous release, after its `syncset finalize-upgrade`; " +
+	"or stop every process, and start each node and controller with --convert-version-1, after which you cannot roll back"
+
+// HasVersion reports whether the features of version may be used. It never changes back to false. While it is
+// false, any process may be of a release that lacks them. s may be nil.
+func (s *State) HasVersion(version uint32) bool {
+	return s != nil && max(s.ClusterVersion, Version1) >= version
 }
 
-// DescribeUnfinalizedUpgrade says why feature is refused while IsUpgradeFinalized is false.
-func DescribeUnfinalizedUpgrade(feature string) string {
-	return fmt.Sprintf("%s needs cluster version %d; upgrade every node and controller, then run `syncset finalize-upgrade`", feature, LatestVersion)
+// DescribeMissingVersion says why feature is refused while HasVersion(version) is false.
+func DescribeMissingVersion(version uint32, feature string) string {
+	return fmt.Sprintf("%s needs cluster version %d; upgrade every node, gateway and controller, then run `syncset finalize-upgrade`", feature, version)
 }
 
-// ListOutdatedNodes returns the names of the nodes that last registered without support for LatestVersion.
-func (s *State) ListOutdatedNodes() (names []string) {
+// ListOutdatedNodes returns the names of the nodes that last registered without support for version.
+func (s *State) ListOutdatedNodes(version uint32) (names []string) {
 	for _, node := range listRecords(s.Nodes) {
-		if node.MaxClusterVersion < LatestVersion && !node.IsReplaced {
+		if node.MaxClusterVersion < version && !node.IsReplaced {
 			names = append(names, node.Name)
 		}
 	}
@@ -39,8 +51,8 @@ func (s *State) ListOutdatedNodes() (names []string) {
 
 // raiseVersion performs one or both of the two steps of a finalization.
 func (e *editor) raiseVersion(request *protocol.VersionChange) *protocol.ChangeResult {
-	if names := e.ListOutdatedNodes(); len(names) > 0 {
-		return refuseInvalid("these nodes do not support cluster version %d; upgrade or remove them: %s", LatestVersion, strings.Join(names, ", "))
+	if names := e.ListOutdatedNodes(request.GetVersion()); len(names) > 0 {
+		return refuseInvalid("these nodes do not support cluster version %d; upgrade or remove them: %s", request.GetVersion(), strings.Join(names, ", "))
 	}
 	e.RequiredVersion = max(e.RequiredVersion, request.GetVersion())
 	if !request.GetIsPreparation() {
@@ -49,20 +61,33 @@ func (e *editor) raiseVersion(request *protocol.VersionChange) *protocol.ChangeR
 	return nil
 }
 
-// IsInPreviousVersion reports whether the previous release applies this request.
-func IsInPreviousVersion(request *protocol.AdminRequest) bool {
-	const lastFieldNumber = 17
+// leaveVersion1 does not wait for the nodes, because each converts its data directory before it registers again.
+func (e *editor) leaveVersion1() *protocol.ChangeResult {
+	e.RequiredVersion, e.ClusterVersion = max(e.RequiredVersion, Version2), max(e.ClusterVersion, Version2)
+	return nil
+}
+
+// GetOperationVersion returns the cluster version that introduced the operation of request.
+func GetOperationVersion(request *protocol.AdminRequest) uint32 {
+	const lastVersion1FieldNumber = 17
+	switch request.GetOperation().(type) {
+	case *protocol.AdminRequest_FinalizeUpgrade, *protocol.AdminRequest_DiscardKeptCopies, *protocol.AdminRequest_ChangeUsers,
+		*protocol.AdminRequest_ChangeRepository, *protocol.AdminRequest_ReportRestore:
+		return Version2
+	}
 	message := request.ProtoReflect()
-	field := message.WhichOneof(message.Descriptor().Oneofs().ByName("operation"))
-	return field != nil && field.Number() <= lastFieldNumber
+	if field := message.WhichOneof(message.Descriptor().Oneofs().ByName("operation")); field != nil && field.Number() > lastVersion1FieldNumber {
+		return Version3
+	}
+	return Version1
 }
 
 // CheckCommand returns an error if a newer release could apply command differently. The caller must then
 // stop, because skipping the command would make its state differ from that of the other controllers.
 func CheckCommand(base *State, command *protocol.Command) error {
 	for index, change := range command.GetChanges() {
-		// Before finalization the previous release's leader commits unknown admin requests, and refuses them.
-		isUnknownAdmin := change.GetAdmin() != nil && change.GetAdmin().Operation == nil && base.IsUpgradeFinalized()
+		// A leader of version 1 committed unknown admin requests, and refused them.
+		isUnknownAdmin := change.GetAdmin() != nil && change.GetAdmin().Operation == nil && base.HasVersion(Version2)
 		if change.GetOperation() == nil || isUnknownAdmin || change.GetRaiseVersion().GetVersion() > LatestVersion {
 			return fmt.Errorf("change %d is unknown in cluster version %d; run a newer release", index, LatestVersion)
 		}
@@ -70,10 +95,5 @@ func CheckCommand(base *State, command *protocol.Command) error {
 	return nil
 }
 
-// CheckNewPromotion is CheckPromotion with the stricter rule of LatestVersion. The leader applies it before it
-// proposes a promotion, which is safe at any cluster version.
-func (s *State) CheckNewPromotion(shard *protocol.Shard, candidateID protocol.CopyID, replies []*protocol.SealReply) error {
-	latest := *s
-	latest.ClusterVersion = LatestVersion
-	return latest.CheckPromotion(shard, candidateID, replies)
-}
+// IsUpgradeFinalized is HasVersion(Version2).
+func (s *State) IsUpgradeFinalized() bool { return s.HasVersion(Version2) }

@@ -13,7 +13,7 @@ func TestFinalizationExcludesNodesOfThePreviousRelease(t *testing.T) {
 	f.replaceState(clustertest.BuildUnfinalizedCluster(2, 2))
 	buildRollback := func(registrationID uint64) *protocol.Change {
 		change := clustertest.BuildRegistration(2, 2, 2, registrationID)
-		change.GetRegisterNode().MaxClusterVersion = 0
+		change.GetRegisterNode().MaxClusterVersion = cluster.PreviousVersion
 		return change
 	}
 	preparation := clustertest.BuildFinalization()
@@ -22,17 +22,17 @@ func TestFinalizationExcludesNodesOfThePreviousRelease(t *testing.T) {
 	f.expectRefused(preparation, "node2")
 	f.expectApplied(clustertest.BuildRegistration(2, 2, 2, 3))
 	f.expectApplied(preparation)
-	f.expectRefused(buildRollback(4), "does not support cluster version 2")
-	wasFinalized := f.state.IsUpgradeFinalized()
-	if f.expectApplied(clustertest.BuildFinalization()); wasFinalized || !f.state.IsUpgradeFinalized() {
-		t.Errorf("finalized=%t after the preparation and %t after the second step, expected false and true", wasFinalized, f.state.IsUpgradeFinalized())
+	f.expectRefused(buildRollback(4), "does not support cluster version 3")
+	wasFinalized := f.state.HasVersion(cluster.Version3)
+	if f.expectApplied(clustertest.BuildFinalization()); wasFinalized || !f.state.HasVersion(cluster.Version3) {
+		t.Errorf("finalized=%t after the preparation and %t after the second step, expected false and true", wasFinalized, f.state.HasVersion(cluster.Version3))
 	}
 }
 
-// The previous release's leader commits a request that it cannot decode, and stores this result.
-func TestNewRequestHasThePreviousResultBeforeFinalization(t *testing.T) {
+// A leader of version 1 committed a request that it could not decode, and stored this result.
+func TestVersion1LogReplaysAnUnknownRequest(t *testing.T) {
 	const expected = "admin operation <nil> does not change the cluster state"
-	state := clustertest.BuildUnfinalizedCluster(1, 1)
+	state := clustertest.BuildVersion1Cluster(1, 1)
 	for _, request := range []*protocol.AdminRequest{{}, {Operation: &protocol.AdminRequest_FinalizeUpgrade{FinalizeUpgrade: true}}} {
 		command := &protocol.Command{Changes: []*protocol.Change{clustertest.BuildAdminChange(request)}}
 		_, delta, results := cluster.Apply(state, command)
@@ -42,12 +42,22 @@ func TestNewRequestHasThePreviousResultBeforeFinalization(t *testing.T) {
 	}
 }
 
-func TestLeaderNeedsTwoVerifiedRepliesBeforeFinalization(t *testing.T) {
-	state := clustertest.BuildUnfinalizedCluster(3, 3)
+func TestOnlyVersion1PromotesWithOneVerifiedReply(t *testing.T) {
+	state := clustertest.BuildVersion1Cluster(3, 3)
 	// Copy 1 may be on an old disk, and copy 2 has never caught up.
 	shard := &protocol.Shard{Id: 1, ConfigVersion: 1, InSync: []*protocol.Copy{{Id: 1, NodeId: 1, VerifiedIncarnation: 3}, {Id: 2, NodeId: 2}}}
 	replies := []*protocol.SealReply{clustertest.BuildSealReply(state, shard, shard.InSync[0], 5), clustertest.BuildSealReply(state, shard, shard.InSync[1], 0)}
-	if applied, proposed := state.CheckPromotion(shard, 1, replies), state.CheckNewPromotion(shard, 1, replies); applied != nil || proposed == nil {
-		t.Errorf("CheckPromotion=%v and CheckNewPromotion=%v, expected the previous release's result and a refusal", applied, proposed)
+	converted, _, _ := cluster.Apply(state, &protocol.Command{Changes: []*protocol.Change{{Operation: &protocol.Change_LeaveVersion1{LeaveVersion1: true}}}})
+	if replayed, current := state.CheckPromotion(shard, 1, replies), converted.CheckPromotion(shard, 1, replies); replayed != nil || current == nil {
+		t.Errorf("CheckPromotion=%v in version 1 and %v in version 2, expected nil and a refusal", replayed, current)
+	}
+}
+
+func TestEarlierFeaturesStayOnUntilFinalization(t *testing.T) {
+	state := clustertest.BuildUnfinalizedCluster(1, 1)
+	changes := &protocol.UserChanges{Users: []*protocol.User{{Name: "scanner"}}}
+	change := clustertest.BuildAdminChange(&protocol.AdminRequest{Operation: &protocol.AdminRequest_ChangeUsers{ChangeUsers: changes}})
+	if state, _, _ = cluster.Apply(state, &protocol.Command{Changes: []*protocol.Change{change}}); state.Users["scanner"] == nil || state.HasVersion(cluster.LatestVersion) {
+		t.Errorf("cluster version %d has the users %v, expected version 2 with one user", state.ClusterVersion, state.Users)
 	}
 }

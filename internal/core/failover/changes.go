@@ -25,7 +25,7 @@ func (l *Leader) queueDamageReport(node protocol.NodeID, report *protocol.Damage
 }
 
 func (l *Leader) queueRestoration(node protocol.NodeID, restoration *protocol.Restoration) {
-	if l.state.IsUpgradeFinalized() && l.state.GetShard(restoration.GetShardId()).FindMember(restoration.GetCopyId()).GetNodeId() == node {
+	if l.state.GetShard(restoration.GetShardId()).FindMember(restoration.GetCopyId()).GetNodeId() == node {
 		l.restorations[restoration.ShardId] = restoration
 		l.hasNewWork = true
 	}

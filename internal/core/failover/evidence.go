@@ -56,7 +56,7 @@ func (d *detector) getMinProbeTimeout() time.Duration {
 
 // recordSuspicions ignores an observer that was itself short of CPU time.
 func (d *detector) recordSuspicions(observer *nodeMonitor, suspicions []*protocol.Suspicion) {
-	if !d.state.IsUpgradeFinalized() || getSchedulingDelay(observer.health) >= d.options.FailureTimeout/3 {
+	if getSchedulingDelay(observer.health) >= d.options.FailureTimeout/3 {
 		return
 	}
 	for _, reported := range suspicions {
@@ -194,7 +194,7 @@ func (d *detector) isRackSilent(firstSuspect *nodeMonitor, monitors []*nodeMonit
 // and on a lossy network TCP's backoff alone can hold back heartbeats for that long.
 func (d *detector) hasHeartbeatTimedOut(monitor *nodeMonitor, timeout time.Duration) bool {
 	excess := d.now - monitor.lastHeardTime - timeout
-	return excess >= 0 && (!d.state.IsUpgradeFinalized() || monitor.evidence.reportedSilence >= timeout/2 || excess >= heartbeatJitterFactor*d.getCommonJitter())
+	return excess >= 0 && (monitor.evidence.reportedSilence >= timeout/2 || excess >= heartbeatJitterFactor*d.getCommonJitter())
 }
 
 // getCommonJitter returns the jitter of the leader, or that which a quarter of the nodes exceed.

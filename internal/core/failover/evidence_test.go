@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/core/protocol"
 )
 
@@ -127,13 +126,6 @@ func TestWeakEvidenceFallsBackToTheFailureTimeout(t *testing.T) {
 		},
 		"restarted suspect": func(h *harness, suspect *modelNode) []*modelNode {
 			h.startNode(suspect.id, suspect.id)
-			return h.listObservers()
-		},
-		"unfinalized upgrade": func(h *harness, _ *modelNode) []*modelNode {
-			h.state = clustertest.BuildUnfinalizedCluster(30, 10)
-			h.electLeader()
-			h.connectNodes(h.nodeList...)
-			h.runFor(time.Second)
 			return h.listObservers()
 		},
 	} {

@@ -231,7 +231,7 @@ func (p *promoter) chooseCandidate(shard *protocol.Shard, replies []*protocol.Se
 		return 1
 	}
 	candidates := slices.DeleteFunc(slices.Clone(replies), func(reply *protocol.SealReply) bool {
-		return p.monitors[getNode(reply)].status.rank >= limit || p.state.CheckNewPromotion(shard, reply.CopyId, replies) != nil
+		return p.monitors[getNode(reply)].status.rank >= limit || p.state.CheckPromotion(shard, reply.CopyId, replies) != nil
 	})
 	if len(candidates) == 0 {
 		return nil

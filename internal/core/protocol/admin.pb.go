@@ -445,7 +445,7 @@ type AdminRequest_DeleteIndex struct {
 }
 
 type AdminRequest_FinalizeUpgrade struct {
-	// Raises the cluster version to the latest. Operations with a higher field number need that version.
+	// Raises the cluster version to the latest. cluster.GetOperationVersion has the version that each operation needs.
 	FinalizeUpgrade bool `protobuf:"varint,21,opt,name=finalize_upgrade,json=finalizeUpgrade,proto3,oneof"`
 }
 
@@ -848,7 +848,7 @@ type ControllerInfo struct {
 	Problem string `protobuf:"bytes,5,opt,name=problem,proto3" json:"problem,omitempty"`
 	// The CPU time that the process has used since it started.
 	CpuSeconds float64 `protobuf:"fixed64,6,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
-	// Zero for the previous release, and for a controller that does not answer.
+	// Zero for a controller that does not answer.
 	MaxClusterVersion uint32 `protobuf:"varint,7,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	// When its certificate or that certificate's CA expires, in Unix seconds. Zero if unknown.
 	CertificateExpiryTime int64 `protobuf:"varint,15,opt,name=certificate_expiry_time,json=certificateExpiryTime,proto3" json:"certificate_expiry_time,omitempty"`
@@ -1079,9 +1079,11 @@ type GatewayInfo struct {
 	// The address from which its session comes.
 	Host string `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
 	// See NodeHealth.gateway_report.
-	Report        []byte `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Report []byte `protobuf:"bytes,3,opt,name=report,proto3" json:"report,omitempty"`
+	// Zero if the leader is of cluster version 2.
+	MaxClusterVersion uint32 `protobuf:"varint,4,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GatewayInfo) Reset() {
@@ -1133,6 +1135,13 @@ func (x *GatewayInfo) GetReport() []byte {
 		return x.Report
 	}
 	return nil
+}
+
+func (x *GatewayInfo) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
 }
 
 type ControlPlaneStatus struct {
@@ -1372,11 +1381,12 @@ const file_admin_proto_rawDesc = "" +
 	"\rstate_version\x18\x02 \x01(\x04R\fstateVersion\x12\x12\n" +
 	"\x04kind\x18\x03 \x01(\tR\x04kind\x12\x14\n" +
 	"\x05count\x18\x04 \x01(\rR\x05count\x12 \n" +
-	"\vdescription\x18\x05 \x01(\tR\vdescription\"M\n" +
+	"\vdescription\x18\x05 \x01(\tR\vdescription\"}\n" +
 	"\vGatewayInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x16\n" +
-	"\x06report\x18\x03 \x01(\fR\x06report\"\xa1\x04\n" +
+	"\x06report\x18\x03 \x01(\fR\x06report\x12.\n" +
+	"\x13max_cluster_version\x18\x04 \x01(\rR\x11maxClusterVersion\"\xa1\x04\n" +
 	"\x12ControlPlaneStatus\x129\n" +
 	"\vcontrollers\x18\x01 \x03(\v2\x17.syncset.ControllerInfoR\vcontrollers\x12(\n" +
 	"\x05waits\x18\x02 \x03(\v2\x12.syncset.ShardWaitR\x05waits\x12-\n" +

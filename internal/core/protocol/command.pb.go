@@ -93,6 +93,7 @@ type Change struct {
 	//	*Change_StartWitnessEpoch
 	//	*Change_ConfirmWitnessEpoch
 	//	*Change_RaiseVersion
+	//	*Change_LeaveVersion1
 	//	*Change_RestoreCopy
 	//	*Change_AdvanceRetentionClockNs
 	Operation     isChange_Operation `protobuf_oneof:"operation"`
@@ -254,6 +255,15 @@ func (x *Change) GetRaiseVersion() *VersionChange {
 	return nil
 }
 
+func (x *Change) GetLeaveVersion1() bool {
+	if x != nil {
+		if x, ok := x.Operation.(*Change_LeaveVersion1); ok {
+			return x.LeaveVersion1
+		}
+	}
+	return false
+}
+
 func (x *Change) GetRestoreCopy() *Restoration {
 	if x != nil {
 		if x, ok := x.Operation.(*Change_RestoreCopy); ok {
@@ -333,6 +343,11 @@ type Change_RaiseVersion struct {
 	RaiseVersion *VersionChange `protobuf:"bytes,13,opt,name=raise_version,json=raiseVersion,proto3,oneof"`
 }
 
+type Change_LeaveVersion1 struct {
+	// Raises a cluster of version 1 to version 2, after a full stop.
+	LeaveVersion1 bool `protobuf:"varint,14,opt,name=leave_version1,json=leaveVersion1,proto3,oneof"`
+}
+
 type Change_RestoreCopy struct {
 	RestoreCopy *Restoration `protobuf:"bytes,25,opt,name=restore_copy,json=restoreCopy,proto3,oneof"`
 }
@@ -367,6 +382,8 @@ func (*Change_StartWitnessEpoch) isChange_Operation() {}
 func (*Change_ConfirmWitnessEpoch) isChange_Operation() {}
 
 func (*Change_RaiseVersion) isChange_Operation() {}
+
+func (*Change_LeaveVersion1) isChange_Operation() {}
 
 func (*Change_RestoreCopy) isChange_Operation() {}
 
@@ -857,7 +874,7 @@ type StateDelta struct {
 	Witnesses *WitnessLayout `protobuf:"bytes,22,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// The id of the Command that produced version, or zero if it is unknown.
 	CommandId uint64 `protobuf:"fixed64,23,opt,name=command_id,json=commandId,proto3" json:"command_id,omitempty"`
-	// Both are zero until an upgrade from the previous release is finalized. See cluster.State.
+	// Both are zero in cluster version 1. See cluster.State.
 	ClusterVersion  uint32 `protobuf:"varint,24,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	RequiredVersion uint32 `protobuf:"varint,25,opt,name=required_version,json=requiredVersion,proto3" json:"required_version,omitempty"`
 	// Only a snapshot has them.
@@ -1161,7 +1178,7 @@ const file_command_proto_rawDesc = "" +
 	"\rcommand.proto\x12\asyncset\x1a\vadmin.proto\x1a\x0erecovery.proto\x1a\rsession.proto\x1a\vstate.proto\"D\n" +
 	"\aCommand\x12)\n" +
 	"\achanges\x18\x01 \x03(\v2\x0f.syncset.ChangeR\achanges\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x06R\x02id\"\xe5\x06\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"\x8e\a\n" +
 	"\x06Change\x12'\n" +
 	"\x0ecreate_cluster\x18\x01 \x01(\tH\x00R\rcreateCluster\x124\n" +
 	"\rregister_node\x18\x02 \x01(\v2\r.syncset.NodeH\x00R\fregisterNode\x126\n" +
@@ -1176,7 +1193,8 @@ const file_command_proto_rawDesc = "" +
 	" \x01(\v2\x19.syncset.DeletionProgressH\x00R\x0fadvanceDeletion\x12H\n" +
 	"\x13start_witness_epoch\x18\v \x01(\v2\x16.syncset.WitnessLayoutH\x00R\x11startWitnessEpoch\x124\n" +
 	"\x15confirm_witness_epoch\x18\f \x01(\x04H\x00R\x13confirmWitnessEpoch\x12=\n" +
-	"\rraise_version\x18\r \x01(\v2\x16.syncset.VersionChangeH\x00R\fraiseVersion\x129\n" +
+	"\rraise_version\x18\r \x01(\v2\x16.syncset.VersionChangeH\x00R\fraiseVersion\x12'\n" +
+	"\x0eleave_version1\x18\x0e \x01(\bH\x00R\rleaveVersion1\x129\n" +
 	"\frestore_copy\x18\x19 \x01(\v2\x14.syncset.RestorationH\x00R\vrestoreCopy\x12=\n" +
 	"\x1aadvance_retention_clock_ns\x18\x14 \x01(\x03H\x00R\x17advanceRetentionClockNsB\v\n" +
 	"\toperation\"P\n" +
@@ -1348,6 +1366,7 @@ func file_command_proto_init() {
 		(*Change_StartWitnessEpoch)(nil),
 		(*Change_ConfirmWitnessEpoch)(nil),
 		(*Change_RaiseVersion)(nil),
+		(*Change_LeaveVersion1)(nil),
 		(*Change_RestoreCopy)(nil),
 		(*Change_AdvanceRetentionClockNs)(nil),
 	}

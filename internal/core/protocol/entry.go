@@ -37,7 +37,7 @@ const (
 const (
 	// ChecksumSequential is one hash of all records in key order.
 	ChecksumSequential = iota
-	// ChecksumSum adds the hashes of the records, and so can be computed in parallel. It needs a finalized upgrade.
+	// ChecksumSum adds the hashes of the records, and so can be computed in parallel.
 	ChecksumSum
 )
 

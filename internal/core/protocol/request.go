@@ -11,7 +11,7 @@ const (
 	ActionUpdate
 	// ActionChecksum logs an OperationChecksum.
 	ActionChecksum
-	// ActionForceMerge logs an OperationForceMerge. It needs a finalized upgrade.
+	// ActionForceMerge logs an OperationForceMerge.
 	ActionForceMerge
 	actionCount
 )
@@ -141,7 +141,7 @@ const (
 	// ReadExport returns all live documents after Read.After in key order. It stops early at
 	// MaxReadResultSize, so only an empty result marks the end.
 	ReadExport
-	// ReadChanges returns the documents and tombstones after Read.Cursor. It needs a finalized upgrade.
+	// ReadChanges returns the documents and tombstones after Read.Cursor.
 	ReadChanges
 	readKindCount
 )

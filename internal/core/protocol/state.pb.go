@@ -40,7 +40,7 @@ type Node struct {
 	RegistrationId uint64 `protobuf:"varint,9,opt,name=registration_id,json=registrationId,proto3" json:"registration_id,omitempty"`
 	// Another node id has registered under this name, so this node's disk is presumed lost.
 	IsReplaced bool `protobuf:"varint,10,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
-	// The highest cluster version that the registered process supports, or zero for the previous release. That
+	// The highest cluster version that the registered process supports, or zero for version 1. That
 	// release's controllers keep the field, as they keep every unknown field of a record.
 	MaxClusterVersion uint32 `protobuf:"varint,11,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -165,7 +165,7 @@ type IndexSettings struct {
 	Mappings []byte `protobuf:"bytes,6,opt,name=mappings,proto3" json:"mappings,omitempty"`
 	// Settings that are stored and have no effect, by flat name.
 	OtherSettings map[string]string `protobuf:"bytes,7,rep,name=other_settings,json=otherSettings,proto3" json:"other_settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	// index.retention, or zero if documents never expire. It needs a finalized upgrade.
+	// index.retention, or zero if documents never expire.
 	RetentionNs   int64 `protobuf:"varint,8,opt,name=retention_ns,json=retentionNs,proto3" json:"retention_ns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -27,7 +27,7 @@ func (h *Host) ListRestorableCopies() (ids []protocol.CopyID) {
 
 // isRestorable excludes an empty copy, which may have been created again after the loss of its files.
 func (c *shardCopy) isRestorable() bool {
-	return c.isDamaged && c.config.FindMember(c.id).GetIsDamaged() && c.log.getLast().SeqNo > 0 && c.host.state.IsUpgradeFinalized()
+	return c.isDamaged && c.config.FindMember(c.id).GetIsDamaged() && c.log.getLast().SeqNo > 0
 }
 
 // MarkValidated reports that a damaged copy's log and engine are complete, and readable again.

@@ -134,7 +134,7 @@ func (m *Monitor) Tick(state *cluster.State) {
 	wasStalled := m.now-m.tickTime > 2*m.minDelay
 	m.tickTime = m.now
 	m.listed = slices.DeleteFunc(m.listed, func(l *link) bool {
-		l.isSilent = l.isSilent && state.IsUpgradeFinalized() && state.IsNodeAlive(l.peer) && m.now-l.silenceStart < m.failureTimeout*maxSilenceFactor
+		l.isSilent = l.isSilent && state != nil && state.IsNodeAlive(l.peer) && m.now-l.silenceStart < m.failureTimeout*maxSilenceFactor
 		l.isListed = l.isSilent
 		return !l.isListed
 	})

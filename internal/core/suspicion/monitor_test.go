@@ -108,11 +108,9 @@ func TestPeerWithAQueuedHandshakeIsNotReported(t *testing.T) {
 	f.expectTimesMs(t, []time.Duration{20}, nil)
 }
 
-func TestNothingIsSentBeforeTheUpgradeIsFinalized(t *testing.T) {
-	for _, state := range []*cluster.State{nil, clustertest.BuildUnfinalizedCluster(3, 3)} {
-		f := newFixture()
-		f.state = state
-		f.sendRequest(time.Second)
-		f.expectTimesMs(t, nil, nil)
-	}
+func TestNothingIsSentBeforeTheFirstState(t *testing.T) {
+	f := newFixture()
+	f.state = nil
+	f.sendRequest(time.Second)
+	f.expectTimesMs(t, nil, nil)
 }

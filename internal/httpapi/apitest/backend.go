@@ -65,6 +65,7 @@ func NewBackend() *Backend {
 func NewUnfinalizedBackend() *Backend {
 	b := &Backend{changed: make(chan struct{}), shards: map[protocol.ShardID]*shard{}}
 	b.applyChange(&protocol.Change{Operation: &protocol.Change_CreateCluster{CreateCluster: "test-cluster"}})
+	b.applyChange(clustertest.BuildVersionChange(cluster.PreviousVersion))
 	for id := protocol.NodeID(1); id <= NodeCount; id++ {
 		b.applyChange(&protocol.Change{Operation: &protocol.Change_RegisterNode{RegisterNode: &protocol.Node{
 			Id: id, RegistrationId: id, Name: fmt.Sprint("node", id), Rack: fmt.Sprint("rack", id),

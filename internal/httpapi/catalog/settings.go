@@ -186,7 +186,7 @@ func (d *Definition) Resolve(state *cluster.State) (resolved *protocol.IndexSett
 		return nil, rest.NewArgumentError("setting [%s] is [%d], expected a multiple of [%s], which is [%d]",
 			SettingRoutingShardCount, resolved.RoutingShardCount, SettingShardCount, shardCount)
 	}
-	if resolved.RetentionNs, err = parseRetention(state, remaining[SettingRetention]); err != nil {
+	if resolved.RetentionNs, err = parseRetention(remaining[SettingRetention]); err != nil {
 		return nil, err
 	}
 	resolved.IsRoutingRequired, err = isRoutingRequired(d.Mappings)
@@ -195,7 +195,7 @@ func (d *Definition) Resolve(state *cluster.State) (resolved *protocol.IndexSett
 
 // parseRetention returns zero for an absent setting. The text itself stays among the other settings, so that
 // clients read back the unit that they wrote.
-func parseRetention(state *cluster.State, text string) (nanoseconds int64, err error) {
+func parseRetention(text string) (nanoseconds int64, err error) {
 	if text == "" {
 		return 0, nil
 	}
@@ -203,7 +203,7 @@ func parseRetention(state *cluster.State, text string) (nanoseconds int64, err e
 	if !isValid || retention < minRetention || retention > maxRetention {
 		return 0, rest.NewArgumentError("setting [%s] is [%s], expected a duration from 10s to 36500d, such as 90d, or null for no expiry", SettingRetention, text)
 	}
-	return int64(retention), rest.RequireFinalizedUpgrade(state, "setting ["+SettingRetention+"]")
+	return int64(retention), nil
 }
 
 // isRoutingRequired refuses a malformed _routing mapping, which would silently allow writes

@@ -106,7 +106,7 @@ func (h *handlers) parseFeedRead(call *rest.Call) (f *feedRead, err error) {
 			f.token.Shards = append(f.token.Shards, protocol.ShardCursor{Number: number})
 		}
 	}
-	return f, cmp.Or(rest.RequireFinalizedUpgrade(h.catalog.GetState(), "the change feed"), checkSourceEnabled(f.index), f.checkToken(first, last))
+	return f, cmp.Or(checkSourceEnabled(f.index), f.checkToken(first, last))
 }
 
 // getFeedCursorText also accepts the cursor in the body, since that of many shards can exceed the limit of a URL.

@@ -64,7 +64,7 @@ func (s *search) setBound(read *protocol.Read) {
 	case s.routings == nil:
 		read.Keys = []protocol.Key{protocol.NewKey(s.after.routing, id)}
 	// One routing value has each id once, so it suffices to include the id. These bounds are adjacent to it,
-	// because no id has the byte 0xff. They also work before an upgrade is finalized.
+	// because no id has the byte 0xff.
 	case s.isDescending:
 		read.After = id + "\x00"
 	case id[lastIndex] == 0:

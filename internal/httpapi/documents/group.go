@@ -11,14 +11,14 @@ import (
 // checkAtomicGroup reports whether a parsed _bulk commits as one atomic group. With atomic=true, it
 // refuses any other _bulk.
 func (h *handlers) checkAtomicGroup(call *rest.Call, items []item) (isGroup bool, err error) {
-	state, violation := h.catalog.GetState(), findGroupViolation(items, len(call.Body))
+	violation := findGroupViolation(items, len(call.Body))
 	if !call.GetBool("atomic", false) {
-		return violation == "" && state.IsUpgradeFinalized(), call.GetParameterError()
+		return violation == "", call.GetParameterError()
 	}
 	if violation != "" {
 		return false, rest.NewArgumentError("[atomic] is true, but %s; nothing was applied", violation)
 	}
-	return true, rest.RequireFinalizedUpgrade(state, "[atomic]")
+	return true, nil
 }
 
 // findGroupViolation names the rule of atomic groups that a _bulk breaks, or returns "".

@@ -33,11 +33,6 @@ func (h *handlers) searchIndices(call *rest.Call, s *search, isListConfirmed boo
 	if err != nil {
 		return searchResult{}, err
 	}
-	if s.after.hasTieBreakers() && s.routings == nil {
-		if err := rest.RequireFinalizedUpgrade(state, "[search_after] within equal ids, without a query on [_routing],"); err != nil {
-			return searchResult{}, err
-		}
-	}
 	reads, err := h.planCallReads(call, s, state, indices)
 	if err != nil {
 		return searchResult{}, err

@@ -17,9 +17,6 @@ type shardFailure struct {
 // handleForceMerge removes deleted and replaced documents from the tables of all in-sync copies and,
 // unless flush is false, from their nodes' logs.
 func (h *handlers) handleForceMerge(call *rest.Call) error {
-	if err := rest.RequireFinalizedUpgrade(h.catalog.GetRecentState(call), "_forcemerge"); err != nil {
-		return err
-	}
 	operation := copyOperation{
 		write: protocol.Write{Action: protocol.ActionForceMerge},
 		query: func(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64) (service.Checksum, error) {

@@ -19,10 +19,7 @@ type verifyResponse struct {
 
 // handleVerify compares all in-sync copies of each shard at one log position.
 func (h *handlers) handleVerify(call *rest.Call) error {
-	write := protocol.Write{Action: protocol.ActionChecksum, Version: protocol.ChecksumSequential}
-	if h.catalog.GetRecentState(call).IsUpgradeFinalized() {
-		write.Version = protocol.ChecksumSum
-	}
+	write := protocol.Write{Action: protocol.ActionChecksum, Version: protocol.ChecksumSum}
 	comparisons, err := h.runOnAllCopies(call, copyOperation{write: write, query: h.catalog.GetChecksum})
 	if err != nil {
 		return err

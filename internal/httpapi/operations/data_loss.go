@@ -57,12 +57,8 @@ func (h *handlers) requireCopyWithData(call *rest.Call, state *cluster.State, sh
 	if slices.ContainsFunc(report.Copies, func(c service.CopyReport) bool { return c.Copy == promoted.GetId() && !c.IsDamaged && c.LastSeqNo > 0 }) {
 		return nil
 	}
-	oldCopies := "The old copies stay on their disks"
-	if !state.IsUpgradeFinalized() {
-		oldCopies = "Until `syncset finalize-upgrade` the old copies are then deleted, so first stop their nodes"
-	}
 	return rest.NewArgumentError("node [%s] has no intact copy of the shard, which would start with no documents; that needs --allow-empty-primary "+
-		"(allow_empty_primary=true). %s for `syncset salvage --shard-id %d`", name, oldCopies, shard.GetId())
+		"(allow_empty_primary=true). The old copies stay on their disks for `syncset salvage --shard-id %d`", name, shard.GetId())
 }
 
 func buildDiscardRequest(call *rest.Call, state *cluster.State) (*protocol.AdminRequest, error) {

@@ -10,13 +10,19 @@ import (
 	"syncset/internal/httpapi/rest"
 )
 
+// FinalizationResponse is the body of a successful finalize_upgrade. A node of version 2 omits ClusterVersion.
+type FinalizationResponse struct {
+	IsAcknowledged bool   `json:"acknowledged"`
+	ClusterVersion uint32 `json:"cluster_version"`
+}
+
 func (h *handlers) handleFinalizeUpgrade(call *rest.Call) error {
 	// A leader of the previous release would refuse the request without a usable reason.
 	response, err := h.catalog.SendAdminRequest(call.GetDeadline(), &protocol.AdminRequest{Operation: &protocol.AdminRequest_GetStatus{GetStatus: true}})
 	if err != nil {
 		return err
 	}
-	if state := h.catalog.GetState(); !state.IsUpgradeFinalized() {
+	if state := h.catalog.GetState(); !state.HasVersion(cluster.LatestVersion) {
 		if outdated := listOutdatedProcesses(state, response.Status); outdated != "" {
 			return rest.NewArgumentError("upgrade or remove these processes first: %s", outdated)
 		}
@@ -24,7 +30,7 @@ func (h *handlers) handleFinalizeUpgrade(call *rest.Call) error {
 	if _, err := h.catalog.SendAdminRequest(call.GetDeadline(), &protocol.AdminRequest{Operation: &protocol.AdminRequest_FinalizeUpgrade{FinalizeUpgrade: true}}); err != nil {
 		return err
 	}
-	return call.WriteAcknowledged()
+	return call.WriteJSON(FinalizationResponse{IsAcknowledged: true, ClusterVersion: h.catalog.GetState().ClusterVersion})
 }
 
 // listOutdatedProcesses names the processes that are not known to support the latest cluster version.
@@ -38,8 +44,13 @@ func listOutdatedProcesses(state *cluster.State, controlPlane *protocol.ControlP
 			names = append(names, "controller "+controller.Name)
 		}
 	}
-	for _, name := range state.ListOutdatedNodes() {
+	for _, name := range state.ListOutdatedNodes(cluster.LatestVersion) {
 		names = append(names, "node "+name)
+	}
+	for _, gateway := range controlPlane.GetGateways() {
+		if gateway.MaxClusterVersion < cluster.LatestVersion {
+			names = append(names, "gateway "+gateway.Name)
+		}
 	}
 	if len(names) > maxNameCount {
 		names = append(names[:maxNameCount], fmt.Sprintf("and %d more", len(names)-maxNameCount))
@@ -49,7 +60,7 @@ func listOutdatedProcesses(state *cluster.State, controlPlane *protocol.ControlP
 
 // describeUpgrade returns the activity for an upgrade that is not finalized, or nothing.
 func describeUpgrade(state *cluster.State, controlPlane *protocol.ControlPlaneStatus) []string {
-	if state.ClusterID == "" || state.IsUpgradeFinalized() {
+	if state.ClusterID == "" || state.HasVersion(cluster.LatestVersion) {
 		return nil
 	}
 	if outdated := listOutdatedProcesses(state, controlPlane); outdated != "" {

@@ -2,11 +2,11 @@ package rest
 
 import "syncset/internal/core/cluster"
 
-// RequireFinalizedUpgrade returns nil if state allows the features of the latest cluster version. Otherwise
-// it returns a 400 that names feature and the command that enables it.
-func RequireFinalizedUpgrade(state *cluster.State, feature string) error {
-	if state.IsUpgradeFinalized() {
+// RequireVersion returns nil if state allows the features of version. Otherwise it returns a 400 that names
+// feature and the command that enables it.
+func RequireVersion(state *cluster.State, version uint32, feature string) error {
+	if state.HasVersion(version) {
 		return nil
 	}
-	return NewArgumentError("%s", cluster.DescribeUnfinalizedUpgrade(feature))
+	return NewArgumentError("%s", cluster.DescribeMissingVersion(version, feature))
 }

@@ -53,8 +53,6 @@ func NewRoutes(indexCatalog *catalog.Catalog) []rest.Route {
 				r := &request{Call: call, catalog: indexCatalog}
 				if r.state, err = indexCatalog.RefreshState(call.GetDeadline()); err != nil {
 					return err
-				} else if err := rest.RequireFinalizedUpgrade(r.state, "_snapshot"); err != nil {
-					return err
 				}
 				if name := call.GetVariable("repository"); name != "" {
 					if r.repository = r.state.Repositories[name]; r.repository == nil {

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/httpapi/operations"
 	"syncset/internal/timeutil"
 	"syncset/internal/tools/client"
@@ -84,7 +85,12 @@ func (o Operator) RemoveController(ctx context.Context, name string) error {
 
 // FinalizeUpgrade raises the cluster version to the latest.
 func (o Operator) FinalizeUpgrade(ctx context.Context) error {
-	return o.Client.SendJSON(ctx, http.MethodPost, "/_syncset/finalize_upgrade?timeout=30s", nil, nil)
+	var response operations.FinalizationResponse
+	err := o.Client.SendJSON(ctx, http.MethodPost, "/_syncset/finalize_upgrade?timeout=30s", nil, &response)
+	if err == nil && response.ClusterVersion < cluster.LatestVersion {
+		return fmt.Errorf("the cluster is not at version %d, because the node at --url runs the previous release; upgrade every process first", cluster.LatestVersion)
+	}
+	return err
 }
 
 // AcceptDataLoss makes the copy on node the primary of an unavailable shard. It may be empty only if allowsEmpty is set.

@@ -25,12 +25,22 @@ func BuildCluster(nodeCount, rackCount int) *cluster.State {
 
 // BuildUnfinalizedCluster is BuildCluster at cluster.PreviousVersion.
 func BuildUnfinalizedCluster(nodeCount, rackCount int) *cluster.State {
-	return buildCluster(nodeCount, rackCount)
+	return buildCluster(nodeCount, rackCount, BuildVersionChange(cluster.PreviousVersion))
 }
 
 // BuildFinalization raises the cluster version to the latest.
 func BuildFinalization() *protocol.Change {
-	return &protocol.Change{Operation: &protocol.Change_RaiseVersion{RaiseVersion: &protocol.VersionChange{Version: cluster.LatestVersion}}}
+	return BuildVersionChange(cluster.LatestVersion)
+}
+
+// BuildVersionChange raises the cluster version to version.
+func BuildVersionChange(version uint32) *protocol.Change {
+	return &protocol.Change{Operation: &protocol.Change_RaiseVersion{RaiseVersion: &protocol.VersionChange{Version: version}}}
+}
+
+// BuildVersion1Cluster is BuildCluster at cluster.Version1, which only the replay of an old Raft log has.
+func BuildVersion1Cluster(nodeCount, rackCount int) *cluster.State {
+	return buildCluster(nodeCount, rackCount)
 }
 
 func buildCluster(nodeCount, rackCount int, changes ...*protocol.Change) *cluster.State {
