@@ -52,19 +52,9 @@ func (j restoreJob) restoreCopy(ctx context.Context) {
 			break
 		}
 		failure := j.describeFailure(fmt.Errorf("shard %d: %w", j.source.Number, err))
-		j.commitChange(ctx, func(*cluster.State) *protocol.AdminRequest { return j.buildReport(0, failure) })
+		j.reportFailure(ctx, failure)
 	}
-	j.commitChange(ctx, func(*cluster.State) *protocol.AdminRequest {
-		if configVersion := j.Node.GetCommittedConfigVersion(j.copyID); configVersion != 0 {
-			return j.buildReport(configVersion, "")
-		}
-		return nil
-	})
-}
-
-func (j restoreJob) buildReport(configVersion uint64, failure string) *protocol.AdminRequest {
-	report := &protocol.RestoreReport{ShardId: j.shardID, ConfigVersion: configVersion, Failure: failure}
-	return &protocol.AdminRequest{Operation: &protocol.AdminRequest_ReportRestore{ReportRestore: report}}
+	j.awaitRestoreEnd(ctx)
 }
 
 // installCopy does nothing if the copy already has data, or is damaged and will be replaced.

@@ -6,7 +6,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,11 +13,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 
 	"syncset/internal/backup/repository"
 	"syncset/internal/core/cluster"
@@ -28,16 +23,8 @@ import (
 	"syncset/internal/timeutil"
 )
 
-const (
-	// maxTransferCount bounds the shards that a node uploads and, separately, downloads at once.
-	maxTransferCount = 8
-	// pollInterval separates the checks of a local condition.
-	pollInterval = 20 * time.Millisecond
-	// A job is reported as failed after maxAttemptCount attempts. The delay between two starts at retryDelay, and doubles.
-	maxAttemptCount = 6
-	retryDelay      = 500 * time.Millisecond
-	maxBurstSize    = 1 << 20
-)
+// pollInterval separates the checks of a local condition.
+const pollInterval = 20 * time.Millisecond
 
 // Node is what a Service needs from its node. It is safe for concurrent use.
 type Node interface {
@@ -65,43 +52,14 @@ type Options struct {
 type Service struct {
 	Options
 	uploads, downloads transferLimits
-}
-
-// transferLimits are shared by all transfers in one direction.
-type transferLimits struct {
-	slots        *semaphore.Weighted
-	throttle     *rate.Limiter
-	runningCount *atomic.Int32
+	// loadedCopies has a *restoreJob key for each restoring copy that holds its data. copyLoaded signals an addition.
+	loadedCopies sync.Map
+	copyLoaded   chan struct{}
 }
 
 // NewService returns a service whose jobs start with Run.
 func NewService(options Options) *Service {
-	newLimits := func() transferLimits {
-		return transferLimits{semaphore.NewWeighted(maxTransferCount), rate.NewLimiter(rate.Inf, maxBurstSize), new(atomic.Int32)}
-	}
-	return &Service{Options: options, uploads: newLimits(), downloads: newLimits()}
-}
-
-// GetTransferCount returns the number of shards that are being uploaded or downloaded.
-func (s *Service) GetTransferCount() int {
-	return int(s.uploads.runningCount.Load() + s.downloads.runningCount.Load())
-}
-
-// runTransfer calls transfer within the limits. The latest transfer sets the rate of all.
-func (l *transferLimits) runTransfer(ctx context.Context, bytesPerSecond uint64, transfer func(admitBytes func(int) error) error) error {
-	if err := l.slots.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer l.slots.Release(1)
-	l.runningCount.Add(1)
-	defer l.runningCount.Add(-1)
-	l.throttle.SetLimit(cmp.Or(rate.Limit(bytesPerSecond), rate.Inf))
-	return transfer(func(size int) (err error) {
-		for ; size > 0 && err == nil; size -= maxBurstSize {
-			err = l.throttle.WaitN(ctx, min(size, maxBurstSize))
-		}
-		return err
-	})
+	return &Service{Options: options, uploads: newTransferLimits(), downloads: newTransferLimits(), copyLoaded: make(chan struct{}, 1)}
 }
 
 // jobKey identifies a job across states. A job without a copy coordinates a snapshot.
@@ -117,6 +75,7 @@ type jobSet map[jobKey]func(context.Context)
 func (s *Service) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
+	running.Go(func() { s.reportRestores(ctx) })
 	cancelFunctions := map[jobKey]context.CancelFunc{}
 	for ctx.Err() == nil {
 		changed, jobs := s.Node.GetStateChanged(), jobSet{}
@@ -144,40 +103,24 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
-// useRepository calls use with the open repository.
-func (s *Service) useRepository(definition *protocol.Repository, use func(*repository.Repository) error) error {
-	opened, err := repository.Open(s.Config, definition)
-	if err != nil {
-		return err
-	}
-	return errors.Join(use(opened), opened.Close())
-}
-
-// retryWithRepository repeats attempt up to maxAttemptCount times, unless the repository is corrupt.
-func (s *Service) retryWithRepository(ctx context.Context, definition *protocol.Repository, attempt func(*repository.Repository) error) error {
-	for attemptCount := 1; ; attemptCount++ {
-		err := s.useRepository(definition, attempt)
-		if err == nil || ctx.Err() != nil {
-			return err
-		}
-		s.Logger.Warn("repository access failed", "repository", definition.Name, "attempt", attemptCount, "error", err)
-		if attemptCount == maxAttemptCount || errors.Is(err, repository.ErrCorrupt) || !timeutil.SleepFor(ctx, retryDelay<<(attemptCount-1)) {
-			return err
-		}
-	}
-}
-
 // commitChange sends the request that buildRequest derives from the current state, until it is applied or ctx
 // ends. It waits while the request is nil.
 func (s *Service) commitChange(ctx context.Context, buildRequest func(*cluster.State) *protocol.AdminRequest) {
 	for ; ctx.Err() == nil; timeutil.SleepFor(ctx, pollInterval) {
-		if request := buildRequest(s.Node.GetState()); request != nil {
-			request.RequestId = rand.Uint64() | 1
-			if response, err := s.Node.ExecuteAdmin(ctx, request); err == nil && response.Error == protocol.AdminError_ADMIN_ERROR_NONE {
-				return
-			}
+		if request := buildRequest(s.Node.GetState()); request != nil && s.sendRequest(ctx, request) == nil {
+			return
 		}
 	}
+}
+
+// sendRequest returns nil if the control plane has applied request.
+func (s *Service) sendRequest(ctx context.Context, request *protocol.AdminRequest) error {
+	request.RequestId = rand.Uint64() | 1
+	response, err := s.Node.ExecuteAdmin(ctx, request)
+	if err == nil && response.Error != protocol.AdminError_ADMIN_ERROR_NONE {
+		return errors.New(response.ErrorReason)
+	}
+	return err
 }
 
 // describeFailure returns text that the cluster state can hold.

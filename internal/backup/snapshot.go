@@ -1,60 +1,16 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"syncset/internal/backup/repository"
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
-	"syncset/internal/service"
 	"syncset/internal/timeutil"
 )
-
-const (
-	// unavailabilityTimeout is how long a snapshot waits for a shard without a working primary.
-	unavailabilityTimeout = 5 * time.Minute
-	// The coordinator lists the repository about progressCheckCount times while a snapshot's age doubles.
-	progressCheckCount  = 50
-	maxProgressInterval = 5 * time.Second
-)
-
-// snapshotJob is a node's part in a running snapshot.
-type snapshotJob struct {
-	*Service
-	definition *protocol.Repository
-	snapshotID string
-}
-
-// addSnapshotJobs makes the node upload its primaries, and coordinate if it is the live node with the lowest id.
-// Two nodes that both do either, because one has an old state, only repeat work.
-func (s *Service) addSnapshotJobs(jobs jobSet, state *cluster.State) {
-	for _, definition := range state.Repositories {
-		for _, task := range definition.Tasks {
-			job := snapshotJob{s, definition, task.SnapshotId}
-			if liveIDs := state.ListLiveNodeIDs(); len(liveIDs) > 0 && liveIDs[0] == s.Node.GetNodeID() {
-				jobs[jobKey{snapshotID: job.snapshotID}] = job.coordinateSnapshot
-			}
-			for _, index := range state.Indices {
-				parentID, isIncluded := task.ParentIds[index.Uuid]
-				for number := uint32(0); isIncluded && number < index.Settings.ShardCount; number++ {
-					if primary := state.GetShard(index.FirstShardId + uint64(number)).ResolveHandoff().GetPrimary(); primary.GetNodeId() == s.Node.GetNodeID() {
-						jobs[jobKey{job.snapshotID, primary.Id}] = func(ctx context.Context) {
-							job.uploadShard(ctx, primary.Id, repository.Shard{IndexUUID: index.Uuid, Number: number}, parentID)
-						}
-					}
-				}
-			}
-		}
-	}
-}
 
 func (j snapshotJob) uploadShard(ctx context.Context, copyID protocol.CopyID, shard repository.Shard, parentID string) {
 	err := j.retryWithRepository(ctx, j.definition, func(r *repository.Repository) error {
@@ -84,75 +40,4 @@ func (j snapshotJob) uploadShard(ctx context.Context, copyID protocol.CopyID, sh
 	if err != nil {
 		j.endTask(ctx, fmt.Errorf("shard %s: %w", shard, err))
 	}
-}
-
-// coordinateSnapshot waits for all manifests, and writes the result.
-func (j snapshotJob) coordinateSnapshot(ctx context.Context) {
-	unavailabilityStarts := map[repository.Shard]time.Time{}
-	for startTime := time.Now(); ; timeutil.SleepFor(ctx, min(pollInterval+time.Since(startTime)/progressCheckCount, maxProgressInterval)) {
-		var snapshot *service.Snapshot
-		var pendingShards []repository.Shard
-		err := j.retryWithRepository(ctx, j.definition, func(r *repository.Repository) (err error) {
-			if snapshot, err = r.FindSnapshot(ctx, j.snapshotID); err != nil || snapshot == nil || snapshot.Result != nil {
-				pendingShards = nil
-				return err
-			}
-			if pendingShards, err = r.ListPendingShards(ctx, snapshot); err != nil || len(pendingShards) > 0 {
-				return err
-			}
-			return r.CompleteSnapshot(ctx, snapshot)
-		})
-		if err == nil && len(pendingShards) > 0 {
-			err = checkPendingShards(j.Node.GetState(), snapshot, pendingShards, unavailabilityStarts)
-		}
-		if err != nil || len(pendingShards) == 0 || ctx.Err() != nil {
-			j.endTask(ctx, err)
-			return
-		}
-	}
-}
-
-// checkPendingShards returns an error if one of them will not be uploaded. It updates unavailabilityStarts.
-func checkPendingShards(state *cluster.State, snapshot *service.Snapshot, pendingShards []repository.Shard, unavailabilityStarts map[repository.Shard]time.Time) error {
-	names := map[string]string{}
-	for _, index := range snapshot.Indices {
-		names[index.UUID] = index.Name
-	}
-	for _, shard := range pendingShards {
-		switch index, startTime := state.Indices[names[shard.IndexUUID]], unavailabilityStarts[shard]; {
-		case index.GetUuid() != shard.IndexUUID || index.Deletion != nil:
-			return fmt.Errorf("index [%s] was deleted", names[shard.IndexUUID])
-		case state.IsPrimaryAvailable(state.GetShard(index.FirstShardId + uint64(shard.Number))):
-			delete(unavailabilityStarts, shard)
-		case startTime.IsZero():
-			unavailabilityStarts[shard] = time.Now()
-		case time.Since(startTime) > unavailabilityTimeout:
-			return fmt.Errorf("shard %d of index [%s] has had no primary for %v", shard.Number, index.Name, unavailabilityTimeout)
-		}
-	}
-	return nil
-}
-
-// endTask removes the snapshot's task from the cluster state, after a failure if cause is not nil. A canceled job
-// does nothing, because another node has taken over or the task has ended.
-func (j snapshotJob) endTask(ctx context.Context, cause error) {
-	if ctx.Err() != nil {
-		return
-	}
-	var failedTask *protocol.SnapshotTask
-	if cause != nil {
-		failedTask = &protocol.SnapshotTask{SnapshotId: j.snapshotID, Failure: j.describeFailure(cause)}
-		err := j.useRepository(j.definition, func(r *repository.Repository) error { return r.FailSnapshot(ctx, j.snapshotID, failedTask.Failure) })
-		j.Logger.Error("snapshot failed", "repository", j.definition.Name, "snapshot", j.snapshotID, "error", errors.Join(cause, err))
-	}
-	j.commitChange(ctx, func(state *cluster.State) *protocol.AdminRequest {
-		expected := state.Repositories[j.definition.Name]
-		if expected.FindTask(j.snapshotID) == nil {
-			return nil
-		}
-		replacement := proto.CloneOf(expected)
-		replacement.Tasks = slices.DeleteFunc(replacement.Tasks, func(task *protocol.SnapshotTask) bool { return task.SnapshotId == j.snapshotID })
-		replacement.FailedTask = cmp.Or(failedTask, expected.FailedTask)
-		return protocol.NewRepositoryChange(expected, replacement)
-	})
 }

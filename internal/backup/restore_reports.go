@@ -1,0 +1,70 @@
+package backup
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+	"syncset/internal/timeutil"
+)
+
+// maxConcurrentReports bounds the requests that a node sends to the control plane at once.
+const maxConcurrentReports = 16
+
+func newReportRequest(report *protocol.RestoreReport) *protocol.AdminRequest {
+	return &protocol.AdminRequest{Operation: &protocol.AdminRequest_ReportRestore{ReportRestore: report}}
+}
+
+func (j restoreJob) reportFailure(ctx context.Context, failure string) {
+	j.commitChange(ctx, func(*cluster.State) *protocol.AdminRequest {
+		return newReportRequest(&protocol.RestoreReport{ShardId: j.shardID, Failure: failure})
+	})
+}
+
+// awaitRestoreEnd lets reportRestores end the shard's restore, if the copy is or becomes the primary before ctx ends.
+func (j restoreJob) awaitRestoreEnd(ctx context.Context) {
+	j.loadedCopies.Store(&j, nil)
+	defer j.loadedCopies.Delete(&j)
+	select {
+	case j.copyLoaded <- struct{}{}:
+	default:
+	}
+	<-ctx.Done()
+}
+
+// reportRestores ends the restore of each shard whose primary is here, and has reached all members. One goroutine
+// polls for all copies, of which a node can have thousands.
+func (s *Service) reportRestores(ctx context.Context) {
+	for timeutil.SleepFor(ctx, pollInterval) {
+		var reports []*protocol.RestoreReport
+		state, hasLoadedCopy := s.Node.GetState(), false
+		for key := range s.loadedCopies.Range {
+			job := key.(*restoreJob)
+			hasLoadedCopy = true
+			if shard := state.GetShard(job.shardID); shard.GetIsRestoring() && shard.ResolveHandoff().GetPrimaryCopyId() == job.copyID {
+				if configVersion := s.Node.GetCommittedConfigVersion(job.copyID); configVersion != 0 {
+					reports = append(reports, &protocol.RestoreReport{ShardId: job.shardID, ConfigVersion: configVersion})
+				}
+			}
+		}
+		s.sendReports(ctx, reports)
+		if !hasLoadedCopy {
+			select {
+			case <-s.copyLoaded:
+			case <-ctx.Done():
+			}
+		}
+	}
+}
+
+// sendReports ignores errors, because the next pass of reportRestores repeats each report that was not applied.
+func (s *Service) sendReports(ctx context.Context, reports []*protocol.RestoreReport) {
+	var senders errgroup.Group
+	senders.SetLimit(maxConcurrentReports)
+	for _, report := range reports {
+		senders.Go(func() error { return s.sendRequest(ctx, newReportRequest(report)) })
+	}
+	_ = senders.Wait()
+}
