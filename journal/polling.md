@@ -1,5 +1,7 @@
 # Polling instead of waking for each packet
 
+Polling has been deleted. Its last commit is `4e7be89`, and [smaller-node.md](smaller-node.md) has the reasons and the measurements.
+
 ## Problem
 
 At Cerulean's 2,800 requests/s per node, a request cost 460 us of CPU, against 65 at saturation. [Batching](batching.md) delays a request once, but every

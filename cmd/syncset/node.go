@@ -77,7 +77,7 @@ func newNodeCommand() *cobra.Command {
 func addFrontendFlags(flags *pflag.FlagSet, options *node.Options, httpListen *string, security *config.Security) {
 	flags.StringSliceVar(&options.Controllers, "controllers", nil, "HOST:PORT of each controller (required)")
 	flags.StringVar(httpListen, "http-listen", "127.0.0.1:9200", "HOST:PORT for clients")
-	flags.DurationVar(&options.MaxBatchInterval, "max-batch-interval", 3*time.Millisecond, "longest wait of a request for others to share its fsync and packets; 0 disables it, and 2ms or less disables polling")
+	flags.DurationVar(&options.MaxBatchInterval, "max-batch-interval", 3*time.Millisecond, "longest wait of a request for others to share its fsync and packets; 0 disables it")
 	flags.DurationVar(&options.MaxQueueDelay, "max-queue-delay", 50*time.Millisecond, "latency to which a node limits its requests in flight once thousands are slow")
 	security.AddFlags(flags)
 }
@@ -121,7 +121,6 @@ func serveClients(ctx context.Context, options node.Options, httpListen string, 
 		Backend: running, Recorder: options.Recorder, MemoryBudget: options.MemoryBudget / 4, TLS: options.TLS,
 		OpenAccess: auth.OpenAccess{AllowsAnyHost: security.IsInsecure, AdvertisedHost: config.GetHostName(options.HTTPURL)},
 	})
-	running.SetConnectionCounter(server.CountActiveConnections)
 	go func() {
 		if err := server.Serve(listener); err != nil {
 			running.ReportFailure(fmt.Errorf("serve --http-listen: %w", err))

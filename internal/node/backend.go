@@ -2,10 +2,10 @@ package node
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/dataplane"
 	"syncset/internal/core/protocol"
 	"syncset/internal/service"
@@ -31,16 +31,6 @@ func (n *Node) GetLocalNode() *protocol.Node {
 	return n.local
 }
 
-// GetState implements service.Backend.
-func (n *Node) GetState() *cluster.State {
-	return n.published.Load().state
-}
-
-// GetStateChanged implements service.Backend.
-func (n *Node) GetStateChanged() <-chan struct{} {
-	return n.published.Load().changed
-}
-
 // GetLeaderName implements service.Backend.
 func (n *Node) GetLeaderName() string {
 	return n.control.GetLeaderName()
@@ -55,14 +45,19 @@ func (n *Node) ExecuteAdmin(ctx context.Context, request *protocol.AdminRequest)
 	return response, err
 }
 
-// AcquirePermit implements service.Backend.
-func (n *Node) AcquirePermit() {
-	n.permits.requests.acquirePermit()
-}
-
-// AcquireConnectionPermit implements service.Backend.
-func (n *Node) AcquireConnectionPermit() {
-	n.permits.connections.acquirePermit()
+// waitUntilStateIsSaved lets an acknowledged change of users or settings survive the loss of all controllers.
+// The control plane has committed the change, so a hung disk does not fail it. A gateway asks any live node.
+func (n *Node) waitUntilStateIsSaved(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, stateSaveInterval)
+	defer cancel()
+	state := n.GetState()
+	for id, node := range state.Nodes {
+		if id == n.GetNodeID() || protocol.IsGateway(n.GetNodeID()) && node.IsAlive {
+			if _, err := n.queryNode(ctx, id, nodeQuery{SavedStateVersion: state.Version}); err == nil || ctx.Err() != nil {
+				return
+			}
+		}
+	}
 }
 
 // Execute implements service.Backend. A call that is in progress at Close never returns, since
@@ -77,7 +72,7 @@ func (n *Node) ExecuteWithCatalogCheck(requests []protocol.Request, timeout time
 }
 
 func (n *Node) executeRequest(requests []protocol.Request, timeout time.Duration, checksCatalog bool) error {
-	if n.GetState() == nil || n.health.isStopping.Load() {
+	if n.GetState() == nil || n.isStopping.Load() {
 		return service.ErrNotReady
 	}
 	if len(requests) == 0 && !checksCatalog {
@@ -86,19 +81,27 @@ func (n *Node) executeRequest(requests []protocol.Request, timeout time.Duration
 	startTime, request := time.Now(), requestPool.Get().(*dataplane.Request)
 	defer requestPool.Put(request)
 	request.Parts, request.Timeout, request.ChecksCatalog = requests, timeout, checksCatalog
-	n.loop.postRequest(request)
+	n.inbox.postRequest(request)
 	<-request.Owner.(chan struct{})
 	request.Parts = nil
 	if request.Status == dataplane.StatusCompleted && len(requests) > 0 {
 		n.options.Recorder.ObserveRequest(request.WriteCount, request.ReadCount, time.Since(startTime))
 	}
-	n.permits.responses.acquirePermit() // Thousands of requests can complete at once, and their responses would fill the run queue.
+	n.responses.acquirePermit() // Thousands of requests can complete at once, and their responses would fill the run queue.
 	return errorsByStatus[request.Status]
 }
 
-func (l *eventLoop) CompleteRequest(request *dataplane.Request) {
-	if request.Status == dataplane.StatusCompleted {
-		l.load.observeLatency(request.Latency)
+// fullDiskList holds the nodes that the leader has most recently named as full.
+type fullDiskList struct {
+	nodeIDs     []protocol.NodeID
+	receiveTime time.Time
+}
+
+// IsDiskFull implements service.Backend.
+func (n *Node) IsDiskFull(id protocol.NodeID) bool {
+	if id == n.GetNodeID() {
+		return n.isLocalDiskFull()
 	}
-	request.Owner.(chan struct{}) <- struct{}{}
+	list := n.fullDisks.Load()
+	return list != nil && time.Since(list.receiveTime) < fullDiskListDuration && slices.Contains(list.nodeIDs, id)
 }

@@ -12,18 +12,22 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"syncset/internal/core/cluster"
-	"syncset/internal/core/dataplane"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
 	"syncset/internal/wal"
 )
 
-// newTestLoop returns the event loop of a node without storage. The test drives it.
-func newTestLoop(t testing.TB) *eventLoop {
-	n := &Node{ctx: t.Context(), options: newMinimalOptions()}
-	n.options.Logger, n.loop = slog.New(slog.DiscardHandler), newEventLoop(n)
-	n.loop.plane = dataplane.NewPlane(1, n.options.getPlaneOptions(), n.loop, nil, nil, nil)
-	return n.loop
+// newTestEnvironment returns an environment whose event loop never runs.
+func newTestEnvironment(t testing.TB) environment {
+	options := newMinimalOptions()
+	options.Logger = slog.New(slog.DiscardHandler)
+	return newEnvironment(t.Context(), &options)
+}
+
+// newTestStorage returns a storage that has only log.
+func newTestStorage(t testing.TB, log *wal.Log) *storage {
+	env := newTestEnvironment(t)
+	return &storage{environment: env, log: log, workers: newWorkerPool(env, nil, log)}
 }
 
 func openTestLog(t *testing.T, retentionSize int64) *wal.Log {
@@ -41,8 +45,7 @@ func TestLogStaysPinnedWhileFollowerReadsIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const entryCount, entrySize = 48, 4 << 10
 		log := openTestLog(t, entryCount*entrySize/2)
-		loop := newTestLoop(t)
-		loop.node.log.Store(log)
+		s := newTestStorage(t, log)
 		log.Pin(2, 1, 1, catchUpPinDuration) // As after a snapshot.
 		for seqNo := uint64(1); seqNo <= entryCount; seqNo++ {
 			log.Append(1, 1, []protocol.Entry{{Position: protocol.Position{Term: 1, SeqNo: seqNo}, Source: make([]byte, entrySize)}}, 0)
@@ -52,7 +55,7 @@ func TestLogStaysPinnedWhileFollowerReadsIt(t *testing.T) {
 		for seqNo := uint64(1); seqNo <= 10; seqNo++ {
 			time.Sleep(catchUpPinDuration / 2)
 			job := &replication.LogReadJob{Copy: 1, Target: 2, FromSeqNo: seqNo}
-			loop.StartLogRead(job)
+			s.StartLogRead(job)
 			if synctest.Wait(); len(job.Entries) == 0 {
 				t.Fatalf("seq_no=%d was trimmed before the follower read it", seqNo)
 			}
@@ -70,17 +73,14 @@ func TestSnapshotIsObsoleteOnceItsTargetIsUnlistedOrItsTermIsOver(t *testing.T) 
 	}
 	for name, obsolete := range map[string]*protocol.Shard{"unlisted": buildShard(3, 9), "higher term": buildShard(4, 2)} {
 		synctest.Test(t, func(t *testing.T) {
-			n := newTestLoop(t).node
+			s := newTestStorage(t, nil)
 			publishShard := func(shard *protocol.Shard) {
-				state := cluster.BuildState(&protocol.StateDelta{Shards: []*protocol.Shard{shard}})
-				if previous := n.published.Swap(&publishedState{state, make(chan struct{})}); previous != nil {
-					close(previous.changed)
-				}
+				s.states.publishState(cluster.BuildState(&protocol.StateDelta{Shards: []*protocol.Shard{shard}}))
 			}
 			publishShard(buildShard(3, 2))
 			var hasReturned atomic.Bool
 			go func() {
-				n.waitUntilSnapshotObsolete(t.Context(), 2, 3)
+				s.waitUntilSnapshotObsolete(t.Context(), 2, 3)
 				hasReturned.Store(true)
 			}()
 			for _, shard := range []*protocol.Shard{buildShard(3, 2), obsolete} {
@@ -96,8 +96,8 @@ func TestSnapshotIsObsoleteOnceItsTargetIsUnlistedOrItsTermIsOver(t *testing.T) 
 
 func TestLogErasureWaitsOnlyUntilTheFollowerIsInSync(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		log, n := openTestLog(t, 1<<20), newTestLoop(t).node
-		n.log.Store(log)
+		log := openTestLog(t, 1<<20)
+		s := newTestStorage(t, log)
 		log.Pin(2, 1, 1, catchUpPinDuration)
 		log.Append(1, 1, []protocol.Entry{{Position: protocol.Position{Term: 1, SeqNo: 1}}}, 0)
 		log.Sync(1)
@@ -105,11 +105,11 @@ func TestLogErasureWaitsOnlyUntilTheFollowerIsInSync(t *testing.T) {
 		synctest.Wait()
 		follower := []*protocol.Copy{{Id: 2, NodeId: 2}}
 		for _, shard := range []*protocol.Shard{{Id: 1, Recovering: follower}, {Id: 1, InSync: follower}} {
-			n.unpinInSyncCopies(cluster.BuildState(&protocol.StateDelta{Shards: []*protocol.Shard{shard}}), []protocol.ShardID{1, 9})
+			s.handleAppliedState(cluster.BuildState(&protocol.StateDelta{Shards: []*protocol.Shard{shard}}), []protocol.ShardID{1, 9})
 			ctx, cancel := context.WithTimeout(t.Context(), catchUpPinDuration/3)
-			answer := n.answerQuery(ctx, nodeQuery{ErasesLog: true})
+			_, err := s.answerStorageQuery(ctx, nodeQuery{ErasesLog: true})
 			cancel()
-			if isErased := answer.Error == ""; isErased != (shard.InSync != nil) {
+			if isErased := err == nil; isErased != (shard.InSync != nil) {
 				t.Errorf("isErased=%t with shard %v", isErased, shard)
 			}
 		}

@@ -3,7 +3,6 @@ package node
 import (
 	"errors"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,15 +28,15 @@ const (
 	fullDiskListDuration = 3 * diskReportInterval
 )
 
-func (n *Node) monitorDiskSpace() {
+func (s *storage) monitorDiskSpace() {
 	hasReserve := false
-	for isRunning := true; isRunning; isRunning = n.sleepUnlessClosed(diskSpaceInterval) {
-		if n.measureDiskSpace() > startupReserveSize && !hasReserve {
-			hasReserve = createStartupReserve(filepath.Join(n.options.DataDirectory, startupReserveName)) == nil
+	for isRunning := true; isRunning; isRunning = s.tasks.sleepUnlessClosed(diskSpaceInterval) {
+		if s.measureDiskSpace() > startupReserveSize && !hasReserve {
+			hasReserve = createStartupReserve(filepath.Join(s.options.DataDirectory, startupReserveName)) == nil
 		}
 		// The log cannot be trimmed before a flush, which needs space of its own.
-		if uint64(n.engine.GetBufferedSize()) > n.health.diskFreeBytes.Load()/maxBufferedSizeDivisor {
-			n.engine.RequestFlush()
+		if uint64(s.engine.GetBufferedSize()) > s.health.diskFreeBytes.Load()/maxBufferedSizeDivisor {
+			s.engine.RequestFlush()
 		}
 	}
 }
@@ -52,50 +51,39 @@ func createStartupReserve(path string) error {
 
 // measureDiskSpace updates the node's health and the log's size limit, and returns the bytes that new copies may
 // take. The retained log and new copies stop half a watermark early, so that neither causes writes to be refused.
-func (n *Node) measureDiskSpace() (availableSize int64) {
-	usage, err := vfs.Default.GetDiskUsage(n.options.DataDirectory)
+func (s *storage) measureDiskSpace() (availableSize int64) {
+	usage, err := vfs.Default.GetDiskUsage(s.options.DataDirectory)
 	if err != nil {
-		n.options.Logger.Warn("cannot read free disk space", "error", err)
+		s.options.Logger.Warn("cannot read free disk space", "error", err)
 		return 0
 	}
-	n.health.diskFreeBytes.Store(usage.AvailBytes)
-	watermark := min(uint64(n.options.DiskReserve), usage.TotalBytes/reservedSpaceDivisor)
-	if isFull := usage.AvailBytes < watermark; n.health.isDiskFull.Swap(isFull) != isFull {
-		n.options.Logger.Warn("free disk space crossed the watermark", "refuses_writes", isFull,
+	s.health.diskFreeBytes.Store(usage.AvailBytes)
+	watermark := min(uint64(s.options.DiskReserve), usage.TotalBytes/reservedSpaceDivisor)
+	if isFull := usage.AvailBytes < watermark; s.health.isDiskFull.Swap(isFull) != isFull {
+		s.options.Logger.Warn("free disk space crossed the watermark", "refuses_writes", isFull,
 			"free_bytes", usage.AvailBytes, "watermark_bytes", watermark)
 	}
 	availableSize = int64(usage.AvailBytes) - int64(watermark+watermark/2)
-	return availableSize + n.log.Load().LimitGrowth(availableSize)
+	return availableSize + s.log.LimitGrowth(availableSize)
 }
 
 // sendDiskReports tells the control plane which copies fit on this node.
-func (n *Node) sendDiskReports() {
-	for n.sleepUnlessClosed(diskReportInterval) {
-		if !n.GetState().IsUpgradeFinalized() {
+func (s *storage) sendDiskReports(sendMessage func(*protocol.NodeMessage)) {
+	for s.tasks.sleepUnlessClosed(diskReportInterval) {
+		if !s.states.GetState().IsUpgradeFinalized() {
 			continue
 		}
 		report := &protocol.DiskReport{}
-		report.CopySizes, report.AvailableSize = n.recovery.ListReservations()
-		for copyID := range n.engine.ListCopies() {
-			if _, size := n.engine.GetCopyStats(copyID); size >= minReportedCopySize {
+		report.CopySizes, report.AvailableSize = s.recovery.ListReservations()
+		for copyID := range s.engine.ListCopies() {
+			if _, size := s.engine.GetCopyStats(copyID); size >= minReportedCopySize {
 				report.CopySizes[copyID] = int64(size)
 			}
 		}
-		n.control.Send(&protocol.NodeMessage{DiskReport: report})
+		sendMessage(&protocol.NodeMessage{DiskReport: report})
 	}
 }
 
-// fullDiskList holds the nodes that the leader has most recently named as full.
-type fullDiskList struct {
-	nodeIDs     []protocol.NodeID
-	receiveTime time.Time
-}
-
-// IsDiskFull implements service.Backend.
-func (n *Node) IsDiskFull(id protocol.NodeID) bool {
-	if id == n.GetNodeID() {
-		return n.health.isDiskFull.Load()
-	}
-	list := n.fullDisks.Load()
-	return list != nil && time.Since(list.receiveTime) < fullDiskListDuration && slices.Contains(list.nodeIDs, id)
+func (s *storage) isLocalDiskFull() bool {
+	return s.health.isDiskFull.Load()
 }

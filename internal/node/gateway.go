@@ -1,13 +1,18 @@
 package node
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
+	"syncset/internal/controller/client"
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/dataplane"
 	"syncset/internal/core/protocol"
+	"syncset/internal/metrics"
 	"syncset/internal/service"
 	"syncset/internal/transport"
 )
@@ -18,29 +23,43 @@ func StartGateway(options Options) (*Node, error) {
 	if err := options.validateCommon(); err != nil {
 		return nil, err
 	}
-	n, err := newNode(options, rand.Uint64()|protocol.GatewayIDFlag)
+	// Its handshakes name no cluster, so `syncset recover-cluster` does not wait for it. Its session does.
+	endpoint, err := transport.Listen(transport.Options{SourceIP: options.SourceIP, TLS: options.TLS, Logger: options.Logger})
 	if err != nil {
-		return nil, err
-	}
-	if n.endpoint, err = transport.Listen(transport.Options{SourceIP: options.SourceIP, TLS: options.TLS, Logger: options.Logger}); err != nil {
 		return nil, fmt.Errorf("--tls-dir: %w", err)
 	}
 	// A leader of the previous release would register the gateway as a node, and give it copies.
-	n.endpoint.RequireLatestWireVersion()
-	n.loop.plane = dataplane.NewPlane(n.GetNodeID(), options.getPlaneOptions(), n.loop, n.startMesh(), nil, nil)
-	n.startSession("", nil)
-	n.startLoop()
+	endpoint.RequireLatestWireVersion()
+	n, err := newNode(newEnvironment(context.Background(), &options), rand.Uint64()|protocol.GatewayIDFlag, endpoint, gatewayRole{options.Recorder})
+	if err != nil {
+		return nil, err
+	}
+	n.joinCluster(client.Options{}, nil, nil)
 	return n, nil
 }
 
-func (n *Node) isGateway() bool {
-	return protocol.IsGateway(n.GetNodeID())
+// gatewayRole is the role of a process without storage.
+type gatewayRole struct {
+	recorder *metrics.Recorder
 }
 
-func (n *Node) getGatewayHealth() *protocol.NodeHealth {
-	recorder := n.options.Recorder
+func (g gatewayRole) getHealth(bool) *protocol.NodeHealth {
 	report, _ := json.Marshal(service.GatewayReport{ // It has only finite numbers.
-		TimeMilliseconds: time.Since(processStartTime).Milliseconds(), Outcomes: recorder.GetOutcomes(), RecentP99Seconds: recorder.GetRecentP99().Seconds(),
+		TimeMilliseconds: time.Since(processStartTime).Milliseconds(), Outcomes: g.recorder.GetOutcomes(), RecentP99Seconds: g.recorder.GetRecentP99().Seconds(),
 	})
 	return &protocol.NodeHealth{GatewayReport: report}
 }
+
+func (gatewayRole) answerStorageQuery(context.Context, nodeQuery) (nodeAnswer, error) {
+	return nodeAnswer{}, errors.New("a gateway has no storage")
+}
+
+func (gatewayRole) beginIteration(time.Time, *dataplane.Inputs)           {}
+func (gatewayRole) endIteration()                                         {}
+func (gatewayRole) prepareForState(*cluster.State, bool) error            { return nil }
+func (gatewayRole) handleAppliedState(*cluster.State, []protocol.ShardID) {}
+func (gatewayRole) addToReport(*service.NodeReport)                       {}
+func (gatewayRole) IsStateBlocked() bool                                  { return false }
+func (gatewayRole) isLocalDiskFull() bool                                 { return false }
+func (gatewayRole) countBackgroundJobs() int                              { return 0 }
+func (gatewayRole) close() error                                          { return nil }

@@ -26,16 +26,8 @@ const (
 	minDiskBytesPerSecond = 32 << 20
 )
 
-var processStartTime = time.Now()
-
-// getUptime converts now to nanoseconds on the monotonic clock, which a clock jump does not affect.
-func getUptime(now time.Time) int64 {
-	return int64(now.Sub(processStartTime))
-}
-
-// healthMonitor holds what the node tells the control plane about itself.
+// healthMonitor holds what the node tells the control plane about its disk.
 type healthMonitor struct {
-	isStopping atomic.Bool
 	isDiskFull atomic.Bool
 	// isProbing keeps a slow disk's verdict, even while a probe hangs.
 	isProbing     atomic.Bool
@@ -44,6 +36,8 @@ type healthMonitor struct {
 	slowUntil atomic.Int64
 	// preparationStart is the getUptime at which the running prepareForState began, or zero.
 	preparationStart atomic.Int64
+	// iterationStart is the same for the running iteration of the event loop.
+	iterationStart atomic.Int64
 	// The event loop tracks the current run of slow syncs.
 	firstSlowTime, lastSlowTime time.Time
 	// checkCPUStarvation covers the time since its previous call.
@@ -63,24 +57,25 @@ func (m *healthMonitor) observeSync(now time.Time, duration time.Duration) (hasB
 	if startTime := now.Add(-duration); isCPUStarved || startTime.Sub(m.lastSlowTime) > slowDiskPeriod {
 		m.firstSlowTime = now
 	}
-	if m.lastSlowTime = now; now.Sub(m.firstSlowTime) < slowDiskPeriod {
+	m.lastSlowTime = now
+	if now.Sub(m.firstSlowTime) < slowDiskPeriod {
 		return false
 	}
 	return m.slowUntil.Swap(getUptime(now.Add(slowDiskHold))) < getUptime(now)
 }
 
 // probeSlowDisk extends the verdict on a slow disk until it is fast again.
-func (n *Node) probeSlowDisk() {
-	if n.health.isProbing.Swap(true) {
+func (s *storage) probeSlowDisk() {
+	if s.health.isProbing.Swap(true) {
 		return
 	}
-	defer n.health.isProbing.Store(false)
-	for n.sleepUnlessClosed(probeInterval) && getUptime(time.Now()) < n.health.slowUntil.Load() {
-		duration, err := measureSyncs(filepath.Join(n.options.DataDirectory, probeFileName))
+	defer s.health.isProbing.Store(false)
+	for s.tasks.sleepUnlessClosed(probeInterval) && getUptime(time.Now()) < s.health.slowUntil.Load() {
+		duration, err := measureSyncs(filepath.Join(s.options.DataDirectory, probeFileName))
 		if err != nil {
-			n.options.Logger.Warn("cannot probe the disk", "error", err)
+			s.options.Logger.Warn("cannot probe the disk", "error", err)
 		} else if duration >= probeSyncCount*slowSyncDuration {
-			n.health.slowUntil.Store(getUptime(time.Now().Add(slowDiskHold)))
+			s.health.slowUntil.Store(getUptime(time.Now().Add(slowDiskHold)))
 		}
 	}
 }
@@ -99,30 +94,27 @@ func measureSyncs(path string) (time.Duration, error) {
 }
 
 // getTransferTime keeps the large batches of a node that catches up from counting as a slow disk.
-func (n *Node) getTransferTime() time.Duration {
-	return time.Duration(n.log.Load().GetRecentBatchSize()) * time.Second / minDiskBytesPerSecond
+func (s *storage) getTransferTime() time.Duration {
+	return time.Duration(s.log.GetRecentBatchSize()) * time.Second / minDiskBytesPerSecond
 }
 
 // IsStateBlocked implements service.Backend.
-func (n *Node) IsStateBlocked() bool {
-	start := n.health.preparationStart.Load()
-	return start != 0 && time.Duration(getUptime(time.Now())-start) >= hangTimeoutFactor*n.options.FailureTimeout
+func (s *storage) IsStateBlocked() bool {
+	start := s.health.preparationStart.Load()
+	return start != 0 && time.Duration(getUptime(time.Now())-start) >= hangTimeoutFactor*s.options.FailureTimeout
 }
 
-func (n *Node) getHealth() *protocol.NodeHealth {
-	if n.isGateway() {
-		return n.getGatewayHealth()
-	}
+func (s *storage) getHealth(isStopping bool) *protocol.NodeHealth {
 	now := getUptime(time.Now())
-	iterationStart := n.loop.iterationStart.Load()
-	isLoopBlocked := iterationStart != 0 && time.Duration(now-iterationStart) >= n.options.FailureTimeout
-	isSyncOverdue := n.log.Load().GetPendingSyncDuration()-n.getTransferTime() >= n.options.FailureTimeout
+	iterationStart := s.health.iterationStart.Load()
+	isLoopBlocked := iterationStart != 0 && time.Duration(now-iterationStart) >= s.options.FailureTimeout
+	isSyncOverdue := s.log.GetPendingSyncDuration()-s.getTransferTime() >= s.options.FailureTimeout
 	// A write that waits for a read requests no sync, so a hung disk may show only here.
-	workers, overdueTime := n.loop.workers, now-int64(hangTimeoutFactor*n.options.FailureTimeout)
+	workers, overdueTime := s.workers, now-int64(hangTimeoutFactor*s.options.FailureTimeout)
 	isReadOverdue := workers.points.hasTaskSince(overdueTime) || workers.logReads.hasTaskSince(overdueTime)
 	return &protocol.NodeHealth{
-		IsDiskStalled: isLoopBlocked || isSyncOverdue || isReadOverdue || n.IsStateBlocked() || n.health.isProbing.Load() || n.recovery.IsDiskStalled(),
-		IsDiskFull:    n.health.isDiskFull.Load(),
-		IsStopping:    n.health.isStopping.Load(),
+		IsDiskStalled: isLoopBlocked || isSyncOverdue || isReadOverdue || s.IsStateBlocked() || s.health.isProbing.Load() || s.recovery.IsDiskStalled(),
+		IsDiskFull:    s.health.isDiskFull.Load(),
+		IsStopping:    isStopping,
 	}
 }

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"log/slog"
 	"os"
 	"testing"
 	"time"
@@ -35,10 +34,11 @@ func TestSlowDiskVerdict(t *testing.T) {
 }
 
 func TestProbeEndsTheVerdictOnAFastDisk(t *testing.T) {
-	n := &Node{ctx: t.Context(), options: Options{DataDirectory: t.TempDir(), Logger: slog.Default()}}
-	n.health.slowUntil.Store(getUptime(time.Now().Add(2 * probeInterval)))
-	n.probeSlowDisk()
-	if entries, err := os.ReadDir(n.options.DataDirectory); err != nil || len(entries) > 0 || n.health.isProbing.Load() {
-		t.Fatalf("entries=%v, err=%v and isProbing=%t, expected an empty directory and no verdict", entries, err, n.health.isProbing.Load())
+	s := newTestStorage(t, nil)
+	s.options.DataDirectory = t.TempDir()
+	s.health.slowUntil.Store(getUptime(time.Now().Add(2 * probeInterval)))
+	s.probeSlowDisk()
+	if entries, err := os.ReadDir(s.options.DataDirectory); err != nil || len(entries) > 0 || s.health.isProbing.Load() {
+		t.Fatalf("entries=%v, err=%v and isProbing=%t, expected an empty directory and no verdict", entries, err, s.health.isProbing.Load())
 	}
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"sync"
 
 	"syncset/internal/core/dataplane"
@@ -14,7 +15,7 @@ const maxInboxFrameSize = 32 << 20
 // inputs is one iteration's work for the event loop.
 type inputs struct {
 	dataplane.Inputs
-	functions []func()
+	functions []func(*dataplane.Plane)
 }
 
 func (i *inputs) reset() {
@@ -28,6 +29,9 @@ func (i *inputs) reset() {
 // inbox collects inputs from any goroutine. The event loop takes all of them at once, which is what
 // batches log writes and frames.
 type inbox struct {
+	// ctx ends with the event loop.
+	ctx context.Context
+
 	mutex     sync.Mutex
 	pending   inputs
 	frameSize int
@@ -39,8 +43,22 @@ type inbox struct {
 	wakeup   chan struct{}
 }
 
-func (b *inbox) initialize() {
-	b.hasSpace, b.wakeup = sync.NewCond(&b.mutex), make(chan struct{}, 1)
+func newInbox(ctx context.Context) *inbox {
+	b := &inbox{ctx: ctx, wakeup: make(chan struct{}, 1)}
+	b.hasSpace = sync.NewCond(&b.mutex)
+	return b
+}
+
+// queryPlane runs query on the event loop and waits for its result. It returns the zero value if the
+// node is closed first.
+func queryPlane[Result any](b *inbox, query func(*dataplane.Plane) Result) (result Result) {
+	results := make(chan Result, 1)
+	b.postFunction(func(plane *dataplane.Plane) { results <- query(plane) })
+	select {
+	case result = <-results:
+	case <-b.ctx.Done():
+	}
+	return result
 }
 
 // unlockAndWake ends a post. Only the first input of an iteration wakes the loop.
@@ -60,7 +78,7 @@ func (b *inbox) unlockAfterPost(isRequest bool) {
 	}
 }
 
-func (b *inbox) postFunction(function func()) {
+func (b *inbox) postFunction(function func(*dataplane.Plane)) {
 	b.mutex.Lock()
 	b.pending.functions = append(b.pending.functions, function)
 	b.unlockAndWake()

@@ -2,82 +2,62 @@ package node
 
 import (
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"syncset/internal/controller/client"
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/dataplane"
-	"syncset/internal/engine"
+	"syncset/internal/core/protocol"
+	"syncset/internal/transport"
 )
 
-// eventLoop drives the node's Plane. Everything but the inbox, snapshots and watchers is confined to its goroutine.
+var processStartTime = time.Now()
+
+// getUptime converts now to nanoseconds on the monotonic clock, which a clock jump does not affect.
+func getUptime(now time.Time) int64 {
+	return int64(now.Sub(processStartTime))
+}
+
+// iterationObserver runs on the event loop, before and after each iteration.
+type iterationObserver interface {
+	// beginIteration may complete inputs.
+	beginIteration(now time.Time, inputs *dataplane.Inputs)
+	endIteration()
+}
+
+// eventLoop drives a Plane, and implements dataplane.Driver. plane and taken are confined to its goroutine.
 type eventLoop struct {
-	inbox
-	node      *Node
-	plane     *dataplane.Plane
-	workers   *workerPool
-	load      loadMonitor
-	snapshots snapshotCache
-	watchers  shardWatchers
+	environment
+	plane    *dataplane.Plane
+	mesh     *transport.Mesh
+	control  *client.Client
+	observer iterationObserver
+	watchers *shardWatchers
 
-	// wallTime is the start of the running iteration.
-	wallTime time.Time
-	// iterationStart is getUptime of wallTime, or zero between two iterations.
-	iterationStart atomic.Int64
-
-	taken inputs
-	syncs []pendingSync
-
-	poller pollerProbe
-	// While defersSync is set, SyncLog only records its batch in deferredBatch.
-	defersSync    bool
-	deferredBatch uint64
-}
-
-type pendingSync struct {
-	batch     uint64
-	startTime time.Time
-}
-
-func newEventLoop(n *Node) *eventLoop {
-	l := &eventLoop{node: n, workers: newWorkerPool(n)}
-	l.initialize()
-	return l
-}
-
-// queryLoop runs query on the event loop and waits for its result. It returns the zero value if the
-// node is closed first.
-func queryLoop[Result any](l *eventLoop, query func() Result) (result Result) {
-	results := make(chan Result, 1)
-	l.postFunction(func() { results <- query() })
-	select {
-	case result = <-results:
-	case <-l.node.ctx.Done():
-	}
-	return result
+	taken            inputs
+	snapshots        snapshotCache
+	replicationPeers atomic.Pointer[[]protocol.NodeID]
 }
 
 func (l *eventLoop) run() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	defer l.poller.closePipe()
 	for timerTime := time.Duration(0); ; {
 		select {
-		case <-l.wakeup:
+		case <-l.inbox.wakeup:
 		case <-timer.C:
 			timerTime = 0
-		case <-l.node.ctx.Done():
+		case <-l.tasks.ctx.Done():
 			return
-		}
-		if l.load.isPolling.Load() {
-			l.pollPeriodically()
-			l.defersSync = false
-			l.startDeferredSync()
 		}
 		if l.load.isSingleThreaded.Load() {
 			// A woken goroutine runs next. Yielding lets the other runnable ones add their inputs first.
 			runtime.Gosched()
 		}
-		if wakeTime := l.runIteration(); wakeTime != timerTime {
+		wakeTime := l.runIteration()
+		if wakeTime != timerTime {
 			timerTime = wakeTime
 			timer.Reset(wakeTime - time.Duration(getUptime(time.Now())))
 		}
@@ -86,52 +66,56 @@ func (l *eventLoop) run() {
 
 // runIteration returns the uptime at which the next iteration is due without any input.
 func (l *eventLoop) runIteration() time.Duration {
-	l.wallTime = time.Now()
-	uptime := getUptime(l.wallTime)
-	l.iterationStart.Store(uptime)
-	defer l.iterationStart.Store(0)
-
-	l.swapInputs(&l.taken)
-	l.taken.IsStorageBusy = !l.node.isGateway() && l.node.engine.GetPressure() != engine.PressureNone || l.node.health.isDiskFull.Load()
-	l.taken.IsBatched = l.defersSync
-	l.taken.IsShortOfCPU = l.node.control.IsShortOfCPU()
-	if l.taken.SyncedBatch != 0 {
-		l.observeSync(l.taken.SyncedBatch)
-	}
-	l.plane.Step(time.Duration(uptime), &l.taken.Inputs)
+	now := time.Now()
+	l.inbox.swapInputs(&l.taken)
+	l.taken.IsShortOfCPU = l.control.IsShortOfCPU()
+	l.observer.beginIteration(now, &l.taken.Inputs)
+	l.plane.Step(time.Duration(getUptime(now)), &l.taken.Inputs)
 	for _, function := range l.taken.functions {
-		function()
+		function(l.plane)
 	}
 	l.taken.reset()
 	l.plane.Tick()
 	wakeTime, defersRequests := l.plane.Flush()
-	l.workers.dispatchJobs()
+	l.observer.endIteration()
 	if defersRequests {
-		l.deferRequests()
+		l.inbox.deferRequests()
 	}
 	return wakeTime
 }
 
-// startDeferredSync reports whether a sync was waiting.
-func (l *eventLoop) startDeferredSync() bool {
-	if l.deferredBatch == 0 {
-		return false
-	}
-	l.syncs = append(l.syncs, pendingSync{l.deferredBatch, l.wallTime})
-	l.load.hasSyncedLog.Store(true)
-	l.node.log.Load().Sync(l.deferredBatch)
-	l.deferredBatch = 0
-	return true
+// applyState publishes state and applies it to the copies in one step. Other goroutines call it, and wait for that.
+func (l *eventLoop) applyState(state *cluster.State, incarnation uint64, changed []protocol.ShardID, isFull bool) {
+	queryPlane(l.inbox, func(plane *dataplane.Plane) bool {
+		l.states.publishState(state)
+		plane.ApplyState(state, incarnation, changed, isFull)
+		l.replicationPeers.Store(new(plane.Host.ListPeerNodes()))
+		return true
+	})
 }
 
-func (l *eventLoop) observeSync(batch uint64) {
-	duration := l.wallTime.Sub(l.syncs[0].startTime)
-	for len(l.syncs) > 0 && l.syncs[0].batch <= batch {
-		l.syncs = l.syncs[:copy(l.syncs, l.syncs[1:])]
+// isReplicationPeer selects the dials that must not wait behind those for forwarding, since a delay
+// of the failure timeout would remove a copy.
+func (l *eventLoop) isReplicationPeer(id protocol.NodeID) bool {
+	peers := l.replicationPeers.Load()
+	return peers != nil && slices.Contains(*peers, id)
+}
+
+func (l *eventLoop) CompleteRequest(request *dataplane.Request) {
+	if request.Status == dataplane.StatusCompleted {
+		l.load.observeLatency(request.Latency)
 	}
-	l.node.options.Recorder.ObserveFsync(duration)
-	if l.node.health.observeSync(l.wallTime, duration) {
-		l.node.options.Logger.Warn("the disk is slow; reporting it as stalled", "sync_duration", duration)
-		l.node.background.Go(l.node.probeSlowDisk)
-	}
+	request.Owner.(chan struct{}) <- struct{}{}
+}
+
+func (l *eventLoop) SendToController(message *protocol.NodeMessage) {
+	l.control.Send(message)
+}
+
+func (l *eventLoop) ReportShardChange(shard protocol.ShardID) {
+	l.watchers.notifyWatchers(shard)
+}
+
+func (l *eventLoop) ReportMalformedFrame(from protocol.NodeID, err error) {
+	l.options.Logger.Error("dropped a frame", "from", from, "error", err)
 }

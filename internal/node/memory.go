@@ -8,6 +8,10 @@ import (
 )
 
 const (
+	// Shares of Options.MemoryBudget, in percent. The rest is for HTTP and the Go runtime.
+	engineMemoryPercent  = 55
+	pendingMemoryPercent = 6
+
 	// executableSize allows for the resident pages of the executable.
 	executableSize = 32 << 20
 	// The runtime's limit is soft, so 1/overshootDivisor of the budget is left for exceeding it, and at

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"os"
 	"runtime"
 	"sync/atomic"
@@ -8,6 +9,7 @@ import (
 
 	"syncset/internal/metrics"
 	"syncset/internal/resources"
+	"syncset/internal/timeutil"
 )
 
 const (
@@ -41,11 +43,10 @@ const (
 
 // loadMonitor connects the event loop with adaptParallelism.
 type loadMonitor struct {
-	isSingleThreaded, isPolling atomic.Bool
-	countConnections            atomic.Pointer[func() int]
+	isSingleThreaded atomic.Bool
 	// The others cover the time since the last sample.
-	hasSyncedLog, hasReadDisk, hasDisruption atomic.Bool
-	requestCount, latencySum                 atomic.Int64
+	hasSyncedLog, hasReadDisk atomic.Bool
+	requestCount, latencySum  atomic.Int64
 }
 
 func (m *loadMonitor) observeLatency(latency time.Duration) {
@@ -58,15 +59,10 @@ type loadSample struct {
 	time                      time.Time
 	coreUsage                 float64
 	hasSyncedLog, hasReadDisk bool
-	// hasDisruption means that a peer was lost, a shard changed or a copy was catching up.
-	hasDisruption bool
 	// backgroundCount is the number of running flushes, compactions and scans of whole copies.
 	backgroundCount int
 	// hasLowLatency is false if no request completed.
 	hasLowLatency bool
-	requestCount  int
-	// connectionCount is the number of client connections with recent requests, or zero if polling is disabled.
-	connectionCount int
 }
 
 // parallelismPolicy chooses GOMAXPROCS.
@@ -128,50 +124,32 @@ func (p *parallelismPolicy) classifySample(sample loadSample) (minimum int, pref
 	return 1 + sample.backgroundCount, hasLowLatency
 }
 
-// SetConnectionCounter installs a function that returns the number of client connections with recent requests.
-func (n *Node) SetConnectionCounter(countConnections func() int) {
-	n.loop.load.countConnections.Store(&countConnections)
-}
-
 // adaptParallelism keeps GOMAXPROCS just above the cores in use. With spare threads, the Go scheduler
-// wakes one for nearly every request, which costs more than the request. It also starts and ends polling.
-// An explicit GOMAXPROCS turns both off. See journal/batching.md and journal/thread-count.md.
-func (n *Node) adaptParallelism() {
-	load, policy := &n.loop.load, parallelismPolicy{current: diskParallelism, maximum: runtime.GOMAXPROCS(0)}
-	load.isSingleThreaded.Store(policy.maximum == 1)
+// wakes one for nearly every request, which costs more than the request.
+// An explicit GOMAXPROCS turns this off. See journal/batching.md and journal/thread-count.md.
+func (m *loadMonitor) adaptParallelism(ctx context.Context, countBackgroundJobs func() int) {
+	policy := parallelismPolicy{current: diskParallelism, maximum: runtime.GOMAXPROCS(0)}
+	m.isSingleThreaded.Store(policy.maximum == 1)
 	if os.Getenv("GOMAXPROCS") != "" || policy.maximum == 1 {
 		return
 	}
 	resources.SetThreadCount(policy.current)
 	sampleTime, cpuSeconds := time.Now(), metrics.GetCPUSeconds()
-	polling, allowsPolling := newPollingPolicy(sampleTime), n.options.MaxBatchInterval >= pollsPerSync*pollInterval
-	for interval := busySampleInterval; n.sleepUnlessClosed(interval); {
+	for interval := busySampleInterval; timeutil.SleepFor(ctx, interval); {
 		previousTime, previousSeconds := sampleTime, cpuSeconds
 		sampleTime, cpuSeconds = time.Now(), metrics.GetCPUSeconds()
 		sample := loadSample{
 			time: sampleTime, coreUsage: (cpuSeconds - previousSeconds) / sampleTime.Sub(previousTime).Seconds(),
-			hasSyncedLog: load.hasSyncedLog.Swap(false), hasReadDisk: load.hasReadDisk.Swap(false),
-			hasDisruption: load.hasDisruption.Swap(false), requestCount: int(load.requestCount.Swap(0)),
+			hasSyncedLog: m.hasSyncedLog.Swap(false), hasReadDisk: m.hasReadDisk.Swap(false),
+			backgroundCount: countBackgroundJobs(),
 		}
-		sample.hasLowLatency = load.latencySum.Swap(0) < int64(sample.requestCount)*int64(maxBatchingLatency)
-		if countConnections := load.countConnections.Load(); countConnections != nil && allowsPolling {
-			sample.connectionCount = (*countConnections)()
-		}
-		if !n.isGateway() {
-			sample.backgroundCount = n.engine.GetBackgroundCount() + n.backup.GetTransferCount()
-		}
-		if interval = busySampleInterval; sample.coreUsage < idleCoreUsage {
+		sample.hasLowLatency = m.latencySum.Swap(0) < m.requestCount.Swap(0)*int64(maxBatchingLatency)
+		interval = busySampleInterval
+		if sample.coreUsage < idleCoreUsage {
 			interval = idleSampleInterval
 		}
-		if polling.applySample(sample); load.isPolling.Swap(polling.isPolling) != polling.isPolling {
-			n.options.Logger.Debug("polling mode changed", "is_polling", polling.isPolling, "request_rate", int(polling.requestRate))
-		}
-		if polling.isPolling {
-			policy.current = min(1+sample.backgroundCount, policy.maximum)
-		} else {
-			policy.applySample(sample)
-		}
+		policy.applySample(sample)
 		resources.SetThreadCount(policy.current)
-		load.isSingleThreaded.Store(policy.current == 1)
+		m.isSingleThreaded.Store(policy.current == 1)
 	}
 }

@@ -39,6 +39,16 @@ func newPermitScheduler() (s *permitScheduler, err error) {
 	return s, err
 }
 
+// AcquirePermit implements service.Backend.
+func (s *permitScheduler) AcquirePermit() {
+	s.requests.acquirePermit()
+}
+
+// AcquireConnectionPermit implements service.Backend.
+func (s *permitScheduler) AcquireConnectionPermit() {
+	s.connections.acquirePermit()
+}
+
 // runRounds issues permits until ctx ends, after which nothing waits for one.
 func (s *permitScheduler) runRounds(ctx context.Context) {
 	defer s.closePipe()

@@ -8,14 +8,18 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strconv"
+	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/dataplane"
 	"syncset/internal/core/protocol"
-	"syncset/internal/core/replication"
 	"syncset/internal/metrics"
 	"syncset/internal/service"
+	"syncset/internal/transport"
 )
 
 const (
@@ -53,44 +57,72 @@ type pendingQuery struct {
 	answers chan []byte
 }
 
+// storageQuerier answers the queries that need a data directory.
+type storageQuerier interface {
+	answerStorageQuery(ctx context.Context, query nodeQuery) (nodeAnswer, error)
+	addToReport(report *service.NodeReport)
+}
+
+// queryService sends queries to any node, including this one, and answers those that it receives.
+type queryService struct {
+	environment
+	nodeID  protocol.NodeID
+	mesh    *transport.Mesh
+	storage storageQuerier
+	// pendingQueries maps the id of each outgoing query to its pendingQuery.
+	pendingQueries sync.Map
+	reportQueries  singleflight.Group
+	querySlots     *semaphore.Weighted
+}
+
+func newQueryService(env environment, nodeID protocol.NodeID, storage storageQuerier) *queryService {
+	return &queryService{environment: env, nodeID: nodeID, storage: storage, querySlots: semaphore.NewWeighted(maxConcurrentQueries)}
+}
+
 // GetNodeReport implements service.Backend. Concurrent callers share one query and its result.
-func (n *Node) GetNodeReport(ctx context.Context, node protocol.NodeID) (*service.NodeReport, error) {
-	report, err, _ := n.reportQueries.Do(strconv.FormatUint(node, 10), func() (any, error) {
-		answer, err := n.queryNode(ctx, node, nodeQuery{})
+func (q *queryService) GetNodeReport(ctx context.Context, node protocol.NodeID) (*service.NodeReport, error) {
+	report, err, _ := q.reportQueries.Do(strconv.FormatUint(node, 10), func() (any, error) {
+		answer, err := q.queryNode(ctx, node, nodeQuery{})
 		return answer.Report, err
 	})
 	return report.(*service.NodeReport), err
 }
 
 // GetAppliedStateVersion implements service.Backend.
-func (n *Node) GetAppliedStateVersion(ctx context.Context, node protocol.NodeID) (uint64, error) {
-	n.loop.postFunction(func() { n.loop.plane.CompareStates(node) })
-	answer, err := n.queryNode(ctx, node, nodeQuery{AsksStateVersion: true})
+func (q *queryService) GetAppliedStateVersion(ctx context.Context, node protocol.NodeID) (uint64, error) {
+	q.inbox.postFunction(func(plane *dataplane.Plane) { plane.CompareStates(node) })
+	answer, err := q.queryNode(ctx, node, nodeQuery{AsksStateVersion: true})
 	return answer.StateVersion, err
 }
 
 // GetChecksum implements service.Backend.
-func (n *Node) GetChecksum(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64) (service.Checksum, error) {
-	answer, err := n.queryNode(ctx, node, nodeQuery{Copy: copyID, SeqNo: seqNo})
+func (q *queryService) GetChecksum(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64) (service.Checksum, error) {
+	answer, err := q.queryNode(ctx, node, nodeQuery{Copy: copyID, SeqNo: seqNo})
 	return answer.Checksum, err
 }
 
 // WaitForForceMerge implements service.Backend.
-func (n *Node) WaitForForceMerge(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64) error {
-	_, err := n.queryNode(ctx, node, nodeQuery{Copy: copyID, SeqNo: seqNo, IsForceMerge: true})
+func (q *queryService) WaitForForceMerge(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64) error {
+	_, err := q.queryNode(ctx, node, nodeQuery{Copy: copyID, SeqNo: seqNo, IsForceMerge: true})
 	return err
 }
 
 // EraseLog implements service.Backend.
-func (n *Node) EraseLog(ctx context.Context, node protocol.NodeID) error {
-	_, err := n.queryNode(ctx, node, nodeQuery{ErasesLog: true})
+func (q *queryService) EraseLog(ctx context.Context, node protocol.NodeID) error {
+	_, err := q.queryNode(ctx, node, nodeQuery{ErasesLog: true})
 	return err
 }
 
-func (n *Node) queryNode(ctx context.Context, node protocol.NodeID, query nodeQuery) (answer nodeAnswer, err error) {
-	if node == n.GetNodeID() {
-		answer = n.answerLocalQuery(ctx, query)
-	} else if err := n.queryPeer(ctx, node, query, &answer); err != nil {
+// CallRepository implements service.Backend.
+func (q *queryService) CallRepository(ctx context.Context, node protocol.NodeID, request *service.RepositoryRequest) (*service.RepositoryResponse, error) {
+	answer, err := q.queryNode(ctx, node, nodeQuery{Repository: request})
+	return answer.Repository, err
+}
+
+func (q *queryService) queryNode(ctx context.Context, node protocol.NodeID, query nodeQuery) (answer nodeAnswer, err error) {
+	if node == q.nodeID {
+		answer = q.answerLocalQuery(ctx, query)
+	} else if err := q.queryPeer(ctx, node, query, &answer); err != nil {
 		return answer, fmt.Errorf("query node %d: %w", node, err)
 	}
 	if answer.Error != "" {
@@ -100,14 +132,14 @@ func (n *Node) queryNode(ctx context.Context, node protocol.NodeID, query nodeQu
 }
 
 // answerLocalQuery returns when ctx ends even if the event loop is blocked.
-func (n *Node) answerLocalQuery(ctx context.Context, query nodeQuery) nodeAnswer {
-	if err := n.querySlots.Acquire(ctx, 1); err != nil {
+func (q *queryService) answerLocalQuery(ctx context.Context, query nodeQuery) nodeAnswer {
+	if err := q.querySlots.Acquire(ctx, 1); err != nil {
 		return nodeAnswer{Error: err.Error()}
 	}
 	answers := make(chan nodeAnswer, 1)
 	go func() {
-		defer n.querySlots.Release(1)
-		answers <- n.answerQuery(ctx, query)
+		defer q.querySlots.Release(1)
+		answers <- q.answerQuery(ctx, query)
 	}()
 	select {
 	case answer := <-answers:
@@ -117,13 +149,13 @@ func (n *Node) answerLocalQuery(ctx context.Context, query nodeQuery) nodeAnswer
 	}
 }
 
-func (n *Node) queryPeer(ctx context.Context, node protocol.NodeID, query nodeQuery, answer *nodeAnswer) error {
+func (q *queryService) queryPeer(ctx context.Context, node protocol.NodeID, query nodeQuery, answer *nodeAnswer) error {
 	ctx, cancel := context.WithTimeout(ctx, maxQueryDuration)
 	defer cancel()
 	id, answers := rand.Uint64(), make(chan []byte, 1)
-	n.pendingQueries.Store(id, pendingQuery{node, answers})
-	defer n.pendingQueries.Delete(id)
-	if err := n.sendJSONFrame(node, dataplane.FrameQuery, id, query); err != nil {
+	q.pendingQueries.Store(id, pendingQuery{node, answers})
+	defer q.pendingQueries.Delete(id)
+	if err := q.sendJSONFrame(node, dataplane.FrameQuery, id, query); err != nil {
 		return err
 	}
 	select {
@@ -137,103 +169,67 @@ func (n *Node) queryPeer(ctx context.Context, node protocol.NodeID, query nodeQu
 	}
 }
 
-// handleQuery drops a query past the limit. Its sender then times out.
-func (n *Node) handleQuery(from protocol.NodeID, id uint64, encoded []byte) {
+// handleQuery drops a query past the limit, or to a gateway. Its sender then times out.
+func (q *queryService) handleQuery(from protocol.NodeID, id uint64, encoded []byte) {
 	var query nodeQuery
-	if n.isGateway() || json.Unmarshal(encoded, &query) != nil || !n.querySlots.TryAcquire(1) {
+	if protocol.IsGateway(q.nodeID) || json.Unmarshal(encoded, &query) != nil || !q.querySlots.TryAcquire(1) {
 		return
 	}
 	go func() {
-		defer n.querySlots.Release(1)
-		ctx, cancel := context.WithTimeout(n.ctx, maxQueryDuration)
+		defer q.querySlots.Release(1)
+		ctx, cancel := context.WithTimeout(q.tasks.ctx, maxQueryDuration)
 		defer cancel()
-		if err := n.sendJSONFrame(from, dataplane.FrameAnswer, id, n.answerQuery(ctx, query)); err != nil {
-			n.options.Logger.Error("cannot answer a query", "error", err)
+		if err := q.sendJSONFrame(from, dataplane.FrameAnswer, id, q.answerQuery(ctx, query)); err != nil {
+			q.options.Logger.Error("cannot answer a query", "error", err)
 		}
 	}()
 }
 
-func (n *Node) handleAnswer(id uint64, encoded []byte) {
-	if query, isPending := n.pendingQueries.LoadAndDelete(id); isPending {
+func (q *queryService) handleAnswer(id uint64, encoded []byte) {
+	if query, isPending := q.pendingQueries.LoadAndDelete(id); isPending {
 		query.(pendingQuery).answers <- encoded
 	}
 }
 
-func (n *Node) failQueries(peer protocol.NodeID) {
-	for id, query := range n.pendingQueries.Range {
+func (q *queryService) failQueries(peer protocol.NodeID) {
+	for id, query := range q.pendingQueries.Range {
 		if query.(pendingQuery).peer == peer {
-			n.handleAnswer(id.(uint64), nil)
+			q.handleAnswer(id.(uint64), nil)
 		}
 	}
 }
 
-func (n *Node) sendJSONFrame(to protocol.NodeID, kind dataplane.FrameKind, id uint64, value any) error {
+func (q *queryService) sendJSONFrame(to protocol.NodeID, kind dataplane.FrameKind, id uint64, value any) error {
 	encoded, err := json.Marshal(value)
 	if err == nil {
-		n.mesh.Load().Send(to, dataplane.BuildFrame(kind, id, encoded))
+		q.mesh.Send(to, dataplane.BuildFrame(kind, id, encoded))
 	}
 	return err
 }
 
-func (n *Node) answerQuery(ctx context.Context, query nodeQuery) nodeAnswer {
-	if query.AsksStateVersion {
+func (q *queryService) answerQuery(ctx context.Context, query nodeQuery) nodeAnswer {
+	switch query {
+	case nodeQuery{}:
+		return nodeAnswer{Report: q.buildReport()}
+	case nodeQuery{AsksStateVersion: true}:
 		// The loop publishes a state and applies it to the copies in one step.
-		return nodeAnswer{StateVersion: cmp.Or(queryLoop(n.loop, n.GetState), &cluster.State{}).Version}
+		state := queryPlane(q.inbox, func(*dataplane.Plane) *cluster.State { return q.states.GetState() })
+		return nodeAnswer{StateVersion: cmp.Or(state, &cluster.State{}).Version}
 	}
-	if query.SavedStateVersion != 0 {
-		n.saveStateVersion(ctx, query.SavedStateVersion)
-		return nodeAnswer{}
-	}
-	if query.Repository != nil {
-		if n.isGateway() || !n.GetState().IsUpgradeFinalized() {
-			return nodeAnswer{Error: "this process cannot access repositories"}
-		}
-		return nodeAnswer{Repository: n.backup.HandleRequest(ctx, query.Repository)}
-	}
-	if query.Copy == 0 && !query.ErasesLog {
-		return nodeAnswer{Report: n.buildReport()}
-	}
-	var answer nodeAnswer
-	var err error
-	switch {
-	case query.ErasesLog && n.log.Load() == nil:
-		err = errors.New("the log is not open")
-	case query.ErasesLog:
-		err = n.log.Load().EraseHistory(ctx)
-	case query.IsForceMerge:
-		err = n.engine.WaitForForceMerge(ctx, query.Copy, query.SeqNo)
-	default:
-		answer.Checksum.Hash, answer.Checksum.DocumentCount, err = n.engine.WaitForChecksum(ctx, query.Copy, query.SeqNo)
-	}
+	answer, err := q.storage.answerStorageQuery(ctx, query)
 	if err != nil {
 		return nodeAnswer{Error: err.Error()}
 	}
 	return answer
 }
 
-func (n *Node) buildReport() *service.NodeReport {
+func (q *queryService) buildReport() *service.NodeReport {
+	recorder := q.options.Recorder
 	report := &service.NodeReport{
-		DiskFreeBytes: n.health.diskFreeBytes.Load(), IsDiskFull: n.health.isDiskFull.Load(),
-		PeerCount: n.mesh.Load().GetPeerCount(), RecentP99Seconds: n.options.Recorder.GetRecentP99().Seconds(),
+		CPUSeconds: metrics.GetCPUSeconds(), ResidentBytes: metrics.GetResidentBytes(), PeerCount: q.mesh.GetPeerCount(),
+		RecentP99Seconds: recorder.GetRecentP99().Seconds(), Outcomes: recorder.GetOutcomes(),
 	}
-	report.CPUSeconds, report.ResidentBytes = metrics.GetCPUSeconds(), metrics.GetResidentBytes()
-	report.WriteCount, report.ReadCount = n.options.Recorder.GetOperationCounts()
-	report.Outcomes = n.options.Recorder.GetOutcomes()
-	if !n.isGateway() {
-		report.SnapshotsSent, report.SnapshotBytes = n.recovery.GetStats()
-	}
-	for _, status := range queryLoop(n.loop, func() []replication.CopyStatus { return n.loop.plane.Host.ListCopies() }) {
-		documentCount, sizeBytes := n.engine.GetCopyStats(status.Copy)
-		var snapshotFailures []service.SnapshotFailure
-		for _, failure := range status.SnapshotFailures {
-			snapshotFailures = append(snapshotFailures, service.SnapshotFailure(failure))
-		}
-		report.Copies = append(report.Copies, service.CopyReport{
-			Shard: status.Shard, Copy: status.Copy, IsPrimary: status.IsPrimary, IsDamaged: status.IsDamaged,
-			IsInstalling: status.IsInstalling, LastSeqNo: status.Last.SeqNo, AppliedSeqNo: status.Applied.SeqNo,
-			DocumentCount: documentCount, SizeBytes: sizeBytes, PendingRemovalSeconds: status.PendingRemovalAge.Seconds(),
-			ResyncSeconds: status.ResyncDuration.Seconds(), SnapshotFailures: snapshotFailures, StalledRecoveryNodes: status.StalledRecoveryNodes,
-		})
-	}
+	report.WriteCount, report.ReadCount = recorder.GetOperationCounts()
+	q.storage.addToReport(report)
 	return report
 }

@@ -17,29 +17,29 @@ type snapshotCache struct {
 }
 
 func (l *eventLoop) HasSession() bool {
-	return l.node.control.ExpectsStates()
+	return l.control.ExpectsStates()
 }
 
 func (l *eventLoop) InstallPeerState(state *cluster.State) {
-	go l.node.control.InstallPeerState(state)
+	go l.control.InstallPeerState(state)
 }
 
 func (l *eventLoop) SendState(to protocol.NodeID, prefix []byte, state *cluster.State) {
-	l.node.background.Go(func() {
+	l.tasks.Go(func() {
 		cache := &l.snapshots
 		cache.Lock()
 		defer cache.Unlock()
 		if cache.version != state.Version {
 			cache.encoded, cache.version = wire.EncodeDelta(nil, state.BuildSnapshot()), state.Version
 		}
-		l.node.mesh.Load().Send(to, append(prefix, cache.encoded...))
+		l.mesh.Send(to, append(prefix, cache.encoded...))
 	})
 }
 
 // receiveSnapshot decodes the state in a FrameState unless it is obsolete, since that takes tens of
 // milliseconds. It runs on the transport's goroutines.
 func (l *eventLoop) receiveSnapshot(frame dataplane.Frame) {
-	if state := l.node.GetState(); state == nil || frame.Argument <= state.Version {
+	if state := l.states.GetState(); state == nil || frame.Argument <= state.Version {
 		return
 	}
 	snapshot, err := wire.DecodeDelta(nil, frame.Payload[1:])
@@ -50,5 +50,5 @@ func (l *eventLoop) receiveSnapshot(frame dataplane.Frame) {
 		l.ReportMalformedFrame(frame.From, err)
 		return
 	}
-	l.postFrame(frame)
+	l.inbox.postFrame(frame)
 }

@@ -14,10 +14,10 @@ func FuzzReceiveSnapshot(f *testing.F) {
 	f.Add([]byte{0})
 	f.Add(wire.EncodeDelta(nil, clustertest.BuildCluster(3, 3).BuildSnapshot()))
 	f.Fuzz(func(t *testing.T, snapshot []byte) {
-		loop := newTestLoop(t)
-		loop.node.published.Store(&publishedState{state: &cluster.State{}})
+		loop := &eventLoop{environment: newTestEnvironment(t)}
+		loop.states.publishState(&cluster.State{})
 		loop.receiveSnapshot(dataplane.Frame{Kind: dataplane.FrameState, Argument: 1, Payload: append([]byte{byte(stateexchange.KindState)}, snapshot...)})
-		if frames := loop.pending.Frames; len(frames) > 0 && frames[0].State == nil {
+		if frames := loop.inbox.pending.Frames; len(frames) > 0 && frames[0].State == nil {
 			t.Fatal("a frame without State was posted")
 		}
 	})

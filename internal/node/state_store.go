@@ -13,9 +13,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/dataplane"
 	"syncset/internal/core/protocol"
 	"syncset/internal/datadir"
-	"syncset/internal/timeutil"
 )
 
 const (
@@ -66,11 +66,31 @@ func (s *stateStore) saveState(getState func() *cluster.State) error {
 	return nil
 }
 
+func (s *storage) prepareForState(state *cluster.State, isFull bool) error {
+	s.health.preparationStart.Store(getUptime(time.Now()))
+	defer s.health.preparationStart.Store(0)
+	if err := s.directory.bindToCluster(state.ClusterID); err != nil {
+		return err
+	}
+	s.endpoint.SetClusterID(state.ClusterID)
+	if state.IsUpgradeFinalized() {
+		s.endpoint.RequireLatestWireVersion()
+	}
+	err := s.directory.raiseFormatVersion(state.RequiredVersion)
+	if err == nil {
+		err = s.acceptState(state, isFull)
+	}
+	if err == nil && state.IsUpgradeFinalized() {
+		s.engine.EnablePartitions()
+	}
+	return err
+}
+
 // acceptState checks state against the node's data, and saves it if that cannot wait.
-func (n *Node) acceptState(state *cluster.State, isFull bool) error {
-	saved := n.states.saved.Load()
-	if previous := n.acceptedState.Load(); previous == nil {
-		if err := state.CheckContinuity(saved, n.initialCopies); err != nil {
+func (s *storage) acceptState(state *cluster.State, isFull bool) error {
+	saved := s.savedStates.saved.Load()
+	if previous := s.acceptedState.Load(); previous == nil {
+		if err := state.CheckContinuity(saved, s.initialCopies); err != nil {
 			return err
 		}
 	} else if isFull {
@@ -78,81 +98,48 @@ func (n *Node) acceptState(state *cluster.State, isFull bool) error {
 			return err
 		}
 	}
-	n.acceptedState.Store(state)
-	if !state.NeedsSaving(saved, n.GetNodeID()) {
+	s.acceptedState.Store(state)
+	if !state.NeedsSaving(saved, s.directory.identity.NodeID) {
 		return nil
 	}
-	return n.states.saveState(n.acceptedState.Load)
+	return s.savedStates.saveState(s.acceptedState.Load)
 }
 
-func (n *Node) saveStatesPeriodically() {
-	for timeutil.SleepFor(n.ctx, stateSaveInterval/2+rand.N(stateSaveInterval)) {
-		n.saveLatestState()
+func (s *storage) saveStatesPeriodically() {
+	for s.tasks.sleepUnlessClosed(stateSaveInterval/2 + rand.N(stateSaveInterval)) {
+		s.saveLatestState()
 	}
 }
 
 // saveLatestState leaves an error to the next attempt, which rewrites the whole record.
-func (n *Node) saveLatestState() {
-	if err := n.states.saveState(n.acceptedState.Load); err != nil && !errors.Is(err, syscall.ENOSPC) {
-		n.options.Logger.Warn("the saved cluster state is out of date", "error", err)
-	}
-}
-
-// waitUntilStateIsSaved lets an acknowledged change of users or settings survive the loss of all controllers.
-// The control plane has committed the change, so a hung disk does not fail it.
-func (n *Node) waitUntilStateIsSaved(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, stateSaveInterval)
-	defer cancel()
-	go func() {
-		defer cancel()
-		if n.isGateway() {
-			n.saveStateOnAnyNode(ctx)
-		} else {
-			n.saveLatestState()
-		}
-	}()
-	<-ctx.Done()
-}
-
-// saveStateOnAnyNode replaces the disk that a gateway lacks.
-func (n *Node) saveStateOnAnyNode(ctx context.Context) {
-	state := n.GetState()
-	for id, node := range state.Nodes {
-		if node.IsAlive {
-			if _, err := n.queryNode(ctx, id, nodeQuery{SavedStateVersion: state.Version}); err == nil || ctx.Err() != nil {
-				return
-			}
-		}
+func (s *storage) saveLatestState() {
+	if err := s.savedStates.saveState(s.acceptedState.Load); err != nil && !errors.Is(err, syscall.ENOSPC) {
+		s.options.Logger.Warn("the saved cluster state is out of date", "error", err)
 	}
 }
 
 // saveStateVersion waits for a state of at least version, and saves it.
-func (n *Node) saveStateVersion(ctx context.Context, version uint64) {
+func (s *storage) saveStateVersion(ctx context.Context, version uint64) {
 	ctx, cancel := context.WithTimeout(ctx, stateSaveInterval)
 	defer cancel()
-	for published := n.published.Load(); published.state == nil || published.state.Version < version; published = n.published.Load() {
-		select {
-		case <-published.changed:
-		case <-ctx.Done():
-			return
-		}
+	if s.states.waitForState(ctx, func(state *cluster.State) bool { return state.Version >= version }) {
+		s.saveLatestState()
 	}
-	n.saveLatestState()
 }
 
 // stopForRecovery implements client.Options.StopServing.
-func (n *Node) stopForRecovery() (*cluster.State, []*protocol.CopyReport) {
+func (s *storage) stopForRecovery() (*cluster.State, []*protocol.CopyReport) {
 	var copies []*protocol.CopyReport
-	for !queryLoop(n.loop, func() (isDurable bool) {
-		copies, isDurable = n.loop.plane.Host.StopServing(n.initialCopies)
+	for !queryPlane(s.inbox, func(plane *dataplane.Plane) (isDurable bool) {
+		copies, isDurable = plane.Host.StopServing(s.initialCopies)
 		return isDurable
 	}) {
-		if !timeutil.SleepFor(n.ctx, 10*time.Millisecond) {
+		if !s.tasks.sleepUnlessClosed(10 * time.Millisecond) {
 			return nil, nil
 		}
 	}
-	if state := n.acceptedState.Load(); state != nil {
+	if state := s.acceptedState.Load(); state != nil {
 		return state, copies
 	}
-	return n.states.saved.Load(), copies
+	return s.savedStates.saved.Load(), copies
 }

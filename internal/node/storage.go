@@ -1,35 +1,119 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
+	"time"
 
+	"syncset/internal/backup"
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/dataplane"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
 	"syncset/internal/datadir"
 	"syncset/internal/engine"
+	"syncset/internal/recovery"
 	"syncset/internal/scrub"
+	"syncset/internal/transport"
 	"syncset/internal/wal"
 )
 
-// openStorage opens the engine and the log, and joins what they know about each copy.
-func (n *Node) openStorage() ([]replication.RecoveredCopy, error) {
+// storage is the role of a node with a data directory. It implements dataplane.Storage.
+type storage struct {
+	environment
+	directory *dataDirectory
+	endpoint  *transport.Endpoint
+	engine    *engine.Engine
+	log       *wal.Log
+	workers   *workerPool
+	recovery  *recovery.Service
+	backup    *backup.Service
+	scrubber  *scrub.Scrubber
+	health    healthMonitor
+
+	savedStates *stateStore
+	// acceptedState may be ahead of the published state while it is being saved.
+	acceptedState atomic.Pointer[cluster.State]
+	// initialCopies are those on the disk when the process started.
+	initialCopies []*protocol.CopyReport
+
+	// iterationTime is the start of the running iteration. It and syncs are confined to the event loop.
+	iterationTime time.Time
+	syncs         []pendingSync
+}
+
+// openStorage also returns the copies that it found in directory.
+func openStorage(env environment, directory *dataDirectory, endpoint *transport.Endpoint) (s *storage, recovered []replication.RecoveredCopy, err error) {
+	if err := directory.prepareStorage(); err != nil {
+		return nil, nil, err
+	}
+	s = &storage{environment: env, directory: directory, endpoint: endpoint}
+	s.health.checkCPUStarvation, s.health.getTransferTime = new(schedulerMonitor).checkStarvation, s.getTransferTime
+	s.savedStates, err = openStateStore(directory.path)
+	if err != nil {
+		return nil, nil, fmt.Errorf("open the saved cluster state: %w", err)
+	}
+	recovered, err = s.recoverCopies()
+	if err != nil {
+		return nil, nil, err
+	}
+	s.workers = newWorkerPool(env, s.engine, s.log)
+	host := hostClient{env.inbox}
+	s.recovery = recovery.NewService(recovery.Options{
+		Endpoint: endpoint, Engine: s.engine, BytesPerSecond: s.options.RecoveryRate,
+		ResolveAddress: s.states.resolveAddress, Logger: s.options.Logger,
+		WaitUntilObsolete: s.waitUntilSnapshotObsolete, GetAvailableSize: s.measureDiskSpace,
+		IsUpgradeFinalized: func() bool { return s.states.GetState().IsUpgradeFinalized() },
+		BeginInstall:       host.BeginInstall, EndInstall: host.EndInstall,
+	})
+	return s, recovered, nil
+}
+
+func (s *storage) startTasks(sendToController func(*protocol.NodeMessage)) {
+	ctx := s.tasks.ctx
+	s.tasks.Go(s.monitorDiskSpace)
+	s.tasks.Go(s.saveStatesPeriodically)
+	s.tasks.Go(func() { s.sendDiskReports(sendToController) })
+	s.tasks.Go(func() { s.scrubber.Run(ctx, s.engine) })
+	s.tasks.Go(func() { s.backup.Run(ctx) })
+	s.tasks.Go(func() {
+		<-ctx.Done()
+		s.recovery.Close()
+	})
+}
+
+func (s *storage) countBackgroundJobs() int {
+	return s.engine.GetBackgroundCount() + s.backup.GetTransferCount()
+}
+
+func (s *storage) close() error {
+	return errors.Join(s.engine.Close(), s.log.Close(), s.directory.close())
+}
+
+// recoverCopies opens the engine and the log, and joins what they know about each copy.
+func (s *storage) recoverCopies() ([]replication.RecoveredCopy, error) {
 	// Validation covers only the engine's files.
 	var logDamagedIDs []protocol.CopyID
-	n.scrubber = n.newScrubber(func(id protocol.CopyID) bool { return slices.Contains(logDamagedIDs, id) })
+	s.scrubber = s.newScrubber(func(id protocol.CopyID) bool { return slices.Contains(logDamagedIDs, id) })
 	var stored []engine.StoredCopy
 	var err error
-	n.engine, stored, err = engine.Open(engine.Options{
-		FS: datadir.FileSystem, Directory: filepath.Join(n.options.DataDirectory, engineDirectoryName),
-		MemoryBudget: n.options.MemoryBudget * engineMemoryPercent / 100,
+	// The engine can flush before the log is open.
+	var openedLog atomic.Pointer[wal.Log]
+	s.engine, stored, err = engine.Open(engine.Options{
+		FS: datadir.FileSystem, Directory: filepath.Join(s.options.DataDirectory, engineDirectoryName),
+		MemoryBudget: s.options.MemoryBudget * engineMemoryPercent / 100,
 		OnFlushed: func(flushed map[protocol.CopyID]uint64) {
-			if log := n.log.Load(); log != nil {
+			if log := openedLog.Load(); log != nil {
 				log.MarkFlushed(flushed)
 			}
 		},
-		OnDamaged:    func(id protocol.CopyID) { n.loop.postFunction(func() { n.loop.plane.Host.MarkDamaged(id) }) },
-		OnUnreadable: n.scrubber.ReportReadError, OnFailure: n.ReportFailure, Logger: n.options.Logger,
+		OnDamaged: func(id protocol.CopyID) {
+			s.inbox.postFunction(func(plane *dataplane.Plane) { plane.Host.MarkDamaged(id) })
+		},
+		OnUnreadable: s.scrubber.ReportReadError, OnFailure: s.tasks.reportFailure, Logger: s.options.Logger,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open engine: %w", err)
@@ -39,20 +123,21 @@ func (n *Node) openStorage() ([]replication.RecoveredCopy, error) {
 		flushed[storedCopy.Copy] = storedCopy.Applied.SeqNo
 	}
 	log, logged, err := wal.Open(wal.Options{
-		FS: datadir.FileSystem, Directory: filepath.Join(n.options.DataDirectory, logDirectoryName),
-		SegmentSize: n.options.LogSegmentSize, RetentionSize: n.options.LogRetentionSize, RetentionAge: n.options.LogRetentionAge,
-		OnSynced: n.loop.postLogSynced, OnFailure: n.ReportFailure, RequestFlush: n.engine.RequestFlush,
+		FS: datadir.FileSystem, Directory: filepath.Join(s.options.DataDirectory, logDirectoryName),
+		SegmentSize: s.options.LogSegmentSize, RetentionSize: s.options.LogRetentionSize, RetentionAge: s.options.LogRetentionAge,
+		OnSynced: s.inbox.postLogSynced, OnFailure: s.tasks.reportFailure, RequestFlush: s.engine.RequestFlush,
 	}, flushed)
 	if err != nil {
 		return nil, fmt.Errorf("open log: %w", err)
 	}
-	n.log.Store(log)
+	s.log = log
+	openedLog.Store(log)
 	for id, loggedCopy := range logged {
 		if loggedCopy.IsDamaged {
 			logDamagedIDs = append(logDamagedIDs, id)
 		}
 		if _, isStored := flushed[id]; !isStored {
-			n.engine.CreateCopy(loggedCopy.Shard, id)
+			s.engine.CreateCopy(loggedCopy.Shard, id)
 			stored = append(stored, engine.StoredCopy{Shard: loggedCopy.Shard, Copy: id})
 		}
 	}
@@ -63,29 +148,30 @@ func (n *Node) openStorage() ([]replication.RecoveredCopy, error) {
 			c.Entries, c.Committed, c.IsDamaged = loggedCopy.Entries, loggedCopy.Committed, c.IsDamaged || loggedCopy.IsDamaged
 		}
 		recovered[i] = c
-		n.initialCopies = append(n.initialCopies, c.BuildReport(logged[c.Copy] == nil || !logged[c.Copy].IsDamaged))
+		s.initialCopies = append(s.initialCopies, c.BuildReport(logged[c.Copy] == nil || !logged[c.Copy].IsDamaged))
 		if _, isStored := flushed[c.Copy]; c.IsDamaged && !isStored {
 			// The engine's drop of a copy can be durable before the log's.
-			n.options.Logger.Info("log has a remainder of a copy that the engine lacks; it will not be used", "shard", c.Shard, "copy", c.Copy)
+			s.options.Logger.Info("log has a remainder of a copy that the engine lacks; it will not be used", "shard", c.Shard, "copy", c.Copy)
 		} else if c.IsDamaged {
-			n.options.Logger.Error("copy is damaged", "shard", c.Shard, "copy", c.Copy)
+			s.options.Logger.Error("copy is damaged", "shard", c.Shard, "copy", c.Copy)
 		}
 	}
 	return recovered, nil
 }
 
-func (n *Node) newScrubber(isLogDamaged func(protocol.CopyID) bool) *scrub.Scrubber {
+func (s *storage) newScrubber(isLogDamaged func(protocol.CopyID) bool) *scrub.Scrubber {
 	return scrub.NewScrubber(scrub.Options{
-		BytesPerSecond: n.options.ScrubRate, UrgentBytesPerSecond: n.options.RecoveryRate, MinInterval: n.options.ScrubInterval, Logger: n.options.Logger,
+		BytesPerSecond: s.options.ScrubRate, UrgentBytesPerSecond: s.options.RecoveryRate, MinInterval: s.options.ScrubInterval, Logger: s.options.Logger,
 		ListRestorableCopies: func() []protocol.CopyID {
-			return slices.DeleteFunc(queryLoop(n.loop, n.loop.plane.Host.ListRestorableCopies), isLogDamaged)
+			restorable := queryPlane(s.inbox, func(plane *dataplane.Plane) []protocol.CopyID { return plane.Host.ListRestorableCopies() })
+			return slices.DeleteFunc(restorable, isLogDamaged)
 		},
 		// On the event loop, any later OnDamaged follows MarkValidated.
 		OnValidated: func(id protocol.CopyID) {
-			n.loop.postFunction(func() {
-				if n.engine.RestoreCopy(id) || !n.engine.ListCopies()[id] {
-					n.options.Logger.Info("damaged copy has passed its validation", "copy", id)
-					n.loop.plane.Host.MarkValidated(id)
+			s.inbox.postFunction(func(plane *dataplane.Plane) {
+				if s.engine.RestoreCopy(id) || !s.engine.ListCopies()[id] {
+					s.options.Logger.Info("damaged copy has passed its validation", "copy", id)
+					plane.Host.MarkValidated(id)
 				}
 			})
 		},

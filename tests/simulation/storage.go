@@ -127,7 +127,7 @@ func (p *nodeProcess) runJob(job replication.Job, copyID protocol.CopyID, execut
 }
 
 // RunCachedJobs finishes no job, because runJob covers short durations too.
-func (p *nodeProcess) RunCachedJobs() bool {
+func (p *nodeProcess) RunCachedJobs(*replication.Host) bool {
 	return false
 }
 

@@ -46,9 +46,9 @@ type Network interface {
 // Storage holds a node's copies.
 type Storage interface {
 	replication.Storage
-	// RunCachedJobs may finish started jobs at once, through Host.HandleJobDone. It reports whether any
+	// RunCachedJobs may finish started jobs at once, through host.HandleJobDone. It reports whether any
 	// job was a candidate for that. Flush calls it, so that the results join the iteration's batch.
-	RunCachedJobs() bool
+	RunCachedJobs(host *replication.Host) bool
 }
 
 // effects implements the Effects interface of every machine in a Plane.

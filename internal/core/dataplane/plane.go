@@ -61,8 +61,6 @@ type Inputs struct {
 	IsStorageBusy bool
 	// IsShortOfCPU makes this node's primaries wait longer for their replicas.
 	IsShortOfCPU bool
-	// IsBatched means that the driver has already delayed the inputs to batch them, so no request waits again.
-	IsBatched bool
 }
 
 // NewPlane returns a Plane that answers nothing until the first ApplyState. storage is nil for a gateway.
@@ -89,9 +87,6 @@ func (p *Plane) Step(driverTime time.Duration, inputs *Inputs) {
 	}
 	p.now, p.driverTime = p.now+elapsed, driverTime
 	p.admission.SetTime(p.now)
-	if inputs.IsBatched {
-		p.admission.EndBatchDelay()
-	}
 	p.Host.SetTime(p.now)
 	p.forwarder.SetTime(p.now)
 	p.verifier.SetTime(p.now)
@@ -180,7 +175,7 @@ func (p *Plane) Tick() {
 func (p *Plane) Flush() (wakeTime time.Duration, defersRequests bool) {
 	p.startBatch()
 	for isFlushed := false; ; isFlushed = true {
-		hadJobs := p.effects.Storage != nil && p.effects.RunCachedJobs()
+		hadJobs := p.effects.Storage != nil && p.effects.RunCachedJobs(p.Host)
 		payload := p.links.takeLocalFrame()
 		if payload == nil && !hadJobs && isFlushed {
 			break

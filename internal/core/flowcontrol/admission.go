@@ -109,11 +109,6 @@ func (a *Admission) SetTime(now time.Duration) {
 	a.now, a.isBatchDue = now, now >= a.batchTime
 }
 
-// EndBatchDelay makes a batch due in this iteration.
-func (a *Admission) EndBatchDelay() {
-	a.isBatchDue = true
-}
-
 // Submit queues a request for at most half of its timeout.
 func (a *Admission) Submit(ticket *Ticket, timeout time.Duration) {
 	// With thousands of shards most have no ticket, so the exempt tickets need a bound too.

@@ -39,18 +39,6 @@ func TestBatchIntervalBoundsTheWeightOfAnOutlier(t *testing.T) {
 	}
 }
 
-func TestRequestsThatTheDriverHasBatchedDoNotWaitAgain(t *testing.T) {
-	m := newNodeModel(t, 5, 0)
-	m.interval = 2 * step
-	for now := range 4 {
-		m.SetTime(time.Duration(now) * step)
-		m.EndBatchDelay()
-		if m.sendRequest(); !m.StartBatch(0) || len(m.queue) != 0 || m.GetBatchDelay() != 0 {
-			t.Errorf("now=%v: delay=%v and %d queued requests, expected none", m.now, m.GetBatchDelay(), len(m.queue))
-		}
-	}
-}
-
 func TestRequestsWaitForOneInterval(t *testing.T) {
 	m := newNodeModel(t, 5, 0)
 	m.interval = 2 * step

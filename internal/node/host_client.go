@@ -1,0 +1,48 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"syncset/internal/core/dataplane"
+	"syncset/internal/core/protocol"
+	"syncset/internal/timeutil"
+)
+
+// barrierPollInterval separates the checks of ReadRetentionClock.
+const barrierPollInterval = 5 * time.Millisecond
+
+// hostClient calls the event loop's replication.Host for the recovery and backup services. It is safe for concurrent use.
+type hostClient struct {
+	inbox *inbox
+}
+
+func (c hostClient) GetCommittedConfigVersion(id protocol.CopyID) uint64 {
+	return queryPlane(c.inbox, func(plane *dataplane.Plane) uint64 { return plane.Host.GetCommittedConfigVersion(id) })
+}
+
+func (c hostClient) BeginInstall(id protocol.CopyID, term uint64) bool {
+	return queryPlane(c.inbox, func(plane *dataplane.Plane) bool { return plane.Host.BeginInstall(id, term) })
+}
+
+func (c hostClient) BeginRestore(id protocol.CopyID) bool {
+	return queryPlane(c.inbox, func(plane *dataplane.Plane) bool { return plane.Host.BeginRestore(id) })
+}
+
+func (c hostClient) EndInstall(id protocol.CopyID, applied protocol.Position) {
+	c.inbox.postFunction(func(plane *dataplane.Plane) { plane.Host.EndInstall(id, applied) })
+}
+
+func (c hostClient) ReadRetentionClock(ctx context.Context) (time.Duration, error) {
+	barrierID := queryPlane(c.inbox, func(plane *dataplane.Plane) uint64 { return plane.Host.GetNextBarrierID() })
+	isConfirmed := func(plane *dataplane.Plane) bool {
+		plane.Host.RequestBarrier()
+		return plane.Host.GetConfirmedBarrierID() >= barrierID
+	}
+	for !queryPlane(c.inbox, isConfirmed) {
+		if !timeutil.SleepFor(ctx, barrierPollInterval) {
+			return 0, ctx.Err()
+		}
+	}
+	return queryPlane(c.inbox, func(plane *dataplane.Plane) time.Duration { return plane.Host.GetRetentionClock() }), c.inbox.ctx.Err()
+}

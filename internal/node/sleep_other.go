@@ -1,9 +1,0 @@
-//go:build !linux
-
-package node
-
-import "time"
-
-func sleepOnProcessor(wakeTime time.Time) {
-	time.Sleep(time.Until(wakeTime))
-}

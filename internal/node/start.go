@@ -1,0 +1,53 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"syncset/internal/backup"
+	"syncset/internal/controller/client"
+	"syncset/internal/service"
+	"syncset/internal/transport"
+)
+
+// Start recovers the data directory and begins to register with the control plane. After an error
+// the process must exit.
+func Start(options Options) (*Node, error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	options.Rack = cmp.Or(options.Rack, options.Name)
+	directory, err := openDataDirectory(options.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	endpoint, err := transport.Listen(transport.Options{ListenAddress: options.TransportListen, TLS: options.TLS, Logger: options.Logger})
+	if err != nil {
+		return nil, fmt.Errorf("--transport-listen: %w", err)
+	}
+	endpoint.SetClusterID(directory.identity.ClusterID)
+	env := newEnvironment(context.Background(), &options)
+	s, recovered, err := openStorage(env, directory, endpoint)
+	if err != nil {
+		return nil, err
+	}
+	n, err := newNode(env, directory.identity.NodeID, endpoint, s)
+	if err != nil {
+		return nil, err
+	}
+	n.local.TransportAddress = cmp.Or(options.TransportAdvertise, endpoint.GetAddress())
+	// Like the HTTP server, the backup service is a client of service.Backend.
+	s.backup = backup.NewService(backup.Options{
+		Node: backupNode{n, hostClient{env.inbox}}, Engine: s.engine, Config: &options.Repositories, ReserveSpace: s.recovery.ReserveSpace, Logger: options.Logger,
+	})
+	n.joinCluster(client.Options{ClusterID: directory.identity.ClusterID, StopServing: s.stopForRecovery}, s, recovered)
+	s.startTasks(n.control.Send)
+	return n, nil
+}
+
+// backupNode implements backup.Node.
+type backupNode struct {
+	service.Backend
+	hostClient
+}

@@ -1,0 +1,62 @@
+package node
+
+import (
+	"context"
+	"sync/atomic"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+)
+
+// statePublisher gives every goroutine the latest cluster state that the event loop has applied.
+type statePublisher struct {
+	latest atomic.Pointer[publishedState]
+}
+
+type publishedState struct {
+	state *cluster.State
+	// changed is closed when the next state is published.
+	changed chan struct{}
+}
+
+func newStatePublisher() *statePublisher {
+	p := &statePublisher{}
+	p.latest.Store(&publishedState{changed: make(chan struct{})})
+	return p
+}
+
+func (p *statePublisher) publishState(state *cluster.State) {
+	close(p.latest.Swap(&publishedState{state, make(chan struct{})}).changed)
+}
+
+// GetState implements service.Backend.
+func (p *statePublisher) GetState() *cluster.State {
+	return p.latest.Load().state
+}
+
+// GetStateChanged implements service.Backend.
+func (p *statePublisher) GetStateChanged() <-chan struct{} {
+	return p.latest.Load().changed
+}
+
+// waitForState reports whether a published state satisfied isExpected before ctx ended.
+func (p *statePublisher) waitForState(ctx context.Context, isExpected func(*cluster.State) bool) bool {
+	for {
+		published := p.latest.Load()
+		if published.state != nil && isExpected(published.state) {
+			return true
+		}
+		select {
+		case <-published.changed:
+		case <-ctx.Done():
+			return false
+		}
+	}
+}
+
+func (p *statePublisher) resolveAddress(id protocol.NodeID) string {
+	if state := p.GetState(); state != nil {
+		return state.Nodes[id].GetTransportAddress()
+	}
+	return ""
+}

@@ -1,0 +1,94 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"syncset/internal/core/dataplane"
+	"syncset/internal/core/partition"
+	"syncset/internal/core/protocol"
+	"syncset/internal/core/replication"
+	"syncset/internal/engine"
+)
+
+// These methods implement dataplane.Storage and iterationObserver. They run on the event loop.
+
+type pendingSync struct {
+	batch     uint64
+	startTime time.Time
+}
+
+func (s *storage) beginIteration(now time.Time, inputs *dataplane.Inputs) {
+	s.iterationTime = now
+	s.health.iterationStart.Store(getUptime(now))
+	inputs.IsStorageBusy = s.engine.GetPressure() != engine.PressureNone || s.health.isDiskFull.Load()
+	if inputs.SyncedBatch != 0 {
+		s.observeSync(inputs.SyncedBatch)
+	}
+}
+
+func (s *storage) endIteration() {
+	s.workers.dispatchJobs()
+	s.health.iterationStart.Store(0)
+}
+
+func (s *storage) observeSync(batch uint64) {
+	duration := s.iterationTime.Sub(s.syncs[0].startTime)
+	s.syncs = slices.DeleteFunc(s.syncs, func(pending pendingSync) bool { return pending.batch <= batch })
+	s.options.Recorder.ObserveFsync(duration)
+	if s.health.observeSync(s.iterationTime, duration) {
+		s.options.Logger.Warn("the disk is slow; reporting it as stalled", "sync_duration", duration)
+		s.tasks.Go(s.probeSlowDisk)
+	}
+}
+
+func (s *storage) RunCachedJobs(host *replication.Host) bool {
+	return s.workers.runCachedJobs(host)
+}
+
+func (s *storage) AppendLog(shard protocol.ShardID, copyID protocol.CopyID, entries []protocol.Entry, committed uint64) {
+	s.log.Append(shard, copyID, entries, committed)
+}
+
+func (s *storage) SyncLog(batch uint64) {
+	s.syncs = append(s.syncs, pendingSync{batch, s.iterationTime})
+	s.load.hasSyncedLog.Store(true)
+	s.log.Sync(batch)
+}
+
+func (s *storage) CreateCopy(shard protocol.ShardID, copyID protocol.CopyID) {
+	s.engine.CreateCopy(shard, copyID)
+}
+
+func (s *storage) DropCopy(copyID protocol.CopyID) {
+	s.engine.DropCopy(copyID)
+	s.log.DropCopy(copyID)
+}
+
+func (s *storage) Apply(copyID protocol.CopyID, entries []protocol.Entry) {
+	s.engine.Apply(copyID, entries)
+}
+
+func (s *storage) GetSummary(copyID protocol.CopyID) partition.Summary {
+	return s.engine.GetSummary(copyID)
+}
+
+func (s *storage) StartLookup(job *replication.LookupJob) {
+	if job.NeedsMerge {
+		s.workers.merges.submit(job)
+	} else {
+		s.workers.queuePointJob(job, len(job.Writes))
+	}
+}
+
+func (s *storage) StartRead(job *replication.ReadJob) {
+	if job.IsScan {
+		s.workers.scans.submit(job)
+	} else {
+		s.workers.queuePointJob(job, max(1, len(job.Read.Keys)))
+	}
+}
+
+func (s *storage) RaiseAlarm(description string) {
+	s.options.Logger.Error("alarm: copies disagree on committed data", "description", description)
+}

@@ -1,0 +1,46 @@
+package node
+
+import (
+	"context"
+	"errors"
+
+	"syncset/internal/core/dataplane"
+	"syncset/internal/core/replication"
+	"syncset/internal/service"
+)
+
+func (s *storage) answerStorageQuery(ctx context.Context, query nodeQuery) (answer nodeAnswer, err error) {
+	switch {
+	case query.SavedStateVersion != 0:
+		s.saveStateVersion(ctx, query.SavedStateVersion)
+	case query.Repository != nil && !s.states.GetState().IsUpgradeFinalized():
+		err = errors.New("this process cannot access repositories")
+	case query.Repository != nil:
+		answer.Repository = s.backup.HandleRequest(ctx, query.Repository)
+	case query.ErasesLog:
+		err = s.log.EraseHistory(ctx)
+	case query.IsForceMerge:
+		err = s.engine.WaitForForceMerge(ctx, query.Copy, query.SeqNo)
+	default:
+		answer.Checksum.Hash, answer.Checksum.DocumentCount, err = s.engine.WaitForChecksum(ctx, query.Copy, query.SeqNo)
+	}
+	return answer, err
+}
+
+func (s *storage) addToReport(report *service.NodeReport) {
+	report.DiskFreeBytes, report.IsDiskFull = s.health.diskFreeBytes.Load(), s.health.isDiskFull.Load()
+	report.SnapshotsSent, report.SnapshotBytes = s.recovery.GetStats()
+	for _, status := range queryPlane(s.inbox, func(plane *dataplane.Plane) []replication.CopyStatus { return plane.Host.ListCopies() }) {
+		documentCount, sizeBytes := s.engine.GetCopyStats(status.Copy)
+		var snapshotFailures []service.SnapshotFailure
+		for _, failure := range status.SnapshotFailures {
+			snapshotFailures = append(snapshotFailures, service.SnapshotFailure(failure))
+		}
+		report.Copies = append(report.Copies, service.CopyReport{
+			Shard: status.Shard, Copy: status.Copy, IsPrimary: status.IsPrimary, IsDamaged: status.IsDamaged,
+			IsInstalling: status.IsInstalling, LastSeqNo: status.Last.SeqNo, AppliedSeqNo: status.Applied.SeqNo,
+			DocumentCount: documentCount, SizeBytes: sizeBytes, PendingRemovalSeconds: status.PendingRemovalAge.Seconds(),
+			ResyncSeconds: status.ResyncDuration.Seconds(), SnapshotFailures: snapshotFailures, StalledRecoveryNodes: status.StalledRecoveryNodes,
+		})
+	}
+}

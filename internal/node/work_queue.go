@@ -1,0 +1,84 @@
+package node
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"syncset/internal/core/replication"
+)
+
+// workQueue runs tasks in order on at most maxWorkerCount goroutines, which it starts on demand.
+type workQueue struct {
+	environment
+	executeJob     func(replication.Job)
+	maxWorkerCount int
+	// handoff passes a task to an idle worker.
+	handoff chan []replication.Job
+
+	mutex                  sync.Mutex
+	queuedTasks            [][]replication.Job
+	workerCount, idleCount int
+	// taskStartTimes has, for each worker, getUptime at the start of its task, or zero.
+	taskStartTimes []*atomic.Int64
+}
+
+func newWorkQueue(env environment, maxWorkerCount int, executeJob func(replication.Job)) *workQueue {
+	return &workQueue{environment: env, executeJob: executeJob, maxWorkerCount: maxWorkerCount, handoff: make(chan []replication.Job, maxWorkerCount)}
+}
+
+func (q *workQueue) submit(task ...replication.Job) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	switch {
+	case q.idleCount > 0:
+		q.idleCount--
+		q.handoff <- task
+	case q.workerCount < q.maxWorkerCount:
+		q.workerCount++
+		startTime := new(atomic.Int64)
+		q.taskStartTimes = append(q.taskStartTimes, startTime)
+		q.tasks.Go(func() { q.runWorker(task, startTime) })
+	default:
+		q.queuedTasks = append(q.queuedTasks, task)
+	}
+}
+
+// hasTaskSince reports whether a running task started before uptime.
+func (q *workQueue) hasTaskSince(uptime int64) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return slices.ContainsFunc(q.taskStartTimes, func(startTime *atomic.Int64) bool {
+		loaded := startTime.Load()
+		return loaded != 0 && loaded < uptime
+	})
+}
+
+func (q *workQueue) runWorker(task []replication.Job, startTime *atomic.Int64) {
+	for ; task != nil; task = q.waitForTask() {
+		startTime.Store(getUptime(time.Now()))
+		for _, job := range task {
+			q.executeJob(job)
+		}
+		startTime.Store(0)
+		q.inbox.postJobs(task...)
+	}
+}
+
+// waitForTask returns nil once the node is closed.
+func (q *workQueue) waitForTask() (task []replication.Job) {
+	q.mutex.Lock()
+	if len(q.queuedTasks) > 0 && q.tasks.ctx.Err() == nil {
+		task, q.queuedTasks[0], q.queuedTasks = q.queuedTasks[0], nil, q.queuedTasks[1:]
+		q.mutex.Unlock()
+		return task
+	}
+	q.idleCount++
+	q.mutex.Unlock()
+	select {
+	case task = <-q.handoff:
+	case <-q.tasks.ctx.Done():
+	}
+	return task
+}
