@@ -2,17 +2,18 @@ package main
 
 import (
 	"crypto/rand"
-	"io"
-	"os"
-	"strings"
+	"fmt"
 
 	"github.com/spf13/cobra"
+
+	"syncset/internal/config"
 )
 
 // passwordFlags are the sources of a password that a command sets.
-type passwordFlags struct{ value, path string }
+type passwordFlags struct{ name, value, path string }
 
 func (f *passwordFlags) addFlags(command *cobra.Command, name string) {
+	f.name = name
 	command.Flags().StringVar(&f.path, name+"-file", "", "file with the password to set, or - for standard input")
 	command.Flags().StringVar(&f.value, name, "", "the password to set; other local users can see a flag, so prefer its environment variable")
 	command.MarkFlagsMutuallyExclusive(name, name+"-file")
@@ -21,23 +22,20 @@ func (f *passwordFlags) addFlags(command *cobra.Command, name string) {
 func (f *passwordFlags) isSet() bool { return f.value != "" || f.path != "" }
 
 // readPassword returns the given password, or a random one if none is given.
-func (f *passwordFlags) readPassword(command *cobra.Command) (string, error) {
-	const maxFileSize = 4096
-	if !f.isSet() {
+func (f *passwordFlags) readPassword(command *cobra.Command) (password string, err error) {
+	source := f.name + "-file " + f.path
+	switch {
+	case !f.isSet():
 		return rand.Text(), nil
+	case f.path == "":
+		source, password, err = f.name, f.value, config.ValidateSecret(f.value)
+	case f.path == "-":
+		password, err = config.ReadSecret(command.InOrStdin())
+	default:
+		password, err = config.ReadSecretFile(f.path)
 	}
-	if f.path == "" {
-		return f.value, nil
+	if err != nil {
+		return "", fmt.Errorf("--%s: %w", source, err)
 	}
-	input := command.InOrStdin()
-	if f.path != "-" {
-		file, err := os.Open(f.path)
-		if err != nil {
-			return "", err
-		}
-		defer file.Close()
-		input = file
-	}
-	content, err := io.ReadAll(io.LimitReader(input, maxFileSize))
-	return strings.TrimRight(strings.TrimPrefix(string(content), "\uFEFF"), "\r\n"), err
+	return password, nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -47,7 +48,18 @@ func (f *setUserFlags) setUsers(command *cobra.Command, names []string) error {
 	if !f.source.isSet() && !f.generatesPassword && f.grants == nil && !f.revokesOldPasswords {
 		return errors.New("nothing to set: pass --grant, --generate-password, --new-password-file or --revoke-old-passwords")
 	}
+	// xargs leaves the byte-order mark and the carriage returns of a file from Windows in its arguments.
+	for i, name := range names {
+		names[i] = strings.Trim(name, "\uFEFF\r")
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return name == "" })
+	if len(names) == 0 {
+		return errors.New("every NAME is empty")
+	}
 	for _, name := range names {
+		if strings.HasPrefix(name, "\xff\xfe") || strings.HasPrefix(name, "\xfe\xff") {
+			return errors.New("the names are in UTF-16; save their file as UTF-8")
+		}
 		if err := auth.ValidateUserName(name); err != nil {
 			return err
 		}

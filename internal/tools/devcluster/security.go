@@ -4,12 +4,14 @@ import (
 	"cmp"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
 
 	"syncset/internal/certificates"
+	"syncset/internal/config"
 )
 
 // AdminPasswordFileName is the file in a secure cluster's data directory with the password of the
@@ -26,15 +28,15 @@ func (o *Options) EnableSecurity() error {
 	}
 	tlsDirectory, passwordPath := filepath.Join(directory, "tls"), filepath.Join(directory, AdminPasswordFileName)
 	hosts := []string{cmp.Or(o.Host, DefaultHost), "localhost"}
-	password, err := os.ReadFile(passwordPath)
+	password, err := config.ReadSecretFile(passwordPath)
 	if errors.Is(err, fs.ErrNotExist) {
-		password = []byte(rand.Text())
+		password = rand.Text()
 		if err = certificates.CreateMemberDirectory(filepath.Join(directory, "ca"), tlsDirectory, hosts, certificateValidity); err == nil {
-			err = os.WriteFile(passwordPath, password, 0o600)
+			err = os.WriteFile(passwordPath, []byte(password), 0o600)
 		}
 	}
 	if err != nil {
-		return err
+		return fmt.Errorf("prepare %s: %w", passwordPath, err)
 	}
 	if o.GatewayCount > 0 {
 		gatewayDirectory := filepath.Join(directory, "gateway-tls")
@@ -47,7 +49,7 @@ func (o *Options) EnableSecurity() error {
 	o.ControllerFlags = append(o.ControllerFlags, "--tls-dir", tlsDirectory)
 	o.InitFlags = append(o.InitFlags, "--tls-dir", tlsDirectory, "--admin-password-file", passwordPath)
 	o.isSecure = true
-	o.Client.Username, o.Client.Password = "admin", string(password)
+	o.Client.Username, o.Client.Password = "admin", password
 	o.Client.CAFile = filepath.Join(tlsDirectory, certificates.AuthorityCertificateFile)
 	return nil
 }
