@@ -32,9 +32,16 @@ func NewRoutes(backend service.Backend) []rest.Route {
 	}
 }
 
-// reportReadiness ignores the control plane's reachability: healthy shards work without it, and a
-// load balancer must not drop all nodes because of it.
 func reportReadiness(call *rest.Call, backend service.Backend) error {
+	if err := CheckReadiness(backend); err != nil {
+		return err
+	}
+	return call.WriteJSON(map[string]bool{"ready": true})
+}
+
+// CheckReadiness returns a 503 if clients should use another node. It ignores the control plane's reachability:
+// healthy shards work without it, and a load balancer must not drop all nodes because of it.
+func CheckReadiness(backend service.Backend) error {
 	var reason string
 	switch state := backend.GetState(); {
 	case state == nil:
@@ -50,7 +57,7 @@ func reportReadiness(call *rest.Call, backend service.Backend) error {
 	case backend.GetLeaderName() == "" && isIsolated(backend, state):
 		reason = "this node reaches neither the control plane nor another node"
 	default:
-		return call.WriteJSON(map[string]bool{"ready": true})
+		return nil
 	}
 	return rest.NewError(http.StatusServiceUnavailable, "node_not_ready_exception", "%s", reason)
 }

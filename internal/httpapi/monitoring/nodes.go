@@ -8,11 +8,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
+	"syncset/internal/httpapi/diagnostics"
 	"syncset/internal/httpapi/rest"
 )
 
@@ -38,12 +38,11 @@ func (h *handlers) handleInfo(call *rest.Call) error {
 	})
 }
 
-// handleOptions answers HAProxy's default health check, which has no credentials. It fails while the node
-// is starting or stopping.
+// handleOptions answers HAProxy's default health check, which has no credentials. It is the readiness probe.
 func (h *handlers) handleOptions(call *rest.Call) error {
 	call.ContentType = "text/plain"
 	call.HTTP.Response.Header.Set("Allow", "GET,HEAD,OPTIONS")
-	return h.catalog.ExecuteRequests(nil, time.Now().Add(rest.DefaultTimeout), false)
+	return diagnostics.CheckReadiness(h.catalog.Backend)
 }
 
 // getLiveNodes returns the live nodes by name.
