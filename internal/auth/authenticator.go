@@ -22,26 +22,28 @@ import (
 
 const (
 	maxCredentialsLength = maxUserNameLength + 1 + maxPasswordLength
-	maxRejectionCount    = 4096
 	saltSize             = 16
-	// unknownUserHash is a well-formed hash without a known password. Comparing against it makes an
-	// unknown user cost the same time as a wrong password.
-	unknownUserHash = "$2a$10$....................................................."
 )
 
 // digest is the salted SHA-256 of "name:password". The caches hold it instead of the password.
 type digest [sha256.Size]byte
 
-// attempt identifies the bcrypt comparisons of one login. Their result never changes, so a cached result
-// needs no invalidation: a new password has a new hash, and a deleted user has none.
-type attempt struct {
-	digest digest
-	// passwordHashes is the concatenation of the user's hashes.
-	passwordHashes string
-}
+// attempt identifies the comparisons of one login: it covers the credentials and the user's hashes. Their result
+// never changes, so a cached result needs no invalidation: a new password has a new hash, and a deleted user has none.
+type attempt digest
 
 func newAttempt(user *protocol.User, credentialsDigest digest) attempt {
-	return attempt{credentialsDigest, string(bytes.Join(listHashes(user), nil))}
+	return sha256.Sum256(bytes.Join(append(listHashes(user), credentialsDigest[:]), nil))
+}
+
+// attemptSet is emptied when it has more entries than a whole revoked fleet causes.
+type attemptSet map[attempt]struct{}
+
+func (s attemptSet) addAttempt(added attempt) {
+	if len(s) >= 2*cluster.MaxUserCount {
+		clear(s)
+	}
+	s[added] = struct{}{}
 }
 
 // Authenticator checks HTTP basic credentials. It is safe for concurrent use.
@@ -52,11 +54,13 @@ type Authenticator struct {
 	compareHash func(hash, password []byte) error
 	salt        [saltSize]byte
 	comparisons singleflight.Group
-	scheduler   hashScheduler
+	// Administrators have their own scheduler, so that no number of other logins makes them wait.
+	scheduler, administratorScheduler hashScheduler
 
-	mutex      sync.RWMutex
-	accepted   map[string]digest // by bcrypt hash
-	rejections map[attempt]struct{}
+	mutex    sync.RWMutex
+	accepted map[string]digest // by bcrypt hash
+	// slowRejections cost a bcrypt comparison each. They are separate, so that cheap ones cannot evict them.
+	fastRejections, slowRejections attemptSet
 }
 
 // NewAuthenticator reads the users from getState on each request, so that a revocation applies as
@@ -64,8 +68,9 @@ type Authenticator struct {
 // works on every node once its change is acknowledged.
 func NewAuthenticator(getState func() *cluster.State, refreshState func()) *Authenticator {
 	authenticator := &Authenticator{
-		getState: getState, refreshState: refreshState, compareHash: bcrypt.CompareHashAndPassword, scheduler: newHashScheduler(),
-		accepted: map[string]digest{}, rejections: map[attempt]struct{}{},
+		getState: getState, refreshState: refreshState, compareHash: bcrypt.CompareHashAndPassword,
+		scheduler: newHashScheduler(), administratorScheduler: newHashScheduler(),
+		accepted: map[string]digest{}, fastRejections: attemptSet{}, slowRejections: attemptSet{},
 	}
 	rand.Read(authenticator.salt[:])
 	return authenticator
@@ -132,8 +137,9 @@ func (a *Authenticator) isAccepted(user *protocol.User, credentialsDigest digest
 func (a *Authenticator) isRejected(current attempt) bool {
 	a.mutex.RLock()
 	defer a.mutex.RUnlock()
-	_, isRejected := a.rejections[current]
-	return isRejected
+	_, isFastRejection := a.fastRejections[current]
+	_, isSlowRejection := a.slowRejections[current]
+	return isFastRejection || isSlowRejection
 }
 
 // verifyPassword returns the user, or nil if the credentials are wrong. It repeats the comparison if
@@ -152,8 +158,8 @@ func (a *Authenticator) verifyPassword(name string, password []byte, credentials
 		if current == compared {
 			return nil, nil
 		}
-		_, err, _ := a.comparisons.Do(string(current.digest[:])+current.passwordHashes, func() (any, error) {
-			return nil, a.compareAndCache(user, current, password, source)
+		_, err, _ := a.comparisons.Do(string(current[:]), func() (any, error) {
+			return nil, a.compareAndCache(user, credentialsDigest, password, source)
 		})
 		if compared = current; err != nil {
 			return nil, err
@@ -161,28 +167,35 @@ func (a *Authenticator) verifyPassword(name string, password []byte, credentials
 	}
 }
 
-func (a *Authenticator) compareAndCache(user *protocol.User, current attempt, password []byte, source netip.Addr) error {
-	if a.isRejected(current) || a.isAccepted(user, current.digest) {
+// compareAndCache runs no bcrypt comparison for a user without a slow hash. The response time therefore shows
+// which names have one, but a revoked fleet costs nothing. See journal/revoked-logins.md.
+func (a *Authenticator) compareAndCache(user *protocol.User, credentialsDigest digest, password []byte, source netip.Addr) error {
+	current := newAttempt(user, credentialsDigest)
+	if a.isRejected(current) || a.isAccepted(user, credentialsDigest) {
 		return nil
 	}
-	return a.scheduler.runComparison(source, func() bool {
-		slowHashes := slices.DeleteFunc(listHashes(user), isFastHash)
-		if len(slowHashes) == 0 {
-			_ = a.compareHash([]byte(unknownUserHash), password)
-		}
+	slowHashes := slices.DeleteFunc(listHashes(user), isFastHash)
+	if len(slowHashes) == 0 {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		a.fastRejections.addAttempt(current)
+		return nil
+	}
+	scheduler := &a.scheduler
+	if isAdministrator(user) {
+		scheduler = &a.administratorScheduler
+	}
+	return scheduler.runComparison(source, func() bool {
 		matchIndex := slices.IndexFunc(slowHashes, func(hash []byte) bool { return a.compareHash(hash, password) == nil })
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		if len(a.accepted) >= 2*cluster.MaxUserCount { // Most entries belong to replaced passwords.
 			clear(a.accepted)
 		}
-		if len(a.rejections) >= maxRejectionCount {
-			clear(a.rejections)
-		}
 		if matchIndex >= 0 {
-			a.accepted[string(slowHashes[matchIndex])] = current.digest
+			a.accepted[string(slowHashes[matchIndex])] = credentialsDigest
 		} else {
-			a.rejections[current] = struct{}{}
+			a.slowRejections.addAttempt(current)
 		}
 		return matchIndex >= 0
 	})

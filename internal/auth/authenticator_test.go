@@ -3,7 +3,6 @@ package auth
 import (
 	"bytes"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -83,7 +82,7 @@ func runWithAuthenticator(t *testing.T, test func(*testing.T, *testAuthenticator
 func TestCacheRespectsRevocation(t *testing.T) {
 	runWithAuthenticator(t, func(t *testing.T, a *testAuthenticator) {
 		a.expectStatus(t, "scanner:first:password", http.StatusOK)
-		for _, credentials := range []string{"scanner:second", "scanner:", "scanner", ":", "other:first:password", "other:" + unknownUserHash} {
+		for _, credentials := range []string{"scanner:second", "scanner:", "scanner", ":", "other:first:password"} {
 			a.expectStatus(t, credentials, http.StatusUnauthorized)
 		}
 		a.setOnlyUser("scanner", "second")
@@ -98,8 +97,8 @@ func TestChangeDuringComparisonApplies(t *testing.T) {
 	runWithAuthenticator(t, func(t *testing.T, a *testAuthenticator) {
 		time.AfterFunc(simulatedHashDuration/2, func() { a.setOnlyUser("other", "second") })
 		a.expectStatus(t, "scanner:first:password", http.StatusUnauthorized)
-		time.AfterFunc(simulatedHashDuration/2, func() { a.setOnlyUser("new", "third") })
-		a.expectStatus(t, "new:third", http.StatusOK)
+		time.AfterFunc(simulatedHashDuration/2, func() { a.setOnlyUser("other", "third") })
+		a.expectStatus(t, "other:third", http.StatusOK)
 	})
 }
 
@@ -147,13 +146,6 @@ func TestWrongPasswordsAreThrottledPerSource(t *testing.T) {
 	})
 }
 
-func TestUnknownUserHashCostsAFullComparison(t *testing.T) {
-	cost, _ := bcrypt.Cost([]byte(unknownUserHash))
-	if err := bcrypt.CompareHashAndPassword([]byte(unknownUserHash), nil); !errors.Is(err, bcrypt.ErrMismatchedHashAndPassword) || cost != bcrypt.DefaultCost {
-		t.Errorf("error=%v cost=%d", err, cost)
-	}
-}
-
 func TestOpenAccessRefusesOtherOriginsAndHosts(t *testing.T) {
 	access := OpenAccess{AdvertisedHost: "node.example"}
 	for expected, headerLists := range map[int][][]string{
@@ -177,19 +169,19 @@ func TestOpenAccessRefusesOtherOriginsAndHosts(t *testing.T) {
 }
 
 func TestGrantsLimitRoleAndIndex(t *testing.T) {
-	grants, err := parseGrants([]string{"write:scans-*", "read:state", "admin:test*"})
+	grants, err := ParseGrants([]string{"write:scans-*", "read:state", "admin:test*"})
 	if err != nil {
 		t.Fatal(err)
 	}
-	for index, expectedRoleCount := range map[string]int{"scans-1": 2, "state": 1, "state2": 0, "test": 3, "": 1, AllIndices: 0} {
-		for rank, role := range roles {
+	for index, expectedRoleCount := range map[string]int{"scans-1": 2, "state": 1, "state2": 0, "test": 3, "": 1, "*": 0} {
+		for rank, role := range []rest.Role{rest.RoleRead, rest.RoleWrite, rest.RoleAdmin} {
 			if isAllowed := (&principal{Grants: grants}).IsAllowed(role, index); isAllowed != (rank < expectedRoleCount) {
 				t.Errorf("role=%s index=%q: isAllowed=%t", role, index, isAllowed)
 			}
 		}
 	}
 	for _, text := range []string{"", "read", "read:", "none:*", "READ:*", "read:a,b", "read:_all", "write:a:b", "create:a:", "create:a:b*", "create::b"} {
-		if _, err := parseGrants([]string{text}); err == nil {
+		if _, err := ParseGrants([]string{text}); err == nil {
 			t.Errorf("grant %q was accepted", text)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"syncset/internal/core/access"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
@@ -49,11 +50,8 @@ func NewRoutes(clusterCatalog *catalog.Catalog) []rest.Route {
 func (h userHandlers) listUsers(call *rest.Call) error {
 	users, descriptions := h.catalog.GetRecentState(call).Users, []UserDescription{}
 	for _, name := range slices.Sorted(maps.Keys(users)) {
-		description := UserDescription{Name: name, OldPasswordCount: len(users[name].OldPasswordHashes)}
-		for _, grant := range users[name].Grants {
-			description.Grants = append(description.Grants, formatGrant(grant))
-		}
-		descriptions = append(descriptions, description)
+		user := users[name]
+		descriptions = append(descriptions, UserDescription{Name: name, Grants: access.Grants(user.Grants).FormatTexts(), OldPasswordCount: len(user.OldPasswordHashes)})
 	}
 	return call.WriteJSON(descriptions)
 }
@@ -100,7 +98,7 @@ func (h userHandlers) commitUpdates(call *rest.Call, updates map[string]UserUpda
 	if err != nil {
 		return rest.NewArgumentError("%v", err)
 	}
-	return h.commitChanges(call, func(state *cluster.State) (*protocol.UserChanges, error) {
+	err = h.commitChanges(call, func(state *cluster.State) (*protocol.UserChanges, error) {
 		changes := &protocol.UserChanges{}
 		for name, update := range updates {
 			user, err := update.applyTo(state, name, hashes[name])
@@ -111,6 +109,10 @@ func (h userHandlers) commitUpdates(call *rest.Call, updates map[string]UserUpda
 		}
 		return changes, nil
 	})
+	if err == nil { // An invalid name or grant could be a misplaced password.
+		call.DescribeChange("users", describeUpdates(updates))
+	}
+	return err
 }
 
 func (h userHandlers) deleteUser(call *rest.Call) error {

@@ -50,7 +50,7 @@ func (u *UserUpdate) applyTo(state *cluster.State, name string, newPasswordHash 
 	user := &protocol.User{Name: name, PasswordHash: existing.GetPasswordHash(), OldPasswordHashes: existing.GetOldPasswordHashes(), Grants: existing.GetGrants()}
 	var grantsErr, passwordErr error
 	if u.Grants != nil || existing == nil {
-		user.Grants, grantsErr = parseGrants(u.Grants)
+		user.Grants, grantsErr = ParseGrants(u.Grants)
 	}
 	keepsOldPassword := u.KeepsOldPassword != nil && *u.KeepsOldPassword
 	switch {
@@ -70,4 +70,20 @@ func (u *UserUpdate) applyTo(state *cluster.State, name string, newPasswordHash 
 		user.OldPasswordHashes = nil
 	}
 	return user, errors.Join(ValidateUserName(name), grantsErr, passwordErr)
+}
+
+// describeUpdates returns what each update changes, by user name and without passwords.
+func describeUpdates(updates map[string]UserUpdate) map[string][]string {
+	descriptions := map[string][]string{}
+	for name, update := range updates {
+		description := slices.Clone(update.Grants)
+		if update.Password != nil {
+			description = append(description, "password")
+		}
+		if update.KeepsOldPassword != nil {
+			description = append(description, fmt.Sprint("keep_old_password=", *update.KeepsOldPassword))
+		}
+		descriptions[name] = description
+	}
+	return descriptions
 }

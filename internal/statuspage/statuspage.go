@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"syncset/internal/auth"
+	"syncset/internal/core/access"
 	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/rest"
 )
@@ -57,7 +57,7 @@ func serveAsset(call *rest.Call) error {
 }
 
 func (p *page) serveSummary(call *rest.Call) error {
-	if err := call.Authorize(auth.AllIndices); err != nil {
+	if err := call.Authorize(access.AllIndices); err != nil {
 		return err
 	}
 	p.mutex.Lock()

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"unicode"
 
+	"syncset/internal/core/access"
 	"syncset/internal/httpapi/rest"
 )
 
@@ -12,19 +13,7 @@ const maxNameLength = 255
 
 // MatchPattern reports whether name matches pattern, in which * stands for any text.
 func MatchPattern(pattern, name string) bool {
-	prefix, pattern, hasWildcard := strings.Cut(pattern, "*")
-	name, isMatch := strings.CutPrefix(name, prefix)
-	if !hasWildcard {
-		return isMatch && name == ""
-	}
-	for isMatch {
-		var literal string
-		if literal, pattern, hasWildcard = strings.Cut(pattern, "*"); !hasWildcard {
-			return strings.HasSuffix(name, literal)
-		}
-		_, name, isMatch = strings.Cut(name, literal)
-	}
-	return false
+	return access.MatchPattern(pattern, name)
 }
 
 // ValidateIndexName applies OpenSearch's rules, and also refuses control characters.

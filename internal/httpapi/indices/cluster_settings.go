@@ -63,6 +63,7 @@ func (h *handlers) handlePutClusterSettings(call *rest.Call) error {
 			return err
 		}
 	}
+	call.DescribeChange("settings", changes)
 	response := map[string]any{"acknowledged": true, "persistent": formatSettings(call, changes), "transient": struct{}{}}
 	if err := call.GetParameterError(); err != nil {
 		return err

@@ -30,11 +30,13 @@ func (h *handlers) handleDelete(call *rest.Call) error {
 	if (expression == "_all" || strings.Contains(expression, "*")) && state.Settings[settingDestructiveRequiresName] != "false" {
 		return rest.NewArgumentError("[%s] is a pattern, and the cluster setting [%s] is [true]; name each index", expression, settingDestructiveRequiresName)
 	}
+	var names []string
 	var requests []*protocol.AdminRequest
 	for _, index := range indices {
-		call.Logger.Info("deleting index", "index", index.Name, "uuid", index.Uuid, "user", call.GetUserName(), "remote_address", call.HTTP.RemoteAddr().String())
+		names = append(names, index.Name)
 		requests = append(requests, &protocol.AdminRequest{Operation: &protocol.AdminRequest_DeleteIndex{DeleteIndex: index.Uuid}})
 	}
+	call.DescribeChange("index", strings.Join(names, ","))
 	if err := h.commitChanges(call, requests); err != nil {
 		return err
 	}

@@ -83,6 +83,7 @@ func (h *handlers) handlePutSettings(call *rest.Call) error {
 	if err != nil {
 		return err
 	}
+	call.DescribeChange("settings", changes)
 	_, changesMinimum := changes[catalog.SettingMinInSyncCopies]
 	_, changesReplicas := changes[catalog.SettingReplicaCount]
 	isAcknowledged := !changesMinimum && !changesReplicas || h.waitForMinimums(call, indices)

@@ -21,7 +21,7 @@ import (
 // maxPooledBufferSize bounds each buffer that a pooled Call retains.
 const maxPooledBufferSize = 2 << 20
 
-// Principal is an authenticated client.
+// Principal is an authenticated client. If it has the method DescribeLimit, that text ends the reason of a 403.
 type Principal interface {
 	// IsAllowed reports whether the client has role on index. An empty index means the cluster as
 	// a whole. The implementation must not retain index.
@@ -50,6 +50,10 @@ type Call struct {
 	// itemCount and itemOutcomes are the sums of CountItem.
 	itemCount    uint64
 	itemOutcomes service.OutcomeCounts
+
+	// isAuthenticated is set once Options.Authenticate has admitted the request.
+	isAuthenticated  bool
+	changeAttributes []any
 
 	// startTime is when the body was complete, so a slow upload does not consume the timeout.
 	startTime      time.Time
@@ -116,7 +120,9 @@ func (c *Call) HasTrailingSlash() bool {
 // GetUserName returns the authenticated user's name, or "" if the server has no authentication.
 func (c *Call) GetUserName() (name string) {
 	if c.Principal != nil {
-		request := http.Request{Header: http.Header{"Authorization": {string(c.HTTP.Request.Header.Peek("Authorization"))}}}
+		// Authentication accepts several spaces after the scheme, and BasicAuth only one.
+		header := strings.Join(strings.Fields(string(c.HTTP.Request.Header.Peek("Authorization"))), " ")
+		request := http.Request{Header: http.Header{"Authorization": {header}}}
 		name, _, _ = request.BasicAuth()
 	}
 	return name
@@ -140,6 +146,9 @@ func (c *Call) NewForbiddenError(expression string) *Error {
 	resource := "the cluster"
 	if expression != "" {
 		resource = "[" + expression + "]"
+	}
+	if limit, isLimited := c.Principal.(interface{ DescribeLimit() string }); isLimited {
+		resource += limit.DescribeLimit()
 	}
 	return NewError(http.StatusForbidden, "security_exception", "[%s] requires role [%s] on %s", c.Route.Name, c.Route.Role, resource)
 }

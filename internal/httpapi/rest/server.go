@@ -134,7 +134,11 @@ func (s *Server) HandleRequest(request *fasthttp.RequestCtx) {
 		request.SetContentType(call.ContentType)
 		request.Response.SetBodyRaw(call.Output)
 	}
-	if s.options.ObserveCall != nil && call.Route != nil {
+	if call.Route == nil {
+		return
+	}
+	call.logChange()
+	if s.options.ObserveCall != nil {
 		s.options.ObserveCall(call)
 	}
 }
@@ -198,6 +202,7 @@ func (s *Server) admitCall(call *Call, routingError error) (err error) {
 			return err
 		}
 	}
+	call.isAuthenticated = true
 	if routingError != nil || role == RoleNone || call.Route.AuthorizesIndices {
 		return routingError
 	}

@@ -1,0 +1,86 @@
+package auth
+
+import (
+	"fmt"
+	"net/http"
+	"sync"
+	"testing"
+	"testing/synctest"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/rest"
+)
+
+const revokedScannerCount = 600
+
+// setFleet stores the user "admin", and each scanner for which getHash returns a hash.
+func (a *testAuthenticator) setFleet(getHash func(number int) []byte) {
+	users := map[string]*protocol.User{
+		"admin": {Name: "admin", PasswordHash: []byte("admin-password"), Grants: []*protocol.Grant{{Role: "admin", IndexPattern: "*"}}},
+	}
+	for number := range revokedScannerCount {
+		if name, hash := fmt.Sprint("scanner", number), getHash(number); hash != nil {
+			users[name] = &protocol.User{Name: name, PasswordHash: hash}
+		}
+	}
+	a.state.Store(&cluster.State{Users: users})
+}
+
+func TestRevokedScannersGet401WithoutBcrypt(t *testing.T) {
+	runWithAuthenticator(t, func(t *testing.T, a *testAuthenticator) {
+		a.setFleet(func(number int) []byte {
+			if number%2 == 0 {
+				return nil
+			}
+			hash := computeFastHash(fmt.Append(nil, "scanner", number, ":", GeneratePassword()))
+			return hash[:]
+		})
+		var group sync.WaitGroup
+		for number := range revokedScannerCount {
+			for _, password := range []string{GeneratePassword(), "chosen-password"} {
+				group.Go(func() { a.expectStatus(t, fmt.Sprint("scanner", number, ":", password), http.StatusUnauthorized) })
+			}
+		}
+		synctest.Wait()
+		a.expectStatus(t, "admin:admin-password", http.StatusOK)
+		group.Wait()
+		if hashCount := a.hashCount.Load(); hashCount != 1 {
+			t.Errorf("hashCount=%d, expected only the administrator's comparison", hashCount)
+		}
+	})
+}
+
+func TestAdministratorLogsInWhileOtherComparisonsAreQueued(t *testing.T) {
+	for _, sourceCount := range []int{1, maxSourceCount} {
+		runWithAuthenticator(t, func(t *testing.T, a *testAuthenticator) {
+			a.setFleet(func(int) []byte { return []byte("new-password") })
+			var group sync.WaitGroup
+			for number := range revokedScannerCount {
+				group.Go(func() {
+					request := newRequest(byte(1+number%sourceCount), "Authorization", encodeBasic(fmt.Sprint("scanner", number, ":old-password")))
+					if getStatus(a.Authenticate(request, rest.RoleRead)) == http.StatusOK {
+						t.Errorf("scanner%d logged in with a revoked password", number)
+					}
+				})
+			}
+			synctest.Wait()
+			a.expectStatus(t, "admin:admin-password", http.StatusOK)
+			if hashCount := a.hashCount.Load(); hashCount != 2 {
+				t.Errorf("sourceCount=%d: hashCount=%d, expected the administrator's comparison and one other", sourceCount, hashCount)
+			}
+			group.Wait()
+		})
+	}
+}
+
+func TestRepeatedRejectionDoesNotAskTheControlPlane(t *testing.T) {
+	a, refreshCount := newTestAuthenticator(), 0
+	a.refreshState = func() { refreshCount++ }
+	for range 3 {
+		a.expectStatus(t, "deleted:password", http.StatusUnauthorized)
+	}
+	if refreshCount != 1 {
+		t.Errorf("refreshCount=%d, expected 1", refreshCount)
+	}
+}
