@@ -41,7 +41,7 @@ func (e *editor) applyAdmin(request *protocol.AdminRequest) *protocol.ChangeResu
 	}
 	switch operation := request.GetOperation().(type) {
 	case *protocol.AdminRequest_CreateIndex:
-		return e.createIndex(operation.CreateIndex)
+		return e.createIndices(operation.CreateIndex)
 	case *protocol.AdminRequest_DeleteIndex:
 		return e.deleteIndex(operation.DeleteIndex, true)
 	case *protocol.AdminRequest_DeleteIndexWithoutFencing:
@@ -66,7 +66,13 @@ func (e *editor) applyAdmin(request *protocol.AdminRequest) *protocol.ChangeResu
 	case *protocol.AdminRequest_ChangeRepository:
 		return e.changeRepository(operation.ChangeRepository)
 	case *protocol.AdminRequest_ReportRestore:
-		return e.reportRestore(operation.ReportRestore)
+		return e.reportRestores(operation.ReportRestore)
+	case *protocol.AdminRequest_ChangeSnapshots:
+		return e.changeSnapshots(operation.ChangeSnapshots)
+	case *protocol.AdminRequest_StartRestore:
+		return e.startRestore(operation.StartRestore)
+	case *protocol.AdminRequest_ReportRestores:
+		return e.reportRestores(operation.ReportRestores.GetReports()...)
 	case *protocol.AdminRequest_DrainNode:
 		return e.drainNode(operation.DrainNode)
 	case *protocol.AdminRequest_RemoveNode:

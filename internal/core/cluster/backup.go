@@ -1,6 +1,9 @@
 package cluster
 
 import (
+	"cmp"
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"syncset/internal/core/protocol"
@@ -18,27 +21,55 @@ func (e *editor) changeRepository(change *protocol.RepositoryChange) *protocol.C
 	}
 }
 
-// reportRestore needs the current config_version for a completion, because accept_data_loss may have replaced
-// the members by empty copies.
-func (e *editor) reportRestore(report *protocol.RestoreReport) *protocol.ChangeResult {
-	if !e.GetShard(report.GetShardId()).GetIsRestoring() {
-		return nil
+// startRestore is refused after any deletion that the sender has not seen, since that may have been of its snapshot.
+func (e *editor) startRestore(start *protocol.RestoreStart) *protocol.ChangeResult {
+	if start.GetExpectedDeletionCount() != e.SnapshotDeletionCount {
+		return refuseConflict("the snapshots")
 	}
-	index := proto.CloneOf(e.FindIndexByShard(report.ShardId))
-	if report.Failure != "" {
-		index.Restore.Failure = report.Failure
-		return putNamedRecord(&e.indices, "index", index.Name, index)
+	for _, index := range start.GetIndices() {
+		if id := index.Restore.GetSnapshotId(); e.IsSnapshotDeleting(id) {
+			return refuseConflict("snapshot [" + id + "]")
+		}
 	}
-	shard, refusal := e.checkConfigVersion(report.ShardId, report.ConfigVersion)
-	if refusal != nil {
-		return refusal
+	return e.createIndices(start.GetIndices()...)
+}
+
+// reportRestores applies each report that it does not refuse, and returns the first refusal.
+func (e *editor) reportRestores(reports ...*protocol.RestoreReport) (firstRefusal *protocol.ChangeResult) {
+	var completedIDs []protocol.ShardID
+	for _, report := range reports {
+		if !e.GetShard(report.GetShardId()).GetIsRestoring() {
+			continue
+		}
+		if report.Failure != "" {
+			index := proto.CloneOf(e.FindIndexByShard(report.ShardId))
+			index.Restore.Failure = report.Failure
+			e.indices.putRecord(index.Name, index)
+			continue
+		}
+		// A completion needs the current config_version, because accept_data_loss may have replaced the members by empty copies.
+		shard, refusal := e.checkConfigVersion(report.ShardId, report.ConfigVersion)
+		if refusal == nil {
+			e.editShard(shard).IsRestoring = false
+			completedIDs = append(completedIDs, shard.Id)
+		}
+		firstRefusal = cmp.Or(firstRefusal, refusal)
 	}
-	e.editShard(shard).IsRestoring = false
-	if e.CountRestoringShards(index) == 0 {
-		index.Restore = nil
-		e.indices.putRecord(index.Name, index)
+	e.endIndexRestores(completedIDs)
+	return firstRefusal
+}
+
+// endIndexRestores clears Index.restore in each index whose last restoring shard is among completedIDs.
+func (e *editor) endIndexRestores(completedIDs []protocol.ShardID) {
+	slices.Sort(completedIDs)
+	for _, index := range e.Indices {
+		i, _ := slices.BinarySearch(completedIDs, index.FirstShardId)
+		if i < len(completedIDs) && completedIDs[i]-index.FirstShardId < uint64(index.Settings.ShardCount) && e.CountRestoringShards(index) == 0 {
+			index = proto.CloneOf(index)
+			index.Restore = nil
+			e.indices.putRecord(index.Name, index)
+		}
 	}
-	return nil
 }
 
 // CountRestoringShards returns the number of shards of index that still wait for the data of a snapshot.

@@ -21,37 +21,52 @@ func checkIndexSettings(settings *protocol.IndexSettings) *protocol.ChangeResult
 	return nil
 }
 
-// createIndex creates the shards without copies. The leader places them in a later entry, so that
-// the placement algorithm is no part of the replicated state machine.
-func (e *editor) createIndex(request *protocol.Index) *protocol.ChangeResult {
-	if e.Indices[request.GetName()] != nil || e.FindIndexByUUID(request.GetUuid()) != nil {
-		return refuseExisting("index [%s] already exists", request.GetName())
+// CheckNewIndices returns the refusal of the creation of requests, or nil.
+func (s *State) CheckNewIndices(requests ...*protocol.Index) *protocol.ChangeResult {
+	isNameRequested, isUUIDUsed, shardCount := map[string]bool{}, map[string]bool{}, uint32(0)
+	for _, index := range s.Indices {
+		isUUIDUsed[index.Uuid], shardCount = true, shardCount+index.Settings.GetShardCount()
 	}
-	if refusal := checkIndexSettings(request.GetSettings()); refusal != nil {
+	for _, request := range requests {
+		if s.Indices[request.GetName()] != nil || isNameRequested[request.GetName()] || isUUIDUsed[request.GetUuid()] {
+			return refuseExisting("index [%s] already exists", request.GetName())
+		}
+		if refusal := checkIndexSettings(request.GetSettings()); refusal != nil {
+			return refusal
+		}
+		shardCount += request.Settings.ShardCount
+		switch {
+		case request.Uuid == "":
+			return refuseInvalid("index [%s] has no uuid", request.Name)
+		case shardCount > MaxClusterShardCount:
+			return refuseInvalid("the cluster would have %d shards: the limit is %d", shardCount, MaxClusterShardCount)
+		case request.Name == "":
+			return refuseInvalid("index name is empty")
+		case len(s.Indices)+len(isNameRequested) >= MaxNamedRecordCount:
+			return refuseInvalid("cannot add index [%s]: the limit is %d", request.Name, MaxNamedRecordCount)
+		}
+		isNameRequested[request.Name], isUUIDUsed[request.Uuid] = true, true
+	}
+	return nil
+}
+
+// createIndices creates all of the indices or none, and their shards without copies. The leader places them in a
+// later entry, so that the placement algorithm is no part of the replicated state machine.
+func (e *editor) createIndices(requests ...*protocol.Index) *protocol.ChangeResult {
+	if refusal := e.CheckNewIndices(requests...); refusal != nil {
 		return refusal
 	}
-	if request.Uuid == "" {
-		return refuseInvalid("index [%s] has no uuid", request.Name)
-	}
-	settings := request.Settings
-	shardCount := settings.ShardCount
-	for _, index := range e.Indices {
-		shardCount += index.Settings.GetShardCount()
-	}
-	if shardCount > MaxClusterShardCount {
-		return refuseInvalid("the cluster would have %d shards: the limit is %d", shardCount, MaxClusterShardCount)
-	}
-	index := proto.CloneOf(request)
-	index.FirstShardId = e.lastShardID + 1
-	if refusal := putNamedRecord(&e.indices, "index", index.Name, index); refusal != nil {
-		return refusal
-	}
-	for range settings.ShardCount {
-		e.lastShardID++
-		e.setShard(e.lastShardID, &protocol.Shard{
-			Id: e.lastShardID, ConfigVersion: 1, IsRestoring: index.Restore != nil, PrimaryTerm: index.Restore.GetLastTerm(),
-			MinInSyncCopies: settings.MinInSyncCopies, TargetCopyCount: settings.ReplicaCount + 1,
-		})
+	for _, request := range requests {
+		index, settings := proto.CloneOf(request), request.Settings
+		index.FirstShardId = e.lastShardID + 1
+		e.indices.putRecord(index.Name, index)
+		for range settings.ShardCount {
+			e.lastShardID++
+			e.setShard(e.lastShardID, &protocol.Shard{
+				Id: e.lastShardID, ConfigVersion: 1, IsRestoring: index.Restore != nil, PrimaryTerm: index.Restore.GetLastTerm(),
+				MinInSyncCopies: settings.MinInSyncCopies, TargetCopyCount: settings.ReplicaCount + 1,
+			})
+		}
 	}
 	return nil
 }

@@ -27,6 +27,8 @@ type State struct {
 	Settings  map[string]string
 	// Repositories holds the locations of snapshots, by name.
 	Repositories map[string]*protocol.Repository
+	// SnapshotDeletionCount rises with each committed deletion of snapshots. It orders restores and deletions.
+	SnapshotDeletionCount uint64
 	// Witnesses is nil before the first epoch.
 	Witnesses *protocol.WitnessLayout
 	// ClusterVersion is zero in version 1; see HasVersion. RequiredVersion, which every process

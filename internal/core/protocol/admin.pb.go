@@ -104,6 +104,9 @@ type AdminRequest struct {
 	//	*AdminRequest_ChangeUsers
 	//	*AdminRequest_ChangeRepository
 	//	*AdminRequest_ReportRestore
+	//	*AdminRequest_ChangeSnapshots
+	//	*AdminRequest_StartRestore
+	//	*AdminRequest_ReportRestores
 	Operation isAdminRequest_Operation `protobuf_oneof:"operation"`
 	// If set, update_index fails with ADMIN_ERROR_CONFLICT unless the index has these settings.
 	ExpectedSettings *IndexSettings `protobuf:"bytes,18,opt,name=expected_settings,json=expectedSettings,proto3" json:"expected_settings,omitempty"`
@@ -347,6 +350,33 @@ func (x *AdminRequest) GetReportRestore() *RestoreReport {
 	return nil
 }
 
+func (x *AdminRequest) GetChangeSnapshots() *SnapshotChange {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_ChangeSnapshots); ok {
+			return x.ChangeSnapshots
+		}
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetStartRestore() *RestoreStart {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_StartRestore); ok {
+			return x.StartRestore
+		}
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetReportRestores() *RestoreReports {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_ReportRestores); ok {
+			return x.ReportRestores
+		}
+	}
+	return nil
+}
+
 func (x *AdminRequest) GetExpectedSettings() *IndexSettings {
 	if x != nil {
 		return x.ExpectedSettings
@@ -466,6 +496,18 @@ type AdminRequest_ReportRestore struct {
 	ReportRestore *RestoreReport `protobuf:"bytes,51,opt,name=report_restore,json=reportRestore,proto3,oneof"`
 }
 
+type AdminRequest_ChangeSnapshots struct {
+	ChangeSnapshots *SnapshotChange `protobuf:"bytes,52,opt,name=change_snapshots,json=changeSnapshots,proto3,oneof"`
+}
+
+type AdminRequest_StartRestore struct {
+	StartRestore *RestoreStart `protobuf:"bytes,53,opt,name=start_restore,json=startRestore,proto3,oneof"`
+}
+
+type AdminRequest_ReportRestores struct {
+	ReportRestores *RestoreReports `protobuf:"bytes,54,opt,name=report_restores,json=reportRestores,proto3,oneof"`
+}
+
 func (*AdminRequest_CreateIndex) isAdminRequest_Operation() {}
 
 func (*AdminRequest_DeleteIndexWithoutFencing) isAdminRequest_Operation() {}
@@ -507,6 +549,12 @@ func (*AdminRequest_ChangeUsers) isAdminRequest_Operation() {}
 func (*AdminRequest_ChangeRepository) isAdminRequest_Operation() {}
 
 func (*AdminRequest_ReportRestore) isAdminRequest_Operation() {}
+
+func (*AdminRequest_ChangeSnapshots) isAdminRequest_Operation() {}
+
+func (*AdminRequest_StartRestore) isAdminRequest_Operation() {}
+
+func (*AdminRequest_ReportRestores) isAdminRequest_Operation() {}
 
 // UserChanges applies entirely or not at all. Its cost does not grow with the users that it leaves out.
 type UserChanges struct {
@@ -625,6 +673,448 @@ func (x *RepositoryChange) GetReplacement() *Repository {
 	return nil
 }
 
+// SnapshotChange changes part of a repository's record.
+type SnapshotChange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The request fails with ADMIN_ERROR_NOT_FOUND unless a repository has this name, type and settings.
+	Repository *Repository `protobuf:"bytes,1,opt,name=repository,proto3" json:"repository,omitempty"`
+	// Types that are valid to be assigned to Operation:
+	//
+	//	*SnapshotChange_StartTask
+	//	*SnapshotChange_EndTask
+	//	*SnapshotChange_ReportFailedStart
+	//	*SnapshotChange_DeleteSnapshots
+	//	*SnapshotChange_ReportListing
+	//	*SnapshotChange_RequestCleanup
+	//	*SnapshotChange_ReportCleanup
+	//	*SnapshotChange_PutPolicy
+	//	*SnapshotChange_DeletePolicy
+	Operation isSnapshotChange_Operation `protobuf_oneof:"operation"`
+	// put_policy, and the start of a task with a policy_name, fail with ADMIN_ERROR_CONFLICT unless the policy
+	// has this revision. Zero expects no policy.
+	ExpectedPolicyRevision uint64 `protobuf:"varint,11,opt,name=expected_policy_revision,json=expectedPolicyRevision,proto3" json:"expected_policy_revision,omitempty"`
+	// The start of a task with a policy_name sets the policy's next_time_ms to this.
+	NextTimeMs    int64 `protobuf:"varint,12,opt,name=next_time_ms,json=nextTimeMs,proto3" json:"next_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotChange) Reset() {
+	*x = SnapshotChange{}
+	mi := &file_admin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotChange) ProtoMessage() {}
+
+func (x *SnapshotChange) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotChange.ProtoReflect.Descriptor instead.
+func (*SnapshotChange) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *SnapshotChange) GetRepository() *Repository {
+	if x != nil {
+		return x.Repository
+	}
+	return nil
+}
+
+func (x *SnapshotChange) GetOperation() isSnapshotChange_Operation {
+	if x != nil {
+		return x.Operation
+	}
+	return nil
+}
+
+func (x *SnapshotChange) GetStartTask() *SnapshotTask {
+	if x != nil {
+		if x, ok := x.Operation.(*SnapshotChange_StartTask); ok {
+			return x.StartTask
+		}
+	}
+	return nil
+}
+
+func (x *SnapshotChange) GetEndTask() *SnapshotTask {
+	if x != nil {
+		if x, ok := x.Operation.(*SnapshotChange_EndTask); ok {
+			return x.EndTask
+		}
+	}
+	return nil
+}
+
+func (x *SnapshotChange) GetReportFailedStart() *SnapshotTask {
+	if x != nil {
+		if x, ok := x.Operation.(*SnapshotChange_ReportFailedStart); ok {
+			return x.ReportFailedStart
+		}
+	}
+	return nil
+}
+
+func (x *SnapshotChange) GetDeleteSnapshots() *SnapshotDeletion {
+	if x != nil {
+		if x, ok := x.Operation.(*SnapshotChange_DeleteSnapshots); ok {
+			return x.DeleteSnapshots
+		}
+	}
+	return nil
+}
+
+func (x *SnapshotChange) GetReportListing() *ListingReport {
+	if x != nil {
+		if x, ok := x.Operation.(*SnapshotChange_ReportListing); ok {
+			return x.ReportListing
+		}
+	}
+	return nil
+}
+
+func (x *SnapshotChange) GetRequestCleanup() bool {
+	if x != nil {
+		if x, ok := x.Operation.(*SnapshotChange_RequestCleanup); ok {
+			return x.RequestCleanup
+		}
+	}
+	return false
+}
+
+func (x *SnapshotChange) GetReportCleanup() *MaintenanceJob {
+	if x != nil {
+		if x, ok := x.Operation.(*SnapshotChange_ReportCleanup); ok {
+			return x.ReportCleanup
+		}
+	}
+	return nil
+}
+
+func (x *SnapshotChange) GetPutPolicy() *SnapshotPolicy {
+	if x != nil {
+		if x, ok := x.Operation.(*SnapshotChange_PutPolicy); ok {
+			return x.PutPolicy
+		}
+	}
+	return nil
+}
+
+func (x *SnapshotChange) GetDeletePolicy() string {
+	if x != nil {
+		if x, ok := x.Operation.(*SnapshotChange_DeletePolicy); ok {
+			return x.DeletePolicy
+		}
+	}
+	return ""
+}
+
+func (x *SnapshotChange) GetExpectedPolicyRevision() uint64 {
+	if x != nil {
+		return x.ExpectedPolicyRevision
+	}
+	return 0
+}
+
+func (x *SnapshotChange) GetNextTimeMs() int64 {
+	if x != nil {
+		return x.NextTimeMs
+	}
+	return 0
+}
+
+type isSnapshotChange_Operation interface {
+	isSnapshotChange_Operation()
+}
+
+type SnapshotChange_StartTask struct {
+	StartTask *SnapshotTask `protobuf:"bytes,2,opt,name=start_task,json=startTask,proto3,oneof"`
+}
+
+type SnapshotChange_EndTask struct {
+	// Sets the failure and end time of a running task, and removes it.
+	EndTask *SnapshotTask `protobuf:"bytes,3,opt,name=end_task,json=endTask,proto3,oneof"`
+}
+
+type SnapshotChange_ReportFailedStart struct {
+	// A task that failed before it could start.
+	ReportFailedStart *SnapshotTask `protobuf:"bytes,4,opt,name=report_failed_start,json=reportFailedStart,proto3,oneof"`
+}
+
+type SnapshotChange_DeleteSnapshots struct {
+	DeleteSnapshots *SnapshotDeletion `protobuf:"bytes,5,opt,name=delete_snapshots,json=deleteSnapshots,proto3,oneof"`
+}
+
+type SnapshotChange_ReportListing struct {
+	ReportListing *ListingReport `protobuf:"bytes,6,opt,name=report_listing,json=reportListing,proto3,oneof"`
+}
+
+type SnapshotChange_RequestCleanup struct {
+	RequestCleanup bool `protobuf:"varint,7,opt,name=request_cleanup,json=requestCleanup,proto3,oneof"`
+}
+
+type SnapshotChange_ReportCleanup struct {
+	ReportCleanup *MaintenanceJob `protobuf:"bytes,8,opt,name=report_cleanup,json=reportCleanup,proto3,oneof"`
+}
+
+type SnapshotChange_PutPolicy struct {
+	// Adds or replaces the policy, and removes it from any other repository.
+	PutPolicy *SnapshotPolicy `protobuf:"bytes,9,opt,name=put_policy,json=putPolicy,proto3,oneof"`
+}
+
+type SnapshotChange_DeletePolicy struct {
+	DeletePolicy string `protobuf:"bytes,10,opt,name=delete_policy,json=deletePolicy,proto3,oneof"`
+}
+
+func (*SnapshotChange_StartTask) isSnapshotChange_Operation() {}
+
+func (*SnapshotChange_EndTask) isSnapshotChange_Operation() {}
+
+func (*SnapshotChange_ReportFailedStart) isSnapshotChange_Operation() {}
+
+func (*SnapshotChange_DeleteSnapshots) isSnapshotChange_Operation() {}
+
+func (*SnapshotChange_ReportListing) isSnapshotChange_Operation() {}
+
+func (*SnapshotChange_RequestCleanup) isSnapshotChange_Operation() {}
+
+func (*SnapshotChange_ReportCleanup) isSnapshotChange_Operation() {}
+
+func (*SnapshotChange_PutPolicy) isSnapshotChange_Operation() {}
+
+func (*SnapshotChange_DeletePolicy) isSnapshotChange_Operation() {}
+
+// SnapshotDeletion fails with ADMIN_ERROR_ALREADY_EXISTS while one of the snapshots is being restored.
+type SnapshotDeletion struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotIds []string               `protobuf:"bytes,1,rep,name=snapshot_ids,json=snapshotIds,proto3" json:"snapshot_ids,omitempty"`
+	// If set, the request fails with ADMIN_ERROR_CONFLICT unless the state has this snapshot_deletion_count.
+	ExpectedDeletionCount *uint64 `protobuf:"varint,2,opt,name=expected_deletion_count,json=expectedDeletionCount,proto3,oneof" json:"expected_deletion_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *SnapshotDeletion) Reset() {
+	*x = SnapshotDeletion{}
+	mi := &file_admin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotDeletion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotDeletion) ProtoMessage() {}
+
+func (x *SnapshotDeletion) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotDeletion.ProtoReflect.Descriptor instead.
+func (*SnapshotDeletion) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SnapshotDeletion) GetSnapshotIds() []string {
+	if x != nil {
+		return x.SnapshotIds
+	}
+	return nil
+}
+
+func (x *SnapshotDeletion) GetExpectedDeletionCount() uint64 {
+	if x != nil && x.ExpectedDeletionCount != nil {
+		return *x.ExpectedDeletionCount
+	}
+	return 0
+}
+
+type ListingReport struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Result *MaintenanceJob        `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
+	// Those of Repository.deleting_ids that the location now records as deleted.
+	DeletedIds []string `protobuf:"bytes,2,rep,name=deleted_ids,json=deletedIds,proto3" json:"deleted_ids,omitempty"`
+	// Ignored after a failure.
+	BackupTimesMs map[string]int64 `protobuf:"bytes,3,rep,name=backup_times_ms,json=backupTimesMs,proto3" json:"backup_times_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListingReport) Reset() {
+	*x = ListingReport{}
+	mi := &file_admin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListingReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListingReport) ProtoMessage() {}
+
+func (x *ListingReport) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListingReport.ProtoReflect.Descriptor instead.
+func (*ListingReport) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ListingReport) GetResult() *MaintenanceJob {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *ListingReport) GetDeletedIds() []string {
+	if x != nil {
+		return x.DeletedIds
+	}
+	return nil
+}
+
+func (x *ListingReport) GetBackupTimesMs() map[string]int64 {
+	if x != nil {
+		return x.BackupTimesMs
+	}
+	return nil
+}
+
+// RestoreStart creates all of the indices, which have Index.restore, or none.
+type RestoreStart struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Indices []*Index               `protobuf:"bytes,1,rep,name=indices,proto3" json:"indices,omitempty"`
+	// The snapshot_deletion_count of a state after which the sender found the snapshot. The request fails with
+	// ADMIN_ERROR_CONFLICT if that has changed.
+	ExpectedDeletionCount uint64 `protobuf:"varint,2,opt,name=expected_deletion_count,json=expectedDeletionCount,proto3" json:"expected_deletion_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
+}
+
+func (x *RestoreStart) Reset() {
+	*x = RestoreStart{}
+	mi := &file_admin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreStart) ProtoMessage() {}
+
+func (x *RestoreStart) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreStart.ProtoReflect.Descriptor instead.
+func (*RestoreStart) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *RestoreStart) GetIndices() []*Index {
+	if x != nil {
+		return x.Indices
+	}
+	return nil
+}
+
+func (x *RestoreStart) GetExpectedDeletionCount() uint64 {
+	if x != nil {
+		return x.ExpectedDeletionCount
+	}
+	return 0
+}
+
+// RestoreReports applies each report that is not outdated.
+type RestoreReports struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Reports       []*RestoreReport       `protobuf:"bytes,1,rep,name=reports,proto3" json:"reports,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreReports) Reset() {
+	*x = RestoreReports{}
+	mi := &file_admin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreReports) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreReports) ProtoMessage() {}
+
+func (x *RestoreReports) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreReports.ProtoReflect.Descriptor instead.
+func (*RestoreReports) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RestoreReports) GetReports() []*RestoreReport {
+	if x != nil {
+		return x.Reports
+	}
+	return nil
+}
+
 // RestoreReport sets IndexRestore.failure or, without one, ends Shard.is_restoring.
 type RestoreReport struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -638,7 +1128,7 @@ type RestoreReport struct {
 
 func (x *RestoreReport) Reset() {
 	*x = RestoreReport{}
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +1140,7 @@ func (x *RestoreReport) String() string {
 func (*RestoreReport) ProtoMessage() {}
 
 func (x *RestoreReport) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[3]
+	mi := &file_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +1153,7 @@ func (x *RestoreReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreReport.ProtoReflect.Descriptor instead.
 func (*RestoreReport) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{3}
+	return file_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RestoreReport) GetShardId() uint64 {
@@ -697,7 +1187,7 @@ type ClusterSettings struct {
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -709,7 +1199,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[4]
+	mi := &file_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -722,7 +1212,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{4}
+	return file_admin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ClusterSettings) GetValues() map[string]string {
@@ -742,7 +1232,7 @@ type NodeDrain struct {
 
 func (x *NodeDrain) Reset() {
 	*x = NodeDrain{}
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +1244,7 @@ func (x *NodeDrain) String() string {
 func (*NodeDrain) ProtoMessage() {}
 
 func (x *NodeDrain) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[5]
+	mi := &file_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +1257,7 @@ func (x *NodeDrain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDrain.ProtoReflect.Descriptor instead.
 func (*NodeDrain) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{5}
+	return file_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeDrain) GetNodeId() uint64 {
@@ -796,7 +1286,7 @@ type DataLossAcceptance struct {
 
 func (x *DataLossAcceptance) Reset() {
 	*x = DataLossAcceptance{}
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +1298,7 @@ func (x *DataLossAcceptance) String() string {
 func (*DataLossAcceptance) ProtoMessage() {}
 
 func (x *DataLossAcceptance) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[6]
+	mi := &file_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +1311,7 @@ func (x *DataLossAcceptance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DataLossAcceptance.ProtoReflect.Descriptor instead.
 func (*DataLossAcceptance) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{6}
+	return file_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DataLossAcceptance) GetShardId() uint64 {
@@ -858,7 +1348,7 @@ type ControllerInfo struct {
 
 func (x *ControllerInfo) Reset() {
 	*x = ControllerInfo{}
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +1360,7 @@ func (x *ControllerInfo) String() string {
 func (*ControllerInfo) ProtoMessage() {}
 
 func (x *ControllerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[7]
+	mi := &file_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +1373,7 @@ func (x *ControllerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerInfo.ProtoReflect.Descriptor instead.
 func (*ControllerInfo) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{7}
+	return file_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ControllerInfo) GetName() string {
@@ -953,7 +1443,7 @@ type ShardWait struct {
 
 func (x *ShardWait) Reset() {
 	*x = ShardWait{}
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1455,7 @@ func (x *ShardWait) String() string {
 func (*ShardWait) ProtoMessage() {}
 
 func (x *ShardWait) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[8]
+	mi := &file_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1468,7 @@ func (x *ShardWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardWait.ProtoReflect.Descriptor instead.
 func (*ShardWait) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{8}
+	return file_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ShardWait) GetShardId() uint64 {
@@ -1010,7 +1500,7 @@ type ClusterEvent struct {
 
 func (x *ClusterEvent) Reset() {
 	*x = ClusterEvent{}
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1512,7 @@ func (x *ClusterEvent) String() string {
 func (*ClusterEvent) ProtoMessage() {}
 
 func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1525,7 @@ func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterEvent.ProtoReflect.Descriptor instead.
 func (*ClusterEvent) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{9}
+	return file_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ClusterEvent) GetTimeMs() int64 {
@@ -1088,7 +1578,7 @@ type GatewayInfo struct {
 
 func (x *GatewayInfo) Reset() {
 	*x = GatewayInfo{}
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1590,7 @@ func (x *GatewayInfo) String() string {
 func (*GatewayInfo) ProtoMessage() {}
 
 func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1603,7 @@ func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayInfo.ProtoReflect.Descriptor instead.
 func (*GatewayInfo) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{10}
+	return file_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GatewayInfo) GetName() string {
@@ -1162,7 +1652,7 @@ type ControlPlaneStatus struct {
 
 func (x *ControlPlaneStatus) Reset() {
 	*x = ControlPlaneStatus{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1664,7 @@ func (x *ControlPlaneStatus) String() string {
 func (*ControlPlaneStatus) ProtoMessage() {}
 
 func (x *ControlPlaneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1677,7 @@ func (x *ControlPlaneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlPlaneStatus.ProtoReflect.Descriptor instead.
 func (*ControlPlaneStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ControlPlaneStatus) GetControllers() []*ControllerInfo {
@@ -1245,7 +1735,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1257,7 +1747,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1270,7 +1760,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{12}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AdminResponse) GetError() AdminError {
@@ -1305,8 +1795,7 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\asyncset\x1a\rsession.proto\x1a\vstate.proto\"\xc7\n" +
-	"\n" +
+	"\vadmin.proto\x12\asyncset\x1a\rsession.proto\x1a\vstate.proto\"\x8f\f\n" +
 	"\fAdminRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x123\n" +
@@ -1335,7 +1824,10 @@ const file_admin_proto_rawDesc = "" +
 	"\x13discard_kept_copies\x18# \x01(\x04H\x00R\x11discardKeptCopies\x129\n" +
 	"\fchange_users\x18\x1e \x01(\v2\x14.syncset.UserChangesH\x00R\vchangeUsers\x12H\n" +
 	"\x11change_repository\x182 \x01(\v2\x19.syncset.RepositoryChangeH\x00R\x10changeRepository\x12?\n" +
-	"\x0ereport_restore\x183 \x01(\v2\x16.syncset.RestoreReportH\x00R\rreportRestore\x12C\n" +
+	"\x0ereport_restore\x183 \x01(\v2\x16.syncset.RestoreReportH\x00R\rreportRestore\x12D\n" +
+	"\x10change_snapshots\x184 \x01(\v2\x17.syncset.SnapshotChangeH\x00R\x0fchangeSnapshots\x12<\n" +
+	"\rstart_restore\x185 \x01(\v2\x15.syncset.RestoreStartH\x00R\fstartRestore\x12B\n" +
+	"\x0freport_restores\x186 \x01(\v2\x17.syncset.RestoreReportsH\x00R\x0ereportRestores\x12C\n" +
 	"\x11expected_settings\x18\x12 \x01(\v2\x16.syncset.IndexSettingsR\x10expectedSettings\x122\n" +
 	"\x15expected_users_digest\x18\x13 \x01(\fR\x13expectedUsersDigest\x12:\n" +
 	"\x19expected_templates_digest\x18\x14 \x01(\fR\x17expectedTemplatesDigestB\v\n" +
@@ -1346,7 +1838,44 @@ const file_admin_proto_rawDesc = "" +
 	"\x0eexpected_users\x18\x03 \x03(\v2\r.syncset.UserR\rexpectedUsers\"z\n" +
 	"\x10RepositoryChange\x12/\n" +
 	"\bexpected\x18\x01 \x01(\v2\x13.syncset.RepositoryR\bexpected\x125\n" +
-	"\vreplacement\x18\x02 \x01(\v2\x13.syncset.RepositoryR\vreplacement\"k\n" +
+	"\vreplacement\x18\x02 \x01(\v2\x13.syncset.RepositoryR\vreplacement\"\xba\x05\n" +
+	"\x0eSnapshotChange\x123\n" +
+	"\n" +
+	"repository\x18\x01 \x01(\v2\x13.syncset.RepositoryR\n" +
+	"repository\x126\n" +
+	"\n" +
+	"start_task\x18\x02 \x01(\v2\x15.syncset.SnapshotTaskH\x00R\tstartTask\x122\n" +
+	"\bend_task\x18\x03 \x01(\v2\x15.syncset.SnapshotTaskH\x00R\aendTask\x12G\n" +
+	"\x13report_failed_start\x18\x04 \x01(\v2\x15.syncset.SnapshotTaskH\x00R\x11reportFailedStart\x12F\n" +
+	"\x10delete_snapshots\x18\x05 \x01(\v2\x19.syncset.SnapshotDeletionH\x00R\x0fdeleteSnapshots\x12?\n" +
+	"\x0ereport_listing\x18\x06 \x01(\v2\x16.syncset.ListingReportH\x00R\rreportListing\x12)\n" +
+	"\x0frequest_cleanup\x18\a \x01(\bH\x00R\x0erequestCleanup\x12@\n" +
+	"\x0ereport_cleanup\x18\b \x01(\v2\x17.syncset.MaintenanceJobH\x00R\rreportCleanup\x128\n" +
+	"\n" +
+	"put_policy\x18\t \x01(\v2\x17.syncset.SnapshotPolicyH\x00R\tputPolicy\x12%\n" +
+	"\rdelete_policy\x18\n" +
+	" \x01(\tH\x00R\fdeletePolicy\x128\n" +
+	"\x18expected_policy_revision\x18\v \x01(\x04R\x16expectedPolicyRevision\x12 \n" +
+	"\fnext_time_ms\x18\f \x01(\x03R\n" +
+	"nextTimeMsB\v\n" +
+	"\toperation\"\x8e\x01\n" +
+	"\x10SnapshotDeletion\x12!\n" +
+	"\fsnapshot_ids\x18\x01 \x03(\tR\vsnapshotIds\x12;\n" +
+	"\x17expected_deletion_count\x18\x02 \x01(\x04H\x00R\x15expectedDeletionCount\x88\x01\x01B\x1a\n" +
+	"\x18_expected_deletion_count\"\xf6\x01\n" +
+	"\rListingReport\x12/\n" +
+	"\x06result\x18\x01 \x01(\v2\x17.syncset.MaintenanceJobR\x06result\x12\x1f\n" +
+	"\vdeleted_ids\x18\x02 \x03(\tR\n" +
+	"deletedIds\x12Q\n" +
+	"\x0fbackup_times_ms\x18\x03 \x03(\v2).syncset.ListingReport.BackupTimesMsEntryR\rbackupTimesMs\x1a@\n" +
+	"\x12BackupTimesMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"p\n" +
+	"\fRestoreStart\x12(\n" +
+	"\aindices\x18\x01 \x03(\v2\x0e.syncset.IndexR\aindices\x126\n" +
+	"\x17expected_deletion_count\x18\x02 \x01(\x04R\x15expectedDeletionCount\"B\n" +
+	"\x0eRestoreReports\x120\n" +
+	"\areports\x18\x01 \x03(\v2\x16.syncset.RestoreReportR\areports\"k\n" +
 	"\rRestoreReport\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12\x18\n" +
@@ -1426,64 +1955,88 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_admin_proto_goTypes = []any{
 	(AdminError)(0),            // 0: syncset.AdminError
 	(*AdminRequest)(nil),       // 1: syncset.AdminRequest
 	(*UserChanges)(nil),        // 2: syncset.UserChanges
 	(*RepositoryChange)(nil),   // 3: syncset.RepositoryChange
-	(*RestoreReport)(nil),      // 4: syncset.RestoreReport
-	(*ClusterSettings)(nil),    // 5: syncset.ClusterSettings
-	(*NodeDrain)(nil),          // 6: syncset.NodeDrain
-	(*DataLossAcceptance)(nil), // 7: syncset.DataLossAcceptance
-	(*ControllerInfo)(nil),     // 8: syncset.ControllerInfo
-	(*ShardWait)(nil),          // 9: syncset.ShardWait
-	(*ClusterEvent)(nil),       // 10: syncset.ClusterEvent
-	(*GatewayInfo)(nil),        // 11: syncset.GatewayInfo
-	(*ControlPlaneStatus)(nil), // 12: syncset.ControlPlaneStatus
-	(*AdminResponse)(nil),      // 13: syncset.AdminResponse
-	nil,                        // 14: syncset.ClusterSettings.ValuesEntry
-	nil,                        // 15: syncset.ControlPlaneStatus.UnhealthyNodesEntry
-	nil,                        // 16: syncset.ControlPlaneStatus.NodeProblemsEntry
-	(*Index)(nil),              // 17: syncset.Index
-	(*Template)(nil),           // 18: syncset.Template
-	(*User)(nil),               // 19: syncset.User
-	(*IndexSettings)(nil),      // 20: syncset.IndexSettings
-	(*Repository)(nil),         // 21: syncset.Repository
-	(*NodeHealth)(nil),         // 22: syncset.NodeHealth
+	(*SnapshotChange)(nil),     // 4: syncset.SnapshotChange
+	(*SnapshotDeletion)(nil),   // 5: syncset.SnapshotDeletion
+	(*ListingReport)(nil),      // 6: syncset.ListingReport
+	(*RestoreStart)(nil),       // 7: syncset.RestoreStart
+	(*RestoreReports)(nil),     // 8: syncset.RestoreReports
+	(*RestoreReport)(nil),      // 9: syncset.RestoreReport
+	(*ClusterSettings)(nil),    // 10: syncset.ClusterSettings
+	(*NodeDrain)(nil),          // 11: syncset.NodeDrain
+	(*DataLossAcceptance)(nil), // 12: syncset.DataLossAcceptance
+	(*ControllerInfo)(nil),     // 13: syncset.ControllerInfo
+	(*ShardWait)(nil),          // 14: syncset.ShardWait
+	(*ClusterEvent)(nil),       // 15: syncset.ClusterEvent
+	(*GatewayInfo)(nil),        // 16: syncset.GatewayInfo
+	(*ControlPlaneStatus)(nil), // 17: syncset.ControlPlaneStatus
+	(*AdminResponse)(nil),      // 18: syncset.AdminResponse
+	nil,                        // 19: syncset.ListingReport.BackupTimesMsEntry
+	nil,                        // 20: syncset.ClusterSettings.ValuesEntry
+	nil,                        // 21: syncset.ControlPlaneStatus.UnhealthyNodesEntry
+	nil,                        // 22: syncset.ControlPlaneStatus.NodeProblemsEntry
+	(*Index)(nil),              // 23: syncset.Index
+	(*Template)(nil),           // 24: syncset.Template
+	(*User)(nil),               // 25: syncset.User
+	(*IndexSettings)(nil),      // 26: syncset.IndexSettings
+	(*Repository)(nil),         // 27: syncset.Repository
+	(*SnapshotTask)(nil),       // 28: syncset.SnapshotTask
+	(*MaintenanceJob)(nil),     // 29: syncset.MaintenanceJob
+	(*SnapshotPolicy)(nil),     // 30: syncset.SnapshotPolicy
+	(*NodeHealth)(nil),         // 31: syncset.NodeHealth
 }
 var file_admin_proto_depIdxs = []int32{
-	17, // 0: syncset.AdminRequest.create_index:type_name -> syncset.Index
-	17, // 1: syncset.AdminRequest.update_index:type_name -> syncset.Index
-	18, // 2: syncset.AdminRequest.put_template:type_name -> syncset.Template
-	5,  // 3: syncset.AdminRequest.put_cluster_settings:type_name -> syncset.ClusterSettings
-	19, // 4: syncset.AdminRequest.put_user:type_name -> syncset.User
-	6,  // 5: syncset.AdminRequest.drain_node:type_name -> syncset.NodeDrain
-	7,  // 6: syncset.AdminRequest.accept_data_loss:type_name -> syncset.DataLossAcceptance
-	8,  // 7: syncset.AdminRequest.add_controller:type_name -> syncset.ControllerInfo
+	23, // 0: syncset.AdminRequest.create_index:type_name -> syncset.Index
+	23, // 1: syncset.AdminRequest.update_index:type_name -> syncset.Index
+	24, // 2: syncset.AdminRequest.put_template:type_name -> syncset.Template
+	10, // 3: syncset.AdminRequest.put_cluster_settings:type_name -> syncset.ClusterSettings
+	25, // 4: syncset.AdminRequest.put_user:type_name -> syncset.User
+	11, // 5: syncset.AdminRequest.drain_node:type_name -> syncset.NodeDrain
+	12, // 6: syncset.AdminRequest.accept_data_loss:type_name -> syncset.DataLossAcceptance
+	13, // 7: syncset.AdminRequest.add_controller:type_name -> syncset.ControllerInfo
 	2,  // 8: syncset.AdminRequest.change_users:type_name -> syncset.UserChanges
 	3,  // 9: syncset.AdminRequest.change_repository:type_name -> syncset.RepositoryChange
-	4,  // 10: syncset.AdminRequest.report_restore:type_name -> syncset.RestoreReport
-	20, // 11: syncset.AdminRequest.expected_settings:type_name -> syncset.IndexSettings
-	19, // 12: syncset.UserChanges.users:type_name -> syncset.User
-	19, // 13: syncset.UserChanges.expected_users:type_name -> syncset.User
-	21, // 14: syncset.RepositoryChange.expected:type_name -> syncset.Repository
-	21, // 15: syncset.RepositoryChange.replacement:type_name -> syncset.Repository
-	14, // 16: syncset.ClusterSettings.values:type_name -> syncset.ClusterSettings.ValuesEntry
-	8,  // 17: syncset.ControlPlaneStatus.controllers:type_name -> syncset.ControllerInfo
-	9,  // 18: syncset.ControlPlaneStatus.waits:type_name -> syncset.ShardWait
-	10, // 19: syncset.ControlPlaneStatus.events:type_name -> syncset.ClusterEvent
-	15, // 20: syncset.ControlPlaneStatus.unhealthy_nodes:type_name -> syncset.ControlPlaneStatus.UnhealthyNodesEntry
-	16, // 21: syncset.ControlPlaneStatus.node_problems:type_name -> syncset.ControlPlaneStatus.NodeProblemsEntry
-	11, // 22: syncset.ControlPlaneStatus.gateways:type_name -> syncset.GatewayInfo
-	0,  // 23: syncset.AdminResponse.error:type_name -> syncset.AdminError
-	12, // 24: syncset.AdminResponse.status:type_name -> syncset.ControlPlaneStatus
-	22, // 25: syncset.ControlPlaneStatus.UnhealthyNodesEntry.value:type_name -> syncset.NodeHealth
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	9,  // 10: syncset.AdminRequest.report_restore:type_name -> syncset.RestoreReport
+	4,  // 11: syncset.AdminRequest.change_snapshots:type_name -> syncset.SnapshotChange
+	7,  // 12: syncset.AdminRequest.start_restore:type_name -> syncset.RestoreStart
+	8,  // 13: syncset.AdminRequest.report_restores:type_name -> syncset.RestoreReports
+	26, // 14: syncset.AdminRequest.expected_settings:type_name -> syncset.IndexSettings
+	25, // 15: syncset.UserChanges.users:type_name -> syncset.User
+	25, // 16: syncset.UserChanges.expected_users:type_name -> syncset.User
+	27, // 17: syncset.RepositoryChange.expected:type_name -> syncset.Repository
+	27, // 18: syncset.RepositoryChange.replacement:type_name -> syncset.Repository
+	27, // 19: syncset.SnapshotChange.repository:type_name -> syncset.Repository
+	28, // 20: syncset.SnapshotChange.start_task:type_name -> syncset.SnapshotTask
+	28, // 21: syncset.SnapshotChange.end_task:type_name -> syncset.SnapshotTask
+	28, // 22: syncset.SnapshotChange.report_failed_start:type_name -> syncset.SnapshotTask
+	5,  // 23: syncset.SnapshotChange.delete_snapshots:type_name -> syncset.SnapshotDeletion
+	6,  // 24: syncset.SnapshotChange.report_listing:type_name -> syncset.ListingReport
+	29, // 25: syncset.SnapshotChange.report_cleanup:type_name -> syncset.MaintenanceJob
+	30, // 26: syncset.SnapshotChange.put_policy:type_name -> syncset.SnapshotPolicy
+	29, // 27: syncset.ListingReport.result:type_name -> syncset.MaintenanceJob
+	19, // 28: syncset.ListingReport.backup_times_ms:type_name -> syncset.ListingReport.BackupTimesMsEntry
+	23, // 29: syncset.RestoreStart.indices:type_name -> syncset.Index
+	9,  // 30: syncset.RestoreReports.reports:type_name -> syncset.RestoreReport
+	20, // 31: syncset.ClusterSettings.values:type_name -> syncset.ClusterSettings.ValuesEntry
+	13, // 32: syncset.ControlPlaneStatus.controllers:type_name -> syncset.ControllerInfo
+	14, // 33: syncset.ControlPlaneStatus.waits:type_name -> syncset.ShardWait
+	15, // 34: syncset.ControlPlaneStatus.events:type_name -> syncset.ClusterEvent
+	21, // 35: syncset.ControlPlaneStatus.unhealthy_nodes:type_name -> syncset.ControlPlaneStatus.UnhealthyNodesEntry
+	22, // 36: syncset.ControlPlaneStatus.node_problems:type_name -> syncset.ControlPlaneStatus.NodeProblemsEntry
+	16, // 37: syncset.ControlPlaneStatus.gateways:type_name -> syncset.GatewayInfo
+	0,  // 38: syncset.AdminResponse.error:type_name -> syncset.AdminError
+	17, // 39: syncset.AdminResponse.status:type_name -> syncset.ControlPlaneStatus
+	31, // 40: syncset.ControlPlaneStatus.UnhealthyNodesEntry.value:type_name -> syncset.NodeHealth
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -1515,14 +2068,29 @@ func file_admin_proto_init() {
 		(*AdminRequest_ChangeUsers)(nil),
 		(*AdminRequest_ChangeRepository)(nil),
 		(*AdminRequest_ReportRestore)(nil),
+		(*AdminRequest_ChangeSnapshots)(nil),
+		(*AdminRequest_StartRestore)(nil),
+		(*AdminRequest_ReportRestores)(nil),
 	}
+	file_admin_proto_msgTypes[3].OneofWrappers = []any{
+		(*SnapshotChange_StartTask)(nil),
+		(*SnapshotChange_EndTask)(nil),
+		(*SnapshotChange_ReportFailedStart)(nil),
+		(*SnapshotChange_DeleteSnapshots)(nil),
+		(*SnapshotChange_ReportListing)(nil),
+		(*SnapshotChange_RequestCleanup)(nil),
+		(*SnapshotChange_ReportCleanup)(nil),
+		(*SnapshotChange_PutPolicy)(nil),
+		(*SnapshotChange_DeletePolicy)(nil),
+	}
+	file_admin_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

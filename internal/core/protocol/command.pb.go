@@ -882,6 +882,7 @@ type StateDelta struct {
 	RetentionClockNs       int64            `protobuf:"varint,40,opt,name=retention_clock_ns,json=retentionClockNs,proto3" json:"retention_clock_ns,omitempty"`
 	Repositories           []*Repository    `protobuf:"bytes,50,rep,name=repositories,proto3" json:"repositories,omitempty"`
 	DeletedRepositoryNames []string         `protobuf:"bytes,51,rep,name=deleted_repository_names,json=deletedRepositoryNames,proto3" json:"deleted_repository_names,omitempty"`
+	SnapshotDeletionCount  uint64           `protobuf:"varint,52,opt,name=snapshot_deletion_count,json=snapshotDeletionCount,proto3" json:"snapshot_deletion_count,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -1119,6 +1120,13 @@ func (x *StateDelta) GetDeletedRepositoryNames() []string {
 	return nil
 }
 
+func (x *StateDelta) GetSnapshotDeletionCount() uint64 {
+	if x != nil {
+		return x.SnapshotDeletionCount
+	}
+	return 0
+}
+
 type Setting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1229,7 +1237,7 @@ const file_command_proto_rawDesc = "" +
 	"\fAdminOutcome\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12-\n" +
-	"\x06result\x18\x02 \x01(\v2\x15.syncset.ChangeResultR\x06result\"\x8c\n" +
+	"\x06result\x18\x02 \x01(\v2\x15.syncset.ChangeResultR\x06result\"\xc4\n" +
 	"\n" +
 	"\n" +
 	"StateDelta\x12%\n" +
@@ -1265,7 +1273,8 @@ const file_command_proto_rawDesc = "" +
 	"\x0fidentifier_gaps\x18\x1a \x03(\v2\x16.syncset.IdentifierGapR\x0eidentifierGaps\x12,\n" +
 	"\x12retention_clock_ns\x18( \x01(\x03R\x10retentionClockNs\x127\n" +
 	"\frepositories\x182 \x03(\v2\x13.syncset.RepositoryR\frepositories\x128\n" +
-	"\x18deleted_repository_names\x183 \x03(\tR\x16deletedRepositoryNames\"3\n" +
+	"\x18deleted_repository_names\x183 \x03(\tR\x16deletedRepositoryNames\x126\n" +
+	"\x17snapshot_deletion_count\x184 \x01(\x04R\x15snapshotDeletionCount\"3\n" +
 	"\aSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05valueB Z\x1esyncset/internal/core/protocolb\x06proto3"

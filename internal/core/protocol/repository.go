@@ -1,5 +1,7 @@
 package protocol
 
+import "maps"
+
 // FindTask returns the running snapshot with this id, or nil. r may be nil.
 func (r *Repository) FindTask(snapshotID string) *SnapshotTask {
 	for _, task := range r.GetTasks() {
@@ -10,7 +12,7 @@ func (r *Repository) FindTask(snapshotID string) *SnapshotTask {
 	return nil
 }
 
-// CopyLocation returns the repository without its tasks.
+// CopyLocation returns the name, type and settings of the repository.
 func (r *Repository) CopyLocation() *Repository {
 	return &Repository{Name: r.Name, Type: r.Type, Settings: r.Settings}
 }
@@ -18,4 +20,35 @@ func (r *Repository) CopyLocation() *Repository {
 // NewRepositoryChange returns the request that replaces expected. Either argument may be nil.
 func NewRepositoryChange(expected, replacement *Repository) *AdminRequest {
 	return &AdminRequest{Operation: &AdminRequest_ChangeRepository{ChangeRepository: &RepositoryChange{Expected: expected, Replacement: replacement}}}
+}
+
+// HasLocation reports whether r, which may be nil, has the name, type and settings of other.
+func (r *Repository) HasLocation(other *Repository) bool {
+	return r != nil && r.Name == other.GetName() && r.Type == other.GetType() && maps.Equal(r.Settings, other.GetSettings())
+}
+
+// FindPolicyTask returns the running snapshot of the policy with this name, or nil.
+func (r *Repository) FindPolicyTask(policyName string) *SnapshotTask {
+	for _, task := range r.GetTasks() {
+		if task.PolicyName == policyName {
+			return task
+		}
+	}
+	return nil
+}
+
+// NewSnapshotChange sets the location in change, and returns it as a request.
+func (r *Repository) NewSnapshotChange(change *SnapshotChange) *AdminRequest {
+	change.Repository = r.CopyLocation()
+	return &AdminRequest{Operation: &AdminRequest_ChangeSnapshots{ChangeSnapshots: change}}
+}
+
+// IsDue reports whether the job has to run. j may be nil.
+func (j *MaintenanceJob) IsDue() bool {
+	return j.GetAttemptedCount() < j.GetRequestCount() || j.GetFailure() != ""
+}
+
+// IsOverdue reports whether a scheduled snapshot should have completed by the Unix time nowMilliseconds, and has not.
+func (p *SnapshotPolicy) IsOverdue(nowMilliseconds int64) bool {
+	return p.IsEnabled && nowMilliseconds > p.DueTimeMs+p.TimeLimitMs
 }

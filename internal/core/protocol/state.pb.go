@@ -449,7 +449,17 @@ type Repository struct {
 	Settings map[string]string      `protobuf:"bytes,3,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Tasks    []*SnapshotTask        `protobuf:"bytes,4,rep,name=tasks,proto3" json:"tasks,omitempty"`
 	// The latest task that failed. The repository itself may have been unreachable.
-	FailedTask    *SnapshotTask `protobuf:"bytes,5,opt,name=failed_task,json=failedTask,proto3" json:"failed_task,omitempty"`
+	FailedTask *SnapshotTask `protobuf:"bytes,5,opt,name=failed_task,json=failedTask,proto3" json:"failed_task,omitempty"`
+	// The remaining fields need cluster version 3.
+	// The snapshots whose deletion is committed, and not yet recorded in the location.
+	DeletingIds []string `protobuf:"bytes,6,rep,name=deleting_ids,json=deletingIds,proto3" json:"deleting_ids,omitempty"`
+	// Records deleting_ids in the location, and reads backup_times_ms from it. It is also due while it is absent.
+	Listing *MaintenanceJob `protobuf:"bytes,7,opt,name=listing,proto3" json:"listing,omitempty"`
+	// Frees the files of deleted snapshots.
+	Cleanup *MaintenanceJob `protobuf:"bytes,8,opt,name=cleanup,proto3" json:"cleanup,omitempty"`
+	// By index uuid, the start of the newest complete snapshot that has the index, in Unix time.
+	BackupTimesMs map[string]int64  `protobuf:"bytes,9,rep,name=backup_times_ms,json=backupTimesMs,proto3" json:"backup_times_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Policies      []*SnapshotPolicy `protobuf:"bytes,10,rep,name=policies,proto3" json:"policies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -519,20 +529,271 @@ func (x *Repository) GetFailedTask() *SnapshotTask {
 	return nil
 }
 
+func (x *Repository) GetDeletingIds() []string {
+	if x != nil {
+		return x.DeletingIds
+	}
+	return nil
+}
+
+func (x *Repository) GetListing() *MaintenanceJob {
+	if x != nil {
+		return x.Listing
+	}
+	return nil
+}
+
+func (x *Repository) GetCleanup() *MaintenanceJob {
+	if x != nil {
+		return x.Cleanup
+	}
+	return nil
+}
+
+func (x *Repository) GetBackupTimesMs() map[string]int64 {
+	if x != nil {
+		return x.BackupTimesMs
+	}
+	return nil
+}
+
+func (x *Repository) GetPolicies() []*SnapshotPolicy {
+	if x != nil {
+		return x.Policies
+	}
+	return nil
+}
+
+// MaintenanceJob is due until an attempt that began after its latest request has succeeded.
+type MaintenanceJob struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	RequestCount uint64                 `protobuf:"varint,1,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	// The request_count at the start of the latest attempt that has ended. The other fields are that attempt's result.
+	AttemptedCount     uint64 `protobuf:"varint,2,opt,name=attempted_count,json=attemptedCount,proto3" json:"attempted_count,omitempty"`
+	Failure            string `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	DeletedObjectCount int64  `protobuf:"varint,4,opt,name=deleted_object_count,json=deletedObjectCount,proto3" json:"deleted_object_count,omitempty"`
+	DeletedSize        int64  `protobuf:"varint,5,opt,name=deleted_size,json=deletedSize,proto3" json:"deleted_size,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *MaintenanceJob) Reset() {
+	*x = MaintenanceJob{}
+	mi := &file_state_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MaintenanceJob) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MaintenanceJob) ProtoMessage() {}
+
+func (x *MaintenanceJob) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MaintenanceJob.ProtoReflect.Descriptor instead.
+func (*MaintenanceJob) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *MaintenanceJob) GetRequestCount() uint64 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
+}
+
+func (x *MaintenanceJob) GetAttemptedCount() uint64 {
+	if x != nil {
+		return x.AttemptedCount
+	}
+	return 0
+}
+
+func (x *MaintenanceJob) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+func (x *MaintenanceJob) GetDeletedObjectCount() int64 {
+	if x != nil {
+		return x.DeletedObjectCount
+	}
+	return 0
+}
+
+func (x *MaintenanceJob) GetDeletedSize() int64 {
+	if x != nil {
+		return x.DeletedSize
+	}
+	return 0
+}
+
+// SnapshotPolicy schedules snapshots. Nodes evaluate its cron expression. All times are Unix times.
+type SnapshotPolicy struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The JSON of schedule.Definition.
+	Definition []byte `protobuf:"bytes,2,opt,name=definition,proto3" json:"definition,omitempty"`
+	IsEnabled  bool   `protobuf:"varint,3,opt,name=is_enabled,json=isEnabled,proto3" json:"is_enabled,omitempty"`
+	// The state version of the latest change, including the start of a run.
+	Revision uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// The state version and time of the latest change by a user.
+	SeqNo        uint64 `protobuf:"varint,5,opt,name=seq_no,json=seqNo,proto3" json:"seq_no,omitempty"`
+	UpdateTimeMs int64  `protobuf:"varint,6,opt,name=update_time_ms,json=updateTimeMs,proto3" json:"update_time_ms,omitempty"`
+	// The next scheduled start.
+	NextTimeMs int64 `protobuf:"varint,7,opt,name=next_time_ms,json=nextTimeMs,proto3" json:"next_time_ms,omitempty"`
+	// The earliest scheduled start that no complete snapshot has followed. The policy is overdue time_limit_ms later.
+	DueTimeMs   int64 `protobuf:"varint,8,opt,name=due_time_ms,json=dueTimeMs,proto3" json:"due_time_ms,omitempty"`
+	TimeLimitMs int64 `protobuf:"varint,9,opt,name=time_limit_ms,json=timeLimitMs,proto3" json:"time_limit_ms,omitempty"`
+	// The latest run that has ended, without its parent_ids.
+	LastRun *SnapshotTask `protobuf:"bytes,10,opt,name=last_run,json=lastRun,proto3" json:"last_run,omitempty"`
+	// The number of consecutive runs that have failed.
+	FailureCount  uint32 `protobuf:"varint,11,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SnapshotPolicy) Reset() {
+	*x = SnapshotPolicy{}
+	mi := &file_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SnapshotPolicy) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SnapshotPolicy) ProtoMessage() {}
+
+func (x *SnapshotPolicy) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SnapshotPolicy.ProtoReflect.Descriptor instead.
+func (*SnapshotPolicy) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SnapshotPolicy) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SnapshotPolicy) GetDefinition() []byte {
+	if x != nil {
+		return x.Definition
+	}
+	return nil
+}
+
+func (x *SnapshotPolicy) GetIsEnabled() bool {
+	if x != nil {
+		return x.IsEnabled
+	}
+	return false
+}
+
+func (x *SnapshotPolicy) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *SnapshotPolicy) GetSeqNo() uint64 {
+	if x != nil {
+		return x.SeqNo
+	}
+	return 0
+}
+
+func (x *SnapshotPolicy) GetUpdateTimeMs() int64 {
+	if x != nil {
+		return x.UpdateTimeMs
+	}
+	return 0
+}
+
+func (x *SnapshotPolicy) GetNextTimeMs() int64 {
+	if x != nil {
+		return x.NextTimeMs
+	}
+	return 0
+}
+
+func (x *SnapshotPolicy) GetDueTimeMs() int64 {
+	if x != nil {
+		return x.DueTimeMs
+	}
+	return 0
+}
+
+func (x *SnapshotPolicy) GetTimeLimitMs() int64 {
+	if x != nil {
+		return x.TimeLimitMs
+	}
+	return 0
+}
+
+func (x *SnapshotPolicy) GetLastRun() *SnapshotTask {
+	if x != nil {
+		return x.LastRun
+	}
+	return nil
+}
+
+func (x *SnapshotPolicy) GetFailureCount() uint32 {
+	if x != nil {
+		return x.FailureCount
+	}
+	return 0
+}
+
 // SnapshotTask is a running snapshot.
 type SnapshotTask struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	SnapshotId string                 `protobuf:"bytes,1,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
 	// For the uuid of each index to upload, the id of the snapshot whose files may be reused, or "".
-	ParentIds     map[string]string `protobuf:"bytes,2,rep,name=parent_ids,json=parentIds,proto3" json:"parent_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Failure       string            `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	ParentIds map[string]string `protobuf:"bytes,2,rep,name=parent_ids,json=parentIds,proto3" json:"parent_ids,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Failure   string            `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The remaining fields need cluster version 3.
+	SnapshotName string `protobuf:"bytes,4,opt,name=snapshot_name,json=snapshotName,proto3" json:"snapshot_name,omitempty"`
+	// Empty unless a SnapshotPolicy started the snapshot.
+	PolicyName    string `protobuf:"bytes,5,opt,name=policy_name,json=policyName,proto3" json:"policy_name,omitempty"`
+	StartTimeMs   int64  `protobuf:"varint,6,opt,name=start_time_ms,json=startTimeMs,proto3" json:"start_time_ms,omitempty"`
+	EndTimeMs     int64  `protobuf:"varint,7,opt,name=end_time_ms,json=endTimeMs,proto3" json:"end_time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotTask) Reset() {
 	*x = SnapshotTask{}
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -544,7 +805,7 @@ func (x *SnapshotTask) String() string {
 func (*SnapshotTask) ProtoMessage() {}
 
 func (x *SnapshotTask) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -557,7 +818,7 @@ func (x *SnapshotTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotTask.ProtoReflect.Descriptor instead.
 func (*SnapshotTask) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{5}
+	return file_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotTask) GetSnapshotId() string {
@@ -581,6 +842,34 @@ func (x *SnapshotTask) GetFailure() string {
 	return ""
 }
 
+func (x *SnapshotTask) GetSnapshotName() string {
+	if x != nil {
+		return x.SnapshotName
+	}
+	return ""
+}
+
+func (x *SnapshotTask) GetPolicyName() string {
+	if x != nil {
+		return x.PolicyName
+	}
+	return ""
+}
+
+func (x *SnapshotTask) GetStartTimeMs() int64 {
+	if x != nil {
+		return x.StartTimeMs
+	}
+	return 0
+}
+
+func (x *SnapshotTask) GetEndTimeMs() int64 {
+	if x != nil {
+		return x.EndTimeMs
+	}
+	return 0
+}
+
 type IndexDeletion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first state version without the shards.
@@ -593,7 +882,7 @@ type IndexDeletion struct {
 
 func (x *IndexDeletion) Reset() {
 	*x = IndexDeletion{}
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +894,7 @@ func (x *IndexDeletion) String() string {
 func (*IndexDeletion) ProtoMessage() {}
 
 func (x *IndexDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +907,7 @@ func (x *IndexDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexDeletion.ProtoReflect.Descriptor instead.
 func (*IndexDeletion) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{6}
+	return file_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *IndexDeletion) GetStateVersion() uint64 {
@@ -647,7 +936,7 @@ type UnfencedShard struct {
 
 func (x *UnfencedShard) Reset() {
 	*x = UnfencedShard{}
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -659,7 +948,7 @@ func (x *UnfencedShard) String() string {
 func (*UnfencedShard) ProtoMessage() {}
 
 func (x *UnfencedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -672,7 +961,7 @@ func (x *UnfencedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfencedShard.ProtoReflect.Descriptor instead.
 func (*UnfencedShard) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{7}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UnfencedShard) GetId() uint64 {
@@ -704,7 +993,7 @@ type WitnessLayout struct {
 
 func (x *WitnessLayout) Reset() {
 	*x = WitnessLayout{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +1005,7 @@ func (x *WitnessLayout) String() string {
 func (*WitnessLayout) ProtoMessage() {}
 
 func (x *WitnessLayout) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +1018,7 @@ func (x *WitnessLayout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessLayout.ProtoReflect.Descriptor instead.
 func (*WitnessLayout) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WitnessLayout) GetEpoch() uint64 {
@@ -762,7 +1051,7 @@ type WitnessGroup struct {
 
 func (x *WitnessGroup) Reset() {
 	*x = WitnessGroup{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -774,7 +1063,7 @@ func (x *WitnessGroup) String() string {
 func (*WitnessGroup) ProtoMessage() {}
 
 func (x *WitnessGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -787,7 +1076,7 @@ func (x *WitnessGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessGroup.ProtoReflect.Descriptor instead.
 func (*WitnessGroup) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WitnessGroup) GetNodeIds() []uint64 {
@@ -814,7 +1103,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -826,7 +1115,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -839,7 +1128,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10}
+	return file_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Copy) GetId() uint64 {
@@ -912,7 +1201,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1213,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1226,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{11}
+	return file_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -1045,7 +1334,7 @@ type Template struct {
 
 func (x *Template) Reset() {
 	*x = Template{}
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1346,7 @@ func (x *Template) String() string {
 func (*Template) ProtoMessage() {}
 
 func (x *Template) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1359,7 @@ func (x *Template) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Template.ProtoReflect.Descriptor instead.
 func (*Template) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{12}
+	return file_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Template) GetName() string {
@@ -1114,7 +1403,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1126,7 +1415,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1139,7 +1428,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13}
+	return file_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Grant) GetRole() string {
@@ -1176,7 +1465,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1477,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1490,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{14}
+	return file_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *User) GetName() string {
@@ -1282,7 +1571,7 @@ const file_state_proto_rawDesc = "" +
 	"\x11source_index_uuid\x18\x03 \x01(\tR\x0fsourceIndexUuid\x12\x1b\n" +
 	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12,\n" +
 	"\x12retention_clock_ns\x18\x05 \x01(\x03R\x10retentionClockNs\x12\x18\n" +
-	"\afailure\x18\x06 \x01(\tR\afailure\"\x95\x02\n" +
+	"\afailure\x18\x06 \x01(\tR\afailure\"\xe5\x04\n" +
 	"\n" +
 	"Repository\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1290,16 +1579,53 @@ const file_state_proto_rawDesc = "" +
 	"\bsettings\x18\x03 \x03(\v2!.syncset.Repository.SettingsEntryR\bsettings\x12+\n" +
 	"\x05tasks\x18\x04 \x03(\v2\x15.syncset.SnapshotTaskR\x05tasks\x126\n" +
 	"\vfailed_task\x18\x05 \x01(\v2\x15.syncset.SnapshotTaskR\n" +
-	"failedTask\x1a;\n" +
+	"failedTask\x12!\n" +
+	"\fdeleting_ids\x18\x06 \x03(\tR\vdeletingIds\x121\n" +
+	"\alisting\x18\a \x01(\v2\x17.syncset.MaintenanceJobR\alisting\x121\n" +
+	"\acleanup\x18\b \x01(\v2\x17.syncset.MaintenanceJobR\acleanup\x12N\n" +
+	"\x0fbackup_times_ms\x18\t \x03(\v2&.syncset.Repository.BackupTimesMsEntryR\rbackupTimesMs\x123\n" +
+	"\bpolicies\x18\n" +
+	" \x03(\v2\x17.syncset.SnapshotPolicyR\bpolicies\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcc\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a@\n" +
+	"\x12BackupTimesMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xcd\x01\n" +
+	"\x0eMaintenanceJob\x12#\n" +
+	"\rrequest_count\x18\x01 \x01(\x04R\frequestCount\x12'\n" +
+	"\x0fattempted_count\x18\x02 \x01(\x04R\x0eattemptedCount\x12\x18\n" +
+	"\afailure\x18\x03 \x01(\tR\afailure\x120\n" +
+	"\x14deleted_object_count\x18\x04 \x01(\x03R\x12deletedObjectCount\x12!\n" +
+	"\fdeleted_size\x18\x05 \x01(\x03R\vdeletedSize\"\xf9\x02\n" +
+	"\x0eSnapshotPolicy\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1e\n" +
+	"\n" +
+	"definition\x18\x02 \x01(\fR\n" +
+	"definition\x12\x1d\n" +
+	"\n" +
+	"is_enabled\x18\x03 \x01(\bR\tisEnabled\x12\x1a\n" +
+	"\brevision\x18\x04 \x01(\x04R\brevision\x12\x15\n" +
+	"\x06seq_no\x18\x05 \x01(\x04R\x05seqNo\x12$\n" +
+	"\x0eupdate_time_ms\x18\x06 \x01(\x03R\fupdateTimeMs\x12 \n" +
+	"\fnext_time_ms\x18\a \x01(\x03R\n" +
+	"nextTimeMs\x12\x1e\n" +
+	"\vdue_time_ms\x18\b \x01(\x03R\tdueTimeMs\x12\"\n" +
+	"\rtime_limit_ms\x18\t \x01(\x03R\vtimeLimitMs\x120\n" +
+	"\blast_run\x18\n" +
+	" \x01(\v2\x15.syncset.SnapshotTaskR\alastRun\x12#\n" +
+	"\rfailure_count\x18\v \x01(\rR\ffailureCount\"\xd6\x02\n" +
 	"\fSnapshotTask\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\tR\n" +
 	"snapshotId\x12C\n" +
 	"\n" +
 	"parent_ids\x18\x02 \x03(\v2$.syncset.SnapshotTask.ParentIdsEntryR\tparentIds\x12\x18\n" +
-	"\afailure\x18\x03 \x01(\tR\afailure\x1a<\n" +
+	"\afailure\x18\x03 \x01(\tR\afailure\x12#\n" +
+	"\rsnapshot_name\x18\x04 \x01(\tR\fsnapshotName\x12\x1f\n" +
+	"\vpolicy_name\x18\x05 \x01(\tR\n" +
+	"policyName\x12\"\n" +
+	"\rstart_time_ms\x18\x06 \x01(\x03R\vstartTimeMs\x12\x1e\n" +
+	"\vend_time_ms\x18\a \x01(\x03R\tendTimeMs\x1a<\n" +
 	"\x0eParentIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"u\n" +
@@ -1367,48 +1693,56 @@ func file_state_proto_rawDescGZIP() []byte {
 	return file_state_proto_rawDescData
 }
 
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
 var file_state_proto_goTypes = []any{
-	(*Node)(nil),          // 0: syncset.Node
-	(*IndexSettings)(nil), // 1: syncset.IndexSettings
-	(*Index)(nil),         // 2: syncset.Index
-	(*IndexRestore)(nil),  // 3: syncset.IndexRestore
-	(*Repository)(nil),    // 4: syncset.Repository
-	(*SnapshotTask)(nil),  // 5: syncset.SnapshotTask
-	(*IndexDeletion)(nil), // 6: syncset.IndexDeletion
-	(*UnfencedShard)(nil), // 7: syncset.UnfencedShard
-	(*WitnessLayout)(nil), // 8: syncset.WitnessLayout
-	(*WitnessGroup)(nil),  // 9: syncset.WitnessGroup
-	(*Copy)(nil),          // 10: syncset.Copy
-	(*Shard)(nil),         // 11: syncset.Shard
-	(*Template)(nil),      // 12: syncset.Template
-	(*Grant)(nil),         // 13: syncset.Grant
-	(*User)(nil),          // 14: syncset.User
-	nil,                   // 15: syncset.IndexSettings.OtherSettingsEntry
-	nil,                   // 16: syncset.Repository.SettingsEntry
-	nil,                   // 17: syncset.SnapshotTask.ParentIdsEntry
+	(*Node)(nil),           // 0: syncset.Node
+	(*IndexSettings)(nil),  // 1: syncset.IndexSettings
+	(*Index)(nil),          // 2: syncset.Index
+	(*IndexRestore)(nil),   // 3: syncset.IndexRestore
+	(*Repository)(nil),     // 4: syncset.Repository
+	(*MaintenanceJob)(nil), // 5: syncset.MaintenanceJob
+	(*SnapshotPolicy)(nil), // 6: syncset.SnapshotPolicy
+	(*SnapshotTask)(nil),   // 7: syncset.SnapshotTask
+	(*IndexDeletion)(nil),  // 8: syncset.IndexDeletion
+	(*UnfencedShard)(nil),  // 9: syncset.UnfencedShard
+	(*WitnessLayout)(nil),  // 10: syncset.WitnessLayout
+	(*WitnessGroup)(nil),   // 11: syncset.WitnessGroup
+	(*Copy)(nil),           // 12: syncset.Copy
+	(*Shard)(nil),          // 13: syncset.Shard
+	(*Template)(nil),       // 14: syncset.Template
+	(*Grant)(nil),          // 15: syncset.Grant
+	(*User)(nil),           // 16: syncset.User
+	nil,                    // 17: syncset.IndexSettings.OtherSettingsEntry
+	nil,                    // 18: syncset.Repository.SettingsEntry
+	nil,                    // 19: syncset.Repository.BackupTimesMsEntry
+	nil,                    // 20: syncset.SnapshotTask.ParentIdsEntry
 }
 var file_state_proto_depIdxs = []int32{
-	15, // 0: syncset.IndexSettings.other_settings:type_name -> syncset.IndexSettings.OtherSettingsEntry
+	17, // 0: syncset.IndexSettings.other_settings:type_name -> syncset.IndexSettings.OtherSettingsEntry
 	1,  // 1: syncset.Index.settings:type_name -> syncset.IndexSettings
-	6,  // 2: syncset.Index.deletion:type_name -> syncset.IndexDeletion
+	8,  // 2: syncset.Index.deletion:type_name -> syncset.IndexDeletion
 	3,  // 3: syncset.Index.restore:type_name -> syncset.IndexRestore
 	4,  // 4: syncset.IndexRestore.repository:type_name -> syncset.Repository
-	16, // 5: syncset.Repository.settings:type_name -> syncset.Repository.SettingsEntry
-	5,  // 6: syncset.Repository.tasks:type_name -> syncset.SnapshotTask
-	5,  // 7: syncset.Repository.failed_task:type_name -> syncset.SnapshotTask
-	17, // 8: syncset.SnapshotTask.parent_ids:type_name -> syncset.SnapshotTask.ParentIdsEntry
-	7,  // 9: syncset.IndexDeletion.unfenced_shards:type_name -> syncset.UnfencedShard
-	9,  // 10: syncset.WitnessLayout.groups:type_name -> syncset.WitnessGroup
-	9,  // 11: syncset.WitnessLayout.previous_groups:type_name -> syncset.WitnessGroup
-	10, // 12: syncset.Shard.in_sync:type_name -> syncset.Copy
-	10, // 13: syncset.Shard.recovering:type_name -> syncset.Copy
-	13, // 14: syncset.User.grants:type_name -> syncset.Grant
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	18, // 5: syncset.Repository.settings:type_name -> syncset.Repository.SettingsEntry
+	7,  // 6: syncset.Repository.tasks:type_name -> syncset.SnapshotTask
+	7,  // 7: syncset.Repository.failed_task:type_name -> syncset.SnapshotTask
+	5,  // 8: syncset.Repository.listing:type_name -> syncset.MaintenanceJob
+	5,  // 9: syncset.Repository.cleanup:type_name -> syncset.MaintenanceJob
+	19, // 10: syncset.Repository.backup_times_ms:type_name -> syncset.Repository.BackupTimesMsEntry
+	6,  // 11: syncset.Repository.policies:type_name -> syncset.SnapshotPolicy
+	7,  // 12: syncset.SnapshotPolicy.last_run:type_name -> syncset.SnapshotTask
+	20, // 13: syncset.SnapshotTask.parent_ids:type_name -> syncset.SnapshotTask.ParentIdsEntry
+	9,  // 14: syncset.IndexDeletion.unfenced_shards:type_name -> syncset.UnfencedShard
+	11, // 15: syncset.WitnessLayout.groups:type_name -> syncset.WitnessGroup
+	11, // 16: syncset.WitnessLayout.previous_groups:type_name -> syncset.WitnessGroup
+	12, // 17: syncset.Shard.in_sync:type_name -> syncset.Copy
+	12, // 18: syncset.Shard.recovering:type_name -> syncset.Copy
+	15, // 19: syncset.User.grants:type_name -> syncset.Grant
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -1422,7 +1756,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   21,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -19,6 +19,11 @@ const (
 // computeMetadataGrowth returns the number of bytes that request would add to state, or zero if it is negligible.
 func computeMetadataGrowth(state *cluster.State, request *protocol.AdminRequest) int64 {
 	growth := proto.Size(request.GetCreateIndex())
+	for _, index := range request.GetStartRestore().GetIndices() {
+		if size := proto.Size(index.Settings); size > maxUncheckedGrowth {
+			growth += size
+		}
+	}
 	if template := request.GetPutTemplate(); template != nil {
 		growth = proto.Size(template) - proto.Size(state.Templates[template.Name])
 	} else if index := request.GetUpdateIndex(); index != nil {
