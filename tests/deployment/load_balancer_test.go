@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"syncset/internal/certificates"
+	"syncset/internal/core/protocol"
 	"syncset/internal/testutil"
 	"syncset/tests/testcluster"
 )
@@ -40,7 +41,8 @@ type loadBalancer struct {
 	receiptCounts map[string]int
 }
 
-// ServeHTTP is a node that crashes after it has read a request for an id with "crash".
+// ServeHTTP is a node that crashes after it has read a request with "crash" in its target, and answers one with
+// "slow" after slowResponseDelay. Its Location header has the size that the longest id and routing value cause.
 func (b *loadBalancer) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	size, _ := io.Copy(io.Discard, request.Body)
 	b.mutex.Lock()
@@ -49,13 +51,20 @@ func (b *loadBalancer) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 	if strings.Contains(request.RequestURI, "crash") {
 		panic(http.ErrAbortHandler)
 	}
+	if strings.Contains(request.RequestURI, "slow") {
+		time.Sleep(slowResponseDelay)
+	}
+	writer.Header().Set("Location", strings.Repeat("%FF", 255+protocol.MaxIDLength+protocol.MaxRoutingLength))
 	fmt.Fprint(writer, size)
 }
 
 // sendRequest returns status 0 if the connection was closed.
-func (b *loadBalancer) sendRequest(t *testing.T, method, target, body string) (status, receiptCount int) {
+func (b *loadBalancer) sendRequest(t *testing.T, method, target, body string, headers ...string) (status, receiptCount int) {
 	request, err := http.NewRequestWithContext(t.Context(), method, b.url+target, strings.NewReader(body))
 	testutil.RequireNoError(t, err)
+	for i := 0; i < len(headers); i += 2 {
+		request.Header.Set(headers[i], headers[i+1])
+	}
 	if response, err := b.client.Do(request); err == nil {
 		status = response.StatusCode
 		testutil.RequireNoError(t, response.Body.Close())
