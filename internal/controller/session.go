@@ -65,7 +65,7 @@ func (n *nodeConnection) serveSession(l *leadership, hello *wire.Hello) {
 		s.openSession(welcome.Incarnation, hello.Health)
 		defer s.closeSession()
 	}
-	if n.conn.WriteMessage(&wire.LeaderFrame{Welcome: welcome}) == nil && welcome.Incarnation != 0 {
+	if n.conn.WriteMessage(l.addTime(&wire.LeaderFrame{Welcome: welcome})) == nil && welcome.Incarnation != 0 {
 		s.writeFrames(hello.StateVersion)
 	}
 }
@@ -232,7 +232,7 @@ func (s *session) writeFrames(version uint64) {
 			frames, sentAddresses = append(frames, *addresses), addresses
 		}
 		if last != nil {
-			encoded, err := proto.Marshal(last)
+			encoded, err := proto.Marshal(s.leadership.addTime(last))
 			if err != nil {
 				return
 			}

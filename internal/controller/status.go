@@ -36,7 +36,7 @@ func (l *leadership) buildStatus(ctx context.Context) *protocol.ControlPlaneStat
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	status.Waits, status.NodeProblems = l.machine.ListWaits(time.Since(l.startTime)), l.machine.ListNodeProblems()
-	status.Gateways = l.listGateways()
+	status.Gateways, status.ClockSkewsMs = l.listGateways(), l.listClockSkews()
 	return status
 }
 

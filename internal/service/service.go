@@ -34,6 +34,8 @@ type Backend interface {
 	IsStateBlocked() bool
 	// GetLeaderName returns the control-plane leader's name, or "" if none is connected.
 	GetLeaderName() string
+	// IsClockSkewed reports whether this process's clock is more than cluster.MaxClockSkew from the leader's.
+	IsClockSkewed() bool
 	// IsDiskFull reports whether any node's free space was recently below its watermark, as far as this node knows.
 	IsDiskFull(node protocol.NodeID) bool
 

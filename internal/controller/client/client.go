@@ -58,6 +58,8 @@ type Options struct {
 	StopServing func() (*cluster.State, []*protocol.CopyReport)
 	// OnFailure reports that the node can never join. The client has stopped.
 	OnFailure func(error)
+	// ReadWallClock defaults to time.Now.
+	ReadWallClock func() time.Time
 }
 
 // Client is safe for concurrent use.
@@ -70,10 +72,11 @@ type Client struct {
 	events     chan event
 	peerStates chan *cluster.State
 	// active is the session that the leader has welcomed, or nil.
-	active    atomic.Pointer[session]
-	isSilent  atomic.Bool
-	addresses atomic.Pointer[[]string]
-	applied   atomic.Pointer[appliedState]
+	active     atomic.Pointer[session]
+	isSilent   atomic.Bool
+	addresses  atomic.Pointer[[]string]
+	applied    atomic.Pointer[appliedState]
+	leaderTime atomic.Pointer[leaderTime]
 	// searchStartTime is nil unless the client searches for a leader.
 	searchStartTime atomic.Pointer[time.Time]
 
@@ -107,6 +110,9 @@ type Client struct {
 // Start registers the node once, and again if it sees a higher incarnation for it.
 func Start(options Options) *Client {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	if options.ReadWallClock == nil {
+		options.ReadWallClock = time.Now
+	}
 	c := &Client{
 		options:       options,
 		management:    wire.NewCaller(options.Endpoint, transport.ServiceControllerPeer),
@@ -283,6 +289,7 @@ func (c *Client) handleSessionEvent(received event) error {
 }
 
 func (c *Client) handleFrame(frame *wire.LeaderFrame) error {
+	c.recordLeaderTime(frame)
 	switch {
 	case frame.IsSessionEnd:
 		return errSessionEnded

@@ -64,6 +64,9 @@ func (c *Client) writeFrames(ctx context.Context, s *session, hello *wire.Hello)
 // buildHeartbeat may run on any goroutine.
 func (c *Client) buildHeartbeat() *wire.NodeFrame {
 	frame := &wire.NodeFrame{Health: c.options.GetHealth()}
+	if frame.Health != nil {
+		frame.Health.ClockSkewMs = c.getClockSkew().Milliseconds()
+	}
 	if applied := c.applied.Load(); applied != nil {
 		frame.StateVersion, frame.StateAgeMs = applied.state.Version, time.Since(applied.time).Milliseconds()
 		if frame.Health != nil {

@@ -381,7 +381,9 @@ type LeaderFrame struct {
 	ControllerAddresses []string                    `protobuf:"bytes,5,rep,name=controller_addresses,json=controllerAddresses,proto3" json:"controller_addresses,omitempty"`
 	Greeting            *LeaderGreeting             `protobuf:"bytes,6,opt,name=greeting,proto3" json:"greeting,omitempty"`
 	// The last frame of each session. The connection can then carry another.
-	IsSessionEnd  bool `protobuf:"varint,7,opt,name=is_session_end,json=isSessionEnd,proto3" json:"is_session_end,omitempty"`
+	IsSessionEnd bool `protobuf:"varint,7,opt,name=is_session_end,json=isSessionEnd,proto3" json:"is_session_end,omitempty"`
+	// The leader's Unix time, beside a welcome, a message, an admin reply or no part. Needs cluster version 3.
+	TimeMs        int64 `protobuf:"varint,60,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -463,6 +465,13 @@ func (x *LeaderFrame) GetIsSessionEnd() bool {
 		return x.IsSessionEnd
 	}
 	return false
+}
+
+func (x *LeaderFrame) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
 }
 
 // Welcome answers Hello. Without incarnation and refusal, it tells the node to register again.
@@ -756,7 +765,7 @@ const file_controller_session_proto_rawDesc = "" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12/\n" +
 	"\x06report\x18\x02 \x01(\v2\x17.syncset.RecoveryReportR\x06report\x12#\n" +
 	"\rstate_version\x18\x03 \x01(\x04R\fstateVersion\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\fR\x05state\"\x95\x03\n" +
+	"\x05state\x18\x04 \x01(\fR\x05state\"\xae\x03\n" +
 	"\vLeaderFrame\x125\n" +
 	"\awelcome\x18\x01 \x01(\v2\x1b.syncset.controller.WelcomeR\awelcome\x12?\n" +
 	"\vdelta_chunk\x18\x02 \x01(\v2\x1e.syncset.controller.DeltaChunkR\n" +
@@ -766,7 +775,8 @@ const file_controller_session_proto_rawDesc = "" +
 	"adminReply\x121\n" +
 	"\x14controller_addresses\x18\x05 \x03(\tR\x13controllerAddresses\x12>\n" +
 	"\bgreeting\x18\x06 \x01(\v2\".syncset.controller.LeaderGreetingR\bgreeting\x12$\n" +
-	"\x0eis_session_end\x18\a \x01(\bR\fisSessionEnd\"w\n" +
+	"\x0eis_session_end\x18\a \x01(\bR\fisSessionEnd\x12\x17\n" +
+	"\atime_ms\x18< \x01(\x03R\x06timeMs\"w\n" +
 	"\aWelcome\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x120\n" +

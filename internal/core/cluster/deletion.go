@@ -22,6 +22,9 @@ func (e *editor) deleteIndex(uuid string, waitsForFencing bool) *protocol.Change
 	if index.Deletion != nil {
 		return nil
 	}
+	if err := e.CheckDeletion(index); err != nil {
+		return refuseInvalid("%v", err)
+	}
 	deletion := &protocol.IndexDeletion{StateVersion: e.Version + 1}
 	for number := range uint64(index.Settings.ShardCount) {
 		unfenced := &protocol.UnfencedShard{Id: index.FirstShardId + number}

@@ -86,6 +86,9 @@ func (e *editor) updateIndex(request *protocol.Index, expectedSettings *protocol
 	if settings.ShardCount != index.Settings.ShardCount || settings.RoutingShardCount != index.Settings.RoutingShardCount {
 		return refuseInvalid("number_of_shards and number_of_routing_shards of index [%s] cannot change", index.Name)
 	}
+	if err := e.CheckRetentionChange(index, settings); err != nil {
+		return refuseInvalid("%v", err)
+	}
 	index = proto.CloneOf(index)
 	index.Settings = settings
 	e.indices.putRecord(index.Name, index)

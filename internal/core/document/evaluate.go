@@ -100,7 +100,7 @@ func hasConflict(write *protocol.Write, current *protocol.Document) bool {
 
 // getNextVersion saturates at the highest external version, because clients decode _version as an int64.
 func getNextVersion(write *protocol.Write, current *protocol.Document) uint64 {
-	if write.Condition == protocol.ConditionExternal || write.Condition == protocol.ConditionExternalGTE {
+	if write.Condition.SetsVersion() {
 		return write.Version
 	}
 	return min(current.Version+1, math.MaxInt64)

@@ -1645,7 +1645,9 @@ type ControlPlaneStatus struct {
 	// By node id, why a node that sends heartbeats is not healthy, such as "could not reach its peers".
 	NodeProblems map[uint64]string `protobuf:"bytes,5,rep,name=node_problems,json=nodeProblems,proto3" json:"node_problems,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The gateways that have a session and were heard recently, by name.
-	Gateways      []*GatewayInfo `protobuf:"bytes,40,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	Gateways []*GatewayInfo `protobuf:"bytes,40,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	// Each NodeHealth.clock_skew_ms that is not zero, by the kind and name of its process, such as "node n1".
+	ClockSkewsMs  map[string]int64 `protobuf:"bytes,60,rep,name=clock_skews_ms,json=clockSkewsMs,proto3" json:"clock_skews_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1718,6 +1720,13 @@ func (x *ControlPlaneStatus) GetNodeProblems() map[uint64]string {
 func (x *ControlPlaneStatus) GetGateways() []*GatewayInfo {
 	if x != nil {
 		return x.Gateways
+	}
+	return nil
+}
+
+func (x *ControlPlaneStatus) GetClockSkewsMs() map[string]int64 {
+	if x != nil {
+		return x.ClockSkewsMs
 	}
 	return nil
 }
@@ -1915,20 +1924,24 @@ const file_admin_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04host\x18\x02 \x01(\tR\x04host\x12\x16\n" +
 	"\x06report\x18\x03 \x01(\fR\x06report\x12.\n" +
-	"\x13max_cluster_version\x18\x04 \x01(\rR\x11maxClusterVersion\"\xa1\x04\n" +
+	"\x13max_cluster_version\x18\x04 \x01(\rR\x11maxClusterVersion\"\xb7\x05\n" +
 	"\x12ControlPlaneStatus\x129\n" +
 	"\vcontrollers\x18\x01 \x03(\v2\x17.syncset.ControllerInfoR\vcontrollers\x12(\n" +
 	"\x05waits\x18\x02 \x03(\v2\x12.syncset.ShardWaitR\x05waits\x12-\n" +
 	"\x06events\x18\x03 \x03(\v2\x15.syncset.ClusterEventR\x06events\x12X\n" +
 	"\x0funhealthy_nodes\x18\x04 \x03(\v2/.syncset.ControlPlaneStatus.UnhealthyNodesEntryR\x0eunhealthyNodes\x12R\n" +
 	"\rnode_problems\x18\x05 \x03(\v2-.syncset.ControlPlaneStatus.NodeProblemsEntryR\fnodeProblems\x120\n" +
-	"\bgateways\x18( \x03(\v2\x14.syncset.GatewayInfoR\bgateways\x1aV\n" +
+	"\bgateways\x18( \x03(\v2\x14.syncset.GatewayInfoR\bgateways\x12S\n" +
+	"\x0eclock_skews_ms\x18< \x03(\v2-.syncset.ControlPlaneStatus.ClockSkewsMsEntryR\fclockSkewsMs\x1aV\n" +
 	"\x13UnhealthyNodesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12)\n" +
 	"\x05value\x18\x02 \x01(\v2\x13.syncset.NodeHealthR\x05value:\x028\x01\x1a?\n" +
 	"\x11NodeProblemsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbd\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a?\n" +
+	"\x11ClockSkewsMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xbd\x01\n" +
 	"\rAdminResponse\x12)\n" +
 	"\x05error\x18\x01 \x01(\x0e2\x13.syncset.AdminErrorR\x05error\x12!\n" +
 	"\ferror_reason\x18\x02 \x01(\tR\verrorReason\x12#\n" +
@@ -1955,7 +1968,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_admin_proto_goTypes = []any{
 	(AdminError)(0),            // 0: syncset.AdminError
 	(*AdminRequest)(nil),       // 1: syncset.AdminRequest
@@ -1980,22 +1993,23 @@ var file_admin_proto_goTypes = []any{
 	nil,                        // 20: syncset.ClusterSettings.ValuesEntry
 	nil,                        // 21: syncset.ControlPlaneStatus.UnhealthyNodesEntry
 	nil,                        // 22: syncset.ControlPlaneStatus.NodeProblemsEntry
-	(*Index)(nil),              // 23: syncset.Index
-	(*Template)(nil),           // 24: syncset.Template
-	(*User)(nil),               // 25: syncset.User
-	(*IndexSettings)(nil),      // 26: syncset.IndexSettings
-	(*Repository)(nil),         // 27: syncset.Repository
-	(*SnapshotTask)(nil),       // 28: syncset.SnapshotTask
-	(*MaintenanceJob)(nil),     // 29: syncset.MaintenanceJob
-	(*SnapshotPolicy)(nil),     // 30: syncset.SnapshotPolicy
-	(*NodeHealth)(nil),         // 31: syncset.NodeHealth
+	nil,                        // 23: syncset.ControlPlaneStatus.ClockSkewsMsEntry
+	(*Index)(nil),              // 24: syncset.Index
+	(*Template)(nil),           // 25: syncset.Template
+	(*User)(nil),               // 26: syncset.User
+	(*IndexSettings)(nil),      // 27: syncset.IndexSettings
+	(*Repository)(nil),         // 28: syncset.Repository
+	(*SnapshotTask)(nil),       // 29: syncset.SnapshotTask
+	(*MaintenanceJob)(nil),     // 30: syncset.MaintenanceJob
+	(*SnapshotPolicy)(nil),     // 31: syncset.SnapshotPolicy
+	(*NodeHealth)(nil),         // 32: syncset.NodeHealth
 }
 var file_admin_proto_depIdxs = []int32{
-	23, // 0: syncset.AdminRequest.create_index:type_name -> syncset.Index
-	23, // 1: syncset.AdminRequest.update_index:type_name -> syncset.Index
-	24, // 2: syncset.AdminRequest.put_template:type_name -> syncset.Template
+	24, // 0: syncset.AdminRequest.create_index:type_name -> syncset.Index
+	24, // 1: syncset.AdminRequest.update_index:type_name -> syncset.Index
+	25, // 2: syncset.AdminRequest.put_template:type_name -> syncset.Template
 	10, // 3: syncset.AdminRequest.put_cluster_settings:type_name -> syncset.ClusterSettings
-	25, // 4: syncset.AdminRequest.put_user:type_name -> syncset.User
+	26, // 4: syncset.AdminRequest.put_user:type_name -> syncset.User
 	11, // 5: syncset.AdminRequest.drain_node:type_name -> syncset.NodeDrain
 	12, // 6: syncset.AdminRequest.accept_data_loss:type_name -> syncset.DataLossAcceptance
 	13, // 7: syncset.AdminRequest.add_controller:type_name -> syncset.ControllerInfo
@@ -2005,22 +2019,22 @@ var file_admin_proto_depIdxs = []int32{
 	4,  // 11: syncset.AdminRequest.change_snapshots:type_name -> syncset.SnapshotChange
 	7,  // 12: syncset.AdminRequest.start_restore:type_name -> syncset.RestoreStart
 	8,  // 13: syncset.AdminRequest.report_restores:type_name -> syncset.RestoreReports
-	26, // 14: syncset.AdminRequest.expected_settings:type_name -> syncset.IndexSettings
-	25, // 15: syncset.UserChanges.users:type_name -> syncset.User
-	25, // 16: syncset.UserChanges.expected_users:type_name -> syncset.User
-	27, // 17: syncset.RepositoryChange.expected:type_name -> syncset.Repository
-	27, // 18: syncset.RepositoryChange.replacement:type_name -> syncset.Repository
-	27, // 19: syncset.SnapshotChange.repository:type_name -> syncset.Repository
-	28, // 20: syncset.SnapshotChange.start_task:type_name -> syncset.SnapshotTask
-	28, // 21: syncset.SnapshotChange.end_task:type_name -> syncset.SnapshotTask
-	28, // 22: syncset.SnapshotChange.report_failed_start:type_name -> syncset.SnapshotTask
+	27, // 14: syncset.AdminRequest.expected_settings:type_name -> syncset.IndexSettings
+	26, // 15: syncset.UserChanges.users:type_name -> syncset.User
+	26, // 16: syncset.UserChanges.expected_users:type_name -> syncset.User
+	28, // 17: syncset.RepositoryChange.expected:type_name -> syncset.Repository
+	28, // 18: syncset.RepositoryChange.replacement:type_name -> syncset.Repository
+	28, // 19: syncset.SnapshotChange.repository:type_name -> syncset.Repository
+	29, // 20: syncset.SnapshotChange.start_task:type_name -> syncset.SnapshotTask
+	29, // 21: syncset.SnapshotChange.end_task:type_name -> syncset.SnapshotTask
+	29, // 22: syncset.SnapshotChange.report_failed_start:type_name -> syncset.SnapshotTask
 	5,  // 23: syncset.SnapshotChange.delete_snapshots:type_name -> syncset.SnapshotDeletion
 	6,  // 24: syncset.SnapshotChange.report_listing:type_name -> syncset.ListingReport
-	29, // 25: syncset.SnapshotChange.report_cleanup:type_name -> syncset.MaintenanceJob
-	30, // 26: syncset.SnapshotChange.put_policy:type_name -> syncset.SnapshotPolicy
-	29, // 27: syncset.ListingReport.result:type_name -> syncset.MaintenanceJob
+	30, // 25: syncset.SnapshotChange.report_cleanup:type_name -> syncset.MaintenanceJob
+	31, // 26: syncset.SnapshotChange.put_policy:type_name -> syncset.SnapshotPolicy
+	30, // 27: syncset.ListingReport.result:type_name -> syncset.MaintenanceJob
 	19, // 28: syncset.ListingReport.backup_times_ms:type_name -> syncset.ListingReport.BackupTimesMsEntry
-	23, // 29: syncset.RestoreStart.indices:type_name -> syncset.Index
+	24, // 29: syncset.RestoreStart.indices:type_name -> syncset.Index
 	9,  // 30: syncset.RestoreReports.reports:type_name -> syncset.RestoreReport
 	20, // 31: syncset.ClusterSettings.values:type_name -> syncset.ClusterSettings.ValuesEntry
 	13, // 32: syncset.ControlPlaneStatus.controllers:type_name -> syncset.ControllerInfo
@@ -2029,14 +2043,15 @@ var file_admin_proto_depIdxs = []int32{
 	21, // 35: syncset.ControlPlaneStatus.unhealthy_nodes:type_name -> syncset.ControlPlaneStatus.UnhealthyNodesEntry
 	22, // 36: syncset.ControlPlaneStatus.node_problems:type_name -> syncset.ControlPlaneStatus.NodeProblemsEntry
 	16, // 37: syncset.ControlPlaneStatus.gateways:type_name -> syncset.GatewayInfo
-	0,  // 38: syncset.AdminResponse.error:type_name -> syncset.AdminError
-	17, // 39: syncset.AdminResponse.status:type_name -> syncset.ControlPlaneStatus
-	31, // 40: syncset.ControlPlaneStatus.UnhealthyNodesEntry.value:type_name -> syncset.NodeHealth
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	23, // 38: syncset.ControlPlaneStatus.clock_skews_ms:type_name -> syncset.ControlPlaneStatus.ClockSkewsMsEntry
+	0,  // 39: syncset.AdminResponse.error:type_name -> syncset.AdminError
+	17, // 40: syncset.AdminResponse.status:type_name -> syncset.ControlPlaneStatus
+	32, // 41: syncset.ControlPlaneStatus.UnhealthyNodesEntry.value:type_name -> syncset.NodeHealth
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -2090,7 +2105,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

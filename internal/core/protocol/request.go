@@ -33,8 +33,20 @@ const (
 	ConditionExternal
 	// ConditionExternalGTE requires Write.Version to be at least the stored version.
 	ConditionExternalGTE
+	// ConditionForce stores Write.Version whatever the stored version is. It needs cluster version 3.
+	ConditionForce
 	conditionCount
 )
+
+// IsExternal reports whether the write is conditional on a version that the client chose.
+func (c Condition) IsExternal() bool {
+	return c == ConditionExternal || c == ConditionExternalGTE
+}
+
+// SetsVersion reports whether the write stores Write.Version.
+func (c Condition) SetsVersion() bool {
+	return c.IsExternal() || c == ConditionForce
+}
 
 // WriteFlags are the boolean options of a write.
 type WriteFlags uint8

@@ -776,7 +776,9 @@ type NodeHealth struct {
 	// A gateway's service.GatewayReport, as JSON. Nobody can dial a gateway, so the leader keeps it for status requests.
 	GatewayReport []byte `protobuf:"bytes,40,opt,name=gateway_report,json=gatewayReport,proto3" json:"gateway_report,omitempty"`
 	// That timer has recently been late throughout, so the process can stall without warning. Needs cluster version 2.
-	IsShortOfCpu  bool `protobuf:"varint,11,opt,name=is_short_of_cpu,json=isShortOfCpu,proto3" json:"is_short_of_cpu,omitempty"`
+	IsShortOfCpu bool `protobuf:"varint,11,opt,name=is_short_of_cpu,json=isShortOfCpu,proto3" json:"is_short_of_cpu,omitempty"`
+	// The process's clock minus the leader's, or zero if that is within cluster.MaxClockSkew. Needs cluster version 3.
+	ClockSkewMs   int64 `protobuf:"varint,60,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -853,6 +855,13 @@ func (x *NodeHealth) GetIsShortOfCpu() bool {
 	return false
 }
 
+func (x *NodeHealth) GetClockSkewMs() int64 {
+	if x != nil {
+		return x.ClockSkewMs
+	}
+	return 0
+}
+
 var File_session_proto protoreflect.FileDescriptor
 
 const file_session_proto_rawDesc = "" +
@@ -922,7 +931,7 @@ const file_session_proto_rawDesc = "" +
 	"\x15awaited_state_version\x18\x05 \x01(\x04R\x13awaitedStateVersion\x12\x19\n" +
 	"\bis_probe\x18\x06 \x01(\bR\aisProbe\x12*\n" +
 	"\x11suspected_node_id\x18( \x01(\x04R\x0fsuspectedNodeId\x12+\n" +
-	"\x12full_disk_node_ids\x18\x14 \x03(\x04R\x0ffullDiskNodeIds\"\xf5\x01\n" +
+	"\x12full_disk_node_ids\x18\x14 \x03(\x04R\x0ffullDiskNodeIds\"\x99\x02\n" +
 	"\n" +
 	"NodeHealth\x12&\n" +
 	"\x0fis_disk_stalled\x18\x01 \x01(\bR\risDiskStalled\x12 \n" +
@@ -933,7 +942,8 @@ const file_session_proto_rawDesc = "" +
 	"\x13scheduling_delay_ms\x18\n" +
 	" \x01(\rR\x11schedulingDelayMs\x12%\n" +
 	"\x0egateway_report\x18( \x01(\fR\rgatewayReport\x12%\n" +
-	"\x0fis_short_of_cpu\x18\v \x01(\bR\fisShortOfCpuB Z\x1esyncset/internal/core/protocolb\x06proto3"
+	"\x0fis_short_of_cpu\x18\v \x01(\bR\fisShortOfCpu\x12\"\n" +
+	"\rclock_skew_ms\x18< \x01(\x03R\vclockSkewMsB Z\x1esyncset/internal/core/protocolb\x06proto3"
 
 var (
 	file_session_proto_rawDescOnce sync.Once

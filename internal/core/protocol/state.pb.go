@@ -163,7 +163,7 @@ type IndexSettings struct {
 	IsRoutingRequired bool                   `protobuf:"varint,5,opt,name=is_routing_required,json=isRoutingRequired,proto3" json:"is_routing_required,omitempty"`
 	// The mappings as JSON, stored and not enforced.
 	Mappings []byte `protobuf:"bytes,6,opt,name=mappings,proto3" json:"mappings,omitempty"`
-	// Settings that are stored and have no effect, by flat name.
+	// The settings without a field of their own, and the text of index.retention, by flat name.
 	OtherSettings map[string]string `protobuf:"bytes,7,rep,name=other_settings,json=otherSettings,proto3" json:"other_settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// index.retention, or zero if documents never expire.
 	RetentionNs   int64 `protobuf:"varint,8,opt,name=retention_ns,json=retentionNs,proto3" json:"retention_ns,omitempty"`

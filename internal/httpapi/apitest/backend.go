@@ -28,6 +28,7 @@ type Faults struct {
 	// InterceptExecute, if set, replaces Execute.
 	InterceptExecute   func(requests []protocol.Request) error
 	IsControlPlaneDown bool
+	IsClockSkewed      bool
 	// IsRecoveryStalled keeps the copies for a raised number_of_replicas from joining.
 	IsRecoveryStalled bool
 	// UnfencedShard is a shard whose members do not confirm its deletion.
@@ -174,6 +175,13 @@ func (b *Backend) AcquirePermit() {}
 
 // AcquireConnectionPermit implements service.Backend. It never blocks either.
 func (b *Backend) AcquireConnectionPermit() {}
+
+// IsClockSkewed implements service.Backend.
+func (b *Backend) IsClockSkewed() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.faults.IsClockSkewed
+}
 
 // IsDiskFull implements service.Backend.
 func (*Backend) IsDiskFull(protocol.NodeID) bool {

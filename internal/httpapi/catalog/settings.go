@@ -20,12 +20,18 @@ import (
 
 // The index settings that have an effect.
 const (
-	SettingShardCount        = "index.number_of_shards"
-	SettingRoutingShardCount = "index.number_of_routing_shards"
-	SettingReplicaCount      = "index.number_of_replicas"
-	SettingMinInSyncCopies   = "index.min_in_sync_copies"
-	SettingRetention         = "index.retention"
+	SettingShardCount         = "index.number_of_shards"
+	SettingRoutingShardCount  = "index.number_of_routing_shards"
+	SettingReplicaCount       = "index.number_of_replicas"
+	SettingMinInSyncCopies    = "index.min_in_sync_copies"
+	SettingRetention          = "index.retention"
+	SettingVersionTimeUnit    = "index.version_time_unit"
+	SettingDeletionProtection = cluster.SettingDeletionProtection
 )
+
+var effectiveSettings = []string{
+	SettingShardCount, SettingRoutingShardCount, SettingReplicaCount, SettingMinInSyncCopies, SettingRetention, SettingVersionTimeUnit, SettingDeletionProtection,
+}
 
 const (
 	defaultReplicaCount  = 2
@@ -82,7 +88,7 @@ func ParseIndexSettings(object gjson.Result) (Settings, error) {
 	for _, name := range slices.Sorted(maps.Keys(flattened)) {
 		fullName := "index." + strings.TrimPrefix(name, "index.")
 		isInert := slices.ContainsFunc(inertSettingPatterns, func(pattern string) bool { return MatchPattern(pattern, fullName) })
-		if !isInert && !slices.Contains([]string{SettingShardCount, SettingRoutingShardCount, SettingReplicaCount, SettingMinInSyncCopies, SettingRetention}, fullName) {
+		if !isInert && !slices.Contains(effectiveSettings, fullName) {
 			return nil, rest.NewUnsupportedError("setting [%s]", fullName)
 		}
 		if _, isDuplicate := settings[fullName]; isDuplicate {
@@ -190,7 +196,33 @@ func (d *Definition) Resolve(state *cluster.State) (resolved *protocol.IndexSett
 		return nil, err
 	}
 	resolved.IsRoutingRequired, err = isRoutingRequired(d.Mappings)
-	return resolved, err
+	return resolved, cmp.Or(err, validateVersionTimeUnit(state, remaining[SettingVersionTimeUnit]), validateDeletionProtection(state, remaining[SettingDeletionProtection]))
+}
+
+// GetVersionTimeUnit returns the index's index.version_time_unit, or zero if its versions are not times.
+func GetVersionTimeUnit(index *protocol.Index) time.Duration {
+	unit, _ := rest.ParseDuration(index.Settings.OtherSettings[SettingVersionTimeUnit])
+	return unit
+}
+
+func validateVersionTimeUnit(state *cluster.State, text string) error {
+	if text == "" {
+		return nil
+	}
+	if unit, _ := rest.ParseDuration(text); unit <= 0 || unit > time.Second {
+		return rest.NewArgumentError("setting [%s] is [%s], expected a duration from 1nanos to 1s, such as 100micros, or null", SettingVersionTimeUnit, text)
+	}
+	return rest.RequireVersion(state, cluster.VersionClockChecks, "setting ["+SettingVersionTimeUnit+"]")
+}
+
+func validateDeletionProtection(state *cluster.State, text string) error {
+	if text == "" {
+		return nil
+	}
+	if text != "true" && text != "false" {
+		return rest.NewArgumentError("setting [%s] is [%s], expected [true] or [false]", SettingDeletionProtection, text)
+	}
+	return rest.RequireVersion(state, cluster.VersionDeletionProtection, "setting ["+SettingDeletionProtection+"]")
 }
 
 // parseRetention returns zero for an absent setting. The text itself stays among the other settings, so that

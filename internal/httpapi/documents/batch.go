@@ -1,14 +1,10 @@
 package documents
 
 import (
-	"cmp"
-	"net/http"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
 
-	"syncset/internal/core/document"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/rest"
@@ -35,6 +31,8 @@ type item struct {
 	// actionName is the item's name in a _bulk response.
 	actionName string
 
+	// target is the position of indexName in batch.targets.
+	target      int
 	index       *protocol.Index
 	shard       protocol.ShardID
 	isDone      bool
@@ -47,13 +45,16 @@ type item struct {
 type batch struct {
 	items []item
 	// pending holds the items of the current attempt, by shard and then in request order.
-	pending  []pendingItem
-	requests []protocol.Request
-	writes   []protocol.Write
-	reads    []protocol.Read
-	keys     []protocol.Key
-	keyBytes []byte
-	budget   resultBudget
+	pending []pendingItem
+	// targets has one element per index name of the current attempt, and targetPositions finds it.
+	targets         []target
+	targetPositions map[string]int
+	requests        []protocol.Request
+	writes          []protocol.Write
+	reads           []protocol.Read
+	keys            []protocol.Key
+	keyBytes        []byte
+	budget          resultBudget
 }
 
 type pendingItem struct {
@@ -61,7 +62,7 @@ type pendingItem struct {
 	itemIndex int
 }
 
-var batchPool = sync.Pool{New: func() any { return &batch{} }}
+var batchPool = sync.Pool{New: func() any { return &batch{targetPositions: map[string]int{}} }}
 
 func acquireBatch() *batch {
 	return batchPool.Get().(*batch)
@@ -83,6 +84,8 @@ func clearSlice[Element any](slice []Element) []Element {
 
 func (b *batch) resetRequests() {
 	b.pending, b.requests = b.pending[:0], clearSlice(b.requests)
+	b.targets = clearSlice(b.targets)
+	clear(b.targetPositions)
 	b.writes, b.reads, b.keys = clearSlice(b.writes), clearSlice(b.reads), clearSlice(b.keys)
 }
 
@@ -109,15 +112,6 @@ func (i *item) validateKey() error {
 	return nil
 }
 
-// isAllowedCreation authorizes one write of a client that lacks the write role. Neither of the two allowed
-// kinds returns stored content.
-func (i *item) isAllowedCreation(call *rest.Call) bool {
-	isExternallyVersioned := i.write.Action == protocol.ActionIndex &&
-		(i.write.Condition == protocol.ConditionExternal || i.write.Condition == protocol.ConditionExternalGTE)
-	return call.Route.Role == rest.RoleWrite && (i.write.Action == protocol.ActionCreate || isExternallyVersioned) &&
-		call.Principal.IsCreationAllowed(i.indexName, i.id, isExternallyVersioned)
-}
-
 func (i *item) setError(err error) {
 	i.isDone, i.err = true, rest.ToError(err)
 }
@@ -132,6 +126,8 @@ func (i *item) newShardError(status int, errorType, format string, arguments ...
 type operation interface {
 	// createsIndex reports whether the item may create its index.
 	createsIndex(item *item) bool
+	// checkItems follows routeItems. It may fail items and remove them from b.pending, or refuse the whole request.
+	checkItems(indexCatalog *catalog.Catalog, b *batch) error
 	// executePending sends b.pending, and sets isDone except on items whose shard was deleted.
 	executePending(indexCatalog *catalog.Catalog, call *rest.Call, b *batch, deadline time.Time) error
 }
@@ -141,8 +137,9 @@ func (h *handlers) executeItems(call *rest.Call, b *batch, kind operation) error
 	defer b.countItems(call)
 	deadline := call.GetDeadline()
 	for attempt := range maxAttemptCount {
-		if h.routeItems(call, b, kind, deadline); len(b.pending) == 0 {
-			return nil
+		h.routeItems(call, b, kind, deadline)
+		if err := kind.checkItems(h.catalog, b); err != nil || len(b.pending) == 0 {
+			return err
 		}
 		err := kind.executePending(h.catalog, call, b, deadline)
 		if err != nil && attempt == 0 {
@@ -178,73 +175,6 @@ func (b *batch) countItems(call *rest.Call) {
 			call.CountItem(errItemUnfinished)
 		}
 	}
-}
-
-// routeItems authorizes the unfinished items, finds their shards and fills b.pending.
-func (h *handlers) routeItems(call *rest.Call, b *batch, kind operation, deadline time.Time) {
-	b.resetRequests()
-	type lookup struct {
-		indexName    string
-		createsIndex bool
-	}
-	var failedLookups map[lookup]error
-	var index *protocol.Index
-	var hasRole, hasCheckedCatalog bool
-	var checkError error
-	for itemIndex := range b.items {
-		item := &b.items[itemIndex]
-		if item.isDone {
-			continue
-		}
-		if index == nil || index.Name != item.indexName {
-			index, hasRole = h.catalog.GetOpenIndex(item.indexName), call.IsAllowed(item.indexName)
-		}
-		if !hasRole && !item.isAllowedCreation(call) {
-			item.setError(call.NewForbiddenError(item.indexName))
-			continue
-		}
-		if item.routing == "" && index.GetSettings().GetIsRoutingRequired() {
-			// No shard will see this item, so none would reveal that another index has taken the name.
-			if !hasCheckedCatalog {
-				_, checkError = h.catalog.ConfirmIndexList(deadline)
-			}
-			if hasCheckedCatalog = true; checkError != nil {
-				item.setError(checkError)
-				continue
-			}
-			index = h.catalog.GetOpenIndex(item.indexName)
-		}
-		if index == nil {
-			key := lookup{item.indexName, hasRole && kind.createsIndex(item)}
-			err := failedLookups[key]
-			if err == nil && key.createsIndex {
-				index, err = h.catalog.EnsureIndex(item.indexName, deadline)
-			} else if err == nil {
-				index, err = h.catalog.FindIndex(item.indexName, deadline)
-			}
-			if err != nil {
-				if failedLookups == nil {
-					failedLookups = map[lookup]error{}
-				}
-				failedLookups[key] = err
-				item.setError(err)
-				continue
-			}
-		}
-		if item.routing == "" && index.Settings.IsRoutingRequired {
-			item.setError(rest.NewError(http.StatusBadRequest, "routing_missing_exception", "routing is required for [%s]/[%s]", index.Name, item.id).
-				AddDetail("index", index.Name).AddDetail("index_uuid", "_na_"))
-			continue
-		}
-		keyStart := len(b.keyBytes)
-		b.keyBytes = protocol.AppendKey(b.keyBytes, item.routing, item.id)
-		item.write.Key = protocol.ViewKey(b.keyBytes[keyStart:])
-		item.index, item.shard = index, document.GetShardID(index, item.write.Key.GetRouting())
-		b.pending = append(b.pending, pendingItem{item.shard, itemIndex})
-	}
-	slices.SortFunc(b.pending, func(left, right pendingItem) int {
-		return cmp.Or(cmp.Compare(left.shard, right.shard), cmp.Compare(left.itemIndex, right.itemIndex))
-	})
 }
 
 // iterateShardRanges yields the bounds of each run of b.pending that has one shard.

@@ -31,11 +31,11 @@ func (h *handlers) handleBulk(call *rest.Call) error {
 	if err := parseBulkBody(call, b); err != nil {
 		return err
 	}
-	isGroup, err := h.checkAtomicGroup(call, b.items)
+	writes, err := h.checkAtomicGroup(call, b.items)
 	if err != nil {
 		return err
 	}
-	if err := h.executeItems(call, b, writeOperation{isGroup}); err != nil {
+	if err := h.executeItems(call, b, writes); err != nil {
 		return err
 	}
 

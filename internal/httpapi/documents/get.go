@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/jsonvalue"
 	"syncset/internal/httpapi/rest"
 )
@@ -17,10 +18,14 @@ func parseReadParameters(call *rest.Call) (*fieldSelection, error) {
 }
 
 // setExpectedVersion makes a read fail with a 409 unless the document has the version in options.
-func (i *item) setExpectedVersion(options *writeOptions) {
+func (i *item) setExpectedVersion(options *writeOptions) error {
+	if options.versionType == "force" {
+		return rest.NewArgumentError("[version_type] is [force], which applies only to a write")
+	}
 	if options.version.isSet {
 		i.write.Condition, i.write.Version = protocol.ConditionExternal, options.version.value
 	}
+	return nil
 }
 
 func (h *handlers) executeGet(call *rest.Call, writeResponse func(*rest.Call, *item) error) error {
@@ -29,11 +34,10 @@ func (h *handlers) executeGet(call *rest.Call, writeResponse func(*rest.Call, *i
 	item := b.addItem(call.GetVariable("index"), call.GetVariable("id"), call.GetParameter("routing"))
 	options, optionError := parseOptionParameters(call)
 	selection, selectionError := parseReadParameters(call)
-	if err := cmp.Or(optionError, selectionError, item.validateKey()); err != nil {
+	if err := cmp.Or(optionError, selectionError, item.validateKey(), item.setExpectedVersion(&options)); err != nil {
 		return err
 	}
 	item.selection = selection
-	item.setExpectedVersion(&options)
 	if err := h.executeItems(call, b, readOperation{}); err != nil {
 		return err
 	}
@@ -87,4 +91,8 @@ func appendGetResult(output []byte, item *item) []byte {
 		output = jsonvalue.AppendString(output, `,"_routing":`, item.write.Key.GetRouting())
 	}
 	return append(item.selection.appendMembers(append(output, `,"found":true`...), item.index, stored.Source), '}')
+}
+
+func (readOperation) checkItems(*catalog.Catalog, *batch) error {
+	return nil
 }

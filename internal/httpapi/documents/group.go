@@ -2,23 +2,58 @@ package documents
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/rest"
 )
 
-// checkAtomicGroup reports whether a parsed _bulk commits as one atomic group. With atomic=true, it
-// refuses any other _bulk.
-func (h *handlers) checkAtomicGroup(call *rest.Call, items []item) (isGroup bool, err error) {
+// checkAtomicGroup decides whether a parsed _bulk commits as one atomic group. With atomic=true, it
+// refuses any other _bulk, and one with an invalid or forbidden item, before an index is created for it.
+func (h *handlers) checkAtomicGroup(call *rest.Call, items []item) (writeOperation, error) {
 	violation := findGroupViolation(items, len(call.Body))
 	if !call.GetBool("atomic", false) {
-		return violation == "", call.GetParameterError()
+		return writeOperation{isGroup: violation == ""}, call.GetParameterError()
 	}
 	if violation != "" {
-		return false, rest.NewArgumentError("[atomic] is true, but %s; nothing was applied", violation)
+		return writeOperation{}, rest.NewArgumentError("[atomic] is true, but %s; nothing was applied", violation)
 	}
-	return true, nil
+	for i := range items {
+		if err := cmp.Or(items[i].authorize(call, call.IsAllowed(items[i].indexName)), items[i].err); err != nil {
+			return writeOperation{}, newGroupRefusal(i, err)
+		}
+	}
+	return writeOperation{isGroup: true, requiresValidItems: true}, nil
+}
+
+// checkGroup handles the items that routeItems has failed. A missing index is the result of every item.
+func (o writeOperation) checkGroup(b *batch) error {
+	for i := range b.items {
+		switch failure := b.items[i].err; {
+		case failure == nil || failure.Status == http.StatusNotFound || failure.Type == versionAheadErrorType:
+		case failure.Status >= http.StatusInternalServerError || failure.Status == http.StatusTooManyRequests:
+			// The item may be valid, and its retry would be no part of the group.
+			for _, pending := range b.pending {
+				b.items[pending.itemIndex].setError(failure)
+			}
+			b.pending = b.pending[:0]
+			return nil
+		case o.requiresValidItems:
+			return newGroupRefusal(i, failure)
+		}
+	}
+	return nil
+}
+
+// newGroupRefusal returns the 400 or 403 for a request with atomic=true whose item failed.
+func newGroupRefusal(itemIndex int, failure *rest.Error) *rest.Error {
+	refusal := *failure
+	if refusal.Status != http.StatusForbidden {
+		refusal.Status = http.StatusBadRequest
+	}
+	refusal.Reason = fmt.Sprintf("[atomic] is true, but item [%d] is refused: %s; nothing was applied", itemIndex, failure.Reason)
+	return &refusal
 }
 
 // findGroupViolation names the rule of atomic groups that a _bulk breaks, or returns "".

@@ -91,6 +91,5 @@ func parseMultiGetDocument(call *rest.Call, item *item, object gjson.Result) (er
 			return err
 		}
 	}
-	item.setExpectedVersion(&options)
-	return nil
+	return item.setExpectedVersion(&options)
 }

@@ -71,12 +71,29 @@ func isRefreshRequested(call *rest.Call) bool {
 	return isPresent && (refresh == "" || refresh == "true")
 }
 
-type writeOperation struct{ isGroup bool }
+type writeOperation struct {
+	isGroup bool
+	// requiresValidItems is atomic=true.
+	requiresValidItems bool
+}
 
 // createsIndex is false for a delete, unless its tombstone must hold an external version.
 func (writeOperation) createsIndex(item *item) bool {
-	return item.write.Action != protocol.ActionDelete ||
-		item.write.Condition == protocol.ConditionExternal || item.write.Condition == protocol.ConditionExternalGTE
+	return item.write.Action != protocol.ActionDelete || item.write.Condition.SetsVersion()
+}
+
+func (o writeOperation) checkItems(indexCatalog *catalog.Catalog, b *batch) error {
+	b.pending = slices.DeleteFunc(b.pending, func(pending pendingItem) bool {
+		item := &b.items[pending.itemIndex]
+		if err := checkVersion(indexCatalog, item); err != nil {
+			item.setError(err)
+		}
+		return item.isDone
+	})
+	if o.isGroup {
+		return o.checkGroup(b)
+	}
+	return nil
 }
 
 func (o writeOperation) executePending(indexCatalog *catalog.Catalog, call *rest.Call, b *batch, deadline time.Time) error {

@@ -55,8 +55,8 @@ func (o *writeOptions) setOption(name, value string) (isKnown bool, err error) {
 	case "retry_on_conflict": // An update is atomic on the primary, so it never needs a retry.
 		err = new(optionalNumber).parseText(name, value)
 	case "version_type":
-		if o.versionType = value; value != "internal" && value != "external" && value != "external_gt" && value != "external_gte" {
-			err = rest.NewArgumentError("[version_type] is [%s], expected [internal], [external] or [external_gte]", value)
+		if o.versionType = value; value != "internal" && value != "external" && value != "external_gt" && value != "external_gte" && value != "force" {
+			err = rest.NewArgumentError("[version_type] is [%s], expected [internal], [external], [external_gte] or [force]", value)
 		}
 	case "op_type":
 		if o.isCreate = value == "create"; !o.isCreate && value != "index" {
@@ -156,8 +156,11 @@ func setCondition(write *protocol.Write, options *writeOptions, isBulkItem bool)
 		return rest.NewValidationError("[version] and an external [version_type] require each other. to compare and set, use [if_seq_no] and [if_primary_term]")
 	case hasVersion:
 		write.Condition, write.Version = protocol.ConditionExternal, options.version.value
-		if options.versionType == "external_gte" {
+		switch options.versionType {
+		case "external_gte":
 			write.Condition = protocol.ConditionExternalGTE
+		case "force":
+			write.Condition = protocol.ConditionForce
 		}
 	case !options.ifSeqNo.isSet || options.ifPrimaryTerm.value == 0:
 		return rest.NewValidationError("[if_seq_no] and a positive [if_primary_term] require each other")

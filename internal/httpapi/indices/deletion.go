@@ -33,6 +33,10 @@ func (h *handlers) handleDelete(call *rest.Call) error {
 	var names []string
 	var requests []*protocol.AdminRequest
 	for _, index := range indices {
+		// The control plane checks this too, but for one index at a time.
+		if err := state.CheckDeletion(index); err != nil {
+			return rest.NewArgumentError("%v", err)
+		}
 		names = append(names, index.Name)
 		requests = append(requests, &protocol.AdminRequest{Operation: &protocol.AdminRequest_DeleteIndex{DeleteIndex: index.Uuid}})
 	}

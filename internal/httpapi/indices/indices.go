@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"strings"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -66,16 +67,29 @@ func (h *handlers) commitChanges(call *rest.Call, requests []*protocol.AdminRequ
 	const maxConcurrentChanges = 64
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentChanges)
+	var changedCount atomic.Int64
 	deadline := call.GetDeadline()
 	for _, request := range requests {
 		group.Go(func() error {
-			if _, err := h.catalog.SendAdminRequest(deadline, request); !catalog.IsRefusal(err, protocol.AdminError_ADMIN_ERROR_NOT_FOUND) {
-				return err
+			_, err := h.catalog.SendAdminRequest(deadline, request)
+			if err == nil {
+				changedCount.Add(1)
+			} else if catalog.IsRefusal(err, protocol.AdminError_ADMIN_ERROR_NOT_FOUND) {
+				return nil
 			}
-			return nil
+			return err
 		})
 	}
-	return group.Wait()
+	err := group.Wait()
+	return describePartialChange(int(changedCount.Load()), err)
+}
+
+// describePartialChange replaces an error that would mean "not applied" if the request has changed other indices.
+func describePartialChange(changedCount int, err error) error {
+	if err == nil || changedCount == 0 {
+		return err
+	}
+	return rest.NewUnknownOutcomeError("the request was applied in part, with %d changes, and then failed: %s", changedCount, rest.ToError(err).Reason)
 }
 
 // handleRefresh has no work to do, because every read sees all acknowledged writes.

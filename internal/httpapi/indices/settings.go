@@ -2,6 +2,7 @@ package indices
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"slices"
 	"strconv"
@@ -100,40 +101,59 @@ func (h *handlers) mergeSettings(index *protocol.Index, changes catalog.Settings
 			definition.Settings[name] = value
 		}
 	}
-	return definition.Resolve(h.catalog.GetState())
+	state := h.catalog.GetState()
+	settings, err := definition.Resolve(state)
+	if err != nil {
+		return nil, err
+	}
+	// The control plane checks this too, but for one index at a time.
+	if err := state.CheckRetentionChange(index, settings); err != nil {
+		return nil, rest.NewArgumentError("%v", err)
+	}
+	return settings, nil
 }
 
 // settingsUpdate returns the new settings and mappings of an index.
 type settingsUpdate func(*protocol.Index) (*protocol.IndexSettings, error)
 
-// updateIndices validates the update for every index of the call before it changes any.
+// updateIndices validates the update for every index of the call before it changes any. If one is deleted
+// meanwhile, it expands the call's expression again, so that a change to it is never acknowledged.
 func (h *handlers) updateIndices(call *rest.Call, update settingsUpdate) ([]*protocol.Index, error) {
-	indices, err := h.expandCurrentIndices(call)
-	for i := 0; i < len(indices) && err == nil; i++ {
-		_, err = update(indices[i])
+	for changedCount := 0; ; {
+		indices, err := h.expandCurrentIndices(call)
+		for i := 0; i < len(indices) && err == nil; i++ {
+			_, err = update(indices[i])
+		}
+		for i := 0; i < len(indices) && err == nil; i++ {
+			if err = h.updateIndex(call, indices[i], update); err == nil {
+				changedCount++
+			}
+		}
+		if !errors.Is(err, errIndexDeleted) {
+			return indices, describePartialChange(changedCount, err)
+		}
 	}
-	for i := 0; i < len(indices) && err == nil; i++ {
-		err = h.updateIndex(call, indices[i], update)
-	}
-	return indices, err
 }
+
+var errIndexDeleted = errors.New("the index was deleted")
 
 // updateIndex calls update again after a concurrent change, which it would otherwise undo.
 func (h *handlers) updateIndex(call *rest.Call, index *protocol.Index, update settingsUpdate) error {
-	for ; index != nil; index = h.catalog.GetState().FindIndexByUUID(index.Uuid) {
-		settings, err := update(index)
+	for current := index; current != nil && current.Deletion == nil; current = h.catalog.GetState().FindIndexByUUID(index.Uuid) {
+		settings, err := update(current)
 		if err != nil {
 			return err
 		}
-		err = h.commitChanges(call, []*protocol.AdminRequest{{
+		_, err = h.catalog.SendAdminRequest(call.GetDeadline(), &protocol.AdminRequest{
 			Operation:        &protocol.AdminRequest_UpdateIndex{UpdateIndex: &protocol.Index{Uuid: index.Uuid, Settings: settings}},
-			ExpectedSettings: index.Settings,
-		}})
-		if !catalog.IsRefusal(err, protocol.AdminError_ADMIN_ERROR_CONFLICT) {
+			ExpectedSettings: current.Settings,
+		})
+		if !catalog.IsRefusal(err, protocol.AdminError_ADMIN_ERROR_CONFLICT) && !catalog.IsRefusal(err, protocol.AdminError_ADMIN_ERROR_NOT_FOUND) {
 			return err
 		}
 	}
-	return nil
+	_, err := h.catalog.RefreshAfterDeletion(index.Name, call.GetDeadline())
+	return cmp.Or(err, errIndexDeleted)
 }
 
 // waitForMinimums reports whether every shard of indices enforces its min_in_sync_copies by the deadline.

@@ -165,7 +165,7 @@ func buildStatus(view *cluster.Observation, controlPlane *protocol.ControlPlaneS
 	status.setHealth(view.HasLeader && status.Leader != "" && state.ClusterID != "", failureProblems, failurePercentage)
 	// Causes precede their effects, so that the first remedy is the one to apply.
 	status.Problems = slices.Concat(status.findLeaderProblems(view.HasLeader), status.findNodeProblems(), restoreProblems, status.findShardProblems(), failureProblems,
-		status.findControllerProblems(), findDeletionProblems(state), findSnapshotProblems(state, reports), findStalledRecoveries(state, reports),
+		status.findControllerProblems(), findClockProblems(controlPlane), findDeletionProblems(state), findSnapshotProblems(state, reports), findStalledRecoveries(state, reports),
 		findSalvageableCopies(state, reports))
 	if status.Problems == nil {
 		status.Problems = []Problem{}

@@ -1,0 +1,139 @@
+package documents
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"syncset/internal/core/document"
+	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/rest"
+)
+
+// target is what the items with one index name share in one attempt. The name is resolved once, because a
+// concurrent deletion could otherwise split an atomic group over two indices, or reorder the writes of one key.
+type target struct {
+	name string
+	// hasRole is set if the client has the route's role on the index.
+	hasRole bool
+	// isUsed, createsIndex and lacksRouting are set if they hold for any authorized item.
+	isUsed, createsIndex, lacksRouting bool
+
+	index *protocol.Index
+	// err fails all items, and routingCheckError those without routing.
+	err, routingCheckError error
+}
+
+// routeItems authorizes the unfinished items, finds their shards and fills b.pending.
+func (h *handlers) routeItems(call *rest.Call, b *batch, kind operation, deadline time.Time) {
+	b.resetRequests()
+	b.collectTargets(call, kind)
+	h.resolveTargets(b.targets, deadline)
+	for itemIndex := range b.items {
+		item := &b.items[itemIndex]
+		if item.isDone {
+			continue
+		}
+		if err := b.targets[item.target].checkItem(item); err != nil {
+			item.setError(err)
+			continue
+		}
+		keyStart := len(b.keyBytes)
+		b.keyBytes = protocol.AppendKey(b.keyBytes, item.routing, item.id)
+		item.write.Key, item.index = protocol.ViewKey(b.keyBytes[keyStart:]), b.targets[item.target].index
+		item.shard = document.GetShardID(item.index, item.write.Key.GetRouting())
+		b.pending = append(b.pending, pendingItem{item.shard, itemIndex})
+	}
+	slices.SortFunc(b.pending, func(left, right pendingItem) int {
+		return cmp.Or(cmp.Compare(left.shard, right.shard), cmp.Compare(left.itemIndex, right.itemIndex))
+	})
+}
+
+// collectTargets fills b.targets, and fails the forbidden items.
+func (b *batch) collectTargets(call *rest.Call, kind operation) {
+	position := 0
+	for i := range b.items {
+		item := &b.items[i]
+		if item.isDone {
+			continue
+		}
+		if len(b.targets) == 0 || b.targets[position].name != item.indexName {
+			position = b.ensureTarget(call, item.indexName)
+		}
+		target := &b.targets[position]
+		if err := item.authorize(call, target.hasRole); err != nil {
+			item.setError(err)
+			continue
+		}
+		item.target, target.isUsed = position, true
+		target.createsIndex = target.createsIndex || target.hasRole && kind.createsIndex(item)
+		target.lacksRouting = target.lacksRouting || item.routing == ""
+	}
+}
+
+// ensureTarget keeps the first target out of the map, which most requests therefore never touch.
+func (b *batch) ensureTarget(call *rest.Call, name string) (position int) {
+	position, isKnown := b.targetPositions[name]
+	if isKnown || len(b.targets) > 0 && b.targets[0].name == name {
+		return position
+	}
+	if len(b.targets) > 0 {
+		b.targetPositions[name] = len(b.targets)
+	}
+	b.targets = append(b.targets, target{name: name, hasRole: call.IsAllowed(name)})
+	return len(b.targets) - 1
+}
+
+// authorize also admits two kinds of write from a client that lacks the route's role. Neither returns stored content.
+func (i *item) authorize(call *rest.Call, hasRole bool) *rest.Error {
+	if i.write.Condition == protocol.ConditionForce && call.Principal != nil && !call.Principal.IsAllowed(rest.RoleAdmin, i.indexName) {
+		return rest.NewError(http.StatusForbidden, "security_exception", "[version_type=force] requires role [%s] on [%s]", rest.RoleAdmin, i.indexName)
+	}
+	isExternallyVersioned := i.write.Action == protocol.ActionIndex && i.write.Condition.IsExternal()
+	if hasRole || call.Route.Role == rest.RoleWrite && (i.write.Action == protocol.ActionCreate || isExternallyVersioned) &&
+		call.Principal.IsCreationAllowed(i.indexName, i.id, isExternallyVersioned) {
+		return nil
+	}
+	return call.NewForbiddenError(i.indexName)
+}
+
+func (h *handlers) resolveTargets(targets []target, deadline time.Time) {
+	var confirmIndexList func() error
+	for i := range targets {
+		target := &targets[i]
+		if !target.isUsed {
+			continue
+		}
+		target.index = h.catalog.GetOpenIndex(target.name)
+		if target.lacksRouting && target.index.GetSettings().GetIsRoutingRequired() {
+			// No shard will see such an item, so none would reveal that another index has taken the name.
+			if confirmIndexList == nil {
+				confirmIndexList = sync.OnceValue(func() error {
+					_, err := h.catalog.ConfirmIndexList(deadline)
+					return err
+				})
+			}
+			target.routingCheckError = confirmIndexList()
+			target.index = h.catalog.GetOpenIndex(target.name)
+		}
+		if target.index == nil && target.createsIndex {
+			target.index, target.err = h.catalog.EnsureIndex(target.name, deadline)
+		} else if target.index == nil {
+			target.index, target.err = h.catalog.FindIndex(target.name, deadline)
+		}
+	}
+}
+
+// checkItem returns why an item of the resolved target cannot be sent.
+func (t *target) checkItem(item *item) error {
+	switch {
+	case t.err != nil || item.routing != "" || !t.index.Settings.IsRoutingRequired:
+		return t.err
+	case t.routingCheckError != nil:
+		return t.routingCheckError
+	}
+	return rest.NewError(http.StatusBadRequest, "routing_missing_exception", "routing is required for [%s]/[%s]", t.index.Name, item.id).
+		AddDetail("index", t.index.Name).AddDetail("index_uuid", "_na_")
+}

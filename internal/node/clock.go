@@ -1,0 +1,6 @@
+package node
+
+// IsClockSkewed implements service.Backend.
+func (n *Node) IsClockSkewed() bool {
+	return n.control.IsClockSkewed()
+}
