@@ -27,3 +27,15 @@ If the command is interrupted after the first step, the cluster is not finalized
 the nodes first, rolls everything back, upgrades the controllers first, and finalizes. Each direction also rebuilds a wiped node from the other release.
 The first run took 87 s with the build, on a shared machine: 0 lost, 0 stale, 0 abandoned, and a longest wait of 50 ms. Every wait in it is on a condition.
 It does not force a snapshot transfer between releases, because the small log retention that would cause one triggers a known fault of the released binary.
+
+## Version 3: named versions
+
+`IsUpgradeFinalized` meant "at `LatestVersion`", at 42 call sites. Raising that constant would have switched off retention, snapshots and the feed
+in every running cluster until its next finalization, and changed the replay of committed Raft entries.
+
+| Question | Options | Choice |
+|---|---|---|
+| How does a feature ask? | One number per feature, as Pebble has; one per release, with named aliases | The second. Operators finalize once per release, so further numbers would be states that nobody runs or tests |
+| The 42 checks for version 2 | Rename them; delete them | Delete all but those in `core/cluster` that a Raft log of version 1 replays. A cluster no longer serves at version 1; see [One engine](one-engine.md) |
+| Gateways of the previous release | Ignore them; make finalization wait | Wait. They are not in the state, and one that receives `required_version` 3 exits. The leader checks its sessions. A gateway that is disconnected at that moment is refused by the wire version later |
+| A new command against an old node | Trust its 200 | That node's leader answers "already finalized" for version 2, and the command printed "The cluster version is 3". The response now carries the version |

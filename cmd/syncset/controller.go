@@ -48,7 +48,7 @@ func newControllerCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.Name, "name", "", "name, unique among the controllers (required)")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "data directory (required)")
-	flags.BoolVar(&options.ConvertsVersion1, "convert-version-1", false, "convert a data directory of version 1 after a full stop; a rollback is then impossible")
+	addConversionFlag(flags, &options.ConvertsVersion1)
 	flags.StringVar(&options.ListenAddress, "listen", "127.0.0.1:9400", "HOST:PORT for nodes and other controllers")
 	flags.StringVar(&options.AdvertiseAddress, "advertise", "", "HOST:PORT that other processes dial (default: --listen)")
 	flags.DurationVar(&options.ElectionTimeout, "election-timeout", controller.DefaultElectionTimeout, "silence of the leader after which another is elected")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/tools/admin"
@@ -21,4 +22,8 @@ func newFinalizeUpgradeCommand() *cobra.Command {
 	return bindOperation(command, time.Minute, func(ctx context.Context, operator admin.Operator, _ []string) (string, error) {
 		return fmt.Sprintf("The cluster version is %d.", cluster.LatestVersion), operator.FinalizeUpgrade(ctx)
 	})
+}
+
+func addConversionFlag(flags *pflag.FlagSet, convertsVersion1 *bool) {
+	flags.BoolVar(convertsVersion1, "convert-version-1", false, "convert a data directory of version 1 after a full stop; a rollback is then impossible")
 }

@@ -34,7 +34,6 @@ var (
 	benchmarkMemoryMiB      = flag.Int64("engine.memory-mib", 512, "the node's memory budget, of which the engine gets 55%")
 	benchmarkDocumentSize   = flag.Int("engine.document-size", 2000, "bytes per document in BenchmarkDeletes")
 	benchmarkReadCount      = flag.Int("engine.reads", 100_000, "operations per measurement of reads")
-	benchmarkIsReleased     = flag.Bool("engine.released", false, "use the released format; needs -engine.partitions=0")
 )
 
 const (
@@ -109,9 +108,7 @@ func openBenchmarkEngine(b *testing.B, directory string) *benchmarkEngine {
 		FS: e.fileSystem, Directory: directory, MemoryBudget: *benchmarkMemoryMiB << 20 * 55 / 100,
 		Logger: slog.Default(), OnFailure: func(err error) { panic(err) },
 	})
-	if requireNoError(b, err); !*benchmarkIsReleased {
-		e.EnablePartitions()
-	}
+	requireNoError(b, err)
 	b.Cleanup(func() { debug.SetMemoryLimit(previousLimit); _ = e.Close() })
 	return e
 }

@@ -30,9 +30,7 @@ const (
 // WaitForChecksum, so an entry that is applied again after a restart reads nothing.
 type checksumJob struct {
 	seqNo uint64
-	// kind is the Version of the entry.
-	kind uint64
-	view view
+	view  view
 	// cancel is nil until the job is started.
 	cancel context.CancelFunc
 	// done is closed once the fields below it are set.
@@ -105,7 +103,7 @@ func (r *checksumRegistry) addJob(copyID protocol.CopyID, entry *protocol.Entry,
 		r.discardJob(jobs[0])
 		jobs = slices.Delete(jobs, 0, 1)
 	}
-	r.jobs[copyID] = append(jobs, &checksumJob{seqNo: entry.SeqNo, kind: entry.Version, view: v, done: make(chan struct{})})
+	r.jobs[copyID] = append(jobs, &checksumJob{seqNo: entry.SeqNo, view: v, done: make(chan struct{})})
 	r.pinnedSize += v.pinnedSize
 	r.idleTimer.Reset(checksumIdleTimeout)
 	r.closeChanged(copyID)
@@ -136,7 +134,7 @@ func (r *checksumRegistry) startJob(copyID protocol.CopyID, seqNo uint64) (*chec
 
 func (r *checksumRegistry) runJob(ctx context.Context, job *checksumJob) {
 	if job.err = r.slots.Acquire(ctx, 1); job.err == nil {
-		job.hash, job.documentCount, job.err = job.view.computeChecksum(ctx, job.kind)
+		job.hash, job.documentCount, job.err = job.view.computeChecksum(ctx)
 		r.slots.Release(1)
 	}
 	if errors.Is(job.err, context.Canceled) {

@@ -43,13 +43,3 @@ func TestRestoredCopyHasEveryAppliedEntry(t *testing.T) {
 	requireNoError(t, e.Close())
 	m.checkContents(t, openTestEngine(t, disk, 0), 1)
 }
-
-func testQuarantinedCopyIsNeverRestored(t *testing.T) {
-	disk, _ := createClosedStore(t)
-	requireNoError(t, disk.Remove(listTablePaths(t, disk)[0]))
-	for range 2 {
-		e := openTestEngine(t, disk, 0)
-		requireEqual(t, "RestoreCopy", e.RestoreCopy(2), false)
-		requireNoError(t, e.Close())
-	}
-}

@@ -136,10 +136,7 @@ func countStoredRecords(t *testing.T, e *testEngine, copyID protocol.CopyID) (re
 
 func TestPurgeRemovesTombstonesFromDisk(t *testing.T) {
 	e, m := openEngineWithCopy(t, 0)
-	idFormat := "%d"
-	if !isReleasedFormat(t) {
-		idFormat = "%0100d" // A partition is cleaned only once it has 256 KiB of garbage.
-	}
+	const idFormat = "%0100d" // A partition is cleaned only once it has 256 KiB of garbage.
 	for _, source := range [][]byte{[]byte("{}"), nil} {
 		for i := range 2500 {
 			e.Apply(1, m.appendWrite(protocol.NewKey("", fmt.Sprintf(idFormat, i)), source))
@@ -225,10 +222,8 @@ func TestChecksumRetentionIsBounded(t *testing.T) {
 
 func createSnapshot(t testing.TB) ([]byte, *model) {
 	e, m := openEngineWithCopy(t, 0)
-	if !isReleasedFormat(t) {
-		e.Apply(1, m.appendRandomEntries(rand.New(rand.NewPCG(1, 0)), 2))
-		e.flushThrough(t, 1, 2)
-	}
+	e.Apply(1, m.appendRandomEntries(rand.New(rand.NewPCG(1, 0)), 2))
+	e.flushThrough(t, 1, 2)
 	e.Apply(1, m.appendRandomEntries(rand.New(rand.NewPCG(2, 0)), 8))
 	var snapshot bytes.Buffer
 	requireNoError(t, e.WriteSnapshot(1, &snapshot))
@@ -273,32 +268,34 @@ func TestInvalidSnapshotLeavesCopyEmpty(t *testing.T) {
 	requireErrorIs(t, err, ErrCopyNotEmpty)
 	m.checkContents(t, e, 1)
 	requireNoError(t, e.getFailure())
-	if !isReleasedFormat(t) {
-		waitUntil(t, "only the installed tables remain", func() bool { return len(listTablePaths(t, e.options.FS)) == 2 })
-	}
-	staged, err := e.options.FS.List(testDirectory + "/staging")
-	requireNoError(t, err)
-	requireEqual(t, "number of staged files", len(staged), 0)
+	waitUntil(t, "only the installed tables remain", func() bool { return len(listTablePaths(t, e.options.FS)) == 2 })
 }
 
-// FuzzInstallSnapshot mutates the decompressed stream, so that its checksums are valid.
+// FuzzInstallSnapshot mutates the decompressed record stream, so that its checksums are valid.
 func FuzzInstallSnapshot(f *testing.F) {
-	snapshot, _ := createSnapshot(f)
-	decompressed, err := io.ReadAll(s2.NewReader(bytes.NewReader(snapshot)))
+	source, m := openEngineWithCopy(f, 0)
+	source.Apply(1, m.appendRandomEntries(rand.New(rand.NewPCG(2, 0)), 8))
+	var snapshot bytes.Buffer
+	requireNoError(f, source.WriteSnapshot(1, &snapshot))
+	manifest, err := storage.ReadManifest(&snapshot)
+	requireNoError(f, err)
+	decompressed, err := io.ReadAll(s2.NewReader(&snapshot))
 	requireNoError(f, err)
 	f.Add(decompressed)
 	f.Add(decompressed[:len(decompressed)/2])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var stream bytes.Buffer
-		writer := s2.NewWriter(&stream, s2.WriterConcurrency(1), s2.WriterBlockSize(streamBlockSize))
+		stream := bytes.NewBuffer(manifest.Encode())
+		writer := s2.NewWriter(stream, s2.WriterConcurrency(1), s2.WriterBlockSize(streamBlockSize))
 		requireNoError(t, errors.Join(writer.EncodeBuffer(data), writer.Close()))
 		e, _ := openEngineWithCopy(t, 0)
-		_, installError := e.InstallSnapshot(1, &stream)
+		_, installError := e.InstallSnapshot(1, stream)
 		result, err := e.Read(1, exportAll)
 		requireNoError(t, errors.Join(err, e.getFailure()))
-		documentCount, _ := e.GetCopyStats(1)
-		if uint64(len(result.Documents)) != documentCount || installError != nil && documentCount != 0 {
+		if documentCount, _ := e.GetCopyStats(1); installError != nil && (documentCount != 0 || len(result.Documents) != 0) {
 			t.Fatalf("documentCount=%d with %d documents after error %v", documentCount, len(result.Documents), installError)
+		}
+		if bytes.Equal(data, decompressed) {
+			m.checkContents(t, e, 1)
 		}
 	})
 }

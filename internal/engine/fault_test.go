@@ -11,7 +11,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -44,14 +43,6 @@ type crashImage struct {
 // TestCrashAtEverySyncPoint crashes before each fsync, deletion, renaming and catalog write of a run with a
 // first start, flushes, merges, purges, expiries, a snapshot installation and a drop.
 func TestCrashAtEverySyncPoint(t *testing.T) {
-	checkCrashAtEverySyncPoint(t, -1)
-}
-
-func testCrashAtEverySyncPointOfAConversion(t *testing.T) {
-	checkCrashAtEverySyncPoint(t, 3)
-}
-
-func checkCrashAtEverySyncPoint(t *testing.T, finalizationRound int) {
 	const droppedCopy, installedCopy = 2, 3
 	random, crashRandom := rand.New(rand.NewPCG(1, 0)), rand.New(rand.NewPCG(2, 0))
 	disk := newTestDisk()
@@ -77,12 +68,9 @@ func checkCrashAtEverySyncPoint(t *testing.T, finalizationRound int) {
 	})), 0)
 	running.Store(e)
 	models := map[protocol.CopyID]*model{1: newModel(nil), droppedCopy: newModel(nil)}
+	models[1].hasRetention = true
 	for round := range 10 {
-		if !isReleasedFormat(t) && round == 0 || round == finalizationRound {
-			e.EnablePartitions()
-			models[1].hasRetention = true
-		}
-		if m := models[1]; m.hasRetention && round%3 == 2 {
+		if m := models[1]; round%3 == 2 {
 			e.Apply(1, m.closePartition())
 			e.Apply(1, m.expirePartitions(m.closeSeqNos[max(len(m.closeSeqNos)-2, 0)]))
 		}
@@ -126,9 +114,6 @@ func checkCrashAtEverySyncPoint(t *testing.T, finalizationRound int) {
 // TestFailedSyncStopsFlushing fails each fsync of a flush in turn.
 func TestFailedSyncStopsFlushing(t *testing.T) {
 	syncCount := int64(4) // The table, the manifest, and the directory before and after its renaming.
-	if isReleasedFormat(t) {
-		syncCount = 5
-	}
 	for failingIndex := range syncCount {
 		t.Run(fmt.Sprint("fsync=", failingIndex), func(t *testing.T) {
 			disk, m := newTestDisk(), newModel(nil)
@@ -161,9 +146,6 @@ func TestFullDiskRaisesPressureAndLosesNothing(t *testing.T) {
 		"create":  func(operation errorfs.Op) bool { return operation.Kind == errorfs.OpCreate },
 		"write":   func(operation errorfs.Op) bool { return operation.Kind == errorfs.OpFileWrite },
 		"catalog": func(operation errorfs.Op) bool { return operation.Kind == errorfs.OpFileWriteAt },
-		"link": func(operation errorfs.Op) bool {
-			return operation.Kind == errorfs.OpLink || operation.Kind == errorfs.OpCreate && !strings.Contains(operation.Path, "staging")
-		},
 		"manifest": func(operation errorfs.Op) bool {
 			return operation.Kind == errorfs.OpFileWrite && strings.Contains(strings.ToUpper(operation.Path), "MANIFEST")
 		},
@@ -198,8 +180,10 @@ func TestFullDiskRaisesPressureAndLosesNothing(t *testing.T) {
 			requireNoError(t, e.getFailure())
 			checkRecoveredCopy(t, openTestEngine(t, disk.CrashClone(vfs.CrashCloneCfg{}), 0), 1, m.log, m.getSeqNo())
 			waitUntil(t, "the tables of failed attempts are deleted", func() bool {
-				staged, err := disk.List(testDirectory + "/staging")
-				return err == nil && len(staged) == 0
+				snapshot, err := e.OpenSnapshot(1)
+				requireNoError(t, err)
+				defer snapshot.Close()
+				return len(listTablePaths(t, disk)) == len(snapshot.ListTables())
 			})
 			waitUntil(t, "all buffer memory is released", func() bool { return e.bufferedSize.Load() == 0 })
 		})
@@ -331,100 +315,6 @@ func TestCompactionFindsCorruptionAndDropHealsIt(t *testing.T) {
 	e.flushThrough(t, 3, m.getSeqNo())
 	m.checkContents(t, e, 3)
 	waitUntil(t, "the damaged table is deleted", func() bool { return !slices.Contains(listTablePaths(t, disk), path) })
-}
-
-// After a flip in the manifest, each copy must be damaged or complete.
-func testBitFlipInManifestNeverPreventsOpen(t *testing.T) {
-	original, m := createClosedStore(t)
-	names, err := original.List(testDirectory)
-	requireNoError(t, err)
-	for _, name := range names {
-		if !strings.HasPrefix(name, "MANIFEST") && !strings.HasPrefix(name, "OPTIONS") {
-			continue
-		}
-		path := testDirectory + "/" + name
-		for offset := 0; offset < len(getFileContents(t, original, path)); offset += 1 + offset/300 {
-			disk := original.CrashClone(vfs.CrashCloneCfg{})
-			getFileContents(t, disk, path)[offset] ^= 1 << (offset % 8)
-			e := openTestEngine(t, disk, 0)
-			requireEqual(t, "number of copies", len(e.storedCopies), 2)
-			for _, stored := range e.storedCopies {
-				if !stored.IsDamaged {
-					checkRecoveredCopy(t, e, stored.Copy, m.log, m.getSeqNo())
-				}
-			}
-			requireNoError(t, e.Close())
-		}
-	}
-}
-
-func testUnopenableDatabaseIsKeptUntilItsCopiesAreDropped(t *testing.T) {
-	disk, m := createClosedStore(t)
-	requireNoError(t, disk.Remove(listTablePaths(t, disk)[0]))
-	requireNoError(t, openTestEngine(t, disk, 0).Close())
-	e := openTestEngine(t, disk, 0)
-	requireEqual(t, "stored copies", e.storedCopies,
-		[]StoredCopy{{Shard: testShard, Copy: 1, IsDamaged: true}, {Shard: testShard, Copy: 2, IsDamaged: true}})
-	isQuarantined := func() bool { _, err := disk.Stat(testDirectory + "/corrupt"); return err == nil }
-	e.DropCopy(1)
-	e.CreateCopy(testShard, 3)
-	e.Apply(3, m.log)
-	e.flushThrough(t, 3, m.getSeqNo())
-	m.checkContents(t, e, 3)
-	requireEqual(t, "files are kept for the remaining damaged copy", isQuarantined(), true)
-	e.DropCopy(2)
-	waitUntil(t, "the files are deleted", func() bool { return !isQuarantined() })
-}
-
-func testCloseInterruptsWaitForDiskSpace(t *testing.T) {
-	disk, m := createClosedStore(t)
-	var isFull, wasRefused atomic.Bool
-	e := openTestEngine(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isFull.Load() && operation.Kind == errorfs.OpFileWrite && strings.Contains(operation.Path, "MANIFEST") {
-			wasRefused.Store(true)
-			return syscall.ENOSPC
-		}
-		return nil
-	})), 0)
-	isFull.Store(true)
-	flushedSeqNo := m.getSeqNo()
-	e.Apply(1, m.appendRandomEntries(rand.New(rand.NewPCG(8, 0)), 10))
-	e.RequestFlush()
-	waitUntil(t, "the manifest write is refused", wasRefused.Load)
-	requireNoError(t, errors.Join(e.Close(), e.getFailure()))
-	checkRecoveredCopy(t, openTestEngine(t, disk, 0), 1, m.log, flushedSeqNo)
-}
-
-func testOpenDoesNotWaitForCompactions(t *testing.T) {
-	disk, m, random := newTestDisk(), newModel(nil), rand.New(rand.NewPCG(10, 0))
-	var allowsCompactions, wasBlocked atomic.Bool
-	isCompactionOutput := func(operation errorfs.Op) bool {
-		return operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".sst") && disk.PathDir(operation.Path) == testDirectory
-	}
-	e := openTestEngine(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isCompactionOutput(operation) {
-			return syscall.ENOSPC
-		}
-		return nil
-	})), 0)
-	e.CreateCopy(testShard, 1)
-	const flushCount = 10
-	for range flushCount {
-		e.Apply(1, m.appendWrite(protocol.NewKey("", "id"), generateSource(random, 100)))
-		e.flushThrough(t, 1, m.getSeqNo())
-	}
-	requireNoError(t, e.Close())
-
-	e = openTestEngine(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		for deadline := time.Now().Add(10 * time.Second); isCompactionOutput(operation) && !allowsCompactions.Load() && !wasBlocked.Load(); time.Sleep(time.Millisecond) {
-			wasBlocked.CompareAndSwap(false, time.Now().After(deadline))
-		}
-		return nil
-	})), 0)
-	allowsCompactions.Store(true)
-	requireEqual(t, "Open waited for a compaction", wasBlocked.Load(), false)
-	waitUntil(t, "a compaction reduces the number of tables", func() bool { return len(listTablePaths(t, disk)) < flushCount })
-	m.checkContents(t, e, 1)
 }
 
 // TestFailedDirectoryOpenKeepsListedTables fails each opening of the directory during a flush and its merge in turn.

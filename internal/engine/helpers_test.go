@@ -71,7 +71,7 @@ func tryOpenTestEngine(t testing.TB, fs vfs.FS, memoryBudget int64) (*testEngine
 	e := &testEngine{flushed: map[protocol.CopyID]uint64{}}
 	var err error
 	e.Engine, e.storedCopies, err = Open(Options{
-		FS: fs, Directory: testDirectory, MemoryBudget: memoryBudget, level0Depth: 4, minKeyRangeSize: 1 << 10,
+		FS: fs, Directory: testDirectory, MemoryBudget: memoryBudget, minKeyRangeSize: 1 << 10,
 		Logger:    slog.New(slog.DiscardHandler),
 		OnFlushed: func(flushed map[protocol.CopyID]uint64) { e.runLocked(func() { maps.Copy(e.flushed, flushed) }) },
 		OnDamaged: func(copyID protocol.CopyID) { e.runLocked(func() { e.damaged = append(e.damaged, copyID) }) },
@@ -85,9 +85,6 @@ func tryOpenTestEngine(t testing.TB, fs vfs.FS, memoryBudget int64) (*testEngine
 			e.flushed[stored.Copy] = stored.Applied.SeqNo
 		}
 	})
-	if !isReleasedFormat(t) {
-		e.EnablePartitions()
-	}
 	t.Cleanup(func() { _ = e.Close() })
 	return e, nil
 }

@@ -26,20 +26,13 @@ func runRandomOperations(t *testing.T, random *rand.Rand, memoryBudget int64) {
 	fs := newTestDisk()
 	e := openTestEngine(t, fs, memoryBudget)
 	copyIDs, models := []protocol.CopyID{1, 2, 3}, []*model{newModel(nil), newModel(nil), newModel(nil)}
-	nextCopyID, finalizationStep := protocol.CopyID(4), 0
-	if isReleasedFormat(t) {
-		finalizationStep = 500 + random.IntN(900)
-	}
+	nextCopyID := protocol.CopyID(4)
 	for i, copyID := range copyIDs {
 		e.CreateCopy(testShard, copyID)
 		e.Apply(copyID, models[i].appendRandomEntries(random, 1))
 	}
-	for step := range 1500 {
-		// The third copy never gets a retention.
-		if step == finalizationStep {
-			e.EnablePartitions()
-			models[0].hasRetention, models[1].hasRetention = true, true
-		}
+	models[0].hasRetention, models[1].hasRetention = true, true // The third copy never gets a retention.
+	for range 1500 {
 		index := random.IntN(len(copyIDs))
 		copyID, m := copyIDs[index], models[index]
 		switch choice := random.IntN(200); {

@@ -199,23 +199,6 @@ func TestForceMergeRemovesEveryDeletedDocument(t *testing.T) {
 	m.checkContents(t, e, 1)
 }
 
-func testReleasedCopyBecomesFirstPartition(t *testing.T) {
-	disk, m := createClosedStore(t)
-	e, random := openTestEngine(t, disk, 0), rand.New(rand.NewPCG(7, 0))
-	e.Apply(1, m.appendRandomEntries(random, 100))
-	e.flushThrough(t, 1, m.getSeqNo())
-	requireEqual(t, "file of the new format before finalization", findEngineFile(t, disk, "copy"), "")
-	e.DropCopy(2)
-	e.Apply(1, m.closePartition())
-	m.checkContents(t, e, 1)
-	e.waitUntilSealed(t, 1, 1)
-	e.waitForTableCount(t, 1)
-	e.Apply(1, m.appendRandomEntries(random, 100))
-	e.Apply(1, m.expirePartitions(m.closeSeqNos[0]))
-	requireNoError(t, e.Close())
-	m.checkContents(t, openTestEngine(t, disk, 0), 1)
-}
-
 // openCountedCopy returns a reopened engine whose copy has sealed partitions of 5,000 scans, and a counter of its file reads.
 func openCountedCopy(t *testing.T, partitionCount int, memoryBudget int64) (*testEngine, *model, *atomic.Int64) {
 	e, m := openEngineWithCopy(t, 0)
@@ -319,12 +302,4 @@ func TestLostOrCorruptFileDamagesOnlyItsCopy(t *testing.T) {
 		requireNoError(t, errors.Join(e.Close(), e.getFailure()))
 		requireEqual(t, "file of the dropped copy", findEngineFile(t, disk, "copy1"), "")
 	}
-}
-
-func TestCorruptDatabaseDoesNotDamagePartitionedCopies(t *testing.T) {
-	disk, m := createClosedStore(t)
-	requireNoError(t, disk.Remove(findEngineFile(t, disk, "MANIFEST")))
-	e := openTestEngine(t, disk, 0)
-	requireEqual(t, "damage flags", e.ListCopies(), map[protocol.CopyID]bool{1: false, 2: false})
-	m.checkContents(t, e, 1)
 }

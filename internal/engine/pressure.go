@@ -42,7 +42,7 @@ func (e *Engine) GetPressure() Pressure {
 const (
 	// flushStepSize is the number of flushed bytes between two adjustments of the pressure.
 	flushStepSize = 256 << 10
-	// maxFlushStepDelay slows flushes to 5 MiB/s at the highest compaction backlog.
+	// maxFlushStepDelay slows flushes to 5 MiB/s at the highest merge backlog.
 	maxFlushStepDelay = 50 * time.Millisecond
 	// The credit by time is spread over creditStepCount intervals.
 	creditInterval  = 10 * time.Millisecond
@@ -52,7 +52,7 @@ const (
 // flushPacer turns stalls into pacing. A buffer's memory is freed only when its flush commits, so
 // writes would stop for a whole flush at PressureHigh. Instead, part of that memory is credited in
 // advance, in small steps: half of what has been written, and a smaller amount by time, which
-// covers sorting and fsync. A compaction backlog slows the writing down.
+// covers sorting and fsync. A merge backlog slows the writing down.
 type flushPacer struct {
 	engine       *Engine
 	stepSize     int64

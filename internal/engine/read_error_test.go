@@ -10,8 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"syncset/internal/core/protocol"
 )
 
 // injectReadErrors fails the reads of path with EIO while isFailing is set.
@@ -42,15 +40,6 @@ func TestReadErrorDoesNotDamageCopy(t *testing.T) {
 	checkRecoveredCopy(t, openTestEngine(t, disk, 0), 1, m.log, m.getSeqNo())
 }
 
-func testReadErrorDuringOpenDamagesNoCopy(t *testing.T) {
-	disk, m := createClosedStore(t)
-	var isFailing atomic.Bool
-	isFailing.Store(true)
-	_, err := tryOpenTestEngine(t, injectReadErrors(disk, listTablePaths(t, disk)[0], &isFailing), 0)
-	requireErrorIs(t, err, syscall.EIO)
-	m.checkContents(t, openTestEngine(t, disk, 0), 1)
-}
-
 func findEngineFile(t *testing.T, disk vfs.FS, prefix string) (path string) {
 	names, err := disk.List(testDirectory)
 	requireNoError(t, err)
@@ -60,37 +49,6 @@ func findEngineFile(t *testing.T, disk vfs.FS, prefix string) (path string) {
 		}
 	}
 	return path
-}
-
-func TestUnknownFormatMarkerRefusesOpenAndChangesNothing(t *testing.T) {
-	disk, m := createClosedStore(t)
-	marker, unknownMarker := findEngineFile(t, disk, "marker.format-version"), testDirectory+"/marker.format-version.000099.099"
-	requireNoError(t, disk.Rename(marker, unknownMarker))
-	_, err := tryOpenTestEngine(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && operation.Kind != errorfs.OpFileClose {
-			t.Errorf("Open performed the write operation %v on %s", operation.Kind, operation.Path)
-		}
-		return nil
-	})), 0)
-	if err == nil || !strings.Contains(err.Error(), "unknown format major version 99") {
-		t.Fatalf("Open returned %v, expected an error that names the format version", err)
-	}
-	requireNoError(t, disk.Rename(unknownMarker, marker))
-	m.checkContents(t, openTestEngine(t, disk, 0), 1)
-}
-
-func TestBitFlipInOptionsDamagesNoCopy(t *testing.T) {
-	original, m := createClosedStore(t)
-	path := findEngineFile(t, original, "OPTIONS")
-	for offset := 0; offset < len(getFileContents(t, original, path)); offset += 41 {
-		disk := original.CrashClone(vfs.CrashCloneCfg{})
-		getFileContents(t, disk, path)[offset] ^= 1 << (offset % 8)
-		e := openTestEngine(t, disk, 0)
-		for _, copyID := range []protocol.CopyID{1, 2} {
-			m.checkRead(t, e, copyID, exportAll)
-		}
-		requireNoError(t, e.Close())
-	}
 }
 
 // The disk becomes full at each of Open's writes in turn.

@@ -46,7 +46,7 @@ type dataDirectory struct {
 	identity identity
 }
 
-func openDataDirectory(path string) (*dataDirectory, error) {
+func openDataDirectory(path string, convertsVersion1 bool) (*dataDirectory, error) {
 	// The remedy for a damaged controller is to empty its directory, which must not delete a node's data.
 	_, controllerErr := os.Stat(filepath.Join(path, controllerFileName))
 	if _, err := os.Stat(filepath.Join(path, identityFileName)); err != nil && controllerErr == nil {
@@ -55,7 +55,10 @@ func openDataDirectory(path string) (*dataDirectory, error) {
 	lock, err := datadir.Lock(path)
 	d := &dataDirectory{path: path, lock: lock}
 	if err == nil {
-		if err = d.loadIdentity(); err != nil {
+		if err = d.loadIdentity(); err == nil {
+			err = d.leaveVersion1(convertsVersion1)
+		}
+		if err != nil {
 			err = errors.Join(err, d.close())
 		}
 	}
@@ -76,13 +79,22 @@ func (d *dataDirectory) loadIdentity() error {
 	if err := json.Unmarshal(encoded, &d.identity); err != nil {
 		return fmt.Errorf("%s is damaged: %w", identityFileName, err)
 	}
-	if version := d.identity.FormatVersion; version < cluster.PreviousVersion || version > cluster.LatestVersion {
-		return fmt.Errorf("%s has format_version %d, expected %d to %d", identityFileName, version, cluster.PreviousVersion, cluster.LatestVersion)
+	if version := d.identity.FormatVersion; version < cluster.Version1 || version > cluster.LatestVersion {
+		return fmt.Errorf("%s has format_version %d, expected %d to %d", identityFileName, version, cluster.Version1, cluster.LatestVersion)
 	}
 	if d.identity.Checksum != d.identity.computeChecksum() {
 		return fmt.Errorf("%s is damaged: checksum mismatch", identityFileName)
 	}
 	return datadir.Sync(d.path) // An earlier process may have stopped before its rename was durable.
+}
+
+// leaveVersion1 makes the releases of version 1 refuse the directory, before the engine converts it. A node that
+// has never registered has no data, and needs no permission.
+func (d *dataDirectory) leaveVersion1(isAllowed bool) error {
+	if d.identity.FormatVersion == cluster.Version1 && d.identity.ClusterID != "" && !isAllowed {
+		return errors.New("has format_version 1, and is unchanged; " + cluster.Version1Advice)
+	}
+	return d.raiseFormatVersion(cluster.Version2)
 }
 
 // createIdentity refuses existing data, which a new node id would cause to be deleted.

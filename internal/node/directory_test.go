@@ -21,7 +21,7 @@ func requireErrorContains(t *testing.T, err error, expected string) {
 
 func openTestDirectory(t *testing.T, path string) *dataDirectory {
 	t.Helper()
-	directory, err := openDataDirectory(path)
+	directory, err := openDataDirectory(path, false)
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, directory.close()) })
 	return directory
@@ -30,7 +30,7 @@ func openTestDirectory(t *testing.T, path string) *dataDirectory {
 func TestDirectoryIsLockedUntilClosed(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "absent", "data")
 	first := openTestDirectory(t, path)
-	_, err := openDataDirectory(path)
+	_, err := openDataDirectory(path, false)
 	requireErrorContains(t, err, "locked by another process")
 	requireNoError(t, first.close())
 	if second := openTestDirectory(t, path); second.identity != first.identity {
@@ -58,7 +58,7 @@ func TestDirectoryWithDataNeedsItsIdentity(t *testing.T) {
 	for _, name := range []string{engineDirectoryName, logDirectoryName} {
 		path := t.TempDir()
 		requireNoError(t, os.Mkdir(filepath.Join(path, name), 0o700))
-		_, err := openDataDirectory(path)
+		_, err := openDataDirectory(path, false)
 		requireErrorContains(t, err, "has "+name+"/ but no node.json")
 		if _, err := os.Stat(filepath.Join(path, identityFileName)); !os.IsNotExist(err) {
 			t.Errorf("err=%v, expected that node.json is still absent", err)
@@ -69,7 +69,7 @@ func TestDirectoryWithDataNeedsItsIdentity(t *testing.T) {
 func TestDirectoryOfAControllerIsRefused(t *testing.T) {
 	path := t.TempDir()
 	requireNoError(t, os.WriteFile(filepath.Join(path, "controller.db"), nil, 0o600))
-	_, err := openDataDirectory(path)
+	_, err := openDataDirectory(path, false)
 	requireErrorContains(t, err, "belongs to a controller")
 	if entries, err := os.ReadDir(path); err != nil || len(entries) != 1 {
 		t.Errorf("entries=%v and err=%v, expected only controller.db", entries, err)
@@ -84,20 +84,21 @@ func TestInvalidIdentityIsRefusedAndKept(t *testing.T) {
 		requireNoError(t, err)
 		return string(encoded)
 	}
-	valid := encodeIdentity(1)
+	valid := encodeIdentity(2)
 	for name, test := range map[string]struct{ content, expectedError string }{
 		"empty":           {"", "node.json is damaged"},
 		"truncated":       {valid[:len(valid)/2], "node.json is damaged"},
 		"altered node":    {strings.Replace(valid, "1234567", "1234568", 1), "checksum mismatch"},
 		"altered cluster": {strings.Replace(valid, "first", "other", 1), "checksum mismatch"},
 		"no version":      {"{}", "format_version 0, expected 1"},
-		"future version":  {encodeIdentity(3), "format_version 3, expected 1 to 2"},
+		"future version":  {encodeIdentity(4), "format_version 4, expected 1 to 3"},
+		"version 1":       {encodeIdentity(1), "--convert-version-1"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			path := t.TempDir()
 			identityPath := filepath.Join(path, identityFileName)
 			requireNoError(t, os.WriteFile(identityPath, []byte(test.content), 0o600))
-			_, err := openDataDirectory(path)
+			_, err := openDataDirectory(path, false)
 			requireErrorContains(t, err, test.expectedError)
 			if content, err := os.ReadFile(identityPath); err != nil || string(content) != test.content {
 				t.Errorf("content=%q and err=%v, expected the unchanged %q", content, err, test.content)

@@ -70,9 +70,6 @@ func (s *storage) measureDiskSpace() (availableSize int64) {
 // sendDiskReports tells the control plane which copies fit on this node.
 func (s *storage) sendDiskReports(sendMessage func(*protocol.NodeMessage)) {
 	for s.tasks.sleepUnlessClosed(diskReportInterval) {
-		if !s.states.GetState().IsUpgradeFinalized() {
-			continue
-		}
 		report := &protocol.DiskReport{}
 		report.CopySizes, report.AvailableSize = s.recovery.ListReservations()
 		for copyID := range s.engine.ListCopies() {

@@ -28,8 +28,6 @@ func StartGateway(options Options) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--tls-dir: %w", err)
 	}
-	// A leader of the previous release would register the gateway as a node, and give it copies.
-	endpoint.RequireLatestWireVersion()
 	n, err := newNode(newEnvironment(context.Background(), &options), rand.Uint64()|protocol.GatewayIDFlag, endpoint, gatewayRole{options.Recorder})
 	if err != nil {
 		return nil, err

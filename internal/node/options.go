@@ -18,7 +18,9 @@ import (
 type Options struct {
 	Name, Rack    string
 	DataDirectory string
-	Controllers   []string
+	// ConvertsVersion1 allows opening a data directory of disk version 1.
+	ConvertsVersion1 bool
+	Controllers      []string
 	// TransportAdvertise defaults to the bound TransportListen address.
 	TransportListen, TransportAdvertise string
 	// SourceIP, if not nil, is the origin of a gateway's connections.

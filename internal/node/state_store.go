@@ -73,17 +73,13 @@ func (s *storage) prepareForState(state *cluster.State, isFull bool) error {
 		return err
 	}
 	s.endpoint.SetClusterID(state.ClusterID)
-	if state.IsUpgradeFinalized() {
+	if state.HasVersion(cluster.LatestVersion) {
 		s.endpoint.RequireLatestWireVersion()
 	}
-	err := s.directory.raiseFormatVersion(state.RequiredVersion)
-	if err == nil {
-		err = s.acceptState(state, isFull)
+	if err := s.directory.raiseFormatVersion(state.RequiredVersion); err != nil {
+		return err
 	}
-	if err == nil && state.IsUpgradeFinalized() {
-		s.engine.EnablePartitions()
-	}
-	return err
+	return s.acceptState(state, isFull)
 }
 
 // acceptState checks state against the node's data, and saves it if that cannot wait.

@@ -66,8 +66,7 @@ func openStorage(env environment, directory *dataDirectory, endpoint *transport.
 		Endpoint: endpoint, Engine: s.engine, BytesPerSecond: s.options.RecoveryRate,
 		ResolveAddress: s.states.resolveAddress, Logger: s.options.Logger,
 		WaitUntilObsolete: s.waitUntilSnapshotObsolete, GetAvailableSize: s.measureDiskSpace,
-		IsUpgradeFinalized: func() bool { return s.states.GetState().IsUpgradeFinalized() },
-		BeginInstall:       host.BeginInstall, EndInstall: host.EndInstall,
+		BeginInstall: host.BeginInstall, EndInstall: host.EndInstall,
 	})
 	return s, recovered, nil
 }

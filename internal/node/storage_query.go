@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"errors"
 
 	"syncset/internal/core/dataplane"
 	"syncset/internal/core/replication"
@@ -13,8 +12,6 @@ func (s *storage) answerStorageQuery(ctx context.Context, query nodeQuery) (answ
 	switch {
 	case query.SavedStateVersion != 0:
 		s.saveStateVersion(ctx, query.SavedStateVersion)
-	case query.Repository != nil && !s.states.GetState().IsUpgradeFinalized():
-		err = errors.New("this process cannot access repositories")
 	case query.Repository != nil:
 		answer.Repository = s.backup.HandleRequest(ctx, query.Repository)
 	case query.ErasesLog:

@@ -95,11 +95,11 @@ func TestCopyThatDoesNotFitIsRefusedBeforeItsTransfer(t *testing.T) {
 	}
 }
 
-func TestInstallationOfUnknownSizeEndsBeforeTheDiskIsFull(t *testing.T) {
+func TestInstallationEndsBeforeOtherWritesFillTheDisk(t *testing.T) {
 	var availableSize atomic.Int64
-	availableSize.Store(sourceSize / 2)
-	sender := startNode(t, Options{IsUpgradeFinalized: func() bool { return false }})
-	receiver := startNode(t, Options{GetAvailableSize: func() int64 { return availableSize.Add(-maxChunkSize) }})
+	availableSize.Store(2 * sourceSize)
+	sender := startNode(t, Options{})
+	receiver := startNode(t, Options{GetAvailableSize: func() int64 { return availableSize.Add(-4 * maxChunkSize) }})
 	requireErrorContains(t, <-sender.startSending(t.Context(), receiver, 2), "no room for the rest of copy 2")
 	receiver.requireEnd(t, protocol.Position{})
 }

@@ -61,8 +61,6 @@ type Options struct {
 	WaitUntilObsolete func(ctx context.Context, target protocol.CopyID, term uint64)
 	// GetAvailableSize returns the bytes that new copies may take on the disk. It can be negative.
 	GetAvailableSize func() int64
-	// IsUpgradeFinalized reports whether all nodes support cluster version 2.
-	IsUpgradeFinalized func() bool
 }
 
 // directionLimits bound either the outgoing or the incoming transfers. The directions are
@@ -177,9 +175,7 @@ func (s *Service) sendSnapshot(ctx context.Context, route Route, source protocol
 		return context.Cause(ctx)
 	}
 	defer s.outgoing.slots.Release(1)
-	if s.options.IsUpgradeFinalized() {
-		_, request.size = s.options.Engine.GetCopyStats(source)
-	}
+	_, request.size = s.options.Engine.GetCopyStats(source)
 	connection, err := s.dialRoute(ctx, route)
 	if err != nil {
 		return err

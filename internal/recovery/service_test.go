@@ -95,9 +95,6 @@ func startNode(t *testing.T, options Options) *testNode {
 	if options.GetAvailableSize == nil {
 		options.GetAvailableSize = func() int64 { return 100 * sourceSize }
 	}
-	if options.IsUpgradeFinalized == nil {
-		options.IsUpgradeFinalized = func() bool { return true }
-	}
 	n.Service = NewService(options)
 	t.Cleanup(n.Close)
 	return n

@@ -29,7 +29,7 @@ const (
 )
 
 const (
-	// An offer of sizedOfferVersion also has the copy's size. It needs cluster version 2.
+	// An offer of sizedOfferVersion also has the copy's size.
 	formatVersion     = 1
 	sizedOfferVersion = 2
 	offerSize         = 17

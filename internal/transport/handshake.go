@@ -5,13 +5,14 @@ import (
 	"errors"
 	"fmt"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
 // The range of wire versions that this release supports. MinWireVersion is that of the previous release.
 const (
-	MinWireVersion = 3
-	MaxWireVersion = 4
+	MinWireVersion = 4
+	MaxWireVersion = 5
 )
 
 const (
@@ -85,6 +86,9 @@ func decodeHandshake(encoded []byte) (*handshake, error) {
 // checkCompatibility returns the highest common wire version, or why the two sides must not connect.
 func checkCompatibility(local, remote *handshake) (uint16, error) {
 	version := min(local.MaxVersion, remote.MaxVersion)
+	if version < MinWireVersion {
+		return 0, fmt.Errorf("%w: the peer runs a release of cluster version 1; %s", ErrUnsupportedVersion, cluster.Version1Advice)
+	}
 	if version < max(local.MinVersion, remote.MinVersion) {
 		return 0, fmt.Errorf("%w: this process supports %d to %d, the peer %d to %d",
 			ErrUnsupportedVersion, local.MinVersion, local.MaxVersion, remote.MinVersion, remote.MaxVersion)

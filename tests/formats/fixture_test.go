@@ -12,12 +12,14 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/tidwall/gjson"
 
+	"syncset/internal/testutil"
 	"syncset/internal/tools/devcluster"
 	"syncset/tests/testcluster"
 )
@@ -32,6 +34,8 @@ const (
 	// The scans that the first phase deletes, and those of it that the second deletes and replaces.
 	flushedDeletion, loggedDeletion, loggedReplacement = 3, 4, 5
 	indexName                                          = "scans-1"
+	repositoryDirectoryName                            = "repository"
+	repositoryBody                                     = `{"type":"fs","settings":{"location":"nightly"}}`
 )
 
 func getScanPath(number int) string {
@@ -44,19 +48,22 @@ func getScanSource(number, version int) string {
 
 // startCluster keeps tombstones for longer than any fixture is old, and makes log segments small
 // enough that some are closed and indexed.
-func startCluster(t *testing.T, directory string, host string, port int) *testcluster.Cluster {
+func startCluster(t *testing.T, directory string, host string, port int, flags ...string) *testcluster.Cluster {
+	repositoryPath := filepath.Join(directory, repositoryDirectoryName)
+	testutil.RequireNoError(t, os.MkdirAll(repositoryPath, 0o700))
 	return testcluster.Start(t, devcluster.Options{
 		DataDirectory: directory, NodeCount: 3, ControllerCount: 1, Host: host, Port: port,
-		NodeFlags: []string{"--tombstone-retention=1000000h", "--log-segment-size=64KiB"},
+		NodeFlags:       append([]string{"--tombstone-retention=1000000h", "--log-segment-size=64KiB", "--repository-path", repositoryPath}, flags...),
+		ControllerFlags: flags,
 	})
 }
 
-// listDataFiles returns the files of all processes, relative to directory.
+// listDataFiles returns the files of all processes and of the repository, relative to directory.
 func listDataFiles(t *testing.T, directory, pattern string) (paths []string) {
 	t.Helper()
 	err := fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
 		isSelected, _ := filepath.Match(pattern, filepath.Base(path))
-		if err == nil && !entry.IsDir() && isSelected && (strings.HasPrefix(path, "node") || strings.HasPrefix(path, "controller")) {
+		if err == nil && !entry.IsDir() && isSelected && (strings.HasPrefix(path, "node") || strings.HasPrefix(path, "controller") || strings.HasPrefix(path, repositoryDirectoryName)) {
 			paths = append(paths, path)
 		}
 		return err
@@ -95,6 +102,8 @@ func TestWriteFixture(t *testing.T) {
 	writeScans(flushedCount, scanCount)
 	cluster.RequireStatus(http.StatusOK, http.MethodDelete, getScanPath(loggedDeletion), "")
 	cluster.RequireStatus(http.StatusOK, http.MethodPut, getScanPath(loggedReplacement), getScanSource(loggedReplacement, 2))
+	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups", repositoryBody)
+	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups/fixture?wait_for_completion=true", "")
 	cluster.RequireNoError(cluster.Kill())
 
 	var archive bytes.Buffer
@@ -124,25 +133,83 @@ func extractFixture(archivePath, directory, host string, port int) error {
 	return errors.Join(os.CopyFS(directory, archive), os.WriteFile(filepath.Join(directory, "layout.json"), []byte(layout), 0o600))
 }
 
-func TestFixturesOpen(t *testing.T) {
+// runForFixtures extracts each archive into a new directory, and runs test on it.
+func runForFixtures(t *testing.T, test func(t *testing.T, directory, host string, port int)) {
 	archivePaths, _ := filepath.Glob("testdata/*.zip")
 	if len(archivePaths) == 0 {
 		t.Fatal("testdata has no fixture")
 	}
 	for _, archivePath := range archivePaths {
 		t.Run(filepath.Base(archivePath), func(t *testing.T) {
+			t.Parallel()
 			directory := t.TempDir()
 			host, port := testcluster.PickAddress()
-			if err := extractFixture(archivePath, directory, host, port); err != nil {
-				t.Fatal(err)
-			}
-			cluster := startCluster(t, directory, host, port)
-			cluster.RequireGreen()
-			assertContents(t, cluster)
-			cluster.RequireEqualCopies()
-			assertRetentionCountsFromNow(t, cluster)
+			testutil.RequireNoError(t, extractFixture(archivePath, directory, host, port))
+			test(t, directory, host, port)
 		})
 	}
+}
+
+func TestFixturesOpen(t *testing.T) {
+	runForFixtures(t, func(t *testing.T, directory, host string, port int) {
+		var flags []string
+		if readFiles(t, directory, "node.json")["node0/node.json"].Get("format_version").Int() == 1 {
+			assertVersion1IsRefused(t, directory)
+			flags = []string{"--convert-version-1"}
+		}
+		cluster := startCluster(t, directory, host, port, flags...)
+		cluster.RequireGreen()
+		assertContents(t, cluster)
+		cluster.RequireEqualCopies()
+		if paths := listDataFiles(t, directory, "MANIFEST-*"); len(paths) > 0 {
+			t.Errorf("the databases %v remain after the conversion", paths)
+		}
+		assertRetentionCountsFromNow(t, cluster)
+	})
+}
+
+func TestFixtureSnapshotsRestore(t *testing.T) {
+	runForFixtures(t, func(t *testing.T, directory, host string, port int) {
+		repository := os.DirFS(filepath.Join(directory, repositoryDirectoryName))
+		if _, err := fs.Stat(repository, "."); err != nil {
+			t.Skip("cluster version 1 has no snapshots")
+		}
+		newDirectory := t.TempDir()
+		testutil.RequireNoError(t, os.CopyFS(filepath.Join(newDirectory, repositoryDirectoryName), repository))
+		cluster := startCluster(t, newDirectory, host, port)
+		cluster.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups", strings.Replace(repositoryBody, `"nightly"`, `"nightly","readonly":true`, 1))
+		cluster.RequireStatus(http.StatusOK, http.MethodPost, "/_snapshot/backups/fixture/_restore?wait_for_completion=true", `{"include_global_state":true}`)
+		cluster.RequireGreen()
+		assertContents(t, cluster)
+		cluster.RequireEqualCopies()
+	})
+}
+
+// readFiles returns the contents of listDataFiles by path.
+func readFiles(t *testing.T, directory, pattern string) map[string]gjson.Result {
+	files := map[string]gjson.Result{}
+	for _, path := range listDataFiles(t, directory, pattern) {
+		content, err := os.ReadFile(filepath.Join(directory, path))
+		testutil.RequireNoError(t, err)
+		files[path] = gjson.Result{Type: gjson.JSON, Raw: string(content)}
+	}
+	return files
+}
+
+// assertVersion1IsRefused checks that a node and a controller name the flag, and that the node changes no file.
+func assertVersion1IsRefused(t *testing.T, directory string) {
+	requireRefusal := func(arguments ...string) {
+		if output, err := testcluster.RunCommand(t, arguments...); err == nil || !strings.Contains(output+err.Error(), "--convert-version-1") {
+			t.Fatalf("%v printed %q and returned %v, expected a refusal that names --convert-version-1", arguments, output, err)
+		}
+	}
+	original := readFiles(t, directory, "*")
+	requireRefusal("node", "--name=node0", "--rack=rack0", "--data-dir", filepath.Join(directory, "node0"), "--controllers=127.0.0.1:1",
+		"--http-listen=127.0.0.1:0", "--transport-listen=127.0.0.1:0")
+	if !reflect.DeepEqual(readFiles(t, directory, "*"), original) {
+		t.Error("the refused node changed its data directory")
+	}
+	requireRefusal("controller", "--name=controller0", "--data-dir", filepath.Join(directory, "controller0"), "--listen=127.0.0.1:0")
 }
 
 // assertRetentionCountsFromNow gives the fixture's old documents a retention. Its only assertion on

@@ -22,14 +22,18 @@ import (
 
 const (
 	enablingVariable = "SYNCSET_UPGRADE_TESTS"
-	previousRelease  = "c95852f"
+	previousRelease  = "4e7be89"
+	version1Release  = "c95852f"
 )
 
-func buildPreviousRelease(t *testing.T) string {
+func buildRelease(t *testing.T, commit string) string {
+	if os.Getenv(enablingVariable) == "" {
+		t.Skipf("set %s=1 to build commit %s and upgrade from it", enablingVariable, commit)
+	}
 	directory := t.TempDir()
-	archivePath, executable := filepath.Join(directory, "source.tar"), filepath.Join(directory, "syncset-"+previousRelease)
+	archivePath, executable := filepath.Join(directory, "source.tar"), filepath.Join(directory, "syncset-"+commit)
 	for _, arguments := range [][]string{
-		{"git", "-C", "../..", "archive", "--output", archivePath, previousRelease},
+		{"git", "-C", "../..", "archive", "--output", archivePath, commit},
 		{"tar", "-C", directory, "-xf", archivePath},
 		{"go", "build", "-C", directory, "-buildvcs=false", "-trimpath", "-o", executable, "./cmd/syncset"},
 	} {
@@ -113,6 +117,18 @@ func (f *fixture) requireRefusedFinalization(node *devcluster.Process, outdated 
 	})
 }
 
+// waitForGateways waits until the leader knows every gateway.
+func (f *fixture) waitForGateways() {
+	f.t.Helper()
+	testcluster.WaitUntil(f.t, func(ctx context.Context) error {
+		status, err := admin.Operator{Client: f.RequireClient(f.GetNodes()[0])}.GetStatus(ctx)
+		if err == nil && len(status.Gateways) < len(f.GetGateways()) {
+			return fmt.Errorf("status lists the gateways %v", status.Gateways)
+		}
+		return err
+	})
+}
+
 func (f *fixture) waitForSuggestion(isExpected bool) {
 	f.t.Helper()
 	testcluster.WaitUntil(f.t, func(context.Context) error {
@@ -138,30 +154,31 @@ func (f *fixture) requireRefusedRollback(executable string, process *devcluster.
 }
 
 func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) {
-	if os.Getenv(enablingVariable) == "" {
-		t.Skipf("set %s=1 to build commit %s and upgrade from it", enablingVariable, previousRelease)
-	}
-	previous, latest := buildPreviousRelease(t), testcluster.GetExecutable(t)
-	options := testcluster.Prepare(t, devcluster.Options{Executable: previous})
+	t.Parallel()
+	previous, latest := buildRelease(t, previousRelease), testcluster.GetExecutable(t)
+	options := testcluster.Prepare(t, devcluster.Options{Executable: previous, GatewayCount: 2})
 	testutil.RequireNoError(t, options.EnableSecurity())
 	f := &fixture{LoadedCluster: testcluster.Start(t, options).StartLoad(300), t: t,
 		clientFlags: []string{"--user", options.Client.Username, "--password", options.Client.Password, "--ca-file", options.Client.CAFile}}
-	controllers, nodes := f.GetControllers(), f.GetNodes()
+	controllers, nodes, gateways := f.GetControllers(), f.GetNodes(), f.GetGateways()
 
 	// The first upgrade starts with the nodes, and the second with the controllers.
 	f.replaceProcesses(latest, nodes[0])
 	f.rebuildNode(nodes[0])
 	f.replaceProcesses(latest, nodes[1:]...)
 	f.requireRefusedFinalization(nodes[0], controllers[0])
-	f.replaceProcesses(latest, controllers...)
+	f.replaceProcesses(latest, slices.Concat(controllers, gateways[:1])...)
+	f.waitForGateways()
+	f.requireRefusedFinalization(nodes[0], gateways[1])
+	f.replaceProcesses(latest, gateways[1])
 	f.waitForSuggestion(true)
 
 	f.replaceProcesses(previous, nodes[0])
 	f.requireRefusedFinalization(nodes[1], nodes[0])
 	f.rebuildNode(nodes[0])
-	f.replaceProcesses(previous, slices.Concat(controllers, nodes[1:])...)
+	f.replaceProcesses(previous, slices.Concat(controllers, nodes[1:], gateways[1:])...)
 
-	f.replaceProcesses(latest, slices.Concat(controllers, nodes)...)
+	f.replaceProcesses(latest, slices.Concat(controllers, gateways[1:], nodes)...)
 	f.waitForSuggestion(true)
 	testcluster.WaitUntil(t, func(context.Context) error {
 		_, err := f.runCommand(nodes[0], "finalize-upgrade") // It is refused while a controller is too slow to answer.
@@ -170,8 +187,8 @@ func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) {
 	f.waitForSuggestion(false)
 	f.RequireProgress()
 
-	f.requireRefusedRollback(previous, nodes[0], "format_version 2, expected 1")
-	f.requireRefusedRollback(previous, controllers[0], "format version is 2, expected 1")
+	f.requireRefusedRollback(previous, nodes[0], "format_version 3, expected 1 to 2")
+	f.requireRefusedRollback(previous, controllers[0], "format version is 3, expected 1 to 2")
 	testcluster.WaitUntil(t, func(ctx context.Context) error {
 		// Without credentials for the node, status asks the controller.
 		arguments := []string{"status", "--url", nodes[0].URL, "--controllers", controllers[1].ListenAddress, options.InitFlags[0], options.InitFlags[1]}

@@ -94,6 +94,3 @@ func CheckCommand(base *State, command *protocol.Command) error {
 	}
 	return nil
 }
-
-// IsUpgradeFinalized is HasVersion(Version2).
-func (s *State) IsUpgradeFinalized() bool { return s.HasVersion(Version2) }

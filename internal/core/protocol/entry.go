@@ -33,13 +33,8 @@ const (
 	operationCount
 )
 
-// The Version of an OperationChecksum, and of its Write, selects the hash.
-const (
-	// ChecksumSequential is one hash of all records in key order.
-	ChecksumSequential = iota
-	// ChecksumSum adds the hashes of the records, and so can be computed in parallel.
-	ChecksumSum
-)
+// ChecksumSum is the Version of an OperationChecksum, and of its Write. It names the hash: the sum of the records' hashes.
+const ChecksumSum = 1
 
 // HasKey reports whether the operation stores a document or a tombstone.
 func (o Operation) HasKey() bool {

@@ -41,8 +41,8 @@ type catalogEntry struct {
 	isDamaged bool
 	// hasManifest exposes the loss of that file. The flag is set some time after its first write.
 	hasManifest bool
-	// flushedSeqNo is a lower bound of the applied seq_no in the database. It exposes a corrupted
-	// manifest record, which Pebble takes for a torn write and drops with all later ones.
+	// flushedSeqNo is a lower bound of the applied seq_no in a version 1 database. It exposes the loss of that
+	// database, and a corrupted record of its manifest, which Pebble takes for a torn write.
 	flushedSeqNo uint64
 }
 

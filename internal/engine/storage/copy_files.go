@@ -12,7 +12,6 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// The files of a partitioned copy share the database's directory. Pebble ignores their names.
 const (
 	copyFilePrefix  = "copy"
 	tableNameFormat = copyFilePrefix + "%d-%d" + tableSuffix
@@ -22,6 +21,12 @@ const (
 
 func (s *Store) getTablePath(copyID protocol.CopyID, number uint64) string {
 	return s.getPath(fmt.Sprintf(tableNameFormat, copyID, number))
+}
+
+// parseCopyFileName returns zero for each part that name lacks. The name of a manifest has only copyID.
+func parseCopyFileName(name string) (copyID protocol.CopyID, number uint64) {
+	_, _ = fmt.Sscanf(name, tableNameFormat, &copyID, &number)
+	return copyID, number
 }
 
 func (s *Store) getManifestPath(copyID protocol.CopyID) string {
@@ -64,7 +69,7 @@ func (s *Store) writeManifests(versions map[protocol.CopyID]*version) error {
 	return directory.Sync()
 }
 
-// loadManifest returns nil if the copy is entirely in the database.
+// loadManifest returns nil if the copy has never had one.
 func (s *Store) loadManifest(entry catalogEntry) (*Manifest, error) {
 	file, err := s.options.FS.Open(s.getManifestPath(entry.id))
 	if errors.Is(err, fs.ErrNotExist) && !entry.hasManifest {
@@ -92,8 +97,7 @@ func (s *Store) reconcileFiles() error {
 		}
 	}
 	for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, copyFilePrefix) }) {
-		var copyID, number uint64
-		_, _ = fmt.Sscanf(name, tableNameFormat, &copyID, &number) // The name of a manifest has only copyID.
+		copyID, number := parseCopyFileName(name)
 		s.lastTableNumber.Store(max(s.lastTableNumber.Load(), number))
 		path, c := s.getPath(name), s.copies[copyID]
 		_, isListed := isMissing[path]

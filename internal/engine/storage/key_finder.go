@@ -21,7 +21,7 @@ func newKeyFinder(runs []*run) keyFinder {
 	return f
 }
 
-// mayHaveKey is exact unless a run is external, or closeCursors returns an error.
+// mayHaveKey is exact unless closeCursors returns an error.
 func (f *keyFinder) mayHaveKey(key protocol.Key) bool {
 	if len(f.runs) == 0 {
 		return false
@@ -31,9 +31,7 @@ func (f *keyFinder) mayHaveKey(key protocol.Key) bool {
 		// A filter that is not loaded costs a read per key, and the cursor at most one per chunk.
 		location := probe.Locate(r.tables)
 		mayMatch, err := probe.MayMatch(&location, func() error { return ErrNotCached })
-		if r.IsExternal {
-			return true
-		} else if (mayMatch || err != nil) && f.cursors[i].Seek(key) {
+		if (mayMatch || err != nil) && f.cursors[i].Seek(key) {
 			if foundKey, _ := f.cursors[i].GetRecord(); foundKey == key {
 				return true
 			}

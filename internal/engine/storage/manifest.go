@@ -37,8 +37,8 @@ type Run struct {
 	LastSeqNo uint64
 	// Tables have ascending keys.
 	Tables []table.Info `json:",omitempty"`
-	// IsExternal is set if the records are not in Tables. A copy then has them in the database, and a
-	// snapshot in its record stream. The fields below are zero.
+	// IsExternal is set if the records are not in Tables. A snapshot then has them in its record stream, and
+	// a copy in a version 1 database. The fields below are zero.
 	IsExternal bool `json:",omitempty"`
 	// IsSealed marks the only run of a closed partition, in its final compression.
 	IsSealed bool `json:",omitempty"`
@@ -78,6 +78,10 @@ func ReadManifest(input io.Reader) (*Manifest, error) {
 		return nil, fmt.Errorf("decode manifest: %w", err)
 	}
 	return m, m.Validate()
+}
+
+func (m *Manifest) startsWithExternalRun() bool {
+	return len(m.Runs) > 0 && m.Runs[0].IsExternal
 }
 
 // Validate checks what readers of the tables rely on.

@@ -65,7 +65,7 @@ func (s *Salvager) VisitDocuments(copyID protocol.CopyID, visit func(*protocol.D
 		return err
 	}
 	visitEntry := func(pebbleKey, value []byte) error {
-		if key := protocol.ViewKey(pebbleKey[min(len(pebbleKey), copyPrefixSize):]); getCopyID(pebbleKey) == copyID && IsStorableKey(key) {
+		if owner, key := decodeVersion1Key(pebbleKey); owner == copyID && IsStorableKey(key) {
 			return visitRecord(key, value)
 		}
 		return nil
@@ -83,7 +83,7 @@ func (s *Salvager) VisitDocuments(copyID protocol.CopyID, visit func(*protocol.D
 			case strings.HasPrefix(name, fmt.Sprint(copyFilePrefix, copyID, "-")):
 				err = errors.Join(err, table.SalvageRecords(fileSystem, path, visitRecord))
 			case !strings.HasPrefix(name, copyFilePrefix):
-				err = errors.Join(err, table.SalvageEntries(fileSystem, path, newComparer(), visitEntry))
+				err = errors.Join(err, table.SalvageEntries(fileSystem, path, newVersion1Comparer(), visitEntry))
 			}
 		}
 	}

@@ -12,7 +12,7 @@ const sequentialReadSize = 128 << 10
 
 var sequentialBufferPool = sync.Pool{New: func() any { return new([sequentialReadSize]byte) }}
 
-// Open checks a table's version, and replaces the kernel's readahead for compactions and scans. That reads up to twice
+// Open checks a table's version, and replaces the kernel's readahead for merges and scans. That reads up to twice
 // the device's read_ahead_kb of every input at once, which can queue hundreds of megabytes ahead of the log's fsync.
 func (g *guardedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
 	if !isTablePath(path) {

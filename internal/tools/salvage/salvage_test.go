@@ -50,16 +50,13 @@ func buildHistory() (entries []protocol.Entry, lines []string) {
 }
 
 // createDataDirectory flushes the creations to the engine, and writes the later entries only to the log.
-func createDataDirectory(t *testing.T, copyID protocol.CopyID, entries []protocol.Entry, isPartitioned bool) string {
+func createDataDirectory(t *testing.T, copyID protocol.CopyID, entries []protocol.Entry) string {
 	directory := t.TempDir()
 	log, _, err := wal.Open(wal.Options{Directory: filepath.Join(directory, "log")}, nil)
 	requireNoError(t, err)
 	log.Append(testShard, copyID, entries[documentCount:], 0)
 	requireNoError(t, log.Close())
 	e := openEngine(t, directory)
-	if isPartitioned {
-		e.EnablePartitions()
-	}
 	e.CreateCopy(testShard, copyID)
 	e.Apply(copyID, entries[:documentCount])
 	// Another shard's documents must stay out of the export.
@@ -96,39 +93,35 @@ func exportLines(t *testing.T, directories ...string) ([]string, Result) {
 }
 
 func TestCopiesWithDifferentBadBlocksGiveTheWholeShard(t *testing.T) {
-	for _, isPartitioned := range []bool{false, true} {
-		entries, expected := buildHistory()
-		first, second := createDataDirectory(t, 1, entries, isPartitioned), createDataDirectory(t, 2, entries, isPartitioned)
-		flipBits(t, first, "*.sst", 50_000, 2)
-		flipBits(t, second, "*.sst", 50_000, 6)
-		lines, result := exportLines(t, first)
-		isWrong := func(line string) bool { _, isFound := slices.BinarySearch(expected, line); return !isFound }
-		if missingCount := len(expected) - len(lines); missingCount == 0 || missingCount > documentCount/5 || slices.ContainsFunc(lines, isWrong) || result.Skipped == nil {
-			t.Fatalf("isPartitioned=%t: missingCount=%d and Skipped=%v, expected one skipped block and no wrong line", isPartitioned, missingCount, result.Skipped)
-		}
-		if lines, result := exportLines(t, first, second); !slices.Equal(lines, expected) || result.DocumentCount != len(expected) || result.CopyCount != 2 {
-			t.Fatalf("isPartitioned=%t: %d lines and %+v, expected all %d documents of 2 copies", isPartitioned, len(lines), result, len(expected))
-		}
+	entries, expected := buildHistory()
+	first, second := createDataDirectory(t, 1, entries), createDataDirectory(t, 2, entries)
+	flipBits(t, first, "*.sst", 50_000, 2)
+	flipBits(t, second, "*.sst", 50_000, 6)
+	lines, result := exportLines(t, first)
+	isWrong := func(line string) bool { _, isFound := slices.BinarySearch(expected, line); return !isFound }
+	if missingCount := len(expected) - len(lines); missingCount == 0 || missingCount > documentCount/5 || slices.ContainsFunc(lines, isWrong) || result.Skipped == nil {
+		t.Fatalf("missingCount=%d and Skipped=%v, expected one skipped block and no wrong line", missingCount, result.Skipped)
+	}
+	if lines, result := exportLines(t, first, second); !slices.Equal(lines, expected) || result.DocumentCount != len(expected) || result.CopyCount != 2 {
+		t.Fatalf("%d lines and %+v, expected all %d documents of 2 copies", len(lines), result, len(expected))
 	}
 }
 
 func TestCopyWithCorruptManifestIsExportedWhole(t *testing.T) {
-	for _, isPartitioned := range []bool{false, true} {
-		entries, expected := buildHistory()
-		directory := createDataDirectory(t, 1, entries, isPartitioned)
-		flipBits(t, directory, map[bool]string{false: "MANIFEST-*", true: "*.manifest"}[isPartitioned], 0, 5)
-		e := openEngine(t, directory)
-		isDamaged := e.ListCopies()[1]
-		requireNoError(t, e.Close())
-		if lines, result := exportLines(t, directory); !isDamaged || !slices.Equal(lines, expected) || result.Skipped != nil {
-			t.Fatalf("isPartitioned=%t: isDamaged=%t, %d lines and %+v, expected all %d documents", isPartitioned, isDamaged, len(lines), result, len(expected))
-		}
+	entries, expected := buildHistory()
+	directory := createDataDirectory(t, 1, entries)
+	flipBits(t, directory, "*.manifest", 0, 5)
+	e := openEngine(t, directory)
+	isDamaged := e.ListCopies()[1]
+	requireNoError(t, e.Close())
+	if lines, result := exportLines(t, directory); !isDamaged || !slices.Equal(lines, expected) || result.Skipped != nil {
+		t.Fatalf("isDamaged=%t, %d lines and %+v, expected all %d documents", isDamaged, len(lines), result, len(expected))
 	}
 }
 
 func TestMissingCopyIsAnError(t *testing.T) {
 	entries, _ := buildHistory()
-	for directory, expected := range map[string]string{t.TempDir(): "no intact catalog", createDataDirectory(t, 1, entries, true): "--shard-id 99"} {
+	for directory, expected := range map[string]string{t.TempDir(): "no intact catalog", createDataDirectory(t, 1, entries): "--shard-id 99"} {
 		if _, err := Export(t.Context(), []string{directory}, 99, nil); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("err=%v, expected one that contains %q", err, expected)
 		}
