@@ -51,6 +51,7 @@ var scenarioCommands = map[string]func(*scenario){
 	"set-replicas":      addSettleTime((*scenario).setReplicaCount),
 	"set-retention":     addSettleTime((*scenario).setRetention),
 	"drain":             forEachNode((*node).drainNode),
+	"hand-off":          addSettleTime(forEachNode((*node).takeOverPrimary)),
 	"remove-node":       addSettleTime(forEachNode((*node).removeNode)),
 	"accept-data-loss":  addSettleTime(forEachNode((*node).acceptDataLoss)),
 	"override-recovery": forEachMachine(func(s *scenario, m *machine) { s.getController(m).running.recovery.Override() }),
@@ -130,6 +131,13 @@ func (s *scenario) setRetention() {
 func (n *node) drainNode() {
 	n.world.operator.drainedNode = n
 	n.world.submitAdmin(buildDrainRequest(n, true))
+}
+
+// takeOverPrimary commits the handoff that balancing would plan.
+func (n *node) takeOverPrimary() {
+	shard := n.world.checker.state.GetShard(scenarioShardID)
+	placement := &protocol.Placement{ShardId: shard.Id, ConfigVersion: shard.ConfigVersion, SuccessorCopyId: shard.FindIntactCopy(n.disk.nodeID).Id}
+	n.world.findLeader().submitChange(&protocol.Change{Operation: &protocol.Change_Place{Place: placement}})
 }
 
 func (n *node) removeNode() {

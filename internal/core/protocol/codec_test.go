@@ -15,8 +15,9 @@ func buildSampleFrame() *Frame {
 				{Position: Position{3, 7}},
 				{Position{3, 8}, RequestID{9, 10}, 11, OperationReplace, true, true, 1 << 62, key, []byte(`{}`), 5},
 			},
+			History: &RequestHistory{1, 2, []RequestID{{3, 4}}, RequestID{5, 6}, []LoggedWrite{{RequestID{7, 8}, Position{9, 10}, 11, 12, OperationDelete}}},
 		}},
-		AppendReplies: []AppendReply{{1, 2, 3, 4, 5, AppendMismatch, 6, Position{7, 8}, true, true}},
+		AppendReplies: []AppendReply{{1, 2, 3, 4, 5, AppendMismatch, 6, Position{7, 8}, true, true, 0}, {MissingHistorySeqNo: 9}},
 		Attempts: []Attempt{
 			{RequestID{1, 2}, 3, 4, 5, 7, 6, []Write{{ActionUpdate, ConditionPosition, FlagDetectNoop, key, 7, Position{8, 9}, []byte("a"), []byte("b")}}, nil},
 			{Number: 1, Read: &Read{ReadSearch, []Key{key}, "parcel", []string{"x", ""}, "after", 10, true, true, false, 0, nil}},

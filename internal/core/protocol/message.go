@@ -16,6 +16,8 @@ type Append struct {
 	// NeedsReply requests a reply that does not wait for an fsync.
 	NeedsReply bool
 	Entries    []Entry
+	// History answers AppendReply.MissingHistorySeqNo. It is nil in most messages.
+	History *RequestHistory
 }
 
 // AppendStatus is a copy's verdict on an Append.
@@ -58,6 +60,8 @@ type AppendReply struct {
 	IsBusy bool
 	// IsEmpty means that the copy has no entry at all, so it can install a snapshot.
 	IsEmpty bool
+	// MissingHistorySeqNo, unless zero, asks for the request history through that entry. It needs cluster version 3.
+	MissingHistorySeqNo uint64
 }
 
 // Attempt is one transmission of a forwarded request to a primary.

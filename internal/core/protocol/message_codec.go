@@ -18,6 +18,20 @@ const (
 	byteLimit              = 256
 )
 
+// The bits of an encoded Append's flags.
+const (
+	appendNeedsReply = 1 << iota
+	appendHasHistory
+	appendFlagLimit
+)
+
+// The bits of an encoded AppendReply's flags.
+const (
+	appendReplyIsEmpty = 1 << iota
+	appendReplyMissesHistory
+	appendReplyFlagLimit
+)
+
 // The bits of an encoded AttemptReply's flags.
 const (
 	replyIsFenced = 1 << iota
@@ -83,33 +97,51 @@ func clearSlice[Element any](elements []Element) []Element {
 
 // AppendTo appends the message's encoding to a frame.
 func (m *Append) AppendTo(frame []byte) []byte {
-	frame = append(frame, tagAppend, encodeBool(m.NeedsReply))
+	frame = append(frame, tagAppend, encodeBool(m.NeedsReply)*appendNeedsReply|encodeBool(m.History != nil)*appendHasHistory)
 	frame = AppendUvarints(frame, m.Shard, m.Copy, m.Term, m.ConfigVersion, m.Round,
 		m.Previous.Term, m.Previous.SeqNo, m.GlobalCheckpoint)
+	if m.History != nil {
+		frame = m.History.appendTo(frame)
+	}
 	return AppendEntries(frame, m.Entries)
 }
 
 func (d *decoder) readAppendHeader() Append {
-	return Append{
-		NeedsReply: d.readBool(), Shard: d.readUvarint(), Copy: d.readUvarint(), Term: d.readUvarint(),
+	flags := d.readByte(appendFlagLimit)
+	message := Append{
+		NeedsReply: flags&appendNeedsReply != 0, Shard: d.readUvarint(), Copy: d.readUvarint(), Term: d.readUvarint(),
 		ConfigVersion: d.readUvarint(), Round: d.readUvarint(), Previous: d.readPosition(),
 		GlobalCheckpoint: d.readUvarint(),
 	}
+	if flags&appendHasHistory != 0 {
+		message.History = d.readRequestHistory()
+	}
+	return message
 }
 
 // AppendTo appends the message's encoding to a frame.
 func (m *AppendReply) AppendTo(frame []byte) []byte {
-	frame = append(frame, tagAppendReply, byte(m.Status), encodeBool(m.IsBusy), encodeBool(m.IsEmpty))
-	return AppendUvarints(frame, m.Shard, m.Copy, m.Term, m.Round, m.Incarnation, m.LocalCheckpoint,
+	flags := encodeBool(m.IsEmpty)*appendReplyIsEmpty | encodeBool(m.MissingHistorySeqNo != 0)*appendReplyMissesHistory
+	frame = append(frame, tagAppendReply, byte(m.Status), encodeBool(m.IsBusy), flags)
+	frame = AppendUvarints(frame, m.Shard, m.Copy, m.Term, m.Round, m.Incarnation, m.LocalCheckpoint,
 		m.Applied.Term, m.Applied.SeqNo)
+	if m.MissingHistorySeqNo != 0 {
+		frame = AppendUvarints(frame, m.MissingHistorySeqNo)
+	}
+	return frame
 }
 
 func (d *decoder) readAppendReply() AppendReply {
-	return AppendReply{
-		Status: AppendStatus(d.readByte(int(appendStatusCount))), IsBusy: d.readBool(), IsEmpty: d.readBool(),
+	status, isBusy, flags := AppendStatus(d.readByte(int(appendStatusCount))), d.readBool(), d.readByte(appendReplyFlagLimit)
+	reply := AppendReply{
+		Status: status, IsBusy: isBusy, IsEmpty: flags&appendReplyIsEmpty != 0,
 		Shard: d.readUvarint(), Copy: d.readUvarint(), Term: d.readUvarint(), Round: d.readUvarint(),
 		Incarnation: d.readUvarint(), LocalCheckpoint: d.readUvarint(), Applied: d.readPosition(),
 	}
+	if flags&appendReplyMissesHistory != 0 {
+		reply.MissingHistorySeqNo = d.readUvarint()
+	}
+	return reply
 }
 
 // AppendTo appends the message's encoding to a frame.

@@ -45,7 +45,7 @@ type shardCopy struct {
 func (c *shardCopy) resetTo(applied protocol.Position) {
 	c.log = tail{base: applied}
 	c.applied, c.committed, c.persisted = applied, applied.SeqNo, applied.SeqNo
-	c.history = newRequestHistory(applied.SeqNo == 0, c.replica.configVersion)
+	c.history = newRequestHistory(applied.SeqNo, c.replica.configVersion)
 }
 
 func (c *shardCopy) markDirty() {

@@ -79,10 +79,10 @@ func (p *primary) admitRetry(batch *writeBatch) (isAdmitted bool) {
 	e, request := &p.evaluation, batch.getRequestID()
 	isComplete := p.history.isCompleteFor(request, batch.inDoubtSince)
 	for _, logged := range p.findLoggedWrites(request) {
-		batch.results[logged.item] = protocol.WriteResult{
-			Outcome: document.GetLoggedOutcome(logged.operation), Position: logged.position, Version: logged.version,
+		batch.results[logged.Item] = protocol.WriteResult{
+			Outcome: document.GetLoggedOutcome(logged.Operation), Position: logged.Position, Version: logged.Version,
 		}
-		e.resumeItem = max(e.resumeItem, int(logged.item)+1)
+		e.resumeItem = max(e.resumeItem, int(logged.Item)+1)
 	}
 	if e.resumeItem > 0 && batch.writes[0].ContinuesGroup() {
 		e.resumeItem = len(batch.writes) // The group is logged whole, so no item may join it later.

@@ -33,6 +33,9 @@ type follower struct {
 	localCheckpoint uint64
 	confirmedRound  uint64
 	isBusy, isEmpty bool
+	// missingHistorySeqNo is that of the latest accepting reply. nextHistoryTime delays a repetition of the answer.
+	missingHistorySeqNo uint64
+	nextHistoryTime     time.Duration
 
 	mode         followerMode
 	isReadingLog bool
@@ -188,7 +191,7 @@ func (f *follower) handleReply(reply *protocol.AppendReply) {
 }
 
 func (f *follower) recordProgress(reply *protocol.AppendReply) {
-	f.confirmedRound = max(f.confirmedRound, reply.Round)
+	f.confirmedRound, f.missingHistorySeqNo = max(f.confirmedRound, reply.Round), reply.MissingHistorySeqNo
 	hasAdvanced := reply.LocalCheckpoint > f.localCheckpoint
 	f.localCheckpoint = max(f.localCheckpoint, reply.LocalCheckpoint)
 	f.assertCheckpointInLog()

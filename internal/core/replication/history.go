@@ -19,23 +19,14 @@ const (
 	idleAgeCount = 30
 )
 
-// loggedWrite is what a retry needs to know about an entry.
-type loggedWrite struct {
-	request   protocol.RequestID
-	position  protocol.Position
-	version   uint64
-	item      uint32
-	operation protocol.Operation
-}
-
-func newLoggedWrite(entry *protocol.Entry) loggedWrite {
-	return loggedWrite{entry.Request, entry.Position, entry.Version, entry.Item, entry.Operation}
+func newLoggedWrite(entry *protocol.Entry) protocol.LoggedWrite {
+	return protocol.LoggedWrite{Request: entry.Request, Position: entry.Position, Version: entry.Version, Item: entry.Item, Operation: entry.Operation}
 }
 
 // requestHistory remembers which requests produced a copy's recently applied entries, and knows
 // for which requests that memory is complete. Recording is a slice append; only retries search.
 type requestHistory struct {
-	current, previous []loggedWrite
+	current, previous []protocol.LoggedWrite
 	// currentStart is when current was started, and recordTime when it was last extended.
 	currentStart, recordTime time.Duration
 	// forgotten holds each origin's highest discarded request number, and forgottenCount counts its updates.
@@ -48,6 +39,8 @@ type requestHistory struct {
 	completeSince uint64
 	// staleVersion is a config_version known to predate the first recorded entry.
 	staleVersion uint64
+	// missingSeqNo is the seq_no before the first recorded entry, until importPrefix sets it to zero.
+	missingSeqNo uint64
 }
 
 type forgottenRequest struct {
@@ -56,9 +49,9 @@ type forgottenRequest struct {
 	updateIndex uint64
 }
 
-func newRequestHistory(startsAtFirstEntry bool, staleVersion uint64) requestHistory {
-	history := requestHistory{staleVersion: staleVersion}
-	if startsAtFirstEntry {
+func newRequestHistory(appliedSeqNo, staleVersion uint64) requestHistory {
+	history := requestHistory{staleVersion: staleVersion, missingSeqNo: appliedSeqNo}
+	if appliedSeqNo == 0 {
 		history.completeSince = 1
 	}
 	return history
@@ -79,6 +72,10 @@ func (r *requestHistory) recordEntries(entries []protocol.Entry, now time.Durati
 		r.currentStart = now
 	}
 	r.recordTime = now
+	r.appendWrites(entries)
+}
+
+func (r *requestHistory) appendWrites(entries []protocol.Entry) {
 	for i := range entries {
 		if entries[i].Request.Number != 0 {
 			r.current = append(r.current, newLoggedWrite(&entries[i]))
@@ -117,16 +114,12 @@ func (r *requestHistory) retainLast(writeCount int) {
 	}
 }
 
-func (r *requestHistory) markForgotten(writes []loggedWrite) {
-	if r.forgotten == nil {
-		r.forgotten = map[uint64]forgottenRequest{}
-	}
+func (r *requestHistory) markForgotten(writes []protocol.LoggedWrite) {
 	var latest protocol.RequestID
 	for i := len(writes) - 1; i >= 0; i-- {
-		if request := writes[i].request; request.Origin != latest.Origin || request.Number > latest.Number {
+		if request := writes[i].Request; request.Origin != latest.Origin || request.Number > latest.Number {
 			latest = request
-			r.forgottenCount++
-			r.forgotten[request.Origin] = forgottenRequest{max(r.getForgottenNumber(request.Origin), request.Number), r.forgottenCount}
+			r.raiseForgottenNumber(request)
 		}
 	}
 	if len(r.forgotten) > maxForgottenOriginCount {
@@ -134,12 +127,24 @@ func (r *requestHistory) markForgotten(writes []loggedWrite) {
 	}
 }
 
+func (r *requestHistory) raiseForgottenNumber(request protocol.RequestID) {
+	if r.forgotten == nil {
+		r.forgotten = map[uint64]forgottenRequest{}
+	}
+	r.forgottenCount++
+	r.forgotten[request.Origin] = forgottenRequest{max(r.getForgottenNumber(request.Origin), request.Number), r.forgottenCount}
+}
+
+func (r *requestHistory) raiseDropped(request protocol.RequestID) {
+	r.dropped = protocol.RequestID{Origin: max(r.dropped.Origin, request.Origin), Number: max(r.dropped.Number, request.Number)}
+}
+
 // dropInactiveOrigins drops the half that was updated least recently. Each start of a gateway adds an origin, so
 // the lowest origins are often those of processes that still run.
 func (r *requestHistory) dropInactiveOrigins() {
 	origins := slices.SortedFunc(maps.Keys(r.forgotten), func(a, b uint64) int { return cmp.Compare(r.forgotten[a].updateIndex, r.forgotten[b].updateIndex) })
 	for _, origin := range origins[:len(origins)/2] {
-		r.dropped = protocol.RequestID{Origin: max(r.dropped.Origin, origin), Number: max(r.dropped.Number, r.forgotten[origin].number)}
+		r.raiseDropped(protocol.RequestID{Origin: origin, Number: r.forgotten[origin].number})
 		delete(r.forgotten, origin)
 	}
 }
@@ -159,11 +164,11 @@ func (r *requestHistory) isCompleteFor(request protocol.RequestID, inDoubtSince 
 }
 
 // findLoggedWrites returns the request's remembered entries, applied or not.
-func (c *shardCopy) findLoggedWrites(request protocol.RequestID) []loggedWrite {
-	var found []loggedWrite
-	for _, generation := range [...][]loggedWrite{c.history.previous, c.history.current} {
+func (c *shardCopy) findLoggedWrites(request protocol.RequestID) []protocol.LoggedWrite {
+	var found []protocol.LoggedWrite
+	for _, generation := range [...][]protocol.LoggedWrite{c.history.previous, c.history.current} {
 		for i := range generation {
-			if generation[i].request == request {
+			if generation[i].Request == request {
 				found = append(found, generation[i])
 			}
 		}

@@ -11,7 +11,7 @@ import (
 func TestHistoryWithManyOriginsIsBoundedAndNeverFalselyComplete(t *testing.T) {
 	const originCount = 3 * maxForgottenOriginCount
 	options := Options{HistoryLength: 100}
-	c := &shardCopy{history: newRequestHistory(true, 0)}
+	c := &shardCopy{history: newRequestHistory(0, 0)}
 	for origin := uint64(1); origin <= originCount; origin++ {
 		c.history.recordEntries([]protocol.Entry{{Request: protocol.RequestID{Origin: origin, Number: 1}}}, 0, &options)
 	}
@@ -30,7 +30,7 @@ func TestHistoryWithManyOriginsIsBoundedAndNeverFalselyComplete(t *testing.T) {
 }
 
 func TestOldActiveOriginOutlastsManyNewerOnes(t *testing.T) {
-	history, options := newRequestHistory(true, 0), Options{HistoryLength: 100}
+	history, options := newRequestHistory(0, 0), Options{HistoryLength: 100}
 	for number := uint64(1); number <= 3*maxForgottenOriginCount; number++ {
 		active, transient := protocol.RequestID{Origin: 1, Number: number}, protocol.RequestID{Origin: 1 + number, Number: 1 << 40}
 		history.recordEntries([]protocol.Entry{{Request: active}, {Request: transient}}, 0, &options)

@@ -153,7 +153,7 @@ func (f *follower) advanceAddition() {
 	p, a := f.primary, &f.addition
 	h := p.host
 	isUrgent := !p.hasEnoughHealthyMembers()
-	if !f.needsAddition() || !f.isNodeAlive || f.hasFailed || f.mode != modeStreaming ||
+	if !f.needsAddition() || !f.isNodeAlive || f.hasFailed || f.mode != modeStreaming || f.missingHistorySeqNo != 0 ||
 		(f.member == nil && !isUrgent && (f.isBusy || h.now < a.earliestTime)) {
 		a.cancelUnlessRequested()
 		return

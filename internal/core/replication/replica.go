@@ -81,6 +81,9 @@ func (c *shardCopy) acceptAppend(from protocol.NodeID, message *protocol.Append)
 		c.logEntriesAfter(previous)
 	}
 
+	if message.History != nil {
+		c.history.importPrefix(message.History)
+	}
 	r := &c.replica
 	r.primaryNode, r.round = from, max(r.round, message.Round)
 	r.matched = max(r.matched, message.Previous.SeqNo+uint64(len(message.Entries)))
@@ -125,7 +128,7 @@ func (c *shardCopy) flushReplica() {
 	r.needsReply, r.reported = false, localCheckpoint
 	h.outgoingAppendReply = protocol.AppendReply{
 		Shard: c.shardID, Copy: c.id, Term: c.term, Round: r.round, Incarnation: h.incarnation,
-		Status: protocol.AppendAccepted, LocalCheckpoint: localCheckpoint, IsBusy: h.isBusy,
+		Status: protocol.AppendAccepted, LocalCheckpoint: localCheckpoint, IsBusy: h.isBusy, MissingHistorySeqNo: c.getMissingHistorySeqNo(),
 	}
 	h.effects.SendAppendReply(r.primaryNode, &h.outgoingAppendReply)
 }

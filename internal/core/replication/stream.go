@@ -22,6 +22,7 @@ func (f *follower) sendAppends() {
 		if needsConfirmation {
 			f.requestedRound = p.round
 		}
+		f.sendDueHistory()
 		// The reply to new entries confirms the round too.
 		hasSent := f.mode == modeStreaming && f.sendEntries()
 		switch {
@@ -72,14 +73,20 @@ func (f *follower) sendEntries() (hasSent bool) {
 	return hasSent
 }
 
-func (f *follower) sendAppend(entries []protocol.Entry, needsReply bool) {
+// buildAppend returns the Host's reused message.
+func (f *follower) buildAppend(entries []protocol.Entry, needsReply bool) *protocol.Append {
 	p := f.primary
-	h := p.host
-	h.outgoingAppend = protocol.Append{
+	p.host.outgoingAppend = protocol.Append{
 		Shard: p.shardID, Copy: f.id, Term: p.term, ConfigVersion: p.configVersion, Round: p.round,
 		Previous: f.sent, GlobalCheckpoint: p.committed, NeedsReply: needsReply, Entries: entries,
 	}
-	h.effects.SendAppend(f.node, &h.outgoingAppend)
+	return &p.host.outgoingAppend
+}
+
+func (f *follower) sendAppend(entries []protocol.Entry, needsReply bool) {
+	p := f.primary
+	h := p.host
+	h.effects.SendAppend(f.node, f.buildAppend(entries, needsReply))
 	if len(entries) > 0 {
 		size := sumSizes(entries)
 		f.sent, f.isEmpty = entries[len(entries)-1].Position, false

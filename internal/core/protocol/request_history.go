@@ -1,0 +1,58 @@
+package protocol
+
+// LoggedWrite is what a retry needs to know about an entry.
+type LoggedWrite struct {
+	Request   RequestID
+	Position  Position
+	Version   uint64
+	Item      uint32
+	Operation Operation
+}
+
+// RequestHistory says which requests produced a shard's entries through ThroughSeqNo. Writes has all such entries of a
+// request that was first sent under config_version CompleteSince or later, unless Forgotten or Dropped covers it.
+type RequestHistory struct {
+	ThroughSeqNo, CompleteSince uint64
+	// Forgotten has each origin's highest request number of which Writes may lack an entry.
+	Forgotten []RequestID
+	// Dropped.Number is that bound for the origins through Dropped.Origin that Forgotten does not list.
+	Dropped RequestID
+	Writes  []LoggedWrite
+}
+
+const (
+	minEncodedRequestIDSize   = 2
+	minEncodedLoggedWriteSize = 7
+)
+
+func (h *RequestHistory) appendTo(frame []byte) []byte {
+	frame = AppendUvarints(frame, h.ThroughSeqNo, h.CompleteSince, h.Dropped.Origin, h.Dropped.Number, uint64(len(h.Forgotten)))
+	for _, request := range h.Forgotten {
+		frame = AppendUvarints(frame, request.Origin, request.Number)
+	}
+	frame = AppendUvarints(frame, uint64(len(h.Writes)))
+	for _, write := range h.Writes {
+		frame = AppendUvarints(append(frame, byte(write.Operation)),
+			write.Request.Origin, write.Request.Number, write.Position.Term, write.Position.SeqNo, write.Version, uint64(write.Item))
+	}
+	return frame
+}
+
+func (d *decoder) readRequestHistory() *RequestHistory {
+	return &RequestHistory{
+		ThroughSeqNo: d.readUvarint(), CompleteSince: d.readUvarint(), Dropped: d.readRequestID(),
+		Forgotten: readSlice(d, minEncodedRequestIDSize, (*decoder).readRequestID),
+		Writes:    readSlice(d, minEncodedLoggedWriteSize, (*decoder).readLoggedWrite),
+	}
+}
+
+func (d *decoder) readRequestID() RequestID {
+	return RequestID{Origin: d.readUvarint(), Number: d.readUvarint()}
+}
+
+func (d *decoder) readLoggedWrite() LoggedWrite {
+	return LoggedWrite{
+		Operation: Operation(d.readByte(int(operationCount))), Request: d.readRequestID(), Position: d.readPosition(),
+		Version: d.readUvarint(), Item: uint32(d.readUvarint()),
+	}
+}
