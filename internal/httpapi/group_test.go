@@ -43,7 +43,6 @@ func TestBulkIsGroupWithinLimits(t *testing.T) {
 		{body: scan},
 		{body: scan + buildCreateItem("scans", "state", "P1", ""), groupedCount: 2},
 		{body: scan + "{\"delete\":{\"_index\":\"scans\",\"_id\":\"P1\"}}\n", groupedCount: 2},
-		{body: scan + strings.Replace(scan, `{"text":""}`, "{", 1) + scan, groupedCount: 2}, // A malformed document fails alone.
 		{body: strings.Repeat(scan, protocol.MaxGroupWriteCount), groupedCount: protocol.MaxGroupWriteCount},
 		{body: strings.Repeat(scan, protocol.MaxGroupWriteCount+1), violation: fmt.Sprint("more than ", protocol.MaxGroupWriteCount, " items")},
 		{body: scan + buildCreateItem("scans", "state", "P1", strings.Repeat("x", protocol.MaxGroupSize)), violation: "exceeds 1 MiB"},
@@ -62,4 +61,8 @@ func TestBulkIsGroupWithinLimits(t *testing.T) {
 		}
 	}
 	client.RequireStatus(400, "POST /_bulk?atomic=yes", scan)
+	client.RequireStatus(200, "POST /_bulk", scan+strings.Replace(scan, `{"text":""}`, "{", 1)+scan)
+	if count := groupedCount.Load(); count != 2 {
+		t.Errorf("a _bulk with a malformed document has %d grouped writes, expected the other 2", count)
+	}
 }
