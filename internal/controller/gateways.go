@@ -37,7 +37,7 @@ func (s *session) admitGateway(hello *wire.Hello) (*wire.Welcome, error) {
 func (s *session) openGatewaySession(hello *wire.Hello) (closeSession func()) {
 	l := s.leadership
 	// The gateway chooses its name, which must not pass for a rack in its reports of silent nodes.
-	s.gateway = &protocol.Node{Id: s.nodeID, Name: hello.Node.Name, Rack: "gateway/" + hello.Node.Name}
+	s.gateway = &protocol.Node{Id: s.nodeID, Name: hello.Node.Name, Rack: "gateway/" + hello.Node.Name, MaxClusterVersion: hello.Node.MaxClusterVersion}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if previous := l.gateways[s.nodeID]; previous != nil {
