@@ -130,7 +130,7 @@ func TestLargeResults(t *testing.T) {
 func countStoredRecords(t *testing.T, e *testEngine, copyID protocol.CopyID) (recordCount int) {
 	tables := e.store.OpenView(copyID)
 	defer tables.Close()
-	requireNoError(t, tables.Scan(storage.Range{}, func(protocol.Key, []byte) bool { recordCount++; return true }))
+	requireNoError(t, tables.Scan(storage.Range{}, func(protocol.Key, []byte, *storage.LargeValue) bool { recordCount++; return true }))
 	return recordCount
 }
 

@@ -16,9 +16,12 @@ const (
 
 // WaitForForceMerge returns once the copy's tables no longer hold a document that was replaced, deleted
 // or expired before the OperationForceMerge at seqNo. It waits for the views of older files.
-// The merge continues if ctx ends, and after a restart.
+// It fails if the merge lacks disk space, or if a file cannot be deleted. The work continues after an error, and after a restart.
 func (e *Engine) WaitForForceMerge(ctx context.Context, copyID protocol.CopyID, seqNo uint64) error {
-	for startTime := time.Now(); !e.store.HasFinishedForceMerge(copyID, seqNo); {
+	for startTime := time.Now(); ; {
+		if isFinished, err := e.store.CheckForceMerge(copyID, seqNo); isFinished || err != nil {
+			return err
+		}
 		if time.Since(startTime) >= checksumRequestTimeout {
 			e.checksums.discardUnstartedJobsBefore(copyID, seqNo) // Their views keep the old files.
 		}
@@ -28,5 +31,4 @@ func (e *Engine) WaitForForceMerge(ctx context.Context, copyID protocol.CopyID, 
 			return ctx.Err()
 		}
 	}
-	return nil
 }

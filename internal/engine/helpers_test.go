@@ -67,11 +67,18 @@ type testEngine struct {
 	failure error
 }
 
+// getTestTuning reaches parallel checksums with small tables.
+func getTestTuning() tuning {
+	result := defaultTuning
+	result.minKeyRangeSize = 1 << 10
+	return result
+}
+
 func tryOpenTestEngine(t testing.TB, fs vfs.FS, memoryBudget int64) (*testEngine, error) {
 	e := &testEngine{flushed: map[protocol.CopyID]uint64{}}
 	var err error
 	e.Engine, e.storedCopies, err = Open(Options{
-		FS: fs, Directory: testDirectory, MemoryBudget: memoryBudget, minKeyRangeSize: 1 << 10,
+		FS: fs, Directory: testDirectory, MemoryBudget: memoryBudget, tuning: getTestTuning(),
 		Logger:    slog.New(slog.DiscardHandler),
 		OnFlushed: func(flushed map[protocol.CopyID]uint64) { e.runLocked(func() { maps.Copy(e.flushed, flushed) }) },
 		OnDamaged: func(copyID protocol.CopyID) { e.runLocked(func() { e.damaged = append(e.damaged, copyID) }) },
@@ -343,7 +350,7 @@ func (m *model) checkRead(t testing.TB, e *testEngine, copyID protocol.CopyID, r
 	requireEqual(t, fmt.Sprintf("copyID=%d, read=%+v", copyID, read), result, m.computeResult(read))
 }
 
-// checkChanges compares a random window of ScanChanges.
+// checkChanges compares a random window of scanChanges.
 func (m *model) checkChanges(t testing.TB, e *testEngine, copyID protocol.CopyID, random *rand.Rand) {
 	t.Helper()
 	afterSeqNo := m.getSeqNo() - random.Uint64N(min(m.getSeqNo(), 3000)+1)
@@ -354,8 +361,8 @@ func (m *model) checkChanges(t testing.TB, e *testEngine, copyID protocol.CopyID
 			expected = append(expected, document)
 		}
 	}
-	var memory resultArena
-	summary, err := e.ScanChanges(copyID, afterSeqNo, throughSeqNo, afterKey, func(document *protocol.Document) bool {
+	memory := e.newResultArena()
+	summary, err := e.scanChanges(copyID, afterSeqNo, throughSeqNo, afterKey, false, func(document *protocol.Document) bool {
 		actual = append(actual, memory.cloneDocument(document))
 		return true
 	})

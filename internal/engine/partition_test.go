@@ -244,7 +244,7 @@ func TestScanChangesSkipsOlderTablesAndChunks(t *testing.T) {
 	e.waitForFilters(t, 1)
 	const maxReadCount = 10 // The last table alone has 40 chunks.
 	changeCount, before := 0, readCount.Load()
-	_, err := e.ScanChanges(1, m.getSeqNo()-11, m.getSeqNo(), "", func(*protocol.Document) bool { changeCount++; return true })
+	_, err := e.scanChanges(1, m.getSeqNo()-11, m.getSeqNo(), "", false, func(*protocol.Document) bool { changeCount++; return true })
 	requireNoError(t, err)
 	if count := readCount.Load() - before; changeCount != 10 || count > maxReadCount {
 		t.Errorf("changeCount=%d and readCount=%d, expected 10 and at most %d", changeCount, count, maxReadCount)

@@ -40,8 +40,6 @@ func (e *Engine) GetPressure() Pressure {
 }
 
 const (
-	// flushStepSize is the number of flushed bytes between two adjustments of the pressure.
-	flushStepSize = 256 << 10
 	// maxFlushStepDelay slows flushes to 5 MiB/s at the highest merge backlog.
 	maxFlushStepDelay = 50 * time.Millisecond
 	// The credit by time is spread over creditStepCount intervals.
@@ -84,7 +82,7 @@ func (p *flushPacer) grantCredit(size int64) {
 }
 
 func (p *flushPacer) recordProgress(size int) {
-	if p.stepSize += int64(size); p.stepSize < flushStepSize {
+	if p.stepSize += int64(size); p.stepSize < p.engine.options.flushStepSize {
 		return
 	}
 	p.grantCredit(p.stepSize / 2)

@@ -1,28 +1,20 @@
 package engine
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 
 	"syncset/internal/core/feed"
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine/storage"
+	"syncset/internal/engine/table"
 )
 
-const (
-	// documentOverheadSize approximates the encoded size of a document without its key and source.
-	documentOverheadSize = 48
-	// maxBoundedSearchSize is the size of the documents and tombstones that a bounded search may visit.
-	maxBoundedSearchSize = 512 << 10
-	// maxBoundedKeysSize is the result size of a bounded read by keys. Few larger reads run at once, which bounds their memory.
-	maxBoundedKeysSize = 4 << 20
-	// maxLookupSourceSize bounds the sources that a lookup of several writes copies.
-	maxLookupSourceSize = 4 << 20
-)
+// documentOverheadSize approximates the encoded size of a document without its key and source.
+const documentOverheadSize = 48
 
-// ErrNeedsScan is the error of ReadBounded and ReadInMemory for a read that visits many bytes.
-var ErrNeedsScan = errors.New("read exceeds maxBoundedSearchSize or maxBoundedKeysSize")
+// ErrNeedsScan is the error of a bounded read or lookup that visits many bytes, or would wait for their memory.
+var ErrNeedsScan = table.ErrNotBounded
 
 var errResultTooLarge = errors.New("result exceeds its size limit")
 
@@ -47,6 +39,11 @@ func (e *Engine) Lookup(copyID protocol.CopyID, writes []protocol.Write) ([]prot
 	return e.lookUpWrites(copyID, writes, readMode{skipsRowCache: true})
 }
 
+// LookupBounded is Lookup for a goroutine that must not be occupied for long.
+func (e *Engine) LookupBounded(copyID protocol.CopyID, writes []protocol.Write) ([]protocol.Document, error) {
+	return e.lookUpWrites(copyID, writes, readMode{skipsRowCache: true, isBounded: true})
+}
+
 // LookupInMemory is Lookup without disk access.
 func (e *Engine) LookupInMemory(copyID protocol.CopyID, writes []protocol.Write) ([]protocol.Document, error) {
 	return e.lookUpWrites(copyID, writes, readMode{isMemoryOnly: true})
@@ -60,32 +57,31 @@ func (e *Engine) lookUpWrites(copyID protocol.CopyID, writes []protocol.Write, m
 		}
 	}
 	// Updates of one key share its source, so that a batch of them cannot multiply its memory.
-	var sources map[protocol.Key][]byte
+	var sourceIndexes map[protocol.Key]int
 	copiedSize, prefixLength := 0, len(writes)
-	err := e.loadDocuments(copyID, documents, mode, func(index int, isBorrowed bool) error {
-		document := &documents[index]
-		if writes[index].Action != protocol.ActionUpdate {
-			document.Source = nil
-		} else if isBorrowed {
-			if sources == nil {
-				sources = map[protocol.Key][]byte{}
-			}
-			if sources[document.Key] == nil {
-				if copiedSize >= maxLookupSourceSize {
-					prefixLength = min(prefixLength, max(index, len(sources))) // Parallel loads end in any order.
-					return errResultTooLarge
-				}
-				copiedSize += len(document.Source)
-				sources[document.Key] = bytes.Clone(document.Source)
-			}
-			document.Source = sources[document.Key]
+	err := e.loadDocuments(copyID, documents, mode, func(index, sourceSize int, isCopied bool) (needsSource bool, err error) {
+		if writes[index].Action != protocol.ActionUpdate || !isCopied {
+			return writes[index].Action == protocol.ActionUpdate, nil
+		} else if _, isShared := sourceIndexes[writes[index].Key]; isShared {
+			return false, nil
+		} else if copiedSize >= e.options.maxLookupSourceSize {
+			prefixLength = min(prefixLength, max(index, len(sourceIndexes))) // Parallel loads end in any order.
+			return false, errResultTooLarge
+		} else if sourceIndexes == nil {
+			sourceIndexes = map[protocol.Key]int{}
 		}
-		return nil
+		copiedSize, sourceIndexes[writes[index].Key] = copiedSize+sourceSize, index
+		return true, nil
 	})
 	if errors.Is(err, errResultTooLarge) {
 		return e.lookUpWrites(copyID, writes[:prefixLength], mode)
 	} else if err != nil {
 		return nil, err
+	}
+	for i := 0; i < len(writes) && sourceIndexes != nil; i++ {
+		if index, isShared := sourceIndexes[writes[i].Key]; isShared && writes[i].Action == protocol.ActionUpdate {
+			documents[i].Source = documents[index].Source
+		}
 	}
 	return documents, nil
 }
@@ -118,9 +114,9 @@ func (e *Engine) executeRead(copyID protocol.CopyID, read *protocol.Read, mode r
 	case protocol.ReadSearch:
 		result.Documents, result.TotalCount, err = e.searchDocuments(copyID, read, mode)
 	case protocol.ReadExport:
-		result.Documents, err = feed.ScanLiveDocuments(read, e.newScanner(copyID), new(resultArena).cloneDocument)
+		result.Documents, err = feed.ScanLiveDocuments(read, e.newScanner(copyID, read.OmitsSource), e.newResultArena().cloneDocument)
 	case protocol.ReadChanges:
-		result, err = feed.ScanWindow(read, e.newScanner(copyID), new(resultArena).cloneDocument)
+		result, err = feed.ScanWindow(read, e.newScanner(copyID, false), e.newResultArena().cloneDocument)
 	default:
 		err = fmt.Errorf("unknown read.Kind=%d", read.Kind)
 	}
@@ -138,25 +134,29 @@ func (e *Engine) readKeys(copyID protocol.CopyID, read *protocol.Read, mode read
 		documents[i].Key = key
 	}
 	resultSize := 0
-	return documents, e.loadDocuments(copyID, documents, mode, func(index int, isBorrowed bool) error {
-		document := &documents[index]
-		if read.OmitsSource {
-			document.Source = nil
+	return documents, e.loadDocuments(copyID, documents, mode, func(index, sourceSize int, _ bool) (needsSource bool, err error) {
+		if resultSize += documentOverheadSize + len(read.Keys[index]); !read.OmitsSource {
+			resultSize += sourceSize
 		}
-		if resultSize += getDocumentSize(document); resultSize > protocol.MaxReadResultSize {
-			return errResultTooLarge
-		} else if mode.isBounded && resultSize > maxBoundedKeysSize {
-			return ErrNeedsScan
+		if resultSize > protocol.MaxReadResultSize {
+			return false, errResultTooLarge
+		} else if mode.isBounded && resultSize > e.options.maxBoundedKeysSize {
+			return false, ErrNeedsScan
 		}
-		if isBorrowed {
-			document.Source = bytes.Clone(document.Source)
-		}
-		return nil
+		return !read.OmitsSource, nil
 	})
 }
 
 // resultArena copies the keys and sources of a result with few allocations.
-type resultArena struct{ chunk []byte }
+type resultArena struct {
+	chunk []byte
+	// A source above largeSize is in a write buffer or in a large chunk. Both are immutable, so it needs no copy.
+	largeSize int
+}
+
+func (e *Engine) newResultArena() *resultArena {
+	return &resultArena{largeSize: e.options.LargeChunkSize}
+}
 
 const (
 	minResultChunkSize = 2 << 10
@@ -164,13 +164,17 @@ const (
 )
 
 func (a *resultArena) cloneDocument(document *protocol.Document) protocol.Document {
+	clone := *document
+	if len(document.Source) > a.largeSize {
+		clone.Key = protocol.ViewKey([]byte(document.Key))
+		return clone
+	}
 	size := len(document.Key) + len(document.Source)
 	if size > cap(a.chunk)-len(a.chunk) {
 		a.chunk = make([]byte, 0, max(size, minResultChunkSize, min(2*cap(a.chunk), maxResultChunkSize)))
 	}
 	a.chunk = append(append(a.chunk, document.Key...), document.Source...)
 	copied := a.chunk[len(a.chunk)-size : len(a.chunk) : len(a.chunk)]
-	clone := *document
 	clone.Key = protocol.ViewKey(copied[:len(document.Key)])
 	if document.Source != nil {
 		clone.Source = copied[len(document.Key):]

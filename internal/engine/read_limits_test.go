@@ -36,7 +36,7 @@ func TestBoundedSearchAndLookupStopEarly(t *testing.T) {
 
 	documents, err := e.Lookup(1, updates)
 	requireNoError(t, err)
-	requireEqual(t, "length of the lookup's prefix", len(documents), maxLookupSourceSize/sourceSize)
+	requireEqual(t, "length of the lookup's prefix", len(documents), defaultTuning.maxLookupSourceSize/sourceSize)
 	for i := range documents {
 		requireEqual(t, "document", documents[i], m.getDocument(updates[i].Key, false))
 	}
@@ -52,7 +52,7 @@ func TestLookupPrefixEndsAtTheExcessUpdate(t *testing.T) {
 	}
 	for _, id := range []string{"first", "second"} {
 		key := protocol.NewKey("", id)
-		e.Apply(1, m.appendWrite(key, make([]byte, maxLookupSourceSize)))
+		e.Apply(1, m.appendWrite(key, make([]byte, defaultTuning.maxLookupSourceSize)))
 		writes = append(writes, protocol.Write{Action: protocol.ActionUpdate, Key: key})
 	}
 	e.flushThrough(t, 1, m.getSeqNo())
@@ -68,9 +68,10 @@ func TestIdleViewRetainsNoLargeDocument(t *testing.T) {
 	e.Apply(1, m.appendWrite(key, make([]byte, 1<<20)))
 	e.flushThrough(t, 1, m.getSeqNo())
 	view := e.store.OpenView(1)
-	value, err := view.Get(key)
+	_, large, err := view.Get(key)
 	requireNoError(t, err)
-	chunk := weak.Make(&value[0])
+	var chunk weak.Pointer[byte]
+	requireNoError(t, large.Use(false, func(value []byte) { chunk = weak.Make(&value[0]) }))
 	view.Close()
 	waitUntil(t, "the document's chunk is collected", func() bool {
 		runtime.GC()

@@ -7,10 +7,6 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// maxCandidateSourceSize bounds the sources that a search copies for candidates, which later
-// matches can displace. Beyond it, sources are loaded by a second scan once the hits are known.
-const maxCandidateSourceSize = 4 << 20
-
 func (e *Engine) searchDocuments(copyID protocol.CopyID, read *protocol.Read, mode readMode) ([]protocol.Document, uint64, error) {
 	var routingPrefix protocol.Key
 	if len(read.Routing) > protocol.MaxRoutingLength {
@@ -27,20 +23,25 @@ func (e *Engine) searchDocuments(copyID protocol.CopyID, read *protocol.Read, mo
 		return nil, 0, err
 	}
 	defer v.closeView()
-	if mode.isBounded && v.countBufferedRecords()*documentOverheadSize > maxBoundedSearchSize {
+	if mode.isBounded && v.countBufferedRecords()*documentOverheadSize > e.options.maxBoundedSearchSize {
 		return nil, 0, ErrNeedsScan // The scan would first sort all of these records.
 	}
-	v.tables.IsMemoryOnly = mode.isMemoryOnly
+	v.tables.IsMemoryOnly, v.tables.IsBounded = mode.isMemoryOnly, mode.isBounded
 	var sortedIDs []string
 	if len(read.IDs) > 0 {
 		sortedIDs = slices.Sorted(slices.Values(read.IDs))
 	}
-	collector := hitCollector{read: read}
+	collector := hitCollector{read: read, memory: *e.newResultArena(), maxCopiedSize: e.options.maxCandidateSourceSize}
 	var totalCount uint64
 	visitedSize := 0
-	err = v.scanDocuments("", func(document *protocol.Document, _ []byte) bool {
+	// A large source is loaded only once its document is known to be a hit.
+	skipSource := func(_ *protocol.Document, sourceSize int) bool {
+		visitedSize += sourceSize
+		return false
+	}
+	err = v.scanDocuments("", skipSource, func(document *protocol.Document, _ []byte) bool {
 		if mode.isBounded {
-			if visitedSize += getDocumentSize(document); visitedSize > maxBoundedSearchSize {
+			if visitedSize += getDocumentSize(document); visitedSize > e.options.maxBoundedSearchSize {
 				return false
 			}
 		}
@@ -54,7 +55,7 @@ func (e *Engine) searchDocuments(copyID protocol.CopyID, read *protocol.Read, mo
 		collector.addMatch(document, v.tables.IsImmutable())
 		return collector.keySize <= protocol.MaxReadResultSize
 	})
-	if err == nil && visitedSize > maxBoundedSearchSize {
+	if err == nil && mode.isBounded && visitedSize > e.options.maxBoundedSearchSize {
 		err = ErrNeedsScan
 	} else if err == nil {
 		err = collector.finishHits(&v)
@@ -79,8 +80,8 @@ type hitCollector struct {
 	worstKey protocol.Key
 	memory   resultArena
 	// keySize is the size of hits without sources; copiedSize counts all candidates so far.
-	keySize, copiedSize int
-	lacksSources        bool
+	keySize, copiedSize, maxCopiedSize int
+	lacksSources                       bool
 }
 
 func (c *hitCollector) compareKeys(a, b protocol.Key) int {
@@ -104,8 +105,10 @@ func (c *hitCollector) addMatch(document *protocol.Document, isImmutable bool) {
 	}
 	if c.read.OmitsSource {
 		document.Source = nil
+	} else if document.Source == nil {
+		c.lacksSources = true
 	}
-	if c.copiedSize += getDocumentSize(document); c.copiedSize > maxCandidateSourceSize {
+	if c.copiedSize += getDocumentSize(document); c.copiedSize > c.maxCopiedSize {
 		// A separate allocation lets a displaced candidate's key be collected.
 		c.lacksSources = !c.read.OmitsSource
 		hit := *document
@@ -152,7 +155,8 @@ func (c *hitCollector) finishHits(v *view) error {
 		}
 	}
 	if len(incomplete) > 0 {
-		err := v.scanDocuments("", func(document *protocol.Document, _ []byte) bool {
+		needsSource := func(document *protocol.Document, _ int) bool { return incomplete[document.Key] != nil }
+		err := v.scanDocuments("", needsSource, func(document *protocol.Document, _ []byte) bool {
 			if hit := incomplete[document.Key]; hit != nil {
 				resultSize += len(document.Source)
 				*hit = c.memory.cloneDocument(document)

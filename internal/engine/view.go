@@ -34,6 +34,14 @@ type bufferedRun struct {
 // the call. It returns false to end the scan.
 type recordVisitor func(document *protocol.Document, value []byte) bool
 
+// sourceSelector reports whether the visitor needs the large source of a document. If not, the visited document
+// has no Source, and its value is truncated.
+type sourceSelector func(document *protocol.Document, sourceSize int) bool
+
+func selectAllSources(*protocol.Document, int) bool {
+	return true
+}
+
 // openView captures a copy's keys with routingPrefix, or all keys if that is empty.
 func (e *Engine) openView(copyID protocol.CopyID, routingPrefix protocol.Key) (view, error) {
 	c, err := e.lockReadableCopy(copyID)
@@ -98,38 +106,48 @@ func (v *view) sortBuffers(after protocol.Key) {
 // scanDocuments visits the visible documents and tombstones whose key exceeds after, in key order.
 // after must be empty for a view of one routing value. A later scan of the same view must not use a
 // lower bound.
-func (v *view) scanDocuments(after protocol.Key, visit recordVisitor) error {
+func (v *view) scanDocuments(after protocol.Key, needsSource sourceSelector, visit recordVisitor) error {
 	v.sortBuffers(after)
-	return v.mergeRecords(v.tables, storage.Range{After: after}, visit)
+	return v.mergeRecords(v.tables, storage.Range{After: after}, needsSource, visit)
 }
 
 // mergeRecords is scanDocuments for sorted buffers. It does not modify the view, and reads tables
 // instead of v.tables.
-func (v *view) mergeRecords(tables *storage.View, selected storage.Range, visit recordVisitor) error {
+func (v *view) mergeRecords(tables *storage.View, selected storage.Range, needsSource sourceSelector, visit recordVisitor) error {
 	var (
 		document    protocol.Document
 		visitError  error
 		visitCount  int
 		isStopped   bool
-		visitRecord = func(key protocol.Key, value []byte) {
+		visitRecord = func(key protocol.Key, value []byte, large *storage.LargeValue) {
 			if visitCount++; visitCount%cancellationInterval == 0 {
 				_, visitError = v.engine.getDocumentCount(v.copyID)
 			}
 			if visitError == nil {
 				document, visitError = storage.DecodeValue(key, value)
 			}
-			isStopped = visitError != nil || v.state.IsVisible(document.SeqNo, document.IsLive) && !visit(&document, value)
+			switch {
+			case visitError != nil || !v.state.IsVisible(document.SeqNo, document.IsLive):
+			case large == nil:
+				isStopped = !visit(&document, value)
+			case !needsSource(&document, getSourceSize(&document, value, large)):
+				document.Source = nil
+				isStopped = !visit(&document, value)
+			default:
+				visitError = useLargeSource(tables, &document, value, large, func(whole []byte) { isStopped = !visit(&document, whole) })
+			}
+			isStopped = isStopped || visitError != nil
 		}
 	)
 	buffered := newBufferCursor(v.buffers, selected.After)
-	visitStored := func(key protocol.Key, value []byte) bool {
+	visitStored := func(key protocol.Key, value []byte, large *storage.LargeValue) bool {
 		isShadowed := false
 		for ; !isStopped && buffered.key != "" && buffered.key <= key; buffered.advanceCursor() {
 			isShadowed = buffered.key == key
-			visitRecord(buffered.key, buffered.value)
+			visitRecord(buffered.key, buffered.value, nil)
 		}
 		if !isStopped && !isShadowed {
-			visitRecord(key, value)
+			visitRecord(key, value, large)
 		}
 		return !isStopped
 	}
@@ -141,11 +159,24 @@ func (v *view) mergeRecords(tables *storage.View, selected storage.Range, visit 
 	}
 	if err == nil {
 		for ; !isStopped && buffered.key != ""; buffered.advanceCursor() {
-			visitRecord(buffered.key, buffered.value)
+			visitRecord(buffered.key, buffered.value, nil)
 		}
 		err = visitError
 	}
 	return v.engine.handleReadError(v.copyID, err)
+}
+
+// getSourceSize returns the size of the whole source of a document that was decoded from value.
+func getSourceSize(document *protocol.Document, value []byte, large *storage.LargeValue) int {
+	return len(document.Source) + storage.GetValueSize(value, large) - len(value)
+}
+
+// useLargeSource completes the Source of a document that was decoded from value, and calls use with the whole value.
+func useLargeSource(tables *storage.View, document *protocol.Document, value []byte, large *storage.LargeValue, use func(whole []byte)) error {
+	return storage.ClassifyReadError(large.Use(tables.IsBounded, func(whole []byte) {
+		document.Source = whole[len(value)-len(document.Source):]
+		use(whole)
+	}))
 }
 
 // bufferCursor merges sorted buffers. For equal keys the last buffer takes precedence.

@@ -49,6 +49,10 @@ func createStartupReserve(path string) error {
 	return errors.Join(file.Preallocate(0, startupReserveSize), file.Close())
 }
 
+func (o *Options) getWatermark(diskSize uint64) uint64 {
+	return min(uint64(o.DiskReserve), diskSize/reservedSpaceDivisor)
+}
+
 // measureDiskSpace updates the node's health and the log's size limit, and returns the bytes that new copies may
 // take. The retained log and new copies stop half a watermark early, so that neither causes writes to be refused.
 func (s *storage) measureDiskSpace() (availableSize int64) {
@@ -58,7 +62,7 @@ func (s *storage) measureDiskSpace() (availableSize int64) {
 		return 0
 	}
 	s.health.diskFreeBytes.Store(usage.AvailBytes)
-	watermark := min(uint64(s.options.DiskReserve), usage.TotalBytes/reservedSpaceDivisor)
+	watermark := s.options.getWatermark(usage.TotalBytes)
 	if isFull := usage.AvailBytes < watermark; s.health.isDiskFull.Swap(isFull) != isFull {
 		s.options.Logger.Warn("free disk space crossed the watermark", "refuses_writes", isFull,
 			"free_bytes", usage.AvailBytes, "watermark_bytes", watermark)

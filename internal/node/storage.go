@@ -103,7 +103,7 @@ func (s *storage) recoverCopies() ([]replication.RecoveredCopy, error) {
 	var openedLog atomic.Pointer[wal.Log]
 	s.engine, stored, err = engine.Open(engine.Options{
 		FS: datadir.FileSystem, Directory: filepath.Join(s.options.DataDirectory, engineDirectoryName),
-		MemoryBudget: s.options.MemoryBudget * engineMemoryPercent / 100,
+		MemoryBudget: s.options.MemoryBudget * engineMemoryPercent / 100, GetDiskReserve: s.options.getWatermark,
 		OnFlushed: func(flushed map[protocol.CopyID]uint64) {
 			if log := openedLog.Load(); log != nil {
 				log.MarkFlushed(flushed)

@@ -75,7 +75,7 @@ func (s *storage) GetSummary(copyID protocol.CopyID) partition.Summary {
 
 func (s *storage) StartLookup(job *replication.LookupJob) {
 	if job.NeedsMerge {
-		s.workers.merges.submit(job)
+		s.workers.merges.submitFirst(job) // It holds its documents, unlike the large lookups in that queue.
 	} else {
 		s.workers.queuePointJob(job, len(job.Writes))
 	}

@@ -12,7 +12,8 @@ import (
 // workQueue runs tasks in order on at most maxWorkerCount goroutines, which it starts on demand.
 type workQueue struct {
 	environment
-	executeJob     func(replication.Job)
+	// executeJob returns false if it has passed the job to another queue.
+	executeJob     func(replication.Job) (isDone bool)
 	maxWorkerCount int
 	// handoff passes a task to an idle worker.
 	handoff chan []replication.Job
@@ -24,11 +25,20 @@ type workQueue struct {
 	taskStartTimes []*atomic.Int64
 }
 
-func newWorkQueue(env environment, maxWorkerCount int, executeJob func(replication.Job)) *workQueue {
+func newWorkQueue(env environment, maxWorkerCount int, executeJob func(replication.Job) bool) *workQueue {
 	return &workQueue{environment: env, executeJob: executeJob, maxWorkerCount: maxWorkerCount, handoff: make(chan []replication.Job, maxWorkerCount)}
 }
 
 func (q *workQueue) submit(task ...replication.Job) {
+	q.insertTask(task, false)
+}
+
+// submitFirst puts job ahead of the queued tasks.
+func (q *workQueue) submitFirst(job replication.Job) {
+	q.insertTask([]replication.Job{job}, true)
+}
+
+func (q *workQueue) insertTask(task []replication.Job, isFirst bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	switch {
@@ -40,6 +50,8 @@ func (q *workQueue) submit(task ...replication.Job) {
 		startTime := new(atomic.Int64)
 		q.taskStartTimes = append(q.taskStartTimes, startTime)
 		q.tasks.Go(func() { q.runWorker(task, startTime) })
+	case isFirst:
+		q.queuedTasks = slices.Insert(q.queuedTasks, 0, task)
 	default:
 		q.queuedTasks = append(q.queuedTasks, task)
 	}
@@ -58,9 +70,7 @@ func (q *workQueue) hasTaskSince(uptime int64) bool {
 func (q *workQueue) runWorker(task []replication.Job, startTime *atomic.Int64) {
 	for ; task != nil; task = q.waitForTask() {
 		startTime.Store(getUptime(time.Now()))
-		for _, job := range task {
-			q.executeJob(job)
-		}
+		task = slices.DeleteFunc(task, func(job replication.Job) bool { return !q.executeJob(job) })
 		startTime.Store(0)
 		q.inbox.postJobs(task...)
 	}

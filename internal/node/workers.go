@@ -48,7 +48,7 @@ type workerPool struct {
 func newWorkerPool(env environment, engine *engine.Engine, log *wal.Log) *workerPool {
 	p := &workerPool{environment: env, engine: engine, log: log}
 	p.points, p.scans = newWorkQueue(env, maxPointWorkers, p.executeJob), newWorkQueue(env, maxScanWorkers, p.executeJob)
-	p.logReads, p.merges = newWorkQueue(env, maxLogReadWorkers, p.executeJob), newWorkQueue(env, maxMergeWorkers, p.executeJob)
+	p.logReads, p.merges = newWorkQueue(env, maxLogReadWorkers, p.executeJob), newWorkQueue(env, maxMergeWorkers, p.executeLargeLookup)
 	return p
 }
 
@@ -82,7 +82,9 @@ func (p *workerPool) runCachedJobs(host *replication.Host) bool {
 				p.addToTask(job, maxTaskKeyCount/4)
 				continue
 			}
-			p.executeJob(job)
+			if !p.executeJob(job) {
+				continue
+			}
 		}
 		host.HandleJobDone(job)
 	}
@@ -124,17 +126,17 @@ func (p *workerPool) dispatchJobs() {
 }
 
 // executeJob ignores the engine's errors beyond failing the job: it reports damage by itself, and
-// otherwise the copy was dropped.
-func (p *workerPool) executeJob(job replication.Job) {
+// otherwise the copy was dropped. It passes a lookup that needs large documents to the few merge workers.
+func (p *workerPool) executeJob(job replication.Job) (isDone bool) {
 	startTime := time.Now()
 	var err error
 	switch job := job.(type) {
 	case *replication.LookupJob:
-		if job.NeedsMerge {
-			job.PrepareMerges()
-			return
+		job.Documents, err = p.engine.LookupBounded(job.Copy, job.Writes)
+		if errors.Is(err, engine.ErrNeedsScan) {
+			p.merges.submit(job)
+			return false
 		}
-		job.Documents, err = p.engine.Lookup(job.Copy, job.Writes)
 		p.scoreJob(startTime, len(job.Writes))
 		job.HasFailed = err != nil
 	case *replication.ReadJob:
@@ -148,4 +150,16 @@ func (p *workerPool) executeJob(job replication.Job) {
 	case *replication.LogReadJob:
 		job.Entries = p.readLog(job.Copy, job.FromSeqNo, job.MaxSize)
 	}
+	return true
+}
+
+func (p *workerPool) executeLargeLookup(job replication.Job) (isDone bool) {
+	lookup := job.(*replication.LookupJob)
+	if lookup.NeedsMerge {
+		lookup.PrepareMerges()
+		return true
+	}
+	documents, err := p.engine.Lookup(lookup.Copy, lookup.Writes)
+	lookup.Documents, lookup.HasFailed = documents, err != nil
+	return true
 }

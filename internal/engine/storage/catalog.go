@@ -55,6 +55,7 @@ func compareCatalogEntries(a, b catalogEntry) int {
 type catalogFiles struct {
 	// files[1] always has the latest committed catalog.
 	files      [2]vfs.File
+	paths      [2]string
 	generation uint64
 	// entries are in id order.
 	entries []catalogEntry
@@ -145,7 +146,8 @@ func openCatalog(fileSystem vfs.FS, directory string) (*catalogFiles, error) {
 	}
 	c.generation++
 	for i, name := range names {
-		file, err := fileSystem.OpenReadWrite(fileSystem.PathJoin(directory, name), vfs.WriteCategoryUnspecified)
+		c.paths[i] = fileSystem.PathJoin(directory, name)
+		file, err := fileSystem.OpenReadWrite(c.paths[i], vfs.WriteCategoryUnspecified)
 		if err == nil {
 			c.files[i] = file
 			err = errors.Join(c.writeFile(i, c.entries), syncDirectory(fileSystem, directory))
@@ -167,7 +169,8 @@ func (c *catalogFiles) writeEntries(entries []catalogEntry) error {
 	err := c.writeFile(1, entries)
 	if IsDiskFull(err) {
 		// The first file has committed the catalog. The next write starts with the stale one.
-		c.files[0], c.files[1] = c.files[1], c.files[0]
+		slices.Reverse(c.files[:])
+		slices.Reverse(c.paths[:])
 		return nil
 	}
 	return err

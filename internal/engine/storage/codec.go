@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"syncset/internal/core/protocol"
+	"syncset/internal/engine/table"
 )
 
 var (
@@ -22,7 +23,7 @@ var (
 // bytes that were read and are invalid. A missing file counts as the latter.
 func ClassifyReadError(err error) error {
 	switch {
-	case err == nil || errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, ErrNotCached):
+	case err == nil || errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, ErrNotCached) || errors.Is(err, table.ErrNotBounded):
 		return err
 	case isSystemCallError(err):
 		return fmt.Errorf("%w: %w", ErrUnreadable, err)

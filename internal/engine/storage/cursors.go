@@ -4,16 +4,8 @@ import (
 	"cmp"
 
 	"syncset/internal/core/protocol"
+	"syncset/internal/engine/table"
 )
-
-// cursor reads the records of one run in key order.
-type cursor interface {
-	// GetRecord returns the current record, which is valid until Next.
-	GetRecord() (protocol.Key, []byte)
-	Next() bool
-	// Close returns the error that made Next or a seek return false, if any.
-	Close() error
-}
 
 // cursorMerger merges the cursors of several runs. It keeps its memory for the next merge.
 type cursorMerger struct {
@@ -24,9 +16,10 @@ type cursorMerger struct {
 }
 
 type mergedCursor struct {
-	cursor
+	*table.Cursor
 	key      protocol.Key
 	value    []byte
+	large    *LargeValue
 	runIndex int
 }
 
@@ -35,22 +28,22 @@ func (c *mergedCursor) isBefore(other *mergedCursor) bool {
 }
 
 // addCursor takes ownership of a cursor whose seek returned isValid.
-func (m *cursorMerger) addCursor(c cursor, runIndex int, isValid bool) {
+func (m *cursorMerger) addCursor(c *table.Cursor, runIndex int, isValid bool) {
 	if !isValid {
 		m.err = cmp.Or(m.err, c.Close())
 		return
 	}
-	key, value := c.GetRecord()
-	m.heap = append(m.heap, mergedCursor{cursor: c, key: key, value: value, runIndex: runIndex})
+	key, value, large := c.GetRecord()
+	m.heap = append(m.heap, mergedCursor{Cursor: c, key: key, value: value, large: large, runIndex: runIndex})
 }
 
 // visitRecords visits each key's record in its latest run until visit returns false, and closes the cursors.
-func (m *cursorMerger) visitRecords(visit func(protocol.Key, []byte) bool) error {
+func (m *cursorMerger) visitRecords(visit Visitor) error {
 	for i := len(m.heap)/2 - 1; i >= 0; i-- {
 		m.siftDown(i)
 	}
 	// After an error, a record of an earlier run could be taken for its key's latest.
-	for m.err == nil && len(m.heap) > 0 && visit(m.heap[0].key, m.heap[0].value) {
+	for m.err == nil && len(m.heap) > 0 && visit(m.heap[0].key, m.heap[0].value, m.heap[0].large) {
 		m.visitedKey = append(m.visitedKey[:0], m.heap[0].key...)
 		for len(m.heap) > 0 && m.heap[0].key == protocol.ViewKey(m.visitedKey) {
 			m.advanceFirst()
@@ -67,7 +60,7 @@ func (m *cursorMerger) visitRecords(visit func(protocol.Key, []byte) bool) error
 
 func (m *cursorMerger) advanceFirst() {
 	if first, last := &m.heap[0], len(m.heap)-1; first.Next() {
-		first.key, first.value = first.GetRecord()
+		first.key, first.value, first.large = first.GetRecord()
 	} else {
 		m.err = cmp.Or(m.err, first.Close())
 		*first, m.heap[last], m.heap = m.heap[last], mergedCursor{}, m.heap[:last]

@@ -2,82 +2,138 @@ package storage
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"syncset/internal/engine/table"
 	"syncset/internal/timeutil"
 )
 
-const (
-	// Freeing many gigabytes at once delays the log's fsyncs. Files are deleted at minDeletionRate, in
-	// bytes per second, or as fast as it takes to finish those that are queued within maxDeletionTime.
-	minDeletionRate = 256 << 20
-	maxDeletionTime = 30 * time.Second
-)
+// Files are deleted at Tuning.MinDeletionRate, or as fast as it takes to finish those that are queued within maxDeletionTime.
+const maxDeletionTime = 30 * time.Second
 
-// deletion frees size bytes. If it fails or never runs, the next Open repeats it.
+// deletion is repeated until it succeeds, if necessary by the next Open.
 type deletion struct {
-	size    int64
-	execute func() error
+	path string
+	size int64
+	// table is nil unless the file may be open.
+	table     *table.Table
+	hasFailed bool
 }
 
 // deleter runs deletions in the background, one at a time.
 type deleter struct {
-	fileSystem vfs.FS
-	signal     chan struct{}
+	store  *Store
+	signal chan struct{}
 
 	mutex sync.Mutex
-	// queue is nil only while no deletion runs.
-	queue []deletion
+	// queue is nil only while no deletion runs. failed wait for their retry.
+	queue, failed []deletion
 	// queuedSize counts all deletions since the queue was last empty.
 	queuedSize int64
+	// err is that of a deletion's second or later failure, until all have succeeded.
+	err error
 }
 
-func (d *deleter) addDeletion(size int64, execute func() error) {
+func (d *deleter) addDeletion(next deletion) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.queue, d.queuedSize = append(d.queue, deletion{size: size, execute: execute}), d.queuedSize+size
+	d.queue, d.queuedSize = append(d.queue, next), d.queuedSize+next.size
 	sendSignal(d.signal)
 }
 
 // deleteFile accesses the disk for the file's size.
 func (d *deleter) deleteFile(path string) {
-	if info, err := d.fileSystem.Stat(path); err == nil {
-		d.addDeletion(info.Size(), func() error { return d.fileSystem.Remove(path) })
+	next := deletion{path: path}
+	if info, err := d.store.fileSystem.Stat(path); err == nil {
+		next.size = info.Size()
+	}
+	d.addDeletion(next)
+}
+
+// deleteNow leaves only a failed deletion to the background. path must never be used again.
+func (d *deleter) deleteNow(path string) {
+	if d.removeFile(path) != nil {
+		d.addDeletion(deletion{path: path})
 	}
 }
 
+func (d *deleter) removeFile(path string) error {
+	if err := d.store.fileSystem.Remove(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// isIdle ignores the deletions that wait for their retry.
 func (d *deleter) isIdle() bool {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	return d.queue == nil
 }
 
+// checkFinished reports whether all files are deleted, or the error of one whose deletion keeps failing.
+func (d *deleter) checkFinished() (isFinished bool, err error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.queue == nil && len(d.failed) == 0, d.err
+}
+
 // takeDeletion returns the next deletion, if any, and the delay that should follow it.
-func (d *deleter) takeDeletion() (execute func() error, delay time.Duration) {
+func (d *deleter) takeDeletion() (next deletion, delay time.Duration, exists bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if len(d.queue) == 0 {
-		d.queue, d.queuedSize = nil, 0
-		return nil, 0
+		if d.queue, d.queuedSize = nil, 0; len(d.failed) == 0 {
+			d.err = nil
+		}
+		return deletion{}, 0, false
 	}
-	next, rate := d.queue[0], max(minDeletionRate, float64(d.queuedSize)/maxDeletionTime.Seconds())
+	next, rate := d.queue[0], max(d.store.options.MinDeletionRate, float64(d.queuedSize)/maxDeletionTime.Seconds())
 	d.queue[0], d.queue = deletion{}, d.queue[1:]
-	return next.execute, time.Duration(float64(next.size) / rate * float64(time.Second))
+	return next, time.Duration(float64(next.size) / rate * float64(time.Second)), true
+}
+
+func (d *deleter) recordFailure(failed deletion, err error) {
+	if !failed.hasFailed {
+		d.store.options.Logger.Warn("file deletion failed and will be retried", "path", failed.path, "error", err)
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if failed.hasFailed {
+		d.err = fmt.Errorf("cannot delete %s: %w", failed.path, err)
+	}
+	if d.failed = append(d.failed, deletion{path: failed.path, hasFailed: true}); len(d.failed) == 1 {
+		time.AfterFunc(d.store.options.RetryInterval, d.retryDeletions)
+	}
+}
+
+func (d *deleter) retryDeletions() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.queue, d.failed = slices.Concat(d.queue, d.failed), nil
+	sendSignal(d.signal)
 }
 
 func (d *deleter) runDeletions(ctx context.Context) {
 	for ctx.Err() == nil {
-		execute, delay := d.takeDeletion()
-		if execute == nil {
+		next, delay, exists := d.takeDeletion()
+		if !exists {
+			sendSignal(d.store.merges.signal) // A merge may wait for the space.
 			waitForSignal(ctx, d.signal)
 			continue
 		}
 		startTime := time.Now()
-		_ = execute()
-		if delay >= minPacingDelay {
+		if next.table != nil {
+			next.table.CloseFile()
+		}
+		if err := d.removeFile(next.path); err != nil {
+			d.recordFailure(next, err)
+		} else if delay >= minPacingDelay {
 			timeutil.SleepFor(ctx, delay-time.Since(startTime))
 		}
 	}

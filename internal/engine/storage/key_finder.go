@@ -32,7 +32,7 @@ func (f *keyFinder) mayHaveKey(key protocol.Key) bool {
 		location := probe.Locate(r.tables)
 		mayMatch, err := probe.MayMatch(&location, func() error { return ErrNotCached })
 		if (mayMatch || err != nil) && f.cursors[i].Seek(key) {
-			if foundKey, _ := f.cursors[i].GetRecord(); foundKey == key {
+			if foundKey, _, _ := f.cursors[i].GetRecord(); foundKey == key {
 				return true
 			}
 		}

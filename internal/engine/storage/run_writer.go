@@ -41,7 +41,7 @@ func (w *runWriter) addRecord(key protocol.Key, value []byte) error {
 		if err != nil {
 			return err
 		}
-		w.current = table.NewWriter(file, w.compression)
+		w.current = table.NewWriter(file, w.compression, w.store.options.Limits)
 	}
 	seqNo, isLive := PeekValue(value)
 	if size := uint64(len(key) + len(value)); isLive {
@@ -78,6 +78,17 @@ func (w *runWriter) finishTable() error {
 	return err
 }
 
+// getWrittenSize returns the size of the run's files so far.
+func (w *runWriter) getWrittenSize() (size int64) {
+	if w.current != nil {
+		size = w.current.GetSize()
+	}
+	for _, info := range w.run.Tables {
+		size += info.Size
+	}
+	return size
+}
+
 // openRuns returns the finished run, or nothing if it has no record.
 func (w *runWriter) openRuns() []*run {
 	if len(w.run.Tables) == 0 {
@@ -89,7 +100,7 @@ func (w *runWriter) openRuns() []*run {
 func (w *runWriter) discardFiles() {
 	_ = w.finishTable()
 	for _, info := range w.run.Tables {
-		_ = w.store.fileSystem.Remove(w.store.getTablePath(w.copyID, info.Number)) // If this fails, the next Open does it.
+		w.store.deleter.deleteNow(w.store.getTablePath(w.copyID, info.Number))
 	}
 	w.run.Tables = nil
 }

@@ -25,14 +25,9 @@ const (
 	Compact
 )
 
-// targetChunkSizes are in uncompressed bytes. A chunk grows to twice that rather than split a routing value.
-var targetChunkSizes = [...]int{Fast: 8 << 10, Compact: 16 << 10}
-
 const (
-	maxChunkSize = 2 * protocol.MaxSourceSize
-	// maxRetainedBufferSize keeps a large document from occupying a reused buffer.
-	maxRetainedBufferSize = 128 << 10
-	zstdWindowSize        = 64 << 10
+	maxChunkSize   = 2 * protocol.MaxSourceSize
+	zstdWindowSize = 64 << 10
 )
 
 var errMalformedChunk = errors.New("malformed chunk")
@@ -60,6 +55,18 @@ func compressChunk(buffer, chunk []byte, compression Compression) []byte {
 	encoder := zstdEncoders.Get().(*zstd.Encoder)
 	defer zstdEncoders.Put(encoder)
 	return encoder.EncodeAll(chunk, buffer)
+}
+
+// getDecodedSize returns the size of decompressChunk's result, or zero for a malformed header or a tiny chunk.
+func getDecodedSize(stored []byte) int {
+	var header zstd.Header
+	if len(stored) > 0 && Compression(stored[0]) == Fast {
+		size, _ := s2.DecodedLen(stored[1:])
+		return size
+	} else if len(stored) > 0 && header.Decode(stored[1:]) == nil {
+		return int(min(header.FrameContentSize, maxChunkSize))
+	}
+	return 0
 }
 
 // decompressChunk reverses compressChunk, in buffer's memory if that suffices.

@@ -2,14 +2,13 @@ package table
 
 import (
 	"bytes"
-	"context"
-	"errors"
+	"cmp"
 	"fmt"
-	"math"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
+	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 
 	"syncset/internal/core/protocol"
 )
@@ -22,20 +21,25 @@ type Selection struct {
 	AfterSeqNo uint64
 	// IsSequential suits a scan of whole tables. It reads from the files, ahead and past the block cache.
 	IsSequential bool
+	// IsBounded suits a goroutine that must not be occupied for long. The cursor can end with ErrNotBounded.
+	IsBounded bool
 }
 
 // Cursor reads a sequence of tables with ascending keys. It keeps its buffers after Close, for the next Open.
 type Cursor struct {
 	selection Selection
 	// tables starts with the current table.
-	tables   []*Table
-	reader   *sharedReader
-	iterator sstable.Iterator
-	// blocks holds the iterator's blocks in a sequential scan.
+	tables  []*Table
+	reader  *sharedReader
+	index   indexIterator
+	entries rowblk.Iter
+	// blocks holds the blocks of a sequential scan.
 	blocks block.BufferPool
 	// separator is at least the last key of chunk, of which remainder follows the current record.
 	separator, chunk, remainder []byte
 	key, value                  []byte
+	// large is set if the current chunk is large.records instead of chunk.
+	large *LargeValue
 	// decodedTable and decodedSeparator identify chunk beyond Close, since the next seek often needs it again.
 	decodedTable     *Table
 	decodedSeparator []byte
@@ -47,9 +51,13 @@ func (c *Cursor) Open(tables []*Table, selection Selection) {
 	c.tables, c.selection, c.separator, c.remainder, c.err = tables, selection, c.separator[:0], nil, nil
 }
 
-// GetRecord returns the current record, which is valid until the next Seek or Next.
-func (c *Cursor) GetRecord() (protocol.Key, []byte) {
-	return protocol.ViewKey(c.key), c.value
+// GetRecord returns the current record, which is valid until the next Seek or Next. If large is not nil,
+// value has only its first ValuePrefixSize bytes.
+func (c *Cursor) GetRecord() (key protocol.Key, value []byte, large *LargeValue) {
+	if c.large != nil && len(c.remainder) == 0 && c.large.Size > len(c.value) {
+		large = c.large
+	}
+	return protocol.ViewKey(c.key), c.value, large
 }
 
 // Seek moves to the first record whose key is at least start, and reports whether there is one. start
@@ -90,89 +98,107 @@ func (c *Cursor) decodeRecord() bool {
 	return c.err == nil
 }
 
+// SeekSample replaces Seek. It moves to the chunk at tableFraction of the first table's stored records, and in that to
+// the record at chunkFraction of the uncompressed bytes. It reports whether there is one.
+func (c *Cursor) SeekSample(tableFraction, chunkFraction float64) bool {
+	t := c.tables[0]
+	offset := tableFraction * float64(t.Size-t.Filters[RoutingFilter].GetSize()-t.Filters[KeyFilter].GetSize())
+	if !c.openTable() || !c.index.seekOffset(uint64(offset)) || !c.readChunk() {
+		return false
+	}
+	chunkSize := len(c.remainder)
+	skippedSize := int(chunkFraction * float64(chunkSize))
+	if c.large != nil {
+		skippedSize = int(chunkFraction * float64(chunkSize+c.large.Size))
+	}
+	for c.decodeRecord() && len(c.remainder) > 0 && chunkSize-len(c.remainder) <= skippedSize {
+	}
+	return c.err == nil
+}
+
 // loadChunk decompresses the next selected chunk or, if isSeek is set, the first whose separator is at least start.
 func (c *Cursor) loadChunk(start []byte, isSeek bool) bool {
 	for ; len(c.tables) > 0 && c.err == nil; c.tables, isSeek = c.tables[1:], true {
-		if c.reader == nil {
-			c.err = c.openTable()
-		}
-		if c.iterator != nil && (isSeek || string(c.separator) != string(c.tables[0].LastKey)) && c.readEntry(start, isSeek) {
-			return c.err == nil
+		if c.openTable() && (isSeek && c.index.seekChunk(start) || !isSeek && c.index.advanceChunk()) {
+			return c.readChunk()
 		}
 		c.closeTable()
 	}
 	return false
 }
 
-func (c *Cursor) readEntry(start []byte, isSeek bool) (isFound bool) {
-	if isSeek {
-		if entry := c.iterator.SeekGE(start, 0); entry != nil {
-			return c.decodeEntry(entry.K.UserKey, entry.InPlaceValue())
-		}
-	} else if entry := c.iterator.Next(); entry != nil {
-		return c.decodeEntry(entry.K.UserKey, entry.InPlaceValue())
+// readChunk reads the index's current chunk.
+func (c *Cursor) readChunk() bool {
+	c.separator, c.large = append(c.separator[:0], c.index.getSeparator()...), nil
+	t, isLarge := c.tables[0], false
+	var err error
+	if c.decodedTable != t || !bytes.Equal(c.decodedSeparator, c.separator) || c.selection.IsSequential {
+		isLarge, err = c.decodeSmallChunk()
 	}
-	return false
+	if c.remainder = c.chunk; isLarge {
+		c.large, err = t.loadLargeValue(c.reader, c.index.handle, c.selection)
+		c.remainder = c.large.records
+	}
+	c.recordError(err)
+	return err == nil
 }
 
-func (c *Cursor) decodeEntry(separator, stored []byte) (isChunk bool) {
-	if len(separator) == 0 || separator[0] == filterTag {
+// decodeSmallChunk sets chunk, unless the current one is large.
+func (c *Cursor) decodeSmallChunk() (isLarge bool, err error) {
+	maxSize := c.tables[0].cache.limits.LargeChunkSize
+	if c.index.handle.Length > uint64(maxSize) {
+		return true, nil
+	}
+	data, err := c.reader.readBlock(c.index.handle, blockkind.SSTableData, c.index.pool)
+	if err != nil {
+		return false, err
+	}
+	defer data.Release()
+	stored, err := getStoredChunk(&c.entries, data.BlockData())
+	if err != nil || getDecodedSize(stored) > maxSize {
+		return err == nil, err
+	}
+	c.decodedTable = nil
+	if c.chunk, err = decompressChunk(c.chunk, stored); err == nil {
+		c.decodedTable, c.decodedSeparator = c.tables[0], append(c.decodedSeparator[:0], c.separator...)
+	}
+	return false, err
+}
+
+// openTable reports whether the current table is open.
+func (c *Cursor) openTable() bool {
+	if c.reader != nil {
+		return true
+	}
+	if c.reader, c.err = c.tables[0].acquireReader(c.selection.IsSequential); c.err != nil {
 		return false
 	}
-	c.separator = append(c.separator[:0], separator...)
-	if c.decodedTable != c.tables[0] || !bytes.Equal(c.decodedSeparator, separator) || len(c.chunk) == 0 || c.selection.IsSequential {
-		c.decodedTable, c.decodedSeparator = c.tables[0], append(c.decodedSeparator[:0], separator...)
-		if c.chunk, c.err = decompressChunk(c.chunk, stored); c.err != nil {
-			c.chunk = nil
-		}
+	var pool *block.BufferPool
+	if c.selection.IsSequential {
+		pool = &c.blocks
 	}
-	c.remainder = c.chunk
+	c.index.openIndex(c.reader, pool, c.selection.AfterSeqNo)
 	return true
 }
 
-// openTable leaves iterator nil if the selection excludes the whole table.
-func (c *Cursor) openTable() (err error) {
-	if c.reader, err = c.tables[0].acquireReader(c.selection.IsSequential); err != nil {
-		return err
+func (c *Cursor) recordError(err error) {
+	if err != nil {
+		c.err = cmp.Or(c.err, fmt.Errorf("table %s: %w", c.tables[0].Path, err))
 	}
-	options := sstable.IterOptions{Env: sstable.NoReadEnv, BlobContext: sstable.AssertNoBlobHandles}
-	if c.selection.IsSequential {
-		options.Env.Block.BufferPool = &c.blocks
-	}
-	if after := c.selection.AfterSeqNo; after > 0 {
-		filter := sstable.NewBlockIntervalFilter(seqNoProperty, after+1, math.MaxUint64, nil)
-		options.Filterer, err = sstable.IntersectsTable([]sstable.BlockPropertyFilter{filter}, nil, c.reader.UserProperties, nil)
-		if options.Filterer == nil {
-			return err
-		}
-	}
-	c.iterator, err = c.reader.NewPointIter(context.Background(), options)
-	return err
 }
 
 func (c *Cursor) closeTable() {
-	if c.iterator != nil {
-		if err := c.iterator.Close(); err != nil {
-			c.err = errors.Join(c.err, fmt.Errorf("table %s: %w", c.tables[0].Path, err))
-		}
-	}
 	if c.reader != nil {
+		c.recordError(c.index.closeIndex())
 		c.reader.releaseReader()
 	}
-	c.iterator, c.reader = nil, nil
+	c.reader = nil
 	c.blocks.Release()
 }
 
 // Close releases the cursor's file, and returns the error that ended it, if any. The current record stays valid.
 func (c *Cursor) Close() error {
 	c.closeTable()
-	if c.tables, c.remainder = nil, nil; cap(c.chunk) > maxRetainedBufferSize {
-		c.chunk = nil
-	}
+	c.tables = nil
 	return c.err
-}
-
-// ReleaseRecord ends the validity of a closed cursor's record, whose value keeps a large chunk in memory.
-func (c *Cursor) ReleaseRecord() {
-	c.value = nil
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"github.com/zeebo/xxh3"
@@ -65,6 +66,8 @@ type Table struct {
 // Cache bounds the open files and cached blocks of its tables.
 type Cache struct {
 	fileSystem    vfs.FS
+	limits        Limits
+	large         *largeChunks
 	readerOptions sstable.ReaderOptions
 	lastCacheID   atomic.Uint64
 
@@ -75,7 +78,8 @@ type Cache struct {
 // sharedReader is closed by its last user. The Cache is one of them.
 type sharedReader struct {
 	*sstable.Reader
-	userCount atomic.Int32
+	indexHandle block.Handle
+	userCount   atomic.Int32
 }
 
 func (r *sharedReader) releaseReader() {
@@ -84,9 +88,10 @@ func (r *sharedReader) releaseReader() {
 	}
 }
 
-// NewCache returns a cache that keeps at most maxOpenFiles open, besides those that are being read.
-func NewCache(fileSystem vfs.FS, blocks *pebble.Cache, maxOpenFiles int) *Cache {
-	c := &Cache{fileSystem: fileSystem, readerOptions: sstable.ReaderOptions{Comparer: comparer}}
+// NewCache returns a cache that keeps at most maxOpenFiles open, besides those that are being read. Its
+// large chunks take largeChunksSize bytes, or one chunk at a time.
+func NewCache(fileSystem vfs.FS, blocks *pebble.Cache, maxOpenFiles int, largeChunksSize int64, limits Limits) *Cache {
+	c := &Cache{fileSystem: fileSystem, limits: limits, large: newLargeChunks(largeChunksSize), readerOptions: sstable.ReaderOptions{Comparer: comparer}}
 	c.readerOptions.CacheOpts.CacheHandle = blocks.NewHandle()
 	// NewLRU fails only for a count that is not positive.
 	c.readers, _ = simplelru.NewLRU(maxOpenFiles, func(_ *Table, reader *sharedReader) { reader.releaseReader() })
@@ -160,6 +165,9 @@ func openReader(fileSystem vfs.FS, path string, access vfs.OpenOption, options s
 	reader := &sharedReader{}
 	if reader.Reader, err = sstable.NewReader(context.Background(), readable, options); err != nil {
 		return nil, errors.Join(fmt.Errorf("table %s: %w", path, err), readable.Close())
+	}
+	if reader.indexHandle, err = readIndexHandle(reader.Reader); err != nil {
+		return nil, errors.Join(fmt.Errorf("table %s: %w", path, err), reader.Close())
 	}
 	reader.userCount.Store(1)
 	return reader, nil

@@ -46,13 +46,13 @@ func writeTables(t *testing.T, keys []protocol.Key, recordCount, maxOpenFiles in
 	blocks := pebble.NewCache(64 << 20)
 	defer blocks.Unref()
 	fileSystem = &countingFS{FS: vfs.NewMem()}
-	cache := NewCache(fileSystem, blocks, maxOpenFiles)
+	cache := NewCache(fileSystem, blocks, maxOpenFiles, 1<<20, DefaultLimits)
 	t.Cleanup(cache.Close)
 	for tableKeys := range slices.Chunk(keys, recordCount) {
 		path := fmt.Sprint(len(tables), ".sst")
 		file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
 		testutil.RequireNoError(t, err)
-		writer := NewWriter(file, Compression(len(tables)%2))
+		writer := NewWriter(file, Compression(len(tables)%2), DefaultLimits)
 		for _, key := range tableKeys {
 			testutil.RequireNoError(t, writer.Add(key, []byte(getValue(key)), 1))
 		}
@@ -79,7 +79,7 @@ func readRouting(t *testing.T, tables []*Table, prefix protocol.Key) (keys []pro
 	var c Cursor
 	c.Open(tables, Selection{Prefix: prefix})
 	for isValid := c.Seek(prefix); isValid; isValid = c.Next() {
-		key, value := c.GetRecord()
+		key, value, _ := c.GetRecord()
 		if keys = append(keys, protocol.Key(strings.Clone(string(key)))); string(value) != getValue(key) {
 			t.Fatalf("key %q has the value %q", key, value)
 		}

@@ -14,20 +14,15 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-const (
-	// The limits bound a writer's memory for hashes, and the work of deleting one file.
-	maxRecordCount = 512 << 10
-	maxRawSize     = 256 << 20
-	indexBlockSize = 4 << 10
-	// seqNoProperty gives each index entry the highest seq_no of its chunk, as the interval [0, seq_no+1).
-	seqNoProperty = "syncset.seq_no.1"
-)
+// seqNoProperty gives each index entry the highest seq_no of its chunk, as the interval [0, seq_no+1).
+const seqNoProperty = "syncset.seq_no.1"
 
 // Writer writes one table.
 type Writer struct {
 	file        hashedWritable
 	output      *sstable.Writer
 	compression Compression
+	limits      Limits
 	info        Info
 	hashes      [FilterKindCount][]uint64
 
@@ -63,11 +58,11 @@ func (seqNoMapper) MapRangeKeys(sstable.Span) (sstable.BlockInterval, error) {
 }
 
 // NewWriter takes ownership of file.
-func NewWriter(file vfs.File, compression Compression) *Writer {
-	w := &Writer{file: hashedWritable{Writable: objstorageprovider.NewFileWritable(file), hasher: xxh3.New()}, compression: compression}
+func NewWriter(file vfs.File, compression Compression, limits Limits) *Writer {
+	w := &Writer{file: hashedWritable{Writable: objstorageprovider.NewFileWritable(file), hasher: xxh3.New()}, compression: compression, limits: limits}
 	w.output = sstable.NewWriter(&w.file, sstable.WriterOptions{
 		TableFormat: sstable.TableFormatPebblev4, Comparer: comparer, Compression: sstable.NoCompression,
-		BlockSize: 1, IndexBlockSize: indexBlockSize, DisableValueBlocks: true,
+		BlockSize: 1, IndexBlockSize: limits.IndexBlockSize, DisableValueBlocks: true,
 		BlockPropertyCollectors: []func() sstable.BlockPropertyCollector{func() sstable.BlockPropertyCollector {
 			return sstable.NewBlockIntervalCollector(seqNoProperty, seqNoMapper{&w.seqNos}, nil)
 		}},
@@ -77,14 +72,20 @@ func NewWriter(file vfs.File, compression Compression) *Writer {
 
 // IsFull reports whether further records belong in another table.
 func (w *Writer) IsFull() bool {
-	return w.recordCount >= maxRecordCount || w.rawSize >= maxRawSize
+	return w.recordCount >= w.limits.MaxRecordCount || w.rawSize >= w.limits.MaxTableSize
+}
+
+// GetSize returns the number of bytes that have been written to the file.
+func (w *Writer) GetSize() int64 {
+	return w.file.size
 }
 
 // Add appends a record. key must be valid, start with a byte below 0xff and exceed all earlier keys.
 func (w *Writer) Add(key protocol.Key, value []byte, seqNo uint64) error {
 	previousKey, prefix := protocol.ViewKey(w.info.LastKey), key.GetRoutingPrefix()
 	isNewRouting := w.recordCount == 0 || previousKey.GetRoutingPrefix() != prefix
-	if targetSize := targetChunkSizes[w.compression]; len(w.chunk) >= targetSize && (isNewRouting || len(w.chunk) >= 2*targetSize) {
+	targetSize, isLarge := w.limits.getChunkSize(w.compression), len(value) > w.limits.LargeChunkSize/2
+	if isLarge && len(w.chunk) > 0 || len(w.chunk) >= targetSize && (isNewRouting || len(w.chunk) >= 2*targetSize) {
 		// A separator below the next routing prefix sends a seek for that prefix to the next chunk.
 		next := key
 		if isNewRouting {
@@ -110,7 +111,12 @@ func (w *Writer) Add(key protocol.Key, value []byte, seqNo uint64) error {
 		w.info.FirstKey = []byte(key)
 	}
 	w.recordCount, w.rawSize = w.recordCount+1, w.rawSize+len(key)+len(value)
-	return nil
+	if !isLarge {
+		return nil
+	}
+	err := w.writeChunk(w.info.LastKey)
+	w.chunk, w.stored = nil, nil
+	return err
 }
 
 func (w *Writer) writeChunk(key []byte) error {
@@ -121,8 +127,10 @@ func (w *Writer) writeChunk(key []byte) error {
 }
 
 // Finish makes the file durable and closes it, also after an error. The table must have a record.
-func (w *Writer) Finish() (Info, error) {
-	err := w.writeChunk(w.info.LastKey)
+func (w *Writer) Finish() (_ Info, err error) {
+	if len(w.chunk) > 0 {
+		err = w.writeChunk(w.info.LastKey)
+	}
 	for kind := range FilterKindCount {
 		lines, pageIndex := buildFilter(w.hashes[kind], kind), 0
 		w.info.FilterLineCounts[kind] = uint32(len(lines) / LineSize)

@@ -1,0 +1,155 @@
+package storage
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"syncset/internal/core/partition"
+	"syncset/internal/core/protocol"
+	"syncset/internal/engine/table"
+	"syncset/internal/timeutil"
+)
+
+// keySample estimates the fraction of a run's stored bytes that later runs replace. A count of replaced
+// documents cannot, because documents differ in size by a factor of a million. See journal/engine-budgets.md.
+type keySample struct {
+	// liveKeys are ascending, and are in no later run through checkedSeqNo. A key is chosen with a probability
+	// that is proportional to its record's size, and so possibly more than once.
+	liveKeys     []protocol.Key
+	checkedSeqNo uint64
+	// totalCount includes the sampled tombstones.
+	replacedCount, totalCount int
+}
+
+// runSampler keeps the replacedFraction of all runs current.
+func (s *Store) runSampler() {
+	for waitForSignal(s.lifetime, s.samplerSignal) {
+		hasFailed := false
+		for _, copyID := range s.listUnsampledCopies() {
+			if err := s.sampleCopy(copyID); err != nil && s.lifetime.Err() == nil {
+				s.options.OnReadError(copyID, err)
+				hasFailed = true
+			}
+			sendSignal(s.merges.signal)
+		}
+		if hasFailed && timeutil.SleepFor(s.lifetime, s.options.RetryInterval) {
+			sendSignal(s.samplerSignal)
+		}
+	}
+}
+
+func (s *Store) listUnsampledCopies() (copyIDs []protocol.CopyID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for copyID, c := range s.copies {
+		if !c.current.isSampled && !c.current.state.IsDamaged {
+			copyIDs = append(copyIDs, copyID)
+		}
+	}
+	return copyIDs
+}
+
+func (s *Store) sampleCopy(copyID protocol.CopyID) (err error) {
+	v := s.acquireCurrent(copyID)
+	if v == nil {
+		return nil
+	}
+	defer s.releaseVersion(v)
+	fractions := make([]float64, len(v.runs))
+	for start, end := range v.listPartitionBounds {
+		runs := v.runs[start:end]
+		liveCount, replacedCount := countReplaced(runs, v.state.FindPartition(runs[0].LastSeqNo))
+		for i := start; i < end && replacedCount > 0 && err == nil; i++ {
+			if r := v.runs[i]; replacedCount == liveCount {
+				fractions[i] = float64(r.LiveSize) / float64(max(r.getRawSize(), 1))
+			} else if r.LiveCount > 0 && i+1 < len(v.runs) {
+				fractions[i], err = s.estimateReplacedFraction(r, v.runs[i+1:])
+			}
+		}
+	}
+	if err != nil {
+		return err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for i, r := range v.runs {
+		r.replacedFraction = fractions[i]
+	}
+	if v.isSampled = true; s.copies[copyID] != nil {
+		s.copies[copyID].isMerged = false
+	}
+	return nil
+}
+
+// countReplaced returns the number of live records in a partition's runs, and how many of them are not
+// their key's latest. The latter is exact, because the summary counts the others.
+func countReplaced(runs []*run, owner *partition.Partition) (liveCount, replacedCount uint64) {
+	for _, r := range runs {
+		liveCount += r.LiveCount
+	}
+	if owner == nil {
+		return liveCount, liveCount
+	}
+	return liveCount, liveCount - min(liveCount, owner.DocumentCount)
+}
+
+// estimateReplacedFraction looks up r's sample in those of laterRuns that it has not yet seen.
+func (s *Store) estimateReplacedFraction(r *run, laterRuns []*run) (fraction float64, err error) {
+	if r.sample == nil {
+		// The error of a small run's estimate is small in bytes.
+		maxCount := uint64(s.options.SampleKeyCount)
+		if r.sample, err = s.sampleRun(r, int(min(1+maxCount*r.getRawSize()/s.options.MinRunSize, maxCount))); err != nil {
+			return 0, ClassifyReadError(err)
+		}
+	}
+	sample, lastSeqNo := r.sample, laterRuns[len(laterRuns)-1].LastSeqNo
+	finder := newKeyFinder(slices.DeleteFunc(slices.Clone(laterRuns), func(later *run) bool { return later.LastSeqNo <= sample.checkedSeqNo }))
+	liveKeys := slices.DeleteFunc(slices.Clone(sample.liveKeys), finder.mayHaveKey)
+	if err := finder.closeCursors(); err != nil {
+		return 0, err
+	}
+	sample.replacedCount += len(sample.liveKeys) - len(liveKeys)
+	sample.liveKeys, sample.checkedSeqNo = liveKeys, lastSeqNo
+	return float64(sample.replacedCount) / float64(max(sample.totalCount, 1)), nil
+}
+
+// sampleRun chooses one record in each of keyCount equal parts of the run's files.
+func (s *Store) sampleRun(r *run, keyCount int) (*keySample, error) {
+	sample, random := &keySample{}, rand.New(rand.NewPCG(r.LastSeqNo, r.LiveSize))
+	tables, tableOffset, runSize := r.tables, 0.0, float64(r.getStoredSize())
+	var cursor table.Cursor
+	for i := range keyCount {
+		offset := (float64(i) + random.Float64()) / float64(keyCount) * runSize
+		for ; len(tables) > 1 && offset >= tableOffset+float64(tables[0].Size); tables = tables[1:] {
+			tableOffset += float64(tables[0].Size)
+		}
+		cursor.Open(tables[:1], table.Selection{})
+		if cursor.SeekSample((offset-tableOffset)/float64(tables[0].Size), random.Float64()) {
+			key, value, _ := cursor.GetRecord()
+			if _, isLive := PeekValue(value); isLive {
+				sample.liveKeys = append(sample.liveKeys, protocol.Key(strings.Clone(string(key))))
+			}
+			sample.totalCount++
+		}
+		if err := errors.Join(cursor.Close(), s.lifetime.Err()); err != nil {
+			return nil, err
+		}
+	}
+	slices.Sort(sample.liveKeys)
+	return sample, nil
+}
+
+// estimateGarbage returns the bytes that a mergeClean of runs would remove, uncompressed and stored. It
+// requires the store's mutex.
+func (v *version) estimateGarbage(runs []*run) (rawSize, storedSize float64) {
+	for _, r := range runs {
+		fraction := r.replacedFraction
+		if r.LastTombstoneSeqNo <= v.state.PurgeHorizon {
+			fraction = min(fraction+float64(r.TombstoneSize)/float64(max(r.getRawSize(), 1)), 1)
+		}
+		rawSize, storedSize = rawSize+fraction*float64(r.getRawSize()), storedSize+fraction*float64(r.getStoredSize())
+	}
+	return rawSize, storedSize
+}

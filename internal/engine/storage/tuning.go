@@ -1,0 +1,48 @@
+package storage
+
+import (
+	"time"
+
+	"syncset/internal/engine/table"
+)
+
+// Tuning has the sizes, counts and rates of a Store. No value changes the result of a read, so tests vary them all.
+type Tuning struct {
+	table.Limits
+	// MergeRunCount runs of similar size are merged. journal/partitions.md compares other counts.
+	MergeRunCount int
+	// Runs below MinRunSize have similar sizes, and less garbage is not cleaned. A run of LargeRunSize is seldom
+	// merged again, unless its partition is closed. Both are uncompressed.
+	MinRunSize, LargeRunSize uint64
+	// Merges of LargeRunSize leave one of MaxMergeCount slots to smaller ones.
+	MaxMergeCount int
+	// MergeRate, in uncompressed bytes per second, is about half a core. A backlog raises it. A merge is paced,
+	// and checks the free space, after each MergeStepSize.
+	MergeRate     float64
+	MergeStepSize int
+	// SampleKeyCount keys estimate how much of a run is replaced.
+	SampleKeyCount int
+	// MinDeletionRate is in bytes per second. Freeing many gigabytes at once delays the log's fsyncs.
+	MinDeletionRate float64
+	// RetryInterval follows a failed merge, sample or deletion, and a merge that lacks disk space.
+	RetryInterval time.Duration
+	// WritebackSize is the most dirty data that a table accumulates before its writeback starts, so
+	// that its final fsync does not queue a burst ahead of the log's.
+	WritebackSize int
+	// MaxTableHashCount bounds the memory for updating the row cache. A larger commit empties the copy's rows instead.
+	MaxTableHashCount int
+	// MaxRowSize keeps large documents and long histories out of the row cache.
+	MaxRowSize int
+	// MaxOpenTableCount bounds the open files of runs.
+	MaxOpenTableCount int
+	// MaxIdleViewCount bounds the views that are kept for reuse, each with the buffers of a few chunks.
+	MaxIdleViewCount int
+}
+
+// DefaultTuning is that of a node.
+var DefaultTuning = Tuning{
+	Limits:        table.DefaultLimits,
+	MergeRunCount: 6, MinRunSize: 256 << 10, LargeRunSize: 512 << 20, MaxMergeCount: 3, MergeRate: 64 << 20, MergeStepSize: 256 << 10,
+	SampleKeyCount: 64, MinDeletionRate: 256 << 20, RetryInterval: time.Second, WritebackSize: 512 << 10,
+	MaxTableHashCount: 2 << 20, MaxRowSize: 32 << 10, MaxOpenTableCount: 8192, MaxIdleViewCount: 256,
+}

@@ -1,0 +1,29 @@
+package engine
+
+import "syncset/internal/engine/storage"
+
+// tuning has the sizes of an Engine. No value changes the contents of a copy, so tests vary them all.
+type tuning struct {
+	storage.Tuning
+	// maxBoundedSearchSize is the size of the documents and tombstones that a bounded search may visit.
+	maxBoundedSearchSize int
+	// maxBoundedKeysSize is the result size of a bounded read by keys. Few larger reads run at once, which bounds their memory.
+	maxBoundedKeysSize int
+	// maxLookupSourceSize bounds the sources that a lookup of several writes copies.
+	maxLookupSourceSize int
+	// maxCandidateSourceSize bounds the sources that a search copies for candidates, which later
+	// matches can displace. Beyond it, sources are loaded by a second scan once the hits are known.
+	maxCandidateSourceSize int
+	// A read that needs no disk is spread over one goroutine for each keysPerGoroutine.
+	keysPerGoroutine int
+	// minKeyRangeSize, in stored bytes, keeps the seeks of a checksum's key range cheap beside its scan.
+	minKeyRangeSize int64
+	// flushStepSize is the number of flushed bytes between two adjustments of the pressure.
+	flushStepSize int64
+}
+
+var defaultTuning = tuning{
+	Tuning:               storage.DefaultTuning,
+	maxBoundedSearchSize: 512 << 10, maxBoundedKeysSize: 4 << 20, maxLookupSourceSize: 4 << 20, maxCandidateSourceSize: 4 << 20,
+	keysPerGoroutine: 128, minKeyRangeSize: 32 << 20, flushStepSize: 256 << 10,
+}
