@@ -50,7 +50,7 @@ func (e *editor) reportRestores(reports ...*protocol.RestoreReport) (firstRefusa
 		// A completion needs the current config_version, because accept_data_loss may have replaced the members by empty copies.
 		shard, refusal := e.checkConfigVersion(report.ShardId, report.ConfigVersion)
 		if refusal == nil {
-			e.editShard(shard).IsRestoring = false
+			e.endShardRestore(e.editShard(shard), report)
 			completedIDs = append(completedIDs, shard.Id)
 		}
 		firstRefusal = cmp.Or(firstRefusal, refusal)

@@ -59,6 +59,7 @@ func (e *editor) createIndices(requests ...*protocol.Index) *protocol.ChangeResu
 	for _, request := range requests {
 		index, settings := proto.CloneOf(request), request.Settings
 		index.FirstShardId = e.lastShardID + 1
+		e.setOrigin(index)
 		e.indices.putRecord(index.Name, index)
 		for range settings.ShardCount {
 			e.lastShardID++

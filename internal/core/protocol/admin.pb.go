@@ -1122,6 +1122,11 @@ type RestoreReport struct {
 	// The configuration whose members all hold the data.
 	ConfigVersion uint64 `protobuf:"varint,2,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
 	Failure       string `protobuf:"bytes,3,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The position of the shard's last entry in the snapshot. It is ignored before cluster version 3.
+	Term  uint64 `protobuf:"varint,10,opt,name=term,proto3" json:"term,omitempty"`
+	SeqNo uint64 `protobuf:"varint,11,opt,name=seq_no,json=seqNo,proto3" json:"seq_no,omitempty"`
+	// 1 + the history_id that the shard had then, or zero if the snapshot does not record it.
+	HistoryNumber uint64 `protobuf:"varint,12,opt,name=history_number,json=historyNumber,proto3" json:"history_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1175,6 +1180,27 @@ func (x *RestoreReport) GetFailure() string {
 		return x.Failure
 	}
 	return ""
+}
+
+func (x *RestoreReport) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *RestoreReport) GetSeqNo() uint64 {
+	if x != nil {
+		return x.SeqNo
+	}
+	return 0
+}
+
+func (x *RestoreReport) GetHistoryNumber() uint64 {
+	if x != nil {
+		return x.HistoryNumber
+	}
+	return 0
 }
 
 // ClusterSettings sets each named setting. An empty value deletes it.
@@ -1884,11 +1910,15 @@ const file_admin_proto_rawDesc = "" +
 	"\aindices\x18\x01 \x03(\v2\x0e.syncset.IndexR\aindices\x126\n" +
 	"\x17expected_deletion_count\x18\x02 \x01(\x04R\x15expectedDeletionCount\"B\n" +
 	"\x0eRestoreReports\x120\n" +
-	"\areports\x18\x01 \x03(\v2\x16.syncset.RestoreReportR\areports\"k\n" +
+	"\areports\x18\x01 \x03(\v2\x16.syncset.RestoreReportR\areports\"\xbd\x01\n" +
 	"\rRestoreReport\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12\x18\n" +
-	"\afailure\x18\x03 \x01(\tR\afailure\"\x8a\x01\n" +
+	"\afailure\x18\x03 \x01(\tR\afailure\x12\x12\n" +
+	"\x04term\x18\n" +
+	" \x01(\x04R\x04term\x12\x15\n" +
+	"\x06seq_no\x18\v \x01(\x04R\x05seqNo\x12%\n" +
+	"\x0ehistory_number\x18\f \x01(\x04R\rhistoryNumber\"\x8a\x01\n" +
 	"\x0fClusterSettings\x12<\n" +
 	"\x06values\x18\x01 \x03(\v2$.syncset.ClusterSettings.ValuesEntryR\x06values\x1a9\n" +
 	"\vValuesEntry\x12\x10\n" +

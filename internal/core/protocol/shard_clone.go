@@ -8,7 +8,8 @@ func (s *Shard) Clone() *Shard {
 	return &Shard{
 		Id: s.Id, ConfigVersion: s.ConfigVersion, PrimaryTerm: s.PrimaryTerm, PrimaryCopyId: s.PrimaryCopyId, PrimaryIncarnation: s.PrimaryIncarnation,
 		InSync: cloneCopies(s.InSync), Recovering: cloneCopies(s.Recovering), MinInSyncCopies: s.MinInSyncCopies, TargetCopyCount: s.TargetCopyCount,
-		SuccessorCopyId: s.SuccessorCopyId, LastKeptCopyId: s.LastKeptCopyId, HistoryId: s.HistoryId, IsRestoring: s.IsRestoring, unknownFields: bytes.Clone(s.unknownFields),
+		SuccessorCopyId: s.SuccessorCopyId, LastKeptCopyId: s.LastKeptCopyId, HistoryId: s.HistoryId, IsRestoring: s.IsRestoring,
+		RestoredTerm: s.RestoredTerm, RestoredSeqNo: s.RestoredSeqNo, RestoredHistoryNumber: s.RestoredHistoryNumber, unknownFields: bytes.Clone(s.unknownFields),
 	}
 }
 

@@ -268,7 +268,9 @@ type Index struct {
 	// Set once the index's shards are deleted. Its name stays in use until none of them can serve.
 	Deletion *IndexDeletion `protobuf:"bytes,6,opt,name=deletion,proto3" json:"deletion,omitempty"`
 	// Set while any shard has is_restoring.
-	Restore       *IndexRestore `protobuf:"bytes,50,opt,name=restore,proto3" json:"restore,omitempty"`
+	Restore *IndexRestore `protobuf:"bytes,50,opt,name=restore,proto3" json:"restore,omitempty"`
+	// Set on an index that was restored at cluster version 3 or later.
+	Origin        *IndexOrigin `protobuf:"bytes,70,opt,name=origin,proto3" json:"origin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -352,6 +354,66 @@ func (x *Index) GetRestore() *IndexRestore {
 	return nil
 }
 
+func (x *Index) GetOrigin() *IndexOrigin {
+	if x != nil {
+		return x.Origin
+	}
+	return nil
+}
+
+// IndexOrigin lets the change feed continue the cursors of the index that a snapshot was taken from.
+type IndexOrigin struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	SnapshotId      string                 `protobuf:"bytes,1,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
+	SourceIndexUuid string                 `protobuf:"bytes,2,opt,name=source_index_uuid,json=sourceIndexUuid,proto3" json:"source_index_uuid,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *IndexOrigin) Reset() {
+	*x = IndexOrigin{}
+	mi := &file_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexOrigin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexOrigin) ProtoMessage() {}
+
+func (x *IndexOrigin) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexOrigin.ProtoReflect.Descriptor instead.
+func (*IndexOrigin) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *IndexOrigin) GetSnapshotId() string {
+	if x != nil {
+		return x.SnapshotId
+	}
+	return ""
+}
+
+func (x *IndexOrigin) GetSourceIndexUuid() string {
+	if x != nil {
+		return x.SourceIndexUuid
+	}
+	return ""
+}
+
 // IndexRestore names the snapshot from which the empty copies of a new index load their data.
 type IndexRestore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -371,7 +433,7 @@ type IndexRestore struct {
 
 func (x *IndexRestore) Reset() {
 	*x = IndexRestore{}
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -383,7 +445,7 @@ func (x *IndexRestore) String() string {
 func (*IndexRestore) ProtoMessage() {}
 
 func (x *IndexRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -396,7 +458,7 @@ func (x *IndexRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRestore.ProtoReflect.Descriptor instead.
 func (*IndexRestore) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{3}
+	return file_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *IndexRestore) GetRepository() *Repository {
@@ -466,7 +528,7 @@ type Repository struct {
 
 func (x *Repository) Reset() {
 	*x = Repository{}
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +540,7 @@ func (x *Repository) String() string {
 func (*Repository) ProtoMessage() {}
 
 func (x *Repository) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +553,7 @@ func (x *Repository) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repository.ProtoReflect.Descriptor instead.
 func (*Repository) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{4}
+	return file_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Repository) GetName() string {
@@ -579,7 +641,7 @@ type MaintenanceJob struct {
 
 func (x *MaintenanceJob) Reset() {
 	*x = MaintenanceJob{}
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +653,7 @@ func (x *MaintenanceJob) String() string {
 func (*MaintenanceJob) ProtoMessage() {}
 
 func (x *MaintenanceJob) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +666,7 @@ func (x *MaintenanceJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceJob.ProtoReflect.Descriptor instead.
 func (*MaintenanceJob) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{5}
+	return file_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MaintenanceJob) GetRequestCount() uint64 {
@@ -669,7 +731,7 @@ type SnapshotPolicy struct {
 
 func (x *SnapshotPolicy) Reset() {
 	*x = SnapshotPolicy{}
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -681,7 +743,7 @@ func (x *SnapshotPolicy) String() string {
 func (*SnapshotPolicy) ProtoMessage() {}
 
 func (x *SnapshotPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -694,7 +756,7 @@ func (x *SnapshotPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPolicy.ProtoReflect.Descriptor instead.
 func (*SnapshotPolicy) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{6}
+	return file_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotPolicy) GetName() string {
@@ -793,7 +855,7 @@ type SnapshotTask struct {
 
 func (x *SnapshotTask) Reset() {
 	*x = SnapshotTask{}
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +867,7 @@ func (x *SnapshotTask) String() string {
 func (*SnapshotTask) ProtoMessage() {}
 
 func (x *SnapshotTask) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +880,7 @@ func (x *SnapshotTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotTask.ProtoReflect.Descriptor instead.
 func (*SnapshotTask) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{7}
+	return file_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotTask) GetSnapshotId() string {
@@ -882,7 +944,7 @@ type IndexDeletion struct {
 
 func (x *IndexDeletion) Reset() {
 	*x = IndexDeletion{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -894,7 +956,7 @@ func (x *IndexDeletion) String() string {
 func (*IndexDeletion) ProtoMessage() {}
 
 func (x *IndexDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -907,7 +969,7 @@ func (x *IndexDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexDeletion.ProtoReflect.Descriptor instead.
 func (*IndexDeletion) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *IndexDeletion) GetStateVersion() uint64 {
@@ -936,7 +998,7 @@ type UnfencedShard struct {
 
 func (x *UnfencedShard) Reset() {
 	*x = UnfencedShard{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1010,7 @@ func (x *UnfencedShard) String() string {
 func (*UnfencedShard) ProtoMessage() {}
 
 func (x *UnfencedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1023,7 @@ func (x *UnfencedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfencedShard.ProtoReflect.Descriptor instead.
 func (*UnfencedShard) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *UnfencedShard) GetId() uint64 {
@@ -993,7 +1055,7 @@ type WitnessLayout struct {
 
 func (x *WitnessLayout) Reset() {
 	*x = WitnessLayout{}
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1067,7 @@ func (x *WitnessLayout) String() string {
 func (*WitnessLayout) ProtoMessage() {}
 
 func (x *WitnessLayout) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1080,7 @@ func (x *WitnessLayout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessLayout.ProtoReflect.Descriptor instead.
 func (*WitnessLayout) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WitnessLayout) GetEpoch() uint64 {
@@ -1051,7 +1113,7 @@ type WitnessGroup struct {
 
 func (x *WitnessGroup) Reset() {
 	*x = WitnessGroup{}
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1063,7 +1125,7 @@ func (x *WitnessGroup) String() string {
 func (*WitnessGroup) ProtoMessage() {}
 
 func (x *WitnessGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1076,7 +1138,7 @@ func (x *WitnessGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessGroup.ProtoReflect.Descriptor instead.
 func (*WitnessGroup) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{11}
+	return file_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WitnessGroup) GetNodeIds() []uint64 {
@@ -1103,7 +1165,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1115,7 +1177,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1128,7 +1190,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{12}
+	return file_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Copy) GetId() uint64 {
@@ -1194,14 +1256,18 @@ type Shard struct {
 	// Needs cluster version 2.
 	HistoryId uint64 `protobuf:"varint,25,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// Until every member holds the data of Index.restore, the shard serves no request.
-	IsRestoring   bool `protobuf:"varint,50,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRestoring bool `protobuf:"varint,50,opt,name=is_restoring,json=isRestoring,proto3" json:"is_restoring,omitempty"`
+	// The values of the RestoreReport that ended is_restoring. They need cluster version 3.
+	RestoredTerm          uint64 `protobuf:"varint,70,opt,name=restored_term,json=restoredTerm,proto3" json:"restored_term,omitempty"`
+	RestoredSeqNo         uint64 `protobuf:"varint,71,opt,name=restored_seq_no,json=restoredSeqNo,proto3" json:"restored_seq_no,omitempty"`
+	RestoredHistoryNumber uint64 `protobuf:"varint,72,opt,name=restored_history_number,json=restoredHistoryNumber,proto3" json:"restored_history_number,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1279,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1292,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13}
+	return file_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -1320,6 +1386,27 @@ func (x *Shard) GetIsRestoring() bool {
 	return false
 }
 
+func (x *Shard) GetRestoredTerm() uint64 {
+	if x != nil {
+		return x.RestoredTerm
+	}
+	return 0
+}
+
+func (x *Shard) GetRestoredSeqNo() uint64 {
+	if x != nil {
+		return x.RestoredSeqNo
+	}
+	return 0
+}
+
+func (x *Shard) GetRestoredHistoryNumber() uint64 {
+	if x != nil {
+		return x.RestoredHistoryNumber
+	}
+	return 0
+}
+
 // Template holds the settings for new indices whose names match a pattern.
 type Template struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1334,7 +1421,7 @@ type Template struct {
 
 func (x *Template) Reset() {
 	*x = Template{}
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1433,7 @@ func (x *Template) String() string {
 func (*Template) ProtoMessage() {}
 
 func (x *Template) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1446,7 @@ func (x *Template) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Template.ProtoReflect.Descriptor instead.
 func (*Template) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{14}
+	return file_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Template) GetName() string {
@@ -1403,7 +1490,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1415,7 +1502,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1428,7 +1515,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15}
+	return file_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Grant) GetRole() string {
@@ -1465,7 +1552,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1477,7 +1564,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1490,7 +1577,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16}
+	return file_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *User) GetName() string {
@@ -1553,7 +1640,7 @@ const file_state_proto_rawDesc = "" +
 	"\fretention_ns\x18\b \x01(\x03R\vretentionNs\x1a@\n" +
 	"\x12OtherSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x98\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc6\x02\n" +
 	"\x05Index\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04uuid\x18\x02 \x01(\tR\x04uuid\x12$\n" +
@@ -1561,7 +1648,12 @@ const file_state_proto_rawDesc = "" +
 	"\x10creation_time_ms\x18\x04 \x01(\x03R\x0ecreationTimeMs\x122\n" +
 	"\bsettings\x18\x05 \x01(\v2\x16.syncset.IndexSettingsR\bsettings\x122\n" +
 	"\bdeletion\x18\x06 \x01(\v2\x16.syncset.IndexDeletionR\bdeletion\x12/\n" +
-	"\arestore\x182 \x01(\v2\x15.syncset.IndexRestoreR\arestore\"\xf5\x01\n" +
+	"\arestore\x182 \x01(\v2\x15.syncset.IndexRestoreR\arestore\x12,\n" +
+	"\x06origin\x18F \x01(\v2\x14.syncset.IndexOriginR\x06origin\"Z\n" +
+	"\vIndexOrigin\x12\x1f\n" +
+	"\vsnapshot_id\x18\x01 \x01(\tR\n" +
+	"snapshotId\x12*\n" +
+	"\x11source_index_uuid\x18\x02 \x01(\tR\x0fsourceIndexUuid\"\xf5\x01\n" +
 	"\fIndexRestore\x123\n" +
 	"\n" +
 	"repository\x18\x01 \x01(\v2\x13.syncset.RepositoryR\n" +
@@ -1647,7 +1739,7 @@ const file_state_proto_rawDesc = "" +
 	"\x14verified_incarnation\x18\x03 \x01(\x04R\x13verifiedIncarnation\x12\x1b\n" +
 	"\tis_failed\x18\x04 \x01(\bR\bisFailed\x12\x1d\n" +
 	"\n" +
-	"is_damaged\x18\x05 \x01(\bR\tisDamaged\"\x83\x04\n" +
+	"is_damaged\x18\x05 \x01(\bR\tisDamaged\"\x88\x05\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12!\n" +
@@ -1665,7 +1757,10 @@ const file_state_proto_rawDesc = "" +
 	"\x11last_kept_copy_id\x18\x14 \x01(\x04R\x0elastKeptCopyId\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x19 \x01(\x04R\thistoryId\x12!\n" +
-	"\fis_restoring\x182 \x01(\bR\visRestoring\"u\n" +
+	"\fis_restoring\x182 \x01(\bR\visRestoring\x12#\n" +
+	"\rrestored_term\x18F \x01(\x04R\frestoredTerm\x12&\n" +
+	"\x0frestored_seq_no\x18G \x01(\x04R\rrestoredSeqNo\x126\n" +
+	"\x17restored_history_number\x18H \x01(\x04R\x15restoredHistoryNumber\"u\n" +
 	"\bTemplate\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eindex_patterns\x18\x02 \x03(\tR\rindexPatterns\x12\x1a\n" +
@@ -1693,56 +1788,58 @@ func file_state_proto_rawDescGZIP() []byte {
 	return file_state_proto_rawDescData
 }
 
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_state_proto_goTypes = []any{
 	(*Node)(nil),           // 0: syncset.Node
 	(*IndexSettings)(nil),  // 1: syncset.IndexSettings
 	(*Index)(nil),          // 2: syncset.Index
-	(*IndexRestore)(nil),   // 3: syncset.IndexRestore
-	(*Repository)(nil),     // 4: syncset.Repository
-	(*MaintenanceJob)(nil), // 5: syncset.MaintenanceJob
-	(*SnapshotPolicy)(nil), // 6: syncset.SnapshotPolicy
-	(*SnapshotTask)(nil),   // 7: syncset.SnapshotTask
-	(*IndexDeletion)(nil),  // 8: syncset.IndexDeletion
-	(*UnfencedShard)(nil),  // 9: syncset.UnfencedShard
-	(*WitnessLayout)(nil),  // 10: syncset.WitnessLayout
-	(*WitnessGroup)(nil),   // 11: syncset.WitnessGroup
-	(*Copy)(nil),           // 12: syncset.Copy
-	(*Shard)(nil),          // 13: syncset.Shard
-	(*Template)(nil),       // 14: syncset.Template
-	(*Grant)(nil),          // 15: syncset.Grant
-	(*User)(nil),           // 16: syncset.User
-	nil,                    // 17: syncset.IndexSettings.OtherSettingsEntry
-	nil,                    // 18: syncset.Repository.SettingsEntry
-	nil,                    // 19: syncset.Repository.BackupTimesMsEntry
-	nil,                    // 20: syncset.SnapshotTask.ParentIdsEntry
+	(*IndexOrigin)(nil),    // 3: syncset.IndexOrigin
+	(*IndexRestore)(nil),   // 4: syncset.IndexRestore
+	(*Repository)(nil),     // 5: syncset.Repository
+	(*MaintenanceJob)(nil), // 6: syncset.MaintenanceJob
+	(*SnapshotPolicy)(nil), // 7: syncset.SnapshotPolicy
+	(*SnapshotTask)(nil),   // 8: syncset.SnapshotTask
+	(*IndexDeletion)(nil),  // 9: syncset.IndexDeletion
+	(*UnfencedShard)(nil),  // 10: syncset.UnfencedShard
+	(*WitnessLayout)(nil),  // 11: syncset.WitnessLayout
+	(*WitnessGroup)(nil),   // 12: syncset.WitnessGroup
+	(*Copy)(nil),           // 13: syncset.Copy
+	(*Shard)(nil),          // 14: syncset.Shard
+	(*Template)(nil),       // 15: syncset.Template
+	(*Grant)(nil),          // 16: syncset.Grant
+	(*User)(nil),           // 17: syncset.User
+	nil,                    // 18: syncset.IndexSettings.OtherSettingsEntry
+	nil,                    // 19: syncset.Repository.SettingsEntry
+	nil,                    // 20: syncset.Repository.BackupTimesMsEntry
+	nil,                    // 21: syncset.SnapshotTask.ParentIdsEntry
 }
 var file_state_proto_depIdxs = []int32{
-	17, // 0: syncset.IndexSettings.other_settings:type_name -> syncset.IndexSettings.OtherSettingsEntry
+	18, // 0: syncset.IndexSettings.other_settings:type_name -> syncset.IndexSettings.OtherSettingsEntry
 	1,  // 1: syncset.Index.settings:type_name -> syncset.IndexSettings
-	8,  // 2: syncset.Index.deletion:type_name -> syncset.IndexDeletion
-	3,  // 3: syncset.Index.restore:type_name -> syncset.IndexRestore
-	4,  // 4: syncset.IndexRestore.repository:type_name -> syncset.Repository
-	18, // 5: syncset.Repository.settings:type_name -> syncset.Repository.SettingsEntry
-	7,  // 6: syncset.Repository.tasks:type_name -> syncset.SnapshotTask
-	7,  // 7: syncset.Repository.failed_task:type_name -> syncset.SnapshotTask
-	5,  // 8: syncset.Repository.listing:type_name -> syncset.MaintenanceJob
-	5,  // 9: syncset.Repository.cleanup:type_name -> syncset.MaintenanceJob
-	19, // 10: syncset.Repository.backup_times_ms:type_name -> syncset.Repository.BackupTimesMsEntry
-	6,  // 11: syncset.Repository.policies:type_name -> syncset.SnapshotPolicy
-	7,  // 12: syncset.SnapshotPolicy.last_run:type_name -> syncset.SnapshotTask
-	20, // 13: syncset.SnapshotTask.parent_ids:type_name -> syncset.SnapshotTask.ParentIdsEntry
-	9,  // 14: syncset.IndexDeletion.unfenced_shards:type_name -> syncset.UnfencedShard
-	11, // 15: syncset.WitnessLayout.groups:type_name -> syncset.WitnessGroup
-	11, // 16: syncset.WitnessLayout.previous_groups:type_name -> syncset.WitnessGroup
-	12, // 17: syncset.Shard.in_sync:type_name -> syncset.Copy
-	12, // 18: syncset.Shard.recovering:type_name -> syncset.Copy
-	15, // 19: syncset.User.grants:type_name -> syncset.Grant
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	9,  // 2: syncset.Index.deletion:type_name -> syncset.IndexDeletion
+	4,  // 3: syncset.Index.restore:type_name -> syncset.IndexRestore
+	3,  // 4: syncset.Index.origin:type_name -> syncset.IndexOrigin
+	5,  // 5: syncset.IndexRestore.repository:type_name -> syncset.Repository
+	19, // 6: syncset.Repository.settings:type_name -> syncset.Repository.SettingsEntry
+	8,  // 7: syncset.Repository.tasks:type_name -> syncset.SnapshotTask
+	8,  // 8: syncset.Repository.failed_task:type_name -> syncset.SnapshotTask
+	6,  // 9: syncset.Repository.listing:type_name -> syncset.MaintenanceJob
+	6,  // 10: syncset.Repository.cleanup:type_name -> syncset.MaintenanceJob
+	20, // 11: syncset.Repository.backup_times_ms:type_name -> syncset.Repository.BackupTimesMsEntry
+	7,  // 12: syncset.Repository.policies:type_name -> syncset.SnapshotPolicy
+	8,  // 13: syncset.SnapshotPolicy.last_run:type_name -> syncset.SnapshotTask
+	21, // 14: syncset.SnapshotTask.parent_ids:type_name -> syncset.SnapshotTask.ParentIdsEntry
+	10, // 15: syncset.IndexDeletion.unfenced_shards:type_name -> syncset.UnfencedShard
+	12, // 16: syncset.WitnessLayout.groups:type_name -> syncset.WitnessGroup
+	12, // 17: syncset.WitnessLayout.previous_groups:type_name -> syncset.WitnessGroup
+	13, // 18: syncset.Shard.in_sync:type_name -> syncset.Copy
+	13, // 19: syncset.Shard.recovering:type_name -> syncset.Copy
+	16, // 20: syncset.User.grants:type_name -> syncset.Grant
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -1756,7 +1853,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,21 @@
+package cluster
+
+import "syncset/internal/core/protocol"
+
+// VersionFeedProgress has the compact feed cursor, reads that report a shard's progress or skip their confirmation,
+// the size limit of a ReadExport, and the origin of a restored index.
+const VersionFeedProgress = Version3
+
+func (e *editor) setOrigin(index *protocol.Index) {
+	if index.Restore != nil && e.HasVersion(VersionFeedProgress) {
+		index.Origin = &protocol.IndexOrigin{SnapshotId: index.Restore.SnapshotId, SourceIndexUuid: index.Restore.SourceIndexUuid}
+	}
+}
+
+// endShardRestore keeps the restored position, after which the seq_nos of the source index are used again.
+func (e *editor) endShardRestore(shard *protocol.Shard, report *protocol.RestoreReport) {
+	shard.IsRestoring = false
+	if e.HasVersion(VersionFeedProgress) {
+		shard.RestoredTerm, shard.RestoredSeqNo, shard.RestoredHistoryNumber = report.Term, report.SeqNo, report.HistoryNumber
+	}
+}
