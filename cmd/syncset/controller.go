@@ -9,6 +9,7 @@ import (
 	"syncset/internal/config"
 	"syncset/internal/controller"
 	"syncset/internal/core/failover"
+	"syncset/internal/httpapi/catalog"
 )
 
 // maxControllerThreadCount limits the idle threads that each heartbeat wakes. With 1,000 nodes and 32
@@ -16,7 +17,7 @@ import (
 const maxControllerThreadCount = 4
 
 func newControllerCommand() *cobra.Command {
-	options := controller.Options{Failover: failover.GetDefaultOptions()}
+	options := controller.Options{Failover: failover.GetDefaultOptions(), BuildAutoCreatedIndex: catalog.BuildAutoCreatedIndex}
 	var security config.Security
 	command := &cobra.Command{
 		Use:   "controller",

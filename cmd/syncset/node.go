@@ -119,7 +119,7 @@ func serveClients(ctx context.Context, options node.Options, httpListen string, 
 		return err
 	}
 	server := frontend.NewServer(frontend.Options{
-		Backend: running, Recorder: options.Recorder, MemoryBudget: options.MemoryBudget / 4, TLS: options.TLS,
+		Backend: running, Users: running, Recorder: options.Recorder, MemoryBudget: options.MemoryBudget / 4, TLS: options.TLS,
 		OpenAccess: auth.OpenAccess{AllowsAnyHost: security.IsInsecure, AdvertisedHost: config.GetHostName(options.HTTPURL)},
 	})
 	go func() {

@@ -50,6 +50,8 @@ func (s attemptSet) addAttempt(added attempt) {
 type Authenticator struct {
 	getState     func() *cluster.State
 	refreshState func()
+	// gateway has the grants of this process's certificate, and is nil if those allow everything.
+	gateway *principal
 	// compareHash is replaced by tests.
 	compareHash func(hash, password []byte) error
 	salt        [saltSize]byte
@@ -88,9 +90,13 @@ func (a *Authenticator) Authenticate(request *fasthttp.RequestCtx, role rest.Rol
 	if !hasPassword || len(password) > maxPasswordLength {
 		return nil, newUnauthorizedError(request, "request has no valid Authorization header with Basic credentials")
 	}
-	user := a.getState().Users[string(name)]
+	state := a.getState()
+	user := state.Users[string(name)]
+	if err := a.checkAdministrator(state, user); err != nil {
+		return nil, err
+	}
 	if matchesFastHash(user, credentials) {
-		return (*principal)(user), nil
+		return a.newPrincipal(state, user), nil
 	}
 	credentialsDigest := digest(sha256.Sum256(buffer[:saltSize+len(credentials)]))
 	if !a.isAccepted(user, credentialsDigest) {
@@ -100,10 +106,14 @@ func (a *Authenticator) Authenticate(request *fasthttp.RequestCtx, role rest.Rol
 			return nil, err
 		}
 		if user == nil {
+			state = a.getState() // The refresh may have added an administrator without a hash.
+			if err := a.checkAdministrator(state, state.Users[string(name)]); err != nil {
+				return nil, err
+			}
 			return nil, newUnauthorizedError(request, "user name or password is wrong")
 		}
 	}
-	return (*principal)(user), nil
+	return a.newPrincipal(state, user), nil
 }
 
 // decodeCredentials returns "name:password" in buffer, or nil if header is malformed or too long.

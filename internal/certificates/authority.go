@@ -16,6 +16,8 @@ import (
 	"net"
 	"regexp"
 	"time"
+
+	"syncset/internal/core/access"
 )
 
 const (
@@ -48,7 +50,7 @@ func CreateAuthority() (KeyPair, error) {
 
 // issueCertificate returns a client and server certificate for hosts, which are IP addresses, DNS
 // names or wildcards such as "*.example.net".
-func issueCertificate(authority KeyPair, name string, hosts []string, validity time.Duration) (KeyPair, error) {
+func issueCertificate(authority KeyPair, name string, hosts []string, grants access.Grants, validity time.Duration) (KeyPair, error) {
 	issuer, err := tls.X509KeyPair(authority.Certificate, authority.PrivateKey)
 	if err != nil {
 		return KeyPair{}, fmt.Errorf("parse the CA: %w", err)
@@ -61,6 +63,7 @@ func issueCertificate(authority KeyPair, name string, hosts []string, validity t
 	}
 	template := &x509.Certificate{
 		Subject:     pkix.Name{CommonName: name},
+		URIs:        encodeGrants(grants),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
@@ -74,11 +77,6 @@ func issueCertificate(authority KeyPair, name string, hosts []string, validity t
 		}
 	}
 	return createKeyPair(template, validity, &issuer)
-}
-
-// IsGateway reports whether certificate has only the rights of a gateway.
-func IsGateway(certificate *x509.Certificate) bool {
-	return certificate != nil && certificate.Subject.CommonName == gatewayName
 }
 
 // createKeyPair self-signs template if issuer is nil.

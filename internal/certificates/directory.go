@@ -9,6 +9,9 @@ import (
 	"os"
 	"path/filepath"
 	"time"
+
+	"syncset/internal/core/access"
+	"syncset/internal/core/protocol"
 )
 
 // The files of a CA directory and of a member directory. Both have AuthorityCertificateFile.
@@ -22,20 +25,20 @@ const (
 // CreateMemberDirectory writes a new certificate for hosts, its key and the CA's certificate to
 // outputDirectory. It creates the CA if authorityDirectory has none, and never overwrites a file.
 func CreateMemberDirectory(authorityDirectory, outputDirectory string, hosts []string, validity time.Duration) error {
-	return createDirectory(authorityDirectory, outputDirectory, memberName, hosts, validity)
+	return createDirectory(authorityDirectory, outputDirectory, memberName, hosts, nil, validity)
 }
 
-// CreateGatewayDirectory is CreateMemberDirectory for a certificate that satisfies IsGateway.
-func CreateGatewayDirectory(authorityDirectory, outputDirectory string, hosts []string, validity time.Duration) error {
-	return createDirectory(authorityDirectory, outputDirectory, gatewayName, hosts, validity)
+// CreateGatewayDirectory is CreateMemberDirectory for a certificate that satisfies IsGateway, and has grants.
+func CreateGatewayDirectory(authorityDirectory, outputDirectory string, hosts []string, validity time.Duration, grants ...*protocol.Grant) error {
+	return createDirectory(authorityDirectory, outputDirectory, gatewayName, hosts, grants, validity)
 }
 
-func createDirectory(authorityDirectory, outputDirectory, name string, hosts []string, validity time.Duration) error {
+func createDirectory(authorityDirectory, outputDirectory, name string, hosts []string, grants access.Grants, validity time.Duration) error {
 	authority, isNew, err := loadOrCreateAuthority(authorityDirectory)
 	if err != nil {
 		return err
 	}
-	member, err := issueCertificate(authority, name, hosts, validity)
+	member, err := issueCertificate(authority, name, hosts, grants, validity)
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,8 @@ package certificates
 
 import (
 	"crypto/tls"
+	"fmt"
+	"slices"
 	"sync/atomic"
 )
 
@@ -11,11 +13,18 @@ func LoadReloadable(directory string, advertisedHosts ...string) (config *tls.Co
 	var current atomic.Pointer[tls.Config]
 	reload = func() error {
 		loaded, err := LoadMemberDirectory(directory, advertisedHosts...)
-		if err == nil {
-			loaded.DynamicRecordSizingDisabled = true // Each record costs a system call.
-			current.Store(loaded)
+		if err != nil {
+			return err
 		}
-		return err
+		// Open connections keep the grants of their handshake, so a process would have two sets of them.
+		if previous := current.Load(); previous != nil {
+			if expected, actual := GetOwnGrants(previous).FormatTexts(), GetOwnGrants(loaded).FormatTexts(); !slices.Equal(actual, expected) {
+				return fmt.Errorf("the new certificate grants %q, and the current one %q; restart the process to change its grants", actual, expected)
+			}
+		}
+		loaded.DynamicRecordSizingDisabled = true // Each record costs a system call.
+		current.Store(loaded)
+		return nil
 	}
 	if err := reload(); err != nil {
 		return nil, nil, err

@@ -2,13 +2,16 @@ package controller
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
 	"time"
 
 	"syncset/internal/controller/wire"
+	"syncset/internal/core/access"
 	"syncset/internal/core/protocol"
+	"syncset/internal/transport"
 )
 
 // A gateway exists only as a session in leadership.gateways. It gets the same deltas as a node, after the nodes,
@@ -72,12 +75,69 @@ func (s *session) recordGatewayHeartbeat(health *protocol.NodeHealth) {
 	}
 }
 
-// executeAdmin refuses a gateway's request for what only the certificate of a node may do.
-func (s *session) executeAdmin(request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
-	if s.gateway != nil && !request.IsAllowedForGateway() {
-		return refuseAdmin(protocol.AdminError_ADMIN_ERROR_INVALID, "a gateway changes only indices, templates and settings; send this request to a node")
+// getEnforcedGrants returns what the peer may do in the controller's current state.
+func (s *session) getEnforcedGrants() access.Grants {
+	if s.gateway == nil || !s.leadership.controller.stateMachine.getState().HasVersion(access.VersionGatewayGrants) {
+		return access.AllGrants
 	}
-	return s.leadership.executeAdmin(s.ctx, request)
+	return s.connection.conn.GetGrants()
+}
+
+// listDeltas is stateMachine.listDeltas without the password hashes that the peer must not have.
+func (s *session) listDeltas(version uint64) []*encodedDelta {
+	deltas := s.leadership.controller.stateMachine.listDeltas(version)
+	for i, delta := range deltas {
+		if delta.data != nil {
+			deltas[i] = delta.redactDelta(s.getEnforcedGrants())
+		}
+	}
+	return deltas
+}
+
+// executeAdmin refuses a gateway's request that needs the certificate of a node, or exceeds its grants.
+func (s *session) executeAdmin(request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
+	if s.gateway == nil || request.GetGetStatus() || request.GetGetStateVersion() {
+		return s.leadership.executeAdmin(s.ctx, request)
+	}
+	var response *protocol.AdminResponse
+	allowed, err := s.authorizeRequest(request)
+	if err == nil {
+		response, err = s.leadership.executeAdmin(s.ctx, allowed)
+	} else {
+		response, err = refuseAdmin(protocol.AdminError_ADMIN_ERROR_INVALID, "%v", err)
+	}
+	s.leadership.controller.logChange(s.connection.conn, request, response, "gateway", s.gateway.Name)
+	return response, err
+}
+
+// authorizeRequest returns the request to execute for a gateway. With the role write it can only cause an automatic
+// creation, so the controller builds that index itself, from its name alone.
+func (s *session) authorizeRequest(request *protocol.AdminRequest) (*protocol.AdminRequest, error) {
+	c, grants := s.leadership.controller, s.getEnforcedGrants()
+	switch state, created := c.stateMachine.getState(), request.GetCreateIndex(); {
+	case !request.IsAllowedForGateway():
+		return nil, errors.New("a gateway changes only indices, templates and settings; send this request to a node")
+	case grants.AllowsAdminRequest(state, request):
+		return request, nil
+	case created != nil && created.Restore == nil && grants.AllowsRole(access.RoleWrite, created.Name) && c.options.BuildAutoCreatedIndex != nil:
+		index, err := c.options.BuildAutoCreatedIndex(state, created.Name)
+		return &protocol.AdminRequest{RequestId: request.RequestId, Operation: &protocol.AdminRequest_CreateIndex{CreateIndex: index}}, err
+	default:
+		return nil, fmt.Errorf("the request exceeds the grants %q of the gateway's certificate; send it to a node", grants.FormatTexts())
+	}
+}
+
+// logChange records a request whose sender logs no user, or is not trusted to. response is nil if the outcome is
+// unknown. The line omits the request's content, which can include a password hash.
+func (c *Controller) logChange(conn *transport.Conn, request *protocol.AdminRequest, response *protocol.AdminResponse, attributes ...any) {
+	operation, result, message := "unknown", "unknown", request.ProtoReflect()
+	if field := message.WhichOneof(message.Descriptor().Oneofs().ByName("operation")); field != nil {
+		operation = string(field.Name())
+	}
+	if response != nil {
+		result = cmp.Or(response.ErrorReason, "applied")
+	}
+	c.options.Logger.Info("administrative change", append(attributes, "remote_address", conn.GetRemoteAddress(), "operation", operation, "result", result)...)
 }
 
 // listGateways requires l.mutex.

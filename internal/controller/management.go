@@ -22,7 +22,7 @@ func (c *Controller) serveManagement(conn *transport.Conn) {
 		if conn.HasGatewayCertificate() && proto.Size(&request) > 0 { // An empty request only asks for the status.
 			response.Error = transport.ErrGatewayCertificate.Error()
 			response.AdminResponse = &protocol.AdminResponse{Error: protocol.AdminError_ADMIN_ERROR_INVALID, ErrorReason: response.Error} // It ends the retries.
-		} else if err := c.handleManagementRequest(&request, response); err != nil {
+		} else if err := c.handleManagementRequest(conn, &request, response); err != nil {
 			response.Error = err.Error()
 		} else {
 			response.Status = c.buildStatus()
@@ -33,13 +33,16 @@ func (c *Controller) serveManagement(conn *transport.Conn) {
 	}
 }
 
-func (c *Controller) handleManagementRequest(request *wire.ManagementRequest, response *wire.ManagementResponse) (err error) {
+func (c *Controller) handleManagementRequest(conn *transport.Conn, request *wire.ManagementRequest, response *wire.ManagementResponse) (err error) {
 	if request.AdminRequest != nil {
 		l, _ := c.getLeadership()
 		if l == nil {
 			return fmt.Errorf("controller %s is not the leader", c.options.Name)
 		}
 		response.AdminResponse, err = l.executeAdmin(l.ctx, request.AdminRequest)
+		if !request.AdminRequest.GetGetStatus() && !request.AdminRequest.GetGetStateVersion() {
+			c.logChange(conn, request.AdminRequest, response.AdminResponse)
+		}
 		return err
 	}
 	if request.Initialization != nil {

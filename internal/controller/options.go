@@ -12,7 +12,9 @@ import (
 	"strings"
 	"time"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/failover"
+	"syncset/internal/core/protocol"
 )
 
 const (
@@ -43,7 +45,10 @@ type Options struct {
 	// SnapshotEntryCount is the number of Raft entries between snapshots, and the number that is
 	// retained behind one. Zero selects a default.
 	SnapshotEntryCount uint64
-	Logger             *slog.Logger
+	// BuildAutoCreatedIndex returns the index that a write to name creates, or why it creates none. If it is nil,
+	// a gateway needs the role admin to create an index.
+	BuildAutoCreatedIndex func(state *cluster.State, name string) (*protocol.Index, error)
+	Logger                *slog.Logger
 }
 
 func (o *Options) resolveDefaults() error {

@@ -221,7 +221,7 @@ func (s *session) writeFrames(version uint64) {
 			continue
 		}
 		var chunks [][]byte
-		for _, delta := range s.leadership.controller.stateMachine.listDeltas(version) {
+		for _, delta := range s.listDeltas(version) {
 			chunks, version = append(chunks, delta.frames...), delta.version
 		}
 		frames, err := s.paceChunks(chunks)

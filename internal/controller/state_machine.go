@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"syncset/internal/controller/wire"
+	"syncset/internal/core/access"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/failover"
 	"syncset/internal/core/protocol"
@@ -32,11 +33,30 @@ type encodedDelta struct {
 	baseCommandID uint64
 	frames        [][]byte
 	size          int
+	// data is the content of frames. It is kept only if the delta has an administrator, for redactDelta.
+	data       []byte
+	redactions wire.RedactionCache[*encodedDelta]
 }
 
 func encodeDelta(base *cluster.State, delta *protocol.StateDelta) *encodedDelta {
 	data := wire.EncodeDelta(base, delta)
-	encoded := &encodedDelta{version: delta.Version}
+	encoded := buildChunks(delta.Version, data)
+	if slices.ContainsFunc(delta.Users, func(user *protocol.User) bool { return !access.Grants{}.CoversAdminGrants(user) }) {
+		encoded.data = data
+	}
+	return encoded
+}
+
+// redactDelta returns d without the password hashes that a gateway with grants must not have.
+func (d *encodedDelta) redactDelta(grants access.Grants) *encodedDelta {
+	if d.data == nil || grants.IsAdministrator() {
+		return d
+	}
+	return d.redactions.GetValue(grants, func() *encodedDelta { return buildChunks(d.version, wire.RedactDelta(d.data, grants)) })
+}
+
+func buildChunks(version uint64, data []byte) *encodedDelta {
+	encoded := &encodedDelta{version: version}
 	for chunk := range slices.Chunk(data, deltaChunkSize) {
 		encoded.size += len(chunk)
 		frame := &wire.LeaderFrame{DeltaChunk: &wire.DeltaChunk{Data: chunk, IsLast: encoded.size == len(data)}}

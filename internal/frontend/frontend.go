@@ -29,6 +29,8 @@ type Options struct {
 	// TLS selects HTTPS with authentication. If it is nil, OpenAccess applies.
 	TLS        *tls.Config
 	OpenAccess auth.OpenAccess
+	// Users, if set, replaces Backend as the source of the users.
+	Users UserSource
 }
 
 // Server is a node's HTTP or HTTPS server.
@@ -58,7 +60,7 @@ func buildAPIOptions(options Options) httpapi.Options {
 	clusterCatalog := catalog.New(options.Backend)
 	authenticate := options.OpenAccess.Authenticate
 	if options.TLS != nil {
-		authenticate = auth.NewAuthenticator(options.Backend.GetState, clusterCatalog.TryRefreshState).Authenticate
+		authenticate = newAuthenticationHook(options, clusterCatalog)
 	}
 	exporter := metrics.NewExporter(metrics.ExporterOptions{
 		Backend: options.Backend, Recorder: options.Recorder, TLS: options.TLS,

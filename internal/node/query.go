@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
+	"syncset/internal/core/access"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/dataplane"
 	"syncset/internal/core/protocol"
@@ -169,8 +170,9 @@ func (q *queryService) queryPeer(ctx context.Context, node protocol.NodeID, quer
 	}
 }
 
-// handleQuery drops a query past the limit, or to a gateway. Its sender then times out.
-func (q *queryService) handleQuery(from protocol.NodeID, id uint64, encoded []byte) {
+// handleQuery drops a query past the limit, or to a gateway. Its sender then times out. grants is a
+// result of getEnforcedGrants.
+func (q *queryService) handleQuery(from protocol.NodeID, grants access.Grants, id uint64, encoded []byte) {
 	var query nodeQuery
 	if protocol.IsGateway(q.nodeID) || json.Unmarshal(encoded, &query) != nil || !q.querySlots.TryAcquire(1) {
 		return
@@ -179,7 +181,11 @@ func (q *queryService) handleQuery(from protocol.NodeID, id uint64, encoded []by
 		defer q.querySlots.Release(1)
 		ctx, cancel := context.WithTimeout(q.tasks.ctx, maxQueryDuration)
 		defer cancel()
-		if err := q.sendJSONFrame(from, dataplane.FrameAnswer, id, q.answerQuery(ctx, query)); err != nil {
+		answer := nodeAnswer{Error: "this query needs the grant admin:* in the gateway's certificate"}
+		if grants == nil || grants.IsAdministrator() || query.isAllowedForAnyGateway() {
+			answer = q.answerQuery(ctx, query)
+		}
+		if err := q.sendJSONFrame(from, dataplane.FrameAnswer, id, answer); err != nil {
 			q.options.Logger.Error("cannot answer a query", "error", err)
 		}
 	}()

@@ -12,8 +12,9 @@ import (
 // snapshotCache holds the encoding of the state at version, which many peers can request.
 type snapshotCache struct {
 	sync.Mutex
-	version uint64
-	encoded []byte
+	version    uint64
+	encoded    []byte
+	redactions *wire.RedactionCache[[]byte]
 }
 
 func (l *eventLoop) HasSession() bool {
@@ -31,8 +32,13 @@ func (l *eventLoop) SendState(to protocol.NodeID, prefix []byte, state *cluster.
 		defer cache.Unlock()
 		if cache.version != state.Version {
 			cache.encoded, cache.version = wire.EncodeDelta(nil, state.BuildSnapshot()), state.Version
+			cache.redactions = &wire.RedactionCache[[]byte]{}
 		}
-		l.mesh.Send(to, append(prefix, cache.encoded...))
+		encoded := cache.encoded
+		if grants := getEnforcedGrants(l.mesh, to, state); grants != nil && !grants.IsAdministrator() {
+			encoded = cache.redactions.GetValue(grants, func() []byte { return wire.RedactDelta(cache.encoded, grants) })
+		}
+		l.mesh.Send(to, append(prefix, encoded...))
 	})
 }
 

@@ -2,9 +2,11 @@ package transport
 
 import (
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 
 	"syncset/internal/certificates"
+	"syncset/internal/core/access"
 	"syncset/internal/core/protocol"
 )
 
@@ -14,8 +16,30 @@ var ErrGatewayCertificate = errors.New("a gateway's certificate cannot be used b
 // HasGatewayCertificate reports whether the peer has authenticated as a gateway. The handlers of ServiceControl
 // and ServiceControllerPeer must then restrict it.
 func (c *Conn) HasGatewayCertificate() bool {
-	stream, isSecure := c.stream.(*tls.Conn)
-	return isSecure && certificates.IsGateway(stream.ConnectionState().PeerCertificates[0])
+	return certificates.IsGateway(c.getPeerCertificate())
+}
+
+// GetGrants returns what the peer's certificate allows.
+func (c *Conn) GetGrants() access.Grants {
+	return certificates.GetGrants(c.getPeerCertificate())
+}
+
+// getPeerCertificate returns nil without TLS.
+func (c *Conn) getPeerCertificate() *x509.Certificate {
+	if stream, isSecure := c.stream.(*tls.Conn); isSecure {
+		return stream.ConnectionState().PeerCertificates[0]
+	}
+	return nil
+}
+
+// GetGrants returns the grants of a gateway's latest connection, or none if that has ended.
+func (m *Mesh) GetGrants(gateway protocol.NodeID) access.Grants {
+	if p := m.findPeer(gateway); p != nil {
+		if grants := p.grants.Load(); grants != nil {
+			return *grants
+		}
+	}
+	return access.Grants{}
 }
 
 // isAllowedForGateway lets a gateway's certificate open a data connection only under a gateway's id, which

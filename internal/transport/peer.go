@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"syncset/internal/core/access"
 	"syncset/internal/core/protocol"
 )
 
@@ -32,6 +33,8 @@ type peer struct {
 	id   protocol.NodeID
 	// handshakeStartTime is set while a dial has its TCP connection and is not complete.
 	handshakeStartTime atomic.Pointer[time.Time]
+	// grants belongs to the connection whose frames are being delivered.
+	grants atomic.Pointer[access.Grants]
 
 	mutex sync.Mutex
 	conn  *Conn
@@ -169,6 +172,7 @@ func (p *peer) dialOnce(ctx context.Context) (*Conn, *handshake, error) {
 
 // receiveFrames delivers the frames of conn until it ends.
 func (p *peer) receiveFrames(conn *Conn) {
+	p.grants.Store(new(conn.GetGrants()))
 	for {
 		frame, err := conn.ReadFrame()
 		if err != nil || p.mesh.isClosed.Load() {

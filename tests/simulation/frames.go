@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"syncset/internal/core/access"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/dataplane"
 	"syncset/internal/core/protocol"
@@ -73,8 +74,9 @@ func (p *nodeProcess) sendFrame(to protocol.NodeID, body any, encoded []byte, st
 		body = dataplane.ParseFrame(p.disk.nodeID, encoded)
 	}
 	p.sendToPeer(to, body, func(receiver *nodeProcess) {
-		frame, isInput := dataplane.ReceiveFrame(receiver, p.disk.nodeID, bytes.Clone(encoded))
-		if frame.State = state; !isInput {
+		frame, isInput := dataplane.ReceiveFrame(receiver, p.disk.nodeID, nil, bytes.Clone(encoded))
+		frame.State, frame.Grants = state, access.AllGrants
+		if !isInput {
 			return
 		}
 		receiver.spendCPUTime(receiver.getFrameCost(encoded), func() {

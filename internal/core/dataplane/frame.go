@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"syncset/internal/core/access"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/stateexchange"
@@ -33,6 +34,9 @@ const (
 	FrameState
 	// FrameProbe tests a relay to the node in the argument. It carries a probeRoute.
 	FrameProbe
+	// FrameRelayedWithGrants is a FrameRelayed from a gateway, whose grants precede the messages. It needs
+	// access.VersionGatewayGrants.
+	FrameRelayedWithGrants
 
 	frameHeaderSize = 9
 )
@@ -45,6 +49,8 @@ type Frame struct {
 	Payload  []byte
 	// State is the snapshot of a FrameState, which the driver has decoded.
 	State *cluster.State
+	// Grants limits the attempts of a gateway, also if a node has relayed them.
+	Grants access.Grants
 }
 
 // BuildFrame returns an encoded frame.
@@ -66,17 +72,26 @@ func ParseFrame(from protocol.NodeID, encoded []byte) Frame {
 // ReceiveFrame takes ownership of encoded, and reports whether the frame is an input of this node.
 // Otherwise it has answered a ping or passed the frame on. It uses no Plane, so that a driver can call
 // it on any goroutine, and pings and relaying do not wait for an iteration.
-func ReceiveFrame(network Network, from protocol.NodeID, encoded []byte) (frame Frame, isInput bool) {
+//
+// grants is nil unless the sender is a gateway, and the driver's state has access.VersionGatewayGrants.
+func ReceiveFrame(network Network, from protocol.NodeID, grants access.Grants, encoded []byte) (frame Frame, isInput bool) {
 	if len(encoded) < frameHeaderSize {
 		return frame, false
 	}
 	frame = ParseFrame(from, encoded)
+	frame.Grants = grants
 	if protocol.IsGateway(from) && !frame.isAllowedForGateway() {
 		return frame, false
 	}
 	switch frame.Kind {
 	case FrameToRelay:
-		network.Send(frame.Argument, setFrameHeader(encoded, FrameRelayed, from))
+		if grants == nil {
+			network.Send(frame.Argument, setFrameHeader(encoded, FrameRelayed, from))
+		} else {
+			network.Send(frame.Argument, buildFrameWithGrants(&frame))
+		}
+	case FrameRelayedWithGrants:
+		return extractGrants(frame)
 	case FramePing:
 		network.Send(from, setFrameHeader(encoded, FramePong, frame.Argument))
 	case FrameProbe:
@@ -90,9 +105,9 @@ func ReceiveFrame(network Network, from protocol.NodeID, encoded []byte) (frame 
 func (p *Plane) handleFrame(frame *Frame) {
 	switch frame.Kind {
 	case FrameMessages, FrameRequests:
-		p.handlePeerMessages(frame.From, 0, frame.Payload)
+		p.handlePeerMessages(frame.From, 0, frame)
 	case FrameRelayed:
-		p.handlePeerMessages(frame.Argument, frame.From, frame.Payload)
+		p.handlePeerMessages(frame.Argument, frame.From, frame)
 	case FrameProbe:
 		p.router.HandleProbe(frame.Argument, frame.From)
 	case FramePong:
@@ -108,8 +123,12 @@ func (p *Plane) handleFrame(frame *Frame) {
 	}
 }
 
-func (p *Plane) handlePeerMessages(peer, relay protocol.NodeID, payload []byte) {
-	hasReplies := p.handleMessages(peer, payload)
+func (p *Plane) handlePeerMessages(peer, relay protocol.NodeID, frame *Frame) {
+	firstIndex := len(p.heldAttempts)
+	hasReplies := p.handleMessages(peer, frame.Payload)
+	if protocol.IsGateway(peer) && p.state.HasVersion(access.VersionGatewayGrants) {
+		p.refuseForbiddenAttempts(p.heldAttempts[firstIndex:], frame.Grants)
+	}
 	p.router.HandleFrame(peer, relay, hasReplies)
 	p.suspicions.HandleFrame(peer, hasReplies)
 }

@@ -1,10 +1,14 @@
 package dataplane
 
 import (
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
+	"syncset/internal/core/access"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/stateexchange"
 )
@@ -35,6 +39,58 @@ func (f *Frame) isAllowedForGateway() bool {
 func hasOnlyRequests(messages *protocol.Frame) bool {
 	return len(messages.Appends)+len(messages.AppendReplies)+len(messages.AttemptReplies)+len(messages.ChangeNotices) == 0 &&
 		!slices.ContainsFunc(messages.CatalogProbes, func(probe protocol.CatalogProbe) bool { return probe.IsReply })
+}
+
+// refuseForbiddenAttempts sets the term of each attempt that grants does not allow to zero, which no primary has.
+// The host then refuses it as it does any misdirected attempt, after its check for duplicates.
+func (p *Plane) refuseForbiddenAttempts(attempts []heldAttempt, grants access.Grants) {
+	for i := range attempts {
+		attempt := &attempts[i].attempt
+		if grants.AllowsAttempt(access.AllIndices, attempt) {
+			continue
+		}
+		index := p.findIndexName(attempt.Shard)
+		if index != "" && grants.AllowsAttempt(index, attempt) {
+			continue
+		}
+		attempt.Term = 0
+		// A frame has no grants if its relay lacked access.VersionGatewayGrants. The gateway retries.
+		if index != "" && grants != nil {
+			p.effects.ReportMalformedFrame(attempts[i].from, fmt.Errorf("a gateway's request to index %q exceeds its grants %q", index, grants.FormatTexts()))
+		}
+	}
+}
+
+// findIndexName returns "" for an unknown shard.
+func (p *Plane) findIndexName(shard protocol.ShardID) string {
+	if p.indexNames[shard] == "" && p.state.GetShard(shard) != nil {
+		if p.indexNames == nil {
+			p.indexNames = map[protocol.ShardID]string{}
+		}
+		p.indexNames[shard] = p.state.FindIndexByShard(shard).GetName()
+	}
+	return p.indexNames[shard]
+}
+
+// buildFrameWithGrants passes on a gateway's FrameToRelay. Only the relay has seen the gateway's certificate.
+func buildFrameWithGrants(frame *Frame) []byte {
+	texts := strings.Join(frame.Grants.FormatTexts(), "\n")
+	header := binary.LittleEndian.AppendUint32(BuildFrame(FrameRelayedWithGrants, frame.From, nil), uint32(len(texts)))
+	return slices.Concat(header, []byte(texts), frame.Payload)
+}
+
+// extractGrants converts a FrameRelayedWithGrants to a FrameRelayed.
+func extractGrants(frame Frame) (_ Frame, isValid bool) {
+	var size uint32
+	offset, err := binary.Decode(frame.Payload, binary.LittleEndian, &size)
+	if err != nil || int(size) > len(frame.Payload)-offset {
+		return frame, false
+	}
+	for text := range strings.SplitSeq(string(frame.Payload[offset:][:size]), "\n") {
+		frame.Grants = append(frame.Grants, access.SplitGrant(text))
+	}
+	frame.Kind, frame.Payload = FrameRelayed, frame.Payload[offset:][size:]
+	return frame, true
 }
 
 // ListStateSources implements stateexchange.Effects. A node may lack the shards that it is to hold, so its

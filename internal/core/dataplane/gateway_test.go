@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"syncset/internal/core/access"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/stateexchange"
 )
@@ -18,6 +19,7 @@ func TestFramesThatSpeakForANodeAreDroppedFromAGateway(t *testing.T) {
 	}
 	for name, encoded := range map[string][]byte{
 		"relayed frame":    BuildFrame(FrameRelayed, 2, nil),
+		"relayed grants":   buildFrameWithGrants(&Frame{From: testGatewayID, Grants: access.AllGrants}),
 		"frame to gateway": BuildFrame(FrameToRelay, testGatewayID+1, nil),
 		"state":            BuildFrame(FrameState, 99, []byte{byte(stateexchange.KindState), 0}),
 		"answer":           BuildFrame(FrameAnswer, 1, []byte("{}")),
@@ -26,7 +28,7 @@ func TestFramesThatSpeakForANodeAreDroppedFromAGateway(t *testing.T) {
 		"probe of a node":  buildProbe(2, 1, 3),
 	} {
 		node := newTestNodes(func(_, _ protocol.NodeID) bool { return false })[1]
-		if _, isInput := ReceiveFrame(node, testGatewayID, encoded); isInput || node.queuedSize > 0 {
+		if _, isInput := ReceiveFrame(node, testGatewayID, nil, encoded); isInput || node.queuedSize > 0 {
 			t.Errorf("%s: isInput=%t and %d bytes were sent, expected neither", name, isInput, node.queuedSize)
 		}
 	}

@@ -36,7 +36,7 @@ func canReachAll(_, _ protocol.NodeID) bool { return true }
 func (n *testNode) Send(to protocol.NodeID, encoded []byte) {
 	if peer := n.peers[to]; peer == nil || !n.canReach(n.nodeID, to) {
 		n.queuedSize += len(encoded)
-	} else if frame, isInput := ReceiveFrame(peer, n.nodeID, bytes.Clone(encoded)); isInput {
+	} else if frame, isInput := ReceiveFrame(peer, n.nodeID, nil, bytes.Clone(encoded)); isInput {
 		peer.received = append(peer.received, frame)
 	}
 }

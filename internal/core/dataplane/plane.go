@@ -43,6 +43,8 @@ type Plane struct {
 
 	// state is nil until the node has registered.
 	state *cluster.State
+	// indexNames caches the index of each shard that a gateway has used, until the next state.
+	indexNames map[protocol.ShardID]string
 	// now is the machines' clock. It lags behind driverTime by the pauses that MaxClockStep has cut off.
 	now, driverTime time.Duration
 	// tickTime is on the driver's clock. hasTimers means that it was set with TickInterval.
@@ -111,7 +113,7 @@ func (p *Plane) Step(driverTime time.Duration, inputs *Inputs) {
 
 // ApplyState installs a newer cluster state. changed lists the shards that differ, unless isFull is set.
 func (p *Plane) ApplyState(state *cluster.State, incarnation uint64, changed []protocol.ShardID, isFull bool) {
-	p.state = state
+	p.state, p.indexNames = state, nil
 	p.Host.ApplyState(state, incarnation, changed, isFull)
 	p.forwarder.ApplyState(state, incarnation)
 	p.router.ApplyState(state)

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"crypto/rand"
 	"net/http"
 	"slices"
@@ -18,18 +19,37 @@ const SettingAutoCreateIndex = "action.auto_create_index"
 
 // CreateIndex creates an index from the template that matches name in state, and from overrides.
 func (c *Catalog) CreateIndex(state *cluster.State, name string, overrides Definition, deadline time.Time) error {
-	definition, err := getTemplateDefinition(state, name)
+	index, err := buildIndex(state, name, overrides)
 	if err != nil {
 		return err
+	}
+	_, err = c.SendAdminRequest(deadline, &protocol.AdminRequest{Operation: &protocol.AdminRequest_CreateIndex{CreateIndex: index}})
+	return err
+}
+
+func buildIndex(state *cluster.State, name string, overrides Definition) (*protocol.Index, error) {
+	definition, err := getTemplateDefinition(state, name)
+	if err != nil {
+		return nil, err
 	}
 	definition.applyOverrides(overrides)
 	settings, err := definition.Resolve(state)
-	if err != nil {
-		return err
+	return &protocol.Index{Name: name, Uuid: rand.Text(), CreationTimeMs: time.Now().UnixMilli(), Settings: settings}, err
+}
+
+// BuildAutoCreatedIndex returns the index that a write to name creates in state, or why it creates none.
+func BuildAutoCreatedIndex(state *cluster.State, name string) (*protocol.Index, error) {
+	if err := cmp.Or(ValidateIndexName(name), checkAutoCreation(state, name)); err != nil {
+		return nil, err
 	}
-	index := &protocol.Index{Name: name, Uuid: rand.Text(), CreationTimeMs: time.Now().UnixMilli(), Settings: settings}
-	_, err = c.SendAdminRequest(deadline, &protocol.AdminRequest{Operation: &protocol.AdminRequest_CreateIndex{CreateIndex: index}})
-	return err
+	return buildIndex(state, name, Definition{})
+}
+
+func checkAutoCreation(state *cluster.State, name string) error {
+	if rule := state.Settings[SettingAutoCreateIndex]; !isAutoCreationAllowed(rule, name) {
+		return NewIndexNotFoundError(name, " and ["+SettingAutoCreateIndex+"] is ["+rule+"], which forbids creating it")
+	}
+	return nil
 }
 
 // EnsureIndex returns the index for a write, and creates it if that is allowed. No error means
@@ -42,8 +62,8 @@ func (c *Catalog) EnsureIndex(name string, deadline time.Time) (*protocol.Index,
 	if index != nil || err != nil {
 		return index, err
 	}
-	if rule := state.Settings[SettingAutoCreateIndex]; !isAutoCreationAllowed(rule, name) {
-		return nil, NewIndexNotFoundError(name, " and ["+SettingAutoCreateIndex+"] is ["+rule+"], which forbids creating it")
+	if err := checkAutoCreation(state, name); err != nil {
+		return nil, err
 	}
 	ownedName := strings.Clone(name) // name may refer to a pooled request body.
 	select {

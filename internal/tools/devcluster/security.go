@@ -12,6 +12,7 @@ import (
 
 	"syncset/internal/certificates"
 	"syncset/internal/config"
+	"syncset/internal/core/access"
 )
 
 // AdminPasswordFileName is the file in a secure cluster's data directory with the password of the
@@ -40,7 +41,12 @@ func (o *Options) EnableSecurity() error {
 	}
 	if o.GatewayCount > 0 {
 		gatewayDirectory := filepath.Join(directory, "gateway-tls")
-		if err := certificates.CreateGatewayDirectory(filepath.Join(directory, "ca"), gatewayDirectory, hosts, certificateValidity); err != nil && !errors.Is(err, fs.ErrExist) {
+		// The cluster's own user is an administrator, whom a certificate from the previous release does not admit.
+		err := os.RemoveAll(gatewayDirectory)
+		if err == nil {
+			err = certificates.CreateGatewayDirectory(filepath.Join(directory, "ca"), gatewayDirectory, hosts, certificateValidity, access.AllGrants...)
+		}
+		if err != nil {
 			return err
 		}
 		o.GatewayFlags = append(o.GatewayFlags, "--tls-dir", gatewayDirectory)

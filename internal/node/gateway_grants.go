@@ -1,0 +1,21 @@
+package node
+
+import (
+	"syncset/internal/core/access"
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+	"syncset/internal/transport"
+)
+
+// getEnforcedGrants returns the grants of peer, or nil if it is a node or state predates their enforcement.
+func getEnforcedGrants(mesh *transport.Mesh, peer protocol.NodeID, state *cluster.State) access.Grants {
+	if !protocol.IsGateway(peer) || !state.HasVersion(access.VersionGatewayGrants) {
+		return nil
+	}
+	return mesh.GetGrants(peer)
+}
+
+// isAllowedForAnyGateway admits the queries of the health endpoints, and the saving of a committed state.
+func (q nodeQuery) isAllowedForAnyGateway() bool {
+	return q == nodeQuery{AsksStateVersion: q.AsksStateVersion} || q == nodeQuery{SavedStateVersion: q.SavedStateVersion}
+}
