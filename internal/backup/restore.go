@@ -44,8 +44,8 @@ func (s *Service) addRestoreJobs(jobs jobSet, state *cluster.State) {
 func (j restoreJob) restoreCopy(ctx context.Context) {
 	for ; ; timeutil.SleepFor(ctx, failedRestoreDelay) {
 		err := j.retryWithRepository(ctx, j.restore.Repository, func(r *repository.Repository) error {
-			return j.downloads.runTransfer(ctx, r.Settings.DownloadRate, func(admitBytes func(int) error) error {
-				return j.installCopy(ctx, r, admitBytes)
+			return j.downloads.runTransfer(ctx, r, j.source, r.Settings.DownloadRate, func(transfer repository.Transfer) error {
+				return j.installCopy(ctx, transfer)
 			})
 		})
 		if err == nil || ctx.Err() != nil {
@@ -57,31 +57,46 @@ func (j restoreJob) restoreCopy(ctx context.Context) {
 	j.awaitRestoreEnd(ctx)
 }
 
-// installCopy does nothing if the copy already has data, or is damaged and will be replaced.
-func (j restoreJob) installCopy(ctx context.Context, r *repository.Repository, admitBytes func(int) error) error {
+// installCopy does nothing if the copy already has data, or is damaged and will be replaced. It downloads
+// only the tables that no earlier attempt has staged.
+func (j restoreJob) installCopy(ctx context.Context, transfer repository.Transfer) error {
 	if !j.Node.BeginRestore(j.copyID) {
 		return nil
 	}
 	var applied protocol.Position
 	defer func() { j.Node.EndInstall(j.copyID, applied) }()
-	manifest, err := r.ReadManifest(ctx, j.restore.SnapshotId, j.source)
+	manifest, err := transfer.Repository.ReadManifest(ctx, j.restore.SnapshotId, j.source)
 	if err != nil {
 		return err
 	} else if term := manifest.Contents.Summary.Applied.Term; term > j.restore.LastTerm {
 		return fmt.Errorf("%w: the manifest has Term=%d, expected at most %d", repository.ErrCorrupt, term, j.restore.LastTerm)
 	}
-	checkChunk, releaseSpace, err := j.ReserveSpace(j.copyID, manifest.GetSize())
+	tables, err := j.Engine.ListUnstagedTables(j.copyID, manifest.Contents)
+	if err != nil {
+		return err
+	}
+	remainingSize := manifest.Records.Size
+	for _, table := range tables {
+		remainingSize += table.Size
+	}
+	checkChunk, releaseSpace, err := j.ReserveSpace(j.copyID, remainingSize)
 	if err != nil {
 		return err
 	}
 	defer releaseSpace()
-	restampPartitions(manifest, time.Duration(j.restore.RetentionClockNs))
-	transfer := repository.Transfer{Repository: r, Shard: j.source, AdmitBytes: func(size int) error { return cmp.Or(admitBytes(size), checkChunk(size)) }}
-	openTable := func(table engine.TableInfo) (io.ReadCloser, error) {
-		return io.NopCloser(transfer.OpenFile(ctx, manifest.Tables[table.Hash])), nil
+	waitForRate := transfer.AdmitBytes
+	transfer.AdmitBytes = func(ctx context.Context, size int) error { return cmp.Or(waitForRate(ctx, size), checkChunk(size)) }
+	err = transfer.DownloadTables(ctx, manifest, tables, func(table engine.TableInfo, content io.Reader) error {
+		return j.Engine.StageTable(j.copyID, table, content)
+	})
+	if err != nil {
+		return err
 	}
-	applied, err = j.Engine.InstallParts(j.copyID, manifest.Contents, openTable, transfer.OpenFile(ctx, manifest.Records))
-	return err
+	restampPartitions(manifest, time.Duration(j.restore.RetentionClockNs))
+	return transfer.ReadFile(ctx, manifest.Records, func(records io.Reader) (err error) {
+		applied, err = j.Engine.InstallStaged(j.copyID, manifest.Contents, records)
+		return err
+	})
 }
 
 // restampPartitions gives each partition, at the reading retentionClock, the age that it had in the snapshot. The

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"syncset/internal/backup/repository"
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/timeutil"
 )
@@ -18,21 +19,29 @@ import (
 const (
 	// maxTransferCount bounds the shards that a node uploads and, separately, downloads at once.
 	maxTransferCount = 8
-	// A job is reported as failed after maxAttemptCount attempts. The delay between two starts at retryDelay, and doubles.
+	// maxFileCount bounds the files that those shards have in transit. Each needs about 2 MiB of buffers.
+	maxFileCount = 8
+	// A job is reported as failed after maxAttemptCount attempts, or once its repository has been unavailable for
+	// outageTimeout. The delay between two attempts doubles from minRetryDelay to maxRetryDelay.
 	maxAttemptCount = 6
-	retryDelay      = 500 * time.Millisecond
+	outageTimeout   = 30 * time.Minute
+	minRetryDelay   = 500 * time.Millisecond
+	maxRetryDelay   = 8 * time.Second
 	maxBurstSize    = 1 << 20
 )
 
+// VersionLargeParts lets snapshots use repository.FormatLargeParts.
+const VersionLargeParts = cluster.Version3
+
 // transferLimits are shared by all transfers in one direction.
 type transferLimits struct {
-	slots        *semaphore.Weighted
-	throttle     *rate.Limiter
-	runningCount *atomic.Int32
+	slots, fileSlots *semaphore.Weighted
+	throttle         *rate.Limiter
+	runningCount     *atomic.Int32
 }
 
 func newTransferLimits() transferLimits {
-	return transferLimits{semaphore.NewWeighted(maxTransferCount), rate.NewLimiter(rate.Inf, maxBurstSize), new(atomic.Int32)}
+	return transferLimits{semaphore.NewWeighted(maxTransferCount), semaphore.NewWeighted(maxFileCount), rate.NewLimiter(rate.Inf, maxBurstSize), new(atomic.Int32)}
 }
 
 // GetTransferCount returns the number of shards that are being uploaded or downloaded.
@@ -40,8 +49,8 @@ func (s *Service) GetTransferCount() int {
 	return int(s.uploads.runningCount.Load() + s.downloads.runningCount.Load())
 }
 
-// runTransfer calls transfer within the limits. The latest transfer sets the rate of all.
-func (l *transferLimits) runTransfer(ctx context.Context, bytesPerSecond uint64, transfer func(admitBytes func(int) error) error) error {
+// runTransfer calls run within the limits. The latest transfer sets the rate of all.
+func (l *transferLimits) runTransfer(ctx context.Context, r *repository.Repository, shard repository.Shard, bytesPerSecond uint64, run func(repository.Transfer) error) error {
 	if err := l.slots.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -49,12 +58,7 @@ func (l *transferLimits) runTransfer(ctx context.Context, bytesPerSecond uint64,
 	l.runningCount.Add(1)
 	defer l.runningCount.Add(-1)
 	l.throttle.SetLimit(cmp.Or(rate.Limit(bytesPerSecond), rate.Inf))
-	return transfer(func(size int) (err error) {
-		for ; size > 0 && err == nil; size -= maxBurstSize {
-			err = l.throttle.WaitN(ctx, min(size, maxBurstSize))
-		}
-		return err
-	})
+	return run(repository.Transfer{Repository: r, Shard: shard, FileSlots: l.fileSlots, AdmitBytes: l.throttle.WaitN})
 }
 
 // useRepository calls use with the open repository.
@@ -66,15 +70,29 @@ func (s *Service) useRepository(definition *protocol.Repository, use func(*repos
 	return errors.Join(use(opened), opened.Close())
 }
 
-// retryWithRepository repeats attempt up to maxAttemptCount times, unless the repository is corrupt.
+// retryWithRepository repeats attempt, which must resume where the previous one has stopped. It gives up at once
+// if the repository is corrupt.
 func (s *Service) retryWithRepository(ctx context.Context, definition *protocol.Repository, attempt func(*repository.Repository) error) error {
-	for attemptCount := 1; ; attemptCount++ {
-		err := s.useRepository(definition, attempt)
+	var failureCount int
+	var outageStart time.Time
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		err := s.useRepository(definition, func(r *repository.Repository) error {
+			err := attempt(r)
+			if outageStart.IsZero() || r.HasProgressed() {
+				outageStart = time.Now()
+			}
+			return err
+		})
 		if err == nil || ctx.Err() != nil {
 			return err
 		}
-		s.Logger.Warn("repository access failed", "repository", definition.Name, "attempt", attemptCount, "error", err)
-		if attemptCount == maxAttemptCount || errors.Is(err, repository.ErrCorrupt) || !timeutil.SleepFor(ctx, retryDelay<<(attemptCount-1)) {
+		s.Logger.Warn("repository access failed", "repository", definition.Name, "error", err)
+		isFinal := time.Since(outageStart) > outageTimeout
+		if !errors.Is(err, repository.ErrUnavailable) {
+			failureCount++
+			isFinal = failureCount == maxAttemptCount || errors.Is(err, repository.ErrCorrupt)
+		}
+		if isFinal || !timeutil.SleepFor(ctx, delay) {
 			return err
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -269,9 +268,12 @@ func TestInstallPartsRestoresIntoAnotherShard(t *testing.T) {
 	requireNoError(t, snapshot.WriteRecords(&records))
 	snapshot.Close()
 	e.CreateCopy(testShard+1, 2)
-	_, err = e.InstallParts(2, snapshot.Manifest, func(info TableInfo) (io.ReadCloser, error) {
-		return io.NopCloser(bytes.NewReader(files[info.Hash])), nil
-	}, &records)
+	unstaged, err := e.ListUnstagedTables(2, snapshot.Manifest)
+	requireNoError(t, err)
+	for _, info := range unstaged {
+		requireNoError(t, e.StageTable(2, info, bytes.NewReader(files[info.Hash])))
+	}
+	_, err = e.InstallStaged(2, snapshot.Manifest, &records)
 	requireNoError(t, err)
 	m.checkContents(t, e, 2)
 	requireEqual(t, "summary", e.GetSummary(2), e.GetSummary(1))

@@ -37,6 +37,7 @@ func Start(options Options) (*Node, error) {
 		return nil, err
 	}
 	n.local.TransportAddress = cmp.Or(options.TransportAdvertise, endpoint.GetAddress())
+	options.Repositories.S3.CacheCredentials()
 	// Like the HTTP server, the backup service is a client of service.Backend.
 	s.backup = backup.NewService(backup.Options{
 		Node: backupNode{n, hostClient{env.inbox}}, Engine: s.engine, Config: &options.Repositories, ReserveSpace: s.recovery.ReserveSpace, Logger: options.Logger,

@@ -10,14 +10,30 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 )
 
-// directoryStore accesses all files through an os.Root, which no path or symbolic link can leave.
+// outageErrors are those of a missing directory, a lost mount or a lack of descriptors.
+var outageErrors = []error{
+	fs.ErrNotExist, fs.ErrClosed, syscall.ENOTDIR, syscall.ESTALE, syscall.EIO, syscall.ENOTCONN, syscall.ETIMEDOUT, syscall.EHOSTDOWN,
+	syscall.EHOSTUNREACH, syscall.ENODEV, syscall.EMFILE, syscall.ENFILE,
+}
+
+// directoryStore holds objects in the directory location, which is relative to allowedPath.
 type directoryStore struct {
+	allowedPath, location string
+	isReadOnly            bool
+	// root is nil until the first access, and after an outage, which may have replaced the mount.
+	root atomic.Pointer[directoryRoot]
+}
+
+// directoryRoot accesses all files through an os.Root, which no path or symbolic link can leave.
+type directoryRoot struct {
 	*os.Root
-	isReadOnly bool
 	// durableDirectories holds the directories that createDirectory has returned.
 	durableDirectories sync.Map
 }
@@ -29,121 +45,186 @@ func openDirectory(allowedPaths []string, settings *Settings) (store, error) {
 		if allowedPath, _ = filepath.Abs(allowedPath); filepath.IsAbs(location) {
 			location, err = filepath.Rel(allowedPath, location)
 		}
-		if err != nil || !filepath.IsLocal(location) {
-			continue
+		if err == nil && filepath.IsLocal(location) {
+			return &directoryStore{allowedPath: allowedPath, location: location, isReadOnly: settings.IsReadOnly}, nil
 		}
-		root, err := os.OpenRoot(allowedPath)
-		if err != nil {
-			return nil, fmt.Errorf("--repository-path: %w", err)
-		}
-		defer root.Close()
-		if !settings.IsReadOnly {
-			if err := (&directoryStore{Root: root}).createDirectory(location); err != nil {
-				return nil, fmt.Errorf("location [%s]: %w", settings.Location, err)
-			}
-		}
-		s := &directoryStore{isReadOnly: settings.IsReadOnly}
-		s.Root, err = root.OpenRoot(location)
-		return s, err
 	}
 	return nil, fmt.Errorf("location [%s] is not inside any --repository-path of the node, which has %q", settings.Location, allowedPaths)
 }
 
+// useAllowedPath calls use with the directory that contains the location.
+func (s *directoryStore) useAllowedPath(use func(*directoryRoot) error) error {
+	parent, err := os.OpenRoot(s.allowedPath)
+	if err != nil {
+		return fmt.Errorf("--repository-path: %w", err)
+	}
+	defer parent.Close()
+	if err := use(&directoryRoot{Root: parent}); err != nil {
+		return fmt.Errorf("location [%s]: %w", s.location, err)
+	}
+	return nil
+}
+
+func (s *directoryStore) createLocation() error {
+	return s.useAllowedPath(func(parent *directoryRoot) error { return parent.createDirectory(s.location) })
+}
+
+func (s *directoryStore) openRoot() (*directoryRoot, error) {
+	for {
+		if root := s.root.Load(); root != nil {
+			return root, nil
+		}
+		err := s.useAllowedPath(func(parent *directoryRoot) error {
+			opened, err := parent.OpenRoot(s.location)
+			if err == nil && !s.root.CompareAndSwap(nil, &directoryRoot{Root: opened}) {
+				return opened.Close()
+			}
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+// useRoot calls use with the location, and classifies its error.
+func (s *directoryStore) useRoot(use func(*directoryRoot) error) error {
+	root, err := s.openRoot()
+	if err == nil {
+		err = use(root)
+	}
+	if errors.Is(err, errObjectMissing) || !slices.ContainsFunc(outageErrors, func(outage error) bool { return errors.Is(err, outage) }) {
+		return err
+	}
+	if root != nil && s.root.CompareAndSwap(root, nil) {
+		_ = root.Close() // The caller reports the outage.
+	}
+	// The result does not wrap err, because fs.ErrNotExist would mean a missing object.
+	return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+}
+
+func (s *directoryStore) Close() error {
+	if root := s.root.Swap(nil); root != nil {
+		return root.Close()
+	}
+	return nil
+}
+
 // createDirectory also syncs existing ancestors, whose creator may not have done so yet.
-func (s *directoryStore) createDirectory(name string) error {
-	if _, isDurable := s.durableDirectories.Load(name); isDurable {
+func (d *directoryRoot) createDirectory(name string) error {
+	if _, isDurable := d.durableDirectories.Load(name); isDurable {
 		return nil
 	}
-	err := s.MkdirAll(name, 0o700)
+	err := d.MkdirAll(name, 0o700)
 	for child := name; child != "." && err == nil; child = path.Dir(child) {
-		err = s.syncDirectory(path.Dir(child))
+		err = d.syncDirectory(path.Dir(child))
 	}
 	if err == nil {
-		s.durableDirectories.Store(name, true)
+		d.durableDirectories.Store(name, true)
 	}
 	return err
 }
 
-func (s *directoryStore) syncDirectory(name string) error {
-	directory, err := s.Open(name)
+func (d *directoryRoot) syncDirectory(name string) error {
+	directory, err := d.Open(name)
 	if err != nil {
 		return err
 	}
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-func (s *directoryStore) createObject(ctx context.Context, name string, content []byte) error {
-	if err := errors.Join(ctx.Err(), s.createDirectory(path.Dir(name))); err != nil {
-		return err
-	}
-	temporaryName := name + "." + rand.Text() + ".tmp"
-	file, err := s.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+// checkRemoval returns an error if the location was removed after it was opened. It would then appear empty.
+func (s *directoryStore) checkRemoval(root *directoryRoot) error {
+	opened, err := root.Stat(".")
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(content)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		// Unlike a rename, a link never replaces a file.
-		err = ignoreError(s.Link(temporaryName, name), fs.ErrExist)
-	}
-	return errors.Join(err, s.Remove(temporaryName), s.syncDirectory(path.Dir(name)))
-}
-
-func ignoreError(err, ignored error) error {
-	if errors.Is(err, ignored) {
-		return nil
+	current, err := os.Stat(filepath.Join(s.allowedPath, s.location))
+	if err == nil && !os.SameFile(opened, current) {
+		return fmt.Errorf("location [%s] was replaced: %w", s.location, fs.ErrNotExist)
 	}
 	return err
 }
 
-func (s *directoryStore) readObject(_ context.Context, name string, buffer []byte) ([]byte, error) {
-	file, err := s.Open(name)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err == nil {
-		buffer, err = allocateObject(buffer, info.Size())
-	}
-	if err == nil {
-		_, err = io.ReadFull(file, buffer)
-	}
-	return buffer, err
+func (s *directoryStore) createObject(_ context.Context, name string, content objectContent) error {
+	return s.useRoot(func(root *directoryRoot) error {
+		if err := root.createDirectory(path.Dir(name)); err != nil {
+			return err
+		}
+		temporaryName := name + "." + rand.Text() + ".tmp"
+		file, err := root.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		if err != nil {
+			return err
+		}
+		size, err := copyInSteps(file, content)
+		if err == nil && size != content.size {
+			err = fmt.Errorf("the content has size=%d, expected %d", size, content.size)
+		}
+		if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+			// Unlike a rename, a link never replaces a file.
+			err = ignoreError(root.Link(temporaryName, name), fs.ErrExist)
+		}
+		return errors.Join(err, root.Remove(temporaryName), root.syncDirectory(path.Dir(name)))
+	})
 }
 
-func (s *directoryStore) listObjects(_ context.Context, name, prefix string) (map[string]int64, error) {
-	directory, err := s.Open(name)
-	if err != nil {
-		return nil, ignoreError(err, fs.ErrNotExist)
-	}
-	defer directory.Close()
-	entries, err := directory.ReadDir(-1)
-	sizes := map[string]int64{}
-	for _, entry := range entries {
-		if strings.HasPrefix(entry.Name(), prefix) {
-			info, statError := entry.Info()
-			if err = errors.Join(err, ignoreError(statError, fs.ErrNotExist)); statError == nil {
-				sizes[entry.Name()] = info.Size()
+func (s *directoryStore) readObject(_ context.Context, name string, offset int64, output io.Writer) error {
+	return s.useRoot(func(root *directoryRoot) error {
+		file, err := root.Open(name)
+		if errors.Is(err, fs.ErrNotExist) {
+			if err = s.checkRemoval(root); err == nil {
+				return errObjectMissing
 			}
 		}
-	}
-	if err == nil && !s.isReadOnly {
-		err = directory.Sync() // The writer of a listed name may not have synced it yet.
-	}
-	return sizes, ignoreError(err, fs.ErrNotExist)
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		if _, err = file.Seek(offset, io.SeekStart); err == nil {
+			_, err = copyInSteps(output, file)
+		}
+		return err
+	})
+}
+
+func (s *directoryStore) listObjects(_ context.Context, name, prefix string) (objectList, error) {
+	objects := objectList{}
+	return objects, s.useRoot(func(root *directoryRoot) error {
+		directory, err := root.Open(name)
+		if errors.Is(err, fs.ErrNotExist) {
+			return s.checkRemoval(root)
+		} else if err != nil {
+			return err
+		}
+		defer directory.Close()
+		entryNames, err := directory.Readdirnames(-1)
+		for _, entryName := range entryNames {
+			if strings.HasPrefix(entryName, prefix) {
+				info, statError := root.Lstat(path.Join(name, entryName))
+				if err = errors.Join(err, ignoreError(statError, fs.ErrNotExist)); statError == nil {
+					objects[entryName] = objectInfo{size: info.Size()}
+				}
+			}
+		}
+		if err == nil && !s.isReadOnly {
+			err = directory.Sync() // The writer of a listed name may not have synced it yet.
+		}
+		return ignoreError(err, fs.ErrNotExist)
+	})
 }
 
 func (s *directoryStore) deleteObjects(_ context.Context, directory string, names []string) error {
-	for _, name := range names {
-		if err := ignoreError(s.Remove(path.Join(directory, name)), fs.ErrNotExist); err != nil {
-			return err
+	return s.useRoot(func(root *directoryRoot) error {
+		for _, name := range names {
+			if err := ignoreError(root.Remove(path.Join(directory, name)), fs.ErrNotExist); err != nil {
+				return err
+			}
 		}
-	}
-	err := ignoreError(s.syncDirectory(directory), fs.ErrNotExist)
-	if err == nil && s.Remove(directory) == nil { // This succeeds only if it is empty.
-		s.durableDirectories.Delete(directory)
-		err = ignoreError(s.syncDirectory(path.Dir(directory)), fs.ErrNotExist)
-	}
-	return err
+		err := ignoreError(root.syncDirectory(directory), fs.ErrNotExist)
+		if err == nil && root.Remove(directory) == nil { // This succeeds only if it is empty.
+			root.durableDirectories.Delete(directory)
+			err = ignoreError(root.syncDirectory(path.Dir(directory)), fs.ErrNotExist)
+		}
+		return err
+	})
 }

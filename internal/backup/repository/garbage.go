@@ -1,6 +1,7 @@
 package repository
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 
@@ -16,72 +18,67 @@ import (
 
 // A snapshot refers only to its own files and to those of its parents, which were complete and not deleted
 // after its start record was written. So once no live snapshot and no parent of an unfinished one refers to a file
-// of a deleted snapshot, none ever will, and the file can be removed at any later time without a lock.
+// of a snapshot that has ended or been deleted, none ever will, and the file can be removed at any later time without a lock.
+
+// progressPrefix starts the name of an empty object in the root, progressPrefix + "COUNT.SHARD". It says that a sweep,
+// which began when COUNT snapshots had been deleted, has cleaned the directories through SHARD.
+const progressPrefix = "cleanup."
 
 var errRecordsChanged = errors.New("a snapshot has started, ended or been deleted")
 
-// cleanup is one pass of RemoveGarbage. It holds the names of only a few directories at a time.
+// cleanup is one call of RemoveGarbage. It holds the names of only a few directories at a time.
 type cleanup struct {
 	*Repository
 	records recordList
+	// userIDs holds, by index uuid, the snapshots whose manifests keep files. isUsed has all of them.
+	userIDs map[string][]string
+	isUsed  map[string]bool
+
 	mutex   sync.Mutex
 	removed service.FileCount
+	// manifestError is that of a corrupt manifest, whose shard keeps all its files.
+	manifestError error
 }
 
-// RemoveGarbage deletes the objects of deleted snapshots that no other needs.
-func (r *Repository) RemoveGarbage(ctx context.Context) (_ service.FileCount, err error) {
+// RemoveGarbage deletes the objects that no snapshot needs: those of deleted and failed snapshots, and the
+// parts of abandoned uploads. It continues where an interrupted call, on any node, has stopped.
+func (r *Repository) RemoveGarbage(ctx context.Context) (service.FileCount, error) {
 	c := &cleanup{Repository: r}
-	for {
-		if c.records, err = r.listRecords(ctx, ""); err != nil {
-			return c.removed, err
-		}
-		// An object that a concurrent deletion has removed is no reason to fail.
-		if err = c.removeUnusedObjects(ctx); err == nil || !errors.Is(c.checkRecords(ctx), errRecordsChanged) && !errors.Is(err, errRecordsChanged) {
-			return c.removed, err
-		}
-	}
+	err := c.removeGarbage(ctx)
+	return c.removed, cmp.Or(err, c.manifestError)
 }
 
-func (c *cleanup) checkRecords(ctx context.Context) error {
-	records, err := c.listRecords(ctx, "")
-	if err == nil && !maps.Equal(records, c.records) {
-		return errRecordsChanged
-	}
-	return err
-}
-
-// removeObjects acts only if no record has changed, because neither a listing nor the search for sizes is atomic.
-func (c *cleanup) removeObjects(ctx context.Context, directory string, sizes map[string]int64) error {
-	if len(sizes) == 0 {
-		return nil
-	} else if err := c.checkRecords(ctx); err != nil {
+func (c *cleanup) removeGarbage(ctx context.Context) error {
+	if err := c.loadRecords(ctx); err != nil {
 		return err
 	}
-	c.mutex.Lock()
-	for _, size := range sizes {
-		c.removed.AddFile(size)
-	}
-	c.mutex.Unlock()
-	return c.deleteObjects(ctx, directory, slices.Collect(maps.Keys(sizes)))
-}
-
-// selectDeleted returns the objects whose name starts with the id of a deleted snapshot.
-func (l recordList) selectDeleted(sizes map[string]int64) map[string]int64 {
-	sizes = maps.Clone(sizes)
-	maps.DeleteFunc(sizes, func(name string, _ int64) bool {
-		id, _, _ := strings.Cut(name, ".")
-		return !l.hasRecord(id, deletedSuffix) || name == id+deletedSuffix
-	})
-	return sizes
-}
-
-func (c *cleanup) removeUnusedObjects(ctx context.Context) error {
-	snapshots, err := c.ListSnapshots(ctx, "")
+	deletedCount := len(c.records.listDeletedIDs())
+	progressCount, lastShardName, err := c.readProgress(ctx)
 	if err != nil {
 		return err
 	}
-	// userIDs holds, by index uuid, the snapshots whose manifests keep files.
-	userIDs, isUsed := map[string][]string{}, map[string]bool{}
+	// A sweep that predates a deletion ends first, or frequent deletions would keep every sweep from the last shards.
+	if lastShardName != "" && progressCount != deletedCount {
+		if err := c.sweepShards(ctx, progressCount, lastShardName); err != nil {
+			return err
+		}
+		lastShardName = ""
+	}
+	if err := c.sweepShards(ctx, deletedCount, lastShardName); err != nil {
+		return err
+	} else if err := c.repeatUntilStable(ctx, c.removeDeletedRecords); err != nil {
+		return err
+	}
+	return c.deleteByPrefix(ctx, ".", progressPrefix)
+}
+
+// loadRecords finds the snapshots that keep files.
+func (c *cleanup) loadRecords(ctx context.Context) (err error) {
+	if c.records, err = c.listRecords(ctx, ""); err != nil {
+		return err
+	}
+	snapshots, err := c.ListSnapshots(ctx, "")
+	c.userIDs, c.isUsed = map[string][]string{}, map[string]bool{}
 	for _, snapshot := range snapshots {
 		if snapshot.IsCorrupt {
 			return fmt.Errorf("delete snapshot [%s] first, whose files are unknown: %s", snapshot.Name, snapshot.Result.Failure)
@@ -92,58 +89,173 @@ func (c *cleanup) removeUnusedObjects(ctx context.Context) error {
 				id = index.ParentID
 			}
 			if id != "" && (snapshot.Result == nil || snapshot.IsComplete()) {
-				userIDs[index.UUID], isUsed[id] = append(userIDs[index.UUID], id), true
+				c.userIDs[index.UUID], c.isUsed[id] = append(c.userIDs[index.UUID], id), true
 			}
 		}
 	}
-	err = c.cleanDirectories(ctx, dataDirectory, func(ctx context.Context, shardName string) (map[string]int64, error) {
-		indexUUID, _, _ := strings.Cut(shardName, "-")
-		return c.findUnusedParts(ctx, c.records, shardName, userIDs[indexUUID])
-	})
-	if err != nil {
-		return err
-	}
-	err = c.cleanDirectories(ctx, manifestDirectory, func(ctx context.Context, id string) (map[string]int64, error) {
-		if isUsed[id] || !c.records.hasRecord(id, deletedSuffix) {
-			return nil, nil
-		}
-		return c.listObjects(ctx, path.Join(manifestDirectory, id), "")
-	})
-	if err != nil {
-		return err
-	}
-	return c.removeObjects(ctx, recordDirectory, c.records.selectDeleted(c.records))
+	return err
 }
 
-// cleanDirectories removes the result of findUnused from each subdirectory of parent.
-func (c *cleanup) cleanDirectories(ctx context.Context, parent string, findUnused func(ctx context.Context, name string) (map[string]int64, error)) error {
-	names, err := c.listNames(ctx, parent)
-	if err != nil {
-		return err
+func (c *cleanup) checkRecords(ctx context.Context) error {
+	records, err := c.listRecords(ctx, "")
+	if err == nil && !maps.Equal(records, c.records) {
+		return errRecordsChanged
 	}
-	return visitConcurrently(ctx, names, func(ctx context.Context, _ int, name string) error {
-		sizes, err := findUnused(ctx, name)
-		if err != nil {
+	return err
+}
+
+// repeatUntilStable repeats step with the current records if it fails while they change. An object that a concurrent
+// deletion has removed is no reason to fail.
+func (c *cleanup) repeatUntilStable(ctx context.Context, step func(context.Context) error) error {
+	for {
+		err := step(ctx)
+		if err == nil || !errors.Is(err, errRecordsChanged) && !errors.Is(c.checkRecords(ctx), errRecordsChanged) {
+			return err
+		} else if err := c.loadRecords(ctx); err != nil {
 			return err
 		}
-		return c.removeObjects(ctx, path.Join(parent, name), sizes)
+	}
+}
+
+// readProgress returns the furthest position of the latest sweep, if any.
+func (c *cleanup) readProgress(ctx context.Context) (deletedCount int, lastShardName string, err error) {
+	markers, err := c.listObjects(ctx, ".", progressPrefix)
+	for name := range markers {
+		countText, shardName, _ := strings.Cut(strings.TrimPrefix(name, progressPrefix), ".")
+		if count, _ := strconv.Atoi(countText); count > deletedCount || count == deletedCount && shardName > lastShardName {
+			deletedCount, lastShardName = count, shardName
+		}
+	}
+	return deletedCount, lastShardName, err
+}
+
+// sweepShards cleans the directories after lastShardName, and records its progress under deletedCount.
+func (c *cleanup) sweepShards(ctx context.Context, deletedCount int, lastShardName string) error {
+	names, err := c.listNames(ctx, dataDirectory)
+	if err != nil {
+		return err
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return name <= lastShardName })
+	for batch := range slices.Chunk(names, maxConcurrentRequests) {
+		err := c.repeatUntilStable(ctx, func(ctx context.Context) error {
+			return c.cleanDirectories(ctx, dataDirectory, batch, c.findUnusedParts)
+		})
+		if err != nil {
+			return err
+		} else if len(names) > maxConcurrentRequests {
+			// One attempt is enough, since a full repository may refuse it, and its absence only repeats work.
+			_ = c.sendObject(ctx, fmt.Sprintf("%s%d.%s", progressPrefix, deletedCount, batch[len(batch)-1]), objectContent{Reader: strings.NewReader("")})
+		}
+	}
+	return nil
+}
+
+// cleanDirectories removes the result of findUnused from these subdirectories of parent. It acts only if no record
+// has changed, because neither a listing nor the search for unused objects is atomic.
+func (c *cleanup) cleanDirectories(ctx context.Context, parent string, names []string, findUnused func(ctx context.Context, name string) (map[string]int64, error)) error {
+	unused := make([]map[string]int64, len(names))
+	err := visitConcurrently(ctx, names, func(ctx context.Context, i int, name string) (err error) {
+		unused[i], err = findUnused(ctx, name)
+		return err
+	})
+	if err != nil || !slices.ContainsFunc(unused, func(sizes map[string]int64) bool { return len(sizes) > 0 }) {
+		return err
+	} else if err := c.checkRecords(ctx); err != nil {
+		return err
+	}
+	return visitConcurrently(ctx, names, func(ctx context.Context, i int, name string) error {
+		if err := c.deleteObjects(ctx, path.Join(parent, name), slices.Collect(maps.Keys(unused[i]))); err != nil {
+			return err
+		}
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		for _, size := range unused[i] {
+			c.removed.AddFile(size)
+		}
+		return nil
 	})
 }
 
-func (r *Repository) findUnusedParts(ctx context.Context, records recordList, shardName string, userIDs []string) (map[string]int64, error) {
-	sizes, err := r.listObjects(ctx, path.Join(dataDirectory, shardName), "")
-	sizes = records.selectDeleted(sizes)
-	for i := 0; i < len(userIDs) && len(sizes) > 0 && err == nil; i++ {
+// getOwnerID returns the id of the snapshot that has written the record or part with this base name.
+func getOwnerID(name string) string {
+	id, _, _ := strings.Cut(name, ".")
+	return id
+}
+
+func (c *cleanup) findUnusedParts(ctx context.Context, shardName string) (map[string]int64, error) {
+	sizes, err := c.listObjects(ctx, path.Join(dataDirectory, shardName), "")
+	if err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(sizes, func(name string, _ int64) bool {
+		return !c.records.hasRecord(getOwnerID(name), deletedSuffix) && !c.records.hasRecord(getOwnerID(name), resultSuffix)
+	})
+	indexUUID := shardName[:max(strings.LastIndexByte(shardName, '-'), 0)]
+	for _, id := range c.userIDs[indexUUID] {
+		if len(sizes) == 0 {
+			break
+		}
 		var manifest ShardManifest
-		// A parent without a manifest was removed before its child started, so the child does not use it.
-		if err = r.readJSON(ctx, path.Join(manifestDirectory, userIDs[i], shardName), &manifest); records.hasRecord(userIDs[i], deletedSuffix) {
-			err = ignoreError(err, fs.ErrNotExist)
+		err := c.readJSON(ctx, path.Join(manifestDirectory, id, shardName), &manifest)
+		switch {
+		case errors.Is(err, fs.ErrNotExist) && c.records.hasRecord(id, deletedSuffix):
+			// A parent without a manifest was removed before its child started, so the child does not use it.
+		case errors.Is(err, ErrCorrupt):
+			return nil, c.recordManifestError(ctx, err)
+		case err != nil:
+			return nil, err
 		}
 		for file := range manifest.iterateFiles() {
+			delete(sizes, file.Name+badSuffix)
 			for name := range file.iterateParts {
 				delete(sizes, name)
 			}
 		}
 	}
-	return sizes, err
+	return sizes, nil
+}
+
+// recordManifestError lets the cleanup continue with the other shards, unless a concurrent deletion explains cause.
+func (c *cleanup) recordManifestError(ctx context.Context, cause error) error {
+	if err := c.checkRecords(ctx); err != nil {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.manifestError = fmt.Errorf("a shard keeps all its files until the snapshot with this manifest is deleted: %w", cause)
+	return nil
+}
+
+// removeDeletedRecords removes the manifests and records of deleted snapshots, except for their markers.
+func (c *cleanup) removeDeletedRecords(ctx context.Context) error {
+	ids, err := c.listNames(ctx, manifestDirectory)
+	if err != nil {
+		return err
+	}
+	ids = slices.DeleteFunc(ids, func(id string) bool { return c.isUsed[id] || !c.records.hasRecord(id, deletedSuffix) })
+	for batch := range slices.Chunk(ids, maxConcurrentRequests) {
+		err := c.cleanDirectories(ctx, manifestDirectory, batch, func(ctx context.Context, id string) (map[string]int64, error) {
+			return c.listObjects(ctx, path.Join(manifestDirectory, id), "")
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for _, id := range c.records.listDeletedIDs() {
+		if c.records[id+deletedSuffix] != impliedMarkerSize {
+			continue
+		} else if c.writeDeletionMarker(ctx, id) != nil {
+			break // The results must go on implying the markers until there is space.
+		}
+		c.records[id+deletedSuffix] = 0
+	}
+	return c.cleanDirectories(ctx, ".", []string{recordDirectory}, func(context.Context, string) (map[string]int64, error) {
+		sizes := maps.Clone(c.records)
+		maps.DeleteFunc(sizes, func(name string, _ int64) bool {
+			markerName := getOwnerID(name) + deletedSuffix
+			markerSize, isDeleted := c.records[markerName]
+			return !isDeleted || markerSize == impliedMarkerSize || name == markerName
+		})
+		return sizes, nil
+	})
 }

@@ -1,15 +1,19 @@
 package repository
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
+	"log/slog"
+	"math"
 	"strings"
 	"sync"
 	"testing"
+	"time"
+
+	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/semaphore"
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine"
@@ -19,21 +23,33 @@ import (
 
 var testShard = Shard{IndexUUID: "UUID"}
 
-// fakeSource has one table per element, whose hash is its content.
+// fakeSource has one table per element, which is its content.
 type fakeSource struct {
-	tables    []string
-	readCount int
+	tables []string
+	// readIndexes has a key for each table that was read.
+	readIndexes sync.Map
+}
+
+func hashTable(content string) string {
+	return fmt.Sprintf("%x", xxh3.HashString(content))
+}
+
+func (s *fakeSource) countReadTables() (readCount int) {
+	for range s.readIndexes.Range {
+		readCount++
+	}
+	return readCount
 }
 
 func (s *fakeSource) ListTables() (infos []engine.TableInfo) {
 	for _, table := range s.tables {
-		infos = append(infos, engine.TableInfo{Hash: table, Size: int64(len(table))})
+		infos = append(infos, engine.TableInfo{Hash: hashTable(table), Size: int64(len(table))})
 	}
 	return infos
 }
 
 func (s *fakeSource) WriteTable(index int, output io.Writer) error {
-	s.readCount++
+	s.readIndexes.Store(index, true)
 	_, err := io.WriteString(output, s.tables[index])
 	return err
 }
@@ -59,17 +75,17 @@ func (s *interruptedStore) countAccess() {
 	}
 }
 
-func (s *interruptedStore) createObject(ctx context.Context, name string, content []byte) error {
+func (s *interruptedStore) createObject(ctx context.Context, name string, content objectContent) error {
 	s.countAccess()
 	return s.store.createObject(ctx, name, content)
 }
 
-func (s *interruptedStore) readObject(ctx context.Context, name string, buffer []byte) ([]byte, error) {
+func (s *interruptedStore) readObject(ctx context.Context, name string, offset int64, output io.Writer) error {
 	s.countAccess()
-	return s.store.readObject(ctx, name, buffer)
+	return s.store.readObject(ctx, name, offset, output)
 }
 
-func (s *interruptedStore) listObjects(ctx context.Context, directory, prefix string) (map[string]int64, error) {
+func (s *interruptedStore) listObjects(ctx context.Context, directory, prefix string) (objectList, error) {
 	s.countAccess()
 	return s.store.listObjects(ctx, directory, prefix)
 }
@@ -85,28 +101,60 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) fixture {
-	r, err := Open(&Config{Paths: []string{t.TempDir()}}, &protocol.Repository{Type: "fs", Settings: map[string]string{"location": "a/b"}})
+	return openFixture(t, &Config{Paths: []string{t.TempDir()}}, "fs", map[string]string{"location": "a/b"})
+}
+
+func openFixture(t *testing.T, config *Config, repositoryType string, settings map[string]string) fixture {
+	r, err := Open(config, &protocol.Repository{Type: repositoryType, Settings: settings})
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { r.Close() })
+	r.timeouts.minRetryDelay, r.timeouts.maxRetryDelay = time.Millisecond, 10*time.Millisecond
+	testutil.RequireNoError(t, r.CreateLocation(t.Context()))
 	return fixture{r, t}
 }
 
-func (f fixture) newTransfer(snapshotID string) *Transfer {
-	return &Transfer{Repository: f.Repository, SnapshotID: snapshotID, Shard: testShard, AdmitBytes: func(int) error { return nil }}
+func (f fixture) newUpload(snapshotID, parentID string) *Upload {
+	transfer := Transfer{Repository: f.Repository, Shard: testShard, FileSlots: semaphore.NewWeighted(math.MaxInt32), AdmitBytes: func(context.Context, int) error { return nil }}
+	return &Upload{Transfer: transfer, SnapshotID: snapshotID, ParentID: parentID, Logger: slog.New(slog.DiscardHandler)}
+}
+
+func (f fixture) startSnapshot(name string, shardCount uint32) (*service.Snapshot, *Upload) {
+	snapshot := &service.Snapshot{Name: name}
+	index := &protocol.Index{Name: "scans", Uuid: testShard.IndexUUID, Settings: &protocol.IndexSettings{ShardCount: shardCount}}
+	if err := f.StartSnapshot(f.t.Context(), snapshot, &protocol.StateDelta{Indices: []*protocol.Index{index}}); err != nil {
+		f.t.Error(err)
+		return snapshot, f.newUpload(snapshot.ID, "")
+	}
+	return snapshot, f.newUpload(snapshot.ID, snapshot.Indices[0].ParentID)
+}
+
+func uploadSource(ctx context.Context, upload *Upload, source Source) error {
+	return upload.UploadShard(ctx, source, ShardManifest{Contents: &engine.Manifest{}})
 }
 
 // takeSnapshot also returns the number of tables that it has read.
 func (f fixture) takeSnapshot(name string, tables ...string) (id string, readCount int) {
-	ctx, snapshot, source := f.t.Context(), &service.Snapshot{Name: name}, &fakeSource{tables: tables}
-	index := &protocol.Index{Name: "scans", Uuid: testShard.IndexUUID, Settings: &protocol.IndexSettings{ShardCount: 1}}
-	err := errors.Join(
-		f.StartSnapshot(ctx, snapshot, &protocol.StateDelta{Indices: []*protocol.Index{index}}),
-		f.newTransfer(snapshot.ID).UploadShard(ctx, source, ShardManifest{Contents: &engine.Manifest{}}, snapshot.Indices[0].ParentID),
-		f.CompleteSnapshot(ctx, snapshot))
-	if err != nil {
+	snapshot, upload := f.startSnapshot(name, 1)
+	source := &fakeSource{tables: tables}
+	if err := errors.Join(uploadSource(f.t.Context(), upload, source), f.CompleteSnapshot(f.t.Context(), snapshot)); err != nil {
 		f.t.Error(err)
 	}
-	return snapshot.ID, source.readCount
+	return snapshot.ID, source.countReadTables()
+}
+
+func (f fixture) findFile(id, table string) File {
+	manifest, err := f.ReadManifest(f.t.Context(), id, testShard)
+	testutil.RequireNoError(f.t, err)
+	return manifest.Tables[hashTable(table)]
+}
+
+func (f fixture) readFile(file File) (string, error) {
+	var content strings.Builder
+	err := f.newUpload("", "").ReadFile(f.t.Context(), file, func(input io.Reader) error {
+		_, err := io.Copy(&content, input)
+		return err
+	})
+	return content.String(), err
 }
 
 func (f fixture) deleteAndCleanUp(id string) {
@@ -118,11 +166,9 @@ func (f fixture) deleteAndCleanUp(id string) {
 
 func (f fixture) requireTables(id string, tables ...string) {
 	f.t.Helper()
-	manifest, err := f.ReadManifest(f.t.Context(), id, testShard)
-	testutil.RequireNoError(f.t, err)
 	for _, table := range tables {
-		if content, err := io.ReadAll(f.newTransfer(id).OpenFile(f.t.Context(), manifest.Tables[table])); err != nil || string(content) != table {
-			f.t.Fatalf("table %q has content %q with err=%v", table, content, err)
+		if content, err := f.readFile(f.findFile(id, table)); err != nil || content != table {
+			f.t.Fatalf("table %.20q has content %.20q with err=%v", table, content, err)
 		}
 	}
 }
@@ -137,7 +183,7 @@ func TestDeletionNeverDamagesAConcurrentSnapshot(t *testing.T) {
 				secondID, _ := f.takeSnapshot("second", "shared")
 				var thirdID string
 				wrapper := &interruptedStore{store: f.store, remainingCount: accessCount}
-				paused := fixture{&Repository{store: wrapper}, t}
+				paused := fixture{&Repository{store: wrapper, timeouts: f.timeouts}, t}
 				if pausesCleanup {
 					wrapper.interrupt = func() {
 						thirdID, _ = f.takeSnapshot("third", "shared", "new")
@@ -168,7 +214,7 @@ func TestIncrementReadsOnlyTablesThatTheRepositoryLacks(t *testing.T) {
 	firstID, _ := f.takeSnapshot("first", "kept", "lost")
 	manifest, err := f.ReadManifest(t.Context(), firstID, testShard)
 	testutil.RequireNoError(t, err)
-	testutil.RequireNoError(t, f.deleteObjects(t.Context(), dataDirectory+"/"+testShard.String(), []string{manifest.Tables["lost"].getPartName(0)}))
+	testutil.RequireNoError(t, f.deleteObjects(t.Context(), dataDirectory+"/"+testShard.String(), []string{manifest.Tables[hashTable("lost")].getPartName(0)}))
 	if err := f.CheckShards(t.Context(), firstID, []Shard{testShard}); !errors.Is(err, ErrCorrupt) {
 		t.Errorf("a missing part gave err=%v, expected ErrCorrupt", err)
 	}
@@ -180,14 +226,16 @@ func TestIncrementReadsOnlyTablesThatTheRepositoryLacks(t *testing.T) {
 }
 
 func TestFilesOfAnySizeRoundTrip(t *testing.T) {
-	transfer := newFixture(t).newTransfer("id")
-	for _, size := range []int{0, 1, partSize, 2*partSize + 1} {
-		expected := []byte(strings.Repeat("1234567", size/7+1)[:size])
-		file, err := transfer.uploadFile(t.Context(), func(output io.Writer) error { _, err := output.Write(expected); return err })
-		testutil.RequireNoError(t, err)
-		reader := Transfer{Repository: transfer.Repository, Shard: testShard, AdmitBytes: transfer.AdmitBytes}
-		if actual, err := io.ReadAll(reader.OpenFile(t.Context(), file)); err != nil || !bytes.Equal(actual, expected) {
-			t.Errorf("read %d bytes with err=%v from parts %v, expected %d", len(actual), err, maps.Collect(file.iterateParts), size)
+	f := newFixture(t)
+	for _, partSize := range []int64{0, 2 * smallPartSize} {
+		for _, size := range []int{0, 1, smallPartSize, 2 * smallPartSize, 2*smallPartSize + 1} {
+			expected, upload := strings.Repeat("1234567", size/7+1)[:size], f.newUpload("id", "")
+			upload.PartSize = partSize
+			file, err := upload.uploadFile(t.Context(), upload.newFile("table"), func(output io.Writer) error { _, err := io.WriteString(output, expected); return err })
+			testutil.RequireNoError(t, err)
+			if actual, err := f.readFile(file); err != nil || actual != expected {
+				t.Errorf("read %d bytes with err=%v from %+v, expected %d", len(actual), err, file, size)
+			}
 		}
 	}
 }

@@ -1,104 +1,118 @@
 package repository
 
 import (
-	"bytes"
 	"cmp"
 	"context"
+	"crypto/tls"
+	"encoding/base64"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"net/http"
-	"net/url"
-	"os"
 	"path"
+	"slices"
 	"strings"
-	"time"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
+	"github.com/minio/minio-go/v7/pkg/encrypt"
+	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
-// s3RequestTimeout bounds the transfer of one object, with the library's retries.
-const s3RequestTimeout = 2 * time.Minute
-
-// S3Config is the only source of a node's S3 endpoint and credentials. The library's chain of credential
-// providers is never used, because it would contact a cloud's metadata address.
-type S3Config struct {
-	Endpoint, Region, AccessKeyID string
-	// SecretKeyFile is read for each operation, so it can be replaced without a restart.
-	SecretKeyFile string
-}
+var (
+	// archiveClasses are the storage classes whose objects cannot be read until they are restored.
+	archiveClasses = []string{"GLACIER", "DEEP_ARCHIVE"}
+	// A 4xx response is a refusal, unless it has one of these statuses or codes.
+	transientStatuses = []int{http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests, 499}
+	transientCodes    = []string{"RequestTimeout", "IncompleteBody", "BadDigest", "ExpiredToken", "SlowDown", "Throttling", "XAmzContentChecksumMismatch"}
+)
 
 type bucketStore struct {
 	client           minio.Core
 	transport        *http.Transport
 	bucket, basePath string
+	encryption       encrypt.ServerSide
+	storageClass     string
 }
 
-func openBucket(s3 *S3Config, settings *Settings) (store, error) {
-	if s3.Endpoint == "" || s3.AccessKeyID == "" || s3.SecretKeyFile == "" {
-		return nil, errors.New("type [s3] needs --s3-endpoint, --s3-access-key-id and --s3-secret-key-file on every node")
-	}
-	endpoint, err := url.Parse(s3.Endpoint)
-	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || endpoint.User != nil || len(endpoint.Path) > 1 {
-		return nil, errors.New("--s3-endpoint must be https://HOST[:PORT] or http://HOST[:PORT]")
-	}
-	secretFile, err := os.ReadFile(s3.SecretKeyFile)
-	if err != nil {
-		return nil, fmt.Errorf("--s3-secret-key-file: %w", err)
-	}
-	secretKey := strings.Trim(string(secretFile), "\uFEFF \t\r\n")
-	s := &bucketStore{bucket: settings.Bucket, basePath: settings.Location}
-	if s.transport, err = minio.DefaultTransport(endpoint.Scheme == "https"); err != nil {
+func openBucket(config *S3Config, settings *Settings) (_ store, err error) {
+	s := &bucketStore{bucket: settings.Bucket, basePath: settings.Location, storageClass: settings.StorageClass}
+	if s.client.Client, s.transport, err = config.newClient(); err != nil {
 		return nil, err
 	}
-	s.client.Client, err = minio.New(endpoint.Host, &minio.Options{
-		Creds: credentials.NewStaticV4(s3.AccessKeyID, secretKey, ""), Secure: endpoint.Scheme == "https", Region: s3.Region, Transport: s.transport,
-	})
-	return s, err
+	if settings.KMSKeyID != "" {
+		s.encryption, err = encrypt.NewSSEKMS(settings.KMSKeyID, nil)
+	} else if settings.IsEncrypted {
+		s.encryption = encrypt.NewSSE()
+	}
+	return s, cmp.Or(err, s3utils.CheckValidBucketName(s.bucket))
 }
 
-func (s *bucketStore) createObject(ctx context.Context, name string, content []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, s3RequestTimeout)
-	defer cancel()
+// classifyS3Error wraps ErrUnavailable unless the server, or the node's configuration, refuses the request.
+func classifyS3Error(err error) error {
+	response := minio.ToErrorResponse(err)
+	_, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	switch status := response.StatusCode; {
+	case err == nil:
+		return nil
+	case response.Code == minio.NoSuchKey:
+		return errObjectMissing
+	case response.Code == "InvalidObjectState":
+		return fmt.Errorf("%w: the object is in an archive storage class; restore it in the bucket", ErrCorrupt)
+	case isUntrusted:
+		return fmt.Errorf("%w; see --s3-ca-file", err)
+	case errors.Is(err, errUnusableCredentials), errors.Is(err, http.ErrSchemeMismatch), response.Code == minio.AccessDenied,
+		status == http.StatusNotImplemented, status == http.StatusInsufficientStorage,
+		status >= 300 && status < 500 && !slices.Contains(transientStatuses, status) && !slices.Contains(transientCodes, response.Code):
+		return err
+	}
+	// The result does not wrap err, because its io.EOF would mean the end of an object.
+	return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
+}
+
+func (s *bucketStore) createLocation() error {
+	return nil
+}
+
+func (s *bucketStore) createObject(ctx context.Context, name string, content objectContent) error {
 	// The server checks a CRC, which costs far less CPU time than the default SHA-256.
-	options := minio.PutObjectOptions{DisableContentSha256: true, UserMetadata: map[string]string{
-		minio.ChecksumCRC32C.Key(): minio.ChecksumCRC32C.ChecksumBytes(content).Encoded(),
-	}}
+	options := minio.PutObjectOptions{
+		DisableContentSha256: true, ServerSideEncryption: s.encryption, StorageClass: s.storageClass,
+		UserMetadata: map[string]string{minio.ChecksumCRC32C.Key(): base64.StdEncoding.EncodeToString(binary.BigEndian.AppendUint32(nil, content.crc))},
+	}
 	options.SetMatchETagExcept("*")
-	_, err := s.client.PutObject(ctx, s.bucket, path.Join(s.basePath, name), bytes.NewReader(content), int64(len(content)), "", "", options)
+	_, err := s.client.PutObject(ctx, s.bucket, path.Join(s.basePath, name), content.Reader, content.size, "", "", options)
 	if minio.ToErrorResponse(err).StatusCode == http.StatusPreconditionFailed {
 		return nil
 	}
-	return err
+	return classifyS3Error(err)
 }
 
-func (s *bucketStore) readObject(ctx context.Context, name string, buffer []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, s3RequestTimeout)
-	defer cancel()
-	body, info, _, err := s.client.GetObject(ctx, s.bucket, path.Join(s.basePath, name), minio.GetObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		return nil, fs.ErrNotExist
-	} else if err != nil {
-		return nil, err
+func (s *bucketStore) readObject(ctx context.Context, name string, offset int64, output io.Writer) error {
+	var options minio.GetObjectOptions
+	if offset > 0 {
+		options.Set("Range", fmt.Sprintf("bytes=%d-", offset))
 	}
-	defer body.Close()
-	if buffer, err = allocateObject(buffer, info.Size); err == nil {
-		_, err = io.ReadFull(body, buffer)
+	body, _, _, err := s.client.GetObject(ctx, s.bucket, path.Join(s.basePath, name), options)
+	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
+		return nil // The object ends at offset.
+	} else if err == nil {
+		defer body.Close()
+		_, err = copyInSteps(output, body)
 	}
-	return buffer, err
+	return classifyS3Error(err)
 }
 
-func (s *bucketStore) listObjects(ctx context.Context, directory, prefix string) (map[string]int64, error) {
-	sizes := map[string]int64{}
-	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: path.Join(s.basePath, directory) + "/" + prefix}) {
+func (s *bucketStore) listObjects(ctx context.Context, directory, prefix string) (objectList, error) {
+	objects := objectList{}
+	prefix = strings.TrimPrefix(path.Join(s.basePath, directory)+"/", "./") + prefix
+	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix}) {
 		if object.Err != nil {
-			return nil, fmt.Errorf("list %s: %w", directory, object.Err)
+			return nil, classifyS3Error(object.Err)
 		}
-		sizes[path.Base(object.Key)] = object.Size
+		objects[path.Base(object.Key)] = objectInfo{size: object.Size, isArchived: slices.Contains(archiveClasses, object.StorageClass)}
 	}
-	return sizes, ctx.Err() // The iterator ends early without an error when ctx does.
+	return objects, ctx.Err() // The iterator ends early without an error when ctx does.
 }
 
 func (s *bucketStore) deleteObjects(ctx context.Context, directory string, names []string) (err error) {
@@ -108,7 +122,7 @@ func (s *bucketStore) deleteObjects(ctx context.Context, directory string, names
 	}
 	close(objects)
 	for failure := range s.client.RemoveObjects(ctx, s.bucket, objects, minio.RemoveObjectsOptions{}) {
-		err = cmp.Or(err, failure.Err)
+		err = cmp.Or(err, classifyS3Error(failure.Err))
 	}
 	return cmp.Or(err, ctx.Err())
 }

@@ -28,7 +28,15 @@ type Settings struct {
 	IsReadOnly       bool
 	// The rates are in bytes per second and node. Zero means no limit.
 	UploadRate, DownloadRate uint64
+	// IsEncrypted requests server-side encryption, with the key KMSKeyID unless that is empty.
+	IsEncrypted            bool
+	KMSKeyID, StorageClass string
+	// NeedsVersion3 is set if the previous release refuses one of the settings.
+	NeedsVersion3 bool
 }
+
+// storageClasses are those whose objects can be read without first being restored from an archive.
+var storageClasses = []string{"standard", "reduced_redundancy", "standard_ia", "onezone_ia", "intelligent_tiering", "glacier_ir"}
 
 // ParseSettings refuses any setting that it does not know, such as an endpoint or a credential.
 func ParseSettings(definition *protocol.Repository) (Settings, error) {
@@ -48,6 +56,19 @@ func ParseSettings(definition *protocol.Repository) (Settings, error) {
 			}
 		case name == "bucket" && isS3:
 			s.Bucket = value
+		case name == "server_side_encryption" && isS3:
+			s.NeedsVersion3 = true
+			s.IsEncrypted, err = strconv.ParseBool(value)
+		case name == "server_side_encryption_kms_key_id" && isS3:
+			s.NeedsVersion3, s.KMSKeyID = true, value
+			if strings.ContainsFunc(value, func(r rune) bool { return r <= ' ' || r > '~' }) {
+				err = errors.New("expected the id, alias or ARN of a key")
+			}
+		case name == "storage_class" && isS3:
+			s.NeedsVersion3, s.StorageClass = true, strings.ToUpper(value)
+			if !slices.Contains(storageClasses, strings.ToLower(value)) {
+				err = fmt.Errorf("value is [%s], expected one of %s; a snapshot cannot be read from an archive class", value, storageClasses)
+			}
 		case name == "readonly":
 			s.IsReadOnly, err = strconv.ParseBool(value)
 		case name == "max_snapshot_bytes_per_sec":
@@ -66,6 +87,8 @@ func ParseSettings(definition *protocol.Repository) (Settings, error) {
 	switch {
 	case isS3 && s.Bucket == "":
 		return s, errors.New("setting [bucket] is missing")
+	case s.KMSKeyID != "" && !s.IsEncrypted:
+		return s, errors.New("setting [server_side_encryption_kms_key_id] needs [server_side_encryption] to be true")
 	case !isS3 && s.Location == "":
 		return s, errors.New("setting [location] is missing")
 	}

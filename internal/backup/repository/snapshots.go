@@ -20,7 +20,9 @@ import (
 )
 
 const (
-	formatVersion = 1
+	// The values of Snapshot.FormatVersion. A reader of FormatSmallParts does not know File.PartSize.
+	FormatSmallParts = 1
+	FormatLargeParts = 2
 
 	recordDirectory   = "snapshots"
 	manifestDirectory = "manifests"
@@ -58,10 +60,6 @@ func (l recordList) listLiveIDs() (ids []string) {
 	return slices.Compact(ids)
 }
 
-func (r *Repository) listRecords(ctx context.Context, prefix string) (recordList, error) {
-	return r.listObjects(ctx, recordDirectory, prefix)
-}
-
 // ListSnapshots returns the snapshots with this name, or all if it is empty, oldest first. One with a corrupt
 // record has IsCorrupt and a failed Result, so that it hides no other and can be deleted.
 func (r *Repository) ListSnapshots(ctx context.Context, name string) ([]*service.Snapshot, error) {
@@ -77,6 +75,20 @@ func (r *Repository) ListSnapshots(ctx context.Context, name string) ([]*service
 
 // FindSnapshot returns nil for a deleted snapshot, and an error for one that was never started here.
 func (r *Repository) FindSnapshot(ctx context.Context, id string) (*service.Snapshot, error) {
+	records, err := r.findLiveRecords(ctx, id)
+	if records == nil {
+		return nil, err
+	}
+	return r.readSnapshot(ctx, records, id)
+}
+
+// HasSnapshot is FindSnapshot without reading the records, whose size grows with the number of indices.
+func (r *Repository) HasSnapshot(ctx context.Context, id string) (bool, error) {
+	records, err := r.findLiveRecords(ctx, id)
+	return records != nil, err
+}
+
+func (r *Repository) findLiveRecords(ctx context.Context, id string) (recordList, error) {
 	records, err := r.listRecords(ctx, id)
 	switch {
 	case err != nil || records.hasRecord(id, deletedSuffix):
@@ -84,7 +96,7 @@ func (r *Repository) FindSnapshot(ctx context.Context, id string) (*service.Snap
 	case len(records) == 0:
 		return nil, errNotShared
 	}
-	return r.readSnapshot(ctx, records, id)
+	return records, nil
 }
 
 func (r *Repository) readSnapshots(ctx context.Context, prefix string) ([]*service.Snapshot, error) {
@@ -110,8 +122,8 @@ func (r *Repository) readSnapshots(ctx context.Context, prefix string) ([]*servi
 func (r *Repository) readSnapshot(ctx context.Context, records recordList, id string) (*service.Snapshot, error) {
 	snapshot := &service.Snapshot{ID: id, Name: id}
 	err := r.readJSON(ctx, path.Join(recordDirectory, id+startSuffix), snapshot)
-	if err == nil && snapshot.FormatVersion != formatVersion {
-		return nil, fmt.Errorf("snapshot [%s] has FormatVersion=%d, expected %d; run a newer release", snapshot.Name, snapshot.FormatVersion, formatVersion)
+	if err == nil && snapshot.FormatVersion != FormatSmallParts && snapshot.FormatVersion != FormatLargeParts {
+		return nil, fmt.Errorf("snapshot [%s] has FormatVersion=%d, expected at most %d; run a newer release", snapshot.Name, snapshot.FormatVersion, FormatLargeParts)
 	}
 	if err == nil && records.hasRecord(id, resultSuffix) {
 		err = r.readJSON(ctx, path.Join(recordDirectory, id+resultSuffix), &snapshot.Result)
@@ -128,12 +140,15 @@ func (r *Repository) readSnapshot(ctx context.Context, records recordList, id st
 
 // StartSnapshot completes and stores snapshot, which needs its Name and UserMetadata, with the records in metadata.
 func (r *Repository) StartSnapshot(ctx context.Context, snapshot *service.Snapshot, metadata *protocol.StateDelta) error {
+	if err := r.CreateLocation(ctx); err != nil {
+		return err
+	}
 	earlier, err := r.ListSnapshots(ctx, "")
 	if err != nil {
 		return err
 	}
 	snapshot.ID = getIDPrefix(snapshot.Name) + strings.ToLower(rand.Text()[:16])
-	snapshot.FormatVersion, snapshot.ClusterID, snapshot.StartTime = formatVersion, metadata.ClusterId, time.Now()
+	snapshot.FormatVersion, snapshot.ClusterID, snapshot.StartTime = max(snapshot.FormatVersion, FormatSmallParts), metadata.ClusterId, time.Now()
 	parentIDs := map[string]string{}
 	for _, other := range earlier {
 		if other.Name == snapshot.Name {
@@ -175,7 +190,7 @@ func (r *Repository) StartSnapshot(ctx context.Context, snapshot *service.Snapsh
 
 // ReadMetadata returns the argument of StartSnapshot.
 func (r *Repository) ReadMetadata(ctx context.Context, id string) (*protocol.StateDelta, error) {
-	encoded, err := r.readChecked(ctx, path.Join(manifestDirectory, id, metadataName), nil)
+	encoded, err := r.readChecked(ctx, path.Join(manifestDirectory, id, metadataName))
 	metadata := &protocol.StateDelta{}
 	return metadata, cmp.Or(err, proto.Unmarshal(encoded, metadata))
 }
@@ -221,11 +236,6 @@ func (r *Repository) CompleteSnapshot(ctx context.Context, snapshot *service.Sna
 // FailSnapshot stores a failed result unless the snapshot has one.
 func (r *Repository) FailSnapshot(ctx context.Context, id, failure string) error {
 	return r.writeJSON(ctx, path.Join(recordDirectory, id+resultSuffix), service.SnapshotResult{EndTime: time.Now(), Failure: failure})
-}
-
-// DeleteSnapshot hides a snapshot permanently. RemoveGarbage frees its space.
-func (r *Repository) DeleteSnapshot(ctx context.Context, id string) error {
-	return r.writeJSON(ctx, path.Join(recordDirectory, id+deletedSuffix), time.Now())
 }
 
 func (r *Repository) listNames(ctx context.Context, directory string) ([]string, error) {

@@ -105,6 +105,8 @@ func (s *Store) reconcileFiles() error {
 		case isListed || c != nil && path == s.getManifestPath(copyID):
 		case c != nil && c.hasLostTables:
 			c.unlistedPaths = append(c.unlistedPaths, path)
+		case c != nil && c.isStagedFile(name):
+			c.stagedPaths = append(c.stagedPaths, path)
 		case isTablePath(name):
 			s.deleter.deleteFile(path)
 		default:
