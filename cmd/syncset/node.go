@@ -32,6 +32,7 @@ func newNodeCommand() *cobra.Command {
 	options := node.Options{
 		MemoryBudget: resources.GetDefaultMemoryBudget(), LogSegmentSize: int64(16 * config.MiB), LogRetentionSize: int64(2 * config.GiB),
 		DiskReserve: int64(2 * config.GiB), RecoveryRate: int64(100 * config.MiB), ScrubRate: int64(4 * config.MiB),
+		MinPartitionSize: int64(defaults.MinPartitionSize),
 	}
 	var httpListen string
 	var security config.Security
@@ -63,6 +64,7 @@ func newNodeCommand() *cobra.Command {
 	flags.DurationVar(&options.ScrubInterval, "scrub-interval", time.Minute, "shortest pause before such a check; a long check is followed by three times its duration")
 	flags.DurationVar(&options.FailureTimeout, "failure-timeout", defaults.FailureTimeout, "time without progress after which a replica's removal is requested")
 	flags.DurationVar(&options.TombstoneRetention, "tombstone-retention", defaults.TombstoneRetention, "time that a deleted document's version is remembered")
+	flags.Var((*config.ByteSize)(&options.MinPartitionSize), "min-partition-size", "size of documents from which a shard may start a new partition, even without a retention; 0 prevents that")
 	addFrontendFlags(flags, &options, &httpListen, &security)
 	repositories := &options.Repositories
 	flags.StringSliceVar(&repositories.Paths, "repository-path", nil, "directory, shared by all nodes, that may contain snapshot repositories of type fs")
@@ -70,6 +72,10 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&repositories.S3.Region, "s3-region", "", "region of that server (default: that of each bucket)")
 	flags.StringVar(&repositories.S3.AccessKeyID, "s3-access-key-id", "", "access key for that server")
 	flags.StringVar(&repositories.S3.SecretKeyFile, "s3-secret-key-file", "", "file with the secret of that key")
+	flags.StringVar(&repositories.S3.CredentialsFile, "s3-credentials-file", "", "AWS credentials file, whose profile [default] has the key and any session token; instead of --s3-access-key-id")
+	flags.BoolVar(&repositories.S3.UsesInstanceRole, "s3-instance-role", false, "request credentials for the role of the EC2 instance, ECS task or EKS pod; instead of a key")
+	flags.StringVar(&repositories.S3.RoleEndpoint, "s3-role-endpoint", "", "URL of the service that has those credentials (default: that of AWS)")
+	flags.StringVar(&repositories.S3.CAFile, "s3-ca-file", "", "PEM file with the authorities of the S3 server's certificate (default: those of the system)")
 	requireFlags(command, "name", "data-dir", "controllers")
 	return command
 }

@@ -43,6 +43,8 @@ type Options struct {
 	RecoveryRate       int64
 	FailureTimeout     time.Duration
 	TombstoneRetention time.Duration
+	// MinPartitionSize is that of replication.Options.
+	MinPartitionSize int64
 	// MaxBatchInterval bounds how long a request waits for others at each node.
 	MaxBatchInterval time.Duration
 	// MaxQueueDelay is the latency to which an overloaded node limits its requests in flight.
@@ -59,6 +61,7 @@ func (o *Options) getPlaneOptions() dataplane.Options {
 	options.FlowControl.MaxBatchInterval, options.FlowControl.TargetLatency = o.MaxBatchInterval, o.MaxQueueDelay
 	host := &options.Replication
 	host.FailureTimeout, host.TombstoneRetention = o.FailureTimeout, o.TombstoneRetention
+	host.MinPartitionSize = uint64(o.MinPartitionSize)
 	host.MaxPendingSize = int(o.MemoryBudget * pendingMemoryPercent / 100)
 	host.MaxShardPendingSize = min(host.MaxShardPendingSize, host.MaxPendingSize/2)
 	return options
@@ -73,6 +76,7 @@ func (o *Options) validate() error {
 		checkMinimum("scrub-rate", config.ByteSize(o.ScrubRate), 64*config.KiB),
 		checkMinimum("scrub-interval", o.ScrubInterval, time.Second),
 		checkMinimum("tombstone-retention", o.TombstoneRetention, time.Second),
+		o.Repositories.S3.Validate(),
 	}
 	if o.DataDirectory == "" {
 		errs = append(errs, errors.New("--data-dir must not be empty"))

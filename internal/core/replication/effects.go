@@ -141,6 +141,8 @@ type Options struct {
 	SealTimeout time.Duration
 	// TombstoneRetention is the minimum age of a purged tombstone.
 	TombstoneRetention time.Duration
+	// MinPartitionSize is the uncompressed size from which a partition may be closed because of its size. Zero prevents that.
+	MinPartitionSize uint64
 
 	// MaxPendingSize and MaxShardPendingSize bound the bytes of admitted, unanswered writes.
 	MaxPendingSize      int
@@ -167,6 +169,7 @@ func NewDefaultOptions() Options {
 		BarrierDelay:        40 * time.Millisecond,
 		SealTimeout:         time.Second,
 		TombstoneRetention:  24 * time.Hour,
+		MinPartitionSize:    1 << 30,
 		MaxPendingSize:      64 << 20,
 		MaxShardPendingSize: 16 << 20,
 		MaxAppendSize:       1 << 20,

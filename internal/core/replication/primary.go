@@ -51,7 +51,9 @@ type primary struct {
 
 	tombstones tombstoneSchedule
 	retention  retentionState
-	feed       feedState
+	// documentSizes covers this term.
+	documentSizes documentSizes
+	feed          feedState
 }
 
 func (c *shardCopy) becomePrimary() {
@@ -117,6 +119,7 @@ func (p *primary) appendEntry(entry protocol.Entry) protocol.Position {
 	entry.Position = protocol.Position{Term: p.term, SeqNo: p.log.getLast().SeqNo + 1}
 	p.log.appendEntries([]protocol.Entry{entry})
 	p.retention.logged.ApplyEntry(&entry)
+	p.documentSizes.addEntry(&entry)
 	if entry.Operation.HasKey() {
 		p.latestSeqNos[entry.Key] = entry.SeqNo
 	}
@@ -149,6 +152,7 @@ func (p *primary) flushOutputs() {
 	p.releaseConfirmations()
 	p.acknowledgeCommittedWrites()
 	p.notifyWatchers()
+	p.closeLargePartition()
 	p.stampClosedPartitions()
 	p.startLookup()
 	p.round++
