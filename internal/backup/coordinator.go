@@ -1,14 +1,10 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"syncset/internal/backup/repository"
 	"syncset/internal/core/cluster"
@@ -32,20 +28,26 @@ type snapshotJob struct {
 	snapshotID string
 }
 
-// addSnapshotJobs makes the node upload its primaries, and coordinate if it is the live node with the lowest id.
+// isCoordinator reports whether this is the live node with the lowest id.
+func (s *Service) isCoordinator(state *cluster.State) bool {
+	liveIDs := state.ListLiveNodeIDs()
+	return len(liveIDs) > 0 && liveIDs[0] == s.Node.GetNodeID()
+}
+
+// addSnapshotJobs makes the node upload its primaries, and complete each snapshot if it is the coordinator.
 // Two nodes that both do either, because one has an old state, only repeat work.
 func (s *Service) addSnapshotJobs(jobs jobSet, state *cluster.State) {
 	for _, definition := range state.Repositories {
 		for _, task := range definition.Tasks {
 			job := snapshotJob{s, definition, task.SnapshotId}
-			if liveIDs := state.ListLiveNodeIDs(); len(liveIDs) > 0 && liveIDs[0] == s.Node.GetNodeID() {
-				jobs[jobKey{snapshotID: job.snapshotID}] = job.coordinateSnapshot
+			if s.isCoordinator(state) {
+				jobs[jobKey{name: job.snapshotID}] = job.coordinateSnapshot
 			}
 			for _, index := range state.Indices {
 				parentID, isIncluded := task.ParentIds[index.Uuid]
 				for number := uint32(0); isIncluded && number < index.Settings.ShardCount; number++ {
 					if primary := state.GetShard(index.FirstShardId + uint64(number)).ResolveHandoff().GetPrimary(); primary.GetNodeId() == s.Node.GetNodeID() {
-						jobs[jobKey{job.snapshotID, primary.Id}] = func(ctx context.Context) {
+						jobs[jobKey{name: job.snapshotID, copyID: primary.Id}] = func(ctx context.Context) {
 							job.uploadShard(ctx, primary.Id, repository.Shard{IndexUUID: index.Uuid, Number: number}, parentID)
 						}
 					}
@@ -63,7 +65,6 @@ func (j snapshotJob) coordinateSnapshot(ctx context.Context) {
 		var pendingShards []repository.Shard
 		err := j.retryWithRepository(ctx, j.definition, func(r *repository.Repository) (err error) {
 			if snapshot, err = r.FindSnapshot(ctx, j.snapshotID); err != nil || snapshot == nil || snapshot.Result != nil {
-				pendingShards = nil
 				return err
 			}
 			if pendingShards, err = r.ListPendingShards(ctx, snapshot); err != nil || len(pendingShards) > 0 {
@@ -71,10 +72,19 @@ func (j snapshotJob) coordinateSnapshot(ctx context.Context) {
 			}
 			return r.CompleteSnapshot(ctx, snapshot)
 		})
-		if err == nil && len(pendingShards) > 0 {
+		switch {
+		case err != nil:
+		case snapshot == nil:
+			j.commitTaskEnd(ctx, "it was deleted while it ran")
+			return
+		case snapshot.Result != nil:
+			j.commitTaskEnd(ctx, snapshot.Result.Failure)
+			return
+		case len(pendingShards) > 0:
 			err = checkPendingShards(j.Node.GetState(), snapshot, pendingShards, unavailabilityStarts)
 		}
-		if err != nil || len(pendingShards) == 0 || ctx.Err() != nil {
+		// After CompleteSnapshot the next pass reads the result, because another node may have stored a failure first.
+		if err != nil || ctx.Err() != nil {
 			j.endTask(ctx, err)
 			return
 		}
@@ -102,26 +112,25 @@ func checkPendingShards(state *cluster.State, snapshot *service.Snapshot, pendin
 	return nil
 }
 
-// endTask removes the snapshot's task from the cluster state, after a failure if cause is not nil. A canceled job
-// does nothing, because another node has taken over or the task has ended.
+// endTask fails the snapshot. A canceled job does nothing, because another node has taken over or the task has ended.
 func (j snapshotJob) endTask(ctx context.Context, cause error) {
 	if ctx.Err() != nil {
 		return
 	}
-	var failedTask *protocol.SnapshotTask
-	if cause != nil {
-		failedTask = &protocol.SnapshotTask{SnapshotId: j.snapshotID, Failure: j.describeFailure(cause)}
-		err := j.useRepository(j.definition, func(r *repository.Repository) error { return r.FailSnapshot(ctx, j.snapshotID, failedTask.Failure) })
-		j.Logger.Error("snapshot failed", "repository", j.definition.Name, "snapshot", j.snapshotID, "error", errors.Join(cause, err))
-	}
+	failure := j.describeFailure(cause)
+	err := j.useRepository(j.definition, func(r *repository.Repository) error { return r.FailSnapshot(ctx, j.snapshotID, failure) })
+	j.Logger.Error("snapshot failed", "repository", j.definition.Name, "snapshot", j.snapshotID, "error", errors.Join(cause, err))
+	j.commitTaskEnd(ctx, failure)
+}
+
+// commitTaskEnd removes the snapshot's task from the cluster state. failure is empty for a complete snapshot.
+func (j snapshotJob) commitTaskEnd(ctx context.Context, failure string) {
+	end := &protocol.SnapshotTask{SnapshotId: j.snapshotID, Failure: failure, EndTimeMs: time.Now().UnixMilli()}
 	j.commitChange(ctx, func(state *cluster.State) *protocol.AdminRequest {
-		expected := state.Repositories[j.definition.Name]
-		if expected.FindTask(j.snapshotID) == nil {
+		record := state.Repositories[j.definition.Name]
+		if record.FindTask(j.snapshotID) == nil {
 			return nil
 		}
-		replacement := proto.CloneOf(expected)
-		replacement.Tasks = slices.DeleteFunc(replacement.Tasks, func(task *protocol.SnapshotTask) bool { return task.SnapshotId == j.snapshotID })
-		replacement.FailedTask = cmp.Or(failedTask, expected.FailedTask)
-		return protocol.NewRepositoryChange(expected, replacement)
+		return state.BuildTaskRequest(record, &protocol.SnapshotChange{Operation: &protocol.SnapshotChange_EndTask{EndTask: end}})
 	})
 }

@@ -5,20 +5,24 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"syncset/internal/backup/repository"
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/service"
+	"syncset/internal/timeutil"
 )
 
 const (
 	// probeTimeout bounds each node's part in the verification of a repository.
 	probeTimeout = 20 * time.Second
 	// checkTimeout ends the search for missing files before a large restore. Each file is checked again when it is read.
-	checkTimeout = time.Minute
+	checkTimeout      = time.Minute
+	maxNameRetryDelay = 200 * time.Millisecond
 )
 
 // HandleRequest answers service.Backend.CallRepository.
@@ -40,9 +44,15 @@ func (s *Service) executeRequest(ctx context.Context, r *repository.Repository, 
 	case service.RepositoryVerify:
 		err = r.Verify(ctx, func(probeName string) error { return s.checkProbeOnAllNodes(ctx, request, probeName) })
 	case service.RepositoryCheckProbe:
-		err = r.CheckProbe(ctx, request.Name)
+		// The node also writes a probe of its own, since its mount or its credentials may be read-only.
+		if err = r.CheckProbe(ctx, request.Name); err == nil {
+			err = r.Verify(ctx, func(probeName string) error { return r.CheckProbe(ctx, probeName) })
+		}
 	case service.RepositoryList:
 		response.Snapshots, err = r.ListSnapshots(ctx, request.Name)
+		if request.Name == "" && s.Node.GetState().HasVersion(cluster.VersionOrderedSnapshots) {
+			removeIndexDetails(response.Snapshots)
+		}
 	case service.RepositoryStart:
 		response.Snapshots, err = []*service.Snapshot{snapshot}, s.startSnapshot(ctx, r, snapshot, request.Metadata.GetIndices())
 	case service.RepositoryCountPending:
@@ -58,6 +68,9 @@ func (s *Service) executeRequest(ctx context.Context, r *repository.Repository, 
 		response.Removed, err = r.RemoveGarbage(ctx)
 	case service.RepositoryPrepareRestore:
 		if response.Metadata, err = r.ReadMetadata(ctx, snapshot.ID); err == nil {
+			if !snapshot.IncludesGlobalState {
+				response.Metadata.Users, response.Metadata.Templates = nil, nil
+			}
 			err = checkFiles(ctx, r, snapshot)
 		}
 		if err == nil {
@@ -67,6 +80,18 @@ func (s *Service) executeRequest(ctx context.Context, r *repository.Repository, 
 		err = fmt.Errorf("unknown operation %q", operation)
 	}
 	return err
+}
+
+// removeIndexDetails keeps the listing of many snapshots with thousands of indices within one frame.
+func removeIndexDetails(snapshots []*service.Snapshot) {
+	for _, snapshot := range snapshots {
+		for i := range snapshot.Indices {
+			snapshot.Indices[i].UUID, snapshot.Indices[i].ParentID = "", ""
+		}
+		if snapshot.Result != nil {
+			snapshot.Result.LastTerms, snapshot.Result.Stats = nil, nil
+		}
+	}
 }
 
 func checkFiles(ctx context.Context, r *repository.Repository, snapshot *service.Snapshot) error {
@@ -88,7 +113,17 @@ func (s *Service) startSnapshot(ctx context.Context, r *repository.Repository, s
 	if snapshot.IncludesGlobalState {
 		metadata.Templates, metadata.Users, metadata.Settings = all.Templates, all.Users, all.Settings
 	}
-	return r.StartSnapshot(ctx, snapshot, metadata)
+	// Two concurrent starts with one name can each find the other and give up. They then try again, at different times.
+	for {
+		snapshot.ID, snapshot.Indices = "", nil
+		err := r.StartSnapshot(ctx, snapshot, metadata)
+		if !errors.Is(err, repository.ErrNameInUse) || !timeutil.SleepFor(ctx, rand.N(maxNameRetryDelay)) {
+			return err
+		}
+		if others, listError := r.ListSnapshots(ctx, snapshot.Name); listError != nil || len(others) > 0 {
+			return err
+		}
+	}
 }
 
 func (s *Service) checkProbeOnAllNodes(ctx context.Context, request *service.RepositoryRequest, probeName string) error {

@@ -33,7 +33,7 @@ func (s *Service) addRestoreJobs(jobs jobSet, state *cluster.State) {
 			for listed := range shard.IterateCopies {
 				if shard.IsRestoring && listed.NodeId == s.Node.GetNodeID() {
 					source := repository.Shard{IndexUUID: index.Restore.SourceIndexUuid, Number: number}
-					jobs[jobKey{index.Restore.SnapshotId, listed.Id}] = restoreJob{s, index.Restore, source, shard.Id, listed.Id}.restoreCopy
+					jobs[jobKey{name: index.Restore.SnapshotId, copyID: listed.Id}] = restoreJob{s, index.Restore, source, shard.Id, listed.Id}.restoreCopy
 				}
 			}
 		}

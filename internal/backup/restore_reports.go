@@ -10,8 +10,12 @@ import (
 	"syncset/internal/timeutil"
 )
 
-// maxConcurrentReports bounds the requests that a node sends to the control plane at once.
-const maxConcurrentReports = 16
+const (
+	// maxReportCount bounds the reports in one request.
+	maxReportCount = 10_000
+	// maxConcurrentReports bounds the single reports that a node sends at once before VersionOrderedSnapshots.
+	maxConcurrentReports = 16
+)
 
 func newReportRequest(report *protocol.RestoreReport) *protocol.AdminRequest {
 	return &protocol.AdminRequest{Operation: &protocol.AdminRequest_ReportRestore{ReportRestore: report}}
@@ -61,6 +65,11 @@ func (s *Service) reportRestores(ctx context.Context) {
 
 // sendReports ignores errors, because the next pass of reportRestores repeats each report that was not applied.
 func (s *Service) sendReports(ctx context.Context, reports []*protocol.RestoreReport) {
+	if len(reports) > 0 && s.Node.GetState().HasVersion(cluster.VersionOrderedSnapshots) {
+		batch := &protocol.RestoreReports{Reports: reports[:min(len(reports), maxReportCount)]}
+		_ = s.sendRequest(ctx, &protocol.AdminRequest{Operation: &protocol.AdminRequest_ReportRestores{ReportRestores: batch}})
+		return
+	}
 	var senders errgroup.Group
 	senders.SetLimit(maxConcurrentReports)
 	for _, report := range reports {

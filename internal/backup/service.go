@@ -62,10 +62,13 @@ func NewService(options Options) *Service {
 	return &Service{Options: options, uploads: newTransferLimits(), downloads: newTransferLimits(), copyLoaded: make(chan struct{}, 1)}
 }
 
-// jobKey identifies a job across states. A job without a copy coordinates a snapshot.
+// jobKey identifies a job across states.
 type jobKey struct {
-	snapshotID string
-	copyID     protocol.CopyID
+	// name is a snapshot's id, or describes a job on a whole repository.
+	name string
+	// copyID is zero for the jobs of the coordinator.
+	copyID   protocol.CopyID
+	revision uint64
 }
 
 // jobSet holds the jobs that one state asks of this node. Each runs at most once while it stays in the set.
@@ -82,6 +85,9 @@ func (s *Service) Run(ctx context.Context) {
 		if state := s.Node.GetState(); state != nil {
 			s.addSnapshotJobs(jobs, state)
 			s.addRestoreJobs(jobs, state)
+			if state.HasVersion(cluster.VersionOrderedSnapshots) && len(state.Repositories) > 0 && s.isCoordinator(state) {
+				s.addRepositoryJobs(jobs, state)
+			}
 		}
 		for key, cancel := range cancelFunctions {
 			if jobs[key] == nil {

@@ -134,7 +134,7 @@ func TestSnapshotLifecycle(t *testing.T) {
 		s.requireStatus(200, "DELETE /_snapshot/shared/first", "")
 		s.requireStatus(200, "POST /_snapshot/shared/second/_restore?wait_for_completion=true", formatRename("scans", "second"))
 		s.requireDocuments("second", s.readDocuments("scans"))
-		s.requireStatus(200, "DELETE /_snapshot/shared/*", "")
+		s.requireStatus(200, "DELETE /_snapshot/shared/second", "")
 		if paths := listFiles(t, root, "shared/*/*/*"); len(paths) > 0 {
 			t.Errorf("an empty repository keeps %v", paths)
 		}

@@ -56,6 +56,15 @@ func (e *editor) putPolicy(r *protocol.Repository, request *protocol.SnapshotPol
 	policy.Revision, policy.SeqNo = e.Version+1, e.Version+1
 	policy.LastRun, policy.FailureCount = previous.GetLastRun(), previous.GetFailureCount()
 	r.Policies = append(r.Policies, policy)
+	e.SnapshotDeletionCount++
+	return nil
+}
+
+func (e *editor) deletePolicy(r *protocol.Repository, name string) *protocol.ChangeResult {
+	if !removePolicy(r, name) {
+		return refuseNotFound("policy [%s] does not exist", name)
+	}
+	e.SnapshotDeletionCount++
 	return nil
 }
 

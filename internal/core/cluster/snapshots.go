@@ -45,9 +45,7 @@ func (e *editor) changeSnapshots(change *protocol.SnapshotChange) (refusal *prot
 	case *protocol.SnapshotChange_PutPolicy:
 		refusal = e.putPolicy(r, operation.PutPolicy, change.ExpectedPolicyRevision)
 	case *protocol.SnapshotChange_DeletePolicy:
-		if !removePolicy(r, operation.DeletePolicy) {
-			refusal = refuseNotFound("policy [%s] does not exist", operation.DeletePolicy)
-		}
+		refusal = e.deletePolicy(r, operation.DeletePolicy)
 	default:
 		refusal = refuseInvalid("the change of repository [%s] has no known operation", name)
 	}

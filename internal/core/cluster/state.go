@@ -27,7 +27,8 @@ type State struct {
 	Settings  map[string]string
 	// Repositories holds the locations of snapshots, by name.
 	Repositories map[string]*protocol.Repository
-	// SnapshotDeletionCount rises with each committed deletion of snapshots. It orders restores and deletions.
+	// SnapshotDeletionCount rises with each deletion of snapshots and each change of a policy. A restore or a
+	// policy's deletion that was prepared before such a change is refused.
 	SnapshotDeletionCount uint64
 	// Witnesses is nil before the first epoch.
 	Witnesses *protocol.WitnessLayout

@@ -16,7 +16,7 @@ func (h *handlers) handleGetClusterSettings(call *rest.Call) error {
 	response := map[string]any{"persistent": formatSettings(call, state.Settings), "transient": struct{}{}}
 	if call.GetBool("include_defaults", false) {
 		defaults := catalog.Settings{}
-		for _, name := range []string{catalog.SettingAutoCreateIndex, settingDestructiveRequiresName} {
+		for _, name := range []string{catalog.SettingAutoCreateIndex, catalog.SettingDestructiveRequiresName} {
 			if state.Settings[name] == "" {
 				defaults[name] = "true"
 			}
@@ -30,7 +30,7 @@ func validateClusterSetting(name, value string) error {
 	switch {
 	case name == catalog.SettingAutoCreateIndex:
 		return catalog.ValidateAutoCreateRule(value)
-	case name != settingDestructiveRequiresName:
+	case name != catalog.SettingDestructiveRequiresName:
 		return rest.NewUnsupportedError("cluster setting [%s]", name)
 	case value != "true" && value != "false" && value != "":
 		return rest.NewArgumentError("setting [%s] is [%s], expected [true] or [false]", name, value)

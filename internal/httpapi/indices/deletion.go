@@ -9,9 +9,6 @@ import (
 	"syncset/internal/httpapi/rest"
 )
 
-// settingDestructiveRequiresName is the cluster setting that, unless it is false, refuses the deletion of a pattern.
-const settingDestructiveRequiresName = "action.destructive_requires_name"
-
 // handleDelete succeeds only once no shard of the indices can serve any more.
 func (h *handlers) handleDelete(call *rest.Call) error {
 	expression := call.GetVariable("index")
@@ -27,8 +24,8 @@ func (h *handlers) handleDelete(call *rest.Call) error {
 	if err != nil {
 		return err
 	}
-	if (expression == "_all" || strings.Contains(expression, "*")) && state.Settings[settingDestructiveRequiresName] != "false" {
-		return rest.NewArgumentError("[%s] is a pattern, and the cluster setting [%s] is [true]; name each index", expression, settingDestructiveRequiresName)
+	if err := catalog.RequireNames(state, expression, "index"); err != nil {
+		return err
 	}
 	var names []string
 	var requests []*protocol.AdminRequest

@@ -23,7 +23,7 @@ const maxSettingsSize = 8 << 10
 func (r *request) putRepository() (err error) {
 	r.repository = &protocol.Repository{Name: r.GetVariable("name")}
 	settings, isVerified := gjson.Parse("{}"), r.GetBool("verify", true)
-	if err := r.decodeBody(map[string]any{"type": &r.repository.Type, "settings": &settings, "verify": &isVerified}); err != nil {
+	if err := r.decodeBody(bodyFields{"type": &r.repository.Type, "settings": &settings, "verify": &isVerified}); err != nil {
 		return err
 	} else if len(settings.Raw) > maxSettingsSize {
 		return rest.NewArgumentError("[settings] has %d bytes, expected at most %d", len(settings.Raw), maxSettingsSize)
@@ -56,22 +56,37 @@ func (r *request) deleteRepository() error {
 	return r.replaceRepository(r.GetVariable("name"), nil)
 }
 
-func (r *request) replaceRepository(name string, replacement *protocol.Repository) error {
+// replaceRepository keeps the policies, the latest failure and an unfinished cleanup. It abandons a deletion that keeps failing.
+func (r *request) replaceRepository(name string, definition *protocol.Repository) error {
 	return cmp.Or(r.catalog.CommitConditionalChange(r.GetDeadline(), func(state *cluster.State) (*protocol.AdminRequest, error) {
-		switch expected := state.Repositories[name]; {
-		case expected == nil && replacement == nil:
+		expected, conflict := state.Repositories[name], ""
+		switch {
+		case expected == nil && definition == nil:
 			return nil, newRepositoryMissingError(name)
-		case len(expected.GetTasks()) == 0:
+		case expected.HasLocation(definition):
+			return &protocol.AdminRequest{Operation: &protocol.AdminRequest_GetStateVersion{GetStateVersion: true}}, nil
+		case len(expected.GetTasks()) > 0:
+			conflict = "a snapshot runs"
+		case len(expected.GetDeletingIds()) > 0 && expected.Listing.GetFailure() == "":
+			conflict = "a snapshot is being deleted"
+		case len(expected.GetPolicies()) > 0 && (definition == nil || requireWritable(definition) != nil):
+			conflict = "policy [" + expected.Policies[0].Name + "] writes to it"
+		case definition == nil:
+			return protocol.NewRepositoryChange(expected, nil), nil
+		default:
+			replacement := definition.CopyLocation()
+			replacement.Policies = expected.GetPolicies()
+			if state.HasVersion(cluster.VersionOrderedSnapshots) && requireWritable(definition) == nil {
+				replacement.FailedTask, replacement.Cleanup = expected.GetFailedTask(), expected.GetCleanup()
+			}
 			return protocol.NewRepositoryChange(expected, replacement), nil
-		case expected.Type == replacement.GetType() && maps.Equal(expected.Settings, replacement.Settings):
-			return protocol.NewRepositoryChange(expected, expected), nil
 		}
-		return nil, rest.NewError(http.StatusConflict, "repository_exception", "[%s] cannot be changed while a snapshot runs", name)
+		return nil, rest.NewError(http.StatusConflict, "repository_exception", "[%s] cannot be changed while %s", name, conflict)
 	}), r.WriteAcknowledged())
 }
 
 func (r *request) getRepositories() error {
-	selected, missingName := selectByName(slices.Collect(maps.Values(r.state.Repositories)), (*protocol.Repository).GetName, rest.SplitList(r.GetVariable("name")))
+	selected, missingName := service.SelectByName(slices.Collect(maps.Values(r.state.Repositories)), (*protocol.Repository).GetName, rest.SplitList(r.GetVariable("name")))
 	if missingName != "" {
 		return newRepositoryMissingError(missingName)
 	}
@@ -91,10 +106,10 @@ func (r *request) verifyRepository() error {
 	return cmp.Or(err, r.WriteJSON(map[string]any{"nodes": nodes}))
 }
 
-func (r *request) cleanUpRepository() error {
-	response, err := r.callRepository(r.GetDeadline(), service.RepositoryRequest{Operation: service.RepositoryCleanUp})
-	if err != nil {
-		return err
+// requireWritable has the status of OpenSearch.
+func requireWritable(definition *protocol.Repository) error {
+	if settings, _ := repository.ParseSettings(definition); settings.IsReadOnly {
+		return rest.NewError(http.StatusInternalServerError, "repository_exception", "[%s] the repository is read-only", definition.Name)
 	}
-	return r.WriteJSON(map[string]any{"results": map[string]any{"deleted_bytes": response.Removed.Size, "deleted_blobs": response.Removed.Count}})
+	return nil
 }

@@ -27,13 +27,16 @@ type restoreOptions struct {
 	ignoresMissing, includesGlobalState, includesUsers bool
 }
 
+// placementTimeout bounds the wait of a request without wait_for_completion.
+const placementTimeout = 5 * time.Second
+
 // groupReference matches $1. Go would take the letters, digits and underscores after it as part of the group's name.
 var groupReference = regexp.MustCompile(`\$(\d)`)
 
 func (r *request) restoreSnapshot() error {
 	options := restoreOptions{indexSettings: gjson.Parse("{}")}
 	name, waitsForCompletion := r.GetVariable("snapshot"), r.GetBool("wait_for_completion", false)
-	err := cmp.Or(validateName("invalid_snapshot_name_exception", name), r.decodeBody(map[string]any{
+	err := cmp.Or(validateName("invalid_snapshot_name_exception", name), r.decodeBody(bodyFields{
 		"indices": &options.indexTerms, "ignore_unavailable": &options.ignoresMissing, "include_aliases": new(bool), "partial": new(bool),
 		"include_global_state": &options.includesGlobalState, "include_users": &options.includesUsers,
 		"rename_pattern": &options.renamePattern, "rename_replacement": &options.renameReplacement,
@@ -48,7 +51,7 @@ func (r *request) restoreSnapshot() error {
 	}
 	var missingName string
 	snapshot := snapshots[0]
-	snapshot.Indices, missingName = selectByName(snapshot.Indices, func(index service.SnapshotIndex) string { return index.Name }, options.indexTerms)
+	snapshot.Indices, missingName = service.SelectByName(snapshot.Indices, func(index service.SnapshotIndex) string { return index.Name }, options.indexTerms)
 	switch {
 	case !snapshot.IsComplete():
 		return r.newRestoreError("its state is %s, expected %s. %s", snapshot.getState(), stateSuccess, snapshot.getFailure())
@@ -57,6 +60,7 @@ func (r *request) restoreSnapshot() error {
 	case (options.includesGlobalState || options.includesUsers) && !snapshot.IncludesGlobalState:
 		return r.newRestoreError("it was taken without the global state")
 	}
+	snapshot.IncludesGlobalState = options.includesGlobalState || options.includesUsers
 	stored, err := r.callRepository(r.GetDeadline(), service.RepositoryRequest{Operation: service.RepositoryPrepareRestore, Snapshot: snapshot.Snapshot})
 	if err != nil {
 		return err
@@ -65,12 +69,19 @@ func (r *request) restoreSnapshot() error {
 	if err != nil {
 		return err
 	}
-	response, err := r.commitRestore(indices, stored.Metadata, &options)
-	if err != nil {
+	response := map[string]any{"accepted": true}
+	if snapshot.IncludesGlobalState {
+		if response["users"], err = r.restoreGlobalState(stored.Metadata, &options); err != nil {
+			return err
+		}
+	}
+	if err := r.createIndices(snapshot, indices); err != nil {
 		return err
 	}
-	if response["accepted"] = true; waitsForCompletion {
+	if waitsForCompletion {
 		response["snapshot"], err = r.waitForRestore(indices)
+	} else {
+		r.waitForPlacement(indices)
 	}
 	return cmp.Or(err, r.WriteJSON(response))
 }
@@ -85,7 +96,8 @@ func (r *request) buildIndices(snapshot *service.Snapshot, stored *service.Repos
 	if err != nil || options.renamePattern == "" && options.renameReplacement != "" {
 		return nil, rest.NewArgumentError("[rename_pattern] is [%s], expected a regular expression", options.renamePattern)
 	}
-	state, sources, isNameUsed := r.catalog.GetState(), cluster.BuildState(stored.Metadata), map[string]bool{}
+	state, sources, isNameUsed := r.catalog.GetState(), cluster.BuildState(&protocol.StateDelta{Indices: stored.Metadata.Indices}), map[string]bool{}
+	liveNodeCount := len(state.ListLiveNodeIDs())
 	for _, listed := range snapshot.Indices {
 		index := &protocol.Index{Name: listed.Name, Uuid: rand.Text(), CreationTimeMs: time.Now().UnixMilli(), Restore: &protocol.IndexRestore{
 			Repository: r.repository.CopyLocation(), SnapshotId: snapshot.ID, SourceIndexUuid: listed.UUID,
@@ -100,10 +112,13 @@ func (r *request) buildIndices(snapshot *service.Snapshot, stored *service.Repos
 			return nil, err
 		case state.Indices[index.Name] != nil || isNameUsed[index.Name]:
 			return nil, r.newRestoreError("the index name [%s] is in use; delete that index, or choose another name with [rename_pattern] and [rename_replacement]", index.Name)
-		case int(index.Settings.MinInSyncCopies) > len(state.ListLiveNodeIDs()):
+		case int(index.Settings.MinInSyncCopies) > liveNodeCount:
 			return nil, r.newRestoreError("index [%s] needs %d live nodes; start more, or lower [%s] in [index_settings]", index.Name, index.Settings.MinInSyncCopies, catalog.SettingReplicaCount)
 		}
 		indices, isNameUsed[index.Name] = append(indices, index), true
+	}
+	if refusal := state.CheckNewIndices(indices...); refusal != nil {
+		return nil, r.newRestoreError("%s", refusal.ErrorReason)
 	}
 	return indices, nil
 }
@@ -130,53 +145,49 @@ func overrideSettings(state *cluster.State, stored *protocol.IndexSettings, opti
 	return settings, err
 }
 
-// commitRestore creates the indices and restores the global state. It returns the members of the response about users.
-func (r *request) commitRestore(indices []*protocol.Index, metadata *protocol.StateDelta, options *restoreOptions) (response map[string]any, err error) {
-	// The users go first, because a gateway's request to change them is refused.
-	if response = map[string]any{}; options.includesGlobalState || options.includesUsers {
-		if response["users"], err = r.restoreUsers(metadata, options.includesUsers); err != nil {
-			return nil, err
+// createIndices creates each batch of indices entirely or not at all, and only while the snapshot is not deleted.
+func (r *request) createIndices(snapshot snapshotView, indices []*protocol.Index) error {
+	if !r.state.HasVersion(cluster.VersionOrderedSnapshots) {
+		var requests []*protocol.AdminRequest
+		for _, index := range indices {
+			requests = append(requests, &protocol.AdminRequest{Operation: &protocol.AdminRequest_CreateIndex{CreateIndex: index}})
 		}
+		return r.sendConcurrently(requests)
 	}
-	var requests []*protocol.AdminRequest
-	for _, index := range indices {
-		requests = append(requests, &protocol.AdminRequest{Operation: &protocol.AdminRequest_CreateIndex{CreateIndex: index}})
-	}
-	if options.includesGlobalState {
-		for _, template := range metadata.Templates {
-			requests = append(requests, &protocol.AdminRequest{Operation: &protocol.AdminRequest_PutTemplate{PutTemplate: template}})
+	createdCount := 0
+	for batch := range iterateBatches(indices) {
+		err := r.catalog.CommitConditionalChange(r.GetDeadline(), func(state *cluster.State) (*protocol.AdminRequest, error) {
+			if state.SnapshotDeletionCount != snapshot.state.SnapshotDeletionCount {
+				found, err := r.findSnapshots(r.GetDeadline(), snapshot.Name, true)
+				if err != nil {
+					return nil, err
+				} else if len(found) == 0 || found[0].ID != snapshot.ID {
+					return nil, r.newSnapshotError(http.StatusNotFound, "snapshot_missing_exception", snapshot.Name, "was deleted meanwhile")
+				}
+				snapshot.state = found[0].state
+			}
+			start := &protocol.RestoreStart{Indices: batch, ExpectedDeletionCount: snapshot.state.SnapshotDeletionCount}
+			return &protocol.AdminRequest{Operation: &protocol.AdminRequest_StartRestore{StartRestore: start}}, nil
+		})
+		if err != nil && createdCount > 0 {
+			failure := rest.ToError(err)
+			return rest.NewError(failure.Status, failure.Type, "%s; only the %d indices before [%s] are being restored", failure.Reason, createdCount, batch[0].Name)
+		} else if err != nil {
+			return err
 		}
-		settings := &protocol.ClusterSettings{Values: cluster.BuildState(metadata).Settings}
-		requests = append(requests, &protocol.AdminRequest{Operation: &protocol.AdminRequest_PutClusterSettings{PutClusterSettings: settings}})
+		createdCount += len(batch)
 	}
-	for _, request := range requests {
-		if _, err := r.catalog.SendAdminRequest(r.GetDeadline(), request); err != nil {
-			return nil, err
-		}
-	}
-	return response, nil
+	return nil
 }
 
-// restoreUsers never changes an existing user, so it can neither bring back an old password nor lock anybody out.
-// A missing user may have been revoked, so it is added only on request, or to a new cluster with just its first user.
-func (r *request) restoreUsers(metadata *protocol.StateDelta, isRequested bool) (counts map[string]int, err error) {
-	state, changes := r.catalog.GetState(), &protocol.UserChanges{}
-	counts = map[string]int{"restored": 0, "existing": 0, "skipped": 0}
-	for _, user := range metadata.Users {
-		switch {
-		case state.Users[user.Name] != nil:
-			counts["existing"]++
-		case isRequested || state.ClusterID != metadata.ClusterId && len(state.Users) <= 1:
-			counts["restored"]++
-			changes.Users, changes.ExpectedUsers = append(changes.Users, user), append(changes.ExpectedUsers, state.GetExpectedUser(user.Name))
-		default:
-			counts["skipped"]++
-		}
-	}
-	if len(changes.Users) > 0 {
-		_, err = r.catalog.SendAdminRequest(r.GetDeadline(), &protocol.AdminRequest{Operation: &protocol.AdminRequest_ChangeUsers{ChangeUsers: changes}})
-	}
-	return counts, err
+// waitForPlacement lets a search of a pattern on any node find the indices, which the witnesses know before they are placed.
+func (r *request) waitForPlacement(indices []*protocol.Index) {
+	r.catalog.WaitForState(time.Now().Add(placementTimeout), func(state *cluster.State) bool {
+		return !slices.ContainsFunc(indices, func(index *protocol.Index) bool {
+			shard := state.GetShard(state.Indices[index.Name].GetFirstShardId())
+			return shard != nil && shard.PrimaryCopyId == 0
+		})
+	})
 }
 
 // waitForRestore returns when all shards of indices serve, or when one keeps failing.

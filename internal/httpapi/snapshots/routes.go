@@ -3,9 +3,7 @@
 package snapshots
 
 import (
-	"cmp"
 	"context"
-	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -14,12 +12,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/tidwall/gjson"
-
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
-	"syncset/internal/httpapi/jsonvalue"
+	"syncset/internal/httpapi/monitoring"
 	"syncset/internal/httpapi/rest"
 	"syncset/internal/service"
 	"syncset/internal/timeutil"
@@ -43,11 +39,11 @@ type request struct {
 	repository *protocol.Repository
 }
 
-// NewRoutes returns the _snapshot endpoints.
+// NewRoutes returns the endpoints of repositories, snapshots and snapshot policies.
 func NewRoutes(indexCatalog *catalog.Catalog) []rest.Route {
 	newRoute := func(name, methods, paths string, handle func(*request) error, parameters ...string) rest.Route {
 		return rest.Route{
-			Name: "snapshot." + name, Methods: strings.Fields(methods), Paths: strings.Fields(paths), Role: rest.RoleAdmin,
+			Name: name, Methods: strings.Fields(methods), Paths: strings.Fields(paths), Role: rest.RoleAdmin,
 			Parameters: append(parameters, "timeout", "cluster_manager_timeout", "master_timeout"), MaxBodySize: maxBodySize, DefaultTimeout: defaultTimeout,
 			Handle: func(call *rest.Call) (err error) {
 				r := &request{Call: call, catalog: indexCatalog}
@@ -63,18 +59,37 @@ func NewRoutes(indexCatalog *catalog.Catalog) []rest.Route {
 			},
 		}
 	}
+	newPolicyRoute := func(name, methods, paths string, handle func(*request) error, parameters ...string) rest.Route {
+		return newRoute("sm."+name, methods, paths, func(r *request) error {
+			if err := rest.RequireVersion(r.state, cluster.VersionOrderedSnapshots, "a snapshot policy"); err != nil {
+				return err
+			}
+			return handle(r)
+		}, parameters...)
+	}
+	const policyPath = "/_plugins/_sm/policies/{policy}"
 	const repositoryPath, snapshotPath = "/_snapshot/{repository}", "/_snapshot/{repository}/{snapshot}"
 	return []rest.Route{
-		newRoute("create_repository", "PUT POST", "/_snapshot/{name}", (*request).putRepository, "verify"),
-		newRoute("get_repository", "GET", "/_snapshot /_snapshot/{name}", (*request).getRepositories, "local"),
-		newRoute("delete_repository", "DELETE", "/_snapshot/{name}", (*request).deleteRepository),
-		newRoute("verify_repository", "POST", repositoryPath+"/_verify", (*request).verifyRepository),
-		newRoute("cleanup_repository", "POST", repositoryPath+"/_cleanup", (*request).cleanUpRepository),
-		newRoute("create", "PUT POST", snapshotPath, (*request).createSnapshot, "wait_for_completion"),
-		newRoute("get", "GET", snapshotPath, (*request).getSnapshots, "ignore_unavailable", "verbose"),
-		newRoute("status", "GET", "/_snapshot/_status "+repositoryPath+"/_status "+snapshotPath+"/_status", (*request).getStatuses, "ignore_unavailable"),
-		newRoute("delete", "DELETE", snapshotPath, (*request).deleteSnapshots),
-		newRoute("restore", "POST", snapshotPath+"/_restore", (*request).restoreSnapshot, "wait_for_completion"),
+		newRoute("snapshot.create_repository", "PUT POST", "/_snapshot/{name}", (*request).putRepository, "verify"),
+		newRoute("snapshot.get_repository", "GET", "/_snapshot /_snapshot/{name}", (*request).getRepositories, "local"),
+		newRoute("snapshot.delete_repository", "DELETE", "/_snapshot/{name}", (*request).deleteRepository),
+		newRoute("snapshot.verify_repository", "POST", repositoryPath+"/_verify", (*request).verifyRepository),
+		newRoute("snapshot.cleanup_repository", "POST", repositoryPath+"/_cleanup", (*request).cleanUpRepository),
+		newRoute("snapshot.create", "PUT POST", snapshotPath, (*request).createSnapshot, "wait_for_completion"),
+		newRoute("snapshot.get", "GET", snapshotPath, (*request).getSnapshots, "ignore_unavailable", "verbose"),
+		newRoute("snapshot.status", "GET", "/_snapshot/_status "+repositoryPath+"/_status "+snapshotPath+"/_status", (*request).getStatuses, "ignore_unavailable"),
+		newRoute("snapshot.delete", "DELETE", snapshotPath, (*request).deleteSnapshots),
+		newRoute("snapshot.restore", "POST", snapshotPath+"/_restore", (*request).restoreSnapshot, "wait_for_completion"),
+		newRoute("cat.repositories", "GET", "/_cat/repositories", (*request).catRepositories, slices.Concat(monitoring.TableParameters, []string{"local"})...),
+		newRoute("cat.snapshots", "GET", "/_cat/snapshots /_cat/snapshots/{repository}", (*request).catSnapshots,
+			slices.Concat(monitoring.TableParameters, []string{"ignore_unavailable"})...),
+		newPolicyRoute("put_policy", "POST PUT", policyPath, (*request).putPolicy, "if_seq_no", "if_primary_term"),
+		newPolicyRoute("get_policy", "GET", policyPath, (*request).getPolicy),
+		newPolicyRoute("get_policies", "GET", "/_plugins/_sm/policies", (*request).listPolicies),
+		newPolicyRoute("explain_policy", "GET", policyPath+"/_explain", (*request).explainPolicies),
+		newPolicyRoute("start_policy", "POST", policyPath+"/_start", func(r *request) error { return r.setPolicyEnabled(true) }),
+		newPolicyRoute("stop_policy", "POST", policyPath+"/_stop", func(r *request) error { return r.setPolicyEnabled(false) }),
+		newPolicyRoute("delete_policy", "DELETE", policyPath, (*request).deletePolicy),
 	}
 }
 
@@ -127,48 +142,12 @@ func (r *request) waitForState(condition func(*cluster.State) bool) (*cluster.St
 	return nil, rest.NewError(http.StatusRequestTimeout, "timeout_exception", "the operation has not completed yet, and continues")
 }
 
-// decodeBody stores the members of the body in the fields with their names, and refuses any other member.
-func (r *request) decodeBody(fields map[string]any) error {
-	body, err := r.ParseBody()
-	for key, value := range body.ForEach {
-		var isValid bool
-		switch field := fields[key.Str].(type) {
-		case *gjson.Result:
-			*field, isValid = value, value.IsObject()
-		case *string:
-			*field, isValid = value.Str, value.Type == gjson.String
-		case *bool:
-			isValid = value.String() != "null" && json.Unmarshal([]byte(value.String()), field) == nil
-		case *[]string:
-			var texts []string
-			texts, isValid = jsonvalue.GetScalarTexts(value)
-			*field = rest.SplitList(strings.ReplaceAll(strings.Join(texts, ","), " ", ""))
-		default:
-			return rest.NewUnsupportedError("member [%s] in the body of [%s]", key.Str, r.Route.Name)
-		}
-		if !isValid {
-			return rest.NewArgumentError("member [%s] has the invalid value [%s]", key.Str, value.Raw)
-		}
-	}
-	return cmp.Or(err, r.GetParameterError())
+func (r *request) newConcurrencyError(name, format string, arguments ...any) error {
+	return r.newSnapshotError(http.StatusServiceUnavailable, "concurrent_snapshot_execution_exception", name, format, arguments...)
 }
 
-// selectByName returns the records that match terms: names, patterns and -exclusions. Without terms it returns
-// all. missingName is the first name that no record has.
-func selectByName[Record any](records []Record, getName func(Record) string, terms []string) (selected []Record, missingName string) {
-	for _, term := range terms {
-		name := strings.TrimPrefix(term, "-")
-		if missingName == "" && name != "_all" && !strings.Contains(name, "*") && !slices.ContainsFunc(records, func(record Record) bool { return getName(record) == name }) {
-			missingName = name
-		}
-	}
-	return slices.DeleteFunc(slices.Clone(records), func(record Record) bool {
-		isSelected := len(terms) == 0 || strings.HasPrefix(terms[0], "-")
-		for _, term := range terms {
-			if pattern, isExclusion := strings.CutPrefix(term, "-"); pattern == "_all" || catalog.MatchPattern(pattern, getName(record)) {
-				isSelected = !isExclusion
-			}
-		}
-		return !isSelected
-	}), missingName
+// commitSnapshotChange needs VersionOrderedSnapshots.
+func (r *request) commitSnapshotChange(change *protocol.SnapshotChange) error {
+	_, err := r.catalog.SendAdminRequest(r.GetDeadline(), r.repository.NewSnapshotChange(change))
+	return err
 }

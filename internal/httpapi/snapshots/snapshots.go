@@ -2,14 +2,12 @@ package snapshots
 
 import (
 	"cmp"
-	"maps"
 	"net/http"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/tidwall/gjson"
-	"google.golang.org/protobuf/proto"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
@@ -18,11 +16,16 @@ import (
 	"syncset/internal/service"
 )
 
-const (
-	maxUserMetadataSize = 1024
-	// maxTaskCount bounds the running snapshots of one repository.
-	maxTaskCount = 8
-)
+const maxUserMetadataSize = 1024
+
+func validateSnapshotOptions(isPartial bool, userMetadata gjson.Result) error {
+	if isPartial {
+		return rest.NewUnsupportedError("a partial snapshot")
+	} else if len(userMetadata.Raw) > maxUserMetadataSize {
+		return rest.NewArgumentError("[metadata] has %d bytes, expected at most %d", len(userMetadata.Raw), maxUserMetadataSize)
+	}
+	return nil
+}
 
 func (r *request) createSnapshot() error {
 	snapshot := &service.Snapshot{Name: r.GetVariable("snapshot"), IncludesGlobalState: true}
@@ -30,74 +33,96 @@ func (r *request) createSnapshot() error {
 	var userMetadata gjson.Result
 	var ignoresMissing, isPartial bool
 	waitsForCompletion := r.GetBool("wait_for_completion", false)
-	err := cmp.Or(validateName("invalid_snapshot_name_exception", snapshot.Name), r.decodeBody(map[string]any{
+	err := cmp.Or(validateName("invalid_snapshot_name_exception", snapshot.Name), r.decodeBody(bodyFields{
 		"indices": &terms, "ignore_unavailable": &ignoresMissing, "include_global_state": &snapshot.IncludesGlobalState, "partial": &isPartial, "metadata": &userMetadata,
 	}))
-	switch snapshot.UserMetadata = strings.Clone(userMetadata.Raw); {
-	case err != nil:
+	snapshot.UserMetadata = strings.Clone(userMetadata.Raw)
+	if err := cmp.Or(err, validateSnapshotOptions(isPartial, userMetadata), requireWritable(r.repository), r.checkTaskCount(r.repository, snapshot)); err != nil {
 		return err
-	case isPartial:
-		return rest.NewUnsupportedError("a partial snapshot")
-	case len(snapshot.UserMetadata) > maxUserMetadataSize:
-		return rest.NewArgumentError("[metadata] has %d bytes, expected at most %d", len(snapshot.UserMetadata), maxUserMetadataSize)
-	case len(r.repository.Tasks) >= maxTaskCount:
-		return r.newSnapshotError(http.StatusServiceUnavailable, "concurrent_snapshot_execution_exception", snapshot.Name, "%d snapshots are running", maxTaskCount)
 	}
-	metadata, err := r.selectIndices(snapshot, terms, ignoresMissing)
+	indices, err := r.selectIndices(snapshot, terms, ignoresMissing)
 	if err != nil {
 		return err
 	}
-	response, err := r.callRepository(r.GetDeadline(), service.RepositoryRequest{Operation: service.RepositoryStart, Snapshot: snapshot, Metadata: metadata})
-	if err != nil {
+	if snapshot, err = r.startSnapshot(snapshot, indices); err != nil {
 		return err
 	}
-	snapshot = response.Snapshots[0]
 	if err := r.addTask(snapshot); err != nil || !waitsForCompletion {
 		return cmp.Or(err, r.WriteJSON(map[string]any{"accepted": true}))
 	}
 	if err := r.waitForTaskEnd(snapshot.ID); err != nil {
 		return err
 	}
-	snapshots, err := r.findSnapshots(time.Now().Add(defaultTimeout), snapshot.Name, false)
+	snapshots, err := r.findSnapshots(time.Now().Add(defaultTimeout), snapshot.Name, true)
 	if err != nil {
 		return err
+	} else if len(snapshots) == 0 || snapshots[0].ID != snapshot.ID {
+		return r.newSnapshotError(http.StatusNotFound, "snapshot_missing_exception", snapshot.Name, "was deleted meanwhile")
 	} else if !snapshots[0].IsComplete() {
 		return r.newSnapshotError(http.StatusInternalServerError, "snapshot_exception", snapshot.Name, "failed: %s", snapshots[0].getFailure())
 	}
-	return r.WriteJSON(map[string]any{"snapshot": snapshots[0].formatInfo()})
+	return r.WriteJSON(map[string]any{"snapshot": snapshots[0].formatInfo(true)})
+}
+
+func (r *request) checkTaskCount(record *protocol.Repository, snapshot *service.Snapshot) error {
+	if len(record.Tasks) >= cluster.MaxSnapshotTaskCount {
+		return r.newConcurrencyError(snapshot.Name, "%d snapshots are running", len(record.Tasks))
+	}
+	return nil
 }
 
 // selectIndices returns the indices that snapshot stores.
-func (r *request) selectIndices(snapshot *service.Snapshot, terms []string, ignoresMissing bool) (*protocol.StateDelta, error) {
-	indices := slices.DeleteFunc(r.state.BuildSnapshot().Indices, func(index *protocol.Index) bool { return index.Deletion != nil })
-	indices, missingName := selectByName(indices, (*protocol.Index).GetName, terms)
+func (r *request) selectIndices(snapshot *service.Snapshot, terms []string, ignoresMissing bool) ([]*protocol.Index, error) {
+	indices, missingName := service.SelectIndices(r.state.Indices, terms)
 	if missingName != "" && !ignoresMissing {
 		return nil, catalog.NewIndexNotFoundError(missingName, "")
 	}
 	for _, index := range indices {
 		if index.Restore != nil {
-			return nil, r.newSnapshotError(http.StatusServiceUnavailable, "concurrent_snapshot_execution_exception", snapshot.Name,
-				"index [%s] is being restored; wait, or exclude it with [indices]", index.Name)
+			return nil, r.newConcurrencyError(snapshot.Name, "index [%s] is being restored; wait, or exclude it with [indices]", index.Name)
 		}
 	}
-	return &protocol.StateDelta{Indices: indices}, nil
+	return indices, nil
 }
 
-// addTask makes the nodes upload the shards of a started snapshot.
-func (r *request) addTask(snapshot *service.Snapshot) error {
-	task := &protocol.SnapshotTask{SnapshotId: snapshot.ID, ParentIds: map[string]string{}}
-	for _, index := range snapshot.Indices {
-		task.ParentIds[index.UUID] = index.ParentID
+// startSnapshot writes the start record. A failure of the repository becomes a problem of the cluster, because the
+// request may come from a timer whose output nobody reads.
+func (r *request) startSnapshot(snapshot *service.Snapshot, indices []*protocol.Index) (*service.Snapshot, error) {
+	task := &protocol.SnapshotTask{SnapshotName: snapshot.Name, StartTimeMs: time.Now().UnixMilli(), ParentIds: map[string]string{}}
+	response, err := r.callRepository(r.GetDeadline(), service.RepositoryRequest{
+		Operation: service.RepositoryStart, Snapshot: snapshot, Metadata: &protocol.StateDelta{Indices: indices},
+	})
+	if err == nil {
+		return response.Snapshots[0], nil
 	}
-	return r.catalog.CommitConditionalChange(r.GetDeadline(), func(state *cluster.State) (*protocol.AdminRequest, error) {
-		expected := state.Repositories[r.repository.Name]
-		if expected == nil || !maps.Equal(expected.Settings, r.repository.Settings) {
+	if failure := rest.ToError(err); failure.Status == http.StatusInternalServerError && r.state.HasVersion(cluster.VersionOrderedSnapshots) {
+		task.Failure, task.EndTimeMs = strings.ToValidUTF8(failure.Reason, "?"), time.Now().UnixMilli()
+		for _, index := range indices {
+			task.ParentIds[index.Uuid] = ""
+		}
+		change := &protocol.SnapshotChange{Operation: &protocol.SnapshotChange_ReportFailedStart{ReportFailedStart: task}}
+		_, _ = r.catalog.SendAdminRequest(time.Now().Add(rest.DefaultTimeout), r.repository.NewSnapshotChange(change)) // The client gets err in any case.
+	}
+	return nil, err
+}
+
+// addTask makes the nodes upload the shards of a started snapshot. After a refusal it frees the snapshot's name.
+func (r *request) addTask(snapshot *service.Snapshot) error {
+	err := r.catalog.CommitConditionalChange(r.GetDeadline(), func(state *cluster.State) (*protocol.AdminRequest, error) {
+		record := state.Repositories[r.repository.Name]
+		if !record.HasLocation(r.repository) {
 			return nil, r.newSnapshotError(http.StatusConflict, "snapshot_exception", snapshot.Name, "the repository was changed meanwhile")
 		}
-		replacement := proto.CloneOf(expected)
-		replacement.Tasks = append(replacement.Tasks, task)
-		return protocol.NewRepositoryChange(expected, replacement), nil
+		change := &protocol.SnapshotChange{Operation: &protocol.SnapshotChange_StartTask{StartTask: snapshot.BuildTask()}}
+		return state.BuildTaskRequest(record, change), r.checkTaskCount(record, snapshot)
 	})
+	if catalog.IsRefusal(err, protocol.AdminError_ADMIN_ERROR_ALREADY_EXISTS) {
+		err = r.newConcurrencyError(snapshot.Name, "%v", err)
+	}
+	if err != nil && rest.ToError(err).Status != http.StatusInternalServerError {
+		_, _ = r.callRepository(r.GetDeadline(), service.RepositoryRequest{Operation: service.RepositoryDelete, Snapshot: snapshot}) // Otherwise it is listed as failed.
+	}
+	return err
 }
 
 func (r *request) waitForTaskEnd(snapshotID string) error {
@@ -121,46 +146,16 @@ func (r *request) findSnapshots(deadline time.Time, expression string, ignoresMi
 	}
 	var views []snapshotView
 	for _, snapshot := range response.Snapshots {
-		views = append(views, snapshotView{snapshot, r.repository.Name, state})
+		if !state.IsSnapshotDeleting(snapshot.ID) {
+			views = append(views, snapshotView{snapshot, r.repository.Name, state})
+		}
 	}
 	if expression == "_current" {
 		return slices.DeleteFunc(views, func(view snapshotView) bool { return view.getState() != stateInProgress }), nil
 	}
-	views, missingName := selectByName(views, func(view snapshotView) string { return view.Name }, rest.SplitList(expression))
+	views, missingName := service.SelectByName(views, func(view snapshotView) string { return view.Name }, rest.SplitList(expression))
 	if missingName != "" && !ignoresMissing {
 		return nil, r.newSnapshotError(http.StatusNotFound, "snapshot_missing_exception", missingName, "is missing")
 	}
 	return views, nil
-}
-
-// deleteSnapshots also stops running ones.
-func (r *request) deleteSnapshots() error {
-	expression := r.GetVariable("snapshot")
-	if terms := rest.SplitList(expression); len(terms) == 0 || strings.HasPrefix(terms[0], "-") {
-		return rest.NewArgumentError("snapshot expression [%s] must start with a name or a pattern", expression)
-	}
-	snapshots, err := r.findSnapshots(r.GetDeadline(), expression, false)
-	if err != nil {
-		return err
-	}
-	for _, snapshot := range snapshots {
-		for _, index := range r.catalog.GetState().Indices {
-			if index.Deletion == nil && index.Restore.GetSnapshotId() == snapshot.ID {
-				return r.newSnapshotError(http.StatusServiceUnavailable, "concurrent_snapshot_execution_exception", snapshot.Name,
-					"is being restored as index [%s]; wait, or delete that index", index.Name)
-			}
-		}
-	}
-	for _, snapshot := range snapshots {
-		if _, err := r.callRepository(r.GetDeadline(), service.RepositoryRequest{Operation: service.RepositoryDelete, Snapshot: snapshot.Snapshot}); err != nil {
-			return err
-		} else if err := r.waitForTaskEnd(snapshot.ID); err != nil {
-			return err
-		}
-	}
-	if _, err := r.callRepository(r.GetDeadline(), service.RepositoryRequest{Operation: service.RepositoryCleanUp}); err != nil {
-		return rest.NewError(http.StatusInternalServerError, "repository_exception",
-			"[%s] is deleted, but its space is not freed until POST _cleanup succeeds: %s", expression, rest.ToError(err).Reason)
-	}
-	return r.WriteAcknowledged()
 }

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/monitoring"
 	"syncset/internal/service"
 )
 
@@ -18,6 +20,10 @@ const (
 	stateFailed     = "FAILED"
 
 	timeFormat = "2006-01-02T15:04:05.000Z"
+	// acceptanceTimeout is how long a snapshot counts as running between its start record and its task.
+	acceptanceTimeout = time.Minute
+	// compatibleVersionID is OpenSearch's number for monitoring.CompatibleVersion.
+	compatibleVersionID = 3_05_00_99 ^ 0x08000000
 )
 
 // snapshotView is a snapshot with a cluster state that tells whether it still runs.
@@ -27,20 +33,26 @@ type snapshotView struct {
 	state          *cluster.State
 }
 
-// getFailure returns "" for a snapshot that is complete or running.
+// getFailure returns "" for a snapshot that is complete or running. Only the cluster that started a snapshot without a
+// result can know that it has stopped.
 func (v snapshotView) getFailure() string {
-	switch definition := v.state.Repositories[v.repositoryName]; {
-	case v.Result != nil:
+	if v.Result != nil {
 		return v.Result.Failure
-	case definition.FindTask(v.ID) != nil:
-		return ""
-	case definition.GetFailedTask().GetSnapshotId() == v.ID:
-		return definition.FailedTask.Failure
-	case v.ClusterID != v.state.ClusterID:
-		return "cluster " + v.ClusterID + " started it, and has not completed it so far"
-	default:
-		return "it was interrupted, or has not been accepted yet"
 	}
+	record := v.state.Repositories[v.repositoryName]
+	endedTasks := []*protocol.SnapshotTask{record.GetFailedTask()}
+	for _, policy := range record.GetPolicies() {
+		endedTasks = append(endedTasks, policy.LastRun)
+	}
+	for _, task := range endedTasks {
+		if task.GetSnapshotId() == v.ID {
+			return task.Failure
+		}
+	}
+	if v.ClusterID != v.state.ClusterID || v.state.IsSnapshotRunning(v.ID) || time.Since(v.StartTime) < acceptanceTimeout {
+		return ""
+	}
+	return "it was interrupted"
 }
 
 func (v snapshotView) getState() string {
@@ -69,14 +81,27 @@ func (v snapshotView) formatIdentity() map[string]any {
 	return identity
 }
 
-func (v snapshotView) formatInfo() map[string]any {
-	info, names, shardCount := v.formatIdentity(), []string{}, uint32(0)
+func (v snapshotView) countShards() map[string]uint32 {
+	var shardCount uint32
 	for _, index := range v.Indices {
-		names, shardCount = append(names, index.Name), shardCount+index.ShardCount
+		shardCount += index.ShardCount
 	}
 	countsByState := map[string]uint32{v.getState(): shardCount}
-	info["shards"] = map[string]uint32{"total": shardCount, "successful": countsByState[stateSuccess], "failed": countsByState[stateFailed]}
-	info["indices"], info["data_streams"], info["failures"] = names, []string{}, []string{}
+	return map[string]uint32{"total": shardCount, "successful": countsByState[stateSuccess], "failed": countsByState[stateFailed]}
+}
+
+func (v snapshotView) formatInfo(isVerbose bool) map[string]any {
+	info, names := v.formatIdentity(), []string{}
+	for _, index := range v.Indices {
+		names = append(names, index.Name)
+	}
+	info["indices"], info["data_streams"] = names, []string{}
+	if !isVerbose {
+		delete(info, "include_global_state")
+		return info
+	}
+	info["shards"], info["failures"] = v.countShards(), []string{}
+	info["version"], info["version_id"] = monitoring.CompatibleVersion, compatibleVersionID
 	info["start_time"], info["start_time_in_millis"] = v.StartTime.UTC().Format(timeFormat), v.StartTime.UnixMilli()
 	if v.Result != nil {
 		info["end_time"], info["end_time_in_millis"] = v.Result.EndTime.UTC().Format(timeFormat), v.Result.EndTime.UnixMilli()
@@ -90,9 +115,9 @@ func (v snapshotView) formatInfo() map[string]any {
 
 func (r *request) getSnapshots() error {
 	snapshots, err := r.findSnapshots(r.GetDeadline(), r.GetVariable("snapshot"), r.GetBool("ignore_unavailable", false))
-	infos := []any{}
+	infos, isVerbose := []any{}, r.GetBool("verbose", true)
 	for _, snapshot := range snapshots {
-		infos = append(infos, snapshot.formatInfo())
+		infos = append(infos, snapshot.formatInfo(isVerbose))
 	}
 	return cmp.Or(r.GetParameterError(), err, r.WriteJSON(map[string]any{"snapshots": infos}))
 }
@@ -110,6 +135,16 @@ func (r *request) getStatuses() error {
 			return err
 		}
 		for _, snapshot := range snapshots {
+			// A listing of all snapshots omits what only the status needs.
+			if !namePattern.MatchString(expression) && !snapshot.IsCorrupt {
+				detailed, err := r.findSnapshots(r.GetDeadline(), snapshot.Name, true)
+				if err != nil {
+					return err
+				} else if len(detailed) == 0 {
+					continue
+				}
+				snapshot = detailed[0]
+			}
 			progress := &service.RepositoryResponse{}
 			if !snapshot.IsComplete() {
 				if progress, err = r.callRepository(r.GetDeadline(), service.RepositoryRequest{Operation: service.RepositoryCountPending, Snapshot: snapshot.Snapshot}); err != nil {

@@ -1,0 +1,116 @@
+package snapshots
+
+import (
+	"iter"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/rest"
+)
+
+const (
+	// maxBatchSize is a quarter of the limit of a request to the control plane, because a user's name is sent twice.
+	maxBatchSize = 512 << 10
+	// maxConcurrentRequests lets the leader commit several requests in one Raft entry.
+	maxConcurrentRequests = 16
+)
+
+// iterateBatches divides records into slices of at most maxBatchSize bytes. A larger record is a batch by itself.
+func iterateBatches[Record proto.Message](records []Record) iter.Seq[[]Record] {
+	return func(yield func([]Record) bool) {
+		start, size := 0, 0
+		for i, record := range records {
+			size += proto.Size(record)
+			if size > maxBatchSize && i > start {
+				if !yield(records[start:i]) {
+					return
+				}
+				start, size = i, proto.Size(record)
+			}
+		}
+		if start < len(records) {
+			yield(records[start:])
+		}
+	}
+}
+
+// sendConcurrently returns the first error, after it has sent all requests.
+func (r *request) sendConcurrently(requests []*protocol.AdminRequest) error {
+	var senders errgroup.Group
+	senders.SetLimit(maxConcurrentRequests)
+	deadline := r.GetDeadline()
+	for _, request := range requests {
+		senders.Go(func() error {
+			_, err := r.catalog.SendAdminRequest(deadline, request)
+			return err
+		})
+	}
+	return senders.Wait()
+}
+
+// restoreGlobalState restores what options select of the users, templates and cluster settings. It checks the limits
+// first, and returns the counts of users.
+func (r *request) restoreGlobalState(metadata *protocol.StateDelta, options *restoreOptions) (map[string]int, error) {
+	state := r.catalog.GetState()
+	users, counts := selectUsers(state, metadata, options.includesUsers)
+	templateCount := len(state.Templates)
+	var requests []*protocol.AdminRequest
+	if options.includesGlobalState {
+		for _, template := range metadata.Templates {
+			if state.Templates[template.Name] == nil {
+				templateCount++
+			}
+			requests = append(requests, &protocol.AdminRequest{Operation: &protocol.AdminRequest_PutTemplate{PutTemplate: template}})
+		}
+		settings := &protocol.ClusterSettings{Values: cluster.BuildState(&protocol.StateDelta{Settings: metadata.Settings}).Settings}
+		requests = append(requests, &protocol.AdminRequest{Operation: &protocol.AdminRequest_PutClusterSettings{PutClusterSettings: settings}})
+	}
+	if userCount := len(state.Users) + len(users); userCount > cluster.MaxUserCount {
+		return nil, r.newRestoreError("the cluster would have %d users: the limit is %d", userCount, cluster.MaxUserCount)
+	} else if templateCount > cluster.MaxNamedRecordCount {
+		return nil, r.newRestoreError("the cluster would have %d templates: the limit is %d", templateCount, cluster.MaxNamedRecordCount)
+	}
+	// The users go first, because a gateway's request to change them is refused.
+	if err := r.restoreUsers(users); err != nil {
+		return nil, err
+	}
+	return counts, r.sendConcurrently(requests)
+}
+
+// selectUsers never selects an existing user, so a restore can neither bring back an old password nor lock anybody out.
+// A missing user may have been revoked, so it is added only on request, or to a new cluster with just its first user.
+func selectUsers(state *cluster.State, metadata *protocol.StateDelta, isRequested bool) (users []*protocol.User, counts map[string]int) {
+	counts = map[string]int{"restored": 0, "existing": 0, "skipped": 0}
+	for _, user := range metadata.Users {
+		switch {
+		case state.Users[user.Name] != nil:
+			counts["existing"]++
+		case isRequested || state.ClusterID != metadata.ClusterId && len(state.Users) <= 1:
+			counts["restored"]++
+			users = append(users, user)
+		default:
+			counts["skipped"]++
+		}
+	}
+	return users, counts
+}
+
+func (r *request) restoreUsers(users []*protocol.User) error {
+	restoredCount := 0
+	for batch := range iterateBatches(users) {
+		changes := &protocol.UserChanges{Users: batch}
+		for _, user := range batch {
+			changes.ExpectedUsers = append(changes.ExpectedUsers, &protocol.User{Name: user.Name})
+		}
+		if _, err := r.catalog.SendAdminRequest(r.GetDeadline(), &protocol.AdminRequest{Operation: &protocol.AdminRequest_ChangeUsers{ChangeUsers: changes}}); err != nil {
+			failure := rest.ToError(err)
+			return rest.NewError(failure.Status, failure.Type, "%s; %d of %d users and no index were restored, so repeat the request with [include_users]",
+				failure.Reason, restoredCount, len(users))
+		}
+		restoredCount += len(batch)
+	}
+	return nil
+}

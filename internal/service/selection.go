@@ -1,0 +1,54 @@
+package service
+
+import (
+	"slices"
+	"strings"
+
+	"syncset/internal/core/access"
+	"syncset/internal/core/protocol"
+)
+
+// SelectByName returns the records that match terms: names, patterns and -exclusions. Without terms it returns
+// all. missingName is the first name that no record has.
+func SelectByName[Record any](records []Record, getName func(Record) string, terms []string) (selected []Record, missingName string) {
+	for _, term := range terms {
+		name := strings.TrimPrefix(term, "-")
+		if missingName == "" && !IsNamePattern(name) && !slices.ContainsFunc(records, func(record Record) bool { return getName(record) == name }) {
+			missingName = name
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(records), func(record Record) bool {
+		isSelected := len(terms) == 0 || strings.HasPrefix(terms[0], "-")
+		for _, term := range terms {
+			if pattern, isExclusion := strings.CutPrefix(term, "-"); pattern == "_all" || access.MatchPattern(pattern, getName(record)) {
+				isSelected = !isExclusion
+			}
+		}
+		return !isSelected
+	}), missingName
+}
+
+// IsNamePattern reports whether term can match more than one name.
+func IsNamePattern(term string) bool {
+	return term == "_all" || strings.Contains(term, "*")
+}
+
+// SelectIndices is SelectByName for the indices that are not being deleted, in name order.
+func SelectIndices(indices map[string]*protocol.Index, terms []string) (selected []*protocol.Index, missingName string) {
+	for _, index := range indices {
+		if index.Deletion == nil {
+			selected = append(selected, index)
+		}
+	}
+	slices.SortFunc(selected, func(a, b *protocol.Index) int { return strings.Compare(a.Name, b.Name) })
+	return SelectByName(selected, (*protocol.Index).GetName, terms)
+}
+
+// BuildTask returns the task that makes the nodes upload the shards of a started snapshot.
+func (s *Snapshot) BuildTask() *protocol.SnapshotTask {
+	task := &protocol.SnapshotTask{SnapshotId: s.ID, SnapshotName: s.Name, StartTimeMs: s.StartTime.UnixMilli(), ParentIds: map[string]string{}}
+	for _, index := range s.Indices {
+		task.ParentIds[index.UUID] = index.ParentID
+	}
+	return task
+}
