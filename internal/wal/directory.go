@@ -65,7 +65,16 @@ func (d directory) listGenerations(suffix string) ([]uint64, error) {
 }
 
 func (d directory) removeFile(generation uint64, suffix string) error {
-	if err := d.fileSystem.Remove(d.getPath(generation, suffix)); !errors.Is(err, fs.ErrNotExist) {
+	return d.removePath(d.getPath(generation, suffix))
+}
+
+// removeTemporaryFile removes what an interrupted replaceFile has left, which can hold a whole segment.
+func (d directory) removeTemporaryFile() error {
+	return d.removePath(d.fileSystem.PathJoin(d.path, temporaryName))
+}
+
+func (d directory) removePath(path string) error {
+	if err := d.fileSystem.Remove(path); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil

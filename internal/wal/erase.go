@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -32,7 +33,8 @@ func (l *Log) EraseHistory(ctx context.Context) error {
 		if !l.isErasureRequested {
 			lastSequenceNumber = min(lastSequenceNumber, l.erasedSequenceNumber)
 		}
-		isDone, err := len(l.segments) > 0 && l.segments[0].getSequenceNumber() > lastSequenceNumber, l.failure
+		isDone := len(l.segments) > 0 && cmp.Or(l.trimmingSequenceNumber, l.segments[0].getSequenceNumber()) > lastSequenceNumber
+		err := l.failure
 		if l.isDiskFull {
 			err = errErasureWithoutSpace
 		}

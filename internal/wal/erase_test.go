@@ -3,13 +3,16 @@ package wal
 import (
 	"bytes"
 	"context"
+	"errors"
 	"io"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"syncset/internal/testutil"
 )
@@ -35,6 +38,37 @@ func TestEraseHistoryLeavesOnlyUnflushedEntries(t *testing.T) {
 		}
 	}
 	openFixture(t, newTestOptions(fileSystem), flushedSeqNos{1: nextSeqNo - 1}).requireRecovered(2, unflushed, false)
+}
+
+func TestEraseHistoryReportsAFailedRemoval(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var lastPath atomic.Value
+		fileSystem := vfs.NewMem()
+		f := openFixture(t, newTestOptions(errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind != errorfs.OpRemove || operation.Path != lastPath.Load() {
+				return nil
+			}
+			time.Sleep(time.Second)
+			return syscall.EIO
+		}))), nil)
+		f.appendFlushedSegments(1, 1, 1)
+		synctest.Wait()
+		paths := listFiles(t, fileSystem, segmentSuffix)
+		lastPath.Store(paths[len(paths)-1])
+		if err := f.EraseHistory(t.Context()); !errors.Is(err, syscall.EIO) {
+			t.Errorf("EraseHistory returned %v, expected EIO", err)
+		}
+	})
+}
+
+func TestOpenRemovesAnInterruptedReplacement(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	logDirectory, path := directory{fileSystem, "/log"}, "/log/"+temporaryName
+	testutil.RequireNoError(t, errors.Join(logDirectory.createDirectory(), logDirectory.writeFile(path, []byte("deleted document"))))
+	openFixture(t, newTestOptions(fileSystem), nil)
+	if _, err := fileSystem.Stat(path); err == nil {
+		t.Errorf("%s still exists", path)
+	}
 }
 
 func TestEraseHistoryDoesNotWaitForSegmentsOfALaterCall(t *testing.T) {

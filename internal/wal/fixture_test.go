@@ -51,6 +51,9 @@ func openFixture(t testing.TB, options Options, flushed flushedSeqNos) *fixture 
 	if f.Log, f.recovered, err = Open(options, flushed); err != nil {
 		t.Fatal(err)
 	}
+	if err := f.RecordSegmentRange(); err != nil && !isNoSpaceError(err) {
+		t.Fatal(err)
+	}
 	f.closeLog = sync.OnceValue(f.Close)
 	t.Cleanup(func() { _ = f.closeLog() })
 	return f

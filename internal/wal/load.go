@@ -27,31 +27,36 @@ func (l *loadedLog) addGap() {
 }
 
 // loadLog indexes all segments. It scans only those without a usable index file.
-func (d directory) loadLog(flushed map[protocol.CopyID]uint64) (*loadedLog, error) {
+func (d directory) loadLog(flushed map[protocol.CopyID]uint64, required segmentRange) (*loadedLog, error) {
 	generations, err := d.listGenerations(segmentSuffix)
 	if err != nil {
 		return nil, err
 	}
-	if generations, err = d.removeEmptySegments(generations); err != nil {
+	if generations, err = d.removeEmptySegments(generations, required); err != nil {
 		return nil, err
 	}
 	loaded := &loadedLog{shards: map[protocol.CopyID]protocol.ShardID{}}
+	var lastSequenceNumber uint64
 	for index, generation := range generations {
-		if index > 0 && generation>>32 != generations[index-1]>>32+1 {
+		if index > 0 && generation>>32 != lastSequenceNumber+1 || index == 0 && !required.isEmpty() && generation>>32 > required.first {
 			loaded.addGap()
 		}
+		lastSequenceNumber = generation >> 32
 		if err := d.loadSegment(loaded, generation, index == len(generations)-1, flushed); err != nil {
 			return nil, err
 		}
+	}
+	if !required.isEmpty() && lastSequenceNumber < required.last {
+		loaded.addGap()
 	}
 	delete(loaded.shards, paddingCopyID)
 	return loaded, nil
 }
 
 // removeEmptySegments removes the trailing segments that were prepared and never written. One segment
-// always remains, so that a log without any is known to be lost.
-func (d directory) removeEmptySegments(generations []uint64) ([]uint64, error) {
-	for ; len(generations) > 1; generations = generations[:len(generations)-1] {
+// remains, so that a log without any is known to be lost, unless required shows that this one has lost its records.
+func (d directory) removeEmptySegments(generations []uint64, required segmentRange) ([]uint64, error) {
+	for ; len(generations) > 1 || len(generations) == 1 && !required.isEmpty(); generations = generations[:len(generations)-1] {
 		newest := generations[len(generations)-1]
 		if _, err := d.readSummary(newest); err == nil {
 			break

@@ -85,6 +85,7 @@ type copyState struct {
 type Log struct {
 	options   Options
 	directory directory
+	rangeFile rangeFile
 
 	writerWakeup, maintenanceWakeup chan struct{}
 	writerDone, maintenanceDone     chan struct{}
@@ -122,8 +123,10 @@ type Log struct {
 	// Segments through erasedSequenceNumber are deleted as soon as possible, and never recycled.
 	erasedSequenceNumber uint64
 	isErasureRequested   bool
-	isClosing            bool
-	failure              error
+	// trimmingSequenceNumber is that of a segment that has left segments, while its file still exists. Otherwise it is zero.
+	trimmingSequenceNumber uint64
+	isClosing              bool
+	failure                error
 }
 
 // Append replaces the copy's entries from entries[0].SeqNo on with entries, which must be
@@ -187,7 +190,7 @@ func (l *Log) MarkFlushed(flushed map[protocol.CopyID]uint64) {
 	sendWakeup(l.maintenanceWakeup)
 }
 
-// DropCopy discards the copy's entries. The drop becomes durable with the next batch.
+// DropCopy discards the copy's entries. It never blocks, and the drop soon becomes durable.
 func (l *Log) DropCopy(copyID protocol.CopyID) {
 	l.mutex.Lock()
 	if l.copies[copyID] != nil {
@@ -195,6 +198,7 @@ func (l *Log) DropCopy(copyID protocol.CopyID) {
 		l.bufferRecord(recordHeader{kind: kindDrop, copyID: copyID}, nil)
 	}
 	l.mutex.Unlock()
+	sendWakeup(l.writerWakeup)
 	sendWakeup(l.maintenanceWakeup)
 }
 
@@ -237,7 +241,9 @@ func (l *Log) closeFiles() error {
 		}
 	}
 	l.active, l.spare = nil, nil
-	return err
+	l.rangeFile.mutex.Lock()
+	defer l.rangeFile.mutex.Unlock()
+	return errors.Join(err, l.rangeFile.closeFile())
 }
 
 // reportFailure stops the log. A failed fsync is never retried, because the kernel may have

@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -52,8 +51,11 @@ func (l *Log) runMaintenanceStep() (time.Duration, error) {
 		}
 	}
 	l.startErasure()
+	if err := l.removeDamagedFiles(); err != nil {
+		return 0, err
+	}
 	delay, err := l.trimOldestSegment()
-	if err = errors.Join(err, l.removeDamagedFiles()); err != nil {
+	if err != nil {
 		return 0, err
 	}
 	if err = l.createSpareIfNeeded(pauseZeroing); isNoSpaceError(err) {

@@ -48,7 +48,7 @@ func Open(options Options, flushed map[protocol.CopyID]uint64) (*Log, map[protoc
 		appendedRecordCount: 1,
 		syncedRecordCount:   1,
 	}
-	log.spareChanged.L = &log.mutex
+	log.spareChanged.L, log.rangeFile.directory = &log.mutex, log.directory
 	recovered, err := log.recoverCopies(flushed)
 	if err != nil {
 		_ = log.closeFiles()
@@ -68,11 +68,15 @@ func (l *Log) recoverCopies(flushed map[protocol.CopyID]uint64) (map[protocol.Co
 	if err := l.directory.createDirectory(); err != nil {
 		return nil, err
 	}
-	loaded, err := l.directory.loadLog(flushed)
+	if err := errors.Join(l.rangeFile.loadRange(), l.directory.removeTemporaryFile()); err != nil {
+		return nil, err
+	}
+	loaded, err := l.directory.loadLog(flushed, l.rangeFile.current)
 	if err != nil {
 		return nil, err
 	}
-	if l.segments = loaded.segments; len(l.segments) > 0 {
+	l.segments, l.retention.lastSequenceNumber = loaded.segments, l.rangeFile.current.last
+	if len(l.segments) > 0 {
 		l.retention.lastSequenceNumber = l.segments[len(l.segments)-1].getSequenceNumber()
 	}
 	if loaded.hasGap {
@@ -102,6 +106,13 @@ func (l *Log) recoverCopies(flushed map[protocol.CopyID]uint64) (map[protocol.Co
 		}
 	}
 	if l.retention.damagedFileIDs, err = l.directory.listGenerations(damagedSuffix); err != nil {
+		return nil, err
+	}
+	present := segmentRange{first: l.retention.lastSequenceNumber + 1, last: l.retention.lastSequenceNumber}
+	if len(l.segments) > 0 {
+		present.first = l.segments[0].getSequenceNumber()
+	}
+	if err := l.rangeFile.updateRange(func(r *segmentRange) { *r = present }); err != nil {
 		return nil, err
 	}
 	if err := l.directory.removeObsoleteFiles(l.segments); err != nil || len(l.segments) > 0 {

@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"errors"
 	"maps"
 	"math"
 	"slices"
@@ -77,18 +78,40 @@ func (l *Log) trimOldestSegment() (time.Duration, error) {
 		l.mutex.Unlock()
 		return l.releaseBlockedSegment(oldest, blockingCopies)
 	}
-	l.segments = slices.Delete(l.segments, 0, 1)
+	l.segments, l.trimmingSequenceNumber = slices.Delete(l.segments, 0, 1), oldest.getSequenceNumber()
 	// The last segment file is never removed: see removeEmptySegments.
-	isRecycled := l.spare == nil && (oldest.fileSize >= l.retention.nextSegmentSize && !l.isErased(oldest) || len(l.segments) == 0)
+	isErased := l.isErased(oldest)
+	isRecycled := l.spare == nil && (oldest.fileSize >= l.retention.nextSegmentSize && !isErased || len(l.segments) == 0)
 	l.mutex.Unlock()
+	if err := l.discardSegment(oldest, isRecycled, isErased); err != nil {
+		return 0, err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.trimmingSequenceNumber = 0
+	return 0, nil
+}
+
+// discardSegment removes the file of the oldest segment, or makes it the spare.
+func (l *Log) discardSegment(oldest *segment, isRecycled, isErased bool) error {
+	if err := l.rangeFile.updateRange(func(r *segmentRange) { r.first = oldest.getSequenceNumber() + 1 }); err != nil {
+		return err
+	}
 	if !isRecycled {
-		return 0, l.directory.removeSegment(oldest.generation)
+		return l.directory.removeSegment(oldest.generation)
 	}
 	spare, err := l.directory.recycleSegment(oldest, l.getNextGeneration())
-	if err == nil {
-		l.publishSpare(spare)
+	if err != nil {
+		return err
 	}
-	return 0, err
+	if isErased {
+		spare.capacity = 0 // growFile then overwrites the old records with zeros.
+		if err := spare.growFile(int(oldest.fileSize), nil); err != nil {
+			return errors.Join(err, spare.file.Close())
+		}
+	}
+	l.publishSpare(spare)
+	return nil
 }
 
 // getExpiryDelay returns how long the oldest segment is still retained. It requires l.mutex.

@@ -106,6 +106,11 @@ func (l *Log) writeRecords(records []byte, endOffset int) (int, error) {
 	if err := l.active.appendDurably(records[:size]); err != nil {
 		return 0, err
 	}
+	if startOffset == 0 {
+		if err := l.rangeFile.updateRange(func(r *segmentRange) { r.last = target.getSequenceNumber() }); err != nil {
+			return 0, err
+		}
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for offset := 0; offset < size; {
