@@ -22,6 +22,8 @@ const (
 	stateRecordName = "cluster-state"
 	// stateSaveInterval keeps the saving of a large state out of the failover that changed it.
 	stateSaveInterval = time.Second
+	// versionLogRange is the format_version from which a node records the range of its log segments.
+	versionLogRange = cluster.Version3
 )
 
 // stateStore keeps a recent cluster state in the data directory. See cluster.State.NeedsSaving.
@@ -79,7 +81,24 @@ func (s *storage) prepareForState(state *cluster.State, isFull bool) error {
 	if err := s.directory.raiseFormatVersion(state.RequiredVersion); err != nil {
 		return err
 	}
+	if err := s.recordLogRange(state); err != nil {
+		return err
+	}
 	return s.acceptState(state, isFull)
+}
+
+// recordLogRange follows raiseFormatVersion, after which no release that would leave the range outdated can open the
+// directory. On a full disk it tries again with the next state.
+func (s *storage) recordLogRange(state *cluster.State) error {
+	if state.RequiredVersion < versionLogRange || s.isLogRangeRecorded.Load() {
+		return nil
+	}
+	err := s.log.RecordSegmentRange()
+	s.isLogRangeRecorded.Store(err == nil)
+	if errors.Is(err, syscall.ENOSPC) {
+		return nil
+	}
+	return err
 }
 
 // acceptState checks state against the node's data, and saves it if that cannot wait.

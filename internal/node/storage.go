@@ -37,6 +37,8 @@ type storage struct {
 	savedStates *stateStore
 	// acceptedState may be ahead of the published state while it is being saved.
 	acceptedState atomic.Pointer[cluster.State]
+	// isLogRangeRecorded keeps later states from waiting for the log's disk.
+	isLogRangeRecorded atomic.Bool
 	// initialCopies are those on the disk when the process started.
 	initialCopies []*protocol.CopyReport
 
@@ -135,9 +137,13 @@ func (s *storage) recoverCopies() ([]replication.RecoveredCopy, error) {
 		if loggedCopy.IsDamaged {
 			logDamagedIDs = append(logDamagedIDs, id)
 		}
-		if _, isStored := flushed[id]; !isStored {
+		if _, isStored := flushed[id]; isStored {
+			continue
+		}
+		stored = append(stored, engine.StoredCopy{Shard: loggedCopy.Shard, Copy: id})
+		// The engine must not learn of a remainder, or the next start would take it for a copy that has lost entries.
+		if !loggedCopy.IsDamaged {
 			s.engine.CreateCopy(loggedCopy.Shard, id)
-			stored = append(stored, engine.StoredCopy{Shard: loggedCopy.Shard, Copy: id})
 		}
 	}
 	recovered := make([]replication.RecoveredCopy, len(stored))

@@ -53,13 +53,17 @@ func (l *Log) RecordSegmentRange() error {
 	}
 	parent := directory{f.directory.fileSystem, f.directory.fileSystem.PathDir(f.directory.path)}
 	if err := errors.Join(f.writeRange(), parent.syncDirectory()); err != nil {
-		return errors.Join(err, f.closeFile())
+		return errors.Join(err, f.closeFile(), f.directory.removePath(f.getPath()))
 	}
 	return nil
 }
 
+func (f *rangeFile) getPath() string {
+	return f.directory.path + rangeSuffix
+}
+
 func (f *rangeFile) openFile() (err error) {
-	f.file, err = f.directory.fileSystem.OpenReadWrite(f.directory.path+rangeSuffix, writeCategory)
+	f.file, err = f.directory.fileSystem.OpenReadWrite(f.getPath(), writeCategory)
 	return err
 }
 
@@ -74,7 +78,7 @@ func (f *rangeFile) closeFile() error {
 
 // loadRange reads an existing file. A corrupt one says nothing about the segments, so its range is empty.
 func (f *rangeFile) loadRange() error {
-	if _, err := f.directory.fileSystem.Stat(f.directory.path + rangeSuffix); errors.Is(err, fs.ErrNotExist) {
+	if _, err := f.directory.fileSystem.Stat(f.getPath()); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
 	if err := f.openFile(); err != nil {

@@ -40,14 +40,15 @@ var errConfigurationChanged = errors.New("the shard's configuration changed duri
 type copyOperation struct {
 	write protocol.Write
 	query func(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64) (service.Checksum, error)
-	// finishNode, if set, runs after all shards, once for each node on which a query succeeded.
-	finishNode func(ctx context.Context, node protocol.NodeID) error
+	// finish, if set, runs after all shards.
+	finish func(ctx context.Context, results []*shardResult)
 }
 
 type shardResult struct {
 	Index           string         `json:"index"`
 	Shard           uint32         `json:"shard"`
 	Copies          []copyChecksum `json:"copies"`
+	shardID         protocol.ShardID
 	err             error
 	targetCopyCount int
 }
@@ -56,6 +57,9 @@ type copyChecksum struct {
 	Node string `json:"node"`
 	service.Checksum
 	nodeID protocol.NodeID
+	copyID protocol.CopyID
+	// seqNo is that of the operation's entry.
+	seqNo uint64
 }
 
 // runOnAllCopies executes operation in each shard of the call's indices.
@@ -83,7 +87,7 @@ func (h *handlers) runOnAllCopies(call *rest.Call, operation copyOperation) ([]*
 	group.SetLimit(concurrentShardsPerNode * max(1, len(getLiveNodes(state))))
 	for _, index := range indices {
 		for number, shard := range catalog.IterateShards(state, index) {
-			result := &shardResult{Index: index.Name, Shard: number, err: errConfigurationChanged, targetCopyCount: int(shard.TargetCopyCount)}
+			result := &shardResult{Index: index.Name, Shard: number, shardID: shard.Id, err: errConfigurationChanged, targetCopyCount: int(shard.TargetCopyCount)}
 			results = append(results, result)
 			group.Go(func() error {
 				for attempt := 0; attempt < maxAttemptCount && errors.Is(result.err, errConfigurationChanged); attempt++ {
@@ -94,41 +98,10 @@ func (h *handlers) runOnAllCopies(call *rest.Call, operation copyOperation) ([]*
 		}
 	}
 	_ = group.Wait()
-	if operation.finishNode != nil {
-		h.finishNodes(ctx, results, operation.finishNode)
+	if operation.finish != nil {
+		operation.finish(ctx, results)
 	}
 	return results, nil
-}
-
-// finishNodes calls finishNode for the nodes in results, concurrently. A failure applies to every copy on that node.
-func (h *handlers) finishNodes(ctx context.Context, results []*shardResult, finishNode func(context.Context, protocol.NodeID) error) {
-	var calls sync.WaitGroup
-	failures := map[protocol.NodeID]*error{}
-	for _, result := range results {
-		for _, member := range result.Copies {
-			if failures[member.nodeID] != nil {
-				continue
-			}
-			failure := new(error)
-			failures[member.nodeID] = failure
-			calls.Go(func() {
-				ctx, cancel := context.WithTimeout(ctx, queryTimeout)
-				defer cancel()
-				go h.cancelOnState(ctx, cancel, func(state *cluster.State) bool { return !state.IsNodeAlive(member.nodeID) })
-				*failure = retryQuery(ctx, func() error { return finishNode(ctx, member.nodeID) })
-			})
-		}
-	}
-	calls.Wait()
-	for _, result := range results {
-		result.Copies = slices.DeleteFunc(result.Copies, func(member copyChecksum) bool {
-			err := *failures[member.nodeID]
-			if err != nil {
-				result.err = errors.Join(result.err, fmt.Errorf("node %s: %w", member.Node, err))
-			}
-			return err != nil
-		})
-	}
 }
 
 // runOnShard logs the operation and collects each member's result. It returns nothing
@@ -169,7 +142,7 @@ func (h *handlers) runOnShard(ctx context.Context, id protocol.ShardID, operatio
 			}); err != nil {
 				failures[i] = fmt.Errorf("node %s: %w", name, err)
 			} else {
-				checksums[i] = copyChecksum{name, checksum, member.NodeId}
+				checksums[i] = copyChecksum{name, checksum, member.NodeId, member.Id, result.SeqNo}
 			}
 		})
 	}

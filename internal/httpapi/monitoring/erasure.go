@@ -1,0 +1,139 @@
+package monitoring
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+	"syncset/internal/service"
+	"syncset/internal/timeutil"
+)
+
+// staleCopyTimeout bounds the wait for a node to drop a copy that its shard no longer lists.
+const staleCopyTimeout = 5 * time.Second
+
+var (
+	errNodeDown    = errors.New("it is down, and its disk may hold deleted documents; start it, or run `syncset remove-node` and wipe its disk")
+	errCopiesMoved = errors.New("it received a copy during the erasure; repeat the request")
+)
+
+// nodeErasure removes deleted documents from the rest of one node, after a force merge of the in-sync copies. Any
+// node may have held a copy once, and nothing records which, so every node needs one.
+type nodeErasure struct {
+	*handlers
+	node *protocol.Node
+	// mergeSeqNos has the entry of each shard's force merge. mergedCopies are those on node that have executed it.
+	mergeSeqNos  map[protocol.ShardID]uint64
+	mergedCopies map[protocol.CopyID]bool
+	err          error
+}
+
+// eraseNodes returns the error of each node that failed. It omits replaced nodes, whose disks are lost.
+func (h *handlers) eraseNodes(ctx context.Context, results []*shardResult) map[protocol.NodeID]error {
+	mergeSeqNos, erasures := map[protocol.ShardID]uint64{}, map[protocol.NodeID]*nodeErasure{}
+	for id, node := range h.catalog.GetState().Nodes {
+		if !node.IsReplaced {
+			erasures[id] = &nodeErasure{handlers: h, node: node, mergeSeqNos: mergeSeqNos, mergedCopies: map[protocol.CopyID]bool{}}
+		}
+	}
+	for _, result := range results {
+		for _, member := range result.Copies {
+			if erasure := erasures[member.nodeID]; erasure != nil && result.err == nil {
+				mergeSeqNos[result.shardID], erasure.mergedCopies[member.copyID] = member.seqNo, true
+			}
+		}
+	}
+	// A new copy can catch up from a log that is not erased yet, so the last step starts after all erasures.
+	for _, step := range []func(*nodeErasure, context.Context) error{(*nodeErasure).eraseNode, (*nodeErasure).checkNoCopyArrived} {
+		var steps sync.WaitGroup
+		for _, erasure := range erasures {
+			steps.Go(func() { erasure.runStep(ctx, step) })
+		}
+		steps.Wait()
+	}
+	failures := map[protocol.NodeID]error{}
+	for id, erasure := range erasures {
+		if erasure.err != nil {
+			failures[id] = fmt.Errorf("node %s: %w", erasure.node.Name, erasure.err)
+		}
+	}
+	return failures
+}
+
+// runStep does nothing after a failed step.
+func (e *nodeErasure) runStep(ctx context.Context, step func(*nodeErasure, context.Context) error) {
+	isDown := func(state *cluster.State) bool { return !state.IsNodeAlive(e.node.Id) }
+	if e.err == nil && isDown(e.catalog.GetState()) {
+		e.err = errNodeDown
+	}
+	if e.err != nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	go e.cancelOnState(ctx, cancel, isDown)
+	e.err = step(e, ctx)
+}
+
+func (e *nodeErasure) eraseNode(ctx context.Context) error {
+	for deadline := time.Now().Add(staleCopyTimeout); ; {
+		err := e.mergeStaleCopies(ctx)
+		if err == nil {
+			return retryQuery(ctx, func() error { return e.catalog.EraseLog(ctx, e.node.Id) })
+		}
+		if time.Now().After(deadline) || !timeutil.SleepFor(ctx, retryInterval) {
+			return err
+		}
+	}
+}
+
+// mergeStaleCopies waits for the copies that are catching up. It fails while the node has an unlisted copy.
+func (e *nodeErasure) mergeStaleCopies(ctx context.Context) error {
+	staleCopies, err := e.listStaleCopies(ctx)
+	for _, stale := range staleCopies {
+		switch shard := e.catalog.GetState().GetShard(stale.Shard); {
+		case shard.IsCopyKept(stale.Copy):
+			return fmt.Errorf("it keeps copy %d of shard id %d from before an accepted data loss; run `syncset discard-kept-copies`", stale.Copy, stale.Shard)
+		case shard.FindCopy(stale.Copy) == nil:
+			return fmt.Errorf("it still has copy %d of shard id %d, which is no longer listed; repeat the request once the cluster is green", stale.Copy, stale.Shard)
+		}
+		if err := e.catalog.WaitForForceMerge(ctx, e.node.Id, stale.Copy, e.mergeSeqNos[stale.Shard]); err != nil {
+			return fmt.Errorf("copy %d of shard id %d is catching up: %w", stale.Copy, stale.Shard, err)
+		}
+		e.mergedCopies[stale.Copy] = true
+	}
+	return err
+}
+
+func (e *nodeErasure) checkNoCopyArrived(ctx context.Context) error {
+	staleCopies, err := e.listStaleCopies(ctx)
+	for _, stale := range staleCopies {
+		if e.mergeSeqNos[stale.Shard] != 0 {
+			return errCopiesMoved
+		}
+	}
+	return err
+}
+
+// listStaleCopies returns the node's copies of deleted shards, and those of merged shards that have not executed the merge.
+func (e *nodeErasure) listStaleCopies(ctx context.Context) (staleCopies []service.CopyReport, _ error) {
+	var report *service.NodeReport
+	if err := retryQuery(ctx, func() (err error) {
+		report, err = e.catalog.GetNodeReport(ctx, e.node.Id)
+		return err
+	}); err != nil {
+		return nil, err
+	}
+	state := e.catalog.GetState()
+	for _, stored := range report.Copies {
+		isDeleted := state.GetShard(stored.Shard) == nil && state.HasIssuedCopy(stored.Shard, stored.Copy)
+		if isDeleted || e.mergeSeqNos[stored.Shard] != 0 && !e.mergedCopies[stored.Copy] {
+			staleCopies = append(staleCopies, stored)
+		}
+	}
+	return staleCopies, nil
+}
