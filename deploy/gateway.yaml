@@ -6,6 +6,6 @@ controllers:
   - controller4.db.example.net:9400
   - controller5.db.example.net:9400
 http-listen: 127.0.0.1:9200
-# From `syncset certs --gateway --hosts localhost,127.0.0.1`.
+# From `syncset certs --gateway --grant write:scans --hosts localhost,127.0.0.1`.
 tls-dir: /etc/syncset/gateway-tls
 log-format: json

@@ -7,7 +7,7 @@ all users (`ComputeUsersDigest`), on the node and inside every controller's Raft
 
 - **A fast hash for generated passwords.** bcrypt protects guessable passwords, and 130 random bits are not guessable. The prefix `ssk_` marks such a password, and the
   state holds SHA-256 of name and password. The client generates it, so a lost response to an API caller loses no secret. A wrong password still takes the throttled bcrypt path,
-  so timing does not reveal which users exist. Not built: more bcrypt threads (2,000 logins cost about 140 CPU-seconds), and sharing caches between nodes.
+  so timing does not reveal which users exist ([since reversed](revoked-logins.md)). Not built: more bcrypt threads (2,000 logins cost about 140 CPU-seconds), and sharing caches between nodes.
 - **`UserChanges`** carries up to 500 users and the records that it expects, instead of a digest of all. A test bounds one user's delta at 200 bytes and the snapshot at 100 bytes per user.
 - **Up to three old passwords**, not one. If the command's outcome is unknown, the operator repeats it, and a single slot would then drop the password that the fleet still uses.
 - **Unfamiliar credentials first refresh the state.** Otherwise a node that has not yet received an acknowledged change answers 401. Refreshes are shared, and a cached rejection causes none.

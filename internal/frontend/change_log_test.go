@@ -69,6 +69,7 @@ func TestChangeLogHasDetailsAndNoSecrets(t *testing.T) {
 		{"admin", "PUT /_syncset/users/app", `{"grants":["` + secret + `"]}`, `"status":400`},
 		{"admin", "PUT /_syncset/users/app?password=" + secret, "", `"status":400`},
 		{"admin", "PUT /_snapshot/backups", `{"type":"s3","settings":{"secret_key":"` + secret + `"}}`, `"status":400`},
+		{"admin", "POST /public/_bulk", strings.Repeat(`{"index":{"_id":"1","version":7,"version_type":"force"}}`+"\n{}\n", 2), `"status":200,"first_forced_document":"public/1"}`},
 		{"reader", "DELETE /public", "", `"status":403`},
 	} {
 		headers := buildAuthorization(test.user, testPassword)

@@ -160,8 +160,10 @@ func TestNodesAndControllersEnforceTheGrantsOfAGateway(t *testing.T) {
 				t.Errorf("isRelayed=%t: expected a %s to be executed on the index scans, and refused on private", isRelayed, name)
 			}
 		}
-		if defaultGateway.isExecuted("scans", protocol.Attempt{Writes: []protocol.Write{{Action: protocol.ActionForceMerge}}}, isRelayed) {
-			t.Errorf("isRelayed=%t: a force merge was executed without the role admin", isRelayed)
+		for _, write := range []protocol.Write{{Action: protocol.ActionForceMerge}, {Key: key, Source: []byte("{}"), Condition: protocol.ConditionForce}} {
+			if defaultGateway.isExecuted("scans", protocol.Attempt{Writes: []protocol.Write{write}}, isRelayed) {
+				t.Errorf("isRelayed=%t: %+v was executed without the role admin", isRelayed, write)
+			}
 		}
 	}
 

@@ -88,6 +88,9 @@ func (b *batch) ensureTarget(call *rest.Call, name string) (position int) {
 
 // authorize also admits two kinds of write from a client that lacks the route's role. Neither returns stored content.
 func (i *item) authorize(call *rest.Call, hasRole bool) *rest.Error {
+	if i.write.Condition == protocol.ConditionForce {
+		call.DescribeChange("first_forced_document", i.indexName+"/"+i.id)
+	}
 	if i.write.Condition == protocol.ConditionForce && call.Principal != nil && !call.Principal.IsAllowed(rest.RoleAdmin, i.indexName) {
 		return rest.NewError(http.StatusForbidden, "security_exception", "[version_type=force] requires role [%s] on [%s]", rest.RoleAdmin, i.indexName)
 	}

@@ -53,7 +53,7 @@ type Call struct {
 
 	// isAuthenticated is set once Options.Authenticate has admitted the request.
 	isAuthenticated  bool
-	changeAttributes []any
+	changeAttributes []slog.Attr
 
 	// startTime is when the body was complete, so a slow upload does not consume the timeout.
 	startTime      time.Time

@@ -1,11 +1,17 @@
 package rest
 
-import "slices"
+import (
+	"context"
+	"log/slog"
+	"slices"
+)
 
-// DescribeChange adds slog attributes, which must contain no secret, to the log line of an administrative
-// change. It also makes a request on a route of another role than RoleAdmin count as one.
-func (c *Call) DescribeChange(attributes ...any) {
-	c.changeAttributes = append(c.changeAttributes, attributes...)
+// DescribeChange adds an attribute, which must contain no secret, to the log line of an administrative change. The
+// first value of a key stays. It also makes a request on a route of another role than RoleAdmin count as a change.
+func (c *Call) DescribeChange(key string, value any) {
+	if !slices.ContainsFunc(c.changeAttributes, func(attribute slog.Attr) bool { return attribute.Key == key }) {
+		c.changeAttributes = append(c.changeAttributes, slog.Any(key, value))
+	}
 }
 
 // logChange logs a request that needs RoleAdmin and is not a read, whatever its result. It omits the body,
@@ -20,8 +26,8 @@ func (c *Call) logChange() {
 	for _, parameter := range c.parameters {
 		target, separator = target+separator+parameter.Name+"="+parameter.Value, "&"
 	}
-	c.Logger.Info("administrative change", slices.Concat([]any{
-		"user", c.GetUserName(), "remote_address", c.HTTP.RemoteAddr().String(), "route", c.Route.Name,
-		"method", getMethod(c.HTTP), "path", target, "status", c.HTTP.Response.StatusCode(),
-	}, c.changeAttributes)...)
+	c.Logger.LogAttrs(context.Background(), slog.LevelInfo, "administrative change", append([]slog.Attr{
+		slog.String("user", c.GetUserName()), slog.String("remote_address", c.HTTP.RemoteAddr().String()), slog.String("route", c.Route.Name),
+		slog.String("method", getMethod(c.HTTP)), slog.String("path", target), slog.Int("status", c.HTTP.Response.StatusCode()),
+	}, c.changeAttributes...)...)
 }
