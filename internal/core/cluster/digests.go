@@ -35,6 +35,21 @@ func (s *State) ComputeTemplatesDigest() []byte {
 	return hashFields(fields)
 }
 
+// VersionExpectedTemplateBodies adds AdminRequest.expected_template_body_digests.
+const VersionExpectedTemplateBodies = Version3
+
+// ExpectTemplate makes request conditional on template being the one that applies. It is nil if none does.
+func (s *State) ExpectTemplate(request *protocol.AdminRequest, template *protocol.Template) {
+	request.ExpectedTemplatesDigest = s.ComputeTemplatesDigest()
+	if template != nil && s.HasVersion(VersionExpectedTemplateBodies) {
+		request.ExpectedTemplateBodyDigests = map[string][]byte{template.Name: computeBodyDigest(template)}
+	}
+}
+
+func computeBodyDigest(template *protocol.Template) []byte {
+	return hashFields([]string{string(template.GetBody())})
+}
+
 func hashFields(fields []string) []byte {
 	digest := sha256.Sum256([]byte(strings.Join(fields, "")))
 	return digest[:]
@@ -46,6 +61,11 @@ func (s *State) checkExpectedDigests(request *protocol.AdminRequest) *protocol.C
 	}
 	if expected := request.GetExpectedTemplatesDigest(); len(expected) > 0 && !bytes.Equal(expected, s.ComputeTemplatesDigest()) {
 		return refuseConflict("the templates")
+	}
+	for name, expected := range request.GetExpectedTemplateBodyDigests() {
+		if s.HasVersion(VersionExpectedTemplateBodies) && !bytes.Equal(expected, computeBodyDigest(s.Templates[name])) {
+			return refuseConflict("the templates")
+		}
 	}
 	return nil
 }

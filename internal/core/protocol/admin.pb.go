@@ -113,8 +113,10 @@ type AdminRequest struct {
 	// If set, the request fails with ADMIN_ERROR_CONFLICT unless the users, or the templates, have this digest.
 	ExpectedUsersDigest     []byte `protobuf:"bytes,19,opt,name=expected_users_digest,json=expectedUsersDigest,proto3" json:"expected_users_digest,omitempty"`
 	ExpectedTemplatesDigest []byte `protobuf:"bytes,20,opt,name=expected_templates_digest,json=expectedTemplatesDigest,proto3" json:"expected_templates_digest,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Likewise, the SHA-256 of each named template's body. Needs cluster version 3.
+	ExpectedTemplateBodyDigests map[string][]byte `protobuf:"bytes,60,rep,name=expected_template_body_digests,json=expectedTemplateBodyDigests,proto3" json:"expected_template_body_digests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields               protoimpl.UnknownFields
+	sizeCache                   protoimpl.SizeCache
 }
 
 func (x *AdminRequest) Reset() {
@@ -394,6 +396,13 @@ func (x *AdminRequest) GetExpectedUsersDigest() []byte {
 func (x *AdminRequest) GetExpectedTemplatesDigest() []byte {
 	if x != nil {
 		return x.ExpectedTemplatesDigest
+	}
+	return nil
+}
+
+func (x *AdminRequest) GetExpectedTemplateBodyDigests() map[string][]byte {
+	if x != nil {
+		return x.ExpectedTemplateBodyDigests
 	}
 	return nil
 }
@@ -1830,7 +1839,7 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\asyncset\x1a\rsession.proto\x1a\vstate.proto\"\x8f\f\n" +
+	"\vadmin.proto\x12\asyncset\x1a\rsession.proto\x1a\vstate.proto\"\xdc\r\n" +
 	"\fAdminRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x123\n" +
@@ -1865,7 +1874,11 @@ const file_admin_proto_rawDesc = "" +
 	"\x0freport_restores\x186 \x01(\v2\x17.syncset.RestoreReportsH\x00R\x0ereportRestores\x12C\n" +
 	"\x11expected_settings\x18\x12 \x01(\v2\x16.syncset.IndexSettingsR\x10expectedSettings\x122\n" +
 	"\x15expected_users_digest\x18\x13 \x01(\fR\x13expectedUsersDigest\x12:\n" +
-	"\x19expected_templates_digest\x18\x14 \x01(\fR\x17expectedTemplatesDigestB\v\n" +
+	"\x19expected_templates_digest\x18\x14 \x01(\fR\x17expectedTemplatesDigest\x12{\n" +
+	"\x1eexpected_template_body_digests\x18< \x03(\v26.syncset.AdminRequest.ExpectedTemplateBodyDigestsEntryR\x1bexpectedTemplateBodyDigests\x1aN\n" +
+	" ExpectedTemplateBodyDigestsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\v\n" +
 	"\toperation\"\x8d\x01\n" +
 	"\vUserChanges\x12#\n" +
 	"\x05users\x18\x01 \x03(\v2\r.syncset.UserR\x05users\x12#\n" +
@@ -1998,7 +2011,7 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_admin_proto_goTypes = []any{
 	(AdminError)(0),            // 0: syncset.AdminError
 	(*AdminRequest)(nil),       // 1: syncset.AdminRequest
@@ -2019,27 +2032,28 @@ var file_admin_proto_goTypes = []any{
 	(*GatewayInfo)(nil),        // 16: syncset.GatewayInfo
 	(*ControlPlaneStatus)(nil), // 17: syncset.ControlPlaneStatus
 	(*AdminResponse)(nil),      // 18: syncset.AdminResponse
-	nil,                        // 19: syncset.ListingReport.BackupTimesMsEntry
-	nil,                        // 20: syncset.ClusterSettings.ValuesEntry
-	nil,                        // 21: syncset.ControlPlaneStatus.UnhealthyNodesEntry
-	nil,                        // 22: syncset.ControlPlaneStatus.NodeProblemsEntry
-	nil,                        // 23: syncset.ControlPlaneStatus.ClockSkewsMsEntry
-	(*Index)(nil),              // 24: syncset.Index
-	(*Template)(nil),           // 25: syncset.Template
-	(*User)(nil),               // 26: syncset.User
-	(*IndexSettings)(nil),      // 27: syncset.IndexSettings
-	(*Repository)(nil),         // 28: syncset.Repository
-	(*SnapshotTask)(nil),       // 29: syncset.SnapshotTask
-	(*MaintenanceJob)(nil),     // 30: syncset.MaintenanceJob
-	(*SnapshotPolicy)(nil),     // 31: syncset.SnapshotPolicy
-	(*NodeHealth)(nil),         // 32: syncset.NodeHealth
+	nil,                        // 19: syncset.AdminRequest.ExpectedTemplateBodyDigestsEntry
+	nil,                        // 20: syncset.ListingReport.BackupTimesMsEntry
+	nil,                        // 21: syncset.ClusterSettings.ValuesEntry
+	nil,                        // 22: syncset.ControlPlaneStatus.UnhealthyNodesEntry
+	nil,                        // 23: syncset.ControlPlaneStatus.NodeProblemsEntry
+	nil,                        // 24: syncset.ControlPlaneStatus.ClockSkewsMsEntry
+	(*Index)(nil),              // 25: syncset.Index
+	(*Template)(nil),           // 26: syncset.Template
+	(*User)(nil),               // 27: syncset.User
+	(*IndexSettings)(nil),      // 28: syncset.IndexSettings
+	(*Repository)(nil),         // 29: syncset.Repository
+	(*SnapshotTask)(nil),       // 30: syncset.SnapshotTask
+	(*MaintenanceJob)(nil),     // 31: syncset.MaintenanceJob
+	(*SnapshotPolicy)(nil),     // 32: syncset.SnapshotPolicy
+	(*NodeHealth)(nil),         // 33: syncset.NodeHealth
 }
 var file_admin_proto_depIdxs = []int32{
-	24, // 0: syncset.AdminRequest.create_index:type_name -> syncset.Index
-	24, // 1: syncset.AdminRequest.update_index:type_name -> syncset.Index
-	25, // 2: syncset.AdminRequest.put_template:type_name -> syncset.Template
+	25, // 0: syncset.AdminRequest.create_index:type_name -> syncset.Index
+	25, // 1: syncset.AdminRequest.update_index:type_name -> syncset.Index
+	26, // 2: syncset.AdminRequest.put_template:type_name -> syncset.Template
 	10, // 3: syncset.AdminRequest.put_cluster_settings:type_name -> syncset.ClusterSettings
-	26, // 4: syncset.AdminRequest.put_user:type_name -> syncset.User
+	27, // 4: syncset.AdminRequest.put_user:type_name -> syncset.User
 	11, // 5: syncset.AdminRequest.drain_node:type_name -> syncset.NodeDrain
 	12, // 6: syncset.AdminRequest.accept_data_loss:type_name -> syncset.DataLossAcceptance
 	13, // 7: syncset.AdminRequest.add_controller:type_name -> syncset.ControllerInfo
@@ -2049,39 +2063,40 @@ var file_admin_proto_depIdxs = []int32{
 	4,  // 11: syncset.AdminRequest.change_snapshots:type_name -> syncset.SnapshotChange
 	7,  // 12: syncset.AdminRequest.start_restore:type_name -> syncset.RestoreStart
 	8,  // 13: syncset.AdminRequest.report_restores:type_name -> syncset.RestoreReports
-	27, // 14: syncset.AdminRequest.expected_settings:type_name -> syncset.IndexSettings
-	26, // 15: syncset.UserChanges.users:type_name -> syncset.User
-	26, // 16: syncset.UserChanges.expected_users:type_name -> syncset.User
-	28, // 17: syncset.RepositoryChange.expected:type_name -> syncset.Repository
-	28, // 18: syncset.RepositoryChange.replacement:type_name -> syncset.Repository
-	28, // 19: syncset.SnapshotChange.repository:type_name -> syncset.Repository
-	29, // 20: syncset.SnapshotChange.start_task:type_name -> syncset.SnapshotTask
-	29, // 21: syncset.SnapshotChange.end_task:type_name -> syncset.SnapshotTask
-	29, // 22: syncset.SnapshotChange.report_failed_start:type_name -> syncset.SnapshotTask
-	5,  // 23: syncset.SnapshotChange.delete_snapshots:type_name -> syncset.SnapshotDeletion
-	6,  // 24: syncset.SnapshotChange.report_listing:type_name -> syncset.ListingReport
-	30, // 25: syncset.SnapshotChange.report_cleanup:type_name -> syncset.MaintenanceJob
-	31, // 26: syncset.SnapshotChange.put_policy:type_name -> syncset.SnapshotPolicy
-	30, // 27: syncset.ListingReport.result:type_name -> syncset.MaintenanceJob
-	19, // 28: syncset.ListingReport.backup_times_ms:type_name -> syncset.ListingReport.BackupTimesMsEntry
-	24, // 29: syncset.RestoreStart.indices:type_name -> syncset.Index
-	9,  // 30: syncset.RestoreReports.reports:type_name -> syncset.RestoreReport
-	20, // 31: syncset.ClusterSettings.values:type_name -> syncset.ClusterSettings.ValuesEntry
-	13, // 32: syncset.ControlPlaneStatus.controllers:type_name -> syncset.ControllerInfo
-	14, // 33: syncset.ControlPlaneStatus.waits:type_name -> syncset.ShardWait
-	15, // 34: syncset.ControlPlaneStatus.events:type_name -> syncset.ClusterEvent
-	21, // 35: syncset.ControlPlaneStatus.unhealthy_nodes:type_name -> syncset.ControlPlaneStatus.UnhealthyNodesEntry
-	22, // 36: syncset.ControlPlaneStatus.node_problems:type_name -> syncset.ControlPlaneStatus.NodeProblemsEntry
-	16, // 37: syncset.ControlPlaneStatus.gateways:type_name -> syncset.GatewayInfo
-	23, // 38: syncset.ControlPlaneStatus.clock_skews_ms:type_name -> syncset.ControlPlaneStatus.ClockSkewsMsEntry
-	0,  // 39: syncset.AdminResponse.error:type_name -> syncset.AdminError
-	17, // 40: syncset.AdminResponse.status:type_name -> syncset.ControlPlaneStatus
-	32, // 41: syncset.ControlPlaneStatus.UnhealthyNodesEntry.value:type_name -> syncset.NodeHealth
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	28, // 14: syncset.AdminRequest.expected_settings:type_name -> syncset.IndexSettings
+	19, // 15: syncset.AdminRequest.expected_template_body_digests:type_name -> syncset.AdminRequest.ExpectedTemplateBodyDigestsEntry
+	27, // 16: syncset.UserChanges.users:type_name -> syncset.User
+	27, // 17: syncset.UserChanges.expected_users:type_name -> syncset.User
+	29, // 18: syncset.RepositoryChange.expected:type_name -> syncset.Repository
+	29, // 19: syncset.RepositoryChange.replacement:type_name -> syncset.Repository
+	29, // 20: syncset.SnapshotChange.repository:type_name -> syncset.Repository
+	30, // 21: syncset.SnapshotChange.start_task:type_name -> syncset.SnapshotTask
+	30, // 22: syncset.SnapshotChange.end_task:type_name -> syncset.SnapshotTask
+	30, // 23: syncset.SnapshotChange.report_failed_start:type_name -> syncset.SnapshotTask
+	5,  // 24: syncset.SnapshotChange.delete_snapshots:type_name -> syncset.SnapshotDeletion
+	6,  // 25: syncset.SnapshotChange.report_listing:type_name -> syncset.ListingReport
+	31, // 26: syncset.SnapshotChange.report_cleanup:type_name -> syncset.MaintenanceJob
+	32, // 27: syncset.SnapshotChange.put_policy:type_name -> syncset.SnapshotPolicy
+	31, // 28: syncset.ListingReport.result:type_name -> syncset.MaintenanceJob
+	20, // 29: syncset.ListingReport.backup_times_ms:type_name -> syncset.ListingReport.BackupTimesMsEntry
+	25, // 30: syncset.RestoreStart.indices:type_name -> syncset.Index
+	9,  // 31: syncset.RestoreReports.reports:type_name -> syncset.RestoreReport
+	21, // 32: syncset.ClusterSettings.values:type_name -> syncset.ClusterSettings.ValuesEntry
+	13, // 33: syncset.ControlPlaneStatus.controllers:type_name -> syncset.ControllerInfo
+	14, // 34: syncset.ControlPlaneStatus.waits:type_name -> syncset.ShardWait
+	15, // 35: syncset.ControlPlaneStatus.events:type_name -> syncset.ClusterEvent
+	22, // 36: syncset.ControlPlaneStatus.unhealthy_nodes:type_name -> syncset.ControlPlaneStatus.UnhealthyNodesEntry
+	23, // 37: syncset.ControlPlaneStatus.node_problems:type_name -> syncset.ControlPlaneStatus.NodeProblemsEntry
+	16, // 38: syncset.ControlPlaneStatus.gateways:type_name -> syncset.GatewayInfo
+	24, // 39: syncset.ControlPlaneStatus.clock_skews_ms:type_name -> syncset.ControlPlaneStatus.ClockSkewsMsEntry
+	0,  // 40: syncset.AdminResponse.error:type_name -> syncset.AdminError
+	17, // 41: syncset.AdminResponse.status:type_name -> syncset.ControlPlaneStatus
+	33, // 42: syncset.ControlPlaneStatus.UnhealthyNodesEntry.value:type_name -> syncset.NodeHealth
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -2135,7 +2150,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

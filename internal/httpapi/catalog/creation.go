@@ -17,18 +17,24 @@ import (
 // SettingAutoCreateIndex is the cluster setting that says which indices a write may create.
 const SettingAutoCreateIndex = "action.auto_create_index"
 
-// CreateIndex creates an index from the template that matches name in state, and from overrides.
+// CreateIndex creates an index from overrides, and from the template that matches name when the creation commits.
 func (c *Catalog) CreateIndex(state *cluster.State, name string, overrides Definition, deadline time.Time) error {
-	index, err := buildIndex(state, name, overrides)
-	if err != nil {
-		return err
+	for ; time.Now().Before(deadline); state = c.GetState() {
+		index, err := buildIndex(state, name, overrides)
+		if err != nil {
+			return err
+		}
+		request := &protocol.AdminRequest{Operation: &protocol.AdminRequest_CreateIndex{CreateIndex: index}}
+		state.ExpectTemplate(request, findTemplate(state, name))
+		if _, err = c.SendAdminRequest(deadline, request); !IsRefusal(err, protocol.AdminError_ADMIN_ERROR_CONFLICT) {
+			return err
+		}
 	}
-	_, err = c.SendAdminRequest(deadline, &protocol.AdminRequest{Operation: &protocol.AdminRequest_CreateIndex{CreateIndex: index}})
-	return err
+	return rest.NewNoControlPlaneError("the timeout expired before index [%s] was created; this change was not applied", name)
 }
 
 func buildIndex(state *cluster.State, name string, overrides Definition) (*protocol.Index, error) {
-	definition, err := getTemplateDefinition(state, name)
+	definition, err := ParseDefinition(jsonvalue.View(findTemplate(state, name).GetBody()).Get("template"))
 	if err != nil {
 		return nil, err
 	}
@@ -73,7 +79,8 @@ func (c *Catalog) EnsureIndex(name string, deadline time.Time) (*protocol.Index,
 		if index := c.GetState().Indices[name]; index != nil {
 			return index, nil
 		}
-		if result.Err != nil && rest.ToError(result.Err).Status < http.StatusInternalServerError {
+		// An index that another request created may already be deleted again.
+		if result.Err != nil && !IsRefusal(result.Err, protocol.AdminError_ADMIN_ERROR_ALREADY_EXISTS) && rest.ToError(result.Err).Status < http.StatusInternalServerError {
 			return nil, result.Err
 		}
 	case <-time.After(time.Until(deadline)):
@@ -105,14 +112,13 @@ func ValidateAutoCreateRule(rule string) error {
 	return nil
 }
 
-// getTemplateDefinition uses the matching template with the highest priority, then the lowest name.
-func getTemplateDefinition(state *cluster.State, indexName string) (Definition, error) {
-	var best *protocol.Template
+// findTemplate returns the matching template with the highest priority, then the lowest name, or nil.
+func findTemplate(state *cluster.State, indexName string) (best *protocol.Template) {
 	for _, template := range state.Templates {
 		isMatch := slices.ContainsFunc(template.IndexPatterns, func(pattern string) bool { return MatchPattern(pattern, indexName) })
 		if isMatch && (best == nil || template.Priority > best.Priority || (template.Priority == best.Priority && template.Name < best.Name)) {
 			best = template
 		}
 	}
-	return ParseDefinition(jsonvalue.View(best.GetBody()).Get("template"))
+	return best
 }

@@ -38,6 +38,11 @@ func AllowsMissingIndices(call *rest.Call) bool {
 	return expression == "" || strings.Contains(expression, "*") || strings.Contains(expression, "_all") || call.GetBool("ignore_unavailable", false)
 }
 
+// RequiresIndex reports whether the call's index expression fails if the index with this name is missing.
+func RequiresIndex(call *rest.Call, name string) bool {
+	return slices.Contains(rest.SplitList(call.GetVariable("index")), name) && !call.GetBool("ignore_unavailable", false)
+}
+
 // ExpandIndices returns the indices, sorted by name, of the call's {index} variable: a
 // comma-separated list of names, patterns and -exclusions. Without the variable, it returns all indices.
 //

@@ -1,6 +1,7 @@
 package documents
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -32,6 +33,13 @@ func (h *handlers) searchIndices(call *rest.Call, s *search, isListConfirmed boo
 	state, indices, err := h.catalog.ResolveIndices(call)
 	if err != nil {
 		return searchResult{}, err
+	}
+	for _, index := range indices {
+		// A pattern matches nothing in a deleted index. A name must not get that empty result in place of a 404.
+		if index.Deletion != nil && catalog.RequiresIndex(call, index.Name) {
+			_, err := h.catalog.RefreshAfterDeletion(index.Name, call.GetDeadline())
+			return searchResult{}, cmp.Or(err, errIndicesChanged)
+		}
 	}
 	reads, err := h.planCallReads(call, s, state, indices)
 	if err != nil {
