@@ -44,3 +44,11 @@ func (c *Catalog) ConfirmIndexList(deadline time.Time) (*cluster.State, error) {
 	}
 	return c.GetState(), nil
 }
+
+// ConfirmIndices is ConfirmIndexList for an answer that no shard verifies. While the control plane answers promptly,
+// GetState then also includes every earlier deletion.
+func (c *Catalog) ConfirmIndices(deadline time.Time) error {
+	c.TryRefreshState()
+	_, err := c.ConfirmIndexList(deadline)
+	return err
+}

@@ -103,7 +103,7 @@ func (i *item) authorize(call *rest.Call, hasRole bool) *rest.Error {
 }
 
 func (h *handlers) resolveTargets(targets []target, deadline time.Time) {
-	var confirmIndexList func() error
+	var confirmIndices func() error
 	for i := range targets {
 		target := &targets[i]
 		if !target.isUsed {
@@ -112,13 +112,10 @@ func (h *handlers) resolveTargets(targets []target, deadline time.Time) {
 		target.index = h.catalog.GetOpenIndex(target.name)
 		if target.lacksRouting && target.index.GetSettings().GetIsRoutingRequired() {
 			// No shard will see such an item, so none would reveal that another index has taken the name.
-			if confirmIndexList == nil {
-				confirmIndexList = sync.OnceValue(func() error {
-					_, err := h.catalog.ConfirmIndexList(deadline)
-					return err
-				})
+			if confirmIndices == nil {
+				confirmIndices = sync.OnceValue(func() error { return h.catalog.ConfirmIndices(deadline) })
 			}
-			target.routingCheckError = confirmIndexList()
+			target.routingCheckError = confirmIndices()
 			target.index = h.catalog.GetOpenIndex(target.name)
 		}
 		if target.index == nil && target.createsIndex {

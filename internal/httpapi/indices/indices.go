@@ -94,7 +94,7 @@ func describePartialChange(changedCount int, err error) error {
 
 // handleRefresh has no work to do, because every read sees all acknowledged writes.
 func (h *handlers) handleRefresh(call *rest.Call) error {
-	if _, err := h.catalog.ConfirmIndexList(call.GetDeadline()); err != nil {
+	if err := h.catalog.ConfirmIndices(call.GetDeadline()); err != nil {
 		return err
 	}
 	state, indices, err := h.catalog.ResolveIndices(call)

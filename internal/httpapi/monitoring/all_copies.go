@@ -64,7 +64,7 @@ type copyChecksum struct {
 
 // runOnAllCopies executes operation in each shard of the call's indices.
 func (h *handlers) runOnAllCopies(call *rest.Call, operation copyOperation) ([]*shardResult, error) {
-	if _, err := h.catalog.ConfirmIndexList(call.GetDeadline()); err != nil {
+	if err := h.catalog.ConfirmIndices(call.GetDeadline()); err != nil {
 		return nil, err
 	}
 	state, indices, err := h.catalog.ResolveIndices(call)

@@ -75,6 +75,9 @@ func (r *request) checkTaskCount(record *protocol.Repository, snapshot *service.
 func (r *request) selectIndices(snapshot *service.Snapshot, terms []string, ignoresMissing bool) ([]*protocol.Index, error) {
 	indices, missingName := service.SelectIndices(r.state.Indices, terms)
 	if missingName != "" && !ignoresMissing {
+		if r.state.Indices[missingName] != nil {
+			return nil, catalog.NewDeletionPendingError(missingName)
+		}
 		return nil, catalog.NewIndexNotFoundError(missingName, "")
 	}
 	for _, index := range indices {
