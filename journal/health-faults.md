@@ -36,3 +36,14 @@ These further faults of the kind have in-process tests, which cannot run against
 
 One mistake: `TestReplyWaitsForRemovalAndStaleCopyIsNotPromoted` took red health as proof that the leader had committed two failures. The probes now report
 them earlier, so the test also waits for a leader.
+
+## Faults of `4e7be89`
+
+| Fault | Cause | Fix | Test |
+|---|---|---|---|
+| "6 of 6 up" after a node restarted without a leader | It answers queries although it has no state | Its report says so, and a state version of 0 counts as down | `TestNodeThatRestartsWithoutALeaderIsNotUp` |
+| Gateway traffic shown as 0 without a leader | Only the leader collects it | Unknown whenever a node has a gateway connected. Calling it unknown without that condition would blank the charts of clusters that have no gateways | `TestStatusPageShowsUnknownFiguresAsGaps` |
+| "no other live node can take a copy" during the rebuild delay | The down node still occupied its rack | The question is asked for the time after the delay | `TestDownNodeWithARackMateWaitsForItsRebuild` |
+| Commands with placeholders | | Shards and nodes are named, and quoted for a shell | `TestAdviceForALostShardCanBePasted` |
+| A fall to zero after a pause | The first poll after it has no reports | A gap if over a tenth are missing. Requiring all would blank the charts whenever one node of 150 is slow | `TestStatusPageShowsUnknownFiguresAsGaps` |
+| Green with 2 of 5 controllers; "and N more" | | Yellow; a button | The same; `TestStatusPageThroughOutages` |

@@ -234,6 +234,7 @@ func (q *queryService) buildReport() *service.NodeReport {
 	report := &service.NodeReport{
 		CPUSeconds: metrics.GetCPUSeconds(), ResidentBytes: metrics.GetResidentBytes(), PeerCount: q.mesh.GetPeerCount(),
 		RecentP99Seconds: recorder.GetRecentP99().Seconds(), Outcomes: recorder.GetOutcomes(),
+		IsUnregistered: q.states.GetState() == nil, HasGateways: q.mesh.HasGatewayPeer(),
 	}
 	report.WriteCount, report.ReadCount = recorder.GetOperationCounts()
 	q.storage.addToReport(report)

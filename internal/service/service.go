@@ -88,6 +88,10 @@ type NodeReport struct {
 	DiskFreeBytes uint64  `json:"disk_free_bytes"`
 	IsDiskFull    bool    `json:"is_disk_full"`
 	PeerCount     int     `json:"peer_count"`
+	// IsUnregistered marks a node that has reached no leader since it started, and so serves no shard.
+	IsUnregistered bool `json:"is_unregistered"`
+	// HasGateways is set while a gateway is connected to the node.
+	HasGateways bool `json:"has_gateways"`
 	// WriteCount and ReadCount count the client operations that this node received.
 	WriteCount uint64 `json:"write_count"`
 	ReadCount  uint64 `json:"read_count"`

@@ -87,6 +87,13 @@ func (m *Mesh) GetPeerCount() int {
 	return int(m.connectedCount.Load())
 }
 
+// HasGatewayPeer reports whether a gateway is connected.
+func (m *Mesh) HasGatewayPeer() bool {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return slices.ContainsFunc(slices.Collect(maps.Keys(m.peers)), protocol.IsGateway)
+}
+
 // Close closes all connections and refuses new ones. It does not wait for running callbacks.
 func (m *Mesh) Close() {
 	m.isClosed.Store(true)

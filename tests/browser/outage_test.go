@@ -64,6 +64,7 @@ func TestStatusPageThroughOutages(t *testing.T) {
 	waitForPage(t, tab, `getText("#health") === "red" && /rites are refused/.test(getText("#verdict")) && getText("#problems").includes("100% of recent writes") &&
 		getText("#writes-value") === "0" && parseFloat(getText("#errors-value")) > 0 && getText("#node-counts") === "1 of 3 up"`)
 	waitForPage(t, tab, `getText("#waits").endsWith("and 10 more") && !document.body.innerText.includes("\x60") && getText("#problems code").includes("syncset remove-node")`)
+	waitForPage(t, tab, `document.querySelector("#waits button")?.click(), document.querySelectorAll("#waits li b").length === 30`)
 	waitForPage(t, tab, fmt.Sprintf(`getText("#problems .remedy").startsWith("For an administrator: Start them") &&
 		document.querySelector("#problems").getBoundingClientRect().bottom < %d && document.documentElement.scrollWidth <= %d`, phoneHeight, phoneWidth))
 	saveScreenshot(t, tab, "status-page-phone")

@@ -157,14 +157,22 @@ func (p *Planner) findRepairTarget(shard *protocol.Shard, copies copySummary, ma
 	})
 }
 
-// CanAddCopy reports whether some node could take another copy of the shard, recovery limits and disk space aside.
+// findEventualTarget returns the node that takes a copy once the rebuild delay and the running recoveries have ended.
+// An unhealthy node then no longer occupies its rack.
+func (p *Planner) findEventualTarget(shard *protocol.Shard, size int64) *nodeEntry {
+	copies := p.classifyCopies(shard)
+	copies.retainedNodes = slices.DeleteFunc(copies.retainedNodes, func(node *nodeEntry) bool { return !node.condition.IsHealthy })
+	return p.findRepairTarget(shard, copies, math.MaxInt, size)
+}
+
+// CanAddCopy reports whether some node could take another copy of the shard, delays and disk space aside.
 func (p *Planner) CanAddCopy(shard *protocol.Shard) bool {
-	return p.findRepairTarget(shard, p.classifyCopies(shard), math.MaxInt, 0) != nil
+	return p.findEventualTarget(shard, 0) != nil
 }
 
 // LacksSpaceForCopy reports whether the shard's size is all that keeps every node from taking another copy.
 func (p *Planner) LacksSpaceForCopy(shard *protocol.Shard) bool {
-	return p.CanAddCopy(shard) && p.findRepairTarget(shard, p.classifyCopies(shard), math.MaxInt, p.getCopySize(shard)) == nil
+	return p.CanAddCopy(shard) && p.findEventualTarget(shard, p.getCopySize(shard)) == nil
 }
 
 // chooseSurplusMember returns the member that a shard above its target loses first.

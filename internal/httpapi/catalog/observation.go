@@ -60,8 +60,8 @@ func (c *Catalog) findSilentNodes() map[protocol.NodeID]bool {
 		versions := QueryNodes(nodes, c.GetAppliedStateVersion)
 		cache.silentNodes, cache.expiryTime = map[protocol.NodeID]bool{}, time.Now().Add(NodeQueryTimeout)
 		for _, node := range nodes {
-			_, hasAnswered := versions[node.Id]
-			cache.silentNodes[node.Id] = !hasAnswered
+			// A node that has restarted without a leader answers with version 0, and serves nothing.
+			cache.silentNodes[node.Id] = versions[node.Id] == 0
 		}
 	}
 	return cache.silentNodes

@@ -1,8 +1,11 @@
 package operations
 
 import (
+	"cmp"
 	"fmt"
+	"strings"
 
+	"syncset/internal/controller/wire"
 	"syncset/internal/core/protocol"
 	"syncset/internal/service"
 )
@@ -48,7 +51,7 @@ func findFailureProblems(reports map[protocol.NodeID]*service.NodeReport, gatewa
 // setHealth sets Health and Headline from the worst finding. isConfirmed means that a leader keeps the
 // state current. failureProblems and failurePercentage are the results of findFailureProblems.
 func (s *Status) setHealth(isConfirmed bool, failureProblems []Problem, failurePercentage uint64) {
-	shards, silentCount := s.Shards, 0
+	shards, silentCount, failedControllers := s.Shards, 0, s.listFailedControllers()
 	for _, node := range s.Nodes {
 		if node.IsSilent {
 			silentCount++
@@ -69,9 +72,25 @@ func (s *Status) setHealth(isConfirmed bool, failureProblems []Problem, failureP
 		s.Health, s.Headline = HealthYellow, fmt.Sprintf("Reads and writes work. %d of %d shards lack a copy.", shards.Degraded, shards.Total)
 	case silentCount > 0:
 		s.Health, s.Headline = HealthYellow, fmt.Sprintf("%d of %d nodes do not answer.", silentCount, len(s.Nodes))
+	case len(failedControllers) > 0:
+		s.Health, s.Headline = HealthYellow, fmt.Sprintf("Reads and writes work. %d of %d controllers have a problem.", len(failedControllers), len(s.Controllers))
 	case shards.Total == 0:
 		s.Health, s.Headline = HealthGreen, "The cluster has no index yet."
 	default:
 		s.Health, s.Headline = HealthGreen, "Every shard has all of its copies."
 	}
+	if s.Leader == "" && len(failedControllers) > 0 {
+		s.Headline = fmt.Sprintf("%d of %d controllers are unreachable, and none leads. %s", len(failedControllers), len(s.Controllers), s.Headline)
+	}
+}
+
+// listFailedControllers returns the name, or else the address, of each controller with a problem. Without a leader
+// all have one, so it then returns only the unreachable ones.
+func (s *Status) listFailedControllers() (names []string) {
+	for _, controller := range s.Controllers {
+		if controller.Problem != "" && (s.Leader != "" || strings.HasPrefix(controller.Problem, wire.ProblemUnreachable)) {
+			names = append(names, cmp.Or(controller.Name, controller.Address))
+		}
+	}
+	return names
 }

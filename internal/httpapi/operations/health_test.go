@@ -33,6 +33,8 @@ func TestEveryInterfaceReportsTheObservedHealth(t *testing.T) {
 			expectedStatus: "red: Reads and writes are refused on 1 of 2", expectedHealth: "red", expectedNodeCount: 2},
 		"no leader and a silent replica": {isControlPlaneDown: true, reports: reports{1: nil},
 			expectedStatus: "red: Writes are refused on 2 of 2", expectedHealth: "yellow", expectedNodeCount: 2, isUnready: true},
+		"no leader and a restarted primary": {isControlPlaneDown: true, reports: reports{2: {IsUnregistered: true}},
+			expectedStatus: "red: Reads and writes are refused on 1 of 2", expectedHealth: "red", expectedNodeCount: 2},
 		"isolated": {isControlPlaneDown: true, reports: reports{2: nil, 3: nil},
 			expectedStatus: "red", expectedHealth: "red", expectedNodeCount: 1, isUnready: true},
 		"silent peer":        {reports: reports{2: nil}, expectedStatus: "yellow: 1 of 3 nodes do not answer", expectedHealth: "green", expectedNodeCount: 3},

@@ -53,8 +53,10 @@ func (b reportingBackend) GetNodeReport(_ context.Context, node protocol.NodeID)
 }
 
 func (b reportingBackend) GetAppliedStateVersion(ctx context.Context, node protocol.NodeID) (uint64, error) {
-	_, err := b.GetNodeReport(ctx, node)
-	return 0, err
+	if report, err := b.GetNodeReport(ctx, node); err != nil || report.IsUnregistered {
+		return 0, err
+	}
+	return b.GetState().Version, nil
 }
 
 func collectStatus(backend *apitest.Backend, controlPlane *protocol.ControlPlaneStatus, reports map[protocol.NodeID]*service.NodeReport) *operations.Status {

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/kballard/go-shellquote"
+
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
@@ -20,14 +22,13 @@ type Problem struct {
 	Remedy string `json:"remedy"`
 }
 
-func (s *Status) findShardProblems() (problems []Problem) {
+func (s *Status) findShardProblems(view *cluster.Observation) (problems []Problem) {
+	problems = s.findUnavailableShards(view)
 	addProblem := func(count int, effect, remedy string) {
 		if count > 0 {
 			problems = append(problems, Problem{fmt.Sprintf("%d of %d shards %s.", count, s.Shards.Total, effect), remedy})
 		}
 	}
-	addProblem(s.Shards.Unavailable-s.Shards.Restoring, "have no primary, and serve neither reads nor writes",
-		"Start or add the nodes that they wait for. Only if disks with their data are lost: `syncset accept-data-loss --index INDEX --shard N --node NODE`.")
 	addProblem(s.Shards.ReadOnly, "refuse writes, for lack of working copies or disk space",
 		"Writes resume once min_in_sync_copies copies work and a leader has removed the others. Start or add a node if none can take one.")
 	addProblem(s.Shards.Degraded-s.Shards.ReadOnly, "lack a copy, but serve reads and writes",
@@ -36,6 +37,11 @@ func (s *Status) findShardProblems() (problems []Problem) {
 		problems = append(problems, Problem{"No node has answered, so the state of the nodes and shards is unknown.", "Use --url for a running node."})
 	}
 	return problems
+}
+
+// formatCommand returns a syncset command between backticks, quoted so that it can be pasted into a shell.
+func formatCommand(arguments ...string) string {
+	return "`syncset " + shellquote.Join(arguments...) + "`"
 }
 
 // findSnapshotProblems reports the most often failed transfer to each node. One failure is normal when
@@ -74,7 +80,7 @@ func findStalledRecoveries(state *cluster.State, reports map[protocol.NodeID]*se
 	for _, nodeName := range slices.Sorted(maps.Keys(shardNames)) {
 		problems = append(problems, Problem{
 			fmt.Sprintf("%d recovering copies on node %s, such as %s, have made no progress for over a minute.", len(shardNames[nodeName]), nodeName, slices.Min(shardNames[nodeName])),
-			"Check that node's log, disk and network. `syncset drain NODE` sends the copies elsewhere.",
+			"Check that node's log, disk and network. " + formatCommand("drain", nodeName) + " sends the copies elsewhere.",
 		})
 	}
 	return problems
@@ -83,8 +89,12 @@ func findStalledRecoveries(state *cluster.State, reports map[protocol.NodeID]*se
 func (s *Status) findLeaderProblems(hasSession bool) []Problem {
 	switch {
 	case s.Leader == "":
+		description := "The control plane has no reachable leader"
+		if names := s.listFailedControllers(); len(names) > 0 {
+			description += ", and these controllers are unreachable: " + strings.Join(names, ", ")
+		}
 		return []Problem{{
-			"The control plane has no reachable leader. Healthy shards still serve reads and writes, but no failed copy can be removed or promoted.",
+			description + ". Healthy shards still serve reads and writes, but no failed copy can be removed or promoted.",
 			"Start the missing controllers. If a majority of their disks is lost: `syncset reset-controllers --help`.",
 		}}
 	case !hasSession:
@@ -115,7 +125,7 @@ func (s *Status) findControllerProblems() (problems []Problem) {
 		}
 		problem := Problem{Description: fmt.Sprintf("Controller %s at %s %s.", cmp.Or(controller.Name, "(name unknown)"), controller.Address, controller.Problem)}
 		if s.Leader != "" && strings.HasPrefix(controller.Problem, wire.ProblemUnreachable) {
-			problem.Remedy = fmt.Sprintf("Start it, with an empty data directory if its disk is lost, or run `syncset remove-controller %s`.", controller.Name)
+			problem.Remedy = fmt.Sprintf("Start it, with an empty data directory if its disk is lost, or run %s.", formatCommand("remove-controller", cmp.Or(controller.Name, "NAME")))
 		}
 		problems = append(problems, problem)
 	}
@@ -131,7 +141,7 @@ func (s *Status) findNodeProblems() (problems []Problem) {
 			downNames[node.Rack] = append(downNames[node.Rack], node.Name)
 		case node.IsDiskFull:
 			problems = append(problems, Problem{fmt.Sprintf("The disk of node %s is full, so its shards can refuse writes.", node.Name),
-				"Free space or delete an index, and writes resume by themselves. Or run `syncset drain NODE`."})
+				"Free space or delete an index, and writes resume by themselves. Or run " + formatCommand("drain", node.Name) + "."})
 		case node.IsDiskStalled:
 			problems = append(problems, Problem{fmt.Sprintf("The disk of node %s is slow or hung.", node.Name),
 				"Check the disk. If it has failed, restart the node with an empty data directory."})
@@ -141,10 +151,10 @@ func (s *Status) findNodeProblems() (problems []Problem) {
 			problems = append(problems, Problem{fmt.Sprintf("Node %s does not answer the reporting node.", node.Name), "Check its load, and the network between them."})
 		case node.IsDraining && node.CountCopiesToDrain() > 0:
 			if s.Shards.Moving == 0 {
-				problems = append(problems, Problem{describeDrain(node), "No copy is moving. Add a node that can take them, or cancel with `syncset undrain NODE`."})
+				problems = append(problems, Problem{describeDrain(node), "No copy is moving. Add a node that can take them, or cancel with " + formatCommand("undrain", node.Name) + "."})
 			}
 		case node.IsDraining:
-			problems = append(problems, Problem{fmt.Sprintf("Node %s is drained.", node.Name), "Run `syncset remove-node NODE`, or `syncset undrain NODE`."})
+			problems = append(problems, Problem{fmt.Sprintf("Node %s is drained.", node.Name), "Run " + formatCommand("remove-node", node.Name) + ", or " + formatCommand("undrain", node.Name) + "."})
 		}
 	}
 	var downDescriptions []string

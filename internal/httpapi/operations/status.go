@@ -27,10 +27,12 @@ type Status struct {
 	Controllers []ControllerStatus `json:"controllers"`
 	Nodes       []NodeStatus       `json:"nodes"`
 	// Gateways lists those that the leader has heard in the last few seconds. A missing one is no problem.
-	Gateways []GatewayStatus          `json:"gateways"`
-	Shards   ShardCounts              `json:"shards"`
-	Waits    []ShardWait              `json:"waits"`
-	Events   []*protocol.ClusterEvent `json:"events"`
+	Gateways []GatewayStatus `json:"gateways"`
+	// AreGatewaysUnknown is set if gateways are in use, and no leader collects their names and figures.
+	AreGatewaysUnknown bool                     `json:"are_gateways_unknown"`
+	Shards             ShardCounts              `json:"shards"`
+	Waits              []ShardWait              `json:"waits"`
+	Events             []*protocol.ClusterEvent `json:"events"`
 	// Activities describe work in progress that needs no action.
 	Activities []string `json:"activities"`
 }
@@ -116,11 +118,12 @@ func CollectStatus(indexCatalog *catalog.Catalog, deadline time.Time) (*Status, 
 	reports := catalog.QueryNodes(catalog.ListLiveNodes(askedState), indexCatalog.GetNodeReport)
 	query.Wait()
 	isSilent := func(id protocol.NodeID) bool { return askedState.IsNodeAlive(id) && reports[id] == nil }
+	isDown := func(id protocol.NodeID) bool { return isSilent(id) || reports[id] != nil && reports[id].IsUnregistered }
 
 	// A node whose own event loop is blocked cannot apply the leader's changes.
 	view := &cluster.Observation{State: indexCatalog.GetState(), HasLeader: indexCatalog.GetLeaderName() != "" && !isSilent(indexCatalog.GetNodeID())}
 	if !view.HasLeader {
-		view.MarkNodesDown(isSilent)
+		view.MarkNodesDown(isDown)
 	}
 	return buildStatus(view, response.GetStatus(), reports, isSilent), view, reports
 }
@@ -152,7 +155,10 @@ func buildStatus(view *cluster.Observation, controlPlane *protocol.ControlPlaneS
 			status.Leader = info.Name
 		}
 	}
-	status.fillNodesAndShards(view, controlPlane, isSilent)
+	status.fillNodesAndShards(view, controlPlane, reports, isSilent)
+	for _, report := range reports {
+		status.AreGatewaysUnknown = status.AreGatewaysUnknown || report.HasGateways && status.Leader == ""
+	}
 	for _, wait := range controlPlane.GetWaits() {
 		if index := state.FindIndexByShard(wait.ShardId); index != nil {
 			health := view.GetShardHealth(state.GetShard(wait.ShardId))
@@ -164,7 +170,7 @@ func buildStatus(view *cluster.Observation, controlPlane *protocol.ControlPlaneS
 	failureProblems, failurePercentage := findFailureProblems(reports, status.Gateways)
 	status.setHealth(view.HasLeader && status.Leader != "" && state.ClusterID != "", failureProblems, failurePercentage)
 	// Causes precede their effects, so that the first remedy is the one to apply.
-	status.Problems = slices.Concat(status.findLeaderProblems(view.HasLeader), status.findNodeProblems(), restoreProblems, status.findShardProblems(), failureProblems,
+	status.Problems = slices.Concat(status.findLeaderProblems(view.HasLeader), status.findNodeProblems(), restoreProblems, status.findShardProblems(view), failureProblems,
 		status.findControllerProblems(), findClockProblems(controlPlane), findDeletionProblems(state), findSnapshotProblems(state, reports), findStalledRecoveries(state, reports),
 		findSalvageableCopies(state, reports))
 	if status.Problems == nil {
@@ -173,13 +179,16 @@ func buildStatus(view *cluster.Observation, controlPlane *protocol.ControlPlaneS
 	return status
 }
 
-func (s *Status) fillNodesAndShards(state *cluster.Observation, controlPlane *protocol.ControlPlaneStatus, isSilent func(protocol.NodeID) bool) {
+func (s *Status) fillNodesAndShards(state *cluster.Observation, controlPlane *protocol.ControlPlaneStatus, reports map[protocol.NodeID]*service.NodeReport, isSilent func(protocol.NodeID) bool) {
 	nodes, unhealthyNodes := map[protocol.NodeID]*NodeStatus{}, state.UnhealthyNodes
 	for id, node := range state.Nodes {
 		nodes[id] = &NodeStatus{
 			Name: node.Name, Rack: node.Rack, URL: node.HttpUrl, IsAlive: node.IsAlive, IsDraining: node.IsDraining,
 			IsDiskFull: unhealthyNodes[id].GetIsDiskFull(), IsDiskStalled: unhealthyNodes[id].GetIsDiskStalled(),
 			IsSilent: node.IsAlive && isSilent(id), Problem: controlPlane.GetNodeProblems()[id],
+		}
+		if !state.HasLeader && reports[id] != nil && reports[id].IsUnregistered {
+			nodes[id].Problem = "has restarted, and serves nothing until the control plane has a leader"
 		}
 	}
 	for shard := range state.IterateShards {

@@ -52,10 +52,7 @@ func listOutdatedProcesses(state *cluster.State, controlPlane *protocol.ControlP
 			names = append(names, "gateway "+gateway.Name)
 		}
 	}
-	if len(names) > maxNameCount {
-		names = append(names[:maxNameCount], fmt.Sprintf("and %d more", len(names)-maxNameCount))
-	}
-	return strings.Join(names, ", ")
+	return joinFirstNames(names, maxNameCount)
 }
 
 // describeUpgrade returns the activity for an upgrade that is not finalized, or nothing.

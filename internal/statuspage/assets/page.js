@@ -5,6 +5,9 @@ const POLL_INTERVAL_MS = 1000;
 const OVERDUE_RESPONSE_MS = 2000;
 const REQUEST_TIMEOUT_MS = 8000;
 const CHART_WINDOW_MS = 120_000;
+// Samples that are further apart than this are not joined.
+const MAX_SAMPLE_GAP_MS = 4000;
+const MAX_LIST_LENGTH = 20;
 const MAX_INDEX_COUNT = 30;
 const MAX_GATEWAY_COUNT = 10;
 const MAX_SHARD_CELL_COUNT = 3000;
@@ -25,6 +28,7 @@ let samples = [];
 let lastSummary = null;
 let selectedNodeName = null;
 const lastReports = new Map(); // node name, or gateway name and host -> {time, report, rates}
+const expandedListIDs = new Set();
 const renderedContents = new Map(); // element id -> JSON of what it shows
 
 function createElement(tag, className, ...children) {
@@ -46,16 +50,25 @@ function renderList(id, items, createItem) {
 // Turns each `command` of text into a code element.
 const formatCommands = (text) => text.split("`").map((part, index) => (index % 2 ? createElement("code", "", part) : part));
 
-function renderTruncatedList(id, { items = [], omitted_count: omittedCount }, createItem) {
-  renderList(id, omittedCount > 0 && items.length > 0 ? [...items, omittedCount] : items, (item) =>
-    typeof item === "number" ? createElement("li", "muted", `and ${formatCount(item)} more`) : createItem(item));
+// Shows the first maxLength items, and a button for the others.
+function renderExpandableList(id, items, maxLength, createItem) {
+  const hiddenCount = expandedListIDs.has(id) ? 0 : Math.max(items.length - maxLength, 0);
+  renderList(id, hiddenCount ? [...items.slice(0, maxLength), hiddenCount] : items, (item) => {
+    if (typeof item !== "number") return createItem(item);
+    const button = createElement("button", "more", `and ${formatCount(item)} more`);
+    button.addEventListener("click", () => {
+      expandedListIDs.add(id);
+      renderSummary(lastSummary);
+    });
+    return createElement(getElement(id).tagName === "UL" ? "li" : "div", "", button);
+  });
 }
 
 // Rates are computed per node, because a restart resets one node's counters. A gateway's report has its own
 // time, and can be the same in two polls.
-function addSample({ time_ms: time, nodes = [], gateways = [] }) {
+function addSample({ time_ms: time, nodes = [], gateways = [], is_traffic_known: isKnown }) {
   if (time === lastSummary?.time_ms) return;
-  const sample = { time, writes: 0, reads: 0, errors: 0, p99: 0 };
+  const sample = { time, isKnown, writes: 0, reads: 0, errors: 0, p99: 0 };
   for (const { name, host, report } of [...nodes, ...gateways].filter((source) => source.report)) {
     const [key, reportTime] = [JSON.stringify([name, host]), report.time_ms ?? time];
     const previous = lastReports.get(key);
@@ -77,30 +90,45 @@ function addSample({ time_ms: time, nodes = [], gateways = [] }) {
 
 function renderChart(field, formatValue) {
   if (samples.length === 0) return;
-  getElement(`${field}-value`).textContent = formatValue(samples.at(-1)[field]);
+  getElement(`${field}-value`).textContent = samples.at(-1).isKnown ? formatValue(samples.at(-1)[field]) : "unknown";
   const canvas = getElement(`${field}-chart`);
   const { clientWidth: width, clientHeight: height } = canvas;
   [canvas.width, canvas.height] = [width * devicePixelRatio, height * devicePixelRatio];
   const context = canvas.getContext("2d");
   context.scale(devicePixelRatio, devicePixelRatio);
   context.strokeStyle = context.fillStyle = getComputedStyle(canvas).color;
-  const maximum = Math.max(...samples.map((sample) => sample[field]));
+  const maximum = Math.max(0, ...samples.filter((sample) => sample.isKnown).map((sample) => sample[field]));
   const spanMilliseconds = Math.max(samples.at(-1).time - samples[0].time, POLL_INTERVAL_MS);
   context.font = "11px system-ui, sans-serif";
   context.fillText(`${Math.round(spanMilliseconds / 1000)} s, maximum ${formatValue(maximum)}`, 0, 10);
-  for (const sample of samples) {
-    context.lineTo((width * (sample.time - samples[0].time)) / spanMilliseconds, height - 1 - ((height - 17) * sample[field]) / (maximum || 1));
-  }
+  const getX = (sample) => (width * (sample.time - samples[0].time)) / spanMilliseconds;
   context.lineWidth = 1.5;
-  context.stroke();
-  context.lineTo(width, height);
-  context.lineTo(0, height);
-  context.globalAlpha = 0.12;
-  context.fill();
+  for (const segment of listSegments()) {
+    context.beginPath();
+    for (const sample of segment) context.lineTo(getX(sample), height - 1 - ((height - 17) * sample[field]) / (maximum || 1));
+    context.globalAlpha = 1;
+    context.stroke();
+    context.lineTo(getX(segment.at(-1)), height);
+    context.lineTo(getX(segment[0]), height);
+    context.globalAlpha = 0.12;
+    context.fill();
+  }
+}
+
+// Returns the runs of consecutive known samples. The charts leave a gap between them.
+function listSegments() {
+  const segments = [];
+  for (const [index, sample] of samples.entries()) {
+    const previous = samples[index - 1];
+    if (!sample.isKnown) continue;
+    if (!previous?.isKnown || sample.time - previous.time > MAX_SAMPLE_GAP_MS) segments.push([]);
+    segments.at(-1).push(sample);
+  }
+  return segments;
 }
 
 function getNodeCondition(node) {
-  if (!node.is_alive) return { tone: "red", text: "down" };
+  if (!node.is_alive) return { tone: "red", text: node.report?.is_unregistered ? "waiting for a leader" : "down" };
   if (!node.report) return { tone: "yellow", text: "not answering" };
   if (node.report.is_disk_full) return { tone: "yellow", text: "disk full" };
   if (node.problem) return { tone: "yellow", text: "unhealthy" };
@@ -155,14 +183,15 @@ function createIndexRow({ name, shard_health: letters }) {
   return createElement("div", "row", createElement("div", "", name), cells);
 }
 
-function renderShards({ indices = [], waits }) {
+function renderShards({ indices = [], waits, unlisted_wait_count: unlistedCount }) {
   const letters = indices.map((index) => index.shard_health).join("");
   const [green, yellow, red] = ["g", "y", "r"].map((letter) => countLetter(letters, letter));
-  const omission = indices.length > MAX_INDEX_COUNT ? `; showing ${MAX_INDEX_COUNT} of ${indices.length} indices, unhealthy first` : "";
-  getElement("shard-counts").textContent = `${formatCount(green)} green, ${formatCount(yellow)} yellow, ${formatCount(red)} red${omission}`;
+  getElement("shard-counts").textContent = `${formatCount(green)} green, ${formatCount(yellow)} yellow, ${formatCount(red)} red`;
   const indicesByHealth = Object.groupBy(sortByName(indices), (index) => getWorstHealth(index.shard_health));
-  renderList("indices", ["red", "yellow", "green"].flatMap((health) => indicesByHealth[health] ?? []).slice(0, MAX_INDEX_COUNT), createIndexRow);
-  renderTruncatedList("waits", waits, ({ index, shard, reason }) => createElement("li", "", createElement("b", "", `${index}/${shard} `), ...formatCommands(reason)));
+  renderExpandableList("indices", ["red", "yellow", "green"].flatMap((health) => indicesByHealth[health] ?? []), MAX_INDEX_COUNT, createIndexRow);
+  const remainder = waits.length > 0 && unlistedCount > 0 ? [{ reason: `${formatCount(unlistedCount)} further shards wait; \`GET /_cat/shards\` lists them all.` }] : [];
+  renderExpandableList("waits", [...waits, ...remainder], MAX_LIST_LENGTH, ({ index, shard, reason }) =>
+    createElement("li", "", createElement("b", "", index ? `${index}/${shard} ` : ""), ...formatCommands(reason)));
 }
 
 function renderHealth(health, headline) {
@@ -173,16 +202,15 @@ function renderHealth(health, headline) {
 }
 
 function renderProblems({ problems, is_administrator: isAdministrator }) {
-  const problemCount = (problems.items?.length ?? 0) + problems.omitted_count;
-  getElement("problem-count").textContent = problemCount ? formatCount(problemCount) : "none";
-  renderTruncatedList("problems", problems, ({ description, remedy }) =>
+  getElement("problem-count").textContent = problems.length ? formatCount(problems.length) : "none";
+  renderExpandableList("problems", problems, MAX_LIST_LENGTH, ({ description, remedy }) =>
     createElement("li", "", ...formatCommands(description),
       createElement("div", "remedy", remedy.includes("`") && !isAdministrator ? "For an administrator: " : "", ...formatCommands(remedy))));
 }
 
-function renderActivities({ activities }) {
-  getElement("activities").parentElement.hidden = !activities.items;
-  renderTruncatedList("activities", activities, (description) => createElement("li", "", ...formatCommands(description)));
+function renderActivities({ activities = [] }) {
+  getElement("activities").parentElement.hidden = activities.length === 0;
+  renderExpandableList("activities", activities, MAX_LIST_LENGTH, (description) => createElement("li", "", ...formatCommands(description)));
 }
 
 function renderControlPlane({ controllers, events = [] }) {
@@ -196,11 +224,10 @@ function renderControlPlane({ controllers, events = [] }) {
       createElement("span", "", description)));
 }
 
-function renderGateways(gateways) {
-  getElement("gateways").parentElement.hidden = gateways.length === 0;
-  getElement("gateway-count").textContent = `${formatCount(gateways.length)} connected`;
-  const items = sortByName(gateways).slice(0, MAX_GATEWAY_COUNT).map(({ name, host }) => ({ name, host }));
-  renderTruncatedList("gateways", { items, omitted_count: gateways.length - items.length }, ({ name, host }) =>
+function renderGateways({ gateways = [], are_gateways_unknown: isUnknown }) {
+  getElement("gateways").parentElement.hidden = gateways.length === 0 && !isUnknown;
+  getElement("gateway-count").textContent = isUnknown ? "unknown without a leader" : `${formatCount(gateways.length)} connected`;
+  renderExpandableList("gateways", sortByName(gateways).map(({ name, host }) => ({ name, host })), MAX_GATEWAY_COUNT, ({ name, host }) =>
     createElement("li", "", createElement("span", "label green", name), " ", host));
 }
 
@@ -209,6 +236,20 @@ function renderError(message) {
   getElement("error").hidden = !message;
   getElement("error").textContent = `${message} The figures below are outdated. Retrying; every node serves this page.`;
   document.querySelector("main").classList.toggle("stale", Boolean(message));
+}
+
+function renderSummary(summary) {
+  renderChart("writes", formatCount);
+  renderChart("errors", formatCount);
+  renderChart("reads", formatCount);
+  renderChart("p99", formatMilliseconds);
+  renderRacks(summary.nodes ?? []);
+  renderShards(summary);
+  renderProblems(summary);
+  renderActivities(summary);
+  renderControlPlane(summary);
+  renderGateways(summary);
+  getElement("source").textContent = `cluster ${summary.cluster_id}, as seen by ${summary.served_by}`;
 }
 
 async function pollSummary() {
@@ -221,17 +262,7 @@ async function pollSummary() {
     if (!response.ok) throw new Error(summary.error.reason);
     addSample(summary);
     lastSummary = summary;
-    renderChart("writes", formatCount);
-    renderChart("errors", formatCount);
-    renderChart("reads", formatCount);
-    renderChart("p99", formatMilliseconds);
-    renderRacks(summary.nodes ?? []);
-    renderShards(summary);
-    renderProblems(summary);
-    renderActivities(summary);
-    renderControlPlane(summary);
-    renderGateways(summary.gateways ?? []);
-    getElement("source").textContent = `cluster ${summary.cluster_id}, as seen by ${summary.served_by}`;
+    renderSummary(summary);
     renderHealth(summary.health, summary.headline);
     renderError("");
   } catch (error) {

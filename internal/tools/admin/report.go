@@ -40,7 +40,9 @@ func FormatStatus(status *operations.Status) string {
 		addLine("Health:       %s. %s", status.Health, status.Headline)
 		addLine("Shards:       %d, %d unavailable, %d degraded", status.Shards.Total, status.Shards.Unavailable, status.Shards.Degraded)
 		addLine("Nodes:        %d of %d up, in %d racks", aliveCount, len(status.Nodes), len(racks))
-		if len(status.Gateways) > 0 {
+		if status.AreGatewaysUnknown {
+			addLine("Gateways:     unknown without a leader, as are their requests and errors")
+		} else if len(status.Gateways) > 0 {
 			addLine("Gateways:     %d connected", len(status.Gateways))
 		}
 	}
