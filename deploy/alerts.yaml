@@ -76,6 +76,23 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} has corrupt data. Runbook: damaged copies."
+      - alert: SyncsetBackupFailed
+        expr: quantile by (repository) (0.5, syncset_cluster_backup_failed) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A snapshot in repository {{ $labels.repository }} has failed. Run `syncset status`."
+      - alert: SyncsetBackupOverdue
+        expr: quantile by (policy) (0.5, syncset_cluster_backup_overdue) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "Policy {{ $labels.policy }} has no complete snapshot within its time limit. Run `syncset status`."
+      - alert: SyncsetRepositoryFailed
+        expr: quantile by (repository) (0.5, syncset_cluster_repository_failed) > 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Repository {{ $labels.repository }} cannot be listed or cleaned up. Run `syncset status`."
       - alert: SyncsetSlowWrites
         expr: histogram_quantile(0.99, sum by (le) (rate(syncset_request_duration_seconds_bucket{kind="write"}[5m]))) > 0.1
         for: 10m

@@ -108,7 +108,12 @@ func (s *Service) startSnapshot(ctx context.Context, r *repository.Repository, s
 	if _, err := s.Node.ReadRetentionClock(ctx); err != nil {
 		return err
 	}
-	all := s.Node.GetState().BuildSnapshot()
+	state := s.Node.GetState()
+	snapshot.FormatVersion = repository.FormatSmallParts
+	if state.HasVersion(VersionLargeParts) {
+		snapshot.FormatVersion = repository.FormatLargeParts
+	}
+	all := state.BuildSnapshot()
 	metadata := &protocol.StateDelta{ClusterId: all.ClusterId, Indices: indices}
 	if snapshot.IncludesGlobalState {
 		metadata.Templates, metadata.Users, metadata.Settings = all.Templates, all.Users, all.Settings

@@ -105,6 +105,7 @@ func (e *Exporter) Collect(output chan<- prometheus.Metric) {
 	}
 	if state != nil && !isGateway {
 		collectState(output, e.options.ObserveCluster())
+		collectBackups(output, state)
 		e.collectPromotions(output, state)
 		e.collectControlPlane(output, state)
 	}

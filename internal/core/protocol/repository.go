@@ -1,6 +1,9 @@
 package protocol
 
-import "maps"
+import (
+	"cmp"
+	"maps"
+)
 
 // FindTask returns the running snapshot with this id, or nil. r may be nil.
 func (r *Repository) FindTask(snapshotID string) *SnapshotTask {
@@ -51,4 +54,23 @@ func (j *MaintenanceJob) IsDue() bool {
 // IsOverdue reports whether a scheduled snapshot should have completed by the Unix time nowMilliseconds, and has not.
 func (p *SnapshotPolicy) IsOverdue(nowMilliseconds int64) bool {
 	return p.IsEnabled && nowMilliseconds > p.DueTimeMs+p.TimeLimitMs
+}
+
+// ListFailedTasks returns the failed snapshots that no complete one has superseded. It omits one that ended before
+// cluster version 3, which recorded no later success, and those of stopped policies.
+func (r *Repository) ListFailedTasks() (tasks []*SnapshotTask) {
+	if r.FailedTask.GetStartTimeMs() != 0 {
+		tasks = append(tasks, r.FailedTask)
+	}
+	for _, policy := range r.Policies {
+		if policy.IsEnabled && policy.FailureCount > 0 {
+			tasks = append(tasks, policy.LastRun)
+		}
+	}
+	return tasks
+}
+
+// GetMaintenanceFailure returns the error of a listing, deletion or cleanup that is being retried, or "".
+func (r *Repository) GetMaintenanceFailure() string {
+	return cmp.Or(r.Listing.GetFailure(), r.Cleanup.GetFailure())
 }

@@ -235,7 +235,7 @@ func (r *request) explainPolicy(policy *protocol.SnapshotPolicy) (map[string]any
 	if len(record.DeletingIds) > 0 || record.Cleanup.IsDue() {
 		deletion["current_state"] = "DELETING"
 	}
-	if failure := cmp.Or(record.Listing.GetFailure(), record.Cleanup.GetFailure()); failure != "" {
+	if failure := record.GetMaintenanceFailure(); failure != "" {
 		deletion["latest_execution"] = map[string]any{"status": "RETRYING", "info": map[string]string{"cause": failure}}
 	}
 	return map[string]any{

@@ -32,8 +32,10 @@ func (r *request) putRepository() (err error) {
 	}
 	if r.repository.Settings, err = catalog.FlattenSettings(settings); err != nil {
 		return err
-	} else if _, err := repository.ParseSettings(r.repository); err != nil {
+	} else if parsed, err := repository.ParseSettings(r.repository); err != nil {
 		return rest.NewError(http.StatusBadRequest, "repository_exception", "[%s] %v", r.repository.Name, err)
+	} else if err := rest.RequireVersion(r.state, cluster.Version3, "server_side_encryption or storage_class"); err != nil && parsed.NeedsVersion3 {
+		return err
 	}
 	if isVerified {
 		if _, err := r.callRepository(r.GetDeadline(), service.RepositoryRequest{Operation: service.RepositoryVerify}); err != nil {

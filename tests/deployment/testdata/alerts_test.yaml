@@ -33,3 +33,21 @@ tests:
         alertname: SyncsetOperationsFail
         exp_alerts:
           - {exp_labels: {kind: write, severity: page}, exp_annotations: {summary: "100% of write operations are refused or time out. Run `syncset status`."}}
+  - name: a backup fails and becomes overdue, while one node has an outdated state
+    interval: 1m
+    input_series:
+      - {series: 'syncset_cluster_backup_failed{instance="a",repository="backups"}', values: 1+0x10}
+      - {series: 'syncset_cluster_backup_failed{instance="b",repository="backups"}', values: 1+0x10}
+      - {series: 'syncset_cluster_backup_failed{instance="c",repository="backups"}', values: 0+0x10}
+      - {series: 'syncset_cluster_backup_failed{instance="a",repository="working"}', values: 0+0x10}
+      - {series: 'syncset_cluster_backup_overdue{instance="a",policy="nightly"}', values: 0 0 1+0x8}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: SyncsetBackupFailed
+        exp_alerts:
+          - {exp_labels: {repository: backups, severity: ticket}, exp_annotations: {summary: "A snapshot in repository backups has failed. Run `syncset status`."}}
+      - {eval_time: 1m, alertname: SyncsetBackupOverdue, exp_alerts: []}
+      - eval_time: 2m
+        alertname: SyncsetBackupOverdue
+        exp_alerts:
+          - {exp_labels: {policy: nightly, severity: page}, exp_annotations: {summary: "Policy nightly has no complete snapshot within its time limit. Run `syncset status`."}}
