@@ -11,7 +11,10 @@ import (
 // An upload reads the record stream twice at once, for its checksum and for its body.
 func TestConcurrentRecordStreamsAreEqual(t *testing.T) {
 	e, m := openEngineWithCopy(t, 0)
-	e.Apply(1, m.appendScans(rand.New(rand.NewPCG(9, 0)), 0, 500, 10))
+	random := rand.New(rand.NewPCG(9, 0))
+	for _, number := range random.Perm(5000) {
+		e.Apply(1, m.appendScans(random, number, number+1, 10))
+	}
 	var expected []byte
 	for round := range 200 {
 		snapshot, err := e.OpenSnapshot(1)

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/apitest"
 )
 
@@ -16,6 +17,12 @@ func TestMetricsHaveObservedValues(t *testing.T) {
 	f.options.Recorder.ObserveRequest(5, 0, 3*time.Millisecond)
 	f.options.Recorder.ObserveFsync(200 * time.Microsecond)
 	f.RequireStatus(http.StatusUnauthorized, "GET /metrics", "")
+	record := &protocol.Repository{
+		Name: "backups", Policies: []*protocol.SnapshotPolicy{{Name: "nightly", IsEnabled: true}},
+		BackupTimesMs: map[string]int64{f.backend.GetState().Indices["public"].Uuid: 1},
+	}
+	_, err := f.backend.ExecuteAdmin(t.Context(), protocol.NewRepositoryChange(nil, record))
+	requireNoError(t, err)
 	exposition := f.requireAdminStatus(http.StatusOK, "GET /metrics", "").Body
 	for _, line := range []string{
 		`syncset_operations_total{kind="write"} 5`,
@@ -26,6 +33,9 @@ func TestMetricsHaveObservedValues(t *testing.T) {
 		`syncset_cluster_shards{health="green"} 6`,
 		`syncset_cluster_in_sync_sets{size="3"} 6`,
 		`syncset_cluster_promotions_total 0`,
+		`syncset_cluster_backup_failed{repository="backups"} 0`,
+		`syncset_cluster_backup_overdue{policy="nightly"} 1`,
+		`syncset_cluster_indices_without_backup 1`,
 	} {
 		if !strings.Contains(exposition, "\n"+line+"\n") {
 			t.Errorf("/metrics lacks the line %s", line)
