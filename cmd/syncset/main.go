@@ -49,9 +49,9 @@ func newRootCommand() *cobra.Command {
 	addGroup("Operation", newStatusCommand(), newUsersCommand(), newDrainCommand(), newUndrainCommand(), newRemoveNodeCommand(),
 		newAddControllerCommand(), newRemoveControllerCommand(), newRelocateControllersCommand(), newFinalizeUpgradeCommand())
 	addGroup("Disaster recovery (can lose acknowledged writes)", newAcceptDataLossCommand(), newSalvageCommand(), newDiscardKeptCopiesCommand(),
-		newOverrideRecoveryCommand(), newRecoverClusterCommand(), newResetControllersCommand())
+		newOverrideRecoveryCommand(), newRecoverClusterCommand())
 	addGroup("Testing", newBenchCommand(), newChaosCommand(), newScenarioCommand())
-	root.AddCommand(newVersionCommand())
+	root.AddCommand(newVersionCommand(), newDiskFaultWrapperCommand())
 	return root
 }
 
@@ -63,7 +63,7 @@ func addGlobalSettings(root *cobra.Command) {
 	root.PersistentFlags().String(config.FileFlagName, "",
 		"YAML `file` of flag names and values; flags and SYNCSET_FLAG_NAME environment variables override it")
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
-		if command.DisableFlagParsing { // The shell completion hook has no flags.
+		if command.DisableFlagParsing { // The shell completion hook and the disk fault wrapper have no flags.
 			return nil
 		}
 		if err := config.ApplySources(command.Flags()); err != nil {

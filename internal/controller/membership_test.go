@@ -180,27 +180,18 @@ func TestInvalidMembershipChangesAreRefused(t *testing.T) {
 	}
 }
 
-func TestResetMembershipRebuildsGroupFromOneSurvivor(t *testing.T) {
+func TestFormerMemberNeedsAnEmptyDisk(t *testing.T) {
 	g := startGroup(t, 3)
 	node := g.startRegisteredNode()
-	survivor := g.waitForLeader()
-	wiped, former := (survivor+1)%3, (survivor+2)%3
-	node.putSetting("key", "value")
-	if _, err := ResetMembership(g.options[survivor]); err == nil {
-		t.Fatal("a running controller was reset")
-	}
-	g.stopControllers(0, 1, 2)
-	_, err := ResetMembership(g.options[survivor])
-	requireNoError(t, err)
-	g.wipeDisk(wiped)
-	g.startControllers(0, 1, 2)
-	node.requireSetting("key", "value")
-
+	former := (g.waitForLeader() + 1) % 3
+	node.requireAdminSuccess(buildRemoveRequest(g.options[former].Name))
 	if response := node.executeAdmin(buildAddRequest(g.options[former].AdvertiseAddress)); !strings.Contains(response.ErrorReason, "former member") {
 		t.Fatalf("adding a former member gave %v", response)
 	}
 	g.stopControllers(former)
-	node.requireAdminSuccess(buildAddRequest(g.options[wiped].AdvertiseAddress))
+	g.wipeDisk(former)
+	g.startControllers(former)
+	node.requireAdminSuccess(buildAddRequest(g.options[former].AdvertiseAddress))
 	g.waitForVoters()
 }
 

@@ -93,7 +93,7 @@ func (m *member) fillStatus(status *wire.ControllerStatus) {
 			pending[i] = (&wire.Member{Id: id}).GetName()
 		}
 		status.Problem = fmt.Sprintf("restarted, and waits for %d of the controllers [%s] to confirm that its disk is current; "+
-			"start them, or run `syncset override-recovery`; its log ends at index %d", missingCount, strings.Join(pending, ", "), status.LastIndex)
+			"start them, or run `syncset override-recovery`", missingCount, strings.Join(pending, ", "))
 	case !m.machine.IsCaughtUp():
 		status.Problem = "restarted, and waits for log entries that other controllers have"
 	case wire.ContainsMember(nonVoters, m.self.Id) || status.LastIndex == 0:
@@ -101,7 +101,6 @@ func (m *member) fillStatus(status *wire.ControllerStatus) {
 	case !wire.ContainsMember(voters, m.self.Id):
 		status.Problem = "was removed from the cluster, and can be stopped"
 	case leaderID == "":
-		status.Problem = fmt.Sprintf("has no leader; an election needs %d of %d controllers; its log ends at index %d",
-			len(voters)/2+1, len(voters), status.LastIndex)
+		status.Problem = fmt.Sprintf("has no leader; an election needs %d of %d controllers", len(voters)/2+1, len(voters))
 	}
 }

@@ -207,7 +207,7 @@ func TestOverrideRecovery(t *testing.T) {
 	f.RequireIndex("parcels", 1, 2)
 }
 
-func TestResetControllers(t *testing.T) {
+func TestStatusAdvisesRecoverClusterAfterMostControllerDisksAreLost(t *testing.T) {
 	f := startFixture(t, devcluster.Options{}, 1, 2)
 	survivor := f.RequireLeader()
 	lost := f.SelectProcesses(func(process *devcluster.Process) bool {
@@ -216,17 +216,10 @@ func TestResetControllers(t *testing.T) {
 	for _, process := range lost {
 		f.RequireNoError(process.Wipe())
 	}
-	f.waitForReport("leader: none", "its log ends at index", "reset-controllers")
-	f.RequireNoError(survivor.Stop())
-	_, err := f.runCommand("reset-controllers", "--name", survivor.Name, "--data-dir", survivor.DataDirectory,
-		"--advertise", survivor.ListenAddress, "--accept-data-loss")
+	f.waitForReport("leader: none", "If a majority of their disks is lost: `syncset recover-cluster --help`")
+	eraseControllers(f.Cluster)
+	_, err := f.runCommand("recover-cluster", "--controllers", joinAddresses(f.GetControllers()), "--timeout", testcluster.WaitTimeout.String())
 	f.RequireNoError(err)
-	f.RequireNoError(devcluster.StartAll(f.GetControllers()...))
-	f.waitForReport("leader: " + survivor.Name)
-	for _, process := range lost {
-		f.RequireNoError(devcluster.WaitForListener(t.Context(), process.ListenAddress))
-		f.requireSuccess("add-controller", process.ListenAddress)
-	}
 	f.waitForReport("3 of 3 healthy", "No problems")
 	f.requireDocuments()
 }

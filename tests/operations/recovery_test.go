@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -116,40 +117,39 @@ func TestRecoverClusterNamesMissingNode(t *testing.T) {
 	f.RequireEqualCopies()
 }
 
-// loseIndexCreation creates the index "a" with documents, then stops all processes and gives the controller the
+// loseIndexCreation creates the index "a" with documents, then stops all processes and gives each of restored the
 // disk that it had before.
-func (f *fixture) loseIndexCreation() {
-	controller, image := f.GetControllers()[0], f.t.TempDir()
-	f.RequireNoError(controller.Stop())
-	f.RequireNoError(os.CopyFS(image, os.DirFS(controller.DataDirectory)))
-	f.RequireNoError(controller.Start())
+func (f *fixture) loseIndexCreation(restored ...*devcluster.Process) {
+	images := f.t.TempDir()
+	devcluster.KillAll(restored...)
+	for _, process := range restored {
+		f.RequireNoError(os.CopyFS(filepath.Join(images, process.Name), os.DirFS(process.DataDirectory)))
+	}
+	f.RequireNoError(devcluster.StartAll(restored...))
 	f.RequireLeader()
+	f.RequireNoError(f.WaitUntilReady(f.t.Context()))
+	f.RequireGreen()
 	f.RequireIndex("a", 2, 2)
 	for id := range documentCount {
 		f.RequireStatus(http.StatusCreated, http.MethodPut, fmt.Sprint("/a/_doc/", id), `{"index":"a"}`)
 	}
 	devcluster.KillAll(f.GetProcesses()...)
-	f.RequireNoError(controller.Wipe())
-	f.RequireNoError(os.CopyFS(controller.DataDirectory, os.DirFS(image)))
-}
-
-func (f *fixture) requireDocumentCount(index string, expected int) {
-	f.t.Helper()
-	var response struct{ Count int }
-	f.RequireNoError(f.RequireClient().SendJSON(f.t.Context(), http.MethodGet, "/"+index+"/_count", nil, &response))
-	if response.Count != expected {
-		f.t.Fatalf("index %s has %d documents, expected %d", index, response.Count, expected)
+	for _, process := range restored {
+		f.RequireNoError(process.Wipe())
+		f.RequireNoError(os.CopyFS(process.DataDirectory, os.DirFS(filepath.Join(images, process.Name))))
 	}
 }
 
-func TestResetControllersReusesNoIdentifier(t *testing.T) {
+func TestRecoverClusterReusesNoIdentifier(t *testing.T) {
 	f := startFixture(t, devcluster.Options{ControllerCount: 1}, 1, 2)
-	f.loseIndexCreation()
-	survivor, late := f.GetControllers()[0], f.GetNodes()[2]
-	_, err := f.runCommand("reset-controllers", "--name", survivor.Name, "--data-dir", survivor.DataDirectory,
-		"--advertise", survivor.ListenAddress, "--accept-data-loss")
-	f.RequireNoError(err)
-	f.RequireNoError(devcluster.StartAll(survivor, f.GetNodes()[0], f.GetNodes()[1]))
+	f.loseIndexCreation(f.GetNodes()[:2]...)
+	late := f.GetNodes()[2]
+	eraseControllers(f.Cluster)
+	f.RequireNoError(devcluster.StartAll(f.GetNodes()[:2]...))
+	testcluster.WaitUntil(t, func(context.Context) error {
+		_, err := f.runCommand("recover-cluster", "--controllers", joinAddresses(f.GetControllers()), "--timeout", "5s", "--accept-data-loss")
+		return err
+	})
 	f.RequireNoError(f.WaitUntilReady(t.Context()))
 	f.RequireNoError(f.RequireClient().CreateIndex(t.Context(), "b", 2, 2))
 	f.RequireNoError(late.Start())
@@ -162,7 +162,7 @@ func TestResetControllersReusesNoIdentifier(t *testing.T) {
 
 func TestNodesKeepTheirCopiesAfterLostEntries(t *testing.T) {
 	f := startFixture(t, devcluster.Options{ControllerCount: 1}, 1, 2)
-	f.loseIndexCreation()
+	f.loseIndexCreation(f.GetControllers()...)
 	f.RequireNoError(devcluster.StartAll(f.GetProcesses()...))
 	for _, node := range f.GetNodes() {
 		testcluster.WaitUntil(t, func(context.Context) error {
@@ -179,4 +179,13 @@ func TestNodesKeepTheirCopiesAfterLostEntries(t *testing.T) {
 	f.RequireNoError(err)
 	f.RequireGreen()
 	f.requireDocumentCount("a", documentCount)
+}
+
+func (f *fixture) requireDocumentCount(index string, expected int) {
+	f.t.Helper()
+	var response struct{ Count int }
+	f.RequireNoError(f.RequireClient().SendJSON(f.t.Context(), http.MethodGet, "/"+index+"/_count", nil, &response))
+	if response.Count != expected {
+		f.t.Fatalf("index %s has %d documents, expected %d", index, response.Count, expected)
+	}
 }

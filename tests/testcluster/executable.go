@@ -35,9 +35,6 @@ var getSharedDirectory = sync.OnceValues(func() (string, error) {
 
 // buildExecutable holds a lock, so all concurrent test processes but the first find the binary up to date.
 var buildExecutable = sync.OnceValues(func() (string, error) {
-	if path := os.Getenv("SYNCSET_TEST_EXECUTABLE"); path != "" {
-		return filepath.Abs(path)
-	}
 	// go test would otherwise reuse a cached result after a change to a package that the test does not import.
 	for _, name := range []string{"cmd", "internal"} {
 		if err := filepath.WalkDir(filepath.Join(getRepositoryRoot(), name), func(_ string, _ os.DirEntry, err error) error { return err }); err != nil {
@@ -65,6 +62,16 @@ var buildExecutable = sync.OnceValues(func() (string, error) {
 // GetExecutable returns the path of a syncset binary that is built from this checkout. The environment
 // variable SYNCSET_TEST_EXECUTABLE selects another binary, such as one built with -race.
 func GetExecutable(t testing.TB) string {
+	t.Helper()
+	if path := os.Getenv("SYNCSET_TEST_EXECUTABLE"); path != "" {
+		absolutePath, err := filepath.Abs(path)
+		testutil.RequireNoError(t, err)
+		return absolutePath
+	}
+	return getCheckoutExecutable(t)
+}
+
+func getCheckoutExecutable(t testing.TB) string {
 	t.Helper()
 	path, err := buildExecutable()
 	testutil.RequireNoError(t, err)

@@ -37,6 +37,7 @@ func Prepare(t testing.TB, options devcluster.Options) devcluster.Options {
 	options.RackCount = cmp.Or(options.RackCount, 3)
 	options.ControllerCount = cmp.Or(options.ControllerCount, 3)
 	options.Executable = cmp.Or(options.Executable, GetExecutable(t))
+	options.DiskFaultExecutable = getCheckoutExecutable(t) // Executable may be another release.
 	options.DataDirectory = cmp.Or(options.DataDirectory, t.TempDir())
 	if options.Port == 0 {
 		options.Host = cmp.Or(options.Host, reserveHost())

@@ -18,18 +18,7 @@ const (
 	identifiersPerSecond = 1 << 20
 )
 
-// ResetIdentifiers returns the successor of base for a control plane that may have lost later changes.
-// Every node must register again and every shard needs a promotion, because base may name deposed primaries
-// and removed members. unixSeconds is the current time; a wrong one only weakens identifiersPerSecond.
-func ResetIdentifiers(base *State, unixSeconds uint64) *State {
-	e := newEditor(base)
-	e.skipIdentifiers(unixSeconds)
-	for _, shard := range slices.Collect(e.IterateShards) {
-		e.startHistory(e.editShard(shard))
-	}
-	return e.State
-}
-
+// skipIdentifiers takes the current time in unixSeconds. A wrong one only weakens identifiersPerSecond.
 func (e *editor) skipIdentifiers(unixSeconds uint64) {
 	highest := max(e.Version, e.lastIncarnation, e.lastShardID, e.lastCopyID) // Version bounds config versions.
 	for shard := range e.IterateShards {

@@ -51,7 +51,7 @@ func (s *State) CheckContinuity(previous *State, copies []*protocol.CopyReport) 
 	}
 	if evidence != "" {
 		return fmt.Errorf("the control plane has lost committed changes: %s; the data directory is unchanged; "+
-			"`syncset recover-cluster` restores the changes from the nodes, and `syncset reset-controllers` accepts their loss", evidence)
+			"`syncset recover-cluster` restores the changes from the nodes", evidence)
 	}
 	return nil
 }

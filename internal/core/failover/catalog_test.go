@@ -55,7 +55,11 @@ func TestIndexFromBeforeRecoveryIsPlacedAfterIt(t *testing.T) {
 	h := newHarness(t, failover.GetDefaultOptions(), 6, 3, 1)
 	h.state, _, _ = cluster.Apply(h.state, &protocol.Command{Changes: []*protocol.Change{clustertest.BuildIndexCreation("unplaced", 1, 2)}})
 	unplacedID := h.state.GetLastShardID()
-	h.state = cluster.ResetIdentifiers(h.state, 1_800_000_000)
+	reports := map[protocol.NodeID]*protocol.RecoveryReport{}
+	for id, node := range h.state.Nodes {
+		reports[id] = &protocol.RecoveryReport{Node: node}
+	}
+	h.state = cluster.RecoverState(h.state, reports, 1_800_000_000).State
 	h.electLeader()
 	h.connectNodes(h.nodeList...)
 	h.runUntil(time.Minute, "the index is placed", func() bool { return h.state.GetShard(unplacedID).PrimaryCopyId != 0 })

@@ -95,7 +95,7 @@ func (s *Status) findLeaderProblems(hasSession bool) []Problem {
 		}
 		return []Problem{{
 			description + ". Healthy shards still serve reads and writes, but no failed copy can be removed or promoted.",
-			"Start the missing controllers. If a majority of their disks is lost: `syncset reset-controllers --help`.",
+			"Start the missing controllers. If a majority of their disks is lost: `syncset recover-cluster --help`.",
 		}}
 	case !hasSession:
 		return []Problem{{

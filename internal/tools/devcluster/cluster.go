@@ -17,6 +17,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"syncset/internal/tools/client"
+	"syncset/internal/tools/diskfault"
 )
 
 const pollInterval = 20 * time.Millisecond
@@ -134,7 +135,10 @@ func (c *Cluster) addProcess(spec Spec) (*Process, error) {
 		arguments = c.buildMemberArguments(process)
 	}
 	command := []string{c.options.Executable, string(spec.Role), "--name", spec.Name}
-	process.Command = slices.Concat(spec.CommandPrefix, c.options.CommandPrefix, command, arguments, spec.Flags)
+	process.Command = slices.Concat(c.options.CommandPrefix, command, arguments, spec.Flags)
+	if spec.diskFaultSocket != "" {
+		process.Command = slices.Insert(process.Command, 0, c.options.DiskFaultExecutable, diskfault.WrapperCommand, spec.diskFaultSocket)
+	}
 	c.processes = append(c.processes, process)
 	return process, nil
 }

@@ -47,7 +47,7 @@ func (d *Disks) addProcess(spec *Spec, clusterDirectory string) error {
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.injectors[spec.Name], spec.CommandPrefix = injector, injector.GetCommandPrefix()
+	d.injectors[spec.Name], spec.diskFaultSocket = injector, injector.GetSocketName()
 	return nil
 }
 

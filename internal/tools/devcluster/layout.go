@@ -45,8 +45,8 @@ type Spec struct {
 	AdvertiseAddress string `json:"-"`
 	// HTTPAddress is empty for a controller.
 	HTTPAddress string `json:"-"`
-	// CommandPrefix is a wrapper that execs its arguments. It precedes that of Options.
-	CommandPrefix []string `json:"-"`
+	// diskFaultSocket is set if the process runs under a diskfault.Injector.
+	diskFaultSocket string
 	// Flags are appended to the command, after those of Options.
 	Flags []string `json:"-"`
 	// Environment has additional NAME=VALUE pairs.

@@ -41,6 +41,8 @@ type Options struct {
 	InitFlags       []string
 	// CommandPrefix is a wrapper that execs its arguments, such as {"taskset", "-c", "0-11"}.
 	CommandPrefix []string
+	// DiskFaultExecutable runs diskfault.WrapperCommand. It defaults to Executable.
+	DiskFaultExecutable string
 	// Configure, if set, can change each process's addresses, flags and environment before its
 	// first start. It is called for all controllers before any node.
 	Configure func(*Spec) error
@@ -128,6 +130,7 @@ func (o *Options) applyDefaults() (err error) {
 			return err
 		}
 	}
+	o.DiskFaultExecutable = cmp.Or(o.DiskFaultExecutable, o.Executable)
 	return o.Validate()
 }
 

@@ -14,6 +14,9 @@ import (
 	"time"
 )
 
+// WrapperCommand is the hidden subcommand of syncset that passes its arguments to ExecuteFiltered.
+const WrapperCommand = "execute-with-disk-faults"
+
 // ErrUnsupported is the cause of CheckSupport's error.
 var ErrUnsupported = errors.New("disk faults need seccomp user notification, as in Linux 5.19 or later")
 
@@ -79,9 +82,9 @@ type Injection struct {
 // Injector controls the disk of one process across its restarts. It is safe for concurrent use.
 type Injector struct {
 	directory string
-	// commandPrefix and closeSocket are set by listenForProcesses.
-	commandPrefix []string
-	closeSocket   func() error
+	// socketName and closeSocket are set by listenForProcesses.
+	socketName  string
+	closeSocket func() error
 
 	mutex      sync.Mutex
 	injections []*Injection
@@ -96,8 +99,8 @@ func New(directory string) (*Injector, error) {
 	return injector, injector.listenForProcesses()
 }
 
-// GetCommandPrefix returns what must precede the process's command. Only this process can run the result.
-func (i *Injector) GetCommandPrefix() []string { return i.commandPrefix }
+// GetSocketName returns the argument for ExecuteFiltered that puts a process under this injector.
+func (i *Injector) GetSocketName() string { return i.socketName }
 
 // Close refuses further starts. A running process continues until it exits.
 func (i *Injector) Close() error { return i.closeSocket() }

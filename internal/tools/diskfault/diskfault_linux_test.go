@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,10 +19,14 @@ import (
 const directoryVariable = "DISK_FAULT_TEST_DIRECTORY"
 
 // TestMain in a child performs the operation named by each line of its input, and prints the errno.
+// A child with arguments is the wrapper.
 func TestMain(m *testing.M) {
 	directory := os.Getenv(directoryVariable)
 	if directory == "" {
 		os.Exit(m.Run())
+	}
+	if len(os.Args) > 1 {
+		log.Fatal(ExecuteFiltered(os.Args[1], os.Args[2:]))
 	}
 	file, _ := os.Create(filepath.Join(directory, "data")) // A nil file fails every operation.
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
@@ -59,8 +64,7 @@ func TestFaultsReachOnlyTheSelectedOperations(t *testing.T) {
 	injector, err := New(directory)
 	testutil.RequireNoError(t, err)
 	defer injector.Close()
-	prefix := injector.GetCommandPrefix()
-	child := exec.CommandContext(t.Context(), prefix[0], append(prefix[1:], "/proc/self/exe")...)
+	child := exec.CommandContext(t.Context(), "/proc/self/exe", injector.GetSocketName(), "/proc/self/exe")
 	child.Env = append(os.Environ(), directoryVariable+"="+directory)
 	input, inputError := child.StdinPipe()
 	output, outputError := child.StdoutPipe()

@@ -9,3 +9,6 @@ func CheckSupport() error { return ErrUnsupported }
 func LimitDescriptors(int, int) (undo func() error, err error) { return nil, ErrUnsupported }
 
 func (i *Injector) listenForProcesses() error { return ErrUnsupported }
+
+// ExecuteFiltered returns ErrUnsupported.
+func ExecuteFiltered(string, []string) error { return ErrUnsupported }

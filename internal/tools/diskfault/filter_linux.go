@@ -12,13 +12,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	// wrapperArgument makes any program that links this package run executeFiltered instead of main.
-	wrapperArgument = "--execute-with-disk-faults"
-	// With WAIT_KILLABLE_RECV no signal abandons a call that the injector has received, so the
-	// injector can write a result into the caller's memory.
-	filterFlags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV
-)
+// With WAIT_KILLABLE_RECV no signal abandons a call that the injector has received, so the
+// injector can write a result into the caller's memory.
+const filterFlags = unix.SECCOMP_FILTER_FLAG_NEW_LISTENER | unix.SECCOMP_FILTER_FLAG_WAIT_KILLABLE_RECV
 
 // actions has the intercepted system calls by number.
 var actions = map[int32]Action{
@@ -38,22 +34,15 @@ func CheckSupport() error {
 	return nil
 }
 
-// The wrapper runs during initialization, so that test binaries have it too, and so that it is on the
-// main thread, whose parent-death signal an exec preserves.
-func init() {
-	if len(os.Args) > 3 && os.Args[1] == wrapperArgument {
-		fmt.Fprintln(os.Stderr, "start with disk faults:", executeFiltered(os.Args[2], os.Args[3:]))
-		os.Exit(1)
-	}
-}
-
-// executeFiltered installs the filter, sends its listener to the injector's socket, and replaces this
+// ExecuteFiltered installs the filter, sends its listener to the injector's socket, and replaces this
 // process with command. It returns only after an error.
-func executeFiltered(socketName string, command []string) error {
+func ExecuteFiltered(socketName string, command []string) error {
 	runtime.LockOSThread()
 	path, pathError := exec.LookPath(command[0])
 	socket, err := unix.Socket(unix.AF_UNIX, unix.SOCK_DGRAM|unix.SOCK_CLOEXEC, 0)
-	if err := errors.Join(pathError, err, unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)); err != nil {
+	// An exec keeps only the calling thread's parent-death signal, and a new thread has none.
+	signalError := unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGKILL), 0, 0, 0)
+	if err := errors.Join(pathError, err, signalError, unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0)); err != nil {
 		return err
 	}
 	if err := unix.Connect(socket, &unix.SockaddrUnix{Name: socketName}); err != nil {

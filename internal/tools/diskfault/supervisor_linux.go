@@ -38,7 +38,7 @@ func (i *Injector) listenForProcesses() error {
 	if err != nil {
 		return err
 	}
-	i.commandPrefix, i.closeSocket = []string{"/proc/self/exe", wrapperArgument, name}, socket.Close
+	i.socketName, i.closeSocket = name, socket.Close
 	go func() {
 		rights := make([]byte, unix.CmsgSpace(4))
 		for {
