@@ -10,9 +10,9 @@ import (
 
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/detector/linkmonitor"
 	"syncset/internal/core/failover"
 	"syncset/internal/core/protocol"
-	"syncset/internal/core/suspicion"
 	"syncset/internal/transport"
 )
 
@@ -68,7 +68,7 @@ func (n *simulatedNode) readFrames() {
 // reportSuspicions reports ten of the suspects as a loaded node would, until the next delta arrives.
 func (n *simulatedNode) reportSuspicions(suspects []*simulatedNode) {
 	const suspicionDelay = 40 * time.Millisecond
-	reportInterval := suspicion.GetReportInterval(failover.GetDefaultOptions().FailureTimeout, len(suspects)*rackCount)
+	reportInterval := linkmonitor.GetReportInterval(failover.GetDefaultOptions().FailureTimeout, len(suspects)*rackCount)
 	message, deltaCount := &protocol.NodeMessage{}, n.deltaCount.Load()
 	for offset := range 10 {
 		message.Suspicions = append(message.Suspicions, &protocol.Suspicion{NodeId: suspects[(n.index+offset)%len(suspects)].hello.Node.Id})

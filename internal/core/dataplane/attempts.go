@@ -47,7 +47,7 @@ func (p *Plane) endTiming(to protocol.NodeID, number uint64) {
 }
 
 func (e *effects) CanSend(peer protocol.NodeID, size int) bool {
-	return size < minRefusableSize || peer == e.nodeID || e.GetQueuedSize(cmp.Or(e.router.GetRelay(peer), peer)) < congestedQueueSize
+	return size < minRefusableSize || peer == e.nodeID || e.GetQueuedSize(cmp.Or(e.linkMonitor.GetRelay(peer), peer)) < congestedQueueSize
 }
 
 func (e *effects) SendAttempt(to protocol.NodeID, message *protocol.Attempt) {

@@ -109,13 +109,12 @@ func (p *Plane) handleFrame(frame *Frame) {
 	case FrameRelayed:
 		p.handlePeerMessages(frame.Argument, frame.From, frame)
 	case FrameProbe:
-		p.router.HandleProbe(frame.Argument, frame.From)
+		p.linkMonitor.HandleProbe(frame.Argument, frame.From)
 	case FramePong:
-		p.suspicions.HandleFrame(frame.From, false)
 		if frame.Argument == directPathPong {
-			p.router.HandleDirectPath(frame.From)
+			p.linkMonitor.HandleDirectPath(frame.From)
 		} else {
-			p.router.HandlePong(frame.From, time.Duration(frame.Argument))
+			p.linkMonitor.HandlePong(frame.From, time.Duration(frame.Argument))
 		}
 	case FrameState:
 		p.handleStateFrame(frame)
@@ -129,8 +128,7 @@ func (p *Plane) handlePeerMessages(peer, relay protocol.NodeID, frame *Frame) {
 	if protocol.IsGateway(peer) && p.state.HasVersion(access.VersionGatewayGrants) {
 		p.refuseForbiddenAttempts(p.heldAttempts[firstIndex:], frame.Grants)
 	}
-	p.router.HandleFrame(peer, relay, hasReplies)
-	p.suspicions.HandleFrame(peer, hasReplies)
+	p.linkMonitor.HandleFrame(peer, relay, hasReplies)
 }
 
 // handleMessages reports whether payload had a reply, which shows that the path works in both directions.

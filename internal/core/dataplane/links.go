@@ -92,10 +92,7 @@ func (p *Plane) sendFrames() {
 }
 
 func (p *Plane) sendFrame(l *link) {
-	if l.expectsReply {
-		p.suspicions.ExpectReply(l.peer)
-	}
-	if relay := p.router.RouteFrame(l.peer, l.expectsReply); relay == 0 {
+	if relay := p.linkMonitor.RouteFrame(l.peer, l.expectsReply); relay == 0 {
 		p.effects.Send(l.peer, l.frame)
 	} else {
 		p.effects.Send(relay, setFrameHeader(l.frame, FrameToRelay, l.peer))

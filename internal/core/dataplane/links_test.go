@@ -58,7 +58,7 @@ func (n *testNode) runIteration(duration time.Duration) {
 	inputs := Inputs{Frames: n.received}
 	n.received = nil
 	n.Step(n.driverTime+duration, &inputs)
-	n.router.Tick()
+	n.linkMonitor.Tick()
 	n.Flush()
 }
 
@@ -129,8 +129,8 @@ func TestSilentPeerIsReachedThroughAThirdNode(t *testing.T) {
 
 func TestPongsRestoreTheDirectPathAtBothEnds(t *testing.T) {
 	nodes := newTestNodes(canReachAll)
-	nodes[1].router.HandleFrame(2, 3, false)
-	nodes[2].router.HandleFrame(1, 3, false)
+	nodes[1].linkMonitor.HandleFrame(2, 3, false)
+	nodes[2].linkMonitor.HandleFrame(1, 3, false)
 	for pongCount := 0; nodes[1].GetRelay(2) != 0; pongCount++ {
 		if pongCount == 10 {
 			t.Fatalf("node 1 is still relayed at pongCount=%d", pongCount)

@@ -10,13 +10,12 @@ import (
 	"time"
 
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/detector/linkmonitor"
 	"syncset/internal/core/flowcontrol"
 	"syncset/internal/core/forwarding"
 	"syncset/internal/core/protocol"
-	"syncset/internal/core/relay"
 	"syncset/internal/core/replication"
 	"syncset/internal/core/stateexchange"
-	"syncset/internal/core/suspicion"
 	"syncset/internal/core/witness"
 )
 
@@ -31,8 +30,7 @@ type Plane struct {
 	Host         *replication.Host
 	forwarder    *forwarding.Forwarder
 	verifier     *witness.Verifier
-	router       *relay.Router
-	suspicions   *suspicion.Monitor
+	linkMonitor  *linkmonitor.Monitor
 	exchange     *stateexchange.Exchange
 	admission    *flowcontrol.Admission
 	credits      *flowcontrol.Credits
@@ -73,8 +71,7 @@ func NewPlane(nodeID protocol.NodeID, options Options, driver Driver, network Ne
 	p.Host = replication.NewHost(nodeID, options.Replication, p.effects, recovered)
 	p.forwarder = forwarding.NewForwarder(nodeID, options.Forwarding, p.credits, p.effects)
 	p.verifier = witness.NewVerifier(nodeID, p.effects, p.Host)
-	p.router = relay.NewRouter(nodeID, options.Replication.FailureTimeout, p.effects)
-	p.suspicions = suspicion.NewMonitor(options.Replication.FailureTimeout, p.effects)
+	p.linkMonitor = linkmonitor.NewMonitor(nodeID, options.Replication.FailureTimeout, p.effects)
 	p.exchange = stateexchange.NewExchange(nodeID, p.effects)
 	p.admission = flowcontrol.NewAdmission(options.FlowControl, p.effects)
 	return p
@@ -92,8 +89,7 @@ func (p *Plane) Step(driverTime time.Duration, inputs *Inputs) {
 	p.Host.SetTime(p.now)
 	p.forwarder.SetTime(p.now)
 	p.verifier.SetTime(p.now)
-	p.router.SetTime(p.now)
-	p.suspicions.SetTime(p.now)
+	p.linkMonitor.SetTime(p.now)
 
 	p.Host.SetBusy(inputs.IsStorageBusy)
 	p.Host.SetShortOfCPU(inputs.IsShortOfCPU)
@@ -116,7 +112,7 @@ func (p *Plane) ApplyState(state *cluster.State, incarnation uint64, changed []p
 	p.state, p.indexNames = state, nil
 	p.Host.ApplyState(state, incarnation, changed, isFull)
 	p.forwarder.ApplyState(state, incarnation)
-	p.router.ApplyState(state)
+	p.linkMonitor.ApplyState(state)
 	p.verifier.ApplyState(state, incarnation)
 }
 
@@ -125,14 +121,14 @@ func (p *Plane) HandleControllerMessage(message *protocol.ControllerMessage) {
 	p.Host.HandleControllerMessage(message)
 	p.verifier.HandleControllerMessage(message)
 	if message.SuspectedNodeId != 0 {
-		p.suspicions.CheckPeer(message.SuspectedNodeId)
+		p.linkMonitor.CheckPeer(message.SuspectedNodeId)
 	}
 }
 
 // HandlePeerDown reports that the connection to peer has ended, so frames in either direction may have
 // been lost. It has no effect on a peer that is reached through a relay.
 func (p *Plane) HandlePeerDown(peer protocol.NodeID) {
-	if p.router.GetRelay(peer) == 0 {
+	if p.linkMonitor.GetRelay(peer) == 0 {
 		p.Host.HandlePeerDown(peer)
 		p.forwarder.HandlePeerDown(peer)
 	}
@@ -145,12 +141,12 @@ func (p *Plane) CompareStates(peer protocol.NodeID) {
 
 // GetRelay returns the node through which peer is reached, or zero for the direct path.
 func (p *Plane) GetRelay(peer protocol.NodeID) protocol.NodeID {
-	return p.router.GetRelay(peer)
+	return p.linkMonitor.GetRelay(peer)
 }
 
 // HasTimers reports whether any request or copy waits for something.
 func (p *Plane) HasTimers() bool {
-	return p.Host.HasTimers() || p.forwarder.HasTimers() || p.verifier.HasTimers() || p.suspicions.HasTimers() || p.admission.HasQueuedRequests()
+	return p.Host.HasTimers() || p.forwarder.HasTimers() || p.verifier.HasTimers() || p.linkMonitor.HasTimers() || p.admission.HasQueuedRequests()
 }
 
 // Tick fires the machines' timers if a tick is due.
@@ -160,8 +156,7 @@ func (p *Plane) Tick() {
 	}
 	p.tickTime, p.hasTimers = p.driverTime+p.options.IdleTickInterval, false
 	p.links.releaseIdleBuffers()
-	p.router.Tick()
-	p.suspicions.Tick(p.state)
+	p.linkMonitor.Tick()
 	p.Host.Tick()
 	p.admission.Tick()
 	p.credits.Tick(p.now)

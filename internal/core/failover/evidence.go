@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"syncset/internal/core/detector/linkmonitor"
 	"syncset/internal/core/protocol"
-	"syncset/internal/core/suspicion"
 )
 
 // The detector declares a node down before FailureTimeout if observers in several racks suspect it, and the
@@ -95,7 +95,7 @@ func getSchedulingDelay(health *protocol.NodeHealth) time.Duration {
 func (d *detector) isSuspect(monitor *nodeMonitor) bool {
 	locationCount := 0
 	for _, suspicionTime := range monitor.evidence.suspicionTimes {
-		if d.now-suspicionTime <= suspicionLifetimeFactor*suspicion.GetReportInterval(d.options.FailureTimeout, len(d.monitorList)) {
+		if d.now-suspicionTime <= suspicionLifetimeFactor*linkmonitor.GetReportInterval(d.options.FailureTimeout, len(d.monitorList)) {
 			locationCount++
 		}
 	}

@@ -1,14 +1,12 @@
-package suspicion_test
+package linkmonitor
 
 import (
 	"slices"
 	"testing"
 	"time"
 
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/core/protocol"
-	"syncset/internal/core/suspicion"
 )
 
 const (
@@ -18,16 +16,18 @@ const (
 
 // fixture records a Monitor's effects. Its times are relative to the last request.
 type fixture struct {
-	*suspicion.Monitor
-	state                  *cluster.State
+	*Monitor
+	// Effects is nil, since a suspicion needs only the methods below.
+	Effects
 	now, requestTime       time.Duration
 	isHandshakeQueued      bool
 	pingTimes, reportTimes []time.Duration
 }
 
 func newFixture() *fixture {
-	f := &fixture{state: clustertest.BuildCluster(3, 3)}
-	f.Monitor = suspicion.NewMonitor(600*time.Millisecond, f)
+	f := &fixture{}
+	f.Monitor = NewMonitor(1, failureTimeout, f)
+	f.ApplyState(clustertest.BuildCluster(3, 3))
 	return f
 }
 
@@ -44,7 +44,7 @@ func (f *fixture) SendToController(message *protocol.NodeMessage) {
 // sendRequest runs for duration after a request.
 func (f *fixture) sendRequest(duration time.Duration) {
 	f.requestTime, f.pingTimes, f.reportTimes = f.now, nil, nil
-	f.ExpectReply(peer)
+	f.RouteFrame(peer, true)
 	f.runFor(duration)
 }
 
@@ -52,7 +52,7 @@ func (f *fixture) runFor(duration time.Duration) {
 	for end := f.now + duration; f.now < end; {
 		f.now += tickInterval
 		f.SetTime(f.now)
-		f.Tick(f.state)
+		f.reportSuspicions()
 	}
 }
 
@@ -77,7 +77,7 @@ func TestSilentPeerIsPingedAndThenReportedRepeatedly(t *testing.T) {
 func TestAnyFrameEndsTheSuspicion(t *testing.T) {
 	f := newFixture()
 	f.sendRequest(30 * time.Millisecond)
-	f.HandleFrame(peer, false)
+	f.HandleFrame(peer, 0, false)
 	f.runFor(time.Second)
 	f.expectTimesMs(t, []time.Duration{20}, nil)
 }
@@ -86,7 +86,7 @@ func TestSlowLinkIsJudgedByItsOwnLatency(t *testing.T) {
 	f := newFixture()
 	for range 20 {
 		f.sendRequest(60 * time.Millisecond)
-		f.HandleFrame(peer, true)
+		f.HandleFrame(peer, 0, true)
 	}
 	f.expectTimesMs(t, nil, nil)
 	f.sendRequest(150 * time.Millisecond)

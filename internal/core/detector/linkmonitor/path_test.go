@@ -1,4 +1,4 @@
-package relay
+package linkmonitor
 
 import (
 	"testing"
@@ -15,7 +15,7 @@ const (
 	relayDuration = 250 * time.Millisecond
 )
 
-// network connects routers on a simulated clock. Each hop takes a millisecond.
+// network connects monitors on a simulated clock. Each hop takes a millisecond.
 type network struct {
 	now      time.Duration
 	state    *cluster.State
@@ -32,7 +32,7 @@ type frame struct {
 }
 
 type testNode struct {
-	*Router
+	*Monitor
 	network           *network
 	pendingPeers      map[protocol.NodeID]bool
 	isHandshakeQueued bool
@@ -46,7 +46,7 @@ func newNetwork(nodeCount, rackCount int) *network {
 	n.cutLinks()
 	for id := range n.state.Nodes {
 		node := &testNode{network: n, pendingPeers: map[protocol.NodeID]bool{}}
-		node.Router, n.nodes[id] = NewRouter(id, failureTimeout, node), node
+		node.Monitor, n.nodes[id] = NewMonitor(id, failureTimeout, node), node
 		node.SetTime(n.now)
 		node.ApplyState(n.state)
 		for peer := range n.state.Nodes {
@@ -84,7 +84,7 @@ func (n *network) advanceTime(duration time.Duration) {
 		n.now += time.Millisecond
 		for id, node := range n.nodes {
 			if node.SetTime(n.now); n.now%(10*time.Millisecond) == 0 && id != n.pausedNode {
-				node.Tick()
+				node.testPaths()
 			}
 		}
 		arriving := n.inFlight
@@ -140,8 +140,9 @@ func (t *testNode) RetryRequests(peer protocol.NodeID) {
 	}
 }
 
+func (t *testNode) SendToController(*protocol.NodeMessage) {}
 func (t *testNode) ReportUnresponsive(protocol.NodeID)     { t.reportCount++ }
-func (t *testNode) ResetConnection(protocol.NodeID)        { t.resetCount++ }
+func (t *testNode) Disconnect(protocol.NodeID)             { t.resetCount++ }
 func (t *testNode) IsHandshakeQueued(protocol.NodeID) bool { return t.isHandshakeQueued }
 
 // expectReply sends a request from node 1 to node 2.
@@ -149,7 +150,7 @@ func (n *network) expectReply(t *testing.T, timeout time.Duration) {
 	t.Helper()
 	n.nodes[1].sendRequest(2)
 	if n.advanceTime(timeout); n.nodes[1].pendingPeers[2] {
-		t.Fatalf("no reply within %v; path=%+v", timeout, n.nodes[1].paths[2])
+		t.Fatalf("no reply within %v; path=%+v", timeout, n.nodes[1].links[2])
 	}
 }
 
@@ -196,7 +197,7 @@ func TestFirstSearchAvoidsBothRacksOfABrokenLink(t *testing.T) {
 
 func TestOnlyAWorkingRelayGetsData(t *testing.T) {
 	n := newNetwork(6, 1)
-	delete(n.nodes[1].paths, 6) // The only working relay needs a dial.
+	delete(n.nodes[1].links, 6) // The only working relay needs a dial.
 	n.cutLinks([][2]protocol.NodeID{{1, 2}, {2, 3}, {2, 4}, {2, 5}}...)
 	sender := n.nodes[1]
 	sender.sendRequest(2)
@@ -235,7 +236,7 @@ func TestFailedRelayIsReplacedAtBothEnds(t *testing.T) {
 	n := newNetwork(4, 4)
 	n.cutLinks([2]protocol.NodeID{1, 2})
 	n.expectReply(t, relayDuration)
-	n.pausedNode = n.nodes[1].paths[2].relay
+	n.pausedNode = n.nodes[1].links[2].relay
 	n.expectReply(t, relayDuration)
 }
 
@@ -254,7 +255,7 @@ func TestBothEndsAgreeAfterSimultaneousSearches(t *testing.T) {
 	n.nodes[2].sendRequest(1)
 	n.expectReply(t, relayDuration+pingDelay)
 	n.expectReply(t, 4*time.Millisecond)
-	if first, second := n.nodes[1].paths[2].relay, n.nodes[2].paths[1].relay; first != second {
+	if first, second := n.nodes[1].links[2].relay, n.nodes[2].links[1].relay; first != second {
 		t.Errorf("relays are %d and %d, expected the same", first, second)
 	}
 }
@@ -326,7 +327,7 @@ func TestRestartResetsOnlyABrokenConnection(t *testing.T) {
 	restarted, _, _ := cluster.Apply(n.state, &protocol.Command{Changes: []*protocol.Change{clustertest.BuildRegistration(2, 2, 3, 2)}})
 	for id, expectedCount := range map[protocol.NodeID]int{1: 1, 3: 0} {
 		if n.nodes[id].ApplyState(restarted); n.nodes[id].resetCount != expectedCount || n.nodes[id].GetRelay(2) != 0 {
-			t.Errorf("node %d has resetCount=%d and path=%+v, expected %d and a direct path", id, n.nodes[id].resetCount, n.nodes[id].paths[2], expectedCount)
+			t.Errorf("node %d has resetCount=%d and path=%+v, expected %d and a direct path", id, n.nodes[id].resetCount, n.nodes[id].links[2], expectedCount)
 		}
 	}
 }
