@@ -31,6 +31,7 @@ func (j snapshotJob) uploadShard(ctx context.Context, copyID protocol.CopyID, sh
 			}
 			defer source.Close()
 			state := j.Node.GetState()
+			source.Manifest.Summary = state.ExcludeAgePause(state.FindIndexByUUID(shard.IndexUUID), source.Manifest.Summary)
 			upload := repository.Upload{Transfer: transfer, SnapshotID: j.snapshotID, ParentID: parentID, Logger: j.Logger}
 			if state.HasVersion(VersionLargeParts) {
 				upload.PartSize = repository.LargePartSize

@@ -60,6 +60,7 @@ func (e *editor) createIndices(requests ...*protocol.Index) *protocol.ChangeResu
 		index, settings := proto.CloneOf(request), request.Settings
 		index.FirstShardId = e.lastShardID + 1
 		e.setOrigin(index)
+		e.pauseAgesDuringRestore(index)
 		e.indices.putRecord(index.Name, index)
 		for range settings.ShardCount {
 			e.lastShardID++
@@ -91,6 +92,7 @@ func (e *editor) updateIndex(request *protocol.Index, expectedSettings *protocol
 		return refuseInvalid("%v", err)
 	}
 	index = proto.CloneOf(index)
+	e.resetAgesForNewRetention(index, settings)
 	index.Settings = settings
 	e.indices.putRecord(index.Name, index)
 	for number := range uint64(settings.ShardCount) {

@@ -12,6 +12,8 @@ func (e *editor) placeCopies(placement *protocol.Placement) *protocol.ChangeResu
 		return refusal
 	}
 	switch {
+	case placement.RestartsRestore:
+		return e.restartRestore(shard)
 	case shard.PrimaryCopyId == 0:
 		return e.placeInitialCopies(shard, placement.InitialNodeIds)
 	case shard.SuccessorCopyId != 0:

@@ -24,6 +24,9 @@ func (e *editor) advanceRetentionClock(reading time.Duration) *protocol.ChangeRe
 	if reading-e.RetentionClock > MaxRetentionClockStep {
 		return refuseInvalid("retention clock reading %v is more than %v ahead of %v", reading, MaxRetentionClockStep, e.RetentionClock)
 	}
-	e.RetentionClock = max(e.RetentionClock, reading)
+	if reading > e.RetentionClock {
+		e.RetentionClock = reading
+		e.endAgePauses()
+	}
 	return nil
 }

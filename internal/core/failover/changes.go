@@ -85,6 +85,11 @@ func (l *Leader) collectShardChanges() (changes []*protocol.Change) {
 			addChange(id, &protocol.Change{Operation: &protocol.Change_RestoreCopy{RestoreCopy: restoration}})
 		}
 	}
+	for _, id := range listSortedKeys(l.restartShards) {
+		if shard := l.state.GetShard(id).ResolveHandoff(); !l.proposals.shards[id] && l.promoter.needsRestoreRestart(shard) {
+			addChange(id, buildPlacementChange(&protocol.Placement{ShardId: id, ConfigVersion: shard.ConfigVersion, RestartsRestore: true}))
+		}
+	}
 	for _, id := range listSortedKeys(l.promoter.promotions) {
 		if l.proposals.shards[id] {
 			continue
@@ -116,6 +121,7 @@ func (l *Leader) collectShardChanges() (changes []*protocol.Change) {
 	clear(l.restorations)
 	clear(l.shardChanges)
 	clear(l.removalShards)
+	clear(l.restartShards)
 
 	isUnplannable := func(id protocol.ShardID) bool { return isBusy(id) || l.catalog.isUnpublished(id) }
 	plan := l.planner.BuildPlan(isUnplannable, len(changes) == 0 && l.allowsBalancing())

@@ -35,7 +35,7 @@ func (e *EventLog) RecordDelta(timeMs int64, previous *cluster.State, delta *pro
 	}
 	for _, shard := range delta.GetShards() {
 		old := previous.GetShard(shard.Id)
-		if old.GetPrimaryCopyId() == 0 {
+		if old.GetPrimaryCopyId() == 0 || shard.PrimaryCopyId == 0 {
 			continue
 		}
 		oldPrimaryNode := previous.FindPrimaryNode(old)

@@ -76,6 +76,8 @@ type Leader struct {
 	restorations  map[protocol.ShardID]*protocol.Restoration
 	// removalShards have a member to remove.
 	removalShards map[protocol.ShardID]bool
+	// restartShards must start their restore again.
+	restartShards map[protocol.ShardID]bool
 }
 
 // NewLeader starts a leadership. state, which may be nil, must include every entry that earlier
@@ -98,6 +100,7 @@ func NewLeader(now time.Duration, options Options, state *cluster.State, effects
 		damageReports: map[protocol.CopyID]*protocol.DamageReport{},
 		restorations:  map[protocol.ShardID]*protocol.Restoration{},
 		removalShards: map[protocol.ShardID]bool{},
+		restartShards: map[protocol.ShardID]bool{},
 	}
 	l.quorum = &quorumTracker{clusterView: view, proposals: l.proposals, retention: l.retention}
 	l.promoter = &promoter{clusterView: view, quorum: l.quorum, promotions: map[protocol.ShardID]*promotion{}, handoffShards: map[protocol.ShardID]bool{}}
@@ -207,6 +210,9 @@ func (l *Leader) reviewDirtyShards() {
 		l.waits.trackCatchUp(id, shard)
 		if len(l.listRemovableMembers(shard)) > 0 {
 			l.removalShards[id] = true
+		}
+		if l.promoter.needsRestoreRestart(shard) {
+			l.restartShards[id] = true
 		}
 	}
 	l.dirtyShards = map[protocol.ShardID]bool{}

@@ -133,6 +133,9 @@ func (r *waitReporter) describeMissingPrimary(shard *protocol.Shard) string {
 	addReason("start %s", func(monitor *nodeMonitor, member *protocol.Copy) bool {
 		return !monitor.status.IsUp && !monitor.record.IsReplaced && !member.IsDamaged
 	})
+	if shard.IsRestoring && r.state.HasVersion(cluster.VersionRestoreRestart) {
+		return strings.Join(reasons, "; ") + "; otherwise its restore starts again after the rebuild delay"
+	}
 	return strings.Join(reasons, "; ") + "; if the other copies are lost for good, `syncset accept-data-loss` makes one node's copy the primary"
 }
 

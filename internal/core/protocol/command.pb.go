@@ -646,6 +646,8 @@ type Placement struct {
 	DroppedCopyIds []uint64 `protobuf:"varint,6,rep,packed,name=dropped_copy_ids,json=droppedCopyIds,proto3" json:"dropped_copy_ids,omitempty"`
 	// A started replica that takes over from the primary. The lists are then ignored.
 	SuccessorCopyId uint64 `protobuf:"varint,7,opt,name=successor_copy_id,json=successorCopyId,proto3" json:"successor_copy_id,omitempty"`
+	// Makes a restoring shard unplaced again. The other fields are then ignored. It needs cluster version 3.
+	RestartsRestore bool `protobuf:"varint,8,opt,name=restarts_restore,json=restartsRestore,proto3" json:"restarts_restore,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -727,6 +729,13 @@ func (x *Placement) GetSuccessorCopyId() uint64 {
 		return x.SuccessorCopyId
 	}
 	return 0
+}
+
+func (x *Placement) GetRestartsRestore() bool {
+	if x != nil {
+		return x.RestartsRestore
+	}
+	return false
 }
 
 type ChangeResult struct {
@@ -1221,7 +1230,7 @@ const file_command_proto_rawDesc = "" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12*\n" +
 	"\x11candidate_copy_id\x18\x03 \x01(\x04R\x0fcandidateCopyId\x12,\n" +
-	"\areplies\x18\x04 \x03(\v2\x12.syncset.SealReplyR\areplies\"\x9b\x02\n" +
+	"\areplies\x18\x04 \x03(\v2\x12.syncset.SealReplyR\areplies\"\xc6\x02\n" +
 	"\tPlacement\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12(\n" +
@@ -1229,7 +1238,8 @@ const file_command_proto_rawDesc = "" +
 	"\x0eadded_node_ids\x18\x04 \x03(\x04R\faddedNodeIds\x12&\n" +
 	"\x0ffailed_copy_ids\x18\x05 \x03(\x04R\rfailedCopyIds\x12(\n" +
 	"\x10dropped_copy_ids\x18\x06 \x03(\x04R\x0edroppedCopyIds\x12*\n" +
-	"\x11successor_copy_id\x18\a \x01(\x04R\x0fsuccessorCopyId\"\x84\x01\n" +
+	"\x11successor_copy_id\x18\a \x01(\x04R\x0fsuccessorCopyId\x12)\n" +
+	"\x10restarts_restore\x18\b \x01(\bR\x0frestartsRestore\"\x84\x01\n" +
 	"\fChangeResult\x12)\n" +
 	"\x05error\x18\x01 \x01(\x0e2\x13.syncset.AdminErrorR\x05error\x12!\n" +
 	"\ferror_reason\x18\x02 \x01(\tR\verrorReason\x12 \n" +

@@ -270,7 +270,9 @@ type Index struct {
 	// Set while any shard has is_restoring.
 	Restore *IndexRestore `protobuf:"bytes,50,opt,name=restore,proto3" json:"restore,omitempty"`
 	// Set on an index that was restored at cluster version 3 or later.
-	Origin        *IndexOrigin `protobuf:"bytes,70,opt,name=origin,proto3" json:"origin,omitempty"`
+	Origin *IndexOrigin `protobuf:"bytes,70,opt,name=origin,proto3" json:"origin,omitempty"`
+	// The latest time that did not age the index's documents. It needs cluster version 3.
+	AgePause      *AgePause `protobuf:"bytes,80,opt,name=age_pause,json=agePause,proto3" json:"age_pause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -361,6 +363,83 @@ func (x *Index) GetOrigin() *IndexOrigin {
 	return nil
 }
 
+func (x *Index) GetAgePause() *AgePause {
+	if x != nil {
+		return x.AgePause
+	}
+	return nil
+}
+
+// AgePause is a range of the retention clock: an index's restore, or the time until it got a retention.
+type AgePause struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, all older documents have the age zero at end_ns. Otherwise they have the age that they had at start_ns.
+	ResetsAges    bool  `protobuf:"varint,1,opt,name=resets_ages,json=resetsAges,proto3" json:"resets_ages,omitempty"`
+	StartNs       int64 `protobuf:"varint,2,opt,name=start_ns,json=startNs,proto3" json:"start_ns,omitempty"`
+	HasEnded      bool  `protobuf:"varint,3,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	EndNs         int64 `protobuf:"varint,4,opt,name=end_ns,json=endNs,proto3" json:"end_ns,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgePause) Reset() {
+	*x = AgePause{}
+	mi := &file_state_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgePause) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgePause) ProtoMessage() {}
+
+func (x *AgePause) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgePause.ProtoReflect.Descriptor instead.
+func (*AgePause) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AgePause) GetResetsAges() bool {
+	if x != nil {
+		return x.ResetsAges
+	}
+	return false
+}
+
+func (x *AgePause) GetStartNs() int64 {
+	if x != nil {
+		return x.StartNs
+	}
+	return 0
+}
+
+func (x *AgePause) GetHasEnded() bool {
+	if x != nil {
+		return x.HasEnded
+	}
+	return false
+}
+
+func (x *AgePause) GetEndNs() int64 {
+	if x != nil {
+		return x.EndNs
+	}
+	return 0
+}
+
 // IndexOrigin lets the change feed continue the cursors of the index that a snapshot was taken from.
 type IndexOrigin struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -372,7 +451,7 @@ type IndexOrigin struct {
 
 func (x *IndexOrigin) Reset() {
 	*x = IndexOrigin{}
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -384,7 +463,7 @@ func (x *IndexOrigin) String() string {
 func (*IndexOrigin) ProtoMessage() {}
 
 func (x *IndexOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -397,7 +476,7 @@ func (x *IndexOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexOrigin.ProtoReflect.Descriptor instead.
 func (*IndexOrigin) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{3}
+	return file_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *IndexOrigin) GetSnapshotId() string {
@@ -433,7 +512,7 @@ type IndexRestore struct {
 
 func (x *IndexRestore) Reset() {
 	*x = IndexRestore{}
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +524,7 @@ func (x *IndexRestore) String() string {
 func (*IndexRestore) ProtoMessage() {}
 
 func (x *IndexRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +537,7 @@ func (x *IndexRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRestore.ProtoReflect.Descriptor instead.
 func (*IndexRestore) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{4}
+	return file_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *IndexRestore) GetRepository() *Repository {
@@ -528,7 +607,7 @@ type Repository struct {
 
 func (x *Repository) Reset() {
 	*x = Repository{}
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -540,7 +619,7 @@ func (x *Repository) String() string {
 func (*Repository) ProtoMessage() {}
 
 func (x *Repository) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -553,7 +632,7 @@ func (x *Repository) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repository.ProtoReflect.Descriptor instead.
 func (*Repository) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{5}
+	return file_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Repository) GetName() string {
@@ -641,7 +720,7 @@ type MaintenanceJob struct {
 
 func (x *MaintenanceJob) Reset() {
 	*x = MaintenanceJob{}
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -653,7 +732,7 @@ func (x *MaintenanceJob) String() string {
 func (*MaintenanceJob) ProtoMessage() {}
 
 func (x *MaintenanceJob) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -666,7 +745,7 @@ func (x *MaintenanceJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceJob.ProtoReflect.Descriptor instead.
 func (*MaintenanceJob) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{6}
+	return file_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *MaintenanceJob) GetRequestCount() uint64 {
@@ -731,7 +810,7 @@ type SnapshotPolicy struct {
 
 func (x *SnapshotPolicy) Reset() {
 	*x = SnapshotPolicy{}
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +822,7 @@ func (x *SnapshotPolicy) String() string {
 func (*SnapshotPolicy) ProtoMessage() {}
 
 func (x *SnapshotPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +835,7 @@ func (x *SnapshotPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPolicy.ProtoReflect.Descriptor instead.
 func (*SnapshotPolicy) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{7}
+	return file_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotPolicy) GetName() string {
@@ -855,7 +934,7 @@ type SnapshotTask struct {
 
 func (x *SnapshotTask) Reset() {
 	*x = SnapshotTask{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +946,7 @@ func (x *SnapshotTask) String() string {
 func (*SnapshotTask) ProtoMessage() {}
 
 func (x *SnapshotTask) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +959,7 @@ func (x *SnapshotTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotTask.ProtoReflect.Descriptor instead.
 func (*SnapshotTask) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotTask) GetSnapshotId() string {
@@ -944,7 +1023,7 @@ type IndexDeletion struct {
 
 func (x *IndexDeletion) Reset() {
 	*x = IndexDeletion{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -956,7 +1035,7 @@ func (x *IndexDeletion) String() string {
 func (*IndexDeletion) ProtoMessage() {}
 
 func (x *IndexDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -969,7 +1048,7 @@ func (x *IndexDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexDeletion.ProtoReflect.Descriptor instead.
 func (*IndexDeletion) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *IndexDeletion) GetStateVersion() uint64 {
@@ -998,7 +1077,7 @@ type UnfencedShard struct {
 
 func (x *UnfencedShard) Reset() {
 	*x = UnfencedShard{}
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1089,7 @@ func (x *UnfencedShard) String() string {
 func (*UnfencedShard) ProtoMessage() {}
 
 func (x *UnfencedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1102,7 @@ func (x *UnfencedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfencedShard.ProtoReflect.Descriptor instead.
 func (*UnfencedShard) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *UnfencedShard) GetId() uint64 {
@@ -1055,7 +1134,7 @@ type WitnessLayout struct {
 
 func (x *WitnessLayout) Reset() {
 	*x = WitnessLayout{}
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1146,7 @@ func (x *WitnessLayout) String() string {
 func (*WitnessLayout) ProtoMessage() {}
 
 func (x *WitnessLayout) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1159,7 @@ func (x *WitnessLayout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessLayout.ProtoReflect.Descriptor instead.
 func (*WitnessLayout) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{11}
+	return file_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WitnessLayout) GetEpoch() uint64 {
@@ -1113,7 +1192,7 @@ type WitnessGroup struct {
 
 func (x *WitnessGroup) Reset() {
 	*x = WitnessGroup{}
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1125,7 +1204,7 @@ func (x *WitnessGroup) String() string {
 func (*WitnessGroup) ProtoMessage() {}
 
 func (x *WitnessGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1138,7 +1217,7 @@ func (x *WitnessGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessGroup.ProtoReflect.Descriptor instead.
 func (*WitnessGroup) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{12}
+	return file_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WitnessGroup) GetNodeIds() []uint64 {
@@ -1165,7 +1244,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1177,7 +1256,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1190,7 +1269,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13}
+	return file_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Copy) GetId() uint64 {
@@ -1267,7 +1346,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1358,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1371,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{14}
+	return file_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -1421,7 +1500,7 @@ type Template struct {
 
 func (x *Template) Reset() {
 	*x = Template{}
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1512,7 @@ func (x *Template) String() string {
 func (*Template) ProtoMessage() {}
 
 func (x *Template) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1525,7 @@ func (x *Template) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Template.ProtoReflect.Descriptor instead.
 func (*Template) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15}
+	return file_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Template) GetName() string {
@@ -1490,7 +1569,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1581,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1594,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16}
+	return file_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Grant) GetRole() string {
@@ -1552,7 +1631,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1564,7 +1643,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1577,7 +1656,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{17}
+	return file_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *User) GetName() string {
@@ -1640,7 +1719,7 @@ const file_state_proto_rawDesc = "" +
 	"\fretention_ns\x18\b \x01(\x03R\vretentionNs\x1a@\n" +
 	"\x12OtherSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc6\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf6\x02\n" +
 	"\x05Index\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04uuid\x18\x02 \x01(\tR\x04uuid\x12$\n" +
@@ -1649,7 +1728,14 @@ const file_state_proto_rawDesc = "" +
 	"\bsettings\x18\x05 \x01(\v2\x16.syncset.IndexSettingsR\bsettings\x122\n" +
 	"\bdeletion\x18\x06 \x01(\v2\x16.syncset.IndexDeletionR\bdeletion\x12/\n" +
 	"\arestore\x182 \x01(\v2\x15.syncset.IndexRestoreR\arestore\x12,\n" +
-	"\x06origin\x18F \x01(\v2\x14.syncset.IndexOriginR\x06origin\"Z\n" +
+	"\x06origin\x18F \x01(\v2\x14.syncset.IndexOriginR\x06origin\x12.\n" +
+	"\tage_pause\x18P \x01(\v2\x11.syncset.AgePauseR\bagePause\"z\n" +
+	"\bAgePause\x12\x1f\n" +
+	"\vresets_ages\x18\x01 \x01(\bR\n" +
+	"resetsAges\x12\x19\n" +
+	"\bstart_ns\x18\x02 \x01(\x03R\astartNs\x12\x1b\n" +
+	"\thas_ended\x18\x03 \x01(\bR\bhasEnded\x12\x15\n" +
+	"\x06end_ns\x18\x04 \x01(\x03R\x05endNs\"Z\n" +
 	"\vIndexOrigin\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\tR\n" +
 	"snapshotId\x12*\n" +
@@ -1788,58 +1874,60 @@ func file_state_proto_rawDescGZIP() []byte {
 	return file_state_proto_rawDescData
 }
 
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_state_proto_goTypes = []any{
 	(*Node)(nil),           // 0: syncset.Node
 	(*IndexSettings)(nil),  // 1: syncset.IndexSettings
 	(*Index)(nil),          // 2: syncset.Index
-	(*IndexOrigin)(nil),    // 3: syncset.IndexOrigin
-	(*IndexRestore)(nil),   // 4: syncset.IndexRestore
-	(*Repository)(nil),     // 5: syncset.Repository
-	(*MaintenanceJob)(nil), // 6: syncset.MaintenanceJob
-	(*SnapshotPolicy)(nil), // 7: syncset.SnapshotPolicy
-	(*SnapshotTask)(nil),   // 8: syncset.SnapshotTask
-	(*IndexDeletion)(nil),  // 9: syncset.IndexDeletion
-	(*UnfencedShard)(nil),  // 10: syncset.UnfencedShard
-	(*WitnessLayout)(nil),  // 11: syncset.WitnessLayout
-	(*WitnessGroup)(nil),   // 12: syncset.WitnessGroup
-	(*Copy)(nil),           // 13: syncset.Copy
-	(*Shard)(nil),          // 14: syncset.Shard
-	(*Template)(nil),       // 15: syncset.Template
-	(*Grant)(nil),          // 16: syncset.Grant
-	(*User)(nil),           // 17: syncset.User
-	nil,                    // 18: syncset.IndexSettings.OtherSettingsEntry
-	nil,                    // 19: syncset.Repository.SettingsEntry
-	nil,                    // 20: syncset.Repository.BackupTimesMsEntry
-	nil,                    // 21: syncset.SnapshotTask.ParentIdsEntry
+	(*AgePause)(nil),       // 3: syncset.AgePause
+	(*IndexOrigin)(nil),    // 4: syncset.IndexOrigin
+	(*IndexRestore)(nil),   // 5: syncset.IndexRestore
+	(*Repository)(nil),     // 6: syncset.Repository
+	(*MaintenanceJob)(nil), // 7: syncset.MaintenanceJob
+	(*SnapshotPolicy)(nil), // 8: syncset.SnapshotPolicy
+	(*SnapshotTask)(nil),   // 9: syncset.SnapshotTask
+	(*IndexDeletion)(nil),  // 10: syncset.IndexDeletion
+	(*UnfencedShard)(nil),  // 11: syncset.UnfencedShard
+	(*WitnessLayout)(nil),  // 12: syncset.WitnessLayout
+	(*WitnessGroup)(nil),   // 13: syncset.WitnessGroup
+	(*Copy)(nil),           // 14: syncset.Copy
+	(*Shard)(nil),          // 15: syncset.Shard
+	(*Template)(nil),       // 16: syncset.Template
+	(*Grant)(nil),          // 17: syncset.Grant
+	(*User)(nil),           // 18: syncset.User
+	nil,                    // 19: syncset.IndexSettings.OtherSettingsEntry
+	nil,                    // 20: syncset.Repository.SettingsEntry
+	nil,                    // 21: syncset.Repository.BackupTimesMsEntry
+	nil,                    // 22: syncset.SnapshotTask.ParentIdsEntry
 }
 var file_state_proto_depIdxs = []int32{
-	18, // 0: syncset.IndexSettings.other_settings:type_name -> syncset.IndexSettings.OtherSettingsEntry
+	19, // 0: syncset.IndexSettings.other_settings:type_name -> syncset.IndexSettings.OtherSettingsEntry
 	1,  // 1: syncset.Index.settings:type_name -> syncset.IndexSettings
-	9,  // 2: syncset.Index.deletion:type_name -> syncset.IndexDeletion
-	4,  // 3: syncset.Index.restore:type_name -> syncset.IndexRestore
-	3,  // 4: syncset.Index.origin:type_name -> syncset.IndexOrigin
-	5,  // 5: syncset.IndexRestore.repository:type_name -> syncset.Repository
-	19, // 6: syncset.Repository.settings:type_name -> syncset.Repository.SettingsEntry
-	8,  // 7: syncset.Repository.tasks:type_name -> syncset.SnapshotTask
-	8,  // 8: syncset.Repository.failed_task:type_name -> syncset.SnapshotTask
-	6,  // 9: syncset.Repository.listing:type_name -> syncset.MaintenanceJob
-	6,  // 10: syncset.Repository.cleanup:type_name -> syncset.MaintenanceJob
-	20, // 11: syncset.Repository.backup_times_ms:type_name -> syncset.Repository.BackupTimesMsEntry
-	7,  // 12: syncset.Repository.policies:type_name -> syncset.SnapshotPolicy
-	8,  // 13: syncset.SnapshotPolicy.last_run:type_name -> syncset.SnapshotTask
-	21, // 14: syncset.SnapshotTask.parent_ids:type_name -> syncset.SnapshotTask.ParentIdsEntry
-	10, // 15: syncset.IndexDeletion.unfenced_shards:type_name -> syncset.UnfencedShard
-	12, // 16: syncset.WitnessLayout.groups:type_name -> syncset.WitnessGroup
-	12, // 17: syncset.WitnessLayout.previous_groups:type_name -> syncset.WitnessGroup
-	13, // 18: syncset.Shard.in_sync:type_name -> syncset.Copy
-	13, // 19: syncset.Shard.recovering:type_name -> syncset.Copy
-	16, // 20: syncset.User.grants:type_name -> syncset.Grant
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	10, // 2: syncset.Index.deletion:type_name -> syncset.IndexDeletion
+	5,  // 3: syncset.Index.restore:type_name -> syncset.IndexRestore
+	4,  // 4: syncset.Index.origin:type_name -> syncset.IndexOrigin
+	3,  // 5: syncset.Index.age_pause:type_name -> syncset.AgePause
+	6,  // 6: syncset.IndexRestore.repository:type_name -> syncset.Repository
+	20, // 7: syncset.Repository.settings:type_name -> syncset.Repository.SettingsEntry
+	9,  // 8: syncset.Repository.tasks:type_name -> syncset.SnapshotTask
+	9,  // 9: syncset.Repository.failed_task:type_name -> syncset.SnapshotTask
+	7,  // 10: syncset.Repository.listing:type_name -> syncset.MaintenanceJob
+	7,  // 11: syncset.Repository.cleanup:type_name -> syncset.MaintenanceJob
+	21, // 12: syncset.Repository.backup_times_ms:type_name -> syncset.Repository.BackupTimesMsEntry
+	8,  // 13: syncset.Repository.policies:type_name -> syncset.SnapshotPolicy
+	9,  // 14: syncset.SnapshotPolicy.last_run:type_name -> syncset.SnapshotTask
+	22, // 15: syncset.SnapshotTask.parent_ids:type_name -> syncset.SnapshotTask.ParentIdsEntry
+	11, // 16: syncset.IndexDeletion.unfenced_shards:type_name -> syncset.UnfencedShard
+	13, // 17: syncset.WitnessLayout.groups:type_name -> syncset.WitnessGroup
+	13, // 18: syncset.WitnessLayout.previous_groups:type_name -> syncset.WitnessGroup
+	14, // 19: syncset.Shard.in_sync:type_name -> syncset.Copy
+	14, // 20: syncset.Shard.recovering:type_name -> syncset.Copy
+	17, // 21: syncset.User.grants:type_name -> syncset.Grant
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -1853,7 +1941,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

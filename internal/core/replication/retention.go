@@ -3,6 +3,7 @@ package replication
 import (
 	"time"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 )
@@ -52,17 +53,18 @@ func (h *Host) applyRetentionClock() {
 	for _, c := range h.orderedCopies {
 		for _, index := range indices {
 			if p := c.primary; p != nil && !p.isSealed() && c.shardID-index.FirstShardId < uint64(index.Settings.ShardCount) {
-				p.expireDuePartitions(index.GetRetention())
+				p.expireDuePartitions(index)
 				p.closeDuePartition(index.GetRetention() / partitionCount)
 			}
 		}
 	}
 }
 
-func (p *primary) expireDuePartitions(retention time.Duration) {
+func (p *primary) expireDuePartitions(index *protocol.Index) {
 	var closeSeqNo uint64
+	retention := index.GetRetention()
 	for _, closed := range p.retention.logged.Closed {
-		if !closed.IsStamped || p.host.state.RetentionClock-time.Duration(closed.Stamp) < retention+retention/driftDivisor {
+		if !closed.IsStamped || p.host.state.RetentionClock-cluster.GetAgeStart(index, closed.Stamp) < retention+retention/driftDivisor {
 			break
 		}
 		closeSeqNo = closed.CloseSeqNo

@@ -110,7 +110,7 @@ func findViolation(state *cluster.State, old, shard *protocol.Shard) string {
 	switch {
 	case shard.ConfigVersion <= old.GetConfigVersion():
 		return "config_version did not rise"
-	case shard.PrimaryCopyId == 0 && old.GetPrimaryCopyId() == 0:
+	case shard.PrimaryCopyId == 0 && (old.GetPrimaryCopyId() == 0 || shard.IsRestoring):
 		return ""
 	case len(shard.InSync) < int(shard.MinInSyncCopies):
 		return "in_sync is below min_in_sync_copies"
