@@ -24,10 +24,13 @@ func (s *State) NeedsSaving(saved *State, node protocol.NodeID) bool {
 				return true
 			}
 		}
-		// The node's copy would acknowledge writes to an index that no disk describes.
-		for number := uint64(0); index.FirstShardId > saved.lastShardID && number < uint64(index.Settings.ShardCount); number++ {
-			for listed := range s.GetShard(index.FirstShardId + number).IterateCopies {
-				if listed.NodeId == node {
+		// The node's copy would acknowledge writes to an index that no disk describes, or to a shard that every disk
+		// describes as restoring. A recovered control plane could start that restore again.
+		isUnsaved, wasRestoring := index.FirstShardId > saved.lastShardID, saved.Indices[index.Name].GetRestore() != nil
+		for number := uint64(0); (isUnsaved || wasRestoring) && number < uint64(index.Settings.ShardCount); number++ {
+			shard := s.GetShard(index.FirstShardId + number)
+			for listed := range shard.IterateCopies {
+				if listed.NodeId == node && (isUnsaved || !shard.IsRestoring && saved.GetShard(shard.Id).GetIsRestoring()) {
 					return true
 				}
 			}
