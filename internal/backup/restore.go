@@ -24,6 +24,14 @@ type restoreJob struct {
 	source  repository.Shard
 	shardID protocol.ShardID
 	copyID  protocol.CopyID
+	// end is zero until the manifest has been read.
+	end *snapshotEnd
+}
+
+// snapshotEnd is the shard's last entry in the snapshot, after which consumers of the change feed undo their changes.
+type snapshotEnd struct {
+	protocol.Position
+	historyNumber uint64
 }
 
 func (s *Service) addRestoreJobs(jobs jobSet, state *cluster.State) {
@@ -33,7 +41,7 @@ func (s *Service) addRestoreJobs(jobs jobSet, state *cluster.State) {
 			for listed := range shard.IterateCopies {
 				if shard.IsRestoring && listed.NodeId == s.Node.GetNodeID() {
 					source := repository.Shard{IndexUUID: index.Restore.SourceIndexUuid, Number: number}
-					jobs[jobKey{name: index.Restore.SnapshotId, copyID: listed.Id}] = restoreJob{s, index.Restore, source, shard.Id, listed.Id}.restoreCopy
+					jobs[jobKey{name: index.Restore.SnapshotId, copyID: listed.Id}] = restoreJob{s, index.Restore, source, shard.Id, listed.Id, &snapshotEnd{}}.restoreCopy
 				}
 			}
 		}
@@ -57,15 +65,24 @@ func (j restoreJob) restoreCopy(ctx context.Context) {
 	j.awaitRestoreEnd(ctx)
 }
 
+func (j restoreJob) readManifest(ctx context.Context, transfer repository.Transfer) (*repository.ShardManifest, error) {
+	manifest, err := transfer.Repository.ReadManifest(ctx, j.restore.SnapshotId, j.source)
+	if err == nil {
+		*j.end = snapshotEnd{manifest.Contents.Summary.Applied, manifest.HistoryNumber}
+	}
+	return manifest, err
+}
+
 // installCopy does nothing if the copy already has data, or is damaged and will be replaced. It downloads
 // only the tables that no earlier attempt has staged.
 func (j restoreJob) installCopy(ctx context.Context, transfer repository.Transfer) error {
 	if !j.Node.BeginRestore(j.copyID) {
+		_, _ = j.readManifest(ctx, transfer) // Without j.end, consumers read the shard again, so the restore need not wait.
 		return nil
 	}
 	var applied protocol.Position
 	defer func() { j.Node.EndInstall(j.copyID, applied) }()
-	manifest, err := transfer.Repository.ReadManifest(ctx, j.restore.SnapshotId, j.source)
+	manifest, err := j.readManifest(ctx, transfer)
 	if err != nil {
 		return err
 	} else if term := manifest.Contents.Summary.Applied.Term; term > j.restore.LastTerm {

@@ -27,6 +27,14 @@ func (j restoreJob) reportFailure(ctx context.Context, failure string) {
 	})
 }
 
+func (j restoreJob) buildCompletionReport(state *cluster.State, configVersion uint64) *protocol.RestoreReport {
+	report := &protocol.RestoreReport{ShardId: j.shardID, ConfigVersion: configVersion}
+	if state.HasVersion(cluster.VersionFeedProgress) {
+		report.Term, report.SeqNo, report.HistoryNumber = j.end.Term, j.end.SeqNo, j.end.historyNumber
+	}
+	return report
+}
+
 // awaitRestoreEnd lets reportRestores end the shard's restore, if the copy is or becomes the primary before ctx ends.
 func (j restoreJob) awaitRestoreEnd(ctx context.Context) {
 	j.loadedCopies.Store(&j, nil)
@@ -49,7 +57,7 @@ func (s *Service) reportRestores(ctx context.Context) {
 			hasLoadedCopy = true
 			if shard := state.GetShard(job.shardID); shard.GetIsRestoring() && shard.ResolveHandoff().GetPrimaryCopyId() == job.copyID {
 				if configVersion := s.Node.GetCommittedConfigVersion(job.copyID); configVersion != 0 {
-					reports = append(reports, &protocol.RestoreReport{ShardId: job.shardID, ConfigVersion: configVersion})
+					reports = append(reports, job.buildCompletionReport(state, configVersion))
 				}
 			}
 		}

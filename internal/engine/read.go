@@ -114,7 +114,7 @@ func (e *Engine) executeRead(copyID protocol.CopyID, read *protocol.Read, mode r
 	case protocol.ReadSearch:
 		result.Documents, result.TotalCount, err = e.searchDocuments(copyID, read, mode)
 	case protocol.ReadExport:
-		result.Documents, err = feed.ScanLiveDocuments(read, e.newScanner(copyID, read.OmitsSource), e.newResultArena().cloneDocument)
+		result, err = feed.ScanLiveDocuments(read, e.newScanner(copyID, read.OmitsSource), e.newResultArena().cloneDocument)
 	case protocol.ReadChanges:
 		result, err = feed.ScanWindow(read, e.newScanner(copyID, false), e.newResultArena().cloneDocument)
 	default:

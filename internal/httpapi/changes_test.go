@@ -42,9 +42,9 @@ func TestFeedReturnsEachChangeOnce(t *testing.T) {
 	}
 	seqNo := client.RequireStatus(200, "DELETE /scans-0/_doc/s2?routing=P3", "").GetField("_seq_no").Raw
 	page := client.RequireStatus(200, "GET /_syncset/changes/scans-0?wait=30s&cursor="+cursor, "")
-	requireField(t, page, "changes", `[{"_id":"s2","_routing":"P3","_seq_no":`+seqNo+`,"_version":2,"deleted":true}]`)
+	requireField(t, page, "changes", `[{"_id":"s2","_routing":"P3","_shard":2,"_seq_no":`+seqNo+`,"_version":2,"deleted":true}]`)
 	cursor = page.GetField("cursor").Str
-	requireField(t, client.RequireStatus(200, "GET /_syncset/changes/scans-0?wait=1ms&cursor="+cursor, ""), "@this", `{"changes":[],"cursor":"`+cursor+`","caught_up":true}`)
+	requireField(t, client.RequireStatus(200, "GET /_syncset/changes/scans-0?wait=1ms&cursor="+cursor, ""), "@this", `{"changes":[],"cursor":"`+cursor+`","caught_up":true,"remaining":0}`)
 }
 
 func TestFeedFiltersTheSourceAndKeepsItOnOneLine(t *testing.T) {
@@ -56,7 +56,7 @@ func TestFeedFiltersTheSourceAndKeepsItOnOneLine(t *testing.T) {
 	client.RequireStatus(201, "PUT /private/_doc/1", `{"secret":1,"a":2}`)
 	client.RequireStatus(201, "PUT /indented/_doc/1", "{\r\n \"a\": \"\\n\"\r\n}\n")
 	for index, source := range map[string]string{"private": `{"a":2}`, "indented": `{ "a": "\n"}`} {
-		requireField(t, client.RequireStatus(200, "GET /_syncset/changes/"+index, ""), "changes", `[{"_id":"1","_seq_no":0,"_version":1,"deleted":false,"_source":`+source+`}]`)
+		requireField(t, client.RequireStatus(200, "GET /_syncset/changes/"+index, ""), "changes", `[{"_id":"1","_shard":2,"_seq_no":0,"_version":1,"deleted":false,"_source":`+source+`}]`)
 	}
 }
 

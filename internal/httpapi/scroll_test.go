@@ -22,14 +22,17 @@ func fillScans(t *testing.T, client *apitest.Client) {
 	requireField(t, client.RequireStatus(200, "POST /_bulk", body.String()), "errors", "false")
 }
 
-// scrollHits returns the sorted hits of a scroll. It requires full pages, a constant total and repeatable requests.
+// scrollHits returns the sorted hits of a scroll. It requires a constant total, repeatable requests, and pages that
+// are full or end before a routing value that does not fit. fillScans gives each routing value 10 documents per index.
 func scrollHits(t *testing.T, client *apitest.Client, target, body string, pageSize int) (hits []string) {
 	t.Helper()
 	page := client.RequireStatus(200, fmt.Sprintf("POST %sscroll=1m&size=%d", target, pageSize), body)
 	totalCount := int(page.GetField("hits.total.value").Int())
 	for {
 		pageHits := page.GetField("hits.hits").Array()
-		if len(pageHits) != min(pageSize, totalCount-len(hits)) || int(page.GetField("hits.total.value").Int()) != totalCount {
+		missingCount := min(pageSize, totalCount-len(hits)) - len(pageHits)
+		endsBetweenRoutingValues := len(pageHits) > 0 && missingCount > 0 && missingCount < 10 && (len(hits)+len(pageHits))%10 == 0
+		if missingCount != 0 && !endsBetweenRoutingValues || int(page.GetField("hits.total.value").Int()) != totalCount {
 			t.Fatalf("%s %s: after %d of %d hits, the page is %s", target, body, len(hits), totalCount, page.Body)
 		}
 		scrollID := page.GetField("_scroll_id").Str
@@ -91,7 +94,7 @@ func TestScrollOfLargeDocumentsEndsPagesEarly(t *testing.T) {
 	client, _ := startServer(t)
 	client.RequireStatus(200, "PUT /large", `{"settings":{"number_of_shards":1}}`)
 	for id := range 5 {
-		client.RequireStatus(201, fmt.Sprint("PUT /large/_doc/", id), `{"text":"`+strings.Repeat("x", 12<<20)+`"}`)
+		client.RequireStatus(201, fmt.Sprint("PUT /large/_doc/", id), `{"text":"`+strings.Repeat("x", 3<<20)+`"}`)
 	}
 	var ids []string
 	for page := client.RequireStatus(200, "GET /large/_search?scroll=1m", ""); page.GetField("hits.hits.#").Int() > 0; {

@@ -10,6 +10,7 @@ import (
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/dataplane"
 	"syncset/internal/core/protocol"
+	"syncset/internal/service/feedwatch"
 	"syncset/internal/transport"
 )
 
@@ -34,7 +35,7 @@ type eventLoop struct {
 	mesh     *transport.Mesh
 	control  *client.Client
 	observer iterationObserver
-	watchers *shardWatchers
+	watchers *feedwatch.Registry
 
 	taken            inputs
 	snapshots        snapshotCache
@@ -113,7 +114,7 @@ func (l *eventLoop) SendToController(message *protocol.NodeMessage) {
 }
 
 func (l *eventLoop) ReportShardChange(shard protocol.ShardID) {
-	l.watchers.notifyWatchers(shard)
+	l.watchers.ReportChange(shard)
 }
 
 func (l *eventLoop) ReportMalformedFrame(from protocol.NodeID, err error) {

@@ -9,6 +9,7 @@ import (
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
+	"syncset/internal/service/feedwatch"
 )
 
 // Refusals of a whole request. Nothing was applied.
@@ -52,8 +53,8 @@ type Backend interface {
 	// ExecuteWithCatalogCheck is Execute, for any number of reads, with a concurrent check. If it returns
 	// nil, GetState includes the creation of every index that accepted a write before the call.
 	ExecuteWithCatalogCheck(requests []protocol.Request, timeout time.Duration) error
-	// WatchShards yields a shard after its primary's notice for a Read with RequestsNotice. Notices can be lost.
-	WatchShards(shards []protocol.ShardID) (notices <-chan protocol.ShardID, stopWatching func())
+	// WatchShards returns what this process knows of consecutive shards from its reads with FeedRequestsNotice.
+	WatchShards(first protocol.ShardID, shardCount int) *feedwatch.Watch
 	// ExecuteAdmin relays request to the control-plane leader, with retries until ctx ends. When it
 	// returns a response, GetState is at least at its state_version. After an error the outcome is
 	// unknown.

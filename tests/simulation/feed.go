@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/dataplane"
 	"syncset/internal/core/feed"
 	"syncset/internal/core/partition"
@@ -21,7 +22,7 @@ const (
 // consumer reads one shard's change feed, through any node. It stores its cursor with its documents.
 type consumer struct {
 	shard     protocol.ShardID
-	cursor    protocol.Cursor
+	cursor    protocol.ShardCursor
 	documents [keyCount]protocol.Document
 	// firstSeqNo ends the first window.
 	firstSeqNo uint64
@@ -32,7 +33,7 @@ type consumer struct {
 
 type feedRead struct {
 	*consumer
-	// startSeqNo is the shard's last committed seq_no when the read started.
+	// startSeqNo is the shard's last committed seq_no when the read started, or zero if the read skips its confirmation.
 	startSeqNo uint64
 	result     *protocol.ReadResult
 }
@@ -80,7 +81,7 @@ func (w *world) runConsumers() {
 
 func (w *world) continueConsumer(c *consumer) {
 	if p := drawElement(w.scheduler, w.listForwarders()...).running; w.isInjectingFaults && p != nil && p.state != nil {
-		w.startFeedRead(c, p, drawElement(w.scheduler, 1, 2, 100))
+		w.startFeedRead(c, p, drawElement(w.scheduler, 1, 2, 100), drawElement(w.scheduler, 0, protocol.FeedSkipsConfirmation, protocol.FeedIsMemoryOnly))
 	}
 }
 
@@ -92,9 +93,15 @@ func (w *world) wakeConsumers(p *nodeProcess, shard protocol.ShardID) {
 	}
 }
 
-func (w *world) startFeedRead(c *consumer, p *nodeProcess, limit int) *feedRead {
+func (w *world) startFeedRead(c *consumer, p *nodeProcess, limit int, flags protocol.FeedFlags) *feedRead {
 	c.pending, c.watched = &feedRead{consumer: c, startSeqNo: uint64(len(w.checker.getHistory(c.shard).committed))}, p
-	started, read := c.pending, &protocol.Read{Kind: protocol.ReadChanges, Cursor: new(c.cursor), Limit: uint32(limit), RequestsNotice: true}
+	started, read := c.pending, &protocol.Read{Kind: protocol.ReadChanges, Cursor: new(c.cursor.Cursor), Limit: uint32(limit), FeedFlags: protocol.FeedRequestsNotice}
+	if p.state.HasVersion(cluster.VersionFeedProgress) {
+		read.FeedFlags |= protocol.FeedReportsProgress | flags
+	}
+	if read.FeedFlags&protocol.FeedSkipsConfirmation != 0 {
+		started.startSeqNo = 0
+	}
 	p.submitRequest(&dataplane.Request{Parts: []protocol.Request{{Shard: c.shard, Read: read}}, Timeout: probeTimeout, Owner: started})
 	return started
 }
@@ -106,13 +113,14 @@ func (w *world) completeFeedRead(completed *feedRead, result protocol.ReadResult
 	}
 	w.writeTrace("consumer of shard %d at %+v gets %s, %d changes, %+v", c.shard, c.cursor, outcomeNames[result.Outcome], len(result.Documents), result.Cursor)
 	w.countEvent("feed " + outcomeNames[result.Outcome])
-	hasAdvanced := result.Cursor == nil || *result.Cursor != c.cursor
+	previous, hasAdvanced := c.cursor, true
 	switch result.Outcome {
 	case protocol.OutcomeOK:
 		if !history.hasAcceptedDataLoss {
 			c.checkPage(history, &result, completed.startSeqNo)
 		}
 		c.storePage(&result)
+		hasAdvanced = c.cursor != previous
 		if !history.hasAcceptedDataLoss {
 			c.checkCompleteness(history)
 		}
@@ -121,7 +129,7 @@ func (w *world) completeFeedRead(completed *feedRead, result protocol.ReadResult
 		if !isJustified && !history.hasAcceptedDataLoss && (result.Outcome != protocol.OutcomeHistoryChanged || w.recoveryCount == 0) {
 			reportViolation("P3", "feed: cursor %+v of shard %d is refused with %s", c.cursor, c.shard, outcomeNames[result.Outcome])
 		}
-		*c = consumer{shard: c.shard}
+		c.resumeAfterRefusal(&result)
 	default:
 		hasAdvanced = false
 	}
@@ -131,10 +139,23 @@ func (w *world) completeFeedRead(completed *feedRead, result protocol.ReadResult
 	}
 }
 
+// resumeAfterRefusal undoes the changes that a shard has lost, if it tells which those are. A key whose earlier
+// version the consumer has overwritten would have to be fetched, so the consumer starts again instead.
+func (c *consumer) resumeAfterRefusal(result *protocol.ReadResult) {
+	survivor := result.Cursor
+	if survivor == nil || slices.ContainsFunc(c.documents[:], func(document protocol.Document) bool { return document.SeqNo > survivor.AfterSeqNo }) ||
+		c.firstSeqNo > survivor.AfterSeqNo {
+		*c = consumer{shard: c.shard}
+		return
+	}
+	survivor.Term = c.cursor.Term
+	c.cursor = feed.RewindCursor(&c.cursor, survivor, 0)
+}
+
 // checkPage verifies that a page has committed entries, each newer than the consumer's version of its key.
 func (c *consumer) checkPage(history *shardHistory, page *protocol.ReadResult, startSeqNo uint64) {
 	next, documents := page.Cursor, c.documents
-	if position := max(next.AfterSeqNo, next.ThroughSeqNo); position > uint64(len(history.committed)) || history.committed[position-1].ContinuesGroup {
+	if position := max(next.AfterSeqNo, next.ThroughSeqNo); position > uint64(len(history.committed)) || position > 0 && history.committed[position-1].ContinuesGroup {
 		reportViolation("P3", "feed: cursor %+v is beyond the committed entries or inside an atomic group", next)
 	}
 	if next.IsCaughtUp && next.AfterSeqNo < startSeqNo {
@@ -150,7 +171,8 @@ func (c *consumer) checkPage(history *shardHistory, page *protocol.ReadResult, s
 }
 
 func (c *consumer) storePage(page *protocol.ReadResult) {
-	if c.cursor = *page.Cursor; c.firstSeqNo == 0 {
+	feed.AdvanceCursor(&c.cursor, page)
+	if c.firstSeqNo == 0 {
 		c.firstSeqNo = max(c.cursor.AfterSeqNo, c.cursor.ThroughSeqNo)
 	}
 	for _, change := range page.Documents {
@@ -194,9 +216,9 @@ func (w *world) checkConsumers() {
 			continue
 		}
 		w.runUntil(serviceTimeout, func() string {
-			read := w.startFeedRead(c, drawElement(w.scheduler, w.listForwarders()...).running, 100)
+			read := w.startFeedRead(c, drawElement(w.scheduler, w.listForwarders()...).running, 100, 0)
 			w.runUntil(2*probeTimeout, func() string { return describeIf(read.result == nil, "a feed read has outlived its deadline") })
-			return describeIf(read.result.Cursor == nil || !c.cursor.IsCaughtUp, "a consumer is not caught up")
+			return describeIf(read.result.Outcome != protocol.OutcomeOK || !c.cursor.IsCaughtUp, "a consumer is not caught up")
 		})
 		// During a handoff the recorded primary can be behind the successor that answered.
 		var engine *engineState

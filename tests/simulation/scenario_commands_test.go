@@ -208,11 +208,11 @@ func (s *scenario) requireService() {
 
 // readChanges continues the shard's consumer. It prints only a result that arrives during the command.
 func (s *scenario) readChanges() {
-	read := s.startFeedRead(s.getConsumer(scenarioShardID), s.nodes[s.getMachines("via")[0].index].running, s.getInteger("size", 100))
+	read := s.startFeedRead(s.getConsumer(scenarioShardID), s.nodes[s.getMachines("via")[0].index].running, s.getInteger("size", 100), 0)
 	switch s.runFor(s.getDuration("for", settleTime)); {
 	case read.result == nil:
 		s.printLine("pending")
-	case read.result.Cursor == nil:
+	case read.result.Outcome != protocol.OutcomeOK:
 		s.printLine("%s", outcomeNames[read.result.Outcome])
 	default:
 		for _, change := range read.result.Documents {

@@ -42,6 +42,8 @@ type ShardManifest struct {
 	Contents *engine.Manifest
 	// RetentionClock is a value that the cluster's clock had reached, which gives the stamps in Contents an age.
 	RetentionClock time.Duration
+	// HistoryNumber is 1 + the Shard.history_id of Contents, or zero if that is unknown.
+	HistoryNumber uint64 `json:",omitempty"`
 	// Tables holds the files of Contents by hash.
 	Tables  map[string]File
 	Records File

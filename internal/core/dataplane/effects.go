@@ -23,7 +23,7 @@ type Driver interface {
 	SendState(to protocol.NodeID, prefix []byte, state *cluster.State)
 	// InstallPeerState leads to ApplyState, unless a newer state has arrived by then.
 	InstallPeerState(state *cluster.State)
-	// ReportShardChange answers a Read with RequestsNotice. A notice can be lost, repeated or late.
+	// ReportShardChange answers a Read with FeedRequestsNotice. A notice can be lost, repeated or late.
 	ReportShardChange(shard protocol.ShardID)
 	// ReportMalformedFrame reports a frame that was dropped.
 	ReportMalformedFrame(from protocol.NodeID, err error)

@@ -25,7 +25,20 @@ type Scanner func(afterSeqNo, throughSeqNo uint64, afterKey protocol.Key, visit 
 // IsExpired reports whether a purge or an expiry has removed a record that cursor has not returned. A new
 // consumer ignores the removals inside its first window, because it has no earlier version of those keys.
 func IsExpired(cursor *protocol.Cursor, summary *partition.Summary) bool {
-	return summary.RemovedSeqNo > cmp.Or(cursor.AfterSeqNo, cursor.ThroughSeqNo, math.MaxUint64)
+	return summary.RemovedSeqNo > getHarmlessSeqNo(cursor)
+}
+
+// getHarmlessSeqNo returns the seq_no through which records can be removed without expiring cursor.
+func getHarmlessSeqNo(cursor *protocol.Cursor) uint64 {
+	return max(cmp.Or(cursor.AfterSeqNo, cursor.ThroughSeqNo, math.MaxUint64), cursor.IgnoredSeqNo)
+}
+
+// NewProgress describes a copy whose primary has term.
+func NewProgress(summary *partition.Summary, term uint64) *protocol.FeedProgress {
+	return &protocol.FeedProgress{
+		Term: max(term, summary.Applied.Term), LastSeqNo: summary.Applied.SeqNo,
+		DocumentCount: summary.DocumentCount, RemovedSeqNo: summary.RemovedSeqNo, PurgeHorizon: summary.PurgeHorizon,
+	}
 }
 
 // FollowsLog reports whether the page after cursor can be in the order of the log.
@@ -63,6 +76,10 @@ func ReadLog(read *protocol.Read, lastSeqNo uint64, readEntries LogReader) (resu
 			break
 		}
 		entry := &entries[0]
+		// Every term starts with a no-op. Without it here, a later term has used the cursor's own seq_no again.
+		if seqNo == read.Cursor.AfterSeqNo+1 && next.Term != 0 && entry.Term > next.Term && entry.Operation != protocol.OperationNoop {
+			return protocol.ReadResult{Outcome: protocol.OutcomeHistoryChanged}, true
+		}
 		if entry.Operation.HasKey() && !p.addDocument(entry.ToDocument()) && documentCount > 0 {
 			break
 		}
@@ -86,44 +103,50 @@ func ScanWindow(read *protocol.Read, scan Scanner, copyDocument func(*protocol.D
 	if err != nil {
 		return protocol.ReadResult{}, err
 	}
-	if IsExpired(&next, &summary) {
-		return protocol.ReadResult{Outcome: protocol.OutcomeCursorExpired}, nil
-	}
+	result := protocol.ReadResult{Outcome: protocol.OutcomeCursorExpired}
 	next.ThroughSeqNo = cmp.Or(next.ThroughSeqNo, summary.Applied.SeqNo)
-	if isComplete {
+	switch {
+	case IsExpired(read.Cursor, &summary):
+	case isComplete:
 		next = protocol.Cursor{HistoryID: next.HistoryID, AfterSeqNo: next.ThroughSeqNo, IsCaughtUp: next.ThroughSeqNo == summary.Applied.SeqNo}
-		return p.buildResult(len(p.documents), next), nil
+		result = p.buildResult(len(p.documents), next)
+	default:
+		documentCount := cmp.Or(FindLastRoutingStart(p.documents), len(p.documents)-1)
+		next.AfterKey, next.IsCaughtUp = p.documents[documentCount-1].Key, false
+		result = p.buildResult(documentCount, next)
 	}
-	documentCount := findLastRoutingStart(p.documents)
-	next.AfterKey, next.IsCaughtUp = p.documents[documentCount-1].Key, false
-	return p.buildResult(documentCount, next), nil
+	if read.FeedFlags&protocol.FeedReportsProgress != 0 {
+		result.Progress = NewProgress(&summary, 0)
+	}
+	return result, nil
 }
 
-// findLastRoutingStart returns the index of the first document with the last one's routing value, or the last
-// index if all have it.
-func findLastRoutingStart(documents []protocol.Document) int {
+// FindLastRoutingStart returns the index of the first document with the last one's routing value. documents
+// must be in key order.
+func FindLastRoutingStart(documents []protocol.Document) int {
 	lastIndex := len(documents) - 1
 	for index := lastIndex; index > 0; index-- {
 		if documents[index-1].Key.GetRoutingPrefix() != documents[lastIndex].Key.GetRoutingPrefix() {
 			return index
 		}
 	}
-	return lastIndex
+	return 0
 }
 
 // ScanLiveDocuments returns the page of a ReadExport: a window that has all seq_nos and no tombstones.
-func ScanLiveDocuments(read *protocol.Read, scan Scanner, copyDocument func(*protocol.Document) protocol.Document) ([]protocol.Document, error) {
-	p := page{read: read}
-	var documents []protocol.Document
+func ScanLiveDocuments(read *protocol.Read, scan Scanner, copyDocument func(*protocol.Document) protocol.Document) (protocol.ReadResult, error) {
+	p, result := page{read: read}, protocol.ReadResult{Outcome: protocol.OutcomeOK}
 	_, err := scan(0, math.MaxUint64, protocol.Key(read.After), func(document *protocol.Document) bool {
 		if read.OmitsSource {
 			document.Source = nil
 		}
-		hasSpace := !document.IsLive || p.addDocument(copyDocument(document))
+		hasSpace := !document.IsLive || p.addDocument(copyDocument(document)) || len(p.documents) == 1
 		if hasSpace {
-			documents = p.documents
+			result.Documents = p.documents
+		} else if read.MaxSize != 0 {
+			result.Cursor = &protocol.Cursor{}
 		}
 		return hasSpace
 	})
-	return documents, err
+	return result, err
 }

@@ -1,11 +1,5 @@
 package protocol
 
-import (
-	"encoding/binary"
-
-	"github.com/zeebo/xxh3"
-)
-
 // Cursor is a reader's position in one shard. It means the same on every copy, so no node keeps state
 // for a reader. The zero Cursor precedes all documents.
 type Cursor struct {
@@ -19,50 +13,44 @@ type Cursor struct {
 	AfterKey Key
 	// IsCaughtUp means that the page before the cursor reached the shard's last committed entry.
 	IsCaughtUp bool
+
+	// The remaining fields are sent only in a Read with FeedReportsProgress, and never in a result.
+
+	// Term, unless zero, is that of the last primary that was read. No entry through the position has a higher one.
+	Term uint64
+	// IgnoredSeqNo is the highest seq_no whose removal by a purge or an expiry the reader has accepted.
+	IgnoredSeqNo uint64
 }
 
-// ShardCursor is one shard's Cursor. Number counts within the index in a feed cursor, and is a ShardID in a scroll id.
-type ShardCursor struct {
-	Number uint64
-	Cursor
+// GetPosition returns the highest seq_no that the reader may have received.
+func (c *Cursor) GetPosition() uint64 {
+	return max(c.AfterSeqNo, c.ThroughSeqNo)
 }
 
-// CursorToken is the content of a feed cursor or a scroll id. It comes from the client, so it grants nothing.
-type CursorToken struct {
-	IndexName, IndexUUID string
-	Shards               []ShardCursor
-	// Scroll holds the search that a scroll repeats. It is empty in a feed cursor.
-	Scroll []byte
-}
+// FeedFlags are the boolean options of a ReadChanges.
+type FeedFlags uint8
 
+// The values are sent on the wire. All but the first need cluster.VersionFeedProgress.
 const (
-	cursorTokenVersion        = 1
-	cursorTokenChecksumSize   = 4
-	minEncodedShardCursorSize = 6
+	// FeedRequestsNotice asks for one change notice when the shard next commits an entry. Without
+	// FeedReportsProgress, it applies only if the read finds no entry after its cursor.
+	FeedRequestsNotice FeedFlags = 1 << iota
+	// FeedReportsProgress asks for ReadResult.Progress.
+	FeedReportsProgress
+	// FeedSkipsConfirmation lets a primary answer although it may be deposed. The changes are committed
+	// either way, but Cursor.IsCaughtUp then proves nothing.
+	FeedSkipsConfirmation
+	// FeedIsMemoryOnly returns no changes instead of reading the disk.
+	FeedIsMemoryOnly
+	feedFlagLimit
 )
 
-// Encode ends with a checksum, so that an altered token is refused instead of skipping changes.
-func (t *CursorToken) Encode() []byte {
-	encoded := appendText(appendText(appendText([]byte{cursorTokenVersion}, t.IndexName), t.IndexUUID), t.Scroll)
-	encoded = AppendUvarints(encoded, uint64(len(t.Shards)))
-	for i := range t.Shards {
-		encoded = appendCursor(AppendUvarints(encoded, t.Shards[i].Number), &t.Shards[i].Cursor)
-	}
-	return binary.LittleEndian.AppendUint32(encoded, uint32(xxh3.Hash(encoded)))
-}
-
-// DecodeCursorToken returns a token that refers to encoded, or ErrMalformed.
-func DecodeCursorToken(encoded []byte) (CursorToken, error) {
-	size := len(encoded) - cursorTokenChecksumSize
-	if size < 1 || encoded[0] != cursorTokenVersion || binary.LittleEndian.Uint32(encoded[size:]) != uint32(xxh3.Hash(encoded[:size])) {
-		return CursorToken{}, ErrMalformed
-	}
-	input := decoder{remaining: encoded[1:size]}
-	token := CursorToken{
-		IndexName: input.readString(), IndexUUID: input.readString(), Scroll: input.readBytes(),
-		Shards: readSlice(&input, minEncodedShardCursorSize, func(d *decoder) ShardCursor { return ShardCursor{d.readUvarint(), *d.readCursor()} }),
-	}
-	return token, input.getError()
+// FeedProgress describes the shard at the time of a ReadChanges.
+type FeedProgress struct {
+	// Term is the primary's, and LastSeqNo that of its last committed entry.
+	Term, LastSeqNo uint64
+	// These are the values of partition.Summary.
+	DocumentCount, RemovedSeqNo, PurgeHorizon uint64
 }
 
 func appendCursor(buffer []byte, cursor *Cursor) []byte {
@@ -71,9 +59,37 @@ func appendCursor(buffer []byte, cursor *Cursor) []byte {
 }
 
 func (d *decoder) readCursor() *Cursor {
-	cursor := &Cursor{IsCaughtUp: d.readBool(), HistoryID: d.readUvarint(), AfterSeqNo: d.readUvarint(), ThroughSeqNo: d.readUvarint(), AfterKey: d.readKey(false)}
-	if len(cursor.AfterKey) > routingLengthSize+MaxRoutingLength+MaxIDLength {
+	return &Cursor{IsCaughtUp: d.readBool(), HistoryID: d.readUvarint(), AfterSeqNo: d.readUvarint(), ThroughSeqNo: d.readUvarint(), AfterKey: d.readCursorKey()}
+}
+
+func (d *decoder) readCursorKey() Key {
+	key := d.readKey(false)
+	if len(key) > routingLengthSize+MaxRoutingLength+MaxIDLength {
 		d.markFailed()
 	}
-	return cursor
+	return key
+}
+
+// appendFeedOptions appends the part of a Read that only a ReadChanges has.
+func appendFeedOptions(buffer []byte, read *Read) []byte {
+	buffer = appendCursor(AppendUvarints(append(buffer, byte(read.FeedFlags)), uint64(read.MaxSize)), read.Cursor)
+	if read.FeedFlags&FeedReportsProgress != 0 {
+		buffer = AppendUvarints(buffer, read.Cursor.Term, read.Cursor.IgnoredSeqNo)
+	}
+	return buffer
+}
+
+func (d *decoder) readFeedOptions(read *Read) {
+	read.FeedFlags, read.MaxSize, read.Cursor = FeedFlags(d.readByte(int(feedFlagLimit))), uint32(d.readUvarint()), d.readCursor()
+	if read.FeedFlags&FeedReportsProgress != 0 {
+		read.Cursor.Term, read.Cursor.IgnoredSeqNo = d.readUvarint(), d.readUvarint()
+	}
+}
+
+func appendFeedProgress(buffer []byte, p *FeedProgress) []byte {
+	return AppendUvarints(buffer, p.Term, p.LastSeqNo, p.DocumentCount, p.RemovedSeqNo, p.PurgeHorizon)
+}
+
+func (d *decoder) readFeedProgress() *FeedProgress {
+	return &FeedProgress{d.readUvarint(), d.readUvarint(), d.readUvarint(), d.readUvarint(), d.readUvarint()}
 }

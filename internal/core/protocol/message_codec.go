@@ -36,7 +36,15 @@ const (
 const (
 	replyIsFenced = 1 << iota
 	replyHasCursor
+	replyHasProgress
 	replyFlagLimit
+)
+
+// The bits of an encoded Read's flags.
+const (
+	readIsDescending = 1 << iota
+	readHasExportSize
+	readFlagLimit
 )
 
 // Frame holds the messages that one node sends to another in one transport frame. Order is kept
@@ -47,7 +55,7 @@ type Frame struct {
 	Attempts       []Attempt
 	AttemptReplies []AttemptReply
 	CatalogProbes  []CatalogProbe
-	// ChangeNotices name the shards that have new entries for a Read with RequestsNotice.
+	// ChangeNotices name the shards that have new entries for a Read with FeedRequestsNotice.
 	ChangeNotices []ShardID
 
 	// entries backs Append.Entries.
@@ -184,11 +192,14 @@ func (d *decoder) readWrite() Write {
 }
 
 func appendRead(frame []byte, read *Read) []byte {
-	frame = append(frame, byte(read.Kind), encodeBool(read.IsDescending), encodeBool(read.OmitsSource))
+	hasExportSize := read.Kind == ReadExport && read.MaxSize != 0
+	frame = append(frame, byte(read.Kind), encodeBool(read.IsDescending)*readIsDescending|encodeBool(hasExportSize)*readHasExportSize, encodeBool(read.OmitsSource))
 	frame = appendText(appendText(AppendUvarints(frame, uint64(read.Limit)), read.Routing), read.After)
 	frame = appendTexts(appendTexts(frame, read.Keys), read.IDs)
 	if read.Kind == ReadChanges {
-		frame = appendCursor(AppendUvarints(append(frame, encodeBool(read.RequestsNotice)), uint64(read.MaxSize)), read.Cursor)
+		frame = appendFeedOptions(frame, read)
+	} else if hasExportSize {
+		frame = AppendUvarints(frame, uint64(read.MaxSize))
 	}
 	return frame
 }
@@ -202,21 +213,25 @@ func appendTexts[Text ~string](frame []byte, texts []Text) []byte {
 }
 
 func (d *decoder) readRead() *Read {
+	kind, flags := ReadKind(d.readByte(int(readKindCount))), d.readByte(readFlagLimit)
 	read := &Read{
-		Kind: ReadKind(d.readByte(int(readKindCount))), IsDescending: d.readBool(), OmitsSource: d.readBool(),
+		Kind: kind, IsDescending: flags&readIsDescending != 0, OmitsSource: d.readBool(),
 		Limit: uint32(d.readUvarint()), Routing: d.readString(), After: d.readString(),
 		Keys: readSlice(d, 1, func(d *decoder) Key { return d.readKey(true) }),
 		IDs:  readSlice(d, 1, (*decoder).readString),
 	}
 	if read.Kind == ReadChanges {
-		read.RequestsNotice, read.MaxSize, read.Cursor = d.readBool(), uint32(d.readUvarint()), d.readCursor()
+		d.readFeedOptions(read)
+	} else if flags&readHasExportSize != 0 {
+		read.MaxSize = uint32(d.readUvarint())
 	}
 	return read
 }
 
 // AppendTo appends the message's encoding to a frame.
 func (m *AttemptReply) AppendTo(frame []byte) []byte {
-	frame = append(frame, tagAttemptReply, byte(m.Status), encodeBool(m.IsFenced)*replyIsFenced|encodeBool(m.ReadResult.Cursor != nil)*replyHasCursor)
+	flags := encodeBool(m.IsFenced)*replyIsFenced | encodeBool(m.ReadResult.Cursor != nil)*replyHasCursor | encodeBool(m.ReadResult.Progress != nil)*replyHasProgress
+	frame = append(frame, tagAttemptReply, byte(m.Status), flags)
 	frame = AppendUvarints(frame, m.Origin, m.Number, uint64(len(m.WriteResults)))
 	for i := range m.WriteResults {
 		result := &m.WriteResults[i]
@@ -234,6 +249,9 @@ func (m *AttemptReply) AppendTo(frame []byte) []byte {
 	if m.ReadResult.Cursor != nil {
 		frame = appendCursor(frame, m.ReadResult.Cursor)
 	}
+	if m.ReadResult.Progress != nil {
+		frame = appendFeedProgress(frame, m.ReadResult.Progress)
+	}
 	return frame
 }
 
@@ -250,6 +268,9 @@ func (d *decoder) readAttemptReply() AttemptReply {
 	}
 	if flags&replyHasCursor != 0 {
 		reply.ReadResult.Cursor = d.readCursor()
+	}
+	if flags&replyHasProgress != 0 {
+		reply.ReadResult.Progress = d.readFeedProgress()
 	}
 	return reply
 }

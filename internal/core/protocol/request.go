@@ -184,9 +184,9 @@ type Read struct {
 	IsDescending bool
 	OmitsSource  bool
 
-	// RequestsNotice asks for a change notice if a ReadChanges finds no entry after Cursor.
-	RequestsNotice bool
-	// MaxSize is the size in bytes at which a ReadChanges ends its page.
+	FeedFlags FeedFlags
+	// MaxSize, unless zero, is the size in bytes at which a ReadChanges or a ReadExport ends its page. In
+	// a ReadExport it needs cluster.VersionFeedProgress.
 	MaxSize uint32
 	Cursor  *Cursor
 }
@@ -201,8 +201,11 @@ type ReadResult struct {
 	Outcome    Outcome
 	TotalCount uint64
 	Documents  []Document
-	// Cursor follows the documents of a ReadChanges.
+	// Cursor follows the documents of a ReadChanges. With OutcomeHistoryChanged and Progress, it is at the last entry
+	// that both histories have, if that is known. A ReadExport with MaxSize has one if more documents follow.
 	Cursor *Cursor
+	// Progress answers FeedReportsProgress, also if the cursor is refused.
+	Progress *FeedProgress
 }
 
 // Request is the part of a client request that concerns one shard: either Writes or Read.

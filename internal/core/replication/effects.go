@@ -91,6 +91,7 @@ type ReadJob struct {
 	caller    caller
 	request   protocol.RequestID
 	queueTime time.Duration
+	progress  *protocol.FeedProgress
 }
 
 // LogReadJob reads about MaxSize bytes of a copy's log, starting at FromSeqNo, for the follower Target.

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -11,13 +12,15 @@ import (
 const (
 	// While a consumer follows a shard, the tail keeps each applied entry for one to two feedRetentionPeriods.
 	feedRetentionPeriod = 250 * time.Millisecond
-	// A consumer counts as following for consumerTimeout after its last read in the order of the log.
+	// A consumer counts as following for consumerTimeout after its last notice, or read in the order of the log.
 	consumerTimeout = 5 * time.Second
 )
 
-// feedState lets a primary serve the consumers that follow it from memory. It only saves work: without it
-// they read the log on disk, and poll.
+// feedState lets a primary serve the consumers that follow it from memory. Without it they would read the
+// log on disk, and poll.
 type feedState struct {
+	// inherited is the position that precedes the term's no-op.
+	inherited protocol.Position
 	// watchers get one notice when an entry after watchedSeqNo is applied.
 	watchers     []protocol.NodeID
 	watchedSeqNo uint64
@@ -26,37 +29,84 @@ type feedState struct {
 	expiryTime, rotationTime time.Duration
 }
 
-// serveChanges sets the result of a confirmed ReadChanges, unless that needs the disk.
+// skipsConfirmation reports whether read may be answered at once. A deposed primary has only committed entries
+// to return, but it must not refuse a cursor that a later primary has issued.
+func (p *primary) skipsConfirmation(read *protocol.Read) bool {
+	cursor := read.Cursor
+	return read.FeedFlags&protocol.FeedSkipsConfirmation != 0 && p.isNoopCommitted() &&
+		cursor.Term == p.term && cursor.HistoryID == p.config.HistoryId && cursor.GetPosition() <= p.applied.SeqNo
+}
+
+// serveChanges sets the result of a ReadChanges, unless that needs the disk.
 func (p *primary) serveChanges(job *ReadJob) (isServed bool) {
-	h, f, read, cursor := p.host, &p.feed, job.Read, job.Read.Cursor
-	position := max(cursor.AfterSeqNo, cursor.ThroughSeqNo)
+	h, flags, cursor := p.host, job.Read.FeedFlags, job.Read.Cursor
+	summary, position := h.effects.GetSummary(p.id), cursor.GetPosition()
 	if position == 0 {
 		cursor.HistoryID = p.config.HistoryId
 	}
-	switch summary := h.effects.GetSummary(p.id); {
+	if flags&protocol.FeedReportsProgress != 0 {
+		job.progress = feed.NewProgress(&summary, p.term)
+	}
+	switch {
 	case cursor.HistoryID > p.config.HistoryId: // This node's state predates the cursor.
 		job.HasFailed = true
 		return true
-	case cursor.HistoryID < p.config.HistoryId || position > p.applied.SeqNo:
+	case cursor.HistoryID < p.config.HistoryId || p.hasLostEntry(cursor):
 		job.Result.Outcome = protocol.OutcomeHistoryChanged
+		// Two logs that end in the same term are prefixes of that term's log. Of others, nothing is known.
+		if inherited := p.feed.inherited; job.progress != nil && cursor.Term == inherited.Term {
+			job.Result.Cursor = &protocol.Cursor{HistoryID: p.config.HistoryId, AfterSeqNo: inherited.SeqNo}
+		}
 		return true
 	case feed.IsExpired(cursor, &summary):
 		job.Result.Outcome = protocol.OutcomeCursorExpired
 		return true
-	case !feed.FollowsLog(cursor):
+	}
+	if flags&protocol.FeedRequestsNotice != 0 && (job.progress != nil || cursor.AfterSeqNo == p.applied.SeqNo) {
+		p.addWatcher(job.caller.node)
+	}
+	if feed.FollowsLog(cursor) {
+		p.feed.expiryTime, job.LastLogSeqNo = h.now+consumerTimeout, p.applied.SeqNo
+	}
+	switch {
+	case feed.FollowsLog(cursor) && position >= p.log.base.SeqNo:
+		job.Result, _ = feed.ReadLog(job.Read, p.applied.SeqNo, func(fromSeqNo uint64) []protocol.Entry { return p.log.getEntriesAfter(fromSeqNo - 1) })
+	case flags&protocol.FeedIsMemoryOnly != 0:
+		cursor.IsCaughtUp = false
+		job.Result = protocol.ReadResult{Outcome: protocol.OutcomeOK, Cursor: cursor}
+	default:
 		return false
 	}
-	f.expiryTime = h.now + consumerTimeout
-	if position < p.log.base.SeqNo {
-		job.LastLogSeqNo = p.applied.SeqNo
-		return false
-	}
-	if read.RequestsNotice && position == p.applied.SeqNo && !slices.Contains(f.watchers, job.caller.node) {
-		p.notifyWatchers()
-		f.watchers, f.watchedSeqNo = append(f.watchers, job.caller.node), position
-	}
-	job.Result, _ = feed.ReadLog(read, p.applied.SeqNo, func(fromSeqNo uint64) []protocol.Entry { return p.log.getEntriesAfter(fromSeqNo - 1) })
 	return true
+}
+
+// hasLostEntry reports whether the entry at cursor is missing, or was replaced by that of a later term.
+func (p *primary) hasLostEntry(cursor *protocol.Cursor) bool {
+	position, inherited := cursor.GetPosition(), p.feed.inherited
+	switch {
+	case position > p.applied.SeqNo:
+		return true
+	case position > inherited.SeqNo:
+		return cursor.Term != 0 && cursor.Term < p.term
+	default:
+		return cursor.Term != 0 && cursor.Term < inherited.Term && position == inherited.SeqNo
+	}
+}
+
+// attachProgress completes the result of a read with FeedReportsProgress. A scan describes the later position that it read.
+func (job *ReadJob) attachProgress() {
+	if job.progress != nil {
+		job.Result.Progress = cmp.Or(job.Result.Progress, job.progress)
+		job.Result.Progress.Term = max(job.Result.Progress.Term, job.progress.Term)
+	}
+}
+
+func (p *primary) addWatcher(node protocol.NodeID) {
+	f := &p.feed
+	p.notifyWatchers()
+	if f.watchedSeqNo = p.applied.SeqNo; !slices.Contains(f.watchers, node) {
+		f.watchers = append(f.watchers, node)
+	}
 }
 
 // notifyWatchers sends the notices if an entry was applied, or if this copy is no longer the primary.
@@ -64,6 +114,7 @@ func (p *primary) notifyWatchers() {
 	if f := &p.feed; p.applied.SeqNo > f.watchedSeqNo || !p.isActive() {
 		for _, watcher := range f.watchers {
 			p.host.effects.SendChangeNotice(watcher, p.shardID)
+			f.expiryTime = p.host.now + consumerTimeout
 		}
 		f.watchers = f.watchers[:0]
 	}

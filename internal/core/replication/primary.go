@@ -62,7 +62,7 @@ func (c *shardCopy) becomePrimary() {
 	p := &primary{
 		shardCopy: c, noopSeqNo: last.SeqNo + 1, sealTimeout: c.host.options.SealTimeout,
 		latestSeqNos: map[protocol.Key]uint64{}, inheritedRouting: map[protocol.Key]bool{},
-		tombstones: tombstoneSchedule{lastDeletion: last.SeqNo}, startTime: c.host.now,
+		tombstones: tombstoneSchedule{lastDeletion: last.SeqNo}, feed: feedState{inherited: last}, startTime: c.host.now,
 	}
 	c.primary, c.host.primaries[c.shardID] = p, p
 	c.history.currentStart = c.host.now // The retries of the failover are still to come.

@@ -25,6 +25,10 @@ type confirmation struct {
 
 func (p *primary) queueConfirmation(waiting confirmation) {
 	h := p.host
+	if waiting.read != nil && p.skipsConfirmation(waiting.read) {
+		p.startRead(&waiting)
+		return
+	}
 	waiting.round, waiting.barrier, waiting.arrivalTime = p.round+1, h.GetNextBarrierID(), h.now
 	p.unconfirmed, p.needsRound = append(p.unconfirmed, waiting), true
 	p.markDirty()

@@ -88,6 +88,7 @@ func (job *ReadJob) finishJob() {
 // sendReply replies whatever the copy's role is by now: the engine holds only committed state, and at
 // least all that was committed when the read was confirmed.
 func (job *ReadJob) sendReply() {
+	job.attachProgress()
 	reply := protocol.AttemptReply{Status: protocol.AttemptCompleted, ReadResult: job.Result}
 	if job.HasFailed {
 		reply = protocol.AttemptReply{Status: protocol.AttemptUnavailable}

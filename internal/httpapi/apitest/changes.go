@@ -7,11 +7,12 @@ import (
 	"syncset/internal/core/feed"
 	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
+	"syncset/internal/service/feedwatch"
 )
 
-// WatchShards implements service.Backend. Every notice is lost.
-func (*Backend) WatchShards([]protocol.ShardID) (<-chan protocol.ShardID, func()) {
-	return nil, func() {}
+// WatchShards implements service.Backend. Every notice is lost, and no status outlives its request.
+func (*Backend) WatchShards(first protocol.ShardID, shardCount int) *feedwatch.Watch {
+	return new(feedwatch.Registry).WatchShards(first, shardCount)
 }
 
 // readChanges has no log, so every page is in key order.
@@ -22,7 +23,7 @@ func (s *shard) readChanges(read *protocol.Read) protocol.ReadResult {
 				break
 			}
 		}
-		return partition.Summary{Applied: protocol.Position{SeqNo: protocol.FirstWriteSeqNo + s.writeCount - 1}}, nil
+		return partition.Summary{Applied: protocol.Position{SeqNo: protocol.FirstWriteSeqNo + s.writeCount - 1}, DocumentCount: s.countLiveDocuments()}, nil
 	}
 	result, _ := feed.ScanWindow(read, scan, func(stored *protocol.Document) protocol.Document { return *stored })
 	return result

@@ -2,7 +2,7 @@ package documents
 
 import (
 	"cmp"
-	"net/http"
+	"errors"
 	"slices"
 	"strconv"
 	"strings"
@@ -10,6 +10,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/jsonvalue"
@@ -17,66 +18,122 @@ import (
 )
 
 const (
-	maxFeedShardCount = 256
-	// maxFeedPageSize is the size in bytes at which a page ends. Its shards get equal shares.
-	maxFeedPageSize = 8 << 20
-	maxFeedWait     = time.Minute
-	// feedBatchDelay precedes the read of a waiting consumer that was caught up. Without it, a follower
-	// would send one request per write. See journal/change-feed.md.
-	feedBatchDelay = 65 * time.Millisecond
-	// feedPollInterval repeats the reads of a waiting request, because a change notice can be lost.
-	feedPollInterval = 2 * time.Second
+	maxFeedWait = time.Minute
+	// maxPlainCursorShardCount bounds a range before cluster.VersionFeedProgress.
+	maxPlainCursorShardCount = 256
+	// maxURLCursorLength leaves 3 KiB of a request's header limit, also that of a proxy, for the path and the headers.
+	maxURLCursorLength = 12 << 10
+	// maxFeedBodySize holds the longest cursor of the most shards that a cluster can have.
+	maxFeedBodySize = 4 << 20
 )
 
-// feedRead is one request for the changes of consecutive shards.
-type feedRead struct {
-	call     *rest.Call
-	index    *protocol.Index
+// feedRequest is a validated request for the changes of consecutive shards.
+type feedRequest struct {
+	call  *rest.Call
+	index *protocol.Index
+	// token has exactly the requested shards. It may still belong to an earlier index.
 	token    protocol.CursorToken
 	pageSize int
 	wait     time.Duration
-
-	budget  resultBudget
-	changes []protocol.Document
+	// hasProgress is set if the cluster has cluster.VersionFeedProgress.
+	hasProgress bool
+	startsNow   bool
+	// maxCursorLength is zero if the client sends its cursor in the body.
+	maxCursorLength int
 }
 
+// handleChanges starts again once the deletion of its index is complete, because another may then have the name.
 func (h *handlers) handleChanges(call *rest.Call) error {
-	f, err := h.parseFeedRead(call)
+	startTime, name := time.Now(), call.GetVariable("index")
+	for range maxAttemptCount {
+		availableSize := call.GetAvailableMemory()
+		err := h.serveChanges(call, startTime)
+		if !errors.Is(err, errIndicesChanged) {
+			return err
+		}
+		call.ReleaseMemory(availableSize - call.GetAvailableMemory())
+		if state, err := h.catalog.RefreshAfterDeletion(name, time.Now().Add(call.GetTimeout())); err != nil {
+			return err
+		} else if state.Indices[name] == nil {
+			return catalog.NewIndexNotFoundError(name, "; it was deleted")
+		}
+	}
+	return catalog.NewDeletionPendingError(name)
+}
+
+func (h *handlers) serveChanges(call *rest.Call, startTime time.Time) error {
+	request, err := h.parseFeedRequest(call)
 	if err != nil {
 		return err
 	}
-	if f.wait > 0 {
-		err = h.waitForChanges(f)
-	} else {
-		_, err = h.readChanges(f, f.listShards())
+	if request.token.IndexUUID != request.index.Uuid {
+		return request.writeReplacedIndex(h.catalog.GetState())
 	}
-	if err = cmp.Or(err, reserveOutput(call, f.budget.reservedSize, 0)); err != nil {
+	f, err := h.newFeedReader(request)
+	if err != nil {
 		return err
 	}
-	output := append(call.Output, `{"changes":[`...)
-	for i := range f.changes {
-		change := &f.changes[i]
-		output = jsonvalue.AppendUint(appendKey(jsonvalue.AppendSeparator(output), change), `,"_seq_no":`, change.SeqNo-protocol.FirstWriteSeqNo)
-		output = strconv.AppendBool(append(jsonvalue.AppendUint(output, `,"_version":`, change.Version), `,"deleted":`...), !change.IsLive)
-		if change.IsLive {
-			output, _ = appendSourceOnOneLine(output, catalog.FilterStoredSource(f.index, change.Source))
-		}
-		output = append(output, '}')
+	defer f.watch.Close()
+	if err := f.readPage(startTime.Add(f.wait)); err != nil {
+		return err
 	}
-	output = append(jsonvalue.AppendString(output, `],"cursor":`, encodeToken(&f.token)), `,"caught_up":`...)
-	call.Output = append(strconv.AppendBool(output, f.isCaughtUp()), '}')
-	setIndexHeaders(call, f.index)
+	if f.isCursorRefused() {
+		return f.writeRefusedCursor()
+	}
+	return f.writePage()
+}
+
+func (f *feedReader) writePage() error {
+	cursorText, err := f.encodeCursor()
+	f.budget.releaseOutputShare()
+	if err = cmp.Or(err, reserveOutput(f.call, f.budget.resultSize+len(cursorText), f.pageSize-f.space.documentCount)); err != nil {
+		return err
+	}
+	output, remainingCount, isCaughtUp := append(f.call.Output, `{"changes":[`...), uint64(0), true
+	for i := range f.shards {
+		shard := &f.shards[i]
+		for j := range shard.changes {
+			output = appendChange(jsonvalue.AppendSeparator(output), f.index, shard.cursor.Number, &shard.changes[j])
+		}
+		remainingCount, isCaughtUp = remainingCount+shard.estimateRemaining(), isCaughtUp && shard.isConfirmed && shard.cursor.IsCaughtUp
+	}
+	output = strconv.AppendBool(append(jsonvalue.AppendString(output, `],"cursor":`, cursorText), `,"caught_up":`...), isCaughtUp)
+	if f.hasProgress {
+		output = jsonvalue.AppendUint(output, `,"remaining":`, remainingCount)
+	}
+	f.call.Output = append(output, '}')
+	setIndexHeaders(f.call, f.index)
 	return nil
 }
 
-func (h *handlers) parseFeedRead(call *rest.Call) (f *feedRead, err error) {
-	f = &feedRead{call: call, budget: resultBudget{call: call, pageSize: maxFeedPageSize}}
-	name := call.GetVariable("index")
-	cursorText, err := getFeedCursorText(call)
-	if err == nil && cursorText != "" {
-		f.token, err = decodeToken("cursor", cursorText)
+func appendChange(output []byte, index *protocol.Index, shardNumber uint64, change *protocol.Document) []byte {
+	output = jsonvalue.AppendUint(jsonvalue.AppendUint(appendKey(output, change), `,"_shard":`, shardNumber), `,"_seq_no":`, change.SeqNo-protocol.FirstWriteSeqNo)
+	output = strconv.AppendBool(append(jsonvalue.AppendUint(output, `,"_version":`, change.Version), `,"deleted":`...), !change.IsLive)
+	if change.IsLive {
+		output, _ = appendSourceOnOneLine(output, catalog.FilterStoredSource(index, change.Source))
 	}
-	if err = cmp.Or(call.Authorize(name), err, f.parseLimits()); err != nil {
+	return append(output, '}')
+}
+
+// encodeCursor refuses to return a cursor that the client could not send back as it sent this request.
+func (f *feedRequest) encodeCursor() (string, error) {
+	f.token.IndexName, f.token.IndexUUID, f.token.OriginID = f.index.Name, f.index.Uuid, getOriginID(f.index)
+	encode := f.token.EncodePlain
+	if f.hasProgress {
+		encode = f.token.EncodeCompact
+	}
+	text := encodeToken(encode())
+	if f.maxCursorLength > 0 && len(text) > f.maxCursorLength {
+		return "", rest.NewArgumentError(`the next cursor of these %d shards is too long for a URL; repeat the request by POST with the body {"cursor": "..."}, or read a range of 256 shards`,
+			len(f.token.Shards))
+	}
+	return text, nil
+}
+
+func (h *handlers) parseFeedRequest(call *rest.Call) (f *feedRequest, err error) {
+	f = &feedRequest{call: call}
+	name := call.GetVariable("index")
+	if err = cmp.Or(call.Authorize(name), f.parseCursor(), f.parseOptions()); err != nil {
 		return nil, err
 	}
 	shardRange := call.GetParameter("shard")
@@ -100,156 +157,79 @@ func (h *handlers) parseFeedRead(call *rest.Call) (f *feedRead, err error) {
 	} else if shardRange == "" {
 		last = uint64(f.index.Settings.ShardCount) - 1
 	}
-	if cursorText == "" {
-		f.token = protocol.CursorToken{IndexName: f.index.Name, IndexUUID: f.index.Uuid}
-		for number := first; number <= min(last, first+maxFeedShardCount); number++ {
-			f.token.Shards = append(f.token.Shards, protocol.ShardCursor{Number: number})
-		}
+	state := h.catalog.GetState()
+	f.hasProgress = state.HasVersion(cluster.VersionFeedProgress)
+	switch {
+	case f.startsNow:
+		err = rest.RequireVersion(state, cluster.VersionFeedProgress, "[start=now]")
+	case last-first >= maxPlainCursorShardCount:
+		err = rest.RequireVersion(state, cluster.VersionFeedProgress, "a range of more than 256 shards")
 	}
-	return f, cmp.Or(checkSourceEnabled(f.index), f.checkToken(first, last))
+	return f, cmp.Or(checkSourceEnabled(f.index), f.selectShards(first, last), err)
 }
 
-// getFeedCursorText also accepts the cursor in the body, since that of many shards can exceed the limit of a URL.
-func getFeedCursorText(call *rest.Call) (string, error) {
-	body, err := call.ParseBody()
-	text := call.GetParameter("cursor")
+// parseCursor takes the cursor from the URL or from the body.
+func (f *feedRequest) parseCursor() error {
+	body, err := f.call.ParseBody()
+	text := f.call.GetParameter("cursor")
+	if text != "" || !f.call.HTTP.IsPost() && len(f.call.Body) == 0 {
+		f.maxCursorLength = max(maxURLCursorLength, len(text))
+	}
 	for name, value := range body.ForEach {
 		if name.Str != "cursor" || value.Type != gjson.String && value.Type != gjson.Null || text != "" {
-			return "", rest.NewArgumentError("the body has [%s], expected only one [cursor], as a string", name.Str)
+			return rest.NewArgumentError("the body has [%s], expected only one [cursor], as a string", name.Str)
 		}
 		text = value.Str
 	}
-	return text, err
+	if err != nil || text == "" {
+		return err
+	}
+	f.token, err = decodeToken("cursor", text)
+	return err
 }
 
-func (f *feedRead) parseLimits() (err error) {
+func (f *feedRequest) parseOptions() (err error) {
 	if text := f.call.GetParameter("wait"); text != "" && text != "0" {
 		wait, isValid := rest.ParseDuration(text)
 		if f.wait = min(wait, maxFeedWait); !isValid {
 			return rest.NewArgumentError("parameter [wait] is [%s], expected a duration such as 500ms or 5s", text)
 		}
 	}
+	start, hasStart := f.call.LookupParameter("start")
+	if hasStart && start != "now" {
+		return rest.NewArgumentError("parameter [start] is [%s], expected [now]", start)
+	}
+	f.startsNow = hasStart && f.token.IndexUUID == ""
 	f.pageSize, err = parsePageSize(f.call)
 	return err
 }
 
-// checkToken verifies that the token has exactly the shards first through last of the index.
-func (f *feedRead) checkToken(first, last uint64) error {
+// selectShards reduces the token to the shards first through last, or creates it. It leaves the token of an
+// unrelated earlier index as it is.
+func (f *feedRequest) selectShards(first, last uint64) error {
 	name, shardCount, shards := f.index.Name, uint64(f.index.Settings.ShardCount), f.token.Shards
+	isOfOtherIndex := cmp.Or(f.token.IndexUUID, f.index.Uuid) != f.index.Uuid && !f.isRestoredFromCursorIndex()
 	switch {
-	case f.token.IndexName != name:
+	case isOfOtherIndex && f.token.IndexName != name:
 		return rest.NewArgumentError("[cursor] belongs to index [%s], not to [%s]", f.token.IndexName, name)
-	case f.token.IndexUUID != f.index.Uuid:
-		return newCursorExpiredError("[cursor] belongs to another index named [%s], with uuid [%s]", name, f.token.IndexUUID)
-	case last >= shardCount:
+	case isOfOtherIndex:
+		return nil
+	case last >= shardCount || first > last:
 		return rest.NewArgumentError("parameter [shard] includes [%d], but index [%s] has %d shards", last, name, shardCount)
-	case last-first >= maxFeedShardCount:
-		return rest.NewArgumentError("one request reads at most %d shards, not %d; pass a range such as [shard=0-31]", maxFeedShardCount, last-first+1)
+	case f.token.IndexUUID == "":
+		f.token = protocol.CursorToken{IndexUUID: f.index.Uuid, Shards: make([]protocol.ShardCursor, last-first+1)}
+		for i := range f.token.Shards {
+			f.token.Shards[i].Number = first + uint64(i)
+		}
+		return nil
 	}
-	isMatching := uint64(len(shards)) == last-first+1
-	for i := range shards {
-		isMatching = isMatching && shards[i].Number == first+uint64(i)
+	f.token.Shards = slices.DeleteFunc(shards, func(shard protocol.ShardCursor) bool { return shard.Number < first || shard.Number > last })
+	isMatching := uint64(len(f.token.Shards)) == last-first+1
+	for i := range f.token.Shards {
+		isMatching = isMatching && f.token.Shards[i].Number == first+uint64(i)
 	}
 	if !isMatching {
-		return rest.NewArgumentError("[cursor] belongs to other shards than [%s]", f.call.GetParameter("shard"))
+		return rest.NewArgumentError("[cursor] belongs to other shards than [%d-%d]; it is valid for any part of its range, but not beyond", first, last)
 	}
 	return nil
-}
-
-func newCursorExpiredError(format string, arguments ...any) *rest.Error {
-	return rest.NewError(http.StatusGone, "cursor_expired_exception", format+"; read again without a cursor", arguments...)
-}
-
-func (f *feedRead) listShards() (shards []protocol.ShardID) {
-	for i := range f.token.Shards {
-		shards = append(shards, f.index.FirstShardId+f.token.Shards[i].Number)
-	}
-	return shards
-}
-
-func (f *feedRead) isCaughtUp() bool {
-	return !slices.ContainsFunc(f.token.Shards, func(shard protocol.ShardCursor) bool { return !shard.IsCaughtUp })
-}
-
-// readChanges reads a page of each of shards, and returns those whose cursor advanced. A shard that is
-// unavailable keeps its cursor, and fails the request only if the others have no changes.
-func (h *handlers) readChanges(f *feedRead, shards []protocol.ShardID) (advanced []protocol.ShardID, err error) {
-	firstShard := f.index.FirstShardId + f.token.Shards[0].Number
-	requests, reads := make([]protocol.Request, len(shards)), make([]protocol.Read, len(shards))
-	for i, shard := range shards {
-		reads[i] = protocol.Read{
-			Kind: protocol.ReadChanges, Cursor: new(f.token.Shards[shard-firstShard].Cursor), RequestsNotice: f.wait > 0,
-			Limit: uint32(max(1, f.pageSize/len(shards))), MaxSize: uint32(maxFeedPageSize / len(shards)),
-		}
-		requests[i] = protocol.Request{Shard: shard, Read: &reads[i]}
-	}
-	if err := h.executePageReads(&f.budget, requests, time.Now().Add(f.call.GetTimeout())); err != nil {
-		return nil, err
-	}
-	for i := range requests {
-		result, position := &requests[i].ReadResult, &f.token.Shards[shards[i]-firstShard]
-		switch result.Outcome {
-		case protocol.OutcomeOK:
-			if result.Cursor.AfterSeqNo != position.AfterSeqNo || !result.Cursor.IsCaughtUp {
-				advanced = append(advanced, shards[i])
-			}
-			position.Cursor, f.changes = *result.Cursor, append(f.changes, result.Documents...)
-		case protocol.OutcomeCursorExpired:
-			return nil, newCursorExpiredError("[cursor] is too old: shard [%s][%d] has since purged tombstones or expired documents that it had not reached", f.index.Name, position.Number)
-		case protocol.OutcomeHistoryChanged:
-			return nil, newCursorExpiredError("[cursor] predates a recovery of shard [%s][%d] that may have lost writes", f.index.Name, position.Number)
-		case protocol.OutcomeIndexDeleted:
-			return nil, catalog.NewIndexNotFoundError(f.index.Name, "; it was deleted")
-		default:
-			position.IsCaughtUp, err = false, cmp.Or(f.budget.err, newReadError(&requests[i], f.index))
-		}
-	}
-	if len(f.changes) > 0 {
-		return advanced, nil
-	}
-	return advanced, err
-}
-
-// waitForChanges reads until there is a change, f.wait has passed or the server stops. Between reads it
-// occupies nothing in the data plane. A primary sends a notice only for a read that did not advance.
-func (h *handlers) waitForChanges(f *feedRead) error {
-	endTime, allShards := time.Now().Add(f.wait), f.listShards()
-	notices, stopWatching := h.catalog.WatchShards(allShards)
-	defer stopWatching()
-	if f.isCaughtUp() {
-		time.Sleep(min(feedBatchDelay, f.wait))
-	}
-	poll := time.NewTicker(feedPollInterval)
-	defer poll.Stop()
-	end := time.NewTimer(time.Until(endTime))
-	defer end.Stop()
-	for shards := allShards; ; {
-		stateChanged, state := h.catalog.GetStateChanged(), h.catalog.GetState()
-		advanced, err := h.readChanges(f, shards)
-		if err != nil || len(f.changes) > 0 || time.Now().After(endTime) {
-			return err
-		}
-		for shards = advanced; len(shards) == 0; {
-			select {
-			case shard := <-notices:
-				shards = append(shards, shard)
-			case <-poll.C:
-				shards = allShards
-			case <-stateChanged:
-				stateChanged = h.catalog.GetStateChanged()
-				shards = slices.DeleteFunc(slices.Clone(allShards), func(shard protocol.ShardID) bool {
-					return h.catalog.GetState().GetShard(shard).GetPrimaryTerm() == state.GetShard(shard).GetPrimaryTerm()
-				})
-			case <-end.C:
-				return nil
-			case <-f.call.GetServerStopping():
-				return nil
-			}
-		}
-		for range len(notices) {
-			if shard := <-notices; !slices.Contains(shards, shard) {
-				shards = append(shards, shard)
-			}
-		}
-	}
 }

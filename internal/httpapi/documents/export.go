@@ -35,19 +35,19 @@ func (h *handlers) handleExport(call *rest.Call) error {
 	if shardNumber >= shardCount {
 		return rest.NewArgumentError("parameter [shard] is [%d], but index [%s] has %d shards", shardNumber, name, shardCount)
 	}
-	budget := resultBudget{call: call}
-	requests := []protocol.Request{{
-		Shard: index.FirstShardId + uint64(shardNumber),
-		Read:  &protocol.Read{Kind: protocol.ReadExport, After: string(after), Limit: uint32(pageSize)},
-	}}
-	err = h.executePageReads(&budget, requests, call.GetDeadline())
-	if err = cmp.Or(err, budget.err, reserveOutput(call, budget.reservedSize, 0)); err != nil {
+	budget := newPageBudget(call)
+	requests := []protocol.Request{h.newKeyOrderRequest(&budget, index.FirstShardId+uint64(shardNumber), protocol.Key(after), pageSize)}
+	if err := h.executeFirstRead(&budget, requests); err != nil {
 		return err
 	}
 	if requests[0].ReadResult.Outcome != protocol.OutcomeOK {
 		return newReadError(&requests[0], index)
 	}
-	documents := requests[0].ReadResult.Documents
+	documents, _ := (&pageSpace{documentCount: pageSize, size: budget.maxSize}).takeInKeyOrder(&requests[0])
+	budget.releaseOutputShare()
+	if err := reserveOutput(call, sumResultSizes(documents), 0); err != nil {
+		return err
+	}
 	for i := range documents {
 		stored := documents[i]
 		stored.Source = catalog.FilterStoredSource(index, stored.Source)

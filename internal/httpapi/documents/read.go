@@ -14,24 +14,19 @@ import (
 // maxResultSize bounds the sources of one _mget or _search response.
 const maxResultSize = 2 * protocol.MaxReadResultSize
 
-var errPageFull = rest.NewOverloadedError("the results of other shards fill the page")
+var errResultTooLarge = rest.NewArgumentError("result exceeds the limit of %d bytes per shard or %d bytes in total; request fewer documents",
+	protocol.MaxReadResultSize, maxResultSize)
 
 // resultBudget implements protocol.ResultBudget. The node uses it while the handler waits in Execute.
 type resultBudget struct {
 	call         *rest.Call
 	reservedSize int
-	// pageSize, unless zero, refuses the results after that many bytes, which leaves memory for the response.
-	pageSize int
 	// err is the latest refusal.
 	err error
 }
 
 // ReserveResult implements protocol.ResultBudget.
 func (r *resultBudget) ReserveResult(size int) bool {
-	if r.pageSize > 0 && r.reservedSize > r.pageSize {
-		r.err = errPageFull
-		return false
-	}
 	if err := r.call.ReserveMemory(size); err != nil {
 		r.err = err
 		return false
@@ -102,7 +97,7 @@ func newReadError(request *protocol.Request, index *protocol.Index) error {
 	case protocol.OutcomeIndexDeleted:
 		return catalog.NewDeletionPendingError(index.Name)
 	case protocol.OutcomeTooLarge:
-		return newResultTooLargeError()
+		return errResultTooLarge
 	case protocol.OutcomeOverloaded:
 		return rest.NewOverloadedError("shard [%s][%d] is overloaded", index.Name, shardNumber)
 	default:
@@ -111,16 +106,11 @@ func newReadError(request *protocol.Request, index *protocol.Index) error {
 	}
 }
 
-func newResultTooLargeError() error {
-	return rest.NewArgumentError("result exceeds the limit of %d bytes per shard or %d bytes in total; request fewer documents",
-		protocol.MaxReadResultSize, maxResultSize)
-}
-
 // reserveOutput charges a response with sourceSize bytes of documents to the memory budget, and allocates it.
 func reserveOutput(call *rest.Call, sourceSize, documentCount int) error {
 	const metadataSizeEstimate = 256
 	if sourceSize > maxResultSize {
-		return newResultTooLargeError()
+		return errResultTooLarge
 	}
 	size := sourceSize + documentCount*metadataSizeEstimate
 	err := call.ReserveMemory(size)

@@ -61,7 +61,7 @@ func NewRoutes(indexCatalog *catalog.Catalog) []rest.Route {
 		{Name: "export", Methods: []string{http.MethodGet}, Paths: []string{"/_syncset/export/{index}"}, Role: rest.RoleRead,
 			Parameters: []string{"shard", "after", "size", "timeout"}, Handle: h.handleExport},
 		{Name: "changes", Methods: getOrPost, Paths: []string{"/_syncset/changes/{index}"}, Role: rest.RoleRead,
-			Parameters: []string{"shard", "cursor", "size", "wait", "timeout"}, MaxBodySize: rest.MaxQueryBodySize, Handle: h.handleChanges},
+			Parameters: []string{"shard", "cursor", "start", "size", "wait", "timeout"}, MaxBodySize: maxFeedBodySize, Handle: h.handleChanges},
 		{Name: "scroll", Methods: getOrPost, Paths: []string{"/_search/scroll", "/_search/scroll/{scroll_id}"}, Role: rest.RoleRead,
 			Parameters: []string{"scroll", "scroll_id", "rest_total_hits_as_int", "timeout"}, MaxBodySize: maxScrollBodySize, Handle: h.handleScroll},
 		{Name: "clear_scroll", Methods: []string{http.MethodDelete}, Paths: []string{"/_search/scroll", "/_search/scroll/{scroll_id}"}, Role: rest.RoleRead,

@@ -3,6 +3,7 @@ package documents
 import (
 	"cmp"
 	"encoding/json"
+	"errors"
 	"math"
 	"net/http"
 	"slices"
@@ -17,10 +18,10 @@ import (
 const (
 	// maxScrollBodySize leaves space for a scroll id that holds the largest search.
 	maxScrollBodySize = 4 * rest.MaxQueryBodySize
+	// maxScrollIDLength leaves space for the rest of such a body.
+	maxScrollIDLength = maxScrollBodySize - 1024
 	// maxScrollRoundSize bounds the shards that are read at once to fill a page.
 	maxScrollRoundSize = 64
-	// A shard's result that is below both its limit and completeResultSize was not cut short by a large document.
-	completeResultSize = protocol.MaxReadResultSize - protocol.MaxSourceSize - 4096
 	endOfScroll        = math.MaxUint64
 )
 
@@ -146,7 +147,7 @@ func (h *handlers) writeScrollPage(call *rest.Call, s *search, state *scroll) er
 	case s.isInKeyOrder():
 		result.hits, err = h.readInKeyOrder(call, s, state, indices)
 	default:
-		result.hits, err = h.readInIDOrder(call, *s, state)
+		result.hits, err = h.readInIDOrder(call, s, state)
 	}
 	if err != nil {
 		return err
@@ -155,7 +156,11 @@ func (h *handlers) writeScrollPage(call *rest.Call, s *search, state *scroll) er
 	if err != nil {
 		return err
 	}
-	return s.writeResult(call, result, encodeToken(&protocol.CursorToken{Shards: []protocol.ShardCursor{state.position}, Scroll: encoded}))
+	scrollID := encodeToken((&protocol.CursorToken{Shards: []protocol.ShardCursor{state.position}, Scroll: encoded}).EncodePlain())
+	if len(scrollID) > maxScrollIDLength {
+		return rest.NewArgumentError("the scroll id would have %d bytes, which exceeds the limit of %d; scroll fewer indices or ids", len(scrollID), maxScrollIDLength)
+	}
+	return s.writeResult(call, result, scrollID)
 }
 
 func (h *handlers) findScrolledIndices(call *rest.Call, state *scroll) (indices []*protocol.Index, err error) {
@@ -175,23 +180,39 @@ func newScrolledIndexDeletedError(name string) error {
 	return rest.NewError(http.StatusNotFound, "search_context_missing_exception", "index [%s] was deleted during the scroll", name)
 }
 
-// readInIDOrder continues the search with search_after.
-func (h *handlers) readInIDOrder(call *rest.Call, s search, state *scroll) ([]hit, error) {
-	if s.isSorted = true; state.After != nil {
+// readInIDOrder continues the search with search_after. It lowers s.size to the hits that fit the memory budget.
+func (h *handlers) readInIDOrder(call *rest.Call, s *search, state *scroll) (hits []hit, err error) {
+	sorted := *s
+	if sorted.isSorted = true; state.After != nil {
 		encoded, _ := json.Marshal(state.After)
-		var err error
-		if s.after, err = parseCursor(gjson.ParseBytes(encoded)); err != nil {
+		if sorted.after, err = parseCursor(gjson.ParseBytes(encoded)); err != nil {
 			return nil, err
 		}
 	}
-	result, err := h.executeSearch(call, &s)
-	if count := min(s.size, len(result.hits)); count > 0 {
-		last := result.hits[count-1].getCursor()
-		if state.After = []string{last.id}; hasTie(result.hits, count-1) {
+	for availableSize := call.GetAvailableMemory(); ; sorted.size /= 2 {
+		result, err := h.executeSearch(call, &sorted)
+		hits, s.size = result.hits, min(sorted.size, len(result.hits))
+		isTooLarge := errors.Is(err, errResultTooLarge) || err != nil && rest.ToError(err).Status == http.StatusRequestEntityTooLarge
+		if err != nil && (!isTooLarge || sorted.size == 1) {
+			return nil, err
+		}
+		for _, index := range result.indices {
+			if uuid, isScrolled := state.IndexUUIDs[index.Name]; isScrolled && uuid != index.Uuid {
+				return nil, newScrolledIndexDeletedError(index.Name)
+			}
+		}
+		if err == nil && (sorted.size == 1 || 2*getSourceSize(hits[:s.size]) <= call.GetAvailableMemory()) {
+			break
+		}
+		call.ReleaseMemory(availableSize - call.GetAvailableMemory())
+	}
+	if s.size > 0 {
+		last := hits[s.size-1].getCursor()
+		if state.After = []string{last.id}; hasTie(hits, s.size-1) {
 			state.After = append(state.After, last.routing, last.indexName)
 		}
 	}
-	return result.hits, err
+	return hits, nil
 }
 
 // readInKeyOrder fills a page from consecutive shards. It reads twice as many at once after each round that
@@ -199,31 +220,42 @@ func (h *handlers) readInIDOrder(call *rest.Call, s search, state *scroll) ([]hi
 func (h *handlers) readInKeyOrder(call *rest.Call, s *search, state *scroll, indices []*protocol.Index) (hits []hit, err error) {
 	reads, err := h.planCallReads(call, s, h.catalog.GetState(), indices)
 	reads = slices.DeleteFunc(reads, func(read shardRead) bool { return read.shard < state.position.Number })
-	budget := resultBudget{call: call, pageSize: protocol.MaxReadResultSize}
+	budget := newPageBudget(call)
+	space := pageSpace{documentCount: s.size, size: budget.maxSize}
 	for roundSize, isFull := 1, false; err == nil && !isFull && len(reads) > 0; roundSize = min(max(1, 2*roundSize), maxScrollRoundSize) {
 		requests := make([]protocol.Request, min(roundSize, len(reads), max(1, maxRoundHitCount/s.size)))
 		for i := range requests {
-			read := &protocol.Read{Kind: protocol.ReadExport, Limit: uint32(s.size - len(hits)), OmitsSource: !s.selection.needsSource()}
-			if requests[i] = (protocol.Request{Shard: reads[i].shard, Read: read}); reads[i].shard == state.position.Number {
-				read.After = string(state.position.AfterKey)
+			var afterKey protocol.Key
+			if reads[i].shard == state.position.Number {
+				afterKey = state.position.AfterKey
 			}
+			requests[i] = h.newKeyOrderRequest(&budget, reads[i].shard, afterKey, space.documentCount)
+			requests[i].Read.OmitsSource = !s.selection.needsSource()
 		}
-		err = h.executePageReads(&budget, requests, call.GetDeadline())
+		if len(requests) == 1 && !space.isUsed {
+			err = h.executeFirstRead(&budget, requests)
+		} else {
+			err = h.executePageReads(&budget, requests, call.GetDeadline())
+		}
 		for i := 0; err == nil && !isFull && i < len(requests); i++ {
 			switch outcome := requests[i].ReadResult.Outcome; {
 			case outcome == protocol.OutcomeOK:
-				if hits, isFull = state.takeHits(hits, s.size, reads[0], requests[i].ReadResult.Documents); !isFull {
+				documents, endsShard := space.takeInKeyOrder(&requests[i])
+				for j := range documents {
+					hits = append(hits, hit{index: reads[0].index, document: &documents[j]})
+					state.position = protocol.ShardCursor{Number: reads[0].shard, Cursor: protocol.Cursor{AfterKey: documents[j].Key}}
+				}
+				if isFull = !endsShard || space.documentCount == 0; endsShard {
 					reads = reads[1:]
 				}
 			case outcome == protocol.OutcomeIndexDeleted:
 				err = newScrolledIndexDeletedError(reads[0].index.Name)
-			case len(hits) > 0 && budget.err != nil:
+			case budget.err == nil:
+				err = newReadError(&requests[i], reads[0].index)
+			case space.isUsed:
 				isFull = true
-			case len(requests) > 1 && budget.err != nil: // Later shards took the memory, so this one is read alone.
-				budget.shrinkTo(0)
-				requests, roundSize, budget.err = nil, 0, nil
-			default:
-				err = cmp.Or(budget.err, newReadError(&requests[i], reads[0].index))
+			default: // Later shards took the memory, so this one is read alone.
+				requests, roundSize = nil, 0
 			}
 		}
 	}
@@ -235,21 +267,6 @@ func (h *handlers) readInKeyOrder(call *rest.Call, s *search, state *scroll, ind
 			delete(state.IndexUUIDs, index.Name)
 		}
 	}
+	budget.releaseOutputShare()
 	return hits, err
-}
-
-// takeHits adds a shard's documents to the page and advances the position. Unless isFull, the shard is finished.
-func (state *scroll) takeHits(hits []hit, pageSize int, read shardRead, documents []protocol.Document) (_ []hit, isFull bool) {
-	size := 0
-	for i := range hits {
-		size += hits[i].document.GetResultSize()
-	}
-	for i := range documents {
-		hits, size = append(hits, hit{index: read.index, document: &documents[i]}), size+documents[i].GetResultSize()
-		state.position = protocol.ShardCursor{Number: read.shard, Cursor: protocol.Cursor{AfterKey: documents[i].Key}}
-		if len(hits) == pageSize || size >= completeResultSize {
-			return hits, true
-		}
-	}
-	return hits, false
 }

@@ -65,7 +65,7 @@ func (h *handlers) executeReads(call *rest.Call, s *search, reads []shardRead, c
 		}
 		result.hits = slices.Delete(result.hits, min(hitCount, len(result.hits)), len(result.hits))
 		if getSourceSize(result.hits[:min(s.from+s.size, len(result.hits))]) > maxResultSize {
-			return result, newResultTooLargeError()
+			return result, errResultTooLarge
 		}
 		if len(reads) > 0 || b.budget.reservedSize > maxUnsortedSize && !isSingleRead {
 			b.resetRequests()

@@ -2,15 +2,14 @@ package documents
 
 import (
 	"encoding/base64"
-	"time"
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/rest"
 )
 
-func encodeToken(token *protocol.CursorToken) string {
-	return base64.RawURLEncoding.EncodeToString(token.Encode())
+func encodeToken(encoded []byte) string {
+	return base64.RawURLEncoding.EncodeToString(encoded)
 }
 
 // decodeToken parses the text of the parameter scroll_id or cursor.
@@ -19,7 +18,7 @@ func decodeToken(parameterName, text string) (token protocol.CursorToken, err er
 	if err == nil {
 		token, err = protocol.DecodeCursorToken(encoded)
 	}
-	if err != nil || (len(token.Scroll) > 0) != (parameterName == "scroll_id") {
+	if err != nil || len(token.Shards) == 0 || (len(token.Scroll) > 0) != (parameterName == "scroll_id") {
 		return token, rest.NewArgumentError("[%s] is malformed: [%.60s]; pass the value of the previous response unchanged", parameterName, text)
 	}
 	return token, nil
@@ -55,12 +54,4 @@ func parsePageSize(call *rest.Call) (int, error) {
 		return 0, rest.NewArgumentError("parameter [size] is [%d], expected 1 to %d", pageSize, maxHitCount)
 	}
 	return pageSize, call.GetParameterError()
-}
-
-// executePageReads charges the results of requests to budget. A failed read keeps its outcome.
-func (h *handlers) executePageReads(budget *resultBudget, requests []protocol.Request, deadline time.Time) error {
-	for i := range requests {
-		requests[i].ResultBudget = budget
-	}
-	return h.catalog.ExecuteRequests(requests, deadline, false)
 }

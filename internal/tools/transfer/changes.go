@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"maps"
 	"net/http"
 	"os"
@@ -26,7 +27,7 @@ import (
 )
 
 const (
-	// shardsPerRequest makes 94 cursors of 3,000 shards. A shard that is unavailable delays its whole range.
+	// shardsPerRequest makes 94 cursors of 3,000 shards, which catch up in parallel.
 	shardsPerRequest = 32
 	// maxCatchUpCount bounds the requests in flight for ranges that are not caught up, and so the memory of full pages.
 	maxCatchUpCount = 16
@@ -40,6 +41,10 @@ const (
 type ChangesOptions struct {
 	Options
 	CursorPath string
+	// Shards is a shard number or a range such as 0-255. Empty means all.
+	Shards string
+	// Resumes continues from the resume_cursor of a 410, instead of failing.
+	Resumes bool
 	// Follows keeps waiting for changes after every shard has caught up.
 	Follows bool
 }
@@ -169,21 +174,24 @@ func (r *changeReader) saveCursors() error {
 	})
 }
 
-func (r *changeReader) listShardRanges(ctx context.Context) (shardRanges []string, err error) {
+func (r *changeReader) listShardRanges(ctx context.Context) ([]string, error) {
 	page, err := r.fetchChanges(ctx, "shard=0&size=1", "")
 	if err != nil {
 		return nil, err
 	}
 	shardCount, err := strconv.Atoi(page.Header.Get("X-Syncset-Shard-Count"))
-	unusedCursors := maps.Clone(r.cursors)
-	for first := 0; first < shardCount; first += shardsPerRequest {
-		shardRanges = append(shardRanges, fmt.Sprintf("%d-%d", first, min(first+shardsPerRequest, shardCount)-1))
-		delete(unusedCursors, shardRanges[len(shardRanges)-1])
+	if err != nil {
+		return nil, err
 	}
-	if err == nil && len(unusedCursors) > 0 {
-		err = fmt.Errorf("--cursor-file %s belongs to another index: its shard ranges do not fit the %d shards of %s", r.options.CursorPath, shardCount, r.options.Index)
+	selected, isValid := parseShardRange(cmp.Or(r.options.Shards, shardRange{0, shardCount - 1}.String()), shardCount)
+	if !isValid {
+		return nil, fmt.Errorf("--shards is %q, expected a shard number or a range within 0-%d", r.options.Shards, shardCount-1)
 	}
-	return shardRanges, err
+	shardRanges, isValid := divideCursors(r.cursors, selected, shardCount)
+	if !isValid {
+		return nil, fmt.Errorf("--cursor-file %s belongs to another index: its shard ranges do not fit the %d shards of %s", r.options.CursorPath, shardCount, r.options.Index)
+	}
+	return shardRanges, nil
 }
 
 func (r *changeReader) fetchChanges(ctx context.Context, query, cursor string) (page *client.Response, err error) {
@@ -196,27 +204,48 @@ func (r *changeReader) fetchChanges(ctx context.Context, query, cursor string) (
 }
 
 func (r *changeReader) readShardRange(ctx context.Context, shardRange string) (err error) {
-	for isCaughtUp := false; err == nil && (!isCaughtUp || r.options.Follows); {
-		if isCaughtUp {
-			isCaughtUp, err = r.printPage(ctx, shardRange, followWait)
+	for position := (feedPosition{hasBacklog: true}); err == nil && (!position.isCaughtUp || r.options.Follows); {
+		if r.options.Follows && !position.hasBacklog {
+			position, err = r.printPage(ctx, shardRange, followWait)
 		} else if err = r.catchUps.Acquire(ctx, 1); err == nil {
-			isCaughtUp, err = r.printPage(ctx, shardRange, 0)
+			position, err = r.printPage(ctx, shardRange, 0)
 			r.catchUps.Release(1)
 		}
-	}
-	if client.GetStatusCode(err) == http.StatusGone {
-		return fmt.Errorf("%w\nto read shards %s from the start, remove their cursor from %s", err, shardRange, r.options.CursorPath)
 	}
 	return err
 }
 
-func (r *changeReader) printPage(ctx context.Context, shardRange string, wait time.Duration) (isCaughtUp bool, err error) {
+// feedPosition says how far a range is from the end of the feed.
+type feedPosition struct{ isCaughtUp, hasBacklog bool }
+
+// handleRefusal takes the resume_cursor of a 410 if the user has asked for that. Otherwise it names the repair.
+func (r *changeReader) handleRefusal(shardRange string, body []byte, refusal error) error {
+	fields := gjson.GetManyBytes(body, "cause", "resume_cursor", "last_surviving_seq_no")
+	if fields[2].Exists() {
+		refusal = fmt.Errorf("%w\nlast_surviving_seq_no by shard: %s", refusal, fields[2].Raw)
+	}
+	switch {
+	case !fields[1].Exists():
+		return fmt.Errorf("%w\nto read shards %s from the start, remove their cursor from %s", refusal, shardRange, r.options.CursorPath)
+	case !r.options.Resumes:
+		return fmt.Errorf("%w\nto continue from resume_cursor, run again with --resume, which logs every range that it applies to", refusal)
+	}
+	slog.Warn("continuing after a refused cursor", "shards", shardRange, "cause", fields[0].Str, "last_surviving_seq_no", fields[2].Raw)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.cursors[shardRange] = fields[1].Str
+	return nil
+}
+
+func (r *changeReader) printPage(ctx context.Context, shardRange string, wait time.Duration) (position feedPosition, err error) {
 	r.mutex.Lock()
 	cursor := r.cursors[shardRange]
 	r.mutex.Unlock()
 	page, err := r.fetchChanges(ctx, fmt.Sprintf("shard=%s&size=%d&wait=%dms", shardRange, changesPageSize, wait.Milliseconds()), cursor)
-	if err != nil {
-		return false, err
+	if position.hasBacklog = true; client.GetStatusCode(err) == http.StatusGone {
+		return position, r.handleRefusal(shardRange, page.Body, err)
+	} else if err != nil {
+		return position, err
 	}
 	lines := make([]byte, 0, len(page.Body))
 	cursor = ""
@@ -229,16 +258,18 @@ func (r *changeReader) printPage(ctx context.Context, shardRange string, wait ti
 		case "cursor":
 			cursor = strings.Clone(value.Str) // It must not keep the page in memory.
 		case "caught_up":
-			isCaughtUp = value.Bool()
+			position = feedPosition{isCaughtUp: value.Bool(), hasBacklog: !value.Bool()}
+		case "remaining": // It follows caught_up, unless the cluster has version 2.
+			position.hasBacklog = value.Int() > changesPageSize
 		}
 	}
 	if cursor == "" {
-		return false, fmt.Errorf("the response for shards %s has no cursor: %.200s", shardRange, page.Body)
+		return position, fmt.Errorf("the response for shards %s has no cursor: %.200s", shardRange, page.Body)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if _, err = r.output.Write(lines); err == nil {
 		r.cursors[shardRange] = cursor
 	}
-	return isCaughtUp, err
+	return position, err
 }

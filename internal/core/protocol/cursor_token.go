@@ -1,0 +1,126 @@
+package protocol
+
+import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+)
+
+// ShardCursor is one shard's Cursor, with the values that only the process that serves the client needs.
+type ShardCursor struct {
+	// Number counts within the index in a feed cursor, and is a ShardID in a scroll id.
+	Number uint64
+	Cursor
+	// WindowChangeCount is the number of changes that the open window has returned.
+	WindowChangeCount uint64
+	// A window that takes several pages omits the keys that are written again meanwhile. Until AfterSeqNo
+	// reaches SettleSeqNo, the reader may therefore have no version of a key written after UnsettledSeqNo.
+	UnsettledSeqNo, SettleSeqNo uint64
+}
+
+// CursorToken is the content of a feed cursor or a scroll id. It comes from the client, so it grants nothing.
+type CursorToken struct {
+	IndexName, IndexUUID string
+	Shards               []ShardCursor
+	// Scroll holds the search that a scroll repeats. It is empty in a feed cursor.
+	Scroll []byte
+	// OriginID identifies the snapshot from which the index was restored, or is zero.
+	OriginID uint64
+	// MissedTombstoneSeqNo bounds, for all shards, the purged tombstones that the reader has not received.
+	MissedTombstoneSeqNo uint64
+}
+
+const (
+	plainTokenVersion   = 1
+	compactTokenVersion = 2
+	tokenChecksumSize   = 4
+	minPlainShardSize   = 6
+	minCompactShardSize = 2
+)
+
+// The low bits of a shard's second number in a compact token. The other bits hold the difference of the terms.
+const (
+	compactIsCaughtUp = 1 << iota
+	compactHasDetails
+	compactTermUnit
+)
+
+// EncodePlain returns the format of scroll ids, and of feed cursors before cluster.VersionFeedProgress. It
+// keeps only what a result's Cursor has.
+func (t *CursorToken) EncodePlain() []byte {
+	encoded := appendText(appendText(appendText([]byte{plainTokenVersion}, t.IndexName), t.IndexUUID), t.Scroll)
+	encoded = AppendUvarints(encoded, uint64(len(t.Shards)))
+	for i := range t.Shards {
+		encoded = appendCursor(AppendUvarints(encoded, t.Shards[i].Number), &t.Shards[i].Cursor)
+	}
+	return appendTokenChecksum(encoded)
+}
+
+// EncodeCompact returns a feed cursor of one or more consecutive shards. Each is stored as its difference from
+// the previous one, which takes two to five bytes for a shard that follows the log.
+func (t *CursorToken) EncodeCompact() []byte {
+	encoded := appendText(appendText([]byte{compactTokenVersion}, t.IndexName), t.IndexUUID)
+	encoded = AppendUvarints(encoded, t.OriginID, t.MissedTombstoneSeqNo, t.Shards[0].Number, uint64(len(t.Shards)))
+	previous := &ShardCursor{}
+	for i := range t.Shards {
+		s := &t.Shards[i]
+		hasDetails := s.HistoryID != previous.HistoryID || s.ThroughSeqNo|s.IgnoredSeqNo|s.SettleSeqNo != 0
+		flags := encodeBool(s.IsCaughtUp)*compactIsCaughtUp | encodeBool(hasDetails)*compactHasDetails
+		encoded = binary.AppendVarint(encoded, int64(s.AfterSeqNo-previous.AfterSeqNo))
+		encoded = binary.AppendVarint(encoded, int64(s.Term-previous.Term)*compactTermUnit|int64(flags))
+		if hasDetails {
+			encoded = binary.AppendVarint(encoded, int64(s.HistoryID-previous.HistoryID))
+			encoded = appendText(AppendUvarints(encoded, s.ThroughSeqNo, s.IgnoredSeqNo, s.WindowChangeCount, s.UnsettledSeqNo, s.SettleSeqNo), s.AfterKey)
+		}
+		previous = s
+	}
+	return appendTokenChecksum(encoded)
+}
+
+// appendTokenChecksum ends a token, so that an altered one is refused instead of skipping changes.
+func appendTokenChecksum(encoded []byte) []byte {
+	return binary.LittleEndian.AppendUint32(encoded, uint32(xxh3.Hash(encoded)))
+}
+
+// DecodeCursorToken accepts both formats. It returns a token that refers to encoded, or ErrMalformed.
+func DecodeCursorToken(encoded []byte) (CursorToken, error) {
+	size := len(encoded) - tokenChecksumSize
+	if size < 1 || binary.LittleEndian.Uint32(encoded[size:]) != uint32(xxh3.Hash(encoded[:size])) {
+		return CursorToken{}, ErrMalformed
+	}
+	input := decoder{remaining: encoded[1:size]}
+	token := CursorToken{IndexName: input.readString(), IndexUUID: input.readString()}
+	switch encoded[0] {
+	case plainTokenVersion:
+		token.Scroll = input.readBytes()
+		token.Shards = readSlice(&input, minPlainShardSize, func(d *decoder) ShardCursor { return ShardCursor{Number: d.readUvarint(), Cursor: *d.readCursor()} })
+	case compactTokenVersion:
+		token.OriginID, token.MissedTombstoneSeqNo = input.readUvarint(), input.readUvarint()
+		previous := ShardCursor{Number: input.readUvarint() - 1}
+		token.Shards = readSlice(&input, minCompactShardSize, func(d *decoder) ShardCursor {
+			previous = d.readCompactShard(&previous)
+			return previous
+		})
+	default:
+		input.markFailed()
+	}
+	return token, input.getError()
+}
+
+func (d *decoder) readCompactShard(previous *ShardCursor) ShardCursor {
+	s := ShardCursor{Number: previous.Number + 1, Cursor: Cursor{HistoryID: previous.HistoryID, AfterSeqNo: previous.AfterSeqNo + uint64(d.readVarint())}}
+	termAndFlags := d.readVarint()
+	s.Term, s.IsCaughtUp = previous.Term+uint64(termAndFlags&-compactTermUnit/compactTermUnit), termAndFlags&compactIsCaughtUp != 0
+	if termAndFlags&compactHasDetails != 0 {
+		s.HistoryID += uint64(d.readVarint())
+		s.ThroughSeqNo, s.IgnoredSeqNo, s.WindowChangeCount = d.readUvarint(), d.readUvarint(), d.readUvarint()
+		s.UnsettledSeqNo, s.SettleSeqNo, s.AfterKey = d.readUvarint(), d.readUvarint(), d.readCursorKey()
+	}
+	return s
+}
+
+// readVarint reverses binary.AppendVarint.
+func (d *decoder) readVarint() int64 {
+	zigzag := d.readUvarint()
+	return int64(zigzag>>1) ^ -int64(zigzag&1)
+}

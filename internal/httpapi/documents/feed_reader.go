@@ -1,0 +1,253 @@
+package documents
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/feed"
+	"syncset/internal/core/protocol"
+	"syncset/internal/service/feedwatch"
+)
+
+const (
+	// feedBatchDelay precedes the read of a waiting consumer that was caught up. Without it, a follower
+	// would send one request per write. See journal/change-feed.md.
+	feedBatchDelay = 65 * time.Millisecond
+	// maxAlwaysConfirmedShardCount is the largest range whose every page can say caught_up.
+	maxAlwaysConfirmedShardCount = 16
+	// feedShardMemorySize approximates the memory of a feedShard and its read.
+	feedShardMemorySize = 512
+)
+
+// feedReader collects one page. It works in passes, each of which reads only the shards that can have changes:
+// those with a backlog, with a notice, or without a recent status. Only a confirmed read of every shard proves
+// caught_up, so a waiting consumer of a large range makes those just once per feedwatch.MaxStatusAge.
+type feedReader struct {
+	*handlers
+	*feedRequest
+	watch  *feedwatch.Watch
+	shards []feedShard
+	// state, passTime and confirmsAll belong to the current pass.
+	state       *cluster.State
+	passTime    time.Time
+	confirmsAll bool
+
+	budget pageBudget
+	space  pageSpace
+	isFull bool
+	// hasScanned is set once the page has a result of a shard with a backlog.
+	hasScanned bool
+	// readError is that of the first shard that could not be read.
+	readError error
+}
+
+type feedShard struct {
+	index  int
+	id     protocol.ShardID
+	cursor *protocol.ShardCursor
+	// previousCursor precedes changes. It is set only if there are any.
+	previousCursor *protocol.ShardCursor
+	changes        []protocol.Document
+	status         feedwatch.Status
+	// backlog estimates the changes that a read would find. It is zero if none are known.
+	backlog int
+	// isFresh means that status is recent, and from the current primary.
+	isFresh bool
+	// isConfirmed means that a confirmed read of this request has reached the shard's last entry.
+	isConfirmed bool
+	// refusal is the result of a read that refused the cursor.
+	refusal *protocol.ReadResult
+}
+
+func (s *feedShard) estimateRemaining() uint64 {
+	return feed.EstimateRemaining(s.cursor, &s.status.FeedProgress)
+}
+
+func (s *feedShard) isUnchanged() bool {
+	return s.isFresh && s.status.IsWatched && s.cursor.IsCaughtUp && s.cursor.AfterSeqNo == s.status.LastSeqNo
+}
+
+func (h *handlers) newFeedReader(request *feedRequest) (*feedReader, error) {
+	cursors := request.token.Shards
+	if err := request.call.ReserveMemory(len(cursors) * feedShardMemorySize); err != nil {
+		return nil, err
+	}
+	f := &feedReader{handlers: h, feedRequest: request, budget: newPageBudget(request.call), shards: make([]feedShard, len(cursors))}
+	for i := range cursors {
+		f.shards[i] = feedShard{index: i, id: f.index.FirstShardId + cursors[i].Number, cursor: &cursors[i]}
+	}
+	f.clearPage()
+	f.watch = h.catalog.WatchShards(f.shards[0].id, len(f.shards))
+	return f, nil
+}
+
+// clearPage discards the changes, so that later pages return them.
+func (f *feedReader) clearPage() {
+	for i := range f.shards {
+		if shard := &f.shards[i]; shard.previousCursor != nil {
+			*shard.cursor, shard.previousCursor, shard.changes = *shard.previousCursor, nil, nil
+			shard.cursor.IsCaughtUp = false
+		}
+	}
+	f.budget.releaseResults()
+	f.space = pageSpace{documentCount: f.pageSize, size: f.budget.maxSize}
+}
+
+// readPage reads until there is a change, endTime has passed or the server stops. Between passes it occupies
+// nothing in the data plane. A shard that is unavailable keeps its cursor, and fails only an empty page.
+func (f *feedReader) readPage(endTime time.Time) error {
+	if f.startsNow {
+		if err := f.moveToEnd(); err != nil {
+			return err
+		}
+	} else if !slices.ContainsFunc(f.shards, func(shard feedShard) bool { return !shard.cursor.IsCaughtUp }) {
+		time.Sleep(min(feedBatchDelay, f.wait))
+	}
+	for {
+		stateChanged, isLast := f.catalog.GetStateChanged(), !time.Now().Before(endTime)
+		pending, unavailable := f.startPass(isLast)
+		err := f.readShards(pending)
+		if err == nil && isLast && !f.space.isUsed {
+			err = f.readShards(unavailable)
+		}
+		switch {
+		case err != nil || f.isCursorRefused() || f.space.isUsed:
+			return err
+		case f.readError != nil || isLast:
+			return f.readError
+		case f.isFull || slices.ContainsFunc(pending, func(shard *feedShard) bool { return !shard.status.IsWatched }):
+			continue
+		}
+		select {
+		case <-f.watch.GetChanged():
+		case <-stateChanged:
+		case <-time.After(f.getPollDelay(endTime)):
+		case <-f.call.GetServerStopping():
+			return nil
+		}
+	}
+}
+
+// getPollDelay returns the time until endTime, or until the first status is too old.
+func (f *feedReader) getPollDelay(endTime time.Time) time.Duration {
+	delay := time.Until(endTime)
+	for i := range f.shards {
+		if shard := &f.shards[i]; shard.isFresh {
+			delay = min(delay, feedwatch.MaxStatusAge-time.Since(shard.status.ConfirmTime))
+		}
+	}
+	return delay
+}
+
+// startPass returns the shards to read. Those that are unavailable would delay the others by the timeout.
+func (f *feedReader) startPass(isLast bool) (pending, unavailable []*feedShard) {
+	f.state, f.passTime, f.isFull = f.catalog.GetState(), time.Now(), false
+	f.watch.LoadStatuses(func(index int, status *feedwatch.Status) { f.shards[index].status = *status })
+	available, totalBacklog, hasOldStatus := make([]*feedShard, 0, len(f.shards)), 0, false
+	for i := range f.shards {
+		shard := &f.shards[i]
+		config, isRecent := f.state.GetShard(shard.id), f.passTime.Sub(shard.status.ConfirmTime) < feedwatch.MaxStatusAge
+		shard.isFresh = isRecent && shard.status.Term >= config.GetPrimaryTerm()
+		f.updateBacklog(shard)
+		if !f.isAvailable(shard) {
+			unavailable = append(unavailable, shard)
+			continue
+		}
+		available, totalBacklog, hasOldStatus = append(available, shard), totalBacklog+shard.backlog, hasOldStatus || !isRecent
+	}
+	f.confirmsAll = !f.hasProgress || totalBacklog <= f.pageSize && (isLast || hasOldStatus || len(f.shards) <= maxAlwaysConfirmedShardCount)
+	return slices.DeleteFunc(available, func(shard *feedShard) bool {
+		hasCurrentTerm := !f.hasProgress || shard.cursor.Term == shard.status.Term
+		return shard.isUnchanged() && hasCurrentTerm && (!f.confirmsAll || shard.isConfirmed && !hasOldStatus)
+	}), unavailable
+}
+
+// isAvailable includes a shard that is deleted, because its read fails at once.
+func (f *feedReader) isAvailable(shard *feedShard) bool {
+	config := f.state.GetShard(shard.id)
+	return config == nil || !config.IsRestoring && f.state.IsPrimaryAvailable(config)
+}
+
+func (f *feedReader) isPassOver() bool {
+	return time.Since(f.passTime) >= f.call.GetTimeout()
+}
+
+func (f *feedReader) updateBacklog(shard *feedShard) {
+	switch cursor := shard.cursor; {
+	case !f.hasProgress && !cursor.IsCaughtUp: // Each such shard is read alone, the open windows first.
+		shard.backlog = f.pageSize + 1 - int(min(1, cursor.ThroughSeqNo))
+	case !f.hasProgress || !shard.isFresh || feed.FollowsLog(&cursor.Cursor) && cursor.AfterSeqNo >= shard.status.LastSeqNo:
+		shard.backlog = 0
+	default:
+		shard.backlog = int(max(1, min(shard.estimateRemaining(), 1<<40)))
+	}
+}
+
+// executeRound sends one read to each of shards, with the limits that getLimits returns.
+func (f *feedReader) executeRound(shards []*feedShard, flags protocol.FeedFlags, getLimits func(*feedShard) (count, size int)) ([]protocol.Request, error) {
+	requests, reads := make([]protocol.Request, len(shards)), make([]protocol.Read, len(shards))
+	for i, shard := range shards {
+		count, size := getLimits(shard)
+		reads[i] = protocol.Read{
+			Kind: protocol.ReadChanges, Cursor: new(shard.cursor.Cursor), Limit: uint32(max(1, count)), MaxSize: uint32(max(1, size)), FeedFlags: protocol.FeedRequestsNotice,
+		}
+		if f.hasProgress {
+			reads[i].FeedFlags |= protocol.FeedReportsProgress | flags
+		}
+		if shard.isFresh && !f.confirmsAll {
+			reads[i].FeedFlags |= protocol.FeedSkipsConfirmation
+		}
+		requests[i] = protocol.Request{Shard: shard.id, Read: &reads[i]}
+	}
+	err := f.executePageReads(&f.budget, requests, f.passTime.Add(f.call.GetTimeout()))
+	for i := 0; err == nil && i < len(requests); i++ {
+		switch shard, result := shards[i], &requests[i].ReadResult; result.Outcome {
+		case protocol.OutcomeOK:
+			f.storeStatus(shard, &requests[i])
+		case protocol.OutcomeCursorExpired, protocol.OutcomeHistoryChanged:
+			shard.refusal = result
+		case protocol.OutcomeIndexDeleted:
+			err = errIndicesChanged
+		default:
+		}
+	}
+	return requests, err
+}
+
+func (f *feedReader) storeStatus(shard *feedShard, request *protocol.Request) {
+	status, result, config := &shard.status, &request.ReadResult, f.state.GetShard(shard.id)
+	status.Primary, status.IsWatched, shard.isFresh = config.GetPrimary().GetNodeId(), true, true
+	if result.Progress != nil {
+		status.FeedProgress = *result.Progress
+	} else {
+		status.Term, status.LastSeqNo = config.GetPrimaryTerm(), result.Cursor.GetPosition()
+		status.IsWatched = result.Cursor.IsCaughtUp && result.Cursor.AfterSeqNo == request.Read.Cursor.AfterSeqNo
+	}
+	if request.Read.FeedFlags&protocol.FeedSkipsConfirmation == 0 {
+		status.ConfirmTime = f.passTime
+	}
+	f.watch.StoreStatus(shard.index, *status)
+}
+
+// probeShards makes a confirmed read of each of shards that leaves the disk alone, and advances no cursor.
+func (f *feedReader) probeShards(shards []*feedShard) ([]protocol.Request, error) {
+	f.confirmsAll = true
+	return f.executeRound(shards, protocol.FeedIsMemoryOnly, func(*feedShard) (int, int) { return 1, 1 })
+}
+
+// moveToEnd sets each cursor behind its shard's last committed entry.
+func (f *feedReader) moveToEnd() error {
+	shards := slices.Concat(f.startPass(true))
+	requests, err := f.probeShards(shards)
+	for i := 0; err == nil && i < len(requests); i++ {
+		if result := &requests[i].ReadResult; result.Outcome == protocol.OutcomeOK {
+			shards[i].cursor.Cursor = protocol.Cursor{HistoryID: result.Cursor.HistoryID, AfterSeqNo: result.Progress.LastSeqNo, Term: result.Progress.Term, IsCaughtUp: true}
+			shards[i].isConfirmed = true
+		} else {
+			err = cmp.Or(f.budget.err, newReadError(&requests[i], f.index))
+		}
+	}
+	return err
+}
