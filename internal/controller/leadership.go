@@ -11,6 +11,7 @@ import (
 
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/detector"
 	"syncset/internal/core/failover"
 	"syncset/internal/core/protocol"
 	"syncset/internal/timeutil"
@@ -119,7 +120,7 @@ func (l *leadership) updateMachine(input func(now time.Duration)) {
 }
 
 func (l *leadership) runTicks() {
-	ticker := time.NewTicker(failover.TickInterval)
+	ticker := time.NewTicker(detector.TickInterval)
 	defer ticker.Stop()
 	for {
 		select {
@@ -142,7 +143,7 @@ func (l *leadership) handleState(state *cluster.State, delta *protocol.StateDelt
 		l.machine.HandleState(now, state, delta)
 		for _, node := range delta.Nodes {
 			if !node.IsAlive && l.state.IsNodeAlive(node.Id) {
-				cause := l.machine.GetFailureCause(node.Id)
+				cause := l.machine.GetDetector().GetFailureCause(node.Id)
 				failedNames[cause] = append(failedNames[cause], node.Name)
 			}
 		}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/detector"
 	"syncset/internal/core/failover"
 	"syncset/internal/core/protocol"
 )
@@ -64,8 +65,8 @@ func (o *Options) resolveDefaults() error {
 		return errors.New("--listen is empty")
 	case o.ElectionTimeout < minElectionTimeout:
 		return fmt.Errorf("--election-timeout is %s, expected at least %s", o.ElectionTimeout, minElectionTimeout)
-	case o.Failover.FailureTimeout != 0 && o.Failover.FailureTimeout < 3*failover.HeartbeatInterval:
-		return fmt.Errorf("--failure-timeout is %s, expected at least %s", o.Failover.FailureTimeout, 3*failover.HeartbeatInterval)
+	case o.Failover.FailureTimeout != 0 && o.Failover.FailureTimeout < 3*detector.HeartbeatInterval:
+		return fmt.Errorf("--failure-timeout is %s, expected at least %s", o.Failover.FailureTimeout, 3*detector.HeartbeatInterval)
 	case o.Failover.RebuildDelay < 0 || o.Failover.PeersPerNode < 0 || o.Failover.MaxRecoveriesPerNode < 0:
 		return errors.New("--rebuild-delay, --peers-per-node and --max-recoveries-per-node must not be negative")
 	}

@@ -35,7 +35,7 @@ func (l *leadership) buildStatus(ctx context.Context) *protocol.ControlPlaneStat
 	status.Events = l.controller.stateMachine.listEvents()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	status.Waits, status.NodeProblems = l.machine.ListWaits(time.Since(l.startTime)), l.machine.ListNodeProblems()
+	status.Waits, status.NodeProblems = l.machine.ListWaits(time.Since(l.startTime)), l.machine.GetDetector().ListNodeProblems()
 	status.Gateways, status.ClockSkewsMs = l.listGateways(), l.listClockSkews()
 	return status
 }

@@ -153,7 +153,7 @@ var mutations = []mutation{
 		{evaluationSource, ".ContinuesGroup = true", ".ContinuesGroup = false"},
 	}},
 	{name: "age partitions by a jump of the leader's clock", scenario: "retention_bounds_with_clock_jumps", patches: []patch{
-		{"failover/retention_clock.go", " && step <= maxClockStep", ""},
+		{"failover/retention_clock.go", " && step <= detector.MaxClockStep", ""},
 	}},
 	{name: "count a replaced document of a closed partition twice", scenario: "retention_bounds_with_clock_jumps", patches: []patch{
 		{evaluationSource, "entry.TargetSeqNo = current.SeqNo", ""},

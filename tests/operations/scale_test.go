@@ -10,6 +10,7 @@ import (
 
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/detector"
 	"syncset/internal/core/detector/linkmonitor"
 	"syncset/internal/core/failover"
 	"syncset/internal/core/protocol"
@@ -42,7 +43,7 @@ func (n *simulatedNode) readFrames() {
 		return
 	}
 	go func() {
-		for range time.Tick(failover.HeartbeatInterval) {
+		for range time.Tick(detector.HeartbeatInterval) {
 			if n.isSilent.Load() || n.conn.WriteMessage(&wire.NodeFrame{}) != nil {
 				return
 			}

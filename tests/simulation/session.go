@@ -4,7 +4,7 @@ import (
 	"time"
 
 	"syncset/internal/core/cluster"
-	"syncset/internal/core/failover"
+	"syncset/internal/core/detector"
 	"syncset/internal/core/protocol"
 )
 
@@ -76,11 +76,11 @@ func (p *nodeProcess) closeSession() {
 }
 
 func (p *nodeProcess) runHeartbeats() {
-	p.scheduleEvent(failover.HeartbeatInterval, func() {
+	p.scheduleEvent(detector.HeartbeatInterval, func() {
 		if p.client.session == nil || p.getTime()-p.client.lastHeardTime >= sessionTimeout {
 			p.openSession()
 		}
-		if p.world.savesStatesPeriodically && p.state != nil && p.getTime()%stateSaveInterval < failover.HeartbeatInterval {
+		if p.world.savesStatesPeriodically && p.state != nil && p.getTime()%stateSaveInterval < detector.HeartbeatInterval {
 			p.disk.savedState = p.state
 		}
 		p.sendHeartbeat()

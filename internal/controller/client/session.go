@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"syncset/internal/controller/wire"
-	"syncset/internal/core/failover"
+	"syncset/internal/core/detector"
 )
 
 const maxQueuedFrameCount = 1024
@@ -41,7 +41,7 @@ func (s *session) sendFrame(frame *wire.NodeFrame) {
 }
 
 func (c *Client) writeFrames(ctx context.Context, s *session, hello *wire.Hello) {
-	interval := failover.HeartbeatInterval
+	interval := detector.HeartbeatInterval
 	if c.isGateway() {
 		interval = wire.GatewayHeartbeatInterval
 	}

@@ -93,8 +93,8 @@ func (c *catalogTracker) requestAppliedVersions() {
 		return
 	}
 	c.requestedVersion, c.nextVersionRequestTime = awaitedVersion, c.now+versionRequestInterval
-	for _, monitor := range c.monitorList {
-		if id := monitor.record.Id; monitor.isConnected && c.appliedVersions[id] < awaitedVersion {
+	for _, monitor := range c.detector.ListNodes() {
+		if id := monitor.Record.Id; monitor.IsConnected && c.appliedVersions[id] < awaitedVersion {
 			c.effects.SendToNode(id, &protocol.ControllerMessage{AwaitedStateVersion: awaitedVersion})
 		}
 	}

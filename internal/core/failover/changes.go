@@ -1,8 +1,6 @@
 package failover
 
 import (
-	"slices"
-
 	"syncset/internal/core/invariant"
 	"syncset/internal/core/protocol"
 )
@@ -12,7 +10,7 @@ func (l *Leader) queueShardChange(node protocol.NodeID, change *protocol.ShardCh
 	shard := l.state.GetShard(change.GetShardId()).ResolveHandoff()
 	if l.state.FindPrimaryNode(shard).GetId() == node && shard.ConfigVersion == change.ConfigVersion && shard.PrimaryTerm == change.PrimaryTerm {
 		l.shardChanges[shard.Id] = change
-		l.detector.statuses.recordRemovalRequest(shard, change)
+		l.detector.RecordRemovalRequest(shard, change)
 		l.hasNewWork = true
 	}
 }
@@ -34,9 +32,9 @@ func (l *Leader) queueRestoration(node protocol.NodeID, restoration *protocol.Re
 func (l *Leader) handleDiskReport(node protocol.NodeID, report *protocol.DiskReport) {
 	l.planner.SetDiskReport(node, report)
 	var fullNodeIDs []protocol.NodeID
-	for _, monitor := range l.monitorList {
-		if monitor.status.IsUp && monitor.health.GetIsDiskFull() {
-			fullNodeIDs = append(fullNodeIDs, monitor.record.Id)
+	for _, monitor := range l.detector.ListNodes() {
+		if monitor.Status.IsUp && monitor.Health.GetIsDiskFull() {
+			fullNodeIDs = append(fullNodeIDs, monitor.Record.Id)
 		}
 	}
 	if fullNodeIDs != nil {
@@ -47,11 +45,11 @@ func (l *Leader) handleDiskReport(node protocol.NodeID, report *protocol.DiskRep
 // collectNodeChanges proposes each liveness that differs from the state, and deletes replaced nodes
 // that no shard lists.
 func (l *Leader) collectNodeChanges() (changes []*protocol.Change) {
-	for _, monitor := range l.monitorList {
-		switch record := monitor.record; {
-		case record.IsAlive != monitor.status.IsUp:
+	for _, monitor := range l.detector.ListNodes() {
+		switch record := monitor.Record; {
+		case record.IsAlive != monitor.Status.IsUp:
 			changes = append(changes, &protocol.Change{Operation: &protocol.Change_SetLiveness{
-				SetLiveness: &protocol.Liveness{NodeId: record.Id, Incarnation: record.Incarnation, IsAlive: monitor.status.IsUp},
+				SetLiveness: &protocol.Liveness{NodeId: record.Id, Incarnation: record.Incarnation, IsAlive: monitor.Status.IsUp},
 			}})
 		case record.IsReplaced && len(l.planner.ListShardsOnNode(record.Id)) == 0 && !l.catalog.mayAwaitNode(record):
 			changes = append(changes, &protocol.Change{Operation: &protocol.Change_DeleteReplacedNode{DeleteReplacedNode: record.Id}})
@@ -133,10 +131,7 @@ func (l *Leader) collectShardChanges() (changes []*protocol.Change) {
 
 // allowsBalancing is false during a failover, and while a node that is down may still return.
 func (l *Leader) allowsBalancing() bool {
-	return l.now >= l.detector.statuses.balancingStartTime && l.now >= l.detector.graceEndTime && len(l.promoter.promotions) == 0 &&
-		!slices.ContainsFunc(l.monitorList, func(monitor *nodeMonitor) bool {
-			return !monitor.status.IsUp && !monitor.status.NeedsRebuild && !monitor.record.IsDraining
-		})
+	return len(l.promoter.promotions) == 0 && l.detector.IsStable()
 }
 
 func buildPlacementChange(placement *protocol.Placement) *protocol.Change {

@@ -8,6 +8,7 @@ import (
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/cluster/clustertest"
+	"syncset/internal/core/detector"
 	"syncset/internal/core/failover"
 	"syncset/internal/core/protocol"
 )
@@ -201,7 +202,7 @@ func (h *harness) runStep() {
 	for _, deliver := range deliveries {
 		deliver()
 	}
-	const stepsPerHeartbeat = uint64(failover.HeartbeatInterval / stepDuration)
+	const stepsPerHeartbeat = uint64(detector.HeartbeatInterval / stepDuration)
 	for _, node := range h.nodeList {
 		if node.isWorking() && (uint64(h.now/stepDuration)+node.id*7/3)%stepsPerHeartbeat == 0 {
 			h.leader.HandleHeartbeat(h.now, node.id, node.health)

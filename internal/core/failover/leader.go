@@ -1,5 +1,5 @@
-// Package failover makes every decision of the control-plane leader: failure detection, promotion,
-// removal, handoff and the merging of requests into Raft entries. It is a pure state machine.
+// Package failover makes the control-plane leader's decisions from the verdicts of package detector:
+// promotion, removal, handoff and the merging of requests into Raft entries. It is a pure state machine.
 package failover
 
 import (
@@ -8,19 +8,10 @@ import (
 	"time"
 
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/detector"
 	"syncset/internal/core/invariant"
 	"syncset/internal/core/placement"
 	"syncset/internal/core/protocol"
-)
-
-const (
-	// HeartbeatInterval is how often a node sends a heartbeat.
-	HeartbeatInterval = 100 * time.Millisecond
-	// TickInterval is the longest time that the caller should leave between calls of Tick.
-	TickInterval = 10 * time.Millisecond
-	// maxClockStep is the most that the Leader's clock advances between two calls. Any more is time in
-	// which the leader itself did not run, and must not count as the nodes' silence.
-	maxClockStep = 100 * time.Millisecond
 )
 
 // Options configures a Leader.
@@ -60,7 +51,6 @@ type Effects interface {
 // changed nodes as dirty, the promoter reviews those, and the proposalQueue commits the resulting changes.
 type Leader struct {
 	*clusterView
-	detector  *detector
 	quorum    *quorumTracker
 	promoter  *promoter
 	catalog   *catalogTracker
@@ -69,7 +59,7 @@ type Leader struct {
 	waits     *waitReporter
 
 	// callerNow is the caller's latest time.
-	callerNow, nextScanTime time.Duration
+	callerNow time.Duration
 	// shardChanges and damageReports are the nodes' requests since the last entry.
 	shardChanges  map[protocol.ShardID]*protocol.ShardChange
 	damageReports map[protocol.CopyID]*protocol.DamageReport
@@ -89,12 +79,12 @@ func NewLeader(now time.Duration, options Options, state *cluster.State, effects
 	state = cmp.Or(state, &cluster.State{})
 	view := &clusterView{
 		options: options, effects: effects, state: state,
-		planner:  placement.NewPlanner(placement.Options{PeersPerNode: options.PeersPerNode, MaxRecoveriesPerNode: options.MaxRecoveriesPerNode}, state),
-		monitors: map[protocol.NodeID]*nodeMonitor{}, dirtyShards: map[protocol.ShardID]bool{},
+		planner:     placement.NewPlanner(placement.Options{PeersPerNode: options.PeersPerNode, MaxRecoveriesPerNode: options.MaxRecoveriesPerNode}, state),
+		dirtyShards: map[protocol.ShardID]bool{},
 	}
+	view.detector = detector.NewDetector(detector.Options{FailureTimeout: options.FailureTimeout, RebuildDelay: options.RebuildDelay}, state, view.planner, view)
 	l := &Leader{
 		clusterView: view, callerNow: now, catalog: newCatalogTracker(view), retention: newRetentionClock(view),
-		detector:      &detector{clusterView: view, statuses: &statusTracker{clusterView: view}, rackCrashEndTimes: map[string]time.Duration{}},
 		proposals:     &proposalQueue{clusterView: view, shards: map[protocol.ShardID]bool{}},
 		shardChanges:  map[protocol.ShardID]*protocol.ShardChange{},
 		damageReports: map[protocol.CopyID]*protocol.DamageReport{},
@@ -105,32 +95,26 @@ func NewLeader(now time.Duration, options Options, state *cluster.State, effects
 	l.quorum = &quorumTracker{clusterView: view, proposals: l.proposals, retention: l.retention}
 	l.promoter = &promoter{clusterView: view, quorum: l.quorum, promotions: map[protocol.ShardID]*promotion{}, handoffShards: map[protocol.ShardID]bool{}}
 	l.waits = &waitReporter{clusterView: view, promoter: l.promoter, catalog: l.catalog, catchUpStartTimes: map[protocol.ShardID]time.Duration{}}
-	l.detector.startReconnectGrace()
-	for _, id := range listSortedKeys(state.Nodes) {
-		l.detector.updateMonitor(state.Nodes[id])
-	}
 	return l
+}
+
+// GetDetector returns the Leader's detector, for queries only.
+func (l *Leader) GetDetector() *detector.Detector {
+	return l.detector
 }
 
 func (l *Leader) advanceClock(now time.Duration) {
 	step := max(0, now-l.callerNow)
 	l.callerNow = now
 	l.retention.addElapsedTime(step)
-	l.now += min(step, maxClockStep)
-	l.detector.leaderJitter.AddSample(l.now, step-TickInterval)
-	if step > max(maxClockStep, l.options.FailureTimeout/2) {
-		l.detector.startReconnectGrace()
-	}
+	l.now = l.detector.AdvanceClock(step)
 }
 
 // Tick runs timers and emits all outputs. Call it after each batch of inputs, which is cheap, and
-// at least every TickInterval.
+// at least every detector.TickInterval.
 func (l *Leader) Tick(now time.Duration) {
 	l.advanceClock(now)
-	if l.now >= l.nextScanTime {
-		// Half the interval, so that a timer that fires slightly early does not skip a scan.
-		l.nextScanTime = l.now + TickInterval/2
-		l.detector.scanNodes()
+	if l.detector.Tick() {
 		l.hasNewWork, l.promoter.needsSealing = true, true
 	}
 	l.proposals.completeRequests()
@@ -156,12 +140,7 @@ func (l *Leader) HandleState(now time.Duration, state *cluster.State, delta *pro
 	l.planner.UpdateState(state, delta)
 	l.catalog.trackCatalogDelta(delta)
 	l.retention.trackState(len(delta.Indices)+len(delta.DeletedIndexNames) > 0)
-	for _, id := range delta.DeletedNodeIds {
-		l.detector.deleteMonitor(id)
-	}
-	for _, record := range delta.Nodes {
-		l.detector.updateMonitor(record)
-	}
+	l.detector.ApplyState(state, delta)
 	for _, shard := range delta.Shards {
 		l.dirtyShards[shard.Id] = true
 	}
@@ -175,7 +154,7 @@ func (l *Leader) HandleState(now time.Duration, state *cluster.State, delta *pro
 // another node's copy, are ignored.
 func (l *Leader) HandleNodeMessage(now time.Duration, node protocol.NodeID, message *protocol.NodeMessage) {
 	l.advanceClock(now)
-	if l.monitors[node] == nil {
+	if l.detector.GetNode(node) == nil {
 		return
 	}
 	for _, change := range message.GetChanges() {
@@ -196,7 +175,7 @@ func (l *Leader) HandleNodeMessage(now time.Duration, node protocol.NodeID, mess
 	if version := message.GetAppliedStateVersion(); version > l.catalog.appliedVersions[node] {
 		l.catalog.appliedVersions[node] = version
 	}
-	l.handleForwarderMessage(l.monitors[node], message)
+	l.handleForwarderMessage(l.detector.GetNode(node), message)
 }
 
 // reviewDirtyShards starts and ends promotions, and finds the members to remove.

@@ -350,10 +350,10 @@ func TestIsolatedAndHeldNodesAreListed(t *testing.T) {
 	h.requestRemoval(members[1], members[2])
 	h.flapNode(held, 200*time.Millisecond)
 	expected := map[protocol.NodeID]string{members[0].id: "could not reach its peers", held.id: "has failed recently and is readmitted after a delay"}
-	if problems := h.leader.ListNodeProblems(); !maps.Equal(problems, expected) {
+	if problems := h.leader.GetDetector().ListNodeProblems(); !maps.Equal(problems, expected) {
 		t.Fatalf("problems=%v, expected %v", problems, expected)
 	}
-	if cause := h.leader.GetFailureCause(held.id); cause != "sent no heartbeat" {
+	if cause := h.leader.GetDetector().GetFailureCause(held.id); cause != "sent no heartbeat" {
 		t.Fatalf("failure cause is %q, expected the missing heartbeats", cause)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"syncset/internal/core/detector"
 	"syncset/internal/core/invariant"
 	"syncset/internal/core/protocol"
 )
@@ -41,22 +42,22 @@ type promotion struct {
 	replies                []*protocol.SealReply
 }
 
-// getCandidateLimit returns the rank below which a member may replace the primary. It is rankEligible if
-// the primary should stay, and above rankDraining if it cannot.
-func (p *promoter) getCandidateLimit(shard *protocol.Shard) rank {
-	if !p.isPrimaryUp(shard) {
-		return rankDown
+// getCandidateLimit returns the rank below which a member may replace the primary. It is detector.RankEligible if
+// the primary should stay, and above detector.RankDraining if it cannot.
+func (p *promoter) getCandidateLimit(shard *protocol.Shard) detector.Rank {
+	if !p.detector.IsPrimaryUp(shard) {
+		return detector.RankDown
 	}
-	if status := p.monitors[shard.GetPrimary().NodeId].status; status.rank >= rankDraining && !status.isHandoffDelayed {
-		return status.rank
+	if status := p.detector.GetNode(shard.GetPrimary().NodeId).Status; status.Rank >= detector.RankDraining && !status.IsHandoffDelayed {
+		return status.Rank
 	}
-	return rankEligible
+	return detector.RankEligible
 }
 
 // listSealableMembers returns the intact members on nodes that are up.
 func (p *promoter) listSealableMembers(shard *protocol.Shard) []*protocol.Copy {
 	return slices.DeleteFunc(slices.Clone(shard.InSync), func(member *protocol.Copy) bool {
-		return member.IsDamaged || !p.monitors[member.NodeId].status.IsUp
+		return member.IsDamaged || !p.detector.GetNode(member.NodeId).Status.IsUp
 	})
 }
 
@@ -64,16 +65,16 @@ func (p *promoter) listSealableMembers(shard *protocol.Shard) []*protocol.Copy {
 // provide a successor. Otherwise a seal would only stop a primary that may still work.
 func (p *promoter) shouldPromote(shard *protocol.Shard) bool {
 	limit := p.getCandidateLimit(shard)
-	if limit == rankEligible {
+	if limit == detector.RankEligible {
 		return false
 	}
 	members := p.listSealableMembers(shard)
 	for _, member := range members {
-		if p.state.IsCopyVerified(member) && p.monitors[member.NodeId].status.rank < limit {
+		if p.state.IsCopyVerified(member) && p.detector.GetNode(member.NodeId).Status.Rank < limit {
 			return true
 		}
 	}
-	return limit == rankDown && len(members) > 0 && len(members) >= min(2, len(shard.InSync))
+	return limit == detector.RankDown && len(members) > 0 && len(members) >= min(2, len(shard.InSync))
 }
 
 // reviewShard ends a promotion whose seal is void, and starts a promotion or a handoff if the shard
@@ -95,18 +96,18 @@ func (p *promoter) reviewShard(id protocol.ShardID, shard *protocol.Shard) {
 // is not sealed, because a seal would stop it for as long as the controller majority is lost.
 func (p *promoter) chooseSuccessor(shard *protocol.Shard) *protocol.Copy {
 	limit := p.getCandidateLimit(shard)
-	if limit == rankDown || p.monitors[shard.GetPrimary().NodeId].status.isDegraded {
+	if limit == detector.RankDown || p.detector.GetNode(shard.GetPrimary().NodeId).Status.IsDegraded {
 		return nil
 	}
 	candidates := slices.DeleteFunc(p.listSealableMembers(shard), func(member *protocol.Copy) bool {
-		return !p.state.IsCopyStarted(member) || p.monitors[member.NodeId].status.rank >= limit
+		return !p.state.IsCopyStarted(member) || p.detector.GetNode(member.NodeId).Status.Rank >= limit
 	})
 	if len(candidates) == 0 {
 		return nil
 	}
 	return slices.MinFunc(candidates, func(a, b *protocol.Copy) int {
 		return cmp.Or(
-			cmp.Compare(p.monitors[a.NodeId].status.rank, p.monitors[b.NodeId].status.rank),
+			cmp.Compare(p.detector.GetNode(a.NodeId).Status.Rank, p.detector.GetNode(b.NodeId).Status.Rank),
 			p.planner.ComparePrimaryLoads(shard.Id, a.NodeId, b.NodeId),
 		)
 	})
@@ -199,10 +200,10 @@ func (p *promoter) concludePromotion(shard *protocol.Shard, current *promotion) 
 			ShardId: shard.Id, ConfigVersion: shard.ConfigVersion, CandidateCopyId: candidate.Id,
 			Replies: p.excludeDegradedReplies(shard, candidate, replies),
 		}}}
-	case limit == rankDown || shouldPromote && elapsed < handoffTimeout:
+	case limit == detector.RankDown || shouldPromote && elapsed < handoffTimeout:
 		return nil
 	case shouldPromote:
-		p.monitors[shard.GetPrimary().NodeId].handoffRetryTime = p.now + handoffRetryDelay
+		p.detector.DelayHandoffs(shard.GetPrimary().NodeId, handoffRetryDelay)
 	}
 	return buildPlacementChange(&protocol.Placement{ShardId: shard.Id, ConfigVersion: shard.ConfigVersion})
 }
@@ -213,7 +214,7 @@ func (p *promoter) collectReplies(shard *protocol.Shard, current *promotion) (re
 	for _, member := range p.listSealableMembers(shard) {
 		if reply := current.findReply(member.Id); p.state.IsSealReplyCurrent(shard, reply) {
 			replies = append(replies, reply)
-		} else if !p.monitors[member.NodeId].status.isDegraded {
+		} else if !p.detector.GetNode(member.NodeId).Status.IsDegraded {
 			isComplete = false
 		}
 	}
@@ -221,7 +222,7 @@ func (p *promoter) collectReplies(shard *protocol.Shard, current *promotion) (re
 }
 
 // chooseCandidate returns the best promotable member whose node ranks below limit, or nil.
-func (p *promoter) chooseCandidate(shard *protocol.Shard, replies []*protocol.SealReply, limit rank) *protocol.Copy {
+func (p *promoter) chooseCandidate(shard *protocol.Shard, replies []*protocol.SealReply, limit detector.Rank) *protocol.Copy {
 	getNode := func(reply *protocol.SealReply) protocol.NodeID { return shard.FindMember(reply.CopyId).NodeId }
 	// getPriority puts verified members first.
 	getPriority := func(reply *protocol.SealReply) int {
@@ -231,14 +232,14 @@ func (p *promoter) chooseCandidate(shard *protocol.Shard, replies []*protocol.Se
 		return 1
 	}
 	candidates := slices.DeleteFunc(slices.Clone(replies), func(reply *protocol.SealReply) bool {
-		return p.monitors[getNode(reply)].status.rank >= limit || p.state.CheckPromotion(shard, reply.CopyId, replies) != nil
+		return p.detector.GetNode(getNode(reply)).Status.Rank >= limit || p.state.CheckPromotion(shard, reply.CopyId, replies) != nil
 	})
 	if len(candidates) == 0 {
 		return nil
 	}
 	return shard.FindMember(slices.MinFunc(candidates, func(a, b *protocol.SealReply) int {
 		return cmp.Or(
-			cmp.Compare(p.monitors[getNode(a)].status.rank, p.monitors[getNode(b)].status.rank),
+			cmp.Compare(p.detector.GetNode(getNode(a)).Status.Rank, p.detector.GetNode(getNode(b)).Status.Rank),
 			cmp.Compare(getPriority(a), getPriority(b)),
 			b.GetPosition().Compare(a.GetPosition()),
 			p.planner.ComparePrimaryLoads(shard.Id, getNode(a), getNode(b)),
@@ -249,7 +250,7 @@ func (p *promoter) chooseCandidate(shard *protocol.Shard, replies []*protocol.Se
 // excludeDegradedReplies leaves degraded nodes out of the next in_sync if the other replies suffice.
 func (p *promoter) excludeDegradedReplies(shard *protocol.Shard, candidate *protocol.Copy, replies []*protocol.SealReply) []*protocol.SealReply {
 	others := slices.DeleteFunc(slices.Clone(replies), func(reply *protocol.SealReply) bool {
-		return p.monitors[shard.FindMember(reply.CopyId).NodeId].status.isDegraded
+		return p.detector.GetNode(shard.FindMember(reply.CopyId).NodeId).Status.IsDegraded
 	})
 	if len(others) >= int(shard.MinInSyncCopies) && p.state.IsCopyVerified(candidate) && p.state.CheckPromotion(shard, candidate.Id, others) == nil {
 		return others

@@ -11,11 +11,11 @@ import (
 // the rebuild delay. Any other shard would then wait for the operator, but this one's data is in its repository.
 func (p *promoter) needsRestoreRestart(shard *protocol.Shard) bool {
 	if !shard.GetIsRestoring() || shard.PrimaryCopyId == 0 || !p.state.HasVersion(cluster.VersionRestoreRestart) ||
-		p.isPrimaryUp(shard) || p.shouldPromote(shard) {
+		p.detector.IsPrimaryUp(shard) || p.shouldPromote(shard) {
 		return false
 	}
 	return !slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool {
-		status := p.monitors[member.NodeId].status
+		status := p.detector.GetNode(member.NodeId).Status
 		return !member.IsDamaged && !status.IsUp && !status.NeedsRebuild
 	})
 }

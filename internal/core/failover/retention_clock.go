@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/detector"
 	"syncset/internal/core/protocol"
 )
 
@@ -36,9 +37,9 @@ func (c *retentionClock) trackState(haveIndicesChanged bool) {
 	}
 }
 
-// addElapsedTime ignores a step above maxClockStep, since a pause cannot be told from a jump of the clock.
+// addElapsedTime ignores a step above detector.MaxClockStep, since a pause cannot be told from a jump of the clock.
 func (c *retentionClock) addElapsedTime(step time.Duration) {
-	if c.tickInterval > 0 && step <= maxClockStep {
+	if c.tickInterval > 0 && step <= detector.MaxClockStep {
 		c.reading = min(c.reading+step, c.state.RetentionClock+cluster.MaxRetentionClockStep)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/detector"
 	"syncset/internal/core/protocol"
 )
 
@@ -65,14 +66,14 @@ func (r *waitReporter) describeWait(shard *protocol.Shard) string {
 	case shard.PrimaryCopyId == 0:
 		return fmt.Sprintf("not placed yet: min_in_sync_copies=%d needs as many live nodes with free disk space; "+
 			"start more nodes, or lower number_of_replicas", shard.MinInSyncCopies)
-	case !r.isPrimaryUp(shard):
+	case !r.detector.IsPrimaryUp(shard):
 		return r.describeMissingPrimary(shard)
-	case !r.hasMinInSyncWithout(shard, nil):
+	case !r.detector.HasMinInSyncWithout(shard, nil):
 		return fmt.Sprintf("refuses writes: fewer than min_in_sync_copies=%d copies work; %s", shard.MinInSyncCopies, r.describeRepair(shard))
 	case startedCount < int(shard.TargetCopyCount):
 		return fmt.Sprintf("%d of %d copies are in sync; %s", startedCount, shard.TargetCopyCount, r.describeRepair(shard))
 	}
-	if draining := r.listNodeNames(shard.InSync, func(monitor *nodeMonitor, _ *protocol.Copy) bool { return monitor.record.IsDraining }); draining != "" {
+	if draining := r.listNodeNames(shard.InSync, func(monitor *detector.NodeMonitor, _ *protocol.Copy) bool { return monitor.Record.IsDraining }); draining != "" {
 		return fmt.Sprintf("has to move off %s; %s", draining, r.describeRepair(shard))
 	}
 	if reason := r.describeCatchUp(shard); reason != "" {
@@ -81,14 +82,14 @@ func (r *waitReporter) describeWait(shard *protocol.Shard) string {
 	return ""
 }
 
-func (r *waitReporter) isCatchingUp(monitor *nodeMonitor, listed *protocol.Copy) bool {
-	return monitor.status.IsHealthy && !listed.IsDamaged && !r.state.IsCopyStarted(listed)
+func (r *waitReporter) isCatchingUp(monitor *detector.NodeMonitor, listed *protocol.Copy) bool {
+	return monitor.Status.IsHealthy && !listed.IsDamaged && !r.state.IsCopyStarted(listed)
 }
 
 // trackCatchUp times the shard and not the copy, whose id changes with each rebuild. shard may be nil.
 func (r *waitReporter) trackCatchUp(id protocol.ShardID, shard *protocol.Shard) {
 	for listed := range shard.IterateCopies {
-		if r.isCatchingUp(r.monitors[listed.NodeId], listed) {
+		if r.isCatchingUp(r.detector.GetNode(listed.NodeId), listed) {
 			if _, isTracked := r.catchUpStartTimes[id]; !isTracked {
 				r.catchUpStartTimes[id] = r.now
 			}
@@ -113,25 +114,25 @@ func (r *waitReporter) describeCatchUp(shard *protocol.Shard) string {
 
 func (r *waitReporter) describeMissingPrimary(shard *protocol.Shard) string {
 	if current := r.promoter.promotions[shard.Id]; current != nil && r.promoter.shouldPromote(shard) {
-		silent := r.listNodeNames(r.promoter.listSealableMembers(shard), func(_ *nodeMonitor, member *protocol.Copy) bool {
+		silent := r.listNodeNames(r.promoter.listSealableMembers(shard), func(_ *detector.NodeMonitor, member *protocol.Copy) bool {
 			return current.findReply(member.Id) == nil
 		})
 		return "no primary: a promotion waits for " + cmp.Or(silent, "its Raft entry")
 	}
 	reasons := []string{"no primary"}
-	addReason := func(format string, condition func(*nodeMonitor, *protocol.Copy) bool) {
+	addReason := func(format string, condition func(*detector.NodeMonitor, *protocol.Copy) bool) {
 		if names := r.listNodeNames(shard.InSync, condition); names != "" {
 			reasons = append(reasons, fmt.Sprintf(format, names))
 		}
 	}
-	addReason("the copy on %s is damaged", func(_ *nodeMonitor, member *protocol.Copy) bool { return member.IsDamaged })
-	addReason("the disk of %s was replaced", func(monitor *nodeMonitor, _ *protocol.Copy) bool { return monitor.record.IsReplaced })
+	addReason("the copy on %s is damaged", func(_ *detector.NodeMonitor, member *protocol.Copy) bool { return member.IsDamaged })
+	addReason("the disk of %s was replaced", func(monitor *detector.NodeMonitor, _ *protocol.Copy) bool { return monitor.Record.IsReplaced })
 	addReason("%s restarted, and its disk may be old, so a second in-sync copy must confirm its log",
-		func(monitor *nodeMonitor, member *protocol.Copy) bool {
-			return monitor.status.IsUp && !member.IsDamaged
+		func(monitor *detector.NodeMonitor, member *protocol.Copy) bool {
+			return monitor.Status.IsUp && !member.IsDamaged
 		})
-	addReason("start %s", func(monitor *nodeMonitor, member *protocol.Copy) bool {
-		return !monitor.status.IsUp && !monitor.record.IsReplaced && !member.IsDamaged
+	addReason("start %s", func(monitor *detector.NodeMonitor, member *protocol.Copy) bool {
+		return !monitor.Status.IsUp && !monitor.Record.IsReplaced && !member.IsDamaged
 	})
 	if shard.IsRestoring && r.state.HasVersion(cluster.VersionRestoreRestart) {
 		return strings.Join(reasons, "; ") + "; otherwise its restore starts again after the rebuild delay"
@@ -146,10 +147,10 @@ func (r *waitReporter) describeRepair(shard *protocol.Shard) string {
 	var reasons []string
 	var remainingDelay time.Duration
 	for listed := range shard.IterateCopies {
-		if monitor := r.monitors[listed.NodeId]; !monitor.status.IsHealthy && !r.state.IsCopyStarted(listed) {
-			reasons = append(reasons, monitor.record.Name+" "+describeNodeProblem(monitor))
-			if !monitor.status.NeedsRebuild {
-				remainingDelay = max(remainingDelay, monitor.lastHealthyTime+r.options.RebuildDelay-r.now)
+		if monitor := r.detector.GetNode(listed.NodeId); !monitor.Status.IsHealthy && !r.state.IsCopyStarted(listed) {
+			reasons = append(reasons, monitor.Record.Name+" "+monitor.DescribeProblem())
+			if !monitor.Status.NeedsRebuild {
+				remainingDelay = max(remainingDelay, r.detector.GetRemainingRebuildDelay(monitor))
 			}
 		}
 	}
@@ -158,7 +159,7 @@ func (r *waitReporter) describeRepair(shard *protocol.Shard) string {
 		reasons = append(reasons, "no suitable node has the disk space for a copy: free space or add a node")
 	case !r.planner.CanAddCopy(shard):
 		reasons = append(reasons, "no other live node in a suitable rack can take a copy: start or add a node, or lower number_of_replicas")
-	case remainingDelay > 0 && r.hasMinInSyncWithout(shard, nil):
+	case remainingDelay > 0 && r.detector.HasMinInSyncWithout(shard, nil):
 		reasons = append(reasons, fmt.Sprintf("a rebuild on another node starts in %s", remainingDelay.Round(time.Second)))
 	default:
 		reasons = append(reasons, "a new copy waits for earlier recoveries to finish")
@@ -167,11 +168,11 @@ func (r *waitReporter) describeRepair(shard *protocol.Shard) string {
 }
 
 // listNodeNames returns the comma-separated node names of the copies that meet condition.
-func (r *waitReporter) listNodeNames(copies []*protocol.Copy, condition func(*nodeMonitor, *protocol.Copy) bool) string {
+func (r *waitReporter) listNodeNames(copies []*protocol.Copy, condition func(*detector.NodeMonitor, *protocol.Copy) bool) string {
 	var names []string
 	for _, listed := range copies {
-		if monitor := r.monitors[listed.NodeId]; condition(monitor, listed) && !slices.Contains(names, monitor.record.Name) {
-			names = append(names, monitor.record.Name)
+		if monitor := r.detector.GetNode(listed.NodeId); condition(monitor, listed) && !slices.Contains(names, monitor.Record.Name) {
+			names = append(names, monitor.Record.Name)
 		}
 	}
 	return strings.Join(names, ", ")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/detector"
 	"syncset/internal/core/protocol"
 )
 
@@ -20,8 +21,8 @@ const (
 
 // isWitnessCandidate keeps a node that is down in its group for the rebuild delay, so that a failover
 // or a restart starts no epoch.
-func (c *catalogTracker) isWitnessCandidate(monitor *nodeMonitor) bool {
-	return monitor.status.IsUp || c.witnessIDs[monitor.record.Id] && !monitor.status.NeedsRebuild
+func (c *catalogTracker) isWitnessCandidate(monitor *detector.NodeMonitor) bool {
+	return monitor.Status.IsUp || c.witnessIDs[monitor.Record.Id] && !monitor.Status.NeedsRebuild
 }
 
 // planWitnessChange returns the change that confirms the current epoch or starts the next, or nil.
@@ -37,9 +38,9 @@ func (c *catalogTracker) planWitnessChange() *protocol.Change {
 		return nil
 	}
 	var nodes []*protocol.Node
-	for _, monitor := range c.monitorList {
+	for _, monitor := range c.detector.ListNodes() {
 		if c.isWitnessCandidate(monitor) {
-			nodes = append(nodes, monitor.record)
+			nodes = append(nodes, monitor.Record)
 		}
 	}
 	c.nextEpochTime = c.now + time.Duration(len(nodes))*epochIntervalPerNode
@@ -51,9 +52,9 @@ func (c *catalogTracker) planWitnessChange() *protocol.Change {
 // needsWitnessEpoch reports whether there are candidates, and they differ from the witnesses.
 func (c *catalogTracker) needsWitnessEpoch() bool {
 	candidateCount := 0
-	for _, monitor := range c.monitorList {
+	for _, monitor := range c.detector.ListNodes() {
 		if c.isWitnessCandidate(monitor) {
-			if candidateCount++; !c.witnessIDs[monitor.record.Id] {
+			if candidateCount++; !c.witnessIDs[monitor.Record.Id] {
 				return true
 			}
 		}

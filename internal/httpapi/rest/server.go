@@ -97,11 +97,6 @@ func (s *Server) Serve(listener net.Listener) error {
 	return nil
 }
 
-// CountActiveConnections returns the number of connections that have had a request within suspendDelay.
-func (s *Server) CountActiveConnections() int {
-	return int(s.http.GetOpenConnectionsCount())
-}
-
 // Shutdown stops listening, and waits for the requests in flight until ctx ends.
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.beginStopping()

@@ -1,4 +1,4 @@
-package failover
+package detector
 
 import (
 	"slices"
@@ -12,21 +12,21 @@ const maxSecondOpinionCount = 3
 // requestSecondOpinions asks nodes in other racks to ping a node that only one location suspects. A client that
 // sends one request at a time makes only one process wait for a silent node, and would wait for FailureTimeout.
 // It asks replication peers, which have a connection, and at most once between two of the node's heartbeats.
-func (d *detector) requestSecondOpinions(suspect *nodeMonitor) {
+func (d *Detector) requestSecondOpinions(suspect *NodeMonitor) {
 	evidence := &suspect.evidence
-	if len(evidence.suspicionTimes) != 1 || evidence.hasRequestedOpinions || !suspect.status.IsUp {
+	if len(evidence.suspicionTimes) != 1 || evidence.hasRequestedOpinions || !suspect.Status.IsUp {
 		return
 	}
 	evidence.hasRequestedOpinions = true
-	askedRacks := []string{suspect.record.Rack}
-	for _, id := range d.planner.ListShardsOnNode(suspect.record.Id) {
+	askedRacks := []string{suspect.Record.Rack}
+	for _, id := range d.planner.ListShardsOnNode(suspect.Record.Id) {
 		shard := d.state.GetShard(id)
 		for _, member := range shard.GetInSync() {
 			peer := d.monitors[member.NodeId]
-			isConnected := member.Id == shard.PrimaryCopyId || shard.GetPrimary().GetNodeId() == suspect.record.Id
-			if isConnected && peer.status.IsUp && !slices.Contains(askedRacks, peer.record.Rack) {
-				d.effects.SendToNode(member.NodeId, &protocol.ControllerMessage{SuspectedNodeId: suspect.record.Id})
-				if askedRacks = append(askedRacks, peer.record.Rack); len(askedRacks) > maxSecondOpinionCount {
+			isConnected := member.Id == shard.PrimaryCopyId || shard.GetPrimary().GetNodeId() == suspect.Record.Id
+			if isConnected && peer.Status.IsUp && !slices.Contains(askedRacks, peer.Record.Rack) {
+				d.effects.SendToNode(member.NodeId, &protocol.ControllerMessage{SuspectedNodeId: suspect.Record.Id})
+				if askedRacks = append(askedRacks, peer.Record.Rack); len(askedRacks) > maxSecondOpinionCount {
 					return
 				}
 			}

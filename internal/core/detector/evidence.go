@@ -1,4 +1,4 @@
-package failover
+package detector
 
 import (
 	"slices"
@@ -8,10 +8,6 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// The detector declares a node down before FailureTimeout if observers in several racks suspect it, and the
-// leader's own probe stays unanswered. The probe's timeout grows with the recent jitter of the node, of the
-// cluster and of the leader, so that a lossy network or a shortage of CPU time falls back to FailureTimeout.
-// See journal/evidence-based-detection.md.
 const (
 	// minProbeTimeoutDivisor divides FailureTimeout into the shortest probe timeout.
 	minProbeTimeoutDivisor = 10
@@ -45,18 +41,18 @@ type nodeEvidence struct {
 
 // rackEvidence summarizes the nodes of a rack that were up until the current evidence.
 type rackEvidence struct {
-	monitors []*nodeMonitor
+	monitors []*NodeMonitor
 	// probeTime is that of the oldest unanswered probe of a suspect.
 	probeTime time.Duration
 }
 
-func (d *detector) getMinProbeTimeout() time.Duration {
+func (d *Detector) getMinProbeTimeout() time.Duration {
 	return d.options.FailureTimeout / minProbeTimeoutDivisor
 }
 
 // recordSuspicions ignores an observer that was itself short of CPU time.
-func (d *detector) recordSuspicions(observer *nodeMonitor, suspicions []*protocol.Suspicion) {
-	if getSchedulingDelay(observer.health) >= d.options.FailureTimeout/3 {
+func (d *Detector) recordSuspicions(observer *NodeMonitor, suspicions []*protocol.Suspicion) {
+	if getSchedulingDelay(observer.Health) >= d.options.FailureTimeout/3 {
 		return
 	}
 	for _, reported := range suspicions {
@@ -64,9 +60,9 @@ func (d *detector) recordSuspicions(observer *nodeMonitor, suspicions []*protoco
 		if suspect == nil || !suspect.isReachable {
 			continue
 		}
-		location, evidence := observer.record.Rack, &suspect.evidence
-		if location == suspect.record.Rack {
-			location += "/" + observer.record.Name
+		location, evidence := observer.Record.Rack, &suspect.evidence
+		if location == suspect.Record.Rack {
+			location += "/" + observer.Record.Name
 		}
 		if evidence.suspicionTimes == nil {
 			evidence.suspicionTimes = map[string]time.Duration{}
@@ -77,50 +73,50 @@ func (d *detector) recordSuspicions(observer *nodeMonitor, suspicions []*protoco
 }
 
 // recordHeartbeat refutes the evidence against the node, and measures how late the heartbeat is.
-func (d *detector) recordHeartbeat(monitor *nodeMonitor, health *protocol.NodeHealth) {
-	if monitor.health != nil {
+func (d *Detector) recordHeartbeat(monitor *NodeMonitor, health *protocol.NodeHealth) {
+	if monitor.Health != nil {
 		monitor.jitter.AddSample(d.now, d.now-monitor.lastHeardTime-HeartbeatInterval)
 		if monitor.evidence.isProbed {
 			monitor.jitter.AddSample(d.now, d.now-monitor.evidence.probeTime)
 		}
 	}
 	monitor.jitter.AddSample(d.now, getSchedulingDelay(health))
-	monitor.health, monitor.lastHeardTime, monitor.evidence = health, d.now, nodeEvidence{}
+	monitor.Health, monitor.lastHeardTime, monitor.evidence = health, d.now, nodeEvidence{}
 }
 
 func getSchedulingDelay(health *protocol.NodeHealth) time.Duration {
 	return time.Duration(health.GetSchedulingDelayMs()) * time.Millisecond
 }
 
-func (d *detector) isSuspect(monitor *nodeMonitor) bool {
+func (d *Detector) isSuspect(monitor *NodeMonitor) bool {
 	locationCount := 0
 	for _, suspicionTime := range monitor.evidence.suspicionTimes {
 		if d.now-suspicionTime <= suspicionLifetimeFactor*linkmonitor.GetReportInterval(d.options.FailureTimeout, len(d.monitorList)) {
 			locationCount++
 		}
 	}
-	return locationCount >= requiredLocationCount && monitor.status.IsUp || monitor.isProvisionallyDown && monitor.evidence.isProbed
+	return locationCount >= requiredLocationCount && monitor.Status.IsUp || monitor.isProvisionallyDown && monitor.evidence.isProbed
 }
 
 // sendProbe keeps at most one probe outstanding. A node without a session is timed as if it had been probed.
-func (d *detector) sendProbe(monitor *nodeMonitor) {
+func (d *Detector) sendProbe(monitor *NodeMonitor) {
 	if evidence := &monitor.evidence; !evidence.isProbed {
 		evidence.isProbed, evidence.probeTime = true, d.now
-		d.effects.SendToNode(monitor.record.Id, &protocol.ControllerMessage{IsProbe: true})
+		d.effects.SendToNode(monitor.Record.Id, &protocol.ControllerMessage{IsProbe: true})
 	}
 }
 
 // evaluateEvidence probes the suspects, and declares those unreachable whose probes have timed out.
-func (d *detector) evaluateEvidence() {
-	var suspects []*nodeMonitor
+func (d *Detector) evaluateEvidence() {
+	var suspects []*NodeMonitor
 	racks := map[string]*rackEvidence{}
 	for _, monitor := range d.monitorList {
 		d.requestSecondOpinions(monitor)
 		if d.isSuspect(monitor) {
 			d.sendProbe(monitor)
 			suspects = append(suspects, monitor)
-			if rack := racks[monitor.record.Rack]; rack == nil || monitor.evidence.probeTime < rack.probeTime {
-				racks[monitor.record.Rack] = &rackEvidence{probeTime: monitor.evidence.probeTime}
+			if rack := racks[monitor.Record.Rack]; rack == nil || monitor.evidence.probeTime < rack.probeTime {
+				racks[monitor.Record.Rack] = &rackEvidence{probeTime: monitor.evidence.probeTime}
 			}
 		}
 	}
@@ -130,16 +126,16 @@ func (d *detector) evaluateEvidence() {
 	}
 	upCount, shortOfCPUCount := 0, 0
 	for _, monitor := range d.monitorList {
-		if rack := racks[monitor.record.Rack]; rack != nil && (monitor.status.IsUp || monitor.isProvisionallyDown) {
+		if rack := racks[monitor.Record.Rack]; rack != nil && (monitor.Status.IsUp || monitor.isProvisionallyDown) {
 			rack.monitors = append(rack.monitors, monitor)
 			if d.now-rack.probeTime >= rackProbeDelay && monitor.lastHeardTime <= rack.probeTime {
 				d.sendProbe(monitor)
 			}
 		}
-		if monitor.status.IsUp {
+		if monitor.Status.IsUp {
 			upCount++
 		}
-		if monitor.status.IsUp && monitor.health.GetIsShortOfCpu() {
+		if monitor.Status.IsUp && monitor.Health.GetIsShortOfCpu() {
 			shortOfCPUCount++
 		}
 	}
@@ -155,12 +151,12 @@ func (d *detector) evaluateEvidence() {
 	for _, suspect := range suspects {
 		excess := max(0, max(commonJitter, suspect.jitter.GetValue(d.now))-minTimeout/3)
 		// Without spare CPU time, a flush or a garbage collection stalls one process for longer than its jitter predicts.
-		mayBeStalled := suspect.health.GetIsShortOfCpu() || 4*shortOfCPUCount > upCount
+		mayBeStalled := suspect.Health.GetIsShortOfCpu() || 4*shortOfCPUCount > upCount
 		if !mayBeStalled && d.hasProbeTimedOut(suspect, minTimeout+nodeJitterFactor*excess) {
 			d.markProvisionallyDown(suspect)
 		}
 		// Two such processes can stall at the same time.
-		if rack := racks[suspect.record.Rack]; rack.probeTime == suspect.evidence.probeTime && (!mayBeStalled || len(rack.monitors) > 2) &&
+		if rack := racks[suspect.Record.Rack]; rack.probeTime == suspect.evidence.probeTime && (!mayBeStalled || len(rack.monitors) > 2) &&
 			d.isRackSilent(suspect, rack.monitors, commonJitter) {
 			for _, monitor := range rack.monitors {
 				d.markProvisionallyDown(monitor)
@@ -172,8 +168,8 @@ func (d *detector) evaluateEvidence() {
 
 // hasProbeTimedOut accepts the observers' measurement for a node that has never reached this leader. The
 // silence that has elapsed during the election then need not elapse again, if it covers a suspicion and a probe.
-func (d *detector) hasProbeTimedOut(monitor *nodeMonitor, timeout time.Duration) bool {
-	if monitor.health == nil && !monitor.isConnected && monitor.evidence.reportedSilence >= timeout+d.getMinProbeTimeout()*2/3 {
+func (d *Detector) hasProbeTimedOut(monitor *NodeMonitor, timeout time.Duration) bool {
+	if monitor.Health == nil && !monitor.IsConnected && monitor.evidence.reportedSilence >= timeout+d.getMinProbeTimeout()*2/3 {
 		timeout = sessionResetGrace
 	}
 	return d.now-monitor.evidence.probeTime >= timeout
@@ -181,29 +177,29 @@ func (d *detector) hasProbeTimedOut(monitor *nodeMonitor, timeout time.Duration)
 
 // isRackSilent reports whether the probes of all monitors have timed out. Those after that of firstSuspect may
 // be slightly younger, so that the rack fails in one Raft entry.
-func (d *detector) isRackSilent(firstSuspect *nodeMonitor, monitors []*nodeMonitor, commonJitter time.Duration) bool {
-	if len(monitors) < 2 || slices.ContainsFunc(monitors, func(monitor *nodeMonitor) bool { return !monitor.evidence.isProbed }) {
+func (d *Detector) isRackSilent(firstSuspect *NodeMonitor, monitors []*NodeMonitor, commonJitter time.Duration) bool {
+	if len(monitors) < 2 || slices.ContainsFunc(monitors, func(monitor *NodeMonitor) bool { return !monitor.evidence.isProbed }) {
 		return false
 	}
 	timeout := max(d.getMinProbeTimeout(), rackJitterFactor*max(commonJitter, d.getJitterQuantile(monitors, 0.5)))
 	return d.hasProbeTimedOut(firstSuspect, timeout) &&
-		!slices.ContainsFunc(monitors, func(monitor *nodeMonitor) bool { return !d.hasProbeTimedOut(monitor, timeout-2*rackProbeDelay) })
+		!slices.ContainsFunc(monitors, func(monitor *NodeMonitor) bool { return !d.hasProbeTimedOut(monitor, timeout-2*rackProbeDelay) })
 }
 
 // hasHeartbeatTimedOut applies timeout exactly if a peer waits for the node. Otherwise an eviction gains nothing,
 // and on a lossy network TCP's backoff alone can hold back heartbeats for that long.
-func (d *detector) hasHeartbeatTimedOut(monitor *nodeMonitor, timeout time.Duration) bool {
+func (d *Detector) hasHeartbeatTimedOut(monitor *NodeMonitor, timeout time.Duration) bool {
 	excess := d.now - monitor.lastHeardTime - timeout
 	return excess >= 0 && (monitor.evidence.reportedSilence >= timeout/2 || excess >= heartbeatJitterFactor*d.getCommonJitter())
 }
 
 // getCommonJitter returns the jitter of the leader, or that which a quarter of the nodes exceed.
-func (d *detector) getCommonJitter() time.Duration {
-	connected := slices.DeleteFunc(slices.Clone(d.monitorList), func(monitor *nodeMonitor) bool { return !monitor.status.IsUp || !monitor.isConnected })
+func (d *Detector) getCommonJitter() time.Duration {
+	connected := slices.DeleteFunc(slices.Clone(d.monitorList), func(monitor *NodeMonitor) bool { return !monitor.Status.IsUp || !monitor.IsConnected })
 	return max(d.leaderJitter.GetValue(d.now), d.getJitterQuantile(connected, 0.75))
 }
 
-func (d *detector) getJitterQuantile(monitors []*nodeMonitor, quantile float64) time.Duration {
+func (d *Detector) getJitterQuantile(monitors []*NodeMonitor, quantile float64) time.Duration {
 	values := []time.Duration{0}
 	for _, monitor := range monitors {
 		values = append(values, monitor.jitter.GetValue(d.now))
@@ -214,18 +210,18 @@ func (d *detector) getJitterQuantile(monitors []*nodeMonitor, quantile float64) 
 
 // markProvisionallyDown evicts the node without counting a failure, unless it stays silent for
 // FailureTimeout. After a wrong verdict it is therefore readmitted by its next heartbeat.
-func (d *detector) markProvisionallyDown(monitor *nodeMonitor) {
+func (d *Detector) markProvisionallyDown(monitor *NodeMonitor) {
 	if monitor.isReachable && monitor.evidence.isProbed {
 		monitor.isReachable, monitor.isProvisionallyDown = false, true
 	}
 }
 
 // reviewProvisionalVerdict counts the failure once the node has been silent for FailureTimeout.
-func (d *detector) reviewProvisionalVerdict(monitor *nodeMonitor) {
+func (d *Detector) reviewProvisionalVerdict(monitor *NodeMonitor) {
 	if monitor.isReachable {
 		monitor.isProvisionallyDown = false
 	} else if monitor.isProvisionallyDown && d.now-monitor.lastHeardTime >= d.options.FailureTimeout {
 		monitor.isProvisionallyDown = false
-		d.statuses.recordFailure(monitor)
+		d.recordFailure(monitor)
 	}
 }

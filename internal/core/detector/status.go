@@ -1,0 +1,222 @@
+package detector
+
+import (
+	"slices"
+	"time"
+
+	"syncset/internal/core/invariant"
+	"syncset/internal/core/placement"
+	"syncset/internal/core/protocol"
+)
+
+const (
+	// failureCountWindow is how long a node must work before its failure count is reset.
+	failureCountWindow = time.Minute
+	// A node that returns leads no shard for basePrimaryBackoff, doubled for each recent failure.
+	basePrimaryBackoff = time.Second
+	// A node that was unreachable stays down for minEvictionDuration unless it restarts, so that the
+	// second failure of a flapping node stalls no shard. See journal/flapping-nodes.md.
+	minEvictionDuration = 2 * time.Second
+	// From its second recent failure on, a node that returns without a restart stays down for
+	// baseReadmissionBackoff, doubled for each further failure.
+	baseReadmissionBackoff = 2 * time.Second
+	maxPrimaryBackoff      = 30 * time.Second
+	maxReadmissionBackoff  = 10 * time.Second
+	// maxStopDelay bounds how long a stopping node waits for its roles to be handed off.
+	maxStopDelay = 3 * time.Second
+	// balancingDelay is how long the nodes' status must be stable before balancing starts.
+	balancingDelay = time.Second
+)
+
+// Rank orders nodes by their eligibility to lead shards. Lower is better.
+type Rank uint8
+
+const (
+	// RankEligible nodes can take more primaries.
+	RankEligible Rank = iota
+	// RankBackoff nodes keep their primaries but get no more if another node can take them.
+	RankBackoff
+	// RankDraining and higher make a node hand its primaries to any node of a lower rank.
+	RankDraining
+	// RankLeaving nodes are stopping or degraded.
+	RankLeaving
+	// RankDown is also the rank of a primary that must be replaced by whatever member qualifies.
+	RankDown
+)
+
+// Status is everything about a node that decisions on its shards depend on.
+type Status struct {
+	placement.NodeCondition
+	Rank Rank
+	// IsDegraded means that the node sends heartbeats, but its disk is stalled or it is cut off from its
+	// replicas.
+	IsDegraded bool
+	// IsHandoffDelayed is set for a while after a planned handoff from this node has failed.
+	IsHandoffDelayed bool
+}
+
+// nodeHistory damps a node that fails repeatedly.
+type nodeHistory struct {
+	failureCount    int
+	lastFailureTime time.Duration
+	failureCause    string
+	lastHealthyTime time.Duration
+	// The backoffs run from the last time at which the node was unusable.
+	primaryBackoffEndTime, readmissionTime time.Duration
+	handoffRetryTime                       time.Duration
+	// stopDeadline is nonzero once the node has announced its stop.
+	stopDeadline time.Duration
+	hasStopped   bool
+	isolation    isolationEvidence
+}
+
+func (h *nodeHistory) resetIncarnationHistory() {
+	h.readmissionTime, h.stopDeadline, h.hasStopped, h.isolation = 0, 0, false, isolationEvidence{}
+}
+
+func (d *Detector) recordFailure(monitor *NodeMonitor) {
+	if d.now-monitor.lastFailureTime > failureCountWindow {
+		monitor.failureCount = 0
+	}
+	if monitor.stopDeadline == 0 && !monitor.isProvisionallyDown {
+		monitor.failureCount++
+		monitor.lastFailureTime = d.now
+	}
+	if !monitor.isReachable && !monitor.isProvisionallyDown {
+		monitor.readmissionTime = d.now + minEvictionDuration
+	}
+	d.resetBackoff(monitor)
+}
+
+// markUnreachable counts a failure during a backoff as a repeated one. It has stalled no shard, so it
+// does not double a backoff that already runs from the node's return.
+func (d *Detector) markUnreachable(monitor *NodeMonitor) {
+	if monitor.isReachable && !monitor.Status.IsUp && monitor.isInBackoff() {
+		monitor.failureCount, monitor.lastFailureTime = max(monitor.failureCount, 2), d.now
+	}
+	monitor.isReachable = false
+}
+
+// isInBackoff is true until a heartbeat follows readmissionTime, since a silent node may be failing again.
+func (m *NodeMonitor) isInBackoff() bool {
+	return m.lastHeardTime < m.readmissionTime
+}
+
+func (d *Detector) resetBackoff(monitor *NodeMonitor) {
+	const maxDoublingCount = 8
+	doublingCount := min(max(0, monitor.failureCount-1), maxDoublingCount)
+	monitor.primaryBackoffEndTime = d.now + min(basePrimaryBackoff<<doublingCount, maxPrimaryBackoff)
+	if doublingCount > 0 {
+		monitor.readmissionTime = d.now + min(baseReadmissionBackoff<<(doublingCount-1), maxReadmissionBackoff)
+		monitor.primaryBackoffEndTime += monitor.readmissionTime - d.now
+	}
+}
+
+// updateStatus derives the node's status, and schedules its shards for review if that has changed.
+func (d *Detector) updateStatus(monitor *NodeMonitor) {
+	previous, health := monitor.Status, monitor.Health
+	status := Status{IsHandoffDelayed: d.now < monitor.handoffRetryTime}
+	// A process that is short of CPU time, or was paused, measures long fsyncs on a healthy disk.
+	isDiskStalled := health.GetIsDiskStalled() && (previous.IsDegraded || getSchedulingDelay(health) < d.options.FailureTimeout/6)
+	// If many nodes look degraded at once, the cause is load, and taking their roles would add to it.
+	status.IsDegraded = monitor.isReachable && (isDiskStalled || d.isIsolated(monitor)) &&
+		(previous.IsDegraded || d.degradedNodeCount < max(1, len(d.monitorList)/3))
+	isStalled := status.IsDegraded && health.GetIsDiskStalled()
+	if !monitor.isReachable || isStalled {
+		d.resetBackoff(monitor)
+	}
+	isExcluded := isStalled || !previous.IsUp && monitor.isInBackoff()
+	status.IsUp = monitor.isReachable && !d.hasStopped(monitor) && (!isExcluded || d.isRequiredForMinInSync(monitor))
+	if previous.IsUp && !status.IsUp {
+		monitor.failureCause = monitor.describeFailureCause()
+		d.recordFailure(monitor)
+	}
+
+	status.IsHealthy = status.IsUp && !status.IsDegraded && !health.GetIsDiskFull() && !health.GetIsStopping()
+	if status.IsHealthy {
+		monitor.lastHealthyTime = d.now
+	}
+	status.NeedsRebuild = monitor.Record.IsReplaced || !status.IsHealthy && d.now-monitor.lastHealthyTime >= d.options.RebuildDelay
+	status.Rank = d.computeRank(monitor, status)
+	status.AcceptsPrimaries = status.Rank == RankEligible
+	if status == previous {
+		return
+	}
+	if status.IsDegraded && !previous.IsDegraded {
+		d.degradedNodeCount++
+	} else if previous.IsDegraded && !status.IsDegraded {
+		d.degradedNodeCount--
+	}
+	if d.degradedNodeCount < 0 || d.degradedNodeCount > len(d.monitorList) {
+		invariant.ReportViolation("degradedNodeCount=%d with %d nodes", d.degradedNodeCount, len(d.monitorList))
+	}
+	if status.IsUp != previous.IsUp {
+		d.balancingStartTime = max(d.balancingStartTime, d.now+balancingDelay)
+	}
+	monitor.Status = status
+	d.planner.SetNodeCondition(monitor.Record.Id, status.NodeCondition)
+	d.markShardsDirty(monitor)
+}
+
+func (d *Detector) computeRank(monitor *NodeMonitor, status Status) Rank {
+	switch {
+	case !status.IsUp:
+		return RankDown
+	case status.IsDegraded || monitor.Health.GetIsStopping():
+		return RankLeaving
+	case monitor.Record.IsDraining:
+		return RankDraining
+	case !status.IsHealthy || d.now < monitor.primaryBackoffEndTime:
+		return RankBackoff
+	default:
+		return RankEligible
+	}
+}
+
+// isRequiredForMinInSync reports whether some shard lacks min_in_sync_copies working members without the
+// node. A slow or flapping node is then better than none.
+func (d *Detector) isRequiredForMinInSync(monitor *NodeMonitor) bool {
+	return d.hasShardWhere(monitor, func(shard *protocol.Shard) bool { return !d.HasMinInSyncWithout(shard, monitor) })
+}
+
+// hasStopped reports whether a stopping node may exit: it has no primary that can be handed off, and
+// no shard that needs it is about to get another member.
+func (d *Detector) hasStopped(monitor *NodeMonitor) bool {
+	if monitor.hasStopped || !monitor.Health.GetIsStopping() {
+		return monitor.hasStopped
+	}
+	if monitor.stopDeadline == 0 {
+		monitor.stopDeadline = d.now + maxStopDelay
+	}
+	monitor.hasStopped = d.now >= monitor.stopDeadline || !monitor.Record.IsAlive || !d.hasShardWhere(monitor, func(shard *protocol.Shard) bool {
+		if !d.IsPrimaryUp(shard) {
+			return false
+		}
+		isPrimary, needsNode := shard.GetPrimary().NodeId == monitor.Record.Id, !d.HasMinInSyncWithout(shard, monitor)
+		for listed := range shard.IterateCopies {
+			if other := d.monitors[listed.NodeId]; other != monitor && other.Status.IsHealthy && !listed.IsDamaged &&
+				(isPrimary || needsNode && !d.state.IsCopyStarted(listed)) {
+				return true
+			}
+		}
+		return false
+	})
+	return monitor.hasStopped
+}
+
+// DelayHandoffs keeps the node's primaries on it for delay, unless they fail.
+func (d *Detector) DelayHandoffs(node protocol.NodeID, delay time.Duration) {
+	d.monitors[node].handoffRetryTime = d.now + delay
+}
+
+// GetRemainingRebuildDelay returns the time until an unhealthy node's status gets NeedsRebuild.
+func (d *Detector) GetRemainingRebuildDelay(monitor *NodeMonitor) time.Duration {
+	return monitor.lastHealthyTime + d.options.RebuildDelay - d.now
+}
+
+// IsStable is false soon after a change of liveness, and while a node that is down may still return.
+func (d *Detector) IsStable() bool {
+	return d.now >= d.balancingStartTime && d.now >= d.graceEndTime && !slices.ContainsFunc(d.monitorList, func(monitor *NodeMonitor) bool {
+		return !monitor.Status.IsUp && !monitor.Status.NeedsRebuild && !monitor.Record.IsDraining
+	})
+}

@@ -1,0 +1,42 @@
+package failover
+
+import (
+	"time"
+
+	"syncset/internal/core/detector"
+	"syncset/internal/core/protocol"
+)
+
+// HandleSessionOpened reports a new session of the node. Call it after HandleState has delivered the
+// registration that gave the node this incarnation.
+func (l *Leader) HandleSessionOpened(now time.Duration, node protocol.NodeID, incarnation uint64) {
+	l.advanceClock(now)
+	l.detector.HandleSessionOpened(node, incarnation)
+}
+
+// HandleSessionClosed reports the end of the node's current session.
+func (l *Leader) HandleSessionClosed(now time.Duration, node protocol.NodeID) {
+	l.advanceClock(now)
+	l.detector.HandleSessionClosed(node)
+}
+
+// HandleHeartbeat accepts a heartbeat from the node's current session. health may be nil.
+func (l *Leader) HandleHeartbeat(now time.Duration, node protocol.NodeID, health *protocol.NodeHealth) {
+	l.advanceClock(now)
+	l.detector.HandleHeartbeat(node, health)
+}
+
+// HandleGatewayMessage accepts a barrier and reports of silent nodes from a gateway's session. The Leader keeps
+// nothing about a gateway, so no decision can wait for one.
+func (l *Leader) HandleGatewayMessage(now time.Duration, gateway *protocol.Node, health *protocol.NodeHealth, message *protocol.NodeMessage) {
+	l.advanceClock(now)
+	l.handleForwarderMessage(&detector.NodeMonitor{Record: gateway, Health: health}, message)
+}
+
+// handleForwarderMessage processes the parts of message that need no copy on the sender.
+func (l *Leader) handleForwarderMessage(sender *detector.NodeMonitor, message *protocol.NodeMessage) {
+	l.detector.HandleReports(sender, message)
+	if message.GetBarrierId() != 0 {
+		l.quorum.queueBarrier(sender.Record.Id, message.BarrierId)
+	}
+}
