@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"math/rand/v2"
 	"strconv"
@@ -136,14 +135,13 @@ func countStoredRecords(t *testing.T, e *testEngine, copyID protocol.CopyID) (re
 
 func TestPurgeRemovesTombstonesFromDisk(t *testing.T) {
 	e, m := openEngineWithCopy(t, 0)
-	const idFormat = "%0100d" // A partition is cleaned only once it has 256 KiB of garbage.
 	for _, source := range [][]byte{[]byte("{}"), nil} {
 		for i := range 2500 {
-			e.Apply(1, m.appendWrite(protocol.NewKey("", fmt.Sprintf(idFormat, i)), source))
+			e.Apply(1, m.appendWrite(protocol.NewKey("", strconv.Itoa(i)), source))
 		}
 		e.flushThrough(t, 1, m.getSeqNo())
 	}
-	e.Apply(1, m.appendWrite(protocol.NewKey("", fmt.Sprintf(idFormat, 7)), []byte("{}")))
+	e.Apply(1, m.appendWrite(protocol.NewKey("", "7"), []byte("{}")))
 	m.checkContents(t, e, 1)
 	e.Apply(1, m.appendEntry(protocol.Entry{Operation: protocol.OperationPurge, Version: m.getSeqNo()}))
 	m.checkContents(t, e, 1)

@@ -12,6 +12,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -61,29 +62,31 @@ type testEngine struct {
 	*Engine
 	storedCopies []StoredCopy
 
-	mutex   sync.Mutex
-	flushed map[protocol.CopyID]uint64
-	damaged []protocol.CopyID
-	failure error
+	mutex      sync.Mutex
+	flushed    map[protocol.CopyID]uint64
+	flushCount atomic.Int64
+	damaged    []protocol.CopyID
+	failure    error
 }
 
-// getTestTuning reaches parallel checksums with small tables.
-func getTestTuning() tuning {
-	result := defaultTuning
-	result.minKeyRangeSize = 1 << 10
-	return result
-}
-
-func tryOpenTestEngine(t testing.TB, fs vfs.FS, memoryBudget int64) (*testEngine, error) {
+func tryOpenTestEngine(t testing.TB, fs vfs.FS, memoryBudget int64, configure ...func(*Options)) (*testEngine, error) {
 	e := &testEngine{flushed: map[protocol.CopyID]uint64{}}
-	var err error
-	e.Engine, e.storedCopies, err = Open(Options{
-		FS: fs, Directory: testDirectory, MemoryBudget: memoryBudget, tuning: getTestTuning(),
-		Logger:    slog.New(slog.DiscardHandler),
-		OnFlushed: func(flushed map[protocol.CopyID]uint64) { e.runLocked(func() { maps.Copy(e.flushed, flushed) }) },
+	options := Options{
+		FS: fs, Directory: testDirectory, MemoryBudget: memoryBudget, tuning: defaultTuning,
+		Logger: slog.New(slog.DiscardHandler),
+		OnFlushed: func(flushed map[protocol.CopyID]uint64) {
+			e.flushCount.Add(int64(len(flushed)))
+			e.runLocked(func() { maps.Copy(e.flushed, flushed) })
+		},
 		OnDamaged: func(copyID protocol.CopyID) { e.runLocked(func() { e.damaged = append(e.damaged, copyID) }) },
 		OnFailure: func(err error) { e.runLocked(func() { e.failure = err }) },
-	})
+	}
+	options.minKeyRangeSize = 1 << 10
+	for _, change := range configure {
+		change(&options)
+	}
+	var err error
+	e.Engine, e.storedCopies, err = Open(options)
 	if err != nil {
 		return nil, err
 	}
@@ -96,9 +99,9 @@ func tryOpenTestEngine(t testing.TB, fs vfs.FS, memoryBudget int64) (*testEngine
 	return e, nil
 }
 
-func openTestEngine(t testing.TB, fs vfs.FS, memoryBudget int64) *testEngine {
+func openTestEngine(t testing.TB, fs vfs.FS, memoryBudget int64, configure ...func(*Options)) *testEngine {
 	t.Helper()
-	e, err := tryOpenTestEngine(t, fs, memoryBudget)
+	e, err := tryOpenTestEngine(t, fs, memoryBudget, configure...)
 	requireNoError(t, err)
 	return e
 }

@@ -135,7 +135,8 @@ func (e *Engine) readKeys(copyID protocol.CopyID, read *protocol.Read, mode read
 	}
 	resultSize := 0
 	return documents, e.loadDocuments(copyID, documents, mode, func(index, sourceSize int, _ bool) (needsSource bool, err error) {
-		if resultSize += documentOverheadSize + len(read.Keys[index]); !read.OmitsSource {
+		resultSize += documentOverheadSize + len(read.Keys[index])
+		if !read.OmitsSource {
 			resultSize += sourceSize
 		}
 		if resultSize > protocol.MaxReadResultSize {

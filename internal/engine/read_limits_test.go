@@ -6,6 +6,8 @@ import (
 	"testing"
 	"weak"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"syncset/internal/core/protocol"
 )
 
@@ -77,4 +79,39 @@ func TestIdleViewRetainsNoLargeDocument(t *testing.T) {
 		runtime.GC()
 		return chunk.Value() == nil
 	})
+}
+
+// The previous release put a large value into the chunk of the small records before it.
+func TestSmallRecordsBesideLargeOnesAreReadWithoutThem(t *testing.T) {
+	const pairCount, largeSize = 16, 1 << 20
+	for _, hasSharedChunks := range []bool{false, true} {
+		disk, m := vfs.NewMem(), newModel(nil)
+		e := openTestEngine(t, disk, 0, func(options *Options) {
+			if hasSharedChunks {
+				options.LargeChunkSize = 4 * largeSize
+			}
+		})
+		e.CreateCopy(testShard, 1)
+		small, large := &protocol.Read{Kind: protocol.ReadKeys}, &protocol.Read{Kind: protocol.ReadKeys, OmitsSource: true}
+		for i := range pairCount {
+			small.Keys, large.Keys = append(small.Keys, protocol.NewKey(strconv.Itoa(i), "a")), append(large.Keys, protocol.NewKey(strconv.Itoa(i), "b"))
+			e.Apply(1, m.appendWrite(small.Keys[i], []byte("{}")))
+			e.Apply(1, m.appendWrite(large.Keys[i], make([]byte, largeSize)))
+		}
+		requireNoError(t, e.Close())
+		e = openTestEngine(t, disk, 0)
+		if _, err := e.ReadBounded(1, small); hasSharedChunks {
+			requireErrorIs(t, err, ErrNeedsScan)
+		} else {
+			requireNoError(t, err)
+		}
+		m.checkRead(t, e, 1, large)
+		// Each large chunk has now been decompressed once, and neither read needs it again.
+		for _, read := range []*protocol.Read{small, large} {
+			result, err := e.ReadBounded(1, read)
+			requireNoError(t, err)
+			requireEqual(t, "result", result, m.computeResult(read))
+		}
+		m.checkRead(t, e, 1, exportAll)
+	}
 }

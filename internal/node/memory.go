@@ -4,6 +4,7 @@ import (
 	"runtime/debug"
 	"slices"
 
+	"syncset/internal/core/protocol"
 	"syncset/internal/engine"
 )
 
@@ -15,9 +16,9 @@ const (
 	// executableSize allows for the resident pages of the executable.
 	executableSize = 32 << 20
 	// The runtime's limit is soft, so 1/overshootDivisor of the budget is left for exceeding it, and at
-	// least minOvershootSize.
+	// least minOvershootSize. That is several of the largest documents, which are allocated during one collection.
 	overshootDivisor = 32
-	minOvershootSize = 16 << 20
+	minOvershootSize = 4 * protocol.MaxSourceSize
 	// Below minGoMemoryLimit the garbage collector would run continuously under load.
 	minGoMemoryLimit = 128 << 20
 )

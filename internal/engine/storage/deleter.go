@@ -88,7 +88,8 @@ func (d *deleter) takeDeletion() (next deletion, delay time.Duration, exists boo
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if len(d.queue) == 0 {
-		if d.queue, d.queuedSize = nil, 0; len(d.failed) == 0 {
+		d.queue, d.queuedSize = nil, 0
+		if len(d.failed) == 0 {
 			d.err = nil
 		}
 		return deletion{}, 0, false
@@ -107,7 +108,8 @@ func (d *deleter) recordFailure(failed deletion, err error) {
 	if failed.hasFailed {
 		d.err = fmt.Errorf("cannot delete %s: %w", failed.path, err)
 	}
-	if d.failed = append(d.failed, deletion{path: failed.path, hasFailed: true}); len(d.failed) == 1 {
+	d.failed = append(d.failed, deletion{path: failed.path, hasFailed: true})
+	if len(d.failed) == 1 {
 		time.AfterFunc(d.store.options.RetryInterval, d.retryDeletions)
 	}
 }

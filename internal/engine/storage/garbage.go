@@ -77,7 +77,8 @@ func (s *Store) sampleCopy(copyID protocol.CopyID) (err error) {
 	for i, r := range v.runs {
 		r.replacedFraction = fractions[i]
 	}
-	if v.isSampled = true; s.copies[copyID] != nil {
+	v.isSampled = true
+	if s.copies[copyID] != nil {
 		s.copies[copyID].isMerged = false
 	}
 	return nil
@@ -98,9 +99,7 @@ func countReplaced(runs []*run, owner *partition.Partition) (liveCount, replaced
 // estimateReplacedFraction looks up r's sample in those of laterRuns that it has not yet seen.
 func (s *Store) estimateReplacedFraction(r *run, laterRuns []*run) (fraction float64, err error) {
 	if r.sample == nil {
-		// The error of a small run's estimate is small in bytes.
-		maxCount := uint64(s.options.SampleKeyCount)
-		if r.sample, err = s.sampleRun(r, int(min(1+maxCount*r.getRawSize()/s.options.MinRunSize, maxCount))); err != nil {
+		if r.sample, err = s.sampleRun(r, s.options.SampleKeyCount); err != nil {
 			return 0, ClassifyReadError(err)
 		}
 	}
@@ -141,15 +140,14 @@ func (s *Store) sampleRun(r *run, keyCount int) (*keySample, error) {
 	return sample, nil
 }
 
-// estimateGarbage returns the bytes that a mergeClean of runs would remove, uncompressed and stored. It
-// requires the store's mutex.
-func (v *version) estimateGarbage(runs []*run) (rawSize, storedSize float64) {
+// estimateGarbageSize returns the stored bytes that a mergeClean of runs would remove. It requires the store's mutex.
+func (v *version) estimateGarbageSize(runs []*run) (size float64) {
 	for _, r := range runs {
 		fraction := r.replacedFraction
 		if r.LastTombstoneSeqNo <= v.state.PurgeHorizon {
 			fraction = min(fraction+float64(r.TombstoneSize)/float64(max(r.getRawSize(), 1)), 1)
 		}
-		rawSize, storedSize = rawSize+fraction*float64(r.getRawSize()), storedSize+fraction*float64(r.getStoredSize())
+		size += fraction * float64(r.getStoredSize())
 	}
-	return rawSize, storedSize
+	return size
 }

@@ -29,8 +29,7 @@ func (s *Store) measureDiskSpace() diskSpace {
 func (m *merge) estimateOutputSize() int64 {
 	size := float64(sumStoredSizes(m.inputs))
 	if m.kind != mergeCombine {
-		_, garbageSize := m.version.estimateGarbage(m.inputs)
-		size -= garbageSize
+		size -= m.version.estimateGarbageSize(m.inputs)
 	}
 	return int64(size * max(m.inputs[0].outputSizeFactor, 1))
 }

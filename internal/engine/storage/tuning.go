@@ -11,8 +11,8 @@ type Tuning struct {
 	table.Limits
 	// MergeRunCount runs of similar size are merged. journal/partitions.md compares other counts.
 	MergeRunCount int
-	// Runs below MinRunSize have similar sizes, and less garbage is not cleaned. A run of LargeRunSize is seldom
-	// merged again, unless its partition is closed. Both are uncompressed.
+	// Runs below MinRunSize have similar sizes. A run of LargeRunSize is seldom merged again,
+	// unless its partition is closed. Both are uncompressed.
 	MinRunSize, LargeRunSize uint64
 	// Merges of LargeRunSize leave one of MaxMergeCount slots to smaller ones.
 	MaxMergeCount int

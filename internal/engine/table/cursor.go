@@ -135,7 +135,8 @@ func (c *Cursor) readChunk() bool {
 	if c.decodedTable != t || !bytes.Equal(c.decodedSeparator, c.separator) || c.selection.IsSequential {
 		isLarge, err = c.decodeSmallChunk()
 	}
-	if c.remainder = c.chunk; isLarge {
+	c.remainder = c.chunk
+	if isLarge {
 		c.large, err = t.loadLargeValue(c.reader, c.index.handle, c.selection)
 		c.remainder = c.large.records
 	}

@@ -165,7 +165,8 @@ func (v *LargeValue) decodeChunk(reader *sharedReader, isBounded bool, use func(
 	}
 	defer releaseDecoded()
 	chunk, err := decompressChunk(nil, stored)
-	if releaseStored(); err != nil {
+	releaseStored()
+	if err != nil {
 		return err
 	}
 	records, value, err := truncateLastValue(chunk)
