@@ -13,7 +13,7 @@ const (
 	// stepSize bounds the bytes that a transfer moves at once. A larger burst would delay replication.
 	stepSize = 128 << 10
 	// maxFileConcurrency bounds the files of one shard in transit, which are the ones that a crash repeats.
-	maxFileConcurrency = 4
+	maxFileConcurrency = 2
 )
 
 var stepBuffers = sync.Pool{New: func() any { return new([stepSize]byte) }}
