@@ -24,6 +24,20 @@ const S3Bucket = "backups"
 // test unless $SYNCSET_TEST_SEAWEEDFS is the path of the program weed.
 func StartS3Server(t testing.TB) (nodeFlags []string) {
 	t.Helper()
+	_, nodeFlags = startSeaweedFS(t)
+	return nodeFlags
+}
+
+// StartVersionedS3Server is StartS3Server with a bucket that keeps the versions of its objects.
+func StartVersionedS3Server(t testing.TB) (nodeFlags []string) {
+	t.Helper()
+	client, nodeFlags := startSeaweedFS(t)
+	testutil.RequireNoError(t, client.EnableVersioning(t.Context(), S3Bucket))
+	return nodeFlags
+}
+
+func startSeaweedFS(t testing.TB) (_ *minio.Client, nodeFlags []string) {
+	t.Helper()
 	const accessKeyID, secretKey, region = "syncset-test", "secret-of-the-test", "us-east-1"
 	program, directory := os.Getenv("SYNCSET_TEST_SEAWEEDFS"), t.TempDir()
 	if program == "" {
@@ -54,5 +68,5 @@ func StartS3Server(t testing.TB) (nodeFlags []string) {
 		_, err := client.PutObject(ctx, S3Bucket, "ready", strings.NewReader("x"), 1, minio.PutObjectOptions{})
 		return err
 	})
-	return []string{"--s3-endpoint=http://" + address, "--s3-region=" + region, "--s3-access-key-id=" + accessKeyID, "--s3-secret-key-file=" + filepath.Join(directory, "secret")}
+	return client, []string{"--s3-endpoint=http://" + address, "--s3-region=" + region, "--s3-access-key-id=" + accessKeyID, "--s3-secret-key-file=" + filepath.Join(directory, "secret")}
 }

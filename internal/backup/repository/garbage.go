@@ -135,6 +135,7 @@ func (c *cleanup) sweepShards(ctx context.Context, deletedCount int, lastShardNa
 	if err != nil {
 		return err
 	}
+	recordsProgress := len(names) > maxConcurrentRequests || lastShardName != ""
 	names = slices.DeleteFunc(names, func(name string) bool { return name <= lastShardName })
 	for batch := range slices.Chunk(names, maxConcurrentRequests) {
 		err := c.repeatUntilStable(ctx, func(ctx context.Context) error {
@@ -142,7 +143,7 @@ func (c *cleanup) sweepShards(ctx context.Context, deletedCount int, lastShardNa
 		})
 		if err != nil {
 			return err
-		} else if len(names) > maxConcurrentRequests {
+		} else if recordsProgress {
 			// One attempt is enough, since a full repository may refuse it, and its absence only repeats work.
 			_ = c.sendObject(ctx, fmt.Sprintf("%s%d.%s", progressPrefix, deletedCount, batch[len(batch)-1]), objectContent{Reader: strings.NewReader("")})
 		}

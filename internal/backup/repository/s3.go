@@ -61,7 +61,7 @@ func classifyS3Error(err error) error {
 		return fmt.Errorf("%w: the object is in an archive storage class; restore it in the bucket", ErrCorrupt)
 	case isUntrusted:
 		return fmt.Errorf("%w; see --s3-ca-file", err)
-	case errors.Is(err, errUnusableCredentials), errors.Is(err, http.ErrSchemeMismatch), response.Code == minio.AccessDenied,
+	case errors.Is(err, errUnusableCredentials), errors.Is(err, errSourceChanged), errors.Is(err, http.ErrSchemeMismatch), response.Code == minio.AccessDenied,
 		status == http.StatusNotImplemented, status == http.StatusInsufficientStorage,
 		status >= 300 && status < 500 && !slices.Contains(transientStatuses, status) && !slices.Contains(transientCodes, response.Code):
 		return err

@@ -15,10 +15,10 @@ import (
 	"syncset/internal/engine"
 )
 
-// Each snapshot reads back 1/checkDivisor of the bytes of a shard that it reuses, and at least minCheckSize.
+// Each snapshot reads back 1/checkDivisor of the bytes of a shard that it reuses, and at least defaultMinCheckSize.
 const (
-	checkDivisor = 32
-	minCheckSize = 64 << 20
+	checkDivisor        = 32
+	defaultMinCheckSize = 64 << 20
 )
 
 // Source is an engine.Snapshot. Its methods are called concurrently, and more than once for each file.
@@ -36,6 +36,8 @@ type Upload struct {
 	// PartSize is that of new files.
 	PartSize int64
 	Logger   *slog.Logger
+	// minCheckSize, unless zero, replaces defaultMinCheckSize.
+	minCheckSize int64
 }
 
 // tableFile is the file of the table at index in Source.ListTables. It has no Name while the repository lacks it.
@@ -142,7 +144,7 @@ func (u *Upload) checkReusedFiles(ctx context.Context, files []*tableFile) error
 		totalSize += file.Size
 	}
 	checkCount := 0
-	for remainingSize := max(totalSize/checkDivisor, minCheckSize); checkCount < len(files) && remainingSize > 0; checkCount++ {
+	for remainingSize := max(totalSize/checkDivisor, cmp.Or(u.minCheckSize, defaultMinCheckSize)); checkCount < len(files) && remainingSize > 0; checkCount++ {
 		remainingSize -= files[checkCount].Size
 	}
 	err := visitFiles(ctx, &u.Transfer, files[:checkCount], u.checkFile)

@@ -38,7 +38,7 @@ func (t *Transfer) uploadFile(ctx context.Context, file File, writeFile func(io.
 				}
 			}
 			isUnread = false
-			content.Reader = io.MultiReader(t.throttleReader(ctx, io.LimitReader(bodySource, size)), bytes.NewReader(trailer))
+			content.Reader = appendTrailer(t.throttleReader(ctx, io.LimitReader(bodySource, size)), crc.Sum32(), trailer)
 			err := t.Repository.sendObject(ctx, name, content)
 			if err != nil || bodySource.offset.Load() != file.Size+size {
 				sourceError = bodySource.stopSource()
@@ -55,6 +55,20 @@ func (t *Transfer) uploadFile(ctx context.Context, file File, writeFile func(io.
 		}
 		file.Size += size
 	}
+}
+
+var errSourceChanged = errors.New("two reads of the file gave different bytes")
+
+// appendTrailer fails before the trailer unless body has expectedCRC, so that no store completes a wrong object.
+func appendTrailer(body io.Reader, expectedCRC uint32, trailer []byte) io.Reader {
+	crc := crc32.New(crcTable)
+	checkBody := readerFunc(func([]byte) (int, error) {
+		if crc.Sum32() != expectedCRC {
+			return 0, errSourceChanged
+		}
+		return 0, io.EOF
+	})
+	return io.MultiReader(io.TeeReader(body, crc), checkBody, bytes.NewReader(trailer))
 }
 
 func (t *Transfer) throttleReader(ctx context.Context, input io.Reader) io.Reader {
