@@ -3,6 +3,7 @@ package httpapi_test
 import (
 	"context"
 	"testing"
+	"time"
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi"
@@ -16,6 +17,9 @@ func TestSearchOfANamedIndexIsNotEmptyDuringItsDeletion(t *testing.T) {
 	client.RequireStatus(500, "DELETE /scans?timeout=100ms", "")
 	for _, target := range []string{"/scans/_count?", "/scans/_search?", "/scans/_search?scroll=1m&", "/other*,scans/_search?"} {
 		client.RequireStatus(503, "GET "+target+"timeout=500ms", "")
+	}
+	for _, target := range []string{"/scans/_forcemerge", "/_syncset/verify/scans"} {
+		client.RequireStatus(503, "POST "+target+"?timeout=500ms", "")
 	}
 	for _, target := range []string{"/sc*/_count", "/scans/_count?ignore_unavailable=true"} {
 		requireField(t, client.RequireStatus(200, "GET "+target, ""), "count", "0")
@@ -50,4 +54,23 @@ func (b vanishingIndexBackend) ExecuteAdmin(ctx context.Context, request *protoc
 
 func TestWriteThatLosesTheCreationOfItsIndexMayBeRetried(t *testing.T) {
 	apitest.StartServer(t, httpapi.Options{Backend: vanishingIndexBackend{apitest.NewBackend()}}).RequireStatus(503, "PUT /scans/_doc/1", "{}")
+}
+
+// confirmingBackend confirms every list of indices, as witnesses do for a node that has missed only a deletion.
+type confirmingBackend struct{ *apitest.Backend }
+
+func (b confirmingBackend) ExecuteWithCatalogCheck(requests []protocol.Request, timeout time.Duration) error {
+	return b.Execute(requests, timeout)
+}
+
+func TestLaggingNodeDoesNotAnswerFromADeletedIndex(t *testing.T) {
+	backend := apitest.NewBackend()
+	client := apitest.StartServer(t, httpapi.Options{Backend: confirmingBackend{backend}})
+	client.RequireStatus(200, "PUT /scans", requiredRoutingBody)
+	outdated := backend.GetState()
+	client.RequireStatus(200, "DELETE /scans", "")
+	for _, requestLine := range []string{"POST /scans/_refresh", "POST /scans/_forcemerge", "GET /scans/_doc/1"} {
+		backend.SetKnownState(outdated)
+		requireField(t, client.RequireStatus(404, requestLine, ""), "error.type", "index_not_found_exception")
+	}
 }

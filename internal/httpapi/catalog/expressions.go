@@ -38,9 +38,21 @@ func AllowsMissingIndices(call *rest.Call) bool {
 	return expression == "" || strings.Contains(expression, "*") || strings.Contains(expression, "_all") || call.GetBool("ignore_unavailable", false)
 }
 
-// RequiresIndex reports whether the call's index expression fails if the index with this name is missing.
-func RequiresIndex(call *rest.Call, name string) bool {
-	return slices.Contains(rest.SplitList(call.GetVariable("index")), name) && !call.GetBool("ignore_unavailable", false)
+// ResolveUsableIndices is ResolveIndices for a request that shards answer. It waits for the deletion of an index that
+// the expression requires by name, whose lack of shards would otherwise give an empty result in place of a 404.
+func (c *Catalog) ResolveUsableIndices(call *rest.Call) (*cluster.State, []*protocol.Index, error) {
+	for {
+		state, indices, err := c.ResolveIndices(call)
+		position := slices.IndexFunc(indices, func(index *protocol.Index) bool {
+			return index.Deletion != nil && slices.Contains(rest.SplitList(call.GetVariable("index")), index.Name)
+		})
+		if position < 0 || call.GetBool("ignore_unavailable", false) {
+			return state, indices, err
+		}
+		if _, err := c.RefreshAfterDeletion(indices[position].Name, call.GetDeadline()); err != nil {
+			return nil, nil, err
+		}
+	}
 }
 
 // ExpandIndices returns the indices, sorted by name, of the call's {index} variable: a

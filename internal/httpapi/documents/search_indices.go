@@ -1,7 +1,6 @@
 package documents
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -30,16 +29,9 @@ func (h *handlers) executeSearch(call *rest.Call, s *search) (searchResult, erro
 // searchIndices searches the indices of this node's state. Unless isListConfirmed, a result that rests
 // on the absence of an index needs a catalog check, which runs beside the reads.
 func (h *handlers) searchIndices(call *rest.Call, s *search, isListConfirmed bool) (searchResult, error) {
-	state, indices, err := h.catalog.ResolveIndices(call)
+	state, indices, err := h.catalog.ResolveUsableIndices(call)
 	if err != nil {
 		return searchResult{}, err
-	}
-	for _, index := range indices {
-		// A pattern matches nothing in a deleted index. A name must not get that empty result in place of a 404.
-		if index.Deletion != nil && catalog.RequiresIndex(call, index.Name) {
-			_, err := h.catalog.RefreshAfterDeletion(index.Name, call.GetDeadline())
-			return searchResult{}, cmp.Or(err, errIndicesChanged)
-		}
 	}
 	reads, err := h.planCallReads(call, s, state, indices)
 	if err != nil {

@@ -97,7 +97,7 @@ func (h *handlers) handleRefresh(call *rest.Call) error {
 	if err := h.catalog.ConfirmIndices(call.GetDeadline()); err != nil {
 		return err
 	}
-	state, indices, err := h.catalog.ResolveIndices(call)
+	state, indices, err := h.catalog.ResolveUsableIndices(call)
 	if err != nil {
 		return err
 	}

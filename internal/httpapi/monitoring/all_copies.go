@@ -67,7 +67,7 @@ func (h *handlers) runOnAllCopies(call *rest.Call, operation copyOperation) ([]*
 	if err := h.catalog.ConfirmIndices(call.GetDeadline()); err != nil {
 		return nil, err
 	}
-	state, indices, err := h.catalog.ResolveIndices(call)
+	state, indices, err := h.catalog.ResolveUsableIndices(call)
 	if err != nil {
 		return nil, err
 	}
