@@ -151,7 +151,8 @@ func measureLiveHeap() int64 {
 	return int64(statistics.HeapAlloc)
 }
 
-// checkMemory bounds what an engine retains with full caches, and with scans that have a cursor in each run. It closes the engine.
+// checkMemory bounds what an engine retains with full caches, and with scans that pause at a large document
+// whose source they omit. It closes the engine.
 func (r *replay) checkMemory() {
 	const scanCount = 32
 	r.waitUntilIdle()
@@ -168,13 +169,12 @@ func (r *replay) checkMemory() {
 		ended.Go(func() {
 			pause := sync.OnceFunc(func() { started.Done(); <-resume })
 			defer pause()
-			visitCount := 0
-			visit := func(*protocol.Document) bool {
-				visitCount++
-				if visitCount == 100 {
+			visit := func(document *protocol.Document) bool {
+				isLarge := document.IsLive && r.isLargeKey(document.Key)
+				if isLarge {
 					pause()
 				}
-				return visitCount < 100
+				return !isLarge
 			}
 			if _, err := r.e.scanChanges(copyID, 0, math.MaxUint64, afterKey, true, visit); err != nil {
 				r.t.Error(err)

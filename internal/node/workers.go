@@ -16,6 +16,8 @@ const (
 	maxScanWorkers    = 2
 	maxLogReadWorkers = 2
 	maxMergeWorkers   = 2
+	// A large merge waits while the log's writer lags by maxPendingLogSize bytes.
+	maxPendingLogSize = 8 << 20
 	// pressurePollInterval is short beside the merge of a large document.
 	pressurePollInterval = 5 * time.Millisecond
 	// maxTaskKeyCount ends a task, so that a burst of jobs is spread over workers.
@@ -158,8 +160,8 @@ func (p *workerPool) executeJob(job replication.Job) (isDone bool) {
 func (p *workerPool) executeLargeLookup(job replication.Job) (isDone bool) {
 	lookup := job.(*replication.LookupJob)
 	if lookup.NeedsMerge {
-		// An update is admitted by the size of its request, but fills the write buffers with its whole document.
-		for p.engine.GetPressure() != engine.PressureNone && p.tasks.sleepUnlessClosed(pressurePollInterval) {
+		// An update is admitted by the size of its request, but fills the log and the write buffers with its whole document.
+		for (p.engine.GetPressure() != engine.PressureNone || p.log.GetPendingSize() > maxPendingLogSize) && p.tasks.sleepUnlessClosed(pressurePollInterval) {
 		}
 		lookup.PrepareMerges()
 		return true

@@ -213,6 +213,13 @@ func (l *Log) GetPendingSyncDuration() time.Duration {
 	return time.Since(oldest)
 }
 
+// GetPendingSize returns the bytes of the appended records that wait for the writer.
+func (l *Log) GetPendingSize() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return len(l.pending)
+}
+
 // GetRecentBatchSize returns the bytes that a pending or just answered Sync call can have waited for.
 func (l *Log) GetRecentBatchSize() int {
 	l.mutex.Lock()

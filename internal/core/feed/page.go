@@ -9,6 +9,7 @@ package feed
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
@@ -59,8 +60,13 @@ func (p *page) addDocument(document protocol.Document) bool {
 	return len(p.documents) <= int(p.read.Limit) && p.size <= int(cmp.Or(p.read.MaxSize, protocol.MaxReadResultSize))
 }
 
+// takeDocuments releases the later documents, which the result would keep in memory outside any budget.
+func (p *page) takeDocuments(documentCount int) []protocol.Document {
+	return slices.Delete(p.documents, documentCount, len(p.documents))
+}
+
 func (p *page) buildResult(documentCount int, next protocol.Cursor) protocol.ReadResult {
-	return protocol.ReadResult{Outcome: protocol.OutcomeOK, Documents: p.documents[:documentCount], Cursor: &next}
+	return protocol.ReadResult{Outcome: protocol.OutcomeOK, Documents: p.takeDocuments(documentCount), Cursor: &next}
 }
 
 // ReadLog returns the page of a ReadChanges from the log, which is committed through lastSeqNo. It exceeds
@@ -140,7 +146,7 @@ func ScanLiveDocuments(read *protocol.Read, scan Scanner, copyDocument func(*pro
 		if read.OmitsSource {
 			document.Source = nil
 		}
-		hasSpace := !document.IsLive || p.addDocument(copyDocument(document)) || len(p.documents) == 1
+		hasSpace := !document.IsLive || p.addDocument(copyDocument(document)) || len(p.documents) == 1 && read.Limit > 0
 		if hasSpace {
 			result.Documents = p.documents
 		} else if read.MaxSize != 0 {
@@ -148,5 +154,6 @@ func ScanLiveDocuments(read *protocol.Read, scan Scanner, copyDocument func(*pro
 		}
 		return hasSpace
 	})
+	result.Documents = p.takeDocuments(len(result.Documents))
 	return result, err
 }
