@@ -9,7 +9,6 @@ package feed
 import (
 	"cmp"
 	"math"
-	"slices"
 
 	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
@@ -60,13 +59,14 @@ func (p *page) addDocument(document protocol.Document) bool {
 	return len(p.documents) <= int(p.read.Limit) && p.size <= int(cmp.Or(p.read.MaxSize, protocol.MaxReadResultSize))
 }
 
-// takeDocuments releases the later documents, which the result would keep in memory outside any budget.
-func (p *page) takeDocuments(documentCount int) []protocol.Document {
-	return slices.Delete(p.documents, documentCount, len(p.documents))
+// releaseDocuments drops the documents after the first documentCount, which a result would keep in memory outside any budget.
+func (p *page) releaseDocuments(documentCount int) {
+	clear(p.documents[documentCount:])
 }
 
 func (p *page) buildResult(documentCount int, next protocol.Cursor) protocol.ReadResult {
-	return protocol.ReadResult{Outcome: protocol.OutcomeOK, Documents: p.takeDocuments(documentCount), Cursor: &next}
+	p.releaseDocuments(documentCount)
+	return protocol.ReadResult{Outcome: protocol.OutcomeOK, Documents: p.documents[:documentCount], Cursor: &next}
 }
 
 // ReadLog returns the page of a ReadChanges from the log, which is committed through lastSeqNo. It exceeds
@@ -154,6 +154,6 @@ func ScanLiveDocuments(read *protocol.Read, scan Scanner, copyDocument func(*pro
 		}
 		return hasSpace
 	})
-	result.Documents = p.takeDocuments(len(result.Documents))
+	p.releaseDocuments(len(result.Documents))
 	return result, err
 }
