@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"syncset/internal/backup/repository"
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/timeutil"
 )
@@ -36,12 +37,25 @@ func (j snapshotJob) uploadShard(ctx context.Context, copyID protocol.CopyID, sh
 			if state.HasVersion(VersionLargeParts) {
 				upload.PartSize = repository.LargePartSize
 			}
-			return upload.UploadShard(ctx, source, repository.ShardManifest{Contents: source.Manifest, RetentionClock: state.RetentionClock})
+			historyNumber := getHistoryNumber(state, shard, source.Manifest.Summary.Applied.Term)
+			return upload.UploadShard(ctx, source, repository.ShardManifest{Contents: source.Manifest, RetentionClock: state.RetentionClock, HistoryNumber: historyNumber})
 		})
 	})
 	if err != nil {
 		j.endTask(ctx, fmt.Errorf("shard %s: %w", shard, err))
 	}
+}
+
+// getHistoryNumber returns the ShardManifest.HistoryNumber of contents whose last entry has term.
+func getHistoryNumber(state *cluster.State, shard repository.Shard, term uint64) uint64 {
+	index := state.FindIndexByUUID(shard.IndexUUID)
+	if index == nil || !state.HasVersion(cluster.VersionFeedProgress) {
+		return 0
+	}
+	if config := state.GetShard(index.FirstShardId + uint64(shard.Number)); config != nil && config.HistoryId <= term && term <= config.PrimaryTerm {
+		return 1 + config.HistoryId
+	}
+	return 0
 }
 
 // waitUntilCommitted reports whether the copy has become a primary with every acknowledged write.

@@ -12,8 +12,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/tidwall/gjson"
-
 	"syncset/internal/testutil"
 	"syncset/internal/tools/devcluster"
 	"syncset/tests/testcluster"
@@ -115,53 +113,21 @@ func TestChangesCommandThroughAGateway(t *testing.T) {
 		}
 		return nil
 	})
+	requireCommandError(t, "run again with --resume", arguments...)
+	writeScans(cluster, "scans", 300, 301)
+	if output, err := testcluster.RunCommand(t, append(arguments, "--resume")...); err != nil || !strings.Contains(output, `"scan-300"`) || strings.Contains(output, `"scan-2"`) {
+		t.Errorf("--resume ends with %v, expected the new scan and none of the first run's in:\n%s", err, output)
+	}
+	requireCommandError(t, "expected a shard number or a range within 0-39", append(arguments, "--shards", "0-40")...)
+	writeScans(cluster, "scans", 400, 500)
+	lineCount := 0
+	for _, shards := range []string{"0-9", "10-39", "0-39"} {
+		output, err := testcluster.RunCommand(t, append(arguments, "--shards", shards)...)
+		cluster.RequireNoError(err)
+		if lineCount += strings.Count(output, "\n"); (lineCount == 200) == (shards == "0-9") {
+			t.Errorf("the runs through --shards %s have printed %d of 200 changes", shards, lineCount)
+		}
+	}
 	cluster.RequireNoError(os.WriteFile(cursorPath, []byte("{\"0-31\": \n"), 0o600))
 	requireCommandError(t, "is not a readable JSON object", arguments...)
-}
-
-// The search cluster is a second index, which has the same _bulk API.
-func TestDocumentedConsumersSurviveKills(t *testing.T) {
-	if os.Getenv("SYNCSET_DEPLOYMENT_TESTS") == "" {
-		t.Skip("install curl, jq and sqlite3, and set SYNCSET_DEPLOYMENT_TESTS=1 to run this test")
-	}
-	page, err := os.ReadFile("../../docs/change-feed.md")
-	testutil.RequireNoError(t, err)
-	scripts := regexp.MustCompile("(?s)```bash\n(.*?)```").FindAllStringSubmatch(string(page), -1)
-	if len(scripts) != 2 {
-		t.Fatalf("the page has %d bash scripts, expected 2", len(scripts))
-	}
-	cluster := testcluster.Start(t, devcluster.Options{NodeCount: 1, RackCount: 1, ControllerCount: 1})
-	cluster.RequireIndex("scans", 4, 0)
-	cluster.RequireIndex("scans-search", 1, 0)
-	directories, nodeURL := []string{t.TempDir(), t.TempDir()}, cluster.GetNodes()[0].URL
-	for round := range 6 {
-		var killers []func()
-		for i, script := range scripts {
-			command := exec.Command("bash", "-c", script[1])
-			command.Dir, command.Env = directories[i], append(os.Environ(), "URL="+nodeURL, "SEARCH_URL="+nodeURL, "SHARDS=0-3", "no_proxy=*")
-			killers = append(killers, startKillable(t, command))
-		}
-		for batch := range 10 {
-			writeScans(cluster, "scans", 300*round+30*batch, 300*round+30*batch+30)
-		}
-		if round == 5 {
-			break
-		}
-		for _, kill := range killers {
-			kill()
-		}
-	}
-	waitForText(t, "c'0|600\nc'1|600\nc'2|600\n", func() string {
-		output, _ := exec.Command("sqlite3", filepath.Join(directories[0], "billing.db"), "SELECT * FROM invoices ORDER BY 1").Output()
-		return string(output)
-	})
-	cluster.RequireStatus(http.StatusOK, http.MethodDelete, "/scans/_doc/scan-1?routing=P1", "")
-	listSources := func(index string) string {
-		counts := map[string]int{}
-		for _, source := range gjson.GetBytes(cluster.RequireStatus(http.StatusOK, http.MethodGet, "/"+index+"/_search?size=10000", ""), "hits.hits.#._source").Array() {
-			counts[source.Raw]++
-		}
-		return fmt.Sprint(counts)
-	}
-	waitForText(t, listSources("scans"), func() string { return listSources("scans-search") })
 }

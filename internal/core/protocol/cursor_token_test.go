@@ -1,0 +1,33 @@
+package protocol
+
+import (
+	"reflect"
+	"testing"
+)
+
+func TestCompactTokenRoundTrip(t *testing.T) {
+	token := CursorToken{IndexName: "scans", IndexUUID: "uuid", OriginID: 1 << 63, MissedTombstoneSeqNo: 5, Shards: []ShardCursor{
+		{Number: 7, Cursor: Cursor{HistoryID: 1 << 52, AfterSeqNo: 1 << 40, Term: 1<<52 + 3, IsCaughtUp: true}},
+		{Number: 8},
+		{Number: 9, Cursor: Cursor{AfterSeqNo: 4, ThroughSeqNo: 9, AfterKey: NewKey("P", "a"), Term: 2, IgnoredSeqNo: 6}, WindowChangeCount: 2, UnsettledSeqNo: 3, SettleSeqNo: 11},
+		{Number: 10, Cursor: Cursor{AfterSeqNo: 2, Term: 1, IsCaughtUp: true}},
+	}}
+	if decoded, err := DecodeCursorToken(token.EncodeCompact()); err != nil || !reflect.DeepEqual(decoded, token) {
+		t.Errorf("the decoded token is %+v with error %v, expected %+v", decoded, err, token)
+	}
+}
+
+// The limit is that of a request line in a default nginx, after base64.
+func TestCompactTokenOf256FullShardsFitsInAURL(t *testing.T) {
+	const maxSize = 7800 * 3 / 4
+	token := CursorToken{IndexName: string(make([]byte, 255)), IndexUUID: string(make([]byte, 26)), Shards: make([]ShardCursor, 256)}
+	for i := range token.Shards {
+		token.Shards[i].Cursor = Cursor{AfterSeqNo: uint64(1 + i%2<<32), Term: uint64(1 + i%2*1000)}
+	}
+	for i := range 2 {
+		token.Shards[i].ThroughSeqNo, token.Shards[i].AfterKey = 1<<33, NewKey(make([]byte, MaxRoutingLength), make([]byte, MaxIDLength))
+	}
+	if size := len(token.EncodeCompact()); size > maxSize {
+		t.Errorf("the token has %d bytes, expected at most %d", size, maxSize)
+	}
+}
