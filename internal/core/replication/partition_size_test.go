@@ -1,0 +1,42 @@
+package replication
+
+import (
+	"fmt"
+	"testing"
+
+	"syncset/internal/core/protocol"
+)
+
+// writeDocuments writes documentCount documents of about 1,000 bytes, one at a time, to keyCount keys.
+func (f *hostFixture) writeDocuments(documentCount, keyCount int) {
+	for i := range documentCount {
+		write := protocol.Write{Action: protocol.ActionIndex, Key: protocol.NewKey("", fmt.Sprint(i%keyCount)), Source: make([]byte, 1000)}
+		f.deliverAttempt(f.lastAttempt+1, protocol.Attempt{Writes: []protocol.Write{write}})
+		f.completeJob()
+		f.completeSync()
+	}
+}
+
+func TestPartitionsCloseAsTheShardGrows(t *testing.T) {
+	const minDocumentCount = 10
+	for _, test := range []struct {
+		clusterVersion                           uint32
+		documentCount, keyCount                  int
+		minClosedCount, maxClosedCount, maxShare int
+	}{
+		{VersionPartitionsBySize, 1000, 1000, 20, 30, 13},
+		{VersionPartitionsBySize, 5000, 5000, maxClosedPartitionCount, maxClosedPartitionCount, 100},
+		{VersionPartitionsBySize, 1000, 3 * minDocumentCount, 3, 3, 100},
+		{VersionPartitionsBySize, 1000, minDocumentCount - 1, 0, 0, 100},
+		{VersionPartitionsBySize - 1, 1000, 1000, 0, 0, 100},
+	} {
+		f := newHostFixture()
+		f.options.MinPartitionSize, f.state.ClusterVersion = minDocumentCount*1000, test.clusterVersion
+		f.writeDocuments(test.documentCount, test.keyCount)
+		summary := f.copies[1].primary.retention.logged
+		closedCount, openShare := len(summary.Closed), int(100*summary.Open.DocumentCount/summary.DocumentCount)
+		if closedCount < test.minClosedCount || closedCount > test.maxClosedCount || openShare > test.maxShare {
+			t.Errorf("%+v: closedCount=%d, and the open partition has %d%% of the documents", test, closedCount, openShare)
+		}
+	}
+}

@@ -1,0 +1,67 @@
+package engine
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"syncset/internal/core/protocol"
+	"syncset/internal/engine/table"
+	"syncset/internal/testutil"
+)
+
+func TestStagedTablesOutlastARestartButNotTheEmptyCopy(t *testing.T) {
+	const restoredID, rebuiltID, droppedID = 2, 3, 4
+	source, m := openEngineWithCopy(t, 0)
+	for seed := range uint64(2) {
+		source.Apply(1, m.appendScans(rand.New(rand.NewPCG(seed, 0)), 0, 10, 100))
+		source.flushThrough(t, 1, m.getSeqNo())
+	}
+	snapshot, err := source.OpenSnapshot(1)
+	requireNoError(t, err)
+	defer snapshot.Close()
+	tables, fs := snapshot.ListTables(), vfs.NewMem()
+	e := openTestEngine(t, fs, 0)
+	listUnstaged := func(copyID protocol.CopyID) []TableInfo {
+		unstaged, err := e.ListUnstagedTables(copyID, snapshot.Manifest)
+		requireNoError(t, err)
+		return unstaged
+	}
+	stageTable := func(copyID protocol.CopyID, index int) {
+		var file bytes.Buffer
+		requireNoError(t, snapshot.WriteTable(index, &file))
+		requireNoError(t, e.StageTable(copyID, tables[index], &file))
+	}
+	for _, copyID := range []protocol.CopyID{restoredID, rebuiltID, droppedID} {
+		e.CreateCopy(testShard, copyID)
+		requireEqual(t, "unstaged tables", len(listUnstaged(copyID)), len(tables))
+		stageTable(copyID, 0)
+	}
+	requireErrorIs(t, e.StageTable(restoredID, tables[1], bytes.NewReader(make([]byte, tables[1].Size))), table.ErrHashMismatch)
+	requireNoError(t, e.Close())
+
+	e = openTestEngine(t, fs, 0)
+	requireEqual(t, "unstaged tables", listUnstaged(restoredID), tables[1:])
+	for index := 1; index < len(tables); index++ {
+		stageTable(restoredID, index)
+	}
+	var records, stream bytes.Buffer
+	requireNoError(t, snapshot.WriteRecords(&records))
+	_, err = e.InstallStaged(restoredID, snapshot.Manifest, &records)
+	requireNoError(t, err)
+	m.checkContents(t, e, restoredID)
+
+	requireNoError(t, source.WriteSnapshot(1, &stream))
+	_, err = e.InstallSnapshot(rebuiltID, &stream)
+	requireNoError(t, err)
+	e.DropCopy(droppedID)
+	testutil.WaitUntil(t, "all staged tables are deleted", func() bool {
+		names, err := fs.List(testDirectory)
+		return err == nil && !slices.ContainsFunc(names, func(name string) bool { return strings.Contains(name, "staged") })
+	})
+	m.checkContents(t, e, rebuiltID)
+}

@@ -1,0 +1,68 @@
+package upgrade
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/tidwall/gjson"
+
+	"syncset/internal/tools/devcluster"
+	"syncset/tests/testcluster"
+)
+
+// Each release in turn extends one repository, restores what the other has written, and deletes an older snapshot.
+func TestReleasesShareARepository(t *testing.T) {
+	t.Parallel()
+	const documentsPerStep = 300
+	previous, latest := buildRelease(t, previousRelease), testcluster.GetExecutable(t)
+	cluster := testcluster.Start(t, devcluster.Options{Executable: previous, NodeCount: 1, ControllerCount: 1, NodeFlags: []string{"--repository-path", t.TempDir()}})
+	cluster.RequireIndex("scans", 1, 0)
+	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups", `{"type": "fs", "settings": {"location": "nightly"}}`)
+	takeSnapshot := func(step int) {
+		var bulk strings.Builder
+		for range documentsPerStep {
+			random := make([]byte, 5000)
+			_, _ = rand.Read(random)
+			fmt.Fprintf(&bulk, "{\"index\":{}}\n{\"signature\":\"%x\"}\n", random)
+		}
+		cluster.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_bulk?timeout=60s", bulk.String())
+		cluster.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_forcemerge", "")
+		cluster.RequireStatus(http.StatusOK, http.MethodPut, fmt.Sprintf("/_snapshot/backups/%d?wait_for_completion=true", step), `{"indices": "scans"}`)
+		stats := gjson.GetBytes(cluster.RequireStatus(http.StatusOK, http.MethodGet, fmt.Sprintf("/_snapshot/backups/%d/_status", step), ""), "snapshots.0.stats")
+		if step > 1 && stats.Get("incremental.size_in_bytes").Int() >= stats.Get("total.size_in_bytes").Int() {
+			t.Errorf("snapshot %d has stats=%s, expected it to reuse files", step, stats)
+		}
+	}
+	restorePrevious := func(step int) {
+		cluster.RequireStatus(http.StatusOK, http.MethodPost, fmt.Sprintf("/_snapshot/backups/%d/_restore?wait_for_completion=true", step-1), `{"rename_pattern": ".+", "rename_replacement": "restored"}`)
+		if count := gjson.GetBytes(cluster.RequireStatus(http.StatusOK, http.MethodGet, "/restored/_count", ""), "count").Int(); count != int64(step-1)*documentsPerStep {
+			t.Fatalf("snapshot %d has %d documents, expected %d", step-1, count, (step-1)*documentsPerStep)
+		}
+		cluster.RequireStatus(http.StatusOK, http.MethodDelete, "/restored", "")
+	}
+	replaceSnapshot := func(step int) {
+		restorePrevious(step)
+		takeSnapshot(step)
+		cluster.RequireStatus(http.StatusOK, http.MethodDelete, fmt.Sprint("/_snapshot/backups/", step-1), "")
+	}
+	takeSnapshot(1)
+	for i, executable := range []string{latest, previous, latest} {
+		for _, process := range append(cluster.GetNodes(), cluster.GetControllers()...) {
+			cluster.RequireNoError(process.Stop())
+			process.Command[0] = executable
+			cluster.RequireNoError(process.Start())
+		}
+		cluster.RequireGreen()
+		replaceSnapshot(i + 2)
+	}
+	testcluster.WaitUntil(t, func(context.Context) error {
+		_, err := testcluster.RunCommand(t, "finalize-upgrade", "--url", cluster.GetNodes()[0].URL)
+		return err
+	})
+	replaceSnapshot(5)
+	restorePrevious(6)
+}
