@@ -82,10 +82,7 @@ func TestLargeShard(t *testing.T) {
 func TestTransfersResumeAfterFaults(t *testing.T) {
 	t.Parallel()
 	injector, nodeFlags := startMemoryBucket(t, s3test.NewBucket())
-	if os.Getenv("SYNCSET_TEST_EXECUTABLE") == "" { // An earlier release lacks the flag.
-		nodeFlags = append(nodeFlags, "--min-partition-size=256KiB")
-	}
-	r := startShardRun(t, injector, nodeFlags, 40<<20)
+	r := startShardRun(t, injector, append(nodeFlags, "--min-partition-size=256KiB"), 40<<20)
 	r.rate, r.outageDuration, r.ignoresInterruptedRequests = "16mb", time.Second, true
 	r.takeSnapshot("faulty", true)
 	r.restoreSnapshot("faulty", "restored", 2, true)

@@ -58,26 +58,24 @@ func (r *Repository) deleteWithoutMarker(ctx context.Context, id string) error {
 	manifests := path.Join(manifestDirectory, id)
 	if err := r.deleteObjects(ctx, manifests, []string{metadataName}); err != nil {
 		return err
+	} else if err := r.deleteObjects(ctx, recordDirectory, []string{id + startSuffix}); err != nil {
+		return err
 	}
-	records, err := r.listRecords(ctx, id)
+	if records, err := r.listRecords(ctx, id); err != nil || records.hasRecord(id, resultSuffix) {
+		return err
+	}
+	// No record remains to imply the marker. But the snapshot has never been a parent, and can no longer become one.
+	shardNames, err := r.listNames(ctx, dataDirectory)
 	if err != nil {
 		return err
 	}
-	if !records.hasRecord(id, resultSuffix) {
-		// Nothing may remain to imply the marker. But no other snapshot uses the files of an unfinished one.
-		shardNames, err := r.listNames(ctx, dataDirectory)
-		if err != nil {
-			return err
-		}
-		err = visitConcurrently(ctx, shardNames, func(ctx context.Context, _ int, shardName string) error {
-			return r.deleteByPrefix(ctx, path.Join(dataDirectory, shardName), id+".")
-		})
-		if err = cmp.Or(err, r.deleteByPrefix(ctx, manifests, "")); err != nil {
-			return err
-		}
+	err = visitConcurrently(ctx, shardNames, func(ctx context.Context, _ int, shardName string) error {
+		return r.deleteByPrefix(ctx, path.Join(dataDirectory, shardName), id+".")
+	})
+	if err = cmp.Or(err, r.deleteByPrefix(ctx, manifests, "")); err == nil {
 		_ = r.writeDeletionMarker(ctx, id) // It only lets a cleanup remove the parts of an upload that is still running.
 	}
-	return r.deleteObjects(ctx, recordDirectory, []string{id + startSuffix})
+	return err
 }
 
 func (r *Repository) deleteByPrefix(ctx context.Context, directory, prefix string) error {

@@ -14,8 +14,17 @@ import (
 	"syncset/internal/engine"
 )
 
-// DownloadTables passes the file of each of tables to storeTable, concurrently.
+// DownloadTables passes the file of each of tables to storeTable, concurrently. After a corrupt file, the next call
+// uses any replacement that a later snapshot has uploaded.
 func (t *Transfer) DownloadTables(ctx context.Context, manifest *ShardManifest, tables []engine.TableInfo, storeTable func(engine.TableInfo, io.Reader) error) error {
+	if len(tables) == 0 {
+		return nil
+	}
+	objects, err := t.Repository.listDirectory(ctx, t.Shard.getDirectory(), "")
+	if err != nil {
+		return err
+	}
+	manifest.replaceBadFiles(objects)
 	return visitFiles(ctx, t, tables, func(ctx context.Context, table engine.TableInfo) error {
 		err := t.ReadFile(ctx, manifest.Tables[table.Hash], func(content io.Reader) error { return storeTable(table, content) })
 		if err == nil {

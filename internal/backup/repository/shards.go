@@ -95,6 +95,21 @@ func (f File) isReusable(objects objectList) bool {
 	return !isBad
 }
 
+// findTableFile returns a reusable file of the table with this hash and size. It misses the files of 4e7be89,
+// whose names lack the hash.
+func (l objectList) findTableFile(hash string, size int64) (File, bool) {
+	for partName := range l {
+		if name, isFirst := strings.CutSuffix(partName, ".0"); isFirst && strings.Contains(name, "."+hash+".") {
+			for _, file := range []File{{Name: name, Size: size}, {Name: name, Size: size, PartSize: LargePartSize}} {
+				if file.isReusable(l) {
+					return file, true
+				}
+			}
+		}
+	}
+	return File{}, false
+}
+
 func (m *ShardManifest) checkParts(shard Shard, objects objectList) error {
 	for file := range m.iterateFiles() {
 		if err := file.checkParts(shard, objects); err != nil {
@@ -102,6 +117,17 @@ func (m *ShardManifest) checkParts(shard Shard, objects objectList) error {
 		}
 	}
 	return nil
+}
+
+// replaceBadFiles prefers, to each file that is damaged or archived, one that a later snapshot has uploaded instead.
+func (m *ShardManifest) replaceBadFiles(objects objectList) {
+	for hash, file := range m.Tables {
+		if file.isReusable(objects) {
+			continue
+		} else if replacement, exists := objects.findTableFile(hash, file.Size); exists {
+			m.Tables[hash] = replacement
+		}
+	}
 }
 
 func (m *ShardManifest) iterateFiles() iter.Seq[File] {
@@ -139,6 +165,7 @@ func (r *Repository) CheckShards(ctx context.Context, snapshotID string, shards 
 			return err
 		}
 		objects, err := r.listDirectory(ctx, shard.getDirectory(), "")
+		manifest.replaceBadFiles(objects)
 		return cmp.Or(err, manifest.checkParts(shard, objects))
 	})
 }

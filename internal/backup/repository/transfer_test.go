@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"syncset/internal/engine"
 	"syncset/internal/testutil"
 )
 
@@ -78,6 +79,24 @@ func TestFailedRestoreMarksTheFileBad(t *testing.T) {
 		t.Fatalf("ParentID=%s, expected %s", upload.ParentID, secondID)
 	}
 	f.requireTables(snapshot.ID, tables...)
+}
+
+func TestEarlierSnapshotRestoresFromAReplacement(t *testing.T) {
+	f := newFixture(t)
+	source := &fakeSource{tables: []string{"flipped", "truncated"}}
+	firstID, _ := f.takeSnapshot("first", source.tables...)
+	f.editPart(f.findFile(firstID, "flipped"), flipFirstBit)
+	f.editPart(f.findFile(firstID, "truncated"), func(content []byte) []byte { return content[1:] })
+	f.takeSnapshot("second", source.tables...)
+	manifest, err := f.ReadManifest(t.Context(), firstID, testShard)
+	testutil.RequireNoError(t, errors.Join(err, f.CheckShards(t.Context(), firstID, []Shard{testShard})))
+	testutil.RequireNoError(t, f.newUpload("", "").DownloadTables(t.Context(), manifest, source.ListTables(), func(table engine.TableInfo, input io.Reader) error {
+		content, err := io.ReadAll(input)
+		if hashTable(string(content)) != table.Hash {
+			t.Errorf("table %s has the content %q", table.Hash, content)
+		}
+		return err
+	}))
 }
 
 // damagedSource fails at the end of its last table, which it has altered, as an engine does after a wrong hash.

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -106,33 +107,19 @@ func (u *Upload) findStoredFiles(ctx context.Context, tables []engine.TableInfo)
 	if err != nil {
 		return nil, err
 	}
-	attemptedNames := u.listAttemptedNames(objects)
+	attempts := maps.Clone(objects)
+	maps.DeleteFunc(attempts, func(name string, _ objectInfo) bool { return getOwnerID(name) != u.SnapshotID })
 	var reused []*tableFile
 	for index, table := range tables {
 		file := &tableFile{index: index, table: table}
 		files = append(files, file)
-		for _, name := range attemptedNames[table.Hash] {
-			if attempted := (File{Name: name, Size: table.Size, PartSize: u.PartSize}); attempted.isReusable(objects) {
-				file.File = attempted
-			}
-		}
+		file.File, _ = attempts.findTableFile(table.Hash, table.Size)
 		if inherited := parent.Tables[table.Hash]; file.Name == "" && inherited.Size == table.Size && inherited.isReusable(objects) {
 			file.File, reused = inherited, append(reused, file)
 			file.UncheckedCount++
 		}
 	}
 	return files, u.checkReusedFiles(ctx, reused)
-}
-
-// listAttemptedNames returns the names of the files that this snapshot has begun, by the argument of newFile.
-func (u *Upload) listAttemptedNames(objects objectList) map[string][]string {
-	names := map[string][]string{}
-	for name := range objects {
-		if fields := strings.Split(name, "."); len(fields) == 4 && fields[0] == u.SnapshotID && fields[3] == "0" {
-			names[fields[1]] = append(names[fields[1]], strings.Join(fields[:3], "."))
-		}
-	}
-	return names
 }
 
 // checkReusedFiles reads back the files that have gone longest without that, and clears those that it cannot read.
@@ -167,7 +154,7 @@ func (u *Upload) checkFile(ctx context.Context, file *tableFile) error {
 	if _, err := u.Repository.listDirectory(ctx, u.Shard.getDirectory(), file.Name); err != nil {
 		return err
 	}
-	u.Logger.Error("a file of earlier snapshots cannot be read, so they may not restore; it is uploaded again", "snapshot", u.SnapshotID, "error", readError)
+	u.Logger.Error("a file of earlier snapshots cannot be read, and is uploaded again", "snapshot", u.SnapshotID, "error", readError)
 	file.File = File{}
 	return nil
 }
