@@ -48,6 +48,19 @@ func TestBulkResolvesAnIndexOnceWhileItIsReplaced(t *testing.T) {
 	requireField(t, response, "items.#.index._seq_no", "[0,1]")
 }
 
+func TestGroupTakesAllResultsFromOneIndex(t *testing.T) {
+	client, backend := startServer(t)
+	client.RequireStatus(200, "PUT /scans", requiredRoutingBody)
+	backend.SetFaults(apitest.Faults{InterceptExecute: func(requests []protocol.Request) error {
+		backend.SetFaults(apitest.Faults{})
+		client.Send("DELETE /scans", "")
+		apitest.SetOutcome(&requests[0], protocol.OutcomeIndexDeleted)
+		return nil
+	}})
+	response := client.RequireStatus(200, "POST /scans/_bulk", `{"index":{"_id":"scan-1","routing":"P1"}}`+"\n{}\n"+`{"index":{"_id":"P1"}}`+"\n{}\n")
+	requireField(t, response, "items.#.index.status", "[201,201]")
+}
+
 // testPrincipal has its roles on every index. Without RoleWrite it may still create documents.
 type testPrincipal []rest.Role
 

@@ -32,13 +32,15 @@ type item struct {
 	actionName string
 
 	// target is the position of indexName in batch.targets.
-	target      int
-	index       *protocol.Index
-	shard       protocol.ShardID
-	isDone      bool
-	err         *rest.Error
-	writeResult protocol.WriteResult
-	document    protocol.Document
+	target int
+	index  *protocol.Index
+	shard  protocol.ShardID
+	// isRefusedByIndex marks an err that follows from the index's settings.
+	isRefusedByIndex bool
+	isDone           bool
+	err              *rest.Error
+	writeResult      protocol.WriteResult
+	document         protocol.Document
 }
 
 // batch executes the items of one call. It is pooled with its buffers.
@@ -135,7 +137,7 @@ type operation interface {
 // executeItems gives every item a result or an error. If it returns an error, nothing was applied.
 func (h *handlers) executeItems(call *rest.Call, b *batch, kind operation) error {
 	defer b.countItems(call)
-	deadline := call.GetDeadline()
+	deadline, hasShardResult := call.GetDeadline(), false
 	for attempt := range maxAttemptCount {
 		h.routeItems(call, b, kind, deadline)
 		if err := kind.checkItems(h.catalog, b); err != nil || len(b.pending) == 0 {
@@ -149,6 +151,7 @@ func (h *handlers) executeItems(call *rest.Call, b *batch, kind operation) error
 		for _, pending := range b.pending {
 			switch item := &b.items[pending.itemIndex]; {
 			case item.isDone:
+				hasShardResult = true
 			case err != nil:
 				item.setError(err)
 			case attempt == maxAttemptCount-1:
@@ -160,8 +163,20 @@ func (h *handlers) executeItems(call *rest.Call, b *batch, kind operation) error
 		if !isRetryNeeded {
 			break
 		}
+		if !hasShardResult {
+			b.reopenRefusedItems()
+		}
 	}
 	return nil
+}
+
+// reopenRefusedItems lets the index that replaces a deleted one decide about all items of an atomic group.
+func (b *batch) reopenRefusedItems() {
+	for i := range b.items {
+		if item := &b.items[i]; item.isRefusedByIndex {
+			item.isRefusedByIndex, item.isDone, item.err = false, false, nil
+		}
+	}
 }
 
 // errItemUnfinished stands for the error of a whole request in countItems.

@@ -38,6 +38,7 @@ func (h *handlers) routeItems(call *rest.Call, b *batch, kind operation, deadlin
 		}
 		if err := b.targets[item.target].checkItem(item); err != nil {
 			item.setError(err)
+			item.isRefusedByIndex = b.targets[item.target].err == nil
 			continue
 		}
 		keyStart := len(b.keyBytes)

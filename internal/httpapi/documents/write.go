@@ -87,6 +87,7 @@ func (o writeOperation) checkItems(indexCatalog *catalog.Catalog, b *batch) erro
 		item := &b.items[pending.itemIndex]
 		if err := checkVersion(indexCatalog, item); err != nil {
 			item.setError(err)
+			item.isRefusedByIndex = true
 		}
 		return item.isDone
 	})
