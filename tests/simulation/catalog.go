@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"strconv"
 	"time"
 
 	"syncset/internal/core/cluster/clustertest"
@@ -85,6 +86,9 @@ func (c *checker) checkIndexPromises(completed *operation) {
 			reportViolation("P7", "operation %d is acknowledged by %d copies after min_in_sync_copies=%d was committed",
 				completed.number, result.CopyCount, promises.minInSyncCopies)
 		}
+	}
+	if isServed {
+		c.checkRestoredService(request.Shard, "operation "+strconv.Itoa(completed.number))
 	}
 	if isServed && promises.isFenced {
 		reportViolation("P1", "operation %d is served by shard %d, whose deletion had completed", completed.number, request.Shard)

@@ -41,6 +41,8 @@ type checker struct {
 	// loweredMinimumVersion is the last state version that lowered a shard's min_in_sync_copies.
 	loweredMinimumVersion uint64
 	retentionPeriods      []retentionPeriod
+	// requestTimes has the time at which each admin request reached the leader.
+	requestTimes map[uint64]time.Duration
 	// undetectableJumpTotal sums the clock jumps of at most maxUndetectableClockJump.
 	undetectableJumpTotal time.Duration
 }
@@ -48,6 +50,7 @@ type checker struct {
 func newChecker(w *world) *checker {
 	return &checker{
 		world: w, state: &cluster.State{}, leaderTerms: map[uint64]*controllerProcess{},
+		requestTimes:    map[uint64]time.Duration{},
 		shards:          map[protocol.ShardID]*shardHistory{},
 		writesByAddress: map[*protocol.Write][]writeRecord{}, writesByRequest: map[protocol.RequestID][]writeRecord{},
 	}
@@ -86,7 +89,8 @@ func (c *checker) checkConsensusCommit(index int, entry *consensusEntry) {
 	previous := c.state
 	entry.state, entry.delta, entry.results = cluster.Apply(previous, entry.command)
 	c.consensusLog, c.state = append(c.consensusLog, entry), entry.state
-	c.recordRetention()
+	requestTime := c.findEarliestRequestTime(entry.command)
+	c.recordRetention(previous, requestTime)
 	if c.world.trace != nil {
 		c.world.traceCommit(entry)
 	}
@@ -97,9 +101,21 @@ func (c *checker) checkConsensusCommit(index int, entry *consensusEntry) {
 		}
 	}
 	for _, shard := range entry.delta.GetShards() {
+		c.recordRestoreChange(previous.GetShard(shard.Id), shard, requestTime)
 		c.checkConfiguration(previous.GetShard(shard.Id), shard)
 		c.recordCatalogChange(previous.GetShard(shard.Id), shard)
 	}
+}
+
+// findEarliestRequestTime returns the first moment at which an admin request of command may take effect.
+func (c *checker) findEarliestRequestTime(command *protocol.Command) time.Duration {
+	earliest := c.world.now
+	for _, change := range command.GetChanges() {
+		if change.GetAdmin() != nil {
+			earliest = min(earliest, c.requestTimes[change.GetAdmin().RequestId])
+		}
+	}
+	return earliest
 }
 
 func (c *checker) checkConfiguration(previous, shard *protocol.Shard) {
@@ -139,10 +155,10 @@ func (c *checker) findProcess(node protocol.NodeID, incarnation uint64) *nodePro
 }
 
 // checkVerifiedMembers verifies that the primary, and every member that could be promoted alone,
-// durably holds all committed entries.
+// durably holds all committed entries. Those of a snapshot count from the end of its restore.
 func (c *checker) checkVerifiedMembers(shard *protocol.Shard) {
 	history := c.getHistory(shard.GetId())
-	if len(history.committed) == 0 || history.hasAcceptedDataLoss {
+	if len(history.committed) == 0 || history.hasAcceptedDataLoss || shard.GetIsRestoring() {
 		return
 	}
 	last := history.committed[len(history.committed)-1].Position
@@ -215,7 +231,7 @@ func (c *checker) checkApply(p *nodeProcess, stored *storedCopy, entry *protocol
 		reportViolation("P7", "copy %d applies %s with applied=%s and last fsynced=%s",
 			stored.id, entry.Position, stored.engine.applied, stored.getLastDurable())
 	}
-	if history.hasAcceptedDataLoss {
+	if history.hasAcceptedDataLoss || stored.id < history.firstCopyID {
 		return
 	}
 	if entry.SeqNo <= uint64(len(history.committed)) {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -87,6 +88,7 @@ func (w *world) recoverCluster() []string {
 	w.checker.checkRecovery(recovery.State, len(risks) > 0)
 	first := &consensusEntry{term: 1, state: recovery.State}
 	w.checker.consensusLog, w.checker.state, w.checker.leaderTerms = []*consensusEntry{first}, recovery.State, map[uint64]*controllerProcess{}
+	w.checker.recordRecoveredState()
 	w.collection, w.oldController = nil, nil
 	w.recoveryCount++
 	for _, n := range w.listForwarders() {
@@ -102,13 +104,27 @@ func (w *world) recoverCluster() []string {
 	return risks
 }
 
+// recordRecoveredState forgets the changes that a recovery may lose: a reset of ages, and the progress of a restore.
+func (c *checker) recordRecoveredState() {
+	c.retentionPeriods[len(c.retentionPeriods)-1].endTime = c.world.now
+	c.retentionPeriods = append(c.retentionPeriods, retentionPeriod{endTime: math.MaxInt64, resetTime: unknownWriteTime})
+	c.recordRetention(c.state, c.world.now)
+	for shard := range c.state.IterateShards {
+		for listed := range shard.IterateCopies {
+			if listed.Id < c.getHistory(shard.Id).firstCopyID {
+				c.endSafetyChecks(shard.Id) // The checker no longer has the history of that copy.
+			}
+		}
+	}
+}
+
 // checkRecovery verifies that a recovery loses and revives no index, and that it loses no committed entry
 // unless it has named a risk.
 func (c *checker) checkRecovery(recovered *cluster.State, hasRisks bool) {
 	w := c.world
 	hasAllDisks := w.oldNode == nil && len(w.nodesByID) == len(w.nodes) && len(w.collection.reports) == len(w.nodes)
 	for shard := range c.state.IterateShards {
-		if recovered.GetShard(shard.Id) == nil && len(c.getHistory(shard.Id).committed) > 0 && (hasAllDisks || !hasRisks) {
+		if recovered.GetShard(shard.Id) == nil && !shard.IsRestoring && len(c.getHistory(shard.Id).committed) > 0 && (hasAllDisks || !hasRisks) {
 			reportViolation("P1", "recovery loses shard %d, which has committed entries", shard.Id)
 		}
 	}
@@ -126,7 +142,7 @@ func (c *checker) checkRecovery(recovered *cluster.State, hasRisks bool) {
 		}
 		c.checkVerifiedMembers(shard)
 		history := c.getHistory(shard.Id)
-		if primary := shard.GetPrimary(); len(history.committed) > 0 && !history.hasAcceptedDataLoss {
+		if primary := shard.GetPrimary(); len(history.committed) > 0 && !history.hasAcceptedDataLoss && !shard.IsRestoring {
 			report := w.collection.reports[primary.GetNodeId()]
 			if !slices.ContainsFunc(report.GetCopies(), func(stored *protocol.CopyReport) bool {
 				return stored.CopyId == primary.Id && stored.GetPosition().Compare(history.committed[len(history.committed)-1].Position) >= 0

@@ -21,6 +21,8 @@ var restartFaults = []fault{
 	{"slow links", (*world).delayLinks},
 }
 
+var indexDeletionFault = fault{"index deletion", func(w *world, _ *node) { w.operator.indexGeneration++ }}
+
 var allFaults = slices.Concat(restartFaults, []fault{
 	{"crash of all nodes", (*world).crashAllNodes},
 	{"graceful stop", (*world).stopGracefully},
@@ -50,7 +52,7 @@ var allFaults = slices.Concat(restartFaults, []fault{
 	{"replica count change", func(w *world, _ *node) { w.operator.replicaCount = w.options.drawReplicaCount(w.scheduler) }},
 	{"retention change", func(w *world, _ *node) { w.operator.retention = drawRetention(w.scheduler) }},
 	{"upgrade finalization", func(w *world, _ *node) { w.operator.finalizesUpgrade = true }},
-	{"index deletion", func(w *world, _ *node) { w.operator.indexGeneration++ }},
+	indexDeletionFault,
 })
 
 func (w *world) runFaults() {

@@ -94,7 +94,7 @@ func (w *world) wakeConsumers(p *nodeProcess, shard protocol.ShardID) {
 }
 
 func (w *world) startFeedRead(c *consumer, p *nodeProcess, limit int, flags protocol.FeedFlags) *feedRead {
-	c.pending, c.watched = &feedRead{consumer: c, startSeqNo: uint64(len(w.checker.getHistory(c.shard).committed))}, p
+	c.pending, c.watched = &feedRead{consumer: c, startSeqNo: w.checker.getStartSeqNo(c.shard)}, p
 	started, read := c.pending, &protocol.Read{Kind: protocol.ReadChanges, Cursor: new(c.cursor.Cursor), Limit: uint32(limit), FeedFlags: protocol.FeedRequestsNotice}
 	if p.state.HasVersion(cluster.VersionFeedProgress) {
 		read.FeedFlags |= protocol.FeedReportsProgress | flags
@@ -116,6 +116,7 @@ func (w *world) completeFeedRead(completed *feedRead, result protocol.ReadResult
 	previous, hasAdvanced := c.cursor, true
 	switch result.Outcome {
 	case protocol.OutcomeOK:
+		w.checker.checkRestoredService(c.shard, "a feed read")
 		if !history.hasAcceptedDataLoss {
 			c.checkPage(history, &result, completed.startSeqNo)
 		}

@@ -22,6 +22,8 @@ type shardHistory struct {
 	purgedThrough uint64
 	// fsyncedCopies lists the copies that have ever fsynced each entry before it committed.
 	fsyncedCopies map[protocol.Position][]protocol.CopyID
+	// Copies before firstCopyID belong to a restore that was started again.
+	firstCopyID protocol.CopyID
 	// hasAcceptedDataLoss ends the shard's safety checks. It must still converge.
 	hasAcceptedDataLoss bool
 }
@@ -54,8 +56,17 @@ func (h *shardHistory) hasStateSince(key protocol.Key, seqNo uint64, matches fun
 	return matches(&protocol.Document{})
 }
 
+// getStartSeqNo returns the last entry that an operation which starts now must see. A restore that starts again
+// discards the entries after its snapshot.
+func (c *checker) getStartSeqNo(id protocol.ShardID) uint64 {
+	if c.state.GetShard(id).GetIsRestoring() {
+		return c.getSnapshot(id).contents.applied.SeqNo
+	}
+	return uint64(len(c.getHistory(id).committed))
+}
+
 func (c *checker) recordStart(started *operation) {
-	started.startSeqNo = uint64(len(c.getHistory(started.request.Shard).committed))
+	started.startSeqNo = c.getStartSeqNo(started.request.Shard)
 	writes := started.request.Writes
 	started.writes = make([]writeRecord, len(writes))
 	for i := range writes {

@@ -5,6 +5,7 @@ import (
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/dataplane"
+	"syncset/internal/core/protocol"
 )
 
 // node is a storage machine, or a gateway.
@@ -80,6 +81,9 @@ func (n *node) startNode() {
 	p.startClient()
 	p.runEngineFlushes()
 	p.runValidations()
+	if w.options.maxRestoreDuration > 0 {
+		p.runRestores(map[protocol.CopyID]bool{})
+	}
 }
 
 // stopNode crashes the process. A prefix of its unsynced log records may survive.

@@ -55,6 +55,7 @@ func (w *world) isFinalizationDue() bool {
 // submitAdmin requires a leader.
 func (w *world) submitAdmin(request *protocol.AdminRequest) {
 	request.RequestId = w.allocateID()
+	w.checker.requestTimes[request.RequestId] = w.now
 	w.findLeader().submitChange(&protocol.Change{Operation: &protocol.Change_Admin{Admin: request}})
 }
 
@@ -76,11 +77,17 @@ func (w *world) buildIndex() *protocol.Index {
 	}}
 }
 
+func (w *world) buildCreation() *protocol.AdminRequest {
+	index := w.buildIndex()
+	index.Restore = w.buildRestore()
+	return &protocol.AdminRequest{Operation: &protocol.AdminRequest_CreateIndex{CreateIndex: index}}
+}
+
 func (w *world) listOperatorRequests() (requests []*protocol.AdminRequest) {
 	state := w.checker.state
 	switch index := state.Indices[indexName]; {
 	case index == nil:
-		requests = append(requests, &protocol.AdminRequest{Operation: &protocol.AdminRequest_CreateIndex{CreateIndex: w.buildIndex()}})
+		requests = append(requests, w.buildCreation())
 	case index.Uuid != strconv.Itoa(w.operator.indexGeneration):
 		requests = append(requests, &protocol.AdminRequest{Operation: &protocol.AdminRequest_DeleteIndex{DeleteIndex: index.Uuid}})
 	case int(index.Settings.ReplicaCount) != w.operator.replicaCount || index.GetRetention() != w.operator.retention:
@@ -103,8 +110,11 @@ func (w *world) listOperatorRequests() (requests []*protocol.AdminRequest) {
 }
 
 // isStranded reports whether lost disks and damaged copies leave no member that the protocol may
-// promote: no verified one, and fewer than two others.
+// promote: no verified one, and fewer than two others. A restoring shard must not need the operator.
 func (w *world) isStranded(shard *protocol.Shard) bool {
+	if shard.IsRestoring && w.checker.state.HasVersion(cluster.VersionRestoreRestart) {
+		return false
+	}
 	witnessCount := 0
 	for _, member := range shard.InSync {
 		stored := w.nodesByID[member.NodeId].disk

@@ -29,6 +29,8 @@ type options struct {
 	latency             time.Duration
 	maxDiskDelay        time.Duration
 	maxSnapshotDuration time.Duration
+	// maxRestoreDuration is zero unless the operator creates each index by a restore.
+	maxRestoreDuration  time.Duration
 	flushInterval       time.Duration
 	retainedEntryCount  int
 	maxLookupLength     int

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
@@ -15,21 +16,33 @@ const maxUndetectableClockJump = 100 * time.Millisecond
 // retentionPeriod is a value of index.retention, and when the control plane replaced it.
 type retentionPeriod struct {
 	retention, endTime time.Duration
+	indexUUID          string
+	// resetTime is when the index last got a retention after having none. Its documents are no older.
+	resetTime time.Duration
 }
 
 func drawRetention(s *scheduler) time.Duration {
 	return drawElement(s, 0, 300*time.Millisecond, time.Second, 2*time.Second)
 }
 
-func (c *checker) recordRetention() {
-	retention := c.state.Indices[indexName].GetRetention()
+// recordRetention follows a commit that changed the state from previous, no sooner than requestTime.
+func (c *checker) recordRetention(previous *cluster.State, requestTime time.Duration) {
+	index, old := c.state.Indices[indexName], previous.Indices[indexName]
+	next := retentionPeriod{index.GetRetention(), math.MaxInt64, index.GetUuid(), unknownWriteTime}
 	if count := len(c.retentionPeriods); count > 0 {
-		if c.retentionPeriods[count-1].retention == retention {
+		last := &c.retentionPeriods[count-1]
+		if last.indexUUID == next.indexUUID {
+			next.resetTime = last.resetTime
+		}
+		if *last == next {
 			return
 		}
-		c.retentionPeriods[count-1].endTime = c.world.now
+		last.endTime = c.world.now
 	}
-	c.retentionPeriods = append(c.retentionPeriods, retentionPeriod{retention, math.MaxInt64})
+	if old.GetUuid() == next.indexUUID && old.GetRetention() == 0 && next.retention > 0 && previous.HasVersion(cluster.VersionAgePause) {
+		next.resetTime = requestTime
+	}
+	c.retentionPeriods = append(c.retentionPeriods, next)
 }
 
 // commitExpiry verifies that each expired document was older than a retention while that was the setting.
@@ -40,7 +53,7 @@ func (c *checker) commitExpiry(history *shardHistory, entry *protocol.Entry) {
 		}
 		writeTime := history.writeTimes[index]
 		if !slices.ContainsFunc(c.retentionPeriods, func(period retentionPeriod) bool {
-			return period.retention > 0 && min(period.endTime, c.world.now)-writeTime+c.undetectableJumpTotal >= period.retention
+			return period.retention > 0 && min(period.endTime, c.world.now)-max(writeTime, period.resetTime)+c.undetectableJumpTotal >= period.retention
 		}) {
 			reportViolation("P1", "entry %s expires key %s, written at %v, under the retentions %v", entry.Position, keys[index].GetID(), writeTime, c.retentionPeriods)
 		}

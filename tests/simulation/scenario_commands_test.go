@@ -105,7 +105,7 @@ func (s *scenario) getController(m *machine) *controller {
 // next nodes.
 func (s *scenario) createCluster() {
 	s.startCluster()
-	s.submitAdmin(&protocol.AdminRequest{Operation: &protocol.AdminRequest_CreateIndex{CreateIndex: s.buildIndex()}})
+	s.submitAdmin(s.buildCreation())
 	if s.options.shardCount == 1 {
 		placement := &protocol.Placement{ShardId: scenarioShardID, ConfigVersion: 1}
 		for _, n := range s.nodes[:s.options.replicaCount+1] {
@@ -114,7 +114,9 @@ func (s *scenario) createCluster() {
 		s.findLeader().submitChange(&protocol.Change{Operation: &protocol.Change_Place{Place: placement}})
 	}
 	s.runFor(3 * time.Second) // The leader's grace period and balancing end meanwhile.
-	s.runUntil(convergenceTimeout, s.findProblem)
+	if s.options.maxRestoreDuration == 0 {
+		s.runUntil(convergenceTimeout, s.findProblem)
+	}
 	s.reportedEntryCount = len(s.checker.consensusLog)
 }
 

@@ -85,6 +85,7 @@ func (s *scenario) createWorld() {
 	o.plane.Forwarding.MaxBatchSize = s.getInteger("max-batch-size", o.plane.Forwarding.MaxBatchSize)
 	o.maxLookupLength, o.reportsDiskStalls = s.getInteger("max-lookup-length", o.maxLookupLength), true
 	o.gatewayCount = s.getInteger("gateways", 0)
+	o.maxRestoreDuration, o.retention = s.getDuration("restore-duration", 0), s.getDuration("retention", 0)
 	s.world = newWorld(newScheduler(0, trace), o)
 	s.intercept = s.holdMessage
 }

@@ -30,6 +30,8 @@ type world struct {
 	controllerNames []string
 	operator        operator
 	consumers       []*consumer
+	// snapshots is the repository, by shard number.
+	snapshots []shardSnapshot
 
 	isInjectingFaults bool
 	// onHandoff, if not nil, runs when a planned handoff commits, before any process is sent that state.
@@ -110,6 +112,9 @@ func RunSeed(seed uint64, trace io.Writer) (eventCounts map[string]int, err erro
 	o := drawOptions(s)
 	if seed%gatewaySeedInterval == 0 {
 		o.drawGateways(s)
+	}
+	if seed%restoreSeedInterval == 0 {
+		o.drawRestores(s)
 	}
 	w := newWorld(s, o)
 	w.savesStatesPeriodically = seed%(2*recoverySeedInterval) != 0

@@ -136,8 +136,14 @@ func (l *Leader) HandleState(now time.Duration, state *cluster.State, delta *pro
 	if state.Version != delta.Version || state.Version <= l.state.Version {
 		invariant.ReportViolation("state version %d with delta version %d follows version %d", state.Version, delta.Version, l.state.Version)
 	}
+	hasNewVersion := state.ClusterVersion != l.state.ClusterVersion
 	l.state = state
 	l.planner.UpdateState(state, delta)
+	if hasNewVersion {
+		for _, id := range l.planner.ListUnsettledShards() {
+			l.dirtyShards[id] = true // The new version may have a way to repair it.
+		}
+	}
 	l.catalog.trackCatalogDelta(delta)
 	l.retention.trackState(len(delta.Indices)+len(delta.DeletedIndexNames) > 0)
 	l.detector.ApplyState(state, delta)
