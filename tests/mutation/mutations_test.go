@@ -1,24 +1,48 @@
 package mutation
 
 const (
-	copySource       = "replication/copy.go"
-	evaluationSource = "replication/evaluation.go"
-	followerSource   = "replication/follower.go"
-	lookupSource     = "replication/lookup.go"
-	retentionSource  = "replication/retention.go"
-	membershipSource = "replication/membership.go"
-	primarySource    = "replication/primary.go"
-	readSource       = "replication/read.go"
-	replicaSource    = "replication/replica.go"
-	writeSource      = "replication/write.go"
-	promotionSource  = "cluster/promotion.go"
-	rejoinSource     = "rejoin/rejoin.go"
+	agePauseSource        = "cluster/age_pause.go"
+	historyTransferSource = "replication/history_transfer.go"
+	copySource            = "replication/copy.go"
+	evaluationSource      = "replication/evaluation.go"
+	followerSource        = "replication/follower.go"
+	lookupSource          = "replication/lookup.go"
+	retentionSource       = "replication/retention.go"
+	membershipSource      = "replication/membership.go"
+	primarySource         = "replication/primary.go"
+	readSource            = "replication/read.go"
+	replicaSource         = "replication/replica.go"
+	writeSource           = "replication/write.go"
+	promotionSource       = "cluster/promotion.go"
+	rejoinSource          = "rejoin/rejoin.go"
 )
 
 // mutations lists simpler rules that look correct. Each must lead to a safety violation.
 var mutations = []mutation{
 	{name: "acknowledge on a removal timeout", patches: []patch{
 		{followerSource, "return f.member != nil || f.addition.stage", "return (f.member != nil && !f.hasFailed) || f.addition.stage"},
+	}},
+	{name: "serve a shard whose primary has loaded its snapshot", patches: []patch{
+		{writeSource, " || p.config.IsRestoring", ""},
+	}},
+	{name: "end a restore before all members have loaded the snapshot", patches: []patch{
+		{"replication/backup.go", " && c.primary.isNoopCommitted()", ""},
+	}},
+	{name: "let an empty copy of a restoring shard take a role", patches: []patch{
+		{"replication/backup.go", "c != nil && c.needsRestore() &&", "c != nil && c.config.GetIsRestoring() &&"},
+		{"replication/configuration.go", " && !c.needsRestore()", ""},
+	}},
+	{name: "age documents during a restore", scenario: "restore_does_not_age_documents", patches: []patch{
+		{agePauseSource, "min(stamp+pause.EndNs-pause.StartNs, pause.EndNs)", "stamp"},
+	}},
+	{name: "keep ages when a retention is set again", scenario: "retention_set_again", patches: []patch{
+		{agePauseSource, "return time.Duration(pause.EndNs)", "return time.Duration(stamp)"},
+	}},
+	{name: "transfer a request history without its writes", scenario: "handoff_to_added_copy", patches: []patch{
+		{historyTransferSource, "slices.Concat(prefix.Writes, r.previous)", "r.previous"},
+	}},
+	{name: "transfer a request history without its forgotten requests", patches: []patch{
+		{historyTransferSource, "r.raiseForgottenNumber(request)", "_ = request"},
 	}},
 	{name: "feed uncommitted entries", scenario: "feed_returns_only_committed_groups", patches: []patch{
 		{"replication/feed.go", "feed.ReadLog(read, p.applied.SeqNo,", "feed.ReadLog(read, p.log.getLast().SeqNo,"},

@@ -15,13 +15,14 @@ import (
 const settleTime = 60 * time.Millisecond
 
 var scenarioCommands = map[string]func(*scenario){
-	"create-cluster":  (*scenario).createCluster,
-	"write":           (*scenario).submitWrites,
-	"read":            (*scenario).submitRead,
-	"read-changes":    (*scenario).readChanges,
-	"run":             func(s *scenario) { s.runFor(s.getDuration("for", settleTime)) },
-	"require-service": (*scenario).requireService,
-	"converge":        (*scenario).convergeCluster,
+	"create-cluster":      (*scenario).createCluster,
+	"write":               (*scenario).submitWrites,
+	"read":                (*scenario).submitRead,
+	"read-changes":        (*scenario).readChanges,
+	"run":                 func(s *scenario) { s.runFor(s.getDuration("for", settleTime)) },
+	"wait-for-operations": (*scenario).waitForOperations,
+	"require-service":     (*scenario).requireService,
+	"converge":            (*scenario).convergeCluster,
 
 	"crash":      forEachMachine(func(s *scenario, m *machine) { s.stopMachine(m, false) }),
 	"cut-power":  forEachMachine(func(s *scenario, m *machine) { s.stopMachine(m, true) }),
@@ -231,6 +232,13 @@ func (s *scenario) submitRequest(request protocol.Request) {
 	if s.reportCompletedOperations(); !started.isComplete {
 		s.printLine("operation %d: pending", started.number)
 	}
+}
+
+func (s *scenario) waitForOperations() {
+	s.runUntil(convergenceTimeout, func() string {
+		s.reportCompletedOperations()
+		return describeIf(len(s.pendingOperations) > 0, "an operation is pending")
+	})
 }
 
 func (s *scenario) addPartition() {

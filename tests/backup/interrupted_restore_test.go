@@ -1,0 +1,75 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/tidwall/gjson"
+
+	"syncset/internal/testutil"
+	"syncset/internal/tools/devcluster"
+	"syncset/tests/testcluster"
+)
+
+// startSlowRestore restores about 4 MB as the index "restored", at restoreRate, and returns once its shard is placed.
+// snapshotAge is an upper bound of the documents' age in the snapshot.
+func startSlowRestore(t *testing.T, restoreRate, retention string) (_ *testcluster.Cluster, _ session, snapshotAge time.Duration) {
+	cluster := testcluster.Start(t, devcluster.Options{NodeCount: 2, ControllerCount: 1, NodeFlags: []string{"--repository-path", t.TempDir()}})
+	s := newSession(t, cluster, cluster.GetNodes()[0])
+	s.requireStatus(200, "PUT /scans", `{"settings": {"number_of_shards": 1, "number_of_replicas": 1}}`)
+	s.writeDocuments("scans", "first", 400)
+	startTime := time.Now()
+	s.requireStatus(200, "PUT /scans/_settings", fmt.Sprintf(`{"retention": %q}`, retention))
+	time.Sleep(time.Second) // With a short retention, the documents' partition is stamped meanwhile.
+	s.requireStatus(200, "PUT /_snapshot/backups", fmt.Sprintf(`{"type": "fs", "settings": {"location": "backups", "max_restore_bytes_per_sec": %q}}`, restoreRate))
+	s.requireStatus(200, "PUT /_snapshot/backups/first?wait_for_completion=true", "", `"state":"SUCCESS"`)
+	snapshotAge = time.Since(startTime)
+	s.requireStatus(200, "DELETE /scans", "")
+	s.requireStatus(200, "POST /_snapshot/backups/first/_restore", formatRename("scans", "restored"))
+	s.waitForText("/_cat/shards/restored", "INITIALIZING")
+	return cluster, s, snapshotAge
+}
+
+func TestRestoreStartsAgainAfterTheLossOfAllDisks(t *testing.T) {
+	t.Parallel()
+	cluster, s, _ := startSlowRestore(t, "1mb", "1d")
+	devcluster.KillAll(cluster.GetNodes()...)
+	for _, node := range cluster.GetNodes() {
+		cluster.RequireNoError(node.Wipe())
+	}
+	cluster.RequireNoError(devcluster.StartAll(cluster.GetNodes()...))
+	s.waitForText("/restored/_count", `"count":400`)
+	cluster.RequireGreen()
+	cluster.RequireEqualCopies()
+}
+
+// The only assertion on time is a lower bound, which a slow machine cannot break.
+func TestDocumentsDoNotAgeDuringARestore(t *testing.T) {
+	testutil.SkipUnlessLong(t)
+	t.Parallel()
+	const retention = 10 * time.Second
+	_, s, snapshotAge := startSlowRestore(t, "200kb", "10s")
+	// The restore takes longer than the retention, and ends after refusalTime.
+	refusalTime := time.Now()
+	testcluster.WaitUntil(t, func(ctx context.Context) error {
+		sendTime := time.Now()
+		response, err := s.Send(ctx, http.MethodGet, "/restored/_count?timeout=200ms", nil)
+		if err != nil || response.StatusCode != http.StatusOK {
+			if restoring := s.requireStatus(200, "GET /_cat/indices/restored?format=json", ""); restoring.Get("0.health").Str == "red" {
+				refusalTime = sendTime
+			}
+			return fmt.Errorf("_count failed: %v, %w", response, err)
+		}
+		count := gjson.GetBytes(response.Body, "count").Int()
+		if maxAge := snapshotAge + time.Since(refusalTime); count < 400 && maxAge < retention {
+			t.Fatalf("%d of 400 documents remain at an age of at most %v, with a retention of %v", count, maxAge, retention)
+		}
+		if count > 0 {
+			return fmt.Errorf("%d documents have not expired", count)
+		}
+		return nil
+	})
+}
