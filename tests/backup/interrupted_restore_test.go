@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"os"
 	"testing"
 	"time"
 
@@ -14,34 +15,45 @@ import (
 	"syncset/tests/testcluster"
 )
 
-// startSlowRestore restores about 4 MB as the index "restored", at restoreRate, and returns once its shard is placed.
+// startWithSnapshot returns a cluster without an index, whose snapshot "first" has the index "scans" with about 4 MB.
 // snapshotAge is an upper bound of the documents' age in the snapshot.
-func startSlowRestore(t *testing.T, restoreRate, retention string) (_ *testcluster.Cluster, _ session, snapshotAge time.Duration) {
-	cluster := testcluster.Start(t, devcluster.Options{NodeCount: 2, ControllerCount: 1, NodeFlags: []string{"--repository-path", t.TempDir()}})
+func startWithSnapshot(t *testing.T, root, restoreRate, retention string) (_ *testcluster.Cluster, _ session, snapshotAge time.Duration) {
+	cluster := testcluster.Start(t, devcluster.Options{NodeCount: 2, ControllerCount: 1, NodeFlags: []string{"--repository-path", root}})
+	cluster.RequireIndex("scans", 1, 1)
 	s := newSession(t, cluster, cluster.GetNodes()[0])
-	s.requireStatus(200, "PUT /scans", `{"settings": {"number_of_shards": 1, "number_of_replicas": 1}}`)
 	s.writeDocuments("scans", "first", 400)
+	s.requireStatus(200, "PUT /_snapshot/backups", fmt.Sprintf(`{"type": "fs", "settings": {"location": "backups", "max_restore_bytes_per_sec": %q}}`, restoreRate))
 	startTime := time.Now()
 	s.requireStatus(200, "PUT /scans/_settings", fmt.Sprintf(`{"retention": %q}`, retention))
 	time.Sleep(time.Second) // With a short retention, the documents' partition is stamped meanwhile.
-	s.requireStatus(200, "PUT /_snapshot/backups", fmt.Sprintf(`{"type": "fs", "settings": {"location": "backups", "max_restore_bytes_per_sec": %q}}`, restoreRate))
 	s.requireStatus(200, "PUT /_snapshot/backups/first?wait_for_completion=true", "", `"state":"SUCCESS"`)
 	snapshotAge = time.Since(startTime)
 	s.requireStatus(200, "DELETE /scans", "")
-	s.requireStatus(200, "POST /_snapshot/backups/first/_restore", formatRename("scans", "restored"))
-	s.waitForText("/_cat/shards/restored", "INITIALIZING")
 	return cluster, s, snapshotAge
 }
 
 func TestRestoreStartsAgainAfterTheLossOfAllDisks(t *testing.T) {
 	t.Parallel()
-	cluster, s, _ := startSlowRestore(t, "1mb", "1d")
+	root := t.TempDir()
+	cluster, s, _ := startWithSnapshot(t, root, "0", "1d")
+	flipBits := func() {
+		for _, path := range listFiles(t, root, "backups/data/*/*") {
+			content, err := os.ReadFile(path)
+			testutil.RequireNoError(t, err)
+			content[len(content)/2] ^= 1
+			testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
+		}
+	}
+	flipBits() // The restore cannot finish until they are flipped back.
+	s.requireStatus(200, "POST /_snapshot/backups/first/_restore", formatRename("scans", "restored"))
+	s.waitForText("/_cat/shards/restored", "INITIALIZING")
 	devcluster.KillAll(cluster.GetNodes()...)
 	for _, node := range cluster.GetNodes() {
 		cluster.RequireNoError(node.Wipe())
 	}
+	flipBits()
 	cluster.RequireNoError(devcluster.StartAll(cluster.GetNodes()...))
-	s.waitForText("/restored/_count", `"count":400`)
+	s.waitForText("/restored/_count?timeout=1s", `"count":400`)
 	cluster.RequireGreen()
 	cluster.RequireEqualCopies()
 }
@@ -51,9 +63,10 @@ func TestDocumentsDoNotAgeDuringARestore(t *testing.T) {
 	testutil.SkipUnlessLong(t)
 	t.Parallel()
 	const retention = 10 * time.Second
-	_, s, snapshotAge := startSlowRestore(t, "200kb", "10s")
+	_, s, snapshotAge := startWithSnapshot(t, t.TempDir(), "200kb", "10s")
 	// The restore takes longer than the retention, and ends after refusalTime.
 	refusalTime := time.Now()
+	s.requireStatus(200, "POST /_snapshot/backups/first/_restore", formatRename("scans", "restored"))
 	testcluster.WaitUntil(t, func(ctx context.Context) error {
 		sendTime := time.Now()
 		response, err := s.Send(ctx, http.MethodGet, "/restored/_count?timeout=200ms", nil)

@@ -85,7 +85,7 @@ func (l *Leader) collectShardChanges() (changes []*protocol.Change) {
 	}
 	for _, id := range listSortedKeys(l.restartShards) {
 		if shard := l.state.GetShard(id).ResolveHandoff(); !l.proposals.shards[id] && l.promoter.needsRestoreRestart(shard) {
-			addChange(id, buildRestoreRestart(shard))
+			addChange(id, buildPlacementChange(&protocol.Placement{ShardId: id, ConfigVersion: shard.ConfigVersion, RestartsRestore: true}))
 		}
 	}
 	for _, id := range listSortedKeys(l.promoter.promotions) {
@@ -97,11 +97,7 @@ func (l *Leader) collectShardChanges() (changes []*protocol.Change) {
 		}
 	}
 	for _, id := range listSortedKeys(l.shardChanges) {
-		switch change, shard := l.shardChanges[id], l.state.GetShard(id); {
-		case isChanging(id) || shard.GetConfigVersion() != change.ConfigVersion:
-		case l.isRestoreBlockedByRebuild(shard, change):
-			addChange(id, buildRestoreRestart(shard))
-		default:
+		if change := l.shardChanges[id]; !isChanging(id) && l.state.GetShard(id).GetConfigVersion() == change.ConfigVersion {
 			addChange(id, &protocol.Change{Operation: &protocol.Change_ChangeShard{ChangeShard: change}})
 		}
 	}

@@ -1,8 +1,6 @@
 package failover
 
 import (
-	"slices"
-
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
@@ -25,16 +23,4 @@ func (p *promoter) needsRestoreRestart(shard *protocol.Shard) bool {
 		}
 	}
 	return witnessCount < min(2, len(shard.InSync)) // See cluster.State.CheckPromotion.
-}
-
-// isRestoreBlockedByRebuild reports whether a restoring shard needs a replacement for a failed member, and its primary
-// cannot bring that copy up to date. The primary has then trimmed the entries that follow the snapshot, so each further
-// copy would load the snapshot in vain.
-func (v *clusterView) isRestoreBlockedByRebuild(shard *protocol.Shard, change *protocol.ShardChange) bool {
-	return shard.IsRestoring && v.state.HasVersion(cluster.VersionRestoreRestart) && slices.ContainsFunc(shard.InSync, (*protocol.Copy).GetIsFailed) &&
-		slices.ContainsFunc(change.Rebuilds, func(id protocol.CopyID) bool { return shard.FindMember(id) == nil })
-}
-
-func buildRestoreRestart(shard *protocol.Shard) *protocol.Change {
-	return buildPlacementChange(&protocol.Placement{ShardId: shard.Id, ConfigVersion: shard.ConfigVersion, RestartsRestore: true})
 }

@@ -85,6 +85,9 @@ func (c *shardCopy) mayHoldMissingData() bool {
 
 // applyConfiguration installs the shard's configuration, which is nil for a deleted shard.
 func (c *shardCopy) applyConfiguration(config *protocol.Shard) {
+	if c.config.GetIsRestoring() && !config.GetIsRestoring() {
+		c.markDirty() // It may have deferred entries.
+	}
 	c.config = config
 	c.isListed = config.FindCopy(c.id) != nil
 	c.adoptTerm(config.GetPrimaryTerm())

@@ -94,6 +94,9 @@ func (c *shardCopy) applyCommitted() {
 		return
 	}
 	entries := c.log.getRange(c.applied.SeqNo, through)
+	if c.defersApplying(entries) {
+		return
+	}
 	if entries[len(entries)-1].ContinuesGroup {
 		invariant.ReportViolation("copyID=%d applies through seq_no=%d, inside an atomic group", c.id, through)
 	}
