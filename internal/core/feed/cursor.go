@@ -9,6 +9,9 @@ func AdvanceCursor(cursor *protocol.ShardCursor, result *protocol.ReadResult) {
 	previous := *cursor
 	cursor.Cursor, cursor.WindowChangeCount = *result.Cursor, 0
 	cursor.Term, cursor.IgnoredSeqNo = previous.Term, 0
+	if result.Progress == nil && cursor.GetPosition() != previous.GetPosition() {
+		cursor.Term = 0 // A node that does not know of the finalization yet asks for no term, and the old one may be too low.
+	}
 	if previous.IgnoredSeqNo > cursor.AfterSeqNo {
 		cursor.IgnoredSeqNo = previous.IgnoredSeqNo
 	}
