@@ -29,6 +29,8 @@ type directoryStore struct {
 	isReadOnly            bool
 	// root is nil until the first access, and after an outage, which may have replaced the mount.
 	root atomic.Pointer[directoryRoot]
+	// hasLostRoot is set by an outage. The location may then be the empty directory under a missing mount.
+	hasLostRoot atomic.Bool
 }
 
 // directoryRoot accesses all files through an os.Root, which no path or symbolic link can leave.
@@ -75,6 +77,11 @@ func (s *directoryStore) openRoot() (*directoryRoot, error) {
 			return root, nil
 		}
 		err := s.useAllowedPath(func(parent *directoryRoot) error {
+			if s.hasLostRoot.Load() {
+				if _, err := parent.Stat(filepath.Join(s.location, recordDirectory)); err != nil {
+					return err
+				}
+			}
 			opened, err := parent.OpenRoot(s.location)
 			if err == nil && !s.root.CompareAndSwap(nil, &directoryRoot{Root: opened}) {
 				return opened.Close()
@@ -96,8 +103,11 @@ func (s *directoryStore) useRoot(use func(*directoryRoot) error) error {
 	if errors.Is(err, errObjectMissing) || !slices.ContainsFunc(outageErrors, func(outage error) bool { return errors.Is(err, outage) }) {
 		return err
 	}
-	if root != nil && s.root.CompareAndSwap(root, nil) {
-		_ = root.Close() // The caller reports the outage.
+	if root != nil {
+		s.hasLostRoot.Store(true)
+		if s.root.CompareAndSwap(root, nil) {
+			_ = root.Close() // The caller reports the outage.
+		}
 	}
 	// The result does not wrap err, because fs.ErrNotExist would mean a missing object.
 	return fmt.Errorf("%w: %s", ErrUnavailable, err.Error())
@@ -187,9 +197,8 @@ func (s *directoryStore) readObject(_ context.Context, name string, offset int64
 	})
 }
 
-func (s *directoryStore) listObjects(_ context.Context, name, prefix string) (objectList, error) {
-	objects := objectList{}
-	return objects, s.useRoot(func(root *directoryRoot) error {
+func (s *directoryStore) listObjects(_ context.Context, name, prefix string, visit func(string, objectInfo)) error {
+	return s.useRoot(func(root *directoryRoot) error {
 		directory, err := root.Open(name)
 		if errors.Is(err, fs.ErrNotExist) {
 			return s.checkRemoval(root)
@@ -202,7 +211,7 @@ func (s *directoryStore) listObjects(_ context.Context, name, prefix string) (ob
 			if strings.HasPrefix(entryName, prefix) {
 				info, statError := root.Lstat(path.Join(name, entryName))
 				if err = errors.Join(err, ignoreError(statError, fs.ErrNotExist)); statError == nil {
-					objects[entryName] = objectInfo{size: info.Size()}
+					visit(entryName, objectInfo{size: info.Size()})
 				}
 			}
 		}

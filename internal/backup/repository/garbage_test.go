@@ -29,11 +29,11 @@ type limitedStore struct {
 	cancel         context.CancelFunc
 }
 
-func (s *limitedStore) listObjects(ctx context.Context, directory, prefix string) (objectList, error) {
+func (s *limitedStore) listObjects(ctx context.Context, directory, prefix string, visit func(string, objectInfo)) error {
 	if strings.HasPrefix(directory, dataDirectory+"/") && s.remainingCount.Add(-1) < 0 {
 		s.cancel()
 	}
-	return s.store.listObjects(ctx, directory, prefix)
+	return s.store.listObjects(ctx, directory, prefix, visit)
 }
 
 func TestInterruptedCleanupsContinueEachOther(t *testing.T) {

@@ -84,9 +84,9 @@ func (s *interruptedStore) readObject(ctx context.Context, name string, offset i
 	return s.store.readObject(ctx, name, offset, output)
 }
 
-func (s *interruptedStore) listObjects(ctx context.Context, directory, prefix string) (objectList, error) {
+func (s *interruptedStore) listObjects(ctx context.Context, directory, prefix string, visit func(string, objectInfo)) error {
 	s.countAccess()
-	return s.store.listObjects(ctx, directory, prefix)
+	return s.store.listObjects(ctx, directory, prefix, visit)
 }
 
 func (s *interruptedStore) deleteObjects(ctx context.Context, directory string, names []string) error {

@@ -80,8 +80,12 @@ func (r *Repository) CreateLocation(ctx context.Context) error {
 
 func (r *Repository) listDirectory(ctx context.Context, directory, prefix string) (objects objectList, err error) {
 	err = r.retryRequest(ctx, r.timeouts.metadataRetry, func() (err error) {
-		objects, err = callStore(ctx, r.timeouts.stall, func(ctx context.Context, _ *time.Timer) (objectList, error) {
-			return r.store.listObjects(ctx, directory, prefix)
+		objects, err = callStore(ctx, r.timeouts.stall, func(ctx context.Context, stallTimer *time.Timer) (objectList, error) {
+			listed := objectList{}
+			return listed, r.store.listObjects(ctx, directory, prefix, func(name string, object objectInfo) {
+				listed[name] = object
+				stallTimer.Reset(r.timeouts.stall)
+			})
 		})
 		return err
 	})

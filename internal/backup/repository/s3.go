@@ -103,16 +103,15 @@ func (s *bucketStore) readObject(ctx context.Context, name string, offset int64,
 	return classifyS3Error(err)
 }
 
-func (s *bucketStore) listObjects(ctx context.Context, directory, prefix string) (objectList, error) {
-	objects := objectList{}
+func (s *bucketStore) listObjects(ctx context.Context, directory, prefix string, visit func(string, objectInfo)) error {
 	prefix = strings.TrimPrefix(path.Join(s.basePath, directory)+"/", "./") + prefix
 	for object := range s.client.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: prefix}) {
 		if object.Err != nil {
-			return nil, classifyS3Error(object.Err)
+			return classifyS3Error(object.Err)
 		}
-		objects[path.Base(object.Key)] = objectInfo{size: object.Size, isArchived: slices.Contains(archiveClasses, object.StorageClass)}
+		visit(path.Base(object.Key), objectInfo{size: object.Size, isArchived: slices.Contains(archiveClasses, object.StorageClass)})
 	}
-	return objects, ctx.Err() // The iterator ends early without an error when ctx does.
+	return ctx.Err() // The iterator ends early without an error when ctx does.
 }
 
 func (s *bucketStore) deleteObjects(ctx context.Context, directory string, names []string) (err error) {

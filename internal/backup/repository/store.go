@@ -45,8 +45,8 @@ type store interface {
 	createObject(ctx context.Context, name string, content objectContent) error
 	// readObject copies the bytes from offset on. Its error is errObjectMissing for a missing object.
 	readObject(ctx context.Context, name string, offset int64, output io.Writer) error
-	// listObjects returns the durable objects and subdirectories in directory.
-	listObjects(ctx context.Context, directory, prefix string) (objectList, error)
+	// listObjects passes the base name of each object and subdirectory in directory to visit. They are durable once it returns.
+	listObjects(ctx context.Context, directory, prefix string, visit func(string, objectInfo)) error
 	// deleteObjects durably removes the objects with these base names, if they exist.
 	deleteObjects(ctx context.Context, directory string, names []string) error
 	Close() error

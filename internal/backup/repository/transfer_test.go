@@ -222,3 +222,15 @@ func TestMissingLocationIsAnOutageAndIsNotCreated(t *testing.T) {
 	testutil.RequireNoError(t, os.Rename(location+".away", location))
 	f.requireTables(id, "table")
 }
+
+func TestEmptyDirectoryInPlaceOfTheLocationGetsNoObject(t *testing.T) {
+	root := t.TempDir()
+	f, location := openFixture(t, &Config{Paths: []string{root}}, "fs", map[string]string{"location": "nightly"}), filepath.Join(root, "nightly")
+	f.timeouts.metadataRetry /= 100
+	id, _ := f.takeSnapshot("first", "table")
+	testutil.RequireNoError(t, errors.Join(os.RemoveAll(location), os.Mkdir(location, 0o700)))
+	err := f.FailSnapshot(t.Context(), id, "late")
+	if entries, _ := os.ReadDir(location); !errors.Is(err, ErrUnavailable) || len(entries) > 0 {
+		t.Errorf("err=%v, and the directory has %v; expected ErrUnavailable and nothing", err, entries)
+	}
+}

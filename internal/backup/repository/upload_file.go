@@ -16,7 +16,7 @@ import (
 // its header, and for the body. If writeFile fails, the last part is not stored.
 func (t *Transfer) uploadFile(ctx context.Context, file File, writeFile func(io.Writer) error) (File, error) {
 	checksumSource, bodySource := startSource(writeFile), startSource(writeFile)
-	defer func() { checksumSource.stopSource(); bodySource.stopSource() }()
+	defer func() { _, _ = checksumSource.stopSource(), bodySource.stopSource() }() // Their reads have returned any error.
 	for {
 		name := t.getPartPath(file, file.Size)
 		checksum, crc := newChecksum(name), crc32.New(crcTable)
@@ -31,7 +31,7 @@ func (t *Transfer) uploadFile(ctx context.Context, file File, writeFile func(io.
 		err = t.Repository.retryRequest(ctx, t.Repository.timeouts.partRetry, func() error {
 			// The store may still be reading the source of a failed request, or of one whose object existed.
 			if !isUnread {
-				bodySource.stopSource()
+				_ = bodySource.stopSource()
 				bodySource = startSource(writeFile)
 				if _, sourceError = copyInSteps(io.Discard, io.LimitReader(bodySource, file.Size)); sourceError != nil {
 					return nil
