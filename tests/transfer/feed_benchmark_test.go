@@ -19,7 +19,6 @@ import (
 	"github.com/tidwall/gjson"
 
 	"syncset/internal/timeutil"
-	"syncset/internal/tools/client"
 	"syncset/internal/tools/devcluster"
 	"syncset/tests/testcluster"
 )
@@ -28,8 +27,6 @@ import (
 var (
 	phaseDuration      = flag.Duration("phase-duration", 8*time.Second, "measured time of each phase in BenchmarkFollowing and BenchmarkConsumerCost")
 	followedShardCount = flag.Int("followed-shards", 60, "number of shards in BenchmarkFollowing")
-	scanRate           = flag.Int("scan-rate", 200, "scans per second in BenchmarkConsumerCost")
-	usesGateway        = flag.Bool("gateway", true, "send the requests of BenchmarkConsumerCost through gateways")
 	consumerNames      = flag.String("consumers", "none,command,http,none", "consumers of BenchmarkFollowing, in order")
 	largeDocumentCount = flag.Int("large-shard-documents", 3_000_000, "size of the large shard in BenchmarkPages")
 )
@@ -129,70 +126,6 @@ func BenchmarkFollowing(b *testing.B) {
 		startSeconds := getNodeCPUSeconds(cluster)
 		timeutil.SleepFor(ctx, *phaseDuration)
 		fmt.Printf("%-8s %.3f cores per node, %s\n", name, (getNodeCPUSeconds(cluster)-startSeconds)/phaseDuration.Seconds()/3, recorder.takeSummary())
-		endPhase()
-		consumers.Wait()
-	}
-}
-
-// followRange is the request loop of the documented consumer. It ends with ctx.
-func followRange(ctx context.Context, rangeClient *client.Client, shards string, cursor *string, recorder *lagRecorder) {
-	for ctx.Err() == nil {
-		page, err := rangeClient.Send(ctx, http.MethodPost, "/_syncset/changes/scans?wait=30s&shard="+shards, fmt.Appendf(nil, `{"cursor":%q}`, *cursor))
-		if err == nil && page.StatusCode == http.StatusOK {
-			for _, change := range gjson.GetBytes(page.Body, "changes").ForEach {
-				recorder.observeChange(change.Raw)
-			}
-			*cursor = gjson.GetBytes(page.Body, "cursor").Str
-		}
-	}
-}
-
-// BenchmarkConsumerCost alternates phases without and with twelve consumers of 3,000 shards, under single writes.
-// The writers and the consumers have a gateway each. The lag is that of every tenth write.
-func BenchmarkConsumerCost(b *testing.B) {
-	const shardCount, consumerCount, probeInterval = 3000, 12, 10
-	cluster := testcluster.Start(b, devcluster.Options{ControllerCount: 1, GatewayCount: 2})
-	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/scans?timeout=2m", fmt.Sprintf(`{"settings":{"number_of_shards":%d}}`, shardCount))
-	cluster.RequireGreen()
-	writer, reader := cluster.RequireClient(), cluster.RequireClient()
-	if *usesGateway {
-		writer, reader = cluster.RequireClient(cluster.GetGateways()[0]), cluster.RequireClient(cluster.GetGateways()[1])
-	}
-	var background sync.WaitGroup
-	defer background.Wait()
-	ctx, cancel := context.WithCancel(b.Context())
-	defer cancel()
-	var writeCount atomic.Int64
-	background.Go(func() {
-		for number, sendTime := 0, time.Now(); *scanRate > 0 && timeutil.SleepFor(ctx, time.Until(sendTime)); number++ {
-			path := fmt.Sprintf("/scans/_create/%s-%d?routing=P%d", map[bool]string{true: "probe", false: "scan"}[number%probeInterval == 0], number, number)
-			body := fmt.Appendf(nil, `{"time":%d,"note":"%0270d"}`, sendTime.UnixNano(), number)
-			background.Go(func() {
-				if response, err := writer.Send(ctx, http.MethodPut, path, body); err == nil && response.StatusCode == http.StatusCreated {
-					writeCount.Add(1)
-				}
-			})
-			sendTime = sendTime.Add(time.Second / time.Duration(*scanRate))
-		}
-	})
-	timeutil.SleepFor(ctx, 5*time.Second)
-	recorder, cursors := &lagRecorder{}, make([]string, consumerCount)
-	for phaseIndex := range 7 {
-		phase, endPhase := context.WithCancel(ctx)
-		var consumers sync.WaitGroup
-		activeCount := phaseIndex % 2 * consumerCount
-		for i := range activeCount {
-			shards := fmt.Sprint(i*shardCount/consumerCount, "-", (i+1)*shardCount/consumerCount-1)
-			consumers.Go(func() {
-				followRange(phase, reader.SelectEndpoint(i%len(reader.GetEndpoints())), shards, &cursors[i], recorder)
-			})
-		}
-		timeutil.SleepFor(ctx, 4*time.Second) // The consumers catch up.
-		recorder.takeSummary()
-		startSeconds, startCount := getNodeCPUSeconds(cluster), writeCount.Load()
-		timeutil.SleepFor(ctx, *phaseDuration)
-		fmt.Printf("%2d consumers: %.3f cores on all nodes, %.0f writes/s, %s\n", activeCount, (getNodeCPUSeconds(cluster)-startSeconds)/phaseDuration.Seconds(),
-			float64(writeCount.Load()-startCount)/phaseDuration.Seconds(), recorder.takeSummary())
 		endPhase()
 		consumers.Wait()
 	}

@@ -36,6 +36,8 @@ const (
 	tokenChecksumSize   = 4
 	minPlainShardSize   = 6
 	minCompactShardSize = 2
+	// maxTokenShardCount exceeds the shards of any index. It bounds the memory of a decoded token.
+	maxTokenShardCount = 1 << 15
 )
 
 // The low bits of a shard's second number in a compact token. The other bits hold the difference of the terms.
@@ -93,11 +95,11 @@ func DecodeCursorToken(encoded []byte) (CursorToken, error) {
 	switch encoded[0] {
 	case plainTokenVersion:
 		token.Scroll = input.readBytes()
-		token.Shards = readSlice(&input, minPlainShardSize, func(d *decoder) ShardCursor { return ShardCursor{Number: d.readUvarint(), Cursor: *d.readCursor()} })
+		token.Shards = input.readShardCursors(minPlainShardSize, func(d *decoder) ShardCursor { return ShardCursor{Number: d.readUvarint(), Cursor: *d.readCursor()} })
 	case compactTokenVersion:
 		token.OriginID, token.MissedTombstoneSeqNo = input.readUvarint(), input.readUvarint()
 		previous := ShardCursor{Number: input.readUvarint() - 1}
-		token.Shards = readSlice(&input, minCompactShardSize, func(d *decoder) ShardCursor {
+		token.Shards = input.readShardCursors(minCompactShardSize, func(d *decoder) ShardCursor {
 			previous = d.readCompactShard(&previous)
 			return previous
 		})
@@ -105,6 +107,13 @@ func DecodeCursorToken(encoded []byte) (CursorToken, error) {
 		input.markFailed()
 	}
 	return token, input.getError()
+}
+
+func (d *decoder) readShardCursors(minSize int, readShard func(*decoder) ShardCursor) []ShardCursor {
+	if shardCount, _ := binary.Uvarint(d.remaining); shardCount > maxTokenShardCount {
+		d.markFailed()
+	}
+	return readSlice(d, minSize, readShard)
 }
 
 func (d *decoder) readCompactShard(previous *ShardCursor) ShardCursor {

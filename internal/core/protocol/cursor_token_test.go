@@ -17,6 +17,15 @@ func TestCompactTokenRoundTrip(t *testing.T) {
 	}
 }
 
+func TestTokenWithTooManyShardsIsMalformed(t *testing.T) {
+	token := CursorToken{Shards: make([]ShardCursor, maxTokenShardCount+1)}
+	for _, encoded := range [][]byte{token.EncodePlain(), token.EncodeCompact()} {
+		if decoded, err := DecodeCursorToken(encoded); err == nil || len(decoded.Shards) > 0 {
+			t.Errorf("the token has %d shards and the error %v, expected ErrMalformed", len(decoded.Shards), err)
+		}
+	}
+}
+
 // The limit is that of a request line in a default nginx, after base64.
 func TestCompactTokenOf256FullShardsFitsInAURL(t *testing.T) {
 	const maxSize = 7800 * 3 / 4
