@@ -4,6 +4,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
+
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
@@ -47,6 +49,11 @@ type indexSummary struct {
 	Name string `json:"name"`
 	// ShardHealth has one letter per shard: g, y or r.
 	ShardHealth string `json:"shard_health"`
+	// Retention is index.retention, or empty if documents never expire.
+	Retention string `json:"retention,omitempty"`
+	// BackupAge is that of the newest complete snapshot, such as "3 hours ago". It is "none" without one, and
+	// "unknown" until the upgrade is finalized.
+	BackupAge string `json:"backup_age"`
 }
 
 func collectSummary(clusterCatalog *catalog.Catalog) summary {
@@ -91,7 +98,20 @@ func summarizeIndices(state *cluster.Observation) (summaries []indexSummary) {
 		for _, shard := range catalog.IterateShards(state.State, index) {
 			letters.WriteByte(state.GetShardHealth(shard).String()[0])
 		}
-		summaries = append(summaries, indexSummary{name, letters.String()})
+		summaries = append(summaries, indexSummary{name, letters.String(), index.Settings.OtherSettings[catalog.SettingRetention], formatBackupAge(state.State, index)})
 	}
 	return summaries
+}
+
+func formatBackupAge(state *cluster.State, index *protocol.Index) string {
+	switch milliseconds := state.GetBackupTime(index); {
+	case !state.HasVersion(cluster.VersionOrderedSnapshots):
+		return "unknown"
+	case milliseconds == 0:
+		return "none"
+	case time.Since(time.UnixMilli(milliseconds)) < time.Minute:
+		return "under a minute ago" // A count of seconds would redraw the list at each poll.
+	default:
+		return humanize.Time(time.UnixMilli(milliseconds))
+	}
 }

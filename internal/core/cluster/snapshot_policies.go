@@ -53,7 +53,7 @@ func (e *editor) putPolicy(r *protocol.Repository, request *protocol.SnapshotPol
 		e.repositories.putRecord(owner.Name, owner)
 	}
 	policy := proto.CloneOf(request)
-	policy.Revision, policy.SeqNo = e.Version+1, e.Version+1
+	policy.Revision = e.Version + 1
 	policy.LastRun, policy.FailureCount = previous.GetLastRun(), previous.GetFailureCount()
 	r.Policies = append(r.Policies, policy)
 	e.SnapshotDeletionCount++

@@ -86,7 +86,8 @@ func (r *request) putPolicy() error {
 	if err != nil {
 		return err
 	}
-	err = r.catalog.CommitConditionalChange(r.GetDeadline(), func(state *cluster.State) (*protocol.AdminRequest, error) {
+	var request *protocol.AdminRequest
+	err = r.catalog.CommitConditionalChange(r.GetDeadline(), func(state *cluster.State) (_ *protocol.AdminRequest, err error) {
 		switch _, previous := state.FindSnapshotPolicy(name); {
 		case previous == nil && !isCreation:
 			return nil, newPolicyMissingError(name)
@@ -96,26 +97,29 @@ func (r *request) putPolicy() error {
 			return nil, rest.NewError(http.StatusConflict, "version_conflict_engine_exception",
 				"policy [%s] has _seq_no=%d and _primary_term=%d", name, previous.GetSeqNo(), policyPrimaryTerm)
 		default:
-			return buildPolicyChange(r.repository, name, definition, isEnabled, previous)
+			request, err = buildPolicyChange(state, r.repository, name, definition, isEnabled)
+			return request, err
 		}
 	})
 	if err != nil {
 		return err
 	}
 	if isCreation {
-		r.HTTP.SetStatusCode(http.StatusCreated)
+		r.Status = http.StatusCreated
 	}
-	return r.getPolicy()
+	response, err := formatPolicy(request.GetChangeSnapshots().GetPutPolicy())
+	return cmp.Or(err, r.WriteJSON(response))
 }
 
-func buildPolicyChange(record *protocol.Repository, name string, definition *schedule.Definition, isEnabled bool, previous *protocol.SnapshotPolicy) (*protocol.AdminRequest, error) {
+func buildPolicyChange(state *cluster.State, record *protocol.Repository, name string, definition *schedule.Definition, isEnabled bool) (*protocol.AdminRequest, error) {
+	_, previous := state.FindSnapshotPolicy(name)
 	now := time.Now()
 	nextTime, err := definition.ComputeNextTime(now)
 	if err != nil {
 		return nil, rest.NewArgumentError("%v", err)
 	}
 	policy := &protocol.SnapshotPolicy{
-		Name: name, IsEnabled: isEnabled, UpdateTimeMs: now.UnixMilli(),
+		Name: name, IsEnabled: isEnabled, SeqNo: state.Version, UpdateTimeMs: now.UnixMilli(),
 		NextTimeMs: nextTime.UnixMilli(), DueTimeMs: nextTime.UnixMilli(), TimeLimitMs: definition.TimeLimit.Milliseconds(),
 	}
 	// A run that is due stays due, so that repeated edits neither postpone it nor hide that it is overdue.
@@ -133,30 +137,30 @@ func newPolicyMissingError(name string) error {
 }
 
 // changePolicy commits the request that buildRequest derives from the policy in the path.
-func (r *request) changePolicy(buildRequest func(*protocol.Repository, *protocol.SnapshotPolicy) (*protocol.AdminRequest, error)) error {
+func (r *request) changePolicy(buildRequest func(*cluster.State, *protocol.Repository, *protocol.SnapshotPolicy) (*protocol.AdminRequest, error)) error {
 	return r.catalog.CommitConditionalChange(r.GetDeadline(), func(state *cluster.State) (*protocol.AdminRequest, error) {
 		record, policy := state.FindSnapshotPolicy(r.GetVariable("policy"))
 		if policy == nil {
 			return nil, newPolicyMissingError(r.GetVariable("policy"))
 		}
-		return buildRequest(record, policy)
+		return buildRequest(state, record, policy)
 	})
 }
 
 // setPolicyEnabled does not stop a running snapshot.
 func (r *request) setPolicyEnabled(isEnabled bool) error {
-	return cmp.Or(r.changePolicy(func(record *protocol.Repository, policy *protocol.SnapshotPolicy) (*protocol.AdminRequest, error) {
+	return cmp.Or(r.changePolicy(func(state *cluster.State, record *protocol.Repository, policy *protocol.SnapshotPolicy) (*protocol.AdminRequest, error) {
 		definition, err := schedule.DecodeDefinition(policy)
 		if err != nil {
 			return nil, err
 		}
-		return buildPolicyChange(record, policy.Name, definition, isEnabled, policy)
+		return buildPolicyChange(state, record, policy.Name, definition, isEnabled)
 	}), r.WriteAcknowledged())
 }
 
 // deletePolicy leaves the policy's snapshots.
 func (r *request) deletePolicy() error {
-	return cmp.Or(r.changePolicy(func(record *protocol.Repository, policy *protocol.SnapshotPolicy) (*protocol.AdminRequest, error) {
+	return cmp.Or(r.changePolicy(func(_ *cluster.State, record *protocol.Repository, policy *protocol.SnapshotPolicy) (*protocol.AdminRequest, error) {
 		return record.NewSnapshotChange(&protocol.SnapshotChange{Operation: &protocol.SnapshotChange_DeletePolicy{DeletePolicy: policy.Name}}), nil
 	}), r.WriteJSON(map[string]any{"_id": formatPolicyID(r.GetVariable("policy")), "result": "deleted"}))
 }

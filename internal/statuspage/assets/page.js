@@ -172,7 +172,7 @@ function renderRacks(nodes) {
 
 const getWorstHealth = (letters) => HEALTH_BY_LETTER[["r", "y"].find((letter) => letters.includes(letter)) ?? "g"];
 
-function createIndexRow({ name, shard_health: letters }) {
+function createIndexRow({ name, shard_health: letters, retention, backup_age: backupAge }) {
   const cells = createElement("div", letters.length > 200 ? "shards dense" : "shards");
   const groupSize = Math.ceil(letters.length / MAX_SHARD_CELL_COUNT);
   for (let first = 0; first < letters.length; first += groupSize) {
@@ -180,7 +180,8 @@ function createIndexRow({ name, shard_health: letters }) {
     const cell = cells.appendChild(createElement("i", health));
     cell.title = groupSize === 1 ? `shard ${first}: ${health}` : `${groupSize} shards from ${first}: ${health}`;
   }
-  return createElement("div", "row", createElement("div", "", name), cells);
+  const detail = createElement("div", "muted index-detail", retention ? `retention ${retention}` : "no expiry", `, last good backup: ${backupAge}`);
+  return createElement("div", "row", createElement("div", "", name), createElement("div", "index", cells, detail));
 }
 
 function renderShards({ indices = [], waits, unlisted_wait_count: unlistedCount }) {
