@@ -61,6 +61,7 @@ func (s session) createScanners(scannerCount int) {
 func TestRestoreAtSize(t *testing.T) {
 	t.Parallel()
 	options := devcluster.Options{NodeCount: *nodeCountFlag, ControllerCount: 1, NodeFlags: []string{"--repository-path", t.TempDir(), "--memory-budget=1GiB"}}
+	options.Client.Timeout = time.Hour
 	source := startSecureCluster(t, options)
 	s := newSession(t, source, source.GetNodes()[0])
 	measureStep := func(name string, run func()) {

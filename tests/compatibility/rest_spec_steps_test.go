@@ -35,7 +35,7 @@ var (
 // stepRunner executes the steps of one case.
 type stepRunner struct {
 	client   *apitest.Client
-	suite    fs.FS
+	suites   []fs.FS
 	response gjson.Result
 	stash    map[string]gjson.Result
 }
@@ -136,7 +136,10 @@ func findAPICall(step gjson.Result) (name string, arguments gjson.Result) {
 
 func (r *stepRunner) runRequest(step gjson.Result) error {
 	name, arguments := findAPICall(step)
-	description, err := fs.ReadFile(r.suite, "api/"+name+".json")
+	description, err := []byte(nil), fs.ErrNotExist
+	for i := 0; i < len(r.suites) && err != nil; i++ {
+		description, err = fs.ReadFile(r.suites[i], "api/"+name+".json")
+	}
 	if err != nil {
 		return err
 	}

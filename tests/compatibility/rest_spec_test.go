@@ -37,11 +37,34 @@ type specCase struct {
 // TestRESTSpec runs every case under $SYNCSET_REST_SPEC_DIR/test. A case that fails is skipped only
 // if it uses one of the excludedFeatures.
 func TestRESTSpec(t *testing.T) {
-	directory := os.Getenv("SYNCSET_REST_SPEC_DIR")
+	suite := openSuite(t, "SYNCSET_REST_SPEC_DIR")
+	runSuite(t, []fs.FS{suite}, func(testCase *specCase, _ error) string { return testCase.findExcludedFeature() })
+}
+
+// TestSnapshotRESTSpec runs the cases under $SYNCSET_SNAPSHOT_SPEC_DIR/test, which also use the other suite's APIs.
+// One cannot apply from its step indices.close on, because no index can be closed and a restore always creates one.
+func TestSnapshotRESTSpec(t *testing.T) {
+	suites := []fs.FS{openSuite(t, "SYNCSET_SNAPSHOT_SPEC_DIR"), openSuite(t, "SYNCSET_REST_SPEC_DIR")}
+	runSuite(t, suites, func(testCase *specCase, err error) string {
+		if strings.HasPrefix(testCase.name, "snapshot.restore/") && strings.HasPrefix(err.Error(), `step {"do":{"indices.close"`) {
+			return "unsupported feature: a restore over a closed index"
+		}
+		return ""
+	})
+}
+
+func openSuite(t *testing.T, variableName string) fs.FS {
+	directory := os.Getenv(variableName)
 	if directory == "" {
-		t.Skip("SYNCSET_REST_SPEC_DIR is not set")
+		t.Skip(variableName + " is not set")
 	}
-	suite := os.DirFS(directory)
+	return os.DirFS(directory)
+}
+
+// runSuite runs the cases of the first of suites. A case that fails is skipped if findExclusion returns a reason.
+func runSuite(t *testing.T, suites []fs.FS, findExclusion func(*specCase, error) string) {
+	t.Setenv("SYNCSET_REPOSITORY_PATH", t.TempDir())
+	suite := suites[0]
 	var cases []specCase
 	err := fs.WalkDir(suite, "test", func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() && (strings.HasSuffix(path, ".yml") || strings.HasSuffix(path, ".yaml")) {
@@ -50,12 +73,12 @@ func TestRESTSpec(t *testing.T) {
 		return err
 	})
 	if err != nil || len(cases) == 0 {
-		t.Fatalf("found %d cases in %s: %v", len(cases), directory, err)
+		t.Fatalf("found %d cases in %s: %v", len(cases), suite, err)
 	}
 	baseURL, passedCount, skippedCount := startCluster(t).URL, 0, 0
 	for _, testCase := range cases {
 		t.Run(testCase.name, func(t *testing.T) {
-			runner := &stepRunner{client: apitest.NewClient(t, baseURL), suite: suite, stash: map[string]gjson.Result{}}
+			runner := &stepRunner{client: apitest.NewClient(t, baseURL), suites: suites, stash: map[string]gjson.Result{}}
 			defer resetCluster(runner.client)
 			skipReason, err := testCase.findDeclaredSkip(), error(nil)
 			if skipReason == "" {
@@ -63,7 +86,7 @@ func TestRESTSpec(t *testing.T) {
 					passedCount++
 					return
 				}
-				if skipReason = testCase.findExcludedFeature(); skipReason == "" {
+				if skipReason = findExclusion(&testCase, err); skipReason == "" {
 					t.Fatal(err)
 				}
 			}
@@ -76,6 +99,12 @@ func TestRESTSpec(t *testing.T) {
 
 func resetCluster(client *apitest.Client) {
 	client.RequireStatus(200, "PUT /_cluster/settings", `{"persistent":{"action.destructive_requires_name":false}}`)
+	for name, definition := range gjson.Parse(client.RequireStatus(200, "GET /_snapshot", "").Body).ForEach {
+		if !definition.Get("settings.readonly").Bool() {
+			client.RequireStatus(200, "DELETE /_snapshot/"+name.Str+"/_all", "")
+		}
+		client.RequireStatus(200, "DELETE /_snapshot/"+name.Str, "")
+	}
 	client.RequireStatus(200, "DELETE /_all", "")
 	client.RequireStatus(200, "DELETE /_index_template/*", "")
 	client.RequireStatus(200, "PUT /_cluster/settings", `{"persistent":{"action.auto_create_index":null}}`)

@@ -215,10 +215,16 @@ func (r *Repository) ListPendingShards(ctx context.Context, snapshot *service.Sn
 func (r *Repository) CompleteSnapshot(ctx context.Context, snapshot *service.Snapshot) error {
 	shards := ListShards(snapshot.Indices)
 	stats, terms := make([]service.SnapshotStats, len(shards)), make([]uint64, len(shards))
-	err := visitConcurrently(ctx, shards, func(ctx context.Context, i int, shard Shard) error {
+	manifestSizes, err := r.listObjects(ctx, path.Join(manifestDirectory, snapshot.ID), "")
+	if err != nil {
+		return err
+	}
+	err = visitConcurrently(ctx, shards, func(ctx context.Context, i int, shard Shard) error {
 		manifest, err := r.ReadManifest(ctx, snapshot.ID, shard)
 		if err == nil {
 			stats[i], terms[i] = manifest.computeStats(snapshot.ID), manifest.Contents.Summary.Applied.Term
+			stats[i].Total.AddFile(manifestSizes[shard.String()])
+			stats[i].Incremental.AddFile(manifestSizes[shard.String()])
 		}
 		return err
 	})

@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"syncset/internal/core/protocol"
 )
@@ -33,21 +34,30 @@ func (s *Store) getManifestPath(copyID protocol.CopyID) string {
 	return s.getPath(fmt.Sprint(copyFilePrefix, copyID, manifestSuffix))
 }
 
+// maxManifestWriterCount lets the fsyncs of that many manifests share a commit of the file system's journal.
+const maxManifestWriterCount = 16
+
 // writeManifests durably replaces the manifests of the given copies, each one atomically. If the error
 // is a full disk, none is replaced. It requires commitMutex.
 func (s *Store) writeManifests(versions map[protocol.CopyID]*version) error {
 	if len(versions) == 0 {
 		return nil
 	}
+	var writers errgroup.Group
+	writers.SetLimit(maxManifestWriterCount)
 	for copyID, next := range versions {
-		file, err := s.fileSystem.Create(s.getManifestPath(copyID)+temporarySuffix, vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		_, err = file.Write(next.buildManifest().Encode())
-		if err = errors.Join(err, file.SyncData(), file.Close()); err != nil {
-			return err
-		}
+		content := next.buildManifest().Encode()
+		writers.Go(func() error {
+			file, err := s.fileSystem.Create(s.getManifestPath(copyID)+temporarySuffix, vfs.WriteCategoryUnspecified)
+			if err != nil {
+				return err
+			}
+			_, err = file.Write(content)
+			return errors.Join(err, file.SyncData(), file.Close())
+		})
+	}
+	if err := writers.Wait(); err != nil {
+		return err
 	}
 	// The caller discards its tables after an error. So from the first rename on, only calls may fail whose
 	// failure stops all deletions, which opening the directory does not.

@@ -1,0 +1,90 @@
+package backup
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"syncset/internal/testutil"
+	"syncset/internal/tools/devcluster"
+	"syncset/tests/testcluster"
+)
+
+// slowRepository never finishes a snapshot of more than the initial burst.
+const slowRepository = `{"type": "fs", "settings": {"location": ".", "max_snapshot_bytes_per_sec": "1b"}}`
+
+func TestFailedSnapshotIsAProblem(t *testing.T) {
+	t.Parallel()
+	cluster, s, root := startWithRepository(t, devcluster.Options{NodeCount: 2, ControllerCount: 1})
+	node := cluster.GetNodes()[1]
+	cluster.RequireIndex("scans", 1, 1)
+	cluster.RequireIndex("depots", 1, 1)
+	s.writeDocuments("depots", "first", 400)
+	s.requireStatus(200, "PUT /_snapshot/backups", slowRepository)
+	s.requireStatus(200, "PUT /_snapshot/backups/monday", "")
+	s.requireStatus(200, "DELETE /depots", "")
+	s.waitForText("/_snapshot/backups/monday", `"state":"FAILED"`)
+	s.waitForText("/_syncset/status", "Snapshot monday in repository backups failed")
+	s.waitForMetric(node, `cluster_backup_failed{repository="backups"} 1`)
+	s.requireStatus(200, "PUT /_snapshot/backups", `{"type": "fs", "settings": {"location": "."}}`)
+	s.requireStatus(200, "GET /_syncset/status", "", "index [depots] was deleted")
+	s.requireStatus(200, "PUT /_snapshot/backups/tuesday?wait_for_completion=true", "")
+	s.requireStatus(200, "GET /_syncset/status", "", `"problems":[]`)
+	s.waitForMetric(node, "cluster_indices_without_backup 0")
+	s.requireStatus(200, "DELETE /_snapshot/backups/tuesday", "")
+	s.waitForMetric(node, "cluster_indices_without_backup 1")
+
+	// A snapshot that cannot even start is a problem too.
+	records := filepath.Join(root, "snapshots")
+	testutil.RequireNoError(t, os.Rename(records, records+"-moved"))
+	testutil.RequireNoError(t, os.WriteFile(records, nil, 0o600))
+	s.requireStatus(500, "PUT /_snapshot/backups/friday", "")
+	s.requireStatus(200, "GET /_syncset/status", "", "Snapshot friday in repository backups failed")
+}
+
+func TestSecondClusterSeesARunningSnapshot(t *testing.T) {
+	t.Parallel()
+	source, s, root := startWithRepository(t, devcluster.Options{NodeCount: 1, ControllerCount: 1})
+	source.RequireIndex("scans", 1, 0)
+	s.writeDocuments("scans", "first", 400)
+	s.requireStatus(200, "PUT /_snapshot/backups", slowRepository)
+	s.requireStatus(200, "PUT /_snapshot/backups/monday", "")
+	second := testcluster.Start(t, devcluster.Options{NodeCount: 1, ControllerCount: 1, NodeFlags: []string{"--repository-path", root}})
+	reader := newSession(t, second, second.GetNodes()[0])
+	reader.requireStatus(200, "PUT /_snapshot/backups", `{"type": "fs", "settings": {"location": ".", "readonly": true}}`)
+	for _, path := range []string{"_all", "_current", "monday/_status"} {
+		reader.requireStatus(200, "GET /_snapshot/backups/"+path, "", `"state":"IN_PROGRESS"`)
+	}
+	s.requireStatus(200, "PUT /_snapshot/alias", slowRepository)
+	s.requireStatus(200, "GET /_cat/snapshots/alias", "", "IN_PROGRESS")
+	s.requireStatus(200, "DELETE /scans", "")
+	reader.waitForText("/_snapshot/backups/monday", "index [scans] was deleted")
+}
+
+func TestRestoreKeepsTheGuardsOfAnIndex(t *testing.T) {
+	t.Parallel()
+	cluster, s, _ := startWithRepository(t, devcluster.Options{NodeCount: 1, ControllerCount: 1})
+	s.requireStatus(200, "PUT /scans", `{"settings": {"number_of_replicas": 0, "deletion_protection": true, "version_time_unit": "1ms"}}`)
+	cluster.RequireGreen()
+	s.requireStatus(200, "PUT /_snapshot/backups/monday?wait_for_completion=true", "")
+	s.requireStatus(200, "POST /_snapshot/backups/monday/_restore?wait_for_completion=true", formatRename("scans", "restored"))
+	s.requireStatus(400, "DELETE /restored", "", "deletion_protection")
+	s.requireStatus(400, "PUT /restored/_doc/1?version_type=external&version=9000000000000", "{}", "version_time_unit")
+}
+
+// Until the upgrade is finalized, snapshots, deletions and restores use the commands of cluster version 2.
+func TestSnapshotsBeforeFinalization(t *testing.T) {
+	t.Parallel()
+	cluster, s, _ := startWithRepository(t, devcluster.Options{NodeCount: 2, ControllerCount: 1, InitFlags: []string{"--cluster-version=2"}})
+	cluster.RequireIndex("scans", 2, 1)
+	s.writeDocuments("scans", "first", 20)
+	s.requireStatus(200, "PUT /_snapshot/backups/monday?wait_for_completion=true", "")
+	s.requireStatus(200, "PUT /_snapshot/backups/tuesday?wait_for_completion=true", "")
+	s.requireStatus(200, "DELETE /_snapshot/backups/monday", "")
+	s.requireStatus(200, "POST /_snapshot/backups/_cleanup", "", `"deleted_blobs":0`)
+	s.requireStatus(200, "POST /_snapshot/backups/tuesday/_restore?wait_for_completion=true", formatRename("scans", "restored"))
+	s.requireDocuments("restored", s.readDocuments("scans"))
+	s.requireStatus(400, "POST "+policyPath, formatPolicy("1h", `{"max_count": 1}`), "finalize-upgrade")
+	s.requireStatus(200, "POST /_syncset/upgrade/finalize", "")
+	s.waitForMetric(cluster.GetNodes()[0], "cluster_indices_without_backup 1") // The snapshot has scans, and lacks restored.
+}
