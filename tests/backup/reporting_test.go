@@ -85,6 +85,6 @@ func TestSnapshotsBeforeFinalization(t *testing.T) {
 	s.requireStatus(200, "POST /_snapshot/backups/tuesday/_restore?wait_for_completion=true", formatRename("scans", "restored"))
 	s.requireDocuments("restored", s.readDocuments("scans"))
 	s.requireStatus(400, "POST "+policyPath, formatPolicy("1h", `{"max_count": 1}`), "finalize-upgrade")
-	s.requireStatus(200, "POST /_syncset/upgrade/finalize", "")
+	s.requireStatus(200, "POST /_syncset/finalize_upgrade", "")
 	s.waitForMetric(cluster.GetNodes()[0], "cluster_indices_without_backup 1") // The snapshot has scans, and lacks restored.
 }
