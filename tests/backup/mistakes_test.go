@@ -25,9 +25,10 @@ func TestRecoveryFromMistakes(t *testing.T) {
 		t.Fatalf("the procedure has %d scripts, expected 2", len(scripts))
 	}
 	cluster, s, _ := startWithRepository(t, devcluster.Options{NodeCount: 3, ControllerCount: 1})
+	const functions = `syncset() { "$EXECUTABLE" "$@"; }; request() { curl -f -H 'Content-Type: application/json' -X "$1" "$SYNCSET_URL$2" --data-binary "$3"; }; `
 	runScript := func(script string) {
 		t.Helper()
-		command := exec.CommandContext(t.Context(), "bash", "-eo", "pipefail", "-c", `syncset() { "$EXECUTABLE" "$@"; }; `+script)
+		command := exec.CommandContext(t.Context(), "bash", "-eo", "pipefail", "-c", functions+script)
 		command.Dir, command.Env = t.TempDir(), append(os.Environ(), "SYNCSET_URL="+cluster.GetNodes()[0].URL, "EXECUTABLE="+testcluster.GetExecutable(t))
 		if output, err := command.CombinedOutput(); err != nil {
 			t.Fatalf("%s: %v: %s", script, err, output)
