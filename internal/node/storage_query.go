@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 
 	"syncset/internal/core/dataplane"
 	"syncset/internal/core/replication"
@@ -15,7 +16,7 @@ func (s *storage) answerStorageQuery(ctx context.Context, query nodeQuery) (answ
 	case query.Repository != nil:
 		answer.Repository = s.backup.HandleRequest(ctx, query.Repository)
 	case query.ErasesLog:
-		err = s.log.EraseHistory(ctx)
+		err = errors.Join(s.log.EraseHistory(ctx), s.engine.WaitForDroppedCopies(ctx))
 	case query.IsForceMerge:
 		err = s.engine.WaitForForceMerge(ctx, query.Copy, query.SeqNo)
 	default:

@@ -29,8 +29,12 @@ func TestRestoredShardContinuesTermsAndEndsOnlyAtItsConfigVersion(t *testing.T) 
 	if !reportCompletion(shard.ConfigVersion - 1).IsRestoring {
 		t.Error("a report from an earlier configuration has ended the restore")
 	}
+	restoring := state
 	if reportCompletion(shard.ConfigVersion).IsRestoring || state.Indices["scans"].Restore != nil {
 		t.Error("the report of the last shard has not ended the restore")
+	}
+	if node := shard.GetPrimary().NodeId; !state.NeedsSaving(restoring, node) || restoring.NeedsSaving(restoring, node) {
+		t.Error("a member must save the end of the restore, and nothing before it")
 	}
 	if term := cluster.ResetIdentifiers(state, 0).GetShard(1).PrimaryTerm; term <= lastTerm+1 {
 		t.Errorf("a recovery of the control plane has lowered primary_term to %d", term)
