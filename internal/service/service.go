@@ -72,7 +72,8 @@ type Backend interface {
 	GetChecksum(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64) (Checksum, error)
 	// WaitForForceMerge waits until a copy on any node has executed the OperationForceMerge at seqNo.
 	WaitForForceMerge(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64) error
-	// EraseLog waits until the log of any node has no entry that had been flushed before the call.
+	// EraseLog waits until the log of any node has no entry that had been flushed before the call, and its engine
+	// no file of a copy that had been dropped.
 	EraseLog(ctx context.Context, node protocol.NodeID) error
 }
 
