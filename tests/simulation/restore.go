@@ -21,6 +21,7 @@ const (
 
 // shardSnapshot is one shard in the repository: the log of another cluster, and the engine that has applied it.
 type shardSnapshot struct {
+	term     uint64
 	entries  []protocol.Entry
 	contents engineState
 }
@@ -46,37 +47,49 @@ func (w *world) wipeRestoringNodes(*node) {
 	}
 }
 
+// addEntry gives entry the next position in the current term.
+func (s *shardSnapshot) addEntry(entry protocol.Entry) {
+	entry.Position = protocol.Position{Term: s.term, SeqNo: uint64(len(s.entries)) + 1}
+	s.entries = append(s.entries, entry)
+	s.contents.applyEntry(&entry)
+}
+
+func (s *shardSnapshot) startTerm() {
+	s.term++
+	s.addEntry(protocol.Entry{Operation: protocol.OperationNoop})
+}
+
+func (s *shardSnapshot) addWrite(write protocol.Write) {
+	current := &s.contents.documents[getKeyIndex(write.Key)]
+	if _, entry, hasEntry := document.Evaluate(&write, current, nil); hasEntry {
+		if current.IsLive && current.SeqNo <= s.contents.summary.GetLastCloseSeqNo() {
+			entry.TargetSeqNo = current.SeqNo
+		}
+		s.addEntry(entry)
+	}
+}
+
+// closePartition gives the documents of the open partition this age in the snapshot.
+func (s *shardSnapshot) closePartition(age time.Duration) {
+	s.addEntry(protocol.Entry{Operation: protocol.OperationClosePartition})
+	s.addEntry(protocol.Entry{Operation: protocol.OperationStampPartitions, TargetSeqNo: s.contents.applied.SeqNo, Version: uint64(snapshotClock - age)})
+}
+
 // drawSnapshot returns a shard with documents, tombstones and partitions of several terms and ages.
 func (w *world) drawSnapshot() (snapshot shardSnapshot) {
-	term, age := uint64(1), w.drawDuration(2*time.Second)
-	addEntry := func(entry protocol.Entry) {
-		entry.Position = protocol.Position{Term: term, SeqNo: uint64(len(snapshot.entries)) + 1}
-		snapshot.entries = append(snapshot.entries, entry)
-		snapshot.contents.applyEntry(&entry)
-	}
-	addEntry(protocol.Entry{Operation: protocol.OperationNoop})
+	age := w.drawDuration(2 * time.Second)
+	snapshot.startTerm()
 	for range w.random.IntN(12) {
-		index, summary := w.random.IntN(keyCount), &snapshot.contents.summary
-		write := protocol.Write{Key: keys[index], Source: buildSource(w.allocateID())}
-		switch w.random.IntN(6) {
+		switch key := keys[w.random.IntN(keyCount)]; w.random.IntN(6) {
 		case 0:
-			term++
-			addEntry(protocol.Entry{Operation: protocol.OperationNoop})
-			continue
+			snapshot.startTerm()
 		case 1:
 			age = w.drawDuration(age)
-			addEntry(protocol.Entry{Operation: protocol.OperationClosePartition})
-			addEntry(protocol.Entry{Operation: protocol.OperationStampPartitions, TargetSeqNo: summary.Applied.SeqNo, Version: uint64(snapshotClock - age)})
-			continue
+			snapshot.closePartition(age)
 		case 2:
-			write.Action, write.Source = protocol.ActionDelete, nil
-		}
-		current := &snapshot.contents.documents[index]
-		if _, entry, hasEntry := document.Evaluate(&write, current, nil); hasEntry {
-			if current.IsLive && current.SeqNo <= summary.GetLastCloseSeqNo() {
-				entry.TargetSeqNo = current.SeqNo
-			}
-			addEntry(entry)
+			snapshot.addWrite(protocol.Write{Key: key, Action: protocol.ActionDelete})
+		default:
+			snapshot.addWrite(protocol.Write{Key: key, Source: buildSource(w.allocateID())})
 		}
 	}
 	return snapshot
@@ -92,7 +105,7 @@ func (w *world) buildRestore() *protocol.IndexRestore {
 		if number == len(w.snapshots) {
 			w.snapshots = append(w.snapshots, w.drawSnapshot())
 		}
-		restore.LastTerm = max(restore.LastTerm, w.snapshots[number].contents.applied.Term)
+		restore.LastTerm = max(restore.LastTerm, w.snapshots[number].term)
 	}
 	return restore
 }

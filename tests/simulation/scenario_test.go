@@ -87,7 +87,17 @@ func (s *scenario) createWorld() {
 	o.gatewayCount = s.getInteger("gateways", 0)
 	o.maxRestoreDuration, o.retention = s.getDuration("restore-duration", 0), s.getDuration("retention", 0)
 	s.world = newWorld(newScheduler(0, trace), o)
-	s.intercept = s.holdMessage
+	s.intercept, s.snapshots = s.holdMessage, []shardSnapshot{buildScenarioSnapshot()}
+}
+
+// buildScenarioSnapshot has k0 with an age of 2 s, k1 without an age, and a tombstone of k2.
+func buildScenarioSnapshot() (snapshot shardSnapshot) {
+	snapshot.startTerm()
+	snapshot.addWrite(protocol.Write{Key: keys[0], Source: buildSource(1)})
+	snapshot.closePartition(2 * time.Second)
+	snapshot.addWrite(protocol.Write{Key: keys[1], Source: buildSource(2)})
+	snapshot.addWrite(protocol.Write{Key: keys[2], Action: protocol.ActionDelete})
+	return snapshot
 }
 
 func (s *scenario) printLine(format string, arguments ...any) {

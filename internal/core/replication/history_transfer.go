@@ -3,6 +3,7 @@ package replication
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
@@ -54,7 +55,7 @@ func (c *shardCopy) exportHistory(throughSeqNo uint64) *protocol.RequestHistory 
 
 // importPrefix adds the history of the entries that precede the recorded ones. It ignores a duplicate, and an
 // answer to an earlier process.
-func (r *requestHistory) importPrefix(prefix *protocol.RequestHistory) {
+func (r *requestHistory) importPrefix(prefix *protocol.RequestHistory, now time.Duration) {
 	if prefix.ThroughSeqNo != r.missingSeqNo {
 		return
 	}
@@ -63,6 +64,7 @@ func (r *requestHistory) importPrefix(prefix *protocol.RequestHistory) {
 		return
 	}
 	r.completeSince, r.previous = prefix.CompleteSince, slices.Concat(prefix.Writes, r.previous)
+	r.currentStart = now // The imported writes may be recent, so they get a whole HistoryAge.
 	// An origin that only this copy lists may be among those that the primary has dropped.
 	for origin, request := range r.forgotten {
 		if origin <= prefix.Dropped.Origin {

@@ -82,7 +82,7 @@ func (c *shardCopy) acceptAppend(from protocol.NodeID, message *protocol.Append)
 	}
 
 	if message.History != nil {
-		c.history.importPrefix(message.History)
+		c.history.importPrefix(message.History, c.host.now)
 	}
 	r := &c.replica
 	r.primaryNode, r.round = from, max(r.round, message.Round)
