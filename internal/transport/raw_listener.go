@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net"
 	"syscall"
-	"time"
 )
 
 // NewRawListener makes the TCP connections of listener use the mesh's raw system calls. Each allows
@@ -27,7 +26,6 @@ func (l rawListener) Accept() (net.Conn, error) {
 	if connection.enableRawCalls() != nil {
 		return tcpConn, nil
 	}
-	connection.readDeadline.setTimer, connection.writeDeadline.setTimer = tcpConn.SetReadDeadline, tcpConn.SetWriteDeadline
 	connection.write.run = func(descriptor uintptr) bool {
 		connection.write.size, connection.write.err = writeDescriptor(descriptor, connection.write.buffer)
 		return !errors.Is(connection.write.err, syscall.EAGAIN)
@@ -38,36 +36,13 @@ func (l rawListener) Accept() (net.Conn, error) {
 // rawConnection is a socket whose Write blocks instead of queueing.
 type rawConnection struct {
 	socket
-	readDeadline, writeDeadline lazyDeadline
-}
-
-func (c *rawConnection) SetDeadline(deadline time.Time) error {
-	return errors.Join(c.SetReadDeadline(deadline), c.SetWriteDeadline(deadline))
-}
-
-func (c *rawConnection) SetReadDeadline(deadline time.Time) error {
-	return c.readDeadline.setDeadline(deadline)
-}
-
-func (c *rawConnection) SetWriteDeadline(deadline time.Time) error {
-	return c.writeDeadline.setDeadline(deadline)
-}
-
-func (c *rawConnection) Read(buffer []byte) (int, error) {
-	for {
-		if size, err := c.socket.Read(buffer); !c.readDeadline.rearmAfterTimeout(err) {
-			return size, err
-		}
-	}
 }
 
 func (c *rawConnection) Write(data []byte) (writtenSize int, err error) {
 	for writtenSize < len(data) && err == nil {
 		var size int
 		size, err = c.write.executeCall(c.rawConn.Write, data[writtenSize:])
-		if writtenSize += size; c.writeDeadline.rearmAfterTimeout(err) {
-			err = nil
-		}
+		writtenSize += size
 	}
 	return writtenSize, err
 }

@@ -2,8 +2,6 @@ package storage
 
 import (
 	"math"
-
-	"syncset/internal/core/protocol"
 )
 
 const (
@@ -21,12 +19,6 @@ func (s *Store) GetBacklog() float64 {
 // getSpeedup returns the factor for the pace of merges.
 func getSpeedup(excessDepth int64) float64 {
 	return math.Exp2(float64(min(excessDepth, maxExcessDepth)) / 2)
-}
-
-func (s *Store) reportReadError(copyID protocol.CopyID, err error) {
-	if err != nil {
-		s.options.OnReadError(copyID, err)
-	}
 }
 
 // GetBackgroundCount returns the number of running merges and range scans.

@@ -27,15 +27,6 @@ func (r Records) GetRecord(index int) (protocol.Key, []byte) {
 	return r.chunks.getRecord(r.addresses[index])
 }
 
-// SelectValues returns the records whose value satisfies isSelected. It invalidates r.
-func (r Records) SelectValues(isSelected func(value []byte) bool) Records {
-	r.addresses = slices.DeleteFunc(r.addresses, func(at address) bool {
-		_, value := r.chunks.getRecord(at)
-		return !isSelected(value)
-	})
-	return r
-}
-
 // SkipThrough returns those of the sorted records whose key exceeds after.
 func (r Records) SkipThrough(after protocol.Key) Records {
 	index, _ := slices.BinarySearchFunc(r.addresses, after+"\x00", func(at address, start protocol.Key) int { return cmp.Compare(r.getKey(at), start) })

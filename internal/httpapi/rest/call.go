@@ -1,7 +1,6 @@
 package rest
 
 import (
-	"context"
 	"encoding/json"
 	"log/slog"
 	"net/http"
@@ -181,11 +180,6 @@ func isServiceFailure(status int) bool {
 // GetDeadline returns the time at which the request's timeout parameter expires.
 func (c *Call) GetDeadline() time.Time {
 	return c.startTime.Add(c.GetTimeout())
-}
-
-// NewContext returns a context that ends at GetDeadline.
-func (c *Call) NewContext() (context.Context, context.CancelFunc) {
-	return context.WithDeadline(context.Background(), c.GetDeadline())
 }
 
 // GetElapsedMilliseconds returns the value of a response's took field.
