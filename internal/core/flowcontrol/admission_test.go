@@ -159,12 +159,23 @@ func TestUnavailableShardsDoNotExhaustAnActiveLimit(t *testing.T) {
 	}
 }
 
+// The limit stays off below 4,096 connections, and from there on only the hot shard may wait for it.
 func TestHotShardDoesNotDisplaceOthers(t *testing.T) {
-	m := newNodeModel(t, 3000, measuredRefusalCost)
-	m.runPhase(time.Second, capacityPerStep/2)
-	m.isHot = true
-	if requireNoRefusal(t, m.runPhase(5*time.Second, 2*capacityPerStep)); m.limiter.limit != 0 {
-		t.Fatalf("limit=%d, expected no request to wait for a limit", m.limiter.limit)
+	for _, connectionCount := range []int{3000, 4196, 5000, 10_000, 19_000} {
+		m := newNodeModel(t, connectionCount, measuredRefusalCost)
+		m.runPhase(time.Second, capacityPerStep/2)
+		m.isHot = true
+		onset := m.runPhase(2*time.Second, 2*capacityPerStep)
+		result := m.runPhase(3*time.Second, 2*capacityPerStep)
+		if result.otherRefusedCount+result.otherQueuedCount > 0 || result.otherCompletedCount == 0 {
+			t.Errorf("connectionCount=%d: %+v, expected refusals and queueing for shard 0 only", connectionCount, result)
+		}
+		if expectsLimit := connectionCount > 4096; (m.limiter.limit != 0) != expectsLimit {
+			t.Errorf("connectionCount=%d: limit=%d, expected an active limit: %t", connectionCount, m.limiter.limit, expectsLimit)
+		} else if !expectsLimit {
+			requireNoRefusal(t, onset)
+			requireNoRefusal(t, result)
+		}
 	}
 }
 
@@ -177,8 +188,8 @@ func TestOnlyHotShardIsRefusedUnderLimit(t *testing.T) {
 		m.isHot = true
 		m.runPhase(2*time.Second, 2*capacityPerStep)
 		m.stalledShardCount = stalledShardCount
-		if result := m.runPhase(3*time.Second, 2*capacityPerStep); result.refusedCount == 0 || result.otherRefusedCount > 0 || result.otherCompletedCount < 5600 {
-			t.Fatalf("stalledShardCount=%d: %+v, expected refusals for shard 0 only, and 5,600 completions for the others", stalledShardCount, result)
+		if result := m.runPhase(3*time.Second, 2*capacityPerStep); result.refusedCount == 0 || result.otherRefusedCount+result.otherQueuedCount > 0 || result.otherCompletedCount < 5600 {
+			t.Fatalf("stalledShardCount=%d: %+v, expected refusals and queueing for shard 0 only, and 5,600 completions for the others", stalledShardCount, result)
 		}
 		m.stalledShardCount = 0
 		m.runPhase(3*time.Second, 0)

@@ -37,6 +37,8 @@ type nodeModel struct {
 	unsentCount, idleConnectionCount, sentCount int
 	phaseStartTime                              time.Duration
 	result                                      phaseResult
+	// otherArrivals are the requests since the last batch, without those for shard 0.
+	otherArrivals []*modelRequest
 
 	networkDelay, refusalCost, timeout time.Duration
 	// Shards below stalledShardCount complete nothing.
@@ -49,8 +51,8 @@ type nodeModel struct {
 
 type phaseResult struct {
 	completedCount, refusedCount int
-	// These two leave out shard 0.
-	otherCompletedCount, otherRefusedCount int
+	// These three leave out shard 0. A request counts as queued if the first batch after its arrival did not start it.
+	otherCompletedCount, otherRefusedCount, otherQueuedCount int
 	// longestWait runs from arrival at the node to completion. longestNewWait covers only the requests
 	// that arrived in the phase.
 	longestWait, longestNewWait, longestRefusalWait time.Duration
@@ -98,7 +100,9 @@ func (m *nodeModel) runPhase(duration time.Duration, arrivalsPerStep int) phaseR
 		if m.now%tickInterval == 0 {
 			m.Tick()
 		}
-		m.StartBatch(0)
+		if m.StartBatch(0) {
+			m.countQueuedRequests()
+		}
 		m.cpuTime = min(m.cpuTime+step, step)
 		m.started = slices.DeleteFunc(m.started, m.serveRequest)
 	}
@@ -112,7 +116,19 @@ func (m *nodeModel) sendRequest() {
 		request.shard = 0
 	}
 	request.Owner, request.IsLive, request.Shard = request, !m.sendsLargeRequests, protocol.ShardID(request.shard)
+	if request.shard != 0 {
+		m.otherArrivals = append(m.otherArrivals, request)
+	}
 	m.Submit(&request.Ticket, m.timeout)
+}
+
+func (m *nodeModel) countQueuedRequests() {
+	for _, request := range m.otherArrivals {
+		if !request.isDecided {
+			m.result.otherQueuedCount++
+		}
+	}
+	m.otherArrivals = m.otherArrivals[:0]
 }
 
 func (m *nodeModel) serveRequest(request *modelRequest) (isComplete bool) {
