@@ -1,13 +1,10 @@
 package controller
 
 import (
-	"bytes"
 	"crypto/rand"
 	"encoding/base64"
 	"fmt"
-	"log/slog"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -44,22 +41,9 @@ func TestNodeLeavesSilentLeader(t *testing.T) {
 	}
 }
 
-// sessionCounter counts the sessions in a node's log that have not ended.
-type sessionCounter struct{ openCount atomic.Int64 }
-
-func (c *sessionCounter) Write(line []byte) (int, error) {
-	c.openCount.Add(int64(bytes.Count(line, []byte("connected to the control-plane leader")) - bytes.Count(line, []byte("control-plane session ended"))))
-	return len(line), nil
-}
-
-// A node that hears the new leader before the old one has ended its session takes the old one for silent,
-// and drops that connection. The order is a matter of scheduling, so each such session allows one reconnection.
 func TestLeaderChangesNeedNoNewConnection(t *testing.T) {
 	g := startGroup(t, 3)
-	options, sessions := g.buildNodeOptions(), &sessionCounter{}
-	options.Logger = slog.New(slog.NewMultiHandler(options.Logger.Handler(), slog.NewTextHandler(sessions, nil)))
-	node := startNode(t, options)
-	node.waitForRegistration()
+	node := g.startRegisteredNode()
 	g.waitForVoters()
 	// Four leaderships among three controllers include a second session on one connection.
 	for round := range 3 {
@@ -71,12 +55,10 @@ func TestLeaderChangesNeedNoNewConnection(t *testing.T) {
 		})
 		node.putSetting("round", fmt.Sprint(round))
 	}
-	var connectionCount int64
-	for _, p := range g.proxies {
-		connectionCount += p.nodeConnectionCount.Load()
-	}
-	if replacedCount := max(0, sessions.openCount.Load()-1); connectionCount > int64(len(g.proxies))+replacedCount {
-		t.Errorf("the node made %d connections, expected one per controller and one for each of %d replaced sessions", connectionCount, replacedCount)
+	for index, p := range g.proxies {
+		if count := p.nodeConnectionCount.Load(); count != 1 {
+			t.Errorf("the node connected to controller %d %d times, expected once", index, count)
+		}
 	}
 }
 

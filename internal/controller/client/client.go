@@ -221,6 +221,8 @@ func (c *Client) handleEvent(received event) error {
 		return c.handleSessionEvent(received)
 	case received.err != nil:
 		from.dropConnection(received.err)
+	case received.frame.IsSessionEnd:
+		c.handleReplacedSessionEnd(from)
 	}
 	return nil
 }
@@ -235,7 +237,7 @@ func (c *Client) switchSession(connection *connection, greeting *wire.LeaderGree
 		hello.StateVersion = hello.NewestVersion
 	}
 	c.closePreviousSession()
-	if c.current != nil {
+	if c.current != nil && c.current.greeting.Term == greeting.Term {
 		c.current.connection.detachConnection(errSilent)
 	}
 	c.previous, c.current = c.current, c.startSession(connection, greeting, hello)
@@ -249,10 +251,28 @@ func (c *Client) postponeSearch(delay time.Duration) {
 	c.searchTimer.Reset(delay)
 }
 
+// closePreviousSession keeps the connection of an earlier term's leader if that leader ends its session
+// within stalledTimeout. Its successor's greeting can arrive first.
 func (c *Client) closePreviousSession() {
-	if c.previous != nil {
-		c.previous.connection.dropConnection(errSilent)
-		c.previous = nil
+	if c.previous == nil {
+		return
+	}
+	c.previous.stopWriter()
+	if replaced := c.previous.connection; replaced.isAttached() {
+		replaced.sessionEndTimer = time.AfterFunc(stalledTimeout, replaced.closeConnection)
+	} else {
+		replaced.closeConnection()
+	}
+	c.previous = nil
+}
+
+// handleReplacedSessionEnd makes the connection of an earlier leader idle again.
+func (c *Client) handleReplacedSessionEnd(from *connection) {
+	if c.previous != nil && c.previous.connection == from {
+		c.closePreviousSession()
+	}
+	if from.sessionEndTimer != nil && from.sessionEndTimer.Stop() {
+		from.hasSession = false
 	}
 }
 
@@ -275,7 +295,7 @@ func (c *Client) handleSessionEvent(received event) error {
 	ended := c.current
 	ended.stopWriter()
 	c.current, ended.connection.hasSession = nil, false
-	if !errors.Is(err, errSessionEnded) || ended.connection.dialer.connection != ended.connection {
+	if !errors.Is(err, errSessionEnded) || !ended.connection.isAttached() {
 		ended.connection.dropConnection(err)
 	}
 	if c.active.Swap(nil) == ended {

@@ -42,6 +42,8 @@ type connection struct {
 
 	// The remaining fields belong to the goroutine of Client.runSessions.
 	hasSession bool
+	// sessionEndTimer closes the connection unless the controller ends a session that another has replaced.
+	sessionEndTimer *time.Timer
 	// queryTime is when the unanswered leader query was sent, or zero.
 	queryTime time.Time
 }
@@ -124,9 +126,14 @@ func (c *Client) postEvent(posted event) {
 	}
 }
 
+// isAttached reports whether the dialer still uses the connection.
+func (n *connection) isAttached() bool {
+	return n.dialer.connection == n
+}
+
 // detachConnection makes the dialer replace the connection, which stays open.
 func (n *connection) detachConnection(reason error) {
-	if n.dialer.connection == n {
+	if n.isAttached() {
 		n.dialer.connection, n.dialer.lastError = nil, reason
 	}
 	n.releaseDialer()
