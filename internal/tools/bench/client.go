@@ -31,7 +31,7 @@ type RetryPolicy struct {
 // DefaultRetryPolicy outlasts any failover.
 var DefaultRetryPolicy = RetryPolicy{RequestTimeout: 5 * time.Second, OperationTimeout: time.Minute}
 
-// loadClient is one connection's state. It returns to its home node when that is available.
+// loadClient is one connection's state. It uses its home node whenever that is available.
 type loadClient struct {
 	policy    RetryPolicy
 	endpoints *endpointSet
@@ -92,16 +92,8 @@ func (c *loadClient) getPreferredEndpoint(request *Request) *endpoint {
 	return c.home
 }
 
-// selectOtherTarget prefers a node that has answered recently, so that a silent rack costs a request one timeout.
 func (c *loadClient) selectOtherTarget() {
-	endpoints, minResponseTime := c.endpoints.endpoints, time.Now().Add(-c.policy.RequestTimeout/2).UnixNano()
-	offset := 1 + c.random.IntN(max(1, len(endpoints)-1))
-	for index := range endpoints {
-		if other := endpoints[(c.target.index+offset+index)%len(endpoints)]; other != c.target && !other.isDown.Load() && other.responseTime.Load() >= minResponseTime {
-			c.setTarget(other)
-			return
-		}
-	}
+	offset := 1 + c.random.IntN(max(1, len(c.endpoints.endpoints)-1))
 	c.setTarget(c.endpoints.findAvailable(c.target.index + offset))
 }
 
@@ -118,12 +110,7 @@ func (c *loadClient) openSession(deadline time.Time) (err error) {
 func (c *loadClient) executeRequest(ctx context.Context, request *Request, scheduledTime time.Time) (result execution) {
 	switch preferred := c.getPreferredEndpoint(request); {
 	case !preferred.isDown.Load():
-		if c.findEndpoint != nil || c.target == preferred || c.target.isDown.Load() {
-			c.setTarget(preferred)
-		} else if !preferred.hasReturningClient.Swap(true) {
-			defer preferred.hasReturningClient.Store(false)
-			c.setTarget(preferred)
-		}
+		c.setTarget(preferred)
 	case c.target.isDown.Load():
 		c.selectOtherTarget()
 	}
@@ -195,10 +182,6 @@ func (c *loadClient) sendAttempt(request *Request, result *execution) (errorClas
 		}
 		item.expectation.hadUnknownOutcome = item.expectation.hadUnknownOutcome || item.Outcome == OutcomeUnknown
 		remaining = append(remaining, *item)
-	}
-	if len(remaining) < len(request.Items) || errorClass == OutcomeOverloaded.String() {
-		c.target.responseCount.Add(1)
-		c.target.responseTime.Store(result.endTime.UnixNano())
 	}
 	request.Items = remaining
 	return errorClass

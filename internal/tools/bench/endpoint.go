@@ -2,8 +2,6 @@ package bench
 
 import (
 	"context"
-	"errors"
-	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,15 +21,8 @@ type endpoint struct {
 	isDown atomic.Bool
 	// recoveryCount invalidates the sessions that were opened before the last outage ended.
 	recoveryCount atomic.Uint64
-	// hasReturningClient makes clients return one at a time. Each gives up a working connection for that, which
-	// a pooling client would keep, and all of them at once would overload a secure node with handshakes.
-	hasReturningClient atomic.Bool
 	// faultEpoch is odd while the caller has declared the node failed.
 	faultEpoch atomic.Uint64
-	// responseCount counts the responses that completed an item or reported overload.
-	responseCount atomic.Uint64
-	// responseTime is that of the latest such response, in Unix nanoseconds.
-	responseTime atomic.Int64
 
 	mutex sync.Mutex
 	probe *probeResult // nil unless the node is being probed
@@ -109,22 +100,13 @@ func (s *endpointSet) reportFailure(target *endpoint) *probeResult {
 	return target.probe
 }
 
-// probeNode reports whether the node has failed. An overloaded node can be too slow for a probe, which
-// needs a new connection, and still answer requests. Moving its clients would overload the others.
-func (s *endpointSet) probeNode(target *endpoint) (isFailed bool) {
-	responseCount := target.responseCount.Load()
-	err := s.driver.Probe(target.index, time.Now().Add(probeTimeout))
-	networkError, _ := errors.AsType[net.Error](err)
-	isTimeout := networkError != nil && networkError.Timeout()
-	return err != nil && (!isTimeout || target.responseCount.Load() == responseCount)
-}
-
 func (s *endpointSet) probeUntilAvailable(target *endpoint, result *probeResult) {
-	result.isNodeFailed = s.probeNode(target)
+	isFailed := func() bool { return s.driver.Probe(target.index, time.Now().Add(probeTimeout)) != nil }
+	result.isNodeFailed = isFailed()
 	target.isDown.Store(result.isNodeFailed)
 	close(result.decided)
 	for target.isDown.Load() && timeutil.SleepFor(s.ctx, probeInterval) {
-		if !s.probeNode(target) {
+		if !isFailed() {
 			target.recoveryCount.Add(1)
 			target.isDown.Store(false)
 		}

@@ -12,7 +12,6 @@ import (
 	"net/url"
 	"strings"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/valyala/fasthttp"
@@ -146,20 +145,11 @@ func (d *HTTPDriver) Connect(endpointIndex int, deadline time.Time) (Session, er
 }
 
 func (e *httpEndpoint) dialConnection(deadline time.Time) (net.Conn, error) {
-	dialer := &net.Dialer{Deadline: deadline, KeepAlive: -1, Control: disableTimeWait}
+	dialer := &net.Dialer{Deadline: deadline, KeepAlive: -1}
 	if e.tlsConfig != nil {
 		return (&tls.Dialer{NetDialer: dialer, Config: e.tlsConfig}).Dial("tcp", e.address)
 	}
 	return dialer.Dial("tcp", e.address)
-}
-
-// disableTimeWait makes Close reset the connection. All clients share one address, so their reconnects would
-// otherwise exhaust its ports, and the kernel's search for a free one would take all of the generator's CPU time.
-func disableTimeWait(_, _ string, socket syscall.RawConn) (err error) {
-	controlError := socket.Control(func(descriptor uintptr) {
-		err = syscall.SetsockoptLinger(int(descriptor), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1})
-	})
-	return errors.Join(controlError, err)
 }
 
 // Probe asks for something that the node answers without any other process.

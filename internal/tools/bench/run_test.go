@@ -3,10 +3,13 @@ package bench
 import (
 	"context"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"syncset/internal/testutil"
 )
 
 func TestOpenLoopLatencyIncludesTheWaitForAConnection(t *testing.T) {
@@ -76,25 +79,53 @@ func TestCPUTimeIsNotReportedAcrossARestart(t *testing.T) {
 	}
 }
 
-func TestProbeTimeoutSparesANodeThatAnswersRequests(t *testing.T) {
+// A generator that spares a slow node, or paces the return to it, would make every fault scenario easier.
+func TestAllClientsLeaveAfterAProbeTimeoutAndReturnAtOnce(t *testing.T) {
+	const clientCount = 12
 	generator, store := createTestGenerator(t, createTestWorkload(), 1)
-	client := generator.createClients(t.Context(), 1, DefaultRetryPolicy, generator.createChecker())[0]
-	for _, test := range []struct {
-		probeError        error
-		answers, isFailed bool
-	}{{os.ErrDeadlineExceeded, true, false}, {os.ErrDeadlineExceeded, false, true}, {errConnectionReset, true, true}} {
-		client.endpoints.driver = probedDriver{store, func() error {
-			if test.answers {
-				request := new(Request)
-				generator.ledger.buildRequest(request, OperationScan, client.random)
-				client.executeRequest(t.Context(), request, time.Now())
-			}
-			return test.probeError
-		}}
-		if isFailed := client.endpoints.probeNode(client.home); isFailed != test.isFailed {
-			t.Errorf("probeNode=%t for %+v", isFailed, test)
+	clients := generator.createClients(t.Context(), clientCount, DefaultRetryPolicy, generator.createChecker())
+	endpoints, home := clients[0].endpoints, clients[0].home
+	clients = slices.DeleteFunc(clients, func(client *loadClient) bool { return client.home != home })
+	sendRequest := func(client *loadClient) {
+		request := new(Request)
+		generator.ledger.buildRequest(request, OperationScan, client.random)
+		client.executeRequest(t.Context(), request, time.Now())
+	}
+	var hasRecovered atomic.Bool
+	answerDuringProbe := sync.OnceFunc(func() { sendRequest(clients[0]) })
+	endpoints.driver = probedDriver{store, func() error {
+		if hasRecovered.Load() {
+			return nil
+		}
+		answerDuringProbe()
+		return os.ErrDeadlineExceeded
+	}}
+	<-endpoints.reportFailure(home).decided
+	for _, client := range clients {
+		if sendRequest(client); client.target == home {
+			t.Fatalf("a client uses endpoint %d after its probe timed out, expected another", home.index)
 		}
 	}
+
+	var homeRequestCount atomic.Int64
+	release := make(chan struct{})
+	store.intercept = func(endpointIndex int, request *Request) error {
+		if endpointIndex == home.index {
+			homeRequestCount.Add(1)
+		}
+		<-release
+		store.applyRequest(request)
+		return nil
+	}
+	hasRecovered.Store(true)
+	testutil.WaitUntil(t, "the probe succeeds", func() bool { return !home.isDown.Load() })
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer close(release)
+	for _, client := range clients {
+		group.Go(func() { sendRequest(client) })
+	}
+	testutil.WaitUntil(t, "every client has a request in flight to its home", func() bool { return homeRequestCount.Load() == int64(len(clients)) })
 }
 
 type probedDriver struct {
