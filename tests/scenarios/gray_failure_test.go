@@ -1,19 +1,26 @@
 package scenarios
 
 import (
-	"math"
 	"testing"
 	"time"
 
 	"syncset/internal/tools/scenario"
 )
 
+func setGrayFaultDuration(options *scenario.Options) { options.Duration = 4 * time.Second }
+
 func TestGrayFailuresLoseNothing(t *testing.T) {
 	t.Parallel()
-	for name, minPromotionCount := range map[string]float64{"slow-disk": 0, "hung-disk": 1, "bad-link": 0, "isolated-primary": 1, "flapping-node": 0} {
+	for _, name := range []string{"slow-disk", "hung-disk", "isolated-primary", "flapping-node"} {
 		t.Run(name, func(t *testing.T) {
-			report := runSmallScenario(t, name, func(options *scenario.Options) { options.Duration = 4 * time.Second })
-			requireFigure(t, report, "promotions", minPromotionCount, math.MaxInt)
+			report := runSmallScenario(t, name, setGrayFaultDuration)
+			requireMinimum(t, report, "promotions", 1)
+			requireFigure(t, report, "faulty_node_primaries", 0, 0)
 		})
 	}
+}
+
+// The two nodes reach each other through a relay.
+func TestBadLinkLosesNothing(t *testing.T) {
+	requireMinimum(t, runSmallScenario(t, "bad-link", setGrayFaultDuration), "faulty_node_copies", 1)
 }

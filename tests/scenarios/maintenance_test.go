@@ -1,7 +1,6 @@
 package scenarios
 
 import (
-	"math"
 	"testing"
 )
 
@@ -15,5 +14,5 @@ func TestMaintenanceLosesNothing(t *testing.T) {
 func TestIdleNodesAreMeasured(t *testing.T) {
 	report := runSmallScenario(t, "idle", nil)
 	requireFigure(t, report, "median_copies", 8, 10)
-	requireFigure(t, report, "median_resident_mb", 1, math.MaxInt)
+	requireMinimum(t, report, "median_resident_mb", 1)
 }

@@ -1,7 +1,6 @@
 package scenarios
 
 import (
-	"math"
 	"testing"
 
 	"syncset/internal/config"
@@ -33,5 +32,5 @@ func TestBacklogIsCompleteAfterCrash(t *testing.T) {
 
 func TestLostRackIsRebuilt(t *testing.T) {
 	report := runSmallScenario(t, "rack-rebuild", func(options *scenario.Options) { options.ShardCount, options.CopySize = 4, 4*config.MiB })
-	requireFigure(t, report, "smallest_copy_mb", 4, math.MaxInt)
+	requireMinimum(t, report, "smallest_copy_mb", 4)
 }

@@ -1,7 +1,7 @@
 package scenarios
 
 import (
-	"math"
+	"fmt"
 	"testing"
 
 	"syncset/internal/tools/scenario"
@@ -9,18 +9,16 @@ import (
 
 func TestRackReturnsWithoutSnapshot(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"rack-crash", "rack-silent", "node-silent"} {
-		t.Run(name, func(t *testing.T) {
-			report := runSmallScenario(t, name, nil)
-			requireFigure(t, report, "promotions", 1, math.MaxInt)
+	for _, test := range []struct {
+		name         string
+		gatewayCount int
+	}{{"rack-crash", 0}, {"rack-silent", 0}, {"rack-silent", 2}, {"node-silent", 0}} {
+		t.Run(fmt.Sprintf("%s,gatewayCount=%d", test.name, test.gatewayCount), func(t *testing.T) {
+			report := runSmallScenario(t, test.name, func(options *scenario.Options) { options.Cluster.GatewayCount = test.gatewayCount })
+			requireFailover(t, report)
 			requireFigure(t, report, "snapshots", 0, 0)
 		})
 	}
-}
-
-func TestSilentRackLosesNoWriteThroughGateways(t *testing.T) {
-	report := runSmallScenario(t, "rack-silent", func(options *scenario.Options) { options.Cluster.GatewayCount = 2 })
-	requireFigure(t, report, "promotions", 1, math.MaxInt)
 }
 
 // The scenario itself fails if a write is released before the first removal is committed.
@@ -29,29 +27,36 @@ func TestLeaderLossReleasesNoWriteEarly(t *testing.T) {
 	for _, name := range []string{"leader-crash", "leader-partition"} {
 		t.Run(name, func(t *testing.T) {
 			report := runSmallScenario(t, name, nil)
-			requireFigure(t, report, "first_release_ms", report.Figures["leader_fault_ms"], math.MaxInt)
+			requireMinimum(t, report, "first_release_ms", report.Figures["leader_fault_ms"])
+			requireMinimum(t, report, "election_ms", 1)
 		})
 	}
 }
 
 func TestSilentLeaderIsReplacedTogetherWithARack(t *testing.T) {
 	report := runSmallScenario(t, "leader-silent", nil)
-	requireFigure(t, report, "election_ms", 0, math.MaxInt)
-	requireFigure(t, report, "promotions", 1, math.MaxInt)
+	requireMinimum(t, report, "election_ms", 1)
+	requireFailover(t, report)
 }
 
-// Whether the stall leads to an eviction depends on the machine's load. Either way the copies end up equal.
+// Whether the 300 ms stall leads to an eviction depends on the machine's load. Either way requests wait for it,
+// and the node catches up from the log.
 func TestStalledNodeLosesNoWrite(t *testing.T) {
-	requireFigure(t, runSmallScenario(t, "node-stall", nil), "all_copies_percent", 0, 100)
+	report := runSmallScenario(t, "node-stall", nil)
+	requireMinimum(t, report, "run_longest_wait_ms", 100)
+	requireFigure(t, report, "snapshots", 0, 0)
+	if isComplete := report.Figures["all_copies_percent"] == 100; isComplete != (report.Figures["longest_missing_copy_ms"] == 0) {
+		t.Errorf("figures are %v, expected all_copies_percent=100 exactly if no copy was missing", report.Figures)
+	}
 }
 
 func TestSurvivorBehindIsResynchronized(t *testing.T) {
 	report := runSmallScenario(t, "resync-behind", nil)
-	requireFigure(t, report, "promoted_behind_primary", 10_000, math.MaxInt)
+	requireMinimum(t, report, "promoted_behind_primary", 10_000)
 }
 
 func TestSurvivorAheadIsResynchronized(t *testing.T) {
 	report := runSmallScenario(t, "resync-ahead", nil)
-	requireFigure(t, report, "promoted_behind_primary", 10_000, math.MaxInt)
-	requireFigure(t, report, "other_ahead_of_promoted", 2000, math.MaxInt)
+	requireMinimum(t, report, "promoted_behind_primary", 10_000)
+	requireMinimum(t, report, "other_ahead_of_promoted", 2000)
 }

@@ -4,13 +4,18 @@ package scenarios
 import (
 	"errors"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
+	"syncset/internal/testutil"
 	"syncset/internal/tools/diskfault"
 	"syncset/internal/tools/scenario"
 	"syncset/tests/testcluster"
 )
+
+// defaultSuiteNames are the scenarios that run without SYNCSET_LONG_TESTS.
+var defaultSuiteNames = []string{"rack-crash", "leader-crash", "node-stall"}
 
 // runSmallScenario runs the named scenario on 8 nodes in 4 racks, and fails the test unless every
 // answer was right and all copies are equal. adjust can be nil.
@@ -18,6 +23,9 @@ func runSmallScenario(t *testing.T, name string, adjust func(*scenario.Options))
 	t.Helper()
 	if runtime.GOOS != "linux" {
 		t.Skip("scenarios need /proc and all of 127.0.0.0/8")
+	}
+	if !slices.Contains(defaultSuiteNames, name) {
+		testutil.SkipUnlessLong(t)
 	}
 	t.Parallel()
 	definition := scenario.FindDefinition(name)
@@ -49,4 +57,19 @@ func requireFigure(t *testing.T, report *scenario.Report, name string, minimum, 
 	if value, isRecorded := report.Figures[name]; !isRecorded || value < minimum || value > maximum {
 		t.Errorf("figure %s is %g (recorded: %t), expected %g to %g", name, value, isRecorded, minimum, maximum)
 	}
+}
+
+// requireMinimum fails the test unless the report has the figure, with at least the positive value minimum.
+func requireMinimum(t *testing.T, report *scenario.Report, name string, minimum float64) {
+	t.Helper()
+	if value := report.Figures[name]; value < minimum || minimum <= 0 {
+		t.Errorf("figure %s is %g, expected at least minimum=%g, which must be positive", name, value, minimum)
+	}
+}
+
+// requireFailover fails the test unless the control plane replaced every primary and removed every copy of the failed nodes.
+func requireFailover(t *testing.T, report *scenario.Report) {
+	t.Helper()
+	requireMinimum(t, report, "promotions", report.Figures["failed_primaries"])
+	requireMinimum(t, report, "removals", report.Figures["failed_copies"])
 }

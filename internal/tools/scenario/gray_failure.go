@@ -38,7 +38,7 @@ type grayFault struct {
 }
 
 var grayFaults = []grayFault{
-	{name: "slow-disk", description: "Each write and sync of a node's disk takes 100 ms", needsDisk: true, inject: buildWriteFault(diskfault.Slow)},
+	{name: "slow-disk", description: "Each write and sync of a node's disk takes 100 ms", needsDisk: true, blocksPrimaries: true, inject: buildWriteFault(diskfault.Slow)},
 	{name: "hung-disk", description: "A node's disk completes no write", needsDisk: true, blocksPrimaries: true, inject: buildWriteFault(diskfault.Hang)},
 	{name: "bad-link", description: "Two nodes cannot reach each other", needsProxies: true,
 		inject: func(s *Session, node *devcluster.Process) (func() error, error) {
@@ -48,7 +48,7 @@ var grayFaults = []grayFault{
 		inject: func(s *Session, node *devcluster.Process) (func() error, error) {
 			return s.blockPeers(node, s.Cluster.GetNodes()), nil
 		}},
-	{name: "flapping-node", description: "A node is paused for every other second", failsClients: true, inject: startFlapping},
+	{name: "flapping-node", description: "A node is paused for every other second", failsClients: true, blocksPrimaries: true, inject: startFlapping},
 }
 
 func init() {

@@ -53,9 +53,20 @@ func (s *Session) newRackFault(ctx context.Context, rack string) (f *rackFault, 
 		f.nodes = processes{node}
 	}
 	f.layouts, err = s.ListShardLayouts(ctx)
+	primaryCount, copyCount := 0, 0
 	for _, layout := range f.layouts {
 		f.isAffected = append(f.isAffected, layout.HasCopyOn(f.nodes))
+		for _, node := range f.nodes {
+			if layout.Primary == node {
+				primaryCount++
+			}
+			if layout.HasCopyOn(processes{node}) {
+				copyCount++
+			}
+		}
 	}
+	s.RecordFigure("failed_primaries", float64(primaryCount))
+	s.RecordFigure("failed_copies", float64(copyCount))
 	return f, err
 }
 

@@ -54,7 +54,9 @@ func countEvictions(ctx context.Context, s *Session, inject func() error) error 
 	s.recordRedundancy(events, time.Since(startTime))
 	s.StopLoads()
 	s.RecordPhase("run", startTime, time.Now().Add(time.Second))
-	return nil
+	snapshotCount, err := s.CountSnapshots(ctx)
+	s.RecordFigure("snapshots", float64(snapshotCount))
+	return err
 }
 
 // recordRedundancy records the events by kind, and for how long any copy was missing. The leader keeps only
