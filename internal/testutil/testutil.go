@@ -3,12 +3,13 @@ package testutil
 
 import (
 	"os"
+	"strings"
 	"testing"
 	"time"
 )
 
 // waitTimeout allows for a heavily loaded machine.
-const waitTimeout = 90 * time.Second
+const waitTimeout = 20 * time.Second
 
 // RequireNoError ends the test if err is not nil.
 func RequireNoError(t testing.TB, err error) {
@@ -33,5 +34,16 @@ func SkipUnlessLong(t testing.TB) {
 	t.Helper()
 	if os.Getenv("SYNCSET_LONG_TESTS") == "" {
 		t.Skip("set SYNCSET_LONG_TESTS=1 to run this test")
+	}
+}
+
+// SkipUnlessTimed skips a test whose time limits or default timeouts need a machine that runs no other
+// test. CI sets SYNCSET_TIMED_TESTS in a step that runs alone, and selects the tests by the prefix TestTimed.
+func SkipUnlessTimed(t testing.TB) {
+	t.Helper()
+	if !strings.HasPrefix(t.Name(), "TestTimed") {
+		t.Fatalf("the name %s lacks the prefix TestTimed, so CI would not run the test", t.Name())
+	} else if os.Getenv("SYNCSET_TIMED_TESTS") == "" {
+		t.Skip("set SYNCSET_TIMED_TESTS=1 to run this test")
 	}
 }

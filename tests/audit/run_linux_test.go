@@ -5,10 +5,25 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"testing"
 
+	"syncset/internal/testutil"
 	"syncset/tests/testcluster"
 )
+
+// runAudit keeps the record of a run that fails.
+func runAudit(t *testing.T, arguments ...string) {
+	t.Helper()
+	const nodeAndGatewayCount = 8
+	port := testcluster.ReserveDefaultHostPorts(t, nodeAndGatewayCount)
+	recordPath := filepath.Join(os.TempDir(), fmt.Sprintf("syncset-audit-%d-%s.jsonl.gz", os.Getpid(), strings.ReplaceAll(t.Name(), "/", "-")))
+	arguments = append(arguments, "--clients", "16", "--port", strconv.Itoa(port), "--binary", testcluster.GetExecutable(t), "--output", recordPath)
+	if err := runLocalCommand(t.Context(), arguments); err != nil {
+		t.Fatalf("%v; the record is %s", err, recordPath)
+	}
+	testutil.RequireNoError(t, os.Remove(recordPath))
+}
 
 // The scenarios and checks of these runs depend on no time limit but --settle-timeout.
 func TestShortRunKeepsPromises(t *testing.T) {
@@ -18,17 +33,23 @@ func TestShortRunKeepsPromises(t *testing.T) {
 		"majority": {"--duration", "8s", "--operations", "3000", "--scenarios", "majority-loss,drain-majority-loss", "--untimed"},
 	} {
 		t.Run(name, func(t *testing.T) {
+			if name != "majority" {
+				testutil.SkipUnlessLong(t)
+			}
 			t.Parallel()
-			const nodeAndGatewayCount = 8
-			port := testcluster.ReserveDefaultHostPorts(t, nodeAndGatewayCount)
-			recordPath := filepath.Join(os.TempDir(), fmt.Sprintf("syncset-audit-%d-%s.jsonl.gz", os.Getpid(), name))
-			arguments = append(arguments, "--clients", "16", "--port", strconv.Itoa(port), "--binary", testcluster.GetExecutable(t), "--output", recordPath)
-			if err := runLocalCommand(t.Context(), arguments); err != nil {
-				t.Fatalf("%v; the record is %s", err, recordPath)
-			}
-			if err := os.Remove(recordPath); err != nil {
-				t.Fatal(err)
-			}
+			runAudit(t, arguments...)
 		})
+	}
+}
+
+// These runs have the default failure timeout, and bound every request's wait while the majority is lost.
+// The first can end before it draws such a scenario, so the second has no others.
+func TestTimedRunKeepsPromises(t *testing.T) {
+	testutil.SkipUnlessTimed(t)
+	for name, scenarios := range map[string]string{
+		"mixed":    "overlapping,majority-loss,drain-majority-loss,drain,old-disk,empty-disk",
+		"majority": "majority-loss,drain-majority-loss",
+	} {
+		t.Run(name, func(t *testing.T) { runAudit(t, "--duration", "10s", "--operations", "6000", "--scenarios", scenarios) })
 	}
 }

@@ -17,6 +17,7 @@ import (
 
 	"syncset/internal/httpapi/apitest"
 	"syncset/internal/httpapi/jsonvalue"
+	"syncset/internal/testutil"
 	"syncset/internal/tools/devcluster"
 	"syncset/tests/testcluster"
 )
@@ -187,6 +188,7 @@ func measureTableSize(cluster *testcluster.Cluster) (size int64) {
 }
 
 func TestIndexDeletionReturnsDiskSpace(t *testing.T) {
+	testutil.SkipUnlessLong(t)
 	const expiredSize = 300 << 20 // Over all three copies.
 	cluster, nodes := startScansCluster(t)
 	payload := make([]byte, 1500)

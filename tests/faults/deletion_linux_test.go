@@ -57,15 +57,12 @@ func TestIndexIsNotGoneWhileItsShardCanServe(t *testing.T) {
 	members, others := f.splitNodes("expired")
 	heal := f.network.BlockBothWays(members, slices.Concat(others, f.GetControllers()))
 
-	deletion := f.requireNodeStatus(others[0], http.MethodDelete, addObservationTimeout("/expired"), "", http.StatusOK, http.StatusInternalServerError)
+	f.requireNodeStatus(others[0], http.MethodDelete, addObservationTimeout("/expired"), "", http.StatusInternalServerError)
 	f.requireNodeStatus(members[0], http.MethodPut, "/expired/_doc/scan", scanSource, http.StatusCreated)
 	for _, request := range [][3]string{
 		{http.MethodGet, "/expired/_doc/scan"}, {http.MethodGet, "/exp*/_count"}, {http.MethodPut, "/expired"}, {http.MethodPut, "/expired/_doc/other", scanSource},
 	} {
 		f.requireNodeStatus(others[0], request[0], addObservationTimeout(request[1]), request[2], http.StatusServiceUnavailable)
-	}
-	if deletion.StatusCode == http.StatusOK {
-		t.Fatalf("the deletion returned 200 %s, expected an unknown outcome", deletion.Body)
 	}
 
 	heal()

@@ -12,6 +12,7 @@ import (
 
 	"syncset/internal/core/document"
 	"syncset/internal/core/protocol"
+	"syncset/internal/testutil"
 	"syncset/internal/tools/chaos"
 	"syncset/internal/tools/client"
 	"syncset/internal/tools/devcluster"
@@ -142,38 +143,41 @@ func TestWithoutControllerMajority(t *testing.T) {
 	f.requirePromises()
 }
 
-func TestNodeWithOutdatedStateServesWithoutControllers(t *testing.T) {
+// The node is cut off from the controllers only, so it learns of its failover from the other nodes.
+func TestCutOffNodeServesEveryShard(t *testing.T) {
 	t.Parallel()
-	f := startFixture(t, devcluster.Options{})
-	outdated, replicas := f.RequireCopies(chaos.IndexName, 0)
-	f.network.BlockBothWays(processes{outdated}, f.GetControllers())
-	testcluster.WaitUntil(t, func(ctx context.Context) error {
-		health, err := f.RequireClient(replicas[0]).GetHealth(ctx)
-		if err == nil && (health.NodeCount == len(f.GetNodes()) || health.Status == "red") {
-			return fmt.Errorf("health=%+v, expected the failover of %s", health, outdated.Name)
-		}
-		return err
-	})
-	devcluster.KillAll(f.GetControllers()...)
+	for _, stopsControllers := range []bool{false, true} {
+		t.Run(fmt.Sprint("stopsControllers=", stopsControllers), func(t *testing.T) {
+			t.Parallel()
+			f := startFixture(t, devcluster.Options{})
+			f.RequireIndex("single", 1, 0)
+			members, others := f.splitNodes("single")
+			cutOff := members[0]
+			failedOverShard := -1
+			for shard := range shardCount {
+				if primary, _ := f.RequireCopies(chaos.IndexName, shard); primary == cutOff {
+					failedOverShard = shard
+				}
+			}
+			if failedOverShard < 0 {
+				t.Fatalf("%s has no primary of %s", cutOff.Name, chaos.IndexName)
+			}
+			defer f.network.BlockBothWays(members, f.GetControllers())()
+			f.requireNodeStatus(others[0], http.MethodGet, "/_cluster/health/"+chaos.IndexName+"?wait_for_nodes=2&wait_for_status=yellow", "", http.StatusOK)
+			if stopsControllers {
+				devcluster.KillAll(f.GetControllers()...)
+			}
 
-	path := getDocumentPath(0, "scan", 20*time.Second)
-	f.requireNodeStatus(outdated, http.MethodPut, path, scanSource, http.StatusCreated)
-	f.requireNodeStatus(outdated, http.MethodGet, path, "", http.StatusOK)
-}
-
-func TestCutOffNodeKeepsServingItsOwnShard(t *testing.T) {
-	t.Parallel()
-	f := startFixture(t, devcluster.Options{})
-	f.RequireIndex("single", 1, 0)
-	members, others := f.splitNodes("single")
-	defer f.network.BlockBothWays(members, f.GetControllers())()
-	f.requireNodeStatus(others[0], http.MethodGet, "/_cluster/health?wait_for_nodes=2", "", http.StatusOK)
-	f.requireNodeStatus(members[0], http.MethodPut, "/single/_doc/first?timeout=3s", scanSource, http.StatusCreated)
-	// One of these shards has failed over, so its write fetches a state in which the node is down.
-	for shard := range shardCount {
-		f.requireNodeStatus(members[0], http.MethodPut, getDocumentPath(shard, "scan", 20*time.Second), scanSource, http.StatusCreated)
+			f.requireNodeStatus(cutOff, http.MethodPut, "/single/_doc/first?timeout=3s", scanSource, http.StatusCreated)
+			// The first of these writes fetches a state in which the node is down.
+			for offset := range shardCount {
+				path := getDocumentPath((failedOverShard+offset)%shardCount, "scan", 20*time.Second)
+				f.requireNodeStatus(cutOff, http.MethodPut, path, scanSource, http.StatusCreated)
+				f.requireNodeStatus(cutOff, http.MethodGet, path, "", http.StatusOK)
+			}
+			f.requireNodeStatus(cutOff, http.MethodPut, "/single/_doc/second?timeout=3s", scanSource, http.StatusCreated)
+		})
 	}
-	f.requireNodeStatus(members[0], http.MethodPut, "/single/_doc/second?timeout=3s", scanSource, http.StatusCreated)
 }
 
 // writeLargeDocuments writes about size bytes to each shard.
@@ -187,6 +191,7 @@ func (f *fixture) writeLargeDocuments(size int) {
 }
 
 func TestRebuildUnderLoad(t *testing.T) {
+	testutil.SkipUnlessLong(t)
 	t.Parallel()
 	const retentionSize = 256 << 10
 	for name, removeNode := range map[string]func(*devcluster.Process) error{

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"testing"
 
+	"syncset/internal/testutil"
 	"syncset/internal/tools/devcluster"
 	"syncset/tests/testcluster"
 )
@@ -54,6 +55,7 @@ func (c *loadedCluster) requireReplacement(failed *devcluster.Process) {
 }
 
 func TestLoadSurvivesProcessFaults(t *testing.T) {
+	testutil.SkipUnlessLong(t)
 	t.Parallel()
 	faults := []struct {
 		name            string
@@ -91,8 +93,9 @@ func (c *loadedCluster) setNodeFailed(process *devcluster.Process, isFailed bool
 	}
 }
 
-// A process that is back before its failure is detected must not act on what it forgot.
-func TestLoadSurvivesImmediateRestarts(t *testing.T) {
+// A process that is back before its failure is detected must not act on what it forgot. Single processes
+// restart first, and then the whole cluster.
+func TestLoadSurvivesRestarts(t *testing.T) {
 	t.Parallel()
 	c := startLoadedCluster(t)
 	for _, target := range targets {
@@ -102,12 +105,6 @@ func TestLoadSurvivesImmediateRestarts(t *testing.T) {
 		c.RequireProgress()
 		c.RequireGreen()
 	}
-	c.RequireCorrectResult()
-}
-
-func TestLoadSurvivesRestartsOfTheWholeCluster(t *testing.T) {
-	t.Parallel()
-	c := startLoadedCluster(t)
 	for _, isGraceful := range []bool{false, true} {
 		c.Run.AddAnnotation(fmt.Sprintf("restart all, isGraceful=%t", isGraceful))
 		if isGraceful {

@@ -17,13 +17,14 @@ import (
 )
 
 const (
-	processesPerPermit = 12
+	processesPerPermit = 8
 	// permitTimeout ends a deadlock in which the holders of all permits wait for parallel subtests that
 	// go test does not start, because the tests that wait for a permit count toward -parallel.
 	permitTimeout = time.Minute
 )
 
-var permitCount = max(4, runtime.NumCPU()/3)
+// A test cluster mostly waits for timeouts, and uses about half a core. See journal/test-suite-duration.md.
+var permitCount = max(4, runtime.NumCPU()*3/2)
 
 // permitHolders has the names of this process's tests that have called AcquireCapacity.
 var permitHolders sync.Map
