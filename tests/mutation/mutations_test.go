@@ -45,7 +45,7 @@ var mutations = []mutation{
 		{historyTransferSource, "r.raiseForgottenNumber(request)", "_ = request"},
 	}},
 	{name: "feed uncommitted entries", scenario: "feed_returns_only_committed_groups", patches: []patch{
-		{"replication/feed.go", "feed.ReadLog(read, p.applied.SeqNo,", "feed.ReadLog(read, p.log.getLast().SeqNo,"},
+		{"replication/feed.go", "feed.ReadLog(job.Read, p.applied.SeqNo,", "feed.ReadLog(job.Read, p.log.getLast().SeqNo,"},
 	}},
 	{name: "end a feed page inside an atomic group", scenario: "feed_returns_only_committed_groups", patches: []patch{
 		{"feed/page.go", "if !entry.ContinuesGroup {", "if true {"},

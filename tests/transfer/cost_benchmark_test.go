@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -36,6 +37,8 @@ type costCluster struct {
 	*testcluster.Cluster
 	writer, reader *client.Client
 	writeCount     atomic.Int64
+	// writeLatencies are those of the probes, which their lag includes.
+	writeLatencies lagRecorder
 	cursors        [costConsumerCount]string
 }
 
@@ -59,6 +62,7 @@ func (c *costCluster) writeScans(ctx context.Context) {
 		writers.Go(func() {
 			if response, err := c.writer.Send(ctx, http.MethodPut, path, body); err == nil && response.StatusCode == http.StatusCreated {
 				c.writeCount.Add(1)
+				c.writeLatencies.observeChange(fmt.Sprintf(`{"_id":"%s","_source":%s}`, strings.TrimPrefix(path, "/scans/_create/"), body))
 			}
 		})
 		sendTime = sendTime.Add(time.Second / time.Duration(*scanRate))
@@ -93,11 +97,12 @@ func measurePhase(ctx context.Context, followed, other *costCluster) float64 {
 	}
 	timeutil.SleepFor(ctx, 4*time.Second) // The consumers catch up.
 	recorder.takeSummary()
+	followed.writeLatencies.takeSummary()
 	followedSeconds, otherSeconds, writeCount := getNodeCPUSeconds(followed.Cluster), getNodeCPUSeconds(other.Cluster), followed.writeCount.Load()
 	timeutil.SleepFor(ctx, *phaseDuration)
 	followedSeconds, otherSeconds = getNodeCPUSeconds(followed.Cluster)-followedSeconds, getNodeCPUSeconds(other.Cluster)-otherSeconds
-	fmt.Printf("%.3f cores on all nodes with consumers, %.3f without; %.0f writes/s, %s\n", followedSeconds/phaseDuration.Seconds(), otherSeconds/phaseDuration.Seconds(),
-		float64(followed.writeCount.Load()-writeCount)/phaseDuration.Seconds(), recorder.takeSummary())
+	fmt.Printf("%.3f cores on all nodes with consumers, %.3f without; %.0f writes/s\n  to the consumer: %s\n  to the acknowledgement: %s\n", followedSeconds/phaseDuration.Seconds(), otherSeconds/phaseDuration.Seconds(),
+		float64(followed.writeCount.Load()-writeCount)/phaseDuration.Seconds(), recorder.takeSummary(), followed.writeLatencies.takeSummary())
 	return followedSeconds / otherSeconds
 }
 

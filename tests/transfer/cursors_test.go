@@ -108,6 +108,35 @@ func TestCursorOfALostEntryIsRefused(t *testing.T) {
 	requireIDs(t, cluster, waitForRefusal(t, cluster, cursor, "restored").Get("resume_cursor").Str, "a b f g h i j")
 }
 
+// The newest log segments of the only copy are lost, and the operator accepts that.
+func TestCursorIsRefusedAfterAcceptedDataLoss(t *testing.T) {
+	cluster := startSingleNode(t, `"number_of_shards":1`)
+	for range 30 { // They fill the first two segments.
+		cluster.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_bulk?timeout=60s", fmt.Sprintf("{\"index\":{\"_id\":\"a\"}}\n{\"text\":\"%60000d\"}\n", 0))
+	}
+	writeIDs(cluster, "b c")
+	cursor, node := requireIDs(t, cluster, "", "a b c"), cluster.GetNodes()[0]
+	node.Kill()
+	segments, err := filepath.Glob(filepath.Join(node.DataDirectory, "log", "*.log"))
+	cluster.RequireNoError(err)
+	for _, path := range segments[len(segments)-2:] {
+		cluster.RequireNoError(os.Remove(path))
+		cluster.RequireNoError(os.RemoveAll(strings.TrimSuffix(path, ".log") + ".index"))
+	}
+	cluster.RequireNoError(node.Start())
+	testcluster.WaitUntil(t, func(context.Context) error {
+		_, err := testcluster.RunCommand(t, "accept-data-loss", "--url", node.URL, "--index", "scans", "--shard", "0", "--node", node.Name, "--allow-empty-primary")
+		return err
+	})
+	cluster.RequireGreen()
+	writeIDs(cluster, "d e f g")
+	refusal := waitForRefusal(t, cluster, cursor, "restored")
+	if survivors := refusal.Get("last_surviving_seq_no").Raw; survivors != `{"0":-1}` {
+		t.Errorf("last_surviving_seq_no is %s, expected none", survivors)
+	}
+	requireIDs(t, cluster, refusal.Get("resume_cursor").Str, "d e f g")
+}
+
 func TestResumeCursorAfterAPurge(t *testing.T) {
 	cluster := startSingleNode(t, `"number_of_shards":1`, "--tombstone-retention=1s")
 	writeIDs(cluster, "a b")

@@ -80,10 +80,10 @@ func (h *handlers) newKeyOrderRequest(budget *pageBudget, shard protocol.ShardID
 	return protocol.Request{Shard: shard, Read: read}
 }
 
-// executeFirstRead executes the only request of an empty page. It halves the limit until the result fits the
+// executeFirstRead executes the only request of an empty page. It lowers the limit until the result fits the
 // budget, because other requests hold memory too, and a primary of cluster version 2 takes no size limit.
 func (h *handlers) executeFirstRead(budget *pageBudget, requests []protocol.Request) error {
-	for read := requests[0].Read; ; read.Limit /= 2 {
+	for read := requests[0].Read; ; read.Limit = max(1, read.Limit/4) {
 		budget.releaseResults()
 		err := h.executePageReads(budget, requests, budget.call.GetDeadline())
 		if err != nil || budget.err == nil || read.Limit == 1 {

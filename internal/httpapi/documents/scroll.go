@@ -40,6 +40,8 @@ type scroll struct {
 	TotalCount uint64            `json:"t"`
 	// After is the last hit of a scroll in id order.
 	After []string `json:"a,omitempty"`
+	// HitSize is the mean size in bytes of the sources in the previous page of such a scroll.
+	HitSize uint32 `json:"h,omitempty"`
 
 	// position is that of a scroll in key order. Its Number is a ShardID, or endOfScroll.
 	position protocol.ShardCursor
@@ -183,13 +185,14 @@ func newScrolledIndexDeletedError(name string) error {
 // readInIDOrder continues the search with search_after. It lowers s.size to the hits that fit the memory budget.
 func (h *handlers) readInIDOrder(call *rest.Call, s *search, state *scroll) (hits []hit, err error) {
 	sorted := *s
-	if sorted.isSorted = true; state.After != nil {
+	sorted.isSorted, sorted.size = true, max(1, min(s.size, newPageBudget(call).maxSize/max(1, int(state.HitSize))))
+	if state.After != nil {
 		encoded, _ := json.Marshal(state.After)
 		if sorted.after, err = parseCursor(gjson.ParseBytes(encoded)); err != nil {
 			return nil, err
 		}
 	}
-	for availableSize := call.GetAvailableMemory(); ; sorted.size /= 2 {
+	for availableSize := call.GetAvailableMemory(); ; sorted.size = max(1, sorted.size/4) {
 		result, err := h.executeSearch(call, &sorted)
 		hits, s.size = result.hits, min(sorted.size, len(result.hits))
 		isTooLarge := errors.Is(err, errResultTooLarge) || err != nil && rest.ToError(err).Status == http.StatusRequestEntityTooLarge
@@ -208,6 +211,7 @@ func (h *handlers) readInIDOrder(call *rest.Call, s *search, state *scroll) (hit
 	}
 	if s.size > 0 {
 		last := hits[s.size-1].getCursor()
+		state.HitSize = uint32(getSourceSize(hits[:s.size]) / s.size)
 		if state.After = []string{last.id}; hasTie(hits, s.size-1) {
 			state.After = append(state.After, last.routing, last.indexName)
 		}
