@@ -61,6 +61,7 @@ var mutations = []mutation{
 	}},
 	{name: "keep cursors valid after accepting data loss", scenario: "feed_after_data_loss", patches: []patch{
 		{promotionSource, "shard.HistoryId = shard.PrimaryTerm", ""},
+		{"replication/feed.go", " || p.hasLostEntry(cursor)", ""},
 	}},
 	{name: "promote without a seal", patches: []patch{
 		{replicaSource, "case message.ConfigVersion <= c.sealedVersion:", "case false:"},
@@ -177,7 +178,7 @@ var mutations = []mutation{
 		{evaluationSource, ".ContinuesGroup = true", ".ContinuesGroup = false"},
 	}},
 	{name: "age partitions by a jump of the leader's clock", scenario: "retention_bounds_with_clock_jumps", patches: []patch{
-		{"failover/retention_clock.go", " && step <= detector.MaxClockStep", ""},
+		{"failover/retention_clock.go", "step <= detector.MaxClockStep", "(true || step <= detector.MaxClockStep)"},
 	}},
 	{name: "count a replaced document of a closed partition twice", scenario: "retention_bounds_with_clock_jumps", patches: []patch{
 		{evaluationSource, "entry.TargetSeqNo = current.SeqNo", ""},
