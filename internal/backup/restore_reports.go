@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -11,6 +12,9 @@ import (
 )
 
 const (
+	// Each report makes nodes save the whole cluster state, so reports wait for this fraction of the restore's age.
+	reportDelayDivisor = 20
+	maxReportDelay     = 2 * time.Second
 	// maxReportCount bounds the reports in one request.
 	maxReportCount = 10_000
 	// maxConcurrentReports bounds the single reports that a node sends at once before VersionOrderedSnapshots.
@@ -49,7 +53,7 @@ func (j restoreJob) awaitRestoreEnd(ctx context.Context) {
 // reportRestores ends the restore of each shard whose primary is here, and has reached all members. One goroutine
 // polls for all copies, of which a node can have thousands.
 func (s *Service) reportRestores(ctx context.Context) {
-	for timeutil.SleepFor(ctx, pollInterval) {
+	for startTime := time.Now(); timeutil.SleepFor(ctx, min(pollInterval+time.Since(startTime)/reportDelayDivisor, maxReportDelay)); {
 		var reports []*protocol.RestoreReport
 		state, hasLoadedCopy := s.Node.GetState(), false
 		for key := range s.loadedCopies.Range {
@@ -65,6 +69,7 @@ func (s *Service) reportRestores(ctx context.Context) {
 		if !hasLoadedCopy {
 			select {
 			case <-s.copyLoaded:
+				startTime = time.Now()
 			case <-ctx.Done():
 			}
 		}

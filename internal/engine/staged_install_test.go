@@ -18,7 +18,7 @@ func TestStagedTablesOutlastARestartButNotTheEmptyCopy(t *testing.T) {
 	const restoredID, rebuiltID, droppedID = 2, 3, 4
 	source, m := openEngineWithCopy(t, 0)
 	for seed := range uint64(2) {
-		source.Apply(1, m.appendScans(rand.New(rand.NewPCG(seed, 0)), 0, 10, 100))
+		source.Apply(1, m.appendScans(rand.New(rand.NewPCG(seed, 0)), 10*int(seed), 10*int(seed+1), 100)) // Replaced keys would start a merge.
 		source.flushThrough(t, 1, m.getSeqNo())
 	}
 	snapshot, err := source.OpenSnapshot(1)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"net/http"
@@ -22,6 +23,7 @@ var (
 	indexCountFlag = flag.Int("index-count", 20, "indices in TestRestoreAtSize")
 	shardCountFlag = flag.Int("shard-count", 40, "shards of all indices in TestRestoreAtSize")
 	nodeCountFlag  = flag.Int("node-count", 3, "nodes of each cluster in TestRestoreAtSize")
+	repositoryFlag = flag.String("repository", "", "directory that keeps the snapshot of TestRestoreAtSize, for further runs with the same sizes")
 )
 
 const (
@@ -56,20 +58,18 @@ func (s session) createScanners(scannerCount int) {
 	}
 }
 
-// TestRestoreAtSize restores a snapshot with the global state into a new cluster, and logs the time of each step. Its
-// flags raise the sizes. The index "scans" has all shards except one for each other index.
-func TestRestoreAtSize(t *testing.T) {
-	t.Parallel()
-	options := devcluster.Options{NodeCount: *nodeCountFlag, ControllerCount: 1, NodeFlags: []string{"--repository-path", t.TempDir(), "--memory-budget=1GiB"}}
-	options.Client.Timeout = time.Hour
+const waitForGreen = "GET /_cluster/health?wait_for_status=green&timeout=10m"
+
+func measureStep(t *testing.T, name string, run func()) {
+	startTime := time.Now()
+	run()
+	t.Logf("%s: %v", name, time.Since(startTime).Round(time.Millisecond))
+}
+
+// takeSnapshotAtSize fills a cluster, and takes the snapshot "all". The index "scans" has all shards except one for each other index.
+func takeSnapshotAtSize(t *testing.T, options devcluster.Options) {
 	source := startSecureCluster(t, options)
 	s := newSession(t, source, source.GetNodes()[0])
-	measureStep := func(name string, run func()) {
-		startTime := time.Now()
-		run()
-		t.Logf("%s: %v", name, time.Since(startTime).Round(time.Millisecond))
-	}
-	const waitForGreen = "GET /_cluster/health?wait_for_status=green&timeout=10m"
 	largeShardCount := *shardCountFlag - *indexCountFlag + 1
 	creations := [][3]string{{"PUT", "/scans?timeout=10m", fmt.Sprintf(`{"settings": {"number_of_shards": %d, "retention": "90d"}}`, largeShardCount)}}
 	var writes [][3]string
@@ -88,22 +88,33 @@ func TestRestoreAtSize(t *testing.T) {
 			bulk.Reset()
 		}
 	}
-	measureStep("create the users", func() { s.createScanners(*userCountFlag - 1) })
-	measureStep("create the indices", func() { s.sendAll(creations); s.requireStatus(200, waitForGreen, "") })
-	measureStep("write the documents", func() { s.sendAll(writes) })
+	measureStep(t, "create the indices", func() { s.sendAll(creations); s.requireStatus(200, waitForGreen, "") })
+	measureStep(t, "write the documents", func() { s.sendAll(writes) })
+	measureStep(t, "create the users", func() { s.createScanners(*userCountFlag - 1) })
 	s.requireStatus(200, "PUT /_snapshot/backups", `{"type": "fs", "settings": {"location": "."}}`)
-	measureStep("take the snapshot", func() { s.requireStatus(200, "PUT /_snapshot/backups/all?wait_for_completion=true", "", `"SUCCESS"`) })
+	measureStep(t, "take the snapshot", func() { s.requireStatus(200, "PUT /_snapshot/backups/all?wait_for_completion=true", "", `"SUCCESS"`) })
 	source.RequireNoError(source.Kill())
+}
 
+// TestRestoreAtSize restores a snapshot with the global state into a new cluster, and logs the time of each step. Its
+// flags raise the sizes.
+func TestRestoreAtSize(t *testing.T) {
+	t.Parallel()
+	root := cmp.Or(*repositoryFlag, t.TempDir())
+	options := devcluster.Options{NodeCount: *nodeCountFlag, ControllerCount: 1, NodeFlags: []string{"--repository-path", root, "--memory-budget=1GiB"}}
+	options.Client.Timeout = time.Hour
+	if len(listFiles(t, root, "snapshots/*.result")) == 0 {
+		takeSnapshotAtSize(t, options)
+	}
 	target := startSecureCluster(t, options)
-	s = newSession(t, target, target.GetNodes()[0])
+	s := newSession(t, target, target.GetNodes()[0])
 	s.requireStatus(200, "PUT /_snapshot/backups", `{"type": "fs", "settings": {"location": ".", "readonly": true}}`)
-	measureStep("restore", func() {
+	measureStep(t, "restore", func() {
 		s.requireStatus(200, "POST /_snapshot/backups/all/_restore?wait_for_completion=true", `{"include_global_state": true}`,
 			fmt.Sprintf(`"successful":%d`, *shardCountFlag), fmt.Sprintf(`"existing":1,"restored":%d,"skipped":0`, *userCountFlag-1))
 	})
-	measureStep("wait for green", func() { s.requireStatus(200, waitForGreen, "") })
-	s.requireStatus(200, "GET /_count?timeout=10m", "", fmt.Sprintf(`"count":%d,`, documentCount), `"failed":0`)
+	measureStep(t, "wait for green", func() { s.requireStatus(200, waitForGreen, "") })
+	s.requireStatus(200, "GET /_count?timeout=10m", "", fmt.Sprintf(`"count":%d,`, documentsPerShard**shardCountFlag), `"failed":0`)
 	if indices := s.requireStatus(200, "GET /_cat/indices?format=json&h=index", "").Array(); len(indices) != *indexCountFlag {
 		t.Errorf("the cluster has %d indices, expected %d", len(indices), *indexCountFlag)
 	}

@@ -66,5 +66,11 @@ func (h *Host) EndInstall(id protocol.CopyID, applied protocol.Position) {
 	c := h.copies[id]
 	c.isInstalling = false
 	c.resetTo(applied)
-	h.ApplyState(h.state, h.incarnation, nil, false)
+	// ApplyState visits every copy, which would make a restore of thousands take quadratic time.
+	c.applyConfiguration(c.config)
+	if !c.isListed {
+		h.dropObsoleteCopies()
+	} else if c.primary == nil && c.isAssignedPrimary() {
+		c.becomePrimary()
+	}
 }
