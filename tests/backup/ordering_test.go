@@ -3,6 +3,7 @@ package backup
 import (
 	"fmt"
 	"maps"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -75,7 +76,7 @@ func TestEveryPairOfOperations(t *testing.T) {
 				time.Sleep(time.Duration(i) * delay)
 				method, path, _ := strings.Cut(strings.Replace(operations[operation][0], "REPOSITORY", name, 1), " ")
 				response, err := sender.Send(t.Context(), method, path, []byte(operations[operation][1]))
-				if err != nil || response.StatusCode == 500 {
+				if err != nil || response.StatusCode == http.StatusInternalServerError {
 					t.Errorf("%s: response %+v, error %v", operation, response, err)
 				} else {
 					statuses[i] = response.StatusCode

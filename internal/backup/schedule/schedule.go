@@ -54,7 +54,7 @@ func (d *Definition) ComputeNextTime(now time.Time) (time.Time, error) {
 	} else if strings.Contains(d.CronExpression, "=") {
 		return time.Time{}, errors.New("[expression] must not name a time zone; use [timezone]")
 	}
-	parsed, err := cron.NewParser(cron.SecondOptional | cron.Minute | cron.Hour | cron.Dom | cron.Month | cron.Dow | cron.DowOrDom).Parse(d.CronExpression)
+	parsed, err := cron.MustNewParser(cron.SecondOptional | cron.Minute | cron.Hour | cron.Dom | cron.Month | cron.Dow | cron.DowOrDom).Parse(d.CronExpression)
 	if err != nil {
 		return time.Time{}, fmt.Errorf("[expression] is [%s]: %w", d.CronExpression, err)
 	}

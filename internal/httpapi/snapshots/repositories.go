@@ -61,7 +61,8 @@ func (r *request) deleteRepository() error {
 // replaceRepository keeps the policies, the latest failure and an unfinished cleanup. It abandons a deletion that keeps failing.
 func (r *request) replaceRepository(name string, definition *protocol.Repository) error {
 	return cmp.Or(r.catalog.CommitConditionalChange(r.GetDeadline(), func(state *cluster.State) (*protocol.AdminRequest, error) {
-		expected, conflict := state.Repositories[name], ""
+		expected := state.Repositories[name]
+		var conflict string
 		switch {
 		case expected == nil && definition == nil:
 			return nil, newRepositoryMissingError(name)
