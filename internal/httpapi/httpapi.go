@@ -46,13 +46,14 @@ func NewRoutes(options Options) []rest.Route {
 // cluster state.
 func NewServer(options Options) *Server {
 	return rest.NewServer(rest.Options{
-		Routes:          NewRoutes(options),
-		MemoryBudget:    options.MemoryBudget,
-		TransferTimeout: options.TransferTimeout,
-		IsReady:         func() bool { return options.Backend.GetState() != nil },
-		AcquirePermit:   options.Backend.AcquirePermit,
-		Authenticate:    options.Authenticate,
-		ObserveCall:     options.ObserveCall,
-		Logger:          options.Logger,
+		Routes:                  NewRoutes(options),
+		MemoryBudget:            options.MemoryBudget,
+		TransferTimeout:         options.TransferTimeout,
+		IsReady:                 func() bool { return options.Backend.GetState() != nil },
+		AcquirePermit:           options.Backend.AcquirePermit,
+		AcquireConnectionPermit: options.Backend.AcquireConnectionPermit,
+		Authenticate:            options.Authenticate,
+		ObserveCall:             options.ObserveCall,
+		Logger:                  options.Logger,
 	})
 }

@@ -14,8 +14,9 @@ const (
 	roundSizeStep = 4
 	// maxRoundDuration exceeds the 10 to 20 ms after which a runtime without idle threads polls the network.
 	maxRoundDuration = 25 * time.Millisecond
-	// A round has one permit for new connections per requestsPerConnectionPermit of its size.
-	requestsPerConnectionPermit = 8
+	// A round has one permit for new connections per requestsPerConnectionPermit of its size. A TLS connection
+	// takes two: for its handshake and for its first request.
+	requestsPerConnectionPermit = 4
 )
 
 // permitScheduler gives a node's own goroutines priority over its clients' requests and new connections.

@@ -43,8 +43,8 @@ type Backend interface {
 	// AcquirePermit precedes the parsing of each client request. It blocks while the node is short of CPU
 	// time, so that clients cannot delay its replies to peers.
 	AcquirePermit()
-	// AcquireConnectionPermit likewise precedes the work of each TLS handshake. Its permits are separate from
-	// those of requests.
+	// AcquireConnectionPermit likewise precedes the work of each TLS handshake, and the first request of each
+	// connection. Its permits are separate from those of other requests.
 	AcquireConnectionPermit()
 	// Execute admits or refuses all requests together, forwards them to their primaries, retries
 	// them until timeout, and fills in their results. The caller may reuse the requests and

@@ -32,11 +32,13 @@ const (
 // goroutine, until its next byte makes Accept return it again. See journal/http-server.md.
 type suspendingListener struct {
 	net.Listener
-	acquirePermit   func()
-	logger          *slog.Logger
-	readable        chan *connection
-	closed          chan struct{}
-	connectionCount atomic.Int64
+	acquirePermit func()
+	// acquireFirstPermit precedes the first request of a new connection.
+	acquireFirstPermit func()
+	logger             *slog.Logger
+	readable           chan *connection
+	closed             chan struct{}
+	connectionCount    atomic.Int64
 
 	mutex sync.Mutex
 	// suspended is nil once the listener is closed.
@@ -45,7 +47,7 @@ type suspendingListener struct {
 
 func newSuspendingListener(inner net.Listener, options *Options) *suspendingListener {
 	listener := &suspendingListener{
-		Listener: inner, acquirePermit: options.AcquirePermit, logger: options.Logger,
+		Listener: inner, acquirePermit: options.AcquirePermit, acquireFirstPermit: options.AcquireConnectionPermit, logger: options.Logger,
 		readable: make(chan *connection), closed: make(chan struct{}), suspended: map[net.Conn]struct{}{},
 	}
 	go listener.acceptConnections()
@@ -70,17 +72,17 @@ func (l *suspendingListener) acceptConnections() {
 			})
 			_ = l.closeSocket(socket)
 		default:
-			go l.waitForRequest(socket)
+			go l.waitForRequest(socket, l.acquireFirstPermit)
 		}
 	}
 }
 
-func (l *suspendingListener) waitForRequest(socket net.Conn) {
+func (l *suspendingListener) waitForRequest(socket net.Conn, acquirePermit func()) {
 	resumed := &connection{Conn: socket, listener: l, hasFirstByte: true}
 	if l.setSuspended(socket, true) && socket.SetDeadline(time.Now().Add(idleTimeout)) == nil {
 		_, err := io.ReadFull(socket, resumed.firstByte[:])
 		if l.setSuspended(socket, false) && err == nil {
-			l.acquirePermit() // It precedes the allocation of fasthttp's buffers, which costs more than a request.
+			acquirePermit() // It precedes the allocation of fasthttp's buffers, which costs more than a request.
 			select {
 			case l.readable <- resumed:
 				return
@@ -179,7 +181,7 @@ func (c *connection) Close() error {
 	switch isIdle := c.isIdle.Load(); {
 	case c.isClosed.Swap(true):
 	case isIdle && c.hasReadTimedOut.Load():
-		go c.listener.waitForRequest(c.Conn)
+		go c.listener.waitForRequest(c.Conn, c.listener.acquirePermit)
 	case isIdle || c.listener.isClosed(): // During a shutdown, fasthttp may still be reading.
 		return c.listener.closeSocket(c.Conn)
 	default:

@@ -43,6 +43,9 @@ type Options struct {
 	// AcquirePermit is called when a request's first bytes have arrived, before they are parsed, and before
 	// a connection is closed.
 	AcquirePermit func()
+	// AcquireConnectionPermit replaces it for the first request of a connection. That may be a health check, and a
+	// load balancer would move all clients to other nodes if it waited behind the requests of open connections.
+	AcquireConnectionPermit func()
 	// Authenticate, if set, sees every request before its body is read. role is the route's, or
 	// RoleRead if no route matches. An error becomes the response. A nil Principal allows everything.
 	Authenticate func(request *fasthttp.RequestCtx, role Role) (Principal, error)
