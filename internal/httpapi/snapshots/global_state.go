@@ -2,13 +2,13 @@ package snapshots
 
 import (
 	"iter"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
-	"syncset/internal/httpapi/rest"
 )
 
 const (
@@ -16,6 +16,9 @@ const (
 	maxBatchSize = 512 << 10
 	// maxConcurrentRequests lets the leader commit several requests in one Raft entry.
 	maxConcurrentRequests = 16
+	// settingRestoringUsers is a cluster setting that names the source cluster until the last batch of its users is
+	// restored. A repeated request then continues, although the cluster no longer has just its first user.
+	settingRestoringUsers = "syncset.restoring_users_of_cluster"
 )
 
 // iterateBatches divides records into slices of at most maxBatchSize bytes. A larger record is a batch by itself.
@@ -65,8 +68,9 @@ func (r *request) restoreGlobalState(metadata *protocol.StateDelta, options *res
 			}
 			requests = append(requests, &protocol.AdminRequest{Operation: &protocol.AdminRequest_PutTemplate{PutTemplate: template}})
 		}
-		settings := &protocol.ClusterSettings{Values: cluster.BuildState(&protocol.StateDelta{Settings: metadata.Settings}).Settings}
-		requests = append(requests, &protocol.AdminRequest{Operation: &protocol.AdminRequest_PutClusterSettings{PutClusterSettings: settings}})
+		settings := cluster.BuildState(&protocol.StateDelta{Settings: metadata.Settings}).Settings
+		delete(settings, settingRestoringUsers)
+		requests = append(requests, newSettingsChange(settings))
 	}
 	if userCount := len(state.Users) + len(users); userCount > cluster.MaxUserCount {
 		return nil, r.newRestoreError("the cluster would have %d users: the limit is %d", userCount, cluster.MaxUserCount)
@@ -74,8 +78,10 @@ func (r *request) restoreGlobalState(metadata *protocol.StateDelta, options *res
 		return nil, r.newRestoreError("the cluster would have %d templates: the limit is %d", templateCount, cluster.MaxNamedRecordCount)
 	}
 	// The users go first, because a gateway's request to change them is refused.
-	if err := r.restoreUsers(users); err != nil {
-		return nil, err
+	for _, request := range buildUserRequests(state, users, metadata.ClusterId) {
+		if _, err := r.catalog.SendAdminRequest(r.GetDeadline(), request); err != nil {
+			return nil, err
+		}
 	}
 	return counts, r.sendConcurrently(requests)
 }
@@ -84,11 +90,12 @@ func (r *request) restoreGlobalState(metadata *protocol.StateDelta, options *res
 // A missing user may have been revoked, so it is added only on request, or to a new cluster with just its first user.
 func selectUsers(state *cluster.State, metadata *protocol.StateDelta, isRequested bool) (users []*protocol.User, counts map[string]int) {
 	counts = map[string]int{"restored": 0, "existing": 0, "skipped": 0}
+	isNewCluster := state.ClusterID != metadata.ClusterId && (len(state.Users) <= 1 || state.Settings[settingRestoringUsers] == metadata.ClusterId)
 	for _, user := range metadata.Users {
 		switch {
 		case state.Users[user.Name] != nil:
 			counts["existing"]++
-		case isRequested || state.ClusterID != metadata.ClusterId && len(state.Users) <= 1:
+		case isRequested || isNewCluster:
 			counts["restored"]++
 			users = append(users, user)
 		default:
@@ -98,19 +105,25 @@ func selectUsers(state *cluster.State, metadata *protocol.StateDelta, isRequeste
 	return users, counts
 }
 
-func (r *request) restoreUsers(users []*protocol.User) error {
-	restoredCount := 0
+func newSettingsChange(values map[string]string) *protocol.AdminRequest {
+	return &protocol.AdminRequest{Operation: &protocol.AdminRequest_PutClusterSettings{PutClusterSettings: &protocol.ClusterSettings{Values: values}}}
+}
+
+// buildUserRequests returns the requests that add users, in the order in which they must be applied.
+func buildUserRequests(state *cluster.State, users []*protocol.User, sourceClusterID string) (requests []*protocol.AdminRequest) {
 	for batch := range iterateBatches(users) {
 		changes := &protocol.UserChanges{Users: batch}
 		for _, user := range batch {
 			changes.ExpectedUsers = append(changes.ExpectedUsers, &protocol.User{Name: user.Name})
 		}
-		if _, err := r.catalog.SendAdminRequest(r.GetDeadline(), &protocol.AdminRequest{Operation: &protocol.AdminRequest_ChangeUsers{ChangeUsers: changes}}); err != nil {
-			failure := rest.ToError(err)
-			return rest.NewError(failure.Status, failure.Type, "%s; %d of %d users and no index were restored, so repeat the request with [include_users]",
-				failure.Reason, restoredCount, len(users))
-		}
-		restoredCount += len(batch)
+		requests = append(requests, &protocol.AdminRequest{Operation: &protocol.AdminRequest_ChangeUsers{ChangeUsers: changes}})
 	}
-	return nil
+	isMarked := state.Settings[settingRestoringUsers] == sourceClusterID
+	if len(requests) > 1 && len(state.Users) <= 1 {
+		requests, isMarked = slices.Insert(requests, 0, newSettingsChange(map[string]string{settingRestoringUsers: sourceClusterID})), true
+	}
+	if isMarked {
+		requests = append(requests, newSettingsChange(map[string]string{settingRestoringUsers: ""}))
+	}
+	return requests
 }
