@@ -15,6 +15,10 @@ const (
 	// feedBatchDelay precedes the read of a waiting consumer that was caught up. Without it, a follower
 	// would send one request per write. See journal/change-feed.md.
 	feedBatchDelay = 65 * time.Millisecond
+	// A node waits largeRangeBatchDelay instead for more than maxSmallRangeShardCount shards, to keep followers
+	// within 15% of its CPU time. A gateway need not. See journal/feed-at-scale.md.
+	largeRangeBatchDelay    = 200 * time.Millisecond
+	maxSmallRangeShardCount = 32
 	// maxAlwaysConfirmedShardCount is the largest range whose every page can say caught_up.
 	maxAlwaysConfirmedShardCount = 16
 	// feedShardMemorySize approximates the memory of a feedShard and its read.
@@ -103,7 +107,7 @@ func (f *feedReader) readPage(endTime time.Time) error {
 			return err
 		}
 	} else if !slices.ContainsFunc(f.shards, func(shard feedShard) bool { return !shard.cursor.IsCaughtUp }) {
-		time.Sleep(min(feedBatchDelay, f.wait))
+		time.Sleep(min(f.getBatchDelay(), f.wait))
 	}
 	for {
 		stateChanged, isLast := f.catalog.GetStateChanged(), !time.Now().Before(endTime)
@@ -130,6 +134,13 @@ func (f *feedReader) readPage(endTime time.Time) error {
 	}
 }
 
+func (f *feedReader) getBatchDelay() time.Duration {
+	if len(f.shards) > maxSmallRangeShardCount && !protocol.IsGateway(f.catalog.GetNodeID()) {
+		return largeRangeBatchDelay
+	}
+	return feedBatchDelay
+}
+
 // getPollDelay returns the time until endTime, or until the first status is too old.
 func (f *feedReader) getPollDelay(endTime time.Time) time.Duration {
 	delay := time.Until(endTime)
@@ -145,23 +156,29 @@ func (f *feedReader) getPollDelay(endTime time.Time) time.Duration {
 func (f *feedReader) startPass(isLast bool) (pending, unavailable []*feedShard) {
 	f.state, f.passTime, f.isFull = f.catalog.GetState(), time.Now(), false
 	f.watch.LoadStatuses(func(index int, status *feedwatch.Status) { f.shards[index].status = *status })
-	available, totalBacklog, hasOldStatus := make([]*feedShard, 0, len(f.shards)), 0, false
+	totalBacklog, hasOldStatus := 0, false
 	for i := range f.shards {
 		shard := &f.shards[i]
-		config, isRecent := f.state.GetShard(shard.id), f.passTime.Sub(shard.status.ConfirmTime) < feedwatch.MaxStatusAge
-		shard.isFresh = isRecent && shard.status.Term >= config.GetPrimaryTerm()
+		isRecent := f.passTime.Sub(shard.status.ConfirmTime) < feedwatch.MaxStatusAge
+		shard.isFresh = isRecent && shard.status.Term >= f.state.GetShard(shard.id).GetPrimaryTerm()
 		f.updateBacklog(shard)
-		if !f.isAvailable(shard) {
-			unavailable = append(unavailable, shard)
-			continue
+		if (shard.backlog > 0 || !isRecent) && f.isAvailable(shard) {
+			totalBacklog, hasOldStatus = totalBacklog+shard.backlog, hasOldStatus || !isRecent
 		}
-		available, totalBacklog, hasOldStatus = append(available, shard), totalBacklog+shard.backlog, hasOldStatus || !isRecent
 	}
 	f.confirmsAll = !f.hasProgress || totalBacklog <= f.pageSize && (isLast || hasOldStatus || len(f.shards) <= maxAlwaysConfirmedShardCount)
-	return slices.DeleteFunc(available, func(shard *feedShard) bool {
+	for i := range f.shards {
+		shard := &f.shards[i]
 		hasCurrentTerm := !f.hasProgress || shard.cursor.Term == shard.status.Term
-		return shard.isUnchanged() && hasCurrentTerm && (!f.confirmsAll || shard.isConfirmed && !hasOldStatus)
-	}), unavailable
+		switch {
+		case shard.isUnchanged() && hasCurrentTerm && (!f.confirmsAll || shard.isConfirmed && !hasOldStatus):
+		case f.isAvailable(shard):
+			pending = append(pending, shard)
+		default:
+			unavailable = append(unavailable, shard)
+		}
+	}
+	return pending, unavailable
 }
 
 // isAvailable includes a shard that is deleted, because its read fails at once.

@@ -27,8 +27,6 @@ import (
 )
 
 const (
-	// shardsPerRequest makes 94 cursors of 3,000 shards, which catch up in parallel.
-	shardsPerRequest = 32
 	// maxCatchUpCount bounds the requests in flight for ranges that are not caught up, and so the memory of full pages.
 	maxCatchUpCount = 16
 	changesPageSize = 10_000

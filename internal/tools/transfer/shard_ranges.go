@@ -8,6 +8,14 @@ import (
 	"strings"
 )
 
+// An index is read in about targetRangeCount ranges, which catch up in parallel. Each range is a loop of requests,
+// so more would cost the nodes more.
+const (
+	targetRangeCount = 12
+	minRangeSize     = 32
+	maxRangeSize     = 256
+)
+
 // shardRange includes both of its ends.
 type shardRange struct{ first, last int }
 
@@ -40,8 +48,9 @@ func divideCursors(cursors map[string]string, selected shardRange, shardCount in
 		}
 	}
 	clear(cursors)
+	rangeSize := min(max(minRangeSize, (shardCount+targetRangeCount-1)/targetRangeCount), maxRangeSize)
 	for first, end := 0, 1; end <= shardCount; end++ {
-		if end < shardCount && end%shardsPerRequest != 0 && end != selected.first && end != selected.last+1 && owners[end] == owners[first] {
+		if end < shardCount && (owners[first] != "" || end%rangeSize != 0) && end != selected.first && end != selected.last+1 && owners[end] == owners[first] {
 			continue
 		}
 		name := shardRange{first, end - 1}.String()
