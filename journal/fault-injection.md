@@ -46,7 +46,7 @@ test, which is not about failure detection, raises the failure timeout.
 
 An earlier prototype showed that `bench` moved all clients away from a node whose health probe took over 1 s. An overloaded node is slow to accept the probe's new
 connection while it answers on old ones, so its load went to the others, which then failed their probes too. A node now stays in use
-if it completed or refused a request during the probe.
+if it completed or refused a request during the probe. That was [reverted](strict-tests.md#the-load-generator), because it hid a fault of the server.
 
 ## Thirty minutes with every fault
 

@@ -17,6 +17,7 @@ import (
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine/storage"
+	"syncset/internal/testutil"
 )
 
 // conversionFixture is an engine directory of commit 4e7be89. In version1.zip, the copies 1 to 4 are in the
@@ -173,6 +174,7 @@ func TestConversionNeedsSpaceForOneCopy(t *testing.T) {
 }
 
 func TestCorruptVersion1CopyBecomesDamaged(t *testing.T) {
+	testutil.SkipUnlessLong(t)
 	runForConversionFixtures(t, func(t *testing.T, f *conversionFixture) {
 		for _, path := range listEngineFiles(t, f.disk, "[0-9MO]*") {
 			size := len(getFileContents(t, f.disk, path))

@@ -36,8 +36,9 @@ func TestRestoreStartsAgainAfterTheLossOfAllDisks(t *testing.T) {
 	t.Parallel()
 	root := t.TempDir()
 	cluster, s, _ := startWithSnapshot(t, root, "0", "1d")
+	paths := listFiles(t, root, "backups/data/*/*")
 	flipBits := func() {
-		for _, path := range listFiles(t, root, "backups/data/*/*") {
+		for _, path := range paths {
 			content, err := os.ReadFile(path)
 			testutil.RequireNoError(t, err)
 			content[len(content)/2] ^= 1
