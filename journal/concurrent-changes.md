@@ -64,4 +64,5 @@ nothing, and that item gets a 503. The model now requires that such an item woul
 | A process that lags answers `_refresh` from a deleted index | The endpoint test | `TestLaggingNodeDoesNotAnswerFromADeletedIndex` |
 | A retried group takes its results from two indices | The endpoint test | `TestGroupTakesAllResultsFromOneIndex` |
 | The feed and a new snapshot report an index as missing before its shards are fenced | The endpoint test | `tests/endpoints` |
+| A password that a node had refused still gets a 401 there for a moment after it is set. Repeated refusals now share one refresh per 50 ms | The endpoint test, after 8 minutes | `auth`: `TestRefusedPasswordWorksOnALaggingNodeOnceItIsSet` |
 | Creating a backup policy answers 200, not 201 | The endpoint test | `tests/endpoints` |

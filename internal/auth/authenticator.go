@@ -10,6 +10,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/valyala/fasthttp"
 	"golang.org/x/crypto/bcrypt"
@@ -23,6 +24,7 @@ import (
 const (
 	maxCredentialsLength = maxUserNameLength + 1 + maxPasswordLength
 	saltSize             = 16
+	sharedRefreshDelay   = 50 * time.Millisecond
 )
 
 // digest is the salted SHA-256 of "name:password". The caches hold it instead of the password.
@@ -53,9 +55,9 @@ type Authenticator struct {
 	// gateway has the grants of this process's certificate, and is nil if those allow everything.
 	gateway *principal
 	// compareHash is replaced by tests.
-	compareHash func(hash, password []byte) error
-	salt        [saltSize]byte
-	comparisons singleflight.Group
+	compareHash                   func(hash, password []byte) error
+	salt                          [saltSize]byte
+	comparisons, delayedRefreshes singleflight.Group
 	// Administrators have their own scheduler, so that no number of other logins makes them wait.
 	scheduler, administratorScheduler hashScheduler
 
@@ -66,7 +68,7 @@ type Authenticator struct {
 }
 
 // NewAuthenticator reads the users from getState on each request, so that a revocation applies as
-// soon as this node knows it. refreshState precedes the check of unfamiliar credentials, so that a password
+// soon as this node knows it. refreshState precedes the refusal of any credentials, so that a password
 // works on every node once its change is acknowledged.
 func NewAuthenticator(getState func() *cluster.State, refreshState func()) *Authenticator {
 	authenticator := &Authenticator{
@@ -155,7 +157,9 @@ func (a *Authenticator) isRejected(current attempt) bool {
 // verifyPassword returns the user, or nil if the credentials are wrong. It repeats the comparison if
 // the user was created, changed or deleted meanwhile.
 func (a *Authenticator) verifyPassword(name string, password []byte, credentialsDigest digest, source netip.Addr) (*protocol.User, error) {
-	if !a.isRejected(newAttempt(a.getState().Users[name], credentialsDigest)) {
+	if a.isRejected(newAttempt(a.getState().Users[name], credentialsDigest)) {
+		a.refreshStateAfterDelay()
+	} else {
 		a.refreshState()
 	}
 	var compared attempt
@@ -175,6 +179,17 @@ func (a *Authenticator) verifyPassword(name string, password []byte, credentials
 			return nil, err
 		}
 	}
+}
+
+// refreshStateAfterDelay is for credentials that were refused before, and may have been set since. The callers
+// within sharedRefreshDelay share one refresh, so a revoked fleet of any size barely loads the control plane.
+func (a *Authenticator) refreshStateAfterDelay() {
+	_, _, _ = a.delayedRefreshes.Do("", func() (any, error) {
+		time.Sleep(sharedRefreshDelay)
+		a.delayedRefreshes.Forget("") // A later caller needs a refresh that starts after its request.
+		a.refreshState()
+		return nil, nil
+	})
 }
 
 // compareAndCache runs no bcrypt comparison for a user without a slow hash. The response time therefore shows

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -74,13 +75,25 @@ func TestAdministratorLogsInWhileOtherComparisonsAreQueued(t *testing.T) {
 	}
 }
 
-func TestRepeatedRejectionDoesNotAskTheControlPlane(t *testing.T) {
-	a, refreshCount := newTestAuthenticator(), 0
-	a.refreshState = func() { refreshCount++ }
-	for range 3 {
+func TestRepeatedRejectionsShareOneRefresh(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var refreshCount atomic.Int64
+		a := newTestAuthenticator()
+		a.refreshState = func() { refreshCount.Add(1) }
 		a.expectStatus(t, "deleted:password", http.StatusUnauthorized)
-	}
-	if refreshCount != 1 {
-		t.Errorf("refreshCount=%d, expected 1", refreshCount)
-	}
+		var requests sync.WaitGroup
+		for range 600 {
+			requests.Go(func() { a.expectStatus(t, "deleted:password", http.StatusUnauthorized) })
+		}
+		if requests.Wait(); refreshCount.Load() != 2 {
+			t.Errorf("refreshCount=%d, expected one for the first request and one for all others", refreshCount.Load())
+		}
+	})
+}
+
+func TestRefusedPasswordWorksOnALaggingNodeOnceItIsSet(t *testing.T) {
+	a := newTestAuthenticator()
+	a.expectStatus(t, "added:password", http.StatusUnauthorized)
+	a.refreshState = func() { a.setOnlyUser("added", "password") }
+	a.expectStatus(t, "added:password", http.StatusOK)
 }
