@@ -189,6 +189,6 @@ func (r *replay) checkMemory() {
 	r.e.store, r.e.copies = nil, nil
 	size -= measureLiveHeap()
 	if size > maxSize {
-		r.t.Errorf("the engine retains %d bytes, expected at most %d", size, maxSize)
+		r.t.Errorf("the engine retains %d bytes, expected at most %d for maxSourceSize=%d and %+v", size, maxSize, r.maxSourceSize, r.tuning.Limits)
 	}
 }

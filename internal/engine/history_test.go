@@ -6,9 +6,11 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
+	"weak"
 
 	"github.com/zeebo/xxh3"
 
@@ -39,8 +41,10 @@ func TestHistoryUnderRandomConfigurations(t *testing.T) {
 	for ; !t.Failed() && (seed < *historySeed+minHistoryCount || time.Now().Before(deadline)); seed++ {
 		var expectedChecksums []uint64
 		for index := range uint64(configurationCount) {
+			var finished weak.Pointer[replay]
 			t.Run(fmt.Sprintf("seed=%d/configuration=%d", seed, index), func(t *testing.T) {
 				r := startReplay(t, newHistory(seed), rand.New(rand.NewPCG(seed, 1+index)))
+				finished = weak.Make(r)
 				r.runSteps()
 				replayCount++
 				if expectedChecksums == nil {
@@ -50,6 +54,11 @@ func TestHistoryUnderRandomConfigurations(t *testing.T) {
 				for event, count := range r.eventCounts {
 					eventCounts[event] += count
 				}
+			})
+			// Its release during the next replay's measurement of the heap would count as that engine's memory.
+			waitUntil(t, "the closed engines are collected", func() bool {
+				runtime.GC()
+				return finished.Value() == nil
 			})
 		}
 	}
@@ -169,7 +178,7 @@ func generateTuning(random *rand.Rand) tuning {
 			MaxOpenTableCount: choose(1, 100), MaxIdleViewCount: choose(1, 8),
 		},
 		maxBoundedSearchSize: choose(1<<10, 512<<10), maxBoundedKeysSize: choose(1<<10, 4<<20), maxLookupSourceSize: choose(1<<10, 4<<20),
-		maxCandidateSourceSize: choose(1<<10, 4<<20), keysPerGoroutine: choose(1, 128),
+		maxCandidateSourceSize: choose(1<<10, 4<<20), keysPerGoroutine: choose(1, 128), maxTotalHelperCount: int64(choose(1, 64)),
 		minKeyRangeSize: int64(choose(1<<10, 1<<20)), flushStepSize: int64(choose(16<<10, 256<<10)),
 	}
 }

@@ -16,6 +16,8 @@ type tuning struct {
 	maxCandidateSourceSize int
 	// A read that needs no disk is spread over one goroutine for each keysPerGoroutine.
 	keysPerGoroutine int
+	// maxTotalHelperCount bounds those goroutines, each of which holds a chunk outside the caches. It fills an SSD's queue.
+	maxTotalHelperCount int64
 	// minKeyRangeSize, in stored bytes, keeps the seeks of a checksum's key range cheap beside its scan.
 	minKeyRangeSize int64
 	// flushStepSize is the number of flushed bytes between two adjustments of the pressure.
@@ -24,6 +26,6 @@ type tuning struct {
 
 var defaultTuning = tuning{
 	Tuning:               storage.DefaultTuning,
-	maxBoundedSearchSize: 512 << 10, maxBoundedKeysSize: 4 << 20, maxLookupSourceSize: 4 << 20, maxCandidateSourceSize: 4 << 20,
-	keysPerGoroutine: 128, minKeyRangeSize: 32 << 20, flushStepSize: 256 << 10,
+	maxBoundedSearchSize: 512 << 10, maxBoundedKeysSize: 512 << 10, maxLookupSourceSize: 4 << 20, maxCandidateSourceSize: 4 << 20,
+	keysPerGoroutine: 128, maxTotalHelperCount: 64, minKeyRangeSize: 32 << 20, flushStepSize: 256 << 10,
 }

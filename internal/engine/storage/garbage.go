@@ -105,6 +105,7 @@ func (s *Store) estimateReplacedFraction(r *run, laterRuns []*run) (fraction flo
 	}
 	sample, lastSeqNo := r.sample, laterRuns[len(laterRuns)-1].LastSeqNo
 	finder := newKeyFinder(slices.DeleteFunc(slices.Clone(laterRuns), func(later *run) bool { return later.LastSeqNo <= sample.checkedSeqNo }))
+	finder.isSparse = true
 	liveKeys := slices.DeleteFunc(slices.Clone(sample.liveKeys), finder.mayHaveKey)
 	if err := finder.closeCursors(); err != nil {
 		return 0, err

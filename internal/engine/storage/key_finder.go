@@ -11,6 +11,8 @@ import (
 type keyFinder struct {
 	runs    []*run
 	cursors []table.Cursor
+	// isSparse is set for so few keys that a filter's page costs less than a chunk.
+	isSparse bool
 }
 
 func newKeyFinder(runs []*run) keyFinder {
@@ -28,9 +30,8 @@ func (f *keyFinder) mayHaveKey(key protocol.Key) bool {
 	}
 	probe := table.NewKeyProbe(key)
 	for i, r := range f.runs {
-		// A filter that is not loaded costs a read per key, and the cursor at most one per chunk.
 		location := probe.Locate(r.tables)
-		mayMatch, err := probe.MayMatch(&location, func() error { return ErrNotCached })
+		mayMatch, err := probe.MayMatch(&location, f.allowFilterRead)
 		if (mayMatch || err != nil) && f.cursors[i].Seek(key) {
 			if foundKey, _, _ := f.cursors[i].GetRecord(); foundKey == key {
 				return true
@@ -38,6 +39,15 @@ func (f *keyFinder) mayHaveKey(key protocol.Key) bool {
 		}
 	}
 	return false
+}
+
+// allowFilterRead prefers the cursor for dense keys. A filter that is not loaded costs a read per key, and the
+// cursor at most one per chunk.
+func (f *keyFinder) allowFilterRead() error {
+	if f.isSparse {
+		return nil
+	}
+	return ErrNotCached
 }
 
 func (f *keyFinder) closeCursors() (err error) {

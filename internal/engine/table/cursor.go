@@ -203,3 +203,11 @@ func (c *Cursor) Close() error {
 	c.tables = nil
 	return c.err
 }
+
+// ReleaseRecord ends the validity of a closed cursor's record, and keeps only a buffer that small records need.
+func (c *Cursor) ReleaseRecord() {
+	c.value, c.remainder, c.large = nil, nil, nil
+	if c.decodedTable != nil && cap(c.chunk) > 6*c.decodedTable.cache.limits.ChunkSize {
+		c.chunk, c.decodedTable = nil, nil
+	}
+}
