@@ -46,10 +46,10 @@ their return as many. A probe could fail in two ways:
 
 | Seconds to drain; 15,000 clients | Two cores | Four cores |
 |---|---|---|
-| The eased generator | About 90, with waits past the 60 s limit | |
+| The eased generator | Stopped after 90, when the median had just recovered | |
 | The restored generator | Not within 85 | 48, 32, 56 |
-| With the first fix (chosen) | Not within 90 | 38, 30, 41, 24 |
-| That with twice the connection permits; four times | Not within 75; not within 70 | |
+| With the first fix (chosen) | Not within 90 | 38 (prototype), 30, 41, 24 |
+| That with twice the connection permits; four times | Not within 75; not within 65 | |
 | No permit for a first request, and one handshake per two requests | Not within 50 | |
 | The same, and one handshake per request | 46, with two healthy nodes evicted; twice not within 60 and 80 | |
 

@@ -1,12 +1,12 @@
 # The duration of `go test ./...`
 
-The goal is three minutes on 8 cores. Both runs had a warm build cache, `-count=1`, and `taskset` on a shared machine.
+The goal is three minutes on 8 cores. All runs had a warm build cache, `-count=1`, and `taskset` on a shared machine.
 
 | | Seconds | CPU seconds | Load average |
 |---|---|---|---|
 | Before, without the simulator, which did not build in that run | 298 | 1,353 | 45 to 120 |
 | Twice the permits, with the long tests | 225 | 1,052 | 90 to 175 |
-| After | 135 | 610 | 140 to 175 |
+| After, two runs | 135, 121 | 610, 615 | 115 to 175 |
 
 **Most tests waited for a permit.** Only four clusters could run on 8 cores, though one uses about half a core. Tests that held a permit for 2 s took a minute, and the four
 cluster tests of `tests/clients` took 189 s. There are now 12 permits on 8 cores, each for 8 processes.
