@@ -20,7 +20,7 @@ newest snapshot and the policy's deletion of the one before could leave none.
 The live node with the lowest id executes deletions and cleanups as jobs of the state, so they outlast their request. Cleanups stay concurrent with snapshots, since the
 [protocol in the repository](backup.md#deletion-without-locks) must hold across clusters anyway. Before cluster version 3 the earlier commands are used, with their race.
 
-Version 2 started and ended a snapshot by replacing the repository's whole record. With 10,000 indices a task has about 600 KB, so ending one of two would exceed a request. Version 3 has
+Version 2 started and ended a snapshot by replacing the repository's whole record. With 10,000 indices a task has about 600 KB, so starting a third would exceed a request. Version 3 has
 an operation for each change.
 
 ## The schedule
