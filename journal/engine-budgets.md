@@ -25,24 +25,28 @@ Peak resident memory in MiB of one node with `--memory-budget=512MiB`, 48 tiny d
 
 | Request | `4e7be89`, 1 shard | Now, tables of `4e7be89` | Now, 1 shard | Now, 48 shards | With cgo, 1 and 48 shards |
 |---|---|---|---|---|---|
-| `_mget` of the tiny documents | 3,460 | 139 | 97 | 54 | 113, 60 |
-| `_mget` of the large ones, `_source=false` | 4,475 | 106 | 206 | 153 | 210, 144 |
-| `GET` of a large one | 726 | 429 | 369 | 209 | 392, 232 |
-| `_mget` of two large ones | 724 | 428 | 426 | 317 | 409, 339 |
-| `_search` | | 262 | 245 | 394 | 339, 401 |
-| Change feed | | 190 | 132 | 289 | 158, 296 |
-| `_update` of a large one | | 442 | 431 | 475 | 421, 433 |
+| `_mget` of the tiny documents | 3,460 | 139 | 107 | 54 | 98, 59 |
+| `_mget` of the large ones, `_source=false` | 4,475 | 106 | 236 | 109 | 218, 174 |
+| `GET` of a large one | 726 | 429 | 404 | 330 | 406, 338 |
+| `_mget` of two large ones | 724 | 428 | 446 | 377 | 430, 383 |
+| `_search` | | 262 | 316 | 423 | 294, 404 |
+| Change feed | | 190 | 166 | 275 | 169, 266 |
+| `_update` of a large one | | 442 | 458 | 485 | 427, 489 |
 
-The first version still exceeded the budget in four ways:
+With 100 clients, documents of 1 MiB peaked at 432, and documents of 100 KiB at 470. With cgo those were 417 and 489, and once 508. `4e7be89` read the new tables correctly.
+
+The first version still exceeded the budget in five ways:
 
 | Peak | Cause | Fix |
 |---|---|---|
 | 723, updates on 48 shards | An update is admitted by the size of its request. Its result filled the write buffers and the log's buffer | Large merges wait for both, and run before further large lookups |
 | 519, updates on one shard | Several documents are allocated during one collection | The Go limit leaves 64 MiB for that, not 16 |
 | 649, the feed on 48 shards | A short page's array kept the large document that had ended it | The page clears it |
-| 1,067, `_mget` of 2,000 documents of 100 KiB without sources | Chunks just below the threshold, in 25 goroutines for each of 32 workers | All reads share 64 additional goroutines, and an idle view keeps no such chunk |
+| 1,067, `_mget` of 2,000 documents of 100 KiB without sources | Chunks just below the threshold, in 25 goroutines for each of 32 workers | All reads share 64 additional goroutines, and an idle view keeps no such chunk. Then 462 |
+| 778, `_mget` of 200 such documents | Results of up to 4 MiB from 32 workers waited for the event loop, which charges them | A result above 512 KiB is read by the scan workers |
 
-One cost remains: a search without a routing value loads the first hits of every shard. With 48 shards of 15 MiB documents most such searches are refused or time out, within the budget.
+Some costs remain. A large `_mget` now shares two workers with scans. With 100 clients that retry at once, nearly every `_mget` of 2,000 documents of 100 KiB is refused.
+A search without a routing value loads the first hits of every shard. With 48 shards of 15 MiB documents most such searches are refused or time out, within the budget.
 With replicas that lag, each shard can also hold one updated document until it commits. That case was not measured.
 
 `BenchmarkLifecycle`, three alternating runs: a write took 6.0, 6.3 and 6.0 µs before and 6.1, 6.5 and 5.5 after; a history 81, 89 and 81 µs before and 85, 93 and 76 after.
@@ -66,10 +70,10 @@ free space, so it may use half of what is left. A running merge ends if the spac
 
 ## The history test
 
-`TestHistoryUnderRandomConfigurations` is described in [tests/README.md](../tests/README.md#the-engines-history-test). It found two faults:
+`TestHistoryUnderRandomConfigurations` is described in [tests/README.md](../tests/README.md#the-engines-history-test). It passed 20 minutes with 334 histories, 2,526 crashes and 1,368 merges without space. Before that it found two faults:
 
 - Pebble's syncing file does not close its file if the final sync fails. A table that met a full disk was deleted but stayed open, so **each retry of a flush or merge lost its space until a restart**.
-- A closed engine stayed in memory for a minute, through a timer.
+- A closed engine stayed in memory for a minute, through a timer. Its release during a later measurement failed the memory bound.
 
 Three mutations show that its bounds can fail: estimating garbage from the count fails the space bound, taking the larger of the two estimates fails the write bound, and
 cursors that keep large chunks fail the memory bound. Its first bounds were 15 to 25 times the measured values, and were tightened for that reason.
