@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tidwall/gjson"
+	"golang.org/x/sync/errgroup"
 
 	"syncset/internal/timeutil"
 	"syncset/internal/tools/client"
@@ -23,6 +24,7 @@ import (
 const (
 	costShardCount    = 3000
 	costConsumerCount = 12
+	maxWriterCount    = 500
 	// Every probeInterval-th scan measures the lag.
 	probeInterval = 10
 )
@@ -54,16 +56,18 @@ func startCostCluster(b *testing.B) *costCluster {
 }
 
 func (c *costCluster) writeScans(ctx context.Context) {
-	var writers sync.WaitGroup
-	defer writers.Wait()
+	var writers errgroup.Group
+	defer func() { _ = writers.Wait() }()
+	writers.SetLimit(maxWriterCount)
 	for number, sendTime := 0, time.Now(); *scanRate > 0 && timeutil.SleepFor(ctx, time.Until(sendTime)); number++ {
 		path := fmt.Sprintf("/scans/_create/%s-%d?routing=P%[2]d", map[bool]string{true: "probe", false: "scan"}[number%probeInterval == 0], number)
 		body := fmt.Appendf(nil, `{"time":%d,"note":"%0270d"}`, sendTime.UnixNano(), number)
-		writers.Go(func() {
+		writers.Go(func() error {
 			if response, err := c.writer.Send(ctx, http.MethodPut, path, body); err == nil && response.StatusCode == http.StatusCreated {
 				c.writeCount.Add(1)
 				c.writeLatencies.observeChange(fmt.Sprintf(`{"_id":"%s","_source":%s}`, strings.TrimPrefix(path, "/scans/_create/"), body))
 			}
+			return nil
 		})
 		sendTime = sendTime.Add(time.Second / time.Duration(*scanRate))
 	}
@@ -98,11 +102,12 @@ func measurePhase(ctx context.Context, followed, other *costCluster) float64 {
 	timeutil.SleepFor(ctx, 4*time.Second) // The consumers catch up.
 	recorder.takeSummary()
 	followed.writeLatencies.takeSummary()
+	other.writeLatencies.takeSummary()
 	followedSeconds, otherSeconds, writeCount := getNodeCPUSeconds(followed.Cluster), getNodeCPUSeconds(other.Cluster), followed.writeCount.Load()
 	timeutil.SleepFor(ctx, *phaseDuration)
 	followedSeconds, otherSeconds = getNodeCPUSeconds(followed.Cluster)-followedSeconds, getNodeCPUSeconds(other.Cluster)-otherSeconds
-	fmt.Printf("%.3f cores on all nodes with consumers, %.3f without; %.0f writes/s\n  to the consumer: %s\n  to the acknowledgement: %s\n", followedSeconds/phaseDuration.Seconds(), otherSeconds/phaseDuration.Seconds(),
-		float64(followed.writeCount.Load()-writeCount)/phaseDuration.Seconds(), recorder.takeSummary(), followed.writeLatencies.takeSummary())
+	fmt.Printf("%.3f cores on all nodes with consumers, %.3f without; %.0f writes/s\n  to the consumer: %s\n  to the acknowledgement: %s\n  the same without consumers: %s\n", followedSeconds/phaseDuration.Seconds(), otherSeconds/phaseDuration.Seconds(),
+		float64(followed.writeCount.Load()-writeCount)/phaseDuration.Seconds(), recorder.takeSummary(), followed.writeLatencies.takeSummary(), other.writeLatencies.takeSummary())
 	return followedSeconds / otherSeconds
 }
 
