@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// While a consumer follows a shard, the tail keeps each applied entry for one to two feedRetentionPeriods.
+	// While a consumer follows a shard, the tail keeps each applied entry for at least one feedRetentionPeriod.
 	feedRetentionPeriod = 250 * time.Millisecond
 	// A consumer counts as following for consumerTimeout after its last notice, or read in the order of the log.
 	consumerTimeout = 5 * time.Second
@@ -27,6 +27,8 @@ type feedState struct {
 	// Until expiryTime, the tail keeps the entries after floorSeqNo. That advances to markSeqNo at rotationTime.
 	floorSeqNo, markSeqNo    uint64
 	expiryTime, rotationTime time.Duration
+	// isSwept is set while the Host's feedSweep lists the primary.
+	isSwept bool
 }
 
 // skipsConfirmation reports whether read may be answered at once. A deposed primary has only committed entries
@@ -109,7 +111,8 @@ func (p *primary) addWatcher(node protocol.NodeID) {
 	}
 }
 
-// notifyWatchers sends the notices if an entry was applied, or if this copy is no longer the primary.
+// notifyWatchers sends the notices if an entry was applied, or if this copy is no longer the primary. A
+// commit leaves that to the next tick, so that the notices of all shards share a packet.
 func (p *primary) notifyWatchers() {
 	if f := &p.feed; p.applied.SeqNo > f.watchedSeqNo || !p.isActive() {
 		for _, watcher := range f.watchers {
@@ -124,14 +127,38 @@ func (p *primary) notifyWatchers() {
 func (p *primary) updateFeedFloor() uint64 {
 	h, f := p.host, &p.feed
 	switch {
-	case h.now >= f.expiryTime || p.log.size >= h.options.WindowSize:
+	case h.now >= f.expiryTime && len(f.watchers) == 0 || p.log.size >= h.options.WindowSize:
 		f.floorSeqNo, f.markSeqNo = p.applied.SeqNo, p.applied.SeqNo
 	case h.now >= f.rotationTime:
 		f.floorSeqNo, f.markSeqNo, f.rotationTime = f.markSeqNo, p.applied.SeqNo, h.now+feedRetentionPeriod
 	}
+	if f.floorSeqNo < p.applied.SeqNo && !f.isSwept {
+		f.isSwept, h.feedSweep.primaries = true, append(h.feedSweep.primaries, p)
+	}
 	return f.floorSeqNo
 }
 
-func (p *primary) retainsFeedEntries() bool {
-	return p.feed.floorSeqNo < p.applied.SeqNo
+// feedSweep trims the tails that keep entries for consumers and get no further write. Ticking each of them
+// would cost more than all reads of a consumer of thousands of shards.
+type feedSweep struct {
+	primaries []*primary
+	nextTime  time.Duration
+}
+
+func (h *Host) sweepFeedEntries() {
+	if h.now < h.feedSweep.nextTime {
+		return
+	}
+	h.feedSweep.nextTime = h.now + feedRetentionPeriod
+	h.feedSweep.primaries = slices.DeleteFunc(h.feedSweep.primaries, func(p *primary) bool {
+		p.feed.isSwept = p.isActive() && p.feed.floorSeqNo < p.applied.SeqNo
+		if p.feed.isSwept {
+			p.markDirty()
+		}
+		return !p.feed.isSwept
+	})
+}
+
+func (p *primary) hasDueNotice() bool {
+	return len(p.feed.watchers) > 0 && p.feed.watchedSeqNo < p.applied.SeqNo
 }

@@ -48,6 +48,7 @@ type Host struct {
 	toController    *protocol.NodeMessage
 	nextPurgeScan   time.Duration
 	nextHistoryScan time.Duration
+	feedSweep       feedSweep
 
 	// Outgoing messages are built in place, because arguments of Effects methods escape to the heap.
 	outgoingAppend       protocol.Append
@@ -176,6 +177,7 @@ func (h *Host) Tick() {
 	h.timedCopies = remaining
 	h.purgeTombstones()
 	h.shrinkIdleHistories()
+	h.sweepFeedEntries()
 }
 
 // Flush emits all messages, jobs and log syncs that are due.

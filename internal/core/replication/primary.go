@@ -151,7 +151,6 @@ func (p *primary) flushOutputs() {
 	p.advanceGlobalCheckpoint()
 	p.releaseConfirmations()
 	p.acknowledgeCommittedWrites()
-	p.notifyWatchers()
 	p.closeLargePartition()
 	p.stampClosedPartitions()
 	p.startLookup()
@@ -213,11 +212,12 @@ func (p *primary) trimTail() {
 
 func (p *primary) needsTimer() bool {
 	return len(p.unconfirmed)+len(p.inheritedReads) > 0 || p.isSealed() || p.lastChange != nil || p.hasUnstampedPartition() ||
-		p.retainsFeedEntries() || slices.ContainsFunc(p.followers, (*follower).needsTimer)
+		p.hasDueNotice() || slices.ContainsFunc(p.followers, (*follower).needsTimer)
 }
 
 func (p *primary) fireTimers() {
 	p.fireConfirmationTimers()
+	p.notifyWatchers()
 	if p.isSealed() {
 		return
 	}
