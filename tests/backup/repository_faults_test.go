@@ -80,9 +80,11 @@ func TestSnapshotReplacesAnArchivedPart(t *testing.T) {
 	n := startSingleNode(t, nodeFlags, formatBucket("nightly", ""), 400)
 	n.takeSnapshot("first")
 	bucket.VisitObjects("/data/", func(_ string, object *s3test.Object) { object.IsArchived = true })
+	n.requireStatus(500, "POST /_snapshot/backups/first/_restore?wait_for_completion=true", formatRename("scans", "never"), "archive")
+	n.requireStatus(200, "DELETE /never", "")
 	n.takeSnapshot("second")
 	n.requireRestorable("second")
-	n.requireStatus(500, "POST /_snapshot/backups/first/_restore?wait_for_completion=true", formatRename("scans", "first"), "archive storage class")
+	n.requireRestorable("first") // It uses the table that the second has uploaded again.
 }
 
 func TestOneRequestIn20Fails(t *testing.T) {
