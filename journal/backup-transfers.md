@@ -53,11 +53,20 @@ A restore stages each table in the engine's directory, where it outlasts a resta
 `TestLargeShard`: 4.9 million documents in 10.08 GB, three nodes, and SeaweedFS behind the proxy. **All data was in memory (tmpfs), so no disk was measured.** Everything shared one
 32-core machine, on which other work kept the load average between 60 and 175. The rate limit was the default, 134 MB/s. The snapshot's killed primary stayed down; the restore's was restarted.
 
-@RESULTS@
+| Two runs | Seconds | MB/s per node | Requests | Failed | Bytes sent twice |
+|---|---|---|---|---|---|
+| Snapshot | 100, 89 | 101, 113 | 1,731, 1,648 | 0 | 0 |
+| Snapshot with all faults | 228, 212 | | 1,311, 1,257 | 65, 63 | 5.4%, 5.3% |
+| Restore of three copies | 88, 82 | 115, 124 | 1,041, 1,044 | 0 | 0 |
+| Restore with all faults | 232, 210 | | 1,108, 1,121 | 55, 56 | 0.8%, 1.5% |
 
-The snapshot's requests include about 1,000 polls of the coordinator and the test. Afterwards every document was compared with its source, and the copies with each other.
+**A smaller shard misses the 20%.** One run with 2 GB repeated 25% of the snapshot. An upload resumes by whole tables, which have up to 256 MiB, and two are in transit. So a crash costs up to
+0.5 GB and the open partition, whatever the shard's size. The effect of transfers on the clients' p99 was not measured again, because the machine was too busy.
 
-**Profile** of the uploading node: 0.31 cores. System calls take 52%, scheduling 16%, copying 9%, and both checksums 10%. @CEILING@
+The snapshot's requests include about 900 to 1,400 polls of the coordinator and the test. Afterwards every document was compared with its source, and the copies with each other.
+
+**Profile** of the uploading node: 0.31 cores. System calls take 52%, scheduling 16%, copying 9%, and both checksums 10%. At that cost one core would carry about 350 MB/s. Without a rate limit, the 2 GB run
+reached 172 MB/s up and 130 MB/s per node down, with two requests per shard through the proxy.
 
 **40 TB on 150 nodes**, by extrapolation. A GB is 34 parts, so a first snapshot is 1.4 million PUTs instead of 38 million, plus about six requests per shard. A restore of three copies is 4.1 million GETs.
 At 101 MB/s per node the snapshot takes 44 minutes, and at 115 MB/s the restore takes 1.9 hours. The repository must deliver 15 to 17 GB/s. Each later snapshot reads back 1.25 TB, in about 80 s.
@@ -68,12 +77,12 @@ One download needs no code: restore without replicas, and then add them.
 
 | | Every copy downloads | One download, then two rebuilds |
 |---|---|---|
-| One 10 GB shard, until it has three copies | @THREE@ | @ONE@ |
-| A node is killed halfway | The others continue, and at most 1% is repeated | Half of the shard is downloaded again, unless that node returns |
+| One 10 GB shard, until it has three copies | 88 s, 82 s | 307 s, 295 s |
+| A node is killed halfway | The others continue, and about 1% is repeated | Half of the shard is downloaded again, unless that node returns |
 | 40 TB, if the repository delivers 17 GB/s | 1.9 h, 4.1 million GETs | 0.6 h + 1.4 h, 1.4 million GETs, and 80 TB between racks |
 | 40 TB at 5 GB/s | 6.7 h | 2.2 h + 1.4 h |
 
-The last two rows are estimates. Three downloads stay the default, because they are faster for few shards and no shard ever has a single copy. For a large restore from a repository that delivers less than
+The last two rows are estimates. Three downloads stay the default, because they are faster for few shards and no shard serves from a single copy. For a large restore from a repository that delivers less than
 about 16 GB/s, one download is faster, and the manual says how to get it.
 
 ## Vouching for reused files
