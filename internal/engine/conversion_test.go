@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"encoding/json"
 	"io/fs"
+	"math"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -149,26 +150,40 @@ func TestConversionResumesAfterAFailureAtEveryOperation(t *testing.T) {
 	})
 }
 
+// The first start stops at its Nth deletion. Unlike a crash of testDisk, that keeps the earlier deletions, as a kill does.
 func TestConversionNeedsSpaceForOneCopy(t *testing.T) {
 	runForConversionFixtures(t, func(t *testing.T, f *conversionFixture) {
-		disk := f.cloneDisk()
-		measureSize := func(pattern string) (size int) {
-			for _, path := range listEngineFiles(t, disk, pattern) {
-				contents, _ := disk.UnsafeGetFileDataBuffer(path) // A merge can delete the file meanwhile.
-				size += len(contents)
+		for allowedCount, hasStopped := 0, true; hasStopped; allowedCount++ {
+			disk := f.cloneDisk()
+			measureSize := func(pattern string) (size int) {
+				for _, path := range listEngineFiles(t, disk, pattern) {
+					contents, _ := disk.UnsafeGetFileDataBuffer(path) // A merge can delete the file meanwhile.
+					size += len(contents)
+				}
+				return size
 			}
-			return size
-		}
-		initialSize, peakSize, isConverting := measureSize("*"), 0, true
-		requireNoError(t, openStore(t, injectSerially(disk, func(errorfs.Op) error {
-			if isConverting = isConverting && measureSize("MANIFEST-*") > 0; isConverting {
-				peakSize = max(peakSize, measureSize("*"))
+			initialSize, peakSize, isConverting := measureSize("*"), 0, true
+			convertDisk := func(remainingCount int) error {
+				return openStore(t, injectSerially(disk, func(operation errorfs.Op) error {
+					isConverting = isConverting && measureSize("MANIFEST-*") > 0
+					if isConverting {
+						peakSize = max(peakSize, measureSize("*"))
+					}
+					if operation.Kind == errorfs.OpRemove {
+						remainingCount--
+					}
+					if remainingCount < 0 {
+						return syscall.EIO
+					}
+					return nil
+				}))
 			}
-			return nil
-		})))
-		// The fixtures have four copies of similar size.
-		if peakSize <= initialSize || peakSize > initialSize*13/10 {
-			t.Errorf("the directory grew from %d to %d bytes, expected by the size of one copy", initialSize, peakSize)
+			hasStopped = convertDisk(allowedCount) != nil
+			requireNoError(t, convertDisk(math.MaxInt))
+			// The fixtures have four copies of similar size.
+			if peakSize <= initialSize || peakSize > initialSize*13/10 {
+				t.Errorf("allowedCount=%d: the directory grew from %d to %d bytes, expected by the size of one copy", allowedCount, initialSize, peakSize)
+			}
 		}
 	})
 }

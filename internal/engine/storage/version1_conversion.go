@@ -118,18 +118,16 @@ func (pebbleLogger) Fatalf(format string, arguments ...any) { panic(fmt.Sprintf(
 
 // deleteConvertedTables deletes the database's tables of the copies before nextCopyID that no longer need them.
 func (s *Store) deleteConvertedTables(database *pebble.DB, nextCopyID protocol.CopyID) (err error) {
-	for _, entry := range s.catalog.entries {
-		if entry.id >= nextCopyID || entry.isDamaged {
-			continue
-		}
-		// The listing fails if the tables are deleted already.
-		levels, _ := database.SSTables(pebble.WithKeyRangeFilter(encodeVersion1Key(entry.id, ""), encodeVersion1Key(entry.id+1, "")))
-		for _, t := range slices.Concat(levels...) {
-			firstID, _ := decodeVersion1Key(t.Smallest.UserKey)
-			if lastID, _ := decodeVersion1Key(t.Largest.UserKey); firstID != lastID {
+	// DB.SSTables would fail once a table is deleted, and so hide those that an interrupted call has left.
+	for _, level := range database.DebugCurrentVersion().Levels {
+		for t := range level.All() {
+			firstID, _ := decodeVersion1Key(t.Smallest().UserKey)
+			lastID, _ := decodeVersion1Key(t.Largest().UserKey)
+			index, isListed := slices.BinarySearchFunc(s.catalog.entries, catalogEntry{id: firstID}, compareCatalogEntries)
+			if firstID != lastID || firstID >= nextCopyID || !isListed || s.catalog.entries[index].isDamaged {
 				continue
 			}
-			removalError := s.fileSystem.Remove(s.getPath(t.BackingSSTNum.String() + tableSuffix))
+			removalError := s.fileSystem.Remove(s.getPath(t.TableBacking.DiskFileNum.String() + tableSuffix))
 			if !errors.Is(removalError, fs.ErrNotExist) {
 				err = cmp.Or(err, removalError)
 			}
