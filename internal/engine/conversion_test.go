@@ -212,8 +212,12 @@ func TestMissingVersion1FileDamagesItsCopies(t *testing.T) {
 			for _, path := range listEngineFiles(t, disk, pattern) {
 				requireNoError(t, disk.Remove(path))
 			}
-			if damagedIDs := f.checkCopies(t, disk); !slices.Contains(damagedIDs, expectedID) {
+			damagedIDs := f.checkCopies(t, disk)
+			if !slices.Contains(damagedIDs, expectedID) {
 				t.Errorf("without %s the damaged copies are %v, expected copy %d among them", pattern, damagedIDs, expectedID)
+			}
+			if strings.HasSuffix(t.Name(), "half_converted") && (slices.Contains(damagedIDs, 1) || slices.Contains(damagedIDs, 4)) {
+				t.Errorf("without %s the damaged copies are %v, expected neither of the converted copies 1 and 4", pattern, damagedIDs)
 			}
 		}
 	})
