@@ -60,7 +60,7 @@ func (c *feedConsumer) readPage(node, sizePerShard int, isFinal bool) error {
 
 // followFeed reads pages until ctx ends. It sometimes pauses, so that the log is trimmed and documents expire meanwhile.
 func (c *feedConsumer) followFeed(ctx context.Context) {
-	for c.waitForFeatures(ctx) && sleepFor(ctx, 100*time.Millisecond) {
+	for sleepFor(ctx, 100*time.Millisecond) {
 		_ = c.readPage(rand.IntN(len(c.client.urls)), []int{1, 10, 100, 500}[rand.IntN(4)], false) // the record has the result
 		if rand.IntN(200) == 0 {
 			sleepFor(ctx, rand.N(2*shortRetention))
@@ -104,7 +104,7 @@ func (r *recorder) scrollIndex(ctx context.Context, index string, o *operation) 
 // runScrollLoad scrolls through each permanent index about twice.
 func (r *recorder) runScrollLoad(ctx context.Context) {
 	indices := r.getPermanentIndices()
-	for i := 0; r.waitForFeatures(ctx) && sleepFor(ctx, r.options.duration/time.Duration(3*len(indices))); i++ {
+	for i := 0; sleepFor(ctx, r.options.duration/time.Duration(3*len(indices))); i++ {
 		o := &operation{Kind: kindExport, Via: viaScroll, documentKey: documentKey{Index: indices[i%len(indices)]}, Call: r.getTime()}
 		if r.scrollIndex(ctx, o.Index, o) == nil {
 			o.Return = r.getTime()

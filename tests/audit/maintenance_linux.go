@@ -169,32 +169,3 @@ func (d *faultDriver) runClusterRecovery() error {
 	}
 	return err
 }
-
-// runUpgrade gives each process the new binary, rolls three back and forward again, and finalizes, with faults in between.
-func (d *faultDriver) runUpgrade() error {
-	order := d.random.Perm(len(d.processes))
-	for step, i := range slices.Concat(order, order[:3], order[:3]) {
-		p := d.processes[i]
-		name, binary := "upgrade", d.binary
-		if p.Command[0] == d.binary {
-			name, binary = "rollback", d.previousBinary
-		}
-		d.recordFault(name, []*process{p})
-		if err := d.injectFault(faultStop, []*process{p}); err != nil {
-			return err
-		}
-		p.Command[0] = binary
-		if err := d.removeFaults(); err != nil {
-			return err
-		}
-		if step%3 == 2 {
-			if err := errors.Join(d.runFaultRounds(1, faultKill, faultPause), d.waitUntilHealthy()); err != nil {
-				return err
-			}
-		}
-	}
-	d.recordFault("finalize_upgrade", nil)
-	go d.client.sendRequest(0, http.MethodPost, "/_syncset/finalize_upgrade", "")
-	d.sleepLogUniformly()
-	return errors.Join(d.runFaultRounds(1, faultKill, faultPause), d.sendOperatorRequest(http.MethodPost, "/_syncset/finalize_upgrade", ""), d.enableFeatures())
-}

@@ -73,7 +73,6 @@ func (p *process) startChild() error {
 	defer logFile.Close()
 	child, exited := exec.Command(p.Command[0], p.Command[1:]...), make(chan struct{})
 	child.Stdout, child.Stderr = logFile, logFile
-	// The previous release refuses the flag, but ignores the variable.
 	child.Env = append(os.Environ(), "SYNCSET_REPOSITORY_PATH="+filepath.Join(filepath.Dir(p.DataDirectory), "repositories"))
 	child.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	if p.groupID != 0 {

@@ -27,8 +27,6 @@ type loadOptions struct {
 	clientCount, shardCount, operationLimit int
 	seed                                    uint64
 	outputPath                              string
-	// isUnfinalized means that the cluster runs the previous release, until the fault driver calls enableFeatures.
-	isUnfinalized bool
 }
 
 // recorder sends operations and keeps their results.
@@ -44,9 +42,8 @@ type recorder struct {
 	revisions sync.Map
 	// pendingCounts has each node's number of unanswered requests.
 	pendingCounts []atomic.Int32
-	// scannerClient has the role create. It is set before areFeaturesEnabled, and stays nil without authentication.
-	scannerClient      *apiClient
-	areFeaturesEnabled atomic.Bool
+	// scannerClient has the role create. It is nil without authentication.
+	scannerClient *apiClient
 
 	mutex      sync.Mutex
 	operations []*operation
@@ -120,10 +117,8 @@ func (r *recorder) recordLoad(ctx context.Context, injectFaults func(context.Con
 	if err := r.createIndices(ctx); err != nil {
 		return err
 	}
-	if !r.options.isUnfinalized {
-		if err := r.enableFeatures(); err != nil {
-			return err
-		}
+	if err := r.enableFeatures(); err != nil {
+		return err
 	}
 	slog.Info("load started", "prefix", r.prefix)
 	loadContext, cancel := context.WithTimeout(ctx, r.options.duration)
@@ -153,7 +148,7 @@ func (r *recorder) recordLoad(ctx context.Context, injectFaults func(context.Con
 	finalContext, cancelFinal := context.WithTimeout(context.WithoutCancel(ctx), r.options.settleTimeout)
 	defer cancelFinal()
 	finalError := r.readBack(finalContext)
-	if finalError == nil && r.areFeaturesEnabled.Load() {
+	if finalError == nil {
 		finalError = r.finishFeeds(finalContext, consumers)
 	}
 	if finalError == nil {

@@ -20,7 +20,7 @@ func runLocalCommand(ctx context.Context, arguments []string) (err error) {
 	flags := flag.NewFlagSet("run", flag.ExitOnError)
 	options := addLoadFlags(flags)
 	binary := flags.String("binary", "", "syncset executable (default: build the module's)")
-	previousBinary := flags.String("upgrade-from", "", "syncset executable of the previous release, which creates the cluster, without gateways")
+	previousBinary := flags.String("upgrade-from", "", "syncset executable of the previous release, which creates the cluster")
 	port := flags.Int("port", 16000, "first HTTP port")
 	usePartitions := flags.Bool("partitions", false, "also partition, in a new network namespace; needs root, ip and nft")
 	isUntimed := flags.Bool("untimed", false, "check the majority-loss scenarios without time limits, on a cluster that suspects no slow process")
@@ -59,11 +59,8 @@ func runLocalCommand(ctx context.Context, arguments []string) (err error) {
 			return err
 		}
 	}
-	driver.binary, driver.previousBinary, options.isUnfinalized = *binary, *previousBinary, *previousBinary != ""
-	var devFlags []string
-	if !options.isUnfinalized {
-		devFlags = append(devFlags, "--gateways=2")
-	}
+	driver.binary, driver.previousBinary = *binary, *previousBinary
+	devFlags := []string{"--gateways=2"}
 	if *isUntimed {
 		devFlags = append(devFlags, "--node-flag=--failure-timeout=1m", "--controller-flag=--failure-timeout=1m")
 	}

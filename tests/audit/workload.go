@@ -112,9 +112,9 @@ func (c *workloadClient) newIndirectRead() []*operation {
 
 // newRequest returns the operations of one request.
 func (c *workloadClient) newRequest() []*operation {
-	if choice := c.random.IntN(10); choice < 2 && c.areFeaturesEnabled.Load() {
+	if choice := c.random.IntN(10); choice < 2 {
 		return c.newGroupRequest()
-	} else if choice < 4 && c.areFeaturesEnabled.Load() {
+	} else if choice < 4 {
 		return c.newExpiringRequest()
 	}
 	if c.random.IntN(12) == 0 {

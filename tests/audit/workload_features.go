@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"crypto/rand"
 	"fmt"
 	"net/http"
@@ -23,7 +22,7 @@ func (r *recorder) getGroupIndex() string { return r.prefix + "-groups" }
 
 func (r *recorder) getExpiringIndex() string { return r.prefix + expiringIndexSuffix }
 
-// enableFeatures sets up what needs a finalized upgrade, and lets the clients use it. The long retention expires
+// enableFeatures sets the retentions, and creates the scanner's user. The long retention expires
 // nothing, but closes partitions, whose documents the clients then replace and delete.
 func (r *recorder) enableFeatures() error {
 	longRetention := r.options.duration + 15*time.Minute
@@ -43,16 +42,7 @@ func (r *recorder) enableFeatures() error {
 		}
 		r.scannerClient = &scanner
 	}
-	r.areFeaturesEnabled.Store(true)
 	return nil
-}
-
-// waitForFeatures returns false if ctx ends first.
-func (r *recorder) waitForFeatures(ctx context.Context) bool {
-	for !r.areFeaturesEnabled.Load() && ctx.Err() == nil {
-		sleepFor(ctx, 100*time.Millisecond)
-	}
-	return ctx.Err() == nil
 }
 
 // newGroupRequest returns an atomic group, a read of a group's routing value, or a request that a scanner must not make.
