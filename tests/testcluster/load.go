@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"syncset/internal/tools/bench"
+	"syncset/internal/tools/devcluster"
 )
 
 // LoadIndexName is the index that StartLoad creates.
@@ -24,11 +25,11 @@ type LoadedCluster struct {
 }
 
 // StartLoad creates LoadIndexName, and sends it rate checked requests per second. It returns once a write has
-// completed.
-func (c *Cluster) StartLoad(rate float64) *LoadedCluster {
+// completed. The requests go to targets, or to all active nodes if none is given.
+func (c *Cluster) StartLoad(rate float64, targets ...*devcluster.Process) *LoadedCluster {
 	t, loaded := c.t, &LoadedCluster{Cluster: c}
 	loaded.lastWrittenSecond.Store(-1)
-	driver, err := bench.NewHTTPDriver(t.Context(), c.RequireClient(), bench.IndexOptions{Name: LoadIndexName, ShardCount: 12, ReplicaCount: 2})
+	driver, err := bench.NewHTTPDriver(t.Context(), c.RequireClient(targets...), bench.IndexOptions{Name: LoadIndexName, ShardCount: 12, ReplicaCount: 2})
 	c.RequireNoError(err)
 	workload, err := bench.GetWorkload("main")
 	c.RequireNoError(err)

@@ -158,9 +158,10 @@ func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) {
 	previous, latest := buildRelease(t, previousRelease), testcluster.GetExecutable(t)
 	options := testcluster.Prepare(t, devcluster.Options{Executable: previous, GatewayCount: 2})
 	testutil.RequireNoError(t, options.EnableSecurity())
-	f := &fixture{LoadedCluster: testcluster.Start(t, options).StartLoad(300), t: t,
+	cluster := testcluster.Start(t, options)
+	controllers, nodes, gateways := cluster.GetControllers(), cluster.GetNodes(), cluster.GetGateways()
+	f := &fixture{LoadedCluster: cluster.StartLoad(300, slices.Concat(nodes, gateways)...), t: t,
 		clientFlags: []string{"--user", options.Client.Username, "--password", options.Client.Password, "--ca-file", options.Client.CAFile}}
-	controllers, nodes, gateways := f.GetControllers(), f.GetNodes(), f.GetGateways()
 
 	// The first upgrade starts with the nodes, and the second with the controllers.
 	f.replaceProcesses(latest, nodes[0])

@@ -2,8 +2,11 @@ package upgrade
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -54,5 +57,49 @@ func TestClusterOfVersion1NeedsAFullStop(t *testing.T) {
 			cluster.RequireStatus(http.StatusOK, http.MethodGet, "/_syncset/changes/scans", "")
 			cluster.RequireEqualCopies()
 		})
+	}
+}
+
+// The previous release has finalized version 2, but has not rewritten the tables of two nodes.
+func TestUnconvertedNodesUpgradeAndRollBackUnderLoad(t *testing.T) {
+	t.Parallel()
+	previous, latest := buildRelease(t, previousRelease), testcluster.GetExecutable(t)
+	cluster := testcluster.Start(t, devcluster.Options{Executable: previous, NodeCount: 3, ControllerCount: 1, InitFlags: []string{"--cluster-version=1"}})
+	loaded, nodes := cluster.StartLoad(300), cluster.GetNodes()
+	// A clean stop flushes the node's copies to its database.
+	for _, node := range nodes {
+		cluster.RequireNoError(errors.Join(node.Stop(), node.Start()))
+		cluster.RequireGreen()
+		loaded.RequireProgress()
+	}
+	absent, interrupted := nodes[0], nodes[1]
+	cluster.RequireNoError(absent.Stop())
+	testcluster.WaitUntil(t, func(ctx context.Context) error {
+		return exec.CommandContext(ctx, previous, "finalize-upgrade", "--url", interrupted.URL).Run()
+	})
+	interrupted.Kill()
+	// The absent node has missed the finalization, so its directory is still of version 1.
+	originalCommand := slices.Clone(absent.Command)
+	absent.Command = append(absent.Command, "--convert-version-1")
+	for _, executable := range []string{latest, previous, latest} {
+		for _, node := range []*devcluster.Process{absent, interrupted} {
+			node.Kill()
+			tablePaths, _ := filepath.Glob(filepath.Join(node.DataDirectory, "engine", "[0-9]*.sst"))
+			t.Logf("starting %s with %s and %d tables of version 1", node.Name, filepath.Base(executable), len(tablePaths))
+			node.Command[0] = executable
+			cluster.RequireNoError(node.Start())
+		}
+		absent.Command = originalCommand
+		cluster.RequireGreen()
+		loaded.RequireProgress()
+		cluster.RequireEqualCopies()
+	}
+	loaded.RequireCorrectResult()
+	for _, node := range nodes {
+		log, err := os.ReadFile(node.LogPath)
+		cluster.RequireNoError(err)
+		if strings.Contains(string(log), "is damaged") {
+			t.Errorf("%s has rebuilt a copy:\n%s", node.Name, log)
+		}
 	}
 }

@@ -1,0 +1,24 @@
+package upgrade
+
+import (
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"testing"
+
+	"syncset/tests/testcluster"
+)
+
+// The audit's clients use retentions, feed cursors, scrolls, atomic groups and a scanner, through nodes and gateways.
+// Snapshots, restores and rebuilds run between the steps of the upgrade and of the rollback.
+func TestUpgradeKeepsPromisesUnderFaults(t *testing.T) {
+	t.Parallel()
+	const nodeAndGatewayCount = 8
+	previous, latest := buildRelease(t, previousRelease), testcluster.GetExecutable(t)
+	port := testcluster.ReserveDefaultHostPorts(t, nodeAndGatewayCount)
+	command := exec.CommandContext(t.Context(), "go", "run", "../audit", "run", "--upgrade-from", previous, "--binary", latest, "--port", strconv.Itoa(port),
+		"--scenarios=backup,empty-disk", "--duration=4m", "--clients=16", "--operations=60000", "--output", filepath.Join(t.TempDir(), "record.jsonl.gz"))
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Fatalf("%s: %v\n%s", command, err, output)
+	}
+}
