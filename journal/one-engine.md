@@ -21,8 +21,23 @@ purge and the file system's rules for Pebble's manifest were about 1,500 lines.
 ## What failed
 
 - Listing all tables once per copy failed from the second copy on: `DB.SSTables` looks up every file, even with the consistency check off. The listing is now
-  limited to one copy's keys.
+  limited to one copy's keys. That still failed after a kill between two deletions, and left the copy's other tables until the end, so a node with room for one copy
+  could not finish. The crash tests missed it, because Pebble's `CrashClone` undoes every unsynced deletion. `DebugCurrentVersion` lists the tables without looking them up.
 - The first version treated every unknown file in `engine/` as part of the database, and would have deleted `lost+found`.
+
+## Speed
+
+`c95852f` wrote 700,000 operations to ten shards of one node, of which 17% were updates and 8% deletions. That left 514,533 documents of random hexadecimal text, with 0.2 to 5 KB each,
+in 1,102 MB of tables. Each run converted a fresh copy of that directory, from the page cache to the virtual machine's disk. It was timed from the start of the process until the database's
+manifest was gone, on 32 cores with a load average of 72 to 81.
+
+| Run | Seconds | MB/s of old tables |
+|---|---|---|
+| 1 | 6.8 | 163 |
+| 2 | 5.6 | 195 |
+| 3 | 7.2 | 152 |
+
+The conversion reads on one thread, so small documents and a cold cache will be slower. The new tables had 1,087 MB.
 
 ## What it costs
 
