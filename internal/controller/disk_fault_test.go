@@ -20,12 +20,21 @@ func blockDatabase(t *testing.T, c *Controller) {
 }
 
 func TestNodesLeaveLeaderWithHungDisk(t *testing.T) {
-	g := startUninitializedGroup(t, 3)
-	g.initializePreviousVersion()
+	g := startGroup(t, 3)
 	node := g.startRegisteredNode()
 	g.waitForVoters()
 	blockDatabase(t, g.controllers[g.waitForLeader()])
 	node.putSetting("key", "value")
+}
+
+// No successor greets the node here, so only the leader's silence can end the session.
+func TestLeaderWithHungDiskSendsNoHeartbeats(t *testing.T) {
+	g := startGroup(t, 1)
+	node := g.startRegisteredNode()
+	blockDatabase(t, g.controllers[0])
+	go func() { _, _ = node.ExecuteAdmin(t.Context(), buildSettingRequest("key", "value")) }() // It never completes.
+	waitUntil(t, "the log write is stalled", g.controllers[0].directory.store.isAppendStalled)
+	waitUntil(t, "the node has no leader", func() bool { return node.GetLeaderName() == "" })
 }
 
 // A hole is the only kind of page that a test can make readable without having it on the disk, as the pages of a
