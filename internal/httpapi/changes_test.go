@@ -130,3 +130,14 @@ func TestShutdownEndsALongPoll(t *testing.T) {
 		t.Errorf("after %d reads the response is %s, expected an early empty page", readCount, response.Body)
 	}
 }
+
+func TestCursorThatExceedsAURLIsOnlyGivenForABody(t *testing.T) {
+	client, _ := startServer(t)
+	client.RequireStatus(200, "PUT /scans", `{"settings":{"number_of_shards":6000}}`)
+	requireReason(t, client.RequireStatus(400, "GET /_syncset/changes/scans?start=now", ""), "repeat the request by POST")
+	cursor := client.RequireStatus(200, "POST /_syncset/changes/scans?start=now", "").GetField("cursor").Str
+	client.RequireStatus(201, "PUT /scans/_doc/1", "{}")
+	requireField(t, client.RequireStatus(200, "POST /_syncset/changes/scans", `{"cursor":"`+cursor+`"}`), "changes.#._id", `["1"]`)
+	cursor = client.RequireStatus(200, "GET /_syncset/changes/scans?start=now&shard=0-2999", "").GetField("cursor").Str
+	client.RequireStatus(200, "GET /_syncset/changes/scans?cursor="+cursor, "")
+}

@@ -21,7 +21,7 @@ const (
 	maxFeedWait = time.Minute
 	// maxPlainCursorShardCount bounds a range before cluster.VersionFeedProgress.
 	maxPlainCursorShardCount = 256
-	// maxURLCursorLength leaves 3 KiB of a request's header limit, also that of a proxy, for the path and the headers.
+	// maxURLCursorLength leaves 4 KiB of a request's header limit, also that of a proxy, for the path and the headers.
 	maxURLCursorLength = 12 << 10
 	// maxFeedBodySize holds the longest cursor of the most shards that a cluster can have.
 	maxFeedBodySize = 4 << 20
