@@ -50,6 +50,8 @@ index always legal, so each round also has an index that writes may not create.
 One wrong guess was in the test: it required the items of a group to be refused together. After a handoff, the log cannot reproduce the conflict of an item that wrote
 nothing, and that item gets a 503. The model now requires that such an item would have had no effect.
 
+After the last fix, a run of 20 minutes (seed 2, on a busy machine) passed with 300 rounds and 1,140,646 responses from all 81 routes. The same seed had failed before that fix.
+
 | Fault | Found by | Test in `internal/httpapi`, unless named |
 |---|---|---|
 | A `_bulk` panics during a deletion | Known | `TestBulkResolvesAnIndexOnceWhileItIsReplaced` |
