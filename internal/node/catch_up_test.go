@@ -14,6 +14,7 @@ import (
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
+	"syncset/internal/engine"
 	"syncset/internal/wal"
 )
 
@@ -98,6 +99,10 @@ func TestLogErasureWaitsOnlyUntilTheFollowerIsInSync(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log := openTestLog(t, 1<<20)
 		s := newTestStorage(t, log)
+		var err error
+		s.engine, _, err = engine.Open(engine.Options{FS: vfs.NewMem(), Directory: "engine", MemoryBudget: 1 << 20})
+		requireNoError(t, err)
+		defer s.engine.Close()
 		log.Pin(2, 1, 1, catchUpPinDuration)
 		log.Append(1, 1, []protocol.Entry{{Position: protocol.Position{Term: 1, SeqNo: 1}}}, 0)
 		log.Sync(1)
@@ -107,7 +112,7 @@ func TestLogErasureWaitsOnlyUntilTheFollowerIsInSync(t *testing.T) {
 		for _, shard := range []*protocol.Shard{{Id: 1, Recovering: follower}, {Id: 1, InSync: follower}} {
 			s.handleAppliedState(cluster.BuildState(&protocol.StateDelta{Shards: []*protocol.Shard{shard}}), []protocol.ShardID{1, 9})
 			ctx, cancel := context.WithTimeout(t.Context(), catchUpPinDuration/3)
-			_, err := s.answerStorageQuery(ctx, nodeQuery{ErasesLog: true})
+			_, err = s.answerStorageQuery(ctx, nodeQuery{ErasesLog: true})
 			cancel()
 			if isErased := err == nil; isErased != (shard.InSync != nil) {
 				t.Errorf("isErased=%t with shard %v", isErased, shard)
