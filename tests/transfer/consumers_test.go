@@ -51,10 +51,14 @@ func listDocumentedScripts(t testing.TB, language string) (scripts []string) {
 	return scripts
 }
 
-func startConsumerFixture(t *testing.T, shardCount int, nodeFlags ...string) *consumerFixture {
+func skipWithoutConsumerPrograms(t *testing.T) {
 	if os.Getenv("SYNCSET_DEPLOYMENT_TESTS") == "" {
 		t.Skip("install curl, jq, python3 and sqlite3, and set SYNCSET_DEPLOYMENT_TESTS=1 to run this test")
 	}
+}
+
+func startConsumerFixture(t *testing.T, shardCount int, nodeFlags ...string) *consumerFixture {
+	skipWithoutConsumerPrograms(t)
 	f := &consumerFixture{t: t, directory: t.TempDir(), repositoryPath: t.TempDir(), random: rand.New(rand.NewPCG(1, 2))}
 	f.Cluster = testcluster.Start(t, devcluster.Options{NodeCount: 3, ControllerCount: 1, GatewayCount: 1, NodeFlags: append(nodeFlags, "--repository-path", f.repositoryPath)})
 	f.RequireNoError(os.WriteFile(filepath.Join(f.directory, "consumer.py"), []byte(listDocumentedScripts(t, "python")[0]), 0o600))
