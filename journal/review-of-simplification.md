@@ -13,6 +13,7 @@ files and tests, and relied on the runs below.
 | The test that a lost database damages no converted copy was deleted, though the case remains | By reading. The behaviour was right | An assertion in `TestMissingVersion1FileDamagesItsCopies` |
 | The upgrade test's load bypassed the gateways. The audit's upgrade had no gateways, used no feature of version 2, and rolled back only three processes | By reading | Both use gateways. The audit rolls back every process, and runs its scenarios between the steps |
 | `docs/upgrade.md` said that an unreadable copy becomes damaged, but an I/O error stops the conversion. It omitted the cost of a rollback during a conversion, and that a node which missed the finalization of version 2 needs the flag | By reading; `TestUnconvertedNodesUpgradeAndRollBackUnderLoad` has such a node | The page says so |
+| The list of flow control in `docs/architecture.md` lacked the password queue and the shard limit of `verify` | By reading | Two more rows |
 
 Every change of the Raft state machine since `4e7be89` was read for a result that differs at cluster version 1 or 2. None was found.
 
