@@ -1,7 +1,6 @@
 package repository
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -64,18 +63,17 @@ func (r *Repository) deleteWithoutMarker(ctx context.Context, id string) error {
 	if records, err := r.listRecords(ctx, id); err != nil || records.hasRecord(id, resultSuffix) {
 		return err
 	}
-	// No record remains to imply the marker. But the snapshot has never been a parent, and can no longer become one.
-	shardNames, err := r.listNames(ctx, dataDirectory)
-	if err != nil {
+	// No record remains to imply the marker, so only this call knows that the snapshot's files are garbage, unless another has adopted them.
+	c := &cleanup{Repository: r, unmarkedID: id}
+	if err := c.loadRecords(ctx); err != nil {
+		return err
+	} else if err := c.sweepShards(ctx, len(c.records.listDeletedIDs()), ""); err != nil {
+		return err
+	} else if err := r.deleteByPrefix(ctx, manifests, ""); err != nil {
 		return err
 	}
-	err = visitConcurrently(ctx, shardNames, func(ctx context.Context, _ int, shardName string) error {
-		return r.deleteByPrefix(ctx, path.Join(dataDirectory, shardName), id+".")
-	})
-	if err = cmp.Or(err, r.deleteByPrefix(ctx, manifests, "")); err == nil {
-		_ = r.writeDeletionMarker(ctx, id) // It only lets a cleanup remove the parts of an upload that is still running.
-	}
-	return err
+	_ = r.writeDeletionMarker(ctx, id) // It only lets a cleanup remove adopted files, and the parts of an upload that is still running.
+	return nil
 }
 
 func (r *Repository) deleteByPrefix(ctx context.Context, directory, prefix string) error {

@@ -16,9 +16,10 @@ import (
 	"syncset/internal/service"
 )
 
-// A snapshot refers only to its own files and to those of its parents, which were complete and not deleted
-// after its start record was written. So once no live snapshot and no parent of an unfinished one refers to a file
-// of a snapshot that has ended or been deleted, none ever will, and the file can be removed at any later time without a lock.
+// A snapshot refers only to its own files, to those that it has adopted, and to those of its parents, which were complete
+// and not deleted after its start record was written. So once no live snapshot, no adoption marker and no parent of an
+// unfinished snapshot refers to a file of a complete or deleted one, none ever will, and the file can be removed at any
+// later time without a lock.
 
 // progressPrefix starts the name of an empty object in the root, progressPrefix + "COUNT.SHARD". It says that a sweep,
 // which began when COUNT snapshots had been deleted, has cleaned the directories through SHARD.
@@ -33,6 +34,10 @@ type cleanup struct {
 	// userIDs holds, by index uuid, the snapshots whose manifests keep files. isUsed has all of them.
 	userIDs map[string][]string
 	isUsed  map[string]bool
+	// isComplete has the live snapshots that have succeeded.
+	isComplete map[string]bool
+	// unmarkedID, unless it is "", is a deleted snapshot without any record.
+	unmarkedID string
 
 	mutex   sync.Mutex
 	removed service.FileCount
@@ -40,8 +45,8 @@ type cleanup struct {
 	manifestError error
 }
 
-// RemoveGarbage deletes the objects that no snapshot needs: those of deleted and failed snapshots, and the
-// parts of abandoned uploads. It continues where an interrupted call, on any node, has stopped.
+// RemoveGarbage deletes the objects that no snapshot needs: those of deleted snapshots, and the parts that
+// complete ones have abandoned. It continues where an interrupted call, on any node, has stopped.
 func (r *Repository) RemoveGarbage(ctx context.Context) (service.FileCount, error) {
 	c := &cleanup{Repository: r}
 	err := c.removeGarbage(ctx)
@@ -78,11 +83,12 @@ func (c *cleanup) loadRecords(ctx context.Context) (err error) {
 		return err
 	}
 	snapshots, err := c.ListSnapshots(ctx, "")
-	c.userIDs, c.isUsed = map[string][]string{}, map[string]bool{}
+	c.userIDs, c.isUsed, c.isComplete = map[string][]string{}, map[string]bool{}, map[string]bool{}
 	for _, snapshot := range snapshots {
 		if snapshot.IsCorrupt {
 			return fmt.Errorf("delete snapshot [%s] first, whose files are unknown: %s", snapshot.Name, snapshot.Result.Failure)
 		}
+		c.isComplete[snapshot.ID] = snapshot.IsComplete()
 		for _, index := range snapshot.Indices {
 			id := snapshot.ID
 			if snapshot.Result == nil {
@@ -183,14 +189,27 @@ func getOwnerID(name string) string {
 	return id
 }
 
+// listRemovableParts returns the sizes of the objects that only a manifest can keep. A failed snapshot keeps its own
+// until it is deleted, so that the next one can adopt them.
+func (c *cleanup) listRemovableParts(objects objectList) map[string]int64 {
+	sizes, isAdopted := map[string]int64{}, map[string]bool{}
+	for name, object := range objects {
+		if id := getOwnerID(name); c.isComplete[id] || c.records.hasRecord(id, deletedSuffix) || id != "" && id == c.unmarkedID {
+			sizes[name] = object.size
+		} else if ownerID, isMarker := parseAdoptionMarker(name); isMarker {
+			isAdopted[ownerID] = true
+		}
+	}
+	maps.DeleteFunc(sizes, func(name string, _ int64) bool { return isAdopted[getOwnerID(name)] })
+	return sizes
+}
+
 func (c *cleanup) findUnusedParts(ctx context.Context, shardName string) (map[string]int64, error) {
-	sizes, err := c.listObjects(ctx, path.Join(dataDirectory, shardName), "")
+	objects, err := c.listDirectory(ctx, path.Join(dataDirectory, shardName), "")
 	if err != nil {
 		return nil, err
 	}
-	maps.DeleteFunc(sizes, func(name string, _ int64) bool {
-		return !c.records.hasRecord(getOwnerID(name), deletedSuffix) && !c.records.hasRecord(getOwnerID(name), resultSuffix)
-	})
+	sizes := c.listRemovableParts(objects)
 	indexUUID := shardName[:max(strings.LastIndexByte(shardName, '-'), 0)]
 	for _, id := range c.userIDs[indexUUID] {
 		if len(sizes) == 0 {
@@ -206,7 +225,10 @@ func (c *cleanup) findUnusedParts(ctx context.Context, shardName string) (map[st
 		case err != nil:
 			return nil, err
 		}
-		for file := range manifest.iterateFiles() {
+		// A restore needs the replacement of a bad file, even after the deletion of the snapshot that has uploaded it.
+		files := slices.Collect(manifest.iterateFiles())
+		manifest.replaceBadFiles(objects)
+		for _, file := range slices.AppendSeq(files, manifest.iterateFiles()) {
 			delete(sizes, file.Name+badSuffix)
 			for name := range file.iterateParts {
 				delete(sizes, name)

@@ -62,17 +62,31 @@ func TestInterruptedCleanupsContinueEachOther(t *testing.T) {
 	}
 }
 
-func TestCleanupRemovesFilesOfFailedButNotOfRunningSnapshots(t *testing.T) {
+func TestCleanupKeepsFilesOfRunningSnapshotsAndOfFailedOnesUntilTheirDeletion(t *testing.T) {
 	f, bucket, _ := newBucketFixture(t)
 	failed, failedUpload := f.startSnapshot("failed", 2)
 	running, runningUpload := f.startSnapshot("running", 2)
 	source := &fakeSource{tables: []string{"table"}}
 	testutil.RequireNoError(t, errors.Join(uploadSource(t.Context(), failedUpload, source), uploadSource(t.Context(), runningUpload, source), f.FailSnapshot(t.Context(), failed.ID, "failure")))
 	_, err := f.RemoveGarbage(t.Context())
-	if partCount := bucket.CountObjects(path.Join(testShard.getDirectory(), failed.ID)); partCount != 0 || err != nil {
-		t.Errorf("the failed snapshot keeps %d parts with err=%v", partCount, err)
+	testutil.RequireNoError(t, err)
+	f.requireTables(failed.ID, "table")
+	f.deleteAndCleanUp(failed.ID)
+	if partCount := bucket.CountObjects(path.Join(testShard.getDirectory(), failed.ID)); partCount != 0 {
+		t.Errorf("the deleted snapshot keeps %d parts", partCount)
 	}
 	f.requireTables(running.ID, "table")
+}
+
+func TestCleanupKeepsTheReplacementOfABadFile(t *testing.T) {
+	f := newFixture(t)
+	firstID, _ := f.takeSnapshot("first", "table")
+	f.editPart(f.findFile(firstID, "table"), func(content []byte) []byte { return content[1:] })
+	secondID, _ := f.takeSnapshot("second", "table")
+	f.deleteAndCleanUp(secondID)
+	testutil.RequireNoError(t, f.CheckShards(t.Context(), firstID, []Shard{testShard}))
+	f.deleteAndCleanUp(firstID)
+	f.requireNoData()
 }
 
 func TestCorruptManifestKeepsOnlyItsShardFromACleanup(t *testing.T) {

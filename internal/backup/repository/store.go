@@ -3,14 +3,15 @@
 // Objects are immutable, and the first writer of a name wins, so a node that resumes after a long pause
 // can repeat any step without damage:
 //
-//	snapshots/ID.start     the Snapshot, written first
-//	manifests/ID/metadata  index settings, templates, users and cluster settings
-//	data/SHARD/ID.*.N      part N of a table file or record stream, uploaded by snapshot ID
-//	data/SHARD/ID.*.bad    marks a file that could not be read
-//	manifests/ID/SHARD     the ShardManifest, written after its parts
-//	snapshots/ID.result    the SnapshotResult, written after all manifests
-//	snapshots/ID.deleted   hides the snapshot, and is never removed
-//	cleanup.COUNT.SHARD    the progress of an unfinished cleanup
+//	snapshots/ID.start       the Snapshot, written first
+//	manifests/ID/metadata    index settings, templates, users and cluster settings
+//	data/SHARD/ID.*.N        part N of a table file or record stream, uploaded by snapshot ID
+//	data/SHARD/ID.*.bad      marks a file that could not be read
+//	data/SHARD/ID.*.adopted  keeps the files of another snapshot until snapshot ID is complete or deleted
+//	manifests/ID/SHARD       the ShardManifest, written after its parts
+//	snapshots/ID.result      the SnapshotResult, written after all manifests
+//	snapshots/ID.deleted     hides the snapshot, and is never removed
+//	cleanup.COUNT.SHARD      the progress of an unfinished cleanup
 //
 // journal/backup.md and journal/backup-transfers.md explain the design.
 package repository

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -49,7 +48,7 @@ type tableFile struct {
 }
 
 // UploadShard stores source and adds its files to manifest. It does not read the tables that the parent has, or
-// that an earlier attempt, on any node, has uploaded.
+// that a failed snapshot or an earlier attempt, on any node, has uploaded.
 func (u *Upload) UploadShard(ctx context.Context, source Source, manifest ShardManifest) error {
 	files, err := u.findStoredFiles(ctx, source.ListTables())
 	if err != nil {
@@ -107,16 +106,25 @@ func (u *Upload) findStoredFiles(ctx context.Context, tables []engine.TableInfo)
 	if err != nil {
 		return nil, err
 	}
-	attempts := maps.Clone(objects)
-	maps.DeleteFunc(attempts, func(name string, _ objectInfo) bool { return getOwnerID(name) != u.SnapshotID })
+	objectsByOwner := objects.groupByOwner()
 	var reused []*tableFile
 	for index, table := range tables {
 		file := &tableFile{index: index, table: table}
 		files = append(files, file)
-		file.File, _ = attempts.findTableFile(table.Hash, table.Size)
+		file.File, _ = objectsByOwner[u.SnapshotID].findTableFile(table.Hash, table.Size)
 		if inherited := parent.Tables[table.Hash]; file.Name == "" && inherited.Size == table.Size && inherited.isReusable(objects) {
 			file.File, reused = inherited, append(reused, file)
 			file.UncheckedCount++
+		}
+	}
+	// A cleanup by a reader of FormatSmallParts would ignore the markers of an adoption.
+	for ownerID, owned := range objectsByOwner {
+		if ownerID != u.SnapshotID && u.PartSize == LargePartSize {
+			adopted, err := u.adoptFiles(ctx, files, ownerID, owned)
+			if err != nil {
+				return nil, err
+			}
+			reused = append(reused, adopted...)
 		}
 	}
 	return files, u.checkReusedFiles(ctx, reused)
