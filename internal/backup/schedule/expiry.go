@@ -10,6 +10,9 @@ import (
 	"syncset/internal/service"
 )
 
+// maxFailedCount bounds the failed snapshots that a policy keeps until one completes, which adopts their files.
+const maxFailedCount = 8
+
 // FindNewestBackups maps the uuid of each index in state to its newest complete snapshot, if it has one. snapshots
 // must be ordered oldest first.
 func FindNewestBackups(state *cluster.State, snapshots []*service.Snapshot) map[string]*service.Snapshot {
@@ -24,29 +27,51 @@ func FindNewestBackups(state *cluster.State, snapshots []*service.Snapshot) map[
 	return newest
 }
 
+// listProtectedIDs returns the snapshots that no policy deletes: the newest of each existing index, the source of each
+// restored index that has none yet, and each policy's latest if it is complete, which a wrong clock may have dated too early.
+func listProtectedIDs(state *cluster.State, snapshots []*service.Snapshot) map[string]bool {
+	isProtected, newest := map[string]bool{}, FindNewestBackups(state, snapshots)
+	for _, index := range state.Indices {
+		if snapshot := newest[index.Uuid]; snapshot != nil {
+			isProtected[snapshot.ID] = true
+		} else {
+			isProtected[index.Origin.GetSnapshotId()] = true
+		}
+	}
+	for id := range state.ListRestoredSnapshots() {
+		isProtected[id] = true
+	}
+	for _, record := range state.Repositories {
+		for _, policy := range record.Policies {
+			if policy.LastRun.GetFailure() == "" {
+				isProtected[policy.LastRun.GetSnapshotId()] = true
+			}
+		}
+	}
+	return isProtected
+}
+
 // ListExpiredIDs returns the snapshots that the policy policyName deletes, of a repository's snapshots in order of age,
 // oldest first. These are only snapshots that it took in this cluster. Whatever the conditions, it keeps its newest
-// complete snapshot, the newest of each existing index, and those in use.
+// complete snapshot, and those of listProtectedIDs.
 func (d *Definition) ListExpiredIDs(state *cluster.State, policyName string, snapshots []*service.Snapshot, now time.Time) (ids []string) {
 	if d.MaxAge == 0 && d.MaxCount == 0 {
 		return nil
 	}
-	isLastBackup, restores := map[string]bool{}, state.ListRestoredSnapshots()
-	for _, snapshot := range FindNewestBackups(state, snapshots) {
-		isLastBackup[snapshot.ID] = true
-	}
+	// A snapshot that a wrong clock has dated in the future must not count as newer than those that follow it.
+	snapshots = slices.DeleteFunc(slices.Clone(snapshots), func(snapshot *service.Snapshot) bool { return snapshot.StartTime.After(now) })
+	isProtected := listProtectedIDs(state, snapshots)
 	completeCount, newerCount := 0, 0
 	for _, snapshot := range slices.Backward(snapshots) {
 		if snapshot.ClusterID != state.ClusterID || gjson.Get(snapshot.UserMetadata, PolicyKey).Str != policyName || state.IsSnapshotRunning(snapshot.ID) {
 			continue
 		}
-		// Of the failed snapshots only the newest is kept, until one completes. One without a result may be about to start.
-		isExpired := completeCount > 0 || newerCount > 0 && snapshot.Result != nil
+		isExpired := completeCount > 0 || newerCount >= maxFailedCount
 		if snapshot.IsComplete() {
 			completeCount++
 			isExpired = completeCount > max(d.MinCount, 1) && (d.MaxCount > 0 && completeCount > d.MaxCount || d.MaxAge > 0 && now.Sub(snapshot.StartTime) > d.MaxAge)
 		}
-		if isExpired && !isLastBackup[snapshot.ID] && restores[snapshot.ID] == "" {
+		if isExpired && !isProtected[snapshot.ID] {
 			ids = append(ids, snapshot.ID)
 		}
 		newerCount++

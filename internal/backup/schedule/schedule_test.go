@@ -67,14 +67,17 @@ func TestListExpiredIDs(t *testing.T) {
 	}{
 		{Definition{}, "good failed good"},
 		{Definition{MaxCount: 2}, "GOOD GOOD good FAILED good"},
-		{Definition{MaxCount: 1}, "good FAILED FAILED failed"},
-		{Definition{MaxAge: time.Second}, "GOOD good FAILED failed"},
+		{Definition{MaxCount: 1}, "good INTERRUPTED FAILED" + strings.Repeat(" failed", maxFailedCount)},
+		{Definition{MaxAge: time.Second}, "GOOD good failed failed"},
 		{Definition{MaxAge: time.Second, MinCount: 2}, "GOOD good good"},
 		{Definition{MaxAge: 2*day + time.Hour, MaxCount: 3}, "GOOD GOOD good good"},
 		{Definition{MaxCount: 1}, "manual foreign restoring running INTERRUPTED good interrupted failed"},
 		{Definition{MaxCount: 1}, "good manual foreign"},
 		{Definition{MaxCount: 1}, "GOOD good other"},
 		{Definition{MaxCount: 1}, "GONE good"},
+		{Definition{MaxCount: 1}, "GONE source GOOD good"},
+		{Definition{MaxCount: 1}, "GOOD good future"},
+		{Definition{MaxAge: time.Second}, "latest GOOD good"},
 	} {
 		records := &protocol.StateDelta{ClusterId: "cluster", Indices: []*protocol.Index{{Name: "scans", Uuid: "scans"}}, Repositories: []*protocol.Repository{{Name: "backups"}}}
 		var snapshots []*service.Snapshot
@@ -98,6 +101,12 @@ func TestListExpiredIDs(t *testing.T) {
 				snapshot.ClusterID = "another"
 			case "restoring":
 				records.Indices = append(records.Indices, &protocol.Index{Name: "restored", Restore: &protocol.IndexRestore{SnapshotId: snapshot.ID}})
+			case "future":
+				snapshot.StartTime = now.Add(365 * day)
+			case "latest":
+				records.Repositories[0].Policies = []*protocol.SnapshotPolicy{{Name: "nightly", LastRun: &protocol.SnapshotTask{SnapshotId: snapshot.ID}}}
+			case "source":
+				records.Indices = append(records.Indices, &protocol.Index{Name: "restored", Uuid: "restored", Origin: &protocol.IndexOrigin{SnapshotId: snapshot.ID}})
 			case "other", "gone":
 				snapshot.Indices[0].UUID = "an index that no longer exists"
 			}
