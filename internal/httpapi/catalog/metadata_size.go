@@ -48,3 +48,11 @@ func checkMetadataSize(state *cluster.State, pendingGrowth int64) error {
 	}
 	return nil
 }
+
+// CheckMetadataGrowth returns the error that SendAdminRequest would give a request beyond the limit.
+func CheckMetadataGrowth(state *cluster.State, request *protocol.AdminRequest) error {
+	if growth := computeMetadataGrowth(state, request); growth > 0 {
+		return checkMetadataSize(state, growth)
+	}
+	return nil
+}

@@ -70,6 +70,7 @@ func (r *request) restoreGlobalState(metadata *protocol.StateDelta, options *res
 		}
 		settings := cluster.BuildState(&protocol.StateDelta{Settings: metadata.Settings}).Settings
 		delete(settings, settingRestoringUsers)
+		delete(settings, settingRestoringIndices)
 		requests = append(requests, newSettingsChange(settings))
 	}
 	if userCount := len(state.Users) + len(users); userCount > cluster.MaxUserCount {

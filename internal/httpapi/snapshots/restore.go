@@ -65,7 +65,8 @@ func (r *request) restoreSnapshot() error {
 	if err != nil {
 		return err
 	}
-	indices, err := r.buildIndices(snapshot.Snapshot, stored, &options)
+	progress := findRestoreProgress(r.catalog.GetState(), snapshot.ID, r.Body)
+	indices, newIndices, err := r.buildIndices(snapshot.Snapshot, stored, &options, progress)
 	if err != nil {
 		return err
 	}
@@ -75,7 +76,7 @@ func (r *request) restoreSnapshot() error {
 			return err
 		}
 	}
-	if err := r.createIndices(snapshot, indices); err != nil {
+	if err := r.createIndices(snapshot, newIndices, progress); err != nil {
 		return err
 	}
 	if waitsForCompletion {
@@ -90,16 +91,17 @@ func (r *request) newRestoreError(format string, arguments ...any) error {
 	return r.newSnapshotError(http.StatusBadRequest, "snapshot_restore_exception", r.GetVariable("snapshot"), "cannot be restored: "+format, arguments...)
 }
 
-// buildIndices returns a new index for each of snapshot.Indices.
-func (r *request) buildIndices(snapshot *service.Snapshot, stored *service.RepositoryResponse, options *restoreOptions) (indices []*protocol.Index, err error) {
+// buildIndices returns an index for each of snapshot.Indices, and those of them that do not exist yet.
+func (r *request) buildIndices(snapshot *service.Snapshot, stored *service.RepositoryResponse, options *restoreOptions,
+	progress restoreProgress) (indices, newIndices []*protocol.Index, err error) {
 	pattern, err := regexp.Compile(options.renamePattern)
 	if err != nil || options.renamePattern == "" && options.renameReplacement != "" {
-		return nil, rest.NewArgumentError("[rename_pattern] is [%s], expected a regular expression", options.renamePattern)
+		return nil, nil, rest.NewArgumentError("[rename_pattern] is [%s], expected a regular expression", options.renamePattern)
 	}
 	state, sources, isNameUsed := r.catalog.GetState(), cluster.BuildState(&protocol.StateDelta{Indices: stored.Metadata.Indices}), map[string]bool{}
 	liveNodeCount := len(state.ListLiveNodeIDs())
 	for _, listed := range snapshot.Indices {
-		index := &protocol.Index{Name: listed.Name, Uuid: rand.Text(), CreationTimeMs: time.Now().UnixMilli(), Restore: &protocol.IndexRestore{
+		index := &protocol.Index{Name: listed.Name, Uuid: rand.Text(), CreationTimeMs: progress.creationTimeMs, Restore: &protocol.IndexRestore{
 			Repository: r.repository.CopyLocation(), SnapshotId: snapshot.ID, SourceIndexUuid: listed.UUID,
 			LastTerm: snapshot.Result.LastTerms[listed.UUID], RetentionClockNs: int64(stored.RetentionClock),
 		}}
@@ -109,18 +111,27 @@ func (r *request) buildIndices(snapshot *service.Snapshot, stored *service.Repos
 		index.Settings, err = overrideSettings(state, sources.Indices[listed.Name].GetSettings(), options)
 		switch err = cmp.Or(err, catalog.ValidateIndexName(index.Name)); {
 		case err != nil:
-			return nil, err
+			return nil, nil, err
+		case progress.hasCreatedIndex(state.Indices[index.Name]):
+			index = state.Indices[index.Name]
 		case state.Indices[index.Name] != nil || isNameUsed[index.Name]:
-			return nil, r.newRestoreError("the index name [%s] is in use; delete that index, or choose another name with [rename_pattern] and [rename_replacement]", index.Name)
+			return nil, nil, r.newRestoreError("the index name [%s] is in use; delete that index, or choose another name with [rename_pattern] and [rename_replacement]", index.Name)
 		case int(index.Settings.MinInSyncCopies) > liveNodeCount:
-			return nil, r.newRestoreError("index [%s] needs %d live nodes; start more, or lower [%s] in [index_settings]", index.Name, index.Settings.MinInSyncCopies, catalog.SettingReplicaCount)
+			return nil, nil, r.newRestoreError("index [%s] needs %d live nodes; start more, or lower [%s] in [index_settings]", index.Name, index.Settings.MinInSyncCopies, catalog.SettingReplicaCount)
+		default:
+			newIndices = append(newIndices, index)
 		}
 		indices, isNameUsed[index.Name] = append(indices, index), true
 	}
-	if refusal := state.CheckNewIndices(indices...); refusal != nil {
-		return nil, r.newRestoreError("%s", refusal.ErrorReason)
+	if refusal := state.CheckNewIndices(newIndices...); refusal != nil {
+		return nil, nil, r.newRestoreError("%s", refusal.ErrorReason)
 	}
-	return indices, nil
+	return indices, newIndices, catalog.CheckMetadataGrowth(state, newRestoreStart(newIndices, 0))
+}
+
+func newRestoreStart(indices []*protocol.Index, expectedDeletionCount uint64) *protocol.AdminRequest {
+	start := &protocol.RestoreStart{Indices: indices, ExpectedDeletionCount: expectedDeletionCount}
+	return &protocol.AdminRequest{Operation: &protocol.AdminRequest_StartRestore{StartRestore: start}}
 }
 
 func overrideSettings(state *cluster.State, stored *protocol.IndexSettings, options *restoreOptions) (*protocol.IndexSettings, error) {
@@ -146,7 +157,7 @@ func overrideSettings(state *cluster.State, stored *protocol.IndexSettings, opti
 }
 
 // createIndices creates each batch of indices entirely or not at all, and only while the snapshot is not deleted.
-func (r *request) createIndices(snapshot snapshotView, indices []*protocol.Index) error {
+func (r *request) createIndices(snapshot snapshotView, indices []*protocol.Index, progress restoreProgress) error {
 	if !r.state.HasVersion(cluster.VersionOrderedSnapshots) {
 		var requests []*protocol.AdminRequest
 		for _, index := range indices {
@@ -154,8 +165,14 @@ func (r *request) createIndices(snapshot snapshotView, indices []*protocol.Index
 		}
 		return r.sendConcurrently(requests)
 	}
-	createdCount := 0
-	for batch := range iterateBatches(indices) {
+	batches := slices.Collect(iterateBatches(indices))
+	if len(batches) > 1 && !progress.isStored {
+		if err := r.storeRestoreProgress(progress.formatSetting()); err != nil {
+			return err
+		}
+		progress.isStored = true
+	}
+	for i, batch := range batches {
 		err := r.catalog.CommitConditionalChange(r.GetDeadline(), func(state *cluster.State) (*protocol.AdminRequest, error) {
 			if state.SnapshotDeletionCount != snapshot.state.SnapshotDeletionCount {
 				found, err := r.findSnapshots(r.GetDeadline(), snapshot.Name, true)
@@ -166,16 +183,17 @@ func (r *request) createIndices(snapshot snapshotView, indices []*protocol.Index
 				}
 				snapshot.state = found[0].state
 			}
-			start := &protocol.RestoreStart{Indices: batch, ExpectedDeletionCount: snapshot.state.SnapshotDeletionCount}
-			return &protocol.AdminRequest{Operation: &protocol.AdminRequest_StartRestore{StartRestore: start}}, nil
+			return newRestoreStart(batch, snapshot.state.SnapshotDeletionCount), nil
 		})
-		if err != nil && createdCount > 0 {
+		if err != nil && i > 0 {
 			failure := rest.ToError(err)
-			return rest.NewError(failure.Status, failure.Type, "%s; only the %d indices before [%s] are being restored", failure.Reason, createdCount, batch[0].Name)
+			return rest.NewError(failure.Status, failure.Type, "%s; the indices before [%s] are being restored; repeat the request for the others", failure.Reason, batch[0].Name)
 		} else if err != nil {
 			return err
 		}
-		createdCount += len(batch)
+	}
+	if progress.isStored {
+		return r.storeRestoreProgress("")
 	}
 	return nil
 }
