@@ -25,7 +25,10 @@ func TestRecoveryFromMistakes(t *testing.T) {
 		t.Fatalf("the procedure has %d scripts, expected 2", len(scripts))
 	}
 	cluster, s, _ := startWithRepository(t, devcluster.Options{NodeCount: 3, ControllerCount: 1})
-	const functions = `syncset() { "$EXECUTABLE" "$@"; }; request() { curl -f -H 'Content-Type: application/json' -X "$1" "$SYNCSET_URL$2" --data-binary "$3"; }; `
+	deployment, err := os.ReadFile("../../docs/deployment.md")
+	testutil.RequireNoError(t, err)
+	// The cluster has no TLS, so only curl gets a CA file.
+	functions := `SYNCSET_CA_FILE=/dev/null; syncset() { "$EXECUTABLE" "$@"; }; ` + string(regexp.MustCompile(`(?s)request\(\) \{.*?\n +\}\n`).Find(deployment))
 	runScript := func(script string) {
 		t.Helper()
 		command := exec.CommandContext(t.Context(), "bash", "-eo", "pipefail", "-c", functions+script)
