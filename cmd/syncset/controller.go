@@ -17,7 +17,9 @@ import (
 const maxControllerThreadCount = 4
 
 func newControllerCommand() *cobra.Command {
-	options := controller.Options{Failover: failover.GetDefaultOptions(), BuildAutoCreatedIndex: catalog.BuildAutoCreatedIndex}
+	options := controller.Options{
+		Failover: failover.GetDefaultOptions(), BuildAutoCreatedIndex: catalog.BuildAutoCreatedIndex, ValidateAdminRequest: catalog.ValidateAdminRequest,
+	}
 	var security config.Security
 	command := &cobra.Command{
 		Use:   "controller",

@@ -40,6 +40,9 @@ func (s *Service) executeRequest(ctx context.Context, r *repository.Repository, 
 	if r.Settings.IsReadOnly && (operation == service.RepositoryStart || operation == service.RepositoryDelete || operation == service.RepositoryCleanUp) {
 		return errors.New("the repository is read-only")
 	}
+	if err := checkShardCounts(snapshot, request.Metadata.GetIndices()); err != nil {
+		return err
+	}
 	switch operation {
 	case service.RepositoryVerify:
 		err = r.Verify(ctx, func(probeName string) error { return s.checkProbeOnAllNodes(ctx, request, probeName) })
@@ -80,6 +83,24 @@ func (s *Service) executeRequest(ctx context.Context, r *repository.Repository, 
 		err = fmt.Errorf("unknown operation %q", operation)
 	}
 	return err
+}
+
+// checkShardCounts bounds the lists of shards that a request causes, on this node and on the coordinator.
+func checkShardCounts(snapshot *service.Snapshot, indices []*protocol.Index) error {
+	var shardCounts []uint32
+	for _, index := range snapshot.Indices {
+		shardCounts = append(shardCounts, index.ShardCount)
+	}
+	for _, index := range indices {
+		shardCounts = append(shardCounts, index.GetSettings().GetShardCount())
+	}
+	totalCount := 0
+	for _, shardCount := range shardCounts {
+		if totalCount += int(shardCount); shardCount == 0 || totalCount > cluster.MaxClusterShardCount {
+			return fmt.Errorf("an index has %d shards, expected 1 to %d in all indices together", shardCount, cluster.MaxClusterShardCount)
+		}
+	}
+	return nil
 }
 
 // removeIndexDetails keeps the listing of many snapshots with thousands of indices within one frame.

@@ -11,6 +11,9 @@ import (
 	"syncset/internal/core/protocol"
 )
 
+// versionValidatedRequests is the cluster version from which all senders have the rules of Options.ValidateAdminRequest.
+const versionValidatedRequests = cluster.Version3
+
 // executeAdmin returns an error if the outcome is unknown. The node then repeats the request.
 func (l *leadership) executeAdmin(ctx context.Context, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
 	switch operation := request.Operation.(type) {
@@ -31,8 +34,14 @@ func (l *leadership) executeAdmin(ctx context.Context, request *protocol.AdminRe
 	case nil:
 		return refuseAdmin(protocol.AdminError_ADMIN_ERROR_INVALID, "the control-plane leader does not know this operation; upgrade the controllers")
 	}
-	if version := cluster.GetOperationVersion(request); !l.controller.stateMachine.getState().HasVersion(version) {
+	state := l.controller.stateMachine.getState()
+	if version := cluster.GetOperationVersion(request); !state.HasVersion(version) {
 		return refuseAdmin(protocol.AdminError_ADMIN_ERROR_INVALID, "%s", cluster.DescribeMissingVersion(version, "this operation"))
+	}
+	if validate := l.controller.options.ValidateAdminRequest; validate != nil && state.HasVersion(versionValidatedRequests) {
+		if err := validate(state, request); err != nil {
+			return refuseAdmin(protocol.AdminError_ADMIN_ERROR_INVALID, "%v", err)
+		}
 	}
 	return l.submitAdminChange(ctx, &protocol.Change{Operation: &protocol.Change_Admin{Admin: request}})
 }

@@ -1,6 +1,7 @@
 package deployment
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -71,6 +72,11 @@ func startBareGateway(t *testing.T, c *testcluster.Cluster, dataDirectory string
 func (g *bareGateway) exchangeFrames(to protocol.NodeID, kind dataplane.FrameKind, argument uint64, payload []byte) []byte {
 	g.t.Helper()
 	g.mesh.Send(to, dataplane.BuildFrame(kind, argument, payload))
+	return g.receivePayload()
+}
+
+func (g *bareGateway) receivePayload() []byte {
+	g.t.Helper()
 	for {
 		select {
 		case frame := <-g.frames:
@@ -78,29 +84,49 @@ func (g *bareGateway) exchangeFrames(to protocol.NodeID, kind dataplane.FrameKin
 				return frame.Payload
 			}
 		case <-time.After(time.Minute):
-			g.t.Fatalf("node %d did not answer a frame of kind %d", to, kind)
+			g.t.Fatalf("no node answered; the last attempt has Number=%d", g.attemptNumber)
 		}
 	}
 }
 
-// isExecuted sends a read or a write to the primary of index, directly or through another node.
-func (g *bareGateway) isExecuted(index string, attempt protocol.Attempt, isRelayed bool) bool {
-	g.t.Helper()
+// sendAttempt sends a read or a write to the primary of index, directly or through another node.
+func (g *bareGateway) sendAttempt(index string, attempt protocol.Attempt, isRelayed bool) {
 	state := g.state.Load()
 	shard := state.GetShard(state.Indices[index].FirstShardId)
 	primary := state.FindPrimaryNode(shard)
 	g.attemptNumber++
-	attempt.Request, attempt.Number = protocol.RequestID{Origin: g.origin.Load(), Number: g.attemptNumber}, g.attemptNumber
+	attempt.Request, attempt.Number = cmp.Or(attempt.Request, protocol.RequestID{Origin: g.origin.Load(), Number: g.attemptNumber}), g.attemptNumber
 	attempt.Shard, attempt.Term, attempt.PrimaryIncarnation = shard.Id, shard.PrimaryTerm, primary.Incarnation
 	receiver, kind := primary.Id, dataplane.FrameRequests
-	for id := range state.Nodes {
+	for _, id := range state.ListLiveNodeIDs() {
 		if isRelayed && id != primary.Id {
 			receiver, kind = id, dataplane.FrameToRelay
 		}
 	}
-	var messages protocol.Frame
-	testutil.RequireNoError(g.t, messages.Decode(g.exchangeFrames(receiver, kind, primary.Id, attempt.AppendTo(nil))))
-	return messages.AttemptReplies[0].Status == protocol.AttemptCompleted
+	g.mesh.Send(receiver, dataplane.BuildFrame(kind, primary.Id, attempt.AppendTo(nil)))
+}
+
+// awaitAttempt sends attempt, and skips the replies to earlier ones.
+func (g *bareGateway) awaitAttempt(index string, attempt protocol.Attempt, isRelayed bool) (reply protocol.AttemptReply) {
+	g.t.Helper()
+	g.sendAttempt(index, attempt, isRelayed)
+	for reply.Number != g.attemptNumber {
+		var messages protocol.Frame
+		if err := messages.Decode(g.receivePayload()); err != nil {
+			g.t.Fatal(err)
+		}
+		for _, received := range messages.AttemptReplies {
+			if received.Number == g.attemptNumber {
+				reply = received
+			}
+		}
+	}
+	return reply
+}
+
+func (g *bareGateway) isExecuted(index string, attempt protocol.Attempt, isRelayed bool) bool {
+	g.t.Helper()
+	return g.awaitAttempt(index, attempt, isRelayed).Status == protocol.AttemptCompleted
 }
 
 func (g *bareGateway) executeAdmin(request *protocol.AdminRequest) *protocol.AdminResponse {

@@ -33,8 +33,7 @@ func (g Grants) AllowsAttempt(index string, attempt *protocol.Attempt) bool {
 			return false
 		}
 	}
-	// The primary evaluates only whole groups, so an unterminated one could block the shard.
-	return len(attempt.Writes) > 0 && !attempt.Writes[len(attempt.Writes)-1].ContinuesGroup()
+	return true
 }
 
 func (g Grants) allowsWrite(index string, write *protocol.Write, hasWriteRole bool) bool {
@@ -61,7 +60,8 @@ func (g Grants) AllowsAdminRequest(state *cluster.State, request *protocol.Admin
 	case *protocol.AdminRequest_GetStatus, *protocol.AdminRequest_GetStateVersion:
 		return true
 	case *protocol.AdminRequest_CreateIndex:
-		return g.IsAdministrator() || isPlainIndex(operation.CreateIndex) && g.AllowsRole(RoleAdmin, operation.CreateIndex.GetName())
+		// A restore can read the backup of any index.
+		return g.IsAdministrator() || operation.CreateIndex.GetRestore() == nil && g.AllowsRole(RoleAdmin, operation.CreateIndex.GetName())
 	case *protocol.AdminRequest_UpdateIndex:
 		return g.allowsIndexChange(state, operation.UpdateIndex.GetUuid())
 	case *protocol.AdminRequest_DeleteIndex:
@@ -69,13 +69,6 @@ func (g Grants) AllowsAdminRequest(state *cluster.State, request *protocol.Admin
 	default:
 		return g.IsAdministrator()
 	}
-}
-
-// isPlainIndex excludes a restore, which can read the backup of any index, and a routing_shard_count with
-// which the nodes could not compute a document's shard.
-func isPlainIndex(index *protocol.Index) bool {
-	shardCount, routingShardCount := index.GetSettings().GetShardCount(), index.GetSettings().GetRoutingShardCount()
-	return index.GetRestore() == nil && index.GetDeletion() == nil && shardCount > 0 && routingShardCount > 0 && routingShardCount%shardCount == 0
 }
 
 // allowsIndexChange passes on a request for a missing index, so that a repeated deletion gets its first result.

@@ -26,7 +26,6 @@ func TestEachAttemptNeedsItsGrant(t *testing.T) {
 		"versioned scan":       {[]protocol.Write{{Key: scanKey, Condition: protocol.ConditionExternalGTE}}, writers},
 		"versioned deletion":   {[]protocol.Write{{Action: protocol.ActionDelete, Key: stateKey, Condition: protocol.ConditionExternal}}, writers},
 		"version_type=force":   {[]protocol.Write{{Key: stateKey, Condition: protocol.ConditionForce}}, writers[1:]},
-		"unterminated group":   {[]protocol.Write{{Key: scanKey, Flags: protocol.FlagContinuesGroup}}, nil},
 		"action without a key": {[]protocol.Write{{Action: protocol.ActionForceMerge}}, writers[2:]},
 	} {
 		attempt := &protocol.Attempt{Writes: test.writes}
@@ -37,16 +36,6 @@ func TestEachAttemptNeedsItsGrant(t *testing.T) {
 			if isAllowed := (Grants{SplitGrant(text)}).AllowsAttempt("scans", attempt); isAllowed != slices.Contains(test.allowedGrants, text) {
 				t.Errorf("%s with grant %q: isAllowed=%t", name, text, isAllowed)
 			}
-		}
-	}
-}
-
-func TestCreationNeedsAValidRoutingShardCount(t *testing.T) {
-	for routingShardCount, expected := range map[uint32]bool{0: false, 1: false, 3: false, 4: true} {
-		index := &protocol.Index{Name: "scans", Settings: &protocol.IndexSettings{ShardCount: 2, RoutingShardCount: routingShardCount}}
-		request := &protocol.AdminRequest{Operation: &protocol.AdminRequest_CreateIndex{CreateIndex: index}}
-		if isAllowed := (Grants{SplitGrant("admin:scans")}).AllowsAdminRequest(nil, request); isAllowed != expected {
-			t.Errorf("routingShardCount=%d: isAllowed=%t, expected %t", routingShardCount, isAllowed, expected)
 		}
 	}
 }

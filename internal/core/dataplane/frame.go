@@ -51,6 +51,8 @@ type Frame struct {
 	State *cluster.State
 	// Grants limits the attempts of a gateway, also if a node has relayed them.
 	Grants access.Grants
+	// malformation is why ReceiveFrame refused a gateway's attempts.
+	malformation error
 }
 
 // BuildFrame returns an encoded frame.
@@ -83,6 +85,11 @@ func ReceiveFrame(network Network, from protocol.NodeID, grants access.Grants, e
 	if protocol.IsGateway(from) && !frame.isAllowedForGateway() {
 		return frame, false
 	}
+	if grants != nil && frame.Kind <= FrameToRelay {
+		if frame.malformation = validateAttempts(frame.Payload); frame.malformation != nil {
+			return frame, true
+		}
+	}
 	switch frame.Kind {
 	case FrameToRelay:
 		if grants == nil {
@@ -103,6 +110,10 @@ func ReceiveFrame(network Network, from protocol.NodeID, grants access.Grants, e
 }
 
 func (p *Plane) handleFrame(frame *Frame) {
+	if frame.malformation != nil {
+		p.effects.ReportMalformedFrame(frame.From, frame.malformation)
+		return
+	}
 	switch frame.Kind {
 	case FrameMessages, FrameRequests:
 		p.handlePeerMessages(frame.From, 0, frame)

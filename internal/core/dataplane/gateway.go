@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"syncset/internal/core/access"
+	"syncset/internal/core/document"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/stateexchange"
 )
@@ -39,6 +40,17 @@ func (f *Frame) isAllowedForGateway() bool {
 func hasOnlyRequests(messages *protocol.Frame) bool {
 	return len(messages.Appends)+len(messages.AppendReplies)+len(messages.AttemptReplies)+len(messages.ChangeNotices) == 0 &&
 		!slices.ContainsFunc(messages.CatalogProbes, func(probe protocol.CatalogProbe) bool { return probe.IsReply })
+}
+
+// validateAttempts repeats the checks of a gateway's HTTP server, on which a primary depends. It decodes payload a
+// second time, so that the JSON validation does not run on the event loop.
+func validateAttempts(payload []byte) error {
+	var messages protocol.Frame
+	err := messages.Decode(payload)
+	for i := 0; err == nil && i < len(messages.Attempts); i++ {
+		err = document.ValidateWrites(messages.Attempts[i].Writes)
+	}
+	return err
 }
 
 // refuseForbiddenAttempts sets the term of each attempt that grants does not allow to zero, which no primary has.

@@ -79,6 +79,10 @@ func (p *primary) admitRetry(batch *writeBatch) (isAdmitted bool) {
 	e, request := &p.evaluation, batch.getRequestID()
 	isComplete := p.history.isCompleteFor(request, batch.inDoubtSince)
 	for _, logged := range p.findLoggedWrites(request) {
+		if int(logged.Item) >= len(batch.results) { // A gateway has used one request id for two requests.
+			p.refuseBatch(batch, protocol.AttemptInDoubt, false)
+			return false
+		}
 		batch.results[logged.Item] = protocol.WriteResult{
 			Outcome: document.GetLoggedOutcome(logged.Operation), Position: logged.Position, Version: logged.Version,
 		}

@@ -1,0 +1,52 @@
+package document
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"syncset/internal/core/protocol"
+)
+
+// ValidateWrites returns why the writes of one attempt violate the preconditions of Evaluate, the engine or an
+// atomic group. The HTTP API produces no such writes.
+func ValidateWrites(writes []protocol.Write) error {
+	groupSize := 0
+	for i := range writes {
+		write := &writes[i]
+		if err := validateWrite(write); err != nil {
+			return fmt.Errorf("write %d: %w", i, err)
+		}
+		if write.ContinuesGroup() != (writes[0].ContinuesGroup() && i < len(writes)-1) {
+			return fmt.Errorf("write %d has the wrong FlagContinuesGroup, expected no atomic group or exactly one", i)
+		}
+		if groupSize += len(write.Source) + len(write.Upsert); write.ContinuesGroup() && (i+1 >= protocol.MaxGroupWriteCount || groupSize > protocol.MaxGroupSize) {
+			return fmt.Errorf("an atomic group exceeds %d writes or %d bytes", protocol.MaxGroupWriteCount, protocol.MaxGroupSize)
+		}
+	}
+	return nil
+}
+
+func validateWrite(write *protocol.Write) error {
+	switch {
+	case !write.Action.HasKey():
+		return nil
+	case len(write.Key.GetID()) > protocol.MaxIDLength || len(write.Key.GetRouting()) > protocol.MaxRoutingLength:
+		return fmt.Errorf("the key has %d bytes, expected an id of at most %d and a routing value of at most %d", len(write.Key), protocol.MaxIDLength, protocol.MaxRoutingLength)
+	case write.Version > math.MaxInt64:
+		return fmt.Errorf("version=%d exceeds the range of an int64", write.Version)
+	case write.Action == protocol.ActionDelete:
+		return nil
+	case write.Key.GetID() == "":
+		return fmt.Errorf("key=%q has an empty id", write.Key)
+	case !isObject(write.Source) || len(write.Upsert) > 0 && !isObject(write.Upsert):
+		return fmt.Errorf("the source or upsert of id %q is not a JSON object with unique member names", write.Key.GetID())
+	default:
+		return nil
+	}
+}
+
+func isObject(value jsontext.Value) bool {
+	return value.Kind() == '{' && value.IsValid()
+}
