@@ -1,7 +1,6 @@
 package auth
 
 import (
-	"cmp"
 	"encoding/json"
 	"maps"
 	"net/http"
@@ -130,7 +129,11 @@ func (h userHandlers) commitChanges(call *rest.Call, buildChanges func(*cluster.
 		}
 		return &protocol.AdminRequest{Operation: &protocol.AdminRequest_ChangeUsers{ChangeUsers: changes}}, err
 	})
-	return cmp.Or(err, call.WriteAcknowledged())
+	if err != nil {
+		return err
+	}
+	h.catalog.WaitForPropagation() // Otherwise a revoked password would outlast the acknowledgement on other nodes.
+	return call.WriteAcknowledged()
 }
 
 // addExpectedUsers makes changes conditional on the users that it changes. If those include an administrator

@@ -44,7 +44,7 @@ func startFixture(t *testing.T) *fixture {
 	requireNoError(t, certificates.CreateMemberDirectory(t.TempDir(), f.tlsDirectory, []string{"127.0.0.1"}, time.Hour))
 	tlsConfig, err := certificates.LoadMemberDirectory(f.tlsDirectory)
 	requireNoError(t, err)
-	f.options = Options{Backend: f.backend, Recorder: metrics.NewRecorder(), TLS: tlsConfig}
+	f.options = Options{Backend: &laggingBackend{Backend: f.backend}, Recorder: metrics.NewRecorder(), TLS: tlsConfig}
 	f.Client = apitest.StartServer(t, buildAPIOptions(f.options))
 	f.putUser("admin", rest.RoleAdmin, "*")
 	for _, index := range []string{"private", "public"} {

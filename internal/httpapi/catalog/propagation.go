@@ -1,0 +1,25 @@
+package catalog
+
+import (
+	"context"
+	"time"
+
+	"syncset/internal/core/protocol"
+	"syncset/internal/timeutil"
+)
+
+const propagationQueryInterval = 10 * time.Millisecond
+
+// WaitForPropagation returns once every live node has applied this process's current state, or after
+// NodeQueryTimeout. A node that takes so long for a state has stopped authenticating users by then.
+func (c *Catalog) WaitForPropagation() {
+	state := c.GetState()
+	QueryNodes(ListLiveNodes(state), func(ctx context.Context, node protocol.NodeID) (uint64, error) {
+		for {
+			version, err := c.GetAppliedStateVersion(ctx, node)
+			if version >= state.Version || !timeutil.SleepFor(ctx, propagationQueryInterval) {
+				return version, err
+			}
+		}
+	})
+}
