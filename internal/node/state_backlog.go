@@ -23,21 +23,29 @@ const (
 type stateBacklog struct {
 	// received is the state that is being applied, or nil.
 	received atomic.Pointer[cluster.State]
-	// ended is nil without a backlog, and is closed at its end.
-	ended atomic.Pointer[chan struct{}]
+	// current is the latest period, or nil if that has ended.
+	current atomic.Pointer[backlogPeriod]
+}
+
+// backlogPeriod is the backlog that one slow state causes.
+type backlogPeriod struct {
+	ended chan struct{}
+	// isConfirmed is set before ended is closed, if the node has applied every state that preceded the period.
+	isConfirmed bool
 }
 
 // beginState returns the function to call once state is applied. If that takes backlogThreshold, a backlog
 // begins, and lasts until confirmVersion, which is called after the application, returns.
-func (b *stateBacklog) beginState(state *cluster.State, confirmVersion func()) (endState func()) {
+func (b *stateBacklog) beginState(state *cluster.State, confirmVersion func() (isConfirmed bool)) (endState func()) {
 	b.received.Store(state)
-	applied, ended := make(chan struct{}), make(chan struct{})
+	applied := make(chan struct{})
 	timer := time.AfterFunc(backlogThreshold, func() {
-		b.ended.Store(&ended)
+		period := &backlogPeriod{ended: make(chan struct{})}
+		b.current.Store(period)
 		<-applied
-		confirmVersion()
-		b.ended.CompareAndSwap(&ended, nil)
-		close(ended)
+		period.isConfirmed = confirmVersion()
+		b.current.CompareAndSwap(period, nil)
+		close(period.ended)
 	})
 	return func() {
 		timer.Stop()
@@ -46,12 +54,17 @@ func (b *stateBacklog) beginState(state *cluster.State, confirmVersion func()) (
 	}
 }
 
-// waitForEnd reports whether every backlog has ended within backlogWaitTimeout.
+// waitForEnd reports whether, within backlogWaitTimeout, every period has ended or one that began after the call
+// was confirmed. Periods overlap for as long as slow states keep arriving.
 func (b *stateBacklog) waitForEnd() bool {
 	timeout := time.After(backlogWaitTimeout)
-	for ended := b.ended.Load(); ended != nil; ended = b.ended.Load() {
+	first := b.current.Load()
+	for period := first; period != nil; period = b.current.Load() {
 		select {
-		case <-*ended:
+		case <-period.ended:
+			if period != first && period.isConfirmed {
+				return true
+			}
 		case <-timeout:
 			return false
 		}
@@ -59,11 +72,12 @@ func (b *stateBacklog) waitForEnd() bool {
 	return true
 }
 
-// confirmStateVersion returns once the node has applied every committed state, or the control plane has not answered.
-func (n *Node) confirmStateVersion() {
+// confirmStateVersion returns true once the node has applied every committed state, or false after a timeout.
+func (n *Node) confirmStateVersion() bool {
 	ctx, cancel := context.WithTimeout(n.tasks.ctx, backlogConfirmationTimeout)
 	defer cancel()
-	_, _ = n.control.ExecuteAdmin(ctx, &protocol.AdminRequest{Operation: &protocol.AdminRequest_GetStateVersion{GetStateVersion: true}})
+	_, err := n.control.ExecuteAdmin(ctx, &protocol.AdminRequest{Operation: &protocol.AdminRequest_GetStateVersion{GetStateVersion: true}})
+	return err == nil
 }
 
 // GetReceivedState implements frontend.UserSource.
@@ -76,5 +90,5 @@ func (n *Node) GetReceivedState() *cluster.State {
 
 // WaitForStateBacklog implements frontend.UserSource.
 func (n *Node) WaitForStateBacklog() bool {
-	return n.backlog.ended.Load() == nil || !n.IsStateBlocked() && n.backlog.waitForEnd()
+	return n.backlog.current.Load() == nil || !n.IsStateBlocked() && n.backlog.waitForEnd()
 }

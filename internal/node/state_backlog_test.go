@@ -1,6 +1,7 @@
 package node
 
 import (
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,7 +13,7 @@ func TestBacklogLastsFromASlowStateUntilItsConfirmation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var backlog stateBacklog
 		confirmed := make(chan struct{})
-		confirmVersion := func() { <-confirmed }
+		confirmVersion := func() bool { <-confirmed; return true }
 		backlog.beginState(&cluster.State{}, confirmVersion)()
 		time.Sleep(time.Second)
 		if !backlog.waitForEnd() {
@@ -33,4 +34,31 @@ func TestBacklogLastsFromASlowStateUntilItsConfirmation(t *testing.T) {
 			t.Error("the backlog outlasted its confirmation")
 		}
 	})
+}
+
+// A node with a slow disk is always in a backlog while states keep arriving, and yet only a few states behind.
+func TestOverlappingBacklogsAdmitRequestsOnlyAfterAConfirmation(t *testing.T) {
+	for _, isConfirmed := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			const stateDuration = 3 * backlogThreshold / 2
+			var backlog stateBacklog
+			var applier sync.WaitGroup
+			applier.Go(func() {
+				for range 2 * backlogWaitTimeout / stateDuration {
+					endState := backlog.beginState(&cluster.State{}, func() bool {
+						time.Sleep(stateDuration) // The response follows the next state.
+						return isConfirmed
+					})
+					time.Sleep(stateDuration)
+					endState()
+				}
+				time.Sleep(2 * stateDuration)
+			})
+			time.Sleep(3 * stateDuration)
+			if isAdmitted := backlog.waitForEnd(); isAdmitted != isConfirmed {
+				t.Errorf("isAdmitted=%t with isConfirmed=%t", isAdmitted, isConfirmed)
+			}
+			applier.Wait()
+		})
+	}
 }
