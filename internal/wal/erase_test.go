@@ -14,8 +14,23 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"syncset/internal/core/protocol"
 	"syncset/internal/testutil"
 )
+
+// requireErasedCopy fails the test if any file has an entry of copy 1.
+func requireErasedCopy(t *testing.T, fileSystem vfs.FS) {
+	t.Helper()
+	names, err := fileSystem.List("/log")
+	testutil.RequireNoError(t, err)
+	for _, name := range names {
+		file, err := fileSystem.Open("/log/" + name)
+		testutil.RequireNoError(t, err)
+		if contents, err := io.ReadAll(file); err != nil || bytes.Contains(contents, []byte("<1/1:")) {
+			t.Errorf("%s has an entry of the flushed copy, or the read error %v", name, err)
+		}
+	}
+}
 
 func TestEraseHistoryLeavesOnlyUnflushedEntries(t *testing.T) {
 	fileSystem := vfs.NewMem()
@@ -28,16 +43,41 @@ func TestEraseHistoryLeavesOnlyUnflushedEntries(t *testing.T) {
 	testutil.RequireNoError(t, f.EraseHistory(ctx))
 	f.requireClose()
 
-	names, err := fileSystem.List("/log")
-	testutil.RequireNoError(t, err)
-	for _, name := range names {
-		file, err := fileSystem.Open("/log/" + name)
-		testutil.RequireNoError(t, err)
-		if contents, err := io.ReadAll(file); err != nil || bytes.Contains(contents, []byte("<1/1:")) {
-			t.Errorf("%s has an entry of the flushed copy, or the read error %v", name, err)
-		}
-	}
+	requireErasedCopy(t, fileSystem)
 	openFixture(t, newTestOptions(fileSystem), flushedSeqNos{1: nextSeqNo - 1}).requireRecovered(2, unflushed, false)
+}
+
+func TestEraseHistoryOnAFullDiskFailsAndZeroesTheReusedSegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isFull atomic.Bool
+		fileSystem := newFullDisk(&isFull)
+		f := openFixture(t, newTestOptions(fileSystem), nil)
+		flushed := flushedSeqNos{1: 0, 2: 0}
+		appendFlushedBatch := func(copyID protocol.CopyID) {
+			f.appendEntries(copyID, 1, flushed[copyID]+1, 10)
+			f.syncLog()
+			flushed[copyID] += 10
+			f.MarkFlushed(flushed)
+		}
+		appendFlushedBatch(1)
+		isFull.Store(true) // The log has one segment, and no spare.
+		appendFlushedBatch(1)
+		appendFlushedBatch(1)
+		if err := f.EraseHistory(t.Context()); !errors.Is(err, errErasureWithoutSpace) {
+			t.Fatalf("EraseHistory returned %v, expected a lack of space", err)
+		}
+		for !f.isTrimmed(1, flushed[1]) {
+			appendFlushedBatch(2)
+		}
+		requireErasedCopy(t, fileSystem)
+
+		isFull.Store(false)
+		waitUntil(t, "an erasure succeeds", func() bool { return f.EraseHistory(t.Context()) == nil })
+		unflushed := f.appendEntries(2, 1, flushed[2]+1, 3)
+		f.syncLog()
+		f.requireClose()
+		openFixture(t, newTestOptions(fileSystem), flushed).requireRecovered(2, unflushed, false)
+	})
 }
 
 func TestEraseHistoryReportsAFailedRemoval(t *testing.T) {

@@ -74,3 +74,20 @@ func TestLostSpareOrRangeFileDamagesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestRestartsWithoutEntriesDamageNothing(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	openFixture(t, newTestOptions(fileSystem), nil)
+	for startCount := range 6 {
+		fileSystem = cloneSyncedFiles(fileSystem)
+		log := openFixture(t, newTestOptions(fileSystem), flushedSeqNos{1: 5})
+		if recovered := log.recovered[1]; recovered != nil && recovered.IsDamaged {
+			t.Fatalf("startCount=%d: copy 1 is damaged", startCount)
+		}
+		if startCount%3 == 1 {
+			log.requireClose()
+		} else if startCount%3 == 2 {
+			testutil.RequireNoError(t, log.EraseHistory(t.Context()))
+		}
+	}
+}
