@@ -141,11 +141,9 @@ func TestResumeCursorAfterAPurge(t *testing.T) {
 	cluster := startSingleNode(t, `"number_of_shards":1`, "--tombstone-retention=1s")
 	writeIDs(cluster, "a b")
 	cursor := requireIDs(t, cluster, "", "a b")
-	writeIDs(cluster, "c -a d")
-	ids, _ := readIDs(cluster, "", waitForRefusal(t, cluster, cursor, "purged").Get("resume_cursor").Str)
-	if ids = slices.DeleteFunc(ids, func(id string) bool { return id == "-a" }); !slices.Equal(ids, []string{"c", "d"}) { // The log may still have the deletion.
-		t.Errorf("the feed continues with %v, expected c and d", ids)
-	}
+	writeIDs(cluster, "c e -e d")
+	// The log still has e. If it were trimmed after a page with that write, the deletion would never follow.
+	requireIDs(t, cluster, waitForRefusal(t, cluster, cursor, "purged").Get("resume_cursor").Str, "c d")
 }
 
 func TestExpiryRefusesOnlyACursorThatHasFinishedItsFirstPass(t *testing.T) {

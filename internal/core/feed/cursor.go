@@ -57,7 +57,7 @@ func MayHaveMissedTombstones(cursor *protocol.Cursor, progress *protocol.FeedPro
 // EstimateRemaining returns about how many changes follow cursor. It counts entries, except in a first window.
 func EstimateRemaining(cursor *protocol.ShardCursor, progress *protocol.FeedProgress) uint64 {
 	lastSeqNo := max(progress.LastSeqNo, cursor.GetPosition())
-	if FollowsLog(&cursor.Cursor) {
+	if cursor.AfterSeqNo != 0 && cursor.ThroughSeqNo == 0 {
 		return lastSeqNo - cursor.AfterSeqNo
 	}
 	if cursor.ThroughSeqNo == 0 {

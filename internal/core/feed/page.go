@@ -41,9 +41,10 @@ func NewProgress(summary *partition.Summary, term uint64) *protocol.FeedProgress
 	}
 }
 
-// FollowsLog reports whether the page after cursor can be in the order of the log.
+// FollowsLog reports whether the page after cursor can be in the order of the log. It cannot before IgnoredSeqNo: the log
+// could return a write and then be trimmed, and the following window would lack the purged tombstone of that key.
 func FollowsLog(cursor *protocol.Cursor) bool {
-	return cursor.AfterSeqNo != 0 && cursor.ThroughSeqNo == 0
+	return cursor.AfterSeqNo != 0 && cursor.ThroughSeqNo == 0 && cursor.IgnoredSeqNo <= cursor.AfterSeqNo
 }
 
 // page collects documents up to a read's limits.
