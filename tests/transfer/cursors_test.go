@@ -258,3 +258,18 @@ func TestFollowerOfManyShardsGetsEveryWrite(t *testing.T) {
 	}
 	requireIDs(t, cluster, cursor, "")
 }
+
+// Requests without wait keep the process's statuses recent, so their age never makes the follower confirm its shards.
+func TestBusyFollowerGetsCaughtUpBesideAnotherConsumer(t *testing.T) {
+	cluster := startSingleNode(t, `"number_of_shards":20`)
+	_, cursor := readIDs(cluster, "", "")
+	testcluster.WaitUntil(t, func(context.Context) error {
+		writeIDs(cluster, "a")
+		cluster.RequireStatus(http.StatusOK, http.MethodGet, feedPath+"&start=now", "")
+		page := gjson.ParseBytes(cluster.RequireStatus(http.StatusOK, http.MethodGet, feedPath+"&wait=1m&cursor="+cursor, ""))
+		if cursor = page.Get("cursor").Str; !page.Get("caught_up").Bool() {
+			return fmt.Errorf("the page is %s, expected caught_up=true", page.Raw)
+		}
+		return nil
+	})
+}

@@ -28,6 +28,8 @@ type CursorToken struct {
 	OriginID uint64
 	// MissedTombstoneSeqNo bounds, for all shards, the purged tombstones that the reader has not received.
 	MissedTombstoneSeqNo uint64
+	// UnconfirmedTime is the Unix time in seconds of the first page since the reader's shards were all confirmed, or zero.
+	UnconfirmedTime uint64
 }
 
 const (
@@ -62,7 +64,7 @@ func (t *CursorToken) EncodePlain() []byte {
 // the previous one, which takes two to five bytes for a shard that follows the log.
 func (t *CursorToken) EncodeCompact() []byte {
 	encoded := appendText(appendText([]byte{compactTokenVersion}, t.IndexName), t.IndexUUID)
-	encoded = AppendUvarints(encoded, t.OriginID, t.MissedTombstoneSeqNo, t.Shards[0].Number, uint64(len(t.Shards)))
+	encoded = AppendUvarints(encoded, t.OriginID, t.MissedTombstoneSeqNo, t.UnconfirmedTime, t.Shards[0].Number, uint64(len(t.Shards)))
 	previous := &ShardCursor{}
 	for i := range t.Shards {
 		s := &t.Shards[i]
@@ -97,7 +99,7 @@ func DecodeCursorToken(encoded []byte) (CursorToken, error) {
 		token.Scroll = input.readBytes()
 		token.Shards = input.readShardCursors(minPlainShardSize, func(d *decoder) ShardCursor { return ShardCursor{Number: d.readUvarint(), Cursor: *d.readCursor()} })
 	case compactTokenVersion:
-		token.OriginID, token.MissedTombstoneSeqNo = input.readUvarint(), input.readUvarint()
+		token.OriginID, token.MissedTombstoneSeqNo, token.UnconfirmedTime = input.readUvarint(), input.readUvarint(), input.readUvarint()
 		previous := ShardCursor{Number: input.readUvarint() - 1}
 		token.Shards = input.readShardCursors(minCompactShardSize, func(d *decoder) ShardCursor {
 			previous = d.readCompactShard(&previous)

@@ -84,18 +84,24 @@ func (h *handlers) serveChanges(call *rest.Call, startTime time.Time) error {
 }
 
 func (f *feedReader) writePage() error {
+	isCaughtUp := f.isCaughtUp()
+	if isCaughtUp || f.confirmsAll {
+		f.token.UnconfirmedTime = 0
+	} else if f.token.UnconfirmedTime == 0 {
+		f.token.UnconfirmedTime = uint64(f.passTime.Unix())
+	}
 	cursorText, err := f.encodeCursor()
 	f.budget.releaseOutputShare()
 	if err = cmp.Or(err, reserveOutput(f.call, f.budget.resultSize+len(cursorText), f.pageSize-f.space.documentCount)); err != nil {
 		return err
 	}
-	output, remainingCount, isCaughtUp := append(f.call.Output, `{"changes":[`...), uint64(0), true
+	output, remainingCount := append(f.call.Output, `{"changes":[`...), uint64(0)
 	for i := range f.shards {
 		shard := &f.shards[i]
 		for j := range shard.changes {
 			output = appendChange(jsonvalue.AppendSeparator(output), f.index, shard.cursor.Number, &shard.changes[j])
 		}
-		remainingCount, isCaughtUp = remainingCount+shard.estimateRemaining(), isCaughtUp && shard.isConfirmed && shard.cursor.IsCaughtUp
+		remainingCount += shard.estimateRemaining()
 	}
 	output = strconv.AppendBool(append(jsonvalue.AppendString(output, `],"cursor":`, cursorText), `,"caught_up":`...), isCaughtUp)
 	if f.hasProgress {

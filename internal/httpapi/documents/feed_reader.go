@@ -92,7 +92,7 @@ func (f *feedReader) clearPage() {
 	for i := range f.shards {
 		if shard := &f.shards[i]; shard.previousCursor != nil {
 			*shard.cursor, shard.previousCursor, shard.changes = *shard.previousCursor, nil, nil
-			shard.cursor.IsCaughtUp = false
+			shard.cursor.IsCaughtUp, shard.isConfirmed = false, false
 		}
 	}
 	f.budget.releaseResults()
@@ -166,7 +166,7 @@ func (f *feedReader) startPass(isLast bool) (pending, unavailable []*feedShard) 
 			totalBacklog, hasOldStatus = totalBacklog+shard.backlog, hasOldStatus || !isRecent
 		}
 	}
-	f.confirmsAll = !f.hasProgress || totalBacklog <= f.pageSize && (isLast || hasOldStatus || len(f.shards) <= maxAlwaysConfirmedShardCount)
+	f.confirmsAll = !f.hasProgress || totalBacklog <= f.pageSize && (isLast || hasOldStatus || f.isConfirmationDue())
 	for i := range f.shards {
 		shard := &f.shards[i]
 		hasCurrentTerm := !f.hasProgress || shard.cursor.Term == shard.status.Term
@@ -179,6 +179,18 @@ func (f *feedReader) startPass(isLast bool) (pending, unavailable []*feedShard) 
 		}
 	}
 	return pending, unavailable
+}
+
+// isConfirmationDue uses the cursor's own time, because other consumers of this process can keep the statuses recent.
+// The extra second covers the rounding of that time. A wrong clock causes only an earlier confirmation.
+func (f *feedReader) isConfirmationDue() bool {
+	startTime := int64(f.token.UnconfirmedTime)
+	return len(f.shards) <= maxAlwaysConfirmedShardCount || startTime != 0 && f.passTime.Sub(time.Unix(startTime, 0)).Abs() > feedwatch.MaxStatusAge+time.Second
+}
+
+// isCaughtUp reports whether the page ends with every write that was acknowledged before the request.
+func (f *feedReader) isCaughtUp() bool {
+	return !slices.ContainsFunc(f.shards, func(shard feedShard) bool { return !shard.isConfirmed || !shard.cursor.IsCaughtUp })
 }
 
 // isAvailable includes a shard that is deleted, because its read fails at once.
