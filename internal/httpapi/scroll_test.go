@@ -23,15 +23,16 @@ func fillScans(t *testing.T, client *apitest.Client) {
 }
 
 // scrollHits returns the sorted hits of a scroll. It requires a constant total, repeatable requests, and pages that
-// are full or end before a routing value that does not fit. fillScans gives each routing value 10 documents per index.
+// are full or, in key order, end before a routing value that does not fit. fillScans gives each routing value 10 documents per index.
 func scrollHits(t *testing.T, client *apitest.Client, target, body string, pageSize int) (hits []string) {
 	t.Helper()
 	page := client.RequireStatus(200, fmt.Sprintf("POST %sscroll=1m&size=%d", target, pageSize), body)
 	totalCount := int(page.GetField("hits.total.value").Int())
+	isInKeyOrder := !strings.Contains(body, `"query"`) && !strings.Contains(body, `"_id"`)
 	for {
 		pageHits := page.GetField("hits.hits").Array()
 		missingCount := min(pageSize, totalCount-len(hits)) - len(pageHits)
-		endsBetweenRoutingValues := len(pageHits) > 0 && missingCount > 0 && missingCount < 10 && (len(hits)+len(pageHits))%10 == 0
+		endsBetweenRoutingValues := isInKeyOrder && len(pageHits) > 0 && missingCount > 0 && missingCount < 10 && (len(hits)+len(pageHits))%10 == 0
 		if missingCount != 0 && !endsBetweenRoutingValues || int(page.GetField("hits.total.value").Int()) != totalCount {
 			t.Fatalf("%s %s: after %d of %d hits, the page is %s", target, body, len(hits), totalCount, page.Body)
 		}
@@ -90,19 +91,24 @@ func TestSlicesDivideAScroll(t *testing.T) {
 	}
 }
 
+// A document of 12 MiB exceeds a page, and three exceed the result of a primary that takes no size limit.
 func TestScrollOfLargeDocumentsEndsPagesEarly(t *testing.T) {
-	client, _ := startServer(t)
-	client.RequireStatus(200, "PUT /large", `{"settings":{"number_of_shards":1}}`)
-	for id := range 5 {
-		client.RequireStatus(201, fmt.Sprint("PUT /large/_doc/", id), `{"text":"`+strings.Repeat("x", 3<<20)+`"}`)
-	}
-	var ids []string
-	for page := client.RequireStatus(200, "GET /large/_search?scroll=1m", ""); page.GetField("hits.hits.#").Int() > 0; {
-		ids = append(ids, page.GetField("hits.hits.#._id").Raw)
-		page = client.RequireStatus(200, "GET /_search/scroll?scroll_id="+page.GetField("_scroll_id").Str, "")
-	}
-	if expected := []string{`["0","1"]`, `["2","3"]`, `["4"]`}; !slices.Equal(ids, expected) {
-		t.Errorf("the pages are %v, expected %v", ids, expected)
+	for sourceSize, expected := range map[int]string{3 << 20: `["0","1"]["2","3"]["4"]`, 12 << 20: `["0"]["1"]["2"]["3"]["4"]`} {
+		for _, backend := range []*apitest.Backend{apitest.NewBackend(), apitest.NewUnfinalizedBackend()} {
+			client := apitest.StartServer(t, httpapi.Options{Backend: backend})
+			client.RequireStatus(200, "PUT /large", `{"settings":{"number_of_shards":1}}`)
+			for id := range 5 {
+				client.RequireStatus(201, fmt.Sprint("PUT /large/_doc/", id), `{"text":"`+strings.Repeat("x", sourceSize)+`"}`)
+			}
+			var pages strings.Builder
+			for page := client.RequireStatus(200, "GET /large/_search?scroll=1m", ""); page.GetField("hits.hits.#").Int() > 0; {
+				pages.WriteString(page.GetField("hits.hits.#._id").Raw)
+				page = client.RequireStatus(200, "GET /_search/scroll?scroll_id="+page.GetField("_scroll_id").Str, "")
+			}
+			if pages.String() != expected {
+				t.Errorf("sourceSize=%d: the pages are %s, expected %s", sourceSize, &pages, expected)
+			}
+		}
 	}
 }
 

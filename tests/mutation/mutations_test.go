@@ -61,7 +61,6 @@ var mutations = []mutation{
 	}},
 	{name: "keep cursors valid after accepting data loss", scenario: "feed_after_data_loss", patches: []patch{
 		{promotionSource, "shard.HistoryId = shard.PrimaryTerm", ""},
-		{"replication/feed.go", " || p.hasLostEntry(cursor)", ""},
 	}},
 	{name: "promote without a seal", patches: []patch{
 		{replicaSource, "case message.ConfigVersion <= c.sealedVersion:", "case false:"},
