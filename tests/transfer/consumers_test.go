@@ -29,11 +29,11 @@ import (
 	"syncset/tests/testcluster"
 )
 
-// consumerFixture runs the scripts of docs/change-feed.md. The search cluster is a second index, which has the same _bulk API.
+// consumerFixture runs examples/consumer.py and the scripts of docs/change-feed.md. The search cluster is a second index, which has the same _bulk API.
 type consumerFixture struct {
 	*testcluster.Cluster
 	t *testing.T
-	// directory holds consumer.py and its databases.
+	// directory holds the consumers' databases.
 	directory, repositoryPath string
 	// proxyURL leads to the gateway. It counts the responses with changes, and the documents of writeArchive in any response.
 	proxyURL                string
@@ -42,10 +42,10 @@ type consumerFixture struct {
 	scanCount               int
 }
 
-func listDocumentedScripts(t testing.TB, language string) (scripts []string) {
+func listDocumentedScripts(t testing.TB) (scripts []string) {
 	page, err := os.ReadFile("../../docs/change-feed.md")
 	testutil.RequireNoError(t, err)
-	for _, match := range regexp.MustCompile("(?s)```"+language+"\n(.*?)```").FindAllSubmatch(page, -1) {
+	for _, match := range regexp.MustCompile("(?s)```bash\n(.*?)```").FindAllSubmatch(page, -1) {
 		scripts = append(scripts, string(match[1]))
 	}
 	return scripts
@@ -61,7 +61,6 @@ func startConsumerFixture(t *testing.T, shardCount int, nodeFlags ...string) *co
 	skipWithoutConsumerPrograms(t)
 	f := &consumerFixture{t: t, directory: t.TempDir(), repositoryPath: t.TempDir(), random: rand.New(rand.NewPCG(1, 2))}
 	f.Cluster = testcluster.Start(t, devcluster.Options{NodeCount: 3, ControllerCount: 1, GatewayCount: 1, NodeFlags: append(nodeFlags, "--repository-path", f.repositoryPath)})
-	f.RequireNoError(os.WriteFile(filepath.Join(f.directory, "consumer.py"), []byte(listDocumentedScripts(t, "python")[0]), 0o600))
 	f.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups", `{"type": "fs", "settings": {"location": "backups"}}`)
 	f.RequireStatus(http.StatusOK, http.MethodPut, "/scans?timeout=2m", fmt.Sprintf(`{"settings":{"number_of_shards":%d,"number_of_replicas":1}}`, shardCount))
 	f.RequireIndex("scans-search", 1, 0)
@@ -91,9 +90,11 @@ func (f *consumerFixture) newCommand(variables []string, arguments ...string) *e
 // newConsumers returns the billing consumer and the search consumer of shards.
 func (f *consumerFixture) newConsumers(shards string, variables ...string) []*exec.Cmd {
 	variables = slices.Clip(append(variables, "SHARDS="+shards))
+	scriptPath, err := filepath.Abs("../../examples/consumer.py")
+	f.RequireNoError(err)
 	return []*exec.Cmd{
-		f.newCommand(variables, "python3", "consumer.py", "billing.db"),
-		f.newCommand(append(variables, "SEARCH_URL="+f.GetNodes()[0].URL), "python3", "consumer.py", "search.db"),
+		f.newCommand(variables, "python3", scriptPath, "billing.db"),
+		f.newCommand(append(variables, "SEARCH_URL="+f.GetNodes()[0].URL), "python3", scriptPath, "search.db"),
 	}
 }
 
@@ -306,7 +307,7 @@ func (f *consumerFixture) listFilesWith(text string, directories ...string) (pat
 
 func TestDocumentedVoidingAndErasure(t *testing.T) {
 	const customer, scanPath = "Zq'8Kx-Wv3", "/scans/_create/scan-a?routing=E1"
-	f, scripts := startConsumerFixture(t, 4), listDocumentedScripts(t, "bash")
+	f, scripts := startConsumerFixture(t, 4), listDocumentedScripts(t)
 	f.startConsumers("0-3")
 	f.changeScans(20)
 	for _, path := range []string{scanPath, "/scans/_create/scan-b?routing=E1"} {

@@ -3,8 +3,6 @@ package transfer
 import (
 	"net/http"
 	"net/url"
-	"os"
-	"path/filepath"
 	"testing"
 
 	"syncset/internal/testutil"
@@ -18,7 +16,6 @@ func TestDocumentedConsumerReadsASecureCluster(t *testing.T) {
 	options := testcluster.Prepare(t, devcluster.Options{NodeCount: 1, RackCount: 1, ControllerCount: 1})
 	testutil.RequireNoError(t, options.EnableSecurity())
 	f := &consumerFixture{Cluster: testcluster.Start(t, options), t: t, directory: t.TempDir()}
-	f.RequireNoError(os.WriteFile(filepath.Join(f.directory, "consumer.py"), []byte(listDocumentedScripts(t, "python")[0]), 0o600))
 	f.RequireStatus(http.StatusOK, http.MethodPut, "/_syncset/users/billing", `{"password":"`+password+`","grants":["read:scans"]}`)
 	f.RequireIndex("scans", 2, 0)
 	f.writeArchive(3)
