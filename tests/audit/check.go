@@ -21,6 +21,7 @@ func checkRecord(operations []*operation) *report {
 	r.checkWriteOrder(operations, applied)
 	r.checkHistories(operations)
 	r.checkExports(operations)
+	r.checkRestoreReads(operations)
 	r.checkTemplate(operations)
 	r.checkIntervals(operations)
 	r.checkRolloverHistories(operations)
@@ -62,8 +63,15 @@ func (r *report) checkResponses(operations []*operation) {
 		if o.Kind == kindRaiseMinimum {
 			minimumsByIndex[o.Index] = o.CopyCount // 0 unless the change was acknowledged
 		}
-		if o.IsScanner {
+		if o.RefusalStatus != 0 {
+			// A request to the control plane can time out before it is evaluated.
+			isUnknown := !o.isWrite() && (o.Status == statusNoResponse || o.ErrorType == unknownErrorType)
+			r.expectTrue(checkRefusals, o.isRefused() || isUnknown, "%v", o)
+		} else if o.IsScanner {
 			r.expectTrue(checkScannerRole, o.isForbidden() && o.isRefused() || !o.isForbidden() && o.Status != http.StatusForbidden, "%v", o)
+		}
+		if o.Kind == kindStaleCursor && o.Status == http.StatusGone {
+			r.expectTrue(checkFeedCauses, o.ErrorType == causeRecreated, "%v", o)
 		}
 		if o.Kind == kindErasure {
 			r.expectTrue(checkErasure, o.Total == 0 && o.CopyCount > 0, "%v", o)
@@ -92,7 +100,9 @@ func (r *report) checkValues(operations []*operation, writesByValue map[int64]*o
 	}
 	for _, o := range operations {
 		documents := o.Hits
-		if o.Kind == kindGet && o.isSuccessful() {
+		if o.Kind == kindRestoreRead {
+			continue // checkRestoreReads compares these with an export
+		} else if o.Kind == kindGet && o.isSuccessful() {
 			documents = []hit{{o.documentKey, o.revision}}
 		} else if o.isAcknowledged() {
 			addPosition(o, hit{o.documentKey, o.revision}, o)
@@ -134,7 +144,7 @@ func (r *report) checkWriteOrder(operations []*operation, applied map[*operation
 		for i := 1; i < len(writes); i++ {
 			previous, next := applied[writes[i-1]], applied[writes[i]]
 			isNewer := previous.Version < next.Version || previous.Version == next.Version && writes[i].VersionType == "external_gte" ||
-				next.isOnExpiringIndex() // a version starts again after an expiry
+				writes[i].VersionType == versionTypeForce || next.isOnExpiringIndex() // a version starts again after an expiry
 			r.expectTrue(checkPositions, isNewer && previous.SeqNo < next.SeqNo && (previous.Term <= next.Term || next.Term == 0), "%+v precedes %+v", previous, next)
 		}
 	}

@@ -56,7 +56,7 @@ func (o *operation) isWithin(interval *operation) bool {
 }
 
 func (o *operation) isUnserved() bool {
-	return !o.isAnswered() && o.Return-o.Call >= unservedMicroseconds
+	return !o.isAnswered() && (o.RefusalStatus == 0 || o.Status != o.RefusalStatus) && o.Return-o.Call >= unservedMicroseconds
 }
 
 // unservedMicroseconds is the wait after which a failed request shows that its shard did not serve.

@@ -81,9 +81,14 @@ func (r *report) checkFeeds(operations []*operation, groups atomicGroups) (expor
 		switch {
 		case o.Kind == kindChanges && o.isSuccessful():
 			pagesByConsumer[o.Batch] = append(pagesByConsumer[o.Batch], o)
+		case o.Kind == kindChanges && o.Status == http.StatusGone:
+			// A cluster of version 2 can omit the cause.
+			r.expectTrue(checkFeedCauses, isRecovered && cmp.Or(o.ErrorType, causeRestored) == causeRestored ||
+				o.isOnExpiringIndex() && cmp.Or(o.ErrorType, causeExpired) == causeExpired, "%v", o)
+			pagesByConsumer[o.Batch] = append(pagesByConsumer[o.Batch], o)
 		case o.Kind == kindChanges:
 			// One atomic group of large documents can exceed the memory that a small node allows a request.
-			isExplained := o.Status == http.StatusGone && (isRecovered || o.isOnExpiringIndex()) || o.Status == http.StatusRequestEntityTooLarge && hasLargeWrite
+			isExplained := o.Status == http.StatusRequestEntityTooLarge && hasLargeWrite
 			r.expectTrue(checkStatuses, isExplained || o.isRefused() || o.Status == statusNoResponse, "%v", o)
 		case o.isWrite() && !o.isRefused():
 			writeCountsByRouting[o.Routing]++
@@ -100,11 +105,33 @@ func (r *report) checkFeeds(operations []*operation, groups atomicGroups) (expor
 	}
 	for _, pages := range pagesByConsumer {
 		latest, writes := map[documentKey]hit{}, acknowledgedByIndex[pages[0].Index]
+		// firstPage and previousChanges start again at a resume_cursor, which can repeat changes.
+		var firstPage *operation
+		previousChanges, skippedSeqNos, isFromNow := map[documentKey]hit{}, map[documentKey]int64{}, pages[0].Via == viaNow
+		if isFromNow {
+			for _, o := range writes {
+				if o.Return < pages[0].Call {
+					skippedSeqNos[o.documentKey] = max(skippedSeqNos[o.documentKey], o.SeqNo)
+				}
+			}
+			writes = slices.DeleteFunc(slices.Clone(writes), func(o *operation) bool { return o.Call <= pages[0].Return })
+		}
 		for _, page := range pages {
+			if page.Status == http.StatusGone {
+				firstPage, previousChanges, skippedSeqNos = nil, map[documentKey]hit{}, nil
+				continue
+			}
+			firstPage = cmp.Or(firstPage, page)
 			for _, change := range page.Hits {
-				previous, ok := latest[change.documentKey]
+				previous, ok := previousChanges[change.documentKey]
 				r.expectTrue(checkFeedOrder, !ok || previous.SeqNo < change.SeqNo, "the page at %d has %+v after %+v", page.Call, change, previous)
-				latest[change.documentKey] = change
+				previousChanges[change.documentKey] = change
+				if change.SeqNo >= latest[change.documentKey].SeqNo {
+					latest[change.documentKey] = change
+				}
+				if seqNo, isSkipped := skippedSeqNos[change.documentKey]; isFromNow {
+					r.expectTrue(checkFeedStart, !isSkipped || change.SeqNo > seqNo, "the page at %d has %+v, from before %d", page.Call, change, pages[0].Call)
+				}
 				if change.IsDeleted {
 					r.expectTrue(checkNotApplied, slices.ContainsFunc(deletesByKey[change.documentKey], func(o *operation) bool {
 						return o.Call <= page.Return && (!o.isAnswered() || o.isAcknowledged() && o.SeqNo == change.SeqNo)
@@ -123,16 +150,48 @@ func (r *report) checkFeeds(operations []*operation, groups atomicGroups) (expor
 			for ; page.IsCaughtUp && len(writes) > 0 && writes[0].Return < page.Call; writes = writes[1:] {
 				change, ok := latest[writes[0].documentKey]
 				// A new consumer is not told about the expiry of documents that are older than its first page.
-				isExempt := page.isOnExpiringIndex() && writes[0].Call <= pages[0].Return && writes[0].Call+shortRetention.Microseconds() <= page.Return
+				isExempt := page.isOnExpiringIndex() && writes[0].Call <= firstPage.Return && writes[0].Call+shortRetention.Microseconds() <= page.Return
 				r.expectTrue(checkFeedComplete, isExempt || ok && change.SeqNo >= writes[0].SeqNo, "consumer %d is caught up at %d without %v", page.Batch, page.Call, writes[0])
 			}
 		}
-		if export := *pages[len(pages)-1]; export.IsFinal && !export.isOnExpiringIndex() {
+		if export := *pages[len(pages)-1]; export.IsFinal && !export.isOnExpiringIndex() && !isFromNow {
 			export.Kind, export.Via, export.IsFinal, export.Hits = kindExport, kindChanges, false, slices.Collect(maps.Values(latest))
 			exports = append(exports, &export)
 		}
 	}
 	return exports
+}
+
+// checkRestoreReads compares each answer that an index gave from the start of its restore with its final documents.
+func (r *report) checkRestoreReads(operations []*operation) {
+	exportsByBatch := map[int64]*operation{}
+	for _, o := range operations {
+		if o.Via == viaRestore {
+			exportsByBatch[o.Batch] = o
+		}
+	}
+	getVersions := func(documents []hit, read *operation) map[documentKey][2]int64 {
+		versions := map[documentKey][2]int64{}
+		for _, document := range documents {
+			if !document.IsDeleted && (read.ID == "" || read.ID == document.ID) && (read.Routing == "" || read.Routing == document.Routing) {
+				versions[documentKey{Routing: document.Routing, ID: document.ID}] = [2]int64{document.Version, document.getLastWritten()}
+			}
+		}
+		return versions
+	}
+	for _, o := range operations {
+		export := exportsByBatch[o.Batch]
+		if o.Kind != kindRestoreRead || export == nil {
+			continue
+		}
+		isCorrect := o.isRefused() || o.Status == statusNoResponse
+		if o.isSuccessful() && o.Via == viaCount {
+			isCorrect = o.Total == export.Total
+		} else if o.isAnswered() && o.ErrorType == "" {
+			isCorrect = maps.Equal(getVersions(o.Hits, o), getVersions(export.Hits, o))
+		}
+		r.expectTrue(checkRestoreReads, isCorrect, "%.600s, but the restored index has %d documents", o, export.Total)
+	}
 }
 
 // findOverdueKeys returns the keys of the expiring index whose last write returned a retention before the final reads began.

@@ -105,6 +105,7 @@ type documentResponse struct {
 type apiResponse struct {
 	documentResponse
 	Acknowledged bool
+	Count        int
 	Result       string
 	Get          documentResponse
 	Templates    []struct {
@@ -173,7 +174,14 @@ func (o *operation) getParameters() map[string]any {
 }
 
 func (o *operation) buildBody() string {
+	if o.IsInvalid {
+		return `{"value":0,"value":0}`
+	}
 	switch o.Kind {
+	case kindProtect:
+		return `{"index.deletion_protection":true}`
+	case kindShortenRetention:
+		return `{"index.retention":"10s"}`
 	case kindUpdate:
 		return `{"doc":{"patch":` + strconv.FormatInt(o.Written, 10) + `},"doc_as_upsert":true}`
 	case kindIndex, kindCreate, kindAppend:
@@ -189,6 +197,7 @@ var routesByKind = map[string]struct{ method, infix string }{
 	kindIndex: {http.MethodPut, "/_doc/"}, kindCreate: {http.MethodPut, "/_create/"}, kindAppend: {http.MethodPost, "/_doc"},
 	kindUpdate: {http.MethodPost, "/_update/"}, kindDelete: {http.MethodDelete, "/_doc/"}, kindGet: {http.MethodGet, "/_doc/"},
 	kindDeleteIndex: {http.MethodDelete, ""}, kindRaiseMinimum: {http.MethodPut, "/_settings"},
+	kindProtect: {http.MethodPut, "/_settings"}, kindShortenRetention: {http.MethodPut, "/_settings"},
 }
 
 func (o *operation) buildPath(infix, timeout string) string {

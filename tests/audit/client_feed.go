@@ -13,37 +13,44 @@ import (
 // feedConsumer follows the change feed of one index, with each page from another node.
 type feedConsumer struct {
 	*recorder
-	index, cursor string
+	index string
+	// via is viaNow or empty.
+	via string
+	// ranges is empty before the first page.
+	ranges []feedRange
 	// id identifies the sequence of pages since the last request without a cursor.
 	id int64
 }
 
-// readPage records the next page. It returns an error unless that page is caught up.
-func (c *feedConsumer) readPage(node, sizePerShard int, isFinal bool) error {
-	if c.cursor == "" {
-		c.id = c.lastValue.Add(1)
+// feedRange is the position in the shards from first to last.
+type feedRange struct {
+	first, last int
+	cursor      string
+}
+
+// feedPage is a response of the change feed, or its 410.
+type feedPage struct {
+	Changes []struct {
+		documentResponse
+		Shard   int `json:"_shard"`
+		Deleted bool
 	}
-	o := &operation{Kind: kindChanges, documentKey: documentKey{Index: c.index}, Node: node, Batch: c.id, Total: sizePerShard, Call: c.getTime()}
-	path := fmt.Sprintf("/_syncset/changes/%s?wait=100ms&size=%d&cursor=%s", c.index, min(10_000, sizePerShard*c.options.shardCount), c.cursor)
-	status, content := c.client.sendRequest(node, http.MethodGet, path, "")
-	var page struct {
-		Changes []struct {
-			documentResponse
-			Deleted bool
-		}
-		Cursor     string
-		IsCaughtUp bool `json:"caught_up"`
-	}
-	if status == http.StatusOK && json.Unmarshal(content, &page) != nil {
+	Cursor, Cause   string
+	IsCaughtUp      bool          `json:"caught_up"`
+	ResumeCursor    string        `json:"resume_cursor"`
+	SurvivingSeqNos map[int]int64 `json:"last_surviving_seq_no"`
+}
+
+// requestPage returns one response, and its operation, which is not recorded yet.
+func (c *feedConsumer) requestPage(node int, query string) (*operation, *feedPage) {
+	o, page := &operation{Kind: kindChanges, documentKey: documentKey{Index: c.index}, Node: node, Via: c.via, Batch: c.id, Call: c.getTime()}, &feedPage{}
+	hasVersion3 := c.hasVersion3.Load()
+	status, content := c.client.sendRequest(node, http.MethodGet, "/_syncset/changes/"+c.index+"?"+query, "")
+	if (status == http.StatusOK || status == http.StatusGone) && json.Unmarshal(content, page) != nil ||
+		status == http.StatusGone && hasVersion3 && (page.ResumeCursor == "") != (page.Cause == causeRecreated) {
 		status = statusMalformed
 	}
-	switch status {
-	case http.StatusOK:
-		c.cursor = page.Cursor
-	case http.StatusGone:
-		c.cursor = ""
-		fallthrough
-	default:
+	if status != http.StatusOK {
 		o.Detail = string(content)
 	}
 	for _, change := range page.Changes {
@@ -51,11 +58,66 @@ func (c *feedConsumer) readPage(node, sizePerShard int, isFinal bool) error {
 		document.IsDeleted = change.Deleted
 		o.Hits = append(o.Hits, document)
 	}
-	o.Status, o.Return, o.IsCaughtUp, o.IsFinal = status, c.getTime(), page.IsCaughtUp, isFinal && page.IsCaughtUp
-	if c.addOperations(o); !page.IsCaughtUp {
-		return fmt.Errorf("the feed of %s has not caught up: status %d %s", c.index, status, o.Detail)
+	o.Status, o.ErrorType, o.Return, o.IsCaughtUp = status, page.Cause, c.getTime(), page.IsCaughtUp
+	return o, page
+}
+
+// readPage records the next page of every range as one page. It returns an error unless all are caught up.
+// After a 410 the consumer either continues from resume_cursor, or starts again.
+func (c *feedConsumer) readPage(node, sizePerShard int, isFinal bool) error {
+	if len(c.ranges) == 0 || c.ranges[0].cursor == "" {
+		c.id, c.ranges = c.lastValue.Add(1), []feedRange{{last: c.options.shardCount - 1}}
+	}
+	var merged, failed *operation
+	for i := 0; i < len(c.ranges) && failed == nil; i++ {
+		part := &c.ranges[i]
+		query := fmt.Sprintf("wait=%dms&size=%d&cursor=%s", 100/len(c.ranges), min(10_000, sizePerShard*(part.last-part.first+1)), part.cursor)
+		if len(c.ranges) > 1 {
+			query += fmt.Sprintf("&shard=%d-%d", part.first, part.last)
+		} else if part.cursor == "" && c.via == viaNow {
+			query += "&start=now"
+		}
+		o, page := c.requestPage(node, query)
+		for _, change := range page.Changes {
+			if change.Shard < part.first || change.Shard > part.last {
+				o.Status, o.Detail = statusMalformed, fmt.Sprintf("shard %d is not in %d-%d", change.Shard, part.first, part.last)
+			}
+		}
+		switch {
+		case o.Status == http.StatusGone && page.ResumeCursor != "" && c.hasVersion3.Load() && rand.IntN(4) > 0:
+			failed, part.cursor = o, page.ResumeCursor
+		case o.Status == http.StatusGone:
+			failed, c.ranges = o, nil
+		case !o.isSuccessful():
+			failed = o
+		case merged == nil:
+			merged, part.cursor = o, page.Cursor
+		default:
+			merged.Hits, merged.Return, merged.IsCaughtUp, part.cursor = append(merged.Hits, o.Hits...), o.Return, merged.IsCaughtUp && o.IsCaughtUp, page.Cursor
+		}
+	}
+	if merged != nil {
+		merged.IsCaughtUp = merged.IsCaughtUp && failed == nil
+		merged.Total, merged.IsFinal = sizePerShard, isFinal && merged.IsCaughtUp
+		c.addOperations(merged)
+	}
+	if failed != nil {
+		c.addOperations(failed)
+		return fmt.Errorf("the feed of %s has failed: status %d %s", c.index, failed.Status, failed.Detail)
+	}
+	if !merged.IsCaughtUp {
+		return fmt.Errorf("the feed of %s has not caught up", c.index)
 	}
 	return nil
+}
+
+// splitRange divides a random range. Both parts continue from its cursor.
+func (c *feedConsumer) splitRange() {
+	i := rand.IntN(len(c.ranges))
+	if part := c.ranges[i]; part.first < part.last && part.cursor != "" {
+		c.ranges[i].last = part.first + rand.IntN(part.last-part.first)
+		c.ranges = append(c.ranges, feedRange{c.ranges[i].last + 1, part.last, part.cursor})
+	}
 }
 
 // followFeed reads pages until ctx ends. It sometimes pauses, so that the log is trimmed and documents expire meanwhile.
@@ -65,6 +127,20 @@ func (c *feedConsumer) followFeed(ctx context.Context) {
 		if rand.IntN(200) == 0 {
 			sleepFor(ctx, rand.N(2*shortRetention))
 		}
+		if rand.IntN(50) == 0 && len(c.ranges) > 0 && c.hasVersion3.Load() {
+			c.splitRange()
+		}
+	}
+}
+
+// runStartNowLoad runs one short-lived consumer with start=now after another.
+func (r *recorder) runStartNowLoad(ctx context.Context, index string) {
+	for sleepFor(ctx, rand.N(4*time.Second)) {
+		consumerContext, cancel := context.WithTimeout(ctx, rand.N(shortRetention))
+		if r.hasVersion3.Load() {
+			(&feedConsumer{recorder: r, index: index, via: viaNow}).followFeed(consumerContext)
+		}
+		cancel()
 	}
 }
 

@@ -149,6 +149,7 @@ func (d *faultDriver) selectScenarios(names []string) error {
 		{"outage", d.runOutage}, {"overload", d.runOverload}, {"corruption", d.runCorruption},
 		{"large-updates", d.runLargeUpdates}, {"replica-count", d.runReplicaCountChange}, {"controller-replacement", d.runControllerReplacement},
 		{"backup", d.runBackup}, {"forcemerge", d.runForceMerge}, {"recover-cluster", d.runClusterRecovery},
+		{"schedule", d.runScheduledBackup}, {"revocation", d.runRevocation}, {"slow-node", d.runSlowNode}, {"slow-node", d.runSlowNode},
 	}
 	if d.usePartitions {
 		all = append(all, scenario{"bad-links", d.runBadLinks})
@@ -170,6 +171,9 @@ func (d *faultDriver) injectFaults(ctx context.Context) error {
 	if d.previousBinary != "" {
 		if err := d.runScenario(scenario{"upgrade", d.runUpgrade}); err != nil {
 			return fmt.Errorf("upgrade: %w", err)
+		}
+		if err := d.enableVersion3(); err != nil {
+			return err
 		}
 	}
 	for {

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"net/http"
+	"sync"
 	"time"
 )
 
@@ -76,4 +78,32 @@ func (d *faultDriver) runControllerReplacement() error {
 		return err
 	}
 	return d.sendOperatorRequest(http.MethodPost, "/_syncset/controllers?address=127.0.0.1:"+target.getInternalPort(), "")
+}
+
+// runRevocation deletes a user while a node is down. The user has open connections, and uses them right afterwards.
+// All clients then send some of their requests as that user, until the next revocation.
+func (d *faultDriver) runRevocation() error {
+	d.recordFault("revocation", nil)
+	revoked := *d.client
+	revoked.user, revoked.password = fmt.Sprint(d.prefix, "-revoked-", d.lastValue.Add(1)), rand.Text()
+	path := "/_syncset/users/" + revoked.user
+	if err := d.sendOperatorRequest(http.MethodPut, path, fmt.Sprintf(`{"password":%q,"grants":["write:*"]}`, revoked.password)); err != nil {
+		return err
+	}
+	for node := range d.client.urls {
+		if err := d.retryUntilSettled(func(int) error { return revoked.getJSON(node, "/", &struct{}{}) }); err != nil {
+			return err
+		}
+	}
+	if err := errors.Join(d.injectFault(faultKill, d.selectProcesses(roleNode, 1)), d.deleteResource(path)); err != nil {
+		return err
+	}
+	d.revokedClient.Store(&revoked)
+	var group sync.WaitGroup
+	for node := range d.client.urls {
+		request := d.newWorkloadClient(d.random.Int()).newRevokedRequest()
+		group.Go(func() { d.executeRequest(node, "1s", request) })
+	}
+	group.Wait()
+	return d.runFaultRounds(1, faultKill, faultPause)
 }

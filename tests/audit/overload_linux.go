@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"syscall"
 	"time"
@@ -49,5 +50,37 @@ func (d *faultDriver) runLargeUpdates() error {
 		group.Go(func() { client.runLargeUpdateLoad(ctx) })
 	}
 	d.sleepUpTo(time.Second)
+	return d.runFaultRounds(2, faultKill, faultStop, faultPause)
+}
+
+// runSlowNode pauses a node for 20 to 100 ms at a time, which is below the failure timeout. Meanwhile other processes
+// fail, and half of the time another node returns with an old disk.
+func (d *faultDriver) runSlowNode() error {
+	nodes := d.selectProcesses(roleNode, 2)
+	slow, other := nodes[0].child.Process, nodes[1]
+	if err := other.saveImage(); err != nil {
+		return err
+	}
+	d.recordFault("slow_node", nodes[:1])
+	pauseDuration := time.Duration(20+d.random.IntN(80)) * time.Millisecond
+	var group sync.WaitGroup
+	defer group.Wait()
+	ctx, cancel := context.WithCancel(context.Background())
+	defer cancel()
+	group.Go(func() {
+		// The signals fail once another fault has killed the node, which ends its slowness.
+		for sleepFor(ctx, pauseDuration/8) && slow.Signal(syscall.SIGSTOP) == nil {
+			time.Sleep(pauseDuration)
+			_ = slow.Signal(syscall.SIGCONT)
+		}
+	})
+	time.Sleep(time.Second)
+	d.sleepUpTo(6 * time.Second)
+	if d.random.IntN(2) == 0 {
+		d.recordFault("old_disk_node", nodes[1:])
+		if err := errors.Join(other.replaceDisk(true), other.startChild()); err != nil {
+			return err
+		}
+	}
 	return d.runFaultRounds(2, faultKill, faultStop, faultPause)
 }

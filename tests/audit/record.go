@@ -20,31 +20,35 @@ const raisedMinimum = 3
 
 // Kinds of operation.
 const (
-	kindIndex          = "index"
-	kindCreate         = "create"
-	kindAppend         = "append" // an index request without an id
-	kindUpdate         = "update" // with doc_as_upsert
-	kindDelete         = "delete"
-	kindGet            = "get"
-	kindHistory        = "history"
-	kindDeleteIndex    = "delete_index"
-	kindRaiseMinimum   = "raise_minimum" // sets min_in_sync_copies to raisedMinimum
-	kindPutTemplate    = "put_template"  // sets a template's version to Written
-	kindGetTemplate    = "get_template"
-	kindExport         = "export"  // all documents of an index, and its _count
-	kindChanges        = "changes" // a page of the consumer Batch, with at most Total changes per shard
-	kindExpire         = "expire"  // the checker's own operation: the expiry of the value Written
-	kindErasure        = "erasure" // the files with a deleted document: CopyCount before a _forcemerge, and Total after it
-	kindVerify         = "verify"
-	kindFault          = "fault"
-	kindNoMajority     = "no_majority"     // an interval without a controller majority, with all nodes healthy
-	kindRemovalBlocked = "removal_blocked" // an interval without a controller majority, with a failed member in every shard
-	kindFailedOver     = "failed_over"     // an interval after the failover from a fault that leaves every shard two members
-	statusNoResponse   = 0                 // the request may have been received
-	statusNotSent      = -1                // the connection could not be established
-	statusMalformed    = -2                // the response does not have the documented form
-	lifecycleIndexPart = "-lifecycle-"     // in the names of the indices that the workload deletes
-	unknownErrorType   = "write_outcome_unknown_exception"
+	kindIndex            = "index"
+	kindCreate           = "create"
+	kindAppend           = "append" // an index request without an id
+	kindUpdate           = "update" // with doc_as_upsert
+	kindDelete           = "delete"
+	kindGet              = "get"
+	kindHistory          = "history"
+	kindDeleteIndex      = "delete_index"
+	kindRaiseMinimum     = "raise_minimum" // sets min_in_sync_copies to raisedMinimum
+	kindPutTemplate      = "put_template"  // sets a template's version to Written
+	kindGetTemplate      = "get_template"
+	kindExport           = "export"       // all documents of an index, and its _count
+	kindChanges          = "changes"      // a page of the consumer Batch, with at most Total changes per shard
+	kindExpire           = "expire"       // the checker's own operation: the expiry of the value Written
+	kindErasure          = "erasure"      // the files with a deleted document: CopyCount before a _forcemerge, and Total after it
+	kindRestoreRead      = "restore_read" // a read of the index whose export has the same Batch, from the start of its restore
+	kindProtect          = "protect"      // turns deletion_protection on
+	kindShortenRetention = "shorten_retention"
+	kindStaleCursor      = "stale_cursor" // a feed request with the cursor of a deleted index of the same name
+	kindVerify           = "verify"
+	kindFault            = "fault"
+	kindNoMajority       = "no_majority"     // an interval without a controller majority, with all nodes healthy
+	kindRemovalBlocked   = "removal_blocked" // an interval without a controller majority, with a failed member in every shard
+	kindFailedOver       = "failed_over"     // an interval after the failover from a fault that leaves every shard two members
+	statusNoResponse     = 0                 // the request may have been received
+	statusNotSent        = -1                // the connection could not be established
+	statusMalformed      = -2                // the response does not have the documented form
+	lifecycleIndexPart   = "-lifecycle-"     // in the names of the indices that the workload deletes
+	unknownErrorType     = "write_outcome_unknown_exception"
 )
 
 // Other requests that perform a get or a history.
@@ -58,7 +62,18 @@ const (
 const (
 	viaGroup   = "group"   // an item of an atomic group, or of an _mget of one routing value
 	viaScroll  = "scroll"  // an export by scroll, without a _count
+	viaCount   = "count"   // a restore read that has only Total
+	viaNow     = "now"     // a feed page of a consumer that began with start=now
 	viaRestore = "restore" // an export of a restored index, with the name of the original and the times of the snapshot
+)
+
+const versionTypeForce = "force"
+
+// Causes of a 410 from the change feed, which the record has as ErrorType.
+const (
+	causeRestored  = "restored"
+	causeExpired   = "expired"
+	causeRecreated = "recreated"
 )
 
 const faultRecoverCluster = "recover_cluster"
@@ -118,6 +133,10 @@ type operation struct {
 	IsFinal         bool      `json:"is_final,omitempty"`
 	IsScanner       bool      `json:"is_scanner,omitempty"`
 	IsCaughtUp      bool      `json:"is_caught_up,omitempty"`
+	// RefusalStatus is the status of a request that must be refused. With 401, the request is from a deleted user.
+	RefusalStatus int `json:"refusal_status,omitempty"`
+	// IsInvalid gives the document a duplicate member name.
+	IsInvalid bool `json:"is_invalid,omitempty"`
 	// FaultyNodes are the nodes that need not answer in an interval.
 	FaultyNodes []int `json:"faulty_nodes,omitempty"`
 
@@ -157,6 +176,7 @@ func (o *operation) isAnswered() bool {
 // isRefused reports whether o must have no effect. A node with an old state may not know the scanner's user yet.
 func (o *operation) isRefused() bool {
 	return o.Status == statusNotSent || o.Status == http.StatusTooManyRequests || o.Status == http.StatusServiceUnavailable ||
+		o.RefusalStatus != 0 && (o.Status == o.RefusalStatus || o.isWrite() && o.Status == statusNoResponse) ||
 		o.IsScanner && o.Status == http.StatusUnauthorized || o.isForbidden() && (o.Status == http.StatusForbidden || o.Status == statusNoResponse)
 }
 

@@ -27,6 +27,8 @@ type loadOptions struct {
 	clientCount, shardCount, operationLimit int
 	seed                                    uint64
 	outputPath                              string
+	// isUpgrade means that the fault driver calls enableVersion3, after it has finalized the upgrade.
+	isUpgrade bool
 }
 
 // recorder sends operations and keeps their results.
@@ -44,6 +46,10 @@ type recorder struct {
 	pendingCounts []atomic.Int32
 	// scannerClient has the role create. It is nil without authentication.
 	scannerClient *apiClient
+	// revokedClient has the credentials of the user that was deleted last, if any.
+	revokedClient atomic.Pointer[apiClient]
+	// hasVersion3 means that the clients may use the features of cluster version 3.
+	hasVersion3 atomic.Bool
 
 	mutex      sync.Mutex
 	operations []*operation
@@ -69,6 +75,8 @@ func (r *recorder) executeRequest(node int, timeout string, operations ...*opera
 	client, batch := r.client, r.lastValue.Add(1)
 	if operations[0].IsScanner {
 		client = r.scannerClient
+	} else if operations[0].RefusalStatus == http.StatusUnauthorized {
+		client = r.revokedClient.Load()
 	}
 	for _, o := range operations {
 		o.Node = node
@@ -120,6 +128,11 @@ func (r *recorder) recordLoad(ctx context.Context, injectFaults func(context.Con
 	if err := r.enableFeatures(); err != nil {
 		return err
 	}
+	if !r.options.isUpgrade {
+		if err := r.enableVersion3(); err != nil {
+			return err
+		}
+	}
 	slog.Info("load started", "prefix", r.prefix)
 	loadContext, cancel := context.WithTimeout(ctx, r.options.duration)
 	defer cancel()
@@ -131,12 +144,14 @@ func (r *recorder) recordLoad(ctx context.Context, injectFaults func(context.Con
 	group.Go(func() { r.newWorkloadClient(r.options.clientCount).runRolloverLoad(loadContext) })
 	group.Go(func() { r.newWorkloadClient(r.options.clientCount + 1).runMinimumLoad(loadContext) })
 	group.Go(func() { r.newWorkloadClient(r.options.clientCount + 2).runTemplateLoad(loadContext) })
+	group.Go(func() { r.newWorkloadClient(r.options.clientCount + 3).runProtectionLoad(loadContext) })
 	group.Go(func() { r.runScrollLoad(loadContext) })
 	var consumers []*feedConsumer
 	for _, index := range []string{r.getRegisterIndex(), r.getParcelIndex(), r.getGroupIndex(), r.getExpiringIndex()} {
 		consumer := &feedConsumer{recorder: r, index: index}
 		consumers = append(consumers, consumer)
 		group.Go(func() { consumer.followFeed(loadContext) })
+		group.Go(func() { r.runStartNowLoad(loadContext, index) })
 	}
 	var faultError error
 	if injectFaults != nil {

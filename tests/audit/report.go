@@ -1,9 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
+	"net/http"
 	"slices"
 	"sync"
 )
@@ -35,6 +37,10 @@ const (
 	checkFeedOrder      = "the feed has a key's changes in order, at most once"
 	checkFeedComplete   = "a caught-up consumer has every acknowledged write"
 	checkScannerRole    = "a scanner can only create, and write states"
+	checkRefusals       = "invalid, forbidden and revoked requests are refused"
+	checkRestoreReads   = "a read during a restore fails or has all data"
+	checkFeedStart      = "start=now skips the stored documents"
+	checkFeedCauses     = "a 410 has its true cause"
 	checkErasure        = "no file has a deleted document after _forcemerge"
 )
 
@@ -79,6 +85,12 @@ func summarizeRecord(operations []*operation) string {
 			faults[o.ID]++
 		case o.Kind == kindExport && o.Via != "":
 			outcomes["indices_read_by_"+o.Via]++
+		case o.Kind == kindRestoreRead:
+			outcomes[fmt.Sprint("restore_reads_", o.Status)]++
+		case o.RefusalStatus != 0 && o.Status == o.RefusalStatus:
+			outcomes[fmt.Sprint("refusals_", o.Kind, "_", o.Status)]++
+		case o.Kind == kindChanges && o.Status == http.StatusGone:
+			outcomes["feed_pages_"+cmp.Or(o.ErrorType, "410")]++
 		case o.Kind == kindChanges:
 			outcomes[fmt.Sprint("feed_pages_", o.Status)]++
 		case o.isRead() && o.isAnswered():

@@ -59,7 +59,7 @@ func runLocalCommand(ctx context.Context, arguments []string) (err error) {
 			return err
 		}
 	}
-	driver.binary, driver.previousBinary = *binary, *previousBinary
+	driver.binary, driver.previousBinary, options.isUpgrade = *binary, *previousBinary, *previousBinary != ""
 	devFlags := []string{"--gateways=2"}
 	if *isUntimed {
 		devFlags = append(devFlags, "--node-flag=--failure-timeout=1m", "--controller-flag=--failure-timeout=1m")

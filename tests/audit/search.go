@@ -15,10 +15,11 @@ const searchStateLimit = 300_000
 // may be ordered at any time after their call, or never. journal/independent-check.md says why it is not Porcupine's.
 type linearizationSearch struct {
 	// operations has the answered ones first.
-	operations    []*operation
-	answeredCount int
-	isValueRead   map[int64]bool
-	visited       map[searchState]bool
+	operations       []*operation
+	answeredCount    int
+	isValueRead      map[int64]bool
+	visited          map[searchState]bool
+	hasForcedVersion bool
 
 	// The longest legal order's number of answered operations, its last state, and the operation that it lacks first.
 	longestCount int
@@ -42,6 +43,7 @@ func findKeyViolation(operations []*operation) string {
 	s := &linearizationSearch{isValueRead: map[int64]bool{}, visited: map[searchState]bool{}}
 	var unanswered []*operation
 	for _, o := range operations {
+		s.hasForcedVersion = s.hasForcedVersion || o.VersionType == versionTypeForce
 		if !o.isAnswered() {
 			unanswered = append(unanswered, o)
 			continue
@@ -72,8 +74,8 @@ func (s *linearizationSearch) findFrontier(isOrdered []byte) (first *operation, 
 		if first == nil || o.Return < first.Return {
 			first = o
 		}
-		// Only an index's deletion and expiry lower a version.
-		if (o.isAcknowledged() || o.isSuccessful()) && !o.isOnLifecycleIndex() && !o.isOnExpiringIndex() {
+		// Only an index's deletion, expiry and version_type=force lower a version.
+		if (o.isAcknowledged() || o.isSuccessful()) && !o.isOnLifecycleIndex() && !o.isOnExpiringIndex() && !s.hasForcedVersion {
 			lowestVersion = min(lowestVersion, o.Version)
 		}
 	}

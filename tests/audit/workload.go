@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net/http"
 	"strconv"
 	"time"
 )
@@ -68,13 +69,20 @@ func (c *workloadClient) newRegisterWrite() *operation {
 }
 
 // newParcelWrite returns a write whose external version is often lower than or equal to an earlier one.
+// A few versions are two hours ahead, and two keys of each generation also get forced versions.
 func (c *workloadClient) newParcelWrite() *operation {
-	return &operation{
+	o := &operation{
 		Kind:            c.selectKind(kindIndex, kindIndex, kindDelete),
 		documentKey:     documentKey{Index: c.getParcelIndex(), ID: c.selectName(16)},
 		VersionType:     c.selectKind("external", "external", "external_gte"),
 		ExternalVersion: 1 + c.operationCount.Load()/50 + c.random.Int64N(8),
 	}
+	if choice := c.random.IntN(20); choice == 0 && c.hasVersion3.Load() {
+		o.ExternalVersion, o.RefusalStatus = time.Now().Add(2*time.Hour).Unix(), http.StatusBadRequest
+	} else if choice < 5 && c.hasVersion3.Load() {
+		o.ID, o.VersionType = "forced-"+c.selectName(2), c.selectKind(o.VersionType, versionTypeForce)
+	}
+	return o
 }
 
 // newScanWrite returns a create whose id other clients and other parcels also use, or a write without an id.
@@ -112,6 +120,9 @@ func (c *workloadClient) newIndirectRead() []*operation {
 
 // newRequest returns the operations of one request.
 func (c *workloadClient) newRequest() []*operation {
+	if c.random.IntN(50) == 0 && c.revokedClient.Load() != nil {
+		return []*operation{c.newRevokedRequest()}
+	}
 	if choice := c.random.IntN(10); choice < 2 {
 		return c.newGroupRequest()
 	} else if choice < 4 {

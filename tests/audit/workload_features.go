@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"context"
 	"crypto/rand"
 	"fmt"
 	"net/http"
@@ -45,6 +47,58 @@ func (r *recorder) enableFeatures() error {
 	return nil
 }
 
+// enableVersion3 makes the versions of the parcel index times. It returns once every node and gateway has that setting.
+func (r *recorder) enableVersion3() error {
+	path := "/" + r.getParcelIndex() + "/_settings"
+	if err := r.sendOperatorRequest(http.MethodPut, path, `{"index.version_time_unit":"1s"}`); err != nil {
+		return err
+	}
+	defer r.hasVersion3.Store(true)
+	return r.retryUntilSettled(func(int) error {
+		for node := range r.client.urls {
+			if status, content := r.client.sendRequest(node, http.MethodGet, path+"?local=true", ""); !bytes.Contains(content, []byte("version_time_unit")) {
+				return fmt.Errorf("GET %s lacks version_time_unit: status %d: %s", path, status, content)
+			}
+		}
+		return nil
+	})
+}
+
+func (c *workloadClient) newRevokedRequest() *operation {
+	return &operation{Kind: c.selectKind(kindGet, kindIndex, kindDelete), documentKey: c.newRegisterWrite().documentKey, RefusalStatus: http.StatusUnauthorized}
+}
+
+// runProtectionLoad protects a new index, and at once tries to delete it and to give it a retention. It then deletes the
+// index, creates it again, and sends a feed cursor of the deleted one.
+func (c *workloadClient) runProtectionLoad(ctx context.Context) {
+	for cycle := 0; sleepFor(ctx, time.Second); cycle++ {
+		index := documentKey{Index: fmt.Sprint(c.prefix, lifecycleIndexPart, "protected-", cycle)}
+		key := documentKey{Index: index.Index, ID: "document"}
+		sendRequest := func(kind string, key documentKey, refusalStatus int) *operation {
+			o := &operation{Kind: kind, documentKey: key, RefusalStatus: refusalStatus}
+			c.executeRequest(c.selectNode(), "5s", o)
+			return o
+		}
+		if !c.hasVersion3.Load() || !sendRequest(kindIndex, key, 0).isAcknowledged() || !sendRequest(kindProtect, index, 0).isSuccessful() {
+			continue
+		}
+		// A request without an outcome could apply once the protection is off, so the index then keeps it.
+		isRefused := sendRequest(kindDeleteIndex, index, http.StatusBadRequest).isRefused() && sendRequest(kindShortenRetention, index, http.StatusBadRequest).isRefused()
+		sendRequest(kindGet, key, 0)
+		consumer := &feedConsumer{recorder: c.recorder, index: index.Index}
+		_, page := consumer.requestPage(c.selectNode(), "size=1")
+		if !isRefused || c.client.requestJSON(c.selectNode(), http.MethodPut, "/"+index.Index+"/_settings", `{"index.deletion_protection":false}`, &struct{}{}) != nil {
+			continue
+		}
+		if sendRequest(kindDeleteIndex, index, 0).isSuccessful() && page.Cursor != "" && sendRequest(kindIndex, key, 0).isAcknowledged() {
+			o, _ := consumer.requestPage(c.selectNode(), "cursor="+page.Cursor)
+			o.Kind, o.RefusalStatus, o.Hits = kindStaleCursor, http.StatusGone, nil
+			c.addOperations(o)
+			sendRequest(kindDeleteIndex, index, 0)
+		}
+	}
+}
+
 // newGroupRequest returns an atomic group, a read of a group's routing value, or a request that a scanner must not make.
 // A group has two new scans around one or more states, whose external versions often conflict.
 func (c *workloadClient) newGroupRequest() []*operation {
@@ -77,6 +131,16 @@ func (c *workloadClient) newGroupRequest() []*operation {
 	isScanner := c.scannerClient != nil && c.random.IntN(2) == 0
 	for _, o := range operations {
 		o.Via, o.IsScanner = viaGroup, isScanner
+	}
+	if c.random.IntN(10) == 0 && c.hasVersion3.Load() {
+		refused, status := operations[c.random.IntN(len(operations))], http.StatusBadRequest
+		if isScanner {
+			refused.Kind, status = kindDelete, http.StatusForbidden
+		}
+		refused.IsInvalid = !isScanner
+		for _, o := range operations {
+			o.RefusalStatus = status
+		}
 	}
 	return operations
 }
