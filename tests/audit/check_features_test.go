@@ -94,3 +94,56 @@ func TestAlteredFeatureRecordsFail(t *testing.T) {
 		{"document in a file after _forcemerge", checkErasure, func(r *namedRecord) { r.byName["erasure"].Total = 1 }},
 	})
 }
+
+// buildVersion3Record returns a correct record with a forced version, refusals, reads during a restore, and a consumer
+// that starts now and resumes after a 410.
+func buildVersion3Record() *namedRecord {
+	r := &namedRecord{byName: map[string]*operation{}}
+	index, key := documentKey{Index: "parcels"}, documentKey{Index: "parcels", ID: "a"}
+	stored, forced := hit{key, newRevision(9, 0, 1)}, hit{key, newRevision(4, 1, 2)}
+	r.addOperation("write", operation{Kind: kindIndex, documentKey: key, Written: 1, VersionType: "external", ExternalVersion: 9, Status: 201, revision: stored.revision})
+	page := operation{Kind: kindChanges, Via: viaNow, Batch: 1, documentKey: index, Status: 200, IsCaughtUp: true}
+	r.addOperation("first page", page)
+	r.addOperation("force", operation{Kind: kindIndex, documentKey: key, Written: 2, VersionType: versionTypeForce, ExternalVersion: 4, Status: 200, revision: forced.revision})
+	page.Hits = []hit{forced}
+	r.addOperation("page", page)
+	r.addOperation("recovery", operation{Kind: kindFault, documentKey: documentKey{ID: faultRecoverCluster}})
+	r.addOperation("gone", operation{Kind: kindChanges, Batch: 1, documentKey: index, Status: 410, ErrorType: causeRestored})
+	r.addOperation("resumed page", page)
+
+	r.addOperation("revoked", operation{Kind: kindGet, documentKey: key, RefusalStatus: 401, Status: 401})
+	r.addOperation("invalid", operation{Kind: kindIndex, documentKey: key, Written: 3, RefusalStatus: 400, Status: statusNoResponse})
+	r.addOperation("protected", operation{Kind: kindDeleteIndex, documentKey: index, RefusalStatus: 400, Status: 400})
+	r.addOperation("stale cursor", operation{Kind: kindStaleCursor, RefusalStatus: 410, Status: 410, ErrorType: causeRecreated})
+
+	r.addOperation("restore", operation{Kind: kindExport, Via: viaRestore, Batch: 2, documentKey: index, Status: 200, Hits: []hit{forced}, Total: 1})
+	r.addOperation("early get", operation{Kind: kindRestoreRead, Batch: 2, documentKey: key, Status: 503})
+	r.addOperation("count", operation{Kind: kindRestoreRead, Via: viaCount, Batch: 2, Status: 200, Total: 1})
+	r.addOperation("restored feed", operation{Kind: kindRestoreRead, Via: kindChanges, Batch: 2, Status: 200, Hits: []hit{forced}})
+	r.addOperation("final read", operation{Kind: kindGet, documentKey: key, IsFinal: true, Status: 200, revision: forced.revision})
+	r.addOperation("verify", operation{Kind: kindVerify, IsFinal: true, Status: 200, CopyCount: 3})
+	return r
+}
+
+func TestAlteredVersion3RecordsFail(t *testing.T) {
+	if violations := checkRecord(buildVersion3Record().operations).violations; len(violations) > 0 {
+		t.Fatalf("violations in a correct record: %v", violations)
+	}
+	getStoredHit := func(r *namedRecord) hit { return hit{r.byName["write"].documentKey, r.byName["write"].revision} }
+	runAlterations(t, buildVersion3Record, []alteration{
+		{"lower version without force", checkLinearizable, func(r *namedRecord) { r.byName["force"].VersionType = "external" }},
+		{"forced version conflicts", checkLinearizable, func(r *namedRecord) { r.byName["force"].Status = 409 }},
+		{"start=now returns a stored document", checkFeedStart, func(r *namedRecord) { r.setHits("first page", getStoredHit(r)) }},
+		{"start=now omits a later write", checkFeedComplete, func(r *namedRecord) { r.setHits("page") }},
+		{"repeated change without a 410", checkFeedOrder, func(r *namedRecord) { r.byName["gone"].Status = 503 }},
+		{"expiry without a retention", checkFeedCauses, func(r *namedRecord) { r.byName["gone"].ErrorType = causeExpired }},
+		{"wrong cause for a deleted index", checkFeedCauses, func(r *namedRecord) { r.byName["stale cursor"].ErrorType = causeRestored }},
+		{"accepted cursor of a deleted index", checkRefusals, func(r *namedRecord) { r.byName["stale cursor"].Status = 200 }},
+		{"revoked user reads", checkRefusals, func(r *namedRecord) { r.setResult("revoked", 200, newRevision(4, 1, 2)) }},
+		{"invalid write applies", checkNotApplied, func(r *namedRecord) { r.setResult("final read", 200, newRevision(5, 2, 3)) }},
+		{"protected index is deleted", checkRefusals, func(r *namedRecord) { r.byName["protected"].Status = 200 }},
+		{"absent document during a restore", checkRestoreReads, func(r *namedRecord) { r.byName["early get"].Status = 404 }},
+		{"partial count during a restore", checkRestoreReads, func(r *namedRecord) { r.byName["count"].Total = 0 }},
+		{"consumer differs after a restore", checkRestoreReads, func(r *namedRecord) { r.setHits("restored feed", getStoredHit(r)) }},
+	})
+}
