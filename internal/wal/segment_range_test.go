@@ -84,9 +84,10 @@ func TestRestartsWithoutEntriesDamageNothing(t *testing.T) {
 		if recovered := log.recovered[1]; recovered != nil && recovered.IsDamaged {
 			t.Fatalf("startCount=%d: copy 1 is damaged", startCount)
 		}
-		if startCount%3 == 1 {
+		switch startCount % 3 { // Every third run ends in a power loss right after its start.
+		case 1:
 			log.requireClose()
-		} else if startCount%3 == 2 {
+		case 2:
 			testutil.RequireNoError(t, log.EraseHistory(t.Context()))
 		}
 	}
