@@ -6,6 +6,7 @@ import (
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
+	"syncset/internal/service"
 )
 
 // statePublisher gives every goroutine the latest cluster state that the event loop has applied.
@@ -41,17 +42,8 @@ func (p *statePublisher) GetStateChanged() <-chan struct{} {
 
 // waitForState reports whether a published state satisfied isExpected before ctx ended.
 func (p *statePublisher) waitForState(ctx context.Context, isExpected func(*cluster.State) bool) bool {
-	for {
-		published := p.latest.Load()
-		if published.state != nil && isExpected(published.state) {
-			return true
-		}
-		select {
-		case <-published.changed:
-		case <-ctx.Done():
-			return false
-		}
-	}
+	_, isSatisfied := service.WaitForState(ctx, p, isExpected)
+	return isSatisfied
 }
 
 func (p *statePublisher) resolveAddress(id protocol.NodeID) string {

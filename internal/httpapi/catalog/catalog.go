@@ -130,19 +130,9 @@ func (c *Catalog) TryRefreshState() {
 
 // WaitForState returns the first state that satisfies condition, or the latest one at deadline.
 func (c *Catalog) WaitForState(deadline time.Time, condition func(*cluster.State) bool) (_ *cluster.State, isSatisfied bool) {
-	timer := time.NewTimer(time.Until(deadline))
-	defer timer.Stop()
-	for {
-		changed, state := c.GetStateChanged(), c.GetState()
-		if condition(state) {
-			return state, true
-		}
-		select {
-		case <-changed:
-		case <-timer.C:
-			return state, false
-		}
-	}
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	return service.WaitForState(ctx, c.Backend, condition)
 }
 
 // SendAdminRequest gives request an id and relays it. A refusal is an *AdminRefusal; after any

@@ -180,15 +180,5 @@ func retryQuery(ctx context.Context, query func() error) error {
 
 func (h *handlers) cancelOnState(ctx context.Context, cancel context.CancelFunc, isObsolete func(*cluster.State) bool) {
 	defer cancel()
-	for {
-		changed := h.catalog.GetStateChanged()
-		if isObsolete(h.catalog.GetState()) {
-			return
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-			return
-		}
-	}
+	service.WaitForState(ctx, h.catalog, isObsolete)
 }

@@ -211,7 +211,7 @@ func (r *request) waitForPlacement(indices []*protocol.Index) {
 // waitForRestore returns when all shards of indices serve, or when one keeps failing.
 func (r *request) waitForRestore(indices []*protocol.Index) (summary map[string]any, err error) {
 	var failure string
-	_, err = r.waitForState(func(state *cluster.State) bool {
+	err = r.waitForState(func(state *cluster.State) bool {
 		for _, index := range indices {
 			if current := state.Indices[index.Name]; current.GetUuid() != index.Uuid || current.Deletion != nil {
 				failure = "index [" + index.Name + "] was deleted"

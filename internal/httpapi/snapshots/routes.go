@@ -129,17 +129,17 @@ func (r *request) callRepository(deadline time.Time, call service.RepositoryRequ
 	return response, nil
 }
 
-// waitForState returns the first state that satisfies condition. It fails only if the client disconnects, or if
+// waitForState returns once a state satisfies condition. It fails only if the client disconnects, or if
 // the request has a timeout and that expires.
-func (r *request) waitForState(condition func(*cluster.State) bool) (*cluster.State, error) {
+func (r *request) waitForState(condition func(*cluster.State) bool) error {
 	ctx, stopWatching := r.WatchDisconnection()
 	defer stopWatching()
 	for ctx.Err() == nil && (r.GetParameter("timeout") == "" || time.Now().Before(r.GetDeadline())) {
-		if state, isSatisfied := r.catalog.WaitForState(time.Now().Add(retryInterval), condition); isSatisfied {
-			return state, nil
+		if _, isSatisfied := r.catalog.WaitForState(time.Now().Add(retryInterval), condition); isSatisfied {
+			return nil
 		}
 	}
-	return nil, rest.NewError(http.StatusRequestTimeout, "timeout_exception", "the operation has not completed yet, and continues")
+	return rest.NewError(http.StatusRequestTimeout, "timeout_exception", "the operation has not completed yet, and continues")
 }
 
 func (r *request) newConcurrencyError(name, format string, arguments ...any) error {

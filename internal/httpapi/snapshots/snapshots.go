@@ -129,10 +129,9 @@ func (r *request) addTask(snapshot *service.Snapshot) error {
 }
 
 func (r *request) waitForTaskEnd(snapshotID string) error {
-	_, err := r.waitForState(func(state *cluster.State) bool {
+	return r.waitForState(func(state *cluster.State) bool {
 		return state.Repositories[r.repository.Name].FindTask(snapshotID) == nil
 	})
-	return err
 }
 
 // findSnapshots returns the snapshots of a comma-separated list of names, patterns, _all and _current.
