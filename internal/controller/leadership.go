@@ -70,7 +70,7 @@ func (c *Controller) runLeadership(ctx context.Context, m *member) {
 		requests:    map[uint64]chan requestOutcome{},
 		distributor: newDistributor(),
 	}
-	l.quorum = newQuorumChecker(m, l.term)
+	l.quorum = newQuorumChecker(ctx, m, l.term)
 	// The barrier fails during a leadership transfer, which itself can fail.
 	for waitForFuture(ctx, m.raft.Barrier(0)) != nil {
 		if !timeutil.SleepFor(ctx, appendRetryInterval) {
@@ -89,7 +89,6 @@ func (c *Controller) runLeadership(ctx context.Context, m *member) {
 	defer group.Wait()
 	group.Go(l.runTicks)
 	group.Go(l.runProposals)
-	group.Go(func() { l.quorum.runRounds(ctx) })
 	group.Go(l.runMembership)
 	for ctx.Err() == nil && c.stateMachine.getState().ClusterID == "" {
 		_, _ = l.submitChange(ctx, &protocol.Change{Operation: &protocol.Change_CreateCluster{CreateCluster: m.initialization.ClusterId}})

@@ -4,6 +4,9 @@ import (
 	"context"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/singleflight"
+
 	"syncset/internal/controller/wire"
 	"syncset/internal/timeutil"
 )
@@ -15,57 +18,42 @@ const maxTermCallCount = 3
 // non-voters and the responses to heartbeats that were sent before the call. Concurrent callers
 // share a round.
 type quorumChecker struct {
-	member    *member
-	term      uint64
-	requested chan struct{}
-	// callSemaphores is keyed by peer id, and belongs to runRounds.
-	callSemaphores map[string]chan struct{}
+	// ctx ends with the leadership.
+	ctx    context.Context
+	member *member
+	term   uint64
+	// rounds has the round that has not started yet.
+	rounds singleflight.Group
 
+	// mutex is held by the running round.
 	mutex sync.Mutex
-	// nextRound is closed when a round that has not started yet succeeds.
-	nextRound chan struct{}
+	// callSemaphores is keyed by peer id.
+	callSemaphores map[string]*semaphore.Weighted
 }
 
-func newQuorumChecker(m *member, term uint64) *quorumChecker {
-	return &quorumChecker{
-		member: m, term: term, requested: make(chan struct{}, 1),
-		callSemaphores: map[string]chan struct{}{}, nextRound: make(chan struct{}),
-	}
+func newQuorumChecker(ctx context.Context, m *member, term uint64) *quorumChecker {
+	return &quorumChecker{ctx: ctx, member: m, term: term, callSemaphores: map[string]*semaphore.Weighted{}}
 }
 
 // confirmQuorum returns true once it is certain that no higher term had a leader when it was
-// called, or false when ctx ends.
+// called, or false when ctx or the leadership ends.
 func (q *quorumChecker) confirmQuorum(ctx context.Context) bool {
-	q.mutex.Lock()
-	round := q.nextRound
-	q.mutex.Unlock()
-	sendSignal(q.requested)
 	select {
-	case <-round:
-		return true
+	case result := <-q.rounds.DoChan("", q.runRound):
+		return result.Err == nil
 	case <-ctx.Done():
 		return false
 	}
 }
 
-func (q *quorumChecker) runRounds(ctx context.Context) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-q.requested:
-		}
-		q.mutex.Lock()
-		round := q.nextRound
-		q.nextRound = make(chan struct{})
-		q.mutex.Unlock()
-		for !q.askVoters(ctx) {
-			if !timeutil.SleepFor(ctx, appendRetryInterval) {
-				return
-			}
-		}
-		close(round)
+func (q *quorumChecker) runRound() (any, error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.rounds.Forget("") // A later caller needs responses to requests that are sent after its call.
+	for q.ctx.Err() == nil && !q.askVoters(q.ctx) {
+		timeutil.SleepFor(q.ctx, appendRetryInterval)
 	}
+	return nil, q.ctx.Err()
 }
 
 func (q *quorumChecker) askVoters(ctx context.Context) bool {
@@ -78,12 +66,12 @@ func (q *quorumChecker) askVoters(ctx context.Context) bool {
 			results <- true
 			continue
 		}
-		semaphore := q.callSemaphores[voter.Id]
-		if semaphore == nil {
-			semaphore = make(chan struct{}, maxTermCallCount)
-			q.callSemaphores[voter.Id] = semaphore
+		callSlots := q.callSemaphores[voter.Id]
+		if callSlots == nil {
+			callSlots = semaphore.NewWeighted(maxTermCallCount)
+			q.callSemaphores[voter.Id] = callSlots
 		}
-		go func() { results <- q.askVoter(ctx, voter, semaphore) }()
+		go func() { results <- q.askVoter(ctx, voter, callSlots) }()
 	}
 	missingCount := len(voters)/2 + 1
 	for range voters {
@@ -97,13 +85,11 @@ func (q *quorumChecker) askVoters(ctx context.Context) bool {
 	return false
 }
 
-func (q *quorumChecker) askVoter(ctx context.Context, voter *wire.Member, semaphore chan struct{}) bool {
-	select {
-	case semaphore <- struct{}{}:
-		defer func() { <-semaphore }()
-	case <-ctx.Done():
+func (q *quorumChecker) askVoter(ctx context.Context, voter *wire.Member, callSlots *semaphore.Weighted) bool {
+	if callSlots.Acquire(ctx, 1) != nil {
 		return false
 	}
+	defer callSlots.Release(1)
 	response, err := q.member.callPeer(voter, &wire.PeerRequest{Call: wire.PeerCall_PEER_CALL_GET_TERM}, callTimeout)
 	return err == nil && response.Term <= q.term && !q.member.isFenced(q.term)
 }

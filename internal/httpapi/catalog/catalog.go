@@ -44,15 +44,9 @@ type Catalog struct {
 	refreshedStatus atomic.Pointer[protocol.ControlPlaneStatus]
 	silenceCache    silenceCache
 
-	mutex sync.Mutex
-	// nextRefresh collects the callers that arrive while a check is running.
-	nextRefresh  *refresh
-	isRefreshing bool
-}
-
-type refresh struct {
-	done chan struct{}
-	err  error
+	// refreshes has the check that has not started yet. The running one holds refreshMutex.
+	refreshes    singleflight.Group
+	refreshMutex sync.Mutex
 }
 
 // New returns a catalog over backend.
@@ -63,45 +57,26 @@ func New(backend service.Backend) *Catalog {
 // RefreshState returns a state that includes every change committed before the call, or a 503.
 // Concurrent callers share one request to the control plane.
 func (c *Catalog) RefreshState(deadline time.Time) (*cluster.State, error) {
-	c.mutex.Lock()
-	if c.nextRefresh == nil {
-		c.nextRefresh = &refresh{done: make(chan struct{})}
-	}
-	joined := c.nextRefresh
-	if !c.isRefreshing {
-		c.isRefreshing = true
-		go c.runRefreshes()
-	}
-	c.mutex.Unlock()
-
-	ctx, cancel := context.WithDeadline(context.Background(), deadline)
-	defer cancel()
 	select {
-	case <-joined.done:
-		if joined.err == nil {
+	case result := <-c.refreshes.DoChan("", c.runRefresh):
+		if result.Err == nil {
 			return c.GetState(), nil
 		}
-	case <-ctx.Done():
+	case <-time.After(time.Until(deadline)):
 	}
 	return nil, rest.NewNoControlPlaneError("this request needs the control plane, which is unreachable; nothing was applied")
 }
 
-func (c *Catalog) runRefreshes() {
-	for {
-		c.mutex.Lock()
-		current := c.nextRefresh
-		c.nextRefresh, c.isRefreshing = nil, current != nil
-		c.mutex.Unlock()
-		if current == nil {
-			return
-		}
-		response, err := c.SendAdminRequest(time.Now().Add(refreshTimeout),
-			&protocol.AdminRequest{Operation: &protocol.AdminRequest_GetStateVersion{GetStateVersion: true}})
-		if current.err = err; err == nil {
-			c.refreshedStatus.Store(response.Status)
-		}
-		close(current.done)
+func (c *Catalog) runRefresh() (any, error) {
+	c.refreshMutex.Lock()
+	defer c.refreshMutex.Unlock()
+	c.refreshes.Forget("") // A later caller needs a check that starts after its call.
+	response, err := c.SendAdminRequest(time.Now().Add(refreshTimeout),
+		&protocol.AdminRequest{Operation: &protocol.AdminRequest_GetStateVersion{GetStateVersion: true}})
+	if err == nil {
+		c.refreshedStatus.Store(response.Status)
 	}
+	return nil, err
 }
 
 // GetRequestedState is RefreshState, unless the call asks for the node's own state with local=true.
