@@ -17,24 +17,16 @@ const controlPlaneTimeout = 1500 * time.Millisecond
 
 // summary is the JSON document that the page renders. It is not a stable interface.
 type summary struct {
-	TimeMilliseconds int64                         `json:"time_ms"`
-	ClusterID        string                        `json:"cluster_id"`
-	ServedBy         string                        `json:"served_by"`
-	Health           string                        `json:"health"`
-	Headline         string                        `json:"headline"`
-	Nodes            []*nodeSummary                `json:"nodes,omitempty"`
-	Gateways         []operations.GatewayStatus    `json:"gateways,omitempty"`
-	Indices          []indexSummary                `json:"indices,omitempty"`
-	Controllers      []operations.ControllerStatus `json:"controllers,omitempty"`
-	Events           []*protocol.ClusterEvent      `json:"events,omitempty"`
-	Problems         []operations.Problem          `json:"problems"`
-	Activities       []string                      `json:"activities,omitempty"`
-	Waits            []operations.ShardWait        `json:"waits"`
+	*operations.Status
+	TimeMilliseconds int64  `json:"time_ms"`
+	ServedBy         string `json:"served_by"`
+	// Nodes replaces that of Status.
+	Nodes   []*nodeSummary `json:"nodes,omitempty"`
+	Indices []indexSummary `json:"indices,omitempty"`
 	// UnlistedWaitCount counts the waiting shards beyond the control plane's limit for Waits.
 	UnlistedWaitCount int `json:"unlisted_wait_count"`
 	// IsTrafficKnown is false if the reports lack a noticeable part of the clients' requests.
-	IsTrafficKnown     bool `json:"is_traffic_known"`
-	AreGatewaysUnknown bool `json:"are_gateways_unknown"`
+	IsTrafficKnown bool `json:"is_traffic_known"`
 	// IsAdministrator means that the viewer may run the commands in the remedies.
 	IsAdministrator bool `json:"is_administrator"`
 }
@@ -60,22 +52,13 @@ func collectSummary(clusterCatalog *catalog.Catalog) summary {
 	startTime := time.Now()
 	status, view, reports := operations.CollectStatus(clusterCatalog, startTime.Add(controlPlaneTimeout))
 	return summary{
-		TimeMilliseconds:   startTime.UnixMilli(),
-		ClusterID:          view.ClusterID,
-		ServedBy:           clusterCatalog.GetLocalNode().GetName(),
-		Health:             status.Health,
-		Headline:           status.Headline,
-		Nodes:              summarizeNodes(view.State, status.Nodes, reports),
-		Gateways:           status.Gateways,
-		Indices:            summarizeIndices(view),
-		Controllers:        status.Controllers,
-		Events:             status.Events,
-		Problems:           status.Problems,
-		Activities:         status.Activities,
-		Waits:              status.Waits,
-		UnlistedWaitCount:  max(0, status.Shards.Unavailable+status.Shards.Degraded-len(status.Waits)),
-		IsTrafficKnown:     !status.AreGatewaysUnknown && len(reports)*10 >= len(catalog.ListLiveNodes(clusterCatalog.GetState()))*9 && len(reports) > 0,
-		AreGatewaysUnknown: status.AreGatewaysUnknown,
+		Status:            status,
+		TimeMilliseconds:  startTime.UnixMilli(),
+		ServedBy:          clusterCatalog.GetLocalNode().GetName(),
+		Nodes:             summarizeNodes(view.State, status.Nodes, reports),
+		Indices:           summarizeIndices(view),
+		UnlistedWaitCount: max(0, status.Shards.Unavailable+status.Shards.Degraded-len(status.Waits)),
+		IsTrafficKnown:    !status.AreGatewaysUnknown && len(reports)*10 >= len(clusterCatalog.GetState().ListLiveNodeIDs())*9 && len(reports) > 0,
 	}
 }
 

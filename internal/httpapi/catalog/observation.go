@@ -13,7 +13,7 @@ import (
 const NodeQueryTimeout = time.Second
 
 // QueryNodes calls query for all nodes concurrently, and omits those that fail or exceed NodeQueryTimeout.
-func QueryNodes[Answer any](nodes []*protocol.Node, query func(context.Context, protocol.NodeID) (Answer, error)) map[protocol.NodeID]Answer {
+func QueryNodes[Answer any](nodes []protocol.NodeID, query func(context.Context, protocol.NodeID) (Answer, error)) map[protocol.NodeID]Answer {
 	ctx, cancel := context.WithTimeout(context.Background(), NodeQueryTimeout)
 	defer cancel()
 	var (
@@ -23,25 +23,15 @@ func QueryNodes[Answer any](nodes []*protocol.Node, query func(context.Context, 
 	)
 	for _, node := range nodes {
 		queries.Go(func() {
-			if answer, err := query(ctx, node.GetId()); err == nil {
+			if answer, err := query(ctx, node); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
-				answers[node.GetId()] = answer
+				answers[node] = answer
 			}
 		})
 	}
 	queries.Wait()
 	return answers
-}
-
-// ListLiveNodes returns the nodes that are alive in state, in no particular order.
-func ListLiveNodes(state *cluster.State) (nodes []*protocol.Node) {
-	for _, node := range state.Nodes {
-		if node.IsAlive {
-			nodes = append(nodes, node)
-		}
-	}
-	return nodes
 }
 
 // silenceCache limits a node to one round of probes per NodeQueryTimeout, whatever the rate of health requests.
@@ -56,12 +46,12 @@ func (c *Catalog) findSilentNodes() map[protocol.NodeID]bool {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	if time.Now().After(cache.expiryTime) {
-		nodes := ListLiveNodes(c.GetState())
+		nodes := c.GetState().ListLiveNodeIDs()
 		versions := QueryNodes(nodes, c.GetAppliedStateVersion)
 		cache.silentNodes, cache.expiryTime = map[protocol.NodeID]bool{}, time.Now().Add(NodeQueryTimeout)
 		for _, node := range nodes {
 			// A node that has restarted without a leader answers with version 0, and serves nothing.
-			cache.silentNodes[node.Id] = versions[node.Id] == 0
+			cache.silentNodes[node] = versions[node] == 0
 		}
 	}
 	return cache.silentNodes
@@ -75,7 +65,7 @@ func (c *Catalog) ObserveCluster(isLocal bool) *cluster.Observation {
 	if observation.HasLeader && !isLocal {
 		c.TryRefreshState() // After a failure, the previous answer applies.
 		// A node whose own event loop is blocked cannot apply the leader's changes.
-		observation.HasLeader = len(QueryNodes([]*protocol.Node{{Id: c.GetNodeID()}}, c.GetAppliedStateVersion)) > 0
+		observation.HasLeader = len(QueryNodes([]protocol.NodeID{c.GetNodeID()}, c.GetAppliedStateVersion)) > 0
 	}
 	observation.State = c.GetState()
 	if !isLocal {

@@ -14,7 +14,7 @@ const propagationQueryInterval = 10 * time.Millisecond
 // NodeQueryTimeout. A node that takes so long for a state has stopped authenticating users by then.
 func (c *Catalog) WaitForPropagation() {
 	state := c.GetState()
-	QueryNodes(ListLiveNodes(state), func(ctx context.Context, node protocol.NodeID) (uint64, error) {
+	QueryNodes(state.ListLiveNodeIDs(), func(ctx context.Context, node protocol.NodeID) (uint64, error) {
 		for {
 			version, err := c.GetAppliedStateVersion(ctx, node)
 			if version >= state.Version || !timeutil.SleepFor(ctx, propagationQueryInterval) {

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 
 	"github.com/valyala/fasthttp/fasthttpadaptor"
 
@@ -65,12 +66,7 @@ func CheckReadiness(backend service.Backend) error {
 // isIsolated probes a random sample of the other live nodes. It is false if there are none.
 func isIsolated(backend service.Backend, state *cluster.State) bool {
 	const maxSampleSize = 16
-	var sample []protocol.NodeID
-	for id, node := range state.Nodes {
-		if node.IsAlive && id != backend.GetNodeID() {
-			sample = append(sample, id)
-		}
-	}
+	sample := slices.DeleteFunc(state.ListLiveNodeIDs(), func(id protocol.NodeID) bool { return id == backend.GetNodeID() })
 	rand.Shuffle(len(sample), func(i, j int) { sample[i], sample[j] = sample[j], sample[i] })
 	return len(sample) > 0 && !isAnyNodeResponsive(backend, sample[:min(len(sample), maxSampleSize)])
 }

@@ -23,13 +23,13 @@ type catQuery struct {
 
 func (h *handlers) newCatRoutes() []rest.Route {
 	newRoute := func(name string, takesIndices bool, columnList string, listRows func(catQuery) ([]row, error), parameters ...string) rest.Route {
-		paths, columns := []string{"/_cat/" + name}, parseColumns(columnList)
+		paths := []string{"/_cat/" + name}
 		if takesIndices {
 			paths = append(paths, "/_cat/"+name+"/{index}")
 		}
 		return rest.Route{
 			Name: "cat." + name, Methods: []string{http.MethodGet}, Paths: paths, Role: rest.RoleRead,
-			Parameters: append(parameters, "format", "h", "s", "v", "help", "bytes", "time", "local", "cluster_manager_timeout", "master_timeout"),
+			Parameters: slices.Concat(parameters, TableParameters, []string{"local", "cluster_manager_timeout", "master_timeout"}),
 			Handle: func(call *rest.Call) (err error) {
 				query := catQuery{call: call, view: h.catalog.ObserveCluster(call.GetBool("local", false))}
 				if query.state, query.indices, err = h.catalog.ResolveIndices(call); err != nil {
@@ -43,7 +43,7 @@ func (h *handlers) newCatRoutes() []rest.Route {
 				if err != nil {
 					return err
 				}
-				return writeTable(call, columns, rows)
+				return WriteTable(call, columnList, rows)
 			},
 		}
 	}
@@ -75,14 +75,14 @@ func (h *handlers) listHealthRows(query catQuery) ([]row, error) {
 
 func (h *handlers) listNodeRows(query catQuery) (rows []row, _ error) {
 	nodes := getLiveNodes(query.state)
-	reports := CollectReports(h.catalog, nodes)
+	reports := catalog.QueryNodes(query.state.ListLiveNodeIDs(), h.catalog.GetNodeReport)
 	for _, node := range nodes {
 		statistics := row{nil, nil, nil}
 		if report := reports[node.Id]; report != nil {
 			statistics = row{byteSize(report.ResidentBytes), byteSize(report.DiskFreeBytes), len(report.Copies)}
 		}
 		rows = append(rows, slices.Concat(row{getNodeHost(node), "di", "-", node.Name, node.Rack}, statistics,
-			row{formatNodeID(node.Id), getHTTPAddress(node), compatibleVersion}))
+			row{formatNodeID(node.Id), getHTTPAddress(node), CompatibleVersion}))
 	}
 	return rows, nil
 }
@@ -96,7 +96,7 @@ func (h *handlers) collectCopyReports(query catQuery) map[protocol.CopyID]*servi
 		return nil
 	}
 	copyReports := map[protocol.CopyID]*service.CopyReport{}
-	for _, report := range CollectReports(h.catalog, getLiveNodes(query.state)) {
+	for _, report := range catalog.QueryNodes(query.state.ListLiveNodeIDs(), h.catalog.GetNodeReport) {
 		for i := range report.Copies {
 			copyReports[report.Copies[i].Copy] = &report.Copies[i]
 		}

@@ -33,7 +33,7 @@ func (h *handlers) handleInfo(call *rest.Call) error {
 		Tagline     string  `json:"tagline"`
 	}{
 		h.catalog.GetLocalNode().GetName(), clusterName, state.ClusterID,
-		version{"opensearch", compatibleVersion, "syncset", false, compatibleVersion},
+		version{"opensearch", CompatibleVersion, "syncset", false, CompatibleVersion},
 		"syncset: a document store that serves the OpenSearch document API",
 	})
 }
@@ -113,7 +113,7 @@ func (h *handlers) handleNodesInfo(call *rest.Call) error {
 		if isSelected {
 			nodes[formatNodeID(node.Id)] = map[string]any{
 				"name": node.Name, "transport_address": node.TransportAddress, "host": getNodeHost(node), "ip": getNodeHost(node),
-				"version": compatibleVersion, "roles": []string{"data", "ingest"}, "attributes": map[string]string{"rack": node.Rack},
+				"version": CompatibleVersion, "roles": []string{"data", "ingest"}, "attributes": map[string]string{"rack": node.Rack},
 				"http": map[string]any{
 					"bound_address": []string{getHTTPAddress(node)}, "publish_address": getHTTPAddress(node),
 					"max_content_length_in_bytes": rest.MaxBulkBodySize,

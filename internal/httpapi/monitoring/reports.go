@@ -11,11 +11,6 @@ import (
 	"syncset/internal/service"
 )
 
-// CollectReports asks nodes for their reports concurrently, and omits those that do not answer.
-func CollectReports(backend service.Backend, nodes []*protocol.Node) map[protocol.NodeID]*service.NodeReport {
-	return catalog.QueryNodes(nodes, backend.GetNodeReport)
-}
-
 // getControllers returns nil if the control plane does not answer within catalog.NodeQueryTimeout.
 func (h *handlers) getControllers() []*protocol.ControllerInfo {
 	response, _ := h.catalog.SendAdminRequest(time.Now().Add(catalog.NodeQueryTimeout),
@@ -37,7 +32,11 @@ func (h *handlers) handleNodeReports(call *rest.Call) error {
 		nodes = append(nodes, getLiveNodes(h.catalog.GetState())...)
 		controllerQuery.Go(func() { response.Controllers = append(response.Controllers, h.getControllers()...) })
 	}
-	reports := CollectReports(h.catalog, nodes)
+	var ids []protocol.NodeID
+	for _, node := range nodes {
+		ids = append(ids, node.GetId())
+	}
+	reports := catalog.QueryNodes(ids, h.catalog.GetNodeReport)
 	for _, node := range nodes {
 		if report := reports[node.GetId()]; report != nil {
 			response.Nodes[node.GetName()] = report

@@ -11,8 +11,8 @@ import (
 
 const (
 	clusterName = "syncset"
-	// compatibleVersion is the OpenSearch version whose API is served. Clients select features by it.
-	compatibleVersion = "3.5.0"
+	// CompatibleVersion is the OpenSearch version whose API is served. Clients select features by it.
+	CompatibleVersion = "3.5.0"
 )
 
 type handlers struct {

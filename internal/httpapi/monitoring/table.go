@@ -32,7 +32,7 @@ func parseColumns(list string) (columns []column) {
 }
 
 // row has one cell per column: nil, a string, a bool, a non-negative integer or a byteSize.
-type row []any
+type row = []any
 
 type byteSize uint64
 
@@ -102,8 +102,13 @@ func sortRows(columns []column, rows []row, sortKeys []string) error {
 	return nil
 }
 
-// writeTable applies the parameters help, h, s, bytes, v and format.
-func writeTable(call *rest.Call, columns []column, rows []row) error {
+// TableParameters are the query parameters of WriteTable.
+var TableParameters = []string{"format", "h", "s", "v", "help", "bytes", "time"}
+
+// WriteTable applies the parameters help, h, s, bytes, v and format.
+// parseColumns describes columnList.
+func WriteTable(call *rest.Call, columnList string, rows []row) error {
+	columns := parseColumns(columnList)
 	byteUnit, format := call.GetChoice("bytes", byteUnits...), call.GetChoice("format", "json", "text", "txt")
 	hasHeading, isHelp := call.GetBool("v", false), call.GetBool("help", false)
 	if len(call.GetList("h"))+len(call.GetList("s")) > 2*len(columns) {

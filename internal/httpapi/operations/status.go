@@ -115,7 +115,7 @@ func CollectStatus(indexCatalog *catalog.Catalog, deadline time.Time) (*Status, 
 		response, _ = indexCatalog.SendAdminRequest(deadline, &protocol.AdminRequest{Operation: &protocol.AdminRequest_GetStatus{GetStatus: true}})
 	})
 	askedState := indexCatalog.GetState()
-	reports := catalog.QueryNodes(catalog.ListLiveNodes(askedState), indexCatalog.GetNodeReport)
+	reports := catalog.QueryNodes(askedState.ListLiveNodeIDs(), indexCatalog.GetNodeReport)
 	query.Wait()
 	isSilent := func(id protocol.NodeID) bool { return askedState.IsNodeAlive(id) && reports[id] == nil }
 	isDown := func(id protocol.NodeID) bool { return isSilent(id) || reports[id] != nil && reports[id].IsUnregistered }
