@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"strings"
 	"sync"
 	"time"
@@ -121,7 +120,6 @@ func (s *Service) commitChange(ctx context.Context, buildRequest func(*cluster.S
 
 // sendRequest returns nil if the control plane has applied request.
 func (s *Service) sendRequest(ctx context.Context, request *protocol.AdminRequest) error {
-	request.RequestId = rand.Uint64() | 1
 	response, err := s.Node.ExecuteAdmin(ctx, request)
 	if err == nil && response.Error != protocol.AdminError_ADMIN_ERROR_NONE {
 		return errors.New(response.ErrorReason)

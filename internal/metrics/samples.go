@@ -2,7 +2,6 @@ package metrics
 
 import (
 	"context"
-	"math/rand/v2"
 	"strconv"
 
 	"syncset/internal/certificates"
@@ -131,9 +130,8 @@ func (e *Exporter) collectControlPlane(w sampleWriter, state *cluster.State) {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), queryTimeout)
 	defer cancel()
-	response, _ := backend.ExecuteAdmin(ctx, &protocol.AdminRequest{ // After an error there are no controllers to report.
-		RequestId: rand.Uint64() | 1, Operation: &protocol.AdminRequest_GetStatus{GetStatus: true},
-	})
+	// After an error there are no controllers to report.
+	response, _ := backend.ExecuteAdmin(ctx, &protocol.AdminRequest{Operation: &protocol.AdminRequest_GetStatus{GetStatus: true}})
 	if response != nil {
 		w.writeGauge("cluster_gateways", "Gateways that are connected to the leader. One node exports this.", float64(len(response.Status.GetGateways())))
 	}

@@ -31,7 +31,7 @@ func (l *eventLoop) SendState(to protocol.NodeID, prefix []byte, state *cluster.
 		cache.Lock()
 		defer cache.Unlock()
 		if cache.version != state.Version {
-			cache.encoded, cache.version = wire.EncodeDelta(nil, state.BuildSnapshot()), state.Version
+			cache.encoded, cache.version = wire.EncodeState(state), state.Version
 			cache.redactions = &wire.RedactionCache[[]byte]{}
 		}
 		encoded := cache.encoded
@@ -48,13 +48,11 @@ func (l *eventLoop) receiveSnapshot(frame dataplane.Frame) {
 	if state := l.states.GetState(); state == nil || frame.Argument <= state.Version {
 		return
 	}
-	snapshot, err := wire.DecodeDelta(nil, frame.Payload[1:])
-	if err == nil {
-		frame.State, _, err = cluster.ApplyDelta(nil, snapshot)
-	}
+	state, err := wire.DecodeState(frame.Payload[1:])
 	if err != nil {
 		l.ReportMalformedFrame(frame.From, err)
 		return
 	}
+	frame.State = state
 	l.inbox.postFrame(frame)
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"errors"
 	"iter"
-	"math/rand/v2"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -123,7 +122,6 @@ func (c *Catalog) SendAdminRequest(deadline time.Time, request *protocol.AdminRe
 			return nil, err
 		}
 	}
-	request.RequestId = rand.Uint64() | 1
 	response, err := c.ExecuteAdmin(ctx, request)
 	if err != nil {
 		return nil, rest.NewUnknownOutcomeError("the control plane did not confirm the change, which may still be applied: %v", err)
