@@ -149,6 +149,9 @@ func (l *ledger) buildRequest(request *Request, operation Operation, random *ran
 	switch operation {
 	case OperationBulk:
 		itemCount = l.workload.BulkSize
+		if minSize := l.workload.MinBulkSize; minSize > 0 && minSize < itemCount {
+			itemCount = minSize + random.IntN(itemCount-minSize+1)
+		}
 	case OperationMultiGet:
 		itemCount = l.workload.MultiGetSize
 	}

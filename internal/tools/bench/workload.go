@@ -58,6 +58,8 @@ type Workload struct {
 	Skew         float64
 	DocumentSize int
 	BulkSize     int
+	// MinBulkSize, if positive, draws the size of each bulk request uniformly from it to BulkSize.
+	MinBulkSize  int
 	MultiGetSize int
 	// PreloadScanCount is the number of scans that Generator.Preload writes for each parcel.
 	PreloadScanCount int

@@ -21,12 +21,15 @@ func init() {
 			o.Cluster.IsOversubscribed = false
 			o.DepotCount, o.BacklogScanCount, o.Duration = 100, 50_000, 10*time.Second
 		},
-		Prepare: func(o *Options) (func() error, error) {
-			o.Cluster.NodeFlags = append([]string{"--log-segment-size=16MiB"}, o.Cluster.NodeFlags...) // The node's own default.
-			return nil, nil
-		},
+		Prepare: selectDefaultSegmentSize,
 		Execute: executeBacklog,
 	})
+}
+
+// selectDefaultSegmentSize restores the node's own default, which suits a high write rate.
+func selectDefaultSegmentSize(o *Options) (func() error, error) {
+	o.Cluster.NodeFlags = append([]string{"--log-segment-size=16MiB"}, o.Cluster.NodeFlags...)
+	return nil, nil
 }
 
 func executeBacklog(ctx context.Context, s *Session) error {

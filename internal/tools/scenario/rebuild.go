@@ -34,16 +34,20 @@ func init() {
 			o.CopySize, o.Duration = config.GiB, 10*time.Second
 		},
 		Prepare: func(o *Options) (func() error, error) {
-			// A log that reaches back to the first write would make snapshots unnecessary.
-			retentionSize := min(o.CopySize/8, 128*config.MiB)
-			o.Cluster.NodeFlags = slices.Concat([]string{
-				fmt.Sprintf("--log-retention-size=%d", retentionSize), fmt.Sprintf("--log-segment-size=%d", retentionSize/8),
-			}, o.Cluster.NodeFlags)
+			o.limitLogRetention()
 			o.Cluster.ControllerFlags = slices.Concat([]string{"--rebuild-delay=" + o.Duration.String()}, o.Cluster.ControllerFlags)
 			return nil, nil
 		},
 		Execute: executeRebuild,
 	})
+}
+
+// limitLogRetention keeps the log from reaching back to the first write, which would make snapshots unnecessary.
+func (o *Options) limitLogRetention() {
+	retentionSize := min(o.CopySize/8, 128*config.MiB)
+	o.Cluster.NodeFlags = slices.Concat([]string{
+		fmt.Sprintf("--log-retention-size=%d", retentionSize), fmt.Sprintf("--log-segment-size=%d", retentionSize/8),
+	}, o.Cluster.NodeFlags)
 }
 
 // measureCopies returns the size of the smallest copy, and that of all copies on nodes.
