@@ -13,22 +13,21 @@ const (
 	// A unit is 1/unitsPerWindow of Options.WindowSize: 16 KiB, or about 40 scans. A smaller live attempt
 	// needs no credit, and the bulk window is at least one unit.
 	unitsPerWindow = 512
-	// initialBulkUnits is the largest window that a new backlog gets beside live requests.
-	initialBulkUnits = 8
-	// A window of at most maxTickedBulkUnits is refilled only once per tick. Refilling it on each reply
-	// would keep the logs syncing all the time, which doubles the latency of a live write.
-	maxTickedBulkUnits = 6
-	// Bulk writes that have waited for backlogDelay are a backlog. Occasional bulk requests are not.
-	backlogDelay = 100 * time.Millisecond
+	// initialBulkUnits is the window that a new backlog gets beside live requests.
+	initialBulkUnits = 16
+	// A period in which bulk writes held at most negligibleBulkUnits shows the latency without them.
+	negligibleBulkUnits = 2
 	// minSampleCount live requests are needed to change the bulk window.
 	minSampleCount = 8
-	// A backlog may raise the mean latency of live requests by 1/toleranceDivisor.
-	toleranceDivisor = 4
+	// maxSampleCount bounds the memory and the sorting time of one period.
+	maxSampleCount = 1024
+	// Bulk writes may double the p99 of live requests, or raise it by minTolerance if that is more.
+	minTolerance = 20 * time.Millisecond
+	// The window shrinks above targetPercent of that tolerance. The rest is for its oscillation, and for
+	// the time that a request spends outside the event loop.
+	targetPercent = 60
 	// referenceSmoothing is the reciprocal weight of one period in the reference latency.
 	referenceSmoothing = 8
-	// maxOutlierFactor bounds one sample in multiples of the reference, so that the few long waits of a
-	// failover do not distort the mean.
-	maxOutlierFactor = 16
 )
 
 // Credit is one call's permission to send an attempt. It is free, queued or held.
@@ -40,9 +39,9 @@ type Credit struct {
 	window *window
 	isHeld bool
 	size   int
-	// number and firstTime are those of the credit's first request.
-	number               uint64
-	firstTime, grantTime time.Duration
+	// number is that of the credit's first request.
+	number    uint64
+	grantTime time.Duration
 }
 
 type window struct {
@@ -53,19 +52,18 @@ type window struct {
 
 // Credits makes large and bulk attempts wait at the sending node, where they delay nobody, and not in
 // the primaries' connections, event loops and logs. The live window is fixed. The bulk window shrinks
-// while a backlog makes live requests slower than they were before it.
+// while bulk writes raise the p99 of live requests by more than the tolerance. See journal/background-work.md.
 type Credits struct {
-	unitSize    int
-	live, bulk  window
-	lastNumber  uint64
-	isRefillDue bool
+	unitSize   int
+	live, bulk window
+	lastNumber uint64
 
-	// reference is the mean live latency in periods without a backlog, or zero.
+	// reference is the live p99 in periods with negligible bulk writes, or zero.
 	reference time.Duration
 	// These accumulate from updateTime on.
-	updateTime, latencySum time.Duration
-	sampleCount            int
-	hasBacklog             bool
+	updateTime   time.Duration
+	latencies    []time.Duration
+	peakBulkSize int
 }
 
 // NewCredits returns Credits with both windows at windowSize.
@@ -80,7 +78,7 @@ func (c *Credits) GetBulkBatchSize() int {
 }
 
 // Acquire reports whether an attempt of size bytes may be sent. Otherwise credit is queued for GrantNext.
-func (c *Credits) Acquire(credit *Credit, now time.Duration, size int, isBulk bool) bool {
+func (c *Credits) Acquire(credit *Credit, size int, isBulk bool) bool {
 	if credit.window != nil || !isBulk && size < c.unitSize {
 		return !credit.IsQueued()
 	}
@@ -89,7 +87,7 @@ func (c *Credits) Acquire(credit *Credit, now time.Duration, size int, isBulk bo
 	}
 	if credit.number == 0 {
 		c.lastNumber++
-		credit.number, credit.firstTime = c.lastNumber, now
+		credit.number = c.lastNumber
 	}
 	credit.window.queue = slices.Insert(credit.window.queue, credit.findIndex(), credit)
 	return false
@@ -98,14 +96,14 @@ func (c *Credits) Acquire(credit *Credit, now time.Duration, size int, isBulk bo
 // GrantNext returns a queued credit that is now held, or nil.
 func (c *Credits) GrantNext(now time.Duration) *Credit {
 	for _, w := range [...]*window{&c.live, &c.bulk} {
-		if len(w.queue) > 0 && w.heldSize < w.limit && (c.isRefillDue || w.limit > maxTickedBulkUnits*c.unitSize) {
+		if len(w.queue) > 0 && w.heldSize < w.limit {
 			granted := w.queue[0]
 			w.queue[0], w.queue = nil, w.queue[1:]
 			granted.isHeld, granted.grantTime, w.heldSize = true, now, w.heldSize+granted.size
+			c.peakBulkSize = max(c.peakBulkSize, c.bulk.heldSize)
 			return granted
 		}
 	}
-	c.isRefillDue = false
 	return nil
 }
 
@@ -139,41 +137,47 @@ func (c *Credit) ReleaseIfExpired(now time.Duration) {
 
 // ObserveLiveLatency records a completed live request.
 func (c *Credits) ObserveLiveLatency(latency time.Duration) {
-	if c.reference != 0 {
-		latency = min(latency, maxOutlierFactor*c.reference)
+	if len(c.latencies) < maxSampleCount {
+		c.latencies = append(c.latencies, latency)
 	}
-	c.sampleCount++
-	c.latencySum += latency
 }
 
-// Tick adapts the bulk window, and lets GrantNext refill a small one.
+// Tick adapts the bulk window.
 func (c *Credits) Tick(now time.Duration) {
-	c.isRefillDue = true
-	c.hasBacklog = c.hasBacklog || len(c.bulk.queue) > 0 && now-c.bulk.queue[0].firstTime >= backlogDelay
 	switch elapsed := now - c.updateTime; {
-	case elapsed >= updateInterval && c.sampleCount >= minSampleCount:
-		c.adaptBulkWindow(c.latencySum / time.Duration(c.sampleCount))
+	case elapsed >= updateInterval && len(c.latencies) >= minSampleCount:
+		slices.Sort(c.latencies)
+		c.adaptBulkWindow(c.latencies[len(c.latencies)*99/100])
 	case elapsed >= sustainedUpdateCount*updateInterval:
 		c.bulk.limit = c.live.limit
 	default:
 		return
 	}
-	c.updateTime, c.latencySum, c.sampleCount, c.hasBacklog = now, 0, 0, false
+	c.updateTime, c.latencies, c.peakBulkSize = now, c.latencies[:0], c.bulk.heldSize
 }
 
-func (c *Credits) adaptBulkWindow(meanLatency time.Duration) {
-	limit, initialLimit := c.bulk.limit, initialBulkUnits*c.unitSize
-	switch tolerated := c.reference + c.reference/toleranceDivisor; {
+func (c *Credits) adaptBulkWindow(p99 time.Duration) {
+	limit, tolerance := c.bulk.limit, max(c.reference, minTolerance)*targetPercent/100
+	increase := p99 - c.reference
+	// The smallest window counts as negligible, so that a slowdown with another cause becomes the reference.
+	if c.peakBulkSize <= negligibleBulkUnits*c.unitSize || limit == c.unitSize {
+		if c.reference == 0 {
+			c.reference, increase = p99, 0
+		}
+		c.reference += min(increase, tolerance) / referenceSmoothing
+	}
+	switch {
 	case c.reference == 0:
-		c.reference, limit = meanLatency, initialLimit
-	case !c.hasBacklog:
-		// The first period of a backlog is not yet known as one, and must not raise the reference much.
-		c.reference += (min(meanLatency, tolerated) - c.reference) / referenceSmoothing
-		limit = min(max(limit/2, initialLimit), 2*limit)
-	case meanLatency > tolerated:
-		limit -= limit / 3
-	default:
+		limit = c.unitSize
+	case increase > tolerance && c.peakBulkSize > 0:
+		limit = min(limit, c.peakBulkSize) * 3 / 4
+	case c.peakBulkSize < limit:
+		// A window that was not filled may be too large for the next backlog.
+		limit = min(limit+limit/2, max(2*c.peakBulkSize, initialBulkUnits*c.unitSize))
+	case increase > tolerance/2:
 		limit += limit / increaseDivisor
+	default:
+		limit += limit / 2
 	}
 	c.bulk.limit = min(max(limit, c.unitSize), c.live.limit)
 }

@@ -5,51 +5,74 @@ import (
 	"time"
 )
 
-func TestBulkWindowFollowsLiveLatency(t *testing.T) {
-	const unitSize, windowSize = 100, 100 * unitsPerWindow
-	credits, now := NewCredits(windowSize), time.Duration(0)
-	for _, phase := range []struct {
-		name          string
-		latency       time.Duration
-		hasBacklog    bool
-		expectedLimit int
-	}{
-		{"no backlog", 3 * step, false, initialBulkUnits * unitSize},
-		{"backlog that slows live requests", 6 * step, true, unitSize},
-		{"no live requests", 0, true, windowSize},
-		{"live requests return", 6 * step, true, unitSize},
-		{"backlog ends", 6 * step, false, initialBulkUnits * unitSize},
-		{"harmless backlog", 6 * step, true, windowSize},
-	} {
-		var queued Credit
-		if phase.hasBacklog {
-			credits.Acquire(&queued, now-backlogDelay, 1, true)
+// runBacklog keeps the bulk window full for 60 periods if hasBacklog is set. Two in 100 live requests take
+// getTailLatency of the window in units, and the others 1 ms. It returns the window's range in the last 20 periods.
+func runBacklog(credits *Credits, now *time.Duration, hasBacklog bool, getTailLatency func(unitCount int) time.Duration) (minUnits, maxUnits int) {
+	minUnits = unitsPerWindow
+	for period := range 60 {
+		var held Credit
+		unitCount := 0
+		if hasBacklog {
+			unitCount = credits.bulk.limit / credits.unitSize
+			credits.Acquire(&held, credits.bulk.limit, true)
+			credits.GrantNext(*now)
 		}
-		for end := now + 60*updateInterval; now < end; now += step {
-			if phase.latency > 0 {
-				credits.ObserveLiveLatency(phase.latency)
+		for i := 0; i < 100 && getTailLatency != nil; i++ {
+			latency := time.Millisecond
+			if i%50 == 0 {
+				latency = getTailLatency(unitCount)
 			}
-			credits.Tick(now)
+			credits.ObserveLiveLatency(latency)
 		}
-		if queued.Release(); credits.bulk.limit != phase.expectedLimit {
-			t.Fatalf("%s: limit=%d, expected %d", phase.name, credits.bulk.limit, phase.expectedLimit)
+		held.Release()
+		*now += updateInterval
+		credits.Tick(*now)
+		if period >= 40 {
+			minUnits, maxUnits = min(minUnits, credits.bulk.limit/credits.unitSize), max(maxUnits, credits.bulk.limit/credits.unitSize)
+		}
+	}
+	return minUnits, maxUnits
+}
+
+func TestBulkWindowUsesTheToleranceOfTheLiveP99(t *testing.T) {
+	const delayPerUnit = 200 * time.Microsecond
+	for _, idleP99 := range []time.Duration{time.Millisecond, 10 * time.Millisecond, 60 * time.Millisecond} {
+		for _, hasIdleStart := range []bool{true, false} {
+			credits, now := NewCredits(100*unitsPerWindow), time.Duration(0)
+			getTailLatency := func(unitCount int) time.Duration { return idleP99 + time.Duration(unitCount)*delayPerUnit }
+			if hasIdleStart {
+				runBacklog(credits, &now, false, getTailLatency)
+			}
+			minUnits, maxUnits := runBacklog(credits, &now, true, getTailLatency)
+			if allowedUnits := int(max(idleP99, 20*time.Millisecond) / delayPerUnit); minUnits < allowedUnits/3 || maxUnits > allowedUnits {
+				t.Errorf("idleP99=%s, hasIdleStart=%t: the window has %d to %d units, expected %d to %d",
+					idleP99, hasIdleStart, minUnits, maxUnits, allowedUnits/3, allowedUnits)
+			}
 		}
 	}
 }
 
-func TestSmallBulkWindowIsRefilledOncePerTick(t *testing.T) {
-	credits := NewCredits(100 * unitsPerWindow)
-	credits.bulk.limit = credits.unitSize
-	var first, second Credit
-	credits.Acquire(&first, 0, credits.unitSize, true)
-	credits.Acquire(&second, 0, credits.unitSize, true)
-	for _, expected := range []*Credit{&first, &second} {
-		if credits.GrantNext(0) != nil {
-			t.Fatal("a credit was granted between two ticks")
+func TestBulkWindowFollowsChangesOfTheLoad(t *testing.T) {
+	credits, now := NewCredits(100*unitsPerWindow), time.Duration(0)
+	getConstant := func(latency time.Duration) func(int) time.Duration {
+		return func(int) time.Duration { return latency }
+	}
+	for _, phase := range []struct {
+		name           string
+		getTailLatency func(int) time.Duration
+		hasBacklog     bool
+		expectedUnits  int
+	}{
+		{"no backlog", getConstant(2 * time.Millisecond), false, initialBulkUnits},
+		{"backlog that triples a low p99", getConstant(6 * time.Millisecond), true, unitsPerWindow},
+		{"backlog ends", getConstant(2 * time.Millisecond), false, initialBulkUnits},
+		{"no live requests", nil, true, unitsPerWindow},
+		{"backlog ends again", getConstant(2 * time.Millisecond), false, initialBulkUnits},
+		{"slowdown that the backlog has not caused", getConstant(30 * time.Millisecond), true, unitsPerWindow},
+	} {
+		runBacklog(credits, &now, phase.hasBacklog, phase.getTailLatency)
+		if minUnits, maxUnits := runBacklog(credits, &now, phase.hasBacklog, phase.getTailLatency); minUnits != phase.expectedUnits || maxUnits != minUnits {
+			t.Fatalf("%s: the window has %d to %d units, expected %d", phase.name, minUnits, maxUnits, phase.expectedUnits)
 		}
-		if credits.Tick(0); credits.GrantNext(0) != expected || credits.GrantNext(0) != nil {
-			t.Fatal("a tick did not grant exactly the oldest credit")
-		}
-		expected.Release()
 	}
 }

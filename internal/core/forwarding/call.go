@@ -97,7 +97,7 @@ func (f *Forwarder) sendAttempt(call *Call) {
 		f.scheduleRetry(call)
 		return
 	}
-	if !f.credits.Acquire(&call.credit, f.now, size, call.IsBulk) {
+	if !f.credits.Acquire(&call.credit, size, call.IsBulk) {
 		return // Flush sends it.
 	}
 	f.lastNumber++
