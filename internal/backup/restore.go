@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -101,8 +100,7 @@ func (j restoreJob) installCopy(ctx context.Context, transfer repository.Transfe
 		return err
 	}
 	defer releaseSpace()
-	waitForRate := transfer.AdmitBytes
-	transfer.AdmitBytes = func(ctx context.Context, size int) error { return cmp.Or(waitForRate(ctx, size), checkChunk(size)) }
+	transfer.CheckDownloadStep = checkChunk
 	err = transfer.DownloadTables(ctx, manifest, tables, func(table engine.TableInfo, content io.Reader) error {
 		return j.Engine.StageTable(j.copyID, table, content)
 	})

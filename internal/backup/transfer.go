@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -37,16 +36,10 @@ const VersionLargeParts = cluster.Version3
 type transferLimits struct {
 	slots, fileSlots *semaphore.Weighted
 	throttle         *rate.Limiter
-	runningCount     *atomic.Int32
 }
 
 func newTransferLimits() transferLimits {
-	return transferLimits{semaphore.NewWeighted(maxTransferCount), semaphore.NewWeighted(maxFileCount), rate.NewLimiter(rate.Inf, maxBurstSize), new(atomic.Int32)}
-}
-
-// GetTransferCount returns the number of shards that are being uploaded or downloaded.
-func (s *Service) GetTransferCount() int {
-	return int(s.uploads.runningCount.Load() + s.downloads.runningCount.Load())
+	return transferLimits{semaphore.NewWeighted(maxTransferCount), semaphore.NewWeighted(maxFileCount), rate.NewLimiter(rate.Inf, maxBurstSize)}
 }
 
 // runTransfer calls run within the limits. The latest transfer sets the rate of all.
@@ -55,10 +48,8 @@ func (l *transferLimits) runTransfer(ctx context.Context, r *repository.Reposito
 		return err
 	}
 	defer l.slots.Release(1)
-	l.runningCount.Add(1)
-	defer l.runningCount.Add(-1)
 	l.throttle.SetLimit(cmp.Or(rate.Limit(bytesPerSecond), rate.Inf))
-	return run(repository.Transfer{Repository: r, Shard: shard, FileSlots: l.fileSlots, AdmitBytes: l.throttle.WaitN})
+	return run(repository.Transfer{Repository: r, Shard: shard, FileSlots: l.fileSlots, Limiter: l.throttle})
 }
 
 // useRepository calls use with the open repository.

@@ -4,6 +4,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"syncset/internal/background"
 )
 
 // Pressure tells the node how far flushing lags behind Apply.
@@ -53,6 +55,7 @@ const (
 // covers sorting and fsync. A merge backlog slows the writing down.
 type flushPacer struct {
 	engine       *Engine
+	job          *background.Job
 	stepSize     int64
 	creditedSize atomic.Int64
 	stop         chan struct{}
@@ -61,7 +64,7 @@ type flushPacer struct {
 
 // startPacer starts pacing the flush of buffers with flushedSize bytes.
 func (e *Engine) startPacer(flushedSize int64) *flushPacer {
-	p := &flushPacer{engine: e, stop: make(chan struct{})}
+	p := &flushPacer{engine: e, job: background.StartJob(e.lifetime, background.PriorityUrgent, nil), stop: make(chan struct{})}
 	stepCredit := min(flushedSize, e.limits.full-e.limits.high) / 2 / creditStepCount
 	p.timer.Go(func() {
 		for range creditStepCount {
@@ -82,18 +85,20 @@ func (p *flushPacer) grantCredit(size int64) {
 }
 
 func (p *flushPacer) recordProgress(size int) {
+	_ = p.job.AddRecord(size) // The flushes of Close continue without pacing.
 	if p.stepSize += int64(size); p.stepSize < p.engine.options.flushStepSize {
 		return
 	}
 	p.grantCredit(p.stepSize / 2)
 	p.stepSize = 0
-	if backlog := p.engine.store.GetBacklog(); backlog > 0 && p.engine.lifetime.Err() == nil {
-		time.Sleep(time.Duration(backlog * backlog * float64(maxFlushStepDelay)))
+	if backlog := p.engine.store.GetBacklog(); backlog > 0 {
+		p.job.SleepFor(time.Duration(backlog * backlog * float64(maxFlushStepDelay)))
 	}
 }
 
 // revokeCredit ends the pacing.
 func (p *flushPacer) revokeCredit() {
+	p.job.Finish()
 	close(p.stop)
 	p.timer.Wait()
 	p.engine.bufferedSize.Add(p.creditedSize.Load())

@@ -65,15 +65,26 @@ func (s *storage) handleAppliedState(state *cluster.State, changed []protocol.Sh
 
 // waitUntilSnapshotObsolete returns when no shard lists target, when its shard has a term above term, or when ctx ends.
 func (s *storage) waitUntilSnapshotObsolete(ctx context.Context, target protocol.CopyID, term uint64) {
-	var shardID protocol.ShardID
-	for shard := range s.states.GetState().IterateShards {
-		if shard.FindCopy(target) != nil {
-			shardID = shard.Id
-			break
-		}
-	}
+	shardID := findShardOfCopy(s.states.GetState(), target).GetId()
 	s.states.waitForState(ctx, func(state *cluster.State) bool {
 		shard := state.GetShard(shardID).ResolveHandoff()
 		return shard.FindCopy(target) == nil || shard.PrimaryTerm > term
 	})
+}
+
+// isRebuildUrgent reports whether the shard of target has too few started copies to accept writes.
+func (s *storage) isRebuildUrgent(target protocol.CopyID) bool {
+	state := s.states.GetState()
+	shard := findShardOfCopy(state, target)
+	return shard != nil && state.CountStartedCopies(shard) < int(shard.MinInSyncCopies)
+}
+
+// findShardOfCopy returns nil if no shard lists copyID.
+func findShardOfCopy(state *cluster.State, copyID protocol.CopyID) *protocol.Shard {
+	for shard := range state.IterateShards {
+		if shard.FindCopy(copyID) != nil {
+			return shard
+		}
+	}
+	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"syncset/internal/background"
 	"syncset/internal/backup"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/dataplane"
@@ -68,7 +69,7 @@ func openStorage(env environment, directory *dataDirectory, endpoint *transport.
 		Endpoint: endpoint, Engine: s.engine, BytesPerSecond: s.options.RecoveryRate,
 		ResolveAddress: s.states.resolveAddress, Logger: s.options.Logger,
 		WaitUntilObsolete: s.waitUntilSnapshotObsolete, GetAvailableSize: s.measureDiskSpace,
-		BeginInstall: host.BeginInstall, EndInstall: host.EndInstall,
+		BeginInstall: host.BeginInstall, EndInstall: host.EndInstall, IsUrgent: s.isRebuildUrgent,
 	})
 	return s, recovered, nil
 }
@@ -87,7 +88,7 @@ func (s *storage) startTasks(sendToController func(*protocol.NodeMessage)) {
 }
 
 func (s *storage) countBackgroundJobs() int {
-	return s.engine.GetBackgroundCount() + s.backup.GetTransferCount()
+	return s.engine.GetBackgroundCount() + background.CountJobs()
 }
 
 func (s *storage) close() error {

@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
+	"syncset/internal/background"
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine"
 	"syncset/internal/transport"
@@ -59,6 +60,8 @@ type Options struct {
 	EndInstall func(target protocol.CopyID, applied protocol.Position)
 	// WaitUntilObsolete returns when ctx ends, or when target no longer needs a snapshot from the primary of term.
 	WaitUntilObsolete func(ctx context.Context, target protocol.CopyID, term uint64)
+	// IsUrgent, if set, reports whether the shard of target refuses writes for lack of copies.
+	IsUrgent func(target protocol.CopyID) bool
 	// GetAvailableSize returns the bytes that new copies may take on the disk. It can be negative.
 	GetAvailableSize func() int64
 }
@@ -180,7 +183,7 @@ func (s *Service) sendSnapshot(ctx context.Context, route Route, source protocol
 	if err != nil {
 		return err
 	}
-	peer := newStream(ctx, connection, s.options.PeerTimeout, s.outgoing.throttle)
+	peer := newStream(ctx, connection, s.options.PeerTimeout)
 	defer peer.close()
 	peer.bytesSent = &s.bytesSent
 	if err := peer.writeFrame(frameOffer, request.encodePayload()); err != nil {
@@ -199,6 +202,8 @@ func (s *Service) sendSnapshot(ctx context.Context, route Route, source protocol
 	// A read of a hung disk cannot be interrupted, so the transfer ends without it.
 	written := make(chan error, 1)
 	go func() {
+		peer.job = s.startJob(peer, request, s.outgoing)
+		defer peer.job.Finish()
 		output := bufio.NewWriterSize(peer, maxChunkSize)
 		written <- s.runWatched(peer, cancel, func() error {
 			if err := s.options.Engine.WriteSnapshot(source, output); err != nil {
@@ -224,7 +229,7 @@ func (s *Service) sendSnapshot(ctx context.Context, route Route, source protocol
 func (s *Service) receiveSnapshot(ctx context.Context, connection *transport.Conn) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	peer := newStream(ctx, connection, s.options.PeerTimeout, s.incoming.throttle)
+	peer := newStream(ctx, connection, s.options.PeerTimeout)
 	defer peer.close()
 	encoded, err := peer.readFrame(frameOffer)
 	if err != nil {
@@ -262,12 +267,22 @@ func (s *Service) installSnapshot(peer *stream, request offer) (applied protocol
 	if err := peer.writeFrame(frameAccepted, nil); err != nil {
 		return applied, err
 	}
+	peer.job = s.startJob(peer, request, s.incoming)
+	defer peer.job.Finish()
 	reportStall := func(cause error) { _ = peer.writeFrame(frameFailed, []byte(cause.Error())) } // The sender then closes.
 	err = s.runWatched(peer, reportStall, func() (err error) {
 		applied, err = s.options.Engine.InstallSnapshot(request.target, peer)
 		return err
 	})
 	return applied, err
+}
+
+func (s *Service) startJob(peer *stream, request offer, limits directionLimits) *background.Job {
+	priority := background.PriorityNormal
+	if s.options.IsUrgent != nil && s.options.IsUrgent(request.target) {
+		priority = background.PriorityUrgent
+	}
+	return background.StartJob(peer.ctx, priority, limits.throttle)
 }
 
 func (s *Service) cancelWhenObsolete(ctx context.Context, cancel context.CancelCauseFunc, request offer) {

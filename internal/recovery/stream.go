@@ -8,8 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
+	"syncset/internal/background"
 	"syncset/internal/core/protocol"
 	"syncset/internal/transport"
 )
@@ -76,18 +75,21 @@ type stream struct {
 	close      context.CancelFunc
 	connection *transport.Conn
 	timeout    time.Duration
-	throttle   *rate.Limiter
-	bytesSent  *atomic.Uint64
+	// job paces Read and Write.
+	job       *background.Job
+	bytesSent *atomic.Uint64
 	// checkChunk precedes the delivery of each received chunk, and may end the transfer.
 	checkChunk func(size int) error
 	// progress counts the starts and the ends of Read and Write, so it is even while their caller runs.
 	progress atomic.Uint64
 	// unread is the rest of the last received chunk.
 	unread []byte
+	// chunkFrame holds the chunk that is being received or sent. A new one for each would keep the garbage collector busy.
+	chunkFrame []byte
 }
 
-func newStream(ctx context.Context, connection *transport.Conn, timeout time.Duration, throttle *rate.Limiter) *stream {
-	s := &stream{connection: connection, timeout: timeout, throttle: throttle}
+func newStream(ctx context.Context, connection *transport.Conn, timeout time.Duration) *stream {
+	s := &stream{connection: connection, timeout: timeout, chunkFrame: make([]byte, 1+maxChunkSize)}
 	s.ctx, s.close = context.WithCancel(ctx)
 	context.AfterFunc(s.ctx, func() { _ = connection.Close() })
 	return s
@@ -100,9 +102,13 @@ func (s *stream) writeFrame(kind frameKind, payload []byte) error {
 // readFrame skips heartbeats and returns the payload of the next frame, which must be of the
 // expected kind.
 func (s *stream) readFrame(expected frameKind) ([]byte, error) {
+	var buffer []byte
+	if expected == frameChunk {
+		buffer = s.chunkFrame
+	}
 	for {
 		_ = s.connection.SetReadDeadline(time.Now().Add(s.timeout)) // If it fails, so does ReadFrame.
-		frame, err := s.connection.ReadFrame()
+		frame, err := s.connection.ReadFrameInto(buffer)
 		switch {
 		case err != nil && s.ctx.Err() != nil:
 			return nil, context.Cause(s.ctx)
@@ -181,10 +187,10 @@ func (s *stream) Write(data []byte) (int, error) {
 	writtenSize := 0
 	for writtenSize < len(data) {
 		chunk := data[writtenSize:min(len(data), writtenSize+maxChunkSize)]
-		if err := s.throttle.WaitN(s.ctx, len(chunk)); err != nil {
+		if err := s.job.TakeStep(len(chunk)); err != nil {
 			return writtenSize, err
 		}
-		if err := s.writeFrame(frameChunk, chunk); err != nil {
+		if err := s.connection.WriteFrame(append(append(s.chunkFrame[:0], byte(frameChunk)), chunk...)); err != nil {
 			return writtenSize, err
 		}
 		s.bytesSent.Add(uint64(len(chunk)))
@@ -203,7 +209,7 @@ func (s *stream) Read(buffer []byte) (int, error) {
 			err = s.checkChunk(len(chunk))
 		}
 		if err == nil {
-			err = s.throttle.WaitN(s.ctx, len(chunk))
+			err = s.job.TakeStep(len(chunk))
 		}
 		if err != nil {
 			return 0, err

@@ -15,6 +15,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"syncset/internal/background"
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine"
 	"syncset/internal/timeutil"
@@ -137,18 +138,14 @@ func (s *Scrubber) restoreCopies(ctx context.Context) {
 
 // validateCopy leaves a checksum mismatch to the engine, which marks the copy damaged.
 func (s *Scrubber) validateCopy(ctx context.Context, copyID protocol.CopyID, limiter *rate.Limiter) error {
-	// Blocks are small, so they are paid for in larger units, which need fewer timers.
-	unpaidSize := minCopyCost
-	throttle := func(size int) error {
-		for unpaidSize += size; unpaidSize >= minCopyCost; unpaidSize -= minCopyCost {
-			if err := limiter.WaitN(ctx, minCopyCost); err != nil {
-				return err
-			}
-		}
-		return nil
+	priority := background.PriorityLow
+	if limiter == s.urgentLimiter {
+		priority = background.PriorityNormal
 	}
-	if err := throttle(0); err != nil {
+	job := background.StartJob(ctx, priority, limiter)
+	defer job.Finish()
+	if err := job.TakeStep(minCopyCost); err != nil {
 		return err
 	}
-	return s.engine.ValidateCopy(ctx, copyID, throttle)
+	return s.engine.ValidateCopy(ctx, copyID, job.AddRecord)
 }

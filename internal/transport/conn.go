@@ -60,6 +60,11 @@ func (c *Conn) ReadFrame() ([]byte, error) {
 	return readFrame(c.reader, MaxFrameSize)
 }
 
+// ReadFrameInto is ReadFrame, but returns the payload in buffer if it fits.
+func (c *Conn) ReadFrameInto(buffer []byte) ([]byte, error) {
+	return readFrameInto(c.reader, MaxFrameSize, buffer)
+}
+
 // WriteMessage sends message as one frame.
 func (c *Conn) WriteMessage(message proto.Message) error {
 	payload, err := proto.Marshal(message)

@@ -66,6 +66,10 @@ func writeFrame(writer io.Writer, payload []byte) error {
 
 // readFrame returns the next payload in a new slice. It returns io.EOF only between frames.
 func readFrame(reader *bufio.Reader, maxSize int) ([]byte, error) {
+	return readFrameInto(reader, maxSize, nil)
+}
+
+func readFrameInto(reader *bufio.Reader, maxSize int, buffer []byte) ([]byte, error) {
 	header, err := reader.Peek(frameHeaderSize)
 	if err != nil {
 		if len(header) > 0 && errors.Is(err, io.EOF) {
@@ -81,7 +85,7 @@ func readFrame(reader *bufio.Reader, maxSize int) ([]byte, error) {
 	lengthChecksum := computeChecksum(header[:4], nil)
 	_, _ = reader.Discard(frameHeaderSize) // The header is buffered, so this cannot fail.
 
-	payload, err := readPayload(reader, size)
+	payload, err := readPayload(reader, size, buffer)
 	if err != nil {
 		return nil, err
 	}
@@ -92,8 +96,11 @@ func readFrame(reader *bufio.Reader, maxSize int) ([]byte, error) {
 }
 
 // readPayload grows its result as bytes arrive, so that a corrupt size costs little memory.
-func readPayload(reader io.Reader, size int) ([]byte, error) {
-	payload := make([]byte, min(size, maxInitialAllocation))
+func readPayload(reader io.Reader, size int, buffer []byte) ([]byte, error) {
+	payload := buffer[:min(size, len(buffer))]
+	if size > len(buffer) || buffer == nil {
+		payload = make([]byte, min(size, maxInitialAllocation))
+	}
 	for offset := 0; ; {
 		if _, err := io.ReadFull(reader, payload[offset:]); err != nil {
 			if errors.Is(err, io.EOF) {

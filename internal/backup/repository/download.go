@@ -11,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"syncset/internal/background"
 	"syncset/internal/engine"
 )
 
@@ -42,6 +43,8 @@ func (t *Transfer) ReadFile(ctx context.Context, file File, consume func(io.Read
 
 func (t *Transfer) readFile(ctx context.Context, file File, retryTimeout time.Duration, consume func(io.Reader) error) error {
 	reader := &fileReader{Transfer: t, ctx: ctx, file: file, retryTimeout: retryTimeout}
+	reader.job = background.StartJob(ctx, background.PriorityNormal, t.Limiter)
+	defer reader.job.Finish()
 	err := consume(reader)
 	for reader.part != nil && reader.err == nil {
 		// The rest of the part shows whether it has caused the consumer's error.
@@ -64,6 +67,7 @@ func (t *Transfer) readFile(ctx context.Context, file File, retryTimeout time.Du
 type fileReader struct {
 	*Transfer
 	ctx          context.Context
+	job          *background.Job
 	file         File
 	retryTimeout time.Duration
 	// part, unless it is nil, has the file's bytes from offset to partEnd. checksum covers its earlier ones.
@@ -93,7 +97,12 @@ func (r *fileReader) Read(buffer []byte) (int, error) {
 }
 
 func (r *fileReader) readStep(buffer []byte) error {
-	if err := r.AdmitBytes(r.ctx, len(buffer)); err != nil {
+	if r.CheckDownloadStep != nil {
+		if err := r.CheckDownloadStep(len(buffer)); err != nil {
+			return err
+		}
+	}
+	if err := r.job.TakeStep(len(buffer)); err != nil {
 		return err
 	} else if err := r.fillBuffer(buffer); err != nil {
 		return err

@@ -113,7 +113,7 @@ func openFixture(t *testing.T, config *Config, repositoryType string, settings m
 }
 
 func (f fixture) newUpload(snapshotID, parentID string) *Upload {
-	transfer := Transfer{Repository: f.Repository, Shard: testShard, FileSlots: semaphore.NewWeighted(maxFileConcurrency), AdmitBytes: func(context.Context, int) error { return nil }}
+	transfer := Transfer{Repository: f.Repository, Shard: testShard, FileSlots: semaphore.NewWeighted(maxFileConcurrency)}
 	return &Upload{Transfer: transfer, SnapshotID: snapshotID, ParentID: parentID, Logger: slog.New(slog.DiscardHandler)}
 }
 

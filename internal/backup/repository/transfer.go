@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 )
 
 const (
@@ -31,8 +32,10 @@ type Transfer struct {
 	Shard      Shard
 	// FileSlots bounds the files that all transfers with the same slots move at once.
 	FileSlots *semaphore.Weighted
-	// AdmitBytes accompanies each step to or from the repository. It may wait, and is called concurrently.
-	AdmitBytes func(ctx context.Context, size int) error
+	// Limiter, if set, bounds the bytes per second to or from the repository.
+	Limiter *rate.Limiter
+	// CheckDownloadStep, if set, precedes each read from the repository, and may end the transfer. It is called concurrently.
+	CheckDownloadStep func(size int) error
 }
 
 func (t *Transfer) getPartPath(file File, offset int64) string {

@@ -9,6 +9,8 @@ import (
 	"hash/crc32"
 	"io"
 	"sync/atomic"
+
+	"syncset/internal/background"
 )
 
 // uploadFile stores the output of writeFile, which must be the same on each call, and returns file with its Size.
@@ -20,7 +22,9 @@ func (t *Transfer) uploadFile(ctx context.Context, file File, writeFile func(io.
 	for {
 		name := t.getPartPath(file, file.Size)
 		checksum, crc := newChecksum(name), crc32.New(crcTable)
-		size, err := copyInSteps(io.MultiWriter(checksum, crc), io.LimitReader(checksumSource, file.getPartSize()))
+		checksumJob := background.StartJob(ctx, background.PriorityNormal, nil)
+		size, err := copyInSteps(io.MultiWriter(checksum, crc), paceReader(checksumJob, io.LimitReader(checksumSource, file.getPartSize())))
+		checksumJob.Finish()
 		if err != nil || size == 0 {
 			return file, err
 		}
@@ -38,7 +42,9 @@ func (t *Transfer) uploadFile(ctx context.Context, file File, writeFile func(io.
 				}
 			}
 			isUnread = false
-			content.Reader = appendTrailer(t.throttleReader(ctx, io.LimitReader(bodySource, size)), crc.Sum32(), trailer)
+			job := background.StartJob(ctx, background.PriorityNormal, t.Limiter)
+			defer job.Finish()
+			content.Reader = appendTrailer(paceReader(job, io.LimitReader(bodySource, size)), crc.Sum32(), trailer)
 			err := t.Repository.sendObject(ctx, name, content)
 			if err != nil || bodySource.offset.Load() != file.Size+size {
 				sourceError = bodySource.stopSource()
@@ -71,11 +77,11 @@ func appendTrailer(body io.Reader, expectedCRC uint32, trailer []byte) io.Reader
 	return io.MultiReader(io.TeeReader(body, crc), checkBody, bytes.NewReader(trailer))
 }
 
-func (t *Transfer) throttleReader(ctx context.Context, input io.Reader) io.Reader {
+func paceReader(job *background.Job, input io.Reader) io.Reader {
 	return readerFunc(func(buffer []byte) (int, error) {
 		size, err := input.Read(buffer[:min(len(buffer), stepSize)])
 		if err == nil {
-			err = t.AdmitBytes(ctx, size)
+			err = job.TakeStep(size)
 		}
 		return size, err
 	})

@@ -21,7 +21,7 @@ func getSpeedup(excessDepth int64) float64 {
 	return math.Exp2(float64(min(excessDepth, maxExcessDepth)) / 2)
 }
 
-// GetBackgroundCount returns the number of running merges and range scans.
+// GetBackgroundCount returns the number of running range scans, which include those of merges.
 func (s *Store) GetBackgroundCount() int {
-	return int(s.merges.runningCount.Load() + s.scanCount.Load())
+	return int(s.scanCount.Load())
 }

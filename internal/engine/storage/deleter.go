@@ -9,8 +9,10 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
+	"syncset/internal/background"
 	"syncset/internal/engine/table"
-	"syncset/internal/timeutil"
 )
 
 // Files are deleted at Tuning.MinDeletionRate, or as fast as it takes to finish those that are queued within maxDeletionTime.
@@ -83,8 +85,8 @@ func (d *deleter) checkFinished() (isFinished bool, err error) {
 	return d.queue == nil && len(d.failed) == 0, d.err
 }
 
-// takeDeletion returns the next deletion, if any, and the delay that should follow it.
-func (d *deleter) takeDeletion() (next deletion, delay time.Duration, exists bool) {
+// takeDeletion returns the next deletion, if any, and its rate in bytes per second.
+func (d *deleter) takeDeletion() (next deletion, bytesPerSecond float64, exists bool) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if len(d.queue) == 0 {
@@ -94,9 +96,9 @@ func (d *deleter) takeDeletion() (next deletion, delay time.Duration, exists boo
 		}
 		return deletion{}, 0, false
 	}
-	next, rate := d.queue[0], max(d.store.options.MinDeletionRate, float64(d.queuedSize)/maxDeletionTime.Seconds())
+	next, bytesPerSecond = d.queue[0], max(d.store.options.MinDeletionRate, float64(d.queuedSize)/maxDeletionTime.Seconds())
 	d.queue[0], d.queue = deletion{}, d.queue[1:]
-	return next, time.Duration(float64(next.size) / rate * float64(time.Second)), true
+	return next, bytesPerSecond, true
 }
 
 func (d *deleter) recordFailure(failed deletion, err error) {
@@ -122,22 +124,23 @@ func (d *deleter) retryDeletions() {
 }
 
 func (d *deleter) runDeletions(ctx context.Context) {
+	limiter := rate.NewLimiter(rate.Inf, background.TruncationSize)
 	for ctx.Err() == nil {
-		next, delay, exists := d.takeDeletion()
+		next, bytesPerSecond, exists := d.takeDeletion()
 		if !exists {
 			sendSignal(d.store.merges.signal) // A merge may wait for the space.
 			waitForSignal(ctx, d.signal)
 			continue
 		}
-		startTime := time.Now()
 		if next.table != nil {
 			next.table.CloseFile()
 		}
-		if err := d.removeFile(next.path); err != nil {
+		limiter.SetLimit(rate.Limit(bytesPerSecond))
+		job := background.StartJob(ctx, background.PriorityNormal, limiter)
+		if err := job.DeleteFile(next.path, next.size, d.removeFile); err != nil {
 			d.recordFailure(next, err)
-		} else if delay >= minPacingDelay {
-			timeutil.SleepFor(ctx, delay-time.Since(startTime))
 		}
+		job.Finish()
 	}
 }
 

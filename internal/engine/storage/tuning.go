@@ -16,8 +16,8 @@ type Tuning struct {
 	MinRunSize, LargeRunSize uint64
 	// Merges of LargeRunSize leave one of MaxMergeCount slots to smaller ones.
 	MaxMergeCount int
-	// MergeRate, in uncompressed bytes per second, is about half a core. A backlog raises it. A merge is paced,
-	// and checks the free space, after each MergeStepSize.
+	// MergeRate, in uncompressed bytes per second, is about half a core. A backlog raises it. A merge adapts
+	// its rate, and checks the free space, after each MergeStepSize.
 	MergeRate     float64
 	MergeStepSize int
 	// SampleKeyCount keys estimate how much of a run is replaced.

@@ -24,8 +24,10 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// copyBufferSize is large enough for one read at a time to reach a disk's bandwidth.
-const copyBufferSize = 1 << 20
+// copyBufferSize is large enough for one read at a time to approach a disk's bandwidth, and takes about 0.1 ms to copy and hash.
+const copyBufferSize = 256 << 10
+
+var copyBufferPool = sync.Pool{New: func() any { return new([copyBufferSize]byte) }}
 
 // ErrHashMismatch reports a file whose bytes differ from its Info.
 var ErrHashMismatch = errors.New("table file does not match its size and hash")
@@ -210,7 +212,9 @@ func formatHash(hasher *xxh3.Hasher) string {
 // ErrHashMismatch instead of writing the last of them.
 func CopyFile(output io.Writer, input io.Reader, info *Info) error {
 	checked := &checkedReader{input: io.LimitedReader{R: input, N: info.Size}, hasher: xxh3.New(), info: info}
-	_, err := io.CopyBuffer(struct{ io.Writer }{output}, checked, make([]byte, min(max(info.Size, 1), copyBufferSize)))
+	buffer := copyBufferPool.Get().(*[copyBufferSize]byte)
+	defer copyBufferPool.Put(buffer)
+	_, err := io.CopyBuffer(struct{ io.Writer }{output}, checked, buffer[:])
 	return err
 }
 

@@ -1,0 +1,129 @@
+// Package background paces the work that no client waits for: flushes, merges, transfers, scrubs and deletions.
+//
+// Each runs as a Job, and reports its progress in small steps. At a step the job
+//
+//   - sleeps if it is ahead of its rate limit,
+//   - yields its core to the threads that the kernel has queued behind it, and
+//   - waits for one of the process's few slots, which go to urgent jobs first.
+//
+// No step waits for the load to fall, so every job finishes under any load. See journal/background-work.md.
+package background
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"syncset/internal/timeutil"
+)
+
+const (
+	// recordStepSize bytes of records take about 0.1 ms to merge and compress.
+	recordStepSize = 16 << 10
+	// A shorter delay than minSleep is left to a later step, which needs fewer timers.
+	minSleep = 2 * time.Millisecond
+	// yieldCredit is how long a job may spend in yields before Priority.yieldDivisor applies.
+	yieldCredit = 20 * time.Millisecond
+)
+
+// Priority ranks a job.
+type Priority struct {
+	// queueDelay is how long jobs of PriorityUrgent may overtake the job.
+	queueDelay time.Duration
+	// Yields take at most 1/yieldDivisor of the job's time. On a saturated machine each costs a time slice.
+	yieldDivisor time.Duration
+}
+
+var (
+	// PriorityUrgent is for work whose delay makes the node refuse writes.
+	PriorityUrgent = Priority{queueDelay: 0, yieldDivisor: 4}
+	// PriorityNormal is for work that an operator may wait for.
+	PriorityNormal = Priority{queueDelay: 16 * time.Millisecond, yieldDivisor: 2}
+	// PriorityLow is for periodic checks.
+	PriorityLow = Priority{queueDelay: 64 * time.Millisecond, yieldDivisor: 2}
+)
+
+var jobCount atomic.Int32
+
+// CountJobs returns the number of threads that jobs need beside those that serve clients.
+func CountJobs() int {
+	return int(jobCount.Load())
+}
+
+// Job is one goroutine's background work. Only Finish is safe for concurrent use.
+type Job struct {
+	// Priority may change between steps.
+	Priority Priority
+
+	ctx       context.Context
+	limiter   *rate.Limiter
+	slot      slotRequest
+	isCounted atomic.Bool
+	// recordSize counts the bytes of AddRecord since the last step.
+	recordSize int
+	// The job needs a slot again from quantumEnd on, and may yield again from yieldTime on.
+	quantumEnd, yieldTime time.Time
+}
+
+// StartJob returns a job whose bytes count toward limiter, which can be shared or nil. Finish must follow.
+func StartJob(ctx context.Context, priority Priority, limiter *rate.Limiter) *Job {
+	j := &Job{Priority: priority, ctx: ctx, limiter: limiter, slot: slotRequest{slots: processSlots}}
+	if priority != PriorityLow { // Such a job sleeps most of the time.
+		j.isCounted.Store(true)
+		jobCount.Add(1)
+	}
+	return j
+}
+
+// Finish ends the job. It may be repeated.
+func (j *Job) Finish() {
+	j.slot.releaseSlot()
+	if j.isCounted.Swap(false) {
+		jobCount.Add(-1)
+	}
+}
+
+// AddRecord is TakeStep for work that comes in pieces of any size.
+func (j *Job) AddRecord(size int) error {
+	if j.recordSize += size; j.recordSize < recordStepSize {
+		return nil
+	}
+	size, j.recordSize = j.recordSize, 0
+	return j.TakeStep(size)
+}
+
+// TakeStep accounts for size bytes, and returns when the job may continue. It fails only once the job's context has ended.
+func (j *Job) TakeStep(size int) error {
+	for j.limiter != nil && size > 0 && j.ctx.Err() == nil {
+		pieceSize := min(size, j.limiter.Burst())
+		reservation := j.limiter.ReserveN(time.Now(), pieceSize)
+		if delay := reservation.Delay(); delay >= minSleep && !j.SleepFor(delay) {
+			reservation.Cancel()
+		}
+		size -= pieceSize
+	}
+	if err := j.ctx.Err(); err != nil {
+		return err
+	}
+	now := time.Now()
+	if !now.Before(j.yieldTime) {
+		yieldCore()
+		if earliest := now.Add(-yieldCredit); j.yieldTime.Before(earliest) {
+			j.yieldTime = earliest
+		}
+		j.yieldTime = j.yieldTime.Add(j.Priority.yieldDivisor * time.Since(now))
+	}
+	if !now.Before(j.quantumEnd) {
+		j.quantumEnd = j.slot.acquireSlot(now.Add(j.Priority.queueDelay)).Add(quantum)
+	}
+	return nil
+}
+
+// SleepFor leaves the job's slot to others meanwhile. It returns false if the job's context ends first.
+func (j *Job) SleepFor(duration time.Duration) bool {
+	j.slot.releaseSlot()
+	j.quantumEnd = time.Time{}
+	return timeutil.SleepFor(j.ctx, duration)
+}

@@ -1,0 +1,9 @@
+//go:build !linux
+
+package background
+
+import "runtime"
+
+func yieldCore() {
+	runtime.Gosched()
+}
