@@ -25,7 +25,7 @@ const (
 	minTolerance = 20 * time.Millisecond
 	// The window shrinks above targetPercent of that tolerance. The rest is for its oscillation, and for
 	// the time that a request spends outside the event loop.
-	targetPercent = 60
+	targetPercent = 70
 	// referenceSmoothing is the reciprocal weight of one period in the reference latency.
 	referenceSmoothing = 8
 )
@@ -60,6 +60,8 @@ type Credits struct {
 
 	// reference is the live p99 in periods with negligible bulk writes, or zero.
 	reference time.Duration
+	// wasAtMinimum is set if the previous period had the smallest bulk window, so no larger one is still in flight.
+	wasAtMinimum bool
 	// These accumulate from updateTime on.
 	updateTime   time.Duration
 	latencies    []time.Duration
@@ -160,12 +162,13 @@ func (c *Credits) adaptBulkWindow(p99 time.Duration) {
 	limit, tolerance := c.bulk.limit, max(c.reference, minTolerance)*targetPercent/100
 	increase := p99 - c.reference
 	// The smallest window counts as negligible, so that a slowdown with another cause becomes the reference.
-	if c.peakBulkSize <= negligibleBulkUnits*c.unitSize || limit == c.unitSize {
+	if c.peakBulkSize <= negligibleBulkUnits*c.unitSize || limit == c.unitSize && c.wasAtMinimum {
 		if c.reference == 0 {
 			c.reference, increase = p99, 0
 		}
 		c.reference += min(increase, tolerance) / referenceSmoothing
 	}
+	c.wasAtMinimum = limit == c.unitSize
 	switch {
 	case c.reference == 0:
 		limit = c.unitSize
