@@ -84,7 +84,8 @@ func executeBackgroundWork(ctx context.Context, s *Session) error {
 		return err
 	}
 	fmt.Fprintf(s.Options.Progress, "filling each copy to %s\n", s.Options.CopySize)
-	if err := s.fillCopies(ctx); err != nil {
+	// A force merge rewrites only the partitions that have a deleted or replaced document.
+	if err := s.fillCopies(ctx, bench.Mix{bench.OperationBulk: 4, bench.OperationDelete: 1}); err != nil {
 		return err
 	} else if err := s.waitForCompactions(ctx); err != nil {
 		return err

@@ -62,8 +62,8 @@ func (s *Session) measureCopies(ctx context.Context, nodes processes) (smallestS
 	return smallestSize, totalSize, err
 }
 
-// fillCopies writes until every copy has Options.CopySize.
-func (s *Session) fillCopies(ctx context.Context) error {
+// fillCopies writes until every copy has Options.CopySize. mix, if set, replaces that of only bulk requests.
+func (s *Session) fillCopies(ctx context.Context, mix bench.Mix) error {
 	workload, err := bench.GetWorkload("bulk")
 	if err != nil {
 		return err
@@ -73,7 +73,7 @@ func (s *Session) fillCopies(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	run, err := keySpace.Start(ctx, bench.Load{ConnectionCount: fillConnectionCount, Duration: UntilStopped})
+	run, err := keySpace.Start(ctx, bench.Load{Mix: mix, ConnectionCount: fillConnectionCount, Duration: UntilStopped})
 	if err != nil {
 		return err
 	}
@@ -112,7 +112,7 @@ func (s *Session) waitForCompactions(ctx context.Context) error {
 
 func executeRebuild(ctx context.Context, s *Session) error {
 	fmt.Fprintf(s.Options.Progress, "filling each copy to %s\n", s.Options.CopySize)
-	if err := s.fillCopies(ctx); err != nil {
+	if err := s.fillCopies(ctx, nil); err != nil {
 		return err
 	}
 	if err := s.waitForCompactions(ctx); err != nil {
