@@ -25,7 +25,7 @@ const (
 	minTolerance = 20 * time.Millisecond
 	// The window shrinks above targetPercent of that tolerance. The rest is for its oscillation, and for
 	// the time that a request spends outside the event loop.
-	targetPercent = 70
+	targetPercent = 50
 	// referenceSmoothing is the reciprocal weight of one period in the reference latency.
 	referenceSmoothing = 8
 )
