@@ -61,6 +61,7 @@ type Job struct {
 	limiter   *rate.Limiter
 	slot      slotRequest
 	isCounted atomic.Bool
+	yieldCore func()
 	// recordSize counts the bytes of AddRecord since the last step.
 	recordSize int
 	// The job needs a slot again from quantumEnd on, and may yield again from yieldTime on.
@@ -69,7 +70,7 @@ type Job struct {
 
 // StartJob returns a job whose bytes count toward limiter, which can be shared or nil. Finish must follow.
 func StartJob(ctx context.Context, priority Priority, limiter *rate.Limiter) *Job {
-	j := &Job{Priority: priority, ctx: ctx, limiter: limiter, slot: slotRequest{slots: processSlots}}
+	j := &Job{Priority: priority, ctx: ctx, limiter: limiter, slot: slotRequest{slots: processSlots}, yieldCore: yieldCore}
 	if priority != PriorityLow { // Such a job sleeps most of the time.
 		j.isCounted.Store(true)
 		jobCount.Add(1)
@@ -109,7 +110,7 @@ func (j *Job) TakeStep(size int) error {
 	}
 	now := time.Now()
 	if !now.Before(j.yieldTime) {
-		yieldCore()
+		j.yieldCore()
 		if earliest := now.Add(-yieldCredit); j.yieldTime.Before(earliest) {
 			j.yieldTime = earliest
 		}

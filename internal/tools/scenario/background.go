@@ -14,7 +14,10 @@ import (
 	"syncset/internal/tools/bench"
 )
 
-const restoredIndexName = IndexName + "-restored"
+const (
+	restoredIndexName = IndexName + "-restored"
+	deletionCount     = 500
+)
 
 func init() {
 	definitions = append(definitions, &Definition{
@@ -84,12 +87,21 @@ func executeBackgroundWork(ctx context.Context, s *Session) error {
 		return err
 	}
 	fmt.Fprintf(s.Options.Progress, "filling each copy to %s\n", s.Options.CopySize)
-	// A force merge rewrites only the partitions that have a deleted or replaced document.
-	if err := s.fillCopies(ctx, bench.Mix{bench.OperationBulk: 4, bench.OperationDelete: 1}); err != nil {
+	keySpace, err := s.fillCopies(ctx)
+	if err != nil {
 		return err
 	} else if err := s.waitForCompactions(ctx); err != nil {
 		return err
-	} else if err := s.StartMainLoad(ctx, MainLoadOptions{}); err != nil {
+	}
+	// A force merge rewrites only the partitions that have a deleted or replaced document.
+	deletions, err := keySpace.Start(ctx, bench.Load{
+		Mix: bench.Mix{bench.OperationDelete: 1}, ConnectionCount: fillConnectionCount, Duration: UntilStopped, RequestLimit: deletionCount,
+	})
+	if err != nil {
+		return err
+	}
+	deletions.Wait()
+	if err := s.StartMainLoad(ctx, MainLoadOptions{}); err != nil {
 		return err
 	}
 	phases := s.listBackgroundPhases(ctx)

@@ -62,29 +62,29 @@ func (s *Session) measureCopies(ctx context.Context, nodes processes) (smallestS
 	return smallestSize, totalSize, err
 }
 
-// fillCopies writes until every copy has Options.CopySize. mix, if set, replaces that of only bulk requests.
-func (s *Session) fillCopies(ctx context.Context, mix bench.Mix) error {
+// fillCopies writes until every copy has Options.CopySize, and returns the key space.
+func (s *Session) fillCopies(ctx context.Context) (*Load, error) {
 	workload, err := bench.GetWorkload("bulk")
 	if err != nil {
-		return err
+		return nil, err
 	}
 	workload.DocumentSize, workload.BulkSize, workload.Skew = fillDocumentSize, fillBulkSize, 0
 	keySpace, err := s.NewLoad(ctx, workload, nil, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	run, err := keySpace.Start(ctx, bench.Load{Mix: mix, ConnectionCount: fillConnectionCount, Duration: UntilStopped})
+	run, err := keySpace.Start(ctx, bench.Load{ConnectionCount: fillConnectionCount, Duration: UntilStopped})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer run.Stop()
 	for {
 		smallestSize, _, err := s.measureCopies(ctx, s.Cluster.GetNodes())
 		if err != nil || smallestSize >= uint64(s.Options.CopySize) {
-			return err
+			return keySpace, err
 		}
 		if err := SleepFor(ctx, statusPollInterval); err != nil {
-			return err
+			return nil, err
 		}
 	}
 }
@@ -112,7 +112,7 @@ func (s *Session) waitForCompactions(ctx context.Context) error {
 
 func executeRebuild(ctx context.Context, s *Session) error {
 	fmt.Fprintf(s.Options.Progress, "filling each copy to %s\n", s.Options.CopySize)
-	if err := s.fillCopies(ctx, nil); err != nil {
+	if _, err := s.fillCopies(ctx); err != nil {
 		return err
 	}
 	if err := s.waitForCompactions(ctx); err != nil {
