@@ -32,8 +32,19 @@ func (c *Call) ReserveMemory(size int) error {
 
 // ReleaseMemory returns size reserved bytes before the handler does.
 func (c *Call) ReleaseMemory(size int) {
-	c.budget.Charge(-int64(size))
+	chargedSize := c.getChargedSize()
 	c.reservedSize -= int64(size)
+	c.budget.Charge(c.getChargedSize() - chargedSize)
+}
+
+func (c *Call) getChargedSize() int64 {
+	return max(c.reservedSize, c.grantedSize)
+}
+
+// resetReservation makes size the call's whole charge, whatever the budget's limit is.
+func (c *Call) resetReservation(size int64) {
+	c.budget.Charge(size - c.getChargedSize())
+	c.reservedSize, c.grantedSize, c.refusedSize = size, 0, 0
 }
 
 func (c *Call) reserveWithinLimit(size int, limit int64) error {
@@ -41,7 +52,8 @@ func (c *Call) reserveWithinLimit(size int, limit int64) error {
 	if requestSize > limit {
 		return newTooLargeError("request needs more than the %d bytes of memory that this node allows one request; split it", limit)
 	}
-	if !c.budget.Reserve(int64(size), limit) {
+	if addedSize := requestSize - c.getChargedSize(); addedSize > 0 && (c.mustYield(requestSize) || !c.budget.Reserve(addedSize, limit)) {
+		c.refusedSize += int64(size)
 		return NewOverloadedError("requests in flight exhaust the memory budget of %d bytes", c.budget.TotalSize)
 	}
 	c.reservedSize = requestSize
@@ -64,9 +76,8 @@ func (c *Call) indentOutput() {
 // chargeResponse replaces the call's reservation with its response's size. The response of an
 // applied write cannot be refused, so it may overdraw the budget.
 func (c *Call) chargeResponse() {
-	responseSize := int64(len(c.Output))
-	c.budget.Charge(responseSize - c.reservedSize)
-	c.reservedSize, c.Body, c.bodyBuffer = responseSize, nil, getReusableBuffer(c.bodyBuffer)
+	c.resetReservation(int64(len(c.Output)))
+	c.Body, c.bodyBuffer = nil, getReusableBuffer(c.bodyBuffer)
 }
 
 func newTooLargeError(format string, arguments ...any) *Error {

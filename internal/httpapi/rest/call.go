@@ -61,9 +61,15 @@ type Call struct {
 	parameters     []Field
 	parameterError *Error
 	bodyBuffer     []byte
-	budget         *flowcontrol.Budget
-	reservedSize   int64
 	serverStopping <-chan struct{}
+
+	budget      *flowcontrol.Budget
+	memoryQueue *memoryQueue
+	// The budget is charged the larger of reservedSize, which the call uses, and grantedSize, for which it has waited
+	// in memoryQueue. refusedSize is the sum of the reservations that were refused since then.
+	reservedSize, grantedSize, refusedSize int64
+	// yieldsToQueue is set if the call can join memoryQueue, and has not passed it.
+	yieldsToQueue bool
 }
 
 var callPool = sync.Pool{New: func() any { return &Call{} }}

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+	"golang.org/x/sync/semaphore"
 
 	"syncset/internal/core/flowcontrol"
 	"syncset/internal/httpapi/jsonvalue"
@@ -56,10 +57,11 @@ type Options struct {
 
 // Server serves a table of routes.
 type Server struct {
-	options Options
-	routes  *routeNode
-	budget  flowcontrol.Budget
-	http    *fasthttp.Server
+	options     Options
+	routes      *routeNode
+	budget      flowcontrol.Budget
+	memoryQueue memoryQueue
+	http        *fasthttp.Server
 	// stopping ends when Shutdown begins.
 	stopping      context.Context
 	beginStopping context.CancelFunc
@@ -71,6 +73,7 @@ func NewServer(options Options) *Server {
 	server := &Server{options: options, routes: newRouteTrie(options.Routes)}
 	server.stopping, server.beginStopping = context.WithCancel(context.Background())
 	server.budget.TotalSize = cmp.Or(options.MemoryBudget, defaultMemoryBudget)
+	server.memoryQueue.head = semaphore.NewWeighted(1)
 	transferTimeout := cmp.Or(options.TransferTimeout, defaultTransferTimeout)
 	server.http = &fasthttp.Server{
 		Handler:                      server.HandleRequest,
@@ -113,7 +116,7 @@ type callKey struct{}
 func (s *Server) HandleRequest(request *fasthttp.RequestCtx) {
 	call := callPool.Get().(*Call)
 	call.HTTP, call.budget, call.Status, call.ContentType = request, &s.budget, http.StatusOK, ContentTypeJSON
-	call.Logger, call.serverStopping = s.options.Logger, s.stopping.Done()
+	call.Logger, call.serverStopping, call.memoryQueue = s.options.Logger, s.stopping.Done(), &s.memoryQueue
 	request.SetUserValue(callKey{}, (*callReleaser)(call))
 
 	if err := s.dispatchCall(call); err != nil {
