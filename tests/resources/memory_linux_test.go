@@ -36,7 +36,7 @@ type memoryCase struct {
 	name, method string
 	// getRequest returns the request that starts at the pair with that number.
 	getRequest func(number int) (path, body string)
-	// expectedText is in every successful response. If it is empty, a refusal counts as a success.
+	// expectedText is in every successful response.
 	expectedText string
 }
 
@@ -56,13 +56,12 @@ func (w memoryWorkload) listCases(source string) []memoryCase {
 		}
 	}
 	return []memoryCase{
-		{"tiny", http.MethodPost, getMultiGet("/scans/_mget", "a", min(w.pairCount, 300)), `"tiny"`},
-		{"no source", http.MethodPost, getMultiGet("/scans/_mget?_source=false", "b", min(w.pairCount, 300)), `"found":true`},
+		{"tiny", http.MethodPost, getMultiGet("/scans/_mget", "a", w.pairCount), `"tiny"`},
+		{"no source", http.MethodPost, getMultiGet("/scans/_mget?_source=false", "b", w.pairCount), `"found":true`},
 		{"search without source", http.MethodGet, getPath("/scans/_search?size=100&_source=false", ""), `"1-b"`},
 		{"get", http.MethodGet, getPath("/scans/_doc/{id}", ""), source[:100]},
 		{"batch", http.MethodPost, getMultiGet("/scans/_mget", "b", w.batchCount), source[:100]},
-		// The first hits of all shards together can exceed the budget.
-		{"search", http.MethodGet, getPath(fmt.Sprint("/scans/_search?size=", w.batchCount), ""), ""},
+		{"search", http.MethodGet, getPath(fmt.Sprint("/scans/_search?size=", 2*w.batchCount), ""), source[:100]},
 		{"feed", http.MethodGet, getPath("/_syncset/changes/scans", ""), `"cursor"`},
 		{"scroll", http.MethodGet, getPath(fmt.Sprint("/scans/_search?scroll=1m&size=", w.batchCount), ""), `"_scroll_id"`},
 		{"update", http.MethodPost, getPath("/scans/_update/{id}?timeout=5m", `{"doc":{"state":1},"detect_noop":false}`), `"updated"`},
@@ -125,7 +124,7 @@ func (w memoryWorkload) checkPeakMemory(t *testing.T, cluster *testcluster.Clust
 					return err
 				}
 				isRefused := isRefusal(response.StatusCode, response.Body)
-				if (response.StatusCode == http.StatusOK || isRefused) && bytes.Contains(response.Body, []byte(c.expectedText)) {
+				if response.StatusCode == http.StatusOK && !isRefused && bytes.Contains(response.Body, []byte(c.expectedText)) {
 					successCount.Add(1)
 				} else if !isRefused || time.Now().After(deadline) {
 					return fmt.Errorf("successCount=%d, status %d: %.300s", successCount.Load(), response.StatusCode, response.Body)

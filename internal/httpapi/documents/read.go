@@ -19,8 +19,9 @@ var errResultTooLarge = rest.NewArgumentError("result exceeds the limit of %d by
 
 // resultBudget implements protocol.ResultBudget. The node uses it while the handler waits in Execute.
 type resultBudget struct {
-	call         *rest.Call
-	reservedSize int
+	call *rest.Call
+	// refusedSize is the sum of the refused results.
+	reservedSize, refusedSize int
 	// err is the latest refusal.
 	err error
 }
@@ -28,7 +29,7 @@ type resultBudget struct {
 // ReserveResult implements protocol.ResultBudget.
 func (r *resultBudget) ReserveResult(size int) bool {
 	if err := r.call.ReserveMemory(size); err != nil {
-		r.err = err
+		r.err, r.refusedSize = err, r.refusedSize+size
 		return false
 	}
 	r.reservedSize += size

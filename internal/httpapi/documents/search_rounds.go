@@ -21,8 +21,8 @@ const (
 	maxUnsortedSize = 4 << 20
 )
 
-// executeReads requires reads in shard order, and reorders them. The result may have one hit after the page.
-func (h *handlers) executeReads(call *rest.Call, s *search, reads []shardRead, checksCatalog bool) (result searchResult, err error) {
+// executeRounds is executeReads with one read of each shard.
+func (h *handlers) executeRounds(call *rest.Call, s *search, reads []shardRead, checksCatalog, needsSource bool) (result searchResult, err error) {
 	if len(reads) == 0 {
 		return result, h.catalog.ExecuteRequests(nil, call.GetDeadline(), checksCatalog)
 	}
@@ -30,7 +30,7 @@ func (h *handlers) executeReads(call *rest.Call, s *search, reads []shardRead, c
 	if s.isSorted && s.size > 0 && (!isSingleRead || s.routings == nil) {
 		hitCount++ // The next hit shows whether the last one's sort values need tie-breakers.
 	}
-	template := protocol.Read{Kind: protocol.ReadSearch, IDs: s.ids, Limit: uint32(hitCount), IsDescending: s.isDescending, OmitsSource: !s.selection.needsSource()}
+	template := protocol.Read{Kind: protocol.ReadSearch, IDs: s.ids, Limit: uint32(hitCount), IsDescending: s.isDescending, OmitsSource: !needsSource}
 	if s.setBound(&template); s.after.hasTieBreakers() && hitCount > 0 {
 		template.Limit++
 	}

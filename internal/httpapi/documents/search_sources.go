@@ -1,0 +1,76 @@
+package documents
+
+import (
+	"cmp"
+	"errors"
+	"maps"
+	"slices"
+
+	"syncset/internal/core/document"
+	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/rest"
+)
+
+var errHitChanged = errors.New("a hit was written again before its source was read")
+
+// executeReads requires reads in shard order, and reorders them. The result may have one hit after the page.
+//
+// A scan of several shards first finds the hits, and then reads the sources of only those on the page. If one has
+// changed in between, the shards are scanned again with their sources, so each shard's hits are from one moment.
+func (h *handlers) executeReads(call *rest.Call, s *search, reads []shardRead, checksCatalog bool) (searchResult, error) {
+	needsSource := s.selection.needsSource()
+	if len(reads) > 1 && reads[0].routing == "" && s.size > 0 && needsSource {
+		availableSize := call.GetAvailableMemory()
+		result, err := h.executeRounds(call, s, slices.Clone(reads), checksCatalog, false)
+		if err == nil {
+			err = h.loadSources(call, result.hits[min(s.from, len(result.hits)):min(s.from+s.size, len(result.hits))])
+		}
+		if !errors.Is(err, errHitChanged) {
+			return result, err
+		}
+		call.ReleaseMemory(availableSize - call.GetAvailableMemory())
+	}
+	return h.executeRounds(call, s, reads, checksCatalog, needsSource)
+}
+
+// loadSources reads the sources of hits by their keys.
+func (h *handlers) loadSources(call *rest.Call, hits []hit) error {
+	hitsByShard, keySize := map[protocol.ShardID][]hit{}, 0
+	for _, found := range hits {
+		shard := document.GetShardID(found.index, found.document.Key.GetRouting())
+		hitsByShard[shard], keySize = append(hitsByShard[shard], found), keySize+found.document.GetResultSize()
+	}
+	budget := resultBudget{call: call}
+	var requests []protocol.Request
+	for _, shard := range slices.Sorted(maps.Keys(hitsByShard)) {
+		read := &protocol.Read{Kind: protocol.ReadKeys}
+		for _, found := range hitsByShard[shard] {
+			read.Keys = append(read.Keys, found.document.Key)
+		}
+		requests = append(requests, protocol.Request{Shard: shard, Read: read, ResultBudget: &budget})
+	}
+	if len(requests) == 0 {
+		return nil
+	}
+	err := h.catalog.ExecuteRequests(requests, call.GetDeadline(), false)
+	if budget.reservedSize+budget.refusedSize-keySize > maxResultSize {
+		return errResultTooLarge
+	} else if err = cmp.Or(err, budget.err); err != nil {
+		return err
+	}
+	for i := range requests {
+		result, shardHits := &requests[i].ReadResult, hitsByShard[requests[i].Shard]
+		if result.Outcome == protocol.OutcomeIndexDeleted {
+			return errIndicesChanged
+		} else if result.Outcome != protocol.OutcomeOK {
+			return newReadError(&requests[i], shardHits[0].index)
+		}
+		for j, found := range shardHits {
+			if current := &result.Documents[j]; !current.IsLive || current.Position != found.document.Position {
+				return errHitChanged
+			}
+			found.document.Source = result.Documents[j].Source
+		}
+	}
+	return nil
+}
