@@ -33,6 +33,9 @@ func (job *LookupJob) finishJob() {
 		return
 	}
 	p.markDirty()
+	if job.NeedsMerge {
+		defer func() { p.largeMerges.commitSeqNo = p.log.getLast().SeqNo }()
+	}
 	if job.HasFailed || p.isSealed() {
 		p.refuseQueuedWrites()
 		return
@@ -47,8 +50,13 @@ func (job *LookupJob) finishJob() {
 			return
 		}
 		job.Writes, job.Documents = job.Writes[:writeCount], job.Documents[:writeCount]
-		if p.mergedSize += mergeSize; mergeSize > p.host.options.MaxInlineMergeSize {
-			job.NeedsMerge = true
+		isLarge := mergeSize > p.host.options.MaxInlineMergeSize
+		if isLarge && !p.hasMergeSpace(mergeSize) && job.refuseLargestUpdate() {
+			return
+		}
+		p.mergedSize += mergeSize
+		if isLarge {
+			job.NeedsMerge, p.largeMerges = true, largeMerges{size: p.getLargeMergeSize() + mergeSize, commitSeqNo: mergingSeqNo}
 			p.host.effects.StartLookup(job)
 			return
 		}

@@ -32,7 +32,8 @@ type primary struct {
 	lookupCount  int
 	evaluation   evaluation
 	// mergedSize counts the bytes that updates have produced since the whole log was last applied.
-	mergedSize int
+	mergedSize  int
+	largeMerges largeMerges
 	// lookupFloor is the applied seq_no when that job started. The tail keeps all later entries.
 	lookupFloor      uint64
 	uncommitted      []writeBatch

@@ -1,0 +1,64 @@
+package replication
+
+import (
+	"testing"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+)
+
+func TestUncommittedUpdatesOfAllShardsShareTheBudget(t *testing.T) {
+	const shardCount, budgetSize = 24, 4 * largeSourceSize
+	f, options := &hostFixture{documents: map[protocol.Key]protocol.Document{}}, NewDefaultOptions()
+	options.MaxPendingSize = budgetSize
+	f.Host = NewHost(1, options, f, nil)
+	delta := &protocol.StateDelta{Version: 1, LastShardId: shardCount, Nodes: []*protocol.Node{{Id: 1, Incarnation: 1, IsAlive: true}}}
+	for id := uint64(1); id <= shardCount; id++ {
+		delta.Shards = append(delta.Shards, &protocol.Shard{
+			Id: id, ConfigVersion: 1, PrimaryTerm: 1, PrimaryCopyId: id, PrimaryIncarnation: 1, MinInSyncCopies: 1,
+			InSync: []*protocol.Copy{{Id: id, NodeId: 1, VerifiedIncarnation: 1}},
+		})
+	}
+	f.ApplyState(cluster.BuildState(delta), 1, nil, true)
+	f.Flush()
+	f.completeSync()
+	sendWrites := func(shard protocol.ShardID, writes []protocol.Write) {
+		f.lastAttempt++
+		f.HandleAttempt(2, &protocol.Attempt{
+			Request: protocol.RequestID{Origin: 2, Number: f.lastAttempt}, Number: f.lastAttempt, Shard: shard, Term: 1, PrimaryIncarnation: 1, Writes: writes,
+		})
+	}
+	smallWrites := []protocol.Write{{Action: protocol.ActionIndex, Key: protocol.NewKey("", "small"), Source: []byte("{}")}}
+
+	// The second pass shows that the commits have released the budget.
+	for range 2 {
+		f.replies = nil
+		for shard := uint64(1); shard <= shardCount; shard++ {
+			sendWrites(shard, smallWrites)
+			sendWrites(shard, f.buildLargeUpdates()[:1])
+			sendWrites(shard, smallWrites)
+		}
+		f.Flush()
+		f.completeAllJobs()
+		uncommittedSize := 0
+		for _, c := range f.copies {
+			uncommittedSize += c.log.size
+		}
+		if uncommittedSize > budgetSize+2*largeSourceSize {
+			t.Fatalf("uncommittedSize=%d, expected at most %d", uncommittedSize, budgetSize+2*largeSourceSize)
+		}
+		f.completeSync()
+		completedUpdateCount := 0
+		for _, reply := range f.replies {
+			switch isUpdate := reply.Number%3 == 2; {
+			case isUpdate && reply.Status == protocol.AttemptCompleted:
+				completedUpdateCount++
+			case reply.Status != protocol.AttemptCompleted && (!isUpdate || reply.Status != protocol.AttemptOverloaded):
+				t.Fatalf("attempt %d has status=%d, expected only updates to be refused, as overloaded", reply.Number, reply.Status)
+			}
+		}
+		if len(f.replies) != 3*shardCount || completedUpdateCount != budgetSize/largeSourceSize {
+			t.Fatalf("got %d replies and %d completed updates, expected %d and %d", len(f.replies), completedUpdateCount, 3*shardCount, budgetSize/largeSourceSize)
+		}
+	}
+}
