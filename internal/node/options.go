@@ -62,6 +62,7 @@ func (o *Options) getPlaneOptions() dataplane.Options {
 	host := &options.Replication
 	host.FailureTimeout, host.TombstoneRetention = o.FailureTimeout, o.TombstoneRetention
 	host.MinPartitionSize = uint64(o.MinPartitionSize)
+	host.MaxLargeReadCount = 2 * o.getLargeReadWorkerCount()
 	host.MaxPendingSize = int(o.MemoryBudget * pendingMemoryPercent / 100)
 	host.MaxShardPendingSize = min(host.MaxShardPendingSize, host.MaxPendingSize/2)
 	return options

@@ -82,10 +82,13 @@ func (s *storage) StartLookup(job *replication.LookupJob) {
 }
 
 func (s *storage) StartRead(job *replication.ReadJob) {
-	if job.IsScan {
-		s.workers.scans.submit(job)
-	} else {
+	switch {
+	case !job.IsScan:
 		s.workers.queuePointJob(job, max(1, len(job.Read.Keys)))
+	case job.Read.ScansShard():
+		s.workers.scans.submit(job)
+	default:
+		s.workers.largeReads.submit(job)
 	}
 }
 

@@ -16,6 +16,9 @@ const (
 	maxScanWorkers    = 2
 	maxLogReadWorkers = 2
 	maxMergeWorkers   = 2
+	// A large read holds up to protocol.MaxReadResultSize before its result is charged, so the workers follow the memory budget.
+	minLargeReadWorkers      = 2
+	budgetPerLargeReadWorker = 256 << 20
 	// A large merge waits while the log's writer lags by maxPendingLogSize bytes.
 	maxPendingLogSize = 8 << 20
 	// pressurePollInterval is short beside the merge of a large document.
@@ -39,7 +42,7 @@ type workerPool struct {
 	engine *engine.Engine
 	log    *wal.Log
 
-	points, scans, logReads, merges *workQueue
+	points, largeReads, scans, logReads, merges *workQueue
 	// task collects small jobs, which then share one wake-up in each direction.
 	task           []replication.Job
 	taskKeyCount   int
@@ -53,7 +56,12 @@ func newWorkerPool(env environment, engine *engine.Engine, log *wal.Log) *worker
 	p := &workerPool{environment: env, engine: engine, log: log}
 	p.points, p.scans = newWorkQueue(env, maxPointWorkers, p.executeJob), newWorkQueue(env, maxScanWorkers, p.executeJob)
 	p.logReads, p.merges = newWorkQueue(env, maxLogReadWorkers, p.executeJob), newWorkQueue(env, maxMergeWorkers, p.executeLargeLookup)
+	p.largeReads = newWorkQueue(env, env.options.getLargeReadWorkerCount(), p.executeJob)
 	return p
+}
+
+func (o *Options) getLargeReadWorkerCount() int {
+	return int(min(max(o.MemoryBudget/budgetPerLargeReadWorker, minLargeReadWorkers), maxPointWorkers))
 }
 
 func (p *workerPool) queuePointJob(job replication.Job, keyCount int) {

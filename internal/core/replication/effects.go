@@ -156,6 +156,8 @@ type Options struct {
 	// A primary waits for its log to commit whenever its updates have produced MaxMergeSize bytes. The
 	// pending sizes count only the partial documents.
 	MaxMergeSize int
+	// MaxLargeReadCount bounds the reads with NeedsScan that the driver holds.
+	MaxLargeReadCount int
 	// A copy remembers the requests of at least its last HistoryLength entries and its last HistoryAge.
 	HistoryLength int
 	HistoryAge    time.Duration
@@ -177,6 +179,7 @@ func NewDefaultOptions() Options {
 		WindowSize:          4 << 20,
 		MaxInlineMergeSize:  128 << 10,
 		MaxMergeSize:        4 << 20,
+		MaxLargeReadCount:   4,
 		HistoryLength:       1024,
 		HistoryAge:          2 * time.Second,
 	}

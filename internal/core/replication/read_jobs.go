@@ -14,10 +14,23 @@ const (
 // readTracker holds a node's confirmed reads until they are answered. A sender never cancels a read, but
 // repeats a refused one while its client waits, so a scan that has waited long is refused.
 type readTracker struct {
-	jobCount, runningScanCount int
-	waitingScans               []*ReadJob
+	jobCount int
+	// largeReads has the jobs with NeedsScan, which must not wait for the scans of whole shards.
+	shardScans, largeReads scanQueue
 	// scans holds the waiting and running scans, by request.
 	scans map[protocol.RequestID]*ReadJob
+}
+
+type scanQueue struct {
+	runningCount int
+	waiting      []*ReadJob
+}
+
+func (h *Host) getScanQueue(job *ReadJob) (queue *scanQueue, maxRunningCount int) {
+	if job.Read.ScansShard() {
+		return &h.reads.shardScans, maxRunningScanCount
+	}
+	return &h.reads.largeReads, h.options.MaxLargeReadCount
 }
 
 func (p *primary) startRead(confirmed *confirmation) {
@@ -49,35 +62,36 @@ func (h *Host) queueScan(job *ReadJob) {
 		r.scans[job.request] = job
 	}
 	job.IsScan, job.queueTime = true, h.now
-	r.waitingScans = append(r.waitingScans, job)
-	h.startWaitingScans()
+	queue, maxRunningCount := h.getScanQueue(job)
+	queue.waiting = append(queue.waiting, job)
+	h.startWaitingScans(queue, maxRunningCount)
 }
 
-func (h *Host) startWaitingScans() {
-	r := &h.reads
-	for len(r.waitingScans) > 0 {
-		switch job := r.waitingScans[0]; {
+func (h *Host) startWaitingScans(queue *scanQueue, maxRunningCount int) {
+	for len(queue.waiting) > 0 {
+		switch job := queue.waiting[0]; {
 		case h.now-job.queueTime >= h.getReadTimeout():
-			delete(r.scans, job.request)
+			delete(h.reads.scans, job.request)
 			job.HasFailed = true
 			job.sendReply()
-		case r.runningScanCount < maxRunningScanCount:
-			r.runningScanCount++
+		case queue.runningCount < maxRunningCount:
+			queue.runningCount++
 			h.effects.StartRead(job)
 		default:
 			return
 		}
-		r.waitingScans[0], r.waitingScans = nil, r.waitingScans[1:]
+		queue.waiting[0], queue.waiting = nil, queue.waiting[1:]
 	}
 }
 
 func (job *ReadJob) finishJob() {
 	switch h := job.host; {
 	case job.IsScan:
-		h.reads.runningScanCount--
+		queue, maxRunningCount := h.getScanQueue(job)
+		queue.runningCount--
 		delete(h.reads.scans, job.request)
 		job.sendReply()
-		h.startWaitingScans()
+		h.startWaitingScans(queue, maxRunningCount)
 	case job.NeedsScan:
 		h.queueScan(job)
 	default:

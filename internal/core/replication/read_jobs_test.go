@@ -59,3 +59,25 @@ func TestReadJobCountIsBounded(t *testing.T) {
 		f.completeAllJobs()
 	}
 }
+
+func TestLargeReadDoesNotWaitForShardScans(t *testing.T) {
+	f := newHostFixture()
+	for number := range uint64(2 * maxRunningScanCount) {
+		f.deliverScan(1 + number)
+	}
+	f.jobs = nil // The scans never end.
+	for range 2 * f.options.MaxLargeReadCount {
+		f.deliverAttempt(0, protocol.Attempt{Read: &protocol.Read{Kind: protocol.ReadKeys}})
+	}
+	for range len(f.jobs) {
+		f.jobs[0].(*ReadJob).NeedsScan = true
+		f.completeJob()
+	}
+	if len(f.jobs) != f.options.MaxLargeReadCount {
+		t.Fatalf("%d large reads are running, expected %d", len(f.jobs), f.options.MaxLargeReadCount)
+	}
+	f.completeAllJobs()
+	if len(f.replies) != 2*f.options.MaxLargeReadCount {
+		t.Fatalf("got %d replies, expected %d", len(f.replies), 2*f.options.MaxLargeReadCount)
+	}
+}
