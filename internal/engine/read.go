@@ -133,15 +133,17 @@ func (e *Engine) readKeys(copyID protocol.CopyID, read *protocol.Read, mode read
 	for i, key := range read.Keys {
 		documents[i].Key = key
 	}
-	resultSize := 0
+	resultSize, omittedSize := 0, 0
 	return documents, e.loadDocuments(copyID, documents, mode, func(index, sourceSize int, _ bool) (needsSource bool, err error) {
 		resultSize += documentOverheadSize + len(read.Keys[index])
 		if !read.OmitsSource {
 			resultSize += sourceSize
+		} else if sourceSize <= e.options.LargeChunkSize {
+			omittedSize += sourceSize // It was decompressed with its chunk.
 		}
 		if resultSize > protocol.MaxReadResultSize {
 			return false, errResultTooLarge
-		} else if mode.isBounded && resultSize > e.options.maxBoundedKeysSize {
+		} else if mode.isBounded && resultSize+omittedSize > e.options.maxBoundedKeysSize {
 			return false, ErrNeedsScan
 		}
 		return !read.OmitsSource, nil

@@ -44,6 +44,21 @@ func TestBoundedSearchAndLookupStopEarly(t *testing.T) {
 	}
 }
 
+// Bounded reads neither expire nor join their retries, so a backlog of slow ones would never drain.
+func TestOmittedSourcesCountTowardABoundedRead(t *testing.T) {
+	const documentCount, sourceSize = 20, 100 << 10
+	e, m := openEngineWithCopy(t, 256<<20)
+	read := &protocol.Read{Kind: protocol.ReadKeys, OmitsSource: true}
+	for i := range documentCount {
+		read.Keys = append(read.Keys, protocol.NewKey("", strconv.Itoa(i)))
+		e.Apply(1, m.appendWrite(read.Keys[i], make([]byte, sourceSize)))
+	}
+	e.flushThrough(t, 1, m.getSeqNo())
+	_, err := e.ReadBounded(1, read)
+	requireErrorIs(t, err, ErrNeedsScan)
+	m.checkRead(t, e, 1, read)
+}
+
 // A shorter prefix would make the primary load the large documents again for each preceding write.
 func TestLookupPrefixEndsAtTheExcessUpdate(t *testing.T) {
 	const smallWriteCount = 100

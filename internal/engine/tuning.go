@@ -7,7 +7,8 @@ type tuning struct {
 	storage.Tuning
 	// maxBoundedSearchSize is the size of the documents and tombstones that a bounded search may visit.
 	maxBoundedSearchSize int
-	// maxBoundedKeysSize is the result size of a bounded read by keys. Few larger reads run at once, which bounds their memory.
+	// maxBoundedKeysSize is the size of the documents that a bounded read by keys may visit. Few larger reads run at once,
+	// which bounds their memory, and they expire in their queue.
 	maxBoundedKeysSize int
 	// maxLookupSourceSize bounds the sources that a lookup of several writes copies.
 	maxLookupSourceSize int
