@@ -17,6 +17,7 @@ import (
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine/storage"
 	"syncset/internal/engine/table"
+	"syncset/internal/engine/writebuffer"
 )
 
 var (
@@ -180,5 +181,8 @@ func generateTuning(random *rand.Rand) tuning {
 		maxBoundedSearchSize: choose(1<<10, 512<<10), maxBoundedKeysSize: choose(1<<10, 4<<20), maxLookupSourceSize: choose(1<<10, 4<<20),
 		maxCandidateSourceSize: choose(1<<10, 4<<20), keysPerGoroutine: choose(1, 128), maxTotalHelperCount: int64(choose(1, 64)),
 		minKeyRangeSize: int64(choose(1<<10, 1<<20)), flushStepSize: int64(choose(16<<10, 256<<10)),
+		minResultChunkSize: choose(1, 2<<10), maxResultChunkSize: choose(2<<10, 64<<10),
+		maxGoroutineCount: choose(1, 8), maxHelperCount: int64(choose(1, 24)),
+		bufferChunkSizes: writebuffer.ChunkSizes{Min: choose(1, 1<<10), Max: choose(1<<10, 128<<10)},
 	}
 }

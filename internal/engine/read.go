@@ -154,17 +154,13 @@ func (e *Engine) readKeys(copyID protocol.CopyID, read *protocol.Read, mode read
 type resultArena struct {
 	chunk []byte
 	// A source above largeSize is in a write buffer or in a large chunk. Both are immutable, so it needs no copy.
-	largeSize int
+	largeSize                  int
+	minChunkSize, maxChunkSize int
 }
 
 func (e *Engine) newResultArena() *resultArena {
-	return &resultArena{largeSize: e.options.LargeChunkSize}
+	return &resultArena{largeSize: e.options.LargeChunkSize, minChunkSize: e.options.minResultChunkSize, maxChunkSize: e.options.maxResultChunkSize}
 }
-
-const (
-	minResultChunkSize = 2 << 10
-	maxResultChunkSize = 64 << 10
-)
 
 func (a *resultArena) cloneDocument(document *protocol.Document) protocol.Document {
 	clone := *document
@@ -174,7 +170,7 @@ func (a *resultArena) cloneDocument(document *protocol.Document) protocol.Docume
 	}
 	size := len(document.Key) + len(document.Source)
 	if size > cap(a.chunk)-len(a.chunk) {
-		a.chunk = make([]byte, 0, max(size, minResultChunkSize, min(2*cap(a.chunk), maxResultChunkSize)))
+		a.chunk = make([]byte, 0, max(size, a.minChunkSize, min(2*cap(a.chunk), a.maxChunkSize)))
 	}
 	a.chunk = append(append(a.chunk, document.Key...), document.Source...)
 	copied := a.chunk[len(a.chunk)-size : len(a.chunk) : len(a.chunk)]

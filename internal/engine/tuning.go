@@ -1,6 +1,9 @@
 package engine
 
-import "syncset/internal/engine/storage"
+import (
+	"syncset/internal/engine/storage"
+	"syncset/internal/engine/writebuffer"
+)
 
 // tuning has the sizes of an Engine. No value changes the contents of a copy, so tests vary them all.
 type tuning struct {
@@ -15,8 +18,13 @@ type tuning struct {
 	// maxCandidateSourceSize bounds the sources that a search copies for candidates, which later
 	// matches can displace. Beyond it, sources are loaded by a second scan once the hits are known.
 	maxCandidateSourceSize int
-	// A read that needs no disk is spread over one goroutine for each keysPerGoroutine.
-	keysPerGoroutine int
+	// The allocations for a result's keys and sources double from minResultChunkSize to maxResultChunkSize.
+	minResultChunkSize, maxResultChunkSize int
+	bufferChunkSizes                       writebuffer.ChunkSizes
+	// A read that needs no disk is spread over one goroutine for each keysPerGoroutine, up to maxGoroutineCount.
+	keysPerGoroutine, maxGoroutineCount int
+	// A read that waits for the disk gets up to maxHelperCount more goroutines.
+	maxHelperCount int64
 	// maxTotalHelperCount bounds those goroutines, each of which holds a chunk outside the caches. It fills an SSD's queue.
 	maxTotalHelperCount int64
 	// minKeyRangeSize, in stored bytes, keeps the seeks of a checksum's key range cheap beside its scan.
@@ -28,5 +36,6 @@ type tuning struct {
 var defaultTuning = tuning{
 	Tuning:               storage.DefaultTuning,
 	maxBoundedSearchSize: 512 << 10, maxBoundedKeysSize: 512 << 10, maxLookupSourceSize: 4 << 20, maxCandidateSourceSize: 4 << 20,
-	keysPerGoroutine: 128, maxTotalHelperCount: 64, minKeyRangeSize: 32 << 20, flushStepSize: 256 << 10,
+	minResultChunkSize: 2 << 10, maxResultChunkSize: 64 << 10, bufferChunkSizes: writebuffer.ChunkSizes{Min: 1 << 10, Max: 128 << 10},
+	keysPerGoroutine: 128, maxGoroutineCount: 8, maxHelperCount: 24, maxTotalHelperCount: 64, minKeyRangeSize: 32 << 20, flushStepSize: 256 << 10,
 }

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	minChunkSize     = 1 << 10
-	maxChunkSize     = 128 << 10
 	recordHeaderSize = 6 // Key length (uint16) and value length (uint32).
 	// indexSizePerKey approximates the index memory of one distinct key.
 	indexSizePerKey = 48
@@ -35,10 +33,15 @@ func (a arena) getRecord(at address) (protocol.Key, []byte) {
 	return protocol.ViewKey(record[recordHeaderSize:keyEnd]), record[keyEnd:valueEnd:valueEnd]
 }
 
+// ChunkSizes bound a Buffer's allocations, in bytes, which grow with its size. A larger record gets its own.
+type ChunkSizes struct{ Min, Max int }
+
 // Buffer maps keys to their latest values. Put must not run concurrently with any other method.
 // Returned keys, values and Records are immutable and stay valid after later calls to Put.
 // A nil *Buffer is empty.
 type Buffer struct {
+	ChunkSizes ChunkSizes
+
 	chunks arena
 	// chunkOffset is the number of used bytes in the last chunk.
 	chunkOffset int
@@ -127,7 +130,7 @@ func (b *Buffer) SelectRouting(prefix protocol.Key) Records {
 func (b *Buffer) appendRecord(key protocol.Key, header, body []byte) address {
 	size := recordHeaderSize + len(key) + len(header) + len(body)
 	if len(b.chunks) == 0 || b.chunkOffset+size > len(b.chunks[len(b.chunks)-1]) {
-		chunkSize := min(max(b.arenaSize/4, minChunkSize), maxChunkSize)
+		chunkSize := min(max(b.arenaSize/4, b.ChunkSizes.Min), b.ChunkSizes.Max)
 		if size > chunkSize/4 {
 			chunkSize = size // Rounding up could waste most of a chunk for each large record.
 		}

@@ -23,7 +23,7 @@ func listKeys(records Records) (keys []protocol.Key) {
 // in their number of trailing zero bytes.
 func TestBufferMatchesMap(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
-	var buffer Buffer
+	buffer := Buffer{ChunkSizes: ChunkSizes{Min: 1 << 10, Max: 128 << 10}}
 	values, keysByRouting := map[protocol.Key]string{}, map[protocol.Key][]protocol.Key{}
 	for i := range 300_000 {
 		key := protocol.NewKey(strconv.Itoa(random.IntN(1_000_000)), strconv.Itoa(random.IntN(3)))

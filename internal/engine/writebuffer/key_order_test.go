@@ -10,7 +10,7 @@ import (
 )
 
 func TestSortAllEqualsAFreshSortForSelectionsOfAnyAge(t *testing.T) {
-	var buffer Buffer
+	buffer := Buffer{ChunkSizes: ChunkSizes{Min: 1 << 10, Max: 128 << 10}}
 	var selections []Records
 	random := rand.New(rand.NewPCG(1, 2))
 	for round := range 200 {
