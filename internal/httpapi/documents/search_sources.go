@@ -23,7 +23,8 @@ func (h *handlers) executeReads(call *rest.Call, s *search, reads []shardRead, c
 		availableSize := call.GetAvailableMemory()
 		result, err := h.executeRounds(call, s, slices.Clone(reads), checksCatalog, false)
 		if err == nil {
-			err = h.loadSources(call, result.hits[min(s.from, len(result.hits)):min(s.from+s.size, len(result.hits))])
+			page := result.hits[min(s.from, len(result.hits)):min(s.from+s.size, len(result.hits))]
+			err = call.RetryWithMemory(func() error { return h.loadSources(call, page) }) // This spares a second scan.
 		}
 		if !errors.Is(err, errHitChanged) {
 			return result, err

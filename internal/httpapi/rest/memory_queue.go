@@ -28,28 +28,35 @@ const (
 type memoryQueue struct {
 	// head is held by the waiter that is served next.
 	head *semaphore.Weighted
-	// waitingSize is what the waiters hold, which is their request bodies.
+	// waitingSize is what the waiters hold, such as their request bodies.
 	waitingSize atomic.Int64
 }
 
-// QueueForMemory returns a Route.Handle for a handler that has no effects. If the memory budget refuses the
-// call, it releases what the handler reserved, waits for all that it needed, and runs the handler again.
+// QueueForMemory returns a Route.Handle that runs handle through Call.RetryWithMemory.
 func QueueForMemory(handle func(*Call) error) func(*Call) error {
 	return func(call *Call) error {
-		bodySize := call.reservedSize
-		call.yieldsToQueue = true
-		for passCount := 0; ; passCount++ {
-			err := handle(call)
-			if err == nil || call.refusedSize == 0 || ToError(err).Status != http.StatusTooManyRequests || passCount == maxQueuePassCount {
-				return err
-			}
-			// The response, which repeats the results, may not have been requested yet.
-			neededSize := 2 * max(call.reservedSize+call.refusedSize, call.grantedSize)
-			call.resetReservation(bodySize)
-			if !call.waitForMemory(neededSize) {
-				return err
-			}
+		return call.RetryWithMemory(func() error {
 			call.Output, call.itemCount, call.itemOutcomes = call.Output[:0], 0, service.OutcomeCounts{}
+			return handle(call)
+		})
+	}
+}
+
+// RetryWithMemory calls read, which must have no effects. If the memory budget refuses it, the call releases what
+// read has reserved, waits for all that it needed, and repeats it.
+func (c *Call) RetryWithMemory(read func() error) error {
+	initialSize := c.reservedSize
+	c.yieldsToQueue = c.grantedSize == 0
+	for passCount := 0; ; passCount++ {
+		err := read()
+		if err == nil || c.refusedSize == 0 || ToError(err).Status != http.StatusTooManyRequests || passCount == maxQueuePassCount {
+			return err
+		}
+		// The response, which repeats the results, may not have been reserved yet.
+		neededSize := 2 * max(c.reservedSize+c.refusedSize, c.grantedSize)
+		c.resetReservation(initialSize)
+		if !c.waitForMemory(neededSize) {
+			return err
 		}
 	}
 }
@@ -59,13 +66,13 @@ func (c *Call) mustYield(requestSize int64) bool {
 	return c.yieldsToQueue && requestSize > c.budget.TotalSize/overtakingDivisor && c.memoryQueue.waitingSize.Load() > 0
 }
 
-// waitForMemory sets grantedSize, unless the queue is full or half of the call's timeout has passed. The waiters
+// waitForMemory sets grantedSize, unless the queue is full or half of the call's remaining time has passed. The waiters
 // hold at most an eighth of the limit and ask for at most three quarters, so they cannot block each other.
 func (c *Call) waitForMemory(neededSize int64) (isGranted bool) {
 	q, limit, waiterSize := c.memoryQueue, c.budget.GetLimit(c.budget.TotalSize), max(c.reservedSize, minWaiterSize)
 	waitingSize := q.waitingSize.Add(waiterSize)
 	defer q.waitingSize.Add(-waiterSize)
-	ctx, cancel := context.WithDeadline(context.Background(), c.startTime.Add(c.GetTimeout()/2))
+	ctx, cancel := context.WithTimeout(context.Background(), time.Until(c.GetDeadline())/2)
 	defer cancel()
 	if waitingSize > limit/8 || q.head.Acquire(ctx, 1) != nil {
 		return false
