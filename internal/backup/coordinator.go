@@ -118,7 +118,13 @@ func (j snapshotJob) endTask(ctx context.Context, cause error) {
 		return
 	}
 	failure := j.describeFailure(cause)
-	err := j.useRepository(j.definition, func(r *repository.Repository) error { return r.FailSnapshot(ctx, j.snapshotID, failure) })
+	err := j.useRepository(j.definition, func(r *repository.Repository) error {
+		// Without the start record, the location may be the directory under a missing mount.
+		if exists, err := r.HasSnapshot(ctx, j.snapshotID); !exists {
+			return err
+		}
+		return r.FailSnapshot(ctx, j.snapshotID, failure)
+	})
 	j.Logger.Error("snapshot failed", "repository", j.definition.Name, "snapshot", j.snapshotID, "error", errors.Join(cause, err))
 	j.commitTaskEnd(ctx, failure)
 }

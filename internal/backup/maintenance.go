@@ -103,6 +103,9 @@ func (j maintenanceJob) runListings(ctx context.Context) {
 		err := j.useRepository(j.location, func(r *repository.Repository) (err error) {
 			ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
 			defer cancel()
+			if err := checkLocation(ctx, r, record); err != nil {
+				return err
+			}
 			for _, id := range record.DeletingIds {
 				if err := r.DeleteSnapshot(ctx, id); err != nil {
 					return err

@@ -57,7 +57,7 @@ func (s *Service) executeRequest(ctx context.Context, r *repository.Repository, 
 			removeIndexDetails(response.Snapshots)
 		}
 	case service.RepositoryStart:
-		response.Snapshots, err = []*service.Snapshot{snapshot}, s.startSnapshot(ctx, r, snapshot, request.Metadata.GetIndices())
+		response.Snapshots, err = []*service.Snapshot{snapshot}, s.startSnapshot(ctx, r, request.Repository.Name, snapshot, request.Metadata.GetIndices())
 	case service.RepositoryCountPending:
 		var shards []repository.Shard
 		shards, err = r.ListPendingShards(ctx, snapshot)
@@ -124,12 +124,26 @@ func checkFiles(ctx context.Context, r *repository.Repository, snapshot *service
 	return nil
 }
 
+// checkLocation keeps snapshots and deletions out of the empty directory under a missing mount, which would later hide
+// them. A location that has had a snapshot is never empty, because deletion markers stay.
+func checkLocation(ctx context.Context, r *repository.Repository, record *protocol.Repository) error {
+	if len(record.GetBackupTimesMs()) == 0 {
+		return nil
+	} else if hasRecords, err := r.HasRecords(ctx); hasRecords || err != nil {
+		return err
+	}
+	return errors.New("the location has lost all its snapshots; check its mount, or register another location")
+}
+
 // startSnapshot takes the users from this node's state, because a gateway is not trusted to supply them.
-func (s *Service) startSnapshot(ctx context.Context, r *repository.Repository, snapshot *service.Snapshot, indices []*protocol.Index) error {
+func (s *Service) startSnapshot(ctx context.Context, r *repository.Repository, repositoryName string, snapshot *service.Snapshot, indices []*protocol.Index) error {
 	if _, err := s.Node.ReadRetentionClock(ctx); err != nil {
 		return err
 	}
 	state := s.Node.GetState()
+	if err := checkLocation(ctx, r, state.Repositories[repositoryName]); err != nil {
+		return err
+	}
 	snapshot.FormatVersion = repository.FormatSmallParts
 	if state.HasVersion(VersionLargeParts) {
 		snapshot.FormatVersion = repository.FormatLargeParts

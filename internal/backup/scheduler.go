@@ -87,5 +87,7 @@ func (j policyJob) startScheduledSnapshot(ctx context.Context, definition *sched
 	}
 	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
 	defer cancel()
-	return j.useRepository(j.definition, func(r *repository.Repository) error { return j.startSnapshot(ctx, r, snapshot, indices) })
+	return j.useRepository(j.definition, func(r *repository.Repository) error {
+		return j.startSnapshot(ctx, r, j.definition.Name, snapshot, indices)
+	})
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -40,6 +41,22 @@ func TestFailedSnapshotIsAProblem(t *testing.T) {
 	testutil.RequireNoError(t, os.WriteFile(records, nil, 0o600))
 	s.requireStatus(500, "PUT /_snapshot/backups/friday", "")
 	s.requireStatus(200, "GET /_syncset/status", "", "Snapshot friday in repository backups failed")
+}
+
+// An empty directory replaces the repository's, as after a lost mount.
+func TestSnapshotUnderAMissingMountFails(t *testing.T) {
+	t.Parallel()
+	root := filepath.Join(t.TempDir(), "mount")
+	testutil.RequireNoError(t, os.Mkdir(root, 0o700))
+	n := startSingleNode(t, []string{"--repository-path", root}, `{"type": "fs", "settings": {"location": "."}}`, 10)
+	n.takeSnapshot("first")
+	n.waitForMetric(n.process, "cluster_indices_without_backup 0")
+	testutil.RequireNoError(t, errors.Join(os.Rename(root, root+".away"), os.Mkdir(root, 0o700)))
+	n.requireStatus(500, "PUT /_snapshot/backups/second?wait_for_completion=true", "", "check its mount")
+	n.requireStatus(200, "GET /_syncset/status", "", "Snapshot second in repository backups failed")
+	testutil.RequireNoError(t, errors.Join(os.Remove(root), os.Rename(root+".away", root))) // Remove needs an empty directory.
+	n.takeSnapshot("second")
+	n.requireRestorable("second")
 }
 
 func TestSecondClusterSeesARunningSnapshot(t *testing.T) {
