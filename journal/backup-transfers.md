@@ -109,7 +109,7 @@ A cleanup records its position after every 16 shards. The first version wrote no
 | SlowDown; a missing directory | `TestSnapshotOutlastsSlowDown`, `TestSnapshotOutlastsAMissingDirectory` | Fail |
 | A full repository | `TestDeletionFromAFullDirectory`, `TestDeletionFromAFullBucket` | Fail |
 | Abandoned parts | `TestCleanupRemovesAbandonedParts` | Fails |
-| A cleanup that never ends | `repository`: `TestInterruptedCleanupsContinueEachOther` | Not run: it needs the new store interface |
+| A cleanup that never ends | `repository`: `TestInterruptedCleanupsContinueEachOther` | Not run: it needs the new store interface. It fails when a cleanup ignores the recorded position |
 | SIGTERM with a hung repository | `TestNodeStopsWhileTheRepositoryHangs` | Fails |
 | Session tokens, rotation, encryption, storage class, private CA | `TestS3WithPrivateCAEncryptionStorageClassAndRotatedKey` | Fails: unknown flag |
 | Instance roles | `repository`: `TestInstanceRoleIsUsedOnlyOnRequestAndRenewed` | Not run |
