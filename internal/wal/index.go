@@ -89,15 +89,14 @@ func limitSeqNo(lastSeqNo, truncationSeqNo uint64) uint64 {
 func decodeLocations(encoded []byte) ([]recordLocation, error) {
 	const typicalEncodedSize = 10
 	locations := make([]recordLocation, 0, len(encoded)/typicalEncodedSize+1)
-	for len(encoded) > 0 {
-		var location recordLocation
-		var ok bool
-		encoded, ok = readUvarints(encoded, &location.kind, &location.offset, &location.size, &location.firstSeqNo,
-			&location.entryCount)
-		if !ok {
+	input := protocol.Decoder{Remaining: encoded}
+	for len(input.Remaining) > 0 {
+		locations = append(locations, recordLocation{
+			kind: input.ReadUvarint(), offset: input.ReadUvarint(), size: input.ReadUvarint(), firstSeqNo: input.ReadUvarint(), entryCount: input.ReadUvarint(),
+		})
+		if input.HasFailed {
 			return nil, errCorrupt
 		}
-		locations = append(locations, location)
 	}
 	return locations, nil
 }
@@ -135,16 +134,18 @@ func decodeSummary(summary []byte, generation uint64) (map[protocol.CopyID]*exte
 	if len(summary) < indexPrefixSize || binary.LittleEndian.Uint32(summary) != computeChecksum(summary[4:]) {
 		return nil, errCorrupt
 	}
-	var version, storedGeneration uint64
-	remaining, ok := readUvarints(summary[indexPrefixSize:], &version, &storedGeneration)
-	if !ok || version != formatVersion || storedGeneration != generation {
+	input := protocol.Decoder{Remaining: summary[indexPrefixSize:]}
+	version, storedGeneration := input.ReadUvarint(), input.ReadUvarint()
+	if input.HasFailed || version != formatVersion || storedGeneration != generation {
 		return nil, errCorrupt
 	}
 	extents := map[protocol.CopyID]*extent{}
-	for offset := uint64(len(summary)); len(remaining) > 0; {
-		var copyID protocol.CopyID
-		stored := &extent{locationsOffset: offset}
-		if remaining, ok = readUvarints(remaining, append([]*uint64{&copyID}, stored.getStoredFields()...)...); !ok {
+	for offset := uint64(len(summary)); len(input.Remaining) > 0; {
+		copyID, stored := input.ReadUvarint(), &extent{locationsOffset: offset}
+		for _, field := range stored.getStoredFields() {
+			*field = input.ReadUvarint()
+		}
+		if input.HasFailed {
 			return nil, errCorrupt
 		}
 		extents[copyID] = stored

@@ -118,12 +118,13 @@ func parseHeader(data []byte) (header recordHeader, ok bool) {
 	if len(data) < fixedHeaderSize {
 		return header, false
 	}
-	remaining, ok := readUvarints(data[fixedHeaderSize:], &header.kind, &header.shard, &header.copyID,
-		&header.firstSeqNo, &header.entryCount, &header.committed)
-	header.headerSize = len(data) - len(remaining)
+	input := protocol.Decoder{Remaining: data[fixedHeaderSize:]}
+	header.kind, header.shard, header.copyID = input.ReadUvarint(), input.ReadUvarint(), input.ReadUvarint()
+	header.firstSeqNo, header.entryCount, header.committed = input.ReadUvarint(), input.ReadUvarint(), input.ReadUvarint()
+	header.headerSize = len(data) - len(input.Remaining)
 	header.payloadSize = int(binary.LittleEndian.Uint32(data[payloadSizeOffset:]))
 	header.syncedSize = int(binary.LittleEndian.Uint32(data[syncedSizeOffset:]))
-	return header, ok
+	return header, !input.HasFailed
 }
 
 // verifyHeader decodes the header at the start of data, which was read at offset. It returns
@@ -168,15 +169,4 @@ func computeChecksum(data []byte) uint32 {
 
 func computeHeaderChecksum(data []byte, header *recordHeader, offset int) uint32 {
 	return crc32.Update(uint32(offset), castagnoliTable, data[payloadChecksumOffset:header.headerSize])
-}
-
-func readUvarints(data []byte, values ...*uint64) (remaining []byte, ok bool) {
-	for _, value := range values {
-		var size int
-		if *value, size = binary.Uvarint(data); size <= 0 {
-			return nil, false
-		}
-		data = data[size:]
-	}
-	return data, true
 }

@@ -16,6 +16,6 @@ func (m *CatalogProbe) AppendTo(frame []byte) []byte {
 	return AppendUvarints(append(frame, tagCatalogProbe, encodeBool(m.IsReply)), m.Origin, m.Round, m.CatalogVersion)
 }
 
-func (d *decoder) readCatalogProbe() CatalogProbe {
-	return CatalogProbe{IsReply: d.readBool(), Origin: d.readUvarint(), Round: d.readUvarint(), CatalogVersion: d.readUvarint()}
+func (d *Decoder) readCatalogProbe() CatalogProbe {
+	return CatalogProbe{IsReply: d.readBool(), Origin: d.ReadUvarint(), Round: d.ReadUvarint(), CatalogVersion: d.ReadUvarint()}
 }

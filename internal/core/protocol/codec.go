@@ -27,52 +27,53 @@ func encodeBool(value bool) byte {
 	return 0
 }
 
-// decoder reads from a byte slice. After the first error all reads return zero values.
-type decoder struct {
-	remaining []byte
-	hasFailed bool
+// Decoder reads from a byte slice. After the first error all reads return zero values, and Remaining is empty.
+type Decoder struct {
+	Remaining []byte
+	HasFailed bool
 }
 
-func (d *decoder) markFailed() {
-	d.remaining, d.hasFailed = nil, true
+func (d *Decoder) markFailed() {
+	d.Remaining, d.HasFailed = nil, true
 }
 
-func (d *decoder) getError() error {
-	if d.hasFailed {
+func (d *Decoder) getError() error {
+	if d.HasFailed {
 		return ErrMalformed
 	}
 	return nil
 }
 
-func (d *decoder) readUvarint() uint64 {
-	value, size := binary.Uvarint(d.remaining)
+// ReadUvarint reads one value of AppendUvarints.
+func (d *Decoder) ReadUvarint() uint64 {
+	value, size := binary.Uvarint(d.Remaining)
 	if size <= 0 {
 		d.markFailed()
 		return 0
 	}
-	d.remaining = d.remaining[size:]
+	d.Remaining = d.Remaining[size:]
 	return value
 }
 
 // readByte reads a byte that must be below limit.
-func (d *decoder) readByte(limit int) byte {
-	if len(d.remaining) == 0 || int(d.remaining[0]) >= limit {
+func (d *Decoder) readByte(limit int) byte {
+	if len(d.Remaining) == 0 || int(d.Remaining[0]) >= limit {
 		d.markFailed()
 		return 0
 	}
-	value := d.remaining[0]
-	d.remaining = d.remaining[1:]
+	value := d.Remaining[0]
+	d.Remaining = d.Remaining[1:]
 	return value
 }
 
-func (d *decoder) readBool() bool {
+func (d *Decoder) readBool() bool {
 	return d.readByte(2) == 1
 }
 
 // readCount reads the number of following elements, each of at least minElementSize bytes.
-func (d *decoder) readCount(minElementSize int) int {
-	count := d.readUvarint()
-	if count > uint64(len(d.remaining)/minElementSize) {
+func (d *Decoder) readCount(minElementSize int) int {
+	count := d.ReadUvarint()
+	if count > uint64(len(d.Remaining)/minElementSize) {
 		d.markFailed()
 		return 0
 	}
@@ -80,17 +81,17 @@ func (d *decoder) readCount(minElementSize int) int {
 }
 
 // readBytes returns a subslice of the input, or nil for an empty value.
-func (d *decoder) readBytes() []byte {
+func (d *Decoder) readBytes() []byte {
 	length := d.readCount(1)
 	if length == 0 {
 		return nil
 	}
-	value := d.remaining[:length:length]
-	d.remaining = d.remaining[length:]
+	value := d.Remaining[:length:length]
+	d.Remaining = d.Remaining[length:]
 	return value
 }
 
-func (d *decoder) readKey(isRequired bool) Key {
+func (d *Decoder) readKey(isRequired bool) Key {
 	key := ViewKey(d.readBytes())
 	if (isRequired || key != "") && !key.IsValid() {
 		d.markFailed()
@@ -99,16 +100,17 @@ func (d *decoder) readKey(isRequired bool) Key {
 	return key
 }
 
-func (d *decoder) readPosition() Position {
-	return Position{Term: d.readUvarint(), SeqNo: d.readUvarint()}
+// ReadPosition reads a term and a sequence number.
+func (d *Decoder) ReadPosition() Position {
+	return Position{Term: d.ReadUvarint(), SeqNo: d.ReadUvarint()}
 }
 
-func (d *decoder) readString() string {
+func (d *Decoder) readString() string {
 	return string(ViewKey(d.readBytes()))
 }
 
 // readSlice reads a count and that many elements. It returns nil for an empty slice.
-func readSlice[Element any](d *decoder, minElementSize int, readElement func(*decoder) Element) []Element {
+func readSlice[Element any](d *Decoder, minElementSize int, readElement func(*Decoder) Element) []Element {
 	count := d.readCount(minElementSize)
 	if count == 0 {
 		return nil

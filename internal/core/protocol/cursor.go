@@ -58,11 +58,11 @@ func appendCursor(buffer []byte, cursor *Cursor) []byte {
 	return appendText(buffer, cursor.AfterKey)
 }
 
-func (d *decoder) readCursor() *Cursor {
-	return &Cursor{IsCaughtUp: d.readBool(), HistoryID: d.readUvarint(), AfterSeqNo: d.readUvarint(), ThroughSeqNo: d.readUvarint(), AfterKey: d.readCursorKey()}
+func (d *Decoder) readCursor() *Cursor {
+	return &Cursor{IsCaughtUp: d.readBool(), HistoryID: d.ReadUvarint(), AfterSeqNo: d.ReadUvarint(), ThroughSeqNo: d.ReadUvarint(), AfterKey: d.readCursorKey()}
 }
 
-func (d *decoder) readCursorKey() Key {
+func (d *Decoder) readCursorKey() Key {
 	key := d.readKey(false)
 	if len(key) > routingLengthSize+MaxRoutingLength+MaxIDLength {
 		d.markFailed()
@@ -79,10 +79,10 @@ func appendFeedOptions(buffer []byte, read *Read) []byte {
 	return buffer
 }
 
-func (d *decoder) readFeedOptions(read *Read) {
-	read.FeedFlags, read.MaxSize, read.Cursor = FeedFlags(d.readByte(int(feedFlagLimit))), uint32(d.readUvarint()), d.readCursor()
+func (d *Decoder) readFeedOptions(read *Read) {
+	read.FeedFlags, read.MaxSize, read.Cursor = FeedFlags(d.readByte(int(feedFlagLimit))), uint32(d.ReadUvarint()), d.readCursor()
 	if read.FeedFlags&FeedReportsProgress != 0 {
-		read.Cursor.Term, read.Cursor.IgnoredSeqNo = d.readUvarint(), d.readUvarint()
+		read.Cursor.Term, read.Cursor.IgnoredSeqNo = d.ReadUvarint(), d.ReadUvarint()
 	}
 }
 
@@ -90,6 +90,6 @@ func appendFeedProgress(buffer []byte, p *FeedProgress) []byte {
 	return AppendUvarints(buffer, p.Term, p.LastSeqNo, p.DocumentCount, p.RemovedSeqNo, p.PurgeHorizon)
 }
 
-func (d *decoder) readFeedProgress() *FeedProgress {
-	return &FeedProgress{d.readUvarint(), d.readUvarint(), d.readUvarint(), d.readUvarint(), d.readUvarint()}
+func (d *Decoder) readFeedProgress() *FeedProgress {
+	return &FeedProgress{d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()}
 }

@@ -92,16 +92,16 @@ func DecodeCursorToken(encoded []byte) (CursorToken, error) {
 	if size < 1 || binary.LittleEndian.Uint32(encoded[size:]) != uint32(xxh3.Hash(encoded[:size])) {
 		return CursorToken{}, ErrMalformed
 	}
-	input := decoder{remaining: encoded[1:size]}
+	input := Decoder{Remaining: encoded[1:size]}
 	token := CursorToken{IndexName: input.readString(), IndexUUID: input.readString()}
 	switch encoded[0] {
 	case plainTokenVersion:
 		token.Scroll = input.readBytes()
-		token.Shards = input.readShardCursors(minPlainShardSize, func(d *decoder) ShardCursor { return ShardCursor{Number: d.readUvarint(), Cursor: *d.readCursor()} })
+		token.Shards = input.readShardCursors(minPlainShardSize, func(d *Decoder) ShardCursor { return ShardCursor{Number: d.ReadUvarint(), Cursor: *d.readCursor()} })
 	case compactTokenVersion:
-		token.OriginID, token.MissedTombstoneSeqNo, token.UnconfirmedTime = input.readUvarint(), input.readUvarint(), input.readUvarint()
-		previous := ShardCursor{Number: input.readUvarint() - 1}
-		token.Shards = input.readShardCursors(minCompactShardSize, func(d *decoder) ShardCursor {
+		token.OriginID, token.MissedTombstoneSeqNo, token.UnconfirmedTime = input.ReadUvarint(), input.ReadUvarint(), input.ReadUvarint()
+		previous := ShardCursor{Number: input.ReadUvarint() - 1}
+		token.Shards = input.readShardCursors(minCompactShardSize, func(d *Decoder) ShardCursor {
 			previous = d.readCompactShard(&previous)
 			return previous
 		})
@@ -111,27 +111,27 @@ func DecodeCursorToken(encoded []byte) (CursorToken, error) {
 	return token, input.getError()
 }
 
-func (d *decoder) readShardCursors(minSize int, readShard func(*decoder) ShardCursor) []ShardCursor {
-	if shardCount, _ := binary.Uvarint(d.remaining); shardCount > maxTokenShardCount {
+func (d *Decoder) readShardCursors(minSize int, readShard func(*Decoder) ShardCursor) []ShardCursor {
+	if shardCount, _ := binary.Uvarint(d.Remaining); shardCount > maxTokenShardCount {
 		d.markFailed()
 	}
 	return readSlice(d, minSize, readShard)
 }
 
-func (d *decoder) readCompactShard(previous *ShardCursor) ShardCursor {
+func (d *Decoder) readCompactShard(previous *ShardCursor) ShardCursor {
 	s := ShardCursor{Number: previous.Number + 1, Cursor: Cursor{HistoryID: previous.HistoryID, AfterSeqNo: previous.AfterSeqNo + uint64(d.readVarint())}}
 	termAndFlags := d.readVarint()
 	s.Term, s.IsCaughtUp = previous.Term+uint64(termAndFlags&-compactTermUnit/compactTermUnit), termAndFlags&compactIsCaughtUp != 0
 	if termAndFlags&compactHasDetails != 0 {
 		s.HistoryID += uint64(d.readVarint())
-		s.ThroughSeqNo, s.IgnoredSeqNo, s.WindowChangeCount = d.readUvarint(), d.readUvarint(), d.readUvarint()
-		s.UnsettledSeqNo, s.SettleSeqNo, s.AfterKey = d.readUvarint(), d.readUvarint(), d.readCursorKey()
+		s.ThroughSeqNo, s.IgnoredSeqNo, s.WindowChangeCount = d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()
+		s.UnsettledSeqNo, s.SettleSeqNo, s.AfterKey = d.ReadUvarint(), d.ReadUvarint(), d.readCursorKey()
 	}
 	return s
 }
 
 // readVarint reverses binary.AppendVarint.
-func (d *decoder) readVarint() int64 {
-	zigzag := d.readUvarint()
+func (d *Decoder) readVarint() int64 {
+	zigzag := d.ReadUvarint()
 	return int64(zigzag>>1) ^ -int64(zigzag&1)
 }

@@ -31,30 +31,30 @@ func AppendEntries(buffer []byte, entries []Entry) []byte {
 // DecodeEntries decodes the output of AppendEntries and appends the entries to destination. Their
 // keys and sources refer to encoded, which must not be modified afterwards.
 func DecodeEntries(destination []Entry, encoded []byte) ([]Entry, error) {
-	input := decoder{remaining: encoded}
+	input := Decoder{Remaining: encoded}
 	destination = input.readEntries(destination)
-	if len(input.remaining) != 0 {
+	if len(input.Remaining) != 0 {
 		input.markFailed()
 	}
 	return destination, input.getError()
 }
 
-func (d *decoder) readEntries(destination []Entry) []Entry {
+func (d *Decoder) readEntries(destination []Entry) []Entry {
 	for range d.readCount(minEncodedEntrySize) {
 		operation, flags := Operation(d.readByte(int(operationCount))), d.readByte(entryFlagLimit)
 		entry := Entry{
 			Operation:      operation,
 			HasRouting:     flags&entryHasRouting != 0,
 			ContinuesGroup: flags&entryContinuesGroup != 0,
-			Position:       d.readPosition(),
-			Request:        RequestID{Origin: d.readUvarint(), Number: d.readUvarint()},
-			Item:           uint32(d.readUvarint()),
-			Version:        d.readUvarint(),
+			Position:       d.ReadPosition(),
+			Request:        RequestID{Origin: d.ReadUvarint(), Number: d.ReadUvarint()},
+			Item:           uint32(d.ReadUvarint()),
+			Version:        d.ReadUvarint(),
 		}
 		entry.Key = d.readKey(entry.Operation.HasKey())
 		entry.Source = d.readBytes()
 		if flags&entryHasTarget != 0 {
-			entry.TargetSeqNo = d.readUvarint()
+			entry.TargetSeqNo = d.ReadUvarint()
 		}
 		destination = append(destination, entry)
 	}

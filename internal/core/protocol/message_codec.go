@@ -69,8 +69,8 @@ func (f *Frame) Decode(encoded []byte) error {
 	f.Attempts, f.AttemptReplies = clearSlice(f.Attempts), clearSlice(f.AttemptReplies)
 	f.CatalogProbes, f.entries = f.CatalogProbes[:0], clearSlice(f.entries)
 	f.ChangeNotices = f.ChangeNotices[:0]
-	input := decoder{remaining: encoded}
-	for len(input.remaining) > 0 {
+	input := Decoder{Remaining: encoded}
+	for len(input.Remaining) > 0 {
 		switch input.readByte(tagCount) {
 		case tagAppend:
 			message := input.readAppendHeader()
@@ -87,7 +87,7 @@ func (f *Frame) Decode(encoded []byte) error {
 		case tagCatalogProbe:
 			f.CatalogProbes = append(f.CatalogProbes, input.readCatalogProbe())
 		case tagChangeNotice:
-			f.ChangeNotices = append(f.ChangeNotices, input.readUvarint())
+			f.ChangeNotices = append(f.ChangeNotices, input.ReadUvarint())
 		}
 	}
 	return input.getError()
@@ -114,12 +114,12 @@ func (m *Append) AppendTo(frame []byte) []byte {
 	return AppendEntries(frame, m.Entries)
 }
 
-func (d *decoder) readAppendHeader() Append {
+func (d *Decoder) readAppendHeader() Append {
 	flags := d.readByte(appendFlagLimit)
 	message := Append{
-		NeedsReply: flags&appendNeedsReply != 0, Shard: d.readUvarint(), Copy: d.readUvarint(), Term: d.readUvarint(),
-		ConfigVersion: d.readUvarint(), Round: d.readUvarint(), Previous: d.readPosition(),
-		GlobalCheckpoint: d.readUvarint(),
+		NeedsReply: flags&appendNeedsReply != 0, Shard: d.ReadUvarint(), Copy: d.ReadUvarint(), Term: d.ReadUvarint(),
+		ConfigVersion: d.ReadUvarint(), Round: d.ReadUvarint(), Previous: d.ReadPosition(),
+		GlobalCheckpoint: d.ReadUvarint(),
 	}
 	if flags&appendHasHistory != 0 {
 		message.History = d.readRequestHistory()
@@ -139,15 +139,15 @@ func (m *AppendReply) AppendTo(frame []byte) []byte {
 	return frame
 }
 
-func (d *decoder) readAppendReply() AppendReply {
+func (d *Decoder) readAppendReply() AppendReply {
 	status, isBusy, flags := AppendStatus(d.readByte(int(appendStatusCount))), d.readBool(), d.readByte(appendReplyFlagLimit)
 	reply := AppendReply{
 		Status: status, IsBusy: isBusy, IsEmpty: flags&appendReplyIsEmpty != 0,
-		Shard: d.readUvarint(), Copy: d.readUvarint(), Term: d.readUvarint(), Round: d.readUvarint(),
-		Incarnation: d.readUvarint(), LocalCheckpoint: d.readUvarint(), Applied: d.readPosition(),
+		Shard: d.ReadUvarint(), Copy: d.ReadUvarint(), Term: d.ReadUvarint(), Round: d.ReadUvarint(),
+		Incarnation: d.ReadUvarint(), LocalCheckpoint: d.ReadUvarint(), Applied: d.ReadPosition(),
 	}
 	if flags&appendReplyMissesHistory != 0 {
-		reply.MissingHistorySeqNo = d.readUvarint()
+		reply.MissingHistorySeqNo = d.ReadUvarint()
 	}
 	return reply
 }
@@ -168,12 +168,12 @@ func (m *Attempt) AppendTo(frame []byte) []byte {
 	return appendRead(frame, m.Read)
 }
 
-func (d *decoder) readAttempt() Attempt {
+func (d *Decoder) readAttempt() Attempt {
 	message := Attempt{
-		Request: RequestID{Origin: d.readUvarint(), Number: d.readUvarint()},
-		Number:  d.readUvarint(), Shard: d.readUvarint(), Term: d.readUvarint(),
-		PrimaryIncarnation: d.readUvarint(), InDoubtSince: d.readUvarint(),
-		Writes: readSlice(d, minEncodedWriteSize, (*decoder).readWrite),
+		Request: RequestID{Origin: d.ReadUvarint(), Number: d.ReadUvarint()},
+		Number:  d.ReadUvarint(), Shard: d.ReadUvarint(), Term: d.ReadUvarint(),
+		PrimaryIncarnation: d.ReadUvarint(), InDoubtSince: d.ReadUvarint(),
+		Writes: readSlice(d, minEncodedWriteSize, (*Decoder).readWrite),
 	}
 	if len(message.Writes) == 0 {
 		message.Read = d.readRead()
@@ -181,10 +181,10 @@ func (d *decoder) readAttempt() Attempt {
 	return message
 }
 
-func (d *decoder) readWrite() Write {
+func (d *Decoder) readWrite() Write {
 	write := Write{
 		Action: Action(d.readByte(int(actionCount))), Condition: Condition(d.readByte(int(conditionCount))),
-		Flags: WriteFlags(d.readByte(byteLimit)), Version: d.readUvarint(), IfPosition: d.readPosition(),
+		Flags: WriteFlags(d.readByte(byteLimit)), Version: d.ReadUvarint(), IfPosition: d.ReadPosition(),
 	}
 	write.Key = d.readKey(write.Action.HasKey())
 	write.Source, write.Upsert = d.readBytes(), d.readBytes()
@@ -212,18 +212,18 @@ func appendTexts[Text ~string](frame []byte, texts []Text) []byte {
 	return frame
 }
 
-func (d *decoder) readRead() *Read {
+func (d *Decoder) readRead() *Read {
 	kind, flags := ReadKind(d.readByte(int(readKindCount))), d.readByte(readFlagLimit)
 	read := &Read{
 		Kind: kind, IsDescending: flags&readIsDescending != 0, OmitsSource: d.readBool(),
-		Limit: uint32(d.readUvarint()), Routing: d.readString(), After: d.readString(),
-		Keys: readSlice(d, 1, func(d *decoder) Key { return d.readKey(true) }),
-		IDs:  readSlice(d, 1, (*decoder).readString),
+		Limit: uint32(d.ReadUvarint()), Routing: d.readString(), After: d.readString(),
+		Keys: readSlice(d, 1, func(d *Decoder) Key { return d.readKey(true) }),
+		IDs:  readSlice(d, 1, (*Decoder).readString),
 	}
 	if read.Kind == ReadChanges {
 		d.readFeedOptions(read)
 	} else if flags&readHasExportSize != 0 {
-		read.MaxSize = uint32(d.readUvarint())
+		read.MaxSize = uint32(d.ReadUvarint())
 	}
 	return read
 }
@@ -255,15 +255,15 @@ func (m *AttemptReply) AppendTo(frame []byte) []byte {
 	return frame
 }
 
-func (d *decoder) readAttemptReply() AttemptReply {
+func (d *Decoder) readAttemptReply() AttemptReply {
 	status, flags := AttemptStatus(d.readByte(int(attemptStatusCount))), d.readByte(replyFlagLimit)
 	reply := AttemptReply{
 		Status: status, IsFenced: flags&replyIsFenced != 0,
-		Origin: d.readUvarint(), Number: d.readUvarint(),
-		WriteResults: readSlice(d, minEncodedResultSize, (*decoder).readWriteResult),
+		Origin: d.ReadUvarint(), Number: d.ReadUvarint(),
+		WriteResults: readSlice(d, minEncodedResultSize, (*Decoder).readWriteResult),
 		ReadResult: ReadResult{
-			Outcome: Outcome(d.readByte(int(outcomeCount))), TotalCount: d.readUvarint(),
-			Documents: readSlice(d, minEncodedDocumentSize, (*decoder).readDocument),
+			Outcome: Outcome(d.readByte(int(outcomeCount))), TotalCount: d.ReadUvarint(),
+			Documents: readSlice(d, minEncodedDocumentSize, (*Decoder).readDocument),
 		},
 	}
 	if flags&replyHasCursor != 0 {
@@ -275,16 +275,16 @@ func (d *decoder) readAttemptReply() AttemptReply {
 	return reply
 }
 
-func (d *decoder) readWriteResult() WriteResult {
+func (d *Decoder) readWriteResult() WriteResult {
 	return WriteResult{
 		Outcome: Outcome(d.readByte(int(outcomeCount))), CopyCount: d.readByte(byteLimit),
-		Position: d.readPosition(), Version: d.readUvarint(), Source: d.readBytes(),
+		Position: d.ReadPosition(), Version: d.ReadUvarint(), Source: d.readBytes(),
 	}
 }
 
-func (d *decoder) readDocument() Document {
+func (d *Decoder) readDocument() Document {
 	return Document{
-		IsLive: d.readBool(), HasRouting: d.readBool(), Position: d.readPosition(), Version: d.readUvarint(),
+		IsLive: d.readBool(), HasRouting: d.readBool(), Position: d.ReadPosition(), Version: d.ReadUvarint(),
 		Key: d.readKey(false), Source: d.readBytes(),
 	}
 }

@@ -38,21 +38,21 @@ func (h *RequestHistory) appendTo(frame []byte) []byte {
 	return frame
 }
 
-func (d *decoder) readRequestHistory() *RequestHistory {
+func (d *Decoder) readRequestHistory() *RequestHistory {
 	return &RequestHistory{
-		ThroughSeqNo: d.readUvarint(), CompleteSince: d.readUvarint(), Dropped: d.readRequestID(),
-		Forgotten: readSlice(d, minEncodedRequestIDSize, (*decoder).readRequestID),
-		Writes:    readSlice(d, minEncodedLoggedWriteSize, (*decoder).readLoggedWrite),
+		ThroughSeqNo: d.ReadUvarint(), CompleteSince: d.ReadUvarint(), Dropped: d.readRequestID(),
+		Forgotten: readSlice(d, minEncodedRequestIDSize, (*Decoder).readRequestID),
+		Writes:    readSlice(d, minEncodedLoggedWriteSize, (*Decoder).readLoggedWrite),
 	}
 }
 
-func (d *decoder) readRequestID() RequestID {
-	return RequestID{Origin: d.readUvarint(), Number: d.readUvarint()}
+func (d *Decoder) readRequestID() RequestID {
+	return RequestID{Origin: d.ReadUvarint(), Number: d.ReadUvarint()}
 }
 
-func (d *decoder) readLoggedWrite() LoggedWrite {
+func (d *Decoder) readLoggedWrite() LoggedWrite {
 	return LoggedWrite{
-		Operation: Operation(d.readByte(int(operationCount))), Request: d.readRequestID(), Position: d.readPosition(),
-		Version: d.readUvarint(), Item: uint32(d.readUvarint()),
+		Operation: Operation(d.readByte(int(operationCount))), Request: d.readRequestID(), Position: d.ReadPosition(),
+		Version: d.ReadUvarint(), Item: uint32(d.ReadUvarint()),
 	}
 }

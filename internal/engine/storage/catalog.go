@@ -92,14 +92,14 @@ func decodeCatalog(encoded []byte) (generation uint64, entries []catalogEntry, e
 	if version := encoded[len(catalogMagic)]; version != catalogVersion {
 		return 0, nil, fmt.Errorf("%w %d, expected %d", errUnsupportedCatalog, version, catalogVersion)
 	}
-	input := decoder{remaining: encoded[catalogHeaderSize:size]}
-	for generation = input.readUvarint(); len(input.remaining) > 0; {
-		id, shard, flags := input.readUvarint(), input.readUvarint(), input.readUvarint()
+	input := protocol.Decoder{Remaining: encoded[catalogHeaderSize:size]}
+	for generation = input.ReadUvarint(); len(input.Remaining) > 0; {
+		id, shard, flags := input.ReadUvarint(), input.ReadUvarint(), input.ReadUvarint()
 		entries = append(entries, catalogEntry{
-			id: id, shard: shard, isDamaged: flags&flagDamaged != 0, hasManifest: flags&flagHasManifest != 0, flushedSeqNo: input.readUvarint(),
+			id: id, shard: shard, isDamaged: flags&flagDamaged != 0, hasManifest: flags&flagHasManifest != 0, flushedSeqNo: input.ReadUvarint(),
 		})
 	}
-	if input.hasFailed {
+	if input.HasFailed {
 		return 0, nil, fmt.Errorf("%w: malformed catalog", ErrCorrupted)
 	}
 	return generation, entries, nil

@@ -2,13 +2,11 @@ package storage
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"syscall"
 
-	"syncset/internal/core/protocol"
 	"syncset/internal/engine/table"
 )
 
@@ -34,25 +32,4 @@ func ClassifyReadError(err error) error {
 func isSystemCallError(err error) bool {
 	var errno syscall.Errno
 	return errors.As(err, &errno) && !errors.Is(errno, fs.ErrNotExist)
-}
-
-// decoder reads from a byte slice. After the first failure all reads return zero values.
-type decoder struct {
-	remaining []byte
-	hasFailed bool
-}
-
-func (d *decoder) readUvarint() uint64 {
-	value, size := binary.Uvarint(d.remaining)
-	if size > 0 {
-		d.remaining = d.remaining[size:]
-		return value
-	}
-	*d = decoder{hasFailed: true}
-	return 0
-}
-
-func (d *decoder) readPosition() protocol.Position {
-	term := d.readUvarint()
-	return protocol.Position{Term: term, SeqNo: d.readUvarint()}
 }

@@ -32,18 +32,18 @@ func AppendValueHeader(buffer []byte, entry *protocol.Entry) []byte {
 
 // DecodeValue returns the document or tombstone that value encodes. Its source refers to value.
 func DecodeValue(key protocol.Key, value []byte) (protocol.Document, error) {
-	input := decoder{remaining: value}
-	flags := input.readUvarint()
+	input := protocol.Decoder{Remaining: value}
+	flags := input.ReadUvarint()
 	document := protocol.Document{
 		Key:      key,
-		Position: input.readPosition(), Version: input.readUvarint(),
+		Position: input.ReadPosition(), Version: input.ReadUvarint(),
 		IsLive: flags&flagLive != 0, HasRouting: flags&flagHasRouting != 0,
 	}
-	if input.hasFailed || value[0] >= flagLimit || !document.IsStored() {
+	if input.HasFailed || value[0] >= flagLimit || !document.IsStored() {
 		return protocol.Document{}, fmt.Errorf("%w: invalid value header for key %q", ErrCorrupted, key)
 	}
-	if len(input.remaining) > 0 {
-		document.Source = input.remaining
+	if len(input.Remaining) > 0 {
+		document.Source = input.Remaining
 	}
 	return document, nil
 }
@@ -51,7 +51,7 @@ func DecodeValue(key protocol.Key, value []byte) (protocol.Document, error) {
 // PeekValue decodes only a value's seq_no and whether it is a live document. The seq_no of a
 // malformed value is zero.
 func PeekValue(value []byte) (seqNo uint64, isLive bool) {
-	input := decoder{remaining: value}
-	flags := input.readUvarint()
-	return input.readPosition().SeqNo, flags&flagLive != 0
+	input := protocol.Decoder{Remaining: value}
+	flags := input.ReadUvarint()
+	return input.ReadPosition().SeqNo, flags&flagLive != 0
 }

@@ -164,9 +164,9 @@ func scanVersion1(database *pebble.DB, copyID protocol.CopyID, start, end protoc
 // readVersion1Summary returns the zero summary for a copy that was never flushed to the database.
 func readVersion1Summary(database *pebble.DB, copyID protocol.CopyID) (summary partition.Summary, _ error) {
 	err := scanVersion1(database, copyID, stateTag, stateTag+"\x00", func(_ protocol.Key, value []byte) error {
-		input := decoder{remaining: value}
-		summary = partition.NewUnpartitioned(input.readPosition(), input.readUvarint(), input.readUvarint())
-		if input.hasFailed {
+		input := protocol.Decoder{Remaining: value}
+		summary = partition.NewUnpartitioned(input.ReadPosition(), input.ReadUvarint(), input.ReadUvarint())
+		if input.HasFailed {
 			return fmt.Errorf("%w: malformed state", ErrCorrupted)
 		}
 		return nil
