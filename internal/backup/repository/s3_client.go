@@ -1,18 +1,17 @@
 package repository
 
 import (
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"net/http"
 	"net/url"
-	"os"
 	"strings"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
+	"syncset/internal/certificates"
 	"syncset/internal/config"
 )
 
@@ -121,22 +120,10 @@ func (c *S3Config) newClient() (*minio.Client, *http.Transport, error) {
 		if !isSecure {
 			return nil, nil, errors.New("--s3-ca-file needs an --s3-endpoint that starts with https://")
 		}
-		if transport.TLSClientConfig.RootCAs, err = readCertificateAuthorities(c.CAFile); err != nil {
-			return nil, nil, err
+		if transport.TLSClientConfig.RootCAs, err = certificates.LoadAuthorityPool(c.CAFile); err != nil {
+			return nil, nil, fmt.Errorf("--s3-ca-file: %w", err)
 		}
 	}
 	client, err := minio.New(endpoint.Host, &minio.Options{Creds: source, Secure: isSecure, Region: c.Region, Transport: transport, MaxRetries: libraryAttemptCount})
 	return client, transport, err
-}
-
-func readCertificateAuthorities(path string) (*x509.CertPool, error) {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("--s3-ca-file: %w", err)
-	}
-	pool := x509.NewCertPool()
-	if !pool.AppendCertsFromPEM(content) {
-		return nil, fmt.Errorf("--s3-ca-file %s has no certificate in PEM format", path)
-	}
-	return pool, nil
 }

@@ -3,16 +3,16 @@ package client
 import (
 	"cmp"
 	"crypto/tls"
-	"crypto/x509"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"net/url"
-	"os"
 	"strings"
 	"time"
 
 	"github.com/spf13/pflag"
+
+	"syncset/internal/certificates"
 )
 
 // DefaultURL is the first node of a default `syncset dev` cluster.
@@ -73,18 +73,13 @@ func (o *Options) parseEndpoint(rawURL string) (Endpoint, error) {
 	return endpoint, nil
 }
 
-func (o *Options) loadTLSConfig() (*tls.Config, error) {
-	config := &tls.Config{MinVersion: tls.VersionTLS12}
+func (o *Options) loadTLSConfig() (config *tls.Config, err error) {
+	config = &tls.Config{MinVersion: tls.VersionTLS12}
 	if o.CAFile == "" {
 		return config, nil
 	}
-	certificates, err := os.ReadFile(o.CAFile)
-	if err != nil {
+	if config.RootCAs, err = certificates.LoadAuthorityPool(o.CAFile); err != nil {
 		return nil, fmt.Errorf("read CA file: %w", err)
-	}
-	config.RootCAs = x509.NewCertPool()
-	if !config.RootCAs.AppendCertsFromPEM(certificates) {
-		return nil, fmt.Errorf("CA file %s contains no PEM certificate", o.CAFile)
 	}
 	return config, nil
 }
