@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -121,10 +122,6 @@ func (d *faultDriver) runScheduledBackup() error {
 // original between callTime and returnTime.
 func (d *faultDriver) restoreSnapshot(name string, callTime, returnTime int64) error {
 	indices, suffix := d.getBackupIndices(), fmt.Sprint(lifecycleIndexPart, "restored-", d.lastValue.Add(1))
-	if err := d.startOperation(http.MethodPost, repositoryPath+"/"+name+"/_restore",
-		fmt.Sprintf(`{"rename_pattern":"(.+)","rename_replacement":"$1%s"}`, suffix), "/"+indices[0]+suffix); err != nil {
-		return err
-	}
 	ctx, cancel := context.WithTimeout(context.Background(), d.options.settleTimeout)
 	defer cancel()
 	readContext, stopReads := context.WithCancel(ctx)
@@ -132,13 +129,19 @@ func (d *faultDriver) restoreSnapshot(name string, callTime, returnTime int64) e
 	defer readers.Wait()
 	defer stopReads()
 	var exports []*operation
+	var isAccepted atomic.Bool
 	for _, index := range indices {
 		export := &operation{Kind: kindExport, Via: viaRestore, documentKey: documentKey{Index: index}, Batch: d.lastValue.Add(1), Call: callTime, Return: returnTime}
 		exports = append(exports, export)
 		for node := range d.client.urls {
-			readers.Go(func() { d.runRestoreReads(readContext, node, index+suffix, export) })
+			readers.Go(func() { d.runRestoreReads(readContext, node, index+suffix, export, &isAccepted) })
 		}
 	}
+	if err := d.startOperation(http.MethodPost, repositoryPath+"/"+name+"/_restore",
+		fmt.Sprintf(`{"rename_pattern":"(.+)","rename_replacement":"$1%s"}`, suffix), "/"+indices[0]+suffix); err != nil {
+		return err
+	}
+	isAccepted.Store(true)
 	d.sleepLogUniformly()
 	if err := d.runFaultRounds(1, faultKill, faultPause); err != nil {
 		return err
@@ -159,11 +162,16 @@ func (d *faultDriver) restoreSnapshot(name string, callTime, returnTime int64) e
 }
 
 // runRestoreReads sends counts, searches, histories and gets to the index that is being restored from export.Index.
-func (r *recorder) runRestoreReads(ctx context.Context, node int, index string, export *operation) {
+// Until isAccepted is set, it sends them more often, and the index may be missing.
+func (r *recorder) runRestoreReads(ctx context.Context, node int, index string, export *operation, isAccepted *atomic.Bool) {
 	r.mutex.Lock()
 	writes := slices.DeleteFunc(slices.Clone(r.operations), func(o *operation) bool { return o.Index != export.Index || !o.isAcknowledged() })
 	r.mutex.Unlock()
-	for len(writes) > 0 && r.hasVersion3.Load() && sleepFor(ctx, 50*time.Millisecond) {
+	for interval := time.Millisecond; len(writes) > 0 && r.hasVersion3.Load() && sleepFor(ctx, interval); {
+		mustExist := isAccepted.Load()
+		if mustExist {
+			interval = min(2*interval, 50*time.Millisecond)
+		}
 		o := &operation{Kind: kindGet, documentKey: writes[rand.IntN(len(writes))].documentKey, Node: node, Batch: export.Batch, Call: r.getTime()}
 		o.Index = index
 		switch choice := rand.IntN(8); {
@@ -187,7 +195,9 @@ func (r *recorder) runRestoreReads(ctx context.Context, node int, index string, 
 			}
 		}
 		o.Kind, o.Return = kindRestoreRead, r.getTime()
-		r.addOperations(o)
+		if mustExist || o.ErrorType != "index_not_found_exception" {
+			r.addOperations(o)
+		}
 	}
 }
 
