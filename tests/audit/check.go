@@ -129,9 +129,13 @@ func (r *report) checkValues(operations []*operation, writesByValue map[int64]*o
 // checkWriteOrder compares the log positions of each key's applied writes with their versions and their order in a bulk request.
 func (r *report) checkWriteOrder(operations []*operation, applied map[*operation]hit) {
 	writesByKey := map[documentKey][]*operation{}
+	// A forced write with an unknown outcome and position can lower the version between two others.
+	untracedVersionsByKey := map[documentKey][]int64{}
 	for _, o := range operations {
 		if _, ok := applied[o]; ok && !o.isOnLifecycleIndex() {
 			writesByKey[getLogicalKey(o)] = append(writesByKey[getLogicalKey(o)], o)
+		} else if o.VersionType == versionTypeForce && !o.isAnswered() && !o.isRefused() {
+			untracedVersionsByKey[o.documentKey] = append(untracedVersionsByKey[o.documentKey], o.ExternalVersion)
 		}
 	}
 	for _, writes := range writesByKey {
@@ -143,7 +147,8 @@ func (r *report) checkWriteOrder(operations []*operation, applied map[*operation
 		slices.SortFunc(writes, func(a, b *operation) int { return cmp.Compare(applied[a].SeqNo, applied[b].SeqNo) })
 		for i := 1; i < len(writes); i++ {
 			previous, next := applied[writes[i-1]], applied[writes[i]]
-			isNewer := previous.Version < next.Version || previous.Version == next.Version && writes[i].VersionType == "external_gte" ||
+			lowestVersion := slices.Min(append([]int64{previous.Version}, untracedVersionsByKey[next.documentKey]...))
+			isNewer := lowestVersion < next.Version || lowestVersion == next.Version && writes[i].VersionType == "external_gte" ||
 				writes[i].VersionType == versionTypeForce || next.isOnExpiringIndex() // a version starts again after an expiry
 			r.expectTrue(checkPositions, isNewer && previous.SeqNo < next.SeqNo && (previous.Term <= next.Term || next.Term == 0), "%+v precedes %+v", previous, next)
 		}

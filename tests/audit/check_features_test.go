@@ -132,6 +132,7 @@ func TestAlteredVersion3RecordsFail(t *testing.T) {
 	getStoredHit := func(r *namedRecord) hit { return hit{r.byName["write"].documentKey, r.byName["write"].revision} }
 	runAlterations(t, buildVersion3Record, []alteration{
 		{"lower version without force", checkLinearizable, func(r *namedRecord) { r.byName["force"].VersionType = "external" }},
+		{"version falls without force", checkPositions, func(r *namedRecord) { r.byName["force"].VersionType = "external_gte" }},
 		{"forced version conflicts", checkLinearizable, func(r *namedRecord) { r.byName["force"].Status = 409 }},
 		{"start=now returns a stored document", checkFeedStart, func(r *namedRecord) { r.setHits("first page", getStoredHit(r)) }},
 		{"start=now omits a later write", checkFeedComplete, func(r *namedRecord) { r.setHits("page") }},
@@ -146,4 +147,15 @@ func TestAlteredVersion3RecordsFail(t *testing.T) {
 		{"partial count during a restore", checkRestoreReads, func(r *namedRecord) { r.byName["count"].Total = 0 }},
 		{"consumer differs after a restore", checkRestoreReads, func(r *namedRecord) { r.setHits("restored feed", getStoredHit(r)) }},
 	})
+}
+
+func TestUnansweredForcedDeleteLowersVersion(t *testing.T) {
+	for forcedVersion, expectedViolationCount := range map[int64]int{3: 0, 4: 1} {
+		r := buildVersion3Record()
+		r.byName["force"].VersionType = "external"
+		r.operations = append(r.operations, &operation{Kind: kindDelete, documentKey: r.byName["force"].documentKey, VersionType: versionTypeForce, ExternalVersion: forcedVersion})
+		if violations := checkRecord(r.operations).violations[checkPositions]; len(violations) != expectedViolationCount {
+			t.Errorf("forced version %d: violations %v, expected %d", forcedVersion, violations, expectedViolationCount)
+		}
+	}
 }
