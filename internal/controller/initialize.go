@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -82,25 +83,40 @@ func sendInitialization(ctx context.Context, caller *wire.Caller, addresses []st
 // OverrideRecovery lets the restarted controllers at addresses proceed with a majority of their
 // group. If one of their disks is old, committed changes can be lost.
 func OverrideRecovery(ctx context.Context, endpoint *transport.Endpoint, addresses []string) error {
-	if err := validateAddresses(addresses); err != nil {
+	caller, _, err := connectToControllers(ctx, endpoint, addresses)
+	if err != nil {
 		return err
+	}
+	return applyRequest(ctx, caller, addresses, &wire.ManagementRequest{OverridesRecovery: true}, func(status *wire.ControllerStatus) error {
+		if !status.IsRecovered {
+			return fmt.Errorf("controller %s %s", status.Member.GetName(), status.Problem)
+		}
+		return nil
+	})
+}
+
+// connectToControllers validates addresses, and waits until each has answered with its status.
+func connectToControllers(ctx context.Context, endpoint *transport.Endpoint, addresses []string) (*wire.Caller, []*wire.ControllerStatus, error) {
+	if err := validateAddresses(addresses); err != nil {
+		return nil, nil, err
 	}
 	caller := wire.NewCaller(endpoint, transport.ServiceControllerPeer)
-	if _, err := waitForStatuses(ctx, caller, addresses, func([]*wire.ControllerStatus) error { return nil }); err != nil {
-		return err
-	}
+	statuses, err := waitForStatuses(ctx, caller, addresses, func([]*wire.ControllerStatus) error { return nil })
+	return caller, statuses, err
+}
+
+// applyRequest sends request to each of addresses, and waits until check returns nil for the status of each.
+func applyRequest(ctx context.Context, caller *wire.Caller, addresses []string, request *wire.ManagementRequest, check func(*wire.ControllerStatus) error) error {
 	for _, address := range addresses {
-		if _, err := caller.Manage(ctx, address, &wire.ManagementRequest{OverridesRecovery: true}); err != nil {
+		if _, err := caller.Manage(ctx, address, request); err != nil {
 			return fmt.Errorf("controller at %s: %w", address, err)
 		}
 	}
-	_, err := waitForStatuses(ctx, caller, addresses, func(statuses []*wire.ControllerStatus) error {
+	_, err := waitForStatuses(ctx, caller, addresses, func(statuses []*wire.ControllerStatus) (err error) {
 		for _, status := range statuses {
-			if !status.IsRecovered {
-				return fmt.Errorf("controller %s %s", status.Member.GetName(), status.Problem)
-			}
+			err = cmp.Or(err, check(status))
 		}
-		return nil
+		return err
 	})
 	return err
 }

@@ -32,14 +32,10 @@ var ErrDataLossNotAccepted = errors.New("the recovery could lose acknowledged wr
 // RecoverCluster makes the empty controllers at addresses the control plane of the cluster whose nodes connect
 // to them. It waits up to timeout for all nodes to stop serving and report. risks describes what may be lost.
 func RecoverCluster(ctx context.Context, endpoint *transport.Endpoint, addresses []string, timeout time.Duration, acceptsDataLoss bool) (state *cluster.State, risks []string, err error) {
-	if err := validateAddresses(addresses); err != nil {
-		return nil, nil, err
-	}
 	addresses = slices.Sorted(slices.Values(addresses))
-	caller := wire.NewCaller(endpoint, transport.ServiceControllerPeer)
 	collectionContext, cancelCollection := context.WithTimeout(ctx, timeout)
 	defer cancelCollection()
-	statuses, err := waitForStatuses(collectionContext, caller, addresses, func([]*wire.ControllerStatus) error { return nil })
+	caller, statuses, err := connectToControllers(collectionContext, endpoint, addresses)
 	if err != nil {
 		return nil, nil, err
 	}

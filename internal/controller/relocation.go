@@ -18,11 +18,7 @@ import (
 // Relocate tells the running controllers at addresses about each other, and waits until a leader has stored
 // their advertised addresses.
 func Relocate(ctx context.Context, endpoint *transport.Endpoint, addresses []string) error {
-	if err := validateAddresses(addresses); err != nil {
-		return err
-	}
-	caller := wire.NewCaller(endpoint, transport.ServiceControllerPeer)
-	statuses, err := waitForStatuses(ctx, caller, addresses, func([]*wire.ControllerStatus) error { return nil })
+	caller, statuses, err := connectToControllers(ctx, endpoint, addresses)
 	if err != nil {
 		return err
 	}
@@ -36,22 +32,14 @@ func Relocate(ctx context.Context, endpoint *transport.Endpoint, addresses []str
 		}
 		moved = append(moved, status.Member)
 	}
-	for _, address := range addresses {
-		if _, err := caller.Manage(ctx, address, &wire.ManagementRequest{MovedMembers: moved}); err != nil {
-			return fmt.Errorf("controller at %s: %w", address, err)
-		}
-	}
-	_, err = waitForStatuses(ctx, caller, addresses, func(statuses []*wire.ControllerStatus) error {
-		for _, status := range statuses {
-			for _, member := range moved {
-				if findAddress(status.Voters, member.Id) != member.Address {
-					return fmt.Errorf("controller %s has not stored the address of %s; it %s", status.Member.GetName(), member.GetName(), status.Problem)
-				}
+	return applyRequest(ctx, caller, addresses, &wire.ManagementRequest{MovedMembers: moved}, func(status *wire.ControllerStatus) error {
+		for _, member := range moved {
+			if findAddress(status.Voters, member.Id) != member.Address {
+				return fmt.Errorf("controller %s has not stored the address of %s; it %s", status.Member.GetName(), member.GetName(), status.Problem)
 			}
 		}
 		return nil
 	})
-	return err
 }
 
 // checkForOriginal returns an error if another process answers with this member's id at its stored address.
