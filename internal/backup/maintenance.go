@@ -48,16 +48,10 @@ func (s *Service) addRepositoryJobs(jobs jobSet, state *cluster.State) {
 func (j maintenanceJob) waitForRecord(ctx context.Context, timeout time.Duration, condition func(*protocol.Repository) bool) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for ctx.Err() == nil {
-		changed := j.Node.GetStateChanged()
-		if record := j.Node.GetState().Repositories[j.location.Name]; record.HasLocation(j.location) && condition(record) {
-			return
-		}
-		select {
-		case <-changed:
-		case <-ctx.Done():
-		}
-	}
+	service.WaitForState(ctx, j.Node, func(state *cluster.State) bool {
+		record := state.Repositories[j.location.Name]
+		return record.HasLocation(j.location) && condition(record)
+	})
 }
 
 // repeatAttempts calls attempt whenever the job that getJob selects has a new request, after a failure, and after

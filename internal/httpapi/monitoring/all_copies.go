@@ -135,11 +135,8 @@ func (h *handlers) runOnShard(ctx context.Context, id protocol.ShardID, operatio
 	for i, member := range shard.InSync {
 		queries.Go(func() {
 			name := state.Nodes[member.NodeId].GetName()
-			var checksum service.Checksum
-			if err := retryQuery(ctx, func() (err error) {
-				checksum, err = operation.query(ctx, member.NodeId, member.Id, result.SeqNo)
-				return err
-			}); err != nil {
+			checksum, err := retryQuery(ctx, func() (service.Checksum, error) { return operation.query(ctx, member.NodeId, member.Id, result.SeqNo) })
+			if err != nil {
 				failures[i] = fmt.Errorf("node %s: %w", name, err)
 			} else {
 				checksums[i] = copyChecksum{name, checksum, member.NodeId, member.Id, result.SeqNo}
@@ -169,11 +166,11 @@ func (h *handlers) logOperation(ctx context.Context, id protocol.ShardID, write 
 }
 
 // retryQuery retries, so that one broken connection does not fail the whole request.
-func retryQuery(ctx context.Context, query func() error) error {
+func retryQuery[Answer any](ctx context.Context, query func() (Answer, error)) (Answer, error) {
 	for attemptCount := 1; ; attemptCount++ {
-		err := query()
+		answer, err := query()
 		if err == nil || attemptCount == maxAttemptCount || !timeutil.SleepFor(ctx, retryInterval) {
-			return err
+			return answer, err
 		}
 	}
 }

@@ -83,7 +83,8 @@ func (e *nodeErasure) eraseNode(ctx context.Context) error {
 	for deadline := time.Now().Add(staleCopyTimeout); ; {
 		err := e.mergeStaleCopies(ctx)
 		if err == nil {
-			return retryQuery(ctx, func() error { return e.catalog.EraseLog(ctx, e.node.Id) })
+			_, err = retryQuery(ctx, func() (any, error) { return nil, e.catalog.EraseLog(ctx, e.node.Id) })
+			return err
 		}
 		if time.Now().After(deadline) || !timeutil.SleepFor(ctx, retryInterval) {
 			return err
@@ -121,11 +122,8 @@ func (e *nodeErasure) checkNoCopyArrived(ctx context.Context) error {
 
 // listStaleCopies returns the node's copies of deleted shards, and those of merged shards that have not executed the merge.
 func (e *nodeErasure) listStaleCopies(ctx context.Context) (staleCopies []service.CopyReport, _ error) {
-	var report *service.NodeReport
-	if err := retryQuery(ctx, func() (err error) {
-		report, err = e.catalog.GetNodeReport(ctx, e.node.Id)
-		return err
-	}); err != nil {
+	report, err := retryQuery(ctx, func() (*service.NodeReport, error) { return e.catalog.GetNodeReport(ctx, e.node.Id) })
+	if err != nil {
 		return nil, err
 	}
 	state := e.catalog.GetState()
