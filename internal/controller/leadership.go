@@ -145,6 +145,9 @@ func (l *leadership) handleState(state *cluster.State, delta *protocol.StateDelt
 				cause := l.machine.GetDetector().GetFailureCause(node.Id)
 				failedNames[cause] = append(failedNames[cause], node.Name)
 			}
+			if node.Slowness != nil && l.state.Nodes[node.Id].GetSlowness() == nil {
+				l.controller.options.Logger.Warn("declared a node slow", "node", node.Name, "evidence", cluster.DescribeSlowness(node.Slowness))
+			}
 		}
 		l.state = state
 		l.notifyCopyHolders(delta)

@@ -54,7 +54,6 @@ func openStorage(env environment, directory *dataDirectory, endpoint *transport.
 		return nil, nil, err
 	}
 	s = &storage{environment: env, directory: directory, endpoint: endpoint}
-	s.health.checkCPUStarvation, s.health.getTransferTime = new(schedulerMonitor).checkStarvation, s.getTransferTime
 	s.savedStates, err = openStateStore(directory.path)
 	if err != nil {
 		return nil, nil, fmt.Errorf("open the saved cluster state: %w", err)

@@ -36,10 +36,6 @@ func (s *storage) observeSync(batch uint64) {
 	duration := s.iterationTime.Sub(s.syncs[0].startTime)
 	s.syncs = slices.DeleteFunc(s.syncs, func(pending pendingSync) bool { return pending.batch <= batch })
 	s.options.Recorder.ObserveFsync(duration)
-	if s.health.observeSync(s.iterationTime, duration) {
-		s.options.Logger.Warn("the disk is slow; reporting it as stalled", "sync_duration", duration)
-		s.tasks.Go(s.probeSlowDisk)
-	}
 }
 
 func (s *storage) RunCachedJobs(host *replication.Host) bool {

@@ -100,6 +100,7 @@ func (c *checker) checkConsensusCommit(index int, entry *consensusEntry) {
 			c.endSafetyChecks(acceptance.ShardId)
 		}
 	}
+	c.checkSlowNodes(previous, entry)
 	for _, shard := range entry.delta.GetShards() {
 		c.recordRestoreChange(previous.GetShard(shard.Id), shard, requestTime)
 		c.checkConfiguration(previous.GetShard(shard.Id), shard)

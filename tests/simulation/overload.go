@@ -19,6 +19,8 @@ type costs struct {
 	requestCPUTime time.Duration
 	// entryDiskTime is added to an fsync for each entry that it writes.
 	entryDiskTime time.Duration
+	// syncDelay is added to each fsync.
+	syncDelay time.Duration
 }
 
 // processor is a process's only CPU.
@@ -67,7 +69,7 @@ func (p *nodeProcess) getSyncCost() (cost time.Duration) {
 	for _, record := range p.disk.unsynced {
 		cost += p.node.entryDiskTime * time.Duration(len(record.entries))
 	}
-	return cost
+	return cost + p.node.syncDelay
 }
 
 // overloadNodes slows the CPU and the disk of target, or of every node, and offers more requests than

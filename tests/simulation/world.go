@@ -116,6 +116,9 @@ func RunSeed(seed uint64, trace io.Writer) (eventCounts map[string]int, err erro
 	if seed%restoreSeedInterval == 0 {
 		o.drawRestores(s)
 	}
+	if seed%slowNodeSeedInterval == 0 {
+		o.addSlowNodeFaults(s)
+	}
 	w := newWorld(s, o)
 	w.savesStatesPeriodically = seed%(2*recoverySeedInterval) != 0
 	if trace != nil {

@@ -40,6 +40,8 @@ func (e *editor) applyChange(change *protocol.Change) *protocol.ChangeResult {
 		return e.registerNode(operation.RegisterNode)
 	case *protocol.Change_SetLiveness:
 		return e.setLiveness(operation.SetLiveness)
+	case *protocol.Change_SetSlowness:
+		return e.setSlowness(operation.SetSlowness)
 	case *protocol.Change_DeleteReplacedNode:
 		return e.deleteReplacedNode(operation.DeleteReplacedNode)
 	case *protocol.Change_ChangeShard:

@@ -153,6 +153,7 @@ func (p *Plane) handleMessages(from protocol.NodeID, payload []byte) (hasReplies
 		p.effects.ReportMalformedFrame(from, errForbiddenForGateway)
 		return false
 	}
+	p.linkMonitor.AddLoad(len(messages.Attempts), len(payload))
 	for i := range messages.Appends {
 		p.Host.HandleAppend(from, &messages.Appends[i])
 	}

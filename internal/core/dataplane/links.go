@@ -92,6 +92,7 @@ func (p *Plane) sendFrames() {
 }
 
 func (p *Plane) sendFrame(l *link) {
+	p.linkMonitor.AddLoad(0, len(l.frame))
 	if relay := p.linkMonitor.RouteFrame(l.peer, l.expectsReply); relay == 0 {
 		p.effects.Send(l.peer, l.frame)
 	} else {

@@ -59,6 +59,7 @@ func (r *Request) isAtomicGroup() bool {
 
 func (p *Plane) submitRequest(request *Request) {
 	request.countOperations()
+	p.linkMonitor.AddLoad(1, 0)
 	isLive := len(request.Parts) == 1 && request.WriteCount+request.ReadCount <= p.options.MaxLiveOperationCount
 	request.deadline, request.ticket = p.now+request.Timeout, flowcontrol.Ticket{Owner: request, IsLive: isLive}
 	if isLive {

@@ -62,12 +62,15 @@ type Effects interface {
 //     if it is cut off from its replicas (isolation.go). At most a third of the nodes are, because more indicate load.
 //   - After repeated failures it stays down, and then without primaries, for an exponential backoff.
 //   - It stays up despite either if a shard would otherwise lack min_in_sync_copies.
+//   - It is slow if its replication links or its syncs take much longer than those of the other nodes (latency.go,
+//     outliers.go). It then hands off its primaries, and its copies follow outside the in-sync sets until it has kept
+//     up for a while (slowness.go).
 //
 // Three mechanisms need no verdict of the leader. A primary asks to remove a replica that makes no progress for
 // FailureTimeout (package replication). A linkmonitor.Monitor relays around one bad link. And nodes that wait for
 // a failover make the controllers replace a silent leader early (package controller).
 //
-// See journal/failure-detection.md and journal/evidence-based-detection.md.
+// See journal/failure-detection.md, journal/evidence-based-detection.md and journal/slow-machines.md.
 type Detector struct {
 	options Options
 	effects Effects
@@ -92,6 +95,7 @@ type Detector struct {
 	leaderJitter jitter.Peak
 
 	degradedNodeCount int
+	latencies         latencyTable
 	// balancingStartTime postpones balancing until the set of nodes has been stable for balancingDelay.
 	balancingStartTime time.Duration
 }
@@ -122,6 +126,8 @@ type NodeMonitor struct {
 	// isProvisionallyDown is set from a verdict by evidence until the node is heard, or FailureTimeout confirms it.
 	isProvisionallyDown bool
 
+	slowness slownessHistory
+
 	nodeHistory
 }
 
@@ -130,6 +136,7 @@ func NewDetector(options Options, state *cluster.State, planner *placement.Plann
 	d := &Detector{
 		options: options, effects: effects, state: state, planner: planner,
 		monitors: map[protocol.NodeID]*NodeMonitor{}, rackCrashEndTimes: map[string]time.Duration{},
+		latencies: latencyTable{byLink: map[[2]protocol.NodeID]*latencySeries{}},
 	}
 	d.startReconnectGrace()
 	for _, id := range slices.Sorted(maps.Keys(state.Nodes)) {
@@ -155,6 +162,7 @@ func (d *Detector) Tick() bool {
 	}
 	// Half the interval, so that a timer that fires slightly early does not skip a scan.
 	d.nextScanTime = d.now + TickInterval/2
+	d.reviewSlowness()
 	d.scanNodes()
 	return true
 }

@@ -50,26 +50,31 @@ func (d *Detector) getMinProbeTimeout() time.Duration {
 	return d.options.FailureTimeout / minProbeTimeoutDivisor
 }
 
-// recordSuspicions ignores an observer that was itself short of CPU time.
+// recordSuspicions ignores an observer that is slow, or was short of CPU time.
 func (d *Detector) recordSuspicions(observer *NodeMonitor, suspicions []*protocol.Suspicion) {
-	if getSchedulingDelay(observer.Health) >= d.options.FailureTimeout/3 {
+	if getSchedulingDelay(observer.Health) >= d.options.FailureTimeout/3 || observer.Status.IsSlow {
 		return
 	}
 	for _, reported := range suspicions {
 		suspect := d.monitors[reported.NodeId]
-		if suspect == nil || !suspect.isReachable {
+		if suspect == nil || !suspect.isReachable || suspect.slowness.isUnneeded {
 			continue
 		}
-		location, evidence := observer.Record.Rack, &suspect.evidence
-		if location == suspect.Record.Rack {
-			location += "/" + observer.Record.Name
-		}
+		evidence := &suspect.evidence
 		if evidence.suspicionTimes == nil {
 			evidence.suspicionTimes = map[string]time.Duration{}
 		}
-		evidence.suspicionTimes[location] = d.now
+		evidence.suspicionTimes[getLocation(observer, suspect)] = d.now
 		evidence.reportedSilence = max(evidence.reportedSilence, time.Duration(reported.SilenceMs)*time.Millisecond)
 	}
+}
+
+// getLocation returns the key under which observer counts toward requiredLocationCount.
+func getLocation(observer, suspect *NodeMonitor) string {
+	if observer.Record.Rack == suspect.Record.Rack {
+		return observer.Record.Rack + "/" + observer.Record.Name
+	}
+	return observer.Record.Rack
 }
 
 // recordHeartbeat refutes the evidence against the node, and measures how late the heartbeat is.
@@ -211,7 +216,7 @@ func (d *Detector) getJitterQuantile(monitors []*NodeMonitor, quantile float64) 
 // markProvisionallyDown evicts the node without counting a failure, unless it stays silent for
 // FailureTimeout. After a wrong verdict it is therefore readmitted by its next heartbeat.
 func (d *Detector) markProvisionallyDown(monitor *NodeMonitor) {
-	if monitor.isReachable && monitor.evidence.isProbed {
+	if monitor.isReachable && monitor.evidence.isProbed && !monitor.slowness.isUnneeded {
 		monitor.isReachable, monitor.isProvisionallyDown = false, true
 	}
 }

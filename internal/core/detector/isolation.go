@@ -90,13 +90,13 @@ func (d *Detector) isIsolated(monitor *NodeMonitor) bool {
 }
 
 // hasWorkedSince reports whether the node has been heard working after requestTime. One that
-// has failed recently, or is draining, must do so for a whole failure timeout.
+// has failed recently, or is draining or slow, must do so for a whole failure timeout.
 func (d *Detector) hasWorkedSince(suspected *NodeMonitor, requestTime time.Duration) bool {
 	margin := d.options.FailureTimeout
 	if suspected.Status.Rank == RankEligible {
 		margin = sessionResetGrace
 	}
-	return suspected.Status.Rank <= RankDraining && d.isResponsive(suspected) && !suspected.Health.GetIsDiskStalled() &&
+	return suspected.Status.Rank <= RankSlow && d.isResponsive(suspected) && !suspected.Health.GetIsDiskStalled() &&
 		suspected.lastHeardTime >= requestTime+margin
 }
 

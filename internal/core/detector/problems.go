@@ -42,6 +42,8 @@ func (m *NodeMonitor) DescribeProblem() string {
 		return "is stopping"
 	case m.Health.GetIsDiskFull():
 		return "has a full disk"
+	case m.Status.IsSlow && m.Status.IsHealthy:
+		return "is slow"
 	case m.Health.GetIsDiskStalled():
 		return "has a stalled disk"
 	case m.Status.IsDegraded:

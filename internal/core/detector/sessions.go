@@ -42,7 +42,10 @@ func (d *Detector) updateMonitor(record *protocol.Node) {
 		monitor.IsConnected, monitor.Health, monitor.isReachable = false, nil, record.IsAlive
 		monitor.lastHeardTime, monitor.reconnectDeadline = d.now, d.now+d.options.FailureTimeout
 		monitor.isSuspected, monitor.isProvisionallyDown, monitor.evidence = false, false, nodeEvidence{}
+		monitor.slowness = slownessHistory{verdict: record.Slowness, verdictTime: d.now, lastSlowTime: d.now}
+		d.latencies.deleteNode(record.Id)
 		if monitor.Record != nil {
+			monitor.slowness.earliestVerdictTime = d.now + restartGrace
 			// A restarted node is busy with catching up.
 			monitor.jitter.AddSample(d.now, d.options.FailureTimeout/2)
 		}
@@ -58,6 +61,7 @@ func (d *Detector) deleteMonitor(id protocol.NodeID) {
 		d.degradedNodeCount--
 	}
 	delete(d.monitors, id)
+	d.latencies.deleteNode(id)
 	d.monitorList = slices.DeleteFunc(d.monitorList, func(monitor *NodeMonitor) bool { return monitor.Record.Id == id })
 }
 
@@ -79,14 +83,14 @@ func (d *Detector) scanNodes() {
 			if d.now >= monitor.reconnectDeadline || d.skipsGracePeriod(monitor) || d.hasCrashedWithRack(monitor) {
 				d.markUnreachable(monitor)
 			}
-		case d.hasHeartbeatTimedOut(monitor, d.options.FailureTimeout):
+		case d.hasHeartbeatTimedOut(monitor, d.getHeartbeatTimeout(monitor)):
 			d.markUnreachable(monitor)
 			silentRacks = append(silentRacks, monitor.Record.Rack)
 		}
 	}
 	rackTimeout := max(d.options.FailureTimeout-rackTimeoutMargin, d.options.FailureTimeout*3/4)
 	for _, monitor := range d.monitorList {
-		if d.now-monitor.lastHeardTime >= rackTimeout && slices.Contains(silentRacks, monitor.Record.Rack) {
+		if d.now-monitor.lastHeardTime >= rackTimeout && slices.Contains(silentRacks, monitor.Record.Rack) && !monitor.slowness.isUnneeded {
 			d.markUnreachable(monitor)
 		}
 		d.updateStatus(monitor)

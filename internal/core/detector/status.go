@@ -38,6 +38,8 @@ const (
 	RankBackoff
 	// RankDraining and higher make a node hand its primaries to any node of a lower rank.
 	RankDraining
+	// RankSlow nodes are much slower than their peers.
+	RankSlow
 	// RankLeaving nodes are stopping or degraded.
 	RankLeaving
 	// RankDown is also the rank of a primary that must be replaced by whatever member qualifies.
@@ -116,6 +118,7 @@ func (d *Detector) resetBackoff(monitor *NodeMonitor) {
 func (d *Detector) updateStatus(monitor *NodeMonitor) {
 	previous, health := monitor.Status, monitor.Health
 	status := Status{IsHandoffDelayed: d.now < monitor.handoffRetryTime}
+	status.IsSlow = monitor.slowness.verdict != nil
 	// A process that is short of CPU time, or was paused, measures long fsyncs on a healthy disk.
 	isDiskStalled := health.GetIsDiskStalled() && (previous.IsDegraded || getSchedulingDelay(health) < d.options.FailureTimeout/6)
 	// If many nodes look degraded at once, the cause is load, and taking their roles would add to it.
@@ -125,7 +128,7 @@ func (d *Detector) updateStatus(monitor *NodeMonitor) {
 	if !monitor.isReachable || isStalled {
 		d.resetBackoff(monitor)
 	}
-	isExcluded := isStalled || !previous.IsUp && monitor.isInBackoff()
+	isExcluded := isStalled && (!monitor.slowness.isUnneeded || !previous.IsUp) || !previous.IsUp && monitor.isInBackoff()
 	status.IsUp = monitor.isReachable && !d.hasStopped(monitor) && (!isExcluded || d.isRequiredForMinInSync(monitor))
 	if previous.IsUp && !status.IsUp {
 		monitor.failureCause = monitor.describeFailureCause()
@@ -133,10 +136,10 @@ func (d *Detector) updateStatus(monitor *NodeMonitor) {
 	}
 
 	status.IsHealthy = status.IsUp && !status.IsDegraded && !health.GetIsDiskFull() && !health.GetIsStopping()
-	if status.IsHealthy {
+	if status.IsHealthy && !status.IsSlow {
 		monitor.lastHealthyTime = d.now
 	}
-	status.NeedsRebuild = monitor.Record.IsReplaced || !status.IsHealthy && d.now-monitor.lastHealthyTime >= d.options.RebuildDelay
+	status.NeedsRebuild = monitor.Record.IsReplaced || (!status.IsHealthy || status.IsSlow) && d.now-monitor.lastHealthyTime >= d.options.RebuildDelay
 	status.Rank = d.computeRank(monitor, status)
 	status.AcceptsPrimaries = status.Rank == RankEligible
 	if status == previous {
@@ -150,7 +153,7 @@ func (d *Detector) updateStatus(monitor *NodeMonitor) {
 	if d.degradedNodeCount < 0 || d.degradedNodeCount > len(d.monitorList) {
 		invariant.ReportViolation("degradedNodeCount=%d with %d nodes", d.degradedNodeCount, len(d.monitorList))
 	}
-	if status.IsUp != previous.IsUp {
+	if status.IsUp != previous.IsUp || status.IsSlow != previous.IsSlow {
 		d.balancingStartTime = max(d.balancingStartTime, d.now+balancingDelay)
 	}
 	monitor.Status = status
@@ -164,6 +167,8 @@ func (d *Detector) computeRank(monitor *NodeMonitor, status Status) Rank {
 		return RankDown
 	case status.IsDegraded || monitor.Health.GetIsStopping():
 		return RankLeaving
+	case status.IsSlow:
+		return RankSlow
 	case monitor.Record.IsDraining:
 		return RankDraining
 	case !status.IsHealthy || d.now < monitor.primaryBackoffEndTime:

@@ -42,10 +42,13 @@ func (l *Leader) handleDiskReport(node protocol.NodeID, report *protocol.DiskRep
 	}
 }
 
-// collectNodeChanges proposes each liveness that differs from the state, and deletes replaced nodes
+// collectNodeChanges proposes each liveness and slowness that differs from the state, and deletes replaced nodes
 // that no shard lists.
 func (l *Leader) collectNodeChanges() (changes []*protocol.Change) {
 	for _, monitor := range l.detector.ListNodes() {
+		if change := monitor.GetSlownessChange(); change != nil {
+			changes = append(changes, &protocol.Change{Operation: &protocol.Change_SetSlowness{SetSlowness: change}})
+		}
 		switch record := monitor.Record; {
 		case record.IsAlive != monitor.Status.IsUp:
 			changes = append(changes, &protocol.Change{Operation: &protocol.Change_SetLiveness{

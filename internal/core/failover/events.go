@@ -24,13 +24,18 @@ type EventLog struct {
 // RecordDelta adds one event for each kind of change in delta, which follows previous.
 func (e *EventLog) RecordDelta(timeMs int64, previous *cluster.State, delta *protocol.StateDelta) {
 	previous = cmp.Or(previous, &cluster.State{})
-	var up, down, promotions, handoffs, removals, additions []string
+	var up, down, slow, recovered, promotions, handoffs, removals, additions []string
 	for _, node := range delta.GetNodes() {
 		old := previous.Nodes[node.Id]
 		if node.IsAlive && (!old.GetIsAlive() || old.Incarnation != node.Incarnation) {
 			up = append(up, node.Name)
 		} else if !node.IsAlive && old.GetIsAlive() {
 			down = append(down, node.Name)
+		}
+		if node.Slowness != nil && old.GetSlowness() == nil {
+			slow = append(slow, node.Name)
+		} else if node.Slowness == nil && old.GetSlowness() != nil {
+			recovered = append(recovered, node.Name)
 		}
 	}
 	for _, shard := range delta.GetShards() {
@@ -54,6 +59,8 @@ func (e *EventLog) RecordDelta(timeMs int64, previous *cluster.State, delta *pro
 	}{
 		{"node_down", "down:", down},
 		{"node_up", "up:", up},
+		{"node_slow", "slow:", slow},
+		{"node_recovered", "no longer slow:", recovered},
 		{"promotion", "replaced primaries on", promotions},
 		{"handoff", "handed off primaries from", handoffs},
 		{"removal", "removed in-sync copies on", removals},

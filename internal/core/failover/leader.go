@@ -178,6 +178,9 @@ func (l *Leader) HandleNodeMessage(now time.Duration, node protocol.NodeID, mess
 	if report := message.GetDiskReport(); report != nil {
 		l.handleDiskReport(node, report)
 	}
+	if report := message.GetLatencyReport(); report != nil {
+		l.detector.HandleLatencyReport(node, report)
+	}
 	if version := message.GetAppliedStateVersion(); version > l.catalog.appliedVersions[node] {
 		l.catalog.appliedVersions[node] = version
 	}

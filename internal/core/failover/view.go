@@ -29,7 +29,7 @@ type clusterView struct {
 }
 
 // listRemovableMembers returns the members that are failed or down, if marking them as failed
-// changes the shard. Without a primary nothing is removed, so that every member stays promotable.
+// changes the shard, or else a slow member that it can spare. Without a primary nothing is removed, so that every member stays promotable.
 func (v *clusterView) listRemovableMembers(shard *protocol.Shard) (ids []protocol.CopyID) {
 	if !v.detector.IsPrimaryUp(shard) {
 		return nil
@@ -41,10 +41,23 @@ func (v *clusterView) listRemovableMembers(shard *protocol.Shard) (ids []protoco
 			hasUnmarkedMember = hasUnmarkedMember || !member.IsFailed
 		}
 	}
+	if ids == nil {
+		return v.findExcludedMember(shard)
+	}
 	if !hasUnmarkedMember && len(shard.InSync)-len(ids) < int(shard.MinInSyncCopies) {
 		return nil
 	}
 	return ids
+}
+
+// findExcludedMember returns at most one member, since IsCopyExcluded counts on all others.
+func (v *clusterView) findExcludedMember(shard *protocol.Shard) []protocol.CopyID {
+	for _, member := range shard.InSync {
+		if member.Id != shard.PrimaryCopyId && v.state.IsCopyExcluded(shard, member.NodeId) && v.detector.CanSpareCopy(shard, member.NodeId) {
+			return []protocol.CopyID{member.Id}
+		}
+	}
+	return nil
 }
 
 // ReviewShard implements detector.Effects.

@@ -83,7 +83,7 @@ func (r *waitReporter) describeWait(shard *protocol.Shard) string {
 }
 
 func (r *waitReporter) isCatchingUp(monitor *detector.NodeMonitor, listed *protocol.Copy) bool {
-	return monitor.Status.IsHealthy && !listed.IsDamaged && !r.state.IsCopyStarted(listed)
+	return monitor.Status.IsHealthy && !monitor.Status.IsSlow && !listed.IsDamaged && !r.state.IsCopyStarted(listed)
 }
 
 // trackCatchUp times the shard and not the copy, whose id changes with each rebuild. shard may be nil.
@@ -147,7 +147,7 @@ func (r *waitReporter) describeRepair(shard *protocol.Shard) string {
 	var reasons []string
 	var remainingDelay time.Duration
 	for listed := range shard.IterateCopies {
-		if monitor := r.detector.GetNode(listed.NodeId); !monitor.Status.IsHealthy && !r.state.IsCopyStarted(listed) {
+		if monitor := r.detector.GetNode(listed.NodeId); (!monitor.Status.IsHealthy || monitor.Status.IsSlow) && !r.state.IsCopyStarted(listed) {
 			reasons = append(reasons, monitor.Record.Name+" "+monitor.DescribeProblem())
 			if !monitor.Status.NeedsRebuild {
 				remainingDelay = max(remainingDelay, r.detector.GetRemainingRebuildDelay(monitor))

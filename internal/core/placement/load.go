@@ -30,6 +30,10 @@ func (n *nodeEntry) acceptsCopies() bool {
 	return n.condition.IsHealthy && !n.record.IsDraining
 }
 
+func (n *nodeEntry) isDraining() bool {
+	return n.record.IsDraining
+}
+
 // indexLoads holds one index's load on each node. Usually only the newest index takes writes, so
 // each index is balanced by itself before the totals are.
 type indexLoads struct {
@@ -91,7 +95,7 @@ func (p *Planner) countShard(id protocol.ShardID, shard *protocol.Shard) {
 		}
 	}
 	for _, recovering := range shard.GetRecovering() {
-		if node := p.nodes[recovering.NodeId]; node.condition.IsHealthy {
+		if node := p.nodes[recovering.NodeId]; node.condition.IsHealthy && !node.condition.IsSlow {
 			entry.receivers = append(entry.receivers, node)
 		}
 	}
@@ -146,6 +150,7 @@ type targetQuery struct {
 	retainedNodes []*nodeEntry
 	// allowsSharedRack accepts a retained node's rack if no other is possible.
 	allowsSharedRack bool
+	allowsSlowNode   bool
 	maxIncomingCount int
 	// size is the copy's bytes, or zero if it is small or unknown.
 	size int64
@@ -180,7 +185,7 @@ func (p *Planner) findTarget(query targetQuery) *nodeEntry {
 		if leastConflict == 0 && best != nil && query.index.compareCopyLoads(node, best) >= 0 {
 			continue
 		}
-		if !node.acceptsCopies() || slices.Contains(query.excluded, node) || !p.checkSpace(node, query.size) {
+		if !node.acceptsCopies() || node.condition.IsSlow && !query.allowsSlowNode || slices.Contains(query.excluded, node) || !p.checkSpace(node, query.size) {
 			continue
 		}
 		conflict := getRackConflict(node, query.retainedNodes)

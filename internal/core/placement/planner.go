@@ -29,7 +29,9 @@ type NodeCondition struct {
 	IsHealthy bool
 	// AcceptsPrimaries is false while the node is unhealthy or has failed recently.
 	AcceptsPrimaries bool
-	// NeedsRebuild means that the node has been unhealthy for the rebuild delay, or was replaced.
+	// IsSlow means that the node gets a new copy only if no other node can.
+	IsSlow bool
+	// NeedsRebuild means that the node has been unhealthy or slow for the rebuild delay, or was replaced.
 	NeedsRebuild bool
 }
 

@@ -87,7 +87,9 @@ func (p *Planner) classifyCopies(shard *protocol.Shard) copySummary {
 		if isUsable && p.state.IsCopyStarted(listed) {
 			result.finalCount++
 		}
-		if (isUsable || !node.condition.NeedsRebuild) && !slices.Contains(result.retainedNodes, node) {
+		// A slow node's copy stays usable, and is still replaced unless it is a member.
+		isReplaceable := !isUsable || node.condition.IsSlow && shard.FindMember(listed.Id) == nil
+		if (!isReplaceable || !node.condition.NeedsRebuild) && !slices.Contains(result.retainedNodes, node) {
 			result.retainedNodes = append(result.retainedNodes, node)
 		}
 	}
@@ -99,7 +101,7 @@ func (p *Planner) planShardRepair(plan *Plan, shard *protocol.Shard) {
 	if entry.moveSource != nil && len(entry.receivers) < len(shard.Recovering) {
 		entry.moveSource = nil // The move's target has failed.
 	}
-	if slices.ContainsFunc(entry.holders, func(node *nodeEntry) bool { return node.record.IsDraining }) {
+	if slices.ContainsFunc(entry.holders, (*nodeEntry).isDraining) {
 		entry.moveSource = nil // The move's target replaces the draining node's copy instead.
 	}
 	copies := p.classifyCopies(shard)
@@ -151,17 +153,28 @@ func (p *Planner) planNewCopies(shard *protocol.Shard, copies copySummary) (node
 
 func (p *Planner) findRepairTarget(shard *protocol.Shard, copies copySummary, maxIncomingCount int, size int64) *nodeEntry {
 	entry := p.shards[shard.Id]
-	return p.findTarget(targetQuery{
+	query := targetQuery{
 		index: entry.index, excluded: entry.holders, retainedNodes: copies.retainedNodes,
 		allowsSharedRack: p.allowsSharedRack(shard, copies.usableCount), maxIncomingCount: maxIncomingCount, size: size,
-	})
+	}
+	target := p.findTarget(query)
+	if target != nil || copies.usableCount >= int(shard.TargetCopyCount) && !slices.ContainsFunc(entry.holders, (*nodeEntry).isDraining) {
+		return target
+	}
+	// A missing copy goes to a slow node if waiting for the other nodes' recoveries would not help.
+	query.maxIncomingCount = math.MaxInt
+	if p.findTarget(query) != nil {
+		return nil
+	}
+	query.maxIncomingCount, query.allowsSlowNode = maxIncomingCount, true
+	return p.findTarget(query)
 }
 
 // findEventualTarget returns the node that takes a copy once the rebuild delay and the running recoveries have ended.
-// An unhealthy node then no longer occupies its rack.
+// An unhealthy or slow node then no longer occupies its rack.
 func (p *Planner) findEventualTarget(shard *protocol.Shard, size int64) *nodeEntry {
 	copies := p.classifyCopies(shard)
-	copies.retainedNodes = slices.DeleteFunc(copies.retainedNodes, func(node *nodeEntry) bool { return !node.condition.IsHealthy })
+	copies.retainedNodes = slices.DeleteFunc(copies.retainedNodes, func(node *nodeEntry) bool { return !node.condition.IsHealthy || node.condition.IsSlow })
 	return p.findRepairTarget(shard, copies, math.MaxInt, size)
 }
 
@@ -173,6 +186,11 @@ func (p *Planner) CanAddCopy(shard *protocol.Shard) bool {
 // LacksSpaceForCopy reports whether the shard's size is all that keeps every node from taking another copy.
 func (p *Planner) LacksSpaceForCopy(shard *protocol.Shard) bool {
 	return p.CanAddCopy(shard) && p.findEventualTarget(shard, p.getCopySize(shard)) == nil
+}
+
+// CanReplaceSlowCopy reports whether a node that is not slow is receiving a copy of the shard, or could.
+func (p *Planner) CanReplaceSlowCopy(shard *protocol.Shard) bool {
+	return len(p.shards[shard.Id].receivers) > 0 || p.findEventualTarget(shard, p.getCopySize(shard)) != nil
 }
 
 // chooseSurplusMember returns the member that a shard above its target loses first.

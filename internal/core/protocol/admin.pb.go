@@ -1525,7 +1525,7 @@ type ClusterEvent struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	TimeMs       int64                  `protobuf:"varint,1,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	StateVersion uint64                 `protobuf:"varint,2,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
-	// promotion, handoff, removal, addition, node_up, node_down or leader_elected.
+	// promotion, handoff, removal, addition, node_up, node_down, node_slow, node_recovered or leader_elected.
 	Kind          string `protobuf:"bytes,3,opt,name=kind,proto3" json:"kind,omitempty"`
 	Count         uint32 `protobuf:"varint,4,opt,name=count,proto3" json:"count,omitempty"`
 	Description   string `protobuf:"bytes,5,opt,name=description,proto3" json:"description,omitempty"`

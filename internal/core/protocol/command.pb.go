@@ -95,6 +95,7 @@ type Change struct {
 	//	*Change_RaiseVersion
 	//	*Change_LeaveVersion1
 	//	*Change_RestoreCopy
+	//	*Change_SetSlowness
 	//	*Change_AdvanceRetentionClockNs
 	Operation     isChange_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
@@ -273,6 +274,15 @@ func (x *Change) GetRestoreCopy() *Restoration {
 	return nil
 }
 
+func (x *Change) GetSetSlowness() *SlownessChange {
+	if x != nil {
+		if x, ok := x.Operation.(*Change_SetSlowness); ok {
+			return x.SetSlowness
+		}
+	}
+	return nil
+}
+
 func (x *Change) GetAdvanceRetentionClockNs() int64 {
 	if x != nil {
 		if x, ok := x.Operation.(*Change_AdvanceRetentionClockNs); ok {
@@ -352,6 +362,10 @@ type Change_RestoreCopy struct {
 	RestoreCopy *Restoration `protobuf:"bytes,25,opt,name=restore_copy,json=restoreCopy,proto3,oneof"`
 }
 
+type Change_SetSlowness struct {
+	SetSlowness *SlownessChange `protobuf:"bytes,26,opt,name=set_slowness,json=setSlowness,proto3,oneof"`
+}
+
 type Change_AdvanceRetentionClockNs struct {
 	// The leader's reading of the retention clock.
 	AdvanceRetentionClockNs int64 `protobuf:"varint,20,opt,name=advance_retention_clock_ns,json=advanceRetentionClockNs,proto3,oneof"`
@@ -386,6 +400,8 @@ func (*Change_RaiseVersion) isChange_Operation() {}
 func (*Change_LeaveVersion1) isChange_Operation() {}
 
 func (*Change_RestoreCopy) isChange_Operation() {}
+
+func (*Change_SetSlowness) isChange_Operation() {}
 
 func (*Change_AdvanceRetentionClockNs) isChange_Operation() {}
 
@@ -558,6 +574,68 @@ func (x *Liveness) GetIsAlive() bool {
 	return false
 }
 
+// SlownessChange is conditional on the node's incarnation. It needs cluster version 3.
+type SlownessChange struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	NodeId      uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Absent if the node is no longer slow.
+	Slowness      *Slowness `protobuf:"bytes,3,opt,name=slowness,proto3" json:"slowness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SlownessChange) Reset() {
+	*x = SlownessChange{}
+	mi := &file_command_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SlownessChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SlownessChange) ProtoMessage() {}
+
+func (x *SlownessChange) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SlownessChange.ProtoReflect.Descriptor instead.
+func (*SlownessChange) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *SlownessChange) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *SlownessChange) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *SlownessChange) GetSlowness() *Slowness {
+	if x != nil {
+		return x.Slowness
+	}
+	return nil
+}
+
 // Promotion starts the next term. It is conditional on config_version and on the incarnation in
 // every reply.
 type Promotion struct {
@@ -573,7 +651,7 @@ type Promotion struct {
 
 func (x *Promotion) Reset() {
 	*x = Promotion{}
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +663,7 @@ func (x *Promotion) String() string {
 func (*Promotion) ProtoMessage() {}
 
 func (x *Promotion) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +676,7 @@ func (x *Promotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
 func (*Promotion) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{5}
+	return file_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Promotion) GetShardId() uint64 {
@@ -654,7 +732,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -666,7 +744,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -679,7 +757,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{6}
+	return file_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Placement) GetShardId() uint64 {
@@ -751,7 +829,7 @@ type ChangeResult struct {
 
 func (x *ChangeResult) Reset() {
 	*x = ChangeResult{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +841,7 @@ func (x *ChangeResult) String() string {
 func (*ChangeResult) ProtoMessage() {}
 
 func (x *ChangeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +854,7 @@ func (x *ChangeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResult.ProtoReflect.Descriptor instead.
 func (*ChangeResult) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ChangeResult) GetError() AdminError {
@@ -811,7 +889,7 @@ type AdminOutcome struct {
 
 func (x *AdminOutcome) Reset() {
 	*x = AdminOutcome{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +901,7 @@ func (x *AdminOutcome) String() string {
 func (*AdminOutcome) ProtoMessage() {}
 
 func (x *AdminOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +914,7 @@ func (x *AdminOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminOutcome.ProtoReflect.Descriptor instead.
 func (*AdminOutcome) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AdminOutcome) GetRequestId() uint64 {
@@ -898,7 +976,7 @@ type StateDelta struct {
 
 func (x *StateDelta) Reset() {
 	*x = StateDelta{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -910,7 +988,7 @@ func (x *StateDelta) String() string {
 func (*StateDelta) ProtoMessage() {}
 
 func (x *StateDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -923,7 +1001,7 @@ func (x *StateDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateDelta.ProtoReflect.Descriptor instead.
 func (*StateDelta) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *StateDelta) GetFormatVersion() uint32 {
@@ -1146,7 +1224,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1158,7 +1236,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1171,7 +1249,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Setting) GetName() string {
@@ -1195,7 +1273,7 @@ const file_command_proto_rawDesc = "" +
 	"\rcommand.proto\x12\asyncset\x1a\vadmin.proto\x1a\x0erecovery.proto\x1a\rsession.proto\x1a\vstate.proto\"D\n" +
 	"\aCommand\x12)\n" +
 	"\achanges\x18\x01 \x03(\v2\x0f.syncset.ChangeR\achanges\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x06R\x02id\"\x8e\a\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\"\xcc\a\n" +
 	"\x06Change\x12'\n" +
 	"\x0ecreate_cluster\x18\x01 \x01(\tH\x00R\rcreateCluster\x124\n" +
 	"\rregister_node\x18\x02 \x01(\v2\r.syncset.NodeH\x00R\fregisterNode\x126\n" +
@@ -1212,7 +1290,8 @@ const file_command_proto_rawDesc = "" +
 	"\x15confirm_witness_epoch\x18\f \x01(\x04H\x00R\x13confirmWitnessEpoch\x12=\n" +
 	"\rraise_version\x18\r \x01(\v2\x16.syncset.VersionChangeH\x00R\fraiseVersion\x12'\n" +
 	"\x0eleave_version1\x18\x0e \x01(\bH\x00R\rleaveVersion1\x129\n" +
-	"\frestore_copy\x18\x19 \x01(\v2\x14.syncset.RestorationH\x00R\vrestoreCopy\x12=\n" +
+	"\frestore_copy\x18\x19 \x01(\v2\x14.syncset.RestorationH\x00R\vrestoreCopy\x12<\n" +
+	"\fset_slowness\x18\x1a \x01(\v2\x17.syncset.SlownessChangeH\x00R\vsetSlowness\x12=\n" +
 	"\x1aadvance_retention_clock_ns\x18\x14 \x01(\x03H\x00R\x17advanceRetentionClockNsB\v\n" +
 	"\toperation\"P\n" +
 	"\rVersionChange\x12\x18\n" +
@@ -1225,7 +1304,11 @@ const file_command_proto_rawDesc = "" +
 	"\bLiveness\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x19\n" +
-	"\bis_alive\x18\x03 \x01(\bR\aisAlive\"\xa7\x01\n" +
+	"\bis_alive\x18\x03 \x01(\bR\aisAlive\"z\n" +
+	"\x0eSlownessChange\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12-\n" +
+	"\bslowness\x18\x03 \x01(\v2\x11.syncset.SlownessR\bslowness\"\xa7\x01\n" +
 	"\tPromotion\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12*\n" +
@@ -1301,65 +1384,69 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),          // 0: syncset.Command
 	(*Change)(nil),           // 1: syncset.Change
 	(*VersionChange)(nil),    // 2: syncset.VersionChange
 	(*DeletionProgress)(nil), // 3: syncset.DeletionProgress
 	(*Liveness)(nil),         // 4: syncset.Liveness
-	(*Promotion)(nil),        // 5: syncset.Promotion
-	(*Placement)(nil),        // 6: syncset.Placement
-	(*ChangeResult)(nil),     // 7: syncset.ChangeResult
-	(*AdminOutcome)(nil),     // 8: syncset.AdminOutcome
-	(*StateDelta)(nil),       // 9: syncset.StateDelta
-	(*Setting)(nil),          // 10: syncset.Setting
-	(*Node)(nil),             // 11: syncset.Node
-	(*ShardChange)(nil),      // 12: syncset.ShardChange
-	(*DamageReport)(nil),     // 13: syncset.DamageReport
-	(*AdminRequest)(nil),     // 14: syncset.AdminRequest
-	(*WitnessLayout)(nil),    // 15: syncset.WitnessLayout
-	(*Restoration)(nil),      // 16: syncset.Restoration
-	(*SealReply)(nil),        // 17: syncset.SealReply
-	(AdminError)(0),          // 18: syncset.AdminError
-	(*Index)(nil),            // 19: syncset.Index
-	(*Shard)(nil),            // 20: syncset.Shard
-	(*Template)(nil),         // 21: syncset.Template
-	(*User)(nil),             // 22: syncset.User
-	(*IdentifierGap)(nil),    // 23: syncset.IdentifierGap
-	(*Repository)(nil),       // 24: syncset.Repository
+	(*SlownessChange)(nil),   // 5: syncset.SlownessChange
+	(*Promotion)(nil),        // 6: syncset.Promotion
+	(*Placement)(nil),        // 7: syncset.Placement
+	(*ChangeResult)(nil),     // 8: syncset.ChangeResult
+	(*AdminOutcome)(nil),     // 9: syncset.AdminOutcome
+	(*StateDelta)(nil),       // 10: syncset.StateDelta
+	(*Setting)(nil),          // 11: syncset.Setting
+	(*Node)(nil),             // 12: syncset.Node
+	(*ShardChange)(nil),      // 13: syncset.ShardChange
+	(*DamageReport)(nil),     // 14: syncset.DamageReport
+	(*AdminRequest)(nil),     // 15: syncset.AdminRequest
+	(*WitnessLayout)(nil),    // 16: syncset.WitnessLayout
+	(*Restoration)(nil),      // 17: syncset.Restoration
+	(*Slowness)(nil),         // 18: syncset.Slowness
+	(*SealReply)(nil),        // 19: syncset.SealReply
+	(AdminError)(0),          // 20: syncset.AdminError
+	(*Index)(nil),            // 21: syncset.Index
+	(*Shard)(nil),            // 22: syncset.Shard
+	(*Template)(nil),         // 23: syncset.Template
+	(*User)(nil),             // 24: syncset.User
+	(*IdentifierGap)(nil),    // 25: syncset.IdentifierGap
+	(*Repository)(nil),       // 26: syncset.Repository
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: syncset.Command.changes:type_name -> syncset.Change
-	11, // 1: syncset.Change.register_node:type_name -> syncset.Node
+	12, // 1: syncset.Change.register_node:type_name -> syncset.Node
 	4,  // 2: syncset.Change.set_liveness:type_name -> syncset.Liveness
-	12, // 3: syncset.Change.change_shard:type_name -> syncset.ShardChange
-	5,  // 4: syncset.Change.promote:type_name -> syncset.Promotion
-	6,  // 5: syncset.Change.place:type_name -> syncset.Placement
-	13, // 6: syncset.Change.report_damage:type_name -> syncset.DamageReport
-	14, // 7: syncset.Change.admin:type_name -> syncset.AdminRequest
+	13, // 3: syncset.Change.change_shard:type_name -> syncset.ShardChange
+	6,  // 4: syncset.Change.promote:type_name -> syncset.Promotion
+	7,  // 5: syncset.Change.place:type_name -> syncset.Placement
+	14, // 6: syncset.Change.report_damage:type_name -> syncset.DamageReport
+	15, // 7: syncset.Change.admin:type_name -> syncset.AdminRequest
 	3,  // 8: syncset.Change.advance_deletion:type_name -> syncset.DeletionProgress
-	15, // 9: syncset.Change.start_witness_epoch:type_name -> syncset.WitnessLayout
+	16, // 9: syncset.Change.start_witness_epoch:type_name -> syncset.WitnessLayout
 	2,  // 10: syncset.Change.raise_version:type_name -> syncset.VersionChange
-	16, // 11: syncset.Change.restore_copy:type_name -> syncset.Restoration
-	17, // 12: syncset.Promotion.replies:type_name -> syncset.SealReply
-	18, // 13: syncset.ChangeResult.error:type_name -> syncset.AdminError
-	7,  // 14: syncset.AdminOutcome.result:type_name -> syncset.ChangeResult
-	11, // 15: syncset.StateDelta.nodes:type_name -> syncset.Node
-	19, // 16: syncset.StateDelta.indices:type_name -> syncset.Index
-	20, // 17: syncset.StateDelta.shards:type_name -> syncset.Shard
-	21, // 18: syncset.StateDelta.templates:type_name -> syncset.Template
-	22, // 19: syncset.StateDelta.users:type_name -> syncset.User
-	10, // 20: syncset.StateDelta.settings:type_name -> syncset.Setting
-	8,  // 21: syncset.StateDelta.admin_outcomes:type_name -> syncset.AdminOutcome
-	15, // 22: syncset.StateDelta.witnesses:type_name -> syncset.WitnessLayout
-	23, // 23: syncset.StateDelta.identifier_gaps:type_name -> syncset.IdentifierGap
-	24, // 24: syncset.StateDelta.repositories:type_name -> syncset.Repository
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	17, // 11: syncset.Change.restore_copy:type_name -> syncset.Restoration
+	5,  // 12: syncset.Change.set_slowness:type_name -> syncset.SlownessChange
+	18, // 13: syncset.SlownessChange.slowness:type_name -> syncset.Slowness
+	19, // 14: syncset.Promotion.replies:type_name -> syncset.SealReply
+	20, // 15: syncset.ChangeResult.error:type_name -> syncset.AdminError
+	8,  // 16: syncset.AdminOutcome.result:type_name -> syncset.ChangeResult
+	12, // 17: syncset.StateDelta.nodes:type_name -> syncset.Node
+	21, // 18: syncset.StateDelta.indices:type_name -> syncset.Index
+	22, // 19: syncset.StateDelta.shards:type_name -> syncset.Shard
+	23, // 20: syncset.StateDelta.templates:type_name -> syncset.Template
+	24, // 21: syncset.StateDelta.users:type_name -> syncset.User
+	11, // 22: syncset.StateDelta.settings:type_name -> syncset.Setting
+	9,  // 23: syncset.StateDelta.admin_outcomes:type_name -> syncset.AdminOutcome
+	16, // 24: syncset.StateDelta.witnesses:type_name -> syncset.WitnessLayout
+	25, // 25: syncset.StateDelta.identifier_gaps:type_name -> syncset.IdentifierGap
+	26, // 26: syncset.StateDelta.repositories:type_name -> syncset.Repository
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -1387,6 +1474,7 @@ func file_command_proto_init() {
 		(*Change_RaiseVersion)(nil),
 		(*Change_LeaveVersion1)(nil),
 		(*Change_RestoreCopy)(nil),
+		(*Change_SetSlowness)(nil),
 		(*Change_AdvanceRetentionClockNs)(nil),
 	}
 	type x struct{}
@@ -1395,7 +1483,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

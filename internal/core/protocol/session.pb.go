@@ -534,6 +534,114 @@ func (x *DiskReport) GetCopySizes() map[uint64]int64 {
 	return nil
 }
 
+// LatencyReport covers the time since a node's previous one. Only a node with traffic sends it. It needs cluster version 3.
+type LatencyReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Peers []*PeerLatency         `protobuf:"bytes,1,rep,name=peers,proto3" json:"peers,omitempty"`
+	// The node's traffic in bytes per second, with a fixed size added for each request.
+	Load          uint64 `protobuf:"varint,2,opt,name=load,proto3" json:"load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LatencyReport) Reset() {
+	*x = LatencyReport{}
+	mi := &file_session_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LatencyReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LatencyReport) ProtoMessage() {}
+
+func (x *LatencyReport) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LatencyReport.ProtoReflect.Descriptor instead.
+func (*LatencyReport) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LatencyReport) GetPeers() []*PeerLatency {
+	if x != nil {
+		return x.Peers
+	}
+	return nil
+}
+
+func (x *LatencyReport) GetLoad() uint64 {
+	if x != nil {
+		return x.Load
+	}
+	return 0
+}
+
+// PeerLatency is the 90th percentile of the time that a follower on node_id took to acknowledge entries. For the
+// sender's own id, it is that of its log syncs.
+type PeerLatency struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	LatencyUs     uint32                 `protobuf:"varint,2,opt,name=latency_us,json=latencyUs,proto3" json:"latency_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerLatency) Reset() {
+	*x = PeerLatency{}
+	mi := &file_session_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerLatency) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerLatency) ProtoMessage() {}
+
+func (x *PeerLatency) ProtoReflect() protoreflect.Message {
+	mi := &file_session_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerLatency.ProtoReflect.Descriptor instead.
+func (*PeerLatency) Descriptor() ([]byte, []int) {
+	return file_session_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PeerLatency) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *PeerLatency) GetLatencyUs() uint32 {
+	if x != nil {
+		return x.LatencyUs
+	}
+	return 0
+}
+
 type NodeMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Changes       []*ShardChange         `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
@@ -550,13 +658,14 @@ type NodeMessage struct {
 	Suspicions    []*Suspicion   `protobuf:"bytes,7,rep,name=suspicions,proto3" json:"suspicions,omitempty"`
 	Restorations  []*Restoration `protobuf:"bytes,20,rep,name=restorations,proto3" json:"restorations,omitempty"`
 	DiskReport    *DiskReport    `protobuf:"bytes,21,opt,name=disk_report,json=diskReport,proto3" json:"disk_report,omitempty"`
+	LatencyReport *LatencyReport `protobuf:"bytes,22,opt,name=latency_report,json=latencyReport,proto3" json:"latency_report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeMessage) Reset() {
 	*x = NodeMessage{}
-	mi := &file_session_proto_msgTypes[8]
+	mi := &file_session_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +677,7 @@ func (x *NodeMessage) String() string {
 func (*NodeMessage) ProtoMessage() {}
 
 func (x *NodeMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[8]
+	mi := &file_session_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +690,7 @@ func (x *NodeMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeMessage.ProtoReflect.Descriptor instead.
 func (*NodeMessage) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{8}
+	return file_session_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *NodeMessage) GetChanges() []*ShardChange {
@@ -647,6 +756,13 @@ func (x *NodeMessage) GetDiskReport() *DiskReport {
 	return nil
 }
 
+func (x *NodeMessage) GetLatencyReport() *LatencyReport {
+	if x != nil {
+		return x.LatencyReport
+	}
+	return nil
+}
+
 type ControllerMessage struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	Seals               []*Seal                `protobuf:"bytes,1,rep,name=seals,proto3" json:"seals,omitempty"`
@@ -671,7 +787,7 @@ type ControllerMessage struct {
 
 func (x *ControllerMessage) Reset() {
 	*x = ControllerMessage{}
-	mi := &file_session_proto_msgTypes[9]
+	mi := &file_session_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +799,7 @@ func (x *ControllerMessage) String() string {
 func (*ControllerMessage) ProtoMessage() {}
 
 func (x *ControllerMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[9]
+	mi := &file_session_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +812,7 @@ func (x *ControllerMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerMessage.ProtoReflect.Descriptor instead.
 func (*ControllerMessage) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{9}
+	return file_session_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ControllerMessage) GetSeals() []*Seal {
@@ -785,7 +901,7 @@ type NodeHealth struct {
 
 func (x *NodeHealth) Reset() {
 	*x = NodeHealth{}
-	mi := &file_session_proto_msgTypes[10]
+	mi := &file_session_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +913,7 @@ func (x *NodeHealth) String() string {
 func (*NodeHealth) ProtoMessage() {}
 
 func (x *NodeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_session_proto_msgTypes[10]
+	mi := &file_session_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +926,7 @@ func (x *NodeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeHealth.ProtoReflect.Descriptor instead.
 func (*NodeHealth) Descriptor() ([]byte, []int) {
-	return file_session_proto_rawDescGZIP(), []int{10}
+	return file_session_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *NodeHealth) GetIsDiskStalled() bool {
@@ -906,7 +1022,14 @@ const file_session_proto_rawDesc = "" +
 	"copy_sizes\x18\x02 \x03(\v2\".syncset.DiskReport.CopySizesEntryR\tcopySizes\x1a<\n" +
 	"\x0eCopySizesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xdd\x03\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"O\n" +
+	"\rLatencyReport\x12*\n" +
+	"\x05peers\x18\x01 \x03(\v2\x14.syncset.PeerLatencyR\x05peers\x12\x12\n" +
+	"\x04load\x18\x02 \x01(\x04R\x04load\"E\n" +
+	"\vPeerLatency\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
+	"\n" +
+	"latency_us\x18\x02 \x01(\rR\tlatencyUs\"\x9c\x04\n" +
 	"\vNodeMessage\x12.\n" +
 	"\achanges\x18\x01 \x03(\v2\x14.syncset.ShardChangeR\achanges\x125\n" +
 	"\fseal_replies\x18\x02 \x03(\v2\x12.syncset.SealReplyR\vsealReplies\x12<\n" +
@@ -920,7 +1043,8 @@ const file_session_proto_rawDesc = "" +
 	"suspicions\x128\n" +
 	"\frestorations\x18\x14 \x03(\v2\x14.syncset.RestorationR\frestorations\x124\n" +
 	"\vdisk_report\x18\x15 \x01(\v2\x13.syncset.DiskReportR\n" +
-	"diskReport\"\xa4\x03\n" +
+	"diskReport\x12=\n" +
+	"\x0elatency_report\x18\x16 \x01(\v2\x16.syncset.LatencyReportR\rlatencyReport\"\xa4\x03\n" +
 	"\x11ControllerMessage\x12#\n" +
 	"\x05seals\x18\x01 \x03(\v2\r.syncset.SealR\x05seals\x12\x1d\n" +
 	"\n" +
@@ -957,7 +1081,7 @@ func file_session_proto_rawDescGZIP() []byte {
 	return file_session_proto_rawDescData
 }
 
-var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_session_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_session_proto_goTypes = []any{
 	(*ShardChange)(nil),       // 0: syncset.ShardChange
 	(*Addition)(nil),          // 1: syncset.Addition
@@ -967,26 +1091,30 @@ var file_session_proto_goTypes = []any{
 	(*Suspicion)(nil),         // 5: syncset.Suspicion
 	(*Restoration)(nil),       // 6: syncset.Restoration
 	(*DiskReport)(nil),        // 7: syncset.DiskReport
-	(*NodeMessage)(nil),       // 8: syncset.NodeMessage
-	(*ControllerMessage)(nil), // 9: syncset.ControllerMessage
-	(*NodeHealth)(nil),        // 10: syncset.NodeHealth
-	nil,                       // 11: syncset.DiskReport.CopySizesEntry
+	(*LatencyReport)(nil),     // 8: syncset.LatencyReport
+	(*PeerLatency)(nil),       // 9: syncset.PeerLatency
+	(*NodeMessage)(nil),       // 10: syncset.NodeMessage
+	(*ControllerMessage)(nil), // 11: syncset.ControllerMessage
+	(*NodeHealth)(nil),        // 12: syncset.NodeHealth
+	nil,                       // 13: syncset.DiskReport.CopySizesEntry
 }
 var file_session_proto_depIdxs = []int32{
 	1,  // 0: syncset.ShardChange.additions:type_name -> syncset.Addition
-	11, // 1: syncset.DiskReport.copy_sizes:type_name -> syncset.DiskReport.CopySizesEntry
-	0,  // 2: syncset.NodeMessage.changes:type_name -> syncset.ShardChange
-	3,  // 3: syncset.NodeMessage.seal_replies:type_name -> syncset.SealReply
-	4,  // 4: syncset.NodeMessage.damage_reports:type_name -> syncset.DamageReport
-	5,  // 5: syncset.NodeMessage.suspicions:type_name -> syncset.Suspicion
-	6,  // 6: syncset.NodeMessage.restorations:type_name -> syncset.Restoration
-	7,  // 7: syncset.NodeMessage.disk_report:type_name -> syncset.DiskReport
-	2,  // 8: syncset.ControllerMessage.seals:type_name -> syncset.Seal
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	13, // 1: syncset.DiskReport.copy_sizes:type_name -> syncset.DiskReport.CopySizesEntry
+	9,  // 2: syncset.LatencyReport.peers:type_name -> syncset.PeerLatency
+	0,  // 3: syncset.NodeMessage.changes:type_name -> syncset.ShardChange
+	3,  // 4: syncset.NodeMessage.seal_replies:type_name -> syncset.SealReply
+	4,  // 5: syncset.NodeMessage.damage_reports:type_name -> syncset.DamageReport
+	5,  // 6: syncset.NodeMessage.suspicions:type_name -> syncset.Suspicion
+	6,  // 7: syncset.NodeMessage.restorations:type_name -> syncset.Restoration
+	7,  // 8: syncset.NodeMessage.disk_report:type_name -> syncset.DiskReport
+	8,  // 9: syncset.NodeMessage.latency_report:type_name -> syncset.LatencyReport
+	2,  // 10: syncset.ControllerMessage.seals:type_name -> syncset.Seal
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_session_proto_init() }
@@ -1000,7 +1128,7 @@ func file_session_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_session_proto_rawDesc), len(file_session_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -43,8 +43,10 @@ type Node struct {
 	// The highest cluster version that the registered process supports, or zero for version 1. That
 	// release's controllers keep the field, as they keep every unknown field of a record.
 	MaxClusterVersion uint32 `protobuf:"varint,11,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set while the node is much slower than its peers. A registration clears it. It needs cluster version 3.
+	Slowness      *Slowness `protobuf:"bytes,12,opt,name=slowness,proto3" json:"slowness,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -154,6 +156,105 @@ func (x *Node) GetMaxClusterVersion() uint32 {
 	return 0
 }
 
+func (x *Node) GetSlowness() *Slowness {
+	if x != nil {
+		return x.Slowness
+	}
+	return nil
+}
+
+// Slowness is the control plane's verdict on a slow node, which leads no shard that another member can lead.
+// Safety never depends on it.
+type Slowness struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, the node's copies leave the in-sync sets that can spare them, and follow as recovering copies.
+	ExcludesCopies bool `protobuf:"varint,1,opt,name=excludes_copies,json=excludesCopies,proto3" json:"excludes_copies,omitempty"`
+	// The shards that keep the node's copy nevertheless, in increasing order.
+	RetainedShardIds []uint64 `protobuf:"varint,2,rep,packed,name=retained_shard_ids,json=retainedShardIds,proto3" json:"retained_shard_ids,omitempty"`
+	// The evidence at the time of the verdict. Each latency is a 90th percentile.
+	// The latency of replication between the node and its peer_count slow peers, or zero if only its syncs were slow.
+	ReplicationLatencyUs uint32 `protobuf:"varint,3,opt,name=replication_latency_us,json=replicationLatencyUs,proto3" json:"replication_latency_us,omitempty"`
+	PeerCount            uint32 `protobuf:"varint,4,opt,name=peer_count,json=peerCount,proto3" json:"peer_count,omitempty"`
+	// The latency of the node's log syncs, or zero if they were not slow.
+	SyncLatencyUs uint32 `protobuf:"varint,5,opt,name=sync_latency_us,json=syncLatencyUs,proto3" json:"sync_latency_us,omitempty"`
+	// The latency of replication in the rest of the cluster, which includes a sync.
+	BaselineLatencyUs uint32 `protobuf:"varint,6,opt,name=baseline_latency_us,json=baselineLatencyUs,proto3" json:"baseline_latency_us,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *Slowness) Reset() {
+	*x = Slowness{}
+	mi := &file_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Slowness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Slowness) ProtoMessage() {}
+
+func (x *Slowness) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Slowness.ProtoReflect.Descriptor instead.
+func (*Slowness) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Slowness) GetExcludesCopies() bool {
+	if x != nil {
+		return x.ExcludesCopies
+	}
+	return false
+}
+
+func (x *Slowness) GetRetainedShardIds() []uint64 {
+	if x != nil {
+		return x.RetainedShardIds
+	}
+	return nil
+}
+
+func (x *Slowness) GetReplicationLatencyUs() uint32 {
+	if x != nil {
+		return x.ReplicationLatencyUs
+	}
+	return 0
+}
+
+func (x *Slowness) GetPeerCount() uint32 {
+	if x != nil {
+		return x.PeerCount
+	}
+	return 0
+}
+
+func (x *Slowness) GetSyncLatencyUs() uint32 {
+	if x != nil {
+		return x.SyncLatencyUs
+	}
+	return 0
+}
+
+func (x *Slowness) GetBaselineLatencyUs() uint32 {
+	if x != nil {
+		return x.BaselineLatencyUs
+	}
+	return 0
+}
+
 type IndexSettings struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	ShardCount        uint32                 `protobuf:"varint,1,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
@@ -173,7 +274,7 @@ type IndexSettings struct {
 
 func (x *IndexSettings) Reset() {
 	*x = IndexSettings{}
-	mi := &file_state_proto_msgTypes[1]
+	mi := &file_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -185,7 +286,7 @@ func (x *IndexSettings) String() string {
 func (*IndexSettings) ProtoMessage() {}
 
 func (x *IndexSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[1]
+	mi := &file_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -198,7 +299,7 @@ func (x *IndexSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexSettings.ProtoReflect.Descriptor instead.
 func (*IndexSettings) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{1}
+	return file_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *IndexSettings) GetShardCount() uint32 {
@@ -279,7 +380,7 @@ type Index struct {
 
 func (x *Index) Reset() {
 	*x = Index{}
-	mi := &file_state_proto_msgTypes[2]
+	mi := &file_state_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -291,7 +392,7 @@ func (x *Index) String() string {
 func (*Index) ProtoMessage() {}
 
 func (x *Index) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[2]
+	mi := &file_state_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -304,7 +405,7 @@ func (x *Index) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Index.ProtoReflect.Descriptor instead.
 func (*Index) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{2}
+	return file_state_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Index) GetName() string {
@@ -384,7 +485,7 @@ type AgePause struct {
 
 func (x *AgePause) Reset() {
 	*x = AgePause{}
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +497,7 @@ func (x *AgePause) String() string {
 func (*AgePause) ProtoMessage() {}
 
 func (x *AgePause) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[3]
+	mi := &file_state_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +510,7 @@ func (x *AgePause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgePause.ProtoReflect.Descriptor instead.
 func (*AgePause) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{3}
+	return file_state_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *AgePause) GetResetsAges() bool {
@@ -451,7 +552,7 @@ type IndexOrigin struct {
 
 func (x *IndexOrigin) Reset() {
 	*x = IndexOrigin{}
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +564,7 @@ func (x *IndexOrigin) String() string {
 func (*IndexOrigin) ProtoMessage() {}
 
 func (x *IndexOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +577,7 @@ func (x *IndexOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexOrigin.ProtoReflect.Descriptor instead.
 func (*IndexOrigin) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{4}
+	return file_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *IndexOrigin) GetSnapshotId() string {
@@ -512,7 +613,7 @@ type IndexRestore struct {
 
 func (x *IndexRestore) Reset() {
 	*x = IndexRestore{}
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -524,7 +625,7 @@ func (x *IndexRestore) String() string {
 func (*IndexRestore) ProtoMessage() {}
 
 func (x *IndexRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -537,7 +638,7 @@ func (x *IndexRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRestore.ProtoReflect.Descriptor instead.
 func (*IndexRestore) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{5}
+	return file_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *IndexRestore) GetRepository() *Repository {
@@ -607,7 +708,7 @@ type Repository struct {
 
 func (x *Repository) Reset() {
 	*x = Repository{}
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +720,7 @@ func (x *Repository) String() string {
 func (*Repository) ProtoMessage() {}
 
 func (x *Repository) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +733,7 @@ func (x *Repository) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repository.ProtoReflect.Descriptor instead.
 func (*Repository) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{6}
+	return file_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Repository) GetName() string {
@@ -720,7 +821,7 @@ type MaintenanceJob struct {
 
 func (x *MaintenanceJob) Reset() {
 	*x = MaintenanceJob{}
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -732,7 +833,7 @@ func (x *MaintenanceJob) String() string {
 func (*MaintenanceJob) ProtoMessage() {}
 
 func (x *MaintenanceJob) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -745,7 +846,7 @@ func (x *MaintenanceJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceJob.ProtoReflect.Descriptor instead.
 func (*MaintenanceJob) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{7}
+	return file_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MaintenanceJob) GetRequestCount() uint64 {
@@ -810,7 +911,7 @@ type SnapshotPolicy struct {
 
 func (x *SnapshotPolicy) Reset() {
 	*x = SnapshotPolicy{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +923,7 @@ func (x *SnapshotPolicy) String() string {
 func (*SnapshotPolicy) ProtoMessage() {}
 
 func (x *SnapshotPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +936,7 @@ func (x *SnapshotPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPolicy.ProtoReflect.Descriptor instead.
 func (*SnapshotPolicy) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SnapshotPolicy) GetName() string {
@@ -934,7 +1035,7 @@ type SnapshotTask struct {
 
 func (x *SnapshotTask) Reset() {
 	*x = SnapshotTask{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1047,7 @@ func (x *SnapshotTask) String() string {
 func (*SnapshotTask) ProtoMessage() {}
 
 func (x *SnapshotTask) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1060,7 @@ func (x *SnapshotTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotTask.ProtoReflect.Descriptor instead.
 func (*SnapshotTask) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotTask) GetSnapshotId() string {
@@ -1023,7 +1124,7 @@ type IndexDeletion struct {
 
 func (x *IndexDeletion) Reset() {
 	*x = IndexDeletion{}
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1035,7 +1136,7 @@ func (x *IndexDeletion) String() string {
 func (*IndexDeletion) ProtoMessage() {}
 
 func (x *IndexDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1048,7 +1149,7 @@ func (x *IndexDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexDeletion.ProtoReflect.Descriptor instead.
 func (*IndexDeletion) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *IndexDeletion) GetStateVersion() uint64 {
@@ -1077,7 +1178,7 @@ type UnfencedShard struct {
 
 func (x *UnfencedShard) Reset() {
 	*x = UnfencedShard{}
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1089,7 +1190,7 @@ func (x *UnfencedShard) String() string {
 func (*UnfencedShard) ProtoMessage() {}
 
 func (x *UnfencedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1102,7 +1203,7 @@ func (x *UnfencedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfencedShard.ProtoReflect.Descriptor instead.
 func (*UnfencedShard) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{11}
+	return file_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *UnfencedShard) GetId() uint64 {
@@ -1134,7 +1235,7 @@ type WitnessLayout struct {
 
 func (x *WitnessLayout) Reset() {
 	*x = WitnessLayout{}
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1146,7 +1247,7 @@ func (x *WitnessLayout) String() string {
 func (*WitnessLayout) ProtoMessage() {}
 
 func (x *WitnessLayout) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1159,7 +1260,7 @@ func (x *WitnessLayout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessLayout.ProtoReflect.Descriptor instead.
 func (*WitnessLayout) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{12}
+	return file_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *WitnessLayout) GetEpoch() uint64 {
@@ -1192,7 +1293,7 @@ type WitnessGroup struct {
 
 func (x *WitnessGroup) Reset() {
 	*x = WitnessGroup{}
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1204,7 +1305,7 @@ func (x *WitnessGroup) String() string {
 func (*WitnessGroup) ProtoMessage() {}
 
 func (x *WitnessGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1217,7 +1318,7 @@ func (x *WitnessGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessGroup.ProtoReflect.Descriptor instead.
 func (*WitnessGroup) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13}
+	return file_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WitnessGroup) GetNodeIds() []uint64 {
@@ -1244,7 +1345,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1357,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1370,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{14}
+	return file_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Copy) GetId() uint64 {
@@ -1346,7 +1447,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1459,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1472,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15}
+	return file_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -1500,7 +1601,7 @@ type Template struct {
 
 func (x *Template) Reset() {
 	*x = Template{}
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1512,7 +1613,7 @@ func (x *Template) String() string {
 func (*Template) ProtoMessage() {}
 
 func (x *Template) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1525,7 +1626,7 @@ func (x *Template) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Template.ProtoReflect.Descriptor instead.
 func (*Template) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16}
+	return file_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Template) GetName() string {
@@ -1569,7 +1670,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1581,7 +1682,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1594,7 +1695,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{17}
+	return file_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Grant) GetRole() string {
@@ -1631,7 +1732,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1643,7 +1744,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1656,7 +1757,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{18}
+	return file_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *User) GetName() string {
@@ -1691,7 +1792,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\asyncset\"\xde\x02\n" +
+	"\vstate.proto\x12\asyncset\"\x8d\x03\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1706,7 +1807,16 @@ const file_state_proto_rawDesc = "" +
 	"\vis_replaced\x18\n" +
 	" \x01(\bR\n" +
 	"isReplaced\x12.\n" +
-	"\x13max_cluster_version\x18\v \x01(\rR\x11maxClusterVersion\"\xb5\x03\n" +
+	"\x13max_cluster_version\x18\v \x01(\rR\x11maxClusterVersion\x12-\n" +
+	"\bslowness\x18\f \x01(\v2\x11.syncset.SlownessR\bslowness\"\x8e\x02\n" +
+	"\bSlowness\x12'\n" +
+	"\x0fexcludes_copies\x18\x01 \x01(\bR\x0eexcludesCopies\x12,\n" +
+	"\x12retained_shard_ids\x18\x02 \x03(\x04R\x10retainedShardIds\x124\n" +
+	"\x16replication_latency_us\x18\x03 \x01(\rR\x14replicationLatencyUs\x12\x1d\n" +
+	"\n" +
+	"peer_count\x18\x04 \x01(\rR\tpeerCount\x12&\n" +
+	"\x0fsync_latency_us\x18\x05 \x01(\rR\rsyncLatencyUs\x12.\n" +
+	"\x13baseline_latency_us\x18\x06 \x01(\rR\x11baselineLatencyUs\"\xb5\x03\n" +
 	"\rIndexSettings\x12\x1f\n" +
 	"\vshard_count\x18\x01 \x01(\rR\n" +
 	"shardCount\x12.\n" +
@@ -1874,60 +1984,62 @@ func file_state_proto_rawDescGZIP() []byte {
 	return file_state_proto_rawDescData
 }
 
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_state_proto_goTypes = []any{
 	(*Node)(nil),           // 0: syncset.Node
-	(*IndexSettings)(nil),  // 1: syncset.IndexSettings
-	(*Index)(nil),          // 2: syncset.Index
-	(*AgePause)(nil),       // 3: syncset.AgePause
-	(*IndexOrigin)(nil),    // 4: syncset.IndexOrigin
-	(*IndexRestore)(nil),   // 5: syncset.IndexRestore
-	(*Repository)(nil),     // 6: syncset.Repository
-	(*MaintenanceJob)(nil), // 7: syncset.MaintenanceJob
-	(*SnapshotPolicy)(nil), // 8: syncset.SnapshotPolicy
-	(*SnapshotTask)(nil),   // 9: syncset.SnapshotTask
-	(*IndexDeletion)(nil),  // 10: syncset.IndexDeletion
-	(*UnfencedShard)(nil),  // 11: syncset.UnfencedShard
-	(*WitnessLayout)(nil),  // 12: syncset.WitnessLayout
-	(*WitnessGroup)(nil),   // 13: syncset.WitnessGroup
-	(*Copy)(nil),           // 14: syncset.Copy
-	(*Shard)(nil),          // 15: syncset.Shard
-	(*Template)(nil),       // 16: syncset.Template
-	(*Grant)(nil),          // 17: syncset.Grant
-	(*User)(nil),           // 18: syncset.User
-	nil,                    // 19: syncset.IndexSettings.OtherSettingsEntry
-	nil,                    // 20: syncset.Repository.SettingsEntry
-	nil,                    // 21: syncset.Repository.BackupTimesMsEntry
-	nil,                    // 22: syncset.SnapshotTask.ParentIdsEntry
+	(*Slowness)(nil),       // 1: syncset.Slowness
+	(*IndexSettings)(nil),  // 2: syncset.IndexSettings
+	(*Index)(nil),          // 3: syncset.Index
+	(*AgePause)(nil),       // 4: syncset.AgePause
+	(*IndexOrigin)(nil),    // 5: syncset.IndexOrigin
+	(*IndexRestore)(nil),   // 6: syncset.IndexRestore
+	(*Repository)(nil),     // 7: syncset.Repository
+	(*MaintenanceJob)(nil), // 8: syncset.MaintenanceJob
+	(*SnapshotPolicy)(nil), // 9: syncset.SnapshotPolicy
+	(*SnapshotTask)(nil),   // 10: syncset.SnapshotTask
+	(*IndexDeletion)(nil),  // 11: syncset.IndexDeletion
+	(*UnfencedShard)(nil),  // 12: syncset.UnfencedShard
+	(*WitnessLayout)(nil),  // 13: syncset.WitnessLayout
+	(*WitnessGroup)(nil),   // 14: syncset.WitnessGroup
+	(*Copy)(nil),           // 15: syncset.Copy
+	(*Shard)(nil),          // 16: syncset.Shard
+	(*Template)(nil),       // 17: syncset.Template
+	(*Grant)(nil),          // 18: syncset.Grant
+	(*User)(nil),           // 19: syncset.User
+	nil,                    // 20: syncset.IndexSettings.OtherSettingsEntry
+	nil,                    // 21: syncset.Repository.SettingsEntry
+	nil,                    // 22: syncset.Repository.BackupTimesMsEntry
+	nil,                    // 23: syncset.SnapshotTask.ParentIdsEntry
 }
 var file_state_proto_depIdxs = []int32{
-	19, // 0: syncset.IndexSettings.other_settings:type_name -> syncset.IndexSettings.OtherSettingsEntry
-	1,  // 1: syncset.Index.settings:type_name -> syncset.IndexSettings
-	10, // 2: syncset.Index.deletion:type_name -> syncset.IndexDeletion
-	5,  // 3: syncset.Index.restore:type_name -> syncset.IndexRestore
-	4,  // 4: syncset.Index.origin:type_name -> syncset.IndexOrigin
-	3,  // 5: syncset.Index.age_pause:type_name -> syncset.AgePause
-	6,  // 6: syncset.IndexRestore.repository:type_name -> syncset.Repository
-	20, // 7: syncset.Repository.settings:type_name -> syncset.Repository.SettingsEntry
-	9,  // 8: syncset.Repository.tasks:type_name -> syncset.SnapshotTask
-	9,  // 9: syncset.Repository.failed_task:type_name -> syncset.SnapshotTask
-	7,  // 10: syncset.Repository.listing:type_name -> syncset.MaintenanceJob
-	7,  // 11: syncset.Repository.cleanup:type_name -> syncset.MaintenanceJob
-	21, // 12: syncset.Repository.backup_times_ms:type_name -> syncset.Repository.BackupTimesMsEntry
-	8,  // 13: syncset.Repository.policies:type_name -> syncset.SnapshotPolicy
-	9,  // 14: syncset.SnapshotPolicy.last_run:type_name -> syncset.SnapshotTask
-	22, // 15: syncset.SnapshotTask.parent_ids:type_name -> syncset.SnapshotTask.ParentIdsEntry
-	11, // 16: syncset.IndexDeletion.unfenced_shards:type_name -> syncset.UnfencedShard
-	13, // 17: syncset.WitnessLayout.groups:type_name -> syncset.WitnessGroup
-	13, // 18: syncset.WitnessLayout.previous_groups:type_name -> syncset.WitnessGroup
-	14, // 19: syncset.Shard.in_sync:type_name -> syncset.Copy
-	14, // 20: syncset.Shard.recovering:type_name -> syncset.Copy
-	17, // 21: syncset.User.grants:type_name -> syncset.Grant
-	22, // [22:22] is the sub-list for method output_type
-	22, // [22:22] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	1,  // 0: syncset.Node.slowness:type_name -> syncset.Slowness
+	20, // 1: syncset.IndexSettings.other_settings:type_name -> syncset.IndexSettings.OtherSettingsEntry
+	2,  // 2: syncset.Index.settings:type_name -> syncset.IndexSettings
+	11, // 3: syncset.Index.deletion:type_name -> syncset.IndexDeletion
+	6,  // 4: syncset.Index.restore:type_name -> syncset.IndexRestore
+	5,  // 5: syncset.Index.origin:type_name -> syncset.IndexOrigin
+	4,  // 6: syncset.Index.age_pause:type_name -> syncset.AgePause
+	7,  // 7: syncset.IndexRestore.repository:type_name -> syncset.Repository
+	21, // 8: syncset.Repository.settings:type_name -> syncset.Repository.SettingsEntry
+	10, // 9: syncset.Repository.tasks:type_name -> syncset.SnapshotTask
+	10, // 10: syncset.Repository.failed_task:type_name -> syncset.SnapshotTask
+	8,  // 11: syncset.Repository.listing:type_name -> syncset.MaintenanceJob
+	8,  // 12: syncset.Repository.cleanup:type_name -> syncset.MaintenanceJob
+	22, // 13: syncset.Repository.backup_times_ms:type_name -> syncset.Repository.BackupTimesMsEntry
+	9,  // 14: syncset.Repository.policies:type_name -> syncset.SnapshotPolicy
+	10, // 15: syncset.SnapshotPolicy.last_run:type_name -> syncset.SnapshotTask
+	23, // 16: syncset.SnapshotTask.parent_ids:type_name -> syncset.SnapshotTask.ParentIdsEntry
+	12, // 17: syncset.IndexDeletion.unfenced_shards:type_name -> syncset.UnfencedShard
+	14, // 18: syncset.WitnessLayout.groups:type_name -> syncset.WitnessGroup
+	14, // 19: syncset.WitnessLayout.previous_groups:type_name -> syncset.WitnessGroup
+	15, // 20: syncset.Shard.in_sync:type_name -> syncset.Copy
+	15, // 21: syncset.Shard.recovering:type_name -> syncset.Copy
+	18, // 22: syncset.User.grants:type_name -> syncset.Grant
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -1941,7 +2053,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -69,7 +69,7 @@ func (c *shardCopy) logEntriesAfter(seqNo uint64) {
 	h := c.host
 	if entries := c.log.getEntriesAfter(seqNo); len(entries) > 0 {
 		h.effects.AppendLog(c.shardID, c.id, entries, c.applied.SeqNo)
-		h.unsyncedWrites = append(h.unsyncedWrites, unsyncedWrite{h.logBatch, c, c.log.getLast().SeqNo})
+		h.unsyncedWrites = append(h.unsyncedWrites, unsyncedWrite{h.logBatch, c, c.log.getLast().SeqNo, h.now})
 		c.markDirty()
 	}
 }

@@ -16,6 +16,9 @@ type Effects interface {
 	SendAppendReply(to protocol.NodeID, message *protocol.AppendReply)
 	SendAttemptReply(to protocol.NodeID, message *protocol.AttemptReply)
 	SendChangeNotice(to protocol.NodeID, shard protocol.ShardID)
+	// ObserveLatency reports how long a follower on node took to acknowledge entries or, for the Host's own node,
+	// how long a log sync took.
+	ObserveLatency(node protocol.NodeID, latency time.Duration)
 	// SendToController takes ownership of message.
 	SendToController(message *protocol.NodeMessage)
 }

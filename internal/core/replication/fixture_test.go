@@ -47,6 +47,8 @@ func (f *hostFixture) SendAppend(_ protocol.NodeID, message *protocol.Append) {
 
 func (*hostFixture) SendChangeNotice(protocol.NodeID, protocol.ShardID) {}
 
+func (*hostFixture) ObserveLatency(protocol.NodeID, time.Duration) {}
+
 func (f *hostFixture) SendAttemptReply(_ protocol.NodeID, message *protocol.AttemptReply) {
 	f.replies = append(f.replies, *message)
 }

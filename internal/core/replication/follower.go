@@ -70,6 +70,7 @@ type follower struct {
 type sentBatch struct {
 	lastSeqNo uint64
 	size      int
+	sendTime  time.Duration
 }
 
 // isRequired reports whether the follower is in the required set.
@@ -198,12 +199,13 @@ func (f *follower) recordProgress(reply *protocol.AppendReply) {
 	if f.member == nil {
 		f.updateRecoveryProgress()
 	}
-	count := 0
+	h, count := f.primary.host, 0
 	for ; count < len(f.inFlight) && f.inFlight[count].lastSeqNo <= f.localCheckpoint; count++ {
 		f.inFlightSize -= f.inFlight[count].size
+		h.effects.ObserveLatency(f.node, h.now-f.inFlight[count].sendTime)
 	}
 	f.inFlight = dropFirst(f.inFlight, count)
-	if h := f.primary.host; f.mode == modeStreaming && (hasAdvanced || f.localCheckpoint >= f.primary.persisted) {
+	if f.mode == modeStreaming && (hasAdvanced || f.localCheckpoint >= f.primary.persisted) {
 		f.hasFailed, f.progressTime = false, h.now
 		f.probeTime = h.now + h.options.RetryInterval
 	}

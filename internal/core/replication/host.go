@@ -61,6 +61,8 @@ type unsyncedWrite struct {
 	batch uint64
 	copy  *shardCopy
 	seqNo uint64
+	// startTime is when the entries were logged.
+	startTime time.Duration
 }
 
 // RecoveredCopy is a copy's durable state at process start.
@@ -123,6 +125,7 @@ func (h *Host) HandleLogSynced(batch uint64) {
 		write := h.unsyncedWrites[count]
 		write.copy.persisted = max(write.copy.persisted, write.seqNo)
 		write.copy.markDirty()
+		h.effects.ObserveLatency(h.nodeID, h.now-write.startTime)
 	}
 	h.unsyncedWrites = dropFirst(h.unsyncedWrites, count)
 }

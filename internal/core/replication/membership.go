@@ -148,13 +148,14 @@ func (f *follower) needsAddition() bool {
 }
 
 // advanceAddition puts a follower that keeps up into the required set first, and marks it for a
-// request once it holds the global checkpoint and the term's no-op.
+// request once it holds the global checkpoint and the term's no-op. A slow node's copy that the shard can
+// spare stays out even if it keeps up.
 func (f *follower) advanceAddition() {
 	p, a := f.primary, &f.addition
 	h := p.host
 	isUrgent := !p.hasEnoughHealthyMembers()
 	if !f.needsAddition() || !f.isNodeAlive || f.hasFailed || f.mode != modeStreaming || f.missingHistorySeqNo != 0 ||
-		(f.member == nil && !isUrgent && (f.isBusy || h.now < a.earliestTime)) {
+		(f.member == nil && !isUrgent && (f.isBusy || h.now < a.earliestTime || h.state.IsCopyExcluded(p.config, f.node))) {
 		a.cancelUnlessRequested()
 		return
 	}

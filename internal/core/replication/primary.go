@@ -235,6 +235,10 @@ func (p *primary) fireTimers() {
 		if f.hasStalledFor(timeout) {
 			f.markFailed()
 		}
+		// A slow node that acknowledges nothing at all must not look idle.
+		if h := p.host; f.hasFailed && f.isNodeAlive && f.mode <= modeProbing && h.state.Nodes[f.node].GetSlowness() != nil {
+			h.effects.ObserveLatency(f.node, h.now-f.progressTime)
+		}
 	}
 }
 

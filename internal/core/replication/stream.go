@@ -90,7 +90,7 @@ func (f *follower) sendAppend(entries []protocol.Entry, needsReply bool) {
 	if len(entries) > 0 {
 		size := sumSizes(entries)
 		f.sent, f.isEmpty = entries[len(entries)-1].Position, false
-		f.inFlight, f.inFlightSize = append(f.inFlight, sentBatch{f.sent.SeqNo, size}), f.inFlightSize+size
+		f.inFlight, f.inFlightSize = append(f.inFlight, sentBatch{f.sent.SeqNo, size, h.now}), f.inFlightSize+size
 	}
 	f.sentCheckpoint, f.sendTime = min(p.committed, f.sent.SeqNo), h.now
 }

@@ -42,6 +42,9 @@ type Effects interface {
 //     path works again, so neither end loses a role. Only a reply shows that a path works. See path.go and
 //     journal/link-relay.md.
 //
+// It also tells the leader how long each peer takes to acknowledge entries, so that the leader can find a slow
+// node. See latency.go.
+//
 // One goroutine drives it: SetTime, then input methods, and Tick every few milliseconds while the node waits
 // for any reply.
 type Monitor struct {
@@ -68,6 +71,8 @@ type Monitor struct {
 	tickTime, reportTime time.Duration
 	// checkEndTime is when the latest CheckPeer stops needing ticks.
 	checkEndTime time.Duration
+
+	latencies latencyWindow
 }
 
 // link is what a Monitor knows about one peer.
@@ -136,4 +141,5 @@ func (m *Monitor) ApplyState(state *cluster.State) {
 func (m *Monitor) Tick() {
 	m.testPaths()
 	m.reportSuspicions()
+	m.reportLatencies()
 }

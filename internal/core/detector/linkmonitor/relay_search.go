@@ -11,7 +11,7 @@ type relayRank uint8
 
 const (
 	rankUnusable relayRank = iota
-	// rankUnconnected would need a dial.
+	// rankUnconnected would need a dial, or is slow.
 	rankUnconnected
 	rankConnected
 	// rankThirdRack is connected and shares a rack with neither end. Links between the same two racks
@@ -59,7 +59,7 @@ func (m *Monitor) rankRelay(l *link, node *protocol.Node) relayRank {
 	switch firstHop := m.links[node.Id]; {
 	case !node.IsAlive || node.Id == m.nodeID || node.Id == l.peer || node.Id == l.relay:
 		return rankUnusable
-	case firstHop == nil || !firstHop.isUsed:
+	case firstHop == nil || !firstHop.isUsed || node.Slowness != nil:
 		return rankUnconnected
 	case !m.isWorkingDirectly(firstHop):
 		return rankUnusable

@@ -1,0 +1,81 @@
+package linkmonitor
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+)
+
+const (
+	// LatencyReportInterval is the time between the latency reports of a node with traffic.
+	LatencyReportInterval = 200 * time.Millisecond
+	// reportedQuantile sees a node that stalls for part of the time, which the median would miss.
+	reportedQuantile = 0.9
+	// A histogram has bucketsPerDoubling buckets for each power of two of microseconds, up to a minute.
+	bucketsPerDoubling = 4
+	bucketCount        = 26 * bucketsPerDoubling
+	// requestLoad is the number of replicated bytes that cost about as much CPU time as one request.
+	requestLoad = 2048
+)
+
+// latencyWindow holds the measurements since the last report.
+type latencyWindow struct {
+	startTime  time.Duration
+	load       int
+	histograms map[protocol.NodeID]*histogram
+}
+
+type histogram struct {
+	sampleCount uint32
+	buckets     [bucketCount]uint32
+}
+
+// getQuantile returns microseconds.
+func (h *histogram) getQuantile(quantile float64) uint32 {
+	index := 0
+	for rank := uint32(quantile * float64(h.sampleCount-1)); rank >= h.buckets[index]; index++ {
+		rank -= h.buckets[index]
+	}
+	return uint32(math.Exp2((float64(index) + 0.5) / bucketsPerDoubling))
+}
+
+// ObserveLatency records how long peer took to acknowledge entries or, if peer is this node, how long a sync took.
+func (m *Monitor) ObserveLatency(peer protocol.NodeID, latency time.Duration) {
+	w := &m.latencies
+	h := w.histograms[peer]
+	if h == nil {
+		if w.histograms == nil {
+			w.histograms = map[protocol.NodeID]*histogram{}
+		}
+		h = &histogram{}
+		w.histograms[peer] = h
+	}
+	h.sampleCount++
+	h.buckets[min(int(bucketsPerDoubling*math.Log2(float64(max(1, latency.Microseconds())))), bucketCount-1)]++
+}
+
+// AddLoad counts requests, and bytes that the node has sent or received.
+func (m *Monitor) AddLoad(requestCount, size int) {
+	m.latencies.load += requestCount*requestLoad + size
+}
+
+func (m *Monitor) reportLatencies() {
+	w := &m.latencies
+	elapsed := m.now - w.startTime
+	if elapsed < LatencyReportInterval {
+		return
+	}
+	if len(w.histograms) > 0 && m.state.HasVersion(cluster.VersionSlowNodes) {
+		report := &protocol.LatencyReport{Load: uint64(float64(w.load) / elapsed.Seconds())}
+		for _, peer := range slices.Sorted(maps.Keys(w.histograms)) {
+			report.Peers = append(report.Peers, &protocol.PeerLatency{NodeId: peer, LatencyUs: w.histograms[peer].getQuantile(reportedQuantile)})
+		}
+		m.effects.SendToController(&protocol.NodeMessage{LatencyReport: report})
+	}
+	clear(w.histograms)
+	w.startTime, w.load = m.now, 0
+}

@@ -1,0 +1,202 @@
+package detector
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"syncset/internal/core/detector/linkmonitor"
+	"syncset/internal/core/protocol"
+)
+
+const (
+	// A node's share of late reports must be contrastFactor times that of the rest of the cluster.
+	contrastFactor = 4
+	// A node with hotLoadFactor times the median load, and minHotLoad more, is slow because of its clients.
+	hotLoadFactor = 1.5
+	minHotLoad    = 2 << 20
+	// Late reports that are less than stallSpacing apart belong to one stall.
+	stallSpacing = linkmonitor.LatencyReportInterval * 11 / 10
+)
+
+// latencyRule holds if at least minShare of the last reportCount reports of a node's links exceed factor times the
+// limit, in at least minStallCount separate stalls. One pause makes at most two reports late, which starts no verdict.
+type latencyRule struct {
+	reportCount, minStallCount int
+	minShare, factor           float64
+}
+
+var (
+	// severeRule acts before a queue behind a saturated link or disk grows to a second.
+	severeRule = latencyRule{reportCount: 3, minShare: 0.8, factor: 4}
+	// steadyRule finds a constant delay, and intermittentRule one that comes and goes.
+	steadyRule       = latencyRule{reportCount: 6, minShare: 0.7, factor: 1}
+	intermittentRule = latencyRule{reportCount: 16, minShare: 0.4, factor: 1}
+	// stallRule finds packet loss, which stops one link at a time for a retransmission timeout.
+	stallRule = latencyRule{reportCount: seriesLength, minStallCount: 4, minShare: 0.01, factor: 4}
+
+	// exclusionRule finds that writes still wait for a slow node after its handoffs.
+	exclusionRule = latencyRule{reportCount: 2, minShare: 0.25, factor: 1}
+	// probationRules find that a slow node does not keep up yet.
+	probationRules = []latencyRule{
+		{reportCount: 8, minShare: 0.3, factor: 1},
+		{reportCount: seriesLength, minStallCount: 2, factor: stallRule.factor},
+	}
+)
+
+// lateReports is the result of applying a rule to some series.
+type lateReports struct {
+	samples []latencySample
+	// examinedCount includes the reports that were not late.
+	examinedCount int
+}
+
+// findLateReports applies rule to the selected series that have recent traffic. Both the earlier and the current
+// limit apply to a report, so that neither the start nor the end of an overload makes it late.
+func (d *Detector) findLateReports(list []*latencySeries, rule latencyRule, isSelected func(*latencySeries) bool) (late lateReports) {
+	for _, s := range list {
+		if d.now-s.samples[0].arrivalTime > time.Duration(rule.reportCount)*linkmonitor.LatencyReportInterval || !isSelected(s) {
+			continue
+		}
+		late.examinedCount += rule.reportCount
+		for _, sample := range s.samples[:rule.reportCount] {
+			if float64(sample.latency) > rule.factor*float64(max(d.latencies.limit, sample.limit)) && d.now-sample.arrivalTime <= seriesLifetime {
+				late.samples = append(late.samples, sample)
+			}
+		}
+	}
+	return late
+}
+
+func (l lateReports) getShare() float64 {
+	return float64(len(l.samples)) / float64(max(1, l.examinedCount))
+}
+
+func (l lateReports) getMedianMicroseconds() uint32 {
+	return uint32(getQuantile(listLatencies(l.samples), 0.5).Microseconds())
+}
+
+// countStalls also returns when the last stall began.
+func (l lateReports) countStalls() (stallCount int, lastTime time.Duration) {
+	slices.SortFunc(l.samples, func(a, b latencySample) int { return cmp.Compare(a.arrivalTime, b.arrivalTime) })
+	for _, sample := range l.samples {
+		if stallCount == 0 || sample.arrivalTime-lastTime >= stallSpacing {
+			stallCount, lastTime = stallCount+1, sample.arrivalTime
+		}
+	}
+	return stallCount, lastTime
+}
+
+func (l lateReports) satisfiesRule(rule latencyRule) bool {
+	stallCount, _ := l.countStalls()
+	return l.getShare() >= rule.minShare && stallCount >= rule.minStallCount
+}
+
+// findLateLinks counts a link whichever end has reported it, so a node that finds all of its peers slow is the
+// suspect itself.
+func (d *Detector) findLateLinks(monitor *NodeMonitor, rule latencyRule) lateReports {
+	return d.findLateReports(monitor.slowness.series, rule, (*latencySeries).isComparableLink)
+}
+
+// findLateAcknowledgements examines only the primaries' reports about the node.
+func (d *Detector) findLateAcknowledgements(monitor *NodeMonitor, rule latencyRule) lateReports {
+	return d.findLateReports(monitor.slowness.series, rule, func(s *latencySeries) bool { return s.observer != monitor && s.observer.slowness.verdict == nil })
+}
+
+// reportCounts is a lateReports without its samples.
+type reportCounts struct {
+	lateCount, examinedCount int
+}
+
+func (c reportCounts) addReports(late lateReports) reportCounts {
+	return reportCounts{c.lateCount + len(late.samples), c.examinedCount + late.examinedCount}
+}
+
+// backgroundKey selects a rule, and either the disks or the links.
+type backgroundKey struct {
+	rule   latencyRule
+	isDisk bool
+}
+
+// backgroundCounts covers all nodes that are not slow. A link counts for both of its ends.
+type backgroundCounts struct {
+	total  reportCounts
+	byRack map[string]reportCounts
+	byNode map[*NodeMonitor]reportCounts
+}
+
+// getBackground counts once per review, because a lossy network makes every node a suspect.
+func (d *Detector) getBackground(key backgroundKey) *backgroundCounts {
+	if cached := d.latencies.backgrounds[key]; cached != nil {
+		return cached
+	}
+	b := &backgroundCounts{byRack: map[string]reportCounts{}, byNode: map[*NodeMonitor]reportCounts{}}
+	for index, s := range d.latencies.list {
+		late := d.findLateReports(d.latencies.list[index:index+1], key.rule, func(s *latencySeries) bool { return s.isDisk() == key.isDisk && !s.hasSlowEnd() })
+		b.total = b.total.addReports(late)
+		for _, end := range slices.Compact([]*NodeMonitor{s.observer, s.peer}) {
+			b.byNode[end] = b.byNode[end].addReports(late)
+		}
+		for _, rack := range slices.Compact([]string{s.observer.Record.Rack, s.peer.Record.Rack}) {
+			b.byRack[rack] = b.byRack[rack].addReports(late)
+		}
+	}
+	d.latencies.backgrounds[key] = b
+	return b
+}
+
+// isOutlier compares late with the disks or links of the rest of the cluster. It leaves out the node's rack, which may
+// be slow as a whole, unless no other series exists.
+func (d *Detector) isOutlier(monitor *NodeMonitor, late lateReports, rule latencyRule, isDisk bool) bool {
+	if !late.satisfiesRule(rule) {
+		return false
+	}
+	if rule == severeRule {
+		rule.factor = 1 // A node that is only the worst of many late ones is no outlier.
+	}
+	b := d.getBackground(backgroundKey{rule, isDisk})
+	own := b.byRack[monitor.Record.Rack]
+	if own.examinedCount == b.total.examinedCount {
+		own = b.byNode[monitor]
+	}
+	examinedCount := b.total.examinedCount - own.examinedCount
+	return examinedCount > 0 && late.getShare() >= contrastFactor*float64(b.total.lateCount-own.lateCount)/float64(examinedCount)
+}
+
+// findEvidence returns the evidence that the node is slow by rule, or nil. The reports of its links must come from
+// several locations. Its disk has one observer, so a higher share of those reports must be late.
+func (d *Detector) findEvidence(monitor *NodeMonitor, rule latencyRule) *protocol.Slowness {
+	links, syncs := d.findLateLinks(monitor, rule), d.findLateReports(monitor.slowness.series, rule, (*latencySeries).isDisk)
+	hasSlowDisk := syncs.getShare() >= (1+rule.minShare)/2 && d.isOutlier(monitor, syncs, rule, true)
+	if !hasSlowDisk && !d.isOutlier(monitor, links, rule, false) {
+		return nil
+	}
+	peers, locations := map[*NodeMonitor]bool{}, map[string]bool{}
+	for index, s := range monitor.slowness.series {
+		late := d.findLateReports(monitor.slowness.series[index:index+1], rule, (*latencySeries).isComparableLink)
+		if peer := s.getOtherEnd(monitor); late.getShare() >= rule.minShare {
+			peers[peer], locations[getLocation(peer, monitor)] = true, true
+		}
+	}
+	if !hasSlowDisk && len(locations) < requiredLocationCount {
+		return nil
+	}
+	evidence := &protocol.Slowness{
+		PeerCount: uint32(len(peers)), ReplicationLatencyUs: links.getMedianMicroseconds(), BaselineLatencyUs: uint32(d.latencies.baseline.Microseconds()),
+	}
+	if syncs.getShare() >= max(rule.minShare, 0.5) {
+		evidence.SyncLatencyUs = syncs.getMedianMicroseconds()
+	}
+	return evidence
+}
+
+// isHot reports whether the node carries much more load than the others, as the nodes of a hot shard do.
+func (d *Detector) isHot(monitor *NodeMonitor) bool {
+	var loads []float64
+	for _, other := range d.monitorList {
+		if other != monitor && len(other.slowness.series) > 0 && other.slowness.verdict == nil {
+			loads = append(loads, other.slowness.load)
+		}
+	}
+	return monitor.slowness.load > hotLoadFactor*getQuantile(loads, 0.5)+minHotLoad
+}

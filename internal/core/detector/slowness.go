@@ -1,0 +1,176 @@
+package detector
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/detector/linkmonitor"
+	"syncset/internal/core/protocol"
+)
+
+const (
+	// slownessReviewInterval is the time between comparisons of the nodes.
+	slownessReviewInterval = linkmonitor.LatencyReportInterval / 2
+	// handoffPeriod is how long a slow node has without its primaries before its copies can be excluded.
+	handoffPeriod = 5 * linkmonitor.LatencyReportInterval / 2
+	// A slow node returns once it has kept up for baseProbation, doubled for each earlier verdict. A node that then
+	// works for verdictCountWindow starts with baseProbation again.
+	baseProbation      = 5 * time.Second
+	maxProbation       = 20 * time.Minute
+	verdictCountWindow = time.Hour
+	// restartGrace is how long a restarted node may be slow, since its caches are cold and its copies catch up.
+	restartGrace = 5 * time.Second
+	// A slow node that no shard needs may be silent for unneededTimeoutFactor times FailureTimeout.
+	unneededTimeoutFactor = 8
+)
+
+// slownessHistory is what the leader knows about one incarnation's speed.
+type slownessHistory struct {
+	// series are those that the node is an end of, and load is its smoothed LatencyReport.Load.
+	series []*latencySeries
+	load   float64
+
+	// verdict is the value that Node.Slowness should have. It is immutable.
+	verdict                   *protocol.Slowness
+	verdictTime, lastSlowTime time.Duration
+	earliestVerdictTime       time.Duration
+	probation                 time.Duration
+	// isUnneeded is set while all copies of a slow node are excluded. No write waits for it then, so declaring it
+	// down after a short silence would only make its state flap.
+	isUnneeded bool
+}
+
+// GetSlownessChange returns the change that commits the verdict on the node, or nil if the state has it.
+func (m *NodeMonitor) GetSlownessChange() *protocol.SlownessChange {
+	if verdict := m.slowness.verdict; verdict == m.Record.Slowness || proto.Equal(verdict, m.Record.Slowness) {
+		return nil
+	}
+	return &protocol.SlownessChange{NodeId: m.Record.Id, Incarnation: m.Record.Incarnation, Slowness: m.slowness.verdict}
+}
+
+// reviewSlowness starts, advances and ends the verdicts.
+func (d *Detector) reviewSlowness() {
+	if d.now < d.latencies.nextReviewTime {
+		return
+	}
+	d.latencies.nextReviewTime = d.now + slownessReviewInterval
+	d.updateLatencies()
+	var suspects []*NodeMonitor
+	shares := map[*NodeMonitor]float64{}
+	for _, monitor := range d.monitorList {
+		if monitor.slowness.verdict != nil {
+			d.reviewSlowNode(monitor)
+			continue
+		}
+		// A node that has just failed gets no primaries before it keeps up.
+		if d.now < monitor.primaryBackoffEndTime && d.findLateAcknowledgements(monitor, exclusionRule).satisfiesRule(exclusionRule) {
+			monitor.primaryBackoffEndTime = max(monitor.primaryBackoffEndTime, d.now+basePrimaryBackoff)
+		}
+		share := d.findLateReports(monitor.slowness.series, intermittentRule, func(s *latencySeries) bool { return !s.hasSlowEnd() }).getShare()
+		if share > 0 && d.latencies.baseline != 0 && !monitor.Record.IsReplaced && d.now >= monitor.slowness.earliestVerdictTime {
+			suspects, shares[monitor] = append(suspects, monitor), share
+		}
+	}
+	// The worst goes first, since its verdict clears its peers.
+	slices.SortStableFunc(suspects, func(a, b *NodeMonitor) int { return cmp.Compare(shares[b], shares[a]) })
+	for _, suspect := range suspects {
+		d.reviewSuspect(suspect)
+	}
+}
+
+func (d *Detector) reviewSuspect(monitor *NodeMonitor) {
+	for _, rule := range [...]latencyRule{severeRule, steadyRule, intermittentRule, stallRule} {
+		evidence := d.findEvidence(monitor, rule)
+		if evidence == nil {
+			continue
+		}
+		if d.isHot(monitor) || !d.allowsAnotherSlowNode() {
+			return
+		}
+		h := &monitor.slowness
+		if d.now-h.lastSlowTime > verdictCountWindow {
+			h.probation = 0
+		}
+		// Handing off primaries cannot cure long delays, or a node that has none.
+		evidence.ExcludesCopies = rule.factor > 1 || !d.hasShardWhere(monitor, func(shard *protocol.Shard) bool {
+			return shard.ResolveHandoff().GetPrimary().GetNodeId() == monitor.Record.Id
+		})
+		h.verdict, h.verdictTime, h.lastSlowTime = evidence, d.now, d.now
+		h.probation = min(max(2*h.probation, baseProbation), maxProbation)
+		return
+	}
+}
+
+// allowsAnotherSlowNode limits the slow nodes to as many as the largest rack has, and to a third of all. While most
+// nodes are short of CPU time, the scheduler decides which of them is slowest, and none is at fault.
+func (d *Detector) allowsAnotherSlowNode() bool {
+	rackSizes, maxRackSize, slowCount, shortOfCPUCount := map[string]int{}, 0, 0, 0
+	for _, monitor := range d.monitorList {
+		rackSizes[monitor.Record.Rack]++
+		maxRackSize = max(maxRackSize, rackSizes[monitor.Record.Rack])
+		if monitor.slowness.verdict != nil && monitor.Status.IsUp {
+			slowCount++
+		}
+		if monitor.Health.GetIsShortOfCpu() {
+			shortOfCPUCount++
+		}
+	}
+	return slowCount < min(maxRackSize, max(1, len(d.monitorList)/3)) && 2*shortOfCPUCount <= len(d.monitorList)
+}
+
+func (d *Detector) reviewSlowNode(monitor *NodeMonitor) {
+	h := &monitor.slowness
+	for _, rule := range probationRules {
+		if late := d.findLateAcknowledgements(monitor, rule); late.satisfiesRule(rule) {
+			_, lastTime := late.countStalls()
+			h.lastSlowTime = max(h.lastSlowTime, lastTime)
+		}
+	}
+	if !monitor.Status.IsUp || monitor.Status.IsDegraded {
+		h.lastSlowTime = d.now
+	}
+	// Without any write, an exclusion would cost redundancy and gain nothing.
+	probation := max(h.probation, baseProbation)
+	if len(d.latencies.list) == 0 {
+		probation = baseProbation
+	}
+	if d.now-h.lastSlowTime >= probation {
+		h.verdict, h.isUnneeded = nil, false
+		return
+	}
+	verdict := proto.CloneOf(h.verdict)
+	verdict.ExcludesCopies = verdict.ExcludesCopies || d.now-h.verdictTime >= handoffPeriod && d.findLateAcknowledgements(monitor, exclusionRule).satisfiesRule(exclusionRule)
+	verdict.RetainedShardIds, h.isUnneeded = nil, true
+	for _, id := range d.planner.ListShardsOnNode(monitor.Record.Id) {
+		shard := d.state.GetShard(id)
+		// No shard lacks a copy for long to save time.
+		if !d.CanSpareCopy(shard, monitor.Record.Id) || monitor.Status.NeedsRebuild && !d.planner.CanReplaceSlowCopy(shard) {
+			verdict.RetainedShardIds = append(verdict.RetainedShardIds, id)
+		}
+		h.isUnneeded = h.isUnneeded && d.state.IsCopyExcluded(shard, monitor.Record.Id) &&
+			!slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool { return member.NodeId == monitor.Record.Id })
+	}
+	h.verdict = verdict
+}
+
+// CanSpareCopy reports whether enough members of the shard, other than one on node, work and will keep working.
+// A draining member is dropped only from a complete shard, so its shard spares no copy.
+func (d *Detector) CanSpareCopy(shard *protocol.Shard, node protocol.NodeID) bool {
+	isDraining := func(member *protocol.Copy) bool {
+		return member.NodeId != node && d.monitors[member.NodeId].Record.IsDraining
+	}
+	return !slices.ContainsFunc(shard.InSync, isDraining) && cluster.HasSpareCopy(shard, func(member *protocol.Copy) bool {
+		return member.NodeId != node && d.monitors[member.NodeId].Status.Rank < RankLeaving
+	})
+}
+
+func (d *Detector) getHeartbeatTimeout(monitor *NodeMonitor) time.Duration {
+	if monitor.slowness.isUnneeded {
+		return unneededTimeoutFactor * d.options.FailureTimeout
+	}
+	return d.options.FailureTimeout
+}
