@@ -59,6 +59,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} does not answer."
+      - alert: SyncsetNodeSlow
+        # The series exists only while a node is slow, so most nodes must export it.
+        expr: count by (node, evidence) (syncset_cluster_node_slow) > scalar(count(syncset_cluster_state_version)) / 2
+        for: 15s
+        labels: {severity: ticket}
+        annotations:
+          summary: "Node {{ $labels.node }} is slow: {{ $labels.evidence }}. Runbook: slow node."
       - alert: SyncsetControllerUnhealthy
         expr: min by (controller) (syncset_cluster_controller_healthy) == 0
         for: 5m

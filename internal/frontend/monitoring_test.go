@@ -23,6 +23,9 @@ func TestMetricsHaveObservedValues(t *testing.T) {
 	}
 	_, err := f.backend.ExecuteAdmin(t.Context(), protocol.NewRepositoryChange(nil, record))
 	requireNoError(t, err)
+	f.backend.ApplyChange(&protocol.Change{Operation: &protocol.Change_SetSlowness{SetSlowness: &protocol.SlownessChange{
+		NodeId: 2, Incarnation: f.backend.GetState().Nodes[2].Incarnation, Slowness: &protocol.Slowness{SyncLatencyUs: 49_000, BaselineLatencyUs: 4500},
+	}}})
 	exposition := f.requireAdminStatus(http.StatusOK, "GET /metrics", "").Body
 	for _, line := range []string{
 		`syncset_operations_total{kind="write"} 5`,
@@ -33,6 +36,7 @@ func TestMetricsHaveObservedValues(t *testing.T) {
 		`syncset_cluster_shards{health="green"} 6`,
 		`syncset_cluster_in_sync_sets{size="3"} 6`,
 		`syncset_cluster_promotions_total 0`,
+		`syncset_cluster_node_slow{evidence="its log syncs took 49.0 ms, against 4.5 ms for replication between other nodes",node="node2"} 1`,
 		`syncset_cluster_backup_failed{repository="backups"} 0`,
 		`syncset_cluster_backup_overdue{policy="nightly"} 1`,
 		`syncset_cluster_indices_without_backup 1`,

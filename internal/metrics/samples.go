@@ -95,6 +95,9 @@ func collectState(w sampleWriter, state *cluster.Observation) {
 			counts.up, counts.down = counts.up+convertToNumber(node.IsAlive), counts.down+convertToNumber(!node.IsAlive)
 			countsByRack[node.Rack] = counts
 		}
+		if node.Slowness != nil && node.IsAlive {
+			w.writeGauge("cluster_node_slow", "1 for each node that is much slower than its peers.", 1, "node", node.Name, "evidence", cluster.DescribeSlowness(node.Slowness))
+		}
 	}
 	for rack, counts := range countsByRack {
 		const help = "Nodes by rack and liveness."

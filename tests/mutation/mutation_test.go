@@ -33,6 +33,8 @@ type mutation struct {
 	// scenario, if set, is the file in tests/simulation/testdata that detects the mutation. It is needed
 	// for a schedule that random seeds reach too rarely.
 	scenario string
+	// seedStep, if set, limits the search to the seeds that have a feature.
+	seedStep int
 	patches  []patch
 }
 
@@ -87,6 +89,7 @@ func TestMutationsAreDetected(t *testing.T) {
 			}
 			output, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", writeOverlay(t, m.patches),
 				"../simulation", "-run", selection, "-seed-count", strconv.Itoa(maxSeedCount), "-max-failures", "3", "-ignore-output",
+				"-seed-step", strconv.Itoa(max(1, m.seedStep)),
 			).CombinedOutput()
 			violation := safetyViolationPattern.Find(output)
 			if err == nil || violation == nil {

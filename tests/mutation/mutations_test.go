@@ -15,12 +15,26 @@ const (
 	writeSource           = "replication/write.go"
 	promotionSource       = "cluster/promotion.go"
 	rejoinSource          = "rejoin/rejoin.go"
+
+	// slowNodeSeedStep is the simulator's slowNodeSeedInterval.
+	slowNodeSeedStep = 7
 )
 
 // mutations lists simpler rules that look correct. Each must lead to a safety violation.
 var mutations = []mutation{
 	{name: "acknowledge on a removal timeout", patches: []patch{
 		{followerSource, "return f.member != nil || f.addition.stage", "return (f.member != nil && !f.hasFailed) || f.addition.stage"},
+	}},
+	{name: "acknowledge around a member on a slow node", seedStep: slowNodeSeedStep, patches: []patch{
+		{followerSource, "return f.member != nil || f.addition.stage", "return (f.member != nil && !f.primary.host.state.IsCopyExcluded(f.primary.config, f.node)) || f.addition.stage"},
+	}},
+	{name: "withdraw the requested addition of a slow copy", seedStep: slowNodeSeedStep, patches: []patch{
+		{membershipSource, "\t\ta.cancelUnlessRequested()\n\t\treturn", "\t\ta.cancelUnlessRequested()\nif h.state.IsCopyExcluded(p.config, f.node) { a.stage = stageNone }\nreturn"},
+	}},
+	{name: "remove a slow member below min_in_sync_copies", seedStep: slowNodeSeedStep, patches: []patch{
+		{"cluster/slowness.go", "return remainingCount >= shard.MinInSyncCopies &&", "return"},
+		{"cluster/placement.go", "\tremoveFailedMembers(shard)\n", "\tremoveFailedMembers(shard)\n" +
+			"shard.InSync = slices.DeleteFunc(shard.InSync, func(member *protocol.Copy) bool { return member.IsFailed && e.IsCopyExcluded(shard, member.NodeId) })\n"},
 	}},
 	{name: "serve a shard whose primary has loaded its snapshot", patches: []patch{
 		{writeSource, " || p.config.IsRestoring", ""},

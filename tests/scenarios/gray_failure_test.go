@@ -20,6 +20,12 @@ func TestGrayFailuresLoseNothing(t *testing.T) {
 	}
 }
 
+func TestSlowNodeLosesItsRolesAndReturns(t *testing.T) {
+	report := runSmallScenario(t, "slow-node", setGrayFaultDuration)
+	requireMinimum(t, report, "first_node_slow_ms", 1)
+	requireFigure(t, report, "faulty_node_primaries", 0, 0)
+}
+
 // The two nodes reach each other through a relay.
 func TestBadLinkLosesNothing(t *testing.T) {
 	requireMinimum(t, runSmallScenario(t, "bad-link", setGrayFaultDuration), "faulty_node_copies", 1)

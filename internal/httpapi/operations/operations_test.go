@@ -104,6 +104,18 @@ func TestStatusNamesDiskProblems(t *testing.T) {
 	}
 }
 
+func TestStatusNamesASlowNodeAndTheEvidence(t *testing.T) {
+	backend := apitest.NewBackend()
+	backend.ApplyChange(&protocol.Change{Operation: &protocol.Change_SetSlowness{SetSlowness: &protocol.SlownessChange{
+		NodeId: 2, Incarnation: backend.GetState().Nodes[2].Incarnation,
+		Slowness: &protocol.Slowness{PeerCount: 4, ReplicationLatencyUs: 52_000, SyncLatencyUs: 49_000, BaselineLatencyUs: 4500},
+	}}})
+	const expected = "Node node2 is slow: replication with 4 peers took 52.0 ms and its log syncs took 49.0 ms, against 4.5 ms"
+	if problems := fmt.Sprint(operations.BuildStatus(backend.GetState(), &protocol.ControlPlaneStatus{}).Problems); !strings.Contains(problems, expected) {
+		t.Fatalf("problems are %s, expected %q", problems, expected)
+	}
+}
+
 func TestStatusDistinguishesRunningNodesFromStoppedOnes(t *testing.T) {
 	backend := apitest.NewBackend()
 	stalled := backend.GetState().Nodes[2]

@@ -132,6 +132,17 @@ func (s *Status) findControllerProblems() (problems []Problem) {
 	return problems
 }
 
+func describeSlowNode(node NodeStatus) Problem {
+	effect := "No write waits for it."
+	if node.CopyCount > 0 {
+		effect = fmt.Sprintf("It slows the writes of the %d shards that keep its copy in sync.", node.CopyCount)
+	}
+	return Problem{
+		fmt.Sprintf("Node %s is slow: %s. %s", node.Name, node.SlownessEvidence, effect),
+		"Check its network, disk and CPU. It returns by itself once it keeps up, or run " + formatCommand("drain", node.Name) + ".",
+	}
+}
+
 func (s *Status) findNodeProblems() (problems []Problem) {
 	nodeCounts, downNames := map[string]int{}, map[string][]string{} // by rack
 	for _, node := range s.Nodes {
@@ -142,6 +153,8 @@ func (s *Status) findNodeProblems() (problems []Problem) {
 		case node.IsDiskFull:
 			problems = append(problems, Problem{fmt.Sprintf("The disk of node %s is full, so its shards can refuse writes.", node.Name),
 				"Free space or delete an index, and writes resume by themselves. Or run " + formatCommand("drain", node.Name) + "."})
+		case node.SlownessEvidence != "":
+			problems = append(problems, describeSlowNode(node))
 		case node.IsDiskStalled:
 			problems = append(problems, Problem{fmt.Sprintf("The disk of node %s is slow or hung.", node.Name),
 				"Check the disk. If it has failed, restart the node with an empty data directory."})

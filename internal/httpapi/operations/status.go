@@ -57,6 +57,8 @@ type NodeStatus struct {
 	IsDiskStalled bool   `json:"is_disk_stalled"`
 	// IsSilent marks a node that did not answer the reporting node, although IsAlive is set.
 	IsSilent bool `json:"is_silent"`
+	// SlownessEvidence says why the node is in the state "slow", or is empty.
+	SlownessEvidence string `json:"slowness_evidence"`
 	// Problem says why a node that sends heartbeats is not healthy, or is empty.
 	Problem string `json:"problem"`
 	// CopyCount counts the copies in an in-sync set, PrimaryCount included.
@@ -186,6 +188,9 @@ func (s *Status) fillNodesAndShards(state *cluster.Observation, controlPlane *pr
 			Name: node.Name, Rack: node.Rack, URL: node.HttpUrl, IsAlive: node.IsAlive, IsDraining: node.IsDraining,
 			IsDiskFull: unhealthyNodes[id].GetIsDiskFull(), IsDiskStalled: unhealthyNodes[id].GetIsDiskStalled(),
 			IsSilent: node.IsAlive && isSilent(id), Problem: controlPlane.GetNodeProblems()[id],
+		}
+		if node.Slowness != nil && node.IsAlive {
+			nodes[id].SlownessEvidence = cluster.DescribeSlowness(node.Slowness)
 		}
 		if !state.HasLeader && reports[id] != nil && reports[id].IsUnregistered {
 			nodes[id].Problem = "has restarted, and serves nothing until the control plane has a leader"

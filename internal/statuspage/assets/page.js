@@ -12,7 +12,7 @@ const MAX_INDEX_COUNT = 30;
 const MAX_GATEWAY_COUNT = 10;
 const MAX_SHARD_CELL_COUNT = 3000;
 const HEALTH_BY_LETTER = { g: "green", y: "yellow", r: "red" };
-const EVENT_TONES = { promotion: "red", handoff: "blue", removal: "yellow", addition: "green", node_up: "green", node_down: "red" };
+const EVENT_TONES = { promotion: "red", handoff: "blue", removal: "yellow", addition: "green", node_up: "green", node_down: "red", node_slow: "yellow", node_recovered: "green" };
 
 const collator = new Intl.Collator("en", { numeric: true });
 const getElement = (id) => document.getElementById(id);
@@ -129,6 +129,7 @@ function listSegments() {
 
 function getNodeCondition(node) {
   if (!node.is_alive) return { tone: "red", text: node.report?.is_unregistered ? "waiting for a leader" : "down" };
+  if (node.slowness_evidence) return { tone: "yellow", text: "slow" };
   if (!node.report) return { tone: "yellow", text: "not answering" };
   if (node.report.is_disk_full) return { tone: "yellow", text: "disk full" };
   if (node.problem) return { tone: "yellow", text: "unhealthy" };
@@ -149,6 +150,7 @@ function renderNodeDetail(nodes) {
   for (const button of document.querySelectorAll(".node")) button.ariaPressed = button.textContent === selectedNodeName;
   const node = nodes.find(({ name }) => name === selectedNodeName);
   const facts = node ? [`${node.name} is ${getNodeCondition(node).text}`, `${node.copy_count} in-sync copies`, `${node.primary_count} primaries`] : ["Select a node for its details."];
+  if (node?.slowness_evidence) facts.push(node.slowness_evidence);
   if (node?.report) {
     const { recent_p99_seconds: p99, resident_bytes: memory, disk_free_bytes: freeSpace, peer_count: peerCount } = node.report;
     facts.push(`p99 ${formatMilliseconds(1000 * p99)}`, `${formatCount(memory / 2 ** 20)} MiB resident`, `${formatCount(freeSpace / 2 ** 30)} GiB of disk free`, `${peerCount} peers`);

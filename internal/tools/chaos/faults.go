@@ -44,6 +44,7 @@ var allFaults = []fault{
 	{name: "one-way", weight: 3, inject: (*round).blockOneWay},
 	{name: "control-plane", weight: 3, inject: (*round).blockControlPlane},
 	{name: "delay", weight: 1, inject: (*round).delayProcess},
+	{name: "slow-node", weight: 2, inject: (*round).slowDownNode},
 	{name: "reset", weight: 2, inject: (*round).resetConnections},
 	{name: "drain", weight: 2, inject: (*round).drainNode},
 	{name: "temporary-index", weight: 1, inject: (*round).createTemporaryIndex},
@@ -163,6 +164,19 @@ func (r *round) blockControlPlane(target *devcluster.Process) (string, error) {
 func (r *round) delayProcess(target *devcluster.Process) (string, error) {
 	delay := time.Duration(5+r.random.IntN(400)) * time.Millisecond
 	r.addHeal(r.network.AddDelay(processes{target}, r.cluster.GetProcesses(), delay))
+	return fmt.Sprintf("%s by %s", target.Name, delay), nil
+}
+
+// slowDownNode delays a node by less than makes it fail, and waits until the leader can have declared it slow. The
+// round's other faults then meet shards that lack its copies.
+func (r *round) slowDownNode(target *devcluster.Process) (string, error) {
+	const verdictDelay = 2500 * time.Millisecond
+	if target.Role != devcluster.RoleNode {
+		return "", nil
+	}
+	delay := time.Duration(40+r.random.IntN(80)) * time.Millisecond
+	r.addHeal(r.network.AddDelay(processes{target}, r.cluster.GetNodes(), delay))
+	time.Sleep(verdictDelay)
 	return fmt.Sprintf("%s by %s", target.Name, delay), nil
 }
 

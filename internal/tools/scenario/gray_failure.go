@@ -21,6 +21,7 @@ const (
 	recoveryDelay = 2 * time.Second
 
 	slowDiskDelay = 100 * time.Millisecond
+	slowNodeDelay = 80 * time.Millisecond
 	// A flapping node is paused for flapPeriod, and then runs for as long.
 	flapPeriod = time.Second
 )
@@ -39,6 +40,7 @@ type grayFault struct {
 
 var grayFaults = []grayFault{
 	{name: "slow-disk", description: "Each write and sync of a node's disk takes 100 ms", needsDisk: true, blocksPrimaries: true, inject: buildWriteFault(diskfault.Slow)},
+	{name: "slow-node", description: "A node's messages to other nodes are 80 ms late", needsProxies: true, failsClients: true, blocksPrimaries: true, inject: delayMessages},
 	{name: "hung-disk", description: "A node's disk completes no write", needsDisk: true, blocksPrimaries: true, inject: buildWriteFault(diskfault.Hang)},
 	{name: "bad-link", description: "Two nodes cannot reach each other", needsProxies: true,
 		inject: func(s *Session, node *devcluster.Process) (func() error, error) {
@@ -86,6 +88,14 @@ func (s *Session) blockPeers(node *devcluster.Process, peers processes) (undo fu
 		heal()
 		return nil
 	}
+}
+
+func delayMessages(s *Session, node *devcluster.Process) (undo func() error, err error) {
+	removeDelay := s.Network.AddDelay(processes{node}, s.Cluster.GetNodes(), slowNodeDelay)
+	return func() error {
+		removeDelay()
+		return nil
+	}, nil
 }
 
 func startFlapping(_ *Session, node *devcluster.Process) (undo func() error, err error) {

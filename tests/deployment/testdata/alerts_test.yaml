@@ -13,6 +13,21 @@ tests:
         exp_alerts:
           - {exp_labels: {rack: r2, severity: page}, exp_annotations: {summary: "Every node of rack r2 is down. Runbook: rack loss."}}
           - {exp_labels: {rack: r4, severity: page}, exp_annotations: {summary: "Every node of rack r4 is down. Runbook: rack loss."}}
+  - name: one node is slow, and another was slow in one node's outdated state
+    interval: 1m
+    input_series:
+      - {series: 'syncset_cluster_state_version{instance="a"}', values: 9+0x5}
+      - {series: 'syncset_cluster_state_version{instance="b"}', values: 9+0x5}
+      - {series: 'syncset_cluster_state_version{instance="c"}', values: 7+0x5}
+      - {series: 'syncset_cluster_node_slow{instance="a",node="n1",evidence="its log syncs took 49.0 ms"}', values: 1+0x5}
+      - {series: 'syncset_cluster_node_slow{instance="b",node="n1",evidence="its log syncs took 49.0 ms"}', values: 1+0x5}
+      - {series: 'syncset_cluster_node_slow{instance="c",node="n2",evidence="its log syncs took 80.0 ms"}', values: 1+0x5}
+    alert_rule_test:
+      - eval_time: 2m
+        alertname: SyncsetNodeSlow
+        exp_alerts:
+          - exp_labels: {node: n1, evidence: its log syncs took 49.0 ms, severity: ticket}
+            exp_annotations: {summary: "Node n1 is slow: its log syncs took 49.0 ms. Runbook: slow node."}
   - name: only a controller's certificate expires
     interval: 1m
     input_series:
