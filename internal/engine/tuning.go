@@ -28,7 +28,9 @@ type tuning struct {
 	// maxTotalHelperCount bounds those goroutines, each of which holds a chunk outside the caches. It fills an SSD's queue.
 	maxTotalHelperCount int64
 	// minKeyRangeSize, in stored bytes, keeps the seeks of a checksum's key range cheap beside its scan.
-	minKeyRangeSize int64
+	minKeyRangeSize, maxKeyRangeCount int64
+	// A commit has at least 1/flushRoundsPerLimit of the flush limit. Small commits free memory in small steps, which keeps pressure smooth.
+	flushRoundsPerLimit int64
 	// flushStepSize is the number of flushed bytes between two adjustments of the pressure.
 	flushStepSize int64
 }
@@ -37,5 +39,6 @@ var defaultTuning = tuning{
 	Tuning:               storage.DefaultTuning,
 	maxBoundedSearchSize: 512 << 10, maxBoundedKeysSize: 512 << 10, maxLookupSourceSize: 4 << 20, maxCandidateSourceSize: 4 << 20,
 	minResultChunkSize: 2 << 10, maxResultChunkSize: 64 << 10, bufferChunkSizes: writebuffer.ChunkSizes{Min: 1 << 10, Max: 128 << 10},
-	keysPerGoroutine: 128, maxGoroutineCount: 8, maxHelperCount: 24, maxTotalHelperCount: 64, minKeyRangeSize: 32 << 20, flushStepSize: 256 << 10,
+	keysPerGoroutine: 128, maxGoroutineCount: 8, maxHelperCount: 24, maxTotalHelperCount: 64,
+	minKeyRangeSize: 32 << 20, maxKeyRangeCount: 64, flushRoundsPerLimit: 16, flushStepSize: 256 << 10,
 }

@@ -13,18 +13,15 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-const (
-	// entryOverheadSize approximates the memory of one entry without its row.
-	entryOverheadSize = 160
-	// removalBatchSize bounds how long EndChange blocks readers.
-	removalBatchSize = 256
-)
+// entryOverheadSize approximates the memory of one entry without its row.
+const entryOverheadSize = 160
 
 // Cache evicts the least recently used rows of its partitions. It is safe for concurrent use.
 type Cache struct {
-	mutex         sync.Mutex
-	rows          *simplelru.LRU[rowID, Row]
-	size, maxSize int64
+	mutex            sync.Mutex
+	rows             *simplelru.LRU[rowID, Row]
+	size, maxSize    int64
+	removalBatchSize int
 }
 
 type rowID struct {
@@ -32,9 +29,9 @@ type rowID struct {
 	hash      uint64
 }
 
-// New returns a cache of at most maxSize bytes.
-func New(maxSize int64) *Cache {
-	c := &Cache{maxSize: maxSize}
+// New returns a cache of at most maxSize bytes. EndChange blocks its readers for removalBatchSize rows at a time.
+func New(maxSize int64, removalBatchSize int) *Cache {
+	c := &Cache{maxSize: maxSize, removalBatchSize: removalBatchSize}
 	// NewLRU fails only for a count that is not positive.
 	c.rows, _ = simplelru.NewLRU(math.MaxInt, func(id rowID, row Row) {
 		c.size -= getEntrySize(row)
@@ -101,7 +98,7 @@ func (p *Partition) BeginChange() {
 func (p *Partition) EndChange(hashLists ...[]uint64) {
 	p.version.Add(1)
 	for _, hashes := range hashLists {
-		for batch := range slices.Chunk(hashes, removalBatchSize) {
+		for batch := range slices.Chunk(hashes, p.cache.removalBatchSize) {
 			if p.removeRows(batch) == 0 {
 				return
 			}

@@ -11,7 +11,7 @@ func newTestRow(key protocol.Key) Row {
 }
 
 func TestChangeExcludesEarlierReaders(t *testing.T) {
-	p := New(1 << 20).NewPartition()
+	p := New(1<<20, 256).NewPartition()
 	before := p.GetVersion()
 	p.BeginChange()
 	during := p.GetVersion()
@@ -28,7 +28,7 @@ func TestChangeExcludesEarlierReaders(t *testing.T) {
 }
 
 func TestRowsAreSeparatedByKeyAndPartition(t *testing.T) {
-	cache := New(1 << 20)
+	cache := New(1<<20, 256)
 	first, second := cache.NewPartition(), cache.NewPartition()
 	first.AddRow(0, 1, newTestRow("key"))
 	if first.GetRow(0, 1, "colliding key") != nil || second.GetRow(0, 1, "key") != nil {
@@ -42,7 +42,7 @@ func TestRowsAreSeparatedByKeyAndPartition(t *testing.T) {
 }
 
 func TestLeastRecentlyUsedRowIsEvicted(t *testing.T) {
-	p := New(2 * getEntrySize(newTestRow("key"))).NewPartition()
+	p := New(2*getEntrySize(newTestRow("key")), 256).NewPartition()
 	for _, hash := range []uint64{1, 2, 3} {
 		p.GetRow(0, 1, "key")
 		p.AddRow(0, hash, newTestRow("key"))

@@ -8,9 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const sequentialReadSize = 128 << 10
-
-var sequentialBufferPool = sync.Pool{New: func() any { return new([sequentialReadSize]byte) }}
+var sequentialBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // Open checks a table's version, and replaces the kernel's readahead for merges and scans. That reads up to twice
 // the device's read_ahead_kb of every input at once, which can queue hundreds of megabytes ahead of the log's fsync.
@@ -33,27 +31,29 @@ func (g *guardedFS) Open(path string, options ...vfs.OpenOption) (vfs.File, erro
 	if !isSequential {
 		return file, nil
 	}
-	return &sequentialFile{File: file, buffer: sequentialBufferPool.Get().(*[sequentialReadSize]byte)}, nil
+	buffer := sequentialBufferPool.Get().(*[]byte)
+	*buffer = slices.Grow((*buffer)[:0], g.tuning.SequentialReadSize)[:g.tuning.SequentialReadSize]
+	return &sequentialFile{File: file, buffer: buffer}, nil
 }
 
 // sequentialFile serves one goroutine's reads of consecutive blocks from a buffer.
 type sequentialFile struct {
 	vfs.File
 	// buffer holds the file's bytes from startOffset to endOffset.
-	buffer                 *[sequentialReadSize]byte
+	buffer                 *[]byte
 	startOffset, endOffset int64
 }
 
 func (f *sequentialFile) ReadAt(data []byte, offset int64) (int, error) {
 	end := offset + int64(len(data))
-	if len(data) <= sequentialReadSize/2 && (offset < f.startOffset || end > f.endOffset) {
-		size, _ := f.File.ReadAt(f.buffer[:], offset) // An error within data's range recurs below.
+	if len(data) <= len(*f.buffer)/2 && (offset < f.startOffset || end > f.endOffset) {
+		size, _ := f.File.ReadAt(*f.buffer, offset) // An error within data's range recurs below.
 		f.startOffset, f.endOffset = offset, offset+int64(size)
 	}
 	if offset < f.startOffset || end > f.endOffset {
 		return f.File.ReadAt(data, offset)
 	}
-	return copy(data, f.buffer[offset-f.startOffset:]), nil
+	return copy(data, (*f.buffer)[offset-f.startOffset:]), nil
 }
 
 func (f *sequentialFile) Close() error {

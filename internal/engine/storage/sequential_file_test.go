@@ -14,10 +14,10 @@ import (
 )
 
 func TestSequentialFileReturnsTheFileContent(t *testing.T) {
-	path, content := filepath.Join(t.TempDir(), "1.sst"), make([]byte, 5*sequentialReadSize/2)
+	path, content := filepath.Join(t.TempDir(), "1.sst"), make([]byte, 5*DefaultTuning.SequentialReadSize/2)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 	testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
-	file, err := (&guardedFS{FS: vfs.Default}).Open(path, vfs.SequentialReadsOption)
+	file, err := (&guardedFS{FS: vfs.Default, tuning: &DefaultTuning}).Open(path, vfs.SequentialReadsOption)
 	testutil.RequireNoError(t, err)
 	defer file.Close()
 	testutil.RequireNoError(t, iotest.TestReader(io.NewSectionReader(file.(*sequentialFile), 0, int64(len(content))), content))

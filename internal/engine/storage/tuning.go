@@ -11,6 +11,8 @@ type Tuning struct {
 	table.Limits
 	// MergeRunCount runs of similar size are merged. journal/partitions.md compares other counts.
 	MergeRunCount int
+	// A merge that has fallen behind has at most this multiple of MergeRunCount inputs, which bounds its memory.
+	MaxMergeRunFactor int
 	// Runs below MinRunSize have similar sizes. A run of LargeRunSize is seldom merged again,
 	// unless its partition is closed. Both are uncompressed.
 	MinRunSize, LargeRunSize uint64
@@ -29,6 +31,14 @@ type Tuning struct {
 	// WritebackSize is the most dirty data that a table accumulates before its writeback starts, so
 	// that its final fsync does not queue a burst ahead of the log's.
 	WritebackSize int
+	// TableWriteSize replaces Pebble's 4 KiB writes, which spend most of their time on system calls.
+	TableWriteSize int
+	// SequentialReadSize is the readahead of merges and scans.
+	SequentialReadSize int
+	// Filters are ranked again after RankingMissCount probes have read a page.
+	RankingMissCount int64
+	// RowRemovalCount bounds how long a commit blocks the row cache's readers.
+	RowRemovalCount int
 	// MaxTableHashCount bounds the memory for updating the row cache. A larger commit empties the copy's rows instead.
 	MaxTableHashCount int
 	// MaxRowSize keeps large documents and long histories out of the row cache.
@@ -45,4 +55,5 @@ var DefaultTuning = Tuning{
 	MergeRunCount: 6, MinRunSize: 256 << 10, LargeRunSize: 512 << 20, MaxMergeCount: 3, MergeRate: 64 << 20, MergeStepSize: 256 << 10,
 	SampleKeyCount: 64, MinDeletionRate: 256 << 20, RetryInterval: time.Second, WritebackSize: 512 << 10,
 	MaxTableHashCount: 2 << 20, MaxRowSize: 32 << 10, MaxOpenTableCount: 8192, MaxIdleViewCount: 256,
+	MaxMergeRunFactor: 4, TableWriteSize: 128 << 10, SequentialReadSize: 128 << 10, RankingMissCount: 1 << 14, RowRemovalCount: 256,
 }
