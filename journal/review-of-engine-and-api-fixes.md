@@ -11,7 +11,7 @@ Each test fails on the commit before its fix.
 |---|---|---|
 | Reads reserved their results as they arrived, so each held a part and most were refused | A refused read releases its part, queues for all that it needed, and is repeated | `TestReadsThatExceedTheBudgetTogetherAllSucceed` |
 | A search loaded the first hits of every shard | It finds the hits without sources, and then reads the page by key | `TestSearchOfSeveralShardsReadsOnlyTheSourcesOfItsPage` |
-| An `_mget` of 2,000 documents of 100 KiB without sources stayed on the point workers, whose jobs neither expire nor join their retries. Of 1,014 requests 15 succeeded, and a `GET` of a tiny document got a 503 | Omitted sources count toward a bounded read | `TestOmittedSourcesCountTowardABoundedRead` |
+| An `_mget` of 2,000 documents of 100 KiB without sources stayed on the point workers, whose jobs neither expire nor join their retries. Even with the queue, of 1,014 requests 15 succeeded, and a `GET` of a tiny document got a 503 | Omitted sources count toward a bounded read | `TestOmittedSourcesCountTowardABoundedRead` |
 | A read above 512 KiB waited behind scans of whole shards | It has its own queue and workers | `TestLargeReadDoesNotWaitForShardScans` |
 | Every shard could hold an updated document until it committed: 24 MiB under a budget of 4 | The node counts them, and refuses only the batch with the large update | `TestUncommittedUpdatesOfAllShardsShareTheBudget` |
 | `TestLargeDocumentsAreReadWithinTheMemoryBudget` counted a refused search as a success, and asked for at most 300 ids | It requires the sources, and asks for all ids | |
@@ -62,4 +62,4 @@ The endpoint model accepts a 503 for an item of a group only if that item would 
 
 - A shard with nothing pending admits one write of any size, so that stalled shards cannot starve healthy ones. While replicas stall, each shard can therefore hold one large document after its request has timed out.
 - Each connection's buffers are outside the memory budget.
-- The history test does not vary the sizes that a stored format fixes, or the two ratios of the merge plan from which its own bounds follow.
+- The history test got more options, and passed 120 further histories. It does not vary the sizes that a stored format fixes, the buffer for copying a file, the thresholds for sorting and prefetching a write buffer, or the two ratios of the merge plan from which its own bounds follow.

@@ -176,7 +176,7 @@ func generateTuning(random *rand.Rand) tuning {
 			MergeRate: float64(choose(256<<20, 4<<30)), MergeStepSize: choose(1<<10, 256<<10), SampleKeyCount: choose(64, 128),
 			MinDeletionRate: float64(choose(256<<20, 4<<30)), RetryInterval: time.Duration(choose(1, 10)) * time.Millisecond,
 			WritebackSize: choose(4<<10, 512<<10), MaxTableHashCount: choose(1, 10_000), MaxRowSize: choose(64, 64<<10),
-			MaxOpenTableCount: choose(1, 100), MaxIdleViewCount: choose(1, 8),
+			MaxOpenTableCount: choose(1, 100), MaxIdleViewCount: choose(1, 8), MaxIdleCursorCount: choose(1, 8),
 			MaxMergeRunFactor: choose(1, 4), TableWriteSize: choose(512, 128<<10), SequentialReadSize: choose(512, 128<<10),
 			RankingMissCount: int64(choose(1, 1<<14)), RowRemovalCount: choose(1, 256),
 		},
