@@ -1,6 +1,6 @@
 # Valkey, etcd, and peers of equal size
 
-The figures are in [docs/benchmarks.md](../docs/benchmarks.md#against-other-stores), and the previous release's in [previous-release/efficiency.md](previous-release/efficiency.md).
+The figures are in [docs/benchmarks.md](../docs/benchmarks.md#against-other-stores), and those of `c95852f` in [previous-release/efficiency.md](previous-release/efficiency.md).
 That release compared 104 million documents with MongoDB's 23 million, stopped counting compactions after 20 s, and had no peer that was cheaper than syncset.
 Unless stated, a figure is operations per server CPU-second. No server code changed for this entry.
 
@@ -57,7 +57,7 @@ Their sum, 47 us, equals Valkey's cost. So this design reaches 1x only if the ha
 **Histories** cost 63 to 75 us, and 5x allows 54 to 56. The socket and fasthttp take 25 us, as did a server that [replays stored responses](read-cost.md#roofline). The engine and rendering need 11 us more.
 So 5x is within the roofline of 36 us, but needs a quarter less from a profile without a peak.
 
-**Write p99** is the one ratio that fell. 8,579 writes/s on three nodes is the load at which a node [polls](polling.md). That entry has the profile: polling adds 2.5 ms to the median, and gave 3,798 and 5,334 writes per
+**Write p99** is the one ratio that fell: it was 4.7, 1.0 and 1.5 times lower than that of the better peer, against 5.5, 1.9 and 2.9 times for `c95852f`. 8,579 writes/s on three nodes is the load at which a node [polls](polling.md). That entry has the profile: polling adds 2.5 ms to the median, and gave 3,798 and 5,334 writes per
 CPU-second here in the last two rounds, against 2,287 and 2,099. 3x below OpenSearch is 3.0 to 3.5 ms, and a write that waits for no other has a [p99 of 2.0 ms](row-cache.md#what-remains). No polling node can reach it.
 
 ### Alternatives
