@@ -113,16 +113,17 @@ class Consumer:
         self.search_client = Client(search_url) if search_url else None
 
     def apply_changes(self, changes: Iterable[JSONObject]) -> None:
+        """Leaves the transaction open if there is no search cluster, so that the rows commit with their cursor."""
         latest = {(change.get("_routing") or change["_id"], change["_id"]): change for change in changes}
-        with self.database:  # A key is recorded before it reaches the search cluster, so that a restore can undo it.
-            self.database.executemany(
-                """INSERT INTO documents VALUES (?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE
-                   SET seq_no = max(seq_no, excluded.seq_no), customer = excluded.customer, is_billed = excluded.is_billed""",
-                [build_row(key, change) for key, change in latest.items()],
-            )
-            if not latest or self.search_client is None:
-                return
-            [(version,)] = self.database.execute("UPDATE search_version SET version = version + 1 RETURNING version")
+        self.database.executemany(
+            """INSERT INTO documents VALUES (?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE
+               SET seq_no = max(seq_no, excluded.seq_no), customer = excluded.customer, is_billed = excluded.is_billed""",
+            [build_row(key, change) for key, change in latest.items()],
+        )
+        if not latest or self.search_client is None:
+            return
+        [(version,)] = self.database.execute("UPDATE search_version SET version = version + 1 RETURNING version")
+        self.database.commit()  # A key is recorded before it reaches the search cluster, so that a restore can undo it.
         lines: list[JSONObject] = []
         for key, change in latest.items():
             action = {"_id": build_search_id(key), "version_type": "external", "version": version}
@@ -139,6 +140,7 @@ class Consumer:
             self.apply_changes(
                 {"_shard": shard, "_routing": key[0], "_seq_no": UNKNOWN_SEQ_NO, **document} for key, document in zip(keys, documents, strict=True)
             )
+            self.database.commit()
 
     def refetch_all_documents(self) -> None:
         for shard in self.shards:
@@ -182,7 +184,9 @@ class Consumer:
             cursor = page.get("cursor") or page["resume_cursor"]
             if not is_repair:
                 self.save_cursor(cursor)
-            elif page.get("caught_up"):
+                continue
+            self.database.commit()
+            if page.get("caught_up"):
                 break
         if has_missed_deletions:
             self.refetch_all_documents()
