@@ -143,14 +143,13 @@ func (w *world) completeFeedRead(completed *feedRead, result protocol.ReadResult
 // resumeAfterRefusal undoes the changes that a shard has lost, if it tells which those are. A key whose earlier
 // version the consumer has overwritten would have to be fetched, so the consumer starts again instead.
 func (c *consumer) resumeAfterRefusal(result *protocol.ReadResult) {
-	survivor := result.Cursor
-	if survivor == nil || slices.ContainsFunc(c.documents[:], func(document protocol.Document) bool { return document.SeqNo > survivor.AfterSeqNo }) ||
-		c.firstSeqNo > survivor.AfterSeqNo {
+	rewound, survivingSeqNo := feed.RewindCursor(&c.cursor, feed.NewLoss(&c.cursor, result, 0), 0)
+	if survivingSeqNo == 0 || c.firstSeqNo > survivingSeqNo ||
+		slices.ContainsFunc(c.documents[:], func(document protocol.Document) bool { return document.SeqNo > survivingSeqNo }) {
 		*c = consumer{shard: c.shard}
 		return
 	}
-	survivor.Term = c.cursor.Term
-	c.cursor = feed.RewindCursor(&c.cursor, survivor, 0)
+	c.cursor = rewound
 }
 
 // checkPage verifies that a page has committed entries, each newer than the consumer's version of its key.

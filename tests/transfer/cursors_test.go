@@ -181,14 +181,36 @@ func TestResumeCursorAfterARestore(t *testing.T) {
 	seqNo := gjson.GetBytes(cluster.RequireStatus(http.StatusOK, http.MethodGet, "/scans/_doc/d", ""), "_seq_no").Raw
 	for cursor, expected := range map[string]string{ahead: "e f g", behind: "d e f g", unsettled: "a b c d e f g"} {
 		refusal := waitForRefusal(t, cluster, cursor, "restored")
-		if survivor := refusal.Get("last_surviving_seq_no.0").Raw; survivor != seqNo {
-			t.Errorf("last_surviving_seq_no is %s, expected %s", survivor, seqNo)
+		expectedSeqNo := map[string]string{ahead: seqNo, behind: seqNo, unsettled: "-1"}[cursor]
+		if survivor := refusal.Get("last_surviving_seq_no.0").Raw; survivor != expectedSeqNo {
+			t.Errorf("last_surviving_seq_no is %s, expected %s", survivor, expectedSeqNo)
 		}
 		requireIDs(t, cluster, refusal.Get("resume_cursor").Str, expected)
 	}
 	cluster.RequireStatus(http.StatusOK, http.MethodDelete, "/scans", "")
 	cluster.RequireIndex("scans", 1, 0)
 	waitForRefusal(t, cluster, ahead, "recreated")
+}
+
+// A consumer keeps its documents when it reads a shard again, so that pass must not ignore a purge as a first pass does.
+func TestRereadAfterARestoreReportsPurgedDeletions(t *testing.T) {
+	cluster := startSingleNode(t, `"number_of_shards":1`, "--repository-path", t.TempDir(), "--tombstone-retention=1s")
+	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups", `{"type": "fs", "settings": {"location": "backups"}}`)
+	writeIDs(cluster, "a b c")
+	unfinished := gjson.GetBytes(cluster.RequireStatus(http.StatusOK, http.MethodGet, feedPath+"&size=2", ""), "cursor").Str
+	writeIDs(cluster, "-a")
+	waitForRefusal(t, cluster, unfinished, "purged")
+	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups/first?wait_for_completion=true", "")
+	cluster.RequireStatus(http.StatusOK, http.MethodDelete, "/scans", "")
+	cluster.RequireStatus(http.StatusOK, http.MethodPost, "/_snapshot/backups/first/_restore?wait_for_completion=true", "")
+	refusal := waitForRefusal(t, cluster, unfinished, "restored")
+	if survivors := refusal.Get("last_surviving_seq_no").Raw; survivors != `{"0":-1}` {
+		t.Errorf("last_surviving_seq_no is %s, expected -1, because only a refetch shows the deletion of a", survivors)
+	}
+	resumed := refusal.Get("resume_cursor").Str
+	requireIDs(t, cluster, resumed, "b c")
+	writeIDs(cluster, "-b")
+	requireIDs(t, cluster, waitForRefusal(t, cluster, resumed, "purged").Get("resume_cursor").Str, "c")
 }
 
 func TestStartNowRemainingAndPartsOfARange(t *testing.T) {

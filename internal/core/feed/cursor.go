@@ -37,16 +37,49 @@ func getSettledSeqNo(cursor *protocol.ShardCursor) uint64 {
 	return cursor.AfterSeqNo
 }
 
-// RewindCursor returns the cursor from which the reader of cursor misses no document, after the entries behind
-// survivor were lost. The reader must still undo the changes that it has received from those entries.
-// missedTombstoneSeqNo is that of the cursor's token: a lost deletion that the reader never received has
-// brought back a document that it does not know.
-func RewindCursor(cursor *protocol.ShardCursor, survivor *protocol.Cursor, missedTombstoneSeqNo uint64) protocol.ShardCursor {
-	rewound := protocol.ShardCursor{Number: cursor.Number}
-	if seqNo := min(getSettledSeqNo(cursor), survivor.AfterSeqNo); seqNo != 0 && missedTombstoneSeqNo <= survivor.AfterSeqNo {
-		rewound.Cursor = protocol.Cursor{HistoryID: survivor.HistoryID, AfterSeqNo: seqNo, Term: survivor.Term, IgnoredSeqNo: min(cursor.IgnoredSeqNo, survivor.AfterSeqNo)}
+// Loss describes a shard that may have lost entries.
+type Loss struct {
+	// HistoryID and LastSeqNo are the shard's after the loss. LastSeqNo is zero if it is unknown.
+	HistoryID, LastSeqNo uint64
+	// Survivor is the last entry that the shard has kept of the log that a cursor has read, or zero if that is unknown.
+	Survivor protocol.Position
+}
+
+// NewLoss interprets refusal, a result with OutcomeHistoryChanged for cursor. knownHistoryID is the caller's latest.
+func NewLoss(cursor *protocol.ShardCursor, refusal *protocol.ReadResult, knownHistoryID uint64) *Loss {
+	loss := &Loss{HistoryID: knownHistoryID}
+	if refusal.Progress != nil {
+		loss.LastSeqNo = refusal.Progress.LastSeqNo
 	}
-	return rewound
+	if survivor := refusal.Cursor; survivor != nil {
+		loss.HistoryID, loss.Survivor = survivor.HistoryID, protocol.Position{Term: cursor.Term, SeqNo: survivor.AfterSeqNo}
+	}
+	return loss
+}
+
+// RewindCursor returns the cursor from which the reader of cursor misses no document after loss. The reader must
+// first refetch each key that it has received with a seq_no above survivingSeqNo. missedTombstoneSeqNo is that of
+// the cursor's token: a lost deletion that the reader never received has brought back a document that it does not know.
+//
+// A reader that must read the shard again keeps its documents, so it does not get the zero cursor, which ignores all
+// purges. It continues after the first no-op, and ignores only the tombstones whose effect it has.
+func RewindCursor(cursor *protocol.ShardCursor, loss *Loss, missedTombstoneSeqNo uint64) (rewound protocol.ShardCursor, survivingSeqNo uint64) {
+	const firstNoopSeqNo = protocol.FirstWriteSeqNo - 1
+	rewound.Number, survivingSeqNo = cursor.Number, loss.Survivor.SeqNo
+	seqNo := min(getSettledSeqNo(cursor), survivingSeqNo)
+	next := protocol.Cursor{HistoryID: loss.HistoryID, AfterSeqNo: seqNo, Term: loss.Survivor.Term, IgnoredSeqNo: min(cursor.IgnoredSeqNo, survivingSeqNo)}
+	switch {
+	case cursor.GetPosition() == 0:
+		return rewound, survivingSeqNo
+	case seqNo == 0 && loss.LastSeqNo == 0:
+		return rewound, 0
+	case seqNo == 0:
+		next, survivingSeqNo = protocol.Cursor{HistoryID: loss.HistoryID, AfterSeqNo: firstNoopSeqNo, IgnoredSeqNo: loss.LastSeqNo}, 0
+	case missedTombstoneSeqNo > survivingSeqNo:
+		next.AfterSeqNo, next.IgnoredSeqNo = firstNoopSeqNo, max(seqNo, next.IgnoredSeqNo)
+	}
+	rewound.Cursor = next
+	return rewound, survivingSeqNo
 }
 
 // MayHaveMissedTombstones reports whether a purge, and not only an expiry, can have expired cursor.

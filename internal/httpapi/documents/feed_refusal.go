@@ -1,7 +1,6 @@
 package documents
 
 import (
-	"cmp"
 	"net/http"
 	"slices"
 	"strconv"
@@ -56,20 +55,21 @@ func (f *feedRequest) writeReplacedIndex(state *cluster.State) error {
 	if !f.isRestoredFromCursorIndex() {
 		return f.writeRefusal(causeRecreated, nil)
 	}
-	survivors := make([]*protocol.Cursor, len(f.token.Shards))
-	for i := range survivors {
+	losses := make([]*feed.Loss, len(f.token.Shards))
+	for i := range losses {
 		cursor := &f.token.Shards[i]
 		shard := state.GetShard(f.index.FirstShardId + cursor.Number)
 		if shard == nil || shard.IsRestoring {
 			return rest.NewError(http.StatusServiceUnavailable, "no_shard_available_action_exception", "shard [%s][%d] is being restored", f.index.Name, cursor.Number)
 		}
 		// The snapshot and the cursor have a common log if they have one history, and the shard has lost nothing since.
-		survivors[i] = &protocol.Cursor{}
+		// If it has, its primary refuses the resume_cursor too.
+		losses[i] = &feed.Loss{LastSeqNo: shard.RestoredSeqNo}
 		if shard.HistoryId == 0 && f.isOfRestoredHistory(&cursor.Cursor, shard) {
-			survivors[i] = &protocol.Cursor{AfterSeqNo: shard.RestoredSeqNo, Term: shard.RestoredTerm}
+			losses[i].Survivor = protocol.Position{Term: shard.RestoredTerm, SeqNo: shard.RestoredSeqNo}
 		}
 	}
-	return f.writeRefusal(causeRestored, survivors)
+	return f.writeRefusal(causeRestored, losses)
 }
 
 // isOfRestoredHistory reports whether no loss of writes separates cursor from the snapshot. A history's id is its
@@ -102,7 +102,7 @@ func (f *feedReader) writeRefusedCursor() error {
 		return err
 	}
 	f.budget.releaseResults()
-	cause, survivors := causeNone, make([]*protocol.Cursor, len(f.shards))
+	cause, losses := causeNone, make([]*feed.Loss, len(f.shards))
 	for i := range f.shards {
 		cause = max(cause, f.shards[i].getRefusalCause())
 	}
@@ -110,8 +110,7 @@ func (f *feedReader) writeRefusedCursor() error {
 		switch shard := &f.shards[i]; {
 		case shard.getRefusalCause() != cause:
 		case cause == causeRestored:
-			survivors[i] = cmp.Or(shard.refusal.Cursor, &protocol.Cursor{})
-			survivors[i].Term = shard.cursor.Term
+			losses[i] = feed.NewLoss(shard.cursor, shard.refusal, f.state.GetShard(shard.id).GetHistoryId())
 		case shard.refusal.Progress == nil: // A primary of cluster version 2 accepts only a new start.
 			*shard.cursor = protocol.ShardCursor{Number: shard.cursor.Number}
 		default:
@@ -120,7 +119,7 @@ func (f *feedReader) writeRefusedCursor() error {
 			f.token.MissedTombstoneSeqNo = max(f.token.MissedTombstoneSeqNo, min(progress.RemovedSeqNo, progress.PurgeHorizon))
 		}
 	}
-	return f.writeRefusal(cause, survivors)
+	return f.writeRefusal(cause, losses)
 }
 
 func (s *feedShard) getRefusalCause() refusalCause {
@@ -136,19 +135,19 @@ func (s *feedShard) getRefusalCause() refusalCause {
 	}
 }
 
-// writeRefusal writes a 410 whose resume_cursor is the token. It first rewinds each shard that has an element
-// in survivors, which is the last entry that the shard has kept of those that the cursor knows.
-func (f *feedRequest) writeRefusal(cause refusalCause, survivors []*protocol.Cursor) error {
+// writeRefusal writes a 410 whose resume_cursor is the token. It first rewinds each shard that has an element in losses.
+func (f *feedRequest) writeRefusal(cause refusalCause, losses []*feed.Loss) error {
 	texts := refusalTexts[cause]
 	output := rest.NewError(http.StatusGone, "cursor_expired_exception", texts.reason, f.index.Name).AppendWithRootCause(append(f.call.Output, `{"error":`...))
 	output = jsonvalue.AppendString(output, `,"status":410,"cause":`, texts.name)
 	if cause == causeRestored {
 		output = append(output, `,"last_surviving_seq_no":{`...)
-		for i, survivor := range survivors {
-			if cursor := &f.token.Shards[i]; survivor != nil {
+		for i, loss := range losses {
+			if cursor := &f.token.Shards[i]; loss != nil {
+				rewound, survivingSeqNo := feed.RewindCursor(cursor, loss, f.token.MissedTombstoneSeqNo)
 				output = append(jsonvalue.AppendUint(jsonvalue.AppendSeparator(output), `"`, cursor.Number), `":`...)
-				output = strconv.AppendInt(output, max(-1, int64(survivor.AfterSeqNo)-protocol.FirstWriteSeqNo), 10)
-				*cursor = feed.RewindCursor(cursor, survivor, f.token.MissedTombstoneSeqNo)
+				output = strconv.AppendInt(output, max(-1, int64(survivingSeqNo)-protocol.FirstWriteSeqNo), 10)
+				*cursor = rewound
 			}
 		}
 		output = append(output, '}')
