@@ -240,7 +240,8 @@ func (r *changeReader) printPage(ctx context.Context, shardRange string, wait ti
 	cursor := r.cursors[shardRange]
 	r.mutex.Unlock()
 	page, err := r.fetchChanges(ctx, fmt.Sprintf("shard=%s&size=%d&wait=%dms", shardRange, changesPageSize, wait.Milliseconds()), cursor)
-	if position.hasBacklog = true; client.GetStatusCode(err) == http.StatusGone {
+	position.hasBacklog = true
+	if page != nil && page.StatusCode == http.StatusGone { // After a cancellation, err can be the 410 of another range.
 		return position, r.handleRefusal(shardRange, page.Body, err)
 	} else if err != nil {
 		return position, err
