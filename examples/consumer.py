@@ -54,8 +54,11 @@ class Client:
             credentials = urllib.parse.unquote_to_bytes(f"{url.username}:{url.password}")
             self.headers["Authorization"] = "Basic " + base64.b64encode(credentials).decode()
 
-    def post_lines(self, path: str, lines: list[JSONObject], list_errors: Callable[[JSONObject], Errors] = lambda _: []) -> JSONObject:
-        """Repeats the request until neither it nor an item has a temporary error. Exits after any other error."""
+    def post_lines(self, path: str, lines: list[JSONObject], list_errors: Callable[[JSONObject], Errors], parsed_status: int = 200) -> JSONObject:
+        """Repeats the request while it has only temporary errors, and exits after any other.
+
+        list_errors finds those in a response with the status 200 or parsed_status. Any other status is an error.
+        """
         request_body = "".join(encode_json(line) + "\n" for line in lines).encode()
         while True:
             errors: Errors
@@ -64,7 +67,7 @@ class Client:
                 response = self.connection.getresponse()
                 body = response.read()
                 errors = [(response.status, body)]
-                if response.status in (200, 410):
+                if response.status in (200, parsed_status):
                     result: JSONObject = json.loads(body, parse_int=Number, parse_float=Number)
                     errors = list_errors(result)
                     if not errors:
@@ -85,6 +88,8 @@ def list_bulk_errors(result: JSONObject) -> Errors:
 
 
 def list_mget_errors(result: JSONObject) -> Errors:
+    if "error" in result:
+        return [(int(result["status"]), result["error"])]
     return [(503, document["error"]) for document in result["docs"] if "error" in document]
 
 
@@ -135,12 +140,19 @@ class Consumer:
         query = "SELECT routing, id FROM documents WHERE shard = ? AND seq_no > ? AND (routing, id) > (?, ?) ORDER BY 1, 2 LIMIT 500"
         keys: list[Key] = [("", "")]
         while keys := self.database.execute(query, (shard, after_seq_no, *keys[-1])).fetchall():
-            request = {"docs": [{"routing": routing, "_id": document_id} for routing, document_id in keys]}
-            documents = self.client.post_lines("/scans/_mget", [request], list_mget_errors)["docs"]
-            self.apply_changes(
-                {"_shard": shard, "_routing": key[0], "_seq_no": UNKNOWN_SEQ_NO, **document} for key, document in zip(keys, documents, strict=True)
-            )
-            self.database.commit()
+            self.refetch_keys(shard, keys)
+
+    def refetch_keys(self, shard: int, keys: list[Key]) -> None:
+        """Halves keys after an error, because their documents may exceed the size limit of one response."""
+        request = {"docs": [{"routing": routing, "_id": document_id} for routing, document_id in keys]}
+        result = self.client.post_lines("/scans/_mget", [request], list_mget_errors if len(keys) == 1 else lambda _: [], parsed_status=413)
+        if list_mget_errors(result):
+            self.refetch_keys(shard, keys[: len(keys) // 2])
+            self.refetch_keys(shard, keys[len(keys) // 2 :])
+            return
+        pairs = zip(keys, result["docs"], strict=True)
+        self.apply_changes({"_shard": shard, "_routing": key[0], "_seq_no": UNKNOWN_SEQ_NO, **document} for key, document in pairs)
+        self.database.commit()
 
     def refetch_all_documents(self) -> None:
         for shard in self.shards:
@@ -168,7 +180,7 @@ class Consumer:
         if cursor is None:  # A killed process may have applied a first page.
             self.refetch_all_documents()
         while True:
-            page = self.client.post_lines(path, [{"cursor": cursor}])
+            page = self.client.post_lines(path, [{"cursor": cursor}], lambda _: [], parsed_status=410)
             match cause := page.get("cause"):
                 case None:
                     self.apply_changes(page["changes"])

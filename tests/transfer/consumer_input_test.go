@@ -59,3 +59,28 @@ func TestDocumentedConsumersAcceptUnusualDocuments(t *testing.T) {
 	f.restoreSnapshot("first")
 	f.waitForInvoices(initialInvoices)
 }
+
+// Together the documents exceed the 32 MiB that one _mget returns from a shard, or a small budget.
+func TestDocumentedConsumerRefetchesLargeDocuments(t *testing.T) {
+	for _, budget := range []string{"64MiB", "1GiB"} {
+		t.Run(budget, func(t *testing.T) {
+			f := startConsumerFixture(t, 1, "--memory-budget="+budget)
+			f.proxyURL = f.GetNodes()[0].URL
+			f.writeScan("P1", "voided", `{"customer":"small","voided":true}`)
+			f.takeSnapshot("first")
+			writeLargeScans := func(customer string) {
+				for number := range 40 {
+					f.writeScan("P1", fmt.Sprint(number), fmt.Sprintf(`{"customer":%q,"text":"%1000000d"}`, customer, 0))
+				}
+			}
+			writeLargeScans("lost")
+			killConsumer := startKillable(t, f.newConsumers("0")[0])
+			waitForText(t, "lost|40\n", f.queryInvoices)
+			killConsumer()
+			f.restoreSnapshot("first")
+			writeLargeScans("large")
+			startKillable(t, f.newConsumers("0")[0])
+			waitForText(t, "large|40\n", f.queryInvoices)
+		})
+	}
+}
