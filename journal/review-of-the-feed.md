@@ -36,7 +36,7 @@ Three more were found only by reading, and have no test of their own:
 | `scrollHits` | Weaker: a scroll by id could have short pages too. Now only key order can |
 | The mutation that keeps cursors after a data loss | Weaker: a second patch also removed the term check. It is detected without that patch, which is gone |
 | Scenario `feed_after_data_loss` | As strict for the history id. `TestCursorOfALostEntryIsRefused` has the simpler case |
-| The 400 for more than 256 shards | The limit is gone after finalization, by design |
+| The 400 for more than 256 shards | Weaker: the limit remains until finalization, and had lost its test. It has one again |
 | The simulator's consumer | As strict. Only a read that skips its confirmation is exempt from the check of `caught_up` |
 
 The review itself changed two expectations. `TestResumeCursorAfterAPurge` no longer accepts the purged key, and `TestResumeCursorAfterARestore` expects -1 for the unsettled first pass.

@@ -141,3 +141,11 @@ func TestCursorThatExceedsAURLIsOnlyGivenForABody(t *testing.T) {
 	cursor = client.RequireStatus(200, "GET /_syncset/changes/scans?start=now&shard=0-2999", "").GetField("cursor").Str
 	client.RequireStatus(200, "GET /_syncset/changes/scans?cursor="+cursor, "")
 }
+
+func TestLargeRangesAndStartNowNeedFinalization(t *testing.T) {
+	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewUnfinalizedBackend()})
+	client.RequireStatus(200, "PUT /scans", `{"settings":{"number_of_shards":257}}`)
+	client.RequireStatus(200, "GET /_syncset/changes/scans?shard=1-256", "")
+	requireReason(t, client.RequireStatus(400, "GET /_syncset/changes/scans", ""), "more than 256 shards")
+	requireReason(t, client.RequireStatus(400, "GET /_syncset/changes/scans?shard=0&start=now", ""), "[start=now]")
+}
