@@ -61,5 +61,6 @@ The endpoint model accepts a 503 for an item of a group only if that item would 
 ## What remains
 
 - A shard with nothing pending admits one write of any size, so that stalled shards cannot starve healthy ones. While replicas stall, each shard can therefore hold one large document after its request has timed out.
+  Fixed after this review: beyond twice the node's share, only small writes are admitted (`TestStalledShardsDoNotEachHoldALargeWrite`).
 - Each connection's buffers are outside the memory budget.
 - The history test got more options, and passed 120 further histories. It does not vary the sizes that a stored format fixes, the buffer for copying a file, the thresholds for sorting and prefetching a write buffer, or the two ratios of the merge plan from which its own bounds follow.

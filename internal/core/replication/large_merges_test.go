@@ -7,8 +7,8 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-func TestUncommittedUpdatesOfAllShardsShareTheBudget(t *testing.T) {
-	const shardCount, budgetSize = 24, 4 * largeSourceSize
+// startPrimaries returns a node with shardCount primaries that share budgetSize, and the function that sends one an attempt.
+func startPrimaries(shardCount uint64, budgetSize int) (*hostFixture, func(protocol.ShardID, []protocol.Write)) {
 	f, options := &hostFixture{documents: map[protocol.Key]protocol.Document{}}, NewDefaultOptions()
 	options.MaxPendingSize = budgetSize
 	f.Host = NewHost(1, options, f, nil)
@@ -22,12 +22,17 @@ func TestUncommittedUpdatesOfAllShardsShareTheBudget(t *testing.T) {
 	f.ApplyState(cluster.BuildState(delta), 1, nil, true)
 	f.Flush()
 	f.completeSync()
-	sendWrites := func(shard protocol.ShardID, writes []protocol.Write) {
+	return f, func(shard protocol.ShardID, writes []protocol.Write) {
 		f.lastAttempt++
 		f.HandleAttempt(2, &protocol.Attempt{
 			Request: protocol.RequestID{Origin: 2, Number: f.lastAttempt}, Number: f.lastAttempt, Shard: shard, Term: 1, PrimaryIncarnation: 1, Writes: writes,
 		})
 	}
+}
+
+func TestUncommittedUpdatesOfAllShardsShareTheBudget(t *testing.T) {
+	const shardCount, budgetSize = 24, 4 * largeSourceSize
+	f, sendWrites := startPrimaries(shardCount, budgetSize)
 	smallWrites := []protocol.Write{{Action: protocol.ActionIndex, Key: protocol.NewKey("", "small"), Source: []byte("{}")}}
 
 	// The second pass shows that the commits have released the budget.
@@ -60,5 +65,21 @@ func TestUncommittedUpdatesOfAllShardsShareTheBudget(t *testing.T) {
 		if len(f.replies) != 3*shardCount || completedUpdateCount != budgetSize/largeSourceSize {
 			t.Fatalf("got %d replies and %d completed updates, expected %d and %d", len(f.replies), completedUpdateCount, 3*shardCount, budgetSize/largeSourceSize)
 		}
+	}
+}
+
+func TestStalledShardsDoNotEachHoldALargeWrite(t *testing.T) {
+	const shardCount, budgetSize = 48, 4 * largeSourceSize
+	f, sendWrites := startPrimaries(shardCount, budgetSize)
+	for shard := uint64(1); shard < shardCount; shard++ {
+		sendWrites(shard, []protocol.Write{{Action: protocol.ActionIndex, Key: protocol.NewKey("", "large"), Source: make([]byte, largeSourceSize)}})
+	}
+	refusedCount := len(f.replies)
+	if admittedSize := (shardCount - 1 - refusedCount) * largeSourceSize; admittedSize < budgetSize || admittedSize > retryLimitFactor*budgetSize+largeSourceSize {
+		t.Errorf("admittedSize=%d, expected from budgetSize=%d to %d times that and one write", admittedSize, budgetSize, retryLimitFactor)
+	}
+	sendWrites(shardCount, []protocol.Write{{Action: protocol.ActionIndex, Key: protocol.NewKey("", "small"), Source: []byte("{}")}})
+	if len(f.replies) != refusedCount {
+		t.Errorf("a small write got %+v, expected it to be admitted", f.replies[refusedCount])
 	}
 }

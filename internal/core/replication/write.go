@@ -94,15 +94,19 @@ func (p *primary) admitWrites(sender caller, attempt *protocol.Attempt) {
 	} else if p.exceedsPendingSize(retryLimitFactor) {
 		status = protocol.AttemptOverloaded
 	}
-	if status != protocol.AttemptCompleted {
-		p.host.sendAttemptReply(sender, protocol.AttemptReply{Status: status})
-		return
-	}
 	batch := writeBatch{
 		caller: sender, requestNumber: attempt.Request.Number, inDoubtSince: attempt.InDoubtSince, writes: attempt.Writes,
 	}
 	for i := range batch.writes {
 		batch.size += batch.writes[i].GetSize()
+	}
+	// exceedsPendingSize ignores the batch's own size, so every stalled shard could otherwise hold one of any size.
+	if status == protocol.AttemptCompleted && p.host.budget.IsShareExceeded(p.pendingSize+batch.size, len(p.host.primaries), retryLimitFactor) {
+		status = protocol.AttemptOverloaded
+	}
+	if status != protocol.AttemptCompleted {
+		p.host.sendAttemptReply(sender, protocol.AttemptReply{Status: status})
+		return
 	}
 	p.pendingSize += batch.size
 	p.host.budget.Charge(int64(batch.size))
