@@ -37,15 +37,16 @@ func (h *handlers) buildDataLossRequest(call *rest.Call, state *cluster.State) (
 	}
 	nodeID, err := findNodeID(state, call.GetParameter("node"))
 	// The control plane refuses an available shard and a node that is down.
-	if shard := state.GetShard(shardID).ResolveHandoff(); err == nil && !call.GetBool("allow_empty_primary", false) && !state.IsPrimaryAvailable(shard) && state.IsNodeAlive(nodeID) {
-		err = h.requireCopyWithData(call, state, shard, nodeID)
+	if shard := state.GetShard(shardID).ResolveHandoff(); err == nil && !state.IsPrimaryAvailable(shard) && state.IsNodeAlive(nodeID) {
+		err = h.checkPromotedCopy(call, state, shard, nodeID)
 	}
 	acceptance := &protocol.DataLossAcceptance{ShardId: shardID, NodeId: nodeID}
 	return &protocol.AdminRequest{Operation: &protocol.AdminRequest_AcceptDataLoss{AcceptDataLoss: acceptance}}, err
 }
 
-// requireCopyWithData asks the node, because the state cannot tell whether a rebuild has received anything.
-func (h *handlers) requireCopyWithData(call *rest.Call, state *cluster.State, shard *protocol.Shard, nodeID protocol.NodeID) error {
+// checkPromotedCopy asks the node, because the state cannot tell whether a rebuild has received anything, and
+// learns of a copy's damage only after the node's registration.
+func (h *handlers) checkPromotedCopy(call *rest.Call, state *cluster.State, shard *protocol.Shard, nodeID protocol.NodeID) error {
 	ctx, cancel := context.WithDeadline(context.Background(), call.GetDeadline())
 	defer cancel()
 	name := state.Nodes[nodeID].Name
@@ -54,6 +55,12 @@ func (h *handlers) requireCopyWithData(call *rest.Call, state *cluster.State, sh
 		return rest.NewArgumentError("node [%s] did not say whether it has a copy of the shard: %v", name, err)
 	}
 	promoted := shard.FindIntactCopy(nodeID)
+	if call.GetBool("allow_empty_primary", false) {
+		if slices.ContainsFunc(report.Copies, func(c service.CopyReport) bool { return c.Copy == promoted.GetId() && c.IsDamaged }) {
+			return rest.NewArgumentError("the copy on node [%s] is damaged, and the control plane has not recorded that yet; repeat the command", name)
+		}
+		return nil
+	}
 	if slices.ContainsFunc(report.Copies, func(c service.CopyReport) bool { return c.Copy == promoted.GetId() && !c.IsDamaged && c.LastSeqNo > 0 }) {
 		return nil
 	}

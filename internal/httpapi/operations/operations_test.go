@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -196,5 +197,20 @@ func TestInvalidChangesAreRefused(t *testing.T) {
 	}
 	if state := backend.GetState(); len(state.Nodes) != apitest.NodeCount {
 		t.Fatalf("a refused request changed the nodes: %v", state.Nodes)
+	}
+}
+
+func TestDataLossAcceptanceWaitsUntilDamageIsRecorded(t *testing.T) {
+	backend, _ := startServer(t)
+	state := backend.GetState()
+	shard := state.GetShard(state.Indices["scans"].FirstShardId)
+	primaryNode := state.FindPrimaryNode(shard)
+	backend.ApplyChange(&protocol.Change{Operation: &protocol.Change_SetLiveness{SetLiveness: &protocol.Liveness{NodeId: primaryNode.Id, Incarnation: primaryNode.Incarnation}}})
+	replica := shard.InSync[slices.IndexFunc(shard.InSync, func(member *protocol.Copy) bool { return member.NodeId != primaryNode.Id })]
+	reports := map[protocol.NodeID]*service.NodeReport{replica.NodeId: {Copies: []service.CopyReport{{Copy: replica.Id, IsDamaged: true}}}}
+	client := apitest.StartServer(t, httpapi.Options{Backend: reportingBackend{backend, nil, reports}})
+	requestLine := "POST /_syncset/shards/scans/0/promote?accept_data_loss=true&allow_empty_primary=true&node=" + state.Nodes[replica.NodeId].Name
+	if response := client.RequireStatus(http.StatusBadRequest, requestLine, ""); !strings.Contains(response.Body, "has not recorded") {
+		t.Errorf("response is %s, expected it to name the unrecorded damage", response.Body)
 	}
 }
