@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"syncset/internal/channels"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/timeutil"
@@ -43,10 +44,7 @@ func (j restoreJob) buildCompletionReport(state *cluster.State, configVersion ui
 func (j restoreJob) awaitRestoreEnd(ctx context.Context) {
 	j.loadedCopies.Store(&j, nil)
 	defer j.loadedCopies.Delete(&j)
-	select {
-	case j.copyLoaded <- struct{}{}:
-	default:
-	}
+	channels.SendSignal(j.copyLoaded)
 	<-ctx.Done()
 }
 

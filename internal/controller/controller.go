@@ -194,11 +194,3 @@ func waitForFuture(ctx context.Context, future raft.Future) error {
 		return ctx.Err()
 	}
 }
-
-// sendSignal makes a signal channel of capacity 1 ready, without blocking.
-func sendSignal(signal chan<- struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
-	}
-}

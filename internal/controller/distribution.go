@@ -5,6 +5,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"syncset/internal/channels"
 	"syncset/internal/core/protocol"
 )
 
@@ -66,7 +67,7 @@ func (l *leadership) notifyCopyHolders(delta *protocol.StateDelta) {
 		for _, member := range shard.InSync {
 			if s := l.sessions[member.NodeId]; s != nil && !holders[member.NodeId] {
 				holders[member.NodeId] = true
-				sendSignal(s.hasOutput)
+				channels.SendSignal(s.hasOutput)
 			}
 		}
 	}
@@ -75,7 +76,7 @@ func (l *leadership) notifyCopyHolders(delta *protocol.StateDelta) {
 func (l *leadership) notifySessions() {
 	for _, sessions := range [...]map[protocol.NodeID]*session{l.sessions, l.gateways} {
 		for _, s := range sessions {
-			sendSignal(s.hasOutput)
+			channels.SendSignal(s.hasOutput)
 		}
 	}
 }

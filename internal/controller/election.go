@@ -8,6 +8,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"syncset/internal/channels"
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/jitter"
 	"syncset/internal/core/protocol"
@@ -67,7 +68,7 @@ func (e *electionMonitor) recordClosedConnection(connection *transport.Conn) {
 	defer e.mutex.Unlock()
 	if connection == e.leaderConnection {
 		e.isLeaderClosed = true
-		sendSignal(e.hasEvidence)
+		channels.SendSignal(e.hasEvidence)
 	}
 }
 
@@ -174,6 +175,6 @@ func (e *electionMonitor) collectPreVotes(voters []*wire.Member, term uint64) bo
 // checkLeader reports that a node needs the leader.
 func (c *Controller) checkLeader() {
 	if m := c.getMember(); m != nil {
-		sendSignal(m.elections.hasEvidence)
+		channels.SendSignal(m.elections.hasEvidence)
 	}
 }

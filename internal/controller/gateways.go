@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"syncset/internal/channels"
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/access"
 	"syncset/internal/core/protocol"
@@ -63,7 +64,7 @@ func (s *session) openGatewaySession(hello *wire.Hello) (closeSession func()) {
 func (s *session) handleGatewayFrame(frame *wire.NodeFrame) {
 	if l := s.leadership; frame.Message != nil {
 		l.machine.HandleGatewayMessage(time.Since(l.startTime), s.gateway, s.health, frame.Message)
-		sendSignal(l.hasInput)
+		channels.SendSignal(l.hasInput)
 	} else {
 		s.recordGatewayHeartbeat(frame.Health)
 	}

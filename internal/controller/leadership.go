@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"syncset/internal/channels"
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/detector"
@@ -115,7 +116,7 @@ func (l *leadership) updateMachine(input func(now time.Duration)) {
 	l.mutex.Lock()
 	input(time.Since(l.startTime))
 	l.mutex.Unlock()
-	sendSignal(l.hasInput)
+	channels.SendSignal(l.hasInput)
 }
 
 func (l *leadership) runTicks() {
@@ -203,10 +204,7 @@ func (l *leadership) submitChange(ctx context.Context, change *protocol.Change) 
 }
 
 func (l *leadership) Propose(proposalID uint64, command *protocol.Command) {
-	select {
-	case l.proposals <- proposal{proposalID, command}:
-	default: // The machine times the proposal out.
-	}
+	channels.SendOrDrop(l.proposals, proposal{proposalID, command}) // The machine times a dropped proposal out.
 }
 
 func (l *leadership) ConfirmQuorum(round uint64) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/hashicorp/raft"
 
+	"syncset/internal/channels"
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/rejoin"
@@ -33,7 +34,7 @@ func (m *member) runRecovery() {
 				go func() {
 					defer pendingCalls.Delete(request)
 					if m.requestReport(reporter, request.Round) && !isRecovered {
-						sendSignal(replied)
+						channels.SendSignal(replied)
 					}
 				}()
 			}

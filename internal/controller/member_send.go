@@ -11,6 +11,7 @@ import (
 	"github.com/hashicorp/go-msgpack/v2/codec"
 	"github.com/hashicorp/raft"
 
+	"syncset/internal/channels"
 	"syncset/internal/controller/wire"
 	"syncset/internal/timeutil"
 )
@@ -111,7 +112,7 @@ func (m *member) AppendEntries(id raft.ServerID, target raft.ServerAddress, requ
 	// Retrying here keeps its failure count at zero.
 	for {
 		if pause := m.pause.Load(); pause != nil && pause.address == target {
-			sendSignal(pause.isInEffect)
+			channels.SendSignal(pause.isInEffect)
 			return errAddressChanging
 		}
 		err := sendRequest(diskCallTimeout)

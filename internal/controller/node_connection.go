@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"syncset/internal/channels"
 	"syncset/internal/controller/wire"
 	"syncset/internal/transport"
 )
@@ -113,7 +114,7 @@ func (n *nodeConnection) readFrames() {
 			n.controller.checkLeader()
 		case frame.IsLeaderQuery:
 			n.controller.checkLeader()
-			sendSignal(n.hasQuery)
+			channels.SendSignal(n.hasQuery)
 		case frame.ReportResponse != nil:
 			if err := n.controller.collector.recordReport(n, frame.ReportResponse); err != nil {
 				n.controller.options.Logger.Warn("ignored a recovery report", "error", err)

@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"syncset/internal/channels"
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/protocol"
 	"syncset/internal/transport"
@@ -161,7 +162,7 @@ func (s *session) handleFrame(frame *wire.NodeFrame) {
 	case l.sessions[s.nodeID] != s:
 	case frame.Message != nil:
 		l.machine.HandleNodeMessage(now, s.nodeID, frame.Message)
-		sendSignal(l.hasInput)
+		channels.SendSignal(l.hasInput)
 	default:
 		if s.health = frame.Health; frame.StateVersion != s.stateVersion {
 			s.stateVersion, s.stateTime = frame.StateVersion, now-time.Duration(frame.StateAgeMs)*time.Millisecond
@@ -193,10 +194,7 @@ func (s *session) startAdminRequest(request *protocol.AdminRequest) {
 
 // sendMessage drops message if the queue is full. The failover.Leader repeats what is lost.
 func (s *session) sendMessage(message *protocol.ControllerMessage) {
-	select {
-	case s.frames <- &wire.LeaderFrame{Message: message}:
-	default:
-	}
+	channels.SendOrDrop(s.frames, &wire.LeaderFrame{Message: message})
 }
 
 // writeFrames sends the deltas after version. Each queued frame follows every delta that was

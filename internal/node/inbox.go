@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"syncset/internal/channels"
 	"syncset/internal/core/dataplane"
 	"syncset/internal/core/replication"
 )
@@ -71,10 +72,7 @@ func (b *inbox) unlockAfterPost(isRequest bool) {
 	b.isWoken = b.isWoken || needsWakeup
 	b.mutex.Unlock()
 	if needsWakeup {
-		select {
-		case b.wakeup <- struct{}{}:
-		default:
-		}
+		channels.SendSignal(b.wakeup)
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"context"
 	"runtime"
 	"time"
+
+	"syncset/internal/channels"
 )
 
 const (
@@ -93,10 +95,7 @@ type permitQueue struct {
 func (q *permitQueue) acquirePermit() {
 	<-q.permits
 	if len(q.permits) <= cap(q.permits)/2 {
-		select {
-		case q.needsRound <- struct{}{}:
-		default:
-		}
+		channels.SendSignal(q.needsRound)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"syncset/internal/channels"
 	"syncset/internal/timeutil"
 )
 
@@ -25,10 +26,7 @@ func newTaskGroup(parent context.Context) *taskGroup {
 
 // reportFailure keeps only the first err.
 func (g *taskGroup) reportFailure(err error) {
-	select {
-	case g.failures <- err:
-	default:
-	}
+	channels.SendOrDrop(g.failures, err)
 }
 
 // sleepUnlessClosed reports whether the node is still running after duration.

@@ -7,6 +7,7 @@ import (
 	"math"
 	"time"
 
+	"syncset/internal/channels"
 	"syncset/internal/timeutil"
 )
 
@@ -24,8 +25,8 @@ func (l *Log) EraseHistory(ctx context.Context) error {
 	// Later calls raise l.erasedSequenceNumber, and this call does not wait for their segments.
 	lastSequenceNumber := uint64(math.MaxUint64)
 	for {
-		sendWakeup(l.maintenanceWakeup)
-		sendWakeup(l.writerWakeup)
+		channels.SendSignal(l.maintenanceWakeup)
+		channels.SendSignal(l.writerWakeup)
 		if !timeutil.SleepFor(ctx, erasePollInterval) {
 			return ctx.Err()
 		}

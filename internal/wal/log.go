@@ -15,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"syncset/internal/channels"
 	"syncset/internal/core/protocol"
 )
 
@@ -175,7 +176,7 @@ func (l *Log) Sync(batch uint64) {
 		l.requestTime = time.Now()
 	}
 	l.mutex.Unlock()
-	sendWakeup(l.writerWakeup)
+	channels.SendSignal(l.writerWakeup)
 }
 
 // MarkFlushed records that the engine durably holds each copy through the given seq_no.
@@ -187,7 +188,7 @@ func (l *Log) MarkFlushed(flushed map[protocol.CopyID]uint64) {
 		}
 	}
 	l.mutex.Unlock()
-	sendWakeup(l.maintenanceWakeup)
+	channels.SendSignal(l.maintenanceWakeup)
 }
 
 // DropCopy discards the copy's entries. It never blocks, and the drop soon becomes durable.
@@ -198,8 +199,8 @@ func (l *Log) DropCopy(copyID protocol.CopyID) {
 		l.bufferRecord(recordHeader{kind: kindDrop, copyID: copyID}, nil)
 	}
 	l.mutex.Unlock()
-	sendWakeup(l.writerWakeup)
-	sendWakeup(l.maintenanceWakeup)
+	channels.SendSignal(l.writerWakeup)
+	channels.SendSignal(l.maintenanceWakeup)
 }
 
 // GetPendingSyncDuration returns the age of the oldest unanswered Sync call, or zero.
@@ -233,7 +234,7 @@ func (l *Log) Close() error {
 	l.isClosing = true
 	l.spareChanged.Broadcast()
 	l.mutex.Unlock()
-	sendWakeup(l.writerWakeup)
+	channels.SendSignal(l.writerWakeup)
 	<-l.maintenanceDone
 	<-l.writerDone
 	return l.closeFiles()
@@ -262,15 +263,8 @@ func (l *Log) reportFailure(err error) {
 	l.failure = cmp.Or(l.failure, err)
 	l.spareChanged.Broadcast()
 	l.mutex.Unlock()
-	sendWakeup(l.writerWakeup)
+	channels.SendSignal(l.writerWakeup)
 	if isReported {
 		l.options.OnFailure(err)
-	}
-}
-
-func sendWakeup(wakeup chan<- struct{}) {
-	select {
-	case wakeup <- struct{}{}:
-	default:
 	}
 }

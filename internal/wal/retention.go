@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"syncset/internal/channels"
 	"syncset/internal/core/protocol"
 )
 
@@ -56,7 +57,7 @@ func (l *Log) LimitGrowth(size int64) (trimmableSize int64) {
 	defer l.mutex.Unlock()
 	trimmableSize = l.getTotalSize()
 	if l.maxSize = trimmableSize + size; size < 0 {
-		sendWakeup(l.maintenanceWakeup)
+		channels.SendSignal(l.maintenanceWakeup)
 	}
 	if count := len(l.segments); count > 0 && l.segments[count-1].closeTime.IsZero() {
 		trimmableSize -= l.segments[count-1].fileSize
@@ -191,7 +192,7 @@ func (l *Log) releaseBlockedSegment(oldest *segment, copyIDs []protocol.CopyID) 
 	l.mutex.Lock()
 	l.isAwaitingSync = true
 	l.mutex.Unlock()
-	sendWakeup(l.writerWakeup)
+	channels.SendSignal(l.writerWakeup)
 	return flushTimeout, nil
 }
 

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"syscall"
 	"time"
+
+	"syncset/internal/channels"
 )
 
 const (
@@ -78,12 +80,12 @@ func (l *Log) writeBatch(records []byte, recordCount uint64) error {
 	l.syncedRecordCount, l.writingRequestTime = recordCount, time.Time{}
 	if l.isAwaitingSync {
 		l.isAwaitingSync = false
-		sendWakeup(l.maintenanceWakeup)
+		channels.SendSignal(l.maintenanceWakeup)
 	}
 	l.isSpareUrgent = l.active == nil || l.active.size > l.active.capacity/2
 	if l.active != nil && l.spare == nil && !l.isSpareNeeded && l.active.size > min(spareThresholdSize, l.active.capacity/2) {
 		l.isSpareNeeded = true
-		sendWakeup(l.maintenanceWakeup)
+		channels.SendSignal(l.maintenanceWakeup)
 	}
 	return nil
 }
@@ -132,7 +134,7 @@ func (l *Log) closeActiveSegment() error {
 	l.mutex.Lock()
 	closed.segment.closeTime = time.Now()
 	l.mutex.Unlock()
-	sendWakeup(l.maintenanceWakeup)
+	channels.SendSignal(l.maintenanceWakeup)
 	return closed.file.Close()
 }
 
@@ -171,14 +173,14 @@ func (l *Log) takeSpare() error {
 		}
 		if l.isSpareUrgent = true; !l.isSpareNeeded {
 			l.isSpareNeeded = true
-			sendWakeup(l.maintenanceWakeup)
+			channels.SendSignal(l.maintenanceWakeup)
 		}
 		l.spareChanged.Wait()
 	}
 	l.active, l.spare = l.spare, nil
 	l.active.segment.fileSize = int64(l.active.capacity)
 	l.segments = append(l.segments, l.active.segment)
-	sendWakeup(l.maintenanceWakeup)
+	channels.SendSignal(l.maintenanceWakeup)
 	return nil
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"syncset/internal/channels"
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/protocol"
 	"syncset/internal/timeutil"
@@ -188,9 +189,6 @@ func (c *Client) completeAdminRequest(reply *wire.AdminReply) {
 	c.adminMutex.Lock()
 	defer c.adminMutex.Unlock()
 	if pending := c.adminRequests[reply.RequestId]; pending != nil {
-		select {
-		case pending.responses <- reply.Response:
-		default: // The request was repeated, and answered twice.
-		}
+		channels.SendOrDrop(pending.responses, reply.Response) // A repeated request can be answered twice.
 	}
 }

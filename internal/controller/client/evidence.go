@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"syncset/internal/channels"
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/jitter"
 	"syncset/internal/core/protocol"
@@ -51,10 +52,7 @@ func (e *evidence) recordSuspicions(suspicions []*protocol.Suspicion) {
 	e.suspicions, e.suspicionTime = suspicions, time.Now()
 	if e.suspicionTime.Sub(e.signalTime) >= suspicionLifetime {
 		e.signalTime = e.suspicionTime
-		select {
-		case e.needsLeader <- struct{}{}:
-		default:
-		}
+		channels.SendSignal(e.needsLeader)
 	}
 }
 

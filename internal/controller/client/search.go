@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"syncset/internal/channels"
 	"syncset/internal/controller/wire"
 	"syncset/internal/transport"
 )
@@ -44,10 +45,7 @@ func (c *Client) searchForLeader() {
 	for _, d := range c.dialers {
 		switch idle := d.connection; {
 		case idle == nil && isFirstRound:
-			select {
-			case d.wakeup <- struct{}{}:
-			default:
-			}
+			channels.SendSignal(d.wakeup)
 		case idle == nil || idle.hasSession:
 		case idle.queryTime.IsZero():
 			idle.sendLeaderQuery()

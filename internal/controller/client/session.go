@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"syncset/internal/channels"
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/detector"
 )
@@ -34,10 +35,7 @@ func (s *session) sendFrame(frame *wire.NodeFrame) {
 	if s == nil {
 		return
 	}
-	select {
-	case s.frames <- frame:
-	default:
-	}
+	channels.SendOrDrop(s.frames, frame)
 }
 
 func (c *Client) writeFrames(ctx context.Context, s *session, hello *wire.Hello) {

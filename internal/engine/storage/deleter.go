@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"syncset/internal/background"
+	"syncset/internal/channels"
 	"syncset/internal/engine/table"
 )
 
@@ -45,7 +46,7 @@ func (d *deleter) addDeletion(next deletion) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.queue, d.queuedSize = append(d.queue, next), d.queuedSize+next.size
-	sendSignal(d.signal)
+	channels.SendSignal(d.signal)
 }
 
 // deleteFile accesses the disk for the file's size.
@@ -120,7 +121,7 @@ func (d *deleter) retryDeletions() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.queue, d.failed = slices.Concat(d.queue, d.failed), nil
-	sendSignal(d.signal)
+	channels.SendSignal(d.signal)
 }
 
 func (d *deleter) runDeletions(ctx context.Context) {
@@ -128,7 +129,7 @@ func (d *deleter) runDeletions(ctx context.Context) {
 	for ctx.Err() == nil {
 		next, bytesPerSecond, exists := d.takeDeletion()
 		if !exists {
-			sendSignal(d.store.merges.signal) // A merge may wait for the space.
+			channels.SendSignal(d.store.merges.signal) // A merge may wait for the space.
 			waitForSignal(ctx, d.signal)
 			continue
 		}
@@ -141,13 +142,6 @@ func (d *deleter) runDeletions(ctx context.Context) {
 			d.recordFailure(next, err)
 		}
 		job.Finish()
-	}
-}
-
-func sendSignal(signal chan struct{}) {
-	select {
-	case signal <- struct{}{}:
-	default:
 	}
 }
 

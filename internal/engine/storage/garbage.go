@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"syncset/internal/channels"
 	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine/table"
@@ -32,10 +33,10 @@ func (s *Store) runSampler() {
 				s.options.OnReadError(copyID, err)
 				hasFailed = true
 			}
-			sendSignal(s.merges.signal)
+			channels.SendSignal(s.merges.signal)
 		}
 		if hasFailed && timeutil.SleepFor(s.lifetime, s.options.RetryInterval) {
-			sendSignal(s.samplerSignal)
+			channels.SendSignal(s.samplerSignal)
 		}
 	}
 }

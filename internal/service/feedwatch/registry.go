@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"syncset/internal/channels"
 	"syncset/internal/core/protocol"
 )
 
@@ -40,10 +41,7 @@ func (e *entry) markChanged() {
 	e.status.IsWatched = false
 	e.status.noticeCount++
 	for _, watch := range e.watches {
-		select {
-		case watch.changed <- struct{}{}:
-		default:
-		}
+		channels.SendSignal(watch.changed)
 	}
 }
 
