@@ -35,4 +35,5 @@ the id, routing, version and source of all 514,533 documents, as exported by eac
 
 - A node that is rolled back to `4e7be89` in the middle of a conversion loses its unconverted copies to a rebuild. An index without replicas then needs `syncset salvage`. This was not run.
 - The size goal is missed. The reviewed commits removed 1,250 of the expected 2,000 lines, counted in `cmd` and `internal` without tools, tests, generated code, comments and blank lines.
+  Later commits [raised that to 1,429](smaller-node.md#the-size-missed).
 - The [latency](smaller-node.md) and the [duration of the tests](test-suite-duration.md) were not measured again.

@@ -76,15 +76,71 @@ the parent-death signal again before its `exec`.
 
 ## The size: missed
 
-These steps were to remove 1,000 lines of the server, without tests, comments and generated code. They removed 87.
+The simplification was to remove 2,000 lines of the server. It removed 1,429. The fixes and features of the same release added 7,878, so the server has grown.
+The counts cover `cmd` and `internal`, without tests, test support, generated code, comments, blank lines and the packages `bench`, `chaos`, `scenario` and `devcluster`.
 
 | Step | Lines |
 |---|---|
+| [Disk version 1 converted once](one-engine.md), and its engine and wire version 3 deleted | -1,175 |
+| Named cluster versions | +18 |
 | Polling deleted, and the node split | -23 |
-| `reset-controllers` deleted, and the wrapper's subcommand added | -73 |
+| `reset-controllers` deleted, and the wrapper's subcommand added | -79 |
 | `suspicion` and `relay` merged | -1 |
 | The detector's own package | +81 |
 | Lazy deadlines and three unused functions deleted | -71 |
+| State checks and quorum rounds shared through `singleflight` | -41 |
+| One list of live nodes, one `_cat` table writer, and the status page's copy of the status deleted | -38 |
+| One uvarint decoder for the wire format, the engine and the log | -27 |
+| One function each for certificate authorities, waits for a state, sends that do not block, and smaller cases | -73 |
 
-Boundaries cost lines: the split took back most of what polling had. `deadcode` and a search for repeated runs of four lines found almost nothing else. The next candidates are
-the thread policy, the permits and the raw system calls. Together they have under 500 lines, and each has a measured gain.
+Boundaries cost lines: the split took back most of what polling had. Sharing code gains little too, because each caller adds an import. Replacing 15 hand-written
+sends that do not block saved 17 lines.
+
+### Profile
+
+| Package | `4e7be89` | `368dae5` | Its largest parts |
+|---|---|---|---|
+| `core` | 10,749 | 12,812 | `replication` 2,784, `cluster` 2,226, `detector` 1,667, `failover` 1,291 |
+| `httpapi` | 7,940 | 9,926 | `documents` 3,433, `snapshots` 1,320, `rest` 1,139, `monitoring` 1,127 |
+| `engine` | 6,846 | 6,639 | `storage` 3,016, `table` 1,080 |
+| `controller` | 4,367 | 4,513 | `client` 914, `wire` 440 |
+| `backup` | 1,408 | 3,013 | `repository` 1,992 |
+| `tools` | 2,225 | 2,300 | `transfer` 1,223, `client` 421 |
+| `node` | 2,252 | 2,277 | |
+| `wal` | 1,858 | 1,999 | |
+| `cmd` | 1,831 | 1,849 | |
+| `transport` | 1,291 | 1,276 | |
+| All others | 3,012 | 3,624 | `auth` 675, `recovery` 563, `metrics` 451 |
+| Total | 43,779 | 50,228 | |
+
+No package dominates: the largest single one, `httpapi/documents`, has 7% of the lines.
+
+### Roofline
+
+About 1,500 lines could go without losing a documented or measured function, and 1,429 have gone. This is an estimate from a model's reading of about
+four fifths of the source. It left out `replication`, `failover`, `placement`, `detector`, `flowcontrol`, `recovery`, `scrub` and some small packages.
+
+- `deadcode` finds one unreachable function, which a test needs. `unused` and `unparam` found one field, two parameters and one result, which are deleted.
+- The repetitions that remain would save under ten lines each, and under 100 together. Examples are the two parsers of shard ranges and the functions that sync a directory.
+- The retry loops look alike, but each has its own rule for which errors are final and when to stop. A shared one would need an option for each rule.
+
+Wrong guess: that the new features had repeated much logic, because they were written side by side. The search for it yielded only the last four steps above, with 179 lines.
+
+Another 864 counted lines serve only the test tools: their commands in `cmd` have 505, and `diskfault` has 359. Moving them into the tools' packages would meet
+the target without removing a line, so they stay.
+
+### Alternatives
+
+Each of these removes a function, and none was chosen. The lines are those of the mechanism's own files; permits and the thread policy each have about 30 more at their call sites.
+
+| Delete | Lines | Measured cost |
+|---|---|---|
+| Permits | 117 | One run of `cluster-pause` on two cores had 86 Raft entries instead of 0, and two others had not ended after 65 s |
+| The adaptive `GOMAXPROCS` | 142 | Operations per CPU-second fall by 12% at 2,800 requests/s per node, by 40% for saturated writes and by 59% for saturated gets |
+| Only its part for nodes that only read | about 37 of those | 25% more CPU time per read, but 27% more gets/s and 23% more histories/s |
+| Raw system calls on client connections | 49 | They gain [5 to 18% on gets](http-server.md), and cost the main workload 0 to 4% |
+| The row cache | 199 | [Histories per CPU-second](row-cache.md) fall by 14 to 28%, even with twice the block cache |
+| Shard patches in state deltas | 143 | [The delta of a rack loss](state-distribution.md) has 166,568 bytes instead of 4,721. It also needs a new wire version |
+| The conversion of disk version 1 | 213 | Not a matter of speed: data directories of `c95852f` would no longer open |
+
+The five mechanisms other than the conversion have 650 lines together, and the target needs 571 more. Meeting it would therefore cost nearly all of them.
