@@ -1,6 +1,6 @@
 # Journal
 
-Each entry records one decision: the problem, the options with their numbers, and what failed. An entry describes the code at the time that it was written.
+Each entry records one decision: the problem, the options with their numbers, and what failed. An entry describes the code at the time that it was written, and "the previous release" is the one before that.
 The [manual](../README.md#documentation) describes the product today.
 
 ## Replication
@@ -8,6 +8,7 @@ The [manual](../README.md#documentation) describes the product today.
 - [What we take from PacificA and OpenSearch, and where we differ](prior-art.md)
 - [One state machine for the node and the simulator](one-data-plane.md)
 - [At-most-once forwarding](at-most-once-forwarding.md)
+- [A joining copy gets its primary's request history](request-history-transfer.md)
 - [Atomic groups](atomic-groups.md)
 - [Where a replica resumes](catch-up-position.md)
 - [Planned handoffs without the controller majority](planned-handoff.md)
@@ -35,15 +36,25 @@ The [manual](../README.md#documentation) describes the product today.
 ## Storage
 
 - [The write-ahead log](log-design.md)
+- [Lost log segments, and erasure on every node](log-loss-and-erasure.md)
 - [Partitions: the storage engine, expiry by file and stored filters](partitions.md)
-- [The previous release's storage engine](engine.md)
+- [The storage engine of `c95852f`](engine.md)
+- [One engine](one-engine.md)
 - [Lookups beyond the memory budget](key-filters.md)
+- [The engine's budgets: memory, disk space and written bytes](engine-budgets.md)
 - [The row cache, threads for reads, and the batch gate at low load](row-cache.md)
 - [The retention clock, and when a primary closes and expires partitions](retention-clock.md)
 - [Storage and rebuild faults](storage-faults.md)
 - [The cost and cancellation of `verify`](verify.md)
+
+## Backups and the change feed
+
 - [Snapshots and restores](backup.md)
+- [Backup transfers at the real size](backup-transfers.md)
+- [Ordering, scheduling and reporting backups](backup-control.md)
+- [Restores in the simulator, and the ages of restored documents](simulated-restores.md)
 - [The change feed and scroll](change-feed.md)
+- [The change feed on 3,000 shards, and after a restore](feed-at-scale.md)
 
 ## API, clients and operations
 
@@ -52,18 +63,22 @@ The [manual](../README.md#documentation) describes the product today.
 - [Merging a partial update](update-merge.md)
 - [Bounds on what one request costs a node](request-bounds.md)
 - [Wrong results and exhausted resources in the HTTP layer](request-faults.md)
+- [Requests during concurrent changes](concurrent-changes.md)
 - [Gateways](gateway.md)
+- [Grants in a gateway's certificate](gateway-grants.md)
 - [Import, export and real clients](import-export.md)
 - [Authentication and TLS](security.md)
 - [Credentials for 20,000 scanners](scanner-credentials.md)
+- [Revoked users, passwords and the log of changes](revoked-logins.md)
 - [Configuration, monitoring and the runbook](operations.md)
 - [Health is never reported as better than it is](health-faults.md)
 
 ## CPU and overload
 
 - [Batching and thread wake-ups in the node](batching.md)
-- [Polling instead of waking for each packet](polling.md)
+- [Polling instead of waking for each packet](polling.md) (since removed)
 - [How many threads a node runs](thread-count.md)
+- [A smaller node](smaller-node.md)
 - [The cost of reads, and the missed targets](read-cost.md)
 - [Flow control: wait before refusing](flow-control.md)
 - [Overload, bulk pacing and false verdicts](overload.md)
@@ -91,14 +106,24 @@ The [manual](../README.md#documentation) describes the product today.
 - [Design of the model and the simulator](simulator-design.md)
 - [Bugs found by the model and the simulator](bugs-found-by-simulation.md)
 - [Injecting disk faults, and tests that run side by side](fault-injection.md)
+- [Restoring the tests that were loosened](strict-tests.md)
+- [The duration of `go test ./...`](test-suite-duration.md)
 - [Bugs found by faults on real processes](bugs-found-by-chaos.md)
+
+## Independent checks and reviews (model-labelled)
+
 - [Independent check](independent-check.md)
-- [A newcomer's walkthrough](newcomer-walkthrough.md) (model-labelled)
+- [A newcomer's walkthrough](newcomer-walkthrough.md)
 - [Review of changes to fault tests](review-of-test-changes.md)
 - [Review of the server changes](review-of-server-changes.md)
+- [Review of the fixes to access, the log, restores and tests](review-of-access-and-log-fixes.md)
+- [Review of backups](review-of-backups.md)
+- [Review of the engine and API fixes](review-of-engine-and-api-fixes.md)
+- [Review of the simplification](review-of-simplification.md)
+- [Review of the feed](review-of-the-feed.md)
 - [Checks on the finished code](final-checks.md)
 
-## Figures of the previous release
+## Figures of `c95852f`
 
 - [Benchmarks](previous-release/benchmarks.md)
 - [Efficiency](previous-release/efficiency.md)
