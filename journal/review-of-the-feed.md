@@ -5,11 +5,12 @@ with unusual documents, a voided scan, an erased customer and a restore.
 
 ## Faults found
 
-The tests are in `tests/transfer`. Those of the first four rows were seen to fail before their fix.
+The tests are in `tests/transfer`. Those of the first five rows were seen to fail before their fix.
 
 | Fault | Fix | Test |
 |---|---|---|
 | A consumer that had to read a shard again after a restore got the zero cursor, but kept its rows. That cursor ignores every purge, so a deleted scan stayed billed. A simulator seed had shown this too | It continues after the first no-op, and ignores only tombstones whose effect it has. After an unfinished first pass, `last_surviving_seq_no` is -1 | `TestRereadAfterARestoreReportsPurgedDeletions`, and the table in `internal/core/feed/cursor_test.go` |
+| A document that had expired before the first pass was skipped when a restore brought it back | Each shard's cursor keeps the position at which it last omitted a removed record, and an older snapshot is read again. That replaces one bound per cursor, which covered only purges, and adds about four bytes per shard | `TestResumeCursorReturnsExpiredDocumentsThatARestoreBringsBack` |
 | After `purged`, the log could return a write whose tombstone was purged. A trim before the next page would then lose the deletion | A cursor reads in key order until it has passed the purge | `TestResumeCursorAfterAPurge` |
 | A busy follower of more than 16 shards never got `caught_up` while another client's requests kept the process's statuses recent | The cursor has its own time | `TestBusyFollowerGetsCaughtUpBesideAnotherConsumer` |
 | `syncset changes` panicked on a 410 when it read several ranges, as after any restore of more than 32 shards | A cancelled range has no response | `TestChangesCommandReportsARefusalWhileAnotherRangeWaits` |
@@ -48,4 +49,5 @@ The review itself changed two expectations. `TestResumeCursorAfterAPurge` no lon
 - The search consumer must record a key before it sends it, and so before its cursor. If it is killed in between on a shard's first page, and stays down until a deletion of
   such a key is purged, it keeps that key, unless another shard reports `purged`.
 - Before finalization, a `resume_cursor` for a reread is the zero cursor, which ignores a tombstone that is purged before the pass reaches its shard.
+- A first pass before finalization records no omission, so restoring a snapshot that is older than that pass can bring back a document that the consumer skips.
 - `remaining` counts an unavailable shard by its last status, or as zero.

@@ -143,7 +143,7 @@ func (w *world) completeFeedRead(completed *feedRead, result protocol.ReadResult
 // resumeAfterRefusal undoes the changes that a shard has lost, if it tells which those are. A key whose earlier
 // version the consumer has overwritten would have to be fetched, so the consumer starts again instead.
 func (c *consumer) resumeAfterRefusal(result *protocol.ReadResult) {
-	rewound, survivingSeqNo := feed.RewindCursor(&c.cursor, feed.NewLoss(&c.cursor, result, 0), 0)
+	rewound, survivingSeqNo := feed.RewindCursor(&c.cursor, feed.NewLoss(&c.cursor, result, 0))
 	if survivingSeqNo == 0 || c.firstSeqNo > survivingSeqNo ||
 		slices.ContainsFunc(c.documents[:], func(document protocol.Document) bool { return document.SeqNo > survivingSeqNo }) {
 		*c = consumer{shard: c.shard}

@@ -213,6 +213,26 @@ func TestRereadAfterARestoreReportsPurgedDeletions(t *testing.T) {
 	requireIDs(t, cluster, waitForRefusal(t, cluster, resumed, "purged").Get("resume_cursor").Str, "c")
 }
 
+func TestResumeCursorReturnsExpiredDocumentsThatARestoreBringsBack(t *testing.T) {
+	cluster := startSingleNode(t, `"number_of_shards":1`, "--repository-path", t.TempDir())
+	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups", `{"type": "fs", "settings": {"location": "backups"}}`)
+	writeIDs(cluster, "a b")
+	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups/before?wait_for_completion=true", "")
+	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/scans/_settings", `{"retention":"10s"}`)
+	waitForText(t, "0", func() string {
+		return gjson.GetBytes(cluster.RequireStatus(http.StatusOK, http.MethodGet, "/scans/_count", ""), "count").Raw
+	})
+	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/scans/_settings", `{"retention":null}`)
+	writeIDs(cluster, "c")
+	cursor := requireIDs(t, cluster, "", "c")
+	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups/after?wait_for_completion=true", "")
+	for snapshot, expected := range map[string]string{"before": "a b", "after": ""} {
+		cluster.RequireStatus(http.StatusOK, http.MethodDelete, "/scans", "")
+		cluster.RequireStatus(http.StatusOK, http.MethodPost, "/_snapshot/backups/"+snapshot+"/_restore?wait_for_completion=true", "")
+		requireIDs(t, cluster, waitForRefusal(t, cluster, cursor, "restored").Get("resume_cursor").Str, expected)
+	}
+}
+
 func TestStartNowRemainingAndPartsOfARange(t *testing.T) {
 	cluster := startSingleNode(t, `"number_of_shards":300`)
 	writeScans(cluster, "scans", 0, 90)

@@ -24,6 +24,9 @@ func AdvanceCursor(cursor *protocol.ShardCursor, result *protocol.ReadResult) {
 			cursor.UnsettledSeqNo, cursor.SettleSeqNo = getSettledSeqNo(&previous), progress.LastSeqNo
 		}
 	}
+	if progress := result.Progress; progress != nil && progress.RemovedSeqNo > previous.AfterSeqNo {
+		cursor.OmissionSeqNo = max(cursor.OmissionSeqNo, progress.LastSeqNo)
+	}
 	if cursor.AfterSeqNo >= cursor.SettleSeqNo {
 		cursor.UnsettledSeqNo, cursor.SettleSeqNo = 0, 0
 	}
@@ -58,12 +61,11 @@ func NewLoss(cursor *protocol.ShardCursor, refusal *protocol.ReadResult, knownHi
 }
 
 // RewindCursor returns the cursor from which the reader of cursor misses no document after loss. The reader must
-// first refetch each key that it has received with a seq_no above survivingSeqNo. missedTombstoneSeqNo is that of
-// the cursor's token: a lost deletion that the reader never received has brought back a document that it does not know.
+// first refetch each key that it has received with a seq_no above survivingSeqNo.
 //
 // A reader that must read the shard again keeps its documents, so it does not get the zero cursor, which ignores all
 // purges. It continues after the first no-op, and ignores only the tombstones whose effect it has.
-func RewindCursor(cursor *protocol.ShardCursor, loss *Loss, missedTombstoneSeqNo uint64) (rewound protocol.ShardCursor, survivingSeqNo uint64) {
+func RewindCursor(cursor *protocol.ShardCursor, loss *Loss) (rewound protocol.ShardCursor, survivingSeqNo uint64) {
 	const firstNoopSeqNo = protocol.FirstWriteSeqNo - 1
 	rewound.Number, survivingSeqNo = cursor.Number, loss.Survivor.SeqNo
 	seqNo := min(getSettledSeqNo(cursor), survivingSeqNo)
@@ -75,8 +77,10 @@ func RewindCursor(cursor *protocol.ShardCursor, loss *Loss, missedTombstoneSeqNo
 		return rewound, 0
 	case seqNo == 0:
 		next, survivingSeqNo = protocol.Cursor{HistoryID: loss.HistoryID, AfterSeqNo: firstNoopSeqNo, IgnoredSeqNo: loss.LastSeqNo}, 0
-	case missedTombstoneSeqNo > survivingSeqNo:
+	case cursor.OmissionSeqNo > survivingSeqNo:
 		next.AfterSeqNo, next.IgnoredSeqNo = firstNoopSeqNo, max(seqNo, next.IgnoredSeqNo)
+	default:
+		rewound.OmissionSeqNo = cursor.OmissionSeqNo
 	}
 	rewound.Cursor = next
 	return rewound, survivingSeqNo

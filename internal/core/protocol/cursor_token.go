@@ -16,6 +16,9 @@ type ShardCursor struct {
 	// A window that takes several pages omits the keys that are written again meanwhile. Until AfterSeqNo
 	// reaches SettleSeqNo, the reader may therefore have no version of a key written after UnsettledSeqNo.
 	UnsettledSeqNo, SettleSeqNo uint64
+	// OmissionSeqNo, unless zero, is the shard's last seq_no when a page last omitted purged or expired records. A loss
+	// of entries through it can bring back documents that the reader has never received.
+	OmissionSeqNo uint64
 }
 
 // CursorToken is the content of a feed cursor or a scroll id. It comes from the client, so it grants nothing.
@@ -26,8 +29,6 @@ type CursorToken struct {
 	Scroll []byte
 	// OriginID identifies the snapshot from which the index was restored, or is zero.
 	OriginID uint64
-	// MissedTombstoneSeqNo bounds, for all shards, the purged tombstones that the reader has not received.
-	MissedTombstoneSeqNo uint64
 	// UnconfirmedTime is the Unix time in seconds of the first page since the reader's shards were all confirmed, or zero.
 	UnconfirmedTime uint64
 }
@@ -46,6 +47,7 @@ const (
 const (
 	compactIsCaughtUp = 1 << iota
 	compactHasDetails
+	compactHasOmission
 	compactTermUnit
 )
 
@@ -61,17 +63,21 @@ func (t *CursorToken) EncodePlain() []byte {
 }
 
 // EncodeCompact returns a feed cursor of one or more consecutive shards. Each is stored as its difference from
-// the previous one, which takes two to five bytes for a shard that follows the log.
+// the previous one, which takes two to nine bytes for a shard that follows the log.
 func (t *CursorToken) EncodeCompact() []byte {
 	encoded := appendText(appendText([]byte{compactTokenVersion}, t.IndexName), t.IndexUUID)
-	encoded = AppendUvarints(encoded, t.OriginID, t.MissedTombstoneSeqNo, t.UnconfirmedTime, t.Shards[0].Number, uint64(len(t.Shards)))
+	encoded = AppendUvarints(encoded, t.OriginID, t.UnconfirmedTime, t.Shards[0].Number, uint64(len(t.Shards)))
 	previous := &ShardCursor{}
 	for i := range t.Shards {
 		s := &t.Shards[i]
 		hasDetails := s.HistoryID != previous.HistoryID || s.ThroughSeqNo|s.IgnoredSeqNo|s.SettleSeqNo != 0
-		flags := encodeBool(s.IsCaughtUp)*compactIsCaughtUp | encodeBool(hasDetails)*compactHasDetails
+		hasOmission := s.OmissionSeqNo != previous.OmissionSeqNo
+		flags := encodeBool(s.IsCaughtUp)*compactIsCaughtUp | encodeBool(hasDetails)*compactHasDetails | encodeBool(hasOmission)*compactHasOmission
 		encoded = binary.AppendVarint(encoded, int64(s.AfterSeqNo-previous.AfterSeqNo))
 		encoded = binary.AppendVarint(encoded, int64(s.Term-previous.Term)*compactTermUnit|int64(flags))
+		if hasOmission {
+			encoded = binary.AppendVarint(encoded, int64(s.OmissionSeqNo-previous.OmissionSeqNo))
+		}
 		if hasDetails {
 			encoded = binary.AppendVarint(encoded, int64(s.HistoryID-previous.HistoryID))
 			encoded = appendText(AppendUvarints(encoded, s.ThroughSeqNo, s.IgnoredSeqNo, s.WindowChangeCount, s.UnsettledSeqNo, s.SettleSeqNo), s.AfterKey)
@@ -99,7 +105,7 @@ func DecodeCursorToken(encoded []byte) (CursorToken, error) {
 		token.Scroll = input.readBytes()
 		token.Shards = input.readShardCursors(minPlainShardSize, func(d *Decoder) ShardCursor { return ShardCursor{Number: d.ReadUvarint(), Cursor: *d.readCursor()} })
 	case compactTokenVersion:
-		token.OriginID, token.MissedTombstoneSeqNo, token.UnconfirmedTime = input.ReadUvarint(), input.ReadUvarint(), input.ReadUvarint()
+		token.OriginID, token.UnconfirmedTime = input.ReadUvarint(), input.ReadUvarint()
 		previous := ShardCursor{Number: input.ReadUvarint() - 1}
 		token.Shards = input.readShardCursors(minCompactShardSize, func(d *Decoder) ShardCursor {
 			previous = d.readCompactShard(&previous)
@@ -122,6 +128,10 @@ func (d *Decoder) readCompactShard(previous *ShardCursor) ShardCursor {
 	s := ShardCursor{Number: previous.Number + 1, Cursor: Cursor{HistoryID: previous.HistoryID, AfterSeqNo: previous.AfterSeqNo + uint64(d.readVarint())}}
 	termAndFlags := d.readVarint()
 	s.Term, s.IsCaughtUp = previous.Term+uint64(termAndFlags&-compactTermUnit/compactTermUnit), termAndFlags&compactIsCaughtUp != 0
+	s.OmissionSeqNo = previous.OmissionSeqNo
+	if termAndFlags&compactHasOmission != 0 {
+		s.OmissionSeqNo += uint64(d.readVarint())
+	}
 	if termAndFlags&compactHasDetails != 0 {
 		s.HistoryID += uint64(d.readVarint())
 		s.ThroughSeqNo, s.IgnoredSeqNo, s.WindowChangeCount = d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()

@@ -114,9 +114,7 @@ func (f *feedReader) writeRefusedCursor() error {
 		case shard.refusal.Progress == nil: // A primary of cluster version 2 accepts only a new start.
 			*shard.cursor = protocol.ShardCursor{Number: shard.cursor.Number}
 		default:
-			progress := shard.refusal.Progress
-			shard.cursor.IgnoredSeqNo, shard.cursor.IsCaughtUp = progress.RemovedSeqNo, false
-			f.token.MissedTombstoneSeqNo = max(f.token.MissedTombstoneSeqNo, min(progress.RemovedSeqNo, progress.PurgeHorizon))
+			shard.cursor.IgnoredSeqNo, shard.cursor.IsCaughtUp = shard.refusal.Progress.RemovedSeqNo, false
 		}
 	}
 	return f.writeRefusal(cause, losses)
@@ -144,7 +142,7 @@ func (f *feedRequest) writeRefusal(cause refusalCause, losses []*feed.Loss) erro
 		output = append(output, `,"last_surviving_seq_no":{`...)
 		for i, loss := range losses {
 			if cursor := &f.token.Shards[i]; loss != nil {
-				rewound, survivingSeqNo := feed.RewindCursor(cursor, loss, f.token.MissedTombstoneSeqNo)
+				rewound, survivingSeqNo := feed.RewindCursor(cursor, loss)
 				output = append(jsonvalue.AppendUint(jsonvalue.AppendSeparator(output), `"`, cursor.Number), `":`...)
 				output = strconv.AppendInt(output, max(-1, int64(survivingSeqNo)-protocol.FirstWriteSeqNo), 10)
 				*cursor = rewound

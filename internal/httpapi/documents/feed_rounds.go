@@ -142,9 +142,6 @@ func (f *feedReader) takeResult(shard *feedShard, request *protocol.Request, has
 	case len(documents) > 0 && shard.previousCursor == nil:
 		shard.previousCursor = new(*cursor)
 	}
-	if progress := result.Progress; progress != nil && (cursor.AfterSeqNo == 0 || cursor.IgnoredSeqNo > cursor.AfterSeqNo) {
-		f.token.MissedTombstoneSeqNo = max(f.token.MissedTombstoneSeqNo, min(progress.RemovedSeqNo, progress.PurgeHorizon))
-	}
 	feed.AdvanceCursor(cursor, result)
 	f.space.addDocuments(documents)
 	f.updateBacklog(shard)
