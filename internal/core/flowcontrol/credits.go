@@ -25,7 +25,9 @@ const (
 	minTolerance = 20 * time.Millisecond
 	// The window shrinks above targetPercent of that tolerance. The rest is for its oscillation, and for
 	// the time that a request spends outside the event loop.
-	targetPercent = 50
+	targetPercent = 40
+	// The first reference is the lowest of calibrationCount periods, because a start is slow for other reasons too.
+	calibrationCount = 5
 	// referenceSmoothing is the reciprocal weight of one period in the reference latency.
 	referenceSmoothing = 8
 )
@@ -58,10 +60,10 @@ type Credits struct {
 	live, bulk window
 	lastNumber uint64
 
-	// reference is the live p99 in periods with negligible bulk writes, or zero.
+	// reference is the live p99 in periods with negligible bulk writes.
 	reference time.Duration
-	// wasAtMinimum is set if the previous period had the smallest bulk window, so no larger one is still in flight.
-	wasAtMinimum bool
+	// referenceCount counts those periods, up to calibrationCount.
+	referenceCount int
 	// These accumulate from updateTime on.
 	updateTime   time.Duration
 	latencies    []time.Duration
@@ -162,15 +164,15 @@ func (c *Credits) adaptBulkWindow(p99 time.Duration) {
 	limit, tolerance := c.bulk.limit, max(c.reference, minTolerance)*targetPercent/100
 	increase := p99 - c.reference
 	// The smallest window counts as negligible, so that a slowdown with another cause becomes the reference.
-	if c.peakBulkSize <= negligibleBulkUnits*c.unitSize || limit == c.unitSize && c.wasAtMinimum {
-		if c.reference == 0 {
-			c.reference, increase = p99, 0
+	if c.peakBulkSize <= negligibleBulkUnits*c.unitSize || limit == c.unitSize {
+		if c.referenceCount == calibrationCount {
+			c.reference += min(increase, tolerance) / referenceSmoothing
+		} else {
+			c.reference, c.referenceCount = min(cmp.Or(c.reference, p99), p99), c.referenceCount+1
 		}
-		c.reference += min(increase, tolerance) / referenceSmoothing
 	}
-	c.wasAtMinimum = limit == c.unitSize
 	switch {
-	case c.reference == 0:
+	case c.referenceCount < calibrationCount:
 		limit = c.unitSize
 	case increase > tolerance && c.peakBulkSize > 0:
 		limit = min(limit, c.peakBulkSize) * 3 / 4

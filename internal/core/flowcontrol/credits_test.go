@@ -44,9 +44,9 @@ func TestBulkWindowUsesTheToleranceOfTheLiveP99(t *testing.T) {
 				runBacklog(credits, &now, false, getTailLatency)
 			}
 			minUnits, maxUnits := runBacklog(credits, &now, true, getTailLatency)
-			if allowedUnits := int(max(idleP99, 20*time.Millisecond) / delayPerUnit); minUnits < allowedUnits/3 || maxUnits > allowedUnits {
+			if allowedUnits := int(max(idleP99, 20*time.Millisecond) / delayPerUnit); minUnits < allowedUnits/4 || maxUnits > allowedUnits {
 				t.Errorf("idleP99=%s, hasIdleStart=%t: the window has %d to %d units, expected %d to %d",
-					idleP99, hasIdleStart, minUnits, maxUnits, allowedUnits/3, allowedUnits)
+					idleP99, hasIdleStart, minUnits, maxUnits, allowedUnits/4, allowedUnits)
 			}
 		}
 	}
@@ -74,5 +74,18 @@ func TestBulkWindowFollowsChangesOfTheLoad(t *testing.T) {
 		if minUnits, maxUnits := runBacklog(credits, &now, phase.hasBacklog, phase.getTailLatency); minUnits != phase.expectedUnits || maxUnits != minUnits {
 			t.Fatalf("%s: the window has %d to %d units, expected %d", phase.name, minUnits, maxUnits, phase.expectedUnits)
 		}
+	}
+}
+
+func TestSlowStartDoesNotBecomeTheReference(t *testing.T) {
+	credits, now, callCount := NewCredits(100*unitsPerWindow), time.Duration(0), 0
+	_, maxUnits := runBacklog(credits, &now, true, func(unitCount int) time.Duration {
+		if callCount++; callCount <= 6 { // The first three periods.
+			return time.Second
+		}
+		return time.Duration(unitCount) * time.Millisecond
+	})
+	if maxUnits > 20 {
+		t.Errorf("the window reached %d units of 1 ms each, expected at most 20", maxUnits)
 	}
 }
