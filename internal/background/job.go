@@ -19,14 +19,8 @@ import (
 	"syncset/internal/timeutil"
 )
 
-const (
-	// recordStepSize bytes of records take about 0.1 ms to merge and compress.
-	recordStepSize = 16 << 10
-	// A shorter delay than minSleep is left to a later step, which needs fewer timers.
-	minSleep = 2 * time.Millisecond
-	// yieldCredit is how long a job may spend in yields before Priority.yieldDivisor applies.
-	yieldCredit = 20 * time.Millisecond
-)
+// A shorter delay than minSleep is left to a later step, which needs fewer timers.
+const minSleep = 2 * time.Millisecond
 
 // Priority ranks a job.
 type Priority struct {
@@ -61,16 +55,14 @@ type Job struct {
 	limiter   *rate.Limiter
 	slot      slotRequest
 	isCounted atomic.Bool
-	yieldCore func()
-	// recordSize counts the bytes of AddRecord since the last step.
-	recordSize int
-	// The job needs a slot again from quantumEnd on, and may yield again from yieldTime on.
-	quantumEnd, yieldTime time.Time
+	yielder   Yielder
+	// The job needs a slot again from quantumEnd on.
+	quantumEnd time.Time
 }
 
 // StartJob returns a job whose bytes count toward limiter, which can be shared or nil. Finish must follow.
 func StartJob(ctx context.Context, priority Priority, limiter *rate.Limiter) *Job {
-	j := &Job{Priority: priority, ctx: ctx, limiter: limiter, slot: slotRequest{slots: processSlots}, yieldCore: yieldCore}
+	j := &Job{Priority: priority, ctx: ctx, limiter: limiter, slot: slotRequest{slots: processSlots}}
 	if priority != PriorityLow { // Such a job sleeps most of the time.
 		j.isCounted.Store(true)
 		jobCount.Add(1)
@@ -88,11 +80,10 @@ func (j *Job) Finish() {
 
 // AddRecord is TakeStep for work that comes in pieces of any size.
 func (j *Job) AddRecord(size int) error {
-	if j.recordSize += size; j.recordSize < recordStepSize {
-		return nil
+	if stepSize := j.yielder.countBytes(size); stepSize > 0 {
+		return j.TakeStep(stepSize)
 	}
-	size, j.recordSize = j.recordSize, 0
-	return j.TakeStep(size)
+	return nil
 }
 
 // TakeStep accounts for size bytes, and returns when the job may continue. It fails only once the job's context has ended.
@@ -108,15 +99,8 @@ func (j *Job) TakeStep(size int) error {
 	if err := j.ctx.Err(); err != nil {
 		return err
 	}
-	now := time.Now()
-	if !now.Before(j.yieldTime) {
-		j.yieldCore()
-		if earliest := now.Add(-yieldCredit); j.yieldTime.Before(earliest) {
-			j.yieldTime = earliest
-		}
-		j.yieldTime = j.yieldTime.Add(j.Priority.yieldDivisor * time.Since(now))
-	}
-	if !now.Before(j.quantumEnd) {
+	j.yielder.yieldWithin(j.Priority.yieldDivisor)
+	if now := time.Now(); !now.Before(j.quantumEnd) {
 		j.quantumEnd = j.slot.acquireSlot(now.Add(j.Priority.queueDelay)).Add(quantum)
 	}
 	return nil

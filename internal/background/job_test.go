@@ -128,7 +128,7 @@ func TestYieldsTakeABoundedShareOfTheTime(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			job, startTime := StartJob(t.Context(), priority, nil), time.Now()
 			defer job.Finish()
-			job.yieldCore = func() { time.Sleep(30 * time.Millisecond) }
+			job.yielder.yieldForTest = func() { time.Sleep(30 * time.Millisecond) }
 			for count := 0; count < int(6*time.Second/stepDuration) && job.TakeStep(1) == nil; count++ {
 				time.Sleep(stepDuration)
 			}

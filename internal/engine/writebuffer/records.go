@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"syncset/internal/background"
 	"syncset/internal/core/protocol"
 )
 
@@ -43,12 +44,22 @@ func (r Records) SortAfter(after protocol.Key) Records {
 	if len(r.addresses) > maxComparisonSortCount {
 		items = make([]sortItem, 2*len(r.addresses))
 	}
-	r.sortAddresses(r.addresses, items[:len(items)/2], items[len(items)/2:])
+	var yielder *background.Yielder
+	if len(r.addresses) >= minYieldingSortCount {
+		yielder = &background.Yielder{}
+	}
+	r.sortAddresses(r.addresses, items[:len(items)/2], items[len(items)/2:], yielder)
 	return r
 }
 
-// maxComparisonSortCount is the largest group that is sorted by comparing whole keys.
-const maxComparisonSortCount = 48
+const (
+	// maxComparisonSortCount is the largest group that is sorted by comparing whole keys.
+	maxComparisonSortCount = 48
+	// A sort of minYieldingSortCount records takes about a millisecond.
+	minYieldingSortCount = 8 << 10
+	// keyAccessCost is the number of merged bytes that take as long as one cache miss.
+	keyAccessCost = 8
+)
 
 type sortItem struct {
 	abbreviation uint64
@@ -57,19 +68,22 @@ type sortItem struct {
 
 // sortAddresses sorts by the eight bytes that follow the keys' common prefix, and then each group
 // of ties likewise. items and spare are working memory of the same length as addresses.
-func (r Records) sortAddresses(addresses []address, items, spare []sortItem) {
+func (r Records) sortAddresses(addresses []address, items, spare []sortItem, yielder *background.Yielder) {
 	if len(addresses) <= maxComparisonSortCount {
 		r.sortByComparison(addresses)
+		yielder.AddRecord(2 * keyAccessCost * len(addresses))
 		return
 	}
 	prefix := r.getKey(addresses[0])
 	for _, at := range addresses {
 		prefix = prefix[:getCommonLength(prefix, r.getKey(at))]
+		yielder.AddRecord(keyAccessCost)
 	}
 	for i, at := range addresses {
 		items[i] = sortItem{abbreviation: abbreviateKey(r.getKey(at), len(prefix)), at: at}
+		yielder.AddRecord(keyAccessCost)
 	}
-	sortByRadix(items, spare)
+	sortByRadix(items, spare, yielder)
 	for i := range items {
 		addresses[i] = items[i].at
 	}
@@ -80,7 +94,7 @@ func (r Records) sortAddresses(addresses []address, items, spare []sortItem) {
 		if end-start == len(items) {
 			r.sortByComparison(addresses) // The keys differ only after zeros that look like padding.
 		} else if end-start > 1 {
-			r.sortAddresses(addresses[start:end], items[start:end], spare[start:end])
+			r.sortAddresses(addresses[start:end], items[start:end], spare[start:end], yielder)
 		}
 	}
 }
@@ -92,7 +106,7 @@ func (r Records) sortByComparison(addresses []address) {
 
 // sortByRadix sorts items with one counting pass per byte. The even number of passes leaves the
 // result in items.
-func sortByRadix(items, spare []sortItem) {
+func sortByRadix(items, spare []sortItem, yielder *background.Yielder) {
 	for shift := 0; shift < 64; shift += 8 {
 		var offsets [256]int
 		for i := range items {
@@ -108,6 +122,7 @@ func sortByRadix(items, spare []sortItem) {
 			offsets[digit]++
 		}
 		items, spare = spare, items
+		yielder.AddRecord(len(items))
 	}
 }
 
