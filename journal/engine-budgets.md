@@ -87,3 +87,9 @@ cursors that keep large chunks fail the memory bound. Its first bounds were 15 t
 | A lost manifest or catalog | `TestValidationRepairsTheManifestAndTheCatalog` | Fails |
 | A failed unlink | `TestForceMergeErasesOrFailsAfterAFailedDeletion` | Fails |
 | Open files after a full disk | `TestFlushToAFullDiskLeavesNoOpenFile` | Fails |
+
+## The margin for the collector
+
+A CI run at a load average above 100 measured 628 MiB for large updates on 48 shards, before their results were bounded per node. With that bound, 12 runs gave
+456 to 485 MiB: the runtime's soft limit, the executable, and what one collection lets through. An update allocates about five copies of its document, so the margin below
+the budget now holds six of the largest documents instead of four. Twelve runs that shared six cores then gave 429 to 472 MiB.

@@ -18,7 +18,7 @@ const (
 	// The runtime's limit is soft, so 1/overshootDivisor of the budget is left for exceeding it, and at
 	// least minOvershootSize. That is several of the largest documents, which are allocated during one collection.
 	overshootDivisor = 32
-	minOvershootSize = 4 * protocol.MaxSourceSize
+	minOvershootSize = 6 * protocol.MaxSourceSize
 	// Below minGoMemoryLimit the garbage collector would run continuously under load.
 	minGoMemoryLimit = 128 << 20
 )
