@@ -1,8 +1,11 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"net/http"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -54,7 +57,7 @@ func (d *faultDriver) runLargeUpdates() error {
 }
 
 // runSlowNode pauses a node for 20 to 100 ms at a time, which is below the failure timeout. Meanwhile other processes
-// fail, and half of the time another node returns with an old disk.
+// fail, and another node may return with an old or empty disk.
 func (d *faultDriver) runSlowNode() error {
 	nodes := d.selectProcesses(roleNode, 2)
 	slow, other := nodes[0].child.Process, nodes[1]
@@ -74,13 +77,29 @@ func (d *faultDriver) runSlowNode() error {
 			_ = slow.Signal(syscall.SIGCONT)
 		}
 	})
-	time.Sleep(time.Second)
-	d.sleepUpTo(6 * time.Second)
-	if d.random.IntN(2) == 0 {
+	d.waitForSlownessVerdict(slices.Index(d.getProcesses(roleNode), other))
+	d.sleepUpTo(2 * time.Second)
+	switch d.random.IntN(3) {
+	case 0:
+		return d.runEmptyDisk(roleNode)
+	case 1:
 		d.recordFault("old_disk_node", nodes[1:])
 		if err := errors.Join(other.replaceDisk(true), other.startChild()); err != nil {
 			return err
 		}
 	}
 	return d.runFaultRounds(2, faultKill, faultStop, faultPause)
+}
+
+// waitForSlownessVerdict records when the status of node names a slow node. A busy machine can prevent that, so it
+// returns after a timeout too.
+func (d *faultDriver) waitForSlownessVerdict(node int) {
+	ctx, cancel := context.WithTimeout(context.Background(), 8*time.Second)
+	defer cancel()
+	for sleepFor(ctx, 100*time.Millisecond) {
+		if _, content := d.client.sendRequest(node, http.MethodGet, "/_syncset/status", ""); bytes.Contains(content, []byte(" is slow: ")) {
+			d.recordFault("slowness_verdict", nil)
+			return
+		}
+	}
 }
