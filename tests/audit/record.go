@@ -73,10 +73,14 @@ const versionTypeForce = "force"
 const (
 	causeRestored  = "restored"
 	causeExpired   = "expired"
+	causePurged    = "purged"
 	causeRecreated = "recreated"
 )
 
-const faultRecoverCluster = "recover_cluster"
+const (
+	faultRecoverCluster  = "recover_cluster"
+	faultFinalizeUpgrade = "finalize_upgrade"
+)
 
 const historyPageSize = 3
 

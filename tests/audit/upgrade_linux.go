@@ -39,7 +39,7 @@ func (d *faultDriver) runUpgrade() error {
 	if err := d.replaceGatewayCertificate(); err != nil {
 		return err
 	}
-	d.recordFault("finalize_upgrade", nil)
+	d.recordFault(faultFinalizeUpgrade, nil)
 	go d.client.sendRequest(0, http.MethodPost, "/_syncset/finalize_upgrade", "")
 	d.sleepLogUniformly()
 	return errors.Join(d.runFaultRounds(1, faultKill, faultPause), d.sendOperatorRequest(http.MethodPost, "/_syncset/finalize_upgrade", ""))
