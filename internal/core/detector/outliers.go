@@ -15,6 +15,8 @@ const (
 	// A node with hotLoadFactor times the median load, and minHotLoad more, is slow because of its clients.
 	hotLoadFactor = 1.5
 	minHotLoad    = 2 << 20
+	// A delay of longDelayFactor times the limit is a stall, or a queue that no handoff would end.
+	longDelayFactor = 4
 	// Late reports that are less than stallSpacing apart belong to one stall.
 	stallSpacing = linkmonitor.LatencyReportInterval * 11 / 10
 )
@@ -28,19 +30,19 @@ type latencyRule struct {
 
 var (
 	// severeRule acts before a queue behind a saturated link or disk grows to a second.
-	severeRule = latencyRule{reportCount: 3, minShare: 0.8, factor: 4}
+	severeRule = latencyRule{reportCount: 3, minShare: 0.8, factor: 2}
 	// steadyRule finds a constant delay, and intermittentRule one that comes and goes.
 	steadyRule       = latencyRule{reportCount: 6, minShare: 0.7, factor: 1}
 	intermittentRule = latencyRule{reportCount: 16, minShare: 0.4, factor: 1}
 	// stallRule finds packet loss, which stops one link at a time for a retransmission timeout.
-	stallRule = latencyRule{reportCount: seriesLength, minStallCount: 4, minShare: 0.01, factor: 4}
+	stallRule = latencyRule{reportCount: seriesLength, minStallCount: 3, minShare: 0.01, factor: longDelayFactor}
 
 	// exclusionRule finds that writes still wait for a slow node after its handoffs.
 	exclusionRule = latencyRule{reportCount: 2, minShare: 0.25, factor: 1}
 	// probationRules find that a slow node does not keep up yet.
 	probationRules = []latencyRule{
 		{reportCount: 8, minShare: 0.3, factor: 1},
-		{reportCount: seriesLength, minStallCount: 2, factor: stallRule.factor},
+		{reportCount: seriesLength, minStallCount: 2, factor: longDelayFactor},
 	}
 )
 

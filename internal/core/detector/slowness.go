@@ -96,7 +96,8 @@ func (d *Detector) reviewSuspect(monitor *NodeMonitor) {
 			h.probation = 0
 		}
 		// Handing off primaries cannot cure long delays, or a node that has none.
-		evidence.ExcludesCopies = rule.factor > 1 || !d.hasShardWhere(monitor, func(shard *protocol.Shard) bool {
+		isLong := time.Duration(evidence.ReplicationLatencyUs)*time.Microsecond > longDelayFactor*d.latencies.limit
+		evidence.ExcludesCopies = isLong || !d.hasShardWhere(monitor, func(shard *protocol.Shard) bool {
 			return shard.ResolveHandoff().GetPrimary().GetNodeId() == monitor.Record.Id
 		})
 		h.verdict, h.verdictTime, h.lastSlowTime = evidence, d.now, d.now
