@@ -198,9 +198,12 @@ func (d *Detector) hasHeartbeatTimedOut(monitor *NodeMonitor, timeout time.Durat
 	return excess >= 0 && (monitor.evidence.reportedSilence >= timeout/2 || excess >= heartbeatJitterFactor*d.getCommonJitter())
 }
 
-// getCommonJitter returns the jitter of the leader, or that which a quarter of the nodes exceed.
+// getCommonJitter returns the jitter of the leader, or that which a quarter of the nodes exceed. A slow node
+// must not delay the detection of other failures.
 func (d *Detector) getCommonJitter() time.Duration {
-	connected := slices.DeleteFunc(slices.Clone(d.monitorList), func(monitor *NodeMonitor) bool { return !monitor.Status.IsUp || !monitor.IsConnected })
+	connected := slices.DeleteFunc(slices.Clone(d.monitorList), func(monitor *NodeMonitor) bool {
+		return !monitor.Status.IsUp || !monitor.IsConnected || monitor.Status.IsSlow
+	})
 	return max(d.leaderJitter.GetValue(d.now), d.getJitterQuantile(connected, 0.75))
 }
 
