@@ -161,7 +161,7 @@ func (f *follower) advanceAddition() {
 	}
 	needed := max(p.committed, p.noopSeqNo)
 	if a.stage == stageTiming && f.localCheckpoint >= a.target {
-		if a.stage = stageNone; h.now-a.targetTime <= h.options.FailureTimeout/4 {
+		if a.stage = stageNone; h.now-a.targetTime <= f.getMaxCatchUpTime() {
 			a.stage = stageRequired
 		}
 	}
@@ -171,6 +171,16 @@ func (f *follower) advanceAddition() {
 	if a.stage != stageRequested && f.localCheckpoint >= needed {
 		a.stage, a.incarnation = stageRequested, f.incarnation
 	}
+}
+
+// getMaxCatchUpTime bounds how long the follower may take to reach addition.target. A slow node's copy is added
+// only if its shard cannot spare it, and writes must then wait for it for up to FailureTimeout.
+func (f *follower) getMaxCatchUpTime() time.Duration {
+	h := f.primary.host
+	if h.state.Nodes[f.node].GetSlowness().GetExcludesCopies() {
+		return h.options.FailureTimeout
+	}
+	return h.options.FailureTimeout / 4
 }
 
 // hasEnoughHealthyMembers reports whether a write could commit without a failed member.

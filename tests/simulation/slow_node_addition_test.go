@@ -1,0 +1,35 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+)
+
+// longDelay exceeds the FailureTimeout/4 within which any other follower must catch up to be added.
+const longDelay = 250 * time.Millisecond
+
+func TestCopyWithALongDelayIsAddedBackAfterTheRebuildDelay(t *testing.T) {
+	runSlowNodeTest(t, func(o *options) { o.nodeCount, o.leader.RebuildDelay = 3, 4*time.Second }, func(s *slowNodeTest) {
+		s.excludeFirstNode()
+		delayNode(s.nodes[0], longDelay)
+		s.measureLongestWait(8 * time.Second)
+		s.requireSlowNodes("a")
+		s.requireGreen()
+	})
+}
+
+func TestDrainAddsACopyWithALongDelayBack(t *testing.T) {
+	runSlowNodeTest(t, nil, func(s *slowNodeTest) {
+		s.excludeFirstNode()
+		delayNode(s.nodes[0], longDelay)
+		s.measureLongestWait(time.Second)
+		s.nodes[1].drainNode()
+		for endTime := s.now + 12*time.Second; s.now < endTime; s.runFor(2 * time.Millisecond) {
+			s.writeCount++
+			s.startWrite(s.gateways[0], s.writeCount, buildSource(s.allocateID()))
+		}
+		if memberCount, _ := s.countMembers(s.nodes[1]); memberCount > 0 {
+			t.Errorf("memberCount=%d on the drained node, expected 0", memberCount)
+		}
+	})
+}
