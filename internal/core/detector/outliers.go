@@ -12,6 +12,8 @@ import (
 const (
 	// A node's share of late reports must be contrastFactor times that of the rest of the cluster.
 	contrastFactor = 4
+	// A slow node's stalls extend its probation only at probationContrastFactor times the rest's share.
+	probationContrastFactor = 2
 	// A node with hotLoadFactor times the median load, and minHotLoad more, is slow because of its clients.
 	hotLoadFactor = 1.5
 	minHotLoad    = 2 << 20
@@ -147,8 +149,7 @@ func (d *Detector) getBackground(key backgroundKey) *backgroundCounts {
 	return b
 }
 
-// isOutlier compares late with the disks or links of the rest of the cluster. It leaves out the node's rack, which may
-// be slow as a whole, unless no other series exists.
+// isOutlier compares late with the disks or links of the rest of the cluster.
 func (d *Detector) isOutlier(monitor *NodeMonitor, late lateReports, rule latencyRule, isDisk bool) bool {
 	if !late.satisfiesRule(rule) {
 		return false
@@ -156,13 +157,20 @@ func (d *Detector) isOutlier(monitor *NodeMonitor, late lateReports, rule latenc
 	if rule == severeRule {
 		rule.factor = 1 // A node that is only the worst of many late ones is no outlier.
 	}
-	b := d.getBackground(backgroundKey{rule, isDisk})
+	share, exists := d.getBackgroundShare(monitor, backgroundKey{rule, isDisk})
+	return exists && late.getShare() >= contrastFactor*share
+}
+
+// getBackgroundShare returns the share of late reports in the rest of the cluster. It leaves out the node's rack,
+// which may be slow as a whole, unless no other series exists.
+func (d *Detector) getBackgroundShare(monitor *NodeMonitor, key backgroundKey) (share float64, exists bool) {
+	b := d.getBackground(key)
 	own := b.byRack[monitor.Record.Rack]
 	if own.examinedCount == b.total.examinedCount {
 		own = b.byNode[monitor]
 	}
 	examinedCount := b.total.examinedCount - own.examinedCount
-	return examinedCount > 0 && late.getShare() >= contrastFactor*float64(b.total.lateCount-own.lateCount)/float64(examinedCount)
+	return float64(b.total.lateCount-own.lateCount) / float64(max(1, examinedCount)), examinedCount > 0
 }
 
 // findEvidence returns the evidence that the node is slow by rule, or nil. The reports of its links must come from

@@ -126,7 +126,7 @@ func (d *Detector) allowsAnotherSlowNode() bool {
 func (d *Detector) reviewSlowNode(monitor *NodeMonitor) {
 	h := &monitor.slowness
 	for _, rule := range probationRules {
-		if late := d.findLateAcknowledgements(monitor, rule); late.satisfiesRule(rule) {
+		if late := d.findLateAcknowledgements(monitor, rule); late.satisfiesRule(rule) && !d.areStallsCommon(monitor, late, rule) {
 			_, lastTime := late.countStalls()
 			h.lastSlowTime = max(h.lastSlowTime, lastTime)
 		}
@@ -156,6 +156,15 @@ func (d *Detector) reviewSlowNode(monitor *NodeMonitor) {
 			!slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool { return member.NodeId == monitor.Record.Id })
 	}
 	h.verdict = verdict
+}
+
+// areStallsCommon reports whether rule counts stalls, and the rest of the cluster stalls about as often as the node.
+func (d *Detector) areStallsCommon(monitor *NodeMonitor, late lateReports, rule latencyRule) bool {
+	if rule.minStallCount == 0 {
+		return false
+	}
+	share, _ := d.getBackgroundShare(monitor, backgroundKey{rule: rule})
+	return late.getShare() < probationContrastFactor*share
 }
 
 // CanSpareCopy reports whether enough members of the shard, other than one on node, work and will keep working.

@@ -33,3 +33,22 @@ func TestDrainAddsACopyWithALongDelayBack(t *testing.T) {
 		}
 	})
 }
+
+func TestRecoveredNodeReturnsWhileAllDisksStallPeriodically(t *testing.T) {
+	runSlowNodeTest(t, nil, func(s *slowNodeTest) {
+		s.excludeFirstNode()
+		s.nodes[0].slowTargets = 0
+		setSyncDelays := func(delay time.Duration) {
+			for _, n := range s.nodes {
+				n.syncDelay = delay
+			}
+		}
+		for range 6 {
+			setSyncDelays(120 * time.Millisecond)
+			s.scheduleEvent(100*time.Millisecond, nil, func() { setSyncDelays(0) })
+			s.measureLongestWait(2 * time.Second)
+		}
+		s.requireSlowNodes()
+		s.requireGreen()
+	})
+}
