@@ -121,6 +121,7 @@ The [manual](../README.md#documentation) describes the product today.
 - [Review of the engine and API fixes](review-of-engine-and-api-fixes.md)
 - [Review of the simplification](review-of-simplification.md)
 - [Review of the feed](review-of-the-feed.md)
+- [Review of slow nodes and background work](review-of-slow-machines.md)
 - [Checks on the finished code](final-checks.md)
 
 ## Figures of `c95852f`
