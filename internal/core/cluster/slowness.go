@@ -50,7 +50,9 @@ func DescribeSlowness(slowness *protocol.Slowness) string {
 		return fmt.Sprintf("%.1f ms", float64(microseconds)/float64(time.Millisecond/time.Microsecond))
 	}
 	var clauses []string
-	if slowness.PeerCount > 0 {
+	if slowness.PeerCount == 1 {
+		clauses = append(clauses, "replication with 1 peer took "+formatLatency(slowness.ReplicationLatencyUs))
+	} else if slowness.PeerCount > 1 {
 		clauses = append(clauses, fmt.Sprintf("replication with %d peers took %s", slowness.PeerCount, formatLatency(slowness.ReplicationLatencyUs)))
 	}
 	if slowness.SyncLatencyUs > 0 {
