@@ -301,3 +301,69 @@ All ran on one machine with a load average of 120 to 240 on 32 cores. "Faults" c
 That change to `TestLeaderChangesNeedNoNewConnection` was **looser**: it allowed a reconnection for every session that ended with another error than the
 controller's notice. A node that drops its connection after each session passed it 5 times of 5, and failed the earlier test each time. Counting every logged
 end of a session fails that mutation 5 times of 5, and passed 60 runs without it.
+
+## Fifth check
+
+Model-labelled, by a model that wrote none of the product. It changed no product code, and nobody else has reviewed its changes to the audit.
+All earlier checks still run, and cover P1 to P8.
+
+### New promises
+
+| Promise | Check |
+|---|---|
+| A read during a restore gets 503 or all data | From before the restore request, every node and gateway gets counts, searches, histories and gets. Each answer must equal the finally restored index |
+| `atomic=true` refuses the whole request | One group in ten has an invalid document or a forbidden delete. It must get 400 or 403, and no item may have an effect |
+| `version_time_unit`; `version_type=force` | A version two hours ahead must get 400 and have no effect. Forced writes and deletes are in the model of each key |
+| Deletion protection | Right after its acknowledgement, a deletion and a new retention go to random nodes and must get 400. The document is read afterwards |
+| A deleted user is refused from the next request on (`revocation`) | The user is deleted while a node is down, and at once uses every node and gateway. One request in 50 is then from that user, through all later faults |
+| Erasure covers all nodes (`forcemerge`) | After `"failed":0`, no file of any node has the text, also if a node was down during the request |
+| A scheduled snapshot has every earlier acknowledged write (`schedule`) | A policy runs every second during faults, and no run may fail. The last but one is restored, and is a read of every key from its `start_time_in_millis` on |
+| `start=now` | Short-lived consumers must get no write that was acknowledged before their first request, and every write that was sent after its answer |
+| A cursor is valid for any part of its range | Consumers split their ranges at random, down to single shards. All checks of the feed apply to the union |
+| A 410 has its true cause, and `resume_cursor` misses nothing | `expired` needs the short retention, and a deleted index's cursor must get `recreated`. Three consumers in four resume. After each restore, a consumer of the original follows the instructions of `restored`, and must then equal the restored index |
+| Taking a slow node's copies out of the in-sync sets keeps every promise (`slow-node`) | A node runs for a ninth of the time, in pauses of 20 to 100 ms. After the verdict, others are killed, paused or partitioned, or return with an old or empty disk |
+
+Each of 16 new altered records fails the expected check. On `4e7be89`, with the features that it refuses left out, the check of restores had 12 violations in 893 reads, and that of
+refusals 206 in 440 requests. The first version of the restore check found nothing there, because its reads began after the restore's response, when the shards were already placed.
+The revocation and the erasure with a node down did not fail on `4e7be89` in these short runs, so their sensitivity is shown only by altered records.
+
+Not checked: a true `purged`, which needs a short `--tombstone-retention`; a policy's `max_age` and overdue backups; the restore of users; restricted gateway grants; S3;
+power loss and clock jumps. The kernel had no `netem`, so only `syncset chaos` delayed a slow node's messages.
+
+### Findings
+
+No run lost a write or returned a wrong document.
+
+1. **A 410 said `purged` although documents had only expired** (seed 611), during a rollback. A primary of `4e7be89` does not report which it was, so the node assumes the worse.
+   That is safe, but was not documented. It is now, and the checker accepts it on the expiring index before `finalize-upgrade` only.
+2. Seed 603 reported a falling version, through a bug in the new checker. The feed shows a forced delete with an unknown outcome between the two writes, and the key is linearizable.
+   A version may now fall, but only to that of such a write on the same key.
+
+Both records pass the corrected checker; neither run was repeated.
+
+### Runs
+
+All ran on 8 cores of one machine, mostly two at a time, with a load average of 35 to 150 on its 32 cores. All but seed 613 had `--partitions`.
+"Faults" counts injected faults and operator actions.
+
+| Commit | Run | Operations | Faults | Violations |
+|---|---|---|---|---|
+| `f349f20` | Seed 601, 5 minutes, before the additions | 433,594 | 101 | 0 |
+| `f349f20` | Seed 602, 80 s, mostly the new scenarios | 105,610 | 30 | 0 |
+| `73e580c` | Seed 603, 5 minutes, all scenarios | 416,178 | 82 | **1**: finding 2 |
+| `73e580c` | Seed 604, 4 minutes, mostly the new scenarios | 217,696 | 80 | 0 |
+| `d319fb8`, with the background scheduler | Seed 606, 5 minutes, all scenarios | 434,871 | 104 | 0 |
+| `368dae5`, with slow nodes | Seed 608, 4 minutes, slow nodes, overload, outages and drains; seed 609, 5 minutes, all scenarios | 368,465; 430,153 | 69; 104 | 0 |
+| `7962ee9` | Seed 610, 4 minutes, 13 slow nodes with 13 verdicts | 319,657 | 66 | 0 |
+| `7962ee9` | Seed 611, 6 minutes, upgrade from `4e7be89` | 218,449 | 185 | **1**: finding 1 |
+| `d7af2be` | Seed 613, 4 minutes, the new scenarios, write errors and large updates | 328,317 | 62 | 0 |
+| `efde6b2` | Seed 614, 210 s, the new scenarios, disks and overlapping faults | 314,126 | 71 | 0 |
+| `82fa192` | Seed 615, the command below; seed 616, 210 s, slow nodes, overload, drains and bad links | 266,486; 307,769 | 68; 57 | 0 |
+| `d319fb8`; `d7af2be` | `syncset chaos --gateways 2`, seeds 607 and 612, 4 minutes each | 357,665; 404,107 reads and acknowledged writes | 108; 80 | 0 |
+
+This runs each of its scenarios at least once, in a little over four minutes:
+
+```sh
+go run ./tests/audit run --partitions --duration 200s --operations 250000 --seed 615 --output /tmp/audit.jsonl.gz \
+  --scenarios slow-node,backup,schedule,revocation,forcemerge,recover-cluster,old-disk,empty-disk,majority-loss,outage,corruption
+```
