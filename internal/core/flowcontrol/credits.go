@@ -15,8 +15,6 @@ const (
 	unitsPerWindow = 512
 	// initialBulkUnits is the window that a new backlog gets beside live requests.
 	initialBulkUnits = 16
-	// A period in which bulk writes held at most negligibleBulkUnits shows the latency without them.
-	negligibleBulkUnits = 2
 	// minSampleCount live requests are needed to change the bulk window.
 	minSampleCount = 8
 	// maxSampleCount bounds the memory and the sorting time of one period.
@@ -25,7 +23,7 @@ const (
 	minTolerance = 20 * time.Millisecond
 	// The window shrinks above targetPercent of that tolerance. The rest is for its oscillation, and for
 	// the time that a request spends outside the event loop.
-	targetPercent = 40
+	targetPercent = 50
 	// The first reference is the lowest of calibrationCount periods, because a start is slow for other reasons too.
 	calibrationCount = 5
 	// referenceSmoothing is the reciprocal weight of one period in the reference latency.
@@ -60,9 +58,9 @@ type Credits struct {
 	live, bulk window
 	lastNumber uint64
 
-	// reference is the live p99 in periods with negligible bulk writes.
+	// reference is the live p99 in periods without bulk writes.
 	reference time.Duration
-	// referenceCount counts those periods, up to calibrationCount.
+	// referenceCount counts the periods of the first reference.
 	referenceCount int
 	// These accumulate from updateTime on.
 	updateTime   time.Duration
@@ -163,13 +161,13 @@ func (c *Credits) Tick(now time.Duration) {
 func (c *Credits) adaptBulkWindow(p99 time.Duration) {
 	limit, tolerance := c.bulk.limit, max(c.reference, minTolerance)*targetPercent/100
 	increase := p99 - c.reference
-	// The smallest window counts as negligible, so that a slowdown with another cause becomes the reference.
-	if c.peakBulkSize <= negligibleBulkUnits*c.unitSize || limit == c.unitSize {
-		if c.referenceCount == calibrationCount {
-			c.reference += min(increase, tolerance) / referenceSmoothing
-		} else {
-			c.reference, c.referenceCount = min(cmp.Or(c.reference, p99), p99), c.referenceCount+1
-		}
+	// Only the first reference comes from periods with the smallest window. Nodes that did that repeatedly
+	// would adopt the latency of each other's uploads, and raise it without bound.
+	isIdle := c.peakBulkSize == 0 && len(c.bulk.queue) == 0
+	if c.referenceCount < calibrationCount && (isIdle || limit == c.unitSize) {
+		c.reference, c.referenceCount = min(cmp.Or(c.reference, p99), p99), c.referenceCount+1
+	} else if isIdle {
+		c.reference += min(increase, tolerance) / referenceSmoothing
 	}
 	switch {
 	case c.referenceCount < calibrationCount:

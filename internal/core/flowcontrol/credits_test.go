@@ -68,7 +68,9 @@ func TestBulkWindowFollowsChangesOfTheLoad(t *testing.T) {
 		{"backlog ends", getConstant(2 * time.Millisecond), false, initialBulkUnits},
 		{"no live requests", nil, true, unitsPerWindow},
 		{"backlog ends again", getConstant(2 * time.Millisecond), false, initialBulkUnits},
-		{"slowdown that the backlog has not caused", getConstant(30 * time.Millisecond), true, unitsPerWindow},
+		{"other nodes' uploads use up the tolerance", getConstant(30 * time.Millisecond), true, 1},
+		{"slowdown without a backlog", getConstant(30 * time.Millisecond), false, initialBulkUnits},
+		{"harmless backlog after it", getConstant(30 * time.Millisecond), true, unitsPerWindow},
 	} {
 		runBacklog(credits, &now, phase.hasBacklog, phase.getTailLatency)
 		if minUnits, maxUnits := runBacklog(credits, &now, phase.hasBacklog, phase.getTailLatency); minUnits != phase.expectedUnits || maxUnits != minUnits {
