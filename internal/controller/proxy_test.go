@@ -17,6 +17,9 @@ type proxy struct {
 	listener net.Listener
 	target   atomic.Value // of string; "" closes new connections
 	isSilent atomic.Bool
+	// Locking replyMutex holds back the target's bytes. While losesRequests is set, only those to the target are discarded.
+	replyMutex    sync.RWMutex
+	losesRequests atomic.Bool
 	// The first silentNodeConnectionCount of the plaintext ServiceControl connections are always silent.
 	nodeConnectionCount, silentNodeConnectionCount atomic.Int64
 }
@@ -60,8 +63,16 @@ func (p *proxy) forwardConnection(source net.Conn) {
 		isSilent = func() bool { return p.isSilent.Load() || number <= p.silentNodeConnectionCount.Load() }
 	}
 	var group sync.WaitGroup
-	group.Go(func() { copyBytes(destination, source, reader, isSilent) })
-	group.Go(func() { copyBytes(source, destination, destination, isSilent) })
+	group.Go(func() {
+		copyBytes(destination, source, reader, func() bool { return isSilent() || p.losesRequests.Load() })
+	})
+	group.Go(func() {
+		copyBytes(source, destination, destination, func() bool {
+			p.replyMutex.RLock()
+			defer p.replyMutex.RUnlock()
+			return isSilent()
+		})
+	})
 	group.Wait()
 }
 

@@ -88,6 +88,24 @@ func TestNodeReplacesStalledConnectionToSameLeader(t *testing.T) {
 	waitUntil(t, "the node is alive again", func() bool { return node.getObservation().state.IsNodeAlive(node.id) })
 }
 
+// After a partition, the leader's retransmission can arrive long before that of the node.
+func TestNodeReplacesConnectionThatRecoversInOneDirection(t *testing.T) {
+	const partitionDuration = 4 * time.Second
+	g := startGroup(t, 1)
+	node, p := g.startRegisteredNode(), g.proxies[0]
+	isAlive := func() bool { return g.controllers[0].stateMachine.getState().IsNodeAlive(node.id) }
+	target := p.target.Swap("")
+	p.losesRequests.Store(true)
+	p.replyMutex.Lock()
+	waitUntil(t, "the leader declares the node down", func() bool { return !isAlive() })
+	time.Sleep(partitionDuration)
+	p.replyMutex.Unlock()
+	waitUntil(t, "the node hears the leader again", func() bool { return !node.getObservation().state.IsNodeAlive(node.id) })
+	p.losesRequests.Store(false)
+	p.target.Store(target)
+	waitUntil(t, "the node is alive again", isAlive)
+}
+
 func TestNodeResumesFromPeerState(t *testing.T) {
 	g := startGroup(t, 1)
 	node := g.startRegisteredNode()

@@ -29,6 +29,9 @@ const (
 	// stalledTimeout is how long a session may be silent before another one to the same leader
 	// replaces it. TCP can take many seconds to resume after a partition.
 	stalledTimeout = 3 * silenceTimeout
+	// A session that was silent for backoffTimeout is replaced even if the leader's frames arrive again. TCP backs off
+	// separately in each direction, so the node's heartbeats could wait for as long again.
+	backoffTimeout = 3 * time.Second
 	// refusalTimeout is how long a temporary refusal is retried.
 	refusalTimeout = 5 * time.Second
 	retryInterval  = 100 * time.Millisecond
@@ -288,7 +291,9 @@ func (c *Client) handleSessionEvent(received event) error {
 	if err == nil {
 		c.isSilent.Store(false)
 		if err = c.handleFrame(received.frame); !errors.Is(err, errReconnect) {
-			c.postponeSearch(silenceTimeout)
+			if received.connection.isAttached() || time.Since(c.lastFrameTime) < backoffTimeout {
+				c.postponeSearch(silenceTimeout)
+			}
 			return err
 		}
 	}
