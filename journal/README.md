@@ -23,6 +23,7 @@ The [manual](../README.md#documentation) describes the product today.
 
 - [Failure detection and promotion](failure-detection.md)
 - [Failure detection from evidence](evidence-based-detection.md)
+- [Slow machines](slow-machines.md)
 - [A cheap leader change](leader-change.md)
 - [Flapping nodes](flapping-nodes.md)
 - [Placement](placement.md)

@@ -26,7 +26,7 @@ The first four were seen in the simulator.
 - One bad link starts no verdict, but keeps a slow node from returning until its copies are rebuilt.
 - From the fifth verdict on, the probation exceeds the default `--rebuild-delay`, so the copies are rebuilt even if the node keeps up.
 - A new leader starts both the doubling and the rebuild delay again.
-- No change replaces a connection whose TCP retransmissions have backed off, as the design asks.
+- No change replaced a connection whose TCP retransmissions had backed off, as the design asks. [One does now](slow-machines.md#wrong-guesses).
 - The log's segments, of 16 MiB, are unlinked outside the scheduler, and catch-up from the log keeps its own rate limiter.
 
 ## Checked without a finding
