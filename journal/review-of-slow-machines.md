@@ -42,5 +42,5 @@ The first four were seen in the simulator.
 ## Changes to tests and behaviour
 
 - The tests of the 50 ms limit and of the refill per tick were deleted with their code. No fault test's limit was raised.
-- The bulk window's new test lowered its minimum from a third to a quarter of the allowed window, when the window's target fell to 40%.
+- The bulk window's new test lowered its minimum from a third to a quarter of the allowed window, when the window's target was lowered.
 - One refactoring changed an answer: the status page's summary now also has the leader's name, the state version and the shard counts.
