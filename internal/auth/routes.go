@@ -29,11 +29,11 @@ type UserDescription struct {
 }
 
 type userHandlers struct {
-	catalog *catalog.Catalog
+	catalog *catalog.IndexResolver
 }
 
 // NewRoutes returns the routes that manage users.
-func NewRoutes(clusterCatalog *catalog.Catalog) []rest.Route {
+func NewRoutes(clusterCatalog *catalog.IndexResolver) []rest.Route {
 	handlers, userPaths := userHandlers{clusterCatalog}, []string{UsersPath + "/{name}"}
 	return []rest.Route{
 		{Name: "list_users", Methods: []string{http.MethodGet}, Paths: []string{UsersPath}, Role: rest.RoleAdmin, Handle: handlers.listUsers},

@@ -61,7 +61,7 @@ func (s *Service) addSnapshotJobs(jobs jobSet, state *cluster.State) {
 func (j snapshotJob) coordinateSnapshot(ctx context.Context) {
 	unavailabilityStarts := map[repository.Shard]time.Time{}
 	for startTime := time.Now(); ; timeutil.SleepFor(ctx, min(pollInterval+time.Since(startTime)/progressCheckCount, maxProgressInterval)) {
-		var snapshot *service.Snapshot
+		var snapshot *service.Backup
 		var pendingShards []repository.Shard
 		err := j.retryWithRepository(ctx, j.definition, func(r *repository.Repository) (err error) {
 			if snapshot, err = r.FindSnapshot(ctx, j.snapshotID); err != nil || snapshot == nil || snapshot.Result != nil {
@@ -92,7 +92,7 @@ func (j snapshotJob) coordinateSnapshot(ctx context.Context) {
 }
 
 // checkPendingShards returns an error if one of them will not be uploaded. It updates unavailabilityStarts.
-func checkPendingShards(state *cluster.State, snapshot *service.Snapshot, pendingShards []repository.Shard, unavailabilityStarts map[repository.Shard]time.Time) error {
+func checkPendingShards(state *cluster.State, snapshot *service.Backup, pendingShards []repository.Shard, unavailabilityStarts map[repository.Shard]time.Time) error {
 	names := map[string]string{}
 	for _, index := range snapshot.Indices {
 		names[index.UUID] = index.Name

@@ -93,7 +93,7 @@ func (j maintenanceJob) runCleanups(ctx context.Context) {
 func (j maintenanceJob) runListings(ctx context.Context) {
 	j.repeatAttempts(ctx, (*protocol.Repository).GetListing, func(state *cluster.State, result *protocol.MaintenanceJob) error {
 		record, report := state.Repositories[j.location.Name], &protocol.ListingReport{Result: result, BackupTimesMs: map[string]int64{}}
-		var snapshots []*service.Snapshot
+		var snapshots []*service.Backup
 		err := j.useRepository(j.location, func(r *repository.Repository) (err error) {
 			ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
 			defer cancel()
@@ -112,7 +112,7 @@ func (j maintenanceJob) runListings(ctx context.Context) {
 		if err != nil {
 			result.Failure = j.describeFailure(err)
 		}
-		snapshots = slices.DeleteFunc(snapshots, func(snapshot *service.Snapshot) bool { return state.IsSnapshotDeleting(snapshot.ID) })
+		snapshots = slices.DeleteFunc(snapshots, func(snapshot *service.Backup) bool { return state.IsSnapshotDeleting(snapshot.ID) })
 		for uuid, snapshot := range schedule.FindNewestBackups(state, snapshots) {
 			report.BackupTimesMs[uuid] = snapshot.StartTime.UnixMilli()
 		}
@@ -128,7 +128,7 @@ func (j maintenanceJob) runListings(ctx context.Context) {
 
 // deleteExpiredSnapshots needs a state that precedes the listing of snapshots. The deletion is refused if a policy has
 // changed since, or another deletion may have removed the snapshots that the policies intend to keep.
-func (j maintenanceJob) deleteExpiredSnapshots(ctx context.Context, state *cluster.State, snapshots []*service.Snapshot) error {
+func (j maintenanceJob) deleteExpiredSnapshots(ctx context.Context, state *cluster.State, snapshots []*service.Backup) error {
 	deletion := &protocol.SnapshotDeletion{ExpectedDeletionCount: new(state.SnapshotDeletionCount)}
 	for _, policy := range state.Repositories[j.location.Name].Policies {
 		if definition, err := schedule.DecodeDefinition(policy); err == nil && policy.IsEnabled {

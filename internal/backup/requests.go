@@ -36,7 +36,7 @@ func (s *Service) HandleRequest(ctx context.Context, request *service.Repository
 }
 
 func (s *Service) executeRequest(ctx context.Context, r *repository.Repository, request *service.RepositoryRequest, response *service.RepositoryResponse) (err error) {
-	snapshot, operation := cmp.Or(request.Snapshot, &service.Snapshot{}), request.Operation
+	snapshot, operation := cmp.Or(request.Snapshot, &service.Backup{}), request.Operation
 	if r.Settings.IsReadOnly && (operation == service.RepositoryStart || operation == service.RepositoryDelete || operation == service.RepositoryCleanUp) {
 		return errors.New("the repository is read-only")
 	}
@@ -57,7 +57,7 @@ func (s *Service) executeRequest(ctx context.Context, r *repository.Repository, 
 			removeIndexDetails(response.Snapshots)
 		}
 	case service.RepositoryStart:
-		response.Snapshots, err = []*service.Snapshot{snapshot}, s.startSnapshot(ctx, r, request.Repository.Name, snapshot, request.Metadata.GetIndices())
+		response.Snapshots, err = []*service.Backup{snapshot}, s.startSnapshot(ctx, r, request.Repository.Name, snapshot, request.Metadata.GetIndices())
 	case service.RepositoryCountPending:
 		var shards []repository.Shard
 		shards, err = r.ListPendingShards(ctx, snapshot)
@@ -86,7 +86,7 @@ func (s *Service) executeRequest(ctx context.Context, r *repository.Repository, 
 }
 
 // checkShardCounts bounds the lists of shards that a request causes, on this node and on the coordinator.
-func checkShardCounts(snapshot *service.Snapshot, indices []*protocol.Index) error {
+func checkShardCounts(snapshot *service.Backup, indices []*protocol.Index) error {
 	var shardCounts []uint32
 	for _, index := range snapshot.Indices {
 		shardCounts = append(shardCounts, index.ShardCount)
@@ -104,7 +104,7 @@ func checkShardCounts(snapshot *service.Snapshot, indices []*protocol.Index) err
 }
 
 // removeIndexDetails keeps the listing of many snapshots with thousands of indices within one frame.
-func removeIndexDetails(snapshots []*service.Snapshot) {
+func removeIndexDetails(snapshots []*service.Backup) {
 	for _, snapshot := range snapshots {
 		for i := range snapshot.Indices {
 			snapshot.Indices[i].UUID, snapshot.Indices[i].ParentID = "", ""
@@ -115,7 +115,7 @@ func removeIndexDetails(snapshots []*service.Snapshot) {
 	}
 }
 
-func checkFiles(ctx context.Context, r *repository.Repository, snapshot *service.Snapshot) error {
+func checkFiles(ctx context.Context, r *repository.Repository, snapshot *service.Backup) error {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	if err := r.CheckShards(ctx, snapshot.ID, repository.ListShards(snapshot.Indices)); ctx.Err() == nil {
@@ -136,7 +136,7 @@ func checkLocation(ctx context.Context, r *repository.Repository, record *protoc
 }
 
 // startSnapshot takes the users from this node's state, because a gateway is not trusted to supply them.
-func (s *Service) startSnapshot(ctx context.Context, r *repository.Repository, repositoryName string, snapshot *service.Snapshot, indices []*protocol.Index) error {
+func (s *Service) startSnapshot(ctx context.Context, r *repository.Repository, repositoryName string, snapshot *service.Backup, indices []*protocol.Index) error {
 	if _, err := s.Node.ReadRetentionClock(ctx); err != nil {
 		return err
 	}

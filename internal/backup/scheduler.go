@@ -49,7 +49,7 @@ func (j policyJob) runPolicy(ctx context.Context) {
 	}
 	now := time.Now()
 	nextTime, _ := definition.ComputeNextTime(now) // ComputeStartTime has validated the expression.
-	snapshot := &service.Snapshot{
+	snapshot := &service.Backup{
 		Name:      j.policy.Name + now.UTC().Format("-2006-01-02t15.04.05-") + strings.ToLower(rand.Text()[:8]),
 		StartTime: now, IncludesGlobalState: definition.IncludesGlobalState, UserMetadata: definition.UserMetadata,
 	}
@@ -76,7 +76,7 @@ func (j policyJob) runPolicy(ctx context.Context) {
 }
 
 // startScheduledSnapshot leaves out the indices that are being restored, so that they block no backup of the others.
-func (j policyJob) startScheduledSnapshot(ctx context.Context, definition *schedule.Definition, snapshot *service.Snapshot) error {
+func (j policyJob) startScheduledSnapshot(ctx context.Context, definition *schedule.Definition, snapshot *service.Backup) error {
 	indices, missingName := service.SelectIndices(j.Node.GetState().Indices, definition.IndexTerms)
 	indices = slices.DeleteFunc(indices, func(index *protocol.Index) bool { return index.Restore != nil })
 	switch {

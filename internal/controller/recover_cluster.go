@@ -116,7 +116,7 @@ func (m *member) seedSnapshot(snapshots raft.SnapshotStore) error {
 		if err != nil {
 			return err
 		}
-		if err := (stateSnapshot{state}).Persist(sink); err != nil {
+		if err := (encodedState{state}).Persist(sink); err != nil {
 			return errors.Join(err, sink.Cancel())
 		}
 		if err := sink.Close(); err != nil {

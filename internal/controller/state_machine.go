@@ -203,7 +203,7 @@ func (s *stateMachine) reportFinalization(state *cluster.State) {
 }
 
 func (s *stateMachine) Snapshot() (raft.FSMSnapshot, error) {
-	return stateSnapshot{s.getState()}, s.failure
+	return encodedState{s.getState()}, s.failure
 }
 
 func (s *stateMachine) Restore(reader io.ReadCloser) error {
@@ -226,13 +226,13 @@ func (s *stateMachine) Restore(reader io.ReadCloser) error {
 	return nil
 }
 
-type stateSnapshot struct {
+type encodedState struct {
 	state *cluster.State
 }
 
-func (s stateSnapshot) Persist(sink raft.SnapshotSink) error {
+func (s encodedState) Persist(sink raft.SnapshotSink) error {
 	_, err := sink.Write(wire.EncodeMessage(s.state.BuildSnapshot()))
 	return err // Raft closes or cancels sink.
 }
 
-func (stateSnapshot) Release() {}
+func (encodedState) Release() {}

@@ -50,7 +50,7 @@ func (e *testEngine) waitUntilSealed(t *testing.T, copyID protocol.CopyID, runCo
 	t.Helper()
 	waitUntil(t, "the closed partitions are sealed", func() bool {
 		runs = e.getRuns(t, copyID)
-		return len(runs) == runCount && !slices.ContainsFunc(runs, func(run storage.Run) bool { return !run.IsSealed })
+		return len(runs) == runCount && !slices.ContainsFunc(runs, func(run storage.Run) bool { return !run.IsFullyCompacted })
 	})
 	return runs
 }
@@ -186,7 +186,7 @@ func TestForceMergeRemovesEveryDeletedDocument(t *testing.T) {
 		}
 	}
 	e.flushThrough(t, 1, m.getSeqNo())
-	waitUntil(t, "the second partition is sealed", func() bool { return e.getRuns(t, 1)[1].IsSealed })
+	waitUntil(t, "the second partition is sealed", func() bool { return e.getRuns(t, 1)[1].IsFullyCompacted })
 	untouched := e.getRuns(t, 1)[1]
 	e.Apply(1, m.appendScans(random, 5, 6, 0))
 	e.Apply(1, m.appendScans(random, 2005, 2006, 0))

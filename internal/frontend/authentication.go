@@ -21,7 +21,7 @@ type UserSource interface {
 }
 
 // newAuthenticationHook returns the rest.Options hook of secure mode.
-func newAuthenticationHook(options Options, clusterCatalog *catalog.Catalog) func(*fasthttp.RequestCtx, rest.Role) (rest.Principal, error) {
+func newAuthenticationHook(options Options, clusterCatalog *catalog.IndexResolver) func(*fasthttp.RequestCtx, rest.Role) (rest.Principal, error) {
 	getState := options.Backend.GetState
 	if options.Users != nil {
 		getState = options.Users.GetReceivedState

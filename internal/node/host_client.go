@@ -12,37 +12,37 @@ import (
 // barrierPollInterval separates the checks of ReadRetentionClock.
 const barrierPollInterval = 5 * time.Millisecond
 
-// hostClient calls the event loop's replication.Host for the recovery and backup services. It is safe for concurrent use.
+// hostClient calls the event loop's replication.CopyManager for the recovery and backup services. It is safe for concurrent use.
 type hostClient struct {
 	inbox *inbox
 }
 
 func (c hostClient) GetCommittedConfigVersion(id protocol.CopyID) uint64 {
-	return queryPlane(c.inbox, func(plane *dataplane.Plane) uint64 { return plane.Host.GetCommittedConfigVersion(id) })
+	return queryPlane(c.inbox, func(plane *dataplane.Plane) uint64 { return plane.Copies.GetCommittedConfigVersion(id) })
 }
 
 func (c hostClient) BeginInstall(id protocol.CopyID, term uint64) bool {
-	return queryPlane(c.inbox, func(plane *dataplane.Plane) bool { return plane.Host.BeginInstall(id, term) })
+	return queryPlane(c.inbox, func(plane *dataplane.Plane) bool { return plane.Copies.BeginInstall(id, term) })
 }
 
 func (c hostClient) BeginRestore(id protocol.CopyID) bool {
-	return queryPlane(c.inbox, func(plane *dataplane.Plane) bool { return plane.Host.BeginRestore(id) })
+	return queryPlane(c.inbox, func(plane *dataplane.Plane) bool { return plane.Copies.BeginRestore(id) })
 }
 
 func (c hostClient) EndInstall(id protocol.CopyID, applied protocol.Position) {
-	c.inbox.postFunction(func(plane *dataplane.Plane) { plane.Host.EndInstall(id, applied) })
+	c.inbox.postFunction(func(plane *dataplane.Plane) { plane.Copies.EndInstall(id, applied) })
 }
 
 func (c hostClient) ReadRetentionClock(ctx context.Context) (time.Duration, error) {
-	barrierID := queryPlane(c.inbox, func(plane *dataplane.Plane) uint64 { return plane.Host.GetNextBarrierID() })
+	barrierID := queryPlane(c.inbox, func(plane *dataplane.Plane) uint64 { return plane.Copies.GetNextBarrierID() })
 	isConfirmed := func(plane *dataplane.Plane) bool {
-		plane.Host.RequestBarrier()
-		return plane.Host.GetConfirmedBarrierID() >= barrierID
+		plane.Copies.RequestBarrier()
+		return plane.Copies.GetConfirmedBarrierID() >= barrierID
 	}
 	for !queryPlane(c.inbox, isConfirmed) {
 		if !timeutil.SleepFor(ctx, barrierPollInterval) {
 			return 0, ctx.Err()
 		}
 	}
-	return queryPlane(c.inbox, func(plane *dataplane.Plane) time.Duration { return plane.Host.GetRetentionClock() }), c.inbox.ctx.Err()
+	return queryPlane(c.inbox, func(plane *dataplane.Plane) time.Duration { return plane.Copies.GetRetentionClock() }), c.inbox.ctx.Err()
 }

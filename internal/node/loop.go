@@ -90,7 +90,7 @@ func (l *eventLoop) applyState(state *cluster.State, incarnation uint64, changed
 	queryPlane(l.inbox, func(plane *dataplane.Plane) bool {
 		l.states.publishState(state)
 		plane.ApplyState(state, incarnation, changed, isFull)
-		l.replicationPeers.Store(new(plane.Host.ListPeerNodes()))
+		l.replicationPeers.Store(new(plane.Copies.ListPeerNodes()))
 		return true
 	})
 }

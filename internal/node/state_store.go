@@ -146,7 +146,7 @@ func (s *storage) saveStateVersion(ctx context.Context, version uint64) {
 func (s *storage) stopForRecovery() (*cluster.State, []*protocol.CopyReport) {
 	var copies []*protocol.CopyReport
 	for !queryPlane(s.inbox, func(plane *dataplane.Plane) (isDurable bool) {
-		copies, isDurable = plane.Host.StopServing(s.initialCopies)
+		copies, isDurable = plane.Copies.StopServing(s.initialCopies)
 		return isDurable
 	}) {
 		if !s.tasks.sleepUnlessClosed(10 * time.Millisecond) {

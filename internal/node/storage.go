@@ -112,7 +112,7 @@ func (s *storage) recoverCopies() ([]replication.RecoveredCopy, error) {
 			}
 		},
 		OnDamaged: func(id protocol.CopyID) {
-			s.inbox.postFunction(func(plane *dataplane.Plane) { plane.Host.MarkDamaged(id) })
+			s.inbox.postFunction(func(plane *dataplane.Plane) { plane.Copies.MarkDamaged(id) })
 		},
 		OnUnreadable: s.scrubber.ReportReadError, OnFailure: s.tasks.reportFailure, Logger: s.options.Logger,
 	})
@@ -168,7 +168,7 @@ func (s *storage) newScrubber(isLogDamaged func(protocol.CopyID) bool) *scrub.Sc
 	return scrub.NewScrubber(scrub.Options{
 		BytesPerSecond: s.options.ScrubRate, UrgentBytesPerSecond: s.options.RecoveryRate, MinInterval: s.options.ScrubInterval, Logger: s.options.Logger,
 		ListRestorableCopies: func() []protocol.CopyID {
-			restorable := queryPlane(s.inbox, func(plane *dataplane.Plane) []protocol.CopyID { return plane.Host.ListRestorableCopies() })
+			restorable := queryPlane(s.inbox, func(plane *dataplane.Plane) []protocol.CopyID { return plane.Copies.ListRestorableCopies() })
 			return slices.DeleteFunc(restorable, isLogDamaged)
 		},
 		// On the event loop, any later OnDamaged follows MarkValidated.
@@ -176,7 +176,7 @@ func (s *storage) newScrubber(isLogDamaged func(protocol.CopyID) bool) *scrub.Sc
 			s.inbox.postFunction(func(plane *dataplane.Plane) {
 				if s.engine.RestoreCopy(id) || !s.engine.ListCopies()[id] {
 					s.options.Logger.Info("damaged copy has passed its validation", "copy", id)
-					plane.Host.MarkValidated(id)
+					plane.Copies.MarkValidated(id)
 				}
 			})
 		},

@@ -38,7 +38,7 @@ func (s *storage) observeSync(batch uint64) {
 	s.options.Recorder.ObserveFsync(duration)
 }
 
-func (s *storage) RunCachedJobs(host *replication.Host) bool {
+func (s *storage) RunCachedJobs(host *replication.CopyManager) bool {
 	return s.workers.runCachedJobs(host)
 }
 

@@ -28,7 +28,7 @@ func (s *storage) answerStorageQuery(ctx context.Context, query nodeQuery) (answ
 func (s *storage) addToReport(report *service.NodeReport) {
 	report.DiskFreeBytes, report.IsDiskFull = s.health.diskFreeBytes.Load(), s.health.isDiskFull.Load()
 	report.SnapshotsSent, report.SnapshotBytes = s.recovery.GetStats()
-	for _, status := range queryPlane(s.inbox, func(plane *dataplane.Plane) []replication.CopyStatus { return plane.Host.ListCopies() }) {
+	for _, status := range queryPlane(s.inbox, func(plane *dataplane.Plane) []replication.CopyStatus { return plane.Copies.ListCopies() }) {
 		documentCount, sizeBytes := s.engine.GetCopyStats(status.Copy)
 		var snapshotFailures []service.SnapshotFailure
 		for _, failure := range status.SnapshotFailures {

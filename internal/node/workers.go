@@ -86,7 +86,7 @@ func (p *workerPool) isCacheWarm() bool {
 
 // runCachedJobs runs small jobs on the event loop, which costs less than a worker's wake-up: those that
 // need no table, and the others while the page cache answers them. It reports whether there were any.
-func (p *workerPool) runCachedJobs(host *replication.Host) bool {
+func (p *workerPool) runCachedJobs(host *replication.CopyManager) bool {
 	jobs := p.cachedJobs
 	for _, job := range jobs {
 		if !p.executeInMemory(job) {

@@ -45,7 +45,7 @@ func SelectIndices(indices map[string]*protocol.Index, terms []string) (selected
 }
 
 // BuildTask returns the task that makes the nodes upload the shards of a started snapshot.
-func (s *Snapshot) BuildTask() *protocol.SnapshotTask {
+func (s *Backup) BuildTask() *protocol.SnapshotTask {
 	task := &protocol.SnapshotTask{SnapshotId: s.ID, SnapshotName: s.Name, StartTimeMs: s.StartTime.UnixMilli(), ParentIds: map[string]string{}}
 	for _, index := range s.Indices {
 		task.ParentIds[index.UUID] = index.ParentID

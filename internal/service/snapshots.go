@@ -33,7 +33,7 @@ type RepositoryRequest struct {
 	Operation  RepositoryOperation
 	Repository *protocol.Repository
 	Name       string
-	Snapshot   *Snapshot
+	Snapshot   *Backup
 	Metadata   *protocol.StateDelta
 }
 
@@ -42,7 +42,7 @@ type RepositoryResponse struct {
 	// Failure is an error of the repository or of the node's configuration.
 	Failure     string
 	IsNameInUse bool
-	Snapshots   []*Snapshot
+	Snapshots   []*Backup
 	Metadata    *protocol.StateDelta
 	// PendingCounts holds, by index uuid, the number of shards that are not uploaded yet.
 	PendingCounts  map[string]uint32
@@ -50,8 +50,8 @@ type RepositoryResponse struct {
 	RetentionClock time.Duration
 }
 
-// Snapshot describes a backup. Its JSON encoding is stored in repositories.
-type Snapshot struct {
+// Backup describes a backup. Its JSON encoding is stored in repositories.
+type Backup struct {
 	FormatVersion       int
 	ID, Name, ClusterID string
 	StartTime           time.Time
@@ -65,7 +65,7 @@ type Snapshot struct {
 }
 
 // IsComplete reports whether the snapshot can be restored.
-func (s *Snapshot) IsComplete() bool {
+func (s *Backup) IsComplete() bool {
 	return s.Result != nil && s.Result.Failure == ""
 }
 

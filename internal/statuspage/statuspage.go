@@ -26,7 +26,7 @@ const (
 var assets embed.FS
 
 type page struct {
-	catalog *catalog.Catalog
+	catalog *catalog.IndexResolver
 
 	mutex      sync.Mutex
 	summary    summary
@@ -34,7 +34,7 @@ type page struct {
 }
 
 // NewRoutes returns the routes. The summary names indices, so it needs the read role on all of them.
-func NewRoutes(clusterCatalog *catalog.Catalog) []rest.Route {
+func NewRoutes(clusterCatalog *catalog.IndexResolver) []rest.Route {
 	get, handlers := []string{http.MethodGet}, &page{catalog: clusterCatalog}
 	return []rest.Route{
 		{Name: "status_page", Methods: get, Paths: []string{Path, Path + "/{file}"}, Role: rest.RoleRead, IgnoresQuery: true, Handle: serveAsset},

@@ -48,7 +48,7 @@ type indexSummary struct {
 	BackupAge string `json:"backup_age"`
 }
 
-func collectSummary(clusterCatalog *catalog.Catalog) summary {
+func collectSummary(clusterCatalog *catalog.IndexResolver) summary {
 	startTime := time.Now()
 	status, view, reports := operations.CollectStatus(clusterCatalog, startTime.Add(controlPlaneTimeout))
 	return summary{

@@ -176,7 +176,7 @@ func (r *shardRun) arePartitionsSealed() bool {
 		testutil.RequireNoError(r.t, err)
 		closeSeqNo := manifest.Summary.GetLastCloseSeqNo()
 		closeSeqNos[closeSeqNo] = true
-		if slices.ContainsFunc(manifest.Runs, func(run storage.Run) bool { return run.LastSeqNo <= closeSeqNo && !run.IsSealed }) {
+		if slices.ContainsFunc(manifest.Runs, func(run storage.Run) bool { return run.LastSeqNo <= closeSeqNo && !run.IsFullyCompacted }) {
 			return false
 		}
 	}

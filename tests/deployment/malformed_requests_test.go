@@ -140,7 +140,7 @@ func TestMalformedAdminRequestsEndNoProcess(t *testing.T) {
 		for _, index := range []*protocol.Index{nil, {Name: "scans"}, {Name: "scans", Settings: &protocol.IndexSettings{ShardCount: math.MaxUint32}}} {
 			encoded, err := json.Marshal(map[string]any{"repository": service.RepositoryRequest{
 				Operation: operation, Repository: location, Metadata: &protocol.StateDelta{Indices: []*protocol.Index{index}},
-				Snapshot: &service.Snapshot{Name: "malformed", Indices: []service.SnapshotIndex{{ShardCount: index.GetSettings().GetShardCount()}}},
+				Snapshot: &service.Backup{Name: "malformed", Indices: []service.SnapshotIndex{{ShardCount: index.GetSettings().GetShardCount()}}},
 			}})
 			c.RequireNoError(err)
 			if answer := gateway.exchangeFrames(state.ListLiveNodeIDs()[0], dataplane.FrameQuery, 1, encoded); !bytes.Contains(answer, []byte("expected 1 to")) {

@@ -26,10 +26,10 @@ var mutations = []mutation{
 		{followerSource, "return f.member != nil || f.addition.stage", "return (f.member != nil && !f.hasFailed) || f.addition.stage"},
 	}},
 	{name: "acknowledge around a member on a slow node", seedStep: slowNodeSeedStep, patches: []patch{
-		{followerSource, "return f.member != nil || f.addition.stage", "return (f.member != nil && !f.primary.host.state.IsCopyExcluded(f.primary.config, f.node)) || f.addition.stage"},
+		{followerSource, "return f.member != nil || f.addition.stage", "return (f.member != nil && !f.primary.manager.state.IsCopyExcluded(f.primary.config, f.node)) || f.addition.stage"},
 	}},
 	{name: "withdraw the requested addition of a slow copy", seedStep: slowNodeSeedStep, patches: []patch{
-		{membershipSource, "\t\ta.cancelUnlessRequested()\n\t\treturn", "\t\ta.cancelUnlessRequested()\nif h.state.IsCopyExcluded(p.config, f.node) { a.stage = stageNone }\nreturn"},
+		{membershipSource, "\t\ta.cancelUnlessRequested()\n\t\treturn", "\t\ta.cancelUnlessRequested()\nif m.state.IsCopyExcluded(p.config, f.node) { a.stage = stageNone }\nreturn"},
 	}},
 	{name: "remove a slow member below min_in_sync_copies", seedStep: slowNodeSeedStep, patches: []patch{
 		{"cluster/slowness.go", "return remainingCount >= shard.MinInSyncCopies &&", "return"},
@@ -124,7 +124,7 @@ var mutations = []mutation{
 	}},
 	// The promotion entry records the survivor's position, so its whole log counts as committed.
 	{name: "commit the tail of a lone survivor by its recorded position", patches: []patch{
-		{primarySource, "c.primary, c.host.primaries[c.shardID] = p, p", "c.primary, c.host.primaries[c.shardID], c.committed = p, p, last.SeqNo"},
+		{primarySource, "c.primary, c.manager.primaries[c.shardID] = p, p", "c.primary, c.manager.primaries[c.shardID], c.committed = p, p, last.SeqNo"},
 	}},
 	{name: "refuse a retry without fencing the first attempt", patches: []patch{
 		{"forwarding/call.go", "if reply.IsFenced {", "if reply.Status != protocol.AttemptInDoubt {"},
@@ -141,7 +141,7 @@ var mutations = []mutation{
 		{replicaSource, "min(r.matched, c.persisted)", "r.matched"},
 	}},
 	{name: "acknowledge before the fsync of the primary", patches: []patch{
-		{copySource, "h.effects.AppendLog(", "if c.primary != nil { c.persisted = c.log.getLast().SeqNo }; h.effects.AppendLog("},
+		{copySource, "m.effects.AppendLog(", "if c.primary != nil { c.persisted = c.log.getLast().SeqNo }; m.effects.AppendLog("},
 	}},
 	{name: "read without confirmation", patches: []patch{
 		{readSource, "if waiting.round > confirmedRound &&", "if false && waiting.round > confirmedRound &&"},
@@ -171,7 +171,7 @@ var mutations = []mutation{
 		{evaluationSource, "isComplete && p.isNoopCommitted()", "isComplete"},
 	}},
 	{name: "refuse an attempt for an earlier process as not executed", scenario: "duplicate_attempt_after_restart", patches: []patch{
-		{writeSource, "case h.state == nil || attempt.PrimaryIncarnation < h.firstIncarnation:", "case false:"},
+		{writeSource, "case m.state == nil || attempt.PrimaryIncarnation < m.firstIncarnation:", "case false:"},
 	}},
 	{name: "accept a reply of an earlier incarnation", scenario: "reply_of_earlier_incarnation", patches: []patch{
 		{followerSource, "f != nil && reply.Incarnation >= f.incarnation", "f != nil"},
@@ -198,7 +198,7 @@ var mutations = []mutation{
 	}},
 	{name: "stamp a partition with the tick that closes it", scenario: "retention_stamp_before_commit", patches: []patch{
 		{retentionSource, "protocol.OperationClosePartition})", `protocol.OperationClosePartition})
-			p.logEntry(protocol.Entry{Operation: protocol.OperationStampPartitions, TargetSeqNo: p.log.getLast().SeqNo, Version: uint64(p.host.state.RetentionClock)})`},
+			p.logEntry(protocol.Entry{Operation: protocol.OperationStampPartitions, TargetSeqNo: p.log.getLast().SeqNo, Version: uint64(p.manager.state.RetentionClock)})`},
 	}},
 	{name: "stamp a partition before its close commits", scenario: "retention_stamp_before_commit", patches: []patch{
 		{retentionSource, " && closeSeqNo <= p.applied.SeqNo", ""},
@@ -217,7 +217,7 @@ var mutations = []mutation{
 		{"cluster/recovery.go", "stored.GetPosition().Compare(highest) > 0", "false"},
 	}},
 	{name: "keep serving after a recovery report", scenario: "recovery_stops_nodes", patches: []patch{
-		{"replication/recovery_report.go", "h.incarnation, isDurable = 0, true", "isDurable = true"},
+		{"replication/recovery_report.go", "m.incarnation, isDurable = 0, true", "isDurable = true"},
 		{"replication/recovery_report.go", "c.stepDown()", ""},
 	}},
 	{name: "report a position that is not fsynced", scenario: "recovery_waits_for_fsync", patches: []patch{

@@ -58,7 +58,7 @@ func (n *node) requestReport() {
 	}
 	p.client, p.incarnation = controlClient{registrationID: n.world.allocateID()}, 0
 	p.handleInput(func() {
-		copies, isDurable := p.plane.Host.StopServing(p.listInitialCopies())
+		copies, isDurable := p.plane.Copies.StopServing(p.listInitialCopies())
 		if !isDurable {
 			return
 		}

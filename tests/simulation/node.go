@@ -32,7 +32,7 @@ type nodeProcess struct {
 	plane *dataplane.Plane
 	cpu   processor
 
-	// state is the latest one that the Host has. It is nil before the registration.
+	// state is the latest one that the CopyManager has. It is nil before the registration.
 	state       *cluster.State
 	incarnation uint64
 	client      controlClient

@@ -125,7 +125,7 @@ func (p *nodeProcess) runRestores(startedCopies map[protocol.CopyID]bool) {
 			if !startedCopies[listed.Id] {
 				startedCopies[listed.Id] = true
 				p.loadCopy(shard.Id, listed.Id, func() { delete(startedCopies, listed.Id) })
-			} else if configVersion := p.plane.Host.GetCommittedConfigVersion(listed.Id); configVersion != 0 {
+			} else if configVersion := p.plane.Copies.GetCommittedConfigVersion(listed.Id); configVersion != 0 {
 				p.reportRestore(&protocol.RestoreReport{ShardId: shard.Id, ConfigVersion: configVersion})
 			}
 		}
@@ -135,7 +135,7 @@ func (p *nodeProcess) runRestores(startedCopies map[protocol.CopyID]bool) {
 // loadCopy calls handleFailure if the download fails. One whose job was cancelled may still finish.
 func (p *nodeProcess) loadCopy(shardID protocol.ShardID, copyID protocol.CopyID, handleFailure func()) {
 	w, index, isAccepted := p.world, p.state.FindIndexByShard(shardID), false
-	p.handleInput(func() { isAccepted = p.plane.Host.BeginRestore(copyID) })
+	p.handleInput(func() { isAccepted = p.plane.Copies.BeginRestore(copyID) })
 	if !isAccepted {
 		return
 	}

@@ -293,7 +293,7 @@ func (s *scenario) showShard() {
 
 func (s *scenario) showCopies(m *machine) {
 	description := ""
-	for _, status := range s.nodes[m.index].running.plane.Host.ListCopies() {
+	for _, status := range s.nodes[m.index].running.plane.Copies.ListCopies() {
 		description += " last=" + status.Last.String() + " applied=" + status.Applied.String() +
 			describeIf(status.IsDamaged, " damaged") + describeIf(status.PendingRemovalAge > 0, " awaiting-removal")
 	}

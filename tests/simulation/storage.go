@@ -61,10 +61,10 @@ func (p *nodeProcess) runEngineFlushes() {
 
 func (p *nodeProcess) runValidations() {
 	p.scheduleEvent(500*time.Millisecond, p.runValidations)
-	for _, copyID := range p.plane.Host.ListRestorableCopies() {
+	for _, copyID := range p.plane.Copies.ListRestorableCopies() {
 		if !p.disk.findCopy(copyID).isCorrupt {
 			p.world.countEvent("copy validated")
-			p.handleInput(func() { p.plane.Host.MarkValidated(copyID) })
+			p.handleInput(func() { p.plane.Copies.MarkValidated(copyID) })
 		}
 	}
 }
@@ -97,10 +97,10 @@ func (p *nodeProcess) GetSummary(copyID protocol.CopyID) partition.Summary {
 	return p.disk.findCopy(copyID).engine.summary.Clone()
 }
 
-// scheduleDamageDetection reports a corrupt copy to the Host later. Its reads fail meanwhile.
+// scheduleDamageDetection reports a corrupt copy to the CopyManager later. Its reads fail meanwhile.
 func (p *nodeProcess) scheduleDamageDetection(copyID protocol.CopyID) {
 	p.scheduleEvent(p.world.drawSkewedDuration(time.Second), func() {
-		p.handleInput(func() { p.plane.Host.MarkDamaged(copyID) })
+		p.handleInput(func() { p.plane.Copies.MarkDamaged(copyID) })
 	})
 }
 
@@ -127,7 +127,7 @@ func (p *nodeProcess) runJob(job replication.Job, copyID protocol.CopyID, execut
 }
 
 // RunCachedJobs finishes no job, because runJob covers short durations too.
-func (p *nodeProcess) RunCachedJobs(*replication.Host) bool {
+func (p *nodeProcess) RunCachedJobs(*replication.CopyManager) bool {
 	return false
 }
 
@@ -197,7 +197,7 @@ func (p *nodeProcess) StartSnapshot(job *replication.SnapshotJob) {
 	contents := source.engine
 	p.sendToPeer(job.TargetNode, job, func(receiver *nodeProcess) {
 		isAccepted := false
-		if receiver.handleInput(func() { isAccepted = receiver.plane.Host.BeginInstall(job.Target, job.Term) }); !isAccepted {
+		if receiver.handleInput(func() { isAccepted = receiver.plane.Copies.BeginInstall(job.Target, job.Term) }); !isAccepted {
 			return
 		}
 		w.triggerFault(receiver.node)
@@ -221,5 +221,5 @@ func (p *nodeProcess) finishInstall(copyID protocol.CopyID, installed engineStat
 	if installed.applied.SeqNo != 0 {
 		p.world.countEvent("snapshot installed")
 	}
-	p.handleInput(func() { p.plane.Host.EndInstall(copyID, installed.applied) })
+	p.handleInput(func() { p.plane.Copies.EndInstall(copyID, installed.applied) })
 }

@@ -117,8 +117,8 @@ func (f fixture) newUpload(snapshotID, parentID string) *Upload {
 	return &Upload{Transfer: transfer, SnapshotID: snapshotID, ParentID: parentID, Logger: slog.New(slog.DiscardHandler)}
 }
 
-func (f fixture) startSnapshot(name string, shardCount uint32) (*service.Snapshot, *Upload) {
-	snapshot := &service.Snapshot{Name: name}
+func (f fixture) startSnapshot(name string, shardCount uint32) (*service.Backup, *Upload) {
+	snapshot := &service.Backup{Name: name}
 	index := &protocol.Index{Name: "scans", Uuid: testShard.IndexUUID, Settings: &protocol.IndexSettings{ShardCount: shardCount}}
 	if err := f.StartSnapshot(f.t.Context(), snapshot, &protocol.StateDelta{Indices: []*protocol.Index{index}}); err != nil {
 		f.t.Error(err)
@@ -248,7 +248,7 @@ func TestLateWritesChangeNeitherAResultNorADeletion(t *testing.T) {
 		t.Fatalf("snapshot is %+v with err=%v, expected it to stay complete", snapshot, err)
 	}
 	f.deleteAndCleanUp(id)
-	testutil.RequireNoError(t, f.CompleteSnapshot(ctx, &service.Snapshot{ID: id}))
+	testutil.RequireNoError(t, f.CompleteSnapshot(ctx, &service.Backup{ID: id}))
 	if snapshots, err := f.ListSnapshots(ctx, ""); len(snapshots) > 0 || err != nil {
 		t.Errorf("listed %v with err=%v, expected no snapshot", snapshots, err)
 	}

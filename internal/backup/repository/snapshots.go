@@ -62,7 +62,7 @@ func (l recordList) listLiveIDs() (ids []string) {
 
 // ListSnapshots returns the snapshots with this name, or all if it is empty, oldest first. One with a corrupt
 // record has IsCorrupt and a failed Result, so that it hides no other and can be deleted.
-func (r *Repository) ListSnapshots(ctx context.Context, name string) ([]*service.Snapshot, error) {
+func (r *Repository) ListSnapshots(ctx context.Context, name string) ([]*service.Backup, error) {
 	if name == "" {
 		return r.readSnapshots(ctx, "")
 	}
@@ -74,7 +74,7 @@ func (r *Repository) ListSnapshots(ctx context.Context, name string) ([]*service
 }
 
 // FindSnapshot returns nil for a deleted snapshot, and an error for one that was never started here.
-func (r *Repository) FindSnapshot(ctx context.Context, id string) (*service.Snapshot, error) {
+func (r *Repository) FindSnapshot(ctx context.Context, id string) (*service.Backup, error) {
 	records, err := r.findLiveRecords(ctx, id)
 	if records == nil {
 		return nil, err
@@ -99,13 +99,13 @@ func (r *Repository) findLiveRecords(ctx context.Context, id string) (recordList
 	return records, nil
 }
 
-func (r *Repository) readSnapshots(ctx context.Context, prefix string) ([]*service.Snapshot, error) {
+func (r *Repository) readSnapshots(ctx context.Context, prefix string) ([]*service.Backup, error) {
 	records, err := r.listRecords(ctx, prefix)
 	if err != nil {
 		return nil, err
 	}
 	ids := records.listLiveIDs()
-	snapshots := make([]*service.Snapshot, len(ids))
+	snapshots := make([]*service.Backup, len(ids))
 	err = visitConcurrently(ctx, ids, func(ctx context.Context, i int, id string) (err error) {
 		snapshots[i], err = r.readSnapshot(ctx, records, id)
 		return err
@@ -113,14 +113,14 @@ func (r *Repository) readSnapshots(ctx context.Context, prefix string) ([]*servi
 	if err != nil {
 		return nil, err
 	}
-	snapshots = slices.DeleteFunc(snapshots, func(snapshot *service.Snapshot) bool { return snapshot == nil })
-	slices.SortStableFunc(snapshots, func(a, b *service.Snapshot) int { return a.StartTime.Compare(b.StartTime) })
+	snapshots = slices.DeleteFunc(snapshots, func(snapshot *service.Backup) bool { return snapshot == nil })
+	slices.SortStableFunc(snapshots, func(a, b *service.Backup) int { return a.StartTime.Compare(b.StartTime) })
 	return snapshots, nil
 }
 
 // readSnapshot returns nil if the snapshot was deleted after the listing.
-func (r *Repository) readSnapshot(ctx context.Context, records recordList, id string) (*service.Snapshot, error) {
-	snapshot := &service.Snapshot{ID: id, Name: id}
+func (r *Repository) readSnapshot(ctx context.Context, records recordList, id string) (*service.Backup, error) {
+	snapshot := &service.Backup{ID: id, Name: id}
 	err := r.readJSON(ctx, path.Join(recordDirectory, id+startSuffix), snapshot)
 	if err == nil && snapshot.FormatVersion != FormatSmallParts && snapshot.FormatVersion != FormatLargeParts {
 		return nil, fmt.Errorf("snapshot [%s] has FormatVersion=%d, expected at most %d; run a newer release", snapshot.Name, snapshot.FormatVersion, FormatLargeParts)
@@ -139,7 +139,7 @@ func (r *Repository) readSnapshot(ctx context.Context, records recordList, id st
 }
 
 // StartSnapshot completes and stores snapshot, which needs its Name and UserMetadata, with the records in metadata.
-func (r *Repository) StartSnapshot(ctx context.Context, snapshot *service.Snapshot, metadata *protocol.StateDelta) error {
+func (r *Repository) StartSnapshot(ctx context.Context, snapshot *service.Backup, metadata *protocol.StateDelta) error {
 	if err := r.CreateLocation(ctx); err != nil {
 		return err
 	}
@@ -206,13 +206,13 @@ func ListShards(indices []service.SnapshotIndex) (shards []Shard) {
 }
 
 // ListPendingShards returns the shards of snapshot that have no manifest.
-func (r *Repository) ListPendingShards(ctx context.Context, snapshot *service.Snapshot) ([]Shard, error) {
+func (r *Repository) ListPendingShards(ctx context.Context, snapshot *service.Backup) ([]Shard, error) {
 	names, err := r.listObjects(ctx, path.Join(manifestDirectory, snapshot.ID), "")
 	return slices.DeleteFunc(ListShards(snapshot.Indices), func(shard Shard) bool { return names[shard.String()] > 0 }), err
 }
 
 // CompleteSnapshot reads all manifests, and then stores a successful result unless the snapshot has one.
-func (r *Repository) CompleteSnapshot(ctx context.Context, snapshot *service.Snapshot) error {
+func (r *Repository) CompleteSnapshot(ctx context.Context, snapshot *service.Backup) error {
 	shards := ListShards(snapshot.Indices)
 	stats, terms := make([]service.SnapshotStats, len(shards)), make([]uint64, len(shards))
 	manifestSizes, err := r.listObjects(ctx, path.Join(manifestDirectory, snapshot.ID), "")

@@ -15,8 +15,8 @@ const maxFailedCount = 8
 
 // FindNewestBackups maps the uuid of each index in state to its newest complete snapshot, if it has one. snapshots
 // must be ordered oldest first.
-func FindNewestBackups(state *cluster.State, snapshots []*service.Snapshot) map[string]*service.Snapshot {
-	newest := map[string]*service.Snapshot{}
+func FindNewestBackups(state *cluster.State, snapshots []*service.Backup) map[string]*service.Backup {
+	newest := map[string]*service.Backup{}
 	for _, snapshot := range snapshots {
 		for _, index := range snapshot.Indices {
 			if snapshot.IsComplete() && state.Indices[index.Name].GetUuid() == index.UUID {
@@ -29,7 +29,7 @@ func FindNewestBackups(state *cluster.State, snapshots []*service.Snapshot) map[
 
 // listProtectedIDs returns the snapshots that no policy deletes: the newest of each existing index, the source of each
 // restored index that has none yet, and each policy's latest if it is complete, which a wrong clock may have dated too early.
-func listProtectedIDs(state *cluster.State, snapshots []*service.Snapshot) map[string]bool {
+func listProtectedIDs(state *cluster.State, snapshots []*service.Backup) map[string]bool {
 	isProtected, newest := map[string]bool{}, FindNewestBackups(state, snapshots)
 	for _, index := range state.Indices {
 		if snapshot := newest[index.Uuid]; snapshot != nil {
@@ -54,12 +54,12 @@ func listProtectedIDs(state *cluster.State, snapshots []*service.Snapshot) map[s
 // ListExpiredIDs returns the snapshots that the policy policyName deletes, of a repository's snapshots in order of age,
 // oldest first. These are only snapshots that it took in this cluster. Whatever the conditions, it keeps its newest
 // complete snapshot, and those of listProtectedIDs.
-func (d *Definition) ListExpiredIDs(state *cluster.State, policyName string, snapshots []*service.Snapshot, now time.Time) (ids []string) {
+func (d *Definition) ListExpiredIDs(state *cluster.State, policyName string, snapshots []*service.Backup, now time.Time) (ids []string) {
 	if d.MaxAge == 0 && d.MaxCount == 0 {
 		return nil
 	}
 	// A snapshot that a wrong clock has dated in the future must not count as newer than those that follow it.
-	snapshots = slices.DeleteFunc(slices.Clone(snapshots), func(snapshot *service.Snapshot) bool { return snapshot.StartTime.After(now) })
+	snapshots = slices.DeleteFunc(slices.Clone(snapshots), func(snapshot *service.Backup) bool { return snapshot.StartTime.After(now) })
 	isProtected := listProtectedIDs(state, snapshots)
 	completeCount, newerCount := 0, 0
 	for _, snapshot := range slices.Backward(snapshots) {

@@ -80,11 +80,11 @@ func TestListExpiredIDs(t *testing.T) {
 		{Definition{MaxAge: time.Second}, "latest GOOD good"},
 	} {
 		records := &protocol.StateDelta{ClusterId: "cluster", Indices: []*protocol.Index{{Name: "scans", Uuid: "scans"}}, Repositories: []*protocol.Repository{{Name: "backups"}}}
-		var snapshots []*service.Snapshot
+		var snapshots []*service.Backup
 		var expectedIDs []string
 		kinds := strings.Fields(c.kinds)
 		for i, kind := range kinds {
-			snapshot := &service.Snapshot{
+			snapshot := &service.Backup{
 				ID: fmt.Sprint(i), ClusterID: "cluster", StartTime: now.Add(time.Duration(i-len(kinds)) * day), UserMetadata: `{"sm_policy": "nightly"}`,
 				Indices: []service.SnapshotIndex{{Name: "scans", UUID: "scans"}}, Result: &service.SnapshotResult{},
 			}

@@ -46,7 +46,7 @@ func TestWitnessEpochsDoNotOverlap(t *testing.T) {
 	buildConfirmation := func(epoch uint64) *protocol.Change {
 		return &protocol.Change{Operation: &protocol.Change_ConfirmWitnessEpoch{ConfirmWitnessEpoch: epoch}}
 	}
-	firstVersion := f.state.GetCatalogVersion()
+	firstVersion := f.state.GetIndexListVersion()
 	f.expectRefused(buildEpoch(1), "empty")
 	f.expectApplied(buildEpoch(1, 1, 2))
 	f.expectRefused(buildEpoch(1, 3), "expected 2")
@@ -55,7 +55,7 @@ func TestWitnessEpochsDoNotOverlap(t *testing.T) {
 	f.expectRefused(buildEpoch(3, 4), "not confirmed")
 	f.expectApplied(buildConfirmation(2))
 	f.expectApplied(buildEpoch(3, 4))
-	if version := f.state.GetCatalogVersion(); version != firstVersion+3 {
+	if version := f.state.GetIndexListVersion(); version != firstVersion+3 {
 		t.Fatalf("catalog version=%d, expected %d", version, firstVersion+3)
 	}
 }

@@ -6,8 +6,8 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// GetCatalogVersion returns a number that rises with each new index and each witness epoch.
-func (s *State) GetCatalogVersion() uint64 {
+// GetIndexListVersion returns a number that rises with each new index and each witness epoch.
+func (s *State) GetIndexListVersion() uint64 {
 	return s.lastShardID + s.Witnesses.GetEpoch()
 }
 

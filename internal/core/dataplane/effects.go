@@ -48,7 +48,7 @@ type Storage interface {
 	replication.Storage
 	// RunCachedJobs may finish started jobs at once, through host.HandleJobDone. It reports whether any
 	// job was a candidate for that. Flush calls it, so that the results join the iteration's batch.
-	RunCachedJobs(host *replication.Host) bool
+	RunCachedJobs(host *replication.CopyManager) bool
 }
 
 // effects implements the Effects interface of every machine in a Plane.

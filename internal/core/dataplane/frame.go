@@ -155,10 +155,10 @@ func (p *Plane) handleMessages(from protocol.NodeID, payload []byte) (hasReplies
 	}
 	p.linkMonitor.AddLoad(len(messages.Attempts), len(payload))
 	for i := range messages.Appends {
-		p.Host.HandleAppend(from, &messages.Appends[i])
+		p.Copies.HandleAppend(from, &messages.Appends[i])
 	}
 	for i := range messages.AppendReplies {
-		p.Host.HandleAppendReply(&messages.AppendReplies[i])
+		p.Copies.HandleAppendReply(&messages.AppendReplies[i])
 	}
 	for i := range messages.Attempts {
 		p.heldAttempts = append(p.heldAttempts, heldAttempt{from, messages.Attempts[i]})

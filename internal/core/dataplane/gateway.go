@@ -108,7 +108,7 @@ func extractGrants(frame Frame) (_ Frame, isValid bool) {
 // ListStateSources implements stateexchange.Effects. A node may lack the shards that it is to hold, so its
 // replication peers alone are not enough.
 func (e *effects) ListStateSources() (peers, allNodes []protocol.NodeID) {
-	peers = e.Host.ListPeerNodes()
+	peers = e.Copies.ListPeerNodes()
 	slices.Sort(peers)
 	return slices.Compact(peers), slices.Sorted(maps.Keys(e.state.Nodes))
 }

@@ -25,9 +25,9 @@ type Plane struct {
 	options Options
 	effects *effects
 
-	// Host holds the node's copies. A driver calls it only for MarkDamaged, BeginInstall, EndInstall,
+	// Copies holds the node's copies. A driver calls it only for MarkDamaged, BeginInstall, EndInstall,
 	// HandleJobDone and queries.
-	Host         *replication.Host
+	Copies       *replication.CopyManager
 	forwarder    *forwarding.Forwarder
 	verifier     *witness.Verifier
 	linkMonitor  *linkmonitor.Monitor
@@ -68,9 +68,9 @@ func NewPlane(nodeID protocol.NodeID, options Options, driver Driver, network Ne
 	p := &Plane{nodeID: nodeID, options: options, credits: flowcontrol.NewCredits(options.FlowControl.WindowSize)}
 	p.effects = &effects{p, driver, network, storage}
 	p.links.byPeer = map[protocol.NodeID]*link{}
-	p.Host = replication.NewHost(nodeID, options.Replication, p.effects, recovered)
+	p.Copies = replication.NewCopyManager(nodeID, options.Replication, p.effects, recovered)
 	p.forwarder = forwarding.NewForwarder(nodeID, options.Forwarding, p.credits, p.effects)
-	p.verifier = witness.NewVerifier(nodeID, p.effects, p.Host)
+	p.verifier = witness.NewVerifier(nodeID, p.effects, p.Copies)
 	p.linkMonitor = linkmonitor.NewMonitor(nodeID, options.Replication.FailureTimeout, p.effects)
 	p.exchange = stateexchange.NewExchange(nodeID, p.effects)
 	p.admission = flowcontrol.NewAdmission(options.FlowControl, p.effects)
@@ -86,21 +86,21 @@ func (p *Plane) Step(driverTime time.Duration, inputs *Inputs) {
 	}
 	p.now, p.driverTime = p.now+elapsed, driverTime
 	p.admission.SetTime(p.now)
-	p.Host.SetTime(p.now)
+	p.Copies.SetTime(p.now)
 	p.forwarder.SetTime(p.now)
 	p.verifier.SetTime(p.now)
 	p.linkMonitor.SetTime(p.now)
 
-	p.Host.SetBusy(inputs.IsStorageBusy)
-	p.Host.SetShortOfCPU(inputs.IsShortOfCPU)
+	p.Copies.SetBusy(inputs.IsStorageBusy)
+	p.Copies.SetShortOfCPU(inputs.IsShortOfCPU)
 	if inputs.SyncedBatch != 0 {
-		p.Host.HandleLogSynced(inputs.SyncedBatch)
+		p.Copies.HandleLogSynced(inputs.SyncedBatch)
 	}
 	for i := range inputs.Frames {
 		p.handleFrame(&inputs.Frames[i])
 	}
 	for _, job := range inputs.Jobs {
-		p.Host.HandleJobDone(job)
+		p.Copies.HandleJobDone(job)
 	}
 	for _, request := range inputs.Requests {
 		p.submitRequest(request)
@@ -110,7 +110,7 @@ func (p *Plane) Step(driverTime time.Duration, inputs *Inputs) {
 // ApplyState installs a newer cluster state. changed lists the shards that differ, unless isFull is set.
 func (p *Plane) ApplyState(state *cluster.State, incarnation uint64, changed []protocol.ShardID, isFull bool) {
 	p.state, p.indexNames = state, nil
-	p.Host.ApplyState(state, incarnation, changed, isFull)
+	p.Copies.ApplyState(state, incarnation, changed, isFull)
 	p.forwarder.ApplyState(state, incarnation)
 	p.linkMonitor.ApplyState(state)
 	p.verifier.ApplyState(state, incarnation)
@@ -118,7 +118,7 @@ func (p *Plane) ApplyState(state *cluster.State, incarnation uint64, changed []p
 
 // HandleControllerMessage processes a message of the control-plane leader.
 func (p *Plane) HandleControllerMessage(message *protocol.ControllerMessage) {
-	p.Host.HandleControllerMessage(message)
+	p.Copies.HandleControllerMessage(message)
 	p.verifier.HandleControllerMessage(message)
 	if message.SuspectedNodeId != 0 {
 		p.linkMonitor.CheckPeer(message.SuspectedNodeId)
@@ -129,7 +129,7 @@ func (p *Plane) HandleControllerMessage(message *protocol.ControllerMessage) {
 // been lost. It has no effect on a peer that is reached through a relay.
 func (p *Plane) HandlePeerDown(peer protocol.NodeID) {
 	if p.linkMonitor.GetRelay(peer) == 0 {
-		p.Host.HandlePeerDown(peer)
+		p.Copies.HandlePeerDown(peer)
 		p.forwarder.HandlePeerDown(peer)
 	}
 }
@@ -146,7 +146,7 @@ func (p *Plane) GetRelay(peer protocol.NodeID) protocol.NodeID {
 
 // HasTimers reports whether any request or copy waits for something.
 func (p *Plane) HasTimers() bool {
-	return p.Host.HasTimers() || p.forwarder.HasTimers() || p.verifier.HasTimers() || p.linkMonitor.HasTimers() || p.admission.HasQueuedRequests()
+	return p.Copies.HasTimers() || p.forwarder.HasTimers() || p.verifier.HasTimers() || p.linkMonitor.HasTimers() || p.admission.HasQueuedRequests()
 }
 
 // Tick fires the machines' timers if a tick is due.
@@ -157,7 +157,7 @@ func (p *Plane) Tick() {
 	p.tickTime, p.hasTimers = p.driverTime+p.options.IdleTickInterval, false
 	p.links.releaseIdleBuffers()
 	p.linkMonitor.Tick()
-	p.Host.Tick()
+	p.Copies.Tick()
 	p.admission.Tick()
 	p.credits.Tick(p.now)
 	p.forwarder.Tick()
@@ -172,14 +172,14 @@ func (p *Plane) Tick() {
 func (p *Plane) Flush() (wakeTime time.Duration, defersRequests bool) {
 	p.startBatch()
 	for isFlushed := false; ; isFlushed = true {
-		hadJobs := p.effects.Storage != nil && p.effects.RunCachedJobs(p.Host)
+		hadJobs := p.effects.Storage != nil && p.effects.RunCachedJobs(p.Copies)
 		payload := p.links.takeLocalFrame()
 		if payload == nil && !hadJobs && isFlushed {
 			break
 		}
 		p.handleMessages(p.nodeID, payload)
 		p.startBatch()
-		p.Host.Flush()
+		p.Copies.Flush()
 	}
 	p.verifier.Flush()
 	p.sendFrames()

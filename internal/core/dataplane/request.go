@@ -61,7 +61,7 @@ func (p *Plane) submitRequest(request *Request) {
 	request.countOperations()
 	p.linkMonitor.AddLoad(1, 0)
 	isLive := len(request.Parts) == 1 && request.WriteCount+request.ReadCount <= p.options.MaxLiveOperationCount
-	request.deadline, request.ticket = p.now+request.Timeout, flowcontrol.Ticket{Owner: request, IsLive: isLive}
+	request.deadline, request.ticket = p.now+request.Timeout, flowcontrol.Ticket{Owner: request, IsSmallRequest: isLive}
 	if isLive {
 		request.ticket.Shard = request.Parts[0].Shard
 	}
@@ -74,7 +74,7 @@ func (p *Plane) startBatch() {
 	if p.admission.StartBatch(len(p.heldAttempts)) {
 		for i := range p.heldAttempts {
 			p.startTiming(&p.heldAttempts[i])
-			p.Host.HandleAttempt(p.heldAttempts[i].from, &p.heldAttempts[i].attempt)
+			p.Copies.HandleAttempt(p.heldAttempts[i].from, &p.heldAttempts[i].attempt)
 		}
 		clear(p.heldAttempts)
 		p.heldAttempts = p.heldAttempts[:0]
@@ -120,7 +120,7 @@ func (e *effects) CompleteCheck(owner any, isConfirmed bool) {
 func (p *Plane) completePart(request *Request) {
 	if request.remainingCount--; request.remainingCount == 0 {
 		clear(request.calls)
-		if request.Latency = p.admission.Complete(&request.ticket); request.ticket.IsLive {
+		if request.Latency = p.admission.Complete(&request.ticket); request.ticket.IsSmallRequest {
 			p.credits.ObserveLiveLatency(request.Latency)
 		}
 		p.effects.CompleteRequest(request)

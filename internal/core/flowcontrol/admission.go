@@ -31,9 +31,9 @@ const (
 type Ticket struct {
 	// Owner is for the caller's use.
 	Owner any
-	// IsLive means that the request has few operations, all on one shard. Other requests wait for the limit
+	// IsSmallRequest means that the request has few operations, all on one shard. Other requests wait for the limit
 	// but do not count toward it, since their latency depends on their size.
-	IsLive bool
+	IsSmallRequest bool
 	// Shard is set if IsLive is.
 	Shard protocol.ShardID
 
@@ -112,7 +112,7 @@ func (a *Admission) SetTime(now time.Duration) {
 // Submit queues a request for at most half of its timeout.
 func (a *Admission) Submit(ticket *Ticket, timeout time.Duration) {
 	// With thousands of shards most have no ticket, so the exempt tickets need a bound too.
-	if limit := a.limiter.limit; ticket.IsLive && a.exemptCount < limit &&
+	if limit := a.limiter.limit; ticket.IsSmallRequest && a.exemptCount < limit &&
 		a.shardTicketCounts[ticket.Shard]*len(a.shardTicketCounts)*exemptShareDivisor <= limit {
 		a.countTicket(ticket)
 		ticket.isExempt, a.exemptCount, a.exemptQueue = true, a.exemptCount+1, append(a.exemptQueue, ticket)
@@ -129,7 +129,7 @@ func (a *Admission) countTicket(ticket *Ticket) {
 }
 
 func (a *Admission) startTicket(ticket *Ticket) {
-	if ticket.startTime = a.now; ticket.IsLive {
+	if ticket.startTime = a.now; ticket.IsSmallRequest {
 		a.limiter.inFlightCount++
 		a.countTicket(ticket)
 	}
@@ -190,7 +190,7 @@ func (a *Admission) Complete(ticket *Ticket) time.Duration {
 	}
 	latency := a.now - ticket.startTime
 	a.ObserveLatency(latency)
-	if ticket.IsLive {
+	if ticket.IsSmallRequest {
 		a.limiter.completeRequest(ticket.startTime, latency, &a.options)
 	}
 	return latency

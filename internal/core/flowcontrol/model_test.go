@@ -115,7 +115,7 @@ func (m *nodeModel) sendRequest() {
 	if m.isHot && m.sentCount%10 != 0 {
 		request.shard = 0
 	}
-	request.Owner, request.IsLive, request.Shard = request, !m.sendsLargeRequests, protocol.ShardID(request.shard)
+	request.Owner, request.IsSmallRequest, request.Shard = request, !m.sendsLargeRequests, protocol.ShardID(request.shard)
 	if request.shard != 0 {
 		m.otherArrivals = append(m.otherArrivals, request)
 	}

@@ -7,15 +7,15 @@ type CatalogProbe struct {
 	// echoes both.
 	Origin uint64
 	Round  uint64
-	// CatalogVersion is set in a reply.
-	CatalogVersion uint64
+	// IndexListVersion is set in a reply.
+	IndexListVersion uint64
 }
 
 // AppendTo appends the message's encoding to a frame.
 func (m *CatalogProbe) AppendTo(frame []byte) []byte {
-	return AppendUvarints(append(frame, tagCatalogProbe, encodeBool(m.IsReply)), m.Origin, m.Round, m.CatalogVersion)
+	return AppendUvarints(append(frame, tagCatalogProbe, encodeBool(m.IsReply)), m.Origin, m.Round, m.IndexListVersion)
 }
 
 func (d *Decoder) readCatalogProbe() CatalogProbe {
-	return CatalogProbe{IsReply: d.readBool(), Origin: d.ReadUvarint(), Round: d.ReadUvarint(), CatalogVersion: d.ReadUvarint()}
+	return CatalogProbe{IsReply: d.readBool(), Origin: d.ReadUvarint(), Round: d.ReadUvarint(), IndexListVersion: d.ReadUvarint()}
 }

@@ -22,15 +22,15 @@ func (c *shardCopy) defersApplying(entries []protocol.Entry) bool {
 }
 
 // BeginRestore is BeginInstall for data from a repository.
-func (h *Host) BeginRestore(id protocol.CopyID) bool {
-	c := h.copies[id]
-	return c != nil && c.needsRestore() && h.BeginInstall(id, c.term)
+func (m *CopyManager) BeginRestore(id protocol.CopyID) bool {
+	c := m.copies[id]
+	return c != nil && c.needsRestore() && m.BeginInstall(id, c.term)
 }
 
 // GetCommittedConfigVersion returns zero unless the copy is a primary whose no-op has committed. Its engine then
 // has every write that was acknowledged before the node's current state was committed.
-func (h *Host) GetCommittedConfigVersion(id protocol.CopyID) uint64 {
-	if c := h.copies[id]; c != nil && c.primary != nil && c.primary.isNoopCommitted() {
+func (m *CopyManager) GetCommittedConfigVersion(id protocol.CopyID) uint64 {
+	if c := m.copies[id]; c != nil && c.primary != nil && c.primary.isNoopCommitted() {
 		return c.primary.configVersion
 	}
 	return 0

@@ -29,47 +29,47 @@ type barrierReply struct {
 }
 
 // GetNextBarrierID returns the lowest id of a barrier that has not started yet.
-func (h *Host) GetNextBarrierID() uint64 {
-	return max(h.barriers.sentID, h.incarnation<<barrierIncarnationShift) + 1
+func (m *CopyManager) GetNextBarrierID() uint64 {
+	return max(m.barriers.sentID, m.incarnation<<barrierIncarnationShift) + 1
 }
 
 // RequestBarrier starts a barrier unless a recent one is in progress.
-func (h *Host) RequestBarrier() {
-	b := &h.barriers
-	if b.sentID <= b.confirmedID || h.now-b.sendTime >= h.options.RetryInterval {
-		b.sentID, b.sendTime = h.GetNextBarrierID(), h.now
-		h.getControllerMessage().BarrierId = b.sentID
+func (m *CopyManager) RequestBarrier() {
+	b := &m.barriers
+	if b.sentID <= b.confirmedID || m.now-b.sendTime >= m.options.RetryInterval {
+		b.sentID, b.sendTime = m.GetNextBarrierID(), m.now
+		m.getControllerMessage().BarrierId = b.sentID
 	}
 }
 
 // GetConfirmedBarrierID returns the id of the latest confirmed barrier, which also confirms all earlier ones.
-func (h *Host) GetConfirmedBarrierID() uint64 {
-	return h.barriers.confirmedID
+func (m *CopyManager) GetConfirmedBarrierID() uint64 {
+	return m.barriers.confirmedID
 }
 
 // GetRetentionClock returns the leader's reading of the retention clock during the latest confirmed barrier.
-func (h *Host) GetRetentionClock() time.Duration {
-	return h.barriers.retentionClock
+func (m *CopyManager) GetRetentionClock() time.Duration {
+	return m.barriers.retentionClock
 }
 
-func (h *Host) handleBarrierReply(message *protocol.ControllerMessage) {
-	if b, id := &h.barriers, message.BarrierId; id > b.confirmedID && id <= b.sentID {
+func (m *CopyManager) handleBarrierReply(message *protocol.ControllerMessage) {
+	if b, id := &m.barriers, message.BarrierId; id > b.confirmedID && id <= b.sentID {
 		b.replies = append(b.replies, barrierReply{id, message.BarrierStateVersion, time.Duration(message.BarrierRetentionClockNs)})
-		h.confirmBarriers()
+		m.confirmBarriers()
 	}
 }
 
-func (h *Host) confirmBarriers() {
-	b := &h.barriers
+func (m *CopyManager) confirmBarriers() {
+	b := &m.barriers
 	previousID := b.confirmedID
 	b.replies = slices.DeleteFunc(b.replies, func(reply barrierReply) bool {
-		if reply.stateVersion <= h.state.Version && reply.id > b.confirmedID {
+		if reply.stateVersion <= m.state.Version && reply.id > b.confirmedID {
 			b.confirmedID, b.retentionClock = reply.id, reply.retentionClock
 		}
 		return reply.id <= b.confirmedID
 	})
 	if b.confirmedID > previousID {
-		for _, c := range h.timedCopies {
+		for _, c := range m.timedCopies {
 			c.markDirty()
 		}
 	}

@@ -10,63 +10,63 @@ import (
 
 // ApplyState installs a newer cluster state and the node's own incarnation. changed lists the
 // shards that differ from the previous state; with isFull it is ignored.
-func (h *Host) ApplyState(state *cluster.State, incarnation uint64, changed []protocol.ShardID, isFull bool) {
-	hasTicked := h.state != nil && state.RetentionClock != h.state.RetentionClock
-	h.state, h.incarnation, h.firstIncarnation = state, incarnation, cmp.Or(h.firstIncarnation, incarnation)
+func (m *CopyManager) ApplyState(state *cluster.State, incarnation uint64, changed []protocol.ShardID, isFull bool) {
+	hasTicked := m.state != nil && state.RetentionClock != m.state.RetentionClock
+	m.state, m.incarnation, m.firstIncarnation = state, incarnation, cmp.Or(m.firstIncarnation, incarnation)
 	if isFull {
 		for shard := range state.IterateShards {
-			h.createAssignedCopies(shard)
+			m.createAssignedCopies(shard)
 		}
 	} else {
 		for _, id := range changed {
-			h.createAssignedCopies(state.GetShard(id))
+			m.createAssignedCopies(state.GetShard(id))
 		}
 	}
 	// Deposed primaries go first, since their successors may be other copies on this node.
-	for _, c := range h.orderedCopies {
+	for _, c := range m.orderedCopies {
 		c.applyConfiguration(state.GetShard(c.shardID).ResolveHandoff())
 	}
-	h.dropObsoleteCopies()
-	for _, c := range h.orderedCopies {
+	m.dropObsoleteCopies()
+	for _, c := range m.orderedCopies {
 		if c.primary == nil && c.isAssignedPrimary() {
 			c.becomePrimary()
 		}
 	}
 	if hasTicked {
-		h.applyRetentionClock()
+		m.applyRetentionClock()
 	}
-	h.confirmBarriers()
+	m.confirmBarriers()
 }
 
-func (h *Host) createAssignedCopies(shard *protocol.Shard) {
+func (m *CopyManager) createAssignedCopies(shard *protocol.Shard) {
 	for assigned := range shard.IterateCopies {
-		if assigned.NodeId == h.nodeID && h.copies[assigned.Id] == nil {
-			h.effects.CreateCopy(shard.Id, assigned.Id)
-			h.addCopy(shard.Id, assigned.Id).resetTo(protocol.Position{})
+		if assigned.NodeId == m.nodeID && m.copies[assigned.Id] == nil {
+			m.effects.CreateCopy(shard.Id, assigned.Id)
+			m.addCopy(shard.Id, assigned.Id).resetTo(protocol.Position{})
 		}
 	}
 }
 
-func (h *Host) addCopy(shard protocol.ShardID, id protocol.CopyID) *shardCopy {
-	c := &shardCopy{host: h, id: id, shardID: shard}
-	h.copies[id] = c
-	h.orderedCopies = append(h.orderedCopies, c)
+func (m *CopyManager) addCopy(shard protocol.ShardID, id protocol.CopyID) *shardCopy {
+	c := &shardCopy{manager: m, id: id, shardID: shard}
+	m.copies[id] = c
+	m.orderedCopies = append(m.orderedCopies, c)
 	return c
 }
 
 // dropObsoleteCopies deletes the copies of deleted shards, and unlisted copies of shards that are
 // fully replicated elsewhere.
-func (h *Host) dropObsoleteCopies() {
-	h.orderedCopies = slices.DeleteFunc(h.orderedCopies, func(c *shardCopy) bool {
+func (m *CopyManager) dropObsoleteCopies() {
+	m.orderedCopies = slices.DeleteFunc(m.orderedCopies, func(c *shardCopy) bool {
 		if c.isListed || c.isInstalling || c.mayHoldMissingData() {
 			return false
 		}
-		if !h.state.HasIssuedCopy(c.shardID, c.id) {
+		if !m.state.HasIssuedCopy(c.shardID, c.id) {
 			return false // The control plane has lost the change that created the copy.
 		}
 		c.isDropped = true
-		delete(h.copies, c.id)
-		h.effects.DropCopy(c.id)
+		delete(m.copies, c.id)
+		m.effects.DropCopy(c.id)
 		return true
 	})
 }
@@ -91,7 +91,7 @@ func (c *shardCopy) applyConfiguration(config *protocol.Shard) {
 	c.config = config
 	c.isListed = config.FindCopy(c.id) != nil
 	c.adoptTerm(config.GetPrimaryTerm())
-	if config.FindMember(c.id).GetVerifiedIncarnation() == c.host.incarnation && !c.host.isStopped() {
+	if config.FindMember(c.id).GetVerifiedIncarnation() == c.manager.incarnation && !c.manager.isStopped() {
 		c.history.markVerified(config.ConfigVersion)
 	}
 	c.applyDamageFlag()
@@ -108,5 +108,5 @@ func (c *shardCopy) applyConfiguration(config *protocol.Shard) {
 // isAssignedPrimary reports whether the highest known term belongs to this copy and incarnation.
 func (c *shardCopy) isAssignedPrimary() bool {
 	return c.config.GetPrimaryCopyId() == c.id && c.config.PrimaryTerm == c.term &&
-		c.config.PrimaryIncarnation == c.host.incarnation && !c.isDamaged && !c.isInstalling && !c.needsRestore()
+		c.config.PrimaryIncarnation == c.manager.incarnation && !c.isDamaged && !c.isInstalling && !c.needsRestore()
 }

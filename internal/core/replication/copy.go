@@ -12,7 +12,7 @@ import (
 // Invariants: log.base.SeqNo <= applied.SeqNo <= min(committed, persisted), and
 // max(committed, persisted) <= log.getLast().SeqNo.
 type shardCopy struct {
-	host    *Host
+	manager *CopyManager
 	id      protocol.CopyID
 	shardID protocol.ShardID
 	// config is nil before the first state and for a deleted shard.
@@ -51,7 +51,7 @@ func (c *shardCopy) resetTo(applied protocol.Position) {
 func (c *shardCopy) markDirty() {
 	if !c.isDirty {
 		c.isDirty = true
-		c.host.dirtyCopies = append(c.host.dirtyCopies, c)
+		c.manager.dirtyCopies = append(c.manager.dirtyCopies, c)
 	}
 }
 
@@ -66,10 +66,10 @@ func (c *shardCopy) adoptTerm(term uint64) {
 
 // logEntriesAfter writes the tail's entries after seqNo to the node's log.
 func (c *shardCopy) logEntriesAfter(seqNo uint64) {
-	h := c.host
+	m := c.manager
 	if entries := c.log.getEntriesAfter(seqNo); len(entries) > 0 {
-		h.effects.AppendLog(c.shardID, c.id, entries, c.applied.SeqNo)
-		h.unsyncedWrites = append(h.unsyncedWrites, unsyncedWrite{h.logBatch, c, c.log.getLast().SeqNo, h.now})
+		m.effects.AppendLog(c.shardID, c.id, entries, c.applied.SeqNo)
+		m.unsyncedWrites = append(m.unsyncedWrites, unsyncedWrite{m.logBatch, c, c.log.getLast().SeqNo, m.now})
 		c.markDirty()
 	}
 }
@@ -79,8 +79,8 @@ func (c *shardCopy) truncateAfter(seqNo uint64) {
 	c.assertTruncatable(seqNo)
 	c.log.truncateAfter(seqNo)
 	c.persisted = min(c.persisted, seqNo)
-	for i := range c.host.unsyncedWrites {
-		if write := &c.host.unsyncedWrites[i]; write.copy == c {
+	for i := range c.manager.unsyncedWrites {
+		if write := &c.manager.unsyncedWrites[i]; write.copy == c {
 			write.seqNo = min(write.seqNo, seqNo)
 		}
 	}
@@ -100,8 +100,8 @@ func (c *shardCopy) applyCommitted() {
 	if entries[len(entries)-1].ContinuesGroup {
 		invariant.ReportViolation("copyID=%d applies through seq_no=%d, inside an atomic group", c.id, through)
 	}
-	c.host.effects.Apply(c.id, entries)
-	c.history.recordEntries(entries, c.host.now, &c.host.options)
+	c.manager.effects.Apply(c.id, entries)
+	c.history.recordEntries(entries, c.manager.now, &c.manager.options)
 	c.applied = entries[len(entries)-1].Position
 }
 
@@ -126,10 +126,10 @@ func (c *shardCopy) flushOutputs() {
 	}
 	if last := c.log.getLast(); c.isSealReplyPending && c.persisted == last.SeqNo {
 		c.isSealReplyPending = false
-		message := c.host.getControllerMessage()
+		message := c.manager.getControllerMessage()
 		message.SealReplies = append(message.SealReplies, &protocol.SealReply{
 			ShardId: c.shardID, CopyId: c.id, ConfigVersion: c.sealedVersion,
-			Incarnation: c.host.incarnation, LastTerm: last.Term, LastSeqNo: last.SeqNo,
+			Incarnation: c.manager.incarnation, LastTerm: last.Term, LastSeqNo: last.SeqNo,
 		})
 	}
 }

@@ -7,8 +7,8 @@ import "syncset/internal/core/protocol"
 // the damage, the driver validates the copy, and the control plane clears its record.
 
 // MarkDamaged stops a copy whose stored data is corrupt or unreadable, and reports it to the control plane.
-func (h *Host) MarkDamaged(id protocol.CopyID) {
-	if c := h.copies[id]; c != nil {
+func (m *CopyManager) MarkDamaged(id protocol.CopyID) {
+	if c := m.copies[id]; c != nil {
 		c.isDamaged, c.isValidated = true, false
 		c.stepDown()
 		c.markDirty()
@@ -16,8 +16,8 @@ func (h *Host) MarkDamaged(id protocol.CopyID) {
 }
 
 // ListRestorableCopies returns the copies that wait for MarkValidated.
-func (h *Host) ListRestorableCopies() (ids []protocol.CopyID) {
-	for _, c := range h.orderedCopies {
+func (m *CopyManager) ListRestorableCopies() (ids []protocol.CopyID) {
+	for _, c := range m.orderedCopies {
 		if c.isRestorable() && !c.isValidated {
 			ids = append(ids, c.id)
 		}
@@ -31,8 +31,8 @@ func (c *shardCopy) isRestorable() bool {
 }
 
 // MarkValidated reports that a damaged copy's log and engine are complete, and readable again.
-func (h *Host) MarkValidated(id protocol.CopyID) {
-	if c := h.copies[id]; c != nil && c.isRestorable() {
+func (m *CopyManager) MarkValidated(id protocol.CopyID) {
+	if c := m.copies[id]; c != nil && c.isRestorable() {
 		c.isValidated, c.nextDamageTime = true, 0
 		c.markDirty()
 	}
@@ -52,12 +52,12 @@ func (c *shardCopy) applyDamageFlag() {
 
 // reportDamage repeats the copy's damage report or its request for a restoration.
 func (c *shardCopy) reportDamage() {
-	h := c.host
-	if !c.isListed || h.now < c.nextDamageTime {
+	m := c.manager
+	if !c.isListed || m.now < c.nextDamageTime {
 		return
 	}
-	c.nextDamageTime = h.now + h.options.FailureTimeout
-	if message := h.getControllerMessage(); c.isValidated {
+	c.nextDamageTime = m.now + m.options.FailureTimeout
+	if message := m.getControllerMessage(); c.isValidated {
 		message.Restorations = append(message.Restorations, &protocol.Restoration{ShardId: c.shardID, CopyId: c.id, ConfigVersion: c.config.ConfigVersion})
 	} else {
 		message.DamageReports = append(message.DamageReports, &protocol.DamageReport{ShardId: c.shardID, CopyId: c.id})

@@ -8,7 +8,7 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// Effects performs a Host's I/O. No method may block or call back into the Host. Messages and
+// Effects performs a CopyManager's I/O. No method may block or call back into the CopyManager. Messages and
 // entry slices are valid only during the call; the keys and sources in them stay valid.
 type Effects interface {
 	Storage
@@ -16,14 +16,14 @@ type Effects interface {
 	SendAppendReply(to protocol.NodeID, message *protocol.AppendReply)
 	SendAttemptReply(to protocol.NodeID, message *protocol.AttemptReply)
 	SendChangeNotice(to protocol.NodeID, shard protocol.ShardID)
-	// ObserveLatency reports how long a follower on node took to acknowledge entries or, for the Host's own node,
+	// ObserveLatency reports how long a follower on node took to acknowledge entries or, for the CopyManager's own node,
 	// how long a log sync took.
 	ObserveLatency(node protocol.NodeID, latency time.Duration)
 	// SendToController takes ownership of message.
 	SendToController(message *protocol.NodeMessage)
 }
 
-// Storage is the part of Effects that only a Host with copies calls.
+// Storage is the part of Effects that only a CopyManager with copies calls.
 type Storage interface {
 	// AppendLog replaces the copy's log from entries[0].SeqNo on. All entries up to committed are final.
 	AppendLog(shard protocol.ShardID, copyID protocol.CopyID, entries []protocol.Entry, committed uint64)
@@ -47,7 +47,7 @@ type Storage interface {
 	RaiseAlarm(description string)
 }
 
-// Job is asynchronous work that a Host has started.
+// Job is asynchronous work that a CopyManager has started.
 type Job interface {
 	finishJob()
 }
@@ -90,7 +90,7 @@ type ReadJob struct {
 	// NeedsScan means that the driver gave up on a job without IsScan, which is then started again with it.
 	NeedsScan bool
 
-	host      *Host
+	manager   *CopyManager
 	caller    caller
 	request   protocol.RequestID
 	queueTime time.Duration
@@ -131,7 +131,7 @@ type SnapshotJob struct {
 	follower *follower
 }
 
-// Options holds a Host's timeouts and limits. None of them affects safety.
+// Options holds a CopyManager's timeouts and limits. None of them affects safety.
 type Options struct {
 	// FailureTimeout is how long a member may make no progress before its removal is requested.
 	FailureTimeout time.Duration
@@ -154,7 +154,7 @@ type Options struct {
 	// MaxAppendSize bounds one Append, and WindowSize the unacknowledged bytes of one follower.
 	MaxAppendSize int
 	WindowSize    int
-	// MaxInlineMergeSize bounds the bytes of JSON that one LookupJob merges on the Host's goroutine.
+	// MaxInlineMergeSize bounds the bytes of JSON that one LookupJob merges on the CopyManager's goroutine.
 	MaxInlineMergeSize int
 	// A primary waits for its log to commit whenever its updates have produced MaxMergeSize bytes. The
 	// pending sizes count only the partial documents.

@@ -69,7 +69,7 @@ func (p *primary) evaluateBatch(batch *writeBatch, stored []protocol.Document, m
 		// Committing an entry that was sent after the attempt arrived confirms the primary too.
 		p.uncommitted = append(p.uncommitted, *batch)
 	} else {
-		p.queueConfirmation(confirmation{batch: *batch})
+		p.queueConfirmation(pendingPrimaryCheck{batch: *batch})
 	}
 	return true
 }

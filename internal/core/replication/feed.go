@@ -27,7 +27,7 @@ type feedState struct {
 	// Until expiryTime, the tail keeps the entries after floorSeqNo. That advances to markSeqNo at rotationTime.
 	floorSeqNo, markSeqNo    uint64
 	expiryTime, rotationTime time.Duration
-	// isSwept is set while the Host's feedSweep lists the primary.
+	// isSwept is set while the CopyManager's feedSweep lists the primary.
 	isSwept bool
 }
 
@@ -41,8 +41,8 @@ func (p *primary) skipsConfirmation(read *protocol.Read) bool {
 
 // serveChanges sets the result of a ReadChanges, unless that needs the disk.
 func (p *primary) serveChanges(job *ReadJob) (isServed bool) {
-	h, flags, cursor := p.host, job.Read.FeedFlags, job.Read.Cursor
-	summary, position := h.effects.GetSummary(p.id), cursor.GetPosition()
+	m, flags, cursor := p.manager, job.Read.FeedFlags, job.Read.Cursor
+	summary, position := m.effects.GetSummary(p.id), cursor.GetPosition()
 	if position == 0 {
 		cursor.HistoryID = p.config.HistoryId
 	}
@@ -68,7 +68,7 @@ func (p *primary) serveChanges(job *ReadJob) (isServed bool) {
 		p.addWatcher(job.caller.node)
 	}
 	if feed.FollowsLog(cursor) {
-		p.feed.expiryTime, job.LastLogSeqNo = h.now+consumerTimeout, p.applied.SeqNo
+		p.feed.expiryTime, job.LastLogSeqNo = m.now+consumerTimeout, p.applied.SeqNo
 	}
 	switch {
 	case feed.FollowsLog(cursor) && position >= p.log.base.SeqNo:
@@ -116,8 +116,8 @@ func (p *primary) addWatcher(node protocol.NodeID) {
 func (p *primary) notifyWatchers() {
 	if f := &p.feed; p.applied.SeqNo > f.watchedSeqNo || !p.isActive() {
 		for _, watcher := range f.watchers {
-			p.host.effects.SendChangeNotice(watcher, p.shardID)
-			f.expiryTime = p.host.now + consumerTimeout
+			p.manager.effects.SendChangeNotice(watcher, p.shardID)
+			f.expiryTime = p.manager.now + consumerTimeout
 		}
 		f.watchers = f.watchers[:0]
 	}
@@ -125,15 +125,15 @@ func (p *primary) notifyWatchers() {
 
 // updateFeedFloor returns the seq_no through which the feed lets the tail be trimmed.
 func (p *primary) updateFeedFloor() uint64 {
-	h, f := p.host, &p.feed
+	m, f := p.manager, &p.feed
 	switch {
-	case h.now >= f.expiryTime && len(f.watchers) == 0 || p.log.size >= h.options.WindowSize:
+	case m.now >= f.expiryTime && len(f.watchers) == 0 || p.log.size >= m.options.WindowSize:
 		f.floorSeqNo, f.markSeqNo = p.applied.SeqNo, p.applied.SeqNo
-	case h.now >= f.rotationTime:
-		f.floorSeqNo, f.markSeqNo, f.rotationTime = f.markSeqNo, p.applied.SeqNo, h.now+feedRetentionPeriod
+	case m.now >= f.rotationTime:
+		f.floorSeqNo, f.markSeqNo, f.rotationTime = f.markSeqNo, p.applied.SeqNo, m.now+feedRetentionPeriod
 	}
 	if f.floorSeqNo < p.applied.SeqNo && !f.isSwept {
-		f.isSwept, h.feedSweep.primaries = true, append(h.feedSweep.primaries, p)
+		f.isSwept, m.feedSweep.primaries = true, append(m.feedSweep.primaries, p)
 	}
 	return f.floorSeqNo
 }
@@ -145,12 +145,12 @@ type feedSweep struct {
 	nextTime  time.Duration
 }
 
-func (h *Host) sweepFeedEntries() {
-	if h.now < h.feedSweep.nextTime {
+func (m *CopyManager) sweepFeedEntries() {
+	if m.now < m.feedSweep.nextTime {
 		return
 	}
-	h.feedSweep.nextTime = h.now + feedRetentionPeriod
-	h.feedSweep.primaries = slices.DeleteFunc(h.feedSweep.primaries, func(p *primary) bool {
+	m.feedSweep.nextTime = m.now + feedRetentionPeriod
+	m.feedSweep.primaries = slices.DeleteFunc(m.feedSweep.primaries, func(p *primary) bool {
 		p.feed.isSwept = p.isActive() && p.feed.floorSeqNo < p.applied.SeqNo
 		if p.feed.isSwept {
 			p.markDirty()

@@ -11,7 +11,7 @@ import (
 // hostFixture drives the Host of node 1, which has the only member of shard 1, and records its effects.
 // These tests cover resource limits. The protocol's tests are in tests/simulation.
 type hostFixture struct {
-	*Host
+	*CopyManager
 	documents   map[protocol.Key]protocol.Document
 	jobs        []Job
 	appends     []protocol.Append
@@ -34,7 +34,7 @@ func buildState(version uint64, recovering ...*protocol.Copy) *cluster.State {
 
 func newHostFixture() *hostFixture {
 	f := &hostFixture{documents: map[protocol.Key]protocol.Document{}}
-	f.Host = NewHost(1, NewDefaultOptions(), f, nil)
+	f.CopyManager = NewCopyManager(1, NewDefaultOptions(), f, nil)
 	f.ApplyState(buildState(1), 1, nil, true)
 	f.Flush()
 	f.completeSync()

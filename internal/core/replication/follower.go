@@ -103,13 +103,13 @@ func (f *follower) needsTimer() bool {
 // far as the primary's own is not at fault for missing fsyncs.
 func (f *follower) hasStalledFor(timeout time.Duration) bool {
 	isBehind := f.localCheckpoint < f.primary.persisted || f.confirmedRound < f.requestedRound
-	return !f.hasFailed && isBehind && f.primary.host.now-f.progressTime >= timeout
+	return !f.hasFailed && isBehind && f.primary.manager.now-f.progressTime >= timeout
 }
 
 func (f *follower) markFailed() {
 	if !f.hasFailed {
-		f.hasFailed, f.failureTime = true, f.primary.host.now
-		f.addition.handleFailure(f.failureTime, f.member != nil, &f.primary.host.options)
+		f.hasFailed, f.failureTime = true, f.primary.manager.now
+		f.addition.handleFailure(f.failureTime, f.member != nil, &f.primary.manager.options)
 	}
 	if f.mode == modeStreaming {
 		f.startProbing()
@@ -117,15 +117,15 @@ func (f *follower) markFailed() {
 }
 
 func (f *follower) startProbing() {
-	h := f.primary.host
+	m := f.primary.manager
 	f.mode, f.rewindRound = modeProbing, f.primary.round+1
-	f.probeTime, f.probeInterval = h.now, h.options.RetryInterval/16
+	f.probeTime, f.probeInterval = m.now, m.options.RetryInterval/16
 }
 
 // resetProgress forgets what an earlier incarnation reported.
 func (f *follower) resetProgress(incarnation uint64) {
 	f.incarnation, f.localCheckpoint, f.isBusy = incarnation, 0, false
-	f.progressTime = f.primary.host.now
+	f.progressTime = f.primary.manager.now
 	f.resetRecoveryProgress()
 	f.addition.cancelUnlessRequested()
 	if f.mode != modeSnapshot {
@@ -140,8 +140,8 @@ func (f *follower) rewindTo(position protocol.Position) {
 }
 
 // HandleAppendReply processes a message from a follower.
-func (h *Host) HandleAppendReply(reply *protocol.AppendReply) {
-	p := h.primaries[reply.Shard]
+func (m *CopyManager) HandleAppendReply(reply *protocol.AppendReply) {
+	p := m.primaries[reply.Shard]
 	if p == nil || p.term != reply.Term {
 		return
 	}
@@ -177,7 +177,7 @@ func (f *follower) handleReply(reply *protocol.AppendReply) {
 		f.rewindTo(reply.Applied)
 	case reply.Status == protocol.AppendNotReady:
 		if p.config.IsRestoring {
-			f.progressTime = p.host.now // The follower is loading its data, and no write waits for it.
+			f.progressTime = p.manager.now // The follower is loading its data, and no write waits for it.
 		}
 		if f.mode == modeStreaming {
 			f.startProbing()
@@ -199,14 +199,14 @@ func (f *follower) recordProgress(reply *protocol.AppendReply) {
 	if f.member == nil {
 		f.updateRecoveryProgress()
 	}
-	h, count := f.primary.host, 0
+	m, count := f.primary.manager, 0
 	for ; count < len(f.inFlight) && f.inFlight[count].lastSeqNo <= f.localCheckpoint; count++ {
 		f.inFlightSize -= f.inFlight[count].size
-		h.effects.ObserveLatency(f.node, h.now-f.inFlight[count].sendTime)
+		m.effects.ObserveLatency(f.node, m.now-f.inFlight[count].sendTime)
 	}
 	f.inFlight = dropFirst(f.inFlight, count)
 	if f.mode == modeStreaming && (hasAdvanced || f.localCheckpoint >= f.primary.persisted) {
-		f.hasFailed, f.progressTime = false, h.now
-		f.probeTime = h.now + h.options.RetryInterval
+		f.hasFailed, f.progressTime = false, m.now
+		f.probeTime = m.now + m.options.RetryInterval
 	}
 }

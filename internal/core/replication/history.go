@@ -93,15 +93,15 @@ func (r *requestHistory) forgetPreviousGeneration() {
 }
 
 // shrinkIdleHistories releases the memory of a burst of writes, which otherwise only further writes would.
-func (h *Host) shrinkIdleHistories() {
-	if h.now < h.nextHistoryScan {
+func (m *CopyManager) shrinkIdleHistories() {
+	if m.now < m.nextHistoryScan {
 		return
 	}
-	idleAge := idleAgeCount * h.options.HistoryAge
-	h.nextHistoryScan = h.now + idleAge
-	for _, c := range h.orderedCopies {
-		if r := &c.history; h.now-max(r.recordTime, r.currentStart) >= idleAge {
-			r.retainLast(h.options.HistoryLength)
+	idleAge := idleAgeCount * m.options.HistoryAge
+	m.nextHistoryScan = m.now + idleAge
+	for _, c := range m.orderedCopies {
+		if r := &c.history; m.now-max(r.recordTime, r.currentStart) >= idleAge {
+			r.retainLast(m.options.HistoryLength)
 		}
 	}
 }

@@ -18,7 +18,7 @@ const versionHistoryTransfer = cluster.Version3
 
 // getMissingHistorySeqNo returns AppendReply.MissingHistorySeqNo.
 func (c *shardCopy) getMissingHistorySeqNo() uint64 {
-	if !c.host.state.HasVersion(versionHistoryTransfer) {
+	if !c.manager.state.HasVersion(versionHistoryTransfer) {
 		return 0
 	}
 	return c.history.missingSeqNo
@@ -27,12 +27,12 @@ func (c *shardCopy) getMissingHistorySeqNo() uint64 {
 // sendDueHistory answers the follower's request, and repeats the answer until a reply no longer has the request.
 func (f *follower) sendDueHistory() {
 	p := f.primary
-	h := p.host
-	if f.missingHistorySeqNo != 0 && f.localCheckpoint >= f.missingHistorySeqNo && h.now >= f.nextHistoryTime {
-		f.nextHistoryTime = h.now + h.options.RetryInterval
+	m := p.manager
+	if f.missingHistorySeqNo != 0 && f.localCheckpoint >= f.missingHistorySeqNo && m.now >= f.nextHistoryTime {
+		f.nextHistoryTime = m.now + m.options.RetryInterval
 		message := f.buildAppend(nil, true)
 		message.History = p.exportHistory(f.missingHistorySeqNo)
-		h.effects.SendAppend(f.node, message)
+		m.effects.SendAppend(f.node, message)
 	}
 }
 
@@ -43,7 +43,7 @@ func (c *shardCopy) exportHistory(throughSeqNo uint64) *protocol.RequestHistory 
 	prefix.previous, prefix.current = nil, slices.Concat(prefix.previous, prefix.current)
 	prefix.appendWrites(c.log.getEntriesAfter(c.applied.SeqNo))
 	prefix.current = slices.DeleteFunc(prefix.current, func(write protocol.LoggedWrite) bool { return write.Position.SeqNo > throughSeqNo })
-	prefix.retainLast(c.host.options.HistoryLength)
+	prefix.retainLast(c.manager.options.HistoryLength)
 	exported := &protocol.RequestHistory{
 		ThroughSeqNo: throughSeqNo, CompleteSince: prefix.completeSince, Dropped: prefix.dropped, Writes: slices.Concat(prefix.previous, prefix.current),
 	}

@@ -28,11 +28,11 @@ func (p *primary) getLargeMergeSize() int {
 // hasMergeSpace reports whether the primary may produce mergeSize more bytes. As in exceedsPendingSize, a shard
 // that needs little is exempt from the node's limit.
 func (p *primary) hasMergeSpace(mergeSize int) bool {
-	budget := flowcontrol.Budget{TotalSize: p.host.budget.TotalSize}
-	for _, other := range p.host.primaries {
+	budget := flowcontrol.Budget{TotalSize: p.manager.budget.TotalSize}
+	for _, other := range p.manager.primaries {
 		budget.Charge(int64(other.getLargeMergeSize()))
 	}
-	return !budget.IsShareExceeded(p.getLargeMergeSize()+mergeSize, len(p.host.primaries), 1)
+	return !budget.IsShareExceeded(p.getLargeMergeSize()+mergeSize, len(p.manager.primaries), 1)
 }
 
 // refuseLargestUpdate refuses the batch that has the job's largest update, so that the shard's other writes do not

@@ -11,7 +11,7 @@ import (
 func startPrimaries(shardCount uint64, budgetSize int) (*hostFixture, func(protocol.ShardID, []protocol.Write)) {
 	f, options := &hostFixture{documents: map[protocol.Key]protocol.Document{}}, NewDefaultOptions()
 	options.MaxPendingSize = budgetSize
-	f.Host = NewHost(1, options, f, nil)
+	f.CopyManager = NewCopyManager(1, options, f, nil)
 	delta := &protocol.StateDelta{Version: 1, LastShardId: shardCount, Nodes: []*protocol.Node{{Id: 1, Incarnation: 1, IsAlive: true}}}
 	for id := uint64(1); id <= shardCount; id++ {
 		delta.Shards = append(delta.Shards, &protocol.Shard{

@@ -16,7 +16,7 @@ func (p *primary) startLookup() {
 	}
 	if p.applied == p.log.getLast() {
 		p.mergedSize = 0
-	} else if p.mergedSize >= p.host.options.MaxMergeSize {
+	} else if p.mergedSize >= p.manager.options.MaxMergeSize {
 		return
 	}
 	writes := slices.Clip(p.queuedWrites[0].writes[p.evaluation.nextItem:])
@@ -24,7 +24,7 @@ func (p *primary) startLookup() {
 		writes = append(writes, p.queuedWrites[p.lookupCount].writes...)
 	}
 	p.lookupFloor = p.applied.SeqNo
-	p.host.effects.StartLookup(&LookupJob{Copy: p.id, Writes: writes, primary: p})
+	p.manager.effects.StartLookup(&LookupJob{Copy: p.id, Writes: writes, primary: p})
 }
 
 func (job *LookupJob) finishJob() {
@@ -50,14 +50,14 @@ func (job *LookupJob) finishJob() {
 			return
 		}
 		job.Writes, job.Documents = job.Writes[:writeCount], job.Documents[:writeCount]
-		isLarge := mergeSize > p.host.options.MaxInlineMergeSize
+		isLarge := mergeSize > p.manager.options.MaxInlineMergeSize
 		if isLarge && !p.hasMergeSpace(mergeSize) && job.refuseLargestUpdate() {
 			return
 		}
 		p.mergedSize += mergeSize
 		if isLarge {
 			job.NeedsMerge, p.largeMerges = true, largeMerges{size: p.getLargeMergeSize() + mergeSize, commitSeqNo: mergingSeqNo}
-			p.host.effects.StartLookup(job)
+			p.manager.effects.StartLookup(job)
 			return
 		}
 	}
@@ -74,7 +74,7 @@ func (job *LookupJob) selectWrites() (writeCount, mergeSize int) {
 		addedSizes = map[protocol.Key]int{}
 	}
 	groupSize := 0
-	for i := 0; i < len(job.Documents) && mergeSize < job.primary.host.options.MaxMergeSize; i++ {
+	for i := 0; i < len(job.Documents) && mergeSize < job.primary.manager.options.MaxMergeSize; i++ {
 		write, stored := &job.Writes[i], &job.Documents[i]
 		if addedSizes != nil {
 			job.primary.loadFromTail(write.Key, stored)
@@ -106,7 +106,7 @@ func (job *LookupJob) continueGroup(mergeSize int) {
 		p.evaluateQueuedWrites(make([]protocol.Document, len(writes)), nil)
 		return
 	}
-	p.host.effects.StartLookup(&LookupJob{Copy: p.id, Writes: writes[len(job.Documents):], groupPrefix: job.Documents, primary: p})
+	p.manager.effects.StartLookup(&LookupJob{Copy: p.id, Writes: writes[len(job.Documents):], groupPrefix: job.Documents, primary: p})
 }
 
 // loadFromTail replaces stored if the log's tail has an entry for key, or one that expires the document.

@@ -72,7 +72,7 @@ func (p *primary) applyConfiguration() {
 		p.applyConfigVersion()
 	}
 	for _, f := range p.followers {
-		node := p.host.state.Nodes[f.node]
+		node := p.manager.state.Nodes[f.node]
 		if node.GetIncarnation() > f.incarnation {
 			f.resetProgress(node.Incarnation)
 			p.markDirty()
@@ -91,11 +91,11 @@ func (p *primary) applyConfiguration() {
 }
 
 func (p *primary) applyConfigVersion() {
-	h := p.host
+	m := p.manager
 	wasSealed := p.isSealed()
 	p.configVersion, p.configRound, p.lastChange = p.config.ConfigVersion, p.round+1, nil
-	if p.voidSealTime != 0 && h.now >= p.voidSealTime {
-		p.sealTimeout = min(2*p.sealTimeout, h.options.SealTimeout<<maxBackoffShift)
+	if p.voidSealTime != 0 && m.now >= p.voidSealTime {
+		p.sealTimeout = min(2*p.sealTimeout, m.options.SealTimeout<<maxBackoffShift)
 	}
 	p.voidSealTime, p.needsRound = 0, len(p.unconfirmed) > 0
 	var followers []*follower
@@ -117,7 +117,7 @@ func (p *primary) applyConfigVersion() {
 			f.addition.stage = stageNone
 		}
 		if wasSealed {
-			f.progressTime, f.probeTime = h.now, h.now
+			f.progressTime, f.probeTime = m.now, m.now
 		}
 		followers = append(followers, f)
 	}
@@ -130,7 +130,7 @@ func (p *primary) applyConfigVersion() {
 func (p *primary) newFollower(listed *protocol.Copy) *follower {
 	f := &follower{
 		primary: p, id: listed.Id, node: listed.NodeId, member: p.config.FindMember(listed.Id),
-		incarnation: p.host.state.Nodes[listed.NodeId].GetIncarnation(), isNodeAlive: true,
+		incarnation: p.manager.state.Nodes[listed.NodeId].GetIncarnation(), isNodeAlive: true,
 		sent: p.log.getLast(), wasIdle: true,
 	}
 	if f.member == nil {
@@ -152,21 +152,21 @@ func (f *follower) needsAddition() bool {
 // spare stays out even if it keeps up.
 func (f *follower) advanceAddition() {
 	p, a := f.primary, &f.addition
-	h := p.host
+	m := p.manager
 	isUrgent := !p.hasEnoughHealthyMembers()
 	if !f.needsAddition() || !f.isNodeAlive || f.hasFailed || f.mode != modeStreaming || f.missingHistorySeqNo != 0 ||
-		(f.member == nil && !isUrgent && (f.isBusy || h.now < a.earliestTime || h.state.IsCopyExcluded(p.config, f.node))) {
+		(f.member == nil && !isUrgent && (f.isBusy || m.now < a.earliestTime || m.state.IsCopyExcluded(p.config, f.node))) {
 		a.cancelUnlessRequested()
 		return
 	}
 	needed := max(p.committed, p.noopSeqNo)
 	if a.stage == stageTiming && f.localCheckpoint >= a.target {
-		if a.stage = stageNone; h.now-a.targetTime <= f.getMaxCatchUpTime() {
+		if a.stage = stageNone; m.now-a.targetTime <= f.getMaxCatchUpTime() {
 			a.stage = stageRequired
 		}
 	}
 	if a.stage == stageNone {
-		a.stage, a.target, a.targetTime = stageTiming, p.log.getLast().SeqNo, h.now
+		a.stage, a.target, a.targetTime = stageTiming, p.log.getLast().SeqNo, m.now
 	}
 	if a.stage != stageRequested && f.localCheckpoint >= needed {
 		a.stage, a.incarnation = stageRequested, f.incarnation
@@ -176,11 +176,11 @@ func (f *follower) advanceAddition() {
 // getMaxCatchUpTime bounds how long the follower may take to reach addition.target. A slow node's copy is added
 // only if its shard cannot spare it, and writes must then wait for it for up to FailureTimeout.
 func (f *follower) getMaxCatchUpTime() time.Duration {
-	h := f.primary.host
-	if h.state.Nodes[f.node].GetSlowness().GetExcludesCopies() {
-		return h.options.FailureTimeout
+	m := f.primary.manager
+	if m.state.Nodes[f.node].GetSlowness().GetExcludesCopies() {
+		return m.options.FailureTimeout
 	}
-	return h.options.FailureTimeout / 4
+	return m.options.FailureTimeout / 4
 }
 
 // hasEnoughHealthyMembers reports whether a write could commit without a failed member.
@@ -197,16 +197,16 @@ func (p *primary) hasEnoughHealthyMembers() bool {
 // updateMembership sends the change that the followers' states call for, and repeats it until
 // config_version rises.
 func (p *primary) updateMembership() {
-	h := p.host
+	m := p.manager
 	change := p.planChange()
 	if change == nil {
 		p.lastChange = nil
 		return
 	}
-	if p.lastChange == nil || h.now-p.changeTime >= h.options.RetryInterval || countItems(change) != countItems(p.lastChange) {
+	if p.lastChange == nil || m.now-p.changeTime >= m.options.RetryInterval || countItems(change) != countItems(p.lastChange) {
 		change.ShardId, change.ConfigVersion, change.PrimaryTerm = p.shardID, p.configVersion, p.term
-		p.lastChange, p.changeTime = change, h.now
-		message := h.getControllerMessage()
+		p.lastChange, p.changeTime = change, m.now
+		message := m.getControllerMessage()
 		message.Changes = append(message.Changes, change)
 	}
 }
@@ -218,12 +218,12 @@ func countItems(change *protocol.ShardChange) [3]int {
 // planChange returns the lists of the change to request, or nil if none is needed. Any change would
 // void a seal, so a sealed primary requests nothing until its timeout.
 func (p *primary) planChange() *protocol.ShardChange {
-	h := p.host
+	m := p.manager
 	if p.isSealed() {
 		if p.voidSealTime == 0 {
-			p.voidSealTime = h.now + p.sealTimeout
+			p.voidSealTime = m.now + p.sealTimeout
 		}
-		if h.now < p.voidSealTime {
+		if m.now < p.voidSealTime {
 			return nil
 		}
 		return &protocol.ShardChange{}
@@ -268,7 +268,7 @@ func (p *primary) hasReplacement() bool {
 func (p *primary) getPendingRemovalAge() (age time.Duration) {
 	for _, f := range p.followers {
 		if f.hasFailed && f.member != nil {
-			age = max(age, p.host.now-f.failureTime, 1)
+			age = max(age, p.manager.now-f.failureTime, 1)
 		}
 	}
 	return age

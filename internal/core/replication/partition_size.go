@@ -32,14 +32,14 @@ func (d *documentSizes) addEntry(entry *protocol.Entry) {
 
 // closeLargePartition closes only as many partitions as the live documents fill, so overwrites add none.
 func (p *primary) closeLargePartition() {
-	minSize, sizes, logged := p.host.options.MinPartitionSize, p.documentSizes, &p.retention.logged
+	minSize, sizes, logged := p.manager.options.MinPartitionSize, p.documentSizes, &p.retention.logged
 	if minSize == 0 || sizes.count == 0 {
 		return
 	}
 	averageSize, closedCount := sizes.totalSize/sizes.count, uint64(len(logged.Closed))
 	isLarge := logged.Open.DocumentCount*averageSize >= minSize && logged.Open.DocumentCount*largePartitionDivisor >= logged.DocumentCount
 	if isLarge && closedCount < min(logged.DocumentCount*averageSize/minSize, maxClosedPartitionCount) &&
-		!p.isSealed() && p.host.state.HasVersion(VersionPartitionsBySize) {
+		!p.isSealed() && p.manager.state.HasVersion(VersionPartitionsBySize) {
 		p.logEntry(protocol.Entry{Operation: protocol.OperationClosePartition})
 	}
 }

@@ -38,8 +38,8 @@ type primary struct {
 	lookupFloor      uint64
 	uncommitted      []writeBatch
 	pendingSize      int
-	unconfirmed      []confirmation
-	inheritedReads   []confirmation
+	unconfirmed      []pendingPrimaryCheck
+	inheritedReads   []pendingPrimaryCheck
 	inheritedRouting map[protocol.Key]bool
 
 	// followerSealVersion is the config_version that a follower refused because of a seal.
@@ -61,12 +61,12 @@ func (c *shardCopy) becomePrimary() {
 	c.assertPromotable()
 	last := c.log.getLast()
 	p := &primary{
-		shardCopy: c, noopSeqNo: last.SeqNo + 1, sealTimeout: c.host.options.SealTimeout,
+		shardCopy: c, noopSeqNo: last.SeqNo + 1, sealTimeout: c.manager.options.SealTimeout,
 		latestSeqNos: map[protocol.Key]uint64{}, inheritedRouting: map[protocol.Key]bool{},
-		tombstones: tombstoneSchedule{lastDeletion: last.SeqNo}, feed: feedState{inherited: last}, startTime: c.host.now,
+		tombstones: tombstoneSchedule{lastDeletion: last.SeqNo}, feed: feedState{inherited: last}, startTime: c.manager.now,
 	}
-	c.primary, c.host.primaries[c.shardID] = p, p
-	c.history.currentStart = c.host.now // The retries of the failover are still to come.
+	c.primary, c.manager.primaries[c.shardID] = p, p
+	c.history.currentStart = c.manager.now // The retries of the failover are still to come.
 	for _, entry := range c.log.getEntriesAfter(c.applied.SeqNo) {
 		if entry.Operation.HasKey() {
 			p.latestSeqNos[entry.Key] = entry.SeqNo
@@ -97,10 +97,10 @@ func (c *shardCopy) stepDown() {
 		p.refuseBatch(&p.uncommitted[i], protocol.AttemptInDoubt, false)
 	}
 	p.refuseQueuedWrites()
-	p.refuseConfirmations(func(*confirmation) bool { return true })
+	p.refuseConfirmations(func(*pendingPrimaryCheck) bool { return true })
 	c.primary = nil
 	p.notifyWatchers()
-	delete(c.host.primaries, c.shardID)
+	delete(c.manager.primaries, c.shardID)
 	c.markDirty()
 }
 
@@ -146,7 +146,7 @@ func (p *primary) logEntry(entry protocol.Entry) {
 
 func (p *primary) flushOutputs() {
 	if p.isSealed() {
-		p.refuseConfirmations(func(*confirmation) bool { return true })
+		p.refuseConfirmations(func(*pendingPrimaryCheck) bool { return true })
 	}
 	p.updateMembership()
 	p.advanceGlobalCheckpoint()
@@ -174,7 +174,7 @@ func (p *primary) advanceGlobalCheckpoint() {
 	}
 	if checkpoint >= p.noopSeqNo {
 		if !p.isNoopCommitted() {
-			p.resyncDuration = p.host.now - p.startTime
+			p.resyncDuration = p.manager.now - p.startTime
 		}
 		p.needsRound = p.needsRound || (p.committed < p.urgentSeqNo && checkpoint > p.committed)
 		p.committed = max(p.committed, checkpoint)
@@ -195,7 +195,7 @@ func (p *primary) trimTail() {
 		through = min(through, p.lookupFloor)
 	}
 	for _, f := range p.followers {
-		if f.isStreaming() && f.sent.SeqNo < through && p.log.size < p.host.options.WindowSize {
+		if f.isStreaming() && f.sent.SeqNo < through && p.log.size < p.manager.options.WindowSize {
 			through = f.sent.SeqNo
 		}
 	}
@@ -224,8 +224,8 @@ func (p *primary) fireTimers() {
 	}
 	// Members that stall together are reported together, so that the control plane can tell a primary
 	// that is cut off from a replica that is.
-	timeout := p.host.options.FailureTimeout
-	if p.host.isShortOfCPU {
+	timeout := p.manager.options.FailureTimeout
+	if p.manager.isShortOfCPU {
 		timeout *= 3
 	}
 	if slices.ContainsFunc(p.followers, func(f *follower) bool { return f.isRequired() && f.hasStalledFor(timeout) }) {
@@ -236,8 +236,8 @@ func (p *primary) fireTimers() {
 			f.markFailed()
 		}
 		// A slow node that acknowledges nothing at all must not look idle.
-		if h := p.host; f.hasFailed && f.isNodeAlive && f.mode <= modeProbing && h.state.Nodes[f.node].GetSlowness() != nil {
-			h.effects.ObserveLatency(f.node, h.now-f.progressTime)
+		if m := p.manager; f.hasFailed && f.isNodeAlive && f.mode <= modeProbing && m.state.Nodes[f.node].GetSlowness() != nil {
+			m.effects.ObserveLatency(f.node, m.now-f.progressTime)
 		}
 	}
 }

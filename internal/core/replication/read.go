@@ -9,13 +9,13 @@ import (
 )
 
 // getReadTimeout returns how long a read may wait for its confirmation, or for other scans.
-func (h *Host) getReadTimeout() time.Duration {
-	return 2 * h.options.FailureTimeout
+func (m *CopyManager) getReadTimeout() time.Duration {
+	return 2 * m.options.FailureTimeout
 }
 
-// confirmation is a read, or a batch that wrote nothing, waiting for proof that this copy was still
+// pendingPrimaryCheck is a read, or a batch that wrote nothing, waiting for proof that this copy was still
 // the primary after it arrived.
-type confirmation struct {
+type pendingPrimaryCheck struct {
 	batch writeBatch
 	read  *protocol.Read
 	// Either the required set answers round, or the control plane answers barrier.
@@ -23,13 +23,13 @@ type confirmation struct {
 	arrivalTime    time.Duration
 }
 
-func (p *primary) queueConfirmation(waiting confirmation) {
-	h := p.host
+func (p *primary) queueConfirmation(waiting pendingPrimaryCheck) {
+	m := p.manager
 	if waiting.read != nil && p.skipsConfirmation(waiting.read) {
 		p.startRead(&waiting)
 		return
 	}
-	waiting.round, waiting.barrier, waiting.arrivalTime = p.round+1, h.GetNextBarrierID(), h.now
+	waiting.round, waiting.barrier, waiting.arrivalTime = p.round+1, m.GetNextBarrierID(), m.now
 	p.unconfirmed, p.needsRound = append(p.unconfirmed, waiting), true
 	p.markDirty()
 }
@@ -53,7 +53,7 @@ func (p *primary) releaseConfirmations() {
 	count := 0
 	for ; count < len(p.unconfirmed); count++ {
 		waiting := &p.unconfirmed[count]
-		if waiting.round > confirmedRound && waiting.barrier > p.host.barriers.confirmedID {
+		if waiting.round > confirmedRound && waiting.barrier > p.manager.barriers.confirmedID {
 			break
 		}
 		switch {
@@ -69,7 +69,7 @@ func (p *primary) releaseConfirmations() {
 	}
 	p.unconfirmed = dropFirst(p.unconfirmed, count)
 	if len(p.unconfirmed) > 0 && slices.ContainsFunc(p.followers, func(f *follower) bool { return f.isRequired() && f.hasFailed }) {
-		p.host.RequestBarrier()
+		p.manager.RequestBarrier()
 	}
 }
 
@@ -93,8 +93,8 @@ func (p *primary) touchesInheritedEntries(read *protocol.Read) bool {
 }
 
 // refuseConfirmations refuses the oldest waiting reads for as long as isSelected holds.
-func (p *primary) refuseConfirmations(isSelected func(*confirmation) bool) {
-	for _, queue := range [...]*[]confirmation{&p.unconfirmed, &p.inheritedReads} {
+func (p *primary) refuseConfirmations(isSelected func(*pendingPrimaryCheck) bool) {
+	for _, queue := range [...]*[]pendingPrimaryCheck{&p.unconfirmed, &p.inheritedReads} {
 		count := 0
 		for ; count < len(*queue) && isSelected(&(*queue)[count]); count++ {
 			p.refuseBatch(&(*queue)[count].batch, protocol.AttemptUnavailable, false)
@@ -104,11 +104,11 @@ func (p *primary) refuseConfirmations(isSelected func(*confirmation) bool) {
 }
 
 func (p *primary) fireConfirmationTimers() {
-	h := p.host
-	p.refuseConfirmations(func(waiting *confirmation) bool {
-		return h.now-waiting.arrivalTime >= h.getReadTimeout()
+	m := p.manager
+	p.refuseConfirmations(func(waiting *pendingPrimaryCheck) bool {
+		return m.now-waiting.arrivalTime >= m.getReadTimeout()
 	})
-	if len(p.unconfirmed) > 0 && h.now-p.unconfirmed[0].arrivalTime >= h.options.BarrierDelay {
-		h.RequestBarrier()
+	if len(p.unconfirmed) > 0 && m.now-p.unconfirmed[0].arrivalTime >= m.options.BarrierDelay {
+		m.RequestBarrier()
 	}
 }

@@ -26,33 +26,33 @@ type scanQueue struct {
 	waiting      []*ReadJob
 }
 
-func (h *Host) getScanQueue(job *ReadJob) (queue *scanQueue, maxRunningCount int) {
+func (m *CopyManager) getScanQueue(job *ReadJob) (queue *scanQueue, maxRunningCount int) {
 	if job.Read.ScansShard() {
-		return &h.reads.shardScans, maxRunningScanCount
+		return &m.reads.shardScans, maxRunningScanCount
 	}
-	return &h.reads.largeReads, h.options.MaxLargeReadCount
+	return &m.reads.largeReads, m.options.MaxLargeReadCount
 }
 
-func (p *primary) startRead(confirmed *confirmation) {
-	h := p.host
-	job := &ReadJob{Copy: p.id, Read: confirmed.read, host: h, caller: confirmed.batch.caller, request: confirmed.batch.getRequestID()}
-	switch h.reads.jobCount++; {
-	case h.reads.jobCount > maxReadJobCount:
+func (p *primary) startRead(confirmed *pendingPrimaryCheck) {
+	m := p.manager
+	job := &ReadJob{Copy: p.id, Read: confirmed.read, manager: m, caller: confirmed.batch.caller, request: confirmed.batch.getRequestID()}
+	switch m.reads.jobCount++; {
+	case m.reads.jobCount > maxReadJobCount:
 		job.HasFailed = true
 		job.sendReply()
 	case job.Read.Kind == protocol.ReadChanges && p.serveChanges(job):
 		job.sendReply()
 	case job.Read.ScansShard():
-		h.queueScan(job)
+		m.queueScan(job)
 	default:
-		h.effects.StartRead(job)
+		m.effects.StartRead(job)
 	}
 }
 
 // queueScan lets a retry join the scan of an earlier attempt, whose reply the sender would ignore.
 // That scan was confirmed after the request started, so its result is valid for the retry.
-func (h *Host) queueScan(job *ReadJob) {
-	r := &h.reads
+func (m *CopyManager) queueScan(job *ReadJob) {
+	r := &m.reads
 	if earlier := r.scans[job.request]; earlier != nil {
 		earlier.caller.number = max(earlier.caller.number, job.caller.number)
 		r.jobCount--
@@ -61,22 +61,22 @@ func (h *Host) queueScan(job *ReadJob) {
 	if job.request.Number != 0 {
 		r.scans[job.request] = job
 	}
-	job.IsScan, job.queueTime = true, h.now
-	queue, maxRunningCount := h.getScanQueue(job)
+	job.IsScan, job.queueTime = true, m.now
+	queue, maxRunningCount := m.getScanQueue(job)
 	queue.waiting = append(queue.waiting, job)
-	h.startWaitingScans(queue, maxRunningCount)
+	m.startWaitingScans(queue, maxRunningCount)
 }
 
-func (h *Host) startWaitingScans(queue *scanQueue, maxRunningCount int) {
+func (m *CopyManager) startWaitingScans(queue *scanQueue, maxRunningCount int) {
 	for len(queue.waiting) > 0 {
 		switch job := queue.waiting[0]; {
-		case h.now-job.queueTime >= h.getReadTimeout():
-			delete(h.reads.scans, job.request)
+		case m.now-job.queueTime >= m.getReadTimeout():
+			delete(m.reads.scans, job.request)
 			job.HasFailed = true
 			job.sendReply()
 		case queue.runningCount < maxRunningCount:
 			queue.runningCount++
-			h.effects.StartRead(job)
+			m.effects.StartRead(job)
 		default:
 			return
 		}
@@ -85,15 +85,15 @@ func (h *Host) startWaitingScans(queue *scanQueue, maxRunningCount int) {
 }
 
 func (job *ReadJob) finishJob() {
-	switch h := job.host; {
+	switch m := job.manager; {
 	case job.IsScan:
-		queue, maxRunningCount := h.getScanQueue(job)
+		queue, maxRunningCount := m.getScanQueue(job)
 		queue.runningCount--
-		delete(h.reads.scans, job.request)
+		delete(m.reads.scans, job.request)
 		job.sendReply()
-		h.startWaitingScans(queue, maxRunningCount)
+		m.startWaitingScans(queue, maxRunningCount)
 	case job.NeedsScan:
-		h.queueScan(job)
+		m.queueScan(job)
 	default:
 		job.sendReply()
 	}
@@ -107,6 +107,6 @@ func (job *ReadJob) sendReply() {
 	if job.HasFailed {
 		reply = protocol.AttemptReply{Status: protocol.AttemptUnavailable}
 	}
-	job.host.reads.jobCount--
-	job.host.sendAttemptReply(job.caller, reply)
+	job.manager.reads.jobCount--
+	job.manager.sendAttemptReply(job.caller, reply)
 }

@@ -18,19 +18,19 @@ type recoveryProgress struct {
 }
 
 func (f *follower) resetRecoveryProgress() {
-	f.recovery = recoveryProgress{minLag: math.MaxUint64, minLagTime: f.primary.host.now}
+	f.recovery = recoveryProgress{minLag: math.MaxUint64, minLagTime: f.primary.manager.now}
 }
 
 func (f *follower) updateRecoveryProgress() {
 	if lag := f.primary.log.getLast().SeqNo - f.localCheckpoint; lag < f.recovery.minLag {
-		f.recovery = recoveryProgress{minLag: lag, minLagTime: f.primary.host.now}
+		f.recovery = recoveryProgress{minLag: lag, minLagTime: f.primary.manager.now}
 	}
 }
 
 // listStalledRecoveryNodes omits a running snapshot transfer, which has its own timeout.
 func (p *primary) listStalledRecoveryNodes() (nodes []protocol.NodeID) {
 	for _, f := range p.followers {
-		if f.member == nil && f.isNodeAlive && f.mode != modeSnapshot && p.host.now-f.recovery.minLagTime >= recoveryStallTimeout {
+		if f.member == nil && f.isNodeAlive && f.mode != modeSnapshot && p.manager.now-f.recovery.minLagTime >= recoveryStallTimeout {
 			nodes = append(nodes, f.node)
 		}
 	}

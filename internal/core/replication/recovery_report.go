@@ -16,16 +16,16 @@ func (r *RecoveredCopy) BuildReport(isLogIntact bool) *protocol.CopyReport {
 
 // StopServing ends the incarnation and all roles, and returns the copies' final positions. They are usable only
 // if isDurable is set; until then the caller repeats the call. The next ApplyState must have a new incarnation.
-// initialReports come from BuildReport, because a Host does not know whether the log of a damaged copy is complete.
-func (h *Host) StopServing(initialReports []*protocol.CopyReport) (reports []*protocol.CopyReport, isDurable bool) {
+// initialReports come from BuildReport, because a CopyManager does not know whether the log of a damaged copy is complete.
+func (m *CopyManager) StopServing(initialReports []*protocol.CopyReport) (reports []*protocol.CopyReport, isDurable bool) {
 	damagedReports := map[protocol.CopyID]*protocol.CopyReport{}
 	for _, report := range initialReports {
 		if report.IsDamaged {
 			damagedReports[report.CopyId] = report
 		}
 	}
-	h.incarnation, isDurable = 0, true
-	for _, c := range h.orderedCopies {
+	m.incarnation, isDurable = 0, true
+	for _, c := range m.orderedCopies {
 		c.stepDown()
 		last := c.log.getLast()
 		isDurable = isDurable && (c.isDamaged || c.persisted == last.SeqNo)
@@ -39,6 +39,6 @@ func (h *Host) StopServing(initialReports []*protocol.CopyReport) (reports []*pr
 }
 
 // isStopped is true before the first state, and after StopServing.
-func (h *Host) isStopped() bool {
-	return h.incarnation == 0
+func (m *CopyManager) isStopped() bool {
+	return m.incarnation == 0
 }

@@ -22,25 +22,25 @@ type replica struct {
 }
 
 // HandleAppend processes a message from a primary.
-func (h *Host) HandleAppend(from protocol.NodeID, message *protocol.Append) {
-	if h.isStopped() {
+func (m *CopyManager) HandleAppend(from protocol.NodeID, message *protocol.Append) {
+	if m.isStopped() {
 		return
 	}
-	status, c := protocol.AppendNotReady, h.copies[message.Copy]
+	status, c := protocol.AppendNotReady, m.copies[message.Copy]
 	if c != nil {
 		status = c.acceptAppend(from, message)
 	}
 	if status == protocol.AppendAccepted {
 		return
 	}
-	h.outgoingAppendReply = protocol.AppendReply{
+	m.outgoingAppendReply = protocol.AppendReply{
 		Shard: message.Shard, Copy: message.Copy, Term: message.Term, Round: message.Round,
-		Incarnation: h.incarnation, Status: status, IsBusy: h.isBusy,
+		Incarnation: m.incarnation, Status: status, IsBusy: m.isBusy,
 	}
 	if c != nil {
-		h.outgoingAppendReply.Applied, h.outgoingAppendReply.IsEmpty = c.applied, c.log.getLast().SeqNo == 0
+		m.outgoingAppendReply.Applied, m.outgoingAppendReply.IsEmpty = c.applied, c.log.getLast().SeqNo == 0
 	}
-	h.effects.SendAppendReply(from, &h.outgoingAppendReply)
+	m.effects.SendAppendReply(from, &m.outgoingAppendReply)
 }
 
 func (c *shardCopy) acceptAppend(from protocol.NodeID, message *protocol.Append) protocol.AppendStatus {
@@ -82,7 +82,7 @@ func (c *shardCopy) acceptAppend(from protocol.NodeID, message *protocol.Append)
 	}
 
 	if message.History != nil {
-		c.history.importPrefix(message.History, c.host.now)
+		c.history.importPrefix(message.History, c.manager.now)
 	}
 	r := &c.replica
 	r.primaryNode, r.round = from, max(r.round, message.Round)
@@ -110,7 +110,7 @@ func (c *shardCopy) conflictsWithCommitted(position protocol.Position) bool {
 func (c *shardCopy) refuseDivergence(position protocol.Position) protocol.AppendStatus {
 	if !c.replica.hasDiverged {
 		c.replica.hasDiverged = true
-		c.host.effects.RaiseAlarm(fmt.Sprintf(
+		c.manager.effects.RaiseAlarm(fmt.Sprintf(
 			"copy %d of shard %d refuses position %s of the term %d primary: it conflicts with global_checkpoint=%d",
 			c.id, c.shardID, position, c.term, c.committed))
 	}
@@ -120,15 +120,15 @@ func (c *shardCopy) refuseDivergence(position protocol.Position) protocol.Append
 func (c *shardCopy) flushReplica() {
 	c.applyCommitted()
 	c.log.trimThrough(c.applied.SeqNo)
-	h, r := c.host, &c.replica
+	m, r := c.manager, &c.replica
 	localCheckpoint := min(r.matched, c.persisted)
 	if r.primaryNode == 0 || (!r.needsReply && localCheckpoint <= r.reported) {
 		return
 	}
 	r.needsReply, r.reported = false, localCheckpoint
-	h.outgoingAppendReply = protocol.AppendReply{
-		Shard: c.shardID, Copy: c.id, Term: c.term, Round: r.round, Incarnation: h.incarnation,
-		Status: protocol.AppendAccepted, LocalCheckpoint: localCheckpoint, IsBusy: h.isBusy, MissingHistorySeqNo: c.getMissingHistorySeqNo(),
+	m.outgoingAppendReply = protocol.AppendReply{
+		Shard: c.shardID, Copy: c.id, Term: c.term, Round: r.round, Incarnation: m.incarnation,
+		Status: protocol.AppendAccepted, LocalCheckpoint: localCheckpoint, IsBusy: m.isBusy, MissingHistorySeqNo: c.getMissingHistorySeqNo(),
 	}
-	h.effects.SendAppendReply(r.primaryNode, &h.outgoingAppendReply)
+	m.effects.SendAppendReply(r.primaryNode, &m.outgoingAppendReply)
 }

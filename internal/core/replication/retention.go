@@ -34,7 +34,7 @@ type retentionState struct {
 
 func (p *primary) loadRetentionState() {
 	r := &p.retention
-	r.logged = p.host.effects.GetSummary(p.id)
+	r.logged = p.manager.effects.GetSummary(p.id)
 	for _, entry := range p.log.getEntriesAfter(p.applied.SeqNo) {
 		r.logged.ApplyEntry(&entry)
 		r.hasInheritedExpiry = r.hasInheritedExpiry || entry.Operation == protocol.OperationExpirePartitions
@@ -43,14 +43,14 @@ func (p *primary) loadRetentionState() {
 
 // applyRetentionClock follows each tick of the clock. It takes the clock and the settings from one state,
 // so a node with an old state expires only what was due then.
-func (h *Host) applyRetentionClock() {
+func (m *CopyManager) applyRetentionClock() {
 	var indices []*protocol.Index
-	for _, index := range h.state.Indices {
+	for _, index := range m.state.Indices {
 		if index.GetRetention() > 0 {
 			indices = append(indices, index)
 		}
 	}
-	for _, c := range h.orderedCopies {
+	for _, c := range m.orderedCopies {
 		for _, index := range indices {
 			if p := c.primary; p != nil && !p.isSealed() && c.shardID-index.FirstShardId < uint64(index.Settings.ShardCount) {
 				p.expireDuePartitions(index)
@@ -64,7 +64,7 @@ func (p *primary) expireDuePartitions(index *protocol.Index) {
 	var closeSeqNo uint64
 	retention := index.GetRetention()
 	for _, closed := range p.retention.logged.Closed {
-		if !closed.IsStamped || p.host.state.RetentionClock-cluster.GetAgeStart(index, closed.Stamp) < retention+retention/driftDivisor {
+		if !closed.IsStamped || p.manager.state.RetentionClock-cluster.GetAgeStart(index, closed.Stamp) < retention+retention/driftDivisor {
 			break
 		}
 		closeSeqNo = closed.CloseSeqNo
@@ -81,7 +81,7 @@ func (p *primary) closeDuePartition(span time.Duration) {
 	isDue := logged.Open.LastWriteSeqNo != 0 // Even if all are deleted: only an expiry is certain to reach idle replicas.
 	if count := len(logged.Closed); isDue && count > 0 {
 		last, phase := logged.Closed[count-1], time.Duration(p.shardID*closePhaseMultiplier%uint64(span))
-		spanStart := p.host.state.RetentionClock - (p.host.state.RetentionClock+phase)%span
+		spanStart := p.manager.state.RetentionClock - (p.manager.state.RetentionClock+phase)%span
 		isDue = last.IsStamped && time.Duration(last.Stamp) < spanStart
 	}
 	if isDue {
@@ -98,16 +98,16 @@ func (p *primary) stampClosedPartitions() {
 	if !p.hasUnstampedPartition() || p.isSealed() {
 		return
 	}
-	h, r := p.host, &p.retention
+	m, r := p.manager, &p.retention
 	if closeSeqNo := r.logged.GetLastCloseSeqNo(); r.stampBarrierID == 0 && closeSeqNo <= p.applied.SeqNo {
-		r.stampBarrierID, r.stampSeqNo = h.GetNextBarrierID(), closeSeqNo
+		r.stampBarrierID, r.stampSeqNo = m.GetNextBarrierID(), closeSeqNo
 	}
 	switch {
 	case r.stampBarrierID == 0:
-	case r.stampBarrierID > h.barriers.confirmedID:
-		h.RequestBarrier()
+	case r.stampBarrierID > m.barriers.confirmedID:
+		m.RequestBarrier()
 	default:
 		r.stampBarrierID = 0
-		p.logEntry(protocol.Entry{Operation: protocol.OperationStampPartitions, TargetSeqNo: r.stampSeqNo, Version: uint64(h.barriers.retentionClock)})
+		p.logEntry(protocol.Entry{Operation: protocol.OperationStampPartitions, TargetSeqNo: r.stampSeqNo, Version: uint64(m.barriers.retentionClock)})
 	}
 }

@@ -14,7 +14,7 @@ func (f *follower) startSnapshot() {
 	p := f.primary
 	f.mode = modeSnapshot
 	f.markFailed()
-	p.host.effects.StartSnapshot(&SnapshotJob{
+	p.manager.effects.StartSnapshot(&SnapshotJob{
 		Shard: p.shardID, Source: p.id, Target: f.id, TargetNode: f.node, Term: p.term, MinSeqNo: p.applied.SeqNo, follower: f,
 	})
 }
@@ -35,7 +35,7 @@ func (job *SnapshotJob) finishJob() {
 		return
 	}
 	previousCount := f.snapshotFailure.FailureCount
-	f.probeTime += f.primary.host.options.RetryInterval << min(previousCount, maxBackoffShift)
+	f.probeTime += f.primary.manager.options.RetryInterval << min(previousCount, maxBackoffShift)
 	f.snapshotFailure = SnapshotFailure{TargetCopy: f.id, TargetNode: f.node, FailureCount: previousCount + 1, LastError: job.Error}
 }
 
@@ -51,8 +51,8 @@ func (p *primary) listSnapshotFailures() (failures []SnapshotFailure) {
 
 // BeginInstall reports whether the copy accepts a snapshot from the primary of term. If so, it
 // accepts nothing else until EndInstall.
-func (h *Host) BeginInstall(id protocol.CopyID, term uint64) bool {
-	c := h.copies[id]
+func (m *CopyManager) BeginInstall(id protocol.CopyID, term uint64) bool {
+	c := m.copies[id]
 	if c == nil || !c.isListed || c.isInstalling || c.isDamaged || term < c.term || c.log.getLast().SeqNo != 0 {
 		return false
 	}
@@ -62,14 +62,14 @@ func (h *Host) BeginInstall(id protocol.CopyID, term uint64) bool {
 
 // EndInstall reports that the copy's engine is durable at applied. The zero position means that the
 // transfer failed and the copy is still empty.
-func (h *Host) EndInstall(id protocol.CopyID, applied protocol.Position) {
-	c := h.copies[id]
+func (m *CopyManager) EndInstall(id protocol.CopyID, applied protocol.Position) {
+	c := m.copies[id]
 	c.isInstalling = false
 	c.resetTo(applied)
 	// ApplyState visits every copy, which would make a restore of thousands take quadratic time.
 	c.applyConfiguration(c.config)
 	if !c.isListed {
-		h.dropObsoleteCopies()
+		m.dropObsoleteCopies()
 	} else if c.primary == nil && c.isAssignedPrimary() {
 		c.becomePrimary()
 	}

@@ -28,9 +28,9 @@ type CopyStatus struct {
 }
 
 // ListCopies returns the status of every copy.
-func (h *Host) ListCopies() []CopyStatus {
-	statuses := make([]CopyStatus, len(h.orderedCopies))
-	for i, c := range h.orderedCopies {
+func (m *CopyManager) ListCopies() []CopyStatus {
+	statuses := make([]CopyStatus, len(m.orderedCopies))
+	for i, c := range m.orderedCopies {
 		statuses[i] = CopyStatus{
 			Shard: c.shardID, Copy: c.id, Term: c.term, Last: c.log.getLast(), Applied: c.applied,
 			GlobalCheckpoint: c.committed, IsPrimary: c.primary != nil, IsDamaged: c.isDamaged,
@@ -49,10 +49,10 @@ func (h *Host) ListCopies() []CopyStatus {
 }
 
 // ListPeerNodes returns the node of each other copy of this node's shards, with repetitions.
-func (h *Host) ListPeerNodes() (nodes []protocol.NodeID) {
-	for _, c := range h.orderedCopies {
+func (m *CopyManager) ListPeerNodes() (nodes []protocol.NodeID) {
+	for _, c := range m.orderedCopies {
 		for listed := range c.config.IterateCopies {
-			if c.isListed && listed.NodeId != h.nodeID {
+			if c.isListed && listed.NodeId != m.nodeID {
 				nodes = append(nodes, listed.NodeId)
 			}
 		}

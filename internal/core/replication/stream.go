@@ -10,11 +10,11 @@ import (
 // global checkpoint.
 func (f *follower) sendAppends() {
 	p := f.primary
-	h := p.host
+	m := p.manager
 	if f.wasIdle {
-		f.progressTime, f.probeTime = h.now, min(f.probeTime, h.now)
+		f.progressTime, f.probeTime = m.now, min(f.probeTime, m.now)
 		if f.mode == modeStreaming {
-			f.probeTime = h.now + h.options.RetryInterval
+			f.probeTime = m.now + m.options.RetryInterval
 		}
 	}
 	if f.isReachable() && f.mode <= modeProbing {
@@ -26,7 +26,7 @@ func (f *follower) sendAppends() {
 		// The reply to new entries confirms the round too.
 		hasSent := f.mode == modeStreaming && f.sendEntries()
 		switch {
-		case (f.isOutstanding() || f.isBusy) && h.now >= f.probeTime:
+		case (f.isOutstanding() || f.isBusy) && m.now >= f.probeTime:
 			f.sendProbe()
 		case hasSent || f.mode == modeProbing:
 		case needsConfirmation:
@@ -43,17 +43,17 @@ func (f *follower) isCheckpointDue() bool {
 	p := f.primary
 	checkpoint := min(p.committed, f.sent.SeqNo)
 	commitsUrgentEntry := f.sentCheckpoint < p.urgentSeqNo && p.urgentSeqNo <= checkpoint
-	return commitsUrgentEntry || f.sentCheckpoint < checkpoint && p.host.now-f.sendTime >= p.host.options.CheckpointDelay
+	return commitsUrgentEntry || f.sentCheckpoint < checkpoint && p.manager.now-f.sendTime >= p.manager.options.CheckpointDelay
 }
 
 // sendProbe asks for the follower's position. Its reply reveals any lost message.
 func (f *follower) sendProbe() {
-	h := f.primary.host
-	f.probeInterval = min(2*f.probeInterval, h.options.RetryInterval)
+	m := f.primary.manager
+	f.probeInterval = min(2*f.probeInterval, m.options.RetryInterval)
 	if f.mode == modeStreaming {
-		f.probeInterval = h.options.RetryInterval
+		f.probeInterval = m.options.RetryInterval
 	}
-	f.probeTime = h.now + f.probeInterval
+	f.probeTime = m.now + f.probeInterval
 	f.sendAppend(nil, true)
 }
 
@@ -61,7 +61,7 @@ func (f *follower) sendProbe() {
 // whether it sent anything.
 func (f *follower) sendEntries() (hasSent bool) {
 	p := f.primary
-	options := &p.host.options
+	options := &p.manager.options
 	for f.sent.SeqNo < p.log.getLast().SeqNo && f.inFlightSize < options.WindowSize && (!f.isBusy || f.isRequired()) {
 		if f.sent.SeqNo < p.log.base.SeqNo {
 			f.startLogRead()
@@ -73,34 +73,34 @@ func (f *follower) sendEntries() (hasSent bool) {
 	return hasSent
 }
 
-// buildAppend returns the Host's reused message.
+// buildAppend returns the CopyManager's reused message.
 func (f *follower) buildAppend(entries []protocol.Entry, needsReply bool) *protocol.Append {
 	p := f.primary
-	p.host.outgoingAppend = protocol.Append{
+	p.manager.outgoingAppend = protocol.Append{
 		Shard: p.shardID, Copy: f.id, Term: p.term, ConfigVersion: p.configVersion, Round: p.round,
 		Previous: f.sent, GlobalCheckpoint: p.committed, NeedsReply: needsReply, Entries: entries,
 	}
-	return &p.host.outgoingAppend
+	return &p.manager.outgoingAppend
 }
 
 func (f *follower) sendAppend(entries []protocol.Entry, needsReply bool) {
 	p := f.primary
-	h := p.host
-	h.effects.SendAppend(f.node, f.buildAppend(entries, needsReply))
+	m := p.manager
+	m.effects.SendAppend(f.node, f.buildAppend(entries, needsReply))
 	if len(entries) > 0 {
 		size := sumSizes(entries)
 		f.sent, f.isEmpty = entries[len(entries)-1].Position, false
-		f.inFlight, f.inFlightSize = append(f.inFlight, sentBatch{f.sent.SeqNo, size, h.now}), f.inFlightSize+size
+		f.inFlight, f.inFlightSize = append(f.inFlight, sentBatch{f.sent.SeqNo, size, m.now}), f.inFlightSize+size
 	}
-	f.sentCheckpoint, f.sendTime = min(p.committed, f.sent.SeqNo), h.now
+	f.sentCheckpoint, f.sendTime = min(p.committed, f.sent.SeqNo), m.now
 }
 
 func (f *follower) startLogRead() {
 	if p := f.primary; !f.isReadingLog {
 		f.isReadingLog = true
 		gainedCount := f.updateMinLag()
-		p.host.effects.StartLogRead(&LogReadJob{
-			Copy: p.id, Target: f.id, FromSeqNo: f.sent.SeqNo + 1, MaxSize: p.host.options.MaxAppendSize,
+		p.manager.effects.StartLogRead(&LogReadJob{
+			Copy: p.id, Target: f.id, FromSeqNo: f.sent.SeqNo + 1, MaxSize: p.manager.options.MaxAppendSize,
 			GainedCount: gainedCount, GainedSize: gainedCount * f.meanEntrySize,
 			follower: f, committed: p.applied.SeqNo,
 		})

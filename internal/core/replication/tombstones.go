@@ -20,12 +20,12 @@ type tombstoneSchedule struct {
 }
 
 // purgeTombstones visits all primaries rarely, so that an idle shard needs no timer.
-func (h *Host) purgeTombstones() {
-	if h.now < h.nextPurgeScan {
+func (m *CopyManager) purgeTombstones() {
+	if m.now < m.nextPurgeScan {
 		return
 	}
-	h.nextPurgeScan = h.now + h.options.TombstoneRetention/purgeScanCount
-	for _, c := range h.orderedCopies {
+	m.nextPurgeScan = m.now + m.options.TombstoneRetention/purgeScanCount
+	for _, c := range m.orderedCopies {
 		if c.primary != nil && !c.primary.isSealed() {
 			c.primary.purgeDueTombstones()
 		}
@@ -33,12 +33,12 @@ func (h *Host) purgeTombstones() {
 }
 
 func (p *primary) purgeDueTombstones() {
-	h, schedule := p.host, &p.tombstones
+	m, schedule := p.manager, &p.tombstones
 	if schedule.markedSeqNo != 0 {
-		if h.now-schedule.markTime < h.options.TombstoneRetention {
+		if m.now-schedule.markTime < m.options.TombstoneRetention {
 			return
 		}
 		p.logEntry(protocol.Entry{Operation: protocol.OperationPurge, Version: schedule.markedSeqNo})
 	}
-	*schedule = tombstoneSchedule{markedSeqNo: schedule.lastDeletion, markTime: h.now}
+	*schedule = tombstoneSchedule{markedSeqNo: schedule.lastDeletion, markTime: m.now}
 }

@@ -34,35 +34,35 @@ func (b *writeBatch) getRequestID() protocol.RequestID {
 }
 
 // HandleAttempt processes a forwarded request. It keeps attempt.Writes and attempt.Read.
-func (h *Host) HandleAttempt(from protocol.NodeID, attempt *protocol.Attempt) {
+func (m *CopyManager) HandleAttempt(from protocol.NodeID, attempt *protocol.Attempt) {
 	sender := caller{from, attempt.Request.Origin, attempt.Number}
 	if attempt.Read == nil {
-		latest := h.latestAttempts[from]
+		latest := m.latestAttempts[from]
 		if cmp.Or(cmp.Compare(sender.origin, latest.origin), cmp.Compare(sender.number, latest.number)) <= 0 {
 			// Drop a duplicate or overtaken attempt without a reply: the original may have been applied, so
 			// neither success nor refusal is safe to report.
 			return
 		}
-		h.latestAttempts[from] = sender
+		m.latestAttempts[from] = sender
 	}
-	p := h.primaries[attempt.Shard]
+	p := m.primaries[attempt.Shard]
 	switch {
-	case h.state == nil || attempt.PrimaryIncarnation < h.firstIncarnation:
+	case m.state == nil || attempt.PrimaryIncarnation < m.firstIncarnation:
 		// This may be a duplicate of an attempt that an earlier process executed.
-		h.sendAttemptReply(sender, protocol.AttemptReply{Status: protocol.AttemptInDoubt})
+		m.sendAttemptReply(sender, protocol.AttemptReply{Status: protocol.AttemptInDoubt})
 	case p == nil || p.term != attempt.Term || p.isSealed() || p.config.IsRestoring:
-		h.sendAttemptReply(sender, protocol.AttemptReply{Status: protocol.AttemptUnavailable})
+		m.sendAttemptReply(sender, protocol.AttemptReply{Status: protocol.AttemptUnavailable})
 	case attempt.Read != nil:
-		p.queueConfirmation(confirmation{batch: writeBatch{caller: sender, requestNumber: attempt.Request.Number}, read: attempt.Read})
+		p.queueConfirmation(pendingPrimaryCheck{batch: writeBatch{caller: sender, requestNumber: attempt.Request.Number}, read: attempt.Read})
 	default:
 		p.admitWrites(sender, attempt)
 	}
 }
 
-func (h *Host) sendAttemptReply(to caller, reply protocol.AttemptReply) {
+func (m *CopyManager) sendAttemptReply(to caller, reply protocol.AttemptReply) {
 	reply.Origin, reply.Number = to.origin, to.number
-	h.outgoingAttemptReply = reply
-	h.effects.SendAttemptReply(to.node, &h.outgoingAttemptReply)
+	m.outgoingAttemptReply = reply
+	m.effects.SendAttemptReply(to.node, &m.outgoingAttemptReply)
 }
 
 // findPendingBatch returns the request's unanswered batch, or nil. There is at most one, because every retry
@@ -101,15 +101,15 @@ func (p *primary) admitWrites(sender caller, attempt *protocol.Attempt) {
 		batch.size += batch.writes[i].GetSize()
 	}
 	// exceedsPendingSize ignores the batch's own size, so every stalled shard could otherwise hold one of any size.
-	if status == protocol.AttemptCompleted && p.host.budget.IsShareExceeded(p.pendingSize+batch.size, len(p.host.primaries), retryLimitFactor) {
+	if status == protocol.AttemptCompleted && p.manager.budget.IsShareExceeded(p.pendingSize+batch.size, len(p.manager.primaries), retryLimitFactor) {
 		status = protocol.AttemptOverloaded
 	}
 	if status != protocol.AttemptCompleted {
-		p.host.sendAttemptReply(sender, protocol.AttemptReply{Status: status})
+		p.manager.sendAttemptReply(sender, protocol.AttemptReply{Status: status})
 		return
 	}
 	p.pendingSize += batch.size
-	p.host.budget.Charge(int64(batch.size))
+	p.manager.budget.Charge(int64(batch.size))
 	p.queuedWrites = append(p.queuedWrites, batch)
 	p.markDirty()
 }
@@ -119,7 +119,7 @@ func (p *primary) checkAdmission(needsSpace bool) protocol.AttemptStatus {
 	if !p.hasEnoughHealthyMembers() {
 		return protocol.AttemptUnavailable
 	}
-	isBusy := p.host.isBusy ||
+	isBusy := p.manager.isBusy ||
 		slices.ContainsFunc(p.followers, func(f *follower) bool { return f.isBusy && f.member != nil && !f.hasFailed })
 	if (isBusy && needsSpace) || p.exceedsPendingSize(1) {
 		return protocol.AttemptOverloaded
@@ -130,18 +130,18 @@ func (p *primary) checkAdmission(needsSpace bool) protocol.AttemptStatus {
 // exceedsPendingSize applies the size limits. A shard with little pending is exempt from the node's
 // limit, so that stalled or bulk-loaded shards cannot starve the others.
 func (p *primary) exceedsPendingSize(factor int) bool {
-	h := p.host
-	return p.pendingSize > factor*h.options.MaxShardPendingSize || h.budget.IsShareExceeded(p.pendingSize, len(h.primaries), factor)
+	m := p.manager
+	return p.pendingSize > factor*m.options.MaxShardPendingSize || m.budget.IsShareExceeded(p.pendingSize, len(m.primaries), factor)
 }
 
 func (p *primary) releaseSize(batch *writeBatch) {
 	p.pendingSize -= batch.size
-	p.host.budget.Charge(-int64(batch.size))
+	p.manager.budget.Charge(-int64(batch.size))
 }
 
 func (p *primary) refuseBatch(batch *writeBatch, status protocol.AttemptStatus, isFenced bool) {
 	p.releaseSize(batch)
-	p.host.sendAttemptReply(batch.caller, protocol.AttemptReply{Status: status, IsFenced: isFenced})
+	p.manager.sendAttemptReply(batch.caller, protocol.AttemptReply{Status: status, IsFenced: isFenced})
 }
 
 // acknowledgeCommittedWrites releases the results that the global checkpoint covers.
@@ -166,5 +166,5 @@ func (p *primary) acknowledgeBatch(batch *writeBatch) {
 		batch.results[i].CopyCount = copyCount
 	}
 	p.releaseSize(batch)
-	p.host.sendAttemptReply(batch.caller, protocol.AttemptReply{Status: protocol.AttemptCompleted, WriteResults: batch.results})
+	p.manager.sendAttemptReply(batch.caller, protocol.AttemptReply{Status: protocol.AttemptCompleted, WriteResults: batch.results})
 }

@@ -159,13 +159,13 @@ func (v *Verifier) HandleProbe(from protocol.NodeID, probe protocol.CatalogProbe
 		return
 	}
 	if !probe.IsReply {
-		probe.IsReply, probe.CatalogVersion = true, v.state.GetCatalogVersion()
+		probe.IsReply, probe.IndexListVersion = true, v.state.GetIndexListVersion()
 		v.effects.SendCatalogProbe(from, probe)
 		return
 	}
 	index := slices.IndexFunc(v.peers, func(p peer) bool { return p.id == from })
 	if index >= 0 && probe.Origin == v.origin && probe.Round == v.round {
-		v.peers[index].round, v.peers[index].catalogVersion = probe.Round, probe.CatalogVersion
+		v.peers[index].round, v.peers[index].catalogVersion = probe.Round, probe.IndexListVersion
 		v.countAnswers()
 	}
 }
@@ -178,7 +178,7 @@ func (v *Verifier) countAnswers() {
 	}
 	answerCount := 0
 	for index, p := range v.peers {
-		if p.round == v.round && p.catalogVersion <= v.state.GetCatalogVersion() {
+		if p.round == v.round && p.catalogVersion <= v.state.GetIndexListVersion() {
 			v.peers[index], v.peers[answerCount] = v.peers[answerCount], p
 			answerCount++
 		}
@@ -240,7 +240,7 @@ func (v *Verifier) requestNewerState() {
 	v.barriers.RequestBarrier()
 	var newerPeers []protocol.NodeID
 	for _, p := range v.peers {
-		if p.catalogVersion > v.state.GetCatalogVersion() {
+		if p.catalogVersion > v.state.GetIndexListVersion() {
 			newerPeers = append(newerPeers, p.id)
 		}
 	}

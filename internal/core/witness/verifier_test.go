@@ -23,7 +23,7 @@ type fixture struct {
 	*witness.Verifier
 	// Effects is nil, because a Host without copies calls only SendToController.
 	replication.Effects
-	host                       *replication.Host
+	host                       *replication.CopyManager
 	t                          *testing.T
 	probedNodes, comparedNodes []protocol.NodeID
 	lastProbe                  protocol.CatalogProbe
@@ -40,7 +40,7 @@ func buildState(lastShardID uint64) *cluster.State {
 // newFixture returns a Verifier whose first round runs the check "first".
 func newFixture(t *testing.T, nodeID protocol.NodeID, state *cluster.State) *fixture {
 	f := &fixture{t: t, results: map[any]bool{}}
-	f.host = replication.NewHost(nodeID, replication.NewDefaultOptions(), f, nil)
+	f.host = replication.NewCopyManager(nodeID, replication.NewDefaultOptions(), f, nil)
 	f.Verifier = witness.NewVerifier(nodeID, f, f.host)
 	f.host.ApplyState(state, origin, nil, true)
 	f.ApplyState(state, origin)
@@ -64,7 +64,7 @@ func (f *fixture) HandleControllerMessage(message *protocol.ControllerMessage) {
 
 func (f *fixture) deliverReplies(round, version uint64, nodes ...protocol.NodeID) {
 	for _, node := range nodes {
-		f.HandleProbe(node, protocol.CatalogProbe{IsReply: true, Origin: origin, Round: round, CatalogVersion: version})
+		f.HandleProbe(node, protocol.CatalogProbe{IsReply: true, Origin: origin, Round: round, IndexListVersion: version})
 	}
 	f.Flush()
 }
@@ -176,6 +176,6 @@ func TestEpochReissuedByClusterRecoveryReplacesThePeers(t *testing.T) {
 	f.ApplyState(recovered, origin)
 	f.advanceClock(10 * time.Millisecond)
 	f.expectProbes(7, 8)
-	f.deliverReplies(1, recovered.GetCatalogVersion(), 7)
+	f.deliverReplies(1, recovered.GetIndexListVersion(), 7)
 	f.expectResults(map[any]bool{"first": true})
 }

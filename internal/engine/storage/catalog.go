@@ -35,7 +35,7 @@ var (
 	errUnsupportedCatalog = errors.New("unsupported catalog version")
 )
 
-type catalogEntry struct {
+type registryEntry struct {
 	id        protocol.CopyID
 	shard     protocol.ShardID
 	isDamaged bool
@@ -46,26 +46,26 @@ type catalogEntry struct {
 	flushedSeqNo uint64
 }
 
-func compareCatalogEntries(a, b catalogEntry) int {
+func compareCatalogEntries(a, b registryEntry) int {
 	return cmp.Compare(a.id, b.id)
 }
 
-// catalogFiles writes each catalog to two files, one after the other and in place. So one is intact
+// copyRegistry writes each catalog to two files, one after the other and in place. So one is intact
 // after a torn write or a flipped bit, and dropping a copy needs no free space.
-type catalogFiles struct {
+type copyRegistry struct {
 	// files[1] always has the latest committed catalog.
 	files      [2]vfs.File
 	paths      [2]string
 	generation uint64
 	// entries are in id order.
-	entries []catalogEntry
+	entries []registryEntry
 }
 
 func appendChecksum(buffer []byte) []byte {
 	return binary.LittleEndian.AppendUint64(buffer, xxh3.Hash(buffer))
 }
 
-func encodeCatalog(generation uint64, entries []catalogEntry) []byte {
+func encodeCatalog(generation uint64, entries []registryEntry) []byte {
 	encoded := protocol.AppendUvarints(append([]byte(catalogMagic), catalogVersion, 0, 0, 0, 0), generation)
 	for _, entry := range entries {
 		var flags uint64
@@ -81,7 +81,7 @@ func encodeCatalog(generation uint64, entries []catalogEntry) []byte {
 	return appendChecksum(encoded)
 }
 
-func decodeCatalog(encoded []byte) (generation uint64, entries []catalogEntry, err error) {
+func decodeCatalog(encoded []byte) (generation uint64, entries []registryEntry, err error) {
 	if len(encoded) < catalogHeaderSize || !strings.HasPrefix(string(encoded[:catalogHeaderSize]), catalogMagic) {
 		return 0, nil, fmt.Errorf("%w: invalid catalog header", ErrCorrupted)
 	}
@@ -95,7 +95,7 @@ func decodeCatalog(encoded []byte) (generation uint64, entries []catalogEntry, e
 	input := protocol.Decoder{Remaining: encoded[catalogHeaderSize:size]}
 	for generation = input.ReadUvarint(); len(input.Remaining) > 0; {
 		id, shard, flags := input.ReadUvarint(), input.ReadUvarint(), input.ReadUvarint()
-		entries = append(entries, catalogEntry{
+		entries = append(entries, registryEntry{
 			id: id, shard: shard, isDamaged: flags&flagDamaged != 0, hasManifest: flags&flagHasManifest != 0, flushedSeqNo: input.ReadUvarint(),
 		})
 	}
@@ -105,7 +105,7 @@ func decodeCatalog(encoded []byte) (generation uint64, entries []catalogEntry, e
 	return generation, entries, nil
 }
 
-func readCatalog(fileSystem vfs.FS, path string) (generation uint64, entries []catalogEntry, err error) {
+func readCatalog(fileSystem vfs.FS, path string) (generation uint64, entries []registryEntry, err error) {
 	file, err := fileSystem.Open(path)
 	if err != nil {
 		return 0, nil, err
@@ -119,11 +119,11 @@ func readCatalog(fileSystem vfs.FS, path string) (generation uint64, entries []c
 }
 
 // openCatalog loads the newest intact catalog, and writes it to both files again.
-func openCatalog(fileSystem vfs.FS, directory string) (*catalogFiles, error) {
+func openCatalog(fileSystem vfs.FS, directory string) (*copyRegistry, error) {
 	if err := createDirectory(fileSystem, directory); err != nil {
 		return nil, err
 	}
-	c := &catalogFiles{}
+	c := &copyRegistry{}
 	var readErrors error
 	names := catalogNames
 	for i, name := range catalogNames {
@@ -160,7 +160,7 @@ func openCatalog(fileSystem vfs.FS, directory string) (*catalogFiles, error) {
 }
 
 // writeEntries durably replaces the catalog. If IsDiskFull holds for the error, nothing has changed.
-func (c *catalogFiles) writeEntries(entries []catalogEntry) error {
+func (c *copyRegistry) writeEntries(entries []registryEntry) error {
 	c.generation++
 	if err := c.writeFile(0, entries); err != nil {
 		return err
@@ -176,7 +176,7 @@ func (c *catalogFiles) writeEntries(entries []catalogEntry) error {
 	return err
 }
 
-func (c *catalogFiles) writeFile(index int, entries []catalogEntry) error {
+func (c *copyRegistry) writeFile(index int, entries []registryEntry) error {
 	if _, err := c.files[index].WriteAt(encodeCatalog(c.generation, entries), 0); err != nil {
 		return err
 	}
@@ -187,7 +187,7 @@ func (c *catalogFiles) writeFile(index int, entries []catalogEntry) error {
 	return nil
 }
 
-func (c *catalogFiles) closeFiles() (err error) {
+func (c *copyRegistry) closeFiles() (err error) {
 	for _, file := range c.files {
 		if file != nil {
 			err = errors.Join(err, file.Close())

@@ -80,7 +80,7 @@ func (s *Store) writeManifests(versions map[protocol.CopyID]*version) error {
 }
 
 // loadManifest returns nil if the copy has never had one.
-func (s *Store) loadManifest(entry catalogEntry) (*Manifest, error) {
+func (s *Store) loadManifest(entry registryEntry) (*Manifest, error) {
 	file, err := s.options.FS.Open(s.getManifestPath(entry.id))
 	if errors.Is(err, fs.ErrNotExist) && !entry.hasManifest {
 		return nil, nil

@@ -10,7 +10,7 @@ import (
 
 // FuzzDecodeCatalog decodes its input as it is, and as the payload of a valid header and checksum.
 func FuzzDecodeCatalog(f *testing.F) {
-	seed := encodeCatalog(3, []catalogEntry{{id: 1, shard: 2, isDamaged: true}, {id: 300, shard: 4}})
+	seed := encodeCatalog(3, []registryEntry{{id: 1, shard: 2, isDamaged: true}, {id: 300, shard: 4}})
 	f.Add(seed)
 	f.Add(seed[catalogHeaderSize : len(seed)-checksumSize])
 	f.Fuzz(func(t *testing.T, data []byte) {

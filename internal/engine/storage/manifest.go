@@ -40,8 +40,8 @@ type Run struct {
 	// IsExternal is set if the records are not in Tables. A snapshot then has them in its record stream, and
 	// a copy in a version 1 database. The fields below are zero.
 	IsExternal bool `json:",omitempty"`
-	// IsSealed marks the only run of a closed partition, in its final compression.
-	IsSealed bool `json:",omitempty"`
+	// IsFullyCompacted marks the only run of a closed partition, in its final compression.
+	IsFullyCompacted bool `json:"IsSealed,omitempty"`
 	// No record of the run was replaced by an entry through CleanSeqNo.
 	CleanSeqNo uint64
 	// The sizes are those of uncompressed keys and values. TombstoneSize omits tombstones that were purged

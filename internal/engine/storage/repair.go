@@ -28,7 +28,7 @@ func (s *Store) repairManifest(copyID protocol.CopyID) error {
 	if c == nil || c.hasLostTables || !c.current.hasManifest {
 		return nil
 	}
-	stored, err := s.loadManifest(catalogEntry{id: copyID, hasManifest: true})
+	stored, err := s.loadManifest(registryEntry{id: copyID, hasManifest: true})
 	if err == nil && bytes.Equal(stored.Encode(), c.current.buildManifest().Encode()) {
 		return nil
 	}
@@ -37,7 +37,7 @@ func (s *Store) repairManifest(copyID protocol.CopyID) error {
 }
 
 func (s *Store) repairCatalogFile(index int) error {
-	c, fileSystem := s.catalog, s.options.FS
+	c, fileSystem := s.registry, s.options.FS
 	_, entries, err := readCatalog(fileSystem, c.paths[index])
 	if err == nil && slices.Equal(entries, c.entries) {
 		return nil

@@ -16,7 +16,7 @@ import (
 type Salvager struct {
 	// store serves only for paths and manifests.
 	store   *Store
-	entries []catalogEntry
+	entries []registryEntry
 }
 
 // OpenSalvager reads the catalog of the store in directory.
@@ -48,7 +48,7 @@ func (s *Salvager) ListCopies(shard protocol.ShardID) (copyIDs []protocol.CopyID
 
 // GetExpiryHorizon returns the seq_no through which the copy's documents have expired, or zero if that is unknown.
 func (s *Salvager) GetExpiryHorizon(copyID protocol.CopyID) uint64 {
-	if manifest, err := s.store.loadManifest(catalogEntry{id: copyID}); err == nil && manifest != nil {
+	if manifest, err := s.store.loadManifest(registryEntry{id: copyID}); err == nil && manifest != nil {
 		return manifest.Summary.ExpiryHorizon
 	}
 	return 0

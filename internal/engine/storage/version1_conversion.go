@@ -41,14 +41,14 @@ func (s *Store) convertVersion1() error {
 		}
 	}
 	hasUnconvertedCopy := false
-	for index := 0; index < len(s.catalog.entries) && err == nil; index++ {
-		entries := slices.Clone(s.catalog.entries)
+	for index := 0; index < len(s.registry.entries) && err == nil; index++ {
+		entries := slices.Clone(s.registry.entries)
 		if err = s.convertCopy(&entries[index], names); errors.Is(err, ErrCorrupted) {
 			s.options.Logger.Error("copy is damaged, and cannot be converted", "copy", entries[index].id, "error", err)
 			entries[index].isDamaged, hasUnconvertedCopy, err = true, true, nil
 		}
-		if err == nil && entries[index] != s.catalog.entries[index] {
-			err = s.catalog.writeEntries(entries)
+		if err == nil && entries[index] != s.registry.entries[index] {
+			err = s.registry.writeEntries(entries)
 		}
 	}
 	if err != nil {
@@ -58,7 +58,7 @@ func (s *Store) convertVersion1() error {
 }
 
 // convertCopy does nothing for a copy that does not use the database. names lists the directory.
-func (s *Store) convertCopy(entry *catalogEntry, names []string) error {
+func (s *Store) convertCopy(entry *registryEntry, names []string) error {
 	manifest, err := s.loadManifest(*entry)
 	if err != nil || manifest != nil && !manifest.startsWithExternalRun() {
 		return err
@@ -123,8 +123,8 @@ func (s *Store) deleteConvertedTables(database *pebble.DB, nextCopyID protocol.C
 		for t := range level.All() {
 			firstID, _ := decodeVersion1Key(t.Smallest().UserKey)
 			lastID, _ := decodeVersion1Key(t.Largest().UserKey)
-			index, isListed := slices.BinarySearchFunc(s.catalog.entries, catalogEntry{id: firstID}, compareCatalogEntries)
-			if firstID != lastID || firstID >= nextCopyID || !isListed || s.catalog.entries[index].isDamaged {
+			index, isListed := slices.BinarySearchFunc(s.registry.entries, registryEntry{id: firstID}, compareCatalogEntries)
+			if firstID != lastID || firstID >= nextCopyID || !isListed || s.registry.entries[index].isDamaged {
 				continue
 			}
 			removalError := s.fileSystem.Remove(s.getPath(t.TableBacking.DiskFileNum.String() + tableSuffix))

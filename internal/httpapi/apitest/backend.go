@@ -256,7 +256,7 @@ func (b *Backend) ExecuteWithCatalogCheck(requests []protocol.Request, timeout t
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	switch {
-	case err != nil || b.known.GetCatalogVersion() == b.committed.GetCatalogVersion():
+	case err != nil || b.known.GetIndexListVersion() == b.committed.GetIndexListVersion():
 		return err
 	case b.faults.IsControlPlaneDown:
 		return service.ErrCatalogUnconfirmed

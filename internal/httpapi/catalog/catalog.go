@@ -27,8 +27,8 @@ const (
 	optionalRefreshTimeout = 250 * time.Millisecond
 )
 
-// Catalog is safe for concurrent use.
-type Catalog struct {
+// IndexResolver is safe for concurrent use.
+type IndexResolver struct {
 	service.Backend
 	creations singleflight.Group
 	// appliedVersions maps a node's id to the last result of its query in versionQueries.
@@ -49,13 +49,13 @@ type Catalog struct {
 }
 
 // New returns a catalog over backend.
-func New(backend service.Backend) *Catalog {
-	return &Catalog{Backend: backend, conditionalChangePermit: semaphore.NewWeighted(1)}
+func New(backend service.Backend) *IndexResolver {
+	return &IndexResolver{Backend: backend, conditionalChangePermit: semaphore.NewWeighted(1)}
 }
 
 // RefreshState returns a state that includes every change committed before the call, or a 503.
 // Concurrent callers share one request to the control plane.
-func (c *Catalog) RefreshState(deadline time.Time) (*cluster.State, error) {
+func (c *IndexResolver) RefreshState(deadline time.Time) (*cluster.State, error) {
 	select {
 	case result := <-c.refreshes.DoChan("", c.runRefresh):
 		if result.Err == nil {
@@ -66,7 +66,7 @@ func (c *Catalog) RefreshState(deadline time.Time) (*cluster.State, error) {
 	return nil, rest.NewNoControlPlaneError("this request needs the control plane, which is unreachable; nothing was applied")
 }
 
-func (c *Catalog) runRefresh() (any, error) {
+func (c *IndexResolver) runRefresh() (any, error) {
 	c.refreshMutex.Lock()
 	defer c.refreshMutex.Unlock()
 	c.refreshes.Forget("") // A later caller needs a check that starts after its call.
@@ -79,7 +79,7 @@ func (c *Catalog) runRefresh() (any, error) {
 }
 
 // GetRequestedState is RefreshState, unless the call asks for the node's own state with local=true.
-func (c *Catalog) GetRequestedState(call *rest.Call) (*cluster.State, error) {
+func (c *IndexResolver) GetRequestedState(call *rest.Call) (*cluster.State, error) {
 	if call.GetBool("local", false) {
 		return c.GetState(), nil
 	}
@@ -88,7 +88,7 @@ func (c *Catalog) GetRequestedState(call *rest.Call) (*cluster.State, error) {
 
 // GetRecentState is RefreshState for diagnostics that must not depend on the control plane. If that
 // does not answer promptly, or the call has local=true, it returns the node's own state.
-func (c *Catalog) GetRecentState(call *rest.Call) *cluster.State {
+func (c *IndexResolver) GetRecentState(call *rest.Call) *cluster.State {
 	if !call.GetBool("local", false) {
 		c.TryRefreshState()
 	}
@@ -96,14 +96,14 @@ func (c *Catalog) GetRecentState(call *rest.Call) *cluster.State {
 }
 
 // TryRefreshState is RefreshState if the control plane answers promptly, and otherwise has no effect.
-func (c *Catalog) TryRefreshState() {
+func (c *IndexResolver) TryRefreshState() {
 	if c.GetLeaderName() != "" {
 		_, _ = c.RefreshState(time.Now().Add(optionalRefreshTimeout))
 	}
 }
 
 // WaitForState returns the first state that satisfies condition, or the latest one at deadline.
-func (c *Catalog) WaitForState(deadline time.Time, condition func(*cluster.State) bool) (_ *cluster.State, isSatisfied bool) {
+func (c *IndexResolver) WaitForState(deadline time.Time, condition func(*cluster.State) bool) (_ *cluster.State, isSatisfied bool) {
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
 	return service.WaitForState(ctx, c.Backend, condition)
@@ -112,7 +112,7 @@ func (c *Catalog) WaitForState(deadline time.Time, condition func(*cluster.State
 // SendAdminRequest gives request an id and relays it. A refusal is an *AdminRefusal; after any
 // other error the outcome is unknown. A caller that changes the state calls RefreshState first, so
 // that an unreachable control plane is reported as "not applied".
-func (c *Catalog) SendAdminRequest(deadline time.Time, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
+func (c *IndexResolver) SendAdminRequest(deadline time.Time, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
 	if growth := computeMetadataGrowth(c.GetState(), request); growth > 0 {

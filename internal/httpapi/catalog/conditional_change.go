@@ -11,7 +11,7 @@ import (
 
 // CommitConditionalChange commits the request that buildRequest derives from the current state, and
 // repeats both steps after a conflict. The request must have an expected value for what it depends on.
-func (c *Catalog) CommitConditionalChange(deadline time.Time, buildRequest func(*cluster.State) (*protocol.AdminRequest, error)) error {
+func (c *IndexResolver) CommitConditionalChange(deadline time.Time, buildRequest func(*cluster.State) (*protocol.AdminRequest, error)) error {
 	// This precedes the queue, so that an unreachable control plane fails all callers at once.
 	if _, err := c.RefreshState(deadline); err != nil {
 		return err

@@ -18,7 +18,7 @@ import (
 const SettingAutoCreateIndex = "action.auto_create_index"
 
 // CreateIndex creates an index from overrides, and from the template that matches name when the creation commits.
-func (c *Catalog) CreateIndex(state *cluster.State, name string, overrides Definition, deadline time.Time) error {
+func (c *IndexResolver) CreateIndex(state *cluster.State, name string, overrides Definition, deadline time.Time) error {
 	for ; time.Now().Before(deadline); state = c.GetState() {
 		index, err := buildIndex(state, name, overrides)
 		if err != nil {
@@ -60,7 +60,7 @@ func checkAutoCreation(state *cluster.State, name string) error {
 
 // EnsureIndex returns the index for a write, and creates it if that is allowed. No error means
 // "outcome unknown", because the write has not been sent.
-func (c *Catalog) EnsureIndex(name string, deadline time.Time) (*protocol.Index, error) {
+func (c *IndexResolver) EnsureIndex(name string, deadline time.Time) (*protocol.Index, error) {
 	if err := ValidateIndexName(name); err != nil {
 		return nil, err
 	}

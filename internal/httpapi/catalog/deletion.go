@@ -20,7 +20,7 @@ const (
 
 // RefreshAfterDeletion is RefreshState, but it also waits until no index of this name is being deleted.
 // Until then, its shards may still serve elsewhere, so the index is neither usable nor missing.
-func (c *Catalog) RefreshAfterDeletion(name string, deadline time.Time) (*cluster.State, error) {
+func (c *IndexResolver) RefreshAfterDeletion(name string, deadline time.Time) (*cluster.State, error) {
 	if _, err := c.RefreshState(deadline); err != nil {
 		return nil, err
 	}
@@ -33,7 +33,7 @@ func (c *Catalog) RefreshAfterDeletion(name string, deadline time.Time) (*cluste
 
 // WaitUntilFenced returns once a shard of the deleted index can no longer serve. If the control plane
 // does not record that promptly, it asks the shard's members.
-func (c *Catalog) WaitUntilFenced(index *protocol.Index, id protocol.ShardID, deadline time.Time) error {
+func (c *IndexResolver) WaitUntilFenced(index *protocol.Index, id protocol.ShardID, deadline time.Time) error {
 	members := cluster.FindUnfencedShard(index, id).GetMemberNodeIds()
 	isFenced := func(state *cluster.State) bool {
 		return cluster.FindUnfencedShard(state.Indices[index.Name], id) == nil || slices.ContainsFunc(members, func(node protocol.NodeID) bool {
@@ -52,7 +52,7 @@ func (c *Catalog) WaitUntilFenced(index *protocol.Index, id protocol.ShardID, de
 	return NewDeletionPendingError(index.Name)
 }
 
-func (c *Catalog) startVersionQuery(node protocol.NodeID) {
+func (c *IndexResolver) startVersionQuery(node protocol.NodeID) {
 	c.versionQueries.DoChan(strconv.FormatUint(node, 10), func() (any, error) {
 		ctx, cancel := context.WithTimeout(context.Background(), fenceQueryTimeout)
 		defer cancel()

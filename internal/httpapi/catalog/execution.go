@@ -13,7 +13,7 @@ import (
 
 // ExecuteRequests calls Execute, or with checksCatalog ExecuteWithCatalogCheck, and converts a refusal
 // to an HTTP error.
-func (c *Catalog) ExecuteRequests(requests []protocol.Request, deadline time.Time, checksCatalog bool) (err error) {
+func (c *IndexResolver) ExecuteRequests(requests []protocol.Request, deadline time.Time, checksCatalog bool) (err error) {
 	switch timeout := time.Until(deadline); {
 	case timeout <= 0:
 		return rest.NewError(http.StatusServiceUnavailable, "unavailable_shards_exception", "the timeout expired before the request was sent; it was not applied")
@@ -38,7 +38,7 @@ func (c *Catalog) ExecuteRequests(requests []protocol.Request, deadline time.Tim
 
 // ConfirmIndexList returns a state that includes the creation of every index that accepted a write
 // before the call. Unlike RefreshState, it works without the control plane.
-func (c *Catalog) ConfirmIndexList(deadline time.Time) (*cluster.State, error) {
+func (c *IndexResolver) ConfirmIndexList(deadline time.Time) (*cluster.State, error) {
 	if err := c.ExecuteRequests(nil, time.Now().Add(min(refreshTimeout, time.Until(deadline))), true); err != nil {
 		return nil, err
 	}
@@ -47,7 +47,7 @@ func (c *Catalog) ConfirmIndexList(deadline time.Time) (*cluster.State, error) {
 
 // ConfirmIndices is ConfirmIndexList for an answer that no shard verifies. While the control plane answers promptly,
 // GetState then also includes every earlier deletion.
-func (c *Catalog) ConfirmIndices(deadline time.Time) error {
+func (c *IndexResolver) ConfirmIndices(deadline time.Time) error {
 	c.TryRefreshState()
 	_, err := c.ConfirmIndexList(deadline)
 	return err

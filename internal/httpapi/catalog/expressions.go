@@ -18,7 +18,7 @@ var ExpansionParameters = []string{"ignore_unavailable", "allow_no_indices", "ex
 // ResolveIndices expands the call's index expression in this node's state, which it also returns. Like
 // FindIndex, it asks the control plane before a 404. The result may lack an index that this node has
 // not heard of if AllowsMissingIndices holds.
-func (c *Catalog) ResolveIndices(call *rest.Call) (*cluster.State, []*protocol.Index, error) {
+func (c *IndexResolver) ResolveIndices(call *rest.Call) (*cluster.State, []*protocol.Index, error) {
 	state := c.GetState()
 	indices, err := ExpandIndices(call, state)
 	for _, getNewerState := range [...]func(time.Time) (*cluster.State, error){c.ConfirmIndexList, c.RefreshState} {
@@ -40,7 +40,7 @@ func AllowsMissingIndices(call *rest.Call) bool {
 
 // ResolveUsableIndices is ResolveIndices for a request that shards answer. It waits for the deletion of an index that
 // the expression requires by name, whose lack of shards would otherwise give an empty result in place of a 404.
-func (c *Catalog) ResolveUsableIndices(call *rest.Call) (*cluster.State, []*protocol.Index, error) {
+func (c *IndexResolver) ResolveUsableIndices(call *rest.Call) (*cluster.State, []*protocol.Index, error) {
 	for {
 		state, indices, err := c.ResolveIndices(call)
 		position := slices.IndexFunc(indices, func(index *protocol.Index) bool {

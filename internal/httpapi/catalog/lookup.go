@@ -17,7 +17,7 @@ func NewIndexNotFoundError(name, explanation string) *rest.Error {
 }
 
 // GetOpenIndex returns the index in this node's state, or nil if it is missing or being deleted.
-func (c *Catalog) GetOpenIndex(name string) *protocol.Index {
+func (c *IndexResolver) GetOpenIndex(name string) *protocol.Index {
 	if index := c.GetState().Indices[name]; index.GetDeletion() == nil {
 		return index
 	}
@@ -26,7 +26,7 @@ func (c *Catalog) GetOpenIndex(name string) *protocol.Index {
 
 // fetchIndex returns the index, or nil and a current state that lacks it. This node's state may lag
 // behind the index's creation, so it tries a catalog check, which needs no control plane, and then a refresh.
-func (c *Catalog) fetchIndex(name string, deadline time.Time) (*protocol.Index, *cluster.State, error) {
+func (c *IndexResolver) fetchIndex(name string, deadline time.Time) (*protocol.Index, *cluster.State, error) {
 	if index := c.GetOpenIndex(name); index != nil {
 		return index, nil, nil
 	}
@@ -44,7 +44,7 @@ func (c *Catalog) fetchIndex(name string, deadline time.Time) (*protocol.Index, 
 }
 
 // FindIndex returns the index, or a 404 once the control plane has confirmed that it is missing.
-func (c *Catalog) FindIndex(name string, deadline time.Time) (*protocol.Index, error) {
+func (c *IndexResolver) FindIndex(name string, deadline time.Time) (*protocol.Index, error) {
 	if err := checkExpressionSyntax(name); err != nil {
 		return nil, err
 	}

@@ -41,7 +41,7 @@ type silenceCache struct {
 	silentNodes map[protocol.NodeID]bool
 }
 
-func (c *Catalog) findSilentNodes() map[protocol.NodeID]bool {
+func (c *IndexResolver) findSilentNodes() map[protocol.NodeID]bool {
 	cache := &c.silenceCache
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
@@ -60,7 +60,7 @@ func (c *Catalog) findSilentNodes() map[protocol.NodeID]bool {
 // ObserveCluster returns the view for health reports. The leader supplies the current state and the full
 // disks. Without a leader nothing marks a failed node as down, so this node probes them itself. With
 // isLocal it asks nobody.
-func (c *Catalog) ObserveCluster(isLocal bool) *cluster.Observation {
+func (c *IndexResolver) ObserveCluster(isLocal bool) *cluster.Observation {
 	observation := &cluster.Observation{HasLeader: c.GetLeaderName() != ""}
 	if observation.HasLeader && !isLocal {
 		c.TryRefreshState() // After a failure, the previous answer applies.

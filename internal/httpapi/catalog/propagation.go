@@ -12,7 +12,7 @@ const propagationQueryInterval = 10 * time.Millisecond
 
 // WaitForPropagation returns once every live node has applied this process's current state, or after
 // NodeQueryTimeout. A node that takes so long for a state has stopped authenticating users by then.
-func (c *Catalog) WaitForPropagation() {
+func (c *IndexResolver) WaitForPropagation() {
 	state := c.GetState()
 	QueryNodes(state.ListLiveNodeIDs(), func(ctx context.Context, node protocol.NodeID) (uint64, error) {
 		for {

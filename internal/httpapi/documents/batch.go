@@ -129,9 +129,9 @@ type operation interface {
 	// createsIndex reports whether the item may create its index.
 	createsIndex(item *item) bool
 	// checkItems follows routeItems. It may fail items and remove them from b.pending, or refuse the whole request.
-	checkItems(indexCatalog *catalog.Catalog, b *batch) error
+	checkItems(indexCatalog *catalog.IndexResolver, b *batch) error
 	// executePending sends b.pending, and sets isDone except on items whose shard was deleted.
-	executePending(indexCatalog *catalog.Catalog, call *rest.Call, b *batch, deadline time.Time) error
+	executePending(indexCatalog *catalog.IndexResolver, call *rest.Call, b *batch, deadline time.Time) error
 }
 
 // executeItems gives every item a result or an error. If it returns an error, nothing was applied.

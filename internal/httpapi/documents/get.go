@@ -93,6 +93,6 @@ func appendGetResult(output []byte, item *item) []byte {
 	return append(item.selection.appendMembers(append(output, `,"found":true`...), item.index, stored.Source), '}')
 }
 
-func (readOperation) checkItems(*catalog.Catalog, *batch) error {
+func (readOperation) checkItems(*catalog.IndexResolver, *batch) error {
 	return nil
 }

@@ -48,7 +48,7 @@ func (readOperation) createsIndex(*item) bool {
 	return false
 }
 
-func (readOperation) executePending(indexCatalog *catalog.Catalog, call *rest.Call, b *batch, deadline time.Time) error {
+func (readOperation) executePending(indexCatalog *catalog.IndexResolver, call *rest.Call, b *batch, deadline time.Time) error {
 	// The requests point into these slices, so they must not be reallocated.
 	b.keys, b.reads = slices.Grow(b.keys, len(b.pending)), slices.Grow(b.reads, len(b.pending))
 	b.budget.call = call

@@ -11,11 +11,11 @@ import (
 )
 
 type handlers struct {
-	catalog *catalog.Catalog
+	catalog *catalog.IndexResolver
 }
 
 // NewRoutes returns the document, search, scroll, export and change feed endpoints.
-func NewRoutes(indexCatalog *catalog.Catalog) []rest.Route {
+func NewRoutes(indexCatalog *catalog.IndexResolver) []rest.Route {
 	h := &handlers{catalog: indexCatalog}
 	var (
 		putOrPost = []string{http.MethodPut, http.MethodPost}

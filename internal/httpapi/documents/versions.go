@@ -17,7 +17,7 @@ const (
 )
 
 // checkVersion refuses a routed write whose version would make later writes conflict until that time.
-func checkVersion(indexCatalog *catalog.Catalog, item *item) error {
+func checkVersion(indexCatalog *catalog.IndexResolver, item *item) error {
 	if item.write.Condition == protocol.ConditionForce {
 		return rest.RequireVersion(indexCatalog.GetState(), cluster.VersionClockChecks, "[version_type=force]")
 	}

@@ -82,7 +82,7 @@ func (writeOperation) createsIndex(item *item) bool {
 	return item.write.Action != protocol.ActionDelete || item.write.Condition.SetsVersion()
 }
 
-func (o writeOperation) checkItems(indexCatalog *catalog.Catalog, b *batch) error {
+func (o writeOperation) checkItems(indexCatalog *catalog.IndexResolver, b *batch) error {
 	b.pending = slices.DeleteFunc(b.pending, func(pending pendingItem) bool {
 		item := &b.items[pending.itemIndex]
 		if err := checkVersion(indexCatalog, item); err != nil {
@@ -97,7 +97,7 @@ func (o writeOperation) checkItems(indexCatalog *catalog.Catalog, b *batch) erro
 	return nil
 }
 
-func (o writeOperation) executePending(indexCatalog *catalog.Catalog, call *rest.Call, b *batch, deadline time.Time) error {
+func (o writeOperation) executePending(indexCatalog *catalog.IndexResolver, call *rest.Call, b *batch, deadline time.Time) error {
 	if err := waitForActiveCopies(indexCatalog, call, b, deadline); err != nil {
 		return err
 	}
@@ -132,7 +132,7 @@ func (o writeOperation) executePending(indexCatalog *catalog.Catalog, call *rest
 }
 
 // waitForActiveCopies implements wait_for_active_shards, a check before the write is sent.
-func waitForActiveCopies(indexCatalog *catalog.Catalog, call *rest.Call, b *batch, deadline time.Time) error {
+func waitForActiveCopies(indexCatalog *catalog.IndexResolver, call *rest.Call, b *batch, deadline time.Time) error {
 	requestedCount := call.GetActiveCopyCount(1)
 	if err := call.GetParameterError(); err != nil || requestedCount == 0 || requestedCount == 1 {
 		return err
@@ -154,7 +154,7 @@ func waitForActiveCopies(indexCatalog *catalog.Catalog, call *rest.Call, b *batc
 }
 
 // getWriteError returns nil for an outcome that has a normal response.
-func getWriteError(indexCatalog *catalog.Catalog, item *item) *rest.Error {
+func getWriteError(indexCatalog *catalog.IndexResolver, item *item) *rest.Error {
 	switch item.writeResult.Outcome {
 	case protocol.OutcomeCreated, protocol.OutcomeUpdated, protocol.OutcomeDeleted, protocol.OutcomeDeletedAbsent, protocol.OutcomeNoop:
 		return nil
@@ -178,7 +178,7 @@ func getWriteError(indexCatalog *catalog.Catalog, item *item) *rest.Error {
 	}
 }
 
-func describeOverload(indexCatalog *catalog.Catalog, shard protocol.ShardID) string {
+func describeOverload(indexCatalog *catalog.IndexResolver, shard protocol.ShardID) string {
 	state := indexCatalog.GetState()
 	for _, member := range state.GetShard(shard).GetInSync() {
 		if indexCatalog.IsDiskFull(member.NodeId) {

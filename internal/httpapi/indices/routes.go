@@ -10,11 +10,11 @@ import (
 )
 
 type handlers struct {
-	catalog *catalog.Catalog
+	catalog *catalog.IndexResolver
 }
 
 // NewRoutes returns the index, template and settings endpoints.
-func NewRoutes(indexCatalog *catalog.Catalog) []rest.Route {
+func NewRoutes(indexCatalog *catalog.IndexResolver) []rest.Route {
 	h := &handlers{catalog: indexCatalog}
 	var (
 		get, put, remove = []string{http.MethodGet}, []string{http.MethodPut}, []string{http.MethodDelete}

@@ -16,11 +16,11 @@ const (
 )
 
 type handlers struct {
-	catalog *catalog.Catalog
+	catalog *catalog.IndexResolver
 }
 
 // NewRoutes returns the monitoring endpoints.
-func NewRoutes(indexCatalog *catalog.Catalog) []rest.Route {
+func NewRoutes(indexCatalog *catalog.IndexResolver) []rest.Route {
 	h := &handlers{catalog: indexCatalog}
 	get := []string{http.MethodGet}
 	return append(h.newCatRoutes(), []rest.Route{

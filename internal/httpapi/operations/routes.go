@@ -13,11 +13,11 @@ import (
 )
 
 type handlers struct {
-	catalog *catalog.Catalog
+	catalog *catalog.IndexResolver
 }
 
 // NewRoutes returns the operator's endpoints.
-func NewRoutes(indexCatalog *catalog.Catalog) []rest.Route {
+func NewRoutes(indexCatalog *catalog.IndexResolver) []rest.Route {
 	h := &handlers{catalog: indexCatalog}
 	newRoute := func(name, method, path string, handle func(*rest.Call) error, parameters ...string) rest.Route {
 		return rest.Route{Name: "syncset." + name, Methods: []string{method}, Paths: []string{"/_syncset/" + path},

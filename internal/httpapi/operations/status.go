@@ -110,7 +110,7 @@ func (h *handlers) handleStatus(call *rest.Call) error {
 
 // CollectStatus asks the control plane until deadline, and every live node. It also returns the view and
 // the reports from which the status was built.
-func CollectStatus(indexCatalog *catalog.Catalog, deadline time.Time) (*Status, *cluster.Observation, map[protocol.NodeID]*service.NodeReport) {
+func CollectStatus(indexCatalog *catalog.IndexResolver, deadline time.Time) (*Status, *cluster.Observation, map[protocol.NodeID]*service.NodeReport) {
 	var response *protocol.AdminResponse // nil if the control plane does not answer
 	var query sync.WaitGroup
 	query.Go(func() {

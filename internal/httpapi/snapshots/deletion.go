@@ -49,7 +49,7 @@ func (r *request) deleteSnapshots() error {
 func (r *request) commitDeletion(snapshots []snapshotView, deletion *protocol.SnapshotDeletion) error {
 	if !r.state.HasVersion(cluster.VersionOrderedSnapshots) {
 		for _, snapshot := range snapshots {
-			if _, err := r.callRepository(r.GetDeadline(), service.RepositoryRequest{Operation: service.RepositoryDelete, Snapshot: snapshot.Snapshot}); err != nil {
+			if _, err := r.callRepository(r.GetDeadline(), service.RepositoryRequest{Operation: service.RepositoryDelete, Snapshot: snapshot.Backup}); err != nil {
 				return err
 			} else if err := r.waitForTaskEnd(snapshot.ID); err != nil {
 				return err

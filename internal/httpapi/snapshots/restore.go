@@ -61,12 +61,12 @@ func (r *request) restoreSnapshot() error {
 		return r.newRestoreError("it was taken without the global state")
 	}
 	snapshot.IncludesGlobalState = options.includesGlobalState || options.includesUsers
-	stored, err := r.callRepository(r.GetDeadline(), service.RepositoryRequest{Operation: service.RepositoryPrepareRestore, Snapshot: snapshot.Snapshot})
+	stored, err := r.callRepository(r.GetDeadline(), service.RepositoryRequest{Operation: service.RepositoryPrepareRestore, Snapshot: snapshot.Backup})
 	if err != nil {
 		return err
 	}
 	progress := findRestoreProgress(r.catalog.GetState(), snapshot.ID, r.Body)
-	indices, newIndices, err := r.buildIndices(snapshot.Snapshot, stored, &options, progress)
+	indices, newIndices, err := r.buildIndices(snapshot.Backup, stored, &options, progress)
 	if err != nil {
 		return err
 	}
@@ -92,7 +92,7 @@ func (r *request) newRestoreError(format string, arguments ...any) error {
 }
 
 // buildIndices returns an index for each of snapshot.Indices, and those of them that do not exist yet.
-func (r *request) buildIndices(snapshot *service.Snapshot, stored *service.RepositoryResponse, options *restoreOptions,
+func (r *request) buildIndices(snapshot *service.Backup, stored *service.RepositoryResponse, options *restoreOptions,
 	progress restoreProgress) (indices, newIndices []*protocol.Index, err error) {
 	pattern, err := regexp.Compile(options.renamePattern)
 	if err != nil || options.renamePattern == "" && options.renameReplacement != "" {

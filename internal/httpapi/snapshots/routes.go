@@ -33,14 +33,14 @@ var namePattern = regexp.MustCompile(`^[^_\-\\/*?"<>|,#\s[:cntrl:]][^\\/*?"<>|,#
 // request is one call, with a state that was current when it arrived.
 type request struct {
 	*rest.Call
-	catalog *catalog.Catalog
+	catalog *catalog.IndexResolver
 	state   *cluster.State
 	// repository is the one that the path names, for routes that use exactly one.
 	repository *protocol.Repository
 }
 
 // NewRoutes returns the endpoints of repositories, snapshots and snapshot policies.
-func NewRoutes(indexCatalog *catalog.Catalog) []rest.Route {
+func NewRoutes(indexCatalog *catalog.IndexResolver) []rest.Route {
 	newRoute := func(name, methods, paths string, handle func(*request) error, parameters ...string) rest.Route {
 		return rest.Route{
 			Name: name, Methods: strings.Fields(methods), Paths: strings.Fields(paths), Role: rest.RoleAdmin,

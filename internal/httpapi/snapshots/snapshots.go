@@ -28,7 +28,7 @@ func validateSnapshotOptions(isPartial bool, userMetadata gjson.Result) error {
 }
 
 func (r *request) createSnapshot() error {
-	snapshot := &service.Snapshot{Name: r.GetVariable("snapshot"), IncludesGlobalState: true}
+	snapshot := &service.Backup{Name: r.GetVariable("snapshot"), IncludesGlobalState: true}
 	var terms []string
 	var userMetadata gjson.Result
 	var ignoresMissing, isPartial bool
@@ -64,7 +64,7 @@ func (r *request) createSnapshot() error {
 	return r.WriteJSON(map[string]any{"snapshot": snapshots[0].formatInfo(true)})
 }
 
-func (r *request) checkTaskCount(record *protocol.Repository, snapshot *service.Snapshot) error {
+func (r *request) checkTaskCount(record *protocol.Repository, snapshot *service.Backup) error {
 	if len(record.Tasks) >= cluster.MaxSnapshotTaskCount {
 		return r.newConcurrencyError(snapshot.Name, "%d snapshots are running", len(record.Tasks))
 	}
@@ -72,7 +72,7 @@ func (r *request) checkTaskCount(record *protocol.Repository, snapshot *service.
 }
 
 // selectIndices returns the indices that snapshot stores.
-func (r *request) selectIndices(snapshot *service.Snapshot, terms []string, ignoresMissing bool) ([]*protocol.Index, error) {
+func (r *request) selectIndices(snapshot *service.Backup, terms []string, ignoresMissing bool) ([]*protocol.Index, error) {
 	indices, missingName := service.SelectIndices(r.state.Indices, terms)
 	if missingName != "" && !ignoresMissing {
 		if r.state.Indices[missingName] != nil {
@@ -90,7 +90,7 @@ func (r *request) selectIndices(snapshot *service.Snapshot, terms []string, igno
 
 // startSnapshot writes the start record. A failure of the repository becomes a problem of the cluster, because the
 // request may come from a timer whose output nobody reads.
-func (r *request) startSnapshot(snapshot *service.Snapshot, indices []*protocol.Index) (*service.Snapshot, error) {
+func (r *request) startSnapshot(snapshot *service.Backup, indices []*protocol.Index) (*service.Backup, error) {
 	task := &protocol.SnapshotTask{SnapshotName: snapshot.Name, StartTimeMs: time.Now().UnixMilli(), ParentIds: map[string]string{}}
 	response, err := r.callRepository(r.GetDeadline(), service.RepositoryRequest{
 		Operation: service.RepositoryStart, Snapshot: snapshot, Metadata: &protocol.StateDelta{Indices: indices},
@@ -110,7 +110,7 @@ func (r *request) startSnapshot(snapshot *service.Snapshot, indices []*protocol.
 }
 
 // addTask makes the nodes upload the shards of a started snapshot. After a refusal it frees the snapshot's name.
-func (r *request) addTask(snapshot *service.Snapshot) error {
+func (r *request) addTask(snapshot *service.Backup) error {
 	err := r.catalog.CommitConditionalChange(r.GetDeadline(), func(state *cluster.State) (*protocol.AdminRequest, error) {
 		record := state.Repositories[r.repository.Name]
 		if !record.HasLocation(r.repository) {

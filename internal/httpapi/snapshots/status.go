@@ -28,7 +28,7 @@ const (
 
 // snapshotView is a snapshot with a cluster state that tells whether it still runs.
 type snapshotView struct {
-	*service.Snapshot
+	*service.Backup
 	repositoryName string
 	state          *cluster.State
 }
@@ -147,7 +147,7 @@ func (r *request) getStatuses() error {
 			}
 			progress := &service.RepositoryResponse{}
 			if !snapshot.IsComplete() {
-				if progress, err = r.callRepository(r.GetDeadline(), service.RepositoryRequest{Operation: service.RepositoryCountPending, Snapshot: snapshot.Snapshot}); err != nil {
+				if progress, err = r.callRepository(r.GetDeadline(), service.RepositoryRequest{Operation: service.RepositoryCountPending, Snapshot: snapshot.Backup}); err != nil {
 					return err
 				}
 			}

@@ -28,9 +28,9 @@ func (v *Violations) addViolations(other Violations) {
 	v.Examples = v.Examples[:min(len(v.Examples), maxExampleCount)]
 }
 
-// checker compares answers with the ledger, and records acknowledgements in it.
+// checker compares answers with the writeTracker, and records acknowledgements in it.
 type checker struct {
-	*ledger
+	*writeTracker
 	isLinearizable bool
 	// isReadBack makes a missing write count as lost instead of stale.
 	isReadBack bool

@@ -72,7 +72,7 @@ func TestPeakRequestsAreStable(t *testing.T) {
 	sampler, random, checksum := newOperationSampler(workload.Mix), generator.createRandom(), crc32.NewIEEE()
 	var request Request
 	for range 5000 {
-		generator.ledger.buildRequest(&request, sampler.drawOperation(random), random)
+		generator.writeTracker.buildRequest(&request, sampler.drawOperation(random), random)
 		checksum.Write(session.appendRequest(nil, &request, appendRequestBody(nil, &request)))
 	}
 	if checksum.Sum32() != 0x4c24971f {

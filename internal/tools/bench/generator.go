@@ -27,10 +27,10 @@ var batchRetryPolicy = RetryPolicy{RequestTimeout: 30 * time.Second, OperationTi
 // Generator owns the key space of one seed. Several runs can be concurrent; Preload and ReadBack
 // cannot be concurrent with anything.
 type Generator struct {
-	driver      Driver
-	ledger      *ledger
-	seed        uint64
-	streamCount atomic.Uint64
+	driver       Driver
+	writeTracker *writeTracker
+	seed         uint64
+	streamCount  atomic.Uint64
 }
 
 // NewGenerator claims the key space of seed by creating a marker document, and fails if an earlier
@@ -42,7 +42,7 @@ func NewGenerator(ctx context.Context, driver Driver, workload Workload, seed ui
 	if seed == 0 {
 		seed = 1 + rand.Uint64N(1<<53-1) // Exact in every JSON parser.
 	}
-	g := &Generator{driver: driver, ledger: newLedger(workload, seed), seed: seed}
+	g := &Generator{driver: driver, writeTracker: newWriteTracker(workload, seed), seed: seed}
 	return g, g.claimSeed(ctx)
 }
 
@@ -78,7 +78,7 @@ func (g *Generator) createRandom() *rand.Rand {
 }
 
 func (g *Generator) createChecker() *checker {
-	return &checker{ledger: g.ledger, isLinearizable: g.driver.IsLinearizable()}
+	return &checker{writeTracker: g.writeTracker, isLinearizable: g.driver.IsLinearizable()}
 }
 
 // createClients spreads clients evenly over the endpoints.
@@ -94,7 +94,7 @@ func (g *Generator) createClients(ctx context.Context, count int, policy RetryPo
 }
 
 func (g *Generator) isBatchFull(request *Request) bool {
-	return len(request.Items) >= min(maxBatchItems, 1+maxBatchBytes/g.ledger.workload.DocumentSize)
+	return len(request.Items) >= min(maxBatchItems, 1+maxBatchBytes/g.writeTracker.workload.DocumentSize)
 }
 
 // executeBatches sends the requests that produce passes to send, concurrently, and returns the number
@@ -145,7 +145,7 @@ func acquireRequest(action Action, isBatch bool) *Request {
 // Preload writes Workload.PreloadScanCount scans and, if that is not zero, one state for every
 // parcel. It interleaves the parcels, so that no history is contiguous in arrival order.
 func (g *Generator) Preload(ctx context.Context) error {
-	scanCount, parcelCount := g.ledger.workload.PreloadScanCount, len(g.ledger.slots)
+	scanCount, parcelCount := g.writeTracker.workload.PreloadScanCount, len(g.writeTracker.slots)
 	if scanCount == 0 {
 		return nil
 	}
@@ -159,7 +159,7 @@ func (g *Generator) Preload(ctx context.Context) error {
 			for index := 0; index < itemCount; {
 				request := acquireRequest(ActionCreate, true)
 				for ; index < itemCount && !g.isBatchFull(request); index++ {
-					g.ledger.addOperation(request, operation, uint32(index%parcelCount), random)
+					g.writeTracker.addOperation(request, operation, uint32(index%parcelCount), random)
 				}
 				if !send(request) {
 					return
@@ -185,8 +185,8 @@ func (g *Generator) ReadBack(ctx context.Context, result *Result) error {
 // CountDocuments returns the number of documents that must exist, with the seed's marker document.
 func (g *Generator) CountDocuments() uint64 {
 	count := uint64(1)
-	for slotIndex := range g.ledger.slots {
-		g.ledger.iterateWritten(uint32(slotIndex), func(expected expectation) bool {
+	for slotIndex := range g.writeTracker.slots {
+		g.writeTracker.iterateWritten(uint32(slotIndex), func(expected expectation) bool {
 			if expected.kind != kindScan || expected.flags.mustExist() {
 				count++
 			}
@@ -203,10 +203,10 @@ func (g *Generator) ReadBackSample(ctx context.Context, result *Result, fraction
 	readCount, err := g.executeBatches(ctx, answerChecker, func(send func(*Request) bool) {
 		request := acquireRequest(ActionGet, true)
 		addDocument := func(expected expectation) bool {
-			if float64(mixBits(g.ledger.factory.hashParcel(expected.parcel)^salt)) > fraction*(1<<64) {
+			if float64(mixBits(g.writeTracker.factory.hashParcel(expected.parcel)^salt)) > fraction*(1<<64) {
 				return true
 			}
-			g.ledger.addItem(request, expected)
+			g.writeTracker.addItem(request, expected)
 			if !g.isBatchFull(request) {
 				return true
 			}
@@ -214,8 +214,8 @@ func (g *Generator) ReadBackSample(ctx context.Context, result *Result, fraction
 			request = acquireRequest(ActionGet, true)
 			return send(full)
 		}
-		for slotIndex := range g.ledger.slots {
-			if !g.ledger.iterateWritten(uint32(slotIndex), addDocument) {
+		for slotIndex := range g.writeTracker.slots {
+			if !g.writeTracker.iterateWritten(uint32(slotIndex), addDocument) {
 				return
 			}
 		}

@@ -114,9 +114,9 @@ func (g *Generator) Start(ctx context.Context, load Load) (*Run, error) {
 		return nil, err
 	}
 	if load.Mix == nil {
-		load.Mix = g.ledger.workload.Mix
+		load.Mix = g.writeTracker.workload.Mix
 	}
-	if err := g.ledger.workload.validateMix(load.Mix); err != nil {
+	if err := g.writeTracker.workload.validateMix(load.Mix); err != nil {
 		return nil, err
 	}
 	load.RequestTimeout = cmp.Or(load.RequestTimeout, DefaultRetryPolicy.RequestTimeout)
@@ -287,7 +287,7 @@ func (r *Run) sendRequest(ctx context.Context, client *loadClient, scheduledTime
 	sample := sample{scheduledTime: scheduledTime, sendDelay: time.Since(scheduledTime)}
 	request := requestPool.Get().(*Request)
 	defer requestPool.Put(request)
-	r.generator.ledger.buildRequest(request, r.sampler.drawOperation(client.random), client.random)
+	r.generator.writeTracker.buildRequest(request, r.sampler.drawOperation(client.random), client.random)
 	sample.isWrite = request.Action.IsWrite()
 	if r.load.Classify != nil && !request.IsBatch {
 		sample.group = r.load.Classify(request.getRoutingKey())

@@ -88,7 +88,7 @@ func TestAllClientsLeaveAfterAProbeTimeoutAndReturnAtOnce(t *testing.T) {
 	clients = slices.DeleteFunc(clients, func(client *loadClient) bool { return client.home != home })
 	sendRequest := func(client *loadClient) {
 		request := new(Request)
-		generator.ledger.buildRequest(request, OperationScan, client.random)
+		generator.writeTracker.buildRequest(request, OperationScan, client.random)
 		client.executeRequest(t.Context(), request, time.Now())
 	}
 	var hasRecovered atomic.Bool

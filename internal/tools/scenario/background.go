@@ -133,7 +133,7 @@ func executeBackgroundWork(ctx context.Context, s *Session) error {
 	s.StopLoads()
 	s.recordBackgroundPhases(phases)
 	snapshotCount, err := s.CountSnapshots(ctx)
-	s.RecordFigure("snapshots", float64(snapshotCount))
+	s.RecordMetric("snapshots", float64(snapshotCount))
 	return err
 }
 
@@ -153,6 +153,6 @@ func (s *Session) recordBackgroundPhases(phases []*backgroundPhase) {
 	s.RecordDuration("idle_p99_ms", idleP99)
 	for _, phase := range phases {
 		s.RecordDuration(phase.name+"_ms", phase.endTime.Sub(phase.startTime))
-		s.RecordFigure(phase.name+"_p99_ratio", getP99(phase.startTime, phase.endTime.Add(time.Second)).Seconds()/idleP99.Seconds())
+		s.RecordMetric(phase.name+"_p99_ratio", getP99(phase.startTime, phase.endTime.Add(time.Second)).Seconds()/idleP99.Seconds())
 	}
 }

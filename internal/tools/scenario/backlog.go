@@ -79,9 +79,9 @@ func executeBacklog(ctx context.Context, s *Session) error {
 	if uploaded.AbandonedCount > 0 {
 		return fmt.Errorf("depots abandoned %d scans: %q", uploaded.AbandonedCount, uploads.Wait().ErrorExamples)
 	}
-	s.RecordFigure("uploaded_scans", float64(uploaded.OperationCount))
-	s.RecordFigure("uploaded_scans_per_second", float64(uploaded.OperationCount)/uploads.Wait().Duration.Seconds())
-	s.RecordFigure("upload_refusals", float64(uploads.Wait().Errors[bench.OutcomeOverloaded.String()]))
+	s.RecordMetric("uploaded_scans", float64(uploaded.OperationCount))
+	s.RecordMetric("uploaded_scans_per_second", float64(uploaded.OperationCount)/uploads.Wait().Duration.Seconds())
+	s.RecordMetric("upload_refusals", float64(uploads.Wait().Errors[bench.OutcomeOverloaded.String()]))
 	s.recordResponseTimes(timer, uploads.Wait().Duration)
 	s.RecordPhase("live", startTime, endTime.Add(time.Second))
 	s.recordInterference("live", startTime, startTime, endTime.Add(time.Second))

@@ -15,8 +15,8 @@ import (
 	"syncset/internal/tools/bench"
 )
 
-// RecordFigure adds a figure to the report. It is safe for concurrent use.
-func (s *Session) RecordFigure(name string, value float64) {
+// RecordMetric adds a figure to the report. It is safe for concurrent use.
+func (s *Session) RecordMetric(name string, value float64) {
 	s.figuresMutex.Lock()
 	defer s.figuresMutex.Unlock()
 	if !math.IsNaN(value) && !math.IsInf(value, 0) { // JSON cannot represent a ratio without samples.
@@ -26,7 +26,7 @@ func (s *Session) RecordFigure(name string, value float64) {
 
 // RecordDuration adds a figure in milliseconds.
 func (s *Session) RecordDuration(name string, duration time.Duration) {
-	s.RecordFigure(name, duration.Seconds()*1000)
+	s.RecordMetric(name, duration.Seconds()*1000)
 }
 
 // RecordPhase records the longest wait and the errors as in SumBetween: of all clients, and of those
@@ -35,7 +35,7 @@ func (s *Session) RecordPhase(name string, start, end time.Time) {
 	for prefix, seriesNames := range map[string][]string{name: bench.AllSeries, name + "_surviving": bench.SurvivingSeries} {
 		statistics := s.SumBetween(start, end, seriesNames...)
 		s.RecordDuration(prefix+"_longest_wait_ms", statistics.LongestWait)
-		s.RecordFigure(prefix+"_errors", float64(statistics.ErrorCount))
+		s.RecordMetric(prefix+"_errors", float64(statistics.ErrorCount))
 	}
 }
 
@@ -45,7 +45,7 @@ func (s *Session) recordP99Ratio(name, series string, baselineEnd, start, end ti
 	during := s.SumBetween(start, end, series).GetPercentile(99)
 	s.RecordDuration(name+"_p99_before_ms", before)
 	s.RecordDuration(name+"_p99_during_ms", during)
-	s.RecordFigure(name+"_p99_ratio", during.Seconds()/before.Seconds())
+	s.RecordMetric(name+"_p99_ratio", during.Seconds()/before.Seconds())
 }
 
 // recordInterference compares the writes' p99 from start to end with that before baselineEnd and that
@@ -62,9 +62,9 @@ func (s *Session) recordChanges(ctx context.Context, before *operations.Status, 
 	if err != nil {
 		return nil, nil, err
 	}
-	s.RecordFigure("raft_entries", float64(after.StateVersion-before.StateVersion))
+	s.RecordMetric("raft_entries", float64(after.StateVersion-before.StateVersion))
 	events := slices.DeleteFunc(after.Events, func(event *protocol.ClusterEvent) bool { return event.StateVersion <= before.StateVersion })
-	s.RecordFigure("cluster_events", float64(len(events)))
+	s.RecordMetric("cluster_events", float64(len(events)))
 	s.printEvents(events, origin)
 	return after, events, nil
 }
@@ -83,7 +83,7 @@ func (s *Session) recordPeakMemory() error {
 		}
 		peakSize = max(peakSize, status.VmHWM)
 	}
-	s.RecordFigure("peak_node_memory_mib", float64(peakSize>>20))
+	s.RecordMetric("peak_node_memory_mib", float64(peakSize>>20))
 	return nil
 }
 

@@ -195,16 +195,16 @@ func (s *Session) recordRoleChanges(ctx context.Context, before *operations.Stat
 		}
 		s.RecordDuration("first_"+event.Kind+"_ms", time.UnixMilli(event.TimeMs).Sub(faultTime))
 	}
-	s.RecordFigure("promotions", float64(promotionCount))
+	s.RecordMetric("promotions", float64(promotionCount))
 	lostRoleCount := 0
 	for index, node := range after.Nodes {
 		if earlier := before.Nodes[index]; node.Name == faultyNodeName {
-			s.RecordFigure("faulty_node_primaries", float64(node.PrimaryCount))
-			s.RecordFigure("faulty_node_copies", float64(node.CopyCount))
+			s.RecordMetric("faulty_node_primaries", float64(node.PrimaryCount))
+			s.RecordMetric("faulty_node_copies", float64(node.CopyCount))
 		} else {
 			lostRoleCount += max(0, earlier.CopyCount-node.CopyCount)
 		}
 	}
-	s.RecordFigure("healthy_nodes_lost_copies", float64(lostRoleCount))
+	s.RecordMetric("healthy_nodes_lost_copies", float64(lostRoleCount))
 	return nil
 }

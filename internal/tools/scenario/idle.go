@@ -46,8 +46,8 @@ func measureIdleNodes(ctx context.Context, s *Session) error {
 	}
 	for name, values := range samples {
 		slices.Sort(values)
-		s.RecordFigure("median_"+name, values[len(values)/2])
-		s.RecordFigure("max_"+name, values[len(values)-1])
+		s.RecordMetric("median_"+name, values[len(values)/2])
+		s.RecordMetric("max_"+name, values[len(values)-1])
 	}
 	return nil
 }

@@ -65,8 +65,8 @@ func (s *Session) measureCapacity(ctx context.Context, keySpace *Load, figureNam
 	}
 	summary := run.Wait().Summarize()
 	fmt.Fprintf(s.Options.Progress, "%s: %.0f operations per second, p99 %.1f ms\n", figureName, summary.Throughput, summary.P99MS)
-	s.RecordFigure(figureName+"_per_second", summary.Throughput)
-	s.RecordFigure(figureName+"_errors", float64(summary.ErrorCount))
+	s.RecordMetric(figureName+"_per_second", summary.Throughput)
+	s.RecordMetric(figureName+"_errors", float64(summary.ErrorCount))
 	return summary.Throughput, ctx.Err()
 }
 
@@ -100,7 +100,7 @@ func (s *Session) runAtCapacityFactor(ctx context.Context, keySpace *Load, facto
 		}
 	}
 	result := s.MainRun.Wait()
-	s.RecordFigure("goodput_ratio", result.Summarize().Throughput/capacity)
+	s.RecordMetric("goodput_ratio", result.Summarize().Throughput/capacity)
 	if _, _, err := s.recordChanges(ctx, before, s.MainRun.GetStartTime()); err != nil {
 		return nil, err
 	}
@@ -164,7 +164,7 @@ func (s *Session) offerOverload(ctx context.Context, workloadName string, onStar
 
 func (s *Session) recordResponseTimes(timer *responseTimer, duration time.Duration) {
 	for name, histogram := range map[string]*hdrhistogram.Histogram{"answered": timer.answered, "refused": timer.refused} {
-		s.RecordFigure(name+"_per_second", float64(histogram.TotalCount())/duration.Seconds())
+		s.RecordMetric(name+"_per_second", float64(histogram.TotalCount())/duration.Seconds())
 		s.RecordDuration(name+"_p50_ms", time.Duration(histogram.ValueAtPercentile(50))*time.Microsecond)
 		s.RecordDuration(name+"_p99_ms", time.Duration(histogram.ValueAtPercentile(99))*time.Microsecond)
 	}
@@ -187,7 +187,7 @@ func executeHotShard(ctx context.Context, s *Session) error {
 		return err
 	}
 	other := otherRun.Wait().Sum(bench.AllSeries...)
-	s.RecordFigure("other_refused_percent", 100*float64(other.AbandonedCount)/float64(other.AbandonedCount+other.OperationCount))
+	s.RecordMetric("other_refused_percent", 100*float64(other.AbandonedCount)/float64(other.AbandonedCount+other.OperationCount))
 	s.RecordDuration("other_p99_ms", other.GetPercentile(99))
 	return nil
 }
@@ -229,7 +229,7 @@ func executeBurst(ctx context.Context, s *Session) error {
 	}
 	for second := s.GetSecond(resumeTime); second < int(s.Options.Duration.Seconds()); second++ {
 		if sum := s.MainRun.Wait().SumRange(second, second+1, bench.AllSeries...); sum.OperationCount > 0 && sum.LongestWait < time.Second {
-			s.RecordFigure("recovery_seconds", float64(second-s.GetSecond(resumeTime)))
+			s.RecordMetric("recovery_seconds", float64(second-s.GetSecond(resumeTime)))
 			break
 		}
 	}
@@ -274,7 +274,7 @@ func executeClusterPause(ctx context.Context, s *Session) error {
 		return time.Duration(lastSecond.Load()+1-drainedSecond)*time.Second >= 2*s.Options.Baseline, nil
 	})
 	if drainError == nil {
-		s.RecordFigure("recovery_seconds", float64(drainedSecond-resumeSecond))
+		s.RecordMetric("recovery_seconds", float64(drainedSecond-resumeSecond))
 	}
 	_, _, err = s.recordChanges(ctx, before, s.MainRun.GetStartTime())
 	return errors.Join(err, s.recordPeakMemory())

@@ -65,8 +65,8 @@ func (s *Session) newRackFault(ctx context.Context, rack string) (f *rackFault, 
 			}
 		}
 	}
-	s.RecordFigure("failed_primaries", float64(primaryCount))
-	s.RecordFigure("failed_copies", float64(copyCount))
+	s.RecordMetric("failed_primaries", float64(primaryCount))
+	s.RecordMetric("failed_copies", float64(copyCount))
 	return f, err
 }
 
@@ -136,11 +136,11 @@ func (f *rackFault) waitForFailover(ctx context.Context) ([]*protocol.ClusterEve
 		}
 	}
 	f.printEvents(events, f.faultTime)
-	f.RecordFigure("raft_entries", float64(status.StateVersion-f.stateVersion))
+	f.RecordMetric("raft_entries", float64(status.StateVersion-f.stateVersion))
 	if len(events) > 0 && events[0].StateVersion <= f.stateVersion+1 { // The leader keeps only its latest events.
-		f.RecordFigure("promotions", float64(counts["promotion"]))
-		f.RecordFigure("removals", float64(counts["removal"]))
-		f.RecordFigure("healthy_nodes_declared_down", float64(int(counts["node_down"])-len(f.nodes)))
+		f.RecordMetric("promotions", float64(counts["promotion"]))
+		f.RecordMetric("removals", float64(counts["removal"]))
+		f.RecordMetric("healthy_nodes_declared_down", float64(int(counts["node_down"])-len(f.nodes)))
 	}
 	return events, nil
 }

@@ -51,7 +51,7 @@ func executeRackLoss(ctx context.Context, s *Session, rack string, isSilent bool
 	fault.recordFailover(returnTime)
 	s.RecordPhase("return", returnTime, time.Now().Add(time.Second))
 	snapshotCount, err := s.CountSnapshots(ctx)
-	s.RecordFigure("snapshots", float64(snapshotCount))
+	s.RecordMetric("snapshots", float64(snapshotCount))
 	return err
 }
 

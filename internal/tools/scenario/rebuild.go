@@ -157,17 +157,17 @@ func executeRebuild(ctx context.Context, s *Session) error {
 	if err := s.FinishLoads(ctx); err != nil {
 		return err
 	}
-	s.RecordFigure("smallest_copy_mb", float64(smallestSize)/bytesPerMegabyte)
-	s.RecordFigure("lost_mb", float64(lostSize)/bytesPerMegabyte)
+	s.RecordMetric("smallest_copy_mb", float64(smallestSize)/bytesPerMegabyte)
+	s.RecordMetric("lost_mb", float64(lostSize)/bytesPerMegabyte)
 	if !startTime.IsZero() { // Small copies are rebuilt between two polls.
-		s.RecordFigure("target_nodes", float64(len(targetNames)))
+		s.RecordMetric("target_nodes", float64(len(targetNames)))
 		s.RecordDuration("rebuild_delay_ms", startTime.Sub(fault.faultTime))
 		s.RecordDuration("rebuild_ms", endTime.Sub(startTime))
-		s.RecordFigure("mb_per_second_per_target", float64(lostSize)/bytesPerMegabyte/endTime.Sub(startTime).Seconds()/float64(len(targetNames)))
+		s.RecordMetric("mb_per_second_per_target", float64(lostSize)/bytesPerMegabyte/endTime.Sub(startTime).Seconds()/float64(len(targetNames)))
 		s.RecordPhase("rebuild", startTime, endTime.Add(time.Second))
 		s.recordInterference("rebuild", fault.faultTime, startTime, endTime.Add(time.Second))
 	}
 	snapshotCount, err := s.CountSnapshots(ctx)
-	s.RecordFigure("snapshots", float64(snapshotCount))
+	s.RecordMetric("snapshots", float64(snapshotCount))
 	return err
 }

@@ -109,8 +109,8 @@ func executeResync(ctx context.Context, s *Session, isOtherAhead bool) error {
 	}
 	s.RecordDuration("resync_ms", s.AddAnnotation("survivors match").Sub(promotionTime))
 	s.RecordDuration("promotion_ms", promotionTime.Sub(fault.faultTime))
-	s.RecordFigure("promoted_behind_primary", float64(lastSeqNos[shard.Primary])-float64(lastSeqNos[promoted]))
-	s.RecordFigure("other_ahead_of_promoted", float64(lastSeqNos[other])-float64(lastSeqNos[promoted]))
+	s.RecordMetric("promoted_behind_primary", float64(lastSeqNos[shard.Primary])-float64(lastSeqNos[promoted]))
+	s.RecordMetric("other_ahead_of_promoted", float64(lastSeqNos[other])-float64(lastSeqNos[promoted]))
 	if _, err := fault.waitForFailover(ctx); err != nil {
 		return err
 	}
@@ -119,7 +119,7 @@ func executeResync(ctx context.Context, s *Session, isOtherAhead bool) error {
 	if err := fault.finishWithoutRack(ctx); err != nil {
 		return err
 	}
-	s.RecordFigure("new_write_errors", float64(probeRun.Wait().Sum(bench.AllSeries...).ErrorCount))
+	s.RecordMetric("new_write_errors", float64(probeRun.Wait().Sum(bench.AllSeries...).ErrorCount))
 	shard.recordLoads(promotionTime)
 	return nil
 }
@@ -248,5 +248,5 @@ func (b *bulkShard) recordLoads(promotionTime time.Time) {
 	}
 	b.RecordDuration("new_write_longest_wait_ms", longestWait)
 	b.RecordDuration("bulks_acknowledged_ms", lastBulk)
-	b.RecordFigure("bulk_errors", float64(bulkErrorCount))
+	b.RecordMetric("bulk_errors", float64(bulkErrorCount))
 }

@@ -99,7 +99,7 @@ func (d *Definition) Run(ctx context.Context, options Options) (report *Report, 
 	s := &Session{Options: options, report: report, unusedProxies: map[string]string{}}
 	if proc, err := procfs.NewDefaultFS(); err == nil {
 		if average, err := proc.LoadAvg(); err == nil {
-			s.RecordFigure("load_average_at_start", average.Load1)
+			s.RecordMetric("load_average_at_start", average.Load1)
 		}
 		defer s.startStealMeter(proc)()
 	}
@@ -136,7 +136,7 @@ func (s *Session) startStealMeter(proc procfs.FS) (record func()) {
 	before, startError := proc.Stat()
 	return func() {
 		if after, err := proc.Stat(); err == nil && startError == nil {
-			s.RecordFigure("cpu_steal_percent", 100*(after.CPUTotal.Steal-before.CPUTotal.Steal)/time.Since(startTime).Seconds()/float64(len(after.CPU)))
+			s.RecordMetric("cpu_steal_percent", 100*(after.CPUTotal.Steal-before.CPUTotal.Steal)/time.Since(startTime).Seconds()/float64(len(after.CPU)))
 		}
 	}
 }

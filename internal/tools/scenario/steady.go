@@ -55,7 +55,7 @@ func countEvictions(ctx context.Context, s *Session, inject func() error) error 
 	s.StopLoads()
 	s.RecordPhase("run", startTime, time.Now().Add(time.Second))
 	snapshotCount, err := s.CountSnapshots(ctx)
-	s.RecordFigure("snapshots", float64(snapshotCount))
+	s.RecordMetric("snapshots", float64(snapshotCount))
 	return err
 }
 
@@ -73,9 +73,9 @@ func (s *Session) recordRedundancy(events []*protocol.ClusterEvent, duration tim
 			longestMs, totalMs = max(longestMs, event.TimeMs-removalTimeMs), totalMs+event.TimeMs-removalTimeMs
 		}
 	}
-	s.RecordFigure("nodes_declared_down", float64(counts["node_down"]))
-	s.RecordFigure("promotions", float64(counts["promotion"]))
-	s.RecordFigure("removals", float64(counts["removal"]))
-	s.RecordFigure("longest_missing_copy_ms", float64(longestMs))
-	s.RecordFigure("all_copies_percent", 100-100*float64(totalMs)/float64(duration.Milliseconds()))
+	s.RecordMetric("nodes_declared_down", float64(counts["node_down"]))
+	s.RecordMetric("promotions", float64(counts["promotion"]))
+	s.RecordMetric("removals", float64(counts["removal"]))
+	s.RecordMetric("longest_missing_copy_ms", float64(longestMs))
+	s.RecordMetric("all_copies_percent", 100-100*float64(totalMs)/float64(duration.Milliseconds()))
 }

@@ -44,7 +44,7 @@ func (s *Session) newUploadLoad(ctx context.Context, minSize int, intercept Inte
 
 func (s *Session) recordUploadRate(result *bench.Result) error {
 	uploaded := result.Sum(bench.AllSeries...)
-	s.RecordFigure("uploaded_scans_per_second", float64(uploaded.OperationCount)/result.Duration.Seconds())
+	s.RecordMetric("uploaded_scans_per_second", float64(uploaded.OperationCount)/result.Duration.Seconds())
 	if uploaded.AbandonedCount > 0 {
 		return fmt.Errorf("depots abandoned %d scans: %q", uploaded.AbandonedCount, result.ErrorExamples)
 	}

@@ -1,7 +1,7 @@
 // Package replication is the data plane's state machine: the primary and replica roles of all
 // copies on one node. docs/protocol.md specifies it.
 //
-// A Host is driven from one goroutine. The driver calls SetTime, then any number of input methods,
+// A CopyManager is driven from one goroutine. The driver calls SetTime, then any number of input methods,
 // then Flush, which emits everything that the inputs made due as one batch. While HasTimers is true
 // it also calls Tick every few milliseconds, and otherwise about once a second.
 package replication
@@ -14,8 +14,8 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// Host runs every copy of one node.
-type Host struct {
+// CopyManager runs every copy of one node.
+type CopyManager struct {
 	options Options
 	effects Effects
 	nodeID  protocol.NodeID
@@ -77,10 +77,10 @@ type RecoveredCopy struct {
 	IsDamaged bool
 }
 
-// NewHost returns a Host with the recovered copies, and applies their committed entries. It answers
+// NewCopyManager returns a CopyManager with the recovered copies, and applies their committed entries. It answers
 // nothing until the first ApplyState.
-func NewHost(nodeID protocol.NodeID, options Options, effects Effects, recovered []RecoveredCopy) *Host {
-	h := &Host{
+func NewCopyManager(nodeID protocol.NodeID, options Options, effects Effects, recovered []RecoveredCopy) *CopyManager {
+	m := &CopyManager{
 		options: options, effects: effects, nodeID: nodeID, logBatch: 1, budget: flowcontrol.Budget{TotalSize: int64(options.MaxPendingSize)},
 		copies:         map[protocol.CopyID]*shardCopy{},
 		primaries:      map[protocol.ShardID]*primary{},
@@ -88,7 +88,7 @@ func NewHost(nodeID protocol.NodeID, options Options, effects Effects, recovered
 		reads:          readTracker{scans: map[protocol.RequestID]*ReadJob{}},
 	}
 	for _, stored := range recovered {
-		c := h.addCopy(stored.Shard, stored.Copy)
+		c := m.addCopy(stored.Shard, stored.Copy)
 		c.resetTo(stored.Applied)
 		c.log.appendEntries(stored.Entries)
 		c.persisted, c.isDamaged = c.log.getLast().SeqNo, stored.IsDamaged
@@ -98,46 +98,46 @@ func NewHost(nodeID protocol.NodeID, options Options, effects Effects, recovered
 			c.log.trimThrough(c.applied.SeqNo)
 		}
 	}
-	return h
+	return m
 }
 
 // SetTime sets the monotonic time of the following inputs.
-func (h *Host) SetTime(now time.Duration) {
-	h.now = now
+func (m *CopyManager) SetTime(now time.Duration) {
+	m.now = now
 }
 
 // SetBusy makes the primaries of all of this node's copies refuse new writes while isBusy is set.
-func (h *Host) SetBusy(isBusy bool) {
-	h.isBusy = isBusy
+func (m *CopyManager) SetBusy(isBusy bool) {
+	m.isBusy = isBusy
 }
 
 // SetShortOfCPU triples the time after which a member without progress is reported. Under overload a garbage
 // collection can delay a healthy replica that long, and removing it adds load. The control plane still
 // detects a silent node or a stalled disk by itself.
-func (h *Host) SetShortOfCPU(isShortOfCPU bool) {
-	h.isShortOfCPU = isShortOfCPU
+func (m *CopyManager) SetShortOfCPU(isShortOfCPU bool) {
+	m.isShortOfCPU = isShortOfCPU
 }
 
 // HandleLogSynced reports that all appends before SyncLog(batch) are durable.
-func (h *Host) HandleLogSynced(batch uint64) {
+func (m *CopyManager) HandleLogSynced(batch uint64) {
 	count := 0
-	for ; count < len(h.unsyncedWrites) && h.unsyncedWrites[count].batch <= batch; count++ {
-		write := h.unsyncedWrites[count]
+	for ; count < len(m.unsyncedWrites) && m.unsyncedWrites[count].batch <= batch; count++ {
+		write := m.unsyncedWrites[count]
 		write.copy.persisted = max(write.copy.persisted, write.seqNo)
 		write.copy.markDirty()
-		h.effects.ObserveLatency(h.nodeID, h.now-write.startTime)
+		m.effects.ObserveLatency(m.nodeID, m.now-write.startTime)
 	}
-	h.unsyncedWrites = dropFirst(h.unsyncedWrites, count)
+	m.unsyncedWrites = dropFirst(m.unsyncedWrites, count)
 }
 
 // HandleJobDone delivers a finished job.
-func (h *Host) HandleJobDone(job Job) {
+func (m *CopyManager) HandleJobDone(job Job) {
 	job.finishJob()
 }
 
 // HandlePeerDown reports that messages to or from node may have been lost.
-func (h *Host) HandlePeerDown(node protocol.NodeID) {
-	for _, c := range h.timedCopies {
+func (m *CopyManager) HandlePeerDown(node protocol.NodeID) {
+	for _, c := range m.timedCopies {
 		if c.primary != nil {
 			c.primary.handlePeerDown(node)
 		}
@@ -145,71 +145,71 @@ func (h *Host) HandlePeerDown(node protocol.NodeID) {
 }
 
 // HandleControllerMessage processes seals, member checks and barrier replies.
-func (h *Host) HandleControllerMessage(message *protocol.ControllerMessage) {
+func (m *CopyManager) HandleControllerMessage(message *protocol.ControllerMessage) {
 	for _, seal := range message.Seals {
-		if c := h.copies[seal.CopyId]; c != nil && h.state != nil {
+		if c := m.copies[seal.CopyId]; c != nil && m.state != nil {
 			c.handleSeal(seal.ConfigVersion)
 		}
 	}
 	if message.RequestsMemberCheck {
-		for _, c := range h.orderedCopies {
+		for _, c := range m.orderedCopies {
 			if c.primary != nil {
 				c.primary.needsRound = true
 				c.markDirty()
 			}
 		}
 	}
-	h.handleBarrierReply(message)
+	m.handleBarrierReply(message)
 }
 
 // HasTimers reports whether any copy waits for something.
-func (h *Host) HasTimers() bool {
-	return len(h.timedCopies) > 0
+func (m *CopyManager) HasTimers() bool {
+	return len(m.timedCopies) > 0
 }
 
 // Tick fires the timers that are due.
-func (h *Host) Tick() {
-	remaining := h.timedCopies[:0]
-	for _, c := range h.timedCopies {
+func (m *CopyManager) Tick() {
+	remaining := m.timedCopies[:0]
+	for _, c := range m.timedCopies {
 		if c.isTimed = c.needsTimer(); c.isTimed {
 			remaining = append(remaining, c)
 			c.fireTimers()
 		}
 	}
-	clear(h.timedCopies[len(remaining):])
-	h.timedCopies = remaining
-	h.purgeTombstones()
-	h.shrinkIdleHistories()
-	h.sweepFeedEntries()
+	clear(m.timedCopies[len(remaining):])
+	m.timedCopies = remaining
+	m.purgeTombstones()
+	m.shrinkIdleHistories()
+	m.sweepFeedEntries()
 }
 
 // Flush emits all messages, jobs and log syncs that are due.
-func (h *Host) Flush() {
-	for _, c := range h.dirtyCopies {
+func (m *CopyManager) Flush() {
+	for _, c := range m.dirtyCopies {
 		c.flushOutputs()
 		c.isDirty = false
 		if !c.isTimed && c.needsTimer() {
 			c.isTimed = true
-			h.timedCopies = append(h.timedCopies, c)
+			m.timedCopies = append(m.timedCopies, c)
 		}
 	}
-	h.dirtyCopies = dropFirst(h.dirtyCopies, len(h.dirtyCopies))
-	if count := len(h.unsyncedWrites); count > 0 && h.unsyncedWrites[count-1].batch == h.logBatch {
-		h.effects.SyncLog(h.logBatch)
-		h.logBatch++
+	m.dirtyCopies = dropFirst(m.dirtyCopies, len(m.dirtyCopies))
+	if count := len(m.unsyncedWrites); count > 0 && m.unsyncedWrites[count-1].batch == m.logBatch {
+		m.effects.SyncLog(m.logBatch)
+		m.logBatch++
 	}
-	if h.toController != nil {
-		h.effects.SendToController(h.toController)
-		h.toController = nil
+	if m.toController != nil {
+		m.effects.SendToController(m.toController)
+		m.toController = nil
 	}
 }
 
 // getControllerMessage returns the message that the next Flush sends to the control plane.
-func (h *Host) getControllerMessage() *protocol.NodeMessage {
-	if h.toController == nil {
-		h.toController = &protocol.NodeMessage{}
+func (m *CopyManager) getControllerMessage() *protocol.NodeMessage {
+	if m.toController == nil {
+		m.toController = &protocol.NodeMessage{}
 	}
-	return h.toController
+	return m.toController
 }
 
 // dropFirst removes the first count elements, keeping the slice's storage.

@@ -40,7 +40,7 @@ type slot struct {
 	parcels []parcelRecord // by generation, extended on demand
 }
 
-// expectation is what the ledger knew about an item when its request started.
+// expectation is what the writeTracker knew about an item when its request started.
 type expectation struct {
 	kind   documentKind
 	parcel parcel
@@ -54,8 +54,8 @@ type expectation struct {
 	hadUnknownOutcome bool
 }
 
-// ledger builds requests and remembers which writes were sent and acknowledged.
-type ledger struct {
+// writeTracker builds requests and remembers which writes were sent and acknowledged.
+type writeTracker struct {
 	workload Workload
 	factory  *documentFactory
 	slots    []slot
@@ -63,8 +63,8 @@ type ledger struct {
 	scanCount atomic.Uint64
 }
 
-func newLedger(workload Workload, seed uint64) *ledger {
-	l := &ledger{workload: workload, factory: newDocumentFactory(seed, workload), slots: make([]slot, workload.ParcelCount)}
+func newWriteTracker(workload Workload, seed uint64) *writeTracker {
+	l := &writeTracker{workload: workload, factory: newDocumentFactory(seed, workload), slots: make([]slot, workload.ParcelCount)}
 	for index := 0; workload.IsChronological && index < len(l.slots); index++ {
 		l.slots[index].scans = make([]scanFlags, workload.countSkippedScans(uint32(index)))
 	}
@@ -73,16 +73,16 @@ func newLedger(workload Workload, seed uint64) *ledger {
 
 // The methods from here to lockSlot require the slot's mutex.
 
-func (l *ledger) getCurrentParcel(slotIndex uint32) parcel {
+func (l *writeTracker) getCurrentParcel(slotIndex uint32) parcel {
 	return parcel{slotIndex, uint32(max(0, len(l.slots[slotIndex].scans)-1) / l.workload.HistoryLength)}
 }
 
-func (l *ledger) getScans(p parcel) []scanFlags {
+func (l *writeTracker) getScans(p parcel) []scanFlags {
 	scans := l.slots[p.slot].scans[int(p.generation)*l.workload.HistoryLength:]
 	return scans[:min(len(scans), l.workload.HistoryLength)]
 }
 
-func (l *ledger) getRecord(p parcel) *parcelRecord {
+func (l *writeTracker) getRecord(p parcel) *parcelRecord {
 	s := &l.slots[p.slot]
 	for len(s.parcels) <= int(p.generation) {
 		s.parcels = append(s.parcels, parcelRecord{})
@@ -91,7 +91,7 @@ func (l *ledger) getRecord(p parcel) *parcelRecord {
 }
 
 // findScan returns a random acknowledged scan of p that has none of excludedFlags.
-func (l *ledger) findScan(p parcel, excludedFlags scanFlags, random *rand.Rand) (number uint32, isFound bool) {
+func (l *writeTracker) findScan(p parcel, excludedFlags scanFlags, random *rand.Rand) (number uint32, isFound bool) {
 	scans := l.getScans(p)
 	first := random.IntN(max(1, len(scans)))
 	for offset := range scans {
@@ -104,7 +104,7 @@ func (l *ledger) findScan(p parcel, excludedFlags scanFlags, random *rand.Rand) 
 
 // planItem records that operation is about to be sent. An operation whose parcel has no suitable
 // earlier write becomes that write.
-func (l *ledger) planItem(operation Operation, slotIndex uint32, random *rand.Rand) (Action, expectation) {
+func (l *writeTracker) planItem(operation Operation, slotIndex uint32, random *rand.Rand) (Action, expectation) {
 	p := l.getCurrentParcel(slotIndex)
 	switch operation {
 	case OperationRepeatScan, OperationDelete:
@@ -137,14 +137,14 @@ func (l *ledger) planItem(operation Operation, slotIndex uint32, random *rand.Ra
 	return ActionCreate, expectation{kind: kindScan, parcel: p, number: uint32(len(l.getScans(p)) - 1)}
 }
 
-func (l *ledger) lockSlot(slotIndex uint32) *sync.Mutex {
+func (l *writeTracker) lockSlot(slotIndex uint32) *sync.Mutex {
 	mutex := &l.slots[slotIndex].mutex
 	mutex.Lock()
 	return mutex
 }
 
 // buildRequest replaces request's content with one operation on parcels drawn by popularity.
-func (l *ledger) buildRequest(request *Request, operation Operation, random *rand.Rand) {
+func (l *writeTracker) buildRequest(request *Request, operation Operation, random *rand.Rand) {
 	itemCount := 1
 	switch operation {
 	case OperationBulk:
@@ -161,7 +161,7 @@ func (l *ledger) buildRequest(request *Request, operation Operation, random *ran
 	}
 }
 
-func (l *ledger) drawSlot(operation Operation, random *rand.Rand) uint32 {
+func (l *writeTracker) drawSlot(operation Operation, random *rand.Rand) uint32 {
 	const recentScanCount = 1000
 	if slotCount := uint64(len(l.slots)); l.workload.IsChronological {
 		switch operation {
@@ -176,7 +176,7 @@ func (l *ledger) drawSlot(operation Operation, random *rand.Rand) uint32 {
 }
 
 // addOperation appends one item, or two for OperationGroup, on the slot's current parcel, and sets request.Action.
-func (l *ledger) addOperation(request *Request, operation Operation, slotIndex uint32, random *rand.Rand) {
+func (l *writeTracker) addOperation(request *Request, operation Operation, slotIndex uint32, random *rand.Rand) {
 	mutex := l.lockSlot(slotIndex)
 	action, expected := l.planItem(operation, slotIndex, random)
 	if action == ActionHistory {
@@ -202,7 +202,7 @@ func (l *ledger) addOperation(request *Request, operation Operation, slotIndex u
 	}
 }
 
-func (l *ledger) addItem(request *Request, expected expectation) {
+func (l *writeTracker) addItem(request *Request, expected expectation) {
 	item := Item{expectation: expected}
 	item.ID = request.extendBuffer(l.factory.appendID(request.buffer, expected.kind, expected.parcel, expected.number))
 	item.Routing = request.extendBuffer(l.factory.appendRouting(request.buffer, expected.kind, expected.parcel))
@@ -217,7 +217,7 @@ func (l *ledger) addItem(request *Request, expected expectation) {
 
 // iterateWritten yields an expectation for each document of a slot whose presence or absence is
 // known. No load may be running.
-func (l *ledger) iterateWritten(slotIndex uint32, yield func(expectation) bool) bool {
+func (l *writeTracker) iterateWritten(slotIndex uint32, yield func(expectation) bool) bool {
 	s, historyLength := &l.slots[slotIndex], l.workload.HistoryLength
 	for index, flags := range s.scans {
 		p := parcel{slotIndex, uint32(index / historyLength)}
