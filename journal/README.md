@@ -86,6 +86,7 @@ The [manual](../README.md#documentation) describes the product today.
 - [Overload that outlasts its cause](metastable-overload.md)
 - [Turns for client requests: false evictions, and the time to a 429](client-turns.md)
 - [Live latency beside backlog uploads and rebuilds](background-load.md)
+- [Background work and the bulk window](background-work.md)
 
 ## Measurements
 
