@@ -70,3 +70,9 @@ All are in `tests/backup` unless a package is named.
 | A failed snapshot | `TestFailedSnapshotIsAProblem`; `tests/browser`: `TestStatusPageShowsBackups` | No problem is listed |
 | OpenSearch's cases | `tests/compatibility`: `TestSnapshotRESTSpec`. 22 of 23 pass, and one restores over a closed index | 15 pass |
 | No schedule | `TestScheduleSurvivesFailoversAndRestarts`, `TestFailingScheduleKeepsTheLastGoodSnapshot`; `backup/schedule` | No such endpoint |
+
+## A canceled listing stayed a problem
+
+The audit of an upgrade failed once: `status` reported "list snapshots: context canceled" for five minutes. A paused node had lost the coordinator's role during a
+listing, and committed that cancellation as a failure. Its successor waited only for new requests, or for an hour. A canceled job now commits nothing, and a coordinator
+repeats its attempt when the record has a failure that is not its own. Only that audit covers the race; it has no deterministic test.

@@ -71,7 +71,9 @@ func (j maintenanceJob) repeatAttempts(ctx context.Context, getJob func(*protoco
 			timeout = maintenanceRetryDelay
 		}
 		j.waitForRecord(ctx, timeout, func(record *protocol.Repository) bool {
-			return getJob(record) == nil || getJob(record).RequestCount > getJob(record).AttemptedCount
+			job := getJob(record)
+			// A deposed coordinator can commit its failure after this attempt's success.
+			return job == nil || job.RequestCount > job.AttemptedCount || result.Failure == "" && job.Failure != ""
 		})
 	}
 }
@@ -146,5 +148,9 @@ func (j maintenanceJob) deleteExpiredSnapshots(ctx context.Context, state *clust
 }
 
 func (j maintenanceJob) commitSnapshotChange(ctx context.Context, change *protocol.SnapshotChange) error {
+	// The cancellation of a job is no failure of the repository, and another node has taken over.
+	if err := ctx.Err(); err != nil {
+		return err
+	}
 	return j.sendRequest(ctx, j.location.NewSnapshotChange(change))
 }
