@@ -35,7 +35,7 @@ fi
 controllers=$(tr -d ' \n' <"$directory/cluster/cluster.json" | grep -oP -- '--controllers(=|",")\K[^"]*' | head -1)
 put_setting '{"number_of_replicas": 3}'
 for rate; do
-	(sleep 4 && exec "$syncset" node --name extra --controllers "$controllers" --data-dir "$directory/$rate" --recovery-rate "$rate" \
+	(sleep 4 && exec "$syncset" node --name extra --controllers "$controllers" --data-dir "$directory/$rate" --recovery-rate "$rate" --memory-budget 1GiB \
 		--http-listen "127.0.0.1:$((port + 3))" --transport-listen "127.0.0.1:$((port + 4))" >/dev/null 2>&1) &
 	echo "$rate: $(print_latencies 14s)"
 	du -sm "$directory/$rate/engine" | cut -f1

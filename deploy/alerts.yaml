@@ -53,6 +53,18 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.instance }} fills within two days. Runbook: full disk."
+      - alert: SyncsetFiltersDoNotFit
+        expr: syncset_routing_filter_bytes > syncset_routing_filter_limit_bytes
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The routing filters of {{ $labels.instance }} do not fit into its memory budget. Runbook: node too small for its data."
+      - alert: SyncsetTooManyTables
+        expr: syncset_tables > syncset_open_tables_limit
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has more tables than it can keep open. Runbook: node too small for its data."
       - alert: SyncsetNodeNotScraped
         expr: up{job="syncset"} == 0 or syncset_event_loop_responsive == 0
         for: 5m
@@ -66,8 +78,14 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Node {{ $labels.node }} is slow: {{ $labels.evidence }}. Runbook: slow node."
+      - alert: SyncsetControllerSlow
+        expr: max by (controller) (syncset_cluster_controller_slow) == 1
+        for: 15s
+        labels: {severity: ticket}
+        annotations:
+          summary: "Controller {{ $labels.controller }} has a slow disk or network. Runbook: slow controller."
       - alert: SyncsetControllerUnhealthy
-        expr: min by (controller) (syncset_cluster_controller_healthy) == 0
+        expr: min by (controller) (syncset_cluster_controller_healthy unless syncset_cluster_controller_slow == 1) == 0
         for: 5m
         labels: {severity: ticket}
         annotations:
@@ -100,6 +118,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Repository {{ $labels.repository }} cannot be listed or cleaned up. Run `syncset status`."
+      - alert: SyncsetStandbyLagging
+        expr: max(syncset_cluster_standby_lag_seconds) > 60
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "A standby index is over a minute behind its source. Run `syncset status`."
       - alert: SyncsetSlowWrites
         expr: histogram_quantile(0.99, sum by (le) (rate(syncset_request_duration_seconds_bucket{kind="write"}[5m]))) > 0.1
         for: 10m

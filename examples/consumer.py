@@ -208,7 +208,7 @@ class Consumer:
 def run_consumer() -> None:
     bounds = os.environ.get("SHARDS", "").split("-")
     shards = range(int(bounds[0]), int(bounds[-1]) + 1) if len(bounds) <= 2 and all(map(str.isdecimal, bounds)) else None
-    if len(sys.argv) != 2 or not shards or "URL" not in os.environ:
+    if len(sys.argv) != 2 or not shards or "://" not in os.environ.get("URL", ""):
         sys.exit(__doc__)
     Consumer(sys.argv[1], shards, os.environ["URL"], os.environ.get("SEARCH_URL")).follow_feed(os.environ.get("REPAIR") == "1")
 

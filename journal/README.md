@@ -24,7 +24,11 @@ The [manual](../README.md#documentation) describes the product today.
 - [Failure detection and promotion](failure-detection.md)
 - [Failure detection from evidence](evidence-based-detection.md)
 - [Slow machines](slow-machines.md)
+- [What counts as evidence that a node is slow](slow-node-evidence.md)
+- [An overload must not look like a fault](saturated-links.md)
 - [A cheap leader change](leader-change.md)
+- [A lost, slow or overloaded leader](leader-faults.md)
+- [Failover at 1,000 nodes](failover-at-1000-nodes.md)
 - [Flapping nodes](flapping-nodes.md)
 - [Placement](placement.md)
 - [Batching control-plane changes](control-plane-batching.md)
@@ -43,6 +47,7 @@ The [manual](../README.md#documentation) describes the product today.
 - [One engine](one-engine.md)
 - [Lookups beyond the memory budget](key-filters.md)
 - [The engine's budgets: memory, disk space and written bytes](engine-budgets.md)
+- [Full nodes](full-nodes.md)
 - [The row cache, threads for reads, and the batch gate at low load](row-cache.md)
 - [The retention clock, and when a primary closes and expires partitions](retention-clock.md)
 - [Storage and rebuild faults](storage-faults.md)
@@ -56,6 +61,9 @@ The [manual](../README.md#documentation) describes the product today.
 - [Restores in the simulator, and the ages of restored documents](simulated-restores.md)
 - [The change feed and scroll](change-feed.md)
 - [The change feed on 3,000 shards, and after a restore](feed-at-scale.md)
+- [Where a standby shard keeps its position](standby-position.md)
+- [The standby's cluster state and endpoints](standby-api.md)
+- [The replicator of a standby site](standby-replicator.md)
 
 ## API, clients and operations
 
@@ -80,6 +88,9 @@ The [manual](../README.md#documentation) describes the product today.
 - [Polling instead of waking for each packet](polling.md) (since removed)
 - [How many threads a node runs](thread-count.md)
 - [A smaller node](smaller-node.md)
+- [One event loop on several cores](several-loops.md)
+- [One event loop with less work](loop-offload.md)
+- [Depot uploads on many cores](depot-uploads.md)
 - [The cost of reads, and the missed targets](read-cost.md)
 - [Flow control: wait before refusing](flow-control.md)
 - [Overload, bulk pacing and false verdicts](overload.md)
@@ -97,6 +108,11 @@ The [manual](../README.md#documentation) describes the product today.
 - [Valkey, etcd, and peers of equal size](peer-comparison.md)
 - [Running on 150 and 250 machines](full-scale.md)
 - [Rack faults and latency on 30 machines](thirty-machines.md)
+- [The peak on twenty machines](twenty-machines.md)
+- [The rate that a machine sustains](sustained-rate.md)
+- [A driver for separate machines](machines-driver.md)
+- [The finished code on 150 machines](final-150-machines.md)
+- [Figures by commit, with their targets](figures-by-commit.md)
 - [Measuring failures with 150 nodes on one machine](failure-scenarios.md)
 - [Where the wait in a rack loss goes](rack-crash.md)
 - [Missed scenario figures: profiles, rooflines and alternatives](scenario-misses.md)
@@ -123,7 +139,19 @@ The [manual](../README.md#documentation) describes the product today.
 - [Review of the engine and API fixes](review-of-engine-and-api-fixes.md)
 - [Review of the simplification](review-of-simplification.md)
 - [Review of the feed](review-of-the-feed.md)
+- [Review of the control plane](review-of-the-control-plane.md)
 - [Review of slow nodes and background work](review-of-slow-machines.md)
+- [Review of the work on full nodes](review-of-full-nodes.md)
+- [Review of the data plane](review-of-the-data-plane.md)
+- [Review of uploads and of the work for twenty machines](review-of-uploads.md)
+- [Review of the standby (model-labelled)](review-of-the-standby.md)
+- [Review of the last fixes (model-labelled)](review-of-the-last-fixes.md)
+- [The independent check of the standby site](standby-check.md)
+- [The round's last reading of the data plane and storage](round-reading-data-plane.md)
+- [Reading of the control plane's changes (model-labelled)](round-reading-control-plane.md)
+- [Reading of the interfaces](round-reading-interfaces.md)
+- [Following the manual, and reading the tools (model-labelled)](round-reading-manual.md)
+- [Reading of backups and the feed (model-labelled)](round-reading-backups-and-feed.md)
 - [Checks on the finished code](final-checks.md)
 
 ## Figures of `c95852f`

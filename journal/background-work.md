@@ -10,21 +10,13 @@ This continues [background-load.md](background-load.md). The targets are a p99 w
 | Rewrite, snapshot, restore and rebuild on spare cores, tmpfs | Met in three runs |
 | The same on shared cores | Rewrite and snapshot met. **Restore (1.55) and rebuild (1.56) missed in one run of three each** |
 | Their speed | Met: 92% or more |
-| Snapshot to an `fs` repository on the logs' disk | **Missed: 3.83**, in the only usable run on a disk |
-| Uploads beside open-loop load, 450 copies per node | Met in three runs |
-| The same with 3 copies per node | Speed met. **The p99 missed by 0.9 ms in one run of three** |
-| Closed-loop mix, 450 copies per node | **Speed missed**: 66,000 to 87,000 scans/s against 95,000 to 126,000 |
+| Four nodes on one disk: snapshot and rebuild | Met in six runs |
+| There, a rewrite and a restore | **Missed**: 1.33 to 2.59, and 2.61 to 2.93. At the rate that one node puts on its disk, a restore has 1.13 to 1.37 |
+| Uploads | See [depot-uploads.md](depot-uploads.md), which supersedes the figures below |
 
-Not measured: separate machines, TLS, S3, copies of 2 GB on a disk, small documents in the large copies, many large copies per node, a rebuild after a real failure
-(the scenario adds a replica), sustained ingest with the slots in force, the effect of priorities on real processes, and the `backlog` scenario.
-No test covers `isRebuildUrgent`. The code grew by about 400 lines; it was meant not to grow.
-
-Next steps, by expected gain:
-
-1. Start writeback every 512 KiB in `directoryStore.createObject`, as tables do. It syncs each part of 32 MiB at once, which is the likely cause of the 3.83. Repeat the table on a disk.
-2. Let the reference latency follow a real slowdown during a backlog, and make bulk writes to many shards cheaper (both below).
-3. Collect garbage less often on nodes with a small heap (below).
-4. The log's zeroing and segment deletion, the deletions of a repository and the throttle of log replay do not use `background` yet.
+Not measured usefully: separate machines, TLS and S3 ([one attempt](#on-a-disk)). Not measured at all: small documents in the large copies, many large copies per node, a rebuild after a real failure
+(the scenario adds a replica), the effect of priorities on real processes, and the `backlog` scenario. The code grew by about 400 lines; it was meant not to grow.
+The log's zeroing and segment deletion, the deletions of a repository and the throttle of log replay do not use `background`.
 
 ## Design
 
@@ -87,7 +79,40 @@ All five phases together allocated about 220 MB at 384 MiB per copy, mostly for 
 about 1.2x of 3 ms. Typical seconds are at 3 to 4 ms. The misses come from two to five seconds per phase at 6 to 15 ms. Each node collects garbage every 4 to 9 s for 7 to 20 ms (with steal time), and
 a new copy's node, whose heap is small, several times a second while it catches up. Without collections the rebuild had 1.30 and 1.44. A higher `GOGC` was not adopted, because its cost in memory is unmeasured.
 
+## On a disk
+
+The same scenario with 2 GiB per copy ran on three 8-core virtual machines, with the cluster on six cores. All four nodes and the repository share one ext4 disk, which therefore takes three nodes' background work.
+The generator's binary is the same for all rows. Cells are p99 ratios, one per machine. `99148f8` has one run with 3% of steal time, the eviction one with 12%, and `4e7be89` two with 7 and 14%.
+
+| Variant | Idle p99, ms | Rewrite | Snapshot | Restore | Deletion | Rebuild |
+|---|---|---|---|---|---|---|
+| `4e7be89` | 8.5, 18.2, 8.8 | 3.91, 1.27, 1.82 | 1.49, 1.21, 0.96 | 3.29, 1.99, 2.07 | 9.46, 3.27, 11.68 | 1.70, 1.42, 1.09 |
+| `99148f8` | 11.1, 6.1, 3.2 | 1.14, 1.78, 1.12 | 1.97, 2.69, 4.52 | 1.68, 2.13, 2.41 | 1.05, 1.20, 1.90 | 0.65, 0.93, 2.02 |
+| `7c4aef1`: writeback of a snapshot's parts every 512 KiB | 4.8, 4.6, 4.2 | 1.56, 1.34, 1.38 | 1.26, 1.10, 1.25 | 3.22, 3.86, 3.72 | 1.95, 1.42, 1.63 | 4.32, 1.60, 1.55 |
+| Alternative: that with `GOGC=400` | 4.6, 5.3, 3.7 | 2.36, 2.09, 1.84 | 0.83, 0.99, 1.34 | 2.32, 2.46, 2.00 | 2.08, 1.50, 2.01 | 2.00, 1.23, 3.04 |
+| Alternative: evict each transferred table from the page cache (`4f71547`, reverted) | 4.7, 5.7, 14.0 | 1.79, 1.81, 1.91 | 1.23, 1.07, 0.99 | 5.75, 5.16, 3.09 | 1.58, 1.50, 1.43 | 3.25, 1.41, 1.59 |
+| **`bae8e0e`**, with stripes, a minimum heap and the adaptive rebuild rate | 5.4, 3.5, 3.5 | 2.59, 1.67, 1.33 | 1.13, 1.14, 0.88 | 2.66, 2.93, 2.61 | 1.63, 1.76, 1.28 | 1.12, 1.49, 0.93 |
+| Alternative: that with a third of the restore rate | 7.8, 4.1, 5.3 | 1.89, 1.64, 1.94 | 1.06, 0.90, 1.10 | 1.28, 1.37, 1.13 | 1.58, 1.23, 0.98 | 1.37, 1.02, 0.79 |
+
+On `bae8e0e` the rewrite took 24 to 26 s, the snapshot and the restore 16 to 17 s, and the rebuild 27 to 28 s. The release's run without steal time took 40, 17, 17 and 30 s.
+With tmpfs instead of the disk, the median second's p99 during the rewrite was 1.0 to 1.2 times idle, against 1.3 to 2.0 on the disk. Those runs then ended, because the restore did not fit into 16 GiB.
+
+**Profile** (kernel counters of the second machine, per 4 s). Idle: 1.2 cores in user mode, 2.0 in the kernel, and 14 MB/s to the disk. A rewrite or restore: 1.8 and 2.5 to 2.8 cores, at 420 to 440 MB/s, with the disk 60% busy
+and flushes of 0.1 ms. In the last 4 to 8 s of each, the kernel takes 3.7 to 4.1 cores at the same rate, and the worst seconds are there.
+
+**Roofline.** The load alone takes 3.2 of the 8 cores, and writing 420 MB/s through the page cache another 1.2 to 2.6. So the cluster's six cores are nearly full at the end of a phase, and yields cannot make room.
+One node's 140 MB/s would add a third of that, which is the last row's restore. The default rate stays, because a third of it would miss the target of 80% of the speed.
+
+**A wrong guess.** We took the rise late in each phase for first accesses to the virtual machine's memory as the page cache grows, and expected eviction to prevent it. It made every second of the restore slow.
+The host may take freed pages back, so that reuse is a first access too; we did not verify that.
+
+**Separate machines, one attempt.** Three clusters of four 4-core machines, with TLS, a gateway, SeaweedFS as S3, three copies of 2.1 GiB per node and 15,000 writes/s, and a fourth on `4e7be89`. The two that
+finished in time lost none of 4 million writes each. Their ratios mean nothing: the generator shared four cores with the gateway and the controller, was 80 to 86% busy, and gave idle p99s of 35 to 180 ms.
+The S3 machine limited a restore to 190 MB/s for all four nodes.
+
 ## Uploads
+
+This section describes `e8b4a06`. [Later work](depot-uploads.md) fixed the mix and the price of the fixed reference.
 
 The window now follows each 100 ms period's p99 instead of its mean. It shrinks above half of the tolerance, and is refilled on every reply. Three nodes on 6 cores; thousands of scans/s, and the p99 in ms:
 
@@ -124,3 +149,9 @@ Alternatives, one run each. All but the first two rows still had the rising refe
 
 **Roofline.** The loop takes 0.7 cores at that rate, so it saturates near 150,000 scans/s, which is where the fastest runs of any version end, with a p99 of 35 to 45 ms. A p99 of 20 ms needs a loop that is idle a third of the time.
 A `_bulk` of 250 scans becomes about 190 calls of one or two scans, so more speed at this p99 needs fewer calls: for example one attempt for all queued calls of a shard.
+
+## On the final code
+
+`522f435` ran the first command above three times **at once**, on separate cores of one machine, with 3% of steal time. The idle p99 was 5.0 to 5.7 ms. A snapshot gave 1.21, 1.04 and 1.17, and a rebuild 1.24, 1.06 and 1.26.
+A rewrite gave **1.92, 1.63 and 1.81**, and a restore **2.15, 2.60 and 3.53**, which is worse than every earlier run on tmpfs. The durations were unchanged. These runs were not profiled.
+One more run, alone on the idle machine, gave 1.12 for the rewrite, 1.33 for the snapshot, 1.43 for the restore and 1.12 for the rebuild, at an idle p99 of 2.6 ms. So the three had probably disturbed each other.

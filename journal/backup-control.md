@@ -75,4 +75,14 @@ All are in `tests/backup` unless a package is named.
 
 The audit of an upgrade failed once: `status` reported "list snapshots: context canceled" for five minutes. A paused node had lost the coordinator's role during a
 listing, and committed that cancellation as a failure. Its successor waited only for new requests, or for an hour. A canceled job now commits nothing, and a coordinator
-repeats its attempt when the record has a failure that is not its own. Only that audit covers the race; it has no deterministic test.
+repeats its attempt when the record has a failure that is not its own. `TestCanceledListingCommitsNoFailure` and `TestListingReplacesTheFailureOfADeposedCoordinator` fail without those two changes.
+
+## A run that never started was listed as failed
+
+The audit stopped a policy 7 ms after its coordinator had written a start record. The revision then refused the task, and a minute later the listing showed a `FAILED` snapshot. The loss of the coordinator at that
+moment does the same, although a failover may only delay a snapshot. Listings by pattern now omit a policy's snapshot that has neither a result nor a task that the state knows. Its exact name still finds it.
+
+We did not let the coordinator delete such records: it would decide from a state that can be old, and could delete a running snapshot. The cost is that a policy without deletion conditions keeps them.
+That includes the files of a run that failed while the repository was not writable, once a later run has replaced it as the policy's last.
+
+That cost was underestimated, and the coordinator now deletes them; see [the later reading](round-reading-backups-and-feed.md).

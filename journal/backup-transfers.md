@@ -17,7 +17,7 @@ Copies flush and merge at their own times. Without a retention no partition clos
 | Close partitions by size too | Chosen. All copies already seal a closed partition as the same files |
 
 A primary closes a partition that has 1 GiB and an eighth of the shard's documents, so about an eighth at most differs between copies, and it is uploaded last. Partitions of a retention have a
-sixteenth, so they are not affected once the index is full. Overwrites would close partitions without end, so their number is limited to what the live documents fill, and to 32.
+sixteenth, so they are not affected once the index is full. Overwrites would close partitions without end, so their number is limited to what the live documents fill, and to 32. An index without a retention [later got smaller partitions](full-nodes.md#with-another-primary).
 
 To see the cost, one shard got 550,000 scans of 1 kB in `_bulk` requests, with state overwrites and gets, and a limit scaled down to 48 MiB. The runs alternated, on an overloaded machine:
 

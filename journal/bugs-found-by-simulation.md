@@ -36,3 +36,6 @@ the simulator at the time; its random choices have changed since, so the lasting
   partition is handled by the event loop's relays, which the simulator does not run.
 
 Of about 1,030,000 seeds at 1d51b5c, four failed, all on liveness or P5, with three causes. After their fixes, seeds 1,100,000 to 2,123,999, which include those four, pass at 48c2397.
+
+Seed 45031, one of 30,000 at 13d2540, left a shard red for good. Its only copy was restored after read errors, which ends the primary's term, in the last entry of a leader. The next
+leader reviewed only the shards that the planner lists as unsettled, and the planner looked only at the members, which were all started. A shard without a primary is now unsettled.

@@ -93,3 +93,25 @@ cursors that keep large chunks fail the memory bound. Its first bounds were 15 t
 A CI run at a load average above 100 measured 628 MiB for large updates on 48 shards, before their results were bounded per node. With that bound, 12 runs gave
 456 to 485 MiB: the runtime's soft limit, the executable, and what one collection lets through. An update allocates about five copies of its document, so the margin below
 the budget now holds six of the largest documents instead of four. Twelve runs that shared six cores then gave 429 to 472 MiB.
+
+Stripes and the faster log raised that again, and the same test found both causes. Each stripe kept its last reply, so reads peaked at 513 MiB instead of 270. Then updates reached 614 MiB: stripes could pass the
+merge budget's check together, the log copied a large entry twice, and it kept its buffers for 100 ms. Fixing those was not enough, because one collection let 166 MB through while its threads waited for a core.
+Peaks of the update case in MiB, with 16 tests and 48 busy processes on 32 cores:
+
+| Variant | Runs | Range |
+|---|---|---|
+| Those three fixes | 8 | 432 to 530 |
+| And a large read or update first waits for a collection if the runtime is above its limit | 8 | 427 to 511 |
+| And a margin of eight documents | 16 | 402 to 472 |
+
+## Large updates on a small budget
+
+`TestLargeDocumentsAreReadWithinTheMemoryBudget` failed on a busy machine, at 546 of 512 MiB, in its updates of 15 MiB documents on 48 shards. We had blamed the collector before, and widened its margin. Heap profiles showed that live
+data alone reached the runtime's limit: up to 135 MB of write buffers, 77 MB for the five copies of one document in a table's writer, 67 MB in the log's two buffers, and about 100 MB in the two workers' lookups and merges.
+
+| Workers for large updates | Peak resident MiB | Seconds for the updates |
+|---|---|---|
+| Two, while heap profiles were taken | 514, 548, 432 | 12 to 13 |
+| One | 440, 419, 396, 459, 443, 406, 398, 404 | 11 to 14 |
+
+A node below 1 GiB now has one. The copies in the table's writer remain, and three of them are Pebble's.

@@ -40,3 +40,16 @@ recovered from a hash. It can also report nodes as silent, which failover needs 
 |---|---|---|
 | A gateway's certificate reads the administrator's hash and deletes an index | `deployment`: `TestNodesAndControllersEnforceTheGrantsOfAGateway` | Fails. Its empty restore also crashed a node |
 | The interface, and enforcement from finalization | `TestGatewayServesWhatBothItsCertificateAndTheUserAllow`, `TestGatewayGrantsApplyFromFinalization`, `access`: `TestEachAttemptNeedsItsGrant` | Not run: they need the new flag or version |
+
+## A gateway can use another sender's request id
+
+A primary remembers writes by origin and number, and cannot check that an origin belongs to the sender: gateways leave no record in the state. From reading, a dishonest gateway can so make
+another sender's retry report a wrong outcome, on shards that it may write. The same grant already lets it create that id first, which gives the scanner a 409 that it takes for success, or overwrite the scan.
+So the fault adds no way to lose a scan, and `docs/gateway.md` lists it with the powers of the grant. Pending requests are [matched by their sender](round-reading-interfaces.md#fixed). These fixes for logged ones were argued and not built:
+
+| Option | Why not |
+|---|---|
+| The gateway's random id as its origin | The history's bound for dropped origins needs origins that increase. After 4,096 origins, every new process's retries would be in doubt |
+| Random low bits under the incarnation | Incarnations have no spare bits, because `recover-cluster` skips 2^20 identifiers per second |
+| Binding an origin to its first sender, per node | The dishonest gateway claims it first, and so locks the real one out |
+| A proof from the controllers | It needs a secret that nodes have and gateways lack, and a rule for gateways that registered before finalization. This is the one to build if gateways must be less trusted than their grants |

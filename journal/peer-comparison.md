@@ -1,6 +1,6 @@
 # Valkey, etcd, and peers of equal size
 
-The figures are in [docs/benchmarks.md](../docs/benchmarks.md#against-other-stores), and those of `c95852f` in [previous-release/efficiency.md](previous-release/efficiency.md).
+The figures are in [Figures by commit](figures-by-commit.md#against-other-stores), and those of `c95852f` in [previous-release/efficiency.md](previous-release/efficiency.md).
 That release compared 104 million documents with MongoDB's 23 million, stopped counting compactions after 20 s, and had no peer that was cheaper than syncset.
 Unless stated, a figure is operations per server CPU-second. No server code changed for this entry.
 
@@ -141,3 +141,41 @@ Each is a whole run with its own fill, on OpenSearch's machine.
 With the peers' memory, gets would be about 3.6x MongoDB's and histories 4.1x (an estimate across two machines). Its fill left no deferred work, and we suppose that its third round of single writes paid for the large merge.
 The default stays at 1 GiB, since a real node has far more data than either budget holds. Two threads met the 8x in every round and gained 15 to 25% for gets, in one run on a noisy machine. We did not adopt that:
 it caps a node at two cores, and the [thread policy](thread-count.md) would need new runs under overload and failover. It is the first thing to try next.
+
+## `d2b5476` beside `4e7be89`
+
+The target was that no figure falls. **Histories and bulk writes miss it, and single writes may.** On an idle machine, `--systems syncset --baseline OLD --duration 2s --warm-up 6s --connections 512 --rounds 2` ran three times.
+
+| Thousands per CPU-second | `d2b5476` | `4e7be89` | Ratio of the medians |
+|---|---|---|---|
+| Gets | 25.8, 27.4, 29.0, 24.4, 27.8, 24.5 | 31.9, 25.2, 31.7, 17.7, 29.9, 17.6 | 0.97 |
+| Histories | 14.9, 15.4, 16.9, 14.3, 14.4, 11.8 | 17.4, 17.9, 18.6, 14.6, 15.7, 13.6 | **0.89** |
+| Routed | 18.7, 17.4, 18.2, 19.0, 16.7, 15.7 | 19.1, 17.6, 18.7, 17.9, 17.6, 15.3 | 1.00 |
+| Single writes | 12.5, 13.4, 13.4, 12.7, 11.8, 11.2 | 13.5, 12.9, 13.8, 13.4, 12.8, 11.1 | 0.96 |
+| Routed | 13.6, 14.3, 14.2, 14.1, 11.9, 11.6 | 13.2, 13.7, 14.3, 13.1, 13.2, 12.0 | 1.05 |
+| Bulk writes | 49.1, 52.1, 67.6, 50.8, 59.1, 52.0 | 61.1, 55.0, 65.7, 57.3, 61.5, 45.6 | **0.88**, at 1.17 times the throughput |
+
+The peers ran on a busy machine, with six server cores, `--peer-memory 3` and three rounds of 3 s. A write's p99 at 1,605/s was 10.8, 13.9 and 8.6 ms there, against 23.9, 9.0 and 13.2.
+
+| Thousands per CPU-second | `d2b5476` | `4e7be89` | OpenSearch | MongoDB | Valkey |
+|---|---|---|---|---|---|
+| Gets | 11.8, 18.8, 13.0 | 15.5, 13.9, 14.6 | 2.6, 2.9, 3.3 | 5.5, 5.7, 5.3 | 70, 64, 67 |
+| Histories | 8.2, 10.1, 8.7 | 9.8, 10.6, 9.2 | 0.35, 0.53, 0.53 | 2.8, 3.0, 3.1 | 40, 37, 38 |
+| Single writes | 9.1, 10.6, 9.0 | 11.0, 9.6, 11.3 | 0.71, 0.92, 0.71 | 0.73, 0.64, 0.62 | 15.9, 15.7, 15.0 |
+| Routed | 7.8, 9.8, 7.5 | 12.2, 8.9, 8.0 | 0.88, 0.99, 0.76 | the same | the same |
+| Bulk writes | 43, 48, 44 | 54, 51, 42 | 7.4, 9.4, 7.6 | 4.9, 4.3, 3.6 | 54, 47, 50 |
+
+**Profile** of histories, on both builds at the same time. Two parts differed by more than 1% of the CPU time in the new build's disfavour. Growing slices took 3.1% instead of 1.1%, because the one busy stripe of a node with three shards
+dropped its buffer in every iteration. Socket deadlines took 2.1% instead of 1.2%, since [lazy deadlines](smaller-node.md) are gone. The [roofline](#rooflines) is unchanged. Routed histories did not fall, so the rest
+is probably in forwarding, where a stripe copies each reply once more. Bulk writes were not profiled again; [uploads](depot-uploads.md) trade CPU time for throughput.
+
+| Histories, in six runs of 3 s on the idle machine | Thousands per CPU-second | Mean |
+|---|---|---|
+| `4e7be89` | 14.8, 14.5, 16.1, 16.7, 14.8, 15.8 | 15.45 |
+| `d2b5476` | 13.7, 13.7, 14.8, 14.6, 15.1, 14.3 | 14.37 |
+| The stripe keeps its buffer (`75ecb87`) | 14.1, 14.1, 14.8, 15.1, 14.4, 14.2 | 14.45 |
+| That, without the heap's ballast | 13.8, 14.2, 15.1, 15.4, 14.7, 14.8 | 14.67 |
+| That, without the sender's goroutine and pacing | 14.7, 14.5, 14.9, 14.6, 14.7, 14.5 | 14.65 |
+| That, with `--loop-threads=1` | 14.7, 14.5, 14.6, 14.9, 14.4, 14.4 | 14.59 |
+
+The buffer is kept, because the mean throughput rose from 78,000 to 81,700 a second; the release has 86,100. No alternative closes the gap of 6%.

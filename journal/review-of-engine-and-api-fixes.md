@@ -46,7 +46,7 @@ With `--memory-budget=512MiB` and clients that retry at once:
 | 20 of 100 KiB | 1,807, 1,102, 810 | 825, 307, 594 | 756, 383, 492 |
 | 5,000 of 300 bytes | 39, 31, 42 | 45, 33, 40 | 43, 31, 44 |
 
-Such reads take up to three times as long as on `4e7be89`, and two more workers made no measurable difference. We did not profile why. One known cost is that the first 512 KiB are read twice.
+Such reads take up to three times as long as on `4e7be89`, and two more workers made no measurable difference. A later profile showed that most documents were [read twice](loop-offload.md#large-reads-by-key).
 
 ## What held
 

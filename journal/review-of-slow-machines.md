@@ -18,7 +18,7 @@ After the fixes, 6,000 new seeds with slow nodes passed, with 4,147 verdicts, 3,
 
 ## Limits that remain
 
-The first four were seen in the simulator.
+The first four were seen in the simulator. The first three have [since been addressed](slow-machines.md#the-second-round).
 
 - A node that cannot keep up at all is not added back: one with a saturated disk stayed out, and one that was 500 ms late was removed again. Without room for a rebuild, its shards keep two copies until an operator acts.
 - A rack failure beside a node that was 250 ms late held writes for 894 ms. With 30 ms it is within 500 ms.
@@ -44,3 +44,23 @@ The first four were seen in the simulator.
 - The tests of the 50 ms limit and of the refill per tick were deleted with their code. No fault test's limit was raised.
 - The bulk window's new test lowered its minimum from a third to a quarter of the allowed window, when the window's target was lowered.
 - One refactoring changed an answer: the status page's summary now also has the leader's name, the state version and the shard counts.
+
+## The second round (model-labelled)
+
+Another model read the server code of `acb226a`, `8a50436` and `f7fad1d`, and the result of `4a0d606`. It read only parts of their tests. It found no path that weakens a promise.
+
+| Fault | Fix | Test |
+|---|---|---|
+| The stall rule raised each link's history from 25 to 100 reports, or 2.4 KB, and every report moved all of it. With 1,000 nodes and 250 peers each, that computes to 600 MB in the leader | Only stalls are kept beyond 25 reports | `TestSeriesKeepsOnlyStallsBeyondItsRecentReports` |
+| A copy that paces its shard still waited for `--recovery-rate`, so rebuilds could throttle that shard's writes. We found this by reading | Its log reads are exempt | `TestOnlyLagReductionOfUnneededFollowerIsThrottled` |
+| An overload led to wrong verdicts, and to removals without end | [Saturated links](saturated-links.md) | |
+
+These were checked without a finding:
+
+- Pacing only lowers the global checkpoint's limit, and never below the committed one. It ends on a group's boundary. It cannot deadlock, because the follower's progress does not depend on commits.
+- A new primary that skips the probe still names the previous position in its first append, so a copy that differs refuses it. Its addition still needs an acknowledged no-op.
+- Writes that are admitted during a slow copy's addition wait for the failed member, which stays required until a committed removal.
+- A returning node's cleared reports cannot start a verdict.
+
+Two limits remain, both found by reading. A needed slow copy whose disk is full is sent nothing, so it holds its shard's writes once for four failure timeouts. Writes that are admitted for an addition that
+then fails can end with an unknown outcome, where they used to be refused.

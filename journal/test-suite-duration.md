@@ -14,6 +14,17 @@ cluster tests of `tests/clients` took 189 s. There are now 12 permits on 8 cores
 **These run only with `SYNCSET_LONG_TESTS`,** which CI sets: all scenarios but three, the audit's `faults` and `backup` runs, `TestLoadSurvivesProcessFaults`, `TestRebuildUnderLoad`,
 `TestIndexDeletionReturnsDiskSpace` and `TestCorruptVersion1CopyBecomesDamaged`. The test with 80 nodes is in the timed step.
 
+## The order of CI's steps
+
+Each column is one run on 32 shared cores. The first had a higher load average, so the table overstates the gains.
+
+| Seconds | Before | After | Change |
+|---|---|---|---|
+| The CPU-bound steps | 479 | 268 | Mutations build in parallel, and take 124 s instead of 479. The simulation under the race detector now ends last |
+| `tests` | 408 | 374 | `tests/resources` starts first, and still ends last. Its memory workloads stay sequential, because they measure peaks |
+| `race` | 522 | 305 | Without the simulation |
+| All | 1,511 | 1,045 | |
+
 ## Merged tests
 
 | Tests | Now |

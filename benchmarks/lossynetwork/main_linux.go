@@ -61,8 +61,8 @@ func runScenario() error {
 	var network conditions
 	options := scenario.FindDefinition("steady").GetDefaultOptions()
 	options.AddFlags(pflag.CommandLine)
+	options.Cluster.Executable = "./syncset"
 	name := pflag.String("scenario", "steady", "a scenario that uses no proxies")
-	pflag.StringVar(&options.Cluster.Executable, "executable", "./syncset", "the syncset binary")
 	pflag.StringVar(&options.Cluster.DataDirectory, "data-dir", "lossynetwork-data", "empty directory for data and logs")
 	pflag.DurationVar(&network.delay, "delay", 10*time.Millisecond, "shortest one-way delay")
 	pflag.DurationVar(&network.jitter, "jitter", 20*time.Millisecond, "longest random addition to --delay")

@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"runtime"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -15,6 +16,17 @@ import (
 // maxControllerThreadCount limits the idle threads that each heartbeat wakes. With 1,000 nodes and 32
 // threads, that was half of the leader's CPU time. See journal/control-plane-sessions.md.
 const maxControllerThreadCount = 4
+
+// postponeCollections keeps the garbage collector out of a failover. With 1,000 nodes, that allocates about as much as
+// the live heap, and a collection delays it by 30 to 100 ms.
+func postponeCollections(isActive bool) {
+	const defaultPercent, failoverPercent = 100, 600
+	if isActive {
+		debug.SetGCPercent(failoverPercent)
+	} else {
+		debug.SetGCPercent(defaultPercent)
+	}
+}
 
 func newControllerCommand() *cobra.Command {
 	options := controller.Options{
@@ -36,6 +48,9 @@ func newControllerCommand() *cobra.Command {
 			reloadOnHangup(&security)
 			if os.Getenv("GOMAXPROCS") == "" {
 				runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), maxControllerThreadCount))
+			}
+			if os.Getenv("GOGC") == "" {
+				options.OnFailover = postponeCollections
 			}
 			running, err := controller.Start(options)
 			if err != nil {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 
@@ -11,8 +12,12 @@ import (
 	"syncset/internal/resources"
 )
 
+// gatewayGCPercent applies within --memory-budget. A collection scans every connection, and delays the requests of a busy
+// gateway by 50 to 150 ms. At the runtime's default that happened to over 1% of them. See journal/twenty-machines.md.
+const gatewayGCPercent = 400
+
 func newGatewayCommand() *cobra.Command {
-	options := node.Options{MemoryBudget: resources.GetDefaultMemoryBudget()}
+	options := node.Options{MemoryBudget: min(resources.GetDefaultMemoryBudget(), resources.SharedMemoryBudget)}
 	var httpListen string
 	var security config.Security
 	command := &cobra.Command{
@@ -27,6 +32,9 @@ func newGatewayCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if options.TLS, err = security.LoadTLS(config.Listener{FlagName: "http-listen", Address: httpListen}); err != nil {
 				return err
+			}
+			if os.Getenv("GOGC") == "" {
+				debug.SetGCPercent(gatewayGCPercent)
 			}
 			return serveClients(command.Context(), options, httpListen, security, node.StartGateway)
 		},

@@ -48,6 +48,7 @@ func newRootCommand() *cobra.Command {
 	addGroup("Data", newImportCommand(), newExportCommand(), newChangesCommand(), newVerifyCommand())
 	addGroup("Operation", newStatusCommand(), newUsersCommand(), newDrainCommand(), newUndrainCommand(), newRemoveNodeCommand(),
 		newAddControllerCommand(), newRemoveControllerCommand(), newRelocateControllersCommand(), newFinalizeUpgradeCommand())
+	addGroup("Standby site", newReplicateCommand(), newPromoteStandbyCommand())
 	addGroup("Disaster recovery (can lose acknowledged writes)", newAcceptDataLossCommand(), newSalvageCommand(), newDiscardKeptCopiesCommand(),
 		newOverrideRecoveryCommand(), newRecoverClusterCommand())
 	addGroup("Testing", newBenchCommand(), newChaosCommand(), newScenarioCommand())

@@ -28,6 +28,8 @@ func TestUsageErrorsNameTheirCause(t *testing.T) {
 		node + "--transport-advertise=localhost:0": "--transport-advertise",
 		node + "--http-advertise=localhost:9200":   "expected http://HOST:PORT",
 		node + "--http-advertise=http://0.0.0.0":   "--http-advertise",
+		node + "--log-retention-size=0":            "--log-retention-size is 0",
+		node + "--recovery-rate=0":                 "--recovery-rate is 0",
 	} {
 		root := newRootCommand()
 		root.SetArgs(strings.Fields(commandLine))

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/url"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"strconv"
 	"time"
@@ -30,9 +31,8 @@ const shutdownStepTimeout = 10 * time.Second
 func newNodeCommand() *cobra.Command {
 	defaults := replication.NewDefaultOptions()
 	options := node.Options{
-		MemoryBudget: resources.GetDefaultMemoryBudget(), LogSegmentSize: int64(16 * config.MiB), LogRetentionSize: int64(2 * config.GiB),
-		DiskReserve: int64(2 * config.GiB), RecoveryRate: int64(100 * config.MiB), ScrubRate: int64(4 * config.MiB),
-		MinPartitionSize: int64(defaults.MinPartitionSize),
+		MemoryBudget: resources.GetDefaultMemoryBudget(), LogSegmentSize: int64(16 * config.MiB),
+		DiskReserve: int64(2 * config.GiB), MinPartitionSize: int64(defaults.MinPartitionSize),
 	}
 	var httpListen string
 	var security config.Security
@@ -43,6 +43,12 @@ func newNodeCommand() *cobra.Command {
 		Args:              cobra.NoArgs,
 		PersistentPreRunE: prepareServer,
 		RunE: func(command *cobra.Command, _ []string) error {
+			// The node takes zero for the default, which somebody who passes it does not mean.
+			for _, name := range []string{"log-retention-size", "recovery-rate", "scrub-rate"} {
+				if flag := command.Flags().Lookup(name); flag.Changed && flag.Value.String() == "0" {
+					return fmt.Errorf("--%s is 0, expected a positive size", name)
+				}
+			}
 			return runNode(command.Context(), options, httpListen, security)
 		},
 	}
@@ -54,13 +60,13 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&options.HTTPURL, "http-advertise", "", "URL that clients use (default: from --http-listen)")
 	flags.StringVar(&options.TransportListen, "transport-listen", "127.0.0.1:9300", "HOST:PORT for other nodes")
 	flags.StringVar(&options.TransportAdvertise, "transport-advertise", "", "HOST:PORT that other nodes dial (default: --transport-listen)")
-	flags.Var((*config.ByteSize)(&options.MemoryBudget), "memory-budget", "memory of the process under load; the default is at most 3/4 of a cgroup's limit")
+	flags.Var((*config.ByteSize)(&options.MemoryBudget), "memory-budget", "memory of the process under load; the default is half of the machine's or the cgroup's memory")
 	flags.Var((*config.ByteSize)(&options.LogSegmentSize), "log-segment-size", "size of one log file")
-	flags.Var((*config.ByteSize)(&options.LogRetentionSize), "log-retention-size", "log kept so that a returning node needs no full copy")
+	flags.Var((*config.ByteSize)(&options.LogRetentionSize), "log-retention-size", "log kept so that a returning node needs no full copy (default: 1/400 of the disk, at least 2GiB)")
 	flags.DurationVar(&options.LogRetentionAge, "log-retention-age", 12*time.Hour, "age after which that log is discarded")
 	flags.Var((*config.ByteSize)(&options.DiskReserve), "disk-reserve", "free space below which writes are refused; at most a tenth of the disk")
-	flags.Var((*config.ByteSize)(&options.RecoveryRate), "recovery-rate", "bytes per second of snapshot transfers in each direction, and of catching up from the log")
-	flags.Var((*config.ByteSize)(&options.ScrubRate), "scrub-rate", "bytes per second at which all stored files are checked in the background")
+	flags.Var((*config.ByteSize)(&options.RecoveryRate), "recovery-rate", "bytes per second of snapshot transfers in each direction, and of catching up from the log (default: 100MiB, and up to 50MiB per core for transfers of a disk above 2 TB, while its syncs stay fast)")
+	flags.Var((*config.ByteSize)(&options.ScrubRate), "scrub-rate", "bytes per second at which all stored files are checked in the background (default: the disk's size in 84 hours, at least 4MiB)")
 	flags.DurationVar(&options.ScrubInterval, "scrub-interval", time.Minute, "shortest pause before such a check; a long check is followed by three times its duration")
 	flags.DurationVar(&options.FailureTimeout, "failure-timeout", defaults.FailureTimeout, "time without progress after which a replica's removal is requested")
 	flags.DurationVar(&options.TombstoneRetention, "tombstone-retention", defaults.TombstoneRetention, "time that a deleted document's version is remembered")
@@ -85,6 +91,7 @@ func addFrontendFlags(flags *pflag.FlagSet, options *node.Options, httpListen *s
 	flags.StringSliceVar(&options.Controllers, "controllers", nil, "HOST:PORT of each controller (required)")
 	flags.StringVar(httpListen, "http-listen", "127.0.0.1:9200", "HOST:PORT for clients")
 	flags.DurationVar(&options.MaxBatchInterval, "max-batch-interval", 3*time.Millisecond, "longest wait of a request for others to share its fsync and packets; 0 disables it")
+	flags.IntVar(&options.LoopThreadCount, "loop-threads", 0, "most threads that share the work of a busy event loop, up to 8 (default: one per core)")
 	flags.DurationVar(&options.MaxQueueDelay, "max-queue-delay", 50*time.Millisecond, "latency to which a node limits its requests in flight once thousands are slow")
 	security.AddFlags(flags)
 }
@@ -105,7 +112,7 @@ func runNode(ctx context.Context, options node.Options, httpListen string, secur
 // serveClients runs the result of start behind the HTTP server until ctx ends. security must have loaded options.TLS.
 func serveClients(ctx context.Context, options node.Options, httpListen string, security config.Security, start func(node.Options) (*node.Node, error)) error {
 	reloadOnHangup(&security)
-	listener, err := net.Listen("tcp", httpListen)
+	address, listen, err := reserveAddress(httpListen)
 	if err != nil {
 		return fmt.Errorf("--http-listen: %w", err)
 	}
@@ -114,15 +121,22 @@ func serveClients(ctx context.Context, options node.Options, httpListen string, 
 		if !config.IsDialableHost(host) {
 			host = config.GetHostName(cmp.Or(options.TransportAdvertise, options.TransportListen, "localhost"))
 		}
-		options.HTTPURL = getHTTPScheme(options) + "://" + net.JoinHostPort(host, strconv.Itoa(listener.Addr().(*net.TCPAddr).Port))
+		options.HTTPURL = getHTTPScheme(options) + "://" + net.JoinHostPort(host, strconv.Itoa(address.Port))
 	}
 	options.Recorder, options.Logger = metrics.NewRecorder(), slog.Default()
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(options.GetGoMemoryLimit())
+		// The collector counts ballast as live data, but its pages are never resident.
+		ballast := make([]byte, options.GetBallastSize())
+		defer runtime.KeepAlive(ballast)
+		debug.SetMemoryLimit(options.GetGoMemoryLimit() + int64(len(ballast)))
 	}
 	running, err := start(options)
 	if err != nil {
 		return err
+	}
+	listener, err := listen()
+	if err != nil {
+		return fmt.Errorf("--http-listen: %w", err)
 	}
 	server := frontend.NewServer(frontend.Options{
 		Backend: running, Users: running, Recorder: options.Recorder, MemoryBudget: options.MemoryBudget / 4, TLS: options.TLS,
@@ -145,6 +159,21 @@ func serveClients(ctx context.Context, options node.Options, httpListen string, 
 	defer cancelHandoff()
 	running.HandOff(handoffContext)
 	return running.Close()
+}
+
+// reserveAddress checks that text can be bound. Until listen, clients are refused: a listener would queue them for as
+// long as the node opens its storage, and they would not try another node. A port that the system has chosen has no
+// clients yet, and stays bound so that no other socket gets it.
+func reserveAddress(text string) (address *net.TCPAddr, listen func() (net.Listener, error), err error) {
+	listener, err := net.Listen("tcp", text)
+	if err != nil {
+		return nil, nil, err
+	}
+	address = listener.Addr().(*net.TCPAddr)
+	if _, port, _ := net.SplitHostPort(text); port != strconv.Itoa(address.Port) {
+		return address, func() (net.Listener, error) { return listener, nil }, nil
+	}
+	return address, func() (net.Listener, error) { return net.Listen("tcp", text) }, listener.Close()
 }
 
 func getHTTPScheme(options node.Options) string {

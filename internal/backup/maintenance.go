@@ -137,6 +137,15 @@ func (j maintenanceJob) deleteExpiredSnapshots(ctx context.Context, state *clust
 			deletion.SnapshotIds = append(deletion.SnapshotIds, definition.ListExpiredIDs(state, policy.Name, snapshots, time.Now())...)
 		}
 	}
+	// An abandoned run keeps all files of its parents. It is deleted separately, because each scheduled start refuses that.
+	if settings, _ := repository.ParseSettings(j.location); len(deletion.SnapshotIds) == 0 && !settings.IsReadOnly {
+		deletion.AbandonedAtVersion = state.Version
+		for _, snapshot := range snapshots {
+			if schedule.IsAbandonedRun(state, snapshot, time.Now()) {
+				deletion.SnapshotIds = append(deletion.SnapshotIds, snapshot.ID)
+			}
+		}
+	}
 	if len(deletion.SnapshotIds) == 0 {
 		return nil
 	}

@@ -27,6 +27,9 @@ func newReportRequest(report *protocol.RestoreReport) *protocol.AdminRequest {
 }
 
 func (j restoreJob) reportFailure(ctx context.Context, failure string) {
+	if !j.Node.GetState().FindIndexByShard(j.shardID).GetRestore().AcceptsFailure(j.shardID) {
+		return
+	}
 	j.commitChange(ctx, func(*cluster.State) *protocol.AdminRequest {
 		return newReportRequest(&protocol.RestoreReport{ShardId: j.shardID, Failure: failure})
 	})

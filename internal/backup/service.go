@@ -28,7 +28,7 @@ const pollInterval = 20 * time.Millisecond
 // Node is what a Service needs from its node. It is safe for concurrent use.
 type Node interface {
 	service.Backend
-	// GetCommittedConfigVersion, BeginRestore and EndInstall are those of replication.Host.
+	// GetCommittedConfigVersion, BeginRestore and EndInstall are those of replication.CopyManager.
 	GetCommittedConfigVersion(protocol.CopyID) uint64
 	BeginRestore(protocol.CopyID) bool
 	EndInstall(protocol.CopyID, protocol.Position)

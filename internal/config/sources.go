@@ -33,6 +33,13 @@ func getVariableName(flagName string) string {
 	return "SYNCSET_" + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
 }
 
+// IgnoreVariables removes the flags' variables from the environment.
+func IgnoreVariables(flagNames ...string) {
+	for _, name := range flagNames {
+		_ = os.Unsetenv(getVariableName(name)) // It cannot fail on Unix.
+	}
+}
+
 // ApplySources sets each flag that the command line left unset: from its SYNCSET_* environment
 // variable, or else from the YAML file that the flag FileFlagName names. It removes the variables of
 // all flags from the environment, because a child process would give them another meaning.
@@ -45,7 +52,7 @@ func ApplySources(flags *pflag.FlagSet) error {
 				failures = append(failures, fmt.Errorf("environment variable %s: %w", name, err))
 			}
 		}
-		failures = append(failures, os.Unsetenv(name))
+		IgnoreVariables(flag.Name)
 	})
 	path, err := flags.GetString(FileFlagName)
 	if err = errors.Join(append(failures, err)...); err != nil || path == "" {
@@ -60,6 +67,19 @@ func ApplySources(flags *pflag.FlagSet) error {
 		return fmt.Errorf("--%s %s: %w", FileFlagName, path, err)
 	}
 	return nil
+}
+
+// HasExternalValue reports whether a command that is started with arguments would take the flag flagName from its
+// environment variable or from its file. That command reports an invalid file.
+func HasExternalValue(arguments []string, flagName string) bool {
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	flags.ParseErrorsAllowlist.UnknownFlags = true
+	path := flags.String(FileFlagName, os.Getenv(getVariableName(FileFlagName)), "")
+	_ = flags.Parse(arguments)
+	content, _ := os.ReadFile(*path)
+	var settings map[string]any
+	_ = yaml.Unmarshal(content, &settings)
+	return settings[flagName] != nil || os.Getenv(getVariableName(flagName)) != ""
 }
 
 func applyFile(flags *pflag.FlagSet, reader io.Reader) error {

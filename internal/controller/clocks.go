@@ -7,10 +7,10 @@ import (
 	"syncset/internal/core/cluster"
 )
 
-// addTime lets the receiver of frame compare its clock with the leader's.
+// addTime lets the receiver of frame compare its clock with the leader's, and align its heartbeats to that.
 func (l *leadership) addTime(frame *wire.LeaderFrame) *wire.LeaderFrame {
 	if l.controller.stateMachine.getState().HasVersion(cluster.VersionClockChecks) {
-		frame.TimeMs = time.Now().UnixMilli()
+		frame.TimeMs, frame.HeartbeatIntervalMs = time.Now().UnixMilli(), l.heartbeatIntervalMs.Load()
 	}
 	return frame
 }

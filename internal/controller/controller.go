@@ -32,6 +32,7 @@ type Controller struct {
 	endpoint     *transport.Endpoint
 	management   *wire.Caller
 	stateMachine *stateMachine
+	standby      *standby
 	collector    reportCollector
 	startTime    time.Time
 	goroutines   sync.WaitGroup
@@ -52,6 +53,7 @@ func Start(options Options) (*Controller, error) {
 	c.collector.reports = map[*nodeConnection]*protocol.RecoveryReport{}
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.stateMachine = &stateMachine{state: &cluster.State{}, onFailure: c.cancel}
+	c.standby = newStandby(c)
 	var err error
 	if c.directory, err = openDirectory(options.DataDirectory, options.Name, newRaftLogger(options.Logger), c.cancel); err != nil {
 		return nil, err
@@ -102,12 +104,18 @@ func (c *Controller) Wait(ctx context.Context) error {
 // election timeout before a planned stop.
 func (c *Controller) TransferLeadership() {
 	m := c.getMember()
-	if m == nil || m.raft.State() != raft.Leader {
+	if m == nil || !m.isLeader() {
 		return
 	}
 	ctx, cancel := context.WithTimeout(c.ctx, 2*c.options.ElectionTimeout)
 	defer cancel()
-	if err := waitForFuture(ctx, m.raft.LeadershipTransfer()); err != nil {
+	transfer := m.raft.LeadershipTransfer
+	if successor := m.slowness.chooseSuccessor(); successor != nil {
+		transfer = func() raft.Future {
+			return m.raft.LeadershipTransferToServer(raft.ServerID(successor.Id), formatRaftAddress(successor))
+		}
+	}
+	if err := waitForFuture(ctx, transfer()); err != nil {
 		c.options.Logger.Info("leadership was not transferred", "error", err)
 	}
 }
@@ -138,8 +146,11 @@ func (c *Controller) startRaft(initialization *wire.Initialization) error {
 	}
 	c.member = m
 	c.endpoint.Handle(transport.ServiceRaft, m.servePeer)
+	c.goroutines.Go(c.standby.runTicks)
 	c.goroutines.Go(m.runRecovery)
 	c.goroutines.Go(m.elections.runChecks)
+	c.goroutines.Go(m.slowness.runChecks)
+	c.goroutines.Go(m.slowness.runDiskProbes)
 	c.goroutines.Go(func() { c.followElections(m) })
 	return nil
 }

@@ -10,108 +10,86 @@ import (
 
 	"syncset/internal/channels"
 	"syncset/internal/controller/wire"
-	"syncset/internal/core/jitter"
+	"syncset/internal/core/election"
 	"syncset/internal/core/protocol"
 	"syncset/internal/timeutil"
 	"syncset/internal/transport"
 )
 
-const (
-	// electionPollInterval separates a follower's checks, and the checks of followers with consecutive ranks.
-	electionPollInterval = 5 * time.Millisecond
-	// electionJitterFactor times the recent lateness of the leader's heartbeats extends the tolerated silence.
-	electionJitterFactor = 3
-)
+// electionPollInterval separates a candidate's requests, and the first checks of followers with consecutive ranks.
+const electionPollInterval = 5 * time.Millisecond
 
 var errEarlyElectionRefused = errors.New("early election is refused")
 
-// electionMonitor replaces a leader before ElectionTimeout, if there is evidence that it has failed: its
-// connection has closed, or nodes need it and its heartbeats are overdue. Raft's own timers cannot be
-// shortened for that, so the followers run a pre-vote of their own, and its winner starts a Raft election at
-// once. A wrong guess costs one election, and nothing that is safe in Raft depends on it.
-// See journal/leader-change.md.
+// electionMonitor runs an election.PreVoter. It replaces a leader before ElectionTimeout, if there is evidence that it
+// has failed: its connection has closed, or a failover needs it and its heartbeats are overdue. Raft's own timers
+// cannot be shortened for that.
 type electionMonitor struct {
 	member    *member
 	startTime time.Time
 	// hasEvidence starts a period of checks.
 	hasEvidence chan struct{}
+	// pendingCalls has the id of each voter that has yet to answer, so that a failed one delays no other.
+	pendingCalls sync.Map
 
-	mutex sync.Mutex
-	// contactTime is that of the last request of a leader or candidate, which arrived on leaderConnection.
-	// Counting candidates makes jitter back off elections that are slow.
-	contactTime      time.Duration
+	mutex    sync.Mutex
+	preVoter *election.PreVoter
+	// leaderConnection carried the last request of a leader or candidate.
 	leaderConnection *transport.Conn
-	isLeaderClosed   bool
-	jitter           jitter.Peak
-	// Only candidateID gets this member's pre-vote until grantEndTime, so that the Raft vote does not split.
-	candidateID  string
-	grantEndTime time.Duration
 }
 
-// getMaxHeartbeatInterval returns the longest interval of Raft's heartbeats, which is random.
-func (e *electionMonitor) getMaxHeartbeatInterval() time.Duration {
-	return e.member.options.ElectionTimeout / 5
+func newElectionMonitor(m *member) *electionMonitor {
+	return &electionMonitor{
+		member: m, startTime: time.Now(), hasEvidence: make(chan struct{}, 1),
+		preVoter: election.NewPreVoter(m.self.Id, m.options.ElectionTimeout),
+	}
+}
+
+// updatePreVoter calls input under the mutex.
+func (e *electionMonitor) updatePreVoter(input func(now time.Duration)) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	input(time.Since(e.startTime))
 }
 
 func (e *electionMonitor) recordLeaderContact(connection *transport.Conn) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	now := time.Since(e.startTime)
-	if e.leaderConnection != nil {
-		e.jitter.AddSample(now, now-e.contactTime-e.getMaxHeartbeatInterval())
-	}
-	e.contactTime, e.leaderConnection, e.isLeaderClosed = now, connection, false
+	e.updatePreVoter(func(now time.Duration) {
+		e.leaderConnection = connection
+		e.preVoter.RecordContact(now)
+	})
 }
+
+func (e *electionMonitor) recordElection() { e.updatePreVoter(e.preVoter.RecordElection) }
 
 func (e *electionMonitor) recordClosedConnection(connection *transport.Conn) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if connection == e.leaderConnection {
-		e.isLeaderClosed = true
-		channels.SendSignal(e.hasEvidence)
-	}
+	e.updatePreVoter(func(now time.Duration) {
+		if connection == e.leaderConnection {
+			e.preVoter.RecordClosedConnection(now)
+			channels.SendSignal(e.hasEvidence)
+		}
+	})
 }
 
-// grantPreVote reports whether the leader is silent, and reserves the pre-vote for candidateID. The candidate
-// itself needs a longer silence than the members that agree with it.
-func (e *electionMonitor) grantPreVote(candidateID string) bool {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	now, timeout := time.Since(e.startTime), e.member.options.ElectionTimeout
-	minSilence := e.getMaxHeartbeatInterval()
-	if candidateID == e.member.self.Id {
-		minSilence = timeout / 4
-	}
-	isSilent := e.isLeaderClosed || now-e.contactTime >= minSilence+electionJitterFactor*e.jitter.GetValue(now)
-	if !isSilent || now < e.grantEndTime && e.candidateID != candidateID {
-		return false
-	}
-	e.candidateID, e.grantEndTime = candidateID, now+timeout/3
-	return true
-}
-
-func (e *electionMonitor) releaseOwnPreVote() {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if e.candidateID == e.member.self.Id {
-		e.grantEndTime = 0
-	}
-}
-
-// handlePreVote refuses a candidate that would lose this member's Raft vote.
-func (e *electionMonitor) handlePreVote(candidateID string, request *raft.RequestPreVoteRequest) (any, error) {
+// handlePreVote also answers as a Raft candidate, which stays one for a whole timeout after a failed pre-vote of Raft's own.
+func (e *electionMonitor) handlePreVote(peerRequest *wire.PeerRequest, request *raft.RequestPreVoteRequest) (any, error) {
 	m := e.member
-	isLogCurrent := protocol.Position{Term: request.LastLogTerm, SeqNo: request.LastLogIndex}.Compare(m.getLastPosition()) >= 0
 	if err := m.checkVote(request.Term, request.LastLogTerm, request.LastLogIndex); err != nil {
 		return nil, err
 	}
-	if request.Term <= m.raft.CurrentTerm() || !isLogCurrent || m.raft.State() != raft.Follower || !e.grantPreVote(candidateID) {
+	candidate := election.Candidate{
+		ID: peerRequest.SenderId, LastPosition: protocol.Position{Term: request.LastLogTerm, SeqNo: request.LastLogIndex}, SupporterIDs: peerRequest.SupporterIds,
+	}
+	last, isGranted := m.getLastPosition(), false
+	if request.Term > m.raft.CurrentTerm() && m.raft.State() != raft.Leader {
+		e.updatePreVoter(func(now time.Duration) { isGranted = e.preVoter.HandleRequest(now, last, candidate) })
+	}
+	if !isGranted {
 		return nil, errEarlyElectionRefused
 	}
 	return &raft.RequestPreVoteResponse{Granted: true}, nil
 }
 
-// runChecks checks the leader for one ElectionTimeout after each piece of evidence, until the member stops.
+// runChecks checks the leader for as long as there is evidence, until the member stops.
 func (e *electionMonitor) runChecks() {
 	m := e.member
 	for {
@@ -122,59 +100,65 @@ func (e *electionMonitor) runChecks() {
 		}
 		voters, _ := m.getMembers()
 		rank := slices.IndexFunc(voters, func(voter *wire.Member) bool { return voter.Id == m.self.Id })
-		if rank < 0 {
+		// The first delay also lets a member that was paused read the heartbeats in its sockets.
+		delay := time.Duration(1+rank) * electionPollInterval
+		for rank >= 0 && timeutil.SleepFor(m.ctx, delay) && e.requestPreVotes(voters) {
+			delay = electionPollInterval
+		}
+	}
+}
+
+// requestPreVotes asks every voter but the leader, if the member is a candidate.
+func (e *electionMonitor) requestPreVotes(voters []*wire.Member) (hasEvidence bool) {
+	m := e.member
+	if m.raft.State() == raft.Leader {
+		return false
+	}
+	var candidate election.Candidate
+	var requestTime time.Duration
+	term, last, isCandidate := m.raft.CurrentTerm()+1, m.getLastPosition(), false
+	e.updatePreVoter(func(now time.Duration) {
+		requestTime, hasEvidence = now, e.preVoter.HasEvidence(now)
+		candidate, isCandidate = e.preVoter.Campaign(now, last)
+	})
+	_, leaderID := m.raft.LeaderWithID()
+	for _, voter := range voters {
+		if !isCandidate || voter.Id == m.self.Id || voter.Id == string(leaderID) {
 			continue
 		}
-		// The first delay also lets a member that was paused read the heartbeats in its sockets.
-		delay, endTime := time.Duration(1+rank)*electionPollInterval, time.Now().Add(m.options.ElectionTimeout)
-		for ; timeutil.SleepFor(m.ctx, delay) && time.Now().Before(endTime); delay = electionPollInterval {
-			if m.raft.State() != raft.Follower || !e.grantPreVote(m.self.Id) {
-				continue
-			}
-			if term := m.raft.CurrentTerm(); !e.collectPreVotes(voters, term+1) || m.raft.CurrentTerm() != term {
-				e.releaseOwnPreVote()
-				continue
-			}
-			m.options.Logger.Info("starting an election because a majority does not hear the leader")
-			_, _ = m.deliverToRaft(&raft.TimeoutNowRequest{RPCHeader: localHeader}, nil) // Fails only at shutdown.
-			break
+		if _, isPending := e.pendingCalls.LoadOrStore(voter.Id, true); isPending {
+			continue
 		}
-	}
-}
-
-// collectPreVotes asks every voter but the leader, and reports whether a majority has agreed.
-func (e *electionMonitor) collectPreVotes(voters []*wire.Member, term uint64) bool {
-	m := e.member
-	_, leaderID := m.raft.LeaderWithID()
-	last := m.getLastPosition()
-	request := &raft.RequestPreVoteRequest{Term: term, LastLogTerm: last.Term, LastLogIndex: last.SeqNo}
-	peers := slices.DeleteFunc(slices.Clone(voters), func(voter *wire.Member) bool { return voter.Id == m.self.Id || voter.Id == string(leaderID) })
-	results := make(chan error, len(peers))
-	for _, peer := range peers {
 		go func() {
-			results <- m.callForVote(formatRaftAddress(peer), wire.PeerCall_PEER_CALL_REQUEST_EARLY_ELECTION, term, last.Term, last.SeqNo,
-				request, &raft.RequestPreVoteResponse{})
+			defer e.pendingCalls.Delete(voter.Id)
+			call := &wire.PeerRequest{Call: wire.PeerCall_PEER_CALL_REQUEST_EARLY_ELECTION, SupporterIds: candidate.SupporterIDs}
+			request, hasWon := &raft.RequestPreVoteRequest{Term: term, LastLogTerm: last.Term, LastLogIndex: last.SeqNo}, false
+			if m.callForVote(formatRaftAddress(voter), call, term, last.Term, last.SeqNo, request, &raft.RequestPreVoteResponse{}) == nil {
+				e.updatePreVoter(func(now time.Duration) { hasWon = e.preVoter.HandleGrant(now, requestTime, voter.Id, len(voters)) })
+			}
+			if hasWon && m.raft.CurrentTerm() < term {
+				e.startElection(term)
+			}
 		}()
 	}
-	// A peer that has failed together with the leader must not delay the next attempt for callTimeout.
-	timeout := time.After(e.getMaxHeartbeatInterval())
-	missingCount := len(voters) / 2
-	for pendingCount := len(peers); missingCount > 0 && pendingCount >= missingCount; pendingCount-- {
-		select {
-		case err := <-results:
-			if err == nil {
-				missingCount--
-			}
-		case <-timeout:
-			return false
-		}
-	}
-	return missingCount == 0
+	return hasEvidence
 }
 
-// checkLeader reports that a node needs the leader.
+// startElection ignores the errors of deliverToRaft, which fails only at shutdown.
+func (e *electionMonitor) startElection(term uint64) {
+	m := e.member
+	m.options.Logger.Info("starting an election because a majority does not hear the leader", "term", term)
+	if m.raft.State() == raft.Candidate {
+		// Only a follower acts on TimeoutNow, and an append that names no leader makes Raft one.
+		_, _ = m.deliverToRaft(&raft.AppendEntriesRequest{RPCHeader: localHeader, Term: term - 1}, nil)
+	}
+	_, _ = m.deliverToRaft(&raft.TimeoutNowRequest{RPCHeader: localHeader}, nil)
+}
+
+// checkLeader reports that a failover waits for the leader.
 func (c *Controller) checkLeader() {
 	if m := c.getMember(); m != nil {
+		m.elections.updatePreVoter(m.elections.preVoter.RecordEvidence)
 		channels.SendSignal(m.elections.hasEvidence)
 	}
 }

@@ -10,27 +10,78 @@ import (
 
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/election"
 	"syncset/internal/core/protocol"
 	"syncset/internal/transport"
 )
 
-func TestFollowersStartAnElectionWithoutRaftsTimeout(t *testing.T) {
-	g := startGroup(t, 5)
-	g.startRegisteredNode()
+func setRaftTimeouts(t *testing.T, c *Controller, timeout time.Duration) {
+	m := c.getMember()
+	m.slowness.mutex.Lock()
+	defer m.slowness.mutex.Unlock()
+	config := m.raft.ReloadableConfig()
+	config.HeartbeatTimeout, config.ElectionTimeout = timeout, timeout
+	requireNoError(t, m.raft.ReloadConfig(config))
+}
+
+// disableRaftElections leaves only early elections. It returns the leader's index, and a check for a later term.
+func (g *testGroup) disableRaftElections() (leader int, hasLaterTerm func() bool) {
+	t := g.t
 	waitUntil(t, "all controllers know the cluster version", func() bool {
 		return !slices.ContainsFunc(g.controllers, func(c *Controller) bool { return !c.stateMachine.getState().HasVersion(cluster.LatestVersion) })
 	})
-	leader := g.waitForLeader()
+	leader = g.waitForLeader()
 	followers := slices.Delete(slices.Clone(g.controllers), leader, leader+1)
 	term := g.controllers[leader].getMember().raft.CurrentTerm()
 	for _, follower := range followers {
-		config := follower.getMember().raft.ReloadableConfig()
-		config.HeartbeatTimeout, config.ElectionTimeout = time.Hour, time.Hour
-		requireNoError(t, follower.getMember().raft.ReloadConfig(config))
+		setRaftTimeouts(t, follower, time.Hour)
+	}
+	return leader, func() bool {
+		return slices.ContainsFunc(followers, func(c *Controller) bool { return c.getMember().raft.CurrentTerm() > term })
+	}
+}
+
+func TestFollowersStartAnElectionWithoutRaftsTimeout(t *testing.T) {
+	g := startGroup(t, 5)
+	g.startRegisteredNode()
+	leader, hasLaterTerm := g.disableRaftElections()
+	for index, c := range g.controllers {
+		if e := c.getMember().elections; index != leader {
+			// Neither the evidence nor a grant expires on a busy machine, and only a closed connection counts as silence.
+			e.updatePreVoter(func(time.Duration) { *e.preVoter = *election.NewPreVoter(c.self.Id, time.Hour) })
+		}
 	}
 	g.stopControllers(leader)
-	waitUntil(t, "a later term starts", func() bool {
-		return slices.ContainsFunc(followers, func(c *Controller) bool { return c.getMember().raft.CurrentTerm() > term })
+	waitUntil(t, "a later term starts", hasLaterTerm)
+}
+
+func TestSilentLeaderIsReplacedEarlyOnlyIfAFailoverWaits(t *testing.T) {
+	g := startGroup(t, 3)
+	var isSilent atomic.Bool
+	options := g.buildNodeOptions()
+	options.GetHealth = func() *protocol.NodeHealth {
+		if isSilent.Load() {
+			<-t.Context().Done()
+		}
+		return nil
+	}
+	suspect, observers := startNode(t, options), []*testNode{g.startRegisteredNode(), g.startRegisteredNode()}
+	suspect.waitForRegistration()
+	leader, hasLaterTerm := g.disableRaftElections()
+	setRaftTimeouts(t, g.controllers[leader], time.Hour) // It sends no more heartbeats, so its lease ends.
+	waitUntil(t, "the leader has stepped down", func() bool { return g.controllers[leader].getMember().raft.State() != raft.Leader })
+	isSilent.Store(true)
+	report := &protocol.NodeMessage{Suspicions: []*protocol.Suspicion{{NodeId: suspect.id, SilenceMs: 100}}}
+	for deadline := time.Now().Add(2 * DefaultElectionTimeout); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		observers[0].Send(report)
+	}
+	if hasLaterTerm() {
+		t.Fatal("the reports of one node caused an election")
+	}
+	waitUntil(t, "the reports of two nodes cause an election", func() bool {
+		observers[0].Send(report)
+		observers[1].Send(report)
+		return hasLaterTerm()
 	})
 }
 
@@ -41,39 +92,9 @@ func TestDeposedLeaderIsNoEvidence(t *testing.T) {
 	requireNoError(t, err)
 	_, err = m.handleRaftRequest(connection, &wire.PeerRequest{Call: wire.PeerCall_PEER_CALL_APPEND_ENTRIES, Body: body})
 	requireNoError(t, err)
-	if m.elections.recordClosedConnection(connection); m.elections.isLeaderClosed {
+	if m.elections.recordClosedConnection(connection); m.elections.preVoter.HasEvidence(time.Since(m.elections.startTime)) {
 		t.Fatal("the closed connection of an earlier term's leader counts as the current leader's")
 	}
-}
-
-func TestPreVoteNeedsASilentLeaderAndGoesToOneCandidate(t *testing.T) {
-	// With this timeout, a member agrees after 12 hours of silence, and is a candidate after 15. A grant lasts 20.
-	m := &member{options: Options{ElectionTimeout: 60 * time.Hour}, self: &wire.Member{Id: "self"}}
-	e := &electionMonitor{member: m, startTime: time.Now(), hasEvidence: make(chan struct{}, 1)}
-	requireGrant := func(elapsed time.Duration, candidateID string, expected bool) {
-		t.Helper()
-		e.startTime = e.startTime.Add(-elapsed)
-		if actual := e.grantPreVote(candidateID); actual != expected {
-			t.Fatalf("grantPreVote(%q)=%t, expected %t", candidateID, actual, expected)
-		}
-	}
-	connection := &transport.Conn{}
-	e.recordLeaderContact(connection)
-	requireGrant(11*time.Hour, "a", false)
-	requireGrant(2*time.Hour, "self", false)
-	requireGrant(0, "a", true)
-	requireGrant(10*time.Hour, "b", false)
-	requireGrant(0, "self", false)
-	requireGrant(11*time.Hour, "self", true)
-	requireGrant(0, "b", false)
-	e.releaseOwnPreVote()
-	requireGrant(0, "b", true)
-
-	e.recordLeaderContact(connection)
-	e.recordClosedConnection(&transport.Conn{})
-	requireGrant(0, "b", false)
-	e.recordClosedConnection(connection)
-	requireGrant(0, "b", true)
 }
 
 func TestProbesAreAnsweredWhileAStateIsApplied(t *testing.T) {

@@ -12,17 +12,21 @@ import (
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/access"
 	"syncset/internal/core/protocol"
+	"syncset/internal/timeutil"
 	"syncset/internal/transport"
 )
 
-// A gateway exists only as a session in leadership.gateways. It gets the same deltas as a node, after the nodes,
+// A gateway exists only as a session in leadership.gateways. It gets the same deltas as a node,
 // and no decision waits for it. See journal/gateway.md.
 
 const (
 	// gatewayListingTimeout is how long status reports list a silent gateway.
 	gatewayListingTimeout = 3 * wire.GatewayHeartbeatInterval
-	maxGatewayNameSize    = 255
-	maxGatewayReportSize  = 1024
+	// gatewayRegistrationInterval makes gateways that start together share entries. Each entry costs a delta to every
+	// session, and a new encoding of the whole state.
+	gatewayRegistrationInterval = 300 * time.Millisecond
+	maxGatewayNameSize          = 255
+	maxGatewayReportSize        = 1024
 )
 
 // admitGateway commits one entry for a gateway's first session, and none for later ones. An incarnation is
@@ -34,14 +38,31 @@ func (s *session) admitGateway(hello *wire.Hello) (*wire.Welcome, error) {
 	case hello.Incarnation != 0 && hello.NewestVersion != 0:
 		return &wire.Welcome{Incarnation: hello.Incarnation}, nil
 	}
+	if !timeutil.SleepFor(s.ctx, s.leadership.scheduleGatewayRegistration()) {
+		return nil, errOutcomeUnknown
+	}
 	return s.registerNode(&protocol.Node{Id: hello.Node.Id, Name: hello.Node.Name, RegistrationId: hello.Node.RegistrationId})
+}
+
+// scheduleGatewayRegistration returns the delay until the next batch, which is zero after a quiet period.
+func (l *leadership) scheduleGatewayRegistration() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if now := time.Now(); now.After(l.gatewayBatchTime) {
+		l.gatewayBatchTime = now.Add(max(0, gatewayRegistrationInterval-now.Sub(l.gatewayBatchTime)))
+	}
+	return time.Until(l.gatewayBatchTime)
+}
+
+// buildGatewayRecord keeps the name, which the gateway chooses, from passing for a rack in its reports of silent nodes.
+func buildGatewayRecord(claimed *protocol.Node) *protocol.Node {
+	return &protocol.Node{Id: claimed.Id, Name: claimed.Name, Rack: "gateway/" + claimed.Name, MaxClusterVersion: claimed.MaxClusterVersion}
 }
 
 // openGatewaySession returns the function that ends the session.
 func (s *session) openGatewaySession(hello *wire.Hello) (closeSession func()) {
 	l := s.leadership
-	// The gateway chooses its name, which must not pass for a rack in its reports of silent nodes.
-	s.gateway = &protocol.Node{Id: s.nodeID, Name: hello.Node.Name, Rack: "gateway/" + hello.Node.Name, MaxClusterVersion: hello.Node.MaxClusterVersion}
+	s.gateway = buildGatewayRecord(hello.Node)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if previous := l.gateways[s.nodeID]; previous != nil {
@@ -88,6 +109,7 @@ func (s *session) getEnforcedGrants() access.Grants {
 func (s *session) listDeltas(version uint64) []*encodedDelta {
 	deltas := s.leadership.controller.stateMachine.listDeltas(version)
 	for i, delta := range deltas {
+		delta.encoding.Wait()
 		if delta.data != nil {
 			deltas[i] = delta.redactDelta(s.getEnforcedGrants())
 		}

@@ -51,19 +51,19 @@ type testGroup struct {
 	lastNodeID  protocol.NodeID
 }
 
-func startUninitializedGroup(t *testing.T, count int) *testGroup {
+func startUninitializedGroup(t *testing.T, count int, overrides ...func(*Options)) *testGroup {
 	t.Parallel()
 	output := &testOutput{writer: t.Output()}
 	t.Cleanup(output.disableOutput)
 	g := &testGroup{t: t, logger: slog.New(slog.NewTextHandler(output, nil))}
 	for range count {
-		g.addController()
+		g.addController(overrides...)
 	}
 	return g
 }
 
-func startGroup(t *testing.T, count int) *testGroup {
-	g := startUninitializedGroup(t, count)
+func startGroup(t *testing.T, count int, overrides ...func(*Options)) *testGroup {
+	g := startUninitializedGroup(t, count, overrides...)
 	_, _, err := Initialize(newTimeoutContext(t, testTimeout), newEndpoint(t), g.listAddresses(), cluster.LatestVersion)
 	requireNoError(t, err)
 	return g
@@ -87,7 +87,7 @@ func (o *testOutput) disableOutput() {
 	o.writer = io.Discard
 }
 
-func (g *testGroup) addController() int {
+func (g *testGroup) addController(overrides ...func(*Options)) int {
 	index := len(g.controllers)
 	g.proxies = append(g.proxies, startProxy(g.t))
 	g.options = append(g.options, Options{
@@ -95,6 +95,9 @@ func (g *testGroup) addController() int {
 		ListenAddress: "127.0.0.1:0", AdvertiseAddress: g.proxies[index].getAddress(),
 		Failover: failover.GetDefaultOptions(), SnapshotEntryCount: 16, Logger: g.logger,
 	})
+	for _, override := range overrides {
+		override(&g.options[index])
+	}
 	g.controllers = append(g.controllers, nil)
 	g.t.Cleanup(func() { g.stopControllers(index) })
 	g.startControllers(index)
@@ -196,6 +199,7 @@ type testNode struct {
 type observation struct {
 	state          *cluster.State
 	incarnation    uint64
+	isFull         bool
 	fullStateCount int
 	lastMessage    *protocol.ControllerMessage
 	failure        error
@@ -217,10 +221,12 @@ func startNode(t testing.TB, options client.Options) *testNode {
 	}
 	options.OnState = func(state *cluster.State, incarnation uint64, changed []protocol.ShardID, isFull bool) {
 		record(func(o *observation) {
-			if o.state != nil && !isFull && state.Version != o.state.Version+1 {
+			// The delta with which a session reaches a peer's state repeats that state.
+			isRepeated := o.isFull && state.Version == o.state.Version && state.CommandID == o.state.CommandID
+			if o.state != nil && !isFull && !isRepeated && state.Version != o.state.Version+1 {
 				t.Errorf("node %d got version %d after %d", n.id, state.Version, o.state.Version)
 			}
-			o.state, o.incarnation = state, incarnation
+			o.state, o.incarnation, o.isFull = state, incarnation, isFull
 			if isFull {
 				o.fullStateCount++
 			}
@@ -305,4 +311,15 @@ func (n *testNode) requireSetting(name, expected string) {
 func (n *testNode) getStatus() *protocol.ControlPlaneStatus {
 	n.t.Helper()
 	return n.executeAdmin(&protocol.AdminRequest{Operation: &protocol.AdminRequest_GetStatus{GetStatus: true}}).Status
+}
+
+// getLeaderStatus repeats the request during an election, when the node lists all addresses that it knows instead.
+func (n *testNode) getLeaderStatus() (status *protocol.ControlPlaneStatus) {
+	n.t.Helper()
+	waitUntil(n.t, "the leader returns the status", func() bool {
+		response := n.executeAdmin(&protocol.AdminRequest{Operation: &protocol.AdminRequest_GetStatus{GetStatus: true}})
+		status = response.Status
+		return response.StateVersion != 0
+	})
+	return status
 }

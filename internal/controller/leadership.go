@@ -18,8 +18,12 @@ import (
 	"syncset/internal/timeutil"
 )
 
-// maxQueuedProposalCount bounds the proposals that wait for Raft to accept them.
-const maxQueuedProposalCount = 4096
+// maxQueuedProposalCount bounds the proposals that wait for Raft to accept them. Only one that has timed out is
+// followed by another before its result.
+const maxQueuedProposalCount = 16
+
+// failoverDuration covers the entries and deltas that follow a verdict.
+const failoverDuration = time.Second
 
 var errOutcomeUnknown = errors.New("the leader cannot tell whether the change was committed")
 
@@ -37,6 +41,9 @@ type leadership struct {
 	proposals  chan proposal
 	// controllerAddresses is an encoded LeaderFrame.
 	controllerAddresses atomic.Pointer[[]byte]
+	// heartbeatIntervalMs is zero unless the nodes align their heartbeats.
+	heartbeatIntervalMs atomic.Uint32
+	isFailoverActive    bool
 	// membershipMutex serializes changes of the Raft configuration.
 	membershipMutex sync.Mutex
 
@@ -47,7 +54,9 @@ type leadership struct {
 	gateways      map[protocol.NodeID]*session
 	requests      map[uint64]chan requestOutcome
 	lastRequestID uint64
-	distributor   distributor
+	// gatewayBatchTime is that of the last or the next registration of gateways.
+	gatewayBatchTime time.Time
+	distributor      *distributor
 }
 
 type proposal struct {
@@ -63,7 +72,7 @@ type requestOutcome struct {
 // runLeadership serves nodes until ctx ends.
 func (c *Controller) runLeadership(ctx context.Context, m *member) {
 	l := &leadership{
-		ctx: ctx, controller: c, member: m, term: m.raft.CurrentTerm(), startTime: time.Now(),
+		ctx: ctx, controller: c, member: m, term: m.raft.CurrentTerm(), startTime: c.standby.startTime,
 		hasInput:    make(chan struct{}, 1),
 		proposals:   make(chan proposal, maxQueuedProposalCount),
 		sessions:    map[protocol.NodeID]*session{},
@@ -79,12 +88,8 @@ func (c *Controller) runLeadership(ctx context.Context, m *member) {
 		}
 	}
 	c.stateMachine.recordElection(c.options.Name)
-	l.mutex.Lock()
-	state := c.stateMachine.setObserver(l.handleState)
-	l.state = state
-	l.machine = failover.NewLeader(time.Since(l.startTime), c.options.Failover, state, l)
-	l.mutex.Unlock()
-	defer c.stateMachine.setObserver(nil)
+	state := c.standby.handOver(l)
+	defer c.standby.resume()
 
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -122,7 +127,8 @@ func (l *leadership) updateMachine(input func(now time.Duration)) {
 func (l *leadership) runTicks() {
 	ticker := time.NewTicker(detector.TickInterval)
 	defer ticker.Stop()
-	for {
+	defer l.reportFailover(false)
+	for failoverEndTime := time.Duration(0); ; {
 		select {
 		case <-l.ctx.Done():
 			return
@@ -130,17 +136,32 @@ func (l *leadership) runTicks() {
 		case <-ticker.C:
 		}
 		l.mutex.Lock()
-		l.machine.Tick(time.Since(l.startTime))
+		now := time.Since(l.startTime)
+		l.machine.Tick(now)
 		l.distributeDeltas()
-		l.logDistribution()
+		l.logDistribution(now)
+		if d := l.machine.GetDetector(); d.IsClusterLarge() && d.IsVerdictPending() {
+			failoverEndTime = now + failoverDuration
+		}
 		l.mutex.Unlock()
+		l.reportFailover(now < failoverEndTime)
+	}
+}
+
+// reportFailover belongs to the goroutine of runTicks.
+func (l *leadership) reportFailover(isActive bool) {
+	if onFailover := l.controller.options.OnFailover; onFailover != nil && isActive != l.isFailoverActive {
+		l.isFailoverActive = isActive
+		onFailover(isActive)
 	}
 }
 
 func (l *leadership) handleState(state *cluster.State, delta *protocol.StateDelta) {
 	failedNames := map[string][]string{} // by cause
 	l.updateMachine(func(now time.Duration) {
+		l.announceDelta(now, delta)
 		l.machine.HandleState(now, state, delta)
+		l.publishHeartbeatInterval()
 		for _, node := range delta.Nodes {
 			if !node.IsAlive && l.state.IsNodeAlive(node.Id) {
 				cause := l.machine.GetDetector().GetFailureCause(node.Id)
@@ -151,18 +172,31 @@ func (l *leadership) handleState(state *cluster.State, delta *protocol.StateDelt
 			}
 		}
 		l.state = state
-		l.notifyCopyHolders(delta)
-		l.distributor.recordDelta(now)
 		l.distributeDeltas()
 	})
 	for cause, names := range failedNames {
 		l.controller.options.Logger.Info("declared nodes down", "cause", cause, "state_version", state.Version, "nodes", names)
 	}
+}
+
+// logEvents logs the changes of the entry that produced stateVersion at commitTime.
+func (l *leadership) logEvents(stateVersion uint64, commitTime time.Time) {
 	for _, event := range l.controller.stateMachine.listEvents() {
-		if event.StateVersion == state.Version {
-			l.controller.options.Logger.Info("cluster changed", "kind", event.Kind, "count", event.Count, "state_version", state.Version, "description", event.Description)
+		if event.StateVersion == stateVersion {
+			proposalTime := time.UnixMilli(event.TimeMs)
+			l.controller.options.Logger.Info("cluster changed", "kind", event.Kind, "count", event.Count, "state_version", stateVersion,
+				"description", event.Description, "proposal_time", proposalTime, "commit_duration", commitTime.Sub(proposalTime).Round(time.Millisecond))
 		}
 	}
+}
+
+// publishHeartbeatInterval requires l.mutex.
+func (l *leadership) publishHeartbeatInterval() {
+	interval := l.machine.GetDetector().GetHeartbeatInterval()
+	if interval == detector.HeartbeatInterval {
+		interval = 0
+	}
+	l.heartbeatIntervalMs.Store(uint32(interval.Milliseconds()))
 }
 
 // runProposals passes proposals to Raft in order, without waiting for them to commit.
@@ -179,7 +213,15 @@ func (l *leadership) runProposals() {
 				if future.Error() == nil {
 					results, _ = future.Response().([]*protocol.ChangeResult)
 				}
-				l.updateMachine(func(now time.Duration) { l.machine.HandleProposalResult(now, next.id, results) })
+				var state *cluster.State
+				var commitTime time.Time
+				l.updateMachine(func(now time.Duration) {
+					l.machine.HandleProposalResult(now, next.id, results)
+					state, commitTime = l.state, l.startTime.Add(l.distributor.nodeProgress.lastCommitTime)
+				})
+				if state.CommandID == next.command.Id {
+					l.logEvents(state.Version, commitTime)
+				}
 			}()
 		}
 	}
@@ -218,6 +260,8 @@ func (l *leadership) ConfirmQuorum(round uint64) {
 func (l *leadership) SendToNode(node protocol.NodeID, message *protocol.ControllerMessage) {
 	if s := cmp.Or(l.sessions[node], l.gateways[node]); s != nil {
 		s.sendMessage(message)
+	} else if message.IsProbe {
+		l.controller.standby.sendToNode(node, message)
 	}
 }
 

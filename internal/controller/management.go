@@ -36,7 +36,7 @@ func (c *Controller) serveManagement(conn *transport.Conn) {
 func (c *Controller) handleManagementRequest(conn *transport.Conn, request *wire.ManagementRequest, response *wire.ManagementResponse) (err error) {
 	if request.AdminRequest != nil {
 		l, _ := c.getLeadership()
-		if l == nil {
+		if l == nil || !l.member.isLeader() {
 			return fmt.Errorf("controller %s is not the leader", c.options.Name)
 		}
 		response.AdminResponse, err = l.executeAdmin(l.ctx, request.AdminRequest)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"syncset/internal/controller/wire"
+	"syncset/internal/core/election"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/rejoin"
 	"syncset/internal/transport"
@@ -50,13 +52,20 @@ type member struct {
 
 	// movedAddresses maps a member's id to the address from Relocate.
 	movedAddresses sync.Map
+	// peerTerms maps a voter's id to the term in its last answer to a ping.
+	peerTerms sync.Map
+	// knownNames has the name of each controller that getMembers has returned from a configuration.
+	knownNames sync.Map
 	// pause is nil except during a change of address.
 	pause atomic.Pointer[replicationPause]
 
 	elections *electionMonitor
+	slowness  *slownessMonitor
 
 	isHeartbeatQueued atomic.Bool
 	isSteppingDown    atomic.Bool
+	// isHandingOver holds back the entries of a slow leader.
+	isHandingOver atomic.Bool
 }
 
 func startMember(ctx context.Context, options Options, d *directory, self *wire.Member, initialization *wire.Initialization,
@@ -74,7 +83,8 @@ func startMember(ctx context.Context, options Options, d *directory, self *wire.
 		machine:   rejoin.New(rejoin.Options{ID: self.Id, Nonce: rand.Uint64(), Generations: table.Generations, IsNew: d.isNew}),
 		addresses: map[string]string{},
 	}
-	m.elections = &electionMonitor{member: m, startTime: time.Now(), hasEvidence: make(chan struct{}, 1)}
+	m.elections = newElectionMonitor(m)
+	m.slowness = &slownessMonitor{member: m, monitor: election.NewSlownessMonitor(options.ElectionTimeout)}
 	config := newRaftConfig(options, self.Id)
 	if initialization.IsFounder {
 		err := raft.BootstrapCluster(config, d.store, d.store, d.snapshots, m, buildConfiguration(initialization.Voters))
@@ -144,10 +154,12 @@ func (m *member) getMembers() (voters, nonVoters []*wire.Member) {
 		return m.initialization.Voters, nil
 	}
 	for _, server := range servers {
+		parsed := parseRaftAddress(server.Address)
+		m.knownNames.LoadOrStore(parsed.GetName(), true)
 		if server.Suffrage == raft.Voter {
-			voters = append(voters, parseRaftAddress(server.Address))
+			voters = append(voters, parsed)
 		} else {
-			nonVoters = append(nonVoters, parseRaftAddress(server.Address))
+			nonVoters = append(nonVoters, parsed)
 		}
 	}
 	return voters, nonVoters
@@ -166,6 +178,15 @@ func (m *member) getLastPosition() protocol.Position {
 		return log
 	}
 	return snapshot
+}
+
+// isLeader is false once a voter has a later term. Raft cannot step down while its goroutine waits for the disk.
+func (m *member) isLeader() bool {
+	voters, _ := m.getMembers()
+	return m.raft.State() == raft.Leader && !slices.ContainsFunc(voters, func(voter *wire.Member) bool {
+		term, exists := m.peerTerms.Load(voter.Id)
+		return exists && term.(uint64) > m.raft.CurrentTerm()
+	})
 }
 
 func (m *member) isLeaderIn(term uint64) bool {

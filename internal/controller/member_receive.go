@@ -57,7 +57,7 @@ func (m *member) handlePeerRequest(conn *transport.Conn, request *wire.PeerReque
 		return err
 	}
 	if request.Call == wire.PeerCall_PEER_CALL_GET_TERM {
-		response.Term = m.raft.CurrentTerm()
+		response.Term, response.Latencies = m.raft.CurrentTerm(), m.slowness.buildReport()
 		return nil
 	}
 	result, err := m.handleRaftRequest(conn, request)
@@ -85,15 +85,22 @@ func (m *member) handleRaftRequest(conn *transport.Conn, request *wire.PeerReque
 	case wire.PeerCall_PEER_CALL_REQUEST_VOTE:
 		return decodeAndHandle(request.Body, func(vote *raft.RequestVoteRequest) (any, error) {
 			m.recordContact(conn, vote.Term)
+			if vote.Term > m.raft.CurrentTerm() {
+				m.elections.recordElection()
+			}
 			return m.handleVote(vote, vote.Term, vote.LastLogTerm, vote.LastLogIndex)
 		})
 	case wire.PeerCall_PEER_CALL_REQUEST_PRE_VOTE:
 		return decodeAndHandle(request.Body, func(vote *raft.RequestPreVoteRequest) (any, error) {
-			return m.handleVote(vote, vote.Term, vote.LastLogTerm, vote.LastLogIndex)
+			response, err := m.handleVote(vote, vote.Term, vote.LastLogTerm, vote.LastLogIndex)
+			if preVote, isPreVote := response.(*raft.RequestPreVoteResponse); isPreVote && preVote.Granted {
+				m.elections.recordElection()
+			}
+			return response, err
 		})
 	case wire.PeerCall_PEER_CALL_REQUEST_EARLY_ELECTION:
 		return decodeAndHandle(request.Body, func(vote *raft.RequestPreVoteRequest) (any, error) {
-			return m.elections.handlePreVote(request.SenderId, vote)
+			return m.elections.handlePreVote(request, vote)
 		})
 	case wire.PeerCall_PEER_CALL_INSTALL_SNAPSHOT:
 		return decodeAndHandle(request.Body, func(install *raft.InstallSnapshotRequest) (any, error) {

@@ -23,6 +23,9 @@ const (
 	// diskCallTimeout is for calls that wait for the peer's disk.
 	diskCallTimeout     = 2 * time.Second
 	appendRetryInterval = 50 * time.Millisecond
+	// voteTimeout covers a voter's three writes and a pending one. It is fixed, because the measured latency can
+	// still be that of the failed leader.
+	voteTimeout = 4 * diskCallTimeout
 )
 
 var (
@@ -31,6 +34,7 @@ var (
 	errFenced          = errors.New("a controller restarted during the term")
 	errAddressChanging = errors.New("controller's address is being changed")
 	errDiskStalled     = errors.New("log write is stalled")
+	errSlow            = errors.New("controller is slow, and avoids the leadership")
 
 	// localHeader marks the requests that the member delivers to its own Raft instance.
 	localHeader   = raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax}
@@ -88,12 +92,16 @@ func (m *member) callRaft(target raft.ServerAddress, request *wire.PeerRequest, 
 	return decodeBody(response.Body, result)
 }
 
-func (m *member) callForVote(target raft.ServerAddress, call wire.PeerCall, term, lastTerm, lastIndex uint64, body, result any) error {
+func (m *member) callForVote(target raft.ServerAddress, request *wire.PeerRequest, term, lastTerm, lastIndex uint64, body, result any) error {
 	<-m.started
 	if err := errors.Join(m.checkRecovered(), m.checkVote(term, lastTerm, lastIndex)); err != nil {
 		return err
 	}
-	return m.callRaft(target, &wire.PeerRequest{Call: call}, term, callTimeout, body, result)
+	timeout := max(callTimeout, m.slowness.getElectionDuration())
+	if request.Call == wire.PeerCall_PEER_CALL_REQUEST_VOTE {
+		timeout = voteTimeout
+	}
+	return m.callRaft(target, request, term, timeout, body, result)
 }
 
 func (m *member) AppendEntries(id raft.ServerID, target raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse) error {
@@ -102,6 +110,9 @@ func (m *member) AppendEntries(id raft.ServerID, target raft.ServerAddress, requ
 		// Heartbeats and empty appends need no disk, so they would keep a leader that cannot commit from being replaced.
 		if m.store.isAppendStalled() {
 			return errDiskStalled
+		}
+		if len(request.Entries) > 0 && m.isHandingOver.Load() {
+			return errSlow
 		}
 		return m.callRaft(target, call, request.Term, timeout, request, response)
 	}
@@ -129,11 +140,16 @@ func (m *member) isConfigured(id raft.ServerID, address raft.ServerAddress) bool
 }
 
 func (m *member) RequestVote(_ raft.ServerID, target raft.ServerAddress, request *raft.RequestVoteRequest, response *raft.RequestVoteResponse) error {
-	return m.callForVote(target, wire.PeerCall_PEER_CALL_REQUEST_VOTE, request.Term, request.LastLogTerm, request.LastLogIndex, request, response)
+	return m.callForVote(target, &wire.PeerRequest{Call: wire.PeerCall_PEER_CALL_REQUEST_VOTE}, request.Term, request.LastLogTerm, request.LastLogIndex, request, response)
 }
 
 func (m *member) RequestPreVote(_ raft.ServerID, target raft.ServerAddress, request *raft.RequestPreVoteRequest, response *raft.RequestPreVoteResponse) error {
-	return m.callForVote(target, wire.PeerCall_PEER_CALL_REQUEST_PRE_VOTE, request.Term, request.LastLogTerm, request.LastLogIndex, request, response)
+	isYielding := false
+	m.elections.updatePreVoter(func(now time.Duration) { isYielding = m.elections.preVoter.IsYielding(now) })
+	if isYielding {
+		return errSlow
+	}
+	return m.callForVote(target, &wire.PeerRequest{Call: wire.PeerCall_PEER_CALL_REQUEST_PRE_VOTE}, request.Term, request.LastLogTerm, request.LastLogIndex, request, response)
 }
 
 func (m *member) InstallSnapshot(_ raft.ServerID, target raft.ServerAddress, request *raft.InstallSnapshotRequest, response *raft.InstallSnapshotResponse, data io.Reader) error {

@@ -184,7 +184,9 @@ func TestFormerMemberNeedsAnEmptyDisk(t *testing.T) {
 	g := startGroup(t, 3)
 	node := g.startRegisteredNode()
 	former := (g.waitForLeader() + 1) % 3
-	node.requireAdminSuccess(buildRemoveRequest(g.options[former].Name))
+	for range 2 {
+		node.requireAdminSuccess(buildRemoveRequest(g.options[former].Name))
+	}
 	if response := node.executeAdmin(buildAddRequest(g.options[former].AdvertiseAddress)); !strings.Contains(response.ErrorReason, "former member") {
 		t.Fatalf("adding a former member gave %v", response)
 	}
@@ -208,7 +210,7 @@ func TestControllerMovesToAnotherAddress(t *testing.T) {
 		g.startControllers(2)
 		node.requireAdminSuccess(buildAddRequest(g.options[2].AdvertiseAddress))
 		g.waitForVoters()
-		if infos := node.getStatus().Controllers; len(infos) != 3 || infos[2].Address != g.options[2].AdvertiseAddress {
+		if infos := node.getLeaderStatus().Controllers; len(infos) != 3 || infos[2].Address != g.options[2].AdvertiseAddress {
 			t.Fatalf("keepsDisk=%t: controllers are %v", keepsDisk, infos)
 		}
 	}

@@ -8,14 +8,16 @@ import (
 
 	"syncset/internal/channels"
 	"syncset/internal/controller/wire"
+	"syncset/internal/core/protocol"
 	"syncset/internal/transport"
 )
 
 const (
 	// sessionTimeout frees the session of a node that has been silent for long. The failover.Leader
 	// has declared the node down much earlier. TCP keepalives free a connection without a session.
-	sessionTimeout        = time.Minute
-	deadlineRenewalPeriod = 20 // frames
+	sessionTimeout         = time.Minute
+	deadlineRenewalPeriod  = 20 // frames
+	maxStandbyMessageCount = 16
 )
 
 // nodeConnection is a node's connection to this controller. It is idle while another controller leads,
@@ -29,10 +31,18 @@ type nodeConnection struct {
 	hasQuery        chan struct{}
 	hellos          chan *wire.Hello
 	session         atomic.Pointer[session]
+	// standbyMessages are sent while the connection has no session.
+	standbyMessages chan *protocol.ControllerMessage
+	// sender is nil until the peer's announcement. It belongs to the goroutine of readFrames.
+	sender *protocol.Node
 }
 
 func (c *Controller) serveNode(conn *transport.Conn) {
-	n := &nodeConnection{controller: c, conn: conn, hasQuery: make(chan struct{}, 1), hellos: make(chan *wire.Hello, 1)}
+	_ = conn.EnableRawCalls() // It fails only on a closed connection.
+	n := &nodeConnection{
+		controller: c, conn: conn, hasQuery: make(chan struct{}, 1), hellos: make(chan *wire.Hello, 1),
+		standbyMessages: make(chan *protocol.ControllerMessage, maxStandbyMessageCount),
+	}
 	n.ctx, n.closeConnection = context.WithCancel(c.ctx)
 	defer n.closeConnection()
 	context.AfterFunc(n.ctx, func() { conn.Close() })
@@ -52,6 +62,9 @@ func (c *Controller) serveNode(conn *transport.Conn) {
 				n.serveSession(greeted, hello)
 			}
 			err = conn.WriteMessage(&wire.LeaderFrame{IsSessionEnd: true})
+			continue
+		case message := <-n.standbyMessages:
+			err = conn.WriteMessage(&wire.LeaderFrame{Message: message})
 			continue
 		case <-n.hasQuery:
 		case <-leadershipChanged:
@@ -104,16 +117,20 @@ func (n *nodeConnection) renewDeadline() {
 
 func (n *nodeConnection) readFrames() {
 	defer n.closeConnection()
+	defer n.controller.standby.removeConnection(n)
 	var frame wire.NodeFrame
 	for frameCount := 1; n.conn.ReadMessage(&frame) == nil; frameCount++ {
 		if frameCount%deadlineRenewalPeriod == 0 {
 			n.renewDeadline()
 		}
 		switch s := n.session.Load(); {
+		case frame.Announcement != nil:
+			n.controller.standby.addConnection(n, frame.Announcement)
 		case frame.NeedsLeader:
-			n.controller.checkLeader()
+			if n.conn.GetWireVersion() < wire.StandbyWireVersion {
+				n.controller.checkLeader()
+			}
 		case frame.IsLeaderQuery:
-			n.controller.checkLeader()
 			channels.SendSignal(n.hasQuery)
 		case frame.ReportResponse != nil:
 			if err := n.controller.collector.recordReport(n, frame.ReportResponse); err != nil {
@@ -127,6 +144,8 @@ func (n *nodeConnection) readFrames() {
 			}
 		case s != nil:
 			s.handleFrame(&frame)
+		case n.sender != nil:
+			n.controller.standby.handleFrame(n.sender, &frame)
 		}
 	}
 }

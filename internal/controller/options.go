@@ -51,7 +51,9 @@ type Options struct {
 	BuildAutoCreatedIndex func(state *cluster.State, name string) (*protocol.Index, error)
 	// ValidateAdminRequest, if set, returns why a request has records that nodes could not use.
 	ValidateAdminRequest func(state *cluster.State, request *protocol.AdminRequest) error
-	Logger               *slog.Logger
+	// OnFailover, which may be nil, reports when the leader of a large cluster expects a failover, and when that has ended.
+	OnFailover func(isActive bool)
+	Logger     *slog.Logger
 }
 
 func (o *Options) resolveDefaults() error {

@@ -31,6 +31,8 @@ type session struct {
 	gateway   *protocol.Node
 	hasOutput chan struct{}
 	frames    chan *wire.LeaderFrame
+	// needsHeartbeat is signaled by each aligned heartbeat of the node.
+	needsHeartbeat chan struct{}
 	// adminSemaphore bounds the admin requests in progress.
 	adminSemaphore chan struct{}
 	// These are from the latest heartbeat. leadership.mutex guards them.
@@ -50,6 +52,7 @@ func (n *nodeConnection) serveSession(l *leadership, hello *wire.Hello) {
 	s := &session{
 		ctx: ctx, leadership: l, connection: n, nodeID: hello.Node.GetId(),
 		hasOutput:      make(chan struct{}, 1),
+		needsHeartbeat: make(chan struct{}, 1),
 		frames:         make(chan *wire.LeaderFrame, maxQueuedFrameCount),
 		adminSemaphore: make(chan struct{}, maxAdminRequestCount),
 	}
@@ -66,8 +69,10 @@ func (n *nodeConnection) serveSession(l *leadership, hello *wire.Hello) {
 		s.openSession(welcome.Incarnation, hello.Health)
 		defer s.closeSession()
 	}
-	if n.conn.WriteMessage(l.addTime(&wire.LeaderFrame{Welcome: welcome})) == nil && welcome.Incarnation != 0 {
-		s.writeFrames(hello.StateVersion)
+	if first := wire.EncodeMessage(l.addTime(&wire.LeaderFrame{Welcome: welcome})); welcome.Incarnation == 0 {
+		_ = n.conn.WriteFrame(first) // The reader reports a broken connection.
+	} else {
+		s.writeFrames(first, hello.StateVersion)
 	}
 }
 
@@ -131,7 +136,7 @@ func (s *session) openSession(incarnation uint64, health *protocol.NodeHealth) {
 		if previous := l.sessions[s.nodeID]; previous != nil {
 			previous.connection.closeConnection()
 		}
-		l.sessions[s.nodeID], s.frameTime = s, now
+		l.sessions[s.nodeID], s.frameTime, s.health = s, now, health
 		l.machine.HandleSessionOpened(now, s.nodeID, incarnation)
 		l.machine.HandleHeartbeat(now, s.nodeID, health)
 	})
@@ -156,19 +161,25 @@ func (s *session) handleFrame(frame *wire.NodeFrame) {
 	l := s.leadership
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	switch now := time.Since(l.startTime); {
+	now := time.Since(l.startTime)
+	if frame.Message == nil && frame.StateVersion != s.stateVersion {
+		s.stateVersion, s.stateTime = frame.StateVersion, now-time.Duration(frame.StateAgeMs)*time.Millisecond
+	}
+	switch {
 	case s.gateway != nil:
 		s.handleGatewayFrame(frame)
 	case l.sessions[s.nodeID] != s:
 	case frame.Message != nil:
 		l.machine.HandleNodeMessage(now, s.nodeID, frame.Message)
-		channels.SendSignal(l.hasInput)
-	default:
-		if s.health = frame.Health; frame.StateVersion != s.stateVersion {
-			s.stateVersion, s.stateTime = frame.StateVersion, now-time.Duration(frame.StateAgeMs)*time.Millisecond
+		if !frame.Message.IsPeriodicReport() {
+			channels.SendSignal(l.hasInput)
 		}
-		s.frameTime = now
+	default:
+		s.health, s.frameTime = frame.Health, now
 		l.machine.HandleHeartbeat(now, s.nodeID, frame.Health)
+		if l.heartbeatIntervalMs.Load() != 0 {
+			channels.SendSignal(s.needsHeartbeat)
+		}
 	}
 }
 
@@ -197,40 +208,54 @@ func (s *session) sendMessage(message *protocol.ControllerMessage) {
 	channels.SendOrDrop(s.frames, &wire.LeaderFrame{Message: message})
 }
 
-// writeFrames sends the deltas after version. Each queued frame follows every delta that was
-// applied before it was queued.
-func (s *session) writeFrames(version uint64) {
+// writeFrames sends welcome and the deltas after version. Each queued frame follows every delta that was applied
+// before it was queued.
+func (s *session) writeFrames(welcome []byte, version uint64) {
+	l := s.leadership
 	heartbeatTimer := time.NewTimer(0)
 	defer heartbeatTimer.Stop()
 	var sentAddresses *[]byte
+	var writeTime time.Time
 	for {
-		var last *wire.LeaderFrame
+		var queued []*wire.LeaderFrame
 		select {
 		case <-s.ctx.Done():
 			return
 		case <-s.hasOutput:
-		case last = <-s.frames:
+		case frame := <-s.frames:
+			queued = append(queued, frame)
+			for range len(s.frames) {
+				queued = append(queued, <-s.frames)
+			}
+		case <-s.needsHeartbeat:
+			if time.Since(writeTime) >= wire.LeaderHeartbeatInterval/2 {
+				queued = append(queued, &wire.LeaderFrame{})
+			}
 		case <-heartbeatTimer.C:
-			last = &wire.LeaderFrame{}
+			queued = append(queued, &wire.LeaderFrame{})
 		}
-		if s.leadership.member.store.isAppendStalled() {
+		if l.member.store.isAppendStalled() {
 			// Raft cannot step down while its goroutine waits for the disk. Silence makes the node find the successor.
 			heartbeatTimer.Reset(wire.LeaderHeartbeatInterval)
 			continue
 		}
-		var chunks [][]byte
-		for _, delta := range s.listDeltas(version) {
-			chunks, version = append(chunks, delta.frames...), delta.version
+		var frames [][]byte
+		isStartingGateway := s.gateway != nil && version == 0
+		if welcome != nil {
+			frames, welcome = append(frames, welcome), nil
 		}
-		frames, err := s.paceChunks(chunks)
+		for _, delta := range s.listDeltas(version) {
+			frames, version = append(frames, delta.frames...), delta.version
+		}
+		frames, err := s.paceChunks(frames, isStartingGateway)
 		if err != nil {
 			return
 		}
-		if addresses := s.leadership.controllerAddresses.Load(); addresses != sentAddresses {
+		if addresses := l.controllerAddresses.Load(); addresses != sentAddresses {
 			frames, sentAddresses = append(frames, *addresses), addresses
 		}
-		if last != nil {
-			encoded, err := proto.Marshal(s.leadership.addTime(last))
+		for _, frame := range queued {
+			encoded, err := proto.Marshal(l.addTime(frame))
 			if err != nil {
 				return
 			}
@@ -242,20 +267,30 @@ func (s *session) writeFrames(version uint64) {
 		if s.connection.conn.WriteFrames(frames) != nil {
 			return
 		}
-		heartbeatTimer.Reset(wire.LeaderHeartbeatInterval)
+		writeTime = time.Now()
+		heartbeatTimer.Reset(s.getHeartbeatDelay())
 	}
+}
+
+// getHeartbeatDelay leaves time for a node's aligned heartbeat. The answer to that needs no timer, and carries
+// TCP's acknowledgement.
+func (s *session) getHeartbeatDelay() time.Duration {
+	if s.gateway != nil {
+		return wire.LeaderHeartbeatInterval
+	}
+	return wire.LeaderHeartbeatInterval + time.Duration(s.leadership.heartbeatIntervalMs.Load())*time.Millisecond
 }
 
 // paceChunks writes chunks in batches of about deltaChunkSize, except for the last batch, which it
 // returns once that may be written. Sessions alternate, so all nodes get a large delta at nearly the same
 // time, and no primary times out a replica that lacks it.
-func (s *session) paceChunks(chunks [][]byte) (lastBatch [][]byte, err error) {
+func (s *session) paceChunks(chunks [][]byte, isStartingGateway bool) (lastBatch [][]byte, err error) {
 	for len(chunks) > 0 {
 		count, size := 0, 0
 		for ; count < len(chunks) && size < deltaChunkSize; count++ {
 			size += len(chunks[count])
 		}
-		if err := s.leadership.distributor.byteLimiter.WaitN(s.ctx, size); err != nil || count == len(chunks) {
+		if err := s.leadership.distributor.waitForBytes(s.ctx, size, isStartingGateway); err != nil || count == len(chunks) {
 			return chunks, err
 		}
 		if err := s.connection.conn.WriteFrames(chunks[:count]); err != nil {

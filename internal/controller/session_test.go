@@ -45,8 +45,19 @@ func TestLeaderChangesNeedNoNewConnection(t *testing.T) {
 	g := startGroup(t, 3)
 	node := g.startRegisteredNode()
 	g.waitForVoters()
+	countConnections := func() (count int64) {
+		for _, p := range g.proxies {
+			waitUntil(t, "the node is connected", func() bool { return p.nodeConnectionCount.Load() > 0 })
+			count += p.nodeConnectionCount.Load()
+		}
+		return count
+	}
+	// The node replaces a connection whose leader query times out, which only a longer leader change allows.
+	const queryTimeout = wire.LeaderHeartbeatInterval * 5 / 2
+	expectedCount, mayHaveTimedOut := countConnections(), false
 	// Four leaderships among three controllers include a second session on one connection.
-	for round := range 3 {
+	for round, lastRound := 1, 3; round <= lastRound; round++ {
+		startTime := time.Now()
 		leader := g.waitForLeader()
 		waitUntil(t, "the node has another leader", func() bool {
 			g.controllers[leader].TransferLeadership()
@@ -54,10 +65,12 @@ func TestLeaderChangesNeedNoNewConnection(t *testing.T) {
 			return name != "" && name != g.options[leader].Name
 		})
 		node.putSetting("round", fmt.Sprint(round))
-	}
-	for index, p := range g.proxies {
-		if count := p.nodeConnectionCount.Load(); count != 1 {
-			t.Errorf("the node connected to controller %d %d times, expected once", index, count)
+		mayHaveTimedOut = mayHaveTimedOut || time.Since(startTime) >= queryTimeout
+		if count := countConnections(); count != expectedCount {
+			if !mayHaveTimedOut || round > 12 {
+				t.Fatalf("the node has opened %d connections after %d leader changes, expected %d", count, round, expectedCount)
+			}
+			expectedCount, lastRound = count, round+3
 		}
 	}
 }
@@ -109,10 +122,15 @@ func TestNodeReplacesConnectionThatRecoversInOneDirection(t *testing.T) {
 func TestNodeResumesFromPeerState(t *testing.T) {
 	g := startGroup(t, 1)
 	node := g.startRegisteredNode()
-	g.proxies[0].silentNodeConnectionCount.Store(1)
-	peer := g.startRegisteredNode()
+	target := g.proxies[0].target.Swap("").(string) // Otherwise the node can catch up through a new session.
+	g.proxies[0].silentNodeConnectionCount.Store(g.proxies[0].nodeConnectionCount.Load())
+	options := g.buildNodeOptions()
+	options.Addresses = []string{target}
+	peer := startNode(t, options)
 	peer.putSetting("first", "value")
 	node.InstallPeerState(peer.getObservation().state)
+	waitUntil(t, "the node has the peer's state", func() bool { return len(node.getObservation().state.Settings) == 1 })
+	g.proxies[0].setTarget(target)
 	node.putSetting("second", "value")
 	if observed := node.getObservation(); len(observed.state.Settings) != 2 || observed.fullStateCount != 2 {
 		t.Fatalf("settings=%v fullStateCount=%d, expected both settings, and full states from the registration and the peer",
@@ -278,10 +296,10 @@ func TestLeaderWithStalledLogWriteIsReplaced(t *testing.T) {
 func TestStatusWithoutLeaderAsksEachController(t *testing.T) {
 	g := startGroup(t, 3)
 	node := g.startRegisteredNode()
-	status := node.getStatus()
-	if len(status.Controllers) != 3 || status.Controllers[0].CpuSeconds <= 0 {
-		t.Fatalf("status is %v", status)
-	}
+	waitUntil(t, "the status has three controllers and a CPU time", func() bool {
+		infos := node.getStatus().Controllers
+		return len(infos) == 3 && infos[0].CpuSeconds > 0
+	})
 
 	g.stopControllers(1, 2)
 	problems := map[string]string{}

@@ -31,19 +31,25 @@ type encodedDelta struct {
 	version uint64
 	// baseCommandID is the CommandID of the state at version - 1. A snapshot has none.
 	baseCommandID uint64
-	frames        [][]byte
-	size          int
+	// encoding ends when the remaining fields are set.
+	encoding sync.WaitGroup
+	frames   [][]byte
+	size     int
 	// data is the content of frames. It is kept only if the delta has an administrator, for redactDelta.
 	data       []byte
 	redactions wire.RedactionCache[*encodedDelta]
 }
 
-func encodeDelta(base *cluster.State, delta *protocol.StateDelta) *encodedDelta {
-	data := wire.EncodeDelta(base, delta)
-	encoded := buildChunks(delta.Version, data)
-	if slices.ContainsFunc(delta.Users, func(user *protocol.User) bool { return !access.Grants{}.CoversAdminGrants(user) }) {
-		encoded.data = data
-	}
+// startEncoding encodes delta on another goroutine, so that the leader's decisions need not wait for that.
+func startEncoding(base *cluster.State, delta *protocol.StateDelta) *encodedDelta {
+	encoded := &encodedDelta{version: delta.Version}
+	encoded.encoding.Go(func() {
+		data := wire.EncodeDelta(base, delta)
+		encoded.setChunks(data)
+		if slices.ContainsFunc(delta.Users, func(user *protocol.User) bool { return !access.Grants{}.CoversAdminGrants(user) }) {
+			encoded.data = data
+		}
+	})
 	return encoded
 }
 
@@ -52,17 +58,19 @@ func (d *encodedDelta) redactDelta(grants access.Grants) *encodedDelta {
 	if d.data == nil || grants.IsAdministrator() {
 		return d
 	}
-	return d.redactions.GetValue(grants, func() *encodedDelta { return buildChunks(d.version, wire.RedactDelta(d.data, grants)) })
+	return d.redactions.GetValue(grants, func() *encodedDelta {
+		redacted := &encodedDelta{version: d.version}
+		redacted.setChunks(wire.RedactDelta(d.data, grants))
+		return redacted
+	})
 }
 
-func buildChunks(version uint64, data []byte) *encodedDelta {
-	encoded := &encodedDelta{version: version}
+func (d *encodedDelta) setChunks(data []byte) {
 	for chunk := range slices.Chunk(data, deltaChunkSize) {
-		encoded.size += len(chunk)
-		frame := &wire.LeaderFrame{DeltaChunk: &wire.DeltaChunk{Data: chunk, IsLast: encoded.size == len(data)}}
-		encoded.frames = append(encoded.frames, wire.EncodeMessage(frame))
+		d.size += len(chunk)
+		frame := &wire.LeaderFrame{DeltaChunk: &wire.DeltaChunk{Data: chunk, IsLast: d.size == len(data)}}
+		d.frames = append(d.frames, wire.EncodeMessage(frame))
 	}
-	return encoded
 }
 
 // stateMachine implements raft.FSM. Followers keep the history of deltas too, so that nodes resume
@@ -71,6 +79,8 @@ type stateMachine struct {
 	onFailure func(error)
 	// onFinalized, which may be nil, is called before each finalized state is installed.
 	onFinalized func()
+	// onRestored, which may be nil, is called after a snapshot has replaced the state. The observer gets no delta for that.
+	onRestored func()
 	// failure is why an entry was not applied. No later entry is applied, and no snapshot is taken, since
 	// either would skip that entry. It belongs to the goroutine that calls Apply and Snapshot.
 	failure error
@@ -78,7 +88,8 @@ type stateMachine struct {
 	mutex sync.Mutex
 	state *cluster.State
 	// history has consecutive versions and ends at state.Version.
-	history     []*encodedDelta
+	history []*encodedDelta
+	// historySize omits the last delta.
 	historySize int
 	events      failover.EventLog
 	observer    func(*cluster.State, *protocol.StateDelta)
@@ -115,8 +126,8 @@ func (s *stateMachine) listEvents() []*protocol.ClusterEvent {
 	return s.events.ListEvents()
 }
 
-// listDeltas returns the deltas that lead from version to the current state. A snapshot comes first
-// if version is zero or older than the history.
+// listDeltas returns the deltas that lead from version to the current state. A snapshot comes first if version is zero
+// or older than the history. The caller must wait for the encoding of each.
 func (s *stateMachine) listDeltas(version uint64) []*encodedDelta {
 	if deltas, isRetained := s.listRetainedDeltas(version); isRetained && version != 0 {
 		return deltas
@@ -126,7 +137,8 @@ func (s *stateMachine) listDeltas(version uint64) []*encodedDelta {
 	s.snapshotMutex.Lock()
 	defer s.snapshotMutex.Unlock()
 	if s.snapshot == nil || s.snapshot.version < minVersion {
-		s.snapshot = encodeDelta(nil, s.getState().BuildSnapshot())
+		s.snapshot = startEncoding(nil, s.getState().BuildSnapshot())
+		s.snapshot.encoding.Wait()
 	}
 	deltas, _ := s.listRetainedDeltas(s.snapshot.version)
 	return append([]*encodedDelta{s.snapshot}, deltas...)
@@ -173,27 +185,42 @@ func (s *stateMachine) Apply(entry *raft.Log) any {
 	if delta == nil {
 		return results
 	}
-	encoded := encodeDelta(previous, delta)
+	encoded := startEncoding(previous, delta)
 	encoded.baseCommandID = previous.CommandID
 	s.reportFinalization(state)
+	s.trimHistory()
 
 	s.mutex.Lock()
-	s.state = state
-	s.history = append(s.history, encoded)
-	s.historySize += encoded.size
-	for len(s.history) > 1 && (s.historySize > maxHistorySize || len(s.history) > maxHistoryCount) {
+	s.state, s.history = state, append(s.history, encoded)
+	observer := s.observer
+	s.mutex.Unlock()
+	if observer != nil {
+		observer(state, delta)
+	}
+
+	events := failover.SummarizeDelta(entry.AppendedAt.UnixMilli(), previous, delta)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.events.AddEvents(events...)
+	return results
+}
+
+// trimHistory precedes each addition to the history, and waits for the encoding of the previous one. Only its
+// goroutine changes the history.
+func (s *stateMachine) trimHistory() {
+	if len(s.history) == 0 {
+		return
+	}
+	last := s.history[len(s.history)-1]
+	last.encoding.Wait()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.historySize += last.size
+	for len(s.history) > 0 && (s.historySize > maxHistorySize || len(s.history) >= maxHistoryCount) {
 		s.historySize -= s.history[0].size
 		s.history[0] = nil
 		s.history = s.history[1:]
 	}
-	s.events.RecordDelta(entry.AppendedAt.UnixMilli(), previous, delta)
-	observer := s.observer
-	s.mutex.Unlock()
-
-	if observer != nil {
-		observer(state, delta)
-	}
-	return results
 }
 
 func (s *stateMachine) reportFinalization(state *cluster.State) {
@@ -220,6 +247,9 @@ func (s *stateMachine) Restore(reader io.ReadCloser) error {
 		return err
 	}
 	s.reportFinalization(state)
+	if s.onRestored != nil {
+		defer s.onRestored()
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.state, s.history, s.historySize = state, nil, 0

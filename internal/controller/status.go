@@ -7,8 +7,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/hashicorp/raft"
-
 	"syncset/internal/certificates"
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/cluster"
@@ -75,8 +73,8 @@ func (m *member) fillStatus(status *wire.ControllerStatus) {
 	voters, nonVoters := m.getMembers()
 	status.ClusterId, status.InitialClusterVersion = m.initialization.ClusterId, m.initialization.ClusterVersion
 	status.Voters = voters
-	status.IsLeader = m.raft.State() == raft.Leader
-	status.LastIndex = m.raft.LastIndex()
+	status.IsLeader = m.isLeader()
+	status.LastIndex, status.Slowness = m.raft.LastIndex(), m.slowness.getEvidence()
 	_, leaderID := m.raft.LeaderWithID()
 	_, isRelocating := m.movedAddresses.Load(m.self.Id)
 
@@ -100,6 +98,8 @@ func (m *member) fillStatus(status *wire.ControllerStatus) {
 		status.Problem = "waits to catch up with the leader before it votes"
 	case !wire.ContainsMember(voters, m.self.Id):
 		status.Problem = "was removed from the cluster, and can be stopped"
+	case leaderID == "" && status.Slowness != "" && m.store.writeStart.Load() != nil:
+		// Raft learns of a successor only after it has stored the new term, so the problem is the slow disk.
 	case leaderID == "":
 		status.Problem = fmt.Sprintf("has no leader; an election needs %d of %d controllers", len(voters)/2+1, len(voters))
 	}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,6 +20,53 @@ type store struct {
 	onFailure func(error)
 	// appendStart is the start of the pending StoreLogs, or nil.
 	appendStart atomic.Pointer[time.Time]
+	// writeMutex serializes the writes, as the database would, so that each is timed without its wait for another.
+	writeMutex sync.Mutex
+	// writeStart is the start of the pending write. It and lastWrite may be nil.
+	writeStart atomic.Pointer[time.Time]
+	lastWrite  atomic.Pointer[completedWrite]
+}
+
+type completedWrite struct {
+	endTime  time.Time
+	duration time.Duration
+	// previousDuration is that of the preceding write.
+	previousDuration time.Duration
+}
+
+// timeWrite runs one transaction.
+func (s *store) timeWrite(write func() error) error {
+	s.writeMutex.Lock()
+	defer s.writeMutex.Unlock()
+	startTime := time.Now()
+	s.writeStart.Store(&startTime)
+	defer s.writeStart.Store(nil)
+	err := write()
+	completed := &completedWrite{endTime: time.Now(), duration: time.Since(startTime)}
+	if previous := s.lastWrite.Load(); previous != nil {
+		completed.previousDuration = previous.duration
+	}
+	s.lastWrite.Store(completed)
+	return s.checkResult(err)
+}
+
+// getWriteDuration returns the duration of the last write, or of the pending one if that is longer.
+func (s *store) getWriteDuration() (duration time.Duration) {
+	if startTime := s.writeStart.Load(); startTime != nil {
+		duration = time.Since(*startTime)
+	}
+	if last := s.lastWrite.Load(); last != nil {
+		duration = max(duration, last.duration)
+	}
+	return duration
+}
+
+// getSustainedWriteDuration returns the shorter of the last two writes, so that it ignores a single stall.
+func (s *store) getSustainedWriteDuration() time.Duration {
+	if last := s.lastWrite.Load(); last != nil {
+		return min(last.duration, last.previousDuration, diskCallTimeout)
+	}
+	return 0
 }
 
 func (s *store) checkResult(err error) error {
@@ -65,15 +113,15 @@ func (s *store) StoreLogs(entries []*raft.Log) error {
 	}
 	s.appendStart.Store(new(time.Now()))
 	defer s.appendStart.Store(nil)
-	return s.checkResult(s.database.StoreLogs(stored))
+	return s.timeWrite(func() error { return s.database.StoreLogs(stored) })
 }
 
 func (s *store) DeleteRange(first, last uint64) error {
-	return s.checkResult(s.database.DeleteRange(first, last))
+	return s.timeWrite(func() error { return s.database.DeleteRange(first, last) })
 }
 
 func (s *store) Set(key, value []byte) error {
-	return s.checkResult(s.database.Set(key, appendChecksum(key, value)))
+	return s.timeWrite(func() error { return s.database.Set(key, appendChecksum(key, value)) })
 }
 
 func (s *store) Get(key []byte) ([]byte, error) {

@@ -32,7 +32,7 @@ func getDocumentSize(document *protocol.Document) int {
 	return documentOverheadSize + len(document.Key) + len(document.Source)
 }
 
-// Lookup returns the stored document or tombstone for each write. Only ActionUpdate gets a Source.
+// Lookup returns the stored document or tombstone for each write. Only one with NeedsStoredSource gets a Source.
 // An absent key has the zero position, and a write without a key gets the zero Document. If the sources are
 // large, the result covers only a non-empty prefix of writes.
 func (e *Engine) Lookup(copyID protocol.CopyID, writes []protocol.Write) ([]protocol.Document, error) {
@@ -60,8 +60,8 @@ func (e *Engine) lookUpWrites(copyID protocol.CopyID, writes []protocol.Write, m
 	var sourceIndexes map[protocol.Key]int
 	copiedSize, prefixLength := 0, len(writes)
 	err := e.loadDocuments(copyID, documents, mode, func(index, sourceSize int, isCopied bool) (needsSource bool, err error) {
-		if writes[index].Action != protocol.ActionUpdate || !isCopied {
-			return writes[index].Action == protocol.ActionUpdate, nil
+		if !writes[index].NeedsStoredSource() || !isCopied {
+			return writes[index].NeedsStoredSource(), nil
 		} else if _, isShared := sourceIndexes[writes[index].Key]; isShared {
 			return false, nil
 		} else if copiedSize >= e.options.maxLookupSourceSize {
@@ -79,7 +79,7 @@ func (e *Engine) lookUpWrites(copyID protocol.CopyID, writes []protocol.Write, m
 		return nil, err
 	}
 	for i := 0; i < len(writes) && sourceIndexes != nil; i++ {
-		if index, isShared := sourceIndexes[writes[i].Key]; isShared && writes[i].Action == protocol.ActionUpdate {
+		if index, isShared := sourceIndexes[writes[i].Key]; isShared && writes[i].NeedsStoredSource() {
 			documents[i].Source = documents[index].Source
 		}
 	}
@@ -133,17 +133,19 @@ func (e *Engine) readKeys(copyID protocol.CopyID, read *protocol.Read, mode read
 	for i, key := range read.Keys {
 		documents[i].Key = key
 	}
-	resultSize, omittedSize := 0, 0
+	resultSize, omittedSize, visitedCount := 0, 0, 0
 	return documents, e.loadDocuments(copyID, documents, mode, func(index, sourceSize int, _ bool) (needsSource bool, err error) {
-		resultSize += documentOverheadSize + len(read.Keys[index])
+		resultSize, visitedCount = resultSize+documentOverheadSize+len(read.Keys[index]), visitedCount+1
 		if !read.OmitsSource {
 			resultSize += sourceSize
 		} else if sourceSize <= e.options.LargeChunkSize {
 			omittedSize += sourceSize // It was decompressed with its chunk.
 		}
+		// The size is extrapolated from the first keys. Otherwise a large read would be nearly complete when it is repeated.
+		expectedSize := (resultSize + omittedSize) * len(read.Keys) / max(index+1, visitedCount)
 		if resultSize > protocol.MaxReadResultSize {
 			return false, errResultTooLarge
-		} else if mode.isBounded && resultSize+omittedSize > e.options.maxBoundedKeysSize {
+		} else if mode.isBounded && expectedSize > e.options.maxBoundedKeysSize {
 			return false, ErrNeedsScan
 		}
 		return !read.OmitsSource, nil

@@ -73,3 +73,33 @@ func TestOpenOnFullDiskReturnsAndDamagesNoCopy(t *testing.T) {
 		requireNoError(t, e.Close())
 	}
 }
+
+// Each of Open's disk operations fails in turn. The files of a copy that was not loaded must not count as unlisted.
+func TestFailedOpenDamagesNoCopy(t *testing.T) {
+	original, m := createClosedStore(t)
+	for failingNumber, hasInjected := int64(1), true; hasInjected; failingNumber++ {
+		disk := original.CrashClone(vfs.CrashCloneCfg{})
+		var operationCount atomic.Int64
+		var isOpen atomic.Bool
+		e, err := tryOpenTestEngine(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
+			if !isOpen.Load() && operationCount.Add(1) == failingNumber {
+				return syscall.EIO
+			}
+			return nil
+		})), 0)
+		isOpen.Store(true)
+		if err == nil {
+			_ = e.Close() // A background job may have met the error.
+		}
+		hasInjected = operationCount.Load() >= failingNumber
+		e = openTestEngine(t, disk, 0)
+		for _, stored := range e.storedCopies {
+			if stored.IsDamaged {
+				t.Fatalf("failingNumber=%d: copy %d is damaged after Open returned %v", failingNumber, stored.Copy, err)
+			}
+		}
+		m.checkContents(t, e, 1)
+		m.checkContents(t, e, 2)
+		requireNoError(t, e.Close())
+	}
+}

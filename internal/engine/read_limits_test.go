@@ -130,3 +130,18 @@ func TestSmallRecordsBesideLargeOnesAreReadWithoutThem(t *testing.T) {
 		m.checkRead(t, e, 1, exportAll)
 	}
 }
+
+// A read that exceeded its bound only at its last key would be executed twice.
+func TestBoundedReadExtrapolatesItsSize(t *testing.T) {
+	e, m := openEngineWithCopy(t, 256<<20)
+	read := &protocol.Read{Kind: protocol.ReadKeys}
+	for i := range 20 {
+		read.Keys = append(read.Keys, protocol.NewKey("", strconv.Itoa(i)))
+	}
+	e.Apply(1, m.appendWrite(read.Keys[19], make([]byte, 100<<10)))
+	_, err := e.ReadBounded(1, read)
+	requireNoError(t, err)
+	e.Apply(1, m.appendWrite(read.Keys[0], make([]byte, 100<<10)))
+	_, err = e.ReadBounded(1, read)
+	requireErrorIs(t, err, ErrNeedsScan)
+}

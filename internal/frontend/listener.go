@@ -3,6 +3,7 @@ package frontend
 import (
 	"net"
 	"sync/atomic"
+	"time"
 )
 
 const (
@@ -38,9 +39,11 @@ func (l *pacedListener) Accept() (net.Conn, error) {
 // for the socket, so a slow client delays no other.
 type pacedConnection struct {
 	net.Conn
-	listener              *pacedListener
-	unreadInput           []byte
-	hasPermit, hasWritten atomic.Bool
+	listener    *pacedListener
+	unreadInput []byte
+	hasWritten  atomic.Bool
+	// permitTime is nil unless the connection holds a permit.
+	permitTime atomic.Pointer[time.Time]
 }
 
 // Read implements net.Conn.
@@ -59,7 +62,7 @@ func (c *pacedConnection) Read(buffer []byte) (int, error) {
 			return 0, err
 		}
 		c.listener.acquireCPUPermit()
-		c.hasPermit.Store(true)
+		c.permitTime.Store(new(time.Now()))
 		// A handshake costs as much as ten requests, and its client may have timed out during the wait.
 		if socket, canCheck := c.Conn.(interface{ IsClosedByPeer() bool }); canCheck && socket.IsClosedByPeer() {
 			c.releasePermit()
@@ -87,7 +90,7 @@ func (c *pacedConnection) Close() error {
 }
 
 func (c *pacedConnection) releasePermit() {
-	if c.hasPermit.Swap(false) {
-		c.listener.permits.releasePermit()
+	if permitTime := c.permitTime.Swap(nil); permitTime != nil {
+		c.listener.permits.releasePermitAfterWork(time.Since(*permitTime))
 	}
 }

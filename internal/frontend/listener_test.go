@@ -4,8 +4,11 @@ import (
 	"errors"
 	"io"
 	"net"
+	"runtime"
+	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 // pipeListener accepts the server ends of in-memory connections.
@@ -70,6 +73,27 @@ func TestOnlyRunnableHandshakesHoldPermits(t *testing.T) {
 			_, _ = listener.Accept()
 		}
 		requireCounts("more connections", 2*maxHandshakeCount, 2*connectionCount+1)
+	})
+}
+
+func TestHandshakesUseABoundedShareOfTheCores(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const handshakeCount, workDuration = 1000, 500 * time.Microsecond
+		var permits handshakePermits
+		var handshakes sync.WaitGroup
+		startTime := time.Now()
+		for range handshakeCount {
+			handshakes.Go(func() {
+				requireNoError(t, permits.acquirePermit())
+				time.Sleep(workDuration)
+				permits.releasePermitAfterWork(workDuration)
+			})
+		}
+		handshakes.Wait()
+		coreUsage, limit := float64(handshakeCount*workDuration)/float64(time.Since(startTime)), min(maxHandshakeCount, float64(runtime.GOMAXPROCS(0))/coresPerHandshakeCore)
+		if coreUsage < 0.9*limit || coreUsage > 2*limit {
+			t.Fatalf("coreUsage=%g, expected about %g", coreUsage, limit)
+		}
 	})
 }
 

@@ -2,7 +2,9 @@ package frontend
 
 import (
 	"errors"
+	"runtime"
 	"sync"
+	"time"
 )
 
 const (
@@ -11,7 +13,16 @@ const (
 	maxHandshakeCount = 8
 	// maxWaitingHandshakeCount bounds the memory and descriptors of connections that wait for a permit.
 	maxWaitingHandshakeCount = 8192
+	// Until the server's first reply, handshakes use at most one in coresPerHandshakeCore of the cores, and after it about
+	// as much again. CPU permits alone would let them fill every core, which delays the machine's other nodes and
+	// lengthens all failure timeouts. See journal/leader-faults.md.
+	coresPerHandshakeCore = 8
+	// maxPermitDelay keeps one stalled handshake from holding back the next ones.
+	maxPermitDelay = 100 * time.Millisecond
 )
+
+// permitDelayFactor reads GOMAXPROCS before the node adapts it to the load.
+var permitDelayFactor = time.Duration(max(0, maxHandshakeCount*coresPerHandshakeCore/runtime.GOMAXPROCS(0)-1))
 
 var errTooManyHandshakes = errors.New("too many TLS handshakes are waiting")
 
@@ -36,6 +47,15 @@ func (p *handshakePermits) acquirePermit() error {
 	}
 	p.mutex.Unlock()
 	return <-result
+}
+
+// releasePermitAfterWork keeps the permit idle in proportion to the time for which a handshake has used it.
+func (p *handshakePermits) releasePermitAfterWork(workDuration time.Duration) {
+	if delay := min(workDuration*permitDelayFactor, maxPermitDelay); delay > 0 {
+		time.AfterFunc(delay, p.releasePermit)
+	} else {
+		p.releasePermit()
+	}
 }
 
 func (p *handshakePermits) releasePermit() {

@@ -1,12 +1,14 @@
 package frontend
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
 	"sync/atomic"
 	"testing"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/apitest"
 	"syncset/internal/httpapi/rest"
@@ -20,7 +22,8 @@ type laggingBackend struct {
 }
 
 func (b *laggingBackend) GetAppliedStateVersion(_ context.Context, node protocol.NodeID) (uint64, error) {
-	version := b.GetState().Version
+	// The probes of a readiness check outlive its response, and a test may have removed the state by then.
+	version := cmp.Or(b.GetState(), &cluster.State{}).Version
 	if node != b.laggingNode {
 		return version, nil
 	}

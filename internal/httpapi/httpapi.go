@@ -16,6 +16,7 @@ import (
 	"syncset/internal/httpapi/operations"
 	"syncset/internal/httpapi/rest"
 	"syncset/internal/httpapi/snapshots"
+	"syncset/internal/httpapi/standby"
 	"syncset/internal/service"
 )
 
@@ -39,7 +40,7 @@ type Server = rest.Server
 func NewRoutes(options Options) []rest.Route {
 	indexCatalog := catalog.New(options.Backend)
 	return slices.Concat(documents.NewRoutes(indexCatalog), indices.NewRoutes(indexCatalog), monitoring.NewRoutes(indexCatalog),
-		operations.NewRoutes(indexCatalog), snapshots.NewRoutes(indexCatalog), options.ExtraRoutes)
+		operations.NewRoutes(indexCatalog), snapshots.NewRoutes(indexCatalog), standby.NewRoutes(indexCatalog), options.ExtraRoutes)
 }
 
 // NewServer returns a server that is not listening yet. It answers 503 until the backend has a

@@ -93,3 +93,12 @@ func TestConnectionIsReusableAfterVerify(t *testing.T) {
 		requireResponse(`"count":0`)
 	}
 }
+
+func TestVerificationReportsItsProgress(t *testing.T) {
+	v := startBlockedVerification(t)
+	if list := v.ListProgress(); len(list) != 1 || list[0].ShardCount != verifiedShardCount || list[0].FinishedCount != 0 {
+		t.Errorf("progress is %+v, expected 0 of %d shards", list, verifiedShardCount)
+	}
+	v.releaseChecksums()
+	testutil.WaitUntil(t, "the progress is no longer listed", func() bool { return len(v.ListProgress()) == 0 })
+}

@@ -61,6 +61,11 @@ func collectNodeReport(w sampleWriter, report *service.NodeReport) {
 	w.writeGauge("checkpoint_lag_operations", "Largest number of logged and not yet applied operations of a copy on this node.", maxLag)
 	w.writeGauge("documents", "Documents in the copies on this node.", documentCount)
 	w.writeGauge("stored_bytes", "Size of the copies on this node.", sizeBytes)
+	w.writeGauge("tables", "Table files of the copies on this node.", float64(report.Tables.Count))
+	w.writeGauge("open_tables_limit", "Tables that this node can keep open within its descriptor limit.", float64(report.Tables.MaxOpenCount))
+	w.writeGauge("routing_filter_bytes", "Size of the routing filters of the copies on this node.", float64(report.Tables.RoutingFilterBytes))
+	w.writeGauge("routing_filter_limit_bytes", "Size of the routing filters that fit into this node's memory budget.", float64(report.Tables.MaxRoutingFilterBytes))
+	w.writeGauge("loaded_filter_bytes", "Size of the routing and key filters that are in memory.", float64(report.Tables.LoadedFilterBytes))
 	w.writeGauge("recovery_installing_copies", "Copies on this node that are receiving a snapshot.", installingCount)
 	w.writeCounter("recovery_sent_snapshots_total", "Snapshots that this node sent.", report.SnapshotsSent)
 	w.writeCounter("recovery_sent_bytes_total", "Snapshot bytes that this node sent.", report.SnapshotBytes)
@@ -139,13 +144,15 @@ func (e *Exporter) collectControlPlane(w sampleWriter, state *cluster.State) {
 		w.writeGauge("cluster_gateways", "Gateways that are connected to the leader. One node exports this.", float64(len(response.Status.GetGateways())))
 	}
 	isHealthyByName := map[string]bool{} // A replaced controller briefly appears twice.
-	expiryTimes := map[string]int64{}
+	expiryTimes, isSlowByName := map[string]int64{}, map[string]bool{}
 	for _, controller := range response.GetStatus().GetControllers() {
 		expiryTimes[controller.Name] = max(expiryTimes[controller.Name], controller.CertificateExpiryTime)
 		isHealthyByName[controller.Name] = isHealthyByName[controller.Name] || controller.Problem == ""
+		isSlowByName[controller.Name] = isSlowByName[controller.Name] || controller.IsSlow
 	}
 	for name, isHealthy := range isHealthyByName {
 		w.writeGauge("cluster_controller_healthy", "1 for a healthy controller. One node exports this.", convertToNumber(isHealthy), "controller", name)
+		w.writeGauge("cluster_controller_slow", "1 for a controller whose disk or network is much slower than those of the others.", convertToNumber(isSlowByName[name]), "controller", name)
 		if expiryTime := expiryTimes[name]; expiryTime > 0 {
 			w.writeGauge("cluster_controller_certificate_expiry_timestamp_seconds", "When a controller's certificate or its CA expires.", float64(expiryTime), "controller", name)
 		}

@@ -84,10 +84,18 @@ func (n *Node) executeRequest(requests []protocol.Request, timeout time.Duration
 	n.inbox.postRequest(request)
 	<-request.Owner.(chan struct{})
 	request.Parts = nil
+	if request.WriteCount > 0 && !n.load.hasClientWrite.Load() { // The load keeps the cache line shared.
+		n.load.hasClientWrite.Store(true)
+	}
 	if request.Status == dataplane.StatusCompleted && len(requests) > 0 {
 		n.options.Recorder.ObserveRequest(request.WriteCount, request.ReadCount, time.Since(startTime))
 	}
 	n.responses.acquirePermit() // Thousands of requests can complete at once, and their responses would fill the run queue.
+	// The pooled request's next use reports this delay, which spares a second post to the event loop.
+	request.DriverDelay = 0
+	if request.Status == dataplane.StatusCompleted {
+		request.DriverDelay = max(0, time.Since(startTime)-request.Latency)
+	}
 	return errorsByStatus[request.Status]
 }
 

@@ -50,7 +50,7 @@ func (s *storage) StartSnapshot(job *replication.SnapshotJob) {
 			}
 		}
 		pinLog(catchUpPinDuration)
-		s.inbox.postJobs(job)
+		s.inbox.postJobs(0, job)
 	})
 }
 

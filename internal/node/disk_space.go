@@ -77,12 +77,23 @@ func (s *storage) sendDiskReports(sendMessage func(*protocol.NodeMessage)) {
 		report := &protocol.DiskReport{}
 		report.CopySizes, report.AvailableSize = s.recovery.ListReservations()
 		for copyID := range s.engine.ListCopies() {
-			if _, size := s.engine.GetCopyStats(copyID); size >= minReportedCopySize {
-				report.CopySizes[copyID] = int64(size)
+			_, storedSize := s.engine.GetCopyStats(copyID)
+			if size := int64(storedSize) + s.measureStagedTables(copyID); size >= minReportedCopySize {
+				report.CopySizes[copyID] = max(size, report.CopySizes[copyID])
 			}
 		}
 		sendMessage(&protocol.NodeMessage{DiskReport: report})
 	}
+}
+
+// measureStagedTables first discards those of an unlisted copy, which itself stays until its shard is complete.
+func (s *storage) measureStagedTables(copyID protocol.CopyID) (size int64) {
+	size = s.engine.GetStagedSizes(copyID).GetTotal()
+	if state := s.states.GetState(); size > 0 && state != nil && findShardOfCopy(state, copyID) == nil {
+		s.engine.DiscardStagedTables(copyID)
+		return 0
+	}
+	return size
 }
 
 func (s *storage) isLocalDiskFull() bool {

@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
@@ -14,7 +15,7 @@ const (
 	minDiskBytesPerSecond = 32 << 20
 )
 
-// healthMonitor holds what the node tells the control plane about its disk. The leader finds a disk that is
+// healthMonitor holds what the node tells the control plane about its disk and network. The leader finds a disk that is
 // merely slow from the latency reports.
 type healthMonitor struct {
 	isDiskFull    atomic.Bool
@@ -22,7 +23,8 @@ type healthMonitor struct {
 	// preparationStart is the getUptime at which the running prepareForState began, or zero.
 	preparationStart atomic.Int64
 	// iterationStart is the same for the running iteration of the event loop.
-	iterationStart atomic.Int64
+	iterationStart  atomic.Int64
+	retransmissions retransmissionMeter
 }
 
 // getTransferTime keeps the large batches of a node that catches up from counting as a hung disk.
@@ -44,9 +46,13 @@ func (s *storage) getHealth(isStopping bool) *protocol.NodeHealth {
 	// A write that waits for a read requests no sync, so a hung disk may show only here.
 	workers, overdueTime := s.workers, now-int64(hangTimeoutFactor*s.options.FailureTimeout)
 	isReadOverdue := workers.points.hasTaskSince(overdueTime) || workers.logReads.hasTaskSince(overdueTime)
-	return &protocol.NodeHealth{
+	health := &protocol.NodeHealth{
 		IsDiskStalled: isLoopBlocked || isSyncOverdue || isReadOverdue || s.IsStateBlocked() || s.recovery.IsDiskStalled(),
 		IsDiskFull:    s.health.isDiskFull.Load(),
 		IsStopping:    isStopping,
 	}
+	if state := s.states.GetState(); state != nil && state.HasVersion(cluster.VersionSlowNodes) {
+		health.RetransmissionPpm = s.health.retransmissions.measurePpm()
+	}
+	return health
 }

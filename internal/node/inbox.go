@@ -6,12 +6,17 @@ import (
 
 	"syncset/internal/channels"
 	"syncset/internal/core/dataplane"
+	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
 )
 
-// maxInboxFrameSize bounds the bytes of received frames that wait for the event loop. The other
-// inputs are bounded by their sources.
-const maxInboxFrameSize = 32 << 20
+// messagesPool holds the buffers of dataplane.Frame.Messages.
+var messagesPool = sync.Pool{New: func() any { return &protocol.Frame{} }}
+
+func releaseMessages(messages *protocol.Frame) {
+	_ = messages.Decode(nil) // An empty payload is valid, and replaces the references to the previous one.
+	messagesPool.Put(messages)
+}
 
 // inputs is one iteration's work for the event loop.
 type inputs struct {
@@ -20,6 +25,9 @@ type inputs struct {
 }
 
 func (i *inputs) reset() {
+	for j := range i.Frames {
+		releaseMessages(i.Frames[j].Messages)
+	}
 	clear(i.functions)
 	clear(i.Frames)
 	clear(i.Jobs)
@@ -32,21 +40,29 @@ func (i *inputs) reset() {
 type inbox struct {
 	// ctx ends with the event loop.
 	ctx context.Context
+	// maxSize bounds each of frameSize and resultSize. The other inputs are bounded by their sources.
+	maxSize int
 
-	mutex     sync.Mutex
-	pending   inputs
-	frameSize int
-	isWoken   bool
+	mutex   sync.Mutex
+	pending inputs
+	// frameSize and resultSize are the bytes of the pending frames, and of the results of the pending jobs.
+	frameSize, resultSize int
+	isWoken               bool
 	// defersRequests means that a timer will wake the loop, so new requests need not.
 	defersRequests bool
-	// hasSpace signals that frameSize has dropped.
+	// hasSpace signals that frameSize and resultSize have dropped, or that ctx has ended.
 	hasSpace *sync.Cond
 	wakeup   chan struct{}
 }
 
-func newInbox(ctx context.Context) *inbox {
-	b := &inbox{ctx: ctx, wakeup: make(chan struct{}, 1)}
+func newInbox(ctx context.Context, maxSize int) *inbox {
+	b := &inbox{ctx: ctx, maxSize: maxSize, wakeup: make(chan struct{}, 1)}
 	b.hasSpace = sync.NewCond(&b.mutex)
+	context.AfterFunc(ctx, func() {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		b.hasSpace.Broadcast()
+	})
 	return b
 }
 
@@ -82,19 +98,26 @@ func (b *inbox) postFunction(function func(*dataplane.Plane)) {
 	b.unlockAndWake()
 }
 
+// reserveSpace adds size to *usedSize once that is at most maxSize. The caller holds the mutex.
+func (b *inbox) reserveSpace(usedSize *int, size int) {
+	for size > 0 && *usedSize > b.maxSize && b.ctx.Err() == nil {
+		b.hasSpace.Wait()
+	}
+	*usedSize += size
+}
+
 // postFrame blocks while the inbox is full.
 func (b *inbox) postFrame(frame dataplane.Frame) {
 	b.mutex.Lock()
-	for b.frameSize > maxInboxFrameSize {
-		b.hasSpace.Wait()
-	}
-	b.frameSize += len(frame.Payload)
+	b.reserveSpace(&b.frameSize, len(frame.Payload))
 	b.pending.Frames = append(b.pending.Frames, frame)
 	b.unlockAfterPost(frame.Kind == dataplane.FrameRequests)
 }
 
-func (b *inbox) postJobs(jobs ...replication.Job) {
+// postJobs blocks while the inbox is full, unless the jobs' resultSize is zero.
+func (b *inbox) postJobs(resultSize int, jobs ...replication.Job) {
 	b.mutex.Lock()
+	b.reserveSpace(&b.resultSize, resultSize)
 	b.pending.Jobs = append(b.pending.Jobs, jobs...)
 	b.unlockAndWake()
 }
@@ -122,7 +145,7 @@ func (b *inbox) deferRequests() {
 func (b *inbox) swapInputs(taken *inputs) {
 	b.mutex.Lock()
 	*taken, b.pending = b.pending, *taken
-	b.frameSize, b.isWoken, b.defersRequests = 0, false, false
+	b.frameSize, b.resultSize, b.isWoken, b.defersRequests = 0, 0, false, false
 	b.mutex.Unlock()
 	b.hasSpace.Broadcast()
 }

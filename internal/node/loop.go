@@ -31,6 +31,7 @@ type iterationObserver interface {
 // eventLoop drives a Plane, and implements dataplane.Driver. plane and taken are confined to its goroutine.
 type eventLoop struct {
 	environment
+	forkJoin
 	plane    *dataplane.Plane
 	mesh     *transport.Mesh
 	control  *client.Client
@@ -75,10 +76,16 @@ func (l *eventLoop) runIteration() time.Duration {
 	for _, function := range l.taken.functions {
 		function(l.plane)
 	}
-	l.taken.reset()
 	l.plane.Tick()
+	l.minWork = minWorkPerThread
+	if l.plane.IsSendingBulkWrites() {
+		l.minWork = minBulkWorkPerThread
+	}
 	wakeTime, defersRequests := l.plane.Flush()
+	l.taken.reset()
 	l.observer.endIteration()
+	l.utilization.addIteration(now, time.Now(), l.plane.GetBatchInterval())
+	l.mesh.SetBatchInterval(l.utilization.batchInterval, l.utilization.isBusy)
 	if defersRequests {
 		l.inbox.deferRequests()
 	}

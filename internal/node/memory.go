@@ -18,7 +18,7 @@ const (
 	// The runtime's limit is soft, so 1/overshootDivisor of the budget is left for exceeding it, and at
 	// least minOvershootSize. That is several of the largest documents, which are allocated during one collection.
 	overshootDivisor = 32
-	minOvershootSize = 6 * protocol.MaxSourceSize
+	minOvershootSize = 8 * protocol.MaxSourceSize
 	// Below minGoMemoryLimit the garbage collector would run continuously under load.
 	minGoMemoryLimit = 128 << 20
 )
@@ -30,4 +30,21 @@ func (o *Options) GetGoMemoryLimit() int64 {
 		limit -= engine.GetCacheSize(o.MemoryBudget * engineMemoryPercent / 100)
 	}
 	return max(limit, min(o.MemoryBudget, minGoMemoryLimit))
+}
+
+// getMaxIterationSize bounds each of three inputs of one iteration of the event loop: received frames, the results
+// of workers' reads, and those of its own reads.
+func (o *Options) getMaxIterationSize() int {
+	const minSize, maxSize, budgetDivisor = 1 << 20, 32 << 20, 64
+	return int(min(max(o.MemoryBudget/budgetDivisor, minSize), maxSize))
+}
+
+// GetBallastSize returns how much a node's heap may grow between two collections, beyond its live data. A small heap
+// would be collected up to 40 times a second during large reads. See journal/loop-offload.md.
+func (o *Options) GetBallastSize() int64 {
+	const maxBallastSize, budgetDivisor = 128 << 20, 16
+	if o.DataDirectory == "" {
+		return 0
+	}
+	return min(o.MemoryBudget/budgetDivisor, maxBallastSize)
 }

@@ -1,11 +1,13 @@
 package node
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net"
+	"runtime"
 	"time"
 
 	"syncset/internal/backup/repository"
@@ -39,7 +41,7 @@ type Options struct {
 	// ScrubRate limits the background check of all files, in bytes per second. ScrubInterval is the shortest pause before one.
 	ScrubRate     int64
 	ScrubInterval time.Duration
-	// RecoveryRate limits snapshot transfers, in bytes per second.
+	// RecoveryRate limits snapshot transfers, in bytes per second. If it, ScrubRate or LogRetentionSize is zero, it follows the size of the disk.
 	RecoveryRate       int64
 	FailureTimeout     time.Duration
 	TombstoneRetention time.Duration
@@ -49,6 +51,9 @@ type Options struct {
 	MaxBatchInterval time.Duration
 	// MaxQueueDelay is the latency to which an overloaded node limits its requests in flight.
 	MaxQueueDelay time.Duration
+	// LoopThreadCount bounds the threads that share an iteration of the event loop. Zero means one per core, and
+	// 1 turns the stripes off; see journal/several-loops.md.
+	LoopThreadCount int
 
 	Repositories repository.Config
 
@@ -56,9 +61,16 @@ type Options struct {
 	Logger   *slog.Logger
 }
 
+func (o *Options) getLoopThreadCount() int {
+	return min(cmp.Or(o.LoopThreadCount, runtime.NumCPU()), maxLoopThreadCount)
+}
+
 func (o *Options) getPlaneOptions() dataplane.Options {
 	options := dataplane.NewDefaultOptions()
 	options.FlowControl.MaxBatchInterval, options.FlowControl.TargetLatency = o.MaxBatchInterval, o.MaxQueueDelay
+	if threadCount := o.getLoopThreadCount(); threadCount > 1 {
+		options.StripeCount = stripesPerThread * threadCount
+	}
 	host := &options.Replication
 	host.FailureTimeout, host.TombstoneRetention = o.FailureTimeout, o.TombstoneRetention
 	host.MinPartitionSize = uint64(o.MinPartitionSize)
@@ -71,10 +83,10 @@ func (o *Options) getPlaneOptions() dataplane.Options {
 func (o *Options) validate() error {
 	errs := []error{
 		checkMinimum("log-segment-size", config.ByteSize(o.LogSegmentSize), 16*config.KiB),
-		checkMinimum("log-retention-size", config.ByteSize(o.LogRetentionSize), 1), // The log treats zero as its default.
+		checkMinimum("log-retention-size", config.ByteSize(o.LogRetentionSize), 0),
 		checkMinimum("log-retention-age", o.LogRetentionAge, time.Second),
-		checkMinimum("recovery-rate", config.ByteSize(o.RecoveryRate), 64*config.KiB),
-		checkMinimum("scrub-rate", config.ByteSize(o.ScrubRate), 64*config.KiB),
+		checkMinimum("recovery-rate", config.ByteSize(cmp.Or(o.RecoveryRate, minRecoveryRate)), 64*config.KiB),
+		checkMinimum("scrub-rate", config.ByteSize(cmp.Or(o.ScrubRate, minScrubRate)), 64*config.KiB),
 		checkMinimum("scrub-interval", o.ScrubInterval, time.Second),
 		checkMinimum("tombstone-retention", o.TombstoneRetention, time.Second),
 		o.Repositories.S3.Validate(),
@@ -91,6 +103,7 @@ func (o *Options) validateCommon() error {
 		checkMinimum("memory-budget", config.ByteSize(o.MemoryBudget), 32*config.MiB),
 		checkMinimum("failure-timeout", o.FailureTimeout, 200*time.Millisecond),
 		checkMinimum("max-batch-interval", o.MaxBatchInterval, 0),
+		checkMinimum("loop-threads", o.LoopThreadCount, 0),
 		checkMinimum("max-queue-delay", o.MaxQueueDelay, time.Millisecond),
 	}
 	if o.Name == "" || len(o.Controllers) == 0 {
@@ -104,7 +117,7 @@ func (o *Options) validateCommon() error {
 	return errors.Join(errs...)
 }
 
-func checkMinimum[Value ~int64](flagName string, value, minimum Value) error {
+func checkMinimum[Value ~int | ~int64](flagName string, value, minimum Value) error {
 	if value < minimum {
 		return fmt.Errorf("--%s is %v, expected at least %v", flagName, value, minimum)
 	}

@@ -22,6 +22,8 @@ const (
 	highUtilization = 0.85
 	lowUtilization  = 0.6
 	shrinkDelay     = 500 * time.Millisecond
+	// The event loop uses its threads in bursts, which the CPU usage does not show.
+	maxThreadWaitShare = 0.25
 	// Threads serve larger batches of reads the busier they are. So a node that only reads adds one
 	// only above saturatedUtilization, averaged over about usageSmoothing samples, or once the mean
 	// request latency has exceeded maxBatchingLatency for highLatencyDelay, which is two samples.
@@ -45,8 +47,8 @@ const (
 type loadMonitor struct {
 	isSingleThreaded atomic.Bool
 	// The others cover the time since the last sample.
-	hasSyncedLog, hasReadDisk atomic.Bool
-	requestCount, latencySum  atomic.Int64
+	hasSyncedLog, hasReadDisk, hasClientWrite atomic.Bool
+	requestCount, latencySum, threadWaitTime  atomic.Int64
 }
 
 func (m *loadMonitor) observeLatency(latency time.Duration) {
@@ -59,8 +61,12 @@ type loadSample struct {
 	time                      time.Time
 	coreUsage                 float64
 	hasSyncedLog, hasReadDisk bool
+	// hasClientWrite is the only sign of writes on a gateway.
+	hasClientWrite bool
 	// backgroundCount is the number of running flushes, compactions and scans of whole copies.
 	backgroundCount int
+	// threadWaitShare is the share of the time for which the event loop could have used more threads.
+	threadWaitShare float64
 	// hasLowLatency is false if no request completed.
 	hasLowLatency bool
 }
@@ -70,7 +76,7 @@ type parallelismPolicy struct {
 	current, maximum int
 	averageUsage     float64
 	// neededTime is when all current threads were last needed.
-	neededTime, diskTime, lowLatencyTime time.Time
+	neededTime, diskTime, writeTime, lowLatencyTime time.Time
 	// busyTime is when an attempt with one thread fewer was last ruled out. attemptTime is the start of
 	// the running attempt, or zero.
 	busyTime, attemptTime time.Time
@@ -91,7 +97,8 @@ func (p *parallelismPolicy) applySample(sample loadSample) {
 		p.attemptTime, p.failedAttemptCount = time.Time{}, 0
 	}
 	switch {
-	case sample.coreUsage > highUtilization*threadCount && (!prefersBatching || p.averageUsage > saturatedUtilization*threadCount):
+	case sample.threadWaitShare > maxThreadWaitShare && !prefersBatching,
+		sample.coreUsage > highUtilization*threadCount && (!prefersBatching || p.averageUsage > saturatedUtilization*threadCount):
 		p.current, p.neededTime, p.busyTime = p.current+max(1, p.current/2), sample.time, sample.time
 		if !p.attemptTime.IsZero() {
 			p.attemptTime, p.failedAttemptCount = time.Time{}, min(p.failedAttemptCount+1, maxFailedAttemptCount)
@@ -99,7 +106,7 @@ func (p *parallelismPolicy) applySample(sample loadSample) {
 	case p.current > minimum && sample.time.Sub(p.busyTime) >= shrinkDelay<<p.failedAttemptCount:
 		p.current, p.attemptTime, p.busyTime = p.current-1, sample.time, sample.time
 		p.averageUsage = min(p.averageUsage, highUtilization*float64(p.current))
-	case sample.coreUsage > lowUtilization*(threadCount-1):
+	case sample.coreUsage > lowUtilization*(threadCount-1) || sample.threadWaitShare > maxThreadWaitShare/2:
 		p.neededTime = sample.time
 	case sample.time.Sub(p.neededTime) >= shrinkDelay:
 		p.current, p.neededTime = p.current-1, sample.time
@@ -116,12 +123,15 @@ func (p *parallelismPolicy) classifySample(sample loadSample) (minimum int, pref
 	if sample.hasSyncedLog || sample.hasReadDisk && !hasLowLatency {
 		p.diskTime = sample.time
 	}
+	if sample.hasClientWrite {
+		p.writeTime = sample.time
+	}
 	// Background work gets its own threads. The scheduler preempts only after 10 ms, and polls the network
 	// only as often while no thread is idle.
 	if sample.time.Sub(p.diskTime) < diskIdleDelay {
 		return diskParallelism + sample.backgroundCount, false
 	}
-	return 1 + sample.backgroundCount, hasLowLatency
+	return 1 + sample.backgroundCount, hasLowLatency && sample.time.Sub(p.writeTime) >= diskIdleDelay
 }
 
 // adaptParallelism keeps GOMAXPROCS just above the cores in use. With spare threads, the Go scheduler
@@ -140,8 +150,8 @@ func (m *loadMonitor) adaptParallelism(ctx context.Context, countBackgroundJobs 
 		sampleTime, cpuSeconds = time.Now(), metrics.GetCPUSeconds()
 		sample := loadSample{
 			time: sampleTime, coreUsage: (cpuSeconds - previousSeconds) / sampleTime.Sub(previousTime).Seconds(),
-			hasSyncedLog: m.hasSyncedLog.Swap(false), hasReadDisk: m.hasReadDisk.Swap(false),
-			backgroundCount: countBackgroundJobs(),
+			hasSyncedLog: m.hasSyncedLog.Swap(false), hasReadDisk: m.hasReadDisk.Swap(false), hasClientWrite: m.hasClientWrite.Swap(false),
+			backgroundCount: countBackgroundJobs(), threadWaitShare: float64(m.threadWaitTime.Swap(0)) / float64(sampleTime.Sub(previousTime)),
 		}
 		sample.hasLowLatency = m.latencySum.Swap(0) < m.requestCount.Swap(0)*int64(maxBatchingLatency)
 		interval = busySampleInterval

@@ -14,8 +14,11 @@ func TestParallelismPolicy(t *testing.T) {
 	}{
 		{"idle", loadSample{}, 1},
 		{"one busy thread with low latency", loadSample{coreUsage: 0.9, hasLowLatency: true}, 1},
+		{"reads in long batches", loadSample{coreUsage: 0.9, hasLowLatency: true, threadWaitShare: 0.5}, 1},
 		{"one busy thread with high latency", loadSample{coreUsage: 0.9}, 2},
 		{"latency is low again", loadSample{coreUsage: 0.9, hasLowLatency: true}, 1},
+		{"a gateway's writes", loadSample{coreUsage: 0.9, hasClientWrite: true, hasLowLatency: true}, 2},
+		{"a gateway's few writes", loadSample{coreUsage: 0.2, hasClientWrite: true, hasLowLatency: true}, 1},
 		{"reads that saturate one thread", loadSample{coreUsage: 1.8, hasLowLatency: true}, 2},
 		{"slow disk reads", loadSample{coreUsage: 0.2, hasReadDisk: true}, 3},
 		{"fast disk reads", loadSample{coreUsage: 0.9, hasReadDisk: true, hasLowLatency: true}, 1},
@@ -24,6 +27,7 @@ func TestParallelismPolicy(t *testing.T) {
 		{"a few writes during two compactions", loadSample{coreUsage: 0.8, hasSyncedLog: true, backgroundCount: 2}, 5},
 		{"saturated", loadSample{coreUsage: 8, hasSyncedLog: true}, 8},
 		{"two cores", loadSample{coreUsage: 2, hasSyncedLog: true}, 4},
+		{"an event loop that waits for threads", loadSample{coreUsage: 2, hasSyncedLog: true, threadWaitShare: 0.5}, 8},
 		{"reads that need over three cores", loadSample{coreUsage: 3.8, hasLowLatency: true}, 4},
 	} {
 		for range 5 * time.Second / busySampleInterval {

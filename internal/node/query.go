@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	// maxQueryDuration allows for the checksum of a large copy.
+	// maxQueryDuration ends the wait for a checksum or a merge, but not the work, so the query can be repeated.
 	maxQueryDuration     = time.Hour
 	maxConcurrentQueries = 4096
 )
@@ -67,6 +67,7 @@ type storageQuerier interface {
 // queryService sends queries to any node, including this one, and answers those that it receives.
 type queryService struct {
 	environment
+	service.ProgressRegistry
 	nodeID  protocol.NodeID
 	mesh    *transport.Mesh
 	storage storageQuerier
@@ -234,7 +235,7 @@ func (q *queryService) buildReport() *service.NodeReport {
 	report := &service.NodeReport{
 		CPUSeconds: metrics.GetCPUSeconds(), ResidentBytes: metrics.GetResidentBytes(), PeerCount: q.mesh.GetPeerCount(),
 		RecentP99Seconds: recorder.GetRecentP99().Seconds(), Outcomes: recorder.GetOutcomes(),
-		IsUnregistered: q.states.GetState() == nil, HasGateways: q.mesh.HasGatewayPeer(),
+		IsUnregistered: q.states.GetState() == nil, HasGateways: q.mesh.HasGatewayPeer(), Progress: q.ListProgress(),
 	}
 	report.WriteCount, report.ReadCount = recorder.GetOperationCounts()
 	q.storage.addToReport(report)

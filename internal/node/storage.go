@@ -4,9 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"syncset/internal/background"
 	"syncset/internal/backup"
@@ -34,6 +37,7 @@ type storage struct {
 	backup    *backup.Service
 	scrubber  *scrub.Scrubber
 	health    healthMonitor
+	limits    diskLimits
 
 	savedStates *stateStore
 	// acceptedState may be ahead of the published state while it is being saved.
@@ -53,7 +57,13 @@ func openStorage(env environment, directory *dataDirectory, endpoint *transport.
 	if err := directory.prepareStorage(); err != nil {
 		return nil, nil, err
 	}
-	s = &storage{environment: env, directory: directory, endpoint: endpoint}
+	usage, err := vfs.Default.GetDiskUsage(directory.path)
+	if err != nil {
+		return nil, nil, fmt.Errorf("read the size of the disk: %w", err)
+	}
+	s = &storage{environment: env, directory: directory, endpoint: endpoint, limits: env.options.computeDiskLimits(usage.TotalBytes, runtime.GOMAXPROCS(0))}
+	s.options.Logger.Info("resource limits", "memory_budget", s.options.MemoryBudget, "max_transfer_rate", s.limits.maxTransferRate, "scrub_rate", s.limits.scrubRate,
+		"log_retention_size", s.limits.logRetentionSize)
 	s.savedStates, err = openStateStore(directory.path)
 	if err != nil {
 		return nil, nil, fmt.Errorf("open the saved cluster state: %w", err)
@@ -65,10 +75,11 @@ func openStorage(env environment, directory *dataDirectory, endpoint *transport.
 	s.workers = newWorkerPool(env, s.engine, s.log)
 	host := hostClient{env.inbox}
 	s.recovery = recovery.NewService(recovery.Options{
-		Endpoint: endpoint, Engine: s.engine, BytesPerSecond: s.options.RecoveryRate,
+		Endpoint: endpoint, Engine: s.engine, BytesPerSecond: s.limits.recoveryRate, MaxBytesPerSecond: s.limits.maxTransferRate,
 		ResolveAddress: s.states.resolveAddress, Logger: s.options.Logger,
 		WaitUntilObsolete: s.waitUntilSnapshotObsolete, GetAvailableSize: s.measureDiskSpace,
 		BeginInstall: host.BeginInstall, EndInstall: host.EndInstall, IsUrgent: s.isRebuildUrgent,
+		CanResume: func() bool { return s.states.GetState().HasVersion(recovery.VersionResumableTransfers) },
 	})
 	return s, recovered, nil
 }
@@ -125,7 +136,7 @@ func (s *storage) recoverCopies() ([]replication.RecoveredCopy, error) {
 	}
 	log, logged, err := wal.Open(wal.Options{
 		FS: datadir.FileSystem, Directory: filepath.Join(s.options.DataDirectory, logDirectoryName),
-		SegmentSize: s.options.LogSegmentSize, RetentionSize: s.options.LogRetentionSize, RetentionAge: s.options.LogRetentionAge,
+		SegmentSize: s.options.LogSegmentSize, RetentionSize: s.limits.logRetentionSize, RetentionAge: s.options.LogRetentionAge,
 		OnSynced: s.inbox.postLogSynced, OnFailure: s.tasks.reportFailure, RequestFlush: s.engine.RequestFlush,
 	}, flushed)
 	if err != nil {
@@ -166,7 +177,7 @@ func (s *storage) recoverCopies() ([]replication.RecoveredCopy, error) {
 
 func (s *storage) newScrubber(isLogDamaged func(protocol.CopyID) bool) *scrub.Scrubber {
 	return scrub.NewScrubber(scrub.Options{
-		BytesPerSecond: s.options.ScrubRate, UrgentBytesPerSecond: s.options.RecoveryRate, MinInterval: s.options.ScrubInterval, Logger: s.options.Logger,
+		BytesPerSecond: s.limits.scrubRate, UrgentBytesPerSecond: s.limits.recoveryRate, MinInterval: s.options.ScrubInterval, Logger: s.options.Logger,
 		ListRestorableCopies: func() []protocol.CopyID {
 			restorable := queryPlane(s.inbox, func(plane *dataplane.Plane) []protocol.CopyID { return plane.Copies.ListRestorableCopies() })
 			return slices.DeleteFunc(restorable, isLogDamaged)

@@ -11,7 +11,7 @@ import (
 	"syncset/internal/engine"
 )
 
-// These methods implement dataplane.Storage and iterationObserver. They run on the event loop.
+// These methods implement dataplane.Storage and iterationObserver. They run on the event loop, or in its tasks.
 
 type pendingSync struct {
 	batch     uint64
@@ -29,6 +29,8 @@ func (s *storage) beginIteration(now time.Time, inputs *dataplane.Inputs) {
 
 func (s *storage) endIteration() {
 	s.workers.dispatchJobs()
+	s.workers.cachedKeyCount.Store(0)
+	s.workers.cachedResultSize.Store(0)
 	s.health.iterationStart.Store(0)
 }
 
@@ -36,10 +38,15 @@ func (s *storage) observeSync(batch uint64) {
 	duration := s.iterationTime.Sub(s.syncs[0].startTime)
 	s.syncs = slices.DeleteFunc(s.syncs, func(pending pendingSync) bool { return pending.batch <= batch })
 	s.options.Recorder.ObserveFsync(duration)
+	s.recovery.ObserveSync(s.iterationTime, duration)
 }
 
-func (s *storage) RunCachedJobs(host *replication.CopyManager) bool {
-	return s.workers.runCachedJobs(host)
+func (s *storage) RunCachedJob(job replication.Job) (isDone bool) {
+	if lookup, isLookup := job.(*replication.LookupJob); isLookup {
+		return !lookup.NeedsMerge && s.workers.runCachedJob(job, len(lookup.Writes))
+	}
+	read := job.(*replication.ReadJob)
+	return !read.IsScan && s.workers.runCachedJob(job, max(1, len(read.Read.Keys)))
 }
 
 func (s *storage) AppendLog(shard protocol.ShardID, copyID protocol.CopyID, entries []protocol.Entry, committed uint64) {
@@ -49,6 +56,7 @@ func (s *storage) AppendLog(shard protocol.ShardID, copyID protocol.CopyID, entr
 func (s *storage) SyncLog(batch uint64) {
 	s.syncs = append(s.syncs, pendingSync{batch, s.iterationTime})
 	s.load.hasSyncedLog.Store(true)
+	s.log.SetSyncInterval(s.utilization.batchInterval / syncsPerBatch)
 	s.log.Sync(batch)
 }
 

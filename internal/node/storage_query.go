@@ -6,6 +6,7 @@ import (
 
 	"syncset/internal/core/dataplane"
 	"syncset/internal/core/replication"
+	"syncset/internal/engine"
 	"syncset/internal/service"
 )
 
@@ -28,6 +29,13 @@ func (s *storage) answerStorageQuery(ctx context.Context, query nodeQuery) (answ
 func (s *storage) addToReport(report *service.NodeReport) {
 	report.DiskFreeBytes, report.IsDiskFull = s.health.diskFreeBytes.Load(), s.health.isDiskFull.Load()
 	report.SnapshotsSent, report.SnapshotBytes = s.recovery.GetStats()
+	report.RequestedScanBytes = s.engine.GetRequestedScanSize()
+	tables := s.engine.GetTableStats()
+	report.Tables = service.TableReport{
+		Count: tables.TableCount, MaxOpenCount: tables.MaxOpenTableCount, NeededDescriptorLimit: tables.TableCount * engine.DescriptorsPerOpenTable,
+		RoutingFilterBytes: tables.RoutingFilterSize, MaxRoutingFilterBytes: tables.MaxRoutingFilterSize, LoadedFilterBytes: tables.LoadedFilterSize,
+		NeededMemoryBudget: int64(float64(s.options.MemoryBudget) * float64(tables.RoutingFilterSize) / float64(tables.MaxRoutingFilterSize)),
+	}
 	for _, status := range queryPlane(s.inbox, func(plane *dataplane.Plane) []replication.CopyStatus { return plane.Copies.ListCopies() }) {
 		documentCount, sizeBytes := s.engine.GetCopyStats(status.Copy)
 		var snapshotFailures []service.SnapshotFailure

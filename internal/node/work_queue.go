@@ -6,8 +6,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
 )
+
+// maxHeldResultSize is the size at which a worker posts its results before it continues its task.
+const maxHeldResultSize = 256 << 10
 
 // workQueue runs tasks in order on at most maxWorkerCount goroutines, which it starts on demand.
 type workQueue struct {
@@ -69,11 +73,26 @@ func (q *workQueue) hasTaskSince(uptime int64) bool {
 
 func (q *workQueue) runWorker(task []replication.Job, startTime *atomic.Int64) {
 	for ; task != nil; task = q.waitForTask() {
-		startTime.Store(getUptime(time.Now()))
-		task = slices.DeleteFunc(task, func(job replication.Job) bool { return !q.executeJob(job) })
-		startTime.Store(0)
-		q.inbox.postJobs(task...)
+		for len(task) > 0 {
+			startTime.Store(getUptime(time.Now()))
+			doneJobs, resultSize := task[:0], 0
+			for ; len(task) > 0 && resultSize < maxHeldResultSize; task = task[1:] {
+				if job := task[0]; q.executeJob(job) {
+					doneJobs, resultSize = append(doneJobs, job), resultSize+getResultSize(job)
+				}
+			}
+			startTime.Store(0)
+			q.inbox.postJobs(resultSize, doneJobs...)
+		}
 	}
+}
+
+// getResultSize is zero unless job is a read. The state machines bound the results of the other jobs.
+func getResultSize(job replication.Job) int {
+	if read, isRead := job.(*replication.ReadJob); isRead {
+		return protocol.SumResultSizes(read.Result.Documents)
+	}
+	return 0
 }
 
 // waitForTask returns nil once the node is closed.

@@ -7,6 +7,7 @@ import (
 
 	"syncset/internal/core/replication"
 	"syncset/internal/engine"
+	"syncset/internal/resources"
 	"syncset/internal/wal"
 )
 
@@ -15,7 +16,9 @@ const (
 	maxPointWorkers   = 32
 	maxScanWorkers    = 2
 	maxLogReadWorkers = 2
-	maxMergeWorkers   = 2
+	// A large update holds up to ten copies of its document between the lookup and the end of its flush.
+	maxMergeWorkers      = 2
+	budgetPerMergeWorker = 512 << 20
 	// A large read holds up to protocol.MaxReadResultSize before its result is charged, so the workers follow the memory budget.
 	minLargeReadWorkers      = 2
 	budgetPerLargeReadWorker = 256 << 20
@@ -25,7 +28,7 @@ const (
 	pressurePollInterval = 5 * time.Millisecond
 	// maxTaskKeyCount ends a task, so that a burst of jobs is spread over workers.
 	maxTaskKeyCount = 32
-	// maxCachedKeyCount bounds the work that one iteration of the event loop does itself.
+	// maxCachedKeyCount bounds the work that one iteration of the event loop does itself, per thread.
 	maxCachedKeyCount = 256
 	// A job is slow if it takes longer than slowJobDuration plus slowKeyDuration per key, which
 	// suggests a disk read. It counts as much as slowJobPenalty fast ones.
@@ -44,10 +47,12 @@ type workerPool struct {
 
 	points, largeReads, scans, logReads, merges *workQueue
 	// task collects small jobs, which then share one wake-up in each direction.
-	task           []replication.Job
-	taskKeyCount   int
-	cachedJobs     []replication.Job
-	cachedKeyCount int
+	task         []replication.Job
+	taskKeyCount int
+	// cachedKeyCount counts the keys that the running iteration has offered to runCachedJob.
+	cachedKeyCount atomic.Int32
+	// cachedResultSize is the size of the results that it has read there.
+	cachedResultSize atomic.Int64
 	// slowScore is high while point jobs read tables from the disk rather than from the page cache.
 	slowScore atomic.Int32
 }
@@ -55,8 +60,9 @@ type workerPool struct {
 func newWorkerPool(env environment, engine *engine.Engine, log *wal.Log) *workerPool {
 	p := &workerPool{environment: env, engine: engine, log: log}
 	p.points, p.scans = newWorkQueue(env, maxPointWorkers, p.executeJob), newWorkQueue(env, maxScanWorkers, p.executeJob)
-	p.logReads, p.merges = newWorkQueue(env, maxLogReadWorkers, p.executeJob), newWorkQueue(env, maxMergeWorkers, p.executeLargeLookup)
-	p.largeReads = newWorkQueue(env, env.options.getLargeReadWorkerCount(), p.executeJob)
+	mergeWorkerCount := int(min(max(env.options.MemoryBudget/budgetPerMergeWorker, 1), maxMergeWorkers))
+	p.logReads, p.merges = newWorkQueue(env, maxLogReadWorkers, p.executeJob), newWorkQueue(env, mergeWorkerCount, p.executeLargeLookup)
+	p.largeReads = newWorkQueue(env, env.options.getLargeReadWorkerCount(), p.executeLargeRead)
 	return p
 }
 
@@ -65,14 +71,9 @@ func (o *Options) getLargeReadWorkerCount() int {
 }
 
 func (p *workerPool) queuePointJob(job replication.Job, keyCount int) {
-	if keyCount < maxTaskKeyCount && p.cachedKeyCount < maxCachedKeyCount {
-		p.cachedJobs, p.cachedKeyCount = append(p.cachedJobs, job), p.cachedKeyCount+keyCount
-	} else {
-		p.addToTask(job, keyCount)
+	if !p.isCacheWarm() {
+		keyCount = max(keyCount, maxTaskKeyCount/4)
 	}
-}
-
-func (p *workerPool) addToTask(job replication.Job, keyCount int) {
 	p.task = append(p.task, job)
 	p.taskKeyCount += keyCount
 	if p.taskKeyCount >= maxTaskKeyCount {
@@ -84,25 +85,20 @@ func (p *workerPool) isCacheWarm() bool {
 	return p.slowScore.Load() < maxSlowScore/4
 }
 
-// runCachedJobs runs small jobs on the event loop, which costs less than a worker's wake-up: those that
-// need no table, and the others while the page cache answers them. It reports whether there were any.
-func (p *workerPool) runCachedJobs(host *replication.CopyManager) bool {
-	jobs := p.cachedJobs
-	for _, job := range jobs {
-		if !p.executeInMemory(job) {
-			if !p.isCacheWarm() {
-				p.addToTask(job, maxTaskKeyCount/4)
-				continue
-			}
-			if !p.executeJob(job) {
-				continue
-			}
-		}
-		host.HandleJobDone(job)
+// runCachedJob runs a small job within the iteration, which costs less than a worker's wake-up: one that
+// needs no table, and any other while the page cache answers them. It is safe for concurrent use.
+func (p *workerPool) runCachedJob(job replication.Job, keyCount int) (isDone bool) {
+	if keyCount >= maxTaskKeyCount || int(p.cachedKeyCount.Add(int32(keyCount))) > maxCachedKeyCount*p.options.getLoopThreadCount() {
+		return false
 	}
-	clear(jobs)
-	p.cachedJobs, p.cachedKeyCount = jobs[:0], 0
-	return len(jobs) > 0
+	if _, isRead := job.(*replication.ReadJob); isRead && int(p.cachedResultSize.Load()) > p.options.getMaxIterationSize() {
+		return false
+	}
+	isDone = p.executeInMemory(job) || p.isCacheWarm() && p.executeBounded(job)
+	if size := getResultSize(job); size > 0 {
+		p.cachedResultSize.Add(int64(size))
+	}
+	return isDone
 }
 
 // executeInMemory reports whether it completed a point job without reading a table.
@@ -137,16 +133,23 @@ func (p *workerPool) dispatchJobs() {
 	}
 }
 
-// executeJob ignores the engine's errors beyond failing the job: it reports damage by itself, and
-// otherwise the copy was dropped. It passes a lookup that needs large documents to the few merge workers.
+// executeJob passes a lookup that needs large documents to the few merge workers.
 func (p *workerPool) executeJob(job replication.Job) (isDone bool) {
+	if isDone = p.executeBounded(job); !isDone {
+		p.merges.submit(job)
+	}
+	return isDone
+}
+
+// executeBounded ignores the engine's errors beyond failing the job: it reports damage by itself, and
+// otherwise the copy was dropped. It gives up on a lookup that needs large documents.
+func (p *workerPool) executeBounded(job replication.Job) (isDone bool) {
 	startTime := time.Now()
 	var err error
 	switch job := job.(type) {
 	case *replication.LookupJob:
 		job.Documents, err = p.engine.LookupBounded(job.Copy, job.Writes)
 		if errors.Is(err, engine.ErrNeedsScan) {
-			p.merges.submit(job)
 			return false
 		}
 		p.scoreJob(startTime, len(job.Writes))
@@ -165,7 +168,13 @@ func (p *workerPool) executeJob(job replication.Job) (isDone bool) {
 	return true
 }
 
+func (p *workerPool) executeLargeRead(job replication.Job) (isDone bool) {
+	resources.CollectIfOverLimit()
+	return p.executeJob(job)
+}
+
 func (p *workerPool) executeLargeLookup(job replication.Job) (isDone bool) {
+	resources.CollectIfOverLimit()
 	lookup := job.(*replication.LookupJob)
 	if lookup.NeedsMerge {
 		// An update is admitted by the size of its request, but fills the log and the write buffers with its whole document.

@@ -44,9 +44,9 @@ type Options struct {
 	Engine   *engine.Engine
 	// ResolveAddress returns a node's host:port.
 	ResolveAddress func(protocol.NodeID) string
-	// BytesPerSecond limits the compressed bytes that the node sends and, separately, receives. Log
-	// replay has a third limit of this size.
-	BytesPerSecond int64
+	// BytesPerSecond limits the compressed bytes that the node sends and, separately, receives. Both rise to
+	// MaxBytesPerSecond, if that is higher, while ObserveSync reports no slowdown. Log replay has a third limit of BytesPerSecond.
+	BytesPerSecond, MaxBytesPerSecond int64
 	// MaxConcurrent limits outgoing and, separately, incoming transfers. Others wait in FIFO order.
 	MaxConcurrent int
 	// PeerTimeout ends a transfer whose peer sends neither data nor heartbeats, or whose disk stalls.
@@ -62,6 +62,8 @@ type Options struct {
 	WaitUntilObsolete func(ctx context.Context, target protocol.CopyID, term uint64)
 	// IsUrgent, if set, reports whether the shard of target refuses writes for lack of copies.
 	IsUrgent func(target protocol.CopyID) bool
+	// CanResume, if set, reports whether all nodes have VersionResumableTransfers.
+	CanResume func() bool
 	// GetAvailableSize returns the bytes that new copies may take on the disk. It can be negative.
 	GetAvailableSize func() int64
 }
@@ -84,11 +86,13 @@ func newDirectionLimits(options *Options) directionLimits {
 type Service struct {
 	options                  Options
 	outgoing, incoming       directionLimits
+	rate                     *adaptiveRate
 	replayThrottle           *rate.Limiter
 	snapshotsSent, bytesSent atomic.Uint64
 	// stalledCount counts the engine calls that have stalled and not yet returned.
 	stalledCount atomic.Int32
 	space        spaceReservations
+	holds        tableHolds
 
 	// mutex orders the start of a transfer with the end of lifetime.
 	mutex       sync.Mutex
@@ -106,7 +110,9 @@ func NewService(options Options) *Service {
 	s := &Service{options: options, outgoing: newDirectionLimits(&options), incoming: newDirectionLimits(&options)}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
 	s.space = spaceReservations{getAvailableSize: options.GetAvailableSize, byCopy: map[protocol.CopyID]*reservation{}}
+	s.holds.byTransfer = map[transferKey]*tableHold{}
 	s.replayThrottle = newReplayThrottle(options.BytesPerSecond)
+	s.rate = newAdaptiveRate(float64(options.BytesPerSecond), float64(max(options.BytesPerSecond, options.MaxBytesPerSecond)), s.outgoing.throttle, s.incoming.throttle)
 	s.handleService(transport.ServiceSnapshot, s.receiveSnapshot)
 	s.handleService(transport.ServiceSnapshotRelay, s.relaySnapshot)
 	return s
@@ -123,10 +129,10 @@ func (s *Service) handleService(service transport.Service, serve func(context.Co
 
 // SendSnapshot copies the local copy source, as of the end of its wait for a transfer slot, into
 // the empty copy target on route.Node. It returns nil once the target has it durably.
-// After an error the target is either empty or complete.
+// After an error the target is either empty or complete. An empty one keeps what has arrived for the next call.
 func (s *Service) SendSnapshot(ctx context.Context, route Route, source, target protocol.CopyID, term uint64) error {
 	err := s.runTransfer(ctx, func(ctx context.Context) error {
-		return s.sendSnapshot(ctx, route, source, offer{target: target, term: term})
+		return s.sendSnapshot(ctx, route, source, offer{target: target, term: term, isResumable: s.options.CanResume != nil && s.options.CanResume()})
 	})
 	if err != nil {
 		return fmt.Errorf("send snapshot of copy %d to copy %d at %s: %w", source, target, s.options.ResolveAddress(route.Node), err)
@@ -169,7 +175,7 @@ func (s *Service) runTransfer(ctx context.Context, transfer func(context.Context
 	return transfer(ctx)
 }
 
-func (s *Service) sendSnapshot(ctx context.Context, route Route, source protocol.CopyID, request offer) error {
+func (s *Service) sendSnapshot(ctx context.Context, route Route, source protocol.CopyID, request offer) (err error) {
 	// An obsolete transfer would keep its slots on both nodes.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -189,10 +195,19 @@ func (s *Service) sendSnapshot(ctx context.Context, route Route, source protocol
 	if err := peer.writeFrame(frameOffer, request.encodePayload()); err != nil {
 		return err
 	}
-	if _, err := peer.readFrame(frameAccepted); err != nil {
+	accepted, err := peer.readFrame(frameAccepted)
+	if err != nil {
+		return err
+	}
+	staged, err := decodeStagedSizes(accepted)
+	if err != nil {
 		return err
 	}
 	go peer.sendHeartbeats()
+	if request.isResumable {
+		endAttempt := s.holdTables(peer.ctx, source, request)
+		defer func() { endAttempt(err) }()
+	}
 	result := make(chan error, 1)
 	go func() {
 		_, err := peer.readFrame(frameInstalled)
@@ -202,11 +217,11 @@ func (s *Service) sendSnapshot(ctx context.Context, route Route, source protocol
 	// A read of a hung disk cannot be interrupted, so the transfer ends without it.
 	written := make(chan error, 1)
 	go func() {
-		peer.job = s.startJob(peer, request, s.outgoing)
+		s.startJob(peer, request, s.outgoing)
 		defer peer.job.Finish()
 		output := bufio.NewWriterSize(peer, maxChunkSize)
 		written <- s.runWatched(peer, cancel, func() error {
-			if err := s.options.Engine.WriteSnapshot(source, output); err != nil {
+			if err := s.options.Engine.WriteUnstaged(source, staged, output); err != nil {
 				return err
 			}
 			return output.Flush()
@@ -260,29 +275,45 @@ func (s *Service) receiveSnapshot(ctx context.Context, connection *transport.Con
 }
 
 func (s *Service) installSnapshot(peer *stream, request offer) (applied protocol.Position, err error) {
-	if peer.checkChunk, err = s.space.reserveSpace(request.target, int64(min(request.size, math.MaxInt64))); err != nil {
+	var accepted []byte
+	var staged engine.StagedSizes
+	if request.isResumable {
+		accepted = encodeStagedSizes(s.options.Engine.GetStagedSizes(request.target))
+		staged, _ = decodeStagedSizes(accepted) // The sender omits only the tables that fit into the frame.
+	}
+	defer func() {
+		// The space is needed for writes, and the control plane moves only a copy of which little has arrived.
+		if errors.Is(err, errNoSpace) {
+			s.options.Engine.DiscardStagedTables(request.target)
+		}
+	}()
+	if peer.checkChunk, err = s.space.reserveSpace(request.target, int64(min(request.size, math.MaxInt64)), staged.GetTotal()); err != nil {
 		return applied, err
 	}
 	defer s.space.releaseSpace(request.target)
-	if err := peer.writeFrame(frameAccepted, nil); err != nil {
+	if err := peer.writeFrame(frameAccepted, accepted); err != nil {
 		return applied, err
 	}
-	peer.job = s.startJob(peer, request, s.incoming)
+	s.startJob(peer, request, s.incoming)
 	defer peer.job.Finish()
 	reportStall := func(cause error) { _ = peer.writeFrame(frameFailed, []byte(cause.Error())) } // The sender then closes.
 	err = s.runWatched(peer, reportStall, func() (err error) {
-		applied, err = s.options.Engine.InstallSnapshot(request.target, peer)
+		if request.isResumable {
+			applied, err = s.options.Engine.ResumeInstall(request.target, staged, peer, peer.recordLocalRead)
+		} else {
+			applied, err = s.options.Engine.InstallSnapshot(request.target, peer)
+		}
 		return err
 	})
 	return applied, err
 }
 
-func (s *Service) startJob(peer *stream, request offer, limits directionLimits) *background.Job {
+func (s *Service) startJob(peer *stream, request offer, limits directionLimits) {
 	priority := background.PriorityNormal
 	if s.options.IsUrgent != nil && s.options.IsUrgent(request.target) {
 		priority = background.PriorityUrgent
 	}
-	return background.StartJob(peer.ctx, priority, limits.throttle)
+	peer.job, peer.rate = background.StartJob(peer.ctx, priority, limits.throttle), s.rate
 }
 
 func (s *Service) cancelWhenObsolete(ctx context.Context, cancel context.CancelCauseFunc, request offer) {

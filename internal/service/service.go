@@ -67,6 +67,8 @@ type Backend interface {
 	GetAppliedStateVersion(ctx context.Context, node protocol.NodeID) (uint64, error)
 	// CallRepository asks any node, including this one, to access a repository. After an error the outcome is unknown.
 	CallRepository(ctx context.Context, node protocol.NodeID, request *RepositoryRequest) (*RepositoryResponse, error)
+	// TrackProgress lists a request in this process's NodeReport until stopTracking.
+	TrackProgress(operation string, shardCount int) (finishShard, stopTracking func())
 	// GetChecksum waits for the checksum that a copy on any node computes for the
 	// OperationChecksum at seqNo.
 	GetChecksum(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64) (Checksum, error)
@@ -104,6 +106,24 @@ type NodeReport struct {
 	SnapshotsSent    uint64       `json:"snapshots_sent"`
 	SnapshotBytes    uint64       `json:"snapshot_bytes"`
 	Copies           []CopyReport `json:"copies"`
+	Tables           TableReport  `json:"tables"`
+	// Progress lists the verifications and force merges that this node serves for a client.
+	Progress []Progress `json:"progress,omitempty"`
+	// RequestedScanBytes counts what this node has read for the verifications and force merges of any node.
+	RequestedScanBytes uint64 `json:"requested_scan_bytes"`
+}
+
+// TableReport compares what a node's tables need with its limits.
+type TableReport struct {
+	Count        int `json:"count"`
+	MaxOpenCount int `json:"max_open_count"`
+	// NeededDescriptorLimit would let the node keep all tables open.
+	NeededDescriptorLimit int   `json:"needed_descriptor_limit"`
+	RoutingFilterBytes    int64 `json:"routing_filter_bytes"`
+	MaxRoutingFilterBytes int64 `json:"max_routing_filter_bytes"`
+	// NeededMemoryBudget would let the node keep all routing filters in memory.
+	NeededMemoryBudget int64 `json:"needed_memory_budget"`
+	LoadedFilterBytes  int64 `json:"loaded_filter_bytes"`
 }
 
 // GatewayReport holds the statistics that a gateway sends to the control-plane leader.

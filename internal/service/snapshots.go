@@ -50,7 +50,7 @@ type RepositoryResponse struct {
 	RetentionClock time.Duration
 }
 
-// Backup describes a backup. Its JSON encoding is stored in repositories.
+// Backup describes a snapshot in a repository. Its JSON encoding is stored in repositories.
 type Backup struct {
 	FormatVersion       int
 	ID, Name, ClusterID string
@@ -69,7 +69,7 @@ func (s *Backup) IsComplete() bool {
 	return s.Result != nil && s.Result.Failure == ""
 }
 
-// SnapshotIndex is an index in a Snapshot.
+// SnapshotIndex is an index in a Backup.
 type SnapshotIndex struct {
 	Name, UUID string
 	ShardCount uint32
@@ -77,7 +77,7 @@ type SnapshotIndex struct {
 	ParentID string
 }
 
-// SnapshotResult is the outcome of a Snapshot. Its maps are keyed by index uuid, and empty after a Failure.
+// SnapshotResult is the outcome of a Backup. Its maps are keyed by index uuid, and empty after a Failure.
 type SnapshotResult struct {
 	EndTime time.Time
 	Failure string

@@ -86,6 +86,9 @@ func (c *Conn) ReadMessage(message proto.Message) error {
 	return nil
 }
 
+// EnableRawCalls makes later reads and writes bypass the Go scheduler, as the mesh's do. It must not run concurrently with them.
+func (c *Conn) EnableRawCalls() error { return c.socket.enableRawCalls() }
+
 // SetDeadline sets the read and write deadlines, as in net.Conn.
 func (c *Conn) SetDeadline(deadline time.Time) error { return c.socket.SetDeadline(deadline) }
 

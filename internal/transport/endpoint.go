@@ -83,6 +83,7 @@ type Endpoint struct {
 	logger         *slog.Logger
 	warningLimiter rate.Sometimes
 	acceptLimiter  handshakeLimiter
+	gatewayLimiter gatewayHandshakeLimiter
 	// Above maxConnCount only priority connections are admitted, and reservedDescriptorCount above it none.
 	maxConnCount int
 
@@ -102,6 +103,7 @@ func Listen(options Options) (*Endpoint, error) {
 		logger:         cmp.Or(options.Logger, slog.Default()),
 		warningLimiter: rate.Sometimes{Interval: warningInterval},
 		acceptLimiter:  newHandshakeLimiter(),
+		gatewayLimiter: newGatewayHandshakeLimiter(),
 		maxConnCount:   max(resources.GetDescriptorLimit()-2*reservedDescriptorCount, reservedDescriptorCount),
 		minWireVersion: MinWireVersion,
 		handlers:       map[Service]func(*Conn){},
@@ -246,6 +248,8 @@ func (e *Endpoint) addConn(tcpConn net.Conn, dialedAddress string, hasPriority b
 		config.ServerName, _, _ = net.SplitHostPort(dialedAddress) // The dial has validated the address.
 		if hasPriority {
 			config.NextProtos = []string{priorityProtocol}
+		} else if e.listener == nil {
+			config.NextProtos = []string{gatewayProtocol}
 		}
 		conn.stream = tls.Client(conn.socket, config)
 	}
@@ -353,6 +357,8 @@ func (e *Endpoint) admitHandshake(hello *tls.ClientHelloInfo) (_ *tls.Config, er
 	case slices.Contains(hello.SupportedProtos, priorityProtocol):
 	case e.countExcessConns() > 0:
 		err = errTooManyConnections
+	case slices.Contains(hello.SupportedProtos, gatewayProtocol):
+		accepted.releasePermit, err = e.gatewayLimiter.acquirePermit(hello.Context(), accepted.connectTime)
 	default:
 		accepted.releasePermit, err = e.acceptLimiter.acquirePermit(hello.Context(), accepted.connectTime)
 	}

@@ -6,15 +6,24 @@ import (
 	"runtime"
 	"sync"
 	"time"
+
+	"golang.org/x/time/rate"
 )
 
 const (
 	// priorityProtocol is offered through ALPN by a dialer whose handshake must not wait. That is the
 	// only part of a handshake that the acceptor can read before it does the expensive work.
 	priorityProtocol = "syncset-priority"
+	// gatewayProtocol is offered otherwise by an endpoint that only dials. Its handshakes have their own queue, so
+	// that a deployment of gateways delays no node.
+	gatewayProtocol = "syncset-gateway"
 
 	permitsPerThread = 8
 	maxPermitCount   = 32
+	// Beyond a burst, the handshakes of gateways use at most about half a core.
+	maxGatewayHandshakeRate  = 500
+	maxGatewayHandshakeBurst = 200
+	maxGatewayPermitCount    = 8
 	// maxPermitDuration keeps peers that stop in the middle of a handshake from blocking the others.
 	maxPermitDuration = 200 * time.Millisecond
 	// maxQueueDuration leaves an admitted handshake time to finish before either side's timeout.
@@ -35,6 +44,26 @@ type handshakeLimiter chan struct{}
 
 func newHandshakeLimiter() handshakeLimiter {
 	return make(handshakeLimiter, min(permitsPerThread*runtime.GOMAXPROCS(0), maxPermitCount))
+}
+
+// gatewayHandshakeLimiter also bounds the rate, because all gateways can start within the same second.
+type gatewayHandshakeLimiter struct {
+	permits     handshakeLimiter
+	rateLimiter *rate.Limiter
+}
+
+func newGatewayHandshakeLimiter() gatewayHandshakeLimiter {
+	return gatewayHandshakeLimiter{make(handshakeLimiter, maxGatewayPermitCount), rate.NewLimiter(maxGatewayHandshakeRate, maxGatewayHandshakeBurst)}
+}
+
+// acquirePermit is as in handshakeLimiter, but fails at once if the rate would not admit the handshake in time.
+func (l gatewayHandshakeLimiter) acquirePermit(ctx context.Context, connectTime time.Time) (releasePermit func(), err error) {
+	waitContext, cancel := context.WithDeadline(ctx, connectTime.Add(maxQueueDuration))
+	defer cancel()
+	if l.rateLimiter.Wait(waitContext) != nil {
+		return nil, errHandshakeQueueTimeout
+	}
+	return l.permits.acquirePermit(ctx, connectTime)
 }
 
 // acquirePermit waits in FIFO order, until maxQueueDuration after connectTime. releasePermit may be

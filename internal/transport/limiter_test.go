@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"syncset/internal/core/protocol"
@@ -45,6 +46,42 @@ func TestRaftHandshakeBypassesQueuedHandshakes(t *testing.T) {
 	for range cap(results) {
 		requireNoError(t, <-results)
 	}
+}
+
+func TestNodeHandshakeBypassesQueuedGateways(t *testing.T) {
+	config := newTLSConfig(t)
+	server := startControllerEndpoint(t, config)
+	gateway, err := Listen(Options{TLS: config})
+	requireNoError(t, err)
+	defer gateway.Close()
+	takeAllPermits(server.gatewayLimiter.permits)
+	result := make(chan error, 1)
+	go func() {
+		_, err := gateway.Dial(t.Context(), server.GetAddress(), ServiceControl)
+		result <- err
+	}()
+	waitUntil(t, "the gateway's connection is accepted", func() bool { return server.getConnCount() == 1 })
+	_, err = startEndpoint(t, config).Dial(t.Context(), server.GetAddress(), ServiceControl)
+	requireNoError(t, err)
+	if len(result) > 0 {
+		t.Fatalf("a gateway's handshake without a permit ended with err=%v", <-result)
+	}
+	<-server.gatewayLimiter.permits
+	requireNoError(t, <-result)
+}
+
+func TestGatewayHandshakesAreSpreadOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter, startTime := newGatewayHandshakeLimiter(), time.Now()
+		for range maxGatewayHandshakeBurst + maxGatewayHandshakeRate {
+			releasePermit, err := limiter.acquirePermit(t.Context(), startTime)
+			requireNoError(t, err)
+			releasePermit()
+		}
+		if elapsed := time.Since(startTime).Round(time.Millisecond); elapsed != time.Second {
+			t.Fatalf("the handshakes took %s, expected 1s", elapsed)
+		}
+	})
 }
 
 // writeOnlyConn stops a TLS client after its ClientHello.

@@ -34,6 +34,7 @@ type Mesh struct {
 	options        MeshOptions
 	session        uint64
 	dialLimiter    handshakeLimiter
+	sender         batchSender
 	connectedCount atomic.Int64
 	isClosed       atomic.Bool
 

@@ -38,6 +38,7 @@ type peer struct {
 
 	mutex sync.Mutex
 	conn  *Conn
+	batch frameBatch
 	// isForgotten means that the Mesh no longer lists this record.
 	isForgotten bool
 	// cancelDial is not nil while dialing. pendingFrames wait for that dial.
@@ -56,7 +57,11 @@ func (p *peer) sendFrame(frame []byte) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.conn != nil {
-		p.writeFrame(frame)
+		if !p.batch.isScheduled && p.mesh.sender.allowDirectWrite() {
+			p.writeFrame(frame)
+		} else {
+			p.addToBatch(frame)
+		}
 		return
 	}
 	if p.startDial(); p.cancelDial == nil {
@@ -204,17 +209,21 @@ func (p *peer) logFailure(message string, err error) {
 // The methods below require p.mutex.
 
 func (p *peer) writeFrame(frame []byte) {
-	if err := writeFrame(p.conn.stream, frame); err != nil {
-		p.logFailure("cannot send to a node", err)
-		p.closeConn()
+	if err := writeFrame(recordWriter{p.conn}, frame); err != nil {
+		p.failConn(err)
 	}
+}
+
+func (p *peer) failConn(err error) {
+	p.logFailure("cannot send to a node", err)
+	p.closeConn()
 }
 
 // closeConn makes the connection's reader report the peer down.
 func (p *peer) closeConn() {
 	if p.conn != nil {
 		go p.conn.Close() // Close waits until the reader has left its system call.
-		p.conn = nil
+		p.conn, p.batch.frames = nil, nil
 		p.mesh.connectedCount.Add(-1)
 	}
 }

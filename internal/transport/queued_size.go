@@ -15,5 +15,5 @@ func (m *Mesh) GetQueuedSize(id protocol.NodeID) int {
 	}
 	p.conn.socket.mutex.Lock()
 	defer p.conn.socket.mutex.Unlock()
-	return p.conn.socket.queuedSize
+	return len(p.batch.frames) + p.batch.writingSize + p.conn.socket.queuedSize
 }

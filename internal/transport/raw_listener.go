@@ -26,25 +26,12 @@ func (l rawListener) Accept() (net.Conn, error) {
 	if connection.enableRawCalls() != nil {
 		return tcpConn, nil
 	}
-	connection.write.run = func(descriptor uintptr) bool {
-		connection.write.size, connection.write.err = writeDescriptor(descriptor, connection.write.buffer)
-		return !errors.Is(connection.write.err, syscall.EAGAIN)
-	}
 	return connection, nil
 }
 
-// rawConnection is a socket whose Write blocks instead of queueing.
+// rawConnection adds the methods that an HTTP server needs.
 type rawConnection struct {
 	socket
-}
-
-func (c *rawConnection) Write(data []byte) (writtenSize int, err error) {
-	for writtenSize < len(data) && err == nil {
-		var size int
-		size, err = c.write.executeCall(c.rawConn.Write, data[writtenSize:])
-		writtenSize += size
-	}
-	return writtenSize, err
 }
 
 func (c *rawConnection) CloseWrite() error {

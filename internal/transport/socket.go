@@ -31,12 +31,15 @@ type socket struct {
 	// releasePermit is set if the handshake of an accepted connection has taken a permit.
 	releasePermit func()
 
-	rawConn syscall.RawConn // nil before enableQueueing
-	read    systemCall
+	rawConn    syscall.RawConn // nil before enableRawCalls
+	isQueueing bool
+	read       systemCall
 
 	mutex sync.Mutex
 	write systemCall
-	queue net.Buffers
+	// collected, unless nil, receives the writes of a recordWriter.
+	collected *[]byte
+	queue     net.Buffers
 	// queuedSize includes the bytes that drainQueue is writing, so it is zero only when that
 	// goroutine has no more to write.
 	queuedSize int
@@ -56,9 +59,11 @@ func (s *socket) enableQueueing() error {
 	if err := s.enableRawCalls(); err != nil {
 		return err
 	}
+	s.isQueueing = true
 	if err := s.Conn.(*net.TCPConn).SetKeepAlivePeriod(meshKeepAliveDelay); err != nil {
 		return err
 	}
+	AvoidBBR(s.rawConn)
 	return setStallTimeout(s.rawConn, stallTimeout)
 }
 
@@ -73,7 +78,7 @@ func (s *socket) enableRawCalls() error {
 	}
 	s.write.run = func(descriptor uintptr) bool {
 		s.write.size, s.write.err = writeDescriptor(descriptor, s.write.buffer)
-		return true
+		return s.isQueueing || !errors.Is(s.write.err, syscall.EAGAIN)
 	}
 	s.rawConn = rawConn
 	return nil
@@ -107,8 +112,20 @@ func (s *socket) Write(data []byte) (int, error) {
 	if s.rawConn == nil {
 		return s.Conn.Write(data)
 	}
+	if !s.isQueueing {
+		return s.writeAll(data)
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.collected != nil {
+		*s.collected = append(*s.collected, data...)
+		return len(data), nil
+	}
+	return s.writeOrQueue(data)
+}
+
+// writeOrQueue requires s.mutex.
+func (s *socket) writeOrQueue(data []byte) (int, error) {
 	remaining := data
 	if s.queuedSize == 0 {
 		size, err := s.write.executeCall(s.rawConn.Write, data)
@@ -126,6 +143,16 @@ func (s *socket) Write(data []byte) (int, error) {
 	s.queue = append(s.queue, slices.Clone(remaining))
 	s.queuedSize += len(remaining)
 	return len(data), nil
+}
+
+// writeAll blocks, and allows one caller at a time.
+func (s *socket) writeAll(data []byte) (writtenSize int, err error) {
+	for writtenSize < len(data) && err == nil {
+		var size int
+		size, err = s.write.executeCall(s.rawConn.Write, data[writtenSize:])
+		writtenSize += size
+	}
+	return writtenSize, err
 }
 
 func (s *socket) drainQueue() {

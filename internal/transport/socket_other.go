@@ -18,4 +18,7 @@ func writeDescriptor(descriptor uintptr, data []byte) (int, error) {
 // setStallTimeout needs Linux. Elsewhere only a full queue or TCP's own timeout resets a connection.
 func setStallTimeout(syscall.RawConn, time.Duration) error { return nil }
 
+// AvoidBBR needs Linux.
+func AvoidBBR(syscall.RawConn) {}
+
 func deferPortSelection(_, _ string, _ syscall.RawConn) error { return nil }

@@ -97,7 +97,14 @@ func (i *crashImage) checkRecovery(t *testing.T) {
 		}
 		if len(actual) > 0 {
 			reopened.requireRecovered(copyID, actual, false)
-			log.requireRead(copyID, actual)
+		}
+		// A read ends early at a segment that is recycled meanwhile, and the next one finds the repeated entries.
+		for len(actual) > 0 {
+			entries, err := log.Read(copyID, actual[0].SeqNo, 1<<30)
+			if len(entries) == 0 || !isPrefix(entries, actual) {
+				t.Fatalf("Read of copy %d returned %v and %v, expected a prefix of %v", copyID, formatPositions(entries), err, formatPositions(actual))
+			}
+			actual = actual[len(entries):]
 		}
 	}
 	log.requireClose()

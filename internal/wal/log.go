@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -90,6 +91,8 @@ type Log struct {
 
 	writerWakeup, maintenanceWakeup chan struct{}
 	writerDone, maintenanceDone     chan struct{}
+	// syncInterval is a time.Duration.
+	syncInterval atomic.Int64
 	// active belongs to the writer goroutine. It is nil between segments.
 	active *segmentWriter
 	// retention belongs to the maintenance goroutine.
@@ -100,11 +103,10 @@ type Log struct {
 	pins   map[uint64]pin // by reader id
 	// segments is ordered by generation and excludes the spare.
 	segments []*segment
-	// pending holds the encoded records that the writer has not taken yet.
-	pending []byte
+	recordBuffer
 	// Records are numbered consecutively within a process.
-	appendedRecordCount, syncedRecordCount uint64
-	requestedBatch                         uint64
+	syncedRecordCount uint64
+	requestedBatch    uint64
 	// requestTime and writingRequestTime are the times of the oldest Sync call that the writer has
 	// not taken, and of the oldest that it is serving. They are zero if there is none.
 	requestTime, writingRequestTime time.Time
@@ -134,6 +136,19 @@ type Log struct {
 // consecutive and not empty, and records that the copy's log is committed through seq_no committed.
 // It copies its input and never blocks.
 func (l *Log) Append(shard protocol.ShardID, copyID protocol.CopyID, entries []protocol.Entry, committed uint64) {
+	// Several threads append, so the encoding is outside the mutex. It is the first access to most sources.
+	// Large entries are encoded in place, because a second copy of each would exceed the memory budget.
+	size := 0
+	for i := range entries {
+		size += entries[i].GetSize()
+	}
+	encoded, header := encodingPool.Get().(*recordBuffer), recordHeader{kind: kindReplace, shard: shard, copyID: copyID, committed: committed}
+	defer encodingPool.Put(encoded)
+	*encoded = recordBuffer{pending: encoded.pending[:0]}
+	if size <= maxPooledAppendSize {
+		encoded.bufferEntries(header, entries)
+	}
+
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	state := l.copies[copyID]
@@ -145,26 +160,40 @@ func (l *Log) Append(shard protocol.ShardID, copyID protocol.CopyID, entries []p
 		state.truncationRecordNumber = l.appendedRecordCount + 1
 	}
 	state.lastSeqNo, state.damagedSeqNo = entries[len(entries)-1].SeqNo, 0
-	l.bufferEntries(recordHeader{kind: kindReplace, shard: shard, copyID: copyID, committed: committed}, entries)
+	l.pending, l.appendedRecordCount = append(l.pending, encoded.pending...), l.appendedRecordCount+encoded.appendedRecordCount
+	if size > maxPooledAppendSize {
+		l.bufferEntries(header, entries)
+	}
 }
 
-// bufferEntries splits entries into records of bounded size, which hold whole atomic groups. It requires l.mutex.
-func (l *Log) bufferEntries(header recordHeader, entries []protocol.Entry) {
+// recordBuffer holds encoded records. That of a Log requires its mutex.
+type recordBuffer struct {
+	// pending holds the records that the writer has not taken yet.
+	pending []byte
+	// appendedRecordCount also counts those that it has taken.
+	appendedRecordCount uint64
+}
+
+const maxPooledAppendSize = 256 << 10
+
+var encodingPool = sync.Pool{New: func() any { return &recordBuffer{} }}
+
+// bufferEntries splits entries into records of bounded size, which hold whole atomic groups.
+func (b *recordBuffer) bufferEntries(header recordHeader, entries []protocol.Entry) {
 	committed := header.committed
 	for len(entries) > 0 {
 		count := len(protocol.SelectEntryPrefix(entries, maxRecordEntrySize))
 		header.firstSeqNo, header.entryCount = entries[0].SeqNo, uint64(count)
 		// A crash can keep this record and lose the next, so it marks no later entry as committed.
 		header.committed = min(committed, header.getLastSeqNo())
-		l.bufferRecord(header, entries[:count])
+		b.bufferRecord(header, entries[:count])
 		entries = entries[count:]
 	}
 }
 
-// bufferRecord requires l.mutex.
-func (l *Log) bufferRecord(header recordHeader, entries []protocol.Entry) {
-	l.pending = appendRecord(l.pending, header, entries)
-	l.appendedRecordCount++
+func (b *recordBuffer) bufferRecord(header recordHeader, entries []protocol.Entry) {
+	b.pending = appendRecord(b.pending, header, entries)
+	b.appendedRecordCount++
 }
 
 // Sync requests a call of OnSynced with at least batch, once all earlier appends are durable.
@@ -177,6 +206,11 @@ func (l *Log) Sync(batch uint64) {
 	}
 	l.mutex.Unlock()
 	channels.SendSignal(l.writerWakeup)
+}
+
+// SetSyncInterval sets the shortest time between the starts of two syncs. On a fast disk, more appends then share each.
+func (l *Log) SetSyncInterval(interval time.Duration) {
+	l.syncInterval.Store(int64(interval))
 }
 
 // MarkFlushed records that the engine durably holds each copy through the given seq_no.

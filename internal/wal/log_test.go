@@ -255,3 +255,17 @@ func TestOpenRejectsInvalidOptions(t *testing.T) {
 		}
 	}
 }
+
+func TestSyncsKeepTheirInterval(t *testing.T) {
+	const interval, syncCount = 20 * time.Millisecond, 5
+	f := openFixture(t, newTestOptions(vfs.NewMem()), nil)
+	f.SetSyncInterval(interval)
+	startTime := time.Now()
+	for seqNo := range uint64(syncCount) {
+		f.appendEntries(1, 1, seqNo+1, 1)
+		f.syncLog()
+	}
+	if elapsed := time.Since(startTime); elapsed < (syncCount-1)*interval {
+		t.Fatalf("%d syncs took %s, expected at least %s between two", syncCount, elapsed, interval)
+	}
+}

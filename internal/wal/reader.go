@@ -31,7 +31,7 @@ type span struct {
 
 // Read returns consecutive synced entries of the copy from fromSeqNo on: at least one, and more
 // while their total size is below maxBytes or an atomic group is incomplete. It returns ErrTrimmed if that
-// entry is absent or corrupt.
+// entry is absent or corrupt. It can end early at a segment that is recycled meanwhile.
 //
 // The log can have a gap: a corrupt record, or trimmed entries after those that retainExtent repeated.
 // Once a read has met a gap, the entries before it count as trimmed too. Otherwise every new copy would

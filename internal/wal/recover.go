@@ -7,8 +7,14 @@ import (
 	"io/fs"
 	"math"
 
+	"golang.org/x/sync/errgroup"
+
 	"syncset/internal/core/protocol"
 )
+
+// maxRecoveryReaderCount copies are read at once. Each has small records all over the log, so after a power loss a single
+// reader would mostly wait for the disk.
+const maxRecoveryReaderCount = 16
 
 var errMissingLog = errors.New("the log is missing, but the engine has copies whose latest writes may have been only there; " +
 	"restore the log or, if the shards have other copies, empty the node's data directory to rebuild it")
@@ -45,8 +51,8 @@ func Open(options Options, flushed map[protocol.CopyID]uint64) (*Log, map[protoc
 		isSpareNeeded:     true,
 		maxSize:           math.MaxInt64,
 		// Record number 1 stands for all records of earlier processes.
-		appendedRecordCount: 1,
-		syncedRecordCount:   1,
+		recordBuffer:      recordBuffer{appendedRecordCount: 1},
+		syncedRecordCount: 1,
 	}
 	log.spareChanged.L, log.rangeFile.directory = &log.mutex, log.directory
 	recovered, err := log.recoverCopies(flushed)
@@ -87,14 +93,13 @@ func (l *Log) recoverCopies(flushed map[protocol.CopyID]uint64) (map[protocol.Co
 		}
 	}
 	recovered := map[protocol.CopyID]*RecoveredCopy{}
+	var readers errgroup.Group
+	readers.SetLimit(maxRecoveryReaderCount)
 	for copyID := range loaded.shards {
-		result, err := l.recoverCopy(loaded, copyID, flushed[copyID])
-		if err != nil {
-			return nil, err
-		}
-		if result != nil {
-			recovered[copyID] = result
-		}
+		readers.Go(func() error { return l.recoverCopy(loaded, copyID, flushed[copyID], recovered) })
+	}
+	if err := readers.Wait(); err != nil {
+		return nil, err
 	}
 	// The damage must be durable before the files that prove it are removed.
 	if len(l.pending) > 0 {
@@ -142,11 +147,12 @@ func summarizeHistory(segments []*segment, copyID protocol.CopyID) copyHistory {
 	return history
 }
 
-// recoverCopy returns nil for a dropped copy. It buffers the records that persist new damage.
-func (l *Log) recoverCopy(loaded *loadedLog, copyID protocol.CopyID, flushedSeqNo uint64) (*RecoveredCopy, error) {
+// recoverCopy adds a copy to recovered, unless it was dropped, and buffers the records that persist new damage. It is
+// safe for concurrent use.
+func (l *Log) recoverCopy(loaded *loadedLog, copyID protocol.CopyID, flushedSeqNo uint64, recovered map[protocol.CopyID]*RecoveredCopy) error {
 	segments, history := loaded.segments, summarizeHistory(loaded.segments, copyID)
 	if history.lastKind == kindDrop {
-		return nil, nil
+		return nil
 	}
 	// A gap is harmless if later records replace everything that is not flushed.
 	dependsOnGap := loaded.hasGap && history.truncationSeqNo > flushedSeqNo+1
@@ -156,11 +162,14 @@ func (l *Log) recoverCopy(loaded *loadedLog, copyID protocol.CopyID, flushedSeqN
 	views := collectExtents(segments, copyID, flushedSeqNo+1)
 	entries, err := l.directory.readEntries(views, flushedSeqNo+1, math.MaxInt)
 	if err != nil {
-		return nil, err
+		return err
 	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	state := &copyState{flushedSeqNo: flushedSeqNo, lastSeqNo: flushedSeqNo + uint64(len(entries))}
 	l.copies[copyID] = state
 	result := &RecoveredCopy{Shard: loaded.shards[copyID], Entries: entries, Committed: flushedSeqNo}
+	recovered[copyID] = result
 
 	hasNewDamage := dependsOnGap
 	for index := range views {
@@ -168,7 +177,7 @@ func (l *Log) recoverCopy(loaded *loadedLog, copyID protocol.CopyID, flushedSeqN
 	}
 	if result.IsDamaged = hasNewDamage || history.lastKind == kindDamage; !result.IsDamaged {
 		result.Committed = min(max(history.committed, flushedSeqNo), state.lastSeqNo)
-		return result, nil
+		return nil
 	}
 	state.damagedSeqNo = state.lastSeqNo + 1
 	header := recordHeader{kind: kindDamage, shard: result.Shard, copyID: copyID, firstSeqNo: state.damagedSeqNo}
@@ -181,7 +190,7 @@ func (l *Log) recoverCopy(loaded *loadedLog, copyID protocol.CopyID, flushedSeqN
 	} else if hasNewDamage {
 		l.bufferRecord(header, nil)
 	}
-	return result, nil
+	return nil
 }
 
 // writePendingWithoutGoroutines writes the buffered records to one new segment during Open.

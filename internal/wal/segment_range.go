@@ -80,6 +80,8 @@ func (f *rangeFile) closeFile() error {
 func (f *rangeFile) loadRange() error {
 	if _, err := f.directory.fileSystem.Stat(f.getPath()); errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if err != nil {
+		return err // openFile would create a missing file.
 	}
 	if err := f.openFile(); err != nil {
 		return err

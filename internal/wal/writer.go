@@ -12,8 +12,11 @@ import (
 const (
 	// spareThresholdSize is the amount written to a segment at which the next one is prepared.
 	spareThresholdSize = 128 << 10
-	// maxIdleBufferSize bounds the capacity of a buffer that is kept for the next batch.
+	// A buffer above maxIdleBufferSize is kept for the next batch only until largeBatchAge after a batch of half that size.
+	// One above maxBusyBufferSize is never kept.
 	maxIdleBufferSize = 4 << 20
+	maxBusyBufferSize = 12 << 20
+	largeBatchAge     = 100 * time.Millisecond
 )
 
 var errClosedWithoutSpace = errors.New("closed while the disk was full")
@@ -22,8 +25,15 @@ func (l *Log) runWriter() {
 	defer close(l.writerDone)
 	var records []byte
 	var reportedBatch uint64
+	var largeBatchTime time.Time
+	startTime := time.Now()
 	for range l.writerWakeup {
-		if cap(records) > maxIdleBufferSize {
+		if len(records) > maxIdleBufferSize/2 {
+			largeBatchTime = startTime
+		}
+		time.Sleep(time.Duration(l.syncInterval.Load()) - time.Since(startTime))
+		startTime = time.Now()
+		if cap(records) > maxBusyBufferSize || cap(records) > maxIdleBufferSize && startTime.Sub(largeBatchTime) > largeBatchAge {
 			records = nil
 		}
 		l.mutex.Lock()

@@ -84,8 +84,9 @@ func (r *report) checkFeeds(operations []*operation, groups atomicGroups) (expor
 			pagesByConsumer[o.Batch] = append(pagesByConsumer[o.Batch], o)
 		case o.Kind == kindChanges && o.Status == http.StatusGone:
 			// During an upgrade, a node of the previous release omits the cause, and its primaries report expiry as a purge.
-			r.expectTrue(checkFeedCauses, isRecovered && cmp.Or(o.ErrorType, causeRestored) == causeRestored ||
-				o.isOnExpiringIndex() && (cmp.Or(o.ErrorType, causeExpired) == causeExpired || o.ErrorType == causePurged && i < finalizationIndex), "%v", o)
+			isFromPreviousRelease := i < finalizationIndex && (o.ErrorType == "" || o.ErrorType == causePurged)
+			r.expectTrue(checkFeedCauses, isRecovered && o.ErrorType == causeRestored ||
+				o.isOnExpiringIndex() && (o.ErrorType == causeExpired || isFromPreviousRelease), "%v", o)
 			pagesByConsumer[o.Batch] = append(pagesByConsumer[o.Batch], o)
 		case o.Kind == kindChanges:
 			// One atomic group of large documents can exceed the memory that a small node allows a request.

@@ -49,7 +49,7 @@ func buildFeatureRecord() *namedRecord {
 	}
 	r.addOperation("expired read", operation{Kind: kindGet, documentKey: key, Status: 404})
 	r.addOperation("later read", operation{Kind: kindGet, documentKey: key, IsFinal: true, Status: 404})
-	r.addOperation("gone", operation{Kind: kindChanges, documentKey: documentKey{Index: key.Index}, Status: 410})
+	r.addOperation("gone", operation{Kind: kindChanges, documentKey: documentKey{Index: key.Index}, Status: 410, ErrorType: causeExpired})
 	r.addOperation("last write", operation{Kind: kindIndex, documentKey: written.documentKey, Written: 10, Status: 503})
 	r.addOperation("erasure", operation{Kind: kindErasure, CopyCount: 3})
 	r.addOperation("verify", operation{Kind: kindVerify, IsFinal: true, Status: 200, CopyCount: 3})
@@ -84,6 +84,7 @@ func TestAlteredFeatureRecordsFail(t *testing.T) {
 		{"feed without an unacknowledged delete", checkLinearizable, func(r *namedRecord) { r.removeHit("final page", 0) }},
 		{"refused delete in the feed", checkNotApplied, func(r *namedRecord) { r.byName["delete"].Status = 503 }},
 		{"410 without a removal", checkFeedCauses, func(r *namedRecord) { r.byName["gone"].Index = "registers" }},
+		{"410 without a cause", checkFeedCauses, func(r *namedRecord) { r.byName["gone"].ErrorType = "" }},
 		{"expiry reported as a purge", checkFeedCauses, func(r *namedRecord) { r.byName["gone"].ErrorType = causePurged }},
 		{"expiry counted from the first write", checkRetention, func(r *namedRecord) { r.setResult("last read before expiry", 404, revision{}) }},
 		{"expired document returns", checkRetention, func(r *namedRecord) { r.setResult("later read", 200, newRevision(2, 1, 9)) }},

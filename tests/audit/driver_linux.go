@@ -20,7 +20,7 @@ type faultDriver struct {
 	scenarios     []scenario
 	random        *rand.Rand
 	blockedLinks  []link
-	snapshotCount int
+	backups       backupLoad
 	erasure       *operation // nil until runForceMerge
 	isUntimed     bool
 	// previousBinary is empty unless the run starts with an upgrade.
@@ -50,11 +50,7 @@ func (d *faultDriver) recordFault(name string, targets []*process) *operation {
 	for _, p := range targets {
 		names = append(names, p.Name)
 	}
-	now := d.getTime()
-	slog.Info("fault", "name", name, "targets", names, "record_time", now)
-	fault := &operation{Kind: kindFault, documentKey: documentKey{ID: name}, Call: now, Return: now, Detail: fmt.Sprint(names)}
-	d.addOperations(fault)
-	return fault
+	return d.recordEvent(name, names...)
 }
 
 func (d *faultDriver) startCluster() error {
@@ -116,6 +112,7 @@ func (d *faultDriver) waitUntilHealthy() error {
 			}
 			isHealthy := health.Status == "green" && status.Leader != "" && len(status.Controllers) == len(d.getProcesses(roleController))
 			for _, problem := range status.Problems {
+				d.discardKeptCopies(node, problem.Description)
 				isHealthy = isHealthy && (strings.HasSuffix(problem.Description, " is drained.") || strings.Contains(problem.Description, "% of recent ") ||
 					len(d.blockedLinks) > 0 && strings.HasSuffix(problem.Description, " does not answer the reporting node."))
 			}
@@ -148,8 +145,8 @@ func (d *faultDriver) selectScenarios(names []string) error {
 		{"empty-disk", func() error { return d.runEmptyDisk(roleNode) }}, {"empty-disk", func() error { return d.runEmptyDisk(roleController) }},
 		{"outage", d.runOutage}, {"overload", d.runOverload}, {"corruption", d.runCorruption},
 		{"large-updates", d.runLargeUpdates}, {"replica-count", d.runReplicaCountChange}, {"controller-replacement", d.runControllerReplacement},
-		{"backup", d.runBackup}, {"forcemerge", d.runForceMerge}, {"recover-cluster", d.runClusterRecovery},
-		{"schedule", d.runScheduledBackup}, {"revocation", d.runRevocation}, {"slow-node", d.runSlowNode}, {"slow-node", d.runSlowNode},
+		{"backup", d.backups.runBackup}, {"forcemerge", d.runForceMerge}, {"recover-cluster", d.runClusterRecovery},
+		{"schedule", d.backups.runScheduledBackup}, {"revocation", d.runRevocation}, {"slow-node", d.runSlowNode}, {"slow-node", d.runSlowNode},
 	}
 	if d.usePartitions {
 		all = append(all, scenario{"bad-links", d.runBadLinks})

@@ -137,6 +137,11 @@ func (d *faultDriver) runFaultRounds(roundCount int, names ...string) error {
 	return nil
 }
 
+func (d *faultDriver) runBackupFaults(roundCount int) error {
+	d.sleepLogUniformly()
+	return d.runFaultRounds(roundCount, faultKill, faultPause)
+}
+
 func (d *faultDriver) runOverlappingFaults() error {
 	return d.runFaultRounds(3, faultKill, faultKill, faultStop, faultPause)
 }

@@ -13,6 +13,7 @@ import (
 	"os"
 	"os/signal"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 )
@@ -57,6 +58,11 @@ func runRecordCommand(ctx context.Context, arguments []string) error {
 	caFile := flags.String("ca-file", os.Getenv("SYNCSET_CA_FILE"), "CA certificate for HTTPS")
 	user := flags.String("user", os.Getenv("SYNCSET_USER"), "user with the grant admin:*")
 	password := flags.String("password", "", "the user's password (default $SYNCSET_PASSWORD)")
+	flags.BoolVar(&options.isUpgrade, "upgrade", false, "the cluster runs the previous release, and you finalize its upgrade during the load")
+	// The user injects the faults.
+	backups := backupLoad{runFaults: func(int) error { return nil }, waitForRecovery: func() error { return nil }}
+	flags.StringVar(&backups.repository, "repository", "", "JSON body that registers the repository \"audit\"; enables snapshots, policies and restores")
+	flags.DurationVar(&backups.clockSkew, "clock-skew", 100*time.Millisecond, "with --repository, how far a controller's clock may be ahead of this machine's")
 	_ = flags.Parse(arguments) // ExitOnError
 	if *urls == "" {
 		return errors.New("--url is required")
@@ -68,7 +74,20 @@ func runRecordCommand(ctx context.Context, arguments []string) error {
 	if err != nil {
 		return err
 	}
-	return newRecorder(client, *options).recordLoad(ctx, nil)
+	backups.recorder = newRecorder(client, *options)
+	return backups.recordLoad(ctx, func(ctx context.Context) error {
+		var upgradeError, backupError error
+		var group sync.WaitGroup
+		if options.isUpgrade {
+			group.Go(func() { upgradeError = backups.waitForFinalization(ctx) })
+		}
+		if backups.repository != "" {
+			backupError = backups.runBackups(ctx)
+		}
+		<-ctx.Done()
+		group.Wait()
+		return errors.Join(upgradeError, backupError)
+	})
 }
 
 func runCheckCommand(_ context.Context, paths []string) error {

@@ -13,10 +13,6 @@ import (
 
 const erasureMarker = "Zq7Kx2Wv9Jm4Hb6Yt1Rc8Nd3Fg5Lp0Se"
 
-func (d *faultDriver) deleteResource(path string) error {
-	return d.sendOperatorRequest(http.MethodDelete, path, "", http.StatusNotFound)
-}
-
 func (d *faultDriver) getErasureIndex() string { return d.prefix + lifecycleIndexPart + "erasure" }
 
 // runForceMerge deletes a document that has the text erasureMarker, and merges all indices during faults.
@@ -104,4 +100,13 @@ func (d *faultDriver) runClusterRecovery() error {
 		return runProgram("", d.binary, append(arguments, "--accept-data-loss")...)
 	}
 	return err
+}
+
+// discardKeptCopies follows the runbook if problem results from the consent that runClusterRecovery gives. After a
+// failed request the problem remains, so the caller repeats it.
+func (d *faultDriver) discardKeptCopies(node int, problem string) {
+	var indexAndShard string
+	if _, err := fmt.Sscanf(problem, "Shard %s keeps copies from before accept-data-loss", &indexAndShard); err == nil && strings.HasPrefix(indexAndShard, d.prefix+lifecycleIndexPart) {
+		d.client.sendRequest(node, http.MethodDelete, "/_syncset/shards/"+indexAndShard+"/kept_copies", "")
+	}
 }

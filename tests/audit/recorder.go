@@ -27,7 +27,7 @@ type loadOptions struct {
 	clientCount, shardCount, operationLimit int
 	seed                                    uint64
 	outputPath                              string
-	// isUpgrade means that the fault driver calls enableVersion3, after it has finalized the upgrade.
+	// isUpgrade means that the caller of recordLoad calls enableVersion3, after the upgrade is finalized.
 	isUpgrade bool
 }
 
@@ -68,6 +68,15 @@ func (r *recorder) addOperations(operations ...*operation) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.operations = append(r.operations, operations...)
+}
+
+// recordEvent records a fault or an operator's action.
+func (r *recorder) recordEvent(name string, targetNames ...string) *operation {
+	now := r.getTime()
+	slog.Info("fault", "name", name, "targets", targetNames, "record_time", now)
+	fault := &operation{Kind: kindFault, documentKey: documentKey{ID: name}, Call: now, Return: now, Detail: fmt.Sprint(targetNames)}
+	r.addOperations(fault)
+	return fault
 }
 
 // executeRequest sends operations to node in one request. Several must be all writes or all gets.
@@ -185,6 +194,10 @@ func (r *recorder) sendOperatorRequest(method, path, body string, otherStatuses 
 		}
 		return nil
 	})
+}
+
+func (r *recorder) deleteResource(path string) error {
+	return r.sendOperatorRequest(http.MethodDelete, path, "", http.StatusNotFound)
 }
 
 // retryUntilSettled calls attempt with random nodes until it returns nil or --settle-timeout expires.

@@ -13,6 +13,9 @@ import (
 	"strings"
 )
 
+// localRepository has low rates, so that faults hit running transfers.
+const localRepository = `{"type":"fs","settings":{"location":"audit","max_snapshot_bytes_per_sec":"1mb","max_restore_bytes_per_sec":"1mb"}}`
+
 func init() { commands["run"] = runLocalCommand }
 
 // runLocalCommand starts a cluster, records load under faults, and checks the record.
@@ -87,6 +90,7 @@ func runLocalCommand(ctx context.Context, arguments []string) (err error) {
 		return err
 	}
 	driver.recorder = newRecorder(client, *options)
+	driver.backups = backupLoad{recorder: driver.recorder, repository: localRepository, runFaults: driver.runBackupFaults, waitForRecovery: driver.waitUntilHealthy}
 	if err := driver.startCluster(); err != nil {
 		return err
 	}

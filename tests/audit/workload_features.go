@@ -18,6 +18,8 @@ const (
 	// expiringIndexSuffix ends the name of the index whose index.retention is shortRetention.
 	expiringIndexSuffix = "-expiring"
 	shortRetention      = 10 * time.Second
+
+	versionTimeSettings = `{"index.version_time_unit":"1s"}`
 )
 
 func (r *recorder) getGroupIndex() string { return r.prefix + "-groups" }
@@ -47,10 +49,21 @@ func (r *recorder) enableFeatures() error {
 	return nil
 }
 
+// waitForFinalization calls enableVersion3 once the cluster accepts a setting of that version.
+func (r *recorder) waitForFinalization(ctx context.Context) error {
+	if err := r.retryOnNodes(ctx, func(node int) error {
+		return r.client.requestJSON(node, http.MethodPut, "/"+r.getParcelIndex()+"/_settings", versionTimeSettings, &struct{}{})
+	}); err != nil {
+		return fmt.Errorf("the upgrade was not finalized within --duration: %w", err)
+	}
+	r.recordEvent(faultFinalizeUpgrade)
+	return r.enableVersion3()
+}
+
 // enableVersion3 makes the versions of the parcel index times. It returns once every node and gateway has that setting.
 func (r *recorder) enableVersion3() error {
 	path := "/" + r.getParcelIndex() + "/_settings"
-	if err := r.sendOperatorRequest(http.MethodPut, path, `{"index.version_time_unit":"1s"}`); err != nil {
+	if err := r.sendOperatorRequest(http.MethodPut, path, versionTimeSettings); err != nil {
 		return err
 	}
 	defer r.hasVersion3.Store(true)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 
@@ -72,7 +73,8 @@ func requireService(t *testing.T, c *testcluster.Cluster) {
 	t.Helper()
 	for _, node := range c.GetNodes() {
 		c.RequireNoError(c.RequireClient(node).SendJSON(t.Context(), http.MethodPut, "/private/_doc/1?timeout=60s", struct{}{}, nil))
-		if log := node.ReadLogTail(); strings.Contains(log, "panic") {
+		log, err := os.ReadFile(node.LogPath)
+		if c.RequireNoError(err); bytes.Contains(log, []byte("panic")) {
 			t.Errorf("the log of %s has a panic", node.Name)
 		}
 	}

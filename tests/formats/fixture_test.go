@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -58,12 +59,14 @@ func startCluster(t *testing.T, directory string, host string, port int, flags .
 	})
 }
 
-// listDataFiles returns the files of all processes and of the repository, relative to directory.
+var dataPathPattern = regexp.MustCompile("^(node|controller|client|" + repositoryDirectoryName + ")")
+
+// listDataFiles returns the files of all processes, of clients and of the repository, relative to directory.
 func listDataFiles(t *testing.T, directory, pattern string) (paths []string) {
 	t.Helper()
 	err := fs.WalkDir(os.DirFS(directory), ".", func(path string, entry fs.DirEntry, err error) error {
 		isSelected, _ := filepath.Match(pattern, filepath.Base(path))
-		if err == nil && !entry.IsDir() && isSelected && (strings.HasPrefix(path, "node") || strings.HasPrefix(path, "controller") || strings.HasPrefix(path, repositoryDirectoryName)) {
+		if err == nil && !entry.IsDir() && isSelected && dataPathPattern.MatchString(path) {
 			paths = append(paths, path)
 		}
 		return err
@@ -92,6 +95,8 @@ func TestWriteFixture(t *testing.T) {
 	cluster.RequireGreen()
 	writeScans(0, flushedCount)
 	cluster.RequireStatus(http.StatusOK, http.MethodDelete, getScanPath(flushedDeletion), "")
+	version3 := version3Writer{t: t, directory: directory}
+	version3.writeFlushedPart(cluster)
 	cluster.RequireNoError(cluster.Stop())
 	if len(listDataFiles(t, directory, "*.sst")) == 0 {
 		t.Fatal("the clean stop flushed no table")
@@ -103,7 +108,8 @@ func TestWriteFixture(t *testing.T) {
 	cluster.RequireStatus(http.StatusOK, http.MethodDelete, getScanPath(loggedDeletion), "")
 	cluster.RequireStatus(http.StatusOK, http.MethodPut, getScanPath(loggedReplacement), getScanSource(loggedReplacement, 2))
 	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups", repositoryBody)
-	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups/fixture?wait_for_completion=true", "")
+	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups/fixture?wait_for_completion=true", `{"indices":"`+indexName+`"}`)
+	version3.writeLoggedPart(cluster)
 	cluster.RequireNoError(cluster.Kill())
 
 	var archive bytes.Buffer
@@ -153,12 +159,17 @@ func runForFixtures(t *testing.T, test func(t *testing.T, directory, host string
 func TestFixturesOpen(t *testing.T) {
 	runForFixtures(t, func(t *testing.T, directory, host string, port int) {
 		var flags []string
-		if readFiles(t, directory, "node.json")["node0/node.json"].Get("format_version").Int() == 1 {
+		formatVersion := readFormatVersion(t, directory)
+		if formatVersion == 1 {
 			assertVersion1IsRefused(t, directory)
 			flags = []string{"--convert-version-1"}
 		}
 		cluster := startCluster(t, directory, host, port, flags...)
 		cluster.RequireGreen()
+		if formatVersion >= 3 {
+			assertRecordedResponses(t, cluster, directory, "")
+			assertCursorFileContinues(t, cluster, directory)
+		}
 		assertContents(t, cluster)
 		cluster.RequireEqualCopies()
 		if paths := listDataFiles(t, directory, "MANIFEST-*"); len(paths) > 0 {
@@ -179,10 +190,18 @@ func TestFixtureSnapshotsRestore(t *testing.T) {
 		cluster := startCluster(t, newDirectory, host, port)
 		cluster.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups", strings.Replace(repositoryBody, `"nightly"`, `"nightly","readonly":true`, 1))
 		cluster.RequireStatus(http.StatusOK, http.MethodPost, "/_snapshot/backups/fixture/_restore?wait_for_completion=true", `{"include_global_state":true}`)
+		if readFormatVersion(t, directory) >= 3 {
+			cluster.RequireStatus(http.StatusOK, http.MethodPost, "/_snapshot/backups/standby/_restore?wait_for_completion=true", `{"index_settings":{"index.standby":true}}`)
+			assertRecordedResponses(t, cluster, directory, "-standby")
+		}
 		cluster.RequireGreen()
 		assertContents(t, cluster)
 		cluster.RequireEqualCopies()
 	})
+}
+
+func readFormatVersion(t *testing.T, directory string) int64 {
+	return readFiles(t, directory, "node.json")["node0/node.json"].Get("format_version").Int()
 }
 
 // readFiles returns the contents of listDataFiles by path.
@@ -263,8 +282,8 @@ func assertContents(t *testing.T, cluster *testcluster.Cluster) {
 			t.Errorf("scan %d is %s, expected version %d", number, scan.Raw, expectedVersion)
 		}
 	}
-	if count := gjson.GetBytes(cluster.RequireStatus(http.StatusOK, http.MethodGet, "/_count", ""), "count").Int(); count != scanCount-2 {
-		t.Errorf("the cluster has %d documents, expected %d", count, scanCount-2)
+	if count := gjson.GetBytes(cluster.RequireStatus(http.StatusOK, http.MethodGet, "/scans-*/_count", ""), "count").Int(); count != scanCount-2 {
+		t.Errorf("the scan indices have %d documents, expected %d", count, scanCount-2)
 	}
 	cluster.RequireStatus(http.StatusCreated, http.MethodPut, getScanPath(scanCount), "{}")
 	// The template makes routing mandatory in a new index.

@@ -33,9 +33,9 @@ type mutation struct {
 	// scenario, if set, is the file in tests/simulation/testdata that detects the mutation. It is needed
 	// for a schedule that random seeds reach too rarely.
 	scenario string
-	// seedStep, if set, limits the search to the seeds that have a feature.
-	seedStep int
-	patches  []patch
+	// firstSeed and seedStep, if set, limit the search to the seeds that have a feature.
+	firstSeed, seedStep int
+	patches             []patch
 }
 
 // writeOverlay returns the path of an overlay file that applies patches.
@@ -83,13 +83,14 @@ func TestMutationsAreDetected(t *testing.T) {
 	}
 	for _, m := range mutations {
 		t.Run(m.name, func(t *testing.T) {
+			t.Parallel() // Each build uses few cores.
 			selection := "^TestSeeds$"
 			if m.scenario != "" {
 				selection = "^TestScenarios$/^" + m.scenario + "$"
 			}
 			output, err := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-overlay", writeOverlay(t, m.patches),
 				"../simulation", "-run", selection, "-seed-count", strconv.Itoa(maxSeedCount), "-max-failures", "3", "-ignore-output",
-				"-seed-step", strconv.Itoa(max(1, m.seedStep)),
+				"-first-seed", strconv.Itoa(m.firstSeed), "-seed-step", strconv.Itoa(max(1, m.seedStep)),
 			).CombinedOutput()
 			violation := safetyViolationPattern.Find(output)
 			if err == nil || violation == nil {

@@ -12,12 +12,15 @@ const (
 	primarySource         = "replication/primary.go"
 	readSource            = "replication/read.go"
 	replicaSource         = "replication/replica.go"
+	standbySource         = "replication/standby.go"
 	writeSource           = "replication/write.go"
 	promotionSource       = "cluster/promotion.go"
 	rejoinSource          = "rejoin/rejoin.go"
 
 	// slowNodeSeedStep is the simulator's slowNodeSeedInterval.
 	slowNodeSeedStep = 7
+	// firstStandbySeed is its constant of that name.
+	firstStandbySeed = 1_000_000_000_000
 )
 
 // mutations lists simpler rules that look correct. Each must lead to a safety violation.
@@ -36,6 +39,18 @@ var mutations = []mutation{
 		{"cluster/placement.go", "\tremoveFailedMembers(shard)\n", "\tremoveFailedMembers(shard)\n" +
 			"shard.InSync = slices.DeleteFunc(shard.InSync, func(member *protocol.Copy) bool { return member.IsFailed && e.IsCopyExcluded(shard, member.NodeId) })\n"},
 	}},
+	{name: "compare a page with the committed cursor", firstSeed: firstStandbySeed, patches: []patch{
+		{standbySource, "if status := p.getStandbyStatus(&p.retention.logged);", "applied := p.manager.effects.GetSummary(p.id)\nif status := p.getStandbyStatus(&applied);"},
+	}},
+	{name: "confirm a fence before earlier pages commit", firstSeed: firstStandbySeed, patches: []patch{
+		{standbySource, "max(p.noopSeqNo, p.standby.modeSeqNo)", "p.noopSeqNo"},
+	}},
+	{name: "continue the position in a restored snapshot", firstSeed: firstStandbySeed, patches: []patch{
+		{standbySource, "page.Term > p.config.RestoredTerm", "page.Term > 0"},
+	}},
+	{name: "take an expired key for unwritten since the promotion", firstSeed: firstStandbySeed, patches: []patch{
+		{standbySource, "logged.RemovedSeqNo", "0"},
+	}},
 	{name: "serve a shard whose primary has loaded its snapshot", patches: []patch{
 		{writeSource, " || p.config.IsRestoring", ""},
 	}},
@@ -53,7 +68,7 @@ var mutations = []mutation{
 		{agePauseSource, "return time.Duration(pause.EndNs)", "return time.Duration(stamp)"},
 	}},
 	{name: "transfer a request history without its writes", scenario: "handoff_to_added_copy", patches: []patch{
-		{historyTransferSource, "slices.Concat(prefix.Writes, r.previous)", "r.previous"},
+		{historyTransferSource, "slices.Clone(prefix.Writes)", "nil"},
 	}},
 	{name: "transfer a request history without its forgotten requests", patches: []patch{
 		{historyTransferSource, "r.raiseForgottenNumber(request)", "_ = request"},
@@ -143,6 +158,9 @@ var mutations = []mutation{
 	{name: "acknowledge before the fsync of the primary", patches: []patch{
 		{copySource, "m.effects.AppendLog(", "if c.primary != nil { c.persisted = c.log.getLast().SeqNo }; m.effects.AppendLog("},
 	}},
+	{name: "take a stripe's next input for its log sync", patches: []patch{
+		{"replication/stripe.go", " && m.unsyncedWrites[count].batch <= m.syncedBatch", ""},
+	}},
 	{name: "read without confirmation", patches: []patch{
 		{readSource, "if waiting.round > confirmedRound &&", "if false && waiting.round > confirmedRound &&"},
 	}},
@@ -159,7 +177,7 @@ var mutations = []mutation{
 		{evaluationSource, "i == 0 && p.evaluation.hasLogged", "false"},
 	}},
 	{name: "let a retry pass a batch that waits for its confirmation", patches: []patch{
-		{writeSource, "batch.getRequestID() == request {", "false {"},
+		{writeSource, "batch.getSenderRequest() == request {", "false {"},
 	}},
 	{name: "execute an attempt that a later one has overtaken", patches: []patch{
 		{writeSource, "cmp.Compare(sender.number, latest.number)) <= 0", "cmp.Compare(sender.number, latest.number)) == 0"},

@@ -49,10 +49,11 @@ func reportMilliseconds(b *testing.B, duration time.Duration, name string) {
 
 // controlPlane is five controller processes with TLS and without nodes.
 type controlPlane struct {
-	b         *testing.B
-	endpoint  *transport.Endpoint
-	processes []*devcluster.Process
-	addresses []string
+	b            *testing.B
+	tlsDirectory string
+	endpoint     *transport.Endpoint
+	processes    []*devcluster.Process
+	addresses    []string
 }
 
 func startControlPlane(b *testing.B) *controlPlane {
@@ -61,10 +62,10 @@ func startControlPlane(b *testing.B) *controlPlane {
 	requireNoError(b, certificates.CreateMemberDirectory(b.TempDir(), tlsDirectory, []string{host}, time.Hour))
 	tlsConfig, err := certificates.LoadMemberDirectory(tlsDirectory)
 	requireNoError(b, err)
-	endpoint, err := transport.Listen(transport.Options{TLS: tlsConfig})
+	endpoint, err := transport.Listen(transport.Options{ListenAddress: net.JoinHostPort(host, "0"), TLS: tlsConfig}) // Only a gateway does not listen.
 	requireNoError(b, err)
 	b.Cleanup(func() { endpoint.Close() })
-	p := &controlPlane{b: b, endpoint: endpoint}
+	p := &controlPlane{b: b, tlsDirectory: tlsDirectory, endpoint: endpoint}
 	for index := range 5 {
 		name, address, directory := fmt.Sprint("controller", index), net.JoinHostPort(host, fmt.Sprint(port+index)), b.TempDir()
 		command := []string{

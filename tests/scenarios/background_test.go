@@ -15,7 +15,7 @@ func TestBackgroundWorkFinishesBesideLiveLoad(t *testing.T) {
 
 func TestUploadsLoseNothing(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"uploads", "mixed-uploads"} {
+	for _, name := range []string{"uploads", "mixed-uploads", "uploads-alone"} {
 		t.Run(name, func(t *testing.T) {
 			report := runSmallScenario(t, name, func(options *scenario.Options) {
 				options.DepotCount, options.ConnectionCount, options.Duration = 2, 16, 3*time.Second

@@ -3,6 +3,7 @@ package scenarios
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"syncset/internal/tools/scenario"
 )
@@ -59,4 +60,16 @@ func TestSurvivorAheadIsResynchronized(t *testing.T) {
 	report := runSmallScenario(t, "resync-ahead", nil)
 	requireMinimum(t, report, "promoted_behind_primary", 10_000)
 	requireMinimum(t, report, "other_ahead_of_promoted", 2000)
+}
+
+func TestSlowLeaderHandsOverBeforeANodeFails(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"slow-leader-disk", "slow-leader-network"} {
+		t.Run(name, func(t *testing.T) {
+			report := runSmallScenario(t, name, func(options *scenario.Options) { options.Duration = 10 * time.Second })
+			requireMinimum(t, report, "handover_ms", 1)
+			requireMinimum(t, report, "slow_leader_reported", 1)
+			requireFailover(t, report)
+		})
+	}
 }

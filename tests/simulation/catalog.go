@@ -4,6 +4,7 @@ import (
 	"strconv"
 	"time"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/core/dataplane"
 	"syncset/internal/core/protocol"
@@ -56,11 +57,12 @@ type indexPromises struct {
 	isFenced        bool
 	minInSyncCopies uint32
 	stateVersion    uint64
+	refusesPages    bool
 }
 
 func (c *checker) getIndexPromises(id protocol.ShardID) indexPromises {
 	index := c.state.FindIndexByShard(id)
-	return indexPromises{index == nil || clustertest.IsShardFenced(index, id), c.state.GetShard(id).GetMinInSyncCopies(), c.state.Version}
+	return indexPromises{index == nil || clustertest.IsShardFenced(index, id), c.state.GetShard(id).GetMinInSyncCopies(), c.state.Version, !cluster.AcceptsPages(index)}
 }
 
 func (c *checker) recordCatalogChange(previous, shard *protocol.Shard) {

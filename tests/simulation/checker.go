@@ -180,7 +180,7 @@ func (c *checker) checkVerifiedMembers(shard *protocol.Shard) {
 // successor, whose term is higher and not recorded yet, may send it older entries.
 func (c *checker) checkLogAppend(p *nodeProcess, shardID protocol.ShardID, copyID protocol.CopyID, entries []protocol.Entry) {
 	shard := c.state.GetShard(shardID)
-	isFromSuccessor := shard.GetSuccessorCopyId() != 0 && p.isHandlingAppend(copyID, shard.PrimaryTerm+1)
+	isFromSuccessor := shard.GetSuccessorCopyId() != 0 && p.isHandlingAppend(copyID, shard.PrimaryTerm+1, entries)
 	if shard.GetPrimaryCopyId() == copyID && shard.PrimaryIncarnation == p.incarnation && !isFromSuccessor &&
 		entries[0].Term < shard.PrimaryTerm && !c.getHistory(shardID).hasAcceptedDataLoss {
 		reportViolation("P4", "copy %d on node %s logs entry %s after its own term %d has committed",
@@ -249,6 +249,9 @@ func (c *checker) checkApply(p *nodeProcess, stored *storedCopy, entry *protocol
 	}
 	if current := c.state.GetShard(stored.shard); config.PrimaryTerm < current.GetPrimaryTerm() {
 		c.world.countEvent("commit by a deposed primary")
+	}
+	if c.world.options.promotionTime != 0 {
+		c.checkStandbyEntry(stored.shard, entry)
 	}
 	c.commitEntry(history, entry)
 	c.checkVerifiedMembers(c.state.GetShard(stored.shard))

@@ -129,8 +129,10 @@ func (c *checker) checkRecovery(recovered *cluster.State, hasRisks bool) {
 		}
 	}
 	for shard := range recovered.IterateShards {
-		// No member saves the deletion of a shard that was never placed. The node that answers the request does.
-		if hasAllDisks && shard.Id <= c.placedShardID && c.state.FindIndexByShard(shard.Id) == nil {
+		// No member saves the deletion of a shard that is not placed, as after a restart of its restore. The node that
+		// answers the request does.
+		wasPlaced := shard.Id <= c.placedShardID && c.getHistory(shard.Id).firstCopyID != math.MaxUint64
+		if hasAllDisks && wasPlaced && c.state.FindIndexByShard(shard.Id) == nil {
 			reportViolation("P3", "recovery revives shard %d, whose deletion was complete", shard.Id)
 		}
 		if hasRisks {

@@ -27,6 +27,7 @@ type controller struct {
 type controllerProcess struct {
 	*process
 	consensus
+	standbyRole
 	world      *world
 	controller *controller
 	disk       *consensusDisk
@@ -59,6 +60,7 @@ func (c *controller) startController() {
 	if c.hasStarted || c.voterIndex > 0 {
 		p.resetElectionDeadline()
 	}
+	p.resetStandby()
 	c.running, c.hasStarted = p, true
 	p.scheduleEvent(0, p.runRecovery)
 	p.scheduleEvent(0, p.runConsensusTimer)
@@ -80,6 +82,9 @@ func (c *controllerProcess) stepDown() {
 	for _, s := range c.listSessions() {
 		s.resetConnection()
 	}
+	if c.leader != nil {
+		c.resetStandby()
+	}
 	c.role, c.leader, c.sessions, c.registrations = roleFollower, nil, nil, nil
 	c.quorumRound, c.confirmedRound = 0, 0
 	c.resetElectionDeadline()
@@ -98,6 +103,7 @@ func (c *controllerProcess) applyThrough(count int) {
 		c.world.checker.checkConsensusCommit(c.appliedCount, entry)
 		c.state = entry.state
 		c.appliedCount++
+		c.updateStandby(entry)
 		if c.role == roleLeader && entry.term == c.disk.term {
 			c.handleOwnEntry(entry)
 		}
@@ -106,7 +112,7 @@ func (c *controllerProcess) applyThrough(count int) {
 
 func (c *controllerProcess) handleOwnEntry(entry *consensusEntry) {
 	if entry.command == nil {
-		c.leader = failover.NewLeader(c.getTime(), c.world.options.leader, c.state, c)
+		c.takeOver()
 		c.sessions, c.registrations = map[protocol.NodeID]*session{}, map[uint64]*session{}
 		c.runLeaderTicks(c.leader)
 		return
@@ -188,8 +194,11 @@ func (c *controllerProcess) CompleteRequest(requestID uint64, result *protocol.C
 type stateUpdate struct{}
 
 func (c *controllerProcess) sendState(s *session) {
-	entries := c.disk.log[:c.appliedCount]
-	s.sendToNode(stateUpdate{}, func(p *nodeProcess) { p.handleCommittedEntries(s, entries) })
+	entries, heartbeatInterval := c.disk.log[:c.appliedCount], c.leader.GetDetector().GetHeartbeatInterval()
+	s.sendToNode(stateUpdate{}, func(p *nodeProcess) {
+		p.client.heartbeatInterval = heartbeatInterval
+		p.handleCommittedEntries(s, entries)
+	})
 }
 
 func (c *controllerProcess) SendToNode(node protocol.NodeID, message *protocol.ControllerMessage) {
@@ -201,5 +210,7 @@ func (c *controllerProcess) SendToNode(node protocol.NodeID, message *protocol.C
 				p.handleInput(func() { p.plane.HandleControllerMessage(message) })
 			}
 		})
+	} else if message.IsProbe {
+		c.sendWithoutSession(node, message)
 	}
 }

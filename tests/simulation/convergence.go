@@ -24,6 +24,7 @@ const (
 // and ends with equal copies. Some runs then serve the shards without a controller majority, or with
 // one failed node.
 func (w *world) checkConvergence() {
+	w.options.promotionTime, w.options.tailCloseTime = min(w.options.promotionTime, w.now), 0
 	w.waitForExpiry()
 	if w.drawBool(0.5) {
 		// The other runs show that recovery needs no traffic.
@@ -90,6 +91,10 @@ func (w *world) waitForEqualCopies() string {
 func (w *world) checkServiceWithoutMajority() {
 	w.runFor(maxLateDelay)
 	w.runUntil(convergenceTimeout, w.findProblem)
+	for w.findProblemOrDegradedNode() != "" {
+		w.runUntil(convergenceTimeout, w.findProblemOrDegradedNode)
+		w.runFor(maxLateDelay) // The leader limits the number of degraded nodes, so another one can follow.
+	}
 	if w.drawBool(0.8) {
 		if w.operator.drainedNode == nil {
 			w.operator.drainedNode = w.drawTarget()
@@ -166,6 +171,16 @@ func (w *world) findProblem() string {
 		}
 	}
 	return ""
+}
+
+// findProblemOrDegradedNode also reports a node that the leader still treats as faulty. P5 does not cover its shards.
+func (w *world) findProblemOrDegradedNode() string {
+	if problem := w.findProblem(); problem != "" {
+		return problem
+	}
+	return describeIf(slices.ContainsFunc(w.nodes, func(n *node) bool {
+		return w.findLeader().leader.GetDetector().GetNode(n.disk.nodeID).Status.IsDegraded
+	}), "a node is degraded")
 }
 
 func (w *world) findLeaderProblem() string {

@@ -74,15 +74,14 @@ func (p *nodeProcess) sendFrame(to protocol.NodeID, body any, encoded []byte, st
 		body = dataplane.ParseFrame(p.disk.nodeID, encoded)
 	}
 	p.sendToPeer(to, body, func(receiver *nodeProcess) {
-		frame, isInput := dataplane.ReceiveFrame(receiver, p.disk.nodeID, nil, bytes.Clone(encoded))
+		frame, isInput := dataplane.ReceiveFrame(receiver, p.disk.nodeID, nil, bytes.Clone(encoded), &protocol.Frame{})
 		frame.State, frame.Grants = state, access.AllGrants
 		if !isInput {
 			return
 		}
 		receiver.spendCPUTime(receiver.getFrameCost(encoded), func() {
-			receiver.steppedFrame = &frame
+			receiver.steppedFrames = append(receiver.steppedFrames, frame)
 			receiver.handleInputs(dataplane.Inputs{Frames: []dataplane.Frame{frame}}, nil)
-			receiver.steppedFrame = nil
 		})
 	})
 }
@@ -97,12 +96,14 @@ func (p *nodeProcess) sendToPeer(to protocol.NodeID, body any, handle func(recei
 	})
 }
 
-// isHandlingAppend reports whether the running Step has an Append of term for the copy.
-func (p *nodeProcess) isHandlingAppend(copyID protocol.CopyID, term uint64) bool {
-	return p.steppedFrame != nil && carriesMessages(p.steppedFrame) &&
-		slices.ContainsFunc(decodeMessages(p.steppedFrame.Payload, &protocol.Frame{}).Appends, func(message protocol.Append) bool {
-			return message.Copy == copyID && message.Term == term
+// isHandlingAppend reports whether the running iteration has an Append of term for the copy that ends with entries.
+func (p *nodeProcess) isHandlingAppend(copyID protocol.CopyID, term uint64, entries []protocol.Entry) bool {
+	return slices.ContainsFunc(p.steppedFrames, func(frame dataplane.Frame) bool {
+		return slices.ContainsFunc(frame.Messages.Appends, func(message protocol.Append) bool {
+			return message.Copy == copyID && message.Term == term && len(message.Entries) >= len(entries) &&
+				message.Entries[len(message.Entries)-1].Position == entries[len(entries)-1].Position
 		})
+	})
 }
 
 func (p *nodeProcess) Disconnect(peer protocol.NodeID) {

@@ -22,7 +22,7 @@ func (c *checker) checkWholeGroups(stored *storedCopy, entries []protocol.Entry)
 				member.committed.SeqNo <= stored.engine.applied.SeqNo
 			if isApplied {
 				c.world.countEvent("write of a group applied")
-			} else if member.committed.SeqNo != 0 || !history.couldWriteNothing(member.write, entry.SeqNo-min(entry.SeqNo, uint64(len(group)))) {
+			} else if member.committed.SeqNo != 0 || member.isOfPage() || !history.couldWriteNothing(member.write, entry.SeqNo-min(entry.SeqNo, uint64(len(group)))) {
 				reportViolation("P3", "copy %d applies %s of request %v without write %d of its group", stored.id, entry.Position, entry.Request, j)
 			}
 		}

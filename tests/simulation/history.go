@@ -20,6 +20,11 @@ type shardHistory struct {
 	versions      [keyCount][]protocol.Document
 	writeTimes    [keyCount]time.Duration
 	purgedThrough uint64
+	// removedThrough is the highest horizon of a purge or an expiry.
+	removedThrough uint64
+	// restoredEnd is the position of a standby shard before its first page.
+	restoredEnd protocol.StandbyStatus
+	pages       pageHistory
 	// fsyncedCopies lists the copies that have ever fsynced each entry before it committed.
 	fsyncedCopies map[protocol.Position][]protocol.CopyID
 	// Copies before firstCopyID belong to a restore that was started again.
@@ -114,10 +119,11 @@ func (c *checker) commitEntry(history *shardHistory, entry *protocol.Entry) {
 	}
 	if entry.Operation == protocol.OperationExpirePartitions {
 		c.commitExpiry(history, entry)
+		history.removedThrough = max(history.removedThrough, entry.TargetSeqNo)
 	}
 	if entry.Operation == protocol.OperationPurge {
 		c.world.countEvent("tombstones purged")
-		history.purgedThrough = max(history.purgedThrough, entry.Version)
+		history.purgedThrough, history.removedThrough = max(history.purgedThrough, entry.Version), max(history.removedThrough, entry.Version)
 	}
 }
 
@@ -128,7 +134,8 @@ func (c *checker) checkResults(completed *operation) {
 	if history.hasAcceptedDataLoss {
 		return
 	}
-	if request.Read != nil && request.ReadResult.Outcome == protocol.OutcomeOK {
+	c.checkStandbyResults(completed)
+	if request.Read != nil && request.Read.Kind != protocol.ReadStandbyStatus && request.ReadResult.Outcome == protocol.OutcomeOK {
 		for i, key := range listCoveredKeys(request.Read) {
 			returned := &request.ReadResult.Documents[i]
 			if !history.hasStateSince(key, completed.startSeqNo, func(state *protocol.Document) bool { return areDocumentsEqual(state, returned) }) {
@@ -165,6 +172,7 @@ func (h *shardHistory) checkWriteResult(completed *operation, record *writeRecor
 	case record.committed.SeqNo != 0:
 		reportViolation("P8", "operation %d is answered %s, but applied at %s", completed.number, outcomeName, record.committed)
 	case isRefusal(result.Outcome):
+	case record.isOfPage() || record.write.Condition.IsTail(): // checkStandbyResults covers these.
 	case !h.hasStateSince(record.write.Key, completed.startSeqNo, func(state *protocol.Document) bool {
 		expected, _, writes := document.Evaluate(record.write, state, nil)
 		return !writes && expected.Outcome == result.Outcome && expected.Position == result.Position && expected.Version == result.Version
@@ -178,7 +186,7 @@ func isAcknowledgement(outcome protocol.Outcome) bool {
 }
 
 func isRefusal(outcome protocol.Outcome) bool {
-	return outcome == protocol.OutcomeOverloaded || outcome == protocol.OutcomeUnavailable || outcome == protocol.OutcomeIndexDeleted
+	return outcome == protocol.OutcomeOverloaded || outcome == protocol.OutcomeUnavailable || outcome == protocol.OutcomeIndexDeleted || outcome == protocol.OutcomeWrongMode
 }
 
 func areDocumentsEqual(a, b *protocol.Document) bool {

@@ -37,8 +37,8 @@ type nodeProcess struct {
 	incarnation uint64
 	client      controlClient
 	isStopping  bool
-	// steppedFrame is the input of the running Step, or nil.
-	steppedFrame *dataplane.Frame
+	// steppedFrames are the inputs of the running iteration.
+	steppedFrames []dataplane.Frame
 
 	// wakeTime is the earliest pending wake-up on the process's clock, or zero.
 	wakeTime                    time.Duration
@@ -68,6 +68,9 @@ func (n *node) startNode() {
 	n.running = p
 	options := w.options.plane
 	options.OnAttempt = w.checker.recordAttempt
+	if count := w.options.maxStripeCount; count > 0 {
+		options.StripeCount = 1 + w.random.IntN(count)
+	}
 	var storage dataplane.Storage
 	if !p.isGateway() {
 		storage = p
@@ -137,7 +140,9 @@ func (p *nodeProcess) handleInputs(inputs dataplane.Inputs, otherInput func()) {
 func (p *nodeProcess) flushOutputs() {
 	p.isFlushScheduled = false
 	p.plane.Tick()
-	if wakeTime, _ := p.plane.Flush(); p.wakeTime == 0 || wakeTime < p.wakeTime || p.wakeTime < p.getTime() {
+	wakeTime, _ := p.plane.Flush()
+	p.steppedFrames = p.steppedFrames[:0]
+	if p.wakeTime == 0 || wakeTime < p.wakeTime || p.wakeTime < p.getTime() {
 		p.wakeTime = wakeTime
 		p.scheduleEvent(max(0, wakeTime-p.getTime()), func() {
 			if p.wakeTime == wakeTime {
@@ -145,6 +150,18 @@ func (p *nodeProcess) flushOutputs() {
 				p.handleInput(nil)
 			}
 		})
+	}
+}
+
+// RunTasks stands for concurrent tasks by running them from a random one on.
+func (p *nodeProcess) RunTasks(taskCount int, runTask func(index int)) {
+	firstIndex := 0
+	if taskCount > 1 {
+		p.world.countEvent("several stripes due")
+		firstIndex = p.world.random.IntN(taskCount)
+	}
+	for i := range taskCount {
+		runTask((firstIndex + i) % taskCount)
 	}
 }
 

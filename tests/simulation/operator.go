@@ -73,14 +73,25 @@ func (w *world) buildIndex() *protocol.Index {
 	copyCount := uint32(w.operator.replicaCount + 1)
 	return &protocol.Index{Name: indexName, Uuid: strconv.Itoa(w.operator.indexGeneration), Settings: &protocol.IndexSettings{
 		ShardCount: uint32(w.options.shardCount), ReplicaCount: copyCount - 1, MinInSyncCopies: min(uint32(w.options.minInSyncCopies), copyCount),
-		RetentionNs: int64(w.operator.retention),
+		RetentionNs: int64(w.operator.retention), OtherSettings: w.checker.state.Indices[indexName].GetSettings().GetOtherSettings(),
 	}}
 }
 
 func (w *world) buildCreation() *protocol.AdminRequest {
 	index := w.buildIndex()
 	index.Restore = w.buildRestore()
+	if w.options.promotionTime != 0 {
+		index.Settings.OtherSettings = map[string]string{cluster.SettingStandby: "true"}
+	}
 	return &protocol.AdminRequest{Operation: &protocol.AdminRequest_CreateIndex{CreateIndex: index}}
+}
+
+func (w *world) buildUpdate(current *protocol.Index) *protocol.AdminRequest {
+	request := &protocol.AdminRequest{Operation: &protocol.AdminRequest_UpdateIndex{UpdateIndex: w.buildIndex()}}
+	if cluster.IsStandby(current) { // A delayed update must not make the promoted index a standby again.
+		request.ExpectedSettings = current.Settings
+	}
+	return request
 }
 
 func (w *world) listOperatorRequests() (requests []*protocol.AdminRequest) {
@@ -91,8 +102,9 @@ func (w *world) listOperatorRequests() (requests []*protocol.AdminRequest) {
 	case index.Uuid != strconv.Itoa(w.operator.indexGeneration):
 		requests = append(requests, &protocol.AdminRequest{Operation: &protocol.AdminRequest_DeleteIndex{DeleteIndex: index.Uuid}})
 	case int(index.Settings.ReplicaCount) != w.operator.replicaCount || index.GetRetention() != w.operator.retention:
-		requests = append(requests, &protocol.AdminRequest{Operation: &protocol.AdminRequest_UpdateIndex{UpdateIndex: w.buildIndex()}})
+		requests = append(requests, w.buildUpdate(index))
 	}
+	requests = append(requests, w.listPromotionRequests(state.Indices[indexName])...)
 	for _, n := range w.nodes {
 		if record, isDrained := state.Nodes[n.disk.nodeID], n == w.operator.drainedNode; record != nil && record.IsDraining != isDrained {
 			requests = append(requests, buildDrainRequest(n, isDrained))

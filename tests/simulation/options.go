@@ -8,12 +8,17 @@ import (
 	"syncset/internal/core/failover"
 )
 
+// Of every stripeSeedPeriod seeds, stripeSeedCount have several stripes. The period is coprime to the other features' intervals.
+const stripeSeedPeriod, stripeSeedCount = 11, 6
+
 // options is everything that differs between runs before the first event.
 type options struct {
 	nodeCount, rackCount, controllerCount, gatewayCount int
 	shardCount, replicaCount                            int
 	minReplicaCount, minInSyncCopies                    int
 	retention                                           time.Duration
+	// promotionTime is zero unless each index starts as a standby.
+	promotionTime, tailCloseTime time.Duration
 	// startsUnfinalized starts the cluster at the previous cluster version.
 	startsUnfinalized bool
 
@@ -21,10 +26,16 @@ type options struct {
 	leader failover.Options
 	// allowsRelays is false if partitions also separate the nodes that a third one could connect.
 	allowsRelays bool
+	// hasIdleConnections lets a controller get suspicions and send probes without a session.
+	hasIdleConnections bool
 	// leaderLease is how long a controller leads without a quorum. A long one keeps deposed leaders active.
 	leaderLease time.Duration
 	// batchRate is the probability that a node delays a flush.
 	batchRate float64
+	// Each process draws its number of stripes up to maxStripeCount, unless that is zero.
+	maxStripeCount int
+	// cachedJobRate is the probability that a point job finishes within the iteration that starts it.
+	cachedJobRate float64
 
 	latency             time.Duration
 	maxDiskDelay        time.Duration
@@ -105,10 +116,14 @@ func drawOptions(s *scheduler) options {
 	o.leader.FailureTimeout = drawElement(s, 300*ms, o.leader.FailureTimeout)
 	o.leader.RebuildDelay = drawElement(s, 200*ms, time.Second, o.leader.RebuildDelay)
 	o.leader.MaxRecoveriesPerNode = drawElement(s, 1, 4)
+	if o.leader.MaxRecoveriesPerNode == 4 {
+		o.leader.LargeClusterNodeCount = 1 // Heartbeats are rarer.
+	}
 	o.leaderLease = drawElement(s, minElectionTimeout, o.leaderLease)
 	o.plane.TickInterval, o.batchRate = drawElement(s, 10*ms, 25*ms, 25*ms), drawElement(s, 0, 0.2, 0.9)
 	o.plane.MaxClockStep, o.allowsRelays = drawElement(s, 100*ms, o.plane.MaxClockStep), s.drawBool(0.5)
 	o.plane.MaxLiveOperationCount = 1
+	o.hasIdleConnections = !o.startsUnfinalized // A node of the previous release does not announce itself.
 
 	o.latency, o.maxDiskDelay = drawElement(s, ms/10, ms, 4*ms), drawElement(s, ms, 10*ms, 40*ms)
 	o.maxSnapshotDuration, o.flushInterval = drawElement(s, 10*ms, time.Second), drawElement(s, 100*ms, time.Second, time.Hour)
@@ -131,6 +146,11 @@ func drawOptions(s *scheduler) options {
 	o.shortFaultRate, o.triggerRate = drawElement(s, 0.1, 0.5, 0.9), drawElement(s, 0, 0.05, 0.3)
 	o.controllerTriggerRate = drawElement(s, 0, 0, 0, 0, 0.05, 0.3)
 	return o
+}
+
+// drawStripes spreads the copies of each process over several stripes.
+func (o *options) drawStripes(s *scheduler) {
+	o.maxStripeCount, o.cachedJobRate = drawElement(s, 2, 4), drawElement(s, 0, 0.5, 1)
 }
 
 // drawGateways adds gateways and their faults.

@@ -17,10 +17,14 @@ const (
 type costs struct {
 	// requestCPUTime is spent on each client request, whether it is served or refused.
 	requestCPUTime time.Duration
+	// frameByteTime is how long each byte of a received frame occupies the node's link.
+	frameByteTime time.Duration
 	// entryDiskTime is added to an fsync for each entry that it writes.
 	entryDiskTime time.Duration
 	// syncDelay is added to each fsync.
 	syncDelay time.Duration
+	// retransmissionPpm is what the heartbeats report. It delays nothing.
+	retransmissionPpm uint32
 }
 
 // processor is a process's only CPU.
@@ -61,7 +65,7 @@ func (p *nodeProcess) parseNextRequest() {
 }
 
 func (p *nodeProcess) getFrameCost(encoded []byte) time.Duration {
-	return p.node.requestCPUTime * time.Duration(len(encoded)) / bytesPerCPUUnit
+	return p.node.requestCPUTime*time.Duration(len(encoded))/bytesPerCPUUnit + p.node.frameByteTime*time.Duration(len(encoded))
 }
 
 // getSyncCost covers the entries that are not fsynced yet.

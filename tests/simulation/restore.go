@@ -92,6 +92,9 @@ func (w *world) drawSnapshot() (snapshot shardSnapshot) {
 			snapshot.addWrite(protocol.Write{Key: key, Source: buildSource(w.allocateID())})
 		}
 	}
+	if w.options.promotionTime != 0 && w.drawBool(0.5) { // The snapshot's index was promoted, and not written since.
+		snapshot.addEntry(protocol.Entry{Operation: protocol.OperationSetPosition, Source: (&protocol.StandbyPosition{Cursor: "obsolete"}).AppendTo(nil)})
+	}
 	return snapshot
 }
 
@@ -126,7 +129,8 @@ func (p *nodeProcess) runRestores(startedCopies map[protocol.CopyID]bool) {
 				startedCopies[listed.Id] = true
 				p.loadCopy(shard.Id, listed.Id, func() { delete(startedCopies, listed.Id) })
 			} else if configVersion := p.plane.Copies.GetCommittedConfigVersion(listed.Id); configVersion != 0 {
-				p.reportRestore(&protocol.RestoreReport{ShardId: shard.Id, ConfigVersion: configVersion})
+				applied := p.world.snapshots[shard.Id-p.state.FindIndexByShard(shard.Id).FirstShardId].contents.applied
+				p.reportRestore(&protocol.RestoreReport{ShardId: shard.Id, ConfigVersion: configVersion, Term: applied.Term, SeqNo: applied.SeqNo})
 			}
 		}
 	}
@@ -197,6 +201,7 @@ func (c *checker) resetToSnapshot(id protocol.ShardID) {
 		fsyncedCopies: map[protocol.Position][]protocol.CopyID{}, firstCopyID: math.MaxUint64, hasAcceptedDataLoss: history.hasAcceptedDataLoss,
 	}
 	index := c.state.FindIndexByShard(id)
+	history.restoredEnd = buildRestoredEnd(id-index.FirstShardId, c.getSnapshot(id).contents.applied)
 	for _, entry := range c.getSnapshot(id).entries {
 		c.commitEntry(history, &entry)
 	}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"time"
 
 	"syncset/internal/core/cluster"
@@ -30,6 +31,8 @@ type controlClient struct {
 	// received is the state after the first receivedCount entries of the consensus log.
 	received      *cluster.State
 	receivedCount int
+	// heartbeatInterval is zero until a leader has named it.
+	heartbeatInterval time.Duration
 }
 
 func (p *nodeProcess) startClient() {
@@ -76,11 +79,12 @@ func (p *nodeProcess) closeSession() {
 }
 
 func (p *nodeProcess) runHeartbeats() {
-	p.scheduleEvent(detector.HeartbeatInterval, func() {
-		if p.client.session == nil || p.getTime()-p.client.lastHeardTime >= sessionTimeout {
+	interval := cmp.Or(p.client.heartbeatInterval, detector.HeartbeatInterval)
+	p.scheduleEvent(interval, func() {
+		if p.client.session == nil || p.getTime()-p.client.lastHeardTime >= sessionTimeout+interval-detector.HeartbeatInterval {
 			p.openSession()
 		}
-		if p.world.savesStatesPeriodically && p.state != nil && p.getTime()%stateSaveInterval < detector.HeartbeatInterval {
+		if p.world.savesStatesPeriodically && p.state != nil && p.getTime()%stateSaveInterval < interval {
 			p.disk.savedState = p.state
 		}
 		p.sendHeartbeat()
@@ -95,7 +99,7 @@ func (p *nodeProcess) sendHeartbeat() {
 	s := p.client.session
 	health := &protocol.NodeHealth{
 		IsDiskStalled: p.node.isDiskStalled && p.isSyncing && p.world.options.reportsDiskStalls,
-		IsDiskFull:    p.node.isDiskFull, IsStopping: p.isStopping,
+		IsDiskFull:    p.node.isDiskFull, IsStopping: p.isStopping, RetransmissionPpm: p.node.retransmissionPpm,
 	}
 	s.sendToLeader(health, func(c *controllerProcess) {
 		if !p.isGateway() {
@@ -135,6 +139,7 @@ func (p *nodeProcess) SendToController(message *protocol.NodeMessage) {
 	if len(message.SealReplies)+len(message.Changes) > 0 {
 		p.world.triggerFault(p.node)
 	}
+	p.reportToStandbys(message.Suspicions)
 	if s := p.client.session; p.client.isOpen && p.isGateway() {
 		s.sendToLeader(message, func(c *controllerProcess) { c.leader.HandleGatewayMessage(c.getTime(), s.record, nil, message) })
 	} else if p.client.isOpen {

@@ -13,11 +13,15 @@ import (
 	"testing"
 )
 
-const defaultSeedCount = 2000
+const (
+	defaultSeedCount = 2000
+	// standbySeedDivisor is the ratio of the seeds of TestSeeds to those of TestStandbySeeds.
+	standbySeedDivisor = 10
+)
 
 var (
 	firstSeed       = flag.Uint64("first-seed", 0, "first seed of TestSeeds")
-	seedCount       = flag.Uint64("seed-count", defaultSeedCount, "number of seeds of TestSeeds")
+	seedCount       = flag.Uint64("seed-count", defaultSeedCount, "number of seeds of TestSeeds; TestStandbySeeds runs a tenth as many")
 	seedStep        = flag.Uint64("seed-step", 1, "distance between the seeds of TestSeeds; with 3, every seed has gateways")
 	maxFailureCount = flag.Int("max-failures", 1, "number of failed seeds after which TestSeeds stops")
 	replayedSeed    = flag.Int64("seed", -1, "seed that TestReplay runs with a trace on standard output")
@@ -33,10 +37,21 @@ var expectedEvents = []string{
 	"state fetched from a node", "catalog check on an outdated node", "service during a deletion", "frame relayed", "request refused", "overload",
 	"feed ok", "feed cursor-expired", "feed history-changed", "change notice",
 	"operation through a gateway", "handoff known only to gateways", "cluster recovered", "cluster recovered with data loss",
-	"shard restored", "restore restarted", "node slow", "slow copy removed", "slow copy added back",
+	"shard restored", "restore restarted", "node slow", "slow copy removed", "slow copy added back", "several stripes due",
+	"probe answered without a session", "takeover with an overdue probe",
 }
 
+var expectedStandbyEvents = []string{"page committed", "tail write committed", "write wrong-mode", "write superseded"}
+
 func TestSeeds(t *testing.T) {
+	runSeeds(t, *firstSeed, *seedCount, expectedEvents)
+}
+
+func TestStandbySeeds(t *testing.T) {
+	runSeeds(t, firstStandbySeed+*firstSeed, *seedCount/standbySeedDivisor, expectedStandbyEvents)
+}
+
+func runSeeds(t *testing.T, startSeed, runCount uint64, expectedEvents []string) {
 	// The live heap is a few megabytes, so the default setting would collect continuously.
 	defer debug.SetGCPercent(debug.SetGCPercent(2000))
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(1 << 30))
@@ -49,10 +64,10 @@ func TestSeeds(t *testing.T) {
 	)
 	runNextSeed := func() bool {
 		offset := startedCount.Add(1) - 1
-		if offset >= *seedCount {
+		if offset >= runCount {
 			return false
 		}
-		seed := *firstSeed + offset**seedStep
+		seed := startSeed + offset**seedStep
 		eventCounts, err := RunSeed(seed, nil)
 		mutex.Lock()
 		defer mutex.Unlock()
@@ -80,7 +95,7 @@ func TestSeeds(t *testing.T) {
 	}
 	for _, name := range expectedEvents {
 		if totals[name] == 0 && *seedCount >= defaultSeedCount && !t.Failed() {
-			t.Errorf("event %q did not occur in %d seeds", name, *seedCount)
+			t.Errorf("event %q did not occur in %d seeds", name, runCount)
 		}
 	}
 }
@@ -95,7 +110,11 @@ func TestReplay(t *testing.T) {
 }
 
 func TestRunsAreDeterministic(t *testing.T) {
+	seeds := []uint64{firstStandbySeed, firstStandbySeed + 1, firstStandbySeed + 2, firstStandbySeed + 3}
 	for seed := range uint64(50) {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		var firstTrace, secondTrace bytes.Buffer
 		tracedCounts, _ := RunSeed(seed, &firstTrace)
 		_, _ = RunSeed(seed, &secondTrace)

@@ -18,6 +18,45 @@ func TestCopyWithALongDelayIsAddedBackAfterTheRebuildDelay(t *testing.T) {
 	})
 }
 
+func TestCopyThatCannotKeepUpIsAddedBackAfterTheRebuildDelay(t *testing.T) {
+	for name, inject := range map[string]func(*node){
+		"a disk with 80% of the needed throughput": func(n *node) { n.slowTargets, n.entryDiskTime = 0, 2500*time.Microsecond },
+		"500 ms late": func(n *node) { delayNode(n, 500*time.Millisecond) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSlowNodeTest(t, func(o *options) { o.nodeCount, o.leader.RebuildDelay = 3, 4*time.Second }, func(s *slowNodeTest) {
+				s.excludeFirstNode()
+				inject(s.nodes[0])
+				s.connectionCount = 300
+				s.measureLongestWait(6 * time.Second)
+				s.requireGreen()
+				additionCount := s.eventCounts["slow copy added back"]
+				s.measureLongestWait(4 * time.Second)
+				s.requireSlowNodes("a")
+				s.requireGreen()
+				if count := s.eventCounts["slow copy added back"] - additionCount; count > 0 {
+					t.Errorf("%d copies were removed and added again, expected none", count)
+				}
+			})
+		})
+	}
+}
+
+func TestNodeWhoseCopiesWereRebuiltReturnsOnlyAfterKeepingUp(t *testing.T) {
+	runSlowNodeTest(t, func(o *options) { o.leader.RebuildDelay = 3 * time.Second }, func(s *slowNodeTest) {
+		s.excludeFirstNode()
+		s.requireLongestWait(20*time.Second, fastWriteLatency)
+		s.requireGreen()
+		s.requireSlowNodes("a")
+		s.nodes[0].slowTargets = 0
+		s.requireLongestWait(10*time.Second, fastWriteLatency)
+		s.requireSlowNodes()
+		if memberCount, _ := s.countMembers(s.nodes[0]); memberCount == 0 || s.eventCounts["node slow"] != 1 {
+			t.Errorf("memberCount=%d after %d verdicts, expected some after 1", memberCount, s.eventCounts["node slow"])
+		}
+	})
+}
+
 func TestDrainAddsACopyWithALongDelayBack(t *testing.T) {
 	runSlowNodeTest(t, nil, func(s *slowNodeTest) {
 		s.excludeFirstNode()
@@ -50,5 +89,44 @@ func TestRecoveredNodeReturnsWhileAllDisksStallPeriodically(t *testing.T) {
 		}
 		s.requireSlowNodes()
 		s.requireGreen()
+	})
+}
+
+// slowFirstNodeBriefly gives node a verdictCount verdicts, and returns at the start of the last probation.
+func (s *slowNodeTest) slowFirstNodeBriefly(verdictCount int) {
+	for range verdictCount {
+		s.runFor(time.Minute) // Without writes, every probation ends after 5 s.
+		s.measureLongestWait(3 * time.Second)
+		s.requireSlowNodes()
+		for _, delay := range []time.Duration{slowTestDelay, 0} {
+			delayNode(s.nodes[0], delay)
+			s.measureLongestWait(2 * time.Second)
+		}
+	}
+}
+
+func TestProbationStartsAgainAfterFiveMinutesInService(t *testing.T) {
+	runSlowNodeTest(t, nil, func(s *slowNodeTest) {
+		s.slowFirstNodeBriefly(2)
+		s.measureLongestWait(6 * time.Second)
+		s.requireSlowNodes("a")
+		s.runFor(5 * time.Minute)
+		s.slowFirstNodeBriefly(1)
+		s.requireSlowNodes("a")
+		s.measureLongestWait(6 * time.Second)
+		s.requireSlowNodes()
+	})
+}
+
+func TestProbationDoesNotPreventTheVerdictOnAnotherNode(t *testing.T) {
+	// With one node per rack, only one may be slow.
+	runSlowNodeTest(t, func(o *options) { o.rackCount = o.nodeCount }, func(s *slowNodeTest) {
+		s.slowFirstNodeBriefly(3)
+		s.measureLongestWait(6 * time.Second)
+		s.requireSlowNodes("a")
+		delayNode(s.nodes[1], slowTestDelay)
+		s.measureLongestWait(3 * time.Second)
+		s.requireLongestWait(2*time.Second, fastWriteLatency)
+		s.requireSlowNodes("b")
 	})
 }

@@ -21,6 +21,8 @@ type slowNodeTest struct {
 	*scenario
 	// writeCount selects the shards in turn.
 	writeCount uint64
+	// connectionCount, unless zero, limits the unanswered writes.
+	connectionCount int
 }
 
 func runSlowNodeTest(t *testing.T, adjustOptions func(*options), run func(*slowNodeTest)) {
@@ -51,7 +53,7 @@ func (s *slowNodeTest) measureLongestWait(duration time.Duration) (longestWait t
 	s.t.Helper()
 	startTimes := map[*operation]time.Duration{}
 	for endTime := s.now + duration; s.now < endTime || len(startTimes) > 0; s.runFor(2 * time.Millisecond) {
-		if s.now < endTime {
+		if s.now < endTime && (s.connectionCount == 0 || len(startTimes) < s.connectionCount) {
 			s.writeCount++
 			startTimes[s.startWrite(s.gateways[0], s.writeCount, buildSource(s.allocateID()))] = s.now
 		}
@@ -121,10 +123,21 @@ func delayNode(n *node, delay time.Duration) {
 func (s *slowNodeTest) stallLinksInTurn() {
 	const stallInterval = 400 * time.Millisecond
 	lossy, peerIndices := s.nodes[0], []int{1, 2, 4, 5}
+	lossy.retransmissionPpm = 8000
 	for number := range 30 {
 		s.scheduleEvent(time.Duration(number)*stallInterval, nil, func() {
 			lossy.slowTargets, lossy.extraDelay = 1<<peerIndices[number%len(peerIndices)], 200*time.Millisecond
 			s.scheduleEvent(100*time.Millisecond, nil, func() { lossy.slowTargets = 0 })
+		})
+	}
+}
+
+// stallDiskPeriodically makes a sync take 150 ms, stallCount times at intervals of 800 ms.
+func (s *slowNodeTest) stallDiskPeriodically(n *node, stallCount int) {
+	for number := range time.Duration(stallCount) {
+		s.scheduleEvent(number*800*time.Millisecond, nil, func() {
+			n.syncDelay = 150 * time.Millisecond
+			s.scheduleEvent(20*time.Millisecond, nil, func() { n.syncDelay = 0 })
 		})
 	}
 }
@@ -192,7 +205,27 @@ func TestNoNodeIsCalledSlowWrongly(t *testing.T) {
 			s.nodes[0].syncDelay = 400 * time.Millisecond
 			s.scheduleEvent(100*time.Millisecond, nil, func() { s.nodes[0].syncDelay = 0 })
 		},
-		"a delay that clients would not notice": func(s *slowNodeTest) { delayNode(s.nodes[0], 10*time.Millisecond) },
+		"a delay that clients would not notice":      func(s *slowNodeTest) { delayNode(s.nodes[0], 10*time.Millisecond) },
+		"a delay within the spread of busy machines": func(s *slowNodeTest) { delayNode(s.nodes[0], 20*time.Millisecond) },
+		"packet loss everywhere that stalls one node by chance": func(s *slowNodeTest) {
+			s.stallLinksInTurn()
+			for _, n := range s.nodes {
+				n.retransmissionPpm = s.nodes[0].retransmissionPpm
+			}
+			s.measureLongestWait(8 * time.Second)
+		},
+		"four stalls in a row": func(s *slowNodeTest) { s.stallDiskPeriodically(s.nodes[0], 4) },
+		"a short delay during a surge of load": func(s *slowNodeTest) {
+			s.intercept = func(m *message) bool {
+				if body, _ := m.body.(*protocol.NodeMessage); body.GetLatencyReport() != nil {
+					body.LatencyReport.Load = 80 << 20
+				}
+				return false
+			}
+			s.measureLongestWait(time.Second)
+			delayNode(s.nodes[0], slowTestDelay)
+			s.scheduleEvent(3*time.Second, nil, func() { s.nodes[0].slowTargets = 0 })
+		},
 		"a hot shard": func(s *slowNodeTest) {
 			for _, n := range s.nodes {
 				n.entryDiskTime = 450 * time.Microsecond
@@ -234,6 +267,51 @@ func TestRackFailureBesideASlowNodeCostsAtMost500Milliseconds(t *testing.T) {
 	}
 }
 
+func TestRackFailureCrossesTheSlowLinkOnce(t *testing.T) {
+	const delay = 80 * time.Millisecond
+	runSlowNodeTest(t, nil, func(s *slowNodeTest) {
+		s.excludeFirstNode()
+		delayNode(s.nodes[0], delay)
+		s.measureLongestWait(time.Second)
+		s.stopMachine(s.nodes[1].machine, false)
+		s.stopMachine(s.nodes[4].machine, false)
+		// A crash is detected within 20 ms.
+		s.requireLongestWait(time.Second, 2*delay)
+	})
+}
+
+func TestNodeThatKeepsStallingIsSlow(t *testing.T) {
+	runSlowNodeTest(t, nil, func(s *slowNodeTest) {
+		s.stallDiskPeriodically(s.nodes[0], 20)
+		s.measureLongestWait(12 * time.Second)
+		s.requireLongestWait(3*time.Second, fastWriteLatency)
+		s.requireSlowNodes("a")
+	})
+}
+
+func TestShardSparesTheSlowerOfTwoCopies(t *testing.T) {
+	for name, test := range map[string]struct{ firstDelay, secondDelay time.Duration }{
+		"the first has recovered":   {0, slowTestDelay},
+		"the second is much slower": {slowTestDelay, 3 * slowTestDelay},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSlowNodeTest(t, nil, func(s *slowNodeTest) {
+				s.excludeFirstNode()
+				delayNode(s.nodes[0], test.firstDelay)
+				delayNode(s.nodes[1], test.secondDelay)
+				s.measureLongestWait(4 * time.Second)
+				s.requireLongestWait(500*time.Millisecond, test.firstDelay+fastWriteLatency)
+				s.requireSlowNodes("a", "b")
+				additionCount := s.eventCounts["slow copy added back"]
+				s.measureLongestWait(8 * time.Second)
+				if count := s.eventCounts["slow copy added back"] - additionCount; count > 0 {
+					t.Errorf("%d further additions, expected none", count)
+				}
+			})
+		})
+	}
+}
+
 func TestSlowNodeKeepsItsCopiesForMinInSyncCopies(t *testing.T) {
 	runSlowNodeTest(t, func(o *options) { o.minInSyncCopies = 3 }, func(s *slowNodeTest) {
 		expectedCount, _ := s.countMembers(s.nodes[0])
@@ -256,6 +334,20 @@ func TestSlowNodeWithFastReplicationOnlyHandsOffItsPrimaries(t *testing.T) {
 		s.measureLongestWait(3 * time.Second)
 		if _, primaryCount := s.countMembers(s.nodes[0]); primaryCount > 0 || s.eventCounts["slow copy removed"] > 0 {
 			t.Errorf("primaryCount=%d and %d removals, expected none", primaryCount, s.eventCounts["slow copy removed"])
+		}
+	})
+}
+
+func TestSevereDelayExcludesCopiesWithoutWaitingForHandoffs(t *testing.T) {
+	runSlowNodeTest(t, nil, func(s *slowNodeTest) {
+		delayNode(s.nodes[0], 50*time.Millisecond)
+		for s.getSlowness(s.nodes[0]) == nil && s.now < time.Minute {
+			s.writeCount++
+			s.startWrite(s.gateways[0], s.writeCount, buildSource(s.allocateID()))
+			s.runFor(2 * time.Millisecond)
+		}
+		if verdict := s.getSlowness(s.nodes[0]); !verdict.GetExcludesCopies() {
+			t.Errorf("the first verdict is {%v}, expected excludes_copies", verdict)
 		}
 	})
 }

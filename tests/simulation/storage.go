@@ -104,16 +104,17 @@ func (p *nodeProcess) scheduleDamageDetection(copyID protocol.CopyID) {
 	})
 }
 
+func (p *nodeProcess) findReadableCopy(copyID protocol.CopyID) *storedCopy {
+	if stored := p.disk.findCopy(copyID); stored != nil && !stored.isCorrupt {
+		return stored
+	}
+	return nil
+}
+
 // runJob calls execute at the start or at the end of the job's duration. execute gets nil for a copy
 // that cannot be read.
 func (p *nodeProcess) runJob(job replication.Job, copyID protocol.CopyID, execute func(*storedCopy)) {
-	executeOnCopy := func() {
-		if stored := p.disk.findCopy(copyID); stored != nil && !stored.isCorrupt {
-			execute(stored)
-		} else {
-			execute(nil)
-		}
-	}
+	executeOnCopy := func() { execute(p.findReadableCopy(copyID)) }
 	isEarly := p.world.drawBool(0.5)
 	if isEarly {
 		executeOnCopy()
@@ -126,49 +127,66 @@ func (p *nodeProcess) runJob(job replication.Job, copyID protocol.CopyID, execut
 	})
 }
 
-// RunCachedJobs finishes no job, because runJob covers short durations too.
-func (p *nodeProcess) RunCachedJobs(*replication.CopyManager) bool {
-	return false
+// RunCachedJob finishes a share of the point jobs within the iteration.
+func (p *nodeProcess) RunCachedJob(job replication.Job) (isDone bool) {
+	if rate := p.world.options.cachedJobRate; rate == 0 || !p.world.drawBool(rate) {
+		return false
+	}
+	switch job := job.(type) {
+	case *replication.LookupJob:
+		if isDone = !job.NeedsMerge; isDone {
+			p.executeLookup(job, p.findReadableCopy(job.Copy))
+		}
+	case *replication.ReadJob:
+		if isDone = !job.IsScan; isDone {
+			executeRead(job, p.findReadableCopy(job.Copy))
+		}
+	}
+	return isDone
 }
 
 func (p *nodeProcess) StartLookup(job *replication.LookupJob) {
-	p.runJob(job, job.Copy, func(stored *storedCopy) {
-		if job.NeedsMerge {
-			job.PrepareMerges()
-			return
-		}
-		if job.HasFailed = stored == nil; job.HasFailed {
-			return
-		}
-		job.Documents = make([]protocol.Document, min(len(job.Writes), p.world.options.maxLookupLength))
-		for i := range job.Documents {
-			if write := &job.Writes[i]; write.Action != protocol.ActionChecksum {
-				job.Documents[i] = stored.engine.documents[getKeyIndex(write.Key)]
-			}
-		}
-	})
+	p.runJob(job, job.Copy, func(stored *storedCopy) { p.executeLookup(job, stored) })
 }
 
-// StartRead returns one document for each key that the read covers, stored or not, so that the
-// checker can verify absent keys too.
+func (p *nodeProcess) executeLookup(job *replication.LookupJob, stored *storedCopy) {
+	if job.NeedsMerge {
+		job.PrepareMerges()
+		return
+	}
+	if job.HasFailed = stored == nil; job.HasFailed {
+		return
+	}
+	job.Documents = make([]protocol.Document, min(len(job.Writes), p.world.options.maxLookupLength))
+	for i := range job.Documents {
+		if write := &job.Writes[i]; write.Action.HasKey() {
+			job.Documents[i] = stored.engine.documents[getKeyIndex(write.Key)]
+		}
+	}
+}
+
 func (p *nodeProcess) StartRead(job *replication.ReadJob) {
-	p.runJob(job, job.Copy, func(stored *storedCopy) {
-		if job.HasFailed = stored == nil; job.HasFailed {
-			return
-		}
-		if job.Read.Kind == protocol.ReadChanges {
-			job.Result = executeChangesRead(job, stored)
-			return
-		}
-		// The second routing value stands for one with many documents.
-		if job.NeedsScan = !job.IsScan && job.Read.Routing == keys[keyCount-1].GetRouting(); job.NeedsScan {
-			return
-		}
-		job.Result.Outcome = protocol.OutcomeOK
-		for _, key := range listCoveredKeys(job.Read) {
-			job.Result.Documents = append(job.Result.Documents, stored.engine.documents[getKeyIndex(key)])
-		}
-	})
+	p.runJob(job, job.Copy, func(stored *storedCopy) { executeRead(job, stored) })
+}
+
+// executeRead returns one document for each key that the read covers, stored or not, so that the
+// checker can verify absent keys too.
+func executeRead(job *replication.ReadJob, stored *storedCopy) {
+	if job.HasFailed = stored == nil; job.HasFailed {
+		return
+	}
+	if job.Read.Kind == protocol.ReadChanges {
+		job.Result = executeChangesRead(job, stored)
+		return
+	}
+	// The second routing value stands for one with many documents.
+	if job.NeedsScan = !job.IsScan && job.Read.Routing == keys[keyCount-1].GetRouting(); job.NeedsScan {
+		return
+	}
+	job.Result.Outcome = protocol.OutcomeOK
+	for _, key := range listCoveredKeys(job.Read) {
+		job.Result.Documents = append(job.Result.Documents, stored.engine.documents[getKeyIndex(key)])
+	}
 }
 
 func (p *nodeProcess) StartLogRead(job *replication.LogReadJob) {

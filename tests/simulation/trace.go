@@ -12,9 +12,9 @@ import (
 var (
 	outcomeNames = [...]string{
 		"unknown", "created", "updated", "deleted", "deleted-absent", "noop", "conflict", "missing", "too-large",
-		"overloaded", "unavailable", "index-deleted", "ok", "cursor-expired", "history-changed",
+		"overloaded", "unavailable", "index-deleted", "ok", "cursor-expired", "history-changed", "wrong-mode", "superseded",
 	}
-	actionNames        = [...]string{"index", "create", "delete", "update", "checksum"}
+	actionNames        = [...]string{"index", "create", "delete", "update", "checksum", "force-merge", "set-position"}
 	appendStatusNames  = [...]string{"accepted", "mismatch", "sealed", "stale-term", "not-ready", "damaged", "diverged"}
 	attemptStatusNames = [...]string{"completed", "unavailable", "overloaded", "in-doubt"}
 )

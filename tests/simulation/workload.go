@@ -98,6 +98,8 @@ func (w *world) startRandomOperation(n *node) {
 	index := p.state.Indices[indexName]
 	request := protocol.Request{Shard: index.FirstShardId + w.random.Uint64N(uint64(index.Settings.ShardCount))}
 	switch {
+	case w.options.promotionTime != 0 && w.drawBool(0.6):
+		w.drawStandbyRequest(&request)
 	case w.drawBool(w.options.readRate):
 		request.Read = w.drawRead()
 	case w.drawBool(0.02):

@@ -119,6 +119,12 @@ func RunSeed(seed uint64, trace io.Writer) (eventCounts map[string]int, err erro
 	if seed%slowNodeSeedInterval == 0 {
 		o.addSlowNodeFaults(s)
 	}
+	if seed%stripeSeedPeriod < stripeSeedCount {
+		o.drawStripes(s)
+	}
+	if seed >= firstStandbySeed {
+		o.drawStandby(s)
+	}
 	w := newWorld(s, o)
 	w.savesStatesPeriodically = seed%(2*recoverySeedInterval) != 0
 	if trace != nil {

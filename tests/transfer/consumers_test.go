@@ -20,7 +20,9 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -85,6 +87,19 @@ func (f *consumerFixture) newCommand(variables []string, arguments ...string) *e
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Dir, command.Env = f.directory, slices.Concat(os.Environ(), []string{"URL=" + f.proxyURL, "no_proxy=*"}, variables)
 	return command
+}
+
+// runCommand returns the combined output of command. It kills the process group after testcluster.WaitTimeout.
+func runCommand(command *exec.Cmd) (string, error) {
+	var output strings.Builder
+	command.SysProcAttr, command.Stdout, command.Stderr = &syscall.SysProcAttr{Setpgid: true}, &output, &output
+	if err := command.Start(); err != nil {
+		return "", err
+	}
+	timer := time.AfterFunc(testcluster.WaitTimeout, func() { _ = syscall.Kill(-command.Process.Pid, syscall.SIGKILL) })
+	defer timer.Stop()
+	err := command.Wait()
+	return output.String(), err
 }
 
 // newConsumers returns the billing consumer and the search consumer of shards.
@@ -152,9 +167,28 @@ func (f *consumerFixture) scrollHits(index string) (hits []gjson.Result) {
 	}
 }
 
-func (f *consumerFixture) queryInvoices() string {
-	output, _ := f.newCommand(nil, "sqlite3", "-cmd", ".timeout 10000", "billing.db", "SELECT * FROM invoices ORDER BY 1").Output()
+func (f *consumerFixture) queryDatabase(fileName, query string) string {
+	output, _ := f.newCommand(nil, "sqlite3", "-cmd", ".timeout 10000", fileName, query).Output()
 	return string(output)
+}
+
+func (f *consumerFixture) queryInvoices() string {
+	return f.queryDatabase("billing.db", "SELECT * FROM invoices ORDER BY 1")
+}
+
+// waitForStoredCursors waits until no change follows either consumer's only cursor. The search consumer stores its cursor
+// after the search copy is exact, and one that is killed before its first cursor starts anew instead of getting a 410.
+func (f *consumerFixture) waitForStoredCursors() {
+	f.t.Helper()
+	for _, fileName := range []string{"billing.db", "search.db"} {
+		waitForText(f.t, "[]", func() string {
+			cursor := strings.TrimSpace(f.queryDatabase(fileName, "SELECT cursor FROM cursors"))
+			if cursor == "" {
+				return "no cursor in " + fileName
+			}
+			return gjson.GetBytes(f.RequireStatus(http.StatusOK, http.MethodGet, "/_syncset/changes/scans?cursor="+cursor, ""), "changes").Raw
+		})
+	}
 }
 
 // waitUntilExact compares the invoices and the search copy with the index.
@@ -263,12 +297,13 @@ func TestDocumentedConsumersStopAfterAPurgeAndNameTheRepair(t *testing.T) {
 	f.changeScans(200)
 	killConsumers := f.startConsumers("0-19")
 	f.waitUntilExact()
+	f.waitForStoredCursors()
 	killConsumers()
 	cursor := gjson.GetBytes(f.RequireStatus(http.StatusOK, http.MethodGet, "/_syncset/changes/scans?start=now", ""), "cursor").Str
 	f.changeScans(200)
 	waitForRefusal(t, f.Cluster, cursor, "purged")
 	for _, command := range f.newConsumers("0-19") {
-		if output, err := command.CombinedOutput(); err == nil || !strings.Contains(string(output), "purged: changes of shards 0-19 were missed. To repair, run this command once with REPAIR=1") {
+		if output, err := runCommand(command); err == nil || !strings.Contains(output, "purged: changes of shards 0-19 were missed. To repair, run this command once with REPAIR=1") {
 			t.Fatalf("the consumer ends with %v: %s", err, output)
 		}
 	}
@@ -277,7 +312,7 @@ func TestDocumentedConsumersStopAfterAPurgeAndNameTheRepair(t *testing.T) {
 		return gjson.GetBytes(f.RequireStatus(http.StatusOK, http.MethodGet, "/_syncset/changes/scans?size=10000", ""), "changes.#(deleted==true)#").Raw
 	})
 	for _, command := range f.newConsumers("0-19", "REPAIR=1") {
-		if output, err := command.CombinedOutput(); err != nil {
+		if output, err := runCommand(command); err != nil {
 			t.Fatalf("the repair ends with %v: %s", err, output)
 		}
 	}
@@ -287,7 +322,7 @@ func TestDocumentedConsumersStopAfterAPurgeAndNameTheRepair(t *testing.T) {
 
 func (f *consumerFixture) runProcedure(script, expectedOutput string, variables ...string) {
 	f.t.Helper()
-	if output, err := f.newCommand(variables, "bash", "-euo", "pipefail", "-c", script).CombinedOutput(); err != nil || !strings.Contains(string(output), expectedOutput) {
+	if output, err := runCommand(f.newCommand(variables, "bash", "-euo", "pipefail", "-c", script)); err != nil || !strings.Contains(output, expectedOutput) {
 		f.t.Fatalf("%s\nends with %v: %s, expected %q", script, err, output, expectedOutput)
 	}
 }

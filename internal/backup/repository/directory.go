@@ -15,12 +15,26 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"syncset/internal/background"
 )
 
 // outageErrors are those of a missing directory, a lost mount or a lack of descriptors.
 var outageErrors = []error{
 	fs.ErrNotExist, fs.ErrClosed, syscall.ENOTDIR, syscall.ESTALE, syscall.EIO, syscall.ENOTCONN, syscall.ETIMEDOUT, syscall.EHOSTDOWN,
 	syscall.EHOSTUNREACH, syscall.ENODEV, syscall.EMFILE, syscall.ENFILE,
+}
+
+// maxCallCount bounds the unfinished calls on one --repository-path. On a hung mount each abandoned call keeps a
+// thread, and the Go runtime ends a process that has 10,000.
+const maxCallCount = 1000
+
+// callCounts maps each --repository-path to the *atomic.Int32 that counts its unfinished calls.
+var callCounts sync.Map
+
+func getCallCount(allowedPath string) *atomic.Int32 {
+	callCount, _ := callCounts.LoadOrStore(allowedPath, &atomic.Int32{})
+	return callCount.(*atomic.Int32)
 }
 
 // directoryStore holds objects in the directory location, which is relative to allowedPath.
@@ -67,7 +81,24 @@ func (s *directoryStore) useAllowedPath(use func(*directoryRoot) error) error {
 	return nil
 }
 
+// startCall must precede every access to the file system, and endCall must follow it.
+func (s *directoryStore) startCall() error {
+	if getCallCount(s.allowedPath).Add(1) > maxCallCount {
+		s.endCall()
+		return fmt.Errorf("%w: %d calls on %s have not returned; check its mount, or restart the node", ErrUnavailable, maxCallCount, s.allowedPath)
+	}
+	return nil
+}
+
+func (s *directoryStore) endCall() {
+	getCallCount(s.allowedPath).Add(-1)
+}
+
 func (s *directoryStore) createLocation() error {
+	if err := s.startCall(); err != nil {
+		return err
+	}
+	defer s.endCall()
 	return s.useAllowedPath(func(parent *directoryRoot) error { return parent.createDirectory(s.location) })
 }
 
@@ -96,6 +127,10 @@ func (s *directoryStore) openRoot() (*directoryRoot, error) {
 
 // useRoot calls use with the location, and classifies its error.
 func (s *directoryStore) useRoot(use func(*directoryRoot) error) error {
+	if err := s.startCall(); err != nil {
+		return err
+	}
+	defer s.endCall()
 	root, err := s.openRoot()
 	if err == nil {
 		err = use(root)
@@ -166,7 +201,7 @@ func (s *directoryStore) createObject(_ context.Context, name string, content ob
 		if err != nil {
 			return err
 		}
-		size, err := copyInSteps(file, content)
+		size, err := copyInSteps(&background.WritebackWriter{File: file}, content)
 		if err == nil && size != content.size {
 			err = fmt.Errorf("the content has size=%d, expected %d", size, content.size)
 		}

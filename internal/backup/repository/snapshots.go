@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// The values of Snapshot.FormatVersion. A reader of FormatSmallParts does not know File.PartSize.
+	// The values of service.Backup.FormatVersion. A reader of FormatSmallParts does not know File.PartSize.
 	FormatSmallParts = 1
 	FormatLargeParts = 2
 

@@ -3,7 +3,7 @@
 // Objects are immutable, and the first writer of a name wins, so a node that resumes after a long pause
 // can repeat any step without damage:
 //
-//	snapshots/ID.start       the Snapshot, written first
+//	snapshots/ID.start       the service.Backup, written first
 //	manifests/ID/metadata    index settings, templates, users and cluster settings
 //	data/SHARD/ID.*.N        part N of a table file or record stream, uploaded by snapshot ID
 //	data/SHARD/ID.*.bad      marks a file that could not be read

@@ -21,7 +21,7 @@ const (
 	defaultMinCheckSize = 64 << 20
 )
 
-// Source is an engine.Snapshot. Its methods are called concurrently, and more than once for each file.
+// Source is an engine.CopySnapshot. Its methods are called concurrently, and more than once for each file.
 type Source interface {
 	ListTables() []engine.TableInfo
 	WriteTable(index int, output io.Writer) error

@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tidwall/gjson"
-
 	"syncset/internal/core/cluster"
 	"syncset/internal/service"
 )
@@ -63,7 +61,7 @@ func (d *Definition) ListExpiredIDs(state *cluster.State, policyName string, sna
 	isProtected := listProtectedIDs(state, snapshots)
 	completeCount, newerCount := 0, 0
 	for _, snapshot := range slices.Backward(snapshots) {
-		if snapshot.ClusterID != state.ClusterID || gjson.Get(snapshot.UserMetadata, PolicyKey).Str != policyName || state.IsSnapshotRunning(snapshot.ID) {
+		if snapshot.ClusterID != state.ClusterID || getPolicyName(snapshot) != policyName || state.IsSnapshotRunning(snapshot.ID) {
 			continue
 		}
 		isExpired := completeCount > 0 || newerCount >= maxFailedCount

@@ -119,3 +119,31 @@ func TestListExpiredIDs(t *testing.T) {
 		}
 	}
 }
+
+func TestIsAbandonedRun(t *testing.T) {
+	now := parseTime(t, "2027-01-08T12:00:00Z")
+	state := &cluster.State{ClusterID: "this", Repositories: map[string]*protocol.Repository{"backups": {
+		Tasks:    []*protocol.SnapshotTask{{SnapshotId: "running"}},
+		Policies: []*protocol.SnapshotPolicy{{Name: "nightly", LastRun: &protocol.SnapshotTask{SnapshotId: "succeeded"}}, {Name: "failing", FailureCount: 1}},
+	}}}
+	for _, c := range []struct {
+		edit     func(*service.Backup)
+		expected bool
+	}{
+		{func(*service.Backup) {}, true},
+		{func(s *service.Backup) { s.UserMetadata = `{"sm_policy": "deleted"}` }, true},
+		{func(s *service.Backup) { s.UserMetadata = `{"sm_policy": "failing"}` }, false},
+		{func(s *service.Backup) { s.UserMetadata = "" }, false},
+		{func(s *service.Backup) { s.ID = "running" }, false},
+		{func(s *service.Backup) { s.ID = "succeeded" }, false},
+		{func(s *service.Backup) { s.ClusterID = "other" }, false},
+		{func(s *service.Backup) { s.StartTime = now }, false},
+		{func(s *service.Backup) { s.Result = &service.SnapshotResult{} }, false},
+	} {
+		snapshot := &service.Backup{ID: "id", ClusterID: "this", StartTime: now.Add(-time.Hour), UserMetadata: `{"sm_policy": "nightly"}`}
+		c.edit(snapshot)
+		if IsAbandonedRun(state, snapshot, now) != c.expected {
+			t.Errorf("%+v: expected %t", snapshot, c.expected)
+		}
+	}
+}

@@ -15,6 +15,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"syncset/internal/channels"
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/failover"
@@ -63,6 +64,8 @@ type Options struct {
 	OnFailure func(error)
 	// ReadWallClock defaults to time.Now.
 	ReadWallClock func() time.Time
+	// ApplyDelta defaults to the function of that name. The clients in one process can share its results.
+	ApplyDelta func(base *cluster.State, encoded []byte) (*DeltaResult, error)
 }
 
 // Client is safe for concurrent use.
@@ -116,12 +119,15 @@ func Start(options Options) *Client {
 	if options.ReadWallClock == nil {
 		options.ReadWallClock = time.Now
 	}
+	if options.ApplyDelta == nil {
+		options.ApplyDelta = ApplyDelta
+	}
 	c := &Client{
 		options:       options,
 		management:    wire.NewCaller(options.Endpoint, transport.ServiceControllerPeer),
 		stopped:       make(chan struct{}),
 		events:        make(chan event, maxQueuedEventCount),
-		evidence:      evidence{startTime: time.Now(), needsLeader: make(chan struct{}, 1)},
+		evidence:      evidence{startTime: time.Now(), suspicions: make(chan []*protocol.Suspicion, 1)},
 		peerStates:    make(chan *cluster.State),
 		dialers:       map[string]*dialer{},
 		searchTimer:   time.NewTimer(0),
@@ -146,9 +152,13 @@ func Start(options Options) *Client {
 // must not change it afterwards.
 func (c *Client) Send(message *protocol.NodeMessage) {
 	if len(message.Suspicions) > 0 {
-		c.evidence.recordSuspicions(message.Suspicions)
+		channels.SendOrDrop(c.evidence.suspicions, message.Suspicions)
 	}
-	c.active.Load().sendFrame(&wire.NodeFrame{Message: message})
+	if s := c.active.Load(); s != nil && message.IsPeriodicReport() && c.getAlignedInterval() != 0 {
+		channels.SendOrDrop(s.heldReports, heldReport{message, time.Now()})
+	} else {
+		s.sendFrame(&wire.NodeFrame{Message: message})
+	}
 }
 
 // GetLeaderName returns "" unless a leader is connected and has been heard recently.
@@ -198,8 +208,8 @@ func (c *Client) runSessions() error {
 		case <-c.searchTimer.C:
 			c.isSilent.Store(true)
 			c.searchForLeader()
-		case <-c.evidence.needsLeader:
-			c.announceNeedForLeader()
+		case suspicions := <-c.evidence.suspicions:
+			c.reportToStandbys(suspicions)
 		case state := <-c.peerStates:
 			c.handlePeerState(state)
 		case received := <-c.events:
@@ -226,6 +236,8 @@ func (c *Client) handleEvent(received event) error {
 		from.dropConnection(received.err)
 	case received.frame.IsSessionEnd:
 		c.handleReplacedSessionEnd(from)
+	case received.frame.Message.GetSuspectedNodeId() != 0 && c.newestState != nil:
+		c.options.OnMessage(&protocol.ControllerMessage{SuspectedNodeId: received.frame.Message.SuspectedNodeId}) // A standby asks for a second opinion.
 	}
 	return nil
 }
@@ -292,7 +304,7 @@ func (c *Client) handleSessionEvent(received event) error {
 		c.isSilent.Store(false)
 		if err = c.handleFrame(received.frame); !errors.Is(err, errReconnect) {
 			if received.connection.isAttached() || time.Since(c.lastFrameTime) < backoffTimeout {
-				c.postponeSearch(silenceTimeout)
+				c.postponeSearch(silenceTimeout + c.getAlignedInterval())
 			}
 			return err
 		}
@@ -351,7 +363,6 @@ func (c *Client) handleWelcome(welcome *wire.Welcome) error {
 	c.incarnation, c.refusedSince = welcome.Incarnation, time.Time{}
 	c.options.Logger.Info("connected to the control-plane leader", "leader", c.current.greeting.Name, "incarnation", c.incarnation)
 	c.active.Store(c.current)
-	c.evidence.resendSuspicions(c.current)
 	c.resendAdminRequests()
 	return nil
 }

@@ -11,11 +11,17 @@ import (
 // local clock is noticed even without a leader.
 type leaderTime struct {
 	reading, receiptTime time.Time
+	// heartbeatInterval is zero unless heartbeats are aligned to the reading.
+	heartbeatInterval time.Duration
+}
+
+func (t *leaderTime) estimateNow() time.Time {
+	return t.reading.Add(time.Since(t.receiptTime))
 }
 
 func (c *Client) recordLeaderTime(frame *wire.LeaderFrame) {
 	if frame.TimeMs != 0 {
-		c.leaderTime.Store(&leaderTime{time.UnixMilli(frame.TimeMs), time.Now()})
+		c.leaderTime.Store(&leaderTime{time.UnixMilli(frame.TimeMs), time.Now(), time.Duration(frame.HeartbeatIntervalMs) * time.Millisecond})
 	}
 }
 
@@ -25,7 +31,7 @@ func (c *Client) getClockSkew() time.Duration {
 	if latest == nil {
 		return 0
 	}
-	skew := c.options.ReadWallClock().Sub(latest.reading.Add(time.Since(latest.receiptTime)))
+	skew := c.options.ReadWallClock().Sub(latest.estimateNow())
 	if skew.Abs() <= cluster.MaxClockSkew {
 		return 0
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"syncset/internal/controller/wire"
+	"syncset/internal/core/protocol"
 	"syncset/internal/transport"
 )
 
@@ -105,12 +106,15 @@ func (c *Client) startConnection(ctx context.Context, d *dialer, conn *transport
 	opened.ctx, opened.closeConnection = context.WithCancel(ctx)
 	ctx, opened.releaseDialer = context.WithCancel(opened.ctx)
 	context.AfterFunc(opened.ctx, func() { conn.Close() })
+	if node := c.options.Node; conn.GetWireVersion() >= wire.StandbyWireVersion {
+		_ = conn.WriteMessage(&wire.NodeFrame{Announcement: &protocol.Node{Id: node.Id, Name: node.Name}}) // The reader reports a broken connection.
+	}
 	c.postEvent(event{dialer: d, connection: opened})
 	go func() {
 		for err := error(nil); err == nil; {
 			frame := &wire.LeaderFrame{}
 			if err = conn.ReadMessage(frame); err == nil && frame.Message.GetIsProbe() {
-				c.active.Load().sendFrame(c.buildHeartbeat()) // Not through events, which wait for OnState.
+				c.answerProbe(opened)
 			} else {
 				c.postEvent(event{d, opened, frame, err})
 			}

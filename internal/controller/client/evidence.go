@@ -4,26 +4,19 @@ import (
 	"sync"
 	"time"
 
-	"syncset/internal/channels"
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/jitter"
 	"syncset/internal/core/protocol"
 )
 
-// suspicionLifetime is how long the latest suspicions are worth sending to a new leader, and the interval
-// at which the other controllers are told that the node needs a leader.
-const suspicionLifetime = 100 * time.Millisecond
-
 // evidence is what the node contributes to failure detection beside its heartbeats. It is safe for concurrent use.
 type evidence struct {
 	startTime time.Time
-	// needsLeader is signaled at most once per suspicionLifetime.
-	needsLeader chan struct{}
+	// suspicions holds a report that the other controllers have yet to get.
+	suspicions chan []*protocol.Suspicion
 
-	mutex                     sync.Mutex
-	schedulingDelay           jitter.SchedulingDelay
-	suspicions                []*protocol.Suspicion
-	suspicionTime, signalTime time.Time
+	mutex           sync.Mutex
+	schedulingDelay jitter.SchedulingDelay
 }
 
 func (e *evidence) recordSchedulingDelay(delay time.Duration) {
@@ -46,30 +39,26 @@ func (c *Client) IsShortOfCPU() bool {
 	return c.evidence.schedulingDelay.IsShortOfCPU(time.Since(c.evidence.startTime))
 }
 
-func (e *evidence) recordSuspicions(suspicions []*protocol.Suspicion) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	e.suspicions, e.suspicionTime = suspicions, time.Now()
-	if e.suspicionTime.Sub(e.signalTime) >= suspicionLifetime {
-		e.signalTime = e.suspicionTime
-		channels.SendSignal(e.needsLeader)
-	}
-}
-
-// resendSuspicions gives a new session the suspicions that the previous leader may not have acted on.
-func (e *evidence) resendSuspicions(s *session) {
-	e.mutex.Lock()
-	defer e.mutex.Unlock()
-	if time.Since(e.suspicionTime) < suspicionLifetime {
-		s.sendFrame(&wire.NodeFrame{Message: &protocol.NodeMessage{Suspicions: e.suspicions}})
-	}
-}
-
-// announceNeedForLeader makes the other controllers check whether they still hear the leader.
-func (c *Client) announceNeedForLeader() {
+// reportToStandbys sends suspicions to the controllers with which there is no session. They then check whether they
+// still hear the leader, and its successor starts with the evidence.
+func (c *Client) reportToStandbys(suspicions []*protocol.Suspicion) {
+	report := &wire.NodeFrame{Health: c.buildHeartbeat().Health, Message: &protocol.NodeMessage{Suspicions: suspicions}}
 	for _, d := range c.dialers {
-		if idle := d.connection; idle != nil && !idle.hasSession {
+		switch idle := d.connection; {
+		case idle == nil || idle.hasSession:
+		case idle.conn.GetWireVersion() < wire.StandbyWireVersion:
 			idle.startWrite(&wire.NodeFrame{NeedsLeader: true})
+		default:
+			idle.startWrite(report)
 		}
+	}
+}
+
+// answerProbe runs on the connection's reader, since events wait for OnState.
+func (c *Client) answerProbe(from *connection) {
+	if s := c.active.Load(); s != nil && s.connection == from {
+		s.sendFrame(c.buildHeartbeat())
+	} else {
+		from.startWrite(c.buildHeartbeat())
 	}
 }

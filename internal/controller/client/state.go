@@ -3,10 +3,12 @@ package client
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/failover"
 	"syncset/internal/core/protocol"
 )
 
@@ -58,12 +60,7 @@ func (c *Client) handleDeltaChunk(chunk *wire.DeltaChunk) error {
 		return nil
 	}
 	c.current.partialDelta = nil
-	var state *cluster.State
-	var changed []protocol.ShardID
-	delta, err := wire.DecodeDelta(c.sessionState, data)
-	if err == nil {
-		state, changed, err = cluster.ApplyDelta(c.sessionState, delta)
-	}
+	result, err := c.options.ApplyDelta(c.sessionState, data)
 	if errors.Is(err, cluster.ErrDeltaMismatch) {
 		c.needsFullState = true
 		return fmt.Errorf("%w: %w", errReconnect, err)
@@ -71,16 +68,39 @@ func (c *Client) handleDeltaChunk(chunk *wire.DeltaChunk) error {
 	if err != nil {
 		return fmt.Errorf("decode cluster state: %w", err)
 	}
-	defer c.recordEvents(c.sessionState, delta) // The node applies the change first.
-	return c.handleSessionState(state, changed, delta.BaseVersion == 0)
+	defer c.recordEvents(result) // The node applies the change first.
+	return c.handleSessionState(result.state, result.changed, result.isFull)
 }
 
-func (c *Client) recordEvents(previous *cluster.State, delta *protocol.StateDelta) {
+// DeltaResult is immutable.
+type DeltaResult struct {
+	state      *cluster.State
+	changed    []protocol.ShardID
+	isFull     bool
+	listEvents func() []*protocol.ClusterEvent
+}
+
+// ApplyDelta applies a result of wire.EncodeDelta to base, which is nil before the first state.
+func ApplyDelta(base *cluster.State, encoded []byte) (*DeltaResult, error) {
+	delta, err := wire.DecodeDelta(base, encoded)
+	if err != nil {
+		return nil, err
+	}
+	result := &DeltaResult{isFull: delta.BaseVersion == 0, listEvents: sync.OnceValue(func() []*protocol.ClusterEvent {
+		if base == nil {
+			return nil
+		}
+		return failover.SummarizeDelta(time.Now().UnixMilli(), base, delta)
+	})}
+	result.state, result.changed, err = cluster.ApplyDelta(base, delta)
+	return result, err
+}
+
+func (c *Client) recordEvents(result *DeltaResult) {
+	events := result.listEvents()
 	c.eventMutex.Lock()
 	defer c.eventMutex.Unlock()
-	if previous != nil {
-		c.eventLog.RecordDelta(time.Now().UnixMilli(), previous, delta)
-	}
+	c.eventLog.AddEvents(events...)
 }
 
 func (c *Client) handleSessionState(state *cluster.State, changed []protocol.ShardID, isFull bool) error {

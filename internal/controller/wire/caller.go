@@ -49,6 +49,7 @@ func (c *Caller) Call(ctx context.Context, address string, request, response pro
 	if err != nil {
 		return err
 	}
+	_ = conn.EnableRawCalls() // It fails only on a closed connection.
 	return c.exchangeMessages(ctx, address, conn, request, response)
 }
 

@@ -352,8 +352,10 @@ type PeerRequest struct {
 	TargetId    string                 `protobuf:"bytes,3,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
 	Generations map[string]uint64      `protobuf:"bytes,4,rep,name=generations,proto3" json:"generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The hashicorp/raft request, as MessagePack.
-	Body          []byte `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
-	Snapshot      []byte `protobuf:"bytes,6,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Body     []byte `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
+	Snapshot []byte `protobuf:"bytes,6,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// For PEER_CALL_REQUEST_EARLY_ELECTION, the members that have granted it. Wire version 4 ignores them.
+	SupporterIds  []string `protobuf:"bytes,7,rep,name=supporter_ids,json=supporterIds,proto3" json:"supporter_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -430,14 +432,23 @@ func (x *PeerRequest) GetSnapshot() []byte {
 	return nil
 }
 
+func (x *PeerRequest) GetSupporterIds() []string {
+	if x != nil {
+		return x.SupporterIds
+	}
+	return nil
+}
+
 type PeerResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Error       string                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	Generations map[string]uint64      `protobuf:"bytes,2,rep,name=generations,proto3" json:"generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The hashicorp/raft response, as MessagePack.
-	Body          []byte          `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
-	Term          uint64          `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	Report        *RecoveryReport `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
+	Body   []byte          `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
+	Term   uint64          `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Report *RecoveryReport `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
+	// For PEER_CALL_GET_TERM. Wire version 4 ignores it, and sends none.
+	Latencies     *Latencies `protobuf:"bytes,6,opt,name=latencies,proto3" json:"latencies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,6 +518,90 @@ func (x *PeerResponse) GetReport() *RecoveryReport {
 	return nil
 }
 
+func (x *PeerResponse) GetLatencies() *Latencies {
+	if x != nil {
+		return x.Latencies
+	}
+	return nil
+}
+
+// Latencies is an election.Report.
+type Latencies struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	DiskNs          int64                  `protobuf:"varint,1,opt,name=disk_ns,json=diskNs,proto3" json:"disk_ns,omitempty"`
+	NetworkNs       int64                  `protobuf:"varint,2,opt,name=network_ns,json=networkNs,proto3" json:"network_ns,omitempty"`
+	IsSlow          bool                   `protobuf:"varint,3,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	LastIndex       uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	SustainedDiskNs int64                  `protobuf:"varint,5,opt,name=sustained_disk_ns,json=sustainedDiskNs,proto3" json:"sustained_disk_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Latencies) Reset() {
+	*x = Latencies{}
+	mi := &file_controller_peer_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Latencies) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Latencies) ProtoMessage() {}
+
+func (x *Latencies) ProtoReflect() protoreflect.Message {
+	mi := &file_controller_peer_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Latencies.ProtoReflect.Descriptor instead.
+func (*Latencies) Descriptor() ([]byte, []int) {
+	return file_controller_peer_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Latencies) GetDiskNs() int64 {
+	if x != nil {
+		return x.DiskNs
+	}
+	return 0
+}
+
+func (x *Latencies) GetNetworkNs() int64 {
+	if x != nil {
+		return x.NetworkNs
+	}
+	return 0
+}
+
+func (x *Latencies) GetIsSlow() bool {
+	if x != nil {
+		return x.IsSlow
+	}
+	return false
+}
+
+func (x *Latencies) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
+func (x *Latencies) GetSustainedDiskNs() int64 {
+	if x != nil {
+		return x.SustainedDiskNs
+	}
+	return 0
+}
+
 type RecoveryReport struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	LastTerm      uint64                 `protobuf:"varint,1,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
@@ -518,7 +613,7 @@ type RecoveryReport struct {
 
 func (x *RecoveryReport) Reset() {
 	*x = RecoveryReport{}
-	mi := &file_controller_peer_proto_msgTypes[6]
+	mi := &file_controller_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -530,7 +625,7 @@ func (x *RecoveryReport) String() string {
 func (*RecoveryReport) ProtoMessage() {}
 
 func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_peer_proto_msgTypes[6]
+	mi := &file_controller_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -543,7 +638,7 @@ func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReport.ProtoReflect.Descriptor instead.
 func (*RecoveryReport) Descriptor() ([]byte, []int) {
-	return file_controller_peer_proto_rawDescGZIP(), []int{6}
+	return file_controller_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecoveryReport) GetLastTerm() uint64 {
@@ -588,7 +683,7 @@ type ManagementRequest struct {
 
 func (x *ManagementRequest) Reset() {
 	*x = ManagementRequest{}
-	mi := &file_controller_peer_proto_msgTypes[7]
+	mi := &file_controller_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -600,7 +695,7 @@ func (x *ManagementRequest) String() string {
 func (*ManagementRequest) ProtoMessage() {}
 
 func (x *ManagementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_peer_proto_msgTypes[7]
+	mi := &file_controller_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -613,7 +708,7 @@ func (x *ManagementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagementRequest.ProtoReflect.Descriptor instead.
 func (*ManagementRequest) Descriptor() ([]byte, []int) {
-	return file_controller_peer_proto_rawDescGZIP(), []int{7}
+	return file_controller_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ManagementRequest) GetInitialization() *Initialization {
@@ -670,7 +765,7 @@ type ManagementResponse struct {
 
 func (x *ManagementResponse) Reset() {
 	*x = ManagementResponse{}
-	mi := &file_controller_peer_proto_msgTypes[8]
+	mi := &file_controller_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +777,7 @@ func (x *ManagementResponse) String() string {
 func (*ManagementResponse) ProtoMessage() {}
 
 func (x *ManagementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_peer_proto_msgTypes[8]
+	mi := &file_controller_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +790,7 @@ func (x *ManagementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagementResponse.ProtoReflect.Descriptor instead.
 func (*ManagementResponse) Descriptor() ([]byte, []int) {
-	return file_controller_peer_proto_rawDescGZIP(), []int{8}
+	return file_controller_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ManagementResponse) GetError() string {
@@ -742,7 +837,7 @@ type RecoveryPlan struct {
 
 func (x *RecoveryPlan) Reset() {
 	*x = RecoveryPlan{}
-	mi := &file_controller_peer_proto_msgTypes[9]
+	mi := &file_controller_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +849,7 @@ func (x *RecoveryPlan) String() string {
 func (*RecoveryPlan) ProtoMessage() {}
 
 func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_peer_proto_msgTypes[9]
+	mi := &file_controller_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +862,7 @@ func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPlan.ProtoReflect.Descriptor instead.
 func (*RecoveryPlan) Descriptor() ([]byte, []int) {
-	return file_controller_peer_proto_rawDescGZIP(), []int{9}
+	return file_controller_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecoveryPlan) GetClusterId() string {
@@ -826,14 +921,16 @@ type ControllerStatus struct {
 	// For a controller that is not initialized, the connected nodes by the cluster that they belong to.
 	NodeCounts map[string]uint32 `protobuf:"bytes,11,rep,name=node_counts,json=nodeCounts,proto3" json:"node_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Set for a moment after the start, while running nodes may not have connected yet.
-	IsStarting    bool `protobuf:"varint,12,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
+	IsStarting bool `protobuf:"varint,12,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
+	// Why the controller avoids the leadership, or empty.
+	Slowness      string `protobuf:"bytes,13,opt,name=slowness,proto3" json:"slowness,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_controller_peer_proto_msgTypes[10]
+	mi := &file_controller_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -845,7 +942,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_peer_proto_msgTypes[10]
+	mi := &file_controller_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -858,7 +955,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_controller_peer_proto_rawDescGZIP(), []int{10}
+	return file_controller_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ControllerStatus) GetMember() *Member {
@@ -952,6 +1049,13 @@ func (x *ControllerStatus) GetIsStarting() bool {
 	return false
 }
 
+func (x *ControllerStatus) GetSlowness() string {
+	if x != nil {
+		return x.Slowness
+	}
+	return ""
+}
+
 var File_controller_peer_proto protoreflect.FileDescriptor
 
 const file_controller_peer_proto_rawDesc = "" +
@@ -977,26 +1081,36 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\vgenerations\x18\x01 \x03(\v24.syncset.controller.GenerationTable.GenerationsEntryR\vgenerations\x1a>\n" +
 	"\x10GenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xbd\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xe2\x02\n" +
 	"\vPeerRequest\x120\n" +
 	"\x04call\x18\x01 \x01(\x0e2\x1c.syncset.controller.PeerCallR\x04call\x12\x1b\n" +
 	"\tsender_id\x18\x02 \x01(\tR\bsenderId\x12\x1b\n" +
 	"\ttarget_id\x18\x03 \x01(\tR\btargetId\x12R\n" +
 	"\vgenerations\x18\x04 \x03(\v20.syncset.controller.PeerRequest.GenerationsEntryR\vgenerations\x12\x12\n" +
 	"\x04body\x18\x05 \x01(\fR\x04body\x12\x1a\n" +
-	"\bsnapshot\x18\x06 \x01(\fR\bsnapshot\x1a>\n" +
+	"\bsnapshot\x18\x06 \x01(\fR\bsnapshot\x12#\n" +
+	"\rsupporter_ids\x18\a \x03(\tR\fsupporterIds\x1a>\n" +
 	"\x10GenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9d\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xda\x02\n" +
 	"\fPeerResponse\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12S\n" +
 	"\vgenerations\x18\x02 \x03(\v21.syncset.controller.PeerResponse.GenerationsEntryR\vgenerations\x12\x12\n" +
 	"\x04body\x18\x03 \x01(\fR\x04body\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12:\n" +
-	"\x06report\x18\x05 \x01(\v2\".syncset.controller.RecoveryReportR\x06report\x1a>\n" +
+	"\x06report\x18\x05 \x01(\v2\".syncset.controller.RecoveryReportR\x06report\x12;\n" +
+	"\tlatencies\x18\x06 \x01(\v2\x1d.syncset.controller.LatenciesR\tlatencies\x1a>\n" +
 	"\x10GenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x80\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa7\x01\n" +
+	"\tLatencies\x12\x17\n" +
+	"\adisk_ns\x18\x01 \x01(\x03R\x06diskNs\x12\x1d\n" +
+	"\n" +
+	"network_ns\x18\x02 \x01(\x03R\tnetworkNs\x12\x17\n" +
+	"\ais_slow\x18\x03 \x01(\bR\x06isSlow\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12*\n" +
+	"\x11sustained_disk_ns\x18\x05 \x01(\x03R\x0fsustainedDiskNs\"\x80\x01\n" +
 	"\x0eRecoveryReport\x12\x1b\n" +
 	"\tlast_term\x18\x01 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
@@ -1020,7 +1134,7 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12#\n" +
 	"\rmissing_nodes\x18\x03 \x03(\tR\fmissingNodes\x12\x14\n" +
 	"\x05risks\x18\x04 \x03(\tR\x05risks\x12,\n" +
-	"\x12pending_node_count\x18\x05 \x01(\rR\x10pendingNodeCount\"\x8a\x05\n" +
+	"\x12pending_node_count\x18\x05 \x01(\rR\x10pendingNodeCount\"\xa6\x05\n" +
 	"\x10ControllerStatus\x122\n" +
 	"\x06member\x18\x01 \x01(\v2\x1a.syncset.controller.MemberR\x06member\x12\x1d\n" +
 	"\n" +
@@ -1040,7 +1154,8 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\vnode_counts\x18\v \x03(\v24.syncset.controller.ControllerStatus.NodeCountsEntryR\n" +
 	"nodeCounts\x12\x1f\n" +
 	"\vis_starting\x18\f \x01(\bR\n" +
-	"isStarting\x1a=\n" +
+	"isStarting\x12\x1a\n" +
+	"\bslowness\x18\r \x01(\tR\bslowness\x1a=\n" +
 	"\x0fNodeCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01*\x92\x02\n" +
@@ -1068,7 +1183,7 @@ func file_controller_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_controller_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_controller_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_controller_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_controller_peer_proto_goTypes = []any{
 	(PeerCall)(0),                  // 0: syncset.controller.PeerCall
 	(*Member)(nil),                 // 1: syncset.controller.Member
@@ -1077,41 +1192,43 @@ var file_controller_peer_proto_goTypes = []any{
 	(*GenerationTable)(nil),        // 4: syncset.controller.GenerationTable
 	(*PeerRequest)(nil),            // 5: syncset.controller.PeerRequest
 	(*PeerResponse)(nil),           // 6: syncset.controller.PeerResponse
-	(*RecoveryReport)(nil),         // 7: syncset.controller.RecoveryReport
-	(*ManagementRequest)(nil),      // 8: syncset.controller.ManagementRequest
-	(*ManagementResponse)(nil),     // 9: syncset.controller.ManagementResponse
-	(*RecoveryPlan)(nil),           // 10: syncset.controller.RecoveryPlan
-	(*ControllerStatus)(nil),       // 11: syncset.controller.ControllerStatus
-	nil,                            // 12: syncset.controller.GenerationTable.GenerationsEntry
-	nil,                            // 13: syncset.controller.PeerRequest.GenerationsEntry
-	nil,                            // 14: syncset.controller.PeerResponse.GenerationsEntry
-	nil,                            // 15: syncset.controller.ControllerStatus.NodeCountsEntry
-	(*protocol.AdminRequest)(nil),  // 16: syncset.AdminRequest
-	(*protocol.AdminResponse)(nil), // 17: syncset.AdminResponse
+	(*Latencies)(nil),              // 7: syncset.controller.Latencies
+	(*RecoveryReport)(nil),         // 8: syncset.controller.RecoveryReport
+	(*ManagementRequest)(nil),      // 9: syncset.controller.ManagementRequest
+	(*ManagementResponse)(nil),     // 10: syncset.controller.ManagementResponse
+	(*RecoveryPlan)(nil),           // 11: syncset.controller.RecoveryPlan
+	(*ControllerStatus)(nil),       // 12: syncset.controller.ControllerStatus
+	nil,                            // 13: syncset.controller.GenerationTable.GenerationsEntry
+	nil,                            // 14: syncset.controller.PeerRequest.GenerationsEntry
+	nil,                            // 15: syncset.controller.PeerResponse.GenerationsEntry
+	nil,                            // 16: syncset.controller.ControllerStatus.NodeCountsEntry
+	(*protocol.AdminRequest)(nil),  // 17: syncset.AdminRequest
+	(*protocol.AdminResponse)(nil), // 18: syncset.AdminResponse
 }
 var file_controller_peer_proto_depIdxs = []int32{
 	3,  // 0: syncset.controller.Identity.initialization:type_name -> syncset.controller.Initialization
 	1,  // 1: syncset.controller.Initialization.voters:type_name -> syncset.controller.Member
-	12, // 2: syncset.controller.GenerationTable.generations:type_name -> syncset.controller.GenerationTable.GenerationsEntry
+	13, // 2: syncset.controller.GenerationTable.generations:type_name -> syncset.controller.GenerationTable.GenerationsEntry
 	0,  // 3: syncset.controller.PeerRequest.call:type_name -> syncset.controller.PeerCall
-	13, // 4: syncset.controller.PeerRequest.generations:type_name -> syncset.controller.PeerRequest.GenerationsEntry
-	14, // 5: syncset.controller.PeerResponse.generations:type_name -> syncset.controller.PeerResponse.GenerationsEntry
-	7,  // 6: syncset.controller.PeerResponse.report:type_name -> syncset.controller.RecoveryReport
-	1,  // 7: syncset.controller.RecoveryReport.voters:type_name -> syncset.controller.Member
-	3,  // 8: syncset.controller.ManagementRequest.initialization:type_name -> syncset.controller.Initialization
-	16, // 9: syncset.controller.ManagementRequest.admin_request:type_name -> syncset.AdminRequest
-	1,  // 10: syncset.controller.ManagementRequest.moved_members:type_name -> syncset.controller.Member
-	11, // 11: syncset.controller.ManagementResponse.status:type_name -> syncset.controller.ControllerStatus
-	17, // 12: syncset.controller.ManagementResponse.admin_response:type_name -> syncset.AdminResponse
-	10, // 13: syncset.controller.ManagementResponse.recovery_plan:type_name -> syncset.controller.RecoveryPlan
-	1,  // 14: syncset.controller.ControllerStatus.member:type_name -> syncset.controller.Member
-	1,  // 15: syncset.controller.ControllerStatus.voters:type_name -> syncset.controller.Member
-	15, // 16: syncset.controller.ControllerStatus.node_counts:type_name -> syncset.controller.ControllerStatus.NodeCountsEntry
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	14, // 4: syncset.controller.PeerRequest.generations:type_name -> syncset.controller.PeerRequest.GenerationsEntry
+	15, // 5: syncset.controller.PeerResponse.generations:type_name -> syncset.controller.PeerResponse.GenerationsEntry
+	8,  // 6: syncset.controller.PeerResponse.report:type_name -> syncset.controller.RecoveryReport
+	7,  // 7: syncset.controller.PeerResponse.latencies:type_name -> syncset.controller.Latencies
+	1,  // 8: syncset.controller.RecoveryReport.voters:type_name -> syncset.controller.Member
+	3,  // 9: syncset.controller.ManagementRequest.initialization:type_name -> syncset.controller.Initialization
+	17, // 10: syncset.controller.ManagementRequest.admin_request:type_name -> syncset.AdminRequest
+	1,  // 11: syncset.controller.ManagementRequest.moved_members:type_name -> syncset.controller.Member
+	12, // 12: syncset.controller.ManagementResponse.status:type_name -> syncset.controller.ControllerStatus
+	18, // 13: syncset.controller.ManagementResponse.admin_response:type_name -> syncset.AdminResponse
+	11, // 14: syncset.controller.ManagementResponse.recovery_plan:type_name -> syncset.controller.RecoveryPlan
+	1,  // 15: syncset.controller.ControllerStatus.member:type_name -> syncset.controller.Member
+	1,  // 16: syncset.controller.ControllerStatus.voters:type_name -> syncset.controller.Member
+	16, // 17: syncset.controller.ControllerStatus.node_counts:type_name -> syncset.controller.ControllerStatus.NodeCountsEntry
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_controller_peer_proto_init() }
@@ -1125,7 +1242,7 @@ func file_controller_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controller_peer_proto_rawDesc), len(file_controller_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

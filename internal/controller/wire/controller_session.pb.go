@@ -199,9 +199,11 @@ type NodeFrame struct {
 	// In a heartbeat, the version of the node's state and the time since the node applied it.
 	StateVersion uint64 `protobuf:"varint,6,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
 	StateAgeMs   int64  `protobuf:"varint,7,opt,name=state_age_ms,json=stateAgeMs,proto3" json:"state_age_ms,omitempty"`
-	// Sent alone, outside a session: the node suspects a peer, so a silent leader must be replaced soon.
-	// Needs cluster version 2.
+	// Sent alone, outside a session, in wire version 4: the node suspects a peer, so a silent leader must be replaced soon.
 	NeedsLeader bool `protobuf:"varint,15,opt,name=needs_leader,json=needsLeader,proto3" json:"needs_leader,omitempty"`
+	// From wire version 5 on, the first frame of a connection has the sender's id and name. Outside a session it then sends
+	// its suspicions together with its health, and answers a probe with a heartbeat.
+	Announcement *protocol.Node `protobuf:"bytes,80,opt,name=announcement,proto3" json:"announcement,omitempty"`
 	// Sent alone, outside a session.
 	ReportResponse *ReportResponse `protobuf:"bytes,30,opt,name=report_response,json=reportResponse,proto3" json:"report_response,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -294,6 +296,13 @@ func (x *NodeFrame) GetNeedsLeader() bool {
 	return false
 }
 
+func (x *NodeFrame) GetAnnouncement() *protocol.Node {
+	if x != nil {
+		return x.Announcement
+	}
+	return nil
+}
+
 func (x *NodeFrame) GetReportResponse() *ReportResponse {
 	if x != nil {
 		return x.ReportResponse
@@ -383,9 +392,11 @@ type LeaderFrame struct {
 	// The last frame of each session. The connection can then carry another.
 	IsSessionEnd bool `protobuf:"varint,7,opt,name=is_session_end,json=isSessionEnd,proto3" json:"is_session_end,omitempty"`
 	// The leader's Unix time, beside a welcome, a message, an admin reply or no part. Needs cluster version 3.
-	TimeMs        int64 `protobuf:"varint,60,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeMs int64 `protobuf:"varint,60,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// Beside time_ms in a large cluster: the node sends its heartbeats at this interval, aligned to the leader's clock.
+	HeartbeatIntervalMs uint32 `protobuf:"varint,70,opt,name=heartbeat_interval_ms,json=heartbeatIntervalMs,proto3" json:"heartbeat_interval_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LeaderFrame) Reset() {
@@ -470,6 +481,13 @@ func (x *LeaderFrame) GetIsSessionEnd() bool {
 func (x *LeaderFrame) GetTimeMs() int64 {
 	if x != nil {
 		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *LeaderFrame) GetHeartbeatIntervalMs() uint32 {
+	if x != nil {
+		return x.HeartbeatIntervalMs
 	}
 	return 0
 }
@@ -749,7 +767,7 @@ const file_controller_session_proto_rawDesc = "" +
 	"\rstate_version\x18\x04 \x01(\x04R\fstateVersion\x12+\n" +
 	"\x06health\x18\x05 \x01(\v2\x13.syncset.NodeHealthR\x06health\x12%\n" +
 	"\x0enewest_version\x18\x06 \x01(\x04R\rnewestVersion\x12*\n" +
-	"\x11newest_command_id\x18\a \x01(\x06R\x0fnewestCommandId\"\xb4\x03\n" +
+	"\x11newest_command_id\x18\a \x01(\x06R\x0fnewestCommandId\"\xe7\x03\n" +
 	"\tNodeFrame\x12+\n" +
 	"\x06health\x18\x01 \x01(\v2\x13.syncset.NodeHealthR\x06health\x12.\n" +
 	"\amessage\x18\x02 \x01(\v2\x14.syncset.NodeMessageR\amessage\x12:\n" +
@@ -759,13 +777,14 @@ const file_controller_session_proto_rawDesc = "" +
 	"\rstate_version\x18\x06 \x01(\x04R\fstateVersion\x12 \n" +
 	"\fstate_age_ms\x18\a \x01(\x03R\n" +
 	"stateAgeMs\x12!\n" +
-	"\fneeds_leader\x18\x0f \x01(\bR\vneedsLeader\x12K\n" +
+	"\fneeds_leader\x18\x0f \x01(\bR\vneedsLeader\x121\n" +
+	"\fannouncement\x18P \x01(\v2\r.syncset.NodeR\fannouncement\x12K\n" +
 	"\x0freport_response\x18\x1e \x01(\v2\".syncset.controller.ReportResponseR\x0ereportResponse\"\xa1\x01\n" +
 	"\x0eReportResponse\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12/\n" +
 	"\x06report\x18\x02 \x01(\v2\x17.syncset.RecoveryReportR\x06report\x12#\n" +
 	"\rstate_version\x18\x03 \x01(\x04R\fstateVersion\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\fR\x05state\"\xae\x03\n" +
+	"\x05state\x18\x04 \x01(\fR\x05state\"\xe2\x03\n" +
 	"\vLeaderFrame\x125\n" +
 	"\awelcome\x18\x01 \x01(\v2\x1b.syncset.controller.WelcomeR\awelcome\x12?\n" +
 	"\vdelta_chunk\x18\x02 \x01(\v2\x1e.syncset.controller.DeltaChunkR\n" +
@@ -776,7 +795,8 @@ const file_controller_session_proto_rawDesc = "" +
 	"\x14controller_addresses\x18\x05 \x03(\tR\x13controllerAddresses\x12>\n" +
 	"\bgreeting\x18\x06 \x01(\v2\".syncset.controller.LeaderGreetingR\bgreeting\x12$\n" +
 	"\x0eis_session_end\x18\a \x01(\bR\fisSessionEnd\x12\x17\n" +
-	"\atime_ms\x18< \x01(\x03R\x06timeMs\"w\n" +
+	"\atime_ms\x18< \x01(\x03R\x06timeMs\x122\n" +
+	"\x15heartbeat_interval_ms\x18F \x01(\rR\x13heartbeatIntervalMs\"w\n" +
 	"\aWelcome\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x120\n" +
@@ -837,20 +857,21 @@ var file_controller_session_proto_depIdxs = []int32{
 	11, // 3: syncset.controller.NodeFrame.message:type_name -> syncset.NodeMessage
 	12, // 4: syncset.controller.NodeFrame.admin_request:type_name -> syncset.AdminRequest
 	1,  // 5: syncset.controller.NodeFrame.hello:type_name -> syncset.controller.Hello
-	3,  // 6: syncset.controller.NodeFrame.report_response:type_name -> syncset.controller.ReportResponse
-	13, // 7: syncset.controller.ReportResponse.report:type_name -> syncset.RecoveryReport
-	5,  // 8: syncset.controller.LeaderFrame.welcome:type_name -> syncset.controller.Welcome
-	7,  // 9: syncset.controller.LeaderFrame.delta_chunk:type_name -> syncset.controller.DeltaChunk
-	14, // 10: syncset.controller.LeaderFrame.message:type_name -> syncset.ControllerMessage
-	8,  // 11: syncset.controller.LeaderFrame.admin_reply:type_name -> syncset.controller.AdminReply
-	0,  // 12: syncset.controller.LeaderFrame.greeting:type_name -> syncset.controller.LeaderGreeting
-	15, // 13: syncset.controller.CompactDelta.remainder:type_name -> syncset.StateDelta
-	16, // 14: syncset.controller.AdminReply.response:type_name -> syncset.AdminResponse
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	9,  // 6: syncset.controller.NodeFrame.announcement:type_name -> syncset.Node
+	3,  // 7: syncset.controller.NodeFrame.report_response:type_name -> syncset.controller.ReportResponse
+	13, // 8: syncset.controller.ReportResponse.report:type_name -> syncset.RecoveryReport
+	5,  // 9: syncset.controller.LeaderFrame.welcome:type_name -> syncset.controller.Welcome
+	7,  // 10: syncset.controller.LeaderFrame.delta_chunk:type_name -> syncset.controller.DeltaChunk
+	14, // 11: syncset.controller.LeaderFrame.message:type_name -> syncset.ControllerMessage
+	8,  // 12: syncset.controller.LeaderFrame.admin_reply:type_name -> syncset.controller.AdminReply
+	0,  // 13: syncset.controller.LeaderFrame.greeting:type_name -> syncset.controller.LeaderGreeting
+	15, // 14: syncset.controller.CompactDelta.remainder:type_name -> syncset.StateDelta
+	16, // 15: syncset.controller.AdminReply.response:type_name -> syncset.AdminResponse
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_controller_session_proto_init() }

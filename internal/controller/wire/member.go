@@ -7,8 +7,11 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// ProblemUnreachable starts the problem of a controller that does not answer.
-const ProblemUnreachable = "is unreachable: "
+// These start the problem of a controller that does not answer, and of one that works but avoids the leadership.
+const (
+	ProblemUnreachable = "is unreachable: "
+	ProblemSlow        = "is slow, and avoids the leadership: "
+)
 
 // GetName returns the controller's name, which a replaced data directory keeps.
 func (m *Member) GetName() string {
@@ -26,12 +29,17 @@ func (r StatusResult) BuildInfo(member *Member) *protocol.ControllerInfo {
 	if r.Err != nil {
 		return &protocol.ControllerInfo{Name: member.GetName(), Address: member.Address, Problem: ProblemUnreachable + r.Err.Error()}
 	}
+	problem := r.Status.GetProblem()
+	if problem == "" && r.Status.GetSlowness() != "" {
+		problem = ProblemSlow + r.Status.Slowness
+	}
 	return &protocol.ControllerInfo{
 		Name:                  r.Status.GetMember().GetName(),
 		Address:               member.Address,
 		IsVoter:               ContainsMember(r.Status.GetVoters(), r.Status.GetMember().GetId()),
 		IsLeader:              r.Status.GetIsLeader(),
-		Problem:               r.Status.GetProblem(),
+		Problem:               problem,
+		IsSlow:                r.Status.GetSlowness() != "",
 		CertificateExpiryTime: r.Status.GetCertificateExpiryTime(),
 		CpuSeconds:            r.Status.GetCpuSeconds(),
 

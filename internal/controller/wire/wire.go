@@ -7,6 +7,7 @@ package wire
 import "time"
 
 // LeaderHeartbeatInterval is the longest time that a leader leaves between two frames of a session.
+// With aligned heartbeats, their interval is added to it.
 const LeaderHeartbeatInterval = 200 * time.Millisecond
 
 // GatewayHeartbeatInterval is long, because a gateway's heartbeats serve only status reports.
@@ -17,3 +18,6 @@ const MaxAdminRequestSize = 2 << 20
 
 // StatusTimeout is how long a status request waits for a controller.
 const StatusTimeout = 500 * time.Millisecond
+
+// StandbyWireVersion is the first wire version in which nodes announce themselves and report to every controller.
+const StandbyWireVersion = 5

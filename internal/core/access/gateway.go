@@ -38,9 +38,9 @@ func (g Grants) AllowsAttempt(index string, attempt *protocol.Attempt) bool {
 
 func (g Grants) allowsWrite(index string, write *protocol.Write, hasWriteRole bool) bool {
 	switch {
-	case !write.Action.HasKey():
+	case !write.Action.HasKey() && write.Action != protocol.ActionSetPosition:
 		return g.IsAdministrator()
-	case write.Condition == protocol.ConditionForce:
+	case write.Action == protocol.ActionSetPosition || write.Condition == protocol.ConditionForce || write.Condition.IsTail():
 		return g.AllowsRole(RoleAdmin, index)
 	case hasWriteRole:
 		return true
@@ -64,6 +64,8 @@ func (g Grants) AllowsAdminRequest(state *cluster.State, request *protocol.Admin
 		return g.IsAdministrator() || operation.CreateIndex.GetRestore() == nil && g.AllowsRole(RoleAdmin, operation.CreateIndex.GetName())
 	case *protocol.AdminRequest_UpdateIndex:
 		return g.allowsIndexChange(state, operation.UpdateIndex.GetUuid())
+	case *protocol.AdminRequest_ChangeStandbyPromotion:
+		return g.allowsIndexChange(state, operation.ChangeStandbyPromotion.GetIndexUuid())
 	case *protocol.AdminRequest_DeleteIndex:
 		return g.allowsIndexChange(state, operation.DeleteIndex)
 	default:

@@ -26,6 +26,8 @@ func TestEachAttemptNeedsItsGrant(t *testing.T) {
 		"versioned scan":       {[]protocol.Write{{Key: scanKey, Condition: protocol.ConditionExternalGTE}}, writers},
 		"versioned deletion":   {[]protocol.Write{{Action: protocol.ActionDelete, Key: stateKey, Condition: protocol.ConditionExternal}}, writers},
 		"version_type=force":   {[]protocol.Write{{Key: stateKey, Condition: protocol.ConditionForce}}, writers[1:]},
+		"empty page":           {[]protocol.Write{{Action: protocol.ActionSetPosition}}, writers[1:]},
+		"tail write":           {[]protocol.Write{{Key: stateKey, Condition: protocol.ConditionExternalTail}}, writers[1:]},
 		"action without a key": {[]protocol.Write{{Action: protocol.ActionForceMerge}}, writers[2:]},
 	} {
 		attempt := &protocol.Attempt{Writes: test.writes}

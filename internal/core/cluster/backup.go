@@ -42,9 +42,7 @@ func (e *editor) reportRestores(reports ...*protocol.RestoreReport) (firstRefusa
 			continue
 		}
 		if report.Failure != "" {
-			index := proto.CloneOf(e.FindIndexByShard(report.ShardId))
-			index.Restore.Failure = report.Failure
-			e.indices.putRecord(index.Name, index)
+			e.recordRestoreFailure(report)
 			continue
 		}
 		// A completion needs the current config_version, because accept_data_loss may have replaced the members by empty copies.
@@ -59,7 +57,19 @@ func (e *editor) reportRestores(reports ...*protocol.RestoreReport) (firstRefusa
 	return firstRefusal
 }
 
-// endIndexRestores clears Index.restore in each index whose last restoring shard is among completedIDs.
+func (e *editor) recordRestoreFailure(report *protocol.RestoreReport) {
+	if index := e.FindIndexByShard(report.ShardId); index.Restore.AcceptsFailure(report.ShardId) {
+		index = proto.CloneOf(index)
+		index.Restore.Failure = report.Failure
+		if e.HasVersion(VersionOrderedSnapshots) {
+			index.Restore.FailedShardId = report.ShardId
+		}
+		e.indices.putRecord(index.Name, index)
+	}
+}
+
+// endIndexRestores clears Index.restore in each index whose last restoring shard is among completedIDs, and otherwise
+// the failure of one of them.
 func (e *editor) endIndexRestores(completedIDs []protocol.ShardID) {
 	slices.Sort(completedIDs)
 	for _, index := range e.Indices {
@@ -67,6 +77,10 @@ func (e *editor) endIndexRestores(completedIDs []protocol.ShardID) {
 		if i < len(completedIDs) && completedIDs[i]-index.FirstShardId < uint64(index.Settings.ShardCount) && e.CountRestoringShards(index) == 0 {
 			index = proto.CloneOf(index)
 			index.Restore = nil
+			e.indices.putRecord(index.Name, index)
+		} else if _, hasRecovered := slices.BinarySearch(completedIDs, index.Restore.GetFailedShardId()); hasRecovered {
+			index = proto.CloneOf(index)
+			index.Restore.Failure, index.Restore.FailedShardId = "", 0
 			e.indices.putRecord(index.Name, index)
 		}
 	}

@@ -40,3 +40,21 @@ func TestRestoredShardContinuesTermsAndEndsOnlyAtItsConfigVersion(t *testing.T) 
 		t.Errorf("a recovery of the control plane has lowered primary_term to %d", term)
 	}
 }
+
+func TestRestoreKeepsTheFirstFailureUntilItsShardCompletes(t *testing.T) {
+	creation := clustertest.BuildIndexCreation("scans", 3, 0)
+	creation.GetAdmin().GetCreateIndex().Restore = &protocol.IndexRestore{}
+	state, _, _ := cluster.Apply(clustertest.BuildCluster(1, 1), &protocol.Command{Changes: []*protocol.Change{creation}})
+	state.ClusterVersion = cluster.VersionOrderedSnapshots
+	for _, step := range []struct {
+		shardID           protocol.ShardID
+		failure, expected string
+	}{{1, "refused", "refused"}, {2, "corrupt", "refused"}, {1, "full", "full"}, {3, "", "full"}, {1, "", ""}, {2, "corrupt", "corrupt"}} {
+		report := &protocol.RestoreReport{ShardId: step.shardID, ConfigVersion: state.GetShard(step.shardID).ConfigVersion, Failure: step.failure}
+		change := clustertest.BuildAdminChange(&protocol.AdminRequest{Operation: &protocol.AdminRequest_ReportRestore{ReportRestore: report}})
+		state, _, _ = cluster.Apply(state, &protocol.Command{Changes: []*protocol.Change{change}})
+		if failure := state.Indices["scans"].Restore.Failure; failure != step.expected {
+			t.Fatalf("after %+v the failure is %q", step, failure)
+		}
+	}
+}

@@ -8,7 +8,7 @@ const VersionFeedProgress = Version3
 
 func (e *editor) setOrigin(index *protocol.Index) {
 	if index.Restore != nil && e.HasVersion(VersionFeedProgress) {
-		index.Origin = &protocol.IndexOrigin{SnapshotId: index.Restore.SnapshotId, SourceIndexUuid: index.Restore.SourceIndexUuid}
+		index.Origin = &protocol.IndexOrigin{SnapshotId: index.Restore.SnapshotId, SourceIndexUuid: index.Restore.SourceIndexUuid, WasStandby: index.Restore.WasStandby}
 	}
 }
 

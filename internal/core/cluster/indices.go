@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/proto"
 
 	"syncset/internal/core/protocol"
@@ -88,7 +90,7 @@ func (e *editor) updateIndex(request *protocol.Index, expectedSettings *protocol
 	if settings.ShardCount != index.Settings.ShardCount || settings.RoutingShardCount != index.Settings.RoutingShardCount {
 		return refuseInvalid("number_of_shards and number_of_routing_shards of index [%s] cannot change", index.Name)
 	}
-	if err := e.CheckRetentionChange(index, settings); err != nil {
+	if err := cmp.Or(e.CheckRetentionChange(index, settings), CheckStandbyChange(index, settings)); err != nil {
 		return refuseInvalid("%v", err)
 	}
 	index = proto.CloneOf(index)

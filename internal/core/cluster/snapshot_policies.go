@@ -21,6 +21,16 @@ func (s *State) FindSnapshotPolicy(name string) (*protocol.Repository, *protocol
 	return nil, nil
 }
 
+// hasPolicyChangedSince reports whether any policy was edited, or has started a run, after stateVersion.
+func (s *State) hasPolicyChangedSince(stateVersion uint64) bool {
+	for _, r := range s.Repositories {
+		if slices.ContainsFunc(r.Policies, func(policy *protocol.SnapshotPolicy) bool { return policy.Revision > stateVersion }) {
+			return true
+		}
+	}
+	return false
+}
+
 func findPolicy(r *protocol.Repository, name string) *protocol.SnapshotPolicy {
 	for _, policy := range r.Policies {
 		if policy.Name == name {

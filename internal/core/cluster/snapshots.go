@@ -61,7 +61,8 @@ func (e *editor) startSnapshotTask(r *protocol.Repository, task *protocol.Snapsh
 	} else if e.IsSnapshotDeleting(task.GetSnapshotId()) {
 		return refuseNotFound("snapshot [%s] was deleted", task.GetSnapshotName())
 	}
-	r.Tasks = append(r.Tasks, task)
+	task = proto.CloneOf(task)
+	task.DeletionCount, r.Tasks = e.SnapshotDeletionCount, append(r.Tasks, task)
 	return e.startPolicyRun(r, task, change)
 }
 
@@ -75,6 +76,10 @@ func (e *editor) endSnapshotTask(r *protocol.Repository, end *protocol.SnapshotT
 		task.Failure, task.EndTimeMs = end.Failure, end.EndTimeMs
 		removeSnapshotTask(r, task.SnapshotId)
 		requestMaintenance(&r.Listing)
+		// The cleanup of a deletion during the task has kept every file that the snapshot could reuse.
+		if task.DeletionCount != e.SnapshotDeletionCount {
+			requestMaintenance(&r.Cleanup)
+		}
 		e.recordSnapshotResult(r, task)
 	}
 }
@@ -116,6 +121,9 @@ func mergeKeys(first, second map[string]string) map[string]string {
 // deleteSnapshots commits the deletion. The listing job records it in the location, and then requests a cleanup.
 func (e *editor) deleteSnapshots(r *protocol.Repository, deletion *protocol.SnapshotDeletion) *protocol.ChangeResult {
 	if deletion.ExpectedDeletionCount != nil && *deletion.ExpectedDeletionCount != e.SnapshotDeletionCount {
+		return refuseConflict("the snapshots")
+	}
+	if version := deletion.AbandonedAtVersion; version != 0 && (e.hasPolicyChangedSince(version) || slices.ContainsFunc(deletion.SnapshotIds, e.IsSnapshotRunning)) {
 		return refuseConflict("the snapshots")
 	}
 	restores := e.ListRestoredSnapshots()

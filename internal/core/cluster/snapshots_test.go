@@ -115,3 +115,20 @@ func TestFailureLastsUntilItsIndicesAreCovered(t *testing.T) {
 		}
 	}
 }
+
+func TestOldStateCannotDeleteARunAsAbandoned(t *testing.T) {
+	f := newSnapshotFixture(t)
+	requireDeletion := func(expected protocol.AdminError, stateVersion uint64) {
+		t.Helper()
+		request := buildDeletion("alias", nil)
+		request.GetChangeSnapshots().GetDeleteSnapshots().AbandonedAtVersion = stateVersion
+		f.requireResult(expected, request)
+	}
+	f.requireResult(isApplied, f.buildChange(&protocol.SnapshotChange{Operation: &protocol.SnapshotChange_PutPolicy{PutPolicy: &protocol.SnapshotPolicy{Name: "nightly"}}}))
+	oldVersion, task := f.state.Version, &protocol.SnapshotTask{SnapshotId: "monday", PolicyName: "nightly"}
+	f.requireResult(isApplied, f.buildChange(&protocol.SnapshotChange{Operation: &protocol.SnapshotChange_StartTask{StartTask: task}, ExpectedPolicyRevision: oldVersion}))
+	requireDeletion(isConflict, f.state.Version)
+	f.requireResult(isApplied, f.buildChange(&protocol.SnapshotChange{Operation: &protocol.SnapshotChange_EndTask{EndTask: task}}))
+	requireDeletion(isConflict, oldVersion)
+	requireDeletion(isApplied, oldVersion+1)
+}

@@ -38,8 +38,12 @@ func (p *Plane) startTiming(held *heldAttempt) {
 	}
 }
 
+func (p *Plane) isTimed(from protocol.NodeID, number uint64) bool {
+	return p.timedAttempt.gateway == from && p.timedAttempt.number == number
+}
+
 func (p *Plane) endTiming(to protocol.NodeID, number uint64) {
-	if p.timedAttempt.gateway == to && p.timedAttempt.number == number {
+	if p.isTimed(to, number) {
 		// The request takes a second round trip, between the gateway and this node.
 		p.admission.ObserveLatency(2 * (p.now - p.timedAttempt.startTime))
 		p.timedAttempt.gateway = 0
@@ -58,27 +62,30 @@ func (e *effects) SendAttempt(to protocol.NodeID, message *protocol.Attempt) {
 	l.frame = message.AppendTo(l.frame)
 }
 
-func (e *effects) SendChangeNotice(to protocol.NodeID, shard protocol.ShardID) {
-	l := e.prepareLink(to, FrameMessages, false)
-	l.frame = protocol.AppendChangeNotice(l.frame, shard)
+// isPlainReply reports whether deliverAttemptReply would only encode message.
+func (p *Plane) isPlainReply(to protocol.NodeID, message *protocol.AttemptReply) bool {
+	return !p.isTimed(to, message.Number) && (len(message.ReadResult.Documents) == 0 || to != p.nodeID && getResultSize(message) < minRefusableSize)
 }
 
-func (e *effects) SendAttemptReply(to protocol.NodeID, message *protocol.AttemptReply) {
-	e.endTiming(to, message.Number)
-	documents := message.ReadResult.Documents
-	if to == e.nodeID && len(documents) > 0 {
-		// The result is immutable, and completing a read has no effect on the host.
-		e.forwarder.HandleAttemptReply(message)
+func (p *Plane) deliverAttemptReply(to protocol.NodeID, message *protocol.AttemptReply) {
+	p.endTiming(to, message.Number)
+	if to == p.nodeID && len(message.ReadResult.Documents) > 0 {
+		// The result is immutable, and completing a read has no effect on the copies.
+		p.forwarder.HandleAttemptReply(message)
 		return
 	}
 	// Only a read can be refused after its execution. Its sender retries it.
-	size := 0
-	for i := range documents {
-		size += len(documents[i].Key) + len(documents[i].Source)
-	}
-	if !e.CanSend(to, size) {
+	if !p.effects.CanSend(to, getResultSize(message)) {
 		message = &protocol.AttemptReply{Origin: message.Origin, Number: message.Number, Status: protocol.AttemptUnavailable}
 	}
-	l := e.prepareLink(to, FrameMessages, false)
+	l := p.prepareLink(to, FrameMessages, false)
 	l.frame = message.AppendTo(l.frame)
+}
+
+func getResultSize(message *protocol.AttemptReply) (size int) {
+	for i := range message.ReadResult.Documents {
+		document := &message.ReadResult.Documents[i]
+		size += len(document.Key) + len(document.Source)
+	}
+	return size
 }

@@ -14,12 +14,14 @@ func TestLargeMessagesDoNotOverflowTheSendQueue(t *testing.T) {
 		if n.effects.CanSend(2, len(source)) {
 			n.effects.SendAttempt(2, &protocol.Attempt{Writes: []protocol.Write{{Key: key, Source: source}}})
 		}
-		n.effects.SendAttemptReply(2, &protocol.AttemptReply{ReadResult: protocol.ReadResult{Documents: []protocol.Document{{Key: key, Source: source}}}})
+		n.stripes[0].SendAttemptReply(2, &protocol.AttemptReply{ReadResult: protocol.ReadResult{Documents: []protocol.Document{{Key: key, Source: source}}}})
+		n.flushStripes()
 	}
 	if size, limit := n.queuedSize, congestedQueueSize+3*len(source); size > limit {
 		t.Fatalf("%d bytes are queued, expected at most %d", size, limit)
 	}
-	n.effects.SendAttemptReply(2, &protocol.AttemptReply{WriteResults: []protocol.WriteResult{{Source: source}}})
+	n.stripes[0].SendAttemptReply(2, &protocol.AttemptReply{WriteResults: []protocol.WriteResult{{Source: source}}})
+	n.flushStripes()
 
 	frame := decodeFrame(t, n.links.byPeer[2].frame[frameHeaderSize:])
 	readReply, writeReply := frame.AttemptReplies[0], frame.AttemptReplies[len(frame.AttemptReplies)-1]

@@ -12,6 +12,8 @@ import (
 
 // Driver connects a Plane to its clients and the control plane. No method may block or call the Plane.
 type Driver interface {
+	// RunTasks calls runTask once for each index below taskCount, in any order and on any goroutines, and waits for them.
+	RunTasks(taskCount int, runTask func(index int))
 	// CompleteRequest returns a request of Inputs with its final Status. The Plane no longer refers to it.
 	CompleteRequest(request *Request)
 	// SendToController takes ownership of message.
@@ -43,20 +45,19 @@ type Network interface {
 	GetQueuedSize(peer protocol.NodeID) int
 }
 
-// Storage holds a node's copies.
+// Storage holds a node's copies. The tasks of Driver.RunTasks call it concurrently, each for its own copies,
+// except for SyncLog, CreateCopy, DropCopy, StartLookup and StartRead.
 type Storage interface {
 	replication.Storage
-	// RunCachedJobs may finish started jobs at once, through host.HandleJobDone. It reports whether any
-	// job was a candidate for that. Flush calls it, so that the results join the iteration's batch.
-	RunCachedJobs(host *replication.CopyManager) bool
+	// RunCachedJob may fill in the results of a LookupJob or ReadJob at once. Otherwise the job is started.
+	RunCachedJob(job replication.Job) (isDone bool)
 }
 
-// effects implements the Effects interface of every machine in a Plane.
+// effects implements the Effects interface of every machine in a Plane, except for the copies, which have stripes.
 type effects struct {
 	*Plane
 	Driver
 	Network
-	Storage
 }
 
 // Options holds a Plane's timeouts and limits. None of them affects safety.
@@ -71,6 +72,8 @@ type Options struct {
 	MaxClockStep time.Duration
 	// A request with more than MaxLiveOperationCount writes is a bulk request.
 	MaxLiveOperationCount int
+	// StripeCount is the number of tasks over which the copies are spread. It is neither stored nor sent.
+	StripeCount int
 	// OnAttempt, if not nil, sees each attempt before it is encoded. The simulator's checker uses it.
 	OnAttempt func(*protocol.Attempt)
 }
@@ -80,6 +83,6 @@ func NewDefaultOptions() Options {
 	return Options{
 		Replication: replication.NewDefaultOptions(), Forwarding: forwarding.NewDefaultOptions(),
 		TickInterval: 10 * time.Millisecond, IdleTickInterval: time.Second, MaxClockStep: 100 * time.Millisecond,
-		FlowControl: flowcontrol.NewDefaultOptions(), MaxLiveOperationCount: 16,
+		FlowControl: flowcontrol.NewDefaultOptions(), MaxLiveOperationCount: 16, StripeCount: 1,
 	}
 }

@@ -51,7 +51,9 @@ type Frame struct {
 	State *cluster.State
 	// Grants limits the attempts of a gateway, also if a node has relayed them.
 	Grants access.Grants
-	// malformation is why ReceiveFrame refused a gateway's attempts.
+	// Messages is the buffer that ReceiveFrame was given. The driver may reuse it after Flush.
+	Messages *protocol.Frame
+	// malformation is why ReceiveFrame refused the messages.
 	malformation error
 }
 
@@ -73,20 +75,27 @@ func ParseFrame(from protocol.NodeID, encoded []byte) Frame {
 
 // ReceiveFrame takes ownership of encoded, and reports whether the frame is an input of this node.
 // Otherwise it has answered a ping or passed the frame on. It uses no Plane, so that a driver can call
-// it on any goroutine, and pings and relaying do not wait for an iteration.
+// it on any goroutine, and pings and relaying do not wait for an iteration. For the same reason it
+// decodes the frame's messages, into the buffer messages.
 //
 // grants is nil unless the sender is a gateway, and the driver's state has access.VersionGatewayGrants.
-func ReceiveFrame(network Network, from protocol.NodeID, grants access.Grants, encoded []byte) (frame Frame, isInput bool) {
+func ReceiveFrame(network Network, from protocol.NodeID, grants access.Grants, encoded []byte, messages *protocol.Frame) (frame Frame, isInput bool) {
 	if len(encoded) < frameHeaderSize {
 		return frame, false
 	}
 	frame = ParseFrame(from, encoded)
-	frame.Grants = grants
+	frame.Grants, frame.Messages = grants, messages
 	if protocol.IsGateway(from) && !frame.isAllowedForGateway() {
 		return frame, false
 	}
-	if grants != nil && frame.Kind <= FrameToRelay {
-		if frame.malformation = validateAttempts(frame.Payload); frame.malformation != nil {
+	if frame.Kind == FrameRelayedWithGrants && !frame.extractGrants() {
+		return frame, false
+	}
+	if frame.Kind <= FrameRelayed && (frame.Kind != FrameToRelay || grants != nil) {
+		if frame.malformation = messages.Decode(frame.Payload); frame.malformation == nil && grants != nil {
+			frame.malformation = validateAttempts(messages)
+		}
+		if frame.malformation != nil {
 			return frame, true
 		}
 	}
@@ -97,8 +106,6 @@ func ReceiveFrame(network Network, from protocol.NodeID, grants access.Grants, e
 		} else {
 			network.Send(frame.Argument, buildFrameWithGrants(&frame))
 		}
-	case FrameRelayedWithGrants:
-		return extractGrants(frame)
 	case FramePing:
 		network.Send(from, setFrameHeader(encoded, FramePong, frame.Argument))
 	case FrameProbe:
@@ -135,25 +142,31 @@ func (p *Plane) handleFrame(frame *Frame) {
 
 func (p *Plane) handlePeerMessages(peer, relay protocol.NodeID, frame *Frame) {
 	firstIndex := len(p.heldAttempts)
-	hasReplies := p.handleMessages(peer, frame.Payload)
+	hasReplies := p.handleMessages(peer, frame.Messages, len(frame.Payload))
 	if protocol.IsGateway(peer) && p.state.HasVersion(access.VersionGatewayGrants) {
 		p.refuseForbiddenAttempts(p.heldAttempts[firstIndex:], frame.Grants)
 	}
 	p.linkMonitor.HandleFrame(peer, relay, hasReplies)
+	if relay == 0 && !protocol.IsGateway(peer) && p.linkMonitor.DetectQueue(peer, len(frame.Payload)) {
+		p.Copies.HandlePeerQueue(peer)
+	}
 }
 
-// handleMessages reports whether payload had a reply, which shows that the path works in both directions.
-func (p *Plane) handleMessages(from protocol.NodeID, payload []byte) (hasReplies bool) {
-	messages := &p.decoded
-	if err := messages.Decode(payload); err != nil {
-		p.effects.ReportMalformedFrame(from, err)
-		return false
+func (p *Plane) handleLocalFrame(payload []byte) {
+	if err := p.decoded.Decode(payload); err != nil {
+		p.effects.ReportMalformedFrame(p.nodeID, err)
+		return
 	}
+	p.handleMessages(p.nodeID, &p.decoded, len(payload))
+}
+
+// handleMessages reports whether there was a reply, which shows that the path works in both directions.
+func (p *Plane) handleMessages(from protocol.NodeID, messages *protocol.Frame, encodedSize int) (hasReplies bool) {
 	if protocol.IsGateway(from) && !hasOnlyRequests(messages) {
 		p.effects.ReportMalformedFrame(from, errForbiddenForGateway)
 		return false
 	}
-	p.linkMonitor.AddLoad(len(messages.Attempts), len(payload))
+	p.linkMonitor.AddLoad(len(messages.Attempts), encodedSize)
 	for i := range messages.Appends {
 		p.Copies.HandleAppend(from, &messages.Appends[i])
 	}

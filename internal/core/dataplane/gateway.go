@@ -42,11 +42,8 @@ func hasOnlyRequests(messages *protocol.Frame) bool {
 		!slices.ContainsFunc(messages.CatalogProbes, func(probe protocol.CatalogProbe) bool { return probe.IsReply })
 }
 
-// validateAttempts repeats the checks of a gateway's HTTP server, on which a primary depends. It decodes payload a
-// second time, so that the JSON validation does not run on the event loop.
-func validateAttempts(payload []byte) error {
-	var messages protocol.Frame
-	err := messages.Decode(payload)
+// validateAttempts repeats the checks of a gateway's HTTP server, on which a primary depends.
+func validateAttempts(messages *protocol.Frame) (err error) {
 	for i := 0; err == nil && i < len(messages.Attempts); i++ {
 		err = document.ValidateWrites(messages.Attempts[i].Writes)
 	}
@@ -92,17 +89,17 @@ func buildFrameWithGrants(frame *Frame) []byte {
 }
 
 // extractGrants converts a FrameRelayedWithGrants to a FrameRelayed.
-func extractGrants(frame Frame) (_ Frame, isValid bool) {
+func (f *Frame) extractGrants() (isValid bool) {
 	var size uint32
-	offset, err := binary.Decode(frame.Payload, binary.LittleEndian, &size)
-	if err != nil || int(size) > len(frame.Payload)-offset {
-		return frame, false
+	offset, err := binary.Decode(f.Payload, binary.LittleEndian, &size)
+	if err != nil || int(size) > len(f.Payload)-offset {
+		return false
 	}
-	for text := range strings.SplitSeq(string(frame.Payload[offset:][:size]), "\n") {
-		frame.Grants = append(frame.Grants, access.SplitGrant(text))
+	for text := range strings.SplitSeq(string(f.Payload[offset:][:size]), "\n") {
+		f.Grants = append(f.Grants, access.SplitGrant(text))
 	}
-	frame.Kind, frame.Payload = FrameRelayed, frame.Payload[offset:][size:]
-	return frame, true
+	f.Kind, f.Payload = FrameRelayed, f.Payload[offset:][size:]
+	return true
 }
 
 // ListStateSources implements stateexchange.Effects. A node may lack the shards that it is to hold, so its

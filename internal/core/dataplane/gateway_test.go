@@ -28,7 +28,7 @@ func TestFramesThatSpeakForANodeAreDroppedFromAGateway(t *testing.T) {
 		"probe of a node":  buildProbe(2, 1, 3),
 	} {
 		node := newTestNodes(func(_, _ protocol.NodeID) bool { return false })[1]
-		if _, isInput := ReceiveFrame(node, testGatewayID, nil, encoded); isInput || node.queuedSize > 0 {
+		if _, isInput := ReceiveFrame(node, testGatewayID, nil, encoded, &protocol.Frame{}); isInput || node.queuedSize > 0 {
 			t.Errorf("%s: isInput=%t and %d bytes were sent, expected neither", name, isInput, node.queuedSize)
 		}
 	}
@@ -51,6 +51,7 @@ func TestReplicationMessagesOfAGatewayAreDropped(t *testing.T) {
 			{From: 2, Kind: FrameRelayed, Argument: testGatewayID, Payload: test.payload},
 		} {
 			node := newTestNodes(func(_, _ protocol.NodeID) bool { return false })[1]
+			frame, _ = ReceiveFrame(node, frame.From, nil, BuildFrame(frame.Kind, frame.Argument, frame.Payload), &protocol.Frame{})
 			node.received = []Frame{frame}
 			node.runIteration(time.Second)
 			if isAnswered := node.queuedSize > 0; isAnswered != test.isAnswered {

@@ -18,7 +18,7 @@ type link struct {
 	// frame is empty, or holds a header and messages. The local link has no header.
 	frame        []byte
 	expectsReply bool
-	// isSent marks a link that has sent since the last tick.
+	// isSent marks a link that has sent since the last releaseIdleBuffer.
 	isSent bool
 }
 
@@ -52,16 +52,6 @@ func (p *Plane) prepareLink(peer protocol.NodeID, kind FrameKind, expectsReply b
 	}
 	l.expectsReply = l.expectsReply || expectsReply
 	return l
-}
-
-func (e *effects) SendAppend(to protocol.NodeID, message *protocol.Append) {
-	l := e.prepareLink(to, FrameMessages, message.NeedsReply || len(message.Entries) > 0)
-	l.frame = message.AppendTo(l.frame)
-}
-
-func (e *effects) SendAppendReply(to protocol.NodeID, message *protocol.AppendReply) {
-	l := e.prepareLink(to, FrameMessages, false)
-	l.frame = message.AppendTo(l.frame)
 }
 
 func (e *effects) SendCatalogProbe(to protocol.NodeID, probe protocol.CatalogProbe) {

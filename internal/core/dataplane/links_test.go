@@ -36,7 +36,7 @@ func canReachAll(_, _ protocol.NodeID) bool { return true }
 func (n *testNode) Send(to protocol.NodeID, encoded []byte) {
 	if peer := n.peers[to]; peer == nil || !n.canReach(n.nodeID, to) {
 		n.queuedSize += len(encoded)
-	} else if frame, isInput := ReceiveFrame(peer, n.nodeID, nil, bytes.Clone(encoded)); isInput {
+	} else if frame, isInput := ReceiveFrame(peer, n.nodeID, nil, bytes.Clone(encoded), &protocol.Frame{}); isInput {
 		peer.received = append(peer.received, frame)
 	}
 }
@@ -52,6 +52,12 @@ func (n *testNode) SendToController(*protocol.NodeMessage)            {}
 func (n *testNode) SendState(protocol.NodeID, []byte, *cluster.State) {}
 func (n *testNode) InstallPeerState(*cluster.State)                   {}
 func (n *testNode) ReportMalformedFrame(protocol.NodeID, error)       {}
+
+func (n *testNode) RunTasks(taskCount int, runTask func(int)) {
+	for index := range taskCount {
+		runTask(index)
+	}
+}
 
 // runIteration passes the received frames to the Plane, duration after its previous iteration.
 func (n *testNode) runIteration(duration time.Duration) {
@@ -93,7 +99,8 @@ func TestMessagesOfOneIterationShareAFrame(t *testing.T) {
 
 	reply := &protocol.AppendReply{Shard: 1}
 	nodes[1].effects.SendAttempt(3, newAttempt(3))
-	nodes[1].effects.SendAppendReply(3, reply)
+	nodes[1].stripes[0].SendAppendReply(3, reply)
+	nodes[1].flushStripes()
 	nodes[1].effects.SendAttempt(3, newAttempt(4))
 	nodes[1].Flush()
 	expectFrame(t, nodes[3], Frame{From: 1, Kind: FrameMessages, Payload: newAttempt(4).AppendTo(reply.AppendTo(encodeAttempt(3)))})

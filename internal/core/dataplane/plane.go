@@ -4,6 +4,7 @@
 //
 // One iteration of a driver is Step with everything that has arrived, any other input methods, Tick,
 // then Flush. Flush emits the iteration's frames and log sync together, so batches grow with the load.
+// Most of an iteration's work is in Flush, which lets the driver spread it over several goroutines.
 package dataplane
 
 import (
@@ -39,6 +40,10 @@ type Plane struct {
 	links        linkTable
 	decoded      protocol.Frame
 
+	stripes, dueStripes []*stripe
+	// flushDueStripe is the task for Driver.RunTasks. It is allocated once.
+	flushDueStripe func(index int)
+
 	// state is nil until the node has registered.
 	state *cluster.State
 	// indexNames caches the index of each shard that a gateway has used, until the next state.
@@ -48,6 +53,8 @@ type Plane struct {
 	// tickTime is on the driver's clock. hasTimers means that it was set with TickInterval.
 	tickTime  time.Duration
 	hasTimers bool
+	// releaseTime is when unused buffers are next released. A busy link can be unused for a whole TickInterval.
+	releaseTime time.Duration
 }
 
 // Inputs is what has arrived since the previous Step.
@@ -66,9 +73,21 @@ type Inputs struct {
 // NewPlane returns a Plane that answers nothing until the first ApplyState. storage is nil for a gateway.
 func NewPlane(nodeID protocol.NodeID, options Options, driver Driver, network Network, storage Storage, recovered []replication.RecoveredCopy) *Plane {
 	p := &Plane{nodeID: nodeID, options: options, credits: flowcontrol.NewCredits(options.FlowControl.WindowSize)}
-	p.effects = &effects{p, driver, network, storage}
+	p.effects = &effects{p, driver, network}
 	p.links.byPeer = map[protocol.NodeID]*link{}
-	p.Copies = replication.NewCopyManager(nodeID, options.Replication, p.effects, recovered)
+	var stripeEffects []replication.Effects
+	if storage == nil {
+		options.StripeCount = 1
+	}
+	for i := range options.StripeCount {
+		p.stripes = append(p.stripes, &stripe{Storage: storage, plane: p})
+		stripeEffects = append(stripeEffects, p.stripes[i])
+	}
+	p.Copies = replication.NewCopyManager(nodeID, options.Replication, stripeEffects, recovered)
+	for i, s := range p.stripes {
+		s.copies = p.Copies.GetStripe(i)
+	}
+	p.flushDueStripe = func(index int) { p.dueStripes[index].flushCopies() }
 	p.forwarder = forwarding.NewForwarder(nodeID, options.Forwarding, p.credits, p.effects)
 	p.verifier = witness.NewVerifier(nodeID, p.effects, p.Copies)
 	p.linkMonitor = linkmonitor.NewMonitor(nodeID, options.Replication.FailureTimeout, p.effects)
@@ -86,7 +105,7 @@ func (p *Plane) Step(driverTime time.Duration, inputs *Inputs) {
 	}
 	p.now, p.driverTime = p.now+elapsed, driverTime
 	p.admission.SetTime(p.now)
-	p.Copies.SetTime(p.now)
+	p.Copies.SetTime(p.now, driverTime)
 	p.forwarder.SetTime(p.now)
 	p.verifier.SetTime(p.now)
 	p.linkMonitor.SetTime(p.now)
@@ -144,6 +163,16 @@ func (p *Plane) GetRelay(peer protocol.NodeID) protocol.NodeID {
 	return p.linkMonitor.GetRelay(peer)
 }
 
+// GetBatchInterval returns the time between two batches of requests, which is zero under a light load.
+func (p *Plane) GetBatchInterval() time.Duration {
+	return p.admission.GetBatchInterval()
+}
+
+// IsSendingBulkWrites reports whether this node has forwarded bulk writes that are not answered yet.
+func (p *Plane) IsSendingBulkWrites() bool {
+	return p.credits.HasHeldBulkCredit()
+}
+
 // HasTimers reports whether any request or copy waits for something.
 func (p *Plane) HasTimers() bool {
 	return p.Copies.HasTimers() || p.forwarder.HasTimers() || p.verifier.HasTimers() || p.linkMonitor.HasTimers() || p.admission.HasQueuedRequests()
@@ -155,7 +184,13 @@ func (p *Plane) Tick() {
 		return
 	}
 	p.tickTime, p.hasTimers = p.driverTime+p.options.IdleTickInterval, false
-	p.links.releaseIdleBuffers()
+	if p.driverTime >= p.releaseTime {
+		p.releaseTime = p.driverTime + p.options.IdleTickInterval
+		p.links.releaseIdleBuffers()
+		for _, s := range p.stripes {
+			s.messages.releaseIdleBuffer()
+		}
+	}
 	p.linkMonitor.Tick()
 	p.Copies.Tick()
 	p.admission.Tick()
@@ -171,15 +206,11 @@ func (p *Plane) Tick() {
 // only be held until then, so they need not begin an iteration earlier.
 func (p *Plane) Flush() (wakeTime time.Duration, defersRequests bool) {
 	p.startBatch()
-	for isFlushed := false; ; isFlushed = true {
-		hadJobs := p.effects.Storage != nil && p.effects.RunCachedJobs(p.Copies)
-		payload := p.links.takeLocalFrame()
-		if payload == nil && !hadJobs && isFlushed {
-			break
-		}
-		p.handleMessages(p.nodeID, payload)
+	for payload, isFlushed := p.links.takeLocalFrame(), false; payload != nil || !isFlushed; payload, isFlushed = p.links.takeLocalFrame(), true {
+		p.handleLocalFrame(payload)
 		p.startBatch()
-		p.Copies.Flush()
+		p.flushStripes()
+		p.startBatch() // A local read may have completed, and so let others start.
 	}
 	p.verifier.Flush()
 	p.sendFrames()

@@ -42,10 +42,6 @@ func (e *effects) ReportUnresponsive(peer protocol.NodeID) {
 	e.forwarder.MarkUnresponsive(peer)
 }
 
-func (e *effects) ObserveLatency(node protocol.NodeID, latency time.Duration) {
-	e.linkMonitor.ObserveLatency(node, latency)
-}
-
 // receiveProbe passes a probe on to its next hop, or reports that it has returned to its sender.
 func receiveProbe(network Network, frame *Frame) (hasReturned bool) {
 	route, isValid := parseProbeRoute(frame.Payload)

@@ -27,6 +27,8 @@ type Request struct {
 	Timeout time.Duration
 	// ChecksCatalog also confirms that the node's state lists every index that has accepted a write.
 	ChecksCatalog bool
+	// DriverDelay estimates the request's time outside Latency, which is mostly spent waiting for threads.
+	DriverDelay time.Duration
 	// Owner is for the driver's use.
 	Owner any
 
@@ -54,7 +56,7 @@ func (r *Request) countOperations() {
 }
 
 func (r *Request) isAtomicGroup() bool {
-	return len(r.Parts) == 1 && len(r.Parts[0].Writes) > 0 && r.Parts[0].Writes[0].ContinuesGroup()
+	return len(r.Parts) == 1 && len(r.Parts[0].Writes) > 0 && r.Parts[0].Writes[0].ContinuesGroup() && !protocol.IsPage(r.Parts[0].Writes)
 }
 
 func (p *Plane) submitRequest(request *Request) {
@@ -121,7 +123,7 @@ func (p *Plane) completePart(request *Request) {
 	if request.remainingCount--; request.remainingCount == 0 {
 		clear(request.calls)
 		if request.Latency = p.admission.Complete(&request.ticket); request.ticket.IsSmallRequest {
-			p.credits.ObserveLiveLatency(request.Latency)
+			p.credits.ObserveLiveLatency(request.Latency + request.DriverDelay)
 		}
 		p.effects.CompleteRequest(request)
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// HeartbeatInterval is how often a node sends a heartbeat.
+	// HeartbeatInterval is how often a node sends a heartbeat, unless the cluster is large.
 	HeartbeatInterval = 100 * time.Millisecond
 	// TickInterval is the longest time that the caller should leave between calls of Tick.
 	TickInterval = 10 * time.Millisecond
@@ -27,6 +27,7 @@ const (
 // Options configures a Detector. failover.Options describes the fields.
 type Options struct {
 	FailureTimeout, RebuildDelay time.Duration
+	LargeClusterNodeCount        int
 }
 
 // Effects performs a Detector's outputs. Its methods must neither block nor call back into the Detector.
@@ -67,8 +68,9 @@ type Effects interface {
 //     up for a while (slowness.go).
 //
 // Three mechanisms need no verdict of the leader. A primary asks to remove a replica that makes no progress for
-// FailureTimeout (package replication). A linkmonitor.Monitor relays around one bad link. And nodes that wait for
-// a failover make the controllers replace a silent leader early (package controller).
+// FailureTimeout (package replication). A linkmonitor.Monitor relays around one bad link. And the other
+// controllers follow rule 2 up to the probe (standby.go), so that they replace a silent leader early if a failover waits
+// for it (package election), and the successor starts with their evidence.
 //
 // See journal/failure-detection.md, journal/evidence-based-detection.md and journal/slow-machines.md.
 type Detector struct {
@@ -76,8 +78,13 @@ type Detector struct {
 	effects Effects
 	state   *cluster.State
 	planner *placement.Planner
+	// isStarted is false within NewDetector.
+	isStarted bool
 	// now does not advance while the process is not scheduled.
 	now, nextScanTime time.Duration
+	heartbeatInterval time.Duration
+	// evidenceTime is that of the latest suspicion or closed session.
+	evidenceTime time.Duration
 	// monitorList has the values of monitors, in a deterministic order.
 	monitors    map[protocol.NodeID]*NodeMonitor
 	monitorList []*NodeMonitor
@@ -94,6 +101,7 @@ type Detector struct {
 	// leaderJitter is how late the leader's own ticks have been.
 	leaderJitter jitter.Peak
 
+	isVerdictPending  bool
 	degradedNodeCount int
 	latencies         latencyTable
 	// balancingStartTime postpones balancing until the set of nodes has been stable for balancingDelay.
@@ -107,6 +115,8 @@ type NodeMonitor struct {
 
 	// IsConnected means that the node has a session.
 	IsConnected bool
+	// isAnnounced means that the node had an idle connection at the election, on which it answers probes.
+	isAnnounced bool
 	// Health is from the session's latest heartbeat, or nil before the first one.
 	Health *protocol.NodeHealth
 	// lastHeardTime is that of the latest heartbeat, registration or session opening.
@@ -131,17 +141,20 @@ type NodeMonitor struct {
 	nodeHistory
 }
 
-// NewDetector starts with a grace period. It keeps the node conditions of planner up to date.
+// NewDetector starts with a grace period. It keeps the node conditions of planner up to date. It asks for no review of
+// shards whose nodes are all eligible, so the caller must review those that planner lists as unsettled.
 func NewDetector(options Options, state *cluster.State, planner *placement.Planner, effects Effects) *Detector {
 	d := &Detector{
 		options: options, effects: effects, state: state, planner: planner,
 		monitors: map[protocol.NodeID]*NodeMonitor{}, rackCrashEndTimes: map[string]time.Duration{},
 		latencies: latencyTable{byLink: map[[2]protocol.NodeID]*latencySeries{}},
 	}
+	d.updateHeartbeatInterval()
 	d.startReconnectGrace()
 	for _, id := range slices.Sorted(maps.Keys(state.Nodes)) {
 		d.updateMonitor(state.Nodes[id])
 	}
+	d.isStarted = true
 	return d
 }
 
@@ -157,7 +170,7 @@ func (d *Detector) AdvanceClock(elapsed time.Duration) time.Duration {
 
 // Tick updates every node's Status if that is due, and reports whether it was.
 func (d *Detector) Tick() bool {
-	if d.now < d.nextScanTime {
+	if d.now < d.nextScanTime || d.isQuiet() && d.now < d.nextScanTime+quietScanDelay {
 		return false
 	}
 	// Half the interval, so that a timer that fires slightly early does not skip a scan.
@@ -170,6 +183,7 @@ func (d *Detector) Tick() bool {
 // ApplyState installs the state that delta produced. The planner must already have it.
 func (d *Detector) ApplyState(state *cluster.State, delta *protocol.StateDelta) {
 	d.state = state
+	d.updateHeartbeatInterval()
 	for _, id := range delta.DeletedNodeIds {
 		d.deleteMonitor(id)
 	}
@@ -187,6 +201,11 @@ func (d *Detector) HandleReports(observer *NodeMonitor, message *protocol.NodeMe
 			observer.isolation.recordUnresponsiveReport(d.now, id)
 		}
 	}
+}
+
+// IsVerdictPending reports whether a node that is up has an unanswered probe or no session.
+func (d *Detector) IsVerdictPending() bool {
+	return d.isVerdictPending
 }
 
 // GetNode returns nil for a node that the state lacks.

@@ -1,6 +1,7 @@
 package detector
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,6 +25,8 @@ const (
 	// than a whole rack, so its timeout grows by nodeJitterFactor times the jitter above a third of the minimum.
 	rackJitterFactor = 2
 	nodeJitterFactor = 8
+	// From minRackSuspectCount suspects on, chance does not explain that nearly all of them are in one rack.
+	minRackSuspectCount = 5
 	// A node that no peer misses may omit heartbeats for heartbeatJitterFactor times the common jitter longer.
 	heartbeatJitterFactor = 4
 )
@@ -41,9 +44,11 @@ type nodeEvidence struct {
 
 // rackEvidence summarizes the nodes of a rack that were up until the current evidence.
 type rackEvidence struct {
-	monitors []*NodeMonitor
+	monitors     []*NodeMonitor
+	suspectCount int
 	// probeTime is that of the oldest unanswered probe of a suspect.
 	probeTime time.Duration
+	timeout   time.Duration
 }
 
 func (d *Detector) getMinProbeTimeout() time.Duration {
@@ -60,6 +65,7 @@ func (d *Detector) recordSuspicions(observer *NodeMonitor, suspicions []*protoco
 		if suspect == nil || !suspect.isReachable || suspect.slowness.isUnneeded {
 			continue
 		}
+		d.evidenceTime = d.now
 		evidence := &suspect.evidence
 		if evidence.suspicionTimes == nil {
 			evidence.suspicionTimes = map[string]time.Duration{}
@@ -80,7 +86,7 @@ func getLocation(observer, suspect *NodeMonitor) string {
 // recordHeartbeat refutes the evidence against the node, and measures how late the heartbeat is.
 func (d *Detector) recordHeartbeat(monitor *NodeMonitor, health *protocol.NodeHealth) {
 	if monitor.Health != nil {
-		monitor.jitter.AddSample(d.now, d.now-monitor.lastHeardTime-HeartbeatInterval)
+		monitor.jitter.AddSample(d.now, d.getSilence(monitor)-HeartbeatInterval)
 		if monitor.evidence.isProbed {
 			monitor.jitter.AddSample(d.now, d.now-monitor.evidence.probeTime)
 		}
@@ -93,14 +99,18 @@ func getSchedulingDelay(health *protocol.NodeHealth) time.Duration {
 	return time.Duration(health.GetSchedulingDelayMs()) * time.Millisecond
 }
 
-func (d *Detector) isSuspect(monitor *NodeMonitor) bool {
-	locationCount := 0
+// countLocations returns the number of locations whose suspicion of the node has not expired.
+func (d *Detector) countLocations(monitor *NodeMonitor) (count int) {
 	for _, suspicionTime := range monitor.evidence.suspicionTimes {
 		if d.now-suspicionTime <= suspicionLifetimeFactor*linkmonitor.GetReportInterval(d.options.FailureTimeout, len(d.monitorList)) {
-			locationCount++
+			count++
 		}
 	}
-	return locationCount >= requiredLocationCount && monitor.Status.IsUp || monitor.isProvisionallyDown && monitor.evidence.isProbed
+	return count
+}
+
+func (d *Detector) isSuspect(monitor *NodeMonitor) bool {
+	return d.countLocations(monitor) >= requiredLocationCount && monitor.Status.IsUp || monitor.isProvisionallyDown && monitor.evidence.isProbed
 }
 
 // sendProbe keeps at most one probe outstanding. A node without a session is timed as if it had been probed.
@@ -111,32 +121,44 @@ func (d *Detector) sendProbe(monitor *NodeMonitor) {
 	}
 }
 
-// evaluateEvidence probes the suspects, and declares those unreachable whose probes have timed out.
-func (d *Detector) evaluateEvidence() {
-	var suspects []*NodeMonitor
-	racks := map[string]*rackEvidence{}
+// probeSuspects returns the suspects and their racks.
+func (d *Detector) probeSuspects() (suspects []*NodeMonitor, racks map[string]*rackEvidence) {
+	racks = map[string]*rackEvidence{}
 	for _, monitor := range d.monitorList {
 		d.requestSecondOpinions(monitor)
 		if d.isSuspect(monitor) {
 			d.sendProbe(monitor)
 			suspects = append(suspects, monitor)
-			if rack := racks[monitor.Record.Rack]; rack == nil || monitor.evidence.probeTime < rack.probeTime {
-				racks[monitor.Record.Rack] = &rackEvidence{probeTime: monitor.evidence.probeTime}
-			}
+			rack := cmp.Or(racks[monitor.Record.Rack], &rackEvidence{probeTime: monitor.evidence.probeTime})
+			rack.suspectCount, rack.probeTime = rack.suspectCount+1, min(rack.probeTime, monitor.evidence.probeTime)
+			racks[monitor.Record.Rack] = rack
 		}
 	}
-	// If most nodes are silent or suspected, the fault is more likely the leader's.
-	if len(suspects) == 0 || 2*len(suspects) > len(d.monitorList) || d.now-d.lastMassSilenceTime < sessionResetGrace {
-		return
-	}
-	upCount, shortOfCPUCount := 0, 0
+	return suspects, racks
+}
+
+// probeRacks lists the nodes of racks, and probes those that have not been heard since a suspect was probed.
+func (d *Detector) probeRacks(racks map[string]*rackEvidence) {
 	for _, monitor := range d.monitorList {
 		if rack := racks[monitor.Record.Rack]; rack != nil && (monitor.Status.IsUp || monitor.isProvisionallyDown) {
 			rack.monitors = append(rack.monitors, monitor)
-			if d.now-rack.probeTime >= rackProbeDelay && monitor.lastHeardTime <= rack.probeTime {
+			if d.now-rack.probeTime >= rackProbeDelay && monitor.lastHeardTime <= max(0, rack.probeTime) { // A Standby's probeTime is negative.
 				d.sendProbe(monitor)
 			}
 		}
+	}
+}
+
+// evaluateEvidence probes the suspects, and declares those unreachable whose probes have timed out.
+func (d *Detector) evaluateEvidence() {
+	suspects, racks := d.probeSuspects()
+	// If most nodes are silent or suspected, the fault is more likely the leader's.
+	if len(suspects) == 0 || 2*len(suspects) > len(d.monitorList) || d.now-d.lastMassSilenceTime < sessionResetGrace && !d.canProbeWithoutSessions(racks) {
+		return
+	}
+	d.probeRacks(racks)
+	upCount, shortOfCPUCount := 0, 0
+	for _, monitor := range d.monitorList {
 		if monitor.Status.IsUp {
 			upCount++
 		}
@@ -146,6 +168,7 @@ func (d *Detector) evaluateEvidence() {
 	}
 	commonJitter, minTimeout, overdueRackCount := d.getCommonJitter(), d.getMinProbeTimeout(), 0
 	for _, rack := range racks {
+		rack.timeout = d.getRackTimeout(rack, len(suspects), commonJitter)
 		if d.now-rack.probeTime >= minTimeout {
 			overdueRackCount++
 		}
@@ -162,7 +185,7 @@ func (d *Detector) evaluateEvidence() {
 		}
 		// Two such processes can stall at the same time.
 		if rack := racks[suspect.Record.Rack]; rack.probeTime == suspect.evidence.probeTime && (!mayBeStalled || len(rack.monitors) > 2) &&
-			d.isRackSilent(suspect, rack.monitors, commonJitter) {
+			d.isRackSilent(suspect, rack.monitors, rack.timeout) {
 			for _, monitor := range rack.monitors {
 				d.markProvisionallyDown(monitor)
 			}
@@ -180,13 +203,22 @@ func (d *Detector) hasProbeTimedOut(monitor *NodeMonitor, timeout time.Duration)
 	return d.now-monitor.evidence.probeTime >= timeout
 }
 
+// getRackTimeout returns how long the probes of a rack may take. It is halved if peers miss most of the rack and few
+// other nodes, because the verdict then depends less on the leader. Jitter that only this rack has counts in full.
+func (d *Detector) getRackTimeout(rack *rackEvidence, totalSuspectCount int, commonJitter time.Duration) time.Duration {
+	jitter := d.getJitterQuantile(rack.monitors, 0.5)
+	if rack.suspectCount >= minRackSuspectCount && 2*rack.suspectCount > len(rack.monitors) && 4*rack.suspectCount >= 3*totalSuspectCount {
+		return max(d.getMinProbeTimeout()/2, jitter, rackJitterFactor*jitter-d.getJitterQuantile(d.monitorList, 0.5))
+	}
+	return max(d.getMinProbeTimeout(), rackJitterFactor*max(commonJitter, jitter))
+}
+
 // isRackSilent reports whether the probes of all monitors have timed out. Those after that of firstSuspect may
 // be slightly younger, so that the rack fails in one Raft entry.
-func (d *Detector) isRackSilent(firstSuspect *NodeMonitor, monitors []*NodeMonitor, commonJitter time.Duration) bool {
+func (d *Detector) isRackSilent(firstSuspect *NodeMonitor, monitors []*NodeMonitor, timeout time.Duration) bool {
 	if len(monitors) < 2 || slices.ContainsFunc(monitors, func(monitor *NodeMonitor) bool { return !monitor.evidence.isProbed }) {
 		return false
 	}
-	timeout := max(d.getMinProbeTimeout(), rackJitterFactor*max(commonJitter, d.getJitterQuantile(monitors, 0.5)))
 	return d.hasProbeTimedOut(firstSuspect, timeout) &&
 		!slices.ContainsFunc(monitors, func(monitor *NodeMonitor) bool { return !d.hasProbeTimedOut(monitor, timeout-2*rackProbeDelay) })
 }
@@ -194,7 +226,7 @@ func (d *Detector) isRackSilent(firstSuspect *NodeMonitor, monitors []*NodeMonit
 // hasHeartbeatTimedOut applies timeout exactly if a peer waits for the node. Otherwise an eviction gains nothing,
 // and on a lossy network TCP's backoff alone can hold back heartbeats for that long.
 func (d *Detector) hasHeartbeatTimedOut(monitor *NodeMonitor, timeout time.Duration) bool {
-	excess := d.now - monitor.lastHeardTime - timeout
+	excess := d.getSilence(monitor) - timeout
 	return excess >= 0 && (monitor.evidence.reportedSilence >= timeout/2 || excess >= heartbeatJitterFactor*d.getCommonJitter())
 }
 
@@ -228,7 +260,7 @@ func (d *Detector) markProvisionallyDown(monitor *NodeMonitor) {
 func (d *Detector) reviewProvisionalVerdict(monitor *NodeMonitor) {
 	if monitor.isReachable {
 		monitor.isProvisionallyDown = false
-	} else if monitor.isProvisionallyDown && d.now-monitor.lastHeardTime >= d.options.FailureTimeout {
+	} else if monitor.isProvisionallyDown && d.getSilence(monitor) >= d.options.FailureTimeout {
 		monitor.isProvisionallyDown = false
 		d.recordFailure(monitor)
 	}

@@ -12,15 +12,23 @@ import (
 
 const (
 	// A report is late if it exceeds lateFactor times the baseline, and exceeds the baseline by
-	// 1/noticeableDelayDivisor of FailureTimeout. Clients would not notice less.
+	// 1/noticeableDelayDivisor of FailureTimeout. Clients would not notice less, and healthy machines under load
+	// differ by almost as much.
 	lateFactor             = 3
-	noticeableDelayDivisor = 40
+	noticeableDelayDivisor = 24
 	// The baseline is the median, over all primaries' nodes, of baselineQuantile of their links' latencies. A slow rack
 	// of three affects half of the links of every other node.
 	baselineQuantile = 0.25
-	// seriesLength is the number of reports kept for each link, and seriesLifetime how long they outlast its traffic.
-	seriesLength   = 25
-	seriesLifetime = seriesLength * linkmonitor.LatencyReportInterval
+	// recentReportCount is the number of reports kept for each link, and seriesLifetime how long they outlast its traffic.
+	recentReportCount = 25
+	seriesLifetime    = recentReportCount * linkmonitor.LatencyReportInterval
+	// A stall is kept for stallReportCount reports.
+	stallReportCount = 100
+	stallLifetime    = stallReportCount * linkmonitor.LatencyReportInterval
+	// A node's load and its usual load are moving averages over about these numbers of reports.
+	loadReportCount, usualLoadReportCount = 3, 50
+	// The cluster's peak load decays over about peakLoadReviewCount reviews, which is a minute.
+	peakLoadReviewCount = 600
 )
 
 // latencySample is one report about one link, with the limit when it arrived.
@@ -32,7 +40,18 @@ type latencySample struct {
 type latencySeries struct {
 	observer, peer *NodeMonitor
 	// samples has the newest report first, and zeros for missing ones.
-	samples [seriesLength]latencySample
+	samples [recentReportCount]latencySample
+	// olderStalls have left samples. A large cluster has 100,000 series, so other old reports are not kept.
+	olderStalls []latencySample
+}
+
+func (s *latencySeries) addSample(sample latencySample) {
+	s.olderStalls = slices.DeleteFunc(s.olderStalls, func(stall latencySample) bool { return sample.arrivalTime-stall.arrivalTime > stallLifetime })
+	if oldest := s.samples[recentReportCount-1]; float64(oldest.latency) > stallFactor*float64(oldest.limit) {
+		s.olderStalls = append(s.olderStalls, oldest)
+	}
+	copy(s.samples[1:], s.samples[:])
+	s.samples[0] = sample
 }
 
 func (s *latencySeries) isDisk() bool {
@@ -63,8 +82,14 @@ type latencyTable struct {
 	list []*latencySeries
 	// baseline is zero without replication traffic. A report above limit is late.
 	baseline, limit time.Duration
-	backgrounds     map[backgroundKey]*backgroundCounts
-	nextReviewTime  time.Duration
+	// peakLoad is the highest recent median of the nodes' loads.
+	peakLoad float64
+	// retransmissionPpm is the median over the nodes with traffic.
+	retransmissionPpm uint32
+	// commonLossEndTime is when the series no longer have reports from a time in which most nodes lost packets.
+	commonLossEndTime time.Duration
+	backgrounds       map[backgroundKey]*backgroundCounts
+	nextReviewTime    time.Duration
 }
 
 func (t *latencyTable) deleteSeries(isSelected func(*latencySeries) bool) {
@@ -87,20 +112,28 @@ func (d *Detector) HandleLatencyReport(node protocol.NodeID, report *protocol.La
 		return
 	}
 	t, observer := &d.latencies, d.monitors[node]
-	observer.slowness.load += (float64(report.Load) - observer.slowness.load) / 3
+	h := &observer.slowness
+	h.load += (float64(report.Load) - h.load) / loadReportCount
+	h.usualLoad += (float64(report.Load) - h.usualLoad) / usualLoadReportCount
 	for _, reported := range report.Peers {
-		key := [2]protocol.NodeID{node, reported.NodeId}
+		key, peer := [2]protocol.NodeID{node, reported.NodeId}, d.monitors[reported.NodeId]
+		sample := latencySample{d.now - time.Duration(report.AgeMs)*time.Millisecond, time.Duration(reported.LatencyUs) * time.Microsecond, t.limit}
+		if peer == nil || observer.slowness.overlapsOutage(sample) || peer.slowness.overlapsOutage(sample) {
+			continue
+		}
 		s := t.byLink[key]
 		if s == nil {
-			s = &latencySeries{observer: observer, peer: d.monitors[reported.NodeId]}
-			if s.peer == nil {
-				continue
-			}
+			s = &latencySeries{observer: observer, peer: peer}
 			t.byLink[key], t.list = s, append(t.list, s)
 		}
-		copy(s.samples[1:], s.samples[:])
-		s.samples[0] = latencySample{d.now, time.Duration(reported.LatencyUs) * time.Microsecond, t.limit}
+		s.addSample(sample)
 	}
+}
+
+// overlapsOutage reports whether sample measures the node's outage rather than its speed. All samples of a slow node
+// count, since one that acknowledges nothing must not look idle.
+func (h *slownessHistory) overlapsOutage(sample latencySample) bool {
+	return h.verdict == nil && h.outageEndTime != 0 && sample.arrivalTime-sample.latency < h.outageEndTime
 }
 
 // updateLatencies drops expired series, assigns the others to their nodes, and derives the baseline.
@@ -122,6 +155,19 @@ func (d *Detector) updateLatencies() {
 		if latency := getQuantile(listLatencies(s.samples[:3]), 0.5); latency > 0 {
 			latenciesByObserver[s.observer] = append(latenciesByObserver[s.observer], latency)
 		}
+	}
+	var ppms []uint32
+	var loads []float64
+	for _, monitor := range d.monitorList {
+		if len(monitor.slowness.series) > 0 {
+			ppms = append(ppms, monitor.Health.GetRetransmissionPpm())
+			loads = append(loads, monitor.slowness.load)
+		}
+	}
+	t.peakLoad = max(getQuantile(loads, 0.5), t.peakLoad-t.peakLoad/peakLoadReviewCount)
+	t.retransmissionPpm = getQuantile(ppms, 0.5)
+	if t.retransmissionPpm >= minLossPpm {
+		t.commonLossEndTime = d.now + stallLifetime
 	}
 	var baselines []time.Duration
 	for _, latencies := range latenciesByObserver {

@@ -14,11 +14,16 @@ const (
 	contrastFactor = 4
 	// A slow node's stalls extend its probation only at probationContrastFactor times the rest's share.
 	probationContrastFactor = 2
-	// A node with hotLoadFactor times the median load, and minHotLoad more, is slow because of its clients.
+	// A node with hotLoadFactor times the median load, and minHotLoad more, is slow because of its clients. The same
+	// excess over its own usual load is a surge.
 	hotLoadFactor = 1.5
 	minHotLoad    = 2 << 20
-	// A delay of longDelayFactor times the limit is a stall, or a queue that no handoff would end.
-	longDelayFactor = 4
+	// A delay of stallFactor times the limit is a stall.
+	stallFactor = 2.5
+	// A node loses packets from minLossPpm of retransmissions, and is an outlier at lossContrastFactor times the median.
+	// Acknowledgements and other traffic dilute the share: 2% loss has measured as 3,000 ppm.
+	minLossPpm         = 2000
+	lossContrastFactor = 3
 	// Late reports that are less than stallSpacing apart belong to one stall.
 	stallSpacing = linkmonitor.LatencyReportInterval * 11 / 10
 )
@@ -32,19 +37,22 @@ type latencyRule struct {
 
 var (
 	// severeRule acts before a queue behind a saturated link or disk grows to a second.
-	severeRule = latencyRule{reportCount: 3, minShare: 0.8, factor: 2}
+	severeRule = latencyRule{reportCount: 3, minShare: 0.8, factor: 1.5}
 	// steadyRule finds a constant delay, and intermittentRule one that comes and goes.
 	steadyRule       = latencyRule{reportCount: 6, minShare: 0.7, factor: 1}
 	intermittentRule = latencyRule{reportCount: 16, minShare: 0.4, factor: 1}
-	// stallRule finds packet loss, which stops one link at a time for a retransmission timeout.
-	stallRule = latencyRule{reportCount: seriesLength, minStallCount: 3, minShare: 0.01, factor: longDelayFactor}
+	// lossRule finds packet loss, which stops one link at a time for a retransmission timeout. So few stalls also
+	// fall on one node by chance, so it applies only to a node that retransmits much more than the others.
+	lossRule = latencyRule{reportCount: recentReportCount, minStallCount: 3, minShare: 0.01, factor: stallFactor}
+	// stallRule finds stalls of an unknown cause, and waits for more of them than chance would explain.
+	stallRule = latencyRule{reportCount: stallReportCount, minStallCount: 12, minShare: 0.01, factor: stallFactor}
 
 	// exclusionRule finds that writes still wait for a slow node after its handoffs.
 	exclusionRule = latencyRule{reportCount: 2, minShare: 0.25, factor: 1}
 	// probationRules find that a slow node does not keep up yet.
 	probationRules = []latencyRule{
 		{reportCount: 8, minShare: 0.3, factor: 1},
-		{reportCount: seriesLength, minStallCount: 2, factor: longDelayFactor},
+		{reportCount: recentReportCount, minStallCount: 2, factor: stallFactor},
 	}
 )
 
@@ -58,13 +66,18 @@ type lateReports struct {
 // findLateReports applies rule to the selected series that have recent traffic. Both the earlier and the current
 // limit apply to a report, so that neither the start nor the end of an overload makes it late.
 func (d *Detector) findLateReports(list []*latencySeries, rule latencyRule, isSelected func(*latencySeries) bool) (late lateReports) {
+	window := time.Duration(rule.reportCount) * linkmonitor.LatencyReportInterval
 	for _, s := range list {
-		if d.now-s.samples[0].arrivalTime > time.Duration(rule.reportCount)*linkmonitor.LatencyReportInterval || !isSelected(s) {
+		if d.now-s.samples[0].arrivalTime > window || !isSelected(s) {
 			continue
 		}
 		late.examinedCount += rule.reportCount
-		for _, sample := range s.samples[:rule.reportCount] {
-			if float64(sample.latency) > rule.factor*float64(max(d.latencies.limit, sample.limit)) && d.now-sample.arrivalTime <= seriesLifetime {
+		samples := s.samples[:min(rule.reportCount, recentReportCount)]
+		if rule.reportCount > recentReportCount && len(s.olderStalls) > 0 {
+			samples = slices.Concat(samples, s.olderStalls)
+		}
+		for _, sample := range samples {
+			if float64(sample.latency) > rule.factor*float64(max(d.latencies.limit, sample.limit)) && d.now-sample.arrivalTime <= max(window, seriesLifetime) {
 				late.samples = append(late.samples, sample)
 			}
 		}
@@ -178,7 +191,7 @@ func (d *Detector) getBackgroundShare(monitor *NodeMonitor, key backgroundKey) (
 func (d *Detector) findEvidence(monitor *NodeMonitor, rule latencyRule) *protocol.Slowness {
 	links, syncs := d.findLateLinks(monitor, rule), d.findLateReports(monitor.slowness.series, rule, (*latencySeries).isDisk)
 	hasSlowDisk := syncs.getShare() >= (1+rule.minShare)/2 && d.isOutlier(monitor, syncs, rule, true)
-	if !hasSlowDisk && !d.isOutlier(monitor, links, rule, false) {
+	if !hasSlowDisk && (!d.isOutlier(monitor, links, rule, false) || d.isSaturated(monitor, links)) {
 		return nil
 	}
 	peers, locations := map[*NodeMonitor]bool{}, map[string]bool{}
@@ -200,6 +213,26 @@ func (d *Detector) findEvidence(monitor *NodeMonitor, rule latencyRule) *protoco
 	return evidence
 }
 
+// listApplicableRules returns the rules that may start a verdict on the node, the fastest first.
+func (d *Detector) listApplicableRules(monitor *NodeMonitor) []latencyRule {
+	rules := []latencyRule{severeRule}
+	// Catch-up, an upload or new primaries delay any node a little.
+	if h := &monitor.slowness; !exceedsLoad(h.load, h.usualLoad) {
+		rules = append(rules, steadyRule, intermittentRule)
+	}
+	switch ppm := monitor.Health.GetRetransmissionPpm(); {
+	case ppm >= max(minLossPpm, lossContrastFactor*d.latencies.retransmissionPpm):
+		rules = append(rules, lossRule)
+	case d.now >= d.latencies.commonLossEndTime:
+		rules = append(rules, stallRule)
+	}
+	return rules
+}
+
+func exceedsLoad(load, reference float64) bool {
+	return load > hotLoadFactor*reference+minHotLoad
+}
+
 // isHot reports whether the node carries much more load than the others, as the nodes of a hot shard do.
 func (d *Detector) isHot(monitor *NodeMonitor) bool {
 	var loads []float64
@@ -208,5 +241,5 @@ func (d *Detector) isHot(monitor *NodeMonitor) bool {
 			loads = append(loads, other.slowness.load)
 		}
 	}
-	return monitor.slowness.load > hotLoadFactor*getQuantile(loads, 0.5)+minHotLoad
+	return exceedsLoad(monitor.slowness.load, getQuantile(loads, 0.5))
 }

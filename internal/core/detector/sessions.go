@@ -51,9 +51,13 @@ func (d *Detector) updateMonitor(record *protocol.Node) {
 		}
 		monitor.resetIncarnationHistory()
 	}
+	// The shards of a node that is down were reviewed with the verdict.
+	isVerdict := monitor.Record.GetIsAlive() && !record.IsAlive && !record.IsReplaced && !monitor.Status.IsUp
 	monitor.Record = record
 	d.updateStatus(monitor)
-	d.markShardsDirty(monitor)
+	if !isVerdict {
+		d.markShardsDirty(monitor)
+	}
 }
 
 func (d *Detector) deleteMonitor(id protocol.NodeID) {
@@ -73,6 +77,9 @@ func (d *Detector) scanNodes() {
 	for _, monitor := range d.monitorList {
 		switch {
 		case !monitor.isReachable:
+			if !monitor.isProvisionallyDown {
+				monitor.slowness.outageEndTime = d.now + d.options.FailureTimeout
+			}
 			monitor.isReachable = d.isResponsive(monitor) && monitor.Health != nil && !monitor.evidence.isProbed
 			d.reviewProvisionalVerdict(monitor)
 		case d.now < d.graceEndTime && !d.skipsGracePeriod(monitor):
@@ -88,19 +95,21 @@ func (d *Detector) scanNodes() {
 			silentRacks = append(silentRacks, monitor.Record.Rack)
 		}
 	}
+	d.isVerdictPending = false
 	rackTimeout := max(d.options.FailureTimeout-rackTimeoutMargin, d.options.FailureTimeout*3/4)
 	for _, monitor := range d.monitorList {
-		if d.now-monitor.lastHeardTime >= rackTimeout && slices.Contains(silentRacks, monitor.Record.Rack) && !monitor.slowness.isUnneeded {
+		if d.getSilence(monitor) >= rackTimeout && slices.Contains(silentRacks, monitor.Record.Rack) && !monitor.slowness.isUnneeded {
 			d.markUnreachable(monitor)
 		}
 		d.updateStatus(monitor)
 		d.requestMemberCheck(monitor)
+		d.isVerdictPending = d.isVerdictPending || monitor.Status.IsUp && (monitor.evidence.isProbed || !monitor.IsConnected)
 	}
 }
 
 // isResponsive reports whether the node has a session and has not missed several heartbeats.
 func (d *Detector) isResponsive(monitor *NodeMonitor) bool {
-	return monitor.IsConnected && d.now-monitor.lastHeardTime < d.options.FailureTimeout/2
+	return monitor.IsConnected && d.getSilence(monitor) < d.options.FailureTimeout/2
 }
 
 // hasCrashedWithRack reports whether a node without a session has lost one, in a rack that is crashing.
@@ -154,7 +163,7 @@ func (d *Detector) HandleSessionOpened(node protocol.NodeID, incarnation uint64)
 // another crash in its rack, it does so at once.
 func (d *Detector) HandleSessionClosed(node protocol.NodeID) {
 	if monitor := d.monitors[node]; monitor != nil && monitor.IsConnected {
-		monitor.IsConnected, monitor.reconnectDeadline = false, d.now+sessionResetGrace
+		monitor.IsConnected, monitor.reconnectDeadline, d.evidenceTime = false, d.now+sessionResetGrace, d.now
 		if d.now < d.rackCrashEndTimes[monitor.Record.Rack] {
 			d.nextScanTime = d.now
 		}

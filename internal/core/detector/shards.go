@@ -31,6 +31,9 @@ func (d *Detector) HasMinInSyncWithout(shard *protocol.Shard, monitor *NodeMonit
 }
 
 func (d *Detector) markShardsDirty(monitor *NodeMonitor) {
+	if !d.isStarted && monitor.Status.Rank == RankEligible {
+		return
+	}
 	for _, id := range d.planner.ListShardsOnNode(monitor.Record.Id) {
 		d.effects.ReviewShard(id)
 	}

@@ -21,7 +21,9 @@ const (
 	// works for verdictCountWindow starts with baseProbation again.
 	baseProbation      = 5 * time.Second
 	maxProbation       = 20 * time.Minute
-	verdictCountWindow = time.Hour
+	verdictCountWindow = 5 * time.Minute
+	// A shard gives up the copy of a second slow node instead if that node's delay is swapDelayFactor times the first's.
+	swapDelayFactor = 2
 	// restartGrace is how long a restarted node may be slow, since its caches are cold and its copies catch up.
 	restartGrace = 5 * time.Second
 	// A slow node that no shard needs may be silent for unneededTimeoutFactor times FailureTimeout.
@@ -30,18 +32,23 @@ const (
 
 // slownessHistory is what the leader knows about one incarnation's speed.
 type slownessHistory struct {
-	// series are those that the node is an end of, and load is its smoothed LatencyReport.Load.
-	series []*latencySeries
-	load   float64
+	// series are those that the node is an end of. load and usualLoad are its smoothed LatencyReport.Load.
+	series          []*latencySeries
+	load, usualLoad float64
 
 	// verdict is the value that Node.Slowness should have. It is immutable.
 	verdict                   *protocol.Slowness
 	verdictTime, lastSlowTime time.Duration
 	earliestVerdictTime       time.Duration
 	probation                 time.Duration
+	// outageEndTime is zero, or FailureTimeout after the node was last down. Its connections resume one by one, after
+	// their own retransmission timeouts, which looks like packet loss. A provisional verdict does not count.
+	outageEndTime time.Duration
 	// isUnneeded is set while all copies of a slow node are excluded. No write waits for it then, so declaring it
 	// down after a short silence would only make its state flap.
 	isUnneeded bool
+	// currentDelay is the median of a slow node's latest acknowledgement latencies, or zero unless they are late.
+	currentDelay time.Duration
 }
 
 // GetSlownessChange returns the change that commits the verdict on the node, or nil if the state has it.
@@ -66,8 +73,9 @@ func (d *Detector) reviewSlowness() {
 			d.reviewSlowNode(monitor)
 			continue
 		}
-		// A node that has just failed gets no primaries before it keeps up.
-		if d.now < monitor.primaryBackoffEndTime && d.findLateAcknowledgements(monitor, exclusionRule).satisfiesRule(exclusionRule) {
+		// A node that has just failed, or that catches up, gets no primaries before it keeps up.
+		isLate := d.now < monitor.primaryBackoffEndTime && d.findLateAcknowledgements(monitor, exclusionRule).satisfiesRule(exclusionRule)
+		if isLate || d.isSaturatedByCatchUp(monitor) {
 			monitor.primaryBackoffEndTime = max(monitor.primaryBackoffEndTime, d.now+basePrimaryBackoff)
 		}
 		share := d.findLateReports(monitor.slowness.series, intermittentRule, func(s *latencySeries) bool { return !s.hasSlowEnd() }).getShare()
@@ -83,21 +91,20 @@ func (d *Detector) reviewSlowness() {
 }
 
 func (d *Detector) reviewSuspect(monitor *NodeMonitor) {
-	for _, rule := range [...]latencyRule{severeRule, steadyRule, intermittentRule, stallRule} {
+	for _, rule := range d.listApplicableRules(monitor) {
 		evidence := d.findEvidence(monitor, rule)
 		if evidence == nil {
 			continue
 		}
-		if d.isHot(monitor) || !d.allowsAnotherSlowNode() {
+		if d.isHot(monitor) || !d.admitSlowNode() {
 			return
 		}
 		h := &monitor.slowness
-		if d.now-h.lastSlowTime > verdictCountWindow {
+		if d.now-h.lastSlowTime > h.probation+verdictCountWindow {
 			h.probation = 0
 		}
-		// Handing off primaries cannot cure long delays, or a node that has none.
-		isLong := time.Duration(evidence.ReplicationLatencyUs)*time.Microsecond > longDelayFactor*d.latencies.limit
-		evidence.ExcludesCopies = isLong || !d.hasShardWhere(monitor, func(shard *protocol.Shard) bool {
+		// Handing off primaries cannot cure stalls, a growing queue, or a node that has none.
+		evidence.ExcludesCopies = rule.factor > 1 || !d.hasShardWhere(monitor, func(shard *protocol.Shard) bool {
 			return shard.ResolveHandoff().GetPrimary().GetNodeId() == monitor.Record.Id
 		})
 		h.verdict, h.verdictTime, h.lastSlowTime = evidence, d.now, d.now
@@ -106,27 +113,46 @@ func (d *Detector) reviewSuspect(monitor *NodeMonitor) {
 	}
 }
 
-// allowsAnotherSlowNode limits the slow nodes to as many as the largest rack has, and to a third of all. While most
-// nodes are short of CPU time, the scheduler decides which of them is slowest, and none is at fault.
-func (d *Detector) allowsAnotherSlowNode() bool {
-	rackSizes, maxRackSize, slowCount, shortOfCPUCount := map[string]int{}, 0, 0, 0
+// admitSlowNode reports whether one more node may be slow. The limit is the size of the largest rack, and a third of all
+// nodes. At the limit it ends the probation of the node that has kept up longest, so that a later review can succeed.
+func (d *Detector) admitSlowNode() bool {
+	var slowNodes []*slownessHistory
+	rackSizes, maxRackSize, shortOfCPUCount := map[string]int{}, 0, 0
 	for _, monitor := range d.monitorList {
 		rackSizes[monitor.Record.Rack]++
 		maxRackSize = max(maxRackSize, rackSizes[monitor.Record.Rack])
 		if monitor.slowness.verdict != nil && monitor.Status.IsUp {
-			slowCount++
+			slowNodes = append(slowNodes, &monitor.slowness)
 		}
 		if monitor.Health.GetIsShortOfCpu() {
 			shortOfCPUCount++
 		}
 	}
-	return slowCount < min(maxRackSize, max(1, len(d.monitorList)/3)) && 2*shortOfCPUCount <= len(d.monitorList)
+	if 2*shortOfCPUCount > len(d.monitorList) {
+		return false // The scheduler decides which node is slowest, and none is at fault.
+	}
+	if len(slowNodes) < min(maxRackSize, max(1, len(d.monitorList)/3)) {
+		return true
+	}
+	recovered := slices.MinFunc(slowNodes, func(a, b *slownessHistory) int { return cmp.Compare(a.lastSlowTime, b.lastSlowTime) })
+	if d.now-recovered.lastSlowTime >= baseProbation {
+		recovered.endVerdict()
+	}
+	return false
+}
+
+func (h *slownessHistory) endVerdict() {
+	h.verdict, h.isUnneeded = nil, false
+	for _, s := range h.series {
+		*s = latencySeries{observer: s.observer, peer: s.peer} // The old reports must not start the next verdict.
+	}
 }
 
 func (d *Detector) reviewSlowNode(monitor *NodeMonitor) {
 	h := &monitor.slowness
 	for _, rule := range probationRules {
-		if late := d.findLateAcknowledgements(monitor, rule); late.satisfiesRule(rule) && !d.areStallsCommon(monitor, late, rule) {
+		late := d.findLateAcknowledgements(monitor, rule)
+		if late.satisfiesRule(rule) && !d.areStallsCommon(monitor, late, rule) && !d.isSaturated(monitor, late) {
 			_, lastTime := late.countStalls()
 			h.lastSlowTime = max(h.lastSlowTime, lastTime)
 		}
@@ -140,22 +166,40 @@ func (d *Detector) reviewSlowNode(monitor *NodeMonitor) {
 		probation = baseProbation
 	}
 	if d.now-h.lastSlowTime >= probation {
-		h.verdict, h.isUnneeded = nil, false
+		h.endVerdict()
 		return
 	}
+	late := d.findLateAcknowledgements(monitor, exclusionRule)
+	h.currentDelay = 0
+	if late.satisfiesRule(exclusionRule) {
+		h.currentDelay = getQuantile(listLatencies(late.samples), 0.5)
+	}
 	verdict := proto.CloneOf(h.verdict)
-	verdict.ExcludesCopies = verdict.ExcludesCopies || d.now-h.verdictTime >= handoffPeriod && d.findLateAcknowledgements(monitor, exclusionRule).satisfiesRule(exclusionRule)
+	verdict.ExcludesCopies = verdict.ExcludesCopies || d.now-h.verdictTime >= handoffPeriod && h.currentDelay > 0
 	verdict.RetainedShardIds, h.isUnneeded = nil, true
 	for _, id := range d.planner.ListShardsOnNode(monitor.Record.Id) {
 		shard := d.state.GetShard(id)
 		// No shard lacks a copy for long to save time.
-		if !d.CanSpareCopy(shard, monitor.Record.Id) || monitor.Status.NeedsRebuild && !d.planner.CanReplaceSlowCopy(shard) {
+		if !d.CanSpareCopy(shard, monitor.Record.Id) || monitor.Status.NeedsRebuild && !d.planner.CanReplaceSlowCopy(shard) || d.hasSlowerMember(shard, monitor) {
 			verdict.RetainedShardIds = append(verdict.RetainedShardIds, id)
 		}
 		h.isUnneeded = h.isUnneeded && d.state.IsCopyExcluded(shard, monitor.Record.Id) &&
 			!slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool { return member.NodeId == monitor.Record.Id })
 	}
 	h.verdict = verdict
+}
+
+// hasSlowerMember reports whether the shard should rather spare another member than the copy of the slow node.
+func (d *Detector) hasSlowerMember(shard *protocol.Shard, monitor *NodeMonitor) bool {
+	// A node that loses packets is late only now and then.
+	isKeepingUp := d.now-monitor.slowness.lastSlowTime >= baseProbation/2
+	return slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool {
+		other := &d.monitors[member.NodeId].slowness
+		if delay := monitor.slowness.currentDelay; delay > 0 {
+			return other.verdict.GetExcludesCopies() && other.currentDelay > swapDelayFactor*delay
+		}
+		return other.verdict.GetExcludesCopies() && other.lastSlowTime > monitor.slowness.lastSlowTime && isKeepingUp
+	})
 }
 
 // areStallsCommon reports whether rule counts stalls, and the rest of the cluster stalls about as often as the node.

@@ -1,9 +1,14 @@
 package failover
 
 import (
+	"time"
+
 	"syncset/internal/core/invariant"
 	"syncset/internal/core/protocol"
 )
+
+// maxPlanningDelay is how long the promotions of a large cluster postpone repairs, whose planning takes milliseconds.
+const maxPlanningDelay = 300 * time.Millisecond
 
 // queueShardChange keeps the latest change of each shard's primary.
 func (l *Leader) queueShardChange(node protocol.NodeID, change *protocol.ShardChange) {
@@ -124,6 +129,9 @@ func (l *Leader) collectShardChanges() (changes []*protocol.Change) {
 	clear(l.removalShards)
 	clear(l.restartShards)
 
+	if l.detector.IsClusterLarge() && len(l.promoter.promotions) > 0 && l.now-l.promoter.startTime < maxPlanningDelay {
+		return changes
+	}
 	isUnplannable := func(id protocol.ShardID) bool { return isBusy(id) || l.catalog.isUnpublished(id) }
 	plan := l.planner.BuildPlan(isUnplannable, len(changes) == 0 && l.allowsBalancing())
 	for _, placement := range plan.Placements {

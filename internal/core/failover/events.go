@@ -21,21 +21,26 @@ type EventLog struct {
 	events []*protocol.ClusterEvent
 }
 
-// RecordDelta adds one event for each kind of change in delta, which follows previous.
-func (e *EventLog) RecordDelta(timeMs int64, previous *cluster.State, delta *protocol.StateDelta) {
+// SummarizeDelta returns one event for each kind of change in delta, which follows previous.
+func SummarizeDelta(timeMs int64, previous *cluster.State, delta *protocol.StateDelta) (events []*protocol.ClusterEvent) {
 	previous = cmp.Or(previous, &cluster.State{})
-	var up, down, slow, recovered, promotions, handoffs, removals, additions []string
+	// Each counts the changes by node.
+	type nodeCounts = map[protocol.NodeID]uint32
+	up, down, slow, recovered := nodeCounts{}, nodeCounts{}, nodeCounts{}, nodeCounts{}
+	promotions, handoffs, removals, additions := nodeCounts{}, nodeCounts{}, nodeCounts{}, nodeCounts{}
+	changedNames := map[protocol.NodeID]string{}
 	for _, node := range delta.GetNodes() {
 		old := previous.Nodes[node.Id]
+		changedNames[node.Id] = node.Name
 		if node.IsAlive && (!old.GetIsAlive() || old.Incarnation != node.Incarnation) {
-			up = append(up, node.Name)
+			up[node.Id]++
 		} else if !node.IsAlive && old.GetIsAlive() {
-			down = append(down, node.Name)
+			down[node.Id]++
 		}
 		if node.Slowness != nil && old.GetSlowness() == nil {
-			slow = append(slow, node.Name)
+			slow[node.Id]++
 		} else if node.Slowness == nil && old.GetSlowness() != nil {
-			recovered = append(recovered, node.Name)
+			recovered[node.Id]++
 		}
 	}
 	for _, shard := range delta.GetShards() {
@@ -43,19 +48,17 @@ func (e *EventLog) RecordDelta(timeMs int64, previous *cluster.State, delta *pro
 		if old.GetPrimaryCopyId() == 0 || shard.PrimaryCopyId == 0 {
 			continue
 		}
-		oldPrimaryNode := previous.FindPrimaryNode(old)
-		isPlanned := shard.PrimaryCopyId == old.SuccessorCopyId && oldPrimaryNode.GetIsAlive()
-		if shard.PrimaryTerm != old.PrimaryTerm && isPlanned {
-			handoffs = append(handoffs, oldPrimaryNode.Name)
+		if shard.PrimaryTerm != old.PrimaryTerm && shard.PrimaryCopyId == old.SuccessorCopyId && previous.FindPrimaryNode(old).GetIsAlive() {
+			handoffs[old.GetPrimary().NodeId]++
 		} else if shard.PrimaryTerm != old.PrimaryTerm {
-			promotions = append(promotions, previous.Nodes[old.GetPrimary().NodeId].GetName())
+			promotions[old.GetPrimary().NodeId]++
 		}
-		removals = appendMissingMembers(removals, previous, old, shard)
-		additions = appendMissingMembers(additions, previous, shard, old)
+		countMissingMembers(removals, old, shard)
+		countMissingMembers(additions, shard, old)
 	}
 	for _, summary := range []struct {
 		kind, prefix string
-		nodeNames    []string
+		counts       nodeCounts
 	}{
 		{"node_down", "down:", down},
 		{"node_up", "up:", up},
@@ -66,23 +69,27 @@ func (e *EventLog) RecordDelta(timeMs int64, previous *cluster.State, delta *pro
 		{"removal", "removed in-sync copies on", removals},
 		{"addition", "added in-sync copies on", additions},
 	} {
-		if len(summary.nodeNames) > 0 {
-			e.appendEvent(&protocol.ClusterEvent{
-				TimeMs: timeMs, StateVersion: delta.Version, Kind: summary.kind, Count: uint32(len(summary.nodeNames)),
-				Description: summary.prefix + " " + formatNodeNames(summary.nodeNames),
+		var names []string
+		var totalCount uint32
+		for id, count := range summary.counts {
+			names, totalCount = append(names, cmp.Or(changedNames[id], previous.Nodes[id].GetName())), totalCount+count
+		}
+		if totalCount > 0 {
+			events = append(events, &protocol.ClusterEvent{
+				TimeMs: timeMs, StateVersion: delta.Version, Kind: summary.kind, Count: totalCount, Description: summary.prefix + " " + formatNodeNames(names),
 			})
 		}
 	}
+	return events
 }
 
-// appendMissingMembers appends the node name of each member of shard that other lacks.
-func appendMissingMembers(names []string, state *cluster.State, shard, other *protocol.Shard) []string {
+// countMissingMembers counts, by node, each member of shard that other lacks.
+func countMissingMembers(counts map[protocol.NodeID]uint32, shard, other *protocol.Shard) {
 	for _, member := range shard.InSync {
 		if other.FindMember(member.Id) == nil {
-			names = append(names, state.Nodes[member.NodeId].GetName())
+			counts[member.NodeId]++
 		}
 	}
-	return names
 }
 
 func formatNodeNames(names []string) string {
@@ -95,13 +102,15 @@ func formatNodeNames(names []string) string {
 
 // RecordElection adds a leader_elected event.
 func (e *EventLog) RecordElection(timeMs int64, stateVersion uint64, leaderName string) {
-	e.appendEvent(&protocol.ClusterEvent{
+	e.AddEvents(&protocol.ClusterEvent{
 		TimeMs: timeMs, StateVersion: stateVersion, Kind: "leader_elected", Count: 1, Description: leaderName + " leads the control plane",
 	})
 }
 
-func (e *EventLog) appendEvent(event *protocol.ClusterEvent) {
-	e.events = append(e.events[max(0, len(e.events)+1-maxEventCount):], event)
+// AddEvents discards the oldest events beyond maxEventCount.
+func (e *EventLog) AddEvents(events ...*protocol.ClusterEvent) {
+	e.events = append(e.events, events...)
+	e.events = e.events[max(0, len(e.events)-maxEventCount):]
 }
 
 // ListEvents returns the most recent events, oldest first.

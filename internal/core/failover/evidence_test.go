@@ -60,6 +60,38 @@ func TestSuspectedRackFailsAsOneBeforeTheTimeout(t *testing.T) {
 	h.expectEntryCount(2)
 }
 
+func TestRackThatPeersMissAsAWholeHasAShorterProbe(t *testing.T) {
+	for name, test := range map[string]struct {
+		suspectCount, otherSuspectCount int
+		rackDelayMs, otherDelayMs       uint32
+		expectedTime                    time.Duration
+	}{
+		"most of the rack":         {8, 0, 0, 0, 70 * time.Millisecond},
+		"less than half":           {7, 0, 0, 0, 100 * time.Millisecond},
+		"suspects in another rack": {15, 6, 0, 0, 100 * time.Millisecond},
+		"jitter everywhere":        {15, 0, 50, 50, 90 * time.Millisecond},
+		"jitter in the rack":       {15, 0, 50, 0, 135 * time.Millisecond},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, defaultOptions, 150, 10, 300)
+			rack := h.listRack("rack3")
+			for _, node := range h.nodeList {
+				node.health = &protocol.NodeHealth{SchedulingDelayMs: test.otherDelayMs}
+			}
+			for _, node := range rack {
+				node.health = &protocol.NodeHealth{SchedulingDelayMs: test.rackDelayMs}
+			}
+			h.runFor(time.Second)
+			others := h.listRack("rack4")[:test.otherSuspectCount]
+			suspects := slices.Concat(rack[:test.suspectCount], others)
+			setSilent(true, slices.Concat(rack, others)...)
+			h.runSuspicions(test.expectedTime-5*time.Millisecond, h.listObservers(), suspects...)
+			h.expectEntryCount(0)
+			h.runUntil(20*time.Millisecond, "the rack is down", func() bool { return !h.state.IsNodeAlive(rack[len(rack)-1].id) })
+		})
+	}
+}
+
 func TestSuspectedNodeFailsAsFastAsARack(t *testing.T) {
 	h := newHarness(t, defaultOptions, 30, 10, 90)
 	suspect := h.listRack("rack3")[0]

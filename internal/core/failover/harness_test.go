@@ -8,7 +8,6 @@ import (
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/cluster/clustertest"
-	"syncset/internal/core/detector"
 	"syncset/internal/core/failover"
 	"syncset/internal/core/protocol"
 )
@@ -49,6 +48,8 @@ type harness struct {
 	events    failover.EventLog
 	nodes     map[protocol.NodeID]*modelNode
 	nodeList  []*modelNode
+	// observeState, which may be nil, is called after each change of state.
+	observeState func(*protocol.StateDelta)
 
 	deliveries       []func()
 	callbacks        map[uint64]func(*protocol.ChangeResult)
@@ -142,10 +143,13 @@ func (h *harness) Propose(proposalID uint64, command *protocol.Command) {
 			if err := clustertest.CheckTransition(h.state, next, delta); err != nil {
 				h.t.Fatalf("%v", err)
 			}
-			h.events.RecordDelta(h.now.Milliseconds(), h.state, delta)
+			h.events.AddEvents(failover.SummarizeDelta(h.now.Milliseconds(), h.state, delta)...)
 			h.state = next
 			h.leader.HandleState(h.now, next, delta)
 			h.trackShards(delta)
+			if h.observeState != nil {
+				h.observeState(delta)
+			}
 		}
 		h.leader.HandleProposalResult(h.now, proposalID, results)
 	})
@@ -202,7 +206,7 @@ func (h *harness) runStep() {
 	for _, deliver := range deliveries {
 		deliver()
 	}
-	const stepsPerHeartbeat = uint64(detector.HeartbeatInterval / stepDuration)
+	stepsPerHeartbeat := uint64(h.leader.GetDetector().GetHeartbeatInterval() / stepDuration)
 	for _, node := range h.nodeList {
 		if node.isWorking() && (uint64(h.now/stepDuration)+node.id*7/3)%stepsPerHeartbeat == 0 {
 			h.leader.HandleHeartbeat(h.now, node.id, node.health)

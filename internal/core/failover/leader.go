@@ -3,14 +3,12 @@
 package failover
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/detector"
 	"syncset/internal/core/invariant"
-	"syncset/internal/core/placement"
 	"syncset/internal/core/protocol"
 )
 
@@ -24,15 +22,16 @@ type Options struct {
 	// PeersPerNode and MaxRecoveriesPerNode are described in placement.Options.
 	PeersPerNode         int
 	MaxRecoveriesPerNode int
+	// A cluster of LargeClusterNodeCount or more nodes sends fewer heartbeats, and plans repairs after a failover's promotions.
+	LargeClusterNodeCount int
 }
 
 // GetDefaultOptions returns the production defaults.
 func GetDefaultOptions() Options {
-	return Options{FailureTimeout: 600 * time.Millisecond, RebuildDelay: time.Minute, PeersPerNode: 8, MaxRecoveriesPerNode: 4}
+	return Options{FailureTimeout: 600 * time.Millisecond, RebuildDelay: time.Minute, PeersPerNode: 8, MaxRecoveriesPerNode: 4, LargeClusterNodeCount: 256}
 }
 
-// Effects performs a Leader's outputs. The Leader calls it only from Tick. Its methods must neither
-// block nor call back into the Leader.
+// Effects performs a Leader's outputs. Its methods must neither block nor call back into the Leader.
 type Effects interface {
 	// Propose appends command to the Raft log. HandleProposalResult reports the outcome.
 	Propose(proposalID uint64, command *protocol.Command)
@@ -73,16 +72,18 @@ type Leader struct {
 // NewLeader starts a leadership. state, which may be nil, must include every entry that earlier
 // leaders committed.
 func NewLeader(now time.Duration, options Options, state *cluster.State, effects Effects) *Leader {
-	defaults := GetDefaultOptions()
-	options.FailureTimeout = cmp.Or(options.FailureTimeout, defaults.FailureTimeout)
-	options.MaxRecoveriesPerNode = cmp.Or(options.MaxRecoveriesPerNode, defaults.MaxRecoveriesPerNode)
-	state = cmp.Or(state, &cluster.State{})
-	view := &clusterView{
-		options: options, effects: effects, state: state,
-		planner:     placement.NewPlanner(placement.Options{PeersPerNode: options.PeersPerNode, MaxRecoveriesPerNode: options.MaxRecoveriesPerNode}, state),
-		dirtyShards: map[protocol.ShardID]bool{},
+	return NewStandby(now, options, state, effects.SendToNode).TakeOver(now, effects, func(protocol.NodeID) bool { return false })
+}
+
+// TakeOver is NewLeader for a Standby that has such a state, and must not be used afterwards. isAnnounced reports
+// whether effects.SendToNode delivers probes to a node before it has a session.
+func (s *Standby) TakeOver(now time.Duration, effects Effects, isAnnounced func(protocol.NodeID) bool) *Leader {
+	s.advanceClock(now)
+	view := &clusterView{options: s.options, effects: effects, state: s.state, planner: s.planner, dirtyShards: map[protocol.ShardID]bool{}}
+	view.detector = s.detector.TakeOver(view, isAnnounced)
+	for _, id := range s.planner.ListUnsettledShards() {
+		view.dirtyShards[id] = true
 	}
-	view.detector = detector.NewDetector(detector.Options{FailureTimeout: options.FailureTimeout, RebuildDelay: options.RebuildDelay}, state, view.planner, view)
 	l := &Leader{
 		clusterView: view, callerNow: now, catalog: newCatalogTracker(view), retention: newRetentionClock(view),
 		proposals:     &proposalQueue{clusterView: view, shards: map[protocol.ShardID]bool{}},
@@ -119,14 +120,18 @@ func (l *Leader) Tick(now time.Duration) {
 	}
 	l.proposals.completeRequests()
 	l.reviewDirtyShards()
+	// Both precede the entry, which takes milliseconds to build after the loss of a rack.
+	if l.detector.IsVerdictPending() {
+		l.quorum.refreshConfirmation()
+	}
+	l.quorum.requestQuorumRound()
+	l.promoter.sendSeals(l.proposals.shards)
 	l.promoter.checkReplies()
 	l.proposals.proposeBatch(func() []*protocol.Change {
 		return slices.Concat(l.collectNodeChanges(), l.catalog.collectCatalogChanges(), l.collectShardChanges(), l.retention.collectTick())
 	})
-	l.promoter.sendSeals(l.proposals.shards)
 	l.catalog.requestAppliedVersions()
 	l.quorum.answerBarriers()
-	l.quorum.requestQuorumRound()
 }
 
 // HandleState installs the state that delta produced. Call it for every applied entry that has a
@@ -149,6 +154,7 @@ func (l *Leader) HandleState(now time.Duration, state *cluster.State, delta *pro
 	l.detector.ApplyState(state, delta)
 	for _, shard := range delta.Shards {
 		l.dirtyShards[shard.Id] = true
+		delete(l.proposals.shards, shard.Id) // Its proposed change has been applied, or will fail.
 	}
 	for _, id := range delta.DeletedShardIds {
 		l.dirtyShards[id] = true

@@ -29,6 +29,10 @@ type promoter struct {
 	// handoffShards have a working primary on a node that is draining or stopping.
 	handoffShards               map[protocol.ShardID]bool
 	needsSealing, hasNewReplies bool
+	// openedNodes have opened a session since the last Tick, and may have missed seals.
+	openedNodes []protocol.NodeID
+	// startTime is when promotions last ceased to be empty.
+	startTime time.Duration
 }
 
 // promotion is the replacement of one shard's primary in progress: confirm the quorum, seal, then commit.
@@ -88,8 +92,19 @@ func (p *promoter) reviewShard(id protocol.ShardID, shard *protocol.Shard) {
 	case p.chooseSuccessor(shard) != nil:
 		p.handoffShards[id] = true
 	default:
-		p.promotions[id] = &promotion{configVersion: shard.ConfigVersion, quorumRound: p.quorum.reserveQuorumRound()}
+		p.startPromotion(shard)
 	}
+}
+
+func (p *promoter) startPromotion(shard *protocol.Shard) {
+	if len(p.promotions) == 0 {
+		p.startTime = p.now
+	}
+	reserveRound := p.quorum.reserveQuorumRound
+	if !p.detector.IsPrimaryUp(shard) {
+		reserveRound = p.quorum.reserveRecentRound
+	}
+	p.promotions[shard.Id], p.needsSealing = &promotion{configVersion: shard.ConfigVersion, quorumRound: reserveRound()}, true
 }
 
 // chooseSuccessor returns the replica that should take over from a working primary, or nil. Such a shard
@@ -115,30 +130,55 @@ func (p *promoter) chooseSuccessor(shard *protocol.Shard) *protocol.Copy {
 
 // sendSeals seals the members that have not answered, with one message per node.
 func (p *promoter) sendSeals(proposedShards map[protocol.ShardID]bool) {
-	if !p.needsSealing || len(p.promotions) == 0 {
+	openedNodes, needsSealing := p.openedNodes, p.needsSealing
+	p.openedNodes, p.needsSealing = nil, false
+	if len(p.promotions) == 0 {
 		return
 	}
-	p.needsSealing = false
 	sealsByNode := map[protocol.NodeID][]*protocol.Seal{}
-	for _, id := range listSortedKeys(p.promotions) {
+	addSeals := func(id protocol.ShardID, isSelected func(protocol.NodeID) bool) {
 		current, shard := p.promotions[id], p.state.GetShard(id)
-		if current.quorumRound > p.quorum.confirmedRound || p.now < current.nextSendTime || proposedShards[id] {
-			continue
-		}
-		if !current.isSealed {
-			current.isSealed, current.sealTime = true, p.now
-		}
-		current.nextSendTime = p.now + sealRetryInterval
 		for _, member := range p.listSealableMembers(shard) {
-			if !p.state.IsSealReplyCurrent(shard, current.findReply(member.Id)) {
+			if isSelected(member.NodeId) && !p.state.IsSealReplyCurrent(shard, current.findReply(member.Id)) {
 				seal := &protocol.Seal{ShardId: id, CopyId: member.Id, ConfigVersion: current.configVersion}
 				sealsByNode[member.NodeId] = append(sealsByNode[member.NodeId], seal)
 			}
 		}
 	}
+	for _, opened := range openedNodes {
+		if p.detector.GetNode(opened) == nil {
+			continue
+		}
+		for _, id := range p.planner.ListShardsOnNode(opened) {
+			if current := p.promotions[id]; current != nil && current.isSealed && !proposedShards[id] {
+				addSeals(id, func(node protocol.NodeID) bool { return node == opened })
+			}
+		}
+	}
+	if needsSealing {
+		for _, id := range p.listDuePromotions(proposedShards) {
+			current := p.promotions[id]
+			if !current.isSealed {
+				current.isSealed, current.sealTime = true, p.now
+			}
+			current.nextSendTime = p.now + sealRetryInterval
+			addSeals(id, func(protocol.NodeID) bool { return true })
+		}
+	}
 	for _, node := range listSortedKeys(sealsByNode) {
 		p.effects.SendToNode(node, &protocol.ControllerMessage{Seals: sealsByNode[node]})
 	}
+}
+
+// listDuePromotions returns, in order, the shards whose seals must be sent or repeated.
+func (p *promoter) listDuePromotions(proposedShards map[protocol.ShardID]bool) (ids []protocol.ShardID) {
+	for id, current := range p.promotions {
+		if current.quorumRound <= p.quorum.confirmedRound && p.now >= current.nextSendTime && !proposedShards[id] {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids
 }
 
 func (p *promotion) findReply(id protocol.CopyID) *protocol.SealReply {

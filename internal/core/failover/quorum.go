@@ -10,6 +10,8 @@ import (
 const (
 	// quorumRetryInterval is how long a quorum confirmation may be outstanding before another starts.
 	quorumRetryInterval = 100 * time.Millisecond
+	// maxConfirmationAge is how long after its start a confirmed round permits the seals of a primary that is down.
+	maxConfirmationAge = 50 * time.Millisecond
 	// maxBarrierCount bounds the unanswered barriers. Nodes repeat those that are dropped.
 	maxBarrierCount = 1 << 16
 )
@@ -22,7 +24,9 @@ type quorumTracker struct {
 	// neededRound is the latest round that something waits for.
 	neededRound, startedRound, confirmedRound uint64
 	roundStartTime                            time.Duration
-	barriers                                  []barrier
+	// confirmationEndTime is maxConfirmationAge after the start of a confirmed round.
+	confirmationEndTime time.Duration
+	barriers            []barrier
 }
 
 // barrier is a node's request for a linearizable state version.
@@ -39,6 +43,22 @@ type barrier struct {
 func (q *quorumTracker) reserveQuorumRound() uint64 {
 	q.neededRound = q.startedRound + 1
 	return q.neededRound
+}
+
+// refreshConfirmation keeps a recent round confirmed, so that the seals of a verdict need not wait for one.
+func (q *quorumTracker) refreshConfirmation() {
+	if q.now-q.roundStartTime >= maxConfirmationAge/2 {
+		q.reserveQuorumRound()
+	}
+}
+
+// reserveRecentRound returns the confirmed round if it is recent, and otherwise reserves one. Safety does not depend
+// on the age: the round only keeps a deposed leader from sealing shards that it cannot promote.
+func (q *quorumTracker) reserveRecentRound() uint64 {
+	if q.now < q.confirmationEndTime {
+		return q.confirmedRound
+	}
+	return q.reserveQuorumRound()
 }
 
 func (q *quorumTracker) requestQuorumRound() {
@@ -74,6 +94,9 @@ func (l *Leader) HandleQuorumConfirmed(now time.Duration, round uint64) {
 	l.advanceClock(now)
 	if round > l.quorum.startedRound {
 		invariant.ReportViolation("quorum round %d is confirmed, but startedRound=%d", round, l.quorum.startedRound)
+	}
+	if round == l.quorum.startedRound {
+		l.quorum.confirmationEndTime = l.quorum.roundStartTime + maxConfirmationAge
 	}
 	l.quorum.confirmedRound, l.promoter.needsSealing = max(l.quorum.confirmedRound, round), true
 }

@@ -12,6 +12,7 @@ import (
 func (l *Leader) HandleSessionOpened(now time.Duration, node protocol.NodeID, incarnation uint64) {
 	l.advanceClock(now)
 	l.detector.HandleSessionOpened(node, incarnation)
+	l.promoter.openedNodes = append(l.promoter.openedNodes, node)
 }
 
 // HandleSessionClosed reports the end of the node's current session.
@@ -31,6 +32,12 @@ func (l *Leader) HandleHeartbeat(now time.Duration, node protocol.NodeID, health
 func (l *Leader) HandleGatewayMessage(now time.Duration, gateway *protocol.Node, health *protocol.NodeHealth, message *protocol.NodeMessage) {
 	l.advanceClock(now)
 	l.handleForwarderMessage(&detector.NodeMonitor{Record: gateway, Health: health}, message)
+}
+
+// HandleSessionlessFrame continues Standby.HandleSessionlessFrame until the sender has opened its session.
+func (l *Leader) HandleSessionlessFrame(now time.Duration, sender *protocol.Node, health *protocol.NodeHealth, message *protocol.NodeMessage) {
+	l.advanceClock(now)
+	l.detector.HandleSessionlessFrame(sender, health, message.GetSuspicions())
 }
 
 // handleForwarderMessage processes the parts of message that need no copy on the sender.

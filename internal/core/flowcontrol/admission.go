@@ -34,7 +34,7 @@ type Ticket struct {
 	// IsSmallRequest means that the request has few operations, all on one shard. Other requests wait for the limit
 	// but do not count toward it, since their latency depends on their size.
 	IsSmallRequest bool
-	// Shard is set if IsLive is.
+	// Shard is set if IsSmallRequest is.
 	Shard protocol.ShardID
 
 	// isCounted means that the ticket is included in Admission.shardTicketCounts.
@@ -168,6 +168,11 @@ func (a *Admission) takeTicket(isNewest bool) (ticket *Ticket) {
 		ticket, a.queue[0], a.queue = a.queue[0], nil, a.queue[1:]
 	}
 	return ticket
+}
+
+// GetBatchInterval returns the time between two batches, which is zero under a light load.
+func (a *Admission) GetBatchInterval() time.Duration {
+	return a.interval
 }
 
 // GetBatchDelay returns how long new requests would wait for their batch.

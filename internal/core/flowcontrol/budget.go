@@ -39,6 +39,15 @@ func (b *Budget) Charge(size int64) {
 // IsShareExceeded reports whether factor times the budget is used, and one of ownerCount owners holds over
 // a quarter of its equal share of that. It suits owners whose single requests can be larger than the budget.
 func (b *Budget) IsShareExceeded(ownerSize, ownerCount, factor int) bool {
-	limit := int64(factor) * b.TotalSize
-	return b.usedSize.Load() > limit && int64(ownerSize) > limit/int64(4*ownerCount)
+	return isShareExceeded(b.usedSize.Load(), int64(factor)*b.TotalSize, ownerSize, ownerCount)
+}
+
+// ChargeShare is Charge, and also returns IsShareExceeded with a factor of 1 for the usage before it. Concurrent
+// callers cannot all pass, as they could with a separate check.
+func (b *Budget) ChargeShare(size int64, ownerSize, ownerCount int) (wasExceeded bool) {
+	return isShareExceeded(b.usedSize.Add(size)-size, b.TotalSize, ownerSize, ownerCount)
+}
+
+func isShareExceeded(usedSize, limit int64, ownerSize, ownerCount int) bool {
+	return usedSize > limit && int64(ownerSize) > limit/int64(4*ownerCount)
 }

@@ -78,7 +78,13 @@ func (f *Forwarder) selectBatch(call *Call) {
 	}
 }
 
+// getQueueDeadline returns when a call that waits for credit is refused.
+func (c *Call) getQueueDeadline() time.Duration {
+	return c.Deadline - (c.Deadline-c.submitTime)/4
+}
+
 func (f *Forwarder) sendAttempt(call *Call) {
+	f.calls[call.index].visitTime = 0
 	shard := f.resolveShard(call.Request.Shard)
 	if shard == nil {
 		f.failCall(call, protocol.OutcomeIndexDeleted)
@@ -97,13 +103,15 @@ func (f *Forwarder) sendAttempt(call *Call) {
 		f.scheduleRetry(call)
 		return
 	}
-	if !f.credits.Acquire(&call.credit, size, call.IsBulk) {
+	if !f.credits.Acquire(f.now, &call.credit, shard.Id, size, call.IsBulk) {
+		if !call.isOverloaded {
+			f.calls[call.index].visitTime = call.getQueueDeadline()
+		}
 		return // Flush sends it.
 	}
-	f.lastNumber++
-	call.attemptNumber, call.node = f.lastNumber, node.Id
+	f.inFlight.addCall(call, f.lastNumber+1)
+	f.lastNumber, call.node = call.attemptNumber, node.Id
 	call.retryTime = f.now + f.options.AttemptTimeout<<min(call.timeoutCount, maxTimeoutShift)
-	f.inFlight[call.attemptNumber] = call
 	f.outgoingAttempt = protocol.Attempt{
 		Request: protocol.RequestID{Origin: f.origin, Number: call.requestNumber},
 		Number:  call.attemptNumber, Shard: shard.Id, Term: call.term,
@@ -114,8 +122,7 @@ func (f *Forwarder) sendAttempt(call *Call) {
 }
 
 func (f *Forwarder) endAttempt(call *Call) {
-	delete(f.inFlight, call.attemptNumber)
-	call.attemptNumber = 0
+	f.inFlight.removeCall(call)
 	call.credit.Release()
 }
 
@@ -185,8 +192,8 @@ func (f *Forwarder) failCall(call *Call, outcome protocol.Outcome) {
 func (f *Forwarder) completeCall(call *Call) {
 	lastIndex := len(f.calls) - 1
 	moved := f.calls[lastIndex]
-	moved.index, f.calls[call.index] = call.index, moved
-	f.calls[lastIndex] = nil
+	moved.call.index, f.calls[call.index] = call.index, moved
+	f.calls[lastIndex] = listedCall{}
 	f.calls = f.calls[:lastIndex]
 	f.effects.CompleteCall(call)
 }

@@ -164,3 +164,26 @@ func TestOverloadedShardRefusesACallAfterOverloadTimeout(t *testing.T) {
 		t.Fatalf("WriteResults=%+v after %s, expected %+v after %s", call.Request.WriteResults, f.now, expected, f.options.OverloadTimeout)
 	}
 }
+
+func TestRepliesFindTheirCallsAmongStalledOnes(t *testing.T) {
+	const stalledCount = 3 * minAttemptSlotCount
+	f := newCreditFixture()
+	var stalled []protocol.Attempt
+	for range stalledCount {
+		f.submitCall(1, 0, time.Minute)
+		stalled, f.attempts = append(stalled, f.attempts...), nil
+		for range 10 {
+			call := f.submitCall(1, 0, time.Minute)
+			if f.answerFirstAttempt(); f.completed[len(f.completed)-1] != call {
+				t.Fatalf("a reply completed another call, with %d calls stalled", len(stalled))
+			}
+		}
+	}
+	// The second round repeats each reply.
+	for f.attempts, f.completed = slices.Concat(stalled, stalled), nil; len(f.attempts) > 0; {
+		f.answerFirstAttempt()
+	}
+	if len(f.completed) != stalledCount || f.HasTimers() {
+		t.Fatalf("%d stalled calls completed with HasTimers=%t, expected %d and false", len(f.completed), f.HasTimers(), stalledCount)
+	}
+}

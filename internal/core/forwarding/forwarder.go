@@ -53,6 +53,13 @@ func NewDefaultOptions() Options {
 	}
 }
 
+// listedCall lets a scan skip the calls that wait for credit without loading them. A backlog has tens of thousands.
+type listedCall struct {
+	call *Call
+	// visitTime is zero unless the call waits for credit. Nothing but a grant concerns it before that time.
+	visitTime time.Duration
+}
+
 // Forwarder owns the requests that one node has received from clients.
 type Forwarder struct {
 	options   Options
@@ -68,9 +75,8 @@ type Forwarder struct {
 	// lastNumber numbers both requests and attempts.
 	lastNumber uint64
 
-	calls []*Call
-	// inFlight maps an attempt's number to its call. Only a call's latest attempt is listed.
-	inFlight        map[uint64]*Call
+	calls           []listedCall
+	inFlight        attemptTable
 	outgoingAttempt protocol.Attempt
 	// unresponsiveNodes have left an attempt unanswered since the last report to the control plane.
 	unresponsiveNodes  []protocol.NodeID
@@ -81,7 +87,7 @@ type Forwarder struct {
 // NewForwarder returns a Forwarder. ApplyState must precede the first Submit.
 func NewForwarder(nodeID protocol.NodeID, options Options, credits *flowcontrol.Credits, effects Effects) *Forwarder {
 	return &Forwarder{
-		options: options, credits: credits, effects: effects, inFlight: map[uint64]*Call{},
+		options: options, credits: credits, effects: effects, inFlight: attemptTable{slots: make([]*Call, minAttemptSlotCount)},
 		isGateway: protocol.IsGateway(nodeID), handoffs: map[protocol.ShardID]*handoff{},
 	}
 }
@@ -101,9 +107,9 @@ func (f *Forwarder) ApplyState(state *cluster.State, incarnation uint64) {
 }
 
 func (f *Forwarder) redirectCalls() {
-	f.visitCalls(func(call *Call) {
+	for call := range f.iterateDueCalls {
 		if call.credit.IsQueued() {
-			return
+			continue
 		}
 		shard := f.resolveShard(call.Request.Shard)
 		if shard.GetPrimaryTerm() != call.term || (call.attemptNumber == 0 && shard.GetConfigVersion() != call.configVersion) {
@@ -111,12 +117,12 @@ func (f *Forwarder) redirectCalls() {
 			call.backoff = 0
 			f.sendAttempt(call)
 		}
-	})
+	}
 }
 
 // Submit starts a call, whose Request and Deadline are set and whose other fields are zero.
 func (f *Forwarder) Submit(call *Call) {
-	call.index, call.submitTime, call.credit.Owner, f.calls = len(f.calls), f.now, call, append(f.calls, call)
+	call.index, call.submitTime, call.credit.Owner, f.calls = len(f.calls), f.now, call, append(f.calls, listedCall{call: call})
 	if request := call.Request; request.Read == nil {
 		request.WriteResults = append(request.WriteResults[:0], make([]protocol.WriteResult, len(request.Writes))...)
 	}
@@ -132,7 +138,7 @@ func (f *Forwarder) Flush() {
 
 // HandleAttemptReply processes a primary's reply. It keeps the reply's results.
 func (f *Forwarder) HandleAttemptReply(reply *protocol.AttemptReply) {
-	call := f.inFlight[reply.Number]
+	call := f.inFlight.findCall(reply.Number)
 	if reply.Origin != f.origin {
 		return
 	}
@@ -158,7 +164,7 @@ func (f *Forwarder) HandleAttemptReply(reply *protocol.AttemptReply) {
 
 // HandlePeerDown reports that messages to or from node may have been lost.
 func (f *Forwarder) HandlePeerDown(node protocol.NodeID) {
-	for _, call := range f.calls {
+	for call := range f.iterateDueCalls {
 		if call.attemptNumber != 0 && call.node == node {
 			f.MarkUnresponsive(node)
 			f.abandonAttempt(call)
@@ -177,7 +183,7 @@ func (f *Forwarder) Tick() {
 	if len(f.handoffs) > 0 {
 		f.redirectCalls() // It repeats the probes for calls that wait for a silent old primary.
 	}
-	f.visitCalls(func(call *Call) {
+	for call := range f.iterateDueCalls {
 		switch call.credit.ReleaseIfExpired(f.now); {
 		case f.hasOverloadExpired(call):
 			f.failCall(call, protocol.OutcomeOverloaded)
@@ -191,7 +197,7 @@ func (f *Forwarder) Tick() {
 			f.abandonAttempt(call)
 			f.sendAttempt(call)
 		}
-	})
+	}
 	f.reportStalledCalls()
 	if len(f.unresponsiveNodes) > 0 && f.now >= f.nextReportTime {
 		f.effects.SendToController(&protocol.NodeMessage{UnresponsiveNodeIds: f.unresponsiveNodes})
@@ -206,7 +212,7 @@ func (f *Forwarder) hasOverloadExpired(call *Call) bool {
 	if f.now >= call.Deadline || call.attemptNumber != 0 || call.inDoubtSince != 0 {
 		return f.now >= call.Deadline && (isQueued || call.isOverloaded)
 	}
-	return isQueued && 4*(call.Deadline-f.now) <= call.Deadline-call.submitTime ||
+	return isQueued && f.now >= call.getQueueDeadline() ||
 		call.isOverloaded && f.now-call.overloadTime >= f.options.OverloadTimeout
 }
 
@@ -218,7 +224,7 @@ func (f *Forwarder) reportStalledCalls() {
 	stalledShards := map[protocol.ShardID]bool{}
 	var nodes []protocol.NodeID
 	hasUnplacedShard := false
-	for _, call := range f.calls {
+	for call := range f.iterateDueCalls {
 		if id := call.Request.Shard; f.now-call.submitTime >= stalledCallAge && !stalledShards[id] {
 			stalledShards[id] = true
 			hasUnplacedShard = hasUnplacedShard || f.state.GetShard(id).GetPrimaryCopyId() == 0
@@ -243,9 +249,11 @@ func (f *Forwarder) MarkUnresponsive(node protocol.NodeID) {
 	}
 }
 
-// visitCalls lets visit complete the call that it is given.
-func (f *Forwarder) visitCalls(visit func(*Call)) {
+// iterateDueCalls lets the caller complete the call that it is given.
+func (f *Forwarder) iterateDueCalls(yield func(*Call) bool) {
 	for i := len(f.calls) - 1; i >= 0; i-- {
-		visit(f.calls[i])
+		if f.calls[i].visitTime <= f.now && !yield(f.calls[i].call) {
+			return
+		}
 	}
 }

@@ -44,6 +44,14 @@ type Summary struct {
 	// Closed has the closed partitions that have not expired, oldest first.
 	Closed []Partition
 	Open   Partition
+	// LastPage is zero unless the copy has an OperationSetPosition.
+	LastPage PageEnd `json:",omitzero"`
+}
+
+// PageEnd describes an OperationSetPosition.
+type PageEnd struct {
+	protocol.Position
+	protocol.StandbyPosition
 }
 
 // NewUnpartitioned returns the summary of a copy whose format stores only these values.
@@ -79,6 +87,16 @@ func (s *Summary) GetLastCloseSeqNo() uint64 {
 		return s.ExpiryHorizon
 	}
 	return s.Closed[len(s.Closed)-1].CloseSeqNo
+}
+
+// GetLastKeySeqNo returns the seq_no of the last entry that stored a document or a tombstone, or zero. After
+// NewUnpartitioned it is an upper bound.
+func (s *Summary) GetLastKeySeqNo() uint64 {
+	seqNo := max(s.Open.LastWriteSeqNo, s.LastTombstoneSeqNo, s.RemovedSeqNo)
+	for i := range s.Closed {
+		seqNo = max(seqNo, s.Closed[i].LastWriteSeqNo)
+	}
+	return seqNo
 }
 
 // FindPartition returns the partition of seqNo, or nil if that has expired.
@@ -129,6 +147,9 @@ func (s *Summary) ApplyEntry(entry *protocol.Entry) {
 		s.expirePartitions(s.countClosedThrough(entry.TargetSeqNo))
 	case protocol.OperationForceMerge:
 		s.ForceMergeSeqNo = entry.SeqNo
+	case protocol.OperationSetPosition:
+		position, _ := protocol.DecodeStandbyPosition(entry.Source) // The primary has encoded it.
+		s.LastPage = PageEnd{entry.Position, position}
 	}
 }
 

@@ -84,14 +84,20 @@ type shardEntry struct {
 func (p *Planner) countShard(id protocol.ShardID, shard *protocol.Shard) {
 	entry := p.shards[id]
 	entry.addContribution(-1)
-	for _, node := range entry.holders {
-		delete(node.shards, id)
-	}
+	// A failover changes no holder, and the nodes' maps would be most of its cost here.
+	previous := append(make([]*nodeEntry, 0, 8), entry.holders...)
 	entry.holders, entry.receivers, entry.leavingHolder = entry.holders[:0], entry.receivers[:0], entry.moveSource
 	for listed := range shard.IterateCopies {
-		if node := p.nodes[listed.NodeId]; !node.shards[id] {
-			node.shards[id] = true
+		if node := p.nodes[listed.NodeId]; !slices.Contains(entry.holders, node) {
 			entry.holders = append(entry.holders, node)
+			if !slices.Contains(previous, node) {
+				node.shards[id] = true
+			}
+		}
+	}
+	for _, node := range previous {
+		if !slices.Contains(entry.holders, node) {
+			delete(node.shards, id)
 		}
 	}
 	for _, recovering := range shard.GetRecovering() {
@@ -151,6 +157,8 @@ type targetQuery struct {
 	// allowsSharedRack accepts a retained node's rack if no other is possible.
 	allowsSharedRack bool
 	allowsSlowNode   bool
+	// acceptsAny ends the search at the first suitable node.
+	acceptsAny       bool
 	maxIncomingCount int
 	// size is the copy's bytes, or zero if it is small or unknown.
 	size int64
@@ -195,6 +203,9 @@ func (p *Planner) findTarget(query targetQuery) *nodeEntry {
 		if conflict == leastConflict && node.incomingCount < query.maxIncomingCount &&
 			(best == nil || query.index.compareCopyLoads(node, best) < 0) {
 			best = node
+		}
+		if best != nil && query.acceptsAny {
+			break
 		}
 	}
 	return best

@@ -114,7 +114,10 @@ func (p *Planner) UpdateState(state *cluster.State, delta *protocol.StateDelta) 
 		p.RefreshShard(shard.Id)
 	}
 	for _, record := range delta.Nodes {
-		p.refreshNode(p.nodes[record.Id])
+		// The shards of a node that is down were recounted with its condition.
+		if node := p.nodes[record.Id]; record.IsAlive || node.condition.IsUp {
+			p.refreshNode(node)
+		}
 	}
 	if len(delta.Nodes)+len(delta.DeletedNodeIds) > 0 {
 		p.countRacks()
@@ -172,10 +175,10 @@ func (p *Planner) RefreshShard(id protocol.ShardID) {
 	}
 }
 
-// isSettled reports whether the shard has exactly its target number of copies, all of them started
-// and on nodes that keep them.
+// isSettled reports whether the shard has a primary and exactly its target number of copies, all of them
+// started and on nodes that keep them.
 func (p *Planner) isSettled(shard *protocol.Shard) bool {
-	if len(shard.InSync) != int(shard.TargetCopyCount) || len(shard.Recovering) > 0 {
+	if len(shard.InSync) != int(shard.TargetCopyCount) || len(shard.Recovering) > 0 || p.state.FindPrimaryNode(shard) == nil {
 		return false
 	}
 	for _, member := range shard.InSync {

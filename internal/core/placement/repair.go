@@ -24,7 +24,7 @@ func (p *Planner) planRepairs(plan *Plan, isBusy func(protocol.ShardID) bool) {
 		switch {
 		case shard == nil || isBusy(shard.Id):
 		case shard.PrimaryCopyId == 0:
-			doneCount = p.planInitialRound(plan, p.listQueuedUnplacedShards())
+			doneCount = p.planInitialRound(plan, p.listQueuedUnplacedShards(isBusy))
 		case p.state.IsPrimaryAvailable(shard) && p.shards[shard.Id].primary.condition.IsUp:
 			p.planShardRepair(plan, shard)
 			checkCount++
@@ -46,12 +46,12 @@ func (p *Planner) listShardsByRisk() []protocol.ShardID {
 }
 
 // listQueuedUnplacedShards returns the unplaced shards of one index at the head of repairQueue, at
-// most one per node.
-func (p *Planner) listQueuedUnplacedShards() []*protocol.Shard {
+// most one per node, up to the first busy one.
+func (p *Planner) listQueuedUnplacedShards(isBusy func(protocol.ShardID) bool) []*protocol.Shard {
 	var shards []*protocol.Shard
 	for _, id := range p.repairQueue[:min(len(p.repairQueue), max(1, len(p.nodeList)))] {
 		shard := p.state.GetShard(id)
-		if shard == nil || shard.PrimaryCopyId != 0 || p.shards[id].index != p.shards[p.repairQueue[0]].index {
+		if shard == nil || shard.PrimaryCopyId != 0 || isBusy(id) || p.shards[id].index != p.shards[p.repairQueue[0]].index {
 			break
 		}
 		shards = append(shards, shard)
@@ -109,7 +109,10 @@ func (p *Planner) planShardRepair(plan *Plan, shard *protocol.Shard) {
 	isComplete := copies.finalCount >= int(shard.TargetCopyCount)
 	// A returning node's stale copy and a rebuild both run until one of them completes the shard.
 	for _, recovering := range shard.Recovering {
-		if isComplete || p.nodes[recovering.NodeId].record.IsReplaced || p.exceedsSpace(shard, recovering) {
+		// A slow node keeps following, because only real traffic shows when it may return.
+		node := p.nodes[recovering.NodeId]
+		isOnProbation := node.condition.IsSlow && node.condition.IsHealthy && !node.record.IsDraining
+		if isComplete && !isOnProbation || node.record.IsReplaced || p.exceedsSpace(shard, recovering) {
 			placement.DroppedCopyIds = append(placement.DroppedCopyIds, recovering.Id)
 		}
 	}
@@ -156,6 +159,7 @@ func (p *Planner) findRepairTarget(shard *protocol.Shard, copies copySummary, ma
 	query := targetQuery{
 		index: entry.index, excluded: entry.holders, retainedNodes: copies.retainedNodes,
 		allowsSharedRack: p.allowsSharedRack(shard, copies.usableCount), maxIncomingCount: maxIncomingCount, size: size,
+		acceptsAny: maxIncomingCount == math.MaxInt, // Only findEventualTarget has no limit.
 	}
 	target := p.findTarget(query)
 	if target != nil || copies.usableCount >= int(shard.TargetCopyCount) && !slices.ContainsFunc(entry.holders, (*nodeEntry).isDraining) {
@@ -170,7 +174,7 @@ func (p *Planner) findRepairTarget(shard *protocol.Shard, copies copySummary, ma
 	return p.findTarget(query)
 }
 
-// findEventualTarget returns the node that takes a copy once the rebuild delay and the running recoveries have ended.
+// findEventualTarget returns a node that could take a copy once the rebuild delay and the running recoveries have ended.
 // An unhealthy or slow node then no longer occupies its rack.
 func (p *Planner) findEventualTarget(shard *protocol.Shard, size int64) *nodeEntry {
 	copies := p.classifyCopies(shard)
@@ -188,9 +192,16 @@ func (p *Planner) LacksSpaceForCopy(shard *protocol.Shard) bool {
 	return p.CanAddCopy(shard) && p.findEventualTarget(shard, p.getCopySize(shard)) == nil
 }
 
-// CanReplaceSlowCopy reports whether a node that is not slow is receiving a copy of the shard, or could.
+// CanReplaceSlowCopy reports whether a node that is not slow has received another copy of the shard, is receiving
+// one, or could.
 func (p *Planner) CanReplaceSlowCopy(shard *protocol.Shard) bool {
-	return len(p.shards[shard.Id].receivers) > 0 || p.findEventualTarget(shard, p.getCopySize(shard)) != nil
+	fastMemberCount := 0
+	for _, member := range shard.InSync {
+		if !p.nodes[member.NodeId].condition.IsSlow {
+			fastMemberCount++
+		}
+	}
+	return fastMemberCount >= int(shard.TargetCopyCount) || len(p.shards[shard.Id].receivers) > 0 || p.findEventualTarget(shard, p.getCopySize(shard)) != nil
 }
 
 // chooseSurplusMember returns the member that a shard above its target loses first.

@@ -107,6 +107,7 @@ type AdminRequest struct {
 	//	*AdminRequest_ChangeSnapshots
 	//	*AdminRequest_StartRestore
 	//	*AdminRequest_ReportRestores
+	//	*AdminRequest_ChangeStandbyPromotion
 	Operation isAdminRequest_Operation `protobuf_oneof:"operation"`
 	// If set, update_index fails with ADMIN_ERROR_CONFLICT unless the index has these settings.
 	ExpectedSettings *IndexSettings `protobuf:"bytes,18,opt,name=expected_settings,json=expectedSettings,proto3" json:"expected_settings,omitempty"`
@@ -379,6 +380,15 @@ func (x *AdminRequest) GetReportRestores() *RestoreReports {
 	return nil
 }
 
+func (x *AdminRequest) GetChangeStandbyPromotion() *StandbyPromotionChange {
+	if x != nil {
+		if x, ok := x.Operation.(*AdminRequest_ChangeStandbyPromotion); ok {
+			return x.ChangeStandbyPromotion
+		}
+	}
+	return nil
+}
+
 func (x *AdminRequest) GetExpectedSettings() *IndexSettings {
 	if x != nil {
 		return x.ExpectedSettings
@@ -517,6 +527,10 @@ type AdminRequest_ReportRestores struct {
 	ReportRestores *RestoreReports `protobuf:"bytes,54,opt,name=report_restores,json=reportRestores,proto3,oneof"`
 }
 
+type AdminRequest_ChangeStandbyPromotion struct {
+	ChangeStandbyPromotion *StandbyPromotionChange `protobuf:"bytes,55,opt,name=change_standby_promotion,json=changeStandbyPromotion,proto3,oneof"`
+}
+
 func (*AdminRequest_CreateIndex) isAdminRequest_Operation() {}
 
 func (*AdminRequest_DeleteIndexWithoutFencing) isAdminRequest_Operation() {}
@@ -564,6 +578,8 @@ func (*AdminRequest_ChangeSnapshots) isAdminRequest_Operation() {}
 func (*AdminRequest_StartRestore) isAdminRequest_Operation() {}
 
 func (*AdminRequest_ReportRestores) isAdminRequest_Operation() {}
+
+func (*AdminRequest_ChangeStandbyPromotion) isAdminRequest_Operation() {}
 
 // UserChanges applies entirely or not at all. Its cost does not grow with the users that it leaves out.
 type UserChanges struct {
@@ -914,8 +930,11 @@ type SnapshotDeletion struct {
 	SnapshotIds []string               `protobuf:"bytes,1,rep,name=snapshot_ids,json=snapshotIds,proto3" json:"snapshot_ids,omitempty"`
 	// If set, the request fails with ADMIN_ERROR_CONFLICT unless the state has this snapshot_deletion_count.
 	ExpectedDeletionCount *uint64 `protobuf:"varint,2,opt,name=expected_deletion_count,json=expectedDeletionCount,proto3,oneof" json:"expected_deletion_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Unless zero, a state version in which none of the snapshots had a task. The request fails with ADMIN_ERROR_CONFLICT
+	// if one has a task now, or a policy has started a run since.
+	AbandonedAtVersion uint64 `protobuf:"varint,3,opt,name=abandoned_at_version,json=abandonedAtVersion,proto3" json:"abandoned_at_version,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SnapshotDeletion) Reset() {
@@ -958,6 +977,13 @@ func (x *SnapshotDeletion) GetSnapshotIds() []string {
 func (x *SnapshotDeletion) GetExpectedDeletionCount() uint64 {
 	if x != nil && x.ExpectedDeletionCount != nil {
 		return *x.ExpectedDeletionCount
+	}
+	return 0
+}
+
+func (x *SnapshotDeletion) GetAbandonedAtVersion() uint64 {
+	if x != nil {
+		return x.AbandonedAtVersion
 	}
 	return 0
 }
@@ -1212,6 +1238,67 @@ func (x *RestoreReport) GetHistoryNumber() uint64 {
 	return 0
 }
 
+// StandbyPromotionChange fails with ADMIN_ERROR_CONFLICT unless expected is the index's standby_promotion.
+type StandbyPromotionChange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IndexUuid     string                 `protobuf:"bytes,1,opt,name=index_uuid,json=indexUuid,proto3" json:"index_uuid,omitempty"`
+	Expected      *StandbyPromotion      `protobuf:"bytes,2,opt,name=expected,proto3" json:"expected,omitempty"`
+	Replacement   *StandbyPromotion      `protobuf:"bytes,3,opt,name=replacement,proto3" json:"replacement,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StandbyPromotionChange) Reset() {
+	*x = StandbyPromotionChange{}
+	mi := &file_admin_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandbyPromotionChange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandbyPromotionChange) ProtoMessage() {}
+
+func (x *StandbyPromotionChange) ProtoReflect() protoreflect.Message {
+	mi := &file_admin_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandbyPromotionChange.ProtoReflect.Descriptor instead.
+func (*StandbyPromotionChange) Descriptor() ([]byte, []int) {
+	return file_admin_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *StandbyPromotionChange) GetIndexUuid() string {
+	if x != nil {
+		return x.IndexUuid
+	}
+	return ""
+}
+
+func (x *StandbyPromotionChange) GetExpected() *StandbyPromotion {
+	if x != nil {
+		return x.Expected
+	}
+	return nil
+}
+
+func (x *StandbyPromotionChange) GetReplacement() *StandbyPromotion {
+	if x != nil {
+		return x.Replacement
+	}
+	return nil
+}
+
 // ClusterSettings sets each named setting. An empty value deletes it.
 type ClusterSettings struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1222,7 +1309,7 @@ type ClusterSettings struct {
 
 func (x *ClusterSettings) Reset() {
 	*x = ClusterSettings{}
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1321,7 @@ func (x *ClusterSettings) String() string {
 func (*ClusterSettings) ProtoMessage() {}
 
 func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[9]
+	mi := &file_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1334,7 @@ func (x *ClusterSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterSettings.ProtoReflect.Descriptor instead.
 func (*ClusterSettings) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{9}
+	return file_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ClusterSettings) GetValues() map[string]string {
@@ -1267,7 +1354,7 @@ type NodeDrain struct {
 
 func (x *NodeDrain) Reset() {
 	*x = NodeDrain{}
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1366,7 @@ func (x *NodeDrain) String() string {
 func (*NodeDrain) ProtoMessage() {}
 
 func (x *NodeDrain) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[10]
+	mi := &file_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1379,7 @@ func (x *NodeDrain) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeDrain.ProtoReflect.Descriptor instead.
 func (*NodeDrain) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{10}
+	return file_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *NodeDrain) GetNodeId() uint64 {
@@ -1321,7 +1408,7 @@ type DataLossAcceptance struct {
 
 func (x *DataLossAcceptance) Reset() {
 	*x = DataLossAcceptance{}
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1333,7 +1420,7 @@ func (x *DataLossAcceptance) String() string {
 func (*DataLossAcceptance) ProtoMessage() {}
 
 func (x *DataLossAcceptance) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[11]
+	mi := &file_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1346,7 +1433,7 @@ func (x *DataLossAcceptance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DataLossAcceptance.ProtoReflect.Descriptor instead.
 func (*DataLossAcceptance) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{11}
+	return file_admin_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DataLossAcceptance) GetShardId() uint64 {
@@ -1375,6 +1462,8 @@ type ControllerInfo struct {
 	CpuSeconds float64 `protobuf:"fixed64,6,opt,name=cpu_seconds,json=cpuSeconds,proto3" json:"cpu_seconds,omitempty"`
 	// Zero for a controller that does not answer.
 	MaxClusterVersion uint32 `protobuf:"varint,7,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	// Its disk or network is much slower than those of the others, which problem describes.
+	IsSlow bool `protobuf:"varint,8,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
 	// When its certificate or that certificate's CA expires, in Unix seconds. Zero if unknown.
 	CertificateExpiryTime int64 `protobuf:"varint,15,opt,name=certificate_expiry_time,json=certificateExpiryTime,proto3" json:"certificate_expiry_time,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -1383,7 +1472,7 @@ type ControllerInfo struct {
 
 func (x *ControllerInfo) Reset() {
 	*x = ControllerInfo{}
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1395,7 +1484,7 @@ func (x *ControllerInfo) String() string {
 func (*ControllerInfo) ProtoMessage() {}
 
 func (x *ControllerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[12]
+	mi := &file_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1408,7 +1497,7 @@ func (x *ControllerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerInfo.ProtoReflect.Descriptor instead.
 func (*ControllerInfo) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{12}
+	return file_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ControllerInfo) GetName() string {
@@ -1460,6 +1549,13 @@ func (x *ControllerInfo) GetMaxClusterVersion() uint32 {
 	return 0
 }
 
+func (x *ControllerInfo) GetIsSlow() bool {
+	if x != nil {
+		return x.IsSlow
+	}
+	return false
+}
+
 func (x *ControllerInfo) GetCertificateExpiryTime() int64 {
 	if x != nil {
 		return x.CertificateExpiryTime
@@ -1478,7 +1574,7 @@ type ShardWait struct {
 
 func (x *ShardWait) Reset() {
 	*x = ShardWait{}
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1490,7 +1586,7 @@ func (x *ShardWait) String() string {
 func (*ShardWait) ProtoMessage() {}
 
 func (x *ShardWait) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[13]
+	mi := &file_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1503,7 +1599,7 @@ func (x *ShardWait) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardWait.ProtoReflect.Descriptor instead.
 func (*ShardWait) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{13}
+	return file_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ShardWait) GetShardId() uint64 {
@@ -1535,7 +1631,7 @@ type ClusterEvent struct {
 
 func (x *ClusterEvent) Reset() {
 	*x = ClusterEvent{}
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1547,7 +1643,7 @@ func (x *ClusterEvent) String() string {
 func (*ClusterEvent) ProtoMessage() {}
 
 func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[14]
+	mi := &file_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1560,7 +1656,7 @@ func (x *ClusterEvent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterEvent.ProtoReflect.Descriptor instead.
 func (*ClusterEvent) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{14}
+	return file_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ClusterEvent) GetTimeMs() int64 {
@@ -1613,7 +1709,7 @@ type GatewayInfo struct {
 
 func (x *GatewayInfo) Reset() {
 	*x = GatewayInfo{}
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1721,7 @@ func (x *GatewayInfo) String() string {
 func (*GatewayInfo) ProtoMessage() {}
 
 func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[15]
+	mi := &file_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1734,7 @@ func (x *GatewayInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GatewayInfo.ProtoReflect.Descriptor instead.
 func (*GatewayInfo) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{15}
+	return file_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GatewayInfo) GetName() string {
@@ -1689,7 +1785,7 @@ type ControlPlaneStatus struct {
 
 func (x *ControlPlaneStatus) Reset() {
 	*x = ControlPlaneStatus{}
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1797,7 @@ func (x *ControlPlaneStatus) String() string {
 func (*ControlPlaneStatus) ProtoMessage() {}
 
 func (x *ControlPlaneStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[16]
+	mi := &file_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1810,7 @@ func (x *ControlPlaneStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlPlaneStatus.ProtoReflect.Descriptor instead.
 func (*ControlPlaneStatus) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{16}
+	return file_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ControlPlaneStatus) GetControllers() []*ControllerInfo {
@@ -1779,7 +1875,7 @@ type AdminResponse struct {
 
 func (x *AdminResponse) Reset() {
 	*x = AdminResponse{}
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1887,7 @@ func (x *AdminResponse) String() string {
 func (*AdminResponse) ProtoMessage() {}
 
 func (x *AdminResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_admin_proto_msgTypes[17]
+	mi := &file_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1900,7 @@ func (x *AdminResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminResponse.ProtoReflect.Descriptor instead.
 func (*AdminResponse) Descriptor() ([]byte, []int) {
-	return file_admin_proto_rawDescGZIP(), []int{17}
+	return file_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *AdminResponse) GetError() AdminError {
@@ -1839,7 +1935,7 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\asyncset\x1a\rsession.proto\x1a\vstate.proto\"\xdc\r\n" +
+	"\vadmin.proto\x12\asyncset\x1a\rsession.proto\x1a\vstate.proto\"\xb9\x0e\n" +
 	"\fAdminRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x123\n" +
@@ -1871,7 +1967,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x0ereport_restore\x183 \x01(\v2\x16.syncset.RestoreReportH\x00R\rreportRestore\x12D\n" +
 	"\x10change_snapshots\x184 \x01(\v2\x17.syncset.SnapshotChangeH\x00R\x0fchangeSnapshots\x12<\n" +
 	"\rstart_restore\x185 \x01(\v2\x15.syncset.RestoreStartH\x00R\fstartRestore\x12B\n" +
-	"\x0freport_restores\x186 \x01(\v2\x17.syncset.RestoreReportsH\x00R\x0ereportRestores\x12C\n" +
+	"\x0freport_restores\x186 \x01(\v2\x17.syncset.RestoreReportsH\x00R\x0ereportRestores\x12[\n" +
+	"\x18change_standby_promotion\x187 \x01(\v2\x1f.syncset.StandbyPromotionChangeH\x00R\x16changeStandbyPromotion\x12C\n" +
 	"\x11expected_settings\x18\x12 \x01(\v2\x16.syncset.IndexSettingsR\x10expectedSettings\x122\n" +
 	"\x15expected_users_digest\x18\x13 \x01(\fR\x13expectedUsersDigest\x12:\n" +
 	"\x19expected_templates_digest\x18\x14 \x01(\fR\x17expectedTemplatesDigest\x12{\n" +
@@ -1906,10 +2003,11 @@ const file_admin_proto_rawDesc = "" +
 	"\x18expected_policy_revision\x18\v \x01(\x04R\x16expectedPolicyRevision\x12 \n" +
 	"\fnext_time_ms\x18\f \x01(\x03R\n" +
 	"nextTimeMsB\v\n" +
-	"\toperation\"\x8e\x01\n" +
+	"\toperation\"\xc0\x01\n" +
 	"\x10SnapshotDeletion\x12!\n" +
 	"\fsnapshot_ids\x18\x01 \x03(\tR\vsnapshotIds\x12;\n" +
-	"\x17expected_deletion_count\x18\x02 \x01(\x04H\x00R\x15expectedDeletionCount\x88\x01\x01B\x1a\n" +
+	"\x17expected_deletion_count\x18\x02 \x01(\x04H\x00R\x15expectedDeletionCount\x88\x01\x01\x120\n" +
+	"\x14abandoned_at_version\x18\x03 \x01(\x04R\x12abandonedAtVersionB\x1a\n" +
 	"\x18_expected_deletion_count\"\xf6\x01\n" +
 	"\rListingReport\x12/\n" +
 	"\x06result\x18\x01 \x01(\v2\x17.syncset.MaintenanceJobR\x06result\x12\x1f\n" +
@@ -1931,7 +2029,12 @@ const file_admin_proto_rawDesc = "" +
 	"\x04term\x18\n" +
 	" \x01(\x04R\x04term\x12\x15\n" +
 	"\x06seq_no\x18\v \x01(\x04R\x05seqNo\x12%\n" +
-	"\x0ehistory_number\x18\f \x01(\x04R\rhistoryNumber\"\x8a\x01\n" +
+	"\x0ehistory_number\x18\f \x01(\x04R\rhistoryNumber\"\xab\x01\n" +
+	"\x16StandbyPromotionChange\x12\x1d\n" +
+	"\n" +
+	"index_uuid\x18\x01 \x01(\tR\tindexUuid\x125\n" +
+	"\bexpected\x18\x02 \x01(\v2\x19.syncset.StandbyPromotionR\bexpected\x12;\n" +
+	"\vreplacement\x18\x03 \x01(\v2\x19.syncset.StandbyPromotionR\vreplacement\"\x8a\x01\n" +
 	"\x0fClusterSettings\x12<\n" +
 	"\x06values\x18\x01 \x03(\v2$.syncset.ClusterSettings.ValuesEntryR\x06values\x1a9\n" +
 	"\vValuesEntry\x12\x10\n" +
@@ -1943,7 +2046,7 @@ const file_admin_proto_rawDesc = "" +
 	"isDraining\"H\n" +
 	"\x12DataLossAcceptance\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x17\n" +
-	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"\x99\x02\n" +
+	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"\xb2\x02\n" +
 	"\x0eControllerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x19\n" +
@@ -1952,7 +2055,8 @@ const file_admin_proto_rawDesc = "" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x1f\n" +
 	"\vcpu_seconds\x18\x06 \x01(\x01R\n" +
 	"cpuSeconds\x12.\n" +
-	"\x13max_cluster_version\x18\a \x01(\rR\x11maxClusterVersion\x126\n" +
+	"\x13max_cluster_version\x18\a \x01(\rR\x11maxClusterVersion\x12\x17\n" +
+	"\ais_slow\x18\b \x01(\bR\x06isSlow\x126\n" +
 	"\x17certificate_expiry_time\x18\x0f \x01(\x03R\x15certificateExpiryTime\">\n" +
 	"\tShardWait\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x16\n" +
@@ -2011,92 +2115,97 @@ func file_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_admin_proto_goTypes = []any{
-	(AdminError)(0),            // 0: syncset.AdminError
-	(*AdminRequest)(nil),       // 1: syncset.AdminRequest
-	(*UserChanges)(nil),        // 2: syncset.UserChanges
-	(*RepositoryChange)(nil),   // 3: syncset.RepositoryChange
-	(*SnapshotChange)(nil),     // 4: syncset.SnapshotChange
-	(*SnapshotDeletion)(nil),   // 5: syncset.SnapshotDeletion
-	(*ListingReport)(nil),      // 6: syncset.ListingReport
-	(*RestoreStart)(nil),       // 7: syncset.RestoreStart
-	(*RestoreReports)(nil),     // 8: syncset.RestoreReports
-	(*RestoreReport)(nil),      // 9: syncset.RestoreReport
-	(*ClusterSettings)(nil),    // 10: syncset.ClusterSettings
-	(*NodeDrain)(nil),          // 11: syncset.NodeDrain
-	(*DataLossAcceptance)(nil), // 12: syncset.DataLossAcceptance
-	(*ControllerInfo)(nil),     // 13: syncset.ControllerInfo
-	(*ShardWait)(nil),          // 14: syncset.ShardWait
-	(*ClusterEvent)(nil),       // 15: syncset.ClusterEvent
-	(*GatewayInfo)(nil),        // 16: syncset.GatewayInfo
-	(*ControlPlaneStatus)(nil), // 17: syncset.ControlPlaneStatus
-	(*AdminResponse)(nil),      // 18: syncset.AdminResponse
-	nil,                        // 19: syncset.AdminRequest.ExpectedTemplateBodyDigestsEntry
-	nil,                        // 20: syncset.ListingReport.BackupTimesMsEntry
-	nil,                        // 21: syncset.ClusterSettings.ValuesEntry
-	nil,                        // 22: syncset.ControlPlaneStatus.UnhealthyNodesEntry
-	nil,                        // 23: syncset.ControlPlaneStatus.NodeProblemsEntry
-	nil,                        // 24: syncset.ControlPlaneStatus.ClockSkewsMsEntry
-	(*Index)(nil),              // 25: syncset.Index
-	(*Template)(nil),           // 26: syncset.Template
-	(*User)(nil),               // 27: syncset.User
-	(*IndexSettings)(nil),      // 28: syncset.IndexSettings
-	(*Repository)(nil),         // 29: syncset.Repository
-	(*SnapshotTask)(nil),       // 30: syncset.SnapshotTask
-	(*MaintenanceJob)(nil),     // 31: syncset.MaintenanceJob
-	(*SnapshotPolicy)(nil),     // 32: syncset.SnapshotPolicy
-	(*NodeHealth)(nil),         // 33: syncset.NodeHealth
+	(AdminError)(0),                // 0: syncset.AdminError
+	(*AdminRequest)(nil),           // 1: syncset.AdminRequest
+	(*UserChanges)(nil),            // 2: syncset.UserChanges
+	(*RepositoryChange)(nil),       // 3: syncset.RepositoryChange
+	(*SnapshotChange)(nil),         // 4: syncset.SnapshotChange
+	(*SnapshotDeletion)(nil),       // 5: syncset.SnapshotDeletion
+	(*ListingReport)(nil),          // 6: syncset.ListingReport
+	(*RestoreStart)(nil),           // 7: syncset.RestoreStart
+	(*RestoreReports)(nil),         // 8: syncset.RestoreReports
+	(*RestoreReport)(nil),          // 9: syncset.RestoreReport
+	(*StandbyPromotionChange)(nil), // 10: syncset.StandbyPromotionChange
+	(*ClusterSettings)(nil),        // 11: syncset.ClusterSettings
+	(*NodeDrain)(nil),              // 12: syncset.NodeDrain
+	(*DataLossAcceptance)(nil),     // 13: syncset.DataLossAcceptance
+	(*ControllerInfo)(nil),         // 14: syncset.ControllerInfo
+	(*ShardWait)(nil),              // 15: syncset.ShardWait
+	(*ClusterEvent)(nil),           // 16: syncset.ClusterEvent
+	(*GatewayInfo)(nil),            // 17: syncset.GatewayInfo
+	(*ControlPlaneStatus)(nil),     // 18: syncset.ControlPlaneStatus
+	(*AdminResponse)(nil),          // 19: syncset.AdminResponse
+	nil,                            // 20: syncset.AdminRequest.ExpectedTemplateBodyDigestsEntry
+	nil,                            // 21: syncset.ListingReport.BackupTimesMsEntry
+	nil,                            // 22: syncset.ClusterSettings.ValuesEntry
+	nil,                            // 23: syncset.ControlPlaneStatus.UnhealthyNodesEntry
+	nil,                            // 24: syncset.ControlPlaneStatus.NodeProblemsEntry
+	nil,                            // 25: syncset.ControlPlaneStatus.ClockSkewsMsEntry
+	(*Index)(nil),                  // 26: syncset.Index
+	(*Template)(nil),               // 27: syncset.Template
+	(*User)(nil),                   // 28: syncset.User
+	(*IndexSettings)(nil),          // 29: syncset.IndexSettings
+	(*Repository)(nil),             // 30: syncset.Repository
+	(*SnapshotTask)(nil),           // 31: syncset.SnapshotTask
+	(*MaintenanceJob)(nil),         // 32: syncset.MaintenanceJob
+	(*SnapshotPolicy)(nil),         // 33: syncset.SnapshotPolicy
+	(*StandbyPromotion)(nil),       // 34: syncset.StandbyPromotion
+	(*NodeHealth)(nil),             // 35: syncset.NodeHealth
 }
 var file_admin_proto_depIdxs = []int32{
-	25, // 0: syncset.AdminRequest.create_index:type_name -> syncset.Index
-	25, // 1: syncset.AdminRequest.update_index:type_name -> syncset.Index
-	26, // 2: syncset.AdminRequest.put_template:type_name -> syncset.Template
-	10, // 3: syncset.AdminRequest.put_cluster_settings:type_name -> syncset.ClusterSettings
-	27, // 4: syncset.AdminRequest.put_user:type_name -> syncset.User
-	11, // 5: syncset.AdminRequest.drain_node:type_name -> syncset.NodeDrain
-	12, // 6: syncset.AdminRequest.accept_data_loss:type_name -> syncset.DataLossAcceptance
-	13, // 7: syncset.AdminRequest.add_controller:type_name -> syncset.ControllerInfo
+	26, // 0: syncset.AdminRequest.create_index:type_name -> syncset.Index
+	26, // 1: syncset.AdminRequest.update_index:type_name -> syncset.Index
+	27, // 2: syncset.AdminRequest.put_template:type_name -> syncset.Template
+	11, // 3: syncset.AdminRequest.put_cluster_settings:type_name -> syncset.ClusterSettings
+	28, // 4: syncset.AdminRequest.put_user:type_name -> syncset.User
+	12, // 5: syncset.AdminRequest.drain_node:type_name -> syncset.NodeDrain
+	13, // 6: syncset.AdminRequest.accept_data_loss:type_name -> syncset.DataLossAcceptance
+	14, // 7: syncset.AdminRequest.add_controller:type_name -> syncset.ControllerInfo
 	2,  // 8: syncset.AdminRequest.change_users:type_name -> syncset.UserChanges
 	3,  // 9: syncset.AdminRequest.change_repository:type_name -> syncset.RepositoryChange
 	9,  // 10: syncset.AdminRequest.report_restore:type_name -> syncset.RestoreReport
 	4,  // 11: syncset.AdminRequest.change_snapshots:type_name -> syncset.SnapshotChange
 	7,  // 12: syncset.AdminRequest.start_restore:type_name -> syncset.RestoreStart
 	8,  // 13: syncset.AdminRequest.report_restores:type_name -> syncset.RestoreReports
-	28, // 14: syncset.AdminRequest.expected_settings:type_name -> syncset.IndexSettings
-	19, // 15: syncset.AdminRequest.expected_template_body_digests:type_name -> syncset.AdminRequest.ExpectedTemplateBodyDigestsEntry
-	27, // 16: syncset.UserChanges.users:type_name -> syncset.User
-	27, // 17: syncset.UserChanges.expected_users:type_name -> syncset.User
-	29, // 18: syncset.RepositoryChange.expected:type_name -> syncset.Repository
-	29, // 19: syncset.RepositoryChange.replacement:type_name -> syncset.Repository
-	29, // 20: syncset.SnapshotChange.repository:type_name -> syncset.Repository
-	30, // 21: syncset.SnapshotChange.start_task:type_name -> syncset.SnapshotTask
-	30, // 22: syncset.SnapshotChange.end_task:type_name -> syncset.SnapshotTask
-	30, // 23: syncset.SnapshotChange.report_failed_start:type_name -> syncset.SnapshotTask
-	5,  // 24: syncset.SnapshotChange.delete_snapshots:type_name -> syncset.SnapshotDeletion
-	6,  // 25: syncset.SnapshotChange.report_listing:type_name -> syncset.ListingReport
-	31, // 26: syncset.SnapshotChange.report_cleanup:type_name -> syncset.MaintenanceJob
-	32, // 27: syncset.SnapshotChange.put_policy:type_name -> syncset.SnapshotPolicy
-	31, // 28: syncset.ListingReport.result:type_name -> syncset.MaintenanceJob
-	20, // 29: syncset.ListingReport.backup_times_ms:type_name -> syncset.ListingReport.BackupTimesMsEntry
-	25, // 30: syncset.RestoreStart.indices:type_name -> syncset.Index
-	9,  // 31: syncset.RestoreReports.reports:type_name -> syncset.RestoreReport
-	21, // 32: syncset.ClusterSettings.values:type_name -> syncset.ClusterSettings.ValuesEntry
-	13, // 33: syncset.ControlPlaneStatus.controllers:type_name -> syncset.ControllerInfo
-	14, // 34: syncset.ControlPlaneStatus.waits:type_name -> syncset.ShardWait
-	15, // 35: syncset.ControlPlaneStatus.events:type_name -> syncset.ClusterEvent
-	22, // 36: syncset.ControlPlaneStatus.unhealthy_nodes:type_name -> syncset.ControlPlaneStatus.UnhealthyNodesEntry
-	23, // 37: syncset.ControlPlaneStatus.node_problems:type_name -> syncset.ControlPlaneStatus.NodeProblemsEntry
-	16, // 38: syncset.ControlPlaneStatus.gateways:type_name -> syncset.GatewayInfo
-	24, // 39: syncset.ControlPlaneStatus.clock_skews_ms:type_name -> syncset.ControlPlaneStatus.ClockSkewsMsEntry
-	0,  // 40: syncset.AdminResponse.error:type_name -> syncset.AdminError
-	17, // 41: syncset.AdminResponse.status:type_name -> syncset.ControlPlaneStatus
-	33, // 42: syncset.ControlPlaneStatus.UnhealthyNodesEntry.value:type_name -> syncset.NodeHealth
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	10, // 14: syncset.AdminRequest.change_standby_promotion:type_name -> syncset.StandbyPromotionChange
+	29, // 15: syncset.AdminRequest.expected_settings:type_name -> syncset.IndexSettings
+	20, // 16: syncset.AdminRequest.expected_template_body_digests:type_name -> syncset.AdminRequest.ExpectedTemplateBodyDigestsEntry
+	28, // 17: syncset.UserChanges.users:type_name -> syncset.User
+	28, // 18: syncset.UserChanges.expected_users:type_name -> syncset.User
+	30, // 19: syncset.RepositoryChange.expected:type_name -> syncset.Repository
+	30, // 20: syncset.RepositoryChange.replacement:type_name -> syncset.Repository
+	30, // 21: syncset.SnapshotChange.repository:type_name -> syncset.Repository
+	31, // 22: syncset.SnapshotChange.start_task:type_name -> syncset.SnapshotTask
+	31, // 23: syncset.SnapshotChange.end_task:type_name -> syncset.SnapshotTask
+	31, // 24: syncset.SnapshotChange.report_failed_start:type_name -> syncset.SnapshotTask
+	5,  // 25: syncset.SnapshotChange.delete_snapshots:type_name -> syncset.SnapshotDeletion
+	6,  // 26: syncset.SnapshotChange.report_listing:type_name -> syncset.ListingReport
+	32, // 27: syncset.SnapshotChange.report_cleanup:type_name -> syncset.MaintenanceJob
+	33, // 28: syncset.SnapshotChange.put_policy:type_name -> syncset.SnapshotPolicy
+	32, // 29: syncset.ListingReport.result:type_name -> syncset.MaintenanceJob
+	21, // 30: syncset.ListingReport.backup_times_ms:type_name -> syncset.ListingReport.BackupTimesMsEntry
+	26, // 31: syncset.RestoreStart.indices:type_name -> syncset.Index
+	9,  // 32: syncset.RestoreReports.reports:type_name -> syncset.RestoreReport
+	34, // 33: syncset.StandbyPromotionChange.expected:type_name -> syncset.StandbyPromotion
+	34, // 34: syncset.StandbyPromotionChange.replacement:type_name -> syncset.StandbyPromotion
+	22, // 35: syncset.ClusterSettings.values:type_name -> syncset.ClusterSettings.ValuesEntry
+	14, // 36: syncset.ControlPlaneStatus.controllers:type_name -> syncset.ControllerInfo
+	15, // 37: syncset.ControlPlaneStatus.waits:type_name -> syncset.ShardWait
+	16, // 38: syncset.ControlPlaneStatus.events:type_name -> syncset.ClusterEvent
+	23, // 39: syncset.ControlPlaneStatus.unhealthy_nodes:type_name -> syncset.ControlPlaneStatus.UnhealthyNodesEntry
+	24, // 40: syncset.ControlPlaneStatus.node_problems:type_name -> syncset.ControlPlaneStatus.NodeProblemsEntry
+	17, // 41: syncset.ControlPlaneStatus.gateways:type_name -> syncset.GatewayInfo
+	25, // 42: syncset.ControlPlaneStatus.clock_skews_ms:type_name -> syncset.ControlPlaneStatus.ClockSkewsMsEntry
+	0,  // 43: syncset.AdminResponse.error:type_name -> syncset.AdminError
+	18, // 44: syncset.AdminResponse.status:type_name -> syncset.ControlPlaneStatus
+	35, // 45: syncset.ControlPlaneStatus.UnhealthyNodesEntry.value:type_name -> syncset.NodeHealth
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_admin_proto_init() }
@@ -2131,6 +2240,7 @@ func file_admin_proto_init() {
 		(*AdminRequest_ChangeSnapshots)(nil),
 		(*AdminRequest_StartRestore)(nil),
 		(*AdminRequest_ReportRestores)(nil),
+		(*AdminRequest_ChangeStandbyPromotion)(nil),
 	}
 	file_admin_proto_msgTypes[3].OneofWrappers = []any{
 		(*SnapshotChange_StartTask)(nil),
@@ -2150,7 +2260,7 @@ func file_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_admin_proto_rawDesc), len(file_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,7 +1,10 @@
 package protocol
 
 import (
+	"encoding/base64"
 	"encoding/binary"
+	"strconv"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 )
@@ -53,18 +56,18 @@ const (
 
 // EncodePlain returns the format of scroll ids, and of feed cursors before cluster.VersionFeedProgress. It
 // keeps only what a result's Cursor has.
-func (t *CursorToken) EncodePlain() []byte {
+func (t *CursorToken) EncodePlain() string {
 	encoded := appendText(appendText(appendText([]byte{plainTokenVersion}, t.IndexName), t.IndexUUID), t.Scroll)
 	encoded = AppendUvarints(encoded, uint64(len(t.Shards)))
 	for i := range t.Shards {
 		encoded = appendCursor(AppendUvarints(encoded, t.Shards[i].Number), &t.Shards[i].Cursor)
 	}
-	return appendTokenChecksum(encoded)
+	return encodeTokenText(encoded)
 }
 
 // EncodeCompact returns a feed cursor of one or more consecutive shards. Each is stored as its difference from
 // the previous one, which takes two to nine bytes for a shard that follows the log.
-func (t *CursorToken) EncodeCompact() []byte {
+func (t *CursorToken) EncodeCompact() string {
 	encoded := appendText(appendText([]byte{compactTokenVersion}, t.IndexName), t.IndexUUID)
 	encoded = AppendUvarints(encoded, t.OriginID, t.UnconfirmedTime, t.Shards[0].Number, uint64(len(t.Shards)))
 	previous := &ShardCursor{}
@@ -84,18 +87,19 @@ func (t *CursorToken) EncodeCompact() []byte {
 		}
 		previous = s
 	}
-	return appendTokenChecksum(encoded)
+	return encodeTokenText(encoded)
 }
 
-// appendTokenChecksum ends a token, so that an altered one is refused instead of skipping changes.
-func appendTokenChecksum(encoded []byte) []byte {
-	return binary.LittleEndian.AppendUint32(encoded, uint32(xxh3.Hash(encoded)))
+// encodeTokenText adds a checksum, so that an altered token is refused instead of skipping changes.
+func encodeTokenText(encoded []byte) string {
+	return base64.RawURLEncoding.EncodeToString(binary.LittleEndian.AppendUint32(encoded, uint32(xxh3.Hash(encoded))))
 }
 
-// DecodeCursorToken accepts both formats. It returns a token that refers to encoded, or ErrMalformed.
-func DecodeCursorToken(encoded []byte) (CursorToken, error) {
+// DecodeCursorToken accepts both formats. Its only error is ErrMalformed.
+func DecodeCursorToken(text string) (CursorToken, error) {
+	encoded, err := base64.RawURLEncoding.Strict().DecodeString(text)
 	size := len(encoded) - tokenChecksumSize
-	if size < 1 || binary.LittleEndian.Uint32(encoded[size:]) != uint32(xxh3.Hash(encoded[:size])) {
+	if err != nil || size < 1 || binary.LittleEndian.Uint32(encoded[size:]) != uint32(xxh3.Hash(encoded[:size])) {
 		return CursorToken{}, ErrMalformed
 	}
 	input := Decoder{Remaining: encoded[1:size]}
@@ -144,4 +148,12 @@ func (d *Decoder) readCompactShard(previous *ShardCursor) ShardCursor {
 func (d *Decoder) readVarint() int64 {
 	zigzag := d.ReadUvarint()
 	return int64(zigzag>>1) ^ -int64(zigzag&1)
+}
+
+// ParseShardRange parses a shard number, or a range such as 0-31 that includes both ends.
+func ParseShardRange(text string) (first, last uint64, isValid bool) {
+	bounds := strings.SplitN(text, "-", 2)
+	first, firstError := strconv.ParseUint(bounds[0], 10, 31)
+	last, lastError := strconv.ParseUint(bounds[len(bounds)-1], 10, 31)
+	return first, last, firstError == nil && lastError == nil && first <= last
 }

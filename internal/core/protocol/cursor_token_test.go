@@ -19,16 +19,16 @@ func TestCompactTokenRoundTrip(t *testing.T) {
 
 func TestTokenWithTooManyShardsIsMalformed(t *testing.T) {
 	token := CursorToken{Shards: make([]ShardCursor, maxTokenShardCount+1)}
-	for _, encoded := range [][]byte{token.EncodePlain(), token.EncodeCompact()} {
+	for _, encoded := range []string{token.EncodePlain(), token.EncodeCompact()} {
 		if decoded, err := DecodeCursorToken(encoded); err == nil || len(decoded.Shards) > 0 {
 			t.Errorf("the token has %d shards and the error %v, expected ErrMalformed", len(decoded.Shards), err)
 		}
 	}
 }
 
-// The limit is that of a request line in a default nginx, after base64.
+// The limit is that of a request line in a default nginx.
 func TestCompactTokenOf256FullShardsFitsInAURL(t *testing.T) {
-	const maxSize = 7800 * 3 / 4
+	const maxSize = 7800
 	token := CursorToken{IndexName: string(make([]byte, 255)), IndexUUID: string(make([]byte, 26)), Shards: make([]ShardCursor, 256)}
 	for i := range token.Shards {
 		token.Shards[i].Cursor = Cursor{AfterSeqNo: uint64(1 + i%2<<32), Term: uint64(1 + i%2*1000)}

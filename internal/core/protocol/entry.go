@@ -30,6 +30,8 @@ const (
 	OperationExpirePartitions
 	// OperationForceMerge makes every copy remove the replaced and deleted documents from its tables.
 	OperationForceMerge
+	// OperationSetPosition ends a page, and stores the StandbyPosition in Entry.Source. It needs cluster version 3.
+	OperationSetPosition
 	operationCount
 )
 

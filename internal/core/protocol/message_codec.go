@@ -37,6 +37,7 @@ const (
 	replyIsFenced = 1 << iota
 	replyHasCursor
 	replyHasProgress
+	replyHasStandby
 	replyFlagLimit
 )
 
@@ -196,9 +197,12 @@ func appendRead(frame []byte, read *Read) []byte {
 	frame = append(frame, byte(read.Kind), encodeBool(read.IsDescending)*readIsDescending|encodeBool(hasExportSize)*readHasExportSize, encodeBool(read.OmitsSource))
 	frame = appendText(appendText(AppendUvarints(frame, uint64(read.Limit)), read.Routing), read.After)
 	frame = appendTexts(appendTexts(frame, read.Keys), read.IDs)
-	if read.Kind == ReadChanges {
+	switch {
+	case read.Kind == ReadChanges:
 		frame = appendFeedOptions(frame, read)
-	} else if hasExportSize {
+	case read.Kind == ReadStandbyStatus:
+		frame = AppendUvarints(frame, read.MinStateVersion)
+	case hasExportSize:
 		frame = AppendUvarints(frame, uint64(read.MaxSize))
 	}
 	return frame
@@ -220,9 +224,12 @@ func (d *Decoder) readRead() *Read {
 		Keys: readSlice(d, 1, func(d *Decoder) Key { return d.readKey(true) }),
 		IDs:  readSlice(d, 1, (*Decoder).readString),
 	}
-	if read.Kind == ReadChanges {
+	switch {
+	case read.Kind == ReadChanges:
 		d.readFeedOptions(read)
-	} else if flags&readHasExportSize != 0 {
+	case read.Kind == ReadStandbyStatus:
+		read.MinStateVersion = d.ReadUvarint()
+	case flags&readHasExportSize != 0:
 		read.MaxSize = uint32(d.ReadUvarint())
 	}
 	return read
@@ -230,7 +237,8 @@ func (d *Decoder) readRead() *Read {
 
 // AppendTo appends the message's encoding to a frame.
 func (m *AttemptReply) AppendTo(frame []byte) []byte {
-	flags := encodeBool(m.IsFenced)*replyIsFenced | encodeBool(m.ReadResult.Cursor != nil)*replyHasCursor | encodeBool(m.ReadResult.Progress != nil)*replyHasProgress
+	flags := encodeBool(m.IsFenced)*replyIsFenced | encodeBool(m.ReadResult.Cursor != nil)*replyHasCursor | encodeBool(m.ReadResult.Progress != nil)*replyHasProgress |
+		encodeBool(m.ReadResult.Standby != nil)*replyHasStandby
 	frame = append(frame, tagAttemptReply, byte(m.Status), flags)
 	frame = AppendUvarints(frame, m.Origin, m.Number, uint64(len(m.WriteResults)))
 	for i := range m.WriteResults {
@@ -252,6 +260,9 @@ func (m *AttemptReply) AppendTo(frame []byte) []byte {
 	if m.ReadResult.Progress != nil {
 		frame = appendFeedProgress(frame, m.ReadResult.Progress)
 	}
+	if m.ReadResult.Standby != nil {
+		frame = m.ReadResult.Standby.appendTo(frame)
+	}
 	return frame
 }
 
@@ -271,6 +282,9 @@ func (d *Decoder) readAttemptReply() AttemptReply {
 	}
 	if flags&replyHasProgress != 0 {
 		reply.ReadResult.Progress = d.readFeedProgress()
+	}
+	if flags&replyHasStandby != 0 {
+		reply.ReadResult.Standby = d.readStandbyStatus()
 	}
 	return reply
 }

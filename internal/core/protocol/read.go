@@ -40,13 +40,17 @@ func (d *Document) GetResultSize() int {
 	return DocumentOverheadSize + len(d.Key) + len(d.Source)
 }
 
+// SumResultSizes returns the sum of GetResultSize over documents.
+func SumResultSizes(documents []Document) (size int) {
+	for i := range documents {
+		size += documents[i].GetResultSize()
+	}
+	return size
+}
+
 // SetReadResult stores result, or OutcomeOverloaded if the ResultBudget refuses it.
 func (r *Request) SetReadResult(result ReadResult) {
-	size := 0
-	for i := range result.Documents {
-		size += result.Documents[i].GetResultSize()
-	}
-	if r.ReadResult = result; !r.ReserveResult(size) {
+	if r.ReadResult = result; !r.ReserveResult(SumResultSizes(result.Documents)) {
 		r.ReadResult = ReadResult{Outcome: OutcomeOverloaded}
 	}
 }

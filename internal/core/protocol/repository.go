@@ -74,3 +74,9 @@ func (r *Repository) ListFailedTasks() (tasks []*SnapshotTask) {
 func (r *Repository) GetMaintenanceFailure() string {
 	return cmp.Or(r.Listing.GetFailure(), r.Cleanup.GetFailure())
 }
+
+// AcceptsFailure reports whether the failure of a shard would be recorded. r, which may be nil, keeps that of the first
+// shard until it completes, because one fault of the repository makes thousands of copies fail every minute.
+func (r *IndexRestore) AcceptsFailure(shardID ShardID) bool {
+	return r != nil && cmp.Or(r.FailedShardId, shardID) == shardID
+}

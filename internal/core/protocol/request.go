@@ -13,6 +13,9 @@ const (
 	ActionChecksum
 	// ActionForceMerge logs an OperationForceMerge.
 	ActionForceMerge
+	// ActionSetPosition ends a page. Write.Source is the new StandbyPosition, and Write.Upsert the previous cursor.
+	// It needs cluster version 3.
+	ActionSetPosition
 	actionCount
 )
 
@@ -35,8 +38,20 @@ const (
 	ConditionExternalGTE
 	// ConditionForce stores Write.Version whatever the stored version is. It needs cluster version 3.
 	ConditionForce
+	// ConditionTail marks an ActionIndex or ActionDelete that the old site committed and the promoted standby lacks.
+	// It stores Write.Version if the key is unwritten since the promotion. Otherwise the outcome is OutcomeNoop for
+	// an identical record, OutcomeConflict with the Source of a different document, or OutcomeMissing if no document
+	// is live. It needs cluster version 3.
+	ConditionTail
+	// ConditionExternalTail is ConditionTail, except that the higher version wins. A lower one gets OutcomeSuperseded.
+	ConditionExternalTail
 	conditionCount
 )
+
+// IsTail reports whether the write recovers a change of the old site.
+func (c Condition) IsTail() bool {
+	return c == ConditionTail || c == ConditionExternalTail
+}
 
 // IsExternal reports whether the write is conditional on a version that the client chose.
 func (c Condition) IsExternal() bool {
@@ -45,7 +60,7 @@ func (c Condition) IsExternal() bool {
 
 // SetsVersion reports whether the write stores Write.Version.
 func (c Condition) SetsVersion() bool {
-	return c.IsExternal() || c == ConditionForce
+	return c.IsExternal() || c == ConditionForce || c.IsTail()
 }
 
 // WriteFlags are the boolean options of a write.
@@ -84,6 +99,11 @@ func (w *Write) GetSize() int {
 	return entryOverheadSize + len(w.Key) + len(w.Source) + len(w.Upsert)
 }
 
+// NeedsStoredSource reports whether the write's evaluation reads the source of the stored document.
+func (w *Write) NeedsStoredSource() bool {
+	return w.Action == ActionUpdate || w.Condition.IsTail()
+}
+
 // Outcome is the result of one write or read.
 type Outcome uint8
 
@@ -117,6 +137,11 @@ const (
 	OutcomeCursorExpired
 	// OutcomeHistoryChanged means that Read.Cursor predates a step that may have lost writes.
 	OutcomeHistoryChanged
+	// OutcomeWrongMode means not applied: a client's write on a standby, a page on any other index, or a tail write
+	// on an index without a pending tail.
+	OutcomeWrongMode
+	// OutcomeSuperseded is a ConditionExternalTail whose version is below the stored one.
+	OutcomeSuperseded
 	outcomeCount
 )
 
@@ -155,6 +180,10 @@ const (
 	ReadExport
 	// ReadChanges returns the documents and tombstones after Read.Cursor.
 	ReadChanges
+	// ReadStandbyStatus returns ReadResult.Standby, for any index. It is also a fence: the primary answers once it has
+	// Read.MinStateVersion, and has committed all that it accepted before the index's standby mode last changed.
+	// It needs cluster version 3.
+	ReadStandbyStatus
 	readKindCount
 )
 
@@ -189,6 +218,9 @@ type Read struct {
 	// a ReadExport it needs cluster.VersionFeedProgress.
 	MaxSize uint32
 	Cursor  *Cursor
+
+	// MinStateVersion is the oldest cluster state with which a primary may answer a ReadStandbyStatus.
+	MinStateVersion uint64
 }
 
 // ScansShard reports whether the read iterates over a whole copy. The number of all documents is stored.
@@ -206,6 +238,7 @@ type ReadResult struct {
 	Cursor *Cursor
 	// Progress answers FeedReportsProgress, also if the cursor is refused.
 	Progress *FeedProgress
+	Standby  *StandbyStatus
 }
 
 // Request is the part of a client request that concerns one shard: either Writes or Read.

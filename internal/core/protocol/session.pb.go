@@ -539,7 +539,9 @@ type LatencyReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Peers []*PeerLatency         `protobuf:"bytes,1,rep,name=peers,proto3" json:"peers,omitempty"`
 	// The node's traffic in bytes per second, with a fixed size added for each request.
-	Load          uint64 `protobuf:"varint,2,opt,name=load,proto3" json:"load,omitempty"`
+	Load uint64 `protobuf:"varint,2,opt,name=load,proto3" json:"load,omitempty"`
+	// How long the report has waited for an aligned heartbeat.
+	AgeMs         uint32 `protobuf:"varint,70,opt,name=age_ms,json=ageMs,proto3" json:"age_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -584,6 +586,13 @@ func (x *LatencyReport) GetPeers() []*PeerLatency {
 func (x *LatencyReport) GetLoad() uint64 {
 	if x != nil {
 		return x.Load
+	}
+	return 0
+}
+
+func (x *LatencyReport) GetAgeMs() uint32 {
+	if x != nil {
+		return x.AgeMs
 	}
 	return 0
 }
@@ -894,9 +903,11 @@ type NodeHealth struct {
 	// That timer has recently been late throughout, so the process can stall without warning. Needs cluster version 2.
 	IsShortOfCpu bool `protobuf:"varint,11,opt,name=is_short_of_cpu,json=isShortOfCpu,proto3" json:"is_short_of_cpu,omitempty"`
 	// The process's clock minus the leader's, or zero if that is within cluster.MaxClockSkew. Needs cluster version 3.
-	ClockSkewMs   int64 `protobuf:"varint,60,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClockSkewMs int64 `protobuf:"varint,60,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
+	// The retransmissions per million TCP segments of the machine, in about the last second. Needs cluster version 3.
+	RetransmissionPpm uint32 `protobuf:"varint,61,opt,name=retransmission_ppm,json=retransmissionPpm,proto3" json:"retransmission_ppm,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeHealth) Reset() {
@@ -978,6 +989,13 @@ func (x *NodeHealth) GetClockSkewMs() int64 {
 	return 0
 }
 
+func (x *NodeHealth) GetRetransmissionPpm() uint32 {
+	if x != nil {
+		return x.RetransmissionPpm
+	}
+	return 0
+}
+
 var File_session_proto protoreflect.FileDescriptor
 
 const file_session_proto_rawDesc = "" +
@@ -1022,10 +1040,11 @@ const file_session_proto_rawDesc = "" +
 	"copy_sizes\x18\x02 \x03(\v2\".syncset.DiskReport.CopySizesEntryR\tcopySizes\x1a<\n" +
 	"\x0eCopySizesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"O\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"f\n" +
 	"\rLatencyReport\x12*\n" +
 	"\x05peers\x18\x01 \x03(\v2\x14.syncset.PeerLatencyR\x05peers\x12\x12\n" +
-	"\x04load\x18\x02 \x01(\x04R\x04load\"E\n" +
+	"\x04load\x18\x02 \x01(\x04R\x04load\x12\x15\n" +
+	"\x06age_ms\x18F \x01(\rR\x05ageMs\"E\n" +
 	"\vPeerLatency\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -1055,7 +1074,7 @@ const file_session_proto_rawDesc = "" +
 	"\x15awaited_state_version\x18\x05 \x01(\x04R\x13awaitedStateVersion\x12\x19\n" +
 	"\bis_probe\x18\x06 \x01(\bR\aisProbe\x12*\n" +
 	"\x11suspected_node_id\x18( \x01(\x04R\x0fsuspectedNodeId\x12+\n" +
-	"\x12full_disk_node_ids\x18\x14 \x03(\x04R\x0ffullDiskNodeIds\"\x99\x02\n" +
+	"\x12full_disk_node_ids\x18\x14 \x03(\x04R\x0ffullDiskNodeIds\"\xc8\x02\n" +
 	"\n" +
 	"NodeHealth\x12&\n" +
 	"\x0fis_disk_stalled\x18\x01 \x01(\bR\risDiskStalled\x12 \n" +
@@ -1067,7 +1086,8 @@ const file_session_proto_rawDesc = "" +
 	" \x01(\rR\x11schedulingDelayMs\x12%\n" +
 	"\x0egateway_report\x18( \x01(\fR\rgatewayReport\x12%\n" +
 	"\x0fis_short_of_cpu\x18\v \x01(\bR\fisShortOfCpu\x12\"\n" +
-	"\rclock_skew_ms\x18< \x01(\x03R\vclockSkewMsB Z\x1esyncset/internal/core/protocolb\x06proto3"
+	"\rclock_skew_ms\x18< \x01(\x03R\vclockSkewMs\x12-\n" +
+	"\x12retransmission_ppm\x18= \x01(\rR\x11retransmissionPpmB Z\x1esyncset/internal/core/protocolb\x06proto3"
 
 var (
 	file_session_proto_rawDescOnce sync.Once

@@ -21,6 +21,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type StandbyPromotion_Phase int32
+
+const (
+	// The index is still a standby, whose shards are being checked. Only this phase can be undone.
+	StandbyPromotion_FENCED StandbyPromotion_Phase = 0
+	// The index accepts client writes and the source's tail, and purges no tombstones.
+	StandbyPromotion_TAIL_PENDING StandbyPromotion_Phase = 1
+	StandbyPromotion_TAIL_CLOSED  StandbyPromotion_Phase = 2
+)
+
+// Enum value maps for StandbyPromotion_Phase.
+var (
+	StandbyPromotion_Phase_name = map[int32]string{
+		0: "FENCED",
+		1: "TAIL_PENDING",
+		2: "TAIL_CLOSED",
+	}
+	StandbyPromotion_Phase_value = map[string]int32{
+		"FENCED":       0,
+		"TAIL_PENDING": 1,
+		"TAIL_CLOSED":  2,
+	}
+)
+
+func (x StandbyPromotion_Phase) Enum() *StandbyPromotion_Phase {
+	p := new(StandbyPromotion_Phase)
+	*p = x
+	return p
+}
+
+func (x StandbyPromotion_Phase) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (StandbyPromotion_Phase) Descriptor() protoreflect.EnumDescriptor {
+	return file_state_proto_enumTypes[0].Descriptor()
+}
+
+func (StandbyPromotion_Phase) Type() protoreflect.EnumType {
+	return &file_state_proto_enumTypes[0]
+}
+
+func (x StandbyPromotion_Phase) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use StandbyPromotion_Phase.Descriptor instead.
+func (StandbyPromotion_Phase) EnumDescriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{4, 0}
+}
+
 type Node struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -373,9 +424,11 @@ type Index struct {
 	// Set on an index that was restored at cluster version 3 or later.
 	Origin *IndexOrigin `protobuf:"bytes,70,opt,name=origin,proto3" json:"origin,omitempty"`
 	// The latest time that did not age the index's documents. It needs cluster version 3.
-	AgePause      *AgePause `protobuf:"bytes,80,opt,name=age_pause,json=agePause,proto3" json:"age_pause,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AgePause *AgePause `protobuf:"bytes,80,opt,name=age_pause,json=agePause,proto3" json:"age_pause,omitempty"`
+	// It needs cluster version 3.
+	StandbyPromotion *StandbyPromotion `protobuf:"bytes,90,opt,name=standby_promotion,json=standbyPromotion,proto3" json:"standby_promotion,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Index) Reset() {
@@ -471,6 +524,67 @@ func (x *Index) GetAgePause() *AgePause {
 	return nil
 }
 
+func (x *Index) GetStandbyPromotion() *StandbyPromotion {
+	if x != nil {
+		return x.StandbyPromotion
+	}
+	return nil
+}
+
+// StandbyPromotion is the progress of the promotion of a standby index. An index that has one accepts no replicated pages.
+type StandbyPromotion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Phase StandbyPromotion_Phase `protobuf:"varint,1,opt,name=phase,proto3,enum=syncset.StandbyPromotion_Phase" json:"phase,omitempty"`
+	// The Unix time after which anybody may undo FENCED. It also identifies the attempt.
+	FenceDeadlineNs int64 `protobuf:"varint,2,opt,name=fence_deadline_ns,json=fenceDeadlineNs,proto3" json:"fence_deadline_ns,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *StandbyPromotion) Reset() {
+	*x = StandbyPromotion{}
+	mi := &file_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StandbyPromotion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StandbyPromotion) ProtoMessage() {}
+
+func (x *StandbyPromotion) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StandbyPromotion.ProtoReflect.Descriptor instead.
+func (*StandbyPromotion) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StandbyPromotion) GetPhase() StandbyPromotion_Phase {
+	if x != nil {
+		return x.Phase
+	}
+	return StandbyPromotion_FENCED
+}
+
+func (x *StandbyPromotion) GetFenceDeadlineNs() int64 {
+	if x != nil {
+		return x.FenceDeadlineNs
+	}
+	return 0
+}
+
 // AgePause is a range of the retention clock: an index's restore, or the time until it got a retention.
 type AgePause struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -485,7 +599,7 @@ type AgePause struct {
 
 func (x *AgePause) Reset() {
 	*x = AgePause{}
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -497,7 +611,7 @@ func (x *AgePause) String() string {
 func (*AgePause) ProtoMessage() {}
 
 func (x *AgePause) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -510,7 +624,7 @@ func (x *AgePause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgePause.ProtoReflect.Descriptor instead.
 func (*AgePause) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{4}
+	return file_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AgePause) GetResetsAges() bool {
@@ -546,13 +660,15 @@ type IndexOrigin struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	SnapshotId      string                 `protobuf:"bytes,1,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
 	SourceIndexUuid string                 `protobuf:"bytes,2,opt,name=source_index_uuid,json=sourceIndexUuid,proto3" json:"source_index_uuid,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The snapshot was taken from a standby, whose stored positions are therefore still valid.
+	WasStandby    bool `protobuf:"varint,3,opt,name=was_standby,json=wasStandby,proto3" json:"was_standby,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IndexOrigin) Reset() {
 	*x = IndexOrigin{}
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +680,7 @@ func (x *IndexOrigin) String() string {
 func (*IndexOrigin) ProtoMessage() {}
 
 func (x *IndexOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +693,7 @@ func (x *IndexOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexOrigin.ProtoReflect.Descriptor instead.
 func (*IndexOrigin) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{5}
+	return file_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *IndexOrigin) GetSnapshotId() string {
@@ -594,6 +710,13 @@ func (x *IndexOrigin) GetSourceIndexUuid() string {
 	return ""
 }
 
+func (x *IndexOrigin) GetWasStandby() bool {
+	if x != nil {
+		return x.WasStandby
+	}
+	return false
+}
+
 // IndexRestore names the snapshot from which the empty copies of a new index load their data.
 type IndexRestore struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -605,15 +728,19 @@ type IndexRestore struct {
 	LastTerm uint64 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	// A reading of this cluster's retention clock, at which each partition has the age that it had in the snapshot.
 	RetentionClockNs int64 `protobuf:"varint,5,opt,name=retention_clock_ns,json=retentionClockNs,proto3" json:"retention_clock_ns,omitempty"`
-	// The latest error of a copy that keeps failing.
-	Failure       string `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The error of a copy that keeps failing.
+	Failure string `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
+	// See IndexOrigin.was_standby.
+	WasStandby bool `protobuf:"varint,7,opt,name=was_standby,json=wasStandby,proto3" json:"was_standby,omitempty"`
+	// The shard of that copy, whose completion clears failure. It needs cluster version 3.
+	FailedShardId uint64 `protobuf:"varint,8,opt,name=failed_shard_id,json=failedShardId,proto3" json:"failed_shard_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *IndexRestore) Reset() {
 	*x = IndexRestore{}
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +752,7 @@ func (x *IndexRestore) String() string {
 func (*IndexRestore) ProtoMessage() {}
 
 func (x *IndexRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +765,7 @@ func (x *IndexRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRestore.ProtoReflect.Descriptor instead.
 func (*IndexRestore) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{6}
+	return file_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *IndexRestore) GetRepository() *Repository {
@@ -683,6 +810,20 @@ func (x *IndexRestore) GetFailure() string {
 	return ""
 }
 
+func (x *IndexRestore) GetWasStandby() bool {
+	if x != nil {
+		return x.WasStandby
+	}
+	return false
+}
+
+func (x *IndexRestore) GetFailedShardId() uint64 {
+	if x != nil {
+		return x.FailedShardId
+	}
+	return 0
+}
+
 // Repository is a location for snapshots. It needs cluster version 2.
 type Repository struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -708,7 +849,7 @@ type Repository struct {
 
 func (x *Repository) Reset() {
 	*x = Repository{}
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +861,7 @@ func (x *Repository) String() string {
 func (*Repository) ProtoMessage() {}
 
 func (x *Repository) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +874,7 @@ func (x *Repository) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repository.ProtoReflect.Descriptor instead.
 func (*Repository) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{7}
+	return file_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Repository) GetName() string {
@@ -821,7 +962,7 @@ type MaintenanceJob struct {
 
 func (x *MaintenanceJob) Reset() {
 	*x = MaintenanceJob{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +974,7 @@ func (x *MaintenanceJob) String() string {
 func (*MaintenanceJob) ProtoMessage() {}
 
 func (x *MaintenanceJob) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +987,7 @@ func (x *MaintenanceJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceJob.ProtoReflect.Descriptor instead.
 func (*MaintenanceJob) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MaintenanceJob) GetRequestCount() uint64 {
@@ -911,7 +1052,7 @@ type SnapshotPolicy struct {
 
 func (x *SnapshotPolicy) Reset() {
 	*x = SnapshotPolicy{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -923,7 +1064,7 @@ func (x *SnapshotPolicy) String() string {
 func (*SnapshotPolicy) ProtoMessage() {}
 
 func (x *SnapshotPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -936,7 +1077,7 @@ func (x *SnapshotPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPolicy.ProtoReflect.Descriptor instead.
 func (*SnapshotPolicy) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotPolicy) GetName() string {
@@ -1026,16 +1167,18 @@ type SnapshotTask struct {
 	// The remaining fields need cluster version 3.
 	SnapshotName string `protobuf:"bytes,4,opt,name=snapshot_name,json=snapshotName,proto3" json:"snapshot_name,omitempty"`
 	// Empty unless a SnapshotPolicy started the snapshot.
-	PolicyName    string `protobuf:"bytes,5,opt,name=policy_name,json=policyName,proto3" json:"policy_name,omitempty"`
-	StartTimeMs   int64  `protobuf:"varint,6,opt,name=start_time_ms,json=startTimeMs,proto3" json:"start_time_ms,omitempty"`
-	EndTimeMs     int64  `protobuf:"varint,7,opt,name=end_time_ms,json=endTimeMs,proto3" json:"end_time_ms,omitempty"`
+	PolicyName  string `protobuf:"bytes,5,opt,name=policy_name,json=policyName,proto3" json:"policy_name,omitempty"`
+	StartTimeMs int64  `protobuf:"varint,6,opt,name=start_time_ms,json=startTimeMs,proto3" json:"start_time_ms,omitempty"`
+	EndTimeMs   int64  `protobuf:"varint,7,opt,name=end_time_ms,json=endTimeMs,proto3" json:"end_time_ms,omitempty"`
+	// The state's snapshot_deletion_count when the task started.
+	DeletionCount uint64 `protobuf:"varint,8,opt,name=deletion_count,json=deletionCount,proto3" json:"deletion_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SnapshotTask) Reset() {
 	*x = SnapshotTask{}
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1190,7 @@ func (x *SnapshotTask) String() string {
 func (*SnapshotTask) ProtoMessage() {}
 
 func (x *SnapshotTask) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1203,7 @@ func (x *SnapshotTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotTask.ProtoReflect.Descriptor instead.
 func (*SnapshotTask) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotTask) GetSnapshotId() string {
@@ -1112,6 +1255,13 @@ func (x *SnapshotTask) GetEndTimeMs() int64 {
 	return 0
 }
 
+func (x *SnapshotTask) GetDeletionCount() uint64 {
+	if x != nil {
+		return x.DeletionCount
+	}
+	return 0
+}
+
 type IndexDeletion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first state version without the shards.
@@ -1124,7 +1274,7 @@ type IndexDeletion struct {
 
 func (x *IndexDeletion) Reset() {
 	*x = IndexDeletion{}
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1286,7 @@ func (x *IndexDeletion) String() string {
 func (*IndexDeletion) ProtoMessage() {}
 
 func (x *IndexDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1299,7 @@ func (x *IndexDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexDeletion.ProtoReflect.Descriptor instead.
 func (*IndexDeletion) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{11}
+	return file_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IndexDeletion) GetStateVersion() uint64 {
@@ -1178,7 +1328,7 @@ type UnfencedShard struct {
 
 func (x *UnfencedShard) Reset() {
 	*x = UnfencedShard{}
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1190,7 +1340,7 @@ func (x *UnfencedShard) String() string {
 func (*UnfencedShard) ProtoMessage() {}
 
 func (x *UnfencedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1203,7 +1353,7 @@ func (x *UnfencedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfencedShard.ProtoReflect.Descriptor instead.
 func (*UnfencedShard) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{12}
+	return file_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UnfencedShard) GetId() uint64 {
@@ -1235,7 +1385,7 @@ type WitnessLayout struct {
 
 func (x *WitnessLayout) Reset() {
 	*x = WitnessLayout{}
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1397,7 @@ func (x *WitnessLayout) String() string {
 func (*WitnessLayout) ProtoMessage() {}
 
 func (x *WitnessLayout) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1410,7 @@ func (x *WitnessLayout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessLayout.ProtoReflect.Descriptor instead.
 func (*WitnessLayout) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13}
+	return file_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WitnessLayout) GetEpoch() uint64 {
@@ -1293,7 +1443,7 @@ type WitnessGroup struct {
 
 func (x *WitnessGroup) Reset() {
 	*x = WitnessGroup{}
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1455,7 @@ func (x *WitnessGroup) String() string {
 func (*WitnessGroup) ProtoMessage() {}
 
 func (x *WitnessGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1468,7 @@ func (x *WitnessGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessGroup.ProtoReflect.Descriptor instead.
 func (*WitnessGroup) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{14}
+	return file_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WitnessGroup) GetNodeIds() []uint64 {
@@ -1345,7 +1495,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1507,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1520,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15}
+	return file_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Copy) GetId() uint64 {
@@ -1447,7 +1597,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1609,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1622,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16}
+	return file_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -1601,7 +1751,7 @@ type Template struct {
 
 func (x *Template) Reset() {
 	*x = Template{}
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1763,7 @@ func (x *Template) String() string {
 func (*Template) ProtoMessage() {}
 
 func (x *Template) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1776,7 @@ func (x *Template) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Template.ProtoReflect.Descriptor instead.
 func (*Template) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{17}
+	return file_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Template) GetName() string {
@@ -1670,7 +1820,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1682,7 +1832,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1695,7 +1845,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{18}
+	return file_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Grant) GetRole() string {
@@ -1732,7 +1882,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1744,7 +1894,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1757,7 +1907,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{19}
+	return file_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *User) GetName() string {
@@ -1829,7 +1979,7 @@ const file_state_proto_rawDesc = "" +
 	"\fretention_ns\x18\b \x01(\x03R\vretentionNs\x1a@\n" +
 	"\x12OtherSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf6\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xbe\x03\n" +
 	"\x05Index\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04uuid\x18\x02 \x01(\tR\x04uuid\x12$\n" +
@@ -1839,17 +1989,28 @@ const file_state_proto_rawDesc = "" +
 	"\bdeletion\x18\x06 \x01(\v2\x16.syncset.IndexDeletionR\bdeletion\x12/\n" +
 	"\arestore\x182 \x01(\v2\x15.syncset.IndexRestoreR\arestore\x12,\n" +
 	"\x06origin\x18F \x01(\v2\x14.syncset.IndexOriginR\x06origin\x12.\n" +
-	"\tage_pause\x18P \x01(\v2\x11.syncset.AgePauseR\bagePause\"z\n" +
+	"\tage_pause\x18P \x01(\v2\x11.syncset.AgePauseR\bagePause\x12F\n" +
+	"\x11standby_promotion\x18Z \x01(\v2\x19.syncset.StandbyPromotionR\x10standbyPromotion\"\xad\x01\n" +
+	"\x10StandbyPromotion\x125\n" +
+	"\x05phase\x18\x01 \x01(\x0e2\x1f.syncset.StandbyPromotion.PhaseR\x05phase\x12*\n" +
+	"\x11fence_deadline_ns\x18\x02 \x01(\x03R\x0ffenceDeadlineNs\"6\n" +
+	"\x05Phase\x12\n" +
+	"\n" +
+	"\x06FENCED\x10\x00\x12\x10\n" +
+	"\fTAIL_PENDING\x10\x01\x12\x0f\n" +
+	"\vTAIL_CLOSED\x10\x02\"z\n" +
 	"\bAgePause\x12\x1f\n" +
 	"\vresets_ages\x18\x01 \x01(\bR\n" +
 	"resetsAges\x12\x19\n" +
 	"\bstart_ns\x18\x02 \x01(\x03R\astartNs\x12\x1b\n" +
 	"\thas_ended\x18\x03 \x01(\bR\bhasEnded\x12\x15\n" +
-	"\x06end_ns\x18\x04 \x01(\x03R\x05endNs\"Z\n" +
+	"\x06end_ns\x18\x04 \x01(\x03R\x05endNs\"{\n" +
 	"\vIndexOrigin\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\tR\n" +
 	"snapshotId\x12*\n" +
-	"\x11source_index_uuid\x18\x02 \x01(\tR\x0fsourceIndexUuid\"\xf5\x01\n" +
+	"\x11source_index_uuid\x18\x02 \x01(\tR\x0fsourceIndexUuid\x12\x1f\n" +
+	"\vwas_standby\x18\x03 \x01(\bR\n" +
+	"wasStandby\"\xbe\x02\n" +
 	"\fIndexRestore\x123\n" +
 	"\n" +
 	"repository\x18\x01 \x01(\v2\x13.syncset.RepositoryR\n" +
@@ -1859,7 +2020,10 @@ const file_state_proto_rawDesc = "" +
 	"\x11source_index_uuid\x18\x03 \x01(\tR\x0fsourceIndexUuid\x12\x1b\n" +
 	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12,\n" +
 	"\x12retention_clock_ns\x18\x05 \x01(\x03R\x10retentionClockNs\x12\x18\n" +
-	"\afailure\x18\x06 \x01(\tR\afailure\"\xe5\x04\n" +
+	"\afailure\x18\x06 \x01(\tR\afailure\x12\x1f\n" +
+	"\vwas_standby\x18\a \x01(\bR\n" +
+	"wasStandby\x12&\n" +
+	"\x0ffailed_shard_id\x18\b \x01(\x04R\rfailedShardId\"\xe5\x04\n" +
 	"\n" +
 	"Repository\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1902,7 +2066,7 @@ const file_state_proto_rawDesc = "" +
 	"\rtime_limit_ms\x18\t \x01(\x03R\vtimeLimitMs\x120\n" +
 	"\blast_run\x18\n" +
 	" \x01(\v2\x15.syncset.SnapshotTaskR\alastRun\x12#\n" +
-	"\rfailure_count\x18\v \x01(\rR\ffailureCount\"\xd6\x02\n" +
+	"\rfailure_count\x18\v \x01(\rR\ffailureCount\"\xfd\x02\n" +
 	"\fSnapshotTask\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\tR\n" +
 	"snapshotId\x12C\n" +
@@ -1913,7 +2077,8 @@ const file_state_proto_rawDesc = "" +
 	"\vpolicy_name\x18\x05 \x01(\tR\n" +
 	"policyName\x12\"\n" +
 	"\rstart_time_ms\x18\x06 \x01(\x03R\vstartTimeMs\x12\x1e\n" +
-	"\vend_time_ms\x18\a \x01(\x03R\tendTimeMs\x1a<\n" +
+	"\vend_time_ms\x18\a \x01(\x03R\tendTimeMs\x12%\n" +
+	"\x0edeletion_count\x18\b \x01(\x04R\rdeletionCount\x1a<\n" +
 	"\x0eParentIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"u\n" +
@@ -1984,62 +2149,67 @@ func file_state_proto_rawDescGZIP() []byte {
 	return file_state_proto_rawDescData
 }
 
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_state_proto_goTypes = []any{
-	(*Node)(nil),           // 0: syncset.Node
-	(*Slowness)(nil),       // 1: syncset.Slowness
-	(*IndexSettings)(nil),  // 2: syncset.IndexSettings
-	(*Index)(nil),          // 3: syncset.Index
-	(*AgePause)(nil),       // 4: syncset.AgePause
-	(*IndexOrigin)(nil),    // 5: syncset.IndexOrigin
-	(*IndexRestore)(nil),   // 6: syncset.IndexRestore
-	(*Repository)(nil),     // 7: syncset.Repository
-	(*MaintenanceJob)(nil), // 8: syncset.MaintenanceJob
-	(*SnapshotPolicy)(nil), // 9: syncset.SnapshotPolicy
-	(*SnapshotTask)(nil),   // 10: syncset.SnapshotTask
-	(*IndexDeletion)(nil),  // 11: syncset.IndexDeletion
-	(*UnfencedShard)(nil),  // 12: syncset.UnfencedShard
-	(*WitnessLayout)(nil),  // 13: syncset.WitnessLayout
-	(*WitnessGroup)(nil),   // 14: syncset.WitnessGroup
-	(*Copy)(nil),           // 15: syncset.Copy
-	(*Shard)(nil),          // 16: syncset.Shard
-	(*Template)(nil),       // 17: syncset.Template
-	(*Grant)(nil),          // 18: syncset.Grant
-	(*User)(nil),           // 19: syncset.User
-	nil,                    // 20: syncset.IndexSettings.OtherSettingsEntry
-	nil,                    // 21: syncset.Repository.SettingsEntry
-	nil,                    // 22: syncset.Repository.BackupTimesMsEntry
-	nil,                    // 23: syncset.SnapshotTask.ParentIdsEntry
+	(StandbyPromotion_Phase)(0), // 0: syncset.StandbyPromotion.Phase
+	(*Node)(nil),                // 1: syncset.Node
+	(*Slowness)(nil),            // 2: syncset.Slowness
+	(*IndexSettings)(nil),       // 3: syncset.IndexSettings
+	(*Index)(nil),               // 4: syncset.Index
+	(*StandbyPromotion)(nil),    // 5: syncset.StandbyPromotion
+	(*AgePause)(nil),            // 6: syncset.AgePause
+	(*IndexOrigin)(nil),         // 7: syncset.IndexOrigin
+	(*IndexRestore)(nil),        // 8: syncset.IndexRestore
+	(*Repository)(nil),          // 9: syncset.Repository
+	(*MaintenanceJob)(nil),      // 10: syncset.MaintenanceJob
+	(*SnapshotPolicy)(nil),      // 11: syncset.SnapshotPolicy
+	(*SnapshotTask)(nil),        // 12: syncset.SnapshotTask
+	(*IndexDeletion)(nil),       // 13: syncset.IndexDeletion
+	(*UnfencedShard)(nil),       // 14: syncset.UnfencedShard
+	(*WitnessLayout)(nil),       // 15: syncset.WitnessLayout
+	(*WitnessGroup)(nil),        // 16: syncset.WitnessGroup
+	(*Copy)(nil),                // 17: syncset.Copy
+	(*Shard)(nil),               // 18: syncset.Shard
+	(*Template)(nil),            // 19: syncset.Template
+	(*Grant)(nil),               // 20: syncset.Grant
+	(*User)(nil),                // 21: syncset.User
+	nil,                         // 22: syncset.IndexSettings.OtherSettingsEntry
+	nil,                         // 23: syncset.Repository.SettingsEntry
+	nil,                         // 24: syncset.Repository.BackupTimesMsEntry
+	nil,                         // 25: syncset.SnapshotTask.ParentIdsEntry
 }
 var file_state_proto_depIdxs = []int32{
-	1,  // 0: syncset.Node.slowness:type_name -> syncset.Slowness
-	20, // 1: syncset.IndexSettings.other_settings:type_name -> syncset.IndexSettings.OtherSettingsEntry
-	2,  // 2: syncset.Index.settings:type_name -> syncset.IndexSettings
-	11, // 3: syncset.Index.deletion:type_name -> syncset.IndexDeletion
-	6,  // 4: syncset.Index.restore:type_name -> syncset.IndexRestore
-	5,  // 5: syncset.Index.origin:type_name -> syncset.IndexOrigin
-	4,  // 6: syncset.Index.age_pause:type_name -> syncset.AgePause
-	7,  // 7: syncset.IndexRestore.repository:type_name -> syncset.Repository
-	21, // 8: syncset.Repository.settings:type_name -> syncset.Repository.SettingsEntry
-	10, // 9: syncset.Repository.tasks:type_name -> syncset.SnapshotTask
-	10, // 10: syncset.Repository.failed_task:type_name -> syncset.SnapshotTask
-	8,  // 11: syncset.Repository.listing:type_name -> syncset.MaintenanceJob
-	8,  // 12: syncset.Repository.cleanup:type_name -> syncset.MaintenanceJob
-	22, // 13: syncset.Repository.backup_times_ms:type_name -> syncset.Repository.BackupTimesMsEntry
-	9,  // 14: syncset.Repository.policies:type_name -> syncset.SnapshotPolicy
-	10, // 15: syncset.SnapshotPolicy.last_run:type_name -> syncset.SnapshotTask
-	23, // 16: syncset.SnapshotTask.parent_ids:type_name -> syncset.SnapshotTask.ParentIdsEntry
-	12, // 17: syncset.IndexDeletion.unfenced_shards:type_name -> syncset.UnfencedShard
-	14, // 18: syncset.WitnessLayout.groups:type_name -> syncset.WitnessGroup
-	14, // 19: syncset.WitnessLayout.previous_groups:type_name -> syncset.WitnessGroup
-	15, // 20: syncset.Shard.in_sync:type_name -> syncset.Copy
-	15, // 21: syncset.Shard.recovering:type_name -> syncset.Copy
-	18, // 22: syncset.User.grants:type_name -> syncset.Grant
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	2,  // 0: syncset.Node.slowness:type_name -> syncset.Slowness
+	22, // 1: syncset.IndexSettings.other_settings:type_name -> syncset.IndexSettings.OtherSettingsEntry
+	3,  // 2: syncset.Index.settings:type_name -> syncset.IndexSettings
+	13, // 3: syncset.Index.deletion:type_name -> syncset.IndexDeletion
+	8,  // 4: syncset.Index.restore:type_name -> syncset.IndexRestore
+	7,  // 5: syncset.Index.origin:type_name -> syncset.IndexOrigin
+	6,  // 6: syncset.Index.age_pause:type_name -> syncset.AgePause
+	5,  // 7: syncset.Index.standby_promotion:type_name -> syncset.StandbyPromotion
+	0,  // 8: syncset.StandbyPromotion.phase:type_name -> syncset.StandbyPromotion.Phase
+	9,  // 9: syncset.IndexRestore.repository:type_name -> syncset.Repository
+	23, // 10: syncset.Repository.settings:type_name -> syncset.Repository.SettingsEntry
+	12, // 11: syncset.Repository.tasks:type_name -> syncset.SnapshotTask
+	12, // 12: syncset.Repository.failed_task:type_name -> syncset.SnapshotTask
+	10, // 13: syncset.Repository.listing:type_name -> syncset.MaintenanceJob
+	10, // 14: syncset.Repository.cleanup:type_name -> syncset.MaintenanceJob
+	24, // 15: syncset.Repository.backup_times_ms:type_name -> syncset.Repository.BackupTimesMsEntry
+	11, // 16: syncset.Repository.policies:type_name -> syncset.SnapshotPolicy
+	12, // 17: syncset.SnapshotPolicy.last_run:type_name -> syncset.SnapshotTask
+	25, // 18: syncset.SnapshotTask.parent_ids:type_name -> syncset.SnapshotTask.ParentIdsEntry
+	14, // 19: syncset.IndexDeletion.unfenced_shards:type_name -> syncset.UnfencedShard
+	16, // 20: syncset.WitnessLayout.groups:type_name -> syncset.WitnessGroup
+	16, // 21: syncset.WitnessLayout.previous_groups:type_name -> syncset.WitnessGroup
+	17, // 22: syncset.Shard.in_sync:type_name -> syncset.Copy
+	17, // 23: syncset.Shard.recovering:type_name -> syncset.Copy
+	20, // 24: syncset.User.grants:type_name -> syncset.Grant
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -2052,13 +2222,14 @@ func file_state_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   24,
+			NumEnums:      1,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_state_proto_goTypes,
 		DependencyIndexes: file_state_proto_depIdxs,
+		EnumInfos:         file_state_proto_enumTypes,
 		MessageInfos:      file_state_proto_msgTypes,
 	}.Build()
 	File_state_proto = out.File

@@ -38,7 +38,7 @@ func (m *CopyManager) RequestBarrier() {
 	b := &m.barriers
 	if b.sentID <= b.confirmedID || m.now-b.sendTime >= m.options.RetryInterval {
 		b.sentID, b.sendTime = m.GetNextBarrierID(), m.now
-		m.getControllerMessage().BarrierId = b.sentID
+		m.stripes[0].getControllerMessage().BarrierId = b.sentID
 	}
 }
 
@@ -69,7 +69,7 @@ func (m *CopyManager) confirmBarriers() {
 		return reply.id <= b.confirmedID
 	})
 	if b.confirmedID > previousID {
-		for _, c := range m.timedCopies {
+		for c := range m.iterateTimedCopies {
 			c.markDirty()
 		}
 	}

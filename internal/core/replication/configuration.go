@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 
 	"syncset/internal/core/cluster"
@@ -11,6 +12,7 @@ import (
 // ApplyState installs a newer cluster state and the node's own incarnation. changed lists the
 // shards that differ from the previous state; with isFull it is ignored.
 func (m *CopyManager) ApplyState(state *cluster.State, incarnation uint64, changed []protocol.ShardID, isFull bool) {
+	m.handleAllInputs()
 	hasTicked := m.state != nil && state.RetentionClock != m.state.RetentionClock
 	m.state, m.incarnation, m.firstIncarnation = state, incarnation, cmp.Or(m.firstIncarnation, incarnation)
 	if isFull {
@@ -32,23 +34,23 @@ func (m *CopyManager) ApplyState(state *cluster.State, incarnation uint64, chang
 			c.becomePrimary()
 		}
 	}
-	if hasTicked {
-		m.applyRetentionClock()
-	}
+	m.applyStandbyModes()
+	m.applyRetentions(hasTicked)
 	m.confirmBarriers()
 }
 
 func (m *CopyManager) createAssignedCopies(shard *protocol.Shard) {
 	for assigned := range shard.IterateCopies {
 		if assigned.NodeId == m.nodeID && m.copies[assigned.Id] == nil {
-			m.effects.CreateCopy(shard.Id, assigned.Id)
-			m.addCopy(shard.Id, assigned.Id).resetTo(protocol.Position{})
+			c := m.addCopy(shard.Id, assigned.Id)
+			c.manager.effects.CreateCopy(shard.Id, assigned.Id)
+			c.resetTo(protocol.Position{})
 		}
 	}
 }
 
 func (m *CopyManager) addCopy(shard protocol.ShardID, id protocol.CopyID) *shardCopy {
-	c := &shardCopy{manager: m, id: id, shardID: shard}
+	c := &shardCopy{manager: m.findStripe(shard), id: id, shardID: shard}
 	m.copies[id] = c
 	m.orderedCopies = append(m.orderedCopies, c)
 	return c
@@ -66,7 +68,7 @@ func (m *CopyManager) dropObsoleteCopies() {
 		}
 		c.isDropped = true
 		delete(m.copies, c.id)
-		m.effects.DropCopy(c.id)
+		c.manager.effects.DropCopy(c.id)
 		return true
 	})
 }
@@ -109,4 +111,32 @@ func (c *shardCopy) applyConfiguration(config *protocol.Shard) {
 func (c *shardCopy) isAssignedPrimary() bool {
 	return c.config.GetPrimaryCopyId() == c.id && c.config.PrimaryTerm == c.term &&
 		c.config.PrimaryIncarnation == c.manager.incarnation && !c.isDamaged && !c.isInstalling && !c.needsRestore()
+}
+
+// iteratePrimaries yields each primary with its index, which is nil unless isSelected holds for it.
+func (m *CopyManager) iteratePrimaries(isSelected func(*protocol.Index) bool) iter.Seq2[*primary, *protocol.Index] {
+	var indices []*protocol.Index
+	for _, index := range m.state.Indices {
+		if isSelected(index) {
+			indices = append(indices, index)
+		}
+	}
+	slices.SortFunc(indices, func(a, b *protocol.Index) int { return cmp.Compare(a.FirstShardId, b.FirstShardId) })
+	compareRange := func(index *protocol.Index, id protocol.ShardID) int {
+		if id-index.FirstShardId < uint64(index.Settings.ShardCount) {
+			return 0
+		}
+		return cmp.Compare(index.FirstShardId, id)
+	}
+	return func(yield func(*primary, *protocol.Index) bool) {
+		for _, c := range m.orderedCopies {
+			var index *protocol.Index
+			if position, isFound := slices.BinarySearchFunc(indices, c.shardID, compareRange); isFound {
+				index = indices[position]
+			}
+			if c.primary != nil && !yield(c.primary, index) {
+				return
+			}
+		}
+	}
 }

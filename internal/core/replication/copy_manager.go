@@ -3,11 +3,15 @@
 //
 // A CopyManager is driven from one goroutine. The driver calls SetTime, then any number of input methods,
 // then Flush, which emits everything that the inputs made due as one batch. While HasTimers is true
-// it also calls Tick every few milliseconds, and otherwise about once a second.
+// it also calls Tick every few milliseconds, and otherwise about once a second. Before Flush, it
+// may use several goroutines to flush the stripes; see StripeManager.
 package replication
 
 import (
+	"slices"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/flowcontrol"
@@ -17,9 +21,11 @@ import (
 // CopyManager runs every copy of one node.
 type CopyManager struct {
 	options Options
-	effects Effects
+	stripes []*StripeManager
 	nodeID  protocol.NodeID
 	now     time.Duration
+	// driverTime, unlike now, includes the stalls of the process.
+	driverTime time.Duration
 
 	// state is nil until the node has registered.
 	state       *cluster.State
@@ -28,41 +34,24 @@ type CopyManager struct {
 	firstIncarnation     uint64
 	isBusy, isShortOfCPU bool
 
-	copies    map[protocol.CopyID]*shardCopy
-	primaries map[protocol.ShardID]*primary
+	copies map[protocol.CopyID]*shardCopy
+	// primaryCount is at least 1, and as of the last Flush.
+	primaryCount int
 	// orderedCopies gives iteration a deterministic order.
 	orderedCopies []*shardCopy
-	// dirtyCopies need a flush, and timedCopies a tick. An idle copy is in neither.
-	dirtyCopies []*shardCopy
-	timedCopies []*shardCopy
 
-	// logBatch is the batch that the next SyncLog will name.
-	logBatch       uint64
-	unsyncedWrites []unsyncedWrite
+	// logBatch is the batch that the next SyncLog will name, and syncedBatch the latest durable one.
+	logBatch, syncedBatch uint64
 
 	// latestAttempts holds each forwarding node's newest write attempt, which fences its older ones.
-	latestAttempts  map[protocol.NodeID]caller
-	budget          flowcontrol.Budget
-	reads           readTracker
-	barriers        barrierTracker
-	toController    *protocol.NodeMessage
-	nextPurgeScan   time.Duration
-	nextHistoryScan time.Duration
-	feedSweep       feedSweep
-
-	// Outgoing messages are built in place, because arguments of Effects methods escape to the heap.
-	outgoingAppend       protocol.Append
-	outgoingAppendReply  protocol.AppendReply
-	outgoingAttemptReply protocol.AttemptReply
-}
-
-// unsyncedWrite records that a copy's log is durable through seqNo once batch is synced.
-type unsyncedWrite struct {
-	batch uint64
-	copy  *shardCopy
-	seqNo uint64
-	// startTime is when the entries were logged.
-	startTime time.Duration
+	latestAttempts map[protocol.NodeID]caller
+	peers          map[protocol.NodeID]*peer
+	// budget counts admitted writes, and mergeBudget the documents that large updates have produced.
+	budget, mergeBudget flowcontrol.Budget
+	reads               readTracker
+	barriers            barrierTracker
+	nextPurgeScan       time.Duration
+	nextHistoryScan     time.Duration
 }
 
 // RecoveredCopy is a copy's durable state at process start.
@@ -78,14 +67,18 @@ type RecoveredCopy struct {
 }
 
 // NewCopyManager returns a CopyManager with the recovered copies, and applies their committed entries. It answers
-// nothing until the first ApplyState.
-func NewCopyManager(nodeID protocol.NodeID, options Options, effects Effects, recovered []RecoveredCopy) *CopyManager {
+// nothing until the first ApplyState. It has one stripe for each element of effects.
+func NewCopyManager(nodeID protocol.NodeID, options Options, effects []Effects, recovered []RecoveredCopy) *CopyManager {
 	m := &CopyManager{
-		options: options, effects: effects, nodeID: nodeID, logBatch: 1, budget: flowcontrol.Budget{TotalSize: int64(options.MaxPendingSize)},
+		options: options, nodeID: nodeID, logBatch: 1, primaryCount: 1,
 		copies:         map[protocol.CopyID]*shardCopy{},
-		primaries:      map[protocol.ShardID]*primary{},
 		latestAttempts: map[protocol.NodeID]caller{},
-		reads:          readTracker{scans: map[protocol.RequestID]*ReadJob{}},
+		peers:          map[protocol.NodeID]*peer{},
+		reads:          readTracker{scans: map[senderRequest]*ReadJob{}},
+	}
+	m.budget.TotalSize, m.mergeBudget.TotalSize = int64(options.MaxPendingSize), int64(options.MaxPendingSize)
+	for _, stripeEffects := range effects {
+		m.stripes = append(m.stripes, &StripeManager{CopyManager: m, effects: stripeEffects, primaries: map[protocol.ShardID]*primary{}})
 	}
 	for _, stored := range recovered {
 		c := m.addCopy(stored.Shard, stored.Copy)
@@ -102,8 +95,8 @@ func NewCopyManager(nodeID protocol.NodeID, options Options, effects Effects, re
 }
 
 // SetTime sets the monotonic time of the following inputs.
-func (m *CopyManager) SetTime(now time.Duration) {
-	m.now = now
+func (m *CopyManager) SetTime(now, driverTime time.Duration) {
+	m.now, m.driverTime = now, driverTime
 }
 
 // SetBusy makes the primaries of all of this node's copies refuse new writes while isBusy is set.
@@ -118,26 +111,10 @@ func (m *CopyManager) SetShortOfCPU(isShortOfCPU bool) {
 	m.isShortOfCPU = isShortOfCPU
 }
 
-// HandleLogSynced reports that all appends before SyncLog(batch) are durable.
-func (m *CopyManager) HandleLogSynced(batch uint64) {
-	count := 0
-	for ; count < len(m.unsyncedWrites) && m.unsyncedWrites[count].batch <= batch; count++ {
-		write := m.unsyncedWrites[count]
-		write.copy.persisted = max(write.copy.persisted, write.seqNo)
-		write.copy.markDirty()
-		m.effects.ObserveLatency(m.nodeID, m.now-write.startTime)
-	}
-	m.unsyncedWrites = dropFirst(m.unsyncedWrites, count)
-}
-
-// HandleJobDone delivers a finished job.
-func (m *CopyManager) HandleJobDone(job Job) {
-	job.finishJob()
-}
-
 // HandlePeerDown reports that messages to or from node may have been lost.
 func (m *CopyManager) HandlePeerDown(node protocol.NodeID) {
-	for _, c := range m.timedCopies {
+	m.handleAllInputs()
+	for c := range m.iterateTimedCopies {
 		if c.primary != nil {
 			c.primary.handlePeerDown(node)
 		}
@@ -146,6 +123,7 @@ func (m *CopyManager) HandlePeerDown(node protocol.NodeID) {
 
 // HandleControllerMessage processes seals, member checks and barrier replies.
 func (m *CopyManager) HandleControllerMessage(message *protocol.ControllerMessage) {
+	m.handleAllInputs()
 	for _, seal := range message.Seals {
 		if c := m.copies[seal.CopyId]; c != nil && m.state != nil {
 			c.handleSeal(seal.ConfigVersion)
@@ -164,52 +142,57 @@ func (m *CopyManager) HandleControllerMessage(message *protocol.ControllerMessag
 
 // HasTimers reports whether any copy waits for something.
 func (m *CopyManager) HasTimers() bool {
-	return len(m.timedCopies) > 0
+	return slices.ContainsFunc(m.stripes, func(stripe *StripeManager) bool { return len(stripe.timedCopies) > 0 })
 }
 
-// Tick fires the timers that are due.
+// Tick makes the next Flush fire the timers that are due.
 func (m *CopyManager) Tick() {
-	remaining := m.timedCopies[:0]
-	for _, c := range m.timedCopies {
-		if c.isTimed = c.needsTimer(); c.isTimed {
-			remaining = append(remaining, c)
-			c.fireTimers()
-		}
+	for _, stripe := range m.stripes {
+		stripe.isTickDue = len(stripe.timedCopies) > 0
+		stripe.sweepFeedEntries()
 	}
-	clear(m.timedCopies[len(remaining):])
-	m.timedCopies = remaining
+	m.countWindowShares()
 	m.purgeTombstones()
 	m.shrinkIdleHistories()
-	m.sweepFeedEntries()
 }
 
 // Flush emits all messages, jobs and log syncs that are due.
 func (m *CopyManager) Flush() {
-	for _, c := range m.dirtyCopies {
-		c.flushOutputs()
-		c.isDirty = false
-		if !c.isTimed && c.needsTimer() {
-			c.isTimed = true
-			m.timedCopies = append(m.timedCopies, c)
+	first, needsSync, primaryCount := m.stripes[0], false, 0
+	for _, stripe := range m.stripes {
+		if stripe.NeedsFlush() {
+			stripe.FlushCopies()
+		}
+		needsSync, primaryCount = needsSync || stripe.needsSync(), primaryCount+len(stripe.primaries)
+		for _, job := range stripe.newScans {
+			m.queueScan(job)
+		}
+		for _, node := range stripe.queuedNodes {
+			m.HandlePeerQueue(node)
+		}
+		stripe.newScans, stripe.queuedNodes = dropAll(stripe.newScans), stripe.queuedNodes[:0]
+		if stripe.needsBarrier {
+			stripe.needsBarrier = false
+			m.RequestBarrier()
+		}
+		if stripe != first && stripe.toController != nil {
+			proto.Merge(first.getControllerMessage(), stripe.toController)
+			stripe.toController = nil
 		}
 	}
-	m.dirtyCopies = dropFirst(m.dirtyCopies, len(m.dirtyCopies))
-	if count := len(m.unsyncedWrites); count > 0 && m.unsyncedWrites[count-1].batch == m.logBatch {
-		m.effects.SyncLog(m.logBatch)
+	m.primaryCount = max(primaryCount, 1)
+	if needsSync {
+		first.effects.SyncLog(m.logBatch)
 		m.logBatch++
 	}
-	if m.toController != nil {
-		m.effects.SendToController(m.toController)
-		m.toController = nil
+	if first.toController != nil {
+		first.effects.SendToController(first.toController)
+		first.toController = nil
 	}
 }
 
-// getControllerMessage returns the message that the next Flush sends to the control plane.
-func (m *CopyManager) getControllerMessage() *protocol.NodeMessage {
-	if m.toController == nil {
-		m.toController = &protocol.NodeMessage{}
-	}
-	return m.toController
+func dropAll[Element any](elements []Element) []Element {
+	return dropFirst(elements, len(elements))
 }
 
 // dropFirst removes the first count elements, keeping the slice's storage.

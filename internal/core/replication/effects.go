@@ -69,6 +69,7 @@ type LookupJob struct {
 	groupPrefix []protocol.Document
 	merges      document.MergeCache
 	primary     *primary
+	stripe      *StripeManager
 }
 
 // PrepareMerges may run on any goroutine.
@@ -90,9 +91,9 @@ type ReadJob struct {
 	// NeedsScan means that the driver gave up on a job without IsScan, which is then started again with it.
 	NeedsScan bool
 
-	manager   *CopyManager
+	manager   *StripeManager
 	caller    caller
-	request   protocol.RequestID
+	request   senderRequest
 	queueTime time.Duration
 	progress  *protocol.FeedProgress
 }

@@ -12,8 +12,8 @@ type evaluation struct {
 	// Items before resumeItem were evaluated by an earlier attempt. Writing one now would reorder it.
 	resumeItem int
 	hasLogged  bool
-	// isTooLarge marks an atomic group that exceeds protocol.MaxGroupMergeSize.
-	isTooLarge bool
+	// refusal, unless OutcomeUnknown, is the outcome of all writes of an atomic group.
+	refusal protocol.Outcome
 	// returnedSize is the size of the results' sources.
 	returnedSize int
 }
@@ -53,6 +53,9 @@ func (p *primary) evaluateBatch(batch *writeBatch, stored []protocol.Document, m
 		batch.results = make([]protocol.WriteResult, len(batch.writes))
 		if batch.inDoubtSince != 0 && !p.admitRetry(batch) {
 			return true
+		}
+		if protocol.IsPage(batch.writes) {
+			e.refusal = p.checkPage(&batch.writes[len(batch.writes)-1])
 		}
 	}
 	for firstItem := e.nextItem; e.nextItem < len(batch.writes); e.nextItem++ {
@@ -103,12 +106,12 @@ func (p *primary) admitRetry(batch *writeBatch) (isAdmitted bool) {
 
 func (p *primary) evaluateNextWrite(batch *writeBatch, current *protocol.Document, merges document.MergeCache) protocol.WriteResult {
 	e := &p.evaluation
-	if e.isTooLarge {
-		return protocol.WriteResult{Outcome: protocol.OutcomeTooLarge}
+	if e.refusal != protocol.OutcomeUnknown {
+		return protocol.WriteResult{Outcome: e.refusal}
 	}
 	write := &batch.writes[e.nextItem]
 	p.loadFromTail(write.Key, current)
-	result, entry, hasEntry := document.Evaluate(write, current, merges)
+	result, entry, hasEntry := p.evaluateInMode(write, protocol.IsPage(batch.writes), current, merges)
 	if hasEntry && e.nextItem < e.resumeItem {
 		return protocol.WriteResult{Outcome: protocol.OutcomeUnavailable}
 	}

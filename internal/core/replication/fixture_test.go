@@ -13,6 +13,7 @@ import (
 type hostFixture struct {
 	*CopyManager
 	documents   map[protocol.Key]protocol.Document
+	summary     partition.Summary
 	jobs        []Job
 	appends     []protocol.Append
 	replies     []protocol.AttemptReply
@@ -34,7 +35,7 @@ func buildState(version uint64, recovering ...*protocol.Copy) *cluster.State {
 
 func newHostFixture() *hostFixture {
 	f := &hostFixture{documents: map[protocol.Key]protocol.Document{}}
-	f.CopyManager = NewCopyManager(1, NewDefaultOptions(), f, nil)
+	f.CopyManager = NewCopyManager(1, NewDefaultOptions(), []Effects{f}, nil)
 	f.ApplyState(buildState(1), 1, nil, true)
 	f.Flush()
 	f.completeSync()
@@ -56,10 +57,11 @@ func (f *hostFixture) SendAttemptReply(_ protocol.NodeID, message *protocol.Atte
 func (f *hostFixture) Apply(_ protocol.CopyID, entries []protocol.Entry) {
 	for i := range entries {
 		f.documents[entries[i].Key] = entries[i].ToDocument()
+		f.summary.ApplyEntry(&entries[i])
 	}
 }
 
-func (f *hostFixture) GetSummary(protocol.CopyID) partition.Summary { return partition.Summary{} }
+func (f *hostFixture) GetSummary(protocol.CopyID) partition.Summary { return f.summary.Clone() }
 func (f *hostFixture) SyncLog(batch uint64)                         { f.syncBatch = batch }
 func (f *hostFixture) StartLookup(job *LookupJob)                   { f.jobs = append(f.jobs, job) }
 func (f *hostFixture) StartRead(job *ReadJob)                       { f.jobs = append(f.jobs, job) }
@@ -103,7 +105,7 @@ func (f *hostFixture) completeJob() {
 }
 
 func (f *hostFixture) advanceClock(duration time.Duration) {
-	f.SetTime(f.now + duration)
+	f.SetTime(f.now+duration, f.driverTime+duration)
 	f.Tick()
 	f.Flush()
 }

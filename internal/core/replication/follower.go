@@ -25,6 +25,7 @@ type follower struct {
 	primary *primary
 	id      protocol.CopyID
 	node    protocol.NodeID
+	peer    *peer
 	// member is the copy's record in in_sync, or nil.
 	member      *protocol.Copy
 	isNodeAlive bool
@@ -99,11 +100,11 @@ func (f *follower) needsTimer() bool {
 		(f.isNodeAlive && f.needsAddition()))
 }
 
-// hasStalledFor reports whether a follower has made no progress for timeout. One whose log is as
-// far as the primary's own is not at fault for missing fsyncs.
+// hasStalledFor reports whether a follower has made no progress for timeout, beyond its wait behind other shards'
+// entries. One whose log is as far as the primary's own is not at fault for missing fsyncs.
 func (f *follower) hasStalledFor(timeout time.Duration) bool {
 	isBehind := f.localCheckpoint < f.primary.persisted || f.confirmedRound < f.requestedRound
-	return !f.hasFailed && isBehind && f.primary.manager.now-f.progressTime >= timeout
+	return !f.hasFailed && isBehind && f.primary.manager.now-f.progressTime >= timeout+f.getQueueAllowance()
 }
 
 func (f *follower) markFailed() {
@@ -139,8 +140,7 @@ func (f *follower) rewindTo(position protocol.Position) {
 	f.inFlight, f.inFlightSize, f.minLag = f.inFlight[:0], 0, 0
 }
 
-// HandleAppendReply processes a message from a follower.
-func (m *CopyManager) HandleAppendReply(reply *protocol.AppendReply) {
+func (m *StripeManager) handleAppendReply(reply *protocol.AppendReply) {
 	p := m.primaries[reply.Shard]
 	if p == nil || p.term != reply.Term {
 		return
@@ -202,7 +202,7 @@ func (f *follower) recordProgress(reply *protocol.AppendReply) {
 	m, count := f.primary.manager, 0
 	for ; count < len(f.inFlight) && f.inFlight[count].lastSeqNo <= f.localCheckpoint; count++ {
 		f.inFlightSize -= f.inFlight[count].size
-		m.effects.ObserveLatency(f.node, m.now-f.inFlight[count].sendTime)
+		f.observeLatency(m.now - f.inFlight[count].sendTime)
 	}
 	f.inFlight = dropFirst(f.inFlight, count)
 	if f.mode == modeStreaming && (hasAdvanced || f.localCheckpoint >= f.primary.persisted) {

@@ -12,6 +12,8 @@ import (
 const (
 	// maxHistoryGenerationLength bounds a generation of a very busy copy, whatever its age.
 	maxHistoryGenerationLength = 1 << 18
+	// historyBlockLength bounds what one append copies. Growing a whole generation took tens of milliseconds.
+	historyBlockLength = 1 << 12
 	// maxForgottenOriginCount bounds requestHistory.forgotten.
 	maxForgottenOriginCount = 4096
 	// A history without a new entry for idleAgeCount times HistoryAge shrinks to HistoryLength. The
@@ -26,7 +28,9 @@ func newLoggedWrite(entry *protocol.Entry) protocol.LoggedWrite {
 // requestHistory remembers which requests produced a copy's recently applied entries, and knows
 // for which requests that memory is complete. Recording is a slice append; only retries search.
 type requestHistory struct {
-	current, previous []protocol.LoggedWrite
+	// The current generation is currentBlocks, of historyBlockLength writes each, and then current.
+	current                       []protocol.LoggedWrite
+	currentBlocks, previousBlocks [][]protocol.LoggedWrite
 	// currentStart is when current was started, and recordTime when it was last extended.
 	currentStart, recordTime time.Duration
 	// forgotten holds each origin's highest discarded request number, and forgottenCount counts its updates.
@@ -66,7 +70,7 @@ func (r *requestHistory) markVerified(configVersion uint64) {
 }
 
 func (r *requestHistory) recordEntries(entries []protocol.Entry, now time.Duration, options *Options) {
-	if length := len(r.current); length >= maxHistoryGenerationLength ||
+	if length := len(r.currentBlocks)*historyBlockLength + len(r.current); length >= maxHistoryGenerationLength ||
 		(length >= options.HistoryLength && now-r.currentStart >= options.HistoryAge) {
 		r.forgetPreviousGeneration()
 		r.currentStart = now
@@ -77,6 +81,9 @@ func (r *requestHistory) recordEntries(entries []protocol.Entry, now time.Durati
 
 func (r *requestHistory) appendWrites(entries []protocol.Entry) {
 	for i := range entries {
+		if len(r.current) == historyBlockLength {
+			r.currentBlocks, r.current = append(r.currentBlocks, r.current), make([]protocol.LoggedWrite, 0, historyBlockLength)
+		}
 		if entries[i].Request.Number != 0 {
 			r.current = append(r.current, newLoggedWrite(&entries[i]))
 		}
@@ -84,12 +91,19 @@ func (r *requestHistory) appendWrites(entries []protocol.Entry) {
 }
 
 func (r *requestHistory) forgetPreviousGeneration() {
-	r.markForgotten(r.previous)
-	reused := r.previous[:0]
-	if cap(reused) > 4*len(r.current) {
-		reused = nil
+	var reused []protocol.LoggedWrite
+	for _, block := range r.previousBlocks {
+		r.markForgotten(block)
+		if cap(block) <= 4*len(r.current) {
+			reused = block[:0]
+		}
 	}
-	r.previous, r.current = r.current, reused
+	r.previousBlocks, r.currentBlocks, r.current = append(r.currentBlocks, r.current), nil, reused
+}
+
+// listBlocks returns all writes, from the oldest to the newest.
+func (r *requestHistory) listBlocks() [][]protocol.LoggedWrite {
+	return append(slices.Concat(r.previousBlocks, r.currentBlocks), r.current)
 }
 
 // shrinkIdleHistories releases the memory of a burst of writes, which otherwise only further writes would.
@@ -107,10 +121,14 @@ func (m *CopyManager) shrinkIdleHistories() {
 }
 
 func (r *requestHistory) retainLast(writeCount int) {
-	if excessCount := len(r.previous) + len(r.current) - writeCount; excessCount > 0 {
-		writes := slices.Concat(r.previous, r.current)
+	blocks, excessCount := r.listBlocks(), -writeCount
+	for _, block := range blocks {
+		excessCount += len(block)
+	}
+	if excessCount > 0 {
+		writes := slices.Concat(blocks...)
 		r.markForgotten(writes[:excessCount])
-		r.previous, r.current = slices.Clone(writes[excessCount:]), nil
+		r.previousBlocks, r.currentBlocks, r.current = [][]protocol.LoggedWrite{slices.Clone(writes[excessCount:])}, nil, nil
 	}
 }
 
@@ -166,10 +184,10 @@ func (r *requestHistory) isCompleteFor(request protocol.RequestID, inDoubtSince 
 // findLoggedWrites returns the request's remembered entries, applied or not.
 func (c *shardCopy) findLoggedWrites(request protocol.RequestID) []protocol.LoggedWrite {
 	var found []protocol.LoggedWrite
-	for _, generation := range [...][]protocol.LoggedWrite{c.history.previous, c.history.current} {
-		for i := range generation {
-			if generation[i].Request == request {
-				found = append(found, generation[i])
+	for _, block := range c.history.listBlocks() {
+		for i := range block {
+			if block[i].Request == request {
+				found = append(found, block[i])
 			}
 		}
 	}

@@ -63,7 +63,13 @@ func TestHistoryOfIdleCopyShrinks(t *testing.T) {
 				t.Fatalf("request %d has isComplete=%t and isFound=%t after %s, expected %t", number, isComplete, isFound, f.now, expected)
 			}
 		}
-		if capacity := cap(c.history.current) + cap(c.history.previous); capacity > 2*step.expectedCount {
+		capacity := 0
+		for _, block := range c.history.listBlocks() {
+			if capacity += cap(block); len(block) > historyBlockLength {
+				t.Fatalf("a block has %d writes, expected at most %d", len(block), historyBlockLength)
+			}
+		}
+		if capacity > 2*step.expectedCount {
 			t.Fatalf("history has capacity=%d after %s, expected at most %d", capacity, f.now, 2*step.expectedCount)
 		}
 	}

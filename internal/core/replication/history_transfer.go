@@ -40,12 +40,14 @@ func (f *follower) sendDueHistory() {
 func (c *shardCopy) exportHistory(throughSeqNo uint64) *protocol.RequestHistory {
 	prefix := c.history
 	prefix.forgotten = maps.Clone(prefix.forgotten)
-	prefix.previous, prefix.current = nil, slices.Concat(prefix.previous, prefix.current)
-	prefix.appendWrites(c.log.getEntriesAfter(c.applied.SeqNo))
-	prefix.current = slices.DeleteFunc(prefix.current, func(write protocol.LoggedWrite) bool { return write.Position.SeqNo > throughSeqNo })
+	var unapplied requestHistory
+	unapplied.appendWrites(c.log.getEntriesAfter(c.applied.SeqNo))
+	writes := slices.Concat(append(prefix.listBlocks(), unapplied.listBlocks()...)...)
+	prefix.previousBlocks, prefix.currentBlocks = nil, nil
+	prefix.current = slices.DeleteFunc(writes, func(write protocol.LoggedWrite) bool { return write.Position.SeqNo > throughSeqNo })
 	prefix.retainLast(c.manager.options.HistoryLength)
 	exported := &protocol.RequestHistory{
-		ThroughSeqNo: throughSeqNo, CompleteSince: prefix.completeSince, Dropped: prefix.dropped, Writes: slices.Concat(prefix.previous, prefix.current),
+		ThroughSeqNo: throughSeqNo, CompleteSince: prefix.completeSince, Dropped: prefix.dropped, Writes: slices.Concat(prefix.listBlocks()...),
 	}
 	for _, origin := range slices.Sorted(maps.Keys(prefix.forgotten)) {
 		exported.Forgotten = append(exported.Forgotten, protocol.RequestID{Origin: origin, Number: prefix.forgotten[origin].number})
@@ -63,7 +65,7 @@ func (r *requestHistory) importPrefix(prefix *protocol.RequestHistory, now time.
 	if prefix.CompleteSince == 0 || r.completeSince != 0 && r.completeSince <= prefix.CompleteSince {
 		return
 	}
-	r.completeSince, r.previous = prefix.CompleteSince, slices.Concat(prefix.Writes, r.previous)
+	r.completeSince, r.previousBlocks = prefix.CompleteSince, slices.Insert(r.previousBlocks, 0, slices.Clone(prefix.Writes))
 	r.currentStart = now // The imported writes may be recent, so they get a whole HistoryAge.
 	// An origin that only this copy lists may be among those that the primary has dropped.
 	for origin, request := range r.forgotten {

@@ -4,7 +4,6 @@ import (
 	"math"
 	"slices"
 
-	"syncset/internal/core/flowcontrol"
 	"syncset/internal/core/protocol"
 )
 
@@ -18,21 +17,25 @@ type largeMerges struct {
 	commitSeqNo uint64
 }
 
-func (p *primary) getLargeMergeSize() int {
-	if p.applied.SeqNo >= p.largeMerges.commitSeqNo {
-		return 0
+// startLargeMerge charges the mergeSize bytes that the job will produce, or else refuses its largest update. As in
+// exceedsPendingSize, a shard that needs little is exempt from the node's limit.
+func (job *LookupJob) startLargeMerge(mergeSize int) (isStarted bool) {
+	p := job.primary
+	budget, size := &p.manager.mergeBudget, p.largeMerges.size+mergeSize
+	if budget.ChargeShare(int64(mergeSize), size, p.manager.primaryCount) && job.refuseLargestUpdate() {
+		budget.Charge(-int64(mergeSize))
+		return false
 	}
-	return p.largeMerges.size
+	p.largeMerges = largeMerges{size: size, commitSeqNo: mergingSeqNo}
+	return true
 }
 
-// hasMergeSpace reports whether the primary may produce mergeSize more bytes. As in exceedsPendingSize, a shard
-// that needs little is exempt from the node's limit.
-func (p *primary) hasMergeSpace(mergeSize int) bool {
-	budget := flowcontrol.Budget{TotalSize: p.manager.budget.TotalSize}
-	for _, other := range p.manager.primaries {
-		budget.Charge(int64(other.getLargeMergeSize()))
+// releaseLargeMerges returns their size to the budget if seqNo covers them.
+func (p *primary) releaseLargeMerges(seqNo uint64) {
+	if p.largeMerges.size > 0 && seqNo >= p.largeMerges.commitSeqNo {
+		p.manager.mergeBudget.Charge(-int64(p.largeMerges.size))
+		p.largeMerges = largeMerges{}
 	}
-	return !budget.IsShareExceeded(p.getLargeMergeSize()+mergeSize, len(p.manager.primaries), 1)
 }
 
 // refuseLargestUpdate refuses the batch that has the job's largest update, so that the shard's other writes do not

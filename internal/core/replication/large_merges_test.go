@@ -11,7 +11,7 @@ import (
 func startPrimaries(shardCount uint64, budgetSize int) (*hostFixture, func(protocol.ShardID, []protocol.Write)) {
 	f, options := &hostFixture{documents: map[protocol.Key]protocol.Document{}}, NewDefaultOptions()
 	options.MaxPendingSize = budgetSize
-	f.CopyManager = NewCopyManager(1, options, f, nil)
+	f.CopyManager = NewCopyManager(1, options, []Effects{f, f, f}, nil)
 	delta := &protocol.StateDelta{Version: 1, LastShardId: shardCount, Nodes: []*protocol.Node{{Id: 1, Incarnation: 1, IsAlive: true}}}
 	for id := uint64(1); id <= shardCount; id++ {
 		delta.Shards = append(delta.Shards, &protocol.Shard{
@@ -74,11 +74,13 @@ func TestStalledShardsDoNotEachHoldALargeWrite(t *testing.T) {
 	for shard := uint64(1); shard < shardCount; shard++ {
 		sendWrites(shard, []protocol.Write{{Action: protocol.ActionIndex, Key: protocol.NewKey("", "large"), Source: make([]byte, largeSourceSize)}})
 	}
+	f.Flush()
 	refusedCount := len(f.replies)
 	if admittedSize := (shardCount - 1 - refusedCount) * largeSourceSize; admittedSize < budgetSize || admittedSize > retryLimitFactor*budgetSize+largeSourceSize {
 		t.Errorf("admittedSize=%d, expected from budgetSize=%d to %d times that and one write", admittedSize, budgetSize, retryLimitFactor)
 	}
 	sendWrites(shardCount, []protocol.Write{{Action: protocol.ActionIndex, Key: protocol.NewKey("", "small"), Source: []byte("{}")}})
+	f.Flush()
 	if len(f.replies) != refusedCount {
 		t.Errorf("a small write got %+v, expected it to be admitted", f.replies[refusedCount])
 	}

@@ -20,11 +20,16 @@ func (p *primary) startLookup() {
 		return
 	}
 	writes := slices.Clip(p.queuedWrites[0].writes[p.evaluation.nextItem:])
-	for p.lookupCount = 1; p.lookupCount < len(p.queuedWrites) && len(writes) < maxLookupWriteCount; p.lookupCount++ {
-		writes = append(writes, p.queuedWrites[p.lookupCount].writes...)
+	writeCount := len(writes)
+	for p.lookupCount = 1; p.lookupCount < len(p.queuedWrites) && writeCount < maxLookupWriteCount; p.lookupCount++ {
+		writeCount += len(p.queuedWrites[p.lookupCount].writes)
+	}
+	writes = slices.Grow(writes, writeCount-len(writes))
+	for i := 1; i < p.lookupCount; i++ {
+		writes = append(writes, p.queuedWrites[i].writes...)
 	}
 	p.lookupFloor = p.applied.SeqNo
-	p.manager.effects.StartLookup(&LookupJob{Copy: p.id, Writes: writes, primary: p})
+	p.manager.effects.StartLookup(&LookupJob{Copy: p.id, Writes: writes, primary: p, stripe: p.manager})
 }
 
 func (job *LookupJob) finishJob() {
@@ -51,12 +56,12 @@ func (job *LookupJob) finishJob() {
 		}
 		job.Writes, job.Documents = job.Writes[:writeCount], job.Documents[:writeCount]
 		isLarge := mergeSize > p.manager.options.MaxInlineMergeSize
-		if isLarge && !p.hasMergeSpace(mergeSize) && job.refuseLargestUpdate() {
+		if isLarge && !job.startLargeMerge(mergeSize) {
 			return
 		}
 		p.mergedSize += mergeSize
 		if isLarge {
-			job.NeedsMerge, p.largeMerges = true, largeMerges{size: p.getLargeMergeSize() + mergeSize, commitSeqNo: mergingSeqNo}
+			job.NeedsMerge = true
 			p.manager.effects.StartLookup(job)
 			return
 		}
@@ -102,11 +107,11 @@ func (job *LookupJob) continueGroup(mergeSize int) {
 	p := job.primary
 	writes := p.queuedWrites[0].writes
 	if mergeSize > protocol.MaxGroupMergeSize {
-		p.evaluation.isTooLarge = true
+		p.evaluation.refusal = protocol.OutcomeTooLarge
 		p.evaluateQueuedWrites(make([]protocol.Document, len(writes)), nil)
 		return
 	}
-	p.manager.effects.StartLookup(&LookupJob{Copy: p.id, Writes: writes[len(job.Documents):], groupPrefix: job.Documents, primary: p})
+	p.manager.effects.StartLookup(&LookupJob{Copy: p.id, Writes: writes[len(job.Documents):], groupPrefix: job.Documents, primary: p, stripe: p.manager})
 }
 
 // loadFromTail replaces stored if the log's tail has an entry for key, or one that expires the document.

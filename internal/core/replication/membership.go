@@ -1,9 +1,11 @@
 package replication
 
 import (
+	"math"
 	"slices"
 	"time"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
@@ -14,6 +16,8 @@ const (
 	stageNone additionStage = iota
 	// stageTiming measures how fast the follower reaches addition.target.
 	stageTiming
+	// stagePacing advances the global checkpoint at 1/pacingDivisor of the follower's speed, until it has caught up.
+	stagePacing
 	// stageRequired holds the global checkpoint until the follower has reached it.
 	stageRequired
 	// stageRequested may be committed by the control plane. Only a higher config_version ends it.
@@ -25,6 +29,12 @@ const (
 	maxBackoffShift = 6
 	// stableTimeoutCount is the number of failure timeouts without a failure that resets the backoff.
 	stableTimeoutCount = 100
+	// pacingDivisor splits a slow copy's throughput evenly between new writes and its backlog.
+	pacingDivisor = 2
+	// A follower's lag must shrink within lagCheckTimeoutCount failure timeouts.
+	lagCheckTimeoutCount = 8
+	// A slow copy that its shard cannot spare fails only after slowCopyTimeoutFactor times the usual timeout.
+	slowCopyTimeoutFactor = 4
 )
 
 // addition is the state of a follower's addition to in_sync, or of its verification.
@@ -32,6 +42,13 @@ type addition struct {
 	stage      additionStage
 	target     uint64
 	targetTime time.Duration
+	// pacingBase is the global checkpoint when pacing began, with the follower at target.
+	pacingBase uint64
+	// checkedLag is the follower's lag at lagCheckTime, which is zero before the first check.
+	checkedLag   uint64
+	lagCheckTime time.Duration
+	// isFallingBehind is set once a check has found that the lag has not shrunk.
+	isFallingBehind bool
 	// incarnation is the one that caught up.
 	incarnation uint64
 	// earliestTime delays a follower that failed repeatedly.
@@ -41,13 +58,14 @@ type addition struct {
 
 // cancelUnlessRequested abandons an addition that the control plane cannot commit.
 func (a *addition) cancelUnlessRequested() {
+	a.lagCheckTime, a.isFallingBehind = 0, false
 	if a.stage != stageRequested {
 		a.stage = stageNone
 	}
 }
 
 func (a *addition) handleFailure(now time.Duration, isMember bool, options *Options) {
-	if isMember || a.stage >= stageRequired {
+	if isMember || a.stage >= stagePacing {
 		if now-a.earliestTime > stableTimeoutCount*options.FailureTimeout {
 			a.failureCount = 0
 		}
@@ -126,16 +144,21 @@ func (p *primary) applyConfigVersion() {
 	p.markDirty()
 }
 
-// newFollower assumes that a member's log equals the primary's, and probes any other copy first.
+// newFollower assumes that a member's log equals the primary's, and that a slow node's copy has followed the previous
+// primary, which saves a round trip over the slow link. It probes any other copy first.
 func (p *primary) newFollower(listed *protocol.Copy) *follower {
 	f := &follower{
-		primary: p, id: listed.Id, node: listed.NodeId, member: p.config.FindMember(listed.Id),
+		primary: p, id: listed.Id, node: listed.NodeId, peer: p.manager.getPeer(listed.NodeId), member: p.config.FindMember(listed.Id),
 		incarnation: p.manager.state.Nodes[listed.NodeId].GetIncarnation(), isNodeAlive: true,
 		sent: p.log.getLast(), wasIdle: true,
 	}
 	if f.member == nil {
 		f.resetRecoveryProgress()
-		f.startProbing()
+		if f.isOnSlowNode() {
+			f.rewindTo(p.log.base)
+		} else {
+			f.startProbing()
+		}
 	} else if listed.IsFailed {
 		f.markFailed()
 	}
@@ -149,19 +172,28 @@ func (f *follower) needsAddition() bool {
 
 // advanceAddition puts a follower that keeps up into the required set first, and marks it for a
 // request once it holds the global checkpoint and the term's no-op. A slow node's copy that the shard can
-// spare stays out even if it keeps up.
+// spare stays out even if it keeps up. One that it cannot spare may never keep up, so it paces the writes, as does
+// any other copy that falls behind.
 func (f *follower) advanceAddition() {
 	p, a := f.primary, &f.addition
 	m := p.manager
-	isUrgent := !p.hasEnoughHealthyMembers()
+	isUrgent, needsPacing := !p.hasEnoughHealthyMembers(), f.member == nil && f.isNeededDespiteSlowness()
 	if !f.needsAddition() || !f.isNodeAlive || f.hasFailed || f.mode != modeStreaming || f.missingHistorySeqNo != 0 ||
-		(f.member == nil && !isUrgent && (f.isBusy || m.now < a.earliestTime || m.state.IsCopyExcluded(p.config, f.node))) {
+		(f.member == nil && !isUrgent && (f.isBusy && !needsPacing || m.now < a.earliestTime || m.state.IsCopyExcluded(p.config, f.node))) {
 		a.cancelUnlessRequested()
 		return
 	}
+	f.checkLag()
+	needsPacing = needsPacing || a.isFallingBehind
 	needed := max(p.committed, p.noopSeqNo)
-	if a.stage == stageTiming && f.localCheckpoint >= a.target {
-		if a.stage = stageNone; m.now-a.targetTime <= f.getMaxCatchUpTime() {
+	switch {
+	case needsPacing && a.stage < stagePacing && f.localCheckpoint > 0:
+		a.stage, a.target, a.pacingBase = stagePacing, f.localCheckpoint, p.committed
+	case a.stage == stagePacing && !needsPacing:
+		a.stage = stageNone
+	case a.stage == stageTiming && f.localCheckpoint >= a.target:
+		a.stage = stageNone
+		if m.now-a.targetTime <= m.options.FailureTimeout/4 {
 			a.stage = stageRequired
 		}
 	}
@@ -169,29 +201,76 @@ func (f *follower) advanceAddition() {
 		a.stage, a.target, a.targetTime = stageTiming, p.log.getLast().SeqNo, m.now
 	}
 	if a.stage != stageRequested && f.localCheckpoint >= needed {
+		a.cancelUnlessRequested()
 		a.stage, a.incarnation = stageRequested, f.incarnation
 	}
 }
 
-// getMaxCatchUpTime bounds how long the follower may take to reach addition.target. A slow node's copy is added
-// only if its shard cannot spare it, and writes must then wait for it for up to FailureTimeout.
-func (f *follower) getMaxCatchUpTime() time.Duration {
-	m := f.primary.manager
-	if m.state.Nodes[f.node].GetSlowness().GetExcludesCopies() {
-		return m.options.FailureTimeout
+// checkLag finds a copy that would never catch up, because the writes take all capacity. It ignores one that waits for
+// the recovery rate. Only the detection of slow nodes keeps a faulty machine from pacing its shards for long.
+func (f *follower) checkLag() {
+	p, a := f.primary, &f.addition
+	m := p.manager
+	isDue := a.lagCheckTime == 0 || m.now-a.lagCheckTime >= lagCheckTimeoutCount*m.options.FailureTimeout
+	if !isDue || a.stage != stageTiming || f.member != nil || f.localCheckpoint == 0 || f.isReadingLog || !m.state.HasVersion(cluster.VersionSlowNodes) {
+		return
 	}
-	return m.options.FailureTimeout / 4
+	lag := p.log.getLast().SeqNo - f.localCheckpoint
+	a.isFallingBehind = a.lagCheckTime != 0 && lag >= a.checkedLag
+	a.checkedLag, a.lagCheckTime = lag, m.now
+}
+
+// getCommitLimit returns the highest global checkpoint that the follower allows.
+func (f *follower) getCommitLimit() uint64 {
+	switch a := &f.addition; {
+	case f.isRequired():
+		return f.localCheckpoint
+	case a.stage == stagePacing:
+		p := f.primary
+		limit := min(a.pacingBase+(f.localCheckpoint-a.target)/pacingDivisor, p.log.getLast().SeqNo)
+		for limit > p.committed && p.log.getEntry(limit).ContinuesGroup {
+			limit--
+		}
+		return limit
+	default:
+		return math.MaxUint64
+	}
+}
+
+func (f *follower) isOnSlowNode() bool {
+	return f.primary.manager.state.Nodes[f.node].GetSlowness().GetExcludesCopies()
+}
+
+func (f *follower) isNeededDespiteSlowness() bool {
+	return f.isOnSlowNode() && !f.primary.manager.state.IsCopyExcluded(f.primary.config, f.node)
+}
+
+// isAboutToReturn reports whether the follower is a slow node's copy that has been sent nearly the whole log.
+func (f *follower) isAboutToReturn() bool {
+	return f.member == nil && f.isNodeAlive && !f.hasFailed && f.mode == modeStreaming &&
+		f.sent.SeqNo >= f.primary.log.base.SeqNo && f.isOnSlowNode()
+}
+
+// acceptsWrites also counts a slow copy that is about to replace a failed member. Writes then cross the slow link
+// during its addition, instead of after it. They cannot commit earlier, because the failed member stays required.
+func (p *primary) acceptsWrites() bool {
+	return p.hasEnoughHealthyMembers() || len(p.config.InSync) >= int(p.config.MinInSyncCopies) &&
+		p.countHealthyMembers()+1 == p.config.MinInSyncCopies && slices.ContainsFunc(p.followers, (*follower).isAboutToReturn)
 }
 
 // hasEnoughHealthyMembers reports whether a write could commit without a failed member.
 func (p *primary) hasEnoughHealthyMembers() bool {
+	return p.countHealthyMembers() >= p.config.MinInSyncCopies
+}
+
+func (p *primary) countHealthyMembers() uint32 {
 	count := uint32(1)
 	for _, f := range p.followers {
 		if f.member != nil && !f.hasFailed {
 			count++
 		}
 	}
-	return count >= p.config.MinInSyncCopies
+	return count
 }
 
 // updateMembership sends the change that the followers' states call for, and repeats it until

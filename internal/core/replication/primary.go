@@ -55,6 +55,7 @@ type primary struct {
 	// documentSizes covers this term.
 	documentSizes documentSizes
 	feed          feedState
+	standby       standbyState
 }
 
 func (c *shardCopy) becomePrimary() {
@@ -63,7 +64,7 @@ func (c *shardCopy) becomePrimary() {
 	p := &primary{
 		shardCopy: c, noopSeqNo: last.SeqNo + 1, sealTimeout: c.manager.options.SealTimeout,
 		latestSeqNos: map[protocol.Key]uint64{}, inheritedRouting: map[protocol.Key]bool{},
-		tombstones: tombstoneSchedule{lastDeletion: last.SeqNo}, feed: feedState{inherited: last}, startTime: c.manager.now,
+		tombstones: tombstoneSchedule{lastDeletion: last.SeqNo}, feed: feedState{inherited: last}, startTime: c.manager.now, standby: standbyState{startTime: c.manager.driverTime},
 	}
 	c.primary, c.manager.primaries[c.shardID] = p, p
 	c.history.currentStart = c.manager.now // The retries of the failover are still to come.
@@ -97,6 +98,7 @@ func (c *shardCopy) stepDown() {
 		p.refuseBatch(&p.uncommitted[i], protocol.AttemptInDoubt, false)
 	}
 	p.refuseQueuedWrites()
+	p.releaseLargeMerges(mergingSeqNo)
 	p.refuseConfirmations(func(*pendingPrimaryCheck) bool { return true })
 	c.primary = nil
 	p.notifyWatchers()
@@ -150,6 +152,7 @@ func (p *primary) flushOutputs() {
 	}
 	p.updateMembership()
 	p.advanceGlobalCheckpoint()
+	p.releaseLargeMerges(p.applied.SeqNo)
 	p.releaseConfirmations()
 	p.acknowledgeCommittedWrites()
 	p.closeLargePartition()
@@ -168,9 +171,7 @@ func (p *primary) flushOutputs() {
 func (p *primary) advanceGlobalCheckpoint() {
 	checkpoint := p.persisted
 	for _, f := range p.followers {
-		if f.isRequired() {
-			checkpoint = min(checkpoint, f.localCheckpoint)
-		}
+		checkpoint = min(checkpoint, f.getCommitLimit())
 	}
 	if checkpoint >= p.noopSeqNo {
 		if !p.isNoopCommitted() {
@@ -232,7 +233,7 @@ func (p *primary) fireTimers() {
 		timeout /= 2
 	}
 	for _, f := range p.followers {
-		if f.hasStalledFor(timeout) {
+		if f.hasStalledFor(timeout) && (f.hasStalledFor(slowCopyTimeoutFactor*timeout) || !f.isNeededDespiteSlowness()) {
 			f.markFailed()
 		}
 		// A slow node that acknowledges nothing at all must not look idle.

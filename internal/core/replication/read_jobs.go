@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"syncset/internal/core/flowcontrol"
 	"syncset/internal/core/protocol"
 )
 
@@ -14,11 +15,12 @@ const (
 // readTracker holds a node's confirmed reads until they are answered. A sender never cancels a read, but
 // repeats a refused one while its client waits, so a scan that has waited long is refused.
 type readTracker struct {
-	jobCount int
+	// jobCount counts jobs instead of bytes.
+	jobCount flowcontrol.Budget
 	// largeReads has the jobs with NeedsScan, which must not wait for the scans of whole shards.
 	shardScans, largeReads scanQueue
 	// scans holds the waiting and running scans, by request.
-	scans map[protocol.RequestID]*ReadJob
+	scans map[senderRequest]*ReadJob
 }
 
 type scanQueue struct {
@@ -35,15 +37,17 @@ func (m *CopyManager) getScanQueue(job *ReadJob) (queue *scanQueue, maxRunningCo
 
 func (p *primary) startRead(confirmed *pendingPrimaryCheck) {
 	m := p.manager
-	job := &ReadJob{Copy: p.id, Read: confirmed.read, manager: m, caller: confirmed.batch.caller, request: confirmed.batch.getRequestID()}
-	switch m.reads.jobCount++; {
-	case m.reads.jobCount > maxReadJobCount:
-		job.HasFailed = true
-		job.sendReply()
+	job := &ReadJob{Copy: p.id, Read: confirmed.read, manager: m, caller: confirmed.batch.caller, request: confirmed.batch.getSenderRequest()}
+	switch {
+	case !m.reads.jobCount.Reserve(1, maxReadJobCount):
+		m.sendAttemptReply(job.caller, protocol.AttemptReply{Status: protocol.AttemptUnavailable})
 	case job.Read.Kind == protocol.ReadChanges && p.serveChanges(job):
 		job.sendReply()
+	case job.Read.Kind == protocol.ReadStandbyStatus:
+		p.serveStandbyStatus(job)
+		job.sendReply()
 	case job.Read.ScansShard():
-		m.queueScan(job)
+		m.newScans = append(m.newScans, job)
 	default:
 		m.effects.StartRead(job)
 	}
@@ -55,7 +59,7 @@ func (m *CopyManager) queueScan(job *ReadJob) {
 	r := &m.reads
 	if earlier := r.scans[job.request]; earlier != nil {
 		earlier.caller.number = max(earlier.caller.number, job.caller.number)
-		r.jobCount--
+		r.jobCount.Charge(-1)
 		return
 	}
 	if job.request.Number != 0 {
@@ -76,7 +80,7 @@ func (m *CopyManager) startWaitingScans(queue *scanQueue, maxRunningCount int) {
 			job.sendReply()
 		case queue.runningCount < maxRunningCount:
 			queue.runningCount++
-			m.effects.StartRead(job)
+			job.manager.effects.StartRead(job)
 		default:
 			return
 		}
@@ -93,7 +97,7 @@ func (job *ReadJob) finishJob() {
 		job.sendReply()
 		m.startWaitingScans(queue, maxRunningCount)
 	case job.NeedsScan:
-		m.queueScan(job)
+		m.newScans = append(m.newScans, job)
 	default:
 		job.sendReply()
 	}
@@ -107,6 +111,6 @@ func (job *ReadJob) sendReply() {
 	if job.HasFailed {
 		reply = protocol.AttemptReply{Status: protocol.AttemptUnavailable}
 	}
-	job.manager.reads.jobCount--
+	job.manager.reads.jobCount.Charge(-1)
 	job.manager.sendAttemptReply(job.caller, reply)
 }

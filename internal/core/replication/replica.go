@@ -21,12 +21,14 @@ type replica struct {
 	hasDiverged   bool
 }
 
-// HandleAppend processes a message from a primary.
-func (m *CopyManager) HandleAppend(from protocol.NodeID, message *protocol.Append) {
+func (m *StripeManager) handleAppend(from protocol.NodeID, message *protocol.Append) {
 	if m.isStopped() {
 		return
 	}
 	status, c := protocol.AppendNotReady, m.copies[message.Copy]
+	if c != nil && c.shardID != message.Shard {
+		c = nil // It may belong to another stripe.
+	}
 	if c != nil {
 		status = c.acceptAppend(from, message)
 	}

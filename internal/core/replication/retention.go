@@ -24,6 +24,8 @@ const (
 // began after the close had committed. The clock in this node's state would not do. It can be arbitrarily old
 // behind a partition of the network, and the documents would then expire early by as much.
 type retentionState struct {
+	// isEnabled is set while the index has a retention.
+	isEnabled bool
 	// logged is the copy's summary with all of its log applied, uncommitted entries included.
 	logged partition.Summary
 	// hasInheritedExpiry is set if an entry of an earlier term, which may have committed, expires documents.
@@ -41,21 +43,14 @@ func (p *primary) loadRetentionState() {
 	}
 }
 
-// applyRetentionClock follows each tick of the clock. It takes the clock and the settings from one state,
+// applyRetentions closes and expires partitions if the clock hasTicked. It takes the clock and the settings from one state,
 // so a node with an old state expires only what was due then.
-func (m *CopyManager) applyRetentionClock() {
-	var indices []*protocol.Index
-	for _, index := range m.state.Indices {
-		if index.GetRetention() > 0 {
-			indices = append(indices, index)
-		}
-	}
-	for _, c := range m.orderedCopies {
-		for _, index := range indices {
-			if p := c.primary; p != nil && !p.isSealed() && c.shardID-index.FirstShardId < uint64(index.Settings.ShardCount) {
-				p.expireDuePartitions(index)
-				p.closeDuePartition(index.GetRetention() / partitionCount)
-			}
+func (m *CopyManager) applyRetentions(hasTicked bool) {
+	for p, index := range m.iteratePrimaries(func(index *protocol.Index) bool { return index.GetRetention() > 0 }) {
+		p.retention.isEnabled = index != nil
+		if p.retention.isEnabled && hasTicked && !p.isSealed() {
+			p.expireDuePartitions(index)
+			p.closeDuePartition(index.GetRetention() / partitionCount)
 		}
 	}
 }

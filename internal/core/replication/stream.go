@@ -61,19 +61,25 @@ func (f *follower) sendProbe() {
 // whether it sent anything.
 func (f *follower) sendEntries() (hasSent bool) {
 	p := f.primary
-	options := &p.manager.options
-	for f.sent.SeqNo < p.log.getLast().SeqNo && f.inFlightSize < options.WindowSize && (!f.isBusy || f.isRequired()) {
+	for f.sent.SeqNo < p.log.getLast().SeqNo && f.inFlightSize < f.getWindowSize() && (!f.isBusy || f.isRequired()) {
 		if f.sent.SeqNo < p.log.base.SeqNo {
 			f.startLogRead()
 			break
 		}
-		f.sendAppend(protocol.SelectEntryPrefix(p.log.getEntriesAfter(f.sent.SeqNo), options.MaxAppendSize), false)
+		f.sendAppend(protocol.SelectEntryPrefix(p.log.getEntriesAfter(f.sent.SeqNo), f.getMaxAppendSize()), false)
 		hasSent = true
 	}
 	return hasSent
 }
 
-// buildAppend returns the CopyManager's reused message.
+func (f *follower) getMaxAppendSize() int {
+	if size := f.getWindowSize(); size < f.primary.manager.options.WindowSize {
+		return min(size, f.primary.manager.options.MaxAppendSize)
+	}
+	return f.primary.manager.options.MaxAppendSize
+}
+
+// buildAppend returns the stripe's reused message.
 func (f *follower) buildAppend(entries []protocol.Entry, needsReply bool) *protocol.Append {
 	p := f.primary
 	p.manager.outgoingAppend = protocol.Append{
@@ -100,7 +106,7 @@ func (f *follower) startLogRead() {
 		f.isReadingLog = true
 		gainedCount := f.updateMinLag()
 		p.manager.effects.StartLogRead(&LogReadJob{
-			Copy: p.id, Target: f.id, FromSeqNo: f.sent.SeqNo + 1, MaxSize: p.manager.options.MaxAppendSize,
+			Copy: p.id, Target: f.id, FromSeqNo: f.sent.SeqNo + 1, MaxSize: f.getMaxAppendSize(),
 			GainedCount: gainedCount, GainedSize: gainedCount * f.meanEntrySize,
 			follower: f, committed: p.applied.SeqNo,
 		})
@@ -111,7 +117,8 @@ func (f *follower) startLogRead() {
 func (f *follower) updateMinLag() (gainedCount int) {
 	lag := f.primary.log.getLast().SeqNo - f.sent.SeqNo
 	previous := cmp.Or(f.minLag, lag+1) // The first read may be shortened too.
-	if f.minLag = min(previous, lag); f.isRequired() || !f.primary.hasEnoughHealthyMembers() {
+	f.minLag = min(previous, lag)
+	if !f.sharesWindow() || f.addition.stage == stagePacing {
 		return 0
 	}
 	return int(previous - f.minLag)
@@ -121,6 +128,9 @@ func (job *LogReadJob) finishJob() {
 	f := job.follower
 	p := f.primary
 	f.isReadingLog = false
+	if job.GainedCount > 0 {
+		f.addition.lagCheckTime = 0 // checkLag must not count the lag that grew during a wait for the recovery rate.
+	}
 	if !f.isListed() {
 		return
 	}

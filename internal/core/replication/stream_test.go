@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
@@ -31,6 +32,10 @@ func TestOnlyLagReductionOfUnneededFollowerIsThrottled(t *testing.T) {
 		if gainedCount := f.updateMinLag(); gainedCount != step.expectedCount {
 			t.Fatalf("%s: gainedCount=%d, expected %d", step.name, gainedCount, step.expectedCount)
 		}
+	}
+	f.sent.SeqNo, f.addition.stage = 1500, stagePacing
+	if gainedCount := f.updateMinLag(); gainedCount != 0 {
+		t.Fatalf("gainedCount=%d for a follower that paces the writes, expected 0", gainedCount)
 	}
 }
 
@@ -71,5 +76,54 @@ func TestFailedSnapshotIsReportedAndRepeatedWithBackoff(t *testing.T) {
 	answerProbe(protocol.AppendReply{LocalCheckpoint: 1})
 	if failures := f.ListCopies()[0].SnapshotFailures; failures != nil {
 		t.Fatalf("SnapshotFailures=%v for a copy that has data, expected none", failures)
+	}
+}
+
+// The shard takes 4 writes per millisecond. A log read returns 100 entries, and waits 500 ms if it is throttled.
+func TestOnlyACopyThatFallsBehindWithoutThrottlingPacesItsShard(t *testing.T) {
+	for readDuration, expectsPacing := range map[time.Duration]bool{time.Millisecond: false, 50 * time.Millisecond: true} {
+		f := newHostFixture()
+		p := f.copies[1].primary
+		commitEntries := func(entryCount int) {
+			for range entryCount {
+				p.logEntry(protocol.Entry{Operation: protocol.OperationNoop})
+			}
+			f.Flush()
+			f.completeSync()
+		}
+		deliverReply := func(reply protocol.AppendReply) {
+			reply.Shard, reply.Copy, reply.Term, reply.Incarnation, reply.Round = 1, 2, 1, 2, p.round
+			f.HandleAppendReply(&reply)
+			f.Flush()
+		}
+		completeLogRead := func(duration time.Duration) {
+			commitEntries(4 * int(duration.Milliseconds()))
+			f.advanceClock(duration)
+			job := f.jobs[0].(*LogReadJob)
+			for index := range uint64(100) {
+				job.Entries = append(job.Entries, protocol.Entry{Position: protocol.Position{Term: 1, SeqNo: job.FromSeqNo + index}})
+			}
+			f.completeJob()
+			deliverReply(protocol.AppendReply{Status: protocol.AppendAccepted, LocalCheckpoint: job.FromSeqNo + 99})
+		}
+		commitEntries(50_000)
+		state := buildState(2, &protocol.Copy{Id: 2, NodeId: 2})
+		state.ClusterVersion = cluster.VersionSlowNodes
+		f.ApplyState(state, 1, nil, true)
+		f.Flush()
+		deliverReply(protocol.AppendReply{Status: protocol.AppendMismatch, Applied: protocol.Position{Term: 1, SeqNo: 1}})
+		for range 3 { // The throttle's burst covers these.
+			completeLogRead(time.Millisecond)
+		}
+		for f.now < 8*time.Second && p.followers[0].addition.stage != stagePacing {
+			if f.jobs[0].(*LogReadJob).GainedCount > 0 {
+				completeLogRead(500 * time.Millisecond)
+			} else {
+				completeLogRead(readDuration)
+			}
+		}
+		if stage := p.followers[0].addition.stage; (stage == stagePacing) != expectsPacing {
+			t.Errorf("readDuration=%s: stage=%d after %s, expectsPacing=%t", readDuration, stage, f.now, expectsPacing)
+		}
 	}
 }

@@ -26,7 +26,7 @@ func (m *CopyManager) purgeTombstones() {
 	}
 	m.nextPurgeScan = m.now + m.options.TombstoneRetention/purgeScanCount
 	for _, c := range m.orderedCopies {
-		if c.primary != nil && !c.primary.isSealed() {
+		if c.primary != nil && !c.primary.isSealed() && !c.primary.needsTombstonesForTail() {
 			c.primary.purgeDueTombstones()
 		}
 	}

@@ -33,18 +33,29 @@ func (b *writeBatch) getRequestID() protocol.RequestID {
 	return protocol.RequestID{Origin: b.caller.origin, Number: b.requestNumber}
 }
 
-// HandleAttempt processes a forwarded request. It keeps attempt.Writes and attempt.Read.
-func (m *CopyManager) HandleAttempt(from protocol.NodeID, attempt *protocol.Attempt) {
-	sender := caller{from, attempt.Request.Origin, attempt.Number}
-	if attempt.Read == nil {
-		latest := m.latestAttempts[from]
-		if cmp.Or(cmp.Compare(sender.origin, latest.origin), cmp.Compare(sender.number, latest.number)) <= 0 {
-			// Drop a duplicate or overtaken attempt without a reply: the original may have been applied, so
-			// neither success nor refusal is safe to report.
-			return
-		}
-		m.latestAttempts[from] = sender
+// senderRequest identifies an unanswered request that a retry may join. A RequestID alone is whatever the message
+// claims, so a gateway could redirect the reply to another sender's request.
+type senderRequest struct {
+	node protocol.NodeID
+	protocol.RequestID
+}
+
+func (b *writeBatch) getSenderRequest() senderRequest {
+	return senderRequest{b.caller.node, b.getRequestID()}
+}
+
+// advanceFence reports whether sender's write attempt is its newest. A duplicate or overtaken one is dropped without
+// a reply: the original may have been applied, so neither success nor refusal is safe to report.
+func (m *CopyManager) advanceFence(sender caller) (isNewest bool) {
+	latest := m.latestAttempts[sender.node]
+	if cmp.Or(cmp.Compare(sender.origin, latest.origin), cmp.Compare(sender.number, latest.number)) <= 0 {
+		return false
 	}
+	m.latestAttempts[sender.node] = sender
+	return true
+}
+
+func (m *StripeManager) handleAttempt(sender caller, attempt *protocol.Attempt) {
 	p := m.primaries[attempt.Shard]
 	switch {
 	case m.state == nil || attempt.PrimaryIncarnation < m.firstIncarnation:
@@ -59,24 +70,25 @@ func (m *CopyManager) HandleAttempt(from protocol.NodeID, attempt *protocol.Atte
 	}
 }
 
-func (m *CopyManager) sendAttemptReply(to caller, reply protocol.AttemptReply) {
+func (m *StripeManager) sendAttemptReply(to caller, reply protocol.AttemptReply) {
 	reply.Origin, reply.Number = to.origin, to.number
 	m.outgoingAttemptReply = reply
 	m.effects.SendAttemptReply(to.node, &m.outgoingAttemptReply)
+	m.outgoingAttemptReply = protocol.AttemptReply{} // Each stripe would otherwise retain its last result.
 }
 
 // findPendingBatch returns the request's unanswered batch, or nil. There is at most one, because every retry
 // joins it. With two, the reply of the first could deny a write of the second.
-func (p *primary) findPendingBatch(request protocol.RequestID) *writeBatch {
+func (p *primary) findPendingBatch(request senderRequest) *writeBatch {
 	for _, batches := range [...][]writeBatch{p.queuedWrites, p.uncommitted} {
 		for i := range batches {
-			if batches[i].getRequestID() == request {
+			if batches[i].getSenderRequest() == request {
 				return &batches[i]
 			}
 		}
 	}
 	for i := range p.unconfirmed {
-		if batch := &p.unconfirmed[i].batch; batch.getRequestID() == request {
+		if batch := &p.unconfirmed[i].batch; batch.getSenderRequest() == request {
 			return batch
 		}
 	}
@@ -87,7 +99,7 @@ func (p *primary) admitWrites(sender caller, attempt *protocol.Attempt) {
 	status := protocol.AttemptCompleted
 	if attempt.InDoubtSince == 0 {
 		status = p.checkAdmission(attempt.Writes[0].Action.HasKey())
-	} else if pending := p.findPendingBatch(attempt.Request); pending != nil {
+	} else if pending := p.findPendingBatch(senderRequest{sender.node, attempt.Request}); pending != nil {
 		// A second evaluation could follow a slow first one so late that the history has forgotten it.
 		pending.caller = sender
 		return
@@ -101,7 +113,7 @@ func (p *primary) admitWrites(sender caller, attempt *protocol.Attempt) {
 		batch.size += batch.writes[i].GetSize()
 	}
 	// exceedsPendingSize ignores the batch's own size, so every stalled shard could otherwise hold one of any size.
-	if status == protocol.AttemptCompleted && p.manager.budget.IsShareExceeded(p.pendingSize+batch.size, len(p.manager.primaries), retryLimitFactor) {
+	if status == protocol.AttemptCompleted && p.manager.budget.IsShareExceeded(p.pendingSize+batch.size, p.manager.primaryCount, retryLimitFactor) {
 		status = protocol.AttemptOverloaded
 	}
 	if status != protocol.AttemptCompleted {
@@ -116,7 +128,7 @@ func (p *primary) admitWrites(sender caller, attempt *protocol.Attempt) {
 
 // checkAdmission returns AttemptCompleted if new writes are admitted, and otherwise the refusal.
 func (p *primary) checkAdmission(needsSpace bool) protocol.AttemptStatus {
-	if !p.hasEnoughHealthyMembers() {
+	if !p.acceptsWrites() {
 		return protocol.AttemptUnavailable
 	}
 	isBusy := p.manager.isBusy ||
@@ -131,7 +143,7 @@ func (p *primary) checkAdmission(needsSpace bool) protocol.AttemptStatus {
 // limit, so that stalled or bulk-loaded shards cannot starve the others.
 func (p *primary) exceedsPendingSize(factor int) bool {
 	m := p.manager
-	return p.pendingSize > factor*m.options.MaxShardPendingSize || m.budget.IsShareExceeded(p.pendingSize, len(m.primaries), factor)
+	return p.pendingSize > factor*m.options.MaxShardPendingSize || m.budget.IsShareExceeded(p.pendingSize, m.primaryCount, factor)
 }
 
 func (p *primary) releaseSize(batch *writeBatch) {

@@ -40,7 +40,7 @@ func buildState(lastShardID uint64) *cluster.State {
 // newFixture returns a Verifier whose first round runs the check "first".
 func newFixture(t *testing.T, nodeID protocol.NodeID, state *cluster.State) *fixture {
 	f := &fixture{t: t, results: map[any]bool{}}
-	f.host = replication.NewCopyManager(nodeID, replication.NewDefaultOptions(), f, nil)
+	f.host = replication.NewCopyManager(nodeID, replication.NewDefaultOptions(), []replication.Effects{f}, nil)
 	f.Verifier = witness.NewVerifier(nodeID, f, f.host)
 	f.host.ApplyState(state, origin, nil, true)
 	f.ApplyState(state, origin)

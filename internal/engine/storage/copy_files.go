@@ -95,10 +95,13 @@ func (s *Store) loadManifest(entry registryEntry) (*Manifest, error) {
 	return manifest, nil
 }
 
-// reconcileFiles compares the directory with the loaded copies. A missing table damages its copy.
+// reconcileFiles compares the directory with the copies, all of which must be loaded. A missing table damages its copy.
 // Files that a crash left unlisted are deleted, except those of a copy whose manifest is unreadable.
 func (s *Store) reconcileFiles() error {
 	names, err := s.options.FS.List(s.options.Directory)
+	if err != nil {
+		return err
+	}
 	isMissing := map[string]protocol.CopyID{}
 	for copyID, c := range s.copies {
 		for t := range c.current.listTables() {
@@ -115,8 +118,7 @@ func (s *Store) reconcileFiles() error {
 		case isListed || c != nil && path == s.getManifestPath(copyID):
 		case c != nil && c.hasLostTables:
 			c.unlistedPaths = append(c.unlistedPaths, path)
-		case c != nil && c.isStagedFile(name):
-			c.stagedPaths = append(c.stagedPaths, path)
+		case s.loadStagedTable(name):
 		case isTablePath(name):
 			s.deleter.deleteFile(path)
 		default:

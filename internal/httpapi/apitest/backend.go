@@ -42,6 +42,8 @@ type Faults struct {
 // Backend is a service.Backend with the real cluster state machine and document evaluation, and
 // with one map per shard in place of replication.
 type Backend struct {
+	service.ProgressRegistry
+
 	mutex sync.Mutex
 	// committed is the control plane's state, and known is the node's, which may lag.
 	committed, known *cluster.State

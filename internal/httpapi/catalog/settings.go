@@ -31,6 +31,7 @@ const (
 
 var effectiveSettings = []string{
 	SettingShardCount, SettingRoutingShardCount, SettingReplicaCount, SettingMinInSyncCopies, SettingRetention, SettingVersionTimeUnit, SettingDeletionProtection,
+	cluster.SettingStandby,
 }
 
 const (
@@ -196,7 +197,8 @@ func (d *Definition) Resolve(state *cluster.State) (resolved *protocol.IndexSett
 		return nil, err
 	}
 	resolved.IsRoutingRequired, err = isRoutingRequired(d.Mappings)
-	return resolved, cmp.Or(err, validateVersionTimeUnit(state, remaining[SettingVersionTimeUnit]), validateDeletionProtection(state, remaining[SettingDeletionProtection]))
+	return resolved, cmp.Or(err, validateVersionTimeUnit(state, remaining[SettingVersionTimeUnit]), validateDeletionProtection(state, remaining[SettingDeletionProtection]),
+		resolveStandby(state, remaining))
 }
 
 // GetVersionTimeUnit returns the index's index.version_time_unit, or zero if its versions are not times.

@@ -15,8 +15,8 @@ const (
 	itemMemorySize = 1024
 	// itemsPerReservation is the number of items for which memory is reserved at once.
 	itemsPerReservation = 32
-	// maxPooledItemCount bounds the buffers that a pooled batch retains.
-	maxPooledItemCount = 4096
+	// minLargeBodySize selects largeBatches.
+	minLargeBodySize = 8 << 10
 	// maxAttemptCount bounds the attempts at an index that is deleted, and perhaps created again,
 	// while a request is in flight.
 	maxAttemptCount = 3
@@ -45,6 +45,7 @@ type item struct {
 
 // batch executes the items of one call. It is pooled with its buffers.
 type batch struct {
+	pool  *batchPool
 	items []item
 	// pending holds the items of the current attempt, by shard and then in request order.
 	pending []pendingItem
@@ -53,6 +54,7 @@ type batch struct {
 	targetPositions map[string]int
 	requests        []protocol.Request
 	writes          []protocol.Write
+	writeResults    []protocol.WriteResult
 	reads           []protocol.Read
 	keys            []protocol.Key
 	keyBytes        []byte
@@ -64,19 +66,33 @@ type pendingItem struct {
 	itemIndex int
 }
 
-var batchPool = sync.Pool{New: func() any { return &batch{targetPositions: map[string]int{}} }}
+// batchPool holds batches with buffers for at most maxItemCount items.
+type batchPool struct {
+	sync.Pool
+	maxItemCount int
+}
 
-func acquireBatch() *batch {
-	return batchPool.Get().(*batch)
+// With one pool, each small request could hold the buffers of a large one, outside the memory budget.
+var smallBatches, largeBatches = &batchPool{maxItemCount: 128}, &batchPool{maxItemCount: 4096}
+
+func acquireBatch(call *rest.Call) *batch {
+	pool := smallBatches
+	if len(call.Body) >= minLargeBodySize {
+		pool = largeBatches
+	}
+	if b, isPooled := pool.Get().(*batch); isPooled {
+		return b
+	}
+	return &batch{pool: pool, targetPositions: map[string]int{}}
 }
 
 func releaseBatch(b *batch) {
-	if cap(b.items) > maxPooledItemCount || cap(b.requests) > maxPooledItemCount {
+	if cap(b.items) > b.pool.maxItemCount || cap(b.requests) > b.pool.maxItemCount {
 		return
 	}
 	b.resetRequests()
 	b.items, b.keyBytes, b.budget = clearSlice(b.items), b.keyBytes[:0], resultBudget{}
-	batchPool.Put(b)
+	b.pool.Put(b)
 }
 
 func clearSlice[Element any](slice []Element) []Element {
@@ -88,7 +104,7 @@ func (b *batch) resetRequests() {
 	b.pending, b.requests = b.pending[:0], clearSlice(b.requests)
 	b.targets = clearSlice(b.targets)
 	clear(b.targetPositions)
-	b.writes, b.reads, b.keys = clearSlice(b.writes), clearSlice(b.reads), clearSlice(b.keys)
+	b.writes, b.writeResults, b.reads, b.keys = clearSlice(b.writes), clearSlice(b.writeResults), clearSlice(b.reads), clearSlice(b.keys)
 }
 
 // addItem returns a pointer that is valid until the next call.

@@ -26,7 +26,7 @@ func yieldPeriodically(itemIndex int) {
 }
 
 func (h *handlers) handleBulk(call *rest.Call) error {
-	b := acquireBatch()
+	b := acquireBatch(call)
 	defer releaseBatch(b)
 	if err := parseBulkBody(call, b); err != nil {
 		return err
@@ -39,6 +39,7 @@ func (h *handlers) handleBulk(call *rest.Call) error {
 		return err
 	}
 
+	call.GrowOutput(len(b.items) * metadataSizeEstimate) // itemMemorySize includes it.
 	hasErrors := slices.ContainsFunc(b.items, func(item item) bool { return item.err != nil })
 	output := jsonvalue.AppendUint(call.Output, `{"took":`, call.GetElapsedMilliseconds())
 	output = append(strconv.AppendBool(append(output, `,"errors":`...), hasErrors), `,"items":[`...)

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/tidwall/gjson"
@@ -38,6 +37,9 @@ type feedRequest struct {
 	// hasProgress is set if the cluster has cluster.VersionFeedProgress.
 	hasProgress bool
 	startsNow   bool
+	// isForStandby selects the page of feed_standby.go, which omits the shards in skippedShards.
+	isForStandby  bool
+	skippedShards map[uint64]bool
 	// maxCursorLength is zero if the client sends its cursor in the body.
 	maxCursorLength int
 }
@@ -99,7 +101,7 @@ func (f *feedReader) writePage() error {
 	for i := range f.shards {
 		shard := &f.shards[i]
 		for j := range shard.changes {
-			output = appendChange(jsonvalue.AppendSeparator(output), f.index, shard.cursor.Number, &shard.changes[j])
+			output = f.appendChange(jsonvalue.AppendSeparator(output), shard.cursor.Number, &shard.changes[j])
 		}
 		remainingCount += shard.estimateRemaining()
 	}
@@ -107,16 +109,24 @@ func (f *feedReader) writePage() error {
 	if f.hasProgress {
 		output = jsonvalue.AppendUint(output, `,"remaining":`, remainingCount)
 	}
+	if f.isForStandby {
+		output = f.appendShardOutcomes(output)
+	}
 	f.call.Output = append(output, '}')
 	setIndexHeaders(f.call, f.index)
 	return nil
 }
 
-func appendChange(output []byte, index *protocol.Index, shardNumber uint64, change *protocol.Document) []byte {
+func (f *feedRequest) appendChange(output []byte, shardNumber uint64, change *protocol.Document) []byte {
 	output = jsonvalue.AppendUint(jsonvalue.AppendUint(appendKey(output, change), `,"_shard":`, shardNumber), `,"_seq_no":`, change.SeqNo-protocol.FirstWriteSeqNo)
 	output = strconv.AppendBool(append(jsonvalue.AppendUint(output, `,"_version":`, change.Version), `,"deleted":`...), !change.IsLive)
 	if change.IsLive {
-		output, _ = appendSourceOnOneLine(output, catalog.FilterStoredSource(index, change.Source))
+		source := catalog.FilterStoredSource(f.index, change.Source)
+		extended, isExact := appendSourceOnOneLine(output, source)
+		if !isExact && f.isForStandby {
+			extended = jsonvalue.AppendString(output, `,"_source_text":`, string(source))
+		}
+		output = extended
 	}
 	return append(output, '}')
 }
@@ -128,7 +138,7 @@ func (f *feedRequest) encodeCursor() (string, error) {
 	if f.hasProgress {
 		encode = f.token.EncodeCompact
 	}
-	text := encodeToken(encode())
+	text := encode()
 	if f.maxCursorLength > 0 && len(text) > f.maxCursorLength {
 		return "", rest.NewArgumentError(`the next cursor of these %d shards is too long for a URL; repeat the request by POST with the body {"cursor": "..."}, or read a range of 256 shards`,
 			len(f.token.Shards))
@@ -143,13 +153,8 @@ func (h *handlers) parseFeedRequest(call *rest.Call) (f *feedRequest, err error)
 		return nil, err
 	}
 	shardRange := call.GetParameter("shard")
-	firstText, lastText, isRange := strings.Cut(shardRange, "-")
-	if !isRange {
-		lastText = firstText
-	}
-	first, firstError := strconv.ParseUint(firstText, 10, 31)
-	last, lastError := strconv.ParseUint(lastText, 10, 31)
-	if shardRange != "" && (firstError != nil || lastError != nil || first > last) {
+	first, last, isValid := protocol.ParseShardRange(shardRange)
+	if shardRange != "" && !isValid {
 		return nil, rest.NewArgumentError("parameter [shard] is [%s], expected a shard number or a range such as [0-31]", shardRange)
 	}
 	f.index, err = h.findReadableIndex(call, name, func(known *protocol.Index) bool {
@@ -168,6 +173,8 @@ func (h *handlers) parseFeedRequest(call *rest.Call) (f *feedRequest, err error)
 	switch {
 	case f.startsNow:
 		err = rest.RequireVersion(state, cluster.VersionFeedProgress, "[start=now]")
+	case f.isForStandby:
+		err = rest.RequireVersion(state, cluster.VersionFeedProgress, "[for_standby]")
 	case last-first >= maxPlainCursorShardCount:
 		err = rest.RequireVersion(state, cluster.VersionFeedProgress, "a range of more than 256 shards")
 	}
@@ -207,7 +214,7 @@ func (f *feedRequest) parseOptions() (err error) {
 	}
 	f.startsNow = hasStart && f.token.IndexUUID == ""
 	f.pageSize, err = parsePageSize(f.call)
-	return err
+	return cmp.Or(err, f.parseStandbyOptions())
 }
 
 // selectShards reduces the token to the shards first through last, or creates it. It leaves the token of an

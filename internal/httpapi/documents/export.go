@@ -45,7 +45,7 @@ func (h *handlers) handleExport(call *rest.Call) error {
 	}
 	documents, _ := (&pageSpace{documentCount: pageSize, size: budget.maxSize}).takeInKeyOrder(&requests[0])
 	budget.releaseOutputShare()
-	if err := reserveOutput(call, sumResultSizes(documents), 0); err != nil {
+	if err := reserveOutput(call, protocol.SumResultSizes(documents), 0); err != nil {
 		return err
 	}
 	for i := range documents {

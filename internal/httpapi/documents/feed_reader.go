@@ -61,6 +61,8 @@ type feedShard struct {
 	isFresh bool
 	// isConfirmed means that a confirmed read of this request has reached the shard's last entry.
 	isConfirmed bool
+	// hasFailed means that a read of this request has failed.
+	hasFailed bool
 	// refusal is the result of a read that refused the cursor.
 	refusal *protocol.ReadResult
 }
@@ -113,12 +115,14 @@ func (f *feedReader) readPage(endTime time.Time) error {
 		stateChanged, isLast := f.catalog.GetStateChanged(), !time.Now().Before(endTime)
 		pending, unavailable := f.startPass(isLast)
 		err := f.readShards(pending)
-		if err == nil && isLast && !f.space.isUsed {
+		if err == nil && isLast && !f.space.isUsed && !f.isForStandby {
 			err = f.readShards(unavailable)
 		}
 		switch {
 		case err != nil || f.isCursorRefused() || f.space.isUsed:
 			return err
+		case f.isForStandby && slices.ContainsFunc(pending, func(shard *feedShard) bool { return shard.hasFailed }):
+			return nil
 		case f.readError != nil || isLast:
 			return f.readError
 		case f.isFull || slices.ContainsFunc(pending, func(shard *feedShard) bool { return !shard.status.IsWatched }):
@@ -166,11 +170,12 @@ func (f *feedReader) startPass(isLast bool) (pending, unavailable []*feedShard) 
 			totalBacklog, hasOldStatus = totalBacklog+shard.backlog, hasOldStatus || !isRecent
 		}
 	}
-	f.confirmsAll = !f.hasProgress || totalBacklog <= f.pageSize && (isLast || hasOldStatus || f.isConfirmationDue())
+	f.confirmsAll = !f.hasProgress || f.isForStandby || totalBacklog <= f.pageSize && (isLast || hasOldStatus || f.isConfirmationDue())
 	for i := range f.shards {
 		shard := &f.shards[i]
 		hasCurrentTerm := !f.hasProgress || shard.cursor.Term == shard.status.Term
 		switch {
+		case f.skippedShards[shard.cursor.Number]:
 		case shard.isUnchanged() && hasCurrentTerm && (!f.confirmsAll || shard.isConfirmed && !hasOldStatus):
 		case f.isAvailable(shard):
 			pending = append(pending, shard)

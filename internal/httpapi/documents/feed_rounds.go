@@ -123,7 +123,7 @@ func (f *feedReader) hasFailed(shard *feedShard, request *protocol.Request) bool
 	if outcome == protocol.OutcomeOK || outcome == protocol.OutcomeOverloaded && f.budget.err != nil {
 		return false
 	}
-	shard.cursor.IsCaughtUp, f.readError = false, cmp.Or(f.readError, newReadError(request, f.index))
+	shard.hasFailed, shard.cursor.IsCaughtUp, f.readError = true, false, cmp.Or(f.readError, newReadError(request, f.index))
 	return true
 }
 

@@ -29,7 +29,7 @@ func (i *item) setExpectedVersion(options *writeOptions) error {
 }
 
 func (h *handlers) executeGet(call *rest.Call, writeResponse func(*rest.Call, *item) error) error {
-	b := acquireBatch()
+	b := acquireBatch(call)
 	defer releaseBatch(b)
 	item := b.addItem(call.GetVariable("index"), call.GetVariable("id"), call.GetParameter("routing"))
 	options, optionError := parseOptionParameters(call)

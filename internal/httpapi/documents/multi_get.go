@@ -13,7 +13,7 @@ import (
 const maxMultiGetBodySize = 16 << 20
 
 func (h *handlers) handleMultiGet(call *rest.Call) error {
-	b := acquireBatch()
+	b := acquireBatch(call)
 	defer releaseBatch(b)
 	if err := parseMultiGetBody(call, b); err != nil {
 		return err

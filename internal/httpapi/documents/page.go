@@ -99,7 +99,7 @@ type pageSpace struct {
 }
 
 func (p *pageSpace) addDocuments(documents []protocol.Document) {
-	p.documentCount, p.size, p.isUsed = p.documentCount-len(documents), p.size-sumResultSizes(documents), p.isUsed || len(documents) > 0
+	p.documentCount, p.size, p.isUsed = p.documentCount-len(documents), p.size-protocol.SumResultSizes(documents), p.isUsed || len(documents) > 0
 }
 
 // takeInKeyOrder returns the documents of a ReadExport that belong to the page, and whether they end their
@@ -125,11 +125,4 @@ func (p *pageSpace) takeInKeyOrder(request *protocol.Request) (taken []protocol.
 	}
 	p.addDocuments(documents[:count])
 	return documents[:count], endsShard
-}
-
-func sumResultSizes(documents []protocol.Document) (size int) {
-	for i := range documents {
-		size += documents[i].GetResultSize()
-	}
-	return size
 }

@@ -14,6 +14,9 @@ import (
 // maxResultSize bounds the sources of one _mget or _search response.
 const maxResultSize = 2 * protocol.MaxReadResultSize
 
+// metadataSizeEstimate is the size of one item of a response, without its source.
+const metadataSizeEstimate = 256
+
 var errResultTooLarge = rest.NewArgumentError("result exceeds the limit of %d bytes per shard or %d bytes in total; request fewer documents",
 	protocol.MaxReadResultSize, maxResultSize)
 
@@ -109,14 +112,13 @@ func newReadError(request *protocol.Request, index *protocol.Index) error {
 
 // reserveOutput charges a response with sourceSize bytes of documents to the memory budget, and allocates it.
 func reserveOutput(call *rest.Call, sourceSize, documentCount int) error {
-	const metadataSizeEstimate = 256
 	if sourceSize > maxResultSize {
 		return errResultTooLarge
 	}
 	size := sourceSize + documentCount*metadataSizeEstimate
 	err := call.ReserveMemory(size)
 	if err == nil {
-		call.Output = slices.Grow(call.Output, size)
+		call.GrowOutput(size)
 	}
 	return err
 }

@@ -158,7 +158,7 @@ func (h *handlers) writeScrollPage(call *rest.Call, s *search, state *scroll) er
 	if err != nil {
 		return err
 	}
-	scrollID := encodeToken((&protocol.CursorToken{Shards: []protocol.ShardCursor{state.position}, Scroll: encoded}).EncodePlain())
+	scrollID := (&protocol.CursorToken{Shards: []protocol.ShardCursor{state.position}, Scroll: encoded}).EncodePlain()
 	if len(scrollID) > maxScrollIDLength {
 		return rest.NewArgumentError("the scroll id would have %d bytes, which exceeds the limit of %d; scroll fewer indices or ids", len(scrollID), maxScrollIDLength)
 	}

@@ -43,7 +43,7 @@ func (h *handlers) executeRounds(call *rest.Call, s *search, reads []shardRead, 
 			result.shardCount++
 		}
 	}
-	b := acquireBatch()
+	b := acquireBatch(call)
 	defer releaseBatch(b)
 	for b.budget.call = call; len(reads) > 0; checksCatalog = false {
 		round := reads[:min(roundSize, len(reads))]

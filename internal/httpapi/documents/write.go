@@ -25,7 +25,7 @@ func (h *handlers) newWriteHandler(action protocol.Action) func(*rest.Call) erro
 		if action != protocol.ActionDelete && len(call.Body) == 0 {
 			return newMissingBodyError()
 		}
-		b := acquireBatch()
+		b := acquireBatch(call)
 		defer releaseBatch(b)
 		item := b.addItem(call.GetVariable("index"), call.GetVariable("id"), call.GetParameter("routing"))
 		item.write.Action = action
@@ -108,8 +108,12 @@ func (o writeOperation) executePending(indexCatalog *catalog.IndexResolver, call
 	if o.isGroup {
 		protocol.MarkGroup(b.writes)
 	}
+	// The event loop would otherwise allocate the results of each shard.
+	b.writeResults = slices.Grow(b.writeResults, len(b.writes))[:len(b.writes)]
 	for start, end := range b.iterateShardRanges {
-		b.requests = append(b.requests, protocol.Request{Shard: b.pending[start].shard, Writes: b.writes[start:end:end], ResultBudget: &b.budget})
+		b.requests = append(b.requests, protocol.Request{
+			Shard: b.pending[start].shard, Writes: b.writes[start:end:end], WriteResults: b.writeResults[start:start:end], ResultBudget: &b.budget,
+		})
 	}
 	if err := indexCatalog.ExecuteRequests(b.requests, deadline, false); err != nil {
 		return err
@@ -170,6 +174,9 @@ func getWriteError(indexCatalog *catalog.IndexResolver, item *item) *rest.Error 
 	case protocol.OutcomeOverloaded:
 		return item.newShardError(http.StatusTooManyRequests, "rejected_execution_exception", "[%s]: %s; the write was not applied",
 			item.id, describeOverload(indexCatalog, item.shard))
+	case protocol.OutcomeWrongMode:
+		return item.newShardError(http.StatusServiceUnavailable, rest.StandbyErrorType,
+			"[%s]: index [%s] is a standby; write to its source, or run `syncset promote-standby`; the write was not applied", item.id, item.indexName)
 	case protocol.OutcomeUnavailable:
 		return item.newShardError(http.StatusServiceUnavailable, "unavailable_shards_exception",
 			"[%s]: the shard did not become writable within the timeout; the write was not applied", item.id)

@@ -1,6 +1,7 @@
 package monitoring
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
@@ -26,8 +28,6 @@ const (
 	// to refuse, so an operation alone causes no refusal.
 	maxConcurrentWrites = 96
 	maxAttemptCount     = 5
-	// queryTimeout bounds the work on one shard.
-	queryTimeout = time.Hour
 	// writeTimeout bounds the wait for a shard to become writable.
 	writeTimeout = 10 * time.Second
 	// retryInterval follows a write that was refused because of other load, or a failed query.
@@ -38,6 +38,8 @@ var errConfigurationChanged = errors.New("the shard's configuration changed duri
 
 // copyOperation is a write without a key, and the query that waits for its result on one copy.
 type copyOperation struct {
+	// name is that of service.Progress.
+	name  string
 	write protocol.Write
 	query func(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64) (service.Checksum, error)
 	// finish, if set, runs after all shards.
@@ -89,13 +91,18 @@ func (h *handlers) runOnAllCopies(call *rest.Call, operation copyOperation) ([]*
 		for number, shard := range catalog.IterateShards(state, index) {
 			result := &shardResult{Index: index.Name, Shard: number, shardID: shard.Id, err: errConfigurationChanged, targetCopyCount: int(shard.TargetCopyCount)}
 			results = append(results, result)
-			group.Go(func() error {
-				for attempt := 0; attempt < maxAttemptCount && errors.Is(result.err, errConfigurationChanged); attempt++ {
-					result.Copies, result.err = h.runOnShard(ctx, shard.Id, operation, writePermits)
-				}
-				return nil
-			})
 		}
+	}
+	finishShard, stopTracking := h.catalog.TrackProgress(operation.name, len(results))
+	defer stopTracking()
+	for _, result := range results {
+		group.Go(func() error {
+			for attempt := 0; attempt < maxAttemptCount && errors.Is(result.err, errConfigurationChanged); attempt++ {
+				result.Copies, result.err = h.runOnShard(ctx, result.shardID, operation, writePermits)
+			}
+			finishShard()
+			return nil
+		})
 	}
 	_ = group.Wait()
 	if operation.finish != nil {
@@ -127,15 +134,21 @@ func (h *handlers) runOnShard(ctx context.Context, id protocol.ShardID, operatio
 		return nil, fmt.Errorf("the shard did not become writable within %v", writeTimeout)
 	}
 
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	go h.cancelOnState(ctx, cancel, func(state *cluster.State) bool { return state.GetShard(id).GetConfigVersion() != shard.ConfigVersion })
+	go h.cancelOnState(ctx, cancel, func(state *cluster.State) bool { return hasLostMember(shard, state.GetShard(id)) })
 	var queries sync.WaitGroup
 	checksums, failures := make([]copyChecksum, len(shard.InSync)), make([]error, len(shard.InSync))
 	for i, member := range shard.InSync {
 		queries.Go(func() {
 			name := state.Nodes[member.NodeId].GetName()
-			checksum, err := retryQuery(ctx, func() (service.Checksum, error) { return operation.query(ctx, member.NodeId, member.Id, result.SeqNo) })
+			getProgress := func(ctx context.Context) (uint64, error) {
+				report, err := h.catalog.GetNodeReport(ctx, member.NodeId)
+				return cmp.Or(report, &service.NodeReport{}).RequestedScanBytes, err
+			}
+			checksum, err := queryWhileProgressing(ctx, progressInterval, getProgress, func(ctx context.Context) (service.Checksum, error) {
+				return operation.query(ctx, member.NodeId, member.Id, result.SeqNo)
+			})
 			if err != nil {
 				failures[i] = fmt.Errorf("node %s: %w", name, err)
 			} else {
@@ -149,6 +162,12 @@ func (h *handlers) runOnShard(ctx context.Context, id protocol.ShardID, operatio
 		return nil, errConfigurationChanged
 	}
 	return slices.DeleteFunc(checksums, func(checksum copyChecksum) bool { return checksum.Node == "" }), err
+}
+
+// hasLostMember ignores handoffs and additions, which would use up the attempts on a shard that takes long to read.
+// A member that has failed or restarted counts as lost.
+func hasLostMember(queried, current *protocol.Shard) bool {
+	return slices.ContainsFunc(queried.InSync, func(member *protocol.Copy) bool { return !proto.Equal(current.FindMember(member.Id), member) })
 }
 
 // logOperation also returns the shard's config_version from before the write.

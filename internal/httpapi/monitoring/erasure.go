@@ -13,8 +13,12 @@ import (
 	"syncset/internal/timeutil"
 )
 
-// staleCopyTimeout bounds the wait for a node to drop a copy that its shard no longer lists.
-const staleCopyTimeout = 5 * time.Second
+const (
+	// staleCopyTimeout bounds the wait for a node to drop a copy that its shard no longer lists.
+	staleCopyTimeout = 5 * time.Second
+	// erasureStepTimeout bounds the erasure of one node's log, and the wait for its running rebuilds.
+	erasureStepTimeout = time.Hour
+)
 
 var (
 	errNodeDown    = errors.New("it is down, and its disk may hold deleted documents; start it, or run `syncset remove-node` and wipe its disk")
@@ -73,7 +77,7 @@ func (e *nodeErasure) runStep(ctx context.Context, step func(*nodeErasure, conte
 	if e.err != nil {
 		return
 	}
-	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, erasureStepTimeout)
 	defer cancel()
 	go e.cancelOnState(ctx, cancel, isDown)
 	e.err = step(e, ctx)

@@ -6,6 +6,7 @@ import (
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/rest"
+	"syncset/internal/service"
 )
 
 type verifyResponse struct {
@@ -20,7 +21,7 @@ type verifyResponse struct {
 // handleVerify compares all in-sync copies of each shard at one log position.
 func (h *handlers) handleVerify(call *rest.Call) error {
 	write := protocol.Write{Action: protocol.ActionChecksum, Version: protocol.ChecksumSum}
-	comparisons, err := h.runOnAllCopies(call, copyOperation{write: write, query: h.catalog.GetChecksum})
+	comparisons, err := h.runOnAllCopies(call, copyOperation{name: service.OperationVerification, write: write, query: h.catalog.GetChecksum})
 	if err != nil {
 		return err
 	}

@@ -1,6 +1,13 @@
 package operations
 
-import "fmt"
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"syncset/internal/core/protocol"
+	"syncset/internal/service"
+)
 
 func (s *Status) listActivities() []string {
 	if s.Shards.Moving == 0 {
@@ -17,4 +24,13 @@ func (s *Status) listActivities() []string {
 
 func describeDrain(node NodeStatus) string {
 	return fmt.Sprintf("Node %s is draining, and still has %d copies.", node.Name, node.CountCopiesToDrain())
+}
+
+func describeProgress(reports map[protocol.NodeID]*service.NodeReport) (activities []string) {
+	for _, id := range slices.Sorted(maps.Keys(reports)) {
+		for _, progress := range reports[id].Progress {
+			activities = append(activities, progress.String())
+		}
+	}
+	return activities
 }

@@ -35,6 +35,8 @@ type Status struct {
 	Events             []*protocol.ClusterEvent `json:"events"`
 	// Activities describe work in progress that needs no action.
 	Activities []string `json:"activities"`
+	// Standbys lists the indices that have index.standby.
+	Standbys []catalog.StandbySummary `json:"standbys,omitempty"`
 }
 
 // ControllerStatus describes one controller. Name is empty if no reachable controller knows it.
@@ -116,6 +118,8 @@ func CollectStatus(indexCatalog *catalog.IndexResolver, deadline time.Time) (*St
 	query.Go(func() {
 		response, _ = indexCatalog.SendAdminRequest(deadline, &protocol.AdminRequest{Operation: &protocol.AdminRequest_GetStatus{GetStatus: true}})
 	})
+	var standbys []catalog.StandbySummary
+	query.Go(func() { standbys = indexCatalog.ListStandbys() })
 	askedState := indexCatalog.GetState()
 	reports := catalog.QueryNodes(askedState.ListLiveNodeIDs(), indexCatalog.GetNodeReport)
 	query.Wait()
@@ -127,7 +131,10 @@ func CollectStatus(indexCatalog *catalog.IndexResolver, deadline time.Time) (*St
 	if !view.HasLeader {
 		view.MarkNodesDown(isDown)
 	}
-	return buildStatus(view, response.GetStatus(), reports, isSilent), view, reports
+	status := buildStatus(view, response.GetStatus(), reports, isSilent)
+	status.Standbys = standbys
+	status.describeStandbys(view.State)
+	return status, view, reports
 }
 
 // BuildStatus combines a node's state with the control plane's report. Either may be nil.
@@ -168,13 +175,13 @@ func buildStatus(view *cluster.Observation, controlPlane *protocol.ControlPlaneS
 		}
 	}
 	backupActivities, restoreProblems := describeBackups(state)
-	status.Activities = append(status.listActivities(), slices.Concat(backupActivities, describeUpgrade(state, controlPlane))...)
+	status.Activities = append(status.listActivities(), slices.Concat(describeProgress(reports), backupActivities, describeUpgrade(state, controlPlane))...)
 	failureProblems, failurePercentage := findFailureProblems(reports, status.Gateways)
 	status.setHealth(view.HasLeader && status.Leader != "" && state.ClusterID != "", failureProblems, failurePercentage)
 	// Causes precede their effects, so that the first remedy is the one to apply.
 	status.Problems = slices.Concat(status.findLeaderProblems(view.HasLeader), status.findNodeProblems(), restoreProblems, status.findShardProblems(view), failureProblems,
 		status.findControllerProblems(), findClockProblems(controlPlane), findDeletionProblems(state), findSnapshotProblems(state, reports), findStalledRecoveries(state, reports),
-		findSalvageableCopies(state, reports))
+		findSalvageableCopies(state, reports), findTableProblems(state, reports))
 	if status.Problems == nil {
 		status.Problems = []Problem{}
 	}

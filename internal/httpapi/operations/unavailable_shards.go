@@ -17,7 +17,7 @@ const maxNamedShardCount = 3
 // command that gives up the first one's missing copies.
 func (s *Status) findUnavailableShards(view *cluster.Observation) []Problem {
 	var shardNames []string
-	var lastResort string
+	var dataLossRemedy string
 	downNames := map[string]bool{}
 	for shard := range view.IterateShards {
 		if view.GetShardHealth(shard) != cluster.HealthRed || shard.IsRestoring {
@@ -31,8 +31,8 @@ func (s *Status) findUnavailableShards(view *cluster.Observation) []Problem {
 				downNames[node.Name] = true
 			}
 		}
-		if lastResort == "" && shard.PrimaryCopyId != 0 && view.HasLeader {
-			lastResort = describeLastResort(view, shard, index.Name, number)
+		if dataLossRemedy == "" && shard.PrimaryCopyId != 0 && view.HasLeader {
+			dataLossRemedy = describeDataLossRemedy(view, shard, index.Name, number)
 		}
 	}
 	if shardNames == nil {
@@ -43,11 +43,11 @@ func (s *Status) findUnavailableShards(view *cluster.Observation) []Problem {
 		remedy = "Start " + joinFirstNames(slices.Sorted(maps.Keys(downNames)), 3*maxNamedShardCount) + "."
 	}
 	description := fmt.Sprintf("%d of %d shards have no primary, and serve neither reads nor writes: %s.", len(shardNames), s.Shards.Total, joinFirstNames(shardNames, maxNamedShardCount))
-	return []Problem{{description, remedy + lastResort}}
+	return []Problem{{description, remedy + dataLossRemedy}}
 }
 
-// describeLastResort prefers a live node that has a copy of shard. It returns "" if no node is alive.
-func describeLastResort(view *cluster.Observation, shard *protocol.Shard, indexName, number string) string {
+// describeDataLossRemedy prefers a live node that has a copy of shard. It returns "" if no node is alive.
+func describeDataLossRemedy(view *cluster.Observation, shard *protocol.Shard, indexName, number string) string {
 	arguments := []string{"accept-data-loss", "--index", indexName, "--shard", number, "--node"}
 	for listed := range shard.IterateCopies {
 		if view.IsNodeAlive(listed.NodeId) && !listed.IsDamaged {

@@ -6,7 +6,6 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"slices"
 	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -77,7 +76,7 @@ func (c *Call) indentOutput() {
 // applied write cannot be refused, so it may overdraw the budget.
 func (c *Call) chargeResponse() {
 	c.resetReservation(int64(len(c.Output)))
-	c.Body, c.bodyBuffer = nil, getReusableBuffer(c.bodyBuffer)
+	c.Body, c.bodyBuffer = nil, releaseBuffer(c.bodyBuffer)
 }
 
 func newTooLargeError(format string, arguments ...any) *Error {
@@ -136,7 +135,7 @@ func (c *Call) readWithinBudget(reader io.Reader, expectedSize int) error {
 				return err
 			}
 		}
-		c.bodyBuffer = slices.Grow(c.bodyBuffer, capacity-size)
+		c.bodyBuffer = growBuffer(c.bodyBuffer, capacity-size)
 		count, err := reader.Read(c.bodyBuffer[size:capacity])
 		c.bodyBuffer = c.bodyBuffer[:size+count]
 		if errors.Is(err, io.EOF) {

@@ -17,9 +17,6 @@ import (
 	"syncset/internal/service"
 )
 
-// maxPooledBufferSize bounds each buffer that a pooled Call retains.
-const maxPooledBufferSize = 2 << 20
-
 // Principal is an authenticated client. If it has the method DescribeLimit, that text ends the reason of a 403.
 type Principal interface {
 	// IsAllowed reports whether the client has role on index. An empty index means the cluster as
@@ -46,9 +43,9 @@ type Call struct {
 	ContentType string
 	Output      []byte
 
-	// itemCount and itemOutcomes are the sums of CountItem.
-	itemCount    uint64
-	itemOutcomes service.OutcomeCounts
+	// These are the sums of CountItem.
+	itemCount, standbyRefusalCount uint64
+	itemOutcomes                   service.OutcomeCounts
 
 	// isAuthenticated is set once Options.Authenticate has admitted the request.
 	isAuthenticated  bool
@@ -82,18 +79,11 @@ type callReleaser Call
 func (r *callReleaser) Close() error {
 	r.budget.Charge(-r.reservedSize)
 	*r = callReleaser{
-		Output: getReusableBuffer(r.Output), bodyBuffer: getReusableBuffer(r.bodyBuffer),
+		Output: releaseBuffer(r.Output), bodyBuffer: r.bodyBuffer[:0],
 		variableValues: r.variableValues[:0], parameters: r.parameters[:0],
 	}
 	callPool.Put((*Call)(r))
 	return nil
-}
-
-func getReusableBuffer(buffer []byte) []byte {
-	if cap(buffer) > maxPooledBufferSize {
-		return nil
-	}
-	return buffer[:0]
 }
 
 // GetVariable returns the decoded path variable, or "" if the matched path has none of this name.
@@ -158,12 +148,18 @@ func (c *Call) NewForbiddenError(expression string) *Error {
 	return NewError(http.StatusForbidden, "security_exception", "[%s] requires role [%s] on %s", c.Route.Name, c.Route.Role, resource)
 }
 
+// StandbyErrorType is that of a client's write to a standby. Its status is 503, although the cluster has not failed.
+const StandbyErrorType = "standby_index_exception"
+
 // CountItem records the result of one document's read or write. failure is nil after a success.
 func (c *Call) CountItem(failure *Error) {
 	c.itemCount++
-	if failure == nil {
+	switch {
+	case failure == nil:
 		c.itemOutcomes.SucceededCount++
-	} else if isServiceFailure(failure.Status) {
+	case failure.Type == StandbyErrorType:
+		c.standbyRefusalCount++
+	case isServiceFailure(failure.Status):
 		c.itemOutcomes.FailedCount++
 	}
 }
@@ -172,7 +168,7 @@ func (c *Call) CountItem(failure *Error) {
 func (c *Call) GetOutcomes() service.OutcomeCounts {
 	switch {
 	case isServiceFailure(c.Status):
-		return service.OutcomeCounts{FailedCount: max(1, c.itemCount)}
+		return service.OutcomeCounts{FailedCount: max(1, c.itemCount) - c.standbyRefusalCount}
 	case c.itemCount == 0 && c.Status < http.StatusBadRequest:
 		return service.OutcomeCounts{SucceededCount: 1}
 	}

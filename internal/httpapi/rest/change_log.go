@@ -3,6 +3,7 @@ package rest
 import (
 	"context"
 	"log/slog"
+	"net/http"
 	"slices"
 )
 
@@ -14,10 +15,11 @@ func (c *Call) DescribeChange(key string, value any) {
 	}
 }
 
-// logChange logs a request that needs RoleAdmin and is not a read, whatever its result. It omits the body,
+// logChange logs a request that needs RoleAdmin and is neither a read nor an accepted standby page. It omits the body,
 // undeclared parameters and the error's reason, each of which can contain a secret.
 func (c *Call) logChange() {
-	isChange := c.changeAttributes != nil || c.Route.Role == RoleAdmin && !c.HTTP.IsGet() && !c.HTTP.IsHead()
+	isAppliedPage := c.Route.ServesDocuments && c.HTTP.Response.StatusCode() == http.StatusOK
+	isChange := c.changeAttributes != nil || c.Route.Role == RoleAdmin && !isAppliedPage && !c.HTTP.IsGet() && !c.HTTP.IsHead()
 	if !isChange || !c.isAuthenticated {
 		return
 	}

@@ -126,7 +126,7 @@ func (s *Server) HandleRequest(request *fasthttp.RequestCtx) {
 	if call.ContentType == ContentTypeJSON && len(call.Output) > 0 && call.GetBool("pretty", false) {
 		call.indentOutput()
 	}
-	call.chargeResponse()
+	defer call.chargeResponse() // It releases the body, to which the attributes of logChange may refer.
 	if call.Status == http.StatusTooManyRequests {
 		request.Response.Header.Set("Retry-After", "1")
 	}

@@ -25,7 +25,7 @@ func (r *request) catSnapshots() (err error) {
 	if !r.GetBool("help", false) {
 		if r.repository == nil {
 			return rest.NewValidationError("repository is missing")
-		} else if snapshots, err = r.findSnapshots(r.GetDeadline(), "_all", false); err != nil {
+		} else if snapshots, err = r.listSnapshots("_all"); err != nil {
 			return err
 		}
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"syncset/internal/backup/schedule"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
@@ -141,7 +142,7 @@ func (r *request) findSnapshots(deadline time.Time, expression string, ignoresMi
 		call.Name = expression
 	}
 	// A task ends after its result is written, so this state must be older than the listing.
-	state := r.catalog.GetState()
+	state, stateTime := r.catalog.GetState(), time.Now()
 	response, err := r.callRepository(deadline, call)
 	if err != nil {
 		return nil, err
@@ -149,7 +150,7 @@ func (r *request) findSnapshots(deadline time.Time, expression string, ignoresMi
 	var views []snapshotView
 	for _, snapshot := range response.Snapshots {
 		if !state.IsSnapshotDeleting(snapshot.ID) {
-			views = append(views, snapshotView{snapshot, r.repository.Name, state})
+			views = append(views, snapshotView{snapshot, r.repository.Name, state, stateTime})
 		}
 	}
 	if expression == "_current" {
@@ -160,4 +161,12 @@ func (r *request) findSnapshots(deadline time.Time, expression string, ignoresMi
 		return nil, r.newSnapshotError(http.StatusNotFound, "snapshot_missing_exception", missingName, "is missing")
 	}
 	return views, nil
+}
+
+// listSnapshots is findSnapshots without the abandoned runs that expression does not name.
+func (r *request) listSnapshots(expression string) ([]snapshotView, error) {
+	views, err := r.findSnapshots(r.GetDeadline(), expression, r.GetBool("ignore_unavailable", false))
+	return slices.DeleteFunc(views, func(view snapshotView) bool {
+		return schedule.IsAbandonedRun(view.state, view.Backup, view.stateTime) && !slices.Contains(rest.SplitList(expression), view.Name)
+	}), err
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"syncset/internal/backup/schedule"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/monitoring"
@@ -20,8 +21,6 @@ const (
 	stateFailed     = "FAILED"
 
 	timeFormat = "2006-01-02T15:04:05.000Z"
-	// acceptanceTimeout is how long a snapshot counts as running between its start record and its task.
-	acceptanceTimeout = time.Minute
 	// compatibleVersionID is OpenSearch's number for monitoring.CompatibleVersion.
 	compatibleVersionID = 3_05_00_99 ^ 0x08000000
 )
@@ -31,10 +30,11 @@ type snapshotView struct {
 	*service.Backup
 	repositoryName string
 	state          *cluster.State
+	// stateTime is when state was read.
+	stateTime time.Time
 }
 
-// getFailure returns "" for a snapshot that is complete or running. Only the cluster that started a snapshot without a
-// result can know that it has stopped.
+// getFailure returns "" for a snapshot that is complete or running.
 func (v snapshotView) getFailure() string {
 	if v.Result != nil {
 		return v.Result.Failure
@@ -49,10 +49,10 @@ func (v snapshotView) getFailure() string {
 			return task.Failure
 		}
 	}
-	if v.ClusterID != v.state.ClusterID || v.state.IsSnapshotRunning(v.ID) || time.Since(v.StartTime) < acceptanceTimeout {
-		return ""
+	if schedule.IsInterrupted(v.state, v.Backup, v.stateTime) {
+		return "it was interrupted"
 	}
-	return "it was interrupted"
+	return ""
 }
 
 func (v snapshotView) getState() string {
@@ -114,7 +114,7 @@ func (v snapshotView) formatInfo(isVerbose bool) map[string]any {
 }
 
 func (r *request) getSnapshots() error {
-	snapshots, err := r.findSnapshots(r.GetDeadline(), r.GetVariable("snapshot"), r.GetBool("ignore_unavailable", false))
+	snapshots, err := r.listSnapshots(r.GetVariable("snapshot"))
 	infos, isVerbose := []any{}, r.GetBool("verbose", true)
 	for _, snapshot := range snapshots {
 		infos = append(infos, snapshot.formatInfo(isVerbose))
@@ -130,7 +130,7 @@ func (r *request) getStatuses() error {
 		if name != cmp.Or(r.GetVariable("repository"), name) || expression == "" && len(r.repository.Tasks) == 0 {
 			continue
 		}
-		snapshots, err := r.findSnapshots(r.GetDeadline(), cmp.Or(expression, "_current"), r.GetBool("ignore_unavailable", false))
+		snapshots, err := r.listSnapshots(cmp.Or(expression, "_current"))
 		if err != nil {
 			return err
 		}

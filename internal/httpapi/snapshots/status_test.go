@@ -22,7 +22,7 @@ func TestStateOfASnapshotWithoutAResult(t *testing.T) {
 		{"unknown", "other", time.Hour, stateInProgress}, {"running", "this", time.Hour, stateInProgress},
 		{"starting", "this", 0, stateInProgress}, {"interrupted", "this", time.Hour, stateFailed}, {"failed", "this", 0, stateFailed},
 	} {
-		view := snapshotView{&service.Backup{ID: c.id, ClusterID: c.clusterID, StartTime: time.Now().Add(-c.age)}, "backups", state}
+		view := snapshotView{&service.Backup{ID: c.id, ClusterID: c.clusterID, StartTime: time.Now().Add(-c.age)}, "backups", state, time.Now()}
 		if actual := view.getState(); actual != c.expected {
 			t.Errorf("%+v has the state %s", c, actual)
 		}

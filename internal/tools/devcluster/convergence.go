@@ -66,7 +66,7 @@ func (c *Cluster) checkHealth(ctx context.Context) error {
 		return err
 	}
 	for _, controller := range report.Controllers {
-		if !controller.IsVoter || controller.Problem != "" {
+		if !controller.IsVoter || controller.Problem != "" && !controller.IsSlow {
 			return fmt.Errorf("%s has is_voter=%t and problem %q", controller.Name, controller.IsVoter, controller.Problem)
 		}
 	}

@@ -68,6 +68,7 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&o.Baseline, "baseline", o.Baseline, "measured load before the first fault and after the last")
 	flags.DurationVar(&o.Duration, "duration", o.Duration, "duration of the fault, in scenarios that have one")
 	flags.StringVar(&o.CPUList, "cpus", "", "pin the cluster to these CPUs with taskset, such as 0-5")
+	flags.StringArrayVar(&o.Cluster.NodeCPULists, "node-cpus", nil, "pin the next node to these CPUs instead (repeatable)")
 	flags.StringVar(&o.Cluster.Executable, "executable", "", "syncset binary of the cluster, to compare versions (default: this one)")
 	if o.DepotCount > 0 {
 		flags.IntVar(&o.DepotCount, "depots", o.DepotCount, "depots that upload at the same time")

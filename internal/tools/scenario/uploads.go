@@ -29,6 +29,14 @@ func init() {
 				o.ConnectionCount = 192
 			},
 			Prepare: selectDefaultSegmentSize, Execute: executeMixedUploads,
+		},
+		&Definition{
+			Name: "uploads-alone", Description: "Closed-loop clients send only _bulk requests of 500 scans",
+			AdjustDefaults: func(o *Options) {
+				adjustDefaults(o)
+				o.ConnectionCount = 192
+			},
+			Prepare: selectDefaultSegmentSize, Execute: executeUploadsAlone,
 		})
 }
 
@@ -85,14 +93,29 @@ func executeMixedUploads(ctx context.Context, s *Session) error {
 	if err != nil {
 		return err
 	}
+	if err := s.saturateWithUploads(ctx, keySpace, bench.Mix{bench.OperationScan: 9, bench.OperationBulk: 1}); err != nil {
+		return err
+	}
+	s.recordResponseTimes(timer, s.Options.WarmUp+s.MainRun.Wait().Duration)
+	return nil
+}
+
+func executeUploadsAlone(ctx context.Context, s *Session) error {
+	keySpace, err := s.newUploadLoad(ctx, scansPerUpload, nil)
+	if err != nil {
+		return err
+	}
+	return s.saturateWithUploads(ctx, keySpace, bench.Mix{bench.OperationBulk: 1})
+}
+
+// saturateWithUploads runs the main load in a closed loop, and waits for its end.
+func (s *Session) saturateWithUploads(ctx context.Context, keySpace *Load, mix bench.Mix) (err error) {
 	s.MainRun, err = keySpace.Start(ctx, bench.Load{
-		Mix: bench.Mix{bench.OperationScan: 9, bench.OperationBulk: 1}, ConnectionCount: s.Options.ConnectionCount,
-		WarmUp: s.Options.WarmUp, Duration: s.Options.Duration, RetryPolicy: uploadRetryPolicy, OnSecond: bench.NewTimelinePrinter(s.Options.Progress),
+		Mix: mix, ConnectionCount: s.Options.ConnectionCount, WarmUp: s.Options.WarmUp, Duration: s.Options.Duration, RetryPolicy: uploadRetryPolicy,
+		OnSecond: bench.NewTimelinePrinter(s.Options.Progress), MeasureCPU: bench.NewTotalCPUMeter(s.Cluster.GetCPUSeconds),
 	})
 	if err != nil {
 		return err
 	}
-	result := s.MainRun.Wait()
-	s.recordResponseTimes(timer, s.Options.WarmUp+result.Duration)
-	return s.recordUploadRate(result)
+	return s.recordUploadRate(s.MainRun.Wait())
 }

@@ -28,6 +28,22 @@ tests:
         exp_alerts:
           - exp_labels: {node: n1, evidence: its log syncs took 49.0 ms, severity: ticket}
             exp_annotations: {summary: "Node n1 is slow: its log syncs took 49.0 ms. Runbook: slow node."}
+  - name: one controller is slow, and another is down
+    interval: 1m
+    input_series:
+      - {series: 'syncset_cluster_controller_healthy{instance="a",controller="c1"}', values: 0+0x10}
+      - {series: 'syncset_cluster_controller_slow{instance="a",controller="c1"}', values: 1+0x10}
+      - {series: 'syncset_cluster_controller_healthy{instance="a",controller="c2"}', values: 0+0x10}
+      - {series: 'syncset_cluster_controller_slow{instance="a",controller="c2"}', values: 0+0x10}
+    alert_rule_test:
+      - eval_time: 1m
+        alertname: SyncsetControllerSlow
+        exp_alerts:
+          - {exp_labels: {controller: c1, severity: ticket}, exp_annotations: {summary: "Controller c1 has a slow disk or network. Runbook: slow controller."}}
+      - eval_time: 6m
+        alertname: SyncsetControllerUnhealthy
+        exp_alerts:
+          - {exp_labels: {controller: c2, severity: ticket}, exp_annotations: {summary: "Controller c2 is down or recovering. Run `syncset status`."}}
   - name: only a controller's certificate expires
     interval: 1m
     input_series:
@@ -66,3 +82,26 @@ tests:
         alertname: SyncsetBackupOverdue
         exp_alerts:
           - {exp_labels: {policy: nightly, severity: page}, exp_annotations: {summary: "Policy nightly has no complete snapshot within its time limit. Run `syncset status`."}}
+  - name: one node's routing filters do not fit
+    interval: 1m
+    input_series:
+      - {series: 'syncset_routing_filter_bytes{instance="a"}', values: 200+0x15}
+      - {series: 'syncset_routing_filter_limit_bytes{instance="a"}', values: 100+0x15}
+      - {series: 'syncset_routing_filter_bytes{instance="b"}', values: 100+0x15}
+      - {series: 'syncset_routing_filter_limit_bytes{instance="b"}', values: 100+0x15}
+    alert_rule_test:
+      - eval_time: 12m
+        alertname: SyncsetFiltersDoNotFit
+        exp_alerts:
+          - exp_labels: {instance: a, severity: ticket}
+            exp_annotations: {summary: "The routing filters of a do not fit into its memory budget. Runbook: node too small for its data."}
+  - name: no replicator runs
+    interval: 1m
+    input_series:
+      - {series: 'syncset_cluster_standby_lag_seconds{instance="a"}', values: 0+60x5}
+    alert_rule_test:
+      - {eval_time: 1m, alertname: SyncsetStandbyLagging, exp_alerts: []}
+      - eval_time: 4m
+        alertname: SyncsetStandbyLagging
+        exp_alerts:
+          - {exp_labels: {severity: page}, exp_annotations: {summary: "A standby index is over a minute behind its source. Run `syncset status`."}}

@@ -16,7 +16,7 @@ const (
 	// reportedQuantile sees a node that stalls for part of the time, which the median would miss.
 	reportedQuantile = 0.9
 	// A histogram has bucketsPerDoubling buckets for each power of two of microseconds, up to a minute.
-	bucketsPerDoubling = 4
+	bucketsPerDoubling = 8
 	bucketCount        = 26 * bucketsPerDoubling
 	// requestLoad is the number of replicated bytes that cost about as much CPU time as one request.
 	requestLoad = 2048

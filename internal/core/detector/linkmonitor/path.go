@@ -18,6 +18,8 @@ const (
 	// directPingInterval. A lossy link delivers single pongs.
 	requiredPongCount  = 8
 	directPingInterval = 250 * time.Millisecond
+	// A peer that sends queueSize bytes within searchDelay may have its replies queued behind them.
+	queueSize = 1 << 20
 )
 
 // path is the network route to a peer, direct or through a third node.
@@ -37,6 +39,10 @@ type path struct {
 	// candidate is the first relay that returned a probe during this silence, at candidateTime.
 	candidate     protocol.NodeID
 	candidateTime time.Duration
+
+	// receivedSize bytes have arrived on the direct path since receivedTime.
+	receivedSize int
+	receivedTime time.Duration
 
 	// pingTime is that of the last direct ping, and pongCount counts the consecutive timely answers.
 	pingTime  time.Duration
@@ -75,6 +81,21 @@ func (m *Monitor) updatePath(l *link, relay protocol.NodeID, hasReplies bool) {
 	if relay == 0 && l.relay != 0 {
 		m.expectReply(l) // The peer does not test a relay that it does not use.
 	}
+}
+
+// DetectQueue counts a frame of size bytes on the direct path, and reports whether that path is busy. Its silence then
+// starts again, because a relay would double its traffic and have all pending requests repeated.
+func (m *Monitor) DetectQueue(peer protocol.NodeID, size int) (isBusy bool) {
+	l := m.getLink(peer)
+	if l.receivedSize += size; l.receivedSize < queueSize {
+		return false
+	}
+	isBusy = m.now-l.receivedTime < m.searchDelay
+	l.receivedSize, l.receivedTime = 0, m.now
+	if isBusy && l.relay == 0 {
+		l.silenceStart, l.candidate = m.now, 0
+	}
+	return isBusy
 }
 
 // HandlePong processes the answer to a direct ping.

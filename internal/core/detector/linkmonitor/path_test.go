@@ -331,3 +331,24 @@ func TestRestartResetsOnlyABrokenConnection(t *testing.T) {
 		}
 	}
 }
+
+func TestBusyPathIsNotRelayedWhileItsRepliesAreQueued(t *testing.T) {
+	n := newNetwork(3, 3)
+	node := n.nodes[1]
+	n.cutLinks([2]protocol.NodeID{1, 2})
+	node.sendRequest(2)
+	for range 40 {
+		node.DetectQueue(2, queueSize/2)
+		n.advanceTime(25 * time.Millisecond)
+	}
+	if node.probeCount > 0 {
+		t.Fatalf("probeCount=%d while node 2 sent 20 MiB/s, expected 0", node.probeCount)
+	}
+	for range 10 {
+		node.DetectQueue(2, queueSize/100)
+		n.advanceTime(25 * time.Millisecond)
+	}
+	if relay := node.GetRelay(2); relay != 3 {
+		t.Fatalf("relay=%d once the path was no longer busy, expected 3", relay)
+	}
+}

@@ -25,13 +25,23 @@ type suspicion struct {
 	isTimingReply      bool
 
 	// isSilent means that no frame has arrived since a request at silenceStart.
-	isSilent, isPinged, isListed bool
-	silenceStart, pingTime       time.Duration
+	isSilent, isPinged, isReported, isListed bool
+	silenceStart, pingTime                   time.Duration
 }
 
 // GetReportInterval returns the time between a node's reports while it suspects any peer.
 func GetReportInterval(failureTimeout time.Duration, nodeCount int) time.Duration {
 	return max(failureTimeout/minDelayDivisor, time.Duration(nodeCount)*reportIntervalPerNode)
+}
+
+// GetRepeatInterval replaces GetReportInterval for a report without a new suspect. In a large cluster it is almost a
+// suspicion's lifetime, because the repetitions would compete with the seals for the leader's link.
+func GetRepeatInterval(failureTimeout time.Duration, nodeCount int) time.Duration {
+	interval := GetReportInterval(failureTimeout, nodeCount)
+	if interval == GetReportInterval(failureTimeout, 0) {
+		return interval
+	}
+	return interval * 5 / 2
 }
 
 // startReplyTimer records a frame with a request.
@@ -58,7 +68,7 @@ func (m *Monitor) HasTimers() bool {
 func (m *Monitor) startSilence(l *link) *suspicion {
 	s := &l.suspicion
 	if !s.isSilent {
-		s.isSilent, s.isPinged, s.silenceStart = true, false, m.now
+		s.isSilent, s.isPinged, s.isReported, s.silenceStart = true, false, false, m.now
 	}
 	if !s.isListed {
 		s.isListed, m.listed = true, append(m.listed, l)
@@ -90,6 +100,7 @@ func (m *Monitor) reportSuspicions() {
 		return !s.isListed
 	})
 	var suspicions []*protocol.Suspicion
+	getInterval := GetRepeatInterval
 	for _, l := range m.listed {
 		s := &l.suspicion
 		delay := min(max(s.latency+4*s.deviation, m.minDelay), m.maxDelay)
@@ -102,10 +113,16 @@ func (m *Monitor) reportSuspicions() {
 			s.pingTime = m.now
 		case m.now-s.pingTime >= max(delay/2, m.minDelay):
 			suspicions = append(suspicions, &protocol.Suspicion{NodeId: l.peer, SilenceMs: uint32(silence / time.Millisecond)})
+			if !s.isReported {
+				getInterval = GetReportInterval
+			}
 		}
 	}
-	if len(suspicions) > 0 && m.now-m.reportTime >= GetReportInterval(m.failureTimeout, len(m.state.Nodes)) {
+	if len(suspicions) > 0 && m.now-m.reportTime >= getInterval(m.failureTimeout, len(m.state.Nodes)) {
 		m.reportTime = m.now
+		for _, reported := range suspicions {
+			m.links[reported.NodeId].suspicion.isReported = true
+		}
 		m.effects.SendToController(&protocol.NodeMessage{Suspicions: suspicions})
 	}
 }

@@ -114,3 +114,14 @@ func TestNothingIsSentBeforeTheFirstState(t *testing.T) {
 	f.sendRequest(time.Second)
 	f.expectTimesMs(t, nil, nil)
 }
+
+func TestLargeClusterRepeatsAReportRarely(t *testing.T) {
+	f := newFixture()
+	f.ApplyState(clustertest.BuildCluster(1000, 10))
+	f.runFor(time.Second)
+	f.sendRequest(400 * time.Millisecond)
+	f.expectTimesMs(t, []time.Duration{20}, []time.Duration{40, 290})
+	f.HandleFrame(peer, 0, false)
+	f.sendRequest(100 * time.Millisecond)
+	f.expectTimesMs(t, []time.Duration{20}, []time.Duration{40})
+}

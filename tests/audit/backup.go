@@ -17,6 +17,18 @@ import (
 
 const repositoryPath = "/_snapshot/audit"
 
+// backupLoad takes snapshots, restores them, and records the restored indices.
+type backupLoad struct {
+	*recorder
+	// repository is the body of the repository's registration.
+	repository string
+	// clockSkew bounds how far the controllers' clocks are ahead of the recorder's.
+	clockSkew       time.Duration
+	runFaults       func(roundCount int) error
+	waitForRecovery func() error
+	snapshotCount   int
+}
+
 // snapshotDescription is one entry of a repository's listing.
 type snapshotDescription struct {
 	Snapshot, State string
@@ -24,31 +36,30 @@ type snapshotDescription struct {
 	Reason          string
 }
 
-func (d *faultDriver) getBackupIndices() []string {
-	return []string{d.getRegisterIndex(), d.getGroupIndex()}
+func (b *backupLoad) getBackupIndices() []string {
+	return []string{b.getRegisterIndex(), b.getGroupIndex()}
 }
 
 // startOperation sends a request that is not idempotent, until it succeeds or a GET of resultPath shows that an earlier one has.
-func (d *faultDriver) startOperation(method, path, body, resultPath string) error {
-	return d.retryUntilSettled(func(node int) error {
-		status, content := d.client.sendRequest(node, method, path, body)
-		if status/100 == 2 || d.client.getJSON(node, resultPath, &struct{}{}) == nil {
+func (b *backupLoad) startOperation(method, path, body, resultPath string) error {
+	return b.retryUntilSettled(func(node int) error {
+		status, content := b.client.sendRequest(node, method, path, body)
+		if status/100 == 2 || b.client.getJSON(node, resultPath, &struct{}{}) == nil {
 			return nil
 		}
 		return fmt.Errorf("%s %s: status %d: %s", method, path, status, content)
 	})
 }
 
-func (d *faultDriver) registerRepository() error {
-	return d.sendOperatorRequest(http.MethodPut, repositoryPath,
-		`{"type":"fs","settings":{"location":"audit","max_snapshot_bytes_per_sec":"1mb","max_restore_bytes_per_sec":"1mb"}}`)
+func (b *backupLoad) registerRepository() error {
+	return b.sendOperatorRequest(http.MethodPut, repositoryPath, b.repository)
 }
 
 // waitForSnapshots returns the snapshots that match pattern, newest first, once there is one and none is in progress.
-func (d *faultDriver) waitForSnapshots(pattern string) ([]snapshotDescription, error) {
+func (b *backupLoad) waitForSnapshots(pattern string) ([]snapshotDescription, error) {
 	var response struct{ Snapshots []snapshotDescription }
-	if err := d.retryUntilSettled(func(node int) error {
-		if err := d.client.getJSON(node, repositoryPath+"/"+pattern, &response); err != nil || len(response.Snapshots) == 0 ||
+	if err := b.retryUntilSettled(func(node int) error {
+		if err := b.client.getJSON(node, repositoryPath+"/"+pattern, &response); err != nil || len(response.Snapshots) == 0 ||
 			slices.ContainsFunc(response.Snapshots, func(s snapshotDescription) bool { return s.State == "IN_PROGRESS" }) {
 			return errors.Join(err, fmt.Errorf("snapshot %s has not ended: %v", pattern, response))
 		}
@@ -59,70 +70,79 @@ func (d *faultDriver) waitForSnapshots(pattern string) ([]snapshotDescription, e
 	if slices.ContainsFunc(response.Snapshots, func(s snapshotDescription) bool { return s.State != "SUCCESS" }) {
 		return nil, fmt.Errorf("snapshot %s has failed, but a failover may only delay it: %v", pattern, response)
 	}
-	slices.SortFunc(response.Snapshots, func(a, b snapshotDescription) int { return cmp.Compare(b.StartTime, a.StartTime) })
+	slices.SortFunc(response.Snapshots, func(first, second snapshotDescription) int { return cmp.Compare(second.StartTime, first.StartTime) })
 	return response.Snapshots, nil
 }
 
+// runBackups alternates between requested and scheduled backups until ctx ends.
+func (b *backupLoad) runBackups(ctx context.Context) error {
+	var failures []error
+	steps := []func() error{b.runBackup, b.runScheduledBackup}
+	for i := 0; sleepFor(ctx, 5*time.Second); i++ {
+		failures = append(failures, steps[i%len(steps)]())
+	}
+	return errors.Join(failures...)
+}
+
 // runBackup takes a snapshot during faults, deletes the previous one, whose files it shares, and restores it.
-func (d *faultDriver) runBackup() error {
-	d.recordFault("backup", nil)
-	if err := d.registerRepository(); err != nil {
+func (b *backupLoad) runBackup() error {
+	b.recordEvent("backup")
+	if err := b.registerRepository(); err != nil {
 		return err
 	}
-	d.snapshotCount++
-	name, callTime := fmt.Sprint(d.snapshotCount), d.getTime()
+	b.snapshotCount++
+	name, callTime := fmt.Sprint(b.prefix, "-", b.snapshotCount), b.getTime()
 	path := repositoryPath + "/" + name
-	if err := d.startOperation(http.MethodPut, path, fmt.Sprintf(`{"indices":%q}`, strings.Join(d.getBackupIndices(), ",")), path); err != nil {
+	if err := b.startOperation(http.MethodPut, path, fmt.Sprintf(`{"indices":%q}`, strings.Join(b.getBackupIndices(), ",")), path); err != nil {
 		return err
 	}
-	d.sleepLogUniformly()
-	if err := d.runFaultRounds(1, faultKill, faultPause); err != nil {
+	if err := b.runFaults(1); err != nil {
 		return err
 	}
-	if _, err := d.waitForSnapshots(name); err != nil {
+	if _, err := b.waitForSnapshots(name); err != nil {
 		return err
 	}
-	returnTime := d.getTime()
-	return errors.Join(d.deleteResource(fmt.Sprint(repositoryPath, "/", d.snapshotCount-1)), d.restoreSnapshot(name, callTime, returnTime))
+	returnTime := b.getTime()
+	return errors.Join(b.deleteResource(fmt.Sprint(repositoryPath, "/", b.prefix, "-", b.snapshotCount-1)), b.restoreSnapshot(name, callTime, returnTime))
 }
 
 // runScheduledBackup lets a policy take and delete snapshots during faults, and restores the last but one. That one
 // remains even if a run completes unnoticed after the policy has stopped.
-func (d *faultDriver) runScheduledBackup() error {
-	if !d.hasVersion3.Load() {
+func (b *backupLoad) runScheduledBackup() error {
+	if !b.hasVersion3.Load() {
 		return nil
 	}
-	d.recordFault("schedule", nil)
-	policy := fmt.Sprint("policy", d.lastValue.Add(1), "x")
+	b.recordEvent("schedule")
+	policy := fmt.Sprint(b.prefix, "-policy", b.lastValue.Add(1), "x")
 	path := "/_plugins/_sm/policies/" + policy
-	if err := errors.Join(d.registerRepository(), d.startOperation(http.MethodPost, path, fmt.Sprintf(`{"creation":{"schedule":{"cron":{"expression":"* * * * * *"}}},
-		"deletion":{"condition":{"max_count":3}},"snapshot_config":{"repository":"audit","indices":%q}}`, strings.Join(d.getBackupIndices(), ",")), path)); err != nil {
+	if err := errors.Join(b.registerRepository(), b.startOperation(http.MethodPost, path, fmt.Sprintf(`{"creation":{"schedule":{"cron":{"expression":"* * * * * *"}}},
+		"deletion":{"condition":{"max_count":3}},"snapshot_config":{"repository":"audit","indices":%q}}`, strings.Join(b.getBackupIndices(), ",")), path)); err != nil {
 		return err
 	}
 	time.Sleep(2 * time.Second)
-	if err := errors.Join(d.runFaultRounds(2, faultKill, faultPause), d.retryUntilSettled(func(node int) error {
+	if err := errors.Join(b.runFaults(2), b.retryUntilSettled(func(node int) error {
 		var response struct{ Snapshots []snapshotDescription }
-		if err := d.client.getJSON(node, repositoryPath+"/"+policy+"*", &response); err != nil || len(response.Snapshots) == 0 {
+		if err := b.client.getJSON(node, repositoryPath+"/"+policy+"*", &response); err != nil || len(response.Snapshots) == 0 {
 			return errors.Join(err, fmt.Errorf("policy %s has started no snapshot", policy))
 		}
 		return nil
-	}), d.sendOperatorRequest(http.MethodPost, path+"/_stop", "")); err != nil {
+	}), b.sendOperatorRequest(http.MethodPost, path+"/_stop", "")); err != nil {
 		return err
 	}
-	snapshots, err := d.waitForSnapshots(policy + "*")
+	snapshots, err := b.waitForSnapshots(policy + "*")
 	if err != nil {
 		return err
 	}
 	snapshot := snapshots[min(1, len(snapshots)-1)]
-	callTime := time.UnixMilli(snapshot.StartTime).Sub(d.startTime).Microseconds()
-	return errors.Join(d.restoreSnapshot(snapshot.Snapshot, callTime, d.getTime()), d.deleteResource(path))
+	callTime := time.UnixMilli(snapshot.StartTime).Add(-b.clockSkew).Sub(b.startTime).Microseconds()
+	return errors.Join(b.restoreSnapshot(snapshot.Snapshot, callTime, b.getTime()), b.deleteResource(path))
 }
 
 // restoreSnapshot restores a snapshot during faults and reads. Each restored index is recorded as an export of the
 // original between callTime and returnTime.
-func (d *faultDriver) restoreSnapshot(name string, callTime, returnTime int64) error {
-	indices, suffix := d.getBackupIndices(), fmt.Sprint(lifecycleIndexPart, "restored-", d.lastValue.Add(1))
-	ctx, cancel := context.WithTimeout(context.Background(), d.options.settleTimeout)
+func (b *backupLoad) restoreSnapshot(name string, callTime, returnTime int64) error {
+	indices, suffix := b.getBackupIndices(), fmt.Sprint(lifecycleIndexPart, "restored-", b.lastValue.Add(1))
+	ctx, cancel := context.WithTimeout(context.Background(), b.options.settleTimeout)
 	defer cancel()
 	readContext, stopReads := context.WithCancel(ctx)
 	var readers sync.WaitGroup
@@ -130,35 +150,56 @@ func (d *faultDriver) restoreSnapshot(name string, callTime, returnTime int64) e
 	defer stopReads()
 	var exports []*operation
 	var isAccepted atomic.Bool
+	hasVersion3 := b.hasVersion3.Load()
 	for _, index := range indices {
-		export := &operation{Kind: kindExport, Via: viaRestore, documentKey: documentKey{Index: index}, Batch: d.lastValue.Add(1), Call: callTime, Return: returnTime}
+		export := &operation{Kind: kindExport, Via: viaRestore, documentKey: documentKey{Index: index}, Batch: b.lastValue.Add(1), Call: callTime, Return: returnTime}
 		exports = append(exports, export)
-		for node := range d.client.urls {
-			readers.Go(func() { d.runRestoreReads(readContext, node, index+suffix, export, &isAccepted) })
+		for node := range b.client.urls {
+			readers.Go(func() { b.runRestoreReads(readContext, node, index+suffix, export, &isAccepted) })
 		}
 	}
-	if err := d.startOperation(http.MethodPost, repositoryPath+"/"+name+"/_restore",
+	if err := b.startOperation(http.MethodPost, repositoryPath+"/"+name+"/_restore",
 		fmt.Sprintf(`{"rename_pattern":"(.+)","rename_replacement":"$1%s"}`, suffix), "/"+indices[0]+suffix); err != nil {
 		return err
 	}
 	isAccepted.Store(true)
-	d.sleepLogUniformly()
-	if err := d.runFaultRounds(1, faultKill, faultPause); err != nil {
+	if err := b.runFaults(1); err != nil {
 		return err
 	}
 	for _, o := range exports {
-		if err := errors.Join(d.scrollIndex(ctx, o.Index+suffix, o), d.retryUntilSettled(func(node int) (err error) {
-			o.Total, err = d.client.getCount(node, o.Index+suffix)
+		if !hasVersion3 {
+			if err := b.waitUntilRestored(ctx, o.Index+suffix); err != nil {
+				return err
+			}
+		}
+		if err := errors.Join(b.scrollIndex(ctx, o.Index+suffix, o), b.retryUntilSettled(func(node int) (err error) {
+			o.Total, err = b.client.getCount(node, o.Index+suffix)
 			return err
 		})); err != nil {
 			return err
 		}
-		d.addOperations(o)
+		b.addOperations(o)
 	}
 	stopReads()
 	readers.Wait()
-	return errors.Join(d.resumeFeed(ctx, exports[0].Index+suffix, exports[0]), d.waitUntilHealthy(), d.verifyCopies(ctx, false),
-		d.deleteResource("/"+indices[0]+suffix), d.deleteResource("/"+indices[1]+suffix))
+	var feedError error
+	if hasVersion3 {
+		feedError = b.resumeFeed(ctx, exports[0].Index+suffix, exports[0])
+	}
+	return errors.Join(feedError, b.waitForRecovery(), b.verifyCopies(ctx, false),
+		b.deleteResource("/"+indices[0]+suffix), b.deleteResource("/"+indices[1]+suffix))
+}
+
+// waitUntilRestored waits until no node reports index as red. The previous release omits unplaced shards from a scroll.
+func (b *backupLoad) waitUntilRestored(ctx context.Context, index string) error {
+	for node := range b.client.urls {
+		if err := retryUntilSuccess(ctx, func() error {
+			return b.client.getJSON(node, "/_cluster/health/"+index+"?wait_for_status=yellow&timeout=1s", &struct{}{})
+		}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // runRestoreReads sends counts, searches, histories and gets to the index that is being restored from export.Index.
@@ -203,18 +244,15 @@ func (r *recorder) runRestoreReads(ctx context.Context, node int, index string, 
 
 // resumeFeed reads the feed of export.Index to its end, and continues on the restored index as a 410 instructs.
 // It records the consumer's documents, which must be those of the restored index.
-func (d *faultDriver) resumeFeed(ctx context.Context, restoredIndex string, export *operation) error {
-	if !d.hasVersion3.Load() {
-		return nil
-	}
+func (b *backupLoad) resumeFeed(ctx context.Context, restoredIndex string, export *operation) error {
 	documents, shards, restored := map[documentKey]hit{}, map[documentKey]int{}, map[documentKey]hit{}
 	for _, document := range export.Hits {
 		restored[document.documentKey] = document
 	}
 	cursor := ""
 	for _, index := range []string{export.Index, restoredIndex} {
-		if err := d.retryOnNodes(ctx, func(node int) error {
-			o, page := (&feedConsumer{recorder: d.recorder, index: index}).requestPage(node, "size=2000&cursor="+cursor)
+		if err := b.retryOnNodes(ctx, func(node int) error {
+			o, page := (&feedConsumer{recorder: b.recorder, index: index}).requestPage(node, "size=2000&cursor="+cursor)
 			for i, document := range o.Hits {
 				document.Index = export.Index
 				documents[document.documentKey], shards[document.documentKey] = document, page.Changes[i].Shard
@@ -237,7 +275,7 @@ func (d *faultDriver) resumeFeed(ctx context.Context, restoredIndex string, expo
 			return err
 		}
 	}
-	d.addOperations(&operation{Kind: kindRestoreRead, Via: kindChanges, Batch: export.Batch, Call: d.getTime(), Return: d.getTime(),
+	b.addOperations(&operation{Kind: kindRestoreRead, Via: kindChanges, Batch: export.Batch, Call: b.getTime(), Return: b.getTime(),
 		Status: http.StatusOK, Hits: slices.Collect(maps.Values(documents))})
 	return nil
 }

@@ -2,8 +2,13 @@
 
 package background
 
-import "runtime"
+import (
+	"os"
+	"runtime"
+)
 
 func yieldCore() {
 	runtime.Gosched()
 }
+
+func startWriteback(*os.File) {}
