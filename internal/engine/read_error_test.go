@@ -73,3 +73,26 @@ func TestOpenOnFullDiskReturnsAndDamagesNoCopy(t *testing.T) {
 		requireNoError(t, e.Close())
 	}
 }
+
+// Each of Open's file system calls fails in turn.
+func TestFailedOpenDamagesNoCopy(t *testing.T) {
+	original, m := createClosedStore(t)
+	for failingNumber, isInjected := int64(1), true; isInjected; failingNumber++ {
+		disk := original.CrashClone(vfs.CrashCloneCfg{})
+		var callCount atomic.Int64
+		e, err := tryOpenTestEngine(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(errorfs.Op) error {
+			if callCount.Add(1) == failingNumber {
+				return syscall.EIO
+			}
+			return nil
+		})), 0)
+		isInjected = callCount.Swap(failingNumber) >= failingNumber
+		if err == nil {
+			requireNoError(t, e.Close())
+		}
+		e = openTestEngine(t, disk, 0)
+		m.checkRead(t, e, 1, exportAll)
+		m.checkRead(t, e, 2, exportAll)
+		requireNoError(t, e.Close())
+	}
+}

@@ -99,6 +99,9 @@ func (s *Store) loadManifest(entry registryEntry) (*Manifest, error) {
 // Files that a crash left unlisted are deleted, except those of a copy whose manifest is unreadable.
 func (s *Store) reconcileFiles() error {
 	names, err := s.options.FS.List(s.options.Directory)
+	if err != nil {
+		return err
+	}
 	isMissing := map[string]protocol.CopyID{}
 	for copyID, c := range s.copies {
 		for t := range c.current.listTables() {
