@@ -9,8 +9,8 @@ import (
 const TruncationSize = 4 << 20
 
 // DeleteFile calls unlink for the file of size bytes at path, and frees its space in steps. The truncations follow the
-// unlink, so neither a crash nor another hard link exposes a shortened file. It returns only the error of unlink.
-func (j *Job) DeleteFile(path string, size int64, unlink func(path string) error) error {
+// unlink and syncDirectory, so neither a power loss nor another hard link exposes a shortened file. It returns only the error of unlink.
+func (j *Job) DeleteFile(path string, size int64, unlink func(path string) error, syncDirectory func() error) error {
 	// Without an open file every call on it fails, and unlink frees the space at once.
 	var file *os.File
 	if size > TruncationSize {
@@ -21,7 +21,7 @@ func (j *Job) DeleteFile(path string, size int64, unlink func(path string) error
 		return err
 	}
 	info, err := file.Stat()
-	canTruncate := err == nil && info.Sys().(*syscall.Stat_t).Nlink == 0
+	canTruncate := err == nil && info.Sys().(*syscall.Stat_t).Nlink == 0 && syncDirectory() == nil
 	for ; size > 0 && j.TakeStep(int(min(size, TruncationSize))) == nil; size -= TruncationSize {
 		canTruncate = canTruncate && file.Truncate(max(size-TruncationSize, 0)) == nil
 	}

@@ -146,12 +146,14 @@ func TestDeletionTruncatesOnlyAnUnlinkedFile(t *testing.T) {
 	for _, test := range []struct {
 		name          string
 		unlink        func(path string) error
+		syncError     error
 		expectedError error
 		expectedSizes []int64
 	}{
-		{"last link", os.Remove, nil, []int64{3 * TruncationSize, 2 * TruncationSize, TruncationSize, 0}},
-		{"other hard link", func(path string) error { return os.Rename(path, path+".link") }, nil, slices.Repeat([]int64{fileSize}, 4)},
-		{"failed unlink", func(string) error { return errUnlink }, errUnlink, slices.Repeat([]int64{fileSize}, 4)},
+		{"last link", os.Remove, nil, nil, []int64{3 * TruncationSize, 2 * TruncationSize, TruncationSize, 0}},
+		{"other hard link", func(path string) error { return os.Rename(path, path+".link") }, nil, nil, slices.Repeat([]int64{fileSize}, 4)},
+		{"failed unlink", func(string) error { return errUnlink }, nil, errUnlink, slices.Repeat([]int64{fileSize}, 4)},
+		{"unsynced unlink", os.Remove, errors.New("fsync failed"), nil, slices.Repeat([]int64{fileSize}, 4)},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			path := filepath.Join(t.TempDir(), "table")
@@ -163,7 +165,7 @@ func TestDeletionTruncatesOnlyAnUnlinkedFile(t *testing.T) {
 			job := StartJob(t.Context(), PriorityNormal, rate.NewLimiter(TruncationSize, TruncationSize))
 			defer job.Finish()
 			result := make(chan error, 1)
-			go func() { result <- job.DeleteFile(path, fileSize, test.unlink) }()
+			go func() { result <- job.DeleteFile(path, fileSize, test.unlink, func() error { return test.syncError }) }()
 			var sizes []int64
 			for time.Sleep(time.Second / 2); len(sizes) < len(test.expectedSizes); time.Sleep(time.Second) {
 				info, err := file.Stat()

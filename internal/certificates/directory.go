@@ -12,6 +12,7 @@ import (
 
 	"syncset/internal/core/access"
 	"syncset/internal/core/protocol"
+	"syncset/internal/datadir"
 )
 
 // The files of a CA directory and of a member directory. Both have AuthorityCertificateFile.
@@ -79,7 +80,7 @@ func writeNewFile(path string, content []byte, mode fs.FileMode) error {
 		return err
 	}
 	_, err = file.Write(content)
-	return errors.Join(err, file.Sync(), file.Close())
+	return errors.Join(err, file.Sync(), file.Close(), datadir.Sync(filepath.Dir(path)))
 }
 
 // LoadAuthorityPool returns the CA certificates in the PEM file at path.

@@ -9,6 +9,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"syncset/internal/datadir"
+	"syncset/internal/testutil"
 )
 
 func createMember(t *testing.T, authorityDirectory string, hosts ...string) string {
@@ -80,4 +83,12 @@ func TestInvalidHostsCreateNothing(t *testing.T) {
 			t.Errorf("hosts=%q: error=%v entries=%v, expected an error and no files", hosts, err, entries)
 		}
 	}
+}
+
+func TestCreatedDirectoriesAreSynced(t *testing.T) {
+	authorityParent, outputParent := t.TempDir(), t.TempDir()
+	authorityDirectory, outputDirectory := filepath.Join(authorityParent, "ca"), filepath.Join(outputParent, "member")
+	testutil.RequireSyncs(t, &datadir.FileSystem, func() error {
+		return CreateMemberDirectory(authorityDirectory, outputDirectory, []string{"localhost"}, time.Hour)
+	}, authorityParent, authorityDirectory, outputParent, outputDirectory)
 }

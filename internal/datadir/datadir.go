@@ -3,8 +3,10 @@ package datadir
 
 import (
 	"errors"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/gofrs/flock"
 )
@@ -14,7 +16,7 @@ const LockFileName = "LOCK"
 
 // Lock creates the directory if necessary, and locks it against a second process.
 func Lock(path string) (*flock.Flock, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if err := CreateDirectory(path, 0o700); err != nil {
 		return nil, err
 	}
 	lock := flock.New(filepath.Join(path, LockFileName))
@@ -25,9 +27,32 @@ func Lock(path string) (*flock.Flock, error) {
 	return lock, err
 }
 
-// Sync makes the directory's entries, and its own entry in its parent, durable.
+// CreateDirectory durably creates the directory at path and its missing ancestors.
+func CreateDirectory(path string, mode fs.FileMode) error {
+	if err := os.MkdirAll(path, mode); err != nil {
+		return err
+	}
+	return Sync(path)
+}
+
+// Sync makes the entries of the directory at path durable, and those of its ancestors on the same file
+// system. An ancestor that exists need not be durable: its creator may have been killed, or may never sync.
 func Sync(path string) error {
-	return errors.Join(syncPath(path), syncPath(filepath.Join(path, "..")))
+	var child fs.FileInfo
+	for ; ; path += "/.." { // filepath.Join would ignore symbolic links.
+		info, err := os.Stat(path)
+		if err == nil && child != nil && (os.SameFile(info, child) || info.Sys().(*syscall.Stat_t).Dev != child.Sys().(*syscall.Stat_t).Dev) {
+			return nil
+		} else if err == nil {
+			err = syncPath(path)
+		}
+		if child != nil && errors.Is(err, fs.ErrPermission) {
+			return nil // This ancestor belongs to another user.
+		} else if err != nil {
+			return err
+		}
+		child = info
+	}
 }
 
 // ReplaceFile writes a file in the directory atomically and durably.

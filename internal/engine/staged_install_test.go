@@ -24,7 +24,7 @@ func TestStagedTablesOutlastARestartButNotTheEmptyCopy(t *testing.T) {
 	snapshot, err := source.OpenSnapshot(1)
 	requireNoError(t, err)
 	defer snapshot.Close()
-	tables, fs := snapshot.ListTables(), vfs.NewMem()
+	tables, fs := snapshot.ListTables(), newTestDisk()
 	e := openTestEngine(t, fs, 0)
 	listUnstaged := func(copyID protocol.CopyID) []TableInfo {
 		unstaged, err := e.ListUnstagedTables(copyID, snapshot.Manifest)
@@ -41,6 +41,9 @@ func TestStagedTablesOutlastARestartButNotTheEmptyCopy(t *testing.T) {
 		requireEqual(t, "unstaged tables", len(listUnstaged(copyID)), len(tables))
 		stageTable(copyID, 0)
 	}
+	unstaged, err := openTestEngine(t, fs.CrashClone(vfs.CrashCloneCfg{}), 0).ListUnstagedTables(droppedID, snapshot.Manifest)
+	requireNoError(t, err)
+	requireEqual(t, "unstaged tables after a power loss", unstaged, tables[1:])
 	requireErrorIs(t, e.StageTable(restoredID, tables[1], bytes.NewReader(make([]byte, tables[1].Size))), table.ErrHashMismatch)
 	requireNoError(t, e.Close())
 

@@ -138,7 +138,7 @@ func (d *deleter) runDeletions(ctx context.Context) {
 		}
 		limiter.SetLimit(rate.Limit(bytesPerSecond))
 		job := background.StartJob(ctx, background.PriorityNormal, limiter)
-		if err := job.DeleteFile(next.path, next.size, d.removeFile); err != nil {
+		if err := job.DeleteFile(next.path, next.size, d.removeFile, d.store.SyncDeletions); err != nil {
 			d.recordFailure(next, err)
 		}
 		job.Finish()

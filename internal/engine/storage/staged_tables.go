@@ -56,7 +56,7 @@ func (s *Store) StageTable(copyID protocol.CopyID, info table.Info, input io.Rea
 		return err
 	}
 	w.run.Tables, c.stagedPaths = nil, append(c.stagedPaths, path)
-	return nil
+	return syncDirectory(s.fileSystem, s.options.Directory)
 }
 
 // AdoptRun adds a run of another copy, whose tables are staged. They are then no longer staged.

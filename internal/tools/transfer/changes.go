@@ -13,6 +13,7 @@ import (
 	"maps"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"sync"
@@ -23,6 +24,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
+	"syncset/internal/datadir"
 	"syncset/internal/tools/client"
 )
 
@@ -57,7 +59,8 @@ type changeReader struct {
 	mutex   sync.Mutex
 	cursors map[string]string
 	// savedCursors is the content of the cursor file.
-	savedCursors map[string]string
+	savedCursors            map[string]string
+	isOutputDirectorySynced bool
 }
 
 // PrintChanges writes the changes after the cursor file's position to output as JSON Lines. It saves a cursor
@@ -151,6 +154,26 @@ func endPartialLine(output io.Writer) (err error) {
 	return err
 }
 
+// syncOutput makes the content and the directory entry of an output file durable.
+func (r *changeReader) syncOutput() error {
+	file, _ := getRegularFile(r.output)
+	if file == nil {
+		return nil
+	}
+	if err := file.Sync(); err != nil || r.isOutputDirectorySynced {
+		return err
+	}
+	r.isOutputDirectorySynced = true
+	path, err := os.Readlink(fmt.Sprint("/proc/self/fd/", file.Fd())) // A shell has opened it.
+	if err == nil {
+		err = datadir.Sync(filepath.Dir(path))
+	}
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
+		return nil // The descriptor comes from another user or mount namespace.
+	}
+	return err
+}
+
 // saveCursors first syncs an output file, so that a power loss cannot keep a cursor without its changes.
 func (r *changeReader) saveCursors() error {
 	r.mutex.Lock()
@@ -159,10 +182,8 @@ func (r *changeReader) saveCursors() error {
 	if maps.Equal(cursors, r.savedCursors) {
 		return nil
 	}
-	if file, _ := getRegularFile(r.output); file != nil {
-		if err := file.Sync(); err != nil {
-			return err
-		}
+	if err := r.syncOutput(); err != nil {
+		return err
 	}
 	r.savedCursors = cursors
 	return writeOutputFile(r.options.CursorPath, func(file *os.File) error {
