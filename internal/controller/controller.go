@@ -62,7 +62,7 @@ func Start(options Options) (*Controller, error) {
 	if c.endpoint, err = transport.Listen(transport.Options{ListenAddress: options.ListenAddress, TLS: options.TLS, Logger: options.Logger}); err != nil {
 		return nil, errors.Join(err, c.directory.closeStores())
 	}
-	c.stateMachine.onFinalized = c.endpoint.RequireLatestWireVersion
+	c.stateMachine.onFinalized = c.endpoint.RequireClusterVersion
 	c.management = wire.NewCaller(c.endpoint, transport.ServiceControllerPeer)
 	c.self = &wire.Member{Id: c.directory.identity.Id, Address: cmp.Or(options.AdvertiseAddress, c.endpoint.GetAddress())}
 	if err := ValidateAddress(c.self.Address); err != nil {

@@ -69,8 +69,8 @@ func buildChunks(version uint64, data []byte) *encodedDelta {
 // from their version after an election.
 type stateMachine struct {
 	onFailure func(error)
-	// onFinalized, which may be nil, is called before each finalized state is installed.
-	onFinalized func()
+	// onFinalized, which may be nil, is called with the cluster version of each state before it is installed.
+	onFinalized func(clusterVersion uint32)
 	// failure is why an entry was not applied. No later entry is applied, and no snapshot is taken, since
 	// either would skip that entry. It belongs to the goroutine that calls Apply and Snapshot.
 	failure error
@@ -197,8 +197,8 @@ func (s *stateMachine) Apply(entry *raft.Log) any {
 }
 
 func (s *stateMachine) reportFinalization(state *cluster.State) {
-	if s.onFinalized != nil && state.HasVersion(cluster.LatestVersion) {
-		s.onFinalized()
+	if s.onFinalized != nil {
+		s.onFinalized(state.ClusterVersion)
 	}
 }
 

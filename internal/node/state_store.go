@@ -75,9 +75,7 @@ func (s *storage) prepareForState(state *cluster.State, isFull bool) error {
 		return err
 	}
 	s.endpoint.SetClusterID(state.ClusterID)
-	if state.HasVersion(cluster.LatestVersion) {
-		s.endpoint.RequireLatestWireVersion()
-	}
+	s.endpoint.RequireClusterVersion(state.ClusterVersion)
 	if err := s.directory.raiseFormatVersion(state.RequiredVersion); err != nil {
 		return err
 	}

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"syncset/internal/certificates"
+	"syncset/internal/core/cluster"
 	"syncset/internal/resources"
 )
 
@@ -145,14 +146,15 @@ func (e *Endpoint) SetClusterID(clusterID string) {
 	e.clusterID = clusterID
 }
 
-// RequireLatestWireVersion refuses processes of the previous release from now on, and closes their connections.
-func (e *Endpoint) RequireLatestWireVersion() {
+// RequireClusterVersion refuses processes that do not support clusterVersion from now on, and closes their connections.
+func (e *Endpoint) RequireClusterVersion(clusterVersion uint32) {
+	wireVersion := uint16(MinWireVersion - cluster.PreviousVersion + clusterVersion)
 	var outdated []*Conn
 	e.mutex.Lock()
-	if e.minWireVersion < MaxWireVersion {
-		e.minWireVersion = MaxWireVersion
+	if e.minWireVersion < wireVersion {
+		e.minWireVersion = wireVersion
 		for conn := range e.conns {
-			if conn.wireVersion != 0 && conn.wireVersion < MaxWireVersion {
+			if conn.wireVersion != 0 && conn.wireVersion < wireVersion {
 				outdated = append(outdated, conn)
 			}
 		}

@@ -9,10 +9,11 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// The range of wire versions that this release supports. MinWireVersion is that of the previous release.
+// The range of wire versions that this release supports. Each cluster version has one, and MinWireVersion is that of
+// cluster.PreviousVersion.
 const (
 	MinWireVersion = 4
-	MaxWireVersion = 5
+	MaxWireVersion = 6
 )
 
 const (
@@ -113,7 +114,7 @@ func checkCompatibility(local, remote *handshake) (uint16, error) {
 	}
 }
 
-// negotiateVersion also applies a RequireLatestWireVersion call that was made during the handshake.
+// negotiateVersion also applies a RequireClusterVersion call that was made during the handshake.
 func (c *Conn) negotiateVersion(local, remote *handshake) (err error) {
 	c.endpoint.mutex.Lock()
 	defer c.endpoint.mutex.Unlock()

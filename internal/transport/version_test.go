@@ -4,9 +4,16 @@ import (
 	"errors"
 	"net"
 	"testing"
+
+	"syncset/internal/core/cluster"
 )
 
 func TestPreviousWireVersionIsRefusedOnOpenConnectionsToo(t *testing.T) {
+	t.Run("version=3", func(t *testing.T) { checkWireVersionIsRequired(t, cluster.Version3, 5) })
+	t.Run("version=4", func(t *testing.T) { checkWireVersionIsRequired(t, cluster.Version4, 6) })
+}
+
+func checkWireVersionIsRequired(t *testing.T, clusterVersion uint32, wireVersion uint16) {
 	server, client := startEndpoint(t, nil), startEndpoint(t, nil)
 	server.Handle(ServiceControl, func(conn *Conn) {
 		for frame, err := conn.ReadFrame(); err == nil && conn.WriteFrame(frame) == nil; {
@@ -24,18 +31,18 @@ func TestPreviousWireVersionIsRefusedOnOpenConnectionsToo(t *testing.T) {
 		_, readErr := conn.ReadFrame()
 		return errors.Join(writeErr, readErr)
 	}
-	previous, err := dialWithVersion(MinWireVersion)
+	previous, err := dialWithVersion(wireVersion - 1)
 	requireNoError(t, err)
-	latest, err := dialWithVersion(MaxWireVersion)
+	latest, err := dialWithVersion(wireVersion)
 	requireNoError(t, err)
 	requireNoError(t, exchangeFrame(previous))
 
-	server.RequireLatestWireVersion()
+	server.RequireClusterVersion(clusterVersion)
 	requireNoError(t, exchangeFrame(latest))
 	if exchangeFrame(previous) == nil {
 		t.Error("the connection with the previous wire version is still open")
 	}
-	if _, err := dialWithVersion(MinWireVersion); !errors.Is(err, ErrUnsupportedVersion) {
+	if _, err := dialWithVersion(wireVersion - 1); !errors.Is(err, ErrUnsupportedVersion) {
 		t.Errorf("error=%v, expected ErrUnsupportedVersion", err)
 	}
 }

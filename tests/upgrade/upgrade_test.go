@@ -188,8 +188,8 @@ func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) {
 	f.waitForSuggestion(false)
 	f.RequireProgress()
 
-	f.requireRefusedRollback(previous, nodes[0], "format_version 3, expected 1 to 2")
-	f.requireRefusedRollback(previous, controllers[0], "format version is 3, expected 1 to 2")
+	f.requireRefusedRollback(previous, nodes[0], "format_version 4, expected 1 to 2")
+	f.requireRefusedRollback(previous, controllers[0], "format version is 4, expected 1 to 2")
 	testcluster.WaitUntil(t, func(ctx context.Context) error {
 		// Without credentials for the node, status asks the controller.
 		arguments := []string{"status", "--url", nodes[0].URL, "--controllers", controllers[1].ListenAddress, options.InitFlags[0], options.InitFlags[1]}

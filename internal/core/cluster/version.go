@@ -15,13 +15,15 @@ const (
 	Version1 = 1
 	// Version2 has partitioned tables, retention, snapshots, the change feed, atomic groups and gateways.
 	Version2 = 2
-	// Version3 has the features that CHANGELOG.md lists as needing finalize-upgrade.
+	// Version3 has the features that CHANGELOG.md lists as needing finalize-upgrade in release 99148f8.
 	Version3 = 3
+	// Version4 has the fixes that CHANGELOG.md lists as needing finalize-upgrade.
+	Version4 = 4
 
-	// PreviousVersion is that of the previous release, and the lowest at which a cluster serves.
+	// PreviousVersion is the lowest at which a cluster serves, and from which a rolling upgrade starts.
 	PreviousVersion = Version2
 	// LatestVersion is the highest that this build supports. No feature may depend on it, since it rises.
-	LatestVersion = Version3
+	LatestVersion = Version4
 )
 
 // Version1Advice tells an operator who has met a process, directory or cluster of version 1 how to upgrade it.
@@ -74,10 +76,12 @@ func GetOperationVersion(request *protocol.AdminRequest) uint32 {
 	case *protocol.AdminRequest_FinalizeUpgrade, *protocol.AdminRequest_DiscardKeptCopies, *protocol.AdminRequest_ChangeUsers,
 		*protocol.AdminRequest_ChangeRepository, *protocol.AdminRequest_ReportRestore:
 		return Version2
+	case *protocol.AdminRequest_ChangeSnapshots, *protocol.AdminRequest_StartRestore, *protocol.AdminRequest_ReportRestores:
+		return Version3
 	}
 	message := request.ProtoReflect()
 	if field := message.WhichOneof(message.Descriptor().Oneofs().ByName("operation")); field != nil && field.Number() > lastVersion1FieldNumber {
-		return Version3
+		return Version4
 	}
 	return Version1
 }
