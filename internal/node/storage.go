@@ -22,6 +22,9 @@ import (
 	"syncset/internal/wal"
 )
 
+// versionSyncMarker is the format_version from which no release without the log's sync marker opens the directory.
+const versionSyncMarker = cluster.Version4
+
 // storage is the role of a node with a data directory. It implements dataplane.Storage.
 type storage struct {
 	environment
@@ -126,6 +129,7 @@ func (s *storage) recoverCopies() ([]replication.RecoveredCopy, error) {
 	log, logged, err := wal.Open(wal.Options{
 		FS: datadir.FileSystem, Directory: filepath.Join(s.options.DataDirectory, logDirectoryName),
 		SegmentSize: s.options.LogSegmentSize, RetentionSize: s.options.LogRetentionSize, RetentionAge: s.options.LogRetentionAge,
+		ExpectsSegmentRange: s.directory.identity.FormatVersion >= versionLogRange, ExpectsSyncMarker: s.directory.identity.FormatVersion >= versionSyncMarker,
 		OnSynced: s.inbox.postLogSynced, OnFailure: s.tasks.reportFailure, RequestFlush: s.engine.RequestFlush,
 	}, flushed)
 	if err != nil {

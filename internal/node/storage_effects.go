@@ -63,6 +63,7 @@ func (s *storage) DropCopy(copyID protocol.CopyID) {
 
 func (s *storage) Apply(copyID protocol.CopyID, entries []protocol.Entry) {
 	s.engine.Apply(copyID, entries)
+	s.log.MarkCommitted(copyID, entries[len(entries)-1].SeqNo)
 }
 
 func (s *storage) GetSummary(copyID protocol.CopyID) partition.Summary {

@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"syncset/internal/core/protocol"
+	"syncset/internal/testutil"
 )
 
 // newClosedLog returns a log of several segments in which copy 1 was truncated twice, and the
@@ -167,24 +170,30 @@ func TestDamageSurvivesTrimmingUntilNextAppend(t *testing.T) {
 	openFixture(t, newTestOptions(fileSystem), flushed).requireRecovered(2, entries, false)
 }
 
-func TestMissingPageIsTornTailOnlyInLastBatch(t *testing.T) {
-	for _, hasLaterBatch := range []bool{false, true} {
-		fileSystem := vfs.NewCrashableMem()
-		log := openFixture(t, newTestOptions(fileSystem), nil)
-		var entries []protocol.Entry
-		for seqNo := range uint64(40) {
-			entries = append(entries, log.appendEntries(1, 1, seqNo+1, 1)...)
+func TestMissingPageIsTornTailOnlyInUnreportedBatch(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	var beforeMarker atomic.Pointer[vfs.MemFS]
+	log := openFixture(t, newTestOptions(errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWriteAt && operation.Path == testMarkerPath {
+			beforeMarker.Store(cloneSyncedFiles(fileSystem))
 		}
-		log.syncLog()
-		if hasLaterBatch {
-			log.appendEntries(1, 1, 41, 1)
-			log.syncLog()
-		}
-		crashed := cloneSyncedFiles(fileSystem)
+		return nil
+	}))), nil)
+	var entries []protocol.Entry
+	for seqNo := range uint64(40) {
+		entries = append(entries, log.appendEntries(1, 1, seqNo+1, 1)...)
+	}
+	log.syncLog()
+	images := map[string]*vfs.MemFS{"unreported": beforeMarker.Load(), "reported": cloneSyncedFiles(fileSystem)}
+	log.appendEntries(1, 1, 41, 1)
+	log.syncLog()
+	images["followed by a batch"] = cloneSyncedFiles(fileSystem)
+	testutil.RequireNoError(t, images["followed by a batch"].Remove(testMarkerPath))
+	for name, crashed := range images {
 		clear(getFileData(t, crashed, listFiles(t, crashed, segmentSuffix)[0])[blockSize : 2*blockSize])
 		recovered := openFixture(t, newTestOptions(crashed), nil).recovered[1]
-		if count := len(recovered.Entries); recovered.IsDamaged != hasLaterBatch || count == 0 || count > 20 || !isPrefix(recovered.Entries, entries) {
-			t.Fatalf("hasLaterBatch=%t: IsDamaged=%t with entries %v", hasLaterBatch, recovered.IsDamaged, formatPositions(recovered.Entries))
+		if count := len(recovered.Entries); recovered.IsDamaged != (name != "unreported") || count == 0 || count > 20 || !isPrefix(recovered.Entries, entries) {
+			t.Fatalf("%s: IsDamaged=%t with entries %v", name, recovered.IsDamaged, formatPositions(recovered.Entries))
 		}
 	}
 }
@@ -232,6 +241,6 @@ func FuzzDecode(f *testing.F) {
 			}
 		}
 		records, _ := scanRecords(data, generation)
-		removeTornTail(records)
+		removeTornTail(records, len(data)/2)
 	})
 }

@@ -38,8 +38,11 @@ func (d directory) createDirectory() error {
 	if err := d.fileSystem.MkdirAll(d.path, 0o700); err != nil {
 		return err
 	}
-	parent := directory{d.fileSystem, d.fileSystem.PathDir(d.path)}
-	return errors.Join(parent.syncDirectory(), d.syncDirectory())
+	return errors.Join(d.getParent().syncDirectory(), d.syncDirectory())
+}
+
+func (d directory) getParent() directory {
+	return directory{d.fileSystem, d.fileSystem.PathDir(d.path)}
 }
 
 func (d directory) syncDirectory() error {
@@ -87,11 +90,14 @@ func (d directory) removeSegment(generation uint64) error {
 
 // replaceFile atomically and durably gives a file new contents.
 func (d directory) replaceFile(generation uint64, suffix string, data []byte) error {
-	temporaryPath := d.fileSystem.PathJoin(d.path, temporaryName)
+	return d.replacePath(d.fileSystem.PathJoin(d.path, temporaryName), d.getPath(generation, suffix), data)
+}
+
+func (d directory) replacePath(temporaryPath, path string, data []byte) error {
 	if err := d.writeFile(temporaryPath, data); err != nil {
 		return errors.Join(err, d.fileSystem.Remove(temporaryPath))
 	}
-	if err := d.fileSystem.Rename(temporaryPath, d.getPath(generation, suffix)); err != nil {
+	if err := d.fileSystem.Rename(temporaryPath, path); err != nil {
 		return err
 	}
 	return d.syncDirectory()

@@ -43,15 +43,22 @@ func newTestOptions(fileSystem vfs.FS) Options {
 
 func openFixture(t testing.TB, options Options, flushed flushedSeqNos) *fixture {
 	t.Helper()
+	f := openFixtureWithoutRange(t, options, flushed)
+	if err := f.RecordSegmentRange(); err != nil && !isNoSpaceError(err) {
+		t.Fatal(err)
+	}
+	return f
+}
+
+// openFixtureWithoutRange opens the log like a node at cluster version 2.
+func openFixtureWithoutRange(t testing.TB, options Options, flushed flushedSeqNos) *fixture {
+	t.Helper()
 	f := &fixture{t: t, synced: make(chan uint64, 16), failures: make(chan error, 16)}
 	options.OnSynced = func(batch uint64) { f.synced <- batch }
 	options.OnFailure = func(err error) { f.failures <- err }
 	options.RequestFlush = func() { f.flushRequestCount.Add(1) }
 	var err error
 	if f.Log, f.recovered, err = Open(options, flushed); err != nil {
-		t.Fatal(err)
-	}
-	if err := f.RecordSegmentRange(); err != nil && !isNoSpaceError(err) {
 		t.Fatal(err)
 	}
 	f.closeLog = sync.OnceValue(f.Close)

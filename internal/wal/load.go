@@ -26,8 +26,10 @@ func (l *loadedLog) addGap() {
 	l.segments = nil
 }
 
-// loadLog indexes all segments. It scans only those without a usable index file.
-func (d directory) loadLog(flushed map[protocol.CopyID]uint64, required segmentRange) (*loadedLog, error) {
+// loadLog indexes all segments. It scans only those without a usable index file. It extends
+// bounds to the records that it keeps of the newest segment.
+func (d directory) loadLog(flushed map[protocol.CopyID]uint64, bounds *logBounds) (*loadedLog, error) {
+	required := bounds.segmentRange
 	generations, err := d.listGenerations(segmentSuffix)
 	if err != nil {
 		return nil, err
@@ -42,7 +44,7 @@ func (d directory) loadLog(flushed map[protocol.CopyID]uint64, required segmentR
 			loaded.addGap()
 		}
 		lastSequenceNumber = generation >> 32
-		if err := d.loadSegment(loaded, generation, index == len(generations)-1, flushed); err != nil {
+		if err := d.loadSegment(loaded, generation, index == len(generations)-1, flushed, bounds); err != nil {
 			return nil, err
 		}
 	}
@@ -85,7 +87,7 @@ func (d directory) scanFile(generation uint64, suffix string) ([]byte, []scanned
 	return data, records, err
 }
 
-func (d directory) loadSegment(loaded *loadedLog, generation uint64, isNewest bool, flushed map[protocol.CopyID]uint64) error {
+func (d directory) loadSegment(loaded *loadedLog, generation uint64, isNewest bool, flushed map[protocol.CopyID]uint64, bounds *logBounds) error {
 	info, err := d.fileSystem.Stat(d.getPath(generation, segmentSuffix))
 	if err != nil {
 		return err
@@ -111,7 +113,8 @@ func (d directory) loadSegment(loaded *loadedLog, generation uint64, isNewest bo
 
 	data, records, err := d.scanFile(generation, segmentSuffix)
 	if err == nil && isNewest {
-		records, err = d.closeNewestSegment(generation, data, records)
+		records, err = d.closeNewestSegment(generation, data, records, bounds.getSyncedSize(generation, records))
+		bounds.generation, bounds.syncedSize = generation, uint64(records[len(records)-1].offset)
 		fileSize = int64(getEndOffset(records))
 		current.fileSize = fileSize
 	}

@@ -1,8 +1,8 @@
 // Package wal is a node's write-ahead log: one group-committed sequence of records for all copies,
 // stored in preallocated, recycled segments.
 //
-// Callers encode records into a buffer. The writer goroutine writes that buffer with one fdatasync
-// and indexes it. The maintenance goroutine prepares the next segment, saves the indexes of closed
+// Callers encode records into a buffer. The writer goroutine writes that buffer with one fdatasync,
+// records that in the sync marker with another, and indexes it. The maintenance goroutine prepares the next segment, saves the indexes of closed
 // segments and enforces retention. No goroutine holds Log.mutex during I/O.
 package wal
 
@@ -46,6 +46,9 @@ type Options struct {
 	// RetentionSize and RetentionAge bound the flushed entries that are kept for catch-up.
 	RetentionSize int64
 	RetentionAge  time.Duration
+	// ExpectsSegmentRange and ExpectsSyncMarker mean that every release that can have written the log
+	// records these, so that their absence is a loss.
+	ExpectsSegmentRange, ExpectsSyncMarker bool
 	// OnSynced reports that all appends before Sync(batch) are durable and readable.
 	OnSynced func(batch uint64)
 	// OnFailure reports the first failed write or fsync. The log writes nothing afterwards.
@@ -72,8 +75,11 @@ func (o *Options) applyDefaults() error {
 
 // copyState describes a copy including its records that are not synced yet.
 type copyState struct {
+	shard        protocol.ShardID
 	flushedSeqNo uint64
 	lastSeqNo    uint64
+	// committedSeqNo is the highest that a record marks as committed.
+	committedSeqNo uint64
 	// damagedSeqNo is the first lost entry of a damaged copy, or zero.
 	damagedSeqNo uint64
 	// unreadableSeqNo is the highest seq_no that Read failed to return although later ones exist.
@@ -95,9 +101,10 @@ type Log struct {
 	// retention belongs to the maintenance goroutine.
 	retention retentionState
 
-	mutex  sync.Mutex
-	copies map[protocol.CopyID]*copyState
-	pins   map[uint64]pin // by reader id
+	mutex   sync.Mutex
+	copies  map[protocol.CopyID]*copyState
+	pins    map[uint64]pin // by reader id
+	commits commitState
 	// segments is ordered by generation and excludes the spare.
 	segments []*segment
 	// pending holds the encoded records that the writer has not taken yet.
@@ -145,6 +152,7 @@ func (l *Log) Append(shard protocol.ShardID, copyID protocol.CopyID, entries []p
 		state.truncationRecordNumber = l.appendedRecordCount + 1
 	}
 	state.lastSeqNo, state.damagedSeqNo = entries[len(entries)-1].SeqNo, 0
+	state.shard, state.committedSeqNo = shard, max(state.committedSeqNo, committed)
 	l.bufferEntries(recordHeader{kind: kindReplace, shard: shard, copyID: copyID, committed: committed}, entries)
 }
 
@@ -203,7 +211,19 @@ func (l *Log) DropCopy(copyID protocol.CopyID) {
 	channels.SendSignal(l.maintenanceWakeup)
 }
 
-// GetPendingSyncDuration returns the age of the oldest unanswered Sync call, or zero.
+// discountPendingSyncs subtracts duration from GetPendingSyncDuration.
+func (l *Log) discountPendingSyncs(duration time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, requestTime := range []*time.Time{&l.requestTime, &l.writingRequestTime} {
+		if !requestTime.IsZero() {
+			*requestTime = requestTime.Add(min(duration, time.Since(*requestTime)))
+		}
+	}
+}
+
+// GetPendingSyncDuration returns the age of the oldest unanswered Sync call, or zero. It counts only one of
+// each batch's two fsyncs, so that the second does not make a slow disk look hung.
 func (l *Log) GetPendingSyncDuration() time.Duration {
 	l.mutex.Lock()
 	oldest := cmp.Or(l.writingRequestTime, l.requestTime)
@@ -251,7 +271,7 @@ func (l *Log) closeFiles() error {
 	l.active, l.spare = nil, nil
 	l.rangeFile.mutex.Lock()
 	defer l.rangeFile.mutex.Unlock()
-	return errors.Join(err, l.rangeFile.closeFile())
+	return errors.Join(err, l.rangeFile.closeFile(), l.rangeFile.marker.closeFile())
 }
 
 // reportFailure stops the log. A failed fsync is never retried, because the kernel may have

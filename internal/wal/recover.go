@@ -42,13 +42,14 @@ func Open(options Options, flushed map[protocol.CopyID]uint64) (*Log, map[protoc
 		retention:         retentionState{nextSegmentSize: min(initialSegmentSize, options.SegmentSize)},
 		copies:            map[protocol.CopyID]*copyState{},
 		pins:              map[uint64]pin{},
+		commits:           commitState{unloggedSeqNos: map[protocol.CopyID]uint64{}},
 		isSpareNeeded:     true,
 		maxSize:           math.MaxInt64,
 		// Record number 1 stands for all records of earlier processes.
 		appendedRecordCount: 1,
 		syncedRecordCount:   1,
 	}
-	log.spareChanged.L, log.rangeFile.directory = &log.mutex, log.directory
+	log.spareChanged.L, log.rangeFile.directory, log.rangeFile.marker.directory = &log.mutex, log.directory, log.directory
 	recovered, err := log.recoverCopies(flushed)
 	if err != nil {
 		_ = log.closeFiles()
@@ -60,7 +61,8 @@ func Open(options Options, flushed map[protocol.CopyID]uint64) (*Log, map[protoc
 }
 
 func (l *Log) recoverCopies(flushed map[protocol.CopyID]uint64) (map[protocol.CopyID]*RecoveredCopy, error) {
-	if generations, err := l.directory.listGenerations(segmentSuffix); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	generations, err := l.directory.listGenerations(segmentSuffix)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	} else if len(generations) == 0 && len(flushed) > 0 {
 		return nil, errMissingLog
@@ -68,14 +70,15 @@ func (l *Log) recoverCopies(flushed map[protocol.CopyID]uint64) (map[protocol.Co
 	if err := l.directory.createDirectory(); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(l.rangeFile.loadRange(), l.directory.removeTemporaryFile()); err != nil {
+	bounds, err := l.loadBounds(generations)
+	if err := errors.Join(err, l.directory.removeTemporaryFile()); err != nil {
 		return nil, err
 	}
-	loaded, err := l.directory.loadLog(flushed, l.rangeFile.current)
+	loaded, err := l.directory.loadLog(flushed, bounds)
 	if err != nil {
 		return nil, err
 	}
-	l.segments, l.retention.lastSequenceNumber = loaded.segments, l.rangeFile.current.last
+	l.segments, l.retention.lastSequenceNumber, l.rangeFile.current = loaded.segments, bounds.last, bounds.syncMarker
 	if len(l.segments) > 0 {
 		l.retention.lastSequenceNumber = l.segments[len(l.segments)-1].getSequenceNumber()
 	}
@@ -108,14 +111,7 @@ func (l *Log) recoverCopies(flushed map[protocol.CopyID]uint64) (map[protocol.Co
 	if l.retention.damagedFileIDs, err = l.directory.listGenerations(damagedSuffix); err != nil {
 		return nil, err
 	}
-	present := segmentRange{first: l.retention.lastSequenceNumber + 1, last: l.retention.lastSequenceNumber}
-	if len(l.segments) > 0 {
-		present.first = l.segments[0].getSequenceNumber()
-	}
-	if err := l.rangeFile.updateRange(func(r *segmentRange) { *r = present }); err != nil {
-		return nil, err
-	}
-	if err := l.directory.removeObsoleteFiles(l.segments); err != nil || len(l.segments) > 0 {
+	if err := l.saveBounds(); err != nil || len(l.segments) > 0 {
 		return recovered, err
 	}
 	// A new log has a segment before the engine has a copy.
@@ -158,7 +154,7 @@ func (l *Log) recoverCopy(loaded *loadedLog, copyID protocol.CopyID, flushedSeqN
 	if err != nil {
 		return nil, err
 	}
-	state := &copyState{flushedSeqNo: flushedSeqNo, lastSeqNo: flushedSeqNo + uint64(len(entries))}
+	state := &copyState{shard: loaded.shards[copyID], flushedSeqNo: flushedSeqNo, lastSeqNo: flushedSeqNo + uint64(len(entries))}
 	l.copies[copyID] = state
 	result := &RecoveredCopy{Shard: loaded.shards[copyID], Entries: entries, Committed: flushedSeqNo}
 
@@ -168,6 +164,7 @@ func (l *Log) recoverCopy(loaded *loadedLog, copyID protocol.CopyID, flushedSeqN
 	}
 	if result.IsDamaged = hasNewDamage || history.lastKind == kindDamage; !result.IsDamaged {
 		result.Committed = min(max(history.committed, flushedSeqNo), state.lastSeqNo)
+		state.committedSeqNo = result.Committed
 		return result, nil
 	}
 	state.damagedSeqNo = state.lastSeqNo + 1

@@ -45,20 +45,19 @@ func scanRecords(data []byte, generation uint64) ([]scannedRecord, error) {
 
 // removeTornTail cuts the records of the newest segment at the first defect in a batch that may not
 // have been synced. Any pages of such a batch can be missing, so valid records can follow the
-// defect; only a record of a later batch proves that a batch was synced.
-func removeTornTail(records []scannedRecord) []scannedRecord {
-	if len(records) == 0 {
-		return nil
+// defect; only syncedSize or a record of a later batch proves that a batch was synced.
+func removeTornTail(records []scannedRecord, syncedSize int) []scannedRecord {
+	if len(records) > 0 {
+		syncedSize = max(syncedSize, records[len(records)-1].syncedSize)
 	}
-	syncedSize := records[len(records)-1].syncedSize
 	if index := slices.IndexFunc(records, func(record scannedRecord) bool {
 		return record.offset >= syncedSize && (!record.isPayloadValid || (record.gapSize > 0 && record.offset > syncedSize))
 	}); index >= 0 {
-		// If synced bytes precede the defect unreadably, the gap must stay visible.
-		if first := records[index]; first.offset-first.gapSize < syncedSize {
-			return append(records[:index:index], newEndRecord(syncedSize, syncedSize-(first.offset-first.gapSize)))
-		}
-		return records[:index]
+		records = records[:index]
+	}
+	// If the last synced bytes are unreadable, the gap must stay visible.
+	if endOffset := getEndOffset(records); endOffset < syncedSize && !hasEndRecord(records) {
+		return append(slices.Clip(records), newEndRecord(syncedSize, syncedSize-endOffset))
 	}
 	return records
 }
@@ -83,12 +82,13 @@ func hasEndRecord(records []scannedRecord) bool {
 // closeNewestSegment replaces a segment by a copy that ends with an end record instead of a torn tail, and
 // returns its records. It writes a new file for two reasons: the last block of the old one can hold
 // acknowledged writes, and after a failed fsync the page cache can hold pages that the disk lacks.
-func (d directory) closeNewestSegment(generation uint64, data []byte, scanned []scannedRecord) ([]scannedRecord, error) {
-	records := removeTornTail(scanned)
+func (d directory) closeNewestSegment(generation uint64, data []byte, scanned []scannedRecord, syncedSize int) ([]scannedRecord, error) {
+	records := removeTornTail(scanned, syncedSize)
 	if !hasEndRecord(records) {
 		records = append(slices.Clip(records), newEndRecord(getEndOffset(records), 0))
 	}
 	end := &records[len(records)-1]
+	data = append(data, make([]byte, max(end.offset-len(data), 0))...) // The file may have been truncated.
 	data = appendRecord(data[:end.offset], end.recordHeader, nil)
 	sealRecord(data[end.offset:], &end.recordHeader, generation, end.offset, end.offset)
 	return records, d.replaceFile(generation, segmentSuffix, data)

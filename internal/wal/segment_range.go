@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io/fs"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -28,19 +29,20 @@ func (r segmentRange) isEmpty() bool {
 	return r.last == 0 || r.first > r.last
 }
 
-// rangeFile stores the segmentRange. A segment enters it before its first batch is reported as synced, and
+// rangeFile stores the segmentRange, in its own file and in the sync marker. A segment enters it before its first batch is reported as synced, and
 // leaves it before it is trimmed.
 type rangeFile struct {
 	directory directory
 	// mutex is held during I/O, unlike Log.mutex.
 	mutex   sync.Mutex
-	current segmentRange
+	current syncMarker
+	marker  markerFile
 	// file is nil until the range is recorded.
 	file vfs.File
 }
 
-// RecordSegmentRange makes this and every later Open detect the loss of the oldest or newest segments. A release
-// that does not maintain the range must never open the log again, since its trimming would count as a loss.
+// RecordSegmentRange creates the range file, so that the range outlasts a loss of the sync marker. A release
+// that does not maintain that file must never open the log again, since its trimming would count as a loss.
 func (l *Log) RecordSegmentRange() error {
 	f := &l.rangeFile
 	f.mutex.Lock()
@@ -51,11 +53,10 @@ func (l *Log) RecordSegmentRange() error {
 	if err := f.openFile(); err != nil {
 		return err
 	}
-	parent := directory{f.directory.fileSystem, f.directory.fileSystem.PathDir(f.directory.path)}
-	if err := errors.Join(f.writeRange(), parent.syncDirectory()); err != nil {
+	if err := errors.Join(f.writeRange(), f.directory.getParent().syncDirectory()); err != nil {
 		return errors.Join(err, f.closeFile(), f.directory.removePath(f.getPath()))
 	}
-	return nil
+	return f.directory.removeFile(rollbackSentinelGeneration, indexSuffix)
 }
 
 func (f *rangeFile) getPath() string {
@@ -76,31 +77,56 @@ func (f *rangeFile) closeFile() error {
 	return file.Close()
 }
 
-// loadRange reads an existing file. A corrupt one says nothing about the segments, so its range is empty.
-func (f *rangeFile) loadRange() error {
+func (f *rangeFile) openExistingFile() error {
 	if _, err := f.directory.fileSystem.Stat(f.getPath()); errors.Is(err, fs.ErrNotExist) {
 		return nil
-	}
-	if err := f.openFile(); err != nil {
+	} else if err != nil {
 		return err
+	}
+	return f.openFile()
+}
+
+func (f *rangeFile) readRange() (recorded segmentRange, isValid bool, err error) {
+	if f.file == nil {
+		return recorded, false, nil
 	}
 	var data [rangeFileSize]byte
 	if err := readFull(f.file, data[:], 0); err != nil && !errors.Is(err, errCorrupt) {
-		return err
+		return recorded, false, err
 	}
-	if binary.LittleEndian.Uint32(data[:]) == computeChecksum(data[4:]) && data[4] == formatVersion {
-		f.current = segmentRange{binary.LittleEndian.Uint64(data[5:]), binary.LittleEndian.Uint64(data[13:])}
-	}
-	return nil
+	recorded = segmentRange{binary.LittleEndian.Uint64(data[5:]), binary.LittleEndian.Uint64(data[13:])}
+	return recorded, binary.LittleEndian.Uint32(data[:]) == computeChecksum(data[4:]) && data[4] == formatVersion, nil
 }
 
 // updateRange returns once the changed range is durable.
 func (f *rangeFile) updateRange(update func(*segmentRange)) error {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	update(&f.current)
-	if f.file == nil {
-		return nil
+	update(&f.current.segmentRange)
+	return f.writeFiles(true)
+}
+
+// appendBatch makes sealed records durable, and then the marker that proves it. The mutex keeps a trim from
+// writing a marker while the batch can be torn.
+func (l *Log) appendBatch(records []byte) error {
+	f, writer := &l.rangeFile, l.active
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	isFirstBatch, startTime := writer.size == 0, time.Now()
+	if err := writer.appendDurably(records); err != nil {
+		return err
+	}
+	if header, _ := parseHeader(records); header.kind == kindEnd && !isFirstBatch {
+		return nil // Recovery replaces a lost end record.
+	}
+	l.discountPendingSyncs(time.Since(startTime))
+	f.current.last, f.current.generation, f.current.syncedSize = writer.segment.getSequenceNumber(), writer.segment.generation, uint64(writer.size)
+	return f.writeFiles(isFirstBatch)
+}
+
+func (f *rangeFile) writeFiles(hasRangeChanged bool) error {
+	if err := f.marker.writeMarker(f.current); err != nil || f.file == nil || !hasRangeChanged {
+		return err
 	}
 	return f.writeRange()
 }

@@ -105,13 +105,8 @@ func (l *Log) writeRecords(records []byte, endOffset int) (int, error) {
 	if size == 0 {
 		return 0, nil
 	}
-	if err := l.active.appendDurably(records[:size]); err != nil {
+	if err := l.appendBatch(records[:size]); err != nil {
 		return 0, err
-	}
-	if startOffset == 0 {
-		if err := l.rangeFile.updateRange(func(r *segmentRange) { r.last = target.getSequenceNumber() }); err != nil {
-			return 0, err
-		}
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -49,9 +49,14 @@ func flipBits(data []byte, _ bool) {
 func TestTornLogTail(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t, devcluster.Options{})
-	f.startWorkload()
 	node, _ := f.RequireCopies(chaos.IndexName, 0)
+	// The sync marker never covers a batch that a power loss can tear.
+	markerPath := filepath.Join(node.DataDirectory, "log.synced")
+	earlierMarker, err := os.ReadFile(markerPath)
+	f.RequireNoError(err)
+	f.startWorkload()
 	node.Kill()
+	f.RequireNoError(os.WriteFile(markerPath, earlierMarker, 0o600))
 	f.modifyFiles(node, "log/*.log", func(data []byte, isNewest bool) {
 		if isNewest {
 			const paddingHeaderSize = 26 // Without its trailing zeros.
