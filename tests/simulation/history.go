@@ -148,6 +148,50 @@ func (c *checker) checkResults(completed *operation) {
 			previousSeqNo = seqNo
 		}
 	}
+	history.checkResultOrder(completed)
+}
+
+// checkResultOrder verifies that a write which logged nothing is answered from a state between the entries
+// of its request's earlier and later writes of that key. In a logged group, the state also precedes any later request.
+func (h *shardHistory) checkResultOrder(completed *operation) {
+	for i := range completed.writes {
+		record, result := &completed.writes[i], &completed.request.WriteResults[i]
+		if result.Outcome == protocol.OutcomeUnknown || isAcknowledgement(result.Outcome) || isRefusal(result.Outcome) {
+			continue
+		}
+		firstSeqNo, lastSeqNo, groupSeqNo := completed.startSeqNo, uint64(len(h.committed)), uint64(0)
+		for j, other := range completed.writes {
+			seqNo := other.committed.SeqNo
+			groupSeqNo = max(groupSeqNo, seqNo)
+			switch {
+			case seqNo == 0 || other.write.Key != record.write.Key:
+			case j < i:
+				firstSeqNo = max(firstSeqNo, seqNo)
+			default:
+				lastSeqNo = min(lastSeqNo, seqNo-1)
+			}
+		}
+		if record.group != nil && groupSeqNo != 0 {
+			lastSeqNo = min(lastSeqNo, groupSeqNo)
+		}
+		prefix := *h
+		versions := &prefix.versions[getKeyIndex(record.write.Key)]
+		for len(*versions) > 0 && (*versions)[len(*versions)-1].SeqNo > lastSeqNo {
+			*versions = (*versions)[:len(*versions)-1]
+		}
+		if !prefix.hasResultSince(record.write, result, firstSeqNo) {
+			reportViolation("P3", "operation %d has write %d answered %s at %s, which no state from seq_no=%d to %d explains",
+				completed.number, i, outcomeNames[result.Outcome], result.Position, firstSeqNo, lastSeqNo)
+		}
+	}
+}
+
+// hasResultSince reports whether write logs nothing and gives result in a state of its key from seqNo on.
+func (h *shardHistory) hasResultSince(write *protocol.Write, result *protocol.WriteResult, seqNo uint64) bool {
+	return h.hasStateSince(write.Key, seqNo, func(state *protocol.Document) bool {
+		expected, _, writes := document.Evaluate(write, state, nil)
+		return !writes && expected.Outcome == result.Outcome && expected.Position == result.Position && expected.Version == result.Version
+	})
 }
 
 func (h *shardHistory) checkWriteResult(completed *operation, record *writeRecord, result *protocol.WriteResult) {
@@ -165,10 +209,7 @@ func (h *shardHistory) checkWriteResult(completed *operation, record *writeRecor
 	case record.committed.SeqNo != 0:
 		reportViolation("P8", "operation %d is answered %s, but applied at %s", completed.number, outcomeName, record.committed)
 	case isRefusal(result.Outcome):
-	case !h.hasStateSince(record.write.Key, completed.startSeqNo, func(state *protocol.Document) bool {
-		expected, _, writes := document.Evaluate(record.write, state, nil)
-		return !writes && expected.Outcome == result.Outcome && expected.Position == result.Position && expected.Version == result.Version
-	}):
+	case !h.hasResultSince(record.write, result, completed.startSeqNo):
 		reportViolation("P3", "operation %d started at seq_no=%d and is answered %s at %s", completed.number, completed.startSeqNo, outcomeName, result.Position)
 	}
 }

@@ -11,6 +11,10 @@ type evaluation struct {
 	nextItem int
 	// Items before resumeItem were evaluated by an earlier attempt. Writing one now would reorder it.
 	resumeItem int
+	// lastLoggedItems has the last item of each key that an earlier attempt has logged.
+	lastLoggedItems map[protocol.Key]int
+	// groupSeqNo is the last entry of an atomic group that an earlier attempt has logged, or zero.
+	groupSeqNo uint64
 	hasLogged  bool
 	// isTooLarge marks an atomic group that exceeds protocol.MaxGroupMergeSize.
 	isTooLarge bool
@@ -78,6 +82,7 @@ func (p *primary) evaluateBatch(batch *writeBatch, stored []protocol.Document, m
 func (p *primary) admitRetry(batch *writeBatch) (isAdmitted bool) {
 	e, request := &p.evaluation, batch.getRequestID()
 	isComplete := p.history.isCompleteFor(request, batch.inDoubtSince)
+	e.lastLoggedItems = map[protocol.Key]int{}
 	for _, logged := range p.findLoggedWrites(request) {
 		if int(logged.Item) >= len(batch.results) { // A gateway has used one request id for two requests.
 			p.refuseBatch(batch, protocol.AttemptInDoubt, false)
@@ -87,8 +92,10 @@ func (p *primary) admitRetry(batch *writeBatch) (isAdmitted bool) {
 			Outcome: document.GetLoggedOutcome(logged.Operation), Position: logged.Position, Version: logged.Version,
 		}
 		e.resumeItem = max(e.resumeItem, int(logged.Item)+1)
+		e.lastLoggedItems[batch.writes[logged.Item].Key] = int(logged.Item)
 	}
 	if e.resumeItem > 0 && batch.writes[0].ContinuesGroup() {
+		e.groupSeqNo = batch.results[e.resumeItem-1].SeqNo
 		e.resumeItem = len(batch.writes) // The group is logged whole, so no item may join it later.
 	}
 	if status := p.checkAdmission(true); e.resumeItem == 0 && status != protocol.AttemptCompleted {
@@ -108,6 +115,10 @@ func (p *primary) evaluateNextWrite(batch *writeBatch, current *protocol.Documen
 	}
 	write := &batch.writes[e.nextItem]
 	p.loadFromTail(write.Key, current)
+	if e.nextItem < e.lastLoggedItems[write.Key] || e.groupSeqNo != 0 && current.SeqNo > e.groupSeqNo {
+		// The item wrote nothing in an earlier attempt, and the state that gave its result has been replaced.
+		return protocol.WriteResult{Outcome: protocol.OutcomeUnavailable}
+	}
 	result, entry, hasEntry := document.Evaluate(write, current, merges)
 	if hasEntry && e.nextItem < e.resumeItem {
 		return protocol.WriteResult{Outcome: protocol.OutcomeUnavailable}

@@ -71,6 +71,48 @@ func TestGroupOfLargeUpdatesIsLoggedWholeOrRefusedWhole(t *testing.T) {
 	}
 }
 
+func TestRetryAnswersNoItemFromLaterWrites(t *testing.T) {
+	key, otherKey, source := protocol.NewKey("parcel", "scan"), protocol.NewKey("parcel", "state"), []byte(`{"n":1}`)
+	update := protocol.Write{Action: protocol.ActionUpdate, Flags: protocol.FlagDetectNoop, Key: key, Source: source}
+	create := protocol.Write{Action: protocol.ActionCreate, Key: key, Source: source}
+	deletion, otherWrite := protocol.Write{Action: protocol.ActionDelete, Key: key}, protocol.Write{Key: otherKey, Source: source}
+	for name, test := range map[string]struct {
+		writes, laterRequest []protocol.Write
+		isGroup              bool
+		// refusedItem is the item whose first result cannot be repeated, or -1.
+		refusedItem int
+	}{
+		"before a create":          {writes: []protocol.Write{update, create}},
+		"before a delete":          {writes: []protocol.Write{create, update, deletion}, refusedItem: 1},
+		"after a create":           {writes: []protocol.Write{create, update, otherWrite}, refusedItem: -1},
+		"in an unchanged group":    {writes: []protocol.Write{update, otherWrite}, isGroup: true, refusedItem: -1},
+		"in a group, then created": {writes: []protocol.Write{update, otherWrite}, isGroup: true, laterRequest: []protocol.Write{create}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newHostFixture()
+			executeAttempt := func(requestNumber uint64, attempt protocol.Attempt) []protocol.Outcome {
+				f.deliverAttempt(requestNumber, attempt)
+				f.completeAllJobs()
+				f.completeSync()
+				return listOutcomes(&f.replies[len(f.replies)-1])
+			}
+			if test.isGroup {
+				protocol.MarkGroup(test.writes)
+			}
+			expected := executeAttempt(1, protocol.Attempt{Writes: test.writes})
+			if test.refusedItem >= 0 {
+				expected[test.refusedItem] = protocol.OutcomeUnavailable
+			}
+			if test.laterRequest != nil {
+				executeAttempt(2, protocol.Attempt{Writes: test.laterRequest})
+			}
+			if actual := executeAttempt(1, protocol.Attempt{Writes: test.writes, InDoubtSince: 1}); !slices.Equal(actual, expected) {
+				t.Errorf("the retry has outcomes %v, expected %v", actual, expected)
+			}
+		})
+	}
+}
+
 // The second item conflicts at first, and would succeed when the retry arrives.
 func TestRetryAddsNoEntryToLoggedGroup(t *testing.T) {
 	f := newHostFixture()
