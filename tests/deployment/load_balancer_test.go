@@ -62,11 +62,13 @@ func (b *loadBalancer) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 func (b *loadBalancer) sendRequest(t *testing.T, method, target, body string, headers ...string) (status, receiptCount int) {
 	request, err := http.NewRequestWithContext(t.Context(), method, b.url+target, strings.NewReader(body))
 	testutil.RequireNoError(t, err)
+	request.GetBody = nil // Otherwise the client itself may resend after a closed connection.
 	for i := 0; i < len(headers); i += 2 {
 		request.Header.Set(headers[i], headers[i+1])
 	}
 	if response, err := b.client.Do(request); err == nil {
 		status = response.StatusCode
+		_, _ = io.Copy(io.Discard, response.Body) // Only a completely read response leaves the connection reusable.
 		testutil.RequireNoError(t, response.Body.Close())
 	}
 	b.mutex.Lock()
@@ -89,10 +91,10 @@ func startLoadBalancer(t *testing.T, fileName string, replacements ...string) *l
 	address, keyPairPath := net.JoinHostPort(host, strconv.Itoa(port)), filepath.Join(directory, "proxy.pem")
 	testutil.RequireNoError(t, os.WriteFile(keyPairPath, []byte(readFile(directory+"/tls.crt")+readFile(directory+"/tls.key")), 0o600))
 	b := &loadBalancer{url: "https://" + address, receiptCounts: map[string]int{}, client: &http.Client{
-		Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: config.RootCAs}, DisableKeepAlives: true},
+		Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: config.RootCAs}},
 	}}
 	replacements = append(replacements, "listen 443", "listen "+address, "bind :443", "bind "+address,
-		"/etc/ssl/syncset-proxy.pem", keyPairPath, "/etc/syncset/tls", directory)
+		"abns@syncset-nodes", "abns@syncset-"+strings.ReplaceAll(address, ":", "-"), "/etc/ssl/syncset-proxy.pem", keyPairPath, "/etc/syncset/tls", directory)
 	for number := 1; number <= 3; number++ {
 		listener, err := net.Listen("tcp", net.JoinHostPort(host, strconv.Itoa(port+number)))
 		testutil.RequireNoError(t, err)
