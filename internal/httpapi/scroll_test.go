@@ -91,6 +91,26 @@ func TestSlicesDivideAScroll(t *testing.T) {
 	}
 }
 
+func TestSlicesBeyondTheShardCountAreEmpty(t *testing.T) {
+	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	fillScans(t, client)
+	var hits []string
+	for id := range 7 {
+		hits = append(hits, scrollHits(t, client, "/scans-1/_search?", fmt.Sprintf(`{"slice":{"id":%d,"max":20}}`, id), 50)...)
+	}
+	if len(hits) != 120 {
+		t.Errorf("the first 7 slices of 7 shards have %d hits, expected all 120", len(hits))
+	}
+}
+
+func TestRoutingValueOfOnlyCommasIsSearched(t *testing.T) {
+	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	client.RequireStatus(200, "PUT /scans", `{"settings":{"number_of_shards":7}}`)
+	client.RequireStatus(201, "PUT /scans/_doc/1?routing=,", "{}")
+	requireField(t, client.RequireStatus(200, "GET /scans/_count?routing=,", ""), "count", "1")
+	requireField(t, client.RequireStatus(200, "GET /scans/_search?routing=,&scroll=1m", ""), "hits.hits.#", "1")
+}
+
 // A document of 12 MiB exceeds a page, and three exceed the result of a primary that takes no size limit.
 func TestScrollOfLargeDocumentsEndsPagesEarly(t *testing.T) {
 	for sourceSize, expected := range map[int]string{3 << 20: `["0","1"]["2","3"]["4"]`, 12 << 20: `["0"]["1"]["2"]["3"]["4"]`} {

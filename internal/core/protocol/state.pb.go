@@ -373,9 +373,12 @@ type Index struct {
 	// Set on an index that was restored at cluster version 3 or later.
 	Origin *IndexOrigin `protobuf:"bytes,70,opt,name=origin,proto3" json:"origin,omitempty"`
 	// The latest time that did not age the index's documents. It needs cluster version 3.
-	AgePause      *AgePause `protobuf:"bytes,80,opt,name=age_pause,json=agePause,proto3" json:"age_pause,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AgePause *AgePause `protobuf:"bytes,80,opt,name=age_pause,json=agePause,proto3" json:"age_pause,omitempty"`
+	// A scroll's slices divide the shards by their number in the index, and not by their id. It is set on an index that
+	// is created at cluster version 4, and never changes: slices that used different rules would omit shards.
+	SlicesByShardNumber bool `protobuf:"varint,95,opt,name=slices_by_shard_number,json=slicesByShardNumber,proto3" json:"slices_by_shard_number,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Index) Reset() {
@@ -469,6 +472,13 @@ func (x *Index) GetAgePause() *AgePause {
 		return x.AgePause
 	}
 	return nil
+}
+
+func (x *Index) GetSlicesByShardNumber() bool {
+	if x != nil {
+		return x.SlicesByShardNumber
+	}
+	return false
 }
 
 // AgePause is a range of the retention clock: an index's restore, or the time until it got a retention.
@@ -1829,7 +1839,7 @@ const file_state_proto_rawDesc = "" +
 	"\fretention_ns\x18\b \x01(\x03R\vretentionNs\x1a@\n" +
 	"\x12OtherSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf6\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xab\x03\n" +
 	"\x05Index\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04uuid\x18\x02 \x01(\tR\x04uuid\x12$\n" +
@@ -1839,7 +1849,8 @@ const file_state_proto_rawDesc = "" +
 	"\bdeletion\x18\x06 \x01(\v2\x16.syncset.IndexDeletionR\bdeletion\x12/\n" +
 	"\arestore\x182 \x01(\v2\x15.syncset.IndexRestoreR\arestore\x12,\n" +
 	"\x06origin\x18F \x01(\v2\x14.syncset.IndexOriginR\x06origin\x12.\n" +
-	"\tage_pause\x18P \x01(\v2\x11.syncset.AgePauseR\bagePause\"z\n" +
+	"\tage_pause\x18P \x01(\v2\x11.syncset.AgePauseR\bagePause\x123\n" +
+	"\x16slices_by_shard_number\x18_ \x01(\bR\x13slicesByShardNumber\"z\n" +
 	"\bAgePause\x12\x1f\n" +
 	"\vresets_ages\x18\x01 \x01(\bR\n" +
 	"resetsAges\x12\x19\n" +

@@ -1,6 +1,7 @@
 package documents
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -161,6 +162,11 @@ func (h *handlers) writeScrollPage(call *rest.Call, s *search, state *scroll) er
 	scrollID := encodeToken((&protocol.CursorToken{Shards: []protocol.ShardCursor{state.position}, Scroll: encoded}).EncodePlain())
 	if len(scrollID) > maxScrollIDLength {
 		return rest.NewArgumentError("the scroll id would have %d bytes, which exceeds the limit of %d; scroll fewer indices or ids", len(scrollID), maxScrollIDLength)
+	}
+	// A scroll also returns documents that were created after its total was counted. elasticdump stops
+	// at the total, and reads until the empty page only without one.
+	if bytes.Contains(call.HTTP.UserAgent(), []byte("elasticdump")) {
+		s.omitsTotal, s.hasTotalLimit, s.returnsTotalAsInt = true, false, false
 	}
 	return s.writeResult(call, result, scrollID)
 }

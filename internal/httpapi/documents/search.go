@@ -3,6 +3,7 @@ package documents
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"syncset/internal/core/document"
 	"syncset/internal/core/protocol"
@@ -151,6 +152,9 @@ func (s *search) splitRoutingParameter(parameter string) []string {
 	if i := slices.Index(s.routings, parameter); i >= 0 {
 		return s.routings[i : i+1]
 	}
+	if parameter != "" && strings.Trim(parameter, ",") == "" {
+		return []string{parameter} // As a list it would be empty, and select no shard.
+	}
 	return rest.SplitList(parameter)
 }
 
@@ -171,7 +175,11 @@ func (s *search) planReads(indices []*protocol.Index, routingParameter []string,
 		}
 		addRead := func(shard protocol.ShardID, routing string) {
 			_, isListed := slices.BinarySearch(shardNumbers, shard-index.FirstShardId)
-			isInSlice := s.sliceCount == 0 || shard%s.sliceCount == s.sliceID
+			sliceKey := shard
+			if index.SlicesByShardNumber {
+				sliceKey -= index.FirstShardId
+			}
+			isInSlice := s.sliceCount == 0 || sliceKey%s.sliceCount == s.sliceID
 			if (routingParameter == nil || slices.Contains(allowedShards, shard)) && (shardNumbers == nil || isListed) && isInSlice {
 				reads = append(reads, shardRead{index, shard, routing})
 			}
