@@ -2,6 +2,7 @@ package table
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -152,8 +153,11 @@ func (v *LargeValue) decodeChunk(reader *sharedReader, isBounded bool, use func(
 	data := make([]byte, v.handle.Length+block.TrailerLen)
 	if err := file.Readable().ReadAt(context.Background(), data, int64(v.handle.Offset)); err != nil {
 		return err
-	} else if err := block.ValidateChecksum(file.ChecksumType(), data, v.handle); err != nil {
-		return err
+	}
+	// After a mismatch, block.ValidateChecksum searches for the flipped bit, which takes minutes for a large block.
+	checksummer, trailer := block.Checksummer{Type: file.ChecksumType()}, data[v.handle.Length:]
+	if checksummer.Checksum(data[:v.handle.Length], trailer[0]) != binary.LittleEndian.Uint32(trailer[1:]) {
+		return fmt.Errorf("checksum mismatch in the block at offset=%d", v.handle.Offset)
 	}
 	stored, err := getStoredChunk(&rowblk.Iter{}, data[:v.handle.Length])
 	if err != nil {
