@@ -6,9 +6,11 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io/fs"
+	"log/slog"
 	"math/bits"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 const (
@@ -18,24 +20,31 @@ const (
 )
 
 // Record is a value that is saved alternately in two files, so that a torn write leaves the previous value.
-// The files are overwritten in place and have spare space, so a full disk fails only a value that has grown.
+// The files are overwritten in place and have spare space, so a full disk fails only a value that has outgrown it.
 type Record struct {
 	directory, name string
 	// sequence is that of the newest valid file, or zero.
 	sequence uint64
 }
 
-// OpenRecord returns the newest intact value of name in directory, or nil if there is none.
+// OpenRecord returns the newest intact value of name in directory, or nil if there is none. An unreadable
+// file counts as a corrupt one if the other has a value.
 func OpenRecord(directory, name string) (record *Record, value []byte, err error) {
 	record = &Record{directory: directory, name: name}
+	var readError error
 	for fileIndex := range uint64(2) {
-		if err := Rewrite(record.getPath(fileIndex)); errors.Is(err, fs.ErrNotExist) {
+		content, err := os.ReadFile(record.getPath(fileIndex))
+		if err != nil { // A transient error must not select the older value.
+			content, err = os.ReadFile(record.getPath(fileIndex))
+		}
+		if errors.Is(err, fs.ErrNotExist) {
 			continue
 		} else if err != nil {
-			return nil, nil, err
+			slog.Warn("one of two redundant files is unreadable", "error", err)
+			readError = err
+			continue
 		}
-		content, err := os.ReadFile(record.getPath(fileIndex))
-		if err != nil {
+		if err := writeAt(record.getPath(fileIndex), content, 0); err != nil { // See Rewrite.
 			return nil, nil, err
 		}
 		if len(content) < recordHeaderSize {
@@ -45,6 +54,9 @@ func OpenRecord(directory, name string) (record *Record, value []byte, err error
 		if end <= len(content) && crc32.ChecksumIEEE(content[4:end]) == binary.BigEndian.Uint32(content) && sequence > record.sequence {
 			record.sequence, value = sequence, content[recordHeaderSize:end]
 		}
+	}
+	if value == nil && readError != nil {
+		return nil, nil, readError
 	}
 	return record, value, nil
 }
@@ -58,8 +70,8 @@ func (r *Record) Save(value []byte) error {
 	content := binary.BigEndian.AppendUint64(make([]byte, 4), r.sequence+1)
 	content = append(binary.BigEndian.AppendUint32(content, uint32(len(value))), value...)
 	binary.BigEndian.PutUint32(content, crc32.ChecksumIEEE(content[4:]))
-	for _, sequence := range []uint64{r.sequence, r.sequence + 1} {
-		if err := r.reserveSpace(r.getPath(sequence), max(minRecordFileSize, int64(1)<<bits.Len(uint(len(content)*3/2)))); err != nil {
+	for _, sequence := range []uint64{r.sequence + 1, r.sequence} {
+		if err := r.reserveSpace(r.getPath(sequence), max(minRecordFileSize, int64(1)<<bits.Len(uint(len(content)*3/2)))); err != nil && !IsDiskFull(err) {
 			return err
 		}
 	}
@@ -68,6 +80,11 @@ func (r *Record) Save(value []byte) error {
 		r.sequence++
 	}
 	return err
+}
+
+// IsDiskFull reports whether err is a lack of space.
+func IsDiskFull(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 // reserveSpace creates the file, or appends zeros to it, unless it has size bytes.

@@ -30,3 +30,18 @@ func TestRecordKeepsThePreviousValueAfterATornWrite(t *testing.T) {
 	testutil.RequireNoError(t, os.Truncate(record.getPath(record.sequence), 1))
 	reopenRecord([]byte("third"))
 }
+
+func TestRecordNeedsOnlyOneReadableFile(t *testing.T) {
+	directory := t.TempDir()
+	record, _, err := OpenRecord(directory, "record")
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, record.Save([]byte("value")))
+	for fileIndex, expected := range []string{"value", ""} {
+		path := record.getPath(uint64(fileIndex))
+		testutil.RequireNoError(t, os.Remove(path))
+		testutil.RequireNoError(t, os.Mkdir(path, 0o700)) // Reading it fails.
+		if _, value, err := OpenRecord(directory, "record"); string(value) != expected || (err != nil) != (expected == "") {
+			t.Fatalf("with %d unreadable files: value=%q and err=%v, expected %q or else an error", fileIndex+1, value, err, expected)
+		}
+	}
+}
