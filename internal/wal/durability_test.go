@@ -214,3 +214,19 @@ func TestSalvageOmitsDiscardedEntries(t *testing.T) {
 	}
 	requireEntries(t, entries, final[1][3:])
 }
+
+func TestStartWithUnknownFlushedSeqNoKeepsTheEntries(t *testing.T) {
+	options := newTestOptions(vfs.NewMem())
+	log := openFixture(t, options, nil)
+	entries := log.appendEntries(1, 1, 51, 5)
+	log.requireClose()
+
+	options.IsFlushedSeqNoUnknown = map[protocol.CopyID]bool{1: true}
+	log = openFixture(t, options, flushedSeqNos{1: 0})
+	log.requireRecovered(1, nil, true)
+	nextSeqNo := log.appendFlushedSegments(2, 1, 10)
+	waitUntil(t, "the log fits RetentionSize", func() bool { return log.getLogSize() <= testRetentionSize })
+	log.requireClose()
+
+	openFixture(t, newTestOptions(options.FS), flushedSeqNos{1: 50, 2: nextSeqNo - 1}).requireRecovered(1, entries, false)
+}

@@ -133,3 +133,40 @@ func TestEraseHistoryDoesNotWaitForSegmentsOfALaterCall(t *testing.T) {
 		}
 	})
 }
+
+func TestClosedSegmentHasNoBytesOfItsEarlierGeneration(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := vfs.NewMem()
+		f := openFixture(t, newTestOptions(fileSystem), nil)
+		f.appendFlushedSegments(1, 1, 3)
+		const entryCount = 45 // Each batch leaves almost half of its segment unused.
+		for number := range uint64(20) {
+			f.appendEntries(2, 1, 1+number*entryCount, entryCount)
+			f.MarkFlushed(flushedSeqNos{2: (number + 1) * entryCount})
+			f.syncLog()
+			synctest.Wait()
+		}
+		f.requireClose()
+		requireErasedCopy(t, fileSystem)
+	})
+}
+
+func TestEraseHistoryRepeatsALogThatIsMostlyUnflushed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fileSystem := vfs.NewMem()
+		f := openFixture(t, newUntrimmedOptions(fileSystem), nil)
+		f.appendEntries(1, 1, 1, 1)
+		f.MarkFlushed(flushedSeqNos{1: 1})
+		var unflushed []protocol.Entry
+		for range 10 {
+			unflushed = append(unflushed, f.appendEntries(2, 1, uint64(len(unflushed))+1, 70)...)
+			f.syncLog()
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+		defer cancel()
+		testutil.RequireNoError(t, f.EraseHistory(ctx))
+		f.requireRead(2, unflushed)
+		f.requireClose()
+		requireErasedCopy(t, fileSystem)
+	})
+}

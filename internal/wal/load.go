@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"errors"
 	"slices"
 
 	"syncset/internal/core/protocol"
@@ -106,9 +105,7 @@ func (d directory) loadSegment(loaded *loadedLog, generation uint64, isNewest bo
 		for copyID, stored := range extents {
 			loaded.shards[copyID] = stored.shard
 		}
-	}
-	if !errors.Is(err, errCorrupt) {
-		return err
+		return nil
 	}
 
 	data, records, err := d.scanFile(generation, segmentSuffix)

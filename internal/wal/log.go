@@ -49,6 +49,9 @@ type Options struct {
 	// ExpectsSegmentRange and ExpectsSyncMarker mean that every release that can have written the log
 	// records these, so that their absence is a loss.
 	ExpectsSegmentRange, ExpectsSyncMarker bool
+	// IsFlushedSeqNoUnknown has the copies whose engine position is unreadable. Entries that seem to be missing
+	// may be flushed, so Open records no damage for them, and the log keeps the later ones.
+	IsFlushedSeqNoUnknown map[protocol.CopyID]bool
 	// OnSynced reports that all appends before Sync(batch) are durable and readable.
 	OnSynced func(batch uint64)
 	// OnFailure reports the first failed write or fsync. The log writes nothing afterwards.

@@ -1,12 +1,15 @@
 package wal
 
 import (
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"syncset/internal/testutil"
 )
 
 func TestTrimmingResumesAfterReadErrors(t *testing.T) {
@@ -25,4 +28,29 @@ func TestTrimmingResumesAfterReadErrors(t *testing.T) {
 		t.Fatalf("%d failures after %d reads, expected none after a failed read and its repetition", len(log.failures), failedReadCount.Load())
 	}
 	log.requireRead(1, tail)
+}
+
+func TestUnreadableIndexFilesAreReplacedByAScan(t *testing.T) {
+	fileSystem, final := newClosedLog(t)
+	log := openFixture(t, newUntrimmedOptions(errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileReadAt && (strings.HasSuffix(operation.Path, indexSuffix) || operation.Path == testMarkerPath) {
+			return syscall.EIO
+		}
+		return nil
+	}))), nil)
+	log.requireRecovered(1, final[1], false)
+}
+
+func TestLostFlushedSegmentIsTrimmed(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	log := openFixture(t, newTestOptions(errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpRename && strings.HasSuffix(operation.Path, segmentSuffix) {
+			return fileSystem.Remove(operation.Path)
+		}
+		return nil
+	}))), nil)
+	nextSeqNo := log.appendFlushedSegments(1, 1, 20)
+	unflushed := log.appendEntries(1, 1, nextSeqNo, 1)
+	testutil.RequireNoError(t, log.closeLog())
+	openFixture(t, newTestOptions(fileSystem), flushedSeqNos{1: nextSeqNo - 1}).requireRecovered(1, unflushed, false)
 }

@@ -167,6 +167,9 @@ func (l *Log) recoverCopy(loaded *loadedLog, copyID protocol.CopyID, flushedSeqN
 		state.committedSeqNo = result.Committed
 		return result, nil
 	}
+	if l.options.IsFlushedSeqNoUnknown[copyID] && !dependsOnGap && history.lastKind != kindDamage {
+		return result, nil
+	}
 	state.damagedSeqNo = state.lastSeqNo + 1
 	header := recordHeader{kind: kindDamage, shard: result.Shard, copyID: copyID, firstSeqNo: state.damagedSeqNo}
 	if dependsOnGap {

@@ -2,6 +2,7 @@ package wal
 
 import (
 	"errors"
+	"io/fs"
 	"maps"
 	"math"
 	"slices"
@@ -102,7 +103,12 @@ func (l *Log) discardSegment(oldest *segment, isRecycled, isErased bool) error {
 		return l.directory.removeSegment(oldest.generation)
 	}
 	spare, err := l.directory.recycleSegment(oldest, l.getNextGeneration())
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) { // No copy needs the lost file, but it may have been the last.
+		l.mutex.Lock()
+		l.isSpareNeeded = true
+		l.mutex.Unlock()
+		return l.directory.removeSegment(oldest.generation)
+	} else if err != nil {
 		return err
 	}
 	if isErased {
@@ -179,7 +185,11 @@ func (l *Log) releaseBlockedSegment(oldest *segment, copyIDs []protocol.CopyID) 
 	if delay := flushTimeout - time.Since(l.retention.flushRequestTime); delay > 0 {
 		return delay, nil
 	}
-	isComplete := l.isMostlyFlushed()
+	// An erasure repeats each entry only once. A damaged copy is never flushed, and can hold most of the log.
+	l.mutex.Lock()
+	isErased := l.isErased(oldest)
+	l.mutex.Unlock()
+	isComplete := isErased || l.isMostlyFlushed()
 	for index := 0; isComplete && index < len(copyIDs); index++ {
 		// An entry that cannot be read cannot be repeated, so its segment stays until a later attempt
 		// succeeds or the engine has flushed it.

@@ -27,6 +27,7 @@ type segmentWriter struct {
 	file    vfs.File
 	// capacity is the file's size, and size the length of its records.
 	capacity, size int
+	isRecycled     bool
 	// buffer is aligned for direct writes. It and padding are reused by every batch.
 	buffer, padding []byte
 }
@@ -63,22 +64,41 @@ func (d directory) recycleSegment(old *segment, generation uint64) (*segmentWrit
 	if err := errors.Join(d.removeFile(old.generation, indexSuffix), d.syncDirectory()); err != nil {
 		return nil, err
 	}
-	return d.openSegmentWriter(generation, old.fileSize)
+	writer, err := d.openSegmentWriter(generation, old.fileSize)
+	if err == nil {
+		writer.isRecycled = true
+	}
+	return writer, err
+}
+
+// zeroRemainder overwrites the old records that follow the segment's own.
+func (w *segmentWriter) zeroRemainder() error {
+	if !w.isRecycled {
+		return nil
+	}
+	return w.writeZeros(w.size, w.capacity, nil)
 }
 
 // growFile calls pause, unless it is nil, between two writes.
 func (w *segmentWriter) growFile(capacity int, pause func()) error {
 	capacity = roundUpToBlock(capacity)
-	for offset := w.capacity; offset < capacity; offset += maxWriteSize {
-		if pause != nil && offset > w.capacity {
-			pause()
-		}
-		if _, err := w.file.WriteAt(getZeroBlocks()[:min(maxWriteSize, capacity-offset)], int64(offset)); err != nil {
-			return err
-		}
+	if err := w.writeZeros(w.capacity, capacity, pause); err != nil {
+		return err
 	}
 	w.capacity = capacity
 	return w.file.SyncData()
+}
+
+func (w *segmentWriter) writeZeros(startOffset, endOffset int, pause func()) error {
+	for offset := startOffset; offset < endOffset; offset += maxWriteSize {
+		if pause != nil && offset > startOffset {
+			pause()
+		}
+		if _, err := w.file.WriteAt(getZeroBlocks()[:min(maxWriteSize, endOffset-offset)], int64(offset)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // appendDurably writes sealed records and their padding after the segment's records, and syncs the file.

@@ -3,10 +3,10 @@ package wal
 import (
 	"cmp"
 	"errors"
-	"syscall"
 	"time"
 
 	"syncset/internal/channels"
+	"syncset/internal/datadir"
 )
 
 const (
@@ -121,6 +121,9 @@ func (l *Log) writeRecords(records []byte, endOffset int) (int, error) {
 // closeActiveSegment writes the end record in a batch of its own, which proves to recovery that
 // all other records were durable.
 func (l *Log) closeActiveSegment() error {
+	if err := l.active.zeroRemainder(); err != nil {
+		return err
+	}
 	if _, err := l.writeRecords(appendRecord(nil, recordHeader{kind: kindEnd}, nil), l.active.capacity); err != nil {
 		return err
 	}
@@ -180,5 +183,5 @@ func (l *Log) takeSpare() error {
 }
 
 func isNoSpaceError(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+	return datadir.IsDiskFull(err)
 }
