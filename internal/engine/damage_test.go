@@ -6,6 +6,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"syncset/internal/core/protocol"
 )
 
@@ -42,4 +45,37 @@ func TestRestoredCopyHasEveryAppliedEntry(t *testing.T) {
 	waitUntil(t, "all buffer memory is released", func() bool { return e.bufferedSize.Load() == 0 })
 	requireNoError(t, e.Close())
 	m.checkContents(t, openTestEngine(t, disk, 0), 1)
+}
+
+func TestBitFlipInLargeValueDamagesItsCopyPromptly(t *testing.T) {
+	disk, m, source := newTestDisk(), newModel(nil), make([]byte, 15<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(source)
+	e := openTestEngine(t, disk, 0)
+	e.CreateCopy(testShard, 1)
+	e.Apply(1, m.appendWrite(protocol.NewKey("", "large"), source))
+	requireNoError(t, e.Close())
+	getFileContents(t, disk, listTablePaths(t, disk)[0])[len(source)/2] ^= 1
+	e = openTestEngine(t, disk, 0)
+	go func() { _, _ = e.Read(1, exportAll) }()
+	waitUntil(t, "the copy is damaged", func() bool { return e.ListCopies()[1] })
+}
+
+func TestManifestThatIsLostAfterACrashDamagesItsCopy(t *testing.T) {
+	disk, m := newTestDisk(), newModel(nil)
+	var beforeCatalog atomic.Pointer[testDisk]
+	e := openTestEngine(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWriteAt && operation.Path == testDirectory+"/catalog-0" {
+			beforeCatalog.Store(disk.CrashClone(vfs.CrashCloneCfg{}))
+		}
+		return nil
+	})), 0)
+	e.CreateCopy(testShard, 1)
+	e.Apply(1, m.appendWrite(protocol.NewKey("", "scan"), []byte("{}")))
+	requireNoError(t, e.Close())
+
+	crashed := beforeCatalog.Load()
+	e = openTestEngine(t, crashed, 0)
+	m.checkContents(t, e, 1)
+	requireNoError(t, errors.Join(e.Close(), crashed.Remove(testDirectory+"/copy1.manifest")))
+	requireEqual(t, "damage flags", openTestEngine(t, crashed, 0).ListCopies(), map[protocol.CopyID]bool{1: true})
 }

@@ -91,6 +91,7 @@ func (p *flushPacer) recordProgress(size int) {
 	}
 	p.grantCredit(p.stepSize / 2)
 	p.stepSize = 0
+	p.engine.recordFlushProgress()
 	if backlog := p.engine.store.GetBacklog(); backlog > 0 {
 		p.job.SleepFor(time.Duration(backlog * backlog * float64(maxFlushStepDelay)))
 	}

@@ -128,7 +128,7 @@ func TestRegisteredNodeNeedsItsEngineAndLog(t *testing.T) {
 func TestStartupReserveIsFreedBeforeStorageOpens(t *testing.T) {
 	directory := openTestDirectory(t, t.TempDir())
 	path := filepath.Join(directory.path, startupReserveName)
-	requireNoError(t, createStartupReserve(path))
+	requireNoError(t, allocateFile(path, startupReserveSize))
 	requireNoError(t, directory.prepareStorage())
 	if _, err := os.Stat(path); !os.IsNotExist(err) {
 		t.Fatalf("Stat returned %v, expected that %s is removed", err, path)

@@ -1,8 +1,7 @@
 package node
 
 import (
-	"errors"
-	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,9 +16,8 @@ const (
 	reservedSpaceDivisor = 10
 	// Write buffers are flushed before they exceed this fraction of the free space.
 	maxBufferedSizeDivisor = 4
-	// The startup reserve is a file that a starting node deletes, so that it can open its storage on a full disk.
-	startupReserveName = "startup-reserve"
-	startupReserveSize = 4 << 20
+	// The watermark of free inodes is the smaller of maxInodeWatermark and 1/reservedSpaceDivisor of all.
+	maxInodeWatermark = 1024
 
 	diskReportInterval = time.Second
 	// minReportedCopySize keeps a report short on a node with thousands of small copies.
@@ -29,10 +27,11 @@ const (
 )
 
 func (s *storage) monitorDiskSpace() {
-	hasReserve := false
 	for isRunning := true; isRunning; isRunning = s.tasks.sleepUnlessClosed(diskSpaceInterval) {
-		if s.measureDiskSpace() > startupReserveSize && !hasReserve {
-			hasReserve = createStartupReserve(filepath.Join(s.options.DataDirectory, startupReserveName)) == nil
+		if s.measureDiskSpace() > startupReserveSize {
+			s.restoreReserve()
+		} else if s.health.diskFreeBytes.Load() < startupReserveSize && s.engine.HasUnflushedExpiry() {
+			s.shrinkReserve(startupReserveSize / 2)
 		}
 		// The log cannot be trimmed before a flush, which needs space of its own.
 		if uint64(s.engine.GetBufferedSize()) > s.health.diskFreeBytes.Load()/maxBufferedSizeDivisor {
@@ -41,12 +40,10 @@ func (s *storage) monitorDiskSpace() {
 	}
 }
 
-func createStartupReserve(path string) error {
-	file, err := vfs.Default.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Preallocate(0, startupReserveSize), file.Close())
+// lacksInodes is false on a file system that reports no limit.
+func lacksInodes(path string) bool {
+	var usage syscall.Statfs_t
+	return syscall.Statfs(path, &usage) == nil && usage.Ffree < min(maxInodeWatermark, usage.Files/reservedSpaceDivisor)
 }
 
 func (o *Options) getWatermark(diskSize uint64) uint64 {
@@ -63,9 +60,10 @@ func (s *storage) measureDiskSpace() (availableSize int64) {
 	}
 	s.health.diskFreeBytes.Store(usage.AvailBytes)
 	watermark := s.options.getWatermark(usage.TotalBytes)
-	if isFull := usage.AvailBytes < watermark; s.health.isDiskFull.Swap(isFull) != isFull {
+	isOutOfInodes := lacksInodes(s.options.DataDirectory)
+	if isFull := usage.AvailBytes < watermark || isOutOfInodes; s.health.isDiskFull.Swap(isFull) != isFull {
 		s.options.Logger.Warn("free disk space crossed the watermark", "refuses_writes", isFull,
-			"free_bytes", usage.AvailBytes, "watermark_bytes", watermark)
+			"free_bytes", usage.AvailBytes, "watermark_bytes", watermark, "lacks_inodes", isOutOfInodes)
 	}
 	availableSize = int64(usage.AvailBytes) - int64(watermark+watermark/2)
 	return availableSize + s.log.LimitGrowth(availableSize)

@@ -5,11 +5,14 @@ import (
 	"time"
 
 	"syncset/internal/core/protocol"
+	"syncset/internal/engine"
 )
 
 const (
 	// A bounded read, or the saving of a state, counts as hung after this many failure timeouts.
 	hangTimeoutFactor = 5
+	// A flush counts as hung after this many failure timeouts without progress: the first applies while it causes writes to be refused.
+	blockingFlushTimeoutFactor, flushTimeoutFactor = 10, 100
 	// minDiskBytesPerSecond is the log's write rate on the slowest disk that counts as healthy.
 	minDiskBytesPerSecond = 32 << 20
 )
@@ -36,6 +39,11 @@ func (s *storage) IsStateBlocked() bool {
 	return start != 0 && time.Duration(getUptime(time.Now())-start) >= hangTimeoutFactor*s.options.FailureTimeout
 }
 
+func (s *storage) isFlushOverdue() bool {
+	timeoutCount := s.engine.GetFlushStallDuration() / s.options.FailureTimeout
+	return timeoutCount >= flushTimeoutFactor || timeoutCount >= blockingFlushTimeoutFactor && s.engine.GetPressure() != engine.PressureNone
+}
+
 func (s *storage) getHealth(isStopping bool) *protocol.NodeHealth {
 	now := getUptime(time.Now())
 	iterationStart := s.health.iterationStart.Load()
@@ -45,7 +53,7 @@ func (s *storage) getHealth(isStopping bool) *protocol.NodeHealth {
 	workers, overdueTime := s.workers, now-int64(hangTimeoutFactor*s.options.FailureTimeout)
 	isReadOverdue := workers.points.hasTaskSince(overdueTime) || workers.logReads.hasTaskSince(overdueTime)
 	return &protocol.NodeHealth{
-		IsDiskStalled: isLoopBlocked || isSyncOverdue || isReadOverdue || s.IsStateBlocked() || s.recovery.IsDiskStalled(),
+		IsDiskStalled: isLoopBlocked || isSyncOverdue || isReadOverdue || s.isFlushOverdue() || s.IsStateBlocked() || s.recovery.IsDiskStalled(),
 		IsDiskFull:    s.health.isDiskFull.Load(),
 		IsStopping:    isStopping,
 	}

@@ -115,7 +115,18 @@ func (s *storage) acceptState(state *cluster.State, isFull bool) error {
 	if !state.NeedsSaving(saved, s.directory.identity.NodeID) {
 		return nil
 	}
-	return s.savedStates.saveState(s.acceptedState.Load)
+	return s.saveRequiredState()
+}
+
+// saveRequiredState takes its space from the startup reserve, or waits for it. The state may delete an index from a full disk.
+func (s *storage) saveRequiredState() error {
+	for {
+		err := s.savedStates.saveState(s.acceptedState.Load)
+		if !datadir.IsDiskFull(err) || !s.tasks.sleepUnlessClosed(diskSpaceInterval) {
+			return err
+		}
+		s.shrinkReserve(0)
+	}
 }
 
 func (s *storage) saveStatesPeriodically() {

@@ -37,6 +37,7 @@ type storage struct {
 	backup    *backup.Service
 	scrubber  *scrub.Scrubber
 	health    healthMonitor
+	reserve   startupReserve
 
 	savedStates *stateStore
 	// acceptedState may be ahead of the published state while it is being saved.
@@ -122,15 +123,17 @@ func (s *storage) recoverCopies() ([]replication.RecoveredCopy, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open engine: %w", err)
 	}
-	flushed := make(map[protocol.CopyID]uint64, len(stored))
+	flushed, isFlushedSeqNoUnknown := make(map[protocol.CopyID]uint64, len(stored)), map[protocol.CopyID]bool{}
 	for _, storedCopy := range stored {
 		flushed[storedCopy.Copy] = storedCopy.Applied.SeqNo
+		isFlushedSeqNoUnknown[storedCopy.Copy] = storedCopy.IsDamaged && storedCopy.Applied.SeqNo == 0
 	}
 	log, logged, err := wal.Open(wal.Options{
 		FS: datadir.FileSystem, Directory: filepath.Join(s.options.DataDirectory, logDirectoryName),
 		SegmentSize: s.options.LogSegmentSize, RetentionSize: s.options.LogRetentionSize, RetentionAge: s.options.LogRetentionAge,
 		ExpectsSegmentRange: s.directory.identity.FormatVersion >= versionLogRange, ExpectsSyncMarker: s.directory.identity.FormatVersion >= versionSyncMarker,
-		OnSynced: s.inbox.postLogSynced, OnFailure: s.tasks.reportFailure, RequestFlush: s.engine.RequestFlush,
+		IsFlushedSeqNoUnknown: isFlushedSeqNoUnknown,
+		OnSynced:              s.inbox.postLogSynced, OnFailure: s.tasks.reportFailure, RequestFlush: s.engine.RequestFlush,
 	}, flushed)
 	if err != nil {
 		return nil, fmt.Errorf("open log: %w", err)

@@ -137,13 +137,18 @@ func (f *fixture) fillDisk(node *devcluster.Process) string {
 	if err := os.WriteFile(path, make([]byte, 64<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
 		f.t.Fatalf("write %s: %v, expected ENOSPC", path, err)
 	}
+	f.waitUntilDiskIsFull(node)
+	return path
+}
+
+func (f *fixture) waitUntilDiskIsFull(node *devcluster.Process) {
+	f.t.Helper()
 	testcluster.WaitUntil(f.t, func(ctx context.Context) error {
 		if reports, err := f.getNodeReports(ctx); err != nil || !reports[node.Name].IsDiskFull {
 			return errors.Join(err, fmt.Errorf("%s does not report a full disk", node.Name))
 		}
 		return nil
 	})
-	return path
 }
 
 func TestFullDiskRefusesWritesAndRecovers(t *testing.T) {

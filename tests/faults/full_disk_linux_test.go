@@ -1,0 +1,79 @@
+package faults
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"syncset/internal/testutil"
+	"syncset/internal/tools/devcluster"
+	"syncset/tests/testcluster"
+)
+
+// startNodeWithSmallDisk returns a cluster of one node, whose index "scans" has 12 MiB of tables and no log.
+func startNodeWithSmallDisk(t *testing.T) (*fixture, *devcluster.Process) {
+	directory := t.TempDir()
+	mountSmallDisk(t, filepath.Join(directory, "node0"))
+	f := &fixture{t: t, Cluster: testcluster.Start(t, devcluster.Options{
+		DataDirectory: directory, NodeCount: 1, ControllerCount: 1, NodeFlags: []string{"--log-segment-size=1MiB"},
+	})}
+	f.RequireIndex("scans", 1, 0)
+	for number := range 24 {
+		content := make([]byte, 256<<10)
+		_, _ = rand.Read(content)
+		f.RequireStatus(http.StatusCreated, http.MethodPut, fmt.Sprintf("/scans/_doc/%d?timeout=60s", number), fmt.Sprintf(`{"text": "%x"}`, content))
+	}
+	f.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_forcemerge", "")
+	return f, f.GetNodes()[0]
+}
+
+func (f *fixture) waitUntilTablesAreDeleted(node *devcluster.Process) {
+	f.t.Helper()
+	testcluster.WaitUntil(f.t, func(context.Context) error {
+		if paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "engine", "*.sst")); err != nil || len(paths) > 0 {
+			return errors.Join(err, fmt.Errorf("the tables %v remain", paths))
+		}
+		return nil
+	})
+}
+
+func TestIndexIsDeletedAfterTheStateHasGrownOnAFullDisk(t *testing.T) {
+	t.Parallel()
+	f, node := startNodeWithSmallDisk(t)
+	f.fillDisk(node)
+	var fields []string
+	for number := range 4000 { // The state outgrows its files.
+		fields = append(fields, fmt.Sprintf(`"field_%d": {"type": "keyword"}`, number))
+	}
+	f.RequireStatus(http.StatusOK, http.MethodPut, "/_index_template/large",
+		`{"index_patterns": ["large-*"], "template": {"mappings": {"properties": {`+strings.Join(fields, ",")+`}}}}`)
+	f.RequireStatus(http.StatusOK, http.MethodDelete, "/scans?timeout=60s", "")
+	f.waitUntilTablesAreDeleted(node)
+}
+
+func TestExpiryFreesADiskWithoutAFreeBlock(t *testing.T) {
+	testutil.SkipUnlessLong(t)
+	t.Parallel()
+	f, node := startNodeWithSmallDisk(t)
+	f.fillDisk(node)
+	f.RequireStatus(http.StatusOK, http.MethodPut, "/scans/_settings", `{"index.retention": "10s"}`)
+	f.waitUntilTablesAreDeleted(node)
+}
+
+func TestDiskWithoutFreeInodesRefusesWrites(t *testing.T) {
+	t.Parallel()
+	f, node := startNodeWithSmallDisk(t)
+	f.RequireNoError(syscall.Mount("tmpfs", node.DataDirectory, "tmpfs", syscall.MS_REMOUNT, "nr_inodes=500"))
+	for number := 0; os.WriteFile(filepath.Join(node.DataDirectory, fmt.Sprint("filler", number)), nil, 0o600) == nil; {
+		number++
+	}
+	f.waitUntilDiskIsFull(node)
+	f.RequireStatus(http.StatusTooManyRequests, http.MethodPut, "/scans/_doc/refused?timeout=3s", "{}")
+}
