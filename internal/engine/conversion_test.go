@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -183,6 +184,36 @@ func TestConversionNeedsSpaceForOneCopy(t *testing.T) {
 			// The fixtures have four copies of similar size.
 			if peakSize <= initialSize || peakSize > initialSize*13/10 {
 				t.Errorf("allowedCount=%d: the directory grew from %d to %d bytes, expected by the size of one copy", allowedCount, initialSize, peakSize)
+			}
+		}
+	})
+}
+
+// 4e7be89 cannot open a database that lacks a table, and marks its copies as damaged. It refuses another catalog version.
+func TestInterruptedConversionAllowsOrPreventsARollback(t *testing.T) {
+	runForConversionFixtures(t, func(t *testing.T, f *conversionFixture) {
+		for _, hasSpace := range []bool{true, false} {
+			disk := f.cloneDisk()
+			var fileSystem vfs.FS = disk // It reports no free space.
+			if hasSpace {
+				large := newFiniteDisk(t, disk)
+				large.setFreeSize(1 << 30)
+				fileSystem = large
+			}
+			tablePaths := listEngineFiles(t, disk, "[0-9]*.sst")
+			isRefused := func() bool { return getFileContents(t, disk, testDirectory+"/catalog-0")[len("synccat")] != 1 }
+			var hasViolation atomic.Bool
+			requireNoError(t, openStore(t, injectSerially(fileSystem, func(operation errorfs.Op) error {
+				if operation.Kind == errorfs.OpCreate && len(listEngineFiles(t, disk, "MANIFEST-*")) > 0 {
+					isWhole := slices.Equal(listEngineFiles(t, disk, "[0-9]*.sst"), tablePaths)
+					if isRefused() && hasSpace || !isRefused() && !isWhole {
+						hasViolation.Store(true)
+					}
+				}
+				return nil
+			})))
+			if hasViolation.Load() || isRefused() {
+				t.Errorf("hasSpace=%t: hasViolation=%t, and isRefused=%t after the conversion", hasSpace, hasViolation.Load(), isRefused())
 			}
 		}
 	})

@@ -19,15 +19,18 @@ import (
 // A catalog is catalogMagic, a version byte, the payload's size (uint32), the payload and a
 // 64-bit XXH3 of all that. Any later bytes of the file are left over from a larger catalog.
 const (
-	catalogMagic      = "synccat"
-	catalogVersion    = 1
-	catalogHeaderSize = len(catalogMagic) + 1 + 4
-	checksumSize      = 8
+	catalogMagic   = "synccat"
+	catalogVersion = 1
+	// convertingCatalogVersion has the same layout. Earlier releases refuse it before they change a file.
+	convertingCatalogVersion = 2
+	catalogHeaderSize        = len(catalogMagic) + 1 + 4
+	checksumSize             = 8
 )
 
 const (
 	flagDamaged = 1 << iota
 	flagHasManifest
+	flagPreventsRollback
 )
 
 var (
@@ -41,6 +44,8 @@ type registryEntry struct {
 	isDamaged bool
 	// hasManifest exposes the loss of that file. The flag is set some time after its first write.
 	hasManifest bool
+	// preventsRollback means that the version 1 database may lack the copy's tables, without which 4e7be89 cannot open it.
+	preventsRollback bool
 	// flushedSeqNo is a lower bound of the applied seq_no in a version 1 database. It exposes the loss of that
 	// database, and a corrupted record of its manifest, which Pebble takes for a torn write.
 	flushedSeqNo uint64
@@ -75,6 +80,10 @@ func encodeCatalog(generation uint64, entries []registryEntry) []byte {
 		if entry.hasManifest {
 			flags |= flagHasManifest
 		}
+		if entry.preventsRollback {
+			flags |= flagPreventsRollback
+			encoded[len(catalogMagic)] = convertingCatalogVersion
+		}
 		encoded = protocol.AppendUvarints(encoded, entry.id, entry.shard, flags, entry.flushedSeqNo)
 	}
 	binary.LittleEndian.PutUint32(encoded[catalogHeaderSize-4:], uint32(len(encoded)-catalogHeaderSize))
@@ -89,7 +98,7 @@ func decodeCatalog(encoded []byte) (generation uint64, entries []registryEntry, 
 	if size+checksumSize > len(encoded) || xxh3.Hash(encoded[:size]) != binary.LittleEndian.Uint64(encoded[size:]) {
 		return 0, nil, fmt.Errorf("%w: catalog checksum mismatch", ErrCorrupted)
 	}
-	if version := encoded[len(catalogMagic)]; version != catalogVersion {
+	if version := encoded[len(catalogMagic)]; version != catalogVersion && version != convertingCatalogVersion {
 		return 0, nil, fmt.Errorf("%w %d, expected %d", errUnsupportedCatalog, version, catalogVersion)
 	}
 	input := protocol.Decoder{Remaining: encoded[catalogHeaderSize:size]}
@@ -97,6 +106,7 @@ func decodeCatalog(encoded []byte) (generation uint64, entries []registryEntry, 
 		id, shard, flags := input.ReadUvarint(), input.ReadUvarint(), input.ReadUvarint()
 		entries = append(entries, registryEntry{
 			id: id, shard: shard, isDamaged: flags&flagDamaged != 0, hasManifest: flags&flagHasManifest != 0, flushedSeqNo: input.ReadUvarint(),
+			preventsRollback: flags&flagPreventsRollback != 0,
 		})
 	}
 	if input.HasFailed {

@@ -23,8 +23,8 @@ const quarantineName = "corrupt"
 var databaseFilePattern = regexp.MustCompile(`^(\d+\.(sst|log)|(MANIFEST|OPTIONS)-\d+|(marker|temporary)\..+|LOCK|staging)$`)
 
 // convertVersion1 rewrites each copy's part of a version 1 database as the copy's first run, and removes the
-// database. A copy's manifest commits its conversion, so the next call continues after a crash. Its old tables
-// are deleted before the next copy is written, so the free space must hold only one copy.
+// database. A copy's manifest commits its conversion, so the next call continues after a crash. On a disk without
+// ample space, its old tables are deleted before the next copy is written, which prevents a rollback until the end.
 //
 // A copy that cannot be read becomes damaged, and its tables move to the quarantine directory for salvage.
 func (s *Store) convertVersion1() error {
@@ -40,13 +40,14 @@ func (s *Store) convertVersion1() error {
 			err = errors.Join(err, s.options.FS.Remove(s.getPath(name)))
 		}
 	}
-	hasUnconvertedCopy := false
+	hasUnconvertedCopy, lacksSpace := false, !s.hasSpaceBesideDatabase(names)
 	for index := 0; index < len(s.registry.entries) && err == nil; index++ {
 		entries := slices.Clone(s.registry.entries)
 		if err = s.convertCopy(&entries[index], names); errors.Is(err, ErrCorrupted) {
 			s.options.Logger.Error("copy is damaged, and cannot be converted", "copy", entries[index].id, "error", err)
 			entries[index].isDamaged, hasUnconvertedCopy, err = true, true, nil
 		}
+		entries[index].preventsRollback = entries[index].preventsRollback || lacksSpace
 		if err == nil && entries[index] != s.registry.entries[index] {
 			err = s.registry.writeEntries(entries)
 		}
@@ -55,6 +56,18 @@ func (s *Store) convertVersion1() error {
 		return fmt.Errorf("convert disk version 1, which needs free space for one copy and continues at the next start: %w", err)
 	}
 	return s.removeDatabase(hasUnconvertedCopy)
+}
+
+// hasSpaceBesideDatabase reports whether twice the database's size is free. names lists the directory.
+func (s *Store) hasSpaceBesideDatabase(names []string) bool {
+	var databaseSize uint64
+	for _, name := range names {
+		if info, err := s.options.FS.Stat(s.getPath(name)); err == nil && databaseFilePattern.MatchString(name) {
+			databaseSize += uint64(info.Size())
+		}
+	}
+	usage, err := s.options.FS.GetDiskUsage(s.options.Directory)
+	return err == nil && usage.AvailBytes >= 2*databaseSize
 }
 
 // convertCopy does nothing for a copy that does not use the database. names lists the directory.
@@ -124,7 +137,7 @@ func (s *Store) deleteConvertedTables(database *pebble.DB, nextCopyID protocol.C
 			firstID, _ := decodeVersion1Key(t.Smallest().UserKey)
 			lastID, _ := decodeVersion1Key(t.Largest().UserKey)
 			index, isListed := slices.BinarySearchFunc(s.registry.entries, registryEntry{id: firstID}, compareCatalogEntries)
-			if firstID != lastID || firstID >= nextCopyID || !isListed || s.registry.entries[index].isDamaged {
+			if firstID != lastID || firstID >= nextCopyID || !isListed || s.registry.entries[index].isDamaged || !s.registry.entries[index].preventsRollback {
 				continue
 			}
 			removalError := s.fileSystem.Remove(s.getPath(t.TableBacking.DiskFileNum.String() + tableSuffix))
