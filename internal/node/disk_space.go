@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"syncset/internal/core/dataplane"
+	"syncset/internal/core/placement"
 	"syncset/internal/core/protocol"
 )
 
@@ -74,10 +76,17 @@ func (s *storage) sendDiskReports(sendMessage func(*protocol.NodeMessage)) {
 	for s.tasks.sleepUnlessClosed(diskReportInterval) {
 		report := &protocol.DiskReport{}
 		report.CopySizes, report.AvailableSize = s.recovery.ListReservations()
+		var oversizedIDs []protocol.CopyID
 		for copyID := range s.engine.ListCopies() {
 			if _, size := s.engine.GetCopyStats(copyID); size >= minReportedCopySize {
 				report.CopySizes[copyID] = int64(size)
 			}
+			if size := int64(s.engine.GetStoredSize(copyID)); size >= minReportedCopySize && placement.AddGrowthMargin(size) > report.AvailableSize {
+				oversizedIDs = append(oversizedIDs, copyID)
+			}
+		}
+		if len(oversizedIDs) > 0 {
+			s.inbox.postFunction(func(plane *dataplane.Plane) { plane.Copies.DropOversizedCopies(oversizedIDs) })
 		}
 		sendMessage(&protocol.NodeMessage{DiskReport: report})
 	}

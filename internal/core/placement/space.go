@@ -9,6 +9,11 @@ import (
 // growthMarginDivisor adds a quarter to a new copy's size, for the writes that arrive while it is built.
 const growthMarginDivisor = 4
 
+// AddGrowthMargin returns the free space that a new copy of size bytes needs.
+func AddGrowthMargin(size int64) int64 {
+	return size + size/growthMarginDivisor
+}
+
 // SetDiskReport updates the free space and the copy sizes of a node that exists in the state.
 func (p *Planner) SetDiskReport(id protocol.NodeID, report *protocol.DiskReport) {
 	node := p.nodes[id]
@@ -32,7 +37,7 @@ func (p *Planner) checkSpace(node *nodeEntry, size int64) bool {
 	if size == 0 {
 		return true
 	}
-	neededSize := size + size/growthMarginDivisor
+	neededSize := AddGrowthMargin(size)
 	if node.incomingCount > 0 {
 		for id := range node.shards {
 			neededSize += p.getMissingSize(p.state.GetShard(id), node)

@@ -57,8 +57,12 @@ func (m *CopyManager) addCopy(shard protocol.ShardID, id protocol.CopyID) *shard
 // dropObsoleteCopies deletes the copies of deleted shards, and unlisted copies of shards that are
 // fully replicated elsewhere.
 func (m *CopyManager) dropObsoleteCopies() {
+	m.dropUnlistedCopies((*shardCopy).mayHoldMissingData)
+}
+
+func (m *CopyManager) dropUnlistedCopies(isNeeded func(*shardCopy) bool) {
 	m.orderedCopies = slices.DeleteFunc(m.orderedCopies, func(c *shardCopy) bool {
-		if c.isListed || c.isInstalling || c.mayHoldMissingData() {
+		if c.isListed || c.isInstalling || isNeeded(c) {
 			return false
 		}
 		if !m.state.HasIssuedCopy(c.shardID, c.id) {

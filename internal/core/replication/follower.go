@@ -63,6 +63,7 @@ type follower struct {
 	failureTime   time.Duration
 
 	addition        addition
+	busyPeriod      busyPeriod
 	snapshotFailure SnapshotFailure
 	recovery        recoveryProgress
 }
@@ -156,7 +157,7 @@ func (f *follower) handleReply(reply *protocol.AppendReply) {
 	if reply.Incarnation > f.incarnation {
 		f.resetProgress(reply.Incarnation)
 	}
-	f.isBusy = reply.IsBusy
+	f.recordBusy(reply.IsBusy)
 	isCurrent := reply.Round >= f.rewindRound && f.mode <= modeProbing
 	switch {
 	case reply.Status == protocol.AppendStaleTerm:

@@ -118,6 +118,9 @@ func (s *Store) reconcileFiles() error {
 		case isListed || c != nil && path == s.getManifestPath(copyID):
 		case c != nil && c.hasLostTables:
 			c.unlistedPaths = append(c.unlistedPaths, path)
+			if info, err := s.options.FS.Stat(path); err == nil {
+				c.unlistedSize += uint64(info.Size())
+			}
 		case c != nil && c.isStagedFile(name):
 			c.stagedPaths = append(c.stagedPaths, path)
 		case isTablePath(name):
