@@ -78,18 +78,28 @@ func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 // includes the query and is already escaped. A failed request goes to the next node only if that
 // cannot apply it twice: it is a GET or HEAD, or no connection was established.
 func (c *Client) Open(ctx context.Context, method, path string, body []byte) (*http.Response, error) {
-	firstIndex := int(c.currentIndex.Load())
+	firstIndex := c.GetEndpointIndex()
 	for attempt := 0; ; attempt++ {
 		index := (firstIndex + attempt) % len(c.endpoints)
 		response, err := c.sendTo(ctx, c.endpoints[index], method, path, body)
 		if err != nil || response.StatusCode == http.StatusServiceUnavailable {
-			c.currentIndex.CompareAndSwap(int64(index), int64((index+1)%len(c.endpoints)))
+			c.LeaveEndpoint(index)
 		}
 		isRepeatable := method == http.MethodGet || method == http.MethodHead || IsDialError(err)
 		if err == nil || !isRepeatable || ctx.Err() != nil || attempt == len(c.endpoints)-1 {
 			return response, err
 		}
 	}
+}
+
+// GetEndpointIndex returns the index of the endpoint that gets the next request.
+func (c *Client) GetEndpointIndex() int {
+	return int(c.currentIndex.Load())
+}
+
+// LeaveEndpoint selects the endpoint after index, unless a concurrent request has already left it.
+func (c *Client) LeaveEndpoint(index int) {
+	c.currentIndex.CompareAndSwap(int64(index), int64((index+1)%len(c.endpoints)))
 }
 
 func (c *Client) sendTo(ctx context.Context, endpoint Endpoint, method, path string, body []byte) (*http.Response, error) {

@@ -44,8 +44,13 @@ type chunk struct {
 }
 
 // Export writes every document of the index to output, shard by shard in key order, and returns
-// their number. If it fails after the first document, output ends with a line that is not JSON.
+// their number. If it fails, output ends with a line that is not JSON.
 func Export(ctx context.Context, options Options, output io.Writer) (documentCount int, err error) {
+	defer func() {
+		if err != nil {
+			_, _ = io.WriteString(output, incompleteMarker+"\n") // The first error is the one to report.
+		}
+	}()
 	opened, err := openSession(ctx, options)
 	if err != nil {
 		return 0, err
@@ -70,9 +75,6 @@ func Export(ctx context.Context, options Options, output io.Writer) (documentCou
 		_, err := output.Write(lines)
 		return err
 	})
-	if err != nil && documentCount > 0 {
-		_, _ = io.WriteString(output, incompleteMarker+"\n") // The first error is the one to report.
-	}
 	return documentCount, err
 }
 

@@ -2,6 +2,9 @@ package transfer
 
 import (
 	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -29,5 +32,28 @@ func TestReadAheadKeepsShardAndKeyOrder(t *testing.T) {
 	count, err := Export(t.Context(), Options{Client: client.Options{URLs: []string{server.URL}}, Index: "scans"}, &actual)
 	if err != nil || count != documentCount || actual.String() != expected.String() {
 		t.Errorf("export has %d documents and error %v, expected the %d of a sequential read in the same order", count, err, documentCount)
+	}
+}
+
+func TestExportThatFailsAtOnceEndsWithTheMarker(t *testing.T) {
+	for _, refusedPath := range []string{"/", "/_syncset/export/scans"} {
+		proxyURL, _ := startProxy(t, func(request *http.Request) int { return map[string]int{refusedPath: 403}[request.URL.Path] })
+		var output strings.Builder
+		if _, err := Export(t.Context(), buildOptions(proxyURL), &output); err == nil || output.String() != incompleteMarker+"\n" {
+			t.Errorf("%s is refused: output is %q and error is %v, expected the marker", refusedPath, output.String(), err)
+		}
+	}
+}
+
+func TestExportFromOpenSearchRequiresASearchResult(t *testing.T) {
+	const emptyResult = `{"hits":{"total":{"value":0,"relation":"eq"},"hits":[]}}`
+	for _, body := range []string{"<html>Sign in</html>", "", "{}", `{"hits":{"hits":[]}}`, strings.TrimSuffix(emptyResult, "]}}"), emptyResult} {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprint(writer, body) }))
+		t.Cleanup(server.Close)
+		options := buildOptions(server.URL)
+		options.IsOpenSearch = true
+		if _, err := Export(t.Context(), options, io.Discard); (err == nil) != (body == emptyResult) {
+			t.Errorf("the response %q gave the error %v", body, err)
+		}
 	}
 }

@@ -115,7 +115,7 @@ func (m *importer) dispatchLines(ctx context.Context, input io.Reader, queues []
 			return fmt.Errorf("read line %d: %w", lines.lineNumber, err)
 		}
 		if err == nil && isFirstLine {
-			if err := m.options.Fields.checkLayout(line); err != nil {
+			if err := m.options.Fields.checkLayout(line, lines); err != nil {
 				return fmt.Errorf("nothing was imported: line %d: %w", lines.lineNumber, err)
 			}
 		}

@@ -1,10 +1,15 @@
 package transfer
 
 import (
+	"cmp"
+	"encoding/binary"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
+	"unicode/utf16"
 
 	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/apitest"
@@ -25,5 +30,66 @@ func TestConflictsWithLargeDocumentsAreReportedByLine(t *testing.T) {
 	}, strings.NewReader(input.String()))
 	if err != nil || result != (ImportResult{Rejected: lineCount}) {
 		t.Errorf("result is %+v and error is %v, expected %d rejected lines", result, err, lineCount)
+	}
+}
+
+func assertImportResult(t *testing.T, serverURL, input string, expected ImportResult) {
+	t.Helper()
+	if result, err := importText(t, serverURL, input); err != nil || result != expected {
+		t.Errorf("%q: result is %+v and error is %v, expected %+v", input, result, err, expected)
+	}
+}
+
+func TestRepeatedImportKeepsADeletion(t *testing.T) {
+	for _, line := range []string{`{"_id":"1","_source":{}}`, `{"_id":"1","_source":{},"_source_text":"{\n}"}`} {
+		server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+		assertImportResult(t, server.URL, line, ImportResult{Imported: 1})
+		server.RequireStatus(200, "DELETE /scans/_doc/1", "")
+		assertImportResult(t, server.URL, line, ImportResult{Rejected: 1})
+		server.RequireStatus(404, "GET /scans/_doc/1", "")
+	}
+}
+
+func TestFirstLineOfAnIDIsStored(t *testing.T) {
+	server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	assertImportResult(t, server.URL, `{"_id":"1","_source":{"n":1},"_source_text":"{\n\"n\":1}"}`+"\n"+`{"_id":"1","_source":{"n":2}}`, ImportResult{Imported: 1, Rejected: 1})
+	if stored := server.RequireStatus(200, "GET /scans/_doc/1", ""); stored.GetField("_source.n").Int() != 1 {
+		t.Errorf("the stored document is %s, expected that of line 1", stored.Body)
+	}
+}
+
+func TestWhitespaceBetweenTokensIsNoDifference(t *testing.T) {
+	server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	server.RequireStatus(201, "PUT /scans/_doc/1", `{"event": "in transit", "weight": 0.10000000000000000001}`)
+	assertImportResult(t, server.URL, `{"_id":"1","_source":{"event":"in transit","weight":0.10000000000000000001}}
+{"_id":"1","_source":{"event":"intransit","weight":0.10000000000000000001}}
+{"_id":"1","_source":{"event":"in transit","weight":0.1}}`, ImportResult{Unchanged: 1, Rejected: 2})
+}
+
+func TestLoneSurrogateRejectsOnlyItsLine(t *testing.T) {
+	for _, order := range []binary.AppendByteOrder{binary.LittleEndian, binary.BigEndian} {
+		server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+		validText := strings.Repeat("\U0001F4E6\uFFFD", 5000) // Some pairs cross the end of a buffer.
+		var input []byte
+		for _, unit := range utf16.Encode([]rune("\uFEFF{\"a\":\"<\"}\r\n{\"_id\":1,\"_source\":{\"a\":\"" + validText + "\"}}\r\n{\"a\":\">x\"}\r\n{}<")) {
+			input = order.AppendUint16(input, cmp.Or(map[uint16]uint16{'<': 0xD83D, '>': 0xDCE6}[unit], unit))
+		}
+		assertImportResult(t, server.URL, string(input), ImportResult{Imported: 1, Rejected: 3})
+		if text := server.RequireStatus(200, "GET /scans/_doc/1", "").GetField("_source.a").Str; text != validText {
+			t.Errorf("%s: the valid line was changed", order)
+		}
+	}
+}
+
+func TestImportLeavesANodeThatFailsEveryItem(t *testing.T) {
+	isolated := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+		fmt.Fprint(writer, `{"items":[{"index":{"status":503,"error":{"type":"unavailable_shards_exception"}}}]}`)
+	}))
+	defer isolated.Close()
+	options := ImportOptions{Options: buildOptions(isolated.URL), Concurrency: 1}
+	options.Client.URLs = append(options.Client.URLs, apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()}).URL)
+	options.RetryTimeout = 10 * time.Second
+	if result, err := Import(t.Context(), options, strings.NewReader("{}")); err != nil || result.Imported != 1 {
+		t.Errorf("result is %+v and error is %v, expected 1 imported line", result, err)
 	}
 }

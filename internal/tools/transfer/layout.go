@@ -3,8 +3,10 @@ package transfer
 import (
 	"bytes"
 	"errors"
+	"io"
 	"slices"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/tidwall/gjson"
 
 	"syncset/internal/httpapi/jsonvalue"
@@ -15,21 +17,22 @@ var errBulkFormat = errors.New("this is an action line of the _bulk format, not 
 
 var bulkMetadataNames = []string{
 	"_index", "_id", "_type", "routing", "_routing", "version", "_version", "version_type", "_version_type", "if_seq_no", "if_primary_term",
-	"op_type", "pipeline", "require_alias", "retry_on_conflict", "_source",
+	"op_type", "pipeline", "require_alias", "retry_on_conflict", "_source", "dynamic_templates", "require_data_stream", "list_executed_pipelines",
 }
 
 // checkLayout refuses an input whose first line shows that it is not JSON Lines. Some of its lines could
 // be valid by themselves, and would be stored as wrong documents.
-func (f Fields) checkLayout(firstLine []byte) error {
-	if firstLine[0] == '[' || firstLine[0] == '{' && bytes.ContainsAny(firstLine[len(firstLine)-1:], "{[,") {
+func (f Fields) checkLayout(firstLine []byte, lines *lineReader) error {
+	if firstLine[0] == '[' || string(firstLine) == "{" {
 		return errMultipleLines
 	}
 	if !gjson.ValidBytes(firstLine) {
-		return nil
+		return checkContinuation(firstLine, lines)
 	}
 	object := jsonvalue.View(firstLine)
+	_, metadata := getBulkMetadata(object)
 	switch name, value, isSingle := jsonvalue.GetOnlyMember(object); {
-	case isBulkAction(object):
+	case isBulkAction(object), f.ID == "" && (metadata.Get("_id").Exists() || metadata.Get("_index").Exists()):
 		return errBulkFormat
 	case object.Get("hits.hits").IsArray():
 		return errors.New("this is a search response; convert it with jq -c '.hits.hits[]'")
@@ -40,9 +43,34 @@ func (f Fields) checkLayout(firstLine []byte) error {
 	return nil
 }
 
+// checkContinuation refuses an object that continues after firstLine. One complete line can continue a truncated
+// line, but two cannot, because no comma separates them.
+func checkContinuation(firstLine []byte, lines *lineReader) error {
+	following, err := lines.peekLines(2)
+	if err != nil || len(following) == 0 || firstLine[0] != '{' {
+		return err
+	}
+	text := bytes.NewReader(slices.Concat(firstLine, []byte("\n"), following))
+	value, err := jsontext.NewDecoder(text, jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true)).ReadValue()
+	if len(value) > len(firstLine) || errors.Is(err, io.ErrUnexpectedEOF) {
+		return errMultipleLines
+	}
+	return nil
+}
+
+// getBulkMetadata returns the object's only member if that has the name of a _bulk action.
+func getBulkMetadata(object gjson.Result) (action string, metadata gjson.Result) {
+	action, metadata, isSingle := jsonvalue.GetOnlyMember(object)
+	if !isSingle || !slices.Contains([]string{"index", "create", "update", "delete"}, action) {
+		return "", gjson.Result{}
+	}
+	return action, metadata
+}
+
 func isBulkAction(object gjson.Result) bool {
-	name, metadata, isSingle := jsonvalue.GetOnlyMember(object)
-	if !isSingle || !metadata.IsObject() || !slices.Contains([]string{"index", "create", "update", "delete"}, name) {
+	action, metadata := getBulkMetadata(object)
+	needsID := action == "update" || action == "delete" || metadata.Get("version").Exists()
+	if !metadata.IsObject() || needsID && !metadata.Get("_id").Exists() {
 		return false
 	}
 	for key := range metadata.ForEach {

@@ -33,6 +33,10 @@ func TestOtherLayoutsAreRefusedAndStoreNothing(t *testing.T) {
 		"\uFEFF\r\n{ \"create\": {\"_id\":1,\"routing\":\"P\"} }\r\n{\"n\":1}\r\n": "_bulk",
 		"[\n{\"n\":1},\n{\"n\":2}\n]\n":                                            "jq",
 		"{\n\"events\": [\n{\"n\":1}\n]\n}\n":                                      "jq",
+		`{"index":{"_id":"1","dynamic_templates":{"a":"b"}}}` + "\n{}":             "_bulk",
+		`{"index":{"_id":"1","future_option":1}}` + "\n{}":                         "_bulk",
+		"{\"scans\":\n\n[\n{\"n\":1},\n{\"n\":2}\n]\n}\n":                          "jq",
+		"{\"count\":1\n,\"scans\":[\n{\"n\":1}\n]}\n":                              "jq",
 		`{"took":1,"hits":{"hits":[{"_id":"1","_source":{}}]}}`:                    "search response",
 		`{"scans":[{"n":1},{"n":2}]}`:                                              "array of objects",
 	} {
@@ -41,6 +45,13 @@ func TestOtherLayoutsAreRefusedAndStoreNothing(t *testing.T) {
 		}
 	}
 	server.RequireStatus(404, "HEAD /scans", "")
+}
+
+func TestLinesThatResembleOtherLayoutsDoNotStopAnImport(t *testing.T) {
+	server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	assertImportResult(t, server.URL, "{\"n\":1,\n{\"n\":2}\n{\"n\":3}\n", ImportResult{Imported: 2, Rejected: 1})
+	assertImportResult(t, server.URL, "{\"n\":\n{\"n\":4}\n{\"n\":5}\n", ImportResult{Imported: 2, Rejected: 1})
+	assertImportResult(t, server.URL, `{"update":{"version":3}}`+"\n"+`{"index":{"version":3}}`, ImportResult{Imported: 2})
 }
 
 func TestEnvelopesOfOtherToolsKeepTheirRouting(t *testing.T) {

@@ -8,7 +8,6 @@ import (
 	"io"
 
 	"github.com/klauspost/compress/gzip"
-	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
 
@@ -37,12 +36,32 @@ func newLineReader(input io.Reader) (*lineReader, error) {
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	if input = buffered; bytes.Equal(prefix, gzipMagic) {
+	if bytes.Equal(prefix, gzipMagic) {
 		if input, err = gzip.NewReader(buffered); err != nil {
 			return nil, err
 		}
+		buffered = bufio.NewReaderSize(input, readBufferSize)
+		prefix, _ = buffered.Peek(len(prefix)) // The gzip reader repeats its error.
 	}
-	return &lineReader{input: bufio.NewReaderSize(transform.NewReader(input, unicode.BOMOverride(transform.Nop)), readBufferSize)}, nil
+	if order := utf16ByteOrders[string(prefix)]; order != nil {
+		buffered = bufio.NewReaderSize(transform.NewReader(buffered, utf16Decoder{order: order}), readBufferSize)
+	}
+	return &lineReader{input: buffered}, nil
+}
+
+// peekLines returns up to lineCount following non-blank lines without consuming them. The last may be incomplete.
+func (r *lineReader) peekLines(lineCount int) (lines []byte, err error) {
+	following, err := r.input.Peek(readBufferSize)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	for line := range bytes.Lines(following) {
+		if lineCount > 0 && len(bytes.TrimSpace(line)) > 0 {
+			lines = append(lines, line...)
+			lineCount--
+		}
+	}
+	return lines, nil
 }
 
 // readLine returns a new slice without surrounding whitespace, or io.EOF after the last line.

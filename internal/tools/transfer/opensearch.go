@@ -26,6 +26,9 @@ func (e *exporter) readScroll(ctx context.Context, handleLines func([]byte) erro
 			return err
 		}
 		page := gjson.ParseBytes(response.Body)
+		if !gjson.ValidBytes(response.Body) || !page.Get("hits.hits").IsArray() || hitCount == 0 && page.Get("hits.total.value").Type != gjson.Number {
+			return fmt.Errorf("the response is not a search result with hits.hits and hits.total.value: %.200q", response.Body)
+		}
 		if page.Get("timed_out").Bool() || page.Get("_shards.failed").Int() > 0 || page.Get("_shards.successful").Int() < page.Get("_shards.total").Int() {
 			return fmt.Errorf("some shards did not answer: %.500s", page.Get("_shards").Raw)
 		}

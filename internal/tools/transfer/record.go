@@ -144,6 +144,12 @@ func isEquivalentJSON(left, right string) bool {
 	return leftValue.Canonicalize(exactIntegers) == nil && rightValue.Canonicalize(exactIntegers) == nil && bytes.Equal(leftValue, rightValue)
 }
 
+// haveSameTokens ignores only the whitespace between tokens.
+func haveSameTokens(left, right string) bool {
+	leftValue, rightValue := jsontext.Value(left), jsontext.Value(right)
+	return leftValue.Compact() == nil && rightValue.Compact() == nil && bytes.Equal(leftValue, rightValue)
+}
+
 // findField returns the member with exactly this name, or else follows its dots into nested objects.
 func findField(object gjson.Result, name string) gjson.Result {
 	value := object.Get(gjson.Escape(name))

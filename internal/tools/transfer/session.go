@@ -92,10 +92,12 @@ func (s *session) sendRequest(ctx context.Context, method, path string, body []b
 func (s *session) retryOperation(ctx context.Context, operation func() error) error {
 	deadline := time.Now().Add(s.retryTimeout)
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		endpointIndex := s.client.GetEndpointIndex()
 		err := operation()
 		if err == nil || !isTransient(err) {
 			return err
 		}
+		s.client.LeaveEndpoint(endpointIndex) // An isolated node reports its failures as items of a response with status 200.
 		if ctx.Err() == nil && time.Now().After(deadline) {
 			return fmt.Errorf("still failing after --retry-timeout %s: %w", s.retryTimeout, err)
 		}

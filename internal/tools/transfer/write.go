@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,11 @@ func (r *record) fitsInBulk() bool {
 	return len(r.source) <= maxBatchSize && !strings.ContainsAny(r.source, "\r\n")
 }
 
+// getVersion returns the external version to send. Unlike a create, a write with a version conflicts with a tombstone.
+func (r *record) getVersion() string {
+	return cmp.Or(r.version, "1")
+}
+
 // appendIdentity appends a JSON object with the record's key, without the closing brace.
 func (r *record) appendIdentity(output []byte) []byte {
 	output = jsonvalue.AppendString(output, `{"_id":`, r.id)
@@ -29,26 +35,25 @@ func (r *record) appendIdentity(output []byte) []byte {
 	return output
 }
 
-// writeBatch gives every record an outcome, or returns an error that ends the import.
+// writeBatch gives every record an outcome, in the order of the lines, or returns an error that ends the import.
 func (m *importer) writeBatch(ctx context.Context, batch []record) error {
-	var bulkRecords, singleRecords []record
-	for _, r := range batch {
-		if r.fitsInBulk() {
-			bulkRecords = append(bulkRecords, r)
-		} else {
-			singleRecords = append(singleRecords, r)
+	for len(batch) > 0 {
+		recordCount, send := slices.IndexFunc(batch, func(r record) bool { return !r.fitsInBulk() }), m.sendBulk
+		if recordCount < 0 {
+			recordCount = len(batch)
+		} else if recordCount == 0 {
+			recordCount, send = 1, m.sendSingle
 		}
-	}
-	conflicts, err := m.writeRecords(ctx, bulkRecords, m.sendBulk)
-	if err == nil {
-		err = m.classifyConflicts(ctx, conflicts)
-	}
-	for i := 0; i < len(singleRecords) && err == nil; i++ {
-		if conflicts, err = m.writeRecords(ctx, singleRecords[i:i+1], m.sendSingle); err == nil {
+		conflicts, err := m.writeRecords(ctx, batch[:recordCount], send)
+		if err == nil {
 			err = m.classifyConflicts(ctx, conflicts)
 		}
+		if err != nil {
+			return err
+		}
+		batch = batch[recordCount:]
 	}
-	return err
+	return nil
 }
 
 // writeRecords resends the records that fail transiently, and returns those whose key is taken.
@@ -106,12 +111,8 @@ func affectsAllDocuments(err error) bool {
 func (m *importer) sendBulk(ctx context.Context, records []record) ([]error, error) {
 	var body []byte
 	for _, r := range records {
-		if r.version == "" {
-			body = r.appendIdentity(append(body, `{"create":`...))
-		} else {
-			body = r.appendIdentity(append(body, `{"index":`...))
-			body = append(append(body, `,"version_type":"external","version":`...), r.version...)
-		}
+		body = r.appendIdentity(append(body, `{"index":`...))
+		body = append(append(body, `,"version_type":"external","version":`...), r.getVersion()...)
 		body = append(append(append(body, "}}\n"...), r.source...), '\n')
 	}
 	items, err := m.fetchItems(ctx, "/_bulk", body, "items", len(records))
@@ -125,13 +126,8 @@ func (m *importer) sendBulk(ctx context.Context, records []record) ([]error, err
 }
 
 func (m *importer) sendSingle(ctx context.Context, records []record) ([]error, error) {
-	r, query := records[0], url.Values{}
-	if r.version == "" {
-		query.Set("op_type", "create")
-	} else {
-		query.Set("version_type", "external")
-		query.Set("version", r.version)
-	}
+	r := records[0]
+	query := url.Values{"version_type": {"external"}, "version": {r.getVersion()}}
 	if r.routing != "" {
 		query.Set("routing", r.routing)
 	}
@@ -191,10 +187,10 @@ func (m *importer) classifyConflicts(ctx context.Context, conflicts []record) er
 	for i, stored := range documents {
 		switch r := conflicts[i]; {
 		case !stored.Get("found").Bool():
-			m.rejectLine(r.lineNumber, fmt.Errorf("id %q was deleted at the same or a higher version; remove the line's _version to restore it", r.id))
+			m.rejectLine(r.lineNumber, fmt.Errorf("id %q was deleted at the same or a higher version; to restore it, import an export line with a higher _version", r.id))
 		case r.version != "" && stored.Get("_version").Uint() > gjson.Parse(r.version).Uint():
 			m.incrementCounter(&m.result.Superseded)
-		case stored.Get("_source").Raw == strings.TrimSpace(r.source):
+		case haveSameTokens(stored.Get("_source").Raw, r.source):
 			m.incrementCounter(&m.result.Unchanged)
 		default:
 			m.rejectLine(r.lineNumber, fmt.Errorf("id %q already holds a different document, which is kept", r.id))
