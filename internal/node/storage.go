@@ -132,8 +132,8 @@ func (s *storage) recoverCopies() ([]replication.RecoveredCopy, error) {
 		FS: datadir.FileSystem, Directory: filepath.Join(s.options.DataDirectory, logDirectoryName),
 		SegmentSize: s.options.LogSegmentSize, RetentionSize: s.options.LogRetentionSize, RetentionAge: s.options.LogRetentionAge,
 		ExpectsSegmentRange: s.directory.identity.FormatVersion >= versionLogRange, ExpectsSyncMarker: s.directory.identity.FormatVersion >= versionSyncMarker,
-		IsFlushedSeqNoUnknown: isFlushedSeqNoUnknown,
-		OnSynced:              s.inbox.postLogSynced, OnFailure: s.tasks.reportFailure, RequestFlush: s.engine.RequestFlush,
+		IsFlushedSeqNoUnknown: isFlushedSeqNoUnknown, AssignedCopies: s.listAssignedCopies(),
+		OnSynced: s.inbox.postLogSynced, OnFailure: s.tasks.reportFailure, RequestFlush: s.engine.RequestFlush,
 	}, flushed)
 	if err != nil {
 		return nil, fmt.Errorf("open log: %w", err)
@@ -169,6 +169,21 @@ func (s *storage) recoverCopies() ([]replication.RecoveredCopy, error) {
 		}
 	}
 	return recovered, nil
+}
+
+// listAssignedCopies returns the shard of each copy that the saved state has on this node.
+func (s *storage) listAssignedCopies() map[protocol.CopyID]protocol.ShardID {
+	shardIDs := map[protocol.CopyID]protocol.ShardID{}
+	if saved := s.savedStates.saved.Load(); saved != nil {
+		for shard := range saved.IterateShards {
+			for listed := range shard.IterateCopies {
+				if listed.NodeId == s.directory.identity.NodeID {
+					shardIDs[listed.Id] = shard.Id
+				}
+			}
+		}
+	}
+	return shardIDs
 }
 
 func (s *storage) newScrubber(isLogDamaged func(protocol.CopyID) bool) *scrub.Scrubber {

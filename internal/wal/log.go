@@ -52,6 +52,8 @@ type Options struct {
 	// IsFlushedSeqNoUnknown has the copies whose engine position is unreadable. Entries that seem to be missing
 	// may be flushed, so Open records no damage for them, and the log keeps the later ones.
 	IsFlushedSeqNoUnknown map[protocol.CopyID]bool
+	// AssignedCopies has the shards of copies that the engine may not have stored yet. A gap damages them too.
+	AssignedCopies map[protocol.CopyID]protocol.ShardID
 	// OnSynced reports that all appends before Sync(batch) are durable and readable.
 	OnSynced func(batch uint64)
 	// OnFailure reports the first failed write or fsync. The log writes nothing afterwards.

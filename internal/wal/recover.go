@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"math"
 
 	"syncset/internal/core/protocol"
@@ -83,6 +84,7 @@ func (l *Log) recoverCopies(flushed map[protocol.CopyID]uint64) (map[protocol.Co
 		l.retention.lastSequenceNumber = l.segments[len(l.segments)-1].getSequenceNumber()
 	}
 	if loaded.hasGap {
+		maps.Copy(loaded.shards, l.options.AssignedCopies)
 		for copyID := range flushed {
 			if _, isKnown := loaded.shards[copyID]; !isKnown {
 				loaded.shards[copyID] = 0

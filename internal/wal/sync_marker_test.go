@@ -114,3 +114,12 @@ func TestIdleLogRecordsTheCommittedSeqNo(t *testing.T) {
 		return reopened.recovered[1].Committed == 4 && reopened.recovered[1].Shard == 101
 	})
 }
+
+func TestLostSegmentDamagesACopyThatTheEngineLacks(t *testing.T) {
+	fileSystem, flushed := newCrashedLog(t, 2)
+	delete(flushed, 3)
+	testutil.RequireNoError(t, fileSystem.Remove(listFiles(t, fileSystem, segmentSuffix)[1]))
+	options := newTestOptions(fileSystem)
+	options.AssignedCopies = map[uint64]uint64{3: 103}
+	openFixture(t, options, flushed).requireRecovered(3, nil, true)
+}
