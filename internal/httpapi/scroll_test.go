@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/apitest"
 )
@@ -109,6 +110,34 @@ func TestRoutingValueOfOnlyCommasIsSearched(t *testing.T) {
 	client.RequireStatus(201, "PUT /scans/_doc/1?routing=,", "{}")
 	requireField(t, client.RequireStatus(200, "GET /scans/_count?routing=,", ""), "count", "1")
 	requireField(t, client.RequireStatus(200, "GET /scans/_search?routing=,&scroll=1m", ""), "hits.hits.#", "1")
+}
+
+func TestScrollContinuesAfterWaitingForMemory(t *testing.T) {
+	const memoryBudget = 64 << 20
+	backend := apitest.NewBackend()
+	client := apitest.StartServer(t, httpapi.Options{Backend: backend, MemoryBudget: memoryBudget})
+	fillScans(t, client)
+	body := client.RequireStatus(200, "GET /scans-0/_search?scroll=1m&size=50&sort=_id", "").GetField(`{"scroll_id":_scroll_id}`).Raw
+	expected := client.RequireStatus(200, "POST /_search/scroll", body).GetField("hits").Raw
+	// During the page's first read, another request holds so much memory that the result is refused.
+	backend.SetFaults(apitest.Faults{InterceptExecute: func(reads []protocol.Request) error {
+		backend.SetFaults(apitest.Faults{InterceptExecute: func(other []protocol.Request) error {
+			backend.SetFaults(apitest.Faults{})
+			for other[0].ReserveResult(1 << 20) {
+			}
+			if reads[0].ReserveResult(memoryBudget / 8) {
+				t.Error("the exhausted budget granted the page's result")
+			}
+			apitest.SetOutcome(&other[0], protocol.OutcomeUnavailable)
+			return nil
+		}})
+		client.Send("GET /scans-0/_search?routing=P1", "")
+		for i := range reads {
+			apitest.SetOutcome(&reads[i], protocol.OutcomeOverloaded)
+		}
+		return nil
+	}})
+	requireField(t, client.RequireStatus(200, "POST /_search/scroll?timeout=60s", body), "hits", expected)
 }
 
 // A document of 12 MiB exceeds a page, and three exceed the result of a primary that takes no size limit.

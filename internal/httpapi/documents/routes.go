@@ -63,7 +63,7 @@ func NewRoutes(indexCatalog *catalog.IndexResolver) []rest.Route {
 		{Name: "changes", Methods: getOrPost, Paths: []string{"/_syncset/changes/{index}"}, Role: rest.RoleRead,
 			Parameters: []string{"shard", "cursor", "start", "size", "wait", "timeout"}, MaxBodySize: maxFeedBodySize, Handle: h.handleChanges},
 		{Name: "scroll", Methods: getOrPost, Paths: []string{"/_search/scroll", "/_search/scroll/{scroll_id}"}, Role: rest.RoleRead,
-			Parameters: []string{"scroll", "scroll_id", "rest_total_hits_as_int", "timeout"}, MaxBodySize: maxScrollBodySize, Handle: rest.QueueForMemory(h.handleScroll)},
+			Parameters: []string{"scroll", "scroll_id", "rest_total_hits_as_int", "timeout"}, MaxBodySize: maxScrollBodySize, Handle: h.handleScroll},
 		{Name: "clear_scroll", Methods: []string{http.MethodDelete}, Paths: []string{"/_search/scroll", "/_search/scroll/{scroll_id}"}, Role: rest.RoleRead,
 			Parameters: []string{"scroll_id"}, MaxBodySize: maxScrollBodySize, Handle: handleClearScroll},
 	}

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"errors"
+	"maps"
 	"math"
 	"net/http"
 	"slices"
@@ -127,7 +128,11 @@ func (h *handlers) handleScroll(call *rest.Call) error {
 	if err != nil {
 		return err
 	}
-	return h.writeScrollPage(call, &s, &state)
+	return call.RetryWithMemory(func() error {
+		pageSearch, pageState := s, state // Reading a page changes both.
+		pageState.IndexUUIDs = maps.Clone(state.IndexUUIDs)
+		return h.writeScrollPage(call, &pageSearch, &pageState)
+	})
 }
 
 // handleClearScroll only validates the ids, because a scroll holds no resources.
