@@ -1,24 +1,32 @@
 package upgrade
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
 	"strconv"
 	"testing"
 
+	"syncset/internal/testutil"
 	"syncset/tests/testcluster"
 )
 
 // The audit's clients use retentions, feed cursors, scrolls, atomic groups and a scanner, through nodes and gateways.
 // Snapshots, restores and rebuilds run between the steps of the upgrade and of the rollback.
 func TestUpgradeKeepsPromisesUnderFaults(t *testing.T) {
-	t.Parallel()
+	runForReleases(t, checkUpgradeKeepsPromisesUnderFaults)
+}
+
+func checkUpgradeKeepsPromisesUnderFaults(t *testing.T, previous, latest string, previousVersion int) {
 	const nodeAndGatewayCount = 8
-	previous, latest := buildRelease(t, previousRelease), testcluster.GetExecutable(t)
 	port := testcluster.ReserveDefaultHostPorts(t, nodeAndGatewayCount)
+	recordDirectory, err := os.MkdirTemp("", "syncset-upgrade-record-") // It is kept after a failure.
+	testutil.RequireNoError(t, err)
 	command := exec.CommandContext(t.Context(), "go", "run", "../audit", "run", "--upgrade-from", previous, "--binary", latest, "--port", strconv.Itoa(port),
-		"--scenarios=backup,empty-disk", "--duration=4m", "--clients=16", "--operations=60000", "--output", filepath.Join(t.TempDir(), "record.jsonl.gz"))
+		"--scenarios=backup,empty-disk", "--duration=4m", "--clients=16", "--operations=60000", "--output", filepath.Join(recordDirectory, "record.jsonl.gz"),
+		"--upgrade-from-version", strconv.Itoa(previousVersion))
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Fatalf("%s: %v\n%s", command, err, output)
 	}
+	testutil.RequireNoError(t, os.RemoveAll(recordDirectory))
 }

@@ -53,8 +53,10 @@ func (f *pageFollower) requireEachOnce(prefix string, expectedCount int) {
 
 // Cursors and a scroll id of the previous release pass between old and new nodes, and then the finalization.
 func TestCursorsOfThePreviousReleaseKeepWorking(t *testing.T) {
-	t.Parallel()
-	previous, latest := buildRelease(t, previousRelease), testcluster.GetExecutable(t)
+	runForReleases(t, checkCursorsOfThePreviousReleaseKeepWorking)
+}
+
+func checkCursorsOfThePreviousReleaseKeepWorking(t *testing.T, previous, latest string, previousVersion int) {
 	cluster := testcluster.Start(t, devcluster.Options{Executable: previous, NodeCount: 3, ControllerCount: 1})
 	cluster.RequireIndex("scans", 24, 2)
 	documentCount := 0
@@ -93,7 +95,9 @@ func TestCursorsOfThePreviousReleaseKeepWorking(t *testing.T) {
 		cluster.RequireGreen()
 	}
 	readPages()
-	cluster.RequireStatus(http.StatusBadRequest, http.MethodGet, "/_syncset/changes/scans?start=now", "")
+	if previousVersion == 2 {
+		cluster.RequireStatus(http.StatusBadRequest, http.MethodGet, "/_syncset/changes/scans?start=now", "")
+	}
 	testcluster.WaitUntil(t, func(context.Context) error {
 		_, err := testcluster.RunCommand(t, "finalize-upgrade", "--url", cluster.GetNodes()[0].URL)
 		return err

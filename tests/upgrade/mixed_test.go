@@ -44,8 +44,10 @@ var administrativeRequests = [][4]string{
 
 // Each node and gateway serves the administrative routes and the commands of both releases, under a leader of either.
 func TestEveryProcessOfAMixedClusterServesAdministrators(t *testing.T) {
-	t.Parallel()
-	previous, latest := buildRelease(t, previousRelease), testcluster.GetExecutable(t)
+	runForReleases(t, checkEveryProcessOfAMixedClusterServesAdministrators)
+}
+
+func checkEveryProcessOfAMixedClusterServesAdministrators(t *testing.T, previous, latest string, _ int) {
 	options := testcluster.Prepare(t, devcluster.Options{Executable: previous, NodeCount: 3, ControllerCount: 1, GatewayCount: 2,
 		NodeFlags: []string{"--repository-path", t.TempDir()}})
 	testutil.RequireNoError(t, options.EnableSecurity())

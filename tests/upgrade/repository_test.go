@@ -16,9 +16,11 @@ import (
 
 // Each release in turn extends one repository, restores what the other has written, and deletes an older snapshot.
 func TestReleasesShareARepository(t *testing.T) {
-	t.Parallel()
+	runForReleases(t, checkReleasesShareARepository)
+}
+
+func checkReleasesShareARepository(t *testing.T, previous, latest string, _ int) {
 	const documentsPerStep = 300
-	previous, latest := buildRelease(t, previousRelease), testcluster.GetExecutable(t)
 	cluster := testcluster.Start(t, devcluster.Options{Executable: previous, NodeCount: 1, ControllerCount: 1, NodeFlags: []string{"--repository-path", t.TempDir()}})
 	cluster.RequireIndex("scans", 1, 0)
 	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups", `{"type": "fs", "settings": {"location": "nightly"}}`)

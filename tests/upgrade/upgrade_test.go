@@ -1,4 +1,4 @@
-// Package upgrade tests a rolling upgrade from the previous release, which it builds from Git.
+// Package upgrade tests a rolling upgrade from the releases of cluster versions 2 and 3, which it builds from Git.
 package upgrade
 
 import (
@@ -22,6 +22,7 @@ import (
 
 const (
 	enablingVariable = "SYNCSET_UPGRADE_TESTS"
+	version3Release  = "99148f8"
 	previousRelease  = "4e7be89"
 	version1Release  = "c95852f"
 )
@@ -30,20 +31,18 @@ func buildRelease(t *testing.T, commit string) string {
 	if os.Getenv(enablingVariable) == "" {
 		t.Skipf("set %s=1 to build commit %s and upgrade from it", enablingVariable, commit)
 	}
-	directory := t.TempDir()
-	archivePath, executable := filepath.Join(directory, "source.tar"), filepath.Join(directory, "syncset-"+commit)
-	for _, arguments := range [][]string{
-		{"git", "-C", "../..", "archive", "--output", archivePath, commit},
-		{"tar", "-C", directory, "-xf", archivePath},
-		{"go", "build", "-C", directory, "-buildvcs=false", "-trimpath", "-o", executable, "./cmd/syncset"},
-	} {
-		command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
-		command.Env = append(os.Environ(), "CGO_ENABLED=0")
-		if output, err := command.CombinedOutput(); err != nil {
-			t.Fatalf("%s: %v\n%s", command, err, output)
-		}
+	return testcluster.BuildRelease(t, commit)
+}
+
+// runForReleases runs test with each release from which a rolling upgrade can start.
+func runForReleases(t *testing.T, test func(t *testing.T, previous, latest string, previousVersion int)) {
+	t.Parallel()
+	for previousVersion, commit := range map[int]string{2: previousRelease, 3: version3Release} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			test(t, buildRelease(t, commit), testcluster.GetExecutable(t), previousVersion)
+		})
 	}
-	return executable
 }
 
 type fixture struct {
@@ -154,8 +153,10 @@ func (f *fixture) requireRefusedRollback(executable string, process *devcluster.
 }
 
 func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) {
-	t.Parallel()
-	previous, latest := buildRelease(t, previousRelease), testcluster.GetExecutable(t)
+	runForReleases(t, checkUpgradeRollBackAndFinalizeUnderLoad)
+}
+
+func checkUpgradeRollBackAndFinalizeUnderLoad(t *testing.T, previous, latest string, previousVersion int) {
 	options := testcluster.Prepare(t, devcluster.Options{Executable: previous, GatewayCount: 2})
 	testutil.RequireNoError(t, options.EnableSecurity())
 	cluster := testcluster.Start(t, options)
@@ -188,8 +189,8 @@ func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) {
 	f.waitForSuggestion(false)
 	f.RequireProgress()
 
-	f.requireRefusedRollback(previous, nodes[0], "format_version 4, expected 1 to 2")
-	f.requireRefusedRollback(previous, controllers[0], "format version is 4, expected 1 to 2")
+	f.requireRefusedRollback(previous, nodes[0], fmt.Sprint("format_version 4, expected 1 to ", previousVersion))
+	f.requireRefusedRollback(previous, controllers[0], fmt.Sprint("format version is 4, expected 1 to ", previousVersion))
 	testcluster.WaitUntil(t, func(ctx context.Context) error {
 		// Without credentials for the node, status asks the controller.
 		arguments := []string{"status", "--url", nodes[0].URL, "--controllers", controllers[1].ListenAddress, options.InitFlags[0], options.InitFlags[1]}
