@@ -147,6 +147,9 @@ func (e *electionMonitor) collectPreVotes(voters []*wire.Member, term uint64) bo
 	m := e.member
 	_, leaderID := m.raft.LeaderWithID()
 	last := m.getLastPosition()
+	if m.checkVote(term, last.Term, last.SeqNo) != nil { // A sole voter would win without a call.
+		return false
+	}
 	request := &raft.RequestPreVoteRequest{Term: term, LastLogTerm: last.Term, LastLogIndex: last.SeqNo}
 	peers := slices.DeleteFunc(slices.Clone(voters), func(voter *wire.Member) bool { return voter.Id == m.self.Id || voter.Id == string(leaderID) })
 	results := make(chan error, len(peers))

@@ -37,8 +37,13 @@ type leadership struct {
 	proposals  chan proposal
 	// controllerAddresses is an encoded LeaderFrame.
 	controllerAddresses atomic.Pointer[[]byte]
+	// publishedAddresses and publishedVoters are its content. They belong to the goroutine of runMembership.
+	publishedAddresses []string
+	publishedVoters    []*wire.Member
 	// membershipMutex serializes changes of the Raft configuration.
 	membershipMutex sync.Mutex
+	// announcedIDs has the controllers whose promotion or removal is announced. It requires membershipMutex.
+	announcedIDs map[string]bool
 
 	mutex         sync.Mutex
 	machine       *failover.Leader
@@ -70,6 +75,8 @@ func (c *Controller) runLeadership(ctx context.Context, m *member) {
 		gateways:    map[protocol.NodeID]*session{},
 		requests:    map[uint64]chan requestOutcome{},
 		distributor: newDistributor(),
+
+		announcedIDs: map[string]bool{},
 	}
 	l.quorum = newQuorumChecker(ctx, m, l.term)
 	// The barrier fails during a leadership transfer, which itself can fail.

@@ -45,8 +45,11 @@ type member struct {
 	// fencedTerm is the Raft term at the last change of the generations. Responses to requests of
 	// this or a lower term are dropped, which discards the votes and acknowledgements counted so far.
 	fencedTerm uint64
-	// addresses has the address of each voter that a report has named, by id.
-	addresses map[string]string
+	// addresses has the address of each member that a report has named, by id.
+	addresses map[string]reportedAddress
+
+	// unsolicitedReport is nil until recordUnsolicitedReport accepts one.
+	unsolicitedReport atomic.Pointer[wire.RecoveryReport]
 
 	// movedAddresses maps a member's id to the address from Relocate.
 	movedAddresses sync.Map
@@ -72,7 +75,10 @@ func startMember(ctx context.Context, options Options, d *directory, self *wire.
 		started:   make(chan struct{}),
 		consumer:  make(chan raft.RPC),
 		machine:   rejoin.New(rejoin.Options{ID: self.Id, Nonce: rand.Uint64(), Generations: table.Generations, IsNew: d.isNew}),
-		addresses: map[string]string{},
+		addresses: map[string]reportedAddress{},
+	}
+	for _, voter := range table.UncertainVoters {
+		m.addresses[voter.Id] = reportedAddress{address: voter.Address}
 	}
 	m.elections = &electionMonitor{member: m, startTime: time.Now(), hasEvidence: make(chan struct{}, 1)}
 	config := newRaftConfig(options, self.Id)
@@ -90,6 +96,9 @@ func startMember(ctx context.Context, options Options, d *directory, self *wire.
 	logs, err := raft.NewLogCache(logCacheSize, d.store)
 	if err != nil {
 		return nil, err
+	}
+	if !d.isNew {
+		config.HeartbeatTimeout, config.ElectionTimeout = disabledTimeout, disabledTimeout // Until updateElectionTimer.
 	}
 	if m.raft, err = raft.NewRaft(config, stateMachine, logs, d.store, d.snapshots, m); err != nil {
 		return nil, err
@@ -153,15 +162,20 @@ func (m *member) getMembers() (voters, nonVoters []*wire.Member) {
 	return voters, nonVoters
 }
 
-// getLastPosition returns the position that Raft compares in elections.
-func (m *member) getLastPosition() protocol.Position {
+// getPositions returns the positions of the last log entry and of the newest snapshot.
+func (m *member) getPositions() (log, snapshot protocol.Position) {
 	stats := m.raft.Stats()
 	parsePosition := func(prefix string) protocol.Position {
 		term, _ := strconv.ParseUint(stats[prefix+"_term"], 10, 64)
 		index, _ := strconv.ParseUint(stats[prefix+"_index"], 10, 64)
 		return protocol.Position{Term: term, SeqNo: index}
 	}
-	log, snapshot := parsePosition("last_log"), parsePosition("last_snapshot")
+	return parsePosition("last_log"), parsePosition("last_snapshot")
+}
+
+// getLastPosition returns the position that Raft compares in elections.
+func (m *member) getLastPosition() protocol.Position {
+	log, snapshot := m.getPositions()
 	if log.SeqNo >= snapshot.SeqNo {
 		return log
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/hashicorp/raft"
 
 	"syncset/internal/controller/wire"
+	"syncset/internal/core/protocol"
 	"syncset/internal/transport"
 )
 
@@ -30,7 +31,10 @@ func (m *member) servePeer(conn *transport.Conn) {
 			response = &wire.PeerResponse{Error: err.Error(), Report: response.Report}
 		}
 		// Read last: an append that a recovery report omits is acknowledged with the new generation.
-		response.Generations = m.getGenerations()
+		// A request for another id may come from another Raft group, which must not merge this group's voters.
+		if request.TargetId == m.self.Id {
+			response.Generations = m.getGenerations()
+		}
 		if m.ctx.Err() != nil || conn.WriteMessage(response) != nil {
 			return
 		}
@@ -39,11 +43,12 @@ func (m *member) servePeer(conn *transport.Conn) {
 
 func (m *member) handlePeerRequest(conn *transport.Conn, request *wire.PeerRequest, response *wire.PeerResponse) error {
 	if request.TargetId != m.self.Id {
-		if request.Call == wire.PeerCall_PEER_CALL_GET_REPORT {
+		if request.Call == wire.PeerCall_PEER_CALL_GET_REPORT && m.isKnownMember(request.SenderId) {
 			response.Report = m.buildRecoveryReport() // The sender's list of voters is out of date.
 		}
 		return fmt.Errorf("request is for controller %s, but this is %s", request.TargetId, m.self.Id)
 	}
+	m.recordUnsolicitedReport(request.Report)
 	err := m.mergeGenerations(request.SenderId, request.Generations)
 	// A controller that has yet to learn its generation sends an old one.
 	if request.Call == wire.PeerCall_PEER_CALL_GET_REPORT && (err == nil || errors.Is(err, errOldGeneration)) {
@@ -85,11 +90,11 @@ func (m *member) handleRaftRequest(conn *transport.Conn, request *wire.PeerReque
 	case wire.PeerCall_PEER_CALL_REQUEST_VOTE:
 		return decodeAndHandle(request.Body, func(vote *raft.RequestVoteRequest) (any, error) {
 			m.recordContact(conn, vote.Term)
-			return m.handleVote(vote, vote.Term, vote.LastLogTerm, vote.LastLogIndex)
+			return m.handleVote(vote, &vote.RPCHeader, vote.Term, vote.LastLogTerm, vote.LastLogIndex)
 		})
 	case wire.PeerCall_PEER_CALL_REQUEST_PRE_VOTE:
 		return decodeAndHandle(request.Body, func(vote *raft.RequestPreVoteRequest) (any, error) {
-			return m.handleVote(vote, vote.Term, vote.LastLogTerm, vote.LastLogIndex)
+			return m.handleVote(vote, &vote.RPCHeader, vote.Term, vote.LastLogTerm, vote.LastLogIndex)
 		})
 	case wire.PeerCall_PEER_CALL_REQUEST_EARLY_ELECTION:
 		return decodeAndHandle(request.Body, func(vote *raft.RequestPreVoteRequest) (any, error) {
@@ -120,17 +125,34 @@ func decodeAndHandle[Request any](body []byte, handle func(*Request) (any, error
 	return handle(&request)
 }
 
-func (m *member) handleVote(request any, term, lastTerm, lastIndex uint64) (any, error) {
+// handleVote may change header, which is part of request.
+func (m *member) handleVote(request any, header *raft.RPCHeader, term, lastTerm, lastIndex uint64) (any, error) {
 	if err := m.checkVote(term, lastTerm, lastIndex); err != nil {
 		return nil, err
 	}
+	// The library refuses a candidate that is no voter in the local log, although a newer log may have its promotion.
+	// It uses header.ID only for that check, and records the vote under header.Addr.
+	if (protocol.Position{Term: lastTerm, SeqNo: lastIndex}).Compare(m.getLastPosition()) > 0 {
+		voters, _ := m.getMembers()
+		header.ID = []byte(voters[0].Id)
+	}
 	return m.deliverToRaft(request, nil)
+}
+
+// skipSnapshotEntries removes from request what the local snapshot covers. Those entries are committed, so they
+// match the leader's, but the library would reject the request because the log lacks them.
+func (m *member) skipSnapshotEntries(request *raft.AppendEntriesRequest) {
+	if _, snapshot := m.getPositions(); request.PrevLogEntry <= snapshot.SeqNo {
+		request.Entries = request.Entries[min(snapshot.SeqNo-request.PrevLogEntry, uint64(len(request.Entries))):]
+		request.PrevLogEntry, request.PrevLogTerm = 0, 0
+	}
 }
 
 func (m *member) handleAppendEntries(request *raft.AppendEntriesRequest) (any, error) {
 	if !isHeartbeat(request) || request.Term != m.raft.CurrentTerm() {
 		// Raft bounds the commit index by its own last index, which can be in a conflicting suffix.
 		request.LeaderCommitIndex = min(request.LeaderCommitIndex, request.PrevLogEntry+uint64(len(request.Entries)))
+		m.skipSnapshotEntries(request)
 		return m.deliverToRaft(request, nil)
 	}
 	// The response only extends the leader's lease, so it does not wait for a slow log write.

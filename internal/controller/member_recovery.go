@@ -11,26 +11,38 @@ import (
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/rejoin"
+	"syncset/internal/timeutil"
 )
 
 const (
 	recoveryRetryInterval = 50 * time.Millisecond
 	// caughtUpPollInterval is how often a recovered member checks whether it must recover again.
 	caughtUpPollInterval = time.Second
+	// soleVoterDelay lets running nodes and peers connect to a restarted controller whose log lists no other voter.
+	soleVoterDelay = 3 * nodeRedialTime
+	// disabledTimeout keeps Raft's election timer from expiring.
+	disabledTimeout = 365 * 24 * time.Hour
 )
 
 // runRecovery drives the rejoin.Machine until the member stops.
 func (m *member) runRecovery() {
 	var pendingCalls sync.Map // of rejoin.Request
 	replied := make(chan struct{}, 1)
+	// A sole voter has no reporter to ask, so only an unsolicited report can show that the group has grown.
+	if m.isSoleVoter() && m.checkRecovered() != nil && !timeutil.SleepFor(m.ctx, soleVoterDelay) {
+		return
+	}
 	for {
 		m.mutex.Lock()
 		wasRecovered := m.machine.IsRecovered()
+		if report := m.unsolicitedReport.Load(); report != nil && (!wasRecovered || m.isSoleVoter()) {
+			m.machine.HandleUnsolicitedReport(m.convertReport(0, report))
+		}
 		requests := m.machine.Tick(m.buildLocalReport())
 		isRecovered, isCaughtUp := m.machine.IsRecovered(), m.machine.IsCaughtUp()
 		for _, request := range requests {
 			if _, isPending := pendingCalls.LoadOrStore(request, true); !isPending {
-				reporter := &wire.Member{Id: request.To, Address: m.addresses[request.To]}
+				reporter := &wire.Member{Id: request.To, Address: m.addresses[request.To].address}
 				go func() {
 					defer pendingCalls.Delete(request)
 					if m.requestReport(reporter, request.Round) && !isRecovered {
@@ -44,6 +56,7 @@ func (m *member) runRecovery() {
 		if isRecovered && m.checkRecovered() == nil && !wasRecovered {
 			m.options.Logger.Info("controller recovered")
 		}
+		m.updateElectionTimer(isCaughtUp)
 
 		interval := recoveryRetryInterval
 		if isCaughtUp {
@@ -58,8 +71,26 @@ func (m *member) runRecovery() {
 	}
 }
 
+func (m *member) isSoleVoter() bool {
+	voters, _ := m.getMembers()
+	return len(voters) == 1 && voters[0].Id == m.self.Id
+}
+
+// updateElectionTimer disables the timer of a sole voter until it has caught up. Its election sends no
+// message, so checkVote cannot prevent it.
+func (m *member) updateElectionTimer(isCaughtUp bool) {
+	config, timeout := m.raft.ReloadableConfig(), m.options.ElectionTimeout
+	if !isCaughtUp && m.isSoleVoter() {
+		timeout = disabledTimeout
+	}
+	if config.HeartbeatTimeout != timeout {
+		config.HeartbeatTimeout, config.ElectionTimeout = timeout, timeout
+		_ = m.raft.ReloadConfig(config) // Both timeouts are at least LeaderLeaseTimeout, which NewRaft has validated.
+	}
+}
+
 func (m *member) requestReport(reporter *wire.Member, round rejoin.Round) bool {
-	response, err := m.callPeer(reporter, &wire.PeerRequest{Call: wire.PeerCall_PEER_CALL_GET_REPORT}, callTimeout)
+	response, err := m.callPeer(reporter, &wire.PeerRequest{Call: wire.PeerCall_PEER_CALL_GET_REPORT, Report: m.buildRecoveryReport()}, callTimeout)
 	if response.GetReport() == nil || (err != nil && response.Error == "") {
 		return false
 	}
@@ -73,25 +104,22 @@ func (m *member) requestReport(reporter *wire.Member, round rejoin.Round) bool {
 	return true
 }
 
-func (m *member) buildRecoveryReport() *wire.RecoveryReport {
-	last := m.getLastPosition()
-	voters, _ := m.getMembers()
-	return &wire.RecoveryReport{LastTerm: last.Term, LastIndex: last.SeqNo, Voters: voters}
-}
-
-// buildLocalReport requires m.mutex.
-func (m *member) buildLocalReport() rejoin.Report {
-	return m.convertReport(m.raft.CurrentTerm(), m.buildRecoveryReport())
-}
-
-// convertReport also records the voters' addresses. It requires m.mutex.
-func (m *member) convertReport(term uint64, report *wire.RecoveryReport) rejoin.Report {
-	converted := rejoin.Report{Term: term, Last: protocol.Position{Term: report.LastTerm, SeqNo: report.LastIndex}}
-	for _, voter := range report.Voters {
-		converted.Voters = append(converted.Voters, voter.Id)
-		m.addresses[voter.Id] = voter.Address
+// updateGenerations persists the generations if update returns true, and returns that result.
+func (m *member) updateGenerations(update func() bool) (bool, error) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	isChanged := update()
+	if !isChanged {
+		return false, nil
 	}
-	return converted
+	return true, m.saveGenerations()
+}
+
+// saveGenerations also stores the addresses of uncertain voters, which a removal takes out of the configuration.
+// It requires m.mutex.
+func (m *member) saveGenerations() error {
+	table := &wire.GenerationTable{Generations: m.machine.GetGenerations(), UncertainVoters: m.listUncertainVoters(m.buildLocalReport().Voters)}
+	return m.store.saveRecord(generationsKey, table)
 }
 
 // mergeGenerations processes the generations of a message from sender.
@@ -100,7 +128,7 @@ func (m *member) mergeGenerations(sender string, generations rejoin.Generations)
 	defer m.mutex.Unlock()
 	if m.machine.MergeGenerations(generations) {
 		m.fencedTerm = m.raft.CurrentTerm()
-		if err := m.store.saveRecord(generationsKey, &wire.GenerationTable{Generations: m.machine.GetGenerations()}); err != nil {
+		if err := m.saveGenerations(); err != nil {
 			return err
 		}
 	}

@@ -1,12 +1,12 @@
 package controller
 
 import (
-	"bytes"
 	"context"
 	"slices"
 	"time"
 
 	"github.com/hashicorp/raft"
+	"google.golang.org/protobuf/proto"
 
 	"syncset/internal/controller/wire"
 	"syncset/internal/timeutil"
@@ -44,6 +44,7 @@ func (l *leadership) runMembership() {
 		commitIndex := l.member.raft.CommitIndex()
 		probes := l.probeMembers(l.ctx)
 		l.membershipMutex.Lock()
+		l.completeVoterChanges()
 		if err := l.storeMovedAddresses(); err != nil && l.ctx.Err() == nil {
 			l.controller.options.Logger.Warn("address change failed", "error", err)
 		}
@@ -62,14 +63,26 @@ func (l *leadership) runMembership() {
 func (l *leadership) reconcileMember(probe memberProbe, commitIndex uint64) error {
 	voters, nonVoters := l.member.getMembers()
 	members := slices.Concat(voters, nonVoters)
+	if !probe.isPresent() {
+		delete(l.announcedIDs, probe.member.Id) // Recoveries must not wait for an unreachable non-voter.
+	}
 	if probe.Err != nil || l.ctx.Err() != nil || !wire.ContainsMember(members, probe.member.Id) {
 		return nil
+	}
+	// An early announcement lets the promotion commit even if a voter fails while the non-voter catches up.
+	if probe.isPresent() && wire.ContainsMember(nonVoters, probe.member.Id) {
+		if err := l.announceVoterChange(probe.member.Id); err != nil {
+			return err
+		}
 	}
 	found := &wire.Member{Id: probe.Status.GetMember().GetId(), Address: probe.member.Address}
 	switch {
 	case found.GetName() != probe.member.GetName():
 	case !wire.ContainsMember(members, found.Id):
-		return l.addNonVoter(found)
+		// The log of another Raft group could match this one by index and term, and keep its own entries.
+		if probe.Status.ClusterId == "" || slices.ContainsFunc(append(listIDs(probe.Status.Voters), found.Id), l.member.isKnownMember) {
+			return l.addNonVoter(found)
+		}
 	case !probe.isPresent():
 		if !probe.isVoter {
 			return l.removeMember(probe.member)
@@ -89,8 +102,10 @@ func (l *leadership) reconcileMember(probe memberProbe, commitIndex uint64) erro
 				}
 			}
 		}
-		l.controller.options.Logger.Info("promoting a controller to voter", "member", found.Id)
-		return waitForFuture(l.ctx, l.member.raft.AddVoter(raft.ServerID(found.Id), formatRaftAddress(found), 0, 0))
+		return l.changeVoter(found.Id, func() raft.IndexFuture {
+			l.controller.options.Logger.Info("promoting a controller to voter", "member", found.Id)
+			return l.member.raft.AddVoter(raft.ServerID(found.Id), formatRaftAddress(found), 0, 0)
+		})
 	}
 	return nil
 }
@@ -103,16 +118,24 @@ func (l *leadership) addNonVoter(member *wire.Member) error {
 
 func (l *leadership) removeMember(member *wire.Member) error {
 	l.controller.options.Logger.Info("removing a controller", "member", member.Id, "address", member.Address)
-	return waitForFuture(l.ctx, l.member.raft.RemoveServer(raft.ServerID(member.Id), 0, 0))
+	appendRemoval := func() raft.IndexFuture { return l.member.raft.RemoveServer(raft.ServerID(member.Id), 0, 0) }
+	if voters, _ := l.member.getMembers(); wire.ContainsMember(voters, member.Id) {
+		return l.changeVoter(member.Id, appendRemoval)
+	}
+	delete(l.announcedIDs, member.Id)
+	return waitForFuture(l.ctx, appendRemoval())
 }
 
-// publishAddresses sends the members' addresses to all nodes if they have changed.
+// publishAddresses sends the members' addresses and the voters to all nodes if they have changed.
 func (l *leadership) publishAddresses() {
-	frame := wire.EncodeMessage(&wire.LeaderFrame{ControllerAddresses: wire.ListAddresses(slices.Concat(l.member.getMembers()))})
-	if previous := l.controllerAddresses.Load(); previous == nil || !bytes.Equal(*previous, frame) {
-		l.controllerAddresses.Store(&frame)
-		l.mutex.Lock()
-		defer l.mutex.Unlock()
-		l.notifySessions()
+	addresses, report := wire.ListAddresses(slices.Concat(l.member.getMembers())), l.member.buildRecoveryReport()
+	isEqual := func(a, b *wire.Member) bool { return proto.Equal(a, b) }
+	if slices.Equal(addresses, l.publishedAddresses) && slices.EqualFunc(report.Voters, l.publishedVoters, isEqual) {
+		return
 	}
+	l.publishedAddresses, l.publishedVoters = addresses, report.Voters
+	l.controllerAddresses.Store(new(wire.EncodeMessage(&wire.LeaderFrame{ControllerAddresses: addresses, VoterReport: report})))
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.notifySessions()
 }

@@ -113,6 +113,9 @@ func (n *nodeConnection) readFrames() {
 		case frame.NeedsLeader:
 			n.controller.checkLeader()
 		case frame.IsLeaderQuery:
+			if m := n.controller.getMember(); m != nil && !n.conn.HasGatewayCertificate() {
+				m.recordUnsolicitedReport(frame.VoterReport)
+			}
 			n.controller.checkLeader()
 			channels.SendSignal(n.hasQuery)
 		case frame.ReportResponse != nil:

@@ -95,6 +95,8 @@ type Client struct {
 	// The remaining fields belong to the goroutine of runSessions.
 	dialers map[string]*dialer // by address
 	current *session
+	// voterReport is from the last leader, or nil.
+	voterReport *wire.RecoveryReport
 	// previous is closed only when the leader has replaced it with current.
 	previous *session
 	// searchTimer expires when the leader has been silent, or a retry is due.
@@ -216,7 +218,7 @@ func (c *Client) handleEvent(received event) error {
 		return c.handleDialError(received.dialer, received.err)
 	case received.frame == nil:
 		if from.dialer.connection, from.dialer.lastError = from, nil; c.isSearching() {
-			from.sendLeaderQuery()
+			from.sendLeaderQuery(c.voterReport)
 		}
 	case received.err == nil && received.frame.Greeting != nil:
 		c.handleGreeting(from, received.frame.Greeting)
@@ -323,6 +325,7 @@ func (c *Client) handleFrame(frame *wire.LeaderFrame) error {
 	case frame.DeltaChunk != nil:
 		return c.handleDeltaChunk(frame.DeltaChunk)
 	case frame.ControllerAddresses != nil:
+		c.voterReport = frame.VoterReport
 		c.setAddresses(frame.ControllerAddresses)
 	case c.sessionState != c.newestState:
 		// The versions in a message or reply are comparable with a peer's state only once the session has

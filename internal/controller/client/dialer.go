@@ -144,9 +144,9 @@ func (n *connection) dropConnection(reason error) {
 	n.closeConnection()
 }
 
-func (n *connection) sendLeaderQuery() {
+func (n *connection) sendLeaderQuery(voterReport *wire.RecoveryReport) {
 	n.queryTime = time.Now()
-	n.startWrite(&wire.NodeFrame{IsLeaderQuery: true})
+	n.startWrite(&wire.NodeFrame{IsLeaderQuery: true, VoterReport: voterReport})
 }
 
 func (n *connection) startWrite(frame *wire.NodeFrame) {

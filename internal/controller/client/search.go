@@ -48,7 +48,7 @@ func (c *Client) searchForLeader() {
 			channels.SendSignal(d.wakeup)
 		case idle == nil || idle.hasSession:
 		case idle.queryTime.IsZero():
-			idle.sendLeaderQuery()
+			idle.sendLeaderQuery(c.voterReport)
 		case time.Since(idle.queryTime) >= silenceTimeout:
 			idle.dropConnection(errSilent)
 		}

@@ -301,10 +301,12 @@ func (x *Initialization) GetRecoveredState() []byte {
 
 // GenerationTable is stored in a controller's database.
 type GenerationTable struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Generations   map[string]uint64      `protobuf:"bytes,1,rep,name=generations,proto3" json:"generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Generations map[string]uint64      `protobuf:"bytes,1,rep,name=generations,proto3" json:"generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The addresses of the controllers whose promotion or removal is in progress.
+	UncertainVoters []*Member `protobuf:"bytes,2,rep,name=uncertain_voters,json=uncertainVoters,proto3" json:"uncertain_voters,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *GenerationTable) Reset() {
@@ -344,6 +346,13 @@ func (x *GenerationTable) GetGenerations() map[string]uint64 {
 	return nil
 }
 
+func (x *GenerationTable) GetUncertainVoters() []*Member {
+	if x != nil {
+		return x.UncertainVoters
+	}
+	return nil
+}
+
 // PeerRequest and PeerResponse alternate on ServiceRaft.
 type PeerRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -352,8 +361,10 @@ type PeerRequest struct {
 	TargetId    string                 `protobuf:"bytes,3,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
 	Generations map[string]uint64      `protobuf:"bytes,4,rep,name=generations,proto3" json:"generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The hashicorp/raft request, as MessagePack.
-	Body          []byte `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
-	Snapshot      []byte `protobuf:"bytes,6,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	Body     []byte `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
+	Snapshot []byte `protobuf:"bytes,6,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// With PEER_CALL_GET_REPORT, the sender's own report.
+	Report        *RecoveryReport `protobuf:"bytes,20,opt,name=report,proto3" json:"report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,6 +437,13 @@ func (x *PeerRequest) GetBody() []byte {
 func (x *PeerRequest) GetSnapshot() []byte {
 	if x != nil {
 		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *PeerRequest) GetReport() *RecoveryReport {
+	if x != nil {
+		return x.Report
 	}
 	return nil
 }
@@ -508,10 +526,12 @@ func (x *PeerResponse) GetReport() *RecoveryReport {
 }
 
 type RecoveryReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LastTerm      uint64                 `protobuf:"varint,1,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64                 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	Voters        []*Member              `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	LastTerm  uint64                 `protobuf:"varint,1,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64                 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	Voters    []*Member              `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
+	// The non-voters, and former voters whose removal may be uncommitted.
+	OtherMembers  []*Member `protobuf:"bytes,4,rep,name=other_members,json=otherMembers,proto3" json:"other_members,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,6 +583,13 @@ func (x *RecoveryReport) GetLastIndex() uint64 {
 func (x *RecoveryReport) GetVoters() []*Member {
 	if x != nil {
 		return x.Voters
+	}
+	return nil
+}
+
+func (x *RecoveryReport) GetOtherMembers() []*Member {
+	if x != nil {
+		return x.OtherMembers
 	}
 	return nil
 }
@@ -972,19 +999,21 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\n" +
 	"is_founder\x18\x04 \x01(\bR\tisFounder\x12'\n" +
 	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\x12'\n" +
-	"\x0frecovered_state\x18\x06 \x01(\fR\x0erecoveredState\"\xa9\x01\n" +
+	"\x0frecovered_state\x18\x06 \x01(\fR\x0erecoveredState\"\xf0\x01\n" +
 	"\x0fGenerationTable\x12V\n" +
-	"\vgenerations\x18\x01 \x03(\v24.syncset.controller.GenerationTable.GenerationsEntryR\vgenerations\x1a>\n" +
+	"\vgenerations\x18\x01 \x03(\v24.syncset.controller.GenerationTable.GenerationsEntryR\vgenerations\x12E\n" +
+	"\x10uncertain_voters\x18\x02 \x03(\v2\x1a.syncset.controller.MemberR\x0funcertainVoters\x1a>\n" +
 	"\x10GenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xbd\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf9\x02\n" +
 	"\vPeerRequest\x120\n" +
 	"\x04call\x18\x01 \x01(\x0e2\x1c.syncset.controller.PeerCallR\x04call\x12\x1b\n" +
 	"\tsender_id\x18\x02 \x01(\tR\bsenderId\x12\x1b\n" +
 	"\ttarget_id\x18\x03 \x01(\tR\btargetId\x12R\n" +
 	"\vgenerations\x18\x04 \x03(\v20.syncset.controller.PeerRequest.GenerationsEntryR\vgenerations\x12\x12\n" +
 	"\x04body\x18\x05 \x01(\fR\x04body\x12\x1a\n" +
-	"\bsnapshot\x18\x06 \x01(\fR\bsnapshot\x1a>\n" +
+	"\bsnapshot\x18\x06 \x01(\fR\bsnapshot\x12:\n" +
+	"\x06report\x18\x14 \x01(\v2\".syncset.controller.RecoveryReportR\x06report\x1a>\n" +
 	"\x10GenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9d\x02\n" +
@@ -996,12 +1025,13 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\x06report\x18\x05 \x01(\v2\".syncset.controller.RecoveryReportR\x06report\x1a>\n" +
 	"\x10GenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x80\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc1\x01\n" +
 	"\x0eRecoveryReport\x12\x1b\n" +
 	"\tlast_term\x18\x01 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x122\n" +
-	"\x06voters\x18\x03 \x03(\v2\x1a.syncset.controller.MemberR\x06voters\"\xe4\x02\n" +
+	"\x06voters\x18\x03 \x03(\v2\x1a.syncset.controller.MemberR\x06voters\x12?\n" +
+	"\rother_members\x18\x04 \x03(\v2\x1a.syncset.controller.MemberR\fotherMembers\"\xe4\x02\n" +
 	"\x11ManagementRequest\x12J\n" +
 	"\x0einitialization\x18\x01 \x01(\v2\".syncset.controller.InitializationR\x0einitialization\x12-\n" +
 	"\x12overrides_recovery\x18\x02 \x01(\bR\x11overridesRecovery\x12:\n" +
@@ -1093,25 +1123,28 @@ var file_controller_peer_proto_depIdxs = []int32{
 	3,  // 0: syncset.controller.Identity.initialization:type_name -> syncset.controller.Initialization
 	1,  // 1: syncset.controller.Initialization.voters:type_name -> syncset.controller.Member
 	12, // 2: syncset.controller.GenerationTable.generations:type_name -> syncset.controller.GenerationTable.GenerationsEntry
-	0,  // 3: syncset.controller.PeerRequest.call:type_name -> syncset.controller.PeerCall
-	13, // 4: syncset.controller.PeerRequest.generations:type_name -> syncset.controller.PeerRequest.GenerationsEntry
-	14, // 5: syncset.controller.PeerResponse.generations:type_name -> syncset.controller.PeerResponse.GenerationsEntry
-	7,  // 6: syncset.controller.PeerResponse.report:type_name -> syncset.controller.RecoveryReport
-	1,  // 7: syncset.controller.RecoveryReport.voters:type_name -> syncset.controller.Member
-	3,  // 8: syncset.controller.ManagementRequest.initialization:type_name -> syncset.controller.Initialization
-	16, // 9: syncset.controller.ManagementRequest.admin_request:type_name -> syncset.AdminRequest
-	1,  // 10: syncset.controller.ManagementRequest.moved_members:type_name -> syncset.controller.Member
-	11, // 11: syncset.controller.ManagementResponse.status:type_name -> syncset.controller.ControllerStatus
-	17, // 12: syncset.controller.ManagementResponse.admin_response:type_name -> syncset.AdminResponse
-	10, // 13: syncset.controller.ManagementResponse.recovery_plan:type_name -> syncset.controller.RecoveryPlan
-	1,  // 14: syncset.controller.ControllerStatus.member:type_name -> syncset.controller.Member
-	1,  // 15: syncset.controller.ControllerStatus.voters:type_name -> syncset.controller.Member
-	15, // 16: syncset.controller.ControllerStatus.node_counts:type_name -> syncset.controller.ControllerStatus.NodeCountsEntry
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	1,  // 3: syncset.controller.GenerationTable.uncertain_voters:type_name -> syncset.controller.Member
+	0,  // 4: syncset.controller.PeerRequest.call:type_name -> syncset.controller.PeerCall
+	13, // 5: syncset.controller.PeerRequest.generations:type_name -> syncset.controller.PeerRequest.GenerationsEntry
+	7,  // 6: syncset.controller.PeerRequest.report:type_name -> syncset.controller.RecoveryReport
+	14, // 7: syncset.controller.PeerResponse.generations:type_name -> syncset.controller.PeerResponse.GenerationsEntry
+	7,  // 8: syncset.controller.PeerResponse.report:type_name -> syncset.controller.RecoveryReport
+	1,  // 9: syncset.controller.RecoveryReport.voters:type_name -> syncset.controller.Member
+	1,  // 10: syncset.controller.RecoveryReport.other_members:type_name -> syncset.controller.Member
+	3,  // 11: syncset.controller.ManagementRequest.initialization:type_name -> syncset.controller.Initialization
+	16, // 12: syncset.controller.ManagementRequest.admin_request:type_name -> syncset.AdminRequest
+	1,  // 13: syncset.controller.ManagementRequest.moved_members:type_name -> syncset.controller.Member
+	11, // 14: syncset.controller.ManagementResponse.status:type_name -> syncset.controller.ControllerStatus
+	17, // 15: syncset.controller.ManagementResponse.admin_response:type_name -> syncset.AdminResponse
+	10, // 16: syncset.controller.ManagementResponse.recovery_plan:type_name -> syncset.controller.RecoveryPlan
+	1,  // 17: syncset.controller.ControllerStatus.member:type_name -> syncset.controller.Member
+	1,  // 18: syncset.controller.ControllerStatus.voters:type_name -> syncset.controller.Member
+	15, // 19: syncset.controller.ControllerStatus.node_counts:type_name -> syncset.controller.ControllerStatus.NodeCountsEntry
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_controller_peer_proto_init() }

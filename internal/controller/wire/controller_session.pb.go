@@ -204,8 +204,10 @@ type NodeFrame struct {
 	NeedsLeader bool `protobuf:"varint,15,opt,name=needs_leader,json=needsLeader,proto3" json:"needs_leader,omitempty"`
 	// Sent alone, outside a session.
 	ReportResponse *ReportResponse `protobuf:"bytes,30,opt,name=report_response,json=reportResponse,proto3" json:"report_response,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Beside is_leader_query, the last LeaderFrame.voter_report. It shows a restarted controller that its disk is old.
+	VoterReport   *RecoveryReport `protobuf:"bytes,70,opt,name=voter_report,json=voterReport,proto3" json:"voter_report,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeFrame) Reset() {
@@ -301,6 +303,13 @@ func (x *NodeFrame) GetReportResponse() *ReportResponse {
 	return nil
 }
 
+func (x *NodeFrame) GetVoterReport() *RecoveryReport {
+	if x != nil {
+		return x.VoterReport
+	}
+	return nil
+}
+
 // ReportResponse answers LeaderGreeting.collection_id.
 type ReportResponse struct {
 	state        protoimpl.MessageState   `protogen:"open.v1"`
@@ -383,7 +392,9 @@ type LeaderFrame struct {
 	// The last frame of each session. The connection can then carry another.
 	IsSessionEnd bool `protobuf:"varint,7,opt,name=is_session_end,json=isSessionEnd,proto3" json:"is_session_end,omitempty"`
 	// The leader's Unix time, beside a welcome, a message, an admin reply or no part. Needs cluster version 3.
-	TimeMs        int64 `protobuf:"varint,60,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	TimeMs int64 `protobuf:"varint,60,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// Beside controller_addresses, the voters and the leader's log position.
+	VoterReport   *RecoveryReport `protobuf:"bytes,70,opt,name=voter_report,json=voterReport,proto3" json:"voter_report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -472,6 +483,13 @@ func (x *LeaderFrame) GetTimeMs() int64 {
 		return x.TimeMs
 	}
 	return 0
+}
+
+func (x *LeaderFrame) GetVoterReport() *RecoveryReport {
+	if x != nil {
+		return x.VoterReport
+	}
+	return nil
 }
 
 // Welcome answers Hello. Without incarnation and refusal, it tells the node to register again.
@@ -735,7 +753,7 @@ var File_controller_session_proto protoreflect.FileDescriptor
 
 const file_controller_session_proto_rawDesc = "" +
 	"\n" +
-	"\x18controller_session.proto\x12\x12syncset.controller\x1a\vadmin.proto\x1a\rcommand.proto\x1a\x0erecovery.proto\x1a\rsession.proto\x1a\vstate.proto\"{\n" +
+	"\x18controller_session.proto\x12\x12syncset.controller\x1a\vadmin.proto\x1a\rcommand.proto\x1a\x15controller_peer.proto\x1a\x0erecovery.proto\x1a\rsession.proto\x1a\vstate.proto\"{\n" +
 	"\x0eLeaderGreeting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
@@ -749,7 +767,7 @@ const file_controller_session_proto_rawDesc = "" +
 	"\rstate_version\x18\x04 \x01(\x04R\fstateVersion\x12+\n" +
 	"\x06health\x18\x05 \x01(\v2\x13.syncset.NodeHealthR\x06health\x12%\n" +
 	"\x0enewest_version\x18\x06 \x01(\x04R\rnewestVersion\x12*\n" +
-	"\x11newest_command_id\x18\a \x01(\x06R\x0fnewestCommandId\"\xb4\x03\n" +
+	"\x11newest_command_id\x18\a \x01(\x06R\x0fnewestCommandId\"\xfb\x03\n" +
 	"\tNodeFrame\x12+\n" +
 	"\x06health\x18\x01 \x01(\v2\x13.syncset.NodeHealthR\x06health\x12.\n" +
 	"\amessage\x18\x02 \x01(\v2\x14.syncset.NodeMessageR\amessage\x12:\n" +
@@ -760,12 +778,13 @@ const file_controller_session_proto_rawDesc = "" +
 	"\fstate_age_ms\x18\a \x01(\x03R\n" +
 	"stateAgeMs\x12!\n" +
 	"\fneeds_leader\x18\x0f \x01(\bR\vneedsLeader\x12K\n" +
-	"\x0freport_response\x18\x1e \x01(\v2\".syncset.controller.ReportResponseR\x0ereportResponse\"\xa1\x01\n" +
+	"\x0freport_response\x18\x1e \x01(\v2\".syncset.controller.ReportResponseR\x0ereportResponse\x12E\n" +
+	"\fvoter_report\x18F \x01(\v2\".syncset.controller.RecoveryReportR\vvoterReport\"\xa1\x01\n" +
 	"\x0eReportResponse\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12/\n" +
 	"\x06report\x18\x02 \x01(\v2\x17.syncset.RecoveryReportR\x06report\x12#\n" +
 	"\rstate_version\x18\x03 \x01(\x04R\fstateVersion\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\fR\x05state\"\xae\x03\n" +
+	"\x05state\x18\x04 \x01(\fR\x05state\"\xf5\x03\n" +
 	"\vLeaderFrame\x125\n" +
 	"\awelcome\x18\x01 \x01(\v2\x1b.syncset.controller.WelcomeR\awelcome\x12?\n" +
 	"\vdelta_chunk\x18\x02 \x01(\v2\x1e.syncset.controller.DeltaChunkR\n" +
@@ -776,7 +795,8 @@ const file_controller_session_proto_rawDesc = "" +
 	"\x14controller_addresses\x18\x05 \x03(\tR\x13controllerAddresses\x12>\n" +
 	"\bgreeting\x18\x06 \x01(\v2\".syncset.controller.LeaderGreetingR\bgreeting\x12$\n" +
 	"\x0eis_session_end\x18\a \x01(\bR\fisSessionEnd\x12\x17\n" +
-	"\atime_ms\x18< \x01(\x03R\x06timeMs\"w\n" +
+	"\atime_ms\x18< \x01(\x03R\x06timeMs\x12E\n" +
+	"\fvoter_report\x18F \x01(\v2\".syncset.controller.RecoveryReportR\vvoterReport\"w\n" +
 	"\aWelcome\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x120\n" +
@@ -825,10 +845,11 @@ var file_controller_session_proto_goTypes = []any{
 	(*protocol.NodeHealth)(nil),        // 10: syncset.NodeHealth
 	(*protocol.NodeMessage)(nil),       // 11: syncset.NodeMessage
 	(*protocol.AdminRequest)(nil),      // 12: syncset.AdminRequest
-	(*protocol.RecoveryReport)(nil),    // 13: syncset.RecoveryReport
-	(*protocol.ControllerMessage)(nil), // 14: syncset.ControllerMessage
-	(*protocol.StateDelta)(nil),        // 15: syncset.StateDelta
-	(*protocol.AdminResponse)(nil),     // 16: syncset.AdminResponse
+	(*RecoveryReport)(nil),             // 13: syncset.controller.RecoveryReport
+	(*protocol.RecoveryReport)(nil),    // 14: syncset.RecoveryReport
+	(*protocol.ControllerMessage)(nil), // 15: syncset.ControllerMessage
+	(*protocol.StateDelta)(nil),        // 16: syncset.StateDelta
+	(*protocol.AdminResponse)(nil),     // 17: syncset.AdminResponse
 }
 var file_controller_session_proto_depIdxs = []int32{
 	9,  // 0: syncset.controller.Hello.node:type_name -> syncset.Node
@@ -838,19 +859,21 @@ var file_controller_session_proto_depIdxs = []int32{
 	12, // 4: syncset.controller.NodeFrame.admin_request:type_name -> syncset.AdminRequest
 	1,  // 5: syncset.controller.NodeFrame.hello:type_name -> syncset.controller.Hello
 	3,  // 6: syncset.controller.NodeFrame.report_response:type_name -> syncset.controller.ReportResponse
-	13, // 7: syncset.controller.ReportResponse.report:type_name -> syncset.RecoveryReport
-	5,  // 8: syncset.controller.LeaderFrame.welcome:type_name -> syncset.controller.Welcome
-	7,  // 9: syncset.controller.LeaderFrame.delta_chunk:type_name -> syncset.controller.DeltaChunk
-	14, // 10: syncset.controller.LeaderFrame.message:type_name -> syncset.ControllerMessage
-	8,  // 11: syncset.controller.LeaderFrame.admin_reply:type_name -> syncset.controller.AdminReply
-	0,  // 12: syncset.controller.LeaderFrame.greeting:type_name -> syncset.controller.LeaderGreeting
-	15, // 13: syncset.controller.CompactDelta.remainder:type_name -> syncset.StateDelta
-	16, // 14: syncset.controller.AdminReply.response:type_name -> syncset.AdminResponse
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	13, // 7: syncset.controller.NodeFrame.voter_report:type_name -> syncset.controller.RecoveryReport
+	14, // 8: syncset.controller.ReportResponse.report:type_name -> syncset.RecoveryReport
+	5,  // 9: syncset.controller.LeaderFrame.welcome:type_name -> syncset.controller.Welcome
+	7,  // 10: syncset.controller.LeaderFrame.delta_chunk:type_name -> syncset.controller.DeltaChunk
+	15, // 11: syncset.controller.LeaderFrame.message:type_name -> syncset.ControllerMessage
+	8,  // 12: syncset.controller.LeaderFrame.admin_reply:type_name -> syncset.controller.AdminReply
+	0,  // 13: syncset.controller.LeaderFrame.greeting:type_name -> syncset.controller.LeaderGreeting
+	13, // 14: syncset.controller.LeaderFrame.voter_report:type_name -> syncset.controller.RecoveryReport
+	16, // 15: syncset.controller.CompactDelta.remainder:type_name -> syncset.StateDelta
+	17, // 16: syncset.controller.AdminReply.response:type_name -> syncset.AdminResponse
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_controller_session_proto_init() }
@@ -858,6 +881,7 @@ func file_controller_session_proto_init() {
 	if File_controller_session_proto != nil {
 		return
 	}
+	file_controller_peer_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -3,7 +3,7 @@ package rejoin
 import "maps"
 
 // Generations maps controller ids to their restart counters. A missing id has generation 0. A
-// value is immutable once shared.
+// value is immutable once shared. It also holds each VoterStatus.
 type Generations map[string]uint64
 
 // mergeCounters returns the elementwise maximum of g and other, and whether it differs from g.

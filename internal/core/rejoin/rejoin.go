@@ -12,6 +12,7 @@
 //   - Once IsRecovered holds, Raft's term is raised to GetTermFloor before Raft handles a message.
 //   - Vote and pre-vote requests, sent or received, are dropped unless CanVote holds.
 //   - A Request is always answered, with BuildReply, even during the controller's own recovery.
+//   - A leader changes one voter at a time, between BeginVoterChange and CompleteVoterChange.
 package rejoin
 
 import (
@@ -160,10 +161,18 @@ func (m *Machine) HandleSuccessorReport(round Round, report Report) {
 	}
 }
 
+// HandleUnsolicitedReport records a report that a node has relayed, or that came with a peer's request. Like a
+// successor's report, it only names newer voters. An override ignores it, since those voters may be gone.
+func (m *Machine) HandleUnsolicitedReport(report Report) {
+	if !m.isOverridden {
+		m.HandleSuccessorReport(m.round, report)
+	}
+}
+
 // Override makes the recovery accept replies from a majority, the controller included, instead of
 // k reporters, and removes the bound. If the disk is old, committed entries can be lost.
 func (m *Machine) Override() {
-	m.isOverridden = true
+	m.isOverridden, m.successorReport = true, Report{}
 }
 
 // Tick advances the recovery and returns the requests to send. The caller calls it periodically,
@@ -190,10 +199,18 @@ func (m *Machine) Tick(local Report) []Request {
 	return requests
 }
 
-// GetMissingReporters returns how many more replies the current round needs, and the voters that
-// have not replied. The voters are those of the newest log, since the local one may be old.
+// GetMissingReporters returns how many more replies the current round needs at least, and the possible
+// voters that have not replied. The voters are those of the newest log, since the local one may be old.
+//
+// The controllers that have not replied, this one included, must not be a majority of any configuration that
+// may be in force. The worst such configuration has each uncertain voter that has not replied, and no other.
 func (m *Machine) GetMissingReporters(local Report) (missingCount int, pending []string) {
 	voters := m.findNewestReport(local).Voters
+	if !m.isOverridden {
+		uncertain := m.ListUncertainVoters(voters)
+		voters = slices.DeleteFunc(slices.Clone(voters), func(id string) bool { return slices.Contains(uncertain, id) })
+		voters = append(voters, slices.DeleteFunc(uncertain, m.hasReplied)...)
+	}
 	otherCount := 0
 	for _, id := range voters {
 		if id == m.id {

@@ -1,0 +1,135 @@
+package controller
+
+import (
+	"testing"
+
+	"github.com/hashicorp/raft"
+
+	"syncset/internal/controller/wire"
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/rejoin"
+)
+
+func (g *testGroup) addVoters(node *testNode, count int) {
+	for range count {
+		node.requireAdminSuccess(buildAddRequest(g.options[g.addController()].AdvertiseAddress))
+	}
+	g.waitForVoters()
+}
+
+func TestFollowersLearnVoterStatus(t *testing.T) {
+	g := startGroup(t, 3)
+	node := g.startRegisteredNode()
+	g.addVoters(node, 1)
+	waitForStatus := func(expected rejoin.VoterStatus) {
+		for _, running := range g.controllers[:3] {
+			waitUntil(t, "each voter has the status of c3", func() bool {
+				m := running.getMember()
+				m.mutex.Lock()
+				defer m.mutex.Unlock()
+				return m.machine.GetVoterStatus(g.controllers[3].self.Id) == expected
+			})
+		}
+	}
+	waitForStatus(rejoin.StatusVoter)
+	node.executeAdmin(buildRemoveRequest("c3")) // After an election, the repeated request finds no c3.
+	waitForStatus(rejoin.StatusNotVoter)
+}
+
+func TestOldDiskOfSoleVoterWaitsForNewerVoters(t *testing.T) {
+	g := startGroup(t, 1)
+	node := g.startRegisteredNode()
+	restoreDisk := g.saveRunningDisk()
+	g.addVoters(node, 2)
+	node.putSetting("key", "value")
+	report := g.controllers[0].getMember().buildRecoveryReport()
+	g.stopControllers(0, 1, 2)
+	restoreDisk()
+	g.startControllers(0)
+	// On a busy machine, the node's own report could arrive after soleVoterDelay.
+	g.controllers[0].getMember().recordUnsolicitedReport(report)
+	g.waitForProblem(0, "waits for 2 of the controllers")
+	g.startControllers(1, 2)
+	g.waitForVoters()
+	node.requireSetting("key", "value")
+}
+
+// The new group has the same cluster id and other controller ids, as after `syncset recover-cluster`.
+func TestControllerOfEarlierGroupIsNotAdded(t *testing.T) {
+	g := startGroup(t, 3)
+	g.waitForVoters()
+	clusterID := g.controllers[0].buildStatus().ClusterId
+	g.stopControllers(0, 1, 2)
+	restoreDisk := g.saveDisk(2)
+	var voters []*wire.Member
+	for index := range 3 {
+		g.wipeDisk(index)
+		g.startControllers(index)
+		voters = append(voters, g.controllers[index].self)
+	}
+	for _, running := range g.controllers {
+		requireNoError(t, running.initializeCluster(&wire.Initialization{
+			TargetId: running.self.Id, ClusterId: clusterID, Voters: voters, IsFounder: true, ClusterVersion: cluster.LatestVersion,
+		}))
+	}
+	g.waitForVoters()
+	g.stopControllers(2)
+	restoreDisk()
+	g.startControllers(2)
+	waitUntil(t, "a leader has reconciled the address of c2", func() bool {
+		l, _ := g.controllers[g.waitForLeader()].getLeadership()
+		if l == nil {
+			return false
+		}
+		probe := l.probeMembers(l.ctx)[2]
+		l.membershipMutex.Lock()
+		defer l.membershipMutex.Unlock()
+		err := l.reconcileMember(probe, 0)
+		if l.member.isKnownMember(g.controllers[2].self.Id) {
+			t.Fatal("the leader added a controller of another Raft group")
+		}
+		return probe.Err == nil && err == nil
+	})
+	var response wire.PeerResponse
+	request := &wire.PeerRequest{Call: wire.PeerCall_PEER_CALL_GET_REPORT, SenderId: voters[0].Id, TargetId: voters[2].Id}
+	if err := g.controllers[2].getMember().handlePeerRequest(nil, request, &response); err == nil || response.Report != nil {
+		t.Fatalf("err=%v report=%v, expected an error and no report for another Raft group", err, response.Report)
+	}
+}
+
+// startIsolatedMember returns a recovered member with a compacted log, whose peers have stopped.
+func startIsolatedMember(t *testing.T) *member {
+	g := startGroup(t, 3)
+	g.writeUntilLogIsCompacted(g.startRegisteredNode(), 1)
+	g.stopControllers(1, 2)
+	g.waitForProblem(0, "has no leader")
+	return g.controllers[0].getMember()
+}
+
+func TestCandidateWithUnknownPromotionGetsVote(t *testing.T) {
+	m := startIsolatedMember(t)
+	term := m.raft.CurrentTerm() + 10
+	header := raft.RPCHeader{ProtocolVersion: raft.ProtocolVersionMax, ID: []byte("c3/new"), Addr: []byte("127.0.0.1:1/c3/new")}
+	request := &raft.RequestVoteRequest{RPCHeader: header, Term: term, LastLogTerm: term - 1, LastLogIndex: m.raft.LastIndex() + 1}
+	response, err := m.handleVote(request, &request.RPCHeader, term, request.LastLogTerm, request.LastLogIndex)
+	if err != nil || !response.(*raft.RequestVoteResponse).Granted {
+		t.Fatalf("response=%+v err=%v, expected a granted vote", response, err)
+	}
+}
+
+func TestAppendAfterCompactedEntryIsAccepted(t *testing.T) {
+	m := startIsolatedMember(t)
+	response, err := m.handleAppendEntries(&raft.AppendEntriesRequest{RPCHeader: localHeader, Term: m.raft.CurrentTerm() + 10, PrevLogEntry: 1, PrevLogTerm: 1})
+	if err != nil || !response.(*raft.AppendEntriesResponse).Success {
+		t.Fatalf("response=%+v err=%v, expected success", response, err)
+	}
+}
+
+func TestOlderReportKeepsNewerAddress(t *testing.T) {
+	m := &member{addresses: map[string]reportedAddress{}}
+	m.convertReport(1, &wire.RecoveryReport{LastTerm: 1, LastIndex: 9, Voters: []*wire.Member{{Id: "c1/a", Address: "new:1"}}})
+	m.convertReport(1, &wire.RecoveryReport{LastTerm: 1, LastIndex: 5, Voters: []*wire.Member{{Id: "c1/a", Address: "old:1"}}})
+	if address := m.addresses["c1/a"].address; address != "new:1" {
+		t.Fatalf("address=%s, expected new:1", address)
+	}
+}
