@@ -167,7 +167,7 @@ func TestStartRefusesUnusableDirectory(t *testing.T) {
 	identity.FormatVersion++
 	requireNoError(t, opened.store.saveRecord(identityKey, identity))
 	requireNoError(t, opened.closeStores())
-	requireStartError(t, g.options[0], "format version is 4, expected 1 to 3")
+	requireStartError(t, g.options[0], "format version is 5, expected 1 to 4")
 }
 
 func FuzzVerifyChecksum(f *testing.F) {
