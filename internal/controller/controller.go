@@ -139,6 +139,7 @@ func (c *Controller) startRaft(initialization *wire.Initialization) error {
 	c.member = m
 	c.endpoint.Handle(transport.ServiceRaft, m.servePeer)
 	c.goroutines.Go(m.runRecovery)
+	c.goroutines.Go(func() { m.replaceUnreadableSnapshots(c.directory.snapshots) })
 	c.goroutines.Go(m.elections.runChecks)
 	c.goroutines.Go(func() { c.followElections(m) })
 	return nil

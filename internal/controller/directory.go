@@ -4,7 +4,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,7 +11,6 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
-	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
 
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/cluster"
@@ -35,7 +33,7 @@ const (
 type directory struct {
 	lock      *flock.Flock
 	store     *store
-	snapshots raft.SnapshotStore
+	snapshots *snapshotStore
 	// identity is guarded by Controller.mutex.
 	identity *wire.Identity
 	// isNew is true if this process created the identity.
@@ -59,19 +57,13 @@ func openDirectory(path, name string, logger hclog.Logger, onFailure func(error)
 }
 
 func (d *directory) loadStores(path, name string, logger hclog.Logger, onFailure func(error)) error {
-	// An earlier process may have stopped on a failed fsync.
-	if err := datadir.Rewrite(filepath.Join(path, databaseFileName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	database, err := raftboltdb.New(raftboltdb.Options{Path: filepath.Join(path, databaseFileName), MsgpackUseNewTimeFormat: true})
+	database, err := openDatabase(filepath.Join(path, databaseFileName))
 	if err != nil {
 		return err
 	}
 	d.store = &store{database: database, onFailure: onFailure}
-	if d.snapshots, err = raft.NewFileSnapshotStoreWithLogger(path, retainedSnapshotCount, logger); err != nil {
-		return err
-	}
-	if err := datadir.Sync(filepath.Join(path, snapshotDirectoryName)); err != nil {
+	d.snapshots, err = openSnapshotStore(path, logger)
+	if err != nil {
 		return err
 	}
 	if err := d.store.loadRecord(identityKey, d.identity); err != nil {
@@ -134,6 +126,11 @@ func (d *directory) verifyLog() error {
 	}
 	first := uint64(1)
 	if len(snapshots) > 0 {
+		_, state, err := d.snapshots.Open(snapshots[0].ID)
+		if err != nil {
+			return err
+		}
+		defer state.Close()
 		first = snapshots[0].Index + 1
 	}
 	for index := first; index <= last; index++ {

@@ -20,6 +20,8 @@ import (
 
 const (
 	logCacheSize = 256
+	// raftTermKey is the library's key of the current term.
+	raftTermKey = "CurrentTerm"
 	// maxAppendEntries keeps a batch of the largest entries below transport.MaxFrameSize.
 	maxAppendEntries = 16
 )
@@ -83,8 +85,7 @@ func startMember(ctx context.Context, options Options, d *directory, self *wire.
 	m.elections = &electionMonitor{member: m, startTime: time.Now(), hasEvidence: make(chan struct{}, 1)}
 	config := newRaftConfig(options, self.Id)
 	if initialization.IsFounder {
-		err := raft.BootstrapCluster(config, d.store, d.store, d.snapshots, m, buildConfiguration(initialization.Voters))
-		if err != nil && !errors.Is(err, raft.ErrCantBootstrap) {
+		if err := m.bootstrapRaft(config, d.snapshots); err != nil {
 			return nil, err
 		}
 	}
@@ -108,6 +109,20 @@ func startMember(ctx context.Context, options Options, d *directory, self *wire.
 		return nil, errors.Join(err, m.raft.Shutdown().Error())
 	}
 	return m, nil
+}
+
+// bootstrapRaft stores a founder's first term and entry, unless it has a log or a snapshot.
+func (m *member) bootstrapRaft(config *raft.Config, snapshots raft.SnapshotStore) error {
+	var stable raft.StableStore = m.store
+	// The library stores term 1 first, and would refuse to continue after a crash at that point.
+	if term, err := m.store.GetUint64([]byte(raftTermKey)); err == nil && term == 1 {
+		stable = raft.NewInmemStore()
+	}
+	err := raft.BootstrapCluster(config, m.store, stable, snapshots, m, buildConfiguration(m.initialization.Voters))
+	if errors.Is(err, raft.ErrCantBootstrap) {
+		return nil
+	}
+	return err
 }
 
 func newRaftConfig(options Options, id string) *raft.Config {
