@@ -72,12 +72,9 @@ func (n NodeStatus) IsUp() bool {
 	return n.IsAlive && !n.IsSilent
 }
 
-// CountCopiesToDrain includes the recovering copies of a live node, which can still become in-sync copies.
+// CountCopiesToDrain includes the recovering copies, which stay listed until their shards are fully replicated elsewhere.
 func (n NodeStatus) CountCopiesToDrain() int {
-	if n.IsAlive {
-		return n.CopyCount + n.RecoveringCount
-	}
-	return n.CopyCount
+	return n.CopyCount + n.RecoveringCount
 }
 
 // ShardCounts counts shards. ReadOnly is a subset of Degraded.

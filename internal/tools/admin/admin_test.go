@@ -36,3 +36,10 @@ func TestDrainWaitsForCopiesThatAreStillArriving(t *testing.T) {
 		t.Fatalf("copy counts are %v, expected [2 1]", counts)
 	}
 }
+
+func TestDrainCountsRecoveringCopiesOfDownNode(t *testing.T) {
+	node := operations.NodeStatus{Name: "node1", IsDraining: true, RecoveringCount: 3}
+	if count := node.CountCopiesToDrain(); count != 3 {
+		t.Fatalf("count=%d, expected the 3 copies that have no replacement yet", count)
+	}
+}
