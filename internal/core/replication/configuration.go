@@ -11,6 +11,7 @@ import (
 // ApplyState installs a newer cluster state and the node's own incarnation. changed lists the
 // shards that differ from the previous state; with isFull it is ignored.
 func (m *CopyManager) ApplyState(state *cluster.State, incarnation uint64, changed []protocol.ShardID, isFull bool) {
+	isFirstState := m.state == nil
 	hasTicked := m.state != nil && state.RetentionClock != m.state.RetentionClock
 	m.state, m.incarnation, m.firstIncarnation = state, incarnation, cmp.Or(m.firstIncarnation, incarnation)
 	if isFull {
@@ -25,6 +26,9 @@ func (m *CopyManager) ApplyState(state *cluster.State, incarnation uint64, chang
 	// Deposed primaries go first, since their successors may be other copies on this node.
 	for _, c := range m.orderedCopies {
 		c.applyConfiguration(state.GetShard(c.shardID).ResolveHandoff())
+	}
+	if isFirstState {
+		m.startLivenessCheck()
 	}
 	m.dropObsoleteCopies()
 	for _, c := range m.orderedCopies {
@@ -80,7 +84,7 @@ func (m *CopyManager) dropUnlistedCopies(isNeeded func(*shardCopy) bool) {
 func (c *shardCopy) mayHoldMissingData() bool {
 	workingCount := uint32(0)
 	for _, member := range c.config.GetInSync() {
-		if !member.IsFailed && !member.IsDamaged {
+		if c.manager.state.IsCopyStarted(member) && !c.manager.livenessCheck.copyIDs[c.id] {
 			workingCount++
 		}
 	}

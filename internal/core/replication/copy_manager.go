@@ -45,6 +45,7 @@ type CopyManager struct {
 	budget          flowcontrol.Budget
 	reads           readTracker
 	barriers        barrierTracker
+	livenessCheck   livenessCheck
 	toController    *protocol.NodeMessage
 	nextPurgeScan   time.Duration
 	nextHistoryScan time.Duration
@@ -178,6 +179,7 @@ func (m *CopyManager) Tick() {
 	}
 	clear(m.timedCopies[len(remaining):])
 	m.timedCopies = remaining
+	m.advanceLivenessCheck()
 	m.purgeTombstones()
 	m.shrinkIdleHistories()
 	m.sweepFeedEntries()
