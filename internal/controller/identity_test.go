@@ -85,3 +85,14 @@ func TestCopyOfRunningControllerIsRefused(t *testing.T) {
 		return err != nil && strings.Contains(err.Error(), "is a copy of the directory")
 	})
 }
+
+func TestSupersededCollectionCannotResetItsSuccessor(t *testing.T) {
+	var collector reportCollector
+	for _, collectionID := range []uint64{1, 3} {
+		_, err := collector.planRecovery(collectionID)
+		requireNoError(t, err)
+	}
+	if _, err := collector.planRecovery(1); err == nil || collector.collectionID != 3 {
+		t.Fatalf("err=%v and collectionID=%d, expected a refusal and 3", err, collector.collectionID)
+	}
+}

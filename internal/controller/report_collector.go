@@ -2,7 +2,10 @@ package controller
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -22,8 +25,10 @@ type reportCollector struct {
 	reports      map[*nodeConnection]*protocol.RecoveryReport
 	collectionID uint64
 	leaseEndTime time.Time
-	// newestState is nil until a report has contained a state.
-	newestState *cluster.State
+	// states has the newest state that each node has reported. Equal states share their memory.
+	states map[protocol.NodeID]*cluster.State
+	// startedIDs includes collectionID. The other collections have lost their reports, and cannot continue.
+	startedIDs []uint64
 }
 
 // trackConnection returns the function that ends the tracking.
@@ -64,15 +69,20 @@ func (r *reportCollector) getAwaitedCollection(n *nodeConnection) uint64 {
 func (r *reportCollector) recordReport(n *nodeConnection, response *wire.ReportResponse) error {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if _, isTracked := r.reports[n]; !isTracked || response.CollectionId != r.collectionID || response.Report.GetNode() == nil {
+	if _, isTracked := r.reports[n]; !isTracked || r.states == nil || response.CollectionId != r.collectionID || response.Report.GetNode() == nil {
 		return nil
 	}
-	if response.StateVersion > cmp.Or(r.newestState, &cluster.State{}).Version {
+	if id := response.Report.Node.Id; response.StateVersion > cmp.Or(r.states[id], &cluster.State{}).Version {
 		state, err := wire.DecodeState(response.State)
 		if err != nil {
 			return fmt.Errorf("decode the state of node %s: %w", response.Report.Node.Name, err)
 		}
-		r.newestState = state
+		for _, other := range r.states {
+			if other.ClusterID == state.ClusterID && other.Version == state.Version && other.CommandID == state.CommandID {
+				state = other
+			}
+		}
+		r.states[id] = state
 	}
 	r.reports[n] = response.Report
 	return nil
@@ -83,8 +93,11 @@ func (r *reportCollector) planRecovery(collectionID uint64) (*wire.RecoveryPlan,
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if collectionID != r.collectionID {
+		if slices.Contains(r.startedIDs, collectionID) {
+			return nil, errors.New("another `syncset recover-cluster` has started, and continues instead of this one")
+		}
 		// Nodes may have served again since they answered an earlier collection.
-		r.collectionID, r.newestState = collectionID, nil
+		r.collectionID, r.startedIDs, r.states = collectionID, append(r.startedIDs, collectionID), map[protocol.NodeID]*cluster.State{}
 		for n := range r.reports {
 			r.reports[n] = nil
 		}
@@ -106,8 +119,10 @@ func (r *reportCollector) planRecovery(collectionID uint64) (*wire.RecoveryPlan,
 			delete(reports, report.Node.Id)
 		}
 	}
-	if r.newestState != nil && r.newestState.ClusterID == plan.ClusterId {
-		recovery := cluster.RecoverState(r.newestState, reports, uint64(time.Now().Unix()))
+	states := maps.Clone(r.states)
+	maps.DeleteFunc(states, func(_ protocol.NodeID, state *cluster.State) bool { return state.ClusterID != plan.ClusterId })
+	if len(states) > 0 {
+		recovery := cluster.RecoverFromSavedStates(states, reports, uint64(time.Now().Unix()))
 		plan.State, plan.MissingNodes, plan.Risks = wire.EncodeState(recovery.State), recovery.MissingNodes, recovery.Risks
 	}
 	return plan, nil

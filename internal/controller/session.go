@@ -94,9 +94,12 @@ func (s *session) admitNode(hello *wire.Hello) (*wire.Welcome, error) {
 		return &wire.Welcome{Incarnation: record.Incarnation}, nil
 	case hello.Incarnation != 0:
 		return &wire.Welcome{}, nil
-	case record != nil && l.hasActiveSession(record.Id):
+	case record != nil && (l.hasActiveSession(record.Id) || record.TransportAddress != hello.Node.TransportAddress && l.mayReconnect(record)):
 		return &wire.Welcome{IsRefusalTemporary: true, Refusal: fmt.Sprintf("node %s is running at %s with the same node id, so this data directory is a copy of "+
 			"its directory; start a new node with an empty one", record.Name, record.TransportAddress)}, nil
+	}
+	if err := state.CheckDirectory(hello.Node); err != nil {
+		return &wire.Welcome{IsRefusalTemporary: true, Refusal: err.Error()}, nil
 	}
 	return s.registerNode(hello.Node)
 }
@@ -117,6 +120,11 @@ func (l *leadership) hasActiveSession(id protocol.NodeID) bool {
 	defer l.mutex.Unlock()
 	s := l.sessions[id]
 	return s != nil && l.state.IsNodeAlive(id) && time.Since(l.startTime)-s.frameTime < activeSessionTimeout
+}
+
+// mayReconnect reports whether the process of record may still be searching for this leader after the election.
+func (l *leadership) mayReconnect(record *protocol.Node) bool {
+	return record.IsAlive && time.Since(l.startTime) < activeSessionTimeout
 }
 
 // openSession makes s the node's current session, unless a later incarnation has registered meanwhile.

@@ -379,6 +379,10 @@ func (e *Endpoint) serveConnection(conn *Conn) error {
 	e.mutex.Unlock()
 	if remote.Service == ServiceData && mesh != nil {
 		local.SenderID, local.ReceiverID = mesh.options.NodeID, remote.SenderID
+		if remote.Status == statusSessionQuery {
+			local.Status, local.LastDial.Session = statusRefused, mesh.session
+			return conn.WriteFrame(local.encodePayload())
+		}
 	} else if mesh = nil; handler == nil {
 		local.Status = statusServiceUnavailable
 	}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -29,7 +30,8 @@ var (
 	ErrServiceUnavailable = errors.New("peer does not offer the service")
 	ErrNodeMismatch       = errors.New("another node listens at the address")
 
-	errDialSuperseded = errors.New("another connection between the two nodes takes precedence")
+	errUnregisteredPeer = errors.New("peer is not the registered process of its node, and may run on a copied data directory")
+	errDialSuperseded   = errors.New("another connection between the two nodes takes precedence")
 )
 
 // handshakeStatus is the acceptor's verdict.
@@ -40,6 +42,8 @@ const (
 	statusRefused
 	statusServiceUnavailable
 	statusDialSuperseded
+	// statusSessionQuery is set by a dialer that needs only the acceptor's handshake. Every release refuses the connection.
+	statusSessionQuery
 )
 
 // handshakeHeader is the fixed-size part of a handshake. Its layout is the same in all wire versions.
@@ -132,4 +136,25 @@ func (c *Conn) readHandshake() (*handshake, error) {
 		return nil, err
 	}
 	return decodeHandshake(encoded)
+}
+
+// HasSessionAt reports whether the Mesh that listens at address has sessionID. It replaces no connection.
+func (e *Endpoint) HasSessionAt(ctx context.Context, address string, sessionID uint64) bool {
+	tcpConn, err := e.dialTCP(ctx, address)
+	if err != nil {
+		return false
+	}
+	conn, err := e.addConn(tcpConn, address, false)
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	local := e.newHandshake(ServiceData)
+	local.Status = statusSessionQuery
+	if conn.WriteFrame(local.encodePayload()) != nil {
+		return false
+	}
+	remote, err := conn.readHandshake()
+	return err == nil && remote.LastDial.Session == sessionID
 }

@@ -1,6 +1,8 @@
 package transport
 
 import (
+	"errors"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -20,6 +22,8 @@ type MeshOptions struct {
 	// HasPriority, which may be nil, reports whether a dial to the node bypasses both sides' limits on
 	// concurrent TLS handshakes.
 	HasPriority func(protocol.NodeID) bool
+	// AdmitPeer, which may be nil, reports whether the dialing process with sessionID is the node. It may block.
+	AdmitPeer func(id protocol.NodeID, sessionID uint64) bool
 	// OnFrame owns frame. It may block, which slows the sender down.
 	OnFrame func(from protocol.NodeID, frame []byte)
 	// OnPeerDown reports that a connection broke or a dial failed, so that frames in either
@@ -82,6 +86,11 @@ func (m *Mesh) IsConnected(id protocol.NodeID) bool {
 	return p.conn != nil
 }
 
+// GetSessionID returns the random number that identifies this process in its handshakes.
+func (m *Mesh) GetSessionID() uint64 {
+	return m.session
+}
+
 // GetPeerCount returns the number of established connections.
 func (m *Mesh) GetPeerCount() int {
 	return int(m.connectedCount.Load())
@@ -122,6 +131,10 @@ func (m *Mesh) getPeer(id protocol.NodeID) *peer {
 
 // serveAccepted answers the handshake of an accepted connection and reads from it until it ends.
 func (m *Mesh) serveAccepted(conn *Conn, local, remote *handshake) error {
+	if m.options.AdmitPeer != nil && !m.options.AdmitPeer(remote.SenderID, remote.LastDial.Session) {
+		local.Status = statusRefused
+		return errors.Join(fmt.Errorf("%w: node_id=%d", errUnregisteredPeer, remote.SenderID), conn.WriteFrame(local.encodePayload()))
+	}
 	p := m.getPeer(remote.SenderID)
 	if protocol.IsGateway(p.id) {
 		defer m.forgetGateway(p)

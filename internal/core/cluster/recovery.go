@@ -33,13 +33,18 @@ type reportedCopy struct {
 // A copy with the highest last position has every committed entry: a log that ends in a higher term, or later
 // in the same term, extends the log of a primary that had them all.
 func RecoverState(base *State, reports map[protocol.NodeID]*protocol.RecoveryReport, unixSeconds uint64) Recovery {
+	return recoverHistory(base, reports, nil, unixSeconds)
+}
+
+// recoverHistory is RecoverState if the nodes in divergedIDs have followed another history than base.
+func recoverHistory(base *State, reports map[protocol.NodeID]*protocol.RecoveryReport, divergedIDs map[protocol.NodeID]bool, unixSeconds uint64) Recovery {
 	var recovery Recovery
 	e := newEditor(base)
 	e.leaveVersion1()
 	copies := map[protocol.ShardID][]reportedCopy{}
 	var reportedNodes []*protocol.Node
 	for _, report := range listRecords(reports) {
-		if base.IsNodeRemoved(report.Node.Id) || base.Nodes[report.Node.Id].GetIsReplaced() {
+		if base.IsNodeRemoved(report.Node.Id) || base.Nodes[report.Node.Id].GetIsReplaced() || base.CheckDirectory(report.Node) != nil {
 			continue
 		}
 		reportedNodes = append(reportedNodes, report.Node)
@@ -61,8 +66,12 @@ func RecoverState(base *State, reports map[protocol.NodeID]*protocol.RecoveryRep
 		}
 		for number := range uint64(index.Settings.ShardCount) {
 			id := index.FirstShardId + number
+			if len(divergedIDs) > 0 {
+				e.editShard(e.GetShard(id)).LastKeptCopyId = e.lastCopyID
+				copies[id] = excludeDivergedCopies(e.GetShard(id), copies[id], divergedIDs)
+			}
 			risks := e.recoverShard(e.GetShard(id), copies[id])
-			if len(risks)+len(recovery.MissingNodes) > 0 {
+			if len(risks)+len(recovery.MissingNodes)+len(divergedIDs) > 0 {
 				e.startHistory(e.editShard(e.GetShard(id)))
 			}
 			for _, risk := range risks {
@@ -87,8 +96,13 @@ func (e *editor) recoverNodes(reportedNodes []*protocol.Node) (missingNames []st
 	for _, id := range slices.Sorted(maps.Keys(e.Nodes)) {
 		e.editNode(id).IsAlive = false
 	}
-	for _, node := range reportedNodes {
-		e.registerNode(node) // A node that is refused stays down, and its copies are not used.
+	// Known nodes go first, so that no other takes their names. A node that is refused stays down, and its copies are not used.
+	for _, isKnown := range []bool{true, false} {
+		for _, node := range reportedNodes {
+			if (e.Nodes[node.Id] != nil) == isKnown {
+				e.registerNode(node)
+			}
+		}
 	}
 	for _, node := range listRecords(e.Nodes) {
 		if !node.IsAlive && !node.IsReplaced {
@@ -125,6 +139,9 @@ func (e *editor) recoverShard(shard *protocol.Shard, copies []reportedCopy) (ris
 			risks = append(risks, "the copy on node "+stored.node.Name+" is damaged, and its position is unknown")
 		} else if stored.GetPosition().Compare(highest) > 0 {
 			risks = append(risks, fmt.Sprintf("the copy on node %s is damaged, and ends at %s, after the highest intact copy at %s", stored.node.Name, stored.GetPosition(), highest))
+		} else if len(intact) > 0 && stored.CommittedSeqNo > highest.SeqNo && !shard.IsCopyKept(stored.CopyId) {
+			risks = append(risks, fmt.Sprintf("the copy on node %s has committed seq_no %d, which the copy on node %s lacks although it ends in a later term, at %s",
+				stored.node.Name, stored.CommittedSeqNo, intact[0].node.Name, highest))
 		}
 	}
 	// An empty copy is the shard's data only if nothing indicates that there was more.

@@ -169,3 +169,43 @@ func TestNodeDetectsLostChanges(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveryReportsDivergedHistoriesAndFollowsTheLongerOne(t *testing.T) {
+	original, fork := newFixture(t, 2), newFixture(t, 2)
+	original.expectApplied(original.buildRemoval(3))
+	for range 3 {
+		fork.expectApplied(fork.buildRegistration(5, 5))
+	}
+	fork.expectApplied(fork.buildPromotion(3, map[uint64]uint64{3: 4}))
+	reports := buildReports(original.state)
+	reports[3].Copies[0].LastTerm, reports[3].Copies[0].LastSeqNo = 2, 5
+	recovery := cluster.RecoverFromSavedStates(map[protocol.NodeID]*cluster.State{1: original.state, 2: original.state, 3: fork.state}, reports, 0)
+	if len(recovery.Risks) == 0 || !strings.Contains(recovery.Risks[0], "on node3 has diverged") {
+		t.Errorf("risks=%q, expected the divergence of node3", recovery.Risks)
+	}
+	if shard := recovery.State.GetShard(1); shard.PrimaryCopyId != 1 || !shard.IsCopyKept(3) {
+		t.Errorf("shard={%v}, expected copy 1 as the primary, and copy 3 to be kept", shard)
+	}
+	predecessors := map[protocol.NodeID]*cluster.State{1: newFixture(t, 2).state, 3: fork.state}
+	if risks := cluster.RecoverFromSavedStates(predecessors, reports, 0).Risks; len(risks) > 0 {
+		t.Errorf("risks=%q, expected none for two states of one history", risks)
+	}
+	reports[1].Copies[0].CommittedSeqNo = 10
+	if risks := cluster.RecoverFromSavedStates(predecessors, reports, 0).Risks; len(risks) != 1 {
+		t.Errorf("risks=%q, expected one for the committed entries that the later term lacks", risks)
+	}
+}
+
+func TestRecoveryKeepsTheNameOfAReplacement(t *testing.T) {
+	f := newFixture(t, 2)
+	f.expectApplied(f.buildLiveness(5, false))
+	f.expectApplied(f.buildRegistration(6, 5))
+	f.expectApplied(&protocol.Change{Operation: &protocol.Change_DeleteReplacedNode{DeleteReplacedNode: 5}})
+	reports := buildReports(f.state)
+	reports[6].Node = f.buildRegistration(6, 5).GetRegisterNode()
+	reports[5] = &protocol.RecoveryReport{Node: f.buildRegistration(5, 5).GetRegisterNode()}
+	reports[5].Node.TransportAddress = "former:9300"
+	if owner := cluster.RecoverState(f.state, reports, 0).State.FindNodeByName("node5"); owner.GetId() != 6 || !owner.IsAlive {
+		t.Fatalf("node5 is {%v}, expected the live replacement with id 6", owner)
+	}
+}

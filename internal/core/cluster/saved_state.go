@@ -17,6 +17,9 @@ func (s *State) NeedsSaving(saved *State, node protocol.NodeID) bool {
 	if saved == nil || saved.GetRecoveryID() != s.GetRecoveryID() || saved.ClusterVersion != s.ClusterVersion {
 		return true
 	}
+	if saved.Nodes[node].GetIncarnation() != s.Nodes[node].GetIncarnation() {
+		return true // CheckDirectory would take the directory for an outdated copy after a move.
+	}
 	for _, index := range s.Indices {
 		// The node's report of s would acknowledge the deletion.
 		for _, unfenced := range index.GetDeletion().GetUnfencedShards() {

@@ -85,8 +85,10 @@ type CopyReport struct {
 	IsDamaged bool   `protobuf:"varint,5,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
 	// Set on a damaged copy whose log may have ended after the position.
 	IsPositionUnknown bool `protobuf:"varint,6,opt,name=is_position_unknown,json=isPositionUnknown,proto3" json:"is_position_unknown,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// A seq_no that the copy knows to be committed.
+	CommittedSeqNo uint64 `protobuf:"varint,12,opt,name=committed_seq_no,json=committedSeqNo,proto3" json:"committed_seq_no,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CopyReport) Reset() {
@@ -161,6 +163,13 @@ func (x *CopyReport) GetIsPositionUnknown() bool {
 	return false
 }
 
+func (x *CopyReport) GetCommittedSeqNo() uint64 {
+	if x != nil {
+		return x.CommittedSeqNo
+	}
+	return 0
+}
+
 // IdentifierGap records a recovery of the control plane. The shard and copy ids between the last known ones
 // and first_new_id may have been issued by changes that the recovery lost.
 type IdentifierGap struct {
@@ -231,7 +240,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\x0erecovery.proto\x12\asyncset\x1a\vstate.proto\"`\n" +
 	"\x0eRecoveryReport\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.syncset.NodeR\x04node\x12+\n" +
-	"\x06copies\x18\x02 \x03(\v2\x13.syncset.CopyReportR\x06copies\"\xcc\x01\n" +
+	"\x06copies\x18\x02 \x03(\v2\x13.syncset.CopyReportR\x06copies\"\xf6\x01\n" +
 	"\n" +
 	"CopyReport\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x17\n" +
@@ -240,7 +249,8 @@ const file_recovery_proto_rawDesc = "" +
 	"\vlast_seq_no\x18\x04 \x01(\x04R\tlastSeqNo\x12\x1d\n" +
 	"\n" +
 	"is_damaged\x18\x05 \x01(\bR\tisDamaged\x12.\n" +
-	"\x13is_position_unknown\x18\x06 \x01(\bR\x11isPositionUnknown\"w\n" +
+	"\x13is_position_unknown\x18\x06 \x01(\bR\x11isPositionUnknown\x12(\n" +
+	"\x10committed_seq_no\x18\f \x01(\x04R\x0ecommittedSeqNo\"w\n" +
 	"\rIdentifierGap\x12\"\n" +
 	"\rlast_shard_id\x18\x01 \x01(\x04R\vlastShardId\x12 \n" +
 	"\flast_copy_id\x18\x02 \x01(\x04R\n" +

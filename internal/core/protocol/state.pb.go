@@ -44,9 +44,13 @@ type Node struct {
 	// release's controllers keep the field, as they keep every unknown field of a record.
 	MaxClusterVersion uint32 `protobuf:"varint,11,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	// Set while the node is much slower than its peers. A registration clears it. It needs cluster version 3.
-	Slowness      *Slowness `protobuf:"bytes,12,opt,name=slowness,proto3" json:"slowness,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Slowness *Slowness `protobuf:"bytes,12,opt,name=slowness,proto3" json:"slowness,omitempty"`
+	// The session id in the handshakes of the registered process. Releases before cluster version 4 leave it zero.
+	MeshSessionId uint64 `protobuf:"fixed64,13,opt,name=mesh_session_id,json=meshSessionId,proto3" json:"mesh_session_id,omitempty"`
+	// The node's incarnation in the state that its data directory held before this registration, or zero if it held none.
+	SavedIncarnation uint64 `protobuf:"varint,14,opt,name=saved_incarnation,json=savedIncarnation,proto3" json:"saved_incarnation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -161,6 +165,20 @@ func (x *Node) GetSlowness() *Slowness {
 		return x.Slowness
 	}
 	return nil
+}
+
+func (x *Node) GetMeshSessionId() uint64 {
+	if x != nil {
+		return x.MeshSessionId
+	}
+	return 0
+}
+
+func (x *Node) GetSavedIncarnation() uint64 {
+	if x != nil {
+		return x.SavedIncarnation
+	}
+	return 0
 }
 
 // Slowness is the control plane's verdict on a slow node, which leads no shard that another member can lead.
@@ -1802,7 +1820,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\asyncset\"\x8d\x03\n" +
+	"\vstate.proto\x12\asyncset\"\xe2\x03\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1818,7 +1836,9 @@ const file_state_proto_rawDesc = "" +
 	" \x01(\bR\n" +
 	"isReplaced\x12.\n" +
 	"\x13max_cluster_version\x18\v \x01(\rR\x11maxClusterVersion\x12-\n" +
-	"\bslowness\x18\f \x01(\v2\x11.syncset.SlownessR\bslowness\"\x8e\x02\n" +
+	"\bslowness\x18\f \x01(\v2\x11.syncset.SlownessR\bslowness\x12&\n" +
+	"\x0fmesh_session_id\x18\r \x01(\x06R\rmeshSessionId\x12+\n" +
+	"\x11saved_incarnation\x18\x0e \x01(\x04R\x10savedIncarnation\"\x8e\x02\n" +
 	"\bSlowness\x12'\n" +
 	"\x0fexcludes_copies\x18\x01 \x01(\bR\x0eexcludesCopies\x12,\n" +
 	"\x12retained_shard_ids\x18\x02 \x03(\x04R\x10retainedShardIds\x124\n" +

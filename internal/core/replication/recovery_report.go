@@ -29,7 +29,7 @@ func (m *CopyManager) StopServing(initialReports []*protocol.CopyReport) (report
 		c.stepDown()
 		last := c.log.getLast()
 		isDurable = isDurable && (c.isDamaged || c.persisted == last.SeqNo)
-		report := &protocol.CopyReport{ShardId: c.shardID, CopyId: c.id, LastTerm: last.Term, LastSeqNo: last.SeqNo, IsDamaged: c.isDamaged}
+		report := &protocol.CopyReport{ShardId: c.shardID, CopyId: c.id, LastTerm: last.Term, LastSeqNo: last.SeqNo, CommittedSeqNo: c.committed, IsDamaged: c.isDamaged}
 		if initial := damagedReports[c.id]; c.isDamaged && initial != nil && initial.GetPosition().Compare(last) >= 0 {
 			report = initial
 		}

@@ -1,0 +1,39 @@
+package cluster
+
+import (
+	"fmt"
+
+	"syncset/internal/core/protocol"
+)
+
+// CheckDirectory returns an error if the registration request comes from a superseded data directory, and would
+// displace the current one at another address. At the same address the current process has ended, and its disk is presumed lost.
+func (s *State) CheckDirectory(request *protocol.Node) error {
+	if request.GetSavedIncarnation() == 0 || s.IsNodeRemoved(request.Id) {
+		return nil
+	}
+	// A node saves each incarnation before it acts under it, so this directory lacks what a later one acknowledged.
+	record := s.Nodes[request.Id]
+	if record.GetIncarnation() > request.SavedIncarnation && record.TransportAddress != request.TransportAddress &&
+		(record.IsAlive || s.hasMemberVerifiedAfter(record.Id, request.SavedIncarnation)) {
+		return fmt.Errorf("node %s has since run at %s with the same node id, so this data directory is a copy of its directory, and outdated; "+
+			"start the current directory, or a new node with an empty one", record.Name, record.TransportAddress)
+	}
+	// A replaced node regains its name only if shards still depend on it, and none on its replacement.
+	owner := s.FindNodeByName(request.Name)
+	if owner != nil && owner.Id != request.Id && owner.TransportAddress != request.TransportAddress &&
+		(s.hasMemberVerifiedAfter(owner.Id, 0) || !s.hasMemberVerifiedAfter(request.Id, 0)) {
+		return fmt.Errorf("node name %s is in use by the node at %s, which has replaced this one; start this node with another --name", owner.Name, owner.TransportAddress)
+	}
+	return nil
+}
+
+// hasMemberVerifiedAfter reports whether an in-sync copy on node was verified under a later incarnation.
+func (s *State) hasMemberVerifiedAfter(node protocol.NodeID, incarnation uint64) bool {
+	for shard := range s.IterateShards {
+		if index := findIndexByNode(shard.InSync, node); index >= 0 && shard.InSync[index].VerifiedIncarnation > incarnation {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,121 @@
+package cluster
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"syncset/internal/core/protocol"
+)
+
+// Controllers that return with old disks continue from an earlier state, with the nodes that know no later one. The
+// versions and terms of the two histories are then not comparable.
+
+// RecoverFromSavedStates is RecoverState from the states that the nodes know, of which there must be at least one. If
+// they have diverged, it reports a risk, follows the history with more log entries, and keeps the other's copies.
+func RecoverFromSavedStates(states map[protocol.NodeID]*State, reports map[protocol.NodeID]*protocol.RecoveryReport, unixSeconds uint64) Recovery {
+	base := findNewestState(states)
+	otherStates := maps.Clone(states)
+	divergedIDs := findDivergedNodes(base, states)
+	if len(divergedIDs) == 0 {
+		return RecoverState(base, reports, unixSeconds)
+	}
+	maps.DeleteFunc(otherStates, func(id protocol.NodeID, _ *State) bool { return !divergedIDs[id] })
+	other := findNewestState(otherStates)
+	if otherIDs := findDivergedNodes(other, states); countLogEntries(reports, otherIDs) > countLogEntries(reports, divergedIDs) {
+		base, divergedIDs = other, otherIDs
+	}
+	var names []string
+	for id := range divergedIDs {
+		names = append(names, states[id].Nodes[id].GetName())
+	}
+	slices.Sort(names)
+	recovery := recoverHistory(base, reports, divergedIDs, unixSeconds)
+	recovery.Risks = slices.Insert(recovery.Risks, 0, fmt.Sprintf("the cluster state on %s has diverged from that on the other nodes, as after a start of controllers "+
+		"with old disks; the changes and writes that only those nodes have are not recovered, and their copies are kept for `syncset salvage`", strings.Join(names, ", ")))
+	return recovery
+}
+
+func findNewestState(states map[protocol.NodeID]*State) (newest *State) {
+	for _, id := range slices.Sorted(maps.Keys(states)) {
+		if newest == nil || states[id].Version > newest.Version {
+			newest = states[id]
+		}
+	}
+	return newest
+}
+
+// findDivergedNodes returns the nodes whose states are no predecessors of base.
+func findDivergedNodes(base *State, states map[protocol.NodeID]*State) map[protocol.NodeID]bool {
+	divergedIDs, results := map[protocol.NodeID]bool{}, map[*State]bool{base: true}
+	for id, state := range states {
+		if _, isCompared := results[state]; !isCompared {
+			results[state] = base.mayDescendFrom(state)
+		}
+		if !results[state] {
+			divergedIDs[id] = true
+		}
+	}
+	return divergedIDs
+}
+
+// mayDescendFrom is false if no sequence of changes leads from previous to s.
+func (s *State) mayDescendFrom(previous *State) bool {
+	switch {
+	case s.GetRecoveryID() > previous.Version:
+		return true // That recovery has accepted any loss.
+	case s.Version <= previous.Version:
+		return s.Version == previous.Version && s.CommandID == previous.CommandID
+	case s.findLostChange(previous, nil) != "":
+		return false
+	}
+	for id, old := range previous.Nodes {
+		if node := s.Nodes[id]; node != nil && node.Incarnation <= old.Incarnation && node.RegistrationId != old.RegistrationId {
+			return false
+		}
+	}
+	for old := range previous.IterateShards {
+		if shard := s.GetShard(old.Id); shard != nil && !mayShardDescendFrom(shard, old) {
+			return false
+		}
+	}
+	return true
+}
+
+func mayShardDescendFrom(shard, previous *protocol.Shard) bool {
+	for old := range previous.IterateCopies {
+		if listed := shard.FindCopy(old.Id); listed != nil && listed.NodeId != old.NodeId {
+			return false
+		}
+	}
+	if shard.ConfigVersion == previous.ConfigVersion {
+		return shard.PrimaryCopyId == previous.PrimaryCopyId && slices.EqualFunc(shard.InSync, previous.InSync, func(a, b *protocol.Copy) bool { return a.Id == b.Id })
+	}
+	return shard.PrimaryTerm >= previous.PrimaryTerm
+}
+
+// countLogEntries sums each shard's highest seq_no on the nodes outside excludedIDs.
+func countLogEntries(reports map[protocol.NodeID]*protocol.RecoveryReport, excludedIDs map[protocol.NodeID]bool) (entryCount uint64) {
+	lastSeqNos := map[protocol.ShardID]uint64{}
+	for id, report := range reports {
+		for _, stored := range report.Copies {
+			if !excludedIDs[id] {
+				lastSeqNos[stored.ShardId] = max(lastSeqNos[stored.ShardId], stored.LastSeqNo)
+			}
+		}
+	}
+	for _, seqNo := range lastSeqNos {
+		entryCount += seqNo
+	}
+	return entryCount
+}
+
+// excludeDivergedCopies omits the copies on divergedIDs, unless no other node has an intact member.
+func excludeDivergedCopies(shard *protocol.Shard, copies []reportedCopy, divergedIDs map[protocol.NodeID]bool) []reportedCopy {
+	remaining := slices.DeleteFunc(slices.Clone(copies), func(stored reportedCopy) bool { return divergedIDs[stored.node.Id] })
+	if slices.ContainsFunc(remaining, func(stored reportedCopy) bool { return !stored.IsDamaged && shard.FindMember(stored.CopyId) != nil }) {
+		return remaining
+	}
+	return copies
+}

@@ -1,0 +1,36 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+)
+
+// peerAdmissionTimeout is below the timeout of the dialer's handshake.
+const peerAdmissionTimeout = 2 * time.Second
+
+// admitPeer implements transport.MeshOptions.AdmitPeer. A process on a copied data directory has the same cluster id
+// and node id as the original, but is neither registered with this node's control plane nor at the registered address.
+func (n *Node) admitPeer(id protocol.NodeID, sessionID uint64) bool {
+	isRegistered := func(state *cluster.State) bool {
+		record := state.Nodes[id]
+		return record != nil && (record.MeshSessionId == sessionID || record.MeshSessionId == 0)
+	}
+	state := cmp.Or(n.GetState(), n.initialState, &cluster.State{})
+	if protocol.IsGateway(id) || isRegistered(state) {
+		return true
+	}
+	// The peer's registration may be on its way. If either node has no leader it does not arrive, so the address decides.
+	ctx, cancel := context.WithTimeout(n.tasks.ctx, peerAdmissionTimeout)
+	defer cancel()
+	results := make(chan bool, 2)
+	go func() { results <- n.waitForState(ctx, isRegistered) }()
+	go func() { results <- n.endpoint.HasSessionAt(ctx, state.Nodes[id].GetTransportAddress(), sessionID) }()
+	if <-results {
+		return true
+	}
+	return <-results
+}
