@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"sync/atomic"
 	"testing"
 
 	"github.com/hashicorp/raft"
@@ -131,5 +132,24 @@ func TestOlderReportKeepsNewerAddress(t *testing.T) {
 	m.convertReport(1, &wire.RecoveryReport{LastTerm: 1, LastIndex: 5, Voters: []*wire.Member{{Id: "c1/a", Address: "old:1"}}})
 	if address := m.addresses["c1/a"].address; address != "new:1" {
 		t.Fatalf("address=%s, expected new:1", address)
+	}
+}
+
+func TestLeaderReportsLostSavedState(t *testing.T) {
+	g := startGroup(t, 1)
+	node := g.startRegisteredNode()
+	committed := node.getObservation().state
+	node.putSettings(3)
+	for saved, expected := range map[*cluster.State]bool{committed: false, buildSuccessorState(committed, 1): true, buildSuccessorState(committed, 100): true} {
+		var isLost atomic.Bool
+		options := g.buildNodeOptions()
+		options.SavedState, options.OnLostChanges = saved, func() error {
+			isLost.Store(true)
+			return nil
+		}
+		startNode(t, options).waitForRegistration()
+		if isLost.Load() != expected {
+			t.Errorf("saved version %d: isLost=%t, expected %t", saved.Version, isLost.Load(), expected)
+		}
 	}
 }

@@ -56,9 +56,13 @@ func (n *nodeConnection) serveSession(l *leadership, hello *wire.Hello) {
 	if l.ctx.Err() != nil {
 		return
 	}
+	lacksSavedState := l.lacksState(hello.SavedVersion, hello.SavedCommandId)
 	welcome, err := s.admitNode(hello)
 	if err != nil {
 		return
+	}
+	if lacksSavedState && welcome.Incarnation != 0 { // The committed registration proves that this leader is not merely outdated.
+		welcome.HasLostChanges = true
 	}
 	if welcome.Incarnation != 0 && protocol.IsGateway(s.nodeID) {
 		defer s.openGatewaySession(hello)()
@@ -71,6 +75,12 @@ func (n *nodeConnection) serveSession(l *leadership, hello *wire.Hello) {
 	}
 }
 
+// lacksState reports whether the leader's history is known to lack the state with this version and commandID.
+func (l *leadership) lacksState(version, commandID uint64) bool {
+	history := l.controller.stateMachine
+	return version > history.getState().Version || wire.HaveDiverged(commandID, history.findCommandID(version))
+}
+
 // admitNode resumes or registers the node. After an error the node tries again.
 func (s *session) admitNode(hello *wire.Hello) (*wire.Welcome, error) {
 	l := s.leadership
@@ -81,13 +91,12 @@ func (s *session) admitNode(hello *wire.Hello) (*wire.Welcome, error) {
 		return &wire.Welcome{Refusal: transport.ErrGatewayCertificate.Error()}, nil
 	case hello.ClusterId != "" && hello.ClusterId != state.ClusterID:
 		return &wire.Welcome{Refusal: fmt.Sprintf("the node belongs to cluster %s, but the controllers to cluster %s", hello.ClusterId, state.ClusterID)}, nil
-	case newestVersion > state.Version, record != nil && hello.Incarnation > record.Incarnation,
-		wire.HaveDiverged(hello.NewestCommandId, l.controller.stateMachine.findCommandID(newestVersion)):
+	case l.lacksState(newestVersion, hello.NewestCommandId), record != nil && hello.Incarnation > record.Incarnation:
 		// Unless this leader is deposed, an override or a restored backup has lost entries.
 		if !l.quorum.confirmQuorum(s.ctx) {
 			return nil, errOutcomeUnknown
 		}
-		return &wire.Welcome{Refusal: wire.DescribeLostChanges(state.Version, newestVersion)}, nil
+		return &wire.Welcome{Refusal: wire.DescribeLostChanges(state.Version, newestVersion), HasLostChanges: true}, nil
 	case protocol.IsGateway(s.nodeID):
 		return s.admitGateway(hello)
 	case record != nil && !record.IsReplaced && record.RegistrationId == hello.Node.RegistrationId:

@@ -46,7 +46,8 @@ func Start(options Options) (*Node, error) {
 	s.backup = backup.NewService(backup.Options{
 		Node: backupNode{n, hostClient{env.inbox}}, Engine: s.engine, Config: &options.Repositories, ReserveSpace: s.recovery.ReserveSpace, Logger: options.Logger,
 	})
-	n.joinCluster(client.Options{ClusterID: directory.identity.ClusterID, StopServing: s.stopForRecovery}, s, recovered)
+	n.joinCluster(client.Options{ClusterID: directory.identity.ClusterID, StopServing: s.stopForRecovery,
+		SavedState: s.savedStates.saved.Load(), OnLostChanges: s.recordLostState}, s, recovered)
 	s.startTasks(n.control.Send)
 	return n, nil
 }

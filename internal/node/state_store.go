@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -103,7 +104,7 @@ func (s *storage) recordLogRange(state *cluster.State) error {
 func (s *storage) acceptState(state *cluster.State, isFull bool) error {
 	saved := s.savedStates.saved.Load()
 	if previous := s.acceptedState.Load(); previous == nil {
-		if err := state.CheckContinuity(saved, s.initialCopies); err != nil {
+		if err := cmp.Or(state.CheckContinuity(saved, s.initialCopies), s.checkLostState(state, saved)); err != nil {
 			return err
 		}
 	} else if isFull {

@@ -59,6 +59,11 @@ type Options struct {
 	// StopServing, which is nil for a node without data, makes the node serve nothing until OnState has a new
 	// incarnation. It returns the newest state that the node knows, if any, and its copies' final positions.
 	StopServing func() (*cluster.State, []*protocol.CopyReport)
+	// SavedState is the state on the node's disk at its start, or nil.
+	SavedState *cluster.State
+	// OnLostChanges, which may be nil, reports that the leader's history lacks the last state of OnState, or else SavedState.
+	// OnFailure follows in the first case, and after an error.
+	OnLostChanges func() error
 	// OnFailure reports that the node can never join. The client has stopped.
 	OnFailure func(error)
 	// ReadWallClock defaults to time.Now.
@@ -117,6 +122,9 @@ func Start(options Options) *Client {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	if options.ReadWallClock == nil {
 		options.ReadWallClock = time.Now
+	}
+	if options.OnLostChanges == nil {
+		options.OnLostChanges = func() error { return nil }
 	}
 	c := &Client{
 		options:       options,
@@ -237,6 +245,8 @@ func (c *Client) switchSession(connection *connection, greeting *wire.LeaderGree
 	hello := &wire.Hello{Node: c.buildRegistration(), ClusterId: c.options.ClusterID, Incarnation: c.incarnation}
 	if c.sessionState = c.newestState; c.newestState != nil {
 		hello.NewestVersion, hello.NewestCommandId = c.newestState.Version, c.newestState.CommandID
+	} else if saved := c.options.SavedState; saved != nil {
+		hello.SavedVersion, hello.SavedCommandId = saved.Version, saved.CommandID
 	}
 	if !c.needsFullState {
 		hello.StateVersion = hello.NewestVersion
@@ -339,6 +349,11 @@ func (c *Client) handleFrame(frame *wire.LeaderFrame) error {
 }
 
 func (c *Client) handleWelcome(welcome *wire.Welcome) error {
+	if welcome.HasLostChanges {
+		if err := c.options.OnLostChanges(); err != nil {
+			return fmt.Errorf("record that the control plane has lost committed changes: %w", err)
+		}
+	}
 	if welcome.Refusal != "" {
 		if c.refusedSince.IsZero() {
 			c.refusedSince = time.Now()

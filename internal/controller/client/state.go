@@ -86,7 +86,7 @@ func (c *Client) recordEvents(previous *cluster.State, delta *protocol.StateDelt
 func (c *Client) handleSessionState(state *cluster.State, changed []protocol.ShardID, isFull bool) error {
 	newest := c.newestState
 	if newest != nil && (state.Version < c.sessionState.Version || state.Version == newest.Version && wire.HaveDiverged(state.CommandID, newest.CommandID)) {
-		return errors.New(wire.DescribeLostChanges(state.Version, newest.Version))
+		return errors.Join(errors.New(wire.DescribeLostChanges(state.Version, newest.Version)), c.options.OnLostChanges())
 	}
 	record := c.findOwnRecord(state)
 	if record == nil || record.IsReplaced {

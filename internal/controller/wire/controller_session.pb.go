@@ -106,8 +106,11 @@ type Hello struct {
 	// These identify the newest state that the node has seen. A leader whose history lacks it refuses the node.
 	NewestVersion   uint64 `protobuf:"varint,6,opt,name=newest_version,json=newestVersion,proto3" json:"newest_version,omitempty"`
 	NewestCommandId uint64 `protobuf:"fixed64,7,opt,name=newest_command_id,json=newestCommandId,proto3" json:"newest_command_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// These identify the state on the node's disk, until the process has received one.
+	SavedVersion   uint64 `protobuf:"varint,70,opt,name=saved_version,json=savedVersion,proto3" json:"saved_version,omitempty"`
+	SavedCommandId uint64 `protobuf:"fixed64,71,opt,name=saved_command_id,json=savedCommandId,proto3" json:"saved_command_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -185,6 +188,20 @@ func (x *Hello) GetNewestVersion() uint64 {
 func (x *Hello) GetNewestCommandId() uint64 {
 	if x != nil {
 		return x.NewestCommandId
+	}
+	return 0
+}
+
+func (x *Hello) GetSavedVersion() uint64 {
+	if x != nil {
+		return x.SavedVersion
+	}
+	return 0
+}
+
+func (x *Hello) GetSavedCommandId() uint64 {
+	if x != nil {
+		return x.SavedCommandId
 	}
 	return 0
 }
@@ -499,8 +516,10 @@ type Welcome struct {
 	// Why the node cannot join.
 	Refusal            string `protobuf:"bytes,2,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	IsRefusalTemporary bool   `protobuf:"varint,3,opt,name=is_refusal_temporary,json=isRefusalTemporary,proto3" json:"is_refusal_temporary,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The leader's history lacks the newest or the saved state of Hello.
+	HasLostChanges bool `protobuf:"varint,70,opt,name=has_lost_changes,json=hasLostChanges,proto3" json:"has_lost_changes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -550,6 +569,13 @@ func (x *Welcome) GetRefusal() string {
 func (x *Welcome) GetIsRefusalTemporary() bool {
 	if x != nil {
 		return x.IsRefusalTemporary
+	}
+	return false
+}
+
+func (x *Welcome) GetHasLostChanges() bool {
+	if x != nil {
+		return x.HasLostChanges
 	}
 	return false
 }
@@ -758,7 +784,7 @@ const file_controller_session_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1c\n" +
 	"\treferrals\x18\x03 \x03(\tR\treferrals\x12#\n" +
-	"\rcollection_id\x18\x1e \x01(\x06R\fcollectionId\"\x90\x02\n" +
+	"\rcollection_id\x18\x1e \x01(\x06R\fcollectionId\"\xdf\x02\n" +
 	"\x05Hello\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.syncset.NodeR\x04node\x12\x1d\n" +
 	"\n" +
@@ -767,7 +793,9 @@ const file_controller_session_proto_rawDesc = "" +
 	"\rstate_version\x18\x04 \x01(\x04R\fstateVersion\x12+\n" +
 	"\x06health\x18\x05 \x01(\v2\x13.syncset.NodeHealthR\x06health\x12%\n" +
 	"\x0enewest_version\x18\x06 \x01(\x04R\rnewestVersion\x12*\n" +
-	"\x11newest_command_id\x18\a \x01(\x06R\x0fnewestCommandId\"\xfb\x03\n" +
+	"\x11newest_command_id\x18\a \x01(\x06R\x0fnewestCommandId\x12#\n" +
+	"\rsaved_version\x18F \x01(\x04R\fsavedVersion\x12(\n" +
+	"\x10saved_command_id\x18G \x01(\x06R\x0esavedCommandId\"\xfb\x03\n" +
 	"\tNodeFrame\x12+\n" +
 	"\x06health\x18\x01 \x01(\v2\x13.syncset.NodeHealthR\x06health\x12.\n" +
 	"\amessage\x18\x02 \x01(\v2\x14.syncset.NodeMessageR\amessage\x12:\n" +
@@ -796,11 +824,12 @@ const file_controller_session_proto_rawDesc = "" +
 	"\bgreeting\x18\x06 \x01(\v2\".syncset.controller.LeaderGreetingR\bgreeting\x12$\n" +
 	"\x0eis_session_end\x18\a \x01(\bR\fisSessionEnd\x12\x17\n" +
 	"\atime_ms\x18< \x01(\x03R\x06timeMs\x12E\n" +
-	"\fvoter_report\x18F \x01(\v2\".syncset.controller.RecoveryReportR\vvoterReport\"w\n" +
+	"\fvoter_report\x18F \x01(\v2\".syncset.controller.RecoveryReportR\vvoterReport\"\xa1\x01\n" +
 	"\aWelcome\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x120\n" +
-	"\x14is_refusal_temporary\x18\x03 \x01(\bR\x12isRefusalTemporary\"\xf2\x01\n" +
+	"\x14is_refusal_temporary\x18\x03 \x01(\bR\x12isRefusalTemporary\x12(\n" +
+	"\x10has_lost_changes\x18F \x01(\bR\x0ehasLostChanges\"\xf2\x01\n" +
 	"\fCompactDelta\x121\n" +
 	"\tremainder\x18\x01 \x01(\v2\x13.syncset.StateDeltaR\tremainder\x12\x18\n" +
 	"\apatches\x18\x02 \x03(\fR\apatches\x12.\n" +

@@ -56,8 +56,7 @@ func (s *State) CheckContinuity(previous *State, copies []*protocol.CopyReport) 
 		evidence = s.findLostChange(previous, copies)
 	}
 	if evidence != "" {
-		return fmt.Errorf("the control plane has lost committed changes: %s; the data directory is unchanged; "+
-			"`syncset recover-cluster` restores the changes from the nodes", evidence)
+		return buildLostChangeError(evidence)
 	}
 	return nil
 }

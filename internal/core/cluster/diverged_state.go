@@ -1,0 +1,42 @@
+package cluster
+
+import (
+	"fmt"
+
+	"syncset/internal/core/protocol"
+)
+
+// CheckDivergedState returns an error if acting on s could discard an acknowledged write that node holds. saved
+// is a state of the node that is known not to precede s, so their version numbers prove nothing.
+func (s *State) CheckDivergedState(saved *State, node protocol.NodeID) error {
+	if s.GetRecoveryID() > saved.Version {
+		return nil
+	}
+	for old := range saved.IterateShards {
+		if old.FindIntactCopy(node) == nil || s.GetShard(old.Id) == nil {
+			continue
+		}
+		if evidence := s.findUnsafeDifference(saved, old); evidence != "" {
+			return buildLostChangeError(evidence)
+		}
+	}
+	return nil
+}
+
+func (s *State) findUnsafeDifference(saved *State, old *protocol.Shard) string {
+	for _, member := range s.GetShard(old.Id).InSync {
+		if old.FindMember(member.Id).GetNodeId() != member.NodeId {
+			return fmt.Sprintf("copy %d of shard %d is in sync, but may lack writes that were acknowledged without it", member.Id, old.Id)
+		}
+	}
+	index, oldRetention := s.FindIndexByShard(old.Id), saved.FindIndexByShard(old.Id).GetRetention()
+	if retention := index.GetRetention(); retention != 0 && (oldRetention == 0 || retention < oldRetention) {
+		return fmt.Sprintf("index [%s] has the shorter retention %v", index.Name, retention)
+	}
+	return ""
+}
+
+func buildLostChangeError(evidence string) error {
+	return fmt.Errorf("the control plane has lost committed changes: %s; the data directory is unchanged; "+
+		"`syncset recover-cluster` restores the changes from the nodes", evidence)
+}
