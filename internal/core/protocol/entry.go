@@ -64,6 +64,8 @@ type Entry struct {
 	// TargetSeqNo names an earlier entry. An OperationReplace or OperationDelete must have the seq_no of
 	// the live document if that is in a closed partition, and otherwise zero.
 	TargetSeqNo uint64
+	// Gateway is the sender of Request if that is a gateway. It is zero before cluster version 4.
+	Gateway NodeID
 }
 
 // entryOverheadSize approximates the memory of an Entry without its key and source.

@@ -7,6 +7,7 @@ const (
 	entryHasRouting = 1 << iota
 	entryContinuesGroup
 	entryHasTarget
+	entryHasGateway
 	entryFlagLimit
 )
 
@@ -16,13 +17,16 @@ func AppendEntries(buffer []byte, entries []Entry) []byte {
 	for i := range entries {
 		entry := &entries[i]
 		flags := encodeBool(entry.HasRouting)*entryHasRouting | encodeBool(entry.ContinuesGroup)*entryContinuesGroup |
-			encodeBool(entry.TargetSeqNo != 0)*entryHasTarget
+			encodeBool(entry.TargetSeqNo != 0)*entryHasTarget | encodeBool(entry.Gateway != 0)*entryHasGateway
 		buffer = append(buffer, byte(entry.Operation), flags)
 		buffer = AppendUvarints(buffer, entry.Term, entry.SeqNo, entry.Request.Origin, entry.Request.Number,
 			uint64(entry.Item), entry.Version)
 		buffer = appendText(appendText(buffer, entry.Key), entry.Source)
 		if entry.TargetSeqNo != 0 {
 			buffer = AppendUvarints(buffer, entry.TargetSeqNo)
+		}
+		if entry.Gateway != 0 {
+			buffer = AppendUvarints(buffer, entry.Gateway)
 		}
 	}
 	return buffer
@@ -55,6 +59,9 @@ func (d *Decoder) readEntries(destination []Entry) []Entry {
 		entry.Source = d.readBytes()
 		if flags&entryHasTarget != 0 {
 			entry.TargetSeqNo = d.ReadUvarint()
+		}
+		if flags&entryHasGateway != 0 {
+			entry.Gateway = d.ReadUvarint()
 		}
 		destination = append(destination, entry)
 	}

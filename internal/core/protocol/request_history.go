@@ -7,6 +7,7 @@ type LoggedWrite struct {
 	Version   uint64
 	Item      uint32
 	Operation Operation
+	Gateway   NodeID
 }
 
 // RequestHistory says which requests produced a shard's entries through ThroughSeqNo. Writes has all such entries of a
@@ -23,6 +24,8 @@ type RequestHistory struct {
 const (
 	minEncodedRequestIDSize   = 2
 	minEncodedLoggedWriteSize = 7
+	// loggedWriteHasGateway is set in the operation byte.
+	loggedWriteHasGateway = 128
 )
 
 func (h *RequestHistory) appendTo(frame []byte) []byte {
@@ -32,8 +35,11 @@ func (h *RequestHistory) appendTo(frame []byte) []byte {
 	}
 	frame = AppendUvarints(frame, uint64(len(h.Writes)))
 	for _, write := range h.Writes {
-		frame = AppendUvarints(append(frame, byte(write.Operation)),
+		frame = AppendUvarints(append(frame, byte(write.Operation)|encodeBool(write.Gateway != 0)*loggedWriteHasGateway),
 			write.Request.Origin, write.Request.Number, write.Position.Term, write.Position.SeqNo, write.Version, uint64(write.Item))
+		if write.Gateway != 0 {
+			frame = AppendUvarints(frame, write.Gateway)
+		}
 	}
 	return frame
 }
@@ -51,8 +57,16 @@ func (d *Decoder) readRequestID() RequestID {
 }
 
 func (d *Decoder) readLoggedWrite() LoggedWrite {
-	return LoggedWrite{
-		Operation: Operation(d.readByte(int(operationCount))), Request: d.readRequestID(), Position: d.ReadPosition(),
+	header := d.readByte(loggedWriteHasGateway + int(operationCount))
+	write := LoggedWrite{
+		Operation: Operation(header &^ loggedWriteHasGateway), Request: d.readRequestID(), Position: d.ReadPosition(),
 		Version: d.ReadUvarint(), Item: uint32(d.ReadUvarint()),
 	}
+	if write.Operation >= operationCount {
+		d.markFailed()
+	}
+	if header&loggedWriteHasGateway != 0 {
+		write.Gateway = d.ReadUvarint()
+	}
+	return write
 }

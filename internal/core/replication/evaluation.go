@@ -83,7 +83,7 @@ func (p *primary) admitRetry(batch *writeBatch) (isAdmitted bool) {
 	e, request := &p.evaluation, batch.getRequestID()
 	isComplete := p.history.isCompleteFor(request, batch.inDoubtSince)
 	e.lastLoggedItems = map[protocol.Key]int{}
-	for _, logged := range p.findLoggedWrites(request) {
+	for _, logged := range p.findLoggedWrites(batch.caller.node, request) {
 		if int(logged.Item) >= len(batch.results) { // A gateway has used one request id for two requests.
 			p.refuseBatch(batch, protocol.AttemptInDoubt, false)
 			return false
@@ -131,6 +131,9 @@ func (p *primary) evaluateNextWrite(batch *writeBatch, current *protocol.Documen
 			entry.TargetSeqNo = current.SeqNo
 		}
 		entry.Request, entry.Item = batch.getRequestID(), uint32(e.nextItem)
+		if protocol.IsGateway(batch.caller.node) && p.manager.state.HasVersion(versionEntryGateway) {
+			entry.Gateway = batch.caller.node
+		}
 		result.Position, e.hasLogged = p.appendEntry(entry), true
 	}
 	result.LimitSource(&e.returnedSize)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
@@ -17,10 +18,12 @@ const (
 	// A history without a new entry for idleAgeCount times HistoryAge shrinks to HistoryLength. The
 	// delay covers the retries that wait for a failover.
 	idleAgeCount = 30
+	// versionEntryGateway is the cluster version whose entries can have Entry.Gateway.
+	versionEntryGateway = cluster.Version4
 )
 
 func newLoggedWrite(entry *protocol.Entry) protocol.LoggedWrite {
-	return protocol.LoggedWrite{Request: entry.Request, Position: entry.Position, Version: entry.Version, Item: entry.Item, Operation: entry.Operation}
+	return protocol.LoggedWrite{Request: entry.Request, Position: entry.Position, Version: entry.Version, Item: entry.Item, Operation: entry.Operation, Gateway: entry.Gateway}
 }
 
 // requestHistory remembers which requests produced a copy's recently applied entries, and knows
@@ -163,8 +166,9 @@ func (r *requestHistory) isCompleteFor(request protocol.RequestID, inDoubtSince 
 	return r.completeSince != 0 && inDoubtSince >= r.completeSince && request.Number > r.getForgottenNumber(request.Origin)
 }
 
-// findLoggedWrites returns the request's remembered entries, applied or not.
-func (c *shardCopy) findLoggedWrites(request protocol.RequestID) []protocol.LoggedWrite {
+// findLoggedWrites returns the request's remembered entries, applied or not, except those that a gateway other
+// than sender has logged under the same id.
+func (c *shardCopy) findLoggedWrites(sender protocol.NodeID, request protocol.RequestID) []protocol.LoggedWrite {
 	var found []protocol.LoggedWrite
 	for _, generation := range [...][]protocol.LoggedWrite{c.history.previous, c.history.current} {
 		for i := range generation {
@@ -179,5 +183,5 @@ func (c *shardCopy) findLoggedWrites(request protocol.RequestID) []protocol.Logg
 			found = append(found, newLoggedWrite(&unapplied[i]))
 		}
 	}
-	return found
+	return slices.DeleteFunc(found, func(write protocol.LoggedWrite) bool { return write.Gateway != 0 && write.Gateway != sender })
 }

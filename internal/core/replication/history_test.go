@@ -20,7 +20,7 @@ func TestHistoryWithManyOriginsIsBoundedAndNeverFalselyComplete(t *testing.T) {
 	}
 	for origin := uint64(1); origin <= originCount; origin++ {
 		request := protocol.RequestID{Origin: origin, Number: 1}
-		if isComplete, foundCount := c.history.isCompleteFor(request, 1), len(c.findLoggedWrites(request)); isComplete != (foundCount == 1) {
+		if isComplete, foundCount := c.history.isCompleteFor(request, 1), len(c.findLoggedWrites(2, request)); isComplete != (foundCount == 1) {
 			t.Fatalf("request %v has isComplete=%t and %d remembered entries", request, isComplete, foundCount)
 		}
 	}
@@ -58,7 +58,7 @@ func TestHistoryOfIdleCopyShrinks(t *testing.T) {
 		}
 		for number := 1; number <= requestCount; number += 7 {
 			request := protocol.RequestID{Origin: 2, Number: uint64(number)}
-			isComplete, isFound := c.history.isCompleteFor(request, 1), len(c.findLoggedWrites(request)) == 1
+			isComplete, isFound := c.history.isCompleteFor(request, 1), len(c.findLoggedWrites(2, request)) == 1
 			if expected := number > requestCount-step.expectedCount; isComplete != expected || isFound != expected {
 				t.Fatalf("request %d has isComplete=%t and isFound=%t after %s, expected %t", number, isComplete, isFound, f.now, expected)
 			}

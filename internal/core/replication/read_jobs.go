@@ -53,7 +53,9 @@ func (p *primary) startRead(confirmed *pendingPrimaryCheck) {
 // That scan was confirmed after the request started, so its result is valid for the retry.
 func (m *CopyManager) queueScan(job *ReadJob) {
 	r := &m.reads
-	if earlier := r.scans[job.request]; earlier != nil {
+	if earlier := r.scans[job.request]; earlier != nil && earlier.caller.node != job.caller.node {
+		job.request = protocol.RequestID{} // A gateway has used another sender's request id.
+	} else if earlier != nil {
 		earlier.caller.number = max(earlier.caller.number, job.caller.number)
 		r.jobCount--
 		return

@@ -66,17 +66,18 @@ func (m *CopyManager) sendAttemptReply(to caller, reply protocol.AttemptReply) {
 }
 
 // findPendingBatch returns the request's unanswered batch, or nil. There is at most one, because every retry
-// joins it. With two, the reply of the first could deny a write of the second.
-func (p *primary) findPendingBatch(request protocol.RequestID) *writeBatch {
+// joins it. With two, the reply of the first could deny a write of the second. The sender must match too, because a
+// gateway can claim any request id.
+func (p *primary) findPendingBatch(sender protocol.NodeID, request protocol.RequestID) *writeBatch {
 	for _, batches := range [...][]writeBatch{p.queuedWrites, p.uncommitted} {
 		for i := range batches {
-			if batches[i].getRequestID() == request {
+			if batches[i].caller.node == sender && batches[i].getRequestID() == request {
 				return &batches[i]
 			}
 		}
 	}
 	for i := range p.unconfirmed {
-		if batch := &p.unconfirmed[i].batch; batch.getRequestID() == request {
+		if batch := &p.unconfirmed[i].batch; batch.caller.node == sender && batch.getRequestID() == request {
 			return batch
 		}
 	}
@@ -87,7 +88,7 @@ func (p *primary) admitWrites(sender caller, attempt *protocol.Attempt) {
 	status := protocol.AttemptCompleted
 	if attempt.InDoubtSince == 0 {
 		status = p.checkAdmission(attempt.Writes[0].Action.HasKey())
-	} else if pending := p.findPendingBatch(attempt.Request); pending != nil {
+	} else if pending := p.findPendingBatch(sender.node, attempt.Request); pending != nil {
 		// A second evaluation could follow a slow first one so late that the history has forgotten it.
 		pending.caller = sender
 		return

@@ -2,6 +2,8 @@ package monitoring
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
 	"maps"
 	"net"
 	"net/url"
@@ -52,7 +54,12 @@ func getLiveNodes(state *cluster.State) []*protocol.Node {
 	return nodes
 }
 
+// formatNodeID hashes a gateway's id, because another gateway that knew it could connect under it.
 func formatNodeID(id protocol.NodeID) string {
+	if protocol.IsGateway(id) {
+		hash := sha256.Sum256(strconv.AppendUint(nil, id, 16))
+		return hex.EncodeToString(hash[:8])
+	}
 	return strconv.FormatUint(id, 16)
 }
 
