@@ -114,6 +114,24 @@ func TestInitialPlacementIsRackAwareAndNeedsNoBalancing(t *testing.T) {
 	}
 }
 
+func TestInitialPlacementSkipsBusyShards(t *testing.T) {
+	const shardCount = 3
+	for number := range uint64(shardCount) {
+		f := newFixture(t, placement.Options{}, 6, 3)
+		f.applyChanges(clustertest.BuildIndexCreation("scans", shardCount, 2))
+		busyID := f.state.Indices["scans"].FirstShardId + number
+		placements := f.planner.BuildPlan(func(id protocol.ShardID) bool { return id == busyID }, false).Placements
+		if len(placements) != shardCount-1 || slices.ContainsFunc(placements, func(step *protocol.Placement) bool { return step.ShardId == busyID }) {
+			t.Fatalf("placements=%v, expected one for each shard except busyID=%d", placements, busyID)
+		}
+		f.applyPlacements(placements...)
+		f.planner.RefreshShard(busyID)
+		if placements = f.buildPlan(false).Placements; len(placements) != 1 || placements[0].ShardId != busyID {
+			t.Errorf("placements=%v, expected one for busyID=%d", placements, busyID)
+		}
+	}
+}
+
 func TestUnequalRacksNeverShareCopies(t *testing.T) {
 	for nodeCount := 4; nodeCount <= 23; nodeCount++ {
 		f := newFixture(t, placement.Options{PeersPerNode: 8}, nodeCount, 3+nodeCount/10)

@@ -24,7 +24,7 @@ func (p *Planner) planRepairs(plan *Plan, isBusy func(protocol.ShardID) bool) {
 		switch {
 		case shard == nil || isBusy(shard.Id):
 		case shard.PrimaryCopyId == 0:
-			doneCount = p.planInitialRound(plan, p.listQueuedUnplacedShards())
+			doneCount = p.planInitialRound(plan, p.listQueuedUnplacedShards(isBusy))
 		case p.state.IsPrimaryAvailable(shard) && p.shards[shard.Id].primary.condition.IsUp:
 			p.planShardRepair(plan, shard)
 			checkCount++
@@ -46,12 +46,12 @@ func (p *Planner) listShardsByRisk() []protocol.ShardID {
 }
 
 // listQueuedUnplacedShards returns the unplaced shards of one index at the head of repairQueue, at
-// most one per node.
-func (p *Planner) listQueuedUnplacedShards() []*protocol.Shard {
+// most one per node, up to the first busy one.
+func (p *Planner) listQueuedUnplacedShards(isBusy func(protocol.ShardID) bool) []*protocol.Shard {
 	var shards []*protocol.Shard
 	for _, id := range p.repairQueue[:min(len(p.repairQueue), max(1, len(p.nodeList)))] {
 		shard := p.state.GetShard(id)
-		if shard == nil || shard.PrimaryCopyId != 0 || p.shards[id].index != p.shards[p.repairQueue[0]].index {
+		if shard == nil || shard.PrimaryCopyId != 0 || isBusy(id) || p.shards[id].index != p.shards[p.repairQueue[0]].index {
 			break
 		}
 		shards = append(shards, shard)
