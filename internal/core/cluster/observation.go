@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"maps"
-	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -31,33 +30,26 @@ func (o *Observation) MarkNodesDown(isDown func(protocol.NodeID) bool) {
 	}
 }
 
-func (o *Observation) isCopyWritable(member *protocol.Copy) bool {
-	return o.IsCopyStarted(member) && !o.UnhealthyNodes[member.GetNodeId()].GetIsDiskFull()
-}
-
-func (o *Observation) countWritableCopies(shard *protocol.Shard) (writableCount uint32) {
+// IsShardWritable reports whether the primary and min_in_sync_copies members can store a write. A member with a full
+// disk stays in sync, and makes the primary refuse writes. Without a leader every member must be up, because none can be removed.
+func (o *Observation) IsShardWritable(shard *protocol.Shard) bool {
+	var startedCount uint32
 	for _, member := range shard.GetInSync() {
-		if o.isCopyWritable(member) {
-			writableCount++
+		isStarted := o.IsCopyStarted(member)
+		if isStarted && o.UnhealthyNodes[member.NodeId].GetIsDiskFull() || !o.HasLeader && !o.IsNodeAlive(member.NodeId) {
+			return false
+		}
+		if isStarted {
+			startedCount++
 		}
 	}
-	return writableCount
+	return o.IsPrimaryAvailable(shard) && !shard.IsRestoring && startedCount >= shard.MinInSyncCopies
 }
 
-// IsShardWritable reports whether the primary and min_in_sync_copies members can store a write. Without a
-// leader every member must be up, because none can be removed.
-func (o *Observation) IsShardWritable(shard *protocol.Shard) bool {
-	if !o.HasLeader && slices.ContainsFunc(shard.GetInSync(), func(member *protocol.Copy) bool { return !o.IsNodeAlive(member.NodeId) }) {
-		return false
-	}
-	return o.IsPrimaryAvailable(shard) && !shard.IsRestoring && !o.UnhealthyNodes[shard.GetPrimary().NodeId].GetIsDiskFull() &&
-		o.countWritableCopies(shard) >= shard.MinInSyncCopies
-}
-
-// GetShardHealth is State.GetShardHealth, except that a copy on a full disk does not count as started.
+// GetShardHealth is State.GetShardHealth, except that a shard that refuses writes is not green.
 func (o *Observation) GetShardHealth(shard *protocol.Shard) Health {
 	health := o.State.GetShardHealth(shard)
-	if health == HealthGreen && (o.countWritableCopies(shard) < shard.TargetCopyCount || !o.IsShardWritable(shard)) {
+	if health == HealthGreen && !o.IsShardWritable(shard) {
 		return HealthYellow
 	}
 	return health

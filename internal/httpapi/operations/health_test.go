@@ -40,7 +40,7 @@ func TestEveryInterfaceReportsTheObservedHealth(t *testing.T) {
 		"silent peer":        {reports: reports{2: nil}, expectedStatus: "yellow: 1 of 3 nodes do not answer", expectedHealth: "green", expectedNodeCount: 3},
 		"blocked event loop": {reports: reports{1: nil}, expectedStatus: "red", expectedHealth: "yellow", expectedNodeCount: 2, isUnready: true},
 		"full disk of a replica": {unhealthyNodes: map[protocol.NodeID]*protocol.NodeHealth{1: fullDisk},
-			expectedStatus: "yellow", expectedHealth: "yellow", expectedNodeCount: 3},
+			expectedStatus: "red: Writes are refused on 2 of 2", expectedHealth: "yellow", expectedNodeCount: 3},
 		"full disks": {unhealthyNodes: map[protocol.NodeID]*protocol.NodeHealth{1: fullDisk, 2: fullDisk, 3: fullDisk},
 			expectedStatus: "red: Writes are refused on 2 of 2", expectedHealth: "yellow", expectedNodeCount: 3},
 		"some writes fail": {reports: buildWriteReport(90, 10), expectedStatus: "yellow: 10% of recent writes", expectedHealth: "green", expectedNodeCount: 3},

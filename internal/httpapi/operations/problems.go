@@ -30,7 +30,7 @@ func (s *Status) findShardProblems(view *cluster.Observation) (problems []Proble
 		}
 	}
 	addProblem(s.Shards.ReadOnly, "refuse writes, for lack of working copies or disk space",
-		"Writes resume once min_in_sync_copies copies work and a leader has removed the others. Start or add a node if none can take one.")
+		"Writes resume once min_in_sync_copies copies work, none has a full disk, and a leader has removed the others. Start or add a node if none can take one.")
 	addProblem(s.Shards.Degraded-s.Shards.ReadOnly, "lack a copy, but serve reads and writes",
 		"Copies catch up when their node returns, or are rebuilt on other nodes after --rebuild-delay.")
 	if s.ClusterID == "" {
