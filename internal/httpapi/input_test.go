@@ -17,6 +17,7 @@ import (
 	"github.com/tidwall/gjson"
 	"github.com/valyala/fasthttp"
 
+	"syncset/internal/core/document"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/apitest"
@@ -108,7 +109,7 @@ func TestLimits(t *testing.T) {
 	for excess, expectedStatuses := range [][2]int{{201, 201}, {400, 413}} {
 		client.RequireStatus(expectedStatuses[0], "PUT /scans/_doc/"+strings.Repeat("i", protocol.MaxIDLength+excess), "{}")
 		client.RequireStatus(expectedStatuses[0], "POST /scans/_doc?routing="+strings.Repeat("r", protocol.MaxRoutingLength+excess), "{}")
-		arrayCount := jsonvalue.MaxDepth - 1 + excess
+		arrayCount := document.MaxDepth - 1 + excess
 		client.RequireStatus(expectedStatuses[0], "POST /scans/_doc", `{"b":[],"a":`+strings.Repeat("[", arrayCount)+strings.Repeat("]", arrayCount)+"}")
 		largest := newDocumentOfSize(protocol.MaxSourceSize + excess)
 		client.RequireStatus(expectedStatuses[1], "PUT /scans/_doc/large", largest)

@@ -1,6 +1,7 @@
 package document
 
 import (
+	"bytes"
 	"fmt"
 	"math"
 
@@ -8,6 +9,9 @@ import (
 
 	"syncset/internal/core/protocol"
 )
+
+// MaxDepth bounds the nesting of objects and arrays.
+const MaxDepth = 100
 
 // ValidateWrites returns why the writes of one attempt violate the preconditions of Evaluate, the engine or an
 // atomic group. The HTTP API produces no such writes.
@@ -40,13 +44,28 @@ func validateWrite(write *protocol.Write) error {
 		return nil
 	case write.Key.GetID() == "":
 		return fmt.Errorf("key=%q has an empty id", write.Key)
-	case !isObject(write.Source) || len(write.Upsert) > 0 && !isObject(write.Upsert):
-		return fmt.Errorf("the source or upsert of id %q is not a JSON object with unique member names", write.Key.GetID())
+	case !IsValidObject(write.Source) || len(write.Upsert) > 0 && !IsValidObject(write.Upsert):
+		return fmt.Errorf("the source or upsert of id %q is not a JSON object with unique member names and at most %d levels", write.Key.GetID(), MaxDepth)
 	default:
 		return nil
 	}
 }
 
-func isObject(value jsontext.Value) bool {
-	return value.Kind() == '{' && value.IsValid()
+// IsValidObject reports whether value is exactly one JSON object, in valid UTF-8, without duplicate member names, and
+// nested at most MaxDepth levels.
+func IsValidObject(value jsontext.Value) bool {
+	return value.Kind() == '{' && value.IsValid() && !exceedsMaxDepth(value)
+}
+
+// exceedsMaxDepth tokenizes the valid text only if it has more than MaxDepth opening brackets.
+func exceedsMaxDepth(text []byte) bool {
+	if bytes.Count(text, []byte{'{'})+bytes.Count(text, []byte{'['}) <= MaxDepth {
+		return false
+	}
+	for decoder := jsontext.NewDecoder(bytes.NewBuffer(text)); decoder.StackDepth() <= MaxDepth; {
+		if _, err := decoder.ReadToken(); err != nil {
+			return false
+		}
+	}
+	return true
 }

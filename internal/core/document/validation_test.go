@@ -15,6 +15,9 @@ func TestValidateWritesAcceptsExactlyTheLimitsOfTheAPI(t *testing.T) {
 	plain := protocol.Write{Key: protocol.NewKey(routing, id), Source: source, Version: math.MaxInt64}
 	grouped := protocol.Write{Key: plain.Key, Source: source, Flags: protocol.FlagContinuesGroup}
 	large := protocol.Write{Key: plain.Key, Source: []byte("{}" + strings.Repeat(" ", protocol.MaxGroupSize)), Flags: protocol.FlagContinuesGroup}
+	buildNestedWrite := func(depth int) writes {
+		return writes{{Key: plain.Key, Source: []byte(strings.Repeat(`{"{":`, depth) + "1" + strings.Repeat("}", depth))}}
+	}
 	for name, test := range map[string]struct {
 		writes  writes
 		isValid bool
@@ -33,6 +36,8 @@ func TestValidateWritesAcceptsExactlyTheLimitsOfTheAPI(t *testing.T) {
 		"empty id":             {writes{{Key: protocol.NewKey(routing, ""), Source: source}}, false},
 		"high version":         {writes{{Key: plain.Key, Source: source, Version: math.MaxInt64 + 1}}, false},
 		"invalid upsert":       {writes{{Action: protocol.ActionUpdate, Key: plain.Key, Source: source, Upsert: []byte("[]")}}, false},
+		"deepest nesting":      {buildNestedWrite(100), true},
+		"too deep nesting":     {buildNestedWrite(101), false},
 		"duplicate name":       {writes{{Key: plain.Key, Source: []byte(`{"a":1,"a":2}`)}}, false},
 	} {
 		if err := ValidateWrites(test.writes); (err == nil) != test.isValid {

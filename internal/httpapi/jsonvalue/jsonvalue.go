@@ -12,23 +12,16 @@ import (
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/tidwall/gjson"
+
+	"syncset/internal/core/document"
 )
 
-// MaxDepth bounds the nesting of objects and arrays.
-const MaxDepth = 100
-
-// ValidateObject returns an error unless text is exactly one JSON object, in valid UTF-8, without
-// duplicate member names, and nested at most MaxDepth levels.
+// ValidateObject returns why text does not satisfy document.IsValidObject, or nil.
 func ValidateObject(text []byte) error {
-	if value := jsontext.Value(text); value.Kind() == '{' && value.IsValid() && !exceedsMaxDepth(text) {
+	if document.IsValidObject(text) {
 		return nil
 	}
 	return describeInvalidObject(text)
-}
-
-// exceedsMaxDepth tokenizes the valid text only if it has more than MaxDepth opening brackets.
-func exceedsMaxDepth(text []byte) bool {
-	return bytes.Count(text, []byte{'{'})+bytes.Count(text, []byte{'['}) > MaxDepth && describeInvalidObject(text) != nil
 }
 
 func describeInvalidObject(text []byte) error {
@@ -42,8 +35,8 @@ func describeInvalidObject(text []byte) error {
 			return fmt.Errorf("invalid JSON: %w", err)
 		case isFirst && token.Kind() != '{':
 			return fmt.Errorf("expected a JSON object, found %s", token.Kind())
-		case decoder.StackDepth() > MaxDepth:
-			return fmt.Errorf("JSON nesting depth exceeds the limit of %d", MaxDepth)
+		case decoder.StackDepth() > document.MaxDepth:
+			return fmt.Errorf("JSON nesting depth exceeds the limit of %d", document.MaxDepth)
 		}
 	}
 	objectEnd := decoder.InputOffset()
