@@ -10,7 +10,9 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
+	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/apitest"
@@ -91,5 +93,23 @@ func TestConnectionIsReusableAfterVerify(t *testing.T) {
 			v.sendRequest(t, "GET /scans/_count")
 		}
 		requireResponse(`"count":0`)
+	}
+}
+
+func TestVerifyContinuesThroughAChangeThatKeepsAllMembers(t *testing.T) {
+	v := startBlockedVerification(t)
+	previous := v.GetState().GetShard(1)
+	const addedNode = apitest.NodeCount + 1
+	v.ApplyChange(clustertest.BuildRegistration(addedNode, addedNode, addedNode, 1))
+	placement := &protocol.Placement{ShardId: 1, ConfigVersion: previous.ConfigVersion, AddedNodeIds: []uint64{addedNode}}
+	v.ApplyChange(&protocol.Change{Operation: &protocol.Change_Place{Place: placement}})
+	if shard := v.GetState().GetShard(1); shard.ConfigVersion == previous.ConfigVersion {
+		t.Fatalf("shard={%v}, expected a new config_version", shard)
+	}
+	time.Sleep(100 * time.Millisecond) // A cancellation would follow within this time.
+	v.releaseChecksums()
+	testutil.WaitUntil(t, "the verification has ended", v.hasEnded.Load)
+	if queryCount, expected := v.queryCount.Load(), int64(verifiedShardCount*len(previous.InSync)); queryCount != expected {
+		t.Errorf("queryCount=%d, expected %d", queryCount, expected)
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
+	"google.golang.org/protobuf/proto"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
@@ -129,7 +130,7 @@ func (h *handlers) runOnShard(ctx context.Context, id protocol.ShardID, operatio
 
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	go h.cancelOnState(ctx, cancel, func(state *cluster.State) bool { return state.GetShard(id).GetConfigVersion() != shard.ConfigVersion })
+	go h.cancelOnState(ctx, cancel, func(state *cluster.State) bool { return hasLostMember(shard, state.GetShard(id)) })
 	var queries sync.WaitGroup
 	checksums, failures := make([]copyChecksum, len(shard.InSync)), make([]error, len(shard.InSync))
 	for i, member := range shard.InSync {
@@ -149,6 +150,12 @@ func (h *handlers) runOnShard(ctx context.Context, id protocol.ShardID, operatio
 		return nil, errConfigurationChanged
 	}
 	return slices.DeleteFunc(checksums, func(checksum copyChecksum) bool { return checksum.Node == "" }), err
+}
+
+// hasLostMember ignores handoffs and additions, which would use up the attempts on a shard that takes long to read.
+// A member that has failed or restarted counts as lost.
+func hasLostMember(queried, current *protocol.Shard) bool {
+	return slices.ContainsFunc(queried.InSync, func(member *protocol.Copy) bool { return !proto.Equal(current.FindMember(member.Id), member) })
 }
 
 // logOperation also returns the shard's config_version from before the write.
