@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -105,7 +106,7 @@ func runNode(ctx context.Context, options node.Options, httpListen string, secur
 // serveClients runs the result of start behind the HTTP server until ctx ends. security must have loaded options.TLS.
 func serveClients(ctx context.Context, options node.Options, httpListen string, security config.Security, start func(node.Options) (*node.Node, error)) error {
 	reloadOnHangup(&security)
-	listener, err := net.Listen("tcp", httpListen)
+	address, listen, err := reserveAddress(httpListen)
 	if err != nil {
 		return fmt.Errorf("--http-listen: %w", err)
 	}
@@ -114,7 +115,7 @@ func serveClients(ctx context.Context, options node.Options, httpListen string, 
 		if !config.IsDialableHost(host) {
 			host = config.GetHostName(cmp.Or(options.TransportAdvertise, options.TransportListen, "localhost"))
 		}
-		options.HTTPURL = getHTTPScheme(options) + "://" + net.JoinHostPort(host, strconv.Itoa(listener.Addr().(*net.TCPAddr).Port))
+		options.HTTPURL = getHTTPScheme(options) + "://" + net.JoinHostPort(host, strconv.Itoa(address.Port))
 	}
 	options.Recorder, options.Logger = metrics.NewRecorder(), slog.Default()
 	if os.Getenv("GOMEMLIMIT") == "" {
@@ -123,6 +124,10 @@ func serveClients(ctx context.Context, options node.Options, httpListen string, 
 	running, err := start(options)
 	if err != nil {
 		return err
+	}
+	listener, err := listen()
+	if err != nil {
+		return errors.Join(fmt.Errorf("--http-listen: %w", err), running.Close())
 	}
 	server := frontend.NewServer(frontend.Options{
 		Backend: running, Users: running, Recorder: options.Recorder, MemoryBudget: options.MemoryBudget / 4, TLS: options.TLS,
@@ -145,6 +150,21 @@ func serveClients(ctx context.Context, options node.Options, httpListen string, 
 	defer cancelHandoff()
 	running.HandOff(handoffContext)
 	return running.Close()
+}
+
+// reserveAddress checks that text can be bound. Until listen, clients are refused: a listener would queue them for as
+// long as the node opens its storage, and they would not try another node. A port that the system has chosen has no
+// clients yet, and stays bound so that no other socket gets it.
+func reserveAddress(text string) (address *net.TCPAddr, listen func() (net.Listener, error), err error) {
+	listener, err := net.Listen("tcp", text)
+	if err != nil {
+		return nil, nil, err
+	}
+	address = listener.Addr().(*net.TCPAddr)
+	if _, port, _ := net.SplitHostPort(text); port != strconv.Itoa(address.Port) {
+		return address, func() (net.Listener, error) { return listener, nil }, nil
+	}
+	return address, func() (net.Listener, error) { return net.Listen("tcp", text) }, listener.Close()
 }
 
 func getHTTPScheme(options node.Options) string {
