@@ -70,13 +70,14 @@ func (e *isolationEvidence) recordUnresponsiveReport(now time.Duration, node pro
 
 // isIsolated reports whether the node has recently asked to remove all replicas of a shard, and has
 // reported at least two healthy nodes. One faulty node is more likely than two. A reported node
-// counts only once it has been heard again, because a primary can notice a crash before the leader.
+// counts only once it has been heard again, because a primary can notice a crash before the leader. It does
+// not count if it has been down since, which explains the request.
 func (d *Detector) isIsolated(monitor *NodeMonitor) bool {
 	isolation := &monitor.isolation
 	if d.now < isolation.suspicionEndTime && d.now >= isolation.isolationEndTime {
 		healthyCount := 0
 		for id, requestTime := range isolation.removalRequestTimes {
-			if suspected := d.monitors[id]; suspected == nil || d.now-requestTime > removalRequestWindow {
+			if suspected := d.monitors[id]; suspected == nil || d.now-requestTime > removalRequestWindow || requestTime < suspected.returnTime {
 				delete(isolation.removalRequestTimes, id)
 			} else if d.hasWorkedSince(suspected, requestTime) {
 				healthyCount++

@@ -63,6 +63,8 @@ type nodeHistory struct {
 	lastFailureTime time.Duration
 	failureCause    string
 	lastHealthyTime time.Duration
+	// returnTime is when the node last came up.
+	returnTime time.Duration
 	// The backoffs run from the last time at which the node was unusable.
 	primaryBackoffEndTime, readmissionTime time.Duration
 	handoffRetryTime                       time.Duration
@@ -133,6 +135,10 @@ func (d *Detector) updateStatus(monitor *NodeMonitor) {
 	if previous.IsUp && !status.IsUp {
 		monitor.failureCause = monitor.describeFailureCause()
 		d.recordFailure(monitor)
+	}
+
+	if status.IsUp && !previous.IsUp {
+		monitor.returnTime = d.now
 	}
 
 	status.IsHealthy = status.IsUp && !status.IsDegraded && !health.GetIsDiskFull() && !health.GetIsStopping()

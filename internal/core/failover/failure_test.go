@@ -328,6 +328,21 @@ func TestPrimaryThatReportsTwoCrashesFirstKeepsItsRoles(t *testing.T) {
 	}
 }
 
+func TestReturnOfAFailedReplicaDoesNotMakeItsPrimaryIsolated(t *testing.T) {
+	h := newHarness(t, defaultOptions, 3, 3, 1)
+	members := h.listMemberNodes()
+	h.blocksCatchUp = true
+	h.requestRemoval(members[2])
+	h.crashNode(members[2])
+	h.runFor(time.Second)
+	h.requestRemoval(members[1])
+	h.startNode(members[2].id, members[2].id)
+	h.runFor(time.Second)
+	if h.getPrimaryNode() != members[0] {
+		t.Fatalf("shard={%v}, expected the primary to stay", h.state.GetShard(1))
+	}
+}
+
 func TestFlappingNodeIsDamped(t *testing.T) {
 	h := newHarness(t, defaultOptions, 6, 3, 12)
 	for range 20 {
