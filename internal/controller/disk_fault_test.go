@@ -11,10 +11,14 @@ import (
 	"go.etcd.io/bbolt"
 )
 
+func getDatabase(c *Controller) *bbolt.DB {
+	field := reflect.ValueOf(c.directory.store.database).Elem().FieldByName("conn")
+	return *(**bbolt.DB)(unsafe.Pointer(field.UnsafeAddr()))
+}
+
 // blockDatabase makes every write to the controller's database wait until the test ends, as a hung disk does.
 func blockDatabase(t *testing.T, c *Controller) {
-	field := reflect.ValueOf(c.directory.store.database).Elem().FieldByName("conn")
-	transaction, err := (*(**bbolt.DB)(unsafe.Pointer(field.UnsafeAddr()))).Begin(true)
+	transaction, err := getDatabase(c).Begin(true)
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, transaction.Rollback()) })
 }

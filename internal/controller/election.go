@@ -35,6 +35,7 @@ type electionMonitor struct {
 	startTime time.Time
 	// hasEvidence starts a period of checks.
 	hasEvidence chan struct{}
+	backoff     electionBackoff
 
 	mutex sync.Mutex
 	// contactTime is that of the last request of a leader or candidate, which arrived on leaderConnection.

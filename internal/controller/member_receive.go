@@ -85,12 +85,18 @@ func (m *member) handleRaftRequest(conn *transport.Conn, request *wire.PeerReque
 	case wire.PeerCall_PEER_CALL_APPEND_ENTRIES:
 		return decodeAndHandle(request.Body, func(entries *raft.AppendEntriesRequest) (any, error) {
 			m.recordContact(conn, entries.Term)
+			m.elections.backoff.recordLeader(m, entries.Term)
 			return m.handleAppendEntries(entries)
 		})
 	case wire.PeerCall_PEER_CALL_REQUEST_VOTE:
 		return decodeAndHandle(request.Body, func(vote *raft.RequestVoteRequest) (any, error) {
 			m.recordContact(conn, vote.Term)
-			return m.handleVote(vote, &vote.RPCHeader, vote.Term, vote.LastLogTerm, vote.LastLogIndex)
+			m.elections.backoff.recordElection(m, vote.Term)
+			result, err := m.handleVote(vote, &vote.RPCHeader, vote.Term, vote.LastLogTerm, vote.LastLogIndex)
+			if response, isVote := result.(*raft.RequestVoteResponse); isVote && response.Granted {
+				m.elections.backoff.recordGrantedVote()
+			}
+			return result, err
 		})
 	case wire.PeerCall_PEER_CALL_REQUEST_PRE_VOTE:
 		return decodeAndHandle(request.Body, func(vote *raft.RequestPreVoteRequest) (any, error) {

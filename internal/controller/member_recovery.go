@@ -79,6 +79,8 @@ func (m *member) isSoleVoter() bool {
 // updateElectionTimer disables the timer of a sole voter until it has caught up. Its election sends no
 // message, so checkVote cannot prevent it.
 func (m *member) updateElectionTimer(isCaughtUp bool) {
+	m.elections.backoff.mutex.Lock()
+	defer m.elections.backoff.mutex.Unlock()
 	config, timeout := m.raft.ReloadableConfig(), m.options.ElectionTimeout
 	if !isCaughtUp && m.isSoleVoter() {
 		timeout = disabledTimeout

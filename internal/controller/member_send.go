@@ -93,7 +93,15 @@ func (m *member) callForVote(target raft.ServerAddress, call wire.PeerCall, term
 	if err := errors.Join(m.checkRecovered(), m.checkVote(term, lastTerm, lastIndex)); err != nil {
 		return err
 	}
-	return m.callRaft(target, &wire.PeerRequest{Call: call}, term, callTimeout, body, result)
+	isPreVote := call != wire.PeerCall_PEER_CALL_REQUEST_VOTE
+	if !isPreVote {
+		m.elections.backoff.recordElection(m, term)
+	}
+	timeout, err := m.elections.backoff.getCallTimeout(isPreVote)
+	if err != nil {
+		return err
+	}
+	return m.callRaft(target, &wire.PeerRequest{Call: call}, term, timeout, body, result)
 }
 
 func (m *member) AppendEntries(id raft.ServerID, target raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse) error {
@@ -103,7 +111,11 @@ func (m *member) AppendEntries(id raft.ServerID, target raft.ServerAddress, requ
 		if m.store.isAppendStalled() {
 			return errDiskStalled
 		}
-		return m.callRaft(target, call, request.Term, timeout, request, response)
+		err := m.callRaft(target, call, request.Term, timeout, request, response)
+		if err == nil && response.Term == request.Term {
+			m.elections.backoff.recordLeader(m, request.Term)
+		}
+		return err
 	}
 	if isHeartbeat(request) {
 		return sendRequest(callTimeout)

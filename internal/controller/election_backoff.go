@@ -1,0 +1,74 @@
+package controller
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/raft"
+)
+
+// maxElectionTimeout covers the candidate's write of its term and a voter's three writes, at diskCallTimeout each.
+const maxElectionTimeout = 4 * diskCallTimeout
+
+var errAwaitingCandidate = errors.New("controller awaits the result of an election in which it has voted")
+
+// electionBackoff doubles the time for an election after each one that has failed. With a fixed timeout, a disk that
+// takes longer to store a vote would fail them all. See journal/bug-slow-controller-disk-prevents-election.md.
+type electionBackoff struct {
+	// mutex also orders all changes of Raft's ReloadableConfig.
+	mutex sync.Mutex
+	// lastTerm is that of the latest election or leader.
+	lastTerm uint64
+	// currentTimeout applies to the election of lastTerm, and nextTimeout to the next. Zero selects ElectionTimeout.
+	currentTimeout, nextTimeout time.Duration
+	// The member starts no election before earliestStartTime.
+	earliestStartTime time.Time
+}
+
+// recordElection is called for each vote request that the member sends or receives.
+func (b *electionBackoff) recordElection(m *member, term uint64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if term > b.lastTerm {
+		b.lastTerm, b.currentTimeout = term, b.nextTimeout
+		b.setNextTimeout(m.raft, min(2*max(b.currentTimeout, m.options.ElectionTimeout), maxElectionTimeout))
+	}
+}
+
+// recordGrantedVote gives the candidate time to store its own vote.
+func (b *electionBackoff) recordGrantedVote() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.earliestStartTime = time.Now().Add(b.currentTimeout)
+}
+
+// recordLeader ends the backoff once a leader's request has reached a follower.
+func (b *electionBackoff) recordLeader(m *member, term uint64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if term < b.lastTerm {
+		return
+	}
+	b.lastTerm, b.currentTimeout, b.earliestStartTime = term, 0, time.Time{}
+	if b.nextTimeout != 0 {
+		b.setNextTimeout(m.raft, 0)
+	}
+}
+
+// setNextTimeout requires b.mutex. A candidate reads the timeout when its election starts.
+func (b *electionBackoff) setNextTimeout(instance *raft.Raft, timeout time.Duration) {
+	config := instance.ReloadableConfig()
+	b.nextTimeout, config.ElectionTimeout = timeout, max(timeout, config.HeartbeatTimeout)
+	_ = instance.ReloadConfig(config) // It fails only if ElectionTimeout is below HeartbeatTimeout.
+}
+
+// getCallTimeout returns the timeout of a request for a vote or pre-vote, or why it must not be sent.
+func (b *electionBackoff) getCallTimeout(isPreVote bool) (time.Duration, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if isPreVote && time.Now().Before(b.earliestStartTime) {
+		return 0, errAwaitingCandidate
+	}
+	return max(callTimeout, b.nextTimeout), nil
+}

@@ -1,0 +1,46 @@
+package controller
+
+import (
+	"fmt"
+	"os"
+	"reflect"
+	"testing"
+	"time"
+	"unsafe"
+)
+
+// delayCommits adds delay to each transaction of the controller's database.
+func delayCommits(t *testing.T, c *Controller, delay time.Duration) {
+	database := getDatabase(c)
+	transaction, err := database.Begin(true) // It excludes the callers of writeAt.
+	requireNoError(t, err)
+	field := reflect.ValueOf(database).Elem().FieldByName("ops").FieldByName("writeAt")
+	writeAt := (*func([]byte, int64) (int, error))(unsafe.Pointer(field.UnsafeAddr()))
+	originalWriteAt := *writeAt
+	*writeAt = func(data []byte, offset int64) (int, error) {
+		if offset < int64(2*os.Getpagesize()) { // A commit writes one of the two meta pages.
+			time.Sleep(delay)
+		}
+		return originalWriteAt(data, offset)
+	}
+	requireNoError(t, transaction.Rollback())
+}
+
+// Storing a vote takes three commits, which exceed twice the election timeout here.
+func TestControllersWithSlowDisksElectALeader(t *testing.T) {
+	for _, counts := range []struct{ controllers, slowFollowers int }{{3, 1}, {3, 2}, {5, 4}} {
+		t.Run(fmt.Sprintf("%+v", counts), func(t *testing.T) {
+			g := startGroup(t, counts.controllers)
+			node := g.startRegisteredNode()
+			g.waitForVoters()
+			leader := g.waitForLeader()
+			for offset := range counts.slowFollowers {
+				delayCommits(t, g.controllers[(leader+1+offset)%counts.controllers], 220*time.Millisecond)
+			}
+			node.putSetting("key", "first")
+			node.putSetting("key", "second")
+			g.stopControllers(leader)
+			node.putSetting("key", "third")
+		})
+	}
+}
