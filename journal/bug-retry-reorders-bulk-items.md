@@ -20,3 +20,6 @@ entry for each item that writes nothing would keep it, but needs a new entry kin
 time of the request. With `checkResultOrder`, seeds 0, 14, 16, 21, 32 and 35 fail without the fix.
 
 **Cost.** One map per retried batch. A few more items get 503 after a failover.
+
+**The first case again.** The clients' script passes. The histories' script opens a connection per request, and now runs long enough to use up its ephemeral ports. It passes
+unchanged, with 22,239 requests, in a namespace that keeps no sockets in `TIME_WAIT`.
