@@ -141,7 +141,8 @@ func (d *Detector) updateStatus(monitor *NodeMonitor) {
 		monitor.returnTime = d.now
 	}
 
-	status.IsHealthy = status.IsUp && !status.IsDegraded && !health.GetIsDiskFull() && !health.GetIsStopping()
+	status.IsDiskFull = status.IsUp && health.GetIsDiskFull()
+	status.IsHealthy = status.IsUp && !status.IsDegraded && !status.IsDiskFull && !health.GetIsStopping()
 	if status.IsHealthy && !status.IsSlow {
 		monitor.lastHealthyTime = d.now
 	}

@@ -149,6 +149,25 @@ func TestFullDiskGetsNoNewCopies(t *testing.T) {
 	}
 }
 
+func TestCopiesLeaveADiskThatStaysFull(t *testing.T) {
+	options := defaultOptions
+	options.RebuildDelay = 2 * time.Second
+	// With three nodes, the rack has no other one.
+	for nodeCount, expectedCount := range map[int]int{6: 0, 3: 6} {
+		h := newHarness(t, options, nodeCount, 3, 6)
+		initialCount := h.countCopies(1)
+		h.nodes[1].health = &protocol.NodeHealth{IsDiskFull: true}
+		h.runFor(options.RebuildDelay / 2)
+		if copyCount := h.countCopies(1); copyCount != initialCount {
+			t.Fatalf("copyCount=%d before the rebuild delay, expected %d", copyCount, initialCount)
+		}
+		h.runFor(2 * options.RebuildDelay)
+		if copyCount := h.countCopies(1); copyCount != expectedCount || !h.isGreen() || !h.hasDistinctRacks() {
+			t.Fatalf("shards=%v, expected all copies in distinct racks, and %d on node 1", slices.Collect(h.state.IterateShards), expectedCount)
+		}
+	}
+}
+
 func TestRollingRestartKeepsAllShardsWritable(t *testing.T) {
 	h := newHarness(t, defaultOptions, 6, 3, 24)
 	for _, node := range h.nodeList {

@@ -30,6 +30,11 @@ func (n *nodeEntry) acceptsCopies() bool {
 	return n.condition.IsHealthy && !n.record.IsDraining
 }
 
+// hasStayedFull reports whether the node's members must move, so that their shards accept writes again.
+func (n *nodeEntry) hasStayedFull() bool {
+	return n.condition.IsDiskFull && n.condition.NeedsRebuild
+}
+
 func (n *nodeEntry) isDraining() bool {
 	return n.record.IsDraining
 }

@@ -33,6 +33,8 @@ type NodeCondition struct {
 	IsSlow bool
 	// NeedsRebuild means that the node has been unhealthy or slow for the rebuild delay, or was replaced.
 	NeedsRebuild bool
+	// IsDiskFull means that each shard with a member on the node refuses writes.
+	IsDiskFull bool
 }
 
 // Plan holds at most one step per shard. The Planner counts the steps as done, so the caller
@@ -179,7 +181,7 @@ func (p *Planner) isSettled(shard *protocol.Shard) bool {
 		return false
 	}
 	for _, member := range shard.InSync {
-		if node := p.nodes[member.NodeId]; !p.state.IsCopyStarted(member) || !node.condition.IsUp || node.record.IsDraining {
+		if node := p.nodes[member.NodeId]; !p.state.IsCopyStarted(member) || !node.condition.IsUp || node.record.IsDraining || node.hasStayedFull() {
 			return false
 		}
 	}

@@ -101,6 +101,11 @@ func (p *Planner) planShardRepair(plan *Plan, shard *protocol.Shard) {
 	if entry.moveSource != nil && len(entry.receivers) < len(shard.Recovering) {
 		entry.moveSource = nil // The move's target has failed.
 	}
+	for _, member := range shard.InSync {
+		if node := p.nodes[member.NodeId]; entry.moveSource == nil && node.hasStayedFull() {
+			entry.moveSource = node
+		}
+	}
 	if slices.ContainsFunc(entry.holders, (*nodeEntry).isDraining) {
 		entry.moveSource = nil // The move's target replaces the draining node's copy instead.
 	}
