@@ -23,6 +23,18 @@ var outageErrors = []error{
 	syscall.EHOSTUNREACH, syscall.ENODEV, syscall.EMFILE, syscall.ENFILE,
 }
 
+// maxCallCount bounds the unfinished calls on one --repository-path. On a hung mount each abandoned call keeps a
+// thread, and the Go runtime ends a process that has 10,000.
+const maxCallCount = 1000
+
+// callCounts maps each --repository-path to the *atomic.Int32 that counts its unfinished calls.
+var callCounts sync.Map
+
+func getCallCount(allowedPath string) *atomic.Int32 {
+	callCount, _ := callCounts.LoadOrStore(allowedPath, &atomic.Int32{})
+	return callCount.(*atomic.Int32)
+}
+
 // directoryStore holds objects in the directory location, which is relative to allowedPath.
 type directoryStore struct {
 	allowedPath, location string
@@ -67,7 +79,24 @@ func (s *directoryStore) useAllowedPath(use func(*directoryRoot) error) error {
 	return nil
 }
 
+// startCall must precede every access to the file system, and endCall must follow it.
+func (s *directoryStore) startCall() error {
+	if getCallCount(s.allowedPath).Add(1) > maxCallCount {
+		s.endCall()
+		return fmt.Errorf("%w: %d calls on %s have not returned; check its mount, or restart the node", ErrUnavailable, maxCallCount, s.allowedPath)
+	}
+	return nil
+}
+
+func (s *directoryStore) endCall() {
+	getCallCount(s.allowedPath).Add(-1)
+}
+
 func (s *directoryStore) createLocation() error {
+	if err := s.startCall(); err != nil {
+		return err
+	}
+	defer s.endCall()
 	return s.useAllowedPath(func(parent *directoryRoot) error { return parent.createDirectory(s.location) })
 }
 
@@ -96,6 +125,10 @@ func (s *directoryStore) openRoot() (*directoryRoot, error) {
 
 // useRoot calls use with the location, and classifies its error.
 func (s *directoryStore) useRoot(use func(*directoryRoot) error) error {
+	if err := s.startCall(); err != nil {
+		return err
+	}
+	defer s.endCall()
 	root, err := s.openRoot()
 	if err == nil {
 		err = use(root)
