@@ -52,3 +52,29 @@ func TestRecoveredNodeReturnsWhileAllDisksStallPeriodically(t *testing.T) {
 		s.requireGreen()
 	})
 }
+
+// slowFirstNodeBriefly gives node a verdictCount verdicts, and returns at the start of the last probation.
+func (s *slowNodeTest) slowFirstNodeBriefly(verdictCount int) {
+	for range verdictCount {
+		s.runFor(time.Minute) // Without writes, every probation ends after 5 s.
+		s.measureLongestWait(3 * time.Second)
+		s.requireSlowNodes()
+		for _, delay := range []time.Duration{slowTestDelay, 0} {
+			delayNode(s.nodes[0], delay)
+			s.measureLongestWait(2 * time.Second)
+		}
+	}
+}
+
+func TestProbationDoesNotPreventTheVerdictOnAnotherNode(t *testing.T) {
+	// With one node per rack, only one may be slow.
+	runSlowNodeTest(t, func(o *options) { o.rackCount = o.nodeCount }, func(s *slowNodeTest) {
+		s.slowFirstNodeBriefly(3)
+		s.measureLongestWait(6 * time.Second)
+		s.requireSlowNodes("a")
+		delayNode(s.nodes[1], slowTestDelay)
+		s.measureLongestWait(3 * time.Second)
+		s.requireLongestWait(2*time.Second, fastWriteLatency)
+		s.requireSlowNodes("b")
+	})
+}

@@ -88,7 +88,7 @@ func (d *Detector) reviewSuspect(monitor *NodeMonitor) {
 		if evidence == nil {
 			continue
 		}
-		if d.isHot(monitor) || !d.allowsAnotherSlowNode() {
+		if d.isHot(monitor) || !d.admitSlowNode() {
 			return
 		}
 		h := &monitor.slowness
@@ -106,21 +106,39 @@ func (d *Detector) reviewSuspect(monitor *NodeMonitor) {
 	}
 }
 
-// allowsAnotherSlowNode limits the slow nodes to as many as the largest rack has, and to a third of all. While most
-// nodes are short of CPU time, the scheduler decides which of them is slowest, and none is at fault.
-func (d *Detector) allowsAnotherSlowNode() bool {
-	rackSizes, maxRackSize, slowCount, shortOfCPUCount := map[string]int{}, 0, 0, 0
+// admitSlowNode reports whether one more node may be slow. The limit is the size of the largest rack, and a third of all
+// nodes. At the limit it ends the probation of the node that has kept up longest, so that a later review can succeed.
+func (d *Detector) admitSlowNode() bool {
+	var slowNodes []*slownessHistory
+	rackSizes, maxRackSize, shortOfCPUCount := map[string]int{}, 0, 0
 	for _, monitor := range d.monitorList {
 		rackSizes[monitor.Record.Rack]++
 		maxRackSize = max(maxRackSize, rackSizes[monitor.Record.Rack])
 		if monitor.slowness.verdict != nil && monitor.Status.IsUp {
-			slowCount++
+			slowNodes = append(slowNodes, &monitor.slowness)
 		}
 		if monitor.Health.GetIsShortOfCpu() {
 			shortOfCPUCount++
 		}
 	}
-	return slowCount < min(maxRackSize, max(1, len(d.monitorList)/3)) && 2*shortOfCPUCount <= len(d.monitorList)
+	if 2*shortOfCPUCount > len(d.monitorList) {
+		return false // The scheduler decides which node is slowest, and none is at fault.
+	}
+	if len(slowNodes) < min(maxRackSize, max(1, len(d.monitorList)/3)) {
+		return true
+	}
+	recovered := slices.MinFunc(slowNodes, func(a, b *slownessHistory) int { return cmp.Compare(a.lastSlowTime, b.lastSlowTime) })
+	if d.now-recovered.lastSlowTime >= baseProbation {
+		recovered.endVerdict()
+	}
+	return false
+}
+
+func (h *slownessHistory) endVerdict() {
+	h.verdict, h.isUnneeded = nil, false
+	for _, s := range h.series {
+		*s = latencySeries{observer: s.observer, peer: s.peer} // The old reports must not start the next verdict.
+	}
 }
 
 func (d *Detector) reviewSlowNode(monitor *NodeMonitor) {
@@ -140,7 +158,7 @@ func (d *Detector) reviewSlowNode(monitor *NodeMonitor) {
 		probation = baseProbation
 	}
 	if d.now-h.lastSlowTime >= probation {
-		h.verdict, h.isUnneeded = nil, false
+		h.endVerdict()
 		return
 	}
 	verdict := proto.CloneOf(h.verdict)
