@@ -63,7 +63,8 @@ func (l *leadership) addController(ctx context.Context, address string) (*protoc
 	if err := ValidateAddress(address); err != nil {
 		return refuseAdmin(protocol.AdminError_ADMIN_ERROR_INVALID, "%v", err)
 	}
-	result := l.controller.management.GetStatuses(ctx, []string{address}, wire.StatusTimeout)[0]
+	// A repeated request finds the controller storing its initialization, which delays its status.
+	result := l.controller.management.GetStatuses(ctx, []string{address}, 3*diskCallTimeout)[0]
 	if result.Err != nil {
 		return refuseAdmin(protocol.AdminError_ADMIN_ERROR_INVALID, "no usable controller at %s; start it first: %v", address, result.Err)
 	}
@@ -83,6 +84,7 @@ func (l *leadership) addController(ctx context.Context, address string) (*protoc
 	return &protocol.AdminResponse{}, l.addNonVoter(added)
 }
 
+// removeController also succeeds for a former member, since a node repeats a request whose response is late or lost.
 func (l *leadership) removeController(ctx context.Context, name string) (*protocol.AdminResponse, error) {
 	l.membershipMutex.Lock()
 	defer l.membershipMutex.Unlock()
@@ -98,7 +100,12 @@ func (l *leadership) removeController(ctx context.Context, name string) (*protoc
 			}
 		}
 	}
-	switch {
+	switch _, isKnown := l.member.knownNames.Load(name); {
+	case len(removed) == 0 && isKnown:
+		// The configuration without it may be uncommitted.
+		if waitForFuture(l.ctx, l.member.raft.Barrier(0)) != nil || !l.member.isLeaderIn(l.term) {
+			return nil, errOutcomeUnknown
+		}
 	case len(removed) == 0:
 		return refuseAdmin(protocol.AdminError_ADMIN_ERROR_NOT_FOUND, "controller %q does not exist", name)
 	case availableCount <= voterCount/2:

@@ -27,8 +27,10 @@ func TestNodesLeaveLeaderWithHungDisk(t *testing.T) {
 	g := startGroup(t, 3)
 	node := g.startRegisteredNode()
 	g.waitForVoters()
-	blockDatabase(t, g.controllers[g.waitForLeader()])
+	deposed := g.waitForLeader()
+	blockDatabase(t, g.controllers[deposed])
 	node.putSetting("key", "value")
+	waitUntil(t, "the deposed controller has is_leader=false", func() bool { return !g.controllers[deposed].buildStatus().IsLeader })
 }
 
 // No successor greets the node here, so only the leader's silence can end the session.

@@ -55,6 +55,8 @@ type member struct {
 
 	// movedAddresses maps a member's id to the address from Relocate.
 	movedAddresses sync.Map
+	// knownNames has the name of each controller that getMembers has returned from a configuration.
+	knownNames sync.Map
 	// pause is nil except during a change of address.
 	pause atomic.Pointer[replicationPause]
 
@@ -168,6 +170,7 @@ func (m *member) getMembers() (voters, nonVoters []*wire.Member) {
 		return m.initialization.Voters, nil
 	}
 	for _, server := range servers {
+		m.knownNames.LoadOrStore(parseRaftAddress(server.Address).GetName(), true)
 		if server.Suffrage == raft.Voter {
 			voters = append(voters, parseRaftAddress(server.Address))
 		} else {

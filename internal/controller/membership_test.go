@@ -184,7 +184,9 @@ func TestFormerMemberNeedsAnEmptyDisk(t *testing.T) {
 	g := startGroup(t, 3)
 	node := g.startRegisteredNode()
 	former := (g.waitForLeader() + 1) % 3
-	node.requireAdminSuccess(buildRemoveRequest(g.options[former].Name))
+	for range 2 { // A node repeats a request whose response is late.
+		node.requireAdminSuccess(buildRemoveRequest(g.options[former].Name))
+	}
 	if response := node.executeAdmin(buildAddRequest(g.options[former].AdvertiseAddress)); !strings.Contains(response.ErrorReason, "former member") {
 		t.Fatalf("adding a former member gave %v", response)
 	}

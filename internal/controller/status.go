@@ -75,7 +75,8 @@ func (m *member) fillStatus(status *wire.ControllerStatus) {
 	voters, nonVoters := m.getMembers()
 	status.ClusterId, status.InitialClusterVersion = m.initialization.ClusterId, m.initialization.ClusterVersion
 	status.Voters = voters
-	status.IsLeader = m.raft.State() == raft.Leader
+	// Raft cannot step down while its goroutine waits for the disk.
+	status.IsLeader = m.raft.State() == raft.Leader && !m.store.isAppendStalled()
 	status.LastIndex = m.raft.LastIndex()
 	_, leaderID := m.raft.LeaderWithID()
 	_, isRelocating := m.movedAddresses.Load(m.self.Id)
@@ -87,6 +88,8 @@ func (m *member) fillStatus(status *wire.ControllerStatus) {
 	case leaderID == "" && storedAddress != "" && storedAddress != m.self.Address && !isRelocating:
 		status.Problem = fmt.Sprintf("has moved from %s, where the other controllers still dial it; "+
 			"run `syncset relocate-controllers` with the current address of each", storedAddress)
+	case m.store.isAppendStalled():
+		status.Problem = fmt.Sprintf("has waited over %s for a log write; check its disk", diskCallTimeout)
 	case !status.IsRecovered:
 		missingCount, pending := m.machine.GetMissingReporters(m.buildLocalReport())
 		for i, id := range pending {
