@@ -120,6 +120,12 @@ func (m *member) AppendEntries(id raft.ServerID, target raft.ServerAddress, requ
 	if isHeartbeat(request) {
 		return sendRequest(callTimeout)
 	}
+	// A controller with its own removal cannot be elected, although it may be the last to hold an earlier entry.
+	for m.hasUncommittedRemoval(request, id) {
+		if !m.isLeaderIn(request.Term) || !timeutil.SleepFor(m.ctx, electionPollInterval) {
+			return raft.ErrLeadershipLost
+		}
+	}
 	// Raft backs off for up to 10 s after failed appends, which would delay a follower's return.
 	// Retrying here keeps its failure count at zero.
 	for {
@@ -132,6 +138,14 @@ func (m *member) AppendEntries(id raft.ServerID, target raft.ServerAddress, requ
 			return err
 		}
 	}
+}
+
+// hasUncommittedRemoval ignores earlier terms, since a leader replicates only to the members of its own configuration.
+func (m *member) hasUncommittedRemoval(request *raft.AppendEntriesRequest, id raft.ServerID) bool {
+	return slices.ContainsFunc(request.Entries, func(entry *raft.Log) bool {
+		return entry.Type == raft.LogConfiguration && entry.Term == request.Term && entry.Index > m.raft.CommitIndex() &&
+			!slices.ContainsFunc(raft.DecodeConfiguration(entry.Data).Servers, func(server raft.Server) bool { return server.ID == id })
+	})
 }
 
 func (m *member) isConfigured(id raft.ServerID, address raft.ServerAddress) bool {

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"errors"
 	"sync/atomic"
 	"testing"
 
@@ -151,5 +152,16 @@ func TestLeaderReportsLostSavedState(t *testing.T) {
 		if isLost.Load() != expected {
 			t.Errorf("saved version %d: isLost=%t, expected %t", saved.Version, isLost.Load(), expected)
 		}
+	}
+}
+
+func TestUncommittedRemovalIsNotSentToRemovedController(t *testing.T) {
+	m := startIsolatedMember(t)
+	voters, _ := m.getMembers()
+	removal := &raft.Log{Index: m.raft.LastIndex() + 1, Term: 9, Type: raft.LogConfiguration, Data: raft.EncodeConfiguration(buildConfiguration(voters[1:]))}
+	request := &raft.AppendEntriesRequest{Term: removal.Term, Entries: []*raft.Log{removal}}
+	err := m.AppendEntries(raft.ServerID(voters[0].Id), formatRaftAddress(voters[0]), request, &raft.AppendEntriesResponse{})
+	if !errors.Is(err, raft.ErrLeadershipLost) {
+		t.Fatalf("err=%v, expected ErrLeadershipLost without an attempt to send", err)
 	}
 }

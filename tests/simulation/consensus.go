@@ -18,9 +18,11 @@ const (
 // consensusEntry is one Raft entry. All logs share it, so pointer equality is log matching.
 type consensusEntry struct {
 	term uint64
-	// command is nil for a leader's first entry.
+	// command is nil for a leader's first entry, and for a change of members.
 	command    *protocol.Command
 	proposalID uint64
+	// members is the configuration from this entry on. It is nil for the first entry of a recovered cluster.
+	members *membership
 
 	// The checker sets these when the entry is first applied.
 	state   *cluster.State
@@ -59,9 +61,11 @@ type peerProgress struct {
 	matchedCount   int
 	confirmedRound uint64
 	lastHeardTime  time.Duration
+	// announcementCount is the leader's count at the last append that the peer has acknowledged.
+	announcementCount int
 }
 
-// consensus is a minimal Raft with fixed membership. An append carries the leader's whole log.
+// consensus is a minimal Raft that changes one member at a time. An append carries the leader's whole log.
 type consensus struct {
 	recovery         *rejoin.Machine
 	role             consensusRole
@@ -70,6 +74,9 @@ type consensus struct {
 	electionDeadline time.Duration
 	// quorumRound is the latest round of Effects.ConfirmQuorum.
 	quorumRound uint64
+	// announcedName is the controller that the leader will promote or remove, or empty.
+	announcedName     string
+	announcementCount int
 }
 
 // consensusMessage names a message between controllers in the trace. Heartbeats have the empty name.
@@ -115,7 +122,7 @@ func (c *controllerProcess) raiseTerm(term uint64) {
 }
 
 func (c *controllerProcess) buildReport() rejoin.Report {
-	return rejoin.Report{Term: c.disk.term, Last: c.disk.getLastPosition(), Voters: c.world.controllerNames}
+	return rejoin.Report{Term: c.disk.term, Last: c.disk.getLastPosition(), Voters: c.getMembership().voters}
 }
 
 func (c *controllerProcess) runRecovery() {
@@ -155,27 +162,32 @@ func (c *controllerProcess) runConsensusTimer() {
 	c.scheduleEvent(delay, c.runConsensusTimer)
 }
 
-// hasQuorum reports whether this controller and the peers that satisfy condition are a majority.
+// hasQuorum reports whether this controller and the peers that satisfy condition are a majority of the voters.
 func (c *controllerProcess) hasQuorum(condition func(*peerProgress) bool) bool {
-	count := 1
-	for i := range c.peers {
-		if i != c.controller.voterIndex && condition(&c.peers[i]) {
+	count, voters := 0, c.getMembership().voters
+	for i, peer := range c.world.controllers {
+		if slices.Contains(voters, peer.name) && (peer == c.controller || condition(&c.peers[i])) {
 			count++
 		}
 	}
-	return 2*count > len(c.peers)
+	return 2*count > len(voters)
 }
 
 func (c *controllerProcess) startElection() {
 	c.resetElectionDeadline()
 	term, last := c.disk.term+1, c.disk.getLastPosition()
-	if !c.recovery.CanVote(term, last) {
+	voters := c.getMembership().voters
+	if !c.recovery.CanVote(term, last) || !slices.Contains(voters, c.controller.name) {
 		return
 	}
 	c.raiseTerm(term)
 	c.role, c.disk.votedFor, c.peers = roleCandidate, c.controller, make([]peerProgress, len(c.world.controllers))
 	for _, peer := range c.world.controllers {
-		if peer != c.controller {
+		// As in production, a voter ignores a removed candidate. The simulator decides that when it sends the request.
+		if p := peer.running; p != nil && !slices.Contains(p.getMembership().voters, c.controller.name) && last.Compare(p.disk.getLastPosition()) <= 0 {
+			continue
+		}
+		if peer != c.controller && slices.Contains(voters, peer.name) {
 			c.sendRaftMessage(peer, "vote request", func(voter *controllerProcess) { voter.handleVoteRequest(c.controller, last) })
 		}
 	}
@@ -211,7 +223,12 @@ func (c *controllerProcess) countVotes() {
 }
 
 func (c *controllerProcess) Propose(proposalID uint64, command *protocol.Command) {
-	c.disk.log = append(slices.Clip(c.disk.log), &consensusEntry{term: c.disk.term, command: command, proposalID: proposalID})
+	c.appendEntry(&consensusEntry{command: command, proposalID: proposalID, members: c.getMembership()})
+}
+
+func (c *controllerProcess) appendEntry(entry *consensusEntry) {
+	entry.term = c.disk.term
+	c.disk.log = append(slices.Clip(c.disk.log), entry)
 	c.world.triggerControllerFault(c.controller)
 	c.broadcastLog("raft append")
 }
@@ -222,9 +239,9 @@ func (c *controllerProcess) ConfirmQuorum(round uint64) {
 }
 
 func (c *controllerProcess) broadcastLog(name consensusMessage) {
-	log, committedCount, round := c.disk.log, c.appliedCount, c.quorumRound
+	log, committedCount, round, announcementCount := c.disk.log, c.appliedCount, c.quorumRound, c.announcementCount
 	for _, peer := range c.world.controllers {
-		if peer == c.controller {
+		if peer == c.controller || !c.getMembership().hasMember(peer.name) {
 			continue
 		}
 		c.sendRaftMessage(peer, name, func(follower *controllerProcess) {
@@ -233,6 +250,7 @@ func (c *controllerProcess) broadcastLog(name consensusMessage) {
 				if receiver.role == roleLeader {
 					progress := &receiver.peers[peer.voterIndex]
 					progress.matchedCount, progress.confirmedRound = max(progress.matchedCount, len(log)), max(progress.confirmedRound, round)
+					progress.announcementCount = max(progress.announcementCount, announcementCount)
 					progress.lastHeardTime = receiver.getTime()
 					receiver.advanceCommit()
 				}

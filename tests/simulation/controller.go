@@ -44,6 +44,7 @@ func (w *world) addController(name string) {
 	c := &controller{machine: w.addMachine(name), world: w, voterIndex: len(w.controllers)}
 	c.startProcess, c.stopProcess = c.startController, c.stopController
 	w.controllers, w.controllerNames = append(w.controllers, c), append(w.controllerNames, name)
+	w.initialMembership.voters = w.controllerNames
 }
 
 func (c *controller) isLeading() bool {
@@ -81,7 +82,7 @@ func (c *controllerProcess) stepDown() {
 		s.resetConnection()
 	}
 	c.role, c.leader, c.sessions, c.registrations = roleFollower, nil, nil, nil
-	c.quorumRound, c.confirmedRound = 0, 0
+	c.quorumRound, c.confirmedRound, c.announcedName = 0, 0, ""
 	c.resetElectionDeadline()
 }
 
@@ -105,10 +106,16 @@ func (c *controllerProcess) applyThrough(count int) {
 }
 
 func (c *controllerProcess) handleOwnEntry(entry *consensusEntry) {
+	if entry.command == nil && c.leader != nil {
+		return
+	}
 	if entry.command == nil {
 		c.leader = failover.NewLeader(c.getTime(), c.world.options.leader, c.state, c)
 		c.sessions, c.registrations = map[protocol.NodeID]*session{}, map[uint64]*session{}
 		c.runLeaderTicks(c.leader)
+		if c.world.options.changesMembership {
+			c.runMembership(entry.term)
+		}
 		return
 	}
 	if entry.delta != nil {

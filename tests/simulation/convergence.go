@@ -160,7 +160,7 @@ func describeIf(condition bool, problem string) string {
 
 // findProblem returns why the cluster is not green and idle, or "".
 func (w *world) findProblem() string {
-	for _, find := range [...]func() string{w.findLeaderProblem, w.findNodeProblem, w.findGatewayProblem, w.findOperatorProblem, w.findShardProblem, w.findCopyProblem} {
+	for _, find := range [...]func() string{w.findLeaderProblem, w.findMembershipProblem, w.findNodeProblem, w.findGatewayProblem, w.findOperatorProblem, w.findShardProblem, w.findCopyProblem} {
 		if problem := find(); problem != "" {
 			return problem
 		}

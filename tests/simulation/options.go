@@ -23,6 +23,8 @@ type options struct {
 	allowsRelays bool
 	// leaderLease is how long a controller leads without a quorum. A long one keeps deposed leaders active.
 	leaderLease time.Duration
+	// changesMembership makes leaders add, promote and remove controllers.
+	changesMembership bool
 	// batchRate is the probability that a node delays a flush.
 	batchRate float64
 

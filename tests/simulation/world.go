@@ -30,6 +30,8 @@ type world struct {
 	controllerNames []string
 	operator        operator
 	consumers       []*consumer
+	// initialMembership has every controller as a voter.
+	initialMembership membership
 	// snapshots is the repository, by shard number.
 	snapshots []shardSnapshot
 
@@ -119,9 +121,22 @@ func RunSeed(seed uint64, trace io.Writer) (eventCounts map[string]int, err erro
 	if seed%slowNodeSeedInterval == 0 {
 		o.addSlowNodeFaults(s)
 	}
+	eventCounts, err = runCluster(s, o, seed)
+	if err != nil || seed%membershipSeedInterval != 0 {
+		return eventCounts, err
+	}
+	s = newScheduler(seed, trace)
+	addedCounts, err := runCluster(s, drawMembershipOptions(s), seed)
+	for name, count := range addedCounts {
+		eventCounts[name] += count
+	}
+	return eventCounts, err
+}
+
+func runCluster(s *scheduler, o options, seed uint64) (eventCounts map[string]int, err error) {
 	w := newWorld(s, o)
 	w.savesStatesPeriodically = seed%(2*recoverySeedInterval) != 0
-	if trace != nil {
+	if s.trace != nil {
 		w.traceOptions()
 	}
 	err = w.catchViolation(func() {

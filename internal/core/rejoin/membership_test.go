@@ -3,6 +3,8 @@ package rejoin
 import (
 	"strings"
 	"testing"
+
+	"syncset/internal/core/protocol"
 )
 
 // Each letter is a controller id, and r is the recovering controller.
@@ -53,5 +55,19 @@ func TestDeposedLeaderCannotHideVoterChange(t *testing.T) {
 		if status := deposed.GetVoterStatus("n"); status != StatusChanging {
 			t.Fatalf("status=%d, expected StatusChanging", status)
 		}
+	}
+}
+
+func TestLogOfNonVoterDoesNotPreventElections(t *testing.T) {
+	machine, voters := New(Options{ID: "r"}), []string{"r", "a"}
+	machine.BeginVoterChange(1, "n")
+	reports := map[string]Report{"a": {Voters: voters}, "n": {Term: 1, Last: protocol.Position{Term: 1, SeqNo: 9}, Voters: voters}}
+	for range 3 {
+		for _, request := range machine.Tick(reports["a"]) {
+			machine.HandleReply(Reply{From: request.To, Round: request.Round, Report: reports[request.To]})
+		}
+	}
+	if !machine.CanVote(2, protocol.Position{}) || machine.GetTermFloor() != 1 {
+		t.Fatalf("termFloor=%d bound=%s, expected term 1 and the position of a", machine.GetTermFloor(), machine.bound)
 	}
 }

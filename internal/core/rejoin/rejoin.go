@@ -12,7 +12,8 @@
 //   - Once IsRecovered holds, Raft's term is raised to GetTermFloor before Raft handles a message.
 //   - Vote and pre-vote requests, sent or received, are dropped unless CanVote holds.
 //   - A Request is always answered, with BuildReply, even during the controller's own recovery.
-//   - A leader changes one voter at a time, between BeginVoterChange and CompleteVoterChange.
+//   - A leader changes one voter at a time, between BeginVoterChange and CompleteVoterChange. It sends a
+//     controller its own removal only after the commit.
 package rejoin
 
 import (
@@ -230,6 +231,13 @@ func (m *Machine) GetMissingReporters(local Report) (missingCount int, pending [
 }
 
 func (m *Machine) completeRound(local Report) {
+	// A reporter that is no voter in its own log holds no committed entry alone. It cannot become the leader, so
+	// its position as the bound could prevent every election.
+	for i, reply := range m.replies {
+		if m.GetVoterStatus(reply.From) != StatusUnrecorded && !slices.Contains(reply.Report.Voters, reply.From) {
+			m.replies[i].Report.Last = protocol.Position{}
+		}
+	}
 	newest := m.findNewestReport(local).Last
 	switch m.phase {
 	case phaseLearning:
