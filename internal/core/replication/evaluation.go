@@ -108,6 +108,11 @@ func (p *primary) admitRetry(batch *writeBatch) (isAdmitted bool) {
 	return true
 }
 
+// mayHaveChangedAfter includes a key without a record, if a record after seqNo may have been purged or have expired.
+func (p *primary) mayHaveChangedAfter(current *protocol.Document, seqNo uint64) bool {
+	return current.SeqNo > seqNo || !current.IsStored() && p.retention.logged.RemovedSeqNo > seqNo
+}
+
 func (p *primary) evaluateNextWrite(batch *writeBatch, current *protocol.Document, merges document.MergeCache) protocol.WriteResult {
 	e := &p.evaluation
 	if e.isTooLarge {
@@ -115,7 +120,7 @@ func (p *primary) evaluateNextWrite(batch *writeBatch, current *protocol.Documen
 	}
 	write := &batch.writes[e.nextItem]
 	p.loadFromTail(write.Key, current)
-	if e.nextItem < e.lastLoggedItems[write.Key] || e.groupSeqNo != 0 && current.SeqNo > e.groupSeqNo {
+	if e.nextItem < e.lastLoggedItems[write.Key] || e.groupSeqNo != 0 && p.mayHaveChangedAfter(current, e.groupSeqNo) {
 		// The item wrote nothing in an earlier attempt, and the state that gave its result has been replaced.
 		return protocol.WriteResult{Outcome: protocol.OutcomeUnavailable}
 	}

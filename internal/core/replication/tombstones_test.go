@@ -1,0 +1,32 @@
+package replication
+
+import (
+	"testing"
+
+	"syncset/internal/core/protocol"
+)
+
+// The update changes nothing at first. By the retry, its document has been deleted and purged.
+func TestRetryOfGroupAnswersNoItemFromAPurgedKey(t *testing.T) {
+	f := newHostFixture()
+	f.options.TombstoneRetention = 0
+	executeAttempt := func(requestNumber uint64, attempt protocol.Attempt) {
+		f.deliverAttempt(requestNumber, attempt)
+		f.completeAllJobs()
+		f.completeSync()
+	}
+	key, source := protocol.NewKey("parcel", "state"), []byte(`{"n":1}`)
+	group := []protocol.Write{{Key: protocol.NewKey("parcel", "scan"), Source: source}, {Action: protocol.ActionUpdate, Flags: protocol.FlagDetectNoop, Key: key, Source: source}}
+	protocol.MarkGroup(group)
+	executeAttempt(1, protocol.Attempt{Writes: []protocol.Write{{Key: key, Source: source}}})
+	executeAttempt(2, protocol.Attempt{Writes: group})
+	executeAttempt(3, protocol.Attempt{Writes: []protocol.Write{{Action: protocol.ActionDelete, Key: key}}})
+	for range 2 { // The first scan marks the tombstone.
+		f.purgeTombstones()
+	}
+	delete(f.documents, key)
+	executeAttempt(2, protocol.Attempt{Writes: group, InDoubtSince: 1})
+	if outcomes := listOutcomes(&f.replies[len(f.replies)-1]); len(outcomes) != 2 || outcomes[1] != protocol.OutcomeUnavailable {
+		t.Errorf("outcomes=%v, expected OutcomeUnavailable for the update", outcomes)
+	}
+}
