@@ -26,11 +26,15 @@ SCHEMA = """
     CREATE TABLE IF NOT EXISTS documents (shard, routing, id, seq_no, customer, is_billed, PRIMARY KEY (shard, routing, id)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS cursors (first, last, cursor, PRIMARY KEY (first, last));
     CREATE TABLE IF NOT EXISTS search_version AS SELECT 0 AS version;
+    CREATE TABLE IF NOT EXISTS stale_keys (shard, routing, id, PRIMARY KEY (shard, routing, id)) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS search_outbox (shard, routing, id, version, source, rejection, PRIMARY KEY (shard, routing, id));
+    CREATE INDEX IF NOT EXISTS unsent_changes ON search_outbox (shard) WHERE rejection IS NULL;
+    CREATE VIEW IF NOT EXISTS rejected_documents AS SELECT routing, id, rejection FROM search_outbox WHERE rejection IS NOT NULL;
     CREATE VIEW IF NOT EXISTS invoices AS SELECT customer, count(*) AS scans FROM documents WHERE is_billed GROUP BY 1"""
 
 
 class Number(str):
-    """The text of a JSON number. A float would round it, and Python refuses to parse a very long int."""
+    """JSON text, usually of a number. A float would round that, and Python refuses to parse a very long int."""
 
 
 def encode_json(value: object) -> str:
@@ -54,7 +58,7 @@ class Client:
             credentials = urllib.parse.unquote_to_bytes(f"{url.username}:{url.password}")
             self.headers["Authorization"] = "Basic " + base64.b64encode(credentials).decode()
 
-    def post_lines(self, path: str, lines: list[JSONObject], list_errors: Callable[[JSONObject], Errors], parsed_status: int = 200) -> JSONObject:
+    def post_lines(self, path: str, lines: Iterable[object], list_errors: Callable[[JSONObject], Errors], parsed_status: int = 200) -> JSONObject:
         """Repeats the request while it has only temporary errors, and exits after any other.
 
         list_errors finds those in a response with the status 200 or parsed_status. Any other status is an error.
@@ -75,15 +79,21 @@ class Client:
             except (OSError, http.client.HTTPException) as error:
                 self.connection.close()
                 errors = [(503, error)]
-            if permanent_errors := [item for item in errors if item[0] < 500 and item[0] not in (404, 429)]:
+            if permanent_errors := [item for item in errors if item[0] < 500 and item[0] not in (404, 408, 429)]:
                 sys.exit(f"{path}: {permanent_errors[:10]}")
             print(f"retrying {path}: {errors[0][1]}", file=sys.stderr)
             time.sleep(1)
 
 
+def get_rejection(wrapper: JSONObject) -> JSONObject | None:
+    """Returns the error of a _bulk item if the search cluster does not accept its source."""
+    item = wrapper.get("index", {})
+    return item["error"] if item.get("status") == "400" else None
+
+
 def list_bulk_errors(result: JSONObject) -> Errors:
-    """Omits a 409, which means that the search cluster has this version or a later one."""
-    items = (item for wrapper in result["items"] for item in wrapper.values())
+    """Omits a rejection, and a 409, which means that the search cluster has this version or a later one."""
+    items = (item for wrapper in result["items"] if not get_rejection(wrapper) for item in wrapper.values())
     return [(int(item["status"]), item) for item in items if "error" in item and int(item["status"]) != 409]
 
 
@@ -107,40 +117,68 @@ def build_row(key: Key, change: JSONObject) -> tuple[object, ...]:
     return int(change["_shard"]), *key, int(change["_seq_no"]), customer if isinstance(customer, str | None) else encode_json(customer), is_billed
 
 
+def send_outbox_rows(search_client: Client, rows: list[tuple[Any, ...]]) -> list[JSONObject]:
+    """Returns the items of the _bulk response. A row without a source is a deletion."""
+    lines: list[object] = []
+    for _, routing, document_id, version, source in rows:
+        action = {"_id": build_search_id((routing, document_id)), "version_type": "external", "version": version}
+        lines += [{"index": action}, Number(source)] if source else [{"delete": action}]
+    return list(search_client.post_lines("/scans-search/_bulk", lines, list_bulk_errors)["items"])
+
+
 class Consumer:
     """Keeps one row per key for a range of shards. Applying a change twice has no further effect."""
 
     def __init__(self, database_path: str, shards: range, url: str, search_url: str | None) -> None:
         self.database = sqlite3.connect(database_path, timeout=600)
         self.database.executescript(SCHEMA)
-        self.shards = shards
+        self.shards, self.shard_bounds = shards, (shards[0], shards[-1])
         self.client = Client(url)
         self.search_client = Client(search_url) if search_url else None
 
     def apply_changes(self, changes: Iterable[JSONObject]) -> None:
-        """Leaves the transaction open if there is no search cluster, so that the rows commit with their cursor."""
+        """Leaves the transaction open, so that the rows and the outbox commit with their cursor."""
         latest = {(change.get("_routing") or change["_id"], change["_id"]): change for change in changes}
-        self.database.executemany(
-            """INSERT INTO documents VALUES (?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE
-               SET seq_no = max(seq_no, excluded.seq_no), customer = excluded.customer, is_billed = excluded.is_billed""",
-            [build_row(key, change) for key, change in latest.items()],
-        )
+        self.database.executemany("REPLACE INTO documents VALUES (?, ?, ?, ?, ?, ?)", [build_row(key, change) for key, change in latest.items()])
         if not latest or self.search_client is None:
             return
         [(version,)] = self.database.execute("UPDATE search_version SET version = version + 1 RETURNING version")
-        self.database.commit()  # A key is recorded before it reaches the search cluster, so that a restore can undo it.
-        lines: list[JSONObject] = []
-        for key, change in latest.items():
-            action = {"_id": build_search_id(key), "version_type": "external", "version": version}
-            lines += [{"index": action}, change["_source"]] if "_source" in change else [{"delete": action}]
-        self.search_client.post_lines("/scans-search/_bulk", lines, list_bulk_errors)
+        self.database.executemany(
+            "REPLACE INTO search_outbox VALUES (?, ?, ?, ?, ?, NULL)",
+            [(int(change["_shard"]), *key, version, encode_json(change["_source"]) if "_source" in change else None) for key, change in latest.items()],
+        )
 
-    def refetch_documents(self, shard: int, after_seq_no: int = -1) -> None:
-        """Replaces the rows of shard that have a seq_no above after_seq_no by the current documents."""
-        query = "SELECT routing, id FROM documents WHERE shard = ? AND seq_no > ? AND (routing, id) > (?, ?) ORDER BY 1, 2 LIMIT 500"
-        keys: list[Key] = [("", "")]
-        while keys := self.database.execute(query, (shard, after_seq_no, *keys[-1])).fetchall():
-            self.refetch_keys(shard, keys)
+    def commit_changes(self) -> None:
+        """Commits the transaction, and then sends the outbox to the search cluster."""
+        self.database.commit()
+        query = "SELECT shard, routing, id, version, source FROM search_outbox WHERE shard BETWEEN ? AND ? AND rejection IS NULL"
+        if self.search_client is None or not (rows := self.database.execute(query, self.shard_bounds).fetchall()):
+            return
+        items = send_outbox_rows(self.search_client, rows)
+        rejections = [(row, error) for row, item in zip(rows, items, strict=False) if (error := get_rejection(item))]
+        if rejections:  # The deletion removes an earlier version. It fails too if the 400 concerns the whole index.
+            print(f"the search cluster rejected {len(rejections)} documents, first {rejections[0][0][1:3]}: {rejections[0][1]}", file=sys.stderr)
+            send_outbox_rows(self.search_client, [(*row[:4], None) for row, _ in rejections])
+        with self.database:
+            condition = "WHERE (shard, routing, id, version) = (?, ?, ?, ?) AND rejection IS NULL"
+            for row, error in rejections:
+                self.database.execute(f"UPDATE search_outbox SET source = NULL, rejection = ? {condition}", (error["type"], *row[:4]))
+            self.database.executemany(f"DELETE FROM search_outbox {condition}", [row[:4] for row in rows])
+
+    def mark_stale_keys(self, seq_nos_by_shard: dict[int, int]) -> None:
+        """Records the keys with a higher seq_no, so that they are fetched again even if this process is killed."""
+        for parameters in seq_nos_by_shard.items():
+            with self.database:
+                self.database.execute("REPLACE INTO stale_keys SELECT shard, routing, id FROM documents WHERE shard = ? AND seq_no > ?", parameters)
+
+    def refetch_documents(self) -> None:
+        """Replaces the rows of the stale keys by the current documents. The keys stay stale until the next commit."""
+        query = "SELECT routing, id FROM stale_keys WHERE shard = ? AND (routing, id) > (?, ?) ORDER BY 1, 2 LIMIT 500"
+        for (shard,) in self.database.execute("SELECT DISTINCT shard FROM stale_keys WHERE shard BETWEEN ? AND ?", self.shard_bounds).fetchall():
+            keys: list[Key] = [("", "")]
+            while keys := self.database.execute(query, (shard, *keys[-1])).fetchall():
+                self.refetch_keys(shard, keys)
+        self.database.execute("DELETE FROM stale_keys WHERE shard BETWEEN ? AND ?", self.shard_bounds)
 
     def refetch_keys(self, shard: int, keys: list[Key]) -> None:
         """Halves keys after an error, because their documents may exceed the size limit of one response."""
@@ -152,57 +190,54 @@ class Consumer:
             return
         pairs = zip(keys, result["docs"], strict=True)
         self.apply_changes({"_shard": shard, "_routing": key[0], "_seq_no": UNKNOWN_SEQ_NO, **document} for key, document in pairs)
-        self.database.commit()
-
-    def refetch_all_documents(self) -> None:
-        for shard in self.shards:
-            self.refetch_documents(shard)
+        self.commit_changes()
 
     def load_cursor(self) -> str | None:
-        """Returns the cursor of the smallest stored range that includes the shards."""
-        query = "SELECT cursor FROM cursors WHERE first <= ? AND last >= ? ORDER BY last - first"
-        row = self.database.execute(query, (self.shards[0], self.shards[-1])).fetchone()
-        return row[0] if row else None
+        """Returns the cursor that was saved last for any of the shards. Earlier ones precede the rows."""
+        query = "SELECT first, last, cursor FROM cursors WHERE last >= ? AND first <= ? ORDER BY rowid DESC LIMIT 1"
+        for first, last, cursor in self.database.execute(query, self.shard_bounds).fetchall():
+            if first > self.shards[0] or last < self.shards[-1]:
+                sys.exit(f"SHARDS overlaps the range {first}-{last} of this database. A range can be split, but not merged or extended.")
+            return str(cursor)
+        return None
 
     def save_cursor(self, cursor: str | None) -> None:
-        with self.database:
-            self.database.execute("REPLACE INTO cursors VALUES (?, ?, ?)", (self.shards[0], self.shards[-1], cursor))
+        self.database.execute("REPLACE INTO cursors VALUES (?, ?, ?)", (*self.shard_bounds, cursor))
+        self.commit_changes()
 
     def follow_feed(self, is_repair: bool) -> None:
         """Runs forever, unless is_repair is set.
 
         A repair catches up before it refetches the documents, because further tombstones are purged meanwhile.
-        It saves its cursor last, so a killed repair is not mistaken for a finished one.
+        If it is killed, the next process finds its stale keys and finishes it.
         """
         shard_range = f"{self.shards[0]}-{self.shards[-1]}"
         path = f"/_syncset/changes/scans?shard={shard_range}&wait={0 if is_repair else 30}s"
-        cursor, has_missed_deletions = self.load_cursor(), False
-        if cursor is None:  # A killed process may have applied a first page.
-            self.refetch_all_documents()
+        cursor = self.load_cursor()
+        self.commit_changes()  # A killed process may have left its outbox.
         while True:
             page = self.client.post_lines(path, [{"cursor": cursor}], lambda _: [], parsed_status=410)
             match cause := page.get("cause"):
                 case None:
                     self.apply_changes(page["changes"])
                 case "restored":
-                    for shard, seq_no in page["last_surviving_seq_no"].items():
-                        self.refetch_documents(int(shard), int(seq_no))
-                case "purged" | "expired" if is_repair:
-                    has_missed_deletions |= cause == "purged"
-                case "purged" | "expired":
+                    self.mark_stale_keys({int(shard): int(seq_no) for shard, seq_no in page["last_surviving_seq_no"].items()})
+                    self.refetch_documents()
+                case "purged" | "expired" if not is_repair:
                     sys.exit(f"{cause}: changes of shards {shard_range} were missed. To repair, run this command once with REPAIR=1.")
+                case "purged":
+                    self.mark_stale_keys(dict.fromkeys(self.shards, -1))
+                case "expired":
+                    pass
                 case _:
                     sys.exit(page["error"]["reason"])
             cursor = page.get("cursor") or page["resume_cursor"]
-            if not is_repair:
-                self.save_cursor(cursor)
-                continue
-            self.database.commit()
+            self.save_cursor(cursor)
             if page.get("caught_up"):
-                break
-        if has_missed_deletions:
-            self.refetch_all_documents()
-        self.save_cursor(cursor)
+                self.refetch_documents()
+                self.database.commit()
+                if is_repair:
+                    return
 
 
 def run_consumer() -> None:
