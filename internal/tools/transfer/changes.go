@@ -193,12 +193,31 @@ func (r *changeReader) saveCursors() error {
 	})
 }
 
-func (r *changeReader) listShardRanges(ctx context.Context) ([]string, error) {
-	page, err := r.fetchChanges(ctx, "shard=0&size=1", "")
+// fetchShardCount also accepts the header of an error, so that it does not need shard 0 to be available.
+func (r *changeReader) fetchShardCount(ctx context.Context) (int, error) {
+	var countText string
+	err := r.retryOperation(ctx, func() error {
+		response, err := r.sendRequest(ctx, http.MethodPost, r.getFeedPath("shard=0&size=1"), nil)
+		if response != nil {
+			countText = response.Header.Get("X-Syncset-Shard-Count")
+		}
+		if countText != "" {
+			return nil
+		}
+		return err
+	})
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
-	shardCount, err := strconv.Atoi(page.Header.Get("X-Syncset-Shard-Count"))
+	return strconv.Atoi(countText)
+}
+
+func (r *changeReader) getFeedPath(query string) string {
+	return "/_syncset/changes/" + r.escapedIndex + "?" + query
+}
+
+func (r *changeReader) listShardRanges(ctx context.Context) ([]string, error) {
+	shardCount, err := r.fetchShardCount(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -213,10 +232,13 @@ func (r *changeReader) listShardRanges(ctx context.Context) ([]string, error) {
 	return shardRanges, nil
 }
 
-func (r *changeReader) fetchChanges(ctx context.Context, query, cursor string) (page *client.Response, err error) {
+func (r *changeReader) fetchChanges(ctx context.Context, query, cursor string, handleFailure func()) (page *client.Response, err error) {
 	body, _ := json.Marshal(map[string]string{"cursor": cursor})
 	err = r.retryOperation(ctx, func() (err error) {
-		page, err = r.sendRequest(ctx, http.MethodPost, "/_syncset/changes/"+r.escapedIndex+"?"+query, body)
+		page, err = r.sendRequest(ctx, http.MethodPost, r.getFeedPath(query), body)
+		if err != nil {
+			handleFailure()
+		}
 		return err
 	})
 	return page, err
@@ -225,10 +247,11 @@ func (r *changeReader) fetchChanges(ctx context.Context, query, cursor string) (
 func (r *changeReader) readShardRange(ctx context.Context, shardRange string) (err error) {
 	for position := (feedPosition{hasBacklog: true}); err == nil && (!position.isCaughtUp || r.options.Follows); {
 		if r.options.Follows && !position.hasBacklog {
-			position, err = r.printPage(ctx, shardRange, followWait)
+			position, err = r.printPage(ctx, shardRange, followWait, func() {})
 		} else if err = r.catchUps.Acquire(ctx, 1); err == nil {
-			position, err = r.printPage(ctx, shardRange, 0)
-			r.catchUps.Release(1)
+			releasePermit := sync.OnceFunc(func() { r.catchUps.Release(1) }) // A range that retries must not block the others.
+			position, err = r.printPage(ctx, shardRange, 0, releasePermit)
+			releasePermit()
 		}
 	}
 	return err
@@ -256,11 +279,11 @@ func (r *changeReader) handleRefusal(shardRange string, body []byte, refusal err
 	return nil
 }
 
-func (r *changeReader) printPage(ctx context.Context, shardRange string, wait time.Duration) (position feedPosition, err error) {
+func (r *changeReader) printPage(ctx context.Context, shardRange string, wait time.Duration, handleFailure func()) (position feedPosition, err error) {
 	r.mutex.Lock()
 	cursor := r.cursors[shardRange]
 	r.mutex.Unlock()
-	page, err := r.fetchChanges(ctx, fmt.Sprintf("shard=%s&size=%d&wait=%dms", shardRange, changesPageSize, wait.Milliseconds()), cursor)
+	page, err := r.fetchChanges(ctx, fmt.Sprintf("shard=%s&size=%d&wait=%dms", shardRange, changesPageSize, wait.Milliseconds()), cursor, handleFailure)
 	position.hasBacklog = true
 	if page != nil && page.StatusCode == http.StatusGone { // After a cancellation, err can be the 410 of another range.
 		return position, r.handleRefusal(shardRange, page.Body, err)

@@ -90,7 +90,7 @@ func (s *session) sendRequest(ctx context.Context, method, path string, body []b
 
 // retryOperation repeats an idempotent operation, with backoff, while its error is transient.
 func (s *session) retryOperation(ctx context.Context, operation func() error) error {
-	deadline := time.Now().Add(s.retryTimeout)
+	var deadline time.Time
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
 		endpointIndex := s.client.GetEndpointIndex()
 		err := operation()
@@ -98,7 +98,11 @@ func (s *session) retryOperation(ctx context.Context, operation func() error) er
 			return err
 		}
 		s.client.LeaveEndpoint(endpointIndex) // An isolated node reports its failures as items of a response with status 200.
-		if ctx.Err() == nil && time.Now().After(deadline) {
+		// The first attempt may have been a long poll.
+		if deadline.IsZero() {
+			deadline = time.Now().Add(s.retryTimeout)
+		}
+		if ctx.Err() == nil && !time.Now().Before(deadline) {
 			return fmt.Errorf("still failing after --retry-timeout %s: %w", s.retryTimeout, err)
 		}
 		if !timeutil.SleepFor(ctx, delay) {

@@ -1,0 +1,74 @@
+package transfer
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"syncset/internal/testutil"
+	"syncset/tests/testcluster"
+)
+
+// requireChangeOfShard2 runs the command against a server whose status for a request of shards comes from getStatus.
+func requireChangeOfShard2(t *testing.T, getStatus func(shards string) int) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set("X-Syncset-Shard-Count", "3")
+		response.WriteHeader(getStatus(request.URL.Query().Get("shard")))
+		_, _ = io.WriteString(response, `{"changes":[{"_id":"a"}],"cursor":"next","caught_up":true}`)
+	}))
+	defer server.Close()
+	output, err := testcluster.RunCommand(t, "changes", "--url", server.URL, "--index", "scans", "--shards", "2", "--retry-timeout", "500ms",
+		"--cursor-file", filepath.Join(t.TempDir(), "cursor"))
+	if err != nil || !strings.Contains(output, `{"_id":"a"}`) {
+		t.Errorf("output=%q err=%v, expected the change of a", output, err)
+	}
+}
+
+func TestChangesCommandStartsWithoutShard0(t *testing.T) {
+	requireChangeOfShard2(t, func(shards string) int {
+		if shards == "0" {
+			return http.StatusServiceUnavailable
+		}
+		return http.StatusOK
+	})
+}
+
+func TestRetryTimeoutStartsAtTheFirstFailure(t *testing.T) {
+	var pollCount atomic.Int64
+	requireChangeOfShard2(t, func(shards string) int {
+		if shards == "0" || pollCount.Add(1) > 1 {
+			return http.StatusOK
+		}
+		time.Sleep(time.Second)
+		return http.StatusServiceUnavailable
+	})
+}
+
+// Every range fails until a 17th has been requested, which is one more than may catch up at once.
+func TestFailingRangesDoNotBlockTheOthers(t *testing.T) {
+	t.Parallel()
+	var mutex sync.Mutex
+	requestedRanges := map[string]bool{}
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		requestedRanges[request.URL.Query().Get("shard")] = true
+		delete(requestedRanges, "0")
+		delete(requestedRanges, "")
+		response.Header().Set("X-Syncset-Shard-Count", "8000")
+		if request.URL.Path != "/" && len(requestedRanges) <= 16 {
+			response.WriteHeader(http.StatusServiceUnavailable)
+		}
+		_, _ = io.WriteString(response, `{"changes":[],"cursor":"next","caught_up":true}`)
+	}))
+	defer server.Close()
+	_, err := testcluster.RunCommand(t, "changes", "--url", server.URL, "--index", "scans", "--retry-timeout", "30s", "--cursor-file", filepath.Join(t.TempDir(), "cursor"))
+	testutil.RequireNoError(t, err)
+}
