@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"syncset/internal/testutil"
 	"syncset/internal/tools/devcluster"
 	"syncset/tests/testcluster"
 )
@@ -106,6 +107,9 @@ func TestCursorOfALostEntryIsRefused(t *testing.T) {
 	cluster.RequireNoError(node.Restart())
 	cluster.RequireGreen()
 	requireIDs(t, cluster, waitForRefusal(t, cluster, cursor, "restored").Get("resume_cursor").Str, "a b f g h i j")
+
+	cluster.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_forcemerge", "") // It trims the log.
+	requireIDs(t, cluster, waitForRefusal(t, cluster, cursor, "restored").Get("resume_cursor").Str, "a b f g h i j")
 }
 
 // The newest log segments of the only copy are lost, and the operator accepts that.
@@ -158,6 +162,31 @@ func TestExpiryRefusesOnlyACursorThatHasFinishedItsFirstPass(t *testing.T) {
 	_, resumed = readIDs(cluster, "", resumed)
 	writeIDs(cluster, "d")
 	requireIDs(t, cluster, resumed, "d")
+}
+
+func TestExpiryAfterAChangeOfPrimaryIsNotReportedAsAPurge(t *testing.T) {
+	testutil.SkipUnlessLong(t)
+	cluster := startSingleNode(t, `"number_of_shards":1`, "--tombstone-retention=1s")
+	writeIDs(cluster, "a")
+	cursor := requireIDs(t, cluster, "", "a")
+	writeIDs(cluster, "b")
+	cluster.RequireNoError(cluster.GetNodes()[0].Restart())
+	cluster.RequireGreen()
+	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/scans/_settings", `{"retention":"10s"}`)
+	waitForRefusal(t, cluster, cursor, "expired")
+}
+
+func TestFeedPassesAGroupThatExceedsTheMemoryOfARequest(t *testing.T) {
+	cluster := startSingleNode(t, `"number_of_shards":1`, "--memory-budget=256MiB")
+	const ids = "a b c d e f g h i j k l m n o p"
+	var updates strings.Builder
+	for id := range strings.FieldsSeq(ids) {
+		cluster.RequireStatus(http.StatusCreated, http.MethodPut, "/scans/_doc/"+id+"?routing=P&timeout=60s", `{"text":"`+strings.Repeat("x", 2_000_000)+`"}`)
+		fmt.Fprintf(&updates, "{\"update\":{\"_id\":%q}}\n{\"doc\":{\"voided\":true}}\n", id)
+	}
+	cursor := requireIDs(t, cluster, "", ids)
+	cluster.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_bulk?routing=P&timeout=60s", updates.String())
+	requireIDs(t, cluster, cursor, ids)
 }
 
 func TestResumeCursorAfterARestore(t *testing.T) {

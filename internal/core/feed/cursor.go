@@ -1,6 +1,8 @@
 package feed
 
 import (
+	"cmp"
+
 	"syncset/internal/core/protocol"
 )
 
@@ -8,12 +10,12 @@ import (
 func AdvanceCursor(cursor *protocol.ShardCursor, result *protocol.ReadResult) {
 	previous := *cursor
 	cursor.Cursor, cursor.WindowChangeCount = *result.Cursor, 0
-	cursor.Term, cursor.IgnoredSeqNo = previous.Term, 0
+	cursor.Term, cursor.IgnoredSeqNo, cursor.IgnoredPurgeSeqNo = previous.Term, 0, 0
 	if result.Progress == nil && cursor.GetPosition() != previous.GetPosition() {
 		cursor.Term = 0 // A node that does not know of the finalization yet asks for no term, and the old one may be too low.
 	}
 	if previous.IgnoredSeqNo > cursor.AfterSeqNo {
-		cursor.IgnoredSeqNo = previous.IgnoredSeqNo
+		cursor.IgnoredSeqNo, cursor.IgnoredPurgeSeqNo = previous.IgnoredSeqNo, previous.IgnoredPurgeSeqNo
 	}
 	if cursor.ThroughSeqNo != 0 {
 		cursor.WindowChangeCount = previous.WindowChangeCount + uint64(len(result.Documents))
@@ -24,12 +26,17 @@ func AdvanceCursor(cursor *protocol.ShardCursor, result *protocol.ReadResult) {
 			cursor.UnsettledSeqNo, cursor.SettleSeqNo = getSettledSeqNo(&previous), progress.LastSeqNo
 		}
 	}
-	if progress := result.Progress; progress != nil && progress.RemovedSeqNo > previous.AfterSeqNo {
+	if progress := result.Progress; progress != nil && (progress.RemovedSeqNo > previous.AfterSeqNo || progress.RemovedSeqNo > 0 && !recordsOmissions(&previous)) {
 		cursor.OmissionSeqNo = max(cursor.OmissionSeqNo, progress.LastSeqNo)
 	}
 	if cursor.AfterSeqNo >= cursor.SettleSeqNo {
 		cursor.UnsettledSeqNo, cursor.SettleSeqNo = 0, 0
 	}
+}
+
+// recordsOmissions is false until a page with a progress has advanced cursor, and so before cluster.VersionFeedProgress.
+func recordsOmissions(cursor *protocol.ShardCursor) bool {
+	return cursor.Term != 0
 }
 
 // getSettledSeqNo returns the seq_no through which the reader has a version of every key that was written.
@@ -73,22 +80,46 @@ func RewindCursor(cursor *protocol.ShardCursor, loss *Loss) (rewound protocol.Sh
 	switch {
 	case cursor.GetPosition() == 0:
 		return rewound, survivingSeqNo
-	case seqNo == 0 && loss.LastSeqNo == 0:
-		return rewound, 0
 	case seqNo == 0:
 		next, survivingSeqNo = protocol.Cursor{HistoryID: loss.HistoryID, AfterSeqNo: firstNoopSeqNo, IgnoredSeqNo: loss.LastSeqNo}, 0
-	case cursor.OmissionSeqNo > survivingSeqNo:
+	case cursor.OmissionSeqNo > survivingSeqNo || !recordsOmissions(cursor):
 		next.AfterSeqNo, next.IgnoredSeqNo = firstNoopSeqNo, max(seqNo, next.IgnoredSeqNo)
 	default:
 		rewound.OmissionSeqNo = cursor.OmissionSeqNo
+	}
+	if seqNo != 0 && cursor.IgnoredPurgeSeqNo != 0 {
+		rewound.IgnoredPurgeSeqNo = max(seqNo, min(cursor.IgnoredPurgeSeqNo, survivingSeqNo))
 	}
 	rewound.Cursor = next
 	return rewound, survivingSeqNo
 }
 
 // MayHaveMissedTombstones reports whether a purge, and not only an expiry, can have expired cursor.
-func MayHaveMissedTombstones(cursor *protocol.Cursor, progress *protocol.FeedProgress) bool {
-	return progress.PurgeHorizon > getHarmlessSeqNo(cursor)
+func MayHaveMissedTombstones(cursor *protocol.ShardCursor, progress *protocol.FeedProgress) bool {
+	return progress.PurgeHorizon > getHarmlessPurgeSeqNo(cursor)
+}
+
+// getHarmlessPurgeSeqNo is getHarmlessSeqNo for tombstones.
+func getHarmlessPurgeSeqNo(cursor *protocol.ShardCursor) uint64 {
+	purgeCursor := cursor.Cursor
+	purgeCursor.IgnoredSeqNo = cmp.Or(cursor.IgnoredPurgeSeqNo, cursor.IgnoredSeqNo)
+	return getHarmlessSeqNo(&purgeCursor)
+}
+
+// IgnoreRemovals lets cursor continue after a refusal with progress. A reader that is told only of an expiry accepts no purge.
+func IgnoreRemovals(cursor *protocol.ShardCursor, progress *protocol.FeedProgress) {
+	if MayHaveMissedTombstones(cursor, progress) {
+		cursor.IgnoredPurgeSeqNo = 0
+	} else {
+		cursor.IgnoredPurgeSeqNo = getHarmlessPurgeSeqNo(cursor)
+	}
+	cursor.IgnoredSeqNo, cursor.IsCaughtUp = progress.RemovedSeqNo, false
+}
+
+// HasUnacceptedRemoval reports whether cursor must be refused although its primary has returned a page with progress.
+// A primary ignores every removal through the read's IgnoredSeqNo, of which the reader may have accepted only a part.
+func HasUnacceptedRemoval(cursor *protocol.ShardCursor, progress *protocol.FeedProgress) bool {
+	return progress.RemovedSeqNo > getHarmlessSeqNo(&cursor.Cursor) || cursor.IgnoredPurgeSeqNo != 0 && MayHaveMissedTombstones(cursor, progress)
 }
 
 // EstimateRemaining returns about how many changes follow cursor. It counts entries, except in a first window.

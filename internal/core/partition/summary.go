@@ -32,7 +32,8 @@ type Summary struct {
 	Applied protocol.Position
 	// DocumentCount counts the live documents of all partitions.
 	DocumentCount uint64
-	// Tombstones through PurgeHorizon and live documents through ExpiryHorizon no longer exist.
+	// Tombstones through PurgeHorizon and live documents through ExpiryHorizon no longer exist. PurgeHorizon never
+	// advances beyond the last tombstone, because the feed tells a purge from an expiry by it.
 	PurgeHorizon, ExpiryHorizon uint64
 	// RemovedSeqNo is at least the seq_no of every record that a purge or an expiry has removed. It
 	// does not advance when they remove nothing.
@@ -44,7 +45,12 @@ type Summary struct {
 	// Closed has the closed partitions that have not expired, oldest first.
 	Closed []Partition
 	Open   Partition
+	// TermStarts has the first entries of the latest terms, oldest first. Releases before cluster version 4 drop it.
+	TermStarts []protocol.Position `json:",omitempty"`
 }
+
+// maxTermStartCount bounds Summary.TermStarts, which every manifest stores.
+const maxTermStartCount = 128
 
 // NewUnpartitioned returns the summary of a copy whose format stores only these values.
 func NewUnpartitioned(applied protocol.Position, documentCount, purgeHorizon uint64) Summary {
@@ -71,6 +77,12 @@ func (s *Summary) IsVisible(seqNo uint64, isLive bool) bool {
 		return seqNo > s.ExpiryHorizon
 	}
 	return seqNo > s.PurgeHorizon
+}
+
+// HasLaterTerm reports whether an entry through position.SeqNo is known to have a term above position.Term.
+func (s *Summary) HasLaterTerm(position protocol.Position) bool {
+	return position.Term < s.Applied.Term &&
+		slices.ContainsFunc(s.TermStarts, func(start protocol.Position) bool { return start.Term > position.Term && start.SeqNo <= position.SeqNo })
 }
 
 // GetLastCloseSeqNo returns the seq_no after which the open partition starts.
@@ -102,6 +114,9 @@ func (s *Summary) countClosedThrough(seqNo uint64) int {
 
 // ApplyEntry advances the summary by the next entry of the log.
 func (s *Summary) ApplyEntry(entry *protocol.Entry) {
+	if entry.Term != s.Applied.Term {
+		s.TermStarts = append(slices.Clip(s.TermStarts[max(0, len(s.TermStarts)+1-maxTermStartCount):]), entry.Position)
+	}
 	s.Applied = entry.Position
 	switch entry.Operation {
 	case protocol.OperationCreate:
@@ -157,11 +172,11 @@ func (s *Summary) addTombstone(seqNo uint64) {
 }
 
 func (s *Summary) purgeTombstones(horizon uint64) {
-	s.PurgeHorizon = max(s.PurgeHorizon, horizon)
 	if s.FirstTombstoneSeqNo == 0 || horizon < s.FirstTombstoneSeqNo {
 		return
 	}
-	s.RemovedSeqNo = max(s.RemovedSeqNo, min(horizon, s.LastTombstoneSeqNo))
+	s.PurgeHorizon = max(s.PurgeHorizon, min(horizon, s.LastTombstoneSeqNo))
+	s.RemovedSeqNo = max(s.RemovedSeqNo, s.PurgeHorizon)
 	if s.FirstTombstoneSeqNo = horizon + 1; horizon >= s.LastTombstoneSeqNo {
 		s.FirstTombstoneSeqNo, s.LastTombstoneSeqNo = 0, 0
 	}

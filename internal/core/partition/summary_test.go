@@ -50,3 +50,22 @@ func TestRemovedSeqNoIgnoresEntriesThatRemoveNothing(t *testing.T) {
 		t.Errorf("RemovedSeqNo=%d, expected 1", s.RemovedSeqNo)
 	}
 }
+
+func TestPurgeHorizonEndsAtTheLastTombstone(t *testing.T) {
+	var s Summary
+	applyEntries(&s, protocol.Entry{Operation: protocol.OperationDeleteAbsent}, protocol.Entry{Operation: protocol.OperationCreate},
+		protocol.Entry{Operation: protocol.OperationPurge, Version: 2}, protocol.Entry{Operation: protocol.OperationPurge, Version: 3})
+	if s.PurgeHorizon != 1 {
+		t.Errorf("PurgeHorizon=%d, expected 1", s.PurgeHorizon)
+	}
+}
+
+func TestSummaryKeepsTheStartsOfTheLatestTerms(t *testing.T) {
+	var s Summary
+	for seqNo := range uint64(2000) {
+		s.ApplyEntry(&protocol.Entry{Position: protocol.Position{Term: seqNo / 10, SeqNo: seqNo}})
+	}
+	if len(s.TermStarts) != maxTermStartCount || s.HasLaterTerm(protocol.Position{Term: 100, SeqNo: 1009}) || !s.HasLaterTerm(protocol.Position{Term: 100, SeqNo: 1010}) {
+		t.Errorf("TermStarts=%v, expected %d terms, with term 101 at seq_no 1010", s.TermStarts, maxTermStartCount)
+	}
+}

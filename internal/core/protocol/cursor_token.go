@@ -19,6 +19,8 @@ type ShardCursor struct {
 	// OmissionSeqNo, unless zero, is the shard's last seq_no when a page last omitted purged or expired records. A loss
 	// of entries through it can bring back documents that the reader has never received.
 	OmissionSeqNo uint64
+	// IgnoredPurgeSeqNo, unless zero, replaces IgnoredSeqNo for purges, because the reader has accepted only an expiry.
+	IgnoredPurgeSeqNo uint64
 }
 
 // CursorToken is the content of a feed cursor or a scroll id. It comes from the client, so it grants nothing.
@@ -84,6 +86,11 @@ func (t *CursorToken) EncodeCompact() []byte {
 		}
 		previous = s
 	}
+	for i := range t.Shards { // Earlier releases ignore these trailing bytes.
+		if seqNo := t.Shards[i].IgnoredPurgeSeqNo; seqNo != 0 {
+			encoded = AppendUvarints(encoded, uint64(i), seqNo)
+		}
+	}
 	return appendTokenChecksum(encoded)
 }
 
@@ -111,6 +118,7 @@ func DecodeCursorToken(encoded []byte) (CursorToken, error) {
 			previous = d.readCompactShard(&previous)
 			return previous
 		})
+		input.readIgnoredPurges(token.Shards)
 	default:
 		input.markFailed()
 	}
@@ -138,6 +146,17 @@ func (d *Decoder) readCompactShard(previous *ShardCursor) ShardCursor {
 		s.UnsettledSeqNo, s.SettleSeqNo, s.AfterKey = d.ReadUvarint(), d.ReadUvarint(), d.readCursorKey()
 	}
 	return s
+}
+
+func (d *Decoder) readIgnoredPurges(shards []ShardCursor) {
+	for len(d.Remaining) > 0 && !d.HasFailed {
+		index, seqNo := d.ReadUvarint(), d.ReadUvarint()
+		if index >= uint64(len(shards)) {
+			d.markFailed()
+			return
+		}
+		shards[index].IgnoredPurgeSeqNo = seqNo
+	}
 }
 
 // readVarint reverses binary.AppendVarint.

@@ -8,7 +8,7 @@ import (
 func TestCompactTokenRoundTrip(t *testing.T) {
 	token := CursorToken{IndexName: "scans", IndexUUID: "uuid", OriginID: 1 << 63, UnconfirmedTime: 6, Shards: []ShardCursor{
 		{Number: 7, Cursor: Cursor{HistoryID: 1 << 52, AfterSeqNo: 1 << 40, Term: 1<<52 + 3, IsCaughtUp: true}},
-		{Number: 8, OmissionSeqNo: 5},
+		{Number: 8, OmissionSeqNo: 5, IgnoredPurgeSeqNo: 3},
 		{Number: 9, Cursor: Cursor{AfterSeqNo: 4, ThroughSeqNo: 9, AfterKey: NewKey("P", "a"), Term: 2, IgnoredSeqNo: 6}, WindowChangeCount: 2, UnsettledSeqNo: 3, SettleSeqNo: 11, OmissionSeqNo: 5},
 		{Number: 10, Cursor: Cursor{AfterSeqNo: 2, Term: 1, IsCaughtUp: true}},
 	}}

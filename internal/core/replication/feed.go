@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"syncset/internal/core/feed"
+	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 )
 
@@ -53,7 +54,7 @@ func (p *primary) serveChanges(job *ReadJob) (isServed bool) {
 	case cursor.HistoryID > p.config.HistoryId: // This node's state predates the cursor.
 		job.HasFailed = true
 		return true
-	case cursor.HistoryID < p.config.HistoryId || p.hasLostEntry(cursor):
+	case cursor.HistoryID < p.config.HistoryId || p.hasLostEntry(cursor, &summary):
 		job.Result.Outcome = protocol.OutcomeHistoryChanged
 		// Two logs that end in the same term are prefixes of that term's log. Of others, nothing is known.
 		if inherited := p.feed.inherited; job.progress != nil && cursor.Term == inherited.Term {
@@ -83,15 +84,19 @@ func (p *primary) serveChanges(job *ReadJob) (isServed bool) {
 }
 
 // hasLostEntry reports whether the entry at cursor is missing, or was replaced by that of a later term.
-func (p *primary) hasLostEntry(cursor *protocol.Cursor) bool {
+func (p *primary) hasLostEntry(cursor *protocol.Cursor, summary *partition.Summary) bool {
 	position, inherited := cursor.GetPosition(), p.feed.inherited
 	switch {
 	case position > p.applied.SeqNo:
 		return true
+	case cursor.Term == 0:
+		return false
 	case position > inherited.SeqNo:
-		return cursor.Term != 0 && cursor.Term < p.term
+		return cursor.Term < p.term
+	case position == inherited.SeqNo:
+		return cursor.Term < inherited.Term
 	default:
-		return cursor.Term != 0 && cursor.Term < inherited.Term && position == inherited.SeqNo
+		return summary.HasLaterTerm(protocol.Position{Term: cursor.Term, SeqNo: position})
 	}
 }
 

@@ -63,7 +63,7 @@ func (c *shardCopy) becomePrimary() {
 	p := &primary{
 		shardCopy: c, noopSeqNo: last.SeqNo + 1, sealTimeout: c.manager.options.SealTimeout,
 		latestSeqNos: map[protocol.Key]uint64{}, inheritedRouting: map[protocol.Key]bool{},
-		tombstones: tombstoneSchedule{lastDeletion: last.SeqNo}, feed: feedState{inherited: last}, startTime: c.manager.now,
+		feed: feedState{inherited: last}, startTime: c.manager.now,
 	}
 	c.primary, c.manager.primaries[c.shardID] = p, p
 	c.history.currentStart = c.manager.now // The retries of the failover are still to come.
@@ -123,9 +123,6 @@ func (p *primary) appendEntry(entry protocol.Entry) protocol.Position {
 	p.documentSizes.addEntry(&entry)
 	if entry.Operation.HasKey() {
 		p.latestSeqNos[entry.Key] = entry.SeqNo
-	}
-	if entry.Operation.IsDeletion() {
-		p.tombstones.lastDeletion = entry.SeqNo
 	}
 	if isUrgent(entry.Operation) {
 		p.urgentSeqNo = entry.SeqNo

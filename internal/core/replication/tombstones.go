@@ -12,8 +12,6 @@ const purgeScanCount = 24
 // tombstoneSchedule decides when a primary logs an OperationPurge. It restarts with each term, which
 // only delays a purge.
 type tombstoneSchedule struct {
-	// lastDeletion is the highest seq_no that may be an unpurged tombstone.
-	lastDeletion uint64
 	// markedSeqNo, if not zero, existed at markTime.
 	markedSeqNo uint64
 	markTime    time.Duration
@@ -40,5 +38,5 @@ func (p *primary) purgeDueTombstones() {
 		}
 		p.logEntry(protocol.Entry{Operation: protocol.OperationPurge, Version: schedule.markedSeqNo})
 	}
-	*schedule = tombstoneSchedule{markedSeqNo: schedule.lastDeletion, markTime: m.now}
+	*schedule = tombstoneSchedule{markedSeqNo: p.retention.logged.LastTombstoneSeqNo, markTime: m.now}
 }

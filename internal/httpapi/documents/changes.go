@@ -66,6 +66,7 @@ func (h *handlers) serveChanges(call *rest.Call, startTime time.Time) error {
 	if err != nil {
 		return err
 	}
+	setIndexHeaders(call, request.index)
 	if request.token.IndexUUID != request.index.Uuid {
 		return request.writeReplacedIndex(h.catalog.GetState())
 	}
@@ -108,7 +109,6 @@ func (f *feedReader) writePage() error {
 		output = jsonvalue.AppendUint(output, `,"remaining":`, remainingCount)
 	}
 	f.call.Output = append(output, '}')
-	setIndexHeaders(f.call, f.index)
 	return nil
 }
 

@@ -33,10 +33,12 @@ type feedReader struct {
 	*feedRequest
 	watch  *feedwatch.Watch
 	shards []feedShard
-	// state, passTime and confirmsAll belong to the current pass.
+	// state, passTime, confirmsAll and readsUnavailable belong to the current pass.
 	state       *cluster.State
 	passTime    time.Time
 	confirmsAll bool
+	// readsUnavailable is set once the available shards have left the last pass without a change.
+	readsUnavailable bool
 
 	budget pageBudget
 	space  pageSpace
@@ -61,6 +63,10 @@ type feedShard struct {
 	isFresh bool
 	// isConfirmed means that a confirmed read of this request has reached the shard's last entry.
 	isConfirmed bool
+	// hasTimedOutInPass tells a timeout from the other causes of hasFailedInPass.
+	hasFailedInPass, hasTimedOutInPass bool
+	// needsKeyOrder means that the log's next atomic group exceeds the memory of a request.
+	needsKeyOrder bool
 	// refusal is the result of a read that refused the cursor.
 	refusal *protocol.ReadResult
 }
@@ -114,7 +120,9 @@ func (f *feedReader) readPage(endTime time.Time) error {
 		pending, unavailable := f.startPass(isLast)
 		err := f.readShards(pending)
 		if err == nil && isLast && !f.space.isUsed {
-			err = f.readShards(unavailable)
+			f.readsUnavailable = true
+			timedOut := slices.DeleteFunc(slices.Clone(pending), func(shard *feedShard) bool { return !shard.hasTimedOutInPass })
+			err = f.readShards(append(unavailable, timedOut...))
 		}
 		switch {
 		case err != nil || f.isCursorRefused() || f.space.isUsed:
@@ -141,11 +149,14 @@ func (f *feedReader) getBatchDelay() time.Duration {
 	return feedBatchDelay
 }
 
-// getPollDelay returns the time until endTime, or until the first status is too old.
+// getPollDelay returns the time until endTime, until the first status is too old, or until a skipped shard is read again.
 func (f *feedReader) getPollDelay(endTime time.Time) time.Duration {
 	delay := time.Until(endTime)
 	for i := range f.shards {
-		if shard := &f.shards[i]; shard.isFresh {
+		shard := &f.shards[i]
+		if retryTime := f.getRetryTime(shard); retryTime.After(f.passTime) {
+			delay = min(delay, time.Until(retryTime))
+		} else if shard.isFresh {
 			delay = min(delay, feedwatch.MaxStatusAge-time.Since(shard.status.ConfirmTime))
 		}
 	}
@@ -159,6 +170,7 @@ func (f *feedReader) startPass(isLast bool) (pending, unavailable []*feedShard) 
 	totalBacklog, hasOldStatus := 0, false
 	for i := range f.shards {
 		shard := &f.shards[i]
+		shard.hasFailedInPass, shard.hasTimedOutInPass = false, false
 		isRecent := f.passTime.Sub(shard.status.ConfirmTime) < feedwatch.MaxStatusAge
 		shard.isFresh = isRecent && shard.status.Term >= f.state.GetShard(shard.id).GetPrimaryTerm()
 		f.updateBacklog(shard)
@@ -193,16 +205,6 @@ func (f *feedReader) isCaughtUp() bool {
 	return !slices.ContainsFunc(f.shards, func(shard feedShard) bool { return !shard.isConfirmed || !shard.cursor.IsCaughtUp })
 }
 
-// isAvailable includes a shard that is deleted, because its read fails at once.
-func (f *feedReader) isAvailable(shard *feedShard) bool {
-	config := f.state.GetShard(shard.id)
-	return config == nil || !config.IsRestoring && f.state.IsPrimaryAvailable(config)
-}
-
-func (f *feedReader) isPassOver() bool {
-	return time.Since(f.passTime) >= f.call.GetTimeout()
-}
-
 func (f *feedReader) updateBacklog(shard *feedShard) {
 	switch cursor := shard.cursor; {
 	case !f.hasProgress && !cursor.IsCaughtUp: // Each such shard is read alone, the open windows first.
@@ -215,7 +217,7 @@ func (f *feedReader) updateBacklog(shard *feedShard) {
 }
 
 // executeRound sends one read to each of shards, with the limits that getLimits returns.
-func (f *feedReader) executeRound(shards []*feedShard, flags protocol.FeedFlags, getLimits func(*feedShard) (count, size int)) ([]protocol.Request, error) {
+func (f *feedReader) executeRound(shards []*feedShard, flags protocol.FeedFlags, timeout time.Duration, getLimits func(*feedShard) (count, size int)) ([]protocol.Request, error) {
 	requests, reads := make([]protocol.Request, len(shards)), make([]protocol.Read, len(shards))
 	for i, shard := range shards {
 		count, size := getLimits(shard)
@@ -225,21 +227,33 @@ func (f *feedReader) executeRound(shards []*feedShard, flags protocol.FeedFlags,
 		if f.hasProgress {
 			reads[i].FeedFlags |= protocol.FeedReportsProgress | flags
 		}
+		if cursor := reads[i].Cursor; shard.needsKeyOrder && feed.FollowsLog(cursor) {
+			cursor.IgnoredSeqNo = cursor.AfterSeqNo + 1 // feed.HasUnacceptedRemoval still refuses that removal.
+		}
 		if shard.isFresh && !f.confirmsAll {
 			reads[i].FeedFlags |= protocol.FeedSkipsConfirmation
 		}
 		requests[i] = protocol.Request{Shard: shard.id, Read: &reads[i]}
 	}
-	err := f.executePageReads(&f.budget, requests, f.passTime.Add(f.call.GetTimeout()))
+	startTime := time.Now()
+	err := f.executePageReads(&f.budget, requests, startTime.Add(timeout))
+	duration := time.Since(startTime)
 	for i := 0; err == nil && i < len(requests); i++ {
 		switch shard, result := shards[i], &requests[i].ReadResult; result.Outcome {
 		case protocol.OutcomeOK:
 			f.storeStatus(shard, &requests[i])
+			if result.Progress != nil && feed.HasUnacceptedRemoval(shard.cursor, result.Progress) {
+				result.Outcome, shard.refusal = protocol.OutcomeCursorExpired, result
+			}
 		case protocol.OutcomeCursorExpired, protocol.OutcomeHistoryChanged:
 			shard.refusal = result
 		case protocol.OutcomeIndexDeleted:
 			err = errIndicesChanged
+		case protocol.OutcomeOverloaded, protocol.OutcomeTooLarge:
 		default:
+			if duration >= timeout/2 { // The data plane can end a read before its deadline.
+				f.storeTimeout(shard, duration)
+			}
 		}
 	}
 	return requests, err
@@ -248,6 +262,7 @@ func (f *feedReader) executeRound(shards []*feedShard, flags protocol.FeedFlags,
 func (f *feedReader) storeStatus(shard *feedShard, request *protocol.Request) {
 	status, result, config := &shard.status, &request.ReadResult, f.state.GetShard(shard.id)
 	status.Primary, status.IsWatched, shard.isFresh = config.GetPrimary().GetNodeId(), true, true
+	status.Timeout = feedwatch.ReadTimeout{}
 	if result.Progress != nil {
 		status.FeedProgress = *result.Progress
 	} else {
@@ -263,7 +278,7 @@ func (f *feedReader) storeStatus(shard *feedShard, request *protocol.Request) {
 // probeShards makes a confirmed read of each of shards that leaves the disk alone, and advances no cursor.
 func (f *feedReader) probeShards(shards []*feedShard) ([]protocol.Request, error) {
 	f.confirmsAll = true
-	return f.executeRound(shards, protocol.FeedIsMemoryOnly, func(*feedShard) (int, int) { return 1, 1 })
+	return f.executeRound(shards, protocol.FeedIsMemoryOnly, f.getRemainingTime(), func(*feedShard) (int, int) { return 1, 1 })
 }
 
 // moveToEnd sets each cursor behind its shard's last committed entry.

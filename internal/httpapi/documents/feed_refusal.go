@@ -114,7 +114,7 @@ func (f *feedReader) writeRefusedCursor() error {
 		case shard.refusal.Progress == nil: // A primary of cluster version 2 accepts only a new start.
 			*shard.cursor = protocol.ShardCursor{Number: shard.cursor.Number}
 		default:
-			shard.cursor.IgnoredSeqNo, shard.cursor.IsCaughtUp = shard.refusal.Progress.RemovedSeqNo, false
+			feed.IgnoreRemovals(shard.cursor, shard.refusal.Progress)
 		}
 	}
 	return f.writeRefusal(cause, losses)
@@ -126,7 +126,7 @@ func (s *feedShard) getRefusalCause() refusalCause {
 		return causeNone
 	case s.refusal.Outcome == protocol.OutcomeHistoryChanged:
 		return causeRestored
-	case s.refusal.Progress == nil || feed.MayHaveMissedTombstones(&s.cursor.Cursor, s.refusal.Progress):
+	case s.refusal.Progress == nil || feed.MayHaveMissedTombstones(s.cursor, s.refusal.Progress):
 		return causePurged
 	default:
 		return causeExpired

@@ -2,24 +2,22 @@ package documents
 
 import (
 	"cmp"
-	"net/http"
+	"math/rand/v2"
 	"slices"
 
 	"syncset/internal/core/feed"
 	"syncset/internal/core/protocol"
-	"syncset/internal/httpapi/rest"
 )
 
 const (
 	// maxOpenWindowCount bounds the keys in a cursor, and so its length. One window can take many pages
-	// while a shard that has fallen behind its log opens the other.
+	// while a shard that has fallen behind its log opens the other. The windows of unavailable shards do not count.
 	maxOpenWindowCount = 2
 	// maxScanRoundSize bounds the reads in flight that may use the disk.
 	maxScanRoundSize = 64
+	// minWholePageProbability applies to a page that is almost full.
+	minWholePageProbability = 1.0 / 16
 )
-
-var errWindowsUnavailable error = rest.NewError(http.StatusServiceUnavailable, "no_shard_available_action_exception",
-	"the shards that [cursor] must finish first are unavailable")
 
 // readShards fills the page from pending, in rounds. The first asks the shards without a known backlog for what
 // their primaries have in memory. The others take the smallest backlogs first, so that a shard which has caught
@@ -47,7 +45,7 @@ func (f *feedReader) readFollowedShards(pending []*feedShard) (remaining []*feed
 	for count < len(pending) && pending[count].backlog == 0 {
 		count++
 	}
-	requests, err := f.executeRound(pending[:count], protocol.FeedIsMemoryOnly, func(*feedShard) (int, int) {
+	requests, err := f.executeRound(pending[:count], protocol.FeedIsMemoryOnly, f.getRoundTimeout(pending[:count]), func(*feedShard) (int, int) {
 		return f.space.documentCount / count, f.space.size / count
 	})
 	if err != nil {
@@ -77,7 +75,7 @@ func (f *feedReader) readBacklogs(pending []*feedShard) (remaining []*feedShard,
 			totalBacklog += pending[count].backlog
 		}
 	}
-	requests, err := f.executeRound(pending[:count], 0, func(shard *feedShard) (int, int) {
+	requests, err := f.executeRound(pending[:count], 0, f.getRoundTimeout(pending[:count]), func(shard *feedShard) (int, int) {
 		if count == 1 {
 			return f.space.documentCount, f.space.size
 		}
@@ -93,8 +91,8 @@ func (f *feedReader) readBacklogs(pending []*feedShard) (remaining []*feedShard,
 			continue
 		case f.takeResult(shard, &requests[i], hasWholePage):
 			f.hasScanned, f.isFull = true, f.isFull || count == 1 && f.space.isUsed && !shard.cursor.IsCaughtUp && len(requests[i].ReadResult.Documents) > 0
-		case !f.hasScanned || !f.space.isUsed:
-			return pending, f.readWholePage(shard)
+		case !f.hasScanned || !f.space.isUsed || !f.isFull && f.drawWholePage():
+			return f.readWholePage(shard, pending)
 		default:
 			f.isFull = true
 		}
@@ -105,16 +103,42 @@ func (f *feedReader) readBacklogs(pending []*feedShard) (remaining []*feedShard,
 	return append(remaining, pending[count:]...), nil
 }
 
-// readWholePage gives the page to shard alone. Otherwise the changes of other shards could, on every page,
-// leave too little space for its next routing value or atomic group.
-func (f *feedReader) readWholePage(shard *feedShard) error {
-	f.clearPage()
-	requests, err := f.executeRound([]*feedShard{shard}, 0, func(*feedShard) (int, int) { return f.space.documentCount, f.space.size })
-	if err == nil && !f.hasFailed(shard, &requests[0]) && !f.takeResult(shard, &requests[0], true) {
-		f.readError = cmp.Or(f.readError, f.budget.err, errWindowsUnavailable)
+// drawWholePage decides whether to discard the page for a shard whose next result does not fit in the rest. No state
+// passes between requests, so any fixed rule would starve either that shard or the others. A fuller page is more often kept.
+func (f *feedReader) drawWholePage() bool {
+	// Discarding the end of a window could exceed maxOpenWindowCount.
+	endsWindow := slices.ContainsFunc(f.shards, func(shard feedShard) bool {
+		return shard.previousCursor != nil && shard.previousCursor.ThroughSeqNo != 0 && shard.cursor.ThroughSeqNo == 0
+	})
+	freeFraction := min(float64(f.space.documentCount)/float64(f.pageSize), float64(f.space.size)/float64(f.budget.maxSize))
+	return !endsWindow && rand.Float64() < max(freeFraction/2, minWholePageProbability)
+}
+
+// readWholePage gives the page to shard alone. Otherwise the changes of other shards could, on every page, leave too
+// little space for its next routing value or atomic group. If shard fails, it returns the others, which then get the page.
+func (f *feedReader) readWholePage(shard *feedShard, pending []*feedShard) (remaining []*feedShard, err error) {
+	remaining = slices.DeleteFunc(pending, func(other *feedShard) bool {
+		return other == shard || other.hasFailedInPass || other.previousCursor != nil
+	})
+	for i := range f.shards {
+		if other := &f.shards[i]; other != shard && other.previousCursor != nil && !other.hasFailedInPass {
+			remaining = append(remaining, other)
+		}
 	}
-	f.isFull = true
-	return err
+	f.clearPage()
+	shards := []*feedShard{shard}
+	requests, err := f.executeRound(shards, 0, f.getRoundTimeout(shards), func(*feedShard) (int, int) { return f.space.documentCount, f.space.size })
+	switch {
+	case err != nil || f.hasFailed(shard, &requests[0]):
+	case f.takeResult(shard, &requests[0], true):
+		f.isFull = true
+	case !shard.needsKeyOrder && f.hasProgress && f.budget.isRefusalPermanent():
+		shard.needsKeyOrder = true
+		return f.readWholePage(shard, remaining)
+	default:
+		shard.hasFailedInPass, f.readError = true, cmp.Or(f.readError, f.budget.err)
+	}
+	return remaining, err
 }
 
 // hasFailed reports whether shard cannot be read in this pass. A result that the budget refused is no failure.
@@ -123,7 +147,10 @@ func (f *feedReader) hasFailed(shard *feedShard, request *protocol.Request) bool
 	if outcome == protocol.OutcomeOK || outcome == protocol.OutcomeOverloaded && f.budget.err != nil {
 		return false
 	}
-	shard.cursor.IsCaughtUp, f.readError = false, cmp.Or(f.readError, newReadError(request, f.index))
+	shard.cursor.IsCaughtUp, shard.hasFailedInPass = false, true
+	if !shard.hasTimedOutInPass || f.usesWholeTimeout() || f.isPassOver() {
+		f.readError = cmp.Or(f.readError, newReadError(request, f.index))
+	}
 	return true
 }
 
@@ -151,8 +178,8 @@ func (f *feedReader) takeResult(shard *feedShard, request *protocol.Request, has
 }
 
 func (f *feedReader) countOpenWindows() (windowCount int) {
-	for i := range f.token.Shards {
-		if f.token.Shards[i].ThroughSeqNo != 0 {
+	for i := range f.shards {
+		if shard := &f.shards[i]; shard.cursor.ThroughSeqNo != 0 && f.isAvailable(shard) {
 			windowCount++
 		}
 	}

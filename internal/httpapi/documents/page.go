@@ -2,6 +2,7 @@ package documents
 
 import (
 	"cmp"
+	"net/http"
 	"slices"
 	"time"
 
@@ -50,6 +51,11 @@ func (b *pageBudget) ReserveResult(size int) bool {
 	return true
 }
 
+// isRefusalPermanent reports whether the latest refusal would occur on an idle server too.
+func (b *pageBudget) isRefusalPermanent() bool {
+	return b.err != nil && rest.ToError(b.err).Status == http.StatusRequestEntityTooLarge
+}
+
 // releaseResults ends the use of all results so far.
 func (b *pageBudget) releaseResults() {
 	b.call.ReleaseMemory(2 * b.resultSize)
@@ -82,12 +88,21 @@ func (h *handlers) newKeyOrderRequest(budget *pageBudget, shard protocol.ShardID
 
 // executeFirstRead executes the only request of an empty page. It lowers the limit until the result fits the
 // budget, because other requests hold memory too, and a primary of cluster version 2 takes no size limit.
+// If other requests would make the page end inside its first routing value, it returns their 429 instead.
 func (h *handlers) executeFirstRead(budget *pageBudget, requests []protocol.Request) error {
+	var overloadError error
 	for read := requests[0].Read; ; read.Limit = max(1, read.Limit/4) {
 		budget.releaseResults()
 		err := h.executePageReads(budget, requests, budget.call.GetDeadline())
-		if err != nil || budget.err == nil || read.Limit == 1 {
+		switch documents := requests[0].ReadResult.Documents; {
+		case err != nil || budget.err != nil && read.Limit == 1:
 			return cmp.Or(err, budget.err)
+		case budget.err == nil && len(documents) == int(read.Limit) && feed.FindLastRoutingStart(documents) == 0:
+			return overloadError
+		case budget.err == nil:
+			return nil
+		case !budget.isRefusalPermanent():
+			overloadError = budget.err
 		}
 	}
 }

@@ -28,8 +28,17 @@ type Status struct {
 	ConfirmTime time.Time
 	// IsWatched means that a notice is requested for the entry after LastSeqNo, and has not arrived.
 	IsWatched bool
+	// Timeout is zero unless the read timed out. The other fields are then those of an earlier read.
+	Timeout ReadTimeout
 	// noticeCount is the shard's number of notices when LoadStatus returned the status.
 	noticeCount uint64
+}
+
+// ReadTimeout describes a read that a shard did not answer.
+type ReadTimeout struct {
+	ConfigVersion uint64
+	Duration      time.Duration
+	EndTime       time.Time
 }
 
 type entry struct {
