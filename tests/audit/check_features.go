@@ -76,20 +76,20 @@ func (r *report) checkFeeds(operations []*operation, groups atomicGroups) (expor
 	pagesByConsumer, acknowledgedByIndex := map[int64][]*operation{}, map[string][]*operation{}
 	deletesByKey, writeCountsByRouting := map[documentKey][]*operation{}, map[string]int{}
 	isRecovered, hasLargeWrite := false, slices.ContainsFunc(operations, func(o *operation) bool { return o.Written >= largeValueOffset })
-	finalizationIndex := slices.IndexFunc(operations, func(o *operation) bool { return o.Kind == kindFault && o.ID == faultFinalizeUpgrade })
+	finalizationIndex := slices.IndexFunc(operations, func(o *operation) bool { return o.Kind == kindFault && o.ID == faultLeaveVersion2 })
 	for i, o := range operations {
 		isRecovered = isRecovered || o.Kind == kindFault && o.ID == faultRecoverCluster
 		switch {
 		case o.Kind == kindChanges && o.isSuccessful():
 			pagesByConsumer[o.Batch] = append(pagesByConsumer[o.Batch], o)
 		case o.Kind == kindChanges && o.Status == http.StatusGone:
-			// During an upgrade, a node of the previous release omits the cause, and its primaries report expiry as a purge.
+			// A node of cluster version 2 can omit the cause, and that version's messages cannot tell an expiry from a purge.
 			r.expectTrue(checkFeedCauses, isRecovered && cmp.Or(o.ErrorType, causeRestored) == causeRestored ||
 				o.isOnExpiringIndex() && (cmp.Or(o.ErrorType, causeExpired) == causeExpired || o.ErrorType == causePurged && i < finalizationIndex), "%v", o)
 			pagesByConsumer[o.Batch] = append(pagesByConsumer[o.Batch], o)
 		case o.Kind == kindChanges:
-			// One atomic group of large documents can exceed the memory that a small node allows a request.
-			isExplained := o.Status == http.StatusRequestEntityTooLarge && hasLargeWrite
+			// At cluster version 2, one atomic group of large documents can exceed the memory that a small node allows a request.
+			isExplained := o.Status == http.StatusRequestEntityTooLarge && hasLargeWrite && finalizationIndex >= 0
 			r.expectTrue(checkStatuses, isExplained || o.isRefused() || o.Status == statusNoResponse, "%v", o)
 		case o.isWrite() && !o.isRefused():
 			writeCountsByRouting[o.Routing]++

@@ -85,6 +85,10 @@ func TestAlteredFeatureRecordsFail(t *testing.T) {
 		{"refused delete in the feed", checkNotApplied, func(r *namedRecord) { r.byName["delete"].Status = 503 }},
 		{"410 without a removal", checkFeedCauses, func(r *namedRecord) { r.byName["gone"].Index = "registers" }},
 		{"expiry reported as a purge", checkFeedCauses, func(r *namedRecord) { r.byName["gone"].ErrorType = causePurged }},
+		{"expiry reported as a purge in an upgrade from version 3", checkFeedCauses, func(r *namedRecord) {
+			r.byName["gone"].ErrorType = causePurged
+			r.addOperation("finalization", operation{Kind: kindFault, documentKey: documentKey{ID: faultFinalizeUpgrade}})
+		}},
 		{"expiry counted from the first write", checkRetention, func(r *namedRecord) { r.setResult("last read before expiry", 404, revision{}) }},
 		{"expired document returns", checkRetention, func(r *namedRecord) { r.setResult("later read", 200, newRevision(2, 1, 9)) }},
 		{"replaced document returns", checkRetention, func(r *namedRecord) { r.setResult("expired read", 200, newRevision(1, 0, 8)) }},

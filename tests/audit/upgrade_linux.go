@@ -40,6 +40,9 @@ func (d *faultDriver) runUpgrade() error {
 		return err
 	}
 	d.recordFault(faultFinalizeUpgrade, nil)
+	if d.options.isUpgrade {
+		d.recordFault(faultLeaveVersion2, nil)
+	}
 	go d.client.sendRequest(0, http.MethodPost, "/_syncset/finalize_upgrade", "")
 	d.sleepLogUniformly()
 	return errors.Join(d.runFaultRounds(1, faultKill, faultPause), d.sendOperatorRequest(http.MethodPost, "/_syncset/finalize_upgrade", ""))
