@@ -1,6 +1,10 @@
 package node
 
-import "testing"
+import (
+	"runtime"
+	"runtime/debug"
+	"testing"
+)
 
 func TestGoMemoryLimitLeavesSpaceForOtherMemory(t *testing.T) {
 	if limit := (&Options{MemoryBudget: 1 << 30}).GetGoMemoryLimit(); limit < 700<<20 || limit > 1<<30-executableSize {
@@ -8,5 +12,19 @@ func TestGoMemoryLimitLeavesSpaceForOtherMemory(t *testing.T) {
 	}
 	if limit := (&Options{MemoryBudget: 32 << 20}).GetGoMemoryLimit(); limit != 32<<20 {
 		t.Errorf("limit=%d, expected the whole budget of 32 MiB", limit)
+	}
+}
+
+func TestAllocationBeyondTheMemoryLimitWaitsForACollection(t *testing.T) {
+	const memoryLimit = 64 << 30
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(memoryLimit))
+	for size, expectedCount := range map[uint64]uint32{largeJobHeapSize: 0, memoryLimit: 1} {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		ensureHeapSpace(size)
+		runtime.ReadMemStats(&after)
+		if collectionCount := after.NumForcedGC - before.NumForcedGC; collectionCount != expectedCount {
+			t.Errorf("size=%d: collectionCount=%d, expected %d", size, collectionCount, expectedCount)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package replication
 import (
 	"math"
 	"slices"
+	"strings"
 
 	"syncset/internal/core/flowcontrol"
 	"syncset/internal/core/protocol"
@@ -11,11 +12,16 @@ import (
 // mergingSeqNo is the largeMerges.commitSeqNo of a merge that the driver has not finished.
 const mergingSeqNo = math.MaxUint64
 
+// maxRefusedKeyCount bounds largeMerges.refusedSizes.
+const maxRefusedKeyCount = 64
+
 // largeMerges counts the documents that a primary's large updates have produced, until they commit. An update is
 // admitted by the size of its request, which says nothing about them.
 type largeMerges struct {
 	size        int
 	commitSeqNo uint64
+	// refusedSizes has the merge sizes of recently refused updates, so that their retries need no lookup.
+	refusedSizes map[protocol.Key]int
 }
 
 func (p *primary) getLargeMergeSize() int {
@@ -29,9 +35,14 @@ func (p *primary) getLargeMergeSize() int {
 // that needs little is exempt from the node's limit.
 func (p *primary) hasMergeSpace(mergeSize int) bool {
 	budget := flowcontrol.Budget{TotalSize: p.manager.budget.TotalSize}
+	usedSize := 0
 	for _, other := range p.manager.primaries {
-		budget.Charge(int64(other.getLargeMergeSize()))
+		usedSize += other.getLargeMergeSize()
 	}
+	if usedSize == 0 {
+		return true // A merge that exceeds the budget runs alone.
+	}
+	budget.Charge(int64(usedSize + mergeSize/2)) // The budget is rounded to the nearest whole document.
 	return !budget.IsShareExceeded(p.getLargeMergeSize()+mergeSize, len(p.manager.primaries), 1)
 }
 
@@ -45,14 +56,41 @@ func (job *LookupJob) refuseLargestUpdate() (isRefused bool) {
 			writeIndex, largestSize = i, size
 		}
 	}
-	batchIndex := 0
+	batchIndex, key := 0, job.Writes[writeIndex].Key
 	for writeIndex += p.evaluation.nextItem; writeIndex >= len(p.queuedWrites[batchIndex].writes); batchIndex++ {
 		writeIndex -= len(p.queuedWrites[batchIndex].writes)
 	}
 	if batchIndex == 0 && p.evaluation.nextItem > 0 {
 		return false
 	}
+	if p.largeMerges.refusedSizes == nil || len(p.largeMerges.refusedSizes) >= maxRefusedKeyCount {
+		p.largeMerges.refusedSizes = map[protocol.Key]int{}
+	}
+	p.largeMerges.refusedSizes[protocol.Key(strings.Clone(string(key)))] = largestSize
 	p.refuseBatch(&p.queuedWrites[batchIndex], protocol.AttemptOverloaded, false)
 	p.queuedWrites, p.lookupCount = slices.Delete(p.queuedWrites, batchIndex, batchIndex+1), 0
 	return true
+}
+
+// refuseRepeatedUpdates refuses the queued batches whose updates are known to exceed the merge space, before a
+// lookup loads their documents again. No lookup may be running.
+func (p *primary) refuseRepeatedUpdates() {
+	refusedSizes := p.largeMerges.refusedSizes
+	lacksSpace := func(write protocol.Write) bool {
+		mergeSize := refusedSizes[write.Key]
+		return write.Action == protocol.ActionUpdate && mergeSize > p.manager.options.MaxInlineMergeSize && !p.hasMergeSpace(mergeSize)
+	}
+	// A partly evaluated first batch must continue.
+	for i := min(p.evaluation.nextItem, 1); i < len(p.queuedWrites) && len(refusedSizes) > 0; {
+		batch := &p.queuedWrites[i]
+		if slices.ContainsFunc(batch.writes, lacksSpace) {
+			p.refuseBatch(batch, protocol.AttemptOverloaded, false)
+			p.queuedWrites = slices.Delete(p.queuedWrites, i, i+1)
+			continue
+		}
+		for j := range batch.writes {
+			delete(refusedSizes, batch.writes[j].Key)
+		}
+		i++
+	}
 }

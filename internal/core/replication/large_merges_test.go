@@ -83,3 +83,26 @@ func TestStalledShardsDoNotEachHoldALargeWrite(t *testing.T) {
 		t.Errorf("a small write got %+v, expected it to be admitted", f.replies[refusedCount])
 	}
 }
+
+func TestRetryOfRefusedUpdateLoadsNoDocument(t *testing.T) {
+	f, sendWrites := startPrimaries(2, largeSourceSize)
+	update := f.buildLargeUpdates()[:1]
+	for shard := uint64(1); shard <= 2; shard++ {
+		sendWrites(shard, update)
+		f.Flush()
+		f.completeAllJobs()
+	}
+	sendWrites(2, update)
+	f.Flush()
+	if len(f.jobs) != 0 || len(f.replies) != 2 || f.replies[1].Status != protocol.AttemptOverloaded {
+		t.Fatalf("got %d jobs and %d replies, expected no job and 2 refusals", len(f.jobs), len(f.replies))
+	}
+	f.completeSync()
+	sendWrites(2, update)
+	f.Flush()
+	f.completeAllJobs()
+	f.completeSync()
+	if len(f.replies) != 4 || f.replies[3].Status != protocol.AttemptCompleted {
+		t.Fatalf("got %d replies, expected a fourth that completes the update after the first has committed", len(f.replies))
+	}
+}

@@ -19,6 +19,10 @@ func (p *primary) startLookup() {
 	} else if p.mergedSize >= p.manager.options.MaxMergeSize {
 		return
 	}
+	p.refuseRepeatedUpdates()
+	if len(p.queuedWrites) == 0 {
+		return
+	}
 	writes := slices.Clip(p.queuedWrites[0].writes[p.evaluation.nextItem:])
 	for p.lookupCount = 1; p.lookupCount < len(p.queuedWrites) && len(writes) < maxLookupWriteCount; p.lookupCount++ {
 		writes = append(writes, p.queuedWrites[p.lookupCount].writes...)
@@ -56,7 +60,8 @@ func (job *LookupJob) finishJob() {
 		}
 		p.mergedSize += mergeSize
 		if isLarge {
-			job.NeedsMerge, p.largeMerges = true, largeMerges{size: p.getLargeMergeSize() + mergeSize, commitSeqNo: mergingSeqNo}
+			job.NeedsMerge = true
+			p.largeMerges.size, p.largeMerges.commitSeqNo = p.getLargeMergeSize()+mergeSize, mergingSeqNo
 			p.manager.effects.StartLookup(job)
 			return
 		}

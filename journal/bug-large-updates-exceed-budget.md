@@ -1,0 +1,24 @@
+# Small updates of large documents exceeded the memory budget
+
+**Found by** a model-run test of the limits, and by CI: `TestLargeDocumentsAreReadWithinTheMemoryBudget` sometimes reached 517 to 519 of 512 MiB.
+Three nodes with replicas reached 644 MiB.
+
+**Cause.** An update allocates about five copies of its document, and one is counted.
+Every retry of a refused update loaded the document again before it was refused.
+Only the runtime's soft limit bounded that garbage, and workers kept allocating while a collection ran on busy cores.
+The limit on merges also ignored the merge that it was admitting.
+
+**Fix.**
+- A primary remembers the sizes of refused updates, and refuses their retries before the lookup while there is no space.
+- A merge worker completes a collection before it continues if its allocations would exceed the runtime's limit.
+- The limit counts half of the new merge, so 512 MiB admits two documents of 15 MiB instead of three.
+
+The margin of `GetGoMemoryLimit` is unchanged. The three changes were measured only together.
+
+**Failed attempt.** Counting the whole new merge admitted three documents where `TestUncommittedUpdatesOfAllShardsShareTheBudget` expects four.
+
+**Not changed.** An update still makes its five copies. Replicas' frames and send queues have no share of the budget.
+
+**Tests.** `TestRetryOfRefusedUpdateLoadsNoDocument` failed without the early refusal. `TestAllocationBeyondTheMemoryLimitWaitsForACollection` covers the new heap check.
+
+**Cost.** Fewer concurrent large updates, and forced collections near the limit, at most one per 8 MiB of large documents. No format changes.
