@@ -43,7 +43,30 @@ func (l *leadership) executeAdmin(ctx context.Context, request *protocol.AdminRe
 			return refuseAdmin(protocol.AdminError_ADMIN_ERROR_INVALID, "%v", err)
 		}
 	}
-	return l.submitAdminChange(ctx, &protocol.Change{Operation: &protocol.Change_Admin{Admin: request}})
+	return l.submitWithinLimit(ctx, request)
+}
+
+// submitWithinLimit checks each request that enlarges the metadata against the result of all earlier ones.
+func (l *leadership) submitWithinLimit(ctx context.Context, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
+	options, getState := l.controller.options, l.controller.stateMachine.getState
+	change := &protocol.Change{Operation: &protocol.Change_Admin{Admin: request}}
+	if options.AddsMetadata == nil || !options.AddsMetadata(getState(), request) {
+		return l.submitAdminChange(ctx, change)
+	}
+	l.growthMutex.Lock()
+	if !options.AddsMetadata(getState(), request) { // Many nodes can request the same index at once.
+		l.growthMutex.Unlock()
+		return l.submitAdminChange(ctx, change)
+	}
+	defer l.growthMutex.Unlock()
+	// The barrier applies a proposal that has timed out, which may be an earlier attempt of request.
+	if ctx.Err() != nil || waitForFuture(ctx, l.member.raft.Barrier(0)) != nil {
+		return nil, errOutcomeUnknown
+	}
+	if err := options.CheckMetadataGrowth(getState(), request); err != nil {
+		return refuseAdmin(protocol.AdminError_ADMIN_ERROR_INVALID, "%v", err)
+	}
+	return l.submitAdminChange(l.ctx, change) // The change stays queued after ctx ends.
 }
 
 func (l *leadership) submitAdminChange(ctx context.Context, change *protocol.Change) (*protocol.AdminResponse, error) {

@@ -40,6 +40,8 @@ type leadership struct {
 	// publishedAddresses and publishedVoters are its content. They belong to the goroutine of runMembership.
 	publishedAddresses []string
 	publishedVoters    []*wire.Member
+	// growthMutex serializes the requests that enlarge the metadata.
+	growthMutex sync.Mutex
 	// membershipMutex serializes changes of the Raft configuration.
 	membershipMutex sync.Mutex
 	// announcedIDs has the controllers whose promotion or removal is announced. It requires membershipMutex.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -35,6 +36,7 @@ type member struct {
 	initialization *wire.Initialization
 	store          *store
 	caller         *wire.Caller
+	management     *wire.Caller
 	raft           *raft.Raft
 	// started is closed once raft is set. Raft's goroutines can call the transport earlier.
 	started  chan struct{}
@@ -50,6 +52,8 @@ type member struct {
 	// addresses has the address of each member that a report has named, by id.
 	addresses map[string]reportedAddress
 
+	// checkedAddresses maps each own address that a report has named to a func() error, which checks it once.
+	checkedAddresses sync.Map
 	// unsolicitedReport is nil until recordUnsolicitedReport accepts one.
 	unsolicitedReport atomic.Pointer[wire.RecoveryReport]
 
@@ -75,11 +79,12 @@ func startMember(ctx context.Context, options Options, d *directory, self *wire.
 	}
 	m := &member{
 		ctx: ctx, options: options, self: self, initialization: initialization, store: d.store,
-		caller:    wire.NewCaller(endpoint, transport.ServiceRaft),
-		started:   make(chan struct{}),
-		consumer:  make(chan raft.RPC),
-		machine:   rejoin.New(rejoin.Options{ID: self.Id, Nonce: rand.Uint64(), Generations: table.Generations, IsNew: d.isNew}),
-		addresses: map[string]reportedAddress{},
+		caller:     wire.NewCaller(endpoint, transport.ServiceRaft),
+		management: wire.NewCaller(endpoint, transport.ServiceControllerPeer),
+		started:    make(chan struct{}),
+		consumer:   make(chan raft.RPC),
+		machine:    rejoin.New(rejoin.Options{ID: self.Id, Nonce: rand.Uint64(), Generations: table.Generations, IsNew: d.isNew}),
+		addresses:  map[string]reportedAddress{},
 	}
 	for _, voter := range table.UncertainVoters {
 		m.addresses[voter.Id] = reportedAddress{address: voter.Address}
@@ -107,7 +112,7 @@ func startMember(ctx context.Context, options Options, d *directory, self *wire.
 		return nil, err
 	}
 	close(m.started)
-	if err := m.checkForOriginal(endpoint); err != nil {
+	if err := m.checkForOriginal(slices.Concat(m.getMembers())); err != nil {
 		return nil, errors.Join(err, m.raft.Shutdown().Error())
 	}
 	return m, nil

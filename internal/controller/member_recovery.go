@@ -96,6 +96,10 @@ func (m *member) requestReport(reporter *wire.Member, round rejoin.Round) bool {
 	if response.GetReport() == nil || (err != nil && response.Error == "") {
 		return false
 	}
+	if err := m.checkForMovedCopy(response.Report); err != nil {
+		m.store.onFailure(fmt.Errorf("data directory %s: %w", m.options.DataDirectory, err))
+		return false
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if response.Error != "" {

@@ -20,6 +20,8 @@ const (
 	// callTimeout is extended by the time that the request takes at minBytesPerSecond.
 	callTimeout       = time.Second
 	minBytesPerSecond = 1 << 20
+	// maxAppendSize is far below transport.MaxFrameSize.
+	maxAppendSize = 4 << 20
 	// diskCallTimeout is for calls that wait for the peer's disk.
 	diskCallTimeout     = 2 * time.Second
 	appendRetryInterval = 50 * time.Millisecond
@@ -104,7 +106,32 @@ func (m *member) callForVote(target raft.ServerAddress, call wire.PeerCall, term
 	return m.callRaft(target, &wire.PeerRequest{Call: call}, term, timeout, body, result)
 }
 
+// AppendEntries splits a large request, since the library bounds only the number of its entries.
 func (m *member) AppendEntries(id raft.ServerID, target raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse) error {
+	for _, part := range splitAppend(*request) {
+		if err := m.sendAppend(id, target, &part, response); err != nil || !response.Success {
+			return err
+		}
+	}
+	return nil
+}
+
+// splitAppend returns consecutive requests with at most maxAppendSize bytes of entries, or with a single entry.
+func splitAppend(request raft.AppendEntriesRequest) []raft.AppendEntriesRequest {
+	size := 0
+	for index, entry := range request.Entries {
+		size += len(entry.Data)
+		if index > 0 && size > maxAppendSize {
+			remainder, previous := request, request.Entries[index-1]
+			remainder.PrevLogEntry, remainder.PrevLogTerm, remainder.Entries = previous.Index, previous.Term, request.Entries[index:]
+			request.Entries = request.Entries[:index]
+			return append([]raft.AppendEntriesRequest{request}, splitAppend(remainder)...)
+		}
+	}
+	return []raft.AppendEntriesRequest{request}
+}
+
+func (m *member) sendAppend(id raft.ServerID, target raft.ServerAddress, request *raft.AppendEntriesRequest, response *raft.AppendEntriesResponse) error {
 	call := &wire.PeerRequest{Call: wire.PeerCall_PEER_CALL_APPEND_ENTRIES}
 	sendRequest := func(timeout time.Duration) error {
 		// Heartbeats and empty appends need no disk, so they would keep a leader that cannot commit from being replaced.

@@ -2,6 +2,8 @@ package controller
 
 import (
 	"errors"
+	"os"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -163,5 +165,25 @@ func TestUncommittedRemovalIsNotSentToRemovedController(t *testing.T) {
 	err := m.AppendEntries(raft.ServerID(voters[0].Id), formatRaftAddress(voters[0]), request, &raft.AppendEntriesResponse{})
 	if !errors.Is(err, raft.ErrLeadershipLost) {
 		t.Fatalf("err=%v, expected ErrLeadershipLost without an attempt to send", err)
+	}
+}
+
+func TestOriginalOfMovedControllerStops(t *testing.T) {
+	g := startGroup(t, 3)
+	node := g.startRegisteredNode()
+	g.stopControllers(2)
+	original := g.options[2]
+	original.DataDirectory = t.TempDir()
+	requireNoError(t, os.CopyFS(original.DataDirectory, os.DirFS(g.options[2].DataDirectory)))
+	g.proxies[2] = startProxy(t)
+	g.options[2].AdvertiseAddress = g.proxies[2].getAddress()
+	g.startControllers(2)
+	node.requireAdminSuccess(buildAddRequest(g.options[2].AdvertiseAddress))
+	g.waitForVoters()
+	started, err := Start(original)
+	requireNoError(t, err)
+	defer started.Close()
+	if err := started.Wait(newTimeoutContext(t, testTimeout)); err == nil || !strings.Contains(err.Error(), g.options[2].AdvertiseAddress) {
+		t.Fatalf("err=%v, expected a failure that names the moved controller's address", err)
 	}
 }

@@ -49,6 +49,9 @@ type Options struct {
 	// BuildAutoCreatedIndex returns the index that a write to name creates, or why it creates none. If it is nil,
 	// a gateway needs the role admin to create an index.
 	BuildAutoCreatedIndex func(state *cluster.State, name string) (*protocol.Index, error)
+	// AddsMetadata, if set, selects the requests that CheckMetadataGrowth must accept.
+	AddsMetadata        func(state *cluster.State, request *protocol.AdminRequest) bool
+	CheckMetadataGrowth func(state *cluster.State, request *protocol.AdminRequest) error
 	// ValidateAdminRequest, if set, returns why a request has records that nodes could not use.
 	ValidateAdminRequest func(state *cluster.State, request *protocol.AdminRequest) error
 	Logger               *slog.Logger

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/hashicorp/raft"
 
@@ -42,18 +43,28 @@ func Relocate(ctx context.Context, endpoint *transport.Endpoint, addresses []str
 	})
 }
 
-// checkForOriginal returns an error if another process answers with this member's id at its stored address.
+// checkForOriginal returns an error if another process answers with this member's id at its address in members.
 // Each of the two would keep superseding the other's generation, and so cause elections without end.
-func (m *member) checkForOriginal(endpoint *transport.Endpoint) error {
-	storedAddress := findAddress(slices.Concat(m.getMembers()), m.self.Id)
+func (m *member) checkForOriginal(members []*wire.Member) error {
+	storedAddress := findAddress(members, m.self.Id)
 	if storedAddress == "" || storedAddress == m.self.Address {
 		return nil
 	}
-	other := wire.NewCaller(endpoint, transport.ServiceControllerPeer).GetStatuses(m.ctx, []string{storedAddress}, diskCallTimeout)[0].Status.GetMember()
-	if other.GetId() == m.self.Id {
+	other := m.management.GetStatuses(m.ctx, []string{storedAddress}, diskCallTimeout)[0].Status.GetMember()
+	if other.GetId() == m.self.Id && other.Address != m.self.Address { // storedAddress can be an alias of this process.
 		return fmt.Errorf("is a copy of the directory of the controller that is running at %s; start a new controller with an empty one", storedAddress)
 	}
 	return nil
+}
+
+// checkForMovedCopy finds a copy that has moved after this directory's log ended, so only a peer's report has its address.
+func (m *member) checkForMovedCopy(report *wire.RecoveryReport) error {
+	address := findAddress(report.Voters, m.self.Id)
+	if address == findAddress(slices.Concat(m.getMembers()), m.self.Id) || getReportPosition(report).Compare(m.getLastPosition()) <= 0 {
+		return nil
+	}
+	check, _ := m.checkedAddresses.LoadOrStore(address, sync.OnceValue(func() error { return m.checkForOriginal(report.Voters) }))
+	return check.(func() error)()
 }
 
 // findAddress returns "" if no member has this id.

@@ -3,6 +3,8 @@ package failover
 import (
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"syncset/internal/core/protocol"
 )
 
@@ -16,6 +18,8 @@ const (
 	maxQueuedRequestCount = 4096
 	// maxBatchRequestCount bounds the submitted requests in one entry.
 	maxBatchRequestCount = 256
+	// maxBatchSize bounds their bytes, except that an entry always has room for one request.
+	maxBatchSize = 1 << 20
 )
 
 // proposalQueue merges all pending changes into one Raft entry, with one entry outstanding at a time.
@@ -74,7 +78,7 @@ func (q *proposalQueue) proposeBatch(collectChanges func() []*protocol.Change) {
 	if !q.hasNewWork || q.isOutstanding || q.now < q.nextProposalTime && !q.skipsBatchInterval {
 		return
 	}
-	count := min(len(q.queued), maxBatchRequestCount)
+	count := countBatchRequests(q.queued)
 	q.hasNewWork, q.skipsBatchInterval, q.proposed, q.queued = false, false, q.queued[:count], q.queued[count:]
 	var changes []*protocol.Change
 	for _, submitted := range q.proposed {
@@ -86,6 +90,18 @@ func (q *proposalQueue) proposeBatch(collectChanges func() []*protocol.Change) {
 		q.isOutstanding, q.proposalTime, q.nextProposalTime = true, q.now, q.now+minBatchInterval
 		q.effects.Propose(q.lastID, &protocol.Command{Changes: changes})
 	}
+}
+
+// countBatchRequests returns how many of queued fit into the next entry.
+func countBatchRequests(queued []request) int {
+	size := 0
+	for index, submitted := range queued {
+		size += proto.Size(submitted.change)
+		if index == maxBatchRequestCount || index > 0 && size > maxBatchSize {
+			return index
+		}
+	}
+	return len(queued)
 }
 
 func (q *proposalQueue) finishProposal(results []*protocol.ChangeResult) {

@@ -12,27 +12,49 @@ const (
 	// maxMetadataSize bounds all index settings, mappings and templates. A registering node receives the
 	// whole cluster state in one frame of at most 64 MiB.
 	maxMetadataSize = 16 << 20
-	// A change that adds at most maxUncheckedGrowth bytes is always accepted, so that a full state blocks no daily index.
+	// A record of at most maxUncheckedGrowth bytes is always accepted, so that a full state blocks no daily index.
 	maxUncheckedGrowth = 1 << 10
 )
 
 // computeMetadataGrowth returns the number of bytes that request would add to state, or zero if it is negligible.
-func computeMetadataGrowth(state *cluster.State, request *protocol.AdminRequest) int64 {
-	growth := proto.Size(request.GetCreateIndex())
-	for _, index := range request.GetStartRestore().GetIndices() {
-		if size := proto.Size(index.Settings); size > maxUncheckedGrowth {
-			growth += size
+func computeMetadataGrowth(state *cluster.State, request *protocol.AdminRequest) (growth int64) {
+	// A repeated request may already be applied.
+	computeIndexGrowth := func(index *protocol.Index) int64 {
+		return computeRecordGrowth(state.FindIndexByUUID(index.Uuid).GetSettings(), index.Settings)
+	}
+	switch operation := request.Operation.(type) {
+	case *protocol.AdminRequest_CreateIndex:
+		if existing := state.Indices[operation.CreateIndex.GetName()]; existing == nil || existing.Deletion != nil {
+			growth = computeIndexGrowth(operation.CreateIndex)
+		}
+	case *protocol.AdminRequest_StartRestore:
+		for _, index := range operation.StartRestore.GetIndices() {
+			growth += computeIndexGrowth(index)
+		}
+	case *protocol.AdminRequest_PutTemplate:
+		growth = computeRecordGrowth(state.Templates[operation.PutTemplate.GetName()], operation.PutTemplate)
+	case *protocol.AdminRequest_UpdateIndex:
+		index := operation.UpdateIndex
+		growth = computeIndexGrowth(index)
+		// A full state must not block a change of the replica count or the retention.
+		mappingSize := len(index.GetSettings().GetMappings())
+		if proto.Size(index.Settings)-mappingSize <= maxUncheckedGrowth && mappingSize <= len(state.FindIndexByUUID(index.Uuid).GetSettings().GetMappings()) {
+			return 0
 		}
 	}
-	if template := request.GetPutTemplate(); template != nil {
-		growth = proto.Size(template) - proto.Size(state.Templates[template.Name])
-	} else if index := request.GetUpdateIndex(); index != nil {
-		growth = proto.Size(index.Settings) - proto.Size(state.FindIndexByUUID(index.Uuid).GetSettings())
+	return growth
+}
+
+func computeRecordGrowth(current, replacement proto.Message) int64 {
+	if size := proto.Size(replacement); size > maxUncheckedGrowth {
+		return int64(max(size-proto.Size(current), 0))
 	}
-	if growth <= maxUncheckedGrowth {
-		return 0
-	}
-	return int64(growth)
+	return 0
+}
+
+// AddsMetadata reports whether CheckMetadataGrowth can refuse request.
+func AddsMetadata(state *cluster.State, request *protocol.AdminRequest) bool {
+	return computeMetadataGrowth(state, request) > 0
 }
 
 func checkMetadataSize(state *cluster.State, pendingGrowth int64) error {
