@@ -13,3 +13,6 @@ Terms that only an earlier release has applied, and those before the last 128, a
 **Test.** The last step of `TestCursorOfALostEntryIsRefused`, which I saw fail without the fix.
 
 **Cost.** An optional `TermStarts` in the JSON of a manifest, of up to about 5 KB. Earlier releases ignore it.
+
+**A changed test.** The new check also refuses the cursor in the scenario `feed_after_data_loss`, and so hid the mutation that keeps the history id.
+That mutation now runs a copy of the scenario at cluster version 2, where only the history id protects a cursor.

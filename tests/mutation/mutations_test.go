@@ -73,7 +73,7 @@ var mutations = []mutation{
 	{name: "accept a cursor that a purge has overtaken", scenario: "feed_window_and_purge", patches: []patch{
 		{"feed/page.go", "return summary.RemovedSeqNo >", "return false && summary.RemovedSeqNo >"},
 	}},
-	{name: "keep cursors valid after accepting data loss", scenario: "feed_after_data_loss", patches: []patch{
+	{name: "keep cursors valid after accepting data loss", scenario: "feed_after_data_loss_unfinalized", patches: []patch{
 		{promotionSource, "shard.HistoryId = shard.PrimaryTerm", ""},
 	}},
 	{name: "promote without a seal", patches: []patch{

@@ -86,6 +86,7 @@ func (s *scenario) createWorld() {
 	o.maxLookupLength, o.reportsDiskStalls = s.getInteger("max-lookup-length", o.maxLookupLength), true
 	o.gatewayCount = s.getInteger("gateways", 0)
 	o.maxRestoreDuration, o.retention = s.getDuration("restore-duration", 0), s.getDuration("retention", 0)
+	o.startsUnfinalized = s.data.HasArg("unfinalized")
 	s.world = newWorld(newScheduler(0, trace), o)
 	s.intercept, s.snapshots = s.holdMessage, []shardSnapshot{buildScenarioSnapshot()}
 }
