@@ -137,6 +137,9 @@ var mutations = []mutation{
 		{rejoinSource, "return isChanged", "return isChanged && false"},
 		{rejoinSource, "return received[sender] >= m.generations[sender]", "return true"},
 	}},
+	{name: "recover from the voters of the newest log alone", patches: []patch{
+		{rejoinSource, "uncertain := m.ListUncertainVoters(voters)", "uncertain := []string{}"},
+	}},
 	{name: "acknowledge before the fsync of a replica", patches: []patch{
 		{replicaSource, "min(r.matched, c.persisted)", "r.matched"},
 	}},
