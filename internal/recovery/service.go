@@ -20,6 +20,7 @@ import (
 	"syncset/internal/background"
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine"
+	"syncset/internal/timeutil"
 	"syncset/internal/transport"
 )
 
@@ -29,6 +30,9 @@ const (
 	DefaultMaxConcurrent  = 4
 	DefaultPeerTimeout    = 10 * time.Second
 )
+
+// urgencyPollInterval is how often a transfer that waits for a slot calls IsUrgent.
+const urgencyPollInterval = 100 * time.Millisecond
 
 var (
 	// ErrRefused means that the target's BeginInstall returned false.
@@ -48,6 +52,7 @@ type Options struct {
 	// replay has a third limit of this size.
 	BytesPerSecond int64
 	// MaxConcurrent limits outgoing and, separately, incoming transfers. Others wait in FIFO order.
+	// Urgent transfers have as many further slots.
 	MaxConcurrent int
 	// PeerTimeout ends a transfer whose peer sends neither data nor heartbeats, or whose disk stalls.
 	PeerTimeout time.Duration
@@ -69,14 +74,15 @@ type Options struct {
 // directionLimits bound either the outgoing or the incoming transfers. The directions are
 // independent, so that two nodes that send to each other cannot deadlock.
 type directionLimits struct {
-	slots    *semaphore.Weighted
-	throttle *rate.Limiter
+	slots, urgentSlots *semaphore.Weighted
+	throttle           *rate.Limiter
 }
 
 func newDirectionLimits(options *Options) directionLimits {
 	return directionLimits{
-		slots:    semaphore.NewWeighted(int64(options.MaxConcurrent)),
-		throttle: rate.NewLimiter(rate.Limit(options.BytesPerSecond), maxChunkSize),
+		slots:       semaphore.NewWeighted(int64(options.MaxConcurrent)),
+		urgentSlots: semaphore.NewWeighted(int64(options.MaxConcurrent)),
+		throttle:    rate.NewLimiter(rate.Limit(options.BytesPerSecond), maxChunkSize),
 	}
 }
 
@@ -174,10 +180,11 @@ func (s *Service) sendSnapshot(ctx context.Context, route Route, source protocol
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go s.cancelWhenObsolete(ctx, cancel, request)
-	if err := s.outgoing.slots.Acquire(ctx, 1); err != nil {
+	releaseSlot, err := s.acquireSlot(ctx, request, s.outgoing)
+	if err != nil {
 		return context.Cause(ctx)
 	}
-	defer s.outgoing.slots.Release(1)
+	defer releaseSlot()
 	_, request.size = s.options.Engine.GetCopyStats(source)
 	connection, err := s.dialRoute(ctx, route)
 	if err != nil {
@@ -240,10 +247,10 @@ func (s *Service) receiveSnapshot(ctx context.Context, connection *transport.Con
 		return peer.sendResult(frameFailed, err)
 	}
 	go peer.sendHeartbeats()
-	if err := s.incoming.slots.Acquire(peer.ctx, 1); err != nil {
+	releaseSlot, err := s.acquireSlot(peer.ctx, request, s.incoming)
+	if err != nil {
 		return err
 	}
-	releaseSlot := sync.OnceFunc(func() { s.incoming.slots.Release(1) })
 	defer releaseSlot()
 	if !s.options.BeginInstall(request.target, request.term) {
 		return peer.sendResult(frameRefused, nil)
@@ -277,9 +284,36 @@ func (s *Service) installSnapshot(peer *stream, request offer) (applied protocol
 	return applied, err
 }
 
+func (s *Service) isUrgent(request offer) bool {
+	return s.options.IsUrgent != nil && s.options.IsUrgent(request.target)
+}
+
+// acquireSlot waits for a routine slot until the transfer is urgent, and from then on for an urgent one.
+// releaseSlot may be repeated.
+func (s *Service) acquireSlot(ctx context.Context, request offer, limits directionLimits) (releaseSlot func(), err error) {
+	routineContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for timeutil.SleepFor(routineContext, urgencyPollInterval) {
+			if s.isUrgent(request) {
+				return
+			}
+		}
+	}()
+	slots := limits.slots
+	if slots.Acquire(routineContext, 1) != nil {
+		slots = limits.urgentSlots
+		if err := slots.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+	}
+	return sync.OnceFunc(func() { slots.Release(1) }), nil
+}
+
 func (s *Service) startJob(peer *stream, request offer, limits directionLimits) *background.Job {
 	priority := background.PriorityNormal
-	if s.options.IsUrgent != nil && s.options.IsUrgent(request.target) {
+	if s.isUrgent(request) {
 		priority = background.PriorityUrgent
 	}
 	return background.StartJob(peer.ctx, priority, limits.throttle)

@@ -246,6 +246,30 @@ func TestLimitsApplyInBothDirections(t *testing.T) {
 	}
 }
 
+func TestTransferThatBecomesUrgentOvertakesRoutineOnes(t *testing.T) {
+	const routineCopy, urgentCopy = 2, 3
+	var isUrgent atomic.Bool
+	routineStarted := make(chan struct{})
+	options := Options{
+		MaxConcurrent: 1,
+		IsUrgent:      func(target protocol.CopyID) bool { return target == urgentCopy && isUrgent.Swap(true) },
+		BeginInstall: func(target protocol.CopyID, _ uint64) bool {
+			if target == routineCopy {
+				close(routineStarted)
+				<-t.Context().Done()
+			}
+			return target == urgentCopy
+		},
+		EndInstall: func(protocol.CopyID, protocol.Position) {},
+	}
+	sender, receiver := startNode(t, options), startNode(t, options)
+	sender.startSending(t.Context(), receiver, routineCopy)
+	<-routineStarted
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	requireNoError(t, <-sender.startSending(ctx, receiver, urgentCopy))
+}
+
 func FuzzDecodeOffer(f *testing.F) {
 	f.Add(offer{target: 2, term: 3}.encodePayload())
 	f.Add(offer{target: 2, term: 3, size: 4}.encodePayload())
