@@ -290,8 +290,17 @@ func (w *world) corruptCopy(n *node) {
 	if len(n.disk.copies) == 0 {
 		return
 	}
-	stored := drawElement(w.scheduler, n.disk.copies...)
-	w.writeTrace("copy %d on %s is corrupt", stored.id, n.name)
+	n.markCorrupt(drawElement(w.scheduler, n.disk.copies...))
+}
+
+func (n *node) corruptAllCopies() {
+	for _, stored := range n.disk.copies {
+		n.markCorrupt(stored)
+	}
+}
+
+func (n *node) markCorrupt(stored *storedCopy) {
+	n.world.writeTrace("copy %d on %s is corrupt", stored.id, n.name)
 	stored.isCorrupt, stored.isRepairable = true, false
 	if n.running != nil {
 		n.running.scheduleDamageDetection(stored.id)

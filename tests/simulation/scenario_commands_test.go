@@ -44,7 +44,7 @@ var scenarioCommands = map[string]func(*scenario){
 	"stall-disk":      forEachNode(func(n *node) { n.isDiskStalled = true }),
 	"fill-disk":       forEachNode(func(n *node) { n.isDiskFull = true }),
 	"repair-disk":     forEachNode(func(n *node) { n.isDiskStalled, n.isDiskFull = false, false }),
-	"corrupt-copy":    forEachNode(func(n *node) { n.world.corruptCopy(n) }),
+	"corrupt-copy":    forEachNode((*node).corruptAllCopies),
 	"fail-reads":      forEachNode((*node).failReads),
 	"end-read-errors": forEachNode((*node).endReadErrors),
 	"trim-log":        forEachNode(func(n *node) { n.disk.flushEngine(0) }),

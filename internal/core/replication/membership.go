@@ -16,6 +16,9 @@ const (
 	stageTiming
 	// stageRequired holds the global checkpoint until the follower has reached it.
 	stageRequired
+	// stageConfirming waits for addition.barrierID. Without a controller majority, a request could be
+	// neither committed nor abandoned, and the follower's failure would stop the shard.
+	stageConfirming
 	// stageRequested may be committed by the control plane. Only a higher config_version ends it.
 	stageRequested
 )
@@ -32,6 +35,8 @@ type addition struct {
 	stage      additionStage
 	target     uint64
 	targetTime time.Duration
+	// barrierID is that of the first barrier after the follower caught up.
+	barrierID uint64
 	// incarnation is the one that caught up.
 	incarnation uint64
 	// earliestTime delays a follower that failed repeatedly.
@@ -148,8 +153,8 @@ func (f *follower) needsAddition() bool {
 }
 
 // advanceAddition puts a follower that keeps up into the required set first, and marks it for a
-// request once it holds the global checkpoint and the term's no-op. A slow node's copy that the shard can
-// spare stays out even if it keeps up.
+// request once it holds the global checkpoint and the term's no-op, and the control plane has confirmed its quorum.
+// A slow node's copy that the shard can spare stays out even if it keeps up.
 func (f *follower) advanceAddition() {
 	p, a := f.primary, &f.addition
 	m := p.manager
@@ -168,9 +173,17 @@ func (f *follower) advanceAddition() {
 	if a.stage == stageNone {
 		a.stage, a.target, a.targetTime = stageTiming, p.log.getLast().SeqNo, m.now
 	}
-	if a.stage != stageRequested && f.localCheckpoint >= needed {
-		a.stage, a.incarnation = stageRequested, f.incarnation
+	if a.stage == stageRequested || f.localCheckpoint < needed {
+		return
 	}
+	if a.stage != stageConfirming {
+		a.stage, a.barrierID = stageConfirming, m.GetNextBarrierID()
+	}
+	if f.member == nil && m.GetConfirmedBarrierID() < a.barrierID {
+		m.RequestBarrier()
+		return
+	}
+	a.stage, a.incarnation = stageRequested, f.incarnation
 }
 
 // getMaxCatchUpTime bounds how long the follower may take to reach addition.target. A slow node's copy is added
