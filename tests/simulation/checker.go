@@ -101,6 +101,7 @@ func (c *checker) checkConsensusCommit(index int, entry *consensusEntry) {
 		}
 	}
 	c.checkSlowNodes(previous, entry)
+	c.checkDroppedRacks(previous, entry)
 	for _, shard := range entry.delta.GetShards() {
 		c.recordRestoreChange(previous.GetShard(shard.Id), shard, requestTime)
 		c.checkConfiguration(previous.GetShard(shard.Id), shard)

@@ -197,6 +197,9 @@ func (w *world) findShardProblem() string {
 			len(shard.Recovering) > 0 || isOnDrainedNode {
 			return "shard is not settled: " + w.describeShard(shard)
 		}
+		if state.SharesRackNeedlessly(shard, state.CountRacks()) {
+			return "members share a rack: " + w.describeShard(shard)
+		}
 	}
 	return ""
 }

@@ -59,7 +59,7 @@ type Effects interface {
 // Then it decides how far a reachable node can be used (status.go):
 //
 //   - It is degraded, and loses its roles, if its heartbeats report a stalled disk (measured in package node), or
-//     if it is cut off from its replicas (isolation.go). At most a third of the nodes are, because more indicate load.
+//     if it is cut off from its peers (isolation.go). If most nodes look so, which indicates load, at most a third are.
 //   - After repeated failures it stays down, and then without primaries, for an exponential backoff.
 //   - It stays up despite either if a shard would otherwise lack min_in_sync_copies.
 //   - It is slow if its replication links or its syncs take much longer than those of the other nodes (latency.go,
@@ -95,7 +95,9 @@ type Detector struct {
 	leaderJitter jitter.Peak
 
 	degradedNodeCount int
-	latencies         latencyTable
+	// lastCommonSymptomTime is when most nodes last had a stalled disk or were isolated.
+	lastCommonSymptomTime time.Duration
+	latencies             latencyTable
 	// balancingStartTime postpones balancing until the set of nodes has been stable for balancingDelay.
 	balancingStartTime time.Duration
 }
@@ -185,6 +187,7 @@ func (d *Detector) HandleReports(observer *NodeMonitor, message *protocol.NodeMe
 		if monitor := d.monitors[id]; monitor != nil {
 			monitor.needsMemberCheck = true
 			observer.isolation.recordUnresponsiveReport(d.now, id)
+			d.recordBlockedRecovery(observer, monitor)
 		}
 	}
 }

@@ -12,6 +12,8 @@ const (
 	removalRequestWindow = 3 * time.Second
 	// isolationDuration is how long a node that could not reach its replicas is treated as degraded.
 	isolationDuration = 10 * time.Second
+	// minBlockageFactor, times FailureTimeout, lets a member check reveal that the reporting primary is the isolated node.
+	minBlockageFactor = 4
 )
 
 // isolationEvidence determines whether a node that the leader hears is cut off from its peers.
@@ -23,6 +25,9 @@ type isolationEvidence struct {
 	// suspicionEndTime follows a request that leaves a shard without any working replica.
 	suspicionEndTime time.Duration
 	isolationEndTime time.Duration
+	// Primaries have reported since blockageStartTime that they cannot reach the node's recovering copies.
+	// That evidence expires at blockageEndTime.
+	blockageStartTime, blockageEndTime time.Duration
 }
 
 // RecordRemovalRequest takes the removals in a change of the shard's primary as evidence of its isolation.
@@ -66,6 +71,42 @@ func (e *isolationEvidence) recordUnresponsiveReport(now time.Duration, node pro
 		e.unresponsiveReportTimes = map[protocol.NodeID]time.Duration{}
 	}
 	e.unresponsiveReportTimes[node] = now
+}
+
+// recordBlockedRecovery takes observer's report of an unresponsive node as evidence of that node's isolation, if
+// it blocks a recovery from observer. A node that leads no replicas makes no removal requests that would reveal it.
+func (d *Detector) recordBlockedRecovery(observer, reported *NodeMonitor) {
+	if observer.hasSymptom || !reported.Status.IsUp || !d.isRecoveryBlocked(observer, reported) {
+		return
+	}
+	isolation := &reported.isolation
+	if d.now >= isolation.blockageEndTime {
+		isolation.blockageStartTime, observer.needsMemberCheck = d.now, true
+	}
+	minDuration := minBlockageFactor * d.options.FailureTimeout
+	isolation.blockageEndTime = d.now + max(removalRequestWindow, minDuration)
+	if d.now-isolation.blockageStartTime >= minDuration {
+		isolation.isolationEndTime = max(isolation.isolationEndTime, isolation.blockageEndTime)
+	}
+}
+
+// isRecoveryBlocked reports whether reported leads no started replica, and has a recovering copy whose primary
+// is on observer and has lost no member on a healthy node.
+func (d *Detector) isRecoveryBlocked(observer, reported *NodeMonitor) bool {
+	isBlocked := false
+	for id := range d.planner.IterateShardsOnNode(reported.Record.Id) {
+		switch shard := d.state.GetShard(id); shard.GetPrimary().GetNodeId() {
+		case reported.Record.Id:
+			if d.state.CountStartedCopies(shard) > 1 {
+				return false
+			}
+		case observer.Record.Id:
+			isBlocked = isBlocked ||
+				slices.ContainsFunc(shard.GetRecovering(), func(listed *protocol.Copy) bool { return listed.NodeId == reported.Record.Id }) &&
+					!slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool { return member.IsFailed && d.monitors[member.NodeId].Status.IsHealthy })
+		}
+	}
+	return isBlocked
 }
 
 // isIsolated reports whether the node has recently asked to remove all replicas of a shard, and has

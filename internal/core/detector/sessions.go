@@ -68,6 +68,7 @@ func (d *Detector) deleteMonitor(id protocol.NodeID) {
 // scanNodes updates every node's liveness. It is the only periodic work of an idle leader.
 func (d *Detector) scanNodes() {
 	d.checkMassSilence()
+	d.checkCommonSymptoms()
 	d.evaluateEvidence()
 	var silentRacks []string
 	for _, monitor := range d.monitorList {

@@ -68,6 +68,11 @@ type nodeHistory struct {
 	// The backoffs run from the last time at which the node was unusable.
 	primaryBackoffEndTime, readmissionTime time.Duration
 	handoffRetryTime                       time.Duration
+	// failedHandoffCount counts the calls of DelayHandoffs that began a delay since the node became degraded.
+	failedHandoffCount int
+	// hasSymptom is set while the node has had a stalled disk, or has been isolated, since symptomStartTime.
+	hasSymptom       bool
+	symptomStartTime time.Duration
 	// stopDeadline is nonzero once the node has announced its stop.
 	stopDeadline time.Duration
 	hasStopped   bool
@@ -123,9 +128,11 @@ func (d *Detector) updateStatus(monitor *NodeMonitor) {
 	status.IsSlow = monitor.slowness.verdict != nil
 	// A process that is short of CPU time, or was paused, measures long fsyncs on a healthy disk.
 	isDiskStalled := health.GetIsDiskStalled() && (previous.IsDegraded || getSchedulingDelay(health) < d.options.FailureTimeout/6)
-	// If many nodes look degraded at once, the cause is load, and taking their roles would add to it.
-	status.IsDegraded = monitor.isReachable && (isDiskStalled || d.isIsolated(monitor)) &&
-		(previous.IsDegraded || d.degradedNodeCount < max(1, len(d.monitorList)/3))
+	if !monitor.hasSymptom {
+		monitor.symptomStartTime, monitor.failedHandoffCount = d.now, 0
+	}
+	monitor.hasSymptom = monitor.isReachable && (isDiskStalled || d.isIsolated(monitor))
+	status.IsDegraded = monitor.hasSymptom && (previous.IsDegraded || d.allowsDegradation(monitor))
 	isStalled := status.IsDegraded && health.GetIsDiskStalled()
 	if !monitor.isReachable || isStalled {
 		d.resetBackoff(monitor)
@@ -166,6 +173,35 @@ func (d *Detector) updateStatus(monitor *NodeMonitor) {
 	monitor.Status = status
 	d.planner.SetNodeCondition(monitor.Record.Id, status.NodeCondition)
 	d.markShardsDirty(monitor)
+}
+
+// allowsDegradation limits the degraded nodes to a third, since many symptoms at once indicate load, and taking
+// the nodes' roles would add to it. A symptom that lasts for FailureTimeout without spreading is exempt.
+func (d *Detector) allowsDegradation(monitor *NodeMonitor) bool {
+	return d.degradedNodeCount < max(1, len(d.monitorList)/3) ||
+		d.now-max(monitor.symptomStartTime, d.lastCommonSymptomTime) >= d.options.FailureTimeout
+}
+
+// checkCommonSymptoms records whether most reachable nodes have a symptom, unless those are one rack of several.
+func (d *Detector) checkCommonSymptoms() {
+	var symptomRacks []string
+	reachableCount := 0
+	for _, monitor := range d.monitorList {
+		if !monitor.isReachable {
+			continue
+		}
+		reachableCount++
+		if monitor.hasSymptom || monitor.Health.GetIsDiskStalled() {
+			symptomRacks = append(symptomRacks, monitor.Record.Rack)
+		}
+	}
+	if 2*len(symptomRacks) <= reachableCount {
+		return
+	}
+	isInOtherRack := func(monitor *NodeMonitor) bool { return monitor.isReachable && monitor.Record.Rack != symptomRacks[0] }
+	if len(slices.Compact(symptomRacks)) > 1 || !slices.ContainsFunc(d.monitorList, isInOtherRack) {
+		d.lastCommonSymptomTime = d.now
+	}
 }
 
 func (d *Detector) computeRank(monitor *NodeMonitor, status Status) Rank {
@@ -218,7 +254,16 @@ func (d *Detector) hasStopped(monitor *NodeMonitor) bool {
 
 // DelayHandoffs keeps the node's primaries on it for delay, unless they fail.
 func (d *Detector) DelayHandoffs(node protocol.NodeID, delay time.Duration) {
-	d.monitors[node].handoffRetryTime = d.now + delay
+	monitor := d.monitors[node]
+	if d.now >= monitor.handoffRetryTime {
+		monitor.failedHandoffCount++
+	}
+	monitor.handoffRetryTime = d.now + delay
+}
+
+// CountFailedHandoffs returns how often the replacement of the degraded node's primaries has timed out.
+func (m *NodeMonitor) CountFailedHandoffs() int {
+	return m.failedHandoffCount
 }
 
 // GetRemainingRebuildDelay returns the time until an unhealthy node's status gets NeedsRebuild.

@@ -1,6 +1,7 @@
 package failover_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -257,6 +258,69 @@ func TestStallOfAllDisksCausesNoEvictionStorm(t *testing.T) {
 	if downCount > 3 {
 		t.Fatalf("downCount=%d, expected at most a third of the nodes", downCount)
 	}
+}
+
+func TestStalledDisksOfAMinorityOrOneRackLoseTheirRoles(t *testing.T) {
+	for _, test := range []struct {
+		rackCount  int
+		stalledIDs []protocol.NodeID
+	}{{3, []protocol.NodeID{1, 4}}, {3, []protocol.NodeID{1, 2}}, {1, []protocol.NodeID{1, 2}}, {2, []protocol.NodeID{1, 3, 5}}} {
+		h := newHarness(t, defaultOptions, 5, test.rackCount, 30)
+		for _, id := range test.stalledIDs {
+			h.nodes[id].health = &protocol.NodeHealth{IsDiskStalled: true}
+		}
+		h.runUntil(3*time.Second, fmt.Sprintf("no stalled node of %+v leads a shard", test), func() bool {
+			return !slices.ContainsFunc(test.stalledIDs, func(id protocol.NodeID) bool { return h.countPrimaries(id) > 0 })
+		})
+	}
+}
+
+func TestSlowSealRepliesStillReplaceADegradedPrimary(t *testing.T) {
+	for _, isDiskStalled := range []bool{true, false} {
+		h := newHarness(t, defaultOptions, 3, 3, 1)
+		members := h.listMemberNodes()
+		h.sealDelay = 2 * time.Second
+		if isDiskStalled {
+			h.crashNode(members[2])
+			h.runFor(time.Second)
+			members[0].health = &protocol.NodeHealth{IsDiskStalled: true}
+		} else {
+			h.requestRemoval(members[1], members[2])
+		}
+		h.runUntil(10*time.Second, "a replica leads", func() bool { return h.getPrimaryNode() != members[0] })
+	}
+}
+
+func TestIsolatedPrimaryGetsNoReplacementInItsOwnRack(t *testing.T) {
+	h := newHarness(t, defaultOptions, 4, 3, 1)
+	members := h.listMemberNodes()
+	if rack := h.listRack(h.state.Nodes[members[0].id].Rack); len(rack) != 2 {
+		t.Fatalf("the primary's rack has %d nodes, expected 2", len(rack))
+	}
+	h.sealDelay = 300 * time.Millisecond
+	h.requestRemoval(members[1], members[2])
+	h.runUntil(3*time.Second, "a former replica leads", func() bool { return slices.Contains(members[1:], h.getPrimaryNode()) })
+}
+
+func TestUnreachableRecoveringCopyDoesNotBlockAReplacement(t *testing.T) {
+	h := newHarness(t, defaultOptions, 6, 6, 1)
+	members := h.listMemberNodes()
+	isolated := members[2]
+	reportIsolatedNodeFor := func(duration time.Duration) {
+		for range duration / time.Second {
+			h.leader.HandleNodeMessage(h.now, members[0].id, &protocol.NodeMessage{UnresponsiveNodeIds: []uint64{isolated.id}})
+			h.runFor(time.Second)
+		}
+	}
+	isolated.blocksCatchUp = true
+	h.requestRemoval(isolated)
+	reportIsolatedNodeFor(15 * time.Second)
+	h.expectWait("could not reach its peers")
+	h.crashNode(members[1])
+	reportIsolatedNodeFor(time.Second)
+	h.runUntil(0, "the shard is writable", h.isWritable)
+	isolated.blocksCatchUp = false
+	h.runUntil(3*time.Second, "the verdict has ended", func() bool { return h.isGreen() && len(h.leader.GetDetector().ListNodeProblems()) == 0 })
 }
 
 func (h *harness) requestRemoval(nodes ...*modelNode) {

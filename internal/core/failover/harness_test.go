@@ -31,6 +31,7 @@ type modelNode struct {
 	isRunning      bool
 	isSilent       bool
 	ignoresSeals   bool
+	blocksCatchUp  bool
 	health         *protocol.NodeHealth
 	lastSeqNo      uint64
 	barrierAnswers []*protocol.ControllerMessage
@@ -58,6 +59,7 @@ type harness struct {
 	hasQuorum        bool
 	failsProposals   bool
 	blocksCatchUp    bool
+	sealDelay        time.Duration
 	entryCount       int
 	sealCount        int
 	probeCount       int
@@ -186,7 +188,18 @@ func (h *harness) SendToNode(id protocol.NodeID, message *protocol.ControllerMes
 		shard := h.state.GetShard(seal.ShardId)
 		answer.SealReplies = append(answer.SealReplies, clustertest.BuildSealReply(h.state, shard, shard.FindMember(seal.CopyId), node.lastSeqNo))
 	}
-	h.deliveries = append(h.deliveries, func() { h.leader.HandleNodeMessage(h.now, id, answer) })
+	h.scheduleDelivery(h.now+h.sealDelay, func() { h.leader.HandleNodeMessage(h.now, id, answer) })
+}
+
+// scheduleDelivery calls deliver in the first later step that is not before earliestTime.
+func (h *harness) scheduleDelivery(earliestTime time.Duration, deliver func()) {
+	h.deliveries = append(h.deliveries, func() {
+		if h.now < earliestTime {
+			h.scheduleDelivery(earliestTime, deliver)
+		} else {
+			deliver()
+		}
+	})
 }
 
 func (h *harness) CompleteRequest(requestID uint64, result *protocol.ChangeResult, _ uint64) {
@@ -224,7 +237,7 @@ func (h *harness) requestAdditions() {
 				h.catchUpStart[listed.Id] = h.now
 			}
 			node := h.nodes[listed.NodeId]
-			return !h.blocksCatchUp && node.isWorking() && !node.health.GetIsDiskStalled() && h.now-h.catchUpStart[listed.Id] >= catchUpDuration
+			return !h.blocksCatchUp && !node.blocksCatchUp && node.isWorking() && !node.health.GetIsDiskStalled() && h.now-h.catchUpStart[listed.Id] >= catchUpDuration
 		})
 		if !hasLiveCandidate {
 			delete(h.unfinishedShards, id)

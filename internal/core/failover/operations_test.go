@@ -258,6 +258,49 @@ func TestAddedNodesTakeTheirShareWithFewMoves(t *testing.T) {
 	}
 }
 
+// startMovesWithinRack adds node 7 to a cluster of three racks, and returns the nodes of another rack. The moves
+// to node 7 last until blocksCatchUp is reset.
+func startMovesWithinRack(t *testing.T) (h *harness, otherRack []*modelNode) {
+	h = newHarness(t, defaultOptions, 6, 3, 12)
+	h.blocksCatchUp = true
+	h.startNode(7, 7)
+	h.runFor(3 * time.Second)
+	h.expectWait("moves a copy; waits for node7")
+	return h, h.listRack(h.state.Nodes[6].Rack)
+}
+
+func TestRackRestartDuringMovesKeepsItsCopies(t *testing.T) {
+	for _, downtime := range []time.Duration{0, 15 * time.Second, 2 * defaultOptions.RebuildDelay} {
+		h, rack := startMovesWithinRack(t)
+		for _, node := range rack {
+			h.crashNode(node)
+		}
+		h.runFor(min(downtime, time.Second))
+		h.blocksCatchUp = false
+		h.runFor(downtime)
+		for _, node := range rack {
+			h.startNode(node.id, node.id)
+		}
+		h.runFor(500 * time.Millisecond)
+		if !h.checkAllShards(func(shard *protocol.Shard) bool { return clustertest.CountRacks(h.state, shard) == 3 }) {
+			t.Errorf("downtime=%s: shards=%v, expected members in three racks", downtime, slices.Collect(h.state.IterateShards))
+		}
+	}
+}
+
+func TestDrainDuringMovesKeepsThreeRacks(t *testing.T) {
+	h, rack := startMovesWithinRack(t)
+	h.submitChange(clustertest.BuildDrain(rack[0].id, true))
+	h.runFor(time.Second)
+	h.blocksCatchUp = false
+	h.runUntil(10*time.Second, "the node is drained", func() bool {
+		if !h.checkAllShards(func(shard *protocol.Shard) bool { return clustertest.CountRacks(h.state, shard) == 3 }) {
+			t.Fatalf("shards=%v, expected members in three racks", slices.Collect(h.state.IterateShards))
+		}
+		return h.countCopies(rack[0].id) == 0 && h.isGreen()
+	})
+}
+
 func TestReplicaCountChanges(t *testing.T) {
 	h := newHarness(t, defaultOptions, 8, 4, 16)
 	for _, replicaCount := range []uint32{0, 3, 1, 2} {

@@ -15,8 +15,11 @@ const (
 	lateReplyGrace = 100 * time.Millisecond
 	// sealRetryInterval is how often a seal is repeated to a member that has not answered.
 	sealRetryInterval = 100 * time.Millisecond
-	// handoffTimeout bounds how long a shard whose primary is still up may stay sealed.
+	// handoffTimeout bounds how long a shard whose primary is still up may stay sealed at the first attempt.
 	handoffTimeout = 200 * time.Millisecond
+	// A seal's reply can wait for two log batches of two syncs each, and a working disk can take FailureTimeout
+	// for each sync. maxHandoffTimeoutFactor, times FailureTimeout, is twice that.
+	maxHandoffTimeoutFactor = 8
 	// handoffRetryDelay follows a promotion that has exceeded handoffTimeout.
 	handoffRetryDelay = time.Second
 )
@@ -200,12 +203,24 @@ func (p *promoter) concludePromotion(shard *protocol.Shard, current *promotion) 
 			ShardId: shard.Id, ConfigVersion: shard.ConfigVersion, CandidateCopyId: candidate.Id,
 			Replies: p.excludeDegradedReplies(shard, candidate, replies),
 		}}}
-	case limit == detector.RankDown || shouldPromote && elapsed < handoffTimeout:
+	case limit == detector.RankDown || shouldPromote && elapsed < p.getHandoffTimeout(shard):
 		return nil
 	case shouldPromote:
 		p.detector.DelayHandoffs(shard.GetPrimary().NodeId, handoffRetryDelay)
 	}
 	return buildPlacementChange(&protocol.Placement{ShardId: shard.Id, ConfigVersion: shard.ConfigVersion})
+}
+
+// getHandoffTimeout doubles with each attempt that has timed out. It starts higher for a primary with a stalled disk,
+// which commits no write without the seal either.
+func (p *promoter) getHandoffTimeout(shard *protocol.Shard) time.Duration {
+	const maxDoublingCount = 10
+	monitor, timeout := p.detector.GetNode(shard.GetPrimary().NodeId), handoffTimeout
+	if monitor.Health.GetIsDiskStalled() {
+		timeout = 2 * p.options.FailureTimeout
+	}
+	timeout <<= min(monitor.CountFailedHandoffs(), maxDoublingCount)
+	return max(handoffTimeout, min(timeout, maxHandoffTimeoutFactor*p.options.FailureTimeout))
 }
 
 // collectReplies returns the usable replies, and whether every sealable member on a node that is not degraded has replied.

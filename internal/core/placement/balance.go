@@ -73,7 +73,7 @@ func (p *Planner) findLowestCopyCounts(index *indexLoads) copyCounts {
 // planMove adds a copy that will replace one which shares a rack or is on an overloaded node.
 func (p *Planner) planMove(plan *Plan, shard *protocol.Shard, lowest copyCounts) bool {
 	entry := p.shards[shard.Id]
-	if entry.primary.outgoingCount >= p.options.MaxRecoveriesPerNode {
+	if shard.IsRestoring || entry.primary.outgoingCount >= p.options.MaxRecoveriesPerNode {
 		return false
 	}
 	sources := slices.Clone(entry.holders)

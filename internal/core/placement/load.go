@@ -21,6 +21,8 @@ type nodeEntry struct {
 	total  load
 	// The recoveries in progress that the node receives and sends.
 	incomingCount, outgoingCount int
+	// restoringCount counts the recovering copies that load from a repository instead, and take no recovery slot.
+	restoringCount int
 	// disk is nil until the node's first report. hasRefusedCopy is set if a copy has not fit since the latest one.
 	disk           *protocol.DiskReport
 	hasRefusedCopy bool
@@ -33,6 +35,14 @@ func (n *nodeEntry) acceptsCopies() bool {
 // hasStayedFull reports whether the node's members must move, so that their shards accept writes again.
 func (n *nodeEntry) hasStayedFull() bool {
 	return n.condition.IsDiskFull && n.condition.NeedsRebuild
+}
+
+func (n *nodeEntry) canCatchUp() bool {
+	return n.condition.IsHealthy && !n.condition.IsSlow
+}
+
+func (n *nodeEntry) isReceiving() bool {
+	return n.incomingCount+n.restoringCount > 0
 }
 
 func (n *nodeEntry) isDraining() bool {
@@ -79,6 +89,7 @@ type shardEntry struct {
 	leavingHolder *nodeEntry
 	receivers     []*nodeEntry
 	primary       *nodeEntry
+	isRestoring   bool
 	// moveSource is the node whose copy a rebalancing move replaces. A new leader does not know it,
 	// and cancels the move.
 	moveSource *nodeEntry
@@ -100,11 +111,12 @@ func (p *Planner) countShard(id protocol.ShardID, shard *protocol.Shard) {
 		}
 	}
 	for _, recovering := range shard.GetRecovering() {
-		if node := p.nodes[recovering.NodeId]; node.condition.IsHealthy && !node.condition.IsSlow {
+		if node := p.nodes[recovering.NodeId]; node.canCatchUp() {
 			entry.receivers = append(entry.receivers, node)
 		}
 	}
 	entry.primary = p.nodes[shard.ResolveHandoff().GetPrimary().GetNodeId()]
+	entry.isRestoring = shard.GetIsRestoring()
 	entry.addContribution(1)
 }
 
@@ -115,11 +127,17 @@ func (e *shardEntry) addContribution(sign int) {
 		}
 	}
 	for _, node := range e.receivers {
+		if e.isRestoring {
+			node.restoringCount += sign
+			continue
+		}
 		node.incomingCount += sign
+		if e.primary != nil {
+			e.primary.outgoingCount += sign
+		}
 	}
 	if e.primary != nil {
 		e.index.addLoad(e.primary, load{primaryCount: int32(sign)})
-		e.primary.outgoingCount += sign * len(e.receivers)
 	}
 }
 
@@ -159,6 +177,19 @@ type targetQuery struct {
 	maxIncomingCount int
 	// size is the copy's bytes, or zero if it is small or unknown.
 	size int64
+}
+
+func containsRack(nodes []*nodeEntry, rack string) bool {
+	return slices.ContainsFunc(nodes, func(node *nodeEntry) bool { return node.record.Rack == rack })
+}
+
+func countDistinctRacks(nodes []*nodeEntry) (rackCount int) {
+	for index, node := range nodes {
+		if !containsRack(nodes[:index], node.record.Rack) {
+			rackCount++
+		}
+	}
+	return rackCount
 }
 
 // getRackConflict is zero if no retained node is in node's rack. Sharing a rack with a retained node that is up

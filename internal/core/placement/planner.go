@@ -4,6 +4,7 @@
 package placement
 
 import (
+	"iter"
 	"maps"
 	"slices"
 
@@ -119,19 +120,9 @@ func (p *Planner) UpdateState(state *cluster.State, delta *protocol.StateDelta) 
 		p.refreshNode(p.nodes[record.Id])
 	}
 	if len(delta.Nodes)+len(delta.DeletedNodeIds) > 0 {
-		p.countRacks()
+		p.rackCount = state.CountRacks()
+		p.requestPasses()
 	}
-}
-
-func (p *Planner) countRacks() {
-	racks := map[string]bool{}
-	for _, node := range p.nodeList {
-		if !node.record.IsDraining && !node.record.IsReplaced {
-			racks[node.record.Rack] = true
-		}
-	}
-	p.rackCount = len(racks)
-	p.requestPasses()
 }
 
 func (p *Planner) requestPasses() {
@@ -190,7 +181,12 @@ func (p *Planner) isSettled(shard *protocol.Shard) bool {
 
 // ListShardsOnNode returns, in order, the shards that list a copy on the node.
 func (p *Planner) ListShardsOnNode(id protocol.NodeID) []protocol.ShardID {
-	return slices.Sorted(maps.Keys(p.nodes[id].shards))
+	return slices.Sorted(p.IterateShardsOnNode(id))
+}
+
+// IterateShardsOnNode is ListShardsOnNode in an unspecified order.
+func (p *Planner) IterateShardsOnNode(id protocol.NodeID) iter.Seq[protocol.ShardID] {
+	return maps.Keys(p.nodes[id].shards)
 }
 
 // ListUnsettledShards returns, in order, the shards that are degraded or have a copy to move.

@@ -186,6 +186,20 @@ func TestShardsAtMostRiskAreRebuiltFirst(t *testing.T) {
 	}
 }
 
+func TestRestoringCopiesTakeNoRecoverySlots(t *testing.T) {
+	f := newFixture(t, placement.Options{MaxRecoveriesPerNode: 1}, 3, 3)
+	restore := clustertest.BuildIndexCreation("archive", 6, 1)
+	restore.GetAdmin().GetCreateIndex().Restore = &protocol.IndexRestore{}
+	f.applyChanges(restore)
+	f.createIndex("scans", 1, 1)
+	f.applyChanges(clustertest.BuildIndexUpdate("archive", 6, 2))
+	f.applyPlacements(f.buildPlan(false).Placements...)
+	f.applyChanges(clustertest.BuildIndexUpdate("scans", 1, 2))
+	if steps := f.buildPlan(false).Placements; len(steps) != 1 || steps[0].ShardId != f.state.Indices["scans"].FirstShardId {
+		t.Fatalf("placements=%v, expected a new copy for the shard of scans", steps)
+	}
+}
+
 func BenchmarkInitialPlacement(b *testing.B) {
 	for _, size := range []struct{ nodeCount, rackCount, shardCount int }{{150, 10, 3000}, {1000, 20, 20_000}} {
 		b.Run(fmt.Sprint(size.shardCount), func(b *testing.B) {

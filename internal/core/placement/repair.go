@@ -63,8 +63,8 @@ func (p *Planner) listQueuedUnplacedShards(isBusy func(protocol.ShardID) bool) [
 type copySummary struct {
 	// usableCount counts the working members and the copies that are being recovered.
 	usableCount int
-	// finalCount counts the started members that need not move.
-	finalCount int
+	// finalNodes hold the started members that need not move.
+	finalNodes []*nodeEntry
 	// retainedNodes hold the copies that count toward the target: those that need not move and are
 	// usable, or whose node may still return.
 	retainedNodes []*nodeEntry
@@ -85,7 +85,7 @@ func (p *Planner) classifyCopies(shard *protocol.Shard) copySummary {
 			continue
 		}
 		if isUsable && p.state.IsCopyStarted(listed) {
-			result.finalCount++
+			result.finalNodes = append(result.finalNodes, node)
 		}
 		// A slow node's copy stays usable, and is still replaced unless it is a member.
 		isReplaceable := !isUsable || node.condition.IsSlow && shard.FindMember(listed.Id) == nil
@@ -111,16 +111,21 @@ func (p *Planner) planShardRepair(plan *Plan, shard *protocol.Shard) {
 	}
 	copies := p.classifyCopies(shard)
 	placement := &protocol.Placement{ShardId: shard.Id, ConfigVersion: shard.ConfigVersion}
-	isComplete := copies.finalCount >= int(shard.TargetCopyCount)
+	isComplete := len(copies.finalNodes) >= int(shard.TargetCopyCount)
+	// Members that share a rack do not replace a copy in another rack.
+	addsRack := func(node *nodeEntry) bool {
+		return countDistinctRacks(copies.finalNodes) < int(shard.TargetCopyCount) && !containsRack(copies.finalNodes, node.record.Rack) &&
+			!node.record.IsDraining && node != entry.moveSource
+	}
 	// A returning node's stale copy and a rebuild both run until one of them completes the shard.
 	for _, recovering := range shard.Recovering {
-		if isComplete || p.nodes[recovering.NodeId].record.IsReplaced || p.exceedsSpace(shard, recovering) {
+		if node := p.nodes[recovering.NodeId]; isComplete && !addsRack(node) || node.record.IsReplaced || p.exceedsSpace(shard, recovering) {
 			placement.DroppedCopyIds = append(placement.DroppedCopyIds, recovering.Id)
 		}
 	}
-	if !isComplete {
-		placement.AddedNodeIds = p.planNewCopies(shard, copies)
-	} else if len(shard.InSync) > int(shard.TargetCopyCount) {
+	placement.AddedNodeIds = p.planNewCopies(shard, copies)
+	awaitsRack := slices.ContainsFunc(entry.holders, func(node *nodeEntry) bool { return node.canCatchUp() && addsRack(node) })
+	if isComplete && !awaitsRack && len(shard.InSync) > int(shard.TargetCopyCount) {
 		// A surplus primary waits until planPrimaryMove has handed it off.
 		if surplus := p.chooseSurplusMember(shard); surplus.Id != shard.PrimaryCopyId {
 			placement.DroppedCopyIds = append(placement.DroppedCopyIds, surplus.Id)
@@ -139,7 +144,8 @@ func (p *Planner) planNewCopies(shard *protocol.Shard, copies copySummary) (node
 		recoveryLimit := p.options.MaxRecoveriesPerNode
 		if copies.usableCount < int(shard.MinInSyncCopies) {
 			recoveryLimit *= urgentRecoveryFactor
-		} else if len(copies.retainedNodes) >= int(shard.TargetCopyCount) {
+		} else if targetCount := int(shard.TargetCopyCount); len(copies.retainedNodes) >= targetCount &&
+			countDistinctRacks(copies.retainedNodes) >= min(targetCount, p.rackCount) {
 			return nodeIDs
 		}
 		if entry.primary.outgoingCount >= recoveryLimit {
@@ -160,7 +166,7 @@ func (p *Planner) findRepairTarget(shard *protocol.Shard, copies copySummary, ma
 	entry := p.shards[shard.Id]
 	query := targetQuery{
 		index: entry.index, excluded: entry.holders, retainedNodes: copies.retainedNodes,
-		allowsSharedRack: p.allowsSharedRack(shard, copies.usableCount), maxIncomingCount: maxIncomingCount, size: size,
+		allowsSharedRack: p.allowsRepairInSharedRack(shard, copies), maxIncomingCount: maxIncomingCount, size: size,
 	}
 	target := p.findTarget(query)
 	if target != nil || copies.usableCount >= int(shard.TargetCopyCount) && !slices.ContainsFunc(entry.holders, (*nodeEntry).isDraining) {
@@ -173,6 +179,23 @@ func (p *Planner) findRepairTarget(shard *protocol.Shard, copies copySummary, ma
 	}
 	query.maxIncomingCount, query.allowsSlowNode = maxIncomingCount, true
 	return p.findTarget(query)
+}
+
+// allowsRepairInSharedRack is false if the shard lacks only a rack. It is also false while the primary has lost two
+// promotable members on healthy nodes: the primary is then about to be replaced, and a new member in its
+// isolated rack would remove both from in_sync.
+func (p *Planner) allowsRepairInSharedRack(shard *protocol.Shard, copies copySummary) bool {
+	if copies.usableCount >= int(shard.MinInSyncCopies) && len(copies.retainedNodes) >= int(shard.TargetCopyCount) {
+		return false
+	}
+	promotableCount := 0
+	for _, member := range shard.InSync {
+		if node := p.nodes[member.NodeId]; member.IsFailed && !member.IsDamaged && p.state.IsCopyVerified(member) &&
+			node.condition.IsHealthy && node.record.Rack != p.shards[shard.Id].primary.record.Rack {
+			promotableCount++
+		}
+	}
+	return promotableCount < 2 && p.allowsSharedRack(shard, copies.usableCount)
 }
 
 // findEventualTarget returns the node that takes a copy once the rebuild delay and the running recoveries have ended.

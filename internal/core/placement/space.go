@@ -20,7 +20,7 @@ func (p *Planner) SetDiskReport(id protocol.NodeID, report *protocol.DiskReport)
 	if node.hasRefusedCopy {
 		p.requestPasses()
 	}
-	p.needsRepairPass = p.needsRepairPass || node.incomingCount > 0
+	p.needsRepairPass = p.needsRepairPass || node.isReceiving()
 	node.disk, node.hasRefusedCopy = report, false
 }
 
@@ -38,7 +38,7 @@ func (p *Planner) checkSpace(node *nodeEntry, size int64) bool {
 		return true
 	}
 	neededSize := AddGrowthMargin(size)
-	if node.incomingCount > 0 {
+	if node.isReceiving() {
 		for id := range node.shards {
 			neededSize += p.getMissingSize(p.state.GetShard(id), node)
 		}

@@ -1,0 +1,31 @@
+package simulation
+
+import (
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+)
+
+// checkDroppedRacks verifies that no placement drops a shard's only copy in a rack while the shard has fewer
+// racks than target_copy_count. Copies on draining and replaced nodes do not count.
+func (c *checker) checkDroppedRacks(previous *cluster.State, entry *consensusEntry) {
+	countRacks := func(shard *protocol.Shard) int {
+		racks := map[string]bool{}
+		for listed := range shard.IterateCopies {
+			before, after := previous.Nodes[listed.NodeId], c.state.Nodes[listed.NodeId]
+			if after != nil && !after.IsReplaced && !after.IsDraining && !before.GetIsDraining() {
+				racks[after.Rack] = true
+			}
+		}
+		return len(racks)
+	}
+	for _, change := range entry.command.GetChanges() {
+		id := change.GetPlace().GetShardId()
+		before, after := previous.GetShard(id), c.state.GetShard(id)
+		if len(change.GetPlace().GetDroppedCopyIds()) == 0 || after == nil {
+			continue
+		}
+		if countRacks(after) < countRacks(before) && c.state.SharesRackNeedlessly(after, c.state.CountRacks()) {
+			reportViolation("placement", "shard lost a rack in the change from {%v} to {%v}", before, after)
+		}
+	}
+}
