@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"syncset/internal/backup/repository"
@@ -64,8 +66,11 @@ func (j snapshotJob) coordinateSnapshot(ctx context.Context) {
 		var snapshot *service.Backup
 		var pendingShards []repository.Shard
 		err := j.retryWithRepository(ctx, j.definition, func(r *repository.Repository) (err error) {
-			if snapshot, err = r.FindSnapshot(ctx, j.snapshotID); err != nil || snapshot == nil || snapshot.Result != nil {
+			if snapshot, err = r.FindSnapshot(ctx, j.snapshotID); err != nil || snapshot == nil {
 				return err
+			} else if snapshot.Result != nil {
+				j.releaseParents(ctx, r)
+				return nil
 			}
 			if pendingShards, err = r.ListPendingShards(ctx, snapshot); err != nil || len(pendingShards) > 0 {
 				return err
@@ -123,10 +128,33 @@ func (j snapshotJob) endTask(ctx context.Context, cause error) {
 		if exists, err := r.HasSnapshot(ctx, j.snapshotID); !exists {
 			return err
 		}
-		return r.FailSnapshot(ctx, j.snapshotID, failure)
+		err := r.FailSnapshot(ctx, j.snapshotID, failure)
+		if err == nil {
+			j.releaseParents(ctx, r)
+		}
+		return err
 	})
 	j.Logger.Error("snapshot failed", "repository", j.definition.Name, "snapshot", j.snapshotID, "error", errors.Join(cause, err))
 	j.commitTaskEnd(ctx, failure)
+}
+
+// releaseParents frees the files of the parents that were deleted while the snapshot ran. It follows the snapshot's
+// result, and precedes the end of its task, so that the next coordinator repeats it after a crash.
+func (j snapshotJob) releaseParents(ctx context.Context, r *repository.Repository) {
+	parentIDs := slices.Compact(slices.Sorted(maps.Values(j.definition.FindTask(j.snapshotID).GetParentIds())))
+	mayBeDeleted := func(id string) bool {
+		exists, _ := r.HasSnapshot(ctx, id) // A needless cleanup is harmless.
+		return !exists
+	}
+	if !slices.ContainsFunc(parentIDs, func(id string) bool { return id != "" && mayBeDeleted(id) }) {
+		return
+	}
+	if j.Node.GetState().HasVersion(cluster.VersionOrderedSnapshots) {
+		change := &protocol.SnapshotChange{Operation: &protocol.SnapshotChange_RequestCleanup{RequestCleanup: true}}
+		j.commitChange(ctx, func(*cluster.State) *protocol.AdminRequest { return j.definition.NewSnapshotChange(change) })
+	} else if _, err := r.RemoveGarbage(ctx); err != nil {
+		j.Logger.Error("the files of a deleted snapshot remain; run _cleanup", "repository", j.definition.Name, "error", err)
+	}
 }
 
 // commitTaskEnd removes the snapshot's task from the cluster state. failure is empty for a complete snapshot.

@@ -99,7 +99,7 @@ func (j maintenanceJob) runListings(ctx context.Context) {
 		err := j.useRepository(j.location, func(r *repository.Repository) (err error) {
 			ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
 			defer cancel()
-			if err := checkLocation(ctx, r, record); err != nil {
+			if err := checkLocation(ctx, state, r, record.Name); err != nil {
 				return err
 			}
 			for _, id := range record.DeletingIds {
@@ -109,7 +109,10 @@ func (j maintenanceJob) runListings(ctx context.Context) {
 				report.DeletedIds = append(report.DeletedIds, id)
 			}
 			snapshots, err = r.ListSnapshots(ctx, "")
-			return err
+			if len(snapshots) == 0 {
+				return err
+			}
+			return j.recordLocation(ctx, r)
 		})
 		if err != nil {
 			result.Failure = j.describeFailure(err)
@@ -126,25 +129,6 @@ func (j maintenanceJob) runListings(ctx context.Context) {
 		}
 		return j.commitSnapshotChange(ctx, &protocol.SnapshotChange{Operation: &protocol.SnapshotChange_ReportListing{ReportListing: report}})
 	})
-}
-
-// deleteExpiredSnapshots needs a state that precedes the listing of snapshots. The deletion is refused if a policy has
-// changed since, or another deletion may have removed the snapshots that the policies intend to keep.
-func (j maintenanceJob) deleteExpiredSnapshots(ctx context.Context, state *cluster.State, snapshots []*service.Backup) error {
-	deletion := &protocol.SnapshotDeletion{ExpectedDeletionCount: new(state.SnapshotDeletionCount)}
-	for _, policy := range state.Repositories[j.location.Name].Policies {
-		if definition, err := schedule.DecodeDefinition(policy); err == nil && policy.IsEnabled {
-			deletion.SnapshotIds = append(deletion.SnapshotIds, definition.ListExpiredIDs(state, policy.Name, snapshots, time.Now())...)
-		}
-	}
-	if len(deletion.SnapshotIds) == 0 {
-		return nil
-	}
-	err := j.commitSnapshotChange(ctx, &protocol.SnapshotChange{Operation: &protocol.SnapshotChange_DeleteSnapshots{DeleteSnapshots: deletion}})
-	if err == nil {
-		j.Logger.Info("policies deleted expired snapshots", "repository", j.location.Name, "snapshots", deletion.SnapshotIds)
-	}
-	return err
 }
 
 func (j maintenanceJob) commitSnapshotChange(ctx context.Context, change *protocol.SnapshotChange) error {

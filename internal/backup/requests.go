@@ -46,6 +46,13 @@ func (s *Service) executeRequest(ctx context.Context, r *repository.Repository, 
 	switch operation {
 	case service.RepositoryVerify:
 		err = r.Verify(ctx, func(probeName string) error { return s.checkProbeOnAllNodes(ctx, request, probeName) })
+		if err == nil && !r.Settings.IsReadOnly {
+			err = s.initializeLocation(ctx, r, request.Repository.Name)
+		}
+	case service.RepositoryReadClock:
+		response.WallClock = time.Now()
+	case service.RepositoryCheckSuccessor:
+		err = s.checkSuccessorShard(ctx, r, snapshot, request.ShardNumber)
 	case service.RepositoryCheckProbe:
 		// The node also writes a probe of its own, since its mount or its credentials may be read-only.
 		if err = r.CheckProbe(ctx, request.Name); err == nil {
@@ -124,24 +131,15 @@ func checkFiles(ctx context.Context, r *repository.Repository, snapshot *service
 	return nil
 }
 
-// checkLocation keeps snapshots and deletions out of the empty directory under a missing mount, which would later hide
-// them. A location that has had a snapshot is never empty, because deletion markers stay.
-func checkLocation(ctx context.Context, r *repository.Repository, record *protocol.Repository) error {
-	if len(record.GetBackupTimesMs()) == 0 {
-		return nil
-	} else if hasRecords, err := r.HasRecords(ctx); hasRecords || err != nil {
-		return err
-	}
-	return errors.New("the location has lost all its snapshots; check its mount, or register another location")
-}
-
 // startSnapshot takes the users from this node's state, because a gateway is not trusted to supply them.
 func (s *Service) startSnapshot(ctx context.Context, r *repository.Repository, repositoryName string, snapshot *service.Backup, indices []*protocol.Index) error {
 	if _, err := s.Node.ReadRetentionClock(ctx); err != nil {
 		return err
 	}
 	state := s.Node.GetState()
-	if err := checkLocation(ctx, r, state.Repositories[repositoryName]); err != nil {
+	if err := checkLocation(ctx, state, r, repositoryName); err != nil {
+		return err
+	} else if err := s.initializeLocation(ctx, r, repositoryName); err != nil {
 		return err
 	}
 	snapshot.FormatVersion = repository.FormatSmallParts

@@ -18,7 +18,7 @@ import (
 
 const (
 	// clockCheckInterval bounds each sleep before a scheduled run, because the wall clock can be set meanwhile.
-	clockCheckInterval = time.Minute
+	clockCheckInterval = time.Second
 	// metadataTimeout bounds the start of a scheduled snapshot, and a listing.
 	metadataTimeout = 10 * time.Minute
 )
@@ -42,6 +42,10 @@ func (j policyJob) runPolicy(ctx context.Context) {
 	}
 	for time.Now().Before(startTime) && ctx.Err() == nil {
 		timeutil.SleepFor(ctx, min(time.Until(startTime), clockCheckInterval))
+		// The clock that gave startTime may have been ahead, and corrected since.
+		if currentStartTime, _ := definition.ComputeStartTime(j.policy, time.Now()); currentStartTime.Before(startTime) {
+			startTime = currentStartTime
+		}
 	}
 	// The barrier waits for a control-plane leader, and makes the state include every index that has accepted a write.
 	if _, err := j.Node.ReadRetentionClock(ctx); err != nil {
@@ -88,6 +92,10 @@ func (j policyJob) startScheduledSnapshot(ctx context.Context, definition *sched
 	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
 	defer cancel()
 	return j.useRepository(j.definition, func(r *repository.Repository) error {
+		if definition.MaxAge > 0 { // A snapshot that a slow clock has dated would expire early.
+			now, _ := j.readMajorityTime(ctx, j.definition)
+			r.ClockOffset = time.Until(now)
+		}
 		return j.startSnapshot(ctx, r, j.definition.Name, snapshot, indices)
 	})
 }

@@ -14,6 +14,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"syncset/internal/backup/repository"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
@@ -50,7 +52,8 @@ type Options struct {
 // Service is safe for concurrent use.
 type Service struct {
 	Options
-	uploads, downloads transferLimits
+	uploads, downloads, readBacks transferLimits
+	pinnedBytes                   *semaphore.Weighted
 	// loadedCopies has a *restoreJob key for each restoring copy that holds its data. copyLoaded signals an addition.
 	loadedCopies sync.Map
 	copyLoaded   chan struct{}
@@ -58,7 +61,10 @@ type Service struct {
 
 // NewService returns a service whose jobs start with Run.
 func NewService(options Options) *Service {
-	return &Service{Options: options, uploads: newTransferLimits(), downloads: newTransferLimits(), copyLoaded: make(chan struct{}, 1)}
+	return &Service{
+		Options: options, uploads: newTransferLimits(), downloads: newTransferLimits(), readBacks: newTransferLimits(),
+		pinnedBytes: semaphore.NewWeighted(maxPinnedSize), copyLoaded: make(chan struct{}, 1),
+	}
 }
 
 // jobKey identifies a job across states.

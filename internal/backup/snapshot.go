@@ -10,8 +10,12 @@ import (
 	"syncset/internal/backup/repository"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
+	"syncset/internal/engine"
 	"syncset/internal/timeutil"
 )
+
+// maxPinnedSize bounds the write buffers that a node's uploads keep in memory. A copy with larger ones is uploaded alone.
+const maxPinnedSize = 64 << 20
 
 // uploadShard waits for a slot before it sends any request, since a node can have thousands of primaries.
 func (j snapshotJob) uploadShard(ctx context.Context, copyID protocol.CopyID, shard repository.Shard, parentID string) {
@@ -26,11 +30,11 @@ func (j snapshotJob) uploadShard(ctx context.Context, copyID protocol.CopyID, sh
 			} else if !isCommitted {
 				return fmt.Errorf("the primary has not reached its in-sync copies for %v", unavailabilityTimeout)
 			}
-			source, err := j.Engine.OpenSnapshot(copyID)
+			source, closeSource, err := j.openSource(ctx, copyID)
 			if err != nil {
 				return err
 			}
-			defer source.Close()
+			defer closeSource()
 			state := j.Node.GetState()
 			source.Manifest.Summary = state.ExcludeAgePause(state.FindIndexByUUID(shard.IndexUUID), source.Manifest.Summary)
 			upload := repository.Upload{Transfer: transfer, SnapshotID: j.snapshotID, ParentID: parentID, Logger: j.Logger}
@@ -43,6 +47,28 @@ func (j snapshotJob) uploadShard(ctx context.Context, copyID protocol.CopyID, sh
 	})
 	if err != nil {
 		j.endTask(ctx, fmt.Errorf("shard %s: %w", shard, err))
+	}
+}
+
+// openSource captures the copy once its write buffers fit within maxPinnedSize. It pins nothing while it waits.
+func (s *Service) openSource(ctx context.Context, copyID protocol.CopyID) (*engine.CopySnapshot, func(), error) {
+	for reservedSize := int64(0); ; {
+		source, err := s.Engine.OpenSnapshot(copyID)
+		if err != nil {
+			s.pinnedBytes.Release(reservedSize)
+			return nil, nil, err
+		}
+		size := min(source.GetPinnedSize(), maxPinnedSize)
+		if size <= reservedSize {
+			s.pinnedBytes.Release(reservedSize - size)
+			return source, func() { source.Close(); s.pinnedBytes.Release(size) }, nil
+		}
+		source.Close()
+		s.pinnedBytes.Release(reservedSize)
+		reservedSize = min(2*size, maxPinnedSize) // The buffers can grow before the next capture.
+		if err := s.pinnedBytes.Acquire(ctx, reservedSize); err != nil {
+			return nil, nil, err
+		}
 	}
 }
 

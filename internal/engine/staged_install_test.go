@@ -2,6 +2,8 @@ package engine
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -13,6 +15,13 @@ import (
 	"syncset/internal/engine/table"
 	"syncset/internal/testutil"
 )
+
+func findStagedFile(t *testing.T, fs vfs.FS, copyID protocol.CopyID) string {
+	names, err := fs.List(testDirectory)
+	requireNoError(t, err)
+	index := slices.IndexFunc(names, func(name string) bool { return strings.Contains(name, fmt.Sprint(copyID, "-staged-")) })
+	return fs.PathJoin(testDirectory, names[index])
+}
 
 func TestStagedTablesOutlastARestartButNotTheEmptyCopy(t *testing.T) {
 	const restoredID, rebuiltID, droppedID = 2, 3, 4
@@ -44,6 +53,14 @@ func TestStagedTablesOutlastARestartButNotTheEmptyCopy(t *testing.T) {
 	unstaged, err := openTestEngine(t, fs.CrashClone(vfs.CrashCloneCfg{}), 0).ListUnstagedTables(droppedID, snapshot.Manifest)
 	requireNoError(t, err)
 	requireEqual(t, "unstaged tables after a power loss", unstaged, tables[1:])
+	corruptDisk := fs.CrashClone(vfs.CrashCloneCfg{})
+	file, err := corruptDisk.OpenReadWrite(findStagedFile(t, corruptDisk, droppedID), vfs.WriteCategoryUnspecified)
+	requireNoError(t, err)
+	_, err = file.WriteAt([]byte("corrupt"), tables[0].Size/2)
+	requireNoError(t, errors.Join(err, file.Close()))
+	unstaged, err = openTestEngine(t, corruptDisk, 0).ListUnstagedTables(droppedID, snapshot.Manifest)
+	requireNoError(t, err)
+	requireEqual(t, "unstaged tables after corruption", len(unstaged), len(tables))
 	requireErrorIs(t, e.StageTable(restoredID, tables[1], bytes.NewReader(make([]byte, tables[1].Size))), table.ErrHashMismatch)
 	requireNoError(t, e.Close())
 

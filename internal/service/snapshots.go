@@ -26,15 +26,20 @@ const (
 	RepositoryCleanUp RepositoryOperation = "clean_up"
 	// RepositoryPrepareRestore checks that the files of Snapshot.Indices exist, and returns Metadata and RetentionClock.
 	RepositoryPrepareRestore RepositoryOperation = "prepare_restore"
+	// RepositoryReadClock returns WallClock. Releases before cluster version 4 refuse it, and the next operation too.
+	RepositoryReadClock RepositoryOperation = "read_clock"
+	// RepositoryCheckSuccessor reads back the files of shard ShardNumber of Snapshot's only index that its ParentID lacks.
+	RepositoryCheckSuccessor RepositoryOperation = "check_successor"
 )
 
 // RepositoryRequest is the argument of Backend.CallRepository.
 type RepositoryRequest struct {
-	Operation  RepositoryOperation
-	Repository *protocol.Repository
-	Name       string
-	Snapshot   *Backup
-	Metadata   *protocol.StateDelta
+	Operation   RepositoryOperation
+	Repository  *protocol.Repository
+	Name        string
+	Snapshot    *Backup
+	Metadata    *protocol.StateDelta
+	ShardNumber uint32 `json:",omitempty"`
 }
 
 // RepositoryResponse is the result of Backend.CallRepository.
@@ -48,6 +53,7 @@ type RepositoryResponse struct {
 	PendingCounts  map[string]uint32
 	Removed        FileCount
 	RetentionClock time.Duration
+	WallClock      time.Time `json:",omitzero"`
 }
 
 // Backup describes a backup. Its JSON encoding is stored in repositories.

@@ -148,7 +148,7 @@ func (r *Repository) StartSnapshot(ctx context.Context, snapshot *service.Backup
 		return err
 	}
 	snapshot.ID = getIDPrefix(snapshot.Name) + strings.ToLower(rand.Text()[:16])
-	snapshot.FormatVersion, snapshot.ClusterID, snapshot.StartTime = max(snapshot.FormatVersion, FormatSmallParts), metadata.ClusterId, time.Now()
+	snapshot.FormatVersion, snapshot.ClusterID, snapshot.StartTime = max(snapshot.FormatVersion, FormatSmallParts), metadata.ClusterId, time.Now().Add(r.ClockOffset)
 	parentIDs := map[string]string{}
 	for _, other := range earlier {
 		if other.Name == snapshot.Name {

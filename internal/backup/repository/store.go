@@ -3,6 +3,7 @@
 // Objects are immutable, and the first writer of a name wins, so a node that resumes after a long pause
 // can repeat any step without damage:
 //
+//	initialized              shows that the location is mounted, and is never removed
 //	snapshots/ID.start       the Snapshot, written first
 //	manifests/ID/metadata    index settings, templates, users and cluster settings
 //	data/SHARD/ID.*.N        part N of a table file or record stream, uploaded by snapshot ID
@@ -21,6 +22,7 @@ import (
 	"errors"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -79,7 +81,11 @@ type Config struct {
 type Repository struct {
 	store    store
 	Settings Settings
-	timeouts timeouts
+	// LocationSetting is the result of GetLocationSetting.
+	LocationSetting string
+	// ClockOffset corrects the local clock in StartSnapshot. It is set before the first use.
+	ClockOffset time.Duration
+	timeouts    timeouts
 	// hasProgressed is set once a table has been transferred.
 	hasProgressed atomic.Bool
 }
@@ -90,7 +96,7 @@ func Open(config *Config, definition *protocol.Repository) (*Repository, error) 
 	if err != nil {
 		return nil, err
 	}
-	r := &Repository{Settings: settings, timeouts: defaultTimeouts}
+	r := &Repository{Settings: settings, LocationSetting: GetLocationSetting(definition), timeouts: defaultTimeouts}
 	if definition.Type == typeS3 {
 		r.store, err = openBucket(&config.S3, &settings)
 	} else {

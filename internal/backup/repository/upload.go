@@ -150,10 +150,7 @@ func (u *Upload) checkReusedFiles(ctx context.Context, files []*tableFile) error
 }
 
 func (u *Upload) checkFile(ctx context.Context, file *tableFile) error {
-	readError := u.readFile(ctx, file.File, u.Repository.timeouts.metadataRetry, func(content io.Reader) error {
-		_, err := copyInSteps(io.Discard, content)
-		return err
-	})
+	readError := u.verifyFile(ctx, file.File)
 	if readError == nil {
 		file.UncheckedCount = 0
 		return nil

@@ -45,10 +45,4 @@ func (r *Repository) CheckProbe(ctx context.Context, name string) error {
 	}
 }
 
-// HasRecords reports whether a snapshot was ever started in the location.
-func (r *Repository) HasRecords(ctx context.Context) (bool, error) {
-	records, err := r.listObjects(ctx, recordDirectory, "")
-	return len(records) > 0, err
-}
-
 var errNotShared = fmt.Errorf("%w: this node does not see what another has written; the location must be shared by all nodes", ErrUnavailable)

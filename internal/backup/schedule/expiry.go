@@ -55,26 +55,28 @@ func listProtectedIDs(state *cluster.State, snapshots []*service.Backup) map[str
 // oldest first. These are only snapshots that it took in this cluster. Whatever the conditions, it keeps its newest
 // complete snapshot, and those of listProtectedIDs.
 func (d *Definition) ListExpiredIDs(state *cluster.State, policyName string, snapshots []*service.Backup, now time.Time) (ids []string) {
-	if d.MaxAge == 0 && d.MaxCount == 0 {
-		return nil
-	}
+	hasConditions := d.MaxAge > 0 || d.MaxCount > 0
 	// A snapshot that a wrong clock has dated in the future must not count as newer than those that follow it.
 	snapshots = slices.DeleteFunc(slices.Clone(snapshots), func(snapshot *service.Backup) bool { return snapshot.StartTime.After(now) })
 	isProtected := listProtectedIDs(state, snapshots)
-	completeCount, newerCount := 0, 0
+	completeCount, failedCount := 0, 0
 	for _, snapshot := range slices.Backward(snapshots) {
 		if snapshot.ClusterID != state.ClusterID || gjson.Get(snapshot.UserMetadata, PolicyKey).Str != policyName || state.IsSnapshotRunning(snapshot.ID) {
 			continue
 		}
-		isExpired := completeCount > 0 || newerCount >= maxFailedCount
-		if snapshot.IsComplete() {
+		var isExpired bool
+		switch {
+		case snapshot.IsCorrupt: // Its record may become readable again, and show that it is complete.
+		case !snapshot.IsComplete():
+			failedCount++
+			isExpired = hasConditions && completeCount > 0 || failedCount > maxFailedCount
+		default:
 			completeCount++
 			isExpired = completeCount > max(d.MinCount, 1) && (d.MaxCount > 0 && completeCount > d.MaxCount || d.MaxAge > 0 && now.Sub(snapshot.StartTime) > d.MaxAge)
 		}
 		if isExpired && !isProtected[snapshot.ID] {
 			ids = append(ids, snapshot.ID)
 		}
-		newerCount++
 	}
 	return ids
 }

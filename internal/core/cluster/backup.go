@@ -9,6 +9,9 @@ import (
 	"syncset/internal/core/protocol"
 )
 
+// VersionRestoreFencesExpiry makes the start of a restore refuse the deletions that a policy has chosen before it.
+const VersionRestoreFencesExpiry = Version4
+
 func (e *editor) changeRepository(change *protocol.RepositoryChange) *protocol.ChangeResult {
 	name := max(change.GetExpected().GetName(), change.GetReplacement().GetName())
 	switch {
@@ -31,7 +34,15 @@ func (e *editor) startRestore(start *protocol.RestoreStart) *protocol.ChangeResu
 			return refuseConflict("snapshot [" + id + "]")
 		}
 	}
-	return e.createIndices(start.GetIndices()...)
+	result := e.createIndices(start.GetIndices()...)
+	if result.GetError() == protocol.AdminError_ADMIN_ERROR_NONE && e.HasVersion(VersionRestoreFencesExpiry) && e.hasSnapshotPolicy() {
+		e.SnapshotDeletionCount++
+	}
+	return result
+}
+
+func (s *State) hasSnapshotPolicy() bool {
+	return slices.ContainsFunc(listRecords(s.Repositories), func(r *protocol.Repository) bool { return len(r.Policies) > 0 })
 }
 
 // reportRestores applies each report that it does not refuse, and returns the first refusal.

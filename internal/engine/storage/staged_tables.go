@@ -29,15 +29,34 @@ func (c *storedCopy) isStagedFile(name string) bool {
 	return strings.Contains(name, stagedInfix) && c.current.state.Applied.SeqNo == 0
 }
 
-// ListUnstagedTables returns the elements of infos that the copy has not staged.
+// ListUnstagedTables returns the elements of infos that the copy has not staged, or whose staged file is no longer intact.
 func (s *Store) ListUnstagedTables(copyID protocol.CopyID, infos []table.Info) ([]table.Info, error) {
+	stagedPaths, err := s.listStagedPaths(copyID)
+	if err != nil {
+		return nil, err
+	}
+	return slices.DeleteFunc(slices.Clone(infos), func(info table.Info) bool {
+		path := s.getStagedPath(copyID, info)
+		return slices.Contains(stagedPaths, path) && s.verifyStagedFile(path, info) == nil
+	}), nil
+}
+
+func (s *Store) verifyStagedFile(path string, info table.Info) error {
+	file, err := s.fileSystem.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(table.CopyFile(io.Discard, file, &info), file.Close())
+}
+
+func (s *Store) listStagedPaths(copyID protocol.CopyID) ([]string, error) {
 	s.commitMutex.Lock()
 	defer s.commitMutex.Unlock()
 	c := s.copies[copyID]
 	if c == nil {
 		return nil, ErrNotStored
 	}
-	return slices.DeleteFunc(slices.Clone(infos), func(info table.Info) bool { return slices.Contains(c.stagedPaths, s.getStagedPath(copyID, info)) }), nil
+	return slices.Clone(c.stagedPaths), nil
 }
 
 // StageTable stores the next info.Size bytes of input, which must have info.Hash.

@@ -13,7 +13,7 @@ func (h *handlers) handleGetClusterSettings(call *rest.Call) error {
 	if err != nil {
 		return err
 	}
-	response := map[string]any{"persistent": formatSettings(call, state.Settings), "transient": struct{}{}}
+	response := map[string]any{"persistent": formatSettings(call, state.GetPublicSettings()), "transient": struct{}{}}
 	if call.GetBool("include_defaults", false) {
 		defaults := catalog.Settings{}
 		for _, name := range []string{catalog.SettingAutoCreateIndex, catalog.SettingDestructiveRequiresName} {

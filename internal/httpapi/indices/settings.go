@@ -99,6 +99,9 @@ func (h *handlers) mergeSettings(index *protocol.Index, changes catalog.Settings
 	for name, value := range changes {
 		if !preservesExisting || definition.Settings[name] == "" {
 			definition.Settings[name] = value
+			if name == catalog.SettingMinInSyncCopies {
+				delete(definition.Settings, catalog.SettingDeferredMinInSyncCopies)
+			}
 		}
 	}
 	state := h.catalog.GetState()
@@ -106,6 +109,7 @@ func (h *handlers) mergeSettings(index *protocol.Index, changes catalog.Settings
 	if err != nil {
 		return nil, err
 	}
+	catalog.ApplyDeferredMinimum(settings)
 	// The control plane checks this too, but for one index at a time.
 	if err := state.CheckRetentionChange(index, settings); err != nil {
 		return nil, rest.NewArgumentError("%v", err)

@@ -45,8 +45,8 @@ func checkAgainstExistingTemplates(state *cluster.State, template *protocol.Temp
 		if other.Name == template.Name && isCreateOnly {
 			return rest.NewArgumentError("index template [%s] already exists", template.Name)
 		}
-		if other.Name != template.Name && other.Priority == template.Priority && hasOverlappingPatterns(template, other) {
-			return rest.NewArgumentError("index templates [%s] and [%s] have overlapping patterns and the same priority [%d]", template.Name, other.Name, other.Priority)
+		if err := catalog.CheckTemplateConflict(template, other); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -91,16 +91,6 @@ func parseTemplateBody(state *cluster.State, template *protocol.Template) (err e
 		}
 	}
 	return nil
-}
-
-// hasOverlappingPatterns reports whether a pattern of one template covers a pattern of the other.
-// Patterns that only intersect, such as a* and *b, are ordered by template name instead.
-func hasOverlappingPatterns(left, right *protocol.Template) bool {
-	return slices.ContainsFunc(left.IndexPatterns, func(pattern string) bool {
-		return slices.ContainsFunc(right.IndexPatterns, func(other string) bool {
-			return catalog.MatchPattern(pattern, other) || catalog.MatchPattern(other, pattern)
-		})
-	})
 }
 
 // findTemplateNames returns the sorted names that match pattern.

@@ -2,6 +2,7 @@ package snapshots
 
 import (
 	"iter"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -9,6 +10,8 @@ import (
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/catalog"
+	"syncset/internal/httpapi/rest"
 )
 
 const (
@@ -19,6 +22,8 @@ const (
 	// settingRestoringUsers is a cluster setting that names the source cluster until the last batch of its users is
 	// restored. A repeated request then continues, although the cluster no longer has just its first user.
 	settingRestoringUsers = "syncset.restoring_users_of_cluster"
+	// settingUsersRestored exists once the cluster has had all users of another cluster's snapshot. It is then no longer new.
+	settingUsersRestored = cluster.InternalSettingPrefix + "users_restored"
 )
 
 // iterateBatches divides records into slices of at most maxBatchSize bytes. A larger record is a batch by itself.
@@ -59,16 +64,27 @@ func (r *request) sendConcurrently(requests []*protocol.AdminRequest) error {
 func (r *request) restoreGlobalState(metadata *protocol.StateDelta, options *restoreOptions) (map[string]int, error) {
 	state := r.catalog.GetState()
 	users, counts := selectUsers(state, metadata, options.includesUsers)
+	var userRequests, requests []*protocol.AdminRequest
+	if options.excludesUsers {
+		users, counts["restored"], counts["skipped"] = nil, 0, counts["skipped"]+len(users)
+	} else {
+		userRequests = buildUserRequests(state, users, metadata.ClusterId)
+	}
+	if state.ClusterID != metadata.ClusterId && len(state.Users)+len(users) > 1 && counts["skipped"] == 0 {
+		userRequests = append(userRequests, newSettingsChange(map[string]string{settingUsersRestored: "true"}))
+	}
 	templateCount := len(state.Templates)
-	var requests []*protocol.AdminRequest
 	if options.includesGlobalState {
+		if err := checkRestoredTemplates(state, metadata.Templates); err != nil {
+			return nil, r.newRestoreError("%s; change or delete the existing template, or omit [include_global_state]", rest.ToError(err).Reason)
+		}
 		for _, template := range metadata.Templates {
 			if state.Templates[template.Name] == nil {
 				templateCount++
 			}
 			requests = append(requests, &protocol.AdminRequest{Operation: &protocol.AdminRequest_PutTemplate{PutTemplate: template}})
 		}
-		settings := cluster.BuildState(&protocol.StateDelta{Settings: metadata.Settings}).Settings
+		settings := cluster.BuildState(&protocol.StateDelta{Settings: metadata.Settings}).GetPublicSettings()
 		delete(settings, settingRestoringUsers)
 		delete(settings, settingRestoringIndices)
 		requests = append(requests, newSettingsChange(settings))
@@ -79,7 +95,7 @@ func (r *request) restoreGlobalState(metadata *protocol.StateDelta, options *res
 		return nil, r.newRestoreError("the cluster would have %d templates: the limit is %d", templateCount, cluster.MaxNamedRecordCount)
 	}
 	// The users go first, because a gateway's request to change them is refused.
-	for _, request := range buildUserRequests(state, users, metadata.ClusterId) {
+	for _, request := range userRequests {
 		if _, err := r.catalog.SendAdminRequest(r.GetDeadline(), request); err != nil {
 			return nil, err
 		}
@@ -87,11 +103,27 @@ func (r *request) restoreGlobalState(metadata *protocol.StateDelta, options *res
 	return counts, r.sendConcurrently(requests)
 }
 
+// checkRestoredTemplates returns an error if one of restored conflicts with a template that the restore does not replace.
+func checkRestoredTemplates(state *cluster.State, restored []*protocol.Template) error {
+	remaining := maps.Clone(state.Templates)
+	for _, template := range restored {
+		delete(remaining, template.Name)
+	}
+	for _, other := range remaining {
+		for _, template := range restored {
+			if err := catalog.CheckTemplateConflict(template, other); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // selectUsers never selects an existing user, so a restore can neither bring back an old password nor lock anybody out.
 // A missing user may have been revoked, so it is added only on request, or to a new cluster with just its first user.
 func selectUsers(state *cluster.State, metadata *protocol.StateDelta, isRequested bool) (users []*protocol.User, counts map[string]int) {
 	counts = map[string]int{"restored": 0, "existing": 0, "skipped": 0}
-	isNewCluster := state.ClusterID != metadata.ClusterId && (len(state.Users) <= 1 || state.Settings[settingRestoringUsers] == metadata.ClusterId)
+	isNewCluster := state.ClusterID != metadata.ClusterId && (len(state.Users) <= 1 && state.Settings[settingUsersRestored] == "" || state.Settings[settingRestoringUsers] == metadata.ClusterId)
 	for _, user := range metadata.Users {
 		switch {
 		case state.Users[user.Name] != nil:

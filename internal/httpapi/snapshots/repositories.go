@@ -60,8 +60,9 @@ func (r *request) deleteRepository() error {
 
 // replaceRepository keeps the policies, the latest failure and an unfinished cleanup. It abandons a deletion that keeps failing.
 func (r *request) replaceRepository(name string, definition *protocol.Repository) error {
-	return cmp.Or(r.catalog.CommitConditionalChange(r.GetDeadline(), func(state *cluster.State) (*protocol.AdminRequest, error) {
-		expected := state.Repositories[name]
+	var expected *protocol.Repository
+	err := r.catalog.CommitConditionalChange(r.GetDeadline(), func(state *cluster.State) (*protocol.AdminRequest, error) {
+		expected = state.Repositories[name]
 		var conflict string
 		switch {
 		case expected == nil && definition == nil:
@@ -85,7 +86,24 @@ func (r *request) replaceRepository(name string, definition *protocol.Repository
 			return protocol.NewRepositoryChange(expected, replacement), nil
 		}
 		return nil, rest.NewError(http.StatusConflict, "repository_exception", "[%s] cannot be changed while %s", name, conflict)
-	}), r.WriteAcknowledged())
+	})
+	if err == nil && expected != nil {
+		r.forgetUnusedLocation(expected)
+	}
+	return cmp.Or(err, r.WriteAcknowledged())
+}
+
+// forgetUnusedLocation lets the location of previous be registered as an empty one, once no repository has it.
+func (r *request) forgetUnusedLocation(previous *protocol.Repository) {
+	state, setting := r.catalog.GetState(), repository.GetLocationSetting(previous)
+	for _, record := range state.Repositories {
+		if repository.GetLocationSetting(record) == setting {
+			return
+		}
+	}
+	if state.Settings[setting] != "" {
+		_, _ = r.catalog.SendAdminRequest(r.GetDeadline(), newSettingsChange(map[string]string{setting: ""})) // Otherwise the check stays in force.
+	}
 }
 
 func (r *request) getRepositories() error {

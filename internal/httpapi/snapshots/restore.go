@@ -25,6 +25,8 @@ type restoreOptions struct {
 	renamePattern, renameReplacement                   string
 	indexSettings                                      gjson.Result
 	ignoresMissing, includesGlobalState, includesUsers bool
+	// excludesUsers is set by an explicit include_users of false.
+	excludesUsers bool
 }
 
 // placementTimeout bounds the wait of a request without wait_for_completion.
@@ -45,6 +47,7 @@ func (r *request) restoreSnapshot() error {
 	if err != nil {
 		return err
 	}
+	options.excludesUsers = !options.includesUsers && gjson.GetBytes(r.Body, "include_users").Exists()
 	snapshots, err := r.findSnapshots(r.GetDeadline(), name, false)
 	if err != nil {
 		return err
@@ -145,15 +148,24 @@ func overrideSettings(state *cluster.State, stored *protocol.IndexSettings, opti
 			return catalog.MatchPattern(pattern, name) || catalog.MatchPattern("index."+pattern, name)
 		})
 	}
+	storedMinimum := definition.Settings[catalog.SettingMinInSyncCopies]
 	if replicaCount, err := strconv.Atoi(overrides[catalog.SettingReplicaCount]); err == nil && (replicaCount+1 < int(stored.MinInSyncCopies) || stored.ReplicaCount == 0) {
 		delete(definition.Settings, catalog.SettingMinInSyncCopies) // The stored value is invalid for that count.
 	}
+	if _, isOverridden := overrides[catalog.SettingMinInSyncCopies]; isOverridden || storedMinimum == "" {
+		delete(definition.Settings, catalog.SettingDeferredMinInSyncCopies)
+	} else if stored.MinInSyncCopies > 2 && definition.Settings[catalog.SettingDeferredMinInSyncCopies] == "" {
+		definition.Settings[catalog.SettingDeferredMinInSyncCopies] = storedMinimum
+	}
 	maps.Copy(definition.Settings, overrides)
 	settings, err := definition.Resolve(state)
-	if err == nil && (settings.ShardCount != stored.ShardCount || settings.RoutingShardCount != stored.RoutingShardCount) {
+	if err != nil {
+		return nil, err
+	} else if settings.ShardCount != stored.ShardCount || settings.RoutingShardCount != stored.RoutingShardCount {
 		return nil, rest.NewArgumentError("a restore cannot change [%s] or [%s]", catalog.SettingShardCount, catalog.SettingRoutingShardCount)
 	}
-	return settings, err
+	catalog.ApplyDeferredMinimum(settings)
+	return settings, nil
 }
 
 // createIndices creates each batch of indices entirely or not at all, and only while the snapshot is not deleted.

@@ -123,7 +123,8 @@ func (r *request) addTask(snapshot *service.Backup) error {
 		err = r.newConcurrencyError(snapshot.Name, "%v", err)
 	}
 	if err != nil && rest.ToError(err).Status != http.StatusInternalServerError {
-		_, _ = r.callRepository(r.GetDeadline(), service.RepositoryRequest{Operation: service.RepositoryDelete, Snapshot: snapshot}) // Otherwise it is listed as failed.
+		// The refusal may be the expiry of the request's own deadline.
+		_, _ = r.callRepository(time.Now().Add(rest.DefaultTimeout), service.RepositoryRequest{Operation: service.RepositoryDelete, Snapshot: snapshot}) // Otherwise it is listed as failed.
 	}
 	return err
 }
