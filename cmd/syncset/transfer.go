@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
+	"syncset/internal/config"
 	"syncset/internal/tools/transfer"
 )
 
@@ -93,6 +94,12 @@ func newExportCommand() *cobra.Command {
 			"The output file appears only once it is complete. Writes can continue meanwhile, but the export is then not one snapshot.",
 		Example: "  syncset export --index scans --output scans.jsonl.gz",
 		Args:    cobra.NoArgs,
+		PersistentPreRunE: func(command *cobra.Command, arguments []string) error {
+			if options.IsOpenSearch { // These variables describe the syncset cluster, whose password OpenSearch must not receive.
+				config.IgnoreVariables("url", "user", "password", "ca-file")
+			}
+			return command.Root().PersistentPreRunE(command, arguments)
+		},
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			var documentCount int
 			if outputPath != standardStreamPath || !term.IsTerminal(int(os.Stdout.Fd())) {
@@ -110,7 +117,8 @@ func newExportCommand() *cobra.Command {
 		},
 	}
 	options.AddFlags(command.Flags())
-	command.Flags().BoolVar(&options.IsOpenSearch, "from-opensearch", false, "--url is an OpenSearch cluster, to migrate from")
+	command.Flags().BoolVar(&options.IsOpenSearch, "from-opensearch", false, "--url is an OpenSearch cluster, to which the variables of --url, --user, --password and --ca-file do not apply")
+	config.MarkCommandLineOnly(command.Flags().Lookup("from-opensearch"))
 	command.Flags().StringVarP(&outputPath, "output", "o", standardStreamPath, "output `file`, gzip-compressed if its name ends in .gz; - is standard output")
 	requireFlags(command, "index")
 	return command

@@ -33,6 +33,13 @@ func getVariableName(flagName string) string {
 	return "SYNCSET_" + strings.ToUpper(strings.ReplaceAll(flagName, "-", "_"))
 }
 
+// IgnoreVariables removes the flags' variables from the environment.
+func IgnoreVariables(flagNames ...string) {
+	for _, name := range flagNames {
+		_ = os.Unsetenv(getVariableName(name)) // It cannot fail on Unix.
+	}
+}
+
 // ApplySources sets each flag that the command line left unset: from its SYNCSET_* environment
 // variable, or else from the YAML file that the flag FileFlagName names. It removes the variables of
 // all flags from the environment, because a child process would give them another meaning.
@@ -45,7 +52,7 @@ func ApplySources(flags *pflag.FlagSet) error {
 				failures = append(failures, fmt.Errorf("environment variable %s: %w", name, err))
 			}
 		}
-		failures = append(failures, os.Unsetenv(name))
+		IgnoreVariables(flag.Name)
 	})
 	path, err := flags.GetString(FileFlagName)
 	if err = errors.Join(append(failures, err)...); err != nil || path == "" {
