@@ -66,6 +66,8 @@ func TestListExpiredIDs(t *testing.T) {
 		kinds string
 	}{
 		{Definition{}, "good failed good"},
+		{Definition{}, "good FAILED" + strings.Repeat(" failed", maxFailedCount)},
+		{Definition{MaxCount: 7}, "archived FAILED good"},
 		{Definition{MaxCount: 2}, "GOOD GOOD good FAILED good"},
 		{Definition{MaxCount: 1}, "good INTERRUPTED FAILED" + strings.Repeat(" failed", maxFailedCount)},
 		{Definition{MaxAge: time.Second}, "GOOD good failed failed"},
@@ -91,6 +93,8 @@ func TestListExpiredIDs(t *testing.T) {
 			switch strings.ToLower(kind) {
 			case "failed":
 				snapshot.Result.Failure = "failure"
+			case "archived":
+				snapshot.IsCorrupt, snapshot.Result.Failure = true, "the result is archived"
 			case "interrupted":
 				snapshot.Result = nil
 			case "running":

@@ -115,3 +115,15 @@ func TestFailureLastsUntilItsIndicesAreCovered(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreRefusesEarlierPolicyDeletion(t *testing.T) {
+	for version, expected := range map[uint32]protocol.AdminError{Version3: isApplied, Version4: protocol.AdminError_ADMIN_ERROR_CONFLICT} {
+		f := &snapshotFixture{t, BuildState(&protocol.StateDelta{ClusterId: "cluster", Version: 1, ClusterVersion: version,
+			Repositories: []*protocol.Repository{{Name: "backups", Policies: []*protocol.SnapshotPolicy{{Name: "nightly"}}}},
+		})}
+		restore := buildRestore(0, "restored")
+		restore.GetStartRestore().Indices[0].Restore.SnapshotId = "sunday" // So that no running restore protects monday.
+		f.requireResult(isApplied, restore)
+		f.requireResult(expected, buildDeletion("backups", new(uint64(0))))
+	}
+}

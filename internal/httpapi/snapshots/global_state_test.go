@@ -40,3 +40,12 @@ func TestInterruptedRestoreOfUsersContinues(t *testing.T) {
 		}
 	}
 }
+
+func TestClusterIsNewOnlyUntilItsUsersAreRestored(t *testing.T) {
+	metadata := &protocol.StateDelta{ClusterId: "source", Users: []*protocol.User{{Name: "revoked"}}}
+	state := cluster.BuildState(&protocol.StateDelta{ClusterId: "target", Users: []*protocol.User{{Name: "admin"}}})
+	state.Settings = map[string]string{"syncset.internal.users_restored": "true"} // The name is part of the stored format.
+	if users, _ := selectUsers(state, metadata, false); len(users) > 0 {
+		t.Fatalf("a second restore selects %v, expected no user", users)
+	}
+}

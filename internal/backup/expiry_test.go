@@ -1,0 +1,130 @@
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"syncset/internal/backup/repository"
+	"syncset/internal/backup/schedule"
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+	"syncset/internal/engine"
+	"syncset/internal/service"
+	"syncset/internal/testutil"
+)
+
+// fakeNode is node 1 of 3. It records its snapshot changes, and its peers only tell the time.
+type fakeNode struct {
+	Node
+	state           *cluster.State
+	peerClockOffset time.Duration
+	changes         []*protocol.SnapshotChange
+}
+
+func (n *fakeNode) GetState() *cluster.State                                { return n.state }
+func (*fakeNode) GetStateChanged() <-chan struct{}                          { return nil }
+func (*fakeNode) GetNodeID() protocol.NodeID                                { return 1 }
+func (*fakeNode) ReadRetentionClock(context.Context) (time.Duration, error) { return 0, nil }
+
+func (n *fakeNode) ExecuteAdmin(_ context.Context, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
+	n.changes = append(n.changes, request.GetChangeSnapshots())
+	return &protocol.AdminResponse{}, nil
+}
+
+func (n *fakeNode) CallRepository(_ context.Context, _ protocol.NodeID, request *service.RepositoryRequest) (*service.RepositoryResponse, error) {
+	if request.Operation != service.RepositoryReadClock {
+		return &service.RepositoryResponse{Failure: "unknown operation"}, nil
+	}
+	return &service.RepositoryResponse{WallClock: time.Now().Add(n.peerClockOffset)}, nil
+}
+
+type recordSource struct{ repository.Source }
+
+func (recordSource) ListTables() []engine.TableInfo { return nil }
+
+func (recordSource) WriteRecords(output io.Writer) error {
+	_, err := io.WriteString(output, "records")
+	return err
+}
+
+// expiryFixture has two complete snapshots of a policy whose max_age has expired the first.
+type expiryFixture struct {
+	maintenanceJob
+	node       *fakeNode
+	repository *repository.Repository
+	snapshots  []*service.Backup
+}
+
+func newExpiryFixture(t *testing.T) *expiryFixture {
+	definition, err := json.Marshal(schedule.Definition{MaxAge: time.Nanosecond})
+	testutil.RequireNoError(t, err)
+	record := &protocol.Repository{Name: "backups", Type: "fs", Settings: map[string]string{"location": "."},
+		Policies: []*protocol.SnapshotPolicy{{Name: "nightly", IsEnabled: true, Definition: definition}}}
+	records := &protocol.StateDelta{
+		ClusterId: "cluster", ClusterVersion: cluster.Version3, Repositories: []*protocol.Repository{record},
+		Nodes:   []*protocol.Node{{Id: 1, IsAlive: true}, {Id: 2, IsAlive: true}, {Id: 3, IsAlive: true}},
+		Indices: []*protocol.Index{{Name: "scans", Uuid: "scans", Settings: &protocol.IndexSettings{ShardCount: 1}}},
+	}
+	f := &expiryFixture{node: &fakeNode{state: cluster.BuildState(records)}}
+	options := Options{Node: f.node, Config: &repository.Config{Paths: []string{t.TempDir()}}, Logger: slog.New(slog.DiscardHandler)}
+	f.maintenanceJob = maintenanceJob{NewService(options), record}
+	f.repository, err = repository.Open(f.Config, record)
+	testutil.RequireNoError(t, err)
+	t.Cleanup(func() { f.repository.Close() })
+	for _, name := range []string{"monday", "tuesday"} {
+		snapshot := &service.Backup{Name: name, UserMetadata: `{"sm_policy": "nightly"}`}
+		testutil.RequireNoError(t, f.repository.StartSnapshot(t.Context(), snapshot, records))
+		testutil.RequireNoError(t, f.uploads.runTransfer(t.Context(), f.repository, repository.Shard{IndexUUID: "scans"}, 0, func(transfer repository.Transfer) error {
+			upload := repository.Upload{Transfer: transfer, SnapshotID: snapshot.ID}
+			return upload.UploadShard(t.Context(), recordSource{}, repository.ShardManifest{Contents: &engine.Manifest{}})
+		}))
+		testutil.RequireNoError(t, f.repository.CompleteSnapshot(t.Context(), snapshot))
+	}
+	f.snapshots, err = f.repository.ListSnapshots(t.Context(), "")
+	testutil.RequireNoError(t, err)
+	return f
+}
+
+func TestPolicyDeletesOnlyOnProof(t *testing.T) {
+	for _, fault := range []string{"none", "fast clock", "corrupt successor", "restore during the listing"} {
+		t.Run(fault, func(t *testing.T) {
+			f := newExpiryFixture(t)
+			state := f.node.state
+			switch fault {
+			case "fast clock":
+				f.node.peerClockOffset = -time.Hour
+			case "corrupt successor":
+				paths, err := filepath.Glob(filepath.Join(f.Config.Paths[0], "data", "*", f.snapshots[1].ID+"*"))
+				testutil.RequireNoError(t, err)
+				content, err := os.ReadFile(paths[0])
+				testutil.RequireNoError(t, err)
+				content[0] ^= 1
+				testutil.RequireNoError(t, os.WriteFile(paths[0], content, 0o600))
+			case "restore during the listing":
+				records := state.BuildSnapshot()
+				records.Indices = append(records.Indices, &protocol.Index{Name: "restored", Uuid: "restored", Origin: &protocol.IndexOrigin{SnapshotId: f.snapshots[0].ID}})
+				f.node.state = cluster.BuildState(records)
+			}
+			testutil.RequireNoError(t, f.deleteExpiredSnapshots(t.Context(), state, f.snapshots))
+			if hasDeleted := len(f.node.changes) > 0; hasDeleted != (fault == "none") {
+				t.Fatalf("the policy has committed %v", f.node.changes)
+			}
+		})
+	}
+}
+
+func TestSnapshotEndFreesDeletedParent(t *testing.T) {
+	f := newExpiryFixture(t)
+	f.location.Tasks = []*protocol.SnapshotTask{f.snapshots[1].BuildTask()}
+	testutil.RequireNoError(t, f.repository.DeleteSnapshot(t.Context(), f.snapshots[0].ID))
+	snapshotJob{f.Service, f.location, f.snapshots[1].ID}.coordinateSnapshot(t.Context())
+	if !f.node.changes[0].GetRequestCleanup() {
+		t.Fatalf("the coordinator has committed %v, expected a cleanup request first", f.node.changes)
+	}
+}
