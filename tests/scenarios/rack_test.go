@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"syncset/internal/testutil"
 	"syncset/internal/tools/scenario"
 )
 
@@ -50,12 +51,15 @@ func TestStalledNodeLosesNoWrite(t *testing.T) {
 	}
 }
 
-func TestSurvivorBehindIsResynchronized(t *testing.T) {
+// The lag can build up only if the leader, which has the default failure timeout, does not replace the primary meanwhile.
+func TestTimedSurvivorBehindIsResynchronized(t *testing.T) {
+	testutil.SkipUnlessTimed(t)
 	report := runSmallScenario(t, "resync-behind", nil)
 	requireMinimum(t, report, "promoted_behind_primary", 10_000)
 }
 
-func TestSurvivorAheadIsResynchronized(t *testing.T) {
+func TestTimedSurvivorAheadIsResynchronized(t *testing.T) {
+	testutil.SkipUnlessTimed(t)
 	report := runSmallScenario(t, "resync-ahead", nil)
 	requireMinimum(t, report, "promoted_behind_primary", 10_000)
 	requireMinimum(t, report, "other_ahead_of_promoted", 2000)
