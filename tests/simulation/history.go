@@ -190,7 +190,8 @@ func (h *shardHistory) checkResultOrder(completed *operation) {
 func (h *shardHistory) hasResultSince(write *protocol.Write, result *protocol.WriteResult, seqNo uint64) bool {
 	return h.hasStateSince(write.Key, seqNo, func(state *protocol.Document) bool {
 		expected, _, writes := document.Evaluate(write, state, nil)
-		return !writes && expected.Outcome == result.Outcome && expected.Position == result.Position && expected.Version == result.Version
+		omitsVersion := result.Outcome == protocol.OutcomeConflict && result.SeqNo == 0 && result.Version == 0
+		return !writes && expected.Outcome == result.Outcome && (omitsVersion || expected.Position == result.Position && expected.Version == result.Version)
 	})
 }
 

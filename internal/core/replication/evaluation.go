@@ -113,6 +113,15 @@ func (p *primary) mayHaveChangedAfter(current *protocol.Document, seqNo uint64) 
 	return current.SeqNo > seqNo || !current.IsStored() && p.retention.logged.RemovedSeqNo > seqNo
 }
 
+// inferUnloggedResult answers a write that an earlier attempt has evaluated without an entry. Only an update has another
+// reason for that than a conflict. The conflicting version is unknown, so the result has no position.
+func inferUnloggedResult(write *protocol.Write) protocol.WriteResult {
+	if write.Action == protocol.ActionUpdate {
+		return protocol.WriteResult{Outcome: protocol.OutcomeUnavailable}
+	}
+	return protocol.WriteResult{Outcome: protocol.OutcomeConflict}
+}
+
 func (p *primary) evaluateNextWrite(batch *writeBatch, current *protocol.Document, merges document.MergeCache) protocol.WriteResult {
 	e := &p.evaluation
 	if e.isTooLarge {
@@ -122,11 +131,11 @@ func (p *primary) evaluateNextWrite(batch *writeBatch, current *protocol.Documen
 	p.loadFromTail(write.Key, current)
 	if e.nextItem < e.lastLoggedItems[write.Key] || e.groupSeqNo != 0 && p.mayHaveChangedAfter(current, e.groupSeqNo) {
 		// The item wrote nothing in an earlier attempt, and the state that gave its result has been replaced.
-		return protocol.WriteResult{Outcome: protocol.OutcomeUnavailable}
+		return inferUnloggedResult(write)
 	}
 	result, entry, hasEntry := document.Evaluate(write, current, merges)
 	if hasEntry && e.nextItem < e.resumeItem {
-		return protocol.WriteResult{Outcome: protocol.OutcomeUnavailable}
+		return inferUnloggedResult(write)
 	}
 	if hasEntry {
 		if e.hasLogged && batch.writes[0].ContinuesGroup() {

@@ -82,11 +82,13 @@ func TestRetryAnswersNoItemFromLaterWrites(t *testing.T) {
 		// refusedItem is the item whose first result cannot be repeated, or -1.
 		refusedItem int
 	}{
-		"before a create":          {writes: []protocol.Write{update, create}},
-		"before a delete":          {writes: []protocol.Write{create, update, deletion}, refusedItem: 1},
-		"after a create":           {writes: []protocol.Write{create, update, otherWrite}, refusedItem: -1},
-		"in an unchanged group":    {writes: []protocol.Write{update, otherWrite}, isGroup: true, refusedItem: -1},
-		"in a group, then created": {writes: []protocol.Write{update, otherWrite}, isGroup: true, laterRequest: []protocol.Write{create}},
+		"before a create":                   {writes: []protocol.Write{update, create}},
+		"before a delete":                   {writes: []protocol.Write{create, update, deletion}, refusedItem: 1},
+		"conflict before a delete":          {writes: []protocol.Write{create, create, deletion}, refusedItem: -1},
+		"conflict in a group, then deleted": {writes: []protocol.Write{create, create}, isGroup: true, laterRequest: []protocol.Write{deletion}, refusedItem: -1},
+		"after a create":                    {writes: []protocol.Write{create, update, otherWrite}, refusedItem: -1},
+		"in an unchanged group":             {writes: []protocol.Write{update, otherWrite}, isGroup: true, refusedItem: -1},
+		"in a group, then created":          {writes: []protocol.Write{update, otherWrite}, isGroup: true, laterRequest: []protocol.Write{create}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newHostFixture()
