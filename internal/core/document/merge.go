@@ -11,24 +11,65 @@ import (
 
 // Merge applies the partial document changes to source. Objects are merged recursively, any other
 // value is replaced, and new members are appended. Values are copied as text, so numbers stay
-// exact. If no value differs, Merge returns source itself and false. Its time is linear in the size
-// of its arguments, whatever their depth.
+// exact. If no value differs, Merge returns source itself and false. It reads each argument once,
+// whatever its depth, and needs about 25 bytes for each member of changes.
 func Merge(source, changes []byte) (merged []byte, isChanged bool) {
 	merged = make([]byte, 0, len(source)+len(changes))
-	merged, isChanged = newReader(source).appendMergedObject(merged, newReader(changes).readChange())
+	merged, isChanged = newReader(source).appendMergedObject(merged, newChangeTree(changes), 0)
 	if !isChanged {
 		return source, false
 	}
 	return merged, true
 }
 
-// change is one value of a partial document.
+// change is one value of a partial document, as offsets into its text.
 type change struct {
-	quotedName, text []byte
-	// members and memberIndexes are set for an object.
-	members       []change
-	memberIndexes map[string]int
-	isApplied     bool
+	nameStart, nameEnd, valueEnd int32
+	// subtreeEnd is the index after the value's last descendant.
+	subtreeEnd int32
+	// unquotedNameEnd is an offset into changeTree.names, which concatenates the unquoted names.
+	unquotedNameEnd int32
+}
+
+// changeTree has the values of a partial document in preorder. The first is the document itself.
+type changeTree struct {
+	text, names []byte
+	values      []change
+	isApplied   []bool
+}
+
+func newChangeTree(text []byte) *changeTree {
+	const minMemberSize = len(`"":0,`)
+	tree := &changeTree{text: text, values: make([]change, 0, 1+min(bytes.Count(text, []byte{':'}), len(text)/minMemberSize))}
+	newReader(text).readChange(tree, nil)
+	tree.isApplied = make([]bool, len(tree.values))
+	return tree
+}
+
+func (t *changeTree) getQuotedName(index int32) []byte {
+	return t.text[t.values[index].nameStart:t.values[index].nameEnd]
+}
+
+func (t *changeTree) getValue(index int32) []byte {
+	return bytes.TrimLeft(t.text[t.values[index].nameEnd:t.values[index].valueEnd], ": \t\r\n")
+}
+
+// getName takes constant time, so a long name does not slow the comparisons with short ones.
+func (t *changeTree) getName(index int32) []byte {
+	return t.names[t.values[index-1].unquotedNameEnd:t.values[index].unquotedNameEnd]
+}
+
+func (t *changeTree) compareName(index int32, name []byte) int {
+	return bytes.Compare(t.getName(index), name)
+}
+
+// sortMembers returns the indexes of object's members, ordered by name.
+func (t *changeTree) sortMembers(object int32) (members []int32) {
+	for member := object + 1; member < t.values[object].subtreeEnd; member = t.values[member].subtreeEnd {
+		members = append(members, member)
+	}
+	slices.SortFunc(members, func(left, right int32) int { return t.compareName(left, t.getName(right)) })
+	return members
 }
 
 // reader reads JSON that is known to be valid. Its results share the memory of text.
@@ -69,47 +110,55 @@ func unquoteName(quotedName []byte) []byte {
 	return name
 }
 
-func (r reader) readChange() change {
-	if r.PeekKind() != '{' {
-		return change{text: r.readText()}
+// readChange appends the reader's next value, which directly follows quotedName, to tree.
+func (r reader) readChange(tree *changeTree, quotedName []byte) {
+	index, nameEnd := len(tree.values), int32(r.InputOffset())
+	if quotedName != nil {
+		tree.names = append(tree.names, unquoteName(quotedName)...)
 	}
-	object, start := change{memberIndexes: map[string]int{}}, r.readDelimiter()-1
-	for r.PeekKind() != '}' {
-		quotedName, member := r.readText(), r.readChange()
-		member.quotedName, object.memberIndexes[string(unquoteName(quotedName))] = quotedName, len(object.members)
-		object.members = append(object.members, member)
+	tree.values = append(tree.values, change{nameStart: nameEnd - int32(len(quotedName)), nameEnd: nameEnd, unquotedNameEnd: int32(len(tree.names))})
+	if r.PeekKind() == '{' {
+		r.readDelimiter()
+		for r.PeekKind() != '}' {
+			r.readChange(tree, r.readText())
+		}
+		r.readDelimiter()
+	} else {
+		r.readText()
 	}
-	object.text = r.text[start:r.readDelimiter()]
-	return object
+	tree.values[index].valueEnd, tree.values[index].subtreeEnd = int32(r.InputOffset()), int32(len(tree.values))
 }
 
-// appendMergedObject consumes the reader's next object.
-func (r reader) appendMergedObject(output []byte, changes change) (_ []byte, isChanged bool) {
+// appendMergedObject consumes the reader's next object, and merges changes.values[object] into it.
+func (r reader) appendMergedObject(output []byte, changes *changeTree, object int32) (_ []byte, isChanged bool) {
+	members := changes.sortMembers(object)
 	r.readDelimiter()
 	output = append(output, '{')
 	for r.PeekKind() != '}' {
 		quotedName := r.readText()
 		output = appendMemberName(output, quotedName)
-		i, hasChange := changes.memberIndexes[string(unquoteName(quotedName))]
+		i, hasChange := slices.BinarySearchFunc(members, unquoteName(quotedName), changes.compareName)
 		if !hasChange {
 			output = append(output, r.readText()...)
 			continue
 		}
-		member := &changes.members[i]
-		if member.isApplied = true; member.memberIndexes != nil && r.PeekKind() == '{' {
+		changes.isApplied[members[i]] = true
+		text := changes.getValue(members[i])
+		if text[0] == '{' && r.PeekKind() == '{' {
 			var isMemberChanged bool
-			output, isMemberChanged = r.appendMergedObject(output, *member)
+			output, isMemberChanged = r.appendMergedObject(output, changes, members[i])
 			isChanged = isChanged || isMemberChanged
-		} else if value := r.readText(); areValuesEqual(value, member.text) {
+		} else if value := r.readText(); areValuesEqual(value, text) {
 			output = append(output, value...)
 		} else {
-			output, isChanged = append(output, member.text...), true
+			output, isChanged = append(output, text...), true
 		}
 	}
 	r.readDelimiter()
-	for _, member := range changes.members {
-		if !member.isApplied {
-			output, isChanged = append(appendMemberName(output, member.quotedName), member.text...), true
+	slices.Sort(members)
+	for _, member := range members {
+		if !changes.isApplied[member] {
+			output, isChanged = append(appendMemberName(output, changes.getQuotedName(member)), changes.getValue(member)...), true
 		}
 	}
 	return append(output, '}'), isChanged

@@ -113,6 +113,9 @@ func (c *IndexResolver) WaitForState(deadline time.Time, condition func(*cluster
 // other error the outcome is unknown. A caller that changes the state calls RefreshState first, so
 // that an unreachable control plane is reported as "not applied".
 func (c *IndexResolver) SendAdminRequest(deadline time.Time, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
+	if err := checkDefinitionSize(c.GetState(), request); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
 	if growth := computeMetadataGrowth(c.GetState(), request); growth > 0 {

@@ -15,6 +15,17 @@ import (
 // ExpansionParameters are the query parameters of routes that take an index expression.
 var ExpansionParameters = []string{"ignore_unavailable", "allow_no_indices", "expand_wildcards"}
 
+// maxUntimedComparisonCount index names are compared with terms even after the deadline, so that timeout=0s works.
+const maxUntimedComparisonCount = 1_000_000
+
+// AuthorizeExpression returns the 403 of ExpandIndices, for a handler that has not parsed its body yet.
+func AuthorizeExpression(call *rest.Call) error {
+	if _, err := ExpandIndices(call, &cluster.State{}); err != nil && rest.ToError(err).Status == http.StatusForbidden {
+		return err
+	}
+	return nil
+}
+
 // ResolveIndices expands the call's index expression in this node's state, which it also returns. Like
 // FindIndex, it asks the control plane before a 404. The result may lack an index that this node has
 // not heard of if AllowsMissingIndices holds.
@@ -68,14 +79,21 @@ func ExpandIndices(call *rest.Call, state *cluster.State) (indices []*protocol.I
 	if err = cmp.Or(err, termError, call.GetParameterError()); err != nil {
 		return nil, err
 	}
-	hasPattern := false
+	hasPattern, comparisonCount := false, 0
 	for _, term := range terms {
+		if comparisonCount > maxUntimedComparisonCount && time.Now().After(call.GetDeadline()) {
+			return nil, rest.NewError(http.StatusServiceUnavailable, "timeout_exception",
+				"the %d terms of the index expression were not expanded within the timeout; the request was not applied", len(terms))
+		}
 		isExclusion := hasPattern && strings.HasPrefix(term, "-")
 		if isExclusion {
 			term = term[1:]
 		}
 		isPattern, isAllowed := strings.Contains(term, "*"), call.IsAllowed(term)
 		hasPattern = hasPattern || isPattern
+		if hasPattern {
+			comparisonCount += len(state.Indices)
+		}
 		switch previousCount := len(indices); {
 		case !isAllowed && !isExclusion && (term != "*" || call.Route.Role != rest.RoleRead):
 			return nil, call.NewForbiddenError(term)

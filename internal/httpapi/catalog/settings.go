@@ -38,6 +38,8 @@ const (
 	maxRoutingShardCount = 1 << 30
 	minRetention         = 10 * time.Second
 	maxRetention         = 36500 * 24 * time.Hour
+	// maxFlatNamesSize bounds the total bytes of flat names, each of which repeats the names of its parents.
+	maxFlatNamesSize = 4 << 20
 )
 
 // inertSettingPatterns match the settings that are stored and have no effect, because they tune
@@ -56,30 +58,63 @@ func FlattenSettings(object gjson.Result) (Settings, error) {
 	if !object.IsObject() {
 		return nil, rest.NewArgumentError("settings must be a JSON object, found [%s]", object.Raw)
 	}
-	settings := Settings{}
-	return settings, settings.addMembers("", object)
+	settings, namesSize := Settings{}, 0
+	return settings, settings.addMembers("", object, &namesSize)
 }
 
-func (s Settings) addMembers(prefix string, object gjson.Result) error {
+func (s Settings) addMembers(prefix string, object gjson.Result, namesSize *int) error {
 	for key, value := range object.ForEach {
+		*namesSize += len(prefix) + len(key.Str)
+		if *namesSize > maxFlatNamesSize {
+			return rest.NewArgumentError("the dotted names of the settings exceed the limit of %d bytes in total", maxFlatNamesSize)
+		}
 		name := strings.Clone(prefix + key.Str)
 		if value.IsObject() {
-			if err := s.addMembers(name+".", value); err != nil {
+			if err := s.addMembers(name+".", value, namesSize); err != nil {
 				return err
 			}
 			continue
 		}
-		texts, areScalars := jsonvalue.GetScalarTexts(value)
-		if _, isDuplicate := s[name]; isDuplicate || (!areScalars && value.Type != gjson.Null) {
+		text, areScalars := joinScalarTexts(value)
+		if _, isDuplicate := s[name]; isDuplicate || !areScalars {
 			return rest.NewArgumentError("setting [%s] must be given once, as a scalar or a list of scalars", name)
 		}
-		s[name] = strings.Clone(strings.Join(texts, ","))
+		s[name] = text
 	}
 	return nil
 }
 
-// ParseIndexSettings flattens object, adds the "index." prefix and refuses unsupported names.
+// joinScalarTexts joins a list of any length with commas. It returns "" for null.
+func joinScalarTexts(value gjson.Result) (_ string, areScalars bool) {
+	var joined []byte
+	for element := range jsonvalue.IterateElements(value) {
+		text, isScalar := jsonvalue.GetScalarText(element)
+		if !isScalar {
+			return "", false
+		}
+		joined = append(append(joined, text...), ',')
+	}
+	return strings.TrimSuffix(string(joined), ","), true
+}
+
+// validateDepth allows null for any name, so that a setting stored by an earlier release can be removed.
+func (s Settings) validateDepth() error {
+	for name, value := range s {
+		if depth := strings.Count(name, ".") + 1; depth > document.MaxDepth && value != "" {
+			return rest.NewArgumentError("setting [%.100s] has %d dotted levels, expected at most %d", name, depth, document.MaxDepth)
+		}
+	}
+	return nil
+}
+
+// ParseIndexSettings flattens a request's object, adds the "index." prefix and refuses unsupported names.
 func ParseIndexSettings(object gjson.Result) (Settings, error) {
+	settings, err := parseStoredIndexSettings(object)
+	return settings, cmp.Or(err, settings.validateDepth())
+}
+
+// parseStoredIndexSettings is ParseIndexSettings without the depth limit, which earlier releases lacked.
+func parseStoredIndexSettings(object gjson.Result) (Settings, error) {
 	flattened, err := FlattenSettings(object)
 	if err != nil {
 		return nil, err
@@ -128,10 +163,10 @@ func ParseDefinition(object gjson.Result) (definition Definition, err error) {
 		case !value.IsObject():
 			err = rest.NewArgumentError("[%s] must be a JSON object", key.Str)
 		case key.Str == "settings":
-			definition.Settings, err = ParseIndexSettings(value)
+			definition.Settings, err = parseStoredIndexSettings(value)
 		case key.Str == "mappings":
 			definition.Mappings = json.RawMessage(value.Raw)
-		case len(value.Map()) > 0:
+		case !jsonvalue.IsEmpty(value):
 			err = rest.NewUnsupportedError("[%s] in an index definition", key.Str)
 		}
 		if err != nil {
@@ -145,7 +180,7 @@ func ParseDefinition(object gjson.Result) (definition Definition, err error) {
 // definition may have from an earlier release.
 func ParseNewDefinition(object gjson.Result) (Definition, error) {
 	definition, err := ParseDefinition(object)
-	return definition, cmp.Or(err, ValidateMappings(jsonvalue.View(definition.Mappings)))
+	return definition, cmp.Or(err, definition.Settings.validateDepth(), ValidateMappings(jsonvalue.View(definition.Mappings)))
 }
 
 // applyOverrides changes d as an explicit create request overrides a template.

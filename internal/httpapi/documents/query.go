@@ -83,8 +83,10 @@ func (s *search) setMember(call *rest.Call, name string, value gjson.Result) (er
 	case "query":
 		err = s.addQuery(value)
 	case "sort":
-		for _, clause := range value.Array() {
-			err = cmp.Or(err, s.addSortClause(clause))
+		for clause := range jsonvalue.IterateElements(value) {
+			if err := s.addSortClause(clause); err != nil {
+				return err
+			}
 		}
 	case "slice":
 		err = s.setSlice(value)
@@ -208,7 +210,7 @@ func (s *search) addQuery(query gjson.Result) error {
 			if kind == "match_all" || (occurrence.Str != "filter" && occurrence.Str != "must") {
 				return rest.NewUnsupportedError("[%s] in a [%s] query", occurrence.Str, kind)
 			}
-			for _, clause := range clauses.Array() {
+			for clause := range jsonvalue.IterateElements(clauses) {
 				if err := s.addQuery(clause); err != nil {
 					return err
 				}

@@ -24,6 +24,9 @@ type fieldSelection struct {
 // filterMemorySize is charged to the memory budget for each filter that a request body defines.
 const filterMemorySize = 16 << 10
 
+// maxSelectionSize bounds the JSON of one _source or stored_fields member.
+const maxSelectionSize = 32 << 10
+
 // applyParameters returns the selection after the query parameters.
 func (s *fieldSelection) applyParameters(call *rest.Call) (_ *fieldSelection, err error) {
 	includes, excludes := call.GetList("_source_includes"), call.GetList("_source_excludes")
@@ -49,6 +52,9 @@ func (s *fieldSelection) applyMember(call *rest.Call, name string, value gjson.R
 	if name == "_source" && value.IsBool() {
 		return s.replaceSource(!value.Bool(), nil, nil)
 	}
+	if len(value.Raw) > maxSelectionSize {
+		return nil, rest.NewArgumentError("[%s] has %d bytes, expected at most %d", name, len(value.Raw), maxSelectionSize)
+	}
 	includes, isValid := jsonvalue.GetScalarTexts(value)
 	var excludes []string
 	if name == "_source" && value.IsObject() {
@@ -70,6 +76,10 @@ func (s *fieldSelection) applyMember(call *rest.Call, name string, value gjson.R
 		return nil, rest.NewArgumentError("[%s] is %s, expected field names", name, value.Raw)
 	}
 	if name != "_source" {
+		const sizePerStoredField = 32
+		if err := call.ReserveMemory(sizePerStoredField * len(includes)); err != nil {
+			return nil, err
+		}
 		return s.replaceStoredFields(includes)
 	}
 	const compiledSizePerPatternByte = 256

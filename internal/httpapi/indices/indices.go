@@ -17,9 +17,12 @@ import (
 
 func (h *handlers) handleCreate(call *rest.Call) error {
 	name, requestedCount := call.GetVariable("index"), call.GetActiveCopyCount(1)
+	if err := call.Authorize(name); err != nil {
+		return err
+	}
 	body, bodyError := call.ParseBody()
 	definition, definitionError := catalog.ParseNewDefinition(body)
-	if err := cmp.Or(call.Authorize(name), catalog.ValidateIndexName(name), call.GetParameterError(), bodyError, definitionError); err != nil {
+	if err := cmp.Or(catalog.ValidateIndexName(name), call.GetParameterError(), bodyError, definitionError); err != nil {
 		return err
 	}
 	state, err := h.catalog.RefreshAfterDeletion(name, call.GetDeadline())
@@ -137,6 +140,9 @@ func (h *handlers) newDescriptionHandler(describe func(*rest.Call, *cluster.Stat
 		if expression := call.GetVariable("index"); len(indices) == 0 && call.HTTP.IsHead() && strings.Contains(expression, "*") {
 			call.Status = http.StatusNotFound
 		}
+		if err := reserveDescriptions(call, indices); err != nil {
+			return err
+		}
 		descriptions := map[string]indexDescription{}
 		for _, index := range indices {
 			if description := describe(call, state, index); description.Mappings != nil || len(description.Settings) > 0 {
@@ -148,6 +154,21 @@ func (h *handlers) newDescriptionHandler(describe func(*rest.Call, *cluster.Stat
 		}
 		return cmp.Or(call.GetParameterError(), call.WriteJSON(descriptions))
 	}
+}
+
+// reserveDescriptions charges the memory for encoding the mappings and settings of indices.
+func reserveDescriptions(call *rest.Call, indices []*protocol.Index) error {
+	const copyCount, nestedObjectSize = 4, 400
+	size := 0
+	for _, index := range indices {
+		textSize, dotCount := len(index.Settings.Mappings), 0
+		for name, value := range index.Settings.OtherSettings {
+			textSize += len(name) + len(value)
+			dotCount += strings.Count(name, ".")
+		}
+		size += copyCount*textSize + nestedObjectSize*min(dotCount, maxNestedObjectCount)
+	}
+	return call.ReserveEstimatedMemory(size)
 }
 
 func describeIndex(call *rest.Call, state *cluster.State, index *protocol.Index) indexDescription {

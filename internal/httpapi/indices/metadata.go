@@ -12,6 +12,9 @@ func (h *handlers) handleGetMetadata(call *rest.Call) error {
 	if err != nil {
 		return err
 	}
+	if err := reserveDescriptions(call, indices); err != nil {
+		return err
+	}
 	descriptions := map[string]any{}
 	for _, index := range indices {
 		descriptions[index.Name] = map[string]any{

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/document"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/rest"
@@ -33,17 +34,23 @@ func describeSettings(call *rest.Call, state *cluster.State, index *protocol.Ind
 	return indexDescription{Settings: formatSettings(call, settings)}
 }
 
-// formatSettings nests the dotted names, unless the call has flat_settings.
+// maxNestedObjectCount bounds the objects that formatSettings creates.
+const maxNestedObjectCount = 10_000
+
+// formatSettings nests the dotted names, unless the call has flat_settings. Beyond document.MaxDepth levels or
+// maxNestedObjectCount objects, the remainder of a name stays dotted.
 func formatSettings(call *rest.Call, settings catalog.Settings) map[string]any {
 	root, isFlat := map[string]any{}, call.GetBool("flat_settings", false)
+	objectCount := 0
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
 		object, remainder := root, name
 		if settings[name] == "" {
 			continue
 		}
-		for !isFlat && strings.Contains(remainder, ".") {
+		for depth := 1; !isFlat && depth < document.MaxDepth && strings.Contains(remainder, "."); depth++ {
 			parent, child, _ := strings.Cut(remainder, ".")
-			if object[parent] == nil {
+			if object[parent] == nil && objectCount < maxNestedObjectCount {
+				objectCount++
 				object[parent] = map[string]any{}
 			}
 			nested, isObject := object[parent].(map[string]any)
@@ -58,6 +65,9 @@ func formatSettings(call *rest.Call, settings catalog.Settings) map[string]any {
 }
 
 func (h *handlers) handlePutSettings(call *rest.Call) error {
+	if err := catalog.AuthorizeExpression(call); err != nil {
+		return err
+	}
 	body, err := call.ParseBody()
 	if err != nil {
 		return err

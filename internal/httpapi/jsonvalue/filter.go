@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"regexp"
+	"regexp/syntax"
 	"strings"
 
 	"github.com/tidwall/gjson"
@@ -14,7 +15,7 @@ const MaxPatternsSize = 4096
 
 // Filter selects object members by their dotted paths. Arrays do not appear in paths.
 type Filter struct {
-	includes, excludes *regexp.Regexp
+	includes, excludes *syntax.Prog
 	// separator joins the names of a path. In a response filter it is a zero byte, because a name such as
 	// scans-2027.01.06 is one element.
 	separator byte
@@ -53,8 +54,8 @@ func newFilter(includes, excludes []string, wildcards *strings.Replacer, separat
 	return filter, err
 }
 
-// compilePatterns returns an expression for the matching paths and their descendants, or nil.
-func (f *Filter) compilePatterns(patterns []string, wildcards *strings.Replacer) (*regexp.Regexp, error) {
+// compilePatterns returns a program for the matching paths, or nil.
+func (f *Filter) compilePatterns(patterns []string, wildcards *strings.Replacer) (*syntax.Prog, error) {
 	if len(patterns) == 0 {
 		return nil, nil
 	}
@@ -65,39 +66,48 @@ func (f *Filter) compilePatterns(patterns []string, wildcards *strings.Replacer)
 		}
 		alternatives[i] = wildcards.Replace(regexp.QuoteMeta(pattern))
 	}
-	return regexp.Compile(fmt.Sprintf(`(?s)^(?:%s)(?:\x%02x|$)`, strings.Join(alternatives, "|"), f.separator))
+	expression, err := syntax.Parse(strings.Join(alternatives, "|"), syntax.Perl|syntax.DotNL)
+	if err != nil {
+		return nil, err
+	}
+	return syntax.Compile(expression.Simplify())
+}
+
+// filterRun is the state of one AppendFiltered.
+type filterRun struct {
+	includes, excludes pathMatcher
 }
 
 // AppendFiltered appends the selected parts of text, a valid JSON object or array.
 func (f *Filter) AppendFiltered(output, text []byte) []byte {
-	output, _ = f.appendValue(output, View(text), nil, f.includes == nil)
+	run := filterRun{newPathMatcher(f.includes, f.separator), newPathMatcher(f.excludes, f.separator)}
+	output, _ = run.appendValue(output, View(text), 0, f.includes == nil)
 	return output
 }
 
 // appendValue appends the selected parts of value, and reports whether its parent should keep it.
-// pathPrefix is the value's path followed by the separator, or empty at the root.
-func (f *Filter) appendValue(output []byte, value gjson.Result, pathPrefix []byte, isIncluded bool) (_ []byte, isKept bool) {
-	if value.Type != gjson.JSON || (isIncluded && f.excludes == nil) {
+// depth is the number of names in the value's path.
+func (f *filterRun) appendValue(output []byte, value gjson.Result, depth int, isIncluded bool) (_ []byte, isKept bool) {
+	if value.Type != gjson.JSON || (isIncluded && f.excludes.program == nil) {
 		return append(output, value.Raw...), isIncluded
 	}
 	isObject := value.IsObject()
 	output = append(output, value.Raw[0])
 	for name, child := range value.ForEach {
-		childStart, childPrefix, isChildIncluded := len(output), pathPrefix, isIncluded
+		childStart, childDepth, isChildIncluded := len(output), depth, isIncluded
 		if isObject {
-			path := append(pathPrefix, name.Str...)
-			if f.excludes != nil && f.excludes.Match(path) {
+			if f.excludes.program != nil && f.excludes.matchName(depth, name.Str) {
 				continue
 			}
-			childPrefix, isChildIncluded = append(path, f.separator), isIncluded || f.includes.Match(path)
+			childDepth, isChildIncluded = depth+1, isIncluded || f.includes.matchName(depth, name.Str)
 		}
 		if output = AppendSeparator(output); isObject {
 			output = append(append(output, name.Raw...), ':')
 		}
 		var isChildKept bool
-		output, isChildKept = f.appendValue(output, child, childPrefix, isChildIncluded)
+		output, isChildKept = f.appendValue(output, child, childDepth, isChildIncluded)
 		// As in OpenSearch, an array drops an object that has no members left.
-		if isChildKept && (isObject || !bytes.HasSuffix(output, []byte("{}")) || len(child.Map()) == 0) {
+		if isChildKept && (isObject || !bytes.HasSuffix(output, []byte("{}")) || !child.IsObject() || IsEmpty(child)) {
 			isKept = true
 		} else {
 			output = output[:childStart]

@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"strconv"
+	"strings"
 	"unsafe"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -68,7 +70,26 @@ func GetScalarText(value gjson.Result) (text string, isScalar bool) {
 	}
 }
 
-// GetScalarTexts applies GetScalarText to a scalar or to each element of an array.
+// IterateElements yields the elements of value.Array() without allocating them.
+func IterateElements(value gjson.Result) iter.Seq[gjson.Result] {
+	return func(yield func(gjson.Result) bool) {
+		if value.IsArray() {
+			value.ForEach(func(_, element gjson.Result) bool { return yield(element) })
+		} else if value.Type != gjson.Null {
+			yield(value)
+		}
+	}
+}
+
+// IsEmpty reports whether container, an object or an array, has no contents.
+func IsEmpty(container gjson.Result) bool {
+	return len(strings.TrimSpace(container.Raw[1:])) == 1
+}
+
+// MaxScalarCount bounds the result of GetScalarTexts, which takes 16 bytes for an element of 2.
+const MaxScalarCount = 20_000
+
+// GetScalarTexts applies GetScalarText to a scalar or to each element of an array of at most MaxScalarCount.
 func GetScalarTexts(value gjson.Result) (texts []string, areScalars bool) {
 	if !value.IsArray() {
 		text, isScalar := GetScalarText(value)
@@ -77,7 +98,7 @@ func GetScalarTexts(value gjson.Result) (texts []string, areScalars bool) {
 	texts = []string{}
 	for _, element := range value.ForEach {
 		text, isScalar := GetScalarText(element)
-		if !isScalar {
+		if !isScalar || len(texts) == MaxScalarCount {
 			return nil, false
 		}
 		texts = append(texts, text)

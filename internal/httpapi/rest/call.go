@@ -70,6 +70,9 @@ type Call struct {
 	reservedSize, grantedSize, refusedSize int64
 	// yieldsToQueue is set if the call can join memoryQueue, and has not passed it.
 	yieldsToQueue bool
+	// pooledSize is the call's charge to pooledBudget. See chargePooledBuffers.
+	pooledBudget *flowcontrol.Budget
+	pooledSize   int64
 }
 
 var callPool = sync.Pool{New: func() any { return &Call{} }}
@@ -81,6 +84,9 @@ type callReleaser Call
 // Close implements io.Closer.
 func (r *callReleaser) Close() error {
 	r.budget.Charge(-r.reservedSize)
+	if r.pooledSize > 0 {
+		r.pooledBudget.Charge(-r.pooledSize)
+	}
 	*r = callReleaser{
 		Output: getReusableBuffer(r.Output), bodyBuffer: getReusableBuffer(r.bodyBuffer),
 		variableValues: r.variableValues[:0], parameters: r.parameters[:0],

@@ -62,6 +62,8 @@ type Server struct {
 	budget      flowcontrol.Budget
 	memoryQueue memoryQueue
 	http        *fasthttp.Server
+	// pooledBudget bounds the capacity of reused buffers that requests in flight hold.
+	pooledBudget flowcontrol.Budget
 	// stopping ends when Shutdown begins.
 	stopping      context.Context
 	beginStopping context.CancelFunc
@@ -73,6 +75,7 @@ func NewServer(options Options) *Server {
 	server := &Server{options: options, routes: newRouteTrie(options.Routes)}
 	server.stopping, server.beginStopping = context.WithCancel(context.Background())
 	server.budget.TotalSize = cmp.Or(options.MemoryBudget, defaultMemoryBudget)
+	server.pooledBudget.TotalSize = server.budget.TotalSize / 4
 	server.memoryQueue.head = semaphore.NewWeighted(1)
 	transferTimeout := cmp.Or(options.TransferTimeout, defaultTransferTimeout)
 	server.http = &fasthttp.Server{
@@ -118,6 +121,7 @@ func (s *Server) HandleRequest(request *fasthttp.RequestCtx) {
 	call.HTTP, call.budget, call.Status, call.ContentType = request, &s.budget, http.StatusOK, ContentTypeJSON
 	call.Logger, call.serverStopping, call.memoryQueue = s.options.Logger, s.stopping.Done(), &s.memoryQueue
 	request.SetUserValue(callKey{}, (*callReleaser)(call))
+	call.chargePooledBuffers(&s.pooledBudget)
 
 	if err := s.dispatchCall(call); err != nil {
 		failure := ToError(err)
@@ -179,6 +183,9 @@ func (s *Server) dispatchCall(call *Call) (err error) {
 	if err := call.readBody(); err != nil {
 		return err
 	}
+	if err := call.reserveDecodedBody(); err != nil {
+		return err
+	}
 	call.startTime = time.Now()
 	if err := call.Route.Handle(call); err != nil {
 		return err
@@ -186,7 +193,7 @@ func (s *Server) dispatchCall(call *Call) (err error) {
 	if filter != nil && call.ContentType == ContentTypeJSON && len(call.Output) > 0 {
 		call.Output = filter.AppendFiltered(nil, call.Output)
 	}
-	return nil
+	return call.reserveMetadataResponse()
 }
 
 // admitCall reports routingError only to an authenticated client.
