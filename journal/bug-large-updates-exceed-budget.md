@@ -22,3 +22,5 @@ The margin of `GetGoMemoryLimit` is unchanged. The three changes were measured o
 **Tests.** `TestRetryOfRefusedUpdateLoadsNoDocument` failed without the early refusal. `TestAllocationBeyondTheMemoryLimitWaitsForACollection` covers the new heap check.
 
 **Cost.** Fewer concurrent large updates, and forced collections near the limit, at most one per 8 MiB of large documents. No format changes.
+
+**Measured** on a busy machine: 20 runs of the subtest peaked at 412 to 440 MiB, and a run of the whole test at 456. Three nodes with replicas peaked at 484.

@@ -125,6 +125,9 @@ func (h userHandlers) commitChanges(call *rest.Call, buildChanges func(*cluster.
 	err := h.catalog.CommitConditionalChange(call.GetDeadline(), func(state *cluster.State) (*protocol.AdminRequest, error) {
 		changes, err := buildChanges(state)
 		if err == nil {
+			err = checkTotalGrantSize(state, changes)
+		}
+		if err == nil {
 			err = addExpectedUsers(state, changes)
 		}
 		return &protocol.AdminRequest{Operation: &protocol.AdminRequest_ChangeUsers{ChangeUsers: changes}}, err
