@@ -41,6 +41,9 @@ type Controller struct {
 	leadership *leadership // nil unless it serves nodes
 	// leadershipChanged is closed and replaced by each change of leadership.
 	leadershipChanged chan struct{}
+
+	// queryTimes maps each open *nodeConnection to the time.Time of its last leader query.
+	queryTimes sync.Map
 }
 
 // Start opens the data directory and starts listening.

@@ -64,7 +64,8 @@ type member struct {
 	// pause is nil except during a change of address.
 	pause atomic.Pointer[replicationPause]
 
-	elections *electionMonitor
+	elections   *electionMonitor
+	replication replicationMonitor
 
 	isHeartbeatQueued atomic.Bool
 	isSteppingDown    atomic.Bool

@@ -92,7 +92,7 @@ func (m *member) callRaft(target raft.ServerAddress, request *wire.PeerRequest, 
 
 func (m *member) callForVote(target raft.ServerAddress, call wire.PeerCall, term, lastTerm, lastIndex uint64, body, result any) error {
 	<-m.started
-	if err := errors.Join(m.checkRecovered(), m.checkVote(term, lastTerm, lastIndex)); err != nil {
+	if err := errors.Join(m.checkRecovered(), m.checkVote(term, lastTerm, lastIndex), m.replication.checkCandidacy(m.options.ElectionTimeout)); err != nil {
 		return err
 	}
 	isPreVote := call != wire.PeerCall_PEER_CALL_REQUEST_VOTE
@@ -145,6 +145,10 @@ func (m *member) sendAppend(id raft.ServerID, target raft.ServerAddress, request
 		return err
 	}
 	if isHeartbeat(request) {
+		<-m.started
+		if err := m.replication.checkHeartbeat(id, request.Term, m.raft.CommitIndex(), m.raft.LastIndex()); err != nil {
+			return err
+		}
 		return sendRequest(callTimeout)
 	}
 	// A controller with its own removal cannot be elected, although it may be the last to hold an earlier entry.
@@ -153,6 +157,7 @@ func (m *member) sendAppend(id raft.ServerID, target raft.ServerAddress, request
 			return raft.ErrLeadershipLost
 		}
 	}
+	defer m.replication.failingIDs.Delete(id)
 	// Raft backs off for up to 10 s after failed appends, which would delay a follower's return.
 	// Retrying here keeps its failure count at zero.
 	for {
@@ -164,6 +169,7 @@ func (m *member) sendAppend(id raft.ServerID, target raft.ServerAddress, request
 		if err == nil || !m.isLeaderIn(request.Term) || !m.isConfigured(id, target) || !timeutil.SleepFor(m.ctx, appendRetryInterval) {
 			return err
 		}
+		m.replication.failingIDs.Store(id, true)
 	}
 }
 

@@ -39,6 +39,7 @@ func (l *leadership) probeMembers(ctx context.Context) []memberProbe {
 // runMembership replaces controllers whose disk is empty, and promotes non-voters. Each step follows
 // from the configuration and the probes alone, so the next leader continues where this one stops.
 func (l *leadership) runMembership() {
+	var reachability reachabilityHistory
 	for {
 		l.publishAddresses()
 		commitIndex := l.member.raft.CommitIndex()
@@ -54,6 +55,7 @@ func (l *leadership) runMembership() {
 			}
 		}
 		l.membershipMutex.Unlock()
+		l.transferIfUnreachable(probes, &reachability)
 		if !timeutil.SleepFor(l.ctx, membershipInterval) {
 			return
 		}

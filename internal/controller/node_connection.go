@@ -104,6 +104,7 @@ func (n *nodeConnection) renewDeadline() {
 
 func (n *nodeConnection) readFrames() {
 	defer n.closeConnection()
+	defer n.controller.queryTimes.Delete(n)
 	var frame wire.NodeFrame
 	for frameCount := 1; n.conn.ReadMessage(&frame) == nil; frameCount++ {
 		if frameCount%deadlineRenewalPeriod == 0 {
@@ -113,6 +114,9 @@ func (n *nodeConnection) readFrames() {
 		case frame.NeedsLeader:
 			n.controller.checkLeader()
 		case frame.IsLeaderQuery:
+			if !n.conn.HasGatewayCertificate() {
+				n.controller.queryTimes.Store(n, time.Now())
+			}
 			if m := n.controller.getMember(); m != nil && !n.conn.HasGatewayCertificate() {
 				m.recordUnsolicitedReport(frame.VoterReport)
 			}

@@ -22,6 +22,8 @@ type proxy struct {
 	losesRequests atomic.Bool
 	// The first silentNodeConnectionCount of the plaintext ServiceControl connections are always silent.
 	nodeConnectionCount, silentNodeConnectionCount atomic.Int64
+	// Unless maxReadSize is zero, a larger read makes its connection discard all bytes to the target.
+	maxReadSize atomic.Int64
 }
 
 func startProxy(t testing.TB) *proxy {
@@ -64,10 +66,13 @@ func (p *proxy) forwardConnection(source net.Conn) {
 	}
 	var group sync.WaitGroup
 	group.Go(func() {
-		copyBytes(destination, source, reader, func() bool { return isSilent() || p.losesRequests.Load() })
+		copyBytes(destination, source, reader, func(size int) bool {
+			maxSize := int(p.maxReadSize.Load())
+			return isSilent() || p.losesRequests.Load() || maxSize > 0 && size > maxSize
+		})
 	})
 	group.Go(func() {
-		copyBytes(source, destination, destination, func() bool {
+		copyBytes(source, destination, destination, func(int) bool {
 			p.replyMutex.RLock()
 			defer p.replyMutex.RUnlock()
 			return isSilent()
@@ -76,12 +81,12 @@ func (p *proxy) forwardConnection(source net.Conn) {
 	group.Wait()
 }
 
-func copyBytes(destination, source net.Conn, reader io.Reader, isSilent func() bool) {
+func copyBytes(destination, source net.Conn, reader io.Reader, isSilent func(size int) bool) {
 	buffer := make([]byte, 32<<10)
 	hasLostBytes := false
 	for {
 		size, err := reader.Read(buffer)
-		hasLostBytes = hasLostBytes || isSilent()
+		hasLostBytes = hasLostBytes || isSilent(size)
 		if !hasLostBytes && size > 0 {
 			_, _ = destination.Write(buffer[:size]) // The other direction reports a broken connection.
 		}

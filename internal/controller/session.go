@@ -186,6 +186,7 @@ func (s *session) handleFrame(frame *wire.NodeFrame) {
 		}
 		s.frameTime = now
 		l.machine.HandleHeartbeat(now, s.nodeID, frame.Health)
+		l.machine.HandleStateVersion(s.nodeID, frame.StateVersion)
 	}
 }
 

@@ -60,6 +60,7 @@ func (c *Controller) buildStatus() *wire.ControllerStatus {
 	}
 	if m := c.getMember(); m != nil {
 		m.fillStatus(status)
+		status.SearchingNodeCount = uint32(c.countSearchingNodes())
 		return status
 	}
 	status.NodeCounts, status.IsStarting = c.collector.countNodesByCluster(), time.Since(c.startTime) < nodeRedialTime

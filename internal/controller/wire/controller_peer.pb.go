@@ -853,9 +853,11 @@ type ControllerStatus struct {
 	// For a controller that is not initialized, the connected nodes by the cluster that they belong to.
 	NodeCounts map[string]uint32 `protobuf:"bytes,11,rep,name=node_counts,json=nodeCounts,proto3" json:"node_counts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// Set for a moment after the start, while running nodes may not have connected yet.
-	IsStarting    bool `protobuf:"varint,12,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsStarting bool `protobuf:"varint,12,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
+	// The nodes that have asked this controller for the leader within the last second.
+	SearchingNodeCount uint32 `protobuf:"varint,30,opt,name=searching_node_count,json=searchingNodeCount,proto3" json:"searching_node_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ControllerStatus) Reset() {
@@ -979,6 +981,13 @@ func (x *ControllerStatus) GetIsStarting() bool {
 	return false
 }
 
+func (x *ControllerStatus) GetSearchingNodeCount() uint32 {
+	if x != nil {
+		return x.SearchingNodeCount
+	}
+	return 0
+}
+
 var File_controller_peer_proto protoreflect.FileDescriptor
 
 const file_controller_peer_proto_rawDesc = "" +
@@ -1050,7 +1059,7 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12#\n" +
 	"\rmissing_nodes\x18\x03 \x03(\tR\fmissingNodes\x12\x14\n" +
 	"\x05risks\x18\x04 \x03(\tR\x05risks\x12,\n" +
-	"\x12pending_node_count\x18\x05 \x01(\rR\x10pendingNodeCount\"\x8a\x05\n" +
+	"\x12pending_node_count\x18\x05 \x01(\rR\x10pendingNodeCount\"\xbc\x05\n" +
 	"\x10ControllerStatus\x122\n" +
 	"\x06member\x18\x01 \x01(\v2\x1a.syncset.controller.MemberR\x06member\x12\x1d\n" +
 	"\n" +
@@ -1070,7 +1079,8 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\vnode_counts\x18\v \x03(\v24.syncset.controller.ControllerStatus.NodeCountsEntryR\n" +
 	"nodeCounts\x12\x1f\n" +
 	"\vis_starting\x18\f \x01(\bR\n" +
-	"isStarting\x1a=\n" +
+	"isStarting\x120\n" +
+	"\x14searching_node_count\x18\x1e \x01(\rR\x12searchingNodeCount\x1a=\n" +
 	"\x0fNodeCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01*\x92\x02\n" +

@@ -46,6 +46,8 @@ func (m *NodeMonitor) DescribeProblem() string {
 		return "is slow"
 	case m.Health.GetIsDiskStalled():
 		return "has a stalled disk"
+	case m.lacksState:
+		return "has received no cluster state, although its heartbeats arrive: check the MTU and the firewall between it and the controllers"
 	case m.Status.IsDegraded:
 		return "could not reach its peers"
 	default:

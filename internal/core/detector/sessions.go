@@ -17,6 +17,8 @@ const (
 	rackTimeoutMargin = HeartbeatInterval * 3 / 2
 	// maxMassSilenceFactor, times FailureTimeout, bounds the wait while most nodes are silent.
 	maxMassSilenceFactor = 3
+	// firstStateTimeoutFactor, times FailureTimeout, is how long a registered node may lack a cluster state.
+	firstStateTimeoutFactor = 8
 )
 
 // startReconnectGrace gives every node time to find this leader.
@@ -166,5 +168,17 @@ func (d *Detector) HandleSessionClosed(node protocol.NodeID) {
 func (d *Detector) HandleHeartbeat(node protocol.NodeID, health *protocol.NodeHealth) {
 	if monitor := d.monitors[node]; monitor != nil && monitor.IsConnected {
 		d.recordHeartbeat(monitor, cmp.Or(health, &protocol.NodeHealth{}))
+	}
+}
+
+// HandleStateVersion accepts the state version of the node's latest heartbeat, which is zero if it has no state.
+func (d *Detector) HandleStateVersion(node protocol.NodeID, version uint64) {
+	switch monitor := d.monitors[node]; {
+	case monitor == nil || !monitor.IsConnected:
+	case version > 0:
+		monitor.firstStateDeadline, monitor.lacksState = 0, false
+	default:
+		monitor.firstStateDeadline = cmp.Or(monitor.firstStateDeadline, d.now+firstStateTimeoutFactor*d.options.FailureTimeout)
+		monitor.lacksState = d.now >= monitor.firstStateDeadline
 	}
 }

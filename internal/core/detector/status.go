@@ -50,8 +50,8 @@ const (
 type Status struct {
 	placement.NodeCondition
 	Rank Rank
-	// IsDegraded means that the node sends heartbeats, but its disk is stalled or it is cut off from its
-	// replicas.
+	// IsDegraded means that the node sends heartbeats, but its disk is stalled, it has no cluster state,
+	// or it is cut off from its peers.
 	IsDegraded bool
 	// IsHandoffDelayed is set for a while after a planned handoff from this node has failed.
 	IsHandoffDelayed bool
@@ -70,9 +70,12 @@ type nodeHistory struct {
 	handoffRetryTime                       time.Duration
 	// failedHandoffCount counts the calls of DelayHandoffs that began a delay since the node became degraded.
 	failedHandoffCount int
-	// hasSymptom is set while the node has had a stalled disk, or has been isolated, since symptomStartTime.
+	// hasSymptom is set while the node has had a reason to be degraded since symptomStartTime.
 	hasSymptom       bool
 	symptomStartTime time.Duration
+	// lacksState is set if the node's process has received no cluster state by firstStateDeadline.
+	lacksState         bool
+	firstStateDeadline time.Duration
 	// stopDeadline is nonzero once the node has announced its stop.
 	stopDeadline time.Duration
 	hasStopped   bool
@@ -81,6 +84,7 @@ type nodeHistory struct {
 
 func (h *nodeHistory) resetIncarnationHistory() {
 	h.readmissionTime, h.stopDeadline, h.hasStopped, h.isolation = 0, 0, false, isolationEvidence{}
+	h.lacksState, h.firstStateDeadline = false, 0
 }
 
 func (d *Detector) recordFailure(monitor *NodeMonitor) {
@@ -131,9 +135,9 @@ func (d *Detector) updateStatus(monitor *NodeMonitor) {
 	if !monitor.hasSymptom {
 		monitor.symptomStartTime, monitor.failedHandoffCount = d.now, 0
 	}
-	monitor.hasSymptom = monitor.isReachable && (isDiskStalled || d.isIsolated(monitor))
+	monitor.hasSymptom = monitor.isReachable && (isDiskStalled || monitor.lacksState || d.isIsolated(monitor))
 	status.IsDegraded = monitor.hasSymptom && (previous.IsDegraded || d.allowsDegradation(monitor))
-	isStalled := status.IsDegraded && health.GetIsDiskStalled()
+	isStalled := status.IsDegraded && (health.GetIsDiskStalled() || monitor.lacksState)
 	if !monitor.isReachable || isStalled {
 		d.resetBackoff(monitor)
 	}

@@ -275,6 +275,17 @@ func TestStalledDisksOfAMinorityOrOneRackLoseTheirRoles(t *testing.T) {
 	}
 }
 
+func TestNodeWithoutAStateLosesItsRoles(t *testing.T) {
+	h := newHarness(t, defaultOptions, 6, 3, 12)
+	h.runUntil(6*time.Second, "the node has no roles", func() bool {
+		h.leader.HandleStateVersion(1, 0)
+		return h.countPrimaries(1) == 0 && !h.state.IsNodeAlive(1)
+	})
+	h.expectWait("node1 has received no cluster state")
+	h.leader.HandleStateVersion(1, h.state.Version)
+	h.runUntil(time.Second, "all shards are green", h.isGreen)
+}
+
 func TestSlowSealRepliesStillReplaceADegradedPrimary(t *testing.T) {
 	for _, isDiskStalled := range []bool{true, false} {
 		h := newHarness(t, defaultOptions, 3, 3, 1)

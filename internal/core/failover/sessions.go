@@ -26,6 +26,11 @@ func (l *Leader) HandleHeartbeat(now time.Duration, node protocol.NodeID, health
 	l.detector.HandleHeartbeat(node, health)
 }
 
+// HandleStateVersion follows HandleHeartbeat with the state version that the node has applied, or zero if it has no state.
+func (l *Leader) HandleStateVersion(node protocol.NodeID, version uint64) {
+	l.detector.HandleStateVersion(node, version)
+}
+
 // HandleGatewayMessage accepts a barrier and reports of silent nodes from a gateway's session. The Leader keeps
 // nothing about a gateway, so no decision can wait for one.
 func (l *Leader) HandleGatewayMessage(now time.Duration, gateway *protocol.Node, health *protocol.NodeHealth, message *protocol.NodeMessage) {

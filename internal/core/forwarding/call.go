@@ -91,7 +91,7 @@ func (f *Forwarder) sendAttempt(call *Call) {
 		size += writes[i].GetSize()
 	}
 	// A state from another node can list this node as down while it is still a primary.
-	if node == nil || !node.IsAlive && node.Incarnation != f.incarnation || !f.effects.CanSend(node.Id, size) {
+	if node == nil || !node.IsAlive && node.Incarnation != f.incarnation && !f.probeDownPrimary(call, shard, node) || !f.effects.CanSend(node.Id, size) {
 		call.credit.Release()
 		call.isOverloaded = false
 		f.scheduleRetry(call)

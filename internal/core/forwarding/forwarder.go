@@ -62,7 +62,8 @@ type Forwarder struct {
 	state     *cluster.State
 	isGateway bool
 	// handoffs is used only on a gateway.
-	handoffs map[protocol.ShardID]*handoff
+	handoffs      map[protocol.ShardID]*handoff
+	primaryProbes map[protocol.ShardID]*primaryProbe
 	// origin is the process's first incarnation, and incarnation its current one.
 	origin, incarnation uint64
 	// lastNumber numbers both requests and attempts.
@@ -81,7 +82,7 @@ type Forwarder struct {
 // NewForwarder returns a Forwarder. ApplyState must precede the first Submit.
 func NewForwarder(nodeID protocol.NodeID, options Options, credits *flowcontrol.Credits, effects Effects) *Forwarder {
 	return &Forwarder{
-		options: options, credits: credits, effects: effects, inFlight: map[uint64]*Call{},
+		options: options, credits: credits, effects: effects, inFlight: map[uint64]*Call{}, primaryProbes: map[protocol.ShardID]*primaryProbe{},
 		isGateway: protocol.IsGateway(nodeID), handoffs: map[protocol.ShardID]*handoff{},
 	}
 }
@@ -97,6 +98,7 @@ func (f *Forwarder) ApplyState(state *cluster.State, incarnation uint64) {
 		f.origin = incarnation
 	}
 	f.forgetRecordedHandoffs()
+	f.deleteObsoleteProbes()
 	f.redirectCalls()
 }
 

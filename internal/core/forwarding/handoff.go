@@ -45,17 +45,23 @@ func (f *Forwarder) resolveShard(id protocol.ShardID) *protocol.Shard {
 	if f.now >= pending.nextProbeTime {
 		pending.nextProbeTime = f.now + handoffProbeInterval
 		if successor := f.state.FindPrimaryNode(shard.ResolveHandoff()); successor.GetIsAlive() {
-			f.outgoingAttempt = protocol.Attempt{
-				Request: protocol.RequestID{Origin: f.origin}, Number: pending.probeNumber, Shard: id, Term: pending.term,
-				PrimaryIncarnation: successor.Incarnation, Read: handoffProbeRead,
-			}
-			f.effects.SendAttempt(successor.Id, &f.outgoingAttempt)
+			f.sendProbe(pending.probeNumber, shard.ResolveHandoff(), successor)
 		}
 	}
 	return shard
 }
 
+// sendProbe sends a read that belongs to no call to the shard's primary on node.
+func (f *Forwarder) sendProbe(number uint64, shard *protocol.Shard, node *protocol.Node) {
+	f.outgoingAttempt = protocol.Attempt{
+		Request: protocol.RequestID{Origin: f.origin}, Number: number, Shard: shard.Id, Term: shard.PrimaryTerm,
+		PrimaryIncarnation: node.Incarnation, Read: handoffProbeRead,
+	}
+	f.effects.SendAttempt(node.Id, &f.outgoingAttempt)
+}
+
 func (f *Forwarder) handleProbeReply(reply *protocol.AttemptReply) {
+	f.handlePrimaryProbeReply(reply)
 	for _, pending := range f.handoffs {
 		if pending.probeNumber == reply.Number && reply.Status == protocol.AttemptCompleted && !pending.isStarted {
 			pending.isStarted = true

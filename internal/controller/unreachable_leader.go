@@ -1,0 +1,74 @@
+package controller
+
+import (
+	"time"
+
+	"github.com/hashicorp/raft"
+
+	"syncset/internal/controller/wire"
+)
+
+const (
+	// recentFrameWindow is how long a heartbeat or a leader query counts. A node repeats the query twice in that time.
+	recentFrameWindow = 5 * wire.LeaderHeartbeatInterval
+	// unreachableLeaderTimeout is how long a leader that hears few nodes waits for a further one. It exceeds
+	// recentFrameWindow, so that the queries that preceded an election do not count against its winner.
+	unreachableLeaderTimeout = 3 * time.Second
+)
+
+// reachabilityHistory belongs to the goroutine of runMembership.
+type reachabilityHistory struct {
+	// sessionCount is from the last check.
+	sessionCount int
+	// progressTime is when no voter was better connected than the leader, or sessionCount last rose.
+	progressTime time.Duration
+}
+
+// transferIfUnreachable hands the leadership to the voter that most nodes ask for a leader, if they are more than
+// the nodes that this leader hears. Raft alone keeps a leader for as long as the other controllers hear it.
+func (l *leadership) transferIfUnreachable(probes []memberProbe, history *reachabilityHistory) {
+	sessionCount, nodeCount := l.countActiveSessions()
+	var successor *wire.Member
+	highestCount := sessionCount
+	for _, probe := range probes {
+		// Gateways and refused nodes ask for a leader too.
+		searchingCount := min(int(probe.Status.GetSearchingNodeCount()), nodeCount-sessionCount)
+		if probe.isVoter && probe.isPresent() && probe.Status.Problem == "" && probe.member.Id != l.member.self.Id && searchingCount > highestCount {
+			successor, highestCount = probe.member, searchingCount
+		}
+	}
+	now := time.Since(l.startTime)
+	if successor == nil || sessionCount > history.sessionCount || highestCount <= l.controller.countSearchingNodes() {
+		history.progressTime = now
+	}
+	history.sessionCount = sessionCount
+	if now-history.progressTime < unreachableLeaderTimeout {
+		return
+	}
+	history.progressTime = now
+	err := waitForFuture(l.ctx, l.member.raft.LeadershipTransferToServer(raft.ServerID(successor.Id), formatRaftAddress(successor)))
+	l.controller.options.Logger.Warn("transferring the leadership, because more nodes reach another controller; check this host's network and firewall",
+		"successor", successor.GetName(), "session_count", sessionCount, "searching_node_count", highestCount, "error", err)
+}
+
+// countActiveSessions also returns the number of nodes in the state.
+func (l *leadership) countActiveSessions() (sessionCount, nodeCount int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for _, s := range l.sessions {
+		if time.Since(l.startTime)-s.frameTime < recentFrameWindow {
+			sessionCount++
+		}
+	}
+	return sessionCount, len(l.state.Nodes)
+}
+
+// countSearchingNodes returns the number of connections that have recently asked for the leader.
+func (c *Controller) countSearchingNodes() (nodeCount int) {
+	for _, queryTime := range c.queryTimes.Range {
+		if time.Since(queryTime.(time.Time)) < recentFrameWindow {
+			nodeCount++
+		}
+	}
+	return nodeCount
+}
