@@ -19,6 +19,9 @@ const (
 	minRecordFileSize = 64 << 10
 )
 
+// StateRecordName names the Record with a node's copy of the cluster state.
+const StateRecordName = "cluster-state"
+
 // Record is a value that is saved alternately in two files, so that a torn write leaves the previous value.
 // The files are overwritten in place and have spare space, so a full disk fails only a value that has outgrown it.
 type Record struct {
@@ -30,6 +33,16 @@ type Record struct {
 // OpenRecord returns the newest intact value of name in directory, or nil if there is none. An unreadable
 // file counts as a corrupt one if the other has a value.
 func OpenRecord(directory, name string) (record *Record, value []byte, err error) {
+	return loadRecord(directory, name, func(path string, content []byte) error { return writeAt(path, content, 0) }) // See Rewrite.
+}
+
+// ReadRecord returns the same value as OpenRecord, and changes no file.
+func ReadRecord(directory, name string) ([]byte, error) {
+	_, value, err := loadRecord(directory, name, func(string, []byte) error { return nil })
+	return value, err
+}
+
+func loadRecord(directory, name string, visitFile func(path string, content []byte) error) (record *Record, value []byte, err error) {
 	record = &Record{directory: directory, name: name}
 	var readError error
 	for fileIndex := range uint64(2) {
@@ -44,7 +57,7 @@ func OpenRecord(directory, name string) (record *Record, value []byte, err error
 			readError = err
 			continue
 		}
-		if err := writeAt(record.getPath(fileIndex), content, 0); err != nil { // See Rewrite.
+		if err := visitFile(record.getPath(fileIndex), content); err != nil {
 			return nil, nil, err
 		}
 		if len(content) < recordHeaderSize {

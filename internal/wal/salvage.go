@@ -94,3 +94,16 @@ func SalvageEntries(fileSystem vfs.FS, path string, copyID protocol.CopyID, afte
 	err := errors.Join(d.visitValidRecords(segmentSuffix, addRecord), d.visitValidRecords(damagedSuffix, addRecord))
 	return slices.SortedFunc(maps.Values(entries), func(a, b protocol.Entry) int { return cmp.Compare(a.SeqNo, b.SeqNo) }), err
 }
+
+// SalvageCommittedSeqNo returns the highest seq_no that a readable record of the copy names as committed.
+func SalvageCommittedSeqNo(fileSystem vfs.FS, path string, copyID protocol.CopyID) (committed uint64) {
+	for _, suffix := range []string{segmentSuffix, damagedSuffix} {
+		// SalvageEntries names the unreadable files.
+		_ = directory{fileSystem, path}.visitValidRecords(suffix, func(header *recordHeader, _ []byte) {
+			if header.copyID == copyID {
+				committed = max(committed, header.committed)
+			}
+		})
+	}
+	return committed
+}

@@ -16,6 +16,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"syncset/internal/service"
+	"syncset/internal/testutil"
 	"syncset/internal/tools/devcluster"
 	"syncset/internal/tools/diskfault"
 	"syncset/tests/testcluster"
@@ -252,4 +253,42 @@ func TestPrimaryWhoseReadsHangIsReplaced(t *testing.T) {
 	f.waitForResponse(replicas[0], http.MethodPost, "/scans/_bulk?timeout=1s", body.String(), `"errors":false`)
 	injection.End()
 	f.requireDocumentCount(storedDocumentCount)
+}
+
+// This follows "Damaged copies" in docs/runbook.md, with writes between its steps.
+func TestSalvageProcedureKeepsLaterWrites(t *testing.T) {
+	testutil.SkipUnlessLong(t)
+	f := startStorageFixture(t, "--scrub-interval=1s")
+	for _, id := range []string{"1", "2", "3"} {
+		f.waitForResponse(nil, http.MethodPut, "/scans/_doc/"+id+"?version_type=external_gte&version=100", `{"state":"in transit"}`, `"result"`)
+	}
+	outputPath := filepath.Join(t.TempDir(), "salvaged.jsonl")
+	salvageArguments := []string{"salvage", "--shard-id", "1", "--output", outputPath}
+	f.restartNodes(func() {
+		for index, node := range f.GetNodes() {
+			f.corruptTable(node, 2+2*index)
+			salvageArguments = append(salvageArguments, "--data-dir", node.DataDirectory)
+		}
+	})
+	f.waitForDamage()
+	f.restartNodes(func() {
+		_, err := testcluster.RunCommand(t, salvageArguments...)
+		f.RequireNoError(err)
+	})
+	testcluster.WaitUntil(t, func(context.Context) error {
+		_, err := f.runCommand("accept-data-loss", "--index", "scans", "--shard", "0", "--node", f.GetNodes()[0].Name, "--allow-empty-primary")
+		return err
+	})
+	f.requireDocumentCount(0)
+	f.waitForResponse(nil, http.MethodPut, "/scans/_doc/1", `{"state":"delivered"}`, `"result"`)
+	f.waitForResponse(nil, http.MethodPut, "/scans/_doc/2", `{"state":"delivered"}`, `"result"`)
+	f.waitForResponse(nil, http.MethodDelete, "/scans/_doc/2", "", `"result"`)
+	if output, err := f.runCommand("import", "--index", "scans", outputPath); !strings.Contains(fmt.Sprint(output, err), " 2 rejected") {
+		t.Fatalf("import printed %q and returned %v, expected it to reject the lines of the 2 later writes", output, err)
+	}
+	_, err := f.runCommand("discard-kept-copies", "--index", "scans", "--shard", "0")
+	f.RequireNoError(err)
+	f.requireDocumentCount(storedDocumentCount - 1)
+	f.waitForResponse(nil, http.MethodGet, "/scans/_doc/1", "", "delivered")
+	f.waitForResponse(nil, http.MethodGet, "/scans/_doc/3", "", `"_version":100`)
 }

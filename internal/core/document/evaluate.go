@@ -86,6 +86,9 @@ func hasConflict(write *protocol.Write, current *protocol.Document) bool {
 	if write.Action == protocol.ActionCreate && current.IsLive {
 		return true
 	}
+	if write.Condition.IsExternal() && write.IfPosition.Term != 0 && current.Term > write.IfPosition.Term {
+		return true // The request's max_primary_term protects later writes, whose versions may have started again from 1.
+	}
 	switch write.Condition {
 	case protocol.ConditionPosition:
 		return !current.IsLive || current.Position != write.IfPosition

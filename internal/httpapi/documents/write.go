@@ -197,6 +197,9 @@ func newConflictError(item *item) *rest.Error {
 		return item.newVersionConflictError("no document has _seq_no [%d] and _primary_term [%d] under this id",
 			write.IfPosition.SeqNo-protocol.FirstWriteSeqNo, write.IfPosition.Term)
 	default:
+		if maxTerm := write.IfPosition.Term; maxTerm != 0 && stored.Term > maxTerm {
+			return item.newVersionConflictError("current _primary_term [%d] exceeds max_primary_term [%d]", stored.Term, maxTerm)
+		}
 		return item.newVersionConflictError("current version [%d] is not below the provided version [%d]", stored.Version, write.Version)
 	}
 }

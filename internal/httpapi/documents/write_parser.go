@@ -25,6 +25,7 @@ const minCopyChargedSize = 1 << 20
 // writeOptions are the options that a query string and a _bulk action line have in common.
 type writeOptions struct {
 	version, ifSeqNo, ifPrimaryTerm optionalNumber
+	maxPrimaryTerm                  optionalNumber
 	versionType                     string
 	isCreate                        bool
 	requiresAlias                   bool
@@ -52,6 +53,8 @@ func (o *writeOptions) setOption(name, value string) (isKnown bool, err error) {
 		err = o.ifSeqNo.parseText(name, value)
 	case "if_primary_term":
 		err = o.ifPrimaryTerm.parseText(name, value)
+	case "max_primary_term":
+		err = o.maxPrimaryTerm.parseText(name, value)
 	case "retry_on_conflict": // An update is atomic on the primary, so it never needs a retry.
 		err = new(optionalNumber).parseText(name, value)
 	case "version_type":
@@ -139,6 +142,8 @@ func setCondition(write *protocol.Write, options *writeOptions, isBulkItem bool)
 	isExternal := options.versionType != "" && options.versionType != "internal"
 	hasVersion, hasPosition := isExternal || options.version.isSet, options.ifSeqNo.isSet || options.ifPrimaryTerm.value != 0
 	switch {
+	case options.maxPrimaryTerm.isSet && (options.maxPrimaryTerm.value == 0 || !isExternal || options.versionType == "force"):
+		return rest.NewValidationError("[max_primary_term] must be positive, and requires an external [version_type]")
 	case !hasVersion && !hasPosition:
 	case write.Action == protocol.ActionCreate && isExternal:
 		return rest.NewValidationError("create operations only support internal versioning. use index instead")
@@ -155,7 +160,7 @@ func setCondition(write *protocol.Write, options *writeOptions, isBulkItem bool)
 	case hasVersion && (!isExternal || !options.version.isSet):
 		return rest.NewValidationError("[version] and an external [version_type] require each other. to compare and set, use [if_seq_no] and [if_primary_term]")
 	case hasVersion:
-		write.Condition, write.Version = protocol.ConditionExternal, options.version.value
+		write.Condition, write.Version, write.IfPosition.Term = protocol.ConditionExternal, options.version.value, options.maxPrimaryTerm.value
 		switch options.versionType {
 		case "external_gte":
 			write.Condition = protocol.ConditionExternalGTE

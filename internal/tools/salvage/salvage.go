@@ -12,6 +12,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -39,6 +40,8 @@ type sorter struct {
 	database  *pebble.DB
 	key, line []byte
 	err       error
+	timeline  timeline
+	suffixes  []logSuffix
 }
 
 type quietLogger struct{ pebble.Logger }
@@ -58,7 +61,7 @@ func Export(ctx context.Context, dataDirectories []string, shard protocol.ShardI
 		return result, err
 	}
 	defer database.Close()
-	s := &sorter{ctx: ctx, database: database}
+	s := &sorter{ctx: ctx, database: database, timeline: timeline{firstSeqNos: map[uint64]uint64{}}}
 	for _, directory := range dataDirectories {
 		if err := s.addCopies(directory, shard, &result); err != nil {
 			return result, err
@@ -66,6 +69,12 @@ func Export(ctx context.Context, dataDirectories []string, shard protocol.ShardI
 	}
 	if result.CopyCount == 0 {
 		return result, fmt.Errorf("no --data-dir has a copy with --shard-id %d", shard)
+	}
+	for _, suffix := range s.suffixes {
+		s.addEntries(s.timeline.dropReplacedEntries(suffix), suffix.expiryHorizon)
+	}
+	if s.err != nil {
+		return result, s.err
 	}
 	result.DocumentCount, err = s.writeNewestVersions(output)
 	return result, err
@@ -76,32 +85,52 @@ func (s *sorter) addCopies(dataDirectory string, shard protocol.ShardID, result 
 	if err != nil {
 		return err
 	}
+	result.Skipped = errors.Join(result.Skipped, s.timeline.readHistoryID(dataDirectory, shard))
+	logDirectory := filepath.Join(dataDirectory, "log")
 	for _, copyID := range tables.ListCopies(shard) {
+		suffix := logSuffix{committedSeqNo: wal.SalvageCommittedSeqNo(vfs.Default, logDirectory, copyID), expiryHorizon: tables.GetExpiryHorizon(copyID)}
+		tableError := tables.VisitDocuments(copyID, func(document *protocol.Document) {
+			suffix.committedSeqNo = max(suffix.committedSeqNo, document.SeqNo)
+			s.timeline.addPosition(document.Position)
+			s.addVersion(document, suffix.expiryHorizon)
+		})
 		// The log also retains flushed entries, which can replace those of a bad block.
-		entries, logError := wal.SalvageEntries(vfs.Default, filepath.Join(dataDirectory, "log"), copyID, 0)
-		expiryHorizon := tables.GetExpiryHorizon(copyID)
-		addVersion := func(document *protocol.Document) {
-			s.addVersion(document, document.IsLive && document.SeqNo > expiryHorizon)
-		}
+		entries, logError := wal.SalvageEntries(vfs.Default, logDirectory, copyID, 0)
+		committedCount := 0
 		for i := range entries {
-			if entries[i].Operation.HasKey() {
-				addVersion(new(entries[i].ToDocument()))
+			s.timeline.addPosition(entries[i].Position)
+			if entries[i].SeqNo <= suffix.committedSeqNo {
+				committedCount++
 			}
 		}
+		s.addEntries(entries[:committedCount], suffix.expiryHorizon)
+		suffix.entries = slices.Clone(entries[committedCount:])
+		s.suffixes = append(s.suffixes, suffix)
 		result.CopyCount++
-		result.Skipped = errors.Join(result.Skipped, logError, tables.VisitDocuments(copyID, addVersion))
+		result.Skipped = errors.Join(result.Skipped, logError, tableError)
 	}
 	return s.err
 }
 
-func (s *sorter) addVersion(document *protocol.Document, isLive bool) {
+func (s *sorter) addEntries(entries []protocol.Entry, expiryHorizon uint64) {
+	for i := range entries {
+		if entries[i].Operation.HasKey() {
+			s.addVersion(new(entries[i].ToDocument()), expiryHorizon)
+		}
+	}
+}
+
+func (s *sorter) addVersion(document *protocol.Document, expiryHorizon uint64) {
 	if s.err = cmp.Or(s.err, s.ctx.Err()); s.err != nil {
 		return
 	}
 	s.key = append(binary.AppendUvarint(s.key[:0], uint64(len(document.Key))), document.Key...)
 	s.key = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(s.key, document.Term), document.SeqNo)
-	if s.line = s.line[:0]; isLive {
-		s.line = documents.AppendExportLine(s.line, document)
+	s.line = s.line[:0]
+	if document.IsLive && document.SeqNo > expiryHorizon {
+		// After accept-data-loss a document's versions start again, so only the term tells the import which write is later.
+		s.line = bytes.TrimSuffix(documents.AppendExportLine(s.line, document), []byte("}\n"))
+		s.line = fmt.Appendf(s.line, `,"_max_primary_term":%d}`+"\n", document.Term)
 	}
 	s.err = s.database.Set(s.key, s.line, pebble.NoSync)
 }

@@ -11,7 +11,10 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"syncset/internal/core/protocol"
+	"syncset/internal/datadir"
 	"syncset/internal/engine"
 	"syncset/internal/testutil"
 	"syncset/internal/wal"
@@ -37,7 +40,7 @@ func buildHistory() (entries []protocol.Entry, lines []string) {
 			entry.Source = fmt.Appendf(nil, `{"scan":"%x%x%x"}`, random.Uint64(), random.Uint64(), random.Uint64())
 		}
 		if entries = append(entries, entry); number > 1 || operation == protocol.OperationReplace {
-			lines = append(lines, fmt.Sprintf(`{"_id":"%d","_routing":"parcel","_version":%d,"_source":%s}`, number, version, entry.Source))
+			lines = append(lines, fmt.Sprintf(`{"_id":"%d","_routing":"parcel","_version":%d,"_source":%s,"_max_primary_term":1}`, number, version, entry.Source))
 		}
 	}
 	for number := range documentCount {
@@ -125,5 +128,24 @@ func TestMissingCopyIsAnError(t *testing.T) {
 		if _, err := Export(t.Context(), []string{directory}, 99, nil); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("err=%v, expected one that contains %q", err, expected)
 		}
+	}
+}
+
+func TestSuffixIsOmittedOnlyIfALaterTermOfItsHistoryReplacedIt(t *testing.T) {
+	entries, withSuffix := buildHistory()
+	noop := protocol.Entry{Position: protocol.Position{Term: 2, SeqNo: documentCount + 1}}
+	deposed, current := createDataDirectory(t, 1, entries), createDataDirectory(t, 2, append(slices.Clone(entries[:documentCount]), noop))
+	expected, _ := exportLines(t, current)
+	if lines, _ := exportLines(t, deposed, current); len(lines) != documentCount || !slices.Equal(lines, expected) {
+		t.Fatalf("%d lines, expected the %d documents of the current copy", len(lines), documentCount)
+	}
+
+	encoded, err := proto.Marshal(&protocol.StateDelta{Shards: []*protocol.Shard{{Id: testShard, HistoryId: 2}}})
+	requireNoError(t, err)
+	record, _, err := datadir.OpenRecord(current, datadir.StateRecordName)
+	requireNoError(t, err)
+	requireNoError(t, record.Save(encoded))
+	if lines, _ := exportLines(t, deposed, current); !slices.Equal(lines, withSuffix) {
+		t.Fatalf("%d lines, expected the %d documents from before the acceptance of data loss", len(lines), len(withSuffix))
 	}
 }

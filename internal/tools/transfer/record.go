@@ -28,6 +28,8 @@ type record struct {
 	// routing and version are empty if the line has none. version is a decimal number.
 	routing, version string
 	source           string
+	// maxPrimaryTerm is zero except on a line of `syncset salvage`, which replaces no write of a later term.
+	maxPrimaryTerm uint64
 }
 
 // Fields names the document fields that hold the id and the routing value. If either is set, every
@@ -95,6 +97,11 @@ func parseEnvelope(object gjson.Result) (parsed record, err error) {
 		case "_index", "_type", "_score", "_seq_no", "_primary_term", "_ignored", "found", "sort": // A hit or a get result has these.
 		case "_version":
 			version = value
+		case "_max_primary_term":
+			parsed.maxPrimaryTerm, err = strconv.ParseUint(value.Raw, 10, 63)
+			if err != nil || parsed.maxPrimaryTerm == 0 {
+				return parsed, fmt.Errorf(`field "_max_primary_term" is %.40s, expected an integer from 1 to 2^63-1`, value.Raw)
+			}
 		case "_source":
 			source = value
 		case "_source_text":

@@ -113,6 +113,9 @@ func (m *importer) sendBulk(ctx context.Context, records []record) ([]error, err
 	for _, r := range records {
 		body = r.appendIdentity(append(body, `{"index":`...))
 		body = append(append(body, `,"version_type":"external","version":`...), r.getVersion()...)
+		if r.maxPrimaryTerm != 0 {
+			body = jsonvalue.AppendUint(body, `,"max_primary_term":`, r.maxPrimaryTerm)
+		}
 		body = append(append(append(body, "}}\n"...), r.source...), '\n')
 	}
 	items, err := m.fetchItems(ctx, "/_bulk", body, "items", len(records))
@@ -128,6 +131,9 @@ func (m *importer) sendBulk(ctx context.Context, records []record) ([]error, err
 func (m *importer) sendSingle(ctx context.Context, records []record) ([]error, error) {
 	r := records[0]
 	query := url.Values{"version_type": {"external"}, "version": {r.getVersion()}}
+	if r.maxPrimaryTerm != 0 {
+		query.Set("max_primary_term", fmt.Sprint(r.maxPrimaryTerm))
+	}
 	if r.routing != "" {
 		query.Set("routing", r.routing)
 	}
