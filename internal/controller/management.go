@@ -42,6 +42,12 @@ func (c *Controller) handleManagementRequest(conn *transport.Conn, request *wire
 		response.AdminResponse, err = l.executeAdmin(l.ctx, request.AdminRequest)
 		if !request.AdminRequest.GetGetStatus() && !request.AdminRequest.GetGetStateVersion() {
 			c.logChange(conn, request.AdminRequest, response.AdminResponse)
+			if err == nil && response.AdminResponse.GetError() == protocol.AdminError_ADMIN_ERROR_NONE {
+				err = l.waitUntilStateIsSaved(response.AdminResponse.GetStateVersion())
+			}
+			if err != nil {
+				response.AdminResponse = nil // The caller repeats the request.
+			}
 		}
 		return err
 	}

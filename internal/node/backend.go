@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -9,6 +11,7 @@ import (
 	"syncset/internal/core/dataplane"
 	"syncset/internal/core/protocol"
 	"syncset/internal/service"
+	"syncset/internal/timeutil"
 )
 
 var _ service.Backend = (*Node)(nil)
@@ -40,24 +43,33 @@ func (n *Node) GetLeaderName() string {
 func (n *Node) ExecuteAdmin(ctx context.Context, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
 	response, err := n.control.ExecuteAdmin(ctx, request)
 	if err == nil && response.Error == protocol.AdminError_ADMIN_ERROR_NONE && !request.GetGetStatus() && !request.GetGetStateVersion() {
-		n.waitUntilStateIsSaved(ctx)
+		if err := n.waitUntilStateIsSaved(ctx); err != nil {
+			return nil, fmt.Errorf("the change is committed, but no node has saved it; repeat the request: %w", err)
+		}
 	}
 	return response, err
 }
 
 // waitUntilStateIsSaved lets an acknowledged change of users or settings survive the loss of all controllers.
-// The control plane has committed the change, so a hung disk does not fail it. A gateway asks any live node.
-func (n *Node) waitUntilStateIsSaved(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, stateSaveInterval)
-	defer cancel()
-	state := n.GetState()
-	for id, node := range state.Nodes {
-		if id == n.GetNodeID() || protocol.IsGateway(n.GetNodeID()) && node.IsAlive {
-			if _, err := n.queryNode(ctx, id, nodeQuery{SavedStateVersion: state.Version}); err == nil || ctx.Err() != nil {
-				return
+// If this node has no disk or cannot save the state, it asks the other live nodes.
+func (n *Node) waitUntilStateIsSaved(ctx context.Context) error {
+	query := nodeQuery{SavedStateVersion: n.GetState().Version}
+	return timeutil.RetryUntilSuccess(ctx, stateSaveInterval/10, func(ctx context.Context) error {
+		nodeIDs := slices.DeleteFunc(n.GetState().ListLiveNodeIDs(), func(id protocol.NodeID) bool { return id == n.GetNodeID() })
+		if !protocol.IsGateway(n.GetNodeID()) {
+			nodeIDs = slices.Insert(nodeIDs, 0, n.GetNodeID())
+		}
+		err := errors.New("no node is alive")
+		for _, id := range nodeIDs {
+			queryContext, cancel := context.WithTimeout(ctx, stateSaveInterval)
+			_, err = n.queryNode(queryContext, id, query)
+			cancel()
+			if err == nil || ctx.Err() != nil {
+				break
 			}
 		}
-	}
+		return err
+	})
 }
 
 // Execute implements service.Backend. A call that is in progress at Close never returns, since

@@ -38,9 +38,6 @@ func Start(options Options) (*Node, error) {
 	}
 	n.local.TransportAddress = cmp.Or(options.TransportAdvertise, endpoint.GetAddress())
 	n.initialState = s.savedStates.saved.Load()
-	if n.initialState != nil {
-		n.local.SavedIncarnation = n.initialState.Nodes[n.local.Id].GetIncarnation()
-	}
 	options.Repositories.S3.CacheCredentials()
 	// Like the HTTP server, the backup service is a client of service.Backend.
 	s.backup = backup.NewService(backup.Options{

@@ -20,7 +20,6 @@ import (
 )
 
 const (
-	stateRecordName = "cluster-state"
 	// stateSaveInterval keeps the saving of a large state out of the failover that changed it.
 	stateSaveInterval = time.Second
 	// versionLogRange is the format_version from which a node records the range of its log segments.
@@ -36,7 +35,7 @@ type stateStore struct {
 }
 
 func openStateStore(path string) (*stateStore, error) {
-	record, encoded, err := datadir.OpenRecord(path, stateRecordName)
+	record, encoded, err := datadir.OpenRecord(path, datadir.StateRecordName)
 	store := &stateStore{record: record}
 	if err != nil || encoded == nil {
 		return store, err
@@ -48,6 +47,13 @@ func openStateStore(path string) (*stateStore, error) {
 	state, _, err := cluster.ApplyDelta(nil, snapshot)
 	store.saved.Store(state)
 	return store, err
+}
+
+func (s *stateStore) getSavedVersion() uint64 {
+	if saved := s.saved.Load(); saved != nil {
+		return saved.Version
+	}
+	return 0
 }
 
 // saveState fsyncs the result of getState, which it calls after all earlier saves.
@@ -143,13 +149,19 @@ func (s *storage) saveLatestState() {
 	}
 }
 
-// saveStateVersion waits for a state of at least version, and saves it.
-func (s *storage) saveStateVersion(ctx context.Context, version uint64) {
+// saveStateVersion waits for a state of at least version, and saves it. On a full disk it uses the startup reserve.
+func (s *storage) saveStateVersion(ctx context.Context, version uint64) error {
 	ctx, cancel := context.WithTimeout(ctx, stateSaveInterval)
 	defer cancel()
-	if s.states.waitForState(ctx, func(state *cluster.State) bool { return state.Version >= version }) {
-		s.saveLatestState()
+	if !s.states.waitForState(ctx, func(state *cluster.State) bool { return state.Version >= version }) {
+		return fmt.Errorf("state version %d has not arrived: %w", version, ctx.Err())
 	}
+	err := s.savedStates.saveState(s.acceptedState.Load)
+	if datadir.IsDiskFull(err) {
+		s.shrinkReserve(0)
+		return s.savedStates.saveState(s.acceptedState.Load)
+	}
+	return err
 }
 
 // stopForRecovery implements client.Options.StopServing.

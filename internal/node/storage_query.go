@@ -12,7 +12,7 @@ import (
 func (s *storage) answerStorageQuery(ctx context.Context, query nodeQuery) (answer nodeAnswer, err error) {
 	switch {
 	case query.SavedStateVersion != 0:
-		s.saveStateVersion(ctx, query.SavedStateVersion)
+		err = s.saveStateVersion(ctx, query.SavedStateVersion)
 	case query.Repository != nil:
 		answer.Repository = s.backup.HandleRequest(ctx, query.Repository)
 	case query.ErasesLog:
@@ -36,7 +36,7 @@ func (s *storage) addToReport(report *service.NodeReport) {
 		}
 		report.Copies = append(report.Copies, service.CopyReport{
 			Shard: status.Shard, Copy: status.Copy, IsPrimary: status.IsPrimary, IsDamaged: status.IsDamaged,
-			IsInstalling: status.IsInstalling, LastSeqNo: status.Last.SeqNo, AppliedSeqNo: status.Applied.SeqNo,
+			IsInstalling: status.IsInstalling, LastTerm: status.Last.Term, LastSeqNo: status.Last.SeqNo, AppliedSeqNo: status.Applied.SeqNo,
 			DocumentCount: documentCount, SizeBytes: sizeBytes, PendingRemovalSeconds: status.PendingRemovalAge.Seconds(),
 			ResyncSeconds: status.ResyncDuration.Seconds(), SnapshotFailures: snapshotFailures, StalledRecoveryNodes: status.StalledRecoveryNodes,
 		})

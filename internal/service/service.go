@@ -121,6 +121,7 @@ type CopyReport struct {
 	IsPrimary     bool             `json:"is_primary"`
 	IsDamaged     bool             `json:"is_damaged"`
 	IsInstalling  bool             `json:"is_installing"`
+	LastTerm      uint64           `json:"last_term,omitempty"`
 	LastSeqNo     uint64           `json:"last_seq_no"`
 	AppliedSeqNo  uint64           `json:"applied_seq_no"`
 	DocumentCount uint64           `json:"document_count"`

@@ -38,3 +38,17 @@ func TestNodeThatCannotSaveAStateLosesItsRolesAndReadiness(t *testing.T) {
 	waitForReadiness(http.StatusOK)
 	f.RequireGreen()
 }
+
+func TestChangeIsAcknowledgedOnlyIfANodeHasSavedIt(t *testing.T) {
+	f := startStorageFixture(t)
+	fault := diskfault.Fault{Effect: diskfault.WriteError, IsAffected: func(operation diskfault.Operation) bool {
+		return strings.Contains(operation.Path, "cluster-state")
+	}}
+	nodes := f.GetNodes()
+	defer f.disks.Inject(nodes[0], fault).End()
+	f.waitForResponse(nodes[0], http.MethodPut, "/scans/_settings", `{"retention":"365d"}`, `"acknowledged":true`)
+	for _, node := range nodes[1:] {
+		defer f.disks.Inject(node, fault).End()
+	}
+	f.requireNodeStatus(nodes[0], http.MethodPut, "/scans/_settings?timeout=2s", `{"retention":"400d"}`, http.StatusInternalServerError, http.StatusServiceUnavailable)
+}

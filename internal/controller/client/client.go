@@ -110,6 +110,8 @@ type Client struct {
 	lastFrameTime  time.Time
 	registrationID uint64
 	incarnation    uint64
+	// previousIncarnation is the last one that this process has given up, or zero.
+	previousIncarnation uint64
 	// sessionState is the base of the session's next delta. newestState is the last that OnState got, and is
 	// ahead of it after InstallPeerState. Both are nil before the first state.
 	sessionState, newestState *cluster.State
@@ -191,12 +193,17 @@ func (c *Client) setAddresses(learned []string) {
 }
 
 func (c *Client) resetRegistration() {
+	c.previousIncarnation = cmp.Or(c.incarnation, c.previousIncarnation)
 	c.registrationID, c.incarnation, c.needsFullState = rand.Uint64()|1, 0, true
 }
 
 func (c *Client) buildRegistration() *protocol.Node {
 	node := proto.CloneOf(c.options.Node)
 	node.RegistrationId, node.MaxClusterVersion = c.registrationID, cluster.LatestVersion
+	node.SavedIncarnation = c.previousIncarnation
+	if saved := c.options.SavedState; saved != nil && node.SavedIncarnation == 0 {
+		node.SavedIncarnation = saved.Nodes[node.Id].GetIncarnation()
+	}
 	return node
 }
 

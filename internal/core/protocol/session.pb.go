@@ -894,9 +894,11 @@ type NodeHealth struct {
 	// That timer has recently been late throughout, so the process can stall without warning. Needs cluster version 2.
 	IsShortOfCpu bool `protobuf:"varint,11,opt,name=is_short_of_cpu,json=isShortOfCpu,proto3" json:"is_short_of_cpu,omitempty"`
 	// The process's clock minus the leader's, or zero if that is within cluster.MaxClockSkew. Needs cluster version 3.
-	ClockSkewMs   int64 `protobuf:"varint,60,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClockSkewMs int64 `protobuf:"varint,60,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
+	// The version of the state on the node's disk. Releases before cluster version 4 leave it zero.
+	SavedStateVersion uint64 `protobuf:"varint,14,opt,name=saved_state_version,json=savedStateVersion,proto3" json:"saved_state_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *NodeHealth) Reset() {
@@ -978,6 +980,13 @@ func (x *NodeHealth) GetClockSkewMs() int64 {
 	return 0
 }
 
+func (x *NodeHealth) GetSavedStateVersion() uint64 {
+	if x != nil {
+		return x.SavedStateVersion
+	}
+	return 0
+}
+
 var File_session_proto protoreflect.FileDescriptor
 
 const file_session_proto_rawDesc = "" +
@@ -1055,7 +1064,7 @@ const file_session_proto_rawDesc = "" +
 	"\x15awaited_state_version\x18\x05 \x01(\x04R\x13awaitedStateVersion\x12\x19\n" +
 	"\bis_probe\x18\x06 \x01(\bR\aisProbe\x12*\n" +
 	"\x11suspected_node_id\x18( \x01(\x04R\x0fsuspectedNodeId\x12+\n" +
-	"\x12full_disk_node_ids\x18\x14 \x03(\x04R\x0ffullDiskNodeIds\"\x99\x02\n" +
+	"\x12full_disk_node_ids\x18\x14 \x03(\x04R\x0ffullDiskNodeIds\"\xc9\x02\n" +
 	"\n" +
 	"NodeHealth\x12&\n" +
 	"\x0fis_disk_stalled\x18\x01 \x01(\bR\risDiskStalled\x12 \n" +
@@ -1067,7 +1076,8 @@ const file_session_proto_rawDesc = "" +
 	" \x01(\rR\x11schedulingDelayMs\x12%\n" +
 	"\x0egateway_report\x18( \x01(\fR\rgatewayReport\x12%\n" +
 	"\x0fis_short_of_cpu\x18\v \x01(\bR\fisShortOfCpu\x12\"\n" +
-	"\rclock_skew_ms\x18< \x01(\x03R\vclockSkewMsB Z\x1esyncset/internal/core/protocolb\x06proto3"
+	"\rclock_skew_ms\x18< \x01(\x03R\vclockSkewMs\x12.\n" +
+	"\x13saved_state_version\x18\x0e \x01(\x04R\x11savedStateVersionB Z\x1esyncset/internal/core/protocolb\x06proto3"
 
 var (
 	file_session_proto_rawDescOnce sync.Once

@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -62,10 +63,50 @@ func (h *handlers) checkPromotedCopy(call *rest.Call, state *cluster.State, shar
 		return nil
 	}
 	if slices.ContainsFunc(report.Copies, func(c service.CopyReport) bool { return c.Copy == promoted.GetId() && !c.IsDamaged && c.LastSeqNo > 0 }) {
-		return nil
+		return h.checkForLaterCopy(state, shard, nodeID)
 	}
 	return rest.NewArgumentError("node [%s] has no intact copy of the shard, which would start with no documents; that needs --allow-empty-primary "+
 		"(allow_empty_primary=true). The old copies stay on their disks for `syncset salvage --shard-id %d`", name, shard.GetId())
+}
+
+// checkForLaterCopy refuses to promote the copy on nodeID while another live copy would lose fewer writes.
+func (h *handlers) checkForLaterCopy(state *cluster.State, shard *protocol.Shard, nodeID protocol.NodeID) error {
+	copies := rankLiveCopies(state, shard, catalog.QueryNodes(state.ListLiveNodeIDs(), h.catalog.GetNodeReport))
+	index := slices.IndexFunc(copies, func(c liveCopy) bool { return c.nodeID == nodeID })
+	if index <= 0 || copies[index].position == copies[0].position {
+		return nil
+	}
+	return rest.NewArgumentError("the copy on node [%s] ends at %s, but that on node [%s] at %s; promote that one, or stop its node first",
+		state.Nodes[nodeID].Name, copies[index].position, state.Nodes[copies[0].nodeID].Name, copies[0].position)
+}
+
+// liveCopy is a copy that accept-data-loss can promote. Its position is zero if its node has not reported it.
+type liveCopy struct {
+	nodeID   protocol.NodeID
+	position protocol.Position
+}
+
+// rankLiveCopies returns the shard's promotable copies, the one with the highest position first.
+func rankLiveCopies(state *cluster.State, shard *protocol.Shard, reports map[protocol.NodeID]*service.NodeReport) (copies []liveCopy) {
+	for listed := range shard.IterateCopies {
+		var reported service.CopyReport
+		for _, c := range cmp.Or(reports[listed.NodeId], &service.NodeReport{}).Copies {
+			if c.Copy == listed.Id {
+				reported = c
+			}
+		}
+		if state.IsNodeAlive(listed.NodeId) && shard.FindIntactCopy(listed.NodeId) == listed && !reported.IsDamaged {
+			copies = append(copies, liveCopy{listed.NodeId, protocol.Position{Term: reported.LastTerm, SeqNo: reported.LastSeqNo}})
+		}
+	}
+	// Releases before cluster version 4 report no term.
+	if slices.ContainsFunc(copies, func(c liveCopy) bool { return c.position.Term == 0 && c.position.SeqNo > 0 }) {
+		for i := range copies {
+			copies[i].position.Term = 0
+		}
+	}
+	slices.SortStableFunc(copies, func(a, b liveCopy) int { return b.position.Compare(a.position) })
+	return copies
 }
 
 func buildDiscardRequest(call *rest.Call, state *cluster.State) (*protocol.AdminRequest, error) {

@@ -214,3 +214,26 @@ func TestDataLossAcceptanceWaitsUntilDamageIsRecorded(t *testing.T) {
 		t.Errorf("response is %s, expected it to name the unrecorded damage", response.Body)
 	}
 }
+
+func TestDataLossAcceptancePrefersTheMostRecentCopy(t *testing.T) {
+	backend, _ := startServer(t)
+	state := backend.GetState()
+	shard := state.GetShard(state.Indices["scans"].FirstShardId)
+	primaryNode := state.FindPrimaryNode(shard)
+	backend.ApplyChange(&protocol.Change{Operation: &protocol.Change_SetLiveness{SetLiveness: &protocol.Liveness{NodeId: primaryNode.Id, Incarnation: primaryNode.Incarnation}}})
+	reports := map[protocol.NodeID]*service.NodeReport{}
+	var names []string
+	for index, member := range shard.InSync {
+		if member.NodeId != primaryNode.Id {
+			reports[member.NodeId] = &service.NodeReport{Copies: []service.CopyReport{{Shard: shard.Id, Copy: member.Id, LastTerm: 1, LastSeqNo: uint64(10 + index)}}}
+			names = append(names, state.Nodes[member.NodeId].Name)
+		}
+	}
+	client := apitest.StartServer(t, httpapi.Options{Backend: reportingBackend{backend, nil, reports}})
+	requireProblem(t, client, "--shard 0 --node "+names[1])
+	const requestLine = "POST /_syncset/shards/scans/0/promote?accept_data_loss=true&node="
+	if response := client.RequireStatus(http.StatusBadRequest, requestLine+names[0], ""); !strings.Contains(response.Body, names[1]) {
+		t.Errorf("response is %s, expected it to name %s", response.Body, names[1])
+	}
+	client.RequireStatus(http.StatusOK, requestLine+names[1], "")
+}

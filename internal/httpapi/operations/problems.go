@@ -22,8 +22,8 @@ type Problem struct {
 	Remedy string `json:"remedy"`
 }
 
-func (s *Status) findShardProblems(view *cluster.Observation) (problems []Problem) {
-	problems = s.findUnavailableShards(view)
+func (s *Status) findShardProblems(view *cluster.Observation, reports map[protocol.NodeID]*service.NodeReport) (problems []Problem) {
+	problems = s.findUnavailableShards(view, reports)
 	addProblem := func(count int, effect, remedy string) {
 		if count > 0 {
 			problems = append(problems, Problem{fmt.Sprintf("%d of %d shards %s.", count, s.Shards.Total, effect), remedy})

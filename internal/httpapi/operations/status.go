@@ -169,7 +169,7 @@ func buildStatus(view *cluster.Observation, controlPlane *protocol.ControlPlaneS
 	failureProblems, failurePercentage := findFailureProblems(reports, status.Gateways)
 	status.setHealth(view.HasLeader && status.Leader != "" && state.ClusterID != "", failureProblems, failurePercentage)
 	// Causes precede their effects, so that the first remedy is the one to apply.
-	status.Problems = slices.Concat(status.findLeaderProblems(view.HasLeader), status.findNodeProblems(), restoreProblems, status.findShardProblems(view), failureProblems,
+	status.Problems = slices.Concat(status.findLeaderProblems(view.HasLeader), status.findNodeProblems(), restoreProblems, status.findShardProblems(view, reports), failureProblems,
 		status.findControllerProblems(), findClockProblems(controlPlane), findDeletionProblems(state), findSnapshotProblems(state, reports), findStalledRecoveries(state, reports),
 		findSalvageableCopies(state, reports))
 	if status.Problems == nil {

@@ -8,6 +8,7 @@ import (
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
+	"syncset/internal/service"
 )
 
 // maxNamedShardCount keeps the problem on the first screen. The waits name the other shards.
@@ -15,7 +16,7 @@ const maxNamedShardCount = 3
 
 // findUnavailableShards names the first shards without a primary and the nodes that they wait for, and fills in the
 // command that gives up the first one's missing copies.
-func (s *Status) findUnavailableShards(view *cluster.Observation) []Problem {
+func (s *Status) findUnavailableShards(view *cluster.Observation, reports map[protocol.NodeID]*service.NodeReport) []Problem {
 	var shardNames []string
 	var lastResort string
 	downNames := map[string]bool{}
@@ -32,7 +33,7 @@ func (s *Status) findUnavailableShards(view *cluster.Observation) []Problem {
 			}
 		}
 		if lastResort == "" && shard.PrimaryCopyId != 0 && view.HasLeader {
-			lastResort = describeLastResort(view, shard, index.Name, number)
+			lastResort = describeLastResort(view, reports, shard, index.Name, number)
 		}
 	}
 	if shardNames == nil {
@@ -46,13 +47,11 @@ func (s *Status) findUnavailableShards(view *cluster.Observation) []Problem {
 	return []Problem{{description, remedy + lastResort}}
 }
 
-// describeLastResort prefers a live node that has a copy of shard. It returns "" if no node is alive.
-func describeLastResort(view *cluster.Observation, shard *protocol.Shard, indexName, number string) string {
+// describeLastResort prefers the live node that has the most recent copy of shard. It returns "" if no node is alive.
+func describeLastResort(view *cluster.Observation, reports map[protocol.NodeID]*service.NodeReport, shard *protocol.Shard, indexName, number string) string {
 	arguments := []string{"accept-data-loss", "--index", indexName, "--shard", number, "--node"}
-	for listed := range shard.IterateCopies {
-		if view.IsNodeAlive(listed.NodeId) && !listed.IsDamaged {
-			return " Only if the disks with the other copies are lost: " + formatCommand(append(arguments, view.Nodes[listed.NodeId].Name)...) + "."
-		}
+	if copies := rankLiveCopies(view.State, shard, reports); len(copies) > 0 {
+		return " Only if the disks with the other copies are lost: " + formatCommand(append(arguments, view.Nodes[copies[0].nodeID].Name)...) + "."
 	}
 	for _, id := range slices.Sorted(maps.Keys(view.Nodes)) {
 		if node := view.Nodes[id]; node.IsAlive && !node.IsDraining {
