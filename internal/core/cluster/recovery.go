@@ -11,6 +11,9 @@ import (
 	"syncset/internal/core/protocol"
 )
 
+// incarnationBeforeRecovery is no node's current one. It marks a member as once verified, and so as a witness in a promotion.
+const incarnationBeforeRecovery = 1
+
 // Recovery is a control-plane state that was rebuilt from the nodes.
 type Recovery struct {
 	State *State
@@ -70,7 +73,7 @@ func recoverHistory(base *State, reports map[protocol.NodeID]*protocol.RecoveryR
 				e.editShard(e.GetShard(id)).LastKeptCopyId = e.lastCopyID
 				copies[id] = excludeDivergedCopies(e.GetShard(id), copies[id], divergedIDs)
 			}
-			risks := e.recoverShard(e.GetShard(id), copies[id])
+			risks := e.recoverShard(e.GetShard(id), copies[id], len(recovery.MissingNodes)+len(divergedIDs) == 0)
 			if len(risks)+len(recovery.MissingNodes)+len(divergedIDs) > 0 {
 				e.startHistory(e.editShard(e.GetShard(id)))
 			}
@@ -114,7 +117,7 @@ func (e *editor) recoverNodes(reportedNodes []*protocol.Node) (missingNames []st
 
 // recoverShard gives the shard to the intact copy with the highest position. A shard without one keeps its
 // members, so that they can still return.
-func (e *editor) recoverShard(shard *protocol.Shard, copies []reportedCopy) (risks []string) {
+func (e *editor) recoverShard(shard *protocol.Shard, copies []reportedCopy, hasAllNodes bool) (risks []string) {
 	copies = slices.DeleteFunc(copies, func(stored reportedCopy) bool { return !e.IsNodeAlive(stored.node.Id) })
 	for _, member := range shard.InSync {
 		isReported := slices.ContainsFunc(copies, func(stored reportedCopy) bool { return stored.CopyId == member.Id })
@@ -150,14 +153,14 @@ func (e *editor) recoverShard(shard *protocol.Shard, copies []reportedCopy) (ris
 		if len(risks) > 0 {
 			shard.LastKeptCopyId = e.lastCopyID
 		}
-		e.assignCopies(shard, intact)
+		e.assignCopies(shard, intact, hasAllNodes && len(risks) == 0)
 	}
 	return risks
 }
 
 // assignCopies makes intact[0] the primary. Copies that end in its last term have a prefix of its log, and catch
 // up from it. Others may have diverged through accept_data_loss, and are rebuilt.
-func (e *editor) assignCopies(shard *protocol.Shard, intact []reportedCopy) {
+func (e *editor) assignCopies(shard *protocol.Shard, intact []reportedCopy, hasAllCopies bool) {
 	shard.InSync, shard.Recovering = nil, nil
 	isUnused := func(node protocol.NodeID) bool {
 		return findIndexByNode(shard.InSync, node) < 0 && findIndexByNode(shard.Recovering, node) < 0
@@ -167,6 +170,10 @@ func (e *editor) assignCopies(shard *protocol.Shard, intact []reportedCopy) {
 		switch listed := (&protocol.Copy{Id: stored.CopyId, NodeId: stored.node.Id}); {
 		case stored.LastTerm != intact[0].LastTerm || !isUnused(listed.NodeId):
 		case len(shard.InSync) < int(shard.MinInSyncCopies):
+			// Every committed entry is on min_in_sync_copies copies, so each of that many highest copies has them all.
+			if hasAllCopies || stored.LastSeqNo == intact[0].LastSeqNo {
+				listed.VerifiedIncarnation = incarnationBeforeRecovery
+			}
 			shard.InSync = append(shard.InSync, listed)
 		case len(shard.InSync)+len(shard.Recovering) < int(shard.TargetCopyCount):
 			shard.Recovering = append(shard.Recovering, listed)

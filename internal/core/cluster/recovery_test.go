@@ -209,3 +209,21 @@ func TestRecoveryKeepsTheNameOfAReplacement(t *testing.T) {
 		t.Fatalf("node5 is {%v}, expected the live replacement with id 6", owner)
 	}
 }
+
+func TestPrimaryThatRestartsRightAfterARecoveryIsPromotedAgain(t *testing.T) {
+	for _, hasAllCopies := range []bool{true, false} {
+		f := newFixture(t, 2)
+		reports := buildReports(f.state)
+		reports[1].Copies[0].LastSeqNo++
+		if !hasAllCopies {
+			reports[3].Copies = nil
+		}
+		f.replaceState(cluster.RecoverState(f.state, reports, 0).State)
+		f.expectApplied(f.buildRegistration(1, 1))
+		if promotion := f.buildPromotion(1, map[uint64]uint64{1: 11, 2: 10}); hasAllCopies {
+			f.expectApplied(promotion)
+		} else {
+			f.expectRefused(promotion, "two members") // Copy 2 may lack a committed entry.
+		}
+	}
+}
