@@ -13,6 +13,7 @@ shards whose members share a rack needlessly.
 
 **Test.** `TestRackRestartDuringMovesKeepsItsCopies` and `TestDrainDuringMovesKeepsThreeRacks` failed without the fix. The simulator now checks that no
 placement drops a needed rack, and that a converged shard uses as many racks as it can.
+`TestStatusReportsASharedRackOnlyIfAnotherRackExists` failed without the report.
 
 **Cost and limits.** A shard can have four copies for longer. While a rack is down, a shard whose move has ended is green with three members in two racks, which
 `status` reports. No format or protocol changes.

@@ -33,6 +33,7 @@ func (s *Status) findShardProblems(view *cluster.Observation, reports map[protoc
 		"Writes resume once min_in_sync_copies copies work, none has a full disk, and a leader has removed the others. Start or add a node if none can take one.")
 	addProblem(s.Shards.Degraded-s.Shards.ReadOnly, "lack a copy, but serve reads and writes",
 		"Copies catch up when their node returns, or are rebuilt on other nodes after --rebuild-delay.")
+	problems = append(problems, findRackProblems(view.State)...)
 	if s.ClusterID == "" {
 		problems = append(problems, Problem{"No node has answered, so the state of the nodes and shards is unknown.", "Use --url for a running node."})
 	}
