@@ -14,3 +14,6 @@ recover without an operator. A counter of starts would not work, because each re
 
 **Cost and limits.** One more synced save at each registration, and the field `Node.saved_incarnation`. At the registered address, or without a readable saved
 state, a directory still counts as an old disk.
+
+**A wrong guess.** The first version assumed that an earlier release, which saves about once a second, had always saved its incarnation. `TestFixturesOpen` then refused a
+current directory of version 2 at a new address. The check now applies only after a registration by this release.

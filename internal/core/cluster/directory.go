@@ -13,8 +13,9 @@ func (s *State) CheckDirectory(request *protocol.Node) error {
 		return nil
 	}
 	// A node saves each incarnation before it acts under it, so this directory lacks what a later one acknowledged.
+	// Earlier releases, which register no mesh_session_id, can stop before they have saved it.
 	record := s.Nodes[request.Id]
-	if record.GetIncarnation() > request.SavedIncarnation && record.TransportAddress != request.TransportAddress &&
+	if record.GetMeshSessionId() != 0 && record.Incarnation > request.SavedIncarnation && record.TransportAddress != request.TransportAddress &&
 		(record.IsAlive || s.hasMemberVerifiedAfter(record.Id, request.SavedIncarnation)) {
 		return fmt.Errorf("node %s has since run at %s with the same node id, so this data directory is a copy of its directory, and outdated; "+
 			"start the current directory, or a new node with an empty one", record.Name, record.TransportAddress)

@@ -27,6 +27,10 @@ func TestOutdatedDirectoryDoesNotDisplaceTheCurrentOne(t *testing.T) {
 	request, saved := f.copyDirectory(2), f.state
 	f.expectAdmission(request, true)
 	f.expectApplied(f.buildRegistration(2, 2))
+	f.expectAdmission(request, true) // An earlier release may have registered from this directory without saving that.
+	registration := f.buildRegistration(2, 2)
+	registration.GetRegisterNode().MeshSessionId = 7
+	f.expectApplied(registration)
 	if !f.state.NeedsSaving(saved, 2) {
 		t.Fatal("NeedsSaving=false for the node's new incarnation")
 	}
