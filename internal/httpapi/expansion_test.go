@@ -93,6 +93,16 @@ func TestSettingDepthIsLimited(t *testing.T) {
 	}
 }
 
+func TestWriteDoesNotWaitForUnconfiguredCopies(t *testing.T) {
+	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	client.RequireStatus(200, "PUT /scans", "")
+	startTime := time.Now()
+	client.RequireStatus(503, "PUT /scans/_doc/1?wait_for_active_shards=4&timeout=20s", "{}")
+	if elapsed := time.Since(startTime); elapsed >= 20*time.Second {
+		t.Errorf("elapsed=%v, expected a refusal before the timeout", elapsed)
+	}
+}
+
 func TestFilterScansEachNameOnce(t *testing.T) {
 	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
 	client.RequireStatus(201, "PUT /scans/_doc/1", `{"`+strings.Repeat("x", 100_000)+`":`+buildWideObject(10_000, "1")+"}")

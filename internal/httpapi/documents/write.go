@@ -1,6 +1,7 @@
 package documents
 
 import (
+	"context"
 	"net/http"
 	"net/url"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/jsonvalue"
 	"syncset/internal/httpapi/rest"
+	"syncset/internal/service"
 )
 
 func (h *handlers) newWriteHandler(action protocol.Action) func(*rest.Call) error {
@@ -137,7 +139,7 @@ func waitForActiveCopies(indexCatalog *catalog.IndexResolver, call *rest.Call, b
 	if err := call.GetParameterError(); err != nil || requestedCount == 0 || requestedCount == 1 {
 		return err
 	}
-	_, isSatisfied := indexCatalog.WaitForState(deadline, func(state *cluster.State) bool {
+	hasActiveCopies := func(state *cluster.State) bool {
 		return !slices.ContainsFunc(b.pending, func(pending pendingItem) bool {
 			shard, requiredCount := state.GetShard(pending.shard), requestedCount
 			if requestedCount == rest.AllCopies {
@@ -145,7 +147,21 @@ func waitForActiveCopies(indexCatalog *catalog.IndexResolver, call *rest.Call, b
 			}
 			return shard != nil && state.CountStartedCopies(shard) < requiredCount
 		})
+	}
+	state := indexCatalog.GetState()
+	isSatisfied := hasActiveCopies(state)
+	// A waiting request holds its memory, so it waits neither for copies that are not configured nor after a disconnection.
+	exceedsCopyCount := slices.ContainsFunc(b.pending, func(pending pendingItem) bool {
+		shard := state.GetShard(pending.shard)
+		return shard != nil && requestedCount != rest.AllCopies && requestedCount > int(shard.GetTargetCopyCount())
 	})
+	if !isSatisfied && !exceedsCopyCount {
+		connected, stopWatching := call.WatchDisconnection()
+		defer stopWatching()
+		ctx, cancel := context.WithDeadline(connected, deadline)
+		defer cancel()
+		_, isSatisfied = service.WaitForState(ctx, indexCatalog, hasActiveCopies)
+	}
 	if isSatisfied {
 		return nil
 	}
