@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -82,10 +83,12 @@ func (n *Node) confirmStateVersion() bool {
 
 // GetReceivedState implements frontend.UserSource.
 func (n *Node) GetReceivedState() *cluster.State {
-	if state := n.backlog.received.Load(); state != nil {
-		return state
+	fetched := n.fetched.Load() // It is cleared after the publication, so it is read first.
+	state := cmp.Or(n.backlog.received.Load(), n.GetState())
+	if fetched != nil && fetched.Version > state.Version {
+		return fetched
 	}
-	return n.GetState()
+	return state
 }
 
 // WaitForStateBacklog implements frontend.UserSource.

@@ -53,6 +53,7 @@ func (l *eventLoop) receiveSnapshot(frame dataplane.Frame) {
 		l.ReportMalformedFrame(frame.From, err)
 		return
 	}
+	l.states.recordFetchedState(state)
 	frame.State = state
 	l.inbox.postFrame(frame)
 }

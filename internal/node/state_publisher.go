@@ -12,6 +12,9 @@ import (
 // statePublisher gives every goroutine the latest cluster state that the event loop has applied.
 type statePublisher struct {
 	latest atomic.Pointer[publishedState]
+	// fetched is the newest state from another node, until a state of at least its version is published. A removed
+	// node never applies such a state, but must stop admitting the users that it deletes.
+	fetched atomic.Pointer[cluster.State]
 }
 
 type publishedState struct {
@@ -28,6 +31,16 @@ func newStatePublisher() *statePublisher {
 
 func (p *statePublisher) publishState(state *cluster.State) {
 	close(p.latest.Swap(&publishedState{state, make(chan struct{})}).changed)
+	if fetched := p.fetched.Load(); fetched != nil && fetched.Version <= state.Version {
+		p.fetched.CompareAndSwap(fetched, nil)
+	}
+}
+
+// recordFetchedState may lose a race to an older state, which the next poll corrects.
+func (p *statePublisher) recordFetchedState(state *cluster.State) {
+	if fetched := p.fetched.Load(); fetched == nil || fetched.Version < state.Version {
+		p.fetched.CompareAndSwap(fetched, state)
+	}
 }
 
 // GetState implements service.Backend.

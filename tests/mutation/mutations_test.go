@@ -237,6 +237,7 @@ var mutations = []mutation{
 	}},
 	{name: "ignore a gateway's newer state version", scenario: "gateway_after_handoff_known_to_old_primary", patches: []patch{
 		{"stateexchange/exchange.go", "e.searchForState(now)", ""},
+		{"dataplane/plane.go", "p.exchange.Tick(p.now)", ""}, // Polling finds the state too, but later.
 	}},
 	{name: "give two gateway processes one incarnation", scenario: "gateway_restart_with_late_attempt", patches: []patch{
 		{"cluster/nodes.go", "e.lastIncarnation++\n\t\treturn &protocol.ChangeResult{Incarnation: e.lastIncarnation}", "return &protocol.ChangeResult{Incarnation: 1000}"},

@@ -162,6 +162,7 @@ func (p *Plane) Tick() {
 	p.credits.Tick(p.now)
 	p.forwarder.Tick()
 	p.verifier.Tick()
+	p.exchange.Tick(p.now)
 }
 
 // Flush ends an iteration. It delivers this node's messages to itself until there are none, and then

@@ -1,10 +1,12 @@
 // Package stateexchange lets a node without a control-plane session fetch a newer cluster state from
 // another node. A change that reached only some nodes before the controller majority failed would
-// otherwise stop a healthy shard. Nodes hold only committed states, so any of them is a safe source.
+// otherwise stop a healthy shard, and a process that reaches no controller would keep outdated users and settings.
+// Nodes hold only committed states, so any of them is a safe source.
 // A gateway is not trusted as one: a node that hears of a newer state from a gateway asks other nodes for it.
 package stateexchange
 
 import (
+	"slices"
 	"time"
 
 	"syncset/internal/core/cluster"
@@ -16,6 +18,9 @@ const (
 	requestInterval = 150 * time.Millisecond
 	// maxQueryCount bounds the messages that the stalled calls of a rack loss cause.
 	maxQueryCount = 8
+	// pollDelay follows the end of a session. It covers an election, after which deltas cost less than whole states.
+	pollDelay    = time.Second
+	pollInterval = 250 * time.Millisecond
 )
 
 // Kind is a Message's step in the exchange.
@@ -46,6 +51,8 @@ type Effects interface {
 	GetState() *cluster.State
 	// HasSession reports whether a control-plane leader is sending the node its states, or is about to.
 	HasSession() bool
+	// IsConnected reports whether a message to the node needs no new connection.
+	IsConnected(id protocol.NodeID) bool
 	SendStateMessage(to protocol.NodeID, message Message)
 	InstallPeerState(state *cluster.State)
 	// ListStateSources returns the nodes that share a shard with this one, and all nodes, each in a fixed order.
@@ -54,10 +61,10 @@ type Effects interface {
 
 // Exchange is one node's side of the protocol. It is not safe for concurrent use.
 type Exchange struct {
-	nodeID                          protocol.NodeID
-	effects                         Effects
-	nextRequestTime, nextSearchTime time.Duration
-	queryCount, searchCount         uint64
+	nodeID                                        protocol.NodeID
+	effects                                       Effects
+	nextRequestTime, nextSearchTime, nextPollTime time.Duration
+	queryCount, searchCount, pollCount            uint64
 }
 
 // NewExchange returns the Exchange of the node with this id.
@@ -70,6 +77,25 @@ func NewExchange(nodeID protocol.NodeID, effects Effects) *Exchange {
 func (e *Exchange) CompareStates(peers []protocol.NodeID) {
 	e.sendQueries(peers, e.queryCount+1)
 	e.queryCount += uint64(min(len(peers), maxQueryCount))
+}
+
+// Tick polls other nodes for a newer state while there is no session. It prefers connected nodes, so that the
+// loss of the controllers does not make every process dial every node.
+func (e *Exchange) Tick(now time.Duration) {
+	if e.effects.GetState() == nil || e.effects.HasSession() {
+		e.nextPollTime = now + pollDelay
+	}
+	if now < e.nextPollTime {
+		return
+	}
+	e.nextPollTime = now + pollInterval
+	_, allNodes := e.effects.ListStateSources()
+	sources := slices.DeleteFunc(slices.Clone(allNodes), func(id protocol.NodeID) bool { return id == e.nodeID || !e.effects.IsConnected(id) })
+	if len(sources) < maxQueryCount {
+		sources = allNodes
+	}
+	e.pollCount++
+	e.sendQueries(sources, e.pollCount*maxQueryCount)
 }
 
 func (e *Exchange) sendQueries(peers []protocol.NodeID, offset uint64) {
