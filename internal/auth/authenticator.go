@@ -73,7 +73,7 @@ type Authenticator struct {
 func NewAuthenticator(getState func() *cluster.State, refreshState func()) *Authenticator {
 	authenticator := &Authenticator{
 		getState: getState, refreshState: refreshState, compareHash: bcrypt.CompareHashAndPassword,
-		scheduler: newHashScheduler(), administratorScheduler: newHashScheduler(),
+		scheduler: newHashScheduler(false), administratorScheduler: newHashScheduler(true),
 		accepted: map[string]digest{}, fastRejections: attemptSet{}, slowRejections: attemptSet{},
 	}
 	rand.Read(authenticator.salt[:])
@@ -89,12 +89,12 @@ func (a *Authenticator) Authenticate(request *fasthttp.RequestCtx, role rest.Rol
 	copy(buffer[:], a.salt[:])
 	credentials := decodeCredentials(buffer[saltSize:], request.Request.Header.Peek(fasthttp.HeaderAuthorization))
 	name, password, hasPassword := bytes.Cut(credentials, []byte{':'})
-	if !hasPassword || len(password) > maxPasswordLength {
+	if !hasPassword || len(password) > maxPasswordLength || hasNULByte(password) {
 		return nil, newUnauthorizedError(request, "request has no valid Authorization header with Basic credentials")
 	}
 	state := a.getState()
 	user := state.Users[string(name)]
-	if err := a.checkAdministrator(state, user); err != nil {
+	if err := a.checkAdministrator(request, state, user); err != nil {
 		return nil, err
 	}
 	if matchesFastHash(user, credentials) {
@@ -109,7 +109,7 @@ func (a *Authenticator) Authenticate(request *fasthttp.RequestCtx, role rest.Rol
 		}
 		if user == nil {
 			state = a.getState() // The refresh may have added an administrator without a hash.
-			if err := a.checkAdministrator(state, state.Users[string(name)]); err != nil {
+			if err := a.checkAdministrator(request, state, state.Users[string(name)]); err != nil {
 				return nil, err
 			}
 			return nil, newUnauthorizedError(request, "user name or password is wrong")
@@ -118,11 +118,13 @@ func (a *Authenticator) Authenticate(request *fasthttp.RequestCtx, role rest.Rol
 	return a.newPrincipal(state, user), nil
 }
 
-// decodeCredentials returns "name:password" in buffer, or nil if header is malformed or too long.
+// decodeCredentials returns "name:password" in buffer, or nil if header is malformed or too long. The log of
+// changes parses header with net/http, so this must not accept Unicode case folding or the line breaks that base64 skips.
 func decodeCredentials(buffer, header []byte) []byte {
 	scheme, encoded, _ := bytes.Cut(header, []byte{' '})
 	encoded = bytes.TrimLeft(encoded, " ")
-	if !bytes.EqualFold(scheme, []byte("Basic")) || base64.StdEncoding.DecodedLen(len(encoded)) > len(buffer) {
+	isBasic := len(scheme) == len("Basic") && bytes.EqualFold(scheme, []byte("Basic"))
+	if !isBasic || bytes.ContainsRune(encoded, '\r') || bytes.ContainsRune(encoded, '\n') || base64.StdEncoding.DecodedLen(len(encoded)) > len(buffer) {
 		return nil
 	}
 	size, err := base64.StdEncoding.Decode(buffer, encoded)

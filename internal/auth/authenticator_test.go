@@ -212,3 +212,27 @@ func BenchmarkCachedAuthentication(b *testing.B) {
 		}
 	}
 }
+
+func TestPasswordWithNULByteIsRefused(t *testing.T) {
+	hash, err := bcrypt.GenerateFromPassword([]byte("abcdefgh"), bcrypt.MinCost)
+	if err != nil {
+		t.Fatal(err)
+	}
+	a := newTestAuthenticator()
+	a.compareHash = bcrypt.CompareHashAndPassword
+	a.setOnlyUser("reader", string(hash))
+	a.expectStatus(t, "reader:abcdefgh\x00abcdefgh", http.StatusUnauthorized)
+	a.expectStatus(t, "reader:abcdefgh", http.StatusOK)
+	if _, err := computeSlowHash("a\x00a\x00a\x00a\x00a"); err == nil {
+		t.Error("computeSlowHash accepted a password with NUL bytes")
+	}
+}
+
+// The log of changes takes the user's name from net/http, which cannot parse these headers.
+func TestNonstandardAuthorizationHeaderIsRefused(t *testing.T) {
+	for _, header := range []string{"Ba\u017fic YTpi", "Basic YT\rpi", "Basic YT\npi"} {
+		if credentials := decodeCredentials(make([]byte, maxCredentialsLength), []byte(header)); credentials != nil {
+			t.Errorf("header=%q: credentials=%q, expected none", header, credentials)
+		}
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"strings"
 
+	"github.com/valyala/fasthttp"
+
 	"syncset/internal/core/access"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
@@ -46,8 +48,9 @@ func (a *Authenticator) isLimited(state *cluster.State) bool {
 
 // checkAdministrator refuses a user whose hashes the control plane withholds from this gateway. It does not
 // test for absent hashes, because a gateway keeps those that it received before VersionGatewayGrants.
-func (a *Authenticator) checkAdministrator(state *cluster.State, user *protocol.User) error {
+func (a *Authenticator) checkAdministrator(request *fasthttp.RequestCtx, state *cluster.State, user *protocol.User) error {
 	if a.isLimited(state) && !access.Grants(a.gateway.Grants).CoversAdminGrants(user) {
+		rest.RecordUnverifiedUser(request, user.Name)
 		return rest.NewError(http.StatusForbidden, "security_exception",
 			"user [%s] is an administrator, and this gateway's certificate lacks that user's admin grants; send the request to a node", user.Name)
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -49,7 +50,15 @@ func computeSlowHash(password string) ([]byte, error) {
 	if len(password) < minPasswordLength || len(password) > maxPasswordLength {
 		return nil, fmt.Errorf("password must have %d to %d bytes", minPasswordLength, maxPasswordLength)
 	}
+	if hasNULByte([]byte(password)) {
+		return nil, errors.New("password must not contain a NUL byte")
+	}
 	return bcrypt.GenerateFromPassword([]byte(password), bcrypt.DefaultCost)
+}
+
+// hasNULByte detects the passwords that bcrypt confuses with others: it repeats the NUL-terminated password to fill its key.
+func hasNULByte(password []byte) bool {
+	return bytes.IndexByte(password, 0) >= 0
 }
 
 func isGeneratedPassword(password string) bool {

@@ -2,11 +2,13 @@ package auth
 
 import (
 	"fmt"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
@@ -71,6 +73,39 @@ func TestAdministratorLogsInWhileOtherComparisonsAreQueued(t *testing.T) {
 				t.Errorf("sourceCount=%d: hashCount=%d, expected the administrator's comparison and one other", sourceCount, hashCount)
 			}
 			group.Wait()
+		})
+	}
+}
+
+func TestAdministratorLogsInWhileOtherAddressesSendWrongPasswords(t *testing.T) {
+	const sourceCount = maxSourceCount + 50
+	for hasFailedBefore, maxHashCount := range map[bool]int64{false: 2, true: sourceCount + 2} {
+		runWithAuthenticator(t, func(t *testing.T, a *testAuthenticator) {
+			a.setFleet(func(int) []byte { return nil })
+			var group sync.WaitGroup
+			for number := range sourceCount {
+				group.Go(func() {
+					for round := range 3 {
+						request := newRequest(0, "Authorization", encodeBasic(fmt.Sprint("admin:wrong", number, "-", round)))
+						request.SetRemoteAddr(&net.TCPAddr{IP: net.IPv4(127, 1, byte(number>>8), byte(number))})
+						_, _ = a.Authenticate(request, rest.RoleRead)
+					}
+				})
+			}
+			synctest.Wait()
+			if hasFailedBefore {
+				a.expectStatus(t, "admin:mistyped", http.StatusUnauthorized)
+			}
+			a.hashCount.Store(0)
+			a.expectStatus(t, "admin:admin-password", http.StatusOK)
+			if hashCount := a.hashCount.Load(); hashCount > maxHashCount {
+				t.Errorf("hasFailedBefore=%t: hashCount=%d, expected at most %d", hasFailedBefore, hashCount, maxHashCount)
+			}
+			group.Wait()
+			time.Sleep(maxFailurePause)
+			if count := len(a.administratorScheduler.sources); count != 0 {
+				t.Errorf("%d sources remain queued, expected none", count)
+			}
 		})
 	}
 }

@@ -7,9 +7,11 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/tidwall/gjson"
 
+	"syncset/internal/certificates"
 	"syncset/internal/httpapi/apitest"
 	"syncset/internal/httpapi/rest"
 )
@@ -79,5 +81,21 @@ func TestChangeLogHasDetailsAndNoSecrets(t *testing.T) {
 		if !strings.Contains(text, test.expected) || gjson.Get(text, "user").Str != test.user || strings.Contains(text, secret) {
 			t.Errorf("%s logged %q, expected user %s, %s and no secret", test.requestLine, text, test.user, test.expected)
 		}
+	}
+}
+
+func TestGatewayLogsItsRefusalOfAnAdministrator(t *testing.T) {
+	f, directory := startFixture(t), t.TempDir()
+	requireNoError(t, certificates.CreateGatewayDirectory(t.TempDir(), directory, []string{"127.0.0.1"}, time.Hour))
+	tlsConfig, err := certificates.LoadMemberDirectory(directory)
+	requireNoError(t, err)
+	f.options.TLS = tlsConfig
+	readNewLines := f.captureLog()
+	f.requireAdminStatus(http.StatusForbidden, "GET /public/_doc/1", "")
+	f.requireAdminStatus(http.StatusForbidden, "PUT /_unknown/route/1/2", "")
+	f.requireAdminStatus(http.StatusForbidden, "DELETE /public", "")
+	lines := readNewLines()
+	if len(lines) != 1 || gjson.Get(lines[0], "[user,status,is_password_verified]").Raw != `["admin",403,false]` {
+		t.Errorf("logged %q, expected one line with user=admin, status=403 and is_password_verified=false", lines)
 	}
 }

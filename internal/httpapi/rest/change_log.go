@@ -1,10 +1,21 @@
 package rest
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
+
+	"github.com/valyala/fasthttp"
 )
+
+type unverifiedUserKey struct{}
+
+// RecordUnverifiedUser makes the log of changes include a request that Options.Authenticate refuses
+// because it cannot check the password of the user with this name.
+func RecordUnverifiedUser(request *fasthttp.RequestCtx, name string) {
+	request.SetUserValue(unverifiedUserKey{}, name)
+}
 
 // DescribeChange adds an attribute, which must contain no secret, to the log line of an administrative change. The
 // first value of a key stays. It also makes a request on a route of another role than RoleAdmin count as a change.
@@ -18,7 +29,13 @@ func (c *Call) DescribeChange(key string, value any) {
 // undeclared parameters and the error's reason, each of which can contain a secret.
 func (c *Call) logChange() {
 	isChange := c.changeAttributes != nil || c.Route.Role == RoleAdmin && !c.HTTP.IsGet() && !c.HTTP.IsHead()
-	if !isChange || !c.isAuthenticated {
+	if !isChange {
+		return
+	}
+	unverifiedName, isUnverified := c.HTTP.UserValue(unverifiedUserKey{}).(string)
+	if isUnverified {
+		c.DescribeChange("is_password_verified", false)
+	} else if !c.isAuthenticated {
 		return
 	}
 	target, _ := splitRequestTarget(string(c.HTTP.Request.Header.RequestURI()))
@@ -27,7 +44,7 @@ func (c *Call) logChange() {
 		target, separator = target+separator+parameter.Name+"="+parameter.Value, "&"
 	}
 	c.Logger.LogAttrs(context.Background(), slog.LevelInfo, "administrative change", append([]slog.Attr{
-		slog.String("user", c.GetUserName()), slog.String("remote_address", c.HTTP.RemoteAddr().String()), slog.String("route", c.Route.Name),
+		slog.String("user", cmp.Or(unverifiedName, c.GetUserName())), slog.String("remote_address", c.HTTP.RemoteAddr().String()), slog.String("route", c.Route.Name),
 		slog.String("method", getMethod(c.HTTP)), slog.String("path", target), slog.Int("status", c.HTTP.Response.StatusCode()),
 	}, c.changeAttributes...)...)
 }
