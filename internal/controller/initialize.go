@@ -30,7 +30,7 @@ func Initialize(ctx context.Context, endpoint *transport.Endpoint, addresses []s
 	}
 	// Concurrent calls meet at the first controller, which accepts only one.
 	addresses = slices.Sorted(slices.Values(addresses))
-	caller := wire.NewCaller(endpoint, transport.ServiceControllerPeer)
+	caller := wire.NewOperatorCaller(endpoint)
 	statuses, err := waitForStatuses(ctx, caller, addresses, func(statuses []*wire.ControllerStatus) error {
 		if slices.ContainsFunc(statuses, (*wire.ControllerStatus).GetIsStarting) {
 			return errors.New("a controller is still starting")
@@ -100,7 +100,7 @@ func connectToControllers(ctx context.Context, endpoint *transport.Endpoint, add
 	if err := validateAddresses(addresses); err != nil {
 		return nil, nil, err
 	}
-	caller := wire.NewCaller(endpoint, transport.ServiceControllerPeer)
+	caller := wire.NewOperatorCaller(endpoint)
 	statuses, err := waitForStatuses(ctx, caller, addresses, func([]*wire.ControllerStatus) error { return nil })
 	return caller, statuses, err
 }
@@ -169,7 +169,7 @@ func waitForStatuses(ctx context.Context, caller *wire.Caller, addresses []strin
 	var statuses []*wire.ControllerStatus
 	err := timeutil.RetryUntilSuccess(ctx, initializePollInterval, func(ctx context.Context) (err error) {
 		statuses = nil
-		for i, result := range caller.GetStatuses(ctx, addresses, diskCallTimeout) {
+		for i, result := range caller.GetStatuses(ctx, addresses, wire.OperatorCallTimeout) {
 			if result.Err != nil {
 				err = errors.Join(err, fmt.Errorf("controller at %s is unreachable: %w", addresses[i], result.Err))
 			}

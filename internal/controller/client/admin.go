@@ -50,7 +50,7 @@ func (c *Client) ExecuteAdmin(ctx context.Context, request *protocol.AdminReques
 			return response, err
 		}
 	}
-	controllers := listControllers(ctx, c.management, *c.addresses.Load())
+	controllers := listControllers(ctx, c.management, *c.addresses.Load(), wire.StatusTimeout)
 	c.eventMutex.Lock()
 	defer c.eventMutex.Unlock()
 	return &protocol.AdminResponse{Status: &protocol.ControlPlaneStatus{Controllers: controllers, Events: c.eventLog.ListEvents()}}, nil
@@ -59,8 +59,9 @@ func (c *Client) ExecuteAdmin(ctx context.Context, request *protocol.AdminReques
 // ListControllers asks each address, and each other voter that they name, for its own view. It needs
 // neither a leader nor a node.
 func ListControllers(ctx context.Context, endpoint *transport.Endpoint, addresses []string) []*protocol.ControllerInfo {
-	caller := wire.NewCaller(endpoint, transport.ServiceControllerPeer)
-	results := caller.GetStatuses(ctx, addresses, wire.StatusTimeout)
+	caller := wire.NewOperatorCaller(endpoint)
+	timeout := computeCallTimeout(ctx, 2)
+	results := caller.GetStatuses(ctx, addresses, timeout)
 	answeredIDs := map[string]bool{} // An address can be an alias of the advertised one.
 	for _, result := range results {
 		answeredIDs[result.Status.GetMember().GetId()] = true
@@ -73,11 +74,19 @@ func ListControllers(ctx context.Context, endpoint *transport.Endpoint, addresse
 			}
 		}
 	}
-	return listControllers(ctx, caller, addresses)
+	return listControllers(ctx, caller, addresses, timeout)
 }
 
-func listControllers(ctx context.Context, caller *wire.Caller, addresses []string) []*protocol.ControllerInfo {
-	results := caller.GetStatuses(ctx, addresses, wire.StatusTimeout)
+// computeCallTimeout returns wire.OperatorCallTimeout, or less if callCount such calls would pass the deadline of ctx.
+func computeCallTimeout(ctx context.Context, callCount int) time.Duration {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return min(wire.OperatorCallTimeout, time.Until(deadline)/time.Duration(max(1, callCount)))
+	}
+	return wire.OperatorCallTimeout
+}
+
+func listControllers(ctx context.Context, caller *wire.Caller, addresses []string, timeout time.Duration) []*protocol.ControllerInfo {
+	results := caller.GetStatuses(ctx, addresses, timeout)
 	voterIDs := map[string]string{} // by address
 	for _, result := range results {
 		for _, voter := range result.Status.GetVoters() {
@@ -101,13 +110,14 @@ func ExecuteAdminOnce(ctx context.Context, endpoint *transport.Endpoint, address
 	if refusal != nil {
 		return refusal, nil
 	}
-	caller := wire.NewCaller(endpoint, transport.ServiceControllerPeer)
+	caller := wire.NewOperatorCaller(endpoint)
+	timeout := max(leaderStatusTimeout, computeCallTimeout(ctx, len(addresses)))
 	var answer *protocol.AdminResponse
 	err := timeutil.RetryUntilSuccess(ctx, retryInterval, func(ctx context.Context) error {
 		failures := []error{errors.New("no response from the control-plane leader")}
 		for _, address := range addresses {
 			var response wire.ManagementResponse
-			callContext, cancel := context.WithTimeout(ctx, leaderStatusTimeout)
+			callContext, cancel := context.WithTimeout(ctx, timeout)
 			err := caller.Call(callContext, address, &wire.ManagementRequest{AdminRequest: request}, &response)
 			cancel()
 			if err == nil && response.AdminResponse != nil {

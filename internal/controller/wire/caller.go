@@ -15,6 +15,8 @@ const (
 	// DialTimeout is below TCP's initial retransmission timeout of 1 s, so that a healed link is
 	// found by a new dial.
 	DialTimeout = 800 * time.Millisecond
+	// OperatorCallTimeout covers the four round trips of a first call from a distant workstation.
+	OperatorCallTimeout = 4 * time.Second
 
 	maxIdleConnectionCount = 4
 )
@@ -22,8 +24,9 @@ const (
 // Caller makes request-response calls on one service, and reuses connections. It is safe for
 // concurrent use.
 type Caller struct {
-	endpoint *transport.Endpoint
-	service  transport.Service
+	endpoint    *transport.Endpoint
+	service     transport.Service
+	dialTimeout time.Duration
 
 	mutex sync.Mutex
 	idle  map[string][]*transport.Conn // by address
@@ -31,7 +34,14 @@ type Caller struct {
 
 // NewCaller returns a Caller. Closing endpoint closes its connections.
 func NewCaller(endpoint *transport.Endpoint, service transport.Service) *Caller {
-	return &Caller{endpoint: endpoint, service: service, idle: map[string][]*transport.Conn{}}
+	return &Caller{endpoint: endpoint, service: service, dialTimeout: DialTimeout, idle: map[string][]*transport.Conn{}}
+}
+
+// NewOperatorCaller returns the Caller of an operator command, which may run far from the controllers.
+func NewOperatorCaller(endpoint *transport.Endpoint) *Caller {
+	caller := NewCaller(endpoint, transport.ServiceControllerPeer)
+	caller.dialTimeout = OperatorCallTimeout
+	return caller
 }
 
 // Call sends request to address and reads response, until ctx ends. request must be idempotent:
@@ -43,7 +53,7 @@ func (c *Caller) Call(ctx context.Context, address string, request, response pro
 			return err
 		}
 	}
-	dialContext, cancel := context.WithTimeout(ctx, DialTimeout)
+	dialContext, cancel := context.WithTimeout(ctx, c.dialTimeout)
 	defer cancel()
 	conn, err := c.endpoint.Dial(dialContext, address, c.service)
 	if err != nil {

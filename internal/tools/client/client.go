@@ -4,6 +4,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -76,20 +77,39 @@ func (c *Client) Close() { c.httpClient.CloseIdleConnections() }
 
 // Open sends a request and returns the response with its body unread, whatever its status. path
 // includes the query and is already escaped. A failed request goes to the next node only if that
-// cannot apply it twice: it is a GET or HEAD, or no connection was established.
-func (c *Client) Open(ctx context.Context, method, path string, body []byte) (*http.Response, error) {
+// cannot apply it twice: it is a GET or HEAD, it got a 503, or no connection was established. If all nodes
+// fail like that, the result is the first 503, which says more than a connection error.
+func (c *Client) Open(ctx context.Context, method, path string, body []byte) (response *http.Response, err error) {
+	var firstRefusal *http.Response
 	firstIndex := c.GetEndpointIndex()
-	for attempt := 0; ; attempt++ {
+	for attempt := range c.endpoints {
 		index := (firstIndex + attempt) % len(c.endpoints)
-		response, err := c.sendTo(ctx, c.endpoints[index], method, path, body)
-		if err != nil || response.StatusCode == http.StatusServiceUnavailable {
-			c.LeaveEndpoint(index)
+		response, err = c.sendTo(ctx, c.endpoints[index], method, path, body)
+		if err == nil && response.StatusCode != http.StatusServiceUnavailable {
+			return response, nil
 		}
-		isRepeatable := method == http.MethodGet || method == http.MethodHead || IsDialError(err)
-		if err == nil || !isRepeatable || ctx.Err() != nil || attempt == len(c.endpoints)-1 {
-			return response, err
+		c.LeaveEndpoint(index)
+		if err == nil {
+			bufferBody(response)
+			firstRefusal = cmp.Or(firstRefusal, response)
+		} else if method != http.MethodGet && method != http.MethodHead && !IsDialError(err) {
+			return nil, err
+		}
+		if ctx.Err() != nil {
+			break
 		}
 	}
+	if firstRefusal != nil {
+		return firstRefusal, nil
+	}
+	return nil, err
+}
+
+// bufferBody releases the connection of a 503, and keeps its body readable after the request's timeout.
+func bufferBody(response *http.Response) {
+	body, _ := io.ReadAll(response.Body) // The status is valid with an incomplete reason too.
+	response.Body.Close()
+	response.Body = io.NopCloser(bytes.NewReader(body))
 }
 
 // GetEndpointIndex returns the index of the endpoint that gets the next request.

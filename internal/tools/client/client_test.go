@@ -88,6 +88,30 @@ func TestOnlyRepeatableRequestsGoToTheNextNode(t *testing.T) {
 	}
 }
 
+func TestRequestGoesToTheNextNodeAfterA503(t *testing.T) {
+	unavailable := startServer(t, func(writer http.ResponseWriter, _ *http.Request) { writer.WriteHeader(http.StatusServiceUnavailable) })
+	aborting := startServer(t, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+	healthy := startServer(t, func(http.ResponseWriter, *http.Request) {})
+	for _, test := range []struct {
+		method, secondURL string
+		expectedStatus    int // Zero stands for an error.
+	}{
+		{http.MethodPost, healthy, http.StatusOK},
+		{http.MethodPost, unavailable, http.StatusServiceUnavailable},
+		{http.MethodGet, aborting, http.StatusServiceUnavailable},
+		{http.MethodPost, aborting, 0}, // A 503 would hide that the outcome is unknown.
+	} {
+		status := 0
+		response, err := createClient(t, Options{URLs: []string{unavailable, test.secondURL}}).Send(t.Context(), test.method, "/", nil)
+		if err == nil {
+			status = response.StatusCode
+		}
+		if status != test.expectedStatus {
+			t.Errorf("%+v: status=%d, error=%v", test, status, err)
+		}
+	}
+}
+
 func TestWaitForGreenRetriesExceptRefusedCredentials(t *testing.T) {
 	var requestCount atomic.Int64
 	c := createClient(t, Options{URLs: []string{startServer(t, func(writer http.ResponseWriter, _ *http.Request) {
