@@ -119,7 +119,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses requests with status 429."
       - alert: SyncsetCertificateExpiring
-        expr: min(syncset_certificate_expiry_timestamp_seconds or syncset_cluster_controller_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        expr: min(syncset_certificate_expiry_timestamp_seconds or syncset_cluster_controller_certificate_expiry_timestamp_seconds or syncset_cluster_gateway_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
         labels: {severity: ticket}
         annotations:
           summary: "A certificate or its CA expires in {{ $value | humanizeDuration }}. See docs/security.md."

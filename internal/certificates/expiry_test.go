@@ -19,8 +19,8 @@ func TestExpiryTimeIncludesTheAuthority(t *testing.T) {
 				t.Errorf("validity=%v: the certificate expires in %v, expected %v", validity, remaining, expected)
 			}
 			time.Sleep(expected + time.Hour)
-			if remaining := time.Until(GetExpiryTime(config)); remaining > 0 {
-				t.Errorf("validity=%v: the expired certificate expires in %v", validity, remaining)
+			if remaining := time.Until(GetExpiryTime(config)); remaining != -time.Hour {
+				t.Errorf("validity=%v: the expired certificate expires in %v, expected -1h", validity, remaining)
 			}
 		})
 	}

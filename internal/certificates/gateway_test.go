@@ -36,3 +36,16 @@ func TestCertificateCarriesItsGrants(t *testing.T) {
 		t.Errorf("a reload without grants returned %v, expected a refusal that names write:*", err)
 	}
 }
+
+func TestMemberRefusesToReloadAGatewayCertificate(t *testing.T) {
+	authorityDirectory, directory, hosts := t.TempDir(), filepath.Join(t.TempDir(), "tls"), []string{"localhost"}
+	testutil.RequireNoError(t, CreateMemberDirectory(authorityDirectory, directory, hosts, time.Hour))
+	config, reload, err := LoadReloadable(directory)
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, os.RemoveAll(directory))
+	testutil.RequireNoError(t, CreateGatewayDirectory(authorityDirectory, directory, hosts, time.Hour, access.AllGrants...))
+	err = reload()
+	if err == nil || IsGateway(GetCurrent(config).Certificates[0].Leaf) {
+		t.Errorf("reload returned %v, expected a refusal that keeps the member's certificate", err)
+	}
+}

@@ -2,6 +2,7 @@ package certificates
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -20,6 +21,9 @@ func LoadReloadable(directory string, advertisedHosts ...string) (config *tls.Co
 		if previous := current.Load(); previous != nil {
 			if expected, actual := GetOwnGrants(previous).FormatTexts(), GetOwnGrants(loaded).FormatTexts(); !slices.Equal(actual, expected) {
 				return fmt.Errorf("the new certificate grants %q, and the current one %q; restart the process to change its grants", actual, expected)
+			}
+			if IsGateway(previous.Certificates[0].Leaf) != IsGateway(loaded.Certificates[0].Leaf) {
+				return errors.New("only one of the new and the current certificate was issued with --gateway; install a certificate of the current kind")
 			}
 		}
 		loaded.DynamicRecordSizingDisabled = true // Each record costs a system call.

@@ -14,6 +14,9 @@ import (
 
 func TestMetricsHaveObservedValues(t *testing.T) {
 	f := startFixture(t)
+	for _, report := range []string{`{"certificate_expiry_time":900}`, `{"certificate_expiry_time":800}`, `{}`} {
+		f.backend.Gateways = append(f.backend.Gateways, &protocol.GatewayInfo{Name: "g1", Report: []byte(report)})
+	}
 	f.options.Recorder.ObserveRequest(5, 0, 3*time.Millisecond)
 	f.options.Recorder.ObserveFsync(200 * time.Microsecond)
 	f.RequireStatus(http.StatusUnauthorized, "GET /metrics", "")
@@ -35,6 +38,7 @@ func TestMetricsHaveObservedValues(t *testing.T) {
 		`syncset_http_errors_total{route="metrics",status="401"} 1`,
 		`syncset_cluster_shards{health="green"} 6`,
 		`syncset_cluster_in_sync_sets{size="3"} 6`,
+		`syncset_cluster_gateway_certificate_expiry_timestamp_seconds{gateway="g1"} 800`,
 		`syncset_cluster_promotions_total 0`,
 		`syncset_cluster_node_slow{evidence="its log syncs took 49.0 ms, against 4.5 ms for replication between other nodes",node="node2"} 1`,
 		`syncset_cluster_backup_failed{repository="backups"} 0`,

@@ -1,7 +1,9 @@
 package metrics
 
 import (
+	"cmp"
 	"context"
+	"encoding/json"
 	"strconv"
 
 	"syncset/internal/certificates"
@@ -138,6 +140,7 @@ func (e *Exporter) collectControlPlane(w sampleWriter, state *cluster.State) {
 	if response != nil {
 		w.writeGauge("cluster_gateways", "Gateways that are connected to the leader. One node exports this.", float64(len(response.Status.GetGateways())))
 	}
+	collectGatewayExpiryTimes(w, response.GetStatus().GetGateways())
 	isHealthyByName := map[string]bool{} // A replaced controller briefly appears twice.
 	expiryTimes := map[string]int64{}
 	for _, controller := range response.GetStatus().GetControllers() {
@@ -149,5 +152,20 @@ func (e *Exporter) collectControlPlane(w sampleWriter, state *cluster.State) {
 		if expiryTime := expiryTimes[name]; expiryTime > 0 {
 			w.writeGauge("cluster_controller_certificate_expiry_timestamp_seconds", "When a controller's certificate or its CA expires.", float64(expiryTime), "controller", name)
 		}
+	}
+}
+
+// collectGatewayExpiryTimes covers gateways that listen only on loopback, and so cannot be scraped.
+func collectGatewayExpiryTimes(w sampleWriter, gateways []*protocol.GatewayInfo) {
+	earliestTimes := map[string]int64{} // Gateways can share a name.
+	for _, gateway := range gateways {
+		var report service.GatewayReport
+		_ = json.Unmarshal(gateway.Report, &report) // An unreadable report has no expiry time.
+		if expiryTime := report.CertificateExpiryTime; expiryTime > 0 {
+			earliestTimes[gateway.Name] = min(cmp.Or(earliestTimes[gateway.Name], expiryTime), expiryTime)
+		}
+	}
+	for name, expiryTime := range earliestTimes {
+		w.writeGauge("cluster_gateway_certificate_expiry_timestamp_seconds", "When a gateway's certificate or its CA expires.", float64(expiryTime), "gateway", name)
 	}
 }

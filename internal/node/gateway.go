@@ -2,12 +2,14 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
 
+	"syncset/internal/certificates"
 	"syncset/internal/controller/client"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/dataplane"
@@ -28,7 +30,7 @@ func StartGateway(options Options) (*Node, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--tls-dir: %w", err)
 	}
-	n, err := newNode(newEnvironment(context.Background(), &options), rand.Uint64()|protocol.GatewayIDFlag, endpoint, gatewayRole{options.Recorder})
+	n, err := newNode(newEnvironment(context.Background(), &options), rand.Uint64()|protocol.GatewayIDFlag, endpoint, gatewayRole{options.Recorder, options.TLS})
 	if err != nil {
 		return nil, err
 	}
@@ -38,12 +40,22 @@ func StartGateway(options Options) (*Node, error) {
 
 // gatewayRole is the role of a process without storage.
 type gatewayRole struct {
-	recorder *metrics.Recorder
+	recorder  *metrics.Recorder
+	tlsConfig *tls.Config
+}
+
+// getCertificateExpiryTime returns Unix seconds, or zero if tlsConfig is nil.
+func getCertificateExpiryTime(tlsConfig *tls.Config) int64 {
+	if tlsConfig == nil {
+		return 0
+	}
+	return certificates.GetExpiryTime(tlsConfig).Unix()
 }
 
 func (g gatewayRole) getHealth(bool) *protocol.NodeHealth {
 	report, _ := json.Marshal(service.GatewayReport{ // It has only finite numbers.
 		TimeMilliseconds: time.Since(processStartTime).Milliseconds(), Outcomes: g.recorder.GetOutcomes(), RecentP99Seconds: g.recorder.GetRecentP99().Seconds(),
+		CertificateExpiryTime: getCertificateExpiryTime(g.tlsConfig),
 	})
 	return &protocol.NodeHealth{GatewayReport: report}
 }

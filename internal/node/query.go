@@ -235,6 +235,7 @@ func (q *queryService) buildReport() *service.NodeReport {
 		CPUSeconds: metrics.GetCPUSeconds(), ResidentBytes: metrics.GetResidentBytes(), PeerCount: q.mesh.GetPeerCount(),
 		RecentP99Seconds: recorder.GetRecentP99().Seconds(), Outcomes: recorder.GetOutcomes(),
 		IsUnregistered: q.states.GetState() == nil, HasGateways: q.mesh.HasGatewayPeer(),
+		CertificateExpiryTime: getCertificateExpiryTime(q.options.TLS),
 	}
 	report.WriteCount, report.ReadCount = recorder.GetOperationCounts()
 	q.storage.addToReport(report)

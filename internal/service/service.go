@@ -94,6 +94,8 @@ type NodeReport struct {
 	IsUnregistered bool `json:"is_unregistered"`
 	// HasGateways is set while a gateway is connected to the node.
 	HasGateways bool `json:"has_gateways"`
+	// CertificateExpiryTime is in Unix seconds, and zero if it is unknown.
+	CertificateExpiryTime int64 `json:"certificate_expiry_time,omitempty"`
 	// WriteCount and ReadCount count the client operations that this node received.
 	WriteCount uint64 `json:"write_count"`
 	ReadCount  uint64 `json:"read_count"`
@@ -112,6 +114,8 @@ type GatewayReport struct {
 	TimeMilliseconds int64    `json:"time_ms"`
 	Outcomes         Outcomes `json:"outcomes"`
 	RecentP99Seconds float64  `json:"recent_p99_seconds"`
+	// CertificateExpiryTime is in Unix seconds, and zero if it is unknown.
+	CertificateExpiryTime int64 `json:"certificate_expiry_time,omitempty"`
 }
 
 // CopyReport describes one copy on a node.

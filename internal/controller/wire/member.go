@@ -3,6 +3,7 @@ package wire
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"syncset/internal/core/protocol"
 )
@@ -26,12 +27,17 @@ func (r StatusResult) BuildInfo(member *Member) *protocol.ControllerInfo {
 	if r.Err != nil {
 		return &protocol.ControllerInfo{Name: member.GetName(), Address: member.Address, Problem: ProblemUnreachable + r.Err.Error()}
 	}
+	problem := r.Status.GetProblem()
+	// A connection from before the expiry still delivers the status.
+	if expiryTime := r.Status.GetCertificateExpiryTime(); expiryTime != 0 && expiryTime <= time.Now().Unix() {
+		problem = "has an expired certificate or CA, so no process can connect to it; renew it as in docs/security.md"
+	}
 	return &protocol.ControllerInfo{
 		Name:                  r.Status.GetMember().GetName(),
 		Address:               member.Address,
 		IsVoter:               ContainsMember(r.Status.GetVoters(), r.Status.GetMember().GetId()),
 		IsLeader:              r.Status.GetIsLeader(),
-		Problem:               r.Status.GetProblem(),
+		Problem:               problem,
 		CertificateExpiryTime: r.Status.GetCertificateExpiryTime(),
 		CpuSeconds:            r.Status.GetCpuSeconds(),
 

@@ -42,6 +42,9 @@ type Faults struct {
 // Backend is a service.Backend with the real cluster state machine and document evaluation, and
 // with one map per shard in place of replication.
 type Backend struct {
+	// Gateways is part of the control plane's status. Set it before a request that reads that.
+	Gateways []*protocol.GatewayInfo
+
 	mutex sync.Mutex
 	// committed is the control plane's state, and known is the node's, which may lag.
 	committed, known *cluster.State
@@ -214,7 +217,7 @@ func (b *Backend) ExecuteAdmin(_ context.Context, request *protocol.AdminRequest
 	case request.GetGetStatus():
 		response.Status = &protocol.ControlPlaneStatus{Controllers: []*protocol.ControllerInfo{
 			{Name: "controller1", Address: "127.0.0.1:9401", IsVoter: true, IsLeader: true, CertificateExpiryTime: 1 << 32},
-		}}
+		}, Gateways: b.Gateways}
 	case !request.GetGetStateVersion():
 		result := b.applyChange(&protocol.Change{Operation: &protocol.Change_Admin{Admin: request}})
 		response.Error, response.ErrorReason = result.Error, result.ErrorReason

@@ -170,7 +170,8 @@ func buildStatus(view *cluster.Observation, controlPlane *protocol.ControlPlaneS
 	status.setHealth(view.HasLeader && status.Leader != "" && state.ClusterID != "", failureProblems, failurePercentage)
 	// Causes precede their effects, so that the first remedy is the one to apply.
 	status.Problems = slices.Concat(status.findLeaderProblems(view.HasLeader), status.findNodeProblems(), restoreProblems, status.findShardProblems(view, reports), failureProblems,
-		status.findControllerProblems(), findClockProblems(controlPlane), findDeletionProblems(state), findSnapshotProblems(state, reports), findStalledRecoveries(state, reports),
+		status.findControllerProblems(), findCertificateProblems(state, reports, status.Gateways), findClockProblems(controlPlane),
+		findDeletionProblems(state), findSnapshotProblems(state, reports), findStalledRecoveries(state, reports),
 		findSalvageableCopies(state, reports))
 	if status.Problems == nil {
 		status.Problems = []Problem{}
