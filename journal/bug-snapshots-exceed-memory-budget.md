@@ -6,6 +6,6 @@ A model-run test of backups found it. Eight overlapping snapshots took a node to
 
 **Fix.** A node's uploads share 64 MiB of pinned buffers, and wait without pinning any. A copy with more is uploaded alone.
 
-**Test.** The finder's script passes now. There is no Go test.
+**Test.** `TestUploadsWaitForPinnedMemory`. It failed with the charge removed. The finder's script passes too.
 
 **Cost.** Uploads of busy shards can wait for each other.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -35,21 +36,24 @@ const VersionLargeParts = cluster.Version3
 // transferLimits are shared by all transfers in one direction.
 type transferLimits struct {
 	slots, fileSlots *semaphore.Weighted
-	throttle         *rate.Limiter
+	// throttles holds a *rate.Limiter for each Repository.LocationSetting.
+	throttles *sync.Map
 }
 
 func newTransferLimits() transferLimits {
-	return transferLimits{semaphore.NewWeighted(maxTransferCount), semaphore.NewWeighted(maxFileCount), rate.NewLimiter(rate.Inf, maxBurstSize)}
+	return transferLimits{semaphore.NewWeighted(maxTransferCount), semaphore.NewWeighted(maxFileCount), &sync.Map{}}
 }
 
-// runTransfer calls run within the limits. The latest transfer sets the rate of all.
+// runTransfer calls run within the limits. The latest transfer sets the rate of all in its location.
 func (l *transferLimits) runTransfer(ctx context.Context, r *repository.Repository, shard repository.Shard, bytesPerSecond uint64, run func(repository.Transfer) error) error {
 	if err := l.slots.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer l.slots.Release(1)
-	l.throttle.SetLimit(cmp.Or(rate.Limit(bytesPerSecond), rate.Inf))
-	return run(repository.Transfer{Repository: r, Shard: shard, FileSlots: l.fileSlots, Limiter: l.throttle})
+	stored, _ := l.throttles.LoadOrStore(r.LocationSetting, rate.NewLimiter(rate.Inf, maxBurstSize))
+	throttle := stored.(*rate.Limiter)
+	throttle.SetLimit(cmp.Or(rate.Limit(bytesPerSecond), rate.Inf))
+	return run(repository.Transfer{Repository: r, Shard: shard, FileSlots: l.fileSlots, Limiter: throttle})
 }
 
 // useRepository calls use with the open repository.

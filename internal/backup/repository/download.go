@@ -56,11 +56,16 @@ func (t *Transfer) readFile(ctx context.Context, file File, retryTimeout time.Du
 	if !errors.Is(reader.err, ErrCorrupt) {
 		return err
 	}
+	t.markBadFile(ctx, file)
+	return reader.err
+}
+
+// markBadFile makes restores prefer a replacement of file, and keeps snapshots from reusing it.
+func (t *Transfer) markBadFile(ctx context.Context, file File) {
 	if r := t.Repository; !r.Settings.IsReadOnly {
 		// Without the mark, a later snapshot still finds the damage when it reads the file back.
 		_ = r.writeObject(ctx, path.Join(t.Shard.getDirectory(), file.Name+badSuffix), nil)
 	}
-	return reader.err
 }
 
 // fileReader concatenates the parts of a file. It returns the last bytes of each only if its checksum matches.

@@ -253,3 +253,30 @@ func TestLateWritesChangeNeitherAResultNorADeletion(t *testing.T) {
 		t.Errorf("listed %v with err=%v, expected no snapshot", snapshots, err)
 	}
 }
+
+// unreadableFileStore refuses to read the parts of fileName.
+type unreadableFileStore struct {
+	store
+	fileName string
+}
+
+func (s unreadableFileStore) readObject(ctx context.Context, name string, offset int64, output io.Writer) error {
+	if strings.Contains(name, s.fileName) {
+		return errors.New("access denied")
+	}
+	return s.store.readObject(ctx, name, offset, output)
+}
+
+func TestReplacementOfUnreadableFileRepairsEarlierSnapshot(t *testing.T) {
+	f := newFixture(t)
+	firstID, _ := f.takeSnapshot("first", "shared")
+	f = fixture{&Repository{store: unreadableFileStore{f.store, f.findFile(firstID, "shared").Name}, timeouts: f.timeouts}, t}
+	f.takeSnapshot("second", "shared")
+	manifest, err := f.ReadManifest(t.Context(), firstID, testShard)
+	testutil.RequireNoError(t, err)
+	tables := []engine.TableInfo{{Hash: hashTable("shared")}}
+	testutil.RequireNoError(t, f.newUpload("", "").DownloadTables(t.Context(), manifest, tables, func(_ engine.TableInfo, content io.Reader) error {
+		_, err := io.Copy(io.Discard, content)
+		return err
+	}))
+}

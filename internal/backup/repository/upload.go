@@ -160,6 +160,7 @@ func (u *Upload) checkFile(ctx context.Context, file *tableFile) error {
 		return err
 	}
 	u.Logger.Error("a file of earlier snapshots cannot be read, and is uploaded again", "snapshot", u.SnapshotID, "error", readError)
+	u.markBadFile(ctx, file.File)
 	file.File = File{}
 	return nil
 }

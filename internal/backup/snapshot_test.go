@@ -1,0 +1,55 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"syncset/internal/backup/repository"
+	"syncset/internal/core/protocol"
+	"syncset/internal/engine"
+	"syncset/internal/testutil"
+)
+
+func TestUploadsWaitForPinnedMemory(t *testing.T) {
+	e, _, err := engine.Open(engine.Options{FS: vfs.NewMem(), Directory: "engine", MemoryBudget: 1 << 30, Logger: slog.New(slog.DiscardHandler)})
+	testutil.RequireNoError(t, err)
+	defer e.Close()
+	e.CreateCopy(1, 1)
+	e.Apply(1, []protocol.Entry{{
+		Position: protocol.Position{Term: 1, SeqNo: 1}, Operation: protocol.OperationCreate, Version: 1, Key: protocol.NewKey("parcel", "scan"), Source: []byte("{}"),
+	}})
+	s := NewService(Options{Engine: e})
+	_, closeSource, err := s.openSource(t.Context(), 1)
+	testutil.RequireNoError(t, err)
+	isUncharged := s.pinnedBytes.TryAcquire(maxPinnedSize)
+	closeSource()
+	if isUncharged || !s.pinnedBytes.TryAcquire(maxPinnedSize) {
+		t.Fatalf("isUncharged=%t, expected a charge that ends with closeSource", isUncharged)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
+	defer cancel()
+	if _, _, err := s.openSource(ctx, 1); !errors.Is(err, context.DeadlineExceeded) {
+		t.Fatalf("openSource returned err=%v at maxPinnedSize, expected it to wait", err)
+	}
+}
+
+func TestEachLocationKeepsItsRateLimit(t *testing.T) {
+	limits, transfers := newTransferLimits(), map[uint64]repository.Transfer{}
+	for location, bytesPerSecond := range map[string]uint64{"slow": 1000, "fast": 1 << 30} {
+		testutil.RequireNoError(t, limits.runTransfer(t.Context(), &repository.Repository{LocationSetting: location}, repository.Shard{}, bytesPerSecond,
+			func(transfer repository.Transfer) error {
+				transfers[bytesPerSecond] = transfer
+				return nil
+			}))
+	}
+	for expected, transfer := range transfers {
+		if limit := transfer.Limiter.Limit(); uint64(limit) != expected {
+			t.Errorf("limit=%v, expected %d", limit, expected)
+		}
+	}
+}
