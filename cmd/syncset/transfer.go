@@ -64,6 +64,9 @@ func newImportCommand() *cobra.Command {
 			} else {
 				fmt.Fprintf(command.OutOrStdout(), "%d imported, %d unchanged, %d superseded by a higher version, %d rejected\n",
 					result.Imported, result.Unchanged, result.Superseded, result.Rejected)
+				if options.KeepsExisting {
+					fmt.Fprintf(command.OutOrStdout(), "%d existing documents kept\n", result.Kept)
+				}
 			}
 			if err != nil {
 				return fmt.Errorf("the import is incomplete, and safe to repeat: %w", err)
@@ -78,6 +81,9 @@ func newImportCommand() *cobra.Command {
 	options.AddFlags(flags)
 	flags.StringVar(&options.Fields.ID, "id-field", "", "document field that holds the id, such as scan.id (default: an export line's _id, or a hash of the document)")
 	flags.StringVar(&options.Fields.Routing, "routing-field", "", "document field that holds the routing value (default: an export line's _routing)")
+	flags.BoolVar(&options.KeepsExisting, "keep-existing", false, "store only the missing or deleted documents, whatever their versions; needs the role admin")
+	flags.BoolVar(&options.ReplacesExisting, "replace-existing", false, "store every document, even over a higher version; needs the role admin")
+	command.MarkFlagsMutuallyExclusive("keep-existing", "replace-existing")
 	flags.IntVar(&options.Concurrency, "concurrency", 4, "number of requests in flight")
 	flags.BoolVar(&printsJSON, "json", false, "print the counts as JSON")
 	requireFlags(command, "index")

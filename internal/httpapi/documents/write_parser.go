@@ -145,6 +145,8 @@ func setCondition(write *protocol.Write, options *writeOptions, isBulkItem bool)
 	case options.maxPrimaryTerm.isSet && (options.maxPrimaryTerm.value == 0 || !isExternal || options.versionType == "force"):
 		return rest.NewValidationError("[max_primary_term] must be positive, and requires an external [version_type]")
 	case !hasVersion && !hasPosition:
+	case write.Action == protocol.ActionCreate && options.versionType == "force" && options.version.isSet && !hasPosition:
+		write.Condition, write.Version = protocol.ConditionForce, options.version.value
 	case write.Action == protocol.ActionCreate && isExternal:
 		return rest.NewValidationError("create operations only support internal versioning. use index instead")
 	case write.Action == protocol.ActionCreate:

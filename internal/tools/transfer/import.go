@@ -25,6 +25,9 @@ const eraseLineSequence = "\r\x1b[K"
 type ImportOptions struct {
 	Options
 	Fields Fields
+	// KeepsExisting and ReplacesExisting are for input from another history, whose versions cannot be compared with
+	// the stored ones. With either, a line keeps its version, and is stored over a tombstone.
+	KeepsExisting, ReplacesExisting bool
 	// Concurrency is the number of requests in flight.
 	Concurrency int
 	// InputSize is the input's size in bytes for the progress bar, or zero if it is unknown.
@@ -41,6 +44,8 @@ type ImportResult struct {
 	// Superseded documents were already stored with a higher version.
 	Superseded int `json:"superseded"`
 	Rejected   int `json:"rejected"`
+	// Kept documents already existed in an import with KeepsExisting.
+	Kept int `json:"kept,omitempty"`
 }
 
 type importer struct {
@@ -50,7 +55,7 @@ type importer struct {
 	result  ImportResult
 }
 
-// Import stores the documents of input. Every write is conditional, so repeating an import changes
+// Import stores the documents of input. Every write sets its version, so repeating an import changes
 // nothing. Rejected lines are counted and are not an error; after an error, the result is partial.
 func Import(ctx context.Context, options ImportOptions, input io.Reader) (ImportResult, error) {
 	if options.Concurrency < 1 || options.Concurrency > maxConcurrency {

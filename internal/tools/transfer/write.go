@@ -74,6 +74,8 @@ func (m *importer) writeRecords(ctx context.Context, pending []record, send func
 				m.incrementCounter(&m.result.Imported)
 			case isTransient(result):
 				unfinished, err = append(unfinished, pending[i]), result
+			case client.GetStatusCode(result) == http.StatusConflict && m.options.KeepsExisting:
+				m.incrementCounter(&m.result.Kept)
 			case client.GetStatusCode(result) == http.StatusConflict:
 				conflicts = append(conflicts, pending[i])
 			case affectsAllDocuments(result):
@@ -108,11 +110,23 @@ func affectsAllDocuments(err error) bool {
 		slices.Contains([]int{http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound}, statusError.StatusCode)
 }
 
+func (o *ImportOptions) selectOperation() (action, versionType string) {
+	switch {
+	case o.KeepsExisting:
+		return "create", "force"
+	case o.ReplacesExisting:
+		return "index", "force"
+	default:
+		return "index", "external"
+	}
+}
+
 func (m *importer) sendBulk(ctx context.Context, records []record) ([]error, error) {
 	var body []byte
+	action, versionType := m.options.selectOperation()
 	for _, r := range records {
-		body = r.appendIdentity(append(body, `{"index":`...))
-		body = append(append(body, `,"version_type":"external","version":`...), r.getVersion()...)
+		body = r.appendIdentity(fmt.Appendf(body, `{%q:`, action))
+		body = fmt.Appendf(body, `,"version_type":%q,"version":%s`, versionType, r.getVersion())
 		if r.maxPrimaryTerm != 0 {
 			body = jsonvalue.AppendUint(body, `,"max_primary_term":`, r.maxPrimaryTerm)
 		}
@@ -130,7 +144,8 @@ func (m *importer) sendBulk(ctx context.Context, records []record) ([]error, err
 
 func (m *importer) sendSingle(ctx context.Context, records []record) ([]error, error) {
 	r := records[0]
-	query := url.Values{"version_type": {"external"}, "version": {r.getVersion()}}
+	action, versionType := m.options.selectOperation()
+	query := url.Values{"op_type": {action}, "version_type": {versionType}, "version": {r.getVersion()}}
 	if r.maxPrimaryTerm != 0 {
 		query.Set("max_primary_term", fmt.Sprint(r.maxPrimaryTerm))
 	}

@@ -1,0 +1,12 @@
+# The wrong-deletes procedure altered documents
+
+A model-run test of backups found it. An 18-digit number was rounded, and a state lost its external version, so that an older state replaced it.
+
+**Cause.** `jq` parsed numbers as doubles, and its `create` action had no version.
+
+**Fix.** The procedure selects whole export lines with `grep`, and imports them with `--keep-existing`. See [the shortened
+retention](bug-retention-recovery-overwrites-newer.md).
+
+**Test.** `TestRecoveryFromMistakes` runs the manual's commands with later writes present, and failed with the earlier commands.
+
+**Cost.** A recovered document has its version from the snapshot, which is below that of its deletion.
