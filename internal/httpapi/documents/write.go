@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"time"
 
 	"syncset/internal/core/cluster"
@@ -206,9 +207,13 @@ func describeOverload(indexCatalog *catalog.IndexResolver, shard protocol.ShardI
 
 func newConflictError(item *item) *rest.Error {
 	write, stored := &item.write, &item.writeResult
+	storedVersion := "unknown" // A retry after a failover may know only that there was a conflict.
+	if stored.SeqNo != 0 {
+		storedVersion = strconv.FormatUint(stored.Version, 10)
+	}
 	switch write.Condition {
 	case protocol.ConditionNone:
-		return item.newVersionConflictError("document already exists (current version [%d])", stored.Version)
+		return item.newVersionConflictError("document already exists (current version [%s])", storedVersion)
 	case protocol.ConditionPosition:
 		return item.newVersionConflictError("no document has _seq_no [%d] and _primary_term [%d] under this id",
 			write.IfPosition.SeqNo-protocol.FirstWriteSeqNo, write.IfPosition.Term)
@@ -216,7 +221,7 @@ func newConflictError(item *item) *rest.Error {
 		if maxTerm := write.IfPosition.Term; maxTerm != 0 && stored.Term > maxTerm {
 			return item.newVersionConflictError("current _primary_term [%d] exceeds max_primary_term [%d]", stored.Term, maxTerm)
 		}
-		return item.newVersionConflictError("current version [%d] is not below the provided version [%d]", stored.Version, write.Version)
+		return item.newVersionConflictError("current version [%s] is not below the provided version [%d]", storedVersion, write.Version)
 	}
 }
 
