@@ -61,7 +61,11 @@ func TestForcedVersionNeedsAdministrator(t *testing.T) {
 	writer.RequireStatus(200, "PUT /scans/_doc/state?version_type=external&version=1", "{}")
 
 	administrator.RequireStatus(400, "PUT /scans/_doc/state?version_type=force", "{}")
-	administrator.RequireStatus(400, "PUT /scans/_create/new?version_type=force&version=1", "{}")
+	writer.RequireStatus(403, "PUT /scans/_create/new?version_type=force&version=7", "{}")
+	administrator.RequireStatus(400, "PUT /scans/_create/new?version_type=force", "{}")
+	administrator.RequireStatus(400, "PUT /scans/_create/new?version_type=external&version=7", "{}")
+	requireField(t, administrator.RequireStatus(201, "PUT /scans/_create/new?version_type=force&version=7", "{}"), "_version", "7")
+	administrator.RequireStatus(409, "PUT /scans/_create/new?version_type=force&version=8", "{}")
 	administrator.RequireStatus(400, "POST /scans/_update/state?version_type=force&version=1", `{"doc":{}}`)
 	administrator.RequireStatus(400, "GET /scans/_doc/state?version_type=force&version=1", "")
 	administrator.RequireStatus(400, "POST /scans/_mget", `{"docs":[{"_id":"state","version_type":"force","version":1}]}`)
