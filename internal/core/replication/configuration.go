@@ -11,7 +11,6 @@ import (
 // ApplyState installs a newer cluster state and the node's own incarnation. changed lists the
 // shards that differ from the previous state; with isFull it is ignored.
 func (m *CopyManager) ApplyState(state *cluster.State, incarnation uint64, changed []protocol.ShardID, isFull bool) {
-	isFirstState := m.state == nil
 	hasTicked := m.state != nil && state.RetentionClock != m.state.RetentionClock
 	m.state, m.incarnation, m.firstIncarnation = state, incarnation, cmp.Or(m.firstIncarnation, incarnation)
 	if isFull {
@@ -25,10 +24,9 @@ func (m *CopyManager) ApplyState(state *cluster.State, incarnation uint64, chang
 	}
 	// Deposed primaries go first, since their successors may be other copies on this node.
 	for _, c := range m.orderedCopies {
-		c.applyConfiguration(state.GetShard(c.shardID).ResolveHandoff())
-	}
-	if isFirstState {
-		m.startLivenessCheck()
+		config := state.GetShard(c.shardID).ResolveHandoff()
+		c.startLivenessCheck(config)
+		c.applyConfiguration(config)
 	}
 	m.dropObsoleteCopies()
 	for _, c := range m.orderedCopies {
@@ -66,7 +64,7 @@ func (m *CopyManager) dropObsoleteCopies() {
 
 func (m *CopyManager) dropUnlistedCopies(isNeeded func(*shardCopy) bool) {
 	m.orderedCopies = slices.DeleteFunc(m.orderedCopies, func(c *shardCopy) bool {
-		if c.isListed || c.isInstalling || isNeeded(c) {
+		if c.isListed || c.isInstalling || c.awaitsLivenessCheck() || isNeeded(c) {
 			return false
 		}
 		if !m.state.HasIssuedCopy(c.shardID, c.id) {
@@ -84,7 +82,7 @@ func (m *CopyManager) dropUnlistedCopies(isNeeded func(*shardCopy) bool) {
 func (c *shardCopy) mayHoldMissingData() bool {
 	workingCount := uint32(0)
 	for _, member := range c.config.GetInSync() {
-		if c.manager.state.IsCopyStarted(member) && !c.manager.livenessCheck.copyIDs[c.id] {
+		if c.manager.state.IsCopyStarted(member) {
 			workingCount++
 		}
 	}

@@ -31,7 +31,15 @@ func TestOversizedCopyIsDroppedOnlyIfItsShardCanSpareIt(t *testing.T) {
 		"damaged member":    func(d *protocol.StateDelta) { d.Shards[0].InSync[1].IsDamaged = true },
 	} {
 		f := newHostFixture()
-		f.ApplyState(buildStateOfThreeNodes(2, change), 1, nil, true)
+		f.ApplyState(buildStateOfThreeNodes(2, func(d *protocol.StateDelta) {
+			d.Shards[0].ConfigVersion++ // The node has missed a configuration.
+			change(d)
+		}), 1, nil, true)
+		f.DropOversizedCopies([]protocol.CopyID{1})
+		if f.copies[1] == nil {
+			t.Fatalf("%s: the copy was dropped before the liveness check ended", name)
+		}
+		f.finishLivenessCheck()
 		f.DropOversizedCopies(nil)
 		if f.copies[1] == nil {
 			t.Fatalf("%s: a copy that is not oversized was dropped", name)

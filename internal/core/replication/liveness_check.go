@@ -2,6 +2,7 @@ package replication
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"syncset/internal/core/protocol"
@@ -10,34 +11,48 @@ import (
 // livenessCheckDelay exceeds the time that a new leader needs to declare the silent nodes down.
 const livenessCheckDelay = 5 * time.Second
 
-// livenessCheck keeps the copies that were unlisted when the process registered. After an outage of the whole cluster,
-// the first states still show the members on lost nodes as started.
-type livenessCheck struct {
-	// copyIDs is empty once a barrier that started after barrierTime is confirmed.
-	copyIDs     map[protocol.CopyID]bool
+// livenessCheck keeps the copies that became unlisted while the node was down, paused or partitioned. The states that it
+// receives first can be outdated and, after an outage of the whole cluster, still show the members on lost nodes as started.
+// A copy's check ends once a barrier that started after its barrierTime is confirmed. The oldest check is first.
+type livenessCheck []checkedCopy
+
+type checkedCopy struct {
+	copyID      protocol.CopyID
 	barrierTime time.Duration
 	barrierID   uint64
 }
 
-func (m *CopyManager) startLivenessCheck() {
-	m.livenessCheck = livenessCheck{copyIDs: map[protocol.CopyID]bool{}, barrierTime: m.now + livenessCheckDelay}
-	for _, c := range m.orderedCopies {
-		if !c.isListed && c.config != nil {
-			m.livenessCheck.copyIDs[c.id] = true
-		}
+// startLivenessCheck precedes applyConfiguration(next). It does nothing unless next unlists the copy after an absence of its node.
+func (c *shardCopy) startLivenessCheck(next *protocol.Shard) {
+	if next == nil || next == c.config || next.FindCopy(c.id) != nil {
+		return
+	}
+	m := c.manager
+	if c.config == nil || c.isListed && (next.ConfigVersion > c.config.ConfigVersion+1 || !m.state.IsNodeAlive(m.nodeID)) {
+		m.livenessCheck = append(m.livenessCheck, checkedCopy{copyID: c.id, barrierTime: m.now + livenessCheckDelay})
 	}
 }
 
+func (c *shardCopy) awaitsLivenessCheck() bool {
+	return c.config != nil && slices.ContainsFunc(c.manager.livenessCheck, func(check checkedCopy) bool { return check.copyID == c.id })
+}
+
 func (m *CopyManager) advanceLivenessCheck() {
-	check := &m.livenessCheck
-	if len(check.copyIDs) == 0 || m.now < check.barrierTime || m.isStopped() {
-		return
+	finishedCount := 0
+	for index := range m.livenessCheck {
+		check := &m.livenessCheck[index]
+		if m.now < check.barrierTime || m.isStopped() {
+			break
+		}
+		check.barrierID = cmp.Or(check.barrierID, m.GetNextBarrierID())
+		if m.GetConfirmedBarrierID() < check.barrierID {
+			m.RequestBarrier()
+		} else {
+			finishedCount++
+		}
 	}
-	check.barrierID = cmp.Or(check.barrierID, m.GetNextBarrierID())
-	if m.GetConfirmedBarrierID() < check.barrierID {
-		m.RequestBarrier()
-		return
+	if finishedCount > 0 {
+		m.livenessCheck = slices.Delete(m.livenessCheck, 0, finishedCount)
+		m.dropObsoleteCopies()
 	}
-	check.copyIDs = nil
-	m.dropObsoleteCopies()
 }

@@ -7,6 +7,33 @@ import (
 	"syncset/internal/core/protocol"
 )
 
+func (f *hostFixture) finishLivenessCheck() {
+	f.advanceClock(livenessCheckDelay)
+	f.HandleControllerMessage(&protocol.ControllerMessage{BarrierId: f.barriers.sentID, BarrierStateVersion: f.state.Version})
+	f.advanceClock(0)
+}
+
+func TestRunningNodeChecksLivenessOnlyAfterAnAbsence(t *testing.T) {
+	for name, change := range map[string]func(*protocol.StateDelta){
+		"move":                  func(*protocol.StateDelta) {},
+		"state of a down node":  func(d *protocol.StateDelta) { d.Nodes[0].IsAlive = false },
+		"missed configurations": func(d *protocol.StateDelta) { d.Shards[0].ConfigVersion++ },
+	} {
+		f := newHostFixture()
+		f.ApplyState(buildStateOfThreeNodes(2, func(d *protocol.StateDelta) {
+			d.Shards[0].TargetCopyCount = 2
+			change(d)
+		}), 1, nil, true)
+		if isDropped := f.copies[1] == nil; isDropped != (name == "move") {
+			t.Errorf("%s: isDropped=%t before the liveness check ended", name, isDropped)
+		}
+		f.finishLivenessCheck()
+		if f.copies[1] != nil {
+			t.Errorf("%s: the copy remains after the liveness check", name)
+		}
+	}
+}
+
 func TestReturningNodeDropsUnlistedCopyOnlyIfMembersAreAlive(t *testing.T) {
 	buildMemberState := func(version uint64, isAlive bool) *cluster.State {
 		return cluster.BuildState(&protocol.StateDelta{
@@ -23,9 +50,7 @@ func TestReturningNodeDropsUnlistedCopyOnlyIfMembersAreAlive(t *testing.T) {
 		f.CopyManager = NewCopyManager(1, NewDefaultOptions(), f, []RecoveredCopy{{Shard: 1, Copy: 1, Applied: protocol.Position{Term: 1, SeqNo: 9}}})
 		f.ApplyState(buildMemberState(1, true), 3, nil, true)
 		f.ApplyState(buildMemberState(2, isAlive), 3, nil, false)
-		f.advanceClock(livenessCheckDelay)
-		f.HandleControllerMessage(&protocol.ControllerMessage{BarrierId: f.barriers.sentID, BarrierStateVersion: 2})
-		f.advanceClock(0)
+		f.finishLivenessCheck()
 		if isDropped := f.copies[1] == nil; isDropped != isAlive {
 			t.Errorf("isDropped=%t although the only member has isAlive=%t", isDropped, isAlive)
 		}
