@@ -83,6 +83,10 @@ func hasEndRecord(records []scannedRecord) bool {
 // returns its records. It writes a new file for two reasons: the last block of the old one can hold
 // acknowledged writes, and after a failed fsync the page cache can hold pages that the disk lacks.
 func (d directory) closeNewestSegment(generation uint64, data []byte, scanned []scannedRecord, syncedSize int) ([]scannedRecord, error) {
+	// A segment's size is synced before its first batch, and includes the end record. No power loss shortens it.
+	if minSize := getEndOffset(scanned) + endRecordSize; len(scanned) > 0 && !hasEndRecord(scanned) && len(data) < minSize {
+		syncedSize = max(syncedSize, minSize)
+	}
 	records := removeTornTail(scanned, syncedSize)
 	if !hasEndRecord(records) {
 		records = append(slices.Clip(records), newEndRecord(getEndOffset(records), 0))

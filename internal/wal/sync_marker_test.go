@@ -24,6 +24,10 @@ func TestDefectInLastSyncedBatchIsDamage(t *testing.T) {
 		"truncation": func(fileSystem *vfs.MemFS) {
 			testutil.RequireNoError(t, directory{fileSystem, "/log"}.writeFile(path, slices.Clone(getFileData(t, fileSystem, path)[:batchOffset-blockSize/2])))
 		},
+		"truncation and lost marker": func(fileSystem *vfs.MemFS) {
+			testutil.RequireNoError(t, directory{fileSystem, "/log"}.writeFile(path, slices.Clone(getFileData(t, fileSystem, path)[:batchOffset])))
+			testutil.RequireNoError(t, fileSystem.Remove(testMarkerPath))
+		},
 		"payload and first slot": func(fileSystem *vfs.MemFS) {
 			flipBit(t, fileSystem, path, sourceOffset)
 			flipBit(t, fileSystem, testMarkerPath, 5)
