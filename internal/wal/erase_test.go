@@ -170,3 +170,27 @@ func TestEraseHistoryRepeatsALogThatIsMostlyUnflushed(t *testing.T) {
 		requireErasedCopy(t, fileSystem)
 	})
 }
+
+func TestErasureDoesNotBlockTheWriterWithZeros(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var activePath atomic.Value
+		var writeCount atomic.Int64
+		f := openFixture(t, newTestOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileWriteAt && operation.Path == activePath.Load() {
+				writeCount.Add(1)
+			}
+			return nil
+		}))), nil)
+		for seqNo := uint64(1); f.active == nil || !f.active.isRecycled; seqNo++ {
+			f.appendEntries(1, 1, seqNo, 1)
+			f.MarkFlushed(flushedSeqNos{1: seqNo})
+			f.syncLog()
+			synctest.Wait()
+		}
+		activePath.Store(f.directory.getPath(f.active.segment.generation, segmentSuffix))
+		testutil.RequireNoError(t, f.EraseHistory(t.Context()))
+		if count := writeCount.Load(); count != 1 {
+			t.Errorf("the erased segment got %d writes, expected only its end record", count)
+		}
+	})
+}

@@ -121,8 +121,13 @@ func (l *Log) writeRecords(records []byte, endOffset int) (int, error) {
 // closeActiveSegment writes the end record in a batch of its own, which proves to recovery that
 // all other records were durable.
 func (l *Log) closeActiveSegment() error {
-	if err := l.active.zeroRemainder(); err != nil {
-		return err
+	l.mutex.Lock()
+	isErased := l.isErased(l.active.segment)
+	l.mutex.Unlock()
+	if !isErased { // An erased segment can be almost empty, and is deleted next.
+		if err := l.active.zeroRemainder(); err != nil {
+			return err
+		}
 	}
 	if _, err := l.writeRecords(appendRecord(nil, recordHeader{kind: kindEnd}, nil), l.active.capacity); err != nil {
 		return err
