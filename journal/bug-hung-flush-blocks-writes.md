@@ -9,6 +9,8 @@ member is busy.
 **Fix.** The engine records when its running flush last made progress. The node reports a hung disk after 10 failure timeouts without progress if it
 is refusing writes, and after 100 in any case. The second limit keeps the report when a dropped copy lowers the pressure.
 
-**Test.** `TestHungFlushIsOverdueUntilItEnds`. It uses the new method, so it does not compile without the fix.
+**Test.** `TestHungFlushIsOverdueUntilItEnds`. A later model-run test disabled the fix in three ways. The test failed if the engine recorded no
+progress time, but passed if the health report ignored the flush, and without the limit of 10 timeouts. It now reads the health report, also under
+pressure, and fails in all three cases.
 
 **Cost.** Writes can still be refused for up to 6 s. A disk that needs longer for one step of a flush counts as hung.

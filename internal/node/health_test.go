@@ -10,26 +10,42 @@ import (
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine"
+	"syncset/internal/recovery"
 	"syncset/internal/testutil"
+	"syncset/internal/wal"
 )
 
 func TestHungFlushIsOverdueUntilItEnds(t *testing.T) {
-	var isHung atomic.Bool
-	opened, _, err := engine.Open(engine.Options{Directory: "engine", FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	const memoryBudget = 1 << 20
+	var isHung, isSyncBlocked atomic.Bool
+	opened, _, err := engine.Open(engine.Options{Directory: "engine", MemoryBudget: memoryBudget, FS: errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		for operation.Kind == errorfs.OpFileSync && isHung.Load() {
+			isSyncBlocked.Store(true)
 			time.Sleep(time.Millisecond)
 		}
 		return nil
 	}))})
 	testutil.RequireNoError(t, err)
 	defer opened.Close()
-	s := &storage{environment: environment{options: &Options{FailureTimeout: time.Millisecond}}, engine: opened}
+	s := &storage{
+		environment: environment{options: &Options{}}, engine: opened, log: &wal.Log{}, recovery: &recovery.Service{},
+		workers: &workerPool{points: &workQueue{}, logReads: &workQueue{}}, savedStates: &stateStore{},
+	}
+	// isStalledAfter scales FailureTimeout, so that the stall has lasted timeoutCount timeouts.
+	isStalledAfter := func(timeoutCount time.Duration) bool {
+		s.options.FailureTimeout = max(opened.GetFlushStallDuration()/timeoutCount, time.Millisecond)
+		return s.getHealth(false).IsDiskStalled
+	}
 	isHung.Store(true)
 	defer isHung.Store(false)
 	opened.CreateCopy(1, 1)
 	opened.Apply(1, []protocol.Entry{{Position: protocol.Position{Term: 1, SeqNo: 1}}})
 	opened.RequestFlush()
-	testutil.WaitUntil(t, "the flush is overdue", s.isFlushOverdue)
+	testutil.WaitUntil(t, "the flush is overdue", func() bool { return isSyncBlocked.Load() && isStalledAfter(flushTimeoutFactor) })
+	opened.Apply(1, []protocol.Entry{{
+		Position: protocol.Position{Term: 1, SeqNo: 2}, Operation: protocol.OperationReplace, Key: protocol.NewKey("", "scan"), Source: make([]byte, memoryBudget),
+	}})
+	testutil.WaitUntil(t, "the flush is overdue sooner under pressure", func() bool { return isStalledAfter(blockingFlushTimeoutFactor) })
 	isHung.Store(false)
-	testutil.WaitUntil(t, "no flush is running", func() bool { return opened.GetFlushStallDuration() == 0 && !s.isFlushOverdue() })
+	testutil.WaitUntil(t, "no flush is running", func() bool { return opened.GetFlushStallDuration() == 0 && !isStalledAfter(flushTimeoutFactor) })
 }
