@@ -14,6 +14,9 @@ shards whose members share a rack needlessly.
 **Test.** `TestRackRestartDuringMovesKeepsItsCopies` and `TestDrainDuringMovesKeepsThreeRacks` failed without the fix. The simulator now checks that no
 placement drops a needed rack, and that a converged shard uses as many racks as it can.
 `TestStatusReportsASharedRackOnlyIfAnotherRackExists` failed without the report.
+The first fix exempted a move's source. It passed 6,000 seeds, but three of 20,000 then dropped a source that was alone in its rack while two other members shared one.
+Such a move now replaces one of those two; `TestMoveToAnotherRackReplacesACopyThatSharesARack` failed before that.
+The new check then failed seed 23112, in which a fourth copy left the only node of its rack because that disk stayed full. That move is intended, so the check now exempts full disks.
 
 **Cost and limits.** A shard can have four copies for longer. While a rack is down, a shard whose move has ended is green with three members in two racks, which
 `status` reports. No format or protocol changes.

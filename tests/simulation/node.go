@@ -18,6 +18,8 @@ type node struct {
 	image         *disk
 	isDiskStalled bool
 	isDiskFull    bool
+	// hasReportedFullDisk is never reset, since a leader can act on an old report.
+	hasReportedFullDisk bool
 	costs
 	// running is nil while the node is down.
 	running *nodeProcess

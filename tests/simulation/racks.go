@@ -6,13 +6,13 @@ import (
 )
 
 // checkDroppedRacks verifies that no placement drops a shard's only copy in a rack while the shard has fewer
-// racks than target_copy_count. Copies on draining and replaced nodes do not count.
+// racks than target_copy_count. Copies that must move do not count: those on draining and replaced nodes, and on full disks.
 func (c *checker) checkDroppedRacks(previous *cluster.State, entry *consensusEntry) {
 	countRacks := func(shard *protocol.Shard) int {
 		racks := map[string]bool{}
 		for listed := range shard.IterateCopies {
 			before, after := previous.Nodes[listed.NodeId], c.state.Nodes[listed.NodeId]
-			if after != nil && !after.IsReplaced && !after.IsDraining && !before.GetIsDraining() {
+			if after != nil && !after.IsReplaced && !after.IsDraining && !before.GetIsDraining() && !c.world.nodesByID[after.Id].hasReportedFullDisk {
 				racks[after.Rack] = true
 			}
 		}

@@ -93,6 +93,7 @@ func (p *nodeProcess) sendHeartbeat() {
 		return
 	}
 	s := p.client.session
+	p.node.hasReportedFullDisk = p.node.hasReportedFullDisk || p.node.isDiskFull
 	health := &protocol.NodeHealth{
 		IsDiskStalled: p.node.isDiskStalled && p.isSyncing && p.world.options.reportsDiskStalls,
 		IsDiskFull:    p.node.isDiskFull, IsStopping: p.isStopping,

@@ -186,6 +186,26 @@ func TestShardsAtMostRiskAreRebuiltFirst(t *testing.T) {
 	}
 }
 
+func TestMoveToAnotherRackReplacesACopyThatSharesARack(t *testing.T) {
+	f := newFixture(t, placement.Options{MaxRecoveriesPerNode: 1}, 4, 3)
+	f.applyChanges(clustertest.BuildIndexCreation("scans", 3, 2))
+	// Nodes 1 and 4 share a rack, but node 2 has the most copies.
+	f.applyPlacements(
+		&protocol.Placement{ShardId: 1, ConfigVersion: 1, InitialNodeIds: []protocol.NodeID{1, 2, 4}},
+		&protocol.Placement{ShardId: 2, ConfigVersion: 1, InitialNodeIds: []protocol.NodeID{2, 1}},
+		&protocol.Placement{ShardId: 3, ConfigVersion: 1, InitialNodeIds: []protocol.NodeID{4, 2}})
+	applyNextPlan := func() {
+		f.applyPlacements(f.planner.BuildPlan(func(id protocol.ShardID) bool { return id != 1 }, true).Placements...)
+	}
+	applyNextPlan()
+	addition := clustertest.BuildShardChange(f.state, f.state.GetShard(1), func(*protocol.Copy) bool { return true })
+	f.applyChanges(&protocol.Change{Operation: &protocol.Change_ChangeShard{ChangeShard: addition}})
+	applyNextPlan()
+	if shard := f.state.GetShard(1); len(shard.InSync) != 3 || clustertest.CountRacks(f.state, shard) != 3 {
+		t.Fatalf("shard={%v}, expected three members in three racks", shard)
+	}
+}
+
 func TestRestoringCopiesTakeNoRecoverySlots(t *testing.T) {
 	f := newFixture(t, placement.Options{MaxRecoveriesPerNode: 1}, 3, 3)
 	restore := clustertest.BuildIndexCreation("archive", 6, 1)

@@ -109,6 +109,10 @@ func (p *Planner) planShardRepair(plan *Plan, shard *protocol.Shard) {
 	if slices.ContainsFunc(entry.holders, (*nodeEntry).isDraining) {
 		entry.moveSource = nil // The move's target replaces the draining node's copy instead.
 	}
+	if entry.moveSource != nil && getRackConflict(entry.moveSource, entry.holders) == 0 &&
+		len(entry.holders) > int(shard.TargetCopyCount) && countDistinctRacks(entry.holders) == int(shard.TargetCopyCount) {
+		entry.moveSource = nil // The shard needs the source's rack, so the target replaces a copy that shares one.
+	}
 	copies := p.classifyCopies(shard)
 	placement := &protocol.Placement{ShardId: shard.Id, ConfigVersion: shard.ConfigVersion}
 	isComplete := len(copies.finalNodes) >= int(shard.TargetCopyCount)
