@@ -177,3 +177,20 @@ func TestAlertRules(t *testing.T) {
 		t.Errorf("promtool: %v\n%s", err, output)
 	}
 }
+
+// Each request needs a local connection, which counts towards the global maxconn too.
+func TestHAProxyServesItsClientsAtTheConnectionLimit(t *testing.T) {
+	requireDeploymentTools(t)
+	b := startLoadBalancer(t, "haproxy.cfg", "maxconn 100000", "maxconn 20", "maxconn 50000", "maxconn 10\nbacklog 100")
+	b.client.Timeout = time.Minute
+	for range 40 {
+		connection, err := net.Dial("tcp", strings.TrimPrefix(b.url, "https://"))
+		testutil.RequireNoError(t, err)
+		t.Cleanup(func() { _ = connection.Close() })
+	}
+	for number := range 20 {
+		if status, _ := b.sendRequest(t, http.MethodPut, fmt.Sprint("/scans/_doc/", number), "{}"); status != http.StatusOK {
+			t.Fatalf("status is %d on the kept-alive connection, expected 200", status)
+		}
+	}
+}
