@@ -52,7 +52,9 @@ func checkContinuation(firstLine []byte, lines *lineReader) error {
 	}
 	text := bytes.NewReader(slices.Concat(firstLine, []byte("\n"), following))
 	value, err := jsontext.NewDecoder(text, jsontext.AllowInvalidUTF8(true), jsontext.AllowDuplicateNames(true)).ReadValue()
-	if len(value) > len(firstLine) || errors.Is(err, io.ErrUnexpectedEOF) {
+	secondLine, _, _ := bytes.Cut(following, []byte("\n"))
+	hasInvalidElement := bytes.ContainsAny(firstLine[len(firstLine)-1:], "{[,") && !gjson.ValidBytes(secondLine)
+	if len(value) > len(firstLine) || errors.Is(err, io.ErrUnexpectedEOF) || hasInvalidElement {
 		return errMultipleLines
 	}
 	return nil

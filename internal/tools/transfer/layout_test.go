@@ -37,6 +37,7 @@ func TestOtherLayoutsAreRefusedAndStoreNothing(t *testing.T) {
 		`{"index":{"_id":"1","future_option":1}}` + "\n{}":                         "_bulk",
 		"{\"scans\":\n\n[\n{\"n\":1},\n{\"n\":2}\n]\n}\n":                          "jq",
 		"{\"count\":1\n,\"scans\":[\n{\"n\":1}\n]}\n":                              "jq",
+		"{\"scans\":[\n{\"n\":NaN},\n{\"n\":2}\n]}\n":                              "jq",
 		`{"took":1,"hits":{"hits":[{"_id":"1","_source":{}}]}}`:                    "search response",
 		`{"scans":[{"n":1},{"n":2}]}`:                                              "array of objects",
 	} {
