@@ -37,6 +37,8 @@ type writeRecord struct {
 	committed protocol.Position
 	// outcome is OutcomeUnknown until the client has a definite answer.
 	outcome protocol.Outcome
+	// isRetried is set once an attempt in doubt has included the write.
+	isRetried bool
 }
 
 // hasStateSince reports whether matches holds for a state of the key from seqNo on. A purged
@@ -84,6 +86,9 @@ func (c *checker) recordAttempt(attempt *protocol.Attempt) {
 	}
 	if attempt.InDoubtSince != 0 {
 		c.world.countEvent("retry in doubt")
+		for i := range attempt.Writes {
+			c.writesByRequest[attempt.Request][i].isRetried = true
+		}
 	}
 }
 
@@ -179,18 +184,18 @@ func (h *shardHistory) checkResultOrder(completed *operation) {
 		for len(*versions) > 0 && (*versions)[len(*versions)-1].SeqNo > lastSeqNo {
 			*versions = (*versions)[:len(*versions)-1]
 		}
-		if !prefix.hasResultSince(record.write, result, firstSeqNo) {
+		if !prefix.hasResultSince(record, result, firstSeqNo) {
 			reportViolation("P3", "operation %d has write %d answered %s at %s, which no state from seq_no=%d to %d explains",
 				completed.number, i, outcomeNames[result.Outcome], result.Position, firstSeqNo, lastSeqNo)
 		}
 	}
 }
 
-// hasResultSince reports whether write logs nothing and gives result in a state of its key from seqNo on.
-func (h *shardHistory) hasResultSince(write *protocol.Write, result *protocol.WriteResult, seqNo uint64) bool {
-	return h.hasStateSince(write.Key, seqNo, func(state *protocol.Document) bool {
-		expected, _, writes := document.Evaluate(write, state, nil)
-		omitsVersion := result.Outcome == protocol.OutcomeConflict && result.SeqNo == 0 && result.Version == 0
+// hasResultSince reports whether record's write logs nothing and gives result in a state of its key from seqNo on.
+func (h *shardHistory) hasResultSince(record *writeRecord, result *protocol.WriteResult, seqNo uint64) bool {
+	return h.hasStateSince(record.write.Key, seqNo, func(state *protocol.Document) bool {
+		expected, _, writes := document.Evaluate(record.write, state, nil)
+		omitsVersion := record.isRetried && result.Outcome == protocol.OutcomeConflict && result.SeqNo == 0 && result.Version == 0
 		return !writes && expected.Outcome == result.Outcome && (omitsVersion || expected.Position == result.Position && expected.Version == result.Version)
 	})
 }
@@ -210,7 +215,7 @@ func (h *shardHistory) checkWriteResult(completed *operation, record *writeRecor
 	case record.committed.SeqNo != 0:
 		reportViolation("P8", "operation %d is answered %s, but applied at %s", completed.number, outcomeName, record.committed)
 	case isRefusal(result.Outcome):
-	case !h.hasResultSince(record.write, result, completed.startSeqNo):
+	case !h.hasResultSince(record, result, completed.startSeqNo):
 		reportViolation("P3", "operation %d started at seq_no=%d and is answered %s at %s", completed.number, completed.startSeqNo, outcomeName, result.Position)
 	}
 }
