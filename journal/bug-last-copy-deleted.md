@@ -10,4 +10,4 @@ start also stays for 5 s, and then until a leader has confirmed a barrier.
 
 **Tests.** `TestReturningNodeDropsUnlistedCopyOnlyIfMembersAreAlive`, which fails with the earlier condition.
 
-**Cost and limits.** An obsolete copy is deleted about 5 s later. With a `--failure-timeout` above about 1.4 s, a new leader can need longer than that to declare most nodes down.
+**Cost and limits.** An obsolete copy is deleted about 5 s later, or after 8 failure timeouts if that is longer (`TestLivenessCheckScalesWithTheFailureTimeout`).

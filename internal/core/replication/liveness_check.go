@@ -8,8 +8,12 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// livenessCheckDelay exceeds the time that a new leader needs to declare the silent nodes down.
-const livenessCheckDelay = 5 * time.Second
+// The larger of livenessCheckDelay and livenessCheckTimeoutCount failure timeouts exceeds the time
+// that a new leader needs to declare the silent nodes down.
+const (
+	livenessCheckDelay        = 5 * time.Second
+	livenessCheckTimeoutCount = 8
+)
 
 // livenessCheck keeps the copies that became unlisted while the node was down, paused or partitioned. The states that it
 // receives first can be outdated and, after an outage of the whole cluster, still show the members on lost nodes as started.
@@ -29,7 +33,8 @@ func (c *shardCopy) startLivenessCheck(next *protocol.Shard) {
 	}
 	m := c.manager
 	if c.config == nil || c.isListed && (next.ConfigVersion > c.config.ConfigVersion+1 || !m.state.IsNodeAlive(m.nodeID)) {
-		m.livenessCheck = append(m.livenessCheck, checkedCopy{copyID: c.id, barrierTime: m.now + livenessCheckDelay})
+		delay := max(livenessCheckDelay, livenessCheckTimeoutCount*m.options.FailureTimeout)
+		m.livenessCheck = append(m.livenessCheck, checkedCopy{copyID: c.id, barrierTime: m.now + delay})
 	}
 }
 

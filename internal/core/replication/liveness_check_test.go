@@ -56,3 +56,15 @@ func TestReturningNodeDropsUnlistedCopyOnlyIfMembersAreAlive(t *testing.T) {
 		}
 	}
 }
+
+func TestLivenessCheckScalesWithTheFailureTimeout(t *testing.T) {
+	f := newHostFixture()
+	f.options.FailureTimeout = livenessCheckDelay
+	f.ApplyState(buildStateOfThreeNodes(2, func(d *protocol.StateDelta) { d.Shards[0].TargetCopyCount, d.Nodes[0].IsAlive = 2, false }), 1, nil, true)
+	for timeoutCount := 1; timeoutCount <= livenessCheckTimeoutCount; timeoutCount++ {
+		f.finishLivenessCheck()
+		if isDropped := f.copies[1] == nil; isDropped != (timeoutCount == livenessCheckTimeoutCount) {
+			t.Fatalf("isDropped=%t after %d failure timeouts", isDropped, timeoutCount)
+		}
+	}
+}
