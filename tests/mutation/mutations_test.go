@@ -241,5 +241,7 @@ var mutations = []mutation{
 	}},
 	{name: "give two gateway processes one incarnation", scenario: "gateway_restart_with_late_attempt", patches: []patch{
 		{"cluster/nodes.go", "e.lastIncarnation++\n\t\treturn &protocol.ChangeResult{Incarnation: e.lastIncarnation}", "return &protocol.ChangeResult{Incarnation: 1000}"},
+		// As before cluster version 4, where no gateway id in the entries separates the two processes' requests.
+		{"replication/history.go", "versionEntryGateway = cluster.Version4", "versionEntryGateway = cluster.LatestVersion + 1"},
 	}},
 }
