@@ -9,3 +9,5 @@
 - With the merge workers' heap check also after large reads and scans, they peaked at 1,209, 1,077 and 1,147 MiB. That change was not kept.
 
 There is no Go test yet.
+
+**Expected to fail.** `tests/knownbugs/testdata/limits/mixed-requests-exceed-budget/repro.py` shows what remains.

@@ -10,3 +10,5 @@ such a policy to keep them.
 **Test.** `TestListExpiredIDs`. It failed on the commit before the fix.
 
 **Cost.** None.
+
+**Expected to fail.** `tests/knownbugs/testdata/backup/policy-keeps-failed-snapshots/repro.py` shows what remains.

@@ -13,3 +13,5 @@ both, and built neither.
 
 **Effect.** Documents that were written before the change can stay for up to a sixteenth of the old retention longer. Later documents are not
 affected.
+
+**Expected to fail.** `tests/knownbugs/testdata/storage/shortened-retention-is-late/repro.py` shows what remains.

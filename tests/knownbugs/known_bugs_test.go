@@ -21,11 +21,12 @@ import (
 const (
 	enablingVariable = "SYNCSET_KNOWN_BUG_TESTS"
 	bugExitCode      = 1
-	scriptTimeout    = 7 * time.Minute
 	maxLoggedSize    = 600
 )
 
 var isStrict = flag.Bool("strict", false, "fail unless each script shows its bug; many depend on timing, so CI does not set it")
+
+var scriptTimeout = flag.Duration("script-timeout", 7*time.Minute, "time after which a script is ended")
 
 func listScripts(t *testing.T) (pathsByBug map[string]string) {
 	paths, err := filepath.Glob("testdata/*/*/repro.py")
@@ -83,7 +84,7 @@ func TestExpectedFailures(t *testing.T) {
 
 // runScript returns the end of the script's output. The PID namespace ends every process that the script leaves behind.
 func runScript(t *testing.T, path string, environment []string) (exitCode int, output []byte) {
-	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), *scriptTimeout)
 	defer cancel()
 	command := exec.CommandContext(ctx, "unshare", "--net", "--mount", "--pid", "--kill-child", "--mount-proc",
 		"sh", "-c", `ip link set lo up || exit; echo started; python3 -B "$1"; exit $?`, "sh", path)

@@ -1,0 +1,13 @@
+# Documents are deleted after an acknowledged `retention: null`
+
+**Found by** a model-run test of the core, on `99148f8`.
+
+**Trigger:** Two of a shard's three nodes crash, and documents reach their retention during the outage. The operator sets `retention: null` (`--longer`: `90d`) and `deletion_protection: true`, and gets `acknowledged: true`. The two nodes then start.
+
+**Effect:** 10 s after the acknowledgement, linearizable reads return all 100 documents. Once the replicas return, 0 remain, with green health. Expected: documents that are readable after the acknowledgement stay.
+
+**Cause (from reading):** `expireDuePartitions` (`internal/core/replication/retention.go`) logs `OperationExpirePartitions` even if `hasEnoughHealthyMembers` is false. The entry stays uncommitted for the whole outage, and reads ignore it. `handlePutSettings` neither waits for nor cancels it, so it commits under settings that forbid it.
+
+**Repeated:** 3 of 3 (one with `--longer`). **Control:** without the crash, the documents expire before the change and none after it: 0 of 2.
+
+**Open.** No fix has been tried yet. `tests/knownbugs/testdata/core/expiry-after-retention-removed/repro.py` is expected to fail.
