@@ -3,6 +3,13 @@
 Each entry records one decision: the problem, the options with their numbers, and what failed. An entry describes the code at the time that it was written, and "the previous release" is the one before that.
 The [manual](../README.md#documentation) describes the product today.
 
+## Bugs
+
+Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The README lists [the open ones](../README.md#known-issues). The files `test-of-AREA-fixes.md` record model-run attempts to break the fixes.
+
+- [Bugs that the unreleased work had found](fixes-from-unreleased-work.md)
+- [What the fixes cost](cost-of-the-fixes.md)
+
 ## Replication
 
 - [What we take from PacificA and OpenSearch, and where we differ](prior-art.md)

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Fails a snapshot of scans and one of logs, and deletes only the second. --control fails them in the other order."""
-import os, sys
+import os, sys, time
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
-from cluster import Cluster, HarnessError, IS_CONTROL, S3Mock, log_message, run_reproduction, time
+from cluster import Cluster, HarnessError, IS_CONTROL, S3Mock, log_message, run_reproduction
 
 
 def reproduce_bug():

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Sends snapshot listings to a gateway just after one node is paused. --control sends them 3 s later, when the node is declared down."""
-import os, sys
+import collections, os, signal, sys, threading, time
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
-from cluster import Cluster, IS_CONTROL, collections, log_message, run_reproduction, signal, threading, time, wait_until
+from cluster import Cluster, IS_CONTROL, log_message, run_reproduction, wait_until
 
 
 def reproduce_bug():

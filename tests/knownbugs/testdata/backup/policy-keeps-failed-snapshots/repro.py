@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Fails nine runs of a policy without deletion conditions, and lets later runs succeed. --control sets max_count=1000."""
-import os, sys
+import collections, os, sys
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
-from cluster import Cluster, IS_CONTROL, S3Mock, collections, log_message, run_reproduction, wait_until
+from cluster import Cluster, IS_CONTROL, S3Mock, log_message, run_reproduction, wait_until
 
 
 def reproduce_bug():

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Restarts a node while a restore downloads the record stream of its shard. --control restarts it during the last table instead."""
-import os, sys
+import os, sys, threading, time
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
-from cluster import Cluster, IS_CONTROL, S3Mock, log_message, run_reproduction, threading, time, wait_until
+from cluster import Cluster, IS_CONTROL, S3Mock, log_message, run_reproduction, wait_until
 
 
 def reproduce_bug():

@@ -1,9 +1,9 @@
 #!/usr/bin/env python3
 """Cuts the backup coordinator off from the controller while one shard has no primary. Runs in its own network namespace, for 6 minutes.
 --control makes the same partition after the shard has its primary again."""
-import os, sys
+import os, subprocess, sys, time
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
-from cluster import Cluster, IS_CONTROL, log_message, run_reproduction, subprocess, time, wait_until
+from cluster import Cluster, IS_CONTROL, log_message, run_reproduction, wait_until
 
 
 def reproduce_bug():

@@ -2,10 +2,10 @@
 
 --reset: the client resets the connection instead of closing it. --control: the first attempt is not sent.
 """
-import struct
+import http.client, signal, socket, struct, time
 import os, sys
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), ".."))
-from cluster import Cluster, HTTP_PORT, http, log_line, run_repro, signal, socket, time, wait_until
+from cluster import Cluster, HTTP_PORT, log_line, run_repro, wait_until
 
 
 def run_scenario(is_control):

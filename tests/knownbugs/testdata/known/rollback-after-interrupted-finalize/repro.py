@@ -2,9 +2,9 @@
 
 --control: finalize-upgrade is not run.
 """
-import os, sys
+import os, signal, sys, time
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), ".."))
-from cluster import Cluster, get_variable, log_line, run_repro, signal, time, wait_until
+from cluster import Cluster, get_variable, log_line, run_repro, wait_until
 
 
 def run_scenario(is_control):

@@ -1,8 +1,8 @@
 """finalize-upgrade succeeds while a gateway of the previous release is paused. --control does not pause it."""
-import os, sys
+import os, sys, time
 
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), ".."))
-from cluster import Cluster, HarnessError, Process, log_line, run_repro, time, wait_until
+from cluster import Cluster, HarnessError, Process, log_line, run_repro, wait_until
 
 
 def run_scenario(is_control):

@@ -1,10 +1,10 @@
 """Writes that are first sent after a restart of all nodes get 500 long before their timeout.
 
 --control sends them after the cluster is healthy. The order of the registrations is a race, so the script makes up to 8 attempts."""
-import os, sys
+import collections, json, os, signal, sys, threading, time
 
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), ".."))
-from cluster import Cluster, collections, json, log_line, run_repro, signal, threading, time
+from cluster import Cluster, log_line, run_repro
 
 
 def run_attempt(is_control):

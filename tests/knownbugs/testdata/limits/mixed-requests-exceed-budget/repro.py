@@ -1,7 +1,7 @@
 """Ordinary mixed requests for 15 MiB documents take the nodes of a replicated cluster over the default budget."""
-import collections, os, sys, time
+import collections, os, random, sys, time
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), ".."))
-from cluster import Cluster, MIB, random, run_concurrently, run_repro
+from cluster import Cluster, MIB, run_concurrently, run_repro
 
 
 SHARD_COUNT, CLIENT_COUNT, DURATION = 24, 128, 25

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """A shard loses its only disk, and the operator runs the accept-data-loss command of the runbook. --control omits that command."""
-import os, sys
+import os, sys, time
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
-from cluster import Cluster, log_line, poll_until, run_repro, time, wait_until
+from cluster import Cluster, log_line, poll_until, run_repro, wait_until
 
 
 def run_scenario(is_control):

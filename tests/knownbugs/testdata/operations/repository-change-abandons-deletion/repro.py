@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """S3 fails during a snapshot's deletion. When it returns, the operator changes the rate limit. --control omits that change."""
-import os, sys
+import os, sys, time
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
-from cluster import Cluster, log_line, run_repro, time
+from cluster import Cluster, log_line, run_repro
 
 
 def run_scenario(is_control):

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """S3 fails during a snapshot, and the operator takes one in a healthy fs repository. --control omits the outage."""
-import os, sys
+import os, sys, threading, time
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
-from cluster import Cluster, log_line, run_repro, threading, time
+from cluster import Cluster, log_line, run_repro
 
 
 def run_scenario(is_control):

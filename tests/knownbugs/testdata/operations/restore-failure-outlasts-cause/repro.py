@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """The S3 key is revoked for about 20 s during a restore, and then replaced. --control replaces it before the revocation."""
-import os, sys
+import os, sys, time
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
-from cluster import Cluster, log_line, run_repro, time, wait_until
+from cluster import Cluster, log_line, run_repro, wait_until
 
 
 def run_scenario(is_control):

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """One node of six gets "connection refused" from its S3 endpoint during a restore. --control gives it the working endpoint."""
-import os, sys
+import os, sys, time
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
-from cluster import Cluster, poll_until, run_repro, time
+from cluster import Cluster, poll_until, run_repro
 
 
 def run_scenario(is_control):

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """S3 is down for 15 s as a snapshot starts, and for 7.5 minutes from minute 25. Takes 33 minutes. --control omits the first outage."""
-import os, sys
+import os, sys, time
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
-from cluster import Cluster, log_line, poll_until, run_repro, time
+from cluster import Cluster, log_line, poll_until, run_repro
 
 
 def run_scenario(is_control):

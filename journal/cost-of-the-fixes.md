@@ -1,0 +1,17 @@
+# What the fixes cost
+
+`syncset scenario rack-crash --nodes 20 --racks 10 --shards 3000 --rate 18300 --connections 3000 --baseline 15s --duration 10s`, on one otherwise idle machine with 32 cores
+and one disk. `99148f8` and `41d822d` ran alternately, three times each. The rack held 900 copies and 300 primaries. No run lost a write or gave a wrong answer.
+
+| Figure | `99148f8` | `41d822d` |
+|---|---|---|
+| p50 of the whole run, ms | 3.52, 3.09, 3.04 | 5.28, 4.83, 4.99 |
+| p99 of unaffected shards before the crash, ms | 11.6, 9.0, 9.7 | 13.7, 10.9, 10.4 |
+| Longest wait in the failover, ms | 72, 74, 75 | 83, 70, 80 |
+| Longest wait at the rack's return, ms | 236, 73, 86 | 180, 113, 155 |
+| Operations per server CPU-second | 1,473, 1,424, 1,434 | 1,473, 1,448, 1,441 |
+
+The median is 1.6 times as high. The cause is very probably [the second sync of each log batch](bug-last-log-batch.md), which alone raised it by a similar factor on a busy machine; no other fix was timed by itself.
+The first run of `99148f8` lost 1.8% of its CPU time to other tenants, which may explain its 236 ms. The wait at the return is otherwise longer than before, and has not been profiled.
+
+Not measured: saturated throughput, gateways (whose log entries are 10 bytes longer), and the fixes after `41d822d`.
