@@ -16,7 +16,7 @@ func (s *State) CheckDirectory(request *protocol.Node) error {
 	// Earlier releases, which register no mesh_session_id, can stop before they have saved it.
 	record := s.Nodes[request.Id]
 	if record.GetMeshSessionId() != 0 && record.Incarnation > request.SavedIncarnation && record.TransportAddress != request.TransportAddress &&
-		(record.IsAlive || s.hasMemberVerifiedAfter(record.Id, request.SavedIncarnation)) {
+		(record.IsAlive || s.hasMemberVerifiedAfter(record.Id, request.SavedIncarnation) && !s.isIdleSinceRecovery(record)) {
 		return fmt.Errorf("node %s has since run at %s with the same node id, so this data directory is a copy of its directory, and outdated; "+
 			"start the current directory, or a new node with an empty one", record.Name, record.TransportAddress)
 	}
@@ -27,6 +27,24 @@ func (s *State) CheckDirectory(request *protocol.Node) error {
 		return fmt.Errorf("node name %s is in use by the node at %s, which has replaced this one; start this node with another --name", owner.Name, owner.TransportAddress)
 	}
 	return nil
+}
+
+// isIdleSinceRecovery reports whether the node has verified no member of the shards that a recovery assigned to it. It may
+// then never have saved its incarnation. Those shards need a second member for a promotion, so an old disk loses nothing.
+func (s *State) isIdleSinceRecovery(record *protocol.Node) (isIdle bool) {
+	for shard := range s.IterateShards {
+		index := findIndexByNode(shard.InSync, record.Id)
+		if index < 0 || len(shard.InSync) == 1 || shard.InSync[index].VerifiedIncarnation <= incarnationBeforeRecovery {
+			continue
+		}
+		for _, member := range shard.InSync {
+			if member.NodeId != record.Id && member.VerifiedIncarnation > incarnationBeforeRecovery {
+				return false
+			}
+			isIdle = isIdle || member.VerifiedIncarnation == incarnationBeforeRecovery
+		}
+	}
+	return isIdle && s.GetRecoveryID() != 0
 }
 
 // hasMemberVerifiedAfter reports whether an in-sync copy on node was verified under a later incarnation.

@@ -5,6 +5,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
@@ -54,5 +55,21 @@ func TestReplacedNodeRegainsItsNameOnlyIfShardsNeedIt(t *testing.T) {
 	f.expectApplied(f.buildLiveness(6, false))
 	f.expectAdmission(request, true)
 	f.expectApplied(f.buildRemoval(2))
+	f.expectAdmission(request, false)
+}
+
+func TestMovedNodeIsAdmittedIfItHasNotServedSinceARecovery(t *testing.T) {
+	f := newFixture(t, 2)
+	f.createPlacedIndex("single")
+	request, reports := f.copyDirectory(1), buildReports(f.state)
+	reports[1].Node.MeshSessionId = 7
+	reports[1].Copies = append(reports[1].Copies, &protocol.CopyReport{ShardId: 2, CopyId: 4, LastTerm: 1, LastSeqNo: 10})
+	f.replaceState(cluster.RecoverState(f.state, reports, 0).State)
+	f.expectApplied(f.buildLiveness(1, false))
+	f.expectAdmission(request, true)
+
+	f.expectApplied(f.buildLiveness(1, true))
+	f.expectApplied(f.buildAddition(2))
+	f.expectApplied(f.buildLiveness(1, false))
 	f.expectAdmission(request, false)
 }

@@ -23,7 +23,7 @@ func RecoverFromSavedStates(states map[protocol.NodeID]*State, reports map[proto
 	}
 	maps.DeleteFunc(otherStates, func(id protocol.NodeID, _ *State) bool { return !divergedIDs[id] })
 	other := findNewestState(otherStates)
-	if otherIDs := findDivergedNodes(other, states); countLogEntries(reports, otherIDs) > countLogEntries(reports, divergedIDs) {
+	if otherIDs := findDivergedNodes(other, states); countLogEntries(reports, otherIDs, base, other) > countLogEntries(reports, divergedIDs, base, other) {
 		base, divergedIDs = other, otherIDs
 	}
 	var names []string
@@ -95,12 +95,13 @@ func mayShardDescendFrom(shard, previous *protocol.Shard) bool {
 	return shard.PrimaryTerm >= previous.PrimaryTerm
 }
 
-// countLogEntries sums each shard's highest seq_no on the nodes outside excludedIDs.
-func countLogEntries(reports map[protocol.NodeID]*protocol.RecoveryReport, excludedIDs map[protocol.NodeID]bool) (entryCount uint64) {
+// countLogEntries sums each shard's highest seq_no on the nodes outside excludedIDs. It omits the shards that
+// either state has deleted, because their common entries would count for only one history.
+func countLogEntries(reports map[protocol.NodeID]*protocol.RecoveryReport, excludedIDs map[protocol.NodeID]bool, base, other *State) (entryCount uint64) {
 	lastSeqNos := map[protocol.ShardID]uint64{}
 	for id, report := range reports {
 		for _, stored := range report.Copies {
-			if !excludedIDs[id] {
+			if !excludedIDs[id] && !base.hasDeletedShard(stored.ShardId) && !other.hasDeletedShard(stored.ShardId) {
 				lastSeqNos[stored.ShardId] = max(lastSeqNos[stored.ShardId], stored.LastSeqNo)
 			}
 		}
@@ -109,6 +110,11 @@ func countLogEntries(reports map[protocol.NodeID]*protocol.RecoveryReport, exclu
 		entryCount += seqNo
 	}
 	return entryCount
+}
+
+func (s *State) hasDeletedShard(id protocol.ShardID) bool {
+	index := s.FindIndexByShard(id)
+	return index.GetDeletion() != nil || index == nil && s.HasIssuedCopy(id, 0)
 }
 
 // excludeDivergedCopies omits the copies on divergedIDs, unless no other node has an intact member.

@@ -73,7 +73,7 @@ func recoverHistory(base *State, reports map[protocol.NodeID]*protocol.RecoveryR
 				e.editShard(e.GetShard(id)).LastKeptCopyId = e.lastCopyID
 				copies[id] = excludeDivergedCopies(e.GetShard(id), copies[id], divergedIDs)
 			}
-			risks := e.recoverShard(e.GetShard(id), copies[id], len(recovery.MissingNodes)+len(divergedIDs) == 0)
+			risks := e.recoverShard(e.GetShard(id), copies[id], base.GetShard(id).ResolveHandoff().GetPrimaryTerm(), len(recovery.MissingNodes)+len(divergedIDs) == 0)
 			if len(risks)+len(recovery.MissingNodes)+len(divergedIDs) > 0 {
 				e.startHistory(e.editShard(e.GetShard(id)))
 			}
@@ -116,8 +116,8 @@ func (e *editor) recoverNodes(reportedNodes []*protocol.Node) (missingNames []st
 }
 
 // recoverShard gives the shard to the intact copy with the highest position. A shard without one keeps its
-// members, so that they can still return.
-func (e *editor) recoverShard(shard *protocol.Shard, copies []reportedCopy, hasAllNodes bool) (risks []string) {
+// members, so that they can still return. savedTerm is the shard's term before the recovery.
+func (e *editor) recoverShard(shard *protocol.Shard, copies []reportedCopy, savedTerm uint64, hasAllNodes bool) (risks []string) {
 	copies = slices.DeleteFunc(copies, func(stored reportedCopy) bool { return !e.IsNodeAlive(stored.node.Id) })
 	for _, member := range shard.InSync {
 		isReported := slices.ContainsFunc(copies, func(stored reportedCopy) bool { return stored.CopyId == member.Id })
@@ -153,22 +153,27 @@ func (e *editor) recoverShard(shard *protocol.Shard, copies []reportedCopy, hasA
 		if len(risks) > 0 {
 			shard.LastKeptCopyId = e.lastCopyID
 		}
-		e.assignCopies(shard, intact, hasAllNodes && len(risks) == 0)
+		e.assignCopies(shard, intact, savedTerm, hasAllNodes && len(risks) == 0)
 	}
 	return risks
 }
 
 // assignCopies makes intact[0] the primary. Copies that end in its last term have a prefix of its log, and catch
-// up from it. Others may have diverged through accept_data_loss, and are rebuilt.
-func (e *editor) assignCopies(shard *protocol.Shard, intact []reportedCopy, hasAllCopies bool) {
+// up from it. So do the members of a saved configuration of that term. Others may have diverged through accept_data_loss, and are rebuilt.
+func (e *editor) assignCopies(shard *protocol.Shard, intact []reportedCopy, savedTerm uint64, hasAllCopies bool) {
+	saved := &protocol.Shard{InSync: shard.InSync}
+	isSavedHistory := intact[0].LastTerm <= savedTerm && saved.FindMember(intact[0].CopyId) != nil && !shard.IsRestoring
 	shard.InSync, shard.Recovering = nil, nil
 	isUnused := func(node protocol.NodeID) bool {
 		return findIndexByNode(shard.InSync, node) < 0 && findIndexByNode(shard.Recovering, node) < 0
 	}
 	for _, stored := range intact {
+		sharesHistory := hasAllCopies && isSavedHistory && saved.FindMember(stored.CopyId).GetVerifiedIncarnation() != 0
 		// Without verified_incarnation, a member is no witness in a promotion until it has caught up.
 		switch listed := (&protocol.Copy{Id: stored.CopyId, NodeId: stored.node.Id}); {
-		case stored.LastTerm != intact[0].LastTerm || !isUnused(listed.NodeId):
+		case !isUnused(listed.NodeId):
+		case stored.LastTerm != intact[0].LastTerm && !sharesHistory:
+			hasAllCopies = false // The remaining copies are not among the highest.
 		case len(shard.InSync) < int(shard.MinInSyncCopies):
 			// Every committed entry is on min_in_sync_copies copies, so each of that many highest copies has them all.
 			if hasAllCopies || stored.LastSeqNo == intact[0].LastSeqNo {

@@ -227,3 +227,31 @@ func TestPrimaryThatRestartsRightAfterARecoveryIsPromotedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestDeletedIndexDoesNotMakeADivergedHistoryLonger(t *testing.T) {
+	original, fork := newFixture(t, 2), newFixture(t, 2)
+	original.createPlacedIndex("yesterday")
+	deleted := fork.createPlacedIndex("yesterday")
+	original.expectApplied(original.buildPromotion(2, map[uint64]uint64{2: 5, 3: 5}))
+	original.expectApplied(clustertest.BuildIndexDeletion("yesterday"))
+	for range 3 {
+		fork.expectApplied(fork.buildRegistration(5, 5))
+	}
+	reports := buildReports(original.state)
+	reports[1].Copies[0].LastSeqNo = 5
+	reports[1].Copies = append(reports[1].Copies, &protocol.CopyReport{ShardId: deleted.Id, CopyId: deleted.PrimaryCopyId, LastTerm: 1, LastSeqNo: 1000})
+	recovery := cluster.RecoverFromSavedStates(map[protocol.NodeID]*cluster.State{1: fork.state, 2: original.state, 3: original.state}, reports, 0)
+	if len(recovery.Risks) == 0 || !strings.Contains(recovery.Risks[0], "on node1 has diverged") || recovery.State.Indices["yesterday"] != nil {
+		t.Errorf("risks=%q, expected the divergence of node1, and no index [yesterday]", recovery.Risks)
+	}
+}
+
+func TestRecoveryKeepsAMemberThatLacksTheLastTerm(t *testing.T) {
+	f := newFixture(t, 1)
+	f.expectApplied(f.buildPromotion(2, map[uint64]uint64{2: 10}))
+	reports := buildReports(f.state)
+	reports[2].Copies[0].LastTerm, reports[2].Copies[0].LastSeqNo, reports[3].Copies = 2, 11, nil
+	f.replaceState(cluster.RecoverState(f.state, reports, 0).State)
+	f.expectApplied(f.buildRegistration(2, 2))
+	f.expectApplied(f.buildPromotion(2, map[uint64]uint64{1: 10, 2: 12}))
+}
