@@ -18,6 +18,8 @@ func TestEvaluate(t *testing.T) {
 	tombstone := protocol.Document{Position: position, Version: 5}
 	type write = protocol.Write
 	same, other := []byte(`{"a":1}`), []byte(`{"b":2}`)
+	const scanTime = 1_800_000_000
+	salvaged := write{Condition: protocol.ConditionExternal, Version: scanTime, IfPosition: protocol.Position{Term: 1}}
 	for _, testCase := range []struct {
 		name            string
 		write           write
@@ -36,6 +38,9 @@ func TestEvaluate(t *testing.T) {
 		{"position matches", write{Condition: protocol.ConditionPosition, IfPosition: position}, live, protocol.OutcomeUpdated, 6, ""},
 		{"position differs", write{Condition: protocol.ConditionPosition}, live, protocol.OutcomeConflict, 5, ""},
 		{"position of tombstone", write{Condition: protocol.ConditionPosition, IfPosition: position}, tombstone, protocol.OutcomeConflict, 5, ""},
+		{"salvaged after a later write", salvaged, live, protocol.OutcomeConflict, 5, ""},
+		{"salvaged after a later delete", salvaged, protocol.Document{Position: position, Version: scanTime - 1}, protocol.OutcomeConflict, scanTime - 1, ""},
+		{"salvaged after a late scan", salvaged, protocol.Document{Position: position, Version: scanTime - 1, IsLive: true}, protocol.OutcomeUpdated, scanTime, ""},
 		{"external zero", write{Condition: protocol.ConditionExternal}, absent, protocol.OutcomeCreated, 0, ""},
 		{"external equal", write{Condition: protocol.ConditionExternal, Version: 5}, live, protocol.OutcomeConflict, 5, ""},
 		{"external below tombstone", write{Condition: protocol.ConditionExternal, Version: 4}, tombstone, protocol.OutcomeConflict, 5, ""},

@@ -80,13 +80,18 @@ func GetLoggedOutcome(operation protocol.Operation) protocol.Outcome {
 	}
 }
 
+// minTimestampVersion is below the current Unix time in seconds, and above any count of a document's writes
+// since an acceptance of data loss. Such versions are comparable across histories.
+const minTimestampVersion = 1 << 30
+
 // hasConflict checks the write's precondition. External versions also compare with a tombstone, so
 // that a late write cannot restore a deleted document.
 func hasConflict(write *protocol.Write, current *protocol.Document) bool {
 	if write.Action == protocol.ActionCreate && current.IsLive {
 		return true
 	}
-	if write.Condition.IsExternal() && write.IfPosition.Term != 0 && current.Term > write.IfPosition.Term {
+	isOrderedByTime := current.IsLive && current.Version >= minTimestampVersion
+	if write.Condition.IsExternal() && write.IfPosition.Term != 0 && current.Term > write.IfPosition.Term && !isOrderedByTime {
 		return true // The request's max_primary_term protects later writes, whose versions may have started again from 1.
 	}
 	switch write.Condition {

@@ -93,3 +93,18 @@ func TestImportLeavesANodeThatFailsEveryItem(t *testing.T) {
 		t.Errorf("result is %+v and error is %v, expected 1 imported line", result, err)
 	}
 }
+
+func TestSalvagedLinesCanBeImportedWithForcedVersions(t *testing.T) {
+	const input = `{"_id":"1","_source":{},"_max_primary_term":1}
+{"_id":"2","_source":{},"_source_text":"{\n}","_max_primary_term":1}`
+	for _, keepsExisting := range []bool{true, false} {
+		server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+		result, err := Import(t.Context(), ImportOptions{
+			Options:     Options{Client: client.Options{URLs: []string{server.URL}}, Index: "scans", RetryTimeout: time.Minute},
+			Concurrency: 1, KeepsExisting: keepsExisting, ReplacesExisting: !keepsExisting, OnRejected: func(int, error) {},
+		}, strings.NewReader(input))
+		if err != nil || result != (ImportResult{Imported: 2}) {
+			t.Errorf("keepsExisting=%t: result is %+v and error is %v, expected 2 imported lines", keepsExisting, result, err)
+		}
+	}
+}

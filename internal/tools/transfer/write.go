@@ -127,7 +127,7 @@ func (m *importer) sendBulk(ctx context.Context, records []record) ([]error, err
 	for _, r := range records {
 		body = r.appendIdentity(fmt.Appendf(body, `{%q:`, action))
 		body = fmt.Appendf(body, `,"version_type":%q,"version":%s`, versionType, r.getVersion())
-		if r.maxPrimaryTerm != 0 {
+		if r.maxPrimaryTerm != 0 && versionType == "external" {
 			body = jsonvalue.AppendUint(body, `,"max_primary_term":`, r.maxPrimaryTerm)
 		}
 		body = append(append(append(body, "}}\n"...), r.source...), '\n')
@@ -146,7 +146,7 @@ func (m *importer) sendSingle(ctx context.Context, records []record) ([]error, e
 	r := records[0]
 	action, versionType := m.options.selectOperation()
 	query := url.Values{"op_type": {action}, "version_type": {versionType}, "version": {r.getVersion()}}
-	if r.maxPrimaryTerm != 0 {
+	if r.maxPrimaryTerm != 0 && versionType == "external" {
 		query.Set("max_primary_term", fmt.Sprint(r.maxPrimaryTerm))
 	}
 	if r.routing != "" {
