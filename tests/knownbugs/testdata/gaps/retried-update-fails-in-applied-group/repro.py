@@ -6,10 +6,11 @@ import os, signal, sys, threading, time
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), ".."))
 from cluster import Cluster, HarnessError, log_line, run_repro
 
+ATTEMPT_COUNT = 4
 GROUP = '{"update":{"_id":"1"}}\n{"doc":{"state":"new"}}\n{"delete":{"_id":"1"}}\n'
 
 
-def run_scenario(is_control):
+def run_attempt(is_control):
     with Cluster(node_flags=["--failure-timeout", "3s"]) as cluster:
         cluster.start_cluster()
         cluster.create_index("parcels")
@@ -33,6 +34,11 @@ def run_scenario(is_control):
         statuses = [result["status"] for item in response["items"] for result in item.values()]
         log_line(f"statuses={statuses}, expected [200, 200]")
         return statuses == [503, 200]
+
+
+def run_scenario(is_control):
+    """About one attempt in ten returns the expected statuses despite the crash."""
+    return any(run_attempt(is_control) for _ in range(ATTEMPT_COUNT))
 
 
 run_repro(run_scenario)
