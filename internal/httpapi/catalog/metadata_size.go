@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"syncset/internal/core/cluster"
@@ -14,6 +16,8 @@ const (
 	maxMetadataSize = 16 << 20
 	// A record of at most maxUncheckedGrowth bytes is always accepted, so that a full state blocks no daily index.
 	maxUncheckedGrowth = 1 << 10
+	// maxUncheckedValueSize fits every number and duration without leading zeros.
+	maxUncheckedValueSize = 32
 )
 
 // computeMetadataGrowth returns the number of bytes that request would add to state, or zero if it is negligible.
@@ -37,12 +41,24 @@ func computeMetadataGrowth(state *cluster.State, request *protocol.AdminRequest)
 		index := operation.UpdateIndex
 		growth = computeIndexGrowth(index)
 		// A full state must not block a change of the replica count or the retention.
-		mappingSize := len(index.GetSettings().GetMappings())
-		if proto.Size(index.Settings)-mappingSize <= maxUncheckedGrowth && mappingSize <= len(state.FindIndexByUUID(index.Uuid).GetSettings().GetMappings()) {
+		current, mappingSize := state.FindIndexByUUID(index.Uuid).GetSettings(), len(index.GetSettings().GetMappings())
+		areSettingsExempt := proto.Size(index.Settings)-mappingSize <= maxUncheckedGrowth || computeStoredSettingsSize(index.Settings) <= computeStoredSettingsSize(current)
+		if areSettingsExempt && mappingSize <= len(current.GetMappings()) && growth <= maxUncheckedGrowth {
 			return 0
 		}
 	}
 	return growth
+}
+
+// computeStoredSettingsSize returns the bytes of settings.OtherSettings, without those that have an effect and a short value.
+func computeStoredSettingsSize(settings *protocol.IndexSettings) (size int) {
+	for name, value := range settings.GetOtherSettings() {
+		hasEffect := slices.Contains(effectiveSettings, name) || name == SettingDeferredMinInSyncCopies
+		if !hasEffect || len(value) > maxUncheckedValueSize {
+			size += proto.Size(&protocol.IndexSettings{OtherSettings: map[string]string{name: value}})
+		}
+	}
+	return size
 }
 
 func computeRecordGrowth(current, replacement proto.Message) int64 {
