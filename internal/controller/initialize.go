@@ -58,8 +58,8 @@ func Initialize(ctx context.Context, endpoint *transport.Endpoint, addresses []s
 // sendInitialization sends plan to the empty controllers among its voters, and waits for a leader.
 func sendInitialization(ctx context.Context, caller *wire.Caller, addresses []string, statuses []*wire.ControllerStatus, plan *wire.Initialization) error {
 	for i, status := range statuses {
-		// A wiped controller has a new id. Only a leader may add it.
-		if status.ClusterId != "" || !wire.ContainsMember(plan.Voters, status.Member.Id) {
+		// A wiped controller has a new id. Only a leader may add it. A restarted sole voter elects itself only after a request.
+		if status.ClusterId != "" && len(plan.Voters) > 1 || !wire.ContainsMember(plan.Voters, status.Member.Id) {
 			continue
 		}
 		plan.TargetId = status.Member.Id

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"syncset/internal/channels"
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
@@ -26,6 +27,9 @@ func (c *Controller) serveManagement(conn *transport.Conn) {
 			response.Error = err.Error()
 		} else {
 			response.Status = c.buildStatus()
+		}
+		if m := c.getMember(); m != nil && !conn.HasGatewayCertificate() && proto.Size(&request) > 0 && !request.AdminRequest.GetGetStatus() {
+			channels.SendSignal(m.hasRequest)
 		}
 		if conn.WriteMessage(response) != nil {
 			return

@@ -42,10 +42,14 @@ type member struct {
 	started  chan struct{}
 	consumer chan raft.RPC
 
+	// saveMutex is held during a write of the generations. It is acquired before mutex.
+	saveMutex sync.Mutex
 	// mutex orders each message against changes of the generations. It is never held while waiting
-	// for Raft's goroutine.
+	// for Raft's goroutine or the disk.
 	mutex   sync.Mutex
 	machine *rejoin.Machine
+	// hasUnsavedGenerations is true if they have changed since the last write began.
+	hasUnsavedGenerations bool
 	// fencedTerm is the Raft term at the last change of the generations. Responses to requests of
 	// this or a lower term are dropped, which discards the votes and acknowledgements counted so far.
 	fencedTerm uint64
@@ -56,6 +60,10 @@ type member struct {
 	checkedAddresses sync.Map
 	// unsolicitedReport is nil until recordUnsolicitedReport accepts one.
 	unsolicitedReport atomic.Pointer[wire.RecoveryReport]
+	// hasRequest is signaled by a node's leader query, a peer's request, and an operator's command other than status.
+	hasRequest chan struct{}
+	// isAwaitingRequest is true while a restarted sole voter waits for hasRequest.
+	isAwaitingRequest atomic.Bool
 
 	// movedAddresses maps a member's id to the address from Relocate.
 	movedAddresses sync.Map
@@ -84,6 +92,7 @@ func startMember(ctx context.Context, options Options, d *directory, self *wire.
 		management: wire.NewCaller(endpoint, transport.ServiceControllerPeer),
 		started:    make(chan struct{}),
 		consumer:   make(chan raft.RPC),
+		hasRequest: make(chan struct{}, 1),
 		machine:    rejoin.New(rejoin.Options{ID: self.Id, Nonce: rand.Uint64(), Generations: table.Generations, IsNew: d.isNew}),
 		addresses:  map[string]reportedAddress{},
 	}

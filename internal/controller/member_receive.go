@@ -35,7 +35,7 @@ func (m *member) servePeer(conn *transport.Conn) {
 		if request.TargetId == m.self.Id {
 			response.Generations = m.getGenerations()
 		}
-		if m.ctx.Err() != nil || conn.WriteMessage(response) != nil {
+		if m.saveGenerationsForCall(&request) != nil || m.ctx.Err() != nil || conn.WriteMessage(response) != nil {
 			return
 		}
 	}
@@ -49,7 +49,7 @@ func (m *member) handlePeerRequest(conn *transport.Conn, request *wire.PeerReque
 		return fmt.Errorf("request is for controller %s, but this is %s", request.TargetId, m.self.Id)
 	}
 	m.recordUnsolicitedReport(request.Report)
-	err := m.mergeGenerations(request.SenderId, request.Generations)
+	err := m.mergeGenerations(request, request.SenderId, request.Generations)
 	// A controller that has yet to learn its generation sends an old one.
 	if request.Call == wire.PeerCall_PEER_CALL_GET_REPORT && (err == nil || errors.Is(err, errOldGeneration)) {
 		response.Report, response.Term = m.buildRecoveryReport(), m.raft.CurrentTerm()

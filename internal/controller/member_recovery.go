@@ -29,7 +29,7 @@ func (m *member) runRecovery() {
 	var pendingCalls sync.Map // of rejoin.Request
 	replied := make(chan struct{}, 1)
 	// A sole voter has no reporter to ask, so only an unsolicited report can show that the group has grown.
-	if m.isSoleVoter() && m.checkRecovered() != nil && !timeutil.SleepFor(m.ctx, soleVoterDelay) {
+	if m.isSoleVoter() && m.checkRecovered() != nil && !m.waitForUnsolicitedReports() {
 		return
 	}
 	for {
@@ -69,6 +69,21 @@ func (m *member) runRecovery() {
 		case <-time.After(interval):
 		}
 	}
+}
+
+// waitForUnsolicitedReports returns false if the member has stopped. After a power cut, the nodes and peers can
+// start at any later time, and nothing needs a leader until then.
+func (m *member) waitForUnsolicitedReports() bool {
+	earliestEndTime := time.Now().Add(soleVoterDelay)
+	if m.raft.CurrentTerm() > 1 { // Term 1 is that of an interrupted `syncset init`, which precedes all nodes.
+		m.isAwaitingRequest.Store(true)
+		select {
+		case <-m.hasRequest:
+		case <-m.ctx.Done():
+		}
+		m.isAwaitingRequest.Store(false)
+	}
+	return timeutil.SleepFor(m.ctx, max(time.Until(earliestEndTime), nodeRedialTime))
 }
 
 func (m *member) isSoleVoter() bool {
@@ -113,31 +128,49 @@ func (m *member) requestReport(reporter *wire.Member, round rejoin.Round) bool {
 // updateGenerations persists the generations if update returns true, and returns that result.
 func (m *member) updateGenerations(update func() bool) (bool, error) {
 	m.mutex.Lock()
-	defer m.mutex.Unlock()
 	isChanged := update()
-	if !isChanged {
-		return false, nil
-	}
-	return true, m.saveGenerations()
+	m.hasUnsavedGenerations = m.hasUnsavedGenerations || isChanged
+	m.mutex.Unlock()
+	return isChanged, m.saveGenerations()
 }
 
-// saveGenerations also stores the addresses of uncertain voters, which a removal takes out of the configuration.
-// It requires m.mutex.
+// saveGenerations returns nil once all earlier changes of the generations are durable. It also stores the addresses
+// of uncertain voters, which a removal takes out of the configuration.
 func (m *member) saveGenerations() error {
+	m.saveMutex.Lock()
+	defer m.saveMutex.Unlock()
+	m.mutex.Lock()
+	if !m.hasUnsavedGenerations {
+		m.mutex.Unlock()
+		return m.ctx.Err() // A failed write has ended ctx.
+	}
 	table := &wire.GenerationTable{Generations: m.machine.GetGenerations(), UncertainVoters: m.listUncertainVoters(m.buildLocalReport().Voters)}
-	return m.store.saveRecord(generationsKey, table)
+	m.hasUnsavedGenerations = false
+	m.mutex.Unlock()
+	return m.store.saveGenerationTable(table)
 }
 
-// mergeGenerations processes the generations of a message from sender.
-func (m *member) mergeGenerations(sender string, generations rejoin.Generations) error {
+// saveGenerationsForCall exempts a heartbeat, which acknowledges nothing. Waiting for a slow disk would end the
+// leader's lease at each announcement, so that no change of voters could complete.
+func (m *member) saveGenerationsForCall(request *wire.PeerRequest) error {
+	if isHeartbeatCall(request) {
+		return nil
+	}
+	return m.saveGenerations()
+}
+
+// mergeGenerations processes the generations that sender has sent in request, or in its response to request.
+func (m *member) mergeGenerations(request *wire.PeerRequest, sender string, generations rejoin.Generations) error {
+	m.mutex.Lock()
+	if m.machine.MergeGenerations(generations) {
+		m.fencedTerm, m.hasUnsavedGenerations = m.raft.CurrentTerm(), true
+	}
+	m.mutex.Unlock()
+	if err := m.saveGenerationsForCall(request); err != nil {
+		return err
+	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.machine.MergeGenerations(generations) {
-		m.fencedTerm = m.raft.CurrentTerm()
-		if err := m.saveGenerations(); err != nil {
-			return err
-		}
-	}
 	if !m.machine.IsCurrent(sender, generations) {
 		return fmt.Errorf("%w: sender=%s", errOldGeneration, sender)
 	}

@@ -3,6 +3,7 @@ package controller
 import (
 	"slices"
 
+	"syncset/internal/channels"
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/rejoin"
@@ -81,7 +82,9 @@ func (m *member) isKnownMember(id string) bool {
 // recordUnsolicitedReport keeps the newest report, from a node or a peer, that lists this member and other voters.
 // report may be nil.
 func (m *member) recordUnsolicitedReport(report *wire.RecoveryReport) {
-	if len(report.GetVoters()) < 2 || !wire.ContainsMember(report.Voters, m.self.Id) {
+	defer channels.SendSignal(m.hasRequest)
+	hasOtherVoter := slices.ContainsFunc(report.GetVoters(), func(voter *wire.Member) bool { return voter.Id != m.self.Id })
+	if !hasOtherVoter || !wire.ContainsMember(slices.Concat(report.Voters, report.OtherMembers), m.self.Id) {
 		return
 	}
 	for {

@@ -22,6 +22,8 @@ const (
 	minBytesPerSecond = 1 << 20
 	// maxAppendSize is far below transport.MaxFrameSize.
 	maxAppendSize = 4 << 20
+	// maxHeartbeatSize spares isHeartbeatCall the decoding of large appends.
+	maxHeartbeatSize = 4 << 10
 	// diskCallTimeout is for calls that wait for the peer's disk.
 	diskCallTimeout     = 2 * time.Second
 	appendRetryInterval = 50 * time.Millisecond
@@ -53,9 +55,17 @@ func isHeartbeat(request *raft.AppendEntriesRequest) bool {
 	return request.PrevLogEntry == 0 && len(request.Entries) == 0 && request.LeaderCommitIndex == 0
 }
 
+func isHeartbeatCall(request *wire.PeerRequest) bool {
+	var body raft.AppendEntriesRequest
+	return request.Call == wire.PeerCall_PEER_CALL_APPEND_ENTRIES && len(request.Body) <= maxHeartbeatSize && decodeBody(request.Body, &body) == nil && isHeartbeat(&body)
+}
+
 // callPeer exchanges generations along with request.
 func (m *member) callPeer(target *wire.Member, request *wire.PeerRequest, timeout time.Duration) (*wire.PeerResponse, error) {
 	request.SenderId, request.TargetId, request.Generations = m.self.Id, target.Id, m.getGenerations()
+	if err := m.saveGenerationsForCall(request); err != nil {
+		return nil, err
+	}
 	timeout += time.Duration(len(request.Body)+len(request.Snapshot)) * time.Second / minBytesPerSecond
 	ctx, cancel := context.WithTimeout(m.ctx, timeout)
 	defer cancel()
@@ -63,7 +73,7 @@ func (m *member) callPeer(target *wire.Member, request *wire.PeerRequest, timeou
 	if err := m.caller.Call(ctx, m.resolveAddress(target), request, &response); err != nil {
 		return nil, err
 	}
-	err := m.mergeGenerations(target.Id, response.Generations)
+	err := m.mergeGenerations(request, target.Id, response.Generations)
 	if response.Error != "" {
 		err = errors.New(response.Error)
 	}
@@ -170,6 +180,7 @@ func (m *member) sendAppend(id raft.ServerID, target raft.ServerAddress, request
 			return err
 		}
 		m.replication.failingIDs.Store(id, true)
+		call.Report = m.buildRecoveryReport() // A follower with an old disk may know no current address of a reporter.
 	}
 }
 

@@ -72,7 +72,8 @@ func (l *leadership) reconcileMember(probe memberProbe, commitIndex uint64) erro
 		return nil
 	}
 	// An early announcement lets the promotion commit even if a voter fails while the non-voter catches up.
-	if probe.isPresent() && wire.ContainsMember(nonVoters, probe.member.Id) {
+	// It follows the initialization, without which the non-voter could not answer a recovering voter.
+	if probe.isPresent() && probe.Status.ClusterId != "" && wire.ContainsMember(nonVoters, probe.member.Id) {
 		if err := l.announceVoterChange(probe.member.Id); err != nil {
 			return err
 		}
@@ -95,6 +96,9 @@ func (l *leadership) reconcileMember(probe memberProbe, commitIndex uint64) erro
 		initialization := &wire.Initialization{TargetId: found.Id, ClusterId: l.member.initialization.ClusterId, Voters: voters,
 			ClusterVersion: l.controller.stateMachine.getState().RequiredVersion}
 		_, err := l.controller.management.Manage(ctx, found.Address, &wire.ManagementRequest{Initialization: initialization})
+		if err == nil && wire.ContainsMember(nonVoters, found.Id) {
+			return l.announceVoterChange(found.Id)
+		}
 		return err
 	case !probe.isVoter && probe.Status.IsRecovered && probe.Status.LastIndex >= commitIndex:
 		for _, member := range members {

@@ -187,3 +187,80 @@ func TestOriginalOfMovedControllerStops(t *testing.T) {
 		t.Fatalf("err=%v, expected a failure that names the moved controller's address", err)
 	}
 }
+
+func TestOldDiskLearnsReplacedPeersFromLeader(t *testing.T) {
+	g := startGroup(t, 3)
+	node := g.startRegisteredNode()
+	g.waitForVoters()
+	g.stopControllers(0)
+	restoreDisk := g.saveDisk(0)
+	g.startControllers(0)
+	g.addVoters(node, 2)
+	for _, index := range []int{1, 2} {
+		waitUntil(t, "the removal is accepted", func() bool { // A late status response makes the leader refuse it.
+			return node.executeAdmin(buildRemoveRequest(g.options[index].Name)).ErrorReason == ""
+		})
+		g.stopControllers(index)
+		g.waitForVoters()
+	}
+	node.Close() // Its leader queries would name the voters too.
+	g.stopControllers(0)
+	restoreDisk()
+	g.startControllers(0)
+	g.waitForVoters()
+}
+
+func TestRestartedSoleVoterWaitsForNode(t *testing.T) {
+	g := startGroup(t, 1)
+	g.stopControllers(0)
+	g.startControllers(0)
+	g.requireNoLeader()
+	g.startRegisteredNode()
+}
+
+// An uninitialized controller answers no request for a report, so no recovery may depend on it.
+func TestUninitializedControllerIsNotAnnounced(t *testing.T) {
+	g := startGroup(t, 1)
+	l, _ := g.controllers[g.waitForLeader()].getLeadership()
+	l.membershipMutex.Lock()
+	defer l.membershipMutex.Unlock()
+	added := &wire.Member{Id: "c1/new", Address: startProxy(t).getAddress()}
+	requireNoError(t, l.addNonVoter(added))
+	probe := memberProbe{StatusResult: wire.StatusResult{Status: &wire.ControllerStatus{Member: added}}, member: added}
+	if l.reconcileMember(probe, 0) == nil {
+		t.Fatal("the initialization succeeded, although the proxy has no target")
+	}
+	l.member.mutex.Lock()
+	defer l.member.mutex.Unlock()
+	if status := l.member.machine.GetVoterStatus(added.Id); status != rejoin.StatusUnrecorded {
+		t.Fatalf("status=%d, expected StatusUnrecorded", status)
+	}
+}
+
+// A delayed heartbeat would end the leadership that has announced a change of voters.
+func TestOnlyHeartbeatsPassPendingWriteOfGenerations(t *testing.T) {
+	g := startGroup(t, 3)
+	g.waitForVoters()
+	sender, c := g.controllers[1].self.Id, g.controllers[0]
+	g.stopControllers(1, 2)
+	g.waitForProblem(0, "has no leader")
+	m := c.getMember()
+	term := m.raft.CurrentTerm() + 10 // It ends any election in progress, after which no pre-vote can succeed.
+	_, err := m.handleAppendEntries(&raft.AppendEntriesRequest{RPCHeader: localHeader, Term: term})
+	requireNoError(t, err)
+	blockDatabase(t, c)
+	body, err := encodeBody(&raft.AppendEntriesRequest{RPCHeader: localHeader, Term: term})
+	requireNoError(t, err)
+	startCall := func(call wire.PeerCall) *atomic.Bool {
+		request := &wire.PeerRequest{Call: call, SenderId: sender, TargetId: m.self.Id, Generations: rejoin.Generations{sender: 100}, Body: body}
+		isAnswered := &atomic.Bool{}
+		go func() { isAnswered.Store(m.handlePeerRequest(nil, request, &wire.PeerResponse{}) == nil) }()
+		return isAnswered
+	}
+	isTermAnswered := startCall(wire.PeerCall_PEER_CALL_GET_TERM)
+	waitUntil(t, "the heartbeat is answered", startCall(wire.PeerCall_PEER_CALL_APPEND_ENTRIES).Load)
+	g.waitForProblem(0, "check its disk")
+	if isTermAnswered.Load() {
+		t.Fatal("GET_TERM was answered before its generations were persisted")
+	}
+}

@@ -91,6 +91,8 @@ func (m *member) fillStatus(status *wire.ControllerStatus) {
 			"run `syncset relocate-controllers` with the current address of each", storedAddress)
 	case m.store.isAppendStalled():
 		status.Problem = fmt.Sprintf("has waited over %s for a log write; check its disk", diskCallTimeout)
+	case m.isAwaitingRequest.Load():
+		status.Problem = "restarted, and waits for a node to confirm that it is the only controller; start the nodes"
 	case !status.IsRecovered:
 		missingCount, pending := m.machine.GetMissingReporters(m.buildLocalReport())
 		for i, id := range pending {

@@ -19,6 +19,8 @@ type store struct {
 	onFailure func(error)
 	// appendStart is the start of the pending StoreLogs, or nil.
 	appendStart atomic.Pointer[time.Time]
+	// generationsStart is the start of the pending saveGenerationTable, or nil.
+	generationsStart atomic.Pointer[time.Time]
 }
 
 func (s *store) checkResult(err error) error {
@@ -33,10 +35,11 @@ func encodeLogKey(entry *raft.Log) []byte {
 	return append(binary.LittleEndian.AppendUint64(key, entry.Term), byte(entry.Type))
 }
 
-// isAppendStalled reports whether a log write has been pending for longer than diskCallTimeout.
+// isAppendStalled reports whether a log write, or a write of the generations that appends wait for, has been pending
+// for longer than diskCallTimeout.
 func (s *store) isAppendStalled() bool {
-	start := s.appendStart.Load()
-	return start != nil && time.Since(*start) > diskCallTimeout
+	isOverdue := func(start *time.Time) bool { return start != nil && time.Since(*start) > diskCallTimeout }
+	return isOverdue(s.appendStart.Load()) || isOverdue(s.generationsStart.Load())
 }
 
 // IsMonotonic makes Raft discard the whole log when it installs a snapshot. Otherwise entries of a
@@ -102,6 +105,12 @@ func (s *store) saveRecord(key string, record proto.Message) error {
 		return err
 	}
 	return s.Set([]byte(key), value)
+}
+
+func (s *store) saveGenerationTable(table proto.Message) error {
+	s.generationsStart.Store(new(time.Now()))
+	defer s.generationsStart.Store(nil)
+	return s.saveRecord(generationsKey, table)
 }
 
 // loadRecord leaves record unchanged if key is absent.

@@ -43,9 +43,11 @@ func Start(options Options) (*Node, error) {
 	s.backup = backup.NewService(backup.Options{
 		Node: backupNode{n, hostClient{env.inbox}}, Engine: s.engine, Config: &options.Repositories, ReserveSpace: s.recovery.ReserveSpace, Logger: options.Logger,
 	})
+	voterRecord, voterReport := s.loadVoterReport()
 	n.joinCluster(client.Options{ClusterID: directory.identity.ClusterID, StopServing: s.stopForRecovery,
-		SavedState: s.savedStates.saved.Load(), OnLostChanges: s.recordLostState}, s, recovered)
+		SavedState: s.savedStates.saved.Load(), SavedVoterReport: voterReport, OnLostChanges: s.recordLostState}, s, recovered)
 	s.startTasks(n.control.Send)
+	s.tasks.Go(func() { s.saveVoterReports(voterRecord, voterReport, n.control.GetVoterReport) })
 	return n, nil
 }
 

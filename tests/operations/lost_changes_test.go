@@ -5,8 +5,11 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 
+	"syncset/internal/datadir"
 	"syncset/internal/tools/devcluster"
 	"syncset/tests/testcluster"
 )
@@ -44,4 +47,52 @@ func TestRestartedNodeRefusesLostChange(t *testing.T) {
 	f.RequireNoError(err)
 	f.RequireGreen()
 	f.requireDocuments()
+}
+
+func TestRestartedNodeReportsVotersToOldDiskOfSoleVoter(t *testing.T) {
+	f := startFixture(t, devcluster.Options{ControllerCount: 3, NodeCount: 1}, 1, 0)
+	first, peers, node, image := f.GetControllers()[0], f.GetControllers()[1:], f.GetNodes()[0], t.TempDir()
+	for index, peer := range peers {
+		f.waitForReport(fmt.Sprintf("%[1]d of %[1]d healthy", 3-index))
+		f.requireSuccess("remove-controller", peer.Name)
+		f.RequireNoError(peer.Wipe())
+	}
+	first.Kill()
+	f.RequireNoError(os.CopyFS(image, os.DirFS(first.DataDirectory)))
+	f.RequireNoError(devcluster.StartAll(f.GetControllers()...))
+	f.waitForReport("1 of 1 healthy")
+	for _, peer := range peers {
+		f.RequireNoError(devcluster.WaitForListener(t.Context(), peer.ListenAddress))
+		f.requireSuccess("add-controller", peer.ListenAddress)
+	}
+	f.waitForReport("3 of 3 healthy")
+	f.RequireStatus(http.StatusOK, http.MethodPut, "/_index_template/daily", `{"index_patterns":["daily-*"]}`)
+	// Without the earlier record, the wait below can end only on the current voters.
+	node.Kill()
+	for _, name := range []string{"controller-voters.0", "controller-voters.1"} {
+		f.RequireNoError(os.RemoveAll(filepath.Join(node.DataDirectory, name)))
+	}
+	f.RequireNoError(node.Start())
+	testcluster.WaitUntil(t, func(context.Context) error {
+		encoded, err := datadir.ReadRecord(node.DataDirectory, "controller-voters")
+		if err == nil && len(encoded) == 0 {
+			return fmt.Errorf("%s has saved no voters", node.Name)
+		}
+		return err
+	})
+
+	devcluster.KillAll(f.GetProcesses()...)
+	f.RequireNoError(first.Wipe())
+	f.RequireNoError(os.CopyFS(first.DataDirectory, os.DirFS(image)))
+	f.RequireNoError(devcluster.StartAll(first, node))
+	testcluster.WaitUntil(t, func(context.Context) error {
+		output, _ := f.runCommand("status", "--controllers", first.ListenAddress) // It exits with 1 without a leader.
+		if !strings.Contains(output, "waits for 2 of the controllers") {
+			return fmt.Errorf("%s does not wait for its peers: %s", first.Name, output)
+		}
+		return nil
+	})
+	f.RequireNoError(devcluster.StartAll(peers...))
+	f.RequireGreen()
+	f.RequireStatus(http.StatusOK, http.MethodGet, "/_index_template/daily", "")
 }

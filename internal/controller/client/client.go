@@ -61,6 +61,8 @@ type Options struct {
 	StopServing func() (*cluster.State, []*protocol.CopyReport)
 	// SavedState is the state on the node's disk at its start, or nil.
 	SavedState *cluster.State
+	// SavedVoterReport is an earlier process's result of GetVoterReport, or nil.
+	SavedVoterReport *wire.RecoveryReport
 	// OnLostChanges, which may be nil, reports that the leader's history lacks the last state of OnState, or else SavedState.
 	// OnFailure follows in the first case, and after an error.
 	OnLostChanges func() error
@@ -85,6 +87,8 @@ type Client struct {
 	addresses  atomic.Pointer[[]string]
 	applied    atomic.Pointer[appliedState]
 	leaderTime atomic.Pointer[leaderTime]
+	// voterReport is from the last leader, or nil.
+	voterReport atomic.Pointer[wire.RecoveryReport]
 	// searchStartTime is nil unless the client searches for a leader.
 	searchStartTime atomic.Pointer[time.Time]
 
@@ -100,8 +104,6 @@ type Client struct {
 	// The remaining fields belong to the goroutine of runSessions.
 	dialers map[string]*dialer // by address
 	current *session
-	// voterReport is from the last leader, or nil.
-	voterReport *wire.RecoveryReport
 	// previous is closed only when the leader has replaced it with current.
 	previous *session
 	// searchTimer expires when the leader has been silent, or a retry is due.
@@ -140,6 +142,7 @@ func Start(options Options) *Client {
 		adminRequests: map[uint64]*pendingRequest{},
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.voterReport.Store(options.SavedVoterReport)
 	c.setAddresses(nil)
 	c.resetRegistration()
 	go func() {
@@ -233,7 +236,7 @@ func (c *Client) handleEvent(received event) error {
 		return c.handleDialError(received.dialer, received.err)
 	case received.frame == nil:
 		if from.dialer.connection, from.dialer.lastError = from, nil; c.isSearching() {
-			from.sendLeaderQuery(c.voterReport)
+			from.sendLeaderQuery(c.GetVoterReport())
 		}
 	case received.err == nil && received.frame.Greeting != nil:
 		c.handleGreeting(from, received.frame.Greeting)
@@ -342,7 +345,7 @@ func (c *Client) handleFrame(frame *wire.LeaderFrame) error {
 	case frame.DeltaChunk != nil:
 		return c.handleDeltaChunk(frame.DeltaChunk)
 	case frame.ControllerAddresses != nil:
-		c.voterReport = frame.VoterReport
+		c.voterReport.Store(frame.VoterReport)
 		c.setAddresses(frame.ControllerAddresses)
 	case c.sessionState != c.newestState:
 		// The versions in a message or reply are comparable with a peer's state only once the session has

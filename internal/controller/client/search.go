@@ -30,6 +30,11 @@ func (c *Client) ExpectsStates() bool {
 	return startTime == nil || time.Since(*startTime) < expectedSearchDuration
 }
 
+// GetVoterReport returns the last leader's report of the voters, or nil.
+func (c *Client) GetVoterReport() *wire.RecoveryReport {
+	return c.voterReport.Load()
+}
+
 func (c *Client) isSearching() bool {
 	return c.searchStartTime.Load() != nil
 }
@@ -48,7 +53,7 @@ func (c *Client) searchForLeader() {
 			channels.SendSignal(d.wakeup)
 		case idle == nil || idle.hasSession:
 		case idle.queryTime.IsZero():
-			idle.sendLeaderQuery(c.voterReport)
+			idle.sendLeaderQuery(c.GetVoterReport())
 		case time.Since(idle.queryTime) >= silenceTimeout:
 			idle.dropConnection(errSilent)
 		}

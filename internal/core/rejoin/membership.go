@@ -64,6 +64,12 @@ func (m *Machine) ListUncertainVoters(voters []string) (ids []string) {
 	return ids
 }
 
+// isChangeCompletedBefore reports whether the last recorded change of id was completed before term. A log of that term
+// has the change, so it contradicts the record only after a later change by a release that records none.
+func (m *Machine) isChangeCompletedBefore(id string, term uint64) bool {
+	return m.GetVoterStatus(id) != StatusChanging && m.generations[statusKeyPrefix+id]>>statusTermShift < term
+}
+
 func (m *Machine) setVoterStatus(term uint64, id string, status VoterStatus) bool {
 	key := statusKeyPrefix + id
 	counter := max(m.generations[key], term<<statusTermShift)

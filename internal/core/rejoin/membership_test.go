@@ -71,3 +71,19 @@ func TestLogOfNonVoterDoesNotPreventElections(t *testing.T) {
 		t.Fatalf("termFloor=%d bound=%s, expected term 1 and the position of a", machine.GetTermFloor(), machine.bound)
 	}
 }
+
+// A leader of an earlier release removes a voter without recording that.
+func TestLogOfLaterTermSupersedesCompletedChange(t *testing.T) {
+	for logTerm, expectedCount := range map[uint64]int{1: 1, 2: 0} {
+		machine := New(Options{ID: "r"})
+		machine.CompleteVoterChange(1, "n", []string{"r", "n"})
+		local := Report{Last: protocol.Position{Term: logTerm, SeqNo: 9}, Voters: []string{"r"}}
+		if missingCount, _ := machine.GetMissingReporters(local); missingCount != expectedCount {
+			t.Errorf("logTerm=%d: missingCount=%d, expected %d", logTerm, missingCount, expectedCount)
+		}
+		machine.BeginVoterChange(1, "n")
+		if missingCount, _ := machine.GetMissingReporters(local); missingCount != 1 {
+			t.Errorf("logTerm=%d: missingCount=%d during a change, expected 1", logTerm, missingCount)
+		}
+	}
+}

@@ -7,7 +7,7 @@
 //
 //   - Every message between controllers carries GetGenerations, read after the message's effects.
 //   - Every received message passes through MergeGenerations first. If that returns true, the
-//     caller persists GetGenerations before it sends anything, and a candidate or leader steps down.
+//     caller persists GetGenerations before it sends anything but a heartbeat, and a candidate or leader steps down.
 //   - A Raft message is dropped unless IsRecovered and IsCurrent hold.
 //   - Once IsRecovered holds, Raft's term is raised to GetTermFloor before Raft handles a message.
 //   - Vote and pre-vote requests, sent or received, are dropped unless CanVote holds.
@@ -206,9 +206,13 @@ func (m *Machine) Tick(local Report) []Request {
 // The controllers that have not replied, this one included, must not be a majority of any configuration that
 // may be in force. The worst such configuration has each uncertain voter that has not replied, and no other.
 func (m *Machine) GetMissingReporters(local Report) (missingCount int, pending []string) {
-	voters := m.findNewestReport(local).Voters
+	newest := m.findNewestReport(local)
+	voters := newest.Voters
 	if !m.isOverridden {
 		uncertain := m.ListUncertainVoters(voters)
+		if newest.Last == m.findNewestReply(local).Last { // A successor's report arrives without its holder's records.
+			uncertain = slices.DeleteFunc(uncertain, func(id string) bool { return m.isChangeCompletedBefore(id, newest.Last.Term) })
+		}
 		voters = slices.DeleteFunc(slices.Clone(voters), func(id string) bool { return slices.Contains(uncertain, id) })
 		voters = append(voters, slices.DeleteFunc(uncertain, m.hasReplied)...)
 	}
@@ -275,10 +279,15 @@ func (m *Machine) hasReplied(id string) bool {
 }
 
 func (m *Machine) findNewestReport(local Report) Report {
-	newest := local
-	if m.successorReport.Last.Compare(newest.Last) > 0 {
-		newest = m.successorReport
+	if m.successorReport.Last.Compare(local.Last) > 0 {
+		return m.findNewestReply(m.successorReport)
 	}
+	return m.findNewestReply(local)
+}
+
+// findNewestReply returns the report of the newest reply, or initial if none is newer.
+func (m *Machine) findNewestReply(initial Report) Report {
+	newest := initial
 	for _, reply := range m.replies {
 		if reply.Report.Last.Compare(newest.Last) > 0 {
 			newest = reply.Report
