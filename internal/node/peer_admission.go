@@ -3,14 +3,19 @@ package node
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"time"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
+	"syncset/internal/transport"
 )
 
 // peerAdmissionTimeout is below the timeout of the dialer's handshake.
 const peerAdmissionTimeout = 2 * time.Second
+
+// originalCheckTimeout delays the start of a node that cannot reach its own advertised address.
+const originalCheckTimeout = time.Second
 
 // admitPeer implements transport.MeshOptions.AdmitPeer. A process on a copied data directory has the same cluster id
 // and node id as the original, but is neither registered with this node's control plane nor at the registered address.
@@ -33,4 +38,16 @@ func (n *Node) admitPeer(id protocol.NodeID, sessionID uint64) bool {
 		return true
 	}
 	return <-results
+}
+
+// checkForOriginal must run before endpoint has a Mesh. If a node has moved together with its DNS name, a leftover
+// of its directory advertises the registered address, so the control plane would take it for a restart.
+func checkForOriginal(endpoint *transport.Endpoint, advertisedAddress string, id protocol.NodeID) error {
+	ctx, cancel := context.WithTimeout(context.Background(), originalCheckTimeout)
+	defer cancel()
+	if advertisedAddress != "" && endpoint.HasNodeAt(ctx, advertisedAddress, id) {
+		return fmt.Errorf("another process is running at --transport-advertise %s with the same node id, so this data directory is a copy of "+
+			"its directory; start a new node with an empty one", advertisedAddress)
+	}
+	return nil
 }

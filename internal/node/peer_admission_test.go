@@ -54,3 +54,26 @@ func TestOnlyTheRegisteredProcessOrAddressIsAdmitted(t *testing.T) {
 		})
 	}
 }
+
+func TestStartFailsIfTheNodeRunsAtItsAdvertisedAddress(t *testing.T) {
+	options := newMinimalOptions()
+	options.Name, options.Controllers, options.Logger = "node1", []string{"127.0.0.1:1"}, slog.New(slog.DiscardHandler)
+	options.DataDirectory, options.TransportListen = t.TempDir(), "127.0.0.1:0"
+	directory := openTestDirectory(t, options.DataDirectory)
+	requireNoError(t, directory.close())
+	original, err := transport.Listen(transport.Options{ListenAddress: "127.0.0.1:0", Logger: options.Logger})
+	requireNoError(t, err)
+	defer original.Close()
+	defer transport.NewMesh(original, transport.MeshOptions{NodeID: directory.identity.NodeID}).Close()
+	options.TransportAdvertise = original.GetAddress()
+	// The check passes if the original is starved of CPU until its timeout.
+	for range 5 {
+		var started *Node
+		started, err = Start(options)
+		if err != nil {
+			break
+		}
+		requireNoError(t, started.Close())
+	}
+	requireErrorContains(t, err, "with the same node id")
+}

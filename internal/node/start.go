@@ -27,6 +27,9 @@ func Start(options Options) (*Node, error) {
 		return nil, fmt.Errorf("--transport-listen: %w", err)
 	}
 	endpoint.SetClusterID(directory.identity.ClusterID)
+	if err := checkForOriginal(endpoint, options.TransportAdvertise, directory.identity.NodeID); err != nil {
+		return nil, err
+	}
 	env := newEnvironment(context.Background(), &options)
 	s, recovered, err := openStorage(env, directory, endpoint)
 	if err != nil {

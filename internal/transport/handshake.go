@@ -140,21 +140,31 @@ func (c *Conn) readHandshake() (*handshake, error) {
 
 // HasSessionAt reports whether the Mesh that listens at address has sessionID. It replaces no connection.
 func (e *Endpoint) HasSessionAt(ctx context.Context, address string, sessionID uint64) bool {
+	remote, err := e.queryHandshake(ctx, address)
+	return err == nil && remote.LastDial.Session == sessionID
+}
+
+// HasNodeAt reports whether the Mesh that listens at address has the node id. It replaces no connection.
+func (e *Endpoint) HasNodeAt(ctx context.Context, address string, id protocol.NodeID) bool {
+	remote, err := e.queryHandshake(ctx, address)
+	return err == nil && remote.SenderID == id
+}
+
+func (e *Endpoint) queryHandshake(ctx context.Context, address string) (*handshake, error) {
 	tcpConn, err := e.dialTCP(ctx, address)
 	if err != nil {
-		return false
+		return nil, err
 	}
 	conn, err := e.addConn(tcpConn, address, false)
 	if err != nil {
-		return false
+		return nil, err
 	}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { conn.Close() })()
 	local := e.newHandshake(ServiceData)
 	local.Status = statusSessionQuery
-	if conn.WriteFrame(local.encodePayload()) != nil {
-		return false
+	if err := conn.WriteFrame(local.encodePayload()); err != nil {
+		return nil, err
 	}
-	remote, err := conn.readHandshake()
-	return err == nil && remote.LastDial.Session == sessionID
+	return conn.readHandshake()
 }
