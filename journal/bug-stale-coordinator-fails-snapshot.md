@@ -14,4 +14,4 @@
 
 **Control:** The same partition after the shard is green gives SUCCESS; exit 0.
 
-**Open.** No fix has been tried yet. `tests/knownbugs/testdata/backup/stale-coordinator-fails-snapshot/repro.py` is expected to fail.
+**Open.** A node without a leader now [polls its peers](bug-cut-off-process-serves-deleted-user.md), so the first case passes. The cause remains for a coordinator that reaches only the repository, which is what the script now does. `tests/knownbugs/testdata/backup/stale-coordinator-fails-snapshot/repro.py` is expected to fail.

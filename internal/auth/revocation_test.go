@@ -103,6 +103,7 @@ func TestAdministratorLogsInWhileOtherAddressesSendWrongPasswords(t *testing.T) 
 			}
 			group.Wait()
 			time.Sleep(maxFailurePause)
+			synctest.Wait()
 			if count := len(a.administratorScheduler.sources); count != 0 {
 				t.Errorf("%d sources remain queued, expected none", count)
 			}

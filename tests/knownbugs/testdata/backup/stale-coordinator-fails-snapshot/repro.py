@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Cuts the backup coordinator off from the controller while one shard has no primary. Runs in its own network namespace, for 6 minutes.
+"""Cuts the backup coordinator off from the controller and the other nodes while one shard has no primary. Runs in its own network namespace, for 6 minutes.
 --control makes the same partition after the shard has its primary again."""
 import os, subprocess, sys, time
 sys.path.insert(0, os.path.dirname(os.path.dirname(os.path.abspath(__file__))))
@@ -20,7 +20,7 @@ def reproduce_bug():
         observer = next(name for name in cluster.nodes if name not in (coordinator, primary))
 
         def cut_coordinator():
-            hosts = f"{{ {cluster.get_host(coordinator)}, {cluster.get_host('c1')} }}"
+            hosts = "{ " + ", ".join(cluster.get_host(name) for name in [*cluster.nodes, "c1"]) + " }"
             rules = f"table ip test {{ chain input {{ type filter hook input priority 0; ip saddr {cluster.get_host(coordinator)} ip daddr {hosts} drop; ip daddr {cluster.get_host(coordinator)} ip saddr {hosts} drop; }}; }}"
             subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
 

@@ -14,6 +14,7 @@ def run_scenario(is_control):
         cluster.create_index("scans")
         paused_node = next(node for node in cluster.nodes if node is not cluster.find_primary("scans"))
         paused_node.send_signal(signal.SIGSTOP)
+        time.sleep(0.5)  # On a busy machine, a thread can still answer a request after the signal.
         paths = [f"/scans/_create/scan-{index}?timeout=1s" for index in range(10)]
         connections = [http.client.HTTPConnection(paused_node.host, HTTP_PORT) for _ in ([] if is_control else paths)]
         for connection, path in zip(connections, paths):
