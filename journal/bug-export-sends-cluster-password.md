@@ -6,7 +6,7 @@
 
 **Cause.** `SYNCSET_USER` and `SYNCSET_PASSWORD` are the defaults of every command's flags, also where `--url` is another product.
 
-**Fix.** With `--from-opensearch`, the variables of `--url`, `--user`, `--password` and `--ca-file` are ignored. That flag is accepted only on the command line, because it must be known before the variables are read.
+**Fix.** With `--from-opensearch`, the variables of `--url`, `--user`, `--password` and `--ca-file` are ignored. That flag was at first accepted only on the command line, which was [a mistake](bug-from-opensearch-setting-ignored.md).
 `bench --url` also sends them to any URL, but nothing tells it that the URL is another cluster's.
 
 **Test.** `TestExportFromOpenSearchSendsOnlyExplicitCredentials` failed without the fix.

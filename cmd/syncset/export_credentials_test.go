@@ -3,8 +3,11 @@ package main
 import (
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"testing"
+
+	"syncset/internal/testutil"
 )
 
 func TestExportFromOpenSearchSendsOnlyExplicitCredentials(t *testing.T) {
@@ -13,8 +16,11 @@ func TestExportFromOpenSearchSendsOnlyExplicitCredentials(t *testing.T) {
 		http.Error(writer, "received "+username+":"+password+".", http.StatusBadRequest)
 	}))
 	defer server.Close()
+	configPath := t.TempDir() + "/export.yaml"
+	testutil.RequireNoError(t, os.WriteFile(configPath, []byte("from-opensearch: true\nuser: configured\n"), 0o600))
 	for flags, expected := range map[string]string{
 		"":                                 "received admin:cluster-password.",
+		"--config=" + configPath:           "received configured:.",
 		"--from-opensearch":                "received :.",
 		"--from-opensearch --user=elastic": "received elastic:.",
 		"--from-opensearch --user=elastic --password=other": "received elastic:other.",

@@ -101,6 +101,9 @@ func newExportCommand() *cobra.Command {
 		Example: "  syncset export --index scans --output scans.jsonl.gz",
 		Args:    cobra.NoArgs,
 		PersistentPreRunE: func(command *cobra.Command, arguments []string) error {
+			if err := config.ApplySourcesToFlag(command.Flags(), "from-opensearch"); err != nil {
+				return err
+			}
 			if options.IsOpenSearch { // These variables describe the syncset cluster, whose password OpenSearch must not receive.
 				config.IgnoreVariables("url", "user", "password", "ca-file")
 			}
@@ -124,7 +127,6 @@ func newExportCommand() *cobra.Command {
 	}
 	options.AddFlags(command.Flags())
 	command.Flags().BoolVar(&options.IsOpenSearch, "from-opensearch", false, "--url is an OpenSearch cluster, to which the variables of --url, --user, --password and --ca-file do not apply")
-	config.MarkCommandLineOnly(command.Flags().Lookup("from-opensearch"))
 	command.Flags().StringVarP(&outputPath, "output", "o", standardStreamPath, "output `file`, gzip-compressed if its name ends in .gz; - is standard output")
 	requireFlags(command, "index")
 	return command

@@ -44,6 +44,23 @@ func IgnoreVariables(flagNames ...string) {
 // variable, or else from the YAML file that the flag FileFlagName names. It removes the variables of
 // all flags from the environment, because a child process would give them another meaning.
 func ApplySources(flags *pflag.FlagSet) error {
+	defer flags.VisitAll(func(flag *pflag.Flag) { IgnoreVariables(flag.Name) })
+	return applyVariablesAndFile(flags)
+}
+
+// ApplySourcesToFlag sets only the flags name and FileFlagName. It precedes ApplySources, and removes no variable.
+func ApplySourcesToFlag(flags *pflag.FlagSet, name string) error {
+	selected := pflag.NewFlagSet(name, pflag.ContinueOnError)
+	flags.VisitAll(func(flag *pflag.Flag) {
+		if flag.Name != name && flag.Name != FileFlagName {
+			flag = &pflag.Flag{Name: flag.Name, Changed: true} // Its key in the file is valid, and is skipped.
+		}
+		selected.AddFlag(flag)
+	})
+	return applyVariablesAndFile(selected)
+}
+
+func applyVariablesAndFile(flags *pflag.FlagSet) error {
 	var failures []error
 	flags.VisitAll(func(flag *pflag.Flag) {
 		name := getVariableName(flag.Name)
@@ -52,7 +69,6 @@ func ApplySources(flags *pflag.FlagSet) error {
 				failures = append(failures, fmt.Errorf("environment variable %s: %w", name, err))
 			}
 		}
-		IgnoreVariables(flag.Name)
 	})
 	path, err := flags.GetString(FileFlagName)
 	if err = errors.Join(append(failures, err)...); err != nil || path == "" {
