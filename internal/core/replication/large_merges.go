@@ -42,7 +42,8 @@ func (p *primary) hasMergeSpace(mergeSize int) bool {
 	if usedSize == 0 {
 		return true // A merge that exceeds the budget runs alone.
 	}
-	budget.Charge(int64(usedSize + mergeSize/2)) // The budget is rounded to the nearest whole document.
+	// The budget is rounded to the nearest whole document. Small merges must not starve one that exceeds the budget.
+	budget.Charge(int64(usedSize) + min(int64(mergeSize), budget.TotalSize)/2)
 	return !budget.IsShareExceeded(p.getLargeMergeSize()+mergeSize, len(p.manager.primaries), 1)
 }
 

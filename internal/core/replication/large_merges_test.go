@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"strings"
 	"testing"
 
 	"syncset/internal/core/cluster"
@@ -104,5 +105,20 @@ func TestRetryOfRefusedUpdateLoadsNoDocument(t *testing.T) {
 	f.completeSync()
 	if len(f.replies) != 4 || f.replies[3].Status != protocol.AttemptCompleted {
 		t.Fatalf("got %d replies, expected a fourth that completes the update after the first has committed", len(f.replies))
+	}
+}
+
+func TestSmallMergeDoesNotBlockAnUpdateThatExceedsTheBudget(t *testing.T) {
+	f, sendWrites := startPrimaries(2, largeSourceSize/2)
+	source := []byte(`{"a":"` + strings.Repeat("x", largeSourceSize/5) + `"}`)
+	sendWrites(1, []protocol.Write{{Action: protocol.ActionUpdate, Key: protocol.NewKey("", "small"), Source: source, Upsert: []byte("{}")}})
+	f.Flush()
+	f.completeAllJobs()
+	sendWrites(2, f.buildLargeUpdates()[:1])
+	f.Flush()
+	f.completeAllJobs()
+	f.completeSync()
+	if len(f.replies) != 2 || f.replies[0].Status != protocol.AttemptCompleted || f.replies[1].Status != protocol.AttemptCompleted {
+		t.Fatalf("got %d replies, expected 2 that are both completed", len(f.replies))
 	}
 }
