@@ -6,6 +6,8 @@
 
 **Fix.** A count above the configured copies gets its 503 at once. Any other such wait ends when the client disconnects.
 
-**Test.** `TestWriteDoesNotWaitForUnconfiguredCopies` failed without the fix. The disconnection has no test of its own.
+**Test.** `TestWriteDoesNotWaitForUnconfiguredCopies` failed without the fix. `TestDisconnectedWriteReleasesItsMemory` failed when the wait ignored the disconnection.
 
 **Cost and remaining work.** A write no longer waits for a later increase of `number_of_replicas`.
+A later test showed two cases that remain: a write that waits for an unavailable shard, and a client that sends another byte before it disconnects.
+Both keep their memory until their `timeout`.

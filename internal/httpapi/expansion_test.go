@@ -7,8 +7,11 @@ import (
 	"regexp"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/valyala/fasthttp"
 
 	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/apitest"
@@ -103,6 +106,40 @@ func TestWriteDoesNotWaitForUnconfiguredCopies(t *testing.T) {
 	}
 }
 
+// waitObservingBackend records that a request has waited for a state.
+type waitObservingBackend struct {
+	*apitest.Backend
+	hasWaited atomic.Bool
+}
+
+func (b *waitObservingBackend) GetStateChanged() <-chan struct{} {
+	b.hasWaited.Store(true)
+	return b.Backend.GetStateChanged()
+}
+
+func TestDisconnectedWriteReleasesItsMemory(t *testing.T) {
+	backend := &waitObservingBackend{Backend: apitest.NewBackend()}
+	administrator := apitest.StartServer(t, httpapi.Options{Backend: backend.Backend})
+	administrator.RequireStatus(200, "PUT /scans", `{"settings":{"number_of_replicas":1}}`)
+	backend.SetFaults(apitest.Faults{IsRecoveryStalled: true})
+	administrator.RequireStatus(200, "PUT /scans/_settings", `{"number_of_replicas":2}`)
+	defer administrator.Send("DELETE /scans", "") // A write that still waits would block the server's shutdown.
+
+	client, body := apitest.StartServer(t, httpapi.Options{Backend: backend, MemoryBudget: 1 << 20}), newDocumentOfSize(600<<10)
+	connection := dialServer(t, client)
+	_, err := io.WriteString(connection, formatClosingRequest("PUT /scans/_doc/abandoned?wait_for_active_shards=all&timeout=10m", body))
+	testutil.RequireNoError(t, err)
+	testutil.WaitUntil(t, "the write waits for the third copy", backend.hasWaited.Load)
+	// The client sends all of a compressed body before the 429 closes the connection.
+	compressed := string(fasthttp.AppendGzipBytes(nil, []byte(newDocumentOfSize(400<<10))))
+	client.RequireStatus(429, "POST /scans/_doc", compressed, "Content-Encoding", "gzip")
+	testutil.RequireNoError(t, connection.Close())
+	testutil.WaitUntil(t, "another write fits in the budget", func() bool {
+		return client.Send("POST /scans/_doc", compressed, "Content-Encoding", "gzip").Status == 201
+	})
+	client.RequireStatus(404, "GET /scans/_doc/abandoned", "")
+}
+
 func TestFilterScansEachNameOnce(t *testing.T) {
 	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
 	client.RequireStatus(201, "PUT /scans/_doc/1", `{"`+strings.Repeat("x", 100_000)+`":`+buildWideObject(10_000, "1")+"}")
@@ -158,4 +195,33 @@ func TestMappingCannotGrowUntilItBlocksSettings(t *testing.T) {
 	client.RequireStatus(200, "PUT /scans", `{"mappings":{"_meta":`+newDocumentOfSize(600<<10)+"}}")
 	client.RequireStatus(400, "PUT /scans/_mapping", `{"properties":`+buildWideObject(25_000, `{"type":"keyword"}`)+"}")
 	client.RequireStatus(200, "PUT /scans/_settings", `{"retention":"90d"}`)
+}
+
+func TestEveryAcceptedTemplateCanCreateAnIndex(t *testing.T) {
+	backend := apitest.NewBackend()
+	client := apitest.StartServer(t, httpapi.Options{Backend: backend})
+	template := `{"index_patterns":["scans"],"template":{"mappings":{"_meta":` + newDocumentOfSize(1022<<10) + "}}}"
+	if status := client.Send("PUT /_index_template/scans", template).Status; status != 400 {
+		t.Errorf("status=%d, expected 400 for a template above the limit of an index", status)
+	}
+	client.RequireStatus(200, "PUT /_index_template/scans", `{"index_patterns":["scans"]}`)
+	backend.GetState().Templates["scans"].Body = []byte(template) // An earlier release accepted it.
+	client.RequireStatus(400, "PUT /scans", `{"mappings":{"properties":{}}}`)
+	client.RequireStatus(201, "PUT /scans/_doc/1", "{}")
+}
+
+func TestDottedNamesOfMappedFieldsAreLimited(t *testing.T) {
+	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	client.RequireStatus(200, "PUT /scans", "")
+	for i, expectedStatus := range []int{200, 400} { // Each adds 3 MB of names.
+		name := fmt.Sprint(strings.Repeat("x", 10_000), i)
+		client.RequireStatus(expectedStatus, "PUT /scans/_mapping", `{"properties":{"`+name+`":{"properties":`+buildWideObject(300, `{"store":true}`)+"}}}")
+	}
+}
+
+func TestComparisonOfTemplatesEndsAtItsTimeout(t *testing.T) {
+	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	template := `{"index_patterns":["x*"` + strings.Repeat(`,"x*"`, 19_999) + "]}"
+	client.RequireStatus(200, "PUT /_index_template/x", template)
+	client.RequireStatus(503, "PUT /_index_template/y?timeout=100ms", strings.ReplaceAll(template, "x*", "y*"))
 }

@@ -1,11 +1,13 @@
 package catalog
 
 import (
-	"cmp"
 	"slices"
+
+	"github.com/tidwall/gjson"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/jsonvalue"
 	"syncset/internal/httpapi/rest"
 )
 
@@ -24,12 +26,36 @@ func computeDefinitionSize(settings *protocol.IndexSettings) int {
 	return size
 }
 
-// checkDefinitionSize refuses only growth, so that a definition stored by an earlier release can shrink.
-func checkDefinitionSize(state *cluster.State, request *protocol.AdminRequest) error {
-	index := cmp.Or(request.GetCreateIndex(), request.GetUpdateIndex())
-	size := computeDefinitionSize(index.GetSettings())
-	if size > maxDefinitionSize && size > computeDefinitionSize(state.FindIndexByUUID(index.Uuid).GetSettings()) {
+// computeFieldNamesSize returns the bytes of the dotted names of mapping's fields, which stored_fields=* lists.
+func computeFieldNamesSize(mapping gjson.Result, prefixSize int) (size int) {
+	for name, field := range mapping.Get("properties").ForEach {
+		nameSize := prefixSize + len(name.Str)
+		size += nameSize + computeFieldNamesSize(field, nameSize+1)
+	}
+	return size
+}
+
+// CheckDefinitionGrowth refuses only growth beyond previous, which may be nil, so that a definition stored by an earlier
+// release stays usable.
+func CheckDefinitionGrowth(previous, settings *protocol.IndexSettings) error {
+	if size := computeDefinitionSize(settings); size > maxDefinitionSize && size > computeDefinitionSize(previous) {
 		return rest.NewArgumentError("the mappings and settings of the index would have %d bytes, expected at most %d", size, maxDefinitionSize)
+	}
+	size := computeFieldNamesSize(jsonvalue.View(settings.GetMappings()), 0)
+	if size > maxFlatNamesSize && size > computeFieldNamesSize(jsonvalue.View(previous.GetMappings()), 0) {
+		return rest.NewArgumentError("the dotted names of the mapped fields would have %d bytes, expected at most %d", size, maxFlatNamesSize)
+	}
+	return nil
+}
+
+// checkDefinitionSize compares a new index with its template, and accepts any restored index.
+func checkDefinitionSize(state *cluster.State, request *protocol.AdminRequest) error {
+	if index := request.GetUpdateIndex(); index != nil {
+		return CheckDefinitionGrowth(state.FindIndexByUUID(index.Uuid).GetSettings(), index.Settings)
+	}
+	if index := request.GetCreateIndex(); index != nil && index.Restore == nil {
+		templated, _ := buildIndex(state, index.Name, Definition{}) // After an error, the plain limits apply.
+		return CheckDefinitionGrowth(templated.GetSettings(), index.Settings)
 	}
 	return nil
 }

@@ -1,26 +1,32 @@
 package catalog
 
 import (
+	"net/http"
 	"slices"
+	"time"
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/rest"
 )
 
-// CheckTemplateConflict returns an error if the priorities do not decide which of two templates applies to an index.
-func CheckTemplateConflict(template, other *protocol.Template) error {
-	if other.Name != template.Name && other.Priority == template.Priority && hasOverlappingPatterns(template, other) {
-		return rest.NewArgumentError("index templates [%s] and [%s] have overlapping patterns and the same priority [%d]", template.Name, other.Name, other.Priority)
+// CheckTemplateConflict returns a 400 if two templates have the same priority, and a pattern of one covers a pattern of
+// the other. Patterns that only intersect, such as a* and *b, are ordered by template name instead. The comparison takes
+// quadratic time, so it ends with a 503 at deadline.
+func CheckTemplateConflict(template, other *protocol.Template, deadline time.Time) error {
+	if other.Name == template.Name || other.Priority != template.Priority {
+		return nil
+	}
+	for _, pattern := range template.IndexPatterns {
+		if time.Now().After(deadline) {
+			return rest.NewError(http.StatusServiceUnavailable, "timeout_exception",
+				"the patterns of index template [%s] were not compared within the timeout; the request was not applied", template.Name)
+		}
+		hasOverlap := slices.ContainsFunc(other.IndexPatterns, func(otherPattern string) bool {
+			return MatchPattern(pattern, otherPattern) || MatchPattern(otherPattern, pattern)
+		})
+		if hasOverlap {
+			return rest.NewArgumentError("index templates [%s] and [%s] have overlapping patterns and the same priority [%d]", template.Name, other.Name, other.Priority)
+		}
 	}
 	return nil
-}
-
-// hasOverlappingPatterns reports whether a pattern of one template covers a pattern of the other.
-// Patterns that only intersect, such as a* and *b, are ordered by template name instead.
-func hasOverlappingPatterns(left, right *protocol.Template) bool {
-	return slices.ContainsFunc(left.IndexPatterns, func(pattern string) bool {
-		return slices.ContainsFunc(right.IndexPatterns, func(other string) bool {
-			return MatchPattern(pattern, other) || MatchPattern(other, pattern)
-		})
-	})
 }

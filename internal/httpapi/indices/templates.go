@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/tidwall/gjson"
 
@@ -35,17 +36,17 @@ func (h *handlers) handlePutTemplate(call *rest.Call) error {
 		}
 		return &protocol.AdminRequest{
 			Operation: &protocol.AdminRequest_PutTemplate{PutTemplate: template}, ExpectedTemplatesDigest: state.ComputeTemplatesDigest(),
-		}, checkAgainstExistingTemplates(state, template, isCreateOnly)
+		}, checkAgainstExistingTemplates(state, template, isCreateOnly, call.GetDeadline())
 	})
 	return cmp.Or(err, call.WriteAcknowledged())
 }
 
-func checkAgainstExistingTemplates(state *cluster.State, template *protocol.Template, isCreateOnly bool) error {
+func checkAgainstExistingTemplates(state *cluster.State, template *protocol.Template, isCreateOnly bool, deadline time.Time) error {
 	for _, other := range state.Templates {
 		if other.Name == template.Name && isCreateOnly {
 			return rest.NewArgumentError("index template [%s] already exists", template.Name)
 		}
-		if err := catalog.CheckTemplateConflict(template, other); err != nil {
+		if err := catalog.CheckTemplateConflict(template, other, deadline); err != nil {
 			return err
 		}
 	}
@@ -54,6 +55,15 @@ func checkAgainstExistingTemplates(state *cluster.State, template *protocol.Temp
 
 func newInvalidTemplateError(name, problem string) error {
 	return rest.NewError(http.StatusBadRequest, "invalid_index_template_exception", "index template [%s] is invalid: %s", name, problem)
+}
+
+func validateTemplateDefinition(state *cluster.State, object gjson.Result) error {
+	definition, err := catalog.ParseNewDefinition(object)
+	if err != nil {
+		return err
+	}
+	settings, err := definition.Resolve(state)
+	return cmp.Or(err, catalog.CheckDefinitionGrowth(nil, settings))
 }
 
 // parseTemplateBody validates template.Body and sets the fields that derive from it.
@@ -67,10 +77,7 @@ func parseTemplateBody(state *cluster.State, template *protocol.Template) (err e
 				err = rest.NewValidationError("[priority] is %s, expected a non-negative integer", value.Raw)
 			}
 		case key.Str == "template" && value.IsObject():
-			var definition catalog.Definition
-			if definition, err = catalog.ParseNewDefinition(value); err == nil {
-				_, err = definition.Resolve(state)
-			}
+			err = validateTemplateDefinition(state, value)
 		case key.Str == "version" && value.Type == gjson.Number, key.Str == "_meta" && value.IsObject():
 		case key.Str == "composed_of" && value.IsArray() && len(value.Array()) == 0:
 		case key.Str == "settings" || key.Str == "mappings":

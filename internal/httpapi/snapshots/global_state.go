@@ -3,6 +3,7 @@ package snapshots
 import (
 	"iter"
 	"maps"
+	"net/http"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -75,8 +76,8 @@ func (r *request) restoreGlobalState(metadata *protocol.StateDelta, options *res
 	}
 	templateCount := len(state.Templates)
 	if options.includesGlobalState {
-		if err := checkRestoredTemplates(state, metadata.Templates); err != nil {
-			return nil, r.newRestoreError("%s; change or delete the existing template, or omit [include_global_state]", rest.ToError(err).Reason)
+		if err := r.checkRestoredTemplates(state, metadata.Templates); err != nil {
+			return nil, err
 		}
 		for _, template := range metadata.Templates {
 			if state.Templates[template.Name] == nil {
@@ -104,14 +105,17 @@ func (r *request) restoreGlobalState(metadata *protocol.StateDelta, options *res
 }
 
 // checkRestoredTemplates returns an error if one of restored conflicts with a template that the restore does not replace.
-func checkRestoredTemplates(state *cluster.State, restored []*protocol.Template) error {
+func (r *request) checkRestoredTemplates(state *cluster.State, restored []*protocol.Template) error {
 	remaining := maps.Clone(state.Templates)
 	for _, template := range restored {
 		delete(remaining, template.Name)
 	}
 	for _, other := range remaining {
 		for _, template := range restored {
-			if err := catalog.CheckTemplateConflict(template, other); err != nil {
+			err := catalog.CheckTemplateConflict(template, other, r.GetDeadline())
+			if err != nil && rest.ToError(err).Status == http.StatusBadRequest {
+				return r.newRestoreError("%s; change or delete the existing template, or omit [include_global_state]", rest.ToError(err).Reason)
+			} else if err != nil {
 				return err
 			}
 		}
