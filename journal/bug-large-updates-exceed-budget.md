@@ -19,7 +19,8 @@ The margin of `GetGoMemoryLimit` is unchanged. The three changes were measured o
 
 **Not changed.** An update still makes its five copies. Replicas' frames and send queues have no share of the budget.
 
-**Tests.** `TestRetryOfRefusedUpdateLoadsNoDocument` failed without the early refusal. `TestAllocationBeyondTheMemoryLimitWaitsForACollection` covers the new heap check.
+**Tests.** `TestRetryOfRefusedUpdateLoadsNoDocument` failed without the early refusal. `TestAllocationBeyondTheMemoryLimitWaitsForACollection` failed with the heap check disabled,
+but passed without the workers' calls of it. `TestLargeMergeChecksTheHeap` failed in both cases.
 
 **Cost.** Fewer concurrent large updates, and forced collections near the limit, at most one per 8 MiB of large documents. No format changes.
 

@@ -6,6 +6,7 @@
 
 **Fix.** Inherited capacity above 16 KiB has its own limit, a quarter of the request budget. Beyond it, a request starts without buffers.
 
-**Test.** `TestInheritedBuffersAreBounded` covers the new limit. It cannot compile without the fix.
+**Test.** `TestInheritedBuffersAreBounded` failed with the limit disabled, but passed without the server's call of it.
+`TestServerChargesInheritedBuffers` failed in both cases.
 
 **Cost and remaining work.** Two atomic additions for a request that inherits a large buffer.

@@ -7,6 +7,7 @@
 **Fix.** A change that grows all grants beyond 160 MiB, at 128 bytes each plus their text, gets 400.
 The same workload is now refused after 12,000 users, and the node peaks at 219 MiB. A cluster above the limit can still change passwords and remove grants.
 
-**Test.** `TestGrantsOfAllUsersAreLimited` covers the new check. It cannot compile without the fix.
+**Test.** `TestGrantsOfAllUsersAreLimited` failed with the comparison disabled, but passed without the route's call of it.
+`TestUserBeyondTheGrantLimitGets400` failed in both cases.
 
 **Cost and remaining work.** One new limit. The node checks it, so concurrent requests and restored users can exceed it.

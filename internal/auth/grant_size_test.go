@@ -5,8 +5,14 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/valyala/fasthttp"
+
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi"
+	"syncset/internal/httpapi/apitest"
+	"syncset/internal/httpapi/catalog"
+	"syncset/internal/httpapi/rest"
 )
 
 func TestGrantsOfAllUsersAreLimited(t *testing.T) {
@@ -22,4 +28,18 @@ func TestGrantsOfAllUsersAreLimited(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestUserBeyondTheGrantLimitGets400(t *testing.T) {
+	backend := apitest.NewBackend()
+	client := apitest.StartServer(t, httpapi.Options{
+		Backend: backend, ExtraRoutes: NewRoutes(catalog.New(backend)),
+		Authenticate: func(*fasthttp.RequestCtx, rest.Role) (rest.Principal, error) {
+			return &principal{Grants: []*protocol.Grant{{Role: "admin", IndexPattern: "*"}}}, nil
+		},
+	})
+	const body = `{"password":"ssk_AAAAAAAAAAAAAAAAAAAAAAAAAA","grants":["read:scans"]}`
+	client.RequireStatus(200, "PUT "+UsersPath+"/first", body)
+	backend.GetState().Users["first"].Grants = slices.Repeat([]*protocol.Grant{{}}, maxTotalGrantSize/grantOverheadSize)
+	client.RequireStatus(400, "PUT "+UsersPath+"/second", body)
 }

@@ -4,6 +4,12 @@ import (
 	"runtime"
 	"runtime/debug"
 	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"syncset/internal/core/protocol"
+	"syncset/internal/core/replication"
+	"syncset/internal/engine"
 )
 
 func TestGoMemoryLimitLeavesSpaceForOtherMemory(t *testing.T) {
@@ -26,5 +32,22 @@ func TestAllocationBeyondTheMemoryLimitWaitsForACollection(t *testing.T) {
 		if collectionCount := after.NumForcedGC - before.NumForcedGC; collectionCount != expectedCount {
 			t.Errorf("size=%d: collectionCount=%d, expected %d", size, collectionCount, expectedCount)
 		}
+	}
+}
+
+func TestLargeMergeChecksTheHeap(t *testing.T) {
+	opened, _, err := engine.Open(engine.Options{FS: vfs.NewMem(), Directory: "engine", MemoryBudget: 1 << 20})
+	requireNoError(t, err)
+	defer opened.Close()
+	pool := newWorkerPool(newTestEnvironment(t), opened, openTestLog(t, 1<<20))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(maxMergeWorkers * largeJobHeapSize))
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	pool.executeLargeLookup(&replication.LookupJob{
+		NeedsMerge: true, Writes: []protocol.Write{{Action: protocol.ActionDelete}}, Documents: []protocol.Document{{Source: make([]byte, heapCheckSize)}},
+	})
+	runtime.ReadMemStats(&after)
+	if after.NumForcedGC == before.NumForcedGC {
+		t.Error("a merge near the memory limit forced no collection")
 	}
 }

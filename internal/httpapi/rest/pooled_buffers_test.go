@@ -1,6 +1,12 @@
 package rest
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/valyala/fasthttp"
+
+	"syncset/internal/testutil"
+)
 
 func TestInheritedBuffersAreBounded(t *testing.T) {
 	server := NewServer(Options{MemoryBudget: 16 << 20})
@@ -18,4 +24,22 @@ func TestInheritedBuffersAreBounded(t *testing.T) {
 			_ = (*callReleaser)(call).Close()
 		}
 	}
+}
+
+func TestServerChargesInheritedBuffers(t *testing.T) {
+	isCharged := false
+	server := NewServer(Options{Routes: []Route{{Methods: []string{"GET"}, Paths: []string{"/_large"}, Role: RoleNone, Handle: func(call *Call) error {
+		isCharged, call.Output = call.pooledSize > 0, make([]byte, 0, 1<<20)
+		return nil
+	}}}})
+	// callPool may drop any call, so the requests are repeated.
+	testutil.WaitUntil(t, "a request is charged for the buffer of its predecessor", func() bool {
+		for range 2 {
+			var request fasthttp.RequestCtx
+			request.Request.SetRequestURI("/_large")
+			server.HandleRequest(&request)
+			request.ResetUserValues()
+		}
+		return isCharged
+	})
 }
