@@ -15,4 +15,4 @@ Polling hid the mutation "ignore a gateway's newer state version", which now dis
 **Test.** `TestProcessWithoutSessionPollsForNewerStates` and `TestRemovedNodeAuthenticatesWithThePeerState` failed without the fix.
 
 **Cost.** Up to 32 small messages per second and process without a leader, and a whole state per round that finds a newer one.
-A removed node that keeps running without a link to the controllers fetches one in every round. No message or format is new.
+No message or format is new.

@@ -16,6 +16,8 @@ import (
 const (
 	// requestInterval separates requests, so that many peers with a newer state send only one copy of it.
 	requestInterval = 150 * time.Millisecond
+	// initialTransferTimeout is how long a source may take before another is asked too. It doubles with each further source.
+	initialTransferTimeout = 5 * time.Second
 	// maxQueryCount bounds the messages that the stalled calls of a rack loss cause.
 	maxQueryCount = 8
 	// pollDelay follows the end of a session. It covers an election, after which deltas cost less than whole states.
@@ -65,6 +67,18 @@ type Exchange struct {
 	effects                                       Effects
 	nextRequestTime, nextSearchTime, nextPollTime time.Duration
 	queryCount, searchCount, pollCount            uint64
+	transfer                                      transfer
+}
+
+// transfer tracks the requests since the node's state reached baseVersion. Without it, concurrent copies of a
+// large state would fill a slow link.
+type transfer struct {
+	baseVersion uint64
+	// receivedVersion is that of the newest state that has arrived. A removed node never installs it.
+	receivedVersion uint64
+	// source is the only node that is asked before deadline. Its next answer queues behind the state that it is sending.
+	source            protocol.NodeID
+	deadline, timeout time.Duration
 }
 
 // NewExchange returns the Exchange of the node with this id.
@@ -109,6 +123,9 @@ func (e *Exchange) sendQueries(peers []protocol.NodeID, offset uint64) {
 // HandleMessage processes a message from another node.
 func (e *Exchange) HandleMessage(now time.Duration, from protocol.NodeID, message Message) {
 	state := e.effects.GetState()
+	if state != nil && state.Version != e.transfer.baseVersion {
+		e.transfer = transfer{baseVersion: state.Version}
+	}
 	switch {
 	case state == nil || message.Version == state.Version:
 	case message.Version < state.Version:
@@ -116,15 +133,30 @@ func (e *Exchange) HandleMessage(now time.Duration, from protocol.NodeID, messag
 	case protocol.IsGateway(from):
 		e.searchForState(now)
 	case message.Kind == KindState:
+		e.transfer = transfer{baseVersion: state.Version, receivedVersion: max(e.transfer.receivedVersion, message.Version)}
 		// Only a session may tell the node that its registration has ended.
 		record := message.State.Nodes[e.nodeID]
 		if protocol.IsGateway(e.nodeID) || record.GetIncarnation() == state.Nodes[e.nodeID].Incarnation && !record.IsReplaced {
 			e.effects.InstallPeerState(message.State)
 		}
-	case now >= e.nextRequestTime && !e.effects.HasSession():
-		e.nextRequestTime = now + requestInterval
-		e.effects.SendStateMessage(from, Message{Kind: KindRequest, Version: state.Version})
+	case now >= e.nextRequestTime && message.Version > e.transfer.receivedVersion && !e.effects.HasSession():
+		e.requestState(now, from)
 	}
+}
+
+func (e *Exchange) requestState(now time.Duration, source protocol.NodeID) {
+	t := &e.transfer
+	if source != t.source {
+		if t.source == 0 || !e.effects.IsConnected(t.source) {
+			t.timeout = 0 // No transfer is running.
+		} else if now < t.deadline {
+			return
+		}
+		t.timeout = max(initialTransferTimeout, 2*t.timeout)
+		t.source, t.deadline = source, now+t.timeout
+	}
+	e.nextRequestTime = now + requestInterval
+	e.effects.SendStateMessage(source, Message{Kind: KindRequest, Version: t.baseVersion})
 }
 
 func (e *Exchange) searchForState(now time.Duration) {
