@@ -13,20 +13,26 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"strings"
 	"sync/atomic"
 	"time"
 )
 
-const dialTimeout = 3 * time.Second
+const (
+	dialTimeout = 3 * time.Second
+	// handshakeTimeout applies only if there is another URL to try.
+	handshakeTimeout = 5 * time.Second
+)
 
 // Client sends each request to one node, and changes nodes after a failure. It is safe for
 // concurrent use.
 type Client struct {
-	endpoints    []Endpoint
-	tlsConfig    *tls.Config
-	httpClient   *http.Client
-	currentIndex atomic.Int64
+	endpoints            []Endpoint
+	tlsConfig            *tls.Config
+	httpClient           *http.Client
+	currentIndex         atomic.Int64
+	returnsFirstResponse bool
 	// hasResponse is set by the first response, which proves that the TLS settings are right.
 	hasResponse atomic.Bool
 }
@@ -40,15 +46,19 @@ func New(options Options) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{tlsConfig: tlsConfig, httpClient: &http.Client{
-		Timeout: options.Timeout,
-		Transport: &http.Transport{
-			DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
-			TLSClientConfig:     tlsConfig.Clone(),
-			MaxIdleConnsPerHost: 64,
-			IdleConnTimeout:     30 * time.Second,
-			DisableCompression:  true,
-		},
+	transport := &http.Transport{
+		DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+		TLSClientConfig:     tlsConfig.Clone(),
+		MaxIdleConnsPerHost: 64,
+		IdleConnTimeout:     30 * time.Second,
+		DisableCompression:  true,
+	}
+	if len(options.URLs) > 1 {
+		transport.TLSHandshakeTimeout = handshakeTimeout
+	}
+	c := &Client{tlsConfig: tlsConfig, returnsFirstResponse: options.ReturnsFirstResponse, httpClient: &http.Client{
+		Timeout:       options.Timeout,
+		Transport:     transport,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}}
 	for _, rawURL := range options.URLs {
@@ -84,7 +94,9 @@ func (c *Client) Open(ctx context.Context, method, path string, body []byte) (re
 	firstIndex := c.GetEndpointIndex()
 	for attempt := range c.endpoints {
 		index := (firstIndex + attempt) % len(c.endpoints)
-		response, err = c.sendTo(ctx, c.endpoints[index], method, path, body)
+		var hasConnection atomic.Bool // It is set after the TLS handshake.
+		trace := &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { hasConnection.Store(true) }}
+		response, err = c.sendTo(httptrace.WithClientTrace(ctx, trace), c.endpoints[index], method, path, body)
 		if err == nil && response.StatusCode != http.StatusServiceUnavailable {
 			return response, nil
 		}
@@ -92,10 +104,10 @@ func (c *Client) Open(ctx context.Context, method, path string, body []byte) (re
 		if err == nil {
 			bufferBody(response)
 			firstRefusal = cmp.Or(firstRefusal, response)
-		} else if method != http.MethodGet && method != http.MethodHead && !IsDialError(err) {
+		} else if method != http.MethodGet && method != http.MethodHead && hasConnection.Load() && !IsDialError(err) {
 			return nil, err
 		}
-		if ctx.Err() != nil {
+		if ctx.Err() != nil || err == nil && c.returnsFirstResponse {
 			break
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 func createClient(t *testing.T, options Options) *Client {
@@ -109,6 +110,22 @@ func TestRequestGoesToTheNextNodeAfterA503(t *testing.T) {
 		if status != test.expectedStatus {
 			t.Errorf("%+v: status=%d, error=%v", test, status, err)
 		}
+	}
+	err := createClient(t, Options{URLs: []string{unavailable, healthy}, ReturnsFirstResponse: true}).SendJSON(t.Context(), http.MethodGet, "/", nil, nil)
+	if GetStatusCode(err) != http.StatusServiceUnavailable {
+		t.Errorf("ReturnsFirstResponse=true: error is %v, expected status 503", err)
+	}
+}
+
+func TestWriteGoesToTheNextNodeAfterAHandshakeTimeout(t *testing.T) {
+	silent := httptest.NewUnstartedServer(nil) // Only the kernel accepts its connections, as for a paused process.
+	defer silent.Close()
+	healthy := startServer(t, func(http.ResponseWriter, *http.Request) {})
+	c := createClient(t, Options{URLs: []string{"https://" + silent.Listener.Addr().String(), healthy}})
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	if err := c.SendJSON(ctx, http.MethodDelete, "/", nil, nil); err != nil {
+		t.Errorf("error is %v, expected the second node's response", err)
 	}
 }
 

@@ -30,6 +30,8 @@ type Options struct {
 	// Timeout bounds one attempt on one node, including the response body. With zero, only the
 	// context does.
 	Timeout time.Duration
+	// ReturnsFirstResponse disables the attempt on the next node after a 503, which would hide that status from a test.
+	ReturnsFirstResponse bool
 }
 
 // AddFlags registers the connection flags that all commands share.

@@ -68,6 +68,7 @@ func (c *Cluster) GetClientOptions(nodes ...*Process) client.Options {
 // cluster closes it.
 func (c *Cluster) GetClient(nodes ...*Process) (*client.Client, error) {
 	options := c.GetClientOptions(nodes...)
+	options.ReturnsFirstResponse = true
 	key := strings.Join(options.URLs, ",")
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
