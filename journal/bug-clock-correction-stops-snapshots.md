@@ -6,6 +6,6 @@ A model-run test of backups found it. No run started, and `status` showed no pro
 
 **Fix.** The wait computes it again each second, and keeps the earliest.
 
-**Test.** Only the finder's script, which passes now. There is no Go test, because the scheduler's clock cannot be stepped in one.
+**Test.** `TestPolicyFollowsCorrectedClock`. Without the fix, the hourly run started after 9 hours. The finder's script passes too.
 
 **Cost.** One evaluation of each cron expression per second.

@@ -4,8 +4,8 @@ A model-run test of backups found it. A restore that began and ended during a sl
 
 **Cause.** The policy chose from the state before the listing, and a restore did not invalidate that choice.
 
-**Fix.** The coordinator confirms its choice against the state after a barrier. From cluster version 4, a restore also raises `SnapshotDeletionCount`
-if a policy exists, which refuses the outdated deletion.
+**Fix.** The coordinator confirms its choice against the state after a barrier. From cluster version 4, the control plane also refuses a deletion
+that predates a restore. The first way of doing so [serialized restores](bug-concurrent-restores-conflict.md).
 
 **Test.** `TestPolicyDeletesOnlyOnProof` and `TestRestoreRefusesEarlierPolicyDeletion`. Both failed on the commit before the fix.
 

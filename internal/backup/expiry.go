@@ -15,19 +15,76 @@ import (
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/service"
+	"syncset/internal/timeutil"
 )
 
 // successorCheckTimeout bounds the wait for another node's read-back of one shard. The coordinator then reads it itself.
 const successorCheckTimeout = 10 * time.Minute
 
+// expiryJob deletes the snapshots that a repository's policies have expired. A read-back can take as long as an upload,
+// so no listing or deletion waits for this job.
+type expiryJob struct {
+	maintenanceJob
+	// passedChecks has a successorCheck key for each read-back that the retry of a refused deletion need not repeat.
+	passedChecks *sync.Map
+}
+
+type successorCheck struct{ indexUUID, predecessorID, successorID string }
+
+// listing has a repository's snapshots, and a state that precedes their listing.
+type listing struct {
+	state     *cluster.State
+	snapshots []*service.Backup
+}
+
+func (j expiryJob) runExpiries(ctx context.Context, listings <-chan listing) {
+	for {
+		select {
+		case latest := <-listings:
+			j.applyPolicies(ctx, latest.state, latest.snapshots)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// applyPolicies repeats a refused deletion with a new listing.
+func (j expiryJob) applyPolicies(ctx context.Context, state *cluster.State, snapshots []*service.Backup) {
+	defer j.passedChecks.Clear()
+	err := j.deleteExpiredSnapshots(ctx, state, snapshots)
+	for err != nil && timeutil.SleepFor(ctx, time.Second) {
+		state = j.Node.GetState()
+		snapshots, err = j.listLiveSnapshots(ctx, state)
+		if err == nil {
+			err = j.deleteExpiredSnapshots(ctx, state, snapshots)
+		} else {
+			timeutil.SleepFor(ctx, maintenanceRetryDelay)
+		}
+	}
+}
+
+// listLiveSnapshots omits the snapshots whose deletion state has committed.
+func (j expiryJob) listLiveSnapshots(ctx context.Context, state *cluster.State) (snapshots []*service.Backup, err error) {
+	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
+	defer cancel()
+	err = j.useRepository(j.location, func(r *repository.Repository) (err error) {
+		snapshots, err = r.ListSnapshots(ctx, "")
+		return err
+	})
+	return excludeDeleting(state, snapshots), err
+}
+
 // deleteExpiredSnapshots needs a state that precedes the listing of snapshots. The deletion is refused if a policy has
 // changed since, or another deletion may have removed the snapshots that the policies intend to keep.
-func (j maintenanceJob) deleteExpiredSnapshots(ctx context.Context, state *cluster.State, snapshots []*service.Backup) error {
-	if len(j.listExpiredIDs(state, snapshots, time.Now(), true)) == 0 {
+func (j expiryJob) deleteExpiredSnapshots(ctx context.Context, state *cluster.State, snapshots []*service.Backup) error {
+	if len(state.Repositories[j.location.Name].GetPolicies()) == 0 {
 		return nil
 	}
 	now, isTimeConfirmed := j.readMajorityTime(ctx, j.location)
 	ids := j.excludeLastRestorable(ctx, snapshots, j.listExpiredIDs(state, snapshots, now, isTimeConfirmed))
+	if len(ids) == 0 {
+		return nil
+	}
 	// A restore may have begun and ended meanwhile. After the barrier, the state has its index.
 	if _, err := j.Node.ReadRetentionClock(ctx); err != nil {
 		return err
@@ -38,6 +95,9 @@ func (j maintenanceJob) deleteExpiredSnapshots(ctx context.Context, state *clust
 		return nil
 	}
 	deletion := &protocol.SnapshotDeletion{SnapshotIds: ids, ExpectedDeletionCount: new(state.SnapshotDeletionCount)}
+	if j.Node.GetState().HasVersion(cluster.VersionRestoreFencesExpiry) {
+		deletion.LastRestoredShardId = state.GetLastRestoredShardID()
+	}
 	err := j.commitSnapshotChange(ctx, &protocol.SnapshotChange{Operation: &protocol.SnapshotChange_DeleteSnapshots{DeleteSnapshots: deletion}})
 	if err == nil {
 		j.Logger.Info("policies deleted expired snapshots", "repository", j.location.Name, "snapshots", ids)
@@ -46,7 +106,7 @@ func (j maintenanceJob) deleteExpiredSnapshots(ctx context.Context, state *clust
 }
 
 // listExpiredIDs applies max_age only if isTimeConfirmed.
-func (j maintenanceJob) listExpiredIDs(state *cluster.State, snapshots []*service.Backup, now time.Time, isTimeConfirmed bool) (ids []string) {
+func (j expiryJob) listExpiredIDs(state *cluster.State, snapshots []*service.Backup, now time.Time, isTimeConfirmed bool) (ids []string) {
 	for _, policy := range state.Repositories[j.location.Name].GetPolicies() {
 		definition, err := schedule.DecodeDefinition(policy)
 		if err != nil || !policy.IsEnabled {
@@ -66,8 +126,14 @@ type indexExpiry struct {
 	expiredIDs, successorIDs []string
 }
 
-func groupExpiriesByIndex(snapshots []*service.Backup, expiredIDs []string) map[string]indexExpiry {
+// groupExpiriesByIndex counts the source of a restored index as its first snapshot, although that has another uuid.
+func groupExpiriesByIndex(state *cluster.State, snapshots []*service.Backup, expiredIDs []string) map[string]indexExpiry {
 	expiries := map[string]indexExpiry{}
+	for _, index := range state.Indices {
+		if id := index.Origin.GetSnapshotId(); slices.Contains(expiredIDs, id) {
+			expiries[index.Uuid] = indexExpiry{expiredIDs: []string{id}}
+		}
+	}
 	for _, snapshot := range snapshots {
 		isExpired := slices.Contains(expiredIDs, snapshot.ID)
 		for _, index := range snapshot.Indices {
@@ -76,10 +142,11 @@ func groupExpiriesByIndex(snapshots []*service.Backup, expiredIDs []string) map[
 			case !snapshot.IsComplete() || !isExpired && !exists:
 				continue
 			case isExpired:
-				expiry.index, expiry.expiredIDs = index, append(expiry.expiredIDs, snapshot.ID)
+				expiry.expiredIDs = append(expiry.expiredIDs, snapshot.ID)
 			default:
 				expiry.successorIDs = append(expiry.successorIDs, snapshot.ID)
 			}
+			expiry.index = index
 			expiries[index.UUID] = expiry
 		}
 	}
@@ -88,22 +155,30 @@ func groupExpiriesByIndex(snapshots []*service.Backup, expiredIDs []string) map[
 
 // excludeLastRestorable removes from expiredIDs the snapshots of each index that has later snapshots, of which none
 // can be read back. The read-back marks a corrupt file, so the next snapshot uploads it again.
-func (j maintenanceJob) excludeLastRestorable(ctx context.Context, snapshots []*service.Backup, expiredIDs []string) []string {
+func (j expiryJob) excludeLastRestorable(ctx context.Context, snapshots []*service.Backup, expiredIDs []string) []string {
 	// idleNodeIDs gives each node one shard at a time.
 	nodeIDs := slices.Compact(slices.Sorted(slices.Values(append(j.Node.GetState().ListLiveNodeIDs(), j.Node.GetNodeID()))))
 	idleNodeIDs := make(chan protocol.NodeID, len(nodeIDs))
 	for _, id := range nodeIDs {
 		idleNodeIDs <- id
 	}
+	// Every restore needs the metadata object, which all indices of a snapshot share.
+	metadataChecks := map[string]func() error{}
+	for _, snapshot := range snapshots {
+		metadataChecks[snapshot.ID] = sync.OnceValue(func() error { return j.checkMetadata(ctx, snapshot.ID) })
+	}
 	var mutex sync.Mutex
 	var checks sync.WaitGroup
-	for _, expiry := range groupExpiriesByIndex(snapshots, expiredIDs) {
+	for _, expiry := range groupExpiriesByIndex(j.Node.GetState(), snapshots, expiredIDs) {
 		checks.Go(func() {
 			// A file that a successor shares with the oldest snapshot was inherited through the others.
 			expiry.index.ParentID = expiry.expiredIDs[0]
 			var err error
 			for _, id := range expiry.successorIDs {
-				err = j.checkSuccessor(ctx, &service.Backup{ID: id, Indices: []service.SnapshotIndex{expiry.index}}, idleNodeIDs)
+				err = metadataChecks[id]()
+				if err == nil {
+					err = j.checkSuccessor(ctx, &service.Backup{ID: id, Indices: []service.SnapshotIndex{expiry.index}}, idleNodeIDs)
+				}
 				if err == nil {
 					break
 				}
@@ -120,8 +195,19 @@ func (j maintenanceJob) excludeLastRestorable(ctx context.Context, snapshots []*
 	return expiredIDs
 }
 
+func (j expiryJob) checkMetadata(ctx context.Context, snapshotID string) error {
+	return j.useRepository(j.location, func(r *repository.Repository) error {
+		_, err := r.ReadMetadata(ctx, snapshotID)
+		return err
+	})
+}
+
 // checkSuccessor distributes the shards of the only index of successor over the nodes.
-func (j maintenanceJob) checkSuccessor(ctx context.Context, successor *service.Backup, idleNodeIDs chan protocol.NodeID) error {
+func (j expiryJob) checkSuccessor(ctx context.Context, successor *service.Backup, idleNodeIDs chan protocol.NodeID) error {
+	check := successorCheck{successor.Indices[0].UUID, successor.Indices[0].ParentID, successor.ID}
+	if _, hasPassed := j.passedChecks.Load(check); hasPassed {
+		return nil
+	}
 	checks, ctx := errgroup.WithContext(ctx)
 	for number := range successor.Indices[0].ShardCount {
 		nodeID := <-idleNodeIDs
@@ -132,7 +218,11 @@ func (j maintenanceJob) checkSuccessor(ctx context.Context, successor *service.B
 			})
 		})
 	}
-	return checks.Wait()
+	err := checks.Wait()
+	if err == nil {
+		j.passedChecks.Store(check, true)
+	}
+	return err
 }
 
 // delegateRequest executes request locally if it fails on nodeID, which may be down or of an earlier release.

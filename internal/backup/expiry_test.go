@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -25,6 +26,8 @@ type fakeNode struct {
 	state           *cluster.State
 	peerClockOffset time.Duration
 	changes         []*protocol.SnapshotChange
+	// onChange, if set, returns the result of each change.
+	onChange func() protocol.AdminError
 }
 
 func (n *fakeNode) GetState() *cluster.State                                { return n.state }
@@ -34,6 +37,9 @@ func (*fakeNode) ReadRetentionClock(context.Context) (time.Duration, error) { re
 
 func (n *fakeNode) ExecuteAdmin(_ context.Context, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
 	n.changes = append(n.changes, request.GetChangeSnapshots())
+	if n.onChange != nil {
+		return &protocol.AdminResponse{Error: n.onChange()}, nil
+	}
 	return &protocol.AdminResponse{}, nil
 }
 
@@ -55,7 +61,7 @@ func (recordSource) WriteRecords(output io.Writer) error {
 
 // expiryFixture has two complete snapshots of a policy whose max_age has expired the first.
 type expiryFixture struct {
-	maintenanceJob
+	expiryJob
 	node       *fakeNode
 	repository *repository.Repository
 	snapshots  []*service.Backup
@@ -73,7 +79,7 @@ func newExpiryFixture(t *testing.T) *expiryFixture {
 	}
 	f := &expiryFixture{node: &fakeNode{state: cluster.BuildState(records)}}
 	options := Options{Node: f.node, Config: &repository.Config{Paths: []string{t.TempDir()}}, Logger: slog.New(slog.DiscardHandler)}
-	f.maintenanceJob = maintenanceJob{NewService(options), record}
+	f.expiryJob = expiryJob{maintenanceJob{NewService(options), record}, &sync.Map{}}
 	f.repository, err = repository.Open(f.Config, record)
 	testutil.RequireNoError(t, err)
 	t.Cleanup(func() { f.repository.Close() })
@@ -91,8 +97,17 @@ func newExpiryFixture(t *testing.T) *expiryFixture {
 	return f
 }
 
+func (f *expiryFixture) corruptObject(t *testing.T, pattern string) {
+	paths, err := filepath.Glob(filepath.Join(f.Config.Paths[0], pattern))
+	testutil.RequireNoError(t, err)
+	content, err := os.ReadFile(paths[0])
+	testutil.RequireNoError(t, err)
+	content[0] ^= 1
+	testutil.RequireNoError(t, os.WriteFile(paths[0], content, 0o600))
+}
+
 func TestPolicyDeletesOnlyOnProof(t *testing.T) {
-	for _, fault := range []string{"none", "fast clock", "corrupt successor", "restore during the listing"} {
+	for _, fault := range []string{"none", "fast clock", "corrupt successor", "corrupt metadata", "corrupt successor of a restored index", "restore during the listing"} {
 		t.Run(fault, func(t *testing.T) {
 			f := newExpiryFixture(t)
 			state := f.node.state
@@ -100,12 +115,13 @@ func TestPolicyDeletesOnlyOnProof(t *testing.T) {
 			case "fast clock":
 				f.node.peerClockOffset = -time.Hour
 			case "corrupt successor":
-				paths, err := filepath.Glob(filepath.Join(f.Config.Paths[0], "data", "*", f.snapshots[1].ID+"*"))
-				testutil.RequireNoError(t, err)
-				content, err := os.ReadFile(paths[0])
-				testutil.RequireNoError(t, err)
-				content[0] ^= 1
-				testutil.RequireNoError(t, os.WriteFile(paths[0], content, 0o600))
+				f.corruptObject(t, "data/*/"+f.snapshots[1].ID+"*")
+			case "corrupt metadata":
+				f.corruptObject(t, "manifests/"+f.snapshots[1].ID+"/metadata")
+			case "corrupt successor of a restored index":
+				f.snapshots[0].Indices[0].UUID = "deleted"
+				state.Indices["scans"].Origin = &protocol.IndexOrigin{SnapshotId: f.snapshots[0].ID}
+				f.corruptObject(t, "data/*/"+f.snapshots[1].ID+"*")
 			case "restore during the listing":
 				records := state.BuildSnapshot()
 				records.Indices = append(records.Indices, &protocol.Index{Name: "restored", Uuid: "restored", Origin: &protocol.IndexOrigin{SnapshotId: f.snapshots[0].ID}})
@@ -116,6 +132,39 @@ func TestPolicyDeletesOnlyOnProof(t *testing.T) {
 				t.Fatalf("the policy has committed %v", f.node.changes)
 			}
 		})
+	}
+}
+
+func TestRefusedDeletionRepeatsNoReadBack(t *testing.T) {
+	f := newExpiryFixture(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	f.node.onChange = func() protocol.AdminError {
+		// The first refusal takes all slots, so another read-back would block.
+		if !f.readBacks.slots.TryAcquire(maxTransferCount) {
+			cancel()
+		}
+		return protocol.AdminError_ADMIN_ERROR_CONFLICT
+	}
+	f.applyPolicies(ctx, f.node.state, f.snapshots)
+	if len(f.node.changes) != 2 {
+		t.Fatalf("the policy has sent %v, expected a deletion and its retry", f.node.changes)
+	}
+}
+
+func TestListingDoesNotWaitForReadBack(t *testing.T) {
+	f := newExpiryFixture(t)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	f.node.state.Settings = map[string]string{f.repository.LocationSetting: "true"}
+	testutil.RequireNoError(t, f.readBacks.slots.Acquire(ctx, maxTransferCount))
+	f.node.onChange = func() protocol.AdminError {
+		cancel()
+		return protocol.AdminError_ADMIN_ERROR_NONE
+	}
+	f.runListings(ctx)
+	if len(f.node.changes) != 1 || f.node.changes[0].GetReportListing() == nil {
+		t.Fatalf("the job has sent %v, expected a listing report", f.node.changes)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"syncset/internal/backup/repository"
@@ -93,6 +94,10 @@ func (j maintenanceJob) runCleanups(ctx context.Context) {
 }
 
 func (j maintenanceJob) runListings(ctx context.Context) {
+	listings := make(chan listing, 1)
+	var expiry sync.WaitGroup
+	defer expiry.Wait()
+	expiry.Go(func() { expiryJob{j, &sync.Map{}}.runExpiries(ctx, listings) })
 	j.repeatAttempts(ctx, (*protocol.Repository).GetListing, func(state *cluster.State, result *protocol.MaintenanceJob) error {
 		record, report := state.Repositories[j.location.Name], &protocol.ListingReport{Result: result, BackupTimesMs: map[string]int64{}}
 		var snapshots []*service.Backup
@@ -117,18 +122,24 @@ func (j maintenanceJob) runListings(ctx context.Context) {
 		if err != nil {
 			result.Failure = j.describeFailure(err)
 		}
-		snapshots = slices.DeleteFunc(snapshots, func(snapshot *service.Backup) bool { return state.IsSnapshotDeleting(snapshot.ID) })
+		snapshots = excludeDeleting(state, snapshots)
 		for uuid, snapshot := range schedule.FindNewestBackups(state, snapshots) {
 			report.BackupTimesMs[uuid] = snapshot.StartTime.UnixMilli()
 		}
-		if err := j.deleteExpiredSnapshots(ctx, state, snapshots); err != nil {
-			return err
+		select {
+		case <-listings: // This listing replaces one that the expiry has not started.
+		default:
 		}
+		listings <- listing{state, snapshots}
 		if err == nil && record.Listing != nil && !record.Listing.IsDue() && maps.Equal(record.BackupTimesMs, report.BackupTimesMs) {
 			return nil
 		}
 		return j.commitSnapshotChange(ctx, &protocol.SnapshotChange{Operation: &protocol.SnapshotChange_ReportListing{ReportListing: report}})
 	})
+}
+
+func excludeDeleting(state *cluster.State, snapshots []*service.Backup) []*service.Backup {
+	return slices.DeleteFunc(snapshots, func(snapshot *service.Backup) bool { return state.IsSnapshotDeleting(snapshot.ID) })
 }
 
 func (j maintenanceJob) commitSnapshotChange(ctx context.Context, change *protocol.SnapshotChange) error {

@@ -34,16 +34,16 @@ func (j policyJob) runPolicy(ctx context.Context) {
 	definition, err := schedule.DecodeDefinition(j.policy)
 	var startTime time.Time
 	if err == nil {
-		startTime, err = definition.ComputeStartTime(j.policy, time.Now())
+		startTime, err = definition.ComputeStartTime(j.policy, j.readScheduleClock())
 	}
 	if err != nil {
 		j.Logger.Error("snapshot policy is invalid", "policy", j.policy.Name, "error", err)
 		return
 	}
-	for time.Now().Before(startTime) && ctx.Err() == nil {
-		timeutil.SleepFor(ctx, min(time.Until(startTime), clockCheckInterval))
+	for j.readScheduleClock().Before(startTime) && ctx.Err() == nil {
+		timeutil.SleepFor(ctx, min(startTime.Sub(j.readScheduleClock()), clockCheckInterval))
 		// The clock that gave startTime may have been ahead, and corrected since.
-		if currentStartTime, _ := definition.ComputeStartTime(j.policy, time.Now()); currentStartTime.Before(startTime) {
+		if currentStartTime, _ := definition.ComputeStartTime(j.policy, j.readScheduleClock()); currentStartTime.Before(startTime) {
 			startTime = currentStartTime
 		}
 	}
@@ -51,7 +51,7 @@ func (j policyJob) runPolicy(ctx context.Context) {
 	if _, err := j.Node.ReadRetentionClock(ctx); err != nil {
 		return
 	}
-	now := time.Now()
+	now := j.readScheduleClock()
 	nextTime, _ := definition.ComputeNextTime(now) // ComputeStartTime has validated the expression.
 	snapshot := &service.Backup{
 		Name:      j.policy.Name + now.UTC().Format("-2006-01-02t15.04.05-") + strings.ToLower(rand.Text()[:8]),
@@ -92,10 +92,9 @@ func (j policyJob) startScheduledSnapshot(ctx context.Context, definition *sched
 	ctx, cancel := context.WithTimeout(ctx, metadataTimeout)
 	defer cancel()
 	return j.useRepository(j.definition, func(r *repository.Repository) error {
-		if definition.MaxAge > 0 { // A snapshot that a slow clock has dated would expire early.
-			now, _ := j.readMajorityTime(ctx, j.definition)
-			r.ClockOffset = time.Until(now)
-		}
+		// Expiry takes both the ages and the order of snapshots from their start times.
+		now, _ := j.readMajorityTime(ctx, j.definition)
+		r.ClockOffset = time.Until(now)
 		return j.startSnapshot(ctx, r, j.definition.Name, snapshot, indices)
 	})
 }

@@ -57,13 +57,15 @@ type Service struct {
 	// loadedCopies has a *restoreJob key for each restoring copy that holds its data. copyLoaded signals an addition.
 	loadedCopies sync.Map
 	copyLoaded   chan struct{}
+	// readScheduleClock is time.Now, except in tests.
+	readScheduleClock func() time.Time
 }
 
 // NewService returns a service whose jobs start with Run.
 func NewService(options Options) *Service {
 	return &Service{
 		Options: options, uploads: newTransferLimits(), downloads: newTransferLimits(), readBacks: newTransferLimits(),
-		pinnedBytes: semaphore.NewWeighted(maxPinnedSize), copyLoaded: make(chan struct{}, 1),
+		pinnedBytes: semaphore.NewWeighted(maxPinnedSize), copyLoaded: make(chan struct{}, 1), readScheduleClock: time.Now,
 	}
 }
 

@@ -59,6 +59,12 @@ func (s *Service) openSource(ctx context.Context, copyID protocol.CopyID) (*engi
 			return nil, nil, err
 		}
 		size := min(source.GetPinnedSize(), maxPinnedSize)
+		if size > reservedSize {
+			isReserved := s.pinnedBytes.TryAcquire(size - reservedSize)
+			if isReserved {
+				reservedSize = size
+			}
+		}
 		if size <= reservedSize {
 			s.pinnedBytes.Release(reservedSize - size)
 			return source, func() { source.Close(); s.pinnedBytes.Release(size) }, nil

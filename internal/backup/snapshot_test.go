@@ -24,7 +24,7 @@ func TestUploadsWaitForPinnedMemory(t *testing.T) {
 		Position: protocol.Position{Term: 1, SeqNo: 1}, Operation: protocol.OperationCreate, Version: 1, Key: protocol.NewKey("parcel", "scan"), Source: []byte("{}"),
 	}})
 	s := NewService(Options{Engine: e})
-	_, closeSource, err := s.openSource(t.Context(), 1)
+	source, closeSource, err := s.openSource(t.Context(), 1)
 	testutil.RequireNoError(t, err)
 	isUncharged := s.pinnedBytes.TryAcquire(maxPinnedSize)
 	closeSource()
@@ -36,6 +36,11 @@ func TestUploadsWaitForPinnedMemory(t *testing.T) {
 	if _, _, err := s.openSource(ctx, 1); !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("openSource returned err=%v at maxPinnedSize, expected it to wait", err)
 	}
+	// ctx has expired, so this call fails if it waits for more than the source's size.
+	s.pinnedBytes.Release(source.GetPinnedSize())
+	_, closeSource, err = s.openSource(ctx, 1)
+	testutil.RequireNoError(t, err)
+	closeSource()
 }
 
 func TestEachLocationKeepsItsRateLimit(t *testing.T) {

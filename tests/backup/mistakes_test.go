@@ -12,7 +12,7 @@ import (
 	"syncset/tests/testcluster"
 )
 
-// TestRecoveryFromMistakes follows "Recover from a mistake" in docs/backup.md, and runs its three scripts.
+// TestRecoveryFromMistakes follows "Recover from a mistake" in docs/backup.md, and runs its four scripts.
 func TestRecoveryFromMistakes(t *testing.T) {
 	testutil.SkipUnlessLong(t)
 	t.Parallel()
@@ -20,8 +20,8 @@ func TestRecoveryFromMistakes(t *testing.T) {
 	testutil.RequireNoError(t, err)
 	_, procedure, _ := strings.Cut(string(page), "## Recover from a mistake")
 	scripts := regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllStringSubmatch(procedure, -1)
-	if len(scripts) != 3 {
-		t.Fatalf("the procedure has %d scripts, expected 3", len(scripts))
+	if len(scripts) != 4 {
+		t.Fatalf("the procedure has %d scripts, expected 4", len(scripts))
 	}
 	cluster, s, _ := startWithRepository(t, devcluster.Options{NodeCount: 3, ControllerCount: 1})
 	deployment, err := os.ReadFile("../../docs/deployment.md")
@@ -75,6 +75,12 @@ func TestRecoveryFromMistakes(t *testing.T) {
 	for _, key := range []string{"scan-1?routing=P1002", "state-P1002?routing=P1002", "scan-2?routing=P1003"} {
 		s.requireStatus(200, "DELETE /scans/_doc/"+key, "")
 	}
-	runScript(scripts[2][1])
+	runScript(scripts[3][1])
 	requireScans("3")
+
+	// This is the state that a late scan stores while version 1000 is missing.
+	const statePath = "/scans/_doc/state-P1002?routing=P1002"
+	s.requireStatus(200, "PUT "+statePath+"&version_type=force&version=500", `{"state": "collected"}`)
+	runScript(scripts[1][1] + scripts[2][1])
+	s.requireStatus(200, "GET "+statePath, "", `"sorted"`, `"_version":1000`)
 }

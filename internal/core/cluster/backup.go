@@ -34,15 +34,17 @@ func (e *editor) startRestore(start *protocol.RestoreStart) *protocol.ChangeResu
 			return refuseConflict("snapshot [" + id + "]")
 		}
 	}
-	result := e.createIndices(start.GetIndices()...)
-	if result.GetError() == protocol.AdminError_ADMIN_ERROR_NONE && e.HasVersion(VersionRestoreFencesExpiry) && e.hasSnapshotPolicy() {
-		e.SnapshotDeletionCount++
-	}
-	return result
+	return e.createIndices(start.GetIndices()...)
 }
 
-func (s *State) hasSnapshotPolicy() bool {
-	return slices.ContainsFunc(listRecords(s.Repositories), func(r *protocol.Repository) bool { return len(r.Policies) > 0 })
+// GetLastRestoredShardID returns the FirstShardId of the newest restored index, or zero. A later restore has a higher one.
+func (s *State) GetLastRestoredShardID() (id uint64) {
+	for _, index := range s.Indices {
+		if index.Origin != nil {
+			id = max(id, index.FirstShardId)
+		}
+	}
+	return id
 }
 
 // reportRestores applies each report that it does not refuse, and returns the first refusal.

@@ -115,7 +115,8 @@ func mergeKeys(first, second map[string]string) map[string]string {
 
 // deleteSnapshots commits the deletion. The listing job records it in the location, and then requests a cleanup.
 func (e *editor) deleteSnapshots(r *protocol.Repository, deletion *protocol.SnapshotDeletion) *protocol.ChangeResult {
-	if deletion.ExpectedDeletionCount != nil && *deletion.ExpectedDeletionCount != e.SnapshotDeletionCount {
+	hasUnseenRestore := e.HasVersion(VersionRestoreFencesExpiry) && e.GetLastRestoredShardID() > deletion.LastRestoredShardId
+	if deletion.ExpectedDeletionCount != nil && (*deletion.ExpectedDeletionCount != e.SnapshotDeletionCount || hasUnseenRestore) {
 		return refuseConflict("the snapshots")
 	}
 	restores := e.ListRestoredSnapshots()

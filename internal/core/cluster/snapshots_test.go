@@ -116,6 +116,17 @@ func TestFailureLastsUntilItsIndicesAreCovered(t *testing.T) {
 	}
 }
 
+func TestRestoreRefusesNoOtherRestoreOrLaterDeletion(t *testing.T) {
+	f := &snapshotFixture{t, BuildState(&protocol.StateDelta{ClusterId: "cluster", Version: 1, ClusterVersion: VersionRestoreFencesExpiry,
+		Repositories: []*protocol.Repository{{Name: "backups", Policies: []*protocol.SnapshotPolicy{{Name: "nightly"}}}},
+	})}
+	f.requireResult(isApplied, buildRestore(0, "first"))
+	f.requireResult(isApplied, buildRestore(0, "second"))
+	f.requireResult(isApplied, f.buildChange(&protocol.SnapshotChange{Operation: &protocol.SnapshotChange_DeleteSnapshots{DeleteSnapshots: &protocol.SnapshotDeletion{
+		SnapshotIds: []string{"sunday"}, ExpectedDeletionCount: new(uint64(0)), LastRestoredShardId: f.state.GetLastRestoredShardID(),
+	}}}))
+}
+
 func TestRestoreRefusesEarlierPolicyDeletion(t *testing.T) {
 	for version, expected := range map[uint32]protocol.AdminError{Version3: isApplied, Version4: protocol.AdminError_ADMIN_ERROR_CONFLICT} {
 		f := &snapshotFixture{t, BuildState(&protocol.StateDelta{ClusterId: "cluster", Version: 1, ClusterVersion: version,

@@ -914,8 +914,10 @@ type SnapshotDeletion struct {
 	SnapshotIds []string               `protobuf:"bytes,1,rep,name=snapshot_ids,json=snapshotIds,proto3" json:"snapshot_ids,omitempty"`
 	// If set, the request fails with ADMIN_ERROR_CONFLICT unless the state has this snapshot_deletion_count.
 	ExpectedDeletionCount *uint64 `protobuf:"varint,2,opt,name=expected_deletion_count,json=expectedDeletionCount,proto3,oneof" json:"expected_deletion_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// From cluster version 4, a request with expected_deletion_count also fails if a restored index has a higher first_shard_id.
+	LastRestoredShardId uint64 `protobuf:"varint,3,opt,name=last_restored_shard_id,json=lastRestoredShardId,proto3" json:"last_restored_shard_id,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SnapshotDeletion) Reset() {
@@ -958,6 +960,13 @@ func (x *SnapshotDeletion) GetSnapshotIds() []string {
 func (x *SnapshotDeletion) GetExpectedDeletionCount() uint64 {
 	if x != nil && x.ExpectedDeletionCount != nil {
 		return *x.ExpectedDeletionCount
+	}
+	return 0
+}
+
+func (x *SnapshotDeletion) GetLastRestoredShardId() uint64 {
+	if x != nil {
+		return x.LastRestoredShardId
 	}
 	return 0
 }
@@ -1906,10 +1915,11 @@ const file_admin_proto_rawDesc = "" +
 	"\x18expected_policy_revision\x18\v \x01(\x04R\x16expectedPolicyRevision\x12 \n" +
 	"\fnext_time_ms\x18\f \x01(\x03R\n" +
 	"nextTimeMsB\v\n" +
-	"\toperation\"\x8e\x01\n" +
+	"\toperation\"\xc3\x01\n" +
 	"\x10SnapshotDeletion\x12!\n" +
 	"\fsnapshot_ids\x18\x01 \x03(\tR\vsnapshotIds\x12;\n" +
-	"\x17expected_deletion_count\x18\x02 \x01(\x04H\x00R\x15expectedDeletionCount\x88\x01\x01B\x1a\n" +
+	"\x17expected_deletion_count\x18\x02 \x01(\x04H\x00R\x15expectedDeletionCount\x88\x01\x01\x123\n" +
+	"\x16last_restored_shard_id\x18\x03 \x01(\x04R\x13lastRestoredShardIdB\x1a\n" +
 	"\x18_expected_deletion_count\"\xf6\x01\n" +
 	"\rListingReport\x12/\n" +
 	"\x06result\x18\x01 \x01(\v2\x17.syncset.MaintenanceJobR\x06result\x12\x1f\n" +
