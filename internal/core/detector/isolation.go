@@ -14,6 +14,8 @@ const (
 	isolationDuration = 10 * time.Second
 	// minBlockageFactor, times FailureTimeout, lets a member check reveal that the reporting primary is the isolated node.
 	minBlockageFactor = 4
+	// singleRackDelayFactor, times FailureTimeout, lets a member check reveal that the reported rack is the isolated one.
+	singleRackDelayFactor = 3
 )
 
 // isolationEvidence determines whether a node that the leader hears is cut off from its peers.
@@ -24,7 +26,11 @@ type isolationEvidence struct {
 	unresponsiveReportTimes map[protocol.NodeID]time.Duration
 	// suspicionEndTime follows a request that leaves a shard without any working replica.
 	suspicionEndTime time.Duration
-	isolationEndTime time.Duration
+	// The verdict applies from isolationStartTime until isolationEndTime.
+	isolationStartTime, isolationEndTime time.Duration
+	// peerRack is the rack of all peers in the evidence, which could as well be the isolated side. It is empty
+	// if they are in several racks.
+	peerRack string
 	// Primaries have reported since blockageStartTime that they cannot reach the node's recovering copies.
 	// That evidence expires at blockageEndTime.
 	blockageStartTime, blockageEndTime time.Duration
@@ -82,6 +88,12 @@ func (d *Detector) recordBlockedRecovery(observer, reported *NodeMonitor) {
 	isolation := &reported.isolation
 	if d.now >= isolation.blockageEndTime {
 		isolation.blockageStartTime, observer.needsMemberCheck = d.now, true
+		if d.now >= isolation.isolationEndTime {
+			isolation.peerRack = observer.Record.Rack
+		}
+	}
+	if isolation.peerRack != observer.Record.Rack {
+		isolation.peerRack = ""
 	}
 	minDuration := minBlockageFactor * d.options.FailureTimeout
 	isolation.blockageEndTime = d.now + max(removalRequestWindow, minDuration)
@@ -109,26 +121,70 @@ func (d *Detector) isRecoveryBlocked(observer, reported *NodeMonitor) bool {
 	return isBlocked
 }
 
-// isIsolated reports whether the node has recently asked to remove all replicas of a shard, and has
-// reported at least two healthy nodes. One faulty node is more likely than two. A reported node
-// counts only once it has been heard again, because a primary can notice a crash before the leader. It does
-// not count if it has been down since, which explains the request.
+// isIsolated reports whether the node is cut off from its peers. Evidence that concerns one other rack is
+// discarded if that rack has an isolated node.
 func (d *Detector) isIsolated(monitor *NodeMonitor) bool {
 	isolation := &monitor.isolation
-	if d.now < isolation.suspicionEndTime && d.now >= isolation.isolationEndTime {
-		healthyCount := 0
-		for id, requestTime := range isolation.removalRequestTimes {
-			if suspected := d.monitors[id]; suspected == nil || d.now-requestTime > removalRequestWindow || requestTime < suspected.returnTime {
-				delete(isolation.removalRequestTimes, id)
-			} else if d.hasWorkedSince(suspected, requestTime) {
-				healthyCount++
-			}
-		}
-		if healthyCount >= 2 {
-			isolation.isolationEndTime = d.now + isolationDuration
+	if d.now < isolation.suspicionEndTime && !d.isIsolatedFromSeveralRacks(monitor) {
+		d.evaluateRemovalRequests(monitor)
+	}
+	explainsEvidence := func(peer *NodeMonitor) bool {
+		return peer.Record.Rack == isolation.peerRack && peer.isReachable && d.isIsolatedFromSeveralRacks(peer)
+	}
+	if d.now < isolation.isolationEndTime && d.hasThirdRack(monitor) && slices.ContainsFunc(d.monitorList, explainsEvidence) {
+		isolation.isolationEndTime = 0
+	}
+	return d.now >= isolation.isolationStartTime && d.now < isolation.isolationEndTime
+}
+
+func (d *Detector) isIsolatedFromSeveralRacks(monitor *NodeMonitor) bool {
+	return d.now < monitor.isolation.isolationEndTime && monitor.isolation.peerRack == ""
+}
+
+// hasThirdRack reports whether a live node can show which of the node's rack and its peerRack is isolated.
+func (d *Detector) hasThirdRack(monitor *NodeMonitor) bool {
+	ownRack, peerRack := monitor.Record.Rack, monitor.isolation.peerRack
+	return peerRack != "" && peerRack != ownRack && slices.ContainsFunc(d.monitorList, func(other *NodeMonitor) bool {
+		return other.Status.IsUp && other.Record.Rack != ownRack && other.Record.Rack != peerRack
+	})
+}
+
+// evaluateRemovalRequests starts a verdict on a node that has asked to remove all replicas of a shard, if it has
+// reported at least two healthy nodes. One faulty node is more likely than two, and one faulty rack than two.
+// A reported node counts only once it has been heard again, because a primary can notice a crash before
+// the leader. It does not count if it has been down since, which explains the request.
+func (d *Detector) evaluateRemovalRequests(monitor *NodeMonitor) {
+	isolation := &monitor.isolation
+	var healthyPeers []*NodeMonitor
+	peerRacks := map[string]bool{}
+	for id, requestTime := range isolation.removalRequestTimes {
+		switch peer := d.monitors[id]; {
+		case peer == nil || d.now-requestTime > removalRequestWindow || requestTime < peer.returnTime:
+			delete(isolation.removalRequestTimes, id)
+		case !d.hasWorkedSince(peer, requestTime):
+		case peer.Status.Rank <= RankSlow:
+			healthyPeers = append(healthyPeers, peer)
+			peerRacks[peer.Record.Rack] = true
+		case d.now < peer.isolation.isolationEndTime && peer.isolation.peerRack == monitor.Record.Rack:
+			peerRacks[peer.Record.Rack] = true // Its own verdict rests only on this node's rack.
 		}
 	}
-	return d.now < isolation.isolationEndTime
+	switch {
+	case len(peerRacks) >= 2:
+		isolation.peerRack = ""
+	case len(healthyPeers) >= 2 && d.now >= isolation.isolationEndTime:
+		isolation.peerRack = healthyPeers[0].Record.Rack
+	default:
+		return
+	}
+	isolation.isolationStartTime = d.now
+	if d.hasThirdRack(monitor) {
+		isolation.isolationStartTime += singleRackDelayFactor * d.options.FailureTimeout
+		for _, peer := range healthyPeers {
+			peer.needsMemberCheck = true
+		}
+	}
+	isolation.isolationEndTime = isolation.isolationStartTime + isolationDuration
 }
 
 // hasWorkedSince reports whether the node has been heard working after requestTime. One that
@@ -138,7 +194,7 @@ func (d *Detector) hasWorkedSince(suspected *NodeMonitor, requestTime time.Durat
 	if suspected.Status.Rank == RankEligible {
 		margin = sessionResetGrace
 	}
-	return suspected.Status.Rank <= RankSlow && d.isResponsive(suspected) && !suspected.Health.GetIsDiskStalled() &&
+	return suspected.Status.IsUp && d.isResponsive(suspected) && !suspected.Health.GetIsDiskStalled() &&
 		suspected.lastHeardTime >= requestTime+margin
 }
 

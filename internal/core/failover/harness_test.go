@@ -59,6 +59,7 @@ type harness struct {
 	hasQuorum        bool
 	failsProposals   bool
 	blocksCatchUp    bool
+	isolatedRack     string
 	sealDelay        time.Duration
 	entryCount       int
 	sealCount        int
@@ -130,6 +131,11 @@ func (h *harness) crashNode(node *modelNode) {
 
 func (h *harness) listRack(rack string) []*modelNode {
 	return slices.DeleteFunc(slices.Clone(h.nodeList), func(node *modelNode) bool { return h.state.Nodes[node.id].Rack != rack })
+}
+
+// isPartitioned reports whether exactly one of the nodes is in isolatedRack.
+func (h *harness) isPartitioned(a, b protocol.NodeID) bool {
+	return h.isolatedRack != "" && (h.state.Nodes[a].GetRack() == h.isolatedRack) != (h.state.Nodes[b].GetRack() == h.isolatedRack)
 }
 
 func (h *harness) Propose(proposalID uint64, command *protocol.Command) {
@@ -237,6 +243,9 @@ func (h *harness) requestAdditions() {
 				h.catchUpStart[listed.Id] = h.now
 			}
 			node := h.nodes[listed.NodeId]
+			if h.isPartitioned(shard.GetPrimary().GetNodeId(), node.id) {
+				return false
+			}
 			return !h.blocksCatchUp && !node.blocksCatchUp && node.isWorking() && !node.health.GetIsDiskStalled() && h.now-h.catchUpStart[listed.Id] >= catchUpDuration
 		})
 		if !hasLiveCandidate {
