@@ -5,6 +5,12 @@ A clone's controller and gateway started before the clone's nodes. A deletion th
 
 **Cause.** The clone's state has the original's cluster id and node addresses until the clone's nodes register. Gateways register no session id, so `admitPeer` admits every gateway.
 
-**Why it is open.** The cluster state has no record of a gateway that a node could compare. No fix was tried.
+**Fix.** The leader sends each gateway the incarnations of the nodes that have had no session in its term, and the gateway does not dial those.
+A gateway takes the list from its first leader, and afterwards only removes from it. So an election or the loss of the majority takes no node from a running gateway.
+Nodes do not ask the leader about a gateway, because every new connection would then depend on the leader.
 
-**Test.** `tests/knownbugs/testdata/gaps/clone-gateway-writes-to-original/repro.py`, which is expected to fail.
+**Tests.** `TestGatewayConfirmsOnlyNodesThatHadASessionWithOneOfItsLeaders`, which fails if the leader sends no list. Only the script that showed the bug checked the
+refused dial: the deletion now gets 500, and the original keeps the document.
+
+**Cost and limits.** The optional field `LeaderFrame.unconfirmed_incarnations`. A gateway that starts while a node has not reached the current leader cannot dial that
+node until it does. A gateway or a leader of an earlier release has no such check.

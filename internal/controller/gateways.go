@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"time"
@@ -153,4 +154,29 @@ func (l *leadership) listGateways() (gateways []*protocol.GatewayInfo) {
 		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Host, b.Host))
 	})
 	return gateways
+}
+
+// initializeUnconfirmedNodes requires l.mutex.
+func (l *leadership) initializeUnconfirmedNodes() {
+	incarnations := map[protocol.NodeID]uint64{}
+	for id, record := range l.state.Nodes {
+		incarnations[id] = record.Incarnation
+	}
+	l.unconfirmedNodes.Store(&incarnations)
+}
+
+// confirmNode lets gateways dial the node. It requires l.mutex.
+func (l *leadership) confirmNode(id protocol.NodeID) {
+	incarnations := maps.Clone(*l.unconfirmedNodes.Load())
+	delete(incarnations, id)
+	l.unconfirmedNodes.Store(&incarnations)
+}
+
+// listUnconfirmedIncarnations returns LeaderFrame.unconfirmed_incarnations. The call must precede listDeltas, so that
+// a gateway has a node's new address before the old incarnation leaves the list.
+func (s *session) listUnconfirmedIncarnations() []uint64 {
+	if s.gateway == nil {
+		return nil
+	}
+	return slices.Collect(maps.Values(*s.leadership.unconfirmedNodes.Load()))
 }

@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"syncset/internal/controller/client"
 	"syncset/internal/core/protocol"
 	"syncset/internal/testutil"
 )
@@ -44,5 +45,33 @@ func TestGatewaysLeaveNoRecordAndKeepTheirIncarnation(t *testing.T) {
 	// A record for each gateway would take several kilobytes.
 	if size := proto.Size(observed.state.BuildSnapshot()); len(observed.state.Nodes) != 1 || size > 500 {
 		t.Errorf("the state has %d nodes and %d bytes, expected 1 node and at most 500 bytes", len(observed.state.Nodes), size)
+	}
+}
+
+func TestGatewayConfirmsOnlyNodesThatHadASessionWithOneOfItsLeaders(t *testing.T) {
+	g := startGroup(t, 1)
+	startGateway := func() (*testNode, *client.UnconfirmedNodes) {
+		options := g.buildNodeOptions()
+		options.Node.Id |= protocol.GatewayIDFlag
+		options.UnconfirmedNodes = &client.UnconfirmedNodes{}
+		gateway := startNode(t, options)
+		testutil.WaitUntil(t, "the gateway has a state", func() bool { return gateway.getObservation().state != nil })
+		return gateway, options.UnconfirmedNodes
+	}
+	connectedNode, absentNode := g.startRegisteredNode(), g.startRegisteredNode()
+	oldGateway, oldUnconfirmed := startGateway()
+	g.stopControllers(0)
+	absentNode.Close()
+	g.startControllers(0)
+	newGateway, newUnconfirmed := startGateway()
+	testutil.WaitUntil(t, "the connected node is confirmed", func() bool { return !newUnconfirmed.HasIncarnation(connectedNode.getObservation().incarnation) })
+	oldGateway.putSetting("a", "1")
+	newGateway.putSetting("a", "2")
+	incarnation := absentNode.getObservation().incarnation
+	if oldUnconfirmed.HasIncarnation(incarnation) {
+		t.Errorf("the election revoked the confirmation of incarnation %d", incarnation)
+	}
+	if !newUnconfirmed.HasIncarnation(incarnation) {
+		t.Errorf("incarnation %d is confirmed without a session", incarnation)
 	}
 }

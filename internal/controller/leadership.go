@@ -40,6 +40,8 @@ type leadership struct {
 	// publishedAddresses and publishedVoters are its content. They belong to the goroutine of runMembership.
 	publishedAddresses []string
 	publishedVoters    []*wire.Member
+	// unconfirmedNodes has the incarnation of each node that has had no session in this term. It is replaced under mutex.
+	unconfirmedNodes atomic.Pointer[map[protocol.NodeID]uint64]
 	// growthMutex serializes the requests that enlarge the metadata.
 	growthMutex sync.Mutex
 	// membershipMutex serializes changes of the Raft configuration.
@@ -91,6 +93,7 @@ func (c *Controller) runLeadership(ctx context.Context, m *member) {
 	l.mutex.Lock()
 	state := c.stateMachine.setObserver(l.handleState)
 	l.state = state
+	l.initializeUnconfirmedNodes()
 	l.machine = failover.NewLeader(time.Since(l.startTime), c.options.Failover, state, l)
 	l.mutex.Unlock()
 	defer c.stateMachine.setObserver(nil)

@@ -70,7 +70,8 @@ func (n *nodeConnection) serveSession(l *leadership, hello *wire.Hello) {
 		s.openSession(welcome.Incarnation, hello.Health)
 		defer s.closeSession()
 	}
-	if n.conn.WriteMessage(l.addTime(&wire.LeaderFrame{Welcome: welcome})) == nil && welcome.Incarnation != 0 {
+	frame := &wire.LeaderFrame{Welcome: welcome, UnconfirmedIncarnations: s.listUnconfirmedIncarnations()}
+	if n.conn.WriteMessage(l.addTime(frame)) == nil && welcome.Incarnation != 0 {
 		s.writeFrames(hello.StateVersion)
 	}
 }
@@ -149,6 +150,7 @@ func (s *session) openSession(incarnation uint64, health *protocol.NodeHealth) {
 			previous.connection.closeConnection()
 		}
 		l.sessions[s.nodeID], s.frameTime = s, now
+		l.confirmNode(s.nodeID)
 		l.machine.HandleSessionOpened(now, s.nodeID, incarnation)
 		l.machine.HandleHeartbeat(now, s.nodeID, health)
 	})
@@ -221,6 +223,7 @@ func (s *session) writeFrames(version uint64) {
 	heartbeatTimer := time.NewTimer(0)
 	defer heartbeatTimer.Stop()
 	var sentAddresses *[]byte
+	var sentUnconfirmedCount int
 	for {
 		var last *wire.LeaderFrame
 		select {
@@ -236,6 +239,10 @@ func (s *session) writeFrames(version uint64) {
 			heartbeatTimer.Reset(wire.LeaderHeartbeatInterval)
 			continue
 		}
+		unconfirmed := s.listUnconfirmedIncarnations()
+		if last == nil && len(unconfirmed) != sentUnconfirmedCount { // Continuous deltas postpone the heartbeat.
+			last = &wire.LeaderFrame{}
+		}
 		var chunks [][]byte
 		for _, delta := range s.listDeltas(version) {
 			chunks, version = append(chunks, delta.frames...), delta.version
@@ -248,6 +255,7 @@ func (s *session) writeFrames(version uint64) {
 			frames, sentAddresses = append(frames, *addresses), addresses
 		}
 		if last != nil {
+			last.UnconfirmedIncarnations, sentUnconfirmedCount = unconfirmed, len(unconfirmed)
 			encoded, err := proto.Marshal(s.leadership.addTime(last))
 			if err != nil {
 				return

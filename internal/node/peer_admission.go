@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"syncset/internal/controller/client"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/transport"
@@ -38,6 +39,17 @@ func (n *Node) admitPeer(id protocol.NodeID, sessionID uint64) bool {
 		return true
 	}
 	return <-results
+}
+
+// newAddressResolver returns a transport.MeshOptions.ResolveAddress that keeps the gateway of a cloned cluster from
+// dialing the original's nodes, which admit every gateway.
+func (n *Node) newAddressResolver(unconfirmed *client.UnconfirmedNodes) func(protocol.NodeID) string {
+	return func(id protocol.NodeID) string {
+		if state := n.GetState(); state == nil || unconfirmed.HasIncarnation(state.Nodes[id].GetIncarnation()) {
+			return ""
+		}
+		return n.resolveAddress(id) // It reads the state again, since a confirmation can follow a new address.
+	}
 }
 
 // checkForOriginal must run before endpoint has a Mesh. If a node has moved together with its DNS name, a leftover

@@ -68,6 +68,8 @@ type Options struct {
 	OnLostChanges func() error
 	// OnFailure reports that the node can never join. The client has stopped.
 	OnFailure func(error)
+	// UnconfirmedNodes, which may be nil, is filled before the first OnState, and then only shrinks.
+	UnconfirmedNodes *UnconfirmedNodes
 	// ReadWallClock defaults to time.Now.
 	ReadWallClock func() time.Time
 }
@@ -337,6 +339,7 @@ func (c *Client) handleSessionEvent(received event) error {
 
 func (c *Client) handleFrame(frame *wire.LeaderFrame) error {
 	c.recordLeaderTime(frame)
+	c.recordConfirmations(frame)
 	switch {
 	case frame.IsSessionEnd:
 		return errSessionEnded

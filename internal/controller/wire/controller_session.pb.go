@@ -411,9 +411,12 @@ type LeaderFrame struct {
 	// The leader's Unix time, beside a welcome, a message, an admin reply or no part. Needs cluster version 3.
 	TimeMs int64 `protobuf:"varint,60,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// Beside controller_addresses, the voters and the leader's log position.
-	VoterReport   *RecoveryReport `protobuf:"bytes,70,opt,name=voter_report,json=voterReport,proto3" json:"voter_report,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VoterReport *RecoveryReport `protobuf:"bytes,70,opt,name=voter_report,json=voterReport,proto3" json:"voter_report,omitempty"`
+	// For a gateway, beside a welcome, a message, an admin reply or no part: the incarnations of the nodes that have had no
+	// session with this leader. Releases before cluster version 4 send none.
+	UnconfirmedIncarnations []uint64 `protobuf:"varint,80,rep,packed,name=unconfirmed_incarnations,json=unconfirmedIncarnations,proto3" json:"unconfirmed_incarnations,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *LeaderFrame) Reset() {
@@ -505,6 +508,13 @@ func (x *LeaderFrame) GetTimeMs() int64 {
 func (x *LeaderFrame) GetVoterReport() *RecoveryReport {
 	if x != nil {
 		return x.VoterReport
+	}
+	return nil
+}
+
+func (x *LeaderFrame) GetUnconfirmedIncarnations() []uint64 {
+	if x != nil {
+		return x.UnconfirmedIncarnations
 	}
 	return nil
 }
@@ -812,7 +822,7 @@ const file_controller_session_proto_rawDesc = "" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12/\n" +
 	"\x06report\x18\x02 \x01(\v2\x17.syncset.RecoveryReportR\x06report\x12#\n" +
 	"\rstate_version\x18\x03 \x01(\x04R\fstateVersion\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\fR\x05state\"\xf5\x03\n" +
+	"\x05state\x18\x04 \x01(\fR\x05state\"\xb0\x04\n" +
 	"\vLeaderFrame\x125\n" +
 	"\awelcome\x18\x01 \x01(\v2\x1b.syncset.controller.WelcomeR\awelcome\x12?\n" +
 	"\vdelta_chunk\x18\x02 \x01(\v2\x1e.syncset.controller.DeltaChunkR\n" +
@@ -824,7 +834,8 @@ const file_controller_session_proto_rawDesc = "" +
 	"\bgreeting\x18\x06 \x01(\v2\".syncset.controller.LeaderGreetingR\bgreeting\x12$\n" +
 	"\x0eis_session_end\x18\a \x01(\bR\fisSessionEnd\x12\x17\n" +
 	"\atime_ms\x18< \x01(\x03R\x06timeMs\x12E\n" +
-	"\fvoter_report\x18F \x01(\v2\".syncset.controller.RecoveryReportR\vvoterReport\"\xa1\x01\n" +
+	"\fvoter_report\x18F \x01(\v2\".syncset.controller.RecoveryReportR\vvoterReport\x129\n" +
+	"\x18unconfirmed_incarnations\x18P \x03(\x04R\x17unconfirmedIncarnations\"\xa1\x01\n" +
 	"\aWelcome\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x120\n" +
