@@ -10,4 +10,8 @@
 
 **Repeated:** 3 of 3; the control exits 0.
 
-**Open.** No fix has been tried yet. `tests/knownbugs/testdata/operations/policy-deletes-backup-of-lost-shard/repro.py` is expected to fail.
+**Fix:** A snapshot's result lists the history number of each shard. For a shard whose history has changed, a policy keeps the newest complete snapshot of each earlier history. Snapshots without the numbers count as one earlier history. Failing the waiting snapshot would not have been enough, because the next one lacks the documents too.
+
+**Test:** `TestPolicyKeepsTheNewestSnapshotOfEachEndedHistory`, which fails without the fix. The script that showed the bug now finds a snapshot with all 900 documents.
+
+**Cost:** The optional member `HistoryNumbers` in a result. The kept snapshot outlasts `max_age` and `max_count`, until the operator deletes it or the index. An earlier release does not keep it.

@@ -117,7 +117,7 @@ func removeIndexDetails(snapshots []*service.Backup) {
 			snapshot.Indices[i].UUID, snapshot.Indices[i].ParentID = "", ""
 		}
 		if snapshot.Result != nil {
-			snapshot.Result.LastTerms, snapshot.Result.Stats = nil, nil
+			snapshot.Result.LastTerms, snapshot.Result.Stats, snapshot.Result.HistoryNumbers = nil, nil, nil
 		}
 	}
 }

@@ -90,6 +90,8 @@ type SnapshotResult struct {
 	// LastTerms holds the highest primary term of any entry.
 	LastTerms map[string]uint64
 	Stats     map[string]SnapshotStats
+	// HistoryNumbers has the HistoryNumber of each shard's manifest. Releases before cluster version 4 omit it.
+	HistoryNumbers map[string][]uint64 `json:",omitempty"`
 }
 
 // SnapshotStats counts all files of a snapshot, and those that it uploaded itself.

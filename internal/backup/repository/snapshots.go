@@ -215,6 +215,10 @@ func (r *Repository) ListPendingShards(ctx context.Context, snapshot *service.Ba
 func (r *Repository) CompleteSnapshot(ctx context.Context, snapshot *service.Backup) error {
 	shards := ListShards(snapshot.Indices)
 	stats, terms := make([]service.SnapshotStats, len(shards)), make([]uint64, len(shards))
+	historyNumbers := map[string][]uint64{}
+	for _, index := range snapshot.Indices {
+		historyNumbers[index.UUID] = append(historyNumbers[index.UUID], make([]uint64, index.ShardCount)...)
+	}
 	manifestSizes, err := r.listObjects(ctx, path.Join(manifestDirectory, snapshot.ID), "")
 	if err != nil {
 		return err
@@ -223,6 +227,7 @@ func (r *Repository) CompleteSnapshot(ctx context.Context, snapshot *service.Bac
 		manifest, err := r.ReadManifest(ctx, snapshot.ID, shard)
 		if err == nil {
 			stats[i], terms[i] = manifest.computeStats(snapshot.ID), manifest.Contents.Summary.Applied.Term
+			historyNumbers[shard.IndexUUID][shard.Number] = manifest.HistoryNumber
 			stats[i].Total.AddFile(manifestSizes[shard.String()])
 			stats[i].Incremental.AddFile(manifestSizes[shard.String()])
 		}
@@ -231,7 +236,7 @@ func (r *Repository) CompleteSnapshot(ctx context.Context, snapshot *service.Bac
 	if err != nil {
 		return err
 	}
-	result := service.SnapshotResult{EndTime: time.Now(), LastTerms: map[string]uint64{}, Stats: map[string]service.SnapshotStats{}}
+	result := service.SnapshotResult{EndTime: time.Now(), LastTerms: map[string]uint64{}, Stats: map[string]service.SnapshotStats{}, HistoryNumbers: historyNumbers}
 	for i, shard := range shards {
 		result.Stats[shard.IndexUUID] = result.Stats[shard.IndexUUID].AddStats(stats[i])
 		result.LastTerms[shard.IndexUUID] = max(result.LastTerms[shard.IndexUUID], terms[i])

@@ -7,6 +7,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
 	"syncset/internal/service"
 )
 
@@ -27,8 +28,35 @@ func FindNewestBackups(state *cluster.State, snapshots []*service.Backup) map[st
 	return newest
 }
 
+// listEndedHistoryBackups returns the id of the newest complete snapshot of each history that an acceptance of data loss
+// has ended in a shard of index. Later snapshots lack the lost documents. All unknown histories of a shard count as one.
+func listEndedHistoryBackups(state *cluster.State, index *protocol.Index, snapshots []*service.Backup) (ids []string) {
+	isSameIndex := func(listed service.SnapshotIndex) bool { return listed.UUID == index.Uuid }
+	for shardNumber := range int(index.GetSettings().GetShardCount()) {
+		historyID := state.GetShard(index.FirstShardId + uint64(shardNumber)).GetHistoryId()
+		if historyID == 0 {
+			continue
+		}
+		isHistoryVisited := map[uint64]bool{1 + historyID: true}
+		for _, snapshot := range slices.Backward(snapshots) {
+			if !snapshot.IsComplete() {
+				continue
+			}
+			var historyNumber uint64
+			if numbers := snapshot.Result.HistoryNumbers[index.Uuid]; shardNumber < len(numbers) {
+				historyNumber = numbers[shardNumber]
+			}
+			if !isHistoryVisited[historyNumber] && slices.ContainsFunc(snapshot.Indices, isSameIndex) {
+				isHistoryVisited[historyNumber], ids = true, append(ids, snapshot.ID)
+			}
+		}
+	}
+	return ids
+}
+
 // listProtectedIDs returns the snapshots that no policy deletes: the newest of each existing index, the source of each
 // restored index that has none yet, and each policy's latest if it is complete, which a wrong clock may have dated too early.
+// It includes those of listEndedHistoryBackups.
 func listProtectedIDs(state *cluster.State, snapshots []*service.Backup) map[string]bool {
 	isProtected, newest := map[string]bool{}, FindNewestBackups(state, snapshots)
 	for _, index := range state.Indices {
@@ -36,6 +64,9 @@ func listProtectedIDs(state *cluster.State, snapshots []*service.Backup) map[str
 			isProtected[snapshot.ID] = true
 		} else {
 			isProtected[index.Origin.GetSnapshotId()] = true
+		}
+		for _, id := range listEndedHistoryBackups(state, index, snapshots) {
+			isProtected[id] = true
 		}
 	}
 	for id := range state.ListRestoredSnapshots() {

@@ -123,3 +123,21 @@ func TestListExpiredIDs(t *testing.T) {
 		}
 	}
 }
+
+func TestPolicyKeepsTheNewestSnapshotOfEachEndedHistory(t *testing.T) {
+	state := cluster.BuildState(&protocol.StateDelta{
+		Indices: []*protocol.Index{{Name: "scans", Uuid: "scans", FirstShardId: 1, Settings: &protocol.IndexSettings{ShardCount: 2}}},
+		Shards:  []*protocol.Shard{{Id: 1}, {Id: 2, HistoryId: 7}},
+	})
+	var snapshots []*service.Backup
+	for i, historyNumbers := range [][]uint64{nil, nil, {1, 1}, {1, 1}, {1, 4}, {1, 8}, {1, 8}} {
+		snapshots = append(snapshots, &service.Backup{
+			ID: fmt.Sprint(i), UserMetadata: `{"sm_policy": "nightly"}`, Indices: []service.SnapshotIndex{{Name: "scans", UUID: "scans"}},
+			Result: &service.SnapshotResult{HistoryNumbers: map[string][]uint64{"scans": historyNumbers}},
+		})
+	}
+	expectedIDs := []string{"5", "2", "0"}
+	if ids := (&Definition{MaxCount: 1}).ListExpiredIDs(state, "nightly", snapshots, time.Now()); !slices.Equal(ids, expectedIDs) {
+		t.Errorf("the policy deletes %v, expected %v", ids, expectedIDs)
+	}
+}
