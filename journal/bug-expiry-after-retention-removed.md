@@ -10,4 +10,8 @@
 
 **Repeated:** 3 of 3 (one with `--longer`). **Control:** without the crash, the documents expire before the change and none after it: 0 of 2.
 
-**Open.** No fix has been tried yet. `tests/knownbugs/testdata/core/expiry-after-retention-removed/repro.py` is expected to fail.
+**Fix:** A primary without enough healthy members logs no expiry. One that was logged before the primary noticed the failure cannot be revoked, because a replica may have it. If the retention is then raised or removed, reads wait until that entry commits, as they do for an inherited expiry.
+
+**Tests:** The scenarios `retention_removed_during_outage` and `retention_removed_beside_uncommitted_expiry`, which both fail without the fix. The script that showed the bug now keeps all 100 documents.
+
+**Cost and limits:** Expiry is delayed while a shard refuses writes for lack of copies. In the second case the shard also refuses reads until the outage ends, and the documents of that entry still expire. The settings request does not wait for the primary to receive the new state.

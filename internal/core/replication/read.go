@@ -35,7 +35,7 @@ func (p *primary) queueConfirmation(waiting pendingPrimaryCheck) {
 }
 
 func (p *primary) releaseConfirmations() {
-	if len(p.inheritedReads) > 0 && p.isNoopCommitted() {
+	if len(p.inheritedReads) > 0 && p.isNoopCommitted() && !p.hasOutdatedExpiry() {
 		for i := range p.inheritedReads {
 			p.startRead(&p.inheritedReads[i])
 		}
@@ -61,7 +61,7 @@ func (p *primary) releaseConfirmations() {
 			p.acknowledgeBatch(&waiting.batch)
 		case waiting.read == nil:
 			p.uncommitted = append(p.uncommitted, waiting.batch)
-		case p.touchesInheritedEntries(waiting.read):
+		case p.touchesInheritedEntries(waiting.read), p.hasOutdatedExpiry():
 			p.inheritedReads = append(p.inheritedReads, *waiting)
 		default:
 			p.startRead(waiting)

@@ -28,6 +28,9 @@ type retentionState struct {
 	logged partition.Summary
 	// hasInheritedExpiry is set if an entry of an earlier term, which may have committed, expires documents.
 	hasInheritedExpiry bool
+	// expirySeqNo is this term's last expiry. expiryRetention is the shortest retention of those that are not applied.
+	expirySeqNo     uint64
+	expiryRetention time.Duration
 	// stampBarrierID is the barrier for the partitions through stampSeqNo, or zero.
 	stampBarrierID, stampSeqNo uint64
 }
@@ -69,9 +72,26 @@ func (p *primary) expireDuePartitions(index *protocol.Index) {
 		}
 		closeSeqNo = closed.CloseSeqNo
 	}
-	if closeSeqNo != 0 {
-		p.logEntry(protocol.Entry{Operation: protocol.OperationExpirePartitions, TargetSeqNo: closeSeqNo})
+	// An entry that cannot commit now would commit after the outage, when the retention may have been raised.
+	if closeSeqNo == 0 || !p.hasEnoughHealthyMembers() {
+		return
 	}
+	r := &p.retention
+	if r.expirySeqNo <= p.applied.SeqNo || retention < r.expiryRetention {
+		r.expiryRetention = retention
+	}
+	p.logEntry(protocol.Entry{Operation: protocol.OperationExpirePartitions, TargetSeqNo: closeSeqNo})
+	r.expirySeqNo = p.log.getLast().SeqNo
+}
+
+// hasOutdatedExpiry reports whether the retention was raised or removed after an uncommitted expiry was logged. The entry
+// cannot be revoked, so a read would return documents that appear to be retained and then vanish.
+func (p *primary) hasOutdatedExpiry() bool {
+	if p.retention.expirySeqNo <= p.applied.SeqNo {
+		return false
+	}
+	retention := p.manager.state.FindIndexByShard(p.shardID).GetRetention()
+	return retention == 0 || retention > p.retention.expiryRetention
 }
 
 // closeDuePartition closes the open partition once the clock has left the span that holds the last stamp.
