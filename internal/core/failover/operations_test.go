@@ -168,6 +168,24 @@ func TestCopiesLeaveADiskThatStaysFull(t *testing.T) {
 	}
 }
 
+func TestCopiesLeaveAFullDiskWhileARackIsDown(t *testing.T) {
+	options := defaultOptions
+	options.RebuildDelay = 2 * time.Second
+	// With three nodes, the rack has no other one.
+	for nodeCount, expectedCount := range map[int]int{6: 0, 3: 12} {
+		h := newHarness(t, options, nodeCount, 3, 12)
+		for _, node := range h.listRack(h.state.Nodes[3].Rack) {
+			h.crashNode(node)
+		}
+		h.runFor(time.Second)
+		h.nodes[1].health = &protocol.NodeHealth{IsDiskFull: true}
+		h.runFor(5 * options.RebuildDelay)
+		if copyCount := h.countCopies(1); copyCount != expectedCount || !h.isWritable() {
+			t.Fatalf("copyCount=%d on node 1 of %d, expected %d and writable shards", copyCount, nodeCount, expectedCount)
+		}
+	}
+}
+
 func TestRollingRestartKeepsAllShardsWritable(t *testing.T) {
 	h := newHarness(t, defaultOptions, 6, 3, 24)
 	for _, node := range h.nodeList {

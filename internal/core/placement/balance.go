@@ -115,7 +115,8 @@ func (p *Planner) planPrimaryMove(plan *Plan, shard *protocol.Shard, meanPrimary
 	crossesMean := float64(sourceCounts.inIndex) > meanPrimaryCount && float64(targetCounts.inIndex) < meanPrimaryCount
 	shouldMove := improvesBalance(sourceCounts, targetCounts) && (crossesMean || !p.isDirectPass)
 	if p.unsettledShards[shard.Id] {
-		shouldMove = len(shard.InSync) > int(shard.TargetCopyCount) && p.chooseSurplusMember(shard).Id == shard.PrimaryCopyId
+		hasSurplus := len(shard.InSync) > int(shard.TargetCopyCount) || p.hasReplacedFullMember(shard)
+		shouldMove = hasSurplus && p.chooseSurplusMember(shard).Id == shard.PrimaryCopyId
 	}
 	if shouldMove {
 		p.CountNewPrimary(shard.Id, target.NodeId)

@@ -129,7 +129,7 @@ func (p *Planner) planShardRepair(plan *Plan, shard *protocol.Shard) {
 	}
 	placement.AddedNodeIds = p.planNewCopies(shard, copies)
 	awaitsRack := slices.ContainsFunc(entry.holders, func(node *nodeEntry) bool { return node.canCatchUp() && addsRack(node) })
-	if isComplete && !awaitsRack && len(shard.InSync) > int(shard.TargetCopyCount) {
+	if isComplete && !awaitsRack && len(shard.InSync) > int(shard.TargetCopyCount) || p.hasReplacedFullMember(shard) {
 		// A surplus primary waits until planPrimaryMove has handed it off.
 		if surplus := p.chooseSurplusMember(shard); surplus.Id != shard.PrimaryCopyId {
 			placement.DroppedCopyIds = append(placement.DroppedCopyIds, surplus.Id)
@@ -140,6 +140,21 @@ func (p *Planner) planShardRepair(plan *Plan, shard *protocol.Shard) {
 	if len(placement.AddedNodeIds)+len(placement.DroppedCopyIds) > 0 {
 		plan.Placements = append(plan.Placements, placement)
 	}
+}
+
+// hasReplacedFullMember reports whether the surplus member is on a full disk and has been replaced in its rack, in a
+// shard that lacks only the copies of unavailable racks. It would otherwise block writes until those return.
+func (p *Planner) hasReplacedFullMember(shard *protocol.Shard) bool {
+	holders := p.shards[shard.Id].holders
+	if !slices.ContainsFunc(holders, func(node *nodeEntry) bool { return node.condition.IsDiskFull }) {
+		return false
+	}
+	surplusNode, finalNodes := p.nodes[p.chooseSurplusMember(shard).NodeId], p.classifyCopies(shard).finalNodes
+	unavailableNodes := slices.DeleteFunc(slices.Clone(holders), func(node *nodeEntry) bool {
+		return node.canCatchUp() || containsRack(finalNodes, node.record.Rack)
+	})
+	return surplusNode.condition.IsDiskFull && !slices.Contains(finalNodes, surplusNode) && containsRack(finalNodes, surplusNode.record.Rack) &&
+		len(finalNodes) >= max(int(shard.MinInSyncCopies), int(shard.TargetCopyCount)-countDistinctRacks(unavailableNodes))
 }
 
 func (p *Planner) planNewCopies(shard *protocol.Shard, copies copySummary) (nodeIDs []protocol.NodeID) {
