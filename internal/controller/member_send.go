@@ -123,7 +123,7 @@ func (m *member) AppendEntries(id raft.ServerID, target raft.ServerAddress, requ
 			return err
 		}
 	}
-	return nil
+	return m.delayNonVoterResponse(id, target, request, response)
 }
 
 // splitAppend returns consecutive requests with at most maxAppendSize bytes of entries, or with a single entry.

@@ -244,12 +244,16 @@ func (c *controllerProcess) broadcastLog(name consensusMessage) {
 		if peer == c.controller || !c.getMembership().hasMember(peer.name) {
 			continue
 		}
+		matchedCount := len(log)
+		if !slices.Contains(c.getMembership().voters, peer.name) {
+			matchedCount = committedCount // As in delayNonVoterResponse, the reply of a non-voter commits nothing.
+		}
 		c.sendRaftMessage(peer, name, func(follower *controllerProcess) {
 			follower.acceptLog(log, committedCount)
 			follower.sendRaftMessage(c.controller, "", func(receiver *controllerProcess) {
 				if receiver.role == roleLeader {
 					progress := &receiver.peers[peer.voterIndex]
-					progress.matchedCount, progress.confirmedRound = max(progress.matchedCount, len(log)), max(progress.confirmedRound, round)
+					progress.matchedCount, progress.confirmedRound = max(progress.matchedCount, matchedCount), max(progress.confirmedRound, round)
 					progress.announcementCount = max(progress.announcementCount, announcementCount)
 					progress.lastHeardTime = receiver.getTime()
 					receiver.advanceCommit()

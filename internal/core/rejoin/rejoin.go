@@ -13,7 +13,7 @@
 //   - Vote and pre-vote requests, sent or received, are dropped unless CanVote holds.
 //   - A Request is always answered, with BuildReply, even during the controller's own recovery.
 //   - A leader changes one voter at a time, between BeginVoterChange and CompleteVoterChange. It sends a
-//     controller its own removal only after the commit.
+//     controller its own removal only after the commit, and counts no response of one that lacks its own promotion.
 package rejoin
 
 import (
