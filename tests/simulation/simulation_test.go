@@ -36,6 +36,21 @@ var expectedEvents = []string{
 	"shard restored", "restore restarted", "node slow", "slow copy removed", "slow copy added back", "voter promoted", "voter removed",
 }
 
+// Each seed reaches a rare schedule of the bug that names it, until a change alters the simulation's random choices.
+func TestFixedBugsStayFixed(t *testing.T) {
+	for bug, seeds := range map[string][]uint64{
+		"promotion-commits-through-non-voter": {23474},
+		"group-retry-after-expiry":            {24749, 57431, 90084},
+		"damaged-member-blocks-addition":      {95211, 106608},
+	} {
+		for _, seed := range seeds {
+			if _, err := RunSeed(seed, nil); err != nil {
+				t.Errorf("%s: seed %d: %v", bug, seed, err)
+			}
+		}
+	}
+}
+
 func TestSeeds(t *testing.T) {
 	// The live heap is a few megabytes, so the default setting would collect continuously.
 	defer debug.SetGCPercent(debug.SetGCPercent(2000))

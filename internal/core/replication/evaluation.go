@@ -108,9 +108,9 @@ func (p *primary) admitRetry(batch *writeBatch) (isAdmitted bool) {
 	return true
 }
 
-// mayHaveChangedAfter includes a key without a record, if a record after seqNo may have been purged or have expired.
+// mayHaveChangedAfter includes a key without a record, if any record has been removed: an expiry after seqNo removes older records.
 func (p *primary) mayHaveChangedAfter(current *protocol.Document, seqNo uint64) bool {
-	return current.SeqNo > seqNo || !current.IsStored() && p.retention.logged.RemovedSeqNo > seqNo
+	return current.SeqNo > seqNo || !current.IsStored() && p.retention.logged.RemovedSeqNo > 0
 }
 
 // inferUnloggedResult answers a write that an earlier attempt has evaluated without an entry. Only an update has another
