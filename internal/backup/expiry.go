@@ -124,6 +124,8 @@ func (j expiryJob) listExpiredIDs(state *cluster.State, snapshots []*service.Bac
 type indexExpiry struct {
 	index                    service.SnapshotIndex
 	expiredIDs, successorIDs []string
+	// isLastExpired means that an expired snapshot is newer than successorIDs, which the next successor then replaces.
+	isLastExpired bool
 }
 
 // groupExpiriesByIndex counts the source of a restored index as its first snapshot, although that has another uuid.
@@ -143,10 +145,12 @@ func groupExpiriesByIndex(state *cluster.State, snapshots []*service.Backup, exp
 				continue
 			case isExpired:
 				expiry.expiredIDs = append(expiry.expiredIDs, snapshot.ID)
+			case expiry.isLastExpired:
+				expiry.successorIDs = []string{snapshot.ID}
 			default:
 				expiry.successorIDs = append(expiry.successorIDs, snapshot.ID)
 			}
-			expiry.index = index
+			expiry.index, expiry.isLastExpired = index, isExpired
 			expiries[index.UUID] = expiry
 		}
 	}

@@ -177,3 +177,14 @@ func TestSnapshotEndFreesDeletedParent(t *testing.T) {
 		t.Fatalf("the coordinator has committed %v, expected a cleanup request first", f.node.changes)
 	}
 }
+
+func TestKeptSnapshotIsNoSuccessorOfANewerOne(t *testing.T) {
+	var snapshots []*service.Backup
+	for _, id := range []string{"older", "kept", "newer", "newest"} {
+		snapshots = append(snapshots, &service.Backup{ID: id, Result: &service.SnapshotResult{}, Indices: []service.SnapshotIndex{{UUID: "scans"}}})
+	}
+	expiry := groupExpiriesByIndex(&cluster.State{}, snapshots, []string{"older", "newer"})["scans"]
+	if len(expiry.successorIDs) != 1 || expiry.successorIDs[0] != "newest" {
+		t.Errorf("successorIDs=%v, expected only the newest snapshot", expiry.successorIDs)
+	}
+}
