@@ -1,4 +1,4 @@
-"""The first of three controllers returns with an image from when it was the only voter. No process reaches it for 3 s, so it leads, and the nodes exit.
+"""The first of three controllers returns with an image from when it was the only voter. Only a new node reaches it, so it leads, and the nodes exit.
 
 --control: the nodes are not paused during its start.
 """
@@ -20,11 +20,13 @@ def run_scenario(is_control):
         cluster.write_documents("scans", range(100))
         time.sleep(2)
         cluster.crash_processes(cluster.controllers)
-        paused_nodes = [] if is_control else cluster.nodes
+        paused_nodes = [] if is_control else list(cluster.nodes)
         for node in paused_nodes:
             node.send_signal(signal.SIGSTOP)
         first_controller.restore_image()
         first_controller.start_process()
+        time.sleep(1)
+        cluster.nodes.append(Process(cluster, "node", f"n{len(cluster.nodes) + 1}", "r1").start_process())
         time.sleep(3)
         for node in paused_nodes:
             node.send_signal(signal.SIGCONT)
