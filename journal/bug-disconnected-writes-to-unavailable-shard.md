@@ -4,7 +4,7 @@
 
 **Severity:** low to medium
 
-**Promise:** L18; BUGS.md: work ends when its client leaves.
+**Promise:** Work ends when its client leaves.
 
 **Trigger:** Writes with `timeout=10m` to a shard that refuses writes, then a disconnection. `--pipelined`: `wait_for_active_shards=all`, and a CRLF before the disconnection.
 
