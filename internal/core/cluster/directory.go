@@ -34,8 +34,11 @@ func (s *State) CheckDirectory(request *protocol.Node) error {
 func (s *State) isIdleSinceRecovery(record *protocol.Node) (isIdle bool) {
 	for shard := range s.IterateShards {
 		index := findIndexByNode(shard.InSync, record.Id)
-		if index < 0 || len(shard.InSync) == 1 || shard.InSync[index].VerifiedIncarnation <= incarnationBeforeRecovery {
+		if index < 0 || shard.InSync[index].VerifiedIncarnation <= incarnationBeforeRecovery {
 			continue
+		}
+		if len(shard.InSync) == 1 {
+			return false // A sole member acknowledges writes without verifying another.
 		}
 		for _, member := range shard.InSync {
 			if member.NodeId != record.Id && member.VerifiedIncarnation > incarnationBeforeRecovery {

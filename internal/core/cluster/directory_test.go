@@ -58,12 +58,22 @@ func TestReplacedNodeRegainsItsNameOnlyIfShardsNeedIt(t *testing.T) {
 	f.expectAdmission(request, false)
 }
 
-func TestMovedNodeIsAdmittedIfItHasNotServedSinceARecovery(t *testing.T) {
+// The node may have acknowledged writes to the shard without replicas, although it has verified no other member.
+func TestLeftoverOfASoleMemberIsRefusedAfterARecovery(t *testing.T) {
 	f := newFixture(t, 2)
 	f.createPlacedIndex("single")
 	request, reports := f.copyDirectory(1), buildReports(f.state)
 	reports[1].Node.MeshSessionId = 7
 	reports[1].Copies = append(reports[1].Copies, &protocol.CopyReport{ShardId: 2, CopyId: 4, LastTerm: 1, LastSeqNo: 10})
+	f.replaceState(cluster.RecoverState(f.state, reports, 0).State)
+	f.expectApplied(f.buildLiveness(1, false))
+	f.expectAdmission(request, false)
+}
+
+func TestMovedNodeIsAdmittedIfItHasNotServedSinceARecovery(t *testing.T) {
+	f := newFixture(t, 2)
+	request, reports := f.copyDirectory(1), buildReports(f.state)
+	reports[1].Node.MeshSessionId = 7
 	f.replaceState(cluster.RecoverState(f.state, reports, 0).State)
 	f.expectApplied(f.buildLiveness(1, false))
 	f.expectAdmission(request, true)
