@@ -9,4 +9,4 @@ The node was refused as outdated, and 2 of 6 shards stayed red. The fix for left
 
 **Tests.** `TestMovedNodeIsAdmittedIfItHasNotServedSinceARecovery`, seen to fail without the fix.
 
-**Cost and limits.** A node that leads only shards without replicas is still refused in this case, and must start at its former address.
+**Cost and limits.** A node that leads a shard without replicas is still refused in this case, and must start at its former address.

@@ -14,4 +14,11 @@ and one disk. `99148f8` and `41d822d` ran alternately, three times each. The rac
 The median is 1.6 times as high. The cause is very probably [the second sync of each log batch](bug-last-log-batch.md), which alone raised it by a similar factor on a busy machine; no other fix was timed by itself.
 The first run of `99148f8` lost 1.8% of its CPU time to other tenants, which may explain its 236 ms. The wait at the return is otherwise longer than before, and has not been profiled.
 
-Not measured: saturated throughput, gateways (whose log entries are 10 bytes longer), and the fixes after `41d822d`.
+`leader-crash` and `resync-behind` ran likewise, with `--nodes 30 --rate 10000 --connections 2000 --duration 5s`, and lost nothing. Other tenants took CPU time in five of the six runs.
+
+| p50, ms | `99148f8` | `abed614` |
+|---|---|---|
+| `leader-crash` | 2.85, 2.99, 3.07 | 6.46, 7.14, 4.90 |
+| `resync-behind` | 3.86, 4.42, 2.98 | 5.86, 6.72, 5.34 |
+
+Not measured: saturated throughput, and gateways, whose log entries are 10 bytes longer.
