@@ -25,3 +25,6 @@ but passed without the workers' calls of it. `TestLargeMergeChecksTheHeap` faile
 **Cost.** Fewer concurrent large updates, and forced collections near the limit, at most one per 8 MiB of large documents. No format changes.
 
 **Measured** on a busy machine: 20 runs of the subtest peaked at 412 to 440 MiB, and a run of the whole test at 456. Three nodes with replicas peaked at 484.
+
+**Still open with replicas.** Of three later runs of the script on a busy machine, two peaked at 436 and 481 MiB, and one at 590 of 512. That run was not profiled. An update still makes five copies of its
+document, so the allocations are paced, but not bounded. `tests/knownbugs/testdata/limits/large-updates-exceed-budget/repro.py` is expected to fail, which it does only now and then.
