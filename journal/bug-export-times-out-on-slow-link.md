@@ -10,4 +10,12 @@
 
 **Control** (`--control`, exit status 0): 20 Mbit/s.
 
-**Open.** No fix has been tried yet. `tests/knownbugs/testdata/connectors/export-times-out-on-slow-link/repro.py` is expected to fail.
+**Failed attempt.** A timeout that restarts with each received byte. The node also ends a response after one minute, as a guard against slow readers, so the pages still never arrived.
+
+**Fix.** When the headers of a page arrive but its body times out, the export asks for pages an eighth as large. A node that does not answer or closes the connection changes no size.
+
+**Elsewhere.** An import's batches have 1 MiB, and `--concurrency` sets their number.
+
+**Test.** `TestExportShrinksPagesThatDoNotArriveInTime` fails without the fix.
+
+**Cost.** Each reduction takes a minute, and pages do not grow again during that export.

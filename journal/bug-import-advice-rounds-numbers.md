@@ -10,4 +10,12 @@
 
 **Control** (`--control`, exit status 0): the parcel numbers are strings.
 
-**Open.** No fix has been tried yet. `tests/knownbugs/testdata/connectors/import-advice-rounds-numbers/repro.py` is expected to fail.
+**Fix.** The messages advise `python3`, whose integers are exact, and `awk`, which joins indented objects without parsing them. One message also put a member name of the input into the advised command; it no longer does.
+
+**Not built.** Naming jq 1.7 in the message: Debian 12 has 1.6, and the command would still run there. A guard in the jq filter leaves those users without a conversion. Reading arrays in `import` would be a feature.
+
+**Elsewhere.** The manual's other uses of jq pass no document through it.
+
+**Test.** `TestAdvisedConversionsKeepLongNumbers` runs each advised command, and imports its output. It replaces the script, which could only run a jq command.
+
+**Cost.** Python keeps 17 significant digits of a fraction, and writes `1.10` as `1.1`.

@@ -10,4 +10,14 @@
 
 **Control** (`--control`, exit status 0): the states have external versions.
 
-**Open.** No fix has been tried yet. `tests/knownbugs/testdata/connectors/merged-daily-indices-lose-documents/repro.py` is expected to fail.
+**Fix.** No hit says whether its version is internal, so the import cannot choose the newer document. It now refuses to guess. `export --from-opensearch` writes each hit's `_index`.
+A line from another index is rejected, not superseded, if the stored document differs and its version is below 2^30, so not a timestamp. The guide gives the order, oldest first, and `--replace-existing` for internal versions.
+
+**Not built.** Rejecting every differing line with a lower version: a repeated import after later writes would exit with 1, which the manual rules out. Refusing to replace a lower version too: merges with small external versions would stop working.
+So the order still matters. An older index that is imported later wins if its version is higher, as does an older hit of an alias over several indices.
+
+**Elsewhere.** The same mistake in the recovery procedures is [fixed with flags](bug-deleted-index-recovery-drops-newer.md). Lines without `_version` were already rejected.
+
+**Test.** `TestMergeOfIndicesDropsNoLineWithAnInternalVersion` fails without the check.
+
+**Cost.** With external versions below 2^30, a line of another index that really is older is rejected too.

@@ -14,4 +14,8 @@ Cause: the first import writes in the new term, so `max_primary_term` takes it f
 
 In 99148f8: no, a regression
 
-**Open.** No fix has been tried yet. `tests/knownbugs/testdata/operator/second-salvage-import-is-rejected/repro.py` is expected to fail.
+**Why the import cannot decide.** Take two runs. In one, the first import stores key K with version 1 and source S. In the other, a client writes S to K after `accept-data-loss`, and gets version 1.
+The stored records are equal. The second import must replace the first and keep the other, so no rule over today's records is right in both. A mark on imported records would need a new bit in the log, the tables and
+the wire format. That was not built, because the import refuses with exit status 1 and loses nothing, and the runbook's single `salvage` over all copies avoids the case.
+
+**Open.** `tests/knownbugs/testdata/operator/second-salvage-import-is-rejected/repro.py` is expected to fail.

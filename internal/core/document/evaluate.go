@@ -80,9 +80,9 @@ func GetLoggedOutcome(operation protocol.Operation) protocol.Outcome {
 	}
 }
 
-// minTimestampVersion is below the current Unix time in seconds, and above any count of a document's writes
+// MinTimestampVersion is below the current Unix time in seconds, and above any count of a document's writes
 // since an acceptance of data loss. Such versions are comparable across histories.
-const minTimestampVersion = 1 << 30
+const MinTimestampVersion = 1 << 30
 
 // hasConflict checks the write's precondition. External versions also compare with a tombstone, so
 // that a late write cannot restore a deleted document.
@@ -90,7 +90,7 @@ func hasConflict(write *protocol.Write, current *protocol.Document) bool {
 	if write.Action == protocol.ActionCreate && current.IsLive {
 		return true
 	}
-	isOrderedByTime := current.IsLive && current.Version >= minTimestampVersion
+	isOrderedByTime := current.IsLive && current.Version >= MinTimestampVersion
 	if write.Condition.IsExternal() && write.IfPosition.Term != 0 && current.Term > write.IfPosition.Term && !isOrderedByTime {
 		return true // The request's max_primary_term protects later writes, whose versions may have started again from 1.
 	}

@@ -156,6 +156,9 @@ func (c *Client) sendTo(ctx context.Context, endpoint Endpoint, method, path str
 	return response, err
 }
 
+// ErrResponseBody marks a failure after the headers of a response have arrived.
+var ErrResponseBody = errors.New("read response")
+
 // Response is a completely read HTTP response.
 type Response struct {
 	StatusCode int
@@ -172,7 +175,7 @@ func (c *Client) Send(ctx context.Context, method, path string, body []byte) (*R
 	defer response.Body.Close()
 	responseBody, err := io.ReadAll(response.Body)
 	if err != nil {
-		return nil, fmt.Errorf("%s %s: read response: %w", method, path, err)
+		return nil, fmt.Errorf("%s %s: %w: %w", method, path, ErrResponseBody, err)
 	}
 	return &Response{StatusCode: response.StatusCode, Header: response.Header, Body: responseBody}, nil
 }

@@ -3,6 +3,7 @@ package transfer
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -27,7 +28,7 @@ const (
 
 type exporter struct {
 	*session
-	// pageDocumentCount is halved whenever a page exceeds a node's memory budget.
+	// pageDocumentCount falls whenever a page exceeds a node's memory budget, or does not arrive within attemptTimeout.
 	pageDocumentCount atomic.Int64
 	// The first page sets indexUUID and shardCount, before any concurrent read.
 	indexUUID  string
@@ -150,10 +151,18 @@ func (e *exporter) fetchPage(ctx context.Context, shard int, after string) (page
 	for {
 		documentCount := e.pageDocumentCount.Load()
 		path := fmt.Sprintf("/_syncset/export/%s?shard=%d&size=%d&after=%s", e.escapedIndex, shard, documentCount, after)
+		isLinkSlow := false
 		err = e.retryOperation(ctx, func() (err error) {
 			page, err = e.sendRequest(ctx, http.MethodGet, path, nil)
+			if isLinkSlow = documentCount > 1 && errors.Is(err, client.ErrResponseBody) && errors.Is(err, context.DeadlineExceeded); isLinkSlow {
+				return nil
+			}
 			return err
 		})
+		if isLinkSlow {
+			e.pageDocumentCount.CompareAndSwap(documentCount, max(1, documentCount/readAheadShardCount))
+			continue
+		}
 		if client.GetStatusCode(err) != http.StatusRequestEntityTooLarge || documentCount == 1 {
 			return page, err
 		}

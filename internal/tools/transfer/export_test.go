@@ -5,11 +5,16 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/apitest"
+	"syncset/internal/testutil"
 	"syncset/internal/tools/client"
 )
 
@@ -55,5 +60,26 @@ func TestExportFromOpenSearchRequiresASearchResult(t *testing.T) {
 		if _, err := Export(t.Context(), options, io.Discard); (err == nil) != (body == emptyResult) {
 			t.Errorf("the response %q gave the error %v", body, err)
 		}
+	}
+}
+
+func TestExportShrinksPagesThatDoNotArriveInTime(t *testing.T) {
+	server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	server.RequireStatus(201, "PUT /scans/_doc/1", "{}")
+	target, err := url.Parse(server.URL)
+	testutil.RequireNoError(t, err)
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if size, _ := strconv.Atoi(request.URL.Query().Get("size")); size < maxPageDocumentCount {
+			httputil.NewSingleHostReverseProxy(target).ServeHTTP(writer, request)
+			return
+		}
+		_ = http.NewResponseController(writer).Flush() // The body never ends.
+		<-request.Context().Done()
+	}))
+	t.Cleanup(proxy.Close)
+	options := buildOptions(proxy.URL)
+	options.Client.Timeout, options.RetryTimeout = time.Second, 20*time.Second
+	if count, err := Export(t.Context(), options, io.Discard); err != nil || count != 1 {
+		t.Errorf("export has %d documents and error %v, expected 1", count, err)
 	}
 }

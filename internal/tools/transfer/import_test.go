@@ -11,8 +11,11 @@ import (
 	"time"
 	"unicode/utf16"
 
+	"github.com/tidwall/gjson"
+
 	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/apitest"
+	"syncset/internal/testutil"
 	"syncset/internal/tools/client"
 )
 
@@ -107,4 +110,19 @@ func TestSalvagedLinesCanBeImportedWithForcedVersions(t *testing.T) {
 			t.Errorf("keepsExisting=%t: result is %+v and error is %v, expected 2 imported lines", keepsExisting, result, err)
 		}
 	}
+}
+
+func TestMergeOfIndicesDropsNoLineWithAnInternalVersion(t *testing.T) {
+	server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	formatLine := func(index string, version int, state string) string {
+		lines, err := formatHits(gjson.Parse(fmt.Sprintf(`[{"_index":%q,"_id":"1","_version":%d,"_source":{"state":%q}}]`, index, version, state)).Array())
+		testutil.RequireNoError(t, err)
+		return string(lines)
+	}
+	assertImportResult(t, server.URL, formatLine("day-1", 2, "in transit"), ImportResult{Imported: 1})
+	assertImportResult(t, server.URL, formatLine("day-2", 1, "delivered"), ImportResult{Rejected: 1})
+	assertImportResult(t, server.URL, formatLine("day-2", 1, "in transit"), ImportResult{Superseded: 1})
+	assertImportResult(t, server.URL, formatLine("scans", 1, "sorted"), ImportResult{Superseded: 1})
+	assertImportResult(t, server.URL, formatLine("day-3", 1_800_000_001, "returned"), ImportResult{Imported: 1})
+	assertImportResult(t, server.URL, formatLine("day-2", 1_800_000_000, "delivered"), ImportResult{Superseded: 1})
 }

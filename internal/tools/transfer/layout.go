@@ -15,6 +15,15 @@ import (
 var errBulkFormat = errors.New("this is an action line of the _bulk format, not a document; " +
 	"send such a file with curl -H 'Content-Type: application/x-ndjson' --data-binary @FILE URL/INDEX/_bulk")
 
+var errMultipleLines = errors.New("expected a JSON object on one line; convert indented objects with " +
+	`awk '{printf "%s", $0} /^}/ {print ""}' <FILE, and an array with ` + formatConversion("d"))
+
+// formatConversion returns a command that prints one element per line of arrayExpression, in which d is the input.
+// It does not use jq, which before version 1.7 rounds integers above 2^53.
+func formatConversion(arrayExpression string) string {
+	return `python3 -c 'import json,sys; d=json.load(sys.stdin.buffer); [print(json.dumps(e)) for e in ` + arrayExpression + `]' <FILE`
+}
+
 var bulkMetadataNames = []string{
 	"_index", "_id", "_type", "routing", "_routing", "version", "_version", "version_type", "_version_type", "if_seq_no", "if_primary_term",
 	"op_type", "pipeline", "require_alias", "retry_on_conflict", "_source", "dynamic_templates", "require_data_stream", "list_executed_pipelines",
@@ -31,14 +40,14 @@ func (f Fields) checkLayout(firstLine []byte, lines *lineReader) error {
 	}
 	object := jsonvalue.View(firstLine)
 	_, metadata := getBulkMetadata(object)
-	switch name, value, isSingle := jsonvalue.GetOnlyMember(object); {
+	switch _, value, isSingle := jsonvalue.GetOnlyMember(object); {
 	case isBulkAction(object), f.ID == "" && (metadata.Get("_id").Exists() || metadata.Get("_index").Exists()):
 		return errBulkFormat
 	case object.Get("hits.hits").IsArray():
-		return errors.New("this is a search response; convert it with jq -c '.hits.hits[]'")
+		return errors.New("this is a search response; convert it with " + formatConversion(`d["hits"]["hits"]`))
 	case f.ID == "" && isSingle && value.IsArray() && value.Get("0").IsObject():
-		return errors.New("the object holds only an array of objects; to import its elements, convert it with jq -c '.[\"" + name +
-			"\"][]', and to import it as one document, pass --id-field")
+		return errors.New("the object holds only an array of objects; to import its elements, convert it with " +
+			formatConversion("d.popitem()[1]") + ", and to import it as one document, pass --id-field")
 	}
 	return nil
 }

@@ -7,6 +7,8 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os/exec"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -31,13 +33,13 @@ func TestOtherLayoutsAreRefusedAndStoreNothing(t *testing.T) {
 	for input, expectedError := range map[string]string{
 		"{\"index\":{}}\n{\"n\":1}\n{\"index\":{}}\n{\"n\":1}\n":                   "_bulk",
 		"\uFEFF\r\n{ \"create\": {\"_id\":1,\"routing\":\"P\"} }\r\n{\"n\":1}\r\n": "_bulk",
-		"[\n{\"n\":1},\n{\"n\":2}\n]\n":                                            "jq",
-		"{\n\"events\": [\n{\"n\":1}\n]\n}\n":                                      "jq",
+		"[\n{\"n\":1},\n{\"n\":2}\n]\n":                                            "on one line",
+		"{\n\"events\": [\n{\"n\":1}\n]\n}\n":                                      "on one line",
 		`{"index":{"_id":"1","dynamic_templates":{"a":"b"}}}` + "\n{}":             "_bulk",
 		`{"index":{"_id":"1","future_option":1}}` + "\n{}":                         "_bulk",
-		"{\"scans\":\n\n[\n{\"n\":1},\n{\"n\":2}\n]\n}\n":                          "jq",
-		"{\"count\":1\n,\"scans\":[\n{\"n\":1}\n]}\n":                              "jq",
-		"{\"scans\":[\n{\"n\":NaN},\n{\"n\":2}\n]}\n":                              "jq",
+		"{\"scans\":\n\n[\n{\"n\":1},\n{\"n\":2}\n]\n}\n":                          "on one line",
+		"{\"count\":1\n,\"scans\":[\n{\"n\":1}\n]}\n":                              "on one line",
+		"{\"scans\":[\n{\"n\":NaN},\n{\"n\":2}\n]}\n":                              "on one line",
 		`{"took":1,"hits":{"hits":[{"_id":"1","_source":{}}]}}`:                    "search response",
 		`{"scans":[{"n":1},{"n":2}]}`:                                              "array of objects",
 	} {
@@ -114,5 +116,36 @@ func TestExportRetriesItsFirstRequest(t *testing.T) {
 	server.RequireStatus(201, "PUT /scans/_doc/1", "{}")
 	if count, err := Export(t.Context(), buildOptions(proxyURL), io.Discard); err != nil || count != 1 {
 		t.Errorf("export has %d documents and error %v, expected 1", count, err)
+	}
+}
+
+func TestAdvisedConversionsKeepLongNumbers(t *testing.T) {
+	if _, err := exec.LookPath("python3"); err != nil {
+		t.Skip("install python3 to run this test")
+	}
+	const parcel = "340123450000000017"
+	const line = `{"_id":` + parcel + `,"_source":{"parcel":` + parcel + `}}`
+	for input, program := range map[string]string{
+		"\uFEFF[\r\n" + line + "\r\n]":                         "python3",
+		`{"hits":{"hits":[` + line + `]}}`:                     "python3",
+		`{"it's":[` + line + `]}`:                              "python3",
+		strings.Repeat("{\n  "+line[1:len(line)-1]+"\n}\n", 2): "awk",
+	} {
+		server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+		_, err := importText(t, server.URL, input)
+		advice := regexp.MustCompile(`(` + program + ` .*?) <FILE`).FindStringSubmatch(fmt.Sprint(err))
+		if advice == nil {
+			t.Fatalf("%q: error is %v, expected a %s command", input, err, program)
+		}
+		command := exec.CommandContext(t.Context(), "sh", "-c", advice[1])
+		command.Stdin = strings.NewReader(input)
+		lines, err := command.Output()
+		testutil.RequireNoError(t, err)
+		if result, err := importText(t, server.URL, string(lines)); err != nil || result.Rejected > 0 {
+			t.Errorf("%q: result is %+v and error is %v, expected no rejection", lines, result, err)
+		}
+		if source := server.RequireStatus(200, "GET /scans/_source/"+parcel, "").Body; !strings.Contains(source, parcel) {
+			t.Errorf("%q: the stored source is %s, expected the parcel %s", input, source, parcel)
+		}
 	}
 }

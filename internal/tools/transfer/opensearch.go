@@ -61,7 +61,7 @@ func formatHits(hits []gjson.Result) (lines []byte, err error) {
 		if !hit.Get("_source").IsObject() || !hit.Get("_version").Exists() {
 			return nil, fmt.Errorf("document %s has no _source or no _version", hit.Get("_id").Raw)
 		}
-		line := jsontext.Value(hit.Get(`{_id,_routing,_version,_source}`).Raw)
+		line := jsontext.Value(hit.Get(`{_index,_id,_routing,_version,_source}`).Raw)
 		if err := line.Compact(); err != nil {
 			return nil, fmt.Errorf("document %s: %w", hit.Get("_id").Raw, err)
 		}

@@ -19,8 +19,6 @@ import (
 // contentIDSize is the number of hash bytes in an id that is derived from a document.
 const contentIDSize = 18
 
-var errMultipleLines = errors.New("expected a JSON object on one line; convert an array with jq -c '.[]', and indented objects with jq -c")
-
 // record is one document to import.
 type record struct {
 	lineNumber int
@@ -28,6 +26,8 @@ type record struct {
 	// routing and version are empty if the line has none. version is a decimal number.
 	routing, version string
 	source           string
+	// index is the line's _index, or empty.
+	index string
 	// maxPrimaryTerm is zero except on a line of `syncset salvage`, which replaces no write of a later term.
 	maxPrimaryTerm uint64
 }
@@ -94,7 +94,9 @@ func parseEnvelope(object gjson.Result) (parsed record, err error) {
 			if nested := value.Get("_routing"); nested.Exists() {
 				routing = nested
 			}
-		case "_index", "_type", "_score", "_seq_no", "_primary_term", "_ignored", "found", "sort": // A hit or a get result has these.
+		case "_index":
+			parsed.index = value.Str
+		case "_type", "_score", "_seq_no", "_primary_term", "_ignored", "found", "sort": // A hit or a get result has these.
 		case "_version":
 			version = value
 		case "_max_primary_term":

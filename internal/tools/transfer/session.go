@@ -2,6 +2,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -58,7 +59,7 @@ func openSession(ctx context.Context, options Options) (*session, error) {
 	if options.Index == "" {
 		return nil, errors.New("--index is empty")
 	}
-	options.Client.Timeout = attemptTimeout
+	options.Client.Timeout = cmp.Or(options.Client.Timeout, attemptTimeout)
 	clusterClient, err := client.New(options.Client)
 	if err != nil {
 		return nil, err

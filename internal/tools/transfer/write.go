@@ -12,6 +12,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"syncset/internal/core/document"
 	"syncset/internal/httpapi/jsonvalue"
 	"syncset/internal/tools/client"
 )
@@ -206,12 +207,17 @@ func (m *importer) classifyConflicts(ctx context.Context, conflicts []record) er
 		return fmt.Errorf("compare with the stored documents: %w", err)
 	}
 	for i, stored := range documents {
-		switch r := conflicts[i]; {
+		r, storedVersion := conflicts[i], stored.Get("_version").Uint()
+		isSuperseded, isUnchanged := r.version != "" && storedVersion > gjson.Parse(r.version).Uint(), haveSameTokens(stored.Get("_source").Raw, r.source)
+		switch {
 		case !stored.Get("found").Bool():
 			m.rejectLine(r.lineNumber, fmt.Errorf("id %q was deleted at the same or a higher version; to restore it, import an export line with a higher _version", r.id))
-		case r.version != "" && stored.Get("_version").Uint() > gjson.Parse(r.version).Uint():
+		case isSuperseded && !isUnchanged && r.index != "" && r.index != m.options.Index && storedVersion < document.MinTimestampVersion:
+			m.rejectLine(r.lineNumber, fmt.Errorf("id %q holds a different document with _version %d, which is kept; this line is from the index %q and may be newer, "+
+				"because internal versions start at 1 in each index; if it is, import it with --replace-existing", r.id, storedVersion, r.index))
+		case isSuperseded:
 			m.incrementCounter(&m.result.Superseded)
-		case haveSameTokens(stored.Get("_source").Raw, r.source):
+		case isUnchanged:
 			m.incrementCounter(&m.result.Unchanged)
 		default:
 			m.rejectLine(r.lineNumber, fmt.Errorf("id %q already holds a different document, which is kept", r.id))
