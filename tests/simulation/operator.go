@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"strconv"
 	"time"
 
@@ -115,7 +116,10 @@ func (w *world) isStranded(shard *protocol.Shard) bool {
 	if shard.IsRestoring && w.checker.state.HasVersion(cluster.VersionRestoreRestart) {
 		return false
 	}
-	witnessCount := 0
+	var (
+		intactMembers []*protocol.Copy
+		highest       protocol.Position
+	)
 	for _, member := range shard.InSync {
 		stored := w.nodesByID[member.NodeId].disk
 		copied := stored.findCopy(member.Id)
@@ -128,9 +132,10 @@ func (w *world) isStranded(shard *protocol.Shard) bool {
 		if w.checker.state.IsCopyVerified(member) {
 			return false
 		}
-		if member.VerifiedIncarnation != 0 {
-			witnessCount++
+		if intactMembers = append(intactMembers, member); copied != nil && copied.getLastDurable().Compare(highest) > 0 {
+			highest = copied.getLastDurable()
 		}
 	}
-	return witnessCount < min(2, len(shard.InSync))
+	witnesses := slices.DeleteFunc(intactMembers, func(member *protocol.Copy) bool { return !cluster.IsWitnessFor(member, highest) })
+	return len(witnesses) < min(2, len(shard.InSync))
 }

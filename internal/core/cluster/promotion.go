@@ -27,7 +27,7 @@ func (s *State) CheckPromotion(shard *protocol.Shard, candidateID protocol.CopyI
 			return fmt.Errorf("seal reply of copy %d (config_version=%d, incarnation=%d) is stale or repeated",
 				reply.CopyId, reply.ConfigVersion, reply.Incarnation)
 		}
-		if shard.FindMember(reply.CopyId).VerifiedIncarnation != 0 {
+		if IsWitnessFor(shard.FindMember(reply.CopyId), candidateReply.GetPosition()) {
 			witnessCount++
 		}
 	}
@@ -46,6 +46,14 @@ func (s *State) CheckPromotion(shard *protocol.Shard, candidateID protocol.CopyI
 		}
 	}
 	return nil
+}
+
+// IsWitnessFor reports whether the seal reply of member counts toward the promotion of a candidate whose log ends at position.
+func IsWitnessFor(member *protocol.Copy, position protocol.Position) bool {
+	if member.VerifiedIncarnation == incarnationBeforeRecovery {
+		return position.Compare(protocol.Position{Term: member.MinCandidateTerm, SeqNo: member.MinCandidateSeqNo}) >= 0
+	}
+	return member.VerifiedIncarnation != 0
 }
 
 // IsSealReplyCurrent reports whether the reply comes from an intact member, at the shard's

@@ -167,6 +167,7 @@ func (e *editor) assignCopies(shard *protocol.Shard, intact []reportedCopy, save
 	isUnused := func(node protocol.NodeID) bool {
 		return findIndexByNode(shard.InSync, node) < 0 && findIndexByNode(shard.Recovering, node) < 0
 	}
+	var previousPosition protocol.Position
 	for _, stored := range intact {
 		sharesHistory := hasAllCopies && isSavedHistory && saved.FindMember(stored.CopyId).GetVerifiedIncarnation() != 0
 		// Without verified_incarnation, a member is no witness in a promotion until it has caught up.
@@ -179,7 +180,10 @@ func (e *editor) assignCopies(shard *protocol.Shard, intact []reportedCopy, save
 			if hasAllCopies || stored.LastSeqNo == intact[0].LastSeqNo {
 				listed.VerifiedIncarnation = incarnationBeforeRecovery
 			}
-			shard.InSync = append(shard.InSync, listed)
+			if len(shard.InSync)+1 == int(shard.MinInSyncCopies) && stored.GetPosition().Compare(previousPosition) < 0 {
+				e.restrictWitness(listed, previousPosition, stored.LastSeqNo < intact[0].CommittedSeqNo)
+			}
+			shard.InSync, previousPosition = append(shard.InSync, listed), stored.GetPosition()
 		case len(shard.InSync)+len(shard.Recovering) < int(shard.TargetCopyCount):
 			shard.Recovering = append(shard.Recovering, listed)
 		}
@@ -194,4 +198,14 @@ func (e *editor) assignCopies(shard *protocol.Shard, intact []reportedCopy, save
 	}
 	e.startTerm(shard, shard.InSync[0])
 	e.setShard(shard.Id, shard)
+}
+
+// restrictWitness applies to the lowest member. If one disk was old, a committed entry is only on the other members, whose
+// logs all reach position. The member must not justify the promotion of a shorter log once that disk has caught up.
+func (e *editor) restrictWitness(member *protocol.Copy, position protocol.Position, lacksCommittedEntry bool) {
+	if e.HasVersion(Version4) {
+		member.MinCandidateTerm, member.MinCandidateSeqNo = position.Term, position.SeqNo
+	} else if lacksCommittedEntry {
+		member.VerifiedIncarnation = 0
+	}
 }

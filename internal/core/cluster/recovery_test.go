@@ -255,3 +255,27 @@ func TestRecoveryKeepsAMemberThatLacksTheLastTerm(t *testing.T) {
 	f.expectApplied(f.buildRegistration(2, 2))
 	f.expectApplied(f.buildPromotion(2, map[uint64]uint64{1: 10, 2: 12}))
 }
+
+// Copy 3 has an old disk, so copy 2 is among the two highest without the committed entry 11.
+func TestStaleMemberOfARecoveryIsNoWitnessForAShorterLog(t *testing.T) {
+	for _, version := range []uint32{cluster.Version3, cluster.Version4} {
+		f := newFixture(t, 2)
+		base := *f.state
+		base.ClusterVersion = version
+		reports := buildReports(&base)
+		reports[1].Copies[0].LastSeqNo, reports[1].Copies[0].CommittedSeqNo, reports[3].Copies[0].LastSeqNo = 11, 11, 5
+		f.replaceState(cluster.RecoverState(&base, reports, 0).State)
+		f.expectApplied(f.buildRegistration(1, 1))
+		buildPromotion := func(candidateSeqNo uint64) *protocol.Change {
+			change := f.buildPromotion(1, map[uint64]uint64{1: candidateSeqNo, 2: 10})
+			for _, reply := range change.GetPromote().Replies {
+				reply.LastTerm = 1
+			}
+			return change
+		}
+		f.expectRefused(buildPromotion(10), "two members")
+		if version == cluster.Version4 {
+			f.expectApplied(buildPromotion(11))
+		}
+	}
+}

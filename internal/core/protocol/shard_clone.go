@@ -21,7 +21,7 @@ func cloneCopies(copies []*Copy) []*Copy {
 	for index, c := range copies {
 		records[index] = Copy{
 			Id: c.Id, NodeId: c.NodeId, VerifiedIncarnation: c.VerifiedIncarnation, IsFailed: c.IsFailed, IsDamaged: c.IsDamaged,
-			unknownFields: bytes.Clone(c.unknownFields),
+			MinCandidateTerm: c.MinCandidateTerm, MinCandidateSeqNo: c.MinCandidateSeqNo, unknownFields: bytes.Clone(c.unknownFields),
 		}
 		clones[index] = &records[index]
 	}
@@ -31,5 +31,6 @@ func cloneCopies(copies []*Copy) []*Copy {
 // IsEqual is a faster proto.Equal.
 func (c *Copy) IsEqual(other *Copy) bool {
 	return c.Id == other.Id && c.NodeId == other.NodeId && c.VerifiedIncarnation == other.VerifiedIncarnation &&
-		c.IsFailed == other.IsFailed && c.IsDamaged == other.IsDamaged && bytes.Equal(c.unknownFields, other.unknownFields)
+		c.IsFailed == other.IsFailed && c.IsDamaged == other.IsDamaged &&
+		c.MinCandidateTerm == other.MinCandidateTerm && c.MinCandidateSeqNo == other.MinCandidateSeqNo && bytes.Equal(c.unknownFields, other.unknownFields)
 }

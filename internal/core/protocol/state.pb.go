@@ -1366,9 +1366,13 @@ type Copy struct {
 	// Set on a member whose removal was refused because of min_in_sync_copies.
 	IsFailed bool `protobuf:"varint,4,opt,name=is_failed,json=isFailed,proto3" json:"is_failed,omitempty"`
 	// Set on a member that reported corrupt data. It is neither promoted nor verified until a Restoration.
-	IsDamaged     bool `protobuf:"varint,5,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDamaged bool `protobuf:"varint,5,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
+	// Set by a cluster recovery on a member that may lack committed entries. Until it is verified, it is a
+	// witness only for a candidate whose log reaches this position. Needs cluster version 4.
+	MinCandidateTerm  uint64 `protobuf:"varint,6,opt,name=min_candidate_term,json=minCandidateTerm,proto3" json:"min_candidate_term,omitempty"`
+	MinCandidateSeqNo uint64 `protobuf:"varint,7,opt,name=min_candidate_seq_no,json=minCandidateSeqNo,proto3" json:"min_candidate_seq_no,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Copy) Reset() {
@@ -1434,6 +1438,20 @@ func (x *Copy) GetIsDamaged() bool {
 		return x.IsDamaged
 	}
 	return false
+}
+
+func (x *Copy) GetMinCandidateTerm() uint64 {
+	if x != nil {
+		return x.MinCandidateTerm
+	}
+	return 0
+}
+
+func (x *Copy) GetMinCandidateSeqNo() uint64 {
+	if x != nil {
+		return x.MinCandidateSeqNo
+	}
+	return 0
 }
 
 type Shard struct {
@@ -1959,14 +1977,16 @@ const file_state_proto_rawDesc = "" +
 	"\x06groups\x18\x02 \x03(\v2\x15.syncset.WitnessGroupR\x06groups\x12>\n" +
 	"\x0fprevious_groups\x18\x03 \x03(\v2\x15.syncset.WitnessGroupR\x0epreviousGroups\")\n" +
 	"\fWitnessGroup\x12\x19\n" +
-	"\bnode_ids\x18\x01 \x03(\x04R\anodeIds\"\x9e\x01\n" +
+	"\bnode_ids\x18\x01 \x03(\x04R\anodeIds\"\xfd\x01\n" +
 	"\x04Copy\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x121\n" +
 	"\x14verified_incarnation\x18\x03 \x01(\x04R\x13verifiedIncarnation\x12\x1b\n" +
 	"\tis_failed\x18\x04 \x01(\bR\bisFailed\x12\x1d\n" +
 	"\n" +
-	"is_damaged\x18\x05 \x01(\bR\tisDamaged\"\x88\x05\n" +
+	"is_damaged\x18\x05 \x01(\bR\tisDamaged\x12,\n" +
+	"\x12min_candidate_term\x18\x06 \x01(\x04R\x10minCandidateTerm\x12/\n" +
+	"\x14min_candidate_seq_no\x18\a \x01(\x04R\x11minCandidateSeqNo\"\x88\x05\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12!\n" +

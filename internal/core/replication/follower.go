@@ -89,10 +89,11 @@ func (f *follower) isStreaming() bool {
 	return f.mode == modeStreaming && f.isReachable()
 }
 
-// isOutstanding reports whether the primary waits for a reply.
+// isOutstanding reports whether the primary waits for a reply. After a late refusal, inFlight can hold entries
+// below localCheckpoint, and only a reply frees their part of the window.
 func (f *follower) isOutstanding() bool {
 	return f.mode != modeStreaming || f.localCheckpoint < f.primary.log.getLast().SeqNo ||
-		f.confirmedRound < f.requestedRound
+		f.confirmedRound < f.requestedRound || len(f.inFlight) > 0
 }
 
 func (f *follower) needsTimer() bool {
