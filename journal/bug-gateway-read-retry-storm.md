@@ -1,23 +1,28 @@
-# One export through a gateway congests its link with repeated replies, and never finishes
+# One export through a gateway congested its link with repeated replies
 
-**Found by** a model-run test of the clients and connectors, on `99148f8`.
+**Found by** a model-run test of the clients and connectors, on `99148f8`. An export of 62 MB over a loss-free link of 100 Mbit/s sent 437 MB in 35 s, and failed with 503.
+Small writes through the same gateway waited up to 8 s, and some got 500.
 
-**Trigger:** The read results in flight to a gateway need more than about 1 s on its link. The script runs one `syncset export` of 62 MB in 8 shards over a loss-free link of 100 Mbit/s.
+**Causes.**
 
-**Effect:** The link stays saturated (437 MB in 35 s), and the export exits with 1: 503 "shard did not become readable", in a healthy cluster. Small writes through the same gateway
-wait up to 8 s, and some get 500.
+1. The forwarder repeated an attempt after 1 s, whatever the size of its reply, and discarded the reply of the earlier one.
+2. Pongs were queued behind the large frames, so the link monitor took the link for broken. Each change between a relay and the direct path repeated all requests.
 
-**Cause:** `internal/core/forwarding/forwarder.go` `Tick` abandons a read after `AttemptTimeout` (1 s, then doubled), whatever the size of its reply, and sends it again. `HandleAttemptReply` discards
-the complete reply of an abandoned attempt, although a read's is still valid. The primary has meanwhile sent the page again. Each repetition lengthens the queue, so later attempts time out too, and the client's retry starts at 1 s again.
-`congestedQueueSize` (16 MiB per node) is larger than the link carries within the timeout.
+**Fix.** An attempt that times out stays in flight, and the sender sends a [probe](bug-unknown-outcome-after-restart.md), whose answer queues behind the reply. Only if the probe is answered first
+is the attempt repeated. New calls to that node wait for an answer too. The transport reports a frame that is still arriving every 50 ms, which counts as a pong on the direct path.
 
-**Control** (`--control`, exit status 0): the same export over a link of the same rate, directly from a node: 5 s, 65 MB, and writes within 0.2 s.
+**Wrong guess.** I took the first cause for the only one. With only that fixed, the export finished, but sent 355 MB in 29 s.
 
-**Repeated:** 3 of 3, one of them with the default `--retry-timeout` (1,629 MB sent in 130 s); the control passed 2 of 2. `syncset changes` also fails at 20 Mbit/s, and at 100 Mbit/s had not finished 40 MB after 100 s.
-Four concurrent exports from three nodes at 1 Gbit/s passed.
+| Variant, one run each | Before | After |
+|---|---|---|
+| 3 nodes, 100 Mbit/s, 62 MB | failed, 437 MB | 7 s, 64 MB |
+| 8 nodes, 250 Mbit/s, 62 MB | failed | 4 s, 64 MB |
+| 8 nodes, 1 Gbit/s, 6 exports, 372 MB | 5 failed, 4,381 MB | 6 s, 492 MB |
 
-**Variants** (with `--retry-timeout 30s`):
-- More nodes make it worse. With `NODE_COUNT=8`, one export fails at `RATE=250mbit` (1 run), and 5 of 6 concurrent exports failed at `RATE=1gbit EXPORT_COUNT=6` (4,381 MB sent for 372 MB).
-- Without a gateway: with 100 Mbit/s into the node that serves the export, it fails too. That node's copies are removed and added dozens of times, and its primaries are replaced (2 of 2; without a control).
+**Elsewhere.** Writes time out in the same way, and get the same rule. A large frame that leaves slowly, rather than arrives, can still start the search for a relay.
+Small requests still wait behind large replies on their connection: up to 4 s in the first variant.
 
-**Open.** No fix has been tried yet. `tests/knownbugs/testdata/connectors/gateway-read-retry-storm/repro.py` is expected to fail.
+**Tests.** `TestLateReplyCompletesACallWithoutRepetitions` and `TestLostWriteIsRepeatedInDoubtOnceAProbeIsAnswered` fail without the fix. `TestSlowFrameReportsProgress` and
+`TestArrivingFrameKeepsTheDirectPath` cover the second cause.
+
+**Cost.** A lost attempt is repeated one round trip later. A link that keeps delivering a large frame is not replaced by a relay, however slow it is.

@@ -22,15 +22,18 @@ type testNode struct {
 	peerAddress atomic.Value
 	frames      chan []byte
 	downs       chan protocol.NodeID
+	// progressCount counts the calls of OnFrameProgress.
+	progressCount atomic.Int64
 }
 
 func startNode(t testing.TB, id protocol.NodeID, config *tls.Config) *testNode {
 	node := &testNode{frames: make(chan []byte), downs: make(chan protocol.NodeID, 1000)}
 	node.peerAddress.Store("")
 	node.Mesh = NewMesh(startEndpoint(t, config), MeshOptions{
-		NodeID:         id,
-		ResolveAddress: func(protocol.NodeID) string { return node.peerAddress.Load().(string) },
-		OnPeerDown:     func(id protocol.NodeID) { node.downs <- id },
+		NodeID:          id,
+		ResolveAddress:  func(protocol.NodeID) string { return node.peerAddress.Load().(string) },
+		OnPeerDown:      func(id protocol.NodeID) { node.downs <- id },
+		OnFrameProgress: func(protocol.NodeID) { node.progressCount.Add(1) },
 		OnFrame: func(_ protocol.NodeID, frame []byte) {
 			select {
 			case node.frames <- frame:
@@ -104,6 +107,25 @@ func TestSimultaneousDialsLoseNothing(t *testing.T) {
 			first.endpoint.Close()
 			second.endpoint.Close()
 		}
+	})
+}
+
+func TestSlowFrameReportsProgress(t *testing.T) {
+	runWithAndWithoutTLS(t, func(t *testing.T, config *tls.Config) {
+		first, second := startNodePair(t, config)
+		first.Send(2, newPayload(1))
+		second.expectFrame(t, newPayload(1))
+		payload, stream := newPayload(1<<16), first.getPeer(2).conn.stream
+		remaining := encodeFrame(payload)
+		waitUntil(t, "the incomplete frame is reported twice", func() bool {
+			_, err := stream.Write(remaining[:1])
+			requireNoError(t, err)
+			remaining = remaining[1:]
+			return second.progressCount.Load() >= 2
+		})
+		_, err := stream.Write(remaining)
+		requireNoError(t, err)
+		second.expectFrame(t, payload)
 	})
 }
 

@@ -173,7 +173,12 @@ func (p *peer) dialOnce(ctx context.Context) (*Conn, *handshake, error) {
 // receiveFrames delivers the frames of conn until it ends.
 func (p *peer) receiveFrames(conn *Conn) {
 	p.grants.Store(new(conn.GetGrants()))
+	progress := &frameProgress{reportProgress: func() { p.mesh.options.OnFrameProgress(p.id) }}
+	if p.mesh.options.OnFrameProgress != nil {
+		conn.socket.progress = progress
+	}
 	for {
+		progress.readCount = 0
 		frame, err := conn.ReadFrame()
 		if err != nil || p.mesh.isClosed.Load() {
 			p.logFailure("connection to a node ended", err)

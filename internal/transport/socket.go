@@ -33,6 +33,8 @@ type socket struct {
 
 	rawConn syscall.RawConn // nil before enableQueueing
 	read    systemCall
+	// progress is nil unless the frames' progress is reported.
+	progress *frameProgress
 
 	mutex sync.Mutex
 	write systemCall
@@ -99,6 +101,8 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	size, err := s.read.executeCall(s.rawConn.Read, buffer)
 	if size == 0 && err == nil {
 		err = io.EOF
+	} else if size > 0 && s.progress != nil {
+		s.progress.recordRead()
 	}
 	return size, err
 }

@@ -60,6 +60,7 @@ type scenario struct {
 
 	pendingOperations []*operation
 	holds             []*hold
+	probeIDs          []protocol.RequestID
 	// reportedEntryCount is the length of the consensus log at the latest count-entries.
 	reportedEntryCount int
 }
@@ -186,7 +187,20 @@ func getMessageKind(body any) string {
 	}
 }
 
+// isConnectionProbe also covers a probe's reply. A hold of attempts lets both pass, so that it gets the request itself.
+func (s *scenario) isConnectionProbe(body any) bool {
+	if attempt, isAttempt := body.(*protocol.Attempt); isAttempt && attempt.Term == 0 {
+		s.probeIDs = append(s.probeIDs, protocol.RequestID{Origin: attempt.Request.Origin, Number: attempt.Number})
+		return true
+	}
+	reply, isReply := body.(*protocol.AttemptReply)
+	return isReply && slices.Contains(s.probeIDs, protocol.RequestID{Origin: reply.Origin, Number: reply.Number})
+}
+
 func (s *scenario) holdMessage(m *message) bool {
+	if s.isConnectionProbe(m.body) {
+		return false
+	}
 	for _, h := range s.holds {
 		if len(h.messages) < h.maxCount && slices.Contains(h.from, m.from) && slices.Contains(h.to, m.to) && h.kind == getMessageKind(m.body) {
 			h.messages = append(h.messages, m)

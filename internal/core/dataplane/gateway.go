@@ -58,7 +58,7 @@ func validateAttempts(payload []byte) error {
 func (p *Plane) refuseForbiddenAttempts(attempts []heldAttempt, grants access.Grants) {
 	for i := range attempts {
 		attempt := &attempts[i].attempt
-		if grants.AllowsAttempt(access.AllIndices, attempt) {
+		if attempt.Term == 0 || grants.AllowsAttempt(access.AllIndices, attempt) { // A connection probe has term zero.
 			continue
 		}
 		index := p.findIndexName(attempt.Shard)

@@ -127,6 +127,19 @@ func TestSilentPeerIsReachedThroughAThirdNode(t *testing.T) {
 	expectFrame(t, sender, Frame{From: 3, Kind: FrameRelayed, Argument: 2, Payload: reply.AppendTo(nil)})
 }
 
+func TestArrivingFrameKeepsTheDirectPath(t *testing.T) {
+	sender := newTestNodes(func(from, to protocol.NodeID) bool { return from == 3 || to == 3 })[1]
+	sender.effects.SendAttempt(2, newAttempt(1))
+	sender.Flush()
+	for range 100 {
+		frame, _ := ReceiveFrame(sender, 2, nil, BuildProgressFrame())
+		sender.received = append(sender.received, frame)
+		if sender.runIteration(50 * time.Millisecond); sender.GetRelay(2) != 0 {
+			t.Fatalf("relay=%d while a frame arrives, expected the direct path", sender.GetRelay(2))
+		}
+	}
+}
+
 func TestPongsRestoreTheDirectPathAtBothEnds(t *testing.T) {
 	nodes := newTestNodes(canReachAll)
 	nodes[1].linkMonitor.HandleFrame(2, 3, false)

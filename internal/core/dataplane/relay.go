@@ -2,6 +2,7 @@ package dataplane
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 
 	"syncset/internal/core/protocol"
@@ -12,6 +13,8 @@ const (
 	pingPaddingSize = 1500
 	// directPathPong instead of a ping's time announces that the sender has returned to the direct path.
 	directPathPong = 0
+	// progressPong is the time of no ping, so it counts only for a direct path that is in use.
+	progressPong = math.MaxUint64
 )
 
 // probeRoute is the payload of a FrameProbe, before its padding.
@@ -27,6 +30,12 @@ func (e *effects) SendPing(peer protocol.NodeID, sendTime time.Duration) {
 
 func (e *effects) SendProbe(peer, relay protocol.NodeID, mayDial bool) {
 	forwardProbe(e.Network, relay, peer, probeRoute{mayDial, [...]protocol.NodeID{peer, relay, e.nodeID}})
+}
+
+// BuildProgressFrame returns the frame that a driver passes to ReceiveFrame while a large frame of the peer is arriving.
+// The real pong is queued behind that frame, and a change of the path would repeat all requests to the peer.
+func BuildProgressFrame() []byte {
+	return BuildFrame(FramePong, progressPong, nil)
 }
 
 func (e *effects) AnnounceDirectPath(peer protocol.NodeID) {

@@ -35,10 +35,10 @@ type Call struct {
 	// inDoubtSince is the config_version of the batch's first attempt that may have been executed.
 	inDoubtSince uint64
 
-	// attemptNumber is zero while no attempt is in flight.
-	attemptNumber       uint64
-	node                protocol.NodeID
-	term, configVersion uint64
+	// attemptNumber is zero while no attempt is in flight, and probeNumber while no connection probe is.
+	attemptNumber, probeNumber       uint64
+	node                             protocol.NodeID
+	incarnation, term, configVersion uint64
 
 	retryTime, backoff       time.Duration
 	timeoutCount             int
@@ -97,12 +97,18 @@ func (f *Forwarder) sendAttempt(call *Call) {
 		f.scheduleRetry(call)
 		return
 	}
+	if call.node, call.incarnation = node.Id, node.Incarnation; !f.isConfirmed(node) {
+		call.credit.Release()
+		call.isOverloaded = false
+		f.probeConnection(call)
+		return
+	}
 	if !f.credits.Acquire(&call.credit, size, call.IsBulk) {
 		return // Flush sends it.
 	}
 	f.lastNumber++
-	call.attemptNumber, call.node = f.lastNumber, node.Id
-	call.retryTime = f.now + f.options.AttemptTimeout<<min(call.timeoutCount, maxTimeoutShift)
+	call.attemptNumber = f.lastNumber
+	f.startAttemptTimer(call)
 	f.inFlight[call.attemptNumber] = call
 	f.outgoingAttempt = protocol.Attempt{
 		Request: protocol.RequestID{Origin: f.origin, Number: call.requestNumber},
@@ -113,19 +119,28 @@ func (f *Forwarder) sendAttempt(call *Call) {
 	f.effects.SendAttempt(node.Id, &f.outgoingAttempt)
 }
 
+func (f *Forwarder) startAttemptTimer(call *Call) {
+	call.retryTime = f.now + f.options.AttemptTimeout<<min(call.timeoutCount, maxTimeoutShift)
+}
+
+func (c *Call) isAwaitingReply() bool {
+	return c.attemptNumber != 0 || c.probeNumber != 0
+}
+
 func (f *Forwarder) endAttempt(call *Call) {
 	delete(f.inFlight, call.attemptNumber)
-	call.attemptNumber = 0
+	delete(f.inFlight, call.probeNumber)
+	call.attemptNumber, call.probeNumber = 0, 0
 	call.credit.Release()
 }
 
-// abandonAttempt stops waiting for the attempt in flight, if any, which may still be executed.
+// abandonAttempt stops waiting for the probe and the attempt in flight, if any. The attempt may still be executed.
 func (f *Forwarder) abandonAttempt(call *Call) {
-	if call.attemptNumber != 0 {
+	if call.attemptNumber != 0 && call.inDoubtSince == 0 && call.Request.Read == nil {
+		call.inDoubtSince = call.configVersion
+	}
+	if call.isAwaitingReply() {
 		f.endAttempt(call)
-		if call.inDoubtSince == 0 && call.Request.Read == nil {
-			call.inDoubtSince = call.configVersion
-		}
 	}
 }
 

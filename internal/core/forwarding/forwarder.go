@@ -64,13 +64,15 @@ type Forwarder struct {
 	// handoffs is used only on a gateway.
 	handoffs      map[protocol.ShardID]*handoff
 	primaryProbes map[protocol.ShardID]*primaryProbe
+	// confirmedIncarnations has the nodes that need no connection probe.
+	confirmedIncarnations map[protocol.NodeID]uint64
 	// origin is the process's first incarnation, and incarnation its current one.
 	origin, incarnation uint64
 	// lastNumber numbers both requests and attempts.
 	lastNumber uint64
 
 	calls []*Call
-	// inFlight maps an attempt's number to its call. Only a call's latest attempt is listed.
+	// inFlight maps the numbers of a call's latest attempt and of its connection probe to the call.
 	inFlight        map[uint64]*Call
 	outgoingAttempt protocol.Attempt
 	// unresponsiveNodes have left an attempt unanswered since the last report to the control plane.
@@ -83,7 +85,7 @@ type Forwarder struct {
 func NewForwarder(nodeID protocol.NodeID, options Options, credits *flowcontrol.Credits, effects Effects) *Forwarder {
 	return &Forwarder{
 		options: options, credits: credits, effects: effects, inFlight: map[uint64]*Call{}, primaryProbes: map[protocol.ShardID]*primaryProbe{},
-		isGateway: protocol.IsGateway(nodeID), handoffs: map[protocol.ShardID]*handoff{},
+		isGateway: protocol.IsGateway(nodeID), handoffs: map[protocol.ShardID]*handoff{}, confirmedIncarnations: map[protocol.NodeID]uint64{},
 	}
 }
 
@@ -142,7 +144,15 @@ func (f *Forwarder) HandleAttemptReply(reply *protocol.AttemptReply) {
 		f.handleProbeReply(reply)
 		return
 	}
+	if reply.Status != protocol.AttemptInDoubt {
+		f.confirmedIncarnations[call.node] = call.incarnation
+	}
+	if reply.Number == call.probeNumber {
+		f.handleConnectionProbeReply(call, reply)
+		return
+	}
 	if reply.Status == protocol.AttemptInDoubt {
+		delete(f.confirmedIncarnations, call.node)
 		f.abandonAttempt(call)
 	} else {
 		f.endAttempt(call)
@@ -160,8 +170,9 @@ func (f *Forwarder) HandleAttemptReply(reply *protocol.AttemptReply) {
 
 // HandlePeerDown reports that messages to or from node may have been lost.
 func (f *Forwarder) HandlePeerDown(node protocol.NodeID) {
+	delete(f.confirmedIncarnations, node)
 	for _, call := range f.calls {
-		if call.attemptNumber != 0 && call.node == node {
+		if call.isAwaitingReply() && call.node == node {
 			f.MarkUnresponsive(node)
 			f.abandonAttempt(call)
 			f.scheduleRetry(call)
@@ -185,12 +196,9 @@ func (f *Forwarder) Tick() {
 			f.failCall(call, protocol.OutcomeOverloaded)
 		case f.now >= call.Deadline:
 			f.failCall(call, protocol.OutcomeUnavailable)
+		case f.now >= call.retryTime && call.isAwaitingReply():
+			f.handleAttemptTimeout(call)
 		case f.now >= call.retryTime && !call.credit.IsQueued():
-			if call.attemptNumber != 0 {
-				call.timeoutCount++
-				f.MarkUnresponsive(call.node)
-			}
-			f.abandonAttempt(call)
 			f.sendAttempt(call)
 		}
 	})
