@@ -15,7 +15,7 @@ func newChangesCommand() *cobra.Command {
 		Short: "Print an index's writes and deletes since the last run as JSON Lines",
 		Long: "Print an index's writes and deletes since the last run as JSON Lines. The first run prints every document.\n" +
 			"Delivery is at-least-once: the cursor file is saved after the output, so the next run repeats the last changes of one that was killed.\n" +
-			"For exactly-once, call GET /_syncset/changes/INDEX and commit its cursor with your own output.",
+			"To avoid repetitions, call GET /_syncset/changes/INDEX and commit its cursor with your own output.",
 		Example: "  syncset changes --index scans --cursor-file scans.cursor --follow >> scans.jsonl",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

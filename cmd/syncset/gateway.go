@@ -35,7 +35,7 @@ func newGatewayCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.Name, "name", hostName, "name in status reports")
 	flags.IPVar(&options.SourceIP, "source-ip", nil, "local address from which to connect to nodes and controllers (default: chosen by the system)")
-	flags.Var((*config.ByteSize)(&options.MemoryBudget), "memory-budget", "memory of the process under load; a quarter of it holds requests and responses")
+	flags.Var((*config.ByteSize)(&options.MemoryBudget), "memory-budget", "memory of the process under load, besides about 29 KB per active connection; a quarter of it holds requests and responses")
 	flags.DurationVar(&options.FailureTimeout, "failure-timeout", replication.NewDefaultOptions().FailureTimeout, "the nodes' --failure-timeout; a silent node is reported after a fraction of it")
 	addFrontendFlags(flags, &options, &httpListen, &security)
 	requireFlags(command, "controllers")

@@ -79,7 +79,7 @@ func newImportCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	options.AddFlags(flags)
-	flags.StringVar(&options.Fields.ID, "id-field", "", "document field that holds the id, such as scan.id (default: an export line's _id, or a hash of the document)")
+	flags.StringVar(&options.Fields.ID, "id-field", "", "document field that holds the id, such as scan.id (default: an export line's _id, or a hash of the line)")
 	flags.StringVar(&options.Fields.Routing, "routing-field", "", "document field that holds the routing value (default: an export line's _routing)")
 	flags.BoolVar(&options.KeepsExisting, "keep-existing", false, "store only the missing or deleted documents, whatever their versions; needs the role admin")
 	flags.BoolVar(&options.ReplacesExisting, "replace-existing", false, "store every document, even over a higher version; needs the role admin")

@@ -1,0 +1,27 @@
+# Contradictions between documents
+
+A model-labelled list of the promises of `99148f8` found 23 pairs of statements that contradict each other. The numbers are that list's.
+
+## Behaviour
+
+For these, the stronger statement should become true, or be shown to be impossible. None of them changed the product's behaviour.
+
+| # | Stronger statement | Result |
+|---|---|---|
+| K1 | A deposed primary's writes are never acknowledged once a higher term exists | **Impossible.** Every member fsyncs a write, and the primary is paused just before it sends 201. A new term commits, and the primary resumes. No check can be atomic with sending. P4 states what holds: the successor has that write |
+| K2 | Without a controller majority, such writes are refused | **Impossible.** A replica that fails after receiving the entry may be promoted with it, so "not applied" would be a guess. The write times out, which the brief's own second promise allows |
+| K3 | A write stays readable after any crashes, pauses and partitions | It is never lost, but it is readable only while a primary may serve. A sealed primary cannot know whether its successor was committed, so answering would break P3. Needing one more than a majority after an outage is the price of tolerating an old disk. The guarantees list both costs |
+| K4 | It never loses an acknowledged write | **Impossible** when every in-sync disk is lost or old. The README says "built never to", and links to the exceptions; the fault model has the limits. Only a command named `accept-data-loss` promotes a non-member |
+| K5 | No read shows part of a group | True of one page. Pages are read at different times, and nodes keep no state for a reader, so a group's second document can be replaced between them. A snapshot per reader would be a feature. The guide now says so |
+| K6 | The feed returns every write | A consumer that is further behind than the log needs versions that no copy stores. Keeping them for an absent consumer would fill the disks. The page and the help now say what is omitted |
+| K7 | Expiry is at most an eighth late | **Impossible** together with "never sooner": a leader cannot tell a long pause from a clock jump, so it counts neither. The guide names that delay |
+| K11 | Lost files never cause a wrong answer | True from `finalize-upgrade` on. Before it, the previous release must be able to open the directory, and it would leave the record of the log's range outdated |
+| K12 | A node repairs a lost catalog | True of one of its two files. Without both, nothing says which copies are damaged, so the node refuses to start and is rebuilt from the others. **A repair was not attempted.** The runbook now says so |
+| K14 | A gateway's clients do not wait for a slow node | **Impossible** for a shard that needs that copy for `min_in_sync_copies`, by P7. The page now says so |
+| K15 | Acknowledging on two copies ends at `--rebuild-delay` | A copy that is slower than its shard's writes never catches up unless writes slow down to its speed. **That trade was not built**; `min_in_sync_copies: 3` chooses it. The guarantees now say what the README said |
+| K16 | `--memory-budget` is the process's memory | Connections are outside it. Counting them would refuse clients that are served today. **Not built.** The help now says what the API page said |
+
+## Wording
+
+K8 (ids in tombstones), K9 (the end of an export), K10 (`/_syncset/live`, which needs no credentials and stays 200), K13 (`remove-node`), K17 (nginx tries one node), K18 (the order of restarts), K19 (`verify`),
+K20 (default `_source` options are accepted), K21 (the hash of a line), K22 (409) and K23 (one member, one controller) now read the same in both places.
