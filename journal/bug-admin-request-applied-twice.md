@@ -1,13 +1,15 @@
-# One administrative request is applied twice
+# One administrative request was applied twice
 
-**Found by** a model-run test of the core, on `99148f8`.
+**Found by** a model-run test of the core, on `99148f8`. The reply to one `PUT /_index_template/scans` was lost on its way to a gateway. Another client deleted the template.
+After 1,100 other changes the link healed, and the gateway's retry stored the template again.
 
-**Trigger:** A client sends one `PUT /_index_template/scans` to a gateway, whose link from the controllers drops large packets. The change commits, and its reply is lost. Another client reads the template, deletes it (200) and reads 404. After 1,100 cluster settings changes, the link heals.
+**Cause.** `applyAdminOnce` keeps the last 1,024 outcomes, and executed any other request id. A retry carried nothing that showed whether that memory was complete for it.
 
-**Effect:** The gateway's internal retry stores the deleted template again, here with `retention: 10s`. The single `PUT` gets 200.
+**Fix.** A request names a state version from before its first attempt, and each outcome has its state version. If the list is full and its oldest outcome is newer than the
+request, nothing is executed, and the client gets the 500 for an unknown outcome. A longer list would only move the limit. Exempting first attempts was rejected, because one can arrive after its retry.
 
-**Cause (from reading):** `applyAdminOnce` (`internal/core/cluster/admin.go`) remembers only the last 1,024 request ids, and executes any other id. `askLeader` (`internal/controller/client/admin.go`) resends until the timeout. Unlike document writes, a retry carries nothing that shows whether that memory is complete.
+**Elsewhere.** `users reset-admin` repeats its request too, and now reads the state version first. The request that a controller builds for a gateway's automatic creation keeps the field.
 
-**Repeated:** 3 of 3. **Control:** the same lost reply with 900 other changes, 0 of 2.
+**Test.** `TestRepeatedAdminRequestIsNotAppliedAfterItsOutcomeIsDiscarded`, seen to fail without the check.
 
-**Open.** No fix has been tried yet. `tests/knownbugs/testdata/core/admin-request-applied-twice/repro.py` is expected to fail.
+**Cost and limits.** It needs cluster version 4. A request that 1,024 others overtake gets an unknown outcome even if it was never applied.

@@ -1,15 +1,13 @@
-# recover-cluster calls moved copies missing
+# recover-cluster called moved copies missing
 
-**Found by** a model-run test of the fixes.
+**Found by** a model-run test of the fixes; `99148f8` has it too. All processes crashed 0.15 s after a move, and the controller lost its disk. Every node returned intact, but the command
+exited with "the in-sync copy on node n1 is missing". With `--accept-data-loss` all 500 documents were readable.
 
-**Severity.** Low: a false alarm. Nothing is served until the operator passes `--accept-data-loss`, after which all 500 documents are readable.
+**Cause.** The source deleted its copy at once, and nodes save most states up to 1.5 s later. So every saved state still listed a copy that no longer existed.
 
-**Trigger.** All processes crash 0.15 s after a move completes, and the controller loses its disk. Every node returns intact.
+**Fix.** [Every deletion now follows a liveness check](bug-kept-copy-deleted-after-pause.md) of at least 5 s. Saving the state before the deletion was rejected: a node whose disk hangs loses its
+copies in this way, and would stop applying states.
 
-**Effect.** The command exits with "the in-sync copy on node n1 is missing", and advises starting missing nodes, of which there are none.
+**Test.** `TestRunningNodeChecksLivenessBeforeEachDeletion`, whose case "move" was seen to fail without the fix.
 
-**Cause.** Probably the source deletes its copy before any node has saved the state that unlists it. `recoverShard` then reports the saved member as missing.
-
-**Releases.** `99148f8` has it too. journal/test-of-identity-fixes.md lists it as a lead.
-
-**Open.** No fix has been tried yet. `tests/knownbugs/testdata/operator/recovery-refuses-after-move/repro.py` is expected to fail.
+**Cost and limits.** That of the check. If no node can save a state for 5 s, the false alarm returns; it loses nothing.

@@ -123,7 +123,8 @@ func (s *session) authorizeRequest(request *protocol.AdminRequest) (*protocol.Ad
 		return request, nil
 	case created != nil && created.Restore == nil && grants.AllowsRole(access.RoleWrite, created.Name) && c.options.BuildAutoCreatedIndex != nil:
 		index, err := c.options.BuildAutoCreatedIndex(state, created.Name)
-		return &protocol.AdminRequest{RequestId: request.RequestId, Operation: &protocol.AdminRequest_CreateIndex{CreateIndex: index}}, err
+		return &protocol.AdminRequest{RequestId: request.RequestId, PrecedingStateVersion: request.PrecedingStateVersion,
+			Operation: &protocol.AdminRequest_CreateIndex{CreateIndex: index}}, err
 	default:
 		return nil, fmt.Errorf("the request exceeds the grants %q of the gateway's certificate; send it to a node", grants.FormatTexts())
 	}

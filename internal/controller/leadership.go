@@ -179,12 +179,13 @@ func (l *leadership) handleState(state *cluster.State, delta *protocol.StateDelt
 
 // runProposals passes proposals to Raft in order, without waiting for them to commit.
 func (l *leadership) runProposals() {
+	leadershipID := rand.Uint64() | 1
 	for {
 		select {
 		case <-l.ctx.Done():
 			return
 		case next := <-l.proposals:
-			next.command.Id = rand.Uint64() | 1
+			next.command.Id, next.command.LeadershipId = rand.Uint64()|1, leadershipID
 			future := l.member.raft.Apply(wire.EncodeMessage(next.command), 0)
 			go func() {
 				var results []*protocol.ChangeResult

@@ -31,6 +31,9 @@ func (s *storage) recordLostState() error {
 
 // checkLostState compares the first state of the process with saved, which may be nil, if the control plane has lost that.
 func (s *storage) checkLostState(state, saved *cluster.State) error {
+	if saved != nil && state.LacksAncestor(saved) {
+		return state.CheckDivergedState(saved, s.directory.identity.NodeID)
+	}
 	content, err := os.ReadFile(filepath.Join(s.options.DataDirectory, lostStateFileName))
 	if saved == nil || errors.Is(err, fs.ErrNotExist) {
 		return nil

@@ -111,6 +111,17 @@ func ExecuteAdminOnce(ctx context.Context, endpoint *transport.Endpoint, address
 		return refusal, nil
 	}
 	caller := wire.NewOperatorCaller(endpoint)
+	if !request.GetGetStatus() && !request.GetGetStateVersion() {
+		response, err := callLeader(ctx, caller, addresses, &protocol.AdminRequest{Operation: &protocol.AdminRequest_GetStateVersion{GetStateVersion: true}})
+		if err != nil {
+			return nil, err
+		}
+		request.PrecedingStateVersion = response.StateVersion
+	}
+	return callLeader(ctx, caller, addresses, request)
+}
+
+func callLeader(ctx context.Context, caller *wire.Caller, addresses []string, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
 	timeout := max(leaderStatusTimeout, computeCallTimeout(ctx, len(addresses)))
 	var answer *protocol.AdminResponse
 	err := timeutil.RetryUntilSuccess(ctx, retryInterval, func(ctx context.Context) error {
@@ -128,7 +139,18 @@ func ExecuteAdminOnce(ctx context.Context, endpoint *transport.Endpoint, address
 		}
 		return errors.Join(failures...)
 	})
-	return answer, err
+	if err != nil {
+		return nil, err
+	}
+	return checkOutcomeKnown(answer)
+}
+
+// checkOutcomeKnown keeps callers from taking an unknown outcome for a refusal.
+func checkOutcomeKnown(response *protocol.AdminResponse) (*protocol.AdminResponse, error) {
+	if response.GetError() == protocol.AdminError_ADMIN_ERROR_OUTCOME_UNKNOWN {
+		return nil, errors.New(response.ErrorReason)
+	}
+	return response, nil
 }
 
 // prepareRequest returns a copy of request that has a request_id, or a refusal. Sending a request
@@ -151,6 +173,9 @@ func (c *Client) askLeader(ctx context.Context, request *protocol.AdminRequest) 
 	if refusal != nil {
 		return refusal, nil
 	}
+	if applied := c.applied.Load(); applied != nil {
+		request.PrecedingStateVersion = applied.state.Version
+	}
 	pending := &pendingRequest{frame: &wire.NodeFrame{AdminRequest: request}, responses: make(chan *protocol.AdminResponse, 1)}
 	if err := c.addPendingRequest(request.RequestId, pending); err != nil {
 		return nil, err
@@ -164,7 +189,7 @@ func (c *Client) askLeader(ctx context.Context, request *protocol.AdminRequest) 
 		c.active.Load().sendFrame(pending.frame)
 		select {
 		case response := <-pending.responses:
-			return response, nil
+			return checkOutcomeKnown(response)
 		case <-ctx.Done():
 			return nil, fmt.Errorf("no response from the control-plane leader: %w", ctx.Err())
 		case <-c.ctx.Done():

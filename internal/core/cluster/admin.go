@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"fmt"
 
 	"syncset/internal/core/protocol"
 )
@@ -27,9 +28,22 @@ func (e *editor) applyAdminOnce(request *protocol.AdminRequest) *protocol.Change
 			return outcome.Result
 		}
 	}
-	result := cmp.Or(e.applyAdmin(request), &protocol.ChangeResult{})
-	e.recordAdminOutcomes(&protocol.AdminOutcome{RequestId: request.GetRequestId(), Result: result})
-	return result
+	if e.mayHaveDiscardedOutcome(request) {
+		return &protocol.ChangeResult{Error: protocol.AdminError_ADMIN_ERROR_OUTCOME_UNKNOWN,
+			ErrorReason: fmt.Sprintf("%d other admin requests were committed since the first attempt, whose outcome is no longer stored", maxHistoryLength)}
+	}
+	outcome := &protocol.AdminOutcome{RequestId: request.GetRequestId(), Result: cmp.Or(e.applyAdmin(request), &protocol.ChangeResult{})}
+	if e.HasVersion(Version4) {
+		outcome.StateVersion = e.Version + 1
+	}
+	e.recordAdminOutcomes(outcome)
+	return outcome.Result
+}
+
+// mayHaveDiscardedOutcome is always false before Version4, whose outcomes have no state_version.
+func (s *State) mayHaveDiscardedOutcome(request *protocol.AdminRequest) bool {
+	precedingVersion := request.GetPrecedingStateVersion()
+	return precedingVersion != 0 && len(s.adminOutcomes) == maxHistoryLength && s.adminOutcomes[0].StateVersion > precedingVersion
 }
 
 func (e *editor) applyAdmin(request *protocol.AdminRequest) *protocol.ChangeResult {

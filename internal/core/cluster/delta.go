@@ -28,7 +28,7 @@ func (s *State) BuildSnapshot() *protocol.StateDelta {
 	delta.Settings = s.listSettings(slices.Sorted(maps.Keys(s.Settings)))
 	delta.Shards = slices.Collect(s.IterateShards)
 	delta.AdminOutcomes, delta.RemovedNodeIds, delta.Witnesses = s.adminOutcomes, s.removedNodeIDs, s.Witnesses
-	delta.IdentifierGaps = s.gaps
+	delta.IdentifierGaps, delta.Leaderships = s.gaps, s.leaderships
 	return delta
 }
 
@@ -97,6 +97,7 @@ func (e *editor) applyDelta(delta *protocol.StateDelta) {
 	e.gaps = append(slices.Clip(e.gaps), delta.IdentifierGaps...)
 	e.recordAdminOutcomes(delta.AdminOutcomes...)
 	e.recordRemovedNodes(delta.RemovedNodeIds...)
+	e.recordLeaderships(delta.Leaderships...)
 	e.Witnesses = cmp.Or(delta.Witnesses, e.Witnesses)
 }
 

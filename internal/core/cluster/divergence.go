@@ -67,7 +67,7 @@ func (s *State) mayDescendFrom(previous *State) bool {
 		return true // That recovery has accepted any loss.
 	case s.Version <= previous.Version:
 		return s.Version == previous.Version && s.CommandID == previous.CommandID
-	case s.findLostChange(previous, nil) != "":
+	case s.LacksAncestor(previous), s.findLostChange(previous, nil) != "":
 		return false
 	}
 	for id, old := range previous.Nodes {

@@ -72,6 +72,7 @@ type editor struct {
 	changedShardIDs   []protocol.ShardID
 	newAdminOutcomes  []*protocol.AdminOutcome
 	newRemovedNodeIDs []protocol.NodeID
+	newLeaderships    []*protocol.Leadership
 	newWitnesses      *protocol.WitnessLayout
 }
 
@@ -116,6 +117,11 @@ func (e *editor) recordRemovedNodes(ids ...protocol.NodeID) {
 	e.newRemovedNodeIDs = append(e.newRemovedNodeIDs, ids...)
 }
 
+func (e *editor) recordLeaderships(leaderships ...*protocol.Leadership) {
+	e.leaderships = appendHistory(e.leaderships, leaderships)
+	e.newLeaderships = append(e.newLeaderships, leaderships...)
+}
+
 // appendHistory returns the last maxHistoryLength elements of history and additions. It does not
 // modify history.
 func appendHistory[T any](history, additions []T) []T {
@@ -153,5 +159,6 @@ func (e *editor) buildDelta(baseVersion uint64) *protocol.StateDelta {
 		}
 	}
 	delta.AdminOutcomes, delta.RemovedNodeIds, delta.Witnesses = e.newAdminOutcomes, e.newRemovedNodeIDs, e.newWitnesses
+	delta.Leaderships = e.newLeaderships
 	return delta
 }

@@ -46,9 +46,10 @@ type State struct {
 	lastCopyID      protocol.CopyID
 	// gaps has one entry for each recovery of the control plane, oldest first.
 	gaps []*protocol.IdentifierGap
-	// adminOutcomes and removedNodeIDs hold the last maxHistoryLength entries, oldest first.
+	// adminOutcomes, removedNodeIDs and leaderships hold the last maxHistoryLength entries, oldest first.
 	adminOutcomes  []*protocol.AdminOutcome
 	removedNodeIDs []protocol.NodeID
+	leaderships    []*protocol.Leadership
 }
 
 const (

@@ -29,6 +29,8 @@ const (
 	AdminError_ADMIN_ERROR_NOT_FOUND      AdminError = 2
 	AdminError_ADMIN_ERROR_INVALID        AdminError = 3
 	AdminError_ADMIN_ERROR_CONFLICT       AdminError = 4
+	// Only for a request with preceding_state_version. An earlier attempt may have been applied.
+	AdminError_ADMIN_ERROR_OUTCOME_UNKNOWN AdminError = 5
 )
 
 // Enum value maps for AdminError.
@@ -39,13 +41,15 @@ var (
 		2: "ADMIN_ERROR_NOT_FOUND",
 		3: "ADMIN_ERROR_INVALID",
 		4: "ADMIN_ERROR_CONFLICT",
+		5: "ADMIN_ERROR_OUTCOME_UNKNOWN",
 	}
 	AdminError_value = map[string]int32{
-		"ADMIN_ERROR_NONE":           0,
-		"ADMIN_ERROR_ALREADY_EXISTS": 1,
-		"ADMIN_ERROR_NOT_FOUND":      2,
-		"ADMIN_ERROR_INVALID":        3,
-		"ADMIN_ERROR_CONFLICT":       4,
+		"ADMIN_ERROR_NONE":            0,
+		"ADMIN_ERROR_ALREADY_EXISTS":  1,
+		"ADMIN_ERROR_NOT_FOUND":       2,
+		"ADMIN_ERROR_INVALID":         3,
+		"ADMIN_ERROR_CONFLICT":        4,
+		"ADMIN_ERROR_OUTCOME_UNKNOWN": 5,
 	}
 )
 
@@ -115,8 +119,11 @@ type AdminRequest struct {
 	ExpectedTemplatesDigest []byte `protobuf:"bytes,20,opt,name=expected_templates_digest,json=expectedTemplatesDigest,proto3" json:"expected_templates_digest,omitempty"`
 	// Likewise, the SHA-256 of each named template's body. Needs cluster version 3.
 	ExpectedTemplateBodyDigests map[string][]byte `protobuf:"bytes,60,rep,name=expected_template_body_digests,json=expectedTemplateBodyDigests,proto3" json:"expected_template_body_digests,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields               protoimpl.UnknownFields
-	sizeCache                   protoimpl.SizeCache
+	// If not zero, a state version that was committed before the first attempt. From cluster version 4, the request fails
+	// with ADMIN_ERROR_OUTCOME_UNKNOWN if the state may have discarded the outcome of an earlier attempt.
+	PrecedingStateVersion uint64 `protobuf:"varint,85,opt,name=preceding_state_version,json=precedingStateVersion,proto3" json:"preceding_state_version,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *AdminRequest) Reset() {
@@ -405,6 +412,13 @@ func (x *AdminRequest) GetExpectedTemplateBodyDigests() map[string][]byte {
 		return x.ExpectedTemplateBodyDigests
 	}
 	return nil
+}
+
+func (x *AdminRequest) GetPrecedingStateVersion() uint64 {
+	if x != nil {
+		return x.PrecedingStateVersion
+	}
+	return 0
 }
 
 type isAdminRequest_Operation interface {
@@ -1848,7 +1862,7 @@ var File_admin_proto protoreflect.FileDescriptor
 
 const file_admin_proto_rawDesc = "" +
 	"\n" +
-	"\vadmin.proto\x12\asyncset\x1a\rsession.proto\x1a\vstate.proto\"\xdc\r\n" +
+	"\vadmin.proto\x12\asyncset\x1a\rsession.proto\x1a\vstate.proto\"\x94\x0e\n" +
 	"\fAdminRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x123\n" +
@@ -1884,7 +1898,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x11expected_settings\x18\x12 \x01(\v2\x16.syncset.IndexSettingsR\x10expectedSettings\x122\n" +
 	"\x15expected_users_digest\x18\x13 \x01(\fR\x13expectedUsersDigest\x12:\n" +
 	"\x19expected_templates_digest\x18\x14 \x01(\fR\x17expectedTemplatesDigest\x12{\n" +
-	"\x1eexpected_template_body_digests\x18< \x03(\v26.syncset.AdminRequest.ExpectedTemplateBodyDigestsEntryR\x1bexpectedTemplateBodyDigests\x1aN\n" +
+	"\x1eexpected_template_body_digests\x18< \x03(\v26.syncset.AdminRequest.ExpectedTemplateBodyDigestsEntryR\x1bexpectedTemplateBodyDigests\x126\n" +
+	"\x17preceding_state_version\x18U \x01(\x04R\x15precedingStateVersion\x1aN\n" +
 	" ExpectedTemplateBodyDigestsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01B\v\n" +
@@ -1999,14 +2014,15 @@ const file_admin_proto_rawDesc = "" +
 	"\x05error\x18\x01 \x01(\x0e2\x13.syncset.AdminErrorR\x05error\x12!\n" +
 	"\ferror_reason\x18\x02 \x01(\tR\verrorReason\x12#\n" +
 	"\rstate_version\x18\x03 \x01(\x04R\fstateVersion\x123\n" +
-	"\x06status\x18\x04 \x01(\v2\x1b.syncset.ControlPlaneStatusR\x06statusJ\x04\b\x05\x10\x06*\x90\x01\n" +
+	"\x06status\x18\x04 \x01(\v2\x1b.syncset.ControlPlaneStatusR\x06statusJ\x04\b\x05\x10\x06*\xb1\x01\n" +
 	"\n" +
 	"AdminError\x12\x14\n" +
 	"\x10ADMIN_ERROR_NONE\x10\x00\x12\x1e\n" +
 	"\x1aADMIN_ERROR_ALREADY_EXISTS\x10\x01\x12\x19\n" +
 	"\x15ADMIN_ERROR_NOT_FOUND\x10\x02\x12\x17\n" +
 	"\x13ADMIN_ERROR_INVALID\x10\x03\x12\x18\n" +
-	"\x14ADMIN_ERROR_CONFLICT\x10\x04B Z\x1esyncset/internal/core/protocolb\x06proto3"
+	"\x14ADMIN_ERROR_CONFLICT\x10\x04\x12\x1f\n" +
+	"\x1bADMIN_ERROR_OUTCOME_UNKNOWN\x10\x05B Z\x1esyncset/internal/core/protocolb\x06proto3"
 
 var (
 	file_admin_proto_rawDescOnce sync.Once

@@ -27,7 +27,9 @@ type Command struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Changes []*Change              `protobuf:"bytes,1,rep,name=changes,proto3" json:"changes,omitempty"`
 	// Chosen at random by the leader. Zero in entries of earlier releases.
-	Id            uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	Id uint64 `protobuf:"fixed64,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Chosen at random for each term of a leader. It has an effect from cluster version 4 on.
+	LeadershipId  uint64 `protobuf:"fixed64,3,opt,name=leadership_id,json=leadershipId,proto3" json:"leadership_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -72,6 +74,13 @@ func (x *Command) GetChanges() []*Change {
 func (x *Command) GetId() uint64 {
 	if x != nil {
 		return x.Id
+	}
+	return 0
+}
+
+func (x *Command) GetLeadershipId() uint64 {
+	if x != nil {
+		return x.LeadershipId
 	}
 	return 0
 }
@@ -880,9 +889,11 @@ func (x *ChangeResult) GetIncarnation() uint64 {
 
 // AdminOutcome is the stored result of a recent AdminRequest.
 type AdminOutcome struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RequestId     uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Result        *ChangeResult          `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId uint64                 `protobuf:"varint,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Result    *ChangeResult          `protobuf:"bytes,2,opt,name=result,proto3" json:"result,omitempty"`
+	// The first state version with this outcome, or zero before cluster version 4.
+	StateVersion  uint64 `protobuf:"varint,3,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -931,6 +942,66 @@ func (x *AdminOutcome) GetResult() *ChangeResult {
 	return nil
 }
 
+func (x *AdminOutcome) GetStateVersion() uint64 {
+	if x != nil {
+		return x.StateVersion
+	}
+	return 0
+}
+
+// Leadership identifies the leader that produced the state versions from first_version until the next Leadership.
+type Leadership struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	FirstVersion  uint64                 `protobuf:"varint,2,opt,name=first_version,json=firstVersion,proto3" json:"first_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Leadership) Reset() {
+	*x = Leadership{}
+	mi := &file_command_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Leadership) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Leadership) ProtoMessage() {}
+
+func (x *Leadership) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
+func (*Leadership) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Leadership) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Leadership) GetFirstVersion() uint64 {
+	if x != nil {
+		return x.FirstVersion
+	}
+	return 0
+}
+
 // StateDelta turns the state at base_version into the state at version. A full snapshot has
 // base_version 0.
 type StateDelta struct {
@@ -957,6 +1028,8 @@ type StateDelta struct {
 	// Appended to the state's bounded lists.
 	AdminOutcomes  []*AdminOutcome `protobuf:"bytes,20,rep,name=admin_outcomes,json=adminOutcomes,proto3" json:"admin_outcomes,omitempty"`
 	RemovedNodeIds []uint64        `protobuf:"varint,21,rep,packed,name=removed_node_ids,json=removedNodeIds,proto3" json:"removed_node_ids,omitempty"`
+	// Needs cluster version 4.
+	Leaderships []*Leadership `protobuf:"bytes,85,rep,name=leaderships,proto3" json:"leaderships,omitempty"`
 	// Absent if it is unchanged.
 	Witnesses *WitnessLayout `protobuf:"bytes,22,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// The id of the Command that produced version, or zero if it is unknown.
@@ -976,7 +1049,7 @@ type StateDelta struct {
 
 func (x *StateDelta) Reset() {
 	*x = StateDelta{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1061,7 @@ func (x *StateDelta) String() string {
 func (*StateDelta) ProtoMessage() {}
 
 func (x *StateDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1074,7 @@ func (x *StateDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateDelta.ProtoReflect.Descriptor instead.
 func (*StateDelta) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StateDelta) GetFormatVersion() uint32 {
@@ -1151,6 +1224,13 @@ func (x *StateDelta) GetRemovedNodeIds() []uint64 {
 	return nil
 }
 
+func (x *StateDelta) GetLeaderships() []*Leadership {
+	if x != nil {
+		return x.Leaderships
+	}
+	return nil
+}
+
 func (x *StateDelta) GetWitnesses() *WitnessLayout {
 	if x != nil {
 		return x.Witnesses
@@ -1224,7 +1304,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1236,7 +1316,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1249,7 +1329,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Setting) GetName() string {
@@ -1270,10 +1350,11 @@ var File_command_proto protoreflect.FileDescriptor
 
 const file_command_proto_rawDesc = "" +
 	"\n" +
-	"\rcommand.proto\x12\asyncset\x1a\vadmin.proto\x1a\x0erecovery.proto\x1a\rsession.proto\x1a\vstate.proto\"D\n" +
+	"\rcommand.proto\x12\asyncset\x1a\vadmin.proto\x1a\x0erecovery.proto\x1a\rsession.proto\x1a\vstate.proto\"i\n" +
 	"\aCommand\x12)\n" +
 	"\achanges\x18\x01 \x03(\v2\x0f.syncset.ChangeR\achanges\x12\x0e\n" +
-	"\x02id\x18\x02 \x01(\x06R\x02id\"\xcc\a\n" +
+	"\x02id\x18\x02 \x01(\x06R\x02id\x12#\n" +
+	"\rleadership_id\x18\x03 \x01(\x06R\fleadershipId\"\xcc\a\n" +
 	"\x06Change\x12'\n" +
 	"\x0ecreate_cluster\x18\x01 \x01(\tH\x00R\rcreateCluster\x124\n" +
 	"\rregister_node\x18\x02 \x01(\v2\r.syncset.NodeH\x00R\fregisterNode\x126\n" +
@@ -1326,11 +1407,16 @@ const file_command_proto_rawDesc = "" +
 	"\fChangeResult\x12)\n" +
 	"\x05error\x18\x01 \x01(\x0e2\x13.syncset.AdminErrorR\x05error\x12!\n" +
 	"\ferror_reason\x18\x02 \x01(\tR\verrorReason\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnationJ\x04\b\x04\x10\x05\"\\\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnationJ\x04\b\x04\x10\x05\"\x81\x01\n" +
 	"\fAdminOutcome\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12-\n" +
-	"\x06result\x18\x02 \x01(\v2\x15.syncset.ChangeResultR\x06result\"\xc4\n" +
+	"\x06result\x18\x02 \x01(\v2\x15.syncset.ChangeResultR\x06result\x12#\n" +
+	"\rstate_version\x18\x03 \x01(\x04R\fstateVersion\"A\n" +
+	"\n" +
+	"Leadership\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
+	"\rfirst_version\x18\x02 \x01(\x04R\ffirstVersion\"\xfb\n" +
 	"\n" +
 	"\n" +
 	"StateDelta\x12%\n" +
@@ -1357,7 +1443,8 @@ const file_command_proto_rawDesc = "" +
 	"\bsettings\x18\x12 \x03(\v2\x10.syncset.SettingR\bsettings\x122\n" +
 	"\x15deleted_setting_names\x18\x13 \x03(\tR\x13deletedSettingNames\x12<\n" +
 	"\x0eadmin_outcomes\x18\x14 \x03(\v2\x15.syncset.AdminOutcomeR\radminOutcomes\x12(\n" +
-	"\x10removed_node_ids\x18\x15 \x03(\x04R\x0eremovedNodeIds\x124\n" +
+	"\x10removed_node_ids\x18\x15 \x03(\x04R\x0eremovedNodeIds\x125\n" +
+	"\vleaderships\x18U \x03(\v2\x13.syncset.LeadershipR\vleaderships\x124\n" +
 	"\twitnesses\x18\x16 \x01(\v2\x16.syncset.WitnessLayoutR\twitnesses\x12\x1d\n" +
 	"\n" +
 	"command_id\x18\x17 \x01(\x06R\tcommandId\x12'\n" +
@@ -1384,7 +1471,7 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),          // 0: syncset.Command
 	(*Change)(nil),           // 1: syncset.Change
@@ -1396,57 +1483,59 @@ var file_command_proto_goTypes = []any{
 	(*Placement)(nil),        // 7: syncset.Placement
 	(*ChangeResult)(nil),     // 8: syncset.ChangeResult
 	(*AdminOutcome)(nil),     // 9: syncset.AdminOutcome
-	(*StateDelta)(nil),       // 10: syncset.StateDelta
-	(*Setting)(nil),          // 11: syncset.Setting
-	(*Node)(nil),             // 12: syncset.Node
-	(*ShardChange)(nil),      // 13: syncset.ShardChange
-	(*DamageReport)(nil),     // 14: syncset.DamageReport
-	(*AdminRequest)(nil),     // 15: syncset.AdminRequest
-	(*WitnessLayout)(nil),    // 16: syncset.WitnessLayout
-	(*Restoration)(nil),      // 17: syncset.Restoration
-	(*Slowness)(nil),         // 18: syncset.Slowness
-	(*SealReply)(nil),        // 19: syncset.SealReply
-	(AdminError)(0),          // 20: syncset.AdminError
-	(*Index)(nil),            // 21: syncset.Index
-	(*Shard)(nil),            // 22: syncset.Shard
-	(*Template)(nil),         // 23: syncset.Template
-	(*User)(nil),             // 24: syncset.User
-	(*IdentifierGap)(nil),    // 25: syncset.IdentifierGap
-	(*Repository)(nil),       // 26: syncset.Repository
+	(*Leadership)(nil),       // 10: syncset.Leadership
+	(*StateDelta)(nil),       // 11: syncset.StateDelta
+	(*Setting)(nil),          // 12: syncset.Setting
+	(*Node)(nil),             // 13: syncset.Node
+	(*ShardChange)(nil),      // 14: syncset.ShardChange
+	(*DamageReport)(nil),     // 15: syncset.DamageReport
+	(*AdminRequest)(nil),     // 16: syncset.AdminRequest
+	(*WitnessLayout)(nil),    // 17: syncset.WitnessLayout
+	(*Restoration)(nil),      // 18: syncset.Restoration
+	(*Slowness)(nil),         // 19: syncset.Slowness
+	(*SealReply)(nil),        // 20: syncset.SealReply
+	(AdminError)(0),          // 21: syncset.AdminError
+	(*Index)(nil),            // 22: syncset.Index
+	(*Shard)(nil),            // 23: syncset.Shard
+	(*Template)(nil),         // 24: syncset.Template
+	(*User)(nil),             // 25: syncset.User
+	(*IdentifierGap)(nil),    // 26: syncset.IdentifierGap
+	(*Repository)(nil),       // 27: syncset.Repository
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: syncset.Command.changes:type_name -> syncset.Change
-	12, // 1: syncset.Change.register_node:type_name -> syncset.Node
+	13, // 1: syncset.Change.register_node:type_name -> syncset.Node
 	4,  // 2: syncset.Change.set_liveness:type_name -> syncset.Liveness
-	13, // 3: syncset.Change.change_shard:type_name -> syncset.ShardChange
+	14, // 3: syncset.Change.change_shard:type_name -> syncset.ShardChange
 	6,  // 4: syncset.Change.promote:type_name -> syncset.Promotion
 	7,  // 5: syncset.Change.place:type_name -> syncset.Placement
-	14, // 6: syncset.Change.report_damage:type_name -> syncset.DamageReport
-	15, // 7: syncset.Change.admin:type_name -> syncset.AdminRequest
+	15, // 6: syncset.Change.report_damage:type_name -> syncset.DamageReport
+	16, // 7: syncset.Change.admin:type_name -> syncset.AdminRequest
 	3,  // 8: syncset.Change.advance_deletion:type_name -> syncset.DeletionProgress
-	16, // 9: syncset.Change.start_witness_epoch:type_name -> syncset.WitnessLayout
+	17, // 9: syncset.Change.start_witness_epoch:type_name -> syncset.WitnessLayout
 	2,  // 10: syncset.Change.raise_version:type_name -> syncset.VersionChange
-	17, // 11: syncset.Change.restore_copy:type_name -> syncset.Restoration
+	18, // 11: syncset.Change.restore_copy:type_name -> syncset.Restoration
 	5,  // 12: syncset.Change.set_slowness:type_name -> syncset.SlownessChange
-	18, // 13: syncset.SlownessChange.slowness:type_name -> syncset.Slowness
-	19, // 14: syncset.Promotion.replies:type_name -> syncset.SealReply
-	20, // 15: syncset.ChangeResult.error:type_name -> syncset.AdminError
+	19, // 13: syncset.SlownessChange.slowness:type_name -> syncset.Slowness
+	20, // 14: syncset.Promotion.replies:type_name -> syncset.SealReply
+	21, // 15: syncset.ChangeResult.error:type_name -> syncset.AdminError
 	8,  // 16: syncset.AdminOutcome.result:type_name -> syncset.ChangeResult
-	12, // 17: syncset.StateDelta.nodes:type_name -> syncset.Node
-	21, // 18: syncset.StateDelta.indices:type_name -> syncset.Index
-	22, // 19: syncset.StateDelta.shards:type_name -> syncset.Shard
-	23, // 20: syncset.StateDelta.templates:type_name -> syncset.Template
-	24, // 21: syncset.StateDelta.users:type_name -> syncset.User
-	11, // 22: syncset.StateDelta.settings:type_name -> syncset.Setting
+	13, // 17: syncset.StateDelta.nodes:type_name -> syncset.Node
+	22, // 18: syncset.StateDelta.indices:type_name -> syncset.Index
+	23, // 19: syncset.StateDelta.shards:type_name -> syncset.Shard
+	24, // 20: syncset.StateDelta.templates:type_name -> syncset.Template
+	25, // 21: syncset.StateDelta.users:type_name -> syncset.User
+	12, // 22: syncset.StateDelta.settings:type_name -> syncset.Setting
 	9,  // 23: syncset.StateDelta.admin_outcomes:type_name -> syncset.AdminOutcome
-	16, // 24: syncset.StateDelta.witnesses:type_name -> syncset.WitnessLayout
-	25, // 25: syncset.StateDelta.identifier_gaps:type_name -> syncset.IdentifierGap
-	26, // 26: syncset.StateDelta.repositories:type_name -> syncset.Repository
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	10, // 24: syncset.StateDelta.leaderships:type_name -> syncset.Leadership
+	17, // 25: syncset.StateDelta.witnesses:type_name -> syncset.WitnessLayout
+	26, // 26: syncset.StateDelta.identifier_gaps:type_name -> syncset.IdentifierGap
+	27, // 27: syncset.StateDelta.repositories:type_name -> syncset.Repository
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -1483,7 +1572,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

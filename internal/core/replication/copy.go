@@ -34,6 +34,9 @@ type shardCopy struct {
 	primary *primary
 	replica replica
 
+	// startedMemberCount is that of the last state that did not list the copy.
+	startedMemberCount int
+
 	isListed, isDropped     bool
 	isDamaged, isInstalling bool
 	// isValidated marks a damaged copy that has asked for its restoration.

@@ -15,8 +15,9 @@ const (
 	livenessCheckTimeoutCount = 8
 )
 
-// livenessCheck keeps the copies that became unlisted while the node was down, paused or partitioned. The states that it
-// receives first can be outdated and, after an outage of the whole cluster, still show the members on lost nodes as started.
+// livenessCheck delays the deletion of unlisted copies. A state that permits it can be outdated, as after a pause or a
+// partition, and after an outage of the whole cluster it still shows the members on lost nodes as started. The delay
+// also lets the nodes save a state that unlists the copy, without which a cluster recovery would report it as missing.
 // A copy's check ends once a barrier that started after its barrierTime is confirmed. The oldest check is first.
 type livenessCheck []checkedCopy
 
@@ -26,13 +27,15 @@ type checkedCopy struct {
 	barrierID   uint64
 }
 
-// startLivenessCheck precedes applyConfiguration(next). It does nothing unless next unlists the copy after an absence of its node.
+// startLivenessCheck precedes applyConfiguration(next). It starts a check if next unlists the copy, or if the shard
+// of an unlisted copy has gained a started member.
 func (c *shardCopy) startLivenessCheck(next *protocol.Shard) {
-	if next == nil || next == c.config || next.FindCopy(c.id) != nil {
+	if next == nil || next.FindCopy(c.id) != nil {
 		return
 	}
-	m := c.manager
-	if c.config == nil || c.isListed && (next.ConfigVersion > c.config.ConfigVersion+1 || !m.state.IsNodeAlive(m.nodeID)) {
+	m, previousCount := c.manager, c.startedMemberCount
+	c.startedMemberCount = m.state.CountStartedCopies(next)
+	if c.config == nil || c.isListed || c.startedMemberCount > previousCount {
 		delay := max(livenessCheckDelay, livenessCheckTimeoutCount*m.options.FailureTimeout)
 		m.livenessCheck = append(m.livenessCheck, checkedCopy{copyID: c.id, barrierTime: m.now + delay})
 	}

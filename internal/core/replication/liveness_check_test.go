@@ -13,7 +13,7 @@ func (f *hostFixture) finishLivenessCheck() {
 	f.advanceClock(0)
 }
 
-func TestRunningNodeChecksLivenessOnlyAfterAnAbsence(t *testing.T) {
+func TestRunningNodeChecksLivenessBeforeEachDeletion(t *testing.T) {
 	for name, change := range map[string]func(*protocol.StateDelta){
 		"move":                  func(*protocol.StateDelta) {},
 		"state of a down node":  func(d *protocol.StateDelta) { d.Nodes[0].IsAlive = false },
@@ -24,8 +24,8 @@ func TestRunningNodeChecksLivenessOnlyAfterAnAbsence(t *testing.T) {
 			d.Shards[0].TargetCopyCount = 2
 			change(d)
 		}), 1, nil, true)
-		if isDropped := f.copies[1] == nil; isDropped != (name == "move") {
-			t.Errorf("%s: isDropped=%t before the liveness check ended", name, isDropped)
+		if f.copies[1] == nil {
+			t.Errorf("%s: the copy was dropped before the liveness check ended", name)
 		}
 		f.finishLivenessCheck()
 		if f.copies[1] != nil {
@@ -65,6 +65,25 @@ func TestLivenessCheckScalesWithTheFailureTimeout(t *testing.T) {
 		f.finishLivenessCheck()
 		if isDropped := f.copies[1] == nil; isDropped != (timeoutCount == livenessCheckTimeoutCount) {
 			t.Fatalf("isDropped=%t after %d failure timeouts", isDropped, timeoutCount)
+		}
+	}
+}
+
+func TestKeptCopySurvivesAnOutdatedStateWithAllMembers(t *testing.T) {
+	for _, areMembersLost := range []bool{true, false} {
+		f := newHostFixture()
+		applyState := func(version uint64, isMemberAlive bool) {
+			f.ApplyState(buildStateOfThreeNodes(2, func(d *protocol.StateDelta) {
+				d.Version, d.Shards[0].TargetCopyCount, d.Nodes[2].IsAlive = version, 2, isMemberAlive
+			}), 1, nil, true)
+		}
+		applyState(2, false)
+		f.finishLivenessCheck()
+		applyState(3, true) // A paused node has this state in its socket buffer.
+		applyState(4, !areMembersLost)
+		f.finishLivenessCheck()
+		if isKept := f.copies[1] != nil; isKept != areMembersLost {
+			t.Errorf("isKept=%t with areMembersLost=%t", isKept, areMembersLost)
 		}
 	}
 }
