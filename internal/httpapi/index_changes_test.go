@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
@@ -98,6 +99,19 @@ func TestRaisedMinimumIsShownOnlyOnceItHolds(t *testing.T) {
 		requireField(t, response, "acknowledged", fmt.Sprint(!step.isRecoveryStalled))
 		requireField(t, client.RequireStatus(200, "GET /scans/_settings/*copies", ""), "scans.settings.index", step.expectedSettings)
 	}
+}
+
+// unsavedStateBackend has no node that can save the state in which a raised minimum holds.
+type unsavedStateBackend struct{ *apitest.Backend }
+
+func (unsavedStateBackend) WaitUntilStateIsSaved(context.Context) error {
+	return context.DeadlineExceeded
+}
+
+func TestRaisedMinimumIsAcknowledgedOnlyOnceItIsSaved(t *testing.T) {
+	client := apitest.StartServer(t, httpapi.Options{Backend: unsavedStateBackend{apitest.NewBackend()}})
+	client.RequireStatus(200, "PUT /scans", `{"settings":{"number_of_replicas":0}}`)
+	requireField(t, client.RequireStatus(200, "PUT /scans/_settings", `{"number_of_replicas":2}`), "acknowledged", "false")
 }
 
 // startRacingServer applies the result of buildRequest just before the server's first change.

@@ -43,16 +43,16 @@ func (n *Node) GetLeaderName() string {
 func (n *Node) ExecuteAdmin(ctx context.Context, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
 	response, err := n.control.ExecuteAdmin(ctx, request)
 	if err == nil && response.Error == protocol.AdminError_ADMIN_ERROR_NONE && !request.GetGetStatus() && !request.GetGetStateVersion() {
-		if err := n.waitUntilStateIsSaved(ctx); err != nil {
+		if err := n.WaitUntilStateIsSaved(ctx); err != nil {
 			return nil, fmt.Errorf("the change is committed, but no node has saved it; repeat the request: %w", err)
 		}
 	}
 	return response, err
 }
 
-// waitUntilStateIsSaved lets an acknowledged change of users or settings survive the loss of all controllers.
+// WaitUntilStateIsSaved implements service.Backend.
 // If this node has no disk or cannot save the state, it asks the other live nodes.
-func (n *Node) waitUntilStateIsSaved(ctx context.Context) error {
+func (n *Node) WaitUntilStateIsSaved(ctx context.Context) error {
 	query := nodeQuery{SavedStateVersion: n.GetState().Version}
 	return timeutil.RetryUntilSuccess(ctx, stateSaveInterval/10, func(ctx context.Context) error {
 		nodeIDs := slices.DeleteFunc(n.GetState().ListLiveNodeIDs(), func(id protocol.NodeID) bool { return id == n.GetNodeID() })

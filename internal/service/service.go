@@ -59,6 +59,8 @@ type Backend interface {
 	// returns a response, GetState is at least at its state_version. After an error the outcome is
 	// unknown.
 	ExecuteAdmin(ctx context.Context, request *protocol.AdminRequest) (*protocol.AdminResponse, error)
+	// WaitUntilStateIsSaved returns nil once a node has saved the current state, which then survives the loss of all controllers.
+	WaitUntilStateIsSaved(ctx context.Context) error
 
 	// GetNodeReport asks any node, including this one, for its current statistics.
 	GetNodeReport(ctx context.Context, node protocol.NodeID) (*NodeReport, error)

@@ -31,6 +31,7 @@ func (p *nodeProcess) acceptState(state *cluster.State) {
 	if state.NeedsSaving(p.disk.savedState, p.disk.nodeID) {
 		p.disk.savedState = state
 	}
+	p.disk.appliedState = state
 }
 
 // listInitialCopies reads the disk again, which still has the log of each damaged copy.
@@ -122,7 +123,7 @@ func (c *checker) recordRecoveredState() {
 // unless it has named a risk.
 func (c *checker) checkRecovery(recovered *cluster.State, hasRisks bool) {
 	w := c.world
-	hasAllDisks := w.oldNode == nil && len(w.nodesByID) == len(w.nodes) && len(w.collection.reports) == len(w.nodes)
+	hasAllDisks := len(w.oldNodes) == 0 && len(w.nodesByID) == len(w.nodes) && len(w.collection.reports) == len(w.nodes)
 	for shard := range c.state.IterateShards {
 		if recovered.GetShard(shard.Id) == nil && !shard.IsRestoring && len(c.getHistory(shard.Id).committed) > 0 && (hasAllDisks || !hasRisks) {
 			reportViolation("P1", "recovery loses shard %d, which has committed entries", shard.Id)
@@ -136,8 +137,8 @@ func (c *checker) checkRecovery(recovered *cluster.State, hasRisks bool) {
 		if hasRisks {
 			c.endSafetyChecks(shard.Id)
 		}
-		// A raise that no node has saved is lost with the controllers. A gateway's request can outlast that.
 		if shard.MinInSyncCopies < c.state.GetShard(shard.Id).GetMinInSyncCopies() {
+			c.checkLostMinimum(shard)
 			c.loweredMinimumVersion = recovered.Version
 		}
 		c.checkVerifiedMembers(shard)
@@ -152,6 +153,21 @@ func (c *checker) checkRecovery(recovered *cluster.State, hasRisks bool) {
 		}
 	}
 	w.countEvent("cluster recovered" + describeIf(hasRisks, " with data loss"))
+}
+
+// checkLostMinimum verifies that a recovery loses a raised min_in_sync_copies only if it was still pending, or had reached no
+// member that reported.
+func (c *checker) checkLostMinimum(recovered *protocol.Shard) {
+	for _, n := range c.world.nodes {
+		applied := n.disk.appliedState
+		if c.world.collection.reports[n.disk.nodeID] == nil || applied.Version < c.world.collection.newestState.Version ||
+			!slices.ContainsFunc(applied.GetShard(recovered.Id).GetInSync(), func(member *protocol.Copy) bool { return member.NodeId == n.disk.nodeID }) {
+			continue
+		}
+		if shown := applied.GetEffectiveMinInSyncCopies(applied.FindIndexByShard(recovered.Id)); recovered.MinInSyncCopies < shown {
+			reportViolation("P7", "recovery gives shard %d min_in_sync_copies=%d, but node %s has shown %d", recovered.Id, recovered.MinInSyncCopies, n.name, shown)
+		}
+	}
 }
 
 // loseControlPlane erases the controllers and recovers the cluster, while the other faults and the workload continue.

@@ -84,8 +84,10 @@ type disk struct {
 	nodeID protocol.NodeID
 	// savedState is nil before the first registration.
 	savedState *cluster.State
-	copies     []*storedCopy
-	unsynced   []logRecord
+	// appliedState is the latest that a process on this disk has applied. Only the checker reads it.
+	appliedState *cluster.State
+	copies       []*storedCopy
+	unsynced     []logRecord
 	// syncedCount is the number of records that precede unsynced.
 	syncedCount int
 }
@@ -128,7 +130,7 @@ func (d *disk) flushEngine(retainedCount int) {
 
 // cloneDurableState returns the disk as a power loss would leave it.
 func (d *disk) cloneDurableState() *disk {
-	image := &disk{nodeID: d.nodeID, savedState: d.savedState}
+	image := &disk{nodeID: d.nodeID, savedState: d.savedState, appliedState: d.appliedState}
 	for _, stored := range d.copies {
 		cloned := *stored
 		cloned.log, cloned.engine, cloned.isDropped = slices.Clip(stored.log), stored.flushed, false

@@ -3,6 +3,8 @@ package simulation
 import (
 	"slices"
 	"time"
+
+	"syncset/internal/core/protocol"
 )
 
 // maxFaultDuration bounds one outage, partition or stall.
@@ -332,33 +334,57 @@ func (n *node) endReadErrors() {
 	}
 }
 
-// rollBackNode restores the node's image, unless another old disk still has an unverified member or
+// rollBackNode restores the node's image, unless one of its shards has another old disk or
 // the index may have a single copy. Both are outside the fault model.
 func (w *world) rollBackNode(n *node) {
-	if w.options.minReplicaCount == 0 || (w.oldNode != nil && w.oldNode != n && !w.areMembersVerified(w.oldNode)) {
+	others := slices.DeleteFunc(slices.Clone(w.oldNodes), func(old *node) bool { return old == n || w.areMembersVerified(old) })
+	if w.options.minReplicaCount == 0 || slices.ContainsFunc(others, func(old *node) bool { return w.sharesUnverifiedShard(old, n) }) {
 		w.restartMachine(n.machine, nil)
 		return
 	}
-	w.oldNode = n
+	if w.oldNodes = append(others, n); slices.ContainsFunc(others, w.hasAnyCopy) && w.hasAnyCopy(n) {
+		w.countEvent("old disks in different shards")
+	}
 	w.countEvent("node rolled back")
 	w.writeTrace("%s gets an old disk", n.name)
 	w.restartMachine(n.machine, func() { n.disk = n.image.cloneDurableState() })
 }
 
 // areMembersVerified reports whether the node's current process has had all of its members verified.
-// Until that process has registered, an addition of an earlier one can still commit.
 func (w *world) areMembersVerified(n *node) bool {
-	if n.running == nil || n.running.state == nil {
-		return false
+	return n.isRegistered() && !w.hasShard(n.hasUnverifiedCopy)
+}
+
+func (w *world) sharesUnverifiedShard(old, other *node) bool {
+	return w.hasShard(func(shard *protocol.Shard) bool { return old.hasUnverifiedCopy(shard) && other.hasCopy(shard) })
+}
+
+func (w *world) hasAnyCopy(n *node) bool {
+	return w.hasShard(n.hasCopy)
+}
+
+func (w *world) hasShard(condition func(*protocol.Shard) bool) bool {
+	return slices.ContainsFunc(slices.Collect(w.checker.state.IterateShards), condition)
+}
+
+func (n *node) isRegistered() bool {
+	return n.running != nil && n.running.state != nil
+}
+
+// hasCopy includes an unlisted copy, which a cluster recovery can use.
+func (n *node) hasCopy(shard *protocol.Shard) bool {
+	return slices.ContainsFunc(slices.Concat(shard.InSync, shard.Recovering), func(listed *protocol.Copy) bool { return listed.NodeId == n.disk.nodeID }) ||
+		slices.ContainsFunc(n.disk.copies, func(stored *storedCopy) bool { return stored.shard == shard.Id })
+}
+
+// hasUnverifiedCopy counts every copy until the node's process has registered, because an addition of an earlier one can still commit.
+func (n *node) hasUnverifiedCopy(shard *protocol.Shard) bool {
+	if !n.isRegistered() {
+		return n.hasCopy(shard)
 	}
-	for shard := range w.checker.state.IterateShards {
-		for _, member := range shard.InSync {
-			if member.NodeId == n.disk.nodeID && w.checker.findProcess(member.NodeId, member.VerifiedIncarnation) == nil {
-				return false
-			}
-		}
-	}
-	return true
+	return slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool {
+		return member.NodeId == n.disk.nodeID && n.world.checker.findProcess(member.NodeId, member.VerifiedIncarnation) == nil
+	})
 }
 
 // rollBackController restores the controller's image, unless it is the only controller or another one

@@ -27,7 +27,7 @@ var (
 // reaching a situation, and passes without testing it.
 var expectedEvents = []string{
 	"promotion", "commit by a deposed primary", "snapshot installed", "tombstones purged", "document expired", "write of a group applied", "retry in doubt",
-	"node rolled back", "controller rolled back", "registration superseded", "data loss accepted", "service without a majority",
+	"node rolled back", "old disks in different shards", "controller rolled back", "registration superseded", "data loss accepted", "service without a majority",
 	"service with a failed node", "read ok", "read unavailable", "write created", "write conflict", "write noop", "write missing", "write unknown",
 	"write overloaded", "write unavailable", "write index-deleted", "planned handoff", "handoff without a majority",
 	"state fetched from a node", "catalog check on an outdated node", "service during a deletion", "frame relayed", "request refused", "overload",

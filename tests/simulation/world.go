@@ -38,8 +38,8 @@ type world struct {
 	isInjectingFaults bool
 	// onHandoff, if not nil, runs when a planned handoff commits, before any process is sent that state.
 	onHandoff func()
-	// oldNode and oldController were the latest to get an old disk.
-	oldNode       *node
+	// oldNodes got an old disk, and had not caught up at the latest rollback. oldController was the latest to get one.
+	oldNodes      []*node
 	oldController *controller
 
 	// collection is set between the loss of all controllers and the recovery.

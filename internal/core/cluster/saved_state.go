@@ -30,10 +30,13 @@ func (s *State) NeedsSaving(saved *State, node protocol.NodeID) bool {
 		// The node's copy would acknowledge writes to an index that no disk describes, or to a shard that every disk
 		// describes as restoring. A recovered control plane could start that restore again.
 		isUnsaved, wasRestoring := index.FirstShardId > saved.lastShardID, saved.Indices[index.Name].GetRestore() != nil
-		for number := uint64(0); (isUnsaved || wasRestoring) && number < uint64(index.Settings.ShardCount); number++ {
+		// The node would show a raised min_in_sync_copies that a recovery could lose. A lowered one is saved so that the next raise differs.
+		old := saved.Indices[index.Name]
+		changesMinimum := old != nil && saved.GetEffectiveMinInSyncCopies(old) != s.GetEffectiveMinInSyncCopies(index)
+		for number := uint64(0); (isUnsaved || wasRestoring || changesMinimum) && number < uint64(index.Settings.ShardCount); number++ {
 			shard := s.GetShard(index.FirstShardId + number)
 			for listed := range shard.IterateCopies {
-				if listed.NodeId == node && (isUnsaved || !shard.IsRestoring && saved.GetShard(shard.Id).GetIsRestoring()) {
+				if listed.NodeId == node && (isUnsaved || changesMinimum || !shard.IsRestoring && saved.GetShard(shard.Id).GetIsRestoring()) {
 					return true
 				}
 			}

@@ -206,6 +206,11 @@ func (b *Backend) GetLeaderName() string {
 	return "controller1"
 }
 
+// WaitUntilStateIsSaved implements service.Backend.
+func (b *Backend) WaitUntilStateIsSaved(context.Context) error {
+	return nil
+}
+
 // ExecuteAdmin implements service.Backend.
 func (b *Backend) ExecuteAdmin(_ context.Context, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
 	b.mutex.Lock()

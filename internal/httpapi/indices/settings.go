@@ -2,6 +2,7 @@ package indices
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"maps"
 	"slices"
@@ -170,7 +171,8 @@ func (h *handlers) updateIndex(call *rest.Call, index *protocol.Index, update se
 	return cmp.Or(err, errIndexDeleted)
 }
 
-// waitForMinimums reports whether every shard of indices enforces its min_in_sync_copies by the deadline.
+// waitForMinimums reports whether every shard of indices enforces its min_in_sync_copies by the deadline,
+// in a state that a node has saved.
 func (h *handlers) waitForMinimums(call *rest.Call, indices []*protocol.Index) bool {
 	_, areEnforced := h.catalog.WaitForState(call.GetDeadline(), func(state *cluster.State) bool {
 		return !slices.ContainsFunc(indices, func(index *protocol.Index) bool {
@@ -178,5 +180,7 @@ func (h *handlers) waitForMinimums(call *rest.Call, indices []*protocol.Index) b
 			return index != nil && state.GetEffectiveMinInSyncCopies(index) < index.Settings.MinInSyncCopies
 		})
 	})
-	return areEnforced
+	ctx, cancel := context.WithDeadline(context.Background(), call.GetDeadline())
+	defer cancel()
+	return areEnforced && h.catalog.WaitUntilStateIsSaved(ctx) == nil
 }
