@@ -1,30 +1,29 @@
 # Small updates of large documents exceeded the memory budget
 
 **Found by** a model-run test of the limits, and by CI: `TestLargeDocumentsAreReadWithinTheMemoryBudget` sometimes reached 517 to 519 of 512 MiB.
-Three nodes with replicas reached 644 MiB.
+Three nodes with replicas reached 644 MiB, and 562 to 590 after the first fix.
 
-**Cause.** An update allocates about five copies of its document, and one is counted.
-Every retry of a refused update loaded the document again before it was refused.
-Only the runtime's soft limit bounded that garbage, and workers kept allocating while a collection ran on busy cores.
-The limit on merges also ignored the merge that it was admitting.
+**Cause.** Heap profiles of the three nodes showed 446 MiB in use, where the runtime's limit is 349.
+- Each link kept a buffer with the whole document, and the log grew one buffer by copying: 138 MiB together.
+- A node counted the documents of its own updates, but not those that it held as a replica.
+- Only the merge workers checked the heap. Socket readers, table readers and table writers kept allocating during a collection.
 
 **Fix.**
-- A primary remembers the sizes of refused updates, and refuses their retries before the lookup while there is no space.
-- A merge worker completes a collection before it continues if its allocations would exceed the runtime's limit.
-- The limit counts half of the new merge, so 512 MiB admits two documents of 15 MiB instead of three.
+- Links share one buffer for large messages, which are sent at once. The local link hands its buffer over. The log starts a new buffer after 8 MiB and releases each once it is written.
+  A table writer releases a large chunk before Pebble copies it.
+- The merge budget counts the uncommitted entries of the node's replicas. A node whose log lags by 6% of the budget reports itself busy, so other primaries refuse new writes.
+- A merge worker loads a document only after the event loop has counted its previous one.
+- `resources.ReserveHeap` counts each large allocation before it is made, and completes a collection first if it would exceed the runtime's limit. Other large allocations wait meanwhile.
+- From the first fix: a primary refuses the retry of a refused update before the lookup, and the limit counts half of the new merge.
 
-The margin of `GetGoMemoryLimit` is unchanged. The three changes were measured only together.
+The margin of `GetGoMemoryLimit` is unchanged. The changes were measured only together.
 
-**Failed attempt.** Counting the whole new merge admitted three documents where `TestUncommittedUpdatesOfAllShardsShareTheBudget` expects four.
+**Failed attempts.** The first fix paced the merge workers, and passed two of three runs. Counting the whole new merge admitted three documents where `TestUncommittedUpdatesOfAllShardsShareTheBudget` expects four.
 
-**Not changed.** An update still makes its five copies. Replicas' frames and send queues have no share of the budget.
+**Not changed.** The event loop's own copies (log record, send queue, write buffer) do not call `ReserveHeap`, because the loop must not wait. Each follows an allocation that did.
+A replica's busy flag takes a round trip, so many nodes can each send it one more window.
 
-**Tests.** `TestRetryOfRefusedUpdateLoadsNoDocument` failed without the early refusal. `TestAllocationBeyondTheMemoryLimitWaitsForACollection` failed with the heap check disabled,
-but passed without the workers' calls of it. `TestLargeMergeChecksTheHeap` failed in both cases.
+**Tests.** `TestLinksKeepNoCopyOfALargeMessage`, `TestLargeRecordsAreBufferedSeparately` and `TestUncommittedEntriesOfReplicasCountTowardTheMergeBudget` fail without their change.
+`TestAllocationBeyondTheMemoryLimitWaitsForACollection`, `TestLargeMergeChecksTheHeap` and `TestRetryOfRefusedUpdateLoadsNoDocument` cover the rest.
 
-**Cost.** Fewer concurrent large updates, and forced collections near the limit, at most one per 8 MiB of large documents. No format changes.
-
-**Measured** on a busy machine: 20 runs of the subtest peaked at 412 to 440 MiB, and a run of the whole test at 456. Three nodes with replicas peaked at 484.
-
-**Still open with replicas.** Of three later runs of the script on a busy machine, two peaked at 436 and 481 MiB, and one at 590 of 512. That run was not profiled. An update still makes five copies of its
-document, so the allocations are paced, but not bounded. `tests/knownbugs/testdata/limits/large-updates-exceed-budget/repro.py` is expected to fail, which it does only now and then.
+**Cost.** Fewer concurrent large updates, forced collections near the limit (at most one per 8 MiB of large allocations), and a log sync per 8 MiB of a batch. No format changes.

@@ -1,13 +1,11 @@
-# Mixed requests for large documents exceed the budget (open)
+# Mixed requests for large documents exceeded the budget
 
-**Found by** a model-run test of the limits. 128 clients that read and write documents of 15 MiB on three nodes take a node to 1,383 of 1,024 MiB.
+**Found by** a model-run test of the limits. 128 clients that read and write documents of 15 MiB on three nodes took a node to 1,383 of 1,024 MiB.
 
-**Suspected cause.** Frames and send queues have no share of the budget. This was not profiled.
+**Cause.** A heap profile had 1,138 MiB in use, of which 610 were decoded chunks and received frames. Most of these were results that their receiver had already refused, but they were allocated
+faster than a collection on busy cores completed. Links and the local link also kept copies of large messages.
 
-**Attempts**, with one run each:
-- With the fixes for large updates and pooled buffers, the nodes peaked at 964, 1,415 and 1,057 MiB.
-- With the merge workers' heap check also after large reads and scans, they peaked at 1,209, 1,077 and 1,147 MiB. That change was not kept.
+**Fix.** That of [large updates](bug-large-updates-exceed-budget.md), which has the tests and the cost. Received frames, table and log reads, table writes, request bodies and responses
+all allocate through `resources.ReserveHeap`.
 
-There is no Go test yet.
-
-**Expected to fail.** `tests/knownbugs/testdata/limits/mixed-requests-exceed-budget/repro.py` shows what remains.
+**Failed attempts.** Pooled buffers left the peak at 1,415 MiB. A heap check after large reads and scans, without the socket readers and without making other allocations wait, left it at 1,209.

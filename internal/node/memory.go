@@ -1,9 +1,7 @@
 package node
 
 import (
-	"runtime"
 	"runtime/debug"
-	"runtime/metrics"
 	"slices"
 
 	"syncset/internal/core/protocol"
@@ -32,23 +30,4 @@ func (o *Options) GetGoMemoryLimit() int64 {
 		limit -= engine.GetCacheSize(o.MemoryBudget * engineMemoryPercent / 100)
 	}
 	return max(limit, min(o.MemoryBudget, minGoMemoryLimit))
-}
-
-// largeJobHeapSize is what one large lookup or merge allocates: a stored and a decoded chunk, or a merged
-// document and its log record.
-const largeJobHeapSize = 2 * protocol.MaxSourceSize
-
-// ensureHeapSpace completes a garbage collection if allocating size bytes would exceed the runtime's memory limit.
-// That limit is soft: allocations continue during a collection, and on busy cores a worker allocates many large
-// documents before it ends.
-func ensureHeapSpace(size uint64) {
-	samples := []metrics.Sample{
-		{Name: "/gc/gomemlimit:bytes"}, {Name: "/memory/classes/total:bytes"},
-		{Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
-	}
-	metrics.Read(samples)
-	usedSize := samples[1].Value.Uint64() - samples[2].Value.Uint64() - samples[3].Value.Uint64()
-	if usedSize+size > samples[0].Value.Uint64() {
-		runtime.GC()
-	}
 }

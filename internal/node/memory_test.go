@@ -21,30 +21,16 @@ func TestGoMemoryLimitLeavesSpaceForOtherMemory(t *testing.T) {
 	}
 }
 
-func TestAllocationBeyondTheMemoryLimitWaitsForACollection(t *testing.T) {
-	const memoryLimit = 64 << 30
-	defer debug.SetMemoryLimit(debug.SetMemoryLimit(memoryLimit))
-	for size, expectedCount := range map[uint64]uint32{largeJobHeapSize: 0, memoryLimit: 1} {
-		var before, after runtime.MemStats
-		runtime.ReadMemStats(&before)
-		ensureHeapSpace(size)
-		runtime.ReadMemStats(&after)
-		if collectionCount := after.NumForcedGC - before.NumForcedGC; collectionCount != expectedCount {
-			t.Errorf("size=%d: collectionCount=%d, expected %d", size, collectionCount, expectedCount)
-		}
-	}
-}
-
 func TestLargeMergeChecksTheHeap(t *testing.T) {
 	opened, _, err := engine.Open(engine.Options{FS: vfs.NewMem(), Directory: "engine", MemoryBudget: 1 << 20})
 	requireNoError(t, err)
 	defer opened.Close()
 	pool := newWorkerPool(newTestEnvironment(t), opened, openTestLog(t, 1<<20))
-	defer debug.SetMemoryLimit(debug.SetMemoryLimit(maxMergeWorkers * largeJobHeapSize))
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(protocol.MaxSourceSize))
 	var before, after runtime.MemStats
 	runtime.ReadMemStats(&before)
 	pool.executeLargeLookup(&replication.LookupJob{
-		NeedsMerge: true, Writes: []protocol.Write{{Action: protocol.ActionDelete}}, Documents: []protocol.Document{{Source: make([]byte, heapCheckSize)}},
+		NeedsMerge: true, Writes: []protocol.Write{{Action: protocol.ActionDelete}}, Documents: []protocol.Document{{}}, MergeSize: protocol.MaxSourceSize,
 	})
 	runtime.ReadMemStats(&after)
 	if after.NumForcedGC == before.NumForcedGC {

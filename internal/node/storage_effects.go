@@ -21,10 +21,15 @@ type pendingSync struct {
 func (s *storage) beginIteration(now time.Time, inputs *dataplane.Inputs) {
 	s.iterationTime = now
 	s.health.iterationStart.Store(getUptime(now))
-	inputs.IsStorageBusy = s.engine.GetPressure() != engine.PressureNone || s.health.isDiskFull.Load()
+	inputs.IsStorageBusy = s.engine.GetPressure() != engine.PressureNone || s.health.isDiskFull.Load() || s.isLogBacklogged()
 	if inputs.SyncedBatch != 0 {
 		s.observeSync(inputs.SyncedBatch)
 	}
+}
+
+// isLogBacklogged bounds what the primaries on other nodes send to this node's replicas, which their budgets do not count.
+func (s *storage) isLogBacklogged() bool {
+	return int64(s.log.GetPendingSize()) > max(s.options.MemoryBudget*pendingMemoryPercent/100, protocol.MaxSourceSize)
 }
 
 func (s *storage) endIteration() {

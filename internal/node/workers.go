@@ -5,9 +5,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"syncset/internal/core/protocol"
+	"syncset/internal/core/dataplane"
 	"syncset/internal/core/replication"
 	"syncset/internal/engine"
+	"syncset/internal/resources"
 	"syncset/internal/wal"
 )
 
@@ -24,8 +25,6 @@ const (
 	maxPendingLogSize = 8 << 20
 	// pressurePollInterval is short beside the merge of a large document.
 	pressurePollInterval = 5 * time.Millisecond
-	// heapCheckSize bounds the rate of forced collections on a node whose live heap is near its limit.
-	heapCheckSize = 8 << 20
 	// maxTaskKeyCount ends a task, so that a burst of jobs is spread over workers.
 	maxTaskKeyCount = 32
 	// maxCachedKeyCount bounds the work that one iteration of the event loop does itself.
@@ -53,8 +52,6 @@ type workerPool struct {
 	cachedKeyCount int
 	// slowScore is high while point jobs read tables from the disk rather than from the page cache.
 	slowScore atomic.Int32
-	// uncheckedSize counts the bytes that limitGarbage has seen since it last checked the heap.
-	uncheckedSize atomic.Int64
 }
 
 func newWorkerPool(env environment, engine *engine.Engine, log *wal.Log) *workerPool {
@@ -176,25 +173,12 @@ func (p *workerPool) executeLargeLookup(job replication.Job) (isDone bool) {
 		// An update is admitted by the size of its request, but fills the log and the write buffers with its whole document.
 		for (p.engine.GetPressure() != engine.PressureNone || p.log.GetPendingSize() > maxPendingLogSize) && p.tasks.sleepUnlessClosed(pressurePollInterval) {
 		}
-		p.limitGarbage(lookup.Documents)
-		lookup.PrepareMerges()
+		resources.ReserveHeap(lookup.MergeSize, lookup.PrepareMerges)
 		return true
 	}
+	// A primary counts a loaded document only when it gets the job, so no worker may have two such results in the inbox.
+	queryPlane(p.inbox, func(*dataplane.Plane) bool { return true })
 	documents, err := p.engine.Lookup(lookup.Copy, lookup.Writes)
 	lookup.Documents, lookup.HasFailed = documents, err != nil
-	p.limitGarbage(documents)
 	return true
-}
-
-// limitGarbage calls ensureHeapSpace once per heapCheckSize bytes of documents that the workers load or merge.
-func (p *workerPool) limitGarbage(documents []protocol.Document) {
-	size := 0
-	for i := range documents {
-		size += len(documents[i].Source)
-	}
-	uncheckedSize := p.uncheckedSize.Add(int64(size))
-	if uncheckedSize >= heapCheckSize {
-		p.uncheckedSize.Store(0)
-		ensureHeapSpace(maxMergeWorkers * largeJobHeapSize)
-	}
 }

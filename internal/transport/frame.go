@@ -8,6 +8,8 @@ import (
 	"hash/crc32"
 	"io"
 	"sync"
+
+	"syncset/internal/resources"
 )
 
 // MaxFrameSize is the largest payload of one frame.
@@ -95,11 +97,11 @@ func readFrameInto(reader *bufio.Reader, maxSize int, buffer []byte) ([]byte, er
 	return payload, nil
 }
 
-// readPayload grows its result as bytes arrive, so that a corrupt size costs little memory.
+// readPayload allocates all of size only after maxInitialAllocation bytes have arrived, so that a corrupt size costs little memory.
 func readPayload(reader io.Reader, size int, buffer []byte) ([]byte, error) {
 	payload := buffer[:min(size, len(buffer))]
 	if size > len(buffer) || buffer == nil {
-		payload = make([]byte, min(size, maxInitialAllocation))
+		payload = resources.AllocateBuffer(min(size, maxInitialAllocation))
 	}
 	for offset := 0; ; {
 		if _, err := io.ReadFull(reader, payload[offset:]); err != nil {
@@ -111,7 +113,7 @@ func readPayload(reader io.Reader, size int, buffer []byte) ([]byte, error) {
 		if offset = len(payload); offset == size {
 			return payload, nil
 		}
-		grown := make([]byte, min(size, 4*offset))
+		grown := resources.AllocateBuffer(size)
 		copy(grown, payload)
 		payload = grown
 	}

@@ -114,6 +114,9 @@ type Log struct {
 	segments []*segment
 	// pending holds the encoded records that the writer has not taken yet.
 	pending []byte
+	// fullBuffers precede pending, and have fullSize bytes. Growing a large buffer would copy it.
+	fullBuffers [][]byte
+	fullSize    int
 	// Records are numbered consecutively within a process.
 	appendedRecordCount, syncedRecordCount uint64
 	requestedBatch                         uint64
@@ -158,6 +161,9 @@ func (l *Log) Append(shard protocol.ShardID, copyID protocol.CopyID, entries []p
 	}
 	state.lastSeqNo, state.damagedSeqNo = entries[len(entries)-1].SeqNo, 0
 	state.shard, state.committedSeqNo = shard, max(state.committedSeqNo, committed)
+	if len(l.pending) >= fullBufferSize {
+		l.fullBuffers, l.fullSize, l.pending = append(l.fullBuffers, l.pending), l.fullSize+len(l.pending), nil
+	}
 	l.bufferEntries(recordHeader{kind: kindReplace, shard: shard, copyID: copyID, committed: committed}, entries)
 }
 
@@ -243,7 +249,7 @@ func (l *Log) GetPendingSyncDuration() time.Duration {
 func (l *Log) GetPendingSize() int {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return len(l.pending)
+	return l.fullSize + len(l.pending)
 }
 
 // GetRecentBatchSize returns the bytes that a pending or just answered Sync call can have waited for.

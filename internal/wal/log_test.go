@@ -255,3 +255,24 @@ func TestOpenRejectsInvalidOptions(t *testing.T) {
 		}
 	}
 }
+
+func TestLargeRecordsAreBufferedSeparately(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	f := openFixture(t, newUntrimmedOptions(fileSystem), nil)
+	entries := newEntries(1, 1, 1, 5)
+	for i := range entries {
+		if i%2 == 0 {
+			entries[i].Source = make([]byte, fullBufferSize)
+		}
+		f.Append(101, 1, entries[i:i+1], 0)
+	}
+	f.mutex.Lock()
+	capacity := cap(f.pending)
+	f.mutex.Unlock()
+	if capacity >= 2*fullBufferSize {
+		t.Errorf("the last buffer has capacity=%d, expected space for one large record", capacity)
+	}
+	f.syncLog()
+	f.requireRead(1, entries)
+	openFixture(t, newUntrimmedOptions(cloneSyncedFiles(fileSystem)), flushedSeqNos{1: 0}).requireRecovered(1, entries, false)
+}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"syncset/internal/core/protocol"
+	"syncset/internal/resources"
 )
 
 const (
@@ -168,14 +169,14 @@ func (d directory) appendSpanEntries(entries []protocol.Entry, generation uint64
 	for _, current := range spans {
 		totalSize += current.size
 	}
-	records := make([]byte, 0, totalSize)
+	records := resources.AllocateBuffer(int(totalSize))[:0]
 	entries = slices.Grow(entries, int(last.lastSeqNo-first.firstSeqNo+1))
 	var window []byte
 	var windowOffset uint64
 	for index, current := range spans {
 		if current.offset < windowOffset || current.offset+current.size > windowOffset+uint64(len(window)) {
 			size := getWindowSize(spans[index:])
-			window, windowOffset = slices.Grow(window[:0], size)[:size], current.offset
+			window, windowOffset = resources.GrowBuffer(window[:0], size)[:size], current.offset
 			if err := readFull(file, window, windowOffset); err != nil {
 				return entries, err
 			}

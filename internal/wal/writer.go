@@ -14,6 +14,8 @@ const (
 	spareThresholdSize = 128 << 10
 	// maxIdleBufferSize bounds the capacity of a buffer that is kept for the next batch.
 	maxIdleBufferSize = 4 << 20
+	// fullBufferSize ends a buffer. Each has its own sync, which is short beside its write.
+	fullBufferSize = 8 << 20
 )
 
 var errClosedWithoutSpace = errors.New("closed while the disk was full")
@@ -23,21 +25,25 @@ func (l *Log) runWriter() {
 	var records []byte
 	var reportedBatch uint64
 	for range l.writerWakeup {
-		if cap(records) > maxIdleBufferSize {
-			records = nil
-		}
 		l.mutex.Lock()
-		records, l.pending = l.pending, records[:0]
+		fullBuffers, batchSize := l.fullBuffers, l.fullSize+len(l.pending)
+		records, l.pending, l.fullBuffers, l.fullSize = l.pending, records[:0], nil, 0
 		l.writingRequestTime, l.requestTime = l.requestTime, time.Time{}
-		if len(records) > 0 {
-			l.recentBatchSizes = [...]int{len(records), l.recentBatchSizes[0], l.recentBatchSizes[1]}
+		if batchSize > 0 {
+			l.recentBatchSizes = [...]int{batchSize, l.recentBatchSizes[0], l.recentBatchSizes[1]}
 		}
 		batch, recordCount, isClosing, hasFailed := l.requestedBatch, l.appendedRecordCount, l.isClosing, l.failure != nil
 		l.mutex.Unlock()
 		if hasFailed {
 			return
 		}
-		err := l.writeBatch(records, recordCount)
+		err := l.writeFullBuffers(fullBuffers)
+		if err == nil {
+			err = l.writeBatch(records, recordCount)
+		}
+		if cap(records) > maxIdleBufferSize {
+			records = nil
+		}
 		if err == nil && isClosing && l.active != nil {
 			err = l.closeActiveSegment()
 		}
@@ -58,8 +64,19 @@ func (l *Log) runWriter() {
 	}
 }
 
-// writeBatch makes records durable and readable. recordCount is the number of the last one.
-func (l *Log) writeBatch(records []byte, recordCount uint64) error {
+// writeFullBuffers releases each buffer once it is durable.
+func (l *Log) writeFullBuffers(buffers [][]byte) error {
+	for i := range buffers {
+		if err := l.writeBuffer(buffers[i]); err != nil {
+			return err
+		}
+		buffers[i] = nil
+	}
+	return nil
+}
+
+// writeBuffer makes records durable and readable.
+func (l *Log) writeBuffer(records []byte) error {
 	for len(records) > 0 {
 		if l.active == nil {
 			header, _ := parseHeader(records)
@@ -74,6 +91,14 @@ func (l *Log) writeBatch(records []byte, recordCount uint64) error {
 		if err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// writeBatch writes the last buffer of a batch. recordCount is the number of its last record.
+func (l *Log) writeBatch(records []byte, recordCount uint64) error {
+	if err := l.writeBuffer(records); err != nil {
+		return err
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

@@ -54,8 +54,11 @@ func (e *effects) SendAttempt(to protocol.NodeID, message *protocol.Attempt) {
 	if e.options.OnAttempt != nil {
 		e.options.OnAttempt(message)
 	}
-	l := e.prepareLink(to, FrameRequests, true)
-	l.frame = message.AppendTo(l.frame)
+	size := 0
+	for i := range message.Writes {
+		size += len(message.Writes[i].Source) + len(message.Writes[i].Upsert)
+	}
+	e.appendMessage(e.prepareLink(to, FrameRequests, true), size, message.AppendTo)
 }
 
 func (e *effects) SendChangeNotice(to protocol.NodeID, shard protocol.ShardID) {
@@ -78,7 +81,10 @@ func (e *effects) SendAttemptReply(to protocol.NodeID, message *protocol.Attempt
 	}
 	if !e.CanSend(to, size) {
 		message = &protocol.AttemptReply{Origin: message.Origin, Number: message.Number, Status: protocol.AttemptUnavailable}
+		size = 0
 	}
-	l := e.prepareLink(to, FrameMessages, false)
-	l.frame = message.AppendTo(l.frame)
+	for i := range message.WriteResults {
+		size += len(message.WriteResults[i].Source)
+	}
+	e.appendMessage(e.prepareLink(to, FrameMessages, false), size, message.AppendTo)
 }

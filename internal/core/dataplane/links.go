@@ -2,6 +2,7 @@ package dataplane
 
 import (
 	"bytes"
+	"slices"
 
 	"syncset/internal/core/protocol"
 )
@@ -10,6 +11,7 @@ const (
 	// maxFrameSize ends a frame early, and maxIdleFrameCapacity bounds the buffer that an idle link keeps.
 	maxFrameSize         = 1 << 20
 	maxIdleFrameCapacity = 16 << 10
+	minLargeMessageSize  = 2 * maxFrameSize
 )
 
 // link collects one iteration's messages to a peer.
@@ -27,6 +29,8 @@ type linkTable struct {
 	local  link
 	// unsent lists the links with a frame, in the order of their first message.
 	unsent []*link
+	// large lends its buffer to each frame with a large message, so that no peer's link keeps one.
+	large link
 }
 
 // prepareLink returns the link whose frame takes the next message to peer. kind is FrameRequests for
@@ -54,9 +58,30 @@ func (p *Plane) prepareLink(peer protocol.NodeID, kind FrameKind, expectsReply b
 	return l
 }
 
+// appendMessage adds a message with documentSize bytes of documents to the frame. It sends a large one at once.
+func (p *Plane) appendMessage(l *link, documentSize int, appendTo func(frame []byte) []byte) {
+	if documentSize < minLargeMessageSize {
+		l.frame = appendTo(l.frame)
+		return
+	}
+	// Growing the buffer for each document would copy the earlier ones.
+	size := len(l.frame) + documentSize + maxIdleFrameCapacity
+	if l == &p.links.local {
+		l.frame = appendTo(slices.Grow(l.frame, size-len(l.frame)))
+		return
+	}
+	large, ownBuffer := &p.links.large, l.frame[:0]
+	l.frame = appendTo(append(slices.Grow(large.frame, size), l.frame...))
+	p.sendFrame(l)
+	large.frame, large.isSent, l.frame = l.frame, true, ownBuffer
+}
+
 func (e *effects) SendAppend(to protocol.NodeID, message *protocol.Append) {
-	l := e.prepareLink(to, FrameMessages, message.NeedsReply || len(message.Entries) > 0)
-	l.frame = message.AppendTo(l.frame)
+	size := 0
+	for i := range message.Entries {
+		size += len(message.Entries[i].Source)
+	}
+	e.appendMessage(e.prepareLink(to, FrameMessages, message.NeedsReply || len(message.Entries) > 0), size, message.AppendTo)
 }
 
 func (e *effects) SendAppendReply(to protocol.NodeID, message *protocol.AppendReply) {
@@ -73,20 +98,26 @@ func (e *effects) SendCatalogProbe(to protocol.NodeID, probe protocol.CatalogPro
 	l.frame = probe.AppendTo(l.frame)
 }
 
-// takeLocalFrame returns a copy of this node's messages to itself, or nil. Like a received payload, the
-// copy may be retained.
+// takeLocalFrame returns this node's messages to itself, or nil. Like a received payload, they may be retained.
 func (t *linkTable) takeLocalFrame() []byte {
 	if len(t.local.frame) == 0 {
 		return nil
 	}
-	payload := bytes.Clone(t.local.frame)
+	payload := t.local.frame
+	if len(payload) >= minLargeMessageSize {
+		t.local.frame = nil
+		return payload
+	}
+	payload = bytes.Clone(payload)
 	t.local.frame, t.local.isSent = t.local.frame[:0], true
 	return payload
 }
 
 func (p *Plane) sendFrames() {
 	for _, l := range p.links.unsent {
-		p.sendFrame(l)
+		if len(l.frame) > 0 {
+			p.sendFrame(l)
+		}
 	}
 	p.links.unsent = p.links.unsent[:0]
 }
@@ -103,6 +134,7 @@ func (p *Plane) sendFrame(l *link) {
 
 func (t *linkTable) releaseIdleBuffers() {
 	t.local.releaseIdleBuffer()
+	t.large.releaseIdleBuffer()
 	for peer, l := range t.byPeer {
 		if protocol.IsGateway(peer) && !l.isSent && len(l.frame) == 0 {
 			delete(t.byPeer, peer) // The gateway may have stopped.

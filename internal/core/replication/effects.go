@@ -64,6 +64,8 @@ type LookupJob struct {
 	// NeedsMerge marks a job that is started a second time, because its updates are too large for the
 	// caller's goroutine. The driver calls PrepareMerges instead of reading the engine.
 	NeedsMerge bool
+	// MergeSize bounds the bytes that PrepareMerges produces.
+	MergeSize int
 
 	// groupPrefix holds the documents of the writes that precede Writes in their atomic group.
 	groupPrefix []protocol.Document

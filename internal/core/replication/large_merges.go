@@ -42,6 +42,12 @@ func (p *primary) hasMergeSpace(mergeSize int) bool {
 	if usedSize == 0 {
 		return true // A merge that exceeds the budget runs alone.
 	}
+	// Replicas hold the documents of other nodes' updates until they commit.
+	for _, c := range p.manager.orderedCopies {
+		if c.primary == nil {
+			usedSize += c.log.size
+		}
+	}
 	// The budget is rounded to the nearest whole document. Small merges must not starve one that exceeds the budget.
 	budget.Charge(int64(usedSize) + min(int64(mergeSize), budget.TotalSize)/2)
 	return !budget.IsShareExceeded(p.getLargeMergeSize()+mergeSize, len(p.manager.primaries), 1)

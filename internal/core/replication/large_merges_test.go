@@ -122,3 +122,19 @@ func TestSmallMergeDoesNotBlockAnUpdateThatExceedsTheBudget(t *testing.T) {
 		t.Fatalf("got %d replies, expected 2 that are both completed", len(f.replies))
 	}
 }
+
+func TestUncommittedEntriesOfReplicasCountTowardTheMergeBudget(t *testing.T) {
+	const shardCount, budgetSize = 8, 4 * largeSourceSize
+	f, sendWrites := startPrimaries(shardCount, budgetSize)
+	f.addCopy(shardCount+1, shardCount+1).log.appendEntries([]protocol.Entry{{
+		Position: protocol.Position{Term: 1, SeqNo: 1}, Key: protocol.NewKey("", "replicated"), Source: make([]byte, budgetSize),
+	}})
+	for shard := uint64(1); shard <= shardCount; shard++ {
+		sendWrites(shard, f.buildLargeUpdates()[:1])
+	}
+	f.Flush()
+	f.completeAllJobs()
+	if refusedCount := len(f.replies); refusedCount != shardCount-1 {
+		t.Errorf("refusedCount=%d, expected %d, because one merge may always run", refusedCount, shardCount-1)
+	}
+}

@@ -60,7 +60,7 @@ func (job *LookupJob) finishJob() {
 		}
 		p.mergedSize += mergeSize
 		if isLarge {
-			job.NeedsMerge = true
+			job.NeedsMerge, job.MergeSize = true, mergeSize
 			p.largeMerges.size, p.largeMerges.commitSeqNo = p.getLargeMergeSize()+mergeSize, mergingSeqNo
 			p.manager.effects.StartLookup(job)
 			return

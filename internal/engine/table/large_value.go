@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"syncset/internal/core/protocol"
+	"syncset/internal/resources"
 )
 
 const (
@@ -150,7 +151,7 @@ func (v *LargeValue) decodeChunk(reader *sharedReader, isBounded bool, use func(
 	}
 	releaseStored = sync.OnceFunc(releaseStored)
 	defer releaseStored()
-	data := make([]byte, v.handle.Length+block.TrailerLen)
+	data := resources.AllocateBuffer(int(v.handle.Length) + block.TrailerLen)
 	if err := file.Readable().ReadAt(context.Background(), data, int64(v.handle.Offset)); err != nil {
 		return err
 	}
@@ -168,7 +169,8 @@ func (v *LargeValue) decodeChunk(reader *sharedReader, isBounded bool, use func(
 		return err
 	}
 	defer releaseDecoded()
-	chunk, err := decompressChunk(nil, stored)
+	var chunk []byte
+	resources.ReserveHeap(getDecodedSize(stored), func() { chunk, err = decompressChunk(nil, stored) })
 	releaseStored()
 	if err != nil {
 		return err

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"syncset/internal/core/protocol"
+	"syncset/internal/resources"
 )
 
 // seqNoProperty gives each index entry the highest seq_no of its chunk, as the interval [0, seq_no+1).
@@ -99,6 +101,9 @@ func (w *Writer) Add(key protocol.Key, value []byte, seqNo uint64) error {
 	if len(w.chunk) == 0 {
 		previousKey = ""
 	}
+	if isLarge {
+		w.chunk = resources.GrowBuffer(w.chunk, 3*binary.MaxVarintLen64+len(key)+len(value))
+	}
 	w.chunk, w.seqNos.Upper = appendRecord(w.chunk, previousKey, key, value), max(w.seqNos.Upper, seqNo+1)
 	probe := NewKeyProbe(key)
 	if isNewRouting {
@@ -114,8 +119,16 @@ func (w *Writer) Add(key protocol.Key, value []byte, seqNo uint64) error {
 	if !isLarge {
 		return nil
 	}
-	err := w.writeChunk(w.info.LastKey)
-	w.chunk, w.stored = nil, nil
+	return w.writeLargeChunk()
+}
+
+// writeLargeChunk releases the chunk before Pebble makes its two copies of the stored form.
+func (w *Writer) writeLargeChunk() (err error) {
+	var stored []byte
+	resources.ReserveHeap(len(w.chunk), func() { stored = compressChunk(nil, w.chunk, w.compression) })
+	w.chunk = nil
+	resources.ReserveHeap(2*len(stored), func() { err = w.output.Set(w.info.LastKey, stored) })
+	w.seqNos = sstable.BlockInterval{}
 	return err
 }
 

@@ -9,6 +9,7 @@ import (
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/rest"
+	"syncset/internal/resources"
 )
 
 // maxResultSize bounds the sources of one _mget or _search response.
@@ -116,7 +117,7 @@ func reserveOutput(call *rest.Call, sourceSize, documentCount int) error {
 	size := sourceSize + documentCount*metadataSizeEstimate
 	err := call.ReserveMemory(size)
 	if err == nil {
-		call.Output = slices.Grow(call.Output, size)
+		call.Output = resources.GrowBuffer(call.Output, size)
 	}
 	return err
 }

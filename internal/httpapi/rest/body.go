@@ -6,11 +6,12 @@ import (
 	"io"
 	"net/http"
 	"os"
-	"slices"
 	"sync"
 
 	"github.com/go-json-experiment/json/jsontext"
 	"github.com/klauspost/compress/gzip"
+
+	"syncset/internal/resources"
 )
 
 // Values of Route.MaxBodySize.
@@ -136,7 +137,7 @@ func (c *Call) readWithinBudget(reader io.Reader, expectedSize int) error {
 				return err
 			}
 		}
-		c.bodyBuffer = slices.Grow(c.bodyBuffer, capacity-size)
+		c.bodyBuffer = resources.GrowBuffer(c.bodyBuffer, capacity-size)
 		count, err := reader.Read(c.bodyBuffer[size:capacity])
 		c.bodyBuffer = c.bodyBuffer[:size+count]
 		if errors.Is(err, io.EOF) {
