@@ -1,12 +1,20 @@
-# A create that was abandoned at a paused node brings back a deleted document
+# A create that was abandoned at a paused node brought back a deleted document
 
-**Found by** a model-run test of known faults, on `99148f8`.
+**Found by** a model-run test of known faults, on `99148f8`. A paused node was sent 10 creates with `timeout=1s`. The client gave up, and created and deleted the documents
+through another node. When the node resumed, all 10 existed again.
 
-- **Cause:** The request waits in the paused node's socket buffer, and its `timeout` starts when the node reads it. Attempts are fenced only per sender (`core/replication/write.go` `HandleAttempt`).
-- **Steps:** SIGSTOP a node, send it 10 creates with `timeout=1s`, and close the connections after 2 s. Create and delete the documents through another node. SIGCONT 3 s later.
-- **Expected:** A user would expect 0 documents.
-- **Got:** All 10 exist again, also if the connections were reset.
-- **Repeated:** 4 of 4.
-- **Control:** Without the first attempt: 0 documents.
+**Cause.** The requests waited in the socket buffer, and their `timeout` started when the node read them. Nothing checked whether the client was still there.
 
-**Open.** No fix has been tried yet. `tests/knownbugs/testdata/known/abandoned-create-returns/repro.py` is expected to fail.
+**Fix.** Before a request that may change something starts, the node asks the kernel (`TCP_INFO`) when its last bytes arrived. It gets 503 if that was longer ago than its `timeout`, or
+500 ms ago and the client has closed the connection. A large body is also checked before it is read, because its end arrives only then. A pipelined request waits from the previous response on.
+
+**Not chosen.** Refusing every request of a closed connection would break clients that close only their sending half, which TCP does not tell apart.
+
+**Elsewhere.** The check covers administrative changes too, such as an abandoned deletion of an index.
+
+**What no fix can close.** A node can be paused after any check and before it sends the write. The primary then sees the same messages as for a new create that a client sent after the deletion,
+and must apply that. Telling the two apart needs synchronized clocks or a token from the client, as an external version is. So "no response" remains an unknown outcome.
+
+**Test.** `TestAbandonedChangeIsNotApplied` fails in four cases without the fix.
+
+**Cost.** One `getsockopt` for a change that arrives over 100 ms after its connection's previous response, and two for a body above 16 KiB. It needs Linux.

@@ -72,6 +72,11 @@ func (c *pacedConnection) Read(buffer []byte) (int, error) {
 	return count, nil
 }
 
+// NetConn returns the wrapped connection, as tls.Conn does.
+func (c *pacedConnection) NetConn() net.Conn {
+	return c.Conn
+}
+
 // Write implements net.Conn.
 func (c *pacedConnection) Write(buffer []byte) (int, error) {
 	if !c.hasWritten.Swap(true) {

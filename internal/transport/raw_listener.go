@@ -51,6 +51,11 @@ func (c *rawConnection) CloseWrite() error {
 	return c.Conn.(*net.TCPConn).CloseWrite()
 }
 
+// SyscallConn implements syscall.Conn.
+func (c *rawConnection) SyscallConn() (syscall.RawConn, error) {
+	return c.rawConn, nil
+}
+
 // IsClosedByPeer reports whether a Read would fail now.
 func (c *rawConnection) IsClosedByPeer() (isClosed bool) {
 	_ = c.rawConn.Control(func(descriptor uintptr) {

@@ -149,6 +149,8 @@ type connection struct {
 	listener     *suspendingListener
 	firstByte    [1]byte
 	hasFirstByte bool
+	// responseTime is that of the previous response in this period, or zero.
+	responseTime time.Time
 	// These are atomic because a shutdown calls Close from another goroutine.
 	isIdle, hasReadTimedOut, isClosed atomic.Bool
 }
@@ -156,6 +158,7 @@ type connection struct {
 // handleConnectionState is fasthttp's ConnState hook.
 func handleConnectionState(conn net.Conn, state fasthttp.ConnState) {
 	if c := conn.(*connection); state == fasthttp.StateIdle {
+		c.responseTime = time.Now()
 		c.isIdle.Store(true)
 	} else if state == fasthttp.StateActive && c.isIdle.Swap(false) { // waitForRequest has the first request's permit.
 		c.listener.acquirePermit()

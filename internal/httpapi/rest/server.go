@@ -180,7 +180,7 @@ func (s *Server) dispatchCall(call *Call) (err error) {
 			return NewArgumentError("parameter [filter_path]: %v", err)
 		}
 	}
-	if err := call.readBody(); err != nil {
+	if err := call.readBodyUnlessAbandoned(); err != nil {
 		return err
 	}
 	if err := call.reserveDecodedBody(); err != nil {
