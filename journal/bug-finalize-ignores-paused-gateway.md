@@ -14,4 +14,10 @@
 
 **Control:** Without the pause the command is refused (1 run).
 
-**Open.** No fix has been tried yet. `tests/knownbugs/testdata/leads/finalize-ignores-paused-gateway/repro.py` is expected to fail.
+**Fix.** The leader checks every open session, however long it has been silent. A killed gateway's connection closes, and that of a lost host times out.
+
+**Elsewhere.** Nodes are in the state, and controllers must answer, so neither can be overlooked.
+
+**Test.** `TestUpgradeRollBackAndFinalizeUnderLoad` pauses the last old gateway, and fails without the fix.
+
+**Limit.** Gateways have no record, so one that is stopped, or has not reached the current leader, is unknown. It exits when it returns, with the advice to upgrade it.

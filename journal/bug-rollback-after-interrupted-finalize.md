@@ -10,4 +10,12 @@
 - **Control:** Without the command both roll back.
 - **Notes:** If only the command timed out, the cluster completed the finalization by itself (1 run).
 
-**Open.** No fix has been tried yet. `tests/knownbugs/testdata/known/rollback-after-interrupted-finalize/repro.py` is expected to fail.
+**Fix.** The intermediate state no longer lasts. Each controller reports its directory's format version. A leader that sees the latest one on any member, in a cluster that is not finalized, runs the finalization again, with all of its checks.
+Only the operator's command raises that version. Once the nodes' formats are being raised, `status` says that no rollback is possible.
+
+**Not built.** Lowering the format versions again: a node that is down keeps its raised one, so the rollback would still fail there.
+
+**Test.** `TestInterruptedFinalizationCompletesByItself` raises one follower's format, and fails without the fix.
+
+**Cost and limits.** One optional field in a controller's status, and one more probe per second until the cluster is finalized. If the command ended while it was raising the controllers' formats, `status` still suggests it for up to a second,
+or for as long as a controller is unreachable.

@@ -103,6 +103,7 @@ func (c *Controller) runLeadership(ctx context.Context, m *member) {
 	group.Go(l.runTicks)
 	group.Go(l.runProposals)
 	group.Go(l.runMembership)
+	group.Go(l.resumeFinalization)
 	for ctx.Err() == nil && c.stateMachine.getState().ClusterID == "" {
 		_, _ = l.submitChange(ctx, &protocol.Change{Operation: &protocol.Change_CreateCluster{CreateCluster: m.initialization.ClusterId}})
 	}

@@ -55,6 +55,9 @@ func (l *leadership) listUnhealthyNodes() map[protocol.NodeID]*protocol.NodeHeal
 // buildStatus returns the controller's own view, which needs no leader.
 func (c *Controller) buildStatus() *wire.ControllerStatus {
 	status := &wire.ControllerStatus{Member: c.self, CpuSeconds: metrics.GetCPUSeconds(), MaxClusterVersion: cluster.LatestVersion}
+	c.mutex.Lock()
+	status.FormatVersion = c.directory.identity.FormatVersion
+	c.mutex.Unlock()
 	if c.options.TLS != nil {
 		status.CertificateExpiryTime = certificates.GetExpiryTime(c.options.TLS).Unix()
 	}

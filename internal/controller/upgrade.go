@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,7 +14,12 @@ import (
 	"syncset/internal/timeutil"
 )
 
-const upgradePollInterval = 20 * time.Millisecond
+const (
+	upgradePollInterval = 20 * time.Millisecond
+	// resumptionTimeout bounds how long resumeFinalization delays changes of the membership.
+	resumptionTimeout  = 2 * diskCallTimeout
+	resumptionInterval = time.Second
+)
 
 // finalizeUpgrade raises the cluster version in three steps, so that no data directory holds a new format
 // while the previous release would still open it:
@@ -44,9 +50,9 @@ func (l *leadership) finalizeUpgrade(ctx context.Context) (*protocol.AdminRespon
 		obstacles = append(obstacles, "node "+name+" last ran the previous release")
 	}
 	l.mutex.Lock()
-	for _, gateway := range l.listGateways() {
-		if gateway.MaxClusterVersion < cluster.LatestVersion {
-			obstacles = append(obstacles, "gateway "+gateway.Name+" runs the previous release")
+	for _, s := range l.gateways { // Unlike listGateways, these include a paused gateway.
+		if s.gateway.MaxClusterVersion < cluster.LatestVersion {
+			obstacles = append(obstacles, "gateway "+s.gateway.Name+" runs the previous release")
 		}
 	}
 	l.mutex.Unlock()
@@ -71,6 +77,24 @@ func (l *leadership) finalizeUpgrade(ctx context.Context) (*protocol.AdminRespon
 		}
 	}
 	return l.submitAdminChange(ctx, buildVersionChange(cluster.LatestVersion, false))
+}
+
+// resumeFinalization completes a finalization that was interrupted after its first step had begun, which rules out a rollback.
+func (l *leadership) resumeFinalization() {
+	hasLatestFormat := func(probe memberProbe) bool {
+		return probe.isPresent() && probe.Status.FormatVersion >= cluster.LatestVersion
+	}
+	for timeutil.SleepFor(l.ctx, resumptionInterval) {
+		state := l.controller.stateMachine.getState()
+		if state.HasVersion(cluster.LatestVersion) {
+			return
+		}
+		if len(state.Nodes) > 0 && slices.ContainsFunc(l.probeMembers(l.ctx), hasLatestFormat) {
+			ctx, cancel := context.WithTimeout(l.ctx, resumptionTimeout)
+			_, _ = l.finalizeUpgrade(ctx) // The status names the processes that prevent it.
+			cancel()
+		}
+	}
 }
 
 func buildVersionChange(version uint32, isPreparation bool) *protocol.Change {

@@ -3,6 +3,7 @@ package controller
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hashicorp/raft"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -52,6 +53,18 @@ func TestFinalizationNeedsEveryControllerAndRaisesItsFormat(t *testing.T) {
 	g.startControllers(2)
 	g.waitForVoters()
 	g.requireFormatVersion(2, cluster.LatestVersion)
+}
+
+func TestInterruptedFinalizationCompletesByItself(t *testing.T) {
+	g := startUninitializedGroup(t, 3)
+	g.initializePreviousVersion()
+	node := g.startRegisteredNode()
+	g.waitForVoters()
+	time.Sleep(2 * resumptionInterval)
+	leader := g.waitForLeader()
+	g.requireFormatVersion(leader, cluster.PreviousVersion)
+	requireNoError(t, g.controllers[(leader+1)%3].raiseFormatVersion())
+	waitUntil(t, "the upgrade is finalized", func() bool { return node.getObservation().state.HasVersion(cluster.LatestVersion) })
 }
 
 func TestStateMachineStopsAtUnknownCommand(t *testing.T) {

@@ -172,6 +172,10 @@ func checkUpgradeRollBackAndFinalizeUnderLoad(t *testing.T, previous, latest str
 	f.replaceProcesses(latest, slices.Concat(controllers, gateways[:1])...)
 	f.waitForGateways()
 	f.requireRefusedFinalization(nodes[0], gateways[1])
+	f.RequireNoError(gateways[1].Pause())
+	f.waitForSuggestion(true) // The status omits a silent gateway.
+	f.requireRefusedFinalization(nodes[0], gateways[1])
+	f.RequireNoError(gateways[1].Resume())
 	f.replaceProcesses(latest, gateways[1])
 	f.waitForSuggestion(true)
 

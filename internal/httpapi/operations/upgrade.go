@@ -63,5 +63,8 @@ func describeUpgrade(state *cluster.State, controlPlane *protocol.ControlPlaneSt
 	if outdated := listOutdatedProcesses(state, controlPlane); outdated != "" {
 		return []string{fmt.Sprintf("An upgrade is in progress. Upgrade these processes, then run `syncset finalize-upgrade`: %s.", outdated)}
 	}
+	if state.RequiredVersion >= cluster.LatestVersion {
+		return []string{"The upgrade is being finalized, and waits for the live nodes. A rollback is no longer possible."}
+	}
 	return []string{"Every process is upgraded. Run `syncset finalize-upgrade` to enable the new features; a rollback is then impossible."}
 }
