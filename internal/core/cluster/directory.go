@@ -16,7 +16,7 @@ func (s *State) CheckDirectory(request *protocol.Node) error {
 	// Earlier releases, which register no mesh_session_id, can stop before they have saved it.
 	record := s.Nodes[request.Id]
 	if record.GetMeshSessionId() != 0 && record.Incarnation > request.SavedIncarnation && record.TransportAddress != request.TransportAddress &&
-		(record.IsAlive || s.hasMemberVerifiedAfter(record.Id, request.SavedIncarnation) && !s.isIdleSinceRecovery(record)) {
+		(record.IsAlive || s.hasMemberVerifiedAfter(record.Id, request.SavedIncarnation) && !s.isIdleSinceRecovery(record, request.SavedIncarnation)) {
 		return fmt.Errorf("node %s has since run at %s with the same node id, so this data directory is a copy of its directory, and outdated; "+
 			"start the current directory, or a new node with an empty one", record.Name, record.TransportAddress)
 	}
@@ -29,15 +29,41 @@ func (s *State) CheckDirectory(request *protocol.Node) error {
 	return nil
 }
 
+// findFirstOutdatedIncarnation returns first_outdated_incarnation for the new record of a node, before s has it. An outdated
+// directory saves its new incarnation, so its later registrations inherit the value. The current directory's does not.
+func (s *State) findFirstOutdatedIncarnation(node *protocol.Node) uint64 {
+	previous := s.Nodes[node.Id]
+	if node.SavedIncarnation == 0 || previous.GetMeshSessionId() == 0 {
+		return previous.GetFirstOutdatedIncarnation()
+	}
+	if node.SavedIncarnation < previous.Incarnation {
+		for shard := range s.IterateShards {
+			if len(shard.InSync) == 1 && shard.InSync[0].NodeId == node.Id && shard.InSync[0].VerifiedIncarnation > node.SavedIncarnation {
+				return node.Incarnation
+			}
+		}
+	}
+	if node.SavedIncarnation < previous.FirstOutdatedIncarnation {
+		return 0
+	}
+	return previous.FirstOutdatedIncarnation
+}
+
+// HasOutdatedSoleMember reports whether the node of the shard's only member runs on a directory that may lack the
+// shard's acknowledged writes. No other member could show that in a promotion.
+func (s *State) HasOutdatedSoleMember(shard *protocol.Shard) bool {
+	return len(shard.InSync) == 1 && shard.InSync[0].VerifiedIncarnation < s.Nodes[shard.InSync[0].NodeId].GetFirstOutdatedIncarnation()
+}
+
 // isIdleSinceRecovery reports whether the node has verified no member of the shards that a recovery assigned to it. It may
 // then never have saved its incarnation. Those shards need a second member for a promotion, so an old disk loses nothing.
-func (s *State) isIdleSinceRecovery(record *protocol.Node) (isIdle bool) {
+func (s *State) isIdleSinceRecovery(record *protocol.Node, savedIncarnation uint64) (isIdle bool) {
 	for shard := range s.IterateShards {
 		index := findIndexByNode(shard.InSync, record.Id)
 		if index < 0 || shard.InSync[index].VerifiedIncarnation <= incarnationBeforeRecovery {
 			continue
 		}
-		if len(shard.InSync) == 1 {
+		if len(shard.InSync) == 1 && shard.InSync[0].VerifiedIncarnation > savedIncarnation {
 			return false // A sole member acknowledges writes without verifying another.
 		}
 		for _, member := range shard.InSync {

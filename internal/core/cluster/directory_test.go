@@ -6,6 +6,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/core/protocol"
 )
 
@@ -82,4 +83,70 @@ func TestMovedNodeIsAdmittedIfItHasNotServedSinceARecovery(t *testing.T) {
 	f.expectApplied(f.buildAddition(2))
 	f.expectApplied(f.buildLiveness(1, false))
 	f.expectAdmission(request, false)
+}
+
+// registerDirectory restarts node 1 at its address, on a directory that has saved savedIncarnation. It returns the new incarnation.
+func (f *fixture) registerDirectory(savedIncarnation uint64) uint64 {
+	f.t.Helper()
+	registration := f.buildRegistration(1, 1)
+	registration.GetRegisterNode().MeshSessionId, registration.GetRegisterNode().SavedIncarnation = 7, savedIncarnation
+	f.expectApplied(registration)
+	return f.state.Nodes[1].Incarnation
+}
+
+func TestSoleMemberInAnOutdatedDirectoryIsNotPromoted(t *testing.T) {
+	f := newFixture(t, 0)
+	buildPromotion := func() *protocol.Change { return f.buildPromotion(1, map[uint64]uint64{1: 10}) }
+	outdated := f.state.Nodes[1].Incarnation
+	current := f.registerDirectory(outdated)
+	f.expectApplied(buildPromotion())
+	for range 2 { // At its second start, the outdated directory has the higher incarnation.
+		outdated = f.registerDirectory(outdated)
+		f.expectRefused(buildPromotion(), "outdated")
+	}
+	f.registerDirectory(current) // This process stops before it has saved its incarnation.
+	f.registerDirectory(current)
+	f.expectApplied(buildPromotion())
+
+	outdated = f.registerDirectory(outdated)
+	f.expectRefused(buildPromotion(), "outdated")
+	f.expectApplied(buildDataLossAcceptance(1))
+	f.registerDirectory(outdated)
+	f.expectApplied(buildPromotion())
+}
+
+func TestRecoveryReportsASoleMemberInAnOutdatedDirectory(t *testing.T) {
+	f := newFixture(t, 0)
+	outdated := f.state.Nodes[1].Incarnation
+	f.registerDirectory(outdated)
+	f.expectApplied(f.buildPromotion(1, map[uint64]uint64{1: 10}))
+	reports := buildReports(f.state)
+	reports[1].Node.SavedIncarnation, reports[2].Copies, reports[3].Copies = outdated, nil, nil
+	recovery := cluster.RecoverState(f.state, reports, 0)
+	if len(recovery.Risks) != 1 || !recovery.State.IsPrimaryAvailable(recovery.State.GetShard(1)) {
+		t.Errorf("risks=%q shard={%v}, expected one risk and an available primary", recovery.Risks, recovery.State.GetShard(1))
+	}
+}
+
+func TestMovedSoleMemberIsAdmittedUntilItHasServedSinceARecovery(t *testing.T) {
+	for _, hasReplicatedShard := range []bool{false, true} {
+		f := newFixture(t, 0)
+		request, reports := f.copyDirectory(1), buildReports(f.state)
+		reports[1].Node.MeshSessionId, reports[1].Node.SavedIncarnation, reports[2].Copies, reports[3].Copies = 7, request.SavedIncarnation, nil, nil
+		if hasReplicatedShard {
+			f.expectApplied(clustertest.BuildIndexCreation("replicated", 1, 1))
+			f.expectApplied(&protocol.Change{Operation: &protocol.Change_Place{Place: &protocol.Placement{ShardId: 2, ConfigVersion: 1, InitialNodeIds: []uint64{1, 2}}}})
+			for id := uint64(1); id <= 2; id++ {
+				reports[id].Copies = append(reports[id].Copies, &protocol.CopyReport{ShardId: 2, CopyId: 1 + id, LastTerm: 1, LastSeqNo: 10})
+			}
+		}
+		f.replaceState(cluster.RecoverState(f.state, reports, 0).State)
+		if f.state.IsPrimaryAvailable(f.getShard()) {
+			t.Fatal("the sole member serves without a promotion")
+		}
+		f.expectApplied(f.buildLiveness(1, false))
+		f.expectAdmission(request, true)
+		f.expectApplied(f.buildPromotion(1, map[uint64]uint64{1: 10}))
+		f.expectAdmission(request, false)
+	}
 }

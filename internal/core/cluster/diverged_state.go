@@ -29,11 +29,15 @@ func (s *State) findUnsafeDifference(saved *State, old *protocol.Shard) string {
 			return fmt.Sprintf("copy %d of shard %d is in sync, but may lack writes that were acknowledged without it", member.Id, old.Id)
 		}
 	}
-	index, oldRetention := s.FindIndexByShard(old.Id), saved.FindIndexByShard(old.Id).GetRetention()
-	if retention := index.GetRetention(); retention != 0 && (oldRetention == 0 || retention < oldRetention) {
-		return fmt.Sprintf("index [%s] has the shorter retention %v", index.Name, retention)
+	if index := s.FindIndexByShard(old.Id); HasShorterRetention(index, saved.FindIndexByShard(old.Id)) {
+		return fmt.Sprintf("index [%s] has the shorter retention %v", index.Name, index.GetRetention())
 	}
 	return ""
+}
+
+// HasShorterRetention reports whether index expires documents sooner than other. Either may be nil.
+func HasShorterRetention(index, other *protocol.Index) bool {
+	return index.GetRetention() != 0 && (other.GetRetention() == 0 || index.GetRetention() < other.GetRetention())
 }
 
 func buildLostChangeError(evidence string) error {

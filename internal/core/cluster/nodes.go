@@ -47,6 +47,9 @@ func (e *editor) registerNode(request *protocol.Node) *protocol.ChangeResult {
 	e.lastIncarnation++
 	node := proto.CloneOf(request)
 	node.Incarnation, node.IsAlive, node.IsDraining, node.IsReplaced = e.lastIncarnation, true, isDraining, false
+	if e.HasVersion(Version4) {
+		node.FirstOutdatedIncarnation = e.findFirstOutdatedIncarnation(node)
+	}
 	e.nodes.putRecord(node.Id, node)
 	return &protocol.ChangeResult{Incarnation: node.Incarnation}
 }

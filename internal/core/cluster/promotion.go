@@ -9,8 +9,9 @@ import (
 
 // Reasons why an unverified member cannot be promoted yet.
 var (
-	errTooFewReplies = errors.New("an unverified candidate needs seal replies from two members")
-	errShorterLog    = errors.New("an unverified candidate must report the highest position")
+	errTooFewReplies     = errors.New("an unverified candidate needs seal replies from two members")
+	errShorterLog        = errors.New("an unverified candidate must report the highest position")
+	errOutdatedDirectory = errors.New("the only member is in an outdated data directory")
 )
 
 // CheckPromotion returns nil if the seal replies justify promoting the candidate in this state.
@@ -20,7 +21,7 @@ func (s *State) CheckPromotion(shard *protocol.Shard, candidateID protocol.CopyI
 		return fmt.Errorf("candidate copy %d has no seal reply", candidateID)
 	}
 	// A member that accept_data_loss or a cluster recovery added may lack committed entries until it is
-	// verified, and proves nothing.
+	// verified.
 	witnessCount := 0
 	for index, reply := range replies {
 		if !s.IsSealReplyCurrent(shard, reply) || findReply(replies[:index], reply.CopyId) != nil {
@@ -37,6 +38,9 @@ func (s *State) CheckPromotion(shard *protocol.Shard, candidateID protocol.CopyI
 	if s.IsCopyVerified(shard.FindMember(candidateID)) {
 		return nil
 	}
+	if s.HasOutdatedSoleMember(shard) {
+		return errOutdatedDirectory
+	}
 	if witnessCount < min(2, len(shard.InSync)) {
 		return errTooFewReplies
 	}
@@ -50,7 +54,7 @@ func (s *State) CheckPromotion(shard *protocol.Shard, candidateID protocol.CopyI
 
 // IsWitnessFor reports whether the seal reply of member counts toward the promotion of a candidate whose log ends at position.
 func IsWitnessFor(member *protocol.Copy, position protocol.Position) bool {
-	if member.VerifiedIncarnation == incarnationBeforeRecovery {
+	if member.VerifiedIncarnation == incarnationBeforeRecovery || member.VerifiedIncarnation == 0 && member.MinCandidateTerm != 0 {
 		return position.Compare(protocol.Position{Term: member.MinCandidateTerm, SeqNo: member.MinCandidateSeqNo}) >= 0
 	}
 	return member.VerifiedIncarnation != 0

@@ -125,6 +125,9 @@ func (e *editor) recoverShard(shard *protocol.Shard, copies []reportedCopy, save
 			risks = append(risks, "the in-sync copy on node "+e.Nodes[member.NodeId].Name+" is missing")
 		}
 	}
+	if len(copies) > 0 && e.HasOutdatedSoleMember(shard) {
+		risks = append(risks, "the in-sync copy on node "+e.Nodes[shard.InSync[0].NodeId].Name+" is in an outdated data directory")
+	}
 	// Among equal positions, the last-known primary comes first, and then the other members.
 	getPriority := func(stored reportedCopy) int {
 		return slices.Index([]bool{stored.CopyId == shard.PrimaryCopyId, shard.FindMember(stored.CopyId) != nil, true}, true)
@@ -170,7 +173,6 @@ func (e *editor) assignCopies(shard *protocol.Shard, intact []reportedCopy, save
 	var previousPosition protocol.Position
 	for _, stored := range intact {
 		sharesHistory := hasAllCopies && isSavedHistory && saved.FindMember(stored.CopyId).GetVerifiedIncarnation() != 0
-		// Without verified_incarnation, a member is no witness in a promotion until it has caught up.
 		switch listed := (&protocol.Copy{Id: stored.CopyId, NodeId: stored.node.Id}); {
 		case !isUnused(listed.NodeId):
 		case stored.LastTerm != intact[0].LastTerm && !sharesHistory:
@@ -196,12 +198,23 @@ func (e *editor) assignCopies(shard *protocol.Shard, intact []reportedCopy, save
 			shard.InSync = append(shard.InSync, member)
 		}
 	}
-	e.startTerm(shard, shard.InSync[0])
+	// A member that was never verified is still required for every later commit, and the primary's position covers the earlier ones.
+	for _, member := range shard.InSync[1:] {
+		if member.VerifiedIncarnation == 0 && !shard.IsRestoring {
+			e.restrictWitness(member, intact[0].GetPosition(), false)
+		}
+	}
+	primary := shard.InSync[0]
+	e.startTerm(shard, primary)
+	// The node has not saved its new incarnation. A promotion proves that it has, so CheckDirectory can trust the verification.
+	if savedIncarnation := intact[0].node.SavedIncarnation; len(shard.InSync) == 1 && savedIncarnation >= max(1, e.Nodes[primary.NodeId].FirstOutdatedIncarnation) {
+		primary.VerifiedIncarnation, shard.PrimaryIncarnation = savedIncarnation, 0
+	}
 	e.setShard(shard.Id, shard)
 }
 
-// restrictWitness applies to the lowest member. If one disk was old, a committed entry is only on the other members, whose
-// logs all reach position. The member must not justify the promotion of a shorter log once that disk has caught up.
+// restrictWitness applies to a member that may lack committed entries up to position, as the lowest one does if one disk was
+// old. The member must not justify the promotion of a shorter log, also once that disk has caught up.
 func (e *editor) restrictWitness(member *protocol.Copy, position protocol.Position, lacksCommittedEntry bool) {
 	if e.HasVersion(Version4) {
 		member.MinCandidateTerm, member.MinCandidateSeqNo = position.Term, position.SeqNo

@@ -211,20 +211,30 @@ func TestRecoveryKeepsTheNameOfAReplacement(t *testing.T) {
 }
 
 func TestPrimaryThatRestartsRightAfterARecoveryIsPromotedAgain(t *testing.T) {
-	for _, hasAllCopies := range []bool{true, false} {
-		f := newFixture(t, 2)
-		reports := buildReports(f.state)
-		reports[1].Copies[0].LastSeqNo++
-		if !hasAllCopies {
-			reports[3].Copies = nil
-		}
-		f.replaceState(cluster.RecoverState(f.state, reports, 0).State)
-		f.expectApplied(f.buildRegistration(1, 1))
-		if promotion := f.buildPromotion(1, map[uint64]uint64{1: 11, 2: 10}); hasAllCopies {
-			f.expectApplied(promotion)
-		} else {
-			f.expectRefused(promotion, "two members") // Copy 2 may lack a committed entry.
-		}
+	type reports = map[protocol.NodeID]*protocol.RecoveryReport
+	for name, change := range map[string]func(reports){
+		"all copies":       func(reports) {},
+		"missing copy":     func(r reports) { r[3].Copies = nil },
+		"unsaved failover": func(r reports) { r[1].Copies[0].LastTerm = 2 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 2)
+			nodeReports := buildReports(f.state)
+			nodeReports[1].Copies[0].LastSeqNo++
+			change(nodeReports)
+			f.replaceState(cluster.RecoverState(f.state, nodeReports, 0).State)
+			f.expectApplied(f.buildRegistration(1, 1))
+			buildPromotion := func(lastSeqNo uint64) *protocol.Change {
+				promotion := f.buildPromotion(1, map[uint64]uint64{1: lastSeqNo, f.getShard().InSync[1].Id: 0})
+				for _, reply := range promotion.GetPromote().Replies {
+					reply.LastTerm = nodeReports[1].Copies[0].LastTerm
+				}
+				return promotion
+			}
+			f.expectRefused(buildPromotion(10), "two members") // The primary's disk is old, and the other member may lack a committed entry.
+			f.expectRefused(f.buildPromotion(1, map[uint64]uint64{1: 11}), "two members")
+			f.expectApplied(buildPromotion(11))
+		})
 	}
 }
 

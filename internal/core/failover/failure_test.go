@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/core/failover"
 	"syncset/internal/core/protocol"
 )
@@ -221,6 +222,27 @@ func TestStaleOrLoneUnverifiedCopyIsNotPromoted(t *testing.T) {
 	h.expectWait("no primary", h.state.Nodes[members[1].id].Name+" restarted", "start "+h.state.Nodes[members[0].id].Name, "accept-data-loss")
 	h.startNode(members[0].id, members[0].id)
 	h.runUntil(time.Second, "the shard is green", h.isGreen)
+}
+
+func TestRefusedPromotionIsNotDescribedAsPending(t *testing.T) {
+	h := newHarness(t, defaultOptions, 3, 3, 1)
+	members := h.listMemberNodes()
+	h.crashNode(members[2])
+	h.runUntil(100*time.Millisecond, "the replica is removed", h.isWritable)
+	h.crashNode(members[0])
+	h.crashNode(members[1])
+	h.startNode(members[2].id, members[2].id)
+	h.runFor(time.Second)
+	h.submitChange(clustertest.BuildAdminChange(&protocol.AdminRequest{
+		Operation: &protocol.AdminRequest_AcceptDataLoss{AcceptDataLoss: &protocol.DataLossAcceptance{ShardId: 1, NodeId: members[2].id}},
+	}))
+	h.runFor(time.Second)
+	h.crashNode(members[2])
+	for _, member := range members {
+		h.startNode(member.id, member.id)
+	}
+	h.runFor(5 * time.Second)
+	h.expectWait("no primary", "a second in-sync copy must confirm its log", "accept-data-loss")
 }
 
 func TestDamagedPrimaryIsReplacedAndRebuilt(t *testing.T) {

@@ -113,11 +113,15 @@ func (r *waitReporter) describeCatchUp(shard *protocol.Shard) string {
 }
 
 func (r *waitReporter) describeMissingPrimary(shard *protocol.Shard) string {
+	isOutdated := r.state.HasOutdatedSoleMember(shard)
 	if current := r.promoter.promotions[shard.Id]; current != nil && r.promoter.shouldPromote(shard) {
 		silent := r.listNodeNames(r.promoter.listSealableMembers(shard), func(_ *detector.NodeMonitor, member *protocol.Copy) bool {
 			return current.findReply(member.Id) == nil
 		})
-		return "no primary: a promotion waits for " + cmp.Or(silent, "its Raft entry")
+		replies, _ := r.promoter.collectReplies(shard, current)
+		if silent != "" || r.promoter.chooseCandidate(shard, replies, detector.RankDown) != nil {
+			return "no primary: a promotion waits for " + cmp.Or(silent, "its Raft entry")
+		}
 	}
 	reasons := []string{"no primary"}
 	addReason := func(format string, condition func(*detector.NodeMonitor, *protocol.Copy) bool) {
@@ -129,8 +133,9 @@ func (r *waitReporter) describeMissingPrimary(shard *protocol.Shard) string {
 	addReason("the disk of %s was replaced", func(monitor *detector.NodeMonitor, _ *protocol.Copy) bool { return monitor.Record.IsReplaced })
 	addReason("%s restarted, and its disk may be old, so a second in-sync copy must confirm its log",
 		func(monitor *detector.NodeMonitor, member *protocol.Copy) bool {
-			return monitor.Status.IsUp && !member.IsDamaged
+			return monitor.Status.IsUp && !member.IsDamaged && !isOutdated
 		})
+	addReason("%s has started on an outdated data directory; start it on the current one", func(*detector.NodeMonitor, *protocol.Copy) bool { return isOutdated })
 	addReason("start %s", func(monitor *detector.NodeMonitor, member *protocol.Copy) bool {
 		return !monitor.Status.IsUp && !monitor.Record.IsReplaced && !member.IsDamaged
 	})

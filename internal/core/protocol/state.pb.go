@@ -49,8 +49,11 @@ type Node struct {
 	MeshSessionId uint64 `protobuf:"fixed64,13,opt,name=mesh_session_id,json=meshSessionId,proto3" json:"mesh_session_id,omitempty"`
 	// The node's incarnation in the state that its data directory held before this registration, or zero if it held none.
 	SavedIncarnation uint64 `protobuf:"varint,14,opt,name=saved_incarnation,json=savedIncarnation,proto3" json:"saved_incarnation,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If not zero, the incarnation under which the data directory first registered although another directory of the node
+	// had served a shard as its only member since. The state machine sets it, from cluster version 4 on.
+	FirstOutdatedIncarnation uint64 `protobuf:"varint,85,opt,name=first_outdated_incarnation,json=firstOutdatedIncarnation,proto3" json:"first_outdated_incarnation,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -177,6 +180,13 @@ func (x *Node) GetMeshSessionId() uint64 {
 func (x *Node) GetSavedIncarnation() uint64 {
 	if x != nil {
 		return x.SavedIncarnation
+	}
+	return 0
+}
+
+func (x *Node) GetFirstOutdatedIncarnation() uint64 {
+	if x != nil {
+		return x.FirstOutdatedIncarnation
 	}
 	return 0
 }
@@ -1368,7 +1378,7 @@ type Copy struct {
 	// Set on a member that reported corrupt data. It is neither promoted nor verified until a Restoration.
 	IsDamaged bool `protobuf:"varint,5,opt,name=is_damaged,json=isDamaged,proto3" json:"is_damaged,omitempty"`
 	// Set by a cluster recovery on a member that may lack committed entries. Until it is verified, it is a
-	// witness only for a candidate whose log reaches this position. Needs cluster version 4.
+	// witness exactly for the candidates whose logs reach this position. Needs cluster version 4.
 	MinCandidateTerm  uint64 `protobuf:"varint,6,opt,name=min_candidate_term,json=minCandidateTerm,proto3" json:"min_candidate_term,omitempty"`
 	MinCandidateSeqNo uint64 `protobuf:"varint,7,opt,name=min_candidate_seq_no,json=minCandidateSeqNo,proto3" json:"min_candidate_seq_no,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -1838,7 +1848,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\asyncset\"\xe2\x03\n" +
+	"\vstate.proto\x12\asyncset\"\xa0\x04\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1856,7 +1866,8 @@ const file_state_proto_rawDesc = "" +
 	"\x13max_cluster_version\x18\v \x01(\rR\x11maxClusterVersion\x12-\n" +
 	"\bslowness\x18\f \x01(\v2\x11.syncset.SlownessR\bslowness\x12&\n" +
 	"\x0fmesh_session_id\x18\r \x01(\x06R\rmeshSessionId\x12+\n" +
-	"\x11saved_incarnation\x18\x0e \x01(\x04R\x10savedIncarnation\"\x8e\x02\n" +
+	"\x11saved_incarnation\x18\x0e \x01(\x04R\x10savedIncarnation\x12<\n" +
+	"\x1afirst_outdated_incarnation\x18U \x01(\x04R\x18firstOutdatedIncarnation\"\x8e\x02\n" +
 	"\bSlowness\x12'\n" +
 	"\x0fexcludes_copies\x18\x01 \x01(\bR\x0eexcludesCopies\x12,\n" +
 	"\x12retained_shard_ids\x18\x02 \x03(\x04R\x10retainedShardIds\x124\n" +
