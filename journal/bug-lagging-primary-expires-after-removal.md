@@ -1,17 +1,16 @@
-# A reconnected primary expires documents after the retention was removed
+# A reconnected primary expired documents after the retention was removed
 
-**Found by** a model-run test of the fixes.
+**Found by** a model-run test of the fixes. The primary of an index without replicas was cut off while its documents became due. `retention: null` was acknowledged, and a gateway read
+100 documents. After the partition, none was left.
 
-**Severity:** low. A gap of 23078ba.
+**Cause.** The node replayed each missed state, and acted on ticks that preceded the change of the settings.
 
-**Promise:** D21 (`null` ends expiry).
+**Fix.** A due expiry waits for a barrier, and is then decided again from the state that the barrier confirmed. A barrier that takes over two failure timeouts (1.2 s) is replaced, because its reply may have waited behind a partition too.
 
-**Trigger:** the primary of an index without replicas cannot reach controllers or nodes when documents become due. `retention: null` is acknowledged, and the partition ends.
+**Elsewhere.** Closing a partition on an old tick removes nothing. Stamps already use a barrier. Purges of tombstones depend on no cluster setting.
 
-**Effect:** a gateway reads 100 documents after the acknowledgement, and 0 after the partition.
+**What remains.** A change that commits between the barrier and its reply does not stop that expiry. The documents were due before the change.
 
-**Cause (from the code):** the node replays each missed delta, and `applyRetentionClock` acts on ticks that precede the settings change.
+**Test.** The scenario `retention_removed_before_lagging_primary_expires` reads "absent" without the fix.
 
-**Repeated:** 3 of 3; the control passes. `--replicas`: 0 of 2. a14b9e9 has it too. On 99148f8 the final count is 0 too, but reads fail during the partition, so the script exits 0.
-
-**Open.** No fix has been tried yet. `tests/knownbugs/testdata/history/lagging-primary-expires-after-removal/repro.py` is expected to fail.
+**Cost.** One barrier per node and tick with a due expiry. A primary that cannot reach the leader expires nothing.

@@ -66,6 +66,9 @@ type Entry struct {
 	TargetSeqNo uint64
 	// Gateway is the sender of Request if that is a gateway. It is zero before cluster version 4.
 	Gateway NodeID
+	// UnloggedResults answers the writes of Request since its previous entry that have none. The last entry of an
+	// atomic group also answers those after it. It is empty before cluster version 4.
+	UnloggedResults []UnloggedResult
 }
 
 // entryOverheadSize approximates the memory of an Entry without its key and source.
@@ -73,7 +76,7 @@ const entryOverheadSize = 96
 
 // GetSize returns the entry's approximate memory size in bytes.
 func (e *Entry) GetSize() int {
-	return entryOverheadSize + len(e.Key) + len(e.Source)
+	return entryOverheadSize + len(e.Key) + len(e.Source) + unloggedResultSize*len(e.UnloggedResults)
 }
 
 // ToDocument returns the document or tombstone that an entry with a key stores.

@@ -8,6 +8,7 @@ const (
 	entryContinuesGroup
 	entryHasTarget
 	entryHasGateway
+	entryHasUnloggedResults
 	entryFlagLimit
 )
 
@@ -17,7 +18,8 @@ func AppendEntries(buffer []byte, entries []Entry) []byte {
 	for i := range entries {
 		entry := &entries[i]
 		flags := encodeBool(entry.HasRouting)*entryHasRouting | encodeBool(entry.ContinuesGroup)*entryContinuesGroup |
-			encodeBool(entry.TargetSeqNo != 0)*entryHasTarget | encodeBool(entry.Gateway != 0)*entryHasGateway
+			encodeBool(entry.TargetSeqNo != 0)*entryHasTarget | encodeBool(entry.Gateway != 0)*entryHasGateway |
+			encodeBool(len(entry.UnloggedResults) > 0)*entryHasUnloggedResults
 		buffer = append(buffer, byte(entry.Operation), flags)
 		buffer = AppendUvarints(buffer, entry.Term, entry.SeqNo, entry.Request.Origin, entry.Request.Number,
 			uint64(entry.Item), entry.Version)
@@ -27,6 +29,9 @@ func AppendEntries(buffer []byte, entries []Entry) []byte {
 		}
 		if entry.Gateway != 0 {
 			buffer = AppendUvarints(buffer, entry.Gateway)
+		}
+		if len(entry.UnloggedResults) > 0 {
+			buffer = appendUnloggedResults(buffer, entry.UnloggedResults)
 		}
 	}
 	return buffer
@@ -62,6 +67,9 @@ func (d *Decoder) readEntries(destination []Entry) []Entry {
 		}
 		if flags&entryHasGateway != 0 {
 			entry.Gateway = d.ReadUvarint()
+		}
+		if flags&entryHasUnloggedResults != 0 {
+			entry.UnloggedResults = readSlice(d, minEncodedUnloggedResultSize, (*Decoder).readUnloggedResult)
 		}
 		destination = append(destination, entry)
 	}

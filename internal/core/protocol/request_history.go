@@ -1,13 +1,23 @@
 package protocol
 
-// LoggedWrite is what a retry needs to know about an entry.
+import "cmp"
+
+// LoggedWrite is what a retry needs to know about an entry, or about one of its UnloggedResults.
 type LoggedWrite struct {
 	Request   RequestID
 	Position  Position
 	Version   uint64
 	Item      uint32
 	Operation Operation
-	Gateway   NodeID
+	// Outcome is set only for an UnloggedResult, which the entry at CarrierSeqNo carries.
+	Outcome      Outcome
+	CarrierSeqNo uint64
+	Gateway      NodeID
+}
+
+// GetEntrySeqNo returns the seq_no of the entry that the write comes from.
+func (w *LoggedWrite) GetEntrySeqNo() uint64 {
+	return cmp.Or(w.CarrierSeqNo, w.Position.SeqNo)
 }
 
 // RequestHistory says which requests produced a shard's entries through ThroughSeqNo. Writes has all such entries of a
@@ -24,7 +34,8 @@ type RequestHistory struct {
 const (
 	minEncodedRequestIDSize   = 2
 	minEncodedLoggedWriteSize = 7
-	// loggedWriteHasGateway is set in the operation byte.
+	// These are set in the operation byte.
+	loggedWriteHasCarrier = 64
 	loggedWriteHasGateway = 128
 )
 
@@ -35,10 +46,14 @@ func (h *RequestHistory) appendTo(frame []byte) []byte {
 	}
 	frame = AppendUvarints(frame, uint64(len(h.Writes)))
 	for _, write := range h.Writes {
-		frame = AppendUvarints(append(frame, byte(write.Operation)|encodeBool(write.Gateway != 0)*loggedWriteHasGateway),
+		header := byte(write.Operation) | encodeBool(write.Gateway != 0)*loggedWriteHasGateway | encodeBool(write.CarrierSeqNo != 0)*loggedWriteHasCarrier
+		frame = AppendUvarints(append(frame, header),
 			write.Request.Origin, write.Request.Number, write.Position.Term, write.Position.SeqNo, write.Version, uint64(write.Item))
 		if write.Gateway != 0 {
 			frame = AppendUvarints(frame, write.Gateway)
+		}
+		if write.CarrierSeqNo != 0 {
+			frame = AppendUvarints(append(frame, byte(write.Outcome)), write.CarrierSeqNo)
 		}
 	}
 	return frame
@@ -57,9 +72,9 @@ func (d *Decoder) readRequestID() RequestID {
 }
 
 func (d *Decoder) readLoggedWrite() LoggedWrite {
-	header := d.readByte(loggedWriteHasGateway + int(operationCount))
+	header := d.readByte(loggedWriteHasGateway + loggedWriteHasCarrier + int(operationCount))
 	write := LoggedWrite{
-		Operation: Operation(header &^ loggedWriteHasGateway), Request: d.readRequestID(), Position: d.ReadPosition(),
+		Operation: Operation(header &^ (loggedWriteHasGateway | loggedWriteHasCarrier)), Request: d.readRequestID(), Position: d.ReadPosition(),
 		Version: d.ReadUvarint(), Item: uint32(d.ReadUvarint()),
 	}
 	if write.Operation >= operationCount {
@@ -67,6 +82,9 @@ func (d *Decoder) readLoggedWrite() LoggedWrite {
 	}
 	if header&loggedWriteHasGateway != 0 {
 		write.Gateway = d.ReadUvarint()
+	}
+	if header&loggedWriteHasCarrier != 0 {
+		write.Outcome, write.CarrierSeqNo = Outcome(d.readByte(int(outcomeCount))), d.ReadUvarint()
 	}
 	return write
 }

@@ -16,6 +16,8 @@ type evaluation struct {
 	// groupSeqNo is the last entry of an atomic group that an earlier attempt has logged, or zero.
 	groupSeqNo uint64
 	hasLogged  bool
+	// unloggedResults wait for the batch's next entry.
+	unloggedResults []protocol.UnloggedResult
 	// isTooLarge marks an atomic group that exceeds protocol.MaxGroupMergeSize.
 	isTooLarge bool
 	// returnedSize is the size of the results' sources.
@@ -60,13 +62,25 @@ func (p *primary) evaluateBatch(batch *writeBatch, stored []protocol.Document, m
 		}
 	}
 	for firstItem := e.nextItem; e.nextItem < len(batch.writes); e.nextItem++ {
-		if batch.results[e.nextItem].Outcome != protocol.OutcomeUnknown {
+		result := &batch.results[e.nextItem]
+		if result.Outcome != protocol.OutcomeUnknown && !needsNoopSource(&batch.writes[e.nextItem], result) {
 			continue
 		}
 		if e.nextItem-firstItem >= len(stored) {
 			return false
 		}
-		batch.results[e.nextItem] = p.evaluateNextWrite(batch, &stored[e.nextItem-firstItem], merges)
+		if current := &stored[e.nextItem-firstItem]; result.Outcome == protocol.OutcomeUnknown {
+			previous := p.log.getLast()
+			if *result = p.evaluateNextWrite(batch, current, merges); p.log.getLast() == previous {
+				p.keepUnloggedResult(result)
+			}
+		} else if p.loadFromTail(batch.writes[e.nextItem].Key, current); current.Position == result.Position {
+			result.Source = current.Source
+			result.LimitSource(&e.returnedSize)
+		}
+	}
+	if e.hasLogged && batch.writes[0].ContinuesGroup() {
+		p.log.attachToLast(e.unloggedResults)
 	}
 	batch.writes, batch.commitSeqNo = nil, p.log.getLast().SeqNo
 	if e.hasLogged {
@@ -78,6 +92,17 @@ func (p *primary) evaluateBatch(batch *writeBatch, stored []protocol.Document, m
 	return true
 }
 
+// needsNoopSource reports whether an earlier attempt's result lacks a source that may still be stored.
+func needsNoopSource(write *protocol.Write, result *protocol.WriteResult) bool {
+	return result.Outcome == protocol.OutcomeNoop && write.Flags&protocol.FlagReturnSource != 0
+}
+
+func (p *primary) keepUnloggedResult(result *protocol.WriteResult) {
+	if e := &p.evaluation; p.manager.state.HasVersion(versionUnloggedResults) {
+		e.unloggedResults = append(e.unloggedResults, protocol.UnloggedResult{Item: uint32(e.nextItem), Outcome: result.Outcome, Position: result.Position, Version: result.Version})
+	}
+}
+
 // admitRetry fills in the results that earlier attempts have logged. Without any, it may refuse the batch.
 func (p *primary) admitRetry(batch *writeBatch) (isAdmitted bool) {
 	e, request := &p.evaluation, batch.getRequestID()
@@ -87,6 +112,10 @@ func (p *primary) admitRetry(batch *writeBatch) (isAdmitted bool) {
 		if int(logged.Item) >= len(batch.results) { // A gateway has used one request id for two requests.
 			p.refuseBatch(batch, protocol.AttemptInDoubt, false)
 			return false
+		}
+		if logged.CarrierSeqNo != 0 {
+			batch.results[logged.Item] = protocol.WriteResult{Outcome: logged.Outcome, Position: logged.Position, Version: logged.Version}
+			continue
 		}
 		batch.results[logged.Item] = protocol.WriteResult{
 			Outcome: document.GetLoggedOutcome(logged.Operation), Position: logged.Position, Version: logged.Version,
@@ -113,8 +142,8 @@ func (p *primary) mayHaveChangedAfter(current *protocol.Document, seqNo uint64) 
 	return current.SeqNo > seqNo || !current.IsStored() && p.retention.logged.RemovedSeqNo > 0
 }
 
-// inferUnloggedResult answers a write that an earlier attempt has evaluated without an entry. Only an update has another
-// reason for that than a conflict. The conflicting version is unknown, so the result has no position.
+// inferUnloggedResult answers a write that an earlier attempt has evaluated without an entry, before versionUnloggedResults.
+// Only an update has another reason for that than a conflict. The conflicting version is unknown, so the result has no position.
 func inferUnloggedResult(write *protocol.Write) protocol.WriteResult {
 	if write.Action == protocol.ActionUpdate {
 		return protocol.WriteResult{Outcome: protocol.OutcomeUnavailable}
@@ -148,6 +177,7 @@ func (p *primary) evaluateNextWrite(batch *writeBatch, current *protocol.Documen
 		if protocol.IsGateway(batch.caller.node) && p.manager.state.HasVersion(versionEntryGateway) {
 			entry.Gateway = batch.caller.node
 		}
+		entry.UnloggedResults, e.unloggedResults = e.unloggedResults, nil
 		result.Position, e.hasLogged = p.appendEntry(entry), true
 	}
 	result.LimitSource(&e.returnedSize)

@@ -2,10 +2,12 @@ package replication
 
 import (
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 	"testing"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
@@ -112,6 +114,53 @@ func TestRetryAnswersNoItemFromLaterWrites(t *testing.T) {
 				t.Errorf("the retry has outcomes %v, expected %v", actual, expected)
 			}
 		})
+	}
+}
+
+func TestRetryRepeatsUnloggedResults(t *testing.T) {
+	key, otherKey, source := protocol.NewKey("parcel", "scan"), protocol.NewKey("parcel", "state"), []byte(`{"n":1}`)
+	update := protocol.Write{Action: protocol.ActionUpdate, Flags: protocol.FlagDetectNoop, Key: key, Source: source}
+	create := protocol.Write{Action: protocol.ActionCreate, Key: key, Source: source}
+	deletion, otherWrite := protocol.Write{Action: protocol.ActionDelete, Key: key}, protocol.Write{Key: otherKey, Source: source}
+	returningUpdate := update
+	returningUpdate.Flags |= protocol.FlagReturnSource
+	for name, test := range map[string]struct {
+		writes, laterRequest []protocol.Write
+		isGroup              bool
+	}{
+		"missing before a create":            {writes: []protocol.Write{update, create}},
+		"no-op and conflict before a delete": {writes: []protocol.Write{create, update, create, deletion}},
+		"no-op in a group with a delete":     {writes: []protocol.Write{create, update, deletion}, isGroup: true},
+		"end of a group, then deleted":       {writes: []protocol.Write{create, update, create}, isGroup: true, laterRequest: []protocol.Write{deletion}},
+		"end of a group, then created":       {writes: []protocol.Write{otherWrite, update}, isGroup: true, laterRequest: []protocol.Write{create}},
+		"no-op with its source":              {writes: []protocol.Write{create, returningUpdate, otherWrite}},
+	} {
+		for _, isHistoryTransferred := range []bool{false, true} {
+			f, state := newHostFixture(), buildState(2)
+			state.ClusterVersion = cluster.Version4
+			f.ApplyState(state, 1, nil, true)
+			executeAttempt := func(requestNumber uint64, attempt protocol.Attempt) []protocol.WriteResult {
+				f.deliverAttempt(requestNumber, attempt)
+				f.completeAllJobs()
+				f.completeSync()
+				return f.replies[len(f.replies)-1].WriteResults
+			}
+			if test.isGroup {
+				protocol.MarkGroup(test.writes)
+			}
+			expected := executeAttempt(1, protocol.Attempt{Writes: test.writes})
+			if test.laterRequest != nil {
+				executeAttempt(2, protocol.Attempt{Writes: test.laterRequest})
+			}
+			if c := f.copies[1]; isHistoryTransferred {
+				exported := c.exportHistory(c.applied.SeqNo)
+				c.history = newRequestHistory(c.applied.SeqNo, 0)
+				c.history.importPrefix(exported, f.now)
+			}
+			if actual := executeAttempt(1, protocol.Attempt{Writes: test.writes, InDoubtSince: 1}); !reflect.DeepEqual(actual, expected) {
+				t.Errorf("%s, isHistoryTransferred=%t: the retry has results %v, expected %v", name, isHistoryTransferred, actual, expected)
+			}
+		}
 	}
 }
 

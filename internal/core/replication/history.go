@@ -20,10 +20,17 @@ const (
 	idleAgeCount = 30
 	// versionEntryGateway is the cluster version whose entries can have Entry.Gateway.
 	versionEntryGateway = cluster.Version4
+	// versionUnloggedResults is the cluster version whose entries can have Entry.UnloggedResults.
+	versionUnloggedResults = cluster.Version4
 )
 
-func newLoggedWrite(entry *protocol.Entry) protocol.LoggedWrite {
-	return protocol.LoggedWrite{Request: entry.Request, Position: entry.Position, Version: entry.Version, Item: entry.Item, Operation: entry.Operation, Gateway: entry.Gateway}
+func appendLoggedWrites(writes []protocol.LoggedWrite, entry *protocol.Entry) []protocol.LoggedWrite {
+	for _, result := range entry.UnloggedResults {
+		writes = append(writes, protocol.LoggedWrite{
+			Request: entry.Request, Position: result.Position, Version: result.Version, Item: result.Item, Outcome: result.Outcome, CarrierSeqNo: entry.SeqNo, Gateway: entry.Gateway,
+		})
+	}
+	return append(writes, protocol.LoggedWrite{Request: entry.Request, Position: entry.Position, Version: entry.Version, Item: entry.Item, Operation: entry.Operation, Gateway: entry.Gateway})
 }
 
 // requestHistory remembers which requests produced a copy's recently applied entries, and knows
@@ -81,7 +88,7 @@ func (r *requestHistory) recordEntries(entries []protocol.Entry, now time.Durati
 func (r *requestHistory) appendWrites(entries []protocol.Entry) {
 	for i := range entries {
 		if entries[i].Request.Number != 0 {
-			r.current = append(r.current, newLoggedWrite(&entries[i]))
+			r.current = appendLoggedWrites(r.current, &entries[i])
 		}
 	}
 }
@@ -180,7 +187,7 @@ func (c *shardCopy) findLoggedWrites(sender protocol.NodeID, request protocol.Re
 	unapplied := c.log.getEntriesAfter(c.applied.SeqNo)
 	for i := range unapplied {
 		if unapplied[i].Request == request {
-			found = append(found, newLoggedWrite(&unapplied[i]))
+			found = appendLoggedWrites(found, &unapplied[i])
 		}
 	}
 	return slices.DeleteFunc(found, func(write protocol.LoggedWrite) bool { return write.Gateway != 0 && write.Gateway != sender })

@@ -42,7 +42,7 @@ func (c *shardCopy) exportHistory(throughSeqNo uint64) *protocol.RequestHistory 
 	prefix.forgotten = maps.Clone(prefix.forgotten)
 	prefix.previous, prefix.current = nil, slices.Concat(prefix.previous, prefix.current)
 	prefix.appendWrites(c.log.getEntriesAfter(c.applied.SeqNo))
-	prefix.current = slices.DeleteFunc(prefix.current, func(write protocol.LoggedWrite) bool { return write.Position.SeqNo > throughSeqNo })
+	prefix.current = slices.DeleteFunc(prefix.current, func(write protocol.LoggedWrite) bool { return write.GetEntrySeqNo() > throughSeqNo })
 	prefix.retainLast(c.manager.options.HistoryLength)
 	exported := &protocol.RequestHistory{
 		ThroughSeqNo: throughSeqNo, CompleteSince: prefix.completeSince, Dropped: prefix.dropped, Writes: slices.Concat(prefix.previous, prefix.current),

@@ -151,6 +151,7 @@ func (p *primary) flushOutputs() {
 	p.acknowledgeCommittedWrites()
 	p.closeLargePartition()
 	p.stampClosedPartitions()
+	p.expireAfterBarrier()
 	p.startLookup()
 	p.round++
 	for _, f := range p.followers {
@@ -210,7 +211,7 @@ func (p *primary) trimTail() {
 
 func (p *primary) needsTimer() bool {
 	return len(p.unconfirmed)+len(p.inheritedReads) > 0 || p.isSealed() || p.lastChange != nil || p.hasUnstampedPartition() ||
-		p.hasDueNotice() || slices.ContainsFunc(p.followers, (*follower).needsTimer)
+		p.retention.expiryBarrierID != 0 || p.hasDueNotice() || slices.ContainsFunc(p.followers, (*follower).needsTimer)
 }
 
 func (p *primary) fireTimers() {

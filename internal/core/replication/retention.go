@@ -33,6 +33,9 @@ type retentionState struct {
 	expiryRetention time.Duration
 	// stampBarrierID is the barrier for the partitions through stampSeqNo, or zero.
 	stampBarrierID, stampSeqNo uint64
+	// expiryBarrierID is the barrier that a due expiry has awaited since expiryBarrierTime, or zero.
+	expiryBarrierID   uint64
+	expiryBarrierTime time.Duration
 }
 
 func (p *primary) loadRetentionState() {
@@ -44,8 +47,7 @@ func (p *primary) loadRetentionState() {
 	}
 }
 
-// applyRetentionClock follows each tick of the clock. It takes the clock and the settings from one state,
-// so a node with an old state expires only what was due then.
+// applyRetentionClock follows each tick of the clock.
 func (m *CopyManager) applyRetentionClock() {
 	var indices []*protocol.Index
 	for _, index := range m.state.Indices {
@@ -56,15 +58,17 @@ func (m *CopyManager) applyRetentionClock() {
 	for _, c := range m.orderedCopies {
 		for _, index := range indices {
 			if p := c.primary; p != nil && !p.isSealed() && c.shardID-index.FirstShardId < uint64(index.Settings.ShardCount) {
-				p.expireDuePartitions(index)
+				if p.retention.expiryBarrierID == 0 && p.findDueCloseSeqNo(index) != 0 {
+					p.awaitExpiryBarrier()
+				}
 				p.closeDuePartition(index.GetRetention() / partitionCount)
 			}
 		}
 	}
 }
 
-func (p *primary) expireDuePartitions(index *protocol.Index) {
-	var closeSeqNo uint64
+// findDueCloseSeqNo returns the end of the partitions that may expire, or zero. It takes the clock and the settings from one state.
+func (p *primary) findDueCloseSeqNo(index *protocol.Index) (closeSeqNo uint64) {
 	retention := index.GetRetention()
 	for _, closed := range p.retention.logged.Closed {
 		if !closed.IsStamped || p.manager.state.RetentionClock-cluster.GetAgeStart(index, closed.Stamp) < retention+retention/driftDivisor {
@@ -72,6 +76,35 @@ func (p *primary) expireDuePartitions(index *protocol.Index) {
 		}
 		closeSeqNo = closed.CloseSeqNo
 	}
+	return closeSeqNo
+}
+
+func (p *primary) awaitExpiryBarrier() {
+	p.retention.expiryBarrierID, p.retention.expiryBarrierTime = p.manager.GetNextBarrierID(), p.manager.now
+	p.markDirty()
+}
+
+// expireAfterBarrier acts only on a state that a recent barrier has confirmed. A node that was cut off receives the ticks
+// that it missed before the change that has raised or removed the retention since, and may receive an old reply too.
+func (p *primary) expireAfterBarrier() {
+	m, r := p.manager, &p.retention
+	if r.expiryBarrierID == 0 {
+		return
+	}
+	if m.now-r.expiryBarrierTime > m.getReadTimeout() {
+		p.awaitExpiryBarrier()
+	}
+	if r.expiryBarrierID > m.barriers.confirmedID {
+		m.RequestBarrier()
+		return
+	}
+	if r.expiryBarrierID = 0; !p.isSealed() {
+		p.expireDuePartitions(m.state.FindIndexByShard(p.shardID))
+	}
+}
+
+func (p *primary) expireDuePartitions(index *protocol.Index) {
+	closeSeqNo, retention := p.findDueCloseSeqNo(index), index.GetRetention()
 	// An entry that cannot commit now would commit after the outage, when the retention may have been raised.
 	if closeSeqNo == 0 || !p.hasEnoughHealthyMembers() {
 		return

@@ -46,6 +46,14 @@ func (t *tail) appendEntries(entries []protocol.Entry) {
 	t.size += sumSizes(entries)
 }
 
+// attachToLast adds results to the last entry, which must not be logged yet.
+func (t *tail) attachToLast(results []protocol.UnloggedResult) {
+	last := &t.storage[len(t.storage)-1]
+	t.size -= last.GetSize()
+	last.UnloggedResults = append(last.UnloggedResults, results...)
+	t.size += last.GetSize()
+}
+
 func (t *tail) truncateAfter(seqNo uint64) {
 	removed := t.getEntriesAfter(seqNo)
 	t.size -= sumSizes(removed)
