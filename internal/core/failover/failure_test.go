@@ -232,7 +232,7 @@ func TestRefusedPromotionIsNotDescribedAsPending(t *testing.T) {
 	h.crashNode(members[0])
 	h.crashNode(members[1])
 	h.startNode(members[2].id, members[2].id)
-	h.runFor(time.Second)
+	h.runUntil(10*time.Second, "the primary is down", func() bool { return !h.state.IsNodeAlive(members[0].id) })
 	h.submitChange(clustertest.BuildAdminChange(&protocol.AdminRequest{
 		Operation: &protocol.AdminRequest_AcceptDataLoss{AcceptDataLoss: &protocol.DataLossAcceptance{ShardId: 1, NodeId: members[2].id}},
 	}))
