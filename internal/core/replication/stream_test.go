@@ -73,3 +73,24 @@ func TestFailedSnapshotIsReportedAndRepeatedWithBackoff(t *testing.T) {
 		t.Fatalf("SnapshotFailures=%v for a copy that has data, expected none", failures)
 	}
 }
+
+func TestResentEntriesAreProbedAfterALostReply(t *testing.T) {
+	f := newHostFixture()
+	f.ApplyState(buildState(2, &protocol.Copy{Id: 2, NodeId: 2}), 1, nil, true)
+	f.Flush()
+	p := f.primaries[1]
+	deliverReply := func(status protocol.AppendStatus, localCheckpoint uint64) {
+		f.HandleAppendReply(&protocol.AppendReply{Shard: 1, Copy: 2, Term: 1, Round: p.round, Incarnation: 2, Status: status, LocalCheckpoint: localCheckpoint})
+		f.Flush()
+	}
+	deliverReply(protocol.AppendAccepted, p.log.getLast().SeqNo)
+	deliverReply(protocol.AppendMismatch, 0) // It was delayed, and rewinds the stream below localCheckpoint.
+	f.jobs[0].(*LogReadJob).Entries = []protocol.Entry{{Position: p.log.getLast()}}
+	f.completeJob()
+	f.appends = nil
+	f.advanceClock(f.options.RetryInterval)
+	f.advanceClock(f.options.RetryInterval)
+	if !slices.ContainsFunc(f.appends, func(sent protocol.Append) bool { return sent.NeedsReply }) {
+		t.Errorf("inFlightSize=%d and appends=%+v, expected a probe", p.followers[0].inFlightSize, f.appends)
+	}
+}
