@@ -1,11 +1,42 @@
-# Five seeds of the simulator fail
+# Five seeds of the simulator failed
 
-**Found by** a run of 200,000 seeds, and one of 20,000 others. None has been reproduced on real processes, and no check was changed for them.
+**Found by** a run of 200,000 seeds, and one of 20,000 others. The seeds replay at `83201bd`. None was reproduced on real processes.
 
-| Seeds | Violation | What the trace shows |
+## 40736 and 165232: a recovery trusted a stale copy
+
+| Seed 40736 | Seed 165232 | Event |
 |---|---|---|
-| 40736, 165232 | P1 | A node gets an old disk, `recover-cluster` follows, and a second node gets an old disk at once. In seed 40736 the first node's copy is still recovering then, so this is outside the fault model. `areMembersVerified` looks only at in-sync members when it allows the second fault. Narrowing a fault needs a second reader first |
-| 184160, 190561 | A change costs a shard a rack | In seed 184160 a restoring shard that has lost all disks drops a recovering copy. The other trace has not been read |
-| 501289 | A node does not become idle | The shard is green. A follower's `sentCheckpoint` seems to stay behind after lost replies |
+| 1.09 s, a | 3.19 s, b | A member gets an old disk |
+| 1:23 on a and b, c ends at 1:18 | 1:53 on a and b, c ends at 1:48 | Entries are committed without the recovering c |
+| 1.67 s | 3.25 s | `recover-cluster` makes c a member, since it is now the second highest copy |
+| 1.70 s, b | 3.40 s, a | The primary gets an old disk too |
+| 2.54 s | 3.83 s | The primary and c answer a seal, and c is promoted without the entries |
 
-**Open.** `tests/knownbugs/testdata/simulation/failing-simulator-seeds/repro.py` is expected to fail.
+**Cause.** [The recovery](bug-restart-after-recovery.md) counted the `min_in_sync_copies` highest copies as witnesses for a promotion, because a committed entry is on that many. With one old disk it is on one fewer.
+
+**A wrong guess** was that only the simulator was at fault. Both seeds do have two old disks at once, and no disk keeps the entries. But the stale witness outlives the first old disk:
+if that one catches up before c does, a later old disk loses a write that an intact member still has. That is within the fault model, and `recovery_with_old_disk.txt` shows it. So no fault was narrowed.
+
+**Fix.** If the lowest member ends before the next one, the recovery records that next position in it. Until it is verified, it is a witness only for a candidate that reaches the position.
+The two seeds now end in a shard that waits for `accept-data-loss`, instead of a silent loss. The simulated operator's `isStranded` knows the rule.
+
+**Not chosen.** Making that member no witness at all strands a shard whose primary merely restarts. Preferring the saved members trusts a state that can be a second old.
+
+**Cost and limits.** Two fields per copy, at cluster version 4. If the primary gets an old disk between a recovery and that member's catch-up, the shard waits for an operator even if only unacknowledged writes differ.
+Before `finalize-upgrade`, the member is no witness if it provably lacks a committed entry, and is trusted otherwise. A power cut can hide that proof.
+
+**Tests.** That scenario and `TestStaleMemberOfARecoveryIsNoWitnessForAShorterLog`.
+
+## 501289: a full window without a probe
+
+A refusal arrived 360 ms late, and rewound the stream below what the follower had confirmed. The entries that were sent again filled the window, and the replies were lost.
+The follower was not behind, so the primary sent no probe, and the next write would have waited for one. A primary now probes while any batch is in flight. `TestResentEntriesAreProbedAfterALostReply` fails without that.
+
+## 184160 and 190561: the rack check was wrong
+
+- **190561.** Members on a, b, d and e become a, b and d. The racks are 0 and 1 before and after, since b and e share one. The check ignored b, whose disk had been full over 2 s earlier and was repaired at 5.10 s.
+- **184160.** At 3.09 s a late registration of c's previous disk marks the running c as replaced. The leader drops its recovering copy, which the check's own comment allows. c registers again
+  earlier in the same entry, and the check looked for the mark only after it.
+
+A remaining copy now counts unless its disk is still full, and a dropped one is exempt if its node was replaced when the leader planned. With the planner's three rack rules for
+dropped copies removed, the old and the new check fail the same 53 of 5,000 seeds.
