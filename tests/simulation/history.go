@@ -2,8 +2,10 @@ package simulation
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/document"
 	"syncset/internal/core/protocol"
 )
@@ -39,6 +41,9 @@ type writeRecord struct {
 	outcome protocol.Outcome
 	// isRetried is set once an attempt in doubt has included the write.
 	isRetried bool
+	// precedesVersion4 is set if a node had not applied that cluster version when the write started. Its entries then
+	// do not carry the results of writes without an entry.
+	precedesVersion4 bool
 }
 
 // hasStateSince reports whether matches holds for a state of the key from seqNo on. A purged
@@ -71,8 +76,10 @@ func (c *checker) recordStart(started *operation) {
 	started.startSeqNo = c.getStartSeqNo(started.request.Shard)
 	writes := started.request.Writes
 	started.writes = make([]writeRecord, len(writes))
+	precedesVersion4 := c.world.options.startsUnfinalized &&
+		slices.ContainsFunc(c.world.nodes, func(n *node) bool { return !n.disk.appliedState.HasVersion(cluster.Version4) })
 	for i := range writes {
-		started.writes[i].write = &writes[i]
+		started.writes[i].write, started.writes[i].precedesVersion4 = &writes[i], precedesVersion4
 		if writes[0].ContinuesGroup() {
 			started.writes[i].group = started.writes
 		}
@@ -195,7 +202,7 @@ func (h *shardHistory) checkResultOrder(completed *operation) {
 func (h *shardHistory) hasResultSince(record *writeRecord, result *protocol.WriteResult, seqNo uint64) bool {
 	return h.hasStateSince(record.write.Key, seqNo, func(state *protocol.Document) bool {
 		expected, _, writes := document.Evaluate(record.write, state, nil)
-		omitsVersion := record.isRetried && result.Outcome == protocol.OutcomeConflict && result.SeqNo == 0 && result.Version == 0
+		omitsVersion := record.isRetried && record.precedesVersion4 && result.Outcome == protocol.OutcomeConflict && result.SeqNo == 0 && result.Version == 0
 		return !writes && expected.Outcome == result.Outcome && (omitsVersion || expected.Position == result.Position && expected.Version == result.Version)
 	})
 }
