@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -12,14 +13,25 @@ import (
 	"github.com/spf13/cobra"
 
 	"syncset/internal/config"
+	"syncset/internal/controller/client"
 	"syncset/internal/version"
 )
+
+// removedNodeExitStatus is EX_CONFIG. deploy/syncset@.service does not restart a process that exits with it.
+const removedNodeExitStatus = 78
 
 func main() {
 	if err := runRootCommand(); err != nil {
 		fmt.Fprintln(os.Stderr, "syncset:", err)
-		os.Exit(1)
+		os.Exit(getExitStatus(err))
 	}
+}
+
+func getExitStatus(err error) int {
+	if errors.As(err, &client.RemovalError{}) {
+		return removedNodeExitStatus
+	}
+	return 1
 }
 
 func runRootCommand() error {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -10,6 +11,8 @@ import (
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"syncset/internal/controller/client"
 )
 
 func TestUsageErrorsNameTheirCause(t *testing.T) {
@@ -55,5 +58,18 @@ func TestPasswordFileMayHaveByteOrderMarkAndCRLF(t *testing.T) {
 	}
 	if password, err := source.readPassword(&cobra.Command{}); err != nil || password != "long password" {
 		t.Errorf("password is %q and error is %v, expected %q", password, err, "long password")
+	}
+}
+
+func TestUnitDoesNotRestartARemovedNode(t *testing.T) {
+	unit, err := os.ReadFile("../../deploy/syncset@.service")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for failure, isRestarted := range map[error]bool{client.RemovalError{}: false, io.ErrShortWrite: true} {
+		status := getExitStatus(failure)
+		if strings.Contains(string(unit), fmt.Sprintf("\nRestartPreventExitStatus=%d\n", status)) == isRestarted {
+			t.Errorf("%T has exit status %d, expected isRestarted=%t", failure, status, isRestarted)
+		}
 	}
 }

@@ -35,6 +35,7 @@ type member struct {
 	self           *wire.Member
 	initialization *wire.Initialization
 	store          *store
+	stateMachine   *stateMachine
 	caller         *wire.Caller
 	management     *wire.Caller
 	raft           *raft.Raft
@@ -60,8 +61,10 @@ type member struct {
 	checkedAddresses sync.Map
 	// unsolicitedReport is nil until recordUnsolicitedReport accepts one.
 	unsolicitedReport atomic.Pointer[wire.RecoveryReport]
-	// hasRequest is signaled by a node's leader query, a peer's request, and an operator's command other than status.
+	// hasRequest is signaled by a known node's leader query, a peer's request, and an operator's command other than status.
 	hasRequest chan struct{}
+	// newNodeNames receives the senders of all other leader queries.
+	newNodeNames chan string
 	// isAwaitingRequest is true while a restarted sole voter waits for hasRequest.
 	isAwaitingRequest atomic.Bool
 
@@ -80,21 +83,21 @@ type member struct {
 }
 
 func startMember(ctx context.Context, options Options, d *directory, self *wire.Member, initialization *wire.Initialization,
-	endpoint *transport.Endpoint, stateMachine raft.FSM,
+	endpoint *transport.Endpoint, stateMachine *stateMachine,
 ) (*member, error) {
 	var table wire.GenerationTable
 	if err := d.store.loadRecord(generationsKey, &table); err != nil {
 		return nil, err
 	}
 	m := &member{
-		ctx: ctx, options: options, self: self, initialization: initialization, store: d.store,
+		ctx: ctx, options: options, self: self, initialization: initialization, store: d.store, stateMachine: stateMachine,
 		caller:     wire.NewCaller(endpoint, transport.ServiceRaft),
 		management: wire.NewCaller(endpoint, transport.ServiceControllerPeer),
 		started:    make(chan struct{}),
 		consumer:   make(chan raft.RPC),
-		hasRequest: make(chan struct{}, 1),
-		machine:    rejoin.New(rejoin.Options{ID: self.Id, Nonce: rand.Uint64(), Generations: table.Generations, IsNew: d.isNew}),
-		addresses:  map[string]reportedAddress{},
+		hasRequest: make(chan struct{}, 1), newNodeNames: make(chan string, maxQueuedFrameCount),
+		machine:   rejoin.New(rejoin.Options{ID: self.Id, Nonce: rand.Uint64(), Generations: table.Generations, IsNew: d.isNew}),
+		addresses: map[string]reportedAddress{},
 	}
 	for _, voter := range table.UncertainVoters {
 		m.addresses[voter.Id] = reportedAddress{address: voter.Address}

@@ -11,15 +11,12 @@ import (
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/rejoin"
-	"syncset/internal/timeutil"
 )
 
 const (
 	recoveryRetryInterval = 50 * time.Millisecond
 	// caughtUpPollInterval is how often a recovered member checks whether it must recover again.
 	caughtUpPollInterval = time.Second
-	// soleVoterDelay lets running nodes and peers connect to a restarted controller whose log lists no other voter.
-	soleVoterDelay = 3 * nodeRedialTime
 	// disabledTimeout keeps Raft's election timer from expiring.
 	disabledTimeout = 365 * 24 * time.Hour
 )
@@ -69,21 +66,6 @@ func (m *member) runRecovery() {
 		case <-time.After(interval):
 		}
 	}
-}
-
-// waitForUnsolicitedReports returns false if the member has stopped. After a power cut, the nodes and peers can
-// start at any later time, and nothing needs a leader until then.
-func (m *member) waitForUnsolicitedReports() bool {
-	earliestEndTime := time.Now().Add(soleVoterDelay)
-	if m.raft.CurrentTerm() > 1 { // Term 1 is that of an interrupted `syncset init`, which precedes all nodes.
-		m.isAwaitingRequest.Store(true)
-		select {
-		case <-m.hasRequest:
-		case <-m.ctx.Done():
-		}
-		m.isAwaitingRequest.Store(false)
-	}
-	return timeutil.SleepFor(m.ctx, max(time.Until(earliestEndTime), nodeRedialTime))
 }
 
 func (m *member) isSoleVoter() bool {

@@ -118,7 +118,7 @@ func (n *nodeConnection) readFrames() {
 				n.controller.queryTimes.Store(n, time.Now())
 			}
 			if m := n.controller.getMember(); m != nil && !n.conn.HasGatewayCertificate() {
-				m.recordUnsolicitedReport(frame.VoterReport)
+				m.recordLeaderQuery(&frame, n.conn.GetPeerClusterID())
 			}
 			n.controller.checkLeader()
 			channels.SendSignal(n.hasQuery)

@@ -6,9 +6,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/hashicorp/raft"
 
+	"syncset/internal/controller/client"
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/rejoin"
@@ -56,6 +58,49 @@ func TestOldDiskOfSoleVoterWaitsForNewerVoters(t *testing.T) {
 	g.startControllers(1, 2)
 	g.waitForVoters()
 	node.requireSetting("key", "value")
+}
+
+// A new node cannot know whether the group has grown since the controller's disk was written.
+func TestRestartedSoleVoterIgnoresNewNodesWhileAKnownNodeCanReturn(t *testing.T) {
+	for name, release := range map[string]func(*testGroup, client.Options){
+		"returning node": func(g *testGroup, known client.Options) {
+			known.Endpoint = newEndpoint(g.t)
+			known.Endpoint.SetClusterID(g.controllers[0].buildStatus().ClusterId)
+			startNode(g.t, known)
+		},
+		"replaced disk": func(g *testGroup, known client.Options) {
+			known.Node.Id += 100
+			startNode(g.t, known)
+		},
+		"override": func(g *testGroup, _ client.Options) {
+			requireNoError(g.t, OverrideRecovery(g.t.Context(), newEndpoint(g.t), g.listAddresses()))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			g := startGroup(t, 1)
+			known := g.buildNodeOptions()
+			node := startNode(t, known)
+			node.waitForRegistration()
+			node.Close()
+			g.stopControllers(0)
+			g.startControllers(0)
+			added := startNode(t, g.buildNodeOptions())
+			waitUntil(t, "the new node has asked for the leader", func() bool { return g.controllers[0].countSearchingNodes() > 0 })
+			g.requireNoLeader()
+			g.waitForProblem(0, "waits for a node")
+			release(g, known)
+			added.waitForRegistration()
+		})
+	}
+}
+
+func TestRepeatedRecoveryDoesNotAdviseEmptyingAWorkingControlPlane(t *testing.T) {
+	g := startGroup(t, 1)
+	g.waitForLeader()
+	_, _, err := RecoverCluster(t.Context(), newEndpoint(t), g.listAddresses(), time.Minute, false)
+	if err == nil || !strings.Contains(err.Error(), "already has the leader c0") || strings.Contains(err.Error(), "empty") {
+		t.Fatalf("err=%v, expected it to name the leader, and not to advise empty directories", err)
+	}
 }
 
 // The new group has the same cluster id and other controller ids, as after `syncset recover-cluster`.

@@ -39,10 +39,10 @@ func RecoverCluster(ctx context.Context, endpoint *transport.Endpoint, addresses
 	if err != nil {
 		return nil, nil, err
 	}
+	if err := checkControllersEmpty(statuses); err != nil {
+		return nil, nil, err
+	}
 	for _, status := range statuses {
-		if status.ClusterId != "" {
-			return nil, nil, fmt.Errorf("controller %s already belongs to cluster %s; restart all controllers with empty data directories to recover", status.Member.GetName(), status.ClusterId)
-		}
 		if status.MaxClusterVersion < cluster.LatestVersion {
 			return nil, nil, fmt.Errorf("controller %s runs the previous release; upgrade it, or run the command of that release", status.Member.GetName())
 		}
@@ -71,6 +71,21 @@ func RecoverCluster(ctx context.Context, endpoint *transport.Endpoint, addresses
 	ctx, cancel := context.WithTimeout(ctx, initializationTimeout)
 	defer cancel()
 	return state, risks, sendInitialization(ctx, caller, addresses, statuses, initialization)
+}
+
+// checkControllersEmpty gives no unconditional advice to empty a directory, because an earlier run may have filled it.
+func checkControllersEmpty(statuses []*wire.ControllerStatus) error {
+	if index := slices.IndexFunc(statuses, (*wire.ControllerStatus).GetIsLeader); index >= 0 {
+		return fmt.Errorf("cluster %s already has the leader %s, as after a completed recovery, so nothing was changed; check `syncset status`. "+
+			"Only if nodes exit with \"has lost committed changes\", follow \"Lost controller majority\" in the runbook", statuses[index].ClusterId, statuses[index].Member.GetName())
+	}
+	for _, status := range statuses {
+		if status.ClusterId != "" {
+			return fmt.Errorf("controller %s already belongs to cluster %s, so nothing was changed; check what it waits for with `syncset status --controllers`. "+
+				"Only if most controllers have lost their disks, restart all with empty data directories and repeat this command", status.Member.GetName(), status.ClusterId)
+		}
+	}
+	return nil
 }
 
 // collectReports returns the first plan that has all reports, or the last one when ctx ends.

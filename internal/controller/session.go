@@ -111,7 +111,9 @@ func (s *session) admitNode(hello *wire.Hello) (*wire.Welcome, error) {
 	if err := state.CheckDirectory(hello.Node); err != nil {
 		return &wire.Welcome{IsRefusalTemporary: true, Refusal: err.Error()}, nil
 	}
-	return s.registerNode(hello.Node)
+	welcome, err := s.registerNode(hello.Node)
+	welcome.IsNodeRemoved = state.IsNodeRemoved(s.nodeID)
+	return welcome, err
 }
 
 func (s *session) registerNode(node *protocol.Node) (*wire.Welcome, error) {

@@ -3,6 +3,7 @@ package controller
 import (
 	"crypto/rand"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -223,13 +224,19 @@ func TestRefusedNodesFail(t *testing.T) {
 	foreign.ClusterID = "other"
 	duplicate := g.buildNodeOptions()
 	duplicate.Node.Name = "n1"
-	removed := g.startRegisteredNode()
+	removedOptions := g.buildNodeOptions()
+	removed := startNode(t, removedOptions)
+	removed.waitForRegistration()
 	owner.requireAdminSuccess(&protocol.AdminRequest{Operation: &protocol.AdminRequest_DrainNode{DrainNode: &protocol.NodeDrain{NodeId: removed.id, IsDraining: true}}})
 	owner.requireAdminSuccess(&protocol.AdminRequest{Operation: &protocol.AdminRequest_RemoveNode{RemoveNode: removed.id}})
 
-	for expected, node := range map[string]*testNode{"belongs to cluster other": startNode(t, foreign), "is in use": startNode(t, duplicate), "was removed": removed} {
+	for expected, node := range map[string]*testNode{"belongs to cluster other": startNode(t, foreign), "is in use": startNode(t, duplicate), "was removed": removed,
+		"was removed from the cluster; start it": startNode(t, removedOptions)} {
 		if failure := node.waitForFailure(); !strings.Contains(failure, expected) {
 			t.Errorf("failure is %q, expected it to contain %q", failure, expected)
+		}
+		if isRemoval := errors.As(node.getObservation().failure, &client.RemovalError{}); isRemoval != strings.HasPrefix(expected, "was removed") {
+			t.Errorf("the failure with %q has isRemoval=%t", expected, isRemoval)
 		}
 	}
 }

@@ -95,7 +95,8 @@ func (m *member) fillStatus(status *wire.ControllerStatus) {
 	case m.store.isAppendStalled():
 		status.Problem = fmt.Sprintf("has waited over %s for a log write; check its disk", diskCallTimeout)
 	case m.isAwaitingRequest.Load():
-		status.Problem = "restarted, and waits for a node to confirm that it is the only controller; start the nodes"
+		status.Problem = "restarted, and waits for a node to confirm that it is the only controller; start the nodes, " +
+			"or run `syncset override-recovery` if all of them are lost"
 	case !status.IsRecovered:
 		missingCount, pending := m.machine.GetMissingReporters(m.buildLocalReport())
 		for i, id := range pending {

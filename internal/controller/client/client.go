@@ -74,6 +74,9 @@ type Options struct {
 	ReadWallClock func() time.Time
 }
 
+// RemovalError is the failure of a node that an operator has removed. Its data directory can never join again.
+type RemovalError struct{ error }
+
 // Client is safe for concurrent use.
 type Client struct {
 	ctx        context.Context
@@ -238,7 +241,7 @@ func (c *Client) handleEvent(received event) error {
 		return c.handleDialError(received.dialer, received.err)
 	case received.frame == nil:
 		if from.dialer.connection, from.dialer.lastError = from, nil; c.isSearching() {
-			from.sendLeaderQuery(c.GetVoterReport())
+			from.sendLeaderQuery(c.options.Node.Name, c.GetVoterReport())
 		}
 	case received.err == nil && received.frame.Greeting != nil:
 		c.handleGreeting(from, received.frame.Greeting)
@@ -374,7 +377,11 @@ func (c *Client) handleWelcome(welcome *wire.Welcome) error {
 		if welcome.IsRefusalTemporary && time.Since(c.refusedSince) < refusalTimeout {
 			return fmt.Errorf("%w: %s", errReconnect, welcome.Refusal)
 		}
-		return fmt.Errorf("the control plane refused the node: %s", welcome.Refusal)
+		err := fmt.Errorf("the control plane refused the node: %s", welcome.Refusal)
+		if welcome.IsNodeRemoved {
+			return RemovalError{err}
+		}
+		return err
 	}
 	if welcome.Incarnation == 0 {
 		return c.registerAgain()

@@ -144,9 +144,9 @@ func (n *connection) dropConnection(reason error) {
 	n.closeConnection()
 }
 
-func (n *connection) sendLeaderQuery(voterReport *wire.RecoveryReport) {
+func (n *connection) sendLeaderQuery(nodeName string, voterReport *wire.RecoveryReport) {
 	n.queryTime = time.Now()
-	n.startWrite(&wire.NodeFrame{IsLeaderQuery: true, VoterReport: voterReport})
+	n.startWrite(&wire.NodeFrame{IsLeaderQuery: true, NodeName: nodeName, VoterReport: voterReport})
 }
 
 func (n *connection) startWrite(frame *wire.NodeFrame) {

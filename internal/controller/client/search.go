@@ -53,7 +53,7 @@ func (c *Client) searchForLeader() {
 			channels.SendSignal(d.wakeup)
 		case idle == nil || idle.hasSession:
 		case idle.queryTime.IsZero():
-			idle.sendLeaderQuery(c.GetVoterReport())
+			idle.sendLeaderQuery(c.options.Node.Name, c.GetVoterReport())
 		case time.Since(idle.queryTime) >= silenceTimeout:
 			idle.dropConnection(errSilent)
 		}

@@ -88,6 +88,9 @@ func (c *Client) handleSessionState(state *cluster.State, changed []protocol.Sha
 	if newest != nil && (state.Version < c.sessionState.Version || state.Version == newest.Version && wire.HaveDiverged(state.CommandID, newest.CommandID)) {
 		return errors.Join(errors.New(wire.DescribeLostChanges(state.Version, newest.Version)), c.options.OnLostChanges())
 	}
+	if state.IsNodeRemoved(c.options.Node.Id) {
+		return RemovalError{fmt.Errorf("node %s was removed from the cluster", c.options.Node.Name)}
+	}
 	record := c.findOwnRecord(state)
 	if record == nil || record.IsReplaced {
 		return fmt.Errorf("node %s was removed from the cluster, or replaced by another node of that name", c.options.Node.Name)

@@ -222,7 +222,9 @@ type NodeFrame struct {
 	// Sent alone, outside a session.
 	ReportResponse *ReportResponse `protobuf:"bytes,30,opt,name=report_response,json=reportResponse,proto3" json:"report_response,omitempty"`
 	// Beside is_leader_query, the last LeaderFrame.voter_report. It shows a restarted controller that its disk is old.
-	VoterReport   *RecoveryReport `protobuf:"bytes,70,opt,name=voter_report,json=voterReport,proto3" json:"voter_report,omitempty"`
+	VoterReport *RecoveryReport `protobuf:"bytes,70,opt,name=voter_report,json=voterReport,proto3" json:"voter_report,omitempty"`
+	// Beside is_leader_query, the sender's name. It shows a restarted sole voter that a listed node has lost its disk.
+	NodeName      string `protobuf:"bytes,85,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +327,13 @@ func (x *NodeFrame) GetVoterReport() *RecoveryReport {
 		return x.VoterReport
 	}
 	return nil
+}
+
+func (x *NodeFrame) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
 }
 
 // ReportResponse answers LeaderGreeting.collection_id.
@@ -528,8 +537,10 @@ type Welcome struct {
 	IsRefusalTemporary bool   `protobuf:"varint,3,opt,name=is_refusal_temporary,json=isRefusalTemporary,proto3" json:"is_refusal_temporary,omitempty"`
 	// The leader's history lacks the newest or the saved state of Hello.
 	HasLostChanges bool `protobuf:"varint,70,opt,name=has_lost_changes,json=hasLostChanges,proto3" json:"has_lost_changes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Beside refusal: an operator has removed the node.
+	IsNodeRemoved bool `protobuf:"varint,85,opt,name=is_node_removed,json=isNodeRemoved,proto3" json:"is_node_removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -586,6 +597,13 @@ func (x *Welcome) GetIsRefusalTemporary() bool {
 func (x *Welcome) GetHasLostChanges() bool {
 	if x != nil {
 		return x.HasLostChanges
+	}
+	return false
+}
+
+func (x *Welcome) GetIsNodeRemoved() bool {
+	if x != nil {
+		return x.IsNodeRemoved
 	}
 	return false
 }
@@ -805,7 +823,7 @@ const file_controller_session_proto_rawDesc = "" +
 	"\x0enewest_version\x18\x06 \x01(\x04R\rnewestVersion\x12*\n" +
 	"\x11newest_command_id\x18\a \x01(\x06R\x0fnewestCommandId\x12#\n" +
 	"\rsaved_version\x18F \x01(\x04R\fsavedVersion\x12(\n" +
-	"\x10saved_command_id\x18G \x01(\x06R\x0esavedCommandId\"\xfb\x03\n" +
+	"\x10saved_command_id\x18G \x01(\x06R\x0esavedCommandId\"\x98\x04\n" +
 	"\tNodeFrame\x12+\n" +
 	"\x06health\x18\x01 \x01(\v2\x13.syncset.NodeHealthR\x06health\x12.\n" +
 	"\amessage\x18\x02 \x01(\v2\x14.syncset.NodeMessageR\amessage\x12:\n" +
@@ -817,7 +835,8 @@ const file_controller_session_proto_rawDesc = "" +
 	"stateAgeMs\x12!\n" +
 	"\fneeds_leader\x18\x0f \x01(\bR\vneedsLeader\x12K\n" +
 	"\x0freport_response\x18\x1e \x01(\v2\".syncset.controller.ReportResponseR\x0ereportResponse\x12E\n" +
-	"\fvoter_report\x18F \x01(\v2\".syncset.controller.RecoveryReportR\vvoterReport\"\xa1\x01\n" +
+	"\fvoter_report\x18F \x01(\v2\".syncset.controller.RecoveryReportR\vvoterReport\x12\x1b\n" +
+	"\tnode_name\x18U \x01(\tR\bnodeName\"\xa1\x01\n" +
 	"\x0eReportResponse\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12/\n" +
 	"\x06report\x18\x02 \x01(\v2\x17.syncset.RecoveryReportR\x06report\x12#\n" +
@@ -835,12 +854,13 @@ const file_controller_session_proto_rawDesc = "" +
 	"\x0eis_session_end\x18\a \x01(\bR\fisSessionEnd\x12\x17\n" +
 	"\atime_ms\x18< \x01(\x03R\x06timeMs\x12E\n" +
 	"\fvoter_report\x18F \x01(\v2\".syncset.controller.RecoveryReportR\vvoterReport\x129\n" +
-	"\x18unconfirmed_incarnations\x18P \x03(\x04R\x17unconfirmedIncarnations\"\xa1\x01\n" +
+	"\x18unconfirmed_incarnations\x18P \x03(\x04R\x17unconfirmedIncarnations\"\xc9\x01\n" +
 	"\aWelcome\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x120\n" +
 	"\x14is_refusal_temporary\x18\x03 \x01(\bR\x12isRefusalTemporary\x12(\n" +
-	"\x10has_lost_changes\x18F \x01(\bR\x0ehasLostChanges\"\xf2\x01\n" +
+	"\x10has_lost_changes\x18F \x01(\bR\x0ehasLostChanges\x12&\n" +
+	"\x0fis_node_removed\x18U \x01(\bR\risNodeRemoved\"\xf2\x01\n" +
 	"\fCompactDelta\x121\n" +
 	"\tremainder\x18\x01 \x01(\v2\x13.syncset.StateDeltaR\tremainder\x12\x18\n" +
 	"\apatches\x18\x02 \x03(\fR\apatches\x12.\n" +
