@@ -1,8 +1,13 @@
-# A gateway does not log an administrator's refused forced write
+# A gateway did not log an administrator's refused forced write
 
 **Found by** a model-run test of what [an earlier fix](bug-gateway-refusal-not-logged.md) left open.
-A user with `admin:scans` sent a bulk item with `version_type=force` to a gateway with `write:scans`. The request got 403 and no log line, although docs/security.md promises one. That user's refused `DELETE /scans` was logged.
+A user with `admin:scans` sent a bulk item with `version_type=force` to a gateway with `write:scans`. The request got 403 and no log line, although docs/security.md promises one.
 
-**Cause.** The gateway lacks that user's hash, so it refuses during authentication. It does not parse the body, so it does not detect the forced write.
+**Cause.** The gateway lacks that user's hash, so it refuses during authentication, before it knows that the write is forced.
 
-**Test.** `tests/knownbugs/testdata/limits/refused-forced-write-not-logged/repro.py`, which is expected to fail.
+**Fix.** It logs every write that it refuses for that reason. Parsing the body of an unverified client was rejected, because [that costs memory](bug-body-parsed-before-authorization.md).
+For the same reason, a `_bulk` that is refused unread is logged with `is_body_read=false`.
+
+**Tests.** `TestGatewayLogsItsRefusalOfAnAdministrator` fails without the fix. `TestChangeLogHasDetailsAndNoSecrets` covers the unread `_bulk`.
+
+**Cost.** Log lines for such refused writes that were not forced.

@@ -30,6 +30,11 @@ func (p gatewayPrincipal) IsCreationAllowed(index, id string, isExternallyVersio
 	return p.user.IsCreationAllowed(index, id, isExternallyVersioned) && p.gateway.IsCreationAllowed(index, id, isExternallyVersioned)
 }
 
+// IsAllowedOnAnyIndex implements rest.Principal.
+func (p gatewayPrincipal) IsAllowedOnAnyIndex(role rest.Role) bool {
+	return p.user.IsAllowedOnAnyIndex(role) && p.gateway.IsAllowedOnAnyIndex(role)
+}
+
 // DescribeLimit ends the reason of a 403.
 func (p gatewayPrincipal) DescribeLimit() string {
 	return ", for both the user and this gateway, whose certificate grants [" + strings.Join(access.Grants(p.gateway.Grants).FormatTexts(), ",") + "]"

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -79,6 +80,13 @@ func (p *principal) IsAllowed(role rest.Role, index string) bool {
 // IsCreationAllowed implements rest.Principal.
 func (p *principal) IsCreationAllowed(index, id string, isExternallyVersioned bool) bool {
 	return p.IsAllowed(rest.RoleWrite, index) || access.Grants(p.Grants).AllowsCreation(index, id, isExternallyVersioned)
+}
+
+// IsAllowedOnAnyIndex implements rest.Principal.
+func (p *principal) IsAllowedOnAnyIndex(role rest.Role) bool {
+	return slices.ContainsFunc(p.Grants, func(grant *protocol.Grant) bool {
+		return role == rest.RoleWrite && grant.Role == access.RoleCreate || access.Grants{grant}.AllowsRole(string(role), grant.IndexPattern)
+	})
 }
 
 func isAdministrator(user *protocol.User) bool {

@@ -73,6 +73,8 @@ func TestChangeLogHasDetailsAndNoSecrets(t *testing.T) {
 		{"admin", "PUT /_snapshot/backups", `{"type":"s3","settings":{"secret_key":"` + secret + `"}}`, `"status":400`},
 		{"admin", "POST /public/_bulk", strings.Repeat(`{"index":{"_id":"1","version":7,"version_type":"force"}}`+"\n{}\n", 2), `"status":200,"first_forced_document":"public/1"}`},
 		{"reader", "DELETE /public", "", `"status":403`},
+		{"reader", "PUT /public/_doc/1?version=7&version_type=force", "{}", `"status":403,"first_forced_document":"public/1"}`},
+		{"reader", "POST /public/_bulk", "{}", `"status":403,"is_body_read":false}`},
 	} {
 		headers := buildAuthorization(test.user, testPassword)
 		headers[1] = strings.Replace(headers[1], " ", "  ", 1)
@@ -93,9 +95,11 @@ func TestGatewayLogsItsRefusalOfAnAdministrator(t *testing.T) {
 	readNewLines := f.captureLog()
 	f.requireAdminStatus(http.StatusForbidden, "GET /public/_doc/1", "")
 	f.requireAdminStatus(http.StatusForbidden, "PUT /_unknown/route/1/2", "")
-	f.requireAdminStatus(http.StatusForbidden, "DELETE /public", "")
-	lines := readNewLines()
-	if len(lines) != 1 || gjson.Get(lines[0], "[user,status,is_password_verified]").Raw != `["admin",403,false]` {
-		t.Errorf("logged %q, expected one line with user=admin, status=403 and is_password_verified=false", lines)
+	for _, requestLine := range []string{"DELETE /public", "POST /public/_bulk", "DELETE /public/_doc/1?version=7&version_type=force"} {
+		f.requireAdminStatus(http.StatusForbidden, requestLine, "")
+		lines := readNewLines()
+		if len(lines) != 1 || gjson.Get(lines[0], "[user,status,is_password_verified]").Raw != `["admin",403,false]` {
+			t.Errorf("%s logged %q, expected one line with user=admin, status=403 and is_password_verified=false", requestLine, lines)
+		}
 	}
 }

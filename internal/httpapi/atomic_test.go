@@ -66,6 +66,8 @@ type testPrincipal []rest.Role
 
 func (p testPrincipal) IsAllowed(role rest.Role, _ string) bool { return slices.Contains(p, role) }
 
+func (testPrincipal) IsAllowedOnAnyIndex(rest.Role) bool { return true }
+
 func (testPrincipal) IsCreationAllowed(_, id string, isExternallyVersioned bool) bool {
 	return !isExternallyVersioned || id == "state"
 }

@@ -7,7 +7,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
+	"syncset/internal/core/feed"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/apitest"
@@ -148,4 +150,35 @@ func TestLargeRangesAndStartNowNeedFinalization(t *testing.T) {
 	client.RequireStatus(200, "GET /_syncset/changes/scans?shard=1-256", "")
 	requireReason(t, client.RequireStatus(400, "GET /_syncset/changes/scans", ""), "more than 256 shards")
 	requireReason(t, client.RequireStatus(400, "GET /_syncset/changes/scans?shard=0&start=now", ""), "[start=now]")
+}
+
+// wholeGroupBackend treats all entries after a cursor that follows the log as one atomic group.
+type wholeGroupBackend struct{ *apitest.Backend }
+
+func (b wholeGroupBackend) Execute(requests []protocol.Request, timeout time.Duration) error {
+	for _, request := range requests {
+		if read := request.Read; read != nil && read.Kind == protocol.ReadChanges && feed.FollowsLog(read.Cursor) {
+			read.Limit, read.MaxSize = 1000, protocol.MaxReadResultSize
+		}
+	}
+	return b.Backend.Execute(requests, timeout)
+}
+
+func TestFeedPassesALargeGroupAtClusterVersion2(t *testing.T) {
+	const documentCount = 16
+	client := apitest.StartServer(t, httpapi.Options{Backend: wholeGroupBackend{apitest.NewUnfinalizedBackend()}, MemoryBudget: 4 << 20})
+	client.RequireStatus(200, "PUT /scans", `{"settings":{"number_of_shards":1}}`)
+	client.RequireStatus(201, "PUT /scans/_doc/first", "{}")
+	page := client.RequireStatus(200, "GET /_syncset/changes/scans", "")
+	for i := range documentCount {
+		client.RequireStatus(201, fmt.Sprintf("PUT /scans/_doc/%d?routing=P", i), newDocumentOfSize(200<<10))
+	}
+	changeCount := 0
+	for range documentCount {
+		page = client.RequireStatus(200, "GET /_syncset/changes/scans?cursor="+page.GetField("cursor").Str, "")
+		changeCount += len(page.GetField("changes").Array())
+	}
+	if changeCount != documentCount || !page.GetField("caught_up").Bool() {
+		t.Errorf("changeCount=%d, expected %d and caught_up in %.200s", changeCount, documentCount, page.Body)
+	}
 }

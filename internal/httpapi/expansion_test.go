@@ -1,11 +1,14 @@
 package httpapi_test
 
 import (
+	"bufio"
+	"cmp"
 	"fmt"
 	"io"
 	"net"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,6 +18,7 @@ import (
 
 	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/apitest"
+	"syncset/internal/httpapi/rest"
 	"syncset/internal/testutil"
 )
 
@@ -35,34 +39,89 @@ func buildWideObject(memberCount int, value string) string {
 	return "{" + strings.Join(members, ",") + "}"
 }
 
+// limitedPrincipal has every role on one index, or nothing if that name is empty.
+type limitedPrincipal string
+
+func (p limitedPrincipal) IsAllowed(_ rest.Role, index string) bool {
+	return p != "" && index == string(p)
+}
+func (p limitedPrincipal) IsAllowedOnAnyIndex(rest.Role) bool        { return p != "" }
+func (limitedPrincipal) IsCreationAllowed(string, string, bool) bool { return false }
+
+// requireRefusalWithoutBody announces a body that it never sends.
+func requireRefusalWithoutBody(t *testing.T, client *apitest.Client, requestLine string) {
+	connection := dialServer(t, client)
+	defer connection.Close()
+	_, err := io.WriteString(connection, requestLine+" HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\nTransfer-Encoding: chunked\r\n\r\n")
+	testutil.RequireNoError(t, cmp.Or(err, connection.SetReadDeadline(time.Now().Add(10*time.Second))))
+	if statusLine, err := bufio.NewReader(connection).ReadString('\n'); !strings.Contains(statusLine, " 403 ") {
+		t.Fatalf("%s: statusLine=%q, error=%v, expected 403 before the body", requestLine, statusLine, err)
+	}
+}
+
 func TestNoRouteExpandsItsBodyWithoutBound(t *testing.T) {
-	const maxAllocatedSize = 32 << 20
-	list := "[1" + strings.Repeat(",1", 500_000) + "]"
-	nested := `{"` + strings.Repeat("x", 50_000) + `":` + buildWideObject(2000, "1") + "}"
+	// Without a deadline, the filters below take minutes.
+	const maxAllocatedSize, maxDuration = 32 << 20, 10 * time.Second
+	list, pattern := "[1"+strings.Repeat(",1", 500_000)+"]", strings.Repeat("*a", 2000)+"z"
+	nested, source := `{"`+strings.Repeat("x", 50_000)+`":`+buildWideObject(2000, "1")+"}", `"_source":{"excludes":["`+pattern+`"]}`
 	bodies := []string{
 		`{"settings":` + nested + "}", `{"persistent":` + nested + "}", `{"template":{"settings":` + nested + "}}",
 		`{"sort":` + list + "}", `{"docs":[{"_id":"1","stored_fields":` + list + "}]}", `{"search_after":` + list + "}",
 		`{"query":{"bool":{"filter":` + list + "}}}", `{"query":{"ids":{"values":` + list + "}}}", `{"scroll_id":` + list + "}",
+		"{" + source + "}", `{"docs":[{"_index":"scans","_id":"names",` + source + "}]}", `{"doc":{},` + source + "}",
+		`{"update":{"_index":"scans","_id":"names",` + source + "}}\n{\"doc\":{}}\n",
 	}
 	backend, variablePattern := apitest.NewBackend(), regexp.MustCompile(`\{\w+\}`)
+	startLimitedServer := func(principal limitedPrincipal) *apitest.Client {
+		return apitest.StartServer(t, httpapi.Options{Backend: backend, Authenticate: func(*fasthttp.RequestCtx, rest.Role) (rest.Principal, error) {
+			return principal, nil
+		}})
+	}
 	options := httpapi.Options{Backend: backend}
-	administrator, unauthorized := apitest.StartServer(t, options), startServerAs(t, backend)
+	administrator, withoutRole, ofOtherIndex := apitest.StartServer(t, options), startLimitedServer(""), startLimitedServer("other")
 	for _, route := range httpapi.NewRoutes(options) {
-		if route.MaxBodySize < len(list) {
-			continue
-		}
-		requestLine := route.Methods[0] + " " + variablePattern.ReplaceAllString(route.Paths[0], "scans")
-		for _, body := range bodies {
-			for _, client := range []*apitest.Client{unauthorized, administrator} {
-				if size := measureAllocatedSize(func() { sendIgnoringReset(t, client, requestLine, body) }); size > maxAllocatedSize {
-					t.Errorf("%s with %.30s allocated %d bytes, expected at most %d", requestLine, body, size, maxAllocatedSize)
+		for _, path := range route.Paths {
+			requestLine := route.Methods[0] + " " + variablePattern.ReplaceAllString(strings.ReplaceAll(path, "{id}", "names"), "scans")
+			if route.MaxBodySize > 0 {
+				requireRefusalWithoutBody(t, withoutRole, requestLine)
+			}
+			// The items of a _bulk or an _mget can name other indices.
+			if route.MaxBodySize > 0 && strings.Contains(path, "{index}") && route.Name != "bulk" && route.Name != "mget" {
+				requireRefusalWithoutBody(t, ofOtherIndex, requestLine)
+			}
+			if path != route.Paths[0] || route.MaxBodySize < len(list) && !route.ServesDocuments {
+				continue
+			}
+			if requestLine += "?"; slices.Contains(route.Parameters, "timeout") {
+				requestLine += "timeout=100ms"
+			}
+			administrator.Send("PUT /scans/_doc/names", `{"`+strings.Repeat("a", 2<<20)+`":1}`)
+			checkRequest := func(requestLine, body string) {
+				startTime := time.Now()
+				size := measureAllocatedSize(func() { sendIgnoringReset(t, administrator, requestLine, body) })
+				if duration := time.Since(startTime); size > maxAllocatedSize || duration > maxDuration {
+					t.Fatalf("%.80s with %.30s allocated %d bytes in %v, expected at most %d in %v", requestLine, body, size, duration, maxAllocatedSize, maxDuration)
 				}
+			}
+			checkRequest(requestLine+"&filter_path=**."+pattern, "")
+			checkRequest(requestLine+"&_source_excludes="+pattern, "")
+			for _, body := range bodies {
+				checkRequest(requestLine, body)
 			}
 		}
 	}
-	for _, requestLine := range []string{"PUT /scans", "PUT /scans/_settings", "PUT /scans/_mapping"} {
-		unauthorized.RequireStatus(403, requestLine, "invalid JSON")
+	requireRefusalWithoutBody(t, ofOtherIndex, "POST /other,scans/_search")
+}
+
+func TestFilterThatTimesOutGivesNoPartialSource(t *testing.T) {
+	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	client.RequireStatus(201, "PUT /scans/_doc/1", `{"`+strings.Repeat("a", 200_000)+`":1}`)
+	pattern := strings.Repeat("*a", 2000) + "z"
+	for _, query := range []string{"_source_excludes=" + pattern, "filter_path=-**." + pattern} {
+		requireField(t, client.RequireStatus(503, "GET /scans/_doc/1?timeout=100ms&"+query, ""), "error.type", "timeout_exception")
 	}
+	update := client.RequireStatus(200, "POST /scans/_update/1?timeout=1s&_source_excludes="+pattern, `{"doc":{"`+strings.Repeat("a", 4<<20)+`":1}}`)
+	requireField(t, update, "[result,get]", `["updated"]`)
 }
 
 // sendIgnoringReset tolerates a server that refuses the request and closes the connection before it has read body.
@@ -118,6 +177,12 @@ func (b *waitObservingBackend) GetStateChanged() <-chan struct{} {
 }
 
 func TestDisconnectedWriteReleasesItsMemory(t *testing.T) {
+	t.Run("plain", func(t *testing.T) { checkDisconnectedWrite(t, "") })
+	t.Run("pipelined", func(t *testing.T) { checkDisconnectedWrite(t, "\r\n") })
+}
+
+// checkDisconnectedWrite sends trailingInput while the write waits.
+func checkDisconnectedWrite(t *testing.T, trailingInput string) {
 	backend := &waitObservingBackend{Backend: apitest.NewBackend()}
 	administrator := apitest.StartServer(t, httpapi.Options{Backend: backend.Backend})
 	administrator.RequireStatus(200, "PUT /scans", `{"settings":{"number_of_replicas":1}}`)
@@ -133,7 +198,8 @@ func TestDisconnectedWriteReleasesItsMemory(t *testing.T) {
 	// The client sends all of a compressed body before the 429 closes the connection.
 	compressed := string(fasthttp.AppendGzipBytes(nil, []byte(newDocumentOfSize(400<<10))))
 	client.RequireStatus(429, "POST /scans/_doc", compressed, "Content-Encoding", "gzip")
-	testutil.RequireNoError(t, connection.Close())
+	_, err = io.WriteString(connection, trailingInput)
+	testutil.RequireNoError(t, cmp.Or(err, connection.Close()))
 	testutil.WaitUntil(t, "another write fits in the budget", func() bool {
 		return client.Send("POST /scans/_doc", compressed, "Content-Encoding", "gzip").Status == 201
 	})

@@ -169,6 +169,8 @@ func TestVerifyRetriesAnOverloadedNode(t *testing.T) {
 // scansWriter may read and write the index scans, and nothing else.
 type scansWriter struct{}
 
+func (scansWriter) IsAllowedOnAnyIndex(rest.Role) bool { return true }
+
 func (scansWriter) IsCreationAllowed(string, string, bool) bool { return false }
 
 func (scansWriter) IsAllowed(role rest.Role, index string) bool {

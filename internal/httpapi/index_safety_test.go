@@ -58,6 +58,8 @@ func TestPatternRevealsNoIndexName(t *testing.T) {
 
 type administrator struct{}
 
+func (administrator) IsAllowedOnAnyIndex(rest.Role) bool { return true }
+
 func (administrator) IsCreationAllowed(string, string, bool) bool { return true }
 
 func (administrator) IsAllowed(rest.Role, string) bool { return true }

@@ -170,3 +170,20 @@ func TestScrollOfARecreatedIndexFails(t *testing.T) {
 		requireField(t, client.RequireStatus(404, request, ""), "error.type", "search_context_missing_exception")
 	}
 }
+
+func TestLongScrollIDIsCompressedAfterFinalization(t *testing.T) {
+	routings := make([]string, 1000)
+	for i := range routings {
+		routings[i] = fmt.Sprintf(`"parcel-%09d"`, i)
+	}
+	for backend, expectedStatus := range map[*apitest.Backend]int{apitest.NewBackend(): 200, apitest.NewUnfinalizedBackend(): 431} {
+		client := apitest.StartServer(t, httpapi.Options{Backend: backend})
+		for _, id := range []string{"a", "b"} {
+			client.RequireStatus(201, "PUT /scans/_doc/"+id+"?routing=parcel-000000007", "{}")
+		}
+		page := client.RequireStatus(200, "POST /scans/_search?scroll=1m&size=1", `{"query":{"terms":{"_routing":[`+strings.Join(routings, ",")+"]}}}")
+		scrollID := page.GetField("_scroll_id").Str
+		requireField(t, client.RequireStatus(200, "POST /_search/scroll", `{"scroll_id":"`+scrollID+`"}`), "hits.hits.#._id", `["b"]`)
+		client.RequireStatus(expectedStatus, "GET /_search/scroll/"+scrollID, "")
+	}
+}

@@ -18,6 +18,9 @@ import (
 // stalledCallAge is the age from which a call leads to Effects.CompareStates, and the interval of that.
 const stalledCallAge = 200 * time.Millisecond
 
+// minAbandonedCallAge lets a client that has closed only its sending half wait for a failover.
+const minAbandonedCallAge = 2 * time.Second
+
 // Effects performs a Forwarder's I/O. No method may block or call back into the Forwarder.
 type Effects interface {
 	// CanSend reports whether the connection to node has space for an attempt of size bytes.
@@ -194,7 +197,7 @@ func (f *Forwarder) Tick() {
 		switch call.credit.ReleaseIfExpired(f.now); {
 		case f.hasOverloadExpired(call):
 			f.failCall(call, protocol.OutcomeOverloaded)
-		case f.now >= call.Deadline:
+		case f.now >= call.Deadline || f.isAbandoned(call):
 			f.failCall(call, protocol.OutcomeUnavailable)
 		case f.now >= call.retryTime && call.isAwaitingReply():
 			f.handleAttemptTimeout(call)
@@ -207,6 +210,13 @@ func (f *Forwarder) Tick() {
 		f.effects.SendToController(&protocol.NodeMessage{UnresponsiveNodeIds: f.unresponsiveNodes})
 		f.unresponsiveNodes, f.nextReportTime = nil, f.now+f.options.AttemptTimeout
 	}
+}
+
+// isAbandoned reports whether a call that is due for a retry has lost its client, whose memory it would hold until
+// the deadline. It then ends as it would at the deadline.
+func (f *Forwarder) isAbandoned(call *Call) bool {
+	budget := call.Request.ResultBudget
+	return f.now >= call.retryTime && f.now-call.submitTime >= minAbandonedCallAge && !call.credit.IsQueued() && budget != nil && budget.IsDisconnected()
 }
 
 // hasOverloadExpired ends a wait for credit or for an overloaded shard before the deadline if the refusal

@@ -30,6 +30,8 @@ func (r *Read) IsAfterCursor(key Key) bool {
 type ResultBudget interface {
 	// ReserveResult reports whether size more bytes may be retained. It does not block.
 	ReserveResult(size int) bool
+	// IsDisconnected reports whether the client has closed its connection. It does not block.
+	IsDisconnected() bool
 }
 
 // DocumentOverheadSize approximates the size in bytes of a Document without its key and source.
@@ -40,14 +42,14 @@ func (d *Document) GetResultSize() int {
 	return DocumentOverheadSize + len(d.Key) + len(d.Source)
 }
 
-// SetReadResult stores result, or OutcomeOverloaded if the ResultBudget refuses it.
+// SetReadResult stores result, or OutcomeOverloaded and its Cursor if the ResultBudget refuses it.
 func (r *Request) SetReadResult(result ReadResult) {
 	size := 0
 	for i := range result.Documents {
 		size += result.Documents[i].GetResultSize()
 	}
 	if r.ReadResult = result; !r.ReserveResult(size) {
-		r.ReadResult = ReadResult{Outcome: OutcomeOverloaded}
+		r.ReadResult = ReadResult{Outcome: OutcomeOverloaded, Cursor: result.Cursor}
 	}
 }
 

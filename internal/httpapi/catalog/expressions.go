@@ -18,12 +18,24 @@ var ExpansionParameters = []string{"ignore_unavailable", "allow_no_indices", "ex
 // maxUntimedComparisonCount index names are compared with terms even after the deadline, so that timeout=0s works.
 const maxUntimedComparisonCount = 1_000_000
 
-// AuthorizeExpression returns the 403 of ExpandIndices, for a handler that has not parsed its body yet.
+// AuthorizeExpression is a Route.AuthorizeURL that returns the 403 of ExpandIndices.
 func AuthorizeExpression(call *rest.Call) error {
-	if _, err := ExpandIndices(call, &cluster.State{}); err != nil && rest.ToError(err).Status == http.StatusForbidden {
+	terms, err := splitExpression(call.GetVariable("index"))
+	if err != nil {
 		return err
 	}
-	return nil
+	hasPattern := false
+	for _, term := range terms {
+		if isExclusion := hasPattern && strings.HasPrefix(term, "-"); !isExclusion && isForbiddenTerm(call, term) {
+			return call.NewForbiddenError(term)
+		}
+		hasPattern = hasPattern || strings.Contains(term, "*")
+	}
+	return rest.AuthorizeAnyIndex(call)
+}
+
+func isForbiddenTerm(call *rest.Call, term string) bool {
+	return !call.IsAllowed(term) && (term != "*" || call.Route.Role != rest.RoleRead)
 }
 
 // ResolveIndices expands the call's index expression in this node's state, which it also returns. Like
@@ -95,7 +107,7 @@ func ExpandIndices(call *rest.Call, state *cluster.State) (indices []*protocol.I
 			comparisonCount += len(state.Indices)
 		}
 		switch previousCount := len(indices); {
-		case !isAllowed && !isExclusion && (term != "*" || call.Route.Role != rest.RoleRead):
+		case !isAllowed && !isExclusion && isForbiddenTerm(call, term):
 			return nil, call.NewForbiddenError(term)
 		case isAllowed && !isPattern && state.Indices[term] == nil:
 			// A misspelled exclusion must not leave the intended index in the list.

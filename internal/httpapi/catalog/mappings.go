@@ -58,7 +58,7 @@ var sourceFilters, _ = lru.New[*protocol.IndexSettings, *jsonvalue.Filter](sourc
 
 // FilterStoredSource removes what the index's _source mapping excludes. The first release accepted
 // that mapping and stored whole documents, so every response with a source must pass through here.
-func FilterStoredSource(index *protocol.Index, source []byte) []byte {
+func FilterStoredSource(call *rest.Call, index *protocol.Index, source []byte) []byte {
 	if len(index.Settings.Mappings) == 0 || len(source) == 0 {
 		return source
 	}
@@ -70,7 +70,7 @@ func FilterStoredSource(index *protocol.Index, source []byte) []byte {
 	if filter == nil {
 		return source
 	}
-	return filter.AppendFiltered(nil, source)
+	return filter.AppendFiltered(nil, source, call.GetFilterDeadline())
 }
 
 // IsSourceDisabled reports whether the index's mappings have _source.enabled=false.

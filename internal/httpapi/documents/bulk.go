@@ -48,7 +48,7 @@ func (h *handlers) handleBulk(call *rest.Call) error {
 		item := &b.items[i]
 		output = append(append(append(jsonvalue.AppendSeparator(output), `{"`...), item.actionName...), `":`...)
 		if item.err == nil {
-			output = appendWriteResult(output, item, isRefreshForced)
+			output = appendWriteResult(output, call, item, isRefreshForced)
 			output = jsonvalue.AppendUint(output, `,"status":`, uint64(getWriteStatus(item.writeResult.Outcome)))
 		} else {
 			output = jsonvalue.AppendUint(appendIdentity(output, item.indexName, item.id), `,"status":`, uint64(item.err.Status))

@@ -100,7 +100,7 @@ func (f *feedReader) writePage() error {
 	for i := range f.shards {
 		shard := &f.shards[i]
 		for j := range shard.changes {
-			output = appendChange(jsonvalue.AppendSeparator(output), f.index, shard.cursor.Number, &shard.changes[j])
+			output = appendChange(jsonvalue.AppendSeparator(output), f.call, f.index, shard.cursor.Number, &shard.changes[j])
 		}
 		remainingCount += shard.estimateRemaining()
 	}
@@ -112,11 +112,11 @@ func (f *feedReader) writePage() error {
 	return nil
 }
 
-func appendChange(output []byte, index *protocol.Index, shardNumber uint64, change *protocol.Document) []byte {
+func appendChange(output []byte, call *rest.Call, index *protocol.Index, shardNumber uint64, change *protocol.Document) []byte {
 	output = jsonvalue.AppendUint(jsonvalue.AppendUint(appendKey(output, change), `,"_shard":`, shardNumber), `,"_seq_no":`, change.SeqNo-protocol.FirstWriteSeqNo)
 	output = strconv.AppendBool(append(jsonvalue.AppendUint(output, `,"_version":`, change.Version), `,"deleted":`...), !change.IsLive)
 	if change.IsLive {
-		output, _ = appendSourceOnOneLine(output, catalog.FilterStoredSource(index, change.Source))
+		output, _ = appendSourceOnOneLine(output, catalog.FilterStoredSource(call, index, change.Source))
 	}
 	return append(output, '}')
 }

@@ -50,7 +50,7 @@ func (h *handlers) handleExport(call *rest.Call) error {
 	}
 	for i := range documents {
 		stored := documents[i]
-		stored.Source = catalog.FilterStoredSource(index, stored.Source)
+		stored.Source = catalog.FilterStoredSource(call, index, stored.Source)
 		call.Output = AppendExportLine(call.Output, &stored)
 	}
 	call.ContentType = "application/x-ndjson"

@@ -67,6 +67,8 @@ type feedShard struct {
 	hasFailedInPass, hasTimedOutInPass bool
 	// needsKeyOrder means that the log's next atomic group exceeds the memory of a request.
 	needsKeyOrder bool
+	// groupEndSeqNo is the last entry of that group.
+	groupEndSeqNo uint64
 	// refusal is the result of a read that refused the cursor.
 	refusal *protocol.ReadResult
 }
@@ -227,8 +229,12 @@ func (f *feedReader) executeRound(shards []*feedShard, flags protocol.FeedFlags,
 		if f.hasProgress {
 			reads[i].FeedFlags |= protocol.FeedReportsProgress | flags
 		}
-		if cursor := reads[i].Cursor; shard.needsKeyOrder && feed.FollowsLog(cursor) {
+		switch cursor := reads[i].Cursor; {
+		case !shard.needsKeyOrder || !feed.FollowsLog(cursor):
+		case f.hasProgress:
 			cursor.IgnoredSeqNo = cursor.AfterSeqNo + 1 // feed.HasUnacceptedRemoval still refuses that removal.
+		case cursor.Term == 0 && cursor.AfterSeqNo < shard.groupEndSeqNo:
+			cursor.ThroughSeqNo = shard.groupEndSeqNo // A cursor without a term can open the window itself.
 		}
 		if shard.isFresh && !f.confirmsAll {
 			reads[i].FeedFlags |= protocol.FeedSkipsConfirmation

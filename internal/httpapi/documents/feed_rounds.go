@@ -132,8 +132,8 @@ func (f *feedReader) readWholePage(shard *feedShard, pending []*feedShard) (rema
 	case err != nil || f.hasFailed(shard, &requests[0]):
 	case f.takeResult(shard, &requests[0], true):
 		f.isFull = true
-	case !shard.needsKeyOrder && f.hasProgress && f.budget.isRefusalPermanent():
-		shard.needsKeyOrder = true
+	case !shard.needsKeyOrder && requests[0].ReadResult.Cursor != nil && f.budget.isRefusalPermanent():
+		shard.needsKeyOrder, shard.groupEndSeqNo = true, requests[0].ReadResult.Cursor.GetPosition()
 		return f.readWholePage(shard, remaining)
 	default:
 		shard.hasFailedInPass, f.readError = true, cmp.Or(f.readError, f.budget.err)

@@ -58,7 +58,7 @@ func writeGetResponse(call *rest.Call, item *item) error {
 	if !item.document.IsLive {
 		call.Status = http.StatusNotFound
 	}
-	call.Output = appendGetResult(call.Output, item)
+	call.Output = appendGetResult(call.Output, call, item)
 	return nil
 }
 
@@ -73,11 +73,11 @@ func writeSourceResponse(call *rest.Call, item *item) error {
 	if !item.document.IsLive {
 		return rest.NewError(http.StatusNotFound, "resource_not_found_exception", "Document not found [%s]/[%s]", item.indexName, item.id)
 	}
-	call.Output = item.selection.appendSource(call.Output, item.index, item.document.Source)
+	call.Output = item.selection.appendSource(call.Output, call, item.index, item.document.Source)
 	return nil
 }
 
-func appendGetResult(output []byte, item *item) []byte {
+func appendGetResult(output []byte, call *rest.Call, item *item) []byte {
 	output = appendIdentity(output, item.indexName, item.id)
 	stored := &item.document
 	if item.err != nil {
@@ -90,7 +90,7 @@ func appendGetResult(output []byte, item *item) []byte {
 	if stored.HasRouting {
 		output = jsonvalue.AppendString(output, `,"_routing":`, item.write.Key.GetRouting())
 	}
-	return append(item.selection.appendMembers(append(output, `,"found":true`...), item.index, stored.Source), '}')
+	return append(item.selection.appendMembers(append(output, `,"found":true`...), call, item.index, stored.Source), '}')
 }
 
 func (readOperation) checkItems(*catalog.IndexResolver, *batch) error {

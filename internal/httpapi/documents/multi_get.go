@@ -30,7 +30,7 @@ func (h *handlers) handleMultiGet(call *rest.Call) error {
 	}
 	output := append(call.Output, `{"docs":[`...)
 	for i := range b.items {
-		output = appendGetResult(jsonvalue.AppendSeparator(output), &b.items[i])
+		output = appendGetResult(jsonvalue.AppendSeparator(output), call, &b.items[i])
 	}
 	call.Output = append(output, "]}"...)
 	return nil

@@ -37,6 +37,11 @@ func newPageBudget(call *rest.Call) pageBudget {
 	return pageBudget{call: call, maxSize: max(1, min(maxPageSize, call.GetAvailableMemory()/4))}
 }
 
+// IsDisconnected implements protocol.ResultBudget.
+func (b *pageBudget) IsDisconnected() bool {
+	return b.call.IsDisconnected()
+}
+
 // ReserveResult implements protocol.ResultBudget.
 func (b *pageBudget) ReserveResult(size int) bool {
 	err := error(errPageFull)

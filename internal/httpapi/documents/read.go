@@ -37,6 +37,11 @@ func (r *resultBudget) ReserveResult(size int) bool {
 	return true
 }
 
+// IsDisconnected implements protocol.ResultBudget.
+func (r *resultBudget) IsDisconnected() bool {
+	return r.call.IsDisconnected()
+}
+
 // shrinkTo releases all but size reserved bytes.
 func (r *resultBudget) shrinkTo(size int) {
 	r.call.ReleaseMemory(r.reservedSize - size)

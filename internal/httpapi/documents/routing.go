@@ -87,6 +87,27 @@ func (b *batch) ensureTarget(call *rest.Call, name string) (position int) {
 	return len(b.targets) - 1
 }
 
+// authorizeWriteURL refuses a client that may neither write nor create the document. item.authorize decides the rest.
+func authorizeWriteURL(call *rest.Call) error {
+	name, id := call.GetVariable("index"), call.GetVariable("id")
+	if call.IsAllowed(name) || call.Principal.IsCreationAllowed(name, id, false) {
+		return nil
+	}
+	if call.GetParameter("version_type") == "force" {
+		call.DescribeChange("first_forced_document", name+"/"+id)
+	}
+	return call.NewForbiddenError(name)
+}
+
+// authorizeBulkURL logs its refusal as a change, because the unread body may have forced writes.
+func authorizeBulkURL(call *rest.Call) error {
+	err := rest.AuthorizeAnyIndex(call)
+	if err != nil {
+		call.DescribeChange("is_body_read", false)
+	}
+	return err
+}
+
 // authorize also admits two kinds of write from a client that lacks the route's role. Neither returns stored content.
 func (i *item) authorize(call *rest.Call, hasRole bool) *rest.Error {
 	if i.write.Condition == protocol.ConditionForce {

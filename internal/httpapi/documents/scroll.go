@@ -114,15 +114,13 @@ func (h *handlers) handleScroll(call *rest.Call) error {
 	if err != nil {
 		return err
 	}
-	token, err := decodeToken("scroll_id", ids[0])
+	if len(ids) > 1 {
+		return errMalformedScrollID
+	}
+	state, err := decodeScrollID(call, ids[0])
 	if err != nil {
 		return err
 	}
-	var state scroll
-	if len(ids) > 1 || len(token.Shards) != 1 || json.Unmarshal(token.Scroll, &state) != nil {
-		return rest.NewArgumentError("[scroll_id] is malformed, expected the [_scroll_id] of one response")
-	}
-	state.position = token.Shards[0]
 	call.RestoreRequest(state.Expression, state.Parameters, []byte(state.Body))
 	s, err := parseSearch(call)
 	if err != nil {
@@ -160,13 +158,9 @@ func (h *handlers) writeScrollPage(call *rest.Call, s *search, state *scroll) er
 	if err != nil {
 		return err
 	}
-	encoded, err := json.Marshal(state)
+	scrollID, err := h.encodeScrollID(state)
 	if err != nil {
 		return err
-	}
-	scrollID := encodeToken((&protocol.CursorToken{Shards: []protocol.ShardCursor{state.position}, Scroll: encoded}).EncodePlain())
-	if len(scrollID) > maxScrollIDLength {
-		return rest.NewArgumentError("the scroll id would have %d bytes, which exceeds the limit of %d; scroll fewer indices or ids", len(scrollID), maxScrollIDLength)
 	}
 	// A scroll also returns documents that were created after its total was counted. elasticdump stops
 	// at the total, and reads until the empty page only without one.

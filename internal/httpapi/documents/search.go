@@ -79,7 +79,7 @@ func (s *search) writeResult(call *rest.Call, result searchResult, scrollID stri
 		output = append(output, `"max_score":1.0,"hits":[`...)
 	}
 	for i := start; i < end; i++ {
-		output = s.appendHit(jsonvalue.AppendSeparator(output), result.hits[i], hasTie(result.hits, i))
+		output = s.appendHit(jsonvalue.AppendSeparator(output), call, result.hits[i], hasTie(result.hits, i))
 	}
 	call.Output = append(output, "]}}"...)
 	return nil
@@ -117,7 +117,7 @@ func appendShardCounts(output []byte, shardCount uint64) []byte {
 	return append(jsonvalue.AppendUint(output, `,"successful":`, shardCount), `,"skipped":0,"failed":0}`...)
 }
 
-func (s *search) appendHit(output []byte, hit hit, hasTie bool) []byte {
+func (s *search) appendHit(output []byte, call *rest.Call, hit hit, hasTie bool) []byte {
 	stored := hit.document
 	output = appendIdentity(output, hit.index.Name, stored.Key.GetID())
 	if s.returnsVersion {
@@ -134,7 +134,7 @@ func (s *search) appendHit(output []byte, hit hit, hasTie bool) []byte {
 	if stored.HasRouting {
 		output = jsonvalue.AppendString(output, `,"_routing":`, stored.Key.GetRouting())
 	}
-	if output = s.selection.appendMembers(output, hit.index, stored.Source); s.isSorted {
+	if output = s.selection.appendMembers(output, call, hit.index, stored.Source); s.isSorted {
 		output = hit.getCursor().appendValues(append(output, `,"sort":`...), hasTie)
 	}
 	return append(output, '}')

@@ -128,12 +128,12 @@ func (s *fieldSelection) needsSource() bool {
 	return s.includesSource() || slices.ContainsFunc(s.storedFields, func(name string) bool { return !strings.HasPrefix(name, "_") })
 }
 
-func (s *fieldSelection) appendSource(output []byte, index *protocol.Index, source []byte) []byte {
-	source = catalog.FilterStoredSource(index, source)
+func (s *fieldSelection) appendSource(output []byte, call *rest.Call, index *protocol.Index, source []byte) []byte {
+	source = catalog.FilterStoredSource(call, index, source)
 	if s == nil || s.filter == nil {
 		return append(output, source...)
 	}
-	return s.filter.AppendFiltered(output, source)
+	return s.filter.AppendFiltered(output, source, call.GetFilterDeadline())
 }
 
 // listMappedFields appends the dotted names of the fields under properties that have "store": true.
@@ -149,19 +149,22 @@ func listMappedFields(names []string, prefix string, properties gjson.Result) []
 
 // appendMembers appends the _source and fields members, each after a comma. As in OpenSearch,
 // fields has those of stored_fields that the mappings declare with "store": true.
-func (s *fieldSelection) appendMembers(output []byte, index *protocol.Index, source []byte) []byte {
+func (s *fieldSelection) appendMembers(output []byte, call *rest.Call, index *protocol.Index, source []byte) []byte {
 	if s.includesSource() {
-		output = s.appendSource(append(output, `,"_source":`...), index, source)
+		output = s.appendSource(append(output, `,"_source":`...), call, index, source)
 	}
 	if s == nil {
 		return output
 	}
 	separator := `,"fields":{`
 	storedFields := s.storedFields
-	if slices.Contains(storedFields, "*") {
+	if slices.Contains(storedFields, "*") && call.GetFilterDeadline().AllowScan(len(index.Settings.Mappings)) {
 		storedFields = listMappedFields(nil, "", gjson.GetBytes(index.Settings.Mappings, "properties"))
 	}
 	for _, name := range storedFields {
+		if !call.GetFilterDeadline().AllowScan(len(index.Settings.Mappings) + len(source)) {
+			break
+		}
 		path := strings.Split(name, ".")
 		for i := range path {
 			path[i] = gjson.Escape(path[i])

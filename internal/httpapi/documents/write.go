@@ -49,7 +49,7 @@ func (h *handlers) newWriteHandler(action protocol.Action) func(*rest.Call) erro
 		if call.Status = getWriteStatus(item.writeResult.Outcome); call.Status == http.StatusCreated {
 			setLocationHeader(call, item)
 		}
-		call.Output = append(appendWriteResult(call.Output, item, isRefreshRequested(call)), '}')
+		call.Output = append(appendWriteResult(call.Output, call, item, isRefreshRequested(call)), '}')
 		return nil
 	}
 }
@@ -249,7 +249,7 @@ var resultMembers = [...]string{
 }
 
 // appendWriteResult appends a successful write's response without the closing brace.
-func appendWriteResult(output []byte, item *item, isRefreshForced bool) []byte {
+func appendWriteResult(output []byte, call *rest.Call, item *item, isRefreshForced bool) []byte {
 	result := &item.writeResult
 	output = jsonvalue.AppendUint(appendIdentity(output, item.indexName, item.id), `,"_version":`, result.Version)
 	output = append(output, resultMembers[result.Outcome]...)
@@ -265,8 +265,12 @@ func appendWriteResult(output []byte, item *item, isRefreshForced bool) []byte {
 	}
 	output = appendPosition(append(output, `,"failed":0}`...), `,"_seq_no":`, result.Position)
 	if item.write.Flags&protocol.FlagReturnSource != 0 && len(result.Source) > 0 {
+		size := len(output)
 		output = appendPosition(output, `,"get":{"_seq_no":`, result.Position)
-		output = append(item.selection.appendMembers(append(output, `,"found":true`...), item.index, result.Source), '}')
+		output = append(item.selection.appendMembers(append(output, `,"found":true`...), call, item.index, result.Source), '}')
+		if call.GetFilterDeadline().IsExpired() {
+			return output[:size] // The write is applied, so its response cannot be an error.
+		}
 	}
 	return output
 }

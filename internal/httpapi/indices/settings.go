@@ -66,9 +66,6 @@ func formatSettings(call *rest.Call, settings catalog.Settings) map[string]any {
 }
 
 func (h *handlers) handlePutSettings(call *rest.Call) error {
-	if err := catalog.AuthorizeExpression(call); err != nil {
-		return err
-	}
 	body, err := call.ParseBody()
 	if err != nil {
 		return err

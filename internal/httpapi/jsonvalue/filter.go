@@ -76,11 +76,16 @@ func (f *Filter) compilePatterns(patterns []string, wildcards *strings.Replacer)
 // filterRun is the state of one AppendFiltered.
 type filterRun struct {
 	includes, excludes pathMatcher
+	deadline           *Deadline
 }
 
-// AppendFiltered appends the selected parts of text, a valid JSON object or array.
-func (f *Filter) AppendFiltered(output, text []byte) []byte {
-	run := filterRun{newPathMatcher(f.includes, f.separator), newPathMatcher(f.excludes, f.separator)}
+// AppendFiltered appends the selected parts of text, a valid JSON object or array. If deadline expires, the
+// appended JSON is valid but wrong, and the caller must discard it.
+func (f *Filter) AppendFiltered(output, text []byte, deadline *Deadline) []byte {
+	if deadline.IsExpired() {
+		return append(output, "{}"...)
+	}
+	run := filterRun{newPathMatcher(f.includes, f.separator, deadline), newPathMatcher(f.excludes, f.separator, deadline), deadline}
 	output, _ = run.appendValue(output, View(text), 0, f.includes == nil)
 	return output
 }
@@ -94,6 +99,9 @@ func (f *filterRun) appendValue(output []byte, value gjson.Result, depth int, is
 	isObject := value.IsObject()
 	output = append(output, value.Raw[0])
 	for name, child := range value.ForEach {
+		if !f.deadline.AllowScan(len(child.Raw)) {
+			break
+		}
 		childStart, childDepth, isChildIncluded := len(output), depth, isIncluded
 		if isObject {
 			if f.excludes.program != nil && f.excludes.matchName(depth, name.Str) {

@@ -27,7 +27,7 @@ func TestFilters(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if actual := filter.AppendFiltered(nil, []byte(nestedDocument)); string(actual) != testCase.expected {
+		if actual := filter.AppendFiltered(nil, []byte(nestedDocument), nil); string(actual) != testCase.expected {
 			t.Errorf("%+v: result is %s", testCase, actual)
 		}
 	}
@@ -47,7 +47,7 @@ func FuzzValidateAndFilter(f *testing.F) {
 		if !json.Valid(text) || !utf8.Valid(text) {
 			t.Fatalf("accepted %q", text)
 		}
-		if filtered := filter.AppendFiltered(nil, text); ValidateObject(filtered) != nil {
+		if filtered := filter.AppendFiltered(nil, text, nil); ValidateObject(filtered) != nil {
 			t.Fatalf("filtering %q gave %q", text, filtered)
 		}
 	})

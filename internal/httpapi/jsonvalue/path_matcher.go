@@ -10,6 +10,7 @@ import (
 type pathMatcher struct {
 	program   *syntax.Prog
 	separator rune
+	deadline  *Deadline
 	// states[depth] has the instructions that are active after the first depth names of the current path.
 	states [][]uint32
 	buffer []uint32
@@ -18,11 +19,11 @@ type pathMatcher struct {
 	step         uint64
 }
 
-func newPathMatcher(program *syntax.Prog, separator byte) pathMatcher {
+func newPathMatcher(program *syntax.Prog, separator byte, deadline *Deadline) pathMatcher {
 	if program == nil {
 		return pathMatcher{}
 	}
-	m := pathMatcher{program: program, separator: rune(separator), visitedSteps: make([]uint64, len(program.Inst)), step: 1}
+	m := pathMatcher{program: program, separator: rune(separator), deadline: deadline, visitedSteps: make([]uint64, len(program.Inst)), step: 1}
 	m.states = [][]uint32{m.appendReachable(nil, uint32(program.Start))}
 	return m
 }
@@ -45,6 +46,9 @@ func (m *pathMatcher) appendReachable(active []uint32, index uint32) []uint32 {
 
 // consumeCharacter overwrites active with the instructions that follow character.
 func (m *pathMatcher) consumeCharacter(active []uint32, character rune) []uint32 {
+	if !m.deadline.allowSteps(len(active)) {
+		return active[:0]
+	}
 	m.step++
 	m.buffer = m.buffer[:0]
 	for _, index := range active {

@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"cmp"
 	"encoding/json"
 	"log/slog"
 	"net/http"
@@ -28,6 +29,8 @@ type Principal interface {
 	// IsCreationAllowed reports whether a client without RoleWrite may create the document or, with
 	// isExternallyVersioned, also replace it. The implementation must not retain index or id.
 	IsCreationAllowed(index, id string, isExternallyVersioned bool) bool
+	// IsAllowedOnAnyIndex reports whether a grant gives role. For RoleWrite, one that allows only creation counts.
+	IsAllowedOnAnyIndex(role Role) bool
 }
 
 // Call is one request and its response. It is pooled, so a handler must not retain it, Body or
@@ -62,6 +65,7 @@ type Call struct {
 	parameterError *Error
 	bodyBuffer     []byte
 	serverStopping <-chan struct{}
+	filterDeadline jsonvalue.Deadline
 
 	budget      *flowcontrol.Budget
 	memoryQueue *memoryQueue
@@ -150,6 +154,27 @@ func (c *Call) Authorize(index string) error {
 		return nil
 	}
 	return c.NewForbiddenError(index)
+}
+
+// authorizeBeforeBody refuses a client whom the URL already shows to lack the route's role.
+func (c *Call) authorizeBeforeBody() error {
+	if c.Principal == nil || c.Route.AuthorizeURL == nil {
+		return nil
+	}
+	return c.Route.AuthorizeURL(c)
+}
+
+// AuthorizeAnyIndex is a Route.AuthorizeURL for a body that names its own indices.
+func AuthorizeAnyIndex(call *Call) error {
+	if call.Principal == nil || call.Principal.IsAllowedOnAnyIndex(call.Route.Role) {
+		return nil
+	}
+	return call.NewForbiddenError(cmp.Or(call.GetVariable("index"), "*"))
+}
+
+// AuthorizeIndexVariable is a Route.AuthorizeURL for a path that names one index.
+func AuthorizeIndexVariable(call *Call) error {
+	return call.Authorize(call.GetVariable("index"))
 }
 
 // NewForbiddenError returns the 403 for an index expression, or for the cluster if it is empty.

@@ -28,11 +28,12 @@ func (c *Call) DescribeChange(key string, value any) {
 // logChange logs a request that needs RoleAdmin and is not a read, whatever its result. It omits the body,
 // undeclared parameters and the error's reason, each of which can contain a secret.
 func (c *Call) logChange() {
-	isChange := c.changeAttributes != nil || c.Route.Role == RoleAdmin && !c.HTTP.IsGet() && !c.HTTP.IsHead()
-	if !isChange {
+	unverifiedName, isUnverified := c.HTTP.UserValue(unverifiedUserKey{}).(string)
+	// The write of an unverified user is not parsed, so it may be a forced one.
+	mayNeedAdmin := c.Route.Role == RoleAdmin || c.Route.Role == RoleWrite && isUnverified
+	if c.changeAttributes == nil && (!mayNeedAdmin || c.HTTP.IsGet() || c.HTTP.IsHead()) {
 		return
 	}
-	unverifiedName, isUnverified := c.HTTP.UserValue(unverifiedUserKey{}).(string)
 	if isUnverified {
 		c.DescribeChange("is_password_verified", false)
 	} else if !c.isAuthenticated {

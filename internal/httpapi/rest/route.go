@@ -33,6 +33,9 @@ type Route struct {
 	// AuthorizesIndices is set if Handle calls Call.Authorize for every index that it uses.
 	// Otherwise the server authorizes Role for the cluster before it calls Handle.
 	AuthorizesIndices bool
+	// AuthorizeURL, unless nil, runs before the body of an authenticated client is read. A route with AuthorizesIndices and
+	// a body needs it.
+	AuthorizeURL func(*Call) error
 	// Parameters lists the accepted query parameters, besides commonParameters.
 	Parameters []string
 	// IgnoresQuery accepts any query string, as browsers and load balancers append to bypass caches.

@@ -174,6 +174,9 @@ func (s *Server) dispatchCall(call *Call) (err error) {
 	if err := call.parseQuery(query); err != nil {
 		return err
 	}
+	if err := call.authorizeBeforeBody(); err != nil {
+		return err
+	}
 	var filter *jsonvalue.Filter
 	if patterns := call.GetList("filter_path"); patterns != nil {
 		if filter, err = jsonvalue.NewResponseFilter(patterns); err != nil {
@@ -190,8 +193,8 @@ func (s *Server) dispatchCall(call *Call) (err error) {
 	if err := call.Route.Handle(call); err != nil {
 		return err
 	}
-	if filter != nil && call.ContentType == ContentTypeJSON && len(call.Output) > 0 {
-		call.Output = filter.AppendFiltered(nil, call.Output)
+	if err := call.filterResponse(filter); err != nil {
+		return err
 	}
 	return call.reserveMetadataResponse()
 }
