@@ -10,4 +10,10 @@
 
 **Repeated:** 2 of 2, and 2 of 2 with the default minimum (one with an earlier script). **Control:** no drops, 0 of 2; `--drop-all`, 0 of 2 (one with that script).
 
-**Open.** No fix has been tried yet. `tests/knownbugs/testdata/core/rebuild-stalls-on-mtu-black-hole/repro.py` is expected to fail.
+**Fix.** After a failed transfer, the primary sends the link monitor's padded ping to that node. If it is lost, the monitor finds a relay as for any broken link, and the next transfer uses it.
+
+**Elsewhere.** A catch-up from the log uses the monitored connection.
+
+**Test.** `TestPingOfAnIdlePeerReplacesOnlyABrokenPath` covers the monitor. The call after a failed transfer has no Go test, because a packet filter needs root; the finder's script failed without it, and passed with it.
+
+**Cost.** One ping per failed transfer. The first transfer still waits for its timeout of 10 s.

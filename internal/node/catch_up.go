@@ -47,6 +47,7 @@ func (s *storage) StartSnapshot(job *replication.SnapshotJob) {
 			job.Error = err.Error()
 			if s.tasks.ctx.Err() == nil {
 				s.options.Logger.Warn("snapshot transfer failed", "source", job.Source, "target", job.Target, "error", err)
+				s.inbox.postFunction(func(plane *dataplane.Plane) { plane.PingPeer(job.TargetNode) })
 			}
 		}
 		pinLog(catchUpPinDuration)

@@ -144,6 +144,11 @@ func (p *Plane) GetRelay(peer protocol.NodeID) protocol.NodeID {
 	return p.linkMonitor.GetRelay(peer)
 }
 
+// PingPeer makes GetRelay return a relay soon, if the direct path to peer does not carry large frames.
+func (p *Plane) PingPeer(peer protocol.NodeID) {
+	p.linkMonitor.PingPeer(peer)
+}
+
 // HasTimers reports whether any request or copy waits for something.
 func (p *Plane) HasTimers() bool {
 	return p.Copies.HasTimers() || p.forwarder.HasTimers() || p.verifier.HasTimers() || p.linkMonitor.HasTimers() || p.admission.HasQueuedRequests()

@@ -59,6 +59,15 @@ func (m *Monitor) GetRelay(peer protocol.NodeID) protocol.NodeID {
 	return m.usePath(peer).relay
 }
 
+// PingPeer tests the direct path with a large frame, after a transfer on another connection has failed. Small frames
+// alone would not reveal a link that drops only large packets.
+func (m *Monitor) PingPeer(peer protocol.NodeID) {
+	if l := m.usePath(peer); l.relay == 0 && m.state.IsNodeAlive(peer) {
+		m.expectReply(l)
+		m.sendPing(l)
+	}
+}
+
 func (m *Monitor) updatePath(l *link, relay protocol.NodeID, hasReplies bool) {
 	if hasReplies {
 		m.endSilence(l)

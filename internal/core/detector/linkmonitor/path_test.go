@@ -184,6 +184,17 @@ func TestBrokenLinkIsRelayedUntilItHeals(t *testing.T) {
 	n.expectReply(t, 2*time.Millisecond)
 }
 
+func TestPingOfAnIdlePeerReplacesOnlyABrokenPath(t *testing.T) {
+	n := newNetwork(3, 3)
+	n.cutLinks([2]protocol.NodeID{1, 2})
+	n.nodes[1].PingPeer(2)
+	n.nodes[1].PingPeer(3)
+	n.advanceTime(relayDuration)
+	if broken, working := n.nodes[1].GetRelay(2), n.nodes[1].GetRelay(3); broken != 3 || working != 0 {
+		t.Errorf("the relays are %d and %d, expected 3 and none", broken, working)
+	}
+}
+
 func TestFirstSearchAvoidsBothRacksOfABrokenLink(t *testing.T) {
 	n := newNetwork(30, 3)
 	n.canReach = func(from, to protocol.NodeID) bool { return from%3 == to%3 || from%3 == 0 || to%3 == 0 }
