@@ -14,4 +14,8 @@
 
 **Control:** Without the flipped bit all get 200; exit 0.
 
-**Open.** No fix has been tried yet. `tests/knownbugs/testdata/backup/corrupt-start-record-blocks-cleanup/repro.py` is expected to fail.
+**Fix.** A name that matches no snapshot, and has the form of an id, is looked up as an id. It matches only a snapshot that is listed under it. Listings, status and deletions share this lookup.
+
+**Test.** `TestSnapshotIsFoundByItsListedName`.
+
+**Cost.** None.

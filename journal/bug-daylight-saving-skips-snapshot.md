@@ -27,4 +27,10 @@ With the real clock (January 2027), `_explain` shows the same for `0 0 5 9 *` in
 The offset applies only to child processes: `Process.set_clock_offset` in `../cluster.py` redirects their `clock_gettime` through
 `/proc/PID/mem` (Linux, x86-64). The machine's clock and the binary are unchanged, and the control installs the same function.
 
-**Open.** No fix has been tried yet. `tests/knownbugs/testdata/reports/daylight-saving-skips-snapshot/repro.py` is expected to fail.
+**Fix.** `findNextRun` lets the library evaluate local times without a time zone, and converts them itself. An omitted time gets the offset from before the transition. A repeated time runs once, unless the expression matches every hour.
+
+**Also fixed.** `30 2 * * *` in Europe/Paris ran twice on the night when daylight saving time ends.
+
+**Test.** Nine added cases of `TestComputeNextTime`.
+
+**Cost.** None.

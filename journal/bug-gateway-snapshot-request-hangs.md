@@ -14,4 +14,10 @@
 
 **Control:** Requests that are sent 3 s after the pause all get 200; exit 0.
 
-**Open.** No fix has been tried yet. `tests/knownbugs/testdata/backup/gateway-snapshot-request-hangs/repro.py` is expected to fail.
+**Fix.** `CallRepository` ends when the state shows the node as down, and the gateway repeats the operation on another. The start of a snapshot is not repeated: it gets a 500 with an unknown outcome.
+
+**Elsewhere.** The verification of a repository and the comparison of clocks use the same call. The read-back of a policy had its own copy of this wait, which is removed.
+
+**Test.** `TestGatewayLeavesAPausedNode`.
+
+**Cost.** None.

@@ -5,4 +5,10 @@ Two shards on a node with `--memory-budget 8GiB` had 40 MB of buffered writes ea
 
 **Cause.** Uploads reserve their write buffers from 64 MiB per node, whatever `--memory-budget` is, and all repositories share that limit.
 
-**Test.** `tests/knownbugs/testdata/backup/large-write-buffers-serialize-uploads/repro.py`, which is expected to fail.
+**Fix.** Each location has its own 64 MiB. Uploads to one location still wait for each other, but they also share its rate limit.
+
+**Rejected.** A limit that grows with `--memory-budget` would leave the same wait on small nodes.
+
+**Test.** `TestLocationsShareNoLimit`.
+
+**Cost.** Concurrent snapshots to different locations can each pin 64 MiB of write buffers, or those of one larger copy.

@@ -6,8 +6,12 @@
 
 **Effect:** Deleting the snapshot gets 500. Changing or unregistering the repository gets 409. By the code, that lasts until the snapshot fails after 30 minutes. So the operator cannot free the slots of `repository-outage-blocks-other-repository` either.
 
-**Cause (from reading the code):** `deleteSnapshots` (`httpapi/snapshots/deletion.go`) resolves the name through the repository, although the task in the cluster state has both the name and the id.
+**Cause:** `deleteSnapshots` (`httpapi/snapshots/deletion.go`) resolves the name through the repository, although the task in the cluster state has both the name and the id.
 
 **Repeated:** 3 of 3; the control exits 0.
 
-**Open.** No fix has been tried yet. `tests/knownbugs/testdata/operations/outage-prevents-snapshot-cancellation/repro.py` is expected to fail.
+**Fix.** Names of running snapshots are resolved in the cluster state. The deletion commits and stops the uploads. The response is still a 500 that says that the deletion is retried, since the location has not recorded it.
+
+**Test.** `TestSnapshotIsStoppedAndStaysDeletedDuringAnOutage`.
+
+**Cost.** None.

@@ -14,4 +14,10 @@
 
 **Repeated:** 2 of 2; the control passes.
 
-**Open.** No fix has been tried yet. `tests/knownbugs/testdata/history/policy-deletes-source-of-restored-index/repro.py` is expected to fail.
+**Fix.** The source counts as the oldest snapshot of each shard's first history. After a loss it stays unless a complete snapshot of the restored index is known to be of that history.
+
+**Also checked.** `groupExpiriesByIndex` and the protection of the newest snapshot already used `Origin`.
+
+**Test.** `TestPolicyKeepsTheSourceOfARestoredIndexAfterADataLoss`.
+
+**Cost.** One more snapshot stays, until the operator deletes it or the index.

@@ -6,8 +6,12 @@
 
 **Effect:** The snapshot is 404 after the deletion, and then `SUCCESS` again, with no problem in `status`. Its documents stay in the bucket.
 
-**Cause (from reading the code):** `replaceRepository` (`httpapi/snapshots/repositories.go`) deliberately drops `DeletingIds` after a failure, but also when the bucket and path are unchanged.
+**Cause:** `replaceRepository` (`httpapi/snapshots/repositories.go`) deliberately drops `DeletingIds` after a failure, but also when the bucket and path are unchanged.
 
 **Repeated:** 3 of 3; the control exits 0.
 
-**Open.** No fix has been tried yet. `tests/knownbugs/testdata/operations/repository-change-abandons-deletion/repro.py` is expected to fail.
+**Fix.** A change that keeps the bucket and path keeps the pending deletions. One that makes the repository read-only gets a 409 meanwhile. Only another location, or unregistering, abandons them, as the manual now says.
+
+**Test.** `TestSnapshotIsStoppedAndStaysDeletedDuringAnOutage`.
+
+**Cost.** None.

@@ -6,8 +6,12 @@
 
 **Effect:** The local snapshot of 3,000 small documents takes 324 s.
 
-**Cause (from reading the code):** All repositories share eight upload slots (`internal/backup/transfer.go`), and an upload holds its slot through `partRetry` (5 minutes). Downloads have the same structure.
+**Cause:** All repositories share eight upload slots (`internal/backup/transfer.go`), and an upload holds its slot through `partRetry` (5 minutes). Downloads have the same structure.
 
 **Repeated:** 2 of 2; the control exits 0.
 
-**Open.** No fix has been tried yet. `tests/knownbugs/testdata/operations/repository-outage-blocks-other-repository/repro.py` is expected to fail.
+**Fix.** Each location has its own slots, for uploads, downloads and read-backs.
+
+**Test.** `TestLocationsShareNoLimit`.
+
+**Cost.** About 16 MiB of buffers per direction for each location in use, instead of once per node.

@@ -14,4 +14,8 @@
 
 **Control:** A restart during the last table repeats 1 of 7; exit 0.
 
-**Open.** No fix has been tried yet. `tests/knownbugs/testdata/backup/restart-discards-downloaded-tables/repro.py` is expected to fail.
+**Fix.** `InstallStaged` reads the record stream first, and adopts the staged tables afterwards. A failed download of that stream also discarded them.
+
+**Test.** An added step of `TestStagedTablesOutlastARestartButNotTheEmptyCopy`.
+
+**Cost.** None. A crash between the renames and the commit, which involves no download, still repeats the shard. Hard links would close that window, but a data directory need not support them.

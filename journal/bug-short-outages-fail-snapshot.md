@@ -6,8 +6,14 @@
 
 **Effect:** The snapshot fails with 392 of 424 shards uploaded, 6 minutes after the last.
 
-**Cause (from reading the code):** `retryWithRepository` (`internal/backup/transfer.go`) starts a shard's `outageStart` at its first failure. The shard then waits for a slot behind healthy uploads, and that wait counts as part of the outage.
+**Cause:** `retryWithRepository` (`internal/backup/transfer.go`) starts a shard's `outageStart` at its first failure. The shard then waits for a slot behind healthy uploads, and that wait counts as part of the outage.
 
 **Repeated:** 2 of 2. The control, with only the second outage, resumes its uploads and exits 0.
 
-**Open.** No fix has been tried yet. `tests/knownbugs/testdata/operations/short-outages-fail-snapshot/repro.py` is expected to fail.
+**Fix.** If another transfer of the location has progressed while a shard waited for its slot, the shard's outage starts anew. Restores use the same code.
+
+**Rejected.** Not counting any wait for a slot would multiply the 30 minutes of a real outage by the length of the queue.
+
+**Test.** `TestOnlyTimeWithoutProgressCountsAsOutage`, which also checks that a long outage still fails.
+
+**Cost.** None.

@@ -8,4 +8,4 @@ A model-run test of the backup fixes found it. A shard with 32 MB of buffered wr
 
 **Test.** An added case of `TestUploadsWaitForPinnedMemory`. It failed without the fix.
 
-**Cost.** None. Uploads whose buffers exceed 64 MiB together still wait for each other, whatever `--memory-budget` is.
+**Cost.** None. [A later fix](bug-large-write-buffers-serialize-uploads.md) gave each location its own 64 MiB.

@@ -14,4 +14,12 @@
 
 **Control:** The same partition after the shard is green gives SUCCESS; exit 0.
 
-**Open.** A node without a leader now [polls its peers](bug-cut-off-process-serves-deleted-user.md), so the first case passes. The cause remains for a coordinator that reaches only the repository, which is what the script now does. `tests/knownbugs/testdata/backup/stale-coordinator-fails-snapshot/repro.py` is expected to fail.
+**Fix.** Before a node stores a failure, it waits for a barrier of the control plane, and checks its role and the pending shards again in that state. If the barrier took over 10 s, the node was disconnected, and repeats its job instead.
+
+**Earlier attempt.** [Polling peers for the state](bug-cut-off-process-serves-deleted-user.md) helped only a coordinator that reaches another node.
+
+**Elsewhere.** A deposed primary stored its failure in the same way, after five minutes without its in-sync copies.
+
+**Test.** `TestDisconnectedNodeStoresNoFailure`.
+
+**Cost.** While the control plane has no leader, a failing snapshot stays `IN_PROGRESS`.

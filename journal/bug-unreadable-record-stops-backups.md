@@ -14,4 +14,12 @@
 
 **Control:** With the record removed instead, all get 200; exit 0.
 
-**Open.** No fix has been tried yet. `tests/knownbugs/testdata/backup/unreadable-record-stops-backups/repro.py` is expected to fail.
+**Fix.** `readOptionalJSON` blames the object if the location's marker can be requested and the record then fails once more. Such a snapshot is treated like one with a corrupt record: it is no parent, no policy deletes it, and cleanups refuse to run until it is readable or deleted.
+
+**Rejected.** Tolerating every error would list all snapshots as failed during an outage. The coordinator's `FindSnapshot` stays strict, or a read error would end a running snapshot.
+
+**Elsewhere.** The adoption of files read the same result record, and failed the upload.
+
+**Test.** `TestUnreadableRecordBlocksOnlyCleanups`. `TestRefusalOfAllReadsFailsTheListing` guards the limit of the fix.
+
+**Cost.** Each listing waits 10 s for a record that answers 500. A complete snapshot is listed as `FAILED` while its record is unreadable.

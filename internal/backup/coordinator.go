@@ -21,6 +21,10 @@ const (
 	// The coordinator lists the repository about progressCheckCount times while a snapshot's age doubles.
 	progressCheckCount  = 50
 	maxProgressInterval = 5 * time.Second
+	// A node that waits longer than confirmationTimeout for the control plane was disconnected, and repeats a failed job.
+	confirmationTimeout = 10 * time.Second
+	// versionOmittedIndices has SnapshotResult.OmittedIndexUUIDs.
+	versionOmittedIndices = cluster.Version4
 )
 
 // snapshotJob is a node's part in a running snapshot.
@@ -48,9 +52,10 @@ func (s *Service) addSnapshotJobs(jobs jobSet, state *cluster.State) {
 			for _, index := range state.Indices {
 				parentID, isIncluded := task.ParentIds[index.Uuid]
 				for number := uint32(0); isIncluded && number < index.Settings.ShardCount; number++ {
-					if primary := state.GetShard(index.FirstShardId + uint64(number)).ResolveHandoff().GetPrimary(); primary.GetNodeId() == s.Node.GetNodeID() {
+					shardID := index.FirstShardId + uint64(number)
+					if primary := state.GetShard(shardID).ResolveHandoff().GetPrimary(); primary.GetNodeId() == s.Node.GetNodeID() {
 						jobs[jobKey{name: job.snapshotID, copyID: primary.Id}] = func(ctx context.Context) {
-							job.uploadShard(ctx, primary.Id, repository.Shard{IndexUUID: index.Uuid, Number: number}, parentID)
+							job.uploadShard(ctx, shardID, primary.Id, repository.Shard{IndexUUID: index.Uuid, Number: number}, parentID)
 						}
 					}
 				}
@@ -62,7 +67,7 @@ func (s *Service) addSnapshotJobs(jobs jobSet, state *cluster.State) {
 // coordinateSnapshot waits for all manifests, and writes the result.
 func (j snapshotJob) coordinateSnapshot(ctx context.Context) {
 	unavailabilityStarts := map[repository.Shard]time.Time{}
-	for startTime := time.Now(); ; timeutil.SleepFor(ctx, min(pollInterval+time.Since(startTime)/progressCheckCount, maxProgressInterval)) {
+	for startTime := time.Now(); ctx.Err() == nil; timeutil.SleepFor(ctx, min(pollInterval+time.Since(startTime)/progressCheckCount, maxProgressInterval)) {
 		var snapshot *service.Backup
 		var pendingShards []repository.Shard
 		err := j.retryWithRepository(ctx, j.definition, func(r *repository.Repository) (err error) {
@@ -72,10 +77,14 @@ func (j snapshotJob) coordinateSnapshot(ctx context.Context) {
 				j.releaseParents(ctx, r)
 				return nil
 			}
-			if pendingShards, err = r.ListPendingShards(ctx, snapshot); err != nil || len(pendingShards) > 0 {
+			if pendingShards, err = r.ListPendingShards(ctx, snapshot); err != nil {
 				return err
 			}
-			return r.CompleteSnapshot(ctx, snapshot)
+			var omittedUUIDs []string
+			if pendingShards, omittedUUIDs = omitDeletedIndices(j.Node.GetState(), snapshot, pendingShards); len(pendingShards) > 0 {
+				return nil
+			}
+			return r.CompleteSnapshot(ctx, snapshot, omittedUUIDs...)
 		})
 		switch {
 		case err != nil:
@@ -85,15 +94,44 @@ func (j snapshotJob) coordinateSnapshot(ctx context.Context) {
 		case snapshot.Result != nil:
 			j.commitTaskEnd(ctx, snapshot.Result.Failure)
 			return
-		case len(pendingShards) > 0:
+		case checkPendingShards(j.Node.GetState(), snapshot, pendingShards, unavailabilityStarts) == nil:
+			// After CompleteSnapshot the next pass reads the result, because another node may have stored a failure first.
+			continue
+		}
+		if !j.confirmState(ctx) || !j.isCoordinator(j.Node.GetState()) {
+			clear(unavailabilityStarts)
+			continue
+		} else if err == nil {
 			err = checkPendingShards(j.Node.GetState(), snapshot, pendingShards, unavailabilityStarts)
 		}
-		// After CompleteSnapshot the next pass reads the result, because another node may have stored a failure first.
-		if err != nil || ctx.Err() != nil {
+		if err != nil {
 			j.endTask(ctx, err)
 			return
 		}
 	}
+}
+
+// omitDeletedIndices removes the shards of deleted indices from pendingShards, and returns the uuids of those indices.
+// It removes none if the snapshot would have no index left.
+func omitDeletedIndices(state *cluster.State, snapshot *service.Backup, pendingShards []repository.Shard) (_ []repository.Shard, omittedUUIDs []string) {
+	isPending := map[string]bool{}
+	for _, shard := range pendingShards {
+		isPending[shard.IndexUUID] = true
+	}
+	for _, index := range snapshot.Indices {
+		if isPending[index.UUID] && isIndexDeleted(state.Indices[index.Name], index.UUID) {
+			isPending[index.UUID], omittedUUIDs = false, append(omittedUUIDs, index.UUID)
+		}
+	}
+	if !state.HasVersion(versionOmittedIndices) || len(omittedUUIDs) == len(snapshot.Indices) {
+		return pendingShards, nil
+	}
+	return slices.DeleteFunc(pendingShards, func(shard repository.Shard) bool { return !isPending[shard.IndexUUID] }), omittedUUIDs
+}
+
+// isIndexDeleted takes the current index, or nil, with the name of the index uuid.
+func isIndexDeleted(current *protocol.Index, uuid string) bool {
+	return current.GetUuid() != uuid || current.Deletion != nil
 }
 
 // checkPendingShards returns an error if one of them will not be uploaded. It updates unavailabilityStarts.
@@ -102,9 +140,10 @@ func checkPendingShards(state *cluster.State, snapshot *service.Backup, pendingS
 	for _, index := range snapshot.Indices {
 		names[index.UUID] = index.Name
 	}
+	pendingShards, _ = omitDeletedIndices(state, snapshot, slices.Clone(pendingShards))
 	for _, shard := range pendingShards {
 		switch index, startTime := state.Indices[names[shard.IndexUUID]], unavailabilityStarts[shard]; {
-		case index.GetUuid() != shard.IndexUUID || index.Deletion != nil:
+		case isIndexDeleted(index, shard.IndexUUID):
 			return fmt.Errorf("index [%s] was deleted", names[shard.IndexUUID])
 		case state.IsPrimaryAvailable(state.GetShard(index.FirstShardId + uint64(shard.Number))):
 			delete(unavailabilityStarts, shard)
@@ -115,6 +154,14 @@ func checkPendingShards(state *cluster.State, snapshot *service.Backup, pendingS
 		}
 	}
 	return nil
+}
+
+// confirmState precedes endTask, because a node that reaches only the repository must not store a failure there. It
+// returns once the node's state is current, and reports whether that took less than confirmationTimeout.
+func (j snapshotJob) confirmState(ctx context.Context) bool {
+	startTime := time.Now()
+	_, err := j.Node.ReadRetentionClock(ctx)
+	return err == nil && time.Since(startTime) < confirmationTimeout
 }
 
 // endTask fails the snapshot. A canceled job does nothing, because another node has taken over or the task has ended.

@@ -234,10 +234,6 @@ func (s *Service) delegateRequest(ctx context.Context, nodeID protocol.NodeID, r
 	if nodeID != s.Node.GetNodeID() && ctx.Err() == nil {
 		callContext, cancel := context.WithTimeout(ctx, successorCheckTimeout)
 		defer cancel()
-		go func() {
-			service.WaitForState(callContext, s.Node, func(state *cluster.State) bool { return !state.Nodes[nodeID].GetIsAlive() })
-			cancel()
-		}()
 		if response, err := s.Node.CallRepository(callContext, nodeID, request); err == nil && response.Failure == "" {
 			return nil
 		}

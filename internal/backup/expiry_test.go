@@ -141,7 +141,7 @@ func TestRefusedDeletionRepeatsNoReadBack(t *testing.T) {
 	defer cancel()
 	f.node.onChange = func() protocol.AdminError {
 		// The first refusal takes all slots, so another read-back would block.
-		if !f.readBacks.slots.TryAcquire(maxTransferCount) {
+		if !f.readBacks.getLimits(f.repository.LocationSetting).slots.TryAcquire(maxTransferCount) {
 			cancel()
 		}
 		return protocol.AdminError_ADMIN_ERROR_CONFLICT
@@ -157,7 +157,7 @@ func TestListingDoesNotWaitForReadBack(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	f.node.state.Settings = map[string]string{f.repository.LocationSetting: "true"}
-	testutil.RequireNoError(t, f.readBacks.slots.Acquire(ctx, maxTransferCount))
+	testutil.RequireNoError(t, f.readBacks.getLimits(f.repository.LocationSetting).slots.Acquire(ctx, maxTransferCount))
 	f.node.onChange = func() protocol.AdminError {
 		cancel()
 		return protocol.AdminError_ADMIN_ERROR_NONE

@@ -14,8 +14,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"syncset/internal/backup/repository"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
@@ -53,7 +51,6 @@ type Options struct {
 type Service struct {
 	Options
 	uploads, downloads, readBacks transferLimits
-	pinnedBytes                   *semaphore.Weighted
 	// loadedCopies has a *restoreJob key for each restoring copy that holds its data. copyLoaded signals an addition.
 	loadedCopies sync.Map
 	copyLoaded   chan struct{}
@@ -63,10 +60,7 @@ type Service struct {
 
 // NewService returns a service whose jobs start with Run.
 func NewService(options Options) *Service {
-	return &Service{
-		Options: options, uploads: newTransferLimits(), downloads: newTransferLimits(), readBacks: newTransferLimits(),
-		pinnedBytes: semaphore.NewWeighted(maxPinnedSize), copyLoaded: make(chan struct{}, 1), readScheduleClock: time.Now,
-	}
+	return &Service{Options: options, copyLoaded: make(chan struct{}, 1), readScheduleClock: time.Now}
 }
 
 // jobKey identifies a job across states.

@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"syncset/internal/backup/repository"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
@@ -14,12 +16,25 @@ import (
 	"syncset/internal/timeutil"
 )
 
-// maxPinnedSize bounds the write buffers that a node's uploads keep in memory. A copy with larger ones is uploaded alone.
+// maxPinnedSize bounds the write buffers that a node's uploads to one location keep in memory. A copy with larger ones is uploaded alone.
 const maxPinnedSize = 64 << 20
 
-// uploadShard waits for a slot before it sends any request, since a node can have thousands of primaries.
-func (j snapshotJob) uploadShard(ctx context.Context, copyID protocol.CopyID, shard repository.Shard, parentID string) {
-	err := j.retryWithRepository(ctx, j.definition, func(r *repository.Repository) error {
+// uploadShard fails the snapshot if the upload keeps failing while the copy is the primary.
+func (j snapshotJob) uploadShard(ctx context.Context, shardID protocol.ShardID, copyID protocol.CopyID, shard repository.Shard, parentID string) {
+	for ; ctx.Err() == nil; timeutil.SleepFor(ctx, minRetryDelay) {
+		err := j.retryUpload(ctx, copyID, shard, parentID)
+		if err == nil {
+			return
+		} else if j.confirmState(ctx) && j.Node.GetState().GetShard(shardID).ResolveHandoff().GetPrimaryCopyId() == copyID {
+			j.endTask(ctx, fmt.Errorf("shard %s: %w", shard, err))
+			return
+		}
+	}
+}
+
+// retryUpload waits for a slot before it sends any request, since a node can have thousands of primaries.
+func (j snapshotJob) retryUpload(ctx context.Context, copyID protocol.CopyID, shard repository.Shard, parentID string) error {
+	return j.retryWithRepository(ctx, j.definition, func(r *repository.Repository) error {
 		isCommitted := j.waitUntilCommitted(ctx, copyID)
 		return j.uploads.runTransfer(ctx, r, shard, r.Settings.UploadRate, func(transfer repository.Transfer) error {
 			// An earlier primary may have uploaded the shard.
@@ -30,7 +45,7 @@ func (j snapshotJob) uploadShard(ctx context.Context, copyID protocol.CopyID, sh
 			} else if !isCommitted {
 				return fmt.Errorf("the primary has not reached its in-sync copies for %v", unavailabilityTimeout)
 			}
-			source, closeSource, err := j.openSource(ctx, copyID)
+			source, closeSource, err := j.openSource(ctx, copyID, j.uploads.getLimits(r.LocationSetting).pinnedBytes)
 			if err != nil {
 				return err
 			}
@@ -45,34 +60,31 @@ func (j snapshotJob) uploadShard(ctx context.Context, copyID protocol.CopyID, sh
 			return upload.UploadShard(ctx, source, repository.ShardManifest{Contents: source.Manifest, RetentionClock: state.RetentionClock, HistoryNumber: historyNumber})
 		})
 	})
-	if err != nil {
-		j.endTask(ctx, fmt.Errorf("shard %s: %w", shard, err))
-	}
 }
 
 // openSource captures the copy once its write buffers fit within maxPinnedSize. It pins nothing while it waits.
-func (s *Service) openSource(ctx context.Context, copyID protocol.CopyID) (*engine.CopySnapshot, func(), error) {
+func (s *Service) openSource(ctx context.Context, copyID protocol.CopyID, pinnedBytes *semaphore.Weighted) (*engine.CopySnapshot, func(), error) {
 	for reservedSize := int64(0); ; {
 		source, err := s.Engine.OpenSnapshot(copyID)
 		if err != nil {
-			s.pinnedBytes.Release(reservedSize)
+			pinnedBytes.Release(reservedSize)
 			return nil, nil, err
 		}
 		size := min(source.GetPinnedSize(), maxPinnedSize)
 		if size > reservedSize {
-			isReserved := s.pinnedBytes.TryAcquire(size - reservedSize)
+			isReserved := pinnedBytes.TryAcquire(size - reservedSize)
 			if isReserved {
 				reservedSize = size
 			}
 		}
 		if size <= reservedSize {
-			s.pinnedBytes.Release(reservedSize - size)
-			return source, func() { source.Close(); s.pinnedBytes.Release(size) }, nil
+			pinnedBytes.Release(reservedSize - size)
+			return source, func() { source.Close(); pinnedBytes.Release(size) }, nil
 		}
 		source.Close()
-		s.pinnedBytes.Release(reservedSize)
+		pinnedBytes.Release(reservedSize)
 		reservedSize = min(2*size, maxPinnedSize) // The buffers can grow before the next capture.
-		if err := s.pinnedBytes.Acquire(ctx, reservedSize); err != nil {
+		if err := pinnedBytes.Acquire(ctx, reservedSize); err != nil {
 			return nil, nil, err
 		}
 	}

@@ -24,27 +24,28 @@ func TestUploadsWaitForPinnedMemory(t *testing.T) {
 		Position: protocol.Position{Term: 1, SeqNo: 1}, Operation: protocol.OperationCreate, Version: 1, Key: protocol.NewKey("parcel", "scan"), Source: []byte("{}"),
 	}})
 	s := NewService(Options{Engine: e})
-	source, closeSource, err := s.openSource(t.Context(), 1)
+	pinnedBytes := s.uploads.getLimits("location").pinnedBytes
+	source, closeSource, err := s.openSource(t.Context(), 1, pinnedBytes)
 	testutil.RequireNoError(t, err)
-	isUncharged := s.pinnedBytes.TryAcquire(maxPinnedSize)
+	isUncharged := pinnedBytes.TryAcquire(maxPinnedSize)
 	closeSource()
-	if isUncharged || !s.pinnedBytes.TryAcquire(maxPinnedSize) {
+	if isUncharged || !pinnedBytes.TryAcquire(maxPinnedSize) {
 		t.Fatalf("isUncharged=%t, expected a charge that ends with closeSource", isUncharged)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Millisecond)
 	defer cancel()
-	if _, _, err := s.openSource(ctx, 1); !errors.Is(err, context.DeadlineExceeded) {
+	if _, _, err := s.openSource(ctx, 1, pinnedBytes); !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("openSource returned err=%v at maxPinnedSize, expected it to wait", err)
 	}
 	// ctx has expired, so this call fails if it waits for more than the source's size.
-	s.pinnedBytes.Release(source.GetPinnedSize())
-	_, closeSource, err = s.openSource(ctx, 1)
+	pinnedBytes.Release(source.GetPinnedSize())
+	_, closeSource, err = s.openSource(ctx, 1, pinnedBytes)
 	testutil.RequireNoError(t, err)
 	closeSource()
 }
 
 func TestEachLocationKeepsItsRateLimit(t *testing.T) {
-	limits, transfers := newTransferLimits(), map[uint64]repository.Transfer{}
+	limits, transfers := &transferLimits{}, map[uint64]repository.Transfer{}
 	for location, bytesPerSecond := range map[string]uint64{"slow": 1000, "fast": 1 << 30} {
 		testutil.RequireNoError(t, limits.runTransfer(t.Context(), &repository.Repository{LocationSetting: location}, repository.Shard{}, bytesPerSecond,
 			func(transfer repository.Transfer) error {

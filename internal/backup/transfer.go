@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -17,7 +18,7 @@ import (
 )
 
 const (
-	// maxTransferCount bounds the shards that a node uploads and, separately, downloads at once.
+	// maxTransferCount bounds the shards that a node uploads and, separately, downloads at once in one location.
 	maxTransferCount = 8
 	// maxFileCount bounds the files that those shards have in transit. Each needs about 2 MiB of buffers.
 	maxFileCount = 8
@@ -33,27 +34,50 @@ const (
 // VersionLargeParts lets snapshots use repository.FormatLargeParts.
 const VersionLargeParts = cluster.Version3
 
-// transferLimits are shared by all transfers in one direction.
+// transferLimits bound the transfers in one direction. Locations share no limit, so a slow or unavailable one delays no other.
 type transferLimits struct {
-	slots, fileSlots *semaphore.Weighted
-	// throttles holds a *rate.Limiter for each Repository.LocationSetting.
-	throttles *sync.Map
+	// locations holds a *locationLimits for each Repository.LocationSetting.
+	locations sync.Map
 }
 
-func newTransferLimits() transferLimits {
-	return transferLimits{semaphore.NewWeighted(maxTransferCount), semaphore.NewWeighted(maxFileCount), &sync.Map{}}
+type locationLimits struct {
+	slots, fileSlots, pinnedBytes *semaphore.Weighted
+	throttle                      *rate.Limiter
+	// progressCount counts the transfers that have succeeded or made progress.
+	progressCount atomic.Uint64
 }
 
-// runTransfer calls run within the limits. The latest transfer sets the rate of all in its location.
+func (l *transferLimits) getLimits(locationSetting string) *locationLimits {
+	stored, _ := l.locations.LoadOrStore(locationSetting, &locationLimits{
+		slots: semaphore.NewWeighted(maxTransferCount), fileSlots: semaphore.NewWeighted(maxFileCount),
+		pinnedBytes: semaphore.NewWeighted(maxPinnedSize), throttle: rate.NewLimiter(rate.Inf, maxBurstSize),
+	})
+	return stored.(*locationLimits)
+}
+
+// setRate also applies to running transfers. Zero means no limit.
+func (l *locationLimits) setRate(bytesPerSecond uint64) {
+	l.throttle.SetLimit(cmp.Or(rate.Limit(bytesPerSecond), rate.Inf))
+}
+
+// runTransfer calls run within the limits. The latest call sets the rate of all transfers in its location.
 func (l *transferLimits) runTransfer(ctx context.Context, r *repository.Repository, shard repository.Shard, bytesPerSecond uint64, run func(repository.Transfer) error) error {
-	if err := l.slots.Acquire(ctx, 1); err != nil {
+	limits := l.getLimits(r.LocationSetting)
+	limits.setRate(bytesPerSecond)
+	progressCount := limits.progressCount.Load()
+	if err := limits.slots.Acquire(ctx, 1); err != nil {
 		return err
 	}
-	defer l.slots.Release(1)
-	stored, _ := l.throttles.LoadOrStore(r.LocationSetting, rate.NewLimiter(rate.Inf, maxBurstSize))
-	throttle := stored.(*rate.Limiter)
-	throttle.SetLimit(cmp.Or(rate.Limit(bytesPerSecond), rate.Inf))
-	return run(repository.Transfer{Repository: r, Shard: shard, FileSlots: l.fileSlots, Limiter: throttle})
+	defer limits.slots.Release(1)
+	hasOtherProgressed := limits.progressCount.Load() != progressCount
+	err := run(repository.Transfer{Repository: r, Shard: shard, FileSlots: limits.fileSlots, Limiter: limits.throttle})
+	if err == nil || r.HasProgressed() {
+		limits.progressCount.Add(1)
+	}
+	if hasOtherProgressed {
+		r.RecordProgress() // The wait for the slot was no part of an outage.
+	}
+	return err
 }
 
 // useRepository calls use with the open repository.

@@ -43,6 +43,13 @@ func (e *Engine) InstallStaged(copyID protocol.CopyID, manifest *Manifest, recor
 		if err := manifest.Validate(); err != nil {
 			return fmt.Errorf("%w: %w", ErrInvalidSnapshot, err)
 		}
-		return e.receiveParts(update, manifest, (*storage.TableWriter).AdoptRun, records)
+		update.State.Summary = manifest.Summary.Clone()
+		return e.writeTable(update, func(output *storage.TableWriter) error {
+			// The tables stay staged until the download of records has succeeded.
+			if err := e.receiveExternalRuns(output, manifest, records); err != nil {
+				return err
+			}
+			return e.addTableRuns(manifest, output.AdoptRun)
+		})
 	})
 }

@@ -30,6 +30,7 @@ func TestStagedTablesOutlastARestartButNotTheEmptyCopy(t *testing.T) {
 		source.Apply(1, m.appendScans(rand.New(rand.NewPCG(seed, 0)), 10*int(seed), 10*int(seed+1), 100)) // Replaced keys would start a merge.
 		source.flushThrough(t, 1, m.getSeqNo())
 	}
+	source.Apply(1, m.appendScans(rand.New(rand.NewPCG(2, 0)), 20, 30, 10)) // These are in the record stream.
 	snapshot, err := source.OpenSnapshot(1)
 	requireNoError(t, err)
 	defer snapshot.Close()
@@ -70,6 +71,10 @@ func TestStagedTablesOutlastARestartButNotTheEmptyCopy(t *testing.T) {
 		stageTable(restoredID, index)
 	}
 	var records, stream bytes.Buffer
+	if _, err = e.InstallStaged(restoredID, snapshot.Manifest, &records); err == nil {
+		t.Fatal("InstallStaged has accepted an empty record stream")
+	}
+	requireEqual(t, "unstaged tables after a failed download of the records", len(listUnstaged(restoredID)), 0)
 	requireNoError(t, snapshot.WriteRecords(&records))
 	_, err = e.InstallStaged(restoredID, snapshot.Manifest, &records)
 	requireNoError(t, err)

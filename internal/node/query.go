@@ -114,9 +114,20 @@ func (q *queryService) EraseLog(ctx context.Context, node protocol.NodeID) error
 	return err
 }
 
-// CallRepository implements service.Backend.
+// CallRepository implements service.Backend. It fails once the control plane declares another node down.
 func (q *queryService) CallRepository(ctx context.Context, node protocol.NodeID, request *service.RepositoryRequest) (*service.RepositoryResponse, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if node != q.nodeID {
+		go func() {
+			service.WaitForState(ctx, q.states, func(state *cluster.State) bool { return !state.IsNodeAlive(node) })
+			cancel(fmt.Errorf("node %d is down", node))
+		}()
+	}
 	answer, err := q.queryNode(ctx, node, nodeQuery{Repository: request})
+	if errors.Is(err, context.Canceled) {
+		err = context.Cause(ctx)
+	}
 	return answer.Repository, err
 }
 

@@ -1,6 +1,7 @@
 package service
 
 import (
+	"slices"
 	"time"
 
 	"syncset/internal/core/protocol"
@@ -75,6 +76,15 @@ func (s *Backup) IsComplete() bool {
 	return s.Result != nil && s.Result.Failure == ""
 }
 
+// OmitIndices returns s.Indices without those with these uuids.
+func (s *Backup) OmitIndices(uuids []string) []SnapshotIndex {
+	uuids = slices.Sorted(slices.Values(uuids))
+	return slices.DeleteFunc(slices.Clone(s.Indices), func(index SnapshotIndex) bool {
+		_, isOmitted := slices.BinarySearch(uuids, index.UUID)
+		return isOmitted
+	})
+}
+
 // SnapshotIndex is an index in a Snapshot.
 type SnapshotIndex struct {
 	Name, UUID string
@@ -92,6 +102,8 @@ type SnapshotResult struct {
 	Stats     map[string]SnapshotStats
 	// HistoryNumbers has the HistoryNumber of each shard's manifest. Releases before cluster version 4 omit it.
 	HistoryNumbers map[string][]uint64 `json:",omitempty"`
+	// OmittedIndexUUIDs are the indices of the start record that were deleted before their upload ended. It needs cluster version 4.
+	OmittedIndexUUIDs []string `json:",omitempty"`
 }
 
 // SnapshotStats counts all files of a snapshot, and those that it uploaded itself.

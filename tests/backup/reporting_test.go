@@ -22,7 +22,7 @@ func TestFailedSnapshotIsAProblem(t *testing.T) {
 	cluster.RequireIndex("depots", 1, 1)
 	s.writeDocuments("depots", "first", 400)
 	s.requireStatus(200, "PUT /_snapshot/backups", slowRepository)
-	s.requireStatus(200, "PUT /_snapshot/backups/monday", "")
+	s.requireStatus(200, "PUT /_snapshot/backups/monday", `{"indices": "depots"}`)
 	s.requireStatus(200, "DELETE /depots", "")
 	s.waitForText("/_snapshot/backups/monday", `"state":"FAILED"`)
 	s.waitForText("/_syncset/status", "Snapshot monday in repository backups failed")
@@ -41,6 +41,35 @@ func TestFailedSnapshotIsAProblem(t *testing.T) {
 	testutil.RequireNoError(t, os.WriteFile(records, nil, 0o600))
 	s.requireStatus(500, "PUT /_snapshot/backups/friday", "")
 	s.requireStatus(200, "GET /_syncset/status", "", "Snapshot friday in repository backups failed")
+}
+
+func TestSnapshotOmitsADeletedIndex(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	n := startSingleNode(t, []string{"--repository-path", root}, directoryBody, 10)
+	n.requireStatus(200, "PUT /depots", `{"settings": {"number_of_shards": 1, "number_of_replicas": 0}}`)
+	n.takeSnapshot("first")
+	n.writeDocuments("depots", "first", 2000)
+	n.requireStatus(200, "PUT /_snapshot/backups", `{"type": "fs", "settings": {"location": "nightly", "max_snapshot_bytes_per_sec": "200kb"}}`)
+	n.requireStatus(200, "PUT /_snapshot/backups/second", "")
+	n.requireStatus(200, "DELETE /depots", "")
+	n.waitForText("/_snapshot/backups/second", `"end_time"`)
+	n.requireStatus(200, "GET /_snapshot/backups/second", "", `"state":"SUCCESS"`, `"indices":["scans"]`)
+	n.requireStatus(404, "POST /_snapshot/backups/second/_restore", formatRename("depots", "never"))
+	n.requireStatus(200, "DELETE /_snapshot/backups/first", "")
+	n.requireRestorable("second")
+}
+
+func TestGatewayLeavesAPausedNode(t *testing.T) {
+	t.Parallel()
+	cluster, _, _ := startWithRepository(t, devcluster.Options{NodeCount: 3, ControllerCount: 1, GatewayCount: 1})
+	gateway := newSession(t, cluster, cluster.GetGateways()[0])
+	gateway.requireStatus(200, "GET /_snapshot/backups/_all", "")
+	cluster.RequireNoError(cluster.GetNodes()[2].Pause())
+	for range 30 {
+		gateway.requireStatus(200, "GET /_snapshot/backups/_all?timeout=50s", "")
+	}
+	cluster.RequireNoError(cluster.GetNodes()[2].Resume())
 }
 
 // An empty directory replaces the repository's, as after a lost mount.

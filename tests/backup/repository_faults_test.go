@@ -139,6 +139,29 @@ func TestDeletionFromAFullBucket(t *testing.T) {
 	}
 }
 
+func TestSnapshotIsStoppedAndStaysDeletedDuringAnOutage(t *testing.T) {
+	t.Parallel()
+	var isRefused atomic.Bool
+	bucket := s3test.NewBucket()
+	injector, nodeFlags := startMemoryBucket(t, bucket)
+	injector.Server = http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if isRefused.Load() {
+			s3test.WriteError(w, http.StatusForbidden, "AccessDenied")
+		} else {
+			bucket.ServeHTTP(w, request)
+		}
+	})
+	n := startSingleNode(t, nodeFlags, formatBucket("nightly", `, "max_snapshot_bytes_per_sec": "1kb"`), 400)
+	n.requireStatus(200, "PUT /_snapshot/backups/first", "")
+	isRefused.Store(true)
+	n.requireStatus(500, "DELETE /_snapshot/backups/first", "", "is retried")
+	n.requireStatus(409, "PUT /_snapshot/backups?verify=false", formatBucket("nightly", `, "readonly": true`), "is being deleted")
+	n.requireStatus(200, "PUT /_snapshot/backups?verify=false", formatBucket("nightly", ""))
+	isRefused.Store(false)
+	n.requireStatus(404, "GET /_snapshot/backups/first", "")
+	testutil.WaitUntil(t, "the deletion is recorded", func() bool { return bucket.CountObjects(".deleted") == 1 })
+}
+
 func TestCleanupRemovesAbandonedParts(t *testing.T) {
 	t.Parallel()
 	root := t.TempDir()

@@ -70,7 +70,7 @@ func (r *Repository) isIncomplete(ctx context.Context, id string) (bool, error) 
 		return true, nil
 	}
 	var result service.SnapshotResult
-	err = r.readJSON(ctx, path.Join(recordDirectory, id+resultSuffix), &result)
+	err = r.readOptionalJSON(ctx, path.Join(recordDirectory, id+resultSuffix), &result)
 	if errors.Is(err, ErrCorrupt) {
 		return false, nil
 	}

@@ -86,7 +86,7 @@ func (c *cleanup) loadRecords(ctx context.Context) (err error) {
 	c.userIDs, c.isUsed, c.isComplete = map[string][]string{}, map[string]bool{}, map[string]bool{}
 	for _, snapshot := range snapshots {
 		if snapshot.IsCorrupt {
-			return fmt.Errorf("delete snapshot [%s] first, whose files are unknown: %s", snapshot.Name, snapshot.Result.Failure)
+			return fmt.Errorf("delete snapshot [%s] first, or make its record readable, because its files are unknown: %s", snapshot.Name, snapshot.Result.Failure)
 		}
 		c.isComplete[snapshot.ID] = snapshot.IsComplete()
 		for _, index := range snapshot.Indices {

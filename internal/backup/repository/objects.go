@@ -91,6 +91,25 @@ func (r *Repository) readJSON(ctx context.Context, name string, value any) error
 	return json.Unmarshal(content, value)
 }
 
+// readOptionalJSON is readJSON for a caller that can continue without the object. It also returns ErrCorrupt for any
+// other persistent error of this object alone, such as that of a bad sector or of a lost encryption key.
+func (r *Repository) readOptionalJSON(ctx context.Context, name string, value any) error {
+	err := r.readJSON(ctx, name, value)
+	if err == nil || errors.Is(err, ErrCorrupt) {
+		return err
+	}
+	withoutRetries := &Repository{store: r.store, timeouts: timeouts{stall: r.timeouts.stall}}
+	// The marker has no checksum, and an old location lacks it, so ErrCorrupt is the result of a successful request.
+	if _, probeError := withoutRetries.readChecked(ctx, locationMarkerName); !errors.Is(probeError, ErrCorrupt) {
+		return err
+	}
+	// An outage may have ended just before the probe.
+	if err = withoutRetries.readJSON(ctx, name, value); err == nil || ctx.Err() != nil {
+		return err
+	}
+	return fmt.Errorf("%w, or one of its objects is unreadable: %s", ErrCorrupt, err.Error())
+}
+
 func ignoreError(err, ignored error) error {
 	if errors.Is(err, ignored) {
 		return nil

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -36,6 +37,9 @@ const (
 // ErrNameInUse is an error of StartSnapshot.
 var ErrNameInUse = errors.New("a snapshot with this name already exists")
 
+// idPattern matches the ids of StartSnapshot.
+var idPattern = regexp.MustCompile(`^[0-9a-f]{16}[a-z2-7]{16}$`)
+
 // getIDPrefix lets a snapshot be found by name without reading the others.
 func getIDPrefix(name string) string {
 	return fmt.Sprintf("%016x", xxh3.HashString(name))
@@ -60,8 +64,9 @@ func (l recordList) listLiveIDs() (ids []string) {
 	return slices.Compact(ids)
 }
 
-// ListSnapshots returns the snapshots with this name, or all if it is empty, oldest first. One with a corrupt
-// record has IsCorrupt and a failed Result, so that it hides no other and can be deleted.
+// ListSnapshots returns the snapshots with this name, or all if it is empty, oldest first. One with a corrupt or
+// unreadable record has IsCorrupt and a failed Result, so that it hides no other and can be deleted. Without its start
+// record, its Name is its ID.
 func (r *Repository) ListSnapshots(ctx context.Context, name string) ([]*service.Backup, error) {
 	if name == "" {
 		return r.readSnapshots(ctx, "")
@@ -70,7 +75,10 @@ func (r *Repository) ListSnapshots(ctx context.Context, name string) ([]*service
 	for _, snapshot := range snapshots {
 		snapshot.Name = name
 	}
-	return snapshots, err
+	if err == nil && len(snapshots) == 0 && idPattern.MatchString(name) {
+		snapshots, err = r.readSnapshots(ctx, name)
+	}
+	return slices.DeleteFunc(snapshots, func(snapshot *service.Backup) bool { return snapshot.Name != name }), err
 }
 
 // FindSnapshot returns nil for a deleted snapshot, and an error for one that was never started here.
@@ -79,7 +87,7 @@ func (r *Repository) FindSnapshot(ctx context.Context, id string) (*service.Back
 	if records == nil {
 		return nil, err
 	}
-	return r.readSnapshot(ctx, records, id)
+	return r.readSnapshot(ctx, records, id, r.readJSON) // The error of a running snapshot's record must cause a retry.
 }
 
 // HasSnapshot is FindSnapshot without reading the records, whose size grows with the number of indices.
@@ -107,7 +115,7 @@ func (r *Repository) readSnapshots(ctx context.Context, prefix string) ([]*servi
 	ids := records.listLiveIDs()
 	snapshots := make([]*service.Backup, len(ids))
 	err = visitConcurrently(ctx, ids, func(ctx context.Context, i int, id string) (err error) {
-		snapshots[i], err = r.readSnapshot(ctx, records, id)
+		snapshots[i], err = r.readSnapshot(ctx, records, id, r.readOptionalJSON)
 		return err
 	})
 	if err != nil {
@@ -119,14 +127,17 @@ func (r *Repository) readSnapshots(ctx context.Context, prefix string) ([]*servi
 }
 
 // readSnapshot returns nil if the snapshot was deleted after the listing.
-func (r *Repository) readSnapshot(ctx context.Context, records recordList, id string) (*service.Backup, error) {
+func (r *Repository) readSnapshot(ctx context.Context, records recordList, id string, readRecord func(context.Context, string, any) error) (*service.Backup, error) {
 	snapshot := &service.Backup{ID: id, Name: id}
-	err := r.readJSON(ctx, path.Join(recordDirectory, id+startSuffix), snapshot)
+	err := readRecord(ctx, path.Join(recordDirectory, id+startSuffix), snapshot)
 	if err == nil && snapshot.FormatVersion != FormatSmallParts && snapshot.FormatVersion != FormatLargeParts {
 		return nil, fmt.Errorf("snapshot [%s] has FormatVersion=%d, expected at most %d; run a newer release", snapshot.Name, snapshot.FormatVersion, FormatLargeParts)
 	}
 	if err == nil && records.hasRecord(id, resultSuffix) {
-		err = r.readJSON(ctx, path.Join(recordDirectory, id+resultSuffix), &snapshot.Result)
+		err = readRecord(ctx, path.Join(recordDirectory, id+resultSuffix), &snapshot.Result)
+	}
+	if err == nil && snapshot.Result != nil {
+		snapshot.Indices = snapshot.OmitIndices(snapshot.Result.OmittedIndexUUIDs)
 	}
 	if !errors.Is(err, ErrCorrupt) {
 		return snapshot, err
@@ -211,12 +222,14 @@ func (r *Repository) ListPendingShards(ctx context.Context, snapshot *service.Ba
 	return slices.DeleteFunc(ListShards(snapshot.Indices), func(shard Shard) bool { return names[shard.String()] > 0 }), err
 }
 
-// CompleteSnapshot reads all manifests, and then stores a successful result unless the snapshot has one.
-func (r *Repository) CompleteSnapshot(ctx context.Context, snapshot *service.Backup) error {
-	shards := ListShards(snapshot.Indices)
+// CompleteSnapshot reads all manifests, and then stores a successful result unless the snapshot has one. The
+// indices with omittedUUIDs are then no part of the snapshot.
+func (r *Repository) CompleteSnapshot(ctx context.Context, snapshot *service.Backup, omittedUUIDs ...string) error {
+	indices := snapshot.OmitIndices(omittedUUIDs)
+	shards := ListShards(indices)
 	stats, terms := make([]service.SnapshotStats, len(shards)), make([]uint64, len(shards))
 	historyNumbers := map[string][]uint64{}
-	for _, index := range snapshot.Indices {
+	for _, index := range indices {
 		historyNumbers[index.UUID] = append(historyNumbers[index.UUID], make([]uint64, index.ShardCount)...)
 	}
 	manifestSizes, err := r.listObjects(ctx, path.Join(manifestDirectory, snapshot.ID), "")
@@ -236,7 +249,9 @@ func (r *Repository) CompleteSnapshot(ctx context.Context, snapshot *service.Bac
 	if err != nil {
 		return err
 	}
-	result := service.SnapshotResult{EndTime: time.Now(), LastTerms: map[string]uint64{}, Stats: map[string]service.SnapshotStats{}, HistoryNumbers: historyNumbers}
+	result := service.SnapshotResult{
+		EndTime: time.Now(), LastTerms: map[string]uint64{}, Stats: map[string]service.SnapshotStats{}, HistoryNumbers: historyNumbers, OmittedIndexUUIDs: omittedUUIDs,
+	}
 	for i, shard := range shards {
 		result.Stats[shard.IndexUUID] = result.Stats[shard.IndexUUID].AddStats(stats[i])
 		result.LastTerms[shard.IndexUUID] = max(result.LastTerms[shard.IndexUUID], terms[i])

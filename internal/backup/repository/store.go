@@ -110,7 +110,12 @@ func (r *Repository) Close() error {
 	return r.store.Close()
 }
 
-// HasProgressed reports whether a whole table has been uploaded or downloaded since Open.
+// RecordProgress makes HasProgressed true.
+func (r *Repository) RecordProgress() {
+	r.hasProgressed.Store(true)
+}
+
+// HasProgressed reports whether a whole table has been uploaded or downloaded, or RecordProgress called, since Open.
 func (r *Repository) HasProgressed() bool {
 	return r.hasProgressed.Load()
 }

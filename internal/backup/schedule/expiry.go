@@ -14,6 +14,9 @@ import (
 // maxFailedCount bounds the failed snapshots that a policy keeps until one completes, which adopts their files.
 const maxFailedCount = 8
 
+// firstHistoryNumber is the ShardManifest.HistoryNumber of a shard that has never accepted a data loss.
+const firstHistoryNumber = 1
+
 // FindNewestBackups maps the uuid of each index in state to its newest complete snapshot, if it has one. snapshots
 // must be ordered oldest first.
 func FindNewestBackups(state *cluster.State, snapshots []*service.Backup) map[string]*service.Backup {
@@ -30,6 +33,7 @@ func FindNewestBackups(state *cluster.State, snapshots []*service.Backup) map[st
 
 // listEndedHistoryBackups returns the id of the newest complete snapshot of each history that an acceptance of data loss
 // has ended in a shard of index. Later snapshots lack the lost documents. All unknown histories of a shard count as one.
+// The source of a restored index has another uuid, and counts as the oldest snapshot of the first history.
 func listEndedHistoryBackups(state *cluster.State, index *protocol.Index, snapshots []*service.Backup) (ids []string) {
 	isSameIndex := func(listed service.SnapshotIndex) bool { return listed.UUID == index.Uuid }
 	for shardNumber := range int(index.GetSettings().GetShardCount()) {
@@ -49,6 +53,9 @@ func listEndedHistoryBackups(state *cluster.State, index *protocol.Index, snapsh
 			if !isHistoryVisited[historyNumber] && slices.ContainsFunc(snapshot.Indices, isSameIndex) {
 				isHistoryVisited[historyNumber], ids = true, append(ids, snapshot.ID)
 			}
+		}
+		if index.Origin != nil && !isHistoryVisited[firstHistoryNumber] {
+			ids = append(ids, index.Origin.SnapshotId)
 		}
 	}
 	return ids
@@ -86,7 +93,6 @@ func listProtectedIDs(state *cluster.State, snapshots []*service.Backup) map[str
 // oldest first. These are only snapshots that it took in this cluster. Whatever the conditions, it keeps its newest
 // complete snapshot, and those of listProtectedIDs.
 func (d *Definition) ListExpiredIDs(state *cluster.State, policyName string, snapshots []*service.Backup, now time.Time) (ids []string) {
-	hasConditions := d.MaxAge > 0 || d.MaxCount > 0
 	// A snapshot that a wrong clock has dated in the future must not count as newer than those that follow it.
 	snapshots = slices.DeleteFunc(slices.Clone(snapshots), func(snapshot *service.Backup) bool { return snapshot.StartTime.After(now) })
 	isProtected := listProtectedIDs(state, snapshots)
@@ -100,7 +106,7 @@ func (d *Definition) ListExpiredIDs(state *cluster.State, policyName string, sna
 		case snapshot.IsCorrupt: // Its record may become readable again, and show that it is complete.
 		case !snapshot.IsComplete():
 			failedCount++
-			isExpired = hasConditions && completeCount > 0 || failedCount > maxFailedCount
+			isExpired = completeCount > 0 || failedCount > maxFailedCount
 		default:
 			completeCount++
 			isExpired = completeCount > max(d.MinCount, 1) && (d.MaxCount > 0 && completeCount > d.MaxCount || d.MaxAge > 0 && now.Sub(snapshot.StartTime) > d.MaxAge)

@@ -58,7 +58,7 @@ func (d *Definition) ComputeNextTime(now time.Time) (time.Time, error) {
 	if err != nil {
 		return time.Time{}, fmt.Errorf("[expression] is [%s]: %w", d.CronExpression, err)
 	}
-	nextTime := parsed.Next(now.In(location))
+	nextTime := findNextRun(parsed, now.In(location))
 	if nextTime.IsZero() {
 		return nextTime, fmt.Errorf("[expression] is [%s], which matches no date", d.CronExpression)
 	}

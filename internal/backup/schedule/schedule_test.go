@@ -25,6 +25,16 @@ func TestComputeNextTime(t *testing.T) {
 		{"0 2 * * *", "Asia/Kolkata", "2027-01-08T12:00:00Z", "2027-01-08T20:30:00Z"},
 		{"30 2 * * *", "Europe/Paris", "2027-03-27T12:00:00Z", "2027-03-28T01:30:00Z"}, // That night has no 02:30.
 		{"0 0 1 * MON", "UTC", "2027-01-08T12:00:00Z", "2027-01-11T00:00:00Z"},         // Either day field may match.
+		{"30 2 * * *", "Europe/Paris", "2027-03-28T01:10:00Z", "2027-03-28T01:30:00Z"},
+		{"30 2 * * *", "Europe/Paris", "2027-03-28T01:30:00Z", "2027-03-29T00:30:00Z"},
+		{"0 0 * * *", "America/Santiago", "2027-09-04T12:00:00Z", "2027-09-05T04:00:00Z"},
+		{"0 0 28 3 *", "Asia/Beirut", "2027-01-08T12:00:00Z", "2027-03-27T22:00:00Z"},
+		{"15 2 3 10 *", "Australia/Lord_Howe", "2027-01-08T12:00:00Z", "2027-10-02T15:45:00Z"},
+		{"30 2 * * *", "Europe/Paris", "2027-10-30T12:00:00Z", "2027-10-31T00:30:00Z"}, // That night has 02:30 twice.
+		{"30 2 * * *", "Europe/Paris", "2027-10-31T00:30:00Z", "2027-11-01T01:30:00Z"},
+		{"30 2 * * *", "Europe/Paris", "2027-10-31T01:10:00Z", "2027-11-01T01:30:00Z"},
+		{"30 * * * *", "Europe/Paris", "2027-10-31T00:30:00Z", "2027-10-31T01:30:00Z"},
+		{"30 * * * *", "Europe/Paris", "2027-10-31T01:30:00Z", "2027-10-31T02:30:00Z"},
 		{"0 0 29 2 *", "UTC", "2027-01-08T12:00:00Z", "2028-02-29T00:00:00Z"},
 		{"*/5 * * * * *", "UTC", "2027-01-08T12:00:01Z", "2027-01-08T12:00:05Z"},
 	} {
@@ -65,7 +75,7 @@ func TestListExpiredIDs(t *testing.T) {
 		// kinds has one snapshot per day, oldest first. A kind in capitals is expected to be deleted.
 		kinds string
 	}{
-		{Definition{}, "good failed good"},
+		{Definition{}, "good FAILED good failed"},
 		{Definition{}, "good FAILED" + strings.Repeat(" failed", maxFailedCount)},
 		{Definition{MaxCount: 7}, "archived FAILED good"},
 		{Definition{MaxCount: 2}, "GOOD GOOD good FAILED good"},
@@ -139,5 +149,27 @@ func TestPolicyKeepsTheNewestSnapshotOfEachEndedHistory(t *testing.T) {
 	expectedIDs := []string{"5", "2", "0"}
 	if ids := (&Definition{MaxCount: 1}).ListExpiredIDs(state, "nightly", snapshots, time.Now()); !slices.Equal(ids, expectedIDs) {
 		t.Errorf("the policy deletes %v, expected %v", ids, expectedIDs)
+	}
+}
+
+func TestPolicyKeepsTheSourceOfARestoredIndexAfterADataLoss(t *testing.T) {
+	state := cluster.BuildState(&protocol.StateDelta{
+		Indices: []*protocol.Index{{
+			Name: "scans", Uuid: "restored", FirstShardId: 1, Settings: &protocol.IndexSettings{ShardCount: 1}, Origin: &protocol.IndexOrigin{SnapshotId: "source"},
+		}},
+		Shards: []*protocol.Shard{{Id: 1, HistoryId: 7}},
+	})
+	buildSnapshot := func(id, indexUUID string, historyNumber uint64) *service.Backup {
+		return &service.Backup{
+			ID: id, UserMetadata: `{"sm_policy": "nightly"}`, Indices: []service.SnapshotIndex{{Name: "scans", UUID: indexUUID}},
+			Result: &service.SnapshotResult{HistoryNumbers: map[string][]uint64{indexUUID: {historyNumber}}},
+		}
+	}
+	// The second snapshot is of an unknown history, from before the loss, or from after it.
+	for historyNumber, expectedIDs := range map[uint64][]string{0: nil, 1: {"source"}, 8: {"second"}} {
+		snapshots := []*service.Backup{buildSnapshot("source", "deleted", 1), buildSnapshot("second", "restored", historyNumber), buildSnapshot("third", "restored", 8)}
+		if ids := (&Definition{MaxCount: 1}).ListExpiredIDs(state, "nightly", snapshots, time.Now()); !slices.Equal(ids, expectedIDs) {
+			t.Errorf("historyNumber=%d: the policy deletes %v, expected %v", historyNumber, ids, expectedIDs)
+		}
 	}
 }

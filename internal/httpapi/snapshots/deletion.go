@@ -22,7 +22,7 @@ func (r *request) deleteSnapshots() error {
 	} else if err := cmp.Or(catalog.RequireNames(r.state, expression, "snapshot"), requireWritable(r.repository)); err != nil {
 		return err
 	}
-	snapshots, err := r.findSnapshots(r.GetDeadline(), expression, false)
+	snapshots, err := r.findSnapshotsToDelete(expression)
 	if err != nil || len(snapshots) == 0 {
 		return cmp.Or(err, r.WriteAcknowledged())
 	}
@@ -43,6 +43,19 @@ func (r *request) deleteSnapshots() error {
 		return rest.NewError(failure.Status, failure.Type, "[%s] is deleted, but its space is not freed yet: %s", expression, failure.Reason)
 	}
 	return r.WriteAcknowledged()
+}
+
+// findSnapshotsToDelete does not access the repository if expression names only running snapshots, so that they can be
+// stopped during an outage.
+func (r *request) findSnapshotsToDelete(expression string) (snapshots []snapshotView, err error) {
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(rest.SplitList(expression)))) {
+		i := slices.IndexFunc(r.repository.Tasks, func(task *protocol.SnapshotTask) bool { return task.SnapshotName == name })
+		if i < 0 || name == "" {
+			return r.findSnapshots(r.GetDeadline(), expression, false)
+		}
+		snapshots = append(snapshots, snapshotView{&service.Backup{ID: r.repository.Tasks[i].SnapshotId, Name: name}, r.repository.Name, r.state})
+	}
+	return snapshots, nil
 }
 
 // commitDeletion returns once the location records the deletion.

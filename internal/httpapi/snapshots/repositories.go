@@ -58,12 +58,14 @@ func (r *request) deleteRepository() error {
 	return r.replaceRepository(r.GetVariable("name"), nil)
 }
 
-// replaceRepository keeps the policies, the latest failure and an unfinished cleanup. It abandons a deletion that keeps failing.
+// replaceRepository keeps the policies, the latest failure and an unfinished cleanup. It abandons a deletion that keeps
+// failing only if the repository leaves its location.
 func (r *request) replaceRepository(name string, definition *protocol.Repository) error {
 	var expected *protocol.Repository
 	err := r.catalog.CommitConditionalChange(r.GetDeadline(), func(state *cluster.State) (*protocol.AdminRequest, error) {
 		expected = state.Repositories[name]
 		var conflict string
+		keepsDeletions := len(expected.GetDeletingIds()) > 0 && definition != nil && repository.GetLocationSetting(expected) == repository.GetLocationSetting(definition)
 		switch {
 		case expected == nil && definition == nil:
 			return nil, newRepositoryMissingError(name)
@@ -71,7 +73,7 @@ func (r *request) replaceRepository(name string, definition *protocol.Repository
 			return &protocol.AdminRequest{Operation: &protocol.AdminRequest_GetStateVersion{GetStateVersion: true}}, nil
 		case len(expected.GetTasks()) > 0:
 			conflict = "a snapshot runs"
-		case len(expected.GetDeletingIds()) > 0 && expected.Listing.GetFailure() == "":
+		case len(expected.GetDeletingIds()) > 0 && expected.Listing.GetFailure() == "", keepsDeletions && requireWritable(definition) != nil:
 			conflict = "a snapshot is being deleted"
 		case len(expected.GetPolicies()) > 0 && (definition == nil || requireWritable(definition) != nil):
 			conflict = "policy [" + expected.Policies[0].Name + "] writes to it"
@@ -82,6 +84,9 @@ func (r *request) replaceRepository(name string, definition *protocol.Repository
 			replacement.Policies = expected.GetPolicies()
 			if state.HasVersion(cluster.VersionOrderedSnapshots) && requireWritable(definition) == nil {
 				replacement.FailedTask, replacement.Cleanup = expected.GetFailedTask(), expected.GetCleanup()
+			}
+			if keepsDeletions {
+				replacement.DeletingIds, replacement.Listing = expected.DeletingIds, expected.Listing
 			}
 			return protocol.NewRepositoryChange(expected, replacement), nil
 		}
