@@ -11,6 +11,6 @@
 
 **What remains.** A change that commits between the barrier and its reply does not stop that expiry. The documents were due before the change.
 
-**Test.** The scenario `retention_removed_before_lagging_primary_expires` reads "absent" without the fix.
+**Test.** `TestExpiryNeedsARecentlyConfirmedRetention` fails in three cases without the fix. A simulator scenario did not show the bug: its node fetched newer states from its peers.
 
 **Cost.** One barrier per node and tick with a due expiry. A primary that cannot reach the leader expires nothing.

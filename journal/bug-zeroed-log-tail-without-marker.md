@@ -1,10 +1,16 @@
-# A zeroed last batch is not detected if log.synced is lost too
+# A zeroed last batch was not detected if log.synced was lost too
 
 **Found by** a model-run test of what [an earlier fix](bug-last-log-batch.md) left open.
-After a crash, the last batch of the log was zeroed and `log.synced` deleted. An index without replicas was green with 10 of 110 acknowledged documents. With the file kept, the count got an error.
+After a crash, the last batch of the log was zeroed and `log.synced` deleted. An index without replicas was green with 10 of 110 acknowledged documents.
 
-**Cause.** Only `log.synced` proves that the last batch was synced. Without it every visible defect counts as damage, but a zeroed batch looks like unused space.
+**Cause.** Without the marker every visible defect counts as damage. But segments were filled with zeros, so a zeroed batch looked like unused space.
 
-**Why it is open.** No remaining file proves that the batch existed. Treating every missing marker as damage was not tried. The case counts as the one old disk of the fault model.
+**Fix.** Segments are filled with 0xFF. If the marker is missing or has an invalid slot, a zero sector after the last batch is damage. The rule starts with `format_version` 4, because earlier releases fill with zeros. They read the new files unchanged.
 
-**Test.** `tests/knownbugs/testdata/gaps/zeroed-log-tail-without-marker/repro.py`, which is expected to fail.
+**Not chosen.** Counting every missing marker as damage would stop an index without replicas although its log is intact.
+
+**What remains.** If the marker is lost and the batch's blocks return to their earlier content, the files equal those of a node that never got the batch. That is the one old disk of the fault model.
+
+**Tests.** Two new cases of `TestDefectInLastSyncedBatchIsDamage` fail without the fix. `TestLostMarkerAloneIsNoDamage` covers the intact log. The disk faults of tests and of chaos now skip the filler as they skipped zeros.
+
+**Cost.** None in normal operation. A recycled segment can hold a zero sector from its earlier use. If that follows the last batch when the marker is lost, intact copies count as damaged.

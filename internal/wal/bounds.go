@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
 )
@@ -15,24 +16,33 @@ type logBounds struct {
 	// isMarkerLost means that a later marker may have existed. A power loss tears a batch or a marker, but
 	// never both, so every defect is then damage.
 	isMarkerLost bool
+	// hasFiller means that the newest segment's unused space is not zero.
+	hasFiller bool
 }
 
 // getSyncedSize returns the size of the newest segment's prefix in which a defect is no torn write.
-func (b *logBounds) getSyncedSize(generation uint64, records []scannedRecord) (size int) {
+func (b *logBounds) getSyncedSize(generation uint64, data []byte, records []scannedRecord) (size int) {
 	if generation == b.generation {
 		size = int(b.syncedSize)
 	}
 	if b.isMarkerLost {
 		size = max(size, roundUpToBlock(getEndOffset(records)))
+		if b.hasFiller && isZeroSector(data[min(size, len(data)):]) {
+			size += blockSize
+		}
 	}
 	return size
+}
+
+func isZeroSector(data []byte) bool {
+	return bytes.HasPrefix(data, make([]byte, markerSize))
 }
 
 // loadBounds reads the range file and the sync marker, either of which can replace the other. generations are those of the segments.
 func (l *Log) loadBounds(generations []uint64) (*logBounds, error) {
 	f := &l.rangeFile
 	marker, validSlotCount, markerError := f.marker.readMarker()
-	bounds := &logBounds{syncMarker: marker, isMarkerLost: validSlotCount < markerSlotCount}
+	bounds := &logBounds{syncMarker: marker, isMarkerLost: validSlotCount < markerSlotCount, hasFiller: l.options.ExpectsSyncMarker}
 	if errors.Is(markerError, fs.ErrNotExist) {
 		bounds.isMarkerLost, markerError = l.options.ExpectsSyncMarker, nil
 	}

@@ -110,7 +110,7 @@ func (d directory) loadSegment(loaded *loadedLog, generation uint64, isNewest bo
 
 	data, records, err := d.scanFile(generation, segmentSuffix)
 	if err == nil && isNewest {
-		records, err = d.closeNewestSegment(generation, data, records, bounds.getSyncedSize(generation, records))
+		records, err = d.closeNewestSegment(generation, data, records, bounds.getSyncedSize(generation, data, records))
 		bounds.generation, bounds.syncedSize = generation, uint64(records[len(records)-1].offset)
 		fileSize = int64(getEndOffset(records))
 		current.fileSize = fileSize

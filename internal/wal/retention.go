@@ -112,7 +112,7 @@ func (l *Log) discardSegment(oldest *segment, isRecycled, isErased bool) error {
 		return err
 	}
 	if isErased {
-		spare.capacity = 0 // growFile then overwrites the old records with zeros.
+		spare.capacity = 0 // growFile then overwrites the old records.
 		if err := spare.growFile(int(oldest.fileSize), nil); err != nil {
 			return errors.Join(err, spare.file.Close())
 		}

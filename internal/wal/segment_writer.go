@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"bytes"
 	"errors"
 	"sync"
 	"unsafe"
@@ -15,12 +16,16 @@ const (
 	reservedSize = endRecordSize + blockSize
 	// maxWriteSize bounds one write system call.
 	maxWriteSize = 512 << 10
+	// fillerByte marks unused space. It is not zero, so that a batch which the disk has zeroed is a visible defect.
+	fillerByte = 0xFF
 )
 
-var getZeroBlocks = sync.OnceValue(func() []byte { return newAlignedBuffer(maxWriteSize) })
+var getFillerBlocks = sync.OnceValue(func() []byte {
+	return append(newAlignedBuffer(maxWriteSize)[:0], bytes.Repeat([]byte{fillerByte}, maxWriteSize)...)
+})
 
 // segmentWriter appends to a segment file in whole blocks. Each batch starts a new block, so a torn
-// write cannot destroy an earlier one. The file's blocks are zeroed in advance, so that an fdatasync
+// write cannot destroy an earlier one. The file's blocks are filled in advance, so that an fdatasync
 // has no metadata to commit (journal/log-design.md).
 type segmentWriter struct {
 	segment *segment
@@ -41,7 +46,7 @@ func (d directory) openSegmentWriter(generation uint64, capacity int64) (*segmen
 	return &segmentWriter{segment: newSegment(generation, capacity), file: file, capacity: int(capacity) &^ (blockSize - 1)}, nil
 }
 
-// createSegment creates a zero-filled segment file. It leaves no file behind after an error. pause is that of growFile.
+// createSegment creates a segment file of fillerByte. It leaves no file behind after an error. pause is that of growFile.
 func (d directory) createSegment(generation uint64, capacity int, pause func()) (*segmentWriter, error) {
 	writer, err := d.openSegmentWriter(generation, 0)
 	if err != nil {
@@ -71,30 +76,30 @@ func (d directory) recycleSegment(old *segment, generation uint64) (*segmentWrit
 	return writer, err
 }
 
-// zeroRemainder overwrites the old records that follow the segment's own.
-func (w *segmentWriter) zeroRemainder() error {
+// fillRemainder overwrites the old records that follow the segment's own.
+func (w *segmentWriter) fillRemainder() error {
 	if !w.isRecycled {
 		return nil
 	}
-	return w.writeZeros(w.size, w.capacity, nil)
+	return w.writeFiller(w.size, w.capacity, nil)
 }
 
 // growFile calls pause, unless it is nil, between two writes.
 func (w *segmentWriter) growFile(capacity int, pause func()) error {
 	capacity = roundUpToBlock(capacity)
-	if err := w.writeZeros(w.capacity, capacity, pause); err != nil {
+	if err := w.writeFiller(w.capacity, capacity, pause); err != nil {
 		return err
 	}
 	w.capacity = capacity
 	return w.file.SyncData()
 }
 
-func (w *segmentWriter) writeZeros(startOffset, endOffset int, pause func()) error {
+func (w *segmentWriter) writeFiller(startOffset, endOffset int, pause func()) error {
 	for offset := startOffset; offset < endOffset; offset += maxWriteSize {
 		if pause != nil && offset > startOffset {
 			pause()
 		}
-		if _, err := w.file.WriteAt(getZeroBlocks()[:min(maxWriteSize, endOffset-offset)], int64(offset)); err != nil {
+		if _, err := w.file.WriteAt(getFillerBlocks()[:min(maxWriteSize, endOffset-offset)], int64(offset)); err != nil {
 			return err
 		}
 	}
@@ -117,6 +122,14 @@ func (w *segmentWriter) appendDurably(records []byte) error {
 		w.size += size
 	}
 	return w.file.SyncData()
+}
+
+// TrimUnusedSpace returns a file's content without the filler and the zeros at its end.
+func TrimUnusedSpace(content []byte) []byte {
+	for len(content) > 0 && content[len(content)-1] == fillerByte {
+		content = content[:len(content)-1]
+	}
+	return bytes.TrimRight(content, "\x00")
 }
 
 func roundUpToBlock(size int) int {

@@ -28,6 +28,14 @@ func TestDefectInLastSyncedBatchIsDamage(t *testing.T) {
 			testutil.RequireNoError(t, directory{fileSystem, "/log"}.writeFile(path, slices.Clone(getFileData(t, fileSystem, path)[:batchOffset])))
 			testutil.RequireNoError(t, fileSystem.Remove(testMarkerPath))
 		},
+		"zeros and lost marker": func(fileSystem *vfs.MemFS) {
+			clear(getFileData(t, fileSystem, path)[batchOffset:])
+			testutil.RequireNoError(t, fileSystem.Remove(testMarkerPath))
+		},
+		"zeroed block and zeroed marker": func(fileSystem *vfs.MemFS) {
+			clear(getFileData(t, fileSystem, path)[batchOffset:][:blockSize])
+			clear(getFileData(t, fileSystem, testMarkerPath))
+		},
 		"payload and first slot": func(fileSystem *vfs.MemFS) {
 			flipBit(t, fileSystem, path, sourceOffset)
 			flipBit(t, fileSystem, testMarkerPath, 5)
@@ -53,6 +61,14 @@ func TestDefectInLastSyncedBatchIsDamage(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLostMarkerAloneIsNoDamage(t *testing.T) {
+	fileSystem, flushed := newCrashedLog(t, 2)
+	testutil.RequireNoError(t, fileSystem.Remove(testMarkerPath))
+	options := newTestOptions(fileSystem)
+	options.ExpectsSyncMarker = true
+	openFixture(t, options, flushed).requireRecovered(3, newEntries(3, 1, 1, 1), false)
 }
 
 // The log is damaged if it has lost a segment, or if neither the marker nor the range file shows that it has not.

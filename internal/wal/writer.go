@@ -150,7 +150,7 @@ func (l *Log) closeActiveSegment() error {
 	isErased := l.isErased(l.active.segment)
 	l.mutex.Unlock()
 	if !isErased { // An erased segment can be almost empty, and is deleted next.
-		if err := l.active.zeroRemainder(); err != nil {
+		if err := l.active.fillRemainder(); err != nil {
 			return err
 		}
 	}

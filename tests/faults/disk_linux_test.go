@@ -1,7 +1,6 @@
 package faults
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -17,10 +16,11 @@ import (
 	"syncset/internal/tools/chaos"
 	"syncset/internal/tools/devcluster"
 	"syncset/tests/testcluster"
+	"syncset/internal/wal"
 )
 
-// modifyFiles rewrites the node's files that match pattern and are not all zeros. data
-// excludes trailing zeros.
+// modifyFiles rewrites the node's files that match pattern and are not empty. data
+// excludes unused space.
 func (f *fixture) modifyFiles(node *devcluster.Process, pattern string, modify func(data []byte, isNewest bool)) {
 	f.t.Helper()
 	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, pattern))
@@ -29,7 +29,7 @@ func (f *fixture) modifyFiles(node *devcluster.Process, pattern string, modify f
 	for _, path := range slices.Backward(paths) {
 		content, err := os.ReadFile(path)
 		f.RequireNoError(err)
-		if data := bytes.TrimRight(content, "\x00"); len(data) > 0 {
+		if data := wal.TrimUnusedSpace(content); len(data) > 0 {
 			modify(data, isNewest)
 			f.RequireNoError(os.WriteFile(path, content, 0o600))
 			isNewest = false

@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +12,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"syncset/internal/tools/devcluster"
+	"syncset/internal/wal"
 )
 
 // rollBackDisk restores an image from an earlier run of the process, or one that it takes now. The
@@ -77,7 +77,7 @@ func (r *round) corruptDisk(target *devcluster.Process) (string, error) {
 		if err != nil && !errors.Is(err, syscall.EISDIR) {
 			return "", err
 		}
-		offset := r.random.IntN(1 + len(bytes.TrimRight(content, "\x00")))
+		offset := r.random.IntN(1 + len(wal.TrimUnusedSpace(content)))
 		if offset < len(content) {
 			content[offset] ^= 1 << r.random.IntN(8)
 			if err := os.WriteFile(path, content, 0o600); err != nil {
