@@ -15,8 +15,8 @@ import (
 
 	"syncset/internal/tools/chaos"
 	"syncset/internal/tools/devcluster"
-	"syncset/tests/testcluster"
 	"syncset/internal/wal"
+	"syncset/tests/testcluster"
 )
 
 // modifyFiles rewrites the node's files that match pattern and are not empty. data
