@@ -11,4 +11,4 @@ and a buffered state shows none.
 
 **Tests.** `TestKeptCopySurvivesAnOutdatedStateWithAllMembers` and `TestRunningNodeChecksLivenessBeforeEachDeletion`, both seen to fail without the fix. The latter had required that a move deletes at once.
 
-**Cost and limits.** A moved or replaced copy keeps its space for 5 s longer, and until a leader confirms a barrier. A pause between that confirmation and the deletion remains undetectable.
+**Cost and limits.** A moved or replaced copy that has entries keeps its space for 5 s longer, and until a leader confirms a barrier. A pause between that confirmation and the deletion remains undetectable.

@@ -86,7 +86,11 @@ func (c *shardCopy) mayHoldMissingData() bool {
 			workingCount++
 		}
 	}
-	return workingCount < c.config.GetTargetCopyCount() || c.config.IsCopyKept(c.id) && (c.isDamaged || c.log.getLast().SeqNo > 0)
+	return workingCount < c.config.GetTargetCopyCount() || c.config.IsCopyKept(c.id) && c.mayHaveEntries()
+}
+
+func (c *shardCopy) mayHaveEntries() bool {
+	return c.isDamaged || c.log.getLast().SeqNo > 0
 }
 
 // applyConfiguration installs the shard's configuration, which is nil for a deleted shard.

@@ -42,7 +42,7 @@ func (c *shardCopy) startLivenessCheck(next *protocol.Shard) {
 }
 
 func (c *shardCopy) awaitsLivenessCheck() bool {
-	return c.config != nil && slices.ContainsFunc(c.manager.livenessCheck, func(check checkedCopy) bool { return check.copyID == c.id })
+	return c.config != nil && c.mayHaveEntries() && slices.ContainsFunc(c.manager.livenessCheck, func(check checkedCopy) bool { return check.copyID == c.id })
 }
 
 func (m *CopyManager) advanceLivenessCheck() {
