@@ -222,6 +222,9 @@ func (h *shardHistory) checkWriteResult(completed *operation, record *writeRecor
 	case record.committed.SeqNo != 0:
 		reportViolation("P8", "operation %d is answered %s, but applied at %s", completed.number, outcomeName, record.committed)
 	case isRefusal(result.Outcome):
+		if !record.precedesVersion4 && slices.ContainsFunc(record.group, func(other writeRecord) bool { return other.committed.SeqNo != 0 }) {
+			reportViolation("P8", "operation %d has a write answered %s, although its atomic group is applied", completed.number, outcomeName)
+		}
 	case !h.hasResultSince(record, result, completed.startSeqNo):
 		reportViolation("P3", "operation %d started at seq_no=%d and is answered %s at %s", completed.number, completed.startSeqNo, outcomeName, result.Position)
 	}

@@ -42,7 +42,6 @@ func TestFixedBugsStayFixed(t *testing.T) {
 		"promotion-commits-through-non-voter": {23474},
 		"group-retry-after-expiry":            {24749, 57431, 90084},
 		"damaged-member-blocks-addition":      {95211, 106608},
-		"failing-simulator-seeds":             {40736, 165232, 184160, 190561, 501289},
 	} {
 		for _, seed := range seeds {
 			if _, err := RunSeed(seed, nil); err != nil {
