@@ -11,3 +11,5 @@
 **Test.** `TestFixedBugsStayFixed` has the three seeds, which failed before the fix.
 
 **Cost.** On such a shard, a group's update of a missing document gets 503 instead of 404 if a failover makes it retry.
+
+From cluster version 4 on, [the first result is stored](bug-retried-update-fails-in-applied-group.md), so this rule and its cost apply only before the finalization.

@@ -19,6 +19,9 @@ type retentionPeriod struct {
 	indexUUID          string
 	// resetTime is when the index last got a retention after having none. Its documents are no older.
 	resetTime time.Duration
+	// pauseStart, unless zero, is when a retention was removed under cluster.VersionKeptAges. The ages then stand
+	// still until pauseEnd, at which the next one was requested, and are not reset.
+	pauseStart, pauseEnd time.Duration
 }
 
 func drawRetention(s *scheduler) time.Duration {
@@ -28,21 +31,36 @@ func drawRetention(s *scheduler) time.Duration {
 // recordRetention follows a commit that changed the state from previous, no sooner than requestTime.
 func (c *checker) recordRetention(previous *cluster.State, requestTime time.Duration) {
 	index, old := c.state.Indices[indexName], previous.Indices[indexName]
-	next := retentionPeriod{index.GetRetention(), math.MaxInt64, index.GetUuid(), unknownWriteTime}
+	next := retentionPeriod{retention: index.GetRetention(), endTime: math.MaxInt64, indexUUID: index.GetUuid(), resetTime: unknownWriteTime}
+	keepsAges := false
 	if count := len(c.retentionPeriods); count > 0 {
 		last := &c.retentionPeriods[count-1]
 		if last.indexUUID == next.indexUUID {
 			next.resetTime = last.resetTime
 		}
-		if *last == next {
+		if last.indexUUID == next.indexUUID && last.retention == next.retention {
 			return
 		}
-		last.endTime = c.world.now
+		last.endTime, last.pauseEnd, keepsAges = c.world.now, requestTime, last.pauseStart != 0
 	}
-	if old.GetUuid() == next.indexUUID && old.GetRetention() == 0 && next.retention > 0 && previous.HasVersion(cluster.VersionAgePause) {
+	if old.GetUuid() == next.indexUUID && old.GetRetention() > 0 && next.retention == 0 && previous.HasVersion(cluster.VersionKeptAges) {
+		next.pauseStart = c.world.now
+	}
+	if old.GetUuid() == next.indexUUID && old.GetRetention() == 0 && next.retention > 0 && !keepsAges && previous.HasVersion(cluster.VersionAgePause) {
 		next.resetTime = requestTime
 	}
 	c.retentionPeriods = append(c.retentionPeriods, next)
+}
+
+// computeAge leaves out the times after a removal of the index's retention.
+func (c *checker) computeAge(indexUUID string, startTime, endTime time.Duration) time.Duration {
+	age := endTime - startTime
+	for _, period := range c.retentionPeriods {
+		if period.indexUUID == indexUUID && period.pauseStart != 0 && min(period.pauseEnd, endTime) > max(period.pauseStart, startTime) {
+			age -= min(period.pauseEnd, endTime) - max(period.pauseStart, startTime)
+		}
+	}
+	return age
 }
 
 // commitExpiry verifies that each expired document was older than a retention while that was the setting.
@@ -53,7 +71,7 @@ func (c *checker) commitExpiry(history *shardHistory, entry *protocol.Entry) {
 		}
 		writeTime := history.writeTimes[index]
 		if !slices.ContainsFunc(c.retentionPeriods, func(period retentionPeriod) bool {
-			return period.retention > 0 && min(period.endTime, c.world.now)-max(writeTime, period.resetTime)+c.undetectableJumpTotal >= period.retention
+			return period.retention > 0 && c.computeAge(period.indexUUID, max(writeTime, period.resetTime), min(period.endTime, c.world.now))+c.undetectableJumpTotal >= period.retention
 		}) {
 			reportViolation("P1", "entry %s expires key %s, written at %v, under the retentions %v", entry.Position, keys[index].GetID(), writeTime, c.retentionPeriods)
 		}

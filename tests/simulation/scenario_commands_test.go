@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/core/protocol"
 )
 
@@ -51,6 +52,7 @@ var scenarioCommands = map[string]func(*scenario){
 
 	"set-replicas":      addSettleTime((*scenario).setReplicaCount),
 	"set-retention":     addSettleTime((*scenario).setRetention),
+	"finalize-upgrade":  addSettleTime((*scenario).finalizeUpgrade),
 	"drain":             forEachNode((*node).drainNode),
 	"hand-off":          addSettleTime(forEachNode((*node).takeOverPrimary)),
 	"remove-node":       addSettleTime(forEachNode((*node).removeNode)),
@@ -129,6 +131,10 @@ func (s *scenario) setReplicaCount() {
 func (s *scenario) setRetention() {
 	s.operator.retention = s.getDuration("to", 0)
 	s.submitAdmin(&protocol.AdminRequest{Operation: &protocol.AdminRequest_UpdateIndex{UpdateIndex: s.buildIndex()}})
+}
+
+func (s *scenario) finalizeUpgrade() {
+	s.findLeader().submitChange(clustertest.BuildFinalization())
 }
 
 func (n *node) drainNode() {

@@ -17,12 +17,28 @@ import (
 // VersionAgePause is the cluster version that has Index.age_pause.
 const VersionAgePause = Version3
 
+// VersionKeptAges is the cluster version in which documents keep their ages when a retention is removed and set again.
+const VersionKeptAges = Version4
+
+// maxAgePauseCount bounds the pauses of one index.
+const maxAgePauseCount = 8
+
 // GetAgeStart returns the reading of the retention clock from which a partition of index with this stamp ages. It is
 // math.MaxInt64 while the index's documents do not age.
 func GetAgeStart(index *protocol.Index, stamp int64) time.Duration {
-	switch pause := index.GetAgePause(); {
-	case index.GetRetention() == 0 || pause != nil && !pause.HasEnded:
+	pause := index.GetAgePause()
+	if index.GetRetention() == 0 || pause != nil && !pause.HasEnded {
 		return math.MaxInt64
+	}
+	return shiftStamp(pause, stamp)
+}
+
+// shiftStamp leaves out an ended pause and those before it.
+func shiftStamp(pause *protocol.AgePause, stamp int64) time.Duration {
+	if previous := pause.GetPrevious(); previous != nil {
+		stamp = int64(shiftStamp(previous, stamp))
+	}
+	switch {
 	case pause == nil || stamp >= pause.EndNs:
 		return time.Duration(stamp)
 	case pause.ResetsAges:
@@ -50,9 +66,31 @@ func (e *editor) pauseAgesDuringRestore(index *protocol.Index) {
 	}
 }
 
+// pauseAgesWithoutRetention precedes the change of the settings of index, which must not be published yet. During another
+// pause it does nothing, and the next retention then resets the ages.
+func (e *editor) pauseAgesWithoutRetention(index *protocol.Index, settings *protocol.IndexSettings) {
+	previous := index.AgePause
+	if index.GetRetention() == 0 || settings.RetentionNs > 0 || previous != nil && !previous.HasEnded || !e.HasVersion(VersionKeptAges) {
+		return
+	}
+	index.AgePause = &protocol.AgePause{StartNs: int64(e.RetentionClock), FollowsRemoval: true, Previous: previous}
+	oldest := index.AgePause
+	for range maxAgePauseCount - 1 {
+		oldest = oldest.GetPrevious()
+	}
+	if oldest.GetPrevious() != nil {
+		oldest.ResetsAges, oldest.Previous = true, nil // This can only delay an expiry.
+	}
+}
+
+// isAwaitingRetention reports whether the index has an open pause that began with the removal of its retention.
+func isAwaitingRetention(index *protocol.Index) bool {
+	return index.GetRetention() == 0 && index.AgePause.GetFollowsRemoval() && !index.AgePause.HasEnded
+}
+
 // resetAgesForNewRetention precedes the change of the settings of index, which must not be published yet.
 func (e *editor) resetAgesForNewRetention(index *protocol.Index, settings *protocol.IndexSettings) {
-	if index.GetRetention() == 0 && settings.RetentionNs > 0 && e.HasVersion(VersionAgePause) {
+	if index.GetRetention() == 0 && settings.RetentionNs > 0 && !isAwaitingRetention(index) && e.HasVersion(VersionAgePause) {
 		index.AgePause = &protocol.AgePause{ResetsAges: true}
 	}
 }
@@ -60,7 +98,7 @@ func (e *editor) resetAgesForNewRetention(index *protocol.Index, settings *proto
 // endAgePauses follows each advance of the retention clock.
 func (e *editor) endAgePauses() {
 	for _, index := range e.Indices {
-		if pause := index.AgePause; pause != nil && !pause.HasEnded && index.Restore == nil {
+		if pause := index.AgePause; pause != nil && !pause.HasEnded && index.Restore == nil && !isAwaitingRetention(index) {
 			index = proto.CloneOf(index)
 			index.AgePause.HasEnded, index.AgePause.EndNs = true, int64(e.RetentionClock)
 			e.indices.putRecord(index.Name, index)

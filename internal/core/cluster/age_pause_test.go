@@ -3,8 +3,10 @@ package cluster_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 )
@@ -22,6 +24,9 @@ func TestSnapshotStampsExcludeAnAgePause(t *testing.T) {
 		{"no retention", 0, nil, []int64{1000, 1000, 1000, 0}},
 		{"retention was just set", 1, &protocol.AgePause{ResetsAges: true}, []int64{1000, 1000, 1000, 0}},
 		{"retention was set", 1, &protocol.AgePause{ResetsAges: true, HasEnded: true, EndNs: 500}, []int64{500, 500, 900, 0}},
+		{"retention was set, removed and set again", 1, &protocol.AgePause{
+			FollowsRemoval: true, StartNs: 400, HasEnded: true, EndNs: 450, Previous: &protocol.AgePause{ResetsAges: true, HasEnded: true, EndNs: 100},
+		}, []int64{150, 350, 900, 0}},
 		{"restored", 1, &protocol.AgePause{StartNs: 100, HasEnded: true, EndNs: 500}, []int64{350, 500, 900, 0}},
 	} {
 		var stamps []int64
@@ -31,6 +36,31 @@ func TestSnapshotStampsExcludeAnAgePause(t *testing.T) {
 		}
 		if !slices.Equal(stamps, test.expectedStamps) {
 			t.Errorf("%s: stamps=%v, expected %v", test.name, stamps, test.expectedStamps)
+		}
+	}
+}
+
+func TestOnlyTimeWithARetentionAgesDocuments(t *testing.T) {
+	state := clustertest.BuildCluster(3, 3)
+	applyChange := func(change *protocol.Change) {
+		state, _, _ = cluster.Apply(state, &protocol.Command{Changes: []*protocol.Change{change}})
+	}
+	runWithRetention := func(retention, duration time.Duration) {
+		update := clustertest.BuildIndexUpdate("scans", 1, 2)
+		update.GetAdmin().GetUpdateIndex().Settings.RetentionNs = int64(retention)
+		applyChange(update)
+		for _, step := range []time.Duration{1, duration} { // The first tick ends a pause.
+			applyChange(&protocol.Change{Operation: &protocol.Change_AdvanceRetentionClockNs{AdvanceRetentionClockNs: int64(state.RetentionClock + step)}})
+		}
+	}
+	applyChange(clustertest.BuildIndexCreation("scans", 1, 2))
+	for periodCount := 1; periodCount <= 20; periodCount++ {
+		runWithRetention(0, time.Minute)
+		runWithRetention(time.Hour, time.Second)
+		// The oldest of eight pauses resets the ages.
+		expectedAge := time.Duration(min(periodCount, 8)) * time.Second
+		if age := state.RetentionClock - cluster.GetAgeStart(state.Indices["scans"], 0); age != expectedAge {
+			t.Fatalf("age=%v after %d periods with a retention, expected %v", age, periodCount, expectedAge)
 		}
 	}
 }

@@ -97,6 +97,7 @@ func (e *editor) updateIndex(request *protocol.Index, expectedSettings *protocol
 	}
 	index = proto.CloneOf(index)
 	e.resetAgesForNewRetention(index, settings)
+	e.pauseAgesWithoutRetention(index, settings)
 	index.Settings = settings
 	e.indices.putRecord(index.Name, index)
 	for number := range uint64(settings.ShardCount) {

@@ -513,10 +513,14 @@ func (x *Index) GetSlicesByShardNumber() bool {
 type AgePause struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If set, all older documents have the age zero at end_ns. Otherwise they have the age that they had at start_ns.
-	ResetsAges    bool  `protobuf:"varint,1,opt,name=resets_ages,json=resetsAges,proto3" json:"resets_ages,omitempty"`
-	StartNs       int64 `protobuf:"varint,2,opt,name=start_ns,json=startNs,proto3" json:"start_ns,omitempty"`
-	HasEnded      bool  `protobuf:"varint,3,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
-	EndNs         int64 `protobuf:"varint,4,opt,name=end_ns,json=endNs,proto3" json:"end_ns,omitempty"`
+	ResetsAges bool  `protobuf:"varint,1,opt,name=resets_ages,json=resetsAges,proto3" json:"resets_ages,omitempty"`
+	StartNs    int64 `protobuf:"varint,2,opt,name=start_ns,json=startNs,proto3" json:"start_ns,omitempty"`
+	HasEnded   bool  `protobuf:"varint,3,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	EndNs      int64 `protobuf:"varint,4,opt,name=end_ns,json=endNs,proto3" json:"end_ns,omitempty"`
+	// The pause began with the removal of a retention, and lasts until there is one again. It needs cluster version 4.
+	FollowsRemoval bool `protobuf:"varint,5,opt,name=follows_removal,json=followsRemoval,proto3" json:"follows_removal,omitempty"`
+	// The pause before one with follows_removal, if any.
+	Previous      *AgePause `protobuf:"bytes,6,opt,name=previous,proto3" json:"previous,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -577,6 +581,20 @@ func (x *AgePause) GetEndNs() int64 {
 		return x.EndNs
 	}
 	return 0
+}
+
+func (x *AgePause) GetFollowsRemoval() bool {
+	if x != nil {
+		return x.FollowsRemoval
+	}
+	return false
+}
+
+func (x *AgePause) GetPrevious() *AgePause {
+	if x != nil {
+		return x.Previous
+	}
+	return nil
 }
 
 // IndexOrigin lets the change feed continue the cursors of the index that a snapshot was taken from.
@@ -1899,13 +1917,15 @@ const file_state_proto_rawDesc = "" +
 	"\arestore\x182 \x01(\v2\x15.syncset.IndexRestoreR\arestore\x12,\n" +
 	"\x06origin\x18F \x01(\v2\x14.syncset.IndexOriginR\x06origin\x12.\n" +
 	"\tage_pause\x18P \x01(\v2\x11.syncset.AgePauseR\bagePause\x123\n" +
-	"\x16slices_by_shard_number\x18_ \x01(\bR\x13slicesByShardNumber\"z\n" +
+	"\x16slices_by_shard_number\x18_ \x01(\bR\x13slicesByShardNumber\"\xd2\x01\n" +
 	"\bAgePause\x12\x1f\n" +
 	"\vresets_ages\x18\x01 \x01(\bR\n" +
 	"resetsAges\x12\x19\n" +
 	"\bstart_ns\x18\x02 \x01(\x03R\astartNs\x12\x1b\n" +
 	"\thas_ended\x18\x03 \x01(\bR\bhasEnded\x12\x15\n" +
-	"\x06end_ns\x18\x04 \x01(\x03R\x05endNs\"Z\n" +
+	"\x06end_ns\x18\x04 \x01(\x03R\x05endNs\x12'\n" +
+	"\x0ffollows_removal\x18\x05 \x01(\bR\x0efollowsRemoval\x12-\n" +
+	"\bprevious\x18\x06 \x01(\v2\x11.syncset.AgePauseR\bprevious\"Z\n" +
 	"\vIndexOrigin\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\tR\n" +
 	"snapshotId\x12*\n" +
@@ -2081,27 +2101,28 @@ var file_state_proto_depIdxs = []int32{
 	6,  // 4: syncset.Index.restore:type_name -> syncset.IndexRestore
 	5,  // 5: syncset.Index.origin:type_name -> syncset.IndexOrigin
 	4,  // 6: syncset.Index.age_pause:type_name -> syncset.AgePause
-	7,  // 7: syncset.IndexRestore.repository:type_name -> syncset.Repository
-	21, // 8: syncset.Repository.settings:type_name -> syncset.Repository.SettingsEntry
-	10, // 9: syncset.Repository.tasks:type_name -> syncset.SnapshotTask
-	10, // 10: syncset.Repository.failed_task:type_name -> syncset.SnapshotTask
-	8,  // 11: syncset.Repository.listing:type_name -> syncset.MaintenanceJob
-	8,  // 12: syncset.Repository.cleanup:type_name -> syncset.MaintenanceJob
-	22, // 13: syncset.Repository.backup_times_ms:type_name -> syncset.Repository.BackupTimesMsEntry
-	9,  // 14: syncset.Repository.policies:type_name -> syncset.SnapshotPolicy
-	10, // 15: syncset.SnapshotPolicy.last_run:type_name -> syncset.SnapshotTask
-	23, // 16: syncset.SnapshotTask.parent_ids:type_name -> syncset.SnapshotTask.ParentIdsEntry
-	12, // 17: syncset.IndexDeletion.unfenced_shards:type_name -> syncset.UnfencedShard
-	14, // 18: syncset.WitnessLayout.groups:type_name -> syncset.WitnessGroup
-	14, // 19: syncset.WitnessLayout.previous_groups:type_name -> syncset.WitnessGroup
-	15, // 20: syncset.Shard.in_sync:type_name -> syncset.Copy
-	15, // 21: syncset.Shard.recovering:type_name -> syncset.Copy
-	18, // 22: syncset.User.grants:type_name -> syncset.Grant
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	4,  // 7: syncset.AgePause.previous:type_name -> syncset.AgePause
+	7,  // 8: syncset.IndexRestore.repository:type_name -> syncset.Repository
+	21, // 9: syncset.Repository.settings:type_name -> syncset.Repository.SettingsEntry
+	10, // 10: syncset.Repository.tasks:type_name -> syncset.SnapshotTask
+	10, // 11: syncset.Repository.failed_task:type_name -> syncset.SnapshotTask
+	8,  // 12: syncset.Repository.listing:type_name -> syncset.MaintenanceJob
+	8,  // 13: syncset.Repository.cleanup:type_name -> syncset.MaintenanceJob
+	22, // 14: syncset.Repository.backup_times_ms:type_name -> syncset.Repository.BackupTimesMsEntry
+	9,  // 15: syncset.Repository.policies:type_name -> syncset.SnapshotPolicy
+	10, // 16: syncset.SnapshotPolicy.last_run:type_name -> syncset.SnapshotTask
+	23, // 17: syncset.SnapshotTask.parent_ids:type_name -> syncset.SnapshotTask.ParentIdsEntry
+	12, // 18: syncset.IndexDeletion.unfenced_shards:type_name -> syncset.UnfencedShard
+	14, // 19: syncset.WitnessLayout.groups:type_name -> syncset.WitnessGroup
+	14, // 20: syncset.WitnessLayout.previous_groups:type_name -> syncset.WitnessGroup
+	15, // 21: syncset.Shard.in_sync:type_name -> syncset.Copy
+	15, // 22: syncset.Shard.recovering:type_name -> syncset.Copy
+	18, // 23: syncset.User.grants:type_name -> syncset.Grant
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
