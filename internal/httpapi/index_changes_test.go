@@ -3,7 +3,6 @@ package httpapi_test
 import (
 	"context"
 	"fmt"
-	"sync"
 	"testing"
 
 	"google.golang.org/protobuf/proto"
@@ -113,30 +112,6 @@ func TestRaisedMinimumIsAcknowledgedOnlyOnceItIsSaved(t *testing.T) {
 	client := apitest.StartServer(t, httpapi.Options{Backend: unsavedStateBackend{apitest.NewBackend()}})
 	client.RequireStatus(200, "PUT /scans", `{"settings":{"number_of_replicas":0}}`)
 	requireField(t, client.RequireStatus(200, "PUT /scans/_settings", `{"number_of_replicas":2}`), "acknowledged", "false")
-}
-
-// propagationBackend records the state version that each node has confirmed.
-type propagationBackend struct {
-	*apitest.Backend
-	confirmedVersions sync.Map
-}
-
-func (b *propagationBackend) GetAppliedStateVersion(_ context.Context, node protocol.NodeID) (uint64, error) {
-	version := b.GetState().Version
-	b.confirmedVersions.Store(node, version)
-	return version, nil
-}
-
-func TestLongerRetentionIsAcknowledgedAfterTheNodesHaveAppliedIt(t *testing.T) {
-	backend := &propagationBackend{Backend: apitest.NewBackend()}
-	client := apitest.StartServer(t, httpapi.Options{Backend: backend})
-	client.RequireStatus(200, "PUT /scans", `{"settings":{"retention":"10s"}}`)
-	client.RequireStatus(200, "PUT /scans/_settings", `{"retention":"90d"}`)
-	for node := range backend.GetState().Nodes {
-		if version, _ := backend.confirmedVersions.Load(node); version != backend.GetState().Version {
-			t.Errorf("node %d has confirmed state version %v, expected %d", node, version, backend.GetState().Version)
-		}
-	}
 }
 
 // startRacingServer applies the result of buildRequest just before the server's first change.

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/dataplane"
 	"syncset/internal/core/protocol"
 	"syncset/internal/service"
@@ -46,8 +47,24 @@ func (n *Node) ExecuteAdmin(ctx context.Context, request *protocol.AdminRequest)
 		if err := n.WaitUntilStateIsSaved(ctx); err != nil {
 			return nil, fmt.Errorf("the change is committed, but no node has saved it; repeat the request: %w", err)
 		}
+		if update := request.GetUpdateIndex(); update != nil && cluster.HasShorterRetention(&protocol.Index{Settings: request.ExpectedSettings}, update) {
+			n.saveStateOnLiveNodes(ctx)
+		}
 	}
 	return response, err
+}
+
+// saveStateOnLiveNodes lets each node refuse a control plane that loses the current state. A node that cannot save
+// it within stateSaveInterval is skipped, like one that is down.
+func (n *Node) saveStateOnLiveNodes(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, stateSaveInterval)
+	defer cancel()
+	var queries sync.WaitGroup
+	state := n.GetState()
+	for _, id := range state.ListLiveNodeIDs() {
+		queries.Go(func() { _, _ = n.queryNode(ctx, id, nodeQuery{SavedStateVersion: state.Version}) })
+	}
+	queries.Wait()
 }
 
 // WaitUntilStateIsSaved implements service.Backend.

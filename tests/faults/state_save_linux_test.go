@@ -1,12 +1,19 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+	"syncset/internal/datadir"
 	"syncset/internal/tools/diskfault"
 	"syncset/tests/testcluster"
 )
@@ -51,4 +58,32 @@ func TestChangeIsAcknowledgedOnlyIfANodeHasSavedIt(t *testing.T) {
 		defer f.disks.Inject(node, fault).End()
 	}
 	f.requireNodeStatus(nodes[0], http.MethodPut, "/scans/_settings?timeout=2s", `{"retention":"400d"}`, http.StatusInternalServerError, http.StatusServiceUnavailable)
+}
+
+// A node can refuse a control plane that has lost the change only if it has saved it.
+func TestLongerRetentionIsAcknowledgedAfterEveryNodeHasSavedIt(t *testing.T) {
+	f := startStorageFixture(t)
+	nodes, retention := f.GetNodes(), time.Hour
+	f.requireNodeStatus(nodes[0], http.MethodPut, "/scans/_settings", `{"retention":"1h"}`, http.StatusOK)
+	for range 3 {
+		testcluster.WaitUntil(t, func(context.Context) error {
+			retention += time.Hour
+			startTime := time.Now()
+			f.requireNodeStatus(nodes[0], http.MethodPut, "/scans/_settings", fmt.Sprintf(`{"retention":"%.0fh"}`, retention.Hours()), http.StatusOK)
+			if duration := time.Since(startTime); duration >= time.Second {
+				return fmt.Errorf("the request took %v, so it may have skipped a slow node", duration)
+			}
+			return nil
+		})
+		for _, node := range nodes {
+			encoded, err := datadir.ReadRecord(node.DataDirectory, datadir.StateRecordName)
+			snapshot := &protocol.StateDelta{}
+			if err := cmp.Or(err, proto.Unmarshal(encoded, snapshot)); err != nil {
+				t.Fatal(err)
+			}
+			if saved := cluster.BuildState(snapshot).Indices["scans"].GetRetention(); saved != retention {
+				t.Fatalf("%s has saved the retention %v, expected %v", node.Name, saved, retention)
+			}
+		}
+	}
 }

@@ -32,15 +32,3 @@ func TestDivergedStateIsRefusedOnlyIfItEndangersWrites(t *testing.T) {
 		}
 	}
 }
-
-func TestNodeWithACopySavesAChangedRetentionAtOnce(t *testing.T) {
-	f := newFixture(t, 2)
-	for _, retention := range []time.Duration{time.Minute, time.Hour, 0} {
-		saved, update := f.state, clustertest.BuildIndexUpdate("scans", 1, 2)
-		update.GetAdmin().GetUpdateIndex().Settings.RetentionNs = int64(retention)
-		f.expectApplied(update)
-		if !f.state.NeedsSaving(saved, 3) || f.state.NeedsSaving(saved, 4) || f.state.NeedsSaving(f.state, 3) {
-			t.Errorf("retention=%v: expected that exactly the nodes with a copy save it, once", retention)
-		}
-	}
-}

@@ -33,12 +33,10 @@ func (s *State) NeedsSaving(saved *State, node protocol.NodeID) bool {
 		// The node would show a raised min_in_sync_copies that a recovery could lose. A lowered one is saved so that the next raise differs.
 		old := saved.Indices[index.Name]
 		changesMinimum := old != nil && saved.GetEffectiveMinInSyncCopies(old) != s.GetEffectiveMinInSyncCopies(index)
-		// CheckDivergedState needs the current retention to refuse a control plane that has lost it.
-		changesSettings := changesMinimum || old != nil && old.GetRetention() != index.GetRetention()
-		for number := uint64(0); (isUnsaved || wasRestoring || changesSettings) && number < uint64(index.Settings.ShardCount); number++ {
+		for number := uint64(0); (isUnsaved || wasRestoring || changesMinimum) && number < uint64(index.Settings.ShardCount); number++ {
 			shard := s.GetShard(index.FirstShardId + number)
 			for listed := range shard.IterateCopies {
-				if listed.NodeId == node && (isUnsaved || changesSettings || !shard.IsRestoring && saved.GetShard(shard.Id).GetIsRestoring()) {
+				if listed.NodeId == node && (isUnsaved || changesMinimum || !shard.IsRestoring && saved.GetShard(shard.Id).GetIsRestoring()) {
 					return true
 				}
 			}

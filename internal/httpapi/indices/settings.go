@@ -93,10 +93,6 @@ func (h *handlers) handlePutSettings(call *rest.Call) error {
 		return err
 	}
 	call.DescribeChange("settings", changes)
-	// A node saves a retention before it applies it, and then refuses a control plane that has lost it.
-	if state := h.catalog.GetState(); slices.ContainsFunc(indices, func(old *protocol.Index) bool { return cluster.HasShorterRetention(old, state.Indices[old.Name]) }) {
-		h.catalog.WaitForPropagation()
-	}
 	_, changesMinimum := changes[catalog.SettingMinInSyncCopies]
 	_, changesReplicas := changes[catalog.SettingReplicaCount]
 	isAcknowledged := !changesMinimum && !changesReplicas || h.waitForMinimums(call, indices)
