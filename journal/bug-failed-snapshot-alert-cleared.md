@@ -14,4 +14,8 @@
 
 **Control:** With the failures in the other order the problem stays; exit 0.
 
-**Open.** No fix has been tried yet. `tests/knownbugs/testdata/backup/failed-snapshot-alert-cleared/repro.py` is expected to fail.
+**Fix.** From cluster version 4 the repository's record keeps up to four failures separately, and a deletion or a complete snapshot is applied to each. Beyond that the two oldest are merged, and only complete snapshots end the merged one.
+
+**Test.** `TestDeletionEndsOnlyItsOwnFailure`.
+
+**Cost.** The new field `Repository.earlier_failed_tasks`. `status` lists up to four failures per repository. Before `finalize-upgrade` the bug remains, because all controllers must compute the same state.

@@ -53,6 +53,8 @@ func (s *Service) executeRequest(ctx context.Context, r *repository.Repository, 
 		response.WallClock = time.Now()
 	case service.RepositoryCheckSuccessor:
 		err = s.checkSuccessorShard(ctx, r, snapshot, request.ShardNumber)
+	case service.RepositoryCheckManifest:
+		_, err = r.ReadManifest(ctx, snapshot.ID, repository.Shard{IndexUUID: request.Name, Number: request.ShardNumber})
 	case service.RepositoryCheckProbe:
 		// The node also writes a probe of its own, since its mount or its credentials may be read-only.
 		if err = r.CheckProbe(ctx, request.Name); err == nil {

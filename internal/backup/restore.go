@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -24,7 +25,8 @@ type restoreJob struct {
 	shardID protocol.ShardID
 	copyID  protocol.CopyID
 	// end is zero until the manifest has been read.
-	end *snapshotEnd
+	end    *snapshotEnd
+	status *restoreStatus
 }
 
 // snapshotEnd is the shard's last entry in the snapshot, after which consumers of the change feed undo their changes.
@@ -34,15 +36,37 @@ type snapshotEnd struct {
 }
 
 func (s *Service) addRestoreJobs(jobs jobSet, state *cluster.State) {
+	s.updateRestoreRates(state)
 	for _, index := range state.Indices {
 		for number := uint32(0); index.Restore != nil && number < index.Settings.ShardCount; number++ {
 			shard := state.GetShard(index.FirstShardId + uint64(number))
 			for listed := range shard.IterateCopies {
 				if shard.IsRestoring && listed.NodeId == s.Node.GetNodeID() {
 					source := repository.Shard{IndexUUID: index.Restore.SourceIndexUuid, Number: number}
-					jobs[jobKey{name: index.Restore.SnapshotId, copyID: listed.Id}] = restoreJob{s, index.Restore, source, shard.Id, listed.Id, &snapshotEnd{}}.restoreCopy
+					jobs[jobKey{name: index.Restore.SnapshotId, copyID: listed.Id}] = restoreJob{s, index.Restore, source, shard.Id, listed.Id, &snapshotEnd{}, &restoreStatus{}}.restoreCopy
 				}
 			}
+		}
+	}
+}
+
+// getCurrentSettings returns the registered settings of a restore's repository, unless that has left its location.
+func getCurrentSettings(state *cluster.State, initial *protocol.Repository) repository.Settings {
+	definition := state.Repositories[initial.Name]
+	if definition == nil || repository.GetLocationSetting(definition) != repository.GetLocationSetting(initial) {
+		definition = initial
+	}
+	settings, _ := repository.ParseSettings(definition) // Registration has validated them.
+	return settings
+}
+
+// updateRestoreRates applies the registered rates to the downloads that are running or wait for a slot.
+func (s *Service) updateRestoreRates(state *cluster.State) {
+	isUpdated := map[string]bool{}
+	for _, index := range state.Indices {
+		if record := state.Repositories[index.Restore.GetRepository().GetName()]; record != nil && !isUpdated[record.Name] {
+			isUpdated[record.Name] = true
+			s.downloads.getLimits(repository.GetLocationSetting(record)).setRate(getCurrentSettings(state, record).DownloadRate)
 		}
 	}
 }
@@ -50,24 +74,33 @@ func (s *Service) addRestoreJobs(jobs jobSet, state *cluster.State) {
 // restoreCopy loads the copy. It then waits to end the shard's restore, in case the copy is or becomes the primary.
 func (j restoreJob) restoreCopy(ctx context.Context) {
 	for ; ; timeutil.SleepFor(ctx, failedRestoreDelay) {
-		err := j.retryWithRepository(ctx, j.restore.Repository, func(r *repository.Repository) error {
-			return j.downloads.runTransfer(ctx, r, j.source, r.Settings.DownloadRate, func(transfer repository.Transfer) error {
-				return j.installCopy(ctx, transfer)
-			})
-		})
+		j.status.hasReadManifest = false
+		err := j.retryWithRepository(ctx, j.restore.Repository, func(r *repository.Repository) error { return j.attemptRestore(ctx, r) })
 		if err == nil || ctx.Err() != nil {
 			break
+		} else if !j.excludeCopy(ctx, err) {
+			j.reportFailure(ctx, err)
 		}
-		failure := j.describeFailure(fmt.Errorf("shard %d: %w", j.source.Number, err))
-		j.reportFailure(ctx, failure)
 	}
+	j.withdrawFailure(ctx)
 	j.awaitRestoreEnd(ctx)
+}
+
+func (j restoreJob) attemptRestore(ctx context.Context, r *repository.Repository) error {
+	j.withdrawAccessFailure(ctx, r)
+	j.status.hasReadManifest, r.Settings = false, getCurrentSettings(j.Node.GetState(), j.restore.Repository)
+	err := j.downloads.runTransfer(ctx, r, j.source, r.Settings.DownloadRate, func(transfer repository.Transfer) error { return j.installCopy(ctx, transfer) })
+	if errors.Is(err, repository.ErrUnavailable) {
+		j.excludeCopy(ctx, err) // The retries of this error can last for outageTimeout.
+	}
+	return err
 }
 
 func (j restoreJob) readManifest(ctx context.Context, transfer repository.Transfer) (*repository.ShardManifest, error) {
 	manifest, err := transfer.Repository.ReadManifest(ctx, j.restore.SnapshotId, j.source)
 	if err == nil {
 		*j.end = snapshotEnd{manifest.Contents.Summary.Applied, manifest.HistoryNumber}
+		j.status.hasReadManifest = true
 	}
 	return manifest, err
 }
@@ -102,7 +135,11 @@ func (j restoreJob) installCopy(ctx context.Context, transfer repository.Transfe
 	defer releaseSpace()
 	transfer.CheckDownloadStep = checkChunk
 	err = transfer.DownloadTables(ctx, manifest, tables, func(table engine.TableInfo, content io.Reader) error {
-		return j.Engine.StageTable(j.copyID, table, content)
+		err := j.Engine.StageTable(j.copyID, table, content)
+		if err == nil {
+			j.withdrawFailure(ctx)
+		}
+		return err
 	})
 	if err != nil {
 		return err

@@ -26,12 +26,6 @@ func newReportRequest(report *protocol.RestoreReport) *protocol.AdminRequest {
 	return &protocol.AdminRequest{Operation: &protocol.AdminRequest_ReportRestore{ReportRestore: report}}
 }
 
-func (j restoreJob) reportFailure(ctx context.Context, failure string) {
-	j.commitChange(ctx, func(*cluster.State) *protocol.AdminRequest {
-		return newReportRequest(&protocol.RestoreReport{ShardId: j.shardID, Failure: failure})
-	})
-}
-
 func (j restoreJob) buildCompletionReport(state *cluster.State, configVersion uint64) *protocol.RestoreReport {
 	report := &protocol.RestoreReport{ShardId: j.shardID, ConfigVersion: configVersion}
 	if state.HasVersion(cluster.VersionFeedProgress) {

@@ -31,6 +31,8 @@ const (
 	RepositoryReadClock RepositoryOperation = "read_clock"
 	// RepositoryCheckSuccessor reads back the files of shard ShardNumber of Snapshot's only index that its ParentID lacks.
 	RepositoryCheckSuccessor RepositoryOperation = "check_successor"
+	// RepositoryCheckManifest reads the manifest of shard ShardNumber of the index with the uuid Name in Snapshot. It needs cluster version 4.
+	RepositoryCheckManifest RepositoryOperation = "check_manifest"
 )
 
 // RepositoryRequest is the argument of Backend.CallRepository.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,6 +56,34 @@ func TestRestoreStartsAgainAfterTheLossOfAllDisks(t *testing.T) {
 	flipBits()
 	cluster.RequireNoError(devcluster.StartAll(cluster.GetNodes()...))
 	s.waitForText("/restored/_count?timeout=1s", `"count":400`)
+	cluster.RequireGreen()
+	cluster.RequireEqualCopies()
+}
+
+func TestRestoreFollowsAChangedRate(t *testing.T) {
+	t.Parallel()
+	_, s, _ := startWithSnapshot(t, t.TempDir(), "16kb", "1d")
+	s.requireStatus(200, "POST /_snapshot/backups/first/_restore", formatRename("scans", "restored"))
+	s.requireStatus(200, "PUT /_snapshot/backups", `{"type": "fs", "settings": {"location": "backups", "max_restore_bytes_per_sec": "0"}}`)
+	s.waitForText("/restored/_count?timeout=1s", `"count":400`)
+}
+
+func TestRestoreContinuesWithoutANodeThatLacksTheRepository(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	cluster := testcluster.Start(t, devcluster.Options{NodeCount: 3, ControllerCount: 1, NodeFlags: []string{"--repository-path=" + root}})
+	cluster.RequireIndex("scans", 3, 2)
+	s := newSession(t, cluster, cluster.GetNodes()[0])
+	s.writeDocuments("scans", "first", 60)
+	s.requireStatus(200, "PUT /_snapshot/backups", directoryBody)
+	s.requireStatus(200, "PUT /_snapshot/backups/first?wait_for_completion=true", "")
+	node := cluster.GetNodes()[2]
+	cluster.RequireNoError(node.Stop())
+	node.Command[slices.Index(node.Command, "--repository-path="+root)] = "--repository-path=" + t.TempDir()
+	cluster.RequireNoError(node.Start())
+	cluster.RequireGreen()
+	s.requireStatus(200, "POST /_snapshot/backups/first/_restore?wait_for_completion=true&timeout=50s", formatRename("scans", "restored"))
+	s.requireDocuments("restored", s.readDocuments("scans"))
 	cluster.RequireGreen()
 	cluster.RequireEqualCopies()
 }

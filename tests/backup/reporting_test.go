@@ -2,8 +2,10 @@ package backup
 
 import (
 	"errors"
+	"net/http"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 
 	"syncset/internal/testutil"
@@ -66,9 +68,15 @@ func TestGatewayLeavesAPausedNode(t *testing.T) {
 	gateway := newSession(t, cluster, cluster.GetGateways()[0])
 	gateway.requireStatus(200, "GET /_snapshot/backups/_all", "")
 	cluster.RequireNoError(cluster.GetNodes()[2].Pause())
-	for range 30 {
-		gateway.requireStatus(200, "GET /_snapshot/backups/_all?timeout=50s", "")
+	var requests sync.WaitGroup
+	for range 24 {
+		requests.Go(func() {
+			if response, err := gateway.Send(t.Context(), http.MethodGet, "/_snapshot/backups/_all?timeout=30s", nil); err != nil || response.StatusCode != http.StatusOK {
+				t.Errorf("the listing gave %v with err=%v, expected status 200", response, err)
+			}
+		})
 	}
+	requests.Wait()
 	cluster.RequireNoError(cluster.GetNodes()[2].Resume())
 }
 

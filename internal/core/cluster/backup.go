@@ -55,9 +55,7 @@ func (e *editor) reportRestores(reports ...*protocol.RestoreReport) (firstRefusa
 			continue
 		}
 		if report.Failure != "" {
-			index := proto.CloneOf(e.FindIndexByShard(report.ShardId))
-			index.Restore.Failure = report.Failure
-			e.indices.putRecord(index.Name, index)
+			firstRefusal = cmp.Or(firstRefusal, e.reportRestoreFailure(report))
 			continue
 		}
 		// A completion needs the current config_version, because accept_data_loss may have replaced the members by empty copies.
@@ -72,7 +70,8 @@ func (e *editor) reportRestores(reports ...*protocol.RestoreReport) (firstRefusa
 	return firstRefusal
 }
 
-// endIndexRestores clears Index.restore in each index whose last restoring shard is among completedIDs.
+// endIndexRestores clears Index.restore in each index whose last restoring shard is among completedIDs, and
+// otherwise the failure of such a shard.
 func (e *editor) endIndexRestores(completedIDs []protocol.ShardID) {
 	slices.Sort(completedIDs)
 	for _, index := range e.Indices {
@@ -81,6 +80,8 @@ func (e *editor) endIndexRestores(completedIDs []protocol.ShardID) {
 			index = proto.CloneOf(index)
 			index.Restore = nil
 			e.indices.putRecord(index.Name, index)
+		} else if _, hasRecovered := slices.BinarySearch(completedIDs, index.Restore.GetFailedShardId()); hasRecovered {
+			e.setRestoreFailure(index, 0, "")
 		}
 	}
 }

@@ -40,3 +40,45 @@ func TestRestoredShardContinuesTermsAndEndsOnlyAtItsConfigVersion(t *testing.T) 
 		t.Errorf("a recovery of the control plane has lowered primary_term to %d", term)
 	}
 }
+
+func TestRestoreFailuresAndExclusions(t *testing.T) {
+	state := clustertest.BuildCluster(3, 1)
+	state.ClusterVersion = cluster.VersionRestoreRecovery
+	applyChange := func(change *protocol.Change) (isApplied bool) {
+		var results []*protocol.ChangeResult
+		state, _, results = cluster.Apply(state, &protocol.Command{Changes: []*protocol.Change{change}})
+		return results[0].GetError() == protocol.AdminError_ADMIN_ERROR_NONE
+	}
+	applyReport := func(report *protocol.RestoreReport) (isApplied bool) {
+		report.ConfigVersion = state.GetShard(report.ShardId).ConfigVersion
+		return applyChange(clustertest.BuildAdminChange(&protocol.AdminRequest{Operation: &protocol.AdminRequest_ReportRestore{ReportRestore: report}}))
+	}
+	creation := clustertest.BuildIndexCreation("scans", 3, 2)
+	creation.GetAdmin().GetCreateIndex().Restore = &protocol.IndexRestore{}
+	applyChange(creation)
+	applyChange(&protocol.Change{Operation: &protocol.Change_Place{Place: &protocol.Placement{ShardId: 1, ConfigVersion: 1, InitialNodeIds: state.ListLiveNodeIDs()}}})
+	initial := state.GetShard(1)
+	for i, expected := range []bool{true, false} { // The second exclusion would leave fewer than min_in_sync_copies.
+		if applyReport(&protocol.RestoreReport{ShardId: 1, Failure: "refused", ExcludedCopyId: initial.InSync[i].Id, SuccessorCopyId: initial.InSync[2].Id}) != expected {
+			t.Fatalf("exclusion %d gave %v, expected isApplied=%t", i, state.GetShard(1), expected)
+		}
+	}
+	if shard := state.GetShard(1); shard.PrimaryCopyId != initial.InSync[2].Id || shard.PrimaryTerm <= initial.PrimaryTerm || len(shard.Recovering) != 1 || !shard.IsRestoring {
+		t.Fatalf("shard is %v, expected a restoring one with a new primary and a recovering copy", shard)
+	}
+	for _, step := range []struct {
+		report          *protocol.RestoreReport
+		expectedFailure string
+	}{
+		{&protocol.RestoreReport{ShardId: 1, Failure: "first"}, "first"},
+		{&protocol.RestoreReport{ShardId: 2, Failure: "second", WithdrawsFailure: true}, "first"},
+		{&protocol.RestoreReport{ShardId: 1, Failure: "first", WithdrawsFailure: true}, ""},
+		{&protocol.RestoreReport{ShardId: 1, Failure: "third"}, "third"},
+		{&protocol.RestoreReport{ShardId: 2}, "third"},
+		{&protocol.RestoreReport{ShardId: 1}, ""},
+	} {
+		if !applyReport(step.report) || state.Indices["scans"].Restore.Failure != step.expectedFailure {
+			t.Fatalf("after %v the restore is %v, expected failure=%q", step.report, state.Indices["scans"].Restore, step.expectedFailure)
+		}
+	}
+}

@@ -17,7 +17,7 @@ func (e *editor) startHandoff(shard *protocol.Shard, successorID protocol.CopyID
 }
 
 // completeHandoff records the reserved term, if any. The caller has proof that the old primary is
-// fenced: a request of the successor, or a seal reply.
+// fenced: a request of the successor, or a seal reply. Or the shard is still restoring, and serves nothing.
 func (e *editor) completeHandoff(shard *protocol.Shard) {
 	if shard.SuccessorCopyId == 0 {
 		return

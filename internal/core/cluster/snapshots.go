@@ -2,7 +2,6 @@ package cluster
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -79,40 +78,6 @@ func (e *editor) endSnapshotTask(r *protocol.Repository, end *protocol.SnapshotT
 	}
 }
 
-// recordSnapshotResult keeps a failure until complete snapshots have covered each of its indices that still exists.
-// The failure of a scheduled snapshot belongs to its policy instead.
-func (e *editor) recordSnapshotResult(r *protocol.Repository, task *protocol.SnapshotTask) {
-	failedIDs := r.FailedTask.GetParentIds()
-	switch {
-	case task.Failure == "":
-		uncoveredIDs := map[string]string{}
-		for _, index := range e.Indices {
-			_, hasFailed := failedIDs[index.Uuid]
-			if _, isCovered := task.ParentIds[index.Uuid]; hasFailed && !isCovered && index.Deletion == nil {
-				uncoveredIDs[index.Uuid] = ""
-			}
-		}
-		if len(uncoveredIDs) == 0 {
-			r.FailedTask = nil
-		} else {
-			r.FailedTask.ParentIds = uncoveredIDs
-		}
-	case task.PolicyName == "":
-		r.FailedTask = task
-		task.ParentIds = mergeKeys(failedIDs, task.ParentIds)
-	}
-	recordPolicyRun(r, task)
-}
-
-// mergeKeys returns a map with the keys of both arguments, and empty values.
-func mergeKeys(first, second map[string]string) map[string]string {
-	merged := map[string]string{}
-	for _, key := range slices.AppendSeq(slices.Collect(maps.Keys(first)), maps.Keys(second)) {
-		merged[key] = ""
-	}
-	return merged
-}
-
 // deleteSnapshots commits the deletion. The listing job records it in the location, and then requests a cleanup.
 func (e *editor) deleteSnapshots(r *protocol.Repository, deletion *protocol.SnapshotDeletion) *protocol.ChangeResult {
 	hasUnseenRestore := e.HasVersion(VersionRestoreFencesExpiry) && e.GetLastRestoredShardID() > deletion.LastRestoredShardId
@@ -131,9 +96,7 @@ func (e *editor) deleteSnapshots(r *protocol.Repository, deletion *protocol.Snap
 			removeSnapshotTask(r, id)
 			recordPolicyRun(r, task)
 		}
-		if r.FailedTask.GetSnapshotId() == id {
-			r.FailedTask = nil
-		}
+		removeFailures(r, func(failed *protocol.SnapshotTask) bool { return failed.SnapshotId == id })
 	}
 	r.DeletingIds = slices.Compact(slices.Sorted(slices.Values(append(r.DeletingIds, deletion.SnapshotIds...))))
 	requestMaintenance(&r.Listing)

@@ -138,3 +138,29 @@ func TestRestoreRefusesEarlierPolicyDeletion(t *testing.T) {
 		f.requireResult(expected, buildDeletion("backups", new(uint64(0))))
 	}
 }
+
+func TestDeletionEndsOnlyItsOwnFailure(t *testing.T) {
+	for _, failureCount := range []int{2, maxEarlierFailureCount + 3} {
+		f := newSnapshotFixture(t)
+		f.state.ClusterVersion = Version4
+		runTask := func(id, indexUUID, failure string) {
+			task := &protocol.SnapshotTask{SnapshotId: id, StartTimeMs: 1, ParentIds: map[string]string{indexUUID: ""}}
+			f.requireResult(isApplied, f.buildChange(&protocol.SnapshotChange{Operation: &protocol.SnapshotChange_StartTask{StartTask: task}}))
+			f.requireResult(isApplied, f.buildChange(&protocol.SnapshotChange{Operation: &protocol.SnapshotChange_EndTask{EndTask: &protocol.SnapshotTask{SnapshotId: id, Failure: failure}}}))
+		}
+		runTask("sunday", "scans", "disk full")
+		for range failureCount - 1 {
+			runTask("monday", "depots", "disk full")
+		}
+		f.requireResult(isApplied, buildDeletion("backups", nil))
+		for _, indexUUID := range []string{"depots", "scans"} {
+			if tasks := f.state.Repositories["backups"].ListFailedTasks(); len(tasks) != 1 {
+				t.Fatalf("failureCount=%d: before a snapshot of %s the failures are %v, expected that of scans", failureCount, indexUUID, tasks)
+			}
+			runTask("tuesday", indexUUID, "")
+		}
+		if tasks := f.state.Repositories["backups"].ListFailedTasks(); len(tasks) > 0 {
+			t.Errorf("failureCount=%d: the failures are %v, expected none", failureCount, tasks)
+		}
+	}
+}

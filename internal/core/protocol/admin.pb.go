@@ -1159,8 +1159,15 @@ type RestoreReport struct {
 	SeqNo uint64 `protobuf:"varint,11,opt,name=seq_no,json=seqNo,proto3" json:"seq_no,omitempty"`
 	// 1 + the history_id that the shard had then, or zero if the snapshot does not record it.
 	HistoryNumber uint64 `protobuf:"varint,12,opt,name=history_number,json=historyNumber,proto3" json:"history_number,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The remaining fields accompany a failure, and need cluster version 4.
+	// The cause of the failure has ended.
+	WithdrawsFailure bool `protobuf:"varint,20,opt,name=withdraws_failure,json=withdrawsFailure,proto3" json:"withdraws_failure,omitempty"`
+	// Instead of recording the failure, the shard at config_version continues without this member.
+	ExcludedCopyId uint64 `protobuf:"varint,21,opt,name=excluded_copy_id,json=excludedCopyId,proto3" json:"excluded_copy_id,omitempty"`
+	// The member that becomes the primary, if the excluded one is the primary or a handoff is pending.
+	SuccessorCopyId uint64 `protobuf:"varint,22,opt,name=successor_copy_id,json=successorCopyId,proto3" json:"successor_copy_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RestoreReport) Reset() {
@@ -1231,6 +1238,27 @@ func (x *RestoreReport) GetSeqNo() uint64 {
 func (x *RestoreReport) GetHistoryNumber() uint64 {
 	if x != nil {
 		return x.HistoryNumber
+	}
+	return 0
+}
+
+func (x *RestoreReport) GetWithdrawsFailure() bool {
+	if x != nil {
+		return x.WithdrawsFailure
+	}
+	return false
+}
+
+func (x *RestoreReport) GetExcludedCopyId() uint64 {
+	if x != nil {
+		return x.ExcludedCopyId
+	}
+	return 0
+}
+
+func (x *RestoreReport) GetSuccessorCopyId() uint64 {
+	if x != nil {
+		return x.SuccessorCopyId
 	}
 	return 0
 }
@@ -1948,7 +1976,7 @@ const file_admin_proto_rawDesc = "" +
 	"\aindices\x18\x01 \x03(\v2\x0e.syncset.IndexR\aindices\x126\n" +
 	"\x17expected_deletion_count\x18\x02 \x01(\x04R\x15expectedDeletionCount\"B\n" +
 	"\x0eRestoreReports\x120\n" +
-	"\areports\x18\x01 \x03(\v2\x16.syncset.RestoreReportR\areports\"\xbd\x01\n" +
+	"\areports\x18\x01 \x03(\v2\x16.syncset.RestoreReportR\areports\"\xc0\x02\n" +
 	"\rRestoreReport\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12\x18\n" +
@@ -1956,7 +1984,10 @@ const file_admin_proto_rawDesc = "" +
 	"\x04term\x18\n" +
 	" \x01(\x04R\x04term\x12\x15\n" +
 	"\x06seq_no\x18\v \x01(\x04R\x05seqNo\x12%\n" +
-	"\x0ehistory_number\x18\f \x01(\x04R\rhistoryNumber\"\x8a\x01\n" +
+	"\x0ehistory_number\x18\f \x01(\x04R\rhistoryNumber\x12+\n" +
+	"\x11withdraws_failure\x18\x14 \x01(\bR\x10withdrawsFailure\x12(\n" +
+	"\x10excluded_copy_id\x18\x15 \x01(\x04R\x0eexcludedCopyId\x12*\n" +
+	"\x11successor_copy_id\x18\x16 \x01(\x04R\x0fsuccessorCopyId\"\x8a\x01\n" +
 	"\x0fClusterSettings\x12<\n" +
 	"\x06values\x18\x01 \x03(\v2$.syncset.ClusterSettings.ValuesEntryR\x06values\x1a9\n" +
 	"\vValuesEntry\x12\x10\n" +

@@ -59,6 +59,7 @@ func (p *SnapshotPolicy) IsOverdue(nowMilliseconds int64) bool {
 // ListFailedTasks returns the failed snapshots that no complete one has superseded. It omits one that ended before
 // cluster version 3, which recorded no later success, and those of stopped policies.
 func (r *Repository) ListFailedTasks() (tasks []*SnapshotTask) {
+	tasks = append(tasks, r.EarlierFailedTasks...)
 	if r.FailedTask.GetStartTimeMs() != 0 {
 		tasks = append(tasks, r.FailedTask)
 	}

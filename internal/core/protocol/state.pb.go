@@ -662,7 +662,9 @@ type IndexRestore struct {
 	// A reading of this cluster's retention clock, at which each partition has the age that it had in the snapshot.
 	RetentionClockNs int64 `protobuf:"varint,5,opt,name=retention_clock_ns,json=retentionClockNs,proto3" json:"retention_clock_ns,omitempty"`
 	// The latest error of a copy that keeps failing.
-	Failure       string `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
+	Failure string `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
+	// The shard of that copy. Needs cluster version 4.
+	FailedShardId uint64 `protobuf:"varint,7,opt,name=failed_shard_id,json=failedShardId,proto3" json:"failed_shard_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -739,6 +741,13 @@ func (x *IndexRestore) GetFailure() string {
 	return ""
 }
 
+func (x *IndexRestore) GetFailedShardId() uint64 {
+	if x != nil {
+		return x.FailedShardId
+	}
+	return 0
+}
+
 // Repository is a location for snapshots. It needs cluster version 2.
 type Repository struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -758,8 +767,10 @@ type Repository struct {
 	// By index uuid, the start of the newest complete snapshot that has the index, in Unix time.
 	BackupTimesMs map[string]int64  `protobuf:"bytes,9,rep,name=backup_times_ms,json=backupTimesMs,proto3" json:"backup_times_ms,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	Policies      []*SnapshotPolicy `protobuf:"bytes,10,rep,name=policies,proto3" json:"policies,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The failures before failed_task that are neither deleted nor covered, oldest first. Needs cluster version 4.
+	EarlierFailedTasks []*SnapshotTask `protobuf:"bytes,11,rep,name=earlier_failed_tasks,json=earlierFailedTasks,proto3" json:"earlier_failed_tasks,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Repository) Reset() {
@@ -858,6 +869,13 @@ func (x *Repository) GetBackupTimesMs() map[string]int64 {
 func (x *Repository) GetPolicies() []*SnapshotPolicy {
 	if x != nil {
 		return x.Policies
+	}
+	return nil
+}
+
+func (x *Repository) GetEarlierFailedTasks() []*SnapshotTask {
+	if x != nil {
+		return x.EarlierFailedTasks
 	}
 	return nil
 }
@@ -1929,7 +1947,7 @@ const file_state_proto_rawDesc = "" +
 	"\vIndexOrigin\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\tR\n" +
 	"snapshotId\x12*\n" +
-	"\x11source_index_uuid\x18\x02 \x01(\tR\x0fsourceIndexUuid\"\xf5\x01\n" +
+	"\x11source_index_uuid\x18\x02 \x01(\tR\x0fsourceIndexUuid\"\x9d\x02\n" +
 	"\fIndexRestore\x123\n" +
 	"\n" +
 	"repository\x18\x01 \x01(\v2\x13.syncset.RepositoryR\n" +
@@ -1939,7 +1957,8 @@ const file_state_proto_rawDesc = "" +
 	"\x11source_index_uuid\x18\x03 \x01(\tR\x0fsourceIndexUuid\x12\x1b\n" +
 	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12,\n" +
 	"\x12retention_clock_ns\x18\x05 \x01(\x03R\x10retentionClockNs\x12\x18\n" +
-	"\afailure\x18\x06 \x01(\tR\afailure\"\xe5\x04\n" +
+	"\afailure\x18\x06 \x01(\tR\afailure\x12&\n" +
+	"\x0ffailed_shard_id\x18\a \x01(\x04R\rfailedShardId\"\xae\x05\n" +
 	"\n" +
 	"Repository\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1953,7 +1972,8 @@ const file_state_proto_rawDesc = "" +
 	"\acleanup\x18\b \x01(\v2\x17.syncset.MaintenanceJobR\acleanup\x12N\n" +
 	"\x0fbackup_times_ms\x18\t \x03(\v2&.syncset.Repository.BackupTimesMsEntryR\rbackupTimesMs\x123\n" +
 	"\bpolicies\x18\n" +
-	" \x03(\v2\x17.syncset.SnapshotPolicyR\bpolicies\x1a;\n" +
+	" \x03(\v2\x17.syncset.SnapshotPolicyR\bpolicies\x12G\n" +
+	"\x14earlier_failed_tasks\x18\v \x03(\v2\x15.syncset.SnapshotTaskR\x12earlierFailedTasks\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a@\n" +
@@ -2110,19 +2130,20 @@ var file_state_proto_depIdxs = []int32{
 	8,  // 13: syncset.Repository.cleanup:type_name -> syncset.MaintenanceJob
 	22, // 14: syncset.Repository.backup_times_ms:type_name -> syncset.Repository.BackupTimesMsEntry
 	9,  // 15: syncset.Repository.policies:type_name -> syncset.SnapshotPolicy
-	10, // 16: syncset.SnapshotPolicy.last_run:type_name -> syncset.SnapshotTask
-	23, // 17: syncset.SnapshotTask.parent_ids:type_name -> syncset.SnapshotTask.ParentIdsEntry
-	12, // 18: syncset.IndexDeletion.unfenced_shards:type_name -> syncset.UnfencedShard
-	14, // 19: syncset.WitnessLayout.groups:type_name -> syncset.WitnessGroup
-	14, // 20: syncset.WitnessLayout.previous_groups:type_name -> syncset.WitnessGroup
-	15, // 21: syncset.Shard.in_sync:type_name -> syncset.Copy
-	15, // 22: syncset.Shard.recovering:type_name -> syncset.Copy
-	18, // 23: syncset.User.grants:type_name -> syncset.Grant
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	10, // 16: syncset.Repository.earlier_failed_tasks:type_name -> syncset.SnapshotTask
+	10, // 17: syncset.SnapshotPolicy.last_run:type_name -> syncset.SnapshotTask
+	23, // 18: syncset.SnapshotTask.parent_ids:type_name -> syncset.SnapshotTask.ParentIdsEntry
+	12, // 19: syncset.IndexDeletion.unfenced_shards:type_name -> syncset.UnfencedShard
+	14, // 20: syncset.WitnessLayout.groups:type_name -> syncset.WitnessGroup
+	14, // 21: syncset.WitnessLayout.previous_groups:type_name -> syncset.WitnessGroup
+	15, // 22: syncset.Shard.in_sync:type_name -> syncset.Copy
+	15, // 23: syncset.Shard.recovering:type_name -> syncset.Copy
+	18, // 24: syncset.User.grants:type_name -> syncset.Grant
+	25, // [25:25] is the sub-list for method output_type
+	25, // [25:25] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }

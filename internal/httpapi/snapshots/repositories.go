@@ -84,6 +84,7 @@ func (r *request) replaceRepository(name string, definition *protocol.Repository
 			replacement.Policies = expected.GetPolicies()
 			if state.HasVersion(cluster.VersionOrderedSnapshots) && requireWritable(definition) == nil {
 				replacement.FailedTask, replacement.Cleanup = expected.GetFailedTask(), expected.GetCleanup()
+				replacement.EarlierFailedTasks = expected.GetEarlierFailedTasks()
 			}
 			if keepsDeletions {
 				replacement.DeletingIds, replacement.Listing = expected.DeletingIds, expected.Listing

@@ -40,7 +40,7 @@ func (v snapshotView) getFailure() string {
 		return v.Result.Failure
 	}
 	record := v.state.Repositories[v.repositoryName]
-	endedTasks := []*protocol.SnapshotTask{record.GetFailedTask()}
+	endedTasks := append([]*protocol.SnapshotTask{record.GetFailedTask()}, record.GetEarlierFailedTasks()...)
 	for _, policy := range record.GetPolicies() {
 		endedTasks = append(endedTasks, policy.LastRun)
 	}

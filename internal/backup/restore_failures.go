@@ -1,0 +1,98 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"syncset/internal/backup/repository"
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+	"syncset/internal/service"
+)
+
+// withdrawalTimeout bounds the delay of a download while the control plane has no leader.
+const withdrawalTimeout = 5 * time.Second
+
+// restoreStatus changes only while the job downloads no file.
+type restoreStatus struct {
+	// hasReadManifest is false if the latest attempt has failed before any download.
+	hasReadManifest bool
+	// failure is the latest one that was reported. isAccessFailure is set if its attempt had not read the manifest.
+	failure         string
+	isAccessFailure bool
+}
+
+func (j restoreJob) buildFailureReport(cause error) *protocol.RestoreReport {
+	return &protocol.RestoreReport{ShardId: j.shardID, Failure: j.describeFailure(fmt.Errorf("shard %d: %w", j.source.Number, cause))}
+}
+
+func (j restoreJob) reportFailure(ctx context.Context, cause error) {
+	report := j.buildFailureReport(cause)
+	j.status.failure, j.status.isAccessFailure = report.Failure, !j.status.hasReadManifest
+	j.commitChange(ctx, func(*cluster.State) *protocol.AdminRequest { return newReportRequest(report) })
+}
+
+// canWithdrawFailure reports whether the index shows this job's failure. A copy that still fails repeats its own report.
+func (j restoreJob) canWithdrawFailure() bool {
+	state := j.Node.GetState()
+	return j.status.failure != "" && state.HasVersion(cluster.VersionRestoreRecovery) && state.FindIndexByShard(j.shardID).GetRestore().GetFailure() == j.status.failure
+}
+
+// withdrawFailure ignores errors, because the next table, or the end of the shard's restore, withdraws the failure too.
+func (j restoreJob) withdrawFailure(ctx context.Context) {
+	if j.canWithdrawFailure() {
+		ctx, cancel := context.WithTimeout(ctx, withdrawalTimeout)
+		defer cancel()
+		_ = j.sendRequest(ctx, newReportRequest(&protocol.RestoreReport{ShardId: j.shardID, Failure: j.status.failure, WithdrawsFailure: true}))
+	}
+}
+
+// withdrawAccessFailure precedes the wait for a slot, which can last as long as the whole restore.
+func (j restoreJob) withdrawAccessFailure(ctx context.Context, r *repository.Repository) {
+	if !j.status.isAccessFailure || !j.canWithdrawFailure() {
+		return
+	} else if _, err := r.ReadManifest(ctx, j.restore.SnapshotId, j.source); err == nil {
+		j.withdrawFailure(ctx)
+	}
+}
+
+// excludeCopy lets the shard continue without this copy if it cannot read the manifest, and min_in_sync_copies other
+// members can. It reports whether the shard no longer waits for the copy.
+func (j restoreJob) excludeCopy(ctx context.Context, cause error) bool {
+	state := j.Node.GetState()
+	shard := state.GetShard(j.shardID)
+	if j.status.hasReadManifest || !state.HasVersion(cluster.VersionRestoreRecovery) || !shard.GetIsRestoring() {
+		return false
+	} else if shard.FindMember(j.copyID) == nil {
+		return true
+	} else if len(shard.InSync) <= int(shard.MinInSyncCopies) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var readerIDs []protocol.CopyID
+	for _, member := range shard.InSync {
+		if member.Id != j.copyID && state.IsCopyStarted(member) && j.canReadManifest(ctx, member.NodeId) {
+			readerIDs = append(readerIDs, member.Id)
+		}
+	}
+	if len(readerIDs) < max(int(shard.MinInSyncCopies), 1) {
+		return false
+	}
+	report := j.buildFailureReport(cause)
+	report.ConfigVersion, report.ExcludedCopyId, report.SuccessorCopyId = shard.ConfigVersion, j.copyID, readerIDs[0]
+	if j.sendRequest(ctx, newReportRequest(report)) != nil {
+		return false
+	}
+	j.Logger.Warn("a restore continues without this node's copy", "shard", j.shardID, "copy", j.copyID, "error", cause)
+	return true
+}
+
+func (j restoreJob) canReadManifest(ctx context.Context, nodeID protocol.NodeID) bool {
+	response, err := j.Node.CallRepository(ctx, nodeID, &service.RepositoryRequest{
+		Operation: service.RepositoryCheckManifest, Repository: j.restore.Repository,
+		Snapshot: &service.Backup{ID: j.restore.SnapshotId}, Name: j.source.IndexUUID, ShardNumber: j.source.Number,
+	})
+	return err == nil && response.Failure == ""
+}

@@ -1,0 +1,52 @@
+package cluster
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"syncset/internal/core/protocol"
+)
+
+// VersionRestoreRecovery has IndexRestore.failed_shard_id, and the fields of RestoreReport that accompany a failure.
+const VersionRestoreRecovery = Version4
+
+// reportRestoreFailure applies a report with a failure to a restoring shard.
+func (e *editor) reportRestoreFailure(report *protocol.RestoreReport) *protocol.ChangeResult {
+	switch index := e.FindIndexByShard(report.ShardId); {
+	case !e.HasVersion(VersionRestoreRecovery):
+		e.setRestoreFailure(index, 0, report.Failure)
+	case report.ExcludedCopyId != 0:
+		return e.excludeRestoringMember(report)
+	case !report.WithdrawsFailure:
+		e.setRestoreFailure(index, report.ShardId, report.Failure)
+	case index.Restore.Failure == report.Failure:
+		e.setRestoreFailure(index, 0, "")
+	}
+	return nil
+}
+
+func (e *editor) setRestoreFailure(index *protocol.Index, shardID protocol.ShardID, failure string) {
+	index = proto.CloneOf(index)
+	index.Restore.FailedShardId, index.Restore.Failure = shardID, failure
+	e.indices.putRecord(index.Name, index)
+}
+
+// excludeRestoringMember makes a member a recovering copy, which the primary rebuilds after the restore. A primary is
+// replaced without seal replies: the shard has served no request, and a verified member has every committed entry.
+func (e *editor) excludeRestoringMember(report *protocol.RestoreReport) *protocol.ChangeResult {
+	shard, refusal := e.checkConfigVersion(report.ShardId, report.ConfigVersion)
+	if refusal != nil {
+		return refusal
+	}
+	successor := shard.FindMember(report.SuccessorCopyId)
+	if shard.FindMember(report.ExcludedCopyId) == nil || len(shard.InSync) <= int(shard.MinInSyncCopies) ||
+		successor == nil || successor.Id == report.ExcludedCopyId || !e.IsCopyStarted(successor) {
+		return refuseInvalid("shard %d cannot continue with copy %d instead of copy %d", shard.Id, report.SuccessorCopyId, report.ExcludedCopyId)
+	}
+	shard = e.editShard(shard)
+	if shard.PrimaryCopyId == report.ExcludedCopyId || shard.SuccessorCopyId != 0 {
+		e.completeHandoff(shard) // A reserved term is never used twice.
+		e.startTerm(shard, shard.FindMember(successor.Id))
+	}
+	retainMembers(shard, func(member *protocol.Copy) bool { return member.Id != report.ExcludedCopyId })
+	return nil
+}
