@@ -40,3 +40,8 @@ The follower was not behind, so the primary sent no probe, and the next write wo
 
 A remaining copy now counts unless its disk is still full, and a dropped one is exempt if its node was replaced when the leader planned. With the planner's three rack rules for
 dropped copies removed, the old and the new check fail the same 53 of 5,000 seeds.
+
+## 166847, at a later commit: a stalled member cost a rack
+
+A shard had three started members in two racks, and an unverified one in the third, whose disk stalled. The planner waits only for a copy that can catch up, so it dropped that one as the surplus.
+It now removes such a member from `in_sync` and keeps it as a recovering copy, unless its disk is full. `TestStalledMemberKeepsTheOnlyCopyOfItsRack` fails without that.

@@ -206,6 +206,22 @@ func TestMoveToAnotherRackReplacesACopyThatSharesARack(t *testing.T) {
 	}
 }
 
+func TestStalledMemberKeepsTheOnlyCopyOfItsRack(t *testing.T) {
+	f := newFixture(t, placement.Options{MaxRecoveriesPerNode: 1}, 4, 3)
+	f.applyChanges(clustertest.BuildIndexCreation("scans", 1, 2))
+	// Nodes 1 and 4 share a rack. Node 2 restarts, and stalls before its copy is verified.
+	f.applyPlacements(&protocol.Placement{ShardId: 1, ConfigVersion: 1, InitialNodeIds: []protocol.NodeID{1, 2, 3, 4}})
+	f.applyChanges(clustertest.BuildRegistration(2, 2, 3, 99))
+	f.planner.SetNodeCondition(2, placement.NodeCondition{IsUp: true})
+	f.applyPlacements(f.buildPlan(false).Placements...)
+	if shard := f.state.GetShard(1); len(shard.InSync) != 3 || shard.FindCopy(2) == nil {
+		t.Fatalf("shard={%v}, expected three members, and copy 2 as recovering", shard)
+	}
+	if steps := f.buildPlan(false).Placements; len(steps) > 0 {
+		t.Fatalf("placements=%v, expected none", steps)
+	}
+}
+
 func TestRestoringCopiesTakeNoRecoverySlots(t *testing.T) {
 	f := newFixture(t, placement.Options{MaxRecoveriesPerNode: 1}, 3, 3)
 	restore := clustertest.BuildIndexCreation("archive", 6, 1)

@@ -130,14 +130,18 @@ func (p *Planner) planShardRepair(plan *Plan, shard *protocol.Shard) {
 	placement.AddedNodeIds = p.planNewCopies(shard, copies)
 	awaitsRack := slices.ContainsFunc(entry.holders, func(node *nodeEntry) bool { return node.canCatchUp() && addsRack(node) })
 	if isComplete && !awaitsRack && len(shard.InSync) > int(shard.TargetCopyCount) || p.hasReplacedFullMember(shard) {
-		// A surplus primary waits until planPrimaryMove has handed it off.
-		if surplus := p.chooseSurplusMember(shard); surplus.Id != shard.PrimaryCopyId {
+		surplus := p.chooseSurplusMember(shard)
+		switch node := p.nodes[surplus.NodeId]; {
+		case surplus.Id == shard.PrimaryCopyId: // It waits until planPrimaryMove has handed it off.
+		case addsRack(node) && !node.condition.IsDiskFull: // It stays as a recovering copy, for its rack.
+			placement.FailedCopyIds = append(placement.FailedCopyIds, surplus.Id)
+		default:
 			placement.DroppedCopyIds = append(placement.DroppedCopyIds, surplus.Id)
 			entry.moveSource = p.nodes[surplus.NodeId]
 			p.countShard(shard.Id, shard)
 		}
 	}
-	if len(placement.AddedNodeIds)+len(placement.DroppedCopyIds) > 0 {
+	if len(placement.AddedNodeIds)+len(placement.DroppedCopyIds)+len(placement.FailedCopyIds) > 0 {
 		plan.Placements = append(plan.Placements, placement)
 	}
 }
