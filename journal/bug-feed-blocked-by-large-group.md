@@ -9,8 +9,8 @@ fail.
 by raising its `IgnoredSeqNo` by one, which a primary of `99148f8` understands, and the reader itself refuses a removal at that `seq_no`. Opening the
 window in the reader would have needed the term of its end.
 
-A shard that fails after it was given the whole page now returns the page to the others. Cluster version 2 has no `IgnoredSeqNo`, so the 413 remains
-there. The audit accepts it only in an upgrade from that version.
+A shard that fails after it was given the whole page now returns the page to the others. Cluster version 2 has no `IgnoredSeqNo`, and needed
+[its own fix](bug-large-group-blocks-feed-at-version-2.md). The audit accepts the 413 only in an upgrade from that version.
 
 **Test.** `TestFeedPassesAGroupThatExceedsTheMemoryOfARequest`, which I saw fail without the fix.
 

@@ -24,6 +24,9 @@ The margin of `GetGoMemoryLimit` is unchanged. The changes were measured only to
 A replica's busy flag takes a round trip, so many nodes can each send it one more window.
 
 **Tests.** `TestLinksKeepNoCopyOfALargeMessage`, `TestLargeRecordsAreBufferedSeparately` and `TestUncommittedEntriesOfReplicasCountTowardTheMergeBudget` fail without their change.
-`TestAllocationBeyondTheMemoryLimitWaitsForACollection`, `TestLargeMergeChecksTheHeap` and `TestRetryOfRefusedUpdateLoadsNoDocument` cover the rest.
+`TestLogBacklogMakesTheNodeBusy`, `TestAllocationBeyondTheMemoryLimitWaitsForACollection`, `TestLargeMergeChecksTheHeap` and `TestRetryOfRefusedUpdateLoadsNoDocument` cover the rest.
 
 **Cost.** Fewer concurrent large updates, forced collections near the limit (at most one per 8 MiB of large allocations), and a log sync per 8 MiB of a batch. No format changes.
+
+**Measured** on 32 cores with a load average of about 170. 20 runs of the subtest `shards=48,size=15728640/update` peaked at 410 to 421 MiB, and 14 runs on three nodes with replicas at 389 to 427.
+Four runs before this fix peaked at 457 to 562. The 60 updates got 28 to 64 refusals, where they had got 11 to 44. In two of 15 runs, two or three of them had an unknown outcome.

@@ -9,3 +9,5 @@ faster than a collection on busy cores completed. Links and the local link also 
 all allocate through `resources.ReserveHeap`.
 
 **Failed attempts.** Pooled buffers left the peak at 1,415 MiB. A heap check after large reads and scans, without the socket readers and without making other allocations wait, left it at 1,209.
+
+**Measured** on a busy machine: five runs peaked at 879 to 915 MiB, and no node was declared down. A run before the fix peaked at 1,284, with three such declarations. Most requests of this overload still fail.
