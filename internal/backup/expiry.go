@@ -3,6 +3,8 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -129,32 +131,53 @@ type indexExpiry struct {
 }
 
 // groupExpiriesByIndex counts the source of a restored index as its first snapshot, although that has another uuid.
+// A snapshot from after a data loss replaces none from before it, so each history of an index also has a group of its own.
 func groupExpiriesByIndex(state *cluster.State, snapshots []*service.Backup, expiredIDs []string) map[string]indexExpiry {
 	expiries := map[string]indexExpiry{}
 	for _, index := range state.Indices {
 		if id := index.Origin.GetSnapshotId(); slices.Contains(expiredIDs, id) {
-			expiries[index.Uuid] = indexExpiry{expiredIDs: []string{id}}
+			firstHistories := slices.Repeat([]uint64{schedule.FirstHistoryNumber}, int(index.GetSettings().GetShardCount()))
+			for _, key := range listExpiryKeys(index.Uuid, firstHistories) {
+				expiries[key] = indexExpiry{index: service.SnapshotIndex{UUID: index.Uuid}, expiredIDs: []string{id}}
+			}
 		}
 	}
 	for _, snapshot := range snapshots {
+		if !snapshot.IsComplete() {
+			continue
+		}
 		isExpired := slices.Contains(expiredIDs, snapshot.ID)
 		for _, index := range snapshot.Indices {
-			expiry, exists := expiries[index.UUID]
-			switch {
-			case !snapshot.IsComplete() || !isExpired && !exists:
-				continue
-			case isExpired:
-				expiry.expiredIDs = append(expiry.expiredIDs, snapshot.ID)
-			case expiry.isLastExpired:
-				expiry.successorIDs = []string{snapshot.ID}
-			default:
-				expiry.successorIDs = append(expiry.successorIDs, snapshot.ID)
+			for _, key := range listExpiryKeys(index.UUID, snapshot.Result.HistoryNumbers[index.UUID]) {
+				if expiry, exists := expiries[key]; exists || isExpired {
+					expiry.addSnapshot(snapshot.ID, index, isExpired)
+					expiries[key] = expiry
+				}
 			}
-			expiry.index, expiry.isLastExpired = index, isExpired
-			expiries[index.UUID] = expiry
 		}
 	}
+	maps.DeleteFunc(expiries, func(key string, expiry indexExpiry) bool {
+		whole := expiries[expiry.index.UUID]
+		return key != expiry.index.UUID && slices.Equal(expiry.expiredIDs, whole.expiredIDs) && slices.Equal(expiry.successorIDs, whole.successorIDs)
+	})
 	return expiries
+}
+
+// listExpiryKeys returns the key of all snapshots of an index, and that of the snapshots with these historyNumbers.
+func listExpiryKeys(indexUUID string, historyNumbers []uint64) []string {
+	return []string{indexUUID, fmt.Sprint(indexUUID, historyNumbers)}
+}
+
+func (e *indexExpiry) addSnapshot(id string, index service.SnapshotIndex, isExpired bool) {
+	switch {
+	case isExpired:
+		e.expiredIDs = append(e.expiredIDs, id)
+	case e.isLastExpired:
+		e.successorIDs = []string{id}
+	default:
+		e.successorIDs = append(e.successorIDs, id)
+	}
+	e.index, e.isLastExpired = index, isExpired
 }
 
 // excludeLastRestorable removes from expiredIDs the snapshots of each index that has later snapshots, of which none

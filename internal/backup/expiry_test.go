@@ -188,3 +188,26 @@ func TestKeptSnapshotIsNoSuccessorOfANewerOne(t *testing.T) {
 		t.Errorf("successorIDs=%v, expected only the newest snapshot", expiry.successorIDs)
 	}
 }
+
+func TestSnapshotAfterADataLossIsNoSuccessor(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		f := newExpiryFixture(t)
+		for _, snapshot := range f.snapshots {
+			snapshot.Result.HistoryNumbers["scans"] = []uint64{1}
+		}
+		// The third snapshot has the id of the first, so that it is readable.
+		afterLoss := &service.Backup{ID: f.snapshots[0].ID, Indices: f.snapshots[1].Indices, Result: &service.SnapshotResult{HistoryNumbers: map[string][]uint64{"scans": {8}}}}
+		f.snapshots[0].ID = "expired"
+		if isRestored {
+			f.snapshots[0].Indices[0].UUID, f.node.state.Indices["scans"].Origin = "deleted", &protocol.IndexOrigin{SnapshotId: "expired"}
+		}
+		snapshots := append(f.snapshots, afterLoss)
+		if ids := f.excludeLastRestorable(t.Context(), snapshots, []string{"expired"}); len(ids) != 1 {
+			t.Errorf("isRestored=%t: the policy keeps a snapshot with a readable successor", isRestored)
+		}
+		f.corruptObject(t, "manifests/"+f.snapshots[1].ID+"/metadata")
+		if ids := f.excludeLastRestorable(t.Context(), snapshots, []string{"expired"}); len(ids) > 0 {
+			t.Errorf("isRestored=%t: the policy deletes the last restorable snapshot from before the loss", isRestored)
+		}
+	}
+}

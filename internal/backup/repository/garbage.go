@@ -219,7 +219,7 @@ func (c *cleanup) findUnusedParts(ctx context.Context, shardName string) (map[st
 		err := c.readJSON(ctx, path.Join(manifestDirectory, id, shardName), &manifest)
 		switch {
 		case errors.Is(err, fs.ErrNotExist) && c.records.hasRecord(id, deletedSuffix):
-			// A parent without a manifest was removed before its child started, so the child does not use it.
+			return nil, nil // The running child may have read the manifest before its loss, so the files stay until it ends.
 		case errors.Is(err, ErrCorrupt):
 			return nil, c.recordManifestError(ctx, err)
 		case err != nil:

@@ -48,6 +48,12 @@ func openBucket(config *S3Config, settings *Settings) (_ store, err error) {
 	return s, cmp.Or(err, s3utils.CheckValidBucketName(s.bucket))
 }
 
+// isBareNotFound reports whether err is a 404 that may come from a proxy. The library gives it the code of a missing object.
+func isBareNotFound(err error) bool {
+	response := minio.ToErrorResponse(err)
+	return response.StatusCode == http.StatusNotFound && response.XMLName.Local == ""
+}
+
 // classifyS3Error wraps ErrUnavailable unless the server, or the node's configuration, refuses the request.
 func classifyS3Error(err error) error {
 	response := minio.ToErrorResponse(err)
@@ -55,6 +61,8 @@ func classifyS3Error(err error) error {
 	switch status := response.StatusCode; {
 	case err == nil:
 		return nil
+	case isBareNotFound(err):
+		return fmt.Errorf("%w: a response has the status 404, but no S3 error", ErrUnavailable)
 	case response.Code == minio.NoSuchKey:
 		return errObjectMissing
 	case response.Code == "InvalidObjectState":
@@ -96,11 +104,20 @@ func (s *bucketStore) readObject(ctx context.Context, name string, offset int64,
 	body, _, _, err := s.client.GetObject(ctx, s.bucket, path.Join(s.basePath, name), options)
 	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
 		return nil // The object ends at offset.
+	} else if isBareNotFound(err) && s.isUnlisted(ctx, name) {
+		return errObjectMissing
 	} else if err == nil {
 		defer body.Close()
 		_, err = copyInSteps(output, body)
 	}
 	return classifyS3Error(err)
+}
+
+// isUnlisted reports whether a successful listing lacks the object.
+func (s *bucketStore) isUnlisted(ctx context.Context, name string) bool {
+	isListed := false
+	err := s.listObjects(ctx, path.Dir(name), path.Base(name), func(listed string, _ objectInfo) { isListed = isListed || listed == path.Base(name) })
+	return err == nil && !isListed
 }
 
 func (s *bucketStore) listObjects(ctx context.Context, directory, prefix string, visit func(string, objectInfo)) error {

@@ -177,3 +177,20 @@ func TestInvalidS3SettingsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestBare404ProvesNoLoss(t *testing.T) {
+	f, bucket, injector := newBucketFixture(t)
+	var requestCount atomic.Int32
+	injector.Server = http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if strings.HasSuffix(request.URL.Path, "/missing") || strings.HasSuffix(request.URL.Path, "/name") && requestCount.Add(1)%2 == 1 {
+			w.WriteHeader(http.StatusNotFound)
+		} else {
+			bucket.ServeHTTP(w, request)
+		}
+	})
+	testutil.RequireNoError(t, f.writeJSON(t.Context(), "name", true))
+	testutil.RequireNoError(t, f.readJSON(t.Context(), "name", new(bool)))
+	if err := f.readJSON(t.Context(), "missing", new(bool)); !errors.Is(err, errObjectMissing) {
+		t.Errorf("err=%v, expected errObjectMissing", err)
+	}
+}

@@ -55,3 +55,14 @@ func TestSnapshotIsFoundByItsListedName(t *testing.T) {
 		}
 	}
 }
+
+func TestLostManifestOfAParentFreesNoFileOfItsChild(t *testing.T) {
+	f, ctx := newFixture(t), t.Context()
+	parentID, _ := f.takeSnapshot("parent", "shared")
+	child, upload := f.startSnapshot("child", 1)
+	testutil.RequireNoError(t, uploadSource(ctx, upload, &fakeSource{tables: []string{"shared"}}))
+	testutil.RequireNoError(t, f.deleteObjects(ctx, path.Join(manifestDirectory, parentID), []string{testShard.String()}))
+	f.deleteAndCleanUp(parentID)
+	testutil.RequireNoError(t, f.CompleteSnapshot(ctx, child))
+	f.requireTables(child.ID, "shared")
+}

@@ -14,8 +14,8 @@ import (
 // maxFailedCount bounds the failed snapshots that a policy keeps until one completes, which adopts their files.
 const maxFailedCount = 8
 
-// firstHistoryNumber is the ShardManifest.HistoryNumber of a shard that has never accepted a data loss.
-const firstHistoryNumber = 1
+// FirstHistoryNumber is the ShardManifest.HistoryNumber of a shard that has never accepted a data loss.
+const FirstHistoryNumber = 1
 
 // FindNewestBackups maps the uuid of each index in state to its newest complete snapshot, if it has one. snapshots
 // must be ordered oldest first.
@@ -54,7 +54,7 @@ func listEndedHistoryBackups(state *cluster.State, index *protocol.Index, snapsh
 				isHistoryVisited[historyNumber], ids = true, append(ids, snapshot.ID)
 			}
 		}
-		if index.Origin != nil && !isHistoryVisited[firstHistoryNumber] {
+		if index.Origin != nil && !isHistoryVisited[FirstHistoryNumber] {
 			ids = append(ids, index.Origin.SnapshotId)
 		}
 	}

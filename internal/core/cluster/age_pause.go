@@ -50,10 +50,16 @@ func shiftStamp(pause *protocol.AgePause, stamp int64) time.Duration {
 
 // ExcludeAgePause returns the summary of a copy of index, with stamps that need no Index.age_pause. A snapshot stores it.
 func (s *State) ExcludeAgePause(index *protocol.Index, summary partition.Summary) partition.Summary {
-	summary = summary.Clone()
+	summary, endTime := summary.Clone(), s.RetentionClock
+	// An open pause counts as ending now. That of a restore can start after the committed clock.
+	if pause := index.GetAgePause(); pause != nil && !pause.HasEnded {
+		index, endTime = proto.CloneOf(index), max(endTime, time.Duration(pause.StartNs))
+		index.AgePause.HasEnded, index.AgePause.EndNs = true, int64(endTime)
+	}
 	for i := range summary.Closed {
 		if closed := &summary.Closed[i]; closed.IsStamped {
-			closed.Stamp = int64(min(GetAgeStart(index, closed.Stamp), s.RetentionClock))
+			age := endTime - min(GetAgeStart(index, closed.Stamp), endTime)
+			closed.Stamp = int64(s.RetentionClock - age)
 		}
 	}
 	return summary

@@ -64,3 +64,15 @@ func TestOnlyTimeWithARetentionAgesDocuments(t *testing.T) {
 		}
 	}
 }
+
+func TestSnapshotDuringAnOpenPauseKeepsAges(t *testing.T) {
+	const age = 300
+	state := &cluster.State{RetentionClock: 1000}
+	for _, startNs := range []int64{400, 1050} {
+		index := &protocol.Index{Settings: &protocol.IndexSettings{RetentionNs: 1}, AgePause: &protocol.AgePause{StartNs: startNs}}
+		summary := partition.Summary{Closed: []partition.Partition{{Stamp: startNs - age, IsStamped: true}}}
+		if stamp := state.ExcludeAgePause(index, summary).Closed[0].Stamp; stamp != 1000-age || index.AgePause.HasEnded {
+			t.Errorf("startNs=%d: stamp=%d and pause=%v, expected %d and an open pause", startNs, stamp, index.AgePause, 1000-age)
+		}
+	}
+}
