@@ -111,13 +111,19 @@ func newExportCommand() *cobra.Command {
 		},
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			var documentCount int
+			ctx := command.Context()
+			if !signal.Ignored(syscall.SIGHUP) { // A closed terminal must not leave output that looks complete. nohup keeps its effect.
+				var stop func()
+				ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+				defer stop()
+			}
 			if outputPath != standardStreamPath || !term.IsTerminal(int(os.Stdout.Fd())) {
 				options.Progress = getProgressTerminal()
 			}
 			if outputPath == standardStreamPath {
-				documentCount, err = transfer.Export(command.Context(), options, command.OutOrStdout())
+				documentCount, err = transfer.Export(ctx, options, command.OutOrStdout())
 			} else {
-				documentCount, err = transfer.ExportFile(command.Context(), options, outputPath)
+				documentCount, err = transfer.ExportFile(ctx, options, outputPath)
 			}
 			if err == nil {
 				fmt.Fprintf(command.ErrOrStderr(), "%d exported\n", documentCount)

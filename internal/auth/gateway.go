@@ -35,6 +35,9 @@ func (p gatewayPrincipal) IsAllowedOnAnyIndex(role rest.Role) bool {
 	return p.user.IsAllowedOnAnyIndex(role) && p.gateway.IsAllowedOnAnyIndex(role)
 }
 
+// GetUser returns the user's own rights.
+func (p gatewayPrincipal) GetUser() rest.Principal { return p.user }
+
 // DescribeLimit ends the reason of a 403.
 func (p gatewayPrincipal) DescribeLimit() string {
 	return ", for both the user and this gateway, whose certificate grants [" + strings.Join(access.Grants(p.gateway.Grants).FormatTexts(), ",") + "]"

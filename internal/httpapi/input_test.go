@@ -3,6 +3,7 @@ package httpapi_test
 import (
 	"bufio"
 	"compress/gzip"
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -168,6 +169,23 @@ func requireRawStatus(t *testing.T, connection net.Conn, expectedStatus int) {
 }
 
 const rawBulkHeader = "POST /scans/_bulk HTTP/1.1\r\nHost: localhost\r\nContent-Type: application/json\r\n"
+
+func TestGzipBodyThatEndsBetweenMembersStoresNothing(t *testing.T) {
+	client, _ := startServer(t)
+	var padding strings.Builder
+	for range 2000 { // The server buffers a small body before it calls the handler.
+		padding.WriteString(rand.Text())
+	}
+	member := compressText(t, fmt.Sprintf("{\"index\":{}}\n{\"padding\":%q}\n", padding.String()))
+	connection := dialServer(t, client)
+	fmt.Fprintf(connection, "%sContent-Encoding: gzip\r\nContent-Length: %d\r\n\r\n%s", rawBulkHeader, 2*len(member), member)
+	if err := connection.CloseWrite(); err != nil {
+		t.Fatal(err)
+	}
+	requireRawStatus(t, connection, 400)
+	client.RequireStatus(404, "HEAD /scans", "")
+	client.RequireStatus(200, "POST /scans/_bulk", member+member, "Content-Encoding", "gzip")
+}
 
 func TestIncompleteRequestsStoreNothing(t *testing.T) {
 	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend(), TransferTimeout: time.Second})

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/apitest"
 	"syncset/internal/httpapi/rest"
@@ -69,6 +71,17 @@ func TestForcedVersionNeedsAdministrator(t *testing.T) {
 	administrator.RequireStatus(400, "POST /scans/_update/state?version_type=force&version=1", `{"doc":{}}`)
 	administrator.RequireStatus(400, "GET /scans/_doc/state?version_type=force&version=1", "")
 	administrator.RequireStatus(400, "POST /scans/_mget", `{"docs":[{"_id":"state","version_type":"force","version":1}]}`)
+}
+
+func TestMaxPrimaryTermNeedsEveryNodeUpgraded(t *testing.T) {
+	const requestLine = "PUT /scans/_doc/a?version_type=external&version=1&max_primary_term=1"
+	backend := apitest.NewUnfinalizedBackend()
+	client := apitest.StartServer(t, httpapi.Options{Backend: backend})
+	client.RequireStatus(201, requestLine, "{}")
+	registration := clustertest.BuildRegistration(99, 99, 3, 99)
+	registration.GetRegisterNode().MaxClusterVersion = cluster.Version3
+	backend.ApplyChange(registration)
+	client.RequireStatus(400, requestLine, "{}")
 }
 
 func TestClockChecksAndProtectionNeedVersion3(t *testing.T) {

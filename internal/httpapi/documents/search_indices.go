@@ -30,6 +30,9 @@ func (h *handlers) executeSearch(call *rest.Call, s *search) (searchResult, erro
 // on the absence of an index needs a catalog check, which runs beside the reads.
 func (h *handlers) searchIndices(call *rest.Call, s *search, isListConfirmed bool) (searchResult, error) {
 	state, indices, err := h.catalog.ResolveUsableIndices(call)
+	if err == nil {
+		err = authorizeExpansion(call, state, indices)
+	}
 	if err != nil {
 		return searchResult{}, err
 	}
@@ -47,6 +50,21 @@ func (h *handlers) searchIndices(call *rest.Call, s *search, isListConfirmed boo
 	}
 	result.indices = indices
 	return result, err
+}
+
+// authorizeExpansion refuses a search of all indices if a gateway's certificate has excluded one that the user may read.
+func authorizeExpansion(call *rest.Call, state *cluster.State, indices []*protocol.Index) error {
+	principal := call.Principal
+	limited, isLimited := principal.(interface{ GetUser() rest.Principal })
+	if !isLimited {
+		return nil
+	}
+	call.Principal = limited.GetUser()
+	userIndices, err := catalog.ExpandIndices(call, state)
+	if call.Principal = principal; err == nil && len(userIndices) > len(indices) {
+		return call.NewForbiddenError("*")
+	}
+	return err
 }
 
 // planCallReads is planReads with the call's routing and preference parameters, and without empty shards.

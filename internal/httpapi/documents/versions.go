@@ -24,6 +24,12 @@ func checkVersion(indexCatalog *catalog.IndexResolver, item *item) error {
 	if !item.write.Condition.IsExternal() {
 		return nil
 	}
+	// An earlier release's primary would ignore the term. A recovery must not need finalize-upgrade, which needs every node.
+	if state := indexCatalog.GetState(); item.write.IfPosition.Term != 0 && !state.HasVersion(cluster.Version4) {
+		if names := state.ListOutdatedNodes(cluster.Version4); len(names) > 0 {
+			return rest.NewArgumentError("[max_primary_term] needs every node upgraded, but node [%s] last ran the previous release", names[0])
+		}
+	}
 	unit := catalog.GetVersionTimeUnit(item.index)
 	if unit == 0 {
 		return nil

@@ -87,6 +87,21 @@ func newTooLargeError(format string, arguments ...any) *Error {
 
 var gzipReaderPool = sync.Pool{New: func() any { return &gzip.Reader{} }}
 
+// sizedReader fails if its input ends early. A decompressor accepts the end of any gzip member as that of the body.
+type sizedReader struct {
+	reader io.Reader
+	// remainingSize is negative for a chunked body, which has its own terminator.
+	remainingSize int
+}
+
+func (r *sizedReader) Read(buffer []byte) (int, error) {
+	count, err := r.reader.Read(buffer)
+	if r.remainingSize -= count; r.remainingSize > 0 && errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return count, err
+}
+
 func (c *Call) readBody() error {
 	header := &c.HTTP.Request.Header
 	reader, contentLength := c.HTTP.RequestBodyStream(), header.ContentLength()
@@ -101,7 +116,7 @@ func (c *Call) readBody() error {
 	case bytes.EqualFold(encoding, []byte("gzip")):
 		decompressor := gzipReaderPool.Get().(*gzip.Reader)
 		defer gzipReaderPool.Put(decompressor)
-		if err := decompressor.Reset(reader); errors.Is(err, io.EOF) {
+		if err := decompressor.Reset(&sizedReader{reader, contentLength}); errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
 			return newBodyReadError(err)

@@ -8,12 +8,15 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 
 	"github.com/klauspost/compress/gzip"
 
 	"syncset/internal/datadir"
 )
+
+var descriptorPattern = regexp.MustCompile(`^/(dev/std(out|err)|(dev|proc/[^/]+)/fd/\d+)$`)
 
 // ExportFile is Export to a file, as described by WriteFile.
 func ExportFile(ctx context.Context, options Options, path string) (documentCount int, err error) {
@@ -44,8 +47,8 @@ func writeOutputFile(path string, writeContent func(*os.File) error) error {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return err
-	case !info.Mode().IsRegular(): // A rename would replace the pipe or device.
-		file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	case !info.Mode().IsRegular() || descriptorPattern.MatchString(path): // A rename would replace the pipe, device or redirected file.
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 		if err != nil {
 			return err
 		}
