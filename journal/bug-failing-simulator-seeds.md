@@ -45,3 +45,8 @@ dropped copies removed, the old and the new check fail the same 53 of 5,000 seed
 
 A shard had three started members in two racks, and an unverified one in the third, whose disk stalled. The planner waits only for a copy that can catch up, so it dropped that one as the surplus.
 It now removes such a member from `in_sync` and keeps it as a recovering copy, unless its disk is full. `TestStalledMemberKeepsTheOnlyCopyOfItsRack` fails without that.
+
+## 11416, at a later commit: the checker forgot a paused age
+
+A retention was removed before `recover-cluster` and set again after it. The checker took that for a reset of the ages, and reported an expiry after 0.65 s. The document had aged 1.37 s under a retention, and the limit was 1 s.
+The checker now continues the pause if the recovered state has it.

@@ -107,9 +107,14 @@ func (w *world) recoverCluster() []string {
 
 // recordRecoveredState forgets the changes that a recovery may lose: a reset of ages, and the progress of a restore.
 func (c *checker) recordRecoveredState() {
-	c.retentionPeriods[len(c.retentionPeriods)-1].endTime = c.world.now
+	lastIndex := len(c.retentionPeriods) - 1
+	c.retentionPeriods[lastIndex].endTime = c.world.now
 	c.retentionPeriods = append(c.retentionPeriods, retentionPeriod{endTime: math.MaxInt64, resetTime: unknownWriteTime})
 	c.recordRetention(c.state, c.world.now)
+	// The ages stand still across the recovery if its state has the removal of a retention.
+	if pause := c.state.Indices[indexName].GetAgePause(); pause.GetFollowsRemoval() && !pause.HasEnded && c.state.Indices[indexName].GetRetention() == 0 {
+		c.retentionPeriods[lastIndex].pauseEnd, c.retentionPeriods[len(c.retentionPeriods)-1].pauseStart = c.world.now, c.world.now
+	}
 	for shard := range c.state.IterateShards {
 		for listed := range shard.IterateCopies {
 			if listed.Id < c.getHistory(shard.Id).firstCopyID {
