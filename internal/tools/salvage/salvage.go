@@ -16,7 +16,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/tidwall/gjson"
 
+	"syncset/internal/core/document"
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine/storage"
 	"syncset/internal/httpapi/documents"
@@ -141,14 +143,26 @@ func (s *sorter) writeNewestVersions(output io.Writer) (documentCount int, err e
 		return 0, err
 	}
 	buffered := bufio.NewWriter(output)
-	var previousKey []byte
-	for iterator.Last(); iterator.Valid() && s.ctx.Err() == nil; iterator.Prev() {
-		key := iterator.Key()[:len(iterator.Key())-positionSize]
-		if !bytes.Equal(key, previousKey) && len(iterator.Value()) > 0 {
-			_, _ = buffered.Write(iterator.Value()) // Flush returns the error.
+	var key, line []byte
+	for iterator.Last(); iterator.Valid() && s.ctx.Err() == nil; {
+		key, line = append(key[:0], iterator.Key()[:len(iterator.Key())-positionSize]...), append(line[:0], iterator.Value()...)
+		for laterTerm := uint64(0); iterator.Valid() && bytes.HasPrefix(iterator.Key(), key); iterator.Prev() {
+			term := binary.BigEndian.Uint64(iterator.Key()[len(key):])
+			if s.timeline.startsHistoryBetween(term, laterTerm) && hasLaterTimestamp(iterator.Value(), line) {
+				line = append(line[:0], iterator.Value()...)
+			}
+			laterTerm = term
+		}
+		if len(line) > 0 {
+			_, _ = buffered.Write(line) // Flush returns the error.
 			documentCount++
 		}
-		previousKey = append(previousKey[:0], key...)
 	}
 	return documentCount, errors.Join(iterator.Close(), s.ctx.Err(), buffered.Flush())
+}
+
+// hasLaterTimestamp applies the import's rule to two histories: the new one may have accepted a late write, because it lacked the newer version.
+func hasLaterTimestamp(oldHistoryLine, line []byte) bool {
+	version := gjson.GetBytes(line, "_version").Uint()
+	return version >= document.MinTimestampVersion && gjson.GetBytes(oldHistoryLine, "_version").Uint() > version
 }

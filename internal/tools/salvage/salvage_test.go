@@ -140,12 +140,44 @@ func TestSuffixIsOmittedOnlyIfALaterTermOfItsHistoryReplacedIt(t *testing.T) {
 		t.Fatalf("%d lines, expected the %d documents of the current copy", len(lines), documentCount)
 	}
 
-	encoded, err := proto.Marshal(&protocol.StateDelta{Shards: []*protocol.Shard{{Id: testShard, HistoryId: 2}}})
-	requireNoError(t, err)
-	record, _, err := datadir.OpenRecord(current, datadir.StateRecordName)
-	requireNoError(t, err)
-	requireNoError(t, record.Save(encoded))
+	saveHistoryID(t, current, 2)
 	if lines, _ := exportLines(t, deposed, current); !slices.Equal(lines, withSuffix) {
 		t.Fatalf("%d lines, expected the %d documents from before the acceptance of data loss", len(lines), len(withSuffix))
 	}
+}
+
+func saveHistoryID(t *testing.T, directory string, historyID uint64) {
+	encoded, err := proto.Marshal(&protocol.StateDelta{Shards: []*protocol.Shard{{Id: testShard, HistoryId: historyID}}})
+	requireNoError(t, err)
+	record, _, err := datadir.OpenRecord(directory, datadir.StateRecordName)
+	requireNoError(t, err)
+	requireNoError(t, record.Save(encoded))
+}
+
+func TestHigherTimestampOfAnEarlierHistoryWins(t *testing.T) {
+	const timestamp = 1_800_000_000_000
+	createCopy := func(term uint64, versions ...uint64) string {
+		directory := t.TempDir()
+		e := openEngine(t, directory)
+		e.CreateCopy(testShard, term)
+		for i, version := range versions {
+			e.Apply(term, []protocol.Entry{{Position: protocol.Position{Term: term, SeqNo: uint64(i + 1)}, Operation: protocol.OperationCreate,
+				Key: protocol.NewKey("", fmt.Sprint(i)), Version: version, Source: []byte("{}")}})
+		}
+		requireNoError(t, e.Close())
+		return directory
+	}
+	earlier, later := createCopy(1, timestamp+1, timestamp, 9), createCopy(2, timestamp, timestamp+2, 1)
+	assertVersions := func(expected ...uint64) {
+		t.Helper()
+		lines, _ := exportLines(t, earlier, later)
+		if !slices.EqualFunc(lines, expected, func(line string, version uint64) bool {
+			return strings.Contains(line, fmt.Sprintf(`"_version":%d,`, version))
+		}) {
+			t.Errorf("the lines are %q, expected the versions %d", lines, expected)
+		}
+	}
+	assertVersions(timestamp, timestamp+2, 1) // Within one history, a lower version was forced.
+	saveHistoryID(t, later, 2)
+	assertVersions(timestamp+1, timestamp+2, 1)
 }

@@ -45,6 +45,10 @@ func (t *timeline) readHistoryID(dataDirectory string, shardID protocol.ShardID)
 	return nil
 }
 
+func (t *timeline) startsHistoryBetween(earlierTerm, laterTerm uint64) bool {
+	return slices.ContainsFunc(t.historyIDs, func(id uint64) bool { return earlierTerm < id && id <= laterTerm })
+}
+
 // dropReplacedEntries returns the entries of suffix whose seq_nos no later term of the same history has used. The others never committed.
 func (t *timeline) dropReplacedEntries(suffix logSuffix) []protocol.Entry {
 	entries := suffix.entries
@@ -53,7 +57,7 @@ func (t *timeline) dropReplacedEntries(suffix logSuffix) []protocol.Entry {
 	}
 	lastTerm := entries[len(entries)-1].Term
 	for term, firstSeqNo := range t.firstSeqNos {
-		isOtherHistory := firstSeqNo <= suffix.committedSeqNo || slices.ContainsFunc(t.historyIDs, func(id uint64) bool { return lastTerm < id && id <= term })
+		isOtherHistory := firstSeqNo <= suffix.committedSeqNo || t.startsHistoryBetween(lastTerm, term)
 		if term > lastTerm && !isOtherHistory {
 			entries = slices.DeleteFunc(entries, func(entry protocol.Entry) bool { return entry.SeqNo >= firstSeqNo })
 		}
