@@ -1,8 +1,8 @@
-"""A scroll over 1,000 routing values returns an id that exceeds the limit of the request line, so the second page gets 431.
+"""A scroll over 1,000 random routing values returns an id that exceeds the limit of the request line, so the second page gets 431.
 
 --control: the id is sent in the request body.
 """
-import os, sys, urllib.parse
+import os, sys, urllib.parse, uuid
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), ".."))
 from cluster import Cluster, HarnessError, log_line, run_repro
 
@@ -11,7 +11,7 @@ def run_scenario(is_control):
     with Cluster(node_count=1) as cluster:
         cluster.start_cluster()
         cluster.create_index("scans", shard_count=3, replica_count=0)
-        routing_values = [f"parcel-{index:09}" for index in range(1000)]
+        routing_values = [str(uuid.uuid4()) for _ in range(1000)]
         cluster.require_success("POST", "/scans/_bulk", "".join(f'{{"index":{{"routing":"{routing}"}}}}\n{{}}\n' for routing in routing_values))
         scroll_id = cluster.require_success("POST", "/scans/_search?scroll=1m", {"size": 10, "query": {"terms": {"_routing": routing_values}}})["_scroll_id"]
         if is_control:
