@@ -273,9 +273,13 @@ func TestUnconvertedCopyCanBeSalvagedUntilItIsDropped(t *testing.T) {
 		e := openTestEngine(t, disk, 0)
 		for _, copyID := range damagedIDs {
 			requireEqual(t, "number of quarantine directories", len(listEngineFiles(t, disk, "corrupt")), 1)
+			if err := e.WaitForDroppedCopies(t.Context()); err == nil || !strings.Contains(err.Error(), "corrupt") {
+				t.Errorf("WaitForDroppedCopies returned %v, expected an error that names the quarantine directory", err)
+			}
 			e.DropCopy(copyID)
 		}
 		waitUntil(t, "the quarantined files are deleted", func() bool { return len(listEngineFiles(t, disk, "corrupt")) == 0 })
+		requireNoError(t, e.WaitForDroppedCopies(t.Context()))
 	})
 }
 

@@ -134,6 +134,21 @@ func TestUnreachableShardDoesNotBlockTheFeed(t *testing.T) {
 	f.drainShards(0)
 }
 
+func TestChangeEndsTheWaitForAnUnreachableShard(t *testing.T) {
+	f := startFeedFixture(t)
+	f.latencyByNumber.Store(0, time.Hour)
+	f.writeDocuments(1, 1)
+	f.readPage() // Shard 0 times out, so the next request reads it last.
+	var writer sync.WaitGroup
+	defer writer.Wait()
+	writer.Go(func() {
+		time.Sleep(time.Second)
+		f.writeDocuments(1, 2)
+	})
+	page := f.client.RequireStatus(200, "GET /_syncset/changes/scans?timeout=20s&cursor="+f.cursor, "")
+	requireField(t, page, "[changes.#._shard,caught_up,unavailable_shards]", "[[2],false,[0]]")
+}
+
 func TestSlowShardProgressesBesideFastOnes(t *testing.T) {
 	f := startFeedFixture(t)
 	f.writeDocuments(1, 0)

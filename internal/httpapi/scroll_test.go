@@ -187,3 +187,29 @@ func TestLongScrollIDIsCompressedAfterFinalization(t *testing.T) {
 		client.RequireStatus(expectedStatus, "GET /_search/scroll/"+scrollID, "")
 	}
 }
+
+// elasticdump stops once the number of pages times their size reaches its --size.
+func TestElasticdumpGetsItsSizeInWholeRoutingValues(t *testing.T) {
+	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	fillScans(t, client)
+	for _, pageSize := range []int{1, 3, 7, 10, 11, 19, 25, 64, 500} {
+		page := client.RequireStatus(200, fmt.Sprint("POST /scans-*/_search?scroll=1m&size=", pageSize), "", "User-Agent", "elasticdump")
+		hits := map[string]bool{}
+		for pageCount := 1; page.GetField("hits.hits.#").Int() > 0; pageCount++ {
+			for _, hit := range page.GetField("hits.hits").Array() {
+				if hits[hit.Raw] {
+					t.Fatalf("pageSize=%d: %s is repeated", pageSize, hit.Raw)
+				}
+				hits[hit.Raw] = true
+			}
+			surplusCount := len(hits) - min(240, pageCount*pageSize)
+			if surplusCount < 0 || pageSize >= 10 && (surplusCount >= 10 || len(hits)%10 != 0) {
+				t.Fatalf("pageSize=%d: %d pages have %d hits, expected full pages that end between routing values", pageSize, pageCount, len(hits))
+			}
+			page = client.RequireStatus(200, "GET /_search/scroll/"+page.GetField("_scroll_id").Str, "", "User-Agent", "elasticdump")
+		}
+		if len(hits) != 240 {
+			t.Errorf("pageSize=%d: the scroll has %d hits, expected 240", pageSize, len(hits))
+		}
+	}
+}

@@ -28,7 +28,7 @@ type stateBacklog struct {
 	current atomic.Pointer[backlogPeriod]
 }
 
-// backlogPeriod is the backlog that one slow state causes.
+// backlogPeriod is the backlog that one slow state or one pause of the process causes.
 type backlogPeriod struct {
 	ended chan struct{}
 	// isConfirmed is set before ended is closed, if the node has applied every state that preceded the period.
@@ -93,5 +93,8 @@ func (n *Node) GetReceivedState() *cluster.State {
 
 // WaitForStateBacklog implements frontend.UserSource.
 func (n *Node) WaitForStateBacklog() bool {
+	if n.pauses != nil {
+		n.pauses.waitForConfirmation()
+	}
 	return n.backlog.current.Load() == nil || !n.IsStateBlocked() && n.backlog.waitForEnd()
 }

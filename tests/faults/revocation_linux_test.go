@@ -85,3 +85,30 @@ func TestDeletedUserIsRefusedByANodeWithAHungDisk(t *testing.T) {
 	waitForStatus(http.StatusOK, http.MethodOptions, "/")
 	f.requireNodeStatus(healthy, http.MethodGet, "/scans/_doc/1?timeout=60s", "", http.StatusOK)
 }
+
+func TestDeletedUserIsRefusedAfterAPause(t *testing.T) {
+	t.Parallel()
+	options := testcluster.Prepare(t, devcluster.Options{ControllerCount: 1})
+	if err := options.EnableSecurity(); err != nil {
+		t.Fatal(err)
+	}
+	f := &fixture{t: t, Cluster: testcluster.Start(t, options)}
+	paused, healthy := f.GetNodes()[0], f.GetNodes()[1]
+	for number := range 3 {
+		name := fmt.Sprint("stolen", number)
+		f.requireNodeStatus(healthy, http.MethodPut, "/_syncset/users/"+name, `{"password":"stolen-password","grants":["write:*"]}`, http.StatusOK)
+		stolenClient, err := client.New(client.Options{URLs: []string{"https://" + paused.HTTPAddress}, Username: name, Password: "stolen-password", CAFile: options.Client.CAFile})
+		f.RequireNoError(err)
+		defer stolenClient.Close()
+		testcluster.WaitUntil(t, func(ctx context.Context) error { return stolenClient.SendJSON(ctx, http.MethodGet, "/", nil, nil) })
+		f.RequireNoError(f.WaitUntilReady(t.Context())) // A deletion does not wait for a node that is still listed as down.
+		f.RequireNoError(paused.Pause())
+		f.requireNodeStatus(healthy, http.MethodDelete, "/_syncset/users/"+name, "", http.StatusOK)
+		time.AfterFunc(200*time.Millisecond, func() { _ = paused.Resume() }) // The request is in the socket by then.
+		response, err := stolenClient.Send(t.Context(), http.MethodGet, "/", nil)
+		f.RequireNoError(err)
+		if status := response.StatusCode; status != http.StatusUnauthorized && status != http.StatusServiceUnavailable {
+			t.Fatalf("the deleted user's request has status %d, expected 401 or 503", status)
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -71,4 +72,27 @@ func TestFailingRangesDoNotBlockTheOthers(t *testing.T) {
 	defer server.Close()
 	_, err := testcluster.RunCommand(t, "changes", "--url", server.URL, "--index", "scans", "--retry-timeout", "30s", "--cursor-file", filepath.Join(t.TempDir(), "cursor"))
 	testutil.RequireNoError(t, err)
+}
+
+// The server catches up only long after --retry-timeout. Each page has a change of an available shard.
+func TestRetryTimeoutAppliesToAShardThatStaysUnavailable(t *testing.T) {
+	t.Parallel()
+	for _, staysUnavailable := range []bool{true, false} {
+		var pageCount atomic.Int64
+		server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+			time.Sleep(20 * time.Millisecond)
+			pageNumber, shard := pageCount.Add(1), int64(2)
+			if !staysUnavailable {
+				shard = pageNumber % 3
+			}
+			response.Header().Set("X-Syncset-Shard-Count", "3")
+			fmt.Fprintf(response, `{"changes":[{"_id":"a"}],"cursor":"next","caught_up":%t,"unavailable_shards":[%d]}`, pageNumber > 50, shard)
+		}))
+		output, err := testcluster.RunCommand(t, "changes", "--url", server.URL, "--index", "scans", "--retry-timeout", "200ms",
+			"--cursor-file", filepath.Join(t.TempDir(), "cursor"))
+		server.Close()
+		if (err != nil) != staysUnavailable || staysUnavailable && !strings.Contains(fmt.Sprint(output, err), "shards [2] of scans are unavailable") {
+			t.Errorf("staysUnavailable=%t: err=%v", staysUnavailable, err)
+		}
+	}
 }

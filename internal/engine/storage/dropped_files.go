@@ -1,6 +1,12 @@
 package storage
 
-import "syncset/internal/core/protocol"
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"syncset/internal/core/protocol"
+)
 
 // ListCopiesWithFiles returns the copies of which the directory has a file, whether or not they are in the catalog.
 // deletionError is that of a file whose deletion keeps failing.
@@ -14,6 +20,18 @@ func (s *Store) ListCopiesWithFiles() (copyIDs map[protocol.CopyID]bool, deletio
 		}
 	}
 	return copyIDs, deletionError, err
+}
+
+// CheckQuarantineEmpty fails while the quarantine directory exists. Its tables can hold the documents of any copy.
+func (s *Store) CheckQuarantineEmpty() error {
+	path := s.getPath(quarantineName)
+	if _, err := s.options.FS.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return fmt.Errorf("%s keeps tables of version 1, which may hold deleted documents of any index; repeat the request once no copy on the node is damaged, "+
+		"or salvage the damaged copies and delete that directory", path)
 }
 
 // SyncDeletions makes the finished deletions durable.

@@ -11,7 +11,7 @@ import (
 const propagationQueryInterval = 10 * time.Millisecond
 
 // WaitForPropagation returns once every live node has applied this process's current state, or after
-// NodeQueryTimeout. A node that takes so long for a state has stopped authenticating users by then.
+// NodeQueryTimeout. A node that is blocked or paused for so long confirms its state before it authenticates a user.
 func (c *IndexResolver) WaitForPropagation() {
 	state := c.GetState()
 	QueryNodes(state.ListLiveNodeIDs(), func(ctx context.Context, node protocol.NodeID) (uint64, error) {

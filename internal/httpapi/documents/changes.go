@@ -2,6 +2,7 @@ package documents
 
 import (
 	"cmp"
+	"encoding/json"
 	"errors"
 	"slices"
 	"strconv"
@@ -107,6 +108,10 @@ func (f *feedReader) writePage() error {
 	output = strconv.AppendBool(append(jsonvalue.AppendString(output, `],"cursor":`, cursorText), `,"caught_up":`...), isCaughtUp)
 	if f.hasProgress {
 		output = jsonvalue.AppendUint(output, `,"remaining":`, remainingCount)
+	}
+	if shardNumbers := f.listUnavailableShards(); len(shardNumbers) > 0 {
+		encoded, _ := json.Marshal(shardNumbers)
+		output = append(append(output, `,"unavailable_shards":`...), encoded...)
 	}
 	f.call.Output = append(output, '}')
 	return nil

@@ -20,6 +20,16 @@ func (f *feedReader) isAvailable(shard *feedShard) bool {
 	return !shard.hasFailedInPass && !f.getRetryTime(shard).After(f.passTime) && f.hasPrimary(shard)
 }
 
+// listUnavailableShards returns the numbers of the shards that this request could not read.
+func (f *feedReader) listUnavailableShards() (shardNumbers []uint64) {
+	for i := range f.shards {
+		if shard := &f.shards[i]; !shard.isConfirmed && len(shard.changes) == 0 && !f.isAvailable(shard) {
+			shardNumbers = append(shardNumbers, shard.cursor.Number)
+		}
+	}
+	return shardNumbers
+}
+
 // hasPrimary includes a shard that is deleted, because its read fails at once.
 func (f *feedReader) hasPrimary(shard *feedShard) bool {
 	config := f.state.GetShard(shard.id)
@@ -37,6 +47,9 @@ func (f *feedReader) getRetryTime(shard *feedShard) time.Time {
 
 // getRemainingTime returns the time until the pass has used the request's timeout.
 func (f *feedReader) getRemainingTime() time.Duration {
+	if f.readsUnavailable {
+		return f.call.GetTimeout() - time.Since(f.lastPassTime)
+	}
 	return f.call.GetTimeout() - time.Since(f.passTime)
 }
 

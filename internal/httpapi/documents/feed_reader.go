@@ -2,6 +2,7 @@ package documents
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -39,6 +40,8 @@ type feedReader struct {
 	confirmsAll bool
 	// readsUnavailable is set once the available shards have left the last pass without a change.
 	readsUnavailable bool
+	// lastPassTime is the passTime of the first pass that set readsUnavailable. A change repeats that pass.
+	lastPassTime time.Time
 
 	budget pageBudget
 	space  pageSpace
@@ -122,11 +125,14 @@ func (f *feedReader) readPage(endTime time.Time) error {
 		pending, unavailable := f.startPass(isLast)
 		err := f.readShards(pending)
 		if err == nil && isLast && !f.space.isUsed {
-			f.readsUnavailable = true
+			f.readsUnavailable, f.lastPassTime = true, cmp.Or(f.lastPassTime, f.passTime)
 			timedOut := slices.DeleteFunc(slices.Clone(pending), func(shard *feedShard) bool { return !shard.hasTimedOutInPass })
 			err = f.readShards(append(unavailable, timedOut...))
 		}
 		switch {
+		case errors.Is(err, errReadInterrupted):
+			f.readsUnavailable = false
+			continue
 		case err != nil || f.isCursorRefused() || f.space.isUsed:
 			return err
 		case f.readError != nil || isLast:
@@ -242,7 +248,12 @@ func (f *feedReader) executeRound(shards []*feedShard, flags protocol.FeedFlags,
 		requests[i] = protocol.Request{Shard: shard.id, Read: &reads[i]}
 	}
 	startTime := time.Now()
-	err := f.executePageReads(&f.budget, requests, startTime.Add(timeout))
+	var err error
+	if f.readsUnavailable && !f.space.isUsed {
+		err = f.executeInterruptibleReads(requests, startTime.Add(timeout))
+	} else {
+		err = f.executePageReads(&f.budget, requests, startTime.Add(timeout))
+	}
 	duration := time.Since(startTime)
 	for i := 0; err == nil && i < len(requests); i++ {
 		switch shard, result := shards[i], &requests[i].ReadResult; result.Outcome {

@@ -116,6 +116,8 @@ func (h *handlers) executeFirstRead(budget *pageBudget, requests []protocol.Requ
 type pageSpace struct {
 	documentCount, size int
 	isUsed              bool
+	// maxSurplusCount is how far the page may exceed documentCount to complete its last routing value.
+	maxSurplusCount int
 }
 
 func (p *pageSpace) addDocuments(documents []protocol.Document) {
@@ -133,11 +135,13 @@ func (p *pageSpace) takeInKeyOrder(request *protocol.Request) (taken []protocol.
 	if count < 0 {
 		count = len(documents)
 	}
-	count = min(count, p.documentCount)
+	count = min(count, p.findCountLimit(documents))
 	endsShard = count == len(documents) && count < int(request.Read.Limit) && request.ReadResult.Cursor == nil && size < completeResultSize
 	if !endsShard {
 		routingStart := feed.FindLastRoutingStart(documents[:min(count+1, len(documents))])
-		if routingStart > 0 || p.isUsed {
+		if p.maxSurplusCount > 0 && count == p.documentCount+p.maxSurplusCount {
+			count = max(routingStart, p.documentCount) // Only a routing value that exceeds a page is split.
+		} else if routingStart > 0 || p.isUsed {
 			count = routingStart
 		} else {
 			count = max(count, 1)
@@ -145,6 +149,15 @@ func (p *pageSpace) takeInKeyOrder(request *protocol.Request) (taken []protocol.
 	}
 	p.addDocuments(documents[:count])
 	return documents[:count], endsShard
+}
+
+// findCountLimit returns documentCount, extended by up to maxSurplusCount to the end of a routing value.
+func (p *pageSpace) findCountLimit(documents []protocol.Document) int {
+	limit := p.documentCount
+	for limit < min(len(documents), p.documentCount+p.maxSurplusCount) && documents[limit].Key.GetRoutingPrefix() == documents[limit-1].Key.GetRoutingPrefix() {
+		limit++
+	}
+	return limit
 }
 
 func sumResultSizes(documents []protocol.Document) (size int) {

@@ -44,6 +44,8 @@ type scroll struct {
 	After []string `json:"a,omitempty"`
 	// HitSize is the mean size in bytes of the sources in the previous page of such a scroll.
 	HitSize uint32 `json:"h,omitempty"`
+	// SurplusCount is the number of hits that the pages in key order have had beyond their size.
+	SurplusCount uint32 `json:"o,omitempty"`
 
 	// position is that of a scroll in key order. Its Number is a ShardID, or endOfScroll.
 	position protocol.ShardCursor
@@ -164,10 +166,14 @@ func (h *handlers) writeScrollPage(call *rest.Call, s *search, state *scroll) er
 	}
 	// A scroll also returns documents that were created after its total was counted. elasticdump stops
 	// at the total, and reads until the empty page only without one.
-	if bytes.Contains(call.HTTP.UserAgent(), []byte("elasticdump")) {
+	if isElasticdump(call) {
 		s.omitsTotal, s.hasTotalLimit, s.returnsTotalAsInt = true, false, false
 	}
 	return s.writeResult(call, result, scrollID)
+}
+
+func isElasticdump(call *rest.Call) bool {
+	return bytes.Contains(call.HTTP.UserAgent(), []byte("elasticdump"))
 }
 
 func (h *handlers) findScrolledIndices(call *rest.Call, state *scroll) (indices []*protocol.Index, err error) {
@@ -231,6 +237,11 @@ func (h *handlers) readInKeyOrder(call *rest.Call, s *search, state *scroll, ind
 	reads = slices.DeleteFunc(reads, func(read shardRead) bool { return read.shard < state.position.Number })
 	budget := newPageBudget(call)
 	space := pageSpace{documentCount: s.size, size: budget.maxSize}
+	// elasticdump counts each page as s.size hits toward its --size. So its page ends after the routing
+	// value that does not fit, and the next page is shorter by the surplus.
+	if isElasticdump(call) {
+		space.documentCount, space.maxSurplusCount = max(1, s.size-int(state.SurplusCount)), s.size
+	}
 	for roundSize, isFull := 1, false; err == nil && !isFull && len(reads) > 0; roundSize = min(max(1, 2*roundSize), maxScrollRoundSize) {
 		requests := make([]protocol.Request, min(roundSize, len(reads), max(1, maxRoundHitCount/s.size)))
 		for i := range requests {
@@ -238,7 +249,7 @@ func (h *handlers) readInKeyOrder(call *rest.Call, s *search, state *scroll, ind
 			if reads[i].shard == state.position.Number {
 				afterKey = state.position.AfterKey
 			}
-			requests[i] = h.newKeyOrderRequest(&budget, reads[i].shard, afterKey, space.documentCount)
+			requests[i] = h.newKeyOrderRequest(&budget, reads[i].shard, afterKey, space.documentCount+space.maxSurplusCount)
 			requests[i].Read.OmitsSource = !s.selection.needsSource()
 		}
 		if len(requests) == 1 && !space.isUsed {
@@ -254,7 +265,7 @@ func (h *handlers) readInKeyOrder(call *rest.Call, s *search, state *scroll, ind
 					hits = append(hits, hit{index: reads[0].index, document: &documents[j]})
 					state.position = protocol.ShardCursor{Number: reads[0].shard, Cursor: protocol.Cursor{AfterKey: documents[j].Key}}
 				}
-				if isFull = !endsShard || space.documentCount == 0; endsShard {
+				if isFull = !endsShard || space.documentCount <= 0; endsShard {
 					reads = reads[1:]
 				}
 			case outcome == protocol.OutcomeIndexDeleted:
@@ -276,6 +287,7 @@ func (h *handlers) readInKeyOrder(call *rest.Call, s *search, state *scroll, ind
 			delete(state.IndexUUIDs, index.Name)
 		}
 	}
+	state.SurplusCount, s.size = uint32(max(0, int(state.SurplusCount)+len(hits)-s.size)), max(s.size, len(hits))
 	budget.releaseOutputShare()
 	return hits, err
 }

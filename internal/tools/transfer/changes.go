@@ -245,7 +245,9 @@ func (r *changeReader) fetchChanges(ctx context.Context, query, cursor string, h
 }
 
 func (r *changeReader) readShardRange(ctx context.Context, shardRange string) (err error) {
+	var outages shardOutages
 	for position := (feedPosition{hasBacklog: true}); err == nil && (!position.isCaughtUp || r.options.Follows); {
+		endpointIndex := r.client.GetEndpointIndex()
 		if r.options.Follows && !position.hasBacklog {
 			position, err = r.printPage(ctx, shardRange, followWait, func() {})
 		} else if err = r.catchUps.Acquire(ctx, 1); err == nil {
@@ -253,12 +255,41 @@ func (r *changeReader) readShardRange(ctx context.Context, shardRange string) (e
 			position, err = r.printPage(ctx, shardRange, 0, releasePermit)
 			releasePermit()
 		}
+		switch overdueShards := outages.recordPage(position.unavailableShards, r.retryTimeout); {
+		case err != nil || len(position.unavailableShards) == 0:
+		case !r.options.Follows && len(overdueShards) > 0:
+			err = fmt.Errorf("still failing after --retry-timeout %s: shards %v of %s are unavailable", r.retryTimeout, overdueShards, r.options.Index)
+		case !r.options.Follows:
+			r.client.LeaveEndpoint(endpointIndex) // Another node may reach them.
+		case len(overdueShards) > 0:
+			slog.Warn("following the other shards while some are unavailable", "unavailable_shards", overdueShards)
+		}
 	}
 	return err
 }
 
+// shardOutages has the time since which each shard has been unavailable, or at which it was last overdue.
+type shardOutages map[int64]time.Time
+
+// recordPage returns those of unavailableShards that every page has listed for timeout, and restarts their timeout.
+func (o *shardOutages) recordPage(unavailableShards []int64, timeout time.Duration) (overdueShards []int64) {
+	previous, now := *o, time.Now()
+	*o = shardOutages{}
+	for _, shard := range unavailableShards {
+		startTime := cmp.Or(previous[shard], now)
+		if now.Sub(startTime) >= timeout {
+			overdueShards, startTime = append(overdueShards, shard), now
+		}
+		(*o)[shard] = startTime
+	}
+	return overdueShards
+}
+
 // feedPosition says how far a range is from the end of the feed.
-type feedPosition struct{ isCaughtUp, hasBacklog bool }
+type feedPosition struct {
+	isCaughtUp, hasBacklog bool
+	unavailableShards      []int64
+}
 
 // handleRefusal takes the resume_cursor of a 410 if the user has asked for that. Otherwise it names the repair.
 func (r *changeReader) handleRefusal(shardRange string, body []byte, refusal error) error {
@@ -304,6 +335,10 @@ func (r *changeReader) printPage(ctx context.Context, shardRange string, wait ti
 			position = feedPosition{isCaughtUp: value.Bool(), hasBacklog: !value.Bool()}
 		case "remaining": // It follows caught_up, unless the cluster has version 2.
 			position.hasBacklog = value.Int() > changesPageSize
+		case "unavailable_shards": // It follows caught_up too.
+			for _, shard := range value.ForEach {
+				position.unavailableShards = append(position.unavailableShards, shard.Int())
+			}
 		}
 	}
 	if cursor == "" {
