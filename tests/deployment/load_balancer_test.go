@@ -32,9 +32,10 @@ func requireDeploymentTools(t *testing.T) {
 
 // loadBalancer runs a file of deploy/ in front of three mock nodes.
 type loadBalancer struct {
-	url    string
-	client *http.Client
-	nodes  []*httptest.Server
+	url     string
+	client  *http.Client
+	nodes   []*httptest.Server
+	process *os.Process
 
 	mutex sync.Mutex
 	// receiptCounts counts the requests that the nodes have read, by target.
@@ -116,6 +117,7 @@ func startLoadBalancer(t *testing.T, fileName string, replacements ...string) *l
 	testutil.RequireNoError(t, os.WriteFile(path, []byte(content), 0o600))
 	command.Stderr = t.Output()
 	testutil.RequireNoError(t, command.Start())
+	b.process = command.Process
 	t.Cleanup(func() { _ = command.Wait() }) // The end of the test's context kills it.
 	b.waitForSuccess(t, "/")
 	return b
