@@ -50,3 +50,5 @@ It now removes such a member from `in_sync` and keeps it as a recovering copy, u
 
 A retention was removed before `recover-cluster` and set again after it. The checker took that for a reset of the ages, and reported an expiry after 0.65 s. The document had aged 1.37 s under a retention, and the limit was 1 s.
 The checker now continues the pause if the recovered state has it.
+
+**Result.** Seeds 0 to 199,999 pass at `70bf793`. Any change of the simulated code gives the seeds other schedules.
