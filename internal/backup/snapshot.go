@@ -19,12 +19,17 @@ import (
 // maxPinnedSize bounds the write buffers that a node's uploads to one location keep in memory. A copy with larger ones is uploaded alone.
 const maxPinnedSize = 64 << 20
 
-// uploadShard fails the snapshot if the upload keeps failing while the copy is the primary.
+// The delay between the checks of an uploaded manifest doubles from minManifestCheckDelay to unavailabilityTimeout.
+const minManifestCheckDelay = 5 * time.Second
+
+// uploadShard fails the snapshot if the upload keeps failing while the copy is the primary. It runs until the
+// snapshot ends, because the coordinator would wait forever for a manifest that the repository has lost.
 func (j snapshotJob) uploadShard(ctx context.Context, shardID protocol.ShardID, copyID protocol.CopyID, shard repository.Shard, parentID string) {
-	for ; ctx.Err() == nil; timeutil.SleepFor(ctx, minRetryDelay) {
+	for checkDelay := minManifestCheckDelay; ctx.Err() == nil; timeutil.SleepFor(ctx, minRetryDelay) {
 		err := j.retryUpload(ctx, copyID, shard, parentID)
 		if err == nil {
-			return
+			timeutil.SleepFor(ctx, checkDelay)
+			checkDelay = min(2*checkDelay, unavailabilityTimeout)
 		} else if j.confirmState(ctx) && j.Node.GetState().GetShard(shardID).ResolveHandoff().GetPrimaryCopyId() == copyID {
 			j.endTask(ctx, fmt.Errorf("shard %s: %w", shard, err))
 			return

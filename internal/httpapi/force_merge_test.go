@@ -6,9 +6,11 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/apitest"
+	"syncset/internal/service"
 )
 
 // erasureBackend replaces EraseLog with eraseLog.
@@ -56,4 +58,29 @@ func TestForceMergeFailsTheCopiesOfALogThatWasNotErased(t *testing.T) {
 		requireField(t, response, "_shards.failed", "2")
 		requireField(t, response, "_shards.failures.#.reason.reason", `["node node3: not erased","node node3: not erased"]`)
 	}
+}
+
+// joinedNodeBackend reports that joinedNodeID has a further copy of each shard of node 1.
+type joinedNodeBackend struct{ erasureBackend }
+
+const joinedNodeID = 99
+
+func (b joinedNodeBackend) GetNodeReport(ctx context.Context, node protocol.NodeID) (*service.NodeReport, error) {
+	if node == joinedNodeID {
+		node = 1
+	}
+	return b.Backend.GetNodeReport(ctx, node)
+}
+
+func TestForceMergeChecksANodeThatJoinsMeanwhile(t *testing.T) {
+	backend := apitest.NewBackend()
+	client := apitest.StartServer(t, httpapi.Options{Backend: joinedNodeBackend{erasureBackend{backend, func(_ context.Context, node protocol.NodeID) error {
+		if node == 1 {
+			backend.ApplyChange(clustertest.BuildRegistration(joinedNodeID, joinedNodeID, 3, joinedNodeID))
+		}
+		return nil
+	}}}})
+	client.RequireStatus(200, "PUT /scans", `{"settings":{"number_of_shards":1}}`)
+	requireField(t, client.RequireStatus(200, "POST /scans/_forcemerge", ""), "_shards.failures.#.reason.reason",
+		`["node node99: it received a copy during the erasure; repeat the request"]`)
 }

@@ -12,6 +12,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -122,6 +123,20 @@ func TestLimits(t *testing.T) {
 	requireField(t, client.RequireStatus(200, "GET /scans/_count", ""), "count", "5")
 }
 
+func TestSortParameterTakesAList(t *testing.T) {
+	client, _ := startServer(t)
+	client.RequireStatus(200, "POST /scans/_bulk", "{\"index\":{\"_id\":\"a\"}}\n{}\n{\"index\":{\"_id\":\"b\"}}\n{}\n")
+	requireField(t, client.RequireStatus(200, "GET /scans/_search?sort=_id:desc,_doc", ""), "hits.hits.#._id", `["b","a"]`)
+	client.RequireStatus(400, "GET /scans/_search?sort=_id:desc,event", "")
+}
+
+func TestFilterCanHaveExactlyItsLimit(t *testing.T) {
+	client, _ := startServer(t)
+	client.RequireStatus(201, "PUT /scans/_doc/1", "{}")
+	client.RequireStatus(200, "GET /scans/_doc/1?_source_includes=a,"+strings.Repeat("x", 4094), "")
+	client.RequireStatus(400, "GET /scans/_doc/1?_source_includes=a,"+strings.Repeat("x", 4095), "")
+}
+
 func TestMemoryBudget(t *testing.T) {
 	backend := apitest.NewBackend()
 	client := apitest.StartServer(t, httpapi.Options{Backend: backend, MemoryBudget: 1 << 20})
@@ -145,6 +160,29 @@ func TestMemoryBudget(t *testing.T) {
 		t.Errorf("status %d after an unexpected backend error, expected 500", status)
 	}
 	client.RequireStatus(201, "PUT /scans/_doc/2", large)
+}
+
+func TestBodiesUpTo64KiBUseTheShareOfSmallRequests(t *testing.T) {
+	const budget = 4 << 20
+	backend := apitest.NewBackend()
+	client := apitest.StartServer(t, httpapi.Options{Backend: backend, MemoryBudget: budget})
+	client.RequireStatus(201, "PUT /scans/_doc/0", "{}")
+	entered, released := make(chan struct{}), make(chan struct{})
+	backend.SetFaults(apitest.Faults{InterceptExecute: func([]protocol.Request) error {
+		entered <- struct{}{}
+		<-released
+		return io.EOF
+	}})
+	var requests sync.WaitGroup
+	for range 4 { // These leave under 32 KiB of the share of large requests.
+		requests.Go(func() { client.Send("PUT /scans/_doc/1", newDocumentOfSize(budget*7/8/4-8<<10)) })
+		<-entered
+	}
+	defer requests.Wait()
+	defer close(released)
+	backend.SetFaults(apitest.Faults{})
+	client.RequireStatus(429, "PUT /scans/_doc/2", newDocumentOfSize(70<<10))
+	client.RequireStatus(201, "PUT /scans/_doc/2", newDocumentOfSize(60<<10))
 }
 
 func dialServer(t testing.TB, client *apitest.Client) *net.TCPConn {

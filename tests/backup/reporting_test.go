@@ -62,6 +62,24 @@ func TestSnapshotOmitsADeletedIndex(t *testing.T) {
 	n.requireRestorable("second")
 }
 
+func TestManifestThatIsLostDuringASnapshotIsUploadedAgain(t *testing.T) {
+	t.Parallel()
+	root := t.TempDir()
+	n := startSingleNode(t, []string{"--repository-path", root}, `{"type": "fs", "settings": {"location": ".", "max_snapshot_bytes_per_sec": "200kb"}}`, 10)
+	n.requireStatus(200, "PUT /depots", `{"settings": {"number_of_shards": 1, "number_of_replicas": 0}}`)
+	n.writeDocuments("depots", "first", 2000)
+	n.requireStatus(200, "PUT /_snapshot/backups/first", "")
+	var paths []string
+	testutil.WaitUntil(t, "a manifest is stored", func() bool {
+		paths, _ = filepath.Glob(filepath.Join(root, "manifests", "*", "*-0"))
+		return len(paths) > 0
+	})
+	testutil.RequireNoError(t, os.Remove(paths[0]))
+	n.requireStatus(200, "DELETE /depots", "") // Its upload has kept the snapshot running.
+	n.waitForText("/_snapshot/backups/first", `"state":"SUCCESS"`)
+	n.requireRestorable("first")
+}
+
 func TestGatewayLeavesAPausedNode(t *testing.T) {
 	t.Parallel()
 	cluster, _, _ := startWithRepository(t, devcluster.Options{NodeCount: 3, ControllerCount: 1, GatewayCount: 1})

@@ -136,8 +136,10 @@ func (s *search) setOption(name, text string) (isKnown bool, err error) {
 			s.totalLimit, err = parseHitCount(name, text)
 		}
 	case "sort":
-		field, order, _ := strings.Cut(text, ":")
-		err = s.setSort(field, order)
+		for clause := range strings.SplitSeq(text, ",") {
+			field, order, _ := strings.Cut(clause, ":")
+			err = cmp.Or(err, s.setSort(field, order))
+		}
 	default:
 		return false, nil
 	}

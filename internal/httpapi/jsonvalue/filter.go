@@ -59,7 +59,7 @@ func (f *Filter) compilePatterns(patterns []string, wildcards *strings.Replacer)
 	if len(patterns) == 0 {
 		return nil, nil
 	}
-	alternatives, size := make([]string, len(patterns)), 0
+	alternatives, size := make([]string, len(patterns)), -1 // The first pattern has no separator.
 	for i, pattern := range patterns {
 		if size += len(pattern) + 1; size > MaxPatternsSize {
 			return nil, fmt.Errorf("field patterns exceed the limit of %d bytes", MaxPatternsSize)

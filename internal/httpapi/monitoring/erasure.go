@@ -35,11 +35,14 @@ type nodeErasure struct {
 // eraseNodes returns the error of each node that failed. It omits replaced nodes, whose disks are lost.
 func (h *handlers) eraseNodes(ctx context.Context, results []*shardResult) map[protocol.NodeID]error {
 	mergeSeqNos, erasures := map[protocol.ShardID]uint64{}, map[protocol.NodeID]*nodeErasure{}
-	for id, node := range h.catalog.GetState().Nodes {
-		if !node.IsReplaced {
-			erasures[id] = &nodeErasure{handlers: h, node: node, mergeSeqNos: mergeSeqNos, mergedCopies: map[protocol.CopyID]bool{}}
+	addNewNodes := func() {
+		for id, node := range h.catalog.GetState().Nodes {
+			if !node.IsReplaced && erasures[id] == nil {
+				erasures[id] = &nodeErasure{handlers: h, node: node, mergeSeqNos: mergeSeqNos, mergedCopies: map[protocol.CopyID]bool{}}
+			}
 		}
 	}
+	addNewNodes()
 	for _, result := range results {
 		for _, member := range result.Copies {
 			if erasure := erasures[member.nodeID]; erasure != nil && result.err == nil {
@@ -49,6 +52,7 @@ func (h *handlers) eraseNodes(ctx context.Context, results []*shardResult) map[p
 	}
 	// A new copy can catch up from a log that is not erased yet, so the last step starts after all erasures.
 	for _, step := range []func(*nodeErasure, context.Context) error{(*nodeErasure).eraseNode, (*nodeErasure).checkNoCopyArrived} {
+		addNewNodes()
 		var steps sync.WaitGroup
 		for _, erasure := range erasures {
 			steps.Go(func() { erasure.runStep(ctx, step) })

@@ -148,7 +148,7 @@ func (c *Call) readWithinBudget(reader io.Reader, expectedSize int) error {
 		size := len(c.bodyBuffer)
 		if size == capacity {
 			capacity = min(2*size, sizeLimit)
-			if err := c.reserveWithinLimit(capacity-int(c.reservedSize), c.budget.GetLimit(c.budget.TotalSize)); err != nil {
+			if err := c.reserveWithinLimit(capacity-int(c.reservedSize), c.budget.GetLimit(int64(max(capacity, expectedSize)))); err != nil {
 				return err
 			}
 		}
