@@ -23,6 +23,6 @@ is the attempt repeated. New calls to that node wait for an answer too. The tran
 Small requests still wait behind large replies on their connection: up to 4 s in the first variant.
 
 **Tests.** `TestLateReplyCompletesACallWithoutRepetitions` and `TestLostWriteIsRepeatedInDoubtOnceAProbeIsAnswered` fail without the fix. `TestSlowFrameReportsProgress` and
-`TestArrivingFrameKeepsTheDirectPath` cover the second cause.
+`TestArrivingFrameKeepsTheDirectPathUnlessARelayIsFaster` cover the second cause.
 
-**Cost.** A lost attempt is repeated one round trip later. A link that keeps delivering a large frame is not replaced by a relay, however slow it is.
+**Cost.** A lost attempt is repeated one round trip later. A slow link was no longer relayed, which [a later fix](bug-slow-link-is-not-relayed.md) corrects.

@@ -7,18 +7,19 @@ const frameProgressInterval = 50 * time.Millisecond
 
 // frameProgress observes the reads of one connection, on its reading goroutine.
 type frameProgress struct {
-	reportProgress func()
-	// readCount and reportTime belong to the incomplete frame.
-	readCount  int
-	reportTime time.Time
+	reportProgress func(bytesPerSecond uint64)
+	// readCount and reportTime belong to the incomplete frame, of which size bytes have arrived since reportTime.
+	readCount, size int
+	reportTime      time.Time
 }
 
 // recordRead reads no clock for a frame that arrives in one read.
-func (p *frameProgress) recordRead() {
+func (p *frameProgress) recordRead(size int) {
 	if p.readCount++; p.readCount == 2 {
-		p.reportTime = time.Now()
-	} else if p.readCount > 2 && time.Since(p.reportTime) >= frameProgressInterval {
-		p.reportTime = time.Now()
-		p.reportProgress()
+		p.reportTime, p.size = time.Now(), 0
+	} else if p.size += size; p.readCount > 2 && time.Since(p.reportTime) >= frameProgressInterval {
+		rate := float64(p.size) / time.Since(p.reportTime).Seconds()
+		p.reportTime, p.size = time.Now(), 0
+		p.reportProgress(uint64(rate))
 	}
 }

@@ -27,7 +27,7 @@ type MeshOptions struct {
 	// OnFrame owns frame. It may block, which slows the sender down.
 	OnFrame func(from protocol.NodeID, frame []byte)
 	// OnFrameProgress, which may be nil, is called repeatedly while a frame arrives slowly.
-	OnFrameProgress func(from protocol.NodeID)
+	OnFrameProgress func(from protocol.NodeID, bytesPerSecond uint64)
 	// OnPeerDown reports that a connection broke or a dial failed, so that frames in either
 	// direction may have been lost. It precedes the frames of the next connection.
 	OnPeerDown func(protocol.NodeID)

@@ -33,7 +33,7 @@ func startNode(t testing.TB, id protocol.NodeID, config *tls.Config) *testNode {
 		NodeID:          id,
 		ResolveAddress:  func(protocol.NodeID) string { return node.peerAddress.Load().(string) },
 		OnPeerDown:      func(id protocol.NodeID) { node.downs <- id },
-		OnFrameProgress: func(protocol.NodeID) { node.progressCount.Add(1) },
+		OnFrameProgress: func(protocol.NodeID, uint64) { node.progressCount.Add(1) },
 		OnFrame: func(_ protocol.NodeID, frame []byte) {
 			select {
 			case node.frames <- frame:

@@ -173,7 +173,7 @@ func (p *peer) dialOnce(ctx context.Context) (*Conn, *handshake, error) {
 // receiveFrames delivers the frames of conn until it ends.
 func (p *peer) receiveFrames(conn *Conn) {
 	p.grants.Store(new(conn.GetGrants()))
-	progress := &frameProgress{reportProgress: func() { p.mesh.options.OnFrameProgress(p.id) }}
+	progress := &frameProgress{reportProgress: func(rate uint64) { p.mesh.options.OnFrameProgress(p.id, rate) }}
 	if p.mesh.options.OnFrameProgress != nil {
 		conn.socket.progress = progress
 	}

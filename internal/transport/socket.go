@@ -102,7 +102,7 @@ func (s *socket) Read(buffer []byte) (int, error) {
 	if size == 0 && err == nil {
 		err = io.EOF
 	} else if size > 0 && s.progress != nil {
-		s.progress.recordRead()
+		s.progress.recordRead(size)
 	}
 	return size, err
 }

@@ -122,9 +122,12 @@ func (p *Plane) handleFrame(frame *Frame) {
 	case FrameProbe:
 		p.linkMonitor.HandleProbe(frame.Argument, frame.From)
 	case FramePong:
-		if frame.Argument == directPathPong {
+		switch {
+		case frame.Argument == directPathPong:
 			p.linkMonitor.HandleDirectPath(frame.From)
-		} else {
+		case frame.Argument >= progressPong:
+			p.linkMonitor.HandleFrameProgress(frame.From, float64(frame.Argument-progressPong))
+		default:
 			p.linkMonitor.HandlePong(frame.From, time.Duration(frame.Argument))
 		}
 	case FrameState:

@@ -127,15 +127,19 @@ func TestSilentPeerIsReachedThroughAThirdNode(t *testing.T) {
 	expectFrame(t, sender, Frame{From: 3, Kind: FrameRelayed, Argument: 2, Payload: reply.AppendTo(nil)})
 }
 
-func TestArrivingFrameKeepsTheDirectPath(t *testing.T) {
-	sender := newTestNodes(func(from, to protocol.NodeID) bool { return from == 3 || to == 3 })[1]
-	sender.effects.SendAttempt(2, newAttempt(1))
-	sender.Flush()
-	for range 100 {
-		frame, _ := ReceiveFrame(sender, 2, nil, BuildProgressFrame())
-		sender.received = append(sender.received, frame)
-		if sender.runIteration(50 * time.Millisecond); sender.GetRelay(2) != 0 {
-			t.Fatalf("relay=%d while a frame arrives, expected the direct path", sender.GetRelay(2))
+// The burst of 48,000 bytes returns in one iteration of 50 ms, so the relay's rate is 960,000 bytes per second.
+func TestArrivingFrameKeepsTheDirectPathUnlessARelayIsFaster(t *testing.T) {
+	for directRate, expectedRelay := range map[uint64]protocol.NodeID{200_000: 3, 300_000: 0} {
+		sender := newTestNodes(func(from, to protocol.NodeID) bool { return from == 3 || to == 3 })[1]
+		for iteration := range 100 {
+			sender.effects.SendAttempt(2, newAttempt(1))
+			sender.Flush()
+			frame, _ := ReceiveFrame(sender, 2, nil, BuildProgressFrame(directRate))
+			sender.received = append(sender.received, frame)
+			sender.runIteration(50 * time.Millisecond)
+			if relay := sender.GetRelay(2); relay != expectedRelay && (relay != 0 || iteration >= 5) {
+				t.Fatalf("directRate=%d, iteration=%d: relay=%d, expected %d", directRate, iteration, relay, expectedRelay)
+			}
 		}
 	}
 }

@@ -2,19 +2,17 @@ package dataplane
 
 import (
 	"encoding/binary"
-	"math"
 	"time"
 
+	"syncset/internal/core/detector/linkmonitor"
 	"syncset/internal/core/protocol"
 )
 
 const (
-	// pingPaddingSize fills an Ethernet packet, so that a link that drops only large packets fails the test.
-	pingPaddingSize = 1500
 	// directPathPong instead of a ping's time announces that the sender has returned to the direct path.
 	directPathPong = 0
-	// progressPong is the time of no ping, so it counts only for a direct path that is in use.
-	progressPong = math.MaxUint64
+	// progressPong plus a rate, instead of a ping's time, is the argument of BuildProgressFrame.
+	progressPong = 1 << 63
 )
 
 // probeRoute is the payload of a FrameProbe, before its padding.
@@ -25,7 +23,7 @@ type probeRoute struct {
 }
 
 func (e *effects) SendPing(peer protocol.NodeID, sendTime time.Duration) {
-	e.Send(peer, BuildFrame(FramePing, uint64(sendTime), make([]byte, pingPaddingSize)))
+	e.Send(peer, BuildFrame(FramePing, uint64(sendTime), make([]byte, linkmonitor.PaddingSize)))
 }
 
 func (e *effects) SendProbe(peer, relay protocol.NodeID, mayDial bool) {
@@ -33,9 +31,8 @@ func (e *effects) SendProbe(peer, relay protocol.NodeID, mayDial bool) {
 }
 
 // BuildProgressFrame returns the frame that a driver passes to ReceiveFrame while a large frame of the peer is arriving.
-// The real pong is queued behind that frame, and a change of the path would repeat all requests to the peer.
-func BuildProgressFrame() []byte {
-	return BuildFrame(FramePong, progressPong, nil)
+func BuildProgressFrame(bytesPerSecond uint64) []byte {
+	return BuildFrame(FramePong, progressPong+bytesPerSecond, nil)
 }
 
 func (e *effects) AnnounceDirectPath(peer protocol.NodeID) {
@@ -71,7 +68,7 @@ func parseProbeRoute(payload []byte) (route probeRoute, isValid bool) {
 
 func forwardProbe(network Network, to, peer protocol.NodeID, route probeRoute) {
 	if route.MayDial || network.IsConnected(to) {
-		payload := make([]byte, pingPaddingSize)
+		payload := make([]byte, linkmonitor.PaddingSize)
 		_, _ = binary.Encode(payload, binary.LittleEndian, route) // The route has a fixed, smaller size.
 		network.Send(to, BuildFrame(FrameProbe, peer, payload))
 	}

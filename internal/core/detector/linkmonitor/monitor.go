@@ -72,7 +72,8 @@ type Monitor struct {
 	// checkEndTime is when the latest CheckPeer stops needing ticks.
 	checkEndTime time.Duration
 
-	latencies latencyWindow
+	latencies   latencyWindow
+	measurement relayMeasurement
 }
 
 // link is what a Monitor knows about one peer.

@@ -108,6 +108,7 @@ func (m *Monitor) HandlePong(peer protocol.NodeID, sendTime time.Duration) {
 // HandleProbe processes a probe that has returned from peer through relay.
 func (m *Monitor) HandleProbe(peer, relay protocol.NodeID) {
 	l := m.usePath(peer)
+	m.countBurstProbe(peer, relay)
 	if relay == l.relay {
 		m.endSilence(l)
 	} else if l.candidate == 0 && m.getSilence(l) >= m.searchDelay {
