@@ -12,5 +12,5 @@ inherit the value, and the current directory clears it. `accept-data-loss` serve
 
 **Tests.** `TestSoleMemberInAnOutdatedDirectoryIsNotPromoted` and `TestRecoveryReportsASoleMemberInAnOutdatedDirectory`, both seen to fail without the fix.
 
-**Cost and limits.** It needs cluster version 4. A restored image from before the node's last start now needs `accept-data-loss` for shards without replicas. So does a shard that is placed on a node between its
-registration and a crash before its first save. An image from after the last start has the current incarnation, so no process can tell it from a crash at the time of the image.
+**Cost and limits.** It needs cluster version 4. A restored image from before the node's last start now needs `accept-data-loss` for shards without replicas.
+An image from after the last start has the current incarnation, so no process can tell it from a crash at the time of the image.

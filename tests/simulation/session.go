@@ -98,9 +98,14 @@ func (p *nodeProcess) sendHeartbeat() {
 		IsDiskStalled: p.node.isDiskStalled && p.isSyncing && p.world.options.reportsDiskStalls,
 		IsDiskFull:    p.node.isDiskFull, IsStopping: p.isStopping,
 	}
+	var stateVersion uint64
+	if p.state != nil {
+		stateVersion = p.state.Version
+	}
 	s.sendToLeader(health, func(c *controllerProcess) {
 		if !p.isGateway() {
 			c.leader.HandleHeartbeat(c.getTime(), s.record.Id, health)
+			c.leader.HandleStateVersion(s.record.Id, stateVersion)
 		}
 		c.sendState(s)
 	})

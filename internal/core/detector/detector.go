@@ -111,6 +111,9 @@ type NodeMonitor struct {
 	IsConnected bool
 	// Health is from the session's latest heartbeat, or nil before the first one.
 	Health *protocol.NodeHealth
+	// HasSavedIncarnation means that the node has applied registrationVersion, a state version with its current incarnation.
+	HasSavedIncarnation bool
+	registrationVersion uint64
 	// lastHeardTime is that of the latest heartbeat, registration or session opening.
 	lastHeardTime time.Duration
 	// reconnectDeadline applies while the node is not connected.

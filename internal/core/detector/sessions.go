@@ -42,6 +42,7 @@ func (d *Detector) updateMonitor(record *protocol.Node) {
 			d.recordFailure(monitor)
 		}
 		monitor.IsConnected, monitor.Health, monitor.isReachable = false, nil, record.IsAlive
+		monitor.HasSavedIncarnation, monitor.registrationVersion = false, d.state.Version
 		monitor.lastHeardTime, monitor.reconnectDeadline = d.now, d.now+d.options.FailureTimeout
 		monitor.isSuspected, monitor.isProvisionallyDown, monitor.evidence = false, false, nodeEvidence{}
 		monitor.slowness = slownessHistory{verdict: record.Slowness, verdictTime: d.now, lastSlowTime: d.now}
@@ -177,6 +178,7 @@ func (d *Detector) HandleStateVersion(node protocol.NodeID, version uint64) {
 	case monitor == nil || !monitor.IsConnected:
 	case version > 0:
 		monitor.firstStateDeadline, monitor.lacksState = 0, false
+		monitor.HasSavedIncarnation = version >= monitor.registrationVersion
 	default:
 		monitor.firstStateDeadline = cmp.Or(monitor.firstStateDeadline, d.now+firstStateTimeoutFactor*d.options.FailureTimeout)
 		monitor.lacksState = d.now >= monitor.firstStateDeadline

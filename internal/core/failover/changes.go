@@ -127,9 +127,23 @@ func (l *Leader) collectShardChanges() (changes []*protocol.Change) {
 	isUnplannable := func(id protocol.ShardID) bool { return isBusy(id) || l.catalog.isUnpublished(id) }
 	plan := l.planner.BuildPlan(isUnplannable, len(changes) == 0 && l.allowsBalancing())
 	for _, placement := range plan.Placements {
-		addChange(placement.ShardId, buildPlacementChange(placement))
+		if l.awaitsSavedIncarnation(placement) {
+			l.planner.RefreshShard(placement.ShardId)
+		} else {
+			addChange(placement.ShardId, buildPlacementChange(placement))
+		}
 	}
 	return changes
+}
+
+// awaitsSavedIncarnation reports whether placement could verify a sole member under an incarnation that its node has not
+// saved. After a crash, the node's directory would then count as outdated. A node without a session may be registering.
+func (l *Leader) awaitsSavedIncarnation(placement *protocol.Placement) bool {
+	if len(placement.InitialNodeIds) != 1 {
+		return false
+	}
+	monitor := l.detector.GetNode(placement.InitialNodeIds[0])
+	return !monitor.IsConnected || !monitor.HasSavedIncarnation
 }
 
 // allowsBalancing is false during a failover, and while a node that is down may still return.

@@ -299,13 +299,36 @@ func TestStalledDisksOfAMinorityOrOneRackLoseTheirRoles(t *testing.T) {
 
 func TestNodeWithoutAStateLosesItsRoles(t *testing.T) {
 	h := newHarness(t, defaultOptions, 6, 3, 12)
-	h.runUntil(6*time.Second, "the node has no roles", func() bool {
-		h.leader.HandleStateVersion(1, 0)
-		return h.countPrimaries(1) == 0 && !h.state.IsNodeAlive(1)
-	})
+	h.nodes[1].ignoresStates, h.nodes[1].stateVersion = true, 0
+	h.runUntil(6*time.Second, "the node has no roles", func() bool { return h.countPrimaries(1) == 0 && !h.state.IsNodeAlive(1) })
 	h.expectWait("node1 has received no cluster state")
-	h.leader.HandleStateVersion(1, h.state.Version)
+	h.nodes[1].ignoresStates = false
 	h.runUntil(time.Second, "all shards are green", h.isGreen)
+}
+
+func TestSoleMemberIsPlacedOnlyAfterItsNodeHasSavedItsIncarnation(t *testing.T) {
+	// A new process reports no version, and one that registers again reports a version before its registration.
+	for _, isNewProcess := range []bool{true, false} {
+		h := newHarness(t, defaultOptions, 3, 3, 3)
+		node, previous := h.nodes[1], h.state
+		h.crashNode(node)
+		h.startNode(1, 1)
+		h.runUntil(time.Second, "the node has registered", func() bool { return h.state.Nodes[1].Incarnation > previous.Nodes[1].Incarnation })
+		if node.ignoresStates = true; !isNewProcess {
+			node.stateVersion = previous.Version
+		}
+		h.submitChange(clustertest.BuildIndexCreation("unreplicated", 3, 0))
+		hasSoleMember := func() bool {
+			return !h.checkAllShards(func(shard *protocol.Shard) bool {
+				return shard.TargetCopyCount > 1 || shard.GetPrimary().GetNodeId() != node.id
+			})
+		}
+		if h.runFor(time.Second); hasSoleMember() {
+			t.Fatalf("isNewProcess=%t: a sole member is verified under an incarnation that its node has not saved", isNewProcess)
+		}
+		node.ignoresStates = false
+		h.runUntil(time.Second, "the node has its share of the new index", func() bool { return h.isGreen() && hasSoleMember() })
+	}
 }
 
 func TestSlowSealRepliesStillReplaceADegradedPrimary(t *testing.T) {

@@ -31,6 +31,8 @@ type modelNode struct {
 	isRunning      bool
 	isSilent       bool
 	ignoresSeals   bool
+	ignoresStates  bool
+	stateVersion   uint64
 	blocksCatchUp  bool
 	health         *protocol.NodeHealth
 	lastSeqNo      uint64
@@ -224,7 +226,11 @@ func (h *harness) runStep() {
 	const stepsPerHeartbeat = uint64(detector.HeartbeatInterval / stepDuration)
 	for _, node := range h.nodeList {
 		if node.isWorking() && (uint64(h.now/stepDuration)+node.id*7/3)%stepsPerHeartbeat == 0 {
+			if !node.ignoresStates {
+				node.stateVersion = h.state.Version
+			}
 			h.leader.HandleHeartbeat(h.now, node.id, node.health)
+			h.leader.HandleStateVersion(node.id, node.stateVersion)
 		}
 	}
 	if h.now%(catchUpDuration/2) == 0 {
