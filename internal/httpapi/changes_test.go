@@ -110,6 +110,64 @@ func TestLargeDocumentsOnManyShardsFitTheMemoryBudget(t *testing.T) {
 	}
 }
 
+func TestDocumentAboveTheMemoryBudgetIsReadable(t *testing.T) {
+	backend := apitest.NewBackend()
+	writer := apitest.StartServer(t, httpapi.Options{Backend: backend})
+	reader := apitest.StartServer(t, httpapi.Options{Backend: backend, MemoryBudget: 8 << 20})
+	writer.RequireStatus(200, "PUT /large", `{"settings":{"number_of_shards":1}}`)
+	followerCursor := reader.RequireStatus(200, "GET /_syncset/changes/large", "").GetField("cursor").Str
+	source := `{"text":"` + strings.Repeat("x", protocol.MaxSourceSize-11) + `"}`
+	writer.RequireStatus(201, "PUT /large/_doc/a", "{}")
+	writer.RequireStatus(201, "PUT /large/_doc/b", source)
+	writer.RequireStatus(201, "PUT /large/_doc/c", "{}")
+	// The server releases a large response's memory only after the client has read it.
+	sendRequest := func(requestLine, body string) (response apitest.Response) {
+		for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+			if response = reader.Send(requestLine, body); response.Status != 429 {
+				break
+			}
+		}
+		if response.Status != 200 {
+			t.Fatalf("%s: status is %d, expected 200: %.300s", requestLine, response.Status, response.Body)
+		}
+		return response
+	}
+	sizes := map[string]int{
+		"get":  len(sendRequest("GET /large/_doc/b", "").Body),
+		"mget": len(sendRequest("POST /large/_mget", `{"ids":["b"]}`).Body),
+	}
+	addHits := func(name string, page apitest.Response, path string) {
+		for _, hit := range page.GetField(path).Array() {
+			sizes[name] += len(hit.Get("_source").Raw)
+		}
+	}
+	for _, cursor := range []string{"", followerCursor} {
+		for name, isCaughtUp := "feed "+cursor, false; !isCaughtUp; {
+			page := sendRequest("GET /_syncset/changes/large?cursor="+cursor, "")
+			addHits(name, page, "changes")
+			cursor, isCaughtUp = page.GetField("cursor").Str, page.GetField("caught_up").Bool()
+		}
+	}
+	for _, order := range []string{"_doc", "_id"} {
+		page := sendRequest("GET /large/_search?scroll=1m&sort="+order, "")
+		for ; page.GetField("hits.hits.#").Int() > 0; page = sendRequest("GET /_search/scroll/"+page.GetField("_scroll_id").Str, "") {
+			addHits("scroll by "+order, page, "hits.hits")
+		}
+	}
+	for page := sendRequest("GET /_syncset/export/large?shard=0", ""); len(page.Body) > 0; {
+		sizes["export"] += len(page.Body)
+		page = sendRequest("GET /_syncset/export/large?shard=0&after="+page.Header.Get("X-Syncset-After"), "")
+	}
+	for name, size := range sizes {
+		if size < len(source)+4 || size > len(source)+1000 {
+			t.Errorf("%s returned %d bytes, expected about %d", name, size, len(source))
+		}
+	}
+	if len(sizes) != 7 {
+		t.Errorf("sizes=%v, expected 7 readers", sizes)
+	}
+}
+
 func TestShutdownEndsALongPoll(t *testing.T) {
 	client, backend := startServer(t)
 	client.RequireStatus(200, "PUT /scans", "")

@@ -135,6 +135,10 @@ func (f *feedReader) readWholePage(shard *feedShard, pending []*feedShard) (rema
 	case !shard.needsKeyOrder && requests[0].ReadResult.Cursor != nil && f.budget.isRefusalPermanent():
 		shard.needsKeyOrder, shard.groupEndSeqNo = true, requests[0].ReadResult.Cursor.GetPosition()
 		return f.readWholePage(shard, remaining)
+	case !f.budget.allowsLargestDocument && f.budget.isRefusalPermanent():
+		f.budget.allowsLargestDocument = true
+		allowLargestDocument(f.call)
+		return f.readWholePage(shard, remaining)
 	default:
 		shard.hasFailedInPass, f.readError = true, cmp.Or(f.readError, f.budget.err)
 	}

@@ -38,6 +38,7 @@ func (h *handlers) executeGet(call *rest.Call, writeResponse func(*rest.Call, *i
 		return err
 	}
 	item.selection = selection
+	allowLargestDocument(call)
 	if err := h.executeItems(call, b, readOperation{}); err != nil {
 		return err
 	}

@@ -18,6 +18,9 @@ func (h *handlers) handleMultiGet(call *rest.Call) error {
 	if err := parseMultiGetBody(call, b); err != nil {
 		return err
 	}
+	if len(b.items) == 1 {
+		allowLargestDocument(call)
+	}
 	if err := h.executeItems(call, b, readOperation{}); err != nil {
 		return err
 	}

@@ -28,6 +28,8 @@ type pageBudget struct {
 	call *rest.Call
 	// Only the first result may take resultSize beyond maxSize.
 	maxSize, resultSize int
+	// allowsLargestDocument is set once a feed's result in key order has exceeded the memory of a request.
+	allowsLargestDocument bool
 	// err is the latest refusal.
 	err error
 }
@@ -98,6 +100,9 @@ func (h *handlers) executeFirstRead(budget *pageBudget, requests []protocol.Requ
 	var overloadError error
 	for read := requests[0].Read; ; read.Limit = max(1, read.Limit/4) {
 		budget.releaseResults()
+		if read.Limit == 1 {
+			allowLargestDocument(budget.call)
+		}
 		err := h.executePageReads(budget, requests, budget.call.GetDeadline())
 		switch documents := requests[0].ReadResult.Documents; {
 		case err != nil || budget.err != nil && read.Limit == 1:

@@ -113,6 +113,12 @@ func newReadError(request *protocol.Request, index *protocol.Index) error {
 	}
 }
 
+// allowLargestDocument lets a read of one document return it whatever the memory budget is. Updates, or a node with a
+// larger budget, can store a document that exceeds the limit of one request.
+func allowLargestDocument(call *rest.Call) {
+	call.AllowOverdraft(2 * protocol.MaxSourceSize)
+}
+
 // reserveOutput charges a response with sourceSize bytes of documents to the memory budget, and allocates it.
 func reserveOutput(call *rest.Call, sourceSize, documentCount int) error {
 	const metadataSizeEstimate = 256

@@ -15,6 +15,9 @@ var errIndicesChanged = errors.New("an index was created or deleted during the s
 // executeSearch starts again if its indices change meanwhile, so that retention never fails a search
 // over a pattern. The call's deadline ends the repetitions.
 func (h *handlers) executeSearch(call *rest.Call, s *search) (searchResult, error) {
+	if s.size == 1 {
+		allowLargestDocument(call)
+	}
 	for isListConfirmed := false; ; isListConfirmed = true {
 		result, err := h.searchIndices(call, s, isListConfirmed)
 		if !errors.Is(err, errIndicesChanged) {

@@ -39,21 +39,29 @@ func (c *Call) ReleaseMemory(size int) {
 }
 
 func (c *Call) getChargedSize() int64 {
-	return max(c.reservedSize, c.grantedSize)
+	return c.limitCharge(max(c.reservedSize, c.grantedSize))
+}
+
+// limitCharge returns what a reservation of size bytes costs the budget.
+func (c *Call) limitCharge(size int64) int64 {
+	if c.overdraftSize > 0 {
+		return min(size, c.getMaxGrantSize())
+	}
+	return size
 }
 
 // resetReservation makes size the call's whole charge, whatever the budget's limit is.
 func (c *Call) resetReservation(size int64) {
-	c.budget.Charge(size - c.getChargedSize())
+	c.budget.Charge(c.limitCharge(size) - c.getChargedSize())
 	c.reservedSize, c.grantedSize, c.refusedSize = size, 0, 0
 }
 
 func (c *Call) reserveWithinLimit(size int, limit int64) error {
 	requestSize := c.reservedSize + int64(size)
-	if requestSize > limit {
+	if requestSize > limit+c.overdraftSize {
 		return newTooLargeError("request needs more than the %d bytes of memory that this node allows one request; split it", limit)
 	}
-	if addedSize := requestSize - c.getChargedSize(); addedSize > 0 && (c.mustYield(requestSize) || !c.budget.Reserve(addedSize, limit)) {
+	if addedSize := c.limitCharge(requestSize) - c.getChargedSize(); addedSize > 0 && (c.mustYield(requestSize) || !c.budget.Reserve(addedSize, limit)) {
 		c.refusedSize += int64(size)
 		return NewOverloadedError("requests in flight exhaust the memory budget of %d bytes", c.budget.TotalSize)
 	}
@@ -64,6 +72,7 @@ func (c *Call) reserveWithinLimit(size int, limit int64) error {
 // indentOutput implements the pretty parameter. Indentation can multiply the size of nested JSON by 100,
 // and a write's response cannot be refused, so output stays compact unless the budget has space.
 func (c *Call) indentOutput() {
+	c.AllowOverdraft(0)
 	size, decoder := len(c.Output), jsontext.NewDecoder(bytes.NewBuffer(c.Output))
 	for _, err := decoder.ReadToken(); err == nil; _, err = decoder.ReadToken() {
 		size += 2*decoder.StackDepth() + 2
@@ -78,6 +87,7 @@ func (c *Call) indentOutput() {
 // applied write cannot be refused, so it may overdraw the budget.
 func (c *Call) chargeResponse() {
 	c.resetReservation(int64(len(c.Output)))
+	c.AllowOverdraft(0)
 	c.Body, c.bodyBuffer = nil, getReusableBuffer(c.bodyBuffer)
 }
 

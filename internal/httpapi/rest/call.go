@@ -72,6 +72,8 @@ type Call struct {
 	// The budget is charged the larger of reservedSize, which the call uses, and grantedSize, for which it has waited
 	// in memoryQueue. refusedSize is the sum of the reservations that were refused since then.
 	reservedSize, grantedSize, refusedSize int64
+	// overdraftSize is how far reservedSize may exceed the limit of one request. See AllowOverdraft.
+	overdraftSize int64
 	// yieldsToQueue is set if the call can join memoryQueue, and has not passed it.
 	yieldsToQueue bool
 	// pooledSize is the call's charge to pooledBudget. See chargePooledBuffers.
@@ -87,7 +89,7 @@ type callReleaser Call
 
 // Close implements io.Closer.
 func (r *callReleaser) Close() error {
-	r.budget.Charge(-r.reservedSize)
+	r.budget.Charge(-(*Call)(r).getChargedSize())
 	if r.pooledSize > 0 {
 		r.pooledBudget.Charge(-r.pooledSize)
 	}

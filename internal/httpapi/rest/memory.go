@@ -13,6 +13,19 @@ func (c *Call) ReserveEstimatedMemory(size int) error {
 	return c.ReserveMemory(min(size, c.GetAvailableMemory()/2))
 }
 
+// AllowOverdraft lets a read that the client cannot split exceed the limit of one request by size bytes. Such a
+// call is charged at most getMaxGrantSize, so that it runs beside small requests, but not beside another like it.
+func (c *Call) AllowOverdraft(size int) {
+	chargedSize := c.getChargedSize()
+	c.overdraftSize = int64(size)
+	c.budget.Charge(c.getChargedSize() - chargedSize)
+}
+
+// getMaxGrantSize returns the most memory for which a call waits.
+func (c *Call) getMaxGrantSize() int64 {
+	return c.budget.GetLimit(c.budget.TotalSize) / 4 * 3
+}
+
 // reserveDecodedBody charges for the maps and slices into which an administrative route decodes a large body.
 func (c *Call) reserveDecodedBody() error {
 	const decodedSizePerByte = 64

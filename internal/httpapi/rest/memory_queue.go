@@ -78,7 +78,7 @@ func (c *Call) waitForMemory(neededSize int64) (isGranted bool) {
 		return false
 	}
 	defer q.head.Release(1)
-	neededSize = min(neededSize, limit/4*3)
+	neededSize = min(neededSize, c.getMaxGrantSize())
 	for !c.budget.Reserve(neededSize-c.reservedSize, limit) {
 		if !timeutil.SleepFor(ctx, memoryPollInterval) {
 			return false
