@@ -4,7 +4,9 @@
 
 **Cause.** Every body that outgrew its first buffer of 16 KiB reserved memory within the limit of large requests.
 
-**Fix.** The limit follows the declared size, or the size so far if none is declared. Other reservations already followed the request's size.
+**Failed attempt.** With the whole small share, stalled uploads of 64 KiB blocked every write, as `TestStalledUploadsDoNotBlockSmallWrites` showed.
+
+**Fix.** A body that declares at most 64 KiB, or has no more so far, may use half of that share while it arrives. Other reservations already followed the request's size.
 
 **Test.** `TestBodiesUpTo64KiBUseTheShareOfSmallRequests` fails without the fix.
 

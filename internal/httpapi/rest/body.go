@@ -158,7 +158,9 @@ func (c *Call) readWithinBudget(reader io.Reader, expectedSize int) error {
 		size := len(c.bodyBuffer)
 		if size == capacity {
 			capacity = min(2*size, sizeLimit)
-			if err := c.reserveWithinLimit(capacity-int(c.reservedSize), c.budget.GetLimit(int64(max(capacity, expectedSize)))); err != nil {
+			// Small bodies that stall can take only half of the share of small requests.
+			limit := (c.budget.GetLimit(int64(max(capacity, expectedSize))) + c.budget.GetLimit(c.budget.TotalSize)) / 2
+			if err := c.reserveWithinLimit(capacity-int(c.reservedSize), limit); err != nil {
 				return err
 			}
 		}
