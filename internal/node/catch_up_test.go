@@ -120,3 +120,27 @@ func TestLogErasureWaitsOnlyUntilTheFollowerIsInSync(t *testing.T) {
 		}
 	})
 }
+
+func TestRebuildIsUrgentOnlyWhileItsShardRefusesWrites(t *testing.T) {
+	const target = 3
+	for name, test := range map[string]struct {
+		second   *protocol.Copy
+		copyID   protocol.CopyID
+		expected bool
+	}{
+		"two started members":   {&protocol.Copy{Id: 2, NodeId: 2, VerifiedIncarnation: 1}, target, false},
+		"failed member":         {&protocol.Copy{Id: 2, NodeId: 2, VerifiedIncarnation: 1, IsFailed: true}, target, true},
+		"member on a dead node": {&protocol.Copy{Id: 2, NodeId: 4, VerifiedIncarnation: 1}, target, true},
+		"unlisted target":       {&protocol.Copy{Id: 2, NodeId: 4, VerifiedIncarnation: 1}, 9, false},
+	} {
+		s := newTestStorage(t, nil)
+		s.states.publishState(cluster.BuildState(&protocol.StateDelta{
+			Nodes: []*protocol.Node{{Id: 1, Incarnation: 1, IsAlive: true}, {Id: 2, Incarnation: 1, IsAlive: true}, {Id: 4, Incarnation: 1}},
+			Shards: []*protocol.Shard{{Id: 1, MinInSyncCopies: 2, InSync: []*protocol.Copy{{Id: 1, NodeId: 1, VerifiedIncarnation: 1}, test.second},
+				Recovering: []*protocol.Copy{{Id: target, NodeId: 3}}}},
+		}))
+		if isUrgent := s.isRebuildUrgent(test.copyID); isUrgent != test.expected {
+			t.Errorf("%s: isUrgent=%t, expected %t", name, isUrgent, test.expected)
+		}
+	}
+}

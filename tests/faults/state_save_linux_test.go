@@ -57,7 +57,18 @@ func TestChangeIsAcknowledgedOnlyIfANodeHasSavedIt(t *testing.T) {
 	for _, node := range nodes[1:] {
 		defer f.disks.Inject(node, fault).End()
 	}
-	f.requireNodeStatus(nodes[0], http.MethodPut, "/scans/_settings?timeout=2s", `{"retention":"400d"}`, http.StatusInternalServerError, http.StatusServiceUnavailable)
+	// A slow control plane can cause a 503, which means "not applied". The committed change must have an unknown outcome.
+	testcluster.WaitUntil(t, func(context.Context) error {
+		response := f.requireNodeStatus(nodes[0], http.MethodPut, "/scans/_settings?timeout=2s", `{"retention":"400d"}`, http.StatusInternalServerError, http.StatusServiceUnavailable)
+		if response.StatusCode == http.StatusInternalServerError {
+			return nil
+		}
+		if settings := f.requireNodeStatus(nodes[0], http.MethodGet, "/scans/_settings", "", http.StatusOK).Body; strings.Contains(string(settings), "400d") {
+			t.Fatalf("the settings are %s after the refusal %s", settings, response.Body)
+		}
+		return fmt.Errorf("the change was refused: %s", response.Body)
+	})
+	f.waitForResponse(nodes[0], http.MethodGet, "/scans/_settings", "", "400d")
 }
 
 // A node can refuse a control plane that has lost the change only if it has saved it.

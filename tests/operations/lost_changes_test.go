@@ -96,3 +96,36 @@ func TestRestartedNodeReportsVotersToOldDiskOfSoleVoter(t *testing.T) {
 	f.RequireGreen()
 	f.RequireStatus(http.StatusOK, http.MethodGet, "/_index_template/daily", "")
 }
+
+// Until the clone's nodes register, its state has the addresses of the original's nodes.
+func TestGatewayOfACloneDoesNotDialTheOriginal(t *testing.T) {
+	f := startFixture(t, devcluster.Options{ControllerCount: 1, NodeCount: 1}, 1, 0)
+	clone := testcluster.Start(t, devcluster.Options{ControllerCount: 1, NodeCount: 1, GatewayCount: 1})
+	original, controller, gateway := f.GetControllers()[0], clone.GetControllers()[0], clone.GetGateways()[0]
+	f.RequireStatus(http.StatusCreated, http.MethodPut, "/scans/_doc/original", "{}")
+	devcluster.KillAll(append(clone.GetProcesses(), original)...)
+	f.RequireNoError(controller.Wipe())
+	f.RequireNoError(os.CopyFS(controller.DataDirectory, os.DirFS(original.DataDirectory)))
+	f.RequireNoError(controller.Start())
+	for _, command := range [][]string{{"relocate-controllers"}, {"override-recovery", "--accept-data-loss"}} {
+		testcluster.WaitUntil(t, func(context.Context) error {
+			_, err := testcluster.RunCommand(t, append(command, "--controllers", controller.ListenAddress)...)
+			return err
+		})
+	}
+	f.RequireNoError(devcluster.StartAll(original, gateway))
+	testcluster.WaitUntil(t, func(ctx context.Context) error {
+		response, err := clone.RequireClient(gateway).Send(ctx, http.MethodGet, "/scans/_settings?local=true", nil)
+		if err == nil && response.StatusCode != http.StatusOK {
+			return fmt.Errorf("the gateway has no state with the index: %s", response.Body)
+		}
+		return err
+	})
+	response, err := clone.RequireClient(gateway).Send(t.Context(), http.MethodDelete, "/scans/_doc/original?timeout=2s", nil)
+	f.RequireNoError(err)
+	if response.StatusCode < http.StatusInternalServerError {
+		t.Errorf("the clone's gateway answers %d, expected 500 or 503: %s", response.StatusCode, response.Body)
+	}
+	f.RequireGreen()
+	f.RequireStatus(http.StatusOK, http.MethodGet, "/scans/_doc/original", "")
+}

@@ -48,6 +48,11 @@ func newMockedConsumerFixture(t *testing.T) *consumerFixture {
 // runExchanges runs the consumer against a mock of both clusters, and returns its output.
 func (f *consumerFixture) runExchanges(shards string, usesSearch bool, exchanges ...exchange) string {
 	f.t.Helper()
+	return f.runExchangesWithVariables([]string{"SHARDS=" + shards}, usesSearch, exchanges...)
+}
+
+func (f *consumerFixture) runExchangesWithVariables(variables []string, usesSearch bool, exchanges ...exchange) string {
+	f.t.Helper()
 	var requestCount atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		body, _ := io.ReadAll(request.Body)
@@ -63,7 +68,7 @@ func (f *consumerFixture) runExchanges(shards string, usesSearch bool, exchanges
 	defer server.Close()
 	scriptPath, err := filepath.Abs("../../examples/consumer.py")
 	testutil.RequireNoError(f.t, err)
-	variables := []string{"URL=" + server.URL, "SHARDS=" + shards}
+	variables = append(variables, "URL="+server.URL)
 	if usesSearch {
 		variables = append(variables, "SEARCH_URL="+server.URL)
 	}
@@ -129,5 +134,27 @@ func TestInterruptedRepairIsRepeatedAfterAnotherRestore(t *testing.T) {
 		exchange{"_mget", http.StatusRequestEntityTooLarge, `{"error":{},"status":413}`}, expectRefetch(billedScan), expectExit("state-Q"))
 	f.requireInvoices("acme|1\n")
 	f.runExchanges("0", false, expectRestore(`"first"`, 10), expectRefetch(voidedScan+","+state), expectExit(`"resumed"`))
+	f.requireInvoices("")
+}
+
+func TestRepairCatchesUpBeforeItRefetches(t *testing.T) {
+	expectPurge := func(request, resumeCursor string) exchange {
+		return exchange{request, http.StatusGone, fmt.Sprintf(`{"cause":"purged","resume_cursor":%q}`, resumeCursor)}
+	}
+	f := newMockedConsumerFixture(t)
+	f.runExchanges("0", false, expectPage("null", billedScan, "first"), expectExit(`"first"`))
+	f.runExchangesWithVariables([]string{"SHARDS=0", "REPAIR=1"}, false, expectPurge(`"first"`, "second"), expectPurge(`"second"`, "third"),
+		expectPage(`"third"`, "", "fourth"), expectRefetch(`{"_id":"a","found":false}`))
+	f.requireInvoices("")
+}
+
+// The trigger ends the consumer between the page's rows and its cursor.
+func TestBillingConsumerCommitsItsRowsWithTheirCursor(t *testing.T) {
+	f := newMockedConsumerFixture(t)
+	f.runExchanges("0", false, expectExit("null"))
+	f.runProcedure(`sqlite3 billing.db "CREATE TRIGGER refuse_cursor BEFORE INSERT ON cursors BEGIN SELECT RAISE(ABORT, 'refused cursor'); END"`, "")
+	if output := f.runExchanges("0", false, expectPage("null", billedScan, "first")); !strings.Contains(output, "refused cursor") {
+		t.Fatalf("the consumer prints %q, expected the trigger's error", output)
+	}
 	f.requireInvoices("")
 }

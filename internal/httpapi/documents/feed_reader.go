@@ -84,6 +84,13 @@ func (s *feedShard) isUnchanged() bool {
 	return s.isFresh && s.status.IsWatched && s.cursor.IsCaughtUp && s.cursor.AfterSeqNo == s.status.LastSeqNo
 }
 
+func (s *feedShard) discardChanges() {
+	if s.previousCursor != nil {
+		*s.cursor, s.previousCursor, s.changes = *s.previousCursor, nil, nil
+		s.cursor.IsCaughtUp, s.isConfirmed = false, false
+	}
+}
+
 func (h *handlers) newFeedReader(request *feedRequest) (*feedReader, error) {
 	cursors := request.token.Shards
 	if err := request.call.ReserveMemory(len(cursors) * feedShardMemorySize); err != nil {
@@ -101,10 +108,7 @@ func (h *handlers) newFeedReader(request *feedRequest) (*feedReader, error) {
 // clearPage discards the changes, so that later pages return them.
 func (f *feedReader) clearPage() {
 	for i := range f.shards {
-		if shard := &f.shards[i]; shard.previousCursor != nil {
-			*shard.cursor, shard.previousCursor, shard.changes = *shard.previousCursor, nil, nil
-			shard.cursor.IsCaughtUp, shard.isConfirmed = false, false
-		}
+		f.shards[i].discardChanges()
 	}
 	f.budget.releaseResults()
 	f.space = pageSpace{documentCount: f.pageSize, size: f.budget.maxSize}
