@@ -5,7 +5,9 @@ import (
 	"encoding/base32"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +22,28 @@ type userScenario struct {
 	user register
 	// latestToken is that of the last change that was started.
 	latestToken atomic.Int64
+	// pendingChanges has the start time of each change that is in progress or has an unknown outcome, by a token.
+	pendingChanges sync.Map
+}
+
+func (s *userScenario) sendChange(w *worker, requestLine, body string) response {
+	token := w.newToken()
+	s.pendingChanges.Store(token, time.Since(w.startTime))
+	r := w.sendToNode(requestLine, body)
+	if r.outcome != outcomeUnknown {
+		s.pendingChanges.Delete(token)
+	}
+	return r
+}
+
+// getAppliedTime returns a time before which every live node has applied all changes.
+func (s *userScenario) getAppliedTime(w *worker) time.Duration {
+	appliedTime := time.Since(w.startTime)
+	s.pendingChanges.Range(func(_, startTime any) bool {
+		appliedTime = min(appliedTime, startTime.(time.Duration))
+		return true
+	})
+	return appliedTime
 }
 
 func newUserScenario(roundNumber int) *userScenario {
@@ -48,11 +72,11 @@ func (s *userScenario) putUser(w *worker) {
 	if w.random.IntN(2) == 0 {
 		path, body = "", fmt.Sprintf(`{%q: %s}`, s.user.name, body)
 	}
-	recordWrite(&s.user, w.sendToNode("PUT /_syncset/users"+path, body), token)
+	recordWrite(&s.user, s.sendChange(w, "PUT /_syncset/users"+path, body), token)
 }
 
 func (s *userScenario) deleteUser(w *worker) {
-	recordDeletion(&s.user, w.sendToNode("DELETE /_syncset/users/"+s.user.name, ""), resourceMissing)
+	recordDeletion(&s.user, s.sendChange(w, "DELETE /_syncset/users/"+s.user.name, ""), resourceMissing)
 }
 
 func (s *userScenario) listUsers(w *worker) {
@@ -79,19 +103,25 @@ func (s *userScenario) sendAs(w *worker, target *client.Client, token int64, req
 	return responses
 }
 
-// logIn also checks that a password comes with its own grants. A revocation applies once the process has the new
-// state, so an accepted password must have been valid after an earlier request that refreshed that state.
+// logIn also checks that a password comes with its own grants. A change applies on every node once it is acknowledged.
+// It reaches a gateway later, so an earlier request refreshes the gateway's state.
 func (s *userScenario) logIn(w *worker) {
 	target, token := drawElement(w.random, w.processes...), s.latestToken.Load()
 	w.pauseRandomly(20 * time.Millisecond)
-	refresh := w.sendTo(target, "GET /_cluster/settings", "")
-	if !refresh.expectOutcome("200") || token == 0 {
+	earliest := response{callTime: s.getAppliedTime(w)}
+	if !slices.Contains(w.nodes, target) {
+		if earliest = w.sendTo(target, refreshRequestLine, ""); !earliest.expectOutcome("200") {
+			return
+		}
+	}
+	if token == 0 {
 		return
 	}
 	for i, r := range s.sendAs(w, target, token, fmt.Sprintf("GET /granted-%d/_doc/1", token), fmt.Sprintf("DELETE /granted-%d/_doc/1", token), "GET /granted-0/_doc/1") {
 		if r.expectOutcome([]string{indexMissing, "403 security_exception"}[min(i, 1)], unauthorized) {
-			s.user.recordClaim(r.extendBackward(refresh), expectToken(token))
+			s.user.recordClaim(r.extendBackward(earliest), expectToken(token))
 		} else if strings.HasPrefix(r.outcome, "401") {
+			r.refreshTime = max(r.refreshTime, earliest.callTime)
 			s.user.recordClaim(r.allowStaleState(), func(state *int64) bool { return *state != token })
 		}
 	}

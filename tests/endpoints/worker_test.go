@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -25,6 +26,9 @@ const (
 	outcomeUnknown  = "500 write_outcome_unknown_exception"
 )
 
+// refreshRequestLine succeeds only after its process has confirmed its state with the control plane.
+const refreshRequestLine = "GET /_cluster/settings"
+
 // run is what all workers share.
 type run struct {
 	t        *testing.T
@@ -34,6 +38,8 @@ type run struct {
 	nodes, processes []*client.Client
 	startTime        time.Time
 	lastToken        atomic.Int64
+	// refreshTimes maps a process's port to the call time of a completed request that refreshed its state.
+	refreshTimes sync.Map
 }
 
 func newRun(t *testing.T, cluster *testcluster.Cluster) *run {
@@ -69,6 +75,8 @@ type response struct {
 	request, outcome string
 	// callTime and returnTime are relative to the start of the run.
 	callTime, returnTime time.Duration
+	// refreshTime precedes callTime. The process had every change that was acknowledged before it.
+	refreshTime time.Duration
 }
 
 // send sends a request to a random node or to the gateway.
@@ -83,7 +91,10 @@ func (w *worker) sendToNode(requestLine, body string) response {
 
 func (r *run) sendTo(target *client.Client, requestLine, body string) response {
 	method, path, _ := strings.Cut(requestLine, " ")
-	result := response{t: r.t, request: fmt.Sprintf("port %s: %.120s %.150s", target.GetEndpoints()[0].URL.Port(), requestLine, strings.Join(strings.Fields(body), "")), callTime: time.Since(r.startTime)}
+	port := target.GetEndpoints()[0].URL.Port()
+	refreshTime, _ := r.refreshTimes.LoadOrStore(port, time.Duration(0))
+	result := response{t: r.t, request: fmt.Sprintf("port %s: %.120s %.150s", port, requestLine, strings.Join(strings.Fields(body), "")),
+		refreshTime: refreshTime.(time.Duration), callTime: time.Since(r.startTime)}
 	received, err := target.Send(r.t.Context(), method, path, []byte(body))
 	if result.returnTime = time.Since(r.startTime); err != nil {
 		result.outcome = err.Error()
@@ -92,6 +103,9 @@ func (r *run) sendTo(target *client.Client, requestLine, body string) response {
 	result.header, result.text, result.Result = received.Header, string(received.Body), gjson.ParseBytes(received.Body)
 	result.outcome = formatOutcome(int64(received.StatusCode), result.Result)
 	r.coverage.recordResponse(method, path, result.outcome)
+	if requestLine == refreshRequestLine && result.outcome == "200" {
+		r.refreshTimes.Store(port, result.callTime)
+	}
 	return result
 }
 
@@ -115,9 +129,10 @@ func (r response) extendBackward(first response) response {
 }
 
 // allowStaleState applies to answers that use their process's own state if the control plane takes over 250 ms.
+// That state is no older than the process's last refresh.
 func (r response) allowStaleState() response {
 	if r.returnTime-r.callTime >= 250*time.Millisecond {
-		r.callTime = 0
+		r.callTime = r.refreshTime
 	}
 	return r
 }

@@ -63,11 +63,10 @@ func (x write) applyWrite(state *indexState) string {
 	return map[bool]string{true: "200", false: "201"}[exists]
 }
 
-// checkOutcome accepts a refusal only for a write without effect. The log has no result for such a write, so
-// a group that is retried after a change of its primary can report it as not applied.
+// checkOutcome accepts no refusal, because the other write of the group has a result.
 func (x write) checkOutcome(state *indexState, r response) bool {
 	expected := x.applyWrite(state)
-	return r.outcome == expected || r.outcome == outcomeUnknown || r.isRefused() && (expected == versionConflict || expected == documentMissing)
+	return r.outcome == expected || r.outcome == outcomeUnknown
 }
 
 func (s *indexScenario) writeDocument(w *worker) {
