@@ -51,10 +51,10 @@ var allFaults = []fault{
 	{name: "rollback", weight: 3, restartsProcess: true, disk: diskRolledBack, inject: (*round).rollBackDisk},
 	{name: "wipe", weight: 3, disk: diskLost, inject: (*round).wipeDisk},
 	{name: "corrupt", weight: 3, disk: diskLost, inject: (*round).corruptDisk},
-	{name: "read-error", weight: 3, needsInjector: true, inject: injectInAnyPhase(buildDiskFault(diskfault.ReadError))},
-	{name: "hung-disk", weight: 3, needsInjector: true, inject: injectInAnyPhase(buildDiskFault(diskfault.Hang))},
-	{name: "full-disk", weight: 3, needsInjector: true, inject: injectInAnyPhase(buildDiskFault(diskfault.Full))},
-	{name: "descriptor-limit", weight: 3, needsInjector: true, inject: injectInAnyPhase((*round).limitDescriptors)},
+	{name: "read-error", weight: 3, needsInjector: true, inject: injectInAnyPhase(buildDiskFault(diskfault.ReadError), (*round).mustSurviveResourceFault)},
+	{name: "hung-disk", weight: 3, needsInjector: true, inject: injectInAnyPhase(buildDiskFault(diskfault.Hang), (*round).isUnaffected)},
+	{name: "full-disk", weight: 3, needsInjector: true, inject: injectInAnyPhase(buildDiskFault(diskfault.Full), (*round).mustSurviveResourceFault)},
+	{name: "descriptor-limit", weight: 3, needsInjector: true, inject: injectInAnyPhase((*round).limitDescriptors, (*round).mustSurviveResourceFault)},
 	{name: "bad-disk-start", weight: 2, needsInjector: true, restartsProcess: true, inject: (*round).startOnBadDisk},
 }
 

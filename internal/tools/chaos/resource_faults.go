@@ -18,6 +18,8 @@ const (
 	phaseTimeout = 4 * time.Second
 	// snapshotLinkDelay makes even a small snapshot last long enough to be observed.
 	snapshotLinkDelay = 20 * time.Millisecond
+	// maxStartFaultDelay approximates the duration of a process's start.
+	maxStartFaultDelay = 150 * time.Millisecond
 )
 
 // resourceFault makes a resource of a process fail until the end of the round.
@@ -50,12 +52,12 @@ func (r *round) mustSurviveResourceFault(process *devcluster.Process) bool {
 }
 
 // injectInAnyPhase returns a fault's inject function. It starts the resource fault at once, on one
-// process or on all nodes, or when a node is trimming its log or transferring a snapshot.
-func injectInAnyPhase(start resourceFault) func(*round, *devcluster.Process) (string, error) {
+// process or on all nodes, or when a node is trimming its log or transferring a snapshot. isEligible selects the processes that must survive it.
+func injectInAnyPhase(start resourceFault, isEligible func(*round, *devcluster.Process) bool) func(*round, *devcluster.Process) (string, error) {
 	return func(r *round, target *devcluster.Process) (string, error) {
 		group, phase, resume := processes{target}, "", func() {}
 		switch choice := r.random.IntN(8); {
-		case !r.mustSurviveResourceFault(target):
+		case !isEligible(r, target):
 			return "", nil
 		case target.Role != devcluster.RoleNode:
 		case choice < 2:
@@ -70,7 +72,7 @@ func injectInAnyPhase(start resourceFault) func(*round, *devcluster.Process) (st
 			}
 		case choice == 4:
 			group = r.cluster.SelectProcesses(func(node *devcluster.Process) bool {
-				return node.Role == devcluster.RoleNode && r.mustSurviveResourceFault(node)
+				return node.Role == devcluster.RoleNode && isEligible(r, node)
 			})
 		}
 		defer resume()
@@ -132,11 +134,12 @@ func (r *round) waitForSnapshot(node *devcluster.Process) (participant processes
 	return nil
 }
 
-// startOnBadDisk restarts a process while some of its reads fail or its disk is full. The process may
+// startOnBadDisk restarts a process while some of its reads fail, its disk is full or it has no free descriptor. The process may
 // refuse to start, so it is restarted again afterwards, but it must not discard intact data.
 func (r *round) startOnBadDisk(target *devcluster.Process) (string, error) {
 	fault, description := diskfault.Fault{Effect: diskfault.Full}, "full"
-	if r.random.IntN(4) > 0 {
+	choice := r.random.IntN(5)
+	if choice > 1 {
 		remainingCount := r.random.IntN(40)
 		fault, description = diskfault.Fault{Effect: diskfault.ReadError}, fmt.Sprint("with errors from read ", remainingCount)
 		fault.IsTrigger = func(operation diskfault.Operation) bool {
@@ -150,12 +153,20 @@ func (r *round) startOnBadDisk(target *devcluster.Process) (string, error) {
 	if err := target.TakeExitError(); err != nil {
 		return "", err
 	}
-	injection := r.disks.Inject(target, fault)
+	lacksDescriptors, endFault := choice == 0, func() {}
+	if !lacksDescriptors {
+		endFault = r.disks.Inject(target, fault).End
+	}
 	r.addUndo(func() error {
 		target.Kill()
-		injection.End()
+		endFault()
 		_ = target.TakeExitError() // A refusal to start is expected.
 		return target.Start()
 	})
-	return target.Name + " " + description, target.Start()
+	if err := target.Start(); err != nil || !lacksDescriptors {
+		return target.Name + " " + description, err
+	}
+	time.Sleep(time.Duration(r.random.Int64N(int64(maxStartFaultDelay))))
+	_, err := diskfault.LimitDescriptors(target.GetPID(), r.random.IntN(3)) // The limit ends with the process.
+	return target.Name + " without free descriptors", err
 }
