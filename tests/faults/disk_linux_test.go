@@ -108,9 +108,12 @@ func TestBitFlipsAreRepaired(t *testing.T) {
 			f.modifyFiles(node, test.pattern, flipBits)
 			f.RequireNoError(node.Start())
 			f.requirePromises()
-			if copyIDs := f.listCopyIDs(node); slices.Equal(copyIDs, originalIDs) {
-				t.Fatalf("%s still has the copies %v, expected a rebuild under new ids", node.Name, copyIDs)
-			}
+			testcluster.WaitUntil(t, func(context.Context) error {
+				if copyIDs := f.listCopyIDs(node); slices.ContainsFunc(copyIDs, func(id uint64) bool { return slices.Contains(originalIDs, id) }) {
+					return fmt.Errorf("%s has the copies %v, expected a new id for each of %v", node.Name, copyIDs, originalIDs)
+				}
+				return nil
+			})
 		})
 	}
 }
