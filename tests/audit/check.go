@@ -38,12 +38,12 @@ func hasDocumentedStatus(o *operation) bool {
 	case http.StatusCreated, http.StatusConflict:
 		return o.isWrite()
 	case http.StatusNotFound:
-		if o.Via == viaNoopUpdate {
+		if o.isNoopUpdate() {
 			return o.ErrorType == "document_missing_exception"
 		}
 		return o.isOnLifecycleIndex() || o.Kind == kindGetTemplate || o.ErrorType == "" && (o.Kind == kindGet || o.Kind == kindDelete)
 	case http.StatusInternalServerError:
-		return (!o.isRead() || o.Via == viaNoopUpdate) && o.ErrorType == unknownErrorType
+		return (!o.isRead() || o.isNoopUpdate()) && o.ErrorType == unknownErrorType
 	}
 	return o.isRefused()
 }
@@ -102,7 +102,7 @@ func (r *report) checkValues(operations []*operation, writesByValue map[int64]*o
 		documents := o.Hits
 		if o.Kind == kindRestoreRead {
 			continue // checkRestoreReads compares these with an export
-		} else if o.Kind == kindGet && o.isSuccessful() {
+		} else if o.Kind == kindGet && o.isSuccessful() && o.Via != viaNoopItem {
 			documents = []hit{{o.documentKey, o.revision}}
 		} else if o.isAcknowledged() {
 			addPosition(o, hit{o.documentKey, o.revision}, o)
@@ -131,11 +131,14 @@ func (r *report) checkWriteOrder(operations []*operation, applied map[*operation
 	writesByKey := map[documentKey][]*operation{}
 	// A forced write with an unknown outcome and position can lower the version between two others.
 	untracedVersionsByKey := map[documentKey][]int64{}
+	untracedCountsByKey := map[documentKey]int64{}
 	for _, o := range operations {
 		if _, ok := applied[o]; ok && !o.isOnLifecycleIndex() {
 			writesByKey[getLogicalKey(o)] = append(writesByKey[getLogicalKey(o)], o)
-		} else if o.VersionType == versionTypeForce && !o.isAnswered() && !o.isRefused() {
-			untracedVersionsByKey[o.documentKey] = append(untracedVersionsByKey[o.documentKey], o.ExternalVersion)
+		} else if o.isWrite() && !o.isAnswered() && !o.isRefused() {
+			if untracedCountsByKey[o.documentKey]++; o.VersionType == versionTypeForce {
+				untracedVersionsByKey[o.documentKey] = append(untracedVersionsByKey[o.documentKey], o.ExternalVersion)
+			}
 		}
 	}
 	for _, writes := range writesByKey {
@@ -148,8 +151,10 @@ func (r *report) checkWriteOrder(operations []*operation, applied map[*operation
 		for i := 1; i < len(writes); i++ {
 			previous, next := applied[writes[i-1]], applied[writes[i]]
 			lowestVersion := slices.Min(append([]int64{previous.Version}, untracedVersionsByKey[next.documentKey]...))
+			// After an expiry, versions start again at 1. Writes with an unknown position can have taken the first ones.
+			isRestarted := next.isOnExpiringIndex() && next.Version <= 1+untracedCountsByKey[next.documentKey]
 			isNewer := lowestVersion < next.Version || lowestVersion == next.Version && writes[i].VersionType == "external_gte" ||
-				writes[i].VersionType == versionTypeForce || next.isOnExpiringIndex() // a version starts again after an expiry
+				writes[i].VersionType == versionTypeForce || isRestarted
 			r.expectTrue(checkPositions, isNewer && previous.SeqNo < next.SeqNo && (previous.Term <= next.Term || next.Term == 0), "%+v precedes %+v", previous, next)
 		}
 	}

@@ -88,8 +88,8 @@ func (r *report) checkFeeds(operations []*operation, groups atomicGroups) (expor
 				o.isOnExpiringIndex() && (cmp.Or(o.ErrorType, causeExpired) == causeExpired || o.ErrorType == causePurged && i < finalizationIndex), "%v", o)
 			pagesByConsumer[o.Batch] = append(pagesByConsumer[o.Batch], o)
 		case o.Kind == kindChanges:
-			// At cluster version 2, one atomic group of large documents can exceed the memory that a small node allows a request.
-			isExplained := o.Status == http.StatusRequestEntityTooLarge && hasLargeWrite && finalizationIndex >= 0
+			// The release of cluster version 2 refuses an atomic group that exceeds the memory of a request.
+			isExplained := o.Status == http.StatusRequestEntityTooLarge && hasLargeWrite && i < finalizationIndex
 			r.expectTrue(checkStatuses, isExplained || o.isRefused() || o.Status == statusNoResponse, "%v", o)
 		case o.isWrite() && !o.isRefused():
 			writeCountsByRouting[o.Routing]++

@@ -89,6 +89,11 @@ func TestAlteredFeatureRecordsFail(t *testing.T) {
 			r.byName["gone"].ErrorType = causePurged
 			r.addOperation("finalization", operation{Kind: kindFault, documentKey: documentKey{ID: faultFinalizeUpgrade}})
 		}},
+		{"413 after the finalization", checkStatuses, func(r *namedRecord) {
+			r.byName["last write"].Written, r.byName["gone"].Status = largeValueOffset, 413
+			r.operations = slices.Insert(r.operations, 0, &operation{Kind: kindFault, documentKey: documentKey{ID: faultLeaveVersion2}})
+		}},
+		{"version repeats without an expiry", checkPositions, func(r *namedRecord) { r.byName["expiring write"].Version = 2 }},
 		{"expiry counted from the first write", checkRetention, func(r *namedRecord) { r.setResult("last read before expiry", 404, revision{}) }},
 		{"expired document returns", checkRetention, func(r *namedRecord) { r.setResult("later read", 200, newRevision(2, 1, 9)) }},
 		{"replaced document returns", checkRetention, func(r *namedRecord) { r.setResult("expired read", 200, newRevision(1, 0, 8)) }},

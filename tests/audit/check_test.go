@@ -62,6 +62,17 @@ func buildCorrectRecord() *namedRecord {
 	r.byName["item 2"].Call, r.byName["item 2"].Return = r.byName["item 1"].Call, r.byName["item 1"].Return
 	r.addOperation("final item read", operation{Kind: kindGet, documentKey: batched, IsFinal: true, Status: 200, revision: newRevision(2, 4, 12)})
 
+	sequenced := documentKey{Index: "registers", ID: "c"}
+	r.addOperation("before the items", operation{Kind: kindIndex, documentKey: sequenced, Written: 16, Status: 201, revision: newRevision(1, 5, 16)})
+	r.addOperation("empty update", operation{Kind: kindGet, Via: viaNoopItem, Status: 200, revision: revision{Version: 1}})
+	r.addOperation("conflict", operation{Kind: kindIndex, Written: 17, Condition: &revision{Version: 3}, Status: 409})
+	r.addOperation("deleting item", operation{Kind: kindDelete, Written: 18, Status: 200, revision: newRevision(2, 6, 0)})
+	r.addOperation("creating item", operation{Kind: kindCreate, Written: 19, Status: 201, revision: newRevision(3, 7, 19)})
+	for _, item := range r.operations[len(r.operations)-4:] {
+		item.documentKey, item.Batch, item.Call, item.Return = sequenced, 16, r.byName["empty update"].Call, r.byName["empty update"].Return
+	}
+	r.addOperation("after the items", operation{Kind: kindGet, documentKey: sequenced, IsFinal: true, Status: 200, revision: newRevision(3, 7, 19)})
+
 	expired := documentKey{Index: "audit" + lifecycleIndexPart, ID: "a"}
 	r.addOperation("expired write", operation{Kind: kindIndex, documentKey: expired, Written: 13, Status: 201, revision: newRevision(1, 0, 13)})
 	r.addOperation("deletion", operation{Kind: kindDeleteIndex, documentKey: documentKey{Index: expired.Index}, Status: 200})
@@ -132,6 +143,12 @@ func TestAlteredRecordsFail(t *testing.T) {
 			r.setResult("item 2", 201, newRevision(1, 3, 12))
 			r.setResult("final item read", 200, newRevision(2, 4, 11))
 		}},
+		{"empty update misses the document that a later item deletes", checkLinearizable, func(r *namedRecord) {
+			r.setResult("empty update", 404, revision{})
+			r.byName["empty update"].ErrorType = "document_missing_exception"
+		}},
+		{"empty update sees a later item", checkLinearizable, func(r *namedRecord) { r.byName["empty update"].Version = 3 }},
+		{"conflict with a later item", checkLinearizable, func(r *namedRecord) { r.byName["conflict"].Condition = &revision{Version: 1} }},
 		{"falling term", checkPositions, func(r *namedRecord) { r.byName["first"].Term = 2 }},
 		{"changed bytes", checkSourceBytes, func(r *namedRecord) { r.byName["read"].Checksum++ }},
 		{"unsorted history", checkHistoryForm, func(r *namedRecord) { slices.Reverse(r.byName["history"].Hits) }},

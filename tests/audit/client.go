@@ -97,6 +97,7 @@ type documentResponse struct {
 	Source  json.RawMessage          `json:"_source"`
 	Shards  struct{ Successful int } `json:"_shards"`
 	Found   bool
+	Result  string
 	Status  int
 	Error   struct{ Type, Reason string }
 }
@@ -106,7 +107,6 @@ type apiResponse struct {
 	documentResponse
 	Acknowledged bool
 	Count        int
-	Result       string
 	Get          documentResponse
 	Templates    []struct {
 		Template struct{ Version int64 } `json:"index_template"`
@@ -176,6 +176,9 @@ func (o *operation) getParameters() map[string]any {
 func (o *operation) buildBody() string {
 	if o.IsInvalid {
 		return `{"value":0,"value":0}`
+	}
+	if o.Via == viaNoopItem {
+		return `{"doc":{}}`
 	}
 	switch o.Kind {
 	case kindProtect:
@@ -255,6 +258,8 @@ func (o *operation) buildMetadata() string {
 func (o *operation) getBulkAction() string {
 	if o.Kind == kindAppend {
 		return kindIndex
+	} else if o.Via == viaNoopItem {
+		return kindUpdate
 	}
 	return o.Kind
 }
@@ -280,7 +285,9 @@ func (c *apiClient) sendBulk(operations []*operation, timeout string) {
 		if item.Status == 0 {
 			item.Status = statusMalformed
 		}
-		item.copyResultTo(o, item.Status)
+		if item.copyResultTo(o, item.Status); o.Via == viaNoopItem && o.isSuccessful() && item.Result != "noop" {
+			o.Status, o.Detail = statusMalformed, "an empty update has the result "+item.Result
+		}
 	}
 }
 

@@ -23,6 +23,7 @@ type faultDriver struct {
 	snapshotCount int
 	erasure       *operation // nil until runForceMerge
 	isUntimed     bool
+	hasLoadEnded  bool
 	// previousBinary is empty unless the run starts with an upgrade.
 	binary, previousBinary string
 }
@@ -99,9 +100,9 @@ func (d *faultDriver) waitUntilHealthy() error {
 		}
 		for node := range d.client.urls {
 			var status struct {
-				Leader      string
-				Problems    []struct{ Description string }
-				Controllers []struct {
+				Health, Leader string
+				Problems       []struct{ Description string }
+				Controllers    []struct {
 					IsVoter bool `json:"is_voter"`
 					Problem string
 				}
@@ -115,9 +116,9 @@ func (d *faultDriver) waitUntilHealthy() error {
 				return err
 			}
 			isHealthy := health.Status == "green" && status.Leader != "" && len(status.Controllers) == len(d.getProcesses(roleController))
+			isHealthy = isHealthy && (status.Health == "green" || len(status.Problems) > 0)
 			for _, problem := range status.Problems {
-				isHealthy = isHealthy && (strings.HasSuffix(problem.Description, " is drained.") || strings.Contains(problem.Description, "% of recent ") ||
-					len(d.blockedLinks) > 0 && strings.HasSuffix(problem.Description, " does not answer the reporting node."))
+				isHealthy = isHealthy && d.isProblemExpected(d.client.urls[node], problem.Description)
 			}
 			for _, controller := range status.Controllers {
 				isHealthy = isHealthy && controller.IsVoter && controller.Problem == ""
@@ -131,6 +132,14 @@ func (d *faultDriver) waitUntilHealthy() error {
 		}
 		return nil
 	})
+}
+
+// isProblemExpected reports whether the load or a remaining fault explains a problem in the status from reporterURL.
+func (d *faultDriver) isProblemExpected(reporterURL, description string) bool {
+	return !d.hasLoadEnded && (strings.HasSuffix(description, " is drained.") || strings.Contains(description, "% of recent ")) ||
+		slices.ContainsFunc(d.blockedLinks, func(blocked link) bool {
+			return blocked.sender.URL == reporterURL && description == "Node "+blocked.receiver.Name+" does not answer the reporting node."
+		})
 }
 
 // scenario is a sequence of faults that starts on a healthy cluster.
@@ -149,6 +158,7 @@ func (d *faultDriver) selectScenarios(names []string) error {
 		{"outage", d.runOutage}, {"overload", d.runOverload}, {"corruption", d.runCorruption},
 		{"large-updates", d.runLargeUpdates}, {"replica-count", d.runReplicaCountChange}, {"controller-replacement", d.runControllerReplacement},
 		{"backup", d.runBackup}, {"forcemerge", d.runForceMerge}, {"recover-cluster", d.runClusterRecovery},
+		{"recover-cluster-during-creation", d.runClusterRecoveryDuringCreation},
 		{"schedule", d.runScheduledBackup}, {"revocation", d.runRevocation}, {"slow-node", d.runSlowNode}, {"slow-node", d.runSlowNode},
 	}
 	if d.usePartitions {
@@ -172,6 +182,7 @@ func (d *faultDriver) injectFaults(ctx context.Context) error {
 		if err := d.runScenario(scenario{"upgrade", d.runUpgrade}); err != nil {
 			return fmt.Errorf("upgrade: %w", err)
 		}
+		d.hasPreviousRelease.Store(false)
 		if err := d.enableVersion3(); err != nil {
 			return err
 		}

@@ -21,6 +21,7 @@ func (d *faultDriver) getErasureIndex() string { return d.prefix + lifecycleInde
 
 // runForceMerge deletes a document that has the text erasureMarker, and merges all indices during faults.
 // It then erases the document while a node is down, which may only succeed if no node has a file with it.
+// Once that node has returned, the erasure must succeed under load.
 func (d *faultDriver) runForceMerge() error {
 	d.recordFault("forcemerge", nil)
 	path := fmt.Sprintf("/%s/_doc/%d?version_type=external_gte&version=", d.getErasureIndex(), d.lastValue.Add(1))
@@ -38,7 +39,10 @@ func (d *faultDriver) runForceMerge() error {
 	for _, node := range d.random.Perm(len(d.client.urls))[:2] {
 		_ = d.eraseDocuments(node) // a reported failure is correct
 	}
-	return err
+	if err := errors.Join(err, d.removeFaults(), d.waitUntilHealthy()); err != nil {
+		return err
+	}
+	return d.recordErasure()
 }
 
 // eraseDocuments sends a _forcemerge. If that succeeds, it records the files with erasureMarker on all nodes.
@@ -56,7 +60,6 @@ func (d *faultDriver) eraseDocuments(node int) error {
 }
 
 // recordErasure repeats a _forcemerge until it succeeds.
-// It runs after the load, because each copy that catches up delays the erasure of a log.
 func (d *faultDriver) recordErasure() error {
 	if d.erasure == nil {
 		return nil
@@ -75,33 +78,4 @@ func findFilesWithText(processes []*process, text string) (paths []string) {
 		})
 	}
 	return paths
-}
-
-// runClusterRecovery empties the disks of all controllers, right after other faults, and rebuilds them from the nodes.
-func (d *faultDriver) runClusterRecovery() error {
-	if err := d.injectRandomFault(faultKill, faultPause); err != nil {
-		return err
-	}
-	d.sleepLogUniformly()
-	controllers := d.getProcesses(roleController)
-	d.recordFault(faultRecoverCluster, controllers)
-	killProcesses(controllers)
-	for _, p := range controllers {
-		if err := p.replaceDisk(false); err != nil {
-			return err
-		}
-	}
-	if err := d.removeFaults(); err != nil {
-		return err
-	}
-	node := d.getProcesses(roleNode)[0]
-	arguments := []string{"recover-cluster", "--controllers", node.getFlag("--controllers"), "--tls-dir", node.getFlag("--tls-dir"),
-		"--timeout", d.options.settleTimeout.String()}
-	err := runProgram("", d.binary, arguments...)
-	// A node may not have created its copy of a new index yet. The command then asks for consent, but must still lose nothing.
-	if output := fmt.Sprint(err); strings.Contains(output, "* ") && strings.Count(output, "* ") == strings.Count(output, "* "+d.prefix+lifecycleIndexPart) {
-		d.recordFault("accept_data_loss", nil)
-		return runProgram("", d.binary, append(arguments, "--accept-data-loss")...)
-	}
-	return err
 }

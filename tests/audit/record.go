@@ -55,6 +55,7 @@ const (
 const (
 	viaSearch     = "search"      // an ids query over all shards
 	viaNoopUpdate = "noop_update" // an update that changes nothing and returns the source
+	viaNoopItem   = "noop_item"   // a _bulk item that changes nothing, and returns only the version
 	viaPages      = "pages"       // a history in pages of historyPageSize, with search_after
 )
 
@@ -158,6 +159,11 @@ type operation struct {
 func (o *operation) isWrite() bool {
 	return o.Kind == kindIndex || o.Kind == kindCreate || o.Kind == kindAppend || o.Kind == kindUpdate || o.Kind == kindDelete
 }
+
+// isBulkItem reports whether o must take effect after the earlier items of its key and Batch.
+func (o *operation) isBulkItem() bool { return o.Batch != 0 && (o.isWrite() || o.Via == viaNoopItem) }
+
+func (o *operation) isNoopUpdate() bool { return o.Via == viaNoopUpdate || o.Via == viaNoopItem }
 
 func (o *operation) isRead() bool { return o.Kind == kindGet || o.Kind == kindHistory }
 

@@ -50,6 +50,11 @@ type recorder struct {
 	revokedClient atomic.Pointer[apiClient]
 	// hasVersion3 means that the clients may use the features of cluster version 3.
 	hasVersion3 atomic.Bool
+	// hasPreviousRelease means that a process may run the binary of --upgrade-from.
+	hasPreviousRelease atomic.Bool
+
+	// creationMutex is read-locked during each write that can create an index.
+	creationMutex sync.RWMutex
 
 	mutex      sync.Mutex
 	operations []*operation
@@ -70,7 +75,7 @@ func (r *recorder) addOperations(operations ...*operation) {
 	r.operations = append(r.operations, operations...)
 }
 
-// executeRequest sends operations to node in one request. Several must be all writes or all gets.
+// executeRequest sends operations to node in one request. Several must be all _bulk items or all gets.
 func (r *recorder) executeRequest(node int, timeout string, operations ...*operation) {
 	client, batch := r.client, r.lastValue.Add(1)
 	if operations[0].IsScanner {
@@ -87,6 +92,10 @@ func (r *recorder) executeRequest(node int, timeout string, operations ...*opera
 			o.Batch = batch
 		}
 	}
+	if operations[0].isWrite() && operations[0].isOnLifecycleIndex() {
+		r.creationMutex.RLock()
+		defer r.creationMutex.RUnlock()
+	}
 	callTime := r.getTime()
 	r.pendingCounts[node].Add(1)
 	defer r.pendingCounts[node].Add(-1)
@@ -101,7 +110,7 @@ func (r *recorder) executeRequest(node int, timeout string, operations ...*opera
 		client.sendTemplateRequest(first, timeout)
 	case len(operations) == 1:
 		client.sendSingle(first, timeout)
-	case first.isWrite():
+	case first.isBulkItem():
 		client.sendBulk(operations, timeout)
 	default:
 		client.sendMultiGet(operations, timeout)

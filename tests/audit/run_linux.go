@@ -88,10 +88,14 @@ func runLocalCommand(ctx context.Context, arguments []string) (err error) {
 		return err
 	}
 	driver.recorder = newRecorder(client, *options)
+	driver.hasPreviousRelease.Store(*previousBinary != "")
 	if err := driver.startCluster(); err != nil {
 		return err
 	}
 	recordError := driver.recordLoad(ctx, driver.injectFaults)
+	if driver.hasLoadEnded = true; recordError == nil {
+		recordError = driver.waitUntilHealthy()
+	}
 	killProcesses(processes)
 	return errors.Join(recordError, runCheckCommand(ctx, []string{options.outputPath}))
 }

@@ -30,6 +30,8 @@ func TestShortRunKeepsPromises(t *testing.T) {
 	for name, arguments := range map[string][]string{
 		"faults":   {"--duration", "12s", "--operations", "6000", "--scenarios", "overlapping,drain,old-disk,empty-disk"},
 		"backup":   {"--duration", "6s", "--operations", "3000", "--scenarios", "backup"},
+		"recovery": {"--duration", "6s", "--operations", "3000", "--scenarios", "recover-cluster"},
+		"erasure":  {"--duration", "4s", "--operations", "2000", "--scenarios", "forcemerge"},
 		"majority": {"--duration", "8s", "--operations", "3000", "--scenarios", "majority-loss,drain-majority-loss", "--untimed"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -20,6 +20,10 @@ type linearizationSearch struct {
 	isValueRead      map[int64]bool
 	visited          map[searchState]bool
 	hasForcedVersion bool
+	// earlierItems has, for each operation, the indices of the items that precede it in its _bulk request.
+	earlierItems [][]int
+	// isSequenced marks the operations that have an earlier or a later item.
+	isSequenced []bool
 
 	// The longest legal order's number of answered operations, its last state, and the operation that it lacks first.
 	longestCount int
@@ -55,10 +59,41 @@ func findKeyViolation(operations []*operation) string {
 	}
 	slices.SortStableFunc(s.operations, func(a, b *operation) int { return cmp.Compare(a.Call, b.Call) })
 	s.answeredCount, s.operations = len(s.operations), append(s.operations, unanswered...)
+	s.linkItems(operations)
 	if s.extendOrder(keyState{}, make([]byte, len(s.operations))) {
 		return ""
 	}
 	return fmt.Sprintf("cannot order %v after state %+v (searched %d states, limit %d)", s.blocked, s.longestState, len(s.visited), searchStateLimit)
+}
+
+// linkItems takes the order of items from recordOrder. It omits a request without any result: its items stay
+// interchangeable, which bounds the search, and checkWriteOrder compares the positions of those that were read.
+func (s *linearizationSearch) linkItems(recordOrder []*operation) {
+	s.earlierItems, s.isSequenced = make([][]int, len(s.operations)), make([]bool, len(s.operations))
+	itemsByBatch := map[int64][]int{}
+	for _, o := range recordOrder {
+		if o.isBulkItem() {
+			itemsByBatch[o.Batch] = append(itemsByBatch[o.Batch], slices.Index(s.operations, o))
+		}
+	}
+	for _, items := range itemsByBatch {
+		if len(items) > 1 && slices.Min(items) < s.answeredCount {
+			for position, i := range items {
+				s.earlierItems[i], s.isSequenced[i] = items[:position], true
+			}
+		}
+	}
+}
+
+// findPendingItem returns the lowest index of an item that precedes operation i and is not ordered, or math.MaxInt.
+func (s *linearizationSearch) findPendingItem(i int, isOrdered []byte) int {
+	lowest := math.MaxInt
+	for _, earlier := range s.earlierItems[i] {
+		if isOrdered[earlier] == 0 {
+			lowest = min(lowest, earlier)
+		}
+	}
+	return lowest
 }
 
 func (o *operation) isReadOnly() bool { return o.Kind == kindGet || o.Status == http.StatusConflict }
@@ -88,7 +123,7 @@ func (s *linearizationSearch) extendOrder(state keyState, isOrdered []byte) bool
 	first, lowestVersion := s.findFrontier(isOrdered)
 	orderedCount := 0
 	for i, o := range s.operations[:s.answeredCount] {
-		if isOrdered[i] == 0 && o.isReadOnly() && o.Call <= first.Return {
+		if isOrdered[i] == 0 && o.isReadOnly() && o.Call <= first.Return && s.findPendingItem(i, isOrdered) == math.MaxInt {
 			if isLegal, _ := applyOperation(state, o); isLegal {
 				isOrdered[i] = 1
 				first, lowestVersion = s.findFrontier(isOrdered)
@@ -110,14 +145,14 @@ func (s *linearizationSearch) extendOrder(state keyState, isOrdered []byte) bool
 
 	isClassTried := map[writeClass]bool{}
 	for i, o := range s.operations {
-		if isOrdered[i] != 0 || o.isReadOnly() || o.Call > first.Return {
+		if isOrdered[i] != 0 || o.isReadOnly() && !s.isSequenced[i] || o.Call > first.Return || s.findPendingItem(i, isOrdered) < s.answeredCount {
 			continue
 		}
 		isLegal, next := applyOperation(state, o)
 		if !isLegal || next.version > lowestVersion {
 			continue
 		}
-		if !o.isAnswered() {
+		if !o.isAnswered() && !s.isSequenced[i] {
 			class := s.getWriteClass(o)
 			if isClassTried[class] {
 				continue
@@ -125,6 +160,9 @@ func (s *linearizationSearch) extendOrder(state keyState, isOrdered []byte) bool
 			isClassTried[class] = true
 		}
 		extended := slices.Clone(isOrdered)
+		for _, earlier := range s.earlierItems[i] {
+			extended[earlier] = 1 // An unanswered item cannot be applied after a later one.
+		}
 		if extended[i] = 1; s.extendOrder(next, extended) {
 			return true
 		}

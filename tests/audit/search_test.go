@@ -1,13 +1,17 @@
 package main
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/anishathalye/porcupine"
 )
+
+const historyLength = 12
 
 // generateHistory executes random operations on one key, and returns them with overlapping intervals. Some writes lose
 // their answer, and some intervals omit the time of execution, which can make the history illegal.
@@ -15,7 +19,7 @@ func generateHistory(random *rand.Rand) []*operation {
 	var state keyState
 	var operations []*operation
 	client := &workloadClient{random: random}
-	for i := range int64(12) {
+	for i := range int64(historyLength) {
 		o := &operation{Kind: client.selectKind(kindGet, kindGet, kindIndex, kindIndex, kindCreate, kindUpdate, kindDelete), Written: i + 1}
 		o.Call, o.Return = 10*i-random.Int64N(25), 10*i+random.Int64N(25)
 		if random.IntN(8) == 0 {
@@ -28,6 +32,10 @@ func generateHistory(random *rand.Rand) []*operation {
 				o.Status, o.revision = http.StatusOK, revision{Version: state.version, Value: state.value, Patch: state.patch}
 			}
 			continue
+		}
+		if previous := operations[max(0, i-1)]; previous != o && previous.isWrite() && random.IntN(2) == 0 {
+			previous.Batch = cmp.Or(previous.Batch, i)
+			o.Batch, o.Call, o.Return = previous.Batch, previous.Call, previous.Return
 		}
 		if choice := random.IntN(6); choice == 0 {
 			o.Condition = &revision{Version: max(1, state.version-random.Int64N(2))}
@@ -42,6 +50,9 @@ func generateHistory(random *rand.Rand) []*operation {
 		if choice > 1 {
 			o.Status, o.Version = status, next.version
 		}
+		if o.Batch != 0 && random.IntN(8) == 0 { // The request had the items in the opposite order.
+			operations[i-1], operations[i] = o, operations[i-1]
+		}
 	}
 	return operations
 }
@@ -49,19 +60,33 @@ func generateHistory(random *rand.Rand) []*operation {
 // checkWithPorcupine adds an operation after all answers. An unanswered write that is ordered after it was not applied.
 func checkWithPorcupine(operations []*operation) bool {
 	history := []porcupine.Operation{{Call: math.MaxInt64 - 2, Return: math.MaxInt64 - 1}}
+	type orderedState struct {
+		keyState
+		lastItemsByBatch [historyLength]int
+	}
+	isBatchAnswered := map[int64]bool{}
 	for _, o := range operations {
+		isBatchAnswered[o.Batch] = isBatchAnswered[o.Batch] || o.isBulkItem() && o.isAnswered()
 		history = append(history, porcupine.Operation{Input: o, Call: o.Call, Return: o.Return})
 		if !o.isAnswered() {
 			history[len(history)-1].Return = math.MaxInt64
 		}
 	}
 	return porcupine.CheckOperations(porcupine.Model{
-		Init: func() any { return keyState{} },
+		Init: func() any { return orderedState{} },
 		Step: func(state, input, _ any) (bool, any) {
 			if state == nil || input == nil {
 				return true, nil
 			}
-			return applyOperation(state.(keyState), input.(*operation))
+			next, o, isLegal := state.(orderedState), input.(*operation), false
+			if item := slices.Index(operations, o); isBatchAnswered[o.Batch] {
+				if item < next.lastItemsByBatch[o.Batch] {
+					return false, next
+				}
+				next.lastItemsByBatch[o.Batch] = item
+			}
+			isLegal, next.keyState = applyOperation(next.keyState, o)
+			return isLegal, next
 		},
 	}, history)
 }

@@ -7,13 +7,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 )
 
 // runUpgrade upgrades every process, rolls all of them back, upgrades them again and finalizes, each time in
 // a random order. Faults follow every third process, and the scenarios run in turn among them.
 func (d *faultDriver) runUpgrade() error {
 	// recover-cluster needs controllers of one release.
-	scenarios := slices.DeleteFunc(slices.Clone(d.scenarios), func(s scenario) bool { return s.name == "recover-cluster" })
+	scenarios := slices.DeleteFunc(slices.Clone(d.scenarios), func(s scenario) bool { return strings.HasPrefix(s.name, "recover-cluster") })
 	d.random.Shuffle(len(scenarios), func(i, j int) { scenarios[i], scenarios[j] = scenarios[j], scenarios[i] })
 	for _, phase := range []struct{ name, binary string }{{"upgrade", d.binary}, {"rollback", d.previousBinary}, {"upgrade", d.binary}} {
 		for step, i := range d.random.Perm(len(d.processes)) {

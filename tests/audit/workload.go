@@ -118,6 +118,21 @@ func (c *workloadClient) newIndirectRead() []*operation {
 	return []*operation{history}
 }
 
+// newItemSequence returns the items of a _bulk request for one key. The result of an item that writes nothing, a
+// conflict or an empty update, differs before and after the later items.
+func (c *workloadClient) newItemSequence() []*operation {
+	key := documentKey{Index: c.getRegisterIndex(), ID: "sequence-" + c.selectName(24)}
+	items := make([]*operation, 2+c.random.IntN(3))
+	for i := range items {
+		items[i] = &operation{Kind: c.selectKind(kindIndex, kindCreate, kindUpdate, kindDelete, kindDelete), documentKey: key}
+		// Releases up to 99148f8 answer a retried empty update from the later items.
+		if c.random.IntN(5) < 2 && !c.hasPreviousRelease.Load() {
+			items[i].Kind, items[i].Via = kindGet, viaNoopItem
+		}
+	}
+	return items
+}
+
 // newRequest returns the operations of one request.
 func (c *workloadClient) newRequest() []*operation {
 	if c.random.IntN(50) == 0 && c.revokedClient.Load() != nil {
@@ -127,6 +142,8 @@ func (c *workloadClient) newRequest() []*operation {
 		return c.newGroupRequest()
 	} else if choice < 4 {
 		return c.newExpiringRequest()
+	} else if choice == 4 {
+		return c.newItemSequence()
 	}
 	if c.random.IntN(12) == 0 {
 		return []*operation{c.newHistoryRead("p" + c.selectName(48))}
