@@ -14,8 +14,7 @@ import (
 )
 
 const (
-	maxQueuedFrameCount  = 256
-	maxAdminRequestCount = 64
+	maxQueuedFrameCount = 256
 	// activeSessionTimeout is below the time for which a node retries a temporary refusal.
 	activeSessionTimeout = 2 * time.Second
 )
@@ -51,7 +50,7 @@ func (n *nodeConnection) serveSession(l *leadership, hello *wire.Hello) {
 		ctx: ctx, leadership: l, connection: n, nodeID: hello.Node.GetId(),
 		hasOutput:      make(chan struct{}, 1),
 		frames:         make(chan *wire.LeaderFrame, maxQueuedFrameCount),
-		adminSemaphore: make(chan struct{}, maxAdminRequestCount),
+		adminSemaphore: make(chan struct{}, wire.MaxAdminRequestCount),
 	}
 	if l.ctx.Err() != nil {
 		return

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"syncset/internal/controller/client"
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/cluster"
@@ -248,6 +250,24 @@ func TestUnencodableAdminRequestsAreRefused(t *testing.T) {
 			t.Errorf("a value of %d bytes gave %v", len(value), response.Error)
 		}
 	}
+}
+
+func TestBurstOfAdminRequestsGetsNoUnknownOutcome(t *testing.T) {
+	const nodeCount, requestsPerNode = 2, 1000 // Together they exceed the stored outcomes.
+	g := startGroup(t, 1)
+	var nodes []*testNode
+	for range nodeCount {
+		nodes = append(nodes, g.startRegisteredNode())
+	}
+	ctx := newTimeoutContext(t, testTimeout)
+	var requests errgroup.Group
+	for number := range nodeCount * requestsPerNode {
+		requests.Go(func() error {
+			_, err := nodes[number%nodeCount].ExecuteAdmin(ctx, buildSettingRequest("key", fmt.Sprint(number)))
+			return err
+		})
+	}
+	requireNoError(t, requests.Wait())
 }
 
 func TestExecuteAdminOnceFindsLeader(t *testing.T) {

@@ -20,6 +20,8 @@ import (
 
 const (
 	maxPendingRequestCount = 1024
+	// maxPendingChangeCount leaves room at the leader for queries and repeated requests.
+	maxPendingChangeCount = wire.MaxAdminRequestCount * 3 / 4
 	// adminResendInterval applies while the session lasts. A new session resends at once.
 	adminResendInterval = time.Second
 	// leaderStatusTimeout covers the leader's own wait for unreachable controllers.
@@ -172,6 +174,13 @@ func (c *Client) askLeader(ctx context.Context, request *protocol.AdminRequest) 
 	request, refusal := prepareRequest(request)
 	if refusal != nil {
 		return refusal, nil
+	}
+	// A change waits here, before its first attempt. If the leader dropped it, others would overtake it until its outcome is unknown.
+	if !request.GetGetStatus() && !request.GetGetStateVersion() {
+		if err := c.changeSemaphore.Acquire(ctx, 1); err != nil {
+			return nil, fmt.Errorf("no response from the control-plane leader to %d earlier requests: %w", maxPendingChangeCount, err)
+		}
+		defer c.changeSemaphore.Release(1)
 	}
 	if applied := c.applied.Load(); applied != nil {
 		request.PrecedingStateVersion = applied.state.Version

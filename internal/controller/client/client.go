@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/protobuf/proto"
 
 	"syncset/internal/controller/wire"
@@ -106,6 +107,8 @@ type Client struct {
 	adminMutex    sync.Mutex
 	adminRequests map[uint64]*pendingRequest
 
+	changeSemaphore *semaphore.Weighted
+
 	// The remaining fields belong to the goroutine of runSessions.
 	dialers map[string]*dialer // by address
 	current *session
@@ -145,6 +148,8 @@ func Start(options Options) *Client {
 		dialers:       map[string]*dialer{},
 		searchTimer:   time.NewTimer(0),
 		adminRequests: map[uint64]*pendingRequest{},
+
+		changeSemaphore: semaphore.NewWeighted(maxPendingChangeCount),
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.voterReport.Store(options.SavedVoterReport)

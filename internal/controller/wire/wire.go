@@ -15,5 +15,8 @@ const GatewayHeartbeatInterval = time.Second
 // MaxAdminRequestSize bounds an encoded AdminRequest, and with it the size of a Raft entry.
 const MaxAdminRequestSize = 2 << 20
 
+// MaxAdminRequestCount bounds the admin requests that a leader runs for one session. It drops any others.
+const MaxAdminRequestCount = 64
+
 // StatusTimeout is how long a status request waits for a controller.
 const StatusTimeout = 500 * time.Millisecond
