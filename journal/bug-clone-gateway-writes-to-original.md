@@ -9,8 +9,8 @@ A clone's controller and gateway started before the clone's nodes. A deletion th
 A gateway takes the list from its first leader, and afterwards only removes from it. So an election or the loss of the majority takes no node from a running gateway.
 Nodes do not ask the leader about a gateway, because every new connection would then depend on the leader.
 
-**Tests.** `TestGatewayConfirmsOnlyNodesThatHadASessionWithOneOfItsLeaders`, which fails if the leader sends no list. Only the script that showed the bug checked the
-refused dial: the deletion now gets 500, and the original keeps the document.
+**Tests.** `TestGatewayConfirmsOnlyNodesThatHadASessionWithOneOfItsLeaders`, which fails if the leader sends no list. `TestGatewayOfACloneDoesNotDialTheOriginal` checks the
+refused dial on real processes. Without the check in the address resolver, the deletion gets 200 and the original loses the document.
 
 **Cost and limits.** The optional field `LeaderFrame.unconfirmed_incarnations`. A gateway that starts while a node has not reached the current leader cannot dial that
 node until it does. A gateway or a leader of an earlier release has no such check.

@@ -78,14 +78,15 @@ func checkWithPorcupine(operations []*operation) bool {
 			if state == nil || input == nil {
 				return true, nil
 			}
-			next, o, isLegal := state.(orderedState), input.(*operation), false
+			next, o := state.(orderedState), input.(*operation)
 			if item := slices.Index(operations, o); isBatchAnswered[o.Batch] {
 				if item < next.lastItemsByBatch[o.Batch] {
 					return false, next
 				}
 				next.lastItemsByBatch[o.Batch] = item
 			}
-			isLegal, next.keyState = applyOperation(next.keyState, o)
+			isLegal, nextKey := applyOperation(next.keyState, o)
+			next.keyState = nextKey
 			return isLegal, next
 		},
 	}, history)

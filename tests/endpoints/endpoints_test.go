@@ -44,7 +44,9 @@ type workload struct {
 
 func TestEndpointsUnderConcurrentChanges(t *testing.T) {
 	options := testcluster.Prepare(t, devcluster.Options{
-		NodeCount: 4, RackCount: 4, ControllerCount: 1, GatewayCount: 1, NodeFlags: []string{"--repository-path", t.TempDir()},
+		NodeCount: 4, RackCount: 4, ControllerCount: 1, GatewayCount: 1,
+		// The expected answers assume that every node stays alive, also on a busy machine.
+		NodeFlags: []string{"--repository-path", t.TempDir(), "--failure-timeout=1m"}, ControllerFlags: []string{"--failure-timeout=1m"},
 	})
 	testutil.RequireNoError(t, options.EnableSecurity())
 	r := newRun(t, testcluster.Start(t, options))
