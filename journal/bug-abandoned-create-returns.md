@@ -6,7 +6,7 @@ through another node. When the node resumed, all 10 existed again.
 **Cause.** The requests waited in the socket buffer, and their `timeout` started when the node read them. Nothing checked whether the client was still there.
 
 **Fix.** Before a request that may change something starts, the node asks the kernel (`TCP_INFO`) when its last bytes arrived. It gets 503 if that was longer ago than its `timeout`, or
-500 ms ago and the client has closed the connection. A large body is also checked before it is read, because its end arrives only then. A pipelined request waits from the previous response on.
+500 ms ago and the client has closed the connection. Large and pipelined requests needed [a second fix](bug-abandoned-large-change-applied.md).
 
 **Not chosen.** Refusing every request of a closed connection would break clients that close only their sending half, which TCP does not tell apart.
 
@@ -17,4 +17,4 @@ and must apply that. Telling the two apart needs synchronized clocks or a token 
 
 **Test.** `TestAbandonedChangeIsNotApplied` fails in four cases without the fix.
 
-**Cost.** One `getsockopt` for a change that arrives over 100 ms after its connection's previous response, and two for a body above 16 KiB. It needs Linux.
+**Cost.** One `getsockopt` for a change that arrives over 100 ms after its connection's previous response. It needs Linux.

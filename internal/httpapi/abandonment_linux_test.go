@@ -1,8 +1,12 @@
 package httpapi_test
 
 import (
+	"bufio"
 	"io"
+	"net"
 	"net/http"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -45,6 +49,44 @@ func TestAbandonedChangeIsNotApplied(t *testing.T) {
 			if isStored := client.RequireStatus(http.StatusOK, "GET /scans/_count", "").GetField("count").Bool(); isStored != (test.expectedStatus == http.StatusCreated) {
 				t.Errorf("isStored=%t after status %d", isStored, test.expectedStatus)
 			}
+		})
+	}
+}
+
+// With the segment size of Ethernet, the first read of a large request opens the receive window.
+func TestAbandonedLargeOrPipelinedChangeIsNotApplied(t *testing.T) {
+	formatRequest := func(body string) string {
+		return strings.Replace(formatClosingRequest("POST /scans/_doc?timeout=500ms", body), "Connection: close\r\n", "", 1)
+	}
+	for name, requests := range map[string][]string{
+		"large":     {formatRequest(newDocumentOfSize(1 << 20))},
+		"pipelined": {formatRequest("{}"), formatRequest("{}"), formatRequest("{}")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			client := apitest.StartServer(t, httpapi.Options{Backend: pausedBackend{apitest.NewBackend()}})
+			dialer := net.Dialer{Control: func(_, _ string, rawConn syscall.RawConn) error {
+				return rawConn.Control(func(descriptor uintptr) {
+					testutil.RequireNoError(t, syscall.SetsockoptInt(int(descriptor), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, 1400))
+				})
+			}}
+			connection, err := dialer.Dial("tcp", strings.TrimPrefix(client.URL, "http://"))
+			testutil.RequireNoError(t, err)
+			defer connection.Close()
+			reader := bufio.NewReader(connection)
+			requireStatuses := func(expectedStatus int, requests ...string) {
+				_, err := io.WriteString(connection, strings.Join(requests, ""))
+				testutil.RequireNoError(t, err)
+				for index := range requests {
+					response, err := http.ReadResponse(reader, nil)
+					testutil.RequireNoError(t, err)
+					if testutil.RequireNoError(t, response.Body.Close()); response.StatusCode != expectedStatus {
+						t.Errorf("request %d: status=%d, expected %d", index, response.StatusCode, expectedStatus)
+					}
+				}
+			}
+			requireStatuses(http.StatusServiceUnavailable, requests...)
+			requireStatuses(http.StatusCreated, formatRequest("{}"))
 		})
 	}
 }

@@ -3,8 +3,13 @@ package transport
 import (
 	"errors"
 	"net"
+	"sync/atomic"
 	"syscall"
+	"time"
 )
+
+// minMeasuredWait is the time since the previous read from which a read first asks how long its input has waited.
+const minMeasuredWait = 100 * time.Millisecond
 
 // NewRawListener makes the TCP connections of listener use the mesh's raw system calls. Each allows
 // one reader and one writer at a time. See journal/transport.md.
@@ -26,6 +31,18 @@ func (l rawListener) Accept() (net.Conn, error) {
 	if connection.enableRawCalls() != nil {
 		return tcpConn, nil
 	}
+	readInput := connection.read.run
+	connection.read.run = func(descriptor uintptr) bool {
+		now := time.Now()
+		if now.Sub(connection.readTime) >= minMeasuredWait {
+			connection.inputWait.Store(int64(max(connection.GetInputWait(), getUnreadInputAge(descriptor))))
+		}
+		isDone := readInput(descriptor)
+		if isDone {
+			connection.readTime = now
+		}
+		return isDone
+	}
 	connection.write.run = func(descriptor uintptr) bool {
 		connection.write.size, connection.write.err = writeDescriptor(descriptor, connection.write.buffer)
 		return !errors.Is(connection.write.err, syscall.EAGAIN)
@@ -36,9 +53,18 @@ func (l rawListener) Accept() (net.Conn, error) {
 // rawConnection is a socket whose Write blocks instead of queueing.
 type rawConnection struct {
 	socket
+	readTime  time.Time
+	inputWait atomic.Int64
+}
+
+// GetInputWait returns the longest time for which input was unread while no more arrived, since the last Write.
+// It is measured before a read, because the read opens the receive window and the rest of a large request then arrives.
+func (c *rawConnection) GetInputWait() time.Duration {
+	return time.Duration(c.inputWait.Load())
 }
 
 func (c *rawConnection) Write(data []byte) (writtenSize int, err error) {
+	c.inputWait.Store(0)
 	for writtenSize < len(data) && err == nil {
 		var size int
 		size, err = c.write.executeCall(c.rawConn.Write, data[writtenSize:])

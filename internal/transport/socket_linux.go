@@ -31,6 +31,18 @@ func transferBytes(trap, descriptor uintptr, buffer []byte) (int, error) {
 	}
 }
 
+// getUnreadInputAge returns the time since the last bytes arrived, or zero if all have been read.
+func getUnreadInputAge(descriptor uintptr) time.Duration {
+	if size, err := unix.IoctlGetUint32(int(descriptor), unix.SIOCINQ); err != nil || size == 0 {
+		return 0
+	}
+	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0
+	}
+	return time.Duration(info.Last_data_recv) * time.Millisecond
+}
+
 func setSocketOption(rawConn syscall.RawConn, level, option, value int) error {
 	var optionErr error
 	err := rawConn.Control(func(descriptor uintptr) {

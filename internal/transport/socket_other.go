@@ -15,6 +15,8 @@ func writeDescriptor(descriptor uintptr, data []byte) (int, error) {
 	return syscall.Write(int(descriptor), data)
 }
 
+func getUnreadInputAge(uintptr) time.Duration { return 0 }
+
 // setStallTimeout needs Linux. Elsewhere only a full queue or TCP's own timeout resets a connection.
 func setStallTimeout(syscall.RawConn, time.Duration) error { return nil }
 

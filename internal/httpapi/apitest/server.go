@@ -11,6 +11,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"syncset/internal/httpapi"
+	"syncset/internal/transport"
 )
 
 // StartServer serves the API on a free loopback port until the test ends.
@@ -21,7 +22,7 @@ func StartServer(t testing.TB, options httpapi.Options) *Client {
 		t.Fatal(err)
 	}
 	server, served := httpapi.NewServer(options), make(chan error, 1)
-	go func() { served <- server.Serve(listener) }()
+	go func() { served <- server.Serve(transport.NewRawListener(listener)) }()
 	t.Cleanup(func() {
 		if err := server.Shutdown(context.Background()); err != nil {
 			t.Errorf("Shutdown: %v", err)

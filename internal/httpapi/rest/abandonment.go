@@ -21,23 +21,28 @@ type socketStatus struct {
 	isClosedByPeer bool
 }
 
-// findRawConn returns the socket below TLS and other wrappers, or nil.
-func findRawConn(conn net.Conn) syscall.RawConn {
+// findLayer returns the first connection below TLS and other wrappers that implements Layer.
+func findLayer[Layer any](conn net.Conn) (layer Layer, isFound bool) {
 	for {
-		switch layer := conn.(type) {
-		case syscall.Conn:
-			rawConn, _ := layer.SyscallConn()
-			return rawConn
-		case interface{ NetConn() net.Conn }:
-			conn = layer.NetConn()
-		default:
-			return nil
+		layer, isFound = conn.(Layer)
+		wrapper, isWrapper := conn.(interface{ NetConn() net.Conn })
+		if isFound || !isWrapper {
+			return layer, isFound
 		}
+		conn = wrapper.NetConn()
 	}
 }
 
+// findRawConn returns the socket of conn, or nil.
+func findRawConn(conn net.Conn) (rawConn syscall.RawConn) {
+	if socket, isFound := findLayer[syscall.Conn](conn); isFound {
+		rawConn, _ = socket.SyscallConn()
+	}
+	return rawConn
+}
+
 // getChangeStatus returns the socket status of a request that may change something. A pipelined request waits only
-// from the previous response on.
+// from the previous response on, unless that was a refusal for the same wait.
 func (c *Call) getChangeStatus() socketStatus {
 	conn, isConnection := c.HTTP.Conn().(*connection)
 	if !isConnection || c.Route.Role != RoleWrite && c.Route.Role != RoleAdmin || c.HTTP.IsGet() || c.HTTP.IsHead() {
@@ -48,21 +53,20 @@ func (c *Call) getChangeStatus() socketStatus {
 		return socketStatus{}
 	}
 	status := readSocketStatus(findRawConn(conn.Conn))
+	if socket, isFound := findLayer[interface{ GetInputWait() time.Duration }](conn.Conn); isFound {
+		status.inputAge = max(status.inputAge, socket.GetInputWait())
+	}
 	status.inputAge = min(status.inputAge, maxAge)
 	return status
 }
 
-// readBodyUnlessAbandoned also checks before it reads a large body, whose end arrives only once its start has been read.
 func (c *Call) readBodyUnlessAbandoned() error {
-	var earlier socketStatus
-	if size := c.HTTP.Request.Header.ContentLength(); size < 0 || size > maxHeaderSize {
-		earlier = c.getChangeStatus()
-	}
 	if err := c.readBody(); err != nil {
 		return err
 	}
 	status := c.getChangeStatus()
-	if age := max(earlier.inputAge, status.inputAge); age >= minTimeout && (age >= c.GetTimeout() || status.isClosedByPeer && age >= maxDisconnectedWait) {
+	if age := status.inputAge; age >= minTimeout && (age >= c.GetTimeout() || status.isClosedByPeer && age >= maxDisconnectedWait) {
+		c.HTTP.Conn().(*connection).isAbandoned = true
 		return NewError(http.StatusServiceUnavailable, "timeout_exception", "the request waited %v before this node could start it; it was not applied", age)
 	}
 	return nil

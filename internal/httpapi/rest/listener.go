@@ -149,8 +149,10 @@ type connection struct {
 	listener     *suspendingListener
 	firstByte    [1]byte
 	hasFirstByte bool
-	// responseTime is that of the previous response in this period, or zero.
+	// responseTime is that of the previous response in this period, or zero. It ignores a response with isAbandoned.
 	responseTime time.Time
+	// isAbandoned means that the current request was refused because it had waited unread.
+	isAbandoned bool
 	// These are atomic because a shutdown calls Close from another goroutine.
 	isIdle, hasReadTimedOut, isClosed atomic.Bool
 }
@@ -158,7 +160,10 @@ type connection struct {
 // handleConnectionState is fasthttp's ConnState hook.
 func handleConnectionState(conn net.Conn, state fasthttp.ConnState) {
 	if c := conn.(*connection); state == fasthttp.StateIdle {
-		c.responseTime = time.Now()
+		if !c.isAbandoned {
+			c.responseTime = time.Now()
+		}
+		c.isAbandoned = false
 		c.isIdle.Store(true)
 	} else if state == fasthttp.StateActive && c.isIdle.Swap(false) { // waitForRequest has the first request's permit.
 		c.listener.acquirePermit()
