@@ -2,7 +2,7 @@
 
 **Found by** a model-run test of the fixes. [The check for outdated directories](bug-leftover-serves-while-node-is-down.md) caused it.
 A node restarted on a slow disk, an index without replicas was created, and the node crashed before it had saved its first state. All of its shards without replicas then waited for `accept-data-loss`,
-also those of older indices. 87 of 300 documents were unreadable.
+also those of older indices. 87 of 300 documents were unreadable. A random run of kills, creations and recoveries hit it without a slow disk, when a new leader still took a killed node for up.
 
 **Cause.** An initial placement verifies a member under its node's current incarnation, which the node may not have saved. The check took that verification as proof that another directory had served.
 

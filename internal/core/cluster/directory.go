@@ -29,30 +29,46 @@ func (s *State) CheckDirectory(request *protocol.Node) error {
 	return nil
 }
 
-// findFirstOutdatedIncarnation returns first_outdated_incarnation for the new record of a node, before s has it. An outdated
-// directory saves its new incarnation, so its later registrations inherit the value. The current directory's does not.
-func (s *State) findFirstOutdatedIncarnation(node *protocol.Node) uint64 {
-	previous := s.Nodes[node.Id]
-	if node.SavedIncarnation == 0 || previous.GetMeshSessionId() == 0 {
-		return previous.GetFirstOutdatedIncarnation()
+// findOutdatedIncarnations returns last_current_incarnation and first_outdated_incarnation for the new record of a node, before s has
+// it. An outdated directory saves its new incarnation, so its later registrations inherit the values. The current directory's does not.
+func (s *State) findOutdatedIncarnations(node *protocol.Node) (lastCurrent, firstOutdated uint64) {
+	previous, saved := s.Nodes[node.Id], node.SavedIncarnation
+	lastCurrent, firstOutdated = previous.GetLastCurrentIncarnation(), previous.GetFirstOutdatedIncarnation()
+	if saved == 0 || previous.GetMeshSessionId() == 0 || saved >= previous.Incarnation {
+		return lastCurrent, firstOutdated
 	}
-	if node.SavedIncarnation < previous.Incarnation {
-		for shard := range s.IterateShards {
-			if len(shard.InSync) == 1 && shard.InSync[0].NodeId == node.Id && shard.InSync[0].VerifiedIncarnation > node.SavedIncarnation {
-				return node.Incarnation
-			}
+	// The directory that the previous one has displaced has every sole member that the previous one lacks.
+	isDisplaced := saved < firstOutdated && (lastCurrent == saved || lastCurrent == 0 && !s.hasSoleMemberVerifiedBetween(node.Id, saved, firstOutdated))
+	switch lacksMember := s.hasSoleMemberVerifiedBetween(node.Id, saved, node.Incarnation); {
+	case isDisplaced && lacksMember:
+		return saved, node.Incarnation
+	case isDisplaced:
+		return 0, 0
+	case lacksMember || saved < firstOutdated:
+		return 0, node.Incarnation
+	default:
+		return lastCurrent, firstOutdated
+	}
+}
+
+// hasSoleMemberVerifiedBetween excludes both bounds.
+func (s *State) hasSoleMemberVerifiedBetween(node protocol.NodeID, lower, upper uint64) bool {
+	for shard := range s.IterateShards {
+		if len(shard.InSync) == 1 && shard.InSync[0].NodeId == node && shard.InSync[0].VerifiedIncarnation > lower && shard.InSync[0].VerifiedIncarnation < upper {
+			return true
 		}
 	}
-	if node.SavedIncarnation < previous.FirstOutdatedIncarnation {
-		return 0
-	}
-	return previous.FirstOutdatedIncarnation
+	return false
 }
 
 // HasOutdatedSoleMember reports whether the node of the shard's only member runs on a directory that may lack the
 // shard's acknowledged writes. No other member could show that in a promotion.
 func (s *State) HasOutdatedSoleMember(shard *protocol.Shard) bool {
-	return len(shard.InSync) == 1 && shard.InSync[0].VerifiedIncarnation < s.Nodes[shard.InSync[0].NodeId].GetFirstOutdatedIncarnation()
+	if len(shard.InSync) != 1 {
+		return false
+	}
+	node, verified := s.Nodes[shard.InSync[0].NodeId], shard.InSync[0].VerifiedIncarnation
+	return verified > node.GetLastCurrentIncarnation() && verified < node.GetFirstOutdatedIncarnation()
 }
 
 // isIdleSinceRecovery reports whether the node has verified no member of the shards that a recovery assigned to it. It may

@@ -115,6 +115,34 @@ func TestSoleMemberInAnOutdatedDirectoryIsNotPromoted(t *testing.T) {
 	f.expectApplied(buildPromotion())
 }
 
+func TestCurrentDirectoryKeepsItsSoleMembersAfterAnImageHasServedAnother(t *testing.T) {
+	f := newFixture(t, 0)
+	expectOutdated := func(expected ...bool) {
+		t.Helper()
+		for index, isExpected := range expected {
+			if isOutdated := f.state.HasOutdatedSoleMember(f.state.GetShard(uint64(index + 1))); isOutdated != isExpected {
+				t.Fatalf("shard %d has isOutdated=%t on node {%v}", index+1, isOutdated, f.state.Nodes[1])
+			}
+		}
+	}
+	image := f.state.Nodes[1].Incarnation
+	current := f.registerDirectory(image)
+	f.expectApplied(f.buildPromotion(1, map[uint64]uint64{1: 10}))
+	image = f.registerDirectory(image)
+	f.expectApplied(clustertest.BuildIndexCreation("other", 1, 0))
+	f.expectApplied(&protocol.Change{Operation: &protocol.Change_Place{Place: &protocol.Placement{ShardId: 2, ConfigVersion: 1, InitialNodeIds: []uint64{1}}}})
+	expectOutdated(true, false)
+
+	f.registerDirectory(current) // This process stops before it has saved its incarnation.
+	expectOutdated(false, true)
+	for range 2 {
+		current = f.registerDirectory(current)
+		expectOutdated(false, true)
+	}
+	f.registerDirectory(image)
+	expectOutdated(true)
+}
+
 func TestRecoveryReportsASoleMemberInAnOutdatedDirectory(t *testing.T) {
 	f := newFixture(t, 0)
 	outdated := f.state.Nodes[1].Incarnation

@@ -48,7 +48,7 @@ func (e *editor) registerNode(request *protocol.Node) *protocol.ChangeResult {
 	node := proto.CloneOf(request)
 	node.Incarnation, node.IsAlive, node.IsDraining, node.IsReplaced = e.lastIncarnation, true, isDraining, false
 	if e.HasVersion(Version4) {
-		node.FirstOutdatedIncarnation = e.findFirstOutdatedIncarnation(node)
+		node.LastCurrentIncarnation, node.FirstOutdatedIncarnation = e.findOutdatedIncarnations(node)
 	}
 	e.nodes.putRecord(node.Id, node)
 	return &protocol.ChangeResult{Incarnation: node.Incarnation}

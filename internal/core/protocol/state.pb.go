@@ -52,8 +52,11 @@ type Node struct {
 	// If not zero, the incarnation under which the data directory first registered although another directory of the node
 	// had served a shard as its only member since. The state machine sets it, from cluster version 4 on.
 	FirstOutdatedIncarnation uint64 `protobuf:"varint,85,opt,name=first_outdated_incarnation,json=firstOutdatedIncarnation,proto3" json:"first_outdated_incarnation,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// If not zero, the directory is current for the sole members that were verified up to this incarnation. The other
+	// directory was outdated for those, and has served only later ones.
+	LastCurrentIncarnation uint64 `protobuf:"varint,86,opt,name=last_current_incarnation,json=lastCurrentIncarnation,proto3" json:"last_current_incarnation,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -187,6 +190,13 @@ func (x *Node) GetSavedIncarnation() uint64 {
 func (x *Node) GetFirstOutdatedIncarnation() uint64 {
 	if x != nil {
 		return x.FirstOutdatedIncarnation
+	}
+	return 0
+}
+
+func (x *Node) GetLastCurrentIncarnation() uint64 {
+	if x != nil {
+		return x.LastCurrentIncarnation
 	}
 	return 0
 }
@@ -1884,7 +1894,7 @@ var File_state_proto protoreflect.FileDescriptor
 
 const file_state_proto_rawDesc = "" +
 	"\n" +
-	"\vstate.proto\x12\asyncset\"\xa0\x04\n" +
+	"\vstate.proto\x12\asyncset\"\xda\x04\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -1903,7 +1913,8 @@ const file_state_proto_rawDesc = "" +
 	"\bslowness\x18\f \x01(\v2\x11.syncset.SlownessR\bslowness\x12&\n" +
 	"\x0fmesh_session_id\x18\r \x01(\x06R\rmeshSessionId\x12+\n" +
 	"\x11saved_incarnation\x18\x0e \x01(\x04R\x10savedIncarnation\x12<\n" +
-	"\x1afirst_outdated_incarnation\x18U \x01(\x04R\x18firstOutdatedIncarnation\"\x8e\x02\n" +
+	"\x1afirst_outdated_incarnation\x18U \x01(\x04R\x18firstOutdatedIncarnation\x128\n" +
+	"\x18last_current_incarnation\x18V \x01(\x04R\x16lastCurrentIncarnation\"\x8e\x02\n" +
 	"\bSlowness\x12'\n" +
 	"\x0fexcludes_copies\x18\x01 \x01(\bR\x0eexcludesCopies\x12,\n" +
 	"\x12retained_shard_ids\x18\x02 \x03(\x04R\x10retainedShardIds\x124\n" +
