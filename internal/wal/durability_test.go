@@ -230,3 +230,30 @@ func TestStartWithUnknownFlushedSeqNoKeepsTheEntries(t *testing.T) {
 
 	openFixture(t, newTestOptions(options.FS), flushedSeqNos{1: 50, 2: nextSeqNo - 1}).requireRecovered(1, entries, false)
 }
+
+func TestSavedRecordsAreRemovedWhenTheCopyReturns(t *testing.T) {
+	fileSystem := vfs.NewMem()
+	options := newTestOptions(fileSystem)
+	log := openFixture(t, options, nil)
+	entries, corrupted := log.appendEntries(1, 1, 51, 5), log.appendEntries(2, 1, 1, 5)
+	log.syncLog()
+	log.appendEntries(2, 1, 6, 5)
+	log.requireClose()
+	flipPayloadBit(t, fileSystem, corrupted[0])
+	requireFileCount := func(expectedCount int) {
+		t.Helper()
+		if names := listFiles(t, fileSystem, damagedSuffix); len(names) != expectedCount {
+			t.Fatalf("the saved records are in %v, expected %d files", names, expectedCount)
+		}
+	}
+
+	options.IsFlushedSeqNoUnknown = map[protocol.CopyID]bool{1: true}
+	for range 2 {
+		openFixture(t, options, flushedSeqNos{1: 0, 2: 0}).requireClose()
+		requireFileCount(2)
+	}
+	log = openFixture(t, newTestOptions(fileSystem), flushedSeqNos{1: 50, 2: 0})
+	log.requireRecovered(1, entries, false)
+	log.requireRecovered(2, nil, true)
+	requireFileCount(1)
+}

@@ -110,7 +110,7 @@ func (l *Log) recoverCopies(flushed map[protocol.CopyID]uint64) (map[protocol.Co
 			return nil, err
 		}
 	}
-	if l.retention.damagedFileIDs, err = l.directory.listGenerations(damagedSuffix); err != nil {
+	if l.retention.damagedFileIDs, err = l.directory.removeObsoleteDamagedFiles(recovered); err != nil {
 		return nil, err
 	}
 	if err := l.saveBounds(); err != nil || len(l.segments) > 0 {

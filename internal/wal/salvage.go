@@ -52,6 +52,20 @@ func (d directory) saveDamagedRecords(recovered map[protocol.CopyID]*RecoveredCo
 	return nil
 }
 
+// removeObsoleteDamagedFiles removes the saved records of the copies whose logs are intact again, and returns the ids
+// of the remaining files. No erasure would reach such a file, and it would keep a later damage from being saved.
+func (d directory) removeObsoleteDamagedFiles(recovered map[protocol.CopyID]*RecoveredCopy) ([]protocol.CopyID, error) {
+	savedIDs, err := d.listGenerations(damagedSuffix)
+	savedIDs = slices.DeleteFunc(savedIDs, func(copyID protocol.CopyID) bool {
+		isIntact := recovered[copyID] != nil && !recovered[copyID].IsDamaged
+		if isIntact {
+			err = errors.Join(err, d.removeFile(copyID, damagedSuffix), d.syncDirectory())
+		}
+		return isIntact
+	})
+	return savedIDs, err
+}
+
 // removeDamagedFiles removes the saved records of dropped copies.
 func (l *Log) removeDamagedFiles() (err error) {
 	l.retention.damagedFileIDs = slices.DeleteFunc(l.retention.damagedFileIDs, func(copyID protocol.CopyID) bool {
