@@ -47,7 +47,7 @@ func recoverHistory(base *State, reports map[protocol.NodeID]*protocol.RecoveryR
 	copies := map[protocol.ShardID][]reportedCopy{}
 	var reportedNodes []*protocol.Node
 	for _, report := range listRecords(reports) {
-		if base.IsNodeRemoved(report.Node.Id) || base.Nodes[report.Node.Id].GetIsReplaced() || base.CheckDirectory(report.Node) != nil {
+		if base.IsNodeRemoved(report.Node.Id) || base.isSupersededByReplacement(report.Node, reports) || base.CheckDirectory(report.Node) != nil {
 			continue
 		}
 		reportedNodes = append(reportedNodes, report.Node)
@@ -84,6 +84,16 @@ func recoverHistory(base *State, reports map[protocol.NodeID]*protocol.RecoveryR
 	}
 	recovery.State = e.State
 	return recovery
+}
+
+// isSupersededByReplacement reports whether node was replaced, and must stay so. It returns if it has taken the address of
+// a replacement without a verified member, as after a start without its mount. Any other replacement may hold acknowledged writes.
+func (s *State) isSupersededByReplacement(node *protocol.Node, reports map[protocol.NodeID]*protocol.RecoveryReport) bool {
+	if !s.Nodes[node.Id].GetIsReplaced() {
+		return false
+	}
+	owner := s.FindNodeByName(node.Name)
+	return owner == nil || owner.TransportAddress != node.TransportAddress || reports[owner.Id] != nil || s.hasMemberVerifiedAfter(owner.Id, 0)
 }
 
 // mayHoldLatestWrites is false for a copy of a deleted or unknown shard, for a damaged copy that has been replaced,

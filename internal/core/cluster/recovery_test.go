@@ -289,3 +289,29 @@ func TestStaleMemberOfARecoveryIsNoWitnessForAShorterLog(t *testing.T) {
 		}
 	}
 }
+
+func TestRecoveryAdmitsAReplacedNodeOnlyAtTheAddressOfAnUnusedReplacement(t *testing.T) {
+	for _, variant := range []string{"remounted", "other address", "replacement reports", "replacement has a member"} {
+		t.Run(variant, func(t *testing.T) {
+			f := newFixture(t, 2)
+			reports := buildReports(f.state)
+			replacement := f.buildRegistration(6, 1)
+			replacement.GetRegisterNode().TransportAddress = reports[1].Node.TransportAddress
+			f.expectApplied(f.buildLiveness(1, false))
+			f.expectApplied(replacement)
+			switch variant {
+			case "other address":
+				reports[1].Node.TransportAddress = "former:9300"
+			case "replacement reports":
+				reports[6] = &protocol.RecoveryReport{Node: f.buildRegistration(6, 1).GetRegisterNode()}
+			case "replacement has a member":
+				f.getShard().InSync[2].NodeId = 6
+			}
+			recovery := cluster.RecoverState(f.state, reports, 0)
+			isAdmitted, isComplete := recovery.State.IsNodeAlive(1), len(recovery.Risks)+len(recovery.MissingNodes) == 0
+			if expected := variant == "remounted"; isAdmitted != expected || isComplete != expected {
+				t.Fatalf("isAdmitted=%t, Risks=%q and MissingNodes=%q, expected isAdmitted=%t", isAdmitted, recovery.Risks, recovery.MissingNodes, expected)
+			}
+		})
+	}
+}
