@@ -56,11 +56,8 @@ func Start(options Options) (*Controller, error) {
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.stateMachine = &stateMachine{state: &cluster.State{}, onFailure: c.cancel}
 	var err error
-	if c.directory, err = openDirectory(options.DataDirectory, options.Name, newRaftLogger(options.Logger), c.cancel); err != nil {
+	if c.directory, err = openDirectory(options.DataDirectory, options.Name, options.ConvertsVersion1, newRaftLogger(options.Logger), c.cancel); err != nil {
 		return nil, err
-	}
-	if err := c.directory.leaveVersion1(options.ConvertsVersion1); err != nil {
-		return nil, errors.Join(fmt.Errorf("data directory %s: %w", options.DataDirectory, err), c.directory.closeStores())
 	}
 	if c.endpoint, err = transport.Listen(transport.Options{ListenAddress: options.ListenAddress, TLS: options.TLS, Logger: options.Logger}); err != nil {
 		return nil, errors.Join(err, c.directory.closeStores())

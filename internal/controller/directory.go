@@ -11,6 +11,8 @@ import (
 	"github.com/gofrs/flock"
 	"github.com/hashicorp/go-hclog"
 	"github.com/hashicorp/raft"
+	raftboltdb "github.com/hashicorp/raft-boltdb/v2"
+	"go.etcd.io/bbolt"
 
 	"syncset/internal/controller/wire"
 	"syncset/internal/core/cluster"
@@ -28,6 +30,8 @@ const (
 	retainedSnapshotCount = 2
 )
 
+var errVersion1 = errors.New("has format version 1; " + cluster.Version1Advice)
+
 // directory is a locked data directory. The identity shares a file with the Raft log and votes, so
 // that it cannot outlive them.
 type directory struct {
@@ -40,7 +44,7 @@ type directory struct {
 	isNew bool
 }
 
-func openDirectory(path, name string, logger hclog.Logger, onFailure func(error)) (*directory, error) {
+func openDirectory(path, name string, convertsVersion1 bool, logger hclog.Logger, onFailure func(error)) (*directory, error) {
 	// The remedy for a damaged controller is to empty its directory, which must not delete a node's data.
 	if _, err := os.Stat(filepath.Join(path, nodeIdentityFileName)); err == nil {
 		return nil, fmt.Errorf("data directory %s belongs to a node; give the controller its own --data-dir", path)
@@ -50,7 +54,12 @@ func openDirectory(path, name string, logger hclog.Logger, onFailure func(error)
 		return nil, err
 	}
 	d := &directory{lock: lock, identity: &wire.Identity{}}
-	if err := d.loadStores(path, name, logger, onFailure); err != nil {
+	if !convertsVersion1 && isMemberOfVersion1(filepath.Join(path, databaseFileName)) {
+		err = errVersion1
+	} else if err = d.loadStores(path, name, logger, onFailure); err == nil {
+		err = d.leaveVersion1(convertsVersion1)
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), d.closeStores())
 	}
 	return d, nil
@@ -81,6 +90,21 @@ func (d *directory) loadStores(path, name string, logger hclog.Logger, onFailure
 	return d.verifyLog()
 }
 
+// isMemberOfVersion1 changes no file, whereas opening the database for writing commits a transaction. It is false
+// for an unreadable database, whose error loadStores returns.
+func isMemberOfVersion1(databasePath string) bool {
+	if info, err := os.Stat(databasePath); err != nil || info.Size() == 0 || verifyDatabase(databasePath) != nil {
+		return false
+	}
+	database, err := raftboltdb.New(raftboltdb.Options{Path: databasePath, BoltOptions: &bbolt.Options{ReadOnly: true}})
+	if err != nil {
+		return false
+	}
+	defer database.Close()
+	reader, identity := &store{database: database, onFailure: func(error) {}}, &wire.Identity{}
+	return reader.loadRecord(identityKey, identity) == nil && identity.FormatVersion == cluster.Version1 && identity.Initialization != nil
+}
+
 // leaveVersion1 makes the releases of version 1 refuse the directory. A member needs isAllowed, because as
 // the leader it would raise the cluster version.
 func (d *directory) leaveVersion1(isAllowed bool) error {
@@ -88,7 +112,7 @@ func (d *directory) leaveVersion1(isAllowed bool) error {
 		return nil
 	}
 	if !isAllowed && d.identity.Initialization != nil {
-		return errors.New("has format version 1; " + cluster.Version1Advice)
+		return errVersion1
 	}
 	d.identity.FormatVersion = cluster.Version2
 	return d.store.saveRecord(identityKey, d.identity)

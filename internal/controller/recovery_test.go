@@ -4,6 +4,7 @@ import (
 	"archive/zip"
 	"bytes"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -162,7 +163,7 @@ func TestStartRefusesUnusableDirectory(t *testing.T) {
 	requireStartError(t, g.options[0], "checksum mismatch")
 
 	restoreDisk()
-	opened, err := openDirectory(g.options[0].DataDirectory, "c0", newRaftLogger(g.logger), func(error) {})
+	opened, err := openDirectory(g.options[0].DataDirectory, "c0", false, newRaftLogger(g.logger), func(error) {})
 	requireNoError(t, err)
 	identity.FormatVersion++
 	requireNoError(t, opened.store.saveRecord(identityKey, identity))
@@ -191,6 +192,11 @@ func TestOpensDirectoryOfFormatVersion1(t *testing.T) {
 	requireNoError(t, os.CopyFS(g.options[0].DataDirectory, archive))
 	if _, err := Start(g.options[0]); err == nil || !strings.Contains(err.Error(), "--convert-version-1") {
 		t.Fatalf("Start returned %v, expected a refusal that names --convert-version-1", err)
+	}
+	expected, err := fs.ReadFile(archive, databaseFileName)
+	requireNoError(t, err)
+	if content, err := os.ReadFile(filepath.Join(g.options[0].DataDirectory, databaseFileName)); err != nil || !bytes.Equal(content, expected) {
+		t.Errorf("the refused start has changed %s, or err=%v", databaseFileName, err)
 	}
 	g.options[0].ConvertsVersion1 = true
 	g.startControllers(0)
