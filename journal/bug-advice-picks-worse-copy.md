@@ -9,4 +9,4 @@
 **Tests.** `TestDataLossAcceptancePrefersTheMostRecentCopy`, which fails without the ranking.
 
 **Cost and limits.** The command queries every live node. Node reports have the field `last_term`; beside an earlier release, only seq_nos are compared.
-`--allow-empty-primary` skips the comparison.
+`--allow-empty-primary` skipped the comparison [at first](bug-empty-primary-ignores-later-copy.md).

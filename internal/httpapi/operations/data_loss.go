@@ -60,7 +60,7 @@ func (h *handlers) checkPromotedCopy(call *rest.Call, state *cluster.State, shar
 		if slices.ContainsFunc(report.Copies, func(c service.CopyReport) bool { return c.Copy == promoted.GetId() && c.IsDamaged }) {
 			return rest.NewArgumentError("the copy on node [%s] is damaged, and the control plane has not recorded that yet; repeat the command", name)
 		}
-		return nil
+		return h.checkForLaterCopy(state, shard, nodeID)
 	}
 	if slices.ContainsFunc(report.Copies, func(c service.CopyReport) bool { return c.Copy == promoted.GetId() && !c.IsDamaged && c.LastSeqNo > 0 }) {
 		return h.checkForLaterCopy(state, shard, nodeID)
@@ -72,12 +72,15 @@ func (h *handlers) checkPromotedCopy(call *rest.Call, state *cluster.State, shar
 // checkForLaterCopy refuses to promote the copy on nodeID while another live copy would lose fewer writes.
 func (h *handlers) checkForLaterCopy(state *cluster.State, shard *protocol.Shard, nodeID protocol.NodeID) error {
 	copies := rankLiveCopies(state, shard, catalog.QueryNodes(state.ListLiveNodeIDs(), h.catalog.GetNodeReport))
-	index := slices.IndexFunc(copies, func(c liveCopy) bool { return c.nodeID == nodeID })
-	if index <= 0 || copies[index].position == copies[0].position {
+	var position protocol.Position // It is zero for an empty primary.
+	if index := slices.IndexFunc(copies, func(c liveCopy) bool { return c.nodeID == nodeID }); index >= 0 {
+		position = copies[index].position
+	}
+	if len(copies) == 0 || copies[0].position.SeqNo == 0 || position == copies[0].position {
 		return nil
 	}
 	return rest.NewArgumentError("the copy on node [%s] ends at %s, but that on node [%s] at %s; promote that one, or stop its node first",
-		state.Nodes[nodeID].Name, copies[index].position, state.Nodes[copies[0].nodeID].Name, copies[0].position)
+		state.Nodes[nodeID].Name, position, state.Nodes[copies[0].nodeID].Name, copies[0].position)
 }
 
 // liveCopy is a copy that accept-data-loss can promote. Its position is zero if its node has not reported it.

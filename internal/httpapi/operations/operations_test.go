@@ -235,5 +235,12 @@ func TestDataLossAcceptancePrefersTheMostRecentCopy(t *testing.T) {
 	if response := client.RequireStatus(http.StatusBadRequest, requestLine+names[0], ""); !strings.Contains(response.Body, names[1]) {
 		t.Errorf("response is %s, expected it to name %s", response.Body, names[1])
 	}
+	// The node has an older copy first, and then none.
+	for range 2 {
+		if response := client.RequireStatus(http.StatusBadRequest, requestLine+names[0]+"&allow_empty_primary=true", ""); !strings.Contains(response.Body, names[1]) {
+			t.Errorf("response with allow_empty_primary is %s, expected it to name %s", response.Body, names[1])
+		}
+		reports[state.FindNodeByName(names[0]).Id].Copies = nil
+	}
 	client.RequireStatus(http.StatusOK, requestLine+names[1], "")
 }
