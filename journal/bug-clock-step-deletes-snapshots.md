@@ -4,7 +4,7 @@ A model-run test of backups found it. With the coordinator's clock 30 days ahead
 
 **Cause.** `max_age` used that node's clock alone.
 
-**Fix.** The coordinator reads up to six other nodes' clocks, and uses the time on which a majority agrees within five minutes. Without one, `max_age`
+**Fix.** The coordinator reads the other nodes' clocks ([at first only six](bug-few-clocks-confirm-wrong-time.md)), and uses the time on which a majority agrees within five minutes. Without one, `max_age`
 deletes nothing. A node without peers compares with the leader. The same time dates scheduled snapshots, because a slow clock would make them expire
 early. A comparison with the leader alone was rejected, since both can share a machine.
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"syncset/internal/core/cluster"
@@ -11,25 +12,25 @@ import (
 	"syncset/internal/service"
 )
 
-const (
-	// A node compares its clock with those of maxClockPeerCount others, and waits clockReadTimeout for them.
-	maxClockPeerCount = 6
-	clockReadTimeout  = 2 * time.Second
-)
+// clockReadTimeout bounds the wait for the clocks of the other live nodes.
+const clockReadTimeout = 2 * time.Second
 
 // readMajorityTime returns the local time, unless most nodes agree on one that differs by more than cluster.MaxClockSkew.
-// isConfirmed is false if no majority agrees. A node without responding peers has only the control-plane leader's clock to compare.
+// isConfirmed needs a majority of the live nodes, apart from those that refuse the request. A node without other such peers has only the control-plane leader's clock to compare.
 func (s *Service) readMajorityTime(ctx context.Context, location *protocol.Repository) (now time.Time, isConfirmed bool) {
 	ctx, cancel := context.WithTimeout(ctx, clockReadTimeout)
 	defer cancel()
 	peerIDs := slices.DeleteFunc(s.Node.GetState().ListLiveNodeIDs(), func(id protocol.NodeID) bool { return id == s.Node.GetNodeID() })
-	readings := make([]time.Time, 1+min(len(peerIDs), maxClockPeerCount))
+	readings := make([]time.Time, 1+len(peerIDs))
+	var unansweredCount atomic.Int64
 	var calls sync.WaitGroup
-	for i, id := range peerIDs[:len(readings)-1] {
+	for i, id := range peerIDs {
 		calls.Go(func() {
 			response, err := s.Node.CallRepository(ctx, id, &service.RepositoryRequest{Operation: service.RepositoryReadClock, Repository: location})
 			if err == nil {
 				readings[1+i] = response.WallClock
+			} else {
+				unansweredCount.Add(1)
 			}
 		})
 	}
@@ -44,7 +45,7 @@ func (s *Service) readMajorityTime(ctx context.Context, location *protocol.Repos
 			}
 		}
 		if 2*agreeingCount > len(readings) {
-			return candidate, agreeingCount > 1 || !s.Node.IsClockSkewed()
+			return candidate, 2*agreeingCount > len(readings)+int(unansweredCount.Load()) && (agreeingCount > 1 || !s.Node.IsClockSkewed())
 		}
 	}
 	return readings[0], false

@@ -101,7 +101,7 @@ func getHistoryNumber(state *cluster.State, shard repository.Shard, term uint64)
 	if index == nil || !state.HasVersion(cluster.VersionFeedProgress) {
 		return 0
 	}
-	if config := state.GetShard(index.FirstShardId + uint64(shard.Number)); config != nil && config.HistoryId <= term && term <= config.PrimaryTerm {
+	if config := state.GetShard(index.FirstShardId + uint64(shard.Number)).ResolveHandoff(); config != nil && config.HistoryId <= term && term <= config.PrimaryTerm {
 		return 1 + config.HistoryId
 	}
 	return 0

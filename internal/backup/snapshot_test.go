@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"syncset/internal/backup/repository"
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine"
 	"syncset/internal/testutil"
@@ -56,6 +57,19 @@ func TestEachLocationKeepsItsRateLimit(t *testing.T) {
 	for expected, transfer := range transfers {
 		if limit := transfer.Limiter.Limit(); uint64(limit) != expected {
 			t.Errorf("limit=%v, expected %d", limit, expected)
+		}
+	}
+}
+
+func TestReservedTermOfAHandoffBelongsToTheCurrentHistory(t *testing.T) {
+	state := cluster.BuildState(&protocol.StateDelta{
+		ClusterVersion: cluster.LatestVersion,
+		Indices:        []*protocol.Index{{Name: "scans", Uuid: "scans", FirstShardId: 1, Settings: &protocol.IndexSettings{ShardCount: 1}}},
+		Shards:         []*protocol.Shard{{Id: 1, HistoryId: 3, PrimaryTerm: 4, PrimaryCopyId: 1, SuccessorCopyId: 2, InSync: []*protocol.Copy{{Id: 1, NodeId: 1}, {Id: 2, NodeId: 2}}}},
+	})
+	for term, expected := range map[uint64]uint64{2: 0, 4: 4, 5: 4, 6: 0} {
+		if number := getHistoryNumber(state, repository.Shard{IndexUUID: "scans"}, term); number != expected {
+			t.Errorf("term %d has the history number %d, expected %d", term, number, expected)
 		}
 	}
 }

@@ -101,16 +101,29 @@ func (s *bucketStore) readObject(ctx context.Context, name string, offset int64,
 	if offset > 0 {
 		options.Set("Range", fmt.Sprintf("bytes=%d-", offset))
 	}
-	body, _, _, err := s.client.GetObject(ctx, s.bucket, path.Join(s.basePath, name), options)
+	body, _, header, err := s.client.GetObject(ctx, s.bucket, path.Join(s.basePath, name), options)
 	if minio.ToErrorResponse(err).StatusCode == http.StatusRequestedRangeNotSatisfiable {
 		return nil // The object ends at offset.
 	} else if isBareNotFound(err) && s.isUnlisted(ctx, name) {
 		return errObjectMissing
 	} else if err == nil {
 		defer body.Close()
-		_, err = copyInSteps(output, body)
+		if err = skipToOffset(body, header.Get("Content-Range"), offset); err == nil {
+			_, err = copyInSteps(output, body)
+		}
 	}
 	return classifyS3Error(err)
+}
+
+// skipToOffset makes body continue at offset of its object. A server or proxy that ignores Range sends the whole object, and no contentRange.
+func skipToOffset(body io.Reader, contentRange string, offset int64) error {
+	if contentRange == "" {
+		_, err := copyInSteps(io.Discard, io.LimitReader(body, offset))
+		return err
+	} else if !strings.HasPrefix(contentRange, fmt.Sprintf("bytes %d-", offset)) {
+		return fmt.Errorf("a response has the Content-Range %q, expected it to start at %d", contentRange, offset)
+	}
+	return nil
 }
 
 // isUnlisted reports whether a successful listing lacks the object.

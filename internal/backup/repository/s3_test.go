@@ -69,6 +69,34 @@ func TestEachFailedRequestIsRepeatedByItself(t *testing.T) {
 	}
 }
 
+func TestResumedReadChecksTheRangeOfTheResponse(t *testing.T) {
+	for servedRange, expected := range map[string]string{"": "456789", "bytes=4-": "456789", "bytes=2-": ""} {
+		bucket := s3test.NewBucket()
+		f := openBucketFixture(t, S3Config{AccessKeyID: "key", SecretKeyFile: writeTemporaryFile(t, "secret"), Endpoint: startServer(t, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			request.Header.Set("Range", servedRange)
+			bucket.ServeHTTP(w, request)
+		}))})
+		testutil.RequireNoError(t, f.writeObject(t.Context(), "name", nil))
+		bucket.VisitObjects("name", func(_ string, object *s3test.Object) { object.Content = []byte("0123456789") })
+		var output strings.Builder
+		if err := f.store.readObject(t.Context(), "name", 4, &output); output.String() != expected || errors.Is(err, ErrUnavailable) != (expected == "") {
+			t.Errorf("servedRange=%q gives %q and err=%v, expected %q", servedRange, output.String(), err, expected)
+		}
+	}
+}
+
+func TestReadOnlyBasePathMustHaveARepository(t *testing.T) {
+	config := &Config{S3: S3Config{Endpoint: startServer(t, s3test.NewBucket()), Region: "us-east-1", AccessKeyID: "key", SecretKeyFile: writeTemporaryFile(t, "secret")}}
+	writer := openFixture(t, config, "s3", map[string]string{"bucket": "backups", "base_path": "nightly"})
+	testutil.RequireNoError(t, writer.WriteLocationMarker(t.Context()))
+	for basePath, isValid := range map[string]bool{"nightly": true, "nigthly": false, "night": false} {
+		reader := openFixture(t, config, "s3", map[string]string{"bucket": "backups", "base_path": basePath, "readonly": "true"})
+		if err := reader.Verify(t.Context(), func(string) error { return nil }); (err == nil) != isValid {
+			t.Errorf("base_path=%q gives err=%v, expected isValid=%t", basePath, err, isValid)
+		}
+	}
+}
+
 func TestTruncatedPartIsCorrupt(t *testing.T) {
 	f, bucket, _ := newBucketFixture(t)
 	id, _ := f.takeSnapshot("first", "table")

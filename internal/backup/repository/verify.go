@@ -14,6 +14,9 @@ import (
 // with an argument for CheckProbe. It only lists a read-only repository.
 func (r *Repository) Verify(ctx context.Context, checkNodes func(probeName string) error) error {
 	if r.Settings.IsReadOnly {
+		if err := r.checkBasePath(ctx); err != nil {
+			return err
+		}
 		return checkNodes("")
 	}
 	name := "probe-" + strings.ToLower(rand.Text())
@@ -26,6 +29,17 @@ func (r *Repository) Verify(ctx context.Context, checkNodes func(probeName strin
 		}
 	}
 	return cmp.Or(checkNodes(name), r.deleteObjects(ctx, ".", []string{name}))
+}
+
+// checkBasePath returns an error if an S3 location is empty, because a bucket lists a misspelled base_path without one.
+func (r *Repository) checkBasePath(ctx context.Context) error {
+	if r.Settings.Bucket == "" {
+		return nil
+	}
+	if isInitialized, err := r.IsInitialized(ctx); err != nil || isInitialized {
+		return err
+	}
+	return fmt.Errorf("bucket [%s] has no repository at base_path [%s]; correct the settings, or register with verify=false", r.Settings.Bucket, r.Settings.Location)
 }
 
 // CheckProbe returns nil if this node sees the object that Verify has written on another.

@@ -231,7 +231,12 @@ func (d *Definition) Resolve(state *cluster.State) (resolved *protocol.IndexSett
 		return nil, err
 	}
 	resolved.IsRoutingRequired, err = isRoutingRequired(d.Mappings)
-	return resolved, cmp.Or(err, validateVersionTimeUnit(state, remaining[SettingVersionTimeUnit]), validateDeletionProtection(state, remaining[SettingDeletionProtection]))
+	return resolved, cmp.Or(err, d.ValidateVersionedSettings(state))
+}
+
+// ValidateVersionedSettings validates the settings that need a cluster version.
+func (d *Definition) ValidateVersionedSettings(state *cluster.State) error {
+	return cmp.Or(validateVersionTimeUnit(state, d.Settings[SettingVersionTimeUnit]), validateDeletionProtection(state, d.Settings[SettingDeletionProtection]))
 }
 
 // GetVersionTimeUnit returns the index's index.version_time_unit, or zero if its versions are not times.

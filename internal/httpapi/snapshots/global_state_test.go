@@ -6,6 +6,7 @@ import (
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/rest"
 )
 
 func TestInterruptedRestoreOfUsersContinues(t *testing.T) {
@@ -47,5 +48,19 @@ func TestClusterIsNewOnlyUntilItsUsersAreRestored(t *testing.T) {
 	state.Settings = map[string]string{"syncset.internal.users_restored": "true"} // The name is part of the stored format.
 	if users, _ := selectUsers(state, metadata, false); len(users) > 0 {
 		t.Fatalf("a second restore selects %v, expected no user", users)
+	}
+}
+
+func TestRestoredTemplateNeedsTheClusterVersionOfItsSettings(t *testing.T) {
+	for settings, minVersion := range map[string]uint32{
+		`{"number_of_shards": 2}`: cluster.Version2, `{"index.version_time_unit": "1ms"}`: cluster.Version3, `{"index": {"deletion_protection": true}}`: cluster.Version3,
+	} {
+		templates := []*protocol.Template{{Name: "scans", Body: []byte(`{"template": {"settings": ` + settings + `}}`)}}
+		for _, version := range []uint32{cluster.Version2, cluster.Version3} {
+			r := &request{Call: &rest.Call{}, repository: &protocol.Repository{Name: "backups"}}
+			if err := r.checkRestoredTemplates(cluster.BuildState(&protocol.StateDelta{ClusterVersion: version}), templates); (err == nil) != (version >= minVersion) {
+				t.Errorf("settings %s give err=%v in cluster version %d, expected a refusal before %d", settings, err, version, minVersion)
+			}
+		}
 	}
 }
