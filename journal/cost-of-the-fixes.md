@@ -21,4 +21,14 @@ The first run of `99148f8` lost 1.8% of its CPU time to other tenants, which may
 | `leader-crash` | 2.85, 2.99, 3.07 | 6.46, 7.14, 4.90 |
 | `resync-behind` | 3.86, 4.42, 2.98 | 5.86, 6.72, 5.34 |
 
+The first command ran again with the later fixes, among them connection probes, stored results and the log's filler. They add nothing measurable to the median. Other tenants took 6.9% and 2.1% of the CPU time in the first pair.
+
+| Figure | `99148f8` | `8f8a869` |
+|---|---|---|
+| p50 of the whole run, ms | 4.32, 2.88, 3.01 | 5.76, 4.90, 4.90 |
+| p99 of unaffected shards before the crash, ms | 21.5, 9.8, 8.9 | 16.8, 11.1, 11.6 |
+| Longest wait in the failover, ms | 82, 66, 79 | 95, 71, 85 |
+| Longest wait at the rack's return, ms | 213, 79, 82 | 181, 117, 152 |
+| Operations per server CPU-second | 1,532, 1,512, 1,416 | 1,510, 1,453, 1,445 |
+
 Not measured: saturated throughput, and gateways, whose log entries are 10 bytes longer.
