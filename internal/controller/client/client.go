@@ -33,7 +33,7 @@ const (
 	// A session that was silent for backoffTimeout is replaced even if the leader's frames arrive again. TCP backs off
 	// separately in each direction, so the node's heartbeats could wait for as long again.
 	backoffTimeout = 3 * time.Second
-	// refusalTimeout is how long a temporary refusal is retried.
+	// refusalTimeout is how long one leader's temporary refusal is retried, counted from the last gap of backoffTimeout.
 	refusalTimeout = 5 * time.Second
 	retryInterval  = 100 * time.Millisecond
 	// maxQueuedEventCount lets a connection's reader reach a probe while OnState runs.
@@ -126,7 +126,9 @@ type Client struct {
 	// ahead of it after InstallPeerState. Both are nil before the first state.
 	sessionState, newestState *cluster.State
 	needsFullState            bool
-	refusedSince              time.Time
+	// The leader of refusalTerm has refused every attempt from refusedSince to lastRefusalTime.
+	refusedSince, lastRefusalTime time.Time
+	refusalTerm                   uint64
 }
 
 // Start registers the node once, and again if it sees a higher incarnation for it.
@@ -376,9 +378,11 @@ func (c *Client) handleWelcome(welcome *wire.Welcome) error {
 		}
 	}
 	if welcome.Refusal != "" {
-		if c.refusedSince.IsZero() {
+		// A leader that is new, or was paused, needs time again to find that the node's previous process has ended.
+		if c.refusedSince.IsZero() || c.refusalTerm != c.current.greeting.Term || time.Since(c.lastRefusalTime) > backoffTimeout {
 			c.refusedSince = time.Now()
 		}
+		c.refusalTerm, c.lastRefusalTime = c.current.greeting.Term, time.Now()
 		if welcome.IsRefusalTemporary && time.Since(c.refusedSince) < refusalTimeout {
 			return fmt.Errorf("%w: %s", errReconnect, welcome.Refusal)
 		}
