@@ -9,4 +9,8 @@ removes it.
 
 **Test.** `TestRestoredMinimumReturnsWithReplicas`. It failed on the commit before the fix.
 
-**Cost.** One more stored setting. A node of an earlier release keeps it, but does not apply it.
+**Mixed clusters.** A node of `99148f8` keeps that setting, but does not apply it. The leader therefore applies it to each request that raises the replicas. It does so before the
+proposal, so controllers of both releases apply the same entry. `TestRestoredMinimumReturnsThroughANodeOfThePreviousRelease` failed without that.
+
+**Cost and limits.** One more stored setting. If both the node and the leader are of `99148f8`, the minimum returns only with the next change of the settings through an upgraded node.
+The leader cannot see whether an old node's request named a minimum: one that raises the replicas and names a lower minimum gets the snapshot's, and must be repeated.

@@ -19,7 +19,7 @@ const maxControllerThreadCount = 4
 func newControllerCommand() *cobra.Command {
 	options := controller.Options{
 		Failover: failover.GetDefaultOptions(), BuildAutoCreatedIndex: catalog.BuildAutoCreatedIndex, ValidateAdminRequest: catalog.ValidateAdminRequest,
-		AddsMetadata: catalog.AddsMetadata, CheckMetadataGrowth: catalog.CheckMetadataGrowth,
+		AddsMetadata: catalog.AddsMetadata, CheckMetadataGrowth: catalog.CheckMetadataGrowth, CompleteAdminRequest: catalog.CompleteAdminRequest,
 	}
 	var security config.Security
 	command := &cobra.Command{

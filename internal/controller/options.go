@@ -52,6 +52,8 @@ type Options struct {
 	// AddsMetadata, if set, selects the requests that CheckMetadataGrowth must accept.
 	AddsMetadata        func(state *cluster.State, request *protocol.AdminRequest) bool
 	CheckMetadataGrowth func(state *cluster.State, request *protocol.AdminRequest) error
+	// CompleteAdminRequest, if set, adds to a request what a sender of an earlier release has omitted.
+	CompleteAdminRequest func(state *cluster.State, request *protocol.AdminRequest) *protocol.AdminRequest
 	// ValidateAdminRequest, if set, returns why a request has records that nodes could not use.
 	ValidateAdminRequest func(state *cluster.State, request *protocol.AdminRequest) error
 	Logger               *slog.Logger

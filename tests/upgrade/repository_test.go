@@ -3,6 +3,7 @@ package upgrade
 import (
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
@@ -67,4 +68,29 @@ func checkReleasesShareARepository(t *testing.T, previous, latest string, _ int)
 	})
 	replaceSnapshot(5)
 	restorePrevious(6)
+}
+
+func TestRestoredMinimumReturnsThroughANodeOfThePreviousRelease(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, devcluster.Options{Executable: buildRelease(t, version3Release), NodeCount: 3, ControllerCount: 1, NodeFlags: []string{"--repository-path", t.TempDir()}})
+	oldNode := cluster.GetNodes()[2]
+	for _, process := range append(cluster.GetControllers(), cluster.GetNodes()[:2]...) {
+		cluster.RequireNoError(process.Stop())
+		process.Command[0] = testcluster.GetExecutable(t)
+		cluster.RequireNoError(process.Start())
+		cluster.RequireGreen()
+	}
+	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/scans", `{"settings": {"number_of_shards": 1, "min_in_sync_copies": 3}}`)
+	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups", `{"type": "fs", "settings": {"location": "nightly"}}`)
+	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups/monday?wait_for_completion=true", "")
+	cluster.RequireNoError(cluster.RequireClient(cluster.GetNodes()[0]).SendJSON(t.Context(), http.MethodPost, "/_snapshot/backups/monday/_restore?wait_for_completion=true",
+		json.RawMessage(`{"rename_pattern": ".+", "rename_replacement": "restored", "index_settings": {"index.number_of_replicas": 0}}`), nil))
+	cluster.RequireNoError(cluster.RequireClient(oldNode).SendJSON(t.Context(), http.MethodPut, "/restored/_settings", json.RawMessage(`{"index.number_of_replicas": 2}`), nil))
+	testcluster.WaitUntil(t, func(context.Context) error {
+		settings := gjson.GetBytes(cluster.RequireStatus(http.StatusOK, http.MethodGet, "/restored/_settings", ""), "restored.settings.index")
+		if settings.Get("min_in_sync_copies").Int() != 3 {
+			return fmt.Errorf("settings=%s, expected min_in_sync_copies=3", settings)
+		}
+		return nil
+	})
 }

@@ -3,6 +3,9 @@ package catalog
 import (
 	"strconv"
 
+	"google.golang.org/protobuf/proto"
+
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
@@ -16,4 +19,17 @@ func ApplyDeferredMinimum(settings *protocol.IndexSettings) {
 	if settings.MinInSyncCopies >= uint32(deferred) {
 		delete(settings.OtherSettings, SettingDeferredMinInSyncCopies)
 	}
+}
+
+// CompleteAdminRequest returns request, or a copy with the deferred minimum applied if it raises number_of_replicas.
+// The leader calls it before a proposal, because a node of an earlier release only keeps that setting.
+func CompleteAdminRequest(state *cluster.State, request *protocol.AdminRequest) *protocol.AdminRequest {
+	index := request.GetUpdateIndex()
+	if index.GetSettings().GetOtherSettings()[SettingDeferredMinInSyncCopies] == "" ||
+		index.Settings.ReplicaCount <= state.FindIndexByUUID(index.Uuid).GetSettings().GetReplicaCount() {
+		return request
+	}
+	request = proto.CloneOf(request)
+	ApplyDeferredMinimum(request.GetUpdateIndex().Settings)
+	return request
 }
