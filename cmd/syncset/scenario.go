@@ -21,7 +21,7 @@ func newScenarioCommand() *cobra.Command {
 		Use:   "scenario NAME",
 		Short: "Run one failure scenario on a new local cluster under load, and report its figures",
 		Long: "Each scenario prints a timeline, draws it as an SVG and ends with one JSON line. It exits non-zero on a lost write,\n" +
-			"a stale or wrong answer, copies that differ, or an unexpected process exit; never because of a latency. Needs Linux.",
+			"a stale or wrong answer, copies that differ, an unexpected process exit, or a backlog that does not drain. Needs Linux.",
 		Args: cobra.NoArgs,
 		RunE: printHelp,
 	}

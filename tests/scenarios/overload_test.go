@@ -1,7 +1,9 @@
 package scenarios
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"syncset/internal/config"
 	"syncset/internal/tools/scenario"
@@ -16,13 +18,28 @@ func TestSaturationLosesNothing(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"overload", "hot-shard", "sustained-load", "burst"} {
 		t.Run(name, func(t *testing.T) {
-			requireFigure(t, runSmallScenario(t, name, selectFewConnections), "capacity_errors", 0, 0)
+			report := runSmallScenario(t, name, func(options *scenario.Options) {
+				if selectFewConnections(options); name == "burst" {
+					options.Duration = 4 * time.Second // It must include the recovery.
+				}
+			})
+			requireFigure(t, report, "capacity_errors", 0, 0)
 		})
 	}
 }
 
 func TestPausedSecureClusterLosesNothing(t *testing.T) {
 	runSmallScenario(t, "cluster-pause", selectFewConnections)
+}
+
+// One connection cannot carry the offered rate, so the backlog grows.
+func TestBacklogThatNeverDrainsFailsTheScenario(t *testing.T) {
+	report, err := executeSmallScenario(t, "cluster-pause", func(options *scenario.Options) {
+		options.ConnectionCount, options.Rate, options.DrainTimeout = 1, 1_000_000, 4*time.Second
+	})
+	if !errors.Is(err, scenario.ErrNotRecovered) || report.IsPassed || report.ReadBackCount == 0 {
+		t.Fatalf("err=%v, passed=%t and read_back=%d, expected ErrNotRecovered, false and a read-back", err, report.IsPassed, report.ReadBackCount)
+	}
 }
 
 func TestBacklogIsCompleteAfterCrash(t *testing.T) {

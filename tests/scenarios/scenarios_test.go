@@ -21,6 +21,19 @@ var defaultSuiteNames = []string{"rack-crash", "leader-crash", "node-stall"}
 // answer was right and all copies are equal. adjust can be nil.
 func runSmallScenario(t *testing.T, name string, adjust func(*scenario.Options)) *scenario.Report {
 	t.Helper()
+	report, err := executeSmallScenario(t, name, adjust)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if report.Summary != nil && (report.ReadBackCount == 0 || report.AbandonedCount > 0) {
+		t.Fatalf("%d documents were read back and %d operations abandoned, expected some and none", report.ReadBackCount, report.AbandonedCount)
+	}
+	return report
+}
+
+// executeSmallScenario is runSmallScenario without its checks.
+func executeSmallScenario(t *testing.T, name string, adjust func(*scenario.Options)) (*scenario.Report, error) {
+	t.Helper()
 	if runtime.GOOS != "linux" {
 		t.Skip("scenarios need /proc and all of 127.0.0.0/8")
 	}
@@ -42,13 +55,8 @@ func runSmallScenario(t *testing.T, name string, adjust func(*scenario.Options))
 	t.Logf("figures: %v", report.Figures)
 	if errors.Is(err, diskfault.ErrUnsupported) {
 		t.Skip(err)
-	} else if err != nil {
-		t.Fatal(err)
 	}
-	if report.Summary != nil && (report.ReadBackCount == 0 || report.AbandonedCount > 0) {
-		t.Fatalf("%d documents were read back and %d operations abandoned, expected some and none", report.ReadBackCount, report.AbandonedCount)
-	}
-	return report
+	return report, err
 }
 
 // requireFigure fails the test unless the report has the figure, between minimum and maximum.

@@ -30,6 +30,8 @@ type Options struct {
 	WarmUp, Baseline time.Duration
 	// Duration is how long the fault lasts, in scenarios that choose it.
 	Duration time.Duration
+	// DrainTimeout bounds the wait for the backlog after a pause. It is at most waitTimeout.
+	DrainTimeout time.Duration
 	// CPUList, if set, pins the cluster's processes, as in taskset --cpu-list.
 	CPUList string
 	// DepotCount, BacklogScanCount and CopySize are zero in scenarios that do not use them.
@@ -44,7 +46,7 @@ func (d *Definition) GetDefaultOptions() Options {
 	options := Options{
 		Cluster:    devcluster.Options{NodeCount: 150, RackCount: 10, ControllerCount: 5, IsOversubscribed: true},
 		ShardCount: 3000, Rate: 18_300, ConnectionCount: 9000, RequestTimeout: bench.DefaultRetryPolicy.RequestTimeout,
-		WarmUp: 4 * time.Second, Baseline: 5 * time.Second, Duration: 30 * time.Second, Progress: io.Discard,
+		WarmUp: 4 * time.Second, Baseline: 5 * time.Second, Duration: 30 * time.Second, DrainTimeout: waitTimeout, Progress: io.Discard,
 	}
 	if d.AdjustDefaults != nil {
 		d.AdjustDefaults(&options)

@@ -22,6 +22,9 @@ const (
 	hotShardWorkloadName    = "hot-key"
 )
 
+// ErrNotRecovered fails a run in which requests still took a second or more at the end.
+var ErrNotRecovered = errors.New("the backlog did not drain")
+
 func init() {
 	definitions = append(definitions,
 		&Definition{Name: "overload", Description: "Offer twice the measured capacity for --duration; clients drop refused requests",
@@ -203,7 +206,7 @@ func executeSustainedLoad(ctx context.Context, s *Session) error {
 	return s.recordFinalCapacity(ctx, keySpace)
 }
 
-// executeBurst records no recovery_seconds if the backlog outlasts the load.
+// executeBurst fails the run if the backlog outlasts the load.
 func executeBurst(ctx context.Context, s *Session) error {
 	var pauseMutex sync.RWMutex
 	keySpace, err := s.newNamedLoad(ctx, MainWorkloadName, func(session bench.Session, request *bench.Request, deadline time.Time) error {
@@ -227,17 +230,19 @@ func executeBurst(ctx context.Context, s *Session) error {
 	if err != nil {
 		return err
 	}
+	s.recoveryError = fmt.Errorf("%w within --duration=%s", ErrNotRecovered, s.Options.Duration)
 	for second := s.GetSecond(resumeTime); second < int(s.Options.Duration.Seconds()); second++ {
 		if sum := s.MainRun.Wait().SumRange(second, second+1, bench.AllSeries...); sum.OperationCount > 0 && sum.LongestWait < time.Second {
 			s.RecordMetric("recovery_seconds", float64(second-s.GetSecond(resumeTime)))
+			s.recoveryError = nil
 			break
 		}
 	}
 	return s.recordFinalCapacity(ctx, keySpace)
 }
 
-// executeClusterPause ends after twice Options.Baseline without a request that took a second. It records no
-// recovery_seconds if the backlog outlasts waitTimeout.
+// executeClusterPause ends after twice Options.Baseline without a request that took a second. It fails the
+// run if that has not happened within Options.DrainTimeout.
 func executeClusterPause(ctx context.Context, s *Session) error {
 	before, err := s.GetStatus(ctx)
 	if err != nil {
@@ -269,12 +274,16 @@ func executeClusterPause(ctx context.Context, s *Session) error {
 	}
 	resumeSecond := int64(s.GetSecond(s.AddAnnotation("all processes resume")))
 	var drainedSecond int64
-	drainError := WaitUntil(ctx, "the backlog to drain", statusPollInterval, func(context.Context) (bool, error) {
+	drainContext, cancel := context.WithTimeout(ctx, s.Options.DrainTimeout)
+	defer cancel()
+	drainError := WaitUntil(drainContext, "the backlog to drain", statusPollInterval, func(context.Context) (bool, error) {
 		drainedSecond = max(resumeSecond, lastSlowSecond.Load()+1)
 		return time.Duration(lastSecond.Load()+1-drainedSecond)*time.Second >= 2*s.Options.Baseline, nil
 	})
 	if drainError == nil {
 		s.RecordMetric("recovery_seconds", float64(drainedSecond-resumeSecond))
+	} else {
+		s.recoveryError = fmt.Errorf("%w within %s of the pause's end", ErrNotRecovered, s.Options.DrainTimeout)
 	}
 	_, _, err = s.recordChanges(ctx, before, s.MainRun.GetStartTime())
 	return errors.Join(err, s.recordPeakMemory())

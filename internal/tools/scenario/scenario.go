@@ -63,7 +63,7 @@ func FindDefinition(name string) *Definition {
 // Report is the JSON line that ends a scenario.
 type Report struct {
 	Scenario string `json:"scenario"`
-	// IsPassed covers correctness only. No latency fails a run.
+	// IsPassed covers correctness and the recovery from a backlog. No other latency fails a run.
 	IsPassed   bool `json:"passed"`
 	NodeCount  int  `json:"nodes"`
 	ShardCount int  `json:"shards"`
@@ -126,6 +126,7 @@ func (d *Definition) Run(ctx context.Context, options Options) (report *Report, 
 		return report, err
 	}
 	err = errors.Join(s.executeAndCheck(ctx, d), s.Cluster.Kill(), s.Cluster.TakeExitErrors())
+	err = errors.Join(err, s.recoveryError)
 	report.IsPassed = err == nil
 	return report, err
 }

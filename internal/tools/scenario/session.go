@@ -42,6 +42,8 @@ type Session struct {
 	unusedProxies map[string]string
 	figuresMutex  sync.Mutex
 	report        *Report
+	// recoveryError fails the run, but unlike an error of Execute it does not skip the read-back.
+	recoveryError error
 }
 
 // AddAnnotation marks the present moment on the main load's timeline, and returns it.
