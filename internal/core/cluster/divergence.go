@@ -23,7 +23,7 @@ func RecoverFromSavedStates(states map[protocol.NodeID]*State, reports map[proto
 	}
 	maps.DeleteFunc(otherStates, func(id protocol.NodeID, _ *State) bool { return !divergedIDs[id] })
 	other := findNewestState(otherStates)
-	if otherIDs := findDivergedNodes(other, states); countLogEntries(reports, otherIDs, base, other) > countLogEntries(reports, divergedIDs, base, other) {
+	if otherIDs := findDivergedNodes(other, states); countLogEntries(reports, divergedIDs, otherIDs, base, other) > countLogEntries(reports, otherIDs, divergedIDs, base, other) {
 		base, divergedIDs = other, otherIDs
 	}
 	var names []string
@@ -95,17 +95,24 @@ func mayShardDescendFrom(shard, previous *protocol.Shard) bool {
 	return shard.PrimaryTerm >= previous.PrimaryTerm
 }
 
-// countLogEntries sums each shard's highest seq_no on the nodes outside excludedIDs. It omits the shards that
-// either state has deleted, because their common entries would count for only one history.
-func countLogEntries(reports map[protocol.NodeID]*protocol.RecoveryReport, excludedIDs map[protocol.NodeID]bool, base, other *State) (entryCount uint64) {
-	lastSeqNos := map[protocol.ShardID]uint64{}
+// countLogEntries sums each shard's highest seq_no in one history, omitting the nodes in excludedIDs. The nodes in
+// followerIDs have a state of that history alone. Any other node can have followed either history without saving its
+// state, so it counts only for a shard that no follower has. The shards that either state has deleted are omitted,
+// because their common entries would count for only one history.
+func countLogEntries(reports map[protocol.NodeID]*protocol.RecoveryReport, followerIDs, excludedIDs map[protocol.NodeID]bool, base, other *State) (entryCount uint64) {
+	lastSeqNos, followerSeqNos := map[protocol.ShardID]uint64{}, map[protocol.ShardID]uint64{}
 	for id, report := range reports {
+		seqNos := lastSeqNos
+		if followerIDs[id] {
+			seqNos = followerSeqNos
+		}
 		for _, stored := range report.Copies {
 			if !excludedIDs[id] && !base.hasDeletedShard(stored.ShardId) && !other.hasDeletedShard(stored.ShardId) {
-				lastSeqNos[stored.ShardId] = max(lastSeqNos[stored.ShardId], stored.LastSeqNo)
+				seqNos[stored.ShardId] = max(seqNos[stored.ShardId], stored.LastSeqNo)
 			}
 		}
 	}
+	maps.Copy(lastSeqNos, followerSeqNos)
 	for _, seqNo := range lastSeqNos {
 		entryCount += seqNo
 	}

@@ -196,6 +196,21 @@ func TestRecoveryReportsDivergedHistoriesAndFollowsTheLongerOne(t *testing.T) {
 	}
 }
 
+func TestNodeWithAnUnsavedStateDoesNotMakeAForkLonger(t *testing.T) {
+	ancestor, original, fork := newFixture(t, 2), newFixture(t, 2), newFixture(t, 2)
+	original.expectApplied(original.buildRemoval(3))
+	for range 3 {
+		fork.expectApplied(fork.buildRegistration(5, 5))
+	}
+	fork.expectApplied(fork.buildPromotion(3, map[uint64]uint64{3: 4}))
+	reports := buildReports(original.state)
+	reports[3].Copies[0].LastTerm, reports[3].Copies[0].LastSeqNo = 2, 5
+	recovery := cluster.RecoverFromSavedStates(map[protocol.NodeID]*cluster.State{1: original.state, 2: ancestor.state, 3: fork.state}, reports, 0)
+	if len(recovery.Risks) == 0 || !strings.Contains(recovery.Risks[0], "on node3 has diverged") || recovery.State.GetShard(1).PrimaryCopyId != 1 {
+		t.Errorf("risks=%q and shard={%v}, expected the divergence of node3, and copy 1 as the primary", recovery.Risks, recovery.State.GetShard(1))
+	}
+}
+
 func TestRecoveryKeepsTheNameOfAReplacement(t *testing.T) {
 	f := newFixture(t, 2)
 	f.expectApplied(f.buildLiveness(5, false))
