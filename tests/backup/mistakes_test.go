@@ -54,8 +54,12 @@ func TestRecoveryFromMistakes(t *testing.T) {
 	s.requireStatus(201, "PUT /scans/_doc/scan-2?routing=P1003", `{"depot": "Nice"}`)
 	s.requireStatus(200, "PUT /_snapshot/backups/monday?wait_for_completion=true", "")
 	const restore = "POST /_snapshot/backups/monday/_restore?wait_for_completion=true"
+	const policyPath = "/_plugins/_sm/policies/nightly"
+	s.requireStatus(201, "POST "+policyPath, `{"creation": {"schedule": {"cron": {"expression": "0 2 29 2 *"}}}, "snapshot_config": {"repository": "backups"}}`)
 
 	s.requireStatus(200, "DELETE /scans", "")
+	s.requireStatus(200, "POST "+policyPath+"/_stop", "")
+	s.requireStatus(200, "GET /_cat/snapshots/backups", "", "monday")
 	s.requireStatus(201, "PUT /scans/_doc/scan-3?routing=P1004", `{"depot": "Metz"}`)
 	s.requireStatus(201, "PUT "+laterPath, `{"state": "delivered"}`)
 	runScript("syncset export --index scans --output new.jsonl")
@@ -81,6 +85,12 @@ func TestRecoveryFromMistakes(t *testing.T) {
 	// This is the state that a late scan stores while version 1000 is missing.
 	const statePath = "/scans/_doc/state-P1002?routing=P1002"
 	s.requireStatus(200, "PUT "+statePath+"&version_type=force&version=500", `{"state": "collected"}`)
+	s.requireStatus(200, "PUT "+laterPath+"&version_type=external&version=2000", `{"state": "delivered"}`)
 	runScript(scripts[1][1] + scripts[2][1])
 	s.requireStatus(200, "GET "+statePath, "", `"sorted"`, `"_version":1000`)
+
+	s.requireStatus(200, "POST "+policyPath+"/_start", "")
+	s.requireStatus(200, "PUT /scans/_settings", `{"index.deletion_protection": true}`)
+	s.requireStatus(200, "DELETE /scans-restored", "")
+	requireScans("4")
 }

@@ -67,6 +67,41 @@ func TestExpiryFreesADiskWithoutAFreeBlock(t *testing.T) {
 	f.waitUntilTablesAreDeleted(node)
 }
 
+// This follows each remedy under "Full disk" in docs/runbook.md. The index "parcels" has the writes that must remain.
+func TestFullDiskProceduresKeepLaterWrites(t *testing.T) {
+	testutil.SkipUnlessLong(t)
+	t.Parallel()
+	for name, freeSpace := range map[string]func(*fixture, *devcluster.Process){
+		"grow the volume": func(f *fixture, node *devcluster.Process) {
+			f.RequireNoError(syscall.Mount("tmpfs", node.DataDirectory, "tmpfs", syscall.MS_REMOUNT, "size=128m"))
+		},
+		"shorten the retention": func(f *fixture, _ *devcluster.Process) {
+			f.RequireStatus(http.StatusOK, http.MethodPut, "/scans/_settings", `{"index.retention": "10s"}`)
+		},
+		"delete an index": func(f *fixture, _ *devcluster.Process) {
+			f.RequireStatus(http.StatusOK, http.MethodDelete, "/scans?timeout=60s", "")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, node := startNodeWithSmallDisk(t)
+			f.RequireIndex("parcels", 1, 0)
+			f.RequireStatus(http.StatusCreated, http.MethodPut, "/parcels/_doc/earlier", "{}")
+			f.fillDisk(node)
+			freeSpace(f, node)
+			testcluster.WaitUntil(t, func(ctx context.Context) error {
+				return f.RequireClient().SendJSON(ctx, http.MethodPut, "/parcels/_doc/later", map[string]int{}, nil)
+			})
+			node.Kill()
+			f.RequireNoError(node.Start())
+			f.RequireGreen()
+			for _, id := range []string{"earlier", "later"} {
+				f.RequireStatus(http.StatusOK, http.MethodGet, "/parcels/_doc/"+id, "")
+			}
+		})
+	}
+}
+
 func TestDiskWithoutFreeInodesRefusesWrites(t *testing.T) {
 	t.Parallel()
 	f, node := startNodeWithSmallDisk(t)

@@ -17,11 +17,15 @@ import (
 	"syncset/tests/testcluster"
 )
 
-const documentCount = 40
+const (
+	documentCount  = 40
+	laterBatchSize = 10
+)
 
 type fixture struct {
 	*testcluster.Cluster
-	t *testing.T
+	t                  *testing.T
+	laterDocumentCount int
 }
 
 // startFixture starts a cluster with documents in the index "scans".
@@ -29,15 +33,19 @@ func startFixture(t *testing.T, options devcluster.Options, shardCount, replicaC
 	t.Parallel()
 	f := &fixture{Cluster: testcluster.Start(t, options), t: t}
 	f.RequireIndex("scans", shardCount, replicaCount)
+	f.writeInitialDocuments()
+	return f
+}
+
+func (f *fixture) writeInitialDocuments() {
 	for id := range documentCount {
 		f.RequireStatus(http.StatusCreated, http.MethodPut, fmt.Sprint("/scans/_doc/", id), fmt.Sprintf(`{"id":%d}`, id))
 	}
-	return f
 }
 
 func (f *fixture) requireDocuments() {
 	f.t.Helper()
-	for id := range documentCount {
+	for id := range documentCount + f.laterDocumentCount {
 		if body := f.RequireStatus(http.StatusOK, http.MethodGet, fmt.Sprint("/scans/_source/", id), ""); string(body) != fmt.Sprintf(`{"id":%d}`, id) {
 			f.t.Fatalf("document %d is %s", id, body)
 		}
@@ -158,7 +166,9 @@ func TestAcceptDataLoss(t *testing.T) {
 	f.requireRefusal("1 shards are unavailable", "status")
 
 	f.requireSuccess(arguments...)
-	f.RequireNoError(devcluster.StartAll(primary, replicas[1]))
+	f.RequireNoError(devcluster.StartAll(replicas[1]))
+	f.writeLaterDocuments()
+	f.RequireNoError(primary.Start())
 	f.RequireGreen()
 	f.RequireStatus(http.StatusNotFound, http.MethodGet, "/scans/_doc/lost", "")
 	f.requireDocuments()
@@ -191,6 +201,7 @@ func TestOverrideRecovery(t *testing.T) {
 	devcluster.KillAll(controllers...)
 	f.RequireNoError(devcluster.StartAll(controllers[:2]...))
 	f.waitForReport("leader: none", "waits for 1 of the controllers ["+controllers[2].Name+"]", "override-recovery")
+	f.writeLaterDocuments()
 	f.requireDocuments()
 
 	addresses := controllers[0].ListenAddress + "," + controllers[1].ListenAddress
@@ -205,6 +216,7 @@ func TestOverrideRecovery(t *testing.T) {
 	f.RequireNoError(err)
 	f.waitForReport("2 of 3 healthy")
 	f.RequireIndex("parcels", 1, 2)
+	f.requireRecovery()
 }
 
 func TestStatusAdvisesRecoverClusterAfterMostControllerDisksAreLost(t *testing.T) {
@@ -217,9 +229,11 @@ func TestStatusAdvisesRecoverClusterAfterMostControllerDisksAreLost(t *testing.T
 		f.RequireNoError(process.Wipe())
 	}
 	f.waitForReport("leader: none", "If a majority of their disks is lost: `syncset recover-cluster --help`")
+	f.writeLaterDocuments()
 	eraseControllers(f.Cluster)
 	_, err := f.runCommand("recover-cluster", "--controllers", joinAddresses(f.GetControllers()), "--timeout", testcluster.WaitTimeout.String())
 	f.RequireNoError(err)
 	f.waitForReport("3 of 3 healthy", "No problems")
-	f.requireDocuments()
+	f.requireRecovery()
+	f.requireSuccess("verify")
 }

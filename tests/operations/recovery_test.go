@@ -111,6 +111,7 @@ func TestRecoverClusterNamesMissingNode(t *testing.T) {
 	})
 	_, err = f.runCommand("recover-cluster", "--controllers", addresses, "--timeout", "5s", "--accept-data-loss")
 	f.RequireNoError(err)
+	f.writeLaterDocuments()
 	f.RequireNoError(missing.Start())
 	f.RequireGreen()
 	f.requireDocuments()
@@ -177,7 +178,7 @@ func TestNodesKeepTheirCopiesAfterLostEntries(t *testing.T) {
 	f.RequireNoError(devcluster.StartAll(f.GetNodes()...))
 	_, err := f.runCommand("recover-cluster", "--controllers", joinAddresses(f.GetControllers()), "--timeout", testcluster.WaitTimeout.String())
 	f.RequireNoError(err)
-	f.RequireGreen()
+	f.requireRecovery()
 	f.requireDocumentCount("a", documentCount)
 }
 
