@@ -89,7 +89,7 @@ func TestReadOnlyBasePathMustHaveARepository(t *testing.T) {
 	config := &Config{S3: S3Config{Endpoint: startServer(t, s3test.NewBucket()), Region: "us-east-1", AccessKeyID: "key", SecretKeyFile: writeTemporaryFile(t, "secret")}}
 	writer := openFixture(t, config, "s3", map[string]string{"bucket": "backups", "base_path": "nightly"})
 	testutil.RequireNoError(t, writer.WriteLocationMarker(t.Context()))
-	for basePath, isValid := range map[string]bool{"nightly": true, "nigthly": false, "night": false} {
+	for basePath, isValid := range map[string]bool{"nightly": true, "nightly2": false, "night": false} {
 		reader := openFixture(t, config, "s3", map[string]string{"bucket": "backups", "base_path": basePath, "readonly": "true"})
 		if err := reader.Verify(t.Context(), func(string) error { return nil }); (err == nil) != isValid {
 			t.Errorf("base_path=%q gives err=%v, expected isValid=%t", basePath, err, isValid)

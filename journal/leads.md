@@ -1,0 +1,54 @@
+# Results of the leads of `99148f8`
+
+Model-run tests of that release left leads: suspicions that were seen once, or only read. Later model-run tests tried them on `83201bd`, on real processes unless a row says otherwise.
+"Not reproduced" describes those attempts, and proves no absence.
+
+| Area | Lead | Result | Evidence |
+|---|---|---|---|
+| Storage | A lost segment goes unnoticed while a new copy's catalog entry waits | Reproduced and [fixed](bug-lost-segment-of-new-copy.md) | Only in a unit test. A copy that was added in the last second is not covered |
+| Storage | `verify` reads through the page cache | Only read | Not tried. Only the log uses direct I/O |
+| Storage | Expiry is late while a shard cannot commit | Only read | It is now [deliberate](bug-expiry-after-retention-removed.md): such a primary logs no expiry |
+| Storage | A hung disk can block the event loop (`runCachedJobs`) | Only read | Not tried. The loop still executes reads itself while the cache is warm |
+| Storage | A node without an intact catalog does not start | Only read | True, and [no repair was attempted](contradictions.md). The runbook says to replace the disk |
+| Power loss | `DeleteFile` truncates after an unsynced unlink; `StageTable` renames without a directory sync | Reproduced and [fixed](bug-data-directory-parent-not-synced.md) | Only in unit tests. Later random cuts during restores and merges lost nothing, but their file system never ran the truncation |
+| Power loss | Cuts during `recover-cluster` | Not reproduced | 83 cuts of all processes, each before a chosen file operation, and random cuts under load |
+| Power loss | Cuts during finalization | Not reproduced | 48 such cuts, from `99148f8` and `4e7be89`, on a file system where syncing a file also saves its creation. In some, finalization had already ended |
+| Power loss | Cuts during conversion | Not reproduced | 65 cuts on that file system, before every second one of a node's first 129 operations |
+| Power loss | Cuts during membership changes and expiry | Not reproduced | Random cuts under load during drains, moves, additions and removals, and 12 minutes with a retention of 20 s |
+| Power loss | Cuts on a full disk | Not tried | The test file system cannot return `ENOSPC` |
+| Requests | A gzip body that is cut at a member boundary is accepted | Reproduced and [fixed](bug-truncated-gzip-splits-group.md) | It stored half of an atomic group |
+| Requests | `decodeObject` keeps a pooled body after a timeout | Not reproduced | About 670 requests with `timeout=100ms` under pauses, while 300 clients reused the buffers, stored no foreign bytes. The strings still share the body |
+| Requests | A scroll id with size 0 divides by zero | Reproduced, **open** | It needs an edited id with a new checksum. The panic is recovered, and only that request gets 500 |
+| Requests | `sumNanoseconds` wraps | Only read | It is still an `int64`, which holds 292 years of summed latency |
+| Requests | `sort=_id:desc,_doc` gets 400 | Reproduced and [fixed](bug-sort-list-in-url-refused.md) | opensearch-js sends this form |
+| Requests | A filter of exactly 4,096 bytes is refused | Reproduced and [fixed](bug-filter-at-limit-refused.md) | |
+| Requests | Two sources of 16 MiB from one shard are refused | Reproduced, unchanged | The documented limit of 32 MiB per shard counts the keys too |
+| Requests | Bodies of 16 to 64 KiB count as large | Reproduced and [fixed](bug-medium-bodies-count-as-large.md) | |
+| Access | `RepositoryPrepareRestore` may send administrators' hashes to a gateway | Not reproduced | Gateways without `admin:*` refused snapshot listings. No restore or raw query was sent; by reading, `handleQuery` refuses them |
+| Access | A gateway can use another sender's request id | Reproduced and [fixed](bug-gateway-falsifies-retry.md) | Only in unit tests, since it needs a modified gateway. Half of the fix needs `finalize-upgrade` |
+| Access | Before finalization, a gateway's malformed request ends a primary or the leader | Only read | It needs a modified gateway. Validation is still skipped in cluster version 2 |
+| Access | A paused node accepted a deleted user's write | Reproduced and [fixed](bug-paused-node-serves-deleted-user.md) | Also on a gateway. A pause below 300 ms can still delay the change |
+| Access | A peer can skip the handshake limiter through ALPN | Reproduced, unchanged | It is the design. Behind 100 stalled handshakes, one took 0.02 s instead of 1.17 s |
+| Access | A failed handshake holds a permit | Reproduced, unchanged | A stalled one holds it for up to 200 ms on the transport port. On the HTTP port no case exceeded 0.06 s |
+| Access | `admin:scans` gets 403 for `/scans/_forcemerge` | Reproduced, unchanged | The manual now says that it and `verify` need `admin:*` |
+| Backups | A proxy's bare 404 counts as corruption | Reproduced and [fixed](bug-bare-404-deletes-inherited-files.md) | It also deleted files of a running snapshot |
+| Backups | Range reads do not check for 206 | Reproduced and [fixed](bug-range-read-ignores-status.md) | |
+| Backups | A policy can delete a snapshot that another cluster restores | Only read | Not tried. The manual says that a cluster orders only its own deletions and restores |
+| Backups | A restore stays red on one node's small disk | Reproduced once, **open** | A shard of 81 MB and a disk of 48 MB: red after 90 s, although two nodes had space. `status` names the cause. Not repeated after [a related fix](bug-restore-waits-for-one-node.md) |
+| Backups | A misspelled read-only `base_path` registers | Reproduced and [fixed](bug-misspelled-base-path-registers.md) | |
+| Backups | A version 3 template restores into a version 2 cluster | Reproduced and [fixed](bug-restored-template-needs-later-version.md) | |
+| Backups | A run repeats when daylight saving time ends | Reproduced and [fixed](bug-daylight-saving-skips-snapshot.md) | The repetition was not tried on processes; `TestComputeNextTime` covers it |
+| Backups | A lost manifest may leave a snapshot `IN_PROGRESS` | Reproduced and [fixed](bug-lost-manifest-stalls-snapshot.md) | |
+| Backups | Deletion markers are never removed | Only read | True, and `checkLocation` depends on it |
+| Operations | "Replace a disk" omits `undrain` | [Fixed in the manual](fixes-from-unreleased-work.md) | The procedure then passed under load with crashes |
+| Operations | A removed node exits with 1, so systemd restarts it forever | Reproduced and [fixed](bug-removed-node-restarts-forever.md) | No test runs systemd |
+| Operations | A refused version 1 controller directory still changes | Reproduced and [fixed](bug-refused-controller-directory-changes.md) | |
+| Operations | A repeated `recover-cluster` advises emptying the recovered controllers | Reproduced and [fixed](bug-repeated-recovery-advises-emptying.md) | |
+| New | A few wrong clocks can apply `max_age` | Reproduced and [fixed](bug-few-clocks-confirm-wrong-time.md) | Only in a unit test |
+| New | A snapshot during a handoff records no history | Reproduced and [fixed](bug-handoff-snapshot-has-no-history.md) | |
+| New | `--allow-empty-primary` skips the check for a more recent copy | Reproduced and [fixed](bug-empty-primary-ignores-later-copy.md) | Only in a unit test |
+| New | A stale `log/*.damaged` file prevents saving a later damage | Only read | The stale file is [now removed](bug-erasure-ignores-saved-log-records.md) |
+| New | `salvage` writes no tombstones, so deletions that a promoted stale copy lacks are not repeated | Only read | Not tried |
+| New | `recover-cluster` waits only 2 s for nodes that no saved state lists | Only read | Not tried |
+
+The rows "New" are leads that those later tests added by reading.
