@@ -16,20 +16,25 @@ const (
 	pauseThreshold = 300 * time.Millisecond
 	// maxPauseConfirmationCount lets a request outlast a second pause, which makes the first confirmation time out.
 	maxPauseConfirmationCount = 2
+	// After minCutOffCheckCount checks without a leader, a confirmation would only time out.
+	minCutOffCheckCount = 10
 )
 
 // pauseDetector notices that the process did not run. A state may then be unread in a socket, or lost with the session.
 type pauseDetector struct {
 	confirmVersion func() (isConfirmed bool)
+	hasLeader      func() bool
 	// checkTime is the getUptime of the last recordCheck. It is stored after current.
 	checkTime atomic.Int64
 	// current is the period after the latest pause, or nil if that has ended.
 	current atomic.Pointer[backlogPeriod]
 	mutex   sync.Mutex
+	// leaderlessCheckCount counts the consecutive checks without a leader. It requires mutex.
+	leaderlessCheckCount int
 }
 
-func newPauseDetector(confirmVersion func() bool) *pauseDetector {
-	d := &pauseDetector{confirmVersion: confirmVersion}
+func newPauseDetector(confirmVersion, hasLeader func() bool) *pauseDetector {
+	d := &pauseDetector{confirmVersion: confirmVersion, hasLeader: hasLeader}
 	d.checkTime.Store(getUptime(time.Now()))
 	return d
 }
@@ -44,12 +49,17 @@ func (d *pauseDetector) isCheckOverdue(uptime int64) bool {
 	return time.Duration(uptime-d.checkTime.Load()) >= pauseThreshold
 }
 
-// recordCheck begins a period if the check is overdue.
+// recordCheck begins a period if the check is overdue. A process that was already cut off from the controllers gets
+// its users from other nodes, so it skips that after a pause that is shorter than the wait would be.
 func (d *pauseDetector) recordCheck() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	uptime := getUptime(time.Now())
-	if d.isCheckOverdue(uptime) {
+	if d.leaderlessCheckCount++; d.hasLeader() {
+		d.leaderlessCheckCount = 0
+	}
+	isShortPause := time.Duration(uptime-d.checkTime.Load()) < backlogConfirmationTimeout
+	if d.isCheckOverdue(uptime) && (d.leaderlessCheckCount <= minCutOffCheckCount || !isShortPause) {
 		period := &backlogPeriod{ended: make(chan struct{})}
 		d.current.Store(period)
 		go func() {

@@ -96,3 +96,36 @@ func TestRetryTimeoutAppliesToAShardThatStaysUnavailable(t *testing.T) {
 		}
 	}
 }
+
+// The first server cannot reach shard 2 for outagePageCount pages, and the second reaches it.
+func TestChangesTriesAnotherNodeOnlyAfterALongOutage(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct {
+		retryTimeout      string
+		outagePageCount   int64
+		expectsSecondNode bool
+	}{{"10m", 5, false}, {"6s", 1 << 30, true}} {
+		var pageCount atomic.Int64
+		var usesSecondNode atomic.Bool
+		first := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+			time.Sleep(20 * time.Millisecond)
+			response.Header().Set("X-Syncset-Shard-Count", "3")
+			if pageCount.Add(1) <= testCase.outagePageCount {
+				fmt.Fprint(response, `{"changes":[{"_id":"a"}],"cursor":"next","caught_up":false,"unavailable_shards":[2]}`)
+			} else {
+				fmt.Fprint(response, `{"changes":[],"cursor":"next","caught_up":true}`)
+			}
+		}))
+		second := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+			usesSecondNode.Store(true)
+			fmt.Fprint(response, `{"changes":[],"cursor":"next","caught_up":true}`)
+		}))
+		_, err := testcluster.RunCommand(t, "changes", "--url", first.URL+","+second.URL, "--index", "scans", "--retry-timeout", testCase.retryTimeout,
+			"--cursor-file", filepath.Join(t.TempDir(), "cursor"))
+		first.Close()
+		second.Close()
+		if err != nil || usesSecondNode.Load() != testCase.expectsSecondNode {
+			t.Errorf("%+v: usesSecondNode=%t, err=%v", testCase, usesSecondNode.Load(), err)
+		}
+	}
+}

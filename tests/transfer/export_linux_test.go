@@ -51,3 +51,17 @@ func TestOutputToADescriptorKeepsItsFile(t *testing.T) {
 		t.Errorf("content is %q and error is %v, expected both lines", content, err)
 	}
 }
+
+func TestStandardErrorDoesNotOverwriteOutputToTheSameFile(t *testing.T) {
+	server := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(server.Close)
+	file, err := os.Create(filepath.Join(t.TempDir(), "all.jsonl"))
+	testutil.RequireNoError(t, err)
+	defer file.Close()
+	command := exec.CommandContext(t.Context(), testcluster.GetExecutable(t), "export", "--index=scans", "--url", server.URL, "--output", "/dev/stdout")
+	command.Stdout, command.Stderr = file, file
+	commandError := command.Run()
+	if content, err := os.ReadFile(file.Name()); commandError == nil || err != nil || !strings.HasPrefix(string(content), "INCOMPLETE EXPORT\nsyncset: ") {
+		t.Errorf("content is %q and errors are %v and %v, expected the marker before the command's error", content, commandError, err)
+	}
+}

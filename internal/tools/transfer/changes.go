@@ -259,8 +259,9 @@ func (r *changeReader) readShardRange(ctx context.Context, shardRange string) (e
 		case err != nil || len(position.unavailableShards) == 0:
 		case !r.options.Follows && len(overdueShards) > 0:
 			err = fmt.Errorf("still failing after --retry-timeout %s: shards %v of %s are unavailable", r.retryTimeout, overdueShards, r.options.Index)
-		case !r.options.Follows:
-			r.client.LeaveEndpoint(endpointIndex) // Another node may reach them.
+		case !r.options.Follows && outages.hasOutageOlderThan(r.retryTimeout/2):
+			// Another node may reach them. But it may also be the one that hangs, which would delay the available shards.
+			r.client.LeaveEndpoint(endpointIndex)
 		case len(overdueShards) > 0:
 			slog.Warn("following the other shards while some are unavailable", "unavailable_shards", overdueShards)
 		}
@@ -283,6 +284,15 @@ func (o *shardOutages) recordPage(unavailableShards []int64, timeout time.Durati
 		(*o)[shard] = startTime
 	}
 	return overdueShards
+}
+
+func (o *shardOutages) hasOutageOlderThan(age time.Duration) bool {
+	for _, startTime := range *o {
+		if time.Since(startTime) >= age {
+			return true
+		}
+	}
+	return false
 }
 
 // feedPosition says how far a range is from the end of the feed.

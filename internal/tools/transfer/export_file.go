@@ -18,6 +18,16 @@ import (
 
 var descriptorPattern = regexp.MustCompile(`^/(dev/std(out|err)|(dev|proc/[^/]+)/fd/\d+)$`)
 
+// findStandardStream returns os.Stdout or os.Stderr if it is the file of info, and otherwise nil.
+func findStandardStream(info fs.FileInfo) *os.File {
+	for _, stream := range []*os.File{os.Stdout, os.Stderr} {
+		if streamInfo, err := stream.Stat(); err == nil && os.SameFile(info, streamInfo) {
+			return stream
+		}
+	}
+	return nil
+}
+
 // ExportFile is Export to a file, as described by WriteFile.
 func ExportFile(ctx context.Context, options Options, path string) (documentCount int, err error) {
 	err = WriteFile(path, func(output io.Writer) (err error) {
@@ -47,6 +57,9 @@ func writeOutputFile(path string, writeContent func(*os.File) error) error {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return err
+	case descriptorPattern.MatchString(path) && findStandardStream(info) != nil:
+		// Opening the path again would leave the stream's offset behind, so its next write would overwrite the content.
+		return writeContent(findStandardStream(info))
 	case !info.Mode().IsRegular() || descriptorPattern.MatchString(path): // A rename would replace the pipe, device or redirected file.
 		file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 		if err != nil {
