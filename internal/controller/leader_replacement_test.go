@@ -3,6 +3,7 @@ package controller
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/hashicorp/raft"
 )
@@ -32,4 +33,36 @@ func TestLeaderWhoseAppendsAreLostStepsDown(t *testing.T) {
 		p.maxReadSize.Store(0)
 	}
 	node.putSetting("key", "value")
+}
+
+func TestElectionsDoNotRestartTheRebuildDelay(t *testing.T) {
+	const rebuildDelay, termDuration = 4 * time.Second, 2 * time.Second
+	g := startUninitializedGroup(t, 3)
+	g.stopControllers(0, 1, 2)
+	for index := range g.options {
+		g.options[index].Failover.RebuildDelay = rebuildDelay
+	}
+	g.startControllers(0, 1, 2)
+	g.initializePreviousVersion()
+	g.startRegisteredNode()
+	g.startRegisteredNode()
+	startTime, lost := time.Now(), g.startRegisteredNode()
+	lost.Close()
+	waitUntil(t, "the lost node needs a rebuild", func() bool {
+		leader := g.controllers[g.waitForLeader()]
+		l, _ := leader.getLeadership()
+		if l == nil {
+			return false
+		}
+		if time.Since(l.startTime) > termDuration {
+			leader.TransferLeadership()
+			return false
+		}
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		return l.machine.GetDetector().GetNode(lost.id).Status.NeedsRebuild
+	})
+	if elapsed := time.Since(startTime); elapsed < rebuildDelay {
+		t.Fatalf("the node needs a rebuild after %v, expected at least %v", elapsed, rebuildDelay)
+	}
 }

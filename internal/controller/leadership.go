@@ -95,6 +95,9 @@ func (c *Controller) runLeadership(ctx context.Context, m *member) {
 	l.state = state
 	l.initializeUnconfirmedNodes()
 	l.machine = failover.NewLeader(time.Since(l.startTime), c.options.Failover, state, l)
+	for id, downTime := range c.stateMachine.getDownTimes() {
+		l.machine.InheritDowntime(id, time.Since(downTime))
+	}
 	l.mutex.Unlock()
 	defer c.stateMachine.setObserver(nil)
 

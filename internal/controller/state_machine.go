@@ -81,7 +81,9 @@ type stateMachine struct {
 	history     []*encodedDelta
 	historySize int
 	events      failover.EventLog
-	observer    func(*cluster.State, *protocol.StateDelta)
+	// downTimes holds, for each node that is down in state, when this process learned that.
+	downTimes map[protocol.NodeID]time.Time
+	observer  func(*cluster.State, *protocol.StateDelta)
 
 	// snapshotMutex makes concurrent sessions wait for one encoding of the whole state.
 	snapshotMutex sync.Mutex
@@ -101,6 +103,23 @@ func (s *stateMachine) setObserver(observer func(*cluster.State, *protocol.State
 	defer s.mutex.Unlock()
 	s.observer = observer
 	return s.state
+}
+
+// updateDownTimes needs mutex. It replaces the map, which getDownTimes shares.
+func (s *stateMachine) updateDownTimes() {
+	downTimes := map[protocol.NodeID]time.Time{}
+	for id, node := range s.state.Nodes {
+		if !node.IsAlive {
+			downTimes[id] = cmp.Or(s.downTimes[id], time.Now())
+		}
+	}
+	s.downTimes = downTimes
+}
+
+func (s *stateMachine) getDownTimes() map[protocol.NodeID]time.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.downTimes
 }
 
 func (s *stateMachine) recordElection(leaderName string) {
@@ -179,6 +198,9 @@ func (s *stateMachine) Apply(entry *raft.Log) any {
 
 	s.mutex.Lock()
 	s.state = state
+	if len(delta.Nodes) > 0 {
+		s.updateDownTimes()
+	}
 	s.history = append(s.history, encoded)
 	s.historySize += encoded.size
 	for len(s.history) > 1 && (s.historySize > maxHistorySize || len(s.history) > maxHistoryCount) {
@@ -222,7 +244,8 @@ func (s *stateMachine) Restore(reader io.ReadCloser) error {
 	s.reportFinalization(state)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.state, s.history, s.historySize = state, nil, 0
+	s.state, s.history, s.historySize, s.downTimes = state, nil, 0, nil
+	s.updateDownTimes()
 	return nil
 }
 

@@ -270,6 +270,14 @@ func (m *NodeMonitor) CountFailedHandoffs() int {
 	return m.failedHandoffCount
 }
 
+// InheritDowntime counts downtime toward the node's rebuild delay, which frequent elections would otherwise postpone
+// without limit. The node keeps the grace period, because it may only have lacked a leader to report its return to.
+func (d *Detector) InheritDowntime(node protocol.NodeID, downtime time.Duration) {
+	if monitor := d.monitors[node]; monitor != nil && !monitor.Record.IsAlive {
+		monitor.lastHealthyTime = min(monitor.lastHealthyTime, max(d.now-downtime, d.graceEndTime-d.options.RebuildDelay))
+	}
+}
+
 // GetRemainingRebuildDelay returns the time until an unhealthy node's status gets NeedsRebuild.
 func (d *Detector) GetRemainingRebuildDelay(monitor *NodeMonitor) time.Duration {
 	return monitor.lastHealthyTime + d.options.RebuildDelay - d.now

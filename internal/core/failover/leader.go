@@ -98,6 +98,11 @@ func NewLeader(now time.Duration, options Options, state *cluster.State, effects
 	return l
 }
 
+// InheritDowntime reports, before the first Tick, how long node was down under earlier leaders.
+func (l *Leader) InheritDowntime(node protocol.NodeID, downtime time.Duration) {
+	l.detector.InheritDowntime(node, downtime)
+}
+
 // GetDetector returns the Leader's detector, for queries only.
 func (l *Leader) GetDetector() *detector.Detector {
 	return l.detector
