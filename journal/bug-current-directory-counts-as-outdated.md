@@ -1,7 +1,7 @@
 # The current directory counted as outdated if an index was created while an image ran
 
 **Found by** a model-run test of the fixes. [The check for outdated directories](bug-leftover-serves-while-node-is-down.md) caused it.
-A node started on an old image, an index without replicas was created, and the node returned to its current directory. 59 of 200 intact documents of an older index stayed unreadable,
+A node started on an old image, an index without replicas was created, and the node returned to its current directory. 57 of 200 intact documents of an older index stayed unreadable,
 and `status` advised starting the current directory.
 
 **Cause.** The image had served a new sole member, which the current directory lacks. The node's record had one mark for all of its sole members.
