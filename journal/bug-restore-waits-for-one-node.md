@@ -20,4 +20,4 @@
 
 **Test.** `TestRestoreContinuesWithoutANodeThatLacksTheRepository`, `TestRestoreFailuresAndExclusions`.
 
-**Cost.** New fields in `RestoreReport`. An outage that ends just before the question can exclude a healthy copy, which then catches up.
+**Cost.** New fields in `RestoreReport`.

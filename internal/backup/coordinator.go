@@ -74,7 +74,7 @@ func (j snapshotJob) coordinateSnapshot(ctx context.Context) {
 			if snapshot, err = r.FindSnapshot(ctx, j.snapshotID); err != nil || snapshot == nil {
 				return err
 			} else if snapshot.Result != nil {
-				j.releaseParents(ctx, r)
+				j.releaseFiles(ctx, r, snapshot.Result.OmittedIndexUUIDs)
 				return nil
 			}
 			if pendingShards, err = r.ListPendingShards(ctx, snapshot); err != nil {
@@ -177,7 +177,7 @@ func (j snapshotJob) endTask(ctx context.Context, cause error) {
 		}
 		err := r.FailSnapshot(ctx, j.snapshotID, failure)
 		if err == nil {
-			j.releaseParents(ctx, r)
+			j.releaseFiles(ctx, r, nil)
 		}
 		return err
 	})
@@ -185,15 +185,15 @@ func (j snapshotJob) endTask(ctx context.Context, cause error) {
 	j.commitTaskEnd(ctx, failure)
 }
 
-// releaseParents frees the files of the parents that were deleted while the snapshot ran. It follows the snapshot's
-// result, and precedes the end of its task, so that the next coordinator repeats it after a crash.
-func (j snapshotJob) releaseParents(ctx context.Context, r *repository.Repository) {
+// releaseFiles frees the files of the parents and of the indices, omittedUUIDs, that were deleted while the snapshot ran. It
+// follows the snapshot's result, and precedes the end of its task, so that the next coordinator repeats it after a crash.
+func (j snapshotJob) releaseFiles(ctx context.Context, r *repository.Repository, omittedUUIDs []string) {
 	parentIDs := slices.Compact(slices.Sorted(maps.Values(j.definition.FindTask(j.snapshotID).GetParentIds())))
 	mayBeDeleted := func(id string) bool {
 		exists, _ := r.HasSnapshot(ctx, id) // A needless cleanup is harmless.
 		return !exists
 	}
-	if !slices.ContainsFunc(parentIDs, func(id string) bool { return id != "" && mayBeDeleted(id) }) {
+	if len(omittedUUIDs) == 0 && !slices.ContainsFunc(parentIDs, func(id string) bool { return id != "" && mayBeDeleted(id) }) {
 		return
 	}
 	if j.Node.GetState().HasVersion(cluster.VersionOrderedSnapshots) {

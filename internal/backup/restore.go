@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -37,17 +36,27 @@ type snapshotEnd struct {
 
 func (s *Service) addRestoreJobs(jobs jobSet, state *cluster.State) {
 	s.updateRestoreRates(state)
+	for _, job := range s.listRestoreJobs(state) {
+		snapshotID := job.restore.SnapshotId
+		jobs[jobKey{name: snapshotID, copyID: job.copyID}] = job.restoreCopy
+		jobs[jobKey{name: "access " + snapshotID}] = func(ctx context.Context) { s.watchRestoreAccess(ctx, snapshotID) }
+	}
+}
+
+// listRestoreJobs returns a new job for each of this node's copies of a restoring shard.
+func (s *Service) listRestoreJobs(state *cluster.State) (jobs []restoreJob) {
 	for _, index := range state.Indices {
 		for number := uint32(0); index.Restore != nil && number < index.Settings.ShardCount; number++ {
 			shard := state.GetShard(index.FirstShardId + uint64(number))
 			for listed := range shard.IterateCopies {
 				if shard.IsRestoring && listed.NodeId == s.Node.GetNodeID() {
 					source := repository.Shard{IndexUUID: index.Restore.SourceIndexUuid, Number: number}
-					jobs[jobKey{name: index.Restore.SnapshotId, copyID: listed.Id}] = restoreJob{s, index.Restore, source, shard.Id, listed.Id, &snapshotEnd{}, &restoreStatus{}}.restoreCopy
+					jobs = append(jobs, restoreJob{s, index.Restore, source, shard.Id, listed.Id, &snapshotEnd{}, &restoreStatus{}})
 				}
 			}
 		}
 	}
+	return jobs
 }
 
 // getCurrentSettings returns the registered settings of a restore's repository, unless that has left its location.
@@ -78,7 +87,9 @@ func (j restoreJob) restoreCopy(ctx context.Context) {
 		err := j.retryWithRepository(ctx, j.restore.Repository, func(r *repository.Repository) error { return j.attemptRestore(ctx, r) })
 		if err == nil || ctx.Err() != nil {
 			break
-		} else if !j.excludeCopy(ctx, err) {
+		} else if !j.status.hasReadManifest && j.excludeCopy(ctx, err) {
+			j.withdrawFailure(ctx)
+		} else {
 			j.reportFailure(ctx, err)
 		}
 	}
@@ -89,11 +100,7 @@ func (j restoreJob) restoreCopy(ctx context.Context) {
 func (j restoreJob) attemptRestore(ctx context.Context, r *repository.Repository) error {
 	j.withdrawAccessFailure(ctx, r)
 	j.status.hasReadManifest, r.Settings = false, getCurrentSettings(j.Node.GetState(), j.restore.Repository)
-	err := j.downloads.runTransfer(ctx, r, j.source, r.Settings.DownloadRate, func(transfer repository.Transfer) error { return j.installCopy(ctx, transfer) })
-	if errors.Is(err, repository.ErrUnavailable) {
-		j.excludeCopy(ctx, err) // The retries of this error can last for outageTimeout.
-	}
-	return err
+	return j.downloads.runTransfer(ctx, r, j.source, r.Settings.DownloadRate, func(transfer repository.Transfer) error { return j.installCopy(ctx, transfer) })
 }
 
 func (j restoreJob) readManifest(ctx context.Context, transfer repository.Transfer) (*repository.ShardManifest, error) {

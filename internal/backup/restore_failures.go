@@ -8,7 +8,6 @@ import (
 	"syncset/internal/backup/repository"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
-	"syncset/internal/service"
 )
 
 // withdrawalTimeout bounds the delay of a download while the control plane has no leader.
@@ -55,44 +54,4 @@ func (j restoreJob) withdrawAccessFailure(ctx context.Context, r *repository.Rep
 	} else if _, err := r.ReadManifest(ctx, j.restore.SnapshotId, j.source); err == nil {
 		j.withdrawFailure(ctx)
 	}
-}
-
-// excludeCopy lets the shard continue without this copy if it cannot read the manifest, and min_in_sync_copies other
-// members can. It reports whether the shard no longer waits for the copy.
-func (j restoreJob) excludeCopy(ctx context.Context, cause error) bool {
-	state := j.Node.GetState()
-	shard := state.GetShard(j.shardID)
-	if j.status.hasReadManifest || !state.HasVersion(cluster.VersionRestoreRecovery) || !shard.GetIsRestoring() {
-		return false
-	} else if shard.FindMember(j.copyID) == nil {
-		return true
-	} else if len(shard.InSync) <= int(shard.MinInSyncCopies) {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	var readerIDs []protocol.CopyID
-	for _, member := range shard.InSync {
-		if member.Id != j.copyID && state.IsCopyStarted(member) && j.canReadManifest(ctx, member.NodeId) {
-			readerIDs = append(readerIDs, member.Id)
-		}
-	}
-	if len(readerIDs) < max(int(shard.MinInSyncCopies), 1) {
-		return false
-	}
-	report := j.buildFailureReport(cause)
-	report.ConfigVersion, report.ExcludedCopyId, report.SuccessorCopyId = shard.ConfigVersion, j.copyID, readerIDs[0]
-	if j.sendRequest(ctx, newReportRequest(report)) != nil {
-		return false
-	}
-	j.Logger.Warn("a restore continues without this node's copy", "shard", j.shardID, "copy", j.copyID, "error", cause)
-	return true
-}
-
-func (j restoreJob) canReadManifest(ctx context.Context, nodeID protocol.NodeID) bool {
-	response, err := j.Node.CallRepository(ctx, nodeID, &service.RepositoryRequest{
-		Operation: service.RepositoryCheckManifest, Repository: j.restore.Repository,
-		Snapshot: &service.Backup{ID: j.restore.SnapshotId}, Name: j.source.IndexUUID, ShardNumber: j.source.Number,
-	})
-	return err == nil && response.Failure == ""
 }

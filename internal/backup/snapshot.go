@@ -25,15 +25,33 @@ const minManifestCheckDelay = 5 * time.Second
 // uploadShard fails the snapshot if the upload keeps failing while the copy is the primary. It runs until the
 // snapshot ends, because the coordinator would wait forever for a manifest that the repository has lost.
 func (j snapshotJob) uploadShard(ctx context.Context, shardID protocol.ShardID, copyID protocol.CopyID, shard repository.Shard, parentID string) {
-	for checkDelay := minManifestCheckDelay; ctx.Err() == nil; timeutil.SleepFor(ctx, minRetryDelay) {
+	for ; ctx.Err() == nil; timeutil.SleepFor(ctx, minRetryDelay) {
 		err := j.retryUpload(ctx, copyID, shard, parentID)
 		if err == nil {
-			timeutil.SleepFor(ctx, checkDelay)
-			checkDelay = min(2*checkDelay, unavailabilityTimeout)
+			j.waitForManifestLoss(ctx, shard)
 		} else if j.confirmState(ctx) && j.Node.GetState().GetShard(shardID).ResolveHandoff().GetPrimaryCopyId() == copyID {
 			j.endTask(ctx, fmt.Errorf("shard %s: %w", shard, err))
 			return
 		}
+	}
+}
+
+// waitForManifestLoss ignores every other error, because the snapshot needs no further request of this node.
+func (j snapshotJob) waitForManifestLoss(ctx context.Context, shard repository.Shard) {
+	isLost := false
+	for delay := minManifestCheckDelay; !isLost && timeutil.SleepFor(ctx, delay); delay = min(2*delay, unavailabilityTimeout) {
+		_ = j.useRepository(j.definition, func(r *repository.Repository) (err error) {
+			// runTransfer would count the check as progress of the uploads that are failing.
+			slots := j.uploads.getLimits(r.LocationSetting).slots
+			if err := slots.Acquire(ctx, 1); err != nil {
+				return err
+			}
+			defer slots.Release(1)
+			if _, err = r.ReadManifest(ctx, j.snapshotID, shard); errors.Is(err, fs.ErrNotExist) {
+				isLost, err = r.HasSnapshot(ctx, j.snapshotID)
+			}
+			return err
+		})
 	}
 }
 

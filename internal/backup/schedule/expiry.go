@@ -96,7 +96,7 @@ func (d *Definition) ListExpiredIDs(state *cluster.State, policyName string, sna
 	// A snapshot that a wrong clock has dated in the future must not count as newer than those that follow it.
 	snapshots = slices.DeleteFunc(slices.Clone(snapshots), func(snapshot *service.Backup) bool { return snapshot.StartTime.After(now) })
 	isProtected := listProtectedIDs(state, snapshots)
-	completeCount, failedCount := 0, 0
+	completeCount, failedCount, extraCount := 0, 0, 0
 	for _, snapshot := range slices.Backward(snapshots) {
 		if snapshot.ClusterID != state.ClusterID || gjson.Get(snapshot.UserMetadata, PolicyKey).Str != policyName || state.IsSnapshotRunning(snapshot.ID) {
 			continue
@@ -108,8 +108,12 @@ func (d *Definition) ListExpiredIDs(state *cluster.State, policyName string, sna
 			failedCount++
 			isExpired = completeCount > 0 || failedCount > maxFailedCount
 		default:
+			// The newest snapshot replaces none if it omits an index, since the later runs of a policy that names that index fail.
+			if completeCount == 0 && len(snapshot.Result.OmittedIndexUUIDs) > 0 {
+				extraCount = 1
+			}
 			completeCount++
-			isExpired = completeCount > max(d.MinCount, 1) && (d.MaxCount > 0 && completeCount > d.MaxCount || d.MaxAge > 0 && now.Sub(snapshot.StartTime) > d.MaxAge)
+			isExpired = completeCount-extraCount > max(d.MinCount, 1) && (d.MaxCount > 0 && completeCount-extraCount > d.MaxCount || d.MaxAge > 0 && now.Sub(snapshot.StartTime) > d.MaxAge)
 		}
 		if isExpired && !isProtected[snapshot.ID] {
 			ids = append(ids, snapshot.ID)

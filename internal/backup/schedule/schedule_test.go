@@ -87,6 +87,10 @@ func TestListExpiredIDs(t *testing.T) {
 		{Definition{MaxCount: 1}, "good manual foreign"},
 		{Definition{MaxCount: 1}, "GOOD good other"},
 		{Definition{MaxCount: 1}, "GONE good"},
+		{Definition{MaxCount: 1}, "GOOD good FAILED omitting failed"},
+		{Definition{MaxAge: time.Second}, "GOOD good omitting"},
+		{Definition{MaxCount: 1}, "OMITTING omitting omitting"},
+		{Definition{MaxCount: 1}, "GOOD OMITTING good"},
 		{Definition{MaxCount: 1}, "GONE source GOOD good"},
 		{Definition{MaxCount: 1}, "GOOD good future"},
 		{Definition{MaxAge: time.Second}, "latest GOOD good"},
@@ -105,6 +109,8 @@ func TestListExpiredIDs(t *testing.T) {
 				snapshot.Result.Failure = "failure"
 			case "archived":
 				snapshot.IsCorrupt, snapshot.Result.Failure = true, "the result is archived"
+			case "omitting":
+				snapshot.Result.OmittedIndexUUIDs = []string{"depots"}
 			case "interrupted":
 				snapshot.Result = nil
 			case "running":

@@ -66,6 +66,18 @@ func TestRestoreFailuresAndExclusions(t *testing.T) {
 	if shard := state.GetShard(1); shard.PrimaryCopyId != initial.InSync[2].Id || shard.PrimaryTerm <= initial.PrimaryTerm || len(shard.Recovering) != 1 || !shard.IsRestoring {
 		t.Fatalf("shard is %v, expected a restoring one with a new primary and a recovering copy", shard)
 	}
+	applyReport(&protocol.RestoreReport{ShardId: 1, Failure: "refused", ExcludedCopyId: initial.InSync[2].Id, SuccessorCopyId: initial.InSync[1].Id})
+	if shard := state.GetShard(1); shard.PrimaryCopyId != initial.InSync[1].Id || len(shard.InSync) != 2 {
+		t.Fatalf("shard is %v, expected that a primary without a spare member only loses its role", shard)
+	}
+	restart := &protocol.RestoreReport{ShardId: 1, Failure: "refused", ExcludedCopyId: initial.InSync[1].Id}
+	if applyReport(restart) {
+		t.Fatal("the restore has started again, although the primary has a successor")
+	}
+	state.Nodes[initial.InSync[2].NodeId].Incarnation++
+	if !applyReport(restart) || len(state.GetShard(1).InSync) > 0 {
+		t.Fatalf("shard is %v, expected that its restore starts again", state.GetShard(1))
+	}
 	for _, step := range []struct {
 		report          *protocol.RestoreReport
 		expectedFailure string

@@ -30,16 +30,35 @@ func (e *editor) setRestoreFailure(index *protocol.Index, shardID protocol.Shard
 	e.indices.putRecord(index.Name, index)
 }
 
+// IsSpareMember reports whether shard has min_in_sync_copies started members besides its member copyID.
+func (s *State) IsSpareMember(shard *protocol.Shard, copyID protocol.CopyID) bool {
+	member, otherCount := shard.FindMember(copyID), s.CountStartedCopies(shard)
+	if member != nil && s.IsCopyStarted(member) {
+		otherCount--
+	}
+	return member != nil && otherCount >= int(shard.MinInSyncCopies)
+}
+
+// CanExcludeRestoringMember reports whether excludeRestoringMember would remove copyID, or replace it as the primary.
+func (s *State) CanExcludeRestoringMember(shard *protocol.Shard, copyID protocol.CopyID) bool {
+	isPrimary := shard.ResolveHandoff().PrimaryCopyId == copyID && len(shard.InSync) > 1
+	return s.HasVersion(VersionRestoreRecovery) && (isPrimary || s.IsSpareMember(shard, copyID))
+}
+
 // excludeRestoringMember makes a member a recovering copy, which the primary rebuilds after the restore. A primary is
 // replaced without seal replies: the shard has served no request, and a verified member has every committed entry.
+// A primary that is no spare member only loses its role, so that its successor can add and verify the other copies.
+// Without a successor, the shard's restore starts again, with verified copies.
 func (e *editor) excludeRestoringMember(report *protocol.RestoreReport) *protocol.ChangeResult {
 	shard, refusal := e.checkConfigVersion(report.ShardId, report.ConfigVersion)
 	if refusal != nil {
 		return refusal
 	}
 	successor := shard.FindMember(report.SuccessorCopyId)
-	if shard.FindMember(report.ExcludedCopyId) == nil || len(shard.InSync) <= int(shard.MinInSyncCopies) ||
-		successor == nil || successor.Id == report.ExcludedCopyId || !e.IsCopyStarted(successor) {
+	if report.SuccessorCopyId == 0 && shard.ResolveHandoff().PrimaryCopyId == report.ExcludedCopyId && e.CountStartedCopies(shard) <= 1 {
+		return e.restartRestore(shard)
+	}
+	if !e.CanExcludeRestoringMember(shard, report.ExcludedCopyId) || successor == nil || successor.Id == report.ExcludedCopyId || !e.IsCopyStarted(successor) {
 		return refuseInvalid("shard %d cannot continue with copy %d instead of copy %d", shard.Id, report.SuccessorCopyId, report.ExcludedCopyId)
 	}
 	shard = e.editShard(shard)
@@ -47,6 +66,8 @@ func (e *editor) excludeRestoringMember(report *protocol.RestoreReport) *protoco
 		e.completeHandoff(shard) // A reserved term is never used twice.
 		e.startTerm(shard, shard.FindMember(successor.Id))
 	}
-	retainMembers(shard, func(member *protocol.Copy) bool { return member.Id != report.ExcludedCopyId })
+	if e.IsSpareMember(shard, report.ExcludedCopyId) {
+		retainMembers(shard, func(member *protocol.Copy) bool { return member.Id != report.ExcludedCopyId })
+	}
 	return nil
 }

@@ -1165,6 +1165,7 @@ type RestoreReport struct {
 	// Instead of recording the failure, the shard at config_version continues without this member.
 	ExcludedCopyId uint64 `protobuf:"varint,21,opt,name=excluded_copy_id,json=excludedCopyId,proto3" json:"excluded_copy_id,omitempty"`
 	// The member that becomes the primary, if the excluded one is the primary or a handoff is pending.
+	// A primary that is no spare member only loses its role. If it names no successor, the shard's restore starts again.
 	SuccessorCopyId uint64 `protobuf:"varint,22,opt,name=successor_copy_id,json=successorCopyId,proto3" json:"successor_copy_id,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
