@@ -37,6 +37,9 @@ During an upgrade the clients send no empty update in a `_bulk`, because the pre
 
 The endpoint test failed once because a starved node was declared down. It injects no failure and its answers assume four live nodes, so it now has a failure timeout of one minute.
 
+Three runs at once found no healthy moment in 60 s. Each creation took 350 ms then, so one of eight statuses always listed a new index without a primary.
+The wait for health ignores no such shard. It now suspends the clients' creations after 10 s.
+
 ## `recover-cluster` during the creation of an index
 
 Without the retry, 1 of 54 recoveries failed: all nodes were killed before one had created its copy of a new index, and the command reported that copy as missing.
@@ -45,8 +48,8 @@ Skipping it when other members have reported would be safe within the fault mode
 
 | Scenario | Rule |
 |---|---|
-| `recover-cluster` | The clients create no index between a comparison of the copies and the loss of the controllers. Any risk fails the run. 27 recoveries passed, besides the runs of the short test |
-| `recover-cluster-during-creation` | The old workload. The only accepted risk is a missing copy of an index without an acknowledged write, and all checks continue. 13 recoveries passed, of which none had that risk |
+| `recover-cluster` | The clients create no index between a comparison of the copies and the loss of the controllers. Any risk fails the run. More than 60 recoveries passed, besides the runs of the short test |
+| `recover-cluster-during-creation` | The old workload. The only accepted risk is a missing copy of an index without an acknowledged write, and all checks continue. 73 recoveries passed, of which 2 had that risk |
 
 ## Fixes that had no test
 

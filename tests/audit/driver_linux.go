@@ -88,8 +88,19 @@ func (d *faultDriver) removeFaults() error {
 }
 
 // waitUntilHealthy returns once every node reports that all copies and controllers have caught up and no copy is moving.
+// On a slow machine some new index always lacks a primary, so the clients stop creating indices after creationTimeout.
 func (d *faultDriver) waitUntilHealthy() error {
-	ctx, cancel := context.WithTimeout(context.Background(), d.options.settleTimeout)
+	const creationTimeout = 10 * time.Second
+	if d.pollHealth(creationTimeout) == nil {
+		return nil
+	}
+	d.creationMutex.Lock()
+	defer d.creationMutex.Unlock()
+	return d.pollHealth(d.options.settleTimeout)
+}
+
+func (d *faultDriver) pollHealth(timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	return retryUntilSuccess(ctx, func() error {
 		for _, p := range d.processes {
