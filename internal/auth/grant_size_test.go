@@ -3,6 +3,7 @@ package auth
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/valyala/fasthttp"
@@ -42,4 +43,23 @@ func TestUserBeyondTheGrantLimitGets400(t *testing.T) {
 	client.RequireStatus(200, "PUT "+UsersPath+"/first", body)
 	backend.GetState().Users["first"].Grants = slices.Repeat([]*protocol.Grant{{}}, maxTotalGrantSize/grantOverheadSize)
 	client.RequireStatus(400, "PUT "+UsersPath+"/second", body)
+}
+
+func TestUsersFitIntoAControllerSnapshot(t *testing.T) {
+	long := slices.Repeat([]*protocol.Grant{{IdPrefix: strings.Repeat("x", 500)}}, 100)
+	state := &cluster.State{Users: map[string]*protocol.User{"short": {Name: "short", Grants: slices.Repeat([]*protocol.Grant{{}}, 100)}}}
+	for i := range 1000 {
+		name := fmt.Sprint("user", i)
+		state.Users[name] = &protocol.User{Name: name, Grants: long}
+	}
+	for user, expectsRefusal := range map[*protocol.User]bool{
+		{Name: "added", Grants: long[:1]}:                                     true,
+		{Name: "short", Grants: long[:10]}:                                    true, // Smaller in memory, but larger when encoded.
+		{Name: "user0", Grants: long[:99]}:                                    false,
+		{Name: "user1", Grants: long, OldPasswordHashes: [][]byte{{1, 2, 3}}}: false,
+	} {
+		if err := checkTotalGrantSize(state, &protocol.UserChanges{Users: []*protocol.User{user}}); (err != nil) != expectsRefusal {
+			t.Errorf("name=%s: got error %v, expectsRefusal=%t", user.Name, err, expectsRefusal)
+		}
+	}
 }
