@@ -1,6 +1,8 @@
 package failover
 
 import (
+	"slices"
+
 	"syncset/internal/core/invariant"
 	"syncset/internal/core/protocol"
 )
@@ -136,14 +138,16 @@ func (l *Leader) collectShardChanges() (changes []*protocol.Change) {
 	return changes
 }
 
-// awaitsSavedIncarnation reports whether placement could verify a sole member under an incarnation that its node has not
-// saved. After a crash, the node's directory would then count as outdated. A node without a session may be registering.
+// awaitsSavedIncarnation reports whether placement could verify a member that the shard cannot remove under an incarnation that its
+// node has not saved. After a crash, the node's directory would then count as outdated. A node without a session may be registering.
 func (l *Leader) awaitsSavedIncarnation(placement *protocol.Placement) bool {
-	if len(placement.InitialNodeIds) != 1 {
+	if len(placement.InitialNodeIds) > int(l.state.GetShard(placement.ShardId).GetMinInSyncCopies()) {
 		return false
 	}
-	monitor := l.detector.GetNode(placement.InitialNodeIds[0])
-	return !monitor.IsConnected || !monitor.HasSavedIncarnation
+	return slices.ContainsFunc(placement.InitialNodeIds, func(id protocol.NodeID) bool {
+		monitor := l.detector.GetNode(id)
+		return !monitor.IsConnected || !monitor.HasSavedIncarnation
+	})
 }
 
 // allowsBalancing is false during a failover, and while a node that is down may still return.

@@ -524,3 +524,23 @@ func TestRestartedNodeIsNotHeld(t *testing.T) {
 	h.startNode(1, 1)
 	h.runUntil(300*time.Millisecond, "all shards are green", h.isGreen)
 }
+
+func TestRequiredMemberIsPlacedOnlyAfterItsNodeHasSavedItsIncarnation(t *testing.T) {
+	h := newHarness(t, defaultOptions, 3, 3, 3)
+	node, previous := h.nodes[1], h.state
+	h.crashNode(node)
+	h.startNode(1, 1)
+	h.runUntil(time.Second, "the node has registered", func() bool { return h.state.Nodes[1].Incarnation > previous.Nodes[1].Incarnation })
+	node.ignoresStates = true
+	h.submitChange(clustertest.BuildIndexCreation("pairs", 3, 1))
+	hasRequiredMember := func() bool {
+		return !h.checkAllShards(func(shard *protocol.Shard) bool {
+			return shard.TargetCopyCount != 2 || !slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool { return member.NodeId == node.id })
+		})
+	}
+	if h.runFor(time.Second); hasRequiredMember() {
+		t.Fatal("a member that min_in_sync_copies requires is verified under an incarnation that its node has not saved")
+	}
+	node.ignoresStates = false
+	h.runUntil(time.Second, "the node has its share of the new index", func() bool { return h.isGreen() && hasRequiredMember() })
+}
