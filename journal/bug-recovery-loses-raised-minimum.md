@@ -1,6 +1,6 @@
 # recover-cluster lost a raised min_in_sync_copies
 
-**Found by** [a restored check](restored-simulator-checks.md) of the simulator. It was not reproduced on real processes.
+**Found by** [a restored check](restored-simulator-checks.md) of the simulator. A model-run test of the operator's tools then showed it on real processes of `83201bd`: a write got 201 on two copies, although a minimum of 3 had been acknowledged. With the fix it gets 503.
 
 **How it showed.** An index went from no replica to one, and its minimum of 2 held. Within a second the controllers were lost and the nodes lost power. `recover-cluster` named no risk, and gave the shard a minimum of 1.
 

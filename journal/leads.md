@@ -1,10 +1,27 @@
 # Results of the leads of `99148f8`
 
-Model-run tests of that release left leads: suspicions that were seen once, or only read. Later model-run tests tried them on `83201bd`, on real processes unless a row says otherwise.
+Model-run tests of that release left leads: suspicions that were seen once, or only read. Later model-run tests tried them on `83201bd` or later commits, on real processes unless a row says otherwise.
 "Not reproduced" describes those attempts, and proves no absence.
 
 | Area | Lead | Result | Evidence |
 |---|---|---|---|
+| Replication | Early 500s before `timeout` (`isCompleteFor`) | Only read | A retry whose history is incomplete gets an unknown outcome at once, and nothing is applied twice. [Early 500s after a restart](bug-unknown-outcome-after-restart.md) are fixed |
+| Replication | `findLoggedWrites` scans the whole history per retry | Only read | It still does, which costs only time |
+| Replication | A peer's 128 MiB send queue can overflow | Not tried | It needs over 32 saturated shards on one shaped link |
+| Replication | `latestAttempts` grows with each gateway process | Only read | It still does, by tens of bytes per process until the node restarts. The entry fences late attempts |
+| Replication | An idle shard stayed yellow | Not tried | The note names no trigger |
+| Control plane | A leader with syncs of 900 ms stays the leader, unreported | Reproduced, [**open**](bug-slow-leader-disk-delays-failover.md) | "No problems", and a failover of 3.7 s. With a slow follower it took 0.18 s |
+| Control plane | Health was green 2 s after two of three nodes died | Reproduced, unchanged | 2.15 s, and 0.08 s for one node. It is the deliberate, bounded wait while most nodes are silent |
+| Control plane | `handleWelcome` keeps `refusedSince` across an outage | Reproduced and [fixed](bug-refusal-timeout-spans-outage.md) | A moved node exited |
+| Control plane | The metadata limit does not count users | Reproduced and [fixed](bug-users-exceed-snapshot-frame.md) | With a snapshot of 71 MiB, a replaced controller never joined |
+| Control plane | Raft's errors are logged only at debug level | Only read | True, and deliberate |
+| Control plane | Starved or congested clusters never recovered | Not tried | |
+| Control plane | Two runs never got a writable index | Not tried | |
+| Control plane | A controller in a crash loop delays every failover | Reproduced, unchanged | One run each, for a killed and a paused node: 0.20 and 1.18 s with a restart every 150 ms, 0.24 and 0.23 s with one every 500 ms, and 0.07 to 0.18 s without |
+| Slow nodes | A rack loss beside a slow link stalled writes for 6 to 9 s | Not tried | The test machine's kernel has no `prio` qdisc |
+| Slow nodes | A copy that cannot keep up is never added back | Only read | The guarantees state this [limit](contradictions.md) |
+| Slow nodes | A new leader restarts the rebuild delay | Reproduced and [fixed](bug-elections-postpone-rebuild.md) for a node that is down | A controller in a crash loop prevented every rebuild. It is **open** for a slow or full node |
+| Slow nodes | Healthy nodes were excluded | Not tried | It needs packet loss on every link |
 | Storage | A lost segment goes unnoticed while a new copy's catalog entry waits | Reproduced and [fixed](bug-lost-segment-of-new-copy.md) | Only in a unit test. A copy that was added in the last second is not covered |
 | Storage | `verify` reads through the page cache | Only read | Not tried. Only the log uses direct I/O |
 | Storage | Expiry is late while a shard cannot commit | Only read | It is now [deliberate](bug-expiry-after-retention-removed.md): such a primary logs no expiry |
@@ -50,5 +67,6 @@ Model-run tests of that release left leads: suspicions that were seen once, or o
 | New | A stale `log/*.damaged` file prevents saving a later damage | Only read | The stale file is [now removed](bug-erasure-ignores-saved-log-records.md) |
 | New | `salvage` writes no tombstones, so deletions that a promoted stale copy lacks are not repeated | Only read | Not tried |
 | New | `recover-cluster` waits only 2 s for nodes that no saved state lists | Only read | Not tried |
+| New | A node crashes before its first save, and moves | Reproduced and [fixed](bug-moved-before-first-save.md) | Without replicas, and with `min_in_sync_copies: 3` |
 
-The rows "New" are leads that those later tests added by reading.
+The rows "New" are leads that those later tests added.
