@@ -107,13 +107,15 @@ func (f *expiryFixture) corruptObject(t *testing.T, pattern string) {
 }
 
 func TestPolicyDeletesOnlyOnProof(t *testing.T) {
-	for _, fault := range []string{"none", "fast clock", "corrupt successor", "corrupt metadata", "corrupt successor of a restored index", "restore during the listing"} {
+	for _, fault := range []string{"none", "fast clock", "no majority", "corrupt successor", "corrupt metadata", "corrupt successor of a restored index", "restore during the listing"} {
 		t.Run(fault, func(t *testing.T) {
 			f := newExpiryFixture(t)
 			state := f.node.state
 			switch fault {
 			case "fast clock":
 				f.node.peerClockOffset = -time.Hour
+			case "no majority":
+				f.node.peerClockOffset, state.Nodes[3].IsAlive = time.Hour, false
 			case "corrupt successor":
 				f.corruptObject(t, "data/*/"+f.snapshots[1].ID+"*")
 			case "corrupt metadata":
