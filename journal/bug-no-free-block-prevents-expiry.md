@@ -8,8 +8,7 @@ of tables remained, and writes got 429.
 **Fix.** While less than 4 MiB is free and a copy has an unflushed expiry, the node frees half of its startup reserve. It restores the reserve once
 the disk has space.
 
-**What remains.** That flush also writes the documents that were buffered when the disk filled. If they exceed the 2 MiB, the tables stay until
-something else frees space. Deleting expired tables before that flush was not tried.
+That flush also writes the documents that were buffered when the disk filled. [A second reserve](bug-buffered-writes-block-expiry-on-full-disk.md) holds their space.
 
 **Test.** `TestExpiryFreesADiskWithoutAFreeBlock`, which needs root. I saw it fail without the fix.
 

@@ -29,17 +29,25 @@ const (
 )
 
 func (s *storage) monitorDiskSpace() {
+	var flushReserveSize int64
 	for isRunning := true; isRunning; isRunning = s.tasks.sleepUnlessClosed(diskSpaceInterval) {
-		if s.measureDiskSpace() > startupReserveSize {
+		availableSize := s.measureDiskSpace() // It includes log segments that only a flush can release.
+		freeSize := int64(s.health.diskFreeBytes.Load())
+		if availableSize = min(availableSize, freeSize); availableSize > startupReserveSize {
 			s.restoreReserve()
-		} else if s.health.diskFreeBytes.Load() < startupReserveSize && s.engine.HasUnflushedExpiry() {
+		} else if freeSize < startupReserveSize && s.engine.HasUnflushedExpiry() {
 			s.shrinkReserve(startupReserveSize / 2)
 		}
+		if s.isLocalDiskFull() {
+			availableSize = 0
+		}
+		flushReserveSize = s.resizeFlushReserve(flushReserveSize, availableSize)
 		// The log cannot be trimmed before a flush, which needs space of its own.
 		if uint64(s.engine.GetBufferedSize()) > s.health.diskFreeBytes.Load()/maxBufferedSizeDivisor {
 			s.engine.RequestFlush()
 		}
 	}
+	s.resizeFlushReserve(flushReserveSize, 0)
 }
 
 // lacksInodes is false on a file system that reports no limit.

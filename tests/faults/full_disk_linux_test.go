@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"syncset/internal/testutil"
 	"syncset/internal/tools/devcluster"
@@ -25,13 +26,25 @@ func startNodeWithSmallDisk(t *testing.T) (*fixture, *devcluster.Process) {
 		DataDirectory: directory, NodeCount: 1, ControllerCount: 1, NodeFlags: []string{"--log-segment-size=1MiB"},
 	})}
 	f.RequireIndex("scans", 1, 0)
-	for number := range 24 {
+	f.writeHalfMiBDocuments(0, 24)
+	f.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_forcemerge", "")
+	node := f.GetNodes()[0]
+	testcluster.WaitUntil(t, func(context.Context) error {
+		if _, err := os.Stat(filepath.Join(node.DataDirectory, "flush-reserve")); err == nil {
+			return errors.New("the node has not freed the space of its flushed buffers")
+		}
+		return nil
+	})
+	return f, node
+}
+
+// writeHalfMiBDocuments stores documents of 512 KiB in "scans", with the ids from firstID on.
+func (f *fixture) writeHalfMiBDocuments(firstID, documentCount int) {
+	for number := firstID; number < firstID+documentCount; number++ {
 		content := make([]byte, 256<<10)
 		_, _ = rand.Read(content)
 		f.RequireStatus(http.StatusCreated, http.MethodPut, fmt.Sprintf("/scans/_doc/%d?timeout=60s", number), fmt.Sprintf(`{"text": "%x"}`, content))
 	}
-	f.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_forcemerge", "")
-	return f, f.GetNodes()[0]
 }
 
 func (f *fixture) waitUntilTablesAreDeleted(node *devcluster.Process) {
@@ -67,6 +80,22 @@ func TestExpiryFreesADiskWithoutAFreeBlock(t *testing.T) {
 	f.waitUntilTablesAreDeleted(node)
 }
 
+func TestExpiryFreesAFullDiskAfterBufferedWrites(t *testing.T) {
+	testutil.SkipUnlessLong(t)
+	t.Parallel()
+	f, node := startNodeWithSmallDisk(t)
+	f.RequireNoError(syscall.Mount("tmpfs", node.DataDirectory, "tmpfs", syscall.MS_REMOUNT, "size=128m"))
+	f.writeHalfMiBDocuments(24, 16)
+	time.Sleep(observationPeriod) // The node measures its buffers four times a second.
+	// Unlike a growing file, this takes all free space at once, so no early flush begins.
+	var usage syscall.Statfs_t
+	f.RequireNoError(syscall.Statfs(node.DataDirectory, &usage))
+	usedSize := (usage.Blocks - usage.Bfree) * uint64(usage.Bsize)
+	f.RequireNoError(syscall.Mount("tmpfs", node.DataDirectory, "tmpfs", syscall.MS_REMOUNT, fmt.Sprint("size=", usedSize)))
+	f.RequireStatus(http.StatusOK, http.MethodPut, "/scans/_settings", `{"index.retention": "10s"}`)
+	f.waitUntilTablesAreDeleted(node)
+}
+
 // This follows each remedy under "Full disk" in docs/runbook.md. The index "parcels" has the writes that must remain.
 func TestFullDiskProceduresKeepLaterWrites(t *testing.T) {
 	testutil.SkipUnlessLong(t)
@@ -88,6 +117,7 @@ func TestFullDiskProceduresKeepLaterWrites(t *testing.T) {
 			f.RequireIndex("parcels", 1, 0)
 			f.RequireStatus(http.StatusCreated, http.MethodPut, "/parcels/_doc/earlier", "{}")
 			f.fillDisk(node)
+			f.RequireStatus(http.StatusTooManyRequests, http.MethodPut, "/parcels/_doc/refused?timeout=1s", "{}")
 			freeSpace(f, node)
 			testcluster.WaitUntil(t, func(ctx context.Context) error {
 				return f.RequireClient().SendJSON(ctx, http.MethodPut, "/parcels/_doc/later", map[string]int{}, nil)
