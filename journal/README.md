@@ -11,6 +11,8 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 - [What the fixes cost](cost-of-the-fixes.md)
 - [Contradictions between documents](contradictions.md)
 - [Loosened checks of the simulator](restored-simulator-checks.md)
+- [Loosened checks on real processes](restored-checks.md)
+- [The result of each lead](leads.md)
 
 ## Replication
 

@@ -14,4 +14,6 @@
 
 **Repeated:** 3 of 3 (one with `--one-node`); the control and a14b9e9 pass. On 99148f8 both gateways answer 503 (exit 2).
 
-**Open.** No fix has been tried yet. `tests/knownbugs/testdata/history/new-gateway-refuses-reachable-nodes/repro.py` is expected to fail.
+**Why it is open.** This gateway and its leader see what those of [a cloned cluster](bug-clone-gateway-writes-to-original.md) see: nodes that have never contacted that leader. So it may not dial them. Reporting it as not ready was not built.
+
+**Test.** `tests/knownbugs/testdata/core/new-gateway-refuses-reachable-nodes/repro.py` is expected to fail.

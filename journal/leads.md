@@ -35,7 +35,7 @@ Model-run tests of that release left leads: suspicions that were seen once, or o
 | Power loss | Cuts on a full disk | Not tried | The test file system cannot return `ENOSPC` |
 | Requests | A gzip body that is cut at a member boundary is accepted | Reproduced and [fixed](bug-truncated-gzip-splits-group.md) | It stored half of an atomic group |
 | Requests | `decodeObject` keeps a pooled body after a timeout | Not reproduced | About 670 requests with `timeout=100ms` under pauses, while 300 clients reused the buffers, stored no foreign bytes. The strings still share the body |
-| Requests | A scroll id with size 0 divides by zero | Reproduced, **open** | It needs an edited id with a new checksum. The panic is recovered, and only that request gets 500 |
+| Requests | A scroll id with size 0 divides by zero | Reproduced and [fixed](bug-scroll-id-with-size-zero.md) | It needs an edited id with a new checksum |
 | Requests | `sumNanoseconds` wraps | Only read | It is still an `int64`, which holds 292 years of summed latency |
 | Requests | `sort=_id:desc,_doc` gets 400 | Reproduced and [fixed](bug-sort-list-in-url-refused.md) | opensearch-js sends this form |
 | Requests | A filter of exactly 4,096 bytes is refused | Reproduced and [fixed](bug-filter-at-limit-refused.md) | |

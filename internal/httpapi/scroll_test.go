@@ -1,6 +1,8 @@
 package httpapi_test
 
 import (
+	"bytes"
+	"encoding/base64"
 	"fmt"
 	"slices"
 	"strings"
@@ -9,6 +11,7 @@ import (
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/apitest"
+	"syncset/internal/testutil"
 )
 
 // fillScans stores 120 documents in each of scans-0 and scans-1. Every id occurs under several routing values.
@@ -169,6 +172,17 @@ func TestScrollOfARecreatedIndexFails(t *testing.T) {
 		client.RequireStatus(200, change, "")
 		requireField(t, client.RequireStatus(404, request, ""), "error.type", "search_context_missing_exception")
 	}
+}
+
+func TestScrollIDWithSizeZeroIsRefused(t *testing.T) {
+	client, _ := startServer(t)
+	fillScans(t, client)
+	encoded, err := base64.RawURLEncoding.DecodeString(client.RequireStatus(200, "POST /scans-0/_search?scroll=1m", `{"size":7}`).GetField("_scroll_id").Str)
+	testutil.RequireNoError(t, err)
+	token, err := protocol.DecodeCursorToken(encoded)
+	testutil.RequireNoError(t, err)
+	token.Scroll = bytes.Replace(token.Scroll, []byte(`size\":7`), []byte(`size\":0`), 1)
+	client.RequireStatus(400, "GET /_search/scroll/"+base64.RawURLEncoding.EncodeToString(token.EncodePlain()), "")
 }
 
 func TestLongScrollIDIsCompressedAfterFinalization(t *testing.T) {

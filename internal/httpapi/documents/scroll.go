@@ -127,6 +127,8 @@ func (h *handlers) handleScroll(call *rest.Call) error {
 	s, err := parseSearch(call)
 	if err != nil {
 		return err
+	} else if s.size == 0 {
+		return errMalformedScrollID
 	}
 	return call.RetryWithMemory(func() error {
 		pageSearch, pageState := s, state // Reading a page changes both.
