@@ -240,3 +240,9 @@ func TestFeedPassesALargeGroupAtClusterVersion2(t *testing.T) {
 		t.Errorf("changeCount=%d, expected %d and caught_up in %.200s", changeCount, documentCount, page.Body)
 	}
 }
+
+func TestWaitExtendsTheTimeoutOfFilters(t *testing.T) {
+	client, _ := startServer(t)
+	client.RequireStatus(201, "PUT /scans/_doc/1", `{"`+strings.Repeat("a", 20_000)+`":1}`)
+	client.RequireStatus(200, "GET /_syncset/changes/scans?wait=1m&timeout=100ms&filter_path=-**."+strings.Repeat("*a", 2000)+"z", "")
+}

@@ -74,9 +74,18 @@ func (job *LookupJob) refuseLargestUpdate() (isRefused bool) {
 		p.largeMerges.refusedSizes = map[protocol.Key]int{}
 	}
 	p.largeMerges.refusedSizes[protocol.Key(strings.Clone(string(key)))] = largestSize
-	p.refuseBatch(&p.queuedWrites[batchIndex], protocol.AttemptOverloaded, false)
+	p.refuseMerge(&p.queuedWrites[batchIndex])
 	p.queuedWrites, p.lookupCount = slices.Delete(p.queuedWrites, batchIndex, batchIndex+1), 0
 	return true
+}
+
+// refuseMerge refuses a batch that is not evaluated yet. Like admitRetry, it ends the sender's doubt if no earlier
+// attempt was logged. Otherwise a retry that never finds merge space would have an unknown outcome.
+func (p *primary) refuseMerge(batch *writeBatch) {
+	request := batch.getRequestID()
+	isFenced := batch.inDoubtSince != 0 && p.history.isCompleteFor(request, batch.inDoubtSince) && p.isNoopCommitted() &&
+		len(p.findLoggedWrites(batch.caller.node, request)) == 0
+	p.refuseBatch(batch, protocol.AttemptOverloaded, isFenced)
 }
 
 // refuseRepeatedUpdates refuses the queued batches whose updates are known to exceed the merge space, before a
@@ -91,7 +100,7 @@ func (p *primary) refuseRepeatedUpdates() {
 	for i := min(p.evaluation.nextItem, 1); i < len(p.queuedWrites) && len(refusedSizes) > 0; {
 		batch := &p.queuedWrites[i]
 		if slices.ContainsFunc(batch.writes, lacksSpace) {
-			p.refuseBatch(batch, protocol.AttemptOverloaded, false)
+			p.refuseMerge(batch)
 			p.queuedWrites = slices.Delete(p.queuedWrites, i, i+1)
 			continue
 		}

@@ -138,3 +138,32 @@ func TestUncommittedEntriesOfReplicasCountTowardTheMergeBudget(t *testing.T) {
 		t.Errorf("refusedCount=%d, expected %d, because one merge may always run", refusedCount, shardCount-1)
 	}
 }
+
+func TestRefusedMergeFencesOnlyARetryThatWasNeverLogged(t *testing.T) {
+	for _, wasLogged := range []bool{false, true} {
+		f, sendWrites := startPrimaries(2, largeSourceSize)
+		update := f.buildLargeUpdates()[:1]
+		request := protocol.RequestID{Origin: 2, Number: 1}
+		if wasLogged {
+			sendWrites(2, update)
+			f.Flush()
+			f.completeAllJobs()
+			f.completeSync()
+		}
+		f.lastAttempt = request.Number
+		sendWrites(1, update)
+		f.Flush()
+		f.completeAllJobs()
+		// The first retry is refused after its lookup, and the second before it.
+		for retryCount := range 2 {
+			f.replies = nil
+			f.lastAttempt++
+			f.HandleAttempt(2, &protocol.Attempt{Request: request, Number: f.lastAttempt, Shard: 2, Term: 1, PrimaryIncarnation: 1, InDoubtSince: 1, Writes: update})
+			f.Flush()
+			f.completeAllJobs()
+			if len(f.replies) != 1 || f.replies[0].Status != protocol.AttemptOverloaded || f.replies[0].IsFenced == wasLogged {
+				t.Fatalf("wasLogged=%t, retryCount=%d: replies=%+v, expected one refusal with IsFenced=%t", wasLogged, retryCount, f.replies, !wasLogged)
+			}
+		}
+	}
+}

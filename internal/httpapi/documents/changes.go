@@ -82,6 +82,7 @@ func (h *handlers) serveChanges(call *rest.Call, startTime time.Time) error {
 	if f.isCursorRefused() {
 		return f.writeRefusedCursor()
 	}
+	call.GetFilterDeadline().Time = call.GetDeadline().Add(f.wait) // The timeout excludes the wait.
 	return f.writePage()
 }
 
