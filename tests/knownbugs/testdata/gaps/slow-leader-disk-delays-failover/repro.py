@@ -1,7 +1,7 @@
 """The leader's syncs take 900 ms, and a primary crashes. --control: a follower's do. Needs strace."""
-import os, signal, subprocess, sys, threading, time
+import os, signal, subprocess, sys, time
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), ".."))
-from cluster import Cluster, log_line, poll_until, run_repro, wait_until
+from cluster import Cluster, log_line, run_repro
 
 
 def find_leader(cluster):
