@@ -78,7 +78,7 @@ func (r *requestHistory) markVerified(configVersion uint64) {
 func (r *requestHistory) recordEntries(entries []protocol.Entry, now time.Duration, options *Options) {
 	if length := len(r.current); length >= maxHistoryGenerationLength ||
 		(length >= options.HistoryLength && now-r.currentStart >= options.HistoryAge) {
-		r.forgetPreviousGeneration()
+		r.forgetPreviousGeneration(options.HistoryLength)
 		r.currentStart = now
 	}
 	r.recordTime = now
@@ -93,8 +93,10 @@ func (r *requestHistory) appendWrites(entries []protocol.Entry) {
 	}
 }
 
-func (r *requestHistory) forgetPreviousGeneration() {
-	r.markForgotten(r.previous)
+func (r *requestHistory) forgetPreviousGeneration(entryCount int) {
+	if kept := r.forgetExceptEntries(r.previous, entryCount-countEntries(r.current)); len(kept) > 0 {
+		r.current = slices.Concat(kept, r.current)
+	}
 	reused := r.previous[:0]
 	if cap(reused) > 4*len(r.current) {
 		reused = nil
@@ -116,12 +118,37 @@ func (m *CopyManager) shrinkIdleHistories() {
 	}
 }
 
+// retainLast keeps the last writeCount writes, and the last writeCount entries.
 func (r *requestHistory) retainLast(writeCount int) {
 	if excessCount := len(r.previous) + len(r.current) - writeCount; excessCount > 0 {
 		writes := slices.Concat(r.previous, r.current)
-		r.markForgotten(writes[:excessCount])
-		r.previous, r.current = slices.Clone(writes[excessCount:]), nil
+		kept := r.forgetExceptEntries(writes[:excessCount], writeCount-countEntries(writes[excessCount:]))
+		r.previous, r.current = slices.Concat(kept, writes[excessCount:]), nil
 	}
+}
+
+func countEntries(writes []protocol.LoggedWrite) (entryCount int) {
+	for i := range writes {
+		if writes[i].CarrierSeqNo == 0 {
+			entryCount++
+		}
+	}
+	return entryCount
+}
+
+// forgetExceptEntries returns the last entryCount entries of writes, so that unlogged results displace no entry. It
+// marks the other writes as forgotten, and overwrites writes.
+func (r *requestHistory) forgetExceptEntries(writes []protocol.LoggedWrite, entryCount int) (kept []protocol.LoggedWrite) {
+	start := len(writes)
+	for ; start > 0 && len(kept) < entryCount; start-- {
+		if writes[start-1].CarrierSeqNo == 0 {
+			kept = append(kept, writes[start-1])
+		}
+	}
+	results := slices.DeleteFunc(writes[start:], func(write protocol.LoggedWrite) bool { return write.CarrierSeqNo == 0 })
+	r.markForgotten(writes[:start+len(results)])
+	slices.Reverse(kept)
+	return kept
 }
 
 func (r *requestHistory) markForgotten(writes []protocol.LoggedWrite) {

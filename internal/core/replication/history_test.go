@@ -68,3 +68,31 @@ func TestHistoryOfIdleCopyShrinks(t *testing.T) {
 		}
 	}
 }
+
+func TestUnloggedResultsDisplaceNoEntry(t *testing.T) {
+	const requestCount, resultCount = 500, 300
+	options := Options{HistoryLength: 100}
+	c := &shardCopy{history: newRequestHistory(0, 0), manager: &CopyManager{options: options}}
+	for number := uint64(1); number <= requestCount; number++ {
+		entry := protocol.Entry{Position: protocol.Position{SeqNo: number}, Request: protocol.RequestID{Origin: 1 + number%2, Number: number}}
+		if entry.Request.Origin == 2 {
+			entry.UnloggedResults = make([]protocol.UnloggedResult, resultCount)
+		}
+		c.history.recordEntries([]protocol.Entry{entry}, 0, &options)
+	}
+	newCopy := &shardCopy{history: newRequestHistory(requestCount, 0)}
+	newCopy.history.importPrefix(c.exportHistory(requestCount), 0)
+	for name, c := range map[string]*shardCopy{"old copy": c, "new copy": newCopy} {
+		if length := len(c.history.previous) + len(c.history.current); length > 3*options.HistoryLength+2*resultCount {
+			t.Errorf("%s: history has length=%d, expected the results of only the last requests", name, length)
+		}
+		for number := uint64(1); number <= requestCount; number++ {
+			request := protocol.RequestID{Origin: 1 + number%2, Number: number}
+			isComplete, foundCount, loggedCount := c.history.isCompleteFor(request, 1), len(c.findLoggedWrites(2, request)), 1+int(number%2)*resultCount
+			isRecent := int(number) > requestCount-options.HistoryLength
+			if isComplete && foundCount != loggedCount || isRecent && (foundCount == 0 || request.Origin == 1 && !isComplete) {
+				t.Fatalf("%s: request %v has isComplete=%t and foundCount=%d of %d", name, request, isComplete, foundCount, loggedCount)
+			}
+		}
+	}
+}
