@@ -72,8 +72,9 @@ type Monitor struct {
 	// checkEndTime is when the latest CheckPeer stops needing ticks.
 	checkEndTime time.Duration
 
-	latencies   latencyWindow
-	measurement relayMeasurement
+	latencies latencyWindow
+	// measuredLink had the latest burst of probes, or is nil.
+	measuredLink *link
 }
 
 // link is what a Monitor knows about one peer.

@@ -42,6 +42,11 @@ type path struct {
 	pingTime  time.Duration
 	hasPong   bool
 	pongCount int
+
+	// frameRate is the rate in the last HandleFrameProgress, at frameTime.
+	frameRate   float64
+	frameTime   time.Duration
+	measurement relayMeasurement
 }
 
 // usePath returns the link to peer, and records that a frame uses it.

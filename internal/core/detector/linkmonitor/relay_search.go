@@ -61,7 +61,7 @@ func (m *Monitor) rankRelay(l *link, node *protocol.Node) relayRank {
 		return rankUnusable
 	case firstHop == nil || !firstHop.isUsed || node.Slowness != nil:
 		return rankUnconnected
-	case !m.isWorkingDirectly(firstHop):
+	case !m.isWorkingDirectly(firstHop) || m.isTooSlowToRelay(firstHop, l):
 		return rankUnusable
 	case node.Rack == m.state.Nodes[m.nodeID].GetRack() || node.Rack == m.state.Nodes[l.peer].GetRack():
 		return rankConnected

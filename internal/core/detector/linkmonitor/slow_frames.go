@@ -24,9 +24,9 @@ const (
 	maxBurstInterval    = 10 * time.Second
 )
 
-// relayMeasurement compares a relay with the direct path to peer. A Monitor has one at a time, which bounds the probes' load.
+// relayMeasurement compares a relay with the direct path.
 type relayMeasurement struct {
-	peer, relay               protocol.NodeID
+	relay                     protocol.NodeID
 	startTime, endTime        time.Duration
 	probeCount, progressCount int
 	// directRate and relayRate are in bytes per second. relayRate is zero until all probes have returned.
@@ -35,37 +35,59 @@ type relayMeasurement struct {
 
 // HandleFrameProgress processes a report that a frame of peer is arriving directly, at rate bytes per second.
 func (m *Monitor) HandleFrameProgress(peer protocol.NodeID, rate float64) {
-	l, r := m.usePath(peer), &m.measurement
+	l, r := m.usePath(peer), &m.getLink(peer).measurement
+	l.frameRate, l.frameTime = rate, m.now
 	if m.endSuspicion(l, false); l.relay != 0 {
 		return
 	}
-	if m.endSilence(l); m.now >= r.endTime {
+	if m.endSilence(l); !m.isMeasuring(l) && m.canStartBurst() {
 		m.startMeasurement(l)
 	}
-	if r.peer != peer {
+	if !m.isMeasuring(l) {
 		return
 	}
 	r.progressCount, r.directRate = r.progressCount+1, max(r.directRate, rate)
-	if r.progressCount >= minProgressCount && r.relayRate > relayRateFactor*r.directRate && m.state.IsNodeAlive(r.relay) {
+	if r.progressCount >= minProgressCount && r.isRelayFaster() && m.state.IsNodeAlive(r.relay) {
 		m.setRelay(l, r.relay)
 		*r = relayMeasurement{}
 	}
 }
 
+func (r *relayMeasurement) isRelayFaster() bool {
+	return r.relayRate > relayRateFactor*r.directRate
+}
+
+// isMeasuring ends a measurement early if its relay is down or slow too, since it says nothing about the other relays.
+func (m *Monitor) isMeasuring(l *link) bool {
+	r := &l.measurement
+	return m.now < r.endTime && (m.now-r.startTime < minBurstInterval || m.state.IsNodeAlive(r.relay) && !m.isTooSlowToRelay(m.getLink(r.relay), l))
+}
+
+// canStartBurst bounds the probes' load: only a burst that has found a faster relay is followed by another at once.
+func (m *Monitor) canStartBurst() bool {
+	return m.measuredLink == nil || !m.isMeasuring(m.measuredLink) || m.measuredLink.measurement.isRelayFaster()
+}
+
+// isTooSlowToRelay reports whether a frame is arriving on l, and a recent one on firstHop was not much faster.
+func (m *Monitor) isTooSlowToRelay(firstHop, l *link) bool {
+	return m.now-l.frameTime < pingDelay && firstHop.frameTime != 0 && m.now-firstHop.frameTime < maxBurstInterval &&
+		firstHop.frameRate < relayRateFactor*l.frameRate
+}
+
 func (m *Monitor) startMeasurement(l *link) {
 	relay := m.chooseRelay(l, rankThirdRack)
-	if m.measurement = (relayMeasurement{}); relay == 0 || m.effects.IsHandshakeQueued(relay) {
+	if l.measurement = (relayMeasurement{}); relay == 0 || m.effects.IsHandshakeQueued(relay) {
 		return
 	}
-	m.measurement = relayMeasurement{peer: l.peer, relay: relay, startTime: m.now, endTime: m.now + maxBurstInterval}
+	m.measuredLink, l.measurement = l, relayMeasurement{relay: relay, startTime: m.now, endTime: m.now + maxBurstInterval}
 	for range burstProbeCount {
 		m.effects.SendProbe(l.peer, relay, true)
 	}
 }
 
 func (m *Monitor) countBurstProbe(peer, relay protocol.NodeID) {
-	r := &m.measurement
-	if r.peer != peer || r.relay != relay {
+	r := &m.getLink(peer).measurement
+	if r.relay != relay {
 		return
 	}
 	if r.probeCount++; r.probeCount == burstProbeCount {

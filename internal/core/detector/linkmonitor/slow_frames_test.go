@@ -1,0 +1,43 @@
+package linkmonitor
+
+import (
+	"testing"
+	"time"
+
+	"syncset/internal/core/protocol"
+)
+
+// reportSlowFrames reports a frame of each peer to node 1 every 50 ms.
+func (n *network) reportSlowFrames(duration time.Duration, peers ...protocol.NodeID) {
+	for range duration / (50 * time.Millisecond) {
+		for _, peer := range peers {
+			n.nodes[1].HandleFrameProgress(peer, 250_000)
+			n.advanceTime(50 * time.Millisecond / time.Duration(len(peers)))
+		}
+	}
+}
+
+func TestSeveralSlowLinksAreRelayedWithinASecond(t *testing.T) {
+	n, peers := newNetwork(7, 7), []protocol.NodeID{2, 3, 4, 5, 6}
+	n.canReach = func(from, to protocol.NodeID) bool { return to != 1 || from == 7 } // Probes queue behind the slow frames.
+	n.reportSlowFrames(time.Second, peers...)
+	for _, peer := range peers {
+		if relay := n.nodes[1].GetRelay(peer); relay != 7 {
+			t.Errorf("peer=%d has relay=%d, expected 7", peer, relay)
+		}
+	}
+}
+
+func TestBottleneckAtTheReceiverKeepsDirectPathsAndLimitsBursts(t *testing.T) {
+	n, peers := newNetwork(20, 20), []protocol.NodeID{2, 3, 4, 5, 6}
+	n.canReach = func(_, to protocol.NodeID) bool { return to != 1 }
+	n.reportSlowFrames(maxBurstInterval-time.Second, peers...)
+	if probeCount := n.nodes[1].probeCount; probeCount > 2*burstProbeCount {
+		t.Errorf("probeCount=%d, expected at most two bursts", probeCount)
+	}
+	for _, peer := range peers {
+		if relay := n.nodes[1].GetRelay(peer); relay != 0 {
+			t.Errorf("peer=%d has relay=%d, expected the direct path", peer, relay)
+		}
+	}
+}
