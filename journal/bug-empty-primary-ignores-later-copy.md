@@ -8,4 +8,4 @@
 
 **Test.** `TestDataLossAcceptancePrefersTheMostRecentCopy` fails without the fix.
 
-**Cost.** To start a shard empty beside a live, intact copy with entries, the operator must stop that copy's node. The error says so.
+**Cost.** To start a shard empty beside a live, intact copy with entries, the operator must stop that copy's node. The error says so. A shard with a damaged member [is exempt](bug-salvage-beside-stale-copy.md).

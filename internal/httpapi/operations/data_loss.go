@@ -56,13 +56,18 @@ func (h *handlers) checkPromotedCopy(call *rest.Call, state *cluster.State, shar
 		return rest.NewArgumentError("node [%s] did not say whether it has a copy of the shard: %v", name, err)
 	}
 	promoted := shard.FindIntactCopy(nodeID)
+	hasEntries := slices.ContainsFunc(report.Copies, func(c service.CopyReport) bool { return c.Copy == promoted.GetId() && !c.IsDamaged && c.LastSeqNo > 0 })
 	if call.GetBool("allow_empty_primary", false) {
 		if slices.ContainsFunc(report.Copies, func(c service.CopyReport) bool { return c.Copy == promoted.GetId() && c.IsDamaged }) {
 			return rest.NewArgumentError("the copy on node [%s] is damaged, and the control plane has not recorded that yet; repeat the command", name)
 		}
+		// An import of salvaged documents needs an empty primary. It deletes nothing, so a stale copy would keep deleted documents.
+		if !hasEntries && slices.ContainsFunc(shard.InSync, (*protocol.Copy).GetIsDamaged) {
+			return nil
+		}
 		return h.checkForLaterCopy(state, shard, nodeID)
 	}
-	if slices.ContainsFunc(report.Copies, func(c service.CopyReport) bool { return c.Copy == promoted.GetId() && !c.IsDamaged && c.LastSeqNo > 0 }) {
+	if hasEntries {
 		return h.checkForLaterCopy(state, shard, nodeID)
 	}
 	return rest.NewArgumentError("node [%s] has no intact copy of the shard, which would start with no documents; that needs --allow-empty-primary "+

@@ -244,3 +244,17 @@ func TestDataLossAcceptancePrefersTheMostRecentCopy(t *testing.T) {
 	}
 	client.RequireStatus(http.StatusOK, requestLine+names[1], "")
 }
+
+func TestShardWithADamagedMemberStartsEmptyBesideAnIntactCopy(t *testing.T) {
+	backend, _ := startServer(t)
+	state := backend.GetState()
+	shard := state.GetShard(state.Indices["scans"].FirstShardId)
+	damaged := shard.GetPrimary()
+	backend.ApplyChange(&protocol.Change{Operation: &protocol.Change_ReportDamage{ReportDamage: &protocol.DamageReport{ShardId: shard.Id, CopyId: damaged.Id}}})
+	reports := map[protocol.NodeID]*service.NodeReport{}
+	for _, member := range shard.InSync {
+		reports[member.NodeId] = &service.NodeReport{Copies: []service.CopyReport{{Shard: shard.Id, Copy: member.Id, LastTerm: 1, LastSeqNo: 10, IsDamaged: member == damaged}}}
+	}
+	client := apitest.StartServer(t, httpapi.Options{Backend: reportingBackend{backend, nil, reports}})
+	client.RequireStatus(http.StatusOK, "POST /_syncset/shards/scans/0/promote?accept_data_loss=true&allow_empty_primary=true&node="+state.Nodes[damaged.NodeId].Name, "")
+}
