@@ -8,8 +8,7 @@ The counts were then equal, and the higher state version won.
 
 **Fix.** Such a node counts for a history only in shards of which no node with that history's own state has a copy.
 
-**What remains.** Its copy is still a candidate for the primary. If it followed the rejected history and has a later term, it can win; the command then lists that shard as a risk.
-This was read, not run. `countLogEntries` has no other caller.
+**Elsewhere.** Its copy was still a candidate for the primary, which was [a second bug](bug-diverged-recovery-mixes-logs.md). `countLogEntries` has no other caller.
 
 **Test.** `TestNodeWithAnUnsavedStateDoesNotMakeAForkLonger` failed without the fix. `TestRecoveryOfDivergedHistoriesKeepsTheWritesOfBoth` runs the procedure.
 

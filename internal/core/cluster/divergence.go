@@ -23,7 +23,9 @@ func RecoverFromSavedStates(states map[protocol.NodeID]*State, reports map[proto
 	}
 	maps.DeleteFunc(otherStates, func(id protocol.NodeID, _ *State) bool { return !divergedIDs[id] })
 	other := findNewestState(otherStates)
-	if otherIDs := findDivergedNodes(other, states); countLogEntries(reports, divergedIDs, otherIDs, base, other) > countLogEntries(reports, otherIDs, divergedIDs, base, other) {
+	otherIDs, commonStates := findDivergedNodes(other, states), maps.Clone(states)
+	maps.DeleteFunc(commonStates, func(id protocol.NodeID, _ *State) bool { return divergedIDs[id] || otherIDs[id] })
+	if countLogEntries(reports, divergedIDs, otherIDs, base, other) > countLogEntries(reports, otherIDs, divergedIDs, base, other) {
 		base, divergedIDs = other, otherIDs
 	}
 	var names []string
@@ -31,7 +33,7 @@ func RecoverFromSavedStates(states map[protocol.NodeID]*State, reports map[proto
 		names = append(names, states[id].Nodes[id].GetName())
 	}
 	slices.Sort(names)
-	recovery := recoverHistory(base, reports, divergedIDs, unixSeconds)
+	recovery := recoverHistory(base, reports, divergedIDs, commonStates, unixSeconds)
 	recovery.Risks = slices.Insert(recovery.Risks, 0, fmt.Sprintf("the cluster state on %s has diverged from that on the other nodes, as after a start of controllers "+
 		"with old disks; the changes and writes that only those nodes have are not recovered, and their copies are kept for `syncset salvage`", strings.Join(names, ", ")))
 	return recovery
@@ -131,4 +133,18 @@ func excludeDivergedCopies(shard *protocol.Shard, copies []reportedCopy, diverge
 		return remaining
 	}
 	return copies
+}
+
+// excludeUnsavedTerms omits each copy on a node in commonStates that ends in a later term than that state has, if a node
+// of the followed history has an intact member. Both histories can have used that term, for different entries.
+func excludeUnsavedTerms(shard *protocol.Shard, copies []reportedCopy, divergedIDs map[protocol.NodeID]bool, commonStates map[protocol.NodeID]*State) []reportedCopy {
+	if !slices.ContainsFunc(copies, func(stored reportedCopy) bool {
+		return !divergedIDs[stored.node.Id] && commonStates[stored.node.Id] == nil && !stored.IsDamaged && shard.FindMember(stored.CopyId) != nil
+	}) {
+		return copies
+	}
+	return slices.DeleteFunc(copies, func(stored reportedCopy) bool {
+		saved := commonStates[stored.node.Id]
+		return saved != nil && stored.LastTerm > saved.GetShard(shard.Id).GetPrimaryTerm()
+	})
 }

@@ -36,11 +36,14 @@ type reportedCopy struct {
 // A copy with the highest last position has every committed entry: a log that ends in a higher term, or later
 // in the same term, extends the log of a primary that had them all.
 func RecoverState(base *State, reports map[protocol.NodeID]*protocol.RecoveryReport, unixSeconds uint64) Recovery {
-	return recoverHistory(base, reports, nil, unixSeconds)
+	return recoverHistory(base, reports, nil, nil, unixSeconds)
 }
 
 // recoverHistory is RecoverState if the nodes in divergedIDs have followed another history than base.
-func recoverHistory(base *State, reports map[protocol.NodeID]*protocol.RecoveryReport, divergedIDs map[protocol.NodeID]bool, unixSeconds uint64) Recovery {
+// commonStates holds the nodes' states that precede both histories.
+func recoverHistory(base *State, reports map[protocol.NodeID]*protocol.RecoveryReport, divergedIDs map[protocol.NodeID]bool,
+	commonStates map[protocol.NodeID]*State, unixSeconds uint64,
+) Recovery {
 	var recovery Recovery
 	e := newEditor(base)
 	e.leaveVersion1()
@@ -72,6 +75,7 @@ func recoverHistory(base *State, reports map[protocol.NodeID]*protocol.RecoveryR
 			if len(divergedIDs) > 0 {
 				e.editShard(e.GetShard(id)).LastKeptCopyId = e.lastCopyID
 				copies[id] = excludeDivergedCopies(e.GetShard(id), copies[id], divergedIDs)
+				copies[id] = excludeUnsavedTerms(e.GetShard(id), copies[id], divergedIDs, commonStates)
 			}
 			risks := e.recoverShard(e.GetShard(id), copies[id], base.GetShard(id).ResolveHandoff().GetPrimaryTerm(), len(recovery.MissingNodes)+len(divergedIDs) == 0)
 			if len(risks)+len(recovery.MissingNodes)+len(divergedIDs) > 0 {

@@ -211,6 +211,29 @@ func TestNodeWithAnUnsavedStateDoesNotMakeAForkLonger(t *testing.T) {
 	}
 }
 
+func TestRecoveryKeepsACopyOfAnUnsavedTermAsUnlisted(t *testing.T) {
+	ancestor, followed, rejected := newFixture(t, 2), newFixture(t, 2), newFixture(t, 2)
+	followed.expectApplied(followed.buildRegistration(5, 5))
+	followed.expectApplied(followed.buildPromotion(1, map[uint64]uint64{1: 10, 2: 10, 3: 10}))
+	rejected.expectApplied(rejected.buildPromotion(3, map[uint64]uint64{1: 10, 2: 10, 3: 10}))
+	states := map[protocol.NodeID]*cluster.State{1: followed.state, 2: ancestor.state, 3: rejected.state}
+	// Both histories have a term 2. Copy 2 is no prefix of copy 1 in that term, and no extension of it in term 3.
+	for _, unsavedTerm := range []uint64{2, 3} {
+		reports := buildReports(ancestor.state)
+		for id, position := range map[protocol.NodeID]protocol.Position{1: {Term: 2, SeqNo: 100}, 2: {Term: unsavedTerm, SeqNo: 20}, 3: {Term: 2, SeqNo: 20}} {
+			reports[id].Copies[0].LastTerm, reports[id].Copies[0].LastSeqNo = position.Term, position.SeqNo
+		}
+		if shard := cluster.RecoverFromSavedStates(states, reports, 0).State.GetShard(1); shard.PrimaryCopyId != 1 || !shard.IsCopyKept(2) {
+			t.Errorf("unsavedTerm=%d: shard={%v}, expected copy 1 as the primary, and copy 2 to be kept", unsavedTerm, shard)
+		}
+		// Without an intact member of the followed history, copy 2 is the best one.
+		reports[1].Copies[0].IsDamaged = true
+		if shard := cluster.RecoverFromSavedStates(states, reports, 0).State.GetShard(1); shard.PrimaryCopyId != 2 {
+			t.Errorf("unsavedTerm=%d: shard={%v}, expected copy 2 as the primary", unsavedTerm, shard)
+		}
+	}
+}
+
 func TestRecoveryKeepsTheNameOfAReplacement(t *testing.T) {
 	f := newFixture(t, 2)
 	f.expectApplied(f.buildLiveness(5, false))
