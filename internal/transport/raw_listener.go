@@ -57,7 +57,7 @@ type rawConnection struct {
 	inputWait atomic.Int64
 }
 
-// GetInputWait returns the longest time for which input was unread while no more arrived, since the last Write.
+// GetInputWait returns the longest time for which large input was unread while no more arrived, since the last Write.
 // It is measured before a read, because the read opens the receive window and the rest of a large request then arrives.
 func (c *rawConnection) GetInputWait() time.Duration {
 	return time.Duration(c.inputWait.Load())

@@ -31,9 +31,11 @@ func transferBytes(trap, descriptor uintptr, buffer []byte) (int, error) {
 	}
 }
 
-// getUnreadInputAge returns the time since the last bytes arrived, or zero if all have been read.
+// getUnreadInputAge returns the time since the last bytes arrived, or zero if too few are unread to have closed the
+// receive window. The sender was then not blocked, so anything that arrives later was also sent later.
 func getUnreadInputAge(descriptor uintptr) time.Duration {
-	if size, err := unix.IoctlGetUint32(int(descriptor), unix.SIOCINQ); err != nil || size == 0 {
+	const minBlockingSize = 4 << 10
+	if size, err := unix.IoctlGetUint32(int(descriptor), unix.SIOCINQ); err != nil || size < minBlockingSize {
 		return 0
 	}
 	info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
