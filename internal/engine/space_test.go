@@ -83,6 +83,27 @@ func TestMergeLeavesTheDiskReserve(t *testing.T) {
 	}
 }
 
+func TestForceMergeReportsLackOfSpaceOnlyAfterARetry(t *testing.T) {
+	disk, random, m := newFiniteDisk(t, vfs.NewMem()), rand.New(rand.NewPCG(5, 0)), newModel(nil)
+	e := openTestEngine(t, disk, 0, func(options *Options) { options.RetryInterval = time.Hour })
+	e.CreateCopy(testShard, 1)
+	e.Apply(1, m.appendScans(random, 0, 100, 10_000))
+	e.flushThrough(t, 1, m.getSeqNo())
+	copySize := int64(e.store.GetSize(1))
+	disk.setFreeSize(copySize / 2)
+	e.Apply(1, m.appendScans(random, 0, 1, 0))
+	waitForMerge := e.startForceMerge(t, 1, m)
+	e.flushThrough(t, 1, m.getSeqNo())
+	ctx, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	requireErrorIs(t, e.WaitForForceMerge(ctx, 1, m.getSeqNo()), context.DeadlineExceeded)
+
+	disk.setFreeSize(4 * copySize)
+	e.Apply(1, m.appendScans(random, 1, 2, 0))
+	e.flushThrough(t, 1, m.getSeqNo()) // A commit starts the scheduler before RetryInterval has passed.
+	requireNoError(t, waitForMerge())
+}
+
 func TestOverwritingSmallDocumentsDoesNotRewriteLargeOnes(t *testing.T) {
 	const documentCount = 2000
 	disk, random, m := newFiniteDisk(t, vfs.NewMem()), rand.New(rand.NewPCG(3, 0)), newModel(nil)
