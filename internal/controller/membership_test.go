@@ -183,6 +183,7 @@ func TestInvalidMembershipChangesAreRefused(t *testing.T) {
 func TestFormerMemberNeedsAnEmptyDisk(t *testing.T) {
 	g := startGroup(t, 3)
 	node := g.startRegisteredNode()
+	g.waitForVoters() // A removal is refused while one of the others is still recovering.
 	former := (g.waitForLeader() + 1) % 3
 	for range 2 { // A node repeats a request whose response is late.
 		node.requireAdminSuccess(buildRemoveRequest(g.options[former].Name))

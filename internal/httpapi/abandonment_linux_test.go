@@ -38,9 +38,9 @@ func TestAbandonedChangeIsNotApplied(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			backend := apitest.NewBackend()
-			client := apitest.StartServer(t, httpapi.Options{Backend: backend})
+			client := apitest.StartRawServer(t, httpapi.Options{Backend: backend})
 			client.RequireStatus(http.StatusOK, "PUT /scans", "")
-			connection := dialServer(t, apitest.StartServer(t, httpapi.Options{Backend: pausedBackend{backend}}))
+			connection := dialServer(t, apitest.StartRawServer(t, httpapi.Options{Backend: pausedBackend{backend}}))
 			_, err := io.WriteString(connection, formatClosingRequest(test.requestLine, test.body))
 			if testutil.RequireNoError(t, err); test.isClosed {
 				testutil.RequireNoError(t, connection.CloseWrite())
@@ -64,7 +64,7 @@ func TestAbandonedLargeOrPipelinedChangeIsNotApplied(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			client := apitest.StartServer(t, httpapi.Options{Backend: pausedBackend{apitest.NewBackend()}})
+			client := apitest.StartRawServer(t, httpapi.Options{Backend: pausedBackend{apitest.NewBackend()}})
 			dialer := net.Dialer{Control: func(_, _ string, rawConn syscall.RawConn) error {
 				return rawConn.Control(func(descriptor uintptr) {
 					testutil.RequireNoError(t, syscall.SetsockoptInt(int(descriptor), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, 1400))

@@ -115,7 +115,10 @@ func TestSlowFrameReportsProgress(t *testing.T) {
 		first, second := startNodePair(t, config)
 		first.Send(2, newPayload(1))
 		second.expectFrame(t, newPayload(1))
-		payload, stream := newPayload(1<<16), first.getPeer(2).conn.stream
+		peer := first.getPeer(2)
+		peer.mutex.Lock()
+		payload, stream := newPayload(1<<16), peer.conn.stream
+		peer.mutex.Unlock()
 		remaining := encodeFrame(payload)
 		waitUntil(t, "the incomplete frame is reported twice", func() bool {
 			_, err := stream.Write(remaining[:1])

@@ -17,12 +17,24 @@ import (
 // StartServer serves the API on a free loopback port until the test ends.
 func StartServer(t testing.TB, options httpapi.Options) *Client {
 	t.Helper()
+	return startServer(t, options, func(listener net.Listener) net.Listener { return listener })
+}
+
+// StartRawServer is StartServer with a node's sockets. The race detector does not see that their system calls order
+// a test and its handlers, so those must share no unguarded memory.
+func StartRawServer(t testing.TB, options httpapi.Options) *Client {
+	t.Helper()
+	return startServer(t, options, transport.NewRawListener)
+}
+
+func startServer(t testing.TB, options httpapi.Options, wrapListener func(net.Listener) net.Listener) *Client {
+	t.Helper()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	server, served := httpapi.NewServer(options), make(chan error, 1)
-	go func() { served <- server.Serve(transport.NewRawListener(listener)) }()
+	go func() { served <- server.Serve(wrapListener(listener)) }()
 	t.Cleanup(func() {
 		if err := server.Shutdown(context.Background()); err != nil {
 			t.Errorf("Shutdown: %v", err)
