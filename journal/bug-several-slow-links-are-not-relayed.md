@@ -13,8 +13,10 @@ Each link has its own measurement, and a burst that finds a faster relay lets th
 
 | Failed reads, on busy cores | `83201bd` | Before the fix | First cause fixed | After |
 |---|---|---|---|---|
-| 3 slow links of 5 | 0 of 180 | 158 | 0 | 0; at most 1.0 s |
-| 8 slow links of 10 | 0 of 480 | 361 | 271 | 0; at most 3.3 s |
+| 3 slow links of 5 | 0 of 180 | 158 | 0 | 0; at most 3.3 s |
+| 8 slow links of 10 | 0 of 480 | 361 | 271 | 0 in four runs, and 12 in one |
+
+**What remains.** The run with 12 failures shared four cores with another cluster. The likely cause is that a lack of CPU delays a burst, so that the relay seems slow. That was not confirmed.
 
 **Elsewhere.** [Repeated replies](bug-gateway-read-retry-storm.md) have not returned. An export of 62 MB sent 64 MB at 100 and 250 Mbit/s. With 8 nodes at 50 Mbit/s it sent 105 MB, and 96 MB before this fix.
 
