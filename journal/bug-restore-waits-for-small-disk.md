@@ -10,6 +10,6 @@
 
 **Repeated:** 3 of 3; with a large enough disk, the index serves within seconds.
 
-**Not fixed.** No fix was attempted before the code froze. The same exclusion could serve, but it must first learn that the other members have the space. Otherwise a snapshot that fits nowhere would exclude copies instead of showing its error.
+**Not fixed.** No fix was attempted. The same exclusion could serve, but it must first learn that the other members have the space. Otherwise a snapshot that fits nowhere would exclude copies instead of showing its error.
 
 **Script.** `restore-waits-for-small-disk` in `tests/knownbugs`.
