@@ -12,6 +12,8 @@ through another node. When the node resumed, all 10 existed again.
 
 **Elsewhere.** The check covers administrative changes too, such as an abandoned deletion of an index.
 
+[A later fix](bug-waiting-write-sent-after-pause.md) covers writes that the node had already read.
+
 **What no fix can close.** A node can be paused after any check and before it sends the write. The primary then sees the same messages as for a new create that a client sent after the deletion,
 and must apply that. Telling the two apart needs synchronized clocks or a token from the client, as an external version is. So "no response" remains an unknown outcome.
 

@@ -110,6 +110,7 @@ func (n *Node) executeRequest(requests []protocol.Request, timeout time.Duration
 	startTime, request := time.Now(), requestPool.Get().(*dataplane.Request)
 	defer requestPool.Put(request)
 	request.Parts, request.Timeout, request.ChecksCatalog = requests, timeout, checksCatalog
+	request.SendDeadline = time.Duration(getUptime(startTime)) + timeout
 	n.inbox.postRequest(request)
 	<-request.Owner.(chan struct{})
 	request.Parts = nil

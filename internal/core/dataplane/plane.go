@@ -88,6 +88,7 @@ func (p *Plane) Step(driverTime time.Duration, inputs *Inputs) {
 	p.admission.SetTime(p.now)
 	p.Copies.SetTime(p.now)
 	p.forwarder.SetTime(p.now)
+	p.forwarder.SetDriverTime(driverTime)
 	p.verifier.SetTime(p.now)
 	p.linkMonitor.SetTime(p.now)
 

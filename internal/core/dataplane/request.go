@@ -25,6 +25,8 @@ type Request struct {
 	// Parts are admitted or refused together, and then forwarded to their primaries independently.
 	Parts   []protocol.Request
 	Timeout time.Duration
+	// SendDeadline is that of forwarding.Call.
+	SendDeadline time.Duration
 	// ChecksCatalog also confirms that the node's state lists every index that has accepted a write.
 	ChecksCatalog bool
 	// Owner is for the driver's use.
@@ -93,7 +95,7 @@ func (e *effects) StartRequest(ticket *flowcontrol.Ticket) {
 	request.calls = append(request.calls[:0], make([]forwarding.Call, len(request.Parts))...)
 	request.Status, request.remainingCount = StatusCompleted, len(request.Parts)
 	// The last completion returns the request to the driver, possibly within Submit.
-	parts, calls, deadline := request.Parts, request.calls, request.deadline
+	parts, calls, deadline, sendDeadline := request.Parts, request.calls, request.deadline, request.SendDeadline
 	isBulk := request.WriteCount > e.options.MaxLiveOperationCount && !request.isAtomicGroup()
 	if request.ChecksCatalog {
 		request.remainingCount++
@@ -101,6 +103,7 @@ func (e *effects) StartRequest(ticket *flowcontrol.Ticket) {
 	}
 	for i := range parts {
 		calls[i].Request, calls[i].Deadline, calls[i].IsBulk, calls[i].Owner = &parts[i], deadline, isBulk, request
+		calls[i].SendDeadline = sendDeadline
 		e.forwarder.Submit(&calls[i])
 	}
 }

@@ -20,6 +20,8 @@ const (
 type Call struct {
 	Request  *protocol.Request
 	Deadline time.Duration
+	// SendDeadline, unless zero, is the deadline on the driver's clock, which includes pauses. No write is first sent after it.
+	SendDeadline time.Duration
 	// IsBulk gives the call the lower priority of flowcontrol.Credits.
 	IsBulk bool
 	// Owner is for the driver's use.
@@ -82,6 +84,15 @@ func (f *Forwarder) sendAttempt(call *Call) {
 	shard := f.resolveShard(call.Request.Shard)
 	if shard == nil {
 		f.failCall(call, protocol.OutcomeIndexDeleted)
+		return
+	}
+	// The client may have repeated the write elsewhere during a pause, and deleted the document since.
+	if call.SendDeadline != 0 && f.driverTime >= call.SendDeadline && call.Request.Read == nil && call.inDoubtSince == 0 {
+		if call.isOverloaded {
+			f.failCall(call, protocol.OutcomeOverloaded)
+		} else {
+			f.failCall(call, protocol.OutcomeUnavailable)
+		}
 		return
 	}
 	call.term, call.configVersion = shard.PrimaryTerm, shard.ConfigVersion

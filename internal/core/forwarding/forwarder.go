@@ -58,12 +58,12 @@ func NewDefaultOptions() Options {
 
 // Forwarder owns the requests that one node has received from clients.
 type Forwarder struct {
-	options   Options
-	credits   *flowcontrol.Credits
-	effects   Effects
-	now       time.Duration
-	state     *cluster.State
-	isGateway bool
+	options         Options
+	credits         *flowcontrol.Credits
+	effects         Effects
+	now, driverTime time.Duration
+	state           *cluster.State
+	isGateway       bool
 	// handoffs is used only on a gateway.
 	handoffs      map[protocol.ShardID]*handoff
 	primaryProbes map[protocol.ShardID]*primaryProbe
@@ -95,6 +95,11 @@ func NewForwarder(nodeID protocol.NodeID, options Options, credits *flowcontrol.
 // SetTime sets the monotonic time of the following inputs.
 func (f *Forwarder) SetTime(now time.Duration) {
 	f.now = now
+}
+
+// SetDriverTime sets the clock of Call.SendDeadline.
+func (f *Forwarder) SetDriverTime(driverTime time.Duration) {
+	f.driverTime = driverTime
 }
 
 // ApplyState installs a newer cluster state and retries the calls whose primary has changed.
