@@ -12,6 +12,7 @@ That run was not traced. The likely order is that the node read the requests jus
 **Fix.** A write also has its deadline on the real clock. After it, a batch that no attempt may have applied gets 503 instead of being sent.
 
 **What remains.** An attempt that was already sent is still repeated, because its outcome is unknown either way. A write whose client disconnected is still sent if its `timeout` has not passed.
+Under load, a model-run test still saw 7 deleted documents return in 24 pauses, against 17 in 12 before the fix. Those were not traced.
 
 **Elsewhere.** Reads change nothing. Administrative changes do not pass through the data plane.
 

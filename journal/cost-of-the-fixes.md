@@ -31,4 +31,12 @@ The first command ran again with the later fixes, among them connection probes, 
 | Longest wait at the rack's return, ms | 213, 79, 82 | 181, 117, 152 |
 | Operations per server CPU-second | 1,532, 1,512, 1,416 | 1,510, 1,453, 1,445 |
 
+The three failures ran once more with `--nodes 30 --racks 10 --shards 3000 --rate 10000 --connections 2000 --duration 5s`, and lost nothing. Here the median is 1.9 times as high.
+
+| p50, ms | `99148f8` | `7d87361` |
+|---|---|---|
+| `rack-crash` | 2.85, 2.90, 2.56 | 5.31, 5.41, 5.02 |
+| `leader-crash` | 2.67, 3.02, 2.48 | 5.02, 5.34, 4.93 |
+| `resync-behind` | 2.94, 2.53, 2.72 | 5.34, 5.22, 5.22 |
+
 Not measured: saturated throughput, and gateways, whose log entries are 10 bytes longer.
