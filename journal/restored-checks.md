@@ -38,7 +38,8 @@ During an upgrade the clients send no empty update in a `_bulk`, because the pre
 The endpoint test failed once because a starved node was declared down. It injects no failure and its answers assume four live nodes, so it now has a failure timeout of one minute.
 
 Three runs at once found no healthy moment in 60 s. Each creation took 350 ms then, so one of eight statuses always listed a new index without a primary.
-The wait for health ignores no such shard. It now suspends the clients' creations after 10 s.
+A first replacement suspended the clients' creations after 10 s, which would have hidden a recovery that they starve. It is undone.
+The workload, the timeout and the conditions are the old ones, and each node is now polled until it meets them, instead of all nodes again after each miss.
 
 ## `recover-cluster` during the creation of an index
 

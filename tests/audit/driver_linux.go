@@ -88,61 +88,59 @@ func (d *faultDriver) removeFaults() error {
 }
 
 // waitUntilHealthy returns once every node reports that all copies and controllers have caught up and no copy is moving.
-// On a slow machine some new index always lacks a primary, so the clients stop creating indices after creationTimeout.
+// The clients keep creating indices, each of which briefly lacks a primary, so the nodes may report that at different times.
 func (d *faultDriver) waitUntilHealthy() error {
-	const creationTimeout = 10 * time.Second
-	if d.pollHealth(creationTimeout) == nil {
-		return nil
+	ctx, cancel := context.WithTimeout(context.Background(), d.options.settleTimeout)
+	defer cancel()
+	for node := range d.client.urls {
+		err := retryUntilSuccess(ctx, func() error {
+			for _, p := range d.processes {
+				if err := p.checkRunning(); err != nil {
+					cancel()
+					return err
+				}
+			}
+			return d.checkHealth(node)
+		})
+		if err != nil {
+			return err
+		}
 	}
-	d.creationMutex.Lock()
-	defer d.creationMutex.Unlock()
-	return d.pollHealth(d.options.settleTimeout)
+	return nil
 }
 
-func (d *faultDriver) pollHealth(timeout time.Duration) error {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
-	return retryUntilSuccess(ctx, func() error {
-		for _, p := range d.processes {
-			if err := p.checkRunning(); err != nil {
-				cancel()
-				return err
-			}
+func (d *faultDriver) checkHealth(node int) error {
+	var status struct {
+		Health, Leader string
+		Problems       []struct{ Description string }
+		Controllers    []struct {
+			IsVoter bool `json:"is_voter"`
+			Problem string
 		}
-		for node := range d.client.urls {
-			var status struct {
-				Health, Leader string
-				Problems       []struct{ Description string }
-				Controllers    []struct {
-					IsVoter bool `json:"is_voter"`
-					Problem string
-				}
-				Nodes []struct {
-					RecoveringCount int `json:"recovering_count"`
-				}
-			}
-			// The health in the status also counts recently failed requests, which every fault causes.
-			var health struct{ Status string }
-			if err := errors.Join(d.client.getJSON(node, "/_syncset/status", &status), d.client.getJSON(node, "/_cluster/health", &health)); err != nil {
-				return err
-			}
-			isHealthy := health.Status == "green" && status.Leader != "" && len(status.Controllers) == len(d.getProcesses(roleController))
-			isHealthy = isHealthy && (status.Health == "green" || len(status.Problems) > 0)
-			for _, problem := range status.Problems {
-				isHealthy = isHealthy && d.isProblemExpected(d.client.urls[node], problem.Description)
-			}
-			for _, controller := range status.Controllers {
-				isHealthy = isHealthy && controller.IsVoter && controller.Problem == ""
-			}
-			for _, member := range status.Nodes {
-				isHealthy = isHealthy && member.RecoveringCount == 0
-			}
-			if !isHealthy {
-				return fmt.Errorf("the cluster is not healthy after --settle-timeout: %s, problems %s, controllers %+v", health.Status, status.Problems, status.Controllers)
-			}
+		Nodes []struct {
+			RecoveringCount int `json:"recovering_count"`
 		}
-		return nil
-	})
+	}
+	// The health in the status also counts recently failed requests, which every fault causes.
+	var health struct{ Status string }
+	if err := errors.Join(d.client.getJSON(node, "/_syncset/status", &status), d.client.getJSON(node, "/_cluster/health", &health)); err != nil {
+		return err
+	}
+	isHealthy := health.Status == "green" && status.Leader != "" && len(status.Controllers) == len(d.getProcesses(roleController))
+	isHealthy = isHealthy && (status.Health == "green" || len(status.Problems) > 0)
+	for _, problem := range status.Problems {
+		isHealthy = isHealthy && d.isProblemExpected(d.client.urls[node], problem.Description)
+	}
+	for _, controller := range status.Controllers {
+		isHealthy = isHealthy && controller.IsVoter && controller.Problem == ""
+	}
+	for _, member := range status.Nodes {
+		isHealthy = isHealthy && member.RecoveringCount == 0
+	}
+	if !isHealthy {
+		return fmt.Errorf("the cluster is not healthy after --settle-timeout: %s, problems %s, controllers %+v", health.Status, status.Problems, status.Controllers)
+	}
+	return nil
 }
 
 // isProblemExpected reports whether the load or a remaining fault explains a problem in the status from reporterURL.

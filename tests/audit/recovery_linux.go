@@ -20,7 +20,7 @@ func (d *faultDriver) runClusterRecovery() error {
 func (d *faultDriver) eraseControllersBetweenCreations() error {
 	d.creationMutex.Lock()
 	defer d.creationMutex.Unlock()
-	if err := d.pollHealth(d.options.settleTimeout); err != nil {
+	if err := d.waitUntilHealthy(); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), d.options.settleTimeout)
