@@ -26,7 +26,7 @@ Model-run tests of that release left leads: suspicions that were seen once, or o
 | Storage | `verify` reads through the page cache | Only read | Not tried. Only the log uses direct I/O |
 | Storage | Expiry is late while a shard cannot commit | Only read | It is now [deliberate](bug-expiry-after-retention-removed.md): such a primary logs no expiry |
 | Storage | A hung disk can block the event loop (`runCachedJobs`) | Only read | Not tried. The loop still executes reads itself while the cache is warm |
-| Storage | A node without an intact catalog does not start | Only read | True, and [no repair was attempted](contradictions.md). The runbook says to replace the disk |
+| Storage | A node without an intact catalog does not start | Only read | True, and [no repair is safe](contradictions.md). The runbook says to replace the disk |
 | Power loss | `DeleteFile` truncates after an unsynced unlink; `StageTable` renames without a directory sync | Reproduced and [fixed](bug-data-directory-parent-not-synced.md) | Only in unit tests. Later random cuts during restores and merges lost nothing, but their file system never ran the truncation |
 | Power loss | Cuts during `recover-cluster` | Not reproduced | 83 cuts of all processes, each before a chosen file operation, and random cuts under load |
 | Power loss | Cuts during finalization | Not reproduced | 48 such cuts, from `99148f8` and `4e7be89`, on a file system where syncing a file also saves its creation. In some, finalization had already ended |
