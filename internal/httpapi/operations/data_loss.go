@@ -62,8 +62,9 @@ func (h *handlers) checkPromotedCopy(call *rest.Call, state *cluster.State, shar
 			return rest.NewArgumentError("the copy on node [%s] is damaged, and the control plane has not recorded that yet; repeat the command", name)
 		}
 		// An import of salvaged documents needs an empty primary. It deletes nothing, so a stale copy would keep deleted documents.
+		// Only an intact member is a better choice then.
 		if !hasEntries && slices.ContainsFunc(shard.InSync, (*protocol.Copy).GetIsDamaged) {
-			return nil
+			shard = &protocol.Shard{InSync: shard.InSync}
 		}
 		return h.checkForLaterCopy(state, shard, nodeID)
 	}
@@ -76,7 +77,11 @@ func (h *handlers) checkPromotedCopy(call *rest.Call, state *cluster.State, shar
 
 // checkForLaterCopy refuses to promote the copy on nodeID while another live copy would lose fewer writes.
 func (h *handlers) checkForLaterCopy(state *cluster.State, shard *protocol.Shard, nodeID protocol.NodeID) error {
-	copies := rankLiveCopies(state, shard, catalog.QueryNodes(state.ListLiveNodeIDs(), h.catalog.GetNodeReport))
+	reports := catalog.QueryNodes(state.ListLiveNodeIDs(), h.catalog.GetNodeReport)
+	copies := rankLiveCopies(state, shard, reports)
+	if index := slices.IndexFunc(copies, func(c liveCopy) bool { return reports[c.nodeID] == nil }); index >= 0 {
+		return rest.NewArgumentError("node [%s] did not report the position of its copy; repeat the command, or stop that node first", state.Nodes[copies[index].nodeID].Name)
+	}
 	var position protocol.Position // It is zero for an empty primary.
 	if index := slices.IndexFunc(copies, func(c liveCopy) bool { return c.nodeID == nodeID }); index >= 0 {
 		position = copies[index].position

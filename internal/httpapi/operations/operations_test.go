@@ -245,16 +245,31 @@ func TestDataLossAcceptancePrefersTheMostRecentCopy(t *testing.T) {
 	client.RequireStatus(http.StatusOK, requestLine+names[1], "")
 }
 
-func TestShardWithADamagedMemberStartsEmptyBesideAnIntactCopy(t *testing.T) {
+func TestShardStartsEmptyOnlyIfNoLiveMemberIsIntact(t *testing.T) {
 	backend, _ := startServer(t)
 	state := backend.GetState()
 	shard := state.GetShard(state.Indices["scans"].FirstShardId)
 	damaged := shard.GetPrimary()
+	replicas := slices.DeleteFunc(slices.Clone(shard.InSync), func(member *protocol.Copy) bool { return member == damaged })
+	stale, intact := replicas[0], replicas[1]
+	backend.ApplyChange(&protocol.Change{Operation: &protocol.Change_ChangeShard{ChangeShard: &protocol.ShardChange{
+		ShardId: shard.Id, ConfigVersion: shard.ConfigVersion, PrimaryTerm: shard.PrimaryTerm, Removals: []uint64{stale.Id},
+	}}})
 	backend.ApplyChange(&protocol.Change{Operation: &protocol.Change_ReportDamage{ReportDamage: &protocol.DamageReport{ShardId: shard.Id, CopyId: damaged.Id}}})
 	reports := map[protocol.NodeID]*service.NodeReport{}
 	for _, member := range shard.InSync {
 		reports[member.NodeId] = &service.NodeReport{Copies: []service.CopyReport{{Shard: shard.Id, Copy: member.Id, LastTerm: 1, LastSeqNo: 10, IsDamaged: member == damaged}}}
 	}
 	client := apitest.StartServer(t, httpapi.Options{Backend: reportingBackend{backend, nil, reports}})
-	client.RequireStatus(http.StatusOK, "POST /_syncset/shards/scans/0/promote?accept_data_loss=true&allow_empty_primary=true&node="+state.Nodes[damaged.NodeId].Name, "")
+	requestLine := "POST /_syncset/shards/scans/0/promote?accept_data_loss=true&allow_empty_primary=true&node=" + state.Nodes[damaged.NodeId].Name
+	if response := client.RequireStatus(http.StatusBadRequest, requestLine, ""); !strings.Contains(response.Body, state.Nodes[intact.NodeId].Name) {
+		t.Errorf("response is %s, expected it to name %s", response.Body, state.Nodes[intact.NodeId].Name)
+	}
+	report := reports[intact.NodeId]
+	reports[intact.NodeId] = nil
+	if response := client.RequireStatus(http.StatusBadRequest, requestLine, ""); !strings.Contains(response.Body, "did not report") {
+		t.Errorf("response is %s, expected it to name the missing report", response.Body)
+	}
+	reports[intact.NodeId], report.Copies[0].IsDamaged = report, true
+	client.RequireStatus(http.StatusOK, requestLine, "")
 }
