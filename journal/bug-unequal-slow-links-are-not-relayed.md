@@ -1,19 +1,19 @@
-# Slow links of unequal rates are not replaced by relays
+# Slow links of unequal rates were not replaced by relays
 
-**Found by** a model-run test of the fixes, at `7d87361`. This is the rest of the regression in `journal/bug-several-slow-links-are-not-relayed.md`. Only availability suffers.
+**Found by** a model-run test of the fixes. It is the rest of [an earlier regression](bug-several-slow-links-are-not-relayed.md), and was never released.
+The links from four of six nodes to a gateway were limited to 1, 2, 5 and 10 Mbit/s, and the gateway read 200 KB from each five times a second. Reads over the slowest links got 503 after 8 s.
 
-- **Promise:** C12 (relays), as that journal entry extends it to slow links.
-- **Likely cause (read, not traced):** `rankRelay` in `internal/core/detector/linkmonitor` prefers a connected node to an idle one, and `isTooSlowToRelay` accepts a node with four times the rate, although its own reads use 8 of its 10 Mbit/s.
-- **Steps:** Limit the links from four of six nodes to a gateway to 1, 2, 5 and 10 Mbit/s. Read 200 KB from each, five times a second.
-- **Expected:** no failures, through the two unlimited nodes.
-- **Got:** 503 after 8 s, on the slowest links. Failed reads of 400, per run:
+**Cause.** A connected node with four times the rate ranked above the idle nodes, although its own replies used 8 of its 10 Mbit/s. A burst of probes through it failed, no other started for seconds, and the next one chose it again.
 
-| `RATES` | 7d87361 | `83201bd` | `99148f8` |
-|---|---|---|---|
-| 1,2,5,10 | 154, 6, 27 | 0 | 17 |
-| 2,2,10,10 | 91, 81, 26, 0 | 0, 0, 0 | 10, 3, 11 |
+**Fix.** A node whose own frames have arrived slowly in the last 10 s ranks below an idle one, in every search. A measurement through such a node ends after 0.5 s, whatever its rate.
 
-  An earlier script with the first row's rates failed 72, 18 and 53 of 240, and 0 twice on `83201bd`.
-- **Control:** 2 Mbit/s on all four: 0. Also 0 with `RATES` of 1,1,1,1 and 1,2,1000,1000.
+| Failed reads of 400, per run | Before | After |
+|---|---|---|
+| 1, 2, 5 and 10 Mbit/s | 183, 62, 0, 188 | 0 in six runs |
+| 2, 2, 10 and 10 Mbit/s | 91, 81, 26, 0 | 0 in four runs |
 
-**Open.** No fix has been tried. Its script in `tests/knownbugs` is expected to fail.
+**Elsewhere.** The search after a broken link shares the ranking. It still tries slow nodes after twice the failure timeout, which `TestNodeWithSlowFramesRelaysIfNoOtherCan` checks.
+
+**Test.** `TestIdleRelayIsPreferredToOneWithSlowFramesOfAHigherRate` fails without the fix.
+
+**Cost.** A search may dial an idle node although a connected one would have been fast enough.

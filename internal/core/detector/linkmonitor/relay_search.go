@@ -11,7 +11,9 @@ type relayRank uint8
 
 const (
 	rankUnusable relayRank = iota
-	// rankUnconnected would need a dial, or is slow.
+	// rankSlow is a slow node, or one whose own frames arrive slowly. Its rate says nothing about its spare capacity.
+	rankSlow
+	// rankUnconnected would need a dial.
 	rankUnconnected
 	rankConnected
 	// rankThirdRack is connected and shares a rack with neither end. Links between the same two racks
@@ -26,7 +28,7 @@ func (m *Monitor) searchRelay(l *link) {
 	silence, mayDial := m.getSilence(l), !m.effects.IsHandshakeQueued(l.peer)
 	relays := []protocol.NodeID{m.chooseRelay(l, rankThirdRack), m.chooseRelay(l, rankConnected)}
 	if silence >= 2*m.failureTimeout {
-		relays = append(relays, m.chooseRelay(l, rankUnconnected))
+		relays = append(relays, m.chooseRelay(l, rankSlow))
 	}
 	for _, relay := range slices.Compact(relays) {
 		if relay != 0 {
@@ -59,10 +61,14 @@ func (m *Monitor) rankRelay(l *link, node *protocol.Node) relayRank {
 	switch firstHop := m.links[node.Id]; {
 	case !node.IsAlive || node.Id == m.nodeID || node.Id == l.peer || node.Id == l.relay:
 		return rankUnusable
-	case firstHop == nil || !firstHop.isUsed || node.Slowness != nil:
+	case node.Slowness != nil:
+		return rankSlow
+	case firstHop == nil || !firstHop.isUsed:
 		return rankUnconnected
 	case !m.isWorkingDirectly(firstHop) || m.isTooSlowToRelay(firstHop, l):
 		return rankUnusable
+	case m.hasSlowFrames(firstHop):
+		return rankSlow
 	case node.Rack == m.state.Nodes[m.nodeID].GetRack() || node.Rack == m.state.Nodes[l.peer].GetRack():
 		return rankConnected
 	default:

@@ -60,7 +60,7 @@ func (r *relayMeasurement) isRelayFaster() bool {
 // isMeasuring ends a measurement early if its relay is down or slow too, since it says nothing about the other relays.
 func (m *Monitor) isMeasuring(l *link) bool {
 	r := &l.measurement
-	return m.now < r.endTime && (m.now-r.startTime < minBurstInterval || m.state.IsNodeAlive(r.relay) && !m.isTooSlowToRelay(m.getLink(r.relay), l))
+	return m.now < r.endTime && (m.now-r.startTime < minBurstInterval || m.state.IsNodeAlive(r.relay) && !m.hasSlowFrames(m.getLink(r.relay)))
 }
 
 // canStartBurst bounds the probes' load: only a burst that has found a faster relay is followed by another at once.
@@ -70,8 +70,12 @@ func (m *Monitor) canStartBurst() bool {
 
 // isTooSlowToRelay reports whether a frame is arriving on l, and a recent one on firstHop was not much faster.
 func (m *Monitor) isTooSlowToRelay(firstHop, l *link) bool {
-	return m.now-l.frameTime < pingDelay && firstHop.frameTime != 0 && m.now-firstHop.frameTime < maxBurstInterval &&
-		firstHop.frameRate < relayRateFactor*l.frameRate
+	return m.now-l.frameTime < pingDelay && m.hasSlowFrames(firstHop) && firstHop.frameRate < relayRateFactor*l.frameRate
+}
+
+// hasSlowFrames reports whether a frame has arrived slowly on l within maxBurstInterval.
+func (m *Monitor) hasSlowFrames(l *link) bool {
+	return l.frameTime != 0 && m.now-l.frameTime < maxBurstInterval
 }
 
 func (m *Monitor) startMeasurement(l *link) {

@@ -41,3 +41,30 @@ func TestBottleneckAtTheReceiverKeepsDirectPathsAndLimitsBursts(t *testing.T) {
 		}
 	}
 }
+
+func TestIdleRelayIsPreferredToOneWithSlowFramesOfAHigherRate(t *testing.T) {
+	n := newNetwork(4, 4)
+	receiver := n.nodes[1]
+	delete(receiver.links, 4)
+	for range 20 {
+		receiver.HandleFrameProgress(3, 1_250_000)
+		receiver.HandleFrameProgress(2, 125_000)
+		n.advanceTime(50 * time.Millisecond)
+	}
+	if relay := receiver.GetRelay(2); relay != 4 {
+		t.Errorf("relay=%d, expected the unconnected node 4", relay)
+	}
+}
+
+func TestNodeWithSlowFramesRelaysIfNoOtherCan(t *testing.T) {
+	n := newNetwork(4, 4)
+	receiver := n.nodes[1]
+	n.cutLinks([2]protocol.NodeID{1, 2}, [2]protocol.NodeID{2, 4})
+	receiver.sendRequest(2)
+	for deadline := n.now + time.Minute; receiver.pendingPeers[2] && n.now < deadline; n.advanceTime(pingDelay) {
+		receiver.HandleFrameProgress(3, 1_250_000)
+	}
+	if relay := receiver.GetRelay(2); relay != 3 {
+		t.Errorf("relay=%d, expected 3", relay)
+	}
+}
