@@ -1,12 +1,14 @@
-# A repeated `_forcemerge` fails for space that only the flush reserve holds
+# A repeated `_forcemerge` failed for space that only the flush reserve held
 
-**Found by** a model-run test of the fixes, at `7d87361`. This is the rest of `journal/bug-flush-reserve-fails-force-merge.md`. It loses no data, and a further request succeeds.
+**Found by** a model-run test of the fixes, at `7d87361`. This is the rest of [an earlier fix](bug-flush-reserve-fails-force-merge.md). It lost no data.
 
-- **Promise:** D18: only a merge whose output does not fit fails `_forcemerge`.
-- **Cause (from reading):** `run.lackOfSpaceTime` in `internal/engine/storage/merge_scheduler.go` is never reset. After one real lack of space, a later forced merge that starts with the same run reports its first measurement, which still includes `flush-reserve`.
-- **Steps:** `_forcemerge` fails with 130 MiB free. Write 20 MiB, free enough space (192 MiB), and repeat it.
-- **Expected:** success.
-- **Got:** "the disk lacks space for a merge" in 4 of 5 attempts. On `83201bd`, 0 of 5.
-- **Control:** without the first `_forcemerge`, 0 of 5.
+**Symptom.** `_forcemerge` failed with 130 MiB free. After 20 MiB of writes, and with enough space freed, it failed again in 4 of 5 attempts.
 
-**Open.** No fix has been tried. Its script in `tests/knownbugs` is expected to fail.
+**Cause.** A forced merge reports a lack of space only once that has lasted for `RetryInterval`, but `run.lackOfSpaceTime` was never reset. So a later request reported its first measurement, which still included `flush-reserve`.
+An ordinary merge that had waited for space had the same effect.
+
+**Fix.** The time starts again with each new `ForceMergeSeqNo`. The run's other record of a failure, `retryTime`, expires by itself.
+
+**Test.** `TestRepeatedForceMergeWaitsForItsOwnRetry` fails without the fix.
+
+**Cost.** Each request reports a real lack of space after 1 s, and logs one warning.

@@ -104,6 +104,25 @@ func TestForceMergeReportsLackOfSpaceOnlyAfterARetry(t *testing.T) {
 	requireNoError(t, waitForMerge())
 }
 
+func TestRepeatedForceMergeWaitsForItsOwnRetry(t *testing.T) {
+	const retryInterval = 200 * time.Millisecond
+	disk, random, m := newFiniteDisk(t, vfs.NewMem()), rand.New(rand.NewPCG(5, 0)), newModel(nil)
+	e := openTestEngine(t, disk, 0, func(options *Options) { options.RetryInterval = retryInterval })
+	e.CreateCopy(testShard, 1)
+	e.Apply(1, m.appendScans(random, 0, 100, 10_000))
+	e.flushThrough(t, 1, m.getSeqNo())
+	disk.setFreeSize(int64(e.store.GetSize(1)) / 2)
+	for attempt := range 2 {
+		e.Apply(1, m.appendScans(random, attempt, attempt+1, 0))
+		startTime := time.Now()
+		waitForMerge := e.startForceMerge(t, 1, m)
+		e.flushThrough(t, 1, m.getSeqNo())
+		if err := waitForMerge(); err == nil || errors.Is(err, context.DeadlineExceeded) || time.Since(startTime) < retryInterval {
+			t.Fatalf("attempt=%d: err=%v after %s, expected a lack of space after at least %s", attempt, err, time.Since(startTime), retryInterval)
+		}
+	}
+}
+
 func TestOverwritingSmallDocumentsDoesNotRewriteLargeOnes(t *testing.T) {
 	const documentCount = 2000
 	disk, random, m := newFiniteDisk(t, vfs.NewMem()), rand.New(rand.NewPCG(3, 0)), newModel(nil)
