@@ -1,10 +1,18 @@
-# One full disk refuses its shards' writes until the rebuild delay
+# One full disk refused its shards' writes until the rebuild delay
 
 **Found by** a model-run test of what [an earlier fix](bug-full-disk-stops-its-shards.md) left open.
 Another file filled the disk of one replica. The other two copies and a spare node had free space. Writes got 429 until the `--rebuild-delay` of 15 s had passed. With that node killed instead, the write after 3 s succeeded.
 
-**Cause.** A member on a full disk stays in sync, and its primary refuses writes for it. The planner moves it only after the rebuild delay.
+**Cause.** A member on a full disk stays in sync, and its primary refuses writes for it. The planner moved it only after the rebuild delay, and dropped it only after the transfer.
 
-**Why it is open.** Removing the member at once was rejected by reasoning: when all disks fill together, it would drop a copy of every shard and then fill the other disks.
+**Fix.** The planner removes such a member at once, after a handoff if it is the primary. The primary does not add a busy copy back. Three conditions must hold: the shard can spare a copy, the other members
+report available space, and so does a node that could replace it. They answer the earlier objection, that every shard would lose a copy when all disks fill together.
+Where they do not hold, the move starts at once, as for any other shard that refuses writes.
 
-**Test.** `tests/knownbugs/testdata/gaps/full-replica-disk-refuses-writes/repro.py`, which is expected to fail.
+**Not chosen.** Only starting the move at once passes the script, but a large shard would refuse writes for its whole transfer.
+Removing the member without a possible replacement would leave the shard on two copies without a time limit. Such a shard still refuses writes, and `status` names the disk.
+
+**Tests.** `TestFullMemberIsRemovedOnlyIfOtherDisksHaveSpace` and `TestCopiesLeaveADiskThatStaysFull` fail without the fix. The second had required the delay.
+
+**Cost.** Those shards acknowledge writes on two copies until the copy returns or is rebuilt. The replacement's space is not reserved, so several shards can count on the same space.
+A disk that is full for a moment can start moves. No format or message changes.

@@ -151,20 +151,56 @@ func TestFullDiskGetsNoNewCopies(t *testing.T) {
 
 func TestCopiesLeaveADiskThatStaysFull(t *testing.T) {
 	options := defaultOptions
-	options.RebuildDelay = 2 * time.Second
+	options.RebuildDelay = time.Hour
 	// With three nodes, the rack has no other one.
 	for nodeCount, expectedCount := range map[int]int{6: 0, 3: 6} {
 		h := newHarness(t, options, nodeCount, 3, 6)
-		initialCount := h.countCopies(1)
 		h.nodes[1].health = &protocol.NodeHealth{IsDiskFull: true}
-		h.runFor(options.RebuildDelay / 2)
-		if copyCount := h.countCopies(1); copyCount != initialCount {
-			t.Fatalf("copyCount=%d before the rebuild delay, expected %d", copyCount, initialCount)
-		}
-		h.runFor(2 * options.RebuildDelay)
+		h.runFor(3 * time.Second)
 		if copyCount := h.countCopies(1); copyCount != expectedCount || !h.isGreen() || !h.hasDistinctRacks() {
 			t.Fatalf("shards=%v, expected all copies in distinct racks, and %d on node 1", slices.Collect(h.state.IterateShards), expectedCount)
 		}
+	}
+}
+
+func TestFullMemberIsRemovedOnlyIfOtherDisksHaveSpace(t *testing.T) {
+	// Nodes 1 and 4 share a rack.
+	for name, test := range map[string]struct {
+		nodeCount      int
+		nearlyFullIDs  []protocol.NodeID
+		expectsRemoval bool
+	}{
+		"other disks have space":       {6, nil, true},
+		"the rack has no other node":   {3, nil, false},
+		"the replacement lacks space":  {6, []protocol.NodeID{4}, false},
+		"the other members lack space": {6, []protocol.NodeID{2, 5}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := newHarness(t, defaultOptions, test.nodeCount, 3, 6)
+			h.blocksCatchUp = true // No move can end.
+			for _, node := range h.nodeList {
+				report := &protocol.DiskReport{AvailableSize: 1 << 30}
+				if node.id == 1 || slices.Contains(test.nearlyFullIDs, node.id) {
+					report.AvailableSize = 0
+				}
+				h.leader.HandleNodeMessage(h.now, node.id, &protocol.NodeMessage{DiskReport: report})
+			}
+			if h.countPrimaries(1) == 0 || h.countPrimaries(1) == h.countCopies(1) {
+				t.Fatalf("primaryCount=%d on node 1, expected primaries and replicas", h.countPrimaries(1))
+			}
+			h.nodes[1].health = &protocol.NodeHealth{IsDiskFull: true}
+			h.runFor(500 * time.Millisecond)
+			if !h.isWritable() || !h.checkAllShards(func(shard *protocol.Shard) bool {
+				if test.expectsRemoval {
+					return !slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool { return member.NodeId == 1 })
+				}
+				return len(shard.InSync) == 3
+			}) {
+				t.Fatalf("shards=%v, expectsRemoval=%t", slices.Collect(h.state.IterateShards), test.expectsRemoval)
+			}
+			h.blocksCatchUp, h.nodes[1].health = false, nil
+			h.runUntil(3*time.Second, "every shard has its copies", h.isGreen)
+		})
 	}
 }
 

@@ -32,11 +32,6 @@ func (n *nodeEntry) acceptsCopies() bool {
 	return n.condition.IsHealthy && !n.record.IsDraining
 }
 
-// hasStayedFull reports whether the node's members must move, so that their shards accept writes again.
-func (n *nodeEntry) hasStayedFull() bool {
-	return n.condition.IsDiskFull && n.condition.NeedsRebuild
-}
-
 func (n *nodeEntry) canCatchUp() bool {
 	return n.condition.IsHealthy && !n.condition.IsSlow
 }

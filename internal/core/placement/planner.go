@@ -172,7 +172,7 @@ func (p *Planner) isSettled(shard *protocol.Shard) bool {
 		return false
 	}
 	for _, member := range shard.InSync {
-		if node := p.nodes[member.NodeId]; !p.state.IsCopyStarted(member) || !node.condition.IsUp || node.record.IsDraining || node.hasStayedFull() {
+		if node := p.nodes[member.NodeId]; !p.state.IsCopyStarted(member) || !node.condition.IsUp || node.record.IsDraining || node.condition.IsDiskFull {
 			return false
 		}
 	}

@@ -26,7 +26,9 @@ func (p *Planner) planRepairs(plan *Plan, isBusy func(protocol.ShardID) bool) {
 		case shard.PrimaryCopyId == 0:
 			doneCount = p.planInitialRound(plan, p.listQueuedUnplacedShards(isBusy))
 		case p.state.IsPrimaryAvailable(shard) && p.shards[shard.Id].primary.condition.IsUp:
-			p.planShardRepair(plan, shard)
+			if !p.planFullMemberRemoval(plan, shard) {
+				p.planShardRepair(plan, shard)
+			}
 			checkCount++
 		}
 		p.repairQueue = p.repairQueue[doneCount:]
@@ -102,7 +104,7 @@ func (p *Planner) planShardRepair(plan *Plan, shard *protocol.Shard) {
 		entry.moveSource = nil // The move's target has failed.
 	}
 	for _, member := range shard.InSync {
-		if node := p.nodes[member.NodeId]; entry.moveSource == nil && node.hasStayedFull() {
+		if node := p.nodes[member.NodeId]; entry.moveSource == nil && node.condition.IsDiskFull {
 			entry.moveSource = node
 		}
 	}
