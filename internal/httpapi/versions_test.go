@@ -84,6 +84,18 @@ func TestMaxPrimaryTermNeedsEveryNodeUpgraded(t *testing.T) {
 	client.RequireStatus(400, requestLine, "{}")
 }
 
+func TestMaxSeqNoProtectsOnlyLaterWrites(t *testing.T) {
+	client, _ := startServer(t)
+	client.RequireStatus(201, "PUT /scans/_doc/a", "{}")
+	stored := client.RequireStatus(200, "PUT /scans/_doc/a", "{}")
+	term, seqNo := stored.GetField("_primary_term").Int(), stored.GetField("_seq_no").Int()
+	const requestLine = "PUT /scans/_doc/a?version_type=external&version=%d&max_primary_term=%d&max_seq_no=%d"
+	client.RequireStatus(400, "PUT /scans/_doc/a?version_type=external&version=3&max_seq_no=9", "{}")
+	client.RequireStatus(409, fmt.Sprintf(requestLine, 3, term, seqNo-1), "{}")
+	client.RequireStatus(200, fmt.Sprintf(requestLine, 3, term, seqNo), "{}")
+	client.RequireStatus(200, fmt.Sprintf(requestLine, 4, term+1, 0), "{}")
+}
+
 func TestClockChecksAndProtectionNeedVersion3(t *testing.T) {
 	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewUnfinalizedBackend()})
 	client.RequireStatus(200, "PUT /scans", "")

@@ -1,14 +1,18 @@
 package backup
 
 import (
+	"bytes"
 	"os"
 	"os/exec"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"syncset/internal/testutil"
+	"syncset/internal/tools/client"
 	"syncset/internal/tools/devcluster"
+	"syncset/internal/tools/transfer"
 	"syncset/tests/testcluster"
 )
 
@@ -93,4 +97,86 @@ func TestRecoveryFromMistakes(t *testing.T) {
 	s.requireStatus(200, "PUT /scans/_settings", `{"index.deletion_protection": true}`)
 	s.requireStatus(200, "DELETE /scans-restored", "")
 	requireScans("4")
+}
+
+func buildTransferOptions(cluster *testcluster.Cluster, index string) transfer.Options {
+	return transfer.Options{Client: client.Options{URLs: []string{cluster.GetNodes()[0].URL}}, Index: index, RetryTimeout: time.Minute}
+}
+
+func exportLines(t *testing.T, cluster *testcluster.Cluster, index string) []byte {
+	t.Helper()
+	var lines bytes.Buffer
+	_, err := transfer.Export(t.Context(), buildTransferOptions(cluster, index), &lines)
+	testutil.RequireNoError(t, err)
+	return lines.Bytes()
+}
+
+// assertPlainImport imports lines without --keep-existing or --replace-existing.
+func assertPlainImport(t *testing.T, cluster *testcluster.Cluster, index string, lines []byte, expected transfer.ImportResult) {
+	t.Helper()
+	options := transfer.ImportOptions{Options: buildTransferOptions(cluster, index), Concurrency: 1, OnRejected: func(int, error) {}}
+	if result, err := transfer.Import(t.Context(), options, bytes.NewReader(lines)); err != nil || result != expected {
+		t.Errorf("index=%s: result is %+v and error is %v, expected %+v for the lines\n%s", index, result, err, expected, lines)
+	}
+}
+
+// The manual of release 99148f8 imports a restored index into its original without a flag.
+func TestPlainImportOfARestoredIndexKeepsLaterWrites(t *testing.T) {
+	t.Parallel()
+	cluster, s, _ := startWithRepository(t, devcluster.Options{NodeCount: 1, ControllerCount: 1})
+	for _, index := range []string{"scans", "other"} {
+		s.requireStatus(200, "PUT /"+index, `{"settings": {"number_of_shards": 2, "number_of_replicas": 0}}`)
+	}
+	const force = "?version_type=force&version="
+	for _, id := range []string{"lower", "higher", "unchanged", "deleted", "edited"} {
+		s.requireStatus(201, "PUT /scans/_doc/"+id+force+"9", `{"state": "in transit"}`)
+	}
+	s.requireStatus(201, "PUT /scans/_doc/multiline"+force+"9", "{\n}") // The import sends it without _bulk.
+	s.requireStatus(201, "PUT /scans/_doc/timestamp"+force+"1800000002", `{"state": "in transit"}`)
+	s.requireStatus(200, "PUT /_snapshot/backups/monday?wait_for_completion=true", "")
+	s.requireStatus(200, "POST /_snapshot/backups/monday/_restore?wait_for_completion=true", formatRename("scans", "scans-restored"))
+	s.requireStatus(200, "PUT /scans-restored/_doc/edited", `{"state": "corrected"}`)
+
+	// A forced version 1 gives the same record as a first write after an expiry.
+	for _, path := range []string{"lower" + force + "1", "multiline" + force + "1", "deleted" + force + "1", "edited" + force + "9", "higher"} {
+		s.requireStatus(200, "PUT /scans/_doc/"+path, `{"state": "delivered"}`)
+	}
+	s.requireStatus(200, "DELETE /scans/_doc/deleted", "")
+	s.requireStatus(200, "PUT /scans/_doc/timestamp"+force+"1800000001", `{"state": "collected"}`)
+	lines := exportLines(t, cluster, "scans-restored")
+	assertPlainImport(t, cluster, "scans", lines, transfer.ImportResult{Imported: 2, Unchanged: 1, Superseded: 1, Rejected: 3})
+	for id, state := range map[string]string{"lower": "delivered", "multiline": "delivered", "higher": "delivered", "edited": "corrected", "timestamp": "in transit"} {
+		s.requireStatus(200, "GET /scans/_doc/"+id, "", state)
+	}
+	s.requireStatus(404, "GET /scans/_doc/deleted", "")
+
+	// The positions of scans say nothing about another index.
+	for range 20 {
+		s.requireStatus(200, "POST /other/_bulk", `{"index":{"_id":"lower","version_type":"force","version":1}}`+"\n{}\n", `"errors":false`)
+	}
+	assertPlainImport(t, cluster, "other", lines, transfer.ImportResult{Imported: 7})
+}
+
+// The manual of release 99148f8 imports a recreated index into the restored one without a flag.
+func TestPlainImportIntoARestoredIndexDropsNoLineSilently(t *testing.T) {
+	t.Parallel()
+	cluster, s, _ := startWithRepository(t, devcluster.Options{NodeCount: 1, ControllerCount: 1})
+	const settings = `{"settings": {"number_of_shards": 2, "number_of_replicas": 0}}`
+	s.requireStatus(200, "PUT /scans", settings)
+	for id, version := range map[string]string{"lower": "2", "same": "2", "rewritten": "2", "timestamp": "1800000002"} {
+		s.requireStatus(201, "PUT /scans/_doc/"+id+"?version_type=external&version="+version, `{"state": "in transit"}`)
+	}
+	s.requireStatus(200, "PUT /_snapshot/backups/monday?wait_for_completion=true", "")
+	s.requireStatus(200, "DELETE /scans", "")
+	s.requireStatus(200, "PUT /scans", settings)
+	for path, state := range map[string]string{
+		"lower": "delivered", "same": "in transit", "rewritten": "delivered", "new": "collected", "timestamp?version_type=external&version=1800000001": "collected",
+	} {
+		s.requireStatus(201, "PUT /scans/_doc/"+path, `{"state": "`+state+`"}`)
+	}
+	lines := exportLines(t, cluster, "scans")
+	s.requireStatus(200, "DELETE /scans", "")
+	s.requireStatus(200, "POST /_snapshot/backups/monday/_restore?wait_for_completion=true", `{"indices": "scans"}`)
+	s.requireStatus(200, "PUT /scans/_doc/rewritten", `{"state": "returned"}`)
+	assertPlainImport(t, cluster, "scans", lines, transfer.ImportResult{Imported: 1, Superseded: 3, Rejected: 1})
 }

@@ -91,8 +91,8 @@ func hasConflict(write *protocol.Write, current *protocol.Document) bool {
 		return true
 	}
 	isOrderedByTime := current.IsLive && current.Version >= MinTimestampVersion
-	if write.Condition.IsExternal() && write.IfPosition.Term != 0 && current.Term > write.IfPosition.Term && !isOrderedByTime {
-		return true // The request's max_primary_term protects later writes, whose versions may have started again from 1.
+	if write.ProtectsPosition(current.Position) && !isOrderedByTime {
+		return true // The version of a later write may have started again from 1.
 	}
 	switch write.Condition {
 	case protocol.ConditionPosition:

@@ -79,6 +79,15 @@ type Write struct {
 	Upsert []byte
 }
 
+// ProtectsPosition reports whether the write has an external version, and must not replace a record at position.
+// IfPosition then has its max_primary_term and max_seq_no, each of which is zero if absent.
+func (w *Write) ProtectsPosition(position Position) bool {
+	if w.IfPosition.SeqNo == 0 {
+		position.SeqNo = 0
+	}
+	return w.Condition.IsExternal() && w.IfPosition.Term != 0 && position.Compare(w.IfPosition) > 0
+}
+
 // GetSize returns the write's approximate memory size in bytes.
 func (w *Write) GetSize() int {
 	return entryOverheadSize + len(w.Key) + len(w.Source) + len(w.Upsert)

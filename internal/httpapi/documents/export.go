@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"strconv"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/jsonvalue"
@@ -48,11 +49,18 @@ func (h *handlers) handleExport(call *rest.Call) error {
 	if err := reserveOutput(call, sumResultSizes(documents), 0); err != nil {
 		return err
 	}
+	state := h.catalog.GetState()
+	restoredTerm, original := state.GetRestoredTerm(index), state.FindIndexByUUID(index.Origin.GetSourceIndexUuid())
+	isOriginalNamed := original != nil && state.HasVersion(cluster.Version4) // An import of such a line needs max_seq_no.
 	for i := range documents {
 		stored := documents[i]
 		stored.Source = catalog.FilterStoredSource(call, index, stored.Source)
 		call.Output = AppendExportLine(call.Output, &stored)
+		if isOriginalNamed && stored.Term <= restoredTerm && stored.Version > 1 { // Version 1 replaces no later write anyway.
+			call.Output = addRestoredFrom(call.Output, original.Name, stored.Position)
+		}
 	}
+	call.HTTP.Response.Header.Set("X-Syncset-Restored-Term", strconv.FormatUint(restoredTerm, 10))
 	call.ContentType = "application/x-ndjson"
 	if setIndexHeaders(call, index); len(documents) > 0 {
 		call.HTTP.Response.Header.Set("X-Syncset-After", base64.RawURLEncoding.EncodeToString([]byte(documents[len(documents)-1].Key)))
@@ -67,6 +75,13 @@ func AppendExportLine(output []byte, stored *protocol.Document) []byte {
 		output = jsonvalue.AppendString(output, `,"_source_text":`, string(stored.Source))
 	}
 	return append(output, "}\n"...)
+}
+
+// addRestoredFrom marks the last line of output as the write at position in the index originalName. It uses only
+// members that the previous release's import ignores.
+func addRestoredFrom(output []byte, originalName string, position protocol.Position) []byte {
+	output = jsonvalue.AppendString(bytes.TrimSuffix(output, []byte("}\n")), `,"fields":{"_restored_from":`, originalName)
+	return append(appendPosition(output, `},"_seq_no":`, position), "}\n"...)
 }
 
 // appendKey opens an object with the document's _id, and its _routing if it has one.

@@ -25,7 +25,7 @@ const minCopyChargedSize = 1 << 20
 // writeOptions are the options that a query string and a _bulk action line have in common.
 type writeOptions struct {
 	version, ifSeqNo, ifPrimaryTerm optionalNumber
-	maxPrimaryTerm                  optionalNumber
+	maxPrimaryTerm, maxSeqNo        optionalNumber
 	versionType                     string
 	isCreate                        bool
 	requiresAlias                   bool
@@ -55,6 +55,8 @@ func (o *writeOptions) setOption(name, value string) (isKnown bool, err error) {
 		err = o.ifPrimaryTerm.parseText(name, value)
 	case "max_primary_term":
 		err = o.maxPrimaryTerm.parseText(name, value)
+	case "max_seq_no":
+		err = o.maxSeqNo.parseText(name, value)
 	case "retry_on_conflict": // An update is atomic on the primary, so it never needs a retry.
 		err = new(optionalNumber).parseText(name, value)
 	case "version_type":
@@ -144,6 +146,8 @@ func setCondition(write *protocol.Write, options *writeOptions, isBulkItem bool)
 	switch {
 	case options.maxPrimaryTerm.isSet && (options.maxPrimaryTerm.value == 0 || !isExternal || options.versionType == "force"):
 		return rest.NewValidationError("[max_primary_term] must be positive, and requires an external [version_type]")
+	case options.maxSeqNo.isSet && !options.maxPrimaryTerm.isSet:
+		return rest.NewValidationError("[max_seq_no] requires [max_primary_term]")
 	case !hasVersion && !hasPosition:
 	case write.Action == protocol.ActionCreate && options.versionType == "force" && options.version.isSet && !hasPosition:
 		write.Condition, write.Version = protocol.ConditionForce, options.version.value
@@ -163,6 +167,9 @@ func setCondition(write *protocol.Write, options *writeOptions, isBulkItem bool)
 		return rest.NewValidationError("[version] and an external [version_type] require each other. to compare and set, use [if_seq_no] and [if_primary_term]")
 	case hasVersion:
 		write.Condition, write.Version, write.IfPosition.Term = protocol.ConditionExternal, options.version.value, options.maxPrimaryTerm.value
+		if options.maxSeqNo.isSet {
+			write.IfPosition.SeqNo = options.maxSeqNo.value + protocol.FirstWriteSeqNo
+		}
 		switch options.versionType {
 		case "external_gte":
 			write.Condition = protocol.ConditionExternalGTE

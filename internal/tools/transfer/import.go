@@ -53,6 +53,10 @@ type importer struct {
 	options ImportOptions
 	mutex   sync.Mutex
 	result  ImportResult
+	// restoredTermOnce guards the results of fetchRestoredTerm, which few imports need.
+	restoredTermOnce  sync.Once
+	restoredTerm      uint64
+	restoredTermError error
 }
 
 // Import stores the documents of input. Every write sets its version, so repeating an import changes

@@ -28,6 +28,10 @@ type record struct {
 	source           string
 	// index is the line's _index, or empty.
 	index string
+	// restoredFrom is empty except on a line from a restored index. It names the index in which the document was
+	// written with seqNo and primaryTerm.
+	restoredFrom       string
+	seqNo, primaryTerm uint64
 	// maxPrimaryTerm is zero except on a line of `syncset salvage`, which replaces no write of a later term.
 	maxPrimaryTerm uint64
 }
@@ -94,9 +98,14 @@ func parseEnvelope(object gjson.Result) (parsed record, err error) {
 			if nested := value.Get("_routing"); nested.Exists() {
 				routing = nested
 			}
+			parsed.restoredFrom = value.Get("_restored_from").Str
 		case "_index":
 			parsed.index = value.Str
-		case "_type", "_score", "_seq_no", "_primary_term", "_ignored", "found", "sort": // A hit or a get result has these.
+		case "_seq_no":
+			parsed.seqNo = value.Uint()
+		case "_primary_term":
+			parsed.primaryTerm = value.Uint()
+		case "_type", "_score", "_ignored", "found", "sort": // A hit or a get result has these.
 		case "_version":
 			version = value
 		case "_max_primary_term":

@@ -12,7 +12,6 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"syncset/internal/core/document"
 	"syncset/internal/httpapi/jsonvalue"
 	"syncset/internal/tools/client"
 )
@@ -122,14 +121,26 @@ func (o *ImportOptions) selectOperation() (action, versionType string) {
 	}
 }
 
+// getPositionLimits returns the parameters that keep r from replacing a later write with a lower version.
+func (m *importer) getPositionLimits(r *record) map[string]uint64 {
+	switch {
+	case m.options.KeepsExisting || m.options.ReplacesExisting:
+	case r.restoredFrom == m.options.Index:
+		return map[string]uint64{"max_primary_term": r.primaryTerm, "max_seq_no": r.seqNo}
+	case r.maxPrimaryTerm != 0:
+		return map[string]uint64{"max_primary_term": r.maxPrimaryTerm}
+	}
+	return nil
+}
+
 func (m *importer) sendBulk(ctx context.Context, records []record) ([]error, error) {
 	var body []byte
 	action, versionType := m.options.selectOperation()
 	for _, r := range records {
 		body = r.appendIdentity(fmt.Appendf(body, `{%q:`, action))
 		body = fmt.Appendf(body, `,"version_type":%q,"version":%s`, versionType, r.getVersion())
-		if r.maxPrimaryTerm != 0 && versionType == "external" {
-			body = jsonvalue.AppendUint(body, `,"max_primary_term":`, r.maxPrimaryTerm)
+		for name, limit := range m.getPositionLimits(&r) {
+			body = fmt.Appendf(body, `,%q:%d`, name, limit)
 		}
 		body = append(append(append(body, "}}\n"...), r.source...), '\n')
 	}
@@ -147,8 +158,8 @@ func (m *importer) sendSingle(ctx context.Context, records []record) ([]error, e
 	r := records[0]
 	action, versionType := m.options.selectOperation()
 	query := url.Values{"op_type": {action}, "version_type": {versionType}, "version": {r.getVersion()}}
-	if r.maxPrimaryTerm != 0 && versionType == "external" {
-		query.Set("max_primary_term", fmt.Sprint(r.maxPrimaryTerm))
+	for name, limit := range m.getPositionLimits(&r) {
+		query.Set(name, fmt.Sprint(limit))
 	}
 	if r.routing != "" {
 		query.Set("routing", r.routing)
@@ -172,56 +183,4 @@ func (m *importer) fetchItems(ctx context.Context, endpoint string, body []byte,
 
 func newItemError(statusCode int, failure gjson.Result) error {
 	return &client.StatusError{StatusCode: statusCode, Type: failure.Get("type").Str, Reason: failure.Get("reason").Str}
-}
-
-// classifyConflicts reads the stored documents, so that no line with other content is dropped silently.
-func (m *importer) classifyConflicts(ctx context.Context, conflicts []record) error {
-	if len(conflicts) == 0 {
-		return nil
-	}
-	body := []byte(`{"docs":[`)
-	for _, r := range conflicts {
-		body = append(r.appendIdentity(jsonvalue.AppendSeparator(body)), '}')
-	}
-	body = append(body, "]}"...)
-	var documents []gjson.Result
-	err := m.retryOperation(ctx, func() (err error) {
-		documents, err = m.fetchItems(ctx, "/_mget", body, "docs", len(conflicts))
-		for _, stored := range documents {
-			if failure := stored.Get("error"); failure.Get("type").Str == "illegal_argument_exception" {
-				return newItemError(http.StatusBadRequest, failure)
-			} else if failure.Exists() {
-				return fmt.Errorf("_mget item failed: %s", failure.Raw)
-			}
-		}
-		return err
-	})
-	// The stored documents can exceed the limit of one result, whatever the size of the lines.
-	if status := client.GetStatusCode(err); len(conflicts) > 1 && (status == http.StatusBadRequest || status == http.StatusRequestEntityTooLarge) {
-		if err := m.classifyConflicts(ctx, conflicts[:len(conflicts)/2]); err != nil {
-			return err
-		}
-		return m.classifyConflicts(ctx, conflicts[len(conflicts)/2:])
-	}
-	if err != nil {
-		return fmt.Errorf("compare with the stored documents: %w", err)
-	}
-	for i, stored := range documents {
-		r, storedVersion := conflicts[i], stored.Get("_version").Uint()
-		isSuperseded, isUnchanged := r.version != "" && storedVersion > gjson.Parse(r.version).Uint(), haveSameTokens(stored.Get("_source").Raw, r.source)
-		switch {
-		case !stored.Get("found").Bool():
-			m.rejectLine(r.lineNumber, fmt.Errorf("id %q was deleted at the same or a higher version; to restore it, import an export line with a higher _version", r.id))
-		case isSuperseded && !isUnchanged && r.index != "" && r.index != m.options.Index && storedVersion < document.MinTimestampVersion:
-			m.rejectLine(r.lineNumber, fmt.Errorf("id %q holds a different document with _version %d, which is kept; this line is from the index %q and may be newer, "+
-				"because internal versions start at 1 in each index; if it is, import it with --replace-existing", r.id, storedVersion, r.index))
-		case isSuperseded:
-			m.incrementCounter(&m.result.Superseded)
-		case isUnchanged:
-			m.incrementCounter(&m.result.Unchanged)
-		default:
-			m.rejectLine(r.lineNumber, fmt.Errorf("id %q already holds a different document, which is kept", r.id))
-		}
-	}
-	return nil
 }

@@ -1,0 +1,113 @@
+package transfer
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+
+	"github.com/tidwall/gjson"
+
+	"syncset/internal/core/document"
+	"syncset/internal/httpapi/jsonvalue"
+	"syncset/internal/tools/client"
+)
+
+// classifyConflicts reads the stored documents, so that no line with other content is dropped silently.
+func (m *importer) classifyConflicts(ctx context.Context, conflicts []record) error {
+	if len(conflicts) == 0 {
+		return nil
+	}
+	body := []byte(`{"docs":[`)
+	for _, r := range conflicts {
+		body = append(r.appendIdentity(jsonvalue.AppendSeparator(body)), '}')
+	}
+	body = append(body, "]}"...)
+	var documents []gjson.Result
+	err := m.retryOperation(ctx, func() (err error) {
+		documents, err = m.fetchItems(ctx, "/_mget", body, "docs", len(conflicts))
+		for _, stored := range documents {
+			if failure := stored.Get("error"); failure.Get("type").Str == "illegal_argument_exception" {
+				return newItemError(http.StatusBadRequest, failure)
+			} else if failure.Exists() {
+				return fmt.Errorf("_mget item failed: %s", failure.Raw)
+			}
+		}
+		return err
+	})
+	// The stored documents can exceed the limit of one result, whatever the size of the lines.
+	if status := client.GetStatusCode(err); len(conflicts) > 1 && (status == http.StatusBadRequest || status == http.StatusRequestEntityTooLarge) {
+		if err := m.classifyConflicts(ctx, conflicts[:len(conflicts)/2]); err != nil {
+			return err
+		}
+		return m.classifyConflicts(ctx, conflicts[len(conflicts)/2:])
+	}
+	if err != nil {
+		return fmt.Errorf("compare with the stored documents: %w", err)
+	}
+	for i, stored := range documents {
+		if err := m.classifyConflict(ctx, &conflicts[i], stored); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// classifyConflict takes the _mget result of the record's key.
+func (m *importer) classifyConflict(ctx context.Context, r *record, stored gjson.Result) error {
+	storedVersion := stored.Get("_version").Uint()
+	isSuperseded, isUnchanged := r.version != "" && storedVersion > gjson.Parse(r.version).Uint(), haveSameTokens(stored.Get("_source").Raw, r.source)
+	isFromSnapshot, otherHistory := r.restoredFrom == m.options.Index, ""
+	if isSuperseded && !isUnchanged && storedVersion < document.MinTimestampVersion && !isFromSnapshot {
+		var err error
+		if otherHistory, err = m.describeOtherHistory(ctx, r, stored.Get("_primary_term").Uint()); err != nil {
+			return err
+		}
+	}
+	switch isFound := stored.Get("found").Bool(); {
+	case !isFound && isFromSnapshot:
+		m.rejectLine(r.lineNumber, fmt.Errorf("id %q was deleted after the snapshot; to restore it, import this line with --keep-existing", r.id))
+	case !isFound:
+		m.rejectLine(r.lineNumber, fmt.Errorf("id %q was deleted at the same or a higher version; to restore it, import an export line with a higher _version", r.id))
+	case otherHistory != "":
+		m.rejectLine(r.lineNumber, fmt.Errorf("id %q holds a different document with _version %d, which is kept; %s and may be newer, "+
+			"because internal versions start at 1 in each index; if it is, import it with --replace-existing", r.id, storedVersion, otherHistory))
+	case isSuperseded:
+		m.incrementCounter(&m.result.Superseded)
+	case isUnchanged:
+		m.incrementCounter(&m.result.Unchanged)
+	case isFromSnapshot:
+		m.rejectLine(r.lineNumber, fmt.Errorf("id %q holds a different document with _version %d, which was written after the snapshot and is kept; "+
+			"if that was a late write with an older external version, import this line with --replace-existing", r.id, storedVersion))
+	default:
+		m.rejectLine(r.lineNumber, fmt.Errorf("id %q already holds a different document, which is kept", r.id))
+	}
+	return nil
+}
+
+// describeOtherHistory returns why the record's version may not be comparable with that of the stored document,
+// which has storedTerm, or "" if no reason is known.
+func (m *importer) describeOtherHistory(ctx context.Context, r *record, storedTerm uint64) (string, error) {
+	if r.index != "" && r.index != m.options.Index {
+		return fmt.Sprintf("this line is from the index %q", r.index), nil
+	}
+	m.restoredTermOnce.Do(func() { m.restoredTerm, m.restoredTermError = m.fetchRestoredTerm(ctx) })
+	if m.restoredTerm != 0 && storedTerm <= m.restoredTerm {
+		return "that document is from a snapshot, whereas this line may be from a recreated index", nil
+	}
+	return "", m.restoredTermError
+}
+
+// fetchRestoredTerm returns the result of State.GetRestoredTerm, or 0 from a node of an earlier release.
+func (m *importer) fetchRestoredTerm(ctx context.Context) (term uint64, err error) {
+	err = m.retryOperation(ctx, func() error {
+		response, err := m.sendRequest(ctx, http.MethodGet, "/_syncset/export/"+m.escapedIndex+"?size=1", nil)
+		if err == nil {
+			term = gjson.Parse(response.Header.Get("X-Syncset-Restored-Term")).Uint()
+		}
+		return err
+	})
+	if err != nil && client.GetStatusCode(err) != http.StatusBadRequest { // An index without _source gets 400.
+		return 0, fmt.Errorf("check whether the index was restored: %w", err)
+	}
+	return term, nil
+}
