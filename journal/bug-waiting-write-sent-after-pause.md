@@ -9,13 +9,21 @@ That run was not traced. The likely order is that the node read the requests jus
 
 **A wrong guess** in the earlier fix was that only the instant between a check and the sending remained.
 
-**Fix.** A write also has its deadline on the real clock. After it, a batch that no attempt may have applied gets 503 instead of being sent.
+**Fix.** A write also has its deadline on the real clock. After it no attempt is sent, and the write gets 503, or 500 if an earlier attempt may have been applied.
 
-**What remains.** An attempt that was already sent is still repeated, because its outcome is unknown either way. A write whose client disconnected is still sent if its `timeout` has not passed.
-Under load, a model-run test still saw 7 deleted documents return in 24 pauses, against 17 in 12 before the fix. Those were not traced.
+**The first fix was incomplete.** Under load, deleted documents still returned. A build that printed each attempt showed 17 in 60 pauses, with three causes:
+
+| Cause | State |
+|---|---|
+| 9 were repetitions of an attempt in doubt, 0.3 to 0.8 s after the deadline. The first fix exempted them, "because the outcome is unknown either way". But the first attempt had usually ended with the paused node's own primary, and only the repetition wrote | Fixed. A node promises to retry only until `timeout` |
+| Some repetitions had a time from before the pause. The event loop read the clock before it waited for its inputs, so a state from after the pause could get that time | Fixed: it reads the clock afterwards |
+| The rest were sent within the timeout, and the pause caught them before the socket | Not a broken promise |
+
+**What remains** is a message in transit, which any network can delay too. Its request has no response yet, so it is concurrent with the deletion, and the history is linearizable.
+The manual of `99148f8` calls that an unknown outcome, and says that a retry can recreate a deleted scan. An external version prevents it.
 
 **Elsewhere.** Reads change nothing. Administrative changes do not pass through the data plane.
 
-**Test.** `TestWriteIsNotSentAfterAPauseBeyondItsTimeout` fails without the fix.
+**Test.** `TestWriteIsNotSentAfterAPauseBeyondItsTimeout`, `TestWriteInDoubtIsNotRepeatedAfterAPauseBeyondItsTimeout` and `TestIterationTimeFollowsItsInputs` each fail without their fix.
 
-**Cost.** One comparison per attempt. After a pause or starvation beyond their timeout, unsent writes get 503 instead of a late success.
+**Cost.** One comparison per attempt. After a pause or starvation beyond their timeout, writes get 503 or 500 instead of a late success.

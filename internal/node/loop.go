@@ -67,9 +67,9 @@ func (l *eventLoop) run() {
 
 // runIteration returns the uptime at which the next iteration is due without any input.
 func (l *eventLoop) runIteration() time.Duration {
-	now := time.Now()
 	l.inbox.swapInputs(&l.taken)
 	l.taken.IsShortOfCPU = l.control.IsShortOfCPU()
+	now := time.Now() // No input that followed a pause may get a time from before it.
 	l.observer.beginIteration(now, &l.taken.Inputs)
 	l.plane.Step(time.Duration(getUptime(now)), &l.taken.Inputs)
 	for _, function := range l.taken.functions {

@@ -20,7 +20,7 @@ const (
 type Call struct {
 	Request  *protocol.Request
 	Deadline time.Duration
-	// SendDeadline, unless zero, is the deadline on the driver's clock, which includes pauses. No write is first sent after it.
+	// SendDeadline, unless zero, is the deadline on the driver's clock, which includes pauses. No attempt of a write is sent after it.
 	SendDeadline time.Duration
 	// IsBulk gives the call the lower priority of flowcontrol.Credits.
 	IsBulk bool
@@ -87,7 +87,7 @@ func (f *Forwarder) sendAttempt(call *Call) {
 		return
 	}
 	// The client may have repeated the write elsewhere during a pause, and deleted the document since.
-	if call.SendDeadline != 0 && f.driverTime >= call.SendDeadline && call.Request.Read == nil && call.inDoubtSince == 0 {
+	if call.SendDeadline != 0 && f.driverTime >= call.SendDeadline && call.Request.Read == nil {
 		if call.isOverloaded {
 			f.failCall(call, protocol.OutcomeOverloaded)
 		} else {

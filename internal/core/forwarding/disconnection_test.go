@@ -32,3 +32,21 @@ func TestRetriesEndWhenTheClientDisconnects(t *testing.T) {
 		}
 	}
 }
+
+func TestWriteInDoubtIsNotRepeatedAfterAPauseBeyondItsTimeout(t *testing.T) {
+	const timeout = 8 * time.Second
+	for pauseDuration, expectedAttemptCount := range map[time.Duration]int{timeout / 2: 2, timeout: 1} {
+		f := newCreditFixture()
+		call := f.submitWrites(1, timeout)
+		call.SendDeadline = timeout
+		f.SetDriverTime(pauseDuration)
+		f.HandlePeerDown(1)
+		f.advanceTime(f.options.MaxBackoff)
+		if len(f.attempts) != expectedAttemptCount {
+			t.Errorf("pauseDuration=%v: attemptCount=%d, expected %d", pauseDuration, len(f.attempts), expectedAttemptCount)
+		}
+		if outcome := call.Request.WriteResults[0].Outcome; pauseDuration == timeout && (len(f.completed) != 1 || outcome != protocol.OutcomeUnknown) {
+			t.Errorf("completedCount=%d and outcome=%d, expected 1 and OutcomeUnknown", len(f.completed), outcome)
+		}
+	}
+}
