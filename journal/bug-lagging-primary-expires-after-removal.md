@@ -5,7 +5,7 @@
 
 **Cause.** The node replayed each missed state, and acted on ticks that preceded the change of the settings.
 
-**Fix.** A due expiry waits for a barrier, and is then decided again from the state that the barrier confirmed. A barrier that takes over two failure timeouts (1.2 s) is replaced, because its reply may have waited behind a partition too.
+**Fix.** A due expiry waits for a barrier, and is then decided again from the state that the barrier confirmed. A barrier that takes over two failure timeouts (1.2 s) is replaced, because its reply may have waited behind a partition too. [A later fix](bug-slow-barrier-stops-expiry.md) covers slow links.
 
 **Elsewhere.** Closing a partition on an old tick removes nothing. Stamps already use a barrier. Purges of tombstones depend on no cluster setting.
 

@@ -35,7 +35,7 @@ func (p *primary) queueConfirmation(waiting pendingPrimaryCheck) {
 }
 
 func (p *primary) releaseConfirmations() {
-	if len(p.inheritedReads) > 0 && p.isNoopCommitted() && !p.hasOutdatedExpiry() {
+	if len(p.inheritedReads) > 0 && p.isNoopCommitted() && !p.hasOutdatedExpiry() && !p.isHeldForExpiry() {
 		for i := range p.inheritedReads {
 			p.startRead(&p.inheritedReads[i])
 		}
@@ -61,7 +61,7 @@ func (p *primary) releaseConfirmations() {
 			p.acknowledgeBatch(&waiting.batch)
 		case waiting.read == nil:
 			p.uncommitted = append(p.uncommitted, waiting.batch)
-		case p.touchesInheritedEntries(waiting.read), p.hasOutdatedExpiry():
+		case p.touchesInheritedEntries(waiting.read), p.hasOutdatedExpiry(), p.isHeldForExpiry():
 			p.inheritedReads = append(p.inheritedReads, *waiting)
 		default:
 			p.startRead(waiting)

@@ -15,6 +15,8 @@ const (
 	driftDivisor = 256
 	// closePhaseMultiplier spreads consecutive shard ids over a partition's span, and with them the rewrites.
 	closePhaseMultiplier = 0x9E3779B97F4A7C15
+	// maxExpiryHoldFactor bounds retentionState.expiryHoldDuration, in read timeouts.
+	maxExpiryHoldFactor = 4
 )
 
 // retentionState lets a primary close, stamp and expire partitions. Each step is a log entry, so all copies
@@ -36,6 +38,8 @@ type retentionState struct {
 	// expiryBarrierID is the barrier that a due expiry has awaited since expiryBarrierTime, or zero.
 	expiryBarrierID   uint64
 	expiryBarrierTime time.Duration
+	// expiryHoldDuration is how long that barrier stays valid beyond the read timeout. Requests wait meanwhile.
+	expiryHoldDuration time.Duration
 }
 
 func (p *primary) loadRetentionState() {
@@ -59,7 +63,7 @@ func (m *CopyManager) applyRetentionClock() {
 		for _, index := range indices {
 			if p := c.primary; p != nil && !p.isSealed() && c.shardID-index.FirstShardId < uint64(index.Settings.ShardCount) {
 				if p.retention.expiryBarrierID == 0 && p.findDueCloseSeqNo(index) != 0 {
-					p.awaitExpiryBarrier()
+					p.awaitExpiryBarrier(0)
 				}
 				p.closeDuePartition(index.GetRetention() / partitionCount)
 			}
@@ -79,20 +83,31 @@ func (p *primary) findDueCloseSeqNo(index *protocol.Index) (closeSeqNo uint64) {
 	return closeSeqNo
 }
 
-func (p *primary) awaitExpiryBarrier() {
-	p.retention.expiryBarrierID, p.retention.expiryBarrierTime = p.manager.GetNextBarrierID(), p.manager.now
+func (p *primary) awaitExpiryBarrier(holdDuration time.Duration) {
+	r := &p.retention
+	r.expiryBarrierID, r.expiryBarrierTime, r.expiryHoldDuration = p.manager.GetNextBarrierID(), p.manager.now, holdDuration
 	p.markDirty()
+}
+
+// isHeldForExpiry reports whether requests wait for a slow barrier. The retention may have been removed since the leader
+// answered it, so its expiry must not remove a document that a later request has seen.
+func (p *primary) isHeldForExpiry() bool {
+	r := &p.retention
+	excess := p.manager.now - r.expiryBarrierTime - p.manager.getReadTimeout()
+	return r.expiryBarrierID != 0 && excess > 0 && excess <= r.expiryHoldDuration
 }
 
 // expireAfterBarrier acts only on a state that a recent barrier has confirmed. A node that was cut off receives the ticks
 // that it missed before the change that has raised or removed the retention since, and may receive an old reply too.
+// After a late reply the next barrier gets as much more time, because the link may be slow.
 func (p *primary) expireAfterBarrier() {
 	m, r := p.manager, &p.retention
 	if r.expiryBarrierID == 0 {
 		return
 	}
-	if m.now-r.expiryBarrierTime > m.getReadTimeout() {
-		p.awaitExpiryBarrier()
+	isHeld := p.isHeldForExpiry()
+	if elapsed := m.now - r.expiryBarrierTime; r.expiryBarrierID <= m.barriers.confirmedID && elapsed > m.getReadTimeout() && !isHeld {
+		p.awaitExpiryBarrier(min(elapsed, maxExpiryHoldFactor*m.getReadTimeout()))
 	}
 	if r.expiryBarrierID > m.barriers.confirmedID {
 		m.RequestBarrier()
@@ -100,6 +115,9 @@ func (p *primary) expireAfterBarrier() {
 	}
 	if r.expiryBarrierID = 0; !p.isSealed() {
 		p.expireDuePartitions(m.state.FindIndexByShard(p.shardID))
+	}
+	if isHeld {
+		r.expiryRetention = 0 // Reads wait until the expiry is applied.
 	}
 }
 
