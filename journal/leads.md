@@ -39,7 +39,7 @@ Model-run tests of that release left leads: suspicions that were seen once, or o
 | Requests | `sumNanoseconds` wraps | Only read | It is still an `int64`, which holds 292 years of summed latency |
 | Requests | `sort=_id:desc,_doc` gets 400 | Reproduced and [fixed](bug-sort-list-in-url-refused.md) | opensearch-js sends this form |
 | Requests | A filter of exactly 4,096 bytes is refused | Reproduced and [fixed](bug-filter-at-limit-refused.md) | |
-| Requests | Two sources of 16 MiB from one shard are refused | Reproduced, unchanged | The documented limit of 32 MiB per shard counts the keys too |
+| Requests | Two sources of 16 MiB from one shard are refused | Reproduced and [fixed](bug-two-largest-sources-refused.md) | |
 | Requests | Bodies of 16 to 64 KiB count as large | Reproduced and [fixed](bug-medium-bodies-count-as-large.md) | |
 | Access | `RepositoryPrepareRestore` may send administrators' hashes to a gateway | Not reproduced | Gateways without `admin:*` refused snapshot listings. No restore or raw query was sent; by reading, `handleQuery` refuses them |
 | Access | A gateway can use another sender's request id | Reproduced and [fixed](bug-gateway-falsifies-retry.md) | Only in unit tests, since it needs a modified gateway. Half of the fix needs `finalize-upgrade` |

@@ -13,6 +13,9 @@ import (
 // documentOverheadSize approximates the encoded size of a document without its key and source.
 const documentOverheadSize = 48
 
+// maxResultSizeWithKeys leaves space for the keys of the largest search beside its sources, and is below the limit of a frame.
+const maxResultSizeWithKeys = protocol.MaxReadResultSize + 16<<20
+
 // ErrNeedsScan is the error of a bounded read or lookup that visits many bytes, or would wait for their memory.
 var ErrNeedsScan = table.ErrNotBounded
 
@@ -30,6 +33,10 @@ type readMode struct {
 
 func getDocumentSize(document *protocol.Document) int {
 	return documentOverheadSize + len(document.Key) + len(document.Source)
+}
+
+func isResultTooLarge(keySize, sourceSize int) bool {
+	return sourceSize > protocol.MaxReadResultSize || keySize+sourceSize > maxResultSizeWithKeys
 }
 
 // Lookup returns the stored document or tombstone for each write. Only ActionUpdate gets a Source.
@@ -133,17 +140,17 @@ func (e *Engine) readKeys(copyID protocol.CopyID, read *protocol.Read, mode read
 	for i, key := range read.Keys {
 		documents[i].Key = key
 	}
-	resultSize, omittedSize := 0, 0
+	keySize, returnedSize, omittedSize := 0, 0, 0
 	return documents, e.loadDocuments(copyID, documents, mode, func(index, sourceSize int, _ bool) (needsSource bool, err error) {
-		resultSize += documentOverheadSize + len(read.Keys[index])
+		keySize += documentOverheadSize + len(read.Keys[index])
 		if !read.OmitsSource {
-			resultSize += sourceSize
+			returnedSize += sourceSize
 		} else if sourceSize <= e.options.LargeChunkSize {
 			omittedSize += sourceSize // It was decompressed with its chunk.
 		}
-		if resultSize > protocol.MaxReadResultSize {
+		if isResultTooLarge(keySize, returnedSize) {
 			return false, errResultTooLarge
-		} else if mode.isBounded && resultSize+omittedSize > e.options.maxBoundedKeysSize {
+		} else if mode.isBounded && keySize+returnedSize+omittedSize > e.options.maxBoundedKeysSize {
 			return false, ErrNeedsScan
 		}
 		return !read.OmitsSource, nil

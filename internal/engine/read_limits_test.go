@@ -130,3 +130,18 @@ func TestSmallRecordsBesideLargeOnesAreReadWithoutThem(t *testing.T) {
 		m.checkRead(t, e, 1, exportAll)
 	}
 }
+
+func TestKeysDoNotCountTowardTheLimitOfSources(t *testing.T) {
+	e, m := openEngineWithCopy(t, 0)
+	keys := []protocol.Key{protocol.NewKey("parcel", "1"), protocol.NewKey("parcel", "2")}
+	for _, key := range keys {
+		e.Apply(1, m.appendWrite(key, make([]byte, protocol.MaxSourceSize)))
+	}
+	e.flushThrough(t, 1, m.getSeqNo())
+	for _, read := range []protocol.Read{{Keys: keys}, {Kind: protocol.ReadSearch, Limit: 10}, {Kind: protocol.ReadSearch, Routing: "parcel", Limit: 10}} {
+		result, err := e.Read(1, &read)
+		requireNoError(t, err)
+		requireEqual(t, "documentCount", len(result.Documents), len(keys))
+		m.checkRead(t, e, 1, &read)
+	}
+}

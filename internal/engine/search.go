@@ -53,7 +53,7 @@ func (e *Engine) searchDocuments(copyID protocol.CopyID, read *protocol.Read, mo
 		}
 		totalCount++
 		collector.addMatch(document, v.tables.IsImmutable())
-		return collector.keySize <= protocol.MaxReadResultSize
+		return collector.keySize <= maxResultSizeWithKeys
 	})
 	if err == nil && mode.isBounded && visitedSize > e.options.maxBoundedSearchSize {
 		err = ErrNeedsScan
@@ -125,7 +125,7 @@ func (c *hitCollector) addMatch(document *protocol.Document, isImmutable bool) {
 		}
 	}
 	c.keySize += documentOverheadSize + len(document.Key)
-	if len(c.hits) >= 2*int(c.read.Limit) || c.keySize > protocol.MaxReadResultSize {
+	if len(c.hits) >= 2*int(c.read.Limit) || c.keySize > maxResultSizeWithKeys {
 		c.truncateHits()
 	}
 }
@@ -143,13 +143,13 @@ func (c *hitCollector) truncateHits() {
 // finishHits sorts the hits and loads their missing sources from v.
 func (c *hitCollector) finishHits(v *view) error {
 	c.truncateHits()
-	resultSize := 0
+	sourceSize := 0
 	var incomplete map[protocol.Key]*protocol.Document
 	if c.lacksSources {
 		incomplete = map[protocol.Key]*protocol.Document{}
 	}
 	for i := range c.hits {
-		resultSize += getDocumentSize(&c.hits[i])
+		sourceSize += len(c.hits[i].Source)
 		if c.lacksSources && c.hits[i].Source == nil {
 			incomplete[c.hits[i].Key] = &c.hits[i]
 		}
@@ -158,17 +158,17 @@ func (c *hitCollector) finishHits(v *view) error {
 		needsSource := func(document *protocol.Document, _ int) bool { return incomplete[document.Key] != nil }
 		err := v.scanDocuments("", needsSource, func(document *protocol.Document, _ []byte) bool {
 			if hit := incomplete[document.Key]; hit != nil {
-				resultSize += len(document.Source)
+				sourceSize += len(document.Source)
 				*hit = c.memory.cloneDocument(document)
 				delete(incomplete, document.Key)
 			}
-			return len(incomplete) > 0 && resultSize <= protocol.MaxReadResultSize
+			return len(incomplete) > 0 && !isResultTooLarge(c.keySize, sourceSize)
 		})
 		if err != nil {
 			return err
 		}
 	}
-	if resultSize > protocol.MaxReadResultSize {
+	if isResultTooLarge(c.keySize, sourceSize) {
 		return errResultTooLarge
 	}
 	return nil

@@ -108,3 +108,26 @@ func TestSearchIsRepeatedIfAHitChangesBeforeItsSourceIsRead(t *testing.T) {
 		requireField(t, response, "hits.total.value", testCase.expectedTotal)
 	}
 }
+
+func TestHitsOutsideThePageDoNotCountTowardItsSizeLimit(t *testing.T) {
+	client, backend := startServerWithScans(t)
+	var faults apitest.Faults
+	faults.InterceptExecute = func(requests []protocol.Request) error {
+		backend.SetFaults(apitest.Faults{})
+		defer backend.SetFaults(faults)
+		err := backend.Execute(requests, 0)
+		for i := range requests { // A shard can return two sources.
+			if !requests[i].Read.OmitsSource && len(requests[i].ReadResult.Documents) > 2 {
+				apitest.SetOutcome(&requests[i], protocol.OutcomeTooLarge)
+			}
+		}
+		return err
+	}
+	for number := range 4 {
+		client.RequireStatus(201, fmt.Sprintf("PUT /scans/_doc/large-%d?routing=large", number), fmt.Sprintf(`{"n":%d}`, number))
+	}
+	backend.SetFaults(faults)
+	const query = `{"query":{"term":{"_routing":"large"}}}`
+	requireField(t, client.RequireStatus(200, "POST /scans/_search?from=1&size=2", query), "hits.hits.#._source.n", "[1,2]")
+	client.RequireStatus(400, "POST /scans/_search?size=3", query)
+}

@@ -17,21 +17,30 @@ var errHitChanged = errors.New("a hit was written again before its source was re
 //
 // A scan of several shards first finds the hits, and then reads the sources of only those on the page. If one has
 // changed in between, the shards are scanned again with their sources, so each shard's hits are from one moment.
+// Any other search does so only if its sources exceed a limit, since a shard also returns hits that are not on the page.
 func (h *handlers) executeReads(call *rest.Call, s *search, reads []shardRead, checksCatalog bool) (searchResult, error) {
 	needsSource := s.selection.needsSource()
-	if len(reads) > 1 && reads[0].routing == "" && s.size > 0 && needsSource {
-		availableSize := call.GetAvailableMemory()
-		result, err := h.executeRounds(call, s, slices.Clone(reads), checksCatalog, false)
-		if err == nil {
-			page := result.hits[min(s.from, len(result.hits)):min(s.from+s.size, len(result.hits))]
-			err = call.RetryWithMemory(func() error { return h.loadSources(call, page) }) // This spares a second scan.
-		}
-		if !errors.Is(err, errHitChanged) {
+	if !needsSource || s.size == 0 {
+		return h.executeRounds(call, s, reads, checksCatalog, needsSource)
+	}
+	availableSize, findsHitsFirst := call.GetAvailableMemory(), len(reads) > 1 && reads[0].routing == ""
+	if !findsHitsFirst {
+		result, err := h.executeRounds(call, s, slices.Clone(reads), checksCatalog, true)
+		if !errors.Is(err, errResultTooLarge) {
 			return result, err
 		}
 		call.ReleaseMemory(availableSize - call.GetAvailableMemory())
 	}
-	return h.executeRounds(call, s, reads, checksCatalog, needsSource)
+	result, err := h.executeRounds(call, s, slices.Clone(reads), checksCatalog, false)
+	if err == nil {
+		page := result.hits[min(s.from, len(result.hits)):min(s.from+s.size, len(result.hits))]
+		err = call.RetryWithMemory(func() error { return h.loadSources(call, page) }) // This spares a second scan.
+	}
+	if !errors.Is(err, errHitChanged) {
+		return result, err
+	}
+	call.ReleaseMemory(availableSize - call.GetAvailableMemory())
+	return h.executeRounds(call, s, reads, checksCatalog, true)
 }
 
 // loadSources reads the sources of hits by their keys.
