@@ -22,6 +22,7 @@ Errors = list[tuple[int, object]]  # Each has an HTTP status and a description.
 
 MAX_SEARCH_ID_SIZE = 512
 UNKNOWN_SEQ_NO = 2**62  # Every later restore fetches such a row again.
+TOO_LARGE: JSONObject = {"status": 413, "error": {"type": "request_too_large"}}  # The body of a 413 may be empty, or a proxy's HTML.
 SCHEMA = """
     CREATE TABLE IF NOT EXISTS documents (shard, routing, id, seq_no, customer, is_billed, PRIMARY KEY (shard, routing, id)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS cursors (first, last, cursor, PRIMARY KEY (first, last));
@@ -72,7 +73,7 @@ class Client:
                 body = response.read()
                 errors = [(response.status, body)]
                 if response.status in (200, parsed_status):
-                    result: JSONObject = json.loads(body, parse_int=Number, parse_float=Number)
+                    result: JSONObject = TOO_LARGE if response.status == 413 else json.loads(body, parse_int=Number, parse_float=Number)
                     errors = list_errors(result)
                     if not errors:
                         return result
@@ -88,12 +89,12 @@ class Client:
 def get_rejection(wrapper: JSONObject) -> JSONObject | None:
     """Returns the error of a _bulk item if the search cluster does not accept its source."""
     item = wrapper.get("index", {})
-    return item["error"] if item.get("status") == "400" else None
+    return item["error"] if int(item.get("status", 0)) in (400, 413) else None
 
 
 def list_bulk_errors(result: JSONObject) -> Errors:
     """Omits a rejection, and a 409, which means that the search cluster has this version or a later one."""
-    items = (item for wrapper in result["items"] if not get_rejection(wrapper) for item in wrapper.values())
+    items = (item for wrapper in result.get("items", []) if not get_rejection(wrapper) for item in wrapper.values())
     return [(int(item["status"]), item) for item in items if "error" in item and int(item["status"]) != 409]
 
 
@@ -118,12 +119,19 @@ def build_row(key: Key, change: JSONObject) -> tuple[object, ...]:
 
 
 def send_outbox_rows(search_client: Client, rows: list[tuple[Any, ...]]) -> list[JSONObject]:
-    """Returns the items of the _bulk response. A row without a source is a deletion."""
+    """Returns the items of the _bulk response. A row without a source is a deletion. Halves rows after a 413."""
     lines: list[object] = []
     for _, routing, document_id, version, source in rows:
         action = {"_id": build_search_id((routing, document_id)), "version_type": "external", "version": version}
         lines += [{"index": action}, Number(source)] if source else [{"delete": action}]
-    return list(search_client.post_lines("/scans-search/_bulk", lines, list_bulk_errors)["items"])
+    result = search_client.post_lines("/scans-search/_bulk", lines, list_bulk_errors, parsed_status=413)
+    if result is not TOO_LARGE:
+        return list(result["items"])
+    if len(rows) > 1:
+        return send_outbox_rows(search_client, rows[: len(rows) // 2]) + send_outbox_rows(search_client, rows[len(rows) // 2 :])
+    if not rows[0][4]:
+        sys.exit("/scans-search/_bulk: a single deletion has the status 413")
+    return [{"index": result}]
 
 
 class Consumer:

@@ -103,6 +103,20 @@ func TestSearchConsumerContinuesAfterARejectedDocument(t *testing.T) {
 	f.runProcedure("sqlite3 billing.db 'SELECT * FROM rejected_documents'", "P|a|mapper_parsing_exception")
 }
 
+func TestSearchConsumerSplitsARequestThatIsTooLarge(t *testing.T) {
+	f := newMockedConsumerFixture(t)
+	expectRefusal := func(request string) exchange {
+		return exchange{request, http.StatusRequestEntityTooLarge, "<html>"}
+	}
+	largeScan := strings.NewReplacer(`"a"`, `"b"`, "acme", "large").Replace(billedScan)
+	f.runExchanges("0", true, expectPage("null", billedScan+","+largeScan, "first"), expectRefusal("large"),
+		exchange{"acme", http.StatusOK, `{"items":[{"index":{"status":201}}]}`}, expectRefusal("large"), expectRefusal("delete"))
+	// The 413 for a deletion has stopped the consumer, and skipped nothing.
+	f.runExchanges("0", true, expectRefusal("large"), exchange{"acme", http.StatusOK, `{"items":[{"index":{"status":409,"error":{}}}]}`},
+		expectRefusal("large"), exchange{"delete", http.StatusOK, `{"items":[{"delete":{"status":200}}]}`}, expectExit(`"first"`))
+	f.runProcedure("sqlite3 billing.db 'SELECT * FROM rejected_documents'", "P|b|request_too_large")
+}
+
 func TestConsumerRefusesToMergeRanges(t *testing.T) {
 	f := newMockedConsumerFixture(t)
 	f.runExchanges("0-1", false, expectPage("null", "", "first"), expectExit(`"first"`))
