@@ -1,12 +1,13 @@
-# A recovery mixes two histories' logs if no node has saved the rejected history's state
+# A recovery mixed two histories' logs if no node had saved the rejected history's state
 
-**Found by** a model-run test of the fixes, at `7d87361`. It also shows on `83201bd`, so no regression. It is a case of `journal/bug-diverged-recovery-mixes-logs.md` that its limits do not list. It takes an old disk of the only controller, a lost node and `--accept-data-loss`, which is beyond the fault model.
+**Found by** a model-run test of the fixes. It took an old disk of the only controller, a lost node and `--accept-data-loss`. The only node with the rejected history's state was lost, and another had
+its entries of term 2 without that state. `verify` failed, and once that node was the primary, 20 of the followed history's 100 writes were gone.
 
-- **Promise:** P2: all copies end up agreeing.
-- **Cause (from reading):** `RecoverFromSavedStates` in `internal/core/cluster/divergence.go` calls `excludeUnsavedTerms` only if some saved state has diverged. The only such state is on the missing node.
-- **Steps:** Those of `diverged-recovery-mixes-logs`, but the node that saved the rejected history's state does not return.
-- **Expected:** equal copies.
-- **Got:** `verify` fails, with differing copies in sync. With `--promote`, 20 of the followed history's 100 writes are gone. 2 of 2 runs.
-- **Control:** if the other node has saved that state, `verify` passes.
+**Cause.** [The earlier fix](bug-diverged-recovery-mixes-logs.md) distrusted an unsaved term only if some saved state had diverged.
 
-**Open.** No fix has been tried. Its script in `tests/knownbugs` is expected to fail.
+**Fix.** A copy's report has [the origin of its last term](bug-unsaved-node-joins-fork.md). If the followed state's leaderships contradict it, the node counts as diverged: the command names it, needs
+`--accept-data-loss`, and keeps its copies for `salvage`. Distrusting every unsaved term was rejected, because after a plain power cut such a copy can hold acknowledged writes.
+
+**Tests.** Those of the other bug, which also run the recovery, and were seen to fail without this check.
+
+**Limits.** The recovery cannot follow a history whose state no node has, even if it is longer. An origin whose leadership began after the followed state's version counts as a continuation.

@@ -30,17 +30,23 @@ type storageFixture struct {
 	disks *devcluster.Disks
 }
 
-func startStorageFixture(t *testing.T, nodeFlags ...string) *storageFixture {
+// startClusterWithDisks creates no index.
+func startClusterWithDisks(t *testing.T, options devcluster.Options) *storageFixture {
 	if err := diskfault.CheckSupport(); err != nil {
 		t.Skip(err)
 	}
 	t.Parallel()
-	options := devcluster.Options{
-		DataDirectory: t.TempDir(), ControllerCount: 1, NodeFlags: append([]string{"--log-segment-size=64KiB", "--log-retention-size=1"}, nodeFlags...),
-	}
+	options.DataDirectory = t.TempDir()
 	f := &storageFixture{disks: devcluster.AttachDisks(&options)}
 	t.Cleanup(f.disks.Close)
 	f.fixture = &fixture{t: t, Cluster: testcluster.Start(t, options)}
+	return f
+}
+
+func startStorageFixture(t *testing.T, nodeFlags ...string) *storageFixture {
+	f := startClusterWithDisks(t, devcluster.Options{
+		ControllerCount: 1, NodeFlags: append([]string{"--log-segment-size=64KiB", "--log-retention-size=1"}, nodeFlags...),
+	})
 	f.RequireIndex("scans", 1, 2)
 	var body strings.Builder
 	random := rand.New(rand.NewPCG(1, 2))

@@ -15,18 +15,15 @@ import (
 // RecoverFromSavedStates is RecoverState from the states that the nodes know, of which there must be at least one. If
 // they have diverged, it reports a risk, follows the history with more log entries, and keeps the other's copies.
 func RecoverFromSavedStates(states map[protocol.NodeID]*State, reports map[protocol.NodeID]*protocol.RecoveryReport, unixSeconds uint64) Recovery {
-	base := findNewestState(states)
-	otherStates := maps.Clone(states)
-	divergedIDs := findDivergedNodes(base, states)
+	base, divergedIDs, commonStates := selectHistory(states, reports)
+	for id, report := range reports {
+		if saved := states[id]; saved != nil && slices.ContainsFunc(report.Copies, func(stored *protocol.CopyReport) bool { return base.lacksUnsavedTerm(saved, stored) }) {
+			divergedIDs[id] = true
+			delete(commonStates, id)
+		}
+	}
 	if len(divergedIDs) == 0 {
 		return RecoverState(base, reports, unixSeconds)
-	}
-	maps.DeleteFunc(otherStates, func(id protocol.NodeID, _ *State) bool { return !divergedIDs[id] })
-	other := findNewestState(otherStates)
-	otherIDs, commonStates := findDivergedNodes(other, states), maps.Clone(states)
-	maps.DeleteFunc(commonStates, func(id protocol.NodeID, _ *State) bool { return divergedIDs[id] || otherIDs[id] })
-	if countLogEntries(reports, divergedIDs, otherIDs, base, other) > countLogEntries(reports, otherIDs, divergedIDs, base, other) {
-		base, divergedIDs = other, otherIDs
 	}
 	var names []string
 	for id := range divergedIDs {
@@ -37,6 +34,26 @@ func RecoverFromSavedStates(states map[protocol.NodeID]*State, reports map[proto
 	recovery.Risks = slices.Insert(recovery.Risks, 0, fmt.Sprintf("the cluster state on %s has diverged from that on the other nodes, as after a start of controllers "+
 		"with old disks; the changes and writes that only those nodes have are not recovered, and their copies are kept for `syncset salvage`", strings.Join(names, ", ")))
 	return recovery
+}
+
+// selectHistory returns the newest state of the history to follow, and the nodes whose states are from another one.
+// If there are any, commonStates holds the states that precede both histories.
+func selectHistory(states map[protocol.NodeID]*State, reports map[protocol.NodeID]*protocol.RecoveryReport) (
+	base *State, divergedIDs map[protocol.NodeID]bool, commonStates map[protocol.NodeID]*State,
+) {
+	base = findNewestState(states)
+	if divergedIDs = findDivergedNodes(base, states); len(divergedIDs) == 0 {
+		return base, divergedIDs, nil
+	}
+	otherStates := maps.Clone(states)
+	maps.DeleteFunc(otherStates, func(id protocol.NodeID, _ *State) bool { return !divergedIDs[id] })
+	other := findNewestState(otherStates)
+	otherIDs, commonStates := findDivergedNodes(other, states), maps.Clone(states)
+	maps.DeleteFunc(commonStates, func(id protocol.NodeID, _ *State) bool { return divergedIDs[id] || otherIDs[id] })
+	if countLogEntries(reports, divergedIDs, otherIDs, base, other) > countLogEntries(reports, otherIDs, divergedIDs, base, other) {
+		return other, otherIDs, commonStates
+	}
+	return base, divergedIDs, commonStates
 }
 
 func findNewestState(states map[protocol.NodeID]*State) (newest *State) {

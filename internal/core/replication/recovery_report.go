@@ -9,7 +9,7 @@ func (r *RecoveredCopy) BuildReport(isLogIntact bool) *protocol.CopyReport {
 		last = r.Entries[len(r.Entries)-1].Position
 	}
 	return &protocol.CopyReport{
-		ShardId: r.Shard, CopyId: r.Copy, LastTerm: last.Term, LastSeqNo: last.SeqNo,
+		ShardId: r.Shard, CopyId: r.Copy, LastTerm: last.Term, LastSeqNo: last.SeqNo, TermOrigin: protocol.FindLastTermOrigin(r.Entries),
 		IsDamaged: r.IsDamaged, IsPositionUnknown: r.IsDamaged && (!isLogIntact || last.SeqNo == 0),
 	}
 }
@@ -18,11 +18,9 @@ func (r *RecoveredCopy) BuildReport(isLogIntact bool) *protocol.CopyReport {
 // if isDurable is set; until then the caller repeats the call. The next ApplyState must have a new incarnation.
 // initialReports come from BuildReport, because a CopyManager does not know whether the log of a damaged copy is complete.
 func (m *CopyManager) StopServing(initialReports []*protocol.CopyReport) (reports []*protocol.CopyReport, isDurable bool) {
-	damagedReports := map[protocol.CopyID]*protocol.CopyReport{}
+	initialByID := map[protocol.CopyID]*protocol.CopyReport{}
 	for _, report := range initialReports {
-		if report.IsDamaged {
-			damagedReports[report.CopyId] = report
-		}
+		initialByID[report.CopyId] = report
 	}
 	m.incarnation, isDurable = 0, true
 	for _, c := range m.orderedCopies {
@@ -30,8 +28,10 @@ func (m *CopyManager) StopServing(initialReports []*protocol.CopyReport) (report
 		last := c.log.getLast()
 		isDurable = isDurable && (c.isDamaged || c.persisted == last.SeqNo)
 		report := &protocol.CopyReport{ShardId: c.shardID, CopyId: c.id, LastTerm: last.Term, LastSeqNo: last.SeqNo, CommittedSeqNo: c.committed, IsDamaged: c.isDamaged}
-		if initial := damagedReports[c.id]; c.isDamaged && initial != nil && initial.GetPosition().Compare(last) >= 0 {
+		if initial := initialByID[c.id]; c.isDamaged && initial.GetIsDamaged() && initial.GetPosition().Compare(last) >= 0 {
 			report = initial
+		} else if initial.GetLastTerm() == last.Term {
+			report.TermOrigin = initial.GetTermOrigin()
 		}
 		reports = append(reports, report)
 	}

@@ -1,0 +1,66 @@
+package faults
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"strings"
+	"testing"
+
+	"syncset/internal/testutil"
+	"syncset/internal/tools/devcluster"
+	"syncset/internal/tools/diskfault"
+	"syncset/tests/testcluster"
+)
+
+// Two histories of the only controller both fail over to term 2. Of the first one, only a node that has not saved the failover returns.
+func TestUnsavedTermOfAnotherHistoryIsDetected(t *testing.T) {
+	testutil.SkipUnlessLong(t)
+	f := startClusterWithDisks(t, devcluster.Options{NodeCount: 5, RackCount: 5, ControllerCount: 1})
+	f.RequireIndex("scans", 1, 4)
+	f.waitForResponse(nil, http.MethodPut, "/scans/_doc/common", "{}", `"result"`)
+	controller, image := f.GetControllers()[0], t.TempDir()
+	primary, replicas := f.RequireCopies("scans", 0)
+	unsaved, lost, forked := replicas[0], replicas[1], replicas[2:]
+	devcluster.KillAll(controller, primary, forked[0], forked[1])
+	f.RequireNoError(os.CopyFS(image, os.DirFS(controller.DataDirectory)))
+	injection := f.disks.Inject(unsaved, diskfault.Fault{Effect: diskfault.Hang, IsAffected: func(operation diskfault.Operation) bool {
+		return strings.Contains(operation.Path, "cluster-state")
+	}})
+	f.RequireNoError(controller.Start())
+	f.waitForResponse(lost, http.MethodPut, "/scans/_doc/original?timeout=1s", "{}", `"result"`)
+	devcluster.KillAll(controller, unsaved, lost)
+	injection.End()
+
+	f.RequireNoError(controller.Wipe())
+	f.RequireNoError(os.CopyFS(controller.DataDirectory, os.DirFS(image)))
+	f.RequireNoError(devcluster.StartAll(controller, forked[0], forked[1]))
+	for id := range 10 {
+		f.waitForResponse(forked[0], http.MethodPut, fmt.Sprintf("/scans/_doc/%d?timeout=1s", id), "{}", `"result"`)
+	}
+	f.RequireNoError(lost.Wipe())
+	f.RequireNoError(lost.Start())
+	f.waitForResponse(lost, http.MethodGet, "/scans/_doc/0?timeout=1s", "", `"found":true`)
+	f.RequireNoError(unsaved.Start())
+	testcluster.WaitUntil(t, func(context.Context) error {
+		if unsaved.GetPID() != 0 {
+			return fmt.Errorf("%s runs, although its log ends in a term of another history", unsaved.Name)
+		}
+		return nil
+	})
+	if err := unsaved.TakeExitError(); !strings.Contains(fmt.Sprint(err), "has lost committed changes") {
+		t.Fatalf("%s exited with %v, expected the lost changes as the reason", unsaved.Name, err)
+	}
+
+	controller.Kill()
+	f.RequireNoError(controller.Wipe())
+	f.RequireNoError(devcluster.StartAll(controller, primary, unsaved))
+	arguments := []string{"recover-cluster", "--controllers", controller.ListenAddress, "--timeout", testcluster.WaitTimeout.String()}
+	if _, err := testcluster.RunCommand(t, arguments...); !strings.Contains(fmt.Sprint(err), "on "+unsaved.Name+" has diverged") {
+		t.Fatalf("recover-cluster returned %v, expected the divergence of %s", err, unsaved.Name)
+	}
+	_, err := testcluster.RunCommand(t, append(arguments, "--accept-data-loss")...)
+	f.RequireNoError(err)
+	f.requireDocumentCount(11)
+}
