@@ -13,4 +13,4 @@ Nodes do not ask the leader about a gateway, because every new connection would 
 refused dial on real processes. Without the check in the address resolver, the deletion gets 200 and the original loses the document.
 
 **Cost and limits.** The optional field `LeaderFrame.unconfirmed_incarnations`. A gateway that starts while a node has not reached the current leader cannot dial that
-node until it does. A gateway or a leader of an earlier release has no such check.
+node until it does, unless the node [connected to that controller earlier](bug-new-gateway-refuses-reachable-nodes.md). A gateway or a leader of an earlier release has no such check.

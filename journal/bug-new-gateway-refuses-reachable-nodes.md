@@ -1,19 +1,18 @@
-# A new gateway reports ready while it may dial no node
+# A new gateway refused nodes that it could reach
 
-**Found by** a model-run test of the fixes.
+**Found by** a model-run test of the fixes. It is a cost of [the fix for cloned clusters](bug-clone-gateway-writes-to-original.md), and was never released.
+The nodes could not reach the controllers, the leader changed, and a gateway restarted. It reported ready, but answered 503 to requests that an older gateway served (3 of 3 runs).
 
-**Severity:** low: 503 until the partition ends, with recovery within 0.3 s. The journal of 84ce4ba names this cost, but not the readiness.
+**Cause.** A leader confirmed only the nodes that had a session in its own term, and a gateway dials no others.
 
-**Promise:** none strictly; `/_syncset/ready` is 200, so a load balancer keeps using the gateway.
+**Fix.** A node keeps a connection to every controller. It now begins each with its id and session id, and a controller remembers those in memory. A new leader confirms the registered processes that it knows in this way.
+The original's nodes never connect to a clone's controllers, and a clone has no copy of that memory.
 
-**Trigger:** nodes cannot reach the controllers, the leader changes, and a gateway restarts.
+**Wrong guess:** that such a leader sees the same as a clone's. That holds only if it has restarted.
 
-**Effect:** that gateway answers 503 to reads and writes that an older gateway serves.
+**What remains.** A controller that starts during the partition and then leads still cannot tell its nodes from the original of a clone. A gateway that starts under it answers 503 until the nodes reach it.
+Letting the gateway dial would risk writes to another cluster.
 
-**Cause:** the new leader lists those nodes as unconfirmed.
+**Test.** `TestNewLeaderConfirmsOnlyTheRegisteredProcessesThatHaveConnectedToIt` fails without the fix. The script passes, also with one isolated node.
 
-**Repeated:** 3 of 3 (one with `--one-node`); the control and a14b9e9 pass. On 99148f8 both gateways answer 503 (exit 2).
-
-**Why it is open.** This gateway and its leader see what those of [a cloned cluster](bug-clone-gateway-writes-to-original.md) see: nodes that have never contacted that leader. So it may not dial them. Reporting it as not ready was not built.
-
-**Test.** `tests/knownbugs/testdata/core/new-gateway-refuses-reachable-nodes/repro.py` is expected to fail.
+**Cost.** One small frame per connection, with the optional field `NodeFrame.process`. Earlier releases ignore a frame outside a session.

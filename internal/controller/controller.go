@@ -44,6 +44,8 @@ type Controller struct {
 
 	// queryTimes maps each open *nodeConnection to the time.Time of its last leader query.
 	queryTimes sync.Map
+	// meshSessionIDs maps each protocol.NodeID to the uint64 session id of its last process that has connected to this one.
+	meshSessionIDs sync.Map
 }
 
 // Start opens the data directory and starts listening.

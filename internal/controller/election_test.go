@@ -101,3 +101,24 @@ func TestProbesAreAnsweredWhileAStateIsApplied(t *testing.T) {
 		return heartbeatCount.Load() >= 2000
 	})
 }
+
+func TestLeaderQueryOfAGatewayIsNoEvidence(t *testing.T) {
+	for id, expectedCount := range map[protocol.NodeID]int{1: 1, 1 | protocol.GatewayIDFlag: 0} {
+		elections, hasQuery := &electionMonitor{hasEvidence: make(chan struct{}, 1)}, make(chan struct{}, 1)
+		listener, err := transport.Listen(transport.Options{ListenAddress: "127.0.0.1:0"})
+		requireNoError(t, err)
+		t.Cleanup(func() { listener.Close() })
+		listener.Handle(transport.ServiceControl, func(conn *transport.Conn) {
+			c := &Controller{member: &member{elections: elections}}
+			(&nodeConnection{controller: c, conn: conn, hasQuery: hasQuery, closeConnection: func() {}}).readFrames()
+		})
+		conn, err := newEndpoint(t).Dial(t.Context(), listener.GetAddress(), transport.ServiceControl)
+		requireNoError(t, err)
+		requireNoError(t, conn.WriteMessage(&wire.NodeFrame{Process: &protocol.Node{Id: id}}))
+		requireNoError(t, conn.WriteMessage(&wire.NodeFrame{IsLeaderQuery: true}))
+		waitUntil(t, "the query is read", func() bool { return len(hasQuery) > 0 })
+		if signalCount := len(elections.hasEvidence); signalCount != expectedCount {
+			t.Errorf("id=%#x: signalCount=%d, expected %d", id, signalCount, expectedCount)
+		}
+	}
+}

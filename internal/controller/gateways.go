@@ -157,11 +157,14 @@ func (l *leadership) listGateways() (gateways []*protocol.GatewayInfo) {
 	return gateways
 }
 
-// initializeUnconfirmedNodes requires l.mutex.
+// initializeUnconfirmedNodes omits the processes that have connected to this controller since its start, which the
+// nodes of another cluster never do. It requires l.mutex.
 func (l *leadership) initializeUnconfirmedNodes() {
 	incarnations := map[protocol.NodeID]uint64{}
 	for id, record := range l.state.Nodes {
-		incarnations[id] = record.Incarnation
+		if sessionID, _ := l.controller.meshSessionIDs.Load(id); record.MeshSessionId == 0 || sessionID != record.MeshSessionId {
+			incarnations[id] = record.Incarnation
+		}
 	}
 	l.unconfirmedNodes.Store(&incarnations)
 }

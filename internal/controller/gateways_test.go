@@ -75,3 +75,34 @@ func TestGatewayConfirmsOnlyNodesThatHadASessionWithOneOfItsLeaders(t *testing.T
 		t.Errorf("incarnation %d is confirmed without a session", incarnation)
 	}
 }
+
+func TestNewLeaderConfirmsOnlyTheRegisteredProcessesThatHaveConnectedToIt(t *testing.T) {
+	g := startGroup(t, 3)
+	var nodes []*testNode
+	for sessionID := range uint64(2) {
+		options := g.buildNodeOptions()
+		options.Node.MeshSessionId = 1 + sessionID
+		node := startNode(t, options)
+		node.waitForRegistration()
+		for _, c := range g.controllers {
+			testutil.WaitUntil(t, "the node has connected", func() bool { _, exists := c.meshSessionIDs.Load(node.id); return exists })
+		}
+		testutil.WaitUntil(t, "the node has a state", func() bool { return node.getObservation().state != nil })
+		node.Close()
+		nodes = append(nodes, node)
+	}
+	for _, c := range g.controllers {
+		c.meshSessionIDs.Store(nodes[1].id, uint64(3)) // As from a process on a copy of the directory.
+	}
+	g.stopControllers(g.waitForLeader())
+	options := g.buildNodeOptions()
+	options.Node.Id |= protocol.GatewayIDFlag
+	options.UnconfirmedNodes = &client.UnconfirmedNodes{}
+	gateway := startNode(t, options)
+	testutil.WaitUntil(t, "the gateway has a state", func() bool { return gateway.getObservation().state != nil })
+	for index, expected := range []bool{false, true} {
+		if actual := options.UnconfirmedNodes.HasIncarnation(nodes[index].getObservation().incarnation); actual != expected {
+			t.Errorf("node %d: isUnconfirmed=%t, expected %t", nodes[index].id, actual, expected)
+		}
+	}
+}

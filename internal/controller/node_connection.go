@@ -8,6 +8,7 @@ import (
 
 	"syncset/internal/channels"
 	"syncset/internal/controller/wire"
+	"syncset/internal/core/protocol"
 	"syncset/internal/transport"
 )
 
@@ -106,11 +107,16 @@ func (n *nodeConnection) readFrames() {
 	defer n.closeConnection()
 	defer n.controller.queryTimes.Delete(n)
 	var frame wire.NodeFrame
+	isGateway := n.conn.HasGatewayCertificate()
 	for frameCount := 1; n.conn.ReadMessage(&frame) == nil; frameCount++ {
 		if frameCount%deadlineRenewalPeriod == 0 {
 			n.renewDeadline()
 		}
 		switch s := n.session.Load(); {
+		case frame.Process != nil:
+			if isGateway = isGateway || protocol.IsGateway(frame.Process.Id); !isGateway {
+				n.controller.meshSessionIDs.Store(frame.Process.Id, frame.Process.MeshSessionId)
+			}
 		case frame.NeedsLeader:
 			n.controller.checkLeader()
 		case frame.IsLeaderQuery:
@@ -120,7 +126,9 @@ func (n *nodeConnection) readFrames() {
 			if m := n.controller.getMember(); m != nil && !n.conn.HasGatewayCertificate() {
 				m.recordLeaderQuery(&frame, n.conn.GetPeerClusterID())
 			}
-			n.controller.checkLeader()
+			if !isGateway { // A gateway may lack a route to the leader for long. The nodes notice a silent one as early.
+				n.controller.checkLeader()
+			}
 			channels.SendSignal(n.hasQuery)
 		case frame.ReportResponse != nil:
 			if err := n.controller.collector.recordReport(n, frame.ReportResponse); err != nil {

@@ -173,7 +173,7 @@ func Start(options Options) *Client {
 // must not change it afterwards.
 func (c *Client) Send(message *protocol.NodeMessage) {
 	if len(message.Suspicions) > 0 {
-		c.evidence.recordSuspicions(message.Suspicions)
+		c.evidence.recordSuspicions(time.Now(), message.Suspicions)
 	}
 	c.active.Load().sendFrame(&wire.NodeFrame{Message: message})
 }

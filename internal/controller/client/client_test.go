@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"syncset/internal/controller/wire"
+	"syncset/internal/core/protocol"
 )
 
 func TestRefusalTimeoutRestartsAfterAnOutageOrElection(t *testing.T) {
@@ -31,5 +32,30 @@ func TestRefusalTimeoutRestartsAfterAnOutageOrElection(t *testing.T) {
 				t.Fatalf("%s: handleWelcome returned %v after refusalTimeout, expected a permanent error", name, err)
 			}
 		})
+	}
+}
+
+func TestOnlyARecentSuspicionAnnouncesTheNeedForALeader(t *testing.T) {
+	e, now := &evidence{needsLeader: make(chan struct{}, 1)}, time.Now()
+	for index, step := range []struct {
+		delay         time.Duration
+		suspect       protocol.NodeID
+		expectsSignal bool
+	}{
+		{0, 1, true},
+		{maxSuspicionAge / 2, 1, true},
+		{maxSuspicionAge / 2, 1, false},
+		{maxSuspicionAge / 2, 1, false},
+		{0, 2, true},
+		{maxSuspicionAge, 1, true},
+	} {
+		now = now.Add(step.delay)
+		e.recordSuspicions(now, []*protocol.Suspicion{{NodeId: step.suspect}})
+		hasSignal := len(e.needsLeader) > 0
+		if hasSignal != step.expectsSignal {
+			t.Fatalf("step %d: hasSignal=%t, expected %t", index, hasSignal, step.expectsSignal)
+		} else if hasSignal {
+			<-e.needsLeader
+		}
 	}
 }

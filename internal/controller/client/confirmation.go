@@ -24,7 +24,7 @@ func (c *Client) recordConfirmations(frame *wire.LeaderFrame) {
 	}
 }
 
-// UnconfirmedNodes has the registered processes that have had no session with any of a gateway's leaders. In a cloned
+// UnconfirmedNodes has the registered processes that have never connected to any of a gateway's leaders. In a cloned
 // cluster, these are the original's nodes. It is empty on a node, and safe for concurrent use.
 type UnconfirmedNodes struct {
 	incarnations atomic.Pointer[[]uint64]

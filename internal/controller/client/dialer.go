@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"syncset/internal/controller/wire"
+	"syncset/internal/core/protocol"
 	"syncset/internal/transport"
 )
 
@@ -105,6 +106,8 @@ func (c *Client) startConnection(ctx context.Context, d *dialer, conn *transport
 	opened.ctx, opened.closeConnection = context.WithCancel(ctx)
 	ctx, opened.releaseDialer = context.WithCancel(opened.ctx)
 	context.AfterFunc(opened.ctx, func() { conn.Close() })
+	// It precedes any Hello, because an earlier release would take it for a heartbeat. The reader reports a broken connection.
+	_ = conn.WriteMessage(&wire.NodeFrame{Process: &protocol.Node{Id: c.options.Node.Id, MeshSessionId: c.options.Node.MeshSessionId}})
 	c.postEvent(event{dialer: d, connection: opened})
 	go func() {
 		for err := error(nil); err == nil; {

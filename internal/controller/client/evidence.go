@@ -14,6 +14,14 @@ import (
 // at which the other controllers are told that the node needs a leader.
 const suspicionLifetime = 100 * time.Millisecond
 
+// A suspicion that has recurred for maxSuspicionAge, without a gap as long, is one that a leader has refuted.
+const maxSuspicionAge = time.Second
+
+// suspicionPeriod spans the recurring suspicions of one peer.
+type suspicionPeriod struct {
+	startTime, endTime time.Time
+}
+
 // evidence is what the node contributes to failure detection beside its heartbeats. It is safe for concurrent use.
 type evidence struct {
 	startTime time.Time
@@ -24,6 +32,7 @@ type evidence struct {
 	schedulingDelay           jitter.SchedulingDelay
 	suspicions                []*protocol.Suspicion
 	suspicionTime, signalTime time.Time
+	periods                   map[protocol.NodeID]suspicionPeriod
 }
 
 func (e *evidence) recordSchedulingDelay(delay time.Duration) {
@@ -46,12 +55,26 @@ func (c *Client) IsShortOfCPU() bool {
 	return c.evidence.schedulingDelay.IsShortOfCPU(time.Since(c.evidence.startTime))
 }
 
-func (e *evidence) recordSuspicions(suspicions []*protocol.Suspicion) {
+// recordSuspicions signals needsLeader only for a recent suspicion. Otherwise a process that is cut off from its
+// peers would turn every short pause of the leader into an election.
+func (e *evidence) recordSuspicions(now time.Time, suspicions []*protocol.Suspicion) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	e.suspicions, e.suspicionTime = suspicions, time.Now()
-	if e.suspicionTime.Sub(e.signalTime) >= suspicionLifetime {
-		e.signalTime = e.suspicionTime
+	e.suspicions, e.suspicionTime = suspicions, now
+	if e.periods == nil {
+		e.periods = map[protocol.NodeID]suspicionPeriod{}
+	}
+	hasRecentSuspicion := false
+	for _, suspicion := range suspicions {
+		period := e.periods[suspicion.NodeId]
+		if now.Sub(period.endTime) >= maxSuspicionAge {
+			period.startTime = now
+		}
+		e.periods[suspicion.NodeId] = suspicionPeriod{period.startTime, now}
+		hasRecentSuspicion = hasRecentSuspicion || now.Sub(period.startTime) < maxSuspicionAge
+	}
+	if hasRecentSuspicion && now.Sub(e.signalTime) >= suspicionLifetime {
+		e.signalTime = now
 		channels.SendSignal(e.needsLeader)
 	}
 }

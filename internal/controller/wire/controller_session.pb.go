@@ -224,7 +224,9 @@ type NodeFrame struct {
 	// Beside is_leader_query, the last LeaderFrame.voter_report. It shows a restarted controller that its disk is old.
 	VoterReport *RecoveryReport `protobuf:"bytes,70,opt,name=voter_report,json=voterReport,proto3" json:"voter_report,omitempty"`
 	// Beside is_leader_query, the sender's name. It shows a restarted sole voter that a listed node has lost its disk.
-	NodeName      string `protobuf:"bytes,85,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	NodeName string `protobuf:"bytes,85,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
+	// Sent alone, as the first frame of a connection. It has only the sender's id and mesh_session_id.
+	Process       *protocol.Node `protobuf:"bytes,95,opt,name=process,proto3" json:"process,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -334,6 +336,13 @@ func (x *NodeFrame) GetNodeName() string {
 		return x.NodeName
 	}
 	return ""
+}
+
+func (x *NodeFrame) GetProcess() *protocol.Node {
+	if x != nil {
+		return x.Process
+	}
+	return nil
 }
 
 // ReportResponse answers LeaderGreeting.collection_id.
@@ -823,7 +832,7 @@ const file_controller_session_proto_rawDesc = "" +
 	"\x0enewest_version\x18\x06 \x01(\x04R\rnewestVersion\x12*\n" +
 	"\x11newest_command_id\x18\a \x01(\x06R\x0fnewestCommandId\x12#\n" +
 	"\rsaved_version\x18F \x01(\x04R\fsavedVersion\x12(\n" +
-	"\x10saved_command_id\x18G \x01(\x06R\x0esavedCommandId\"\x98\x04\n" +
+	"\x10saved_command_id\x18G \x01(\x06R\x0esavedCommandId\"\xc1\x04\n" +
 	"\tNodeFrame\x12+\n" +
 	"\x06health\x18\x01 \x01(\v2\x13.syncset.NodeHealthR\x06health\x12.\n" +
 	"\amessage\x18\x02 \x01(\v2\x14.syncset.NodeMessageR\amessage\x12:\n" +
@@ -836,7 +845,8 @@ const file_controller_session_proto_rawDesc = "" +
 	"\fneeds_leader\x18\x0f \x01(\bR\vneedsLeader\x12K\n" +
 	"\x0freport_response\x18\x1e \x01(\v2\".syncset.controller.ReportResponseR\x0ereportResponse\x12E\n" +
 	"\fvoter_report\x18F \x01(\v2\".syncset.controller.RecoveryReportR\vvoterReport\x12\x1b\n" +
-	"\tnode_name\x18U \x01(\tR\bnodeName\"\xa1\x01\n" +
+	"\tnode_name\x18U \x01(\tR\bnodeName\x12'\n" +
+	"\aprocess\x18_ \x01(\v2\r.syncset.NodeR\aprocess\"\xa1\x01\n" +
 	"\x0eReportResponse\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12/\n" +
 	"\x06report\x18\x02 \x01(\v2\x17.syncset.RecoveryReportR\x06report\x12#\n" +
@@ -920,20 +930,21 @@ var file_controller_session_proto_depIdxs = []int32{
 	1,  // 5: syncset.controller.NodeFrame.hello:type_name -> syncset.controller.Hello
 	3,  // 6: syncset.controller.NodeFrame.report_response:type_name -> syncset.controller.ReportResponse
 	13, // 7: syncset.controller.NodeFrame.voter_report:type_name -> syncset.controller.RecoveryReport
-	14, // 8: syncset.controller.ReportResponse.report:type_name -> syncset.RecoveryReport
-	5,  // 9: syncset.controller.LeaderFrame.welcome:type_name -> syncset.controller.Welcome
-	7,  // 10: syncset.controller.LeaderFrame.delta_chunk:type_name -> syncset.controller.DeltaChunk
-	15, // 11: syncset.controller.LeaderFrame.message:type_name -> syncset.ControllerMessage
-	8,  // 12: syncset.controller.LeaderFrame.admin_reply:type_name -> syncset.controller.AdminReply
-	0,  // 13: syncset.controller.LeaderFrame.greeting:type_name -> syncset.controller.LeaderGreeting
-	13, // 14: syncset.controller.LeaderFrame.voter_report:type_name -> syncset.controller.RecoveryReport
-	16, // 15: syncset.controller.CompactDelta.remainder:type_name -> syncset.StateDelta
-	17, // 16: syncset.controller.AdminReply.response:type_name -> syncset.AdminResponse
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	9,  // 8: syncset.controller.NodeFrame.process:type_name -> syncset.Node
+	14, // 9: syncset.controller.ReportResponse.report:type_name -> syncset.RecoveryReport
+	5,  // 10: syncset.controller.LeaderFrame.welcome:type_name -> syncset.controller.Welcome
+	7,  // 11: syncset.controller.LeaderFrame.delta_chunk:type_name -> syncset.controller.DeltaChunk
+	15, // 12: syncset.controller.LeaderFrame.message:type_name -> syncset.ControllerMessage
+	8,  // 13: syncset.controller.LeaderFrame.admin_reply:type_name -> syncset.controller.AdminReply
+	0,  // 14: syncset.controller.LeaderFrame.greeting:type_name -> syncset.controller.LeaderGreeting
+	13, // 15: syncset.controller.LeaderFrame.voter_report:type_name -> syncset.controller.RecoveryReport
+	16, // 16: syncset.controller.CompactDelta.remainder:type_name -> syncset.StateDelta
+	17, // 17: syncset.controller.AdminReply.response:type_name -> syncset.AdminResponse
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_controller_session_proto_init() }
