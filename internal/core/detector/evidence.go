@@ -32,6 +32,10 @@ const (
 type nodeEvidence struct {
 	// suspicionTimes holds the time of the latest suspicion from each location.
 	suspicionTimes map[string]time.Duration
+	// gatewayTimes does so for gateways. Their racks are unknown, so they may all be cut off together with the leader
+	// and one rack. They count as locations only until nodes in enough racks have been asked (hasEnoughObservers).
+	gatewayTimes       map[string]time.Duration
+	hasEnoughObservers bool
 	// reportedSilence is the longest of those suspicions.
 	reportedSilence      time.Duration
 	hasRequestedOpinions bool
@@ -62,9 +66,13 @@ func (d *Detector) recordSuspicions(observer *NodeMonitor, suspicions []*protoco
 		}
 		evidence := &suspect.evidence
 		if evidence.suspicionTimes == nil {
-			evidence.suspicionTimes = map[string]time.Duration{}
+			evidence.suspicionTimes, evidence.gatewayTimes = map[string]time.Duration{}, map[string]time.Duration{}
 		}
-		evidence.suspicionTimes[getLocation(observer, suspect)] = d.now
+		if location := getLocation(observer, suspect); protocol.IsGateway(observer.Record.Id) {
+			evidence.gatewayTimes[location] = d.now
+		} else {
+			evidence.suspicionTimes[location] = d.now
+		}
 		evidence.reportedSilence = max(evidence.reportedSilence, time.Duration(reported.SilenceMs)*time.Millisecond)
 	}
 }
@@ -93,12 +101,19 @@ func getSchedulingDelay(health *protocol.NodeHealth) time.Duration {
 	return time.Duration(health.GetSchedulingDelayMs()) * time.Millisecond
 }
 
-func (d *Detector) isSuspect(monitor *NodeMonitor) bool {
-	locationCount := 0
-	for _, suspicionTime := range monitor.evidence.suspicionTimes {
+func (d *Detector) countCurrentSuspicions(suspicionTimes map[string]time.Duration) (locationCount int) {
+	for _, suspicionTime := range suspicionTimes {
 		if d.now-suspicionTime <= suspicionLifetimeFactor*linkmonitor.GetReportInterval(d.options.FailureTimeout, len(d.monitorList)) {
 			locationCount++
 		}
+	}
+	return locationCount
+}
+
+func (d *Detector) isSuspect(monitor *NodeMonitor) bool {
+	locationCount := d.countCurrentSuspicions(monitor.evidence.suspicionTimes)
+	if !monitor.evidence.hasEnoughObservers {
+		locationCount += d.countCurrentSuspicions(monitor.evidence.gatewayTimes)
 	}
 	return locationCount >= requiredLocationCount && monitor.Status.IsUp || monitor.isProvisionallyDown && monitor.evidence.isProbed
 }

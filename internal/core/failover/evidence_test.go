@@ -244,3 +244,22 @@ func TestLongSyncOfAStarvedProcessIsNoStalledDisk(t *testing.T) {
 	h.nodes[1].health = &protocol.NodeHealth{IsDiskStalled: true, SchedulingDelayMs: 50}
 	h.runUntil(200*time.Millisecond, "all shards are writable", func() bool { return h.countEvictions() == 1 && h.isWritable() })
 }
+
+func TestGatewaysCountAsLocationsOnlyIfTwoRacksCannotBeAsked(t *testing.T) {
+	for rackCount, expectsEviction := range map[int]bool{2: true, 3: false} {
+		h := newHarness(t, defaultOptions, 6, rackCount, 12)
+		rack := h.listRack("rack1")
+		setSilent(true, rack...)
+		message := &protocol.NodeMessage{Suspicions: []*protocol.Suspicion{{NodeId: rack[0].id, SilenceMs: 40}}}
+		for range 15 {
+			for index, location := range []string{"gateway/a", "gateway/b"} {
+				h.leader.HandleGatewayMessage(h.now, &protocol.Node{Id: protocol.GatewayIDFlag | uint64(index), Rack: location}, nil, message)
+			}
+			h.sendSuspicions(suspicionDelay, h.listRack("rack0")[:1], rack[:1])
+			h.runFor(20 * time.Millisecond)
+		}
+		if isEvicted := !h.state.IsNodeAlive(rack[0].id); isEvicted != expectsEviction {
+			t.Errorf("rackCount=%d: isEvicted=%t, expected %t", rackCount, isEvicted, expectsEviction)
+		}
+	}
+}
