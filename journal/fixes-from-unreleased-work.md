@@ -27,12 +27,13 @@ Commit `79917b8` has a standby site and speed work that are not released. Its jo
 | A copy that cannot keep up is never added back | Yes | Already known, as a lead |
 | A leader with a slow disk or network stays the leader | Yes | Already known, as a lead |
 | Healthy nodes get slow verdicts; connecting clients get a node evicted | Yes | Already known |
-| Saturated links look like faults: healthy copies are removed, and do not return under that load | Shown | **Open**, see below |
-| A leader that is being cut off evicts a healthy rack | Read | **Open.** It costs time and no write. A fix needs the followers' probes, which are a new message |
+| Saturated links look like faults: healthy copies are removed, and do not return under that load | Shown | [Removals fixed](bug-saturated-link-removes-copies.md) |
+| A leader that is being cut off evicts a healthy rack | Shown | [Fixed](bug-cut-off-leader-evicts-rack.md) |
 | A restarted node reports a stalled disk for under a second | Unknown | **Open.** One run of `rack-crash` with 450 copies per node at 15,000 requests/s did not show it |
 | A policy's run that is abandoned as it starts is listed as `FAILED` | Read | **Open.** Hiding such runs caused three further bugs in that work |
 | Each failing copy of a restore replaces the index's failure once a minute, and nothing clears it before the restore ends | Read | **Open.** That work's fix adds a field to the state |
-| Cut-off gateways cause elections while the leader pauses; 1,000 starting gateways delay a node's restart | Read | **Open.** They cost time. That work's fixes are part of its new elections and distribution |
+| Cut-off gateways cause elections while the leader pauses | Shown | [Fixed](bug-cut-off-gateway-causes-elections.md) |
+| 1,000 starting gateways delay a node's restart | Read | **Open.** It costs time. That work's fix is part of its new distribution |
 | Bulk uploads stay at their smallest window during a slowdown with another cause | Read | Not a bug: it is the throttle's design, which a test requires |
 | `verify` and `_forcemerge` wait at most an hour; an interrupted rebuild starts again; the defaults suit small nodes | Read | Not bugs: limits and speed |
 | `bench --url` sends `SYNCSET_PASSWORD` to that URL; `consumer.py` retries a URL without a scheme | Read | Not bugs of the product: the user names that URL |
@@ -47,4 +48,4 @@ Commit `79917b8` has a standby site and speed work that are not released. Its jo
 All four tests in that work's `tests/simulation/saturation_test.go` fail on `99148f8`, once the simulator has their `frameByteTime`. In three, a saturated node is called slow and 120 or more copies are removed. No write is lost.
 
 Its fix was not ported, because it weakens three documented rules. A primary waits up to nine times `--failure-timeout` for a replica, a recovering copy can slow its shard's writes, and a busy node that is late is not called slow.
-That work measured waits of 8.7 s with it.
+That work measured waits of 8.7 s with it. [A smaller fix](bug-saturated-link-removes-copies.md) has only the first change.

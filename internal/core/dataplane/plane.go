@@ -163,6 +163,7 @@ func (p *Plane) Tick() {
 	p.tickTime, p.hasTimers = p.driverTime+p.options.IdleTickInterval, false
 	p.links.releaseIdleBuffers()
 	p.linkMonitor.Tick()
+	p.Copies.SetCongested(p.linkMonitor.IsCongested())
 	p.Copies.Tick()
 	p.admission.Tick()
 	p.credits.Tick(p.now)

@@ -25,8 +25,8 @@ type CopyManager struct {
 	state       *cluster.State
 	incarnation uint64
 	// firstIncarnation is this process's lowest. All lower ones belong to earlier processes.
-	firstIncarnation     uint64
-	isBusy, isShortOfCPU bool
+	firstIncarnation                  uint64
+	isBusy, isShortOfCPU, isCongested bool
 
 	copies    map[protocol.CopyID]*shardCopy
 	primaries map[protocol.ShardID]*primary
@@ -117,6 +117,11 @@ func (m *CopyManager) SetBusy(isBusy bool) {
 // detects a silent node or a stalled disk by itself.
 func (m *CopyManager) SetShortOfCPU(isShortOfCPU bool) {
 	m.isShortOfCPU = isShortOfCPU
+}
+
+// SetCongested reports whether the node's links are saturated. Its primaries then wait longer for their replicas.
+func (m *CopyManager) SetCongested(isCongested bool) {
+	m.isCongested = isCongested
 }
 
 // HandleLogSynced reports that all appends before SyncLog(batch) are durable.

@@ -214,6 +214,9 @@ func (p *primary) needsTimer() bool {
 		p.retention.expiryBarrierID != 0 || p.hasDueNotice() || slices.ContainsFunc(p.followers, (*follower).needsTimer)
 }
 
+// congestedTimeoutCount, times FailureTimeout, is how long entries and replies may be queued on saturated links.
+const congestedTimeoutCount = 10
+
 func (p *primary) fireTimers() {
 	p.fireConfirmationTimers()
 	p.notifyWatchers()
@@ -223,7 +226,9 @@ func (p *primary) fireTimers() {
 	// Members that stall together are reported together, so that the control plane can tell a primary
 	// that is cut off from a replica that is.
 	timeout := p.manager.options.FailureTimeout
-	if p.manager.isShortOfCPU {
+	if p.manager.isCongested {
+		timeout *= congestedTimeoutCount
+	} else if p.manager.isShortOfCPU {
 		timeout *= 3
 	}
 	if slices.ContainsFunc(p.followers, func(f *follower) bool { return f.isRequired() && f.hasStalledFor(timeout) }) {

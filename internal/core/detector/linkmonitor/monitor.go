@@ -75,6 +75,8 @@ type Monitor struct {
 	latencies latencyWindow
 	// measuredLink had the latest burst of probes, or is nil.
 	measuredLink *link
+	// slowLinks holds the links of the last two nodes whose frames have arrived slowly, the latest first.
+	slowLinks [2]*link
 }
 
 // link is what a Monitor knows about one peer.

@@ -36,7 +36,9 @@ type relayMeasurement struct {
 // HandleFrameProgress processes a report that a frame of peer is arriving directly, at rate bytes per second.
 func (m *Monitor) HandleFrameProgress(peer protocol.NodeID, rate float64) {
 	l, r := m.usePath(peer), &m.getLink(peer).measurement
-	l.frameRate, l.frameTime = rate, m.now
+	if l.frameRate, l.frameTime = rate, m.now; l != m.slowLinks[0] && !protocol.IsGateway(peer) {
+		m.slowLinks = [2]*link{l, m.slowLinks[0]}
+	}
 	if m.endSuspicion(l, false); l.relay != 0 {
 		return
 	}
@@ -51,6 +53,11 @@ func (m *Monitor) HandleFrameProgress(peer protocol.NodeID, rate float64) {
 		m.setRelay(l, r.relay)
 		*r = relayMeasurement{}
 	}
+}
+
+// IsCongested reports whether frames of two nodes have recently arrived slowly, which one bad link or node does not explain.
+func (m *Monitor) IsCongested() bool {
+	return m.slowLinks[1] != nil && m.hasSlowFrames(m.slowLinks[1])
 }
 
 func (r *relayMeasurement) isRelayFaster() bool {

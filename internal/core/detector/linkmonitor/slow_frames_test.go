@@ -68,3 +68,20 @@ func TestNodeWithSlowFramesRelaysIfNoOtherCan(t *testing.T) {
 		t.Errorf("relay=%d, expected 3", relay)
 	}
 }
+
+func TestOnlyRecentSlowFramesOfTwoNodesAreCongestion(t *testing.T) {
+	n := newNetwork(3, 3)
+	for _, step := range []struct {
+		duration time.Duration
+		peers    []protocol.NodeID
+		expected bool
+	}{
+		{time.Second, []protocol.NodeID{2, protocol.GatewayIDFlag}, false},
+		{time.Second, []protocol.NodeID{2, 3}, true},
+		{maxBurstInterval, []protocol.NodeID{3}, false},
+	} {
+		if n.reportSlowFrames(step.duration, step.peers...); n.nodes[1].IsCongested() != step.expected {
+			t.Fatalf("isCongested=%t after %+v", !step.expected, step)
+		}
+	}
+}
