@@ -1,15 +1,18 @@
-# A restore stays red on one node's small disk
+# A restore stayed red on one node's small disk
 
-**Found by** a model-run test of the operator's tools, as a lead. A model-run test of the fixes repeated it. It is open, and no regression.
+**Found by** a model-run test of the operator's tools, as a lead. A model-run test of the fixes repeated it.
 
 **Trigger.** A shard of 40 MB is restored with two replicas and `min_in_sync_copies` 2. One of the three nodes has room for 27 MB.
 
-**Effect.** The shard still refuses every request after 60 s, with `--rebuild-delay` 5 s, although two nodes have room for it. `status` names the node and both sizes. Nothing is lost.
+**Effect.** The shard still refused every request after 60 s, although two nodes had room for it. `status` named the node and both sizes. Nothing was lost.
 
-**Cause.** A shard's restore ends only when every member has loaded it. `restoreCopy` excludes a member only if it [cannot read the manifest](bug-restore-waits-for-one-node.md). After `ReserveSpace` has failed, it reports the error and tries again a minute later.
+**Cause.** A shard's restore ends only when every member has loaded it. `restoreCopy` excluded a member only if it [could not read the manifest](bug-restore-waits-for-one-node.md).
 
-**Repeated:** 3 of 3; with a large enough disk, the index serves within seconds.
+**Fix.** From cluster version 4, a copy whose `ReserveSpace` keeps failing takes the same exclusion or replacement. A node now confirms that it can load a copy only if the copy has its data,
+has reserved its space, or fits. A snapshot that fits nowhere therefore excludes no copy, and shows its error as before. The script's index serves after about 15 s.
 
-**Not fixed.** No fix was attempted. The same exclusion could serve, but it must first learn that the other members have the space. Otherwise a snapshot that fits nowhere would exclude copies instead of showing its error.
+**Not chosen.** Counting staged tables in that check would read them all, and conflicts with a running download. So a restarted node with little space can refuse although its copy would fit.
 
-**Script.** `restore-waits-for-small-disk` in `tests/knownbugs`.
+**Tests.** `TestCopyWithoutSpaceIsExcludedOnlyIfOtherNodesCanLoadIt`, `TestManifestCheckRequiresSpace`.
+
+**Cost.** A new field in the request between nodes.

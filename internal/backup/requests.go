@@ -54,7 +54,10 @@ func (s *Service) executeRequest(ctx context.Context, r *repository.Repository, 
 	case service.RepositoryCheckSuccessor:
 		err = s.checkSuccessorShard(ctx, r, snapshot, request.ShardNumber)
 	case service.RepositoryCheckManifest:
-		_, err = r.ReadManifest(ctx, snapshot.ID, repository.Shard{IndexUUID: request.Name, Number: request.ShardNumber})
+		var manifest *repository.ShardManifest
+		if manifest, err = r.ReadManifest(ctx, snapshot.ID, repository.Shard{IndexUUID: request.Name, Number: request.ShardNumber}); err == nil {
+			err = s.checkSpace(request.CopyID, manifest)
+		}
 	case service.RepositoryCheckProbe:
 		// The node also writes a probe of its own, since its mount or its credentials may be read-only.
 		if err = r.CheckProbe(ctx, request.Name); err == nil {

@@ -83,11 +83,11 @@ func (s *Service) updateRestoreRates(state *cluster.State) {
 // restoreCopy loads the copy. It then waits to end the shard's restore, in case the copy is or becomes the primary.
 func (j restoreJob) restoreCopy(ctx context.Context) {
 	for ; ; timeutil.SleepFor(ctx, failedRestoreDelay) {
-		j.status.hasReadManifest = false
+		j.status.hasReadManifest, j.status.lacksSpace = false, false
 		err := j.retryWithRepository(ctx, j.restore.Repository, func(r *repository.Repository) error { return j.attemptRestore(ctx, r) })
 		if err == nil || ctx.Err() != nil {
 			break
-		} else if !j.status.hasReadManifest && j.excludeCopy(ctx, err) {
+		} else if (!j.status.hasReadManifest || j.status.lacksSpace) && j.excludeCopy(ctx, err) {
 			j.withdrawFailure(ctx)
 		} else {
 			j.reportFailure(ctx, err)
@@ -99,7 +99,7 @@ func (j restoreJob) restoreCopy(ctx context.Context) {
 
 func (j restoreJob) attemptRestore(ctx context.Context, r *repository.Repository) error {
 	j.withdrawAccessFailure(ctx, r)
-	j.status.hasReadManifest, r.Settings = false, getCurrentSettings(j.Node.GetState(), j.restore.Repository)
+	j.status.hasReadManifest, j.status.lacksSpace, r.Settings = false, false, getCurrentSettings(j.Node.GetState(), j.restore.Repository)
 	return j.downloads.runTransfer(ctx, r, j.source, r.Settings.DownloadRate, func(transfer repository.Transfer) error { return j.installCopy(ctx, transfer) })
 }
 
@@ -137,6 +137,7 @@ func (j restoreJob) installCopy(ctx context.Context, transfer repository.Transfe
 	}
 	checkChunk, releaseSpace, err := j.ReserveSpace(j.copyID, remainingSize)
 	if err != nil {
+		j.status.lacksSpace = true
 		return err
 	}
 	defer releaseSpace()

@@ -2,6 +2,8 @@ package backup
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -22,6 +24,8 @@ const (
 	accessRecheckTimeout = 3 * time.Second
 	// maxConcurrentExclusions bounds the copies whose manifests the other members read at once.
 	maxConcurrentExclusions = 64
+	// maxRefusalCount bounds the unsuitable nodes that one search for replacements asks, in unused racks and again in all.
+	maxRefusalCount = 3
 )
 
 // watchRestoreAccess excludes the copies that are still loading snapshotID while this node cannot read it. Their own
@@ -38,9 +42,9 @@ func (s *Service) excludeCopiesWithoutAccess(ctx context.Context, snapshotID str
 		isLoaded[key.(*restoreJob).copyID] = true
 	}
 	jobs := slices.DeleteFunc(s.listRestoreJobs(state), func(job restoreJob) bool {
-		return job.restore.SnapshotId != snapshotID || isLoaded[job.copyID] || !state.CanExcludeRestoringMember(state.GetShard(job.shardID), job.copyID)
+		return job.restore.SnapshotId != snapshotID || isLoaded[job.copyID] || isCopyUnneeded(state, state.GetShard(job.shardID), job.copyID)
 	})
-	if len(jobs) == 0 {
+	if len(jobs) == 0 || !state.HasVersion(cluster.VersionRestoreRecovery) {
 		return
 	}
 	cause := jobs[0].checkAccess(ctx, timeout)
@@ -67,59 +71,139 @@ func (j restoreJob) checkAccess(ctx context.Context, timeout time.Duration) erro
 	})
 }
 
-// excludeCopy lets the shard continue without this copy if it cannot read the manifest, and min_in_sync_copies other
-// copies can. If too few of those are started members, only a primary acts: it gives up its role, so that they can
-// become such. It reports whether the shard no longer waits for the copy.
+// isCopyUnneeded reports whether copyID is no member of shard, which has min_in_sync_copies started ones.
+func isCopyUnneeded(state *cluster.State, shard *protocol.Shard, copyID protocol.CopyID) bool {
+	return shard.FindMember(copyID) == nil && state.CountStartedCopies(shard) >= int(shard.MinInSyncCopies)
+}
+
+// excludeCopy lets the shard continue without this copy if it lacks space or cannot read the manifest, and
+// min_in_sync_copies other nodes can load it. It reports whether the shard no longer waits for the copy.
 func (j restoreJob) excludeCopy(ctx context.Context, cause error) bool {
 	state := j.Node.GetState()
 	shard := state.GetShard(j.shardID)
 	if ctx.Err() != nil || !shard.GetIsRestoring() {
 		return false
-	} else if shard.FindMember(j.copyID) == nil {
-		return state.CountStartedCopies(shard) >= int(shard.MinInSyncCopies)
-	} else if !state.CanExcludeRestoringMember(shard, j.copyID) {
+	} else if isCopyUnneeded(state, shard, j.copyID) {
+		return true
+	} else if !state.HasVersion(cluster.VersionRestoreRecovery) {
 		return false
 	}
-	readers, isSpare := j.listReaders(ctx, state, shard), state.IsSpareMember(shard, j.copyID)
-	successors := slices.DeleteFunc(slices.Clone(readers), func(reader *protocol.Copy) bool {
-		return shard.FindMember(reader.Id) == nil || !state.IsCopyStarted(reader)
-	})
-	if isSpare {
-		readers = successors
+	report, isExcluded := j.planExclusion(ctx, state, shard, cause)
+	if report == nil {
+		return isExcluded
 	}
 	// An outage of all nodes may have ended just before their answers.
-	if len(readers) < int(shard.MinInSyncCopies) || j.checkAccess(ctx, accessRecheckTimeout) == nil {
+	if !j.status.lacksSpace && j.checkAccess(ctx, accessRecheckTimeout) == nil {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	report := j.buildFailureReport(cause)
-	report.ConfigVersion, report.ExcludedCopyId = shard.ConfigVersion, j.copyID
-	if len(successors) > 0 {
-		report.SuccessorCopyId = successors[0].Id
-	}
-	if j.sendRequest(ctx, newReportRequest(report)) != nil || !isSpare {
+	if j.sendRequest(ctx, newReportRequest(report)) != nil || !isExcluded {
 		return false
 	}
 	j.Logger.Warn("a restore continues without this node's copy", "shard", j.shardID, "copy", j.copyID, "error", cause)
 	return true
 }
 
-// listReaders returns the other copies of shard whose nodes can read the manifest.
+// planExclusion returns the report to send, if any, and whether the shard then no longer waits for the copy. If the
+// other copies suffice but too few of them are started members, only a primary acts: it gives up its role, so that
+// they can become such.
+func (j restoreJob) planExclusion(ctx context.Context, state *cluster.State, shard *protocol.Shard, cause error) (report *protocol.RestoreReport, isExcluded bool) {
+	report = j.buildFailureReport(cause)
+	report.ConfigVersion, report.ExcludedCopyId = shard.ConfigVersion, j.copyID
+	var readerNodeIDs []protocol.NodeID
+	for _, reader := range j.listReaders(ctx, state, shard) {
+		readerNodeIDs = append(readerNodeIDs, reader.NodeId)
+		if report.SuccessorCopyId == 0 && shard.FindMember(reader.Id) != nil && state.IsCopyStarted(reader) {
+			report.SuccessorCopyId = reader.Id
+		}
+	}
+	if report.SuccessorCopyId == 0 && shard.ResolveHandoff().PrimaryCopyId != j.copyID {
+		return nil, false
+	}
+	report.ReplacementNodeIds = j.findReplacements(ctx, state, shard, readerNodeIDs)
+	hasReplacements := len(report.ReplacementNodeIds) > 0
+	switch {
+	case len(readerNodeIDs)+len(report.ReplacementNodeIds) < int(shard.MinInSyncCopies):
+		return nil, false
+	case report.SuccessorCopyId == 0:
+		report.ReplacementNodeIds = append(readerNodeIDs, report.ReplacementNodeIds...)
+	case !hasReplacements && !state.CanExcludeRestoringMember(shard, j.copyID):
+		member := shard.FindMember(j.copyID)
+		return nil, member == nil || member.IsFailed
+	}
+	return report, hasReplacements || state.IsSpareMember(shard, j.copyID)
+}
+
+// listReaders returns the other copies of shard whose nodes can load them.
 func (j restoreJob) listReaders(ctx context.Context, state *cluster.State, shard *protocol.Shard) (readers []*protocol.Copy) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	for listed := range shard.IterateCopies {
-		if listed.Id == j.copyID || !state.IsNodeAlive(listed.NodeId) {
-			continue
-		}
-		response, err := j.Node.CallRepository(ctx, listed.NodeId, &service.RepositoryRequest{
-			Operation: service.RepositoryCheckManifest, Repository: j.restore.Repository,
-			Snapshot: &service.Backup{ID: j.restore.SnapshotId}, Name: j.source.IndexUUID, ShardNumber: j.source.Number,
-		})
-		if err == nil && response.Failure == "" {
+		if listed.Id != j.copyID && state.IsNodeAlive(listed.NodeId) && j.canLoadCopy(ctx, listed.NodeId, listed.Id) {
 			readers = append(readers, listed)
 		}
 	}
 	return readers
+}
+
+// findReplacements returns nodes without a copy of shard that can load one, until they and readerNodeIDs are
+// min_in_sync_copies. The order is random, so that a later search asks other nodes, and shards spread over all.
+func (j restoreJob) findReplacements(ctx context.Context, state *cluster.State, shard *protocol.Shard, readerNodeIDs []protocol.NodeID) (nodeIDs []protocol.NodeID) {
+	candidateIDs, isSkipped, isRackUsed := state.ListLiveNodeIDs(), map[protocol.NodeID]bool{}, map[string]bool{}
+	rand.Shuffle(len(candidateIDs), func(a, b int) { candidateIDs[a], candidateIDs[b] = candidateIDs[b], candidateIDs[a] })
+	for listed := range shard.IterateCopies {
+		isSkipped[listed.NodeId] = true
+	}
+	for _, id := range readerNodeIDs {
+		isRackUsed[state.Nodes[id].Rack] = true
+	}
+	for _, allowsSharedRack := range []bool{false, true} {
+		passContext, cancel := context.WithTimeout(ctx, probeTimeout)
+		refusalCount := 0
+		for _, id := range candidateIDs {
+			node := state.Nodes[id]
+			if len(readerNodeIDs)+len(nodeIDs) >= int(shard.MinInSyncCopies) || refusalCount == maxRefusalCount || passContext.Err() != nil {
+				break
+			} else if isSkipped[id] || node.IsDraining || isRackUsed[node.Rack] && !allowsSharedRack {
+				continue
+			}
+			if isSkipped[id] = true; j.canLoadCopy(passContext, id, 0) {
+				nodeIDs, isRackUsed[node.Rack] = append(nodeIDs, id), true
+			} else {
+				refusalCount++
+			}
+		}
+		cancel()
+	}
+	return nodeIDs
+}
+
+// canLoadCopy reports whether the node can read the manifest, and has space for copyID, which is zero for a new copy.
+func (j restoreJob) canLoadCopy(ctx context.Context, nodeID protocol.NodeID, copyID protocol.CopyID) bool {
+	response, err := j.Node.CallRepository(ctx, nodeID, &service.RepositoryRequest{
+		Operation: service.RepositoryCheckManifest, Repository: j.restore.Repository,
+		Snapshot: &service.Backup{ID: j.restore.SnapshotId}, Name: j.source.IndexUUID, ShardNumber: j.source.Number, CopyID: copyID,
+	})
+	return err == nil && response.Failure == ""
+}
+
+// checkSpace returns nil if copyID has reserved its space or holds its data, or if the shard of manifest fits.
+func (s *Service) checkSpace(copyID protocol.CopyID, manifest *repository.ShardManifest) error {
+	reservedSizes, unreservedSize := s.ListReservations()
+	if _, isReserved := reservedSizes[copyID]; isReserved {
+		return nil
+	} else if _, loadedSize := s.Engine.GetCopyStats(copyID); loadedSize > 0 {
+		return nil
+	}
+	size := manifest.Records.Size
+	for _, run := range manifest.Contents.Runs {
+		for _, table := range run.Tables {
+			size += table.Size
+		}
+	}
+	if size > unreservedSize {
+		return fmt.Errorf("the shard has size=%d, which exceeds unreservedSize=%d", size, unreservedSize)
+	}
+	return nil
 }

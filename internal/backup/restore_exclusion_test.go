@@ -3,12 +3,18 @@ package backup
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
+	"syncset/internal/engine"
 	"syncset/internal/service"
+	"syncset/internal/testutil"
 )
 
 // restoringNode has peers that can read every manifest.
@@ -79,5 +85,75 @@ func TestPrimaryWithoutAccessPassesOnItsRole(t *testing.T) {
 	f.node.state.Nodes[3].Incarnation++
 	if isExcluded := job.excludeCopy(t.Context(), errors.New("access denied")); isExcluded || len(reports) != 2 || reports[1].SuccessorCopyId != 0 {
 		t.Fatalf("isExcluded=%t and reports=%v, expected a second report without a successor", isExcluded, reports)
+	}
+}
+
+// spaceNode has an empty copy. The nodes of unsuitableIDs can load none.
+type spaceNode struct {
+	reportingNode
+	unsuitableIDs []protocol.NodeID
+}
+
+func (spaceNode) BeginRestore(protocol.CopyID) bool             { return true }
+func (spaceNode) EndInstall(protocol.CopyID, protocol.Position) {}
+
+func (n spaceNode) CallRepository(_ context.Context, id protocol.NodeID, _ *service.RepositoryRequest) (*service.RepositoryResponse, error) {
+	if slices.Contains(n.unsuitableIDs, id) {
+		return &service.RepositoryResponse{Failure: "no space"}, nil
+	}
+	return &service.RepositoryResponse{}, nil
+}
+
+func TestCopyWithoutSpaceIsExcludedOnlyIfOtherNodesCanLoadIt(t *testing.T) {
+	for name, test := range map[string]struct {
+		memberCount    int
+		unsuitableIDs  []protocol.NodeID
+		isExcluded     bool
+		successorID    protocol.CopyID
+		replacementIDs []protocol.NodeID
+	}{
+		"spare member":          {3, nil, true, 2, nil},
+		"one replica":           {2, nil, true, 2, []protocol.NodeID{3}},
+		"no replica":            {1, []protocol.NodeID{2}, true, 0, []protocol.NodeID{3}},
+		"one member with space": {3, []protocol.NodeID{3}, false, 0, nil},
+		"no node with space":    {1, []protocol.NodeID{2, 3}, false, 0, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f, job := newExclusionFixture(t, nil, true)
+				shard := f.node.state.GetShard(1)
+				shard.InSync, shard.MinInSyncCopies, shard.PrimaryCopyId = shard.InSync[:test.memberCount], uint32(min(2, test.memberCount)), job.copyID
+				f.ReserveSpace = func(protocol.CopyID, int64) (func(int) error, func(), error) { return nil, nil, errors.New("no space") }
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				var report *protocol.RestoreReport
+				f.Node = spaceNode{reportingNode{f.node, func(sent *protocol.RestoreReport) { report = sent; cancel() }}, test.unsuitableIDs}
+				job.restoreCopy(ctx)
+				if (report.ExcludedCopyId == job.copyID) != test.isExcluded || report.SuccessorCopyId != test.successorID || !slices.Equal(report.ReplacementNodeIds, test.replacementIDs) {
+					t.Errorf("report=%v, expected %+v", report, test)
+				}
+			})
+		})
+	}
+}
+
+func TestManifestCheckRequiresSpace(t *testing.T) {
+	f, job := newExclusionFixture(t, nil, true)
+	var err error
+	f.Engine, _, err = engine.Open(engine.Options{FS: vfs.NewMem(), Directory: "engine"})
+	testutil.RequireNoError(t, err)
+	defer f.Engine.Close()
+	for _, test := range []struct {
+		reservedSizes  map[protocol.CopyID]int64
+		unreservedSize int64
+		hasSpace       bool
+	}{{nil, 1 << 20, true}, {nil, -1, false}, {map[protocol.CopyID]int64{2: 1}, -1, false}, {map[protocol.CopyID]int64{1: 1}, -1, true}} {
+		f.ListReservations = func() (map[protocol.CopyID]int64, int64) { return test.reservedSizes, test.unreservedSize }
+		response := f.HandleRequest(t.Context(), &service.RepositoryRequest{
+			Operation: service.RepositoryCheckManifest, Repository: f.location, Snapshot: &service.Backup{ID: job.restore.SnapshotId}, Name: "scans", CopyID: 1,
+		})
+		if (response.Failure == "") != test.hasSpace {
+			t.Errorf("failure=%q for %+v", response.Failure, test)
+		}
 	}
 }

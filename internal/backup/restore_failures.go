@@ -17,6 +17,8 @@ const withdrawalTimeout = 5 * time.Second
 type restoreStatus struct {
 	// hasReadManifest is false if the latest attempt has failed before any download.
 	hasReadManifest bool
+	// lacksSpace is set if the disk had no space for the latest attempt's download.
+	lacksSpace bool
 	// failure is the latest one that was reported. isAccessFailure is set if its attempt had not read the manifest.
 	failure         string
 	isAccessFailure bool

@@ -42,9 +42,10 @@ type Options struct {
 	Node   Node
 	Engine *engine.Engine
 	Config *repository.Config
-	// ReserveSpace is that of recovery.Service.
-	ReserveSpace func(copyID protocol.CopyID, size int64) (checkChunk func(size int) error, release func(), err error)
-	Logger       *slog.Logger
+	// ListReservations and ReserveSpace are those of recovery.Service.
+	ListReservations func() (sizes map[protocol.CopyID]int64, unreservedSize int64)
+	ReserveSpace     func(copyID protocol.CopyID, size int64) (checkChunk func(size int) error, release func(), err error)
+	Logger           *slog.Logger
 }
 
 // Service is safe for concurrent use.

@@ -44,7 +44,8 @@ func Start(options Options) (*Node, error) {
 	options.Repositories.S3.CacheCredentials()
 	// Like the HTTP server, the backup service is a client of service.Backend.
 	s.backup = backup.NewService(backup.Options{
-		Node: backupNode{n, hostClient{env.inbox}}, Engine: s.engine, Config: &options.Repositories, ReserveSpace: s.recovery.ReserveSpace, Logger: options.Logger,
+		Node: backupNode{n, hostClient{env.inbox}}, Engine: s.engine, Config: &options.Repositories, Logger: options.Logger,
+		ListReservations: s.recovery.ListReservations, ReserveSpace: s.recovery.ReserveSpace,
 	})
 	voterRecord, voterReport := s.loadVoterReport()
 	n.joinCluster(client.Options{ClusterID: directory.identity.ClusterID, StopServing: s.stopForRecovery,

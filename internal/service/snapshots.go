@@ -31,7 +31,8 @@ const (
 	RepositoryReadClock RepositoryOperation = "read_clock"
 	// RepositoryCheckSuccessor reads back the files of shard ShardNumber of Snapshot's only index that its ParentID lacks.
 	RepositoryCheckSuccessor RepositoryOperation = "check_successor"
-	// RepositoryCheckManifest reads the manifest of shard ShardNumber of the index with the uuid Name in Snapshot. It needs cluster version 4.
+	// RepositoryCheckManifest reads the manifest of shard ShardNumber of the index with the uuid Name in Snapshot, and checks
+	// that the node has space for copy CopyID of it, or for a new copy if that is zero. It needs cluster version 4.
 	RepositoryCheckManifest RepositoryOperation = "check_manifest"
 )
 
@@ -42,7 +43,8 @@ type RepositoryRequest struct {
 	Name        string
 	Snapshot    *Backup
 	Metadata    *protocol.StateDelta
-	ShardNumber uint32 `json:",omitempty"`
+	ShardNumber uint32          `json:",omitempty"`
+	CopyID      protocol.CopyID `json:",omitempty"`
 }
 
 // RepositoryResponse is the result of Backend.CallRepository.

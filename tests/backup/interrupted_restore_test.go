@@ -82,9 +82,16 @@ func TestRestoreContinuesWithoutANodeThatLacksTheRepository(t *testing.T) {
 	node.Command[slices.Index(node.Command, "--repository-path="+root)] = "--repository-path=" + t.TempDir()
 	cluster.RequireNoError(node.Start())
 	cluster.RequireGreen()
+	for _, replicaCount := range []int{0, 1} { // These shards have no spare member.
+		s.requireStatus(200, "POST /_snapshot/backups/first/_restore", fmt.Sprintf(`{"indices": "scans", "rename_pattern": "scans", "rename_replacement": "replicas-%d",
+			"index_settings": {"number_of_replicas": %[1]d, "min_in_sync_copies": %d}}`, replicaCount, replicaCount+1))
+	}
 	s.requireStatus(200, "POST /_snapshot/backups/first/_restore?wait_for_completion=true&timeout=50s", formatRename("scans", "restored"))
 	s.requireDocuments("restored", s.readDocuments("scans"))
 	cluster.RequireGreen()
+	for _, index := range []string{"replicas-0", "replicas-1"} {
+		s.requireDocuments(index, s.readDocuments("scans"))
+	}
 	cluster.RequireEqualCopies()
 }
 

@@ -94,3 +94,35 @@ func TestRestoreFailuresAndExclusions(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoringMemberIsReplacedOnTheReportedNodes(t *testing.T) {
+	for _, replicaCount := range []uint32{0, 1} {
+		state := clustertest.BuildCluster(3, 1)
+		state.ClusterVersion = cluster.VersionRestoreRecovery
+		applyChange := func(change *protocol.Change) {
+			next, delta, results := cluster.Apply(state, &protocol.Command{Changes: []*protocol.Change{change}})
+			if results[0].GetError() != protocol.AdminError_ADMIN_ERROR_NONE {
+				t.Fatalf("change=%v got %v", change, results[0])
+			} else if err := clustertest.CheckTransition(state, next, delta); err != nil {
+				t.Fatal(err)
+			}
+			state = next
+		}
+		creation := clustertest.BuildIndexCreation("scans", 1, replicaCount)
+		creation.GetAdmin().GetCreateIndex().Restore = &protocol.IndexRestore{}
+		applyChange(creation)
+		applyChange(&protocol.Change{Operation: &protocol.Change_Place{Place: &protocol.Placement{ShardId: 1, ConfigVersion: 1, InitialNodeIds: []uint64{1, 2}[:replicaCount+1]}}})
+		initial := state.GetShard(1)
+		report := &protocol.RestoreReport{ShardId: 1, ConfigVersion: initial.ConfigVersion, Failure: "refused", ExcludedCopyId: initial.PrimaryCopyId, ReplacementNodeIds: []uint64{3}}
+		if replicaCount > 0 {
+			report.SuccessorCopyId = initial.InSync[1].Id
+		}
+		applyChange(clustertest.BuildAdminChange(&protocol.AdminRequest{Operation: &protocol.AdminRequest_ReportRestore{ReportRestore: report}}))
+		addition := clustertest.BuildShardChange(state, state.GetShard(1), func(listed *protocol.Copy) bool { return listed.NodeId == 3 })
+		applyChange(&protocol.Change{Operation: &protocol.Change_ChangeShard{ChangeShard: addition}})
+		shard := state.GetShard(1)
+		if shard.FindMember(initial.PrimaryCopyId) != nil || shard.InSync[replicaCount].NodeId != 3 || shard.PrimaryTerm <= initial.PrimaryTerm || !shard.IsRestoring {
+			t.Errorf("replicaCount=%d: shard is %v, expected a restoring one in a new term, with node 3 instead of node 1", replicaCount, shard)
+		}
+	}
+}

@@ -28,12 +28,16 @@ func (e *editor) placeCopies(placement *protocol.Placement) *protocol.ChangeResu
 	for _, id := range placement.DroppedCopyIds {
 		e.dropCopy(shard, id)
 	}
-	for _, node := range placement.AddedNodeIds {
+	e.addRecoveringCopies(shard, placement.AddedNodeIds)
+	return nil
+}
+
+func (e *editor) addRecoveringCopies(shard *protocol.Shard, nodes []protocol.NodeID) {
+	for _, node := range nodes {
 		if e.IsNodeAlive(node) && findIndexByNode(shard.InSync, node) < 0 && findIndexByNode(shard.Recovering, node) < 0 {
 			shard.Recovering = append(shard.Recovering, e.allocateCopy(node))
 		}
 	}
-	return nil
 }
 
 func (e *editor) placeInitialCopies(shard *protocol.Shard, nodes []protocol.NodeID) *protocol.ChangeResult {

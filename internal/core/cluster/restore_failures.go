@@ -48,17 +48,21 @@ func (s *State) CanExcludeRestoringMember(shard *protocol.Shard, copyID protocol
 // excludeRestoringMember makes a member a recovering copy, which the primary rebuilds after the restore. A primary is
 // replaced without seal replies: the shard has served no request, and a verified member has every committed entry.
 // A primary that is no spare member only loses its role, so that its successor can add and verify the other copies.
-// Without a successor, the shard's restore starts again, with verified copies.
+// Without a successor, the shard's restore starts again, with verified copies. A member with replacements is marked
+// as failed, so that their addition removes it.
 func (e *editor) excludeRestoringMember(report *protocol.RestoreReport) *protocol.ChangeResult {
 	shard, refusal := e.checkConfigVersion(report.ShardId, report.ConfigVersion)
 	if refusal != nil {
 		return refusal
 	}
-	successor := shard.FindMember(report.SuccessorCopyId)
-	if report.SuccessorCopyId == 0 && shard.ResolveHandoff().PrimaryCopyId == report.ExcludedCopyId && e.CountStartedCopies(shard) <= 1 {
-		return e.restartRestore(shard)
+	successor, hasReplacements := shard.FindMember(report.SuccessorCopyId), len(report.ReplacementNodeIds) > 0
+	if report.SuccessorCopyId == 0 && shard.ResolveHandoff().PrimaryCopyId == report.ExcludedCopyId && (hasReplacements || e.CountStartedCopies(shard) <= 1) {
+		if refusal = e.restartRestore(shard); refusal == nil {
+			_ = e.placeInitialCopies(e.GetShard(shard.Id), report.ReplacementNodeIds) // After a refusal, the leader places the shard.
+		}
+		return refusal
 	}
-	if !e.CanExcludeRestoringMember(shard, report.ExcludedCopyId) || successor == nil || successor.Id == report.ExcludedCopyId || !e.IsCopyStarted(successor) {
+	if !hasReplacements && !e.CanExcludeRestoringMember(shard, report.ExcludedCopyId) || successor == nil || successor.Id == report.ExcludedCopyId || !e.IsCopyStarted(successor) {
 		return refuseInvalid("shard %d cannot continue with copy %d instead of copy %d", shard.Id, report.SuccessorCopyId, report.ExcludedCopyId)
 	}
 	shard = e.editShard(shard)
@@ -66,8 +70,10 @@ func (e *editor) excludeRestoringMember(report *protocol.RestoreReport) *protoco
 		e.completeHandoff(shard) // A reserved term is never used twice.
 		e.startTerm(shard, shard.FindMember(successor.Id))
 	}
-	if e.IsSpareMember(shard, report.ExcludedCopyId) {
-		retainMembers(shard, func(member *protocol.Copy) bool { return member.Id != report.ExcludedCopyId })
+	if hasReplacements || e.IsSpareMember(shard, report.ExcludedCopyId) {
+		markFailed(shard, report.ExcludedCopyId)
+		removeFailedMembers(shard)
 	}
+	e.addRecoveringCopies(shard, report.ReplacementNodeIds)
 	return nil
 }

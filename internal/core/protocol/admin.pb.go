@@ -1167,8 +1167,11 @@ type RestoreReport struct {
 	// The member that becomes the primary, if the excluded one is the primary or a handoff is pending.
 	// A primary that is no spare member only loses its role. If it names no successor, the shard's restore starts again.
 	SuccessorCopyId uint64 `protobuf:"varint,22,opt,name=successor_copy_id,json=successorCopyId,proto3" json:"successor_copy_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Nodes that can load the shard. With a successor, each gets a recovering copy, and the excluded copy, which need not be
+	// a member, leaves in_sync once enough of them have joined. Without one, the restore starts again on exactly these nodes.
+	ReplacementNodeIds []uint64 `protobuf:"varint,23,rep,packed,name=replacement_node_ids,json=replacementNodeIds,proto3" json:"replacement_node_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RestoreReport) Reset() {
@@ -1262,6 +1265,13 @@ func (x *RestoreReport) GetSuccessorCopyId() uint64 {
 		return x.SuccessorCopyId
 	}
 	return 0
+}
+
+func (x *RestoreReport) GetReplacementNodeIds() []uint64 {
+	if x != nil {
+		return x.ReplacementNodeIds
+	}
+	return nil
 }
 
 // ClusterSettings sets each named setting. An empty value deletes it.
@@ -1977,7 +1987,7 @@ const file_admin_proto_rawDesc = "" +
 	"\aindices\x18\x01 \x03(\v2\x0e.syncset.IndexR\aindices\x126\n" +
 	"\x17expected_deletion_count\x18\x02 \x01(\x04R\x15expectedDeletionCount\"B\n" +
 	"\x0eRestoreReports\x120\n" +
-	"\areports\x18\x01 \x03(\v2\x16.syncset.RestoreReportR\areports\"\xc0\x02\n" +
+	"\areports\x18\x01 \x03(\v2\x16.syncset.RestoreReportR\areports\"\xf2\x02\n" +
 	"\rRestoreReport\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12\x18\n" +
@@ -1988,7 +1998,8 @@ const file_admin_proto_rawDesc = "" +
 	"\x0ehistory_number\x18\f \x01(\x04R\rhistoryNumber\x12+\n" +
 	"\x11withdraws_failure\x18\x14 \x01(\bR\x10withdrawsFailure\x12(\n" +
 	"\x10excluded_copy_id\x18\x15 \x01(\x04R\x0eexcludedCopyId\x12*\n" +
-	"\x11successor_copy_id\x18\x16 \x01(\x04R\x0fsuccessorCopyId\"\x8a\x01\n" +
+	"\x11successor_copy_id\x18\x16 \x01(\x04R\x0fsuccessorCopyId\x120\n" +
+	"\x14replacement_node_ids\x18\x17 \x03(\x04R\x12replacementNodeIds\"\x8a\x01\n" +
 	"\x0fClusterSettings\x12<\n" +
 	"\x06values\x18\x01 \x03(\v2$.syncset.ClusterSettings.ValuesEntryR\x06values\x1a9\n" +
 	"\vValuesEntry\x12\x10\n" +
