@@ -9,8 +9,13 @@
 
 **Checks.** 15,000 simulator seeds passed. Under pauses and kills, none of 101 updates with 429 was stored, and each of 4,046 with 200 was stored once.
 
-**What remains.** The load above still gets 500s, and two runs with the fix had no fewer. The machine was then so busy that small writes timed out too, so the likely cause is an attempt in flight at the deadline. That was not confirmed.
+**Second cause.** The load above still got 500s. The primary bounds its queue by the size of the requests, and a small update of a large document takes long. So updates were still queued at their deadline.
+With 160 clients on one shard and two cores, 480 of 557 updates got 500, and 458 of those were not stored.
 
-**Test.** `TestRefusedMergeFencesOnlyARetryThatWasNeverLogged` fails without the fix.
+**Second fix.** After a large merge, the primary refuses the queued updates that have waited 2 s, with the same fence. The sender retries for 2 s, and then answers 429. That load now gets 919 times 429, 339 times 200 and no 500.
 
-**Cost.** One search of the history for each refused retry that is in doubt.
+**What remains.** An update that is queued or being committed at its deadline has an unknown outcome, as documented. That takes a `timeout` below about 5 s, or a stall.
+
+**Test.** `TestRefusedMergeFencesOnlyARetryThatWasNeverLogged` and `TestUpdatesThatWaitBehindLargeMergesAreRefused` each fail without their fix.
+
+**Cost.** One search of the history for each refused retry that is in doubt. An update with a long `timeout` gets 429 where it used to wait.

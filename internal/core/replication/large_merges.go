@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"time"
 
 	"syncset/internal/core/flowcontrol"
 	"syncset/internal/core/protocol"
@@ -14,6 +15,10 @@ const mergingSeqNo = math.MaxUint64
 
 // maxRefusedKeyCount bounds largeMerges.refusedSizes.
 const maxRefusedKeyCount = 64
+
+// maxUpdateQueueDelay is how long an update may wait behind large merges. A sender retries an overloaded shard for as long, so
+// a second refusal ends the request well before the default timeout.
+const maxUpdateQueueDelay = 2 * time.Second
 
 // largeMerges counts the documents that a primary's large updates have produced, until they commit. An update is
 // admitted by the size of its request, which says nothing about them.
@@ -109,4 +114,18 @@ func (p *primary) refuseRepeatedUpdates() {
 		}
 		i++
 	}
+}
+
+// refuseDelayedUpdates bounds the queue in time, which the size of its requests does not. A batch that is still queued at its
+// sender's deadline has an unknown outcome. The first batch is next, and may be partly evaluated. No lookup may be running.
+func (p *primary) refuseDelayedUpdates() {
+	remaining := slices.DeleteFunc(p.queuedWrites[1:], func(batch writeBatch) bool {
+		isRefused := p.manager.now-batch.queueTime >= maxUpdateQueueDelay &&
+			slices.ContainsFunc(batch.writes, func(write protocol.Write) bool { return write.Action == protocol.ActionUpdate })
+		if isRefused {
+			p.refuseMerge(&batch)
+		}
+		return isRefused
+	})
+	p.queuedWrites = p.queuedWrites[:1+len(remaining)]
 }

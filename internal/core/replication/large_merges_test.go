@@ -3,6 +3,7 @@ package replication
 import (
 	"strings"
 	"testing"
+	"time"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
@@ -164,6 +165,35 @@ func TestRefusedMergeFencesOnlyARetryThatWasNeverLogged(t *testing.T) {
 			if len(f.replies) != 1 || f.replies[0].Status != protocol.AttemptOverloaded || f.replies[0].IsFenced == wasLogged {
 				t.Fatalf("wasLogged=%t, retryCount=%d: replies=%+v, expected one refusal with IsFenced=%t", wasLogged, retryCount, f.replies, !wasLogged)
 			}
+		}
+	}
+}
+
+func TestUpdatesThatWaitBehindLargeMergesAreRefused(t *testing.T) {
+	const updateCount = 12
+	for delay, expectsRefusals := range map[time.Duration]bool{time.Second: false, 2 * time.Second: true} {
+		f, sendWrites := startPrimaries(1, 64*largeSourceSize)
+		for range updateCount {
+			sendWrites(1, f.buildLargeUpdates()[:1])
+		}
+		sendWrites(1, []protocol.Write{{Action: protocol.ActionIndex, Key: protocol.NewKey("", "small"), Source: []byte("{}")}})
+		f.Flush()
+		f.completeAllJobs()
+		f.advanceClock(delay)
+		for range updateCount {
+			f.completeSync()
+			f.completeAllJobs()
+		}
+		refusedCount := 0
+		for _, reply := range f.replies {
+			if reply.Status == protocol.AttemptOverloaded && reply.Number <= updateCount {
+				refusedCount++
+			} else if reply.Status != protocol.AttemptCompleted {
+				t.Errorf("delay=%v: attempt %d has status=%d, expected AttemptCompleted", delay, reply.Number, reply.Status)
+			}
+		}
+		if len(f.replies) != updateCount+1 || refusedCount > 0 != expectsRefusals {
+			t.Errorf("delay=%v: replyCount=%d and refusedCount=%d, expected %d and expectsRefusals=%t", delay, len(f.replies), refusedCount, updateCount+1, expectsRefusals)
 		}
 	}
 }

@@ -15,6 +15,9 @@ func (p *primary) startLookup() {
 		return
 	}
 	if p.applied == p.log.getLast() {
+		if p.mergedSize > p.manager.options.MaxInlineMergeSize {
+			p.refuseDelayedUpdates()
+		}
 		p.mergedSize = 0
 	} else if p.mergedSize >= p.manager.options.MaxMergeSize {
 		return

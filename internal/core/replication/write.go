@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"syncset/internal/core/protocol"
 )
@@ -27,6 +28,7 @@ type writeBatch struct {
 	results       []protocol.WriteResult
 	// commitSeqNo must be committed before results are released.
 	commitSeqNo uint64
+	queueTime   time.Duration
 }
 
 func (b *writeBatch) getRequestID() protocol.RequestID {
@@ -96,7 +98,7 @@ func (p *primary) admitWrites(sender caller, attempt *protocol.Attempt) {
 		status = protocol.AttemptOverloaded
 	}
 	batch := writeBatch{
-		caller: sender, requestNumber: attempt.Request.Number, inDoubtSince: attempt.InDoubtSince, writes: attempt.Writes,
+		caller: sender, requestNumber: attempt.Request.Number, inDoubtSince: attempt.InDoubtSince, writes: attempt.Writes, queueTime: p.manager.now,
 	}
 	for i := range batch.writes {
 		batch.size += batch.writes[i].GetSize()
