@@ -11,6 +11,7 @@ removes it.
 
 **Mixed clusters.** A node of `99148f8` keeps that setting, but does not apply it. The leader therefore applies it to each request that raises the replicas. It does so before the
 proposal, so controllers of both releases apply the same entry. `TestRestoredMinimumReturnsThroughANodeOfThePreviousRelease` failed without that.
+If the leader is of `99148f8` too, no upgraded process sees the request. So each new leader raises a default minimum that lags its deferred one. `TestRestoredMinimumReturnsAfterALeaderOfThePreviousRelease` failed without that.
 
-**Cost and limits.** One more stored setting. If both the node and the leader are of `99148f8`, the minimum returns only with the next change of the settings through an upgraded node.
+**Cost and limits.** One more stored setting. A new leader reads each index's settings once. Until an upgraded controller leads, the minimum is 2, as on `99148f8`, and the settings show it.
 The leader cannot see whether an old node's request named a minimum: one that raises the replicas and names a lower minimum gets the snapshot's, and must be repeated.

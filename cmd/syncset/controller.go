@@ -20,6 +20,7 @@ func newControllerCommand() *cobra.Command {
 	options := controller.Options{
 		Failover: failover.GetDefaultOptions(), BuildAutoCreatedIndex: catalog.BuildAutoCreatedIndex, ValidateAdminRequest: catalog.ValidateAdminRequest,
 		AddsMetadata: catalog.AddsMetadata, CheckMetadataGrowth: catalog.CheckMetadataGrowth, CompleteAdminRequest: catalog.CompleteAdminRequest,
+		ListOmittedAdminRequests: catalog.ListOmittedAdminRequests,
 	}
 	var security config.Security
 	command := &cobra.Command{

@@ -49,6 +49,15 @@ func (l *leadership) executeAdmin(ctx context.Context, request *protocol.AdminRe
 	return l.submitWithinLimit(ctx, request)
 }
 
+// executeOmittedRequests ignores failures: the next leader lists those requests again.
+func (l *leadership) executeOmittedRequests() {
+	if listRequests := l.controller.options.ListOmittedAdminRequests; listRequests != nil {
+		for _, request := range listRequests(l.controller.stateMachine.getState()) {
+			_, _ = l.executeAdmin(l.ctx, request)
+		}
+	}
+}
+
 // submitWithinLimit checks each request that enlarges the metadata against the result of all earlier ones.
 func (l *leadership) submitWithinLimit(ctx context.Context, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
 	options, getState := l.controller.options, l.controller.stateMachine.getState

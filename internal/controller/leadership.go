@@ -122,6 +122,7 @@ func (c *Controller) runLeadership(ctx context.Context, m *member) {
 
 	c.options.Logger.Info("became the leader", "term", l.term, "state_version", state.Version)
 	c.setLeadership(l)
+	group.Go(l.executeOmittedRequests)
 	<-ctx.Done()
 	c.setLeadership(nil)
 	c.options.Logger.Info("stopped being the leader", "term", l.term)

@@ -54,6 +54,8 @@ type Options struct {
 	CheckMetadataGrowth func(state *cluster.State, request *protocol.AdminRequest) error
 	// CompleteAdminRequest, if set, adds to a request what a sender of an earlier release has omitted.
 	CompleteAdminRequest func(state *cluster.State, request *protocol.AdminRequest) *protocol.AdminRequest
+	// ListOmittedAdminRequests, if set, returns what a new leader executes because a leader of an earlier release has omitted it.
+	ListOmittedAdminRequests func(state *cluster.State) []*protocol.AdminRequest
 	// ValidateAdminRequest, if set, returns why a request has records that nodes could not use.
 	ValidateAdminRequest func(state *cluster.State, request *protocol.AdminRequest) error
 	Logger               *slog.Logger

@@ -71,21 +71,38 @@ func checkReleasesShareARepository(t *testing.T, previous, latest string, _ int)
 }
 
 func TestRestoredMinimumReturnsThroughANodeOfThePreviousRelease(t *testing.T) {
+	checkRestoredMinimumReturns(t, false)
+}
+
+func TestRestoredMinimumReturnsAfterALeaderOfThePreviousRelease(t *testing.T) {
+	checkRestoredMinimumReturns(t, true)
+}
+
+func checkRestoredMinimumReturns(t *testing.T, hasOldLeader bool) {
 	t.Parallel()
 	cluster := testcluster.Start(t, devcluster.Options{Executable: buildRelease(t, version3Release), NodeCount: 3, ControllerCount: 1, NodeFlags: []string{"--repository-path", t.TempDir()}})
 	oldNode := cluster.GetNodes()[2]
-	for _, process := range append(cluster.GetControllers(), cluster.GetNodes()[:2]...) {
-		cluster.RequireNoError(process.Stop())
-		process.Command[0] = testcluster.GetExecutable(t)
-		cluster.RequireNoError(process.Start())
-		cluster.RequireGreen()
+	upgradeProcesses := func(processes []*devcluster.Process) {
+		for _, process := range processes {
+			cluster.RequireNoError(process.Stop())
+			process.Command[0] = testcluster.GetExecutable(t)
+			cluster.RequireNoError(process.Start())
+			cluster.RequireGreen()
+		}
 	}
+	if !hasOldLeader {
+		upgradeProcesses(cluster.GetControllers())
+	}
+	upgradeProcesses(cluster.GetNodes()[:2])
 	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/scans", `{"settings": {"number_of_shards": 1, "min_in_sync_copies": 3}}`)
 	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups", `{"type": "fs", "settings": {"location": "nightly"}}`)
 	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups/monday?wait_for_completion=true", "")
 	cluster.RequireNoError(cluster.RequireClient(cluster.GetNodes()[0]).SendJSON(t.Context(), http.MethodPost, "/_snapshot/backups/monday/_restore?wait_for_completion=true",
 		json.RawMessage(`{"rename_pattern": ".+", "rename_replacement": "restored", "index_settings": {"index.number_of_replicas": 0}}`), nil))
 	cluster.RequireNoError(cluster.RequireClient(oldNode).SendJSON(t.Context(), http.MethodPut, "/restored/_settings", json.RawMessage(`{"index.number_of_replicas": 2}`), nil))
+	if hasOldLeader {
+		upgradeProcesses(cluster.GetControllers())
+	}
 	testcluster.WaitUntil(t, func(context.Context) error {
 		settings := gjson.GetBytes(cluster.RequireStatus(http.StatusOK, http.MethodGet, "/restored/_settings", ""), "restored.settings.index")
 		if settings.Get("min_in_sync_copies").Int() != 3 {

@@ -33,3 +33,21 @@ func CompleteAdminRequest(state *cluster.State, request *protocol.AdminRequest) 
 	ApplyDeferredMinimum(request.GetUpdateIndex().Settings)
 	return request
 }
+
+// ListOmittedAdminRequests returns the updates that apply a deferred minimum to the indices whose replicas were raised through
+// a node and a leader of an earlier release. Those have the default minimum; any other was set explicitly.
+func ListOmittedAdminRequests(state *cluster.State) (requests []*protocol.AdminRequest) {
+	for _, index := range state.Indices {
+		if index.Settings.GetOtherSettings()[SettingDeferredMinInSyncCopies] == "" || index.Settings.MinInSyncCopies != 2 || index.Deletion != nil {
+			continue
+		}
+		settings := proto.CloneOf(index.Settings)
+		if ApplyDeferredMinimum(settings); settings.MinInSyncCopies > index.Settings.MinInSyncCopies {
+			requests = append(requests, &protocol.AdminRequest{
+				Operation:        &protocol.AdminRequest_UpdateIndex{UpdateIndex: &protocol.Index{Uuid: index.Uuid, Settings: settings}},
+				ExpectedSettings: index.Settings,
+			})
+		}
+	}
+	return requests
+}
