@@ -15,9 +15,12 @@
 **Fix.** For elasticdump, which [names itself](bug-elasticdump-truncated.md), a page completes its last routing value. The scroll id carries the surplus, and the next page is shorter by it.
 So k pages have at least k times `size` hits, and exceed that by less than one routing value. An older process ignores the field.
 
-**What remains.** A page that ends at its limit in bytes (8 MiB, or less under a small memory budget) is still counted as full. No server can avoid that in general, because `--limit` documents can exceed its memory.
-A lower `--limit` avoids it. Replacing the `User-Agent` disables the fix.
+**Second fix.** A page that ended at its limit in bytes (8 MiB, or less under a small memory budget) was still counted as full. The guess that no server can avoid this with bounded memory was wrong.
+Such a page is now streamed in parts, each read like a page of its own, and the scroll id comes last. If a part fails, the connection ends, so that the client sees an error.
 
-**Test.** `TestElasticdumpGetsItsSizeInWholeRoutingValues` fails without the fix.
+**What remains.** A streamed page ends after 256 MiB, because Node.js cannot parse a response of 512 MiB, and a dump without `--size` must keep working. At the default `--limit`, that takes documents of 2.6 MiB on average.
+Replacing the `User-Agent` disables both fixes. `filter_path`, `pretty` and HTTP/1.0 disable the second.
 
-**Cost.** Each page of elasticdump reads up to twice its size from the shard.
+**Tests.** `TestElasticdumpGetsItsSizeInWholeRoutingValues` and `TestElasticdumpGetsFullPagesOfLargeDocuments` each fail without their fix.
+
+**Cost.** Each page of elasticdump reads up to twice its size from the shard. The client holds larger pages.

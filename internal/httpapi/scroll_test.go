@@ -3,6 +3,7 @@ package httpapi_test
 import (
 	"bytes"
 	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -224,6 +225,34 @@ func TestElasticdumpGetsItsSizeInWholeRoutingValues(t *testing.T) {
 		}
 		if len(hits) != 240 {
 			t.Errorf("pageSize=%d: the scroll has %d hits, expected 240", pageSize, len(hits))
+		}
+	}
+}
+
+func TestElasticdumpGetsFullPagesOfLargeDocuments(t *testing.T) {
+	const documentCount, pageSize = 23, 10
+	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend(), MemoryBudget: 4 << 20})
+	client.RequireStatus(200, "PUT /large", `{"settings":{"number_of_shards":2}}`)
+	for id := range documentCount {
+		client.RequireStatus(201, fmt.Sprint("PUT /large/_doc/", id), newDocumentOfSize(300<<10))
+	}
+	for _, body := range []string{"", `{"sort":["_id"]}`} {
+		var hitCounts []int
+		ids := map[string]bool{}
+		page := client.RequireStatus(200, fmt.Sprint("POST /large/_search?scroll=1m&size=", pageSize), body, "User-Agent", "elasticdump")
+		for page.GetField("hits.hits.#").Int() > 0 {
+			if !json.Valid([]byte(page.Body)) {
+				t.Fatalf("body=%q: page %d is invalid JSON", body, len(hitCounts))
+			}
+			hits := page.GetField("hits.hits.#._id").Array()
+			hitCounts = append(hitCounts, len(hits))
+			for _, id := range hits {
+				ids[id.Str] = true
+			}
+			page = client.RequireStatus(200, "GET /_search/scroll/"+page.GetField("_scroll_id").Str, "", "User-Agent", "elasticdump")
+		}
+		if !slices.Equal(hitCounts, []int{10, 10, 3}) || len(ids) != documentCount {
+			t.Errorf("body=%q: hitCounts=%v with %d ids, expected [10 10 3] with %d", body, hitCounts, len(ids), documentCount)
 		}
 	}
 }

@@ -150,15 +150,8 @@ func handleClearScroll(call *rest.Call) error {
 }
 
 func (h *handlers) writeScrollPage(call *rest.Call, s *search, state *scroll) error {
-	indices, err := h.findScrolledIndices(call, state)
-	result := searchResult{shardCount: state.ShardCount, totalCount: state.TotalCount}
-	switch {
-	case err != nil:
-	case s.isInKeyOrder():
-		result.hits, err = h.readInKeyOrder(call, s, state, indices)
-	default:
-		result.hits, err = h.readInIDOrder(call, s, state)
-	}
+	stream := pageStream{handlers: h, call: call, search: *s, missingCount: s.size - int(state.SurplusCount)}
+	hits, err := h.readScrollPage(call, s, state)
 	if err != nil {
 		return err
 	}
@@ -166,12 +159,34 @@ func (h *handlers) writeScrollPage(call *rest.Call, s *search, state *scroll) er
 	if err != nil {
 		return err
 	}
+	result := searchResult{hits: hits, shardCount: state.ShardCount, totalCount: state.TotalCount}
+	if !isElasticdump(call) {
+		return s.writeResult(call, result, scrollID)
+	}
 	// A scroll also returns documents that were created after its total was counted. elasticdump stops
 	// at the total, and reads until the empty page only without one.
-	if isElasticdump(call) {
-		s.omitsTotal, s.hasTotalLimit, s.returnsTotalAsInt = true, false, false
+	s.omitsTotal, s.hasTotalLimit, s.returnsTotalAsInt = true, false, false
+	stream.state, stream.missingCount = *state, stream.missingCount-min(s.size, len(hits))
+	if len(hits) == 0 || stream.missingCount <= 0 || state.position.Number == endOfScroll || !call.CanStreamOutput() {
+		return s.writeResult(call, result, scrollID)
 	}
-	return s.writeResult(call, result, scrollID)
+	if err = s.writeResult(call, result, ""); err == nil {
+		stream.startStream()
+	}
+	return err
+}
+
+// readScrollPage advances state. The page has the first s.size of the hits.
+func (h *handlers) readScrollPage(call *rest.Call, s *search, state *scroll) ([]hit, error) {
+	indices, err := h.findScrolledIndices(call, state)
+	switch {
+	case err != nil:
+		return nil, err
+	case s.isInKeyOrder():
+		return h.readInKeyOrder(call, s, state, indices)
+	default:
+		return h.readInIDOrder(call, s, state)
+	}
 }
 
 func isElasticdump(call *rest.Call) bool {

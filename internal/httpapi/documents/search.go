@@ -51,6 +51,9 @@ func (h *handlers) handleSearch(call *rest.Call) error {
 	return s.writeResult(call, result, "")
 }
 
+// endOfHits ends the response of a search.
+const endOfHits = "]}}"
+
 func (s *search) writeResult(call *rest.Call, result searchResult, scrollID string) error {
 	start, end := min(s.from, len(result.hits)), min(s.from+s.size, len(result.hits))
 	if err := reserveOutput(call, getSourceSize(result.hits[start:end]), end-start); err != nil {
@@ -81,7 +84,7 @@ func (s *search) writeResult(call *rest.Call, result searchResult, scrollID stri
 	for i := start; i < end; i++ {
 		output = s.appendHit(jsonvalue.AppendSeparator(output), call, result.hits[i], hasTie(result.hits, i))
 	}
-	call.Output = append(output, "]}}"...)
+	call.Output = append(output, endOfHits...)
 	return nil
 }
 

@@ -66,6 +66,8 @@ type Call struct {
 	bodyBuffer     []byte
 	serverStopping <-chan struct{}
 	filterDeadline jsonvalue.Deadline
+	// appendPart is that of StreamOutput.
+	appendPart func() (isLast bool, err error)
 
 	budget      *flowcontrol.Budget
 	memoryQueue *memoryQueue

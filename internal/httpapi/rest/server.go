@@ -126,6 +126,7 @@ func (s *Server) HandleRequest(request *fasthttp.RequestCtx) {
 	if err := s.dispatchCall(call); err != nil {
 		failure := ToError(err)
 		call.Status, call.ContentType, call.Output = failure.Status, ContentTypeJSON, failure.appendResponse(call.Output[:0])
+		call.appendPart = nil
 	}
 	if call.ContentType == ContentTypeJSON && len(call.Output) > 0 && call.GetBool("pretty", false) {
 		call.indentOutput()
@@ -138,6 +139,9 @@ func (s *Server) HandleRequest(request *fasthttp.RequestCtx) {
 		request.SetStatusCode(call.Status)
 		request.SetContentType(call.ContentType)
 		request.Response.SetBodyRaw(call.Output)
+	}
+	if call.appendPart != nil {
+		request.Response.SetBodyStream(&outputStream{call: call, transferTimeout: s.http.WriteTimeout}, -1)
 	}
 	if call.Route == nil {
 		return
