@@ -49,6 +49,7 @@ func NewServer(options Options) *Server {
 		Routes:                  NewRoutes(options),
 		MemoryBudget:            options.MemoryBudget,
 		TransferTimeout:         options.TransferTimeout,
+		LongTargetPath:          "/_search/scroll",
 		IsReady:                 func() bool { return options.Backend.GetState() != nil },
 		AcquirePermit:           options.Backend.AcquirePermit,
 		AcquireConnectionPermit: options.Backend.AcquireConnectionPermit,

@@ -191,7 +191,7 @@ func TestLongScrollIDIsCompressedAfterFinalization(t *testing.T) {
 	for i := range routings {
 		routings[i] = fmt.Sprintf(`"parcel-%09d"`, i)
 	}
-	for backend, expectedStatus := range map[*apitest.Backend]int{apitest.NewBackend(): 200, apitest.NewUnfinalizedBackend(): 431} {
+	for backend, expectsCompression := range map[*apitest.Backend]bool{apitest.NewBackend(): true, apitest.NewUnfinalizedBackend(): false} {
 		client := apitest.StartServer(t, httpapi.Options{Backend: backend})
 		for _, id := range []string{"a", "b"} {
 			client.RequireStatus(201, "PUT /scans/_doc/"+id+"?routing=parcel-000000007", "{}")
@@ -199,7 +199,10 @@ func TestLongScrollIDIsCompressedAfterFinalization(t *testing.T) {
 		page := client.RequireStatus(200, "POST /scans/_search?scroll=1m&size=1", `{"query":{"terms":{"_routing":[`+strings.Join(routings, ",")+"]}}}")
 		scrollID := page.GetField("_scroll_id").Str
 		requireField(t, client.RequireStatus(200, "POST /_search/scroll", `{"scroll_id":"`+scrollID+`"}`), "hits.hits.#._id", `["b"]`)
-		client.RequireStatus(expectedStatus, "GET /_search/scroll/"+scrollID, "")
+		client.RequireStatus(200, "GET /_search/scroll/"+scrollID, "")
+		if len(scrollID) < 15<<10 != expectsCompression {
+			t.Errorf("scrollIDLength=%d, expectsCompression=%t", len(scrollID), expectsCompression)
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package rest
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"log/slog"
@@ -13,6 +14,7 @@ import (
 	"github.com/valyala/fasthttp"
 	"golang.org/x/time/rate"
 
+	"syncset/internal/core/flowcontrol"
 	"syncset/internal/resources"
 )
 
@@ -39,6 +41,8 @@ type suspendingListener struct {
 	readable           chan *connection
 	closed             chan struct{}
 	connectionCount    atomic.Int64
+	longTargetPath     string
+	longTargetBudget   flowcontrol.Budget
 
 	mutex sync.Mutex
 	// suspended is nil once the listener is closed.
@@ -50,6 +54,7 @@ func newSuspendingListener(inner net.Listener, options *Options) *suspendingList
 		Listener: inner, acquirePermit: options.AcquirePermit, acquireFirstPermit: options.AcquireConnectionPermit, logger: options.Logger,
 		readable: make(chan *connection), closed: make(chan struct{}), suspended: map[net.Conn]struct{}{},
 	}
+	listener.longTargetPath, listener.longTargetBudget.TotalSize = options.LongTargetPath, cmp.Or(options.MemoryBudget, defaultMemoryBudget)/longTargetDivisor
 	go listener.acceptConnections()
 	return listener
 }
@@ -79,6 +84,7 @@ func (l *suspendingListener) acceptConnections() {
 
 func (l *suspendingListener) waitForRequest(socket net.Conn, acquirePermit func()) {
 	resumed := &connection{Conn: socket, listener: l, hasFirstByte: true}
+	resumed.longTarget.path, resumed.longTarget.budget = l.longTargetPath, &l.longTargetBudget
 	if l.setSuspended(socket, true) && socket.SetDeadline(time.Now().Add(idleTimeout)) == nil {
 		_, err := io.ReadFull(socket, resumed.firstByte[:])
 		if l.setSuspended(socket, false) && err == nil {
@@ -149,6 +155,7 @@ type connection struct {
 	listener     *suspendingListener
 	firstByte    [1]byte
 	hasFirstByte bool
+	longTarget   longTargetReader
 	// responseTime is that of the previous response in this period, or zero. It ignores a response with isAbandoned.
 	responseTime time.Time
 	// isAbandoned means that the current request was refused because it had waited unread.
@@ -164,14 +171,20 @@ func handleConnectionState(conn net.Conn, state fasthttp.ConnState) {
 			c.responseTime = time.Now()
 		}
 		c.isAbandoned = false
+		c.longTarget.endRequest()
 		c.isIdle.Store(true)
 	} else if state == fasthttp.StateActive && c.isIdle.Swap(false) { // waitForRequest has the first request's permit.
+		c.longTarget.beginRequest()
 		c.listener.acquirePermit()
 	}
 }
 
 // Read implements net.Conn.
 func (c *connection) Read(buffer []byte) (int, error) {
+	return c.longTarget.readInput(buffer, c.readSocket)
+}
+
+func (c *connection) readSocket(buffer []byte) (int, error) {
 	if c.hasFirstByte && len(buffer) > 0 {
 		c.hasFirstByte = false
 		return copy(buffer, c.firstByte[:]), nil
@@ -186,6 +199,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 // Close suspends an idle connection. After a final response it discards further input for a while,
 // because closing with unread input sends a reset, which can destroy the response in transit.
 func (c *connection) Close() error {
+	c.longTarget.releaseBudget()
 	switch isIdle := c.isIdle.Load(); {
 	case c.isClosed.Swap(true):
 	case isIdle && c.hasReadTimedOut.Load():

@@ -39,6 +39,8 @@ type Options struct {
 	// TransferTimeout bounds the reading of one request, and the writing of one response. The
 	// default is one minute.
 	TransferTimeout time.Duration
+	// LongTargetPath, if set, is a path at and below which a request target may exceed the limit of the headers.
+	LongTargetPath string
 	// IsReady reports whether routes other than those of RoleNone can be served.
 	IsReady func() bool
 	// AcquirePermit is called when a request's first bytes have arrived, before they are parsed, and before
@@ -168,7 +170,7 @@ func (s *Server) dispatchCall(call *Call) (err error) {
 			err = NewUnknownOutcomeError("internal error; see the node's log")
 		}
 	}()
-	path, query := splitRequestTarget(string(call.HTTP.Request.Header.RequestURI()))
+	path, query := splitRequestTarget(call.getTarget())
 	if err := s.admitCall(call, s.routes.findRoute(call, getMethod(call.HTTP), path)); err != nil {
 		return err
 	}

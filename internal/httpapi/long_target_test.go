@@ -1,0 +1,67 @@
+package httpapi_test
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"syncset/internal/httpapi"
+	"syncset/internal/httpapi/apitest"
+	"syncset/internal/testutil"
+)
+
+// startLongScroll returns an uncompressed id of over 4/3 of paddingSize bytes, whose next page has the hit "b".
+func startLongScroll(client *apitest.Client, paddingSize int) string {
+	client.RequireStatus(200, "POST /scans/_bulk?routing=P", `{"index":{"_id":"a"}}`+"\n{}\n"+`{"index":{"_id":"b"}}`+"\n{}\n")
+	body := `{"query":{"term":{"_routing":"P"}}` + strings.Repeat(" ", paddingSize) + "}"
+	return client.RequireStatus(200, "POST /scans/_search?scroll=1m&size=1", body).GetField("_scroll_id").Str
+}
+
+func TestScrollIDInTheURLMayExceedTheHeaderLimit(t *testing.T) {
+	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewUnfinalizedBackend(), MemoryBudget: 32 << 20})
+	for _, paddingSize := range []int{10 << 10, 12 << 10, 100 << 10, 1000 << 10} {
+		scrollID := startLongScroll(client, paddingSize)
+		for _, requestLine := range []string{"GET /_search/scroll/%s?scroll=1m", "POST /_search/scroll?scroll_id=%s"} {
+			requireField(t, client.RequireStatus(200, fmt.Sprintf(requestLine, scrollID), ""), "hits.hits.#._id", `["b"]`)
+		}
+		client.RequireStatus(200, "DELETE /_search/scroll/"+scrollID, "")
+	}
+	client.RequireStatus(431, "GET /scans/_doc/"+strings.Repeat("x", 20<<10), "")
+	client.RequireStatus(431, "GET /_search/scroll/"+strings.Repeat("x", 3<<20), "")
+	scrollID := startLongScroll(client, 1000<<10)
+	testutil.WaitUntil(t, "the refused target is released", func() bool { return client.Send("GET /_search/scroll/"+scrollID, "").Status == http.StatusOK })
+}
+
+// The request lines end on both sides of the 8 KiB that the HTTP library gets.
+func TestLongTargetsKeepTheFramingOfPipelinedRequests(t *testing.T) {
+	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewUnfinalizedBackend()})
+	scrollID := startLongScroll(client, 0)
+	for lineSize := 8<<10 - 2; lineSize < 8<<10+16; lineSize++ {
+		const suffix = "1m HTTP/1.1\r\n"
+		prefix := "GET /_search/scroll/" + scrollID + "?scroll="
+		request := prefix + strings.Repeat("0", lineSize-len(prefix)-len(suffix)) + suffix + "Host: syncset\r\n\r\n"
+		for _, writeSize := range []int{7, 1 << 20} {
+			connection, err := net.Dial("tcp", strings.TrimPrefix(client.URL, "http://"))
+			testutil.RequireNoError(t, err)
+			for part := range slices.Chunk([]byte(strings.Repeat(request, 3)), writeSize) {
+				_, err = connection.Write(part)
+				testutil.RequireNoError(t, err)
+			}
+			reader := bufio.NewReader(connection)
+			for range 3 {
+				response, err := http.ReadResponse(reader, nil)
+				testutil.RequireNoError(t, err)
+				body, _ := io.ReadAll(response.Body)
+				if _ = response.Body.Close(); !strings.Contains(string(body), `"_id":"b"`) {
+					t.Fatalf("lineSize=%d, writeSize=%d: status=%d, expected the hit b: %.200s", lineSize, writeSize, response.StatusCode, body)
+				}
+			}
+			_ = connection.Close()
+		}
+	}
+}
