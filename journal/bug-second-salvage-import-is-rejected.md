@@ -18,4 +18,7 @@ In 99148f8: no, a regression
 The stored records are equal. The second import must replace the first and keep the other, so no rule over today's records is right in both. A mark on imported records would need a new bit in the log, the tables and
 the wire format. That was not built, because the import refuses with exit status 1 and loses nothing, and the runbook's single `salvage` over all copies avoids the case.
 
+**A second review** found that the bit would not suffice. The two files can be from different histories, whose versions start again, so a marked record would be replaced silently by an older line with a higher
+version. Each imported record would need its original position too. Listing older versions in a salvaged line does not help either: it cannot separate the two runs above, and a separate `salvage` lacks those versions.
+
 **Open.** `tests/knownbugs/testdata/operator/second-salvage-import-is-rejected/repro.py` is expected to fail.

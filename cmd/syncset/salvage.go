@@ -14,7 +14,7 @@ func newSalvageCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "salvage --shard-id ID --data-dir DIR --output FILE", Short: "Export what is readable of a shard's damaged or kept copies", Args: cobra.NoArgs,
 		Long: "Read a shard's copies from the data directories of stopped nodes, skip the bad blocks, and write the newest version of\n" +
-			"each document for `syncset import`. Several directories fill each other's gaps. Where all lack a document's latest\n" +
+			"each document, or its deletion, for `syncset import`. Several directories fill each other's gaps. Where all lack a document's latest\n" +
 			"change, an older version or a deleted document can reappear. The directories are not changed; $TMPDIR needs room for the shard.",
 		Example: "  syncset salvage --shard-id 17 --data-dir /mnt/node1 --data-dir /mnt/node2 --output shard17.jsonl.gz",
 	}

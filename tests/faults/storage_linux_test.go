@@ -268,6 +268,7 @@ func TestSalvageProcedureKeepsLaterWrites(t *testing.T) {
 	for _, id := range []string{"1", "2", "3"} {
 		f.waitForResponse(nil, http.MethodPut, "/scans/_doc/"+id+"?version_type=external_gte&version=100", `{"state":"in transit"}`, `"result"`)
 	}
+	f.waitForResponse(nil, http.MethodDelete, "/scans/_doc/deleted?version_type=external_gte&version=100", "", `"result"`)
 	outputPath := filepath.Join(t.TempDir(), "salvaged.jsonl")
 	salvageArguments := []string{"salvage", "--shard-id", "1", "--output", outputPath}
 	f.restartNodes(func() {
@@ -297,4 +298,5 @@ func TestSalvageProcedureKeepsLaterWrites(t *testing.T) {
 	f.requireDocumentCount(storedDocumentCount - 1)
 	f.waitForResponse(nil, http.MethodGet, "/scans/_doc/1", "", "delivered")
 	f.waitForResponse(nil, http.MethodGet, "/scans/_doc/3", "", `"_version":100`)
+	f.RequireStatus(http.StatusConflict, http.MethodPut, "/scans/_doc/deleted?version_type=external&version=99", "{}")
 }

@@ -156,8 +156,7 @@ func TestRelocatedControllersKeepLaterWrites(t *testing.T) {
 	f.requireRecovery()
 }
 
-// This follows "A copy does not catch up" and "Slow node" in docs/runbook.md, which both end with a drain, and then
-// "Replace a disk" in docs/operations.md, to which "Damaged copies" refers.
+// This follows "Replace a disk" in docs/operations.md, to which "Damaged copies" in docs/runbook.md refers.
 func TestDrainAndDiskReplacementKeepLaterWrites(t *testing.T) {
 	testutil.SkipUnlessLong(t)
 	t.Parallel()
@@ -192,10 +191,38 @@ func TestRemovalOfALostNodeKeepsLaterWrites(t *testing.T) {
 	f.requireRecovery()
 }
 
+// This follows both remedies of "An index creation or deletion waits" in docs/runbook.md, for a creation.
+func TestWaitingCreationProceduresKeepLaterWrites(t *testing.T) {
+	testutil.SkipUnlessLong(t)
+	f := startFixture(t, devcluster.Options{NodeCount: 5, RackCount: 5, ControllerCount: 1}, 1, 1)
+	primary, replicas := f.RequireCopies("scans", 0)
+	idleNodes := slices.DeleteFunc(slices.Clone(f.GetNodes()), func(node *devcluster.Process) bool { return node == primary || node == replicas[0] })
+	for _, index := range []string{"restarted", "removed"} {
+		devcluster.KillAll(idleNodes...)
+		if body := f.RequireStatus(http.StatusOK, http.MethodPut, "/"+index+"?timeout=2s", `{"settings":{"number_of_replicas":1}}`); !strings.Contains(string(body), `"shards_acknowledged":false`) {
+			t.Fatalf("the response is %s, expected shards_acknowledged=false", body)
+		}
+		f.waitForReport("start or reconnect", idleNodes[0].Name)
+		f.writeLaterDocuments()
+		for _, node := range idleNodes {
+			if index == "restarted" {
+				f.RequireNoError(node.Start())
+			} else {
+				f.waitForSuccess("remove-node", node.Name, "--url", primary.URL)
+			}
+		}
+		f.waitForReport("No problems")
+		f.RequireStatus(http.StatusCreated, http.MethodPut, "/"+index+"/_doc/1?timeout=60s", "{}")
+		f.requireRecovery()
+		f.RequireStatus(http.StatusOK, http.MethodDelete, "/"+index+"?timeout=60s", "")
+	}
+}
+
 // This follows the paragraph on diverged histories under "Lost controller majority" in docs/runbook.md.
 func TestRecoveryOfDivergedHistoriesKeepsTheWritesOfBoth(t *testing.T) {
 	testutil.SkipUnlessLong(t)
 	f := startFixture(t, devcluster.Options{NodeCount: 4, RackCount: 4, ControllerCount: 1}, 1, 3)
+	f.RequireStatus(http.StatusCreated, http.MethodPut, "/scans/_doc/deleted", "{}")
 	f.RequireEqualCopies()
 	controller, image := f.GetControllers()[0], t.TempDir()
 	primary, replicas := f.RequireCopies("scans", 0)
@@ -216,6 +243,7 @@ func TestRecoveryOfDivergedHistoriesKeepsTheWritesOfBoth(t *testing.T) {
 	testcluster.WaitUntil(t, func(ctx context.Context) error {
 		return f.RequireClient().SendJSON(ctx, http.MethodPut, "/scans/_doc/forked", map[string]int{}, nil)
 	})
+	f.RequireStatus(http.StatusOK, http.MethodDelete, "/scans/_doc/deleted", "")
 
 	eraseControllers(f.Cluster)
 	f.RequireNoError(devcluster.StartAll(original...))
@@ -234,6 +262,7 @@ func TestRecoveryOfDivergedHistoriesKeepsTheWritesOfBoth(t *testing.T) {
 	f.RequireGreen()
 	f.requireSuccess("import", "--index", "scans", outputPath)
 	f.RequireStatus(http.StatusOK, http.MethodGet, "/scans/_doc/forked", "")
+	f.RequireStatus(http.StatusNotFound, http.MethodGet, "/scans/_doc/deleted", "")
 	f.requireRecovery()
 	f.requireSuccess("verify")
 }

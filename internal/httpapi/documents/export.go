@@ -84,6 +84,11 @@ func addRestoredFrom(output []byte, originalName string, position protocol.Posit
 	return append(appendPosition(output, `},"_seq_no":`, position), "}\n"...)
 }
 
+// AppendDeletionLine appends the line of a tombstone, which only `syncset salvage` writes.
+func AppendDeletionLine(output []byte, tombstone *protocol.Document) []byte {
+	return append(jsonvalue.AppendUint(appendKey(output, tombstone), `,"_version":`, tombstone.Version), `,"_deleted":true}`+"\n"...)
+}
+
 // appendKey opens an object with the document's _id, and its _routing if it has one.
 func appendKey(output []byte, stored *protocol.Document) []byte {
 	output = jsonvalue.AppendString(output, `{"_id":`, stored.Key.GetID())

@@ -28,7 +28,7 @@ import (
 // positionSize is the size of a sorter key's suffix.
 const positionSize = 16
 
-// Result describes a finished export.
+// Result describes a finished export. DocumentCount includes the tombstones.
 type Result struct {
 	CopyCount, DocumentCount int
 	// Skipped names the data that could not be read. It is nil if there was none.
@@ -36,7 +36,7 @@ type Result struct {
 }
 
 // sorter orders all versions of each document by position, on disk, because a shard can exceed memory. Its keys are
-// the size of the document's key, that key and the position. A value is an export line, or empty for a tombstone.
+// the size of the document's key, that key and the position. A value is an export or deletion line, or empty for an expired document.
 type sorter struct {
 	ctx       context.Context
 	database  *pebble.DB
@@ -50,7 +50,7 @@ type quietLogger struct{ pebble.Logger }
 
 func (quietLogger) Infof(string, ...any) {}
 
-// Export writes the newest readable version of each document in any of the shard's copies, in the format of the
+// Export writes the newest readable version of each document or tombstone in any of the shard's copies, in the format of the
 // export command. It changes nothing in dataDirectories.
 func Export(ctx context.Context, dataDirectories []string, shard protocol.ShardID, output io.Writer) (result Result, err error) {
 	temporaryDirectory, err := os.MkdirTemp("", "syncset-salvage-")
@@ -129,10 +129,14 @@ func (s *sorter) addVersion(document *protocol.Document, expiryHorizon uint64) {
 	s.key = append(binary.AppendUvarint(s.key[:0], uint64(len(document.Key))), document.Key...)
 	s.key = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(s.key, document.Term), document.SeqNo)
 	s.line = s.line[:0]
-	if document.IsLive && document.SeqNo > expiryHorizon {
+	if !document.IsLive {
+		s.line = documents.AppendDeletionLine(s.line, document)
+	} else if document.SeqNo > expiryHorizon {
+		s.line = documents.AppendExportLine(s.line, document)
+	}
+	if len(s.line) > 0 {
 		// After accept-data-loss a document's versions start again, so only the term tells the import which write is later.
-		s.line = bytes.TrimSuffix(documents.AppendExportLine(s.line, document), []byte("}\n"))
-		s.line = fmt.Appendf(s.line, `,"_max_primary_term":%d}`+"\n", document.Term)
+		s.line = fmt.Appendf(bytes.TrimSuffix(s.line, []byte("}\n")), `,"_max_primary_term":%d}`+"\n", document.Term)
 	}
 	s.err = s.database.Set(s.key, s.line, pebble.NoSync)
 }
@@ -164,5 +168,5 @@ func (s *sorter) writeNewestVersions(output io.Writer) (documentCount int, err e
 // hasLaterTimestamp applies the import's rule to two histories: the new one may have accepted a late write, because it lacked the newer version.
 func hasLaterTimestamp(oldHistoryLine, line []byte) bool {
 	version := gjson.GetBytes(line, "_version").Uint()
-	return version >= document.MinTimestampVersion && gjson.GetBytes(oldHistoryLine, "_version").Uint() > version
+	return version >= document.MinTimestampVersion && gjson.GetBytes(oldHistoryLine, "_version").Uint() > version && !gjson.GetBytes(line, "_deleted").Bool()
 }

@@ -48,6 +48,7 @@ func buildHistory() (entries []protocol.Entry, lines []string) {
 	}
 	addEntry(protocol.OperationReplace, 0, 2)
 	addEntry(protocol.OperationDelete, 1, 2)
+	lines = append(lines, `{"_id":"1","_routing":"parcel","_version":2,"_deleted":true,"_max_primary_term":1}`)
 	slices.Sort(lines)
 	return entries, lines
 }
@@ -180,4 +181,9 @@ func TestHigherTimestampOfAnEarlierHistoryWins(t *testing.T) {
 	assertVersions(timestamp, timestamp+2, 1) // Within one history, a lower version was forced.
 	saveHistoryID(t, later, 2)
 	assertVersions(timestamp+1, timestamp+2, 1)
+
+	e := openEngine(t, later)
+	e.Apply(2, []protocol.Entry{{Position: protocol.Position{Term: 2, SeqNo: 4}, Operation: protocol.OperationDelete, Key: protocol.NewKey("", "0"), Version: timestamp}})
+	requireNoError(t, e.Close())
+	assertVersions(timestamp, timestamp+2, 1) // As in an import, no version replaces a later tombstone.
 }

@@ -64,6 +64,8 @@ func (m *importer) classifyConflict(ctx context.Context, r *record, stored gjson
 		}
 	}
 	switch isFound := stored.Get("found").Bool(); {
+	case !isFound && r.isDeletion:
+		m.incrementCounter(&m.result.Unchanged)
 	case !isFound && isFromSnapshot:
 		m.rejectLine(r.lineNumber, fmt.Errorf("id %q was deleted after the snapshot; to restore it, import this line with --keep-existing", r.id))
 	case !isFound:

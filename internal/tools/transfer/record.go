@@ -34,6 +34,8 @@ type record struct {
 	seqNo, primaryTerm uint64
 	// maxPrimaryTerm is zero except on a line of `syncset salvage`, which replaces no write of a later term.
 	maxPrimaryTerm uint64
+	// isDeletion is set for a tombstone from `syncset salvage`, which has no source.
+	isDeletion bool
 }
 
 // Fields names the document fields that hold the id and the routing value. If either is set, every
@@ -61,7 +63,7 @@ func (f Fields) parseLine(line []byte) (parsed record, err error) {
 	if f == (Fields{}) {
 		parsed, err = parseEnvelope(object)
 	}
-	if err == nil && parsed.source == "" {
+	if err == nil && parsed.source == "" && !parsed.isDeletion {
 		parsed, err = f.parseDocument(object)
 	}
 	if err == nil && len(parsed.source) > protocol.MaxSourceSize {
@@ -86,7 +88,7 @@ func (f Fields) parseDocument(object gjson.Result) (parsed record, err error) {
 
 // parseEnvelope parses an export line. It returns the zero record if object is a plain document.
 func parseEnvelope(object gjson.Result) (parsed record, err error) {
-	var id, routing, version, source, sourceText gjson.Result
+	var id, routing, version, source, sourceText, deleted gjson.Result
 	var unknownName string
 	for name, value := range object.ForEach {
 		switch name.Str {
@@ -113,6 +115,8 @@ func parseEnvelope(object gjson.Result) (parsed record, err error) {
 			if err != nil || parsed.maxPrimaryTerm == 0 {
 				return parsed, fmt.Errorf(`field "_max_primary_term" is %.40s, expected an integer from 1 to 2^63-1`, value.Raw)
 			}
+		case "_deleted":
+			deleted = value
 		case "_source":
 			source = value
 		case "_source_text":
@@ -124,7 +128,12 @@ func parseEnvelope(object gjson.Result) (parsed record, err error) {
 	if !id.Exists() && !source.Exists() {
 		return parsed, nil
 	}
-	if !source.IsObject() {
+	// Other stores have documents with the fields _id and _deleted.
+	parsed.isDeletion = unknownName == "" && deleted.Type == gjson.True && parsed.maxPrimaryTerm != 0 && version.Type != gjson.Null && !source.Exists()
+	if deleted.Exists() && !parsed.isDeletion {
+		unknownName = "_deleted"
+	}
+	if !source.IsObject() && !parsed.isDeletion {
 		return parsed, errors.New(`field "_source" is missing or not an object; if the whole line is the document, pass --id-field`)
 	}
 	if unknownName != "" {

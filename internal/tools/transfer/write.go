@@ -37,6 +37,13 @@ func (r *record) appendIdentity(output []byte) []byte {
 
 // writeBatch gives every record an outcome, in the order of the lines, or returns an error that ends the import.
 func (m *importer) writeBatch(ctx context.Context, batch []record) error {
+	batch = slices.DeleteFunc(batch, func(r record) bool {
+		isSkipped := r.isDeletion && m.options.KeepsExisting
+		if isSkipped {
+			m.incrementCounter(&m.result.Kept)
+		}
+		return isSkipped
+	})
 	for len(batch) > 0 {
 		recordCount, send := slices.IndexFunc(batch, func(r record) bool { return !r.fitsInBulk() }), m.sendBulk
 		if recordCount < 0 {
@@ -135,14 +142,19 @@ func (m *importer) getPositionLimits(r *record) map[string]uint64 {
 
 func (m *importer) sendBulk(ctx context.Context, records []record) ([]error, error) {
 	var body []byte
-	action, versionType := m.options.selectOperation()
 	for _, r := range records {
+		action, versionType := m.options.selectOperation()
+		if r.isDeletion {
+			action = "delete"
+		}
 		body = r.appendIdentity(fmt.Appendf(body, `{%q:`, action))
 		body = fmt.Appendf(body, `,"version_type":%q,"version":%s`, versionType, r.getVersion())
 		for name, limit := range m.getPositionLimits(&r) {
 			body = fmt.Appendf(body, `,%q:%d`, name, limit)
 		}
-		body = append(append(append(body, "}}\n"...), r.source...), '\n')
+		if body = append(body, "}}\n"...); !r.isDeletion {
+			body = append(append(body, r.source...), '\n')
+		}
 	}
 	items, err := m.fetchItems(ctx, "/_bulk", body, "items", len(records))
 	results := make([]error, len(items))
