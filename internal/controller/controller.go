@@ -143,6 +143,7 @@ func (c *Controller) startRaft(initialization *wire.Initialization) error {
 	c.goroutines.Go(m.runRecovery)
 	c.goroutines.Go(func() { m.replaceUnreadableSnapshots(c.directory.snapshots) })
 	c.goroutines.Go(m.elections.runChecks)
+	c.goroutines.Go(func() { m.syncs.runProbes(c.ctx, c.options.DataDirectory) })
 	c.goroutines.Go(func() { c.followElections(m) })
 	return nil
 }

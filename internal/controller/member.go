@@ -77,6 +77,7 @@ type member struct {
 
 	elections   *electionMonitor
 	replication replicationMonitor
+	syncs       syncMonitor
 
 	isHeartbeatQueued atomic.Bool
 	isSteppingDown    atomic.Bool

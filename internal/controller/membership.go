@@ -56,6 +56,7 @@ func (l *leadership) runMembership() {
 		}
 		l.membershipMutex.Unlock()
 		l.transferIfUnreachable(probes, &reachability)
+		l.transferIfDiskIsSlow(probes)
 		if !timeutil.SleepFor(l.ctx, membershipInterval) {
 			return
 		}

@@ -81,7 +81,7 @@ func (m *member) fillStatus(status *wire.ControllerStatus) {
 	status.Voters = voters
 	// Raft cannot step down while its goroutine waits for the disk.
 	status.IsLeader = m.raft.State() == raft.Leader && !m.store.isAppendStalled()
-	status.LastIndex = m.raft.LastIndex()
+	status.LastIndex, status.SyncLatencyUs = m.raft.LastIndex(), uint64(m.syncs.getLatency().Microseconds())
 	_, leaderID := m.raft.LeaderWithID()
 	_, isRelocating := m.movedAddresses.Load(m.self.Id)
 

@@ -858,6 +858,8 @@ type ControllerStatus struct {
 	SearchingNodeCount uint32 `protobuf:"varint,30,opt,name=searching_node_count,json=searchingNodeCount,proto3" json:"searching_node_count,omitempty"`
 	// Identity.format_version.
 	FormatVersion uint32 `protobuf:"varint,31,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
+	// The lowest latency of the latest test syncs of the data directory's disk. Zero if unknown.
+	SyncLatencyUs uint64 `protobuf:"varint,40,opt,name=sync_latency_us,json=syncLatencyUs,proto3" json:"sync_latency_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -997,6 +999,13 @@ func (x *ControllerStatus) GetFormatVersion() uint32 {
 	return 0
 }
 
+func (x *ControllerStatus) GetSyncLatencyUs() uint64 {
+	if x != nil {
+		return x.SyncLatencyUs
+	}
+	return 0
+}
+
 var File_controller_peer_proto protoreflect.FileDescriptor
 
 const file_controller_peer_proto_rawDesc = "" +
@@ -1068,7 +1077,7 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12#\n" +
 	"\rmissing_nodes\x18\x03 \x03(\tR\fmissingNodes\x12\x14\n" +
 	"\x05risks\x18\x04 \x03(\tR\x05risks\x12,\n" +
-	"\x12pending_node_count\x18\x05 \x01(\rR\x10pendingNodeCount\"\xe3\x05\n" +
+	"\x12pending_node_count\x18\x05 \x01(\rR\x10pendingNodeCount\"\x8b\x06\n" +
 	"\x10ControllerStatus\x122\n" +
 	"\x06member\x18\x01 \x01(\v2\x1a.syncset.controller.MemberR\x06member\x12\x1d\n" +
 	"\n" +
@@ -1090,7 +1099,8 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\vis_starting\x18\f \x01(\bR\n" +
 	"isStarting\x120\n" +
 	"\x14searching_node_count\x18\x1e \x01(\rR\x12searchingNodeCount\x12%\n" +
-	"\x0eformat_version\x18\x1f \x01(\rR\rformatVersion\x1a=\n" +
+	"\x0eformat_version\x18\x1f \x01(\rR\rformatVersion\x12&\n" +
+	"\x0fsync_latency_us\x18( \x01(\x04R\rsyncLatencyUs\x1a=\n" +
 	"\x0fNodeCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01*\x92\x02\n" +

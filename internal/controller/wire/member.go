@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -10,6 +11,17 @@ import (
 
 // ProblemUnreachable starts the problem of a controller that does not answer.
 const ProblemUnreachable = "is unreachable: "
+
+// ProblemSlowDisk starts the problem of a controller whose syncs take at least SlowSyncLatency.
+const (
+	ProblemSlowDisk = "has a slow disk: "
+	SlowSyncLatency = 250 * time.Millisecond
+)
+
+// GetSyncLatency returns zero if the latency is unknown.
+func (s *ControllerStatus) GetSyncLatency() time.Duration {
+	return time.Duration(s.GetSyncLatencyUs()) * time.Microsecond
+}
 
 // GetName returns the controller's name, which a replaced data directory keeps.
 func (m *Member) GetName() string {
@@ -28,6 +40,14 @@ func (r StatusResult) BuildInfo(member *Member) *protocol.ControllerInfo {
 		return &protocol.ControllerInfo{Name: member.GetName(), Address: member.Address, Problem: ProblemUnreachable + r.Err.Error()}
 	}
 	problem := r.Status.GetProblem()
+	if latency := r.Status.GetSyncLatency(); latency >= SlowSyncLatency {
+		slowness := fmt.Sprintf("%seach sync takes %s or more, which delays failovers if it leads or a majority needs it",
+			ProblemSlowDisk, latency.Round(time.Millisecond))
+		if problem != "" {
+			slowness += ". It also " + problem
+		}
+		problem = slowness
+	}
 	// A connection from before the expiry still delivers the status.
 	if expiryTime := r.Status.GetCertificateExpiryTime(); expiryTime != 0 && expiryTime <= time.Now().Unix() {
 		problem = "has an expired certificate or CA, so no process can connect to it; renew it as in docs/security.md"

@@ -8,8 +8,10 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 
+	"syncset/internal/controller/wire"
 	"syncset/internal/core/cluster"
 	"syncset/internal/httpapi/operations"
 	"syncset/internal/timeutil"
@@ -70,7 +72,7 @@ func (o Operator) AddController(ctx context.Context, address string) error {
 	}
 	return o.waitForStatus(ctx, func(status *operations.Status) (pending string, err error) {
 		if slices.ContainsFunc(status.Controllers, func(controller operations.ControllerStatus) bool {
-			return controller.Address == address && controller.IsVoter && controller.Problem == ""
+			return controller.Address == address && controller.IsVoter && (controller.Problem == "" || strings.HasPrefix(controller.Problem, wire.ProblemSlowDisk))
 		}) {
 			return "", nil
 		}
