@@ -108,8 +108,8 @@ func (s *storage) recordLogRange(state *cluster.State) error {
 
 // acceptState checks state against the node's data, and saves it if that cannot wait.
 func (s *storage) acceptState(state *cluster.State, isFull bool) error {
-	saved := s.savedStates.saved.Load()
-	if previous := s.acceptedState.Load(); previous == nil {
+	saved, previous := s.savedStates.saved.Load(), s.acceptedState.Load()
+	if previous == nil {
 		if err := cmp.Or(state.CheckContinuity(saved, s.initialCopies), s.checkLostState(state, saved)); err != nil {
 			return err
 		}
@@ -119,10 +119,14 @@ func (s *storage) acceptState(state *cluster.State, isFull bool) error {
 		}
 	}
 	s.acceptedState.Store(state)
-	if !state.NeedsSaving(saved, s.directory.identity.NodeID) {
-		return nil
+	if state.NeedsSaving(saved, s.directory.identity.NodeID) {
+		return s.saveRequiredState()
 	}
-	return s.saveRequiredState()
+	// A recovery waits only for the nodes in a saved state. This save does not wait for space, because the new node may relieve a full disk.
+	if state.HasNewNode(cmp.Or(previous, saved)) {
+		s.saveLatestState()
+	}
+	return nil
 }
 
 // saveRequiredState takes its space from the startup reserve, or waits for it. The state may delete an index from a full disk.

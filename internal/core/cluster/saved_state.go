@@ -45,6 +45,16 @@ func (s *State) NeedsSaving(saved *State, node protocol.NodeID) bool {
 	return false
 }
 
+// HasNewNode reports whether s has a node that previous lacks.
+func (s *State) HasNewNode(previous *State) bool {
+	for id := range s.Nodes {
+		if previous.Nodes[id] == nil {
+			return true
+		}
+	}
+	return false
+}
+
 // CheckContinuity returns an error if s lacks a change to the node's data, so that acting on s could delete
 // or misread a copy. previous, which may be nil, is an earlier state of the node, and copies are those that it
 // had before it registered. A recovery after previous has accepted the loss, and leaves only id conflicts.
