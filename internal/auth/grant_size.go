@@ -1,6 +1,9 @@
 package auth
 
 import (
+	"maps"
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"syncset/internal/core/cluster"
@@ -18,50 +21,42 @@ const (
 	maxEncodedUserSize = 40 << 20
 )
 
-func computeGrantSize(user *protocol.User) (size int) {
-	for _, grant := range user.GetGrants() {
-		size += grantOverheadSize + proto.Size(grant)
-	}
-	return size
+// userSizes counts a list of grants that several users share once.
+type userSizes struct {
+	decodedGrants, encodedGrants, encodedUsers int
 }
 
-// checkTotalGrantSize refuses only growth, so that a cluster above the limit can change passwords and remove grants.
+func computeUserSizes(state *cluster.State) (sizes userSizes) {
+	for user, source := range state.IterateGrantLists(maps.Values(state.Users)) {
+		if source != nil {
+			sizes.encodedUsers += proto.Size(&protocol.User{Name: user.Name, PasswordHash: user.PasswordHash, OldPasswordHashes: user.OldPasswordHashes}) + maxUserNameLength
+			continue
+		}
+		for _, grant := range user.Grants {
+			sizes.decodedGrants += grantOverheadSize + proto.Size(grant)
+		}
+		sizes.encodedGrants += proto.Size(&protocol.User{Grants: user.Grants})
+		sizes.encodedUsers += proto.Size(user)
+	}
+	return sizes
+}
+
+// checkTotalGrantSize refuses only more users or larger grants, so that a cluster above a limit can change passwords and remove grants.
 func checkTotalGrantSize(state *cluster.State, changes *protocol.UserChanges) error {
-	if err := checkEncodedUserSize(state, changes); err != nil {
-		return err
-	}
-	size := 0
-	for _, user := range changes.Users {
-		size += computeGrantSize(user) - computeGrantSize(state.Users[user.Name])
-	}
-	if size <= 0 {
+	if !slices.ContainsFunc(changes.Users, func(user *protocol.User) bool { return !slices.Equal(user.Grants, state.Users[user.Name].GetGrants()) }) {
 		return nil
 	}
-	for _, user := range state.Users {
-		size += computeGrantSize(user)
-	}
-	if size > maxTotalGrantSize {
-		return rest.NewArgumentError("the grants of all users would take %d bytes, expected at most %d; use patterns in place of lists of indices", size, maxTotalGrantSize)
-	}
-	return nil
-}
-
-// checkEncodedUserSize refuses only a change that adds users or lengthens grants.
-func checkEncodedUserSize(state *cluster.State, changes *protocol.UserChanges) error {
-	size, grantGrowth := 0, 0
-	for _, user := range changes.Users {
-		current := state.Users[user.Name]
-		size += proto.Size(user) - proto.Size(current)
-		grantGrowth += proto.Size(&protocol.User{Grants: user.Grants}) - proto.Size(&protocol.User{Grants: current.GetGrants()})
-	}
-	if grantGrowth <= 0 {
+	next := state.PreviewUsers(changes.Users)
+	sizes := computeUserSizes(next)
+	if sizes.encodedUsers <= maxEncodedUserSize && sizes.decodedGrants <= maxTotalGrantSize {
 		return nil
 	}
-	for _, user := range state.Users {
-		size += proto.Size(user)
+	previous := computeUserSizes(state)
+	if sizes.encodedUsers > maxEncodedUserSize && (sizes.encodedGrants > previous.encodedGrants || len(next.Users) > len(state.Users)) {
+		return rest.NewArgumentError("the names, password hashes and grants of all users would take %d bytes, expected at most %d; use fewer or shorter grants", sizes.encodedUsers, maxEncodedUserSize)
 	}
-	if size > maxEncodedUserSize {
-		return rest.NewArgumentError("the names, password hashes and grants of all users would take %d bytes, expected at most %d; use fewer or shorter grants", size, maxEncodedUserSize)
+	if sizes.decodedGrants > max(maxTotalGrantSize, previous.decodedGrants) {
+		return rest.NewArgumentError("the grants of all users would take %d bytes, expected at most %d; use patterns in place of lists of indices", sizes.decodedGrants, maxTotalGrantSize)
 	}
 	return nil
 }

@@ -63,3 +63,35 @@ func TestUsersFitIntoAControllerSnapshot(t *testing.T) {
 		}
 	}
 }
+
+func buildGrants() (grants []*protocol.Grant) {
+	for number := range maxGrantCount {
+		grants = append(grants, &protocol.Grant{Role: "read", IndexPattern: fmt.Sprint("index", number)})
+	}
+	return grants
+}
+
+func TestEqualGrantListsCountOnceFromVersion4(t *testing.T) {
+	users := []*protocol.User{{Name: "user0", Grants: buildGrants()}}
+	for number := 1; number < 13_000; number++ {
+		users = append(users, &protocol.User{Name: fmt.Sprint("user", number), GrantsFrom: "user0"})
+	}
+	changes := &protocol.UserChanges{Users: []*protocol.User{{Name: "added", Grants: buildGrants()}}}
+	for version, expectsRefusal := range map[uint32]bool{cluster.Version3: true, cluster.Version4: false} {
+		state := cluster.BuildState(&protocol.StateDelta{ClusterVersion: version, Users: users})
+		if err := checkTotalGrantSize(state, changes); (err != nil) != expectsRefusal {
+			t.Errorf("version=%d: got error %v, expectsRefusal=%t", version, err, expectsRefusal)
+		}
+	}
+}
+
+func TestDistinctGrantListsAreLimitedInVersion4(t *testing.T) {
+	grants, changes := buildGrants(), &protocol.UserChanges{}
+	for number := range 13_000 {
+		ownGrant := &protocol.Grant{Role: "read", IndexPattern: fmt.Sprint("own", number)}
+		changes.Users = append(changes.Users, &protocol.User{Name: fmt.Sprint("user", number), Grants: append(slices.Clone(grants[1:]), ownGrant)})
+	}
+	if checkTotalGrantSize(&cluster.State{ClusterVersion: cluster.Version4}, changes) == nil {
+		t.Errorf("%d distinct lists were accepted, expected an error", len(changes.Users))
+	}
+}

@@ -11,6 +11,7 @@ import (
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
+	"syncset/internal/httpapi/jsonvalue"
 	"syncset/internal/httpapi/rest"
 )
 
@@ -47,12 +48,31 @@ func NewRoutes(clusterCatalog *catalog.IndexResolver) []rest.Route {
 }
 
 func (h userHandlers) listUsers(call *rest.Call) error {
-	users, descriptions := h.catalog.GetRecentState(call).Users, []UserDescription{}
-	for _, name := range slices.Sorted(maps.Keys(users)) {
-		user := users[name]
-		descriptions = append(descriptions, UserDescription{Name: name, Grants: access.Grants(user.Grants).FormatTexts(), OldPasswordCount: len(user.OldPasswordHashes)})
+	state := h.catalog.GetRecentState(call)
+	users := slices.SortedFunc(maps.Values(state.Users), func(left, right *protocol.User) int { return strings.Compare(left.Name, right.Name) })
+	// Shared lists of grants make the response far larger than the state, so each is encoded once, and the response is reserved.
+	const userOverheadSize = 48
+	encodedGrants, size := make(map[*protocol.User][]byte, len(users)), 0
+	for user, source := range state.IterateGrantLists(slices.Values(users)) {
+		if encodedGrants[user] = encodedGrants[source]; source == nil {
+			encodedGrants[user], _ = json.Marshal(access.Grants(user.Grants).FormatTexts()) // Strings always encode.
+		}
+		size += userOverheadSize + len(user.Name) + len(encodedGrants[user])
 	}
-	return call.WriteJSON(descriptions)
+	if err := call.ReserveMemory(size); err != nil {
+		return err
+	}
+	output := append(slices.Grow(call.Output, size), '[')
+	for _, user := range users {
+		output = jsonvalue.AppendString(jsonvalue.AppendSeparator(output), `{"name":`, user.Name)
+		output = append(append(output, `,"grants":`...), encodedGrants[user]...)
+		if count := len(user.OldPasswordHashes); count > 0 {
+			output = jsonvalue.AppendUint(output, `,"old_password_count":`, uint64(count))
+		}
+		output = append(output, '}')
+	}
+	call.Output = append(output, ']')
+	return nil
 }
 
 func decodeUpdate(call *rest.Call, update any, expectedForm string) error {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
@@ -12,7 +13,7 @@ import (
 const (
 	RoleRead  = "read"
 	RoleWrite = "write"
-	RoleAdmin = "admin"
+	RoleAdmin = cluster.AdminRole
 	// RoleCreate is outside rankedRoles: it allows no read, and only some writes.
 	RoleCreate = "create"
 )

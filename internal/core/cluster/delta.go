@@ -23,7 +23,7 @@ func (s *State) BuildSnapshot() *protocol.StateDelta {
 	delta.Nodes = listRecords(s.Nodes)
 	delta.Indices = listRecords(s.Indices)
 	delta.Templates = listRecords(s.Templates)
-	delta.Users = listRecords(s.Users)
+	delta.Users = s.listSnapshotUsers()
 	delta.Repositories = listRecords(s.Repositories)
 	delta.Settings = s.listSettings(slices.Sorted(maps.Keys(s.Settings)))
 	delta.Shards = slices.Collect(s.IterateShards)
@@ -82,7 +82,8 @@ func (e *editor) applyDelta(delta *protocol.StateDelta) {
 	applyRecords(&e.nodes, delta.Nodes, (*protocol.Node).GetId, delta.DeletedNodeIds)
 	applyRecords(&e.indices, delta.Indices, (*protocol.Index).GetName, delta.DeletedIndexNames)
 	applyRecords(&e.templates, delta.Templates, (*protocol.Template).GetName, delta.DeletedTemplateNames)
-	applyRecords(&e.users, delta.Users, (*protocol.User).GetName, delta.DeletedUserNames)
+	e.putUsers(delta.Users)
+	e.users.deleteRecords(delta.DeletedUserNames...)
 	applyRecords(&e.repositories, delta.Repositories, (*protocol.Repository).GetName, delta.DeletedRepositoryNames)
 	for _, setting := range delta.Settings {
 		e.settings.putRecord(setting.Name, setting.Value)

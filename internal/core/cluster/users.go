@@ -35,9 +35,7 @@ func (e *editor) changeUsers(changes *protocol.UserChanges) *protocol.ChangeResu
 	if userCount > MaxUserCount {
 		return refuseInvalid("the cluster would have %d users: the limit is %d", userCount, MaxUserCount)
 	}
-	for _, user := range changes.GetUsers() {
-		e.users.putRecord(user.Name, user)
-	}
+	e.putUsers(changes.GetUsers())
 	e.users.deleteRecords(changes.GetDeletedNames()...)
 	return nil
 }

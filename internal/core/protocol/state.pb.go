@@ -1828,8 +1828,10 @@ type User struct {
 	Grants       []*Grant               `protobuf:"bytes,3,rep,name=grants,proto3" json:"grants,omitempty"`
 	// The replaced passwords that are still accepted.
 	OldPasswordHashes [][]byte `protobuf:"bytes,4,rep,name=old_password_hashes,json=oldPasswordHashes,proto3" json:"old_password_hashes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Replaces grants in a large snapshot: the name of an earlier user with the same list. It needs cluster version 4.
+	GrantsFrom    string `protobuf:"bytes,5,opt,name=grants_from,json=grantsFrom,proto3" json:"grants_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *User) Reset() {
@@ -1888,6 +1890,13 @@ func (x *User) GetOldPasswordHashes() [][]byte {
 		return x.OldPasswordHashes
 	}
 	return nil
+}
+
+func (x *User) GetGrantsFrom() string {
+	if x != nil {
+		return x.GrantsFrom
+	}
+	return ""
 }
 
 var File_state_proto protoreflect.FileDescriptor
@@ -2078,12 +2087,14 @@ const file_state_proto_rawDesc = "" +
 	"\x05Grant\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12#\n" +
 	"\rindex_pattern\x18\x02 \x01(\tR\findexPattern\x12\x1b\n" +
-	"\tid_prefix\x18\x03 \x01(\tR\bidPrefix\"\x97\x01\n" +
+	"\tid_prefix\x18\x03 \x01(\tR\bidPrefix\"\xb8\x01\n" +
 	"\x04User\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12#\n" +
 	"\rpassword_hash\x18\x02 \x01(\fR\fpasswordHash\x12&\n" +
 	"\x06grants\x18\x03 \x03(\v2\x0e.syncset.GrantR\x06grants\x12.\n" +
-	"\x13old_password_hashes\x18\x04 \x03(\fR\x11oldPasswordHashesB Z\x1esyncset/internal/core/protocolb\x06proto3"
+	"\x13old_password_hashes\x18\x04 \x03(\fR\x11oldPasswordHashes\x12\x1f\n" +
+	"\vgrants_from\x18\x05 \x01(\tR\n" +
+	"grantsFromB Z\x1esyncset/internal/core/protocolb\x06proto3"
 
 var (
 	file_state_proto_rawDescOnce sync.Once

@@ -133,7 +133,7 @@ func (r *request) checkRestoredTemplates(state *cluster.State, restored []*proto
 func selectUsers(state *cluster.State, metadata *protocol.StateDelta, isRequested bool) (users []*protocol.User, counts map[string]int) {
 	counts = map[string]int{"restored": 0, "existing": 0, "skipped": 0}
 	isNewCluster := state.ClusterID != metadata.ClusterId && (len(state.Users) <= 1 && state.Settings[settingUsersRestored] == "" || state.Settings[settingRestoringUsers] == metadata.ClusterId)
-	for _, user := range metadata.Users {
+	for _, user := range cluster.ExpandUsers(metadata) {
 		switch {
 		case state.Users[user.Name] != nil:
 			counts["existing"]++

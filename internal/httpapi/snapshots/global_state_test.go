@@ -51,6 +51,16 @@ func TestClusterIsNewOnlyUntilItsUsersAreRestored(t *testing.T) {
 	}
 }
 
+func TestRestoredUserGetsTheSharedGrantsOfTheSnapshot(t *testing.T) {
+	metadata := &protocol.StateDelta{Users: []*protocol.User{
+		{Name: "first", Grants: []*protocol.Grant{{Role: "read", IndexPattern: "scans"}}}, {Name: "second", GrantsFrom: "first"},
+	}}
+	state := cluster.BuildState(&protocol.StateDelta{Users: []*protocol.User{{Name: "first", Grants: []*protocol.Grant{{Role: "admin", IndexPattern: "*"}}}}})
+	if users, _ := selectUsers(state, metadata, true); len(users) != 1 || users[0].GrantsFrom != "" || len(users[0].Grants) != 1 || users[0].Grants[0].Role != "read" {
+		t.Errorf("the restore selects %v, expected the second user with read:scans", users)
+	}
+}
+
 func TestRestoredTemplateNeedsTheClusterVersionOfItsSettings(t *testing.T) {
 	for settings, minVersion := range map[string]uint32{
 		`{"number_of_shards": 2}`: cluster.Version2, `{"index.version_time_unit": "1ms"}`: cluster.Version3, `{"index": {"deletion_protection": true}}`: cluster.Version3,
