@@ -86,15 +86,19 @@ func newExpiryFixture(t *testing.T) *expiryFixture {
 	for _, name := range []string{"monday", "tuesday"} {
 		snapshot := &service.Backup{Name: name, UserMetadata: `{"sm_policy": "nightly"}`}
 		testutil.RequireNoError(t, f.repository.StartSnapshot(t.Context(), snapshot, records))
-		testutil.RequireNoError(t, f.uploads.runTransfer(t.Context(), f.repository, repository.Shard{IndexUUID: "scans"}, 0, func(transfer repository.Transfer) error {
-			upload := repository.Upload{Transfer: transfer, SnapshotID: snapshot.ID}
-			return upload.UploadShard(t.Context(), recordSource{}, repository.ShardManifest{Contents: &engine.Manifest{}})
-		}))
-		testutil.RequireNoError(t, f.repository.CompleteSnapshot(t.Context(), snapshot))
+		f.completeSnapshot(t, snapshot)
 	}
 	f.snapshots, err = f.repository.ListSnapshots(t.Context(), "")
 	testutil.RequireNoError(t, err)
 	return f
+}
+
+func (f *expiryFixture) completeSnapshot(t *testing.T, snapshot *service.Backup) {
+	testutil.RequireNoError(t, f.uploads.runTransfer(t.Context(), f.repository, repository.Shard{IndexUUID: "scans"}, 0, func(transfer repository.Transfer) error {
+		upload := repository.Upload{Transfer: transfer, SnapshotID: snapshot.ID}
+		return upload.UploadShard(t.Context(), recordSource{}, repository.ShardManifest{Contents: &engine.Manifest{}})
+	}))
+	testutil.RequireNoError(t, f.repository.CompleteSnapshot(t.Context(), snapshot))
 }
 
 func (f *expiryFixture) corruptObject(t *testing.T, pattern string) {

@@ -49,3 +49,45 @@ func TestPolicyWithoutMaxAgeUsesMajorityTime(t *testing.T) {
 		t.Fatalf("StartTime is %v ahead of the local clock, expected %v", offset, f.node.peerClockOffset)
 	}
 }
+
+func TestPolicyDeletesOnlyAnAbandonedRun(t *testing.T) {
+	for _, outcome := range []string{"abandoned", "undecided", "running", "failed", "complete"} {
+		t.Run(outcome, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				f := newExpiryFixture(t)
+				record := f.node.state.Repositories[f.location.Name]
+				definition, err := json.Marshal(schedule.Definition{CronExpression: "* * * * *"})
+				testutil.RequireNoError(t, err)
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				var task *protocol.SnapshotTask
+				f.node.onChange = func() protocol.AdminError { // The job ends before it learns the outcome.
+					startedTask := f.node.changes[len(f.node.changes)-1].GetStartTask()
+					if startedTask == nil {
+						return protocol.AdminError_ADMIN_ERROR_NONE
+					}
+					task = startedTask
+					switch outcome {
+					case "running":
+						record.Tasks = append(record.Tasks, task)
+					case "failed":
+						record.FailedTask = task
+					case "complete":
+						snapshot, err := f.repository.FindSnapshot(ctx, task.SnapshotId)
+						testutil.RequireNoError(t, err)
+						f.completeSnapshot(t, snapshot)
+					}
+					if outcome != "undecided" {
+						record.Policies[0].Revision++
+					}
+					cancel()
+					return protocol.AdminError_ADMIN_ERROR_CONFLICT
+				}
+				policyJob{f.Service, f.location, &protocol.SnapshotPolicy{Name: "nightly", Definition: definition}}.runPolicy(ctx)
+				if exists, err := f.repository.HasSnapshot(t.Context(), task.SnapshotId); err != nil || exists == (outcome == "abandoned") {
+					t.Fatalf("exists=%t and err=%v, expected that only an abandoned run is deleted", exists, err)
+				}
+			})
+		})
+	}
+}

@@ -15,6 +15,20 @@ func (r *Repository) FindTask(snapshotID string) *SnapshotTask {
 	return nil
 }
 
+// FindEndedTask returns the snapshot with this id if it is a recent failure or a policy's latest run, or nil. r may be nil.
+func (r *Repository) FindEndedTask(snapshotID string) *SnapshotTask {
+	endedTasks := append([]*SnapshotTask{r.GetFailedTask()}, r.GetEarlierFailedTasks()...)
+	for _, policy := range r.GetPolicies() {
+		endedTasks = append(endedTasks, policy.LastRun)
+	}
+	for _, task := range endedTasks {
+		if task.GetSnapshotId() == snapshotID {
+			return task
+		}
+	}
+	return nil
+}
+
 // CopyLocation returns the name, type and settings of the repository.
 func (r *Repository) CopyLocation() *Repository {
 	return &Repository{Name: r.Name, Type: r.Type, Settings: r.Settings}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"syncset/internal/core/cluster"
-	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/monitoring"
 	"syncset/internal/service"
 )
@@ -39,15 +38,8 @@ func (v snapshotView) getFailure() string {
 	if v.Result != nil {
 		return v.Result.Failure
 	}
-	record := v.state.Repositories[v.repositoryName]
-	endedTasks := append([]*protocol.SnapshotTask{record.GetFailedTask()}, record.GetEarlierFailedTasks()...)
-	for _, policy := range record.GetPolicies() {
-		endedTasks = append(endedTasks, policy.LastRun)
-	}
-	for _, task := range endedTasks {
-		if task.GetSnapshotId() == v.ID {
-			return task.Failure
-		}
+	if task := v.state.Repositories[v.repositoryName].FindEndedTask(v.ID); task != nil {
+		return task.Failure
 	}
 	if v.ClusterID != v.state.ClusterID || v.state.IsSnapshotRunning(v.ID) || time.Since(v.StartTime) < acceptanceTimeout {
 		return ""
