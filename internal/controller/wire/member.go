@@ -41,8 +41,8 @@ func (r StatusResult) BuildInfo(member *Member) *protocol.ControllerInfo {
 	}
 	problem := r.Status.GetProblem()
 	if latency := r.Status.GetSyncLatency(); latency >= SlowSyncLatency {
-		slowness := fmt.Sprintf("%seach sync takes %s or more, which delays failovers if it leads or a majority needs it",
-			ProblemSlowDisk, latency.Round(time.Millisecond))
+		slowness := ProblemSlowDisk + fmt.Sprintf("each sync takes %s or more, which delays failovers if it leads or a majority needs it",
+			latency.Round(time.Millisecond))
 		if problem != "" {
 			slowness += ". It also " + problem
 		}
