@@ -24,6 +24,18 @@ The server already serves the newest handshake first, and skips one whose client
 All ended with waits of about 60 s. Other programs used the same cores, at load averages of 80 to 300, and two runs of `83201bd` served under 1,400 requests/s even before the pause.
 So the rows prove no gain, and say little about an idle machine. Neither variant was kept: the first also gives up the post-quantum key exchange.
 
+**Second attempt.** A profile after the pause gave handshakes 41% of the nodes' CPU time, and accepting and closing sockets 12% more. Half of a handshake is its key exchange.
+A client changes its node only between requests, so the idea was to slow the reconnections by serving one request per round while handshakes wait.
+The cluster had two cores at a raised priority, and its data in memory. Other programs kept the load average above 100, and the cores then sustained under 6,000 requests/s even before the pause. So the rate was halved.
+
+| Variant, one run each at 3,000 requests/s | Median wait 70 s after the pause | Drained in 80 s |
+|---|---|---|
+| Unchanged | 8 s | No |
+| Handshakes before requests | 33 s | No |
+| That, and X25519 without ML-KEM | 50 s | No |
+
+Both variants were worse, and were not kept. The unchanged release also failed to drain at the default rate, in a run that began on an almost idle machine.
+
 **Not tried.** A separate listener for health checks, and a handshake queue per source address. Both need clients or addresses other than the scenario's.
 
 **Test.** The script `cluster-pause` in `tests/knownbugs`, which is expected to fail. It gives the cluster one core and a quarter of the rate. In one run each, 15,000 clients did not drain in 100 s, and 200 did in about 8 s.

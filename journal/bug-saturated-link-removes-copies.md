@@ -5,14 +5,18 @@ Three nodes with 120 shards each received at most 40 Mbit/s, and 48 clients uplo
 
 **Cause.** Entries and their replies waited behind the uploads for longer than `--failure-timeout`, so the primaries reported their replicas as failed.
 
-**Fix.** The transport already reports frames that arrive slowly. If those of two nodes have done so within 10 s, one bad link or peer does not explain it, and the node's primaries wait ten times as long.
-A node that is short of CPU time has the same rule with a factor of three. The leader's verdicts do not change, so a crashed or silent node fails over as before, and so does one with a hung disk.
+**Fix.** The transport already reports frames that arrive slowly. If those from two racks have done so within 10 s, one bad link, node or rack does not explain it, and the node's primaries wait ten times as long.
+A node that is short of CPU time has the same rule with a factor of three. The leader's verdicts do not change on a crashed or silent node: one that was paused during the saturation was declared down after 0.6 to 0.7 s.
 
-In 45 s at 40, 100 and 200 Mbit/s, no copy was removed. Earlier runs of the fix, at a load average above 200, lost nodes to stalls of the machine, which the leader mostly reported as stalled disks.
+**That was not enough.** In 5 of 44 starts of the uploads, the first node to saturate was called slow, and its copies left the in-sync sets. Nodes now report the saturation in the optional field `LatencyReport.is_congested`.
+While most do, only a slow disk gets a verdict. None of 44 starts then had one.
 
-**Not ported.** The unreleased fix also paces writes for a recovering copy, and exempts busy nodes from slow verdicts. These runs needed neither. A copy that was removed for another reason may still stay out until the saturation ends.
+No copy was removed in 24 runs of 14 s and in three of four runs of 45 s. In the fourth, at a load average of about 140, a node was briefly declared down; the cause was not recorded.
+Other runs under such load lost nodes in the same second in separate clusters, some with "stalled disks" in memory, which points to stalls of the machine. The longer timeout alone also passed one run each at 100 and 200 Mbit/s.
 
-**Tests.** `TestCongestionExtendsAMembersTimeoutUpToALimit` fails without the longer timeout. `TestOnlyRecentSlowFramesOfTwoNodesAreCongestion` covers the evidence.
+**Not ported.** The unreleased fix also paces writes for a recovering copy. Without that, a copy that was removed for another reason may still stay out until the saturation ends.
 
-**Cost.** During saturation, and for 10 s after it, writes wait up to 6 s instead of 0.6 s for a replica that the leader hears but the primary reaches on no path. Heavy packet loss can look like saturation.
+**Tests.** `TestCongestionExtendsAMembersTimeoutUpToALimit` fails without the longer timeout, and `TestLateLinksMakeNoNodeSlowWhileMostNodesAreCongested` without the exemption. `TestOnlyRecentSlowFramesOfTwoRacksAreCongestion` covers the evidence.
+
+**Cost.** During saturation, and for 10 s after it, writes wait up to 6 s instead of 0.6 s for a replica that the leader hears but the primary reaches on no path. A node with a narrow link keeps its roles meanwhile. Heavy packet loss can look like saturation.
 A queue of frames that each arrive within 50 ms is not noticed.

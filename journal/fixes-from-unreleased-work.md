@@ -48,4 +48,4 @@ Commit `79917b8` has a standby site and speed work that are not released. Its jo
 All four tests in that work's `tests/simulation/saturation_test.go` fail on `99148f8`, once the simulator has their `frameByteTime`. In three, a saturated node is called slow and 120 or more copies are removed. No write is lost.
 
 Its fix was not ported, because it weakens three documented rules. A primary waits up to nine times `--failure-timeout` for a replica, a recovering copy can slow its shard's writes, and a busy node that is late is not called slow.
-That work measured waits of 8.7 s with it. [A smaller fix](bug-saturated-link-removes-copies.md) has only the first change.
+That work measured waits of 8.7 s with it. [A smaller fix](bug-saturated-link-removes-copies.md) has the first and the third change.

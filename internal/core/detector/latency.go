@@ -88,6 +88,9 @@ func (d *Detector) HandleLatencyReport(node protocol.NodeID, report *protocol.La
 	}
 	t, observer := &d.latencies, d.monitors[node]
 	observer.slowness.load += (float64(report.Load) - observer.slowness.load) / 3
+	if report.IsCongested {
+		observer.slowness.congestionEndTime = d.now + seriesLifetime
+	}
 	for _, reported := range report.Peers {
 		key := [2]protocol.NodeID{node, reported.NodeId}
 		s := t.byLink[key]

@@ -33,6 +33,8 @@ type slownessHistory struct {
 	// series are those that the node is an end of, and load is its smoothed LatencyReport.Load.
 	series []*latencySeries
 	load   float64
+	// congestionEndTime is when the node's last LatencyReport.IsCongested expires.
+	congestionEndTime time.Duration
 
 	// verdict is the value that Node.Slowness should have. It is immutable.
 	verdict                   *protocol.Slowness
@@ -88,7 +90,7 @@ func (d *Detector) reviewSuspect(monitor *NodeMonitor) {
 		if evidence == nil {
 			continue
 		}
-		if d.isHot(monitor) || !d.admitSlowNode() {
+		if d.isHot(monitor) || evidence.SyncLatencyUs == 0 && d.areMostNodesCongested() || !d.admitSlowNode() {
 			return
 		}
 		h := &monitor.slowness
@@ -104,6 +106,17 @@ func (d *Detector) reviewSuspect(monitor *NodeMonitor) {
 		h.probation = min(max(2*h.probation, baseProbation), maxProbation)
 		return
 	}
+}
+
+// areMostNodesCongested reports a saturated network, in which the order of the packets decides which node is slowest.
+func (d *Detector) areMostNodesCongested() bool {
+	congestedCount := 0
+	for _, monitor := range d.monitorList {
+		if d.now < monitor.slowness.congestionEndTime {
+			congestedCount++
+		}
+	}
+	return 2*congestedCount > len(d.monitorList)
 }
 
 // admitSlowNode reports whether one more node may be slow. The limit is the size of the largest rack, and a third of all

@@ -263,3 +263,27 @@ func TestGatewaysCountAsLocationsOnlyIfTwoRacksCannotBeAsked(t *testing.T) {
 		}
 	}
 }
+
+func TestLateLinksMakeNoNodeSlowWhileMostNodesAreCongested(t *testing.T) {
+	for congestedCount, expectsVerdict := range map[int]bool{1: true, 2: false} {
+		h := newHarness(t, defaultOptions, 3, 3, 6)
+		late := h.nodeList[0]
+		for range 50 {
+			for index, node := range h.nodeList {
+				report := &protocol.LatencyReport{IsCongested: index < congestedCount}
+				for _, peer := range h.nodeList {
+					latency := &protocol.PeerLatency{NodeId: peer.id, LatencyUs: 1000}
+					if peer != node && (peer == late || node == late) {
+						latency.LatencyUs = 500_000
+					}
+					report.Peers = append(report.Peers, latency)
+				}
+				h.leader.HandleNodeMessage(h.now, node.id, &protocol.NodeMessage{LatencyReport: report})
+			}
+			h.runFor(200 * time.Millisecond)
+		}
+		if hasVerdict := h.state.Nodes[late.id].Slowness != nil; hasVerdict != expectsVerdict {
+			t.Errorf("congestedCount=%d: hasVerdict=%t, expected %t", congestedCount, hasVerdict, expectsVerdict)
+		}
+	}
+}

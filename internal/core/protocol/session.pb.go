@@ -539,7 +539,9 @@ type LatencyReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Peers []*PeerLatency         `protobuf:"bytes,1,rep,name=peers,proto3" json:"peers,omitempty"`
 	// The node's traffic in bytes per second, with a fixed size added for each request.
-	Load          uint64 `protobuf:"varint,2,opt,name=load,proto3" json:"load,omitempty"`
+	Load uint64 `protobuf:"varint,2,opt,name=load,proto3" json:"load,omitempty"`
+	// Frames from two racks have recently reached the node slowly.
+	IsCongested   bool `protobuf:"varint,3,opt,name=is_congested,json=isCongested,proto3" json:"is_congested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -586,6 +588,13 @@ func (x *LatencyReport) GetLoad() uint64 {
 		return x.Load
 	}
 	return 0
+}
+
+func (x *LatencyReport) GetIsCongested() bool {
+	if x != nil {
+		return x.IsCongested
+	}
+	return false
 }
 
 // PeerLatency is the 90th percentile of the time that a follower on node_id took to acknowledge entries. For the
@@ -1031,10 +1040,11 @@ const file_session_proto_rawDesc = "" +
 	"copy_sizes\x18\x02 \x03(\v2\".syncset.DiskReport.CopySizesEntryR\tcopySizes\x1a<\n" +
 	"\x0eCopySizesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"O\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"r\n" +
 	"\rLatencyReport\x12*\n" +
 	"\x05peers\x18\x01 \x03(\v2\x14.syncset.PeerLatencyR\x05peers\x12\x12\n" +
-	"\x04load\x18\x02 \x01(\x04R\x04load\"E\n" +
+	"\x04load\x18\x02 \x01(\x04R\x04load\x12!\n" +
+	"\fis_congested\x18\x03 \x01(\bR\visCongested\"E\n" +
 	"\vPeerLatency\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +

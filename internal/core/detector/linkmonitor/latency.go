@@ -69,8 +69,8 @@ func (m *Monitor) reportLatencies() {
 	if elapsed < LatencyReportInterval {
 		return
 	}
-	if len(w.histograms) > 0 && m.state.HasVersion(cluster.VersionSlowNodes) {
-		report := &protocol.LatencyReport{Load: uint64(float64(w.load) / elapsed.Seconds())}
+	if (len(w.histograms) > 0 || m.IsCongested()) && m.state.HasVersion(cluster.VersionSlowNodes) {
+		report := &protocol.LatencyReport{Load: uint64(float64(w.load) / elapsed.Seconds()), IsCongested: m.IsCongested()}
 		for _, peer := range slices.Sorted(maps.Keys(w.histograms)) {
 			report.Peers = append(report.Peers, &protocol.PeerLatency{NodeId: peer, LatencyUs: w.histograms[peer].getQuantile(reportedQuantile)})
 		}

@@ -75,7 +75,7 @@ type Monitor struct {
 	latencies latencyWindow
 	// measuredLink had the latest burst of probes, or is nil.
 	measuredLink *link
-	// slowLinks holds the links of the last two nodes whose frames have arrived slowly, the latest first.
+	// slowLinks holds a link for each of the last two locations whose frames have arrived slowly, the latest first.
 	slowLinks [2]*link
 }
 

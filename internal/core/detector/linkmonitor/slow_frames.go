@@ -36,9 +36,8 @@ type relayMeasurement struct {
 // HandleFrameProgress processes a report that a frame of peer is arriving directly, at rate bytes per second.
 func (m *Monitor) HandleFrameProgress(peer protocol.NodeID, rate float64) {
 	l, r := m.usePath(peer), &m.getLink(peer).measurement
-	if l.frameRate, l.frameTime = rate, m.now; l != m.slowLinks[0] && !protocol.IsGateway(peer) {
-		m.slowLinks = [2]*link{l, m.slowLinks[0]}
-	}
+	l.frameRate, l.frameTime = rate, m.now
+	m.recordSlowLink(l)
 	if m.endSuspicion(l, false); l.relay != 0 {
 		return
 	}
@@ -55,7 +54,19 @@ func (m *Monitor) HandleFrameProgress(peer protocol.NodeID, rate float64) {
 	}
 }
 
-// IsCongested reports whether frames of two nodes have recently arrived slowly, which one bad link or node does not explain.
+// recordSlowLink takes each other rack for one location, and each node of this node's rack too.
+func (m *Monitor) recordSlowLink(l *link) {
+	if m.state == nil || protocol.IsGateway(l.peer) {
+		return
+	}
+	rack := m.state.Nodes[l.peer].GetRack()
+	if last := m.slowLinks[0]; last != nil && last != l && (rack != m.state.Nodes[last.peer].GetRack() || rack == m.state.Nodes[m.nodeID].GetRack()) {
+		m.slowLinks[1] = last
+	}
+	m.slowLinks[0] = l
+}
+
+// IsCongested reports whether frames from two locations have recently arrived slowly, which one bad link, node or rack does not explain.
 func (m *Monitor) IsCongested() bool {
 	return m.slowLinks[1] != nil && m.hasSlowFrames(m.slowLinks[1])
 }

@@ -69,14 +69,14 @@ func TestNodeWithSlowFramesRelaysIfNoOtherCan(t *testing.T) {
 	}
 }
 
-func TestOnlyRecentSlowFramesOfTwoNodesAreCongestion(t *testing.T) {
-	n := newNetwork(3, 3)
+func TestOnlyRecentSlowFramesOfTwoRacksAreCongestion(t *testing.T) {
+	n := newNetwork(6, 3)
 	for _, step := range []struct {
 		duration time.Duration
 		peers    []protocol.NodeID
 		expected bool
 	}{
-		{time.Second, []protocol.NodeID{2, protocol.GatewayIDFlag}, false},
+		{time.Second, []protocol.NodeID{2, 5, protocol.GatewayIDFlag}, false},
 		{time.Second, []protocol.NodeID{2, 3}, true},
 		{maxBurstInterval, []protocol.NodeID{3}, false},
 	} {
