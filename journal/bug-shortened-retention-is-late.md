@@ -16,6 +16,12 @@ After the change, the promise requires the first to be gone while the second mus
 **Failed attempt for new data.** I closed a partition every 2 s whatever the retention, with a tick every 0.5 s. The script passed, with 42.1 s. But a retention of 30 days would then have 1.3 million partitions per shard instead of 16,
 each with its own files and a place in every lookup, and a change to 10 s would still be late.
 
+**Second failed attempt.** I also joined neighbouring partitions once their span was below a sixteenth of their age, which serves every later retention. The script passed, with 42.5 s.
+But with a retention of 90 days, 100 s of writes to 20 shards took 3.4 times the CPU and left 917 files instead of 72, and lookups of absent keys took 1.8 times the CPU.
+By calculation a shard would end with 314 partitions instead of 16, and rewrite each document 16 times more. Every index with a retention would pay that, so it was not committed.
+
+**Rejected.** Deleting the overdue documents one by one would put deletes into the feed, and a consumer would stop billing them. Times in the primary's memory would not survive a handoff, and a partition spans days.
+
 **Not built.** Times and document counts for ranges within a partition, merged as they age, would need about 250 ranges per shard. Each needs a stamp from a barrier, so 3,000 busy shards would log several
 thousand stamps per second. The engine would also have to expire a part of a partition.
 

@@ -16,14 +16,18 @@ That run was not traced. The likely order is that the node read the requests jus
 | Cause | State |
 |---|---|
 | 9 were repetitions of an attempt in doubt, 0.3 to 0.8 s after the deadline. The first fix exempted them, "because the outcome is unknown either way". But the first attempt had usually ended with the paused node's own primary, and only the repetition wrote | Fixed. A node promises to retry only until `timeout` |
-| Some repetitions had a time from before the pause. The event loop read the clock before it waited for its inputs, so a state from after the pause could get that time | Fixed: it reads the clock afterwards |
-| The rest were sent within the timeout, and the pause caught them before the socket | Not a broken promise |
+| Some requests started after the pause, with a new timeout. The server noted a response's time after writing it, so a pause right after that write made the next request look as if it had not waited | Fixed: it reads the clock before the write, and starts the timeout before that check |
+| The rest had passed the last check within their timeout, and the pause caught them before the socket | Not a broken promise |
+
+**A second wrong guess** was that those with a new timeout had a time from before the pause, because the event loop read the clock before it took its inputs. That order is now reversed, but the count did not change.
+Printing the wall clock showed the cause. After all fixes, 18 documents returned in 7 of 150 pauses on an overloaded machine, all of the last kind.
 
 **What remains** is a message in transit, which any network can delay too. Its request has no response yet, so it is concurrent with the deletion, and the history is linearizable.
 The manual of `99148f8` calls that an unknown outcome, and says that a retry can recreate a deleted scan. An external version prevents it.
 
 **Elsewhere.** Reads change nothing. Administrative changes do not pass through the data plane.
 
-**Test.** `TestWriteIsNotSentAfterAPauseBeyondItsTimeout`, `TestWriteInDoubtIsNotRepeatedAfterAPauseBeyondItsTimeout` and `TestIterationTimeFollowsItsInputs` each fail without their fix.
+**Test.** `TestWriteIsNotSentAfterAPauseBeyondItsTimeout`, `TestWriteInDoubtIsNotRepeatedAfterAPauseBeyondItsTimeout`,
+`TestChangeThatArrivesInAPauseAfterAResponseIsNotApplied` and `TestIterationTimeFollowsItsInputs` each fail without their fix.
 
-**Cost.** One comparison per attempt. After a pause or starvation beyond their timeout, writes get 503 or 500 instead of a late success.
+**Cost.** One comparison per attempt, and one more clock reading per response. After a pause or starvation beyond their timeout, writes get 503 or 500 instead of a late success.

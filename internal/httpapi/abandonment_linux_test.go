@@ -90,3 +90,49 @@ func TestAbandonedLargeOrPipelinedChangeIsNotApplied(t *testing.T) {
 		})
 	}
 }
+
+// pausingListener pauses each connection for a second after it has written a response.
+type pausingListener struct{ net.Listener }
+
+func (l pausingListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	return pausingConnection{connection}, err
+}
+
+type pausingConnection struct{ net.Conn }
+
+func (c pausingConnection) NetConn() net.Conn { return c.Conn }
+
+func (c pausingConnection) Write(data []byte) (int, error) {
+	defer time.Sleep(time.Second)
+	return c.Conn.Write(data)
+}
+
+func TestChangeThatArrivesInAPauseAfterAResponseIsNotApplied(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	testutil.RequireNoError(t, err)
+	server := httpapi.NewServer(httpapi.Options{Backend: apitest.NewBackend()})
+	go func() { _ = server.Serve(pausingListener{listener}) }()
+	defer func() { _ = server.Shutdown(t.Context()) }()
+	connection := dialServer(t, apitest.NewClient(t, "http://"+listener.Addr().String()))
+	_, err = io.WriteString(connection, "HEAD / HTTP/1.1\r\nHost: syncset\r\n\r\n")
+	testutil.RequireNoError(t, err)
+	response, err := http.ReadResponse(bufio.NewReader(connection), &http.Request{Method: http.MethodHead})
+	testutil.RequireNoError(t, err)
+	testutil.RequireNoError(t, response.Body.Close())
+	_, err = io.WriteString(connection, formatClosingRequest("PUT /scans/_create/1?timeout=100ms", "{}"))
+	testutil.RequireNoError(t, err)
+	requireRawStatus(t, connection, http.StatusServiceUnavailable)
+}
+
+func TestChangeThatIsPipelinedBehindASlowRequestIsApplied(t *testing.T) {
+	t.Parallel()
+	connection := dialServer(t, apitest.StartRawServer(t, httpapi.Options{Backend: apitest.NewBackend()}))
+	_, err := io.WriteString(connection, "GET /_cluster/health?wait_for_nodes=99&timeout=3s HTTP/1.1\r\nHost: syncset\r\n\r\n"+
+		formatClosingRequest("PUT /scans/_create/1?timeout=2s", "{}"))
+	testutil.RequireNoError(t, err)
+	if responses, err := io.ReadAll(connection); !strings.Contains(string(responses), "HTTP/1.1 201") {
+		t.Errorf("responses=%q and err=%v, expected the status 201", responses, err)
+	}
+}

@@ -64,6 +64,7 @@ func (c *Call) readBodyUnlessAbandoned() error {
 	if err := c.readBody(); err != nil {
 		return err
 	}
+	c.startTime = time.Now() // A pause counts either toward the wait or toward the timeout.
 	status := c.getChangeStatus()
 	if age := status.inputAge; age >= minTimeout && (age >= c.GetTimeout() || status.isClosedByPeer && age >= maxDisconnectedWait) {
 		c.HTTP.Conn().(*connection).isAbandoned = true

@@ -156,7 +156,7 @@ type connection struct {
 	firstByte    [1]byte
 	hasFirstByte bool
 	longTarget   longTargetReader
-	// responseTime is that of the previous response in this period, or zero. It ignores a response with isAbandoned.
+	// responseTime precedes the last bytes of the previous response in this period, or is zero. It ignores a response with isAbandoned.
 	responseTime time.Time
 	// isAbandoned means that the current request was refused because it had waited unread.
 	isAbandoned bool
@@ -167,9 +167,6 @@ type connection struct {
 // handleConnectionState is fasthttp's ConnState hook.
 func handleConnectionState(conn net.Conn, state fasthttp.ConnState) {
 	if c := conn.(*connection); state == fasthttp.StateIdle {
-		if !c.isAbandoned {
-			c.responseTime = time.Now()
-		}
 		c.isAbandoned = false
 		c.longTarget.endRequest()
 		c.isIdle.Store(true)
@@ -194,6 +191,18 @@ func (c *connection) readSocket(buffer []byte) (int, error) {
 		c.hasReadTimedOut.Store(true)
 	}
 	return count, err
+}
+
+// Write implements net.Conn. It reads the clock first, because the next request can arrive during a pause right after it.
+func (c *connection) Write(data []byte) (int, error) {
+	c.recordResponseTime()
+	return c.Conn.Write(data)
+}
+
+func (c *connection) recordResponseTime() {
+	if !c.isAbandoned {
+		c.responseTime = time.Now()
+	}
 }
 
 // Close suspends an idle connection. After a final response it discards further input for a while,

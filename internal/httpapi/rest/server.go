@@ -134,6 +134,9 @@ func (s *Server) HandleRequest(request *fasthttp.RequestCtx) {
 		call.indentOutput()
 	}
 	call.chargeResponse()
+	if conn, isConnection := request.Conn().(*connection); isConnection {
+		conn.recordResponseTime() // The response may stay in the buffer while a pipelined request starts.
+	}
 	if call.Status == http.StatusTooManyRequests {
 		request.Response.Header.Set("Retry-After", "1")
 	}
@@ -195,7 +198,6 @@ func (s *Server) dispatchCall(call *Call) (err error) {
 	if err := call.reserveDecodedBody(); err != nil {
 		return err
 	}
-	call.startTime = time.Now()
 	if err := call.Route.Handle(call); err != nil {
 		return err
 	}
