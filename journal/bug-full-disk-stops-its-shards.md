@@ -10,7 +10,7 @@
 
 Removing the member at once would end the refusals sooner. That was rejected by reasoning: when all disks fill together, it would give up a copy of every shard and then fill the others.
 
-**What remains.** Those shards still refuse writes for the rebuild delay and the first move, unless the operator drains the node. New moves stop once the disk has room, so it can fill again.
+**What remained.** Those shards still refused writes for the rebuild delay and the first move, until [a later fix](bug-full-replica-disk-refuses-writes.md). New moves stop once the disk has room, so it can fill again.
 
 **Test.** `TestCopiesLeaveADiskThatStaysFull` failed without the fix. It also checks that the copies stay where the rack has no other node. It was not repeated with real disks.
 

@@ -11,7 +11,7 @@ Commit `79917b8` has a standby site and speed work that are not released. Its jo
 | A hung repository mount exhausts a node's threads | Shown | [Fixed](bug-hung-mount-exhausts-threads.md) |
 | Slow controller disks prevent elections | Shown | [Fixed](bug-slow-controller-disk-prevents-election.md) |
 | `status` calls a shard with a full replica writable; the rehearsal fails at its full disk | Shown; read | [Fixed](bug-full-replica-reported-writable.md) |
-| One full disk stops its shards until an operator acts | Shown | [Fixed after the rebuild delay](bug-full-disk-stops-its-shards.md) |
+| One full disk stops its shards until an operator acts | Shown | [Fixed](bug-full-disk-stops-its-shards.md), and [without the rebuild delay](bug-full-replica-disk-refuses-writes.md) |
 | `verify` fails for shards whose configuration changes | Shown | [Fixed](bug-verify-restarts-on-handoff.md) |
 | Nodes accept any nesting from a gateway | Shown | [Fixed](bug-gateway-nesting-not-validated.md) |
 | A starting node holds its clients | Shown | [Fixed](bug-starting-node-holds-clients.md) |
@@ -29,8 +29,8 @@ Commit `79917b8` has a standby site and speed work that are not released. Its jo
 | Healthy nodes get slow verdicts; connecting clients get a node evicted | Yes | Already known |
 | Saturated links look like faults: healthy copies are removed, and do not return under that load | Shown | [Removals fixed](bug-saturated-link-removes-copies.md) |
 | A leader that is being cut off evicts a healthy rack | Shown | [Fixed](bug-cut-off-leader-evicts-rack.md) |
-| A restarted node reports a stalled disk for under a second | Unknown | **Open.** One run of `rack-crash` with 450 copies per node at 15,000 requests/s did not show it |
-| A policy's run that is abandoned as it starts is listed as `FAILED` | Read | **Open.** Hiding such runs caused three further bugs in that work |
+| A restarted node reports a stalled disk for under a second | Unknown | **Open**, without a known cause. It showed after one of about 30 restarts with 1,000 or 2,000 copies under load, on a disk that other tests shared. In the 26 later ones, a build that records which check fires saw none. It costs time and no write |
+| A policy's run that is abandoned as it starts is listed as `FAILED` | Shown | [Fixed](bug-abandoned-policy-run-is-failed.md) |
 | Each failing copy of a restore replaces the index's failure once a minute, and nothing clears it before the restore ends | Read | **Open.** That work's fix adds a field to the state |
 | Cut-off gateways cause elections while the leader pauses | Shown | [Fixed](bug-cut-off-gateway-causes-elections.md) |
 | 1,000 starting gateways delay a node's restart | Read | **Open.** It costs time. That work's fix is part of its new distribution |
