@@ -82,7 +82,7 @@ func (c *cleanup) loadRecords(ctx context.Context) (err error) {
 	if c.records, err = c.listRecords(ctx, ""); err != nil {
 		return err
 	}
-	snapshots, err := c.ListSnapshots(ctx, "")
+	snapshots, err := c.readListedSnapshots(ctx, c.records) // checkRecords would not notice an incomplete second listing.
 	c.userIDs, c.isUsed, c.isComplete = map[string][]string{}, map[string]bool{}, map[string]bool{}
 	for _, snapshot := range snapshots {
 		if snapshot.IsCorrupt {

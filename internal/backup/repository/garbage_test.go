@@ -119,3 +119,33 @@ func TestDeletionFromABucketThatRefusesEveryWrite(t *testing.T) {
 		t.Errorf("objectCount=%d and markerCount=%d, expected only the markers of the two complete snapshots", objectCount, markerCount)
 	}
 }
+
+// emptyListingStore returns no objects for the listing of recordDirectory at which remainingCount reaches zero.
+type emptyListingStore struct {
+	store
+	remainingCount atomic.Int32
+}
+
+func (s *emptyListingStore) listObjects(ctx context.Context, directory, prefix string, visit func(string, objectInfo)) error {
+	if directory == recordDirectory && s.remainingCount.Add(-1) == 0 {
+		return nil
+	}
+	return s.store.listObjects(ctx, directory, prefix, visit)
+}
+
+func TestOneEmptyListingFreesNoInheritedFile(t *testing.T) {
+	for listingNumber := int32(1); ; listingNumber++ {
+		f, _, _ := newBucketFixture(t)
+		parentID, _ := f.takeSnapshot("parent", "table")
+		childID, _ := f.takeSnapshot("child", "table")
+		testutil.RequireNoError(t, f.DeleteSnapshot(t.Context(), parentID))
+		faulty := &emptyListingStore{store: f.store}
+		faulty.remainingCount.Store(listingNumber)
+		_, err := (&Repository{store: faulty, timeouts: f.timeouts}).RemoveGarbage(t.Context())
+		testutil.RequireNoError(t, err)
+		f.requireTables(childID, "table")
+		if faulty.remainingCount.Load() > 0 {
+			return
+		}
+	}
+}

@@ -124,6 +124,8 @@ func (c *S3Config) newClient() (*minio.Client, *http.Transport, error) {
 			return nil, nil, fmt.Errorf("--s3-ca-file: %w", err)
 		}
 	}
-	client, err := minio.New(endpoint.Host, &minio.Options{Creds: source, Secure: isSecure, Region: c.Region, Transport: transport, MaxRetries: libraryAttemptCount})
+	client, err := minio.New(endpoint.Host, &minio.Options{
+		Creds: source, Secure: isSecure, Region: c.Region, Transport: checkedTransport{transport}, MaxRetries: libraryAttemptCount,
+	})
 	return client, transport, err
 }

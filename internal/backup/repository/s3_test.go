@@ -222,3 +222,28 @@ func TestBare404ProvesNoLoss(t *testing.T) {
 		t.Errorf("err=%v, expected errObjectMissing", err)
 	}
 }
+
+func TestProxyPageWithStatus200IsRetried(t *testing.T) {
+	f, bucket, injector := newBucketFixture(t)
+	var requestCount atomic.Int32
+	injector.Server = http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if requestCount.Add(1)%2 == 0 {
+			bucket.ServeHTTP(w, request)
+			return
+		}
+		w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+		if request.URL.Query().Has("list-type") {
+			_, _ = io.WriteString(w, `<?xml version="1.0"?><status>Maintenance</status>`)
+		} else {
+			_, _ = io.WriteString(w, "<!DOCTYPE html><html><body>Maintenance</body></html>")
+		}
+	})
+	testutil.RequireNoError(t, f.writeJSON(t.Context(), "name", true))
+	if objectCount := bucket.CountObjects("name"); objectCount != 1 {
+		t.Errorf("objectCount=%d after a write, expected 1", objectCount)
+	}
+	if sizes, err := f.listObjects(t.Context(), ".", ""); len(sizes) != 1 {
+		t.Errorf("sizes=%v and err=%v, expected one object", sizes, err)
+	}
+	testutil.RequireNoError(t, f.readJSON(t.Context(), "name", new(bool)))
+}

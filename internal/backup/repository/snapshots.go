@@ -112,9 +112,14 @@ func (r *Repository) readSnapshots(ctx context.Context, prefix string) ([]*servi
 	if err != nil {
 		return nil, err
 	}
+	return r.readListedSnapshots(ctx, records)
+}
+
+// readListedSnapshots returns the live snapshots of records, oldest first.
+func (r *Repository) readListedSnapshots(ctx context.Context, records recordList) ([]*service.Backup, error) {
 	ids := records.listLiveIDs()
 	snapshots := make([]*service.Backup, len(ids))
-	err = visitConcurrently(ctx, ids, func(ctx context.Context, i int, id string) (err error) {
+	err := visitConcurrently(ctx, ids, func(ctx context.Context, i int, id string) (err error) {
 		snapshots[i], err = r.readSnapshot(ctx, records, id, r.readOptionalJSON)
 		return err
 	})
