@@ -124,11 +124,28 @@ func (q *queryService) CallRepository(ctx context.Context, node protocol.NodeID,
 			cancel(fmt.Errorf("node %d is down", node))
 		}()
 	}
-	answer, err := q.queryNode(ctx, node, nodeQuery{Repository: request})
+	var answer nodeAnswer
+	err := q.checkRegistration(ctx, node)
+	if err == nil {
+		answer, err = q.queryNode(ctx, node, nodeQuery{Repository: request})
+	}
 	if errors.Is(err, context.Canceled) {
 		err = context.Cause(ctx)
 	}
 	return answer.Repository, err
+}
+
+// checkRegistration protects a release before cluster.Version4, which panics if a repository request fails before its
+// registration. The node's MaxClusterVersion does not identify that release, because the node may have been rolled back.
+func (q *queryService) checkRegistration(ctx context.Context, node protocol.NodeID) error {
+	if node == q.nodeID || q.states.GetState().HasVersion(cluster.Version4) {
+		return nil
+	}
+	answer, err := q.queryNode(ctx, node, nodeQuery{AsksStateVersion: true})
+	if err == nil && answer.StateVersion == 0 {
+		return fmt.Errorf("query node %d: %w", node, errUnregistered)
+	}
+	return err
 }
 
 func (q *queryService) queryNode(ctx context.Context, node protocol.NodeID, query nodeQuery) (answer nodeAnswer, err error) {

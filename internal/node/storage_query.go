@@ -3,18 +3,26 @@ package node
 import (
 	"context"
 	"errors"
+	"time"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/dataplane"
 	"syncset/internal/core/replication"
 	"syncset/internal/service"
 )
+
+const registrationWaitTimeout = time.Second
+
+var errUnregistered = errors.New("the node has not registered with the controllers since its start")
 
 func (s *storage) answerStorageQuery(ctx context.Context, query nodeQuery) (answer nodeAnswer, err error) {
 	switch {
 	case query.SavedStateVersion != 0:
 		err = s.saveStateVersion(ctx, query.SavedStateVersion)
 	case query.Repository != nil:
-		answer.Repository = s.backup.HandleRequest(ctx, query.Repository)
+		if err = s.waitForRegistration(ctx); err == nil {
+			answer.Repository = s.backup.HandleRequest(ctx, query.Repository)
+		}
 	case query.ErasesLog:
 		err = errors.Join(s.log.EraseHistory(ctx), s.engine.WaitForDroppedCopies(ctx))
 	case query.IsForceMerge:
@@ -23,6 +31,17 @@ func (s *storage) answerStorageQuery(ctx context.Context, query nodeQuery) (answ
 		answer.Checksum.Hash, answer.Checksum.DocumentCount, err = s.engine.WaitForChecksum(ctx, query.Copy, query.SeqNo)
 	}
 	return answer, err
+}
+
+// waitForRegistration returns errUnregistered if the node has no cluster state after registrationWaitTimeout. Peers
+// count a restarted node as alive before it has one.
+func (s *storage) waitForRegistration(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, registrationWaitTimeout)
+	defer cancel()
+	if !s.states.waitForState(ctx, func(*cluster.State) bool { return true }) {
+		return errUnregistered
+	}
+	return nil
 }
 
 func (s *storage) addToReport(report *service.NodeReport) {
