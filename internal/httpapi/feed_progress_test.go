@@ -8,6 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/apitest"
@@ -55,7 +58,16 @@ func (f *feedFixture) Execute(requests []protocol.Request, timeout time.Duration
 	err, duration := f.Backend.Execute(requests, timeout), time.Duration(0)
 	for i := range requests {
 		read, result := requests[i].Read, &requests[i].ReadResult
-		if read == nil || read.Kind != protocol.ReadChanges {
+		if read == nil {
+			continue
+		}
+		value, _ := f.latencyByNumber.Load(int(requests[i].Shard - f.GetState().Indices["scans"].FirstShardId))
+		latency, _ := value.(time.Duration)
+		duration = max(duration, min(latency, timeout))
+		if latency > timeout {
+			*result = protocol.ReadResult{Outcome: protocol.OutcomeUnavailable}
+		}
+		if latency > timeout || read.Kind != protocol.ReadChanges {
 			continue
 		}
 		if read.FeedFlags&protocol.FeedIsMemoryOnly != 0 && len(result.Documents) > 0 {
@@ -67,12 +79,6 @@ func (f *feedFixture) Execute(requests []protocol.Request, timeout time.Duration
 			if progress.RemovedSeqNo > read.Cursor.IgnoredSeqNo {
 				result.Outcome = protocol.OutcomeCursorExpired
 			}
-		}
-		value, _ := f.latencyByNumber.Load(int(requests[i].Shard - f.GetState().Indices["scans"].FirstShardId))
-		latency, _ := value.(time.Duration)
-		duration = max(duration, min(latency, timeout))
-		if latency > timeout {
-			*result = protocol.ReadResult{Outcome: protocol.OutcomeUnavailable}
 		}
 	}
 	time.Sleep(duration)
@@ -132,6 +138,32 @@ func TestUnreachableShardDoesNotBlockTheFeed(t *testing.T) {
 	}
 	f.latencyByNumber.Clear()
 	f.drainShards(0)
+}
+
+// listPrimaryAsDown publishes a state in which the node of the shard's primary is down.
+func (f *feedFixture) listPrimaryAsDown(shardNumber uint64) {
+	state := f.GetState()
+	records := proto.CloneOf(state.BuildSnapshot())
+	for _, node := range records.Nodes {
+		node.IsAlive = node.Id != state.GetShard(state.Indices["scans"].FirstShardId+shardNumber).GetPrimary().NodeId
+	}
+	f.SetKnownState(cluster.BuildState(records))
+}
+
+func TestShardOfADownNodeIsReadOnlyWhileItAnswers(t *testing.T) {
+	f := startFeedFixture(t)
+	f.latencyByNumber.Store(1, time.Hour)
+	f.listPrimaryAsDown(1)
+	f.writeDocuments(1, 1, 3)
+	// A read of shard 1 would delay this page by an eighth of the timeout.
+	startTime := time.Now()
+	page := f.client.RequireStatus(200, "GET /_syncset/changes/scans?timeout=4m&cursor="+f.cursor, "")
+	requireField(t, page, "[changes.#._shard,unavailable_shards]", "[[3],[1]]")
+	if duration := time.Since(startTime); duration > 20*time.Second {
+		t.Errorf("duration=%v, expected no wait for shard 1", duration)
+	}
+	f.latencyByNumber.Clear()
+	f.drainShards(1)
 }
 
 func TestChangeEndsTheWaitForAnUnreachableShard(t *testing.T) {

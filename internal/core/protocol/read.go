@@ -57,3 +57,11 @@ func (r *Request) SetReadResult(result ReadResult) {
 func (r *Request) ReserveResult(size int) bool {
 	return size == 0 || r.ResultBudget == nil || r.ResultBudget.ReserveResult(size)
 }
+
+// ProbeRead tests whether a primary serves its term. Its sender ignores the document. It must not be modified.
+var ProbeRead = &Read{Keys: []Key{NewKey("", "0")}, OmitsSource: true}
+
+// IsProbe reports whether r, which may be nil, asks for no more than ProbeRead does.
+func (r *Read) IsProbe() bool {
+	return r != nil && r.Kind == ReadKeys && r.OmitsSource && len(r.Keys) == 1 && r.Keys[0] == ProbeRead.Keys[0]
+}

@@ -33,7 +33,7 @@ func (f *feedReader) listUnavailableShards() (shardNumbers []uint64) {
 // hasPrimary includes a shard that is deleted, because its read fails at once.
 func (f *feedReader) hasPrimary(shard *feedShard) bool {
 	config := f.state.GetShard(shard.id)
-	return config == nil || !config.IsRestoring && f.state.IsPrimaryAvailable(config)
+	return config == nil || !config.IsRestoring && f.state.IsPrimaryAvailable(config) || shard.status.IsServingWhileDown && f.isPrimaryListedDown(shard)
 }
 
 // getRetryTime returns the zero time unless the last read of shard timed out under its current configuration.
@@ -83,7 +83,7 @@ func (f *feedReader) getRoundTimeout(shards []*feedShard) time.Duration {
 func (f *feedReader) storeTimeout(shard *feedShard, duration time.Duration) {
 	shard.hasTimedOutInPass = true
 	if f.hasPrimary(shard) {
-		shard.status.IsWatched = false
+		shard.status.IsWatched, shard.status.IsServingWhileDown = false, false
 		shard.status.Timeout = feedwatch.ReadTimeout{ConfigVersion: f.state.GetShard(shard.id).GetConfigVersion(), Duration: duration, EndTime: time.Now()}
 		f.watch.StoreStatus(shard.index, shard.status)
 	}

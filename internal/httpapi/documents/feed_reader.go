@@ -127,6 +127,7 @@ func (f *feedReader) readPage(endTime time.Time) error {
 	for {
 		stateChanged, isLast := f.catalog.GetStateChanged(), !time.Now().Before(endTime)
 		pending, unavailable := f.startPass(isLast)
+		f.startProbes(unavailable)
 		err := f.readShards(pending)
 		if err == nil && isLast && !f.space.isUsed {
 			f.readsUnavailable, f.lastPassTime = true, cmp.Or(f.lastPassTime, f.passTime)
@@ -161,11 +162,14 @@ func (f *feedReader) getBatchDelay() time.Duration {
 	return feedBatchDelay
 }
 
-// getPollDelay returns the time until endTime, until the first status is too old, or until a skipped shard is read again.
+// getPollDelay returns the time until endTime, until the first status is too old, or until a skipped shard is read or probed again.
 func (f *feedReader) getPollDelay(endTime time.Time) time.Duration {
 	delay := time.Until(endTime)
 	for i := range f.shards {
 		shard := &f.shards[i]
+		if f.needsProbe(shard) {
+			delay = min(delay, feedwatch.ProbeInterval)
+		}
 		if retryTime := f.getRetryTime(shard); retryTime.After(f.passTime) {
 			delay = min(delay, time.Until(retryTime))
 		} else if shard.isFresh {
@@ -283,7 +287,7 @@ func (f *feedReader) executeRound(shards []*feedShard, flags protocol.FeedFlags,
 func (f *feedReader) storeStatus(shard *feedShard, request *protocol.Request) {
 	status, result, config := &shard.status, &request.ReadResult, f.state.GetShard(shard.id)
 	status.Primary, status.IsWatched, shard.isFresh = config.GetPrimary().GetNodeId(), true, true
-	status.Timeout = feedwatch.ReadTimeout{}
+	status.Timeout, status.IsServingWhileDown = feedwatch.ReadTimeout{}, f.isPrimaryListedDown(shard)
 	if result.Progress != nil {
 		status.FeedProgress = *result.Progress
 	} else {

@@ -19,6 +19,12 @@ import (
 // MaxStatusAge is how long after its ConfirmTime a Status may be used.
 const MaxStatusAge = 10 * time.Second
 
+// ProbeInterval separates the probes of a shard whose primary is listed as down.
+const ProbeInterval = 2 * time.Second
+
+// probeRetention keeps the result of a probe for a consumer whose requests are more than MaxStatusAge apart.
+const probeRetention = time.Hour
+
 // Status is the result of a shard's last read.
 type Status struct {
 	protocol.FeedProgress
@@ -30,6 +36,8 @@ type Status struct {
 	IsWatched bool
 	// Timeout is zero unless the read timed out. The other fields are then those of an earlier read.
 	Timeout ReadTimeout
+	// IsServingWhileDown means that the primary answered the read or a later probe, although its node is listed as down.
+	IsServingWhileDown bool
 	// noticeCount is the shard's number of notices when LoadStatus returned the status.
 	noticeCount uint64
 }
@@ -44,6 +52,8 @@ type ReadTimeout struct {
 type entry struct {
 	status  Status
 	watches []*Watch
+	// probeTime is when the last probe started.
+	probeTime time.Time
 }
 
 func (e *entry) markChanged() {
@@ -108,7 +118,7 @@ func (r *Registry) WatchShards(first protocol.ShardID, shardCount int) *Watch {
 	if now.Sub(r.sweepTime) > MaxStatusAge {
 		r.sweepTime = now
 		maps.DeleteFunc(r.entries, func(_ protocol.ShardID, e *entry) bool {
-			return len(e.watches) == 0 && now.Sub(e.status.ConfirmTime) > MaxStatusAge
+			return len(e.watches) == 0 && now.Sub(e.status.ConfirmTime) > MaxStatusAge && now.Sub(e.probeTime) > probeRetention
 		})
 	}
 	return w
@@ -140,6 +150,26 @@ func (w *Watch) StoreStatus(index int, status Status) {
 	stored := &w.entries[index].status
 	status.IsWatched, status.noticeCount = status.IsWatched && status.noticeCount == stored.noticeCount, stored.noticeCount
 	*stored = status
+}
+
+// ReserveProbe reports whether the caller is to probe the shard. It does so once per ProbeInterval for all watches.
+func (w *Watch) ReserveProbe(index int, now time.Time) bool {
+	w.registry.mutex.Lock()
+	defer w.registry.mutex.Unlock()
+	e := w.entries[index]
+	isDue := now.Sub(e.probeTime) >= ProbeInterval
+	if isDue {
+		e.probeTime = now
+	}
+	return isDue
+}
+
+// ReportProbeAnswer sets the shard's IsServingWhileDown. It may follow Close.
+func (w *Watch) ReportProbeAnswer(index int) {
+	w.registry.mutex.Lock()
+	defer w.registry.mutex.Unlock()
+	w.entries[index].status.IsServingWhileDown = true
+	w.entries[index].markChanged()
 }
 
 // Close ends the watch. The statuses remain for later requests.
