@@ -54,7 +54,8 @@ func validateAttempts(payload []byte) error {
 }
 
 // refuseForbiddenAttempts sets the term of each attempt that grants does not allow to zero, which no primary has.
-// The host then refuses it as it does any misdirected attempt, after its check for duplicates.
+// The host then refuses it as it does any misdirected attempt, after its check for duplicates. A gateway that may only write
+// needs probes too, so a probe loses only its key, and reveals no document.
 func (p *Plane) refuseForbiddenAttempts(attempts []heldAttempt, grants access.Grants) {
 	for i := range attempts {
 		attempt := &attempts[i].attempt
@@ -63,6 +64,10 @@ func (p *Plane) refuseForbiddenAttempts(attempts []heldAttempt, grants access.Gr
 		}
 		index := p.findIndexName(attempt.Shard)
 		if index != "" && grants.AllowsAttempt(index, attempt) {
+			continue
+		}
+		if index != "" && grants != nil && attempt.Read.IsProbe() {
+			attempt.Read = &protocol.Read{OmitsSource: true}
 			continue
 		}
 		attempt.Term = 0

@@ -64,3 +64,26 @@ func TestReplicationMessagesOfAGatewayAreDropped(t *testing.T) {
 		}
 	}
 }
+
+func TestGatewayWithoutReadGrantMayProbeButNotRead(t *testing.T) {
+	node := newTestNodes(canReachAll)[1]
+	node.indexNames = map[protocol.ShardID]string{1: "scans"}
+	for name, test := range map[string]struct {
+		read             *protocol.Read
+		grant            string
+		expectedTerm     uint64
+		expectedKeyCount int
+	}{
+		"probe":                   {protocol.ProbeRead, "create:scans", 1, 0},
+		"probe with a read grant": {protocol.ProbeRead, "read:scans", 1, 1},
+		"source of its key":       {&protocol.Read{Keys: protocol.ProbeRead.Keys}, "create:scans", 0, 1},
+		"search from its key":     {&protocol.Read{Kind: protocol.ReadSearch, Keys: protocol.ProbeRead.Keys, OmitsSource: true}, "create:scans", 0, 1},
+		"other key":               {&protocol.Read{Keys: []protocol.Key{protocol.NewKey("", "1")}, OmitsSource: true}, "create:scans", 0, 1},
+	} {
+		attempts := []heldAttempt{{testGatewayID, protocol.Attempt{Shard: 1, Term: 1, Read: test.read}}}
+		node.refuseForbiddenAttempts(attempts, access.Grants{access.SplitGrant(test.grant)})
+		if attempt := attempts[0].attempt; attempt.Term != test.expectedTerm || len(attempt.Read.Keys) != test.expectedKeyCount {
+			t.Errorf("%s: term=%d and keys=%q, expected term %d and %d keys", name, attempt.Term, attempt.Read.Keys, test.expectedTerm, test.expectedKeyCount)
+		}
+	}
+}

@@ -22,7 +22,7 @@ func (f *Forwarder) probeConnection(call *Call) {
 	f.startAttemptTimer(call)
 	f.outgoingAttempt = protocol.Attempt{
 		Request: protocol.RequestID{Origin: f.origin}, Number: call.probeNumber, Shard: call.Request.Shard,
-		PrimaryIncarnation: call.incarnation, Read: handoffProbeRead,
+		PrimaryIncarnation: call.incarnation, Read: protocol.ProbeRead,
 	}
 	f.effects.SendAttempt(call.node, &f.outgoingAttempt)
 }

@@ -15,8 +15,6 @@ import (
 // handoffProbeInterval separates the reads that test one handoff.
 const handoffProbeInterval = 5 * time.Millisecond
 
-var handoffProbeRead = &protocol.Read{Keys: []protocol.Key{protocol.NewKey("", "0")}, OmitsSource: true}
-
 // handoff is a gateway's knowledge of one reserved term.
 type handoff struct {
 	term uint64
@@ -55,7 +53,7 @@ func (f *Forwarder) resolveShard(id protocol.ShardID) *protocol.Shard {
 func (f *Forwarder) sendProbe(number uint64, shard *protocol.Shard, node *protocol.Node) {
 	f.outgoingAttempt = protocol.Attempt{
 		Request: protocol.RequestID{Origin: f.origin}, Number: number, Shard: shard.Id, Term: shard.PrimaryTerm,
-		PrimaryIncarnation: node.Incarnation, Read: handoffProbeRead,
+		PrimaryIncarnation: node.Incarnation, Read: protocol.ProbeRead,
 	}
 	f.effects.SendAttempt(node.Id, &f.outgoingAttempt)
 }
