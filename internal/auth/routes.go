@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"syncset/internal/core/access"
 	"syncset/internal/core/cluster"
@@ -13,6 +14,7 @@ import (
 	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/jsonvalue"
 	"syncset/internal/httpapi/rest"
+	"syncset/internal/service"
 )
 
 // UsersPath lists the users. UsersPath/NAME is one user.
@@ -142,12 +144,15 @@ func (h userHandlers) deleteUser(call *rest.Call) error {
 
 // commitChanges calls buildChanges again if a user on which its result depends changes before the commit.
 func (h userHandlers) commitChanges(call *rest.Call, buildChanges func(*cluster.State) (*protocol.UserChanges, error)) error {
+	changesExistingUser := false
 	err := h.catalog.CommitConditionalChange(call.GetDeadline(), func(state *cluster.State) (*protocol.AdminRequest, error) {
 		changes, err := buildChanges(state)
 		if err == nil {
 			err = checkTotalGrantSize(state, changes)
 		}
 		if err == nil {
+			changesExistingUser = changesExistingUser || len(changes.DeletedNames) > 0 ||
+				slices.ContainsFunc(changes.Users, func(user *protocol.User) bool { return state.Users[user.Name] != nil })
 			err = addExpectedUsers(state, changes)
 		}
 		return &protocol.AdminRequest{Operation: &protocol.AdminRequest_ChangeUsers{ChangeUsers: changes}}, err
@@ -156,6 +161,10 @@ func (h userHandlers) commitChanges(call *rest.Call, buildChanges func(*cluster.
 		return err
 	}
 	h.catalog.WaitForPropagation() // Otherwise a revoked password would outlast the acknowledgement on other nodes.
+	if changesExistingUser {
+		// Gateways cannot be queried. One that stays paused through this delay detects its pause.
+		time.Sleep(service.MinDetectedPause)
+	}
 	return call.WriteAcknowledged()
 }
 

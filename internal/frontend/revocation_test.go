@@ -6,10 +6,12 @@ import (
 	"net/http"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/apitest"
 	"syncset/internal/httpapi/rest"
+	"syncset/internal/service"
 )
 
 // laggingBackend has only current nodes, except for laggingNode, which fails a query and then reports the previous state once.
@@ -45,6 +47,18 @@ func TestRevocationIsAcknowledgedAfterEveryLiveNodeHasAppliedIt(t *testing.T) {
 		f.requireAdminStatus(http.StatusOK, request[0], request[1])
 		if queryCount := backend.queryCount.Swap(0); queryCount != 3 {
 			t.Errorf("%s was acknowledged after queryCount=%d, expected 3, of which only the last reports the change", request[0], queryCount)
+		}
+	}
+}
+
+func TestRevocationOutlastsAnUndetectedPauseOfAGateway(t *testing.T) {
+	f := startFixture(t)
+	f.putUser("scanner", rest.RoleWrite, "*")
+	for _, request := range [][2]string{{"PUT /_syncset/users/scanner", `{"grants":["read:public"]}`}, {"DELETE /_syncset/users/scanner", ""}} {
+		startTime := time.Now()
+		f.requireAdminStatus(http.StatusOK, request[0], request[1])
+		if duration := time.Since(startTime); duration < service.MinDetectedPause {
+			t.Errorf("%s was acknowledged after %v, expected at least %v", request[0], duration, service.MinDetectedPause)
 		}
 	}
 }

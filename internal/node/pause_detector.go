@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"syncset/internal/service"
 	"syncset/internal/timeutil"
 )
 
@@ -13,7 +14,7 @@ const (
 	pauseCheckInterval = 100 * time.Millisecond
 	// pauseThreshold is below both the default failure timeout and catalog.NodeQueryTimeout. After either, a change
 	// of users is acknowledged without this process.
-	pauseThreshold = 300 * time.Millisecond
+	pauseThreshold = service.MinDetectedPause
 	// maxPauseConfirmationCount lets a request outlast a second pause, which makes the first confirmation time out.
 	maxPauseConfirmationCount = 2
 	// After minCutOffCheckCount checks without a leader, a confirmation would only time out.

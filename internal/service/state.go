@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"time"
 
 	"syncset/internal/core/cluster"
 )
@@ -11,6 +12,9 @@ type StateSource interface {
 	GetState() *cluster.State
 	GetStateChanged() <-chan struct{}
 }
+
+// MinDetectedPause is the shortest pause after which a process confirms its state before it authenticates a user.
+const MinDetectedPause = 300 * time.Millisecond
 
 // WaitForState returns the first state of source that satisfies condition, or the latest one when ctx ends.
 // It never passes a nil state to condition.

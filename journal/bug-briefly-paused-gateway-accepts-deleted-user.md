@@ -1,0 +1,11 @@
+# A briefly paused gateway accepted a deleted user
+
+**Found by** a model-run test of the clients. A gateway that was paused for under 300 ms stored a write that was sent after its user's deletion had been acknowledged.
+
+**Cause.** A process detects only a pause of 300 ms or more. The acknowledgement waits that long for a paused node, but gateways answer no queries, so it did not wait for them.
+
+**Fix.** A change or deletion of an existing user is acknowledged 300 ms after the nodes have applied it. A gateway that is still paused then detects its pause.
+
+**Test.** `TestRevocationOutlastsAnUndetectedPauseOfAGateway`.
+
+**Cost.** Such a request takes 300 ms longer, also for a batch of users. Creating users is unchanged.
