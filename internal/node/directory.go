@@ -130,14 +130,24 @@ func (d *dataDirectory) saveIdentity() error {
 	return datadir.ReplaceFile(d.path, identityFileName, append(encoded, '\n'))
 }
 
+// updateIdentity undoes update if the save fails, so that a retry saves it again.
+func (d *dataDirectory) updateIdentity(update func(*identity)) error {
+	previous := d.identity
+	update(&d.identity)
+	err := d.saveIdentity()
+	if err != nil { // Other goroutines read NodeID.
+		d.identity.ClusterID, d.identity.FormatVersion = previous.ClusterID, previous.FormatVersion
+	}
+	return err
+}
+
 // bindToCluster stores the cluster's id before the node takes any role in it.
 func (d *dataDirectory) bindToCluster(clusterID string) error {
 	switch d.identity.ClusterID {
 	case clusterID:
 		return nil
 	case "":
-		d.identity.ClusterID = clusterID
-		return d.saveIdentity()
+		return d.updateIdentity(func(updated *identity) { updated.ClusterID = clusterID })
 	default:
 		return fmt.Errorf("--data-dir %s belongs to cluster %s, but the controllers have %s", d.path, d.identity.ClusterID, clusterID)
 	}
@@ -148,8 +158,7 @@ func (d *dataDirectory) raiseFormatVersion(version uint32) error {
 	if version <= d.identity.FormatVersion {
 		return nil
 	}
-	d.identity.FormatVersion = version
-	return d.saveIdentity()
+	return d.updateIdentity(func(updated *identity) { updated.FormatVersion = version })
 }
 
 func (d *dataDirectory) close() error {

@@ -13,6 +13,8 @@ const (
 	// A running node shrinks it for the writes that precede a deletion.
 	startupReserveName = "startup-reserve"
 	startupReserveSize = 4 << 20
+	// reserveGrowthStep keeps small changes of the free space from reallocating the file.
+	reserveGrowthStep = 64 << 10
 )
 
 type startupReserve struct {
@@ -20,9 +22,29 @@ type startupReserve struct {
 	size  int64
 }
 
+// adjustReserve follows a measurement of the disk. availableSize excludes the watermark, and freeSize does not.
+func (s *storage) adjustReserve(availableSize, freeSize, bufferedSize int64, hasUnflushedExpiry bool) {
+	switch {
+	case availableSize > startupReserveSize:
+		s.restoreReserve()
+	case !hasUnflushedExpiry:
+		s.growReserve(freeSize - bufferedSize)
+	case freeSize < startupReserveSize:
+		s.shrinkReserve(startupReserveSize / 2)
+	}
+}
+
 // restoreReserve gives the startup reserve its whole size, if the disk has the space.
 func (s *storage) restoreReserve() {
 	s.resizeReserve(func(int64) int64 { return startupReserveSize })
+}
+
+// growReserve keeps space on a full disk for the next start, before another program takes it. It leaves
+// half of the sum of spareSize and the reserve free, for the writes of a deletion.
+func (s *storage) growReserve(spareSize int64) {
+	s.resizeReserve(func(size int64) int64 {
+		return max(size, min(startupReserveSize, (size+spareSize)/2/reserveGrowthStep*reserveGrowthStep))
+	})
 }
 
 // shrinkReserve frees all but maxSize bytes of the startup reserve.

@@ -33,11 +33,8 @@ func (s *storage) monitorDiskSpace() {
 	for isRunning := true; isRunning; isRunning = s.tasks.sleepUnlessClosed(diskSpaceInterval) {
 		availableSize := s.measureDiskSpace() // It includes log segments that only a flush can release.
 		freeSize := int64(s.health.diskFreeBytes.Load())
-		if availableSize = min(availableSize, freeSize); availableSize > startupReserveSize {
-			s.restoreReserve()
-		} else if freeSize < startupReserveSize && s.engine.HasUnflushedExpiry() {
-			s.shrinkReserve(startupReserveSize / 2)
-		}
+		availableSize = min(availableSize, freeSize)
+		s.adjustReserve(availableSize, freeSize, s.engine.GetBufferedSize(), s.engine.HasUnflushedExpiry())
 		if s.isLocalDiskFull() {
 			availableSize = 0
 		}

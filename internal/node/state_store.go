@@ -78,12 +78,12 @@ func (s *stateStore) saveState(getState func() *cluster.State) error {
 func (s *storage) prepareForState(state *cluster.State, isFull bool) error {
 	s.health.preparationStart.Store(getUptime(time.Now()))
 	defer s.health.preparationStart.Store(0)
-	if err := s.directory.bindToCluster(state.ClusterID); err != nil {
+	if err := s.writeWithReserve(func() error { return s.directory.bindToCluster(state.ClusterID) }); err != nil {
 		return err
 	}
 	s.endpoint.SetClusterID(state.ClusterID)
 	s.endpoint.RequireClusterVersion(state.ClusterVersion)
-	if err := s.directory.raiseFormatVersion(state.RequiredVersion); err != nil {
+	if err := s.writeWithReserve(func() error { return s.directory.raiseFormatVersion(state.RequiredVersion) }); err != nil {
 		return err
 	}
 	if err := s.recordLogRange(state); err != nil {
@@ -131,8 +131,13 @@ func (s *storage) acceptState(state *cluster.State, isFull bool) error {
 
 // saveRequiredState takes its space from the startup reserve, or waits for it. The state may delete an index from a full disk.
 func (s *storage) saveRequiredState() error {
+	return s.writeWithReserve(func() error { return s.savedStates.saveState(s.acceptedState.Load) })
+}
+
+// writeWithReserve repeats write while the disk is full, each time after it has freed the startup reserve.
+func (s *storage) writeWithReserve(write func() error) error {
 	for {
-		err := s.savedStates.saveState(s.acceptedState.Load)
+		err := write()
 		if !datadir.IsDiskFull(err) || !s.tasks.sleepUnlessClosed(diskSpaceInterval) {
 			return err
 		}

@@ -1,7 +1,11 @@
 package node
 
 import (
+	"encoding/json"
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
@@ -26,5 +30,34 @@ func TestStateWithANewNodeIsSavedAtOnce(t *testing.T) {
 		if savedVersion := store.getSavedVersion(); savedVersion != step.expectedSavedVersion {
 			t.Errorf("version=%d: savedVersion=%d, expected %d", version, savedVersion, step.expectedSavedVersion)
 		}
+	}
+}
+
+func TestFormatVersionIsRaisedWithTheStartupReserve(t *testing.T) {
+	options := newMinimalOptions()
+	options.DataDirectory = t.TempDir()
+	s := startUnregisteredNode(t, options).role.(*storage)
+	directory := s.directory
+	requireNoError(t, directory.bindToCluster("cluster"))
+	s.restoreReserve()
+	// Each write of the identity fails with ENOSPC, until the reserve's file has been truncated.
+	temporaryPath, reservePath := filepath.Join(directory.path, identityFileName+".tmp"), filepath.Join(directory.path, startupReserveName)
+	requireNoError(t, os.Symlink("/dev/full", temporaryPath))
+	requireNoError(t, os.Truncate(reservePath, startupReserveSize)) // A preallocation leaves the file's size at zero.
+	go func() {
+		for ; t.Context().Err() == nil; time.Sleep(time.Millisecond) {
+			if info, err := os.Stat(reservePath); err == nil && info.Size() == 0 {
+				_ = os.Remove(temporaryPath)
+				return
+			}
+		}
+	}()
+	state := cluster.BuildState(&protocol.StateDelta{ClusterId: "cluster", Version: 1, ClusterVersion: cluster.LatestVersion, RequiredVersion: cluster.LatestVersion})
+	requireNoError(t, s.prepareForState(state, true))
+	encoded, err := os.ReadFile(filepath.Join(directory.path, identityFileName))
+	requireNoError(t, err)
+	var saved identity
+	if err := json.Unmarshal(encoded, &saved); err != nil || saved.FormatVersion != cluster.LatestVersion {
+		t.Errorf("saved=%+v and err=%v, expected format version %d", saved, err, cluster.LatestVersion)
 	}
 }
