@@ -1,0 +1,38 @@
+# Variants of the scripts that showed the bugs of 99148f8
+
+Most fixes were checked only with the default form of their script. The scripts' descriptions name 108 more forms: other options, environment variables and companion scripts.
+A model-run test ran each once on `ba7de9f` and once on `4e563ee`, on a busy machine, with the same results. None showed a bug, and three could not finish.
+
+| Kind of bug | Variants | Pass | Cannot finish | Show the bug on `99148f8` |
+|---|---|---|---|---|
+| Lost data | 58 | 57 | 1 | 36 of 57 |
+| Wrong answers | 16 | 14 | 2 | 12 of 16 |
+| Crashes, memory and access | 10 | 10 | 0 | 6 of 9 |
+| Shards that stay down | 22 | 22 | 0 | 13 of 21 |
+| Other promises | 2 | 2 | 0 | 2 of 2 |
+
+Three long variants were not run on `99148f8`, and the others used today's `examples/` and `deploy/`. The 36 that pass there too say little about a fix: many are cases that never failed, and some depend on timing.
+
+## Variants that cannot finish
+
+| Variant | Why |
+|---|---|
+| `feed-misses-reused-seq-no --flip`, with and without `--no-trim` | It needs a flipped bit to lose the last batch silently. That is [fixed](bug-last-log-batch.md): the only copy is reported as damaged, so the primary that the script waits for never comes. With an old disk as the cause of the loss, the script passes |
+| `recovery-undoes-admin-change --fault=eio --change=minimum` | It requires a 200, although its description also accepts a change that is not acknowledged. A node now saves a changed `min_in_sync_copies` before it acts on it, and exits if that write gets EIO. The client gets no response |
+
+## Variants that pass with a red shard
+
+These scripts accept 503. In six variants, one copy is intact, yet the shard waits for an operator: `last-log-batch` with the fault on two of three copies (four variants) or on one of two, and
+`lost-segment-before-finalize --replicas`. All nodes have restarted, and a restarted member needs a second answer, as [the fault model](../docs/guarantees.md#fault-model) says.
+With the fault on one of two copies, `99148f8` turned green with all documents, so this is a cost of the fix.
+
+## Four scripts whose default form still failed
+
+Earlier fixes had changed a procedure or added a limit, and blamed the scripts. For two of them that was wrong, because people keep following the released manual.
+
+| Script | Result |
+|---|---|
+| [`retention-recovery-overwrites-newer`](bug-retention-recovery-overwrites-newer.md) | Passes unchanged. The earlier commands keep later writes |
+| [`user-limit-exceeds-budget`](bug-user-limit-exceeds-budget.md) | Passes unchanged. Users share equal lists of grants |
+| [`deleted-index-recovery-drops-newer`](bug-deleted-index-recovery-drops-newer.md) | Still fails. The earlier import now rejects the line and exits with 1, which the script's description accepts but its code does not. The import cannot know which document is newer |
+| [`wrong-deletes-recovery-alters-documents`](bug-wrong-deletes-recovery-alters-documents.md) | Still fails. `jq` rounds the number and drops the version before the cluster sees the request |
