@@ -21,4 +21,4 @@ the wire format. That was not built, because the import refuses with exit status
 **A second review** found that the bit would not suffice. The two files can be from different histories, whose versions start again, so a marked record would be replaced silently by an older line with a higher
 version. Each imported record would need its original position too. Listing older versions in a salvaged line does not help either: it cannot separate the two runs above, and a separate `salvage` lacks those versions.
 
-**Open.** `tests/knownbugs/testdata/operator/second-salvage-import-is-rejected/repro.py` is expected to fail.
+**Open.** `tests/knownbugs/testdata/gaps/second-salvage-import-is-rejected/repro.py` is expected to fail.

@@ -28,4 +28,4 @@ thousand stamps per second. The engine would also have to expire a part of a par
 **Effect.** Documents that were written before the change can stay for up to a sixteenth of the old retention longer. Later documents are not
 affected.
 
-**Expected to fail.** `tests/knownbugs/testdata/storage/shortened-retention-is-late/repro.py` shows what remains.
+**Expected to fail.** `tests/knownbugs/testdata/gaps/shortened-retention-is-late/repro.py` shows what remains.

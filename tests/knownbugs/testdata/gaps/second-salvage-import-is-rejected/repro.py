@@ -6,12 +6,12 @@ from cluster import Cluster, log_line, run_repro, signal, time
 
 
 def run_scenario(is_control):
-    with Cluster(node_count=6, controller_count=1, rack_count=6, controller_flags=["--rebuild-delay", "20s"]) as cluster:
+    with Cluster(node_count=6, controller_flags=["--rebuild-delay", "20s"]) as cluster:
         cluster.start_cluster()
         time.sleep(0.5)
         cluster.create_index("parcels", shard_count=1)
         cluster.write_documents("parcels", "12345")
-        members = [cluster.find_process(copy["node"]) for copy in cluster.list_copies("parcels")]
+        members = [cluster.find_process(copy["node"]) for copy in cluster.require_success("GET", "/_cat/shards/parcels?format=json")]
         stale = members.pop(); stale.kill_process(); time.sleep(1)
         cluster.send_request("PUT", "/parcels/_doc/2", {"v": 2})
         cluster.write_documents("parcels", "67")
@@ -27,7 +27,7 @@ def run_scenario(is_control):
         if not is_control:
             cluster.print_command("import", "--index", "parcels", path+"0")
         cluster.print_command("import", "--index", "parcels", path+"1")
-        return cluster.read_documents("parcels", "2") != {"2": {"v": 2}}
+        return cluster.require_success("GET", "/parcels/_doc/2")["_source"] != {"v": 2}
 
 
 run_repro(run_scenario)
