@@ -37,6 +37,7 @@ func (l *leadership) transferIfUnreachable(probes []memberProbe, history *reacha
 			successor, highestCount = probe.member, searchingCount
 		}
 	}
+	l.updateMachine(func(now time.Duration) { l.machine.SetTransferPending(now, successor != nil) })
 	now := time.Since(l.startTime)
 	if successor == nil || sessionCount > history.sessionCount || highestCount <= l.controller.countSearchingNodes() {
 		history.progressTime = now

@@ -86,6 +86,8 @@ type Detector struct {
 	graceEndTime time.Duration
 	// massSilenceEndTime is nonzero while most nodes are silent, and limits the wait for them.
 	massSilenceEndTime time.Duration
+	// isTransferPending means that more nodes reach another controller than this leader.
+	isTransferPending bool
 	// lastMassSilenceTime is when most nodes were last silent.
 	lastMassSilenceTime time.Duration
 	// rackCrashEndTimes holds, for a rack in which a node has just crashed, until when its other nodes

@@ -17,6 +17,8 @@ const (
 	rackTimeoutMargin = HeartbeatInterval * 3 / 2
 	// maxMassSilenceFactor, times FailureTimeout, bounds the wait while most nodes are silent.
 	maxMassSilenceFactor = 3
+	// maxTransferWait extends that wait while a transfer of the leadership is pending. It bounds a transfer that keeps failing.
+	maxTransferWait = 15 * time.Second
 	// firstStateTimeoutFactor, times FailureTimeout, is how long a registered node may lack a cluster state.
 	firstStateTimeoutFactor = 8
 )
@@ -138,9 +140,15 @@ func (d *Detector) checkMassSilence() {
 	if d.massSilenceEndTime == 0 {
 		d.massSilenceEndTime = d.now + d.options.FailureTimeout*maxMassSilenceFactor
 	}
-	if d.now < d.massSilenceEndTime {
+	if d.now < d.massSilenceEndTime || d.isTransferPending && d.now < d.massSilenceEndTime+maxTransferWait {
 		d.graceEndTime = max(d.graceEndTime, d.now+d.options.FailureTimeout/2)
 	}
+}
+
+// SetTransferPending reports whether more nodes reach another controller than this leader. Declaring them down
+// would move in-sync sets onto the few nodes that this leader hears, which its successor may not reach.
+func (d *Detector) SetTransferPending(isPending bool) {
+	d.isTransferPending = isPending
 }
 
 // HandleSessionOpened ignores a session of another incarnation than that of the state.

@@ -146,6 +146,21 @@ func TestLeaderThatHearsNobodyWaitsLonger(t *testing.T) {
 	h.expectEntryCount(0)
 }
 
+func TestLeaderDeclaresNoMajorityDownWhileATransferIsPending(t *testing.T) {
+	// A transfer that keeps failing must not prevent the verdict.
+	for remainsPending, verdictTimeout := range map[bool]time.Duration{false: time.Second, true: 15 * time.Second} {
+		h := newHarness(t, defaultOptions, 6, 3, 12)
+		cutOff := append(h.listRack("rack1"), h.listRack("rack2")...)
+		setSilent(true, cutOff...)
+		h.runFor(time.Second)
+		h.leader.SetTransferPending(h.now, true)
+		h.runFor(6 * time.Second)
+		h.expectEntryCount(0)
+		h.leader.SetTransferPending(h.now, remainsPending)
+		h.runUntil(verdictTimeout, "the silent nodes are down", func() bool { return !h.state.IsNodeAlive(cutOff[0].id) })
+	}
+}
+
 func TestNothingIsSealedOrAnsweredWithoutAQuorum(t *testing.T) {
 	h := newHarness(t, defaultOptions, 3, 3, 1)
 	members := h.listMemberNodes()

@@ -20,6 +20,12 @@ func (l *Leader) HandleSessionClosed(now time.Duration, node protocol.NodeID) {
 	l.detector.HandleSessionClosed(node)
 }
 
+// SetTransferPending reports whether the leadership is about to pass to a controller that more nodes reach.
+func (l *Leader) SetTransferPending(now time.Duration, isPending bool) {
+	l.advanceClock(now)
+	l.detector.SetTransferPending(isPending)
+}
+
 // HandleHeartbeat accepts a heartbeat from the node's current session. health may be nil.
 func (l *Leader) HandleHeartbeat(now time.Duration, node protocol.NodeID, health *protocol.NodeHealth) {
 	l.advanceClock(now)
