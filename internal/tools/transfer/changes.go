@@ -17,6 +17,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -32,6 +33,8 @@ const (
 	// maxCatchUpCount bounds the requests in flight for ranges that are not caught up, and so the memory of full pages.
 	maxCatchUpCount = 16
 	changesPageSize = 10_000
+	// A full page that arrives within this fraction of the timeout doubles a reduced page size.
+	fastPageTimeoutDivisor = 8
 	// followWait is below the idle timeouts of common proxies.
 	followWait         = 20 * time.Second
 	cursorSaveInterval = 200 * time.Millisecond
@@ -55,6 +58,8 @@ type changeReader struct {
 	options  ChangesOptions
 	output   io.Writer
 	catchUps *semaphore.Weighted
+	// pageSize is below changesPageSize after a page has not arrived within the timeout.
+	pageSize atomic.Int64
 
 	mutex   sync.Mutex
 	cursors map[string]string
@@ -85,6 +90,7 @@ func PrintChanges(ctx context.Context, options ChangesOptions, output io.Writer)
 	r := &changeReader{
 		session: opened, options: options, output: output, catchUps: semaphore.NewWeighted(maxCatchUpCount), cursors: cursors, savedCursors: maps.Clone(cursors),
 	}
+	r.pageSize.Store(changesPageSize)
 	shardRanges, err := r.listShardRanges(ctx)
 	if err != nil {
 		return err
@@ -232,15 +238,26 @@ func (r *changeReader) listShardRanges(ctx context.Context) ([]string, error) {
 	return shardRanges, nil
 }
 
+// fetchChanges adapts pageSize to the link. A timeout that reduces it does not count toward the retry timeout.
 func (r *changeReader) fetchChanges(ctx context.Context, query, cursor string, handleFailure func()) (page *client.Response, err error) {
 	body, _ := json.Marshal(map[string]string{"cursor": cursor})
-	err = r.retryOperation(ctx, func() (err error) {
-		page, err = r.sendRequest(ctx, http.MethodPost, r.getFeedPath(query), body)
-		if err != nil {
-			handleFailure()
-		}
-		return err
-	})
+	for isLinkSlow := true; isLinkSlow && err == nil; {
+		err = r.retryOperation(ctx, func() (err error) {
+			pageSize, startTime := r.pageSize.Load(), time.Now()
+			page, err = r.sendRequest(ctx, http.MethodPost, r.getFeedPath(fmt.Sprintf("%s&size=%d", query, pageSize)), body)
+			switch isLinkSlow = pageSize > 1 && isBodyTimeout(err); {
+			case isLinkSlow:
+				r.pageSize.CompareAndSwap(pageSize, max(1, pageSize/maxCatchUpCount))
+				return nil
+			case err != nil:
+				handleFailure()
+			case time.Since(startTime) < cmp.Or(r.options.Client.Timeout, attemptTimeout)/fastPageTimeoutDivisor &&
+				pageSize < changesPageSize && gjson.GetBytes(page.Body, "changes.#").Int() >= pageSize:
+				r.pageSize.CompareAndSwap(pageSize, min(changesPageSize, 2*pageSize))
+			}
+			return err
+		})
+	}
 	return page, err
 }
 
@@ -324,7 +341,7 @@ func (r *changeReader) printPage(ctx context.Context, shardRange string, wait ti
 	r.mutex.Lock()
 	cursor := r.cursors[shardRange]
 	r.mutex.Unlock()
-	page, err := r.fetchChanges(ctx, fmt.Sprintf("shard=%s&size=%d&wait=%dms", shardRange, changesPageSize, wait.Milliseconds()), cursor, handleFailure)
+	page, err := r.fetchChanges(ctx, fmt.Sprintf("shard=%s&wait=%dms", shardRange, wait.Milliseconds()), cursor, handleFailure)
 	position.hasBacklog = true
 	if page != nil && page.StatusCode == http.StatusGone { // After a cancellation, err can be the 410 of another range.
 		return position, r.handleRefusal(shardRange, page.Body, err)

@@ -3,7 +3,6 @@ package transfer
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -154,7 +153,7 @@ func (e *exporter) fetchPage(ctx context.Context, shard int, after string) (page
 		isLinkSlow := false
 		err = e.retryOperation(ctx, func() (err error) {
 			page, err = e.sendRequest(ctx, http.MethodGet, path, nil)
-			if isLinkSlow = documentCount > 1 && errors.Is(err, client.ErrResponseBody) && errors.Is(err, context.DeadlineExceeded); isLinkSlow {
+			if isLinkSlow = documentCount > 1 && isBodyTimeout(err); isLinkSlow {
 				return nil
 			}
 			return err

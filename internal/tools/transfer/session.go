@@ -112,6 +112,11 @@ func (s *session) retryOperation(ctx context.Context, operation func() error) er
 	}
 }
 
+// isBodyTimeout reports whether a response had begun, but was too large for the link within the timeout.
+func isBodyTimeout(err error) bool {
+	return errors.Is(err, client.ErrResponseBody) && errors.Is(err, context.DeadlineExceeded)
+}
+
 func isTransient(err error) bool {
 	if errors.As(err, new(*tls.CertificateVerificationError)) || errors.Is(err, http.ErrSchemeMismatch) {
 		return false
