@@ -100,7 +100,9 @@ func TestDeletionFromAFullBucketKeepsAdoptedFiles(t *testing.T) {
 	bucket.SetFull(true)
 	f.deleteAndCleanUp(unfinishedID)
 	f.requireTables(nextID, "shared")
-	if partCount := bucket.CountObjects("data/"); readCount != 0 || partCount != 2 {
-		t.Errorf("readCount=%d and partCount=%d, expected 0 and the 2 parts of the complete snapshot", readCount, partCount)
+	if partCount := bucket.CountObjects("data/"); readCount != 0 || partCount != 3 {
+		t.Errorf("readCount=%d and partCount=%d, expected 0, and the 2 parts of the complete snapshot with its adoption marker", readCount, partCount)
 	}
+	f.deleteAndCleanUp(nextID)
+	f.requireNoData()
 }

@@ -183,6 +183,10 @@ func (c *cleanup) cleanDirectories(ctx context.Context, parent string, names []s
 	})
 }
 
+func (l recordList) hasAnyRecord(id string) bool {
+	return l.hasRecord(id, startSuffix) || l.hasRecord(id, resultSuffix) || l.hasRecord(id, deletedSuffix)
+}
+
 // getOwnerID returns the id of the snapshot that has written the record or part with this base name.
 func getOwnerID(name string) string {
 	id, _, _ := strings.Cut(name, ".")
@@ -192,9 +196,15 @@ func getOwnerID(name string) string {
 // listRemovableParts returns the sizes of the objects that only a manifest can keep. A failed snapshot keeps its own
 // until it is deleted, so that the next one can adopt them.
 func (c *cleanup) listRemovableParts(objects objectList) map[string]int64 {
-	sizes, isAdopted := map[string]int64{}, map[string]bool{}
+	sizes, isAdopted, isUnmarked := map[string]int64{}, map[string]bool{}, map[string]bool{}
+	for name := range objects {
+		// The owner had a start record before its adoption, so it has been deleted from a full repository.
+		if ownerID, isMarker := parseAdoptionMarker(name); isMarker && idPattern.MatchString(ownerID) && !c.records.hasAnyRecord(ownerID) {
+			isUnmarked[ownerID] = true
+		}
+	}
 	for name, object := range objects {
-		if id := getOwnerID(name); c.isComplete[id] || c.records.hasRecord(id, deletedSuffix) || id != "" && id == c.unmarkedID {
+		if id := getOwnerID(name); c.isComplete[id] || c.records.hasRecord(id, deletedSuffix) || isUnmarked[id] || id != "" && id == c.unmarkedID {
 			sizes[name] = object.size
 		} else if ownerID, isMarker := parseAdoptionMarker(name); isMarker {
 			isAdopted[ownerID] = true
@@ -235,7 +245,25 @@ func (c *cleanup) findUnusedParts(ctx context.Context, shardName string) (map[st
 			}
 		}
 	}
+	c.keepAdoptionMarkers(objects, sizes)
 	return sizes, nil
+}
+
+// keepAdoptionMarkers removes from unusedSizes each marker whose owner keeps a file, and has no record that outlasts a
+// deletion from a full repository. The marker is then the only proof that the owner's files are garbage.
+func (c *cleanup) keepAdoptionMarkers(objects objectList, unusedSizes map[string]int64) {
+	keepsFile := map[string]bool{}
+	for name := range objects {
+		if _, isUnused := unusedSizes[name]; !isUnused {
+			keepsFile[getOwnerID(name)] = true
+		}
+	}
+	maps.DeleteFunc(unusedSizes, func(name string, _ int64) bool {
+		ownerID, isMarker := parseAdoptionMarker(name)
+		// A marker whose adopter has no record would keep the owner's files for ever.
+		return isMarker && keepsFile[ownerID] && c.records.hasAnyRecord(getOwnerID(name)) &&
+			!c.records.hasRecord(ownerID, resultSuffix) && !c.records.hasRecord(ownerID, deletedSuffix)
+	})
 }
 
 // recordManifestError lets the cleanup continue with the other shards, unless a concurrent deletion explains cause.
