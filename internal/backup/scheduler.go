@@ -58,7 +58,7 @@ func (j policyJob) runPolicy(ctx context.Context) {
 	nextTime, _ := definition.ComputeNextTime(now) // ComputeStartTime has validated the expression.
 	snapshot := &service.Backup{
 		Name:      j.policy.Name + now.UTC().Format("-2006-01-02t15.04.05-") + strings.ToLower(rand.Text()[:8]),
-		StartTime: now, IncludesGlobalState: definition.IncludesGlobalState, UserMetadata: definition.UserMetadata,
+		StartTime: now, IncludesGlobalState: definition.IncludesGlobalState, UserMetadata: definition.UserMetadata, PolicyID: definition.ID,
 	}
 	commitRun := func(change *protocol.SnapshotChange) error {
 		change.ExpectedPolicyRevision, change.NextTimeMs = j.policy.Revision, nextTime.UnixMilli()

@@ -70,6 +70,8 @@ type Backup struct {
 	IncludesGlobalState bool
 	// UserMetadata is the JSON object that the client attached, or "".
 	UserMetadata string
+	// PolicyID is the ID in the definition of the policy that took the snapshot.
+	PolicyID string `json:",omitempty"`
 	// Result is nil while the snapshot runs, and after an interruption.
 	Result    *SnapshotResult `json:",omitempty"`
 	IsCorrupt bool            `json:",omitempty"`

@@ -98,7 +98,8 @@ func (d *Definition) ListExpiredIDs(state *cluster.State, policyName string, sna
 	isProtected := listProtectedIDs(state, snapshots)
 	completeCount, failedCount, extraCount := 0, 0, 0
 	for _, snapshot := range slices.Backward(snapshots) {
-		if snapshot.ClusterID != state.ClusterID || gjson.Get(snapshot.UserMetadata, PolicyKey).Str != policyName || state.IsSnapshotRunning(snapshot.ID) {
+		if snapshot.ClusterID != state.ClusterID || gjson.Get(snapshot.UserMetadata, PolicyKey).Str != policyName || snapshot.PolicyID != d.ID ||
+			state.IsSnapshotRunning(snapshot.ID) {
 			continue
 		}
 		var isExpired bool

@@ -25,6 +25,8 @@ const (
 
 // Definition is a parsed policy. Its JSON encoding is stored in the cluster state.
 type Definition struct {
+	// ID tells the policy from a deleted one with its name. It is "" if the policy was created before cluster version 4.
+	ID string `json:",omitempty"`
 	// Body is the request's body.
 	Body                     json.RawMessage
 	CronExpression, TimeZone string

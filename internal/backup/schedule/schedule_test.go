@@ -179,3 +179,14 @@ func TestPolicyKeepsTheSourceOfARestoredIndexAfterADataLoss(t *testing.T) {
 		}
 	}
 }
+
+func TestPolicyKeepsTheSnapshotsOfADeletedPolicyWithItsName(t *testing.T) {
+	var snapshots []*service.Backup
+	for i, policyID := range []string{"", "deleted", "current", "current"} {
+		snapshots = append(snapshots, &service.Backup{ID: fmt.Sprint(i), PolicyID: policyID, UserMetadata: `{"sm_policy": "nightly"}`, Result: &service.SnapshotResult{}})
+	}
+	ids := (&Definition{ID: "current", MaxCount: 1}).ListExpiredIDs(cluster.BuildState(&protocol.StateDelta{}), "nightly", snapshots, time.Now())
+	if expectedIDs := []string{"2"}; !slices.Equal(ids, expectedIDs) {
+		t.Errorf("the policy deletes %v, expected %v", ids, expectedIDs)
+	}
+}

@@ -2,6 +2,7 @@ package snapshots
 
 import (
 	"cmp"
+	"crypto/rand"
 	"encoding/json"
 	"net/http"
 	"slices"
@@ -97,6 +98,9 @@ func (r *request) putPolicy() error {
 			return nil, rest.NewError(http.StatusConflict, "version_conflict_engine_exception",
 				"policy [%s] has _seq_no=%d and _primary_term=%d", name, previous.GetSeqNo(), policyPrimaryTerm)
 		default:
+			if definition.ID, err = choosePolicyID(state, previous); err != nil {
+				return nil, err
+			}
 			request, err = buildPolicyChange(state, r.repository, name, definition, isEnabled)
 			return request, err
 		}
@@ -109,6 +113,19 @@ func (r *request) putPolicy() error {
 	}
 	response, err := formatPolicy(request.GetChangeSnapshots().GetPutPolicy())
 	return cmp.Or(err, r.WriteJSON(response))
+}
+
+// choosePolicyID returns the ID of previous, which may be nil, or a new one. An earlier release would drop an ID from
+// the policy and its snapshots, which would then never expire.
+func choosePolicyID(state *cluster.State, previous *protocol.SnapshotPolicy) (string, error) {
+	switch {
+	case previous != nil:
+		definition, err := schedule.DecodeDefinition(previous)
+		return definition.ID, err
+	case state.HasVersion(cluster.Version4):
+		return rand.Text(), nil
+	}
+	return "", nil
 }
 
 func buildPolicyChange(state *cluster.State, record *protocol.Repository, name string, definition *schedule.Definition, isEnabled bool) (*protocol.AdminRequest, error) {
