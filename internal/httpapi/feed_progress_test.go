@@ -23,6 +23,7 @@ type feedFixture struct {
 	registry        feedwatch.Registry
 	latencyByNumber sync.Map
 	progress        atomic.Pointer[protocol.FeedProgress]
+	onExecute       atomic.Pointer[func([]protocol.Request)]
 
 	t      *testing.T
 	client *apitest.Client
@@ -55,6 +56,9 @@ func (f *feedFixture) WatchShards(first protocol.ShardID, shardCount int) *feedw
 
 // Execute has no entries in memory.
 func (f *feedFixture) Execute(requests []protocol.Request, timeout time.Duration) error {
+	if onExecute := f.onExecute.Load(); onExecute != nil {
+		(*onExecute)(requests)
+	}
 	err, duration := f.Backend.Execute(requests, timeout), time.Duration(0)
 	for i := range requests {
 		read, result := requests[i].Read, &requests[i].ReadResult
@@ -212,4 +216,22 @@ func TestResumeCursorOfAnExpiryIsRefusedAfterAPurge(t *testing.T) {
 		f.cursor = refusal.GetField("resume_cursor").Str
 	}
 	f.readPage()
+}
+
+func TestChangeDoesNotInterruptARefusal(t *testing.T) {
+	f := startFeedFixture(t)
+	f.latencyByNumber.Store(0, time.Hour)
+	f.writeDocuments(1, 1)
+	f.readPage() // Shard 0 times out, so the next request reads it last.
+	f.latencyByNumber.Clear()
+	firstShardID := f.GetState().Indices["scans"].FirstShardId
+	f.onExecute.Store(new(func(requests []protocol.Request) {
+		if len(requests) > 0 && requests[0].Shard == firstShardID {
+			f.progress.Store(&protocol.FeedProgress{LastSeqNo: 100, RemovedSeqNo: 90})
+		} else if f.progress.Load() != nil { // The other shards are asked whether they refuse the cursor too.
+			f.registry.ReportChange(firstShardID + 1)
+			time.Sleep(time.Second)
+		}
+	}))
+	f.client.RequireStatus(410, "GET /_syncset/changes/scans?timeout=20s&wait=0&cursor="+f.cursor, "")
 }

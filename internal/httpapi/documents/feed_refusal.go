@@ -92,6 +92,7 @@ func (f *feedReader) isCursorRefused() bool {
 // writeRefusedCursor first asks the other shards, so that one resume_cursor covers all that refuse the cursor.
 func (f *feedReader) writeRefusedCursor() error {
 	f.clearPage()
+	f.readsUnavailable = false // No change may interrupt these reads.
 	var others []*feedShard
 	for i := range f.shards {
 		if shard := &f.shards[i]; shard.refusal == nil && f.isAvailable(shard) {
