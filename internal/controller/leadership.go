@@ -54,6 +54,7 @@ type leadership struct {
 	state         *cluster.State // the latest that machine has received
 	sessions      map[protocol.NodeID]*session
 	gateways      map[protocol.NodeID]*session
+	reconnects    reconnectHistory
 	requests      map[uint64]chan requestOutcome
 	lastRequestID uint64
 	distributor   distributor
@@ -77,6 +78,7 @@ func (c *Controller) runLeadership(ctx context.Context, m *member) {
 		proposals:   make(chan proposal, maxQueuedProposalCount),
 		sessions:    map[protocol.NodeID]*session{},
 		gateways:    map[protocol.NodeID]*session{},
+		reconnects:  reconnectHistory{},
 		requests:    map[uint64]chan requestOutcome{},
 		distributor: newDistributor(),
 

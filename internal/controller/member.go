@@ -78,6 +78,8 @@ type member struct {
 	elections   *electionMonitor
 	replication replicationMonitor
 	syncs       syncMonitor
+	// nextStalledTransferTime is nil until transferIfSessionsStall has attempted a transfer.
+	nextStalledTransferTime atomic.Pointer[time.Time]
 
 	isHeartbeatQueued atomic.Bool
 	isSteppingDown    atomic.Bool

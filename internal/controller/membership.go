@@ -57,6 +57,7 @@ func (l *leadership) runMembership() {
 		l.membershipMutex.Unlock()
 		l.transferIfUnreachable(probes, &reachability)
 		l.transferIfDiskIsSlow(probes)
+		l.transferIfSessionsStall(probes)
 		if !timeutil.SleepFor(l.ctx, membershipInterval) {
 			return
 		}

@@ -152,6 +152,7 @@ func (s *session) openSession(incarnation uint64, health *protocol.NodeHealth) {
 		}
 		l.sessions[s.nodeID], s.frameTime = s, now
 		l.confirmNode(s.nodeID)
+		l.reconnects.recordSession(now, s.nodeID, incarnation)
 		l.machine.HandleSessionOpened(now, s.nodeID, incarnation)
 		l.machine.HandleHeartbeat(now, s.nodeID, health)
 	})
