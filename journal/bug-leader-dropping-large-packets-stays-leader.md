@@ -6,6 +6,6 @@
 
 **Fix.** If most connected nodes have opened four sessions in a row with one incarnation, each within 3 s of the last, the leader hands over to another voter.
 
-**Test.** `TestOnlyRepeatedReconnectsOfMostNodesAreAStall` covers the detection. The transfer was checked only on real processes behind firewall rules.
+**Tests.** `TestLeaderWhoseLargeFramesReachNoNodeIsReplaced` and `TestOnlyRepeatedReconnectsOfMostNodesAreAStall`.
 
 **Cost and limits.** If the fault is on the nodes' side, each controller hands over once in 2 minutes without effect. A stall of only a minority of the nodes, or only of gateways, causes no transfer.

@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"crypto/rand"
+	"encoding/hex"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +16,17 @@ func TestLeaderThatNoNodeReachesIsReplaced(t *testing.T) {
 	g.waitForVoters()
 	g.proxies[g.waitForLeader()].silentNodeConnectionCount.Store(1 << 30)
 	node.putSetting("key", "value")
+}
+
+func TestLeaderWhoseLargeFramesReachNoNodeIsReplaced(t *testing.T) {
+	const maxSize = 2000
+	g := startGroup(t, 3)
+	node := g.startRegisteredNode()
+	g.waitForVoters()
+	g.proxies[g.waitForLeader()].maxNodeReplySize.Store(maxSize)
+	value := make([]byte, 2*maxSize)
+	rand.Read(value) // A repeated byte would give a small frame.
+	node.putSetting("key", hex.EncodeToString(value))
 }
 
 func TestLeaderWhoseAppendsAreLostStepsDown(t *testing.T) {

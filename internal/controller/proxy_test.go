@@ -24,6 +24,8 @@ type proxy struct {
 	nodeConnectionCount, silentNodeConnectionCount atomic.Int64
 	// Unless maxReadSize is zero, a larger read makes its connection discard all bytes to the target.
 	maxReadSize atomic.Int64
+	// maxNodeReplySize does the same for the target's bytes on a plaintext ServiceControl connection.
+	maxNodeReplySize atomic.Int64
 }
 
 func startProxy(t testing.TB) *proxy {
@@ -60,7 +62,9 @@ func (p *proxy) forwardConnection(source net.Conn) {
 	}
 	const serviceOffset = 16 // In the handshake frame.
 	reader, isSilent := bufio.NewReader(source), p.isSilent.Load
+	isNodeConnection := false
 	if header, err := reader.Peek(serviceOffset + 1); err == nil && transport.Service(header[serviceOffset]) == transport.ServiceControl {
+		isNodeConnection = true
 		number := p.nodeConnectionCount.Add(1)
 		isSilent = func() bool { return p.isSilent.Load() || number <= p.silentNodeConnectionCount.Load() }
 	}
@@ -72,10 +76,11 @@ func (p *proxy) forwardConnection(source net.Conn) {
 		})
 	})
 	group.Go(func() {
-		copyBytes(source, destination, destination, func(int) bool {
+		copyBytes(source, destination, destination, func(size int) bool {
 			p.replyMutex.RLock()
 			defer p.replyMutex.RUnlock()
-			return isSilent()
+			maxSize := int(p.maxNodeReplySize.Load())
+			return isSilent() || isNodeConnection && maxSize > 0 && size > maxSize
 		})
 	})
 	group.Wait()
