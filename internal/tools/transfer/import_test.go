@@ -2,7 +2,9 @@ package transfer
 
 import (
 	"cmp"
+	"crypto/tls"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -94,6 +96,27 @@ func TestImportLeavesANodeThatFailsEveryItem(t *testing.T) {
 	options.RetryTimeout = 10 * time.Second
 	if result, err := Import(t.Context(), options, strings.NewReader("{}")); err != nil || result.Imported != 1 {
 		t.Errorf("result is %+v and error is %v, expected 1 imported line", result, err)
+	}
+}
+
+// The first URL stops listening after the import's first request. A source with a line break needs sendSingle.
+func TestCertificateErrorEndsTheImport(t *testing.T) {
+	untrusted := httptest.NewTLSServer(http.NotFoundHandler())
+	defer untrusted.Close()
+	for _, line := range []string{`{"_id":"1","_source":{}}`, `{"_id":"1","_source":{},"_source_text":"{\n}"}`} {
+		stopping := httptest.NewUnstartedServer(nil)
+		stopping.Config.Handler = http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			stopping.Listener.Close()
+			writer.Header().Set("Connection", "close")
+		})
+		stopping.Start()
+		options := ImportOptions{Options: buildOptions(stopping.URL), Concurrency: 1}
+		options.Client.URLs = append(options.Client.URLs, untrusted.URL)
+		result, err := Import(t.Context(), options, strings.NewReader(line))
+		if !errors.As(err, new(*tls.CertificateVerificationError)) || result != (ImportResult{}) {
+			t.Errorf("%s: result is %+v and error is %v, expected only a certificate error", line, result, err)
+		}
+		stopping.Close()
 	}
 }
 

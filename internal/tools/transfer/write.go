@@ -112,8 +112,8 @@ func (m *importer) writeRecords(ctx context.Context, pending []record, send func
 }
 
 func affectsAllDocuments(err error) bool {
-	statusError, _ := errors.AsType[*client.StatusError](err)
-	return statusError.Type == "invalid_index_name_exception" ||
+	statusError, hasStatus := errors.AsType[*client.StatusError](err)
+	return !hasStatus || statusError.Type == "invalid_index_name_exception" ||
 		slices.Contains([]int{http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound}, statusError.StatusCode)
 }
 
