@@ -28,6 +28,7 @@ SCHEMA = """
     CREATE TABLE IF NOT EXISTS cursors (first, last, cursor, PRIMARY KEY (first, last));
     CREATE TABLE IF NOT EXISTS search_version AS SELECT 0 AS version;
     CREATE TABLE IF NOT EXISTS stale_keys (shard, routing, id, PRIMARY KEY (shard, routing, id)) WITHOUT ROWID;
+    CREATE TABLE IF NOT EXISTS unconfirmed_keys (shard, routing, id, PRIMARY KEY (shard, routing, id)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS search_outbox (shard, routing, id, version, source, rejection, PRIMARY KEY (shard, routing, id));
     CREATE INDEX IF NOT EXISTS unsent_changes ON search_outbox (shard) WHERE rejection IS NULL;
     CREATE VIEW IF NOT EXISTS rejected_documents AS SELECT routing, id, rejection FROM search_outbox WHERE rejection IS NOT NULL;
@@ -147,7 +148,9 @@ class Consumer:
     def apply_changes(self, changes: Iterable[JSONObject]) -> None:
         """Leaves the transaction open, so that the rows and the outbox commit with their cursor."""
         latest = {(change.get("_routing") or change["_id"], change["_id"]): change for change in changes}
-        self.database.executemany("REPLACE INTO documents VALUES (?, ?, ?, ?, ?, ?)", [build_row(key, change) for key, change in latest.items()])
+        rows = [build_row(key, change) for key, change in latest.items()]
+        self.database.executemany("REPLACE INTO documents VALUES (?, ?, ?, ?, ?, ?)", rows)
+        self.database.executemany("DELETE FROM unconfirmed_keys WHERE (shard, routing, id) = (?, ?, ?)", [row[:3] for row in rows])
         if not latest or self.search_client is None:
             return
         [(version,)] = self.database.execute("UPDATE search_version SET version = version + 1 RETURNING version")
@@ -174,18 +177,23 @@ class Consumer:
             self.database.executemany(f"DELETE FROM search_outbox {condition}", [row[:4] for row in rows])
 
     def mark_stale_keys(self, seq_nos_by_shard: dict[int, int]) -> None:
-        """Records the keys with a higher seq_no, so that they are fetched again even if this process is killed."""
+        """Records the unconfirmed keys and those with a higher seq_no, so that they are fetched again even if this process is killed."""
         for parameters in seq_nos_by_shard.items():
             with self.database:
                 self.database.execute("REPLACE INTO stale_keys SELECT shard, routing, id FROM documents WHERE shard = ? AND seq_no > ?", parameters)
+                self.database.execute("REPLACE INTO stale_keys SELECT * FROM unconfirmed_keys WHERE shard = ?", parameters[:1])
 
     def refetch_documents(self) -> None:
-        """Replaces the rows of the stale keys by the current documents. The keys stay stale until the next commit."""
+        """Replaces the rows of the stale keys by the current documents. The keys stay stale until the next commit.
+
+        They are then unconfirmed until a page has caught_up, because _mget may have read a restore that the feed has not reported.
+        """
         query = "SELECT routing, id FROM stale_keys WHERE shard = ? AND (routing, id) > (?, ?) ORDER BY 1, 2 LIMIT 500"
         for (shard,) in self.database.execute("SELECT DISTINCT shard FROM stale_keys WHERE shard BETWEEN ? AND ?", self.shard_bounds).fetchall():
             keys: list[Key] = [("", "")]
             while keys := self.database.execute(query, (shard, *keys[-1])).fetchall():
                 self.refetch_keys(shard, keys)
+        self.database.execute("REPLACE INTO unconfirmed_keys SELECT * FROM stale_keys WHERE shard BETWEEN ? AND ?", self.shard_bounds)
         self.database.execute("DELETE FROM stale_keys WHERE shard BETWEEN ? AND ?", self.shard_bounds)
 
     def refetch_keys(self, shard: int, keys: list[Key]) -> None:
@@ -242,6 +250,8 @@ class Consumer:
             cursor = page.get("cursor") or page["resume_cursor"]
             self.save_cursor(cursor)
             if page.get("caught_up"):
+                self.database.execute("DELETE FROM unconfirmed_keys WHERE shard BETWEEN ? AND ?", self.shard_bounds)
+                self.database.commit()
                 self.refetch_documents()
                 self.database.commit()
                 if is_repair:

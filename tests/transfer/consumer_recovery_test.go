@@ -162,6 +162,24 @@ func TestRepairCatchesUpBeforeItRefetches(t *testing.T) {
 	f.requireInvoices("")
 }
 
+// The first refetch reads the restore of an older snapshot, which no response of the feed reports.
+func TestConsumerRepeatsARefetchThatNoPageHasConfirmed(t *testing.T) {
+	const olderScan = `{"_id":"a","_seq_no":2,"_source":{"customer":"outdated"}}`
+	expectPartialPage := func(request, change string) exchange {
+		return exchange{request, http.StatusOK, `{"changes":[` + change + `],"cursor":"partial","unavailable_shards":[0]}`}
+	}
+	f := newMockedConsumerFixture(t)
+	f.runExchangesWithVariables([]string{"SHARDS=0-1", "REPAIR=1"}, false, expectPage("null", billedScan, "first"))
+	f.runExchangesWithVariables([]string{"SHARDS=0-1", "REPAIR=1"}, false, exchange{`"first"`, http.StatusGone, `{"cause":"purged","resume_cursor":"second"}`},
+		expectPage(`"second"`, "", "third"), expectRefetch(olderScan))
+	f.runExchanges("0-1", false, expectPartialPage(`"third"`, ""), expectRestore(`"partial"`, 7), expectRefetch(olderScan),
+		expectRestore(`"resumed"`, 7), expectRefetch(billedScan), expectExit(`"resumed"`))
+	f.requireInvoices("acme|1\n")
+	// A page with caught_up confirms the refetch, and a change of the key replaces it.
+	f.runExchanges("0-1", false, expectPage(`"resumed"`, "", "fourth"), expectRestore(`"fourth"`, 7), expectRestore(`"resumed"`, 5), expectRefetch(billedScan),
+		expectPartialPage(`"resumed"`, billedScan), expectRestore(`"partial"`, 7), expectExit(`"resumed"`))
+}
+
 // The trigger ends the consumer between the page's rows and its cursor.
 func TestBillingConsumerCommitsItsRowsWithTheirCursor(t *testing.T) {
 	f := newMockedConsumerFixture(t)
