@@ -5,10 +5,10 @@ The new node started late. `recover-cluster` exited 0 without naming it, and the
 
 **Cause.** The command waits for the nodes in the newest reported state, and 2 s for others. The other nodes had not yet saved the state with the new node.
 
-**Fix.** A node saves a state with a new node before it acts on it. An index is placed only after half of each witness group has applied it, so those nodes then know the new one. A longer wait was rejected, because no
+**Fix.** A node saves a new node before it acts on a new index or copy. An index is placed only after half of each witness group has applied it, so those nodes then know the new one. A longer wait was rejected, because no
 duration covers a node that is down. The save does not wait for space: a node with a full disk must still follow the state, so that its copies can move to the new node.
 
-**Test.** `TestStateWithANewNodeIsSavedAtOnce`, seen to fail without the fix.
+**Test.** `TestNewNodeIsSavedBeforeItCanGetACopy`.
 
-**Cost and limits.** One save on each node for each new node. A node with a hung disk loses its readiness then, as at a new index. If every older node was down or could not save since the join, no disk
+**Cost and limits.** At most one save on each node for each new node. The first version saved at each join and waited without a bound, which was [a regression](bug-join-blocks-hung-node.md). If every older node was down or could not save since the join, no disk
 of theirs can name the new node. The runbook therefore says to start all nodes first, and the command prints their number.

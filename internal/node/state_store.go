@@ -32,6 +32,8 @@ type stateStore struct {
 	saved  atomic.Pointer[cluster.State]
 	mutex  sync.Mutex
 	record *datadir.Record
+	// hasPendingSave is set while a save of saveStateUnlessDiskFails runs.
+	hasPendingSave atomic.Bool
 }
 
 func openStateStore(path string) (*stateStore, error) {
@@ -122,11 +124,29 @@ func (s *storage) acceptState(state *cluster.State, isFull bool) error {
 	if state.NeedsSaving(saved, s.directory.identity.NodeID) {
 		return s.saveRequiredState()
 	}
-	// A recovery waits only for the nodes in a saved state. This save does not wait for space, because the new node may relieve a full disk.
-	if state.HasNewNode(cmp.Or(previous, saved)) {
-		s.saveLatestState()
+	// A recovery waits only for the nodes in a saved state.
+	if state.MayUseUnsavedNode(cmp.Or(previous, saved), saved) {
+		s.saveStateUnlessDiskFails()
 	}
 	return nil
+}
+
+// saveStateUnlessDiskFails waits neither for space nor for a hung disk. Such a node still forwards requests, and its
+// copies must be able to move to a new node.
+func (s *storage) saveStateUnlessDiskFails() {
+	if !s.savedStates.hasPendingSave.CompareAndSwap(false, true) {
+		return
+	}
+	ended := make(chan struct{})
+	s.tasks.Go(func() {
+		s.saveLatestState()
+		s.savedStates.hasPendingSave.Store(false)
+		close(ended)
+	})
+	select {
+	case <-ended:
+	case <-time.After(s.options.FailureTimeout):
+	}
 }
 
 // saveRequiredState takes its space from the startup reserve, or waits for it. The state may delete an index from a full disk.

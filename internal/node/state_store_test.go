@@ -12,24 +12,58 @@ import (
 	"syncset/internal/testutil"
 )
 
-// No periodic save runs here. `syncset recover-cluster` waits only for the nodes in a saved state.
-func TestStateWithANewNodeIsSavedAtOnce(t *testing.T) {
+// buildStateWithNodes returns a state with the nodes 1 to nodeCount.
+func buildStateWithNodes(version, nodeCount, lastShardID, lastCopyID uint64) *cluster.State {
+	delta := &protocol.StateDelta{Version: version, LastShardId: lastShardID, LastCopyId: lastCopyID}
+	for id := range nodeCount {
+		delta.Nodes = append(delta.Nodes, &protocol.Node{Id: id + 1, Incarnation: id + 1})
+	}
+	return cluster.BuildState(delta)
+}
+
+// newStorageWithSavedState runs no periodic save.
+func newStorageWithSavedState(t *testing.T, failureTimeout time.Duration) *storage {
 	store, err := openStateStore(t.TempDir())
 	testutil.RequireNoError(t, err)
-	s := &storage{directory: &dataDirectory{}, savedStates: store}
-	nodes := []*protocol.Node{{Id: 1, Incarnation: 1}, {Id: 2, Incarnation: 2}}
-	initial := cluster.BuildState(&protocol.StateDelta{Version: 1, Nodes: nodes[:1]})
+	s := &storage{environment: newEnvironment(t.Context(), &Options{FailureTimeout: failureTimeout}), directory: &dataDirectory{}, savedStates: store}
+	t.Cleanup(s.tasks.Wait)
+	initial := buildStateWithNodes(1, 1, 0, 0)
 	s.acceptedState.Store(initial)
 	store.saved.Store(initial)
-	for index, step := range []struct {
-		nodeCount            int
-		expectedSavedVersion uint64
-	}{{1, 1}, {2, 3}, {2, 3}} {
+	return s
+}
+
+// `syncset recover-cluster` waits only for the nodes in a saved state.
+func TestNewNodeIsSavedBeforeItCanGetACopy(t *testing.T) {
+	s := newStorageWithSavedState(t, time.Hour)
+	for index, step := range []struct{ nodeCount, lastShardID, lastCopyID, expectedSavedVersion uint64 }{
+		{1, 1, 1, 1}, {2, 1, 1, 1}, {3, 1, 1, 1}, {3, 2, 1, 5}, {3, 2, 2, 5}, {4, 2, 2, 5}, {4, 2, 3, 8}, {5, 2, 4, 9},
+	} {
 		version := uint64(index + 2)
-		testutil.RequireNoError(t, s.acceptState(cluster.BuildState(&protocol.StateDelta{Version: version, Nodes: nodes[:step.nodeCount]}), false))
-		if savedVersion := store.getSavedVersion(); savedVersion != step.expectedSavedVersion {
+		testutil.RequireNoError(t, s.acceptState(buildStateWithNodes(version, step.nodeCount, step.lastShardID, step.lastCopyID), false))
+		if savedVersion := s.savedStates.getSavedVersion(); savedVersion != step.expectedSavedVersion {
 			t.Errorf("version=%d: savedVersion=%d, expected %d", version, savedVersion, step.expectedSavedVersion)
 		}
+	}
+}
+
+func TestHungDiskDelaysTheStatesWithNewNodesOnlyOnce(t *testing.T) {
+	s := newStorageWithSavedState(t, 100*time.Millisecond)
+	s.savedStates.mutex.Lock() // A periodic save hangs.
+	defer s.savedStates.mutex.Unlock()
+	result := make(chan error, 1)
+	go func() {
+		var err error
+		for version := uint64(2); version < 1000 && err == nil; version++ {
+			err = s.acceptState(buildStateWithNodes(version, version, 0, version), false)
+		}
+		result <- err
+	}()
+	select {
+	case err := <-result:
+		testutil.RequireNoError(t, err)
+	case <-time.After(30 * time.Second):
+		t.Fatal("acceptState waits for the hung disk")
 	}
 }
 

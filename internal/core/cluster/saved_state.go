@@ -45,10 +45,13 @@ func (s *State) NeedsSaving(saved *State, node protocol.NodeID) bool {
 	return false
 }
 
-// HasNewNode reports whether s has a node that previous lacks.
-func (s *State) HasNewNode(previous *State) bool {
+// MayUseUnsavedNode reports whether s has a node that saved lacks, and a shard or copy that previous lacks.
+func (s *State) MayUseUnsavedNode(previous, saved *State) bool {
+	if s.lastShardID == previous.lastShardID && s.lastCopyID == previous.lastCopyID {
+		return false
+	}
 	for id := range s.Nodes {
-		if previous.Nodes[id] == nil {
+		if saved.Nodes[id] == nil {
 			return true
 		}
 	}
