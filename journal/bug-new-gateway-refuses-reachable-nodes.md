@@ -11,8 +11,9 @@ The original's nodes never connect to a clone's controllers, and a clone has no 
 **Wrong guess:** that such a leader sees the same as a clone's. That holds only if it has restarted.
 
 **What remains.** A controller that starts during the partition and then leads still cannot tell its nodes from the original of a clone. A gateway that starts under it answers 503 until the nodes reach it.
-Letting the gateway dial would risk writes to another cluster.
+Letting the gateway dial would risk writes to another cluster. It also reported ready, as a model-run test of the fixes confirmed, so a load balancer kept using it.
+It is now not ready while it may dial no node. One confirmed node is enough, because that node can relay, and because a dead node must not make every new gateway unready.
 
-**Test.** `TestNewLeaderConfirmsOnlyTheRegisteredProcessesThatHaveConnectedToIt` fails without the fix. The script passes, also with one isolated node.
+**Test.** `TestNewLeaderConfirmsOnlyTheRegisteredProcessesThatHaveConnectedToIt` fails without the fix. The script passes, also with one isolated node. `TestGatewayOfACloneDoesNotDialTheOriginal` fails without the change of readiness.
 
 **Cost.** One small frame per connection, with the optional field `NodeFrame.process`. Earlier releases ignore a frame outside a session.

@@ -52,6 +52,20 @@ func (n *Node) newAddressResolver(unconfirmed *client.UnconfirmedNodes) func(pro
 	}
 }
 
+// HasOnlyUnconfirmedNodes implements service.Backend. One confirmed node suffices, because it can relay.
+func (n *Node) HasOnlyUnconfirmedNodes() bool {
+	state := n.GetState()
+	if state == nil {
+		return false
+	}
+	for _, record := range state.Nodes {
+		if !n.unconfirmedNodes.HasIncarnation(record.Incarnation) {
+			return false
+		}
+	}
+	return len(state.Nodes) > 0
+}
+
 // checkForOriginal must run before endpoint has a Mesh. If a node has moved together with its DNS name, a leftover
 // of its directory advertises the registered address, so the control plane would take it for a restart.
 func checkForOriginal(endpoint *transport.Endpoint, advertisedAddress string, id protocol.NodeID) error {

@@ -33,6 +33,8 @@ type Backend interface {
 	GetStateChanged() <-chan struct{}
 	// IsStateBlocked reports whether GetState stays behind, because the disk hangs while a newer state is being saved.
 	IsStateBlocked() bool
+	// HasOnlyUnconfirmedNodes reports whether this is a gateway that may dial none of the nodes in its state.
+	HasOnlyUnconfirmedNodes() bool
 	// GetLeaderName returns the control-plane leader's name, or "" if none is connected.
 	GetLeaderName() string
 	// IsClockSkewed reports whether this process's clock is more than cluster.MaxClockSkew from the leader's.

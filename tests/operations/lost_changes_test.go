@@ -126,6 +126,11 @@ func TestGatewayOfACloneDoesNotDialTheOriginal(t *testing.T) {
 	if response.StatusCode < http.StatusInternalServerError {
 		t.Errorf("the clone's gateway answers %d, expected 500 or 503: %s", response.StatusCode, response.Body)
 	}
+	response, err = clone.RequireClient(gateway).Send(t.Context(), http.MethodGet, "/_syncset/ready", nil)
+	f.RequireNoError(err)
+	if response.StatusCode != http.StatusServiceUnavailable {
+		t.Errorf("the readiness of a gateway that may dial no node is %d, expected 503", response.StatusCode)
+	}
 	f.RequireGreen()
 	f.RequireStatus(http.StatusOK, http.MethodGet, "/scans/_doc/original", "")
 }

@@ -191,6 +191,11 @@ func (*Backend) IsDiskFull(protocol.NodeID) bool {
 	return false
 }
 
+// HasOnlyUnconfirmedNodes implements service.Backend.
+func (*Backend) HasOnlyUnconfirmedNodes() bool {
+	return false
+}
+
 // IsStateBlocked implements service.Backend.
 func (*Backend) IsStateBlocked() bool {
 	return false
