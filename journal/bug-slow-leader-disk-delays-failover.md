@@ -12,7 +12,7 @@ if a majority is at least four times as fast. In the script, that took about 5 s
 
 **Not chosen.** A lower limit for hung writes would depose every leader in turn if all disks are slow. Timing the log's own writes misses an idle leader. A test write to the database would delay the log's writes beyond that limit.
 
-**Remaining.** A failover in those first seconds is still slow. A controller hands over at most once in ten minutes, because the nodes may reach only it. A controller of `99148f8` reports no latency, and does not count as fast.
+**Remaining.** A failover in those first seconds is still slow. A controller hands over at most once in ten minutes, and [only to one that the nodes reach](bug-slow-leader-hands-over-to-unreachable-controller.md), which needs cluster version 4. A controller of `99148f8` reports no latency, and does not count as fast.
 
 **Test.** `TestLeaderWithSlowDiskHandsOverOnlyToAFasterMajority`.
 

@@ -46,6 +46,8 @@ type Controller struct {
 	queryTimes sync.Map
 	// meshSessionIDs maps each protocol.NodeID to the uint64 session id of its last process that has connected to this one.
 	meshSessionIDs sync.Map
+	// processFrameTimes maps each protocol.NodeID to the time.Time of its last NodeFrame.Process.
+	processFrameTimes sync.Map
 }
 
 // Start opens the data directory and starts listening.

@@ -116,6 +116,7 @@ func (n *nodeConnection) readFrames() {
 		case frame.Process != nil:
 			if isGateway = isGateway || protocol.IsGateway(frame.Process.Id); !isGateway {
 				n.controller.meshSessionIDs.Store(frame.Process.Id, frame.Process.MeshSessionId)
+				n.controller.processFrameTimes.Store(frame.Process.Id, time.Now())
 			}
 		case frame.NeedsLeader:
 			n.controller.checkLeader()

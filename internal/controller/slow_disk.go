@@ -94,7 +94,7 @@ func (s *syncMonitor) delayTransfers(delay time.Duration) {
 	s.nextTransferTime = time.Now().Add(delay)
 }
 
-// transferIfDiskIsSlow hands the leadership to the voter with the fastest disk, if a majority has much faster ones.
+// transferIfDiskIsSlow hands the leadership to the fastest voter that the nodes reach, if a majority has much faster disks.
 // Raft writes each entry to the leader's log before it replicates it, so a slow leader delays every failover.
 func (l *leadership) transferIfDiskIsSlow(probes []memberProbe) {
 	monitor := &l.member.syncs
@@ -108,6 +108,12 @@ func (l *leadership) transferIfDiskIsSlow(probes []memberProbe) {
 		return !probe.isVoter || !probe.isPresent() || probe.Status.Problem != "" || otherLatency == 0 || otherLatency*minSyncSpeedup > latency
 	})
 	if len(fastProbes) <= len(voters)/2 {
+		return
+	}
+	// A controller with a slow disk loses elections, so transferIfUnreachable could not undo the transfer.
+	sessionCount, _ := l.countActiveSessions()
+	fastProbes = slices.DeleteFunc(fastProbes, func(probe memberProbe) bool { return int(probe.Status.ConnectedNodeCount) < sessionCount })
+	if len(fastProbes) == 0 {
 		return
 	}
 	successor := slices.MinFunc(fastProbes, func(a, b memberProbe) int { return cmp.Compare(a.Status.SyncLatencyUs, b.Status.SyncLatencyUs) }).member

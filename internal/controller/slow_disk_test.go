@@ -41,3 +41,28 @@ func TestLeaderWithSlowDiskHandsOverOnlyToAFasterMajority(t *testing.T) {
 	waitUntil(t, "a controller with a fast disk leads", func() bool { index := g.findLeader(); return index >= 0 && index != leader })
 	node.putSetting("key", "value")
 }
+
+func TestLeaderWithSlowDiskHandsOverOnlyToAControllerThatTheNodesReach(t *testing.T) {
+	g := startGroup(t, 3)
+	node := g.startRegisteredNode()
+	g.waitForVoters()
+	leader := g.waitForLeader()
+	followers := []int{(leader + 1) % 3, (leader + 2) % 3}
+	for _, index := range followers {
+		g.proxies[index].silentNodeConnectionCount.Store(1 << 30)
+	}
+	waitUntil(t, "the followers have fast disks and no connected node", func() bool {
+		return !slices.ContainsFunc(followers, func(index int) bool {
+			status := g.controllers[index].buildStatus()
+			return status.ConnectedNodeCount > 0 || status.SyncLatencyUs == 0
+		})
+	})
+	syncs := &g.controllers[leader].getMember().syncs
+	syncs.injectedDelay.Store(int64(2 * wire.SlowSyncLatency))
+	waitUntil(t, "the leader's disk is slow", func() bool { return syncs.getLatency() >= wire.SlowSyncLatency })
+	time.Sleep(3 * membershipInterval)
+	if !syncs.getNextTransferTime().IsZero() {
+		t.Fatal("the leader has attempted a transfer, although the node reaches no follower")
+	}
+	node.putSetting("key", "value")
+}

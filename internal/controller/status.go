@@ -64,6 +64,7 @@ func (c *Controller) buildStatus() *wire.ControllerStatus {
 	if m := c.getMember(); m != nil {
 		m.fillStatus(status)
 		status.SearchingNodeCount = uint32(c.countSearchingNodes())
+		status.ConnectedNodeCount = uint32(countRecentTimes(&c.processFrameTimes, 2*wire.ProcessFrameInterval))
 		return status
 	}
 	status.NodeCounts, status.IsStarting = c.collector.countNodesByCluster(), time.Since(c.startTime) < nodeRedialTime

@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"sync"
 	"time"
 
 	"github.com/hashicorp/raft"
@@ -65,11 +66,16 @@ func (l *leadership) countActiveSessions() (sessionCount, nodeCount int) {
 }
 
 // countSearchingNodes returns the number of connections that have recently asked for the leader.
-func (c *Controller) countSearchingNodes() (nodeCount int) {
-	for _, queryTime := range c.queryTimes.Range {
-		if time.Since(queryTime.(time.Time)) < recentFrameWindow {
-			nodeCount++
+func (c *Controller) countSearchingNodes() int {
+	return countRecentTimes(&c.queryTimes, recentFrameWindow)
+}
+
+// countRecentTimes returns the number of time.Time values in times that are younger than window.
+func countRecentTimes(times *sync.Map, window time.Duration) (count int) {
+	for _, value := range times.Range {
+		if time.Since(value.(time.Time)) < window {
+			count++
 		}
 	}
-	return nodeCount
+	return count
 }

@@ -223,6 +223,8 @@ func (c *Client) buildRegistration() *protocol.Node {
 }
 
 func (c *Client) runSessions() error {
+	processTicker := time.NewTicker(wire.ProcessFrameInterval)
+	defer processTicker.Stop()
 	for {
 		select {
 		case <-c.ctx.Done():
@@ -232,6 +234,8 @@ func (c *Client) runSessions() error {
 			c.searchForLeader()
 		case <-c.evidence.needsLeader:
 			c.announceNeedForLeader()
+		case <-processTicker.C:
+			c.repeatProcessFrames()
 		case state := <-c.peerStates:
 			c.handlePeerState(state)
 		case received := <-c.events:

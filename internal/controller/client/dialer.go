@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"syncset/internal/controller/wire"
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/transport"
 )
@@ -107,7 +108,7 @@ func (c *Client) startConnection(ctx context.Context, d *dialer, conn *transport
 	ctx, opened.releaseDialer = context.WithCancel(opened.ctx)
 	context.AfterFunc(opened.ctx, func() { conn.Close() })
 	// It precedes any Hello, because an earlier release would take it for a heartbeat. The reader reports a broken connection.
-	_ = conn.WriteMessage(&wire.NodeFrame{Process: &protocol.Node{Id: c.options.Node.Id, MeshSessionId: c.options.Node.MeshSessionId}})
+	_ = conn.WriteMessage(c.buildProcessFrame())
 	c.postEvent(event{dialer: d, connection: opened})
 	go func() {
 		for err := error(nil); err == nil; {
@@ -120,6 +121,22 @@ func (c *Client) startConnection(ctx context.Context, d *dialer, conn *transport
 		}
 	}()
 	return ctx.Done()
+}
+
+func (c *Client) buildProcessFrame() *wire.NodeFrame {
+	return &wire.NodeFrame{Process: &protocol.Node{Id: c.options.Node.Id, MeshSessionId: c.options.Node.MeshSessionId}}
+}
+
+// repeatProcessFrames shows the followers that the node still reaches them. A partition leaves idle connections open.
+func (c *Client) repeatProcessFrames() {
+	if protocol.IsGateway(c.options.Node.Id) || c.newestState == nil || !c.newestState.HasVersion(cluster.Version4) {
+		return
+	}
+	for _, d := range c.dialers {
+		if idle := d.connection; idle != nil && !idle.hasSession {
+			idle.startWrite(c.buildProcessFrame())
+		}
+	}
 }
 
 func (c *Client) postEvent(posted event) {

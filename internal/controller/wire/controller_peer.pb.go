@@ -860,8 +860,10 @@ type ControllerStatus struct {
 	FormatVersion uint32 `protobuf:"varint,31,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	// The lowest latency of the latest test syncs of the data directory's disk. Zero if unknown.
 	SyncLatencyUs uint64 `protobuf:"varint,40,opt,name=sync_latency_us,json=syncLatencyUs,proto3" json:"sync_latency_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The nodes whose NodeFrame.process has arrived within two times ProcessFrameInterval.
+	ConnectedNodeCount uint32 `protobuf:"varint,41,opt,name=connected_node_count,json=connectedNodeCount,proto3" json:"connected_node_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ControllerStatus) Reset() {
@@ -1006,6 +1008,13 @@ func (x *ControllerStatus) GetSyncLatencyUs() uint64 {
 	return 0
 }
 
+func (x *ControllerStatus) GetConnectedNodeCount() uint32 {
+	if x != nil {
+		return x.ConnectedNodeCount
+	}
+	return 0
+}
+
 var File_controller_peer_proto protoreflect.FileDescriptor
 
 const file_controller_peer_proto_rawDesc = "" +
@@ -1077,7 +1086,7 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12#\n" +
 	"\rmissing_nodes\x18\x03 \x03(\tR\fmissingNodes\x12\x14\n" +
 	"\x05risks\x18\x04 \x03(\tR\x05risks\x12,\n" +
-	"\x12pending_node_count\x18\x05 \x01(\rR\x10pendingNodeCount\"\x8b\x06\n" +
+	"\x12pending_node_count\x18\x05 \x01(\rR\x10pendingNodeCount\"\xbd\x06\n" +
 	"\x10ControllerStatus\x122\n" +
 	"\x06member\x18\x01 \x01(\v2\x1a.syncset.controller.MemberR\x06member\x12\x1d\n" +
 	"\n" +
@@ -1100,7 +1109,8 @@ const file_controller_peer_proto_rawDesc = "" +
 	"isStarting\x120\n" +
 	"\x14searching_node_count\x18\x1e \x01(\rR\x12searchingNodeCount\x12%\n" +
 	"\x0eformat_version\x18\x1f \x01(\rR\rformatVersion\x12&\n" +
-	"\x0fsync_latency_us\x18( \x01(\x04R\rsyncLatencyUs\x1a=\n" +
+	"\x0fsync_latency_us\x18( \x01(\x04R\rsyncLatencyUs\x120\n" +
+	"\x14connected_node_count\x18) \x01(\rR\x12connectedNodeCount\x1a=\n" +
 	"\x0fNodeCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01*\x92\x02\n" +

@@ -226,6 +226,7 @@ type NodeFrame struct {
 	// Beside is_leader_query, the sender's name. It shows a restarted sole voter that a listed node has lost its disk.
 	NodeName string `protobuf:"bytes,85,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
 	// Sent alone, as the first frame of a connection. It has only the sender's id and mesh_session_id.
+	// From cluster version 4, a node repeats it on each connection without a session.
 	Process       *protocol.Node `protobuf:"bytes,95,opt,name=process,proto3" json:"process,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

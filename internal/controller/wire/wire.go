@@ -9,6 +9,9 @@ import "time"
 // LeaderHeartbeatInterval is the longest time that a leader leaves between two frames of a session.
 const LeaderHeartbeatInterval = 200 * time.Millisecond
 
+// ProcessFrameInterval separates the repetitions of NodeFrame.Process on a connection without a session.
+const ProcessFrameInterval = time.Second
+
 // GatewayHeartbeatInterval is long, because a gateway's heartbeats serve only status reports.
 const GatewayHeartbeatInterval = time.Second
 
