@@ -20,4 +20,4 @@
 
 **Test.** `TestUpgradeRollBackAndFinalizeUnderLoad` pauses the last old gateway, and fails without the fix.
 
-**Limit.** Gateways have no record, so one that is stopped, or has not reached the current leader, is unknown. It exits when it returns, with the advice to upgrade it.
+**Limit.** Gateways have no record, so one that is stopped, or [is connected to neither the leader nor a node](bug-finalize-misses-gateway-after-leader-change.md), is unknown. It exits when it returns, with the advice to upgrade it.

@@ -68,5 +68,8 @@ Model-run tests of that release left leads: suspicions that were seen once, or o
 | New | `salvage` writes no tombstones, so deletions that a promoted stale copy lacks are not repeated | Only read | Not tried |
 | New | `recover-cluster` waits only 2 s for nodes that no saved state lists | Only read | Not tried |
 | New | A node crashes before its first save, and moves | Reproduced and [fixed](bug-moved-before-first-save.md) | Without replicas, and with `min_in_sync_copies: 3` |
+| New | Two runs of `accept-data-loss` around a refetch leave stale rows in the example consumer | Not reproduced so, but with two restores, and [fixed](bug-two-restores-leave-refetched-rows.md) | The second run cannot promote a copy that the first has excluded |
+| New | `import` dereferences nil on a certificate error | Reproduced and [fixed](bug-import-panics-on-certificate-error.md) | Only in a test with two HTTP servers |
+| New | `finalize-upgrade` misses an old gateway that is cut off across a leader change | Reproduced and [fixed](bug-finalize-misses-gateway-after-leader-change.md) | A gateway without any connection still counts as stopped |
 
 The rows "New" are leads that those later tests added.

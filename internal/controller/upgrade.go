@@ -56,6 +56,13 @@ func (l *leadership) finalizeUpgrade(ctx context.Context) (*protocol.AdminRespon
 		}
 	}
 	l.mutex.Unlock()
+	if len(obstacles) == 0 {
+		// A new leader needs a heartbeat of each live node first.
+		if !l.waitUntilLiveNodesApply(ctx, 1) {
+			return nil, errOutcomeUnknown
+		}
+		obstacles = l.describeReportedGateways()
+	}
 	if len(obstacles) > 0 {
 		return refuseAdmin(protocol.AdminError_ADMIN_ERROR_INVALID, "upgrade or remove these processes first: %s", strings.Join(obstacles, "; "))
 	}
@@ -71,10 +78,8 @@ func (l *leadership) finalizeUpgrade(ctx context.Context) (*protocol.AdminRespon
 	if err != nil || response.Error != protocol.AdminError_ADMIN_ERROR_NONE {
 		return response, err
 	}
-	for !l.haveLiveNodesApplied(response.StateVersion) {
-		if !timeutil.SleepFor(ctx, upgradePollInterval) {
-			return nil, errOutcomeUnknown
-		}
+	if !l.waitUntilLiveNodesApply(ctx, response.StateVersion) {
+		return nil, errOutcomeUnknown
 	}
 	return l.submitAdminChange(ctx, buildVersionChange(cluster.LatestVersion, false))
 }
@@ -101,6 +106,30 @@ func buildVersionChange(version uint32, isPreparation bool) *protocol.Change {
 	return &protocol.Change{Operation: &protocol.Change_RaiseVersion{
 		RaiseVersion: &protocol.VersionChange{Version: version, IsPreparation: isPreparation},
 	}}
+}
+
+// describeReportedGateways lists the gateways of a previous release that are connected to live nodes. A gateway
+// serves without a session at the leader.
+func (l *leadership) describeReportedGateways() (descriptions []string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for id, s := range l.sessions {
+		if host := s.health.GetOutdatedGatewayHost(); host != "" && l.state.Nodes[id].GetIsAlive() {
+			descriptions = append(descriptions, "a gateway at "+host+" runs the previous release")
+		}
+	}
+	slices.Sort(descriptions)
+	return slices.Compact(descriptions)
+}
+
+// waitUntilLiveNodesApply returns false if ctx ends first.
+func (l *leadership) waitUntilLiveNodesApply(ctx context.Context, stateVersion uint64) bool {
+	for !l.haveLiveNodesApplied(stateVersion) {
+		if !timeutil.SleepFor(ctx, upgradePollInterval) {
+			return false
+		}
+	}
+	return true
 }
 
 func (l *leadership) haveLiveNodesApplied(stateVersion uint64) bool {

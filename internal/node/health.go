@@ -53,9 +53,10 @@ func (s *storage) getHealth(isStopping bool) *protocol.NodeHealth {
 	workers, overdueTime := s.workers, now-int64(hangTimeoutFactor*s.options.FailureTimeout)
 	isReadOverdue := workers.points.hasTaskSince(overdueTime) || workers.logReads.hasTaskSince(overdueTime)
 	return &protocol.NodeHealth{
-		IsDiskStalled:     isLoopBlocked || isSyncOverdue || isReadOverdue || s.isFlushOverdue() || s.IsStateBlocked() || s.recovery.IsDiskStalled(),
-		IsDiskFull:        s.health.isDiskFull.Load(),
-		SavedStateVersion: s.savedStates.getSavedVersion(),
-		IsStopping:        isStopping,
+		IsDiskStalled:       isLoopBlocked || isSyncOverdue || isReadOverdue || s.isFlushOverdue() || s.IsStateBlocked() || s.recovery.IsDiskStalled(),
+		IsDiskFull:          s.health.isDiskFull.Load(),
+		SavedStateVersion:   s.savedStates.getSavedVersion(),
+		IsStopping:          isStopping,
+		OutdatedGatewayHost: s.endpoint.FindOutdatedGatewayHost(),
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"syncset/internal/engine"
 	"syncset/internal/recovery"
 	"syncset/internal/testutil"
+	"syncset/internal/transport"
 	"syncset/internal/wal"
 )
 
@@ -29,7 +30,7 @@ func TestHungFlushIsOverdueUntilItEnds(t *testing.T) {
 	defer opened.Close()
 	s := &storage{
 		environment: environment{options: &Options{}}, engine: opened, log: &wal.Log{}, recovery: &recovery.Service{},
-		workers: &workerPool{points: &workQueue{}, logReads: &workQueue{}}, savedStates: &stateStore{},
+		workers: &workerPool{points: &workQueue{}, logReads: &workQueue{}}, savedStates: &stateStore{}, endpoint: &transport.Endpoint{},
 	}
 	// isStalledAfter scales FailureTimeout, so that the stall has lasted timeoutCount timeouts.
 	isStalledAfter := func(timeoutCount time.Duration) bool {

@@ -4,6 +4,9 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"maps"
+	"net"
+	"slices"
 
 	"syncset/internal/certificates"
 	"syncset/internal/core/access"
@@ -40,6 +43,32 @@ func (m *Mesh) GetGrants(gateway protocol.NodeID) access.Grants {
 		}
 	}
 	return access.Grants{}
+}
+
+// FindOutdatedGatewayHost returns the host of a connected gateway that does not support MaxWireVersion, or "".
+func (e *Endpoint) FindOutdatedGatewayHost() (host string) {
+	e.mutex.Lock()
+	m, minWireVersion := e.mesh, e.minWireVersion
+	e.mutex.Unlock()
+	if m == nil || minWireVersion == MaxWireVersion {
+		return ""
+	}
+	m.mutex.RLock()
+	peers := slices.Collect(maps.Values(m.peers))
+	m.mutex.RUnlock()
+	for _, p := range peers {
+		if !protocol.IsGateway(p.id) {
+			continue
+		}
+		p.mutex.Lock()
+		conn := p.conn
+		p.mutex.Unlock()
+		if conn != nil && conn.wireVersion < MaxWireVersion {
+			host, _, _ = net.SplitHostPort(conn.GetRemoteAddress()) // A TCP address has a port.
+			break
+		}
+	}
+	return host
 }
 
 // isAllowedForGateway lets a gateway's certificate open a data connection only under a gateway's id, which

@@ -210,3 +210,37 @@ func checkUpgradeRollBackAndFinalizeUnderLoad(t *testing.T, previous, latest str
 		f.RequireStatus(http.StatusOK, http.MethodDelete, fmt.Sprint("/_syncset/users/step", step), "")
 	}
 }
+
+// The paused gateway keeps its connections to the nodes, but opens no session with the restarted controller.
+func TestFinalizationIsRefusedForAGatewayThatOnlyNodesKnow(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, devcluster.Options{Executable: buildRelease(t, version3Release), NodeCount: 3, ControllerCount: 1, GatewayCount: 1})
+	f := &fixture{LoadedCluster: &testcluster.LoadedCluster{Cluster: cluster}, t: t}
+	node, gateway, controller := cluster.GetNodes()[0], cluster.GetGateways()[0], cluster.GetControllers()[0]
+	cluster.RequireIndex("scans", 3, 1)
+	for _, process := range cluster.GetNodes() {
+		f.RequireNoError(process.Stop())
+		process.Command[0] = testcluster.GetExecutable(t)
+		f.RequireNoError(process.Start())
+		f.RequireGreen()
+	}
+	f.commitChange(gateway, "/scans/_doc/1", "{}")
+	f.RequireNoError(errors.Join(gateway.Pause(), controller.Stop()))
+	controller.Command[0] = testcluster.GetExecutable(t)
+	f.RequireNoError(controller.Start())
+	testcluster.WaitUntil(t, func(context.Context) error {
+		_, err := f.runCommand(node, "finalize-upgrade")
+		if err == nil {
+			t.Fatal("finalize-upgrade succeeded while the gateway runs the previous release")
+		}
+		if !strings.Contains(err.Error(), "a gateway at 127.") {
+			return fmt.Errorf("expected a refusal with the gateway's host: %w", err)
+		}
+		return nil
+	})
+	gateway.Kill()
+	testcluster.WaitUntil(t, func(context.Context) error {
+		_, err := f.runCommand(node, "finalize-upgrade")
+		return err
+	})
+}

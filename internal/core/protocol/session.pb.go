@@ -906,8 +906,10 @@ type NodeHealth struct {
 	ClockSkewMs int64 `protobuf:"varint,60,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
 	// The version of the state on the node's disk. Releases before cluster version 4 leave it zero.
 	SavedStateVersion uint64 `protobuf:"varint,14,opt,name=saved_state_version,json=savedStateVersion,proto3" json:"saved_state_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The host of one gateway of a previous release that is connected to the node. The leader may have no session with it.
+	OutdatedGatewayHost string `protobuf:"bytes,15,opt,name=outdated_gateway_host,json=outdatedGatewayHost,proto3" json:"outdated_gateway_host,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeHealth) Reset() {
@@ -996,6 +998,13 @@ func (x *NodeHealth) GetSavedStateVersion() uint64 {
 	return 0
 }
 
+func (x *NodeHealth) GetOutdatedGatewayHost() string {
+	if x != nil {
+		return x.OutdatedGatewayHost
+	}
+	return ""
+}
+
 var File_session_proto protoreflect.FileDescriptor
 
 const file_session_proto_rawDesc = "" +
@@ -1074,7 +1083,7 @@ const file_session_proto_rawDesc = "" +
 	"\x15awaited_state_version\x18\x05 \x01(\x04R\x13awaitedStateVersion\x12\x19\n" +
 	"\bis_probe\x18\x06 \x01(\bR\aisProbe\x12*\n" +
 	"\x11suspected_node_id\x18( \x01(\x04R\x0fsuspectedNodeId\x12+\n" +
-	"\x12full_disk_node_ids\x18\x14 \x03(\x04R\x0ffullDiskNodeIds\"\xc9\x02\n" +
+	"\x12full_disk_node_ids\x18\x14 \x03(\x04R\x0ffullDiskNodeIds\"\xfd\x02\n" +
 	"\n" +
 	"NodeHealth\x12&\n" +
 	"\x0fis_disk_stalled\x18\x01 \x01(\bR\risDiskStalled\x12 \n" +
@@ -1087,7 +1096,8 @@ const file_session_proto_rawDesc = "" +
 	"\x0egateway_report\x18( \x01(\fR\rgatewayReport\x12%\n" +
 	"\x0fis_short_of_cpu\x18\v \x01(\bR\fisShortOfCpu\x12\"\n" +
 	"\rclock_skew_ms\x18< \x01(\x03R\vclockSkewMs\x12.\n" +
-	"\x13saved_state_version\x18\x0e \x01(\x04R\x11savedStateVersionB Z\x1esyncset/internal/core/protocolb\x06proto3"
+	"\x13saved_state_version\x18\x0e \x01(\x04R\x11savedStateVersion\x122\n" +
+	"\x15outdated_gateway_host\x18\x0f \x01(\tR\x13outdatedGatewayHostB Z\x1esyncset/internal/core/protocolb\x06proto3"
 
 var (
 	file_session_proto_rawDescOnce sync.Once
