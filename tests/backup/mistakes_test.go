@@ -48,13 +48,13 @@ func TestRecoveryFromMistakes(t *testing.T) {
 		s.requireStatus(200, "GET /scans/_count", "", `"count":`+expectedCount+",")
 		s.requireStatus(200, "GET /scans/_doc/scan-1?routing=P1002", "", `"Lyon"`, "340123451234567895")
 		s.requireStatus(200, "GET "+laterPath, "", `"delivered"`)
-		s.requireStatus(409, "PUT /scans/_doc/state-P1002?routing=P1002&version_type=external&version=999", "{}")
+		s.requireStatus(409, "PUT /scans/_doc/state-P1002?routing=P1002&version_type=external&version=1800000999", "{}")
 	}
 	s.requireStatus(200, "PUT /scans", `{"settings": {"number_of_shards": 2, "retention": "90d"}}`)
 	s.requireStatus(201, "PUT /scans/_doc/scan-1?routing=P1002", "{\n\"depot\": \"Lyon\", \"sscc\": 340123451234567895}")
 	s.requireStatus(201, "PUT "+laterPath, `{"state": "collected"}`)
 	s.requireStatus(200, "PUT "+laterPath, `{"state": "in transit"}`)
-	s.requireStatus(201, "PUT /scans/_doc/state-P1002?routing=P1002&version_type=external&version=1000", `{"state": "sorted"}`)
+	s.requireStatus(201, "PUT /scans/_doc/state-P1002?routing=P1002&version_type=external&version=1800001000", `{"state": "sorted"}`)
 	s.requireStatus(201, "PUT /scans/_doc/scan-2?routing=P1003", `{"depot": "Nice"}`)
 	s.requireStatus(200, "PUT /_snapshot/backups/monday?wait_for_completion=true", "")
 	const restore = "POST /_snapshot/backups/monday/_restore?wait_for_completion=true"
@@ -86,12 +86,12 @@ func TestRecoveryFromMistakes(t *testing.T) {
 	runScript(scripts[3][1])
 	requireScans("3")
 
-	// This is the state that a late scan stores while version 1000 is missing.
+	// This is the state that a late scan stores while the higher timestamp is missing.
 	const statePath = "/scans/_doc/state-P1002?routing=P1002"
-	s.requireStatus(200, "PUT "+statePath+"&version_type=force&version=500", `{"state": "collected"}`)
+	s.requireStatus(200, "PUT "+statePath+"&version_type=force&version=1800000500", `{"state": "collected"}`)
 	s.requireStatus(200, "PUT "+laterPath+"&version_type=external&version=2000", `{"state": "delivered"}`)
 	runScript(scripts[1][1] + scripts[2][1])
-	s.requireStatus(200, "GET "+statePath, "", `"sorted"`, `"_version":1000`)
+	s.requireStatus(200, "GET "+statePath, "", `"sorted"`, `"_version":1800001000`)
 
 	s.requireStatus(200, "POST "+policyPath+"/_start", "")
 	s.requireStatus(200, "PUT /scans/_settings", `{"index.deletion_protection": true}`)
@@ -179,4 +179,37 @@ func TestPlainImportIntoARestoredIndexDropsNoLineSilently(t *testing.T) {
 	s.requireStatus(200, "POST /_snapshot/backups/monday/_restore?wait_for_completion=true", `{"indices": "scans"}`)
 	s.requireStatus(200, "PUT /scans/_doc/rewritten", `{"state": "returned"}`)
 	assertPlainImport(t, cluster, "scans", lines, transfer.ImportResult{Imported: 1, Superseded: 3, Rejected: 1})
+}
+
+// The snapshots are from before the original was deleted and restored, so they have another index UUID.
+func TestPlainImportKeepsLaterWritesOfAnOriginalThatWasRestored(t *testing.T) {
+	t.Parallel()
+	cluster, s, _ := startWithRepository(t, devcluster.Options{NodeCount: 1, ControllerCount: 1})
+	s.requireStatus(200, "PUT /scans", `{"settings": {"number_of_shards": 1, "number_of_replicas": 0}}`)
+	const force = "?version_type=force&version="
+	for _, id := range []string{"earlier", "outdated", "later"} {
+		s.requireStatus(201, "PUT /scans/_doc/"+id+force+"8", `{"state": "collected"}`)
+	}
+	s.requireStatus(200, "PUT /_snapshot/backups/monday?wait_for_completion=true", "")
+	for range 2 { // The terms of tuesday exceed those of writes after a restore of monday.
+		cluster.GetNodes()[0].Kill()
+		testutil.RequireNoError(t, cluster.GetNodes()[0].Start())
+		cluster.RequireGreen()
+		for _, id := range []string{"outdated", "later"} {
+			s.requireStatus(200, "PUT /scans/_doc/"+id, `{"state": "in transit"}`)
+		}
+	}
+	s.requireStatus(200, "PUT /_snapshot/backups/tuesday?wait_for_completion=true", "")
+	s.requireStatus(200, "DELETE /scans", "")
+	for _, name := range []string{"rehearsal", "scans"} {
+		s.requireStatus(200, "POST /_snapshot/backups/monday/_restore?wait_for_completion=true", formatRename("scans", name))
+	}
+	for _, id := range []string{"earlier", "later"} {
+		s.requireStatus(200, "PUT /scans/_doc/"+id+force+"1", `{"state": "delivered"}`)
+	}
+	s.requireStatus(200, "POST /_snapshot/backups/tuesday/_restore?wait_for_completion=true", formatRename("scans", "scans-restored"))
+	assertPlainImport(t, cluster, "scans", exportLines(t, cluster, "scans-restored"), transfer.ImportResult{Imported: 1, Rejected: 2})
+	for id, state := range map[string]string{"earlier": "delivered", "outdated": "in transit", "later": "delivered"} {
+		s.requireStatus(200, "GET /scans/_doc/"+id, "", state)
+	}
 }

@@ -4,7 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/base64"
+	"slices"
 	"strconv"
+	"strings"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
@@ -36,6 +38,13 @@ func (h *handlers) handleExport(call *rest.Call) error {
 	if shardNumber >= shardCount {
 		return rest.NewArgumentError("parameter [shard] is [%d], but index [%s] has %d shards", shardNumber, name, shardCount)
 	}
+	state := h.catalog.GetState()
+	restoredTerm := state.GetRestoredTerm(index)
+	call.HTTP.Response.Header.Set("X-Syncset-Restored-Term", strconv.FormatUint(restoredTerm, 10))
+	if call.HTTP.IsHead() { // It needs no available shard.
+		setIndexHeaders(call, index)
+		return nil
+	}
 	budget := newPageBudget(call)
 	requests := []protocol.Request{h.newKeyOrderRequest(&budget, index.FirstShardId+uint64(shardNumber), protocol.Key(after), pageSize)}
 	if err := h.executeFirstRead(&budget, requests); err != nil {
@@ -49,18 +58,17 @@ func (h *handlers) handleExport(call *rest.Call) error {
 	if err := reserveOutput(call, sumResultSizes(documents), 0); err != nil {
 		return err
 	}
-	state := h.catalog.GetState()
-	restoredTerm, original := state.GetRestoredTerm(index), state.FindIndexByUUID(index.Origin.GetSourceIndexUuid())
-	isOriginalNamed := original != nil && state.HasVersion(cluster.Version4) // An import of such a line needs max_seq_no.
+	originalNames, lastCommon := state.FindOriginals(index)
+	isOriginalNamed := len(originalNames) > 0 && state.HasVersion(cluster.Version4) // An import of such a line needs max_seq_no.
 	for i := range documents {
 		stored := documents[i]
 		stored.Source = catalog.FilterStoredSource(call, index, stored.Source)
 		call.Output = AppendExportLine(call.Output, &stored)
 		if isOriginalNamed && stored.Term <= restoredTerm && stored.Version > 1 { // Version 1 replaces no later write anyway.
-			call.Output = addRestoredFrom(call.Output, original.Name, stored.Position)
+			limit := slices.MinFunc([]protocol.Position{stored.Position, lastCommon}, protocol.Position.Compare)
+			call.Output = addRestoredFrom(call.Output, strings.Join(originalNames, ","), limit)
 		}
 	}
-	call.HTTP.Response.Header.Set("X-Syncset-Restored-Term", strconv.FormatUint(restoredTerm, 10))
 	call.ContentType = "application/x-ndjson"
 	if setIndexHeaders(call, index); len(documents) > 0 {
 		call.HTTP.Response.Header.Set("X-Syncset-After", base64.RawURLEncoding.EncodeToString([]byte(documents[len(documents)-1].Key)))
@@ -77,10 +85,10 @@ func AppendExportLine(output []byte, stored *protocol.Document) []byte {
 	return append(output, "}\n"...)
 }
 
-// addRestoredFrom marks the last line of output as the write at position in the index originalName. It uses only
-// members that the previous release's import ignores.
-func addRestoredFrom(output []byte, originalName string, position protocol.Position) []byte {
-	output = jsonvalue.AppendString(bytes.TrimSuffix(output, []byte("}\n")), `,"fields":{"_restored_from":`, originalName)
+// addRestoredFrom marks the last line of output as older than any write after position in the comma-separated originalNames.
+// It uses only members that the previous release's import ignores.
+func addRestoredFrom(output []byte, originalNames string, position protocol.Position) []byte {
+	output = jsonvalue.AppendString(bytes.TrimSuffix(output, []byte("}\n")), `,"fields":{"_restored_from":`, originalNames)
 	return append(appendPosition(output, `},"_seq_no":`, position), "}\n"...)
 }
 

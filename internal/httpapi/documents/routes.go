@@ -64,7 +64,7 @@ func NewRoutes(indexCatalog *catalog.IndexResolver) []rest.Route {
 		{Name: "count", Methods: getOrPost, Paths: []string{"/_count", "/{index}/_count"}, Role: rest.RoleRead,
 			Parameters: count, MaxBodySize: rest.MaxQueryBodySize,
 			AuthorizeURL: catalog.AuthorizeExpression, Handle: h.handleCount},
-		{Name: "export", Methods: []string{http.MethodGet}, Paths: []string{"/_syncset/export/{index}"}, Role: rest.RoleRead,
+		{Name: "export", Methods: getOrHead, Paths: []string{"/_syncset/export/{index}"}, Role: rest.RoleRead,
 			Parameters: []string{"shard", "after", "size", "timeout"}, Handle: rest.QueueForMemory(h.handleExport)},
 		{Name: "changes", Methods: getOrPost, Paths: []string{"/_syncset/changes/{index}"}, Role: rest.RoleRead,
 			Parameters: []string{"shard", "cursor", "start", "size", "wait", "timeout"}, MaxBodySize: maxFeedBodySize,

@@ -56,7 +56,7 @@ func (m *importer) classifyConflicts(ctx context.Context, conflicts []record) er
 func (m *importer) classifyConflict(ctx context.Context, r *record, stored gjson.Result) error {
 	storedVersion := stored.Get("_version").Uint()
 	isSuperseded, isUnchanged := r.version != "" && storedVersion > gjson.Parse(r.version).Uint(), haveSameTokens(stored.Get("_source").Raw, r.source)
-	isFromSnapshot, otherHistory := r.restoredFrom == m.options.Index, ""
+	isFromSnapshot, otherHistory := r.isRestoredFrom(m.options.Index), ""
 	if isSuperseded && !isUnchanged && storedVersion < document.MinTimestampVersion && !isFromSnapshot {
 		var err error
 		if otherHistory, err = m.describeOtherHistory(ctx, r, stored.Get("_primary_term").Uint()); err != nil {
@@ -102,13 +102,14 @@ func (m *importer) describeOtherHistory(ctx context.Context, r *record, storedTe
 // fetchRestoredTerm returns the result of State.GetRestoredTerm, or 0 from a node of an earlier release.
 func (m *importer) fetchRestoredTerm(ctx context.Context) (term uint64, err error) {
 	err = m.retryOperation(ctx, func() error {
-		response, err := m.sendRequest(ctx, http.MethodGet, "/_syncset/export/"+m.escapedIndex+"?size=1", nil)
+		response, err := m.sendRequest(ctx, http.MethodHead, "/_syncset/export/"+m.escapedIndex, nil)
 		if err == nil {
 			term = gjson.Parse(response.Header.Get("X-Syncset-Restored-Term")).Uint()
 		}
 		return err
 	})
-	if err != nil && client.GetStatusCode(err) != http.StatusBadRequest { // An index without _source gets 400.
+	// An index without _source gets 400, and an earlier release has no HEAD.
+	if status := client.GetStatusCode(err); err != nil && status != http.StatusBadRequest && status != http.StatusMethodNotAllowed {
 		return 0, fmt.Errorf("check whether the index was restored: %w", err)
 	}
 	return term, nil

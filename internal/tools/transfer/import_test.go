@@ -15,6 +15,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/apitest"
 	"syncset/internal/testutil"
@@ -171,4 +172,30 @@ func TestSalvagedDeletionReplacesOnlyAnEarlierDocument(t *testing.T) {
 	server.RequireStatus(http.StatusNotFound, "GET /scans/_doc/earlier?routing=P1", "")
 	server.RequireStatus(http.StatusOK, "GET /scans/_doc/later?routing=P1", "")
 	server.RequireStatus(http.StatusConflict, "PUT /scans/_doc/absent?routing=P1&version_type=external&version=4", "{}")
+}
+
+// unavailableShardBackend answers no read of shard.
+type unavailableShardBackend struct {
+	*apitest.Backend
+	shard protocol.ShardID
+}
+
+func (b unavailableShardBackend) Execute(requests []protocol.Request, timeout time.Duration) error {
+	err := b.Backend.Execute(requests, timeout)
+	for i := range requests {
+		if requests[i].Shard == b.shard {
+			requests[i].ReadResult = protocol.ReadResult{Outcome: protocol.OutcomeUnavailable}
+		}
+	}
+	return err
+}
+
+func TestImportNeedsOnlyTheShardsOfItsLines(t *testing.T) {
+	backend := apitest.NewBackend()
+	writer := apitest.StartServer(t, httpapi.Options{Backend: backend})
+	writer.RequireStatus(http.StatusOK, "PUT /scans", `{"settings":{"number_of_shards":64}}`)
+	writer.RequireStatus(http.StatusCreated, "PUT /scans/_doc/1?version_type=external&version=2", `{"n":2}`)
+	server := apitest.StartServer(t, httpapi.Options{Backend: unavailableShardBackend{backend, backend.GetState().Indices["scans"].FirstShardId}})
+	server.RequireStatus(http.StatusServiceUnavailable, "GET /_syncset/export/scans", "")
+	assertImportResult(t, server.URL, `{"_id":"1","_version":1,"_source":{"n":1}}`, ImportResult{Superseded: 1})
 }

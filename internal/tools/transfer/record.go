@@ -6,6 +6,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -28,14 +29,18 @@ type record struct {
 	source           string
 	// index is the line's _index, or empty.
 	index string
-	// restoredFrom is empty except on a line from a restored index. It names the index in which the document was
-	// written with seqNo and primaryTerm.
+	// restoredFrom is empty except on a line from a restored index. It names the indices, separated by commas,
+	// whose writes after seqNo and primaryTerm are later than the document.
 	restoredFrom       string
 	seqNo, primaryTerm uint64
 	// maxPrimaryTerm is zero except on a line of `syncset salvage`, which replaces no write of a later term.
 	maxPrimaryTerm uint64
 	// isDeletion is set for a tombstone from `syncset salvage`, which has no source.
 	isDeletion bool
+}
+
+func (r *record) isRestoredFrom(index string) bool {
+	return r.restoredFrom != "" && slices.Contains(strings.Split(r.restoredFrom, ","), index)
 }
 
 // Fields names the document fields that hold the id and the routing value. If either is set, every

@@ -132,7 +132,7 @@ func (o *ImportOptions) selectOperation() (action, versionType string) {
 func (m *importer) getPositionLimits(r *record) map[string]uint64 {
 	switch {
 	case m.options.KeepsExisting || m.options.ReplacesExisting:
-	case r.restoredFrom == m.options.Index:
+	case r.isRestoredFrom(m.options.Index):
 		return map[string]uint64{"max_primary_term": r.primaryTerm, "max_seq_no": r.seqNo}
 	case r.maxPrimaryTerm != 0:
 		return map[string]uint64{"max_primary_term": r.maxPrimaryTerm}
