@@ -107,7 +107,11 @@ func (p *primary) expireAfterBarrier() {
 	}
 	isHeld := p.isHeldForExpiry()
 	if elapsed := m.now - r.expiryBarrierTime; r.expiryBarrierID <= m.barriers.confirmedID && elapsed > m.getReadTimeout() && !isHeld {
-		p.awaitExpiryBarrier(min(elapsed, maxExpiryHoldFactor*m.getReadTimeout()))
+		holdDuration := min(elapsed, maxExpiryHoldFactor*m.getReadTimeout())
+		if elapsed > m.getReadTimeout()+holdDuration {
+			holdDuration = 0 // An equally late reply would be discarded, so requests would wait at every barrier and nothing expire.
+		}
+		p.awaitExpiryBarrier(holdDuration)
 	}
 	if r.expiryBarrierID > m.barriers.confirmedID {
 		m.RequestBarrier()

@@ -62,6 +62,7 @@ func TestSlowBarrierExpiresOnlyDocumentsThatNoLateRequestHasSeen(t *testing.T) {
 		"long steady delay":     {firstDelay: 5 * time.Second, secondDelay: 5 * time.Second, expectsExpiry: true},
 		"partition after delay": {firstDelay: 1400 * time.Millisecond, secondDelay: 3 * time.Second},
 		"two partitions":        {firstDelay: time.Minute, secondDelay: 7 * time.Second},
+		"delay above the limit": {firstDelay: 7 * time.Second, secondDelay: 3 * time.Second},
 	} {
 		f, _ := startDueExpiry()
 		p := f.primaries[1]
