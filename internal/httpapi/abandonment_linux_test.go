@@ -55,12 +55,15 @@ func TestAbandonedChangeIsNotApplied(t *testing.T) {
 
 // With the segment size of Ethernet, the first read of a large request opens the receive window.
 func TestAbandonedLargeOrPipelinedChangeIsNotApplied(t *testing.T) {
-	formatRequest := func(body string) string {
-		return strings.Replace(formatClosingRequest("POST /scans/_doc?timeout=500ms", body), "Connection: close\r\n", "", 1)
+	formatRequest := func(body string, headerLines ...string) string {
+		return strings.Replace(formatClosingRequest("POST /scans/_doc?timeout=500ms", body), "Connection: close\r\n", strings.Join(headerLines, ""), 1)
 	}
+	const expectHeaderLine = "Expect: 100-continue\r\n"
 	for name, requests := range map[string][]string{
-		"large":     {formatRequest(newDocumentOfSize(1 << 20))},
-		"pipelined": {formatRequest("{}"), formatRequest("{}"), formatRequest("{}")},
+		"large":             {formatRequest(newDocumentOfSize(1 << 20))},
+		"pipelined":         {formatRequest("{}"), formatRequest("{}"), formatRequest("{}")},
+		"small with Expect": {formatRequest("{}", expectHeaderLine)},
+		"large with Expect": {formatRequest(newDocumentOfSize(1<<20), expectHeaderLine)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -79,6 +82,10 @@ func TestAbandonedLargeOrPipelinedChangeIsNotApplied(t *testing.T) {
 				testutil.RequireNoError(t, err)
 				for index := range requests {
 					response, err := http.ReadResponse(reader, nil)
+					if err == nil && response.StatusCode == http.StatusContinue {
+						testutil.RequireNoError(t, response.Body.Close())
+						response, err = http.ReadResponse(reader, nil)
+					}
 					testutil.RequireNoError(t, err)
 					if testutil.RequireNoError(t, response.Body.Close()); response.StatusCode != expectedStatus {
 						t.Errorf("request %d: status=%d, expected %d", index, response.StatusCode, expectedStatus)
@@ -87,6 +94,7 @@ func TestAbandonedLargeOrPipelinedChangeIsNotApplied(t *testing.T) {
 			}
 			requireStatuses(http.StatusServiceUnavailable, requests...)
 			requireStatuses(http.StatusCreated, formatRequest("{}"))
+			requireStatuses(http.StatusCreated, formatRequest("{}", expectHeaderLine))
 		})
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -63,5 +64,39 @@ func TestLongTargetsKeepTheFramingOfPipelinedRequests(t *testing.T) {
 			}
 			_ = connection.Close()
 		}
+	}
+}
+
+func getLiveHeapSize() int {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&statistics)
+	return int(statistics.HeapAlloc)
+}
+
+// The server discards such a connection's input for 2 s, after it has released the target's share of the budget.
+func TestClosingConnectionHoldsNoLongTarget(t *testing.T) {
+	const connectionCount, targetSize = 16, 2 << 20
+	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend(), MemoryBudget: 1 << 30})
+	request := formatClosingRequest("GET /_search/scroll/a/"+strings.Repeat("x", targetSize), "")
+	initialSize := getLiveHeapSize()
+	for range connectionCount {
+		connection := dialServer(t, client)
+		_, err := io.WriteString(connection, request)
+		testutil.RequireNoError(t, err)
+		_, err = io.Copy(io.Discard, connection)
+		testutil.RequireNoError(t, err)
+	}
+	if growth := getLiveHeapSize() - initialSize; growth > 4*targetSize {
+		t.Errorf("the heap grew by %d bytes, expected at most %d", growth, 4*targetSize)
+	}
+}
+
+func TestListInALongTargetIsLimited(t *testing.T) {
+	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	scrollID := startLongScroll(client, 0)
+	for _, format := range []string{"GET /_search/scroll/%s%s", "DELETE /_search/scroll?scroll_id=%s%s", "GET /_search/scroll/%s?filter_path=hits%s"} {
+		client.RequireStatus(200, fmt.Sprintf(format, scrollID, strings.Repeat(",", 19_999)), "")
+		client.RequireStatus(400, fmt.Sprintf(format, scrollID, strings.Repeat("%2C", 20_000)), "")
 	}
 }

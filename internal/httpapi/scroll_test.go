@@ -5,13 +5,18 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+
+	"github.com/valyala/fasthttp"
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/apitest"
+	"syncset/internal/httpapi/rest"
 	"syncset/internal/testutil"
 )
 
@@ -256,6 +261,32 @@ func TestElasticdumpGetsFullPagesOfLargeDocuments(t *testing.T) {
 		}
 		if !slices.Equal(hitCounts, []int{10, 10, 3}) || len(ids) != documentCount {
 			t.Errorf("body=%q: hitCounts=%v with %d ids, expected [10 10 3] with %d", body, hitCounts, len(ids), documentCount)
+		}
+	}
+}
+
+func TestStreamedPageEndsWhenItsUserIsRevoked(t *testing.T) {
+	backend := apitest.NewBackend()
+	administrator := apitest.StartServer(t, httpapi.Options{Backend: backend})
+	for id := range 10 {
+		administrator.RequireStatus(201, fmt.Sprint("PUT /scans/_doc/", id), newDocumentOfSize(300<<10))
+	}
+	for name, laterError := range map[string]error{"deleted user": rest.NewError(401, "security_exception", "unknown user"), "removed grant": nil} {
+		var isRevoked atomic.Bool
+		authenticate := func(*fasthttp.RequestCtx, rest.Role) (rest.Principal, error) {
+			if isRevoked.Swap(true) {
+				return testPrincipal{}, laterError
+			}
+			return scansWriter{}, nil
+		}
+		connection := dialServer(t, apitest.StartServer(t, httpapi.Options{Backend: backend, MemoryBudget: 4 << 20, Authenticate: authenticate}))
+		_, err := io.WriteString(connection, "GET /scans/_search?scroll=1m&size=10 HTTP/1.1\r\nHost: localhost\r\nUser-Agent: elasticdump\r\nConnection: close\r\n\r\n")
+		testutil.RequireNoError(t, err)
+		response, err := io.ReadAll(connection)
+		testutil.RequireNoError(t, err)
+		hitCount, isComplete := bytes.Count(response, []byte(`"_id"`)), bytes.HasSuffix(response, []byte("\r\n0\r\n\r\n"))
+		if hitCount == 0 || hitCount > 3 || isComplete {
+			t.Errorf("%s: hitCount=%d and isComplete=%t, expected only the first part", name, hitCount, isComplete)
 		}
 	}
 }

@@ -53,11 +53,16 @@ func (c *Call) getChangeStatus() socketStatus {
 		return socketStatus{}
 	}
 	status := readSocketStatus(findRawConn(conn.Conn))
-	if socket, isFound := findLayer[interface{ GetInputWait() time.Duration }](conn.Conn); isFound {
-		status.inputAge = max(status.inputAge, socket.GetInputWait())
-	}
-	status.inputAge = min(status.inputAge, maxAge)
+	status.inputAge = min(max(status.inputAge, conn.getInputWait()), maxAge)
 	return status
+}
+
+// getInputWait returns how long the start of a large request was unread, or zero if the socket does not measure that.
+func (c *connection) getInputWait() time.Duration {
+	if socket, isFound := findLayer[interface{ GetInputWait() time.Duration }](c.Conn); isFound {
+		return max(c.earlyInputWait, socket.GetInputWait())
+	}
+	return 0
 }
 
 func (c *Call) readBodyUnlessAbandoned() error {

@@ -158,6 +158,10 @@ type connection struct {
 	longTarget   longTargetReader
 	// responseTime precedes the last bytes of the previous response in this period, or is zero. It ignores a response with isAbandoned.
 	responseTime time.Time
+	// hasResponse is set once the current request's handler has returned. An earlier Write is typically a 100 Continue.
+	hasResponse bool
+	// earlyInputWait keeps the socket's GetInputWait across such a Write, which resets it.
+	earlyInputWait time.Duration
 	// isAbandoned means that the current request was refused because it had waited unread.
 	isAbandoned bool
 	// These are atomic because a shutdown calls Close from another goroutine.
@@ -167,7 +171,7 @@ type connection struct {
 // handleConnectionState is fasthttp's ConnState hook.
 func handleConnectionState(conn net.Conn, state fasthttp.ConnState) {
 	if c := conn.(*connection); state == fasthttp.StateIdle {
-		c.isAbandoned = false
+		c.hasResponse, c.earlyInputWait, c.isAbandoned = false, 0, false
 		c.longTarget.endRequest()
 		c.isIdle.Store(true)
 	} else if state == fasthttp.StateActive && c.isIdle.Swap(false) { // waitForRequest has the first request's permit.
@@ -195,12 +199,16 @@ func (c *connection) readSocket(buffer []byte) (int, error) {
 
 // Write implements net.Conn. It reads the clock first, because the next request can arrive during a pause right after it.
 func (c *connection) Write(data []byte) (int, error) {
-	c.recordResponseTime()
+	if c.hasResponse {
+		c.recordResponseTime()
+	} else {
+		c.earlyInputWait = c.getInputWait()
+	}
 	return c.Conn.Write(data)
 }
 
 func (c *connection) recordResponseTime() {
-	if !c.isAbandoned {
+	if c.hasResponse = true; !c.isAbandoned {
 		c.responseTime = time.Now()
 	}
 }
@@ -216,17 +224,18 @@ func (c *connection) Close() error {
 	case isIdle || c.listener.isClosed(): // During a shutdown, fasthttp may still be reading.
 		return c.listener.closeSocket(c.Conn)
 	default:
-		go c.closeAfterLinger()
+		go c.listener.closeAfterLinger(c.Conn)
 	}
 	return nil
 }
 
-func (c *connection) closeAfterLinger() {
-	if halfCloser, canHalfClose := c.Conn.(interface{ CloseWrite() error }); canHalfClose {
+// closeAfterLinger must not retain the connection, whose long target is no longer charged.
+func (l *suspendingListener) closeAfterLinger(socket net.Conn) {
+	if halfCloser, canHalfClose := socket.(interface{ CloseWrite() error }); canHalfClose {
 		_ = halfCloser.CloseWrite()
 	}
-	if c.SetDeadline(time.Now().Add(lingerTimeout)) == nil {
-		_, _ = io.Copy(io.Discard, c.Conn)
+	if socket.SetDeadline(time.Now().Add(lingerTimeout)) == nil {
+		_, _ = io.Copy(io.Discard, socket)
 	}
-	_ = c.listener.closeSocket(c.Conn)
+	_ = l.closeSocket(socket)
 }

@@ -3,9 +3,11 @@ package rest
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"syncset/internal/core/flowcontrol"
+	"syncset/internal/httpapi/jsonvalue"
 )
 
 // fasthttp allocates its limit for the request line and headers for every active connection. So a target that may be longer
@@ -132,4 +134,13 @@ func (c *Call) getTarget() string {
 		return string(target) + string(conn.longTarget.remainder)
 	}
 	return string(target)
+}
+
+// checkListLengths limits the lists in the URL like those in a body, because a split list takes 16 bytes per element.
+func (c *Call) checkListLengths() error {
+	isTooLong := func(list string) bool { return strings.Count(list, ",") >= jsonvalue.MaxScalarCount }
+	if slices.ContainsFunc(c.variableValues, isTooLong) || slices.ContainsFunc(c.parameters, func(field Field) bool { return isTooLong(field.Value) }) {
+		return NewArgumentError("a list in the URL has more than %d elements", jsonvalue.MaxScalarCount)
+	}
+	return nil
 }

@@ -21,10 +21,10 @@ func (c *Call) StreamOutput(appendPart func() (isLast bool, err error)) {
 
 // outputStream is the body of a response in parts. Only the current part is charged to the memory budget.
 type outputStream struct {
-	call            *Call
-	transferTimeout time.Duration
-	offset          int
-	isLast          bool
+	server *Server
+	call   *Call
+	offset int
+	isLast bool
 }
 
 // Read implements io.Reader.
@@ -46,6 +46,10 @@ func (s *outputStream) loadNextPart() error {
 	call := s.call
 	s.offset, call.Output, call.startTime, call.filterDeadline = 0, getReusableBuffer(call.Output), time.Now(), jsonvalue.Deadline{}
 	call.resetReservation(0)
+	// A slow reader would otherwise get documents that were written long after its user was revoked.
+	if err := s.server.admitCall(call, nil); err != nil {
+		return err
+	}
 	err := call.RetryWithMemory(func() (err error) {
 		s.isLast, err = call.appendPart()
 		return err
@@ -57,5 +61,5 @@ func (s *outputStream) loadNextPart() error {
 		return err
 	}
 	call.chargeResponse()
-	return call.HTTP.Conn().SetWriteDeadline(time.Now().Add(s.transferTimeout))
+	return call.HTTP.Conn().SetWriteDeadline(time.Now().Add(s.server.http.WriteTimeout))
 }

@@ -146,7 +146,7 @@ func (s *Server) HandleRequest(request *fasthttp.RequestCtx) {
 		request.Response.SetBodyRaw(call.Output)
 	}
 	if call.appendPart != nil {
-		request.Response.SetBodyStream(&outputStream{call: call, transferTimeout: s.http.WriteTimeout}, -1)
+		request.Response.SetBodyStream(&outputStream{server: s, call: call}, -1)
 	}
 	if call.Route == nil {
 		return
@@ -182,6 +182,11 @@ func (s *Server) dispatchCall(call *Call) (err error) {
 	}
 	if err := call.parseQuery(query); err != nil {
 		return err
+	}
+	if len(path)+len(query) > maxHeaderSize {
+		if err := call.checkListLengths(); err != nil {
+			return err
+		}
 	}
 	if err := call.authorizeBeforeBody(); err != nil {
 		return err
