@@ -11,7 +11,7 @@ import (
 // maxElectionTimeout covers the candidate's write of its term and a voter's three writes, at diskCallTimeout each.
 const maxElectionTimeout = 4 * diskCallTimeout
 
-var errAwaitingCandidate = errors.New("controller awaits the result of an election in which it has voted")
+var errAwaitingCandidate = errors.New("controller awaits the result of another controller's election")
 
 // electionBackoff doubles the time for an election after each one that has failed. With a fixed timeout, a disk that
 // takes longer to store a vote would fail them all. See journal/bug-slow-controller-disk-prevents-election.md.
@@ -24,6 +24,24 @@ type electionBackoff struct {
 	currentTimeout, nextTimeout time.Duration
 	// The member starts no election before earliestStartTime.
 	earliestStartTime time.Time
+	// Nor does it before suspensionEndTime, unless a leader after suspensionTerm has reached it.
+	suspensionTerm    uint64
+	suspensionEndTime time.Time
+}
+
+// electionSuspension is the body of PEER_CALL_SUSPEND_ELECTIONS, from the leader of Term.
+type electionSuspension struct {
+	Term     uint64
+	Duration time.Duration
+}
+
+// suspendElections gives the leader's successor time to store its term and its vote.
+func (b *electionBackoff) suspendElections(suspension *electionSuspension) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if suspension.Term >= b.lastTerm {
+		b.suspensionTerm, b.suspensionEndTime = suspension.Term, time.Now().Add(suspension.Duration)
+	}
 }
 
 // recordElection is called for each vote request that the member sends or receives.
@@ -51,6 +69,9 @@ func (b *electionBackoff) recordLeader(m *member, term uint64) {
 		return
 	}
 	b.lastTerm, b.currentTimeout, b.earliestStartTime = term, 0, time.Time{}
+	if term > b.suspensionTerm {
+		b.suspensionEndTime = time.Time{}
+	}
 	if b.nextTimeout != 0 {
 		b.setNextTimeout(m.raft, 0)
 	}
@@ -67,7 +88,7 @@ func (b *electionBackoff) setNextTimeout(instance *raft.Raft, timeout time.Durat
 func (b *electionBackoff) getCallTimeout(isPreVote bool) (time.Duration, error) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if isPreVote && time.Now().Before(b.earliestStartTime) {
+	if now := time.Now(); isPreVote && (now.Before(b.earliestStartTime) || now.Before(b.suspensionEndTime)) {
 		return 0, errAwaitingCandidate
 	}
 	return max(callTimeout, b.nextTimeout), nil

@@ -106,6 +106,11 @@ func (m *member) handleRaftRequest(conn *transport.Conn, request *wire.PeerReque
 		return decodeAndHandle(request.Body, func(vote *raft.RequestPreVoteRequest) (any, error) {
 			return m.elections.handlePreVote(request.SenderId, vote)
 		})
+	case wire.PeerCall_PEER_CALL_SUSPEND_ELECTIONS:
+		return decodeAndHandle(request.Body, func(suspension *electionSuspension) (any, error) {
+			m.elections.backoff.suspendElections(suspension)
+			return struct{}{}, nil
+		})
 	case wire.PeerCall_PEER_CALL_INSTALL_SNAPSHOT:
 		return decodeAndHandle(request.Body, func(install *raft.InstallSnapshotRequest) (any, error) {
 			if install.Term == m.raft.CurrentTerm() && install.LastLogIndex <= m.raft.CommitIndex() {

@@ -44,3 +44,19 @@ func TestControllersWithSlowDisksElectALeader(t *testing.T) {
 		})
 	}
 }
+
+func TestControllerWithSlowDiskTakesOverIfTheNodesReachNoOther(t *testing.T) {
+	const syncLatency = 250 * time.Millisecond
+	g := startGroup(t, 3)
+	node := g.startRegisteredNode()
+	g.waitForVoters()
+	slowIndex := (g.waitForLeader() + 1) % 3
+	syncs := &g.controllers[slowIndex].getMember().syncs
+	syncs.injectedDelay.Store(int64(syncLatency))
+	delayCommits(t, g.controllers[slowIndex], 2*syncLatency)
+	waitUntil(t, "the controller has measured its disk", func() bool { return syncs.getLatency() >= syncLatency })
+	for offset := 1; offset < 3; offset++ {
+		g.proxies[(slowIndex+offset)%3].silentNodeConnectionCount.Store(1 << 30)
+	}
+	node.putSetting("key", "value")
+}

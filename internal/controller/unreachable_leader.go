@@ -7,6 +7,8 @@ import (
 	"github.com/hashicorp/raft"
 
 	"syncset/internal/controller/wire"
+	"syncset/internal/core/cluster"
+	"syncset/internal/timeutil"
 )
 
 const (
@@ -15,6 +17,8 @@ const (
 	// unreachableLeaderTimeout is how long a leader that hears few nodes waits for a further one. It exceeds
 	// recentFrameWindow, so that the queries that preceded an election do not count against its winner.
 	unreachableLeaderTimeout = 3 * time.Second
+	// electionSyncCount is twice the number of syncs with which a candidate stores its term and its vote.
+	electionSyncCount = 12
 )
 
 // reachabilityHistory belongs to the goroutine of runMembership.
@@ -30,12 +34,13 @@ type reachabilityHistory struct {
 func (l *leadership) transferIfUnreachable(probes []memberProbe, history *reachabilityHistory) {
 	sessionCount, nodeCount := l.countActiveSessions()
 	var successor *wire.Member
+	var syncLatency time.Duration
 	highestCount := sessionCount
 	for _, probe := range probes {
 		// Gateways and refused nodes ask for a leader too.
 		searchingCount := min(int(probe.Status.GetSearchingNodeCount()), nodeCount-sessionCount)
 		if probe.isVoter && probe.isPresent() && probe.Status.Problem == "" && probe.member.Id != l.member.self.Id && searchingCount > highestCount {
-			successor, highestCount = probe.member, searchingCount
+			successor, highestCount, syncLatency = probe.member, searchingCount, probe.Status.GetSyncLatency()
 		}
 	}
 	l.updateMachine(func(now time.Duration) { l.machine.SetTransferPending(now, successor != nil) })
@@ -48,9 +53,35 @@ func (l *leadership) transferIfUnreachable(probes []memberProbe, history *reacha
 		return
 	}
 	history.progressTime = now
+	suspensionDuration := l.suspendElections(electionSyncCount * syncLatency)
 	err := waitForFuture(l.ctx, l.member.raft.LeadershipTransferToServer(raft.ServerID(successor.Id), formatRaftAddress(successor)))
 	l.controller.options.Logger.Warn("transferring the leadership, because more nodes reach another controller; check this host's network and firewall",
 		"successor", successor.GetName(), "session_count", sessionCount, "searching_node_count", highestCount, "error", err)
+	// The transfer stays pending, since an entry that declares the nodes down would make the successor's log outdated.
+	timeutil.SleepFor(l.ctx, suspensionDuration)
+}
+
+// suspendElections returns how long the voters start no election, or zero if electionDuration is short. A voter
+// with a fast disk would otherwise win while the successor stores its vote. A failed call can only make the transfer fail.
+func (l *leadership) suspendElections(electionDuration time.Duration) time.Duration {
+	m := l.member
+	if electionDuration <= m.options.ElectionTimeout || !l.controller.stateMachine.getState().HasVersion(cluster.Version4) {
+		return 0
+	}
+	suspension := &electionSuspension{Term: l.term, Duration: min(electionDuration+m.options.ElectionTimeout, maxElectionTimeout)}
+	m.elections.backoff.suspendElections(suspension)
+	voters, _ := m.getMembers()
+	var calls sync.WaitGroup
+	for _, voter := range voters {
+		if voter.Id != m.self.Id {
+			calls.Go(func() {
+				request := &wire.PeerRequest{Call: wire.PeerCall_PEER_CALL_SUSPEND_ELECTIONS}
+				_ = m.callRaft(formatRaftAddress(voter), request, l.term, m.options.ElectionTimeout, suspension, &struct{}{})
+			})
+		}
+	}
+	calls.Wait()
+	return suspension.Duration
 }
 
 // countActiveSessions also returns the number of nodes in the state.

@@ -37,6 +37,8 @@ const (
 	PeerCall_PEER_CALL_GET_REPORT PeerCall = 7
 	// A pre-vote that a follower grants as soon as it does not hear the leader either. Needs cluster version 2.
 	PeerCall_PEER_CALL_REQUEST_EARLY_ELECTION PeerCall = 8
+	// Precedes a transfer to a successor with a slow disk. The receiver starts no election meanwhile. Needs cluster version 4.
+	PeerCall_PEER_CALL_SUSPEND_ELECTIONS PeerCall = 9
 )
 
 // Enum value maps for PeerCall.
@@ -51,6 +53,7 @@ var (
 		6: "PEER_CALL_GET_TERM",
 		7: "PEER_CALL_GET_REPORT",
 		8: "PEER_CALL_REQUEST_EARLY_ELECTION",
+		9: "PEER_CALL_SUSPEND_ELECTIONS",
 	}
 	PeerCall_value = map[string]int32{
 		"PEER_CALL_UNSPECIFIED":            0,
@@ -62,6 +65,7 @@ var (
 		"PEER_CALL_GET_TERM":               6,
 		"PEER_CALL_GET_REPORT":             7,
 		"PEER_CALL_REQUEST_EARLY_ELECTION": 8,
+		"PEER_CALL_SUSPEND_ELECTIONS":      9,
 	}
 )
 
@@ -1113,7 +1117,7 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\x14connected_node_count\x18) \x01(\rR\x12connectedNodeCount\x1a=\n" +
 	"\x0fNodeCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01*\x92\x02\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01*\xb3\x02\n" +
 	"\bPeerCall\x12\x19\n" +
 	"\x15PEER_CALL_UNSPECIFIED\x10\x00\x12\x1c\n" +
 	"\x18PEER_CALL_APPEND_ENTRIES\x10\x01\x12\x1a\n" +
@@ -1123,7 +1127,8 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\x15PEER_CALL_TIMEOUT_NOW\x10\x05\x12\x16\n" +
 	"\x12PEER_CALL_GET_TERM\x10\x06\x12\x18\n" +
 	"\x14PEER_CALL_GET_REPORT\x10\a\x12$\n" +
-	" PEER_CALL_REQUEST_EARLY_ELECTION\x10\bB\"Z syncset/internal/controller/wireb\x06proto3"
+	" PEER_CALL_REQUEST_EARLY_ELECTION\x10\b\x12\x1f\n" +
+	"\x1bPEER_CALL_SUSPEND_ELECTIONS\x10\tB\"Z syncset/internal/controller/wireb\x06proto3"
 
 var (
 	file_controller_peer_proto_rawDescOnce sync.Once
