@@ -16,3 +16,5 @@ Removing the member without a possible replacement would leave the shard on two 
 
 **Cost.** Those shards acknowledge writes on two copies until the copy returns or is rebuilt. The replacement's space is not reserved, so several shards can count on the same space.
 A disk that is full for a moment can start moves. No format or message changes.
+
+**Regressions.** The fix caused [a loop of removals](bug-idle-shards-readd-full-copy.md), and could [leave one rack](bug-full-disk-removal-leaves-one-rack.md). Because of the first, the removal needs cluster version 4.

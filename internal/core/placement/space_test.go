@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/core/placement"
 	"syncset/internal/core/protocol"
@@ -68,4 +69,31 @@ func TestRecoveringCopyIsDroppedIfItsRestDoesNotFit(t *testing.T) {
 	id := slices.Collect(f.state.GetShard(1).IterateCopies)[1].Id
 	f.requireRecoveringCount(&protocol.DiskReport{CopySizes: map[protocol.CopyID]int64{id: testCopySize}}, 1)
 	f.requireRecoveringCount(&protocol.DiskReport{AvailableSize: testCopySize / 2}, 0)
+}
+
+func TestFullMemberStaysForItsRackAndBeforeFinalization(t *testing.T) {
+	// Node 1 is full. Nodes 2 and 5 share a rack, as the source and the target of a move can.
+	for name, test := range map[string]struct {
+		memberNodeIDs  []protocol.NodeID
+		replicaCount   uint32
+		clusterVersion uint32
+		expectsRemoval bool
+	}{
+		"two racks remain":    {[]protocol.NodeID{2, 3, 1}, 2, cluster.Version4, true},
+		"one rack remains":    {[]protocol.NodeID{2, 5, 1}, 1, cluster.Version4, false},
+		"before finalization": {[]protocol.NodeID{2, 3, 1}, 2, cluster.Version3, false},
+	} {
+		f := newFixture(t, placement.Options{MaxRecoveriesPerNode: 1}, 6, 3)
+		f.applyChanges(clustertest.BuildIndexCreation("scans", 1, test.replicaCount))
+		f.applyPlacements(&protocol.Placement{ShardId: 1, ConfigVersion: 1, InitialNodeIds: test.memberNodeIDs})
+		f.state.ClusterVersion = test.clusterVersion
+		for id := range f.state.Nodes {
+			f.planner.SetDiskReport(id, &protocol.DiskReport{AvailableSize: testCopySize})
+		}
+		f.planner.SetNodeCondition(1, placement.NodeCondition{IsUp: true, IsDiskFull: true})
+		steps := f.buildPlan(false).Placements
+		if len(steps) != 1 || (len(steps[0].FailedCopyIds) > 0) != test.expectsRemoval {
+			t.Errorf("%s: placements=%v, expected one step, with expectsRemoval=%t", name, steps, test.expectsRemoval)
+		}
+	}
 }

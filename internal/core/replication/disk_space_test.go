@@ -76,3 +76,32 @@ func TestBusyRecoveringCopyIsReplacedAfterAnExpiry(t *testing.T) {
 		}
 	}
 }
+
+func TestRemovedMemberOfAnIdleShardIsAddedOnlyAfterItReportsSpace(t *testing.T) {
+	f := newHostFixture()
+	f.ApplyState(buildStateOfThreeNodes(1, func(*protocol.StateDelta) {}), 1, nil, true)
+	f.Flush()
+	p := f.primaries[1]
+	deliverReply := func(isBusy bool) {
+		f.HandleAppendReply(&protocol.AppendReply{Shard: 1, Copy: 3, Term: 1, Incarnation: 3, Round: p.round, LocalCheckpoint: 1, IsBusy: isBusy})
+		f.advanceClock(f.options.RetryInterval)
+	}
+	requireAddition := func(step string, expectsAddition bool) {
+		t.Helper()
+		if stage := p.findFollower(3).addition.stage; (stage != stageNone) != expectsAddition {
+			t.Fatalf("%s: stage=%d, expectsAddition=%t", step, stage, expectsAddition)
+		}
+	}
+	deliverReply(false)
+	f.ApplyState(buildStateOfThreeNodes(1, func(d *protocol.StateDelta) {
+		d.Version++
+		d.Shards[0].ConfigVersion++
+		d.Shards[0].InSync, d.Shards[0].Recovering = d.Shards[0].InSync[:1], []*protocol.Copy{{Id: 3, NodeId: 3}}
+	}), 1, nil, true)
+	f.Flush()
+	requireAddition("after the removal", false)
+	deliverReply(true)
+	requireAddition("after a busy reply", false)
+	deliverReply(false)
+	requireAddition("after a reply with space", true)
+}

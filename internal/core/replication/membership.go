@@ -117,6 +117,10 @@ func (p *primary) applyConfigVersion() {
 		if f.member.GetIsDamaged() && !listed.IsDamaged && f.mode == modeRebuild {
 			f.startProbing() // The copy has been restored.
 		}
+		// The leader may have removed the member for a full disk, which no reply on an idle shard has reported.
+		if f.member != nil && p.config.FindMember(f.id) == nil && f.mode == modeStreaming {
+			f.startProbing()
+		}
 		f.member = p.config.FindMember(f.id)
 		if f.addition.stage == stageRequested {
 			f.addition.stage = stageNone
