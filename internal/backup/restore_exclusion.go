@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -149,29 +150,37 @@ func (j restoreJob) listReaders(ctx context.Context, state *cluster.State, shard
 
 // findReplacements returns nodes without a copy of shard that can load one, until they and readerNodeIDs are
 // min_in_sync_copies. The order is random, so that a later search asks other nodes, and shards spread over all.
+// A rack with a refusal is asked last, because all of its nodes may lack access.
 func (j restoreJob) findReplacements(ctx context.Context, state *cluster.State, shard *protocol.Shard, readerNodeIDs []protocol.NodeID) (nodeIDs []protocol.NodeID) {
-	candidateIDs, isSkipped, isRackUsed := state.ListLiveNodeIDs(), map[protocol.NodeID]bool{}, map[string]bool{}
+	candidateIDs, isSkipped := state.ListLiveNodeIDs(), map[protocol.NodeID]bool{}
+	rackCopyCounts, rackRefusalCounts := map[string]int{}, map[string]int{}
 	rand.Shuffle(len(candidateIDs), func(a, b int) { candidateIDs[a], candidateIDs[b] = candidateIDs[b], candidateIDs[a] })
 	for listed := range shard.IterateCopies {
 		isSkipped[listed.NodeId] = true
 	}
 	for _, id := range readerNodeIDs {
-		isRackUsed[state.Nodes[id].Rack] = true
+		rackCopyCounts[state.Nodes[id].Rack]++
+	}
+	compareRacks := func(a, b protocol.NodeID) int {
+		rackA, rackB := state.Nodes[a].Rack, state.Nodes[b].Rack
+		return cmp.Or(cmp.Compare(rackRefusalCounts[rackA], rackRefusalCounts[rackB]), cmp.Compare(rackCopyCounts[rackA], rackCopyCounts[rackB]))
 	}
 	for _, allowsSharedRack := range []bool{false, true} {
 		passContext, cancel := context.WithTimeout(ctx, probeTimeout)
-		refusalCount := 0
-		for _, id := range candidateIDs {
-			node := state.Nodes[id]
-			if len(readerNodeIDs)+len(nodeIDs) >= int(shard.MinInSyncCopies) || refusalCount == maxRefusalCount || passContext.Err() != nil {
+		for refusalCount := 0; len(readerNodeIDs)+len(nodeIDs) < int(shard.MinInSyncCopies) && refusalCount < maxRefusalCount && passContext.Err() == nil; {
+			eligibleIDs := slices.DeleteFunc(slices.Clone(candidateIDs), func(id protocol.NodeID) bool {
+				return isSkipped[id] || state.Nodes[id].IsDraining || rackCopyCounts[state.Nodes[id].Rack] > 0 && !allowsSharedRack
+			})
+			if len(eligibleIDs) == 0 {
 				break
-			} else if isSkipped[id] || node.IsDraining || isRackUsed[node.Rack] && !allowsSharedRack {
-				continue
 			}
+			id := slices.MinFunc(eligibleIDs, compareRacks)
 			if isSkipped[id] = true; j.canLoadCopy(passContext, id, 0) {
-				nodeIDs, isRackUsed[node.Rack] = append(nodeIDs, id), true
+				nodeIDs = append(nodeIDs, id)
+				rackCopyCounts[state.Nodes[id].Rack]++
 			} else {
 				refusalCount++
+				rackRefusalCounts[state.Nodes[id].Rack]++
 			}
 		}
 		cancel()

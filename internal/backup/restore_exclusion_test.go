@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -154,6 +155,26 @@ func TestManifestCheckRequiresSpace(t *testing.T) {
 		})
 		if (response.Failure == "") != test.hasSpace {
 			t.Errorf("failure=%q for %+v", response.Failure, test)
+		}
+	}
+}
+
+func TestReplacementAvoidsAUsedRackBesideARackWithoutAccess(t *testing.T) {
+	f, job := newExclusionFixture(t, nil, true)
+	records := f.node.state.BuildSnapshot()
+	records.Nodes = nil
+	var unsuitableIDs []protocol.NodeID
+	for id := protocol.NodeID(1); id <= 60; id++ {
+		records.Nodes = append(records.Nodes, &protocol.Node{Id: id, IsAlive: true, Rack: fmt.Sprint(id % 3)})
+		if id%3 == 1 {
+			unsuitableIDs = append(unsuitableIDs, id)
+		}
+	}
+	state := cluster.BuildState(records)
+	f.Node = spaceNode{reportingNode{f.node, nil}, unsuitableIDs}
+	for range 300 { // The search is random.
+		if ids := job.findReplacements(t.Context(), state, state.GetShard(1), []protocol.NodeID{2}); len(ids) != 1 || ids[0]%3 != 0 {
+			t.Fatalf("replacement ids=%v, expected one node of rack 0", ids)
 		}
 	}
 }
