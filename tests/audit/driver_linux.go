@@ -88,25 +88,28 @@ func (d *faultDriver) removeFaults() error {
 }
 
 // waitUntilHealthy returns once every node reports that all copies and controllers have caught up and no copy is moving.
-// The clients keep creating indices, each of which briefly lacks a primary, so the nodes may report that at different times.
+// The clients keep creating indices, each of which briefly lacks a primary, so until the load ends the nodes may report that at different times.
 func (d *faultDriver) waitUntilHealthy() error {
 	ctx, cancel := context.WithTimeout(context.Background(), d.options.settleTimeout)
 	defer cancel()
-	for node := range d.client.urls {
-		err := retryUntilSuccess(ctx, func() error {
-			for _, p := range d.processes {
-				if err := p.checkRunning(); err != nil {
-					cancel()
-					return err
-				}
+	node := 0
+	return retryUntilSuccess(ctx, func() error {
+		for _, p := range d.processes {
+			if err := p.checkRunning(); err != nil {
+				cancel()
+				return err
 			}
-			return d.checkHealth(node)
-		})
-		if err != nil {
-			return err
 		}
-	}
-	return nil
+		if d.hasLoadEnded {
+			node = 0
+		}
+		for ; node < len(d.client.urls); node++ {
+			if err := d.checkHealth(node); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 }
 
 func (d *faultDriver) checkHealth(node int) error {
