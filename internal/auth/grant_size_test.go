@@ -95,3 +95,24 @@ func TestDistinctGrantListsAreLimitedInVersion4(t *testing.T) {
 		t.Errorf("%d distinct lists were accepted, expected an error", len(changes.Users))
 	}
 }
+
+func TestAllUsersMayLoseAGrantOfTheirSharedList(t *testing.T) {
+	var grants []*protocol.Grant
+	for number := range 8 {
+		grants = append(grants, &protocol.Grant{Role: "read", IndexPattern: fmt.Sprint(strings.Repeat("x", 70), number)})
+	}
+	users := make([]*protocol.User, cluster.MaxUserCount)
+	for number := range users {
+		users[number] = &protocol.User{Name: fmt.Sprint("user", number), PasswordHash: make([]byte, 64), Grants: grants}
+	}
+	state := cluster.BuildState(&protocol.StateDelta{ClusterVersion: cluster.Version4, Users: users})
+	for grantCount := len(grants) - 1; grantCount > 0; grantCount-- {
+		changes := &protocol.UserChanges{}
+		for _, user := range users {
+			changes.Users = append(changes.Users, &protocol.User{Name: user.Name, PasswordHash: user.PasswordHash, Grants: slices.Clone(grants[:grantCount])})
+		}
+		if err := checkTotalGrantSize(state, changes); err != nil {
+			t.Errorf("grantCount=%d: %v", grantCount, err)
+		}
+	}
+}

@@ -20,6 +20,8 @@ const (
 	versionSharedGrants = Version4
 	// minSharedGrantCount is the length from which MaxUserCount separate lists would exceed the limit of all grants.
 	minSharedGrantCount = 8
+	// minSharedGrantSize is the bytes of text from which they could exceed the limit of the encoded users.
+	minSharedGrantSize = 128
 	// maxRepeatedGrantSize is the encoded size up to which a snapshot repeats lists. Earlier releases can restore such a backup.
 	maxRepeatedGrantSize = 4 << 20
 )
@@ -27,8 +29,19 @@ const (
 // grantListID identifies a non-empty slice by the address of its first element.
 type grantListID **protocol.Grant
 
+func isLongList(grants []*protocol.Grant) bool {
+	if len(grants) >= minSharedGrantCount {
+		return true
+	}
+	size := 0
+	for _, grant := range grants {
+		size += len(grant.GetRole()) + len(grant.GetIndexPattern()) + len(grant.GetIdPrefix())
+	}
+	return size >= minSharedGrantSize
+}
+
 func isShareable(grants []*protocol.Grant) bool {
-	return len(grants) >= minSharedGrantCount && !slices.ContainsFunc(grants, func(grant *protocol.Grant) bool { return grant.GetRole() == AdminRole })
+	return isLongList(grants) && !slices.ContainsFunc(grants, func(grant *protocol.Grant) bool { return grant.GetRole() == AdminRole })
 }
 
 func appendGrantsKey(key []byte, grants []*protocol.Grant) []byte {
@@ -57,7 +70,7 @@ func (e *editor) putUsers(users []*protocol.User) {
 	if len(lists) > 0 {
 		isVisited := map[grantListID]bool{}
 		for _, user := range e.Users {
-			if len(user.GetGrants()) >= minSharedGrantCount && !isVisited[&user.Grants[0]] {
+			if isLongList(user.GetGrants()) && !isVisited[&user.Grants[0]] {
 				isVisited[&user.Grants[0]] = true
 				if key = appendGrantsKey(key[:0], user.Grants); lists[string(key)] != nil {
 					lists[string(key)] = user.Grants
@@ -95,7 +108,7 @@ func (s *State) IterateGrantLists(users iter.Seq[*protocol.User]) iter.Seq2[*pro
 		sources := map[grantListID]*protocol.User{}
 		for user := range users {
 			var source *protocol.User
-			if len(user.Grants) >= minSharedGrantCount && s.HasVersion(versionSharedGrants) {
+			if isLongList(user.Grants) && s.HasVersion(versionSharedGrants) {
 				if source = sources[&user.Grants[0]]; source == nil && isShareable(user.Grants) {
 					sources[&user.Grants[0]] = user
 				}
