@@ -63,7 +63,7 @@ func newRemoveNodeCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use: "remove-node NODE", Short: "Remove a drained or dead node from the cluster", Args: requireOneArgument,
 		Long: "Remove a drained or dead node from the cluster. It is refused while the node has an in-sync copy.\n" +
-			"A running node exits, so --url must name another one.",
+			"A running node exits, so --url must include another one.",
 	}
 	return bindOperation(command, time.Minute, func(ctx context.Context, operator admin.Operator, arguments []string) (string, error) {
 		return fmt.Sprintf("Removed node %s.", arguments[0]), operator.RemoveNode(ctx, arguments[0])

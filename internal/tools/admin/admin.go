@@ -60,9 +60,17 @@ func (o Operator) WaitUntilDrained(ctx context.Context, name string, onProgress 
 	})
 }
 
-// RemoveNode deletes a drained or dead node from the cluster. A running node then exits.
-func (o Operator) RemoveNode(ctx context.Context, name string) error {
-	return o.Client.SendJSON(ctx, http.MethodDelete, "/_syncset/nodes/"+url.PathEscape(name), nil, nil)
+// RemoveNode deletes a drained or dead node from the cluster. A running node then exits. That node refuses its
+// own removal with status 400, which changes nothing, so the request then goes to the next URL.
+func (o Operator) RemoveNode(ctx context.Context, name string) (err error) {
+	for range o.Client.GetEndpoints() {
+		err = o.Client.SendJSON(ctx, http.MethodDelete, "/_syncset/nodes/"+url.PathEscape(name), nil, nil)
+		if refusal, isRefusal := errors.AsType[*client.StatusError](err); !isRefusal || refusal.StatusCode != http.StatusBadRequest {
+			break
+		}
+		o.Client.LeaveEndpoint(o.Client.GetEndpointIndex())
+	}
+	return err
 }
 
 // AddController adds the running controller at address, and waits until it votes.

@@ -43,3 +43,21 @@ func TestDrainCountsRecoveringCopiesOfDownNode(t *testing.T) {
 		t.Fatalf("count=%d, expected the 3 copies that have no replacement yet", count)
 	}
 }
+
+func TestRemoveNodeTriesTheNextURL(t *testing.T) {
+	var urls []string
+	for _, status := range []int{http.StatusBadRequest, http.StatusOK} {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			http.Error(writer, "send the request to another node", status)
+		}))
+		defer server.Close()
+		urls = append(urls, server.URL)
+	}
+	for urlCount, expectsSuccess := range map[int]bool{1: false, 2: true} {
+		httpClient, err := client.New(client.Options{URLs: urls[:urlCount]})
+		testutil.RequireNoError(t, err)
+		if err := (Operator{httpClient}).RemoveNode(t.Context(), "node1"); (err == nil) != expectsSuccess {
+			t.Errorf("urlCount=%d gives err=%v, expectsSuccess=%t", urlCount, err, expectsSuccess)
+		}
+	}
+}

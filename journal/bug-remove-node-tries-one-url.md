@@ -1,0 +1,11 @@
+# `remove-node` failed if the first URL was that node
+
+A model-run test of operations found it. The command failed with 400 although `--url` listed other nodes.
+
+**Cause.** A node refuses its own removal, and the client changes nodes only after a 503 or a connection error.
+
+**Fix.** The command tries the next URL after a 400, which changes nothing. This also works with nodes of earlier releases.
+
+**Test.** `TestRemoveNodeTriesTheNextURL`. It failed without the fix.
+
+**Cost.** A removal that is refused for another reason is sent once to each URL.
