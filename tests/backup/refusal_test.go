@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -41,4 +43,36 @@ func TestSnapshotRefusedAtItsTimeoutFreesItsName(t *testing.T) {
 		t.Fatalf("status %d, expected 503: %s", response.StatusCode, response.Body)
 	}
 	s.requireStatus(200, "PUT /_snapshot/backups/monday?wait_for_completion=true", "")
+}
+
+// The first start writes its record after the second has completed, and then cannot list the records.
+func TestAbandonedStartDoesNotHideASnapshotWithItsName(t *testing.T) {
+	t.Parallel()
+	var isHeld, isRefused atomic.Bool
+	releaseCtx, releaseStart := context.WithCancel(t.Context())
+	defer releaseStart()
+	bucket := s3test.NewBucket()
+	injector, nodeFlags := startMemoryBucket(t, bucket)
+	held := make(chan struct{})
+	injector.Server = http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if isRefused.Load() {
+			s3test.WriteError(w, http.StatusForbidden, "AccessDenied")
+			return
+		}
+		if request.Method == http.MethodPut && strings.HasSuffix(request.URL.Path, ".start") && !isHeld.Swap(true) {
+			close(held)
+			<-releaseCtx.Done()
+			isRefused.Store(true)
+		}
+		bucket.ServeHTTP(w, request)
+	})
+	n := startSingleNode(t, nodeFlags, formatBucket("nightly", ""), 10)
+	var firstStart sync.WaitGroup
+	firstStart.Go(func() { n.requireStatus(500, "PUT /_snapshot/backups/monday", "") })
+	<-held
+	n.takeSnapshot("monday")
+	releaseStart()
+	firstStart.Wait()
+	isRefused.Store(false)
+	n.requireRestorable("monday")
 }

@@ -153,6 +153,13 @@ func (r *request) findSnapshots(deadline time.Time, expression string, ignoresMi
 			views = append(views, snapshotView{snapshot, r.repository.Name, state})
 		}
 	}
+	if call.Name != "" {
+		// A concurrent start that lost access to the repository can leave a second record with the name. Callers use the first view.
+		order := []string{stateSuccess, stateInProgress, stateFailed}
+		slices.SortStableFunc(views, func(a, b snapshotView) int {
+			return cmp.Compare(slices.Index(order, a.getState()), slices.Index(order, b.getState()))
+		})
+	}
 	if expression == "_current" {
 		return slices.DeleteFunc(views, func(view snapshotView) bool { return view.getState() != stateInProgress }), nil
 	}
