@@ -71,5 +71,13 @@ Model-run tests of that release left leads: suspicions that were seen once, or o
 | New | Two runs of `accept-data-loss` around a refetch leave stale rows in the example consumer | Not reproduced so, but with two restores, and [fixed](bug-two-restores-leave-refetched-rows.md) | The second run cannot promote a copy that the first has excluded |
 | New | `import` dereferences nil on a certificate error | Reproduced and [fixed](bug-import-panics-on-certificate-error.md) | Only in a test with two HTTP servers |
 | New | `finalize-upgrade` misses an old gateway that is cut off across a leader change | Reproduced and [fixed](bug-finalize-misses-gateway-after-leader-change.md) | A gateway without any connection still counts as stopped |
+| New | Barrier ids overflow after `recover-cluster` | Only read | They keep the incarnation's low 32 bits, and never fall within a process. A false confirmation needs two processes of one node whose incarnations are equal modulo 2^32, and a barrier of the first that the leader answers after the second has registered. No other id shifts an incarnation; the voter status shifts a Raft term |
+| New | Concurrent starts under S3 faults leave two snapshots with one name | Reproduced; the refused restore is [fixed](bug-abandoned-start-hides-snapshot.md) | The abandoned record is still listed |
+| New | After `_verify` under a missing mount, the listing is an empty 200 | Reproduced and [fixed](bug-missing-mount-lists-no-snapshots.md) | `status` showed the problem in this run. It can lag until the next snapshot or hourly listing |
+| New | A snapshot request that gets 500 keeps its name, and a retry gets 400 | Reproduced, not changed | A 500 is an unknown outcome, and the snapshot never becomes `SUCCESS`. Delete it, or use another name |
+| New | `_count` of a restoring index returns 0 | Reproduced only on `4e7be89` | 3 of 615 responses there; none of 609 on `99148f8`, and none of 609 on the current code. No mixed cluster was tried |
+| New | `remove-node` fails if the first URL is that node | Reproduced and [fixed](bug-remove-node-tries-one-url.md) | |
+| New | A resumed node logs "exceeds its grants []" | Only read | `Mesh.GetGrants` is empty once the gateway's latest connection has ended, while an earlier one can still deliver frames. Such an attempt is refused as misdirected, which the gateway retries. The log line is false. An administrator's query in such a frame is refused too |
+| New | A stalled upload pins expired tables | Only read | Each attempt holds the copy's tables until it returns, and a snapshot fails after 30 min without progress. A slow upload holds them longer. Not tried on a full disk |
 
 The rows "New" are leads that those later tests added.

@@ -64,7 +64,9 @@ func (s *Service) executeRequest(ctx context.Context, r *repository.Repository, 
 			err = r.Verify(ctx, func(probeName string) error { return r.CheckProbe(ctx, probeName) })
 		}
 	case service.RepositoryList:
-		response.Snapshots, err = r.ListSnapshots(ctx, request.Name)
+		if response.Snapshots, err = r.ListSnapshots(ctx, request.Name); err == nil && len(response.Snapshots) == 0 {
+			err = checkLocation(ctx, s.Node.GetState(), r, request.Repository.Name)
+		}
 		if request.Name == "" && s.Node.GetState().HasVersion(cluster.VersionOrderedSnapshots) {
 			removeIndexDetails(response.Snapshots)
 		}

@@ -107,6 +107,8 @@ func TestSnapshotUnderAMissingMountFails(t *testing.T) {
 	n.takeSnapshot("first")
 	n.waitForMetric(n.process, "cluster_indices_without_backup 0")
 	testutil.RequireNoError(t, errors.Join(os.Rename(root, root+".away"), os.Mkdir(root, 0o700)))
+	n.requireStatus(500, "GET /_snapshot/backups/_all", "", "check its mount")
+	n.requireStatus(500, "GET /_snapshot/backups/first", "", "check its mount")
 	n.requireStatus(500, "PUT /_snapshot/backups/second?wait_for_completion=true", "", "check its mount")
 	n.requireStatus(200, "GET /_syncset/status", "", "Snapshot second in repository backups failed")
 	testutil.RequireNoError(t, errors.Join(os.Remove(root), os.Rename(root+".away", root))) // Remove needs an empty directory.
