@@ -18,5 +18,5 @@ Other runs under such load lost nodes in the same second in separate clusters, s
 
 **Tests.** `TestCongestionExtendsAMembersTimeoutUpToALimit` fails without the longer timeout, and `TestLateLinksMakeNoNodeSlowWhileMostNodesAreCongested` without the exemption. `TestOnlyRecentSlowFramesOfTwoRacksAreCongestion` covers the evidence.
 
-**Cost.** During saturation, and for 10 s after it, writes wait up to 6 s instead of 0.6 s for a replica that the leader hears but the primary reaches on no path. A node with a narrow link keeps its roles meanwhile. Heavy packet loss can look like saturation.
+**Cost.** During saturation, and for 10 s after it, writes wait up to 6 s instead of 0.6 s for a replica, or [3 s if the primary reaches it on no path](bug-congestion-delays-partition-failover.md). A node with a narrow link keeps its roles meanwhile. Heavy packet loss can look like saturation.
 A queue of frames that each arrive within 50 ms is not noticed.

@@ -164,6 +164,7 @@ func (p *Plane) Tick() {
 	p.links.releaseIdleBuffers()
 	p.linkMonitor.Tick()
 	p.Copies.SetCongested(p.linkMonitor.IsCongested())
+	p.Copies.SetSilentNodes(p.linkMonitor.ListSilentPeers())
 	p.Copies.Tick()
 	p.admission.Tick()
 	p.credits.Tick(p.now)

@@ -27,6 +27,7 @@ type CopyManager struct {
 	// firstIncarnation is this process's lowest. All lower ones belong to earlier processes.
 	firstIncarnation                  uint64
 	isBusy, isShortOfCPU, isCongested bool
+	silentNodes                       []protocol.NodeID
 
 	copies    map[protocol.CopyID]*shardCopy
 	primaries map[protocol.ShardID]*primary
@@ -122,6 +123,11 @@ func (m *CopyManager) SetShortOfCPU(isShortOfCPU bool) {
 // SetCongested reports whether the node's links are saturated. Its primaries then wait longer for their replicas.
 func (m *CopyManager) SetCongested(isCongested bool) {
 	m.isCongested = isCongested
+}
+
+// SetSilentNodes reports the nodes whose silence the congestion does not explain. Their replicas get no longer timeout.
+func (m *CopyManager) SetSilentNodes(nodes []protocol.NodeID) {
+	m.silentNodes = nodes
 }
 
 // HandleLogSynced reports that all appends before SyncLog(batch) are durable.

@@ -235,7 +235,7 @@ func (p *primary) fireTimers() {
 		timeout /= 2
 	}
 	for _, f := range p.followers {
-		if f.hasStalledFor(timeout) {
+		if f.hasStalledFor(timeout) || slices.Contains(p.manager.silentNodes, f.node) && f.hasStalledFor(p.manager.options.FailureTimeout) {
 			f.markFailed()
 		}
 		// A slow node that acknowledges nothing at all must not look idle.

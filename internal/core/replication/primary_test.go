@@ -25,3 +25,20 @@ func TestCongestionExtendsAMembersTimeoutUpToALimit(t *testing.T) {
 		}
 	}
 }
+
+func TestCongestionExtendsNoTimeoutForASilentNode(t *testing.T) {
+	f, state := newHostFixture(), buildStateOfThreeNodes(1, func(delta *protocol.StateDelta) {
+		delta.Shards[0].InSync = append(delta.Shards[0].InSync, &protocol.Copy{Id: 2, NodeId: 2, VerifiedIncarnation: 2})
+	})
+	f.SetCongested(true)
+	f.SetSilentNodes([]protocol.NodeID{2})
+	f.ApplyState(state, 1, nil, true)
+	f.Flush()
+	f.completeSync()
+	for range 20 {
+		f.advanceClock(NewDefaultOptions().FailureTimeout / 10)
+	}
+	if silent, queued := f.primaries[1].findFollower(2), f.primaries[1].findFollower(3); !silent.hasFailed || queued.hasFailed {
+		t.Errorf("hasFailed is %t on the silent node and %t on the other, expected true and false", silent.hasFailed, queued.hasFailed)
+	}
+}

@@ -22,6 +22,8 @@ const (
 	minBurstInterval    = 500 * time.Millisecond
 	burstIntervalFactor = 20
 	maxBurstInterval    = 10 * time.Second
+	// A saturated link delivers a reply, a pong or part of a frame within congestedSilenceFactor failure timeouts.
+	congestedSilenceFactor = 5
 )
 
 // relayMeasurement compares a relay with the direct path.
@@ -69,6 +71,24 @@ func (m *Monitor) recordSlowLink(l *link) {
 // IsCongested reports whether frames from two locations have recently arrived slowly, which one bad link, node or rack does not explain.
 func (m *Monitor) IsCongested() bool {
 	return m.slowLinks[1] != nil && m.hasSlowFrames(m.slowLinks[1])
+}
+
+// ListSilentPeers returns, during congestion, the live peers that have answered on no path for too long to be merely
+// queued. Peers that fall silent together are listed together, so that a primary reports their replicas together.
+func (m *Monitor) ListSilentPeers() (peers []protocol.NodeID) {
+	if !m.IsCongested() {
+		return nil
+	}
+	timeout, longestSilence := congestedSilenceFactor*m.failureTimeout, time.Duration(0)
+	for _, id := range m.nodeIDs {
+		if l := m.links[id]; l != nil && m.getSilence(l) >= timeout-m.failureTimeout && m.state.IsNodeAlive(id) {
+			peers, longestSilence = append(peers, id), max(longestSilence, m.getSilence(l))
+		}
+	}
+	if longestSilence < timeout {
+		return nil
+	}
+	return peers
 }
 
 func (r *relayMeasurement) isRelayFaster() bool {

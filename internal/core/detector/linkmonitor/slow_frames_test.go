@@ -85,3 +85,21 @@ func TestOnlyRecentSlowFramesOfTwoRacksAreCongestion(t *testing.T) {
 		}
 	}
 }
+
+func TestPeersThatAnswerOnNoPathAreListedTogetherDuringCongestion(t *testing.T) {
+	n := newNetwork(3, 3)
+	n.reportSlowFrames(time.Second, 2, 3)
+	n.cutLinks([2]protocol.NodeID{1, 2}, [2]protocol.NodeID{1, 3})
+	n.nodes[1].sendRequest(2)
+	n.advanceTime(failureTimeout / 2)
+	n.nodes[1].sendRequest(3)
+	for _, step := range []struct {
+		duration      time.Duration
+		expectedCount int
+	}{{4 * failureTimeout, 0}, {failureTimeout / 2, 2}, {maxBurstInterval, 0}} {
+		n.advanceTime(step.duration)
+		if peers := n.nodes[1].ListSilentPeers(); len(peers) != step.expectedCount {
+			t.Fatalf("the silent peers are %v after %+v", peers, step)
+		}
+	}
+}
