@@ -19,7 +19,7 @@ About 33 minutes, on real processes. It covered a term's origin, the saves befor
 | [A join blocks a node with a hung disk](bug-join-blocks-hung-node.md) | Yes | Fixed |
 | [An import needs shard 0](bug-import-needs-shard-0.md) | Yes | Fixed |
 | [An import overwrites a later write in a restored original](bug-import-overwrites-in-restored-original.md) | No | Fixed |
-| [An import undoes a write after diverged histories](bug-diverged-import-undoes-later-write.md) | Only the deletion | Open |
+| [An import undoes a write after diverged histories](bug-diverged-import-undoes-later-write.md) | Only the deletion | Fixed |
 
 ## Model-labelled verdicts on changed tests
 
@@ -32,6 +32,14 @@ About 33 minutes, on real processes. It covered a term's origin, the saves befor
 | The simulator's old disks | Stricter: one per shard instead of one per cluster |
 | The upgrade test | It only gained a refusal beside a paused gateway |
 | Chaos's resource faults | Stricter: disks also hang during a start, and starts can lack descriptors. Read errors fell from 75% to 60% of such starts, and full disks from 25% to 20% |
+
+A second model read the tests that these fixes changed:
+
+| Change | Verdict |
+|---|---|
+| `TestNewNodeIsSavedBeforeItCanGetACopy` | The old test required a save at the join itself, which was the regression. The new one checks the exact saved version in eight steps instead of three, for a new shard, a new copy, and a join with a copy. It is as strict for every node that can hold data. A node without a copy may now be unsaved, which loses no write |
+| `TestRecoveryFromMistakes` | The old test was wrong: it expected version 1000 to replace a later version 500, which the manual allows only for timestamps. Every assertion remains, with the same order of versions. `TestPlainImportKeepsLaterWritesOfAnOriginalThatWasRestored` covers the low versions |
+| The audit's `waitUntilHealthy` | Stricter: after the load, a failed check starts again at the first node. The timeout, the checks and the behaviour during the load are unchanged |
 
 ## Leads
 

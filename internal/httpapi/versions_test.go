@@ -86,10 +86,12 @@ func TestMaxPrimaryTermNeedsEveryNodeUpgraded(t *testing.T) {
 
 func TestMaxSeqNoProtectsOnlyLaterWrites(t *testing.T) {
 	client, _ := startServer(t)
-	client.RequireStatus(201, "PUT /scans/_doc/a", "{}")
+	first := client.RequireStatus(201, "PUT /scans/_doc/a", "{}")
+	const requestLine = "PUT /scans/_doc/a?version_type=external&version=%d&max_primary_term=%d&max_seq_no=%d"
+	client.RequireStatus(409, fmt.Sprintf(requestLine, 3, first.GetField("_primary_term").Int(), -1), "{}")
+	client.RequireStatus(400, fmt.Sprintf(requestLine, 3, 1, -2), "{}")
 	stored := client.RequireStatus(200, "PUT /scans/_doc/a", "{}")
 	term, seqNo := stored.GetField("_primary_term").Int(), stored.GetField("_seq_no").Int()
-	const requestLine = "PUT /scans/_doc/a?version_type=external&version=%d&max_primary_term=%d&max_seq_no=%d"
 	client.RequireStatus(400, "PUT /scans/_doc/a?version_type=external&version=3&max_seq_no=9", "{}")
 	client.RequireStatus(409, fmt.Sprintf(requestLine, 3, term, seqNo-1), "{}")
 	client.RequireStatus(200, fmt.Sprintf(requestLine, 3, term, seqNo), "{}")

@@ -232,6 +232,10 @@ func TestRecoveryOfDivergedHistoriesKeepsTheWritesOfBoth(t *testing.T) {
 	f.RequireNoError(controller.Start())
 	f.writeLaterDocuments()
 	f.writeLaterDocuments()
+	const timestampPath = "/scans/_doc/timestamped?version_type=external&version="
+	for _, path := range []string{"/scans/_doc/conflict-replaced", "/scans/_doc/conflict-deleted", timestampPath + "1800000001"} {
+		f.RequireStatus(http.StatusCreated, http.MethodPut, path, `{"history":"followed"}`)
+	}
 	// This is acknowledged only after a node has saved the state.
 	f.RequireStatus(http.StatusOK, http.MethodPut, "/_index_template/daily", `{"index_patterns":["daily-*"]}`)
 
@@ -244,6 +248,10 @@ func TestRecoveryOfDivergedHistoriesKeepsTheWritesOfBoth(t *testing.T) {
 		return f.RequireClient().SendJSON(ctx, http.MethodPut, "/scans/_doc/forked", map[string]int{}, nil)
 	})
 	f.RequireStatus(http.StatusOK, http.MethodDelete, "/scans/_doc/deleted", "")
+	for _, path := range []string{"/scans/_doc/conflict-replaced?version_type=external&version=2", "/scans/_doc/conflict-deleted", timestampPath + "1800000002"} {
+		f.RequireStatus(http.StatusCreated, http.MethodPut, path, `{"history":"forked"}`)
+	}
+	f.RequireStatus(http.StatusOK, http.MethodDelete, "/scans/_doc/conflict-deleted", "")
 
 	eraseControllers(f.Cluster)
 	f.RequireNoError(devcluster.StartAll(original...))
@@ -260,7 +268,15 @@ func TestRecoveryOfDivergedHistoriesKeepsTheWritesOfBoth(t *testing.T) {
 	f.RequireNoError(err)
 	f.RequireNoError(forked[0].Start())
 	f.RequireGreen()
-	f.requireSuccess("import", "--index", "scans", outputPath)
+	_, err = f.runOnNode("import", "--index", "scans", outputPath)
+	requireErrorContains(t, err, "conflict-replaced", "conflict-deleted", "rejected lines: 2;")
+	for id, expected := range map[string]string{"conflict-replaced": "followed", "conflict-deleted": "followed", "timestamped": "forked"} {
+		var source struct{ History string }
+		f.RequireNoError(f.RequireClient().SendJSON(t.Context(), http.MethodGet, "/scans/_source/"+id, nil, &source))
+		if source.History != expected {
+			t.Errorf("document %q has history=%q, expected %q", id, source.History, expected)
+		}
+	}
 	f.RequireStatus(http.StatusOK, http.MethodGet, "/scans/_doc/forked", "")
 	f.RequireStatus(http.StatusNotFound, http.MethodGet, "/scans/_doc/deleted", "")
 	f.requireRecovery()

@@ -222,7 +222,7 @@ func newConflictError(item *item) *rest.Error {
 			return item.newVersionConflictError("current _primary_term [%d] exceeds max_primary_term [%d]", stored.Term, maxTerm)
 		} else if write.ProtectsPosition(stored.Position) {
 			return item.newVersionConflictError("current _seq_no [%d] exceeds max_seq_no [%d]",
-				stored.SeqNo-protocol.FirstWriteSeqNo, write.IfPosition.SeqNo-protocol.FirstWriteSeqNo)
+				stored.SeqNo-protocol.FirstWriteSeqNo, int64(write.IfPosition.SeqNo)-protocol.FirstWriteSeqNo)
 		}
 		return item.newVersionConflictError("current version [%s] is not below the provided version [%d]", storedVersion, write.Version)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/base32"
 	"encoding/binary"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"strconv"
@@ -56,7 +57,11 @@ func (o *writeOptions) setOption(name, value string) (isKnown bool, err error) {
 	case "max_primary_term":
 		err = o.maxPrimaryTerm.parseText(name, value)
 	case "max_seq_no":
-		err = o.maxSeqNo.parseText(name, value)
+		if value == "-1" { // Adding FirstWriteSeqNo wraps around to the position before the first write.
+			o.maxSeqNo = optionalNumber{value: math.MaxUint64, isSet: true}
+		} else {
+			err = o.maxSeqNo.parseText(name, value)
+		}
 	case "retry_on_conflict": // An update is atomic on the primary, so it never needs a retry.
 		err = new(optionalNumber).parseText(name, value)
 	case "version_type":

@@ -25,8 +25,8 @@ import (
 	"syncset/internal/wal"
 )
 
-// positionSize is the size of a sorter key's suffix.
-const positionSize = 16
+// keySuffixSize is the size of the position and the copy id in a sorter key.
+const keySuffixSize = 24
 
 // Result describes a finished export. DocumentCount includes the tombstones.
 type Result struct {
@@ -36,7 +36,7 @@ type Result struct {
 }
 
 // sorter orders all versions of each document by position, on disk, because a shard can exceed memory. Its keys are
-// the size of the document's key, that key and the position. A value is an export or deletion line, or empty for an expired document.
+// the size of the document's key, that key, the position and the copy id. A value is an export or deletion line, or empty for an expired document.
 type sorter struct {
 	ctx       context.Context
 	database  *pebble.DB
@@ -63,7 +63,7 @@ func Export(ctx context.Context, dataDirectories []string, shard protocol.ShardI
 		return result, err
 	}
 	defer database.Close()
-	s := &sorter{ctx: ctx, database: database, timeline: timeline{firstSeqNos: map[uint64]uint64{}}}
+	s := &sorter{ctx: ctx, database: database, timeline: timeline{firstSeqNos: map[uint64]uint64{}, firstTermEnds: map[protocol.CopyID]uint64{}}}
 	for _, directory := range dataDirectories {
 		if err := s.addCopies(directory, shard, &result); err != nil {
 			return result, err
@@ -73,7 +73,7 @@ func Export(ctx context.Context, dataDirectories []string, shard protocol.ShardI
 		return result, fmt.Errorf("no --data-dir has a copy with --shard-id %d", shard)
 	}
 	for _, suffix := range s.suffixes {
-		s.addEntries(s.timeline.dropReplacedEntries(suffix), suffix.expiryHorizon)
+		s.addEntries(s.timeline.dropReplacedEntries(suffix), &suffix)
 	}
 	if s.err != nil {
 		return result, s.err
@@ -87,25 +87,25 @@ func (s *sorter) addCopies(dataDirectory string, shard protocol.ShardID, result 
 	if err != nil {
 		return err
 	}
-	result.Skipped = errors.Join(result.Skipped, s.timeline.readHistoryID(dataDirectory, shard))
+	result.Skipped = errors.Join(result.Skipped, s.timeline.readSavedState(dataDirectory, shard))
 	logDirectory := filepath.Join(dataDirectory, "log")
 	for _, copyID := range tables.ListCopies(shard) {
-		suffix := logSuffix{committedSeqNo: wal.SalvageCommittedSeqNo(vfs.Default, logDirectory, copyID), expiryHorizon: tables.GetExpiryHorizon(copyID)}
+		suffix := logSuffix{copyID: copyID, committedSeqNo: wal.SalvageCommittedSeqNo(vfs.Default, logDirectory, copyID), expiryHorizon: tables.GetExpiryHorizon(copyID)}
 		tableError := tables.VisitDocuments(copyID, func(document *protocol.Document) {
 			suffix.committedSeqNo = max(suffix.committedSeqNo, document.SeqNo)
-			s.timeline.addPosition(document.Position)
-			s.addVersion(document, suffix.expiryHorizon)
+			s.timeline.addPosition(copyID, document.Position)
+			s.addVersion(document, &suffix)
 		})
 		// The log also retains flushed entries, which can replace those of a bad block.
 		entries, logError := wal.SalvageEntries(vfs.Default, logDirectory, copyID, 0)
 		committedCount := 0
 		for i := range entries {
-			s.timeline.addPosition(entries[i].Position)
+			s.timeline.addPosition(copyID, entries[i].Position)
 			if entries[i].SeqNo <= suffix.committedSeqNo {
 				committedCount++
 			}
 		}
-		s.addEntries(entries[:committedCount], suffix.expiryHorizon)
+		s.addEntries(entries[:committedCount], &suffix)
 		suffix.entries = slices.Clone(entries[committedCount:])
 		s.suffixes = append(s.suffixes, suffix)
 		result.CopyCount++
@@ -114,29 +114,26 @@ func (s *sorter) addCopies(dataDirectory string, shard protocol.ShardID, result 
 	return s.err
 }
 
-func (s *sorter) addEntries(entries []protocol.Entry, expiryHorizon uint64) {
+func (s *sorter) addEntries(entries []protocol.Entry, suffix *logSuffix) {
 	for i := range entries {
 		if entries[i].Operation.HasKey() {
-			s.addVersion(new(entries[i].ToDocument()), expiryHorizon)
+			s.addVersion(new(entries[i].ToDocument()), suffix)
 		}
 	}
 }
 
-func (s *sorter) addVersion(document *protocol.Document, expiryHorizon uint64) {
+func (s *sorter) addVersion(document *protocol.Document, suffix *logSuffix) {
 	if s.err = cmp.Or(s.err, s.ctx.Err()); s.err != nil {
 		return
 	}
 	s.key = append(binary.AppendUvarint(s.key[:0], uint64(len(document.Key))), document.Key...)
 	s.key = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(s.key, document.Term), document.SeqNo)
+	s.key = binary.BigEndian.AppendUint64(s.key, suffix.copyID)
 	s.line = s.line[:0]
 	if !document.IsLive {
 		s.line = documents.AppendDeletionLine(s.line, document)
-	} else if document.SeqNo > expiryHorizon {
+	} else if document.SeqNo > suffix.expiryHorizon {
 		s.line = documents.AppendExportLine(s.line, document)
-	}
-	if len(s.line) > 0 {
-		// After accept-data-loss a document's versions start again, so only the term tells the import which write is later.
-		s.line = fmt.Appendf(bytes.TrimSuffix(s.line, []byte("}\n")), `,"_max_primary_term":%d}`+"\n", document.Term)
 	}
 	s.err = s.database.Set(s.key, s.line, pebble.NoSync)
 }
@@ -147,17 +144,20 @@ func (s *sorter) writeNewestVersions(output io.Writer) (documentCount int, err e
 		return 0, err
 	}
 	buffered := bufio.NewWriter(output)
-	var key, line []byte
+	var key, keySuffix, line []byte
 	for iterator.Last(); iterator.Valid() && s.ctx.Err() == nil; {
-		key, line = append(key[:0], iterator.Key()[:len(iterator.Key())-positionSize]...), append(line[:0], iterator.Value()...)
+		key, line = append(key[:0], iterator.Key()[:len(iterator.Key())-keySuffixSize]...), append(line[:0], iterator.Value()...)
+		keySuffix = append(keySuffix[:0], iterator.Key()[len(key):]...)
 		for laterTerm := uint64(0); iterator.Valid() && bytes.HasPrefix(iterator.Key(), key); iterator.Prev() {
 			term := binary.BigEndian.Uint64(iterator.Key()[len(key):])
 			if s.timeline.startsHistoryBetween(term, laterTerm) && hasLaterTimestamp(iterator.Value(), line) {
-				line = append(line[:0], iterator.Value()...)
+				keySuffix, line = append(keySuffix[:0], iterator.Key()[len(key):]...), append(line[:0], iterator.Value()...)
 			}
 			laterTerm = term
 		}
 		if len(line) > 0 {
+			term, copyID := binary.BigEndian.Uint64(keySuffix), binary.BigEndian.Uint64(keySuffix[keySuffixSize-8:])
+			line = append(s.timeline.appendPositionLimit(bytes.TrimSuffix(line, []byte("}\n")), copyID, term), "}\n"...)
 			_, _ = buffered.Write(line) // Flush returns the error.
 			documentCount++
 		}

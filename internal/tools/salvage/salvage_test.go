@@ -148,11 +148,44 @@ func TestSuffixIsOmittedOnlyIfALaterTermOfItsHistoryReplacedIt(t *testing.T) {
 }
 
 func saveHistoryID(t *testing.T, directory string, historyID uint64) {
-	encoded, err := proto.Marshal(&protocol.StateDelta{Shards: []*protocol.Shard{{Id: testShard, HistoryId: historyID}}})
+	saveState(t, directory, &protocol.StateDelta{Shards: []*protocol.Shard{{Id: testShard, HistoryId: historyID}}})
+}
+
+func saveState(t *testing.T, directory string, state *protocol.StateDelta) {
+	encoded, err := proto.Marshal(state)
 	requireNoError(t, err)
 	record, _, err := datadir.OpenRecord(directory, datadir.StateRecordName)
 	requireNoError(t, err)
 	requireNoError(t, record.Save(encoded))
+}
+
+func TestLineFromBeforeARecoveryReplacesOnlyTheFirstTermOfItsCopy(t *testing.T) {
+	const recoveryTerm = 1 << 26
+	directory := t.TempDir()
+	e := openEngine(t, directory)
+	for copyID, terms := range map[protocol.CopyID][]uint64{1: {1, 1, 1, 3}, 2: {1, 1, 1, 1, 1, 2, recoveryTerm}, 3: {2}} {
+		e.CreateCopy(testShard, copyID)
+		for i, term := range terms {
+			e.Apply(copyID, []protocol.Entry{{Position: protocol.Position{Term: term, SeqNo: uint64(i + 1)}, Operation: protocol.OperationCreate,
+				Key: protocol.NewKey("", fmt.Sprintf("copy%d-term%d", copyID, term)), Version: 1, Source: []byte("{}")}})
+		}
+	}
+	requireNoError(t, e.Close())
+	assertLimits := func(firstNewID uint64, expected map[string]string) {
+		t.Helper()
+		saveState(t, directory, &protocol.StateDelta{IdentifierGaps: []*protocol.IdentifierGap{{FirstNewId: firstNewID}}})
+		lines, _ := exportLines(t, directory)
+		for id, limit := range expected {
+			if line := fmt.Sprintf(`{"_id":%q,"_version":1,"_source":{},"_max_primary_term":%s}`, id, limit); !slices.Contains(lines, line) {
+				t.Errorf("firstNewID=%d: the lines are %q, expected %s", firstNewID, lines, line)
+			}
+		}
+	}
+	assertLimits(testShard-1, map[string]string{"copy1-term3": "3"}) // The shard was created after the recovery.
+	assertLimits(recoveryTerm, map[string]string{
+		"copy1-term3": `1,"_max_seq_no":1`, "copy2-term2": `1,"_max_seq_no":3`, "copy3-term2": `1,"_max_seq_no":-1`,
+		fmt.Sprint("copy2-term", recoveryTerm): fmt.Sprint(recoveryTerm),
+	})
 }
 
 func TestHigherTimestampOfAnEarlierHistoryWins(t *testing.T) {

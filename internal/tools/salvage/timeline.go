@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -12,6 +13,7 @@ import (
 
 // logSuffix holds the entries that their copy does not know to be committed.
 type logSuffix struct {
+	copyID                        protocol.CopyID
 	entries                       []protocol.Entry
 	committedSeqNo, expiryHorizon uint64
 }
@@ -22,13 +24,20 @@ type timeline struct {
 	firstSeqNos map[uint64]uint64
 	// historyIDs are the terms that began with an acceptance of data loss.
 	historyIDs []uint64
+	// recoveryTerm is the lowest term after the shard's last recovery of the control plane, or zero if there was none.
+	recoveryTerm uint64
+	// firstTermEnds has the highest seq_no of term 1 that was read of each copy.
+	firstTermEnds map[protocol.CopyID]uint64
 }
 
-func (t *timeline) addPosition(position protocol.Position) {
+func (t *timeline) addPosition(copyID protocol.CopyID, position protocol.Position) {
+	if position.Term == 1 {
+		t.firstTermEnds[copyID] = max(t.firstTermEnds[copyID], position.SeqNo)
+	}
 	t.firstSeqNos[position.Term] = min(cmp.Or(t.firstSeqNos[position.Term], position.SeqNo), position.SeqNo)
 }
 
-func (t *timeline) readHistoryID(dataDirectory string, shardID protocol.ShardID) error {
+func (t *timeline) readSavedState(dataDirectory string, shardID protocol.ShardID) error {
 	encoded, err := datadir.ReadRecord(dataDirectory, datadir.StateRecordName)
 	if err != nil {
 		return err
@@ -42,7 +51,23 @@ func (t *timeline) readHistoryID(dataDirectory string, shardID protocol.ShardID)
 			t.historyIDs = append(t.historyIDs, shard.HistoryId)
 		}
 	}
+	for _, gap := range snapshot.IdentifierGaps {
+		if shardID < gap.FirstNewId {
+			t.recoveryTerm = max(t.recoveryTerm, gap.FirstNewId)
+		}
+	}
 	return nil
+}
+
+// appendPositionLimit appends the JSON fields that name the last position that an import may replace with a record
+// of copyID and term. After an acceptance of data loss, versions do not tell which write is later.
+func (t *timeline) appendPositionLimit(line []byte, copyID protocol.CopyID, term uint64) []byte {
+	if term >= t.recoveryTerm {
+		return fmt.Appendf(line, `,"_max_primary_term":%d`, term)
+	}
+	// The recovery may have followed another history, and no disk records where that diverged. Only term 1
+	// has the same primary in all histories, so only the copy's entries of that term are known to be common.
+	return fmt.Appendf(line, `,"_max_primary_term":1,"_max_seq_no":%d`, max(-1, int64(t.firstTermEnds[copyID])-protocol.FirstWriteSeqNo))
 }
 
 func (t *timeline) startsHistoryBetween(earlierTerm, laterTerm uint64) bool {

@@ -35,6 +35,8 @@ type record struct {
 	seqNo, primaryTerm uint64
 	// maxPrimaryTerm is zero except on a line of `syncset salvage`, which replaces no write of a later term.
 	maxPrimaryTerm uint64
+	// maxSeqNo, if not nil, also protects the writes of maxPrimaryTerm with a higher _seq_no.
+	maxSeqNo *int64
 	// isDeletion is set for a tombstone from `syncset salvage`, which has no source.
 	isDeletion bool
 }
@@ -120,6 +122,12 @@ func parseEnvelope(object gjson.Result) (parsed record, err error) {
 			if err != nil || parsed.maxPrimaryTerm == 0 {
 				return parsed, fmt.Errorf(`field "_max_primary_term" is %.40s, expected an integer from 1 to 2^63-1`, value.Raw)
 			}
+		case "_max_seq_no":
+			maxSeqNo, err := strconv.ParseInt(value.Raw, 10, 64)
+			if err != nil || maxSeqNo < -1 {
+				return parsed, fmt.Errorf(`field "_max_seq_no" is %.40s, expected an integer from -1 to 2^63-1`, value.Raw)
+			}
+			parsed.maxSeqNo = &maxSeqNo
 		case "_deleted":
 			deleted = value
 		case "_source":

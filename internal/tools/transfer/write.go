@@ -129,13 +129,15 @@ func (o *ImportOptions) selectOperation() (action, versionType string) {
 }
 
 // getPositionLimits returns the parameters that keep r from replacing a later write with a lower version.
-func (m *importer) getPositionLimits(r *record) map[string]uint64 {
+func (m *importer) getPositionLimits(r *record) map[string]any {
 	switch {
 	case m.options.KeepsExisting || m.options.ReplacesExisting:
 	case r.isRestoredFrom(m.options.Index):
-		return map[string]uint64{"max_primary_term": r.primaryTerm, "max_seq_no": r.seqNo}
+		return map[string]any{"max_primary_term": r.primaryTerm, "max_seq_no": r.seqNo}
+	case r.maxPrimaryTerm != 0 && r.maxSeqNo != nil:
+		return map[string]any{"max_primary_term": r.maxPrimaryTerm, "max_seq_no": *r.maxSeqNo}
 	case r.maxPrimaryTerm != 0:
-		return map[string]uint64{"max_primary_term": r.maxPrimaryTerm}
+		return map[string]any{"max_primary_term": r.maxPrimaryTerm}
 	}
 	return nil
 }
