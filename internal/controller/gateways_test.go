@@ -3,6 +3,7 @@ package controller
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -45,6 +46,17 @@ func TestGatewaysLeaveNoRecordAndKeepTheirIncarnation(t *testing.T) {
 	// A record for each gateway would take several kilobytes.
 	if size := proto.Size(observed.state.BuildSnapshot()); len(observed.state.Nodes) != 1 || size > 500 {
 		t.Errorf("the state has %d nodes and %d bytes, expected 1 node and at most 500 bytes", len(observed.state.Nodes), size)
+	}
+}
+
+func TestGatewayIsNoSearchingNode(t *testing.T) {
+	g := startGroup(t, 1)
+	options := g.buildNodeOptions()
+	options.Node.Id |= protocol.GatewayIDFlag
+	gateway := startNode(t, options)
+	testutil.WaitUntil(t, "the gateway has a state", func() bool { return gateway.getObservation().state != nil })
+	if nodeCount := countRecentTimes(&g.controllers[0].queryTimes, time.Hour); nodeCount != 0 {
+		t.Errorf("nodeCount=%d after the leader query of a gateway, expected 0", nodeCount)
 	}
 }
 

@@ -121,7 +121,7 @@ func (n *nodeConnection) readFrames() {
 		case frame.NeedsLeader:
 			n.controller.checkLeader()
 		case frame.IsLeaderQuery:
-			if !n.conn.HasGatewayCertificate() {
+			if !isGateway {
 				n.controller.queryTimes.Store(n, time.Now())
 			}
 			if m := n.controller.getMember(); m != nil && !n.conn.HasGatewayCertificate() {

@@ -2,12 +2,13 @@ package controller
 
 import (
 	"maps"
-	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/hashicorp/raft"
 
+	"syncset/internal/controller/wire"
 	"syncset/internal/core/protocol"
 )
 
@@ -49,6 +50,16 @@ func (h reconnectHistory) areMostNodesStalled(now time.Duration, connectedCount 
 	return 2*stalledCount > connectedCount
 }
 
+// chooseNextVoter returns the candidate that follows leaderID in the cyclic order of ids, so that successive transfers
+// visit every voter. It prefers those to which more than half of sessionCount nodes are connected. It reorders candidates.
+func chooseNextVoter(candidates []memberProbe, leaderID string, sessionCount int) *wire.Member {
+	slices.SortFunc(candidates, func(a, b memberProbe) int { return strings.Compare(a.member.Id, b.member.Id) })
+	nextIndex := max(0, slices.IndexFunc(candidates, func(probe memberProbe) bool { return probe.member.Id > leaderID }))
+	candidates = slices.Concat(candidates[nextIndex:], candidates[:nextIndex])
+	// An earlier release reports no ConnectedNodeCount.
+	return candidates[max(0, slices.IndexFunc(candidates, func(probe memberProbe) bool { return 2*int(probe.Status.ConnectedNodeCount) > sessionCount }))].member
+}
+
 // transferIfSessionsStall hands the leadership to another voter if most nodes keep replacing their sessions, as on a
 // path that drops large packets. Their registrations and heartbeats arrive, so no other check notices that.
 func (l *leadership) transferIfSessionsStall(probes []memberProbe) {
@@ -58,13 +69,12 @@ func (l *leadership) transferIfSessionsStall(probes []memberProbe) {
 	if nextTime := l.member.nextStalledTransferTime.Load(); !isStalled || nextTime != nil && time.Now().Before(*nextTime) {
 		return
 	}
-	candidates := slices.DeleteFunc(slices.Clone(probes), func(probe memberProbe) bool {
-		return !probe.isVoter || !probe.isPresent() || probe.Status.Problem != "" || probe.member.Id == l.member.self.Id
-	})
+	candidates := slices.DeleteFunc(slices.Clone(probes), func(probe memberProbe) bool { return !l.canLead(probe) })
 	if len(candidates) == 0 {
 		return
 	}
-	successor := candidates[rand.IntN(len(candidates))].member
+	sessionCount, _ := l.countActiveSessions()
+	successor := chooseNextVoter(candidates, l.member.self.Id, sessionCount)
 	l.member.nextStalledTransferTime.Store(new(time.Now().Add(stalledTransferInterval)))
 	err := waitForFuture(l.ctx, l.member.raft.LeadershipTransferToServer(raft.ServerID(successor.Id), formatRaftAddress(successor)))
 	if err != nil && l.member.raft.State() == raft.Leader {

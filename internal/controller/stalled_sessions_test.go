@@ -3,6 +3,8 @@ package controller
 import (
 	"testing"
 	"time"
+
+	"syncset/internal/controller/wire"
 )
 
 func TestOnlyRepeatedReconnectsOfMostNodesAreAStall(t *testing.T) {
@@ -32,6 +34,29 @@ func TestOnlyRepeatedReconnectsOfMostNodesAreAStall(t *testing.T) {
 		}
 		if history.areMostNodesStalled(now+2*maxReconnectInterval, 0) {
 			t.Errorf("%s: the stall outlasts the reconnects", name)
+		}
+	}
+}
+
+func TestStalledLeadersHandOverInACycle(t *testing.T) {
+	for _, test := range []struct {
+		leaderID, expectedID string
+		connectedCountByID   map[string]uint32
+	}{
+		{"c1", "c2", map[string]uint32{"c2": 6, "c3": 6}},
+		{"c2", "c3", map[string]uint32{"c1": 6, "c3": 5}},
+		{"c3", "c1", map[string]uint32{"c1": 6, "c2": 6}},
+		{"c1", "c3", map[string]uint32{"c2": 3, "c3": 6}},
+		{"c2", "c3", map[string]uint32{"c1": 0, "c3": 0}},
+	} {
+		var candidates []memberProbe
+		for id, connectedCount := range test.connectedCountByID {
+			candidates = append(candidates, memberProbe{
+				member: &wire.Member{Id: id}, StatusResult: wire.StatusResult{Status: &wire.ControllerStatus{ConnectedNodeCount: connectedCount}},
+			})
+		}
+		if successor := chooseNextVoter(candidates, test.leaderID, 6); successor.Id != test.expectedID {
+			t.Errorf("%+v: successor=%s, expected %s", test, successor.Id, test.expectedID)
 		}
 	}
 }

@@ -35,15 +35,21 @@ func (l *leadership) transferIfUnreachable(probes []memberProbe, history *reacha
 	sessionCount, nodeCount := l.countActiveSessions()
 	var successor *wire.Member
 	var syncLatency time.Duration
-	highestCount := sessionCount
+	highestCount, maxQueryCount := sessionCount, 0
 	for _, probe := range probes {
-		// Gateways and refused nodes ask for a leader too.
-		searchingCount := min(int(probe.Status.GetSearchingNodeCount()), nodeCount-sessionCount)
-		if probe.isVoter && probe.isPresent() && probe.Status.Problem == "" && probe.member.Id != l.member.self.Id && searchingCount > highestCount {
+		if !l.canLead(probe) {
+			continue
+		}
+		maxQueryCount = max(maxQueryCount, int(probe.Status.SearchingNodeCount))
+		// Refused nodes ask for a leader too.
+		if searchingCount := min(int(probe.Status.SearchingNodeCount), nodeCount-sessionCount); searchingCount > highestCount {
 			successor, highestCount, syncLatency = probe.member, searchingCount, probe.Status.GetSyncLatency()
 		}
 	}
-	l.updateMachine(func(now time.Duration) { l.machine.SetTransferPending(now, successor != nil) })
+	l.updateMachine(func(now time.Duration) {
+		l.machine.SetSearchingNodeCount(now, maxQueryCount)
+		l.machine.SetTransferPending(now, successor != nil)
+	})
 	now := time.Since(l.startTime)
 	if successor == nil || sessionCount > history.sessionCount || highestCount <= l.controller.countSearchingNodes() {
 		history.progressTime = now
@@ -59,6 +65,11 @@ func (l *leadership) transferIfUnreachable(probes []memberProbe, history *reacha
 		"successor", successor.GetName(), "session_count", sessionCount, "searching_node_count", highestCount, "error", err)
 	// The transfer stays pending, since an entry that declares the nodes down would make the successor's log outdated.
 	timeutil.SleepFor(l.ctx, suspensionDuration)
+}
+
+// canLead reports whether probe shows another voter without a problem.
+func (l *leadership) canLead(probe memberProbe) bool {
+	return probe.isVoter && probe.isPresent() && probe.Status.Problem == "" && probe.member.Id != l.member.self.Id
 }
 
 // suspendElections returns how long the voters start no election, or zero if electionDuration is short. A voter
@@ -96,7 +107,7 @@ func (l *leadership) countActiveSessions() (sessionCount, nodeCount int) {
 	return sessionCount, len(l.state.Nodes)
 }
 
-// countSearchingNodes returns the number of connections that have recently asked for the leader.
+// countSearchingNodes returns the number of nodes that have recently asked for the leader.
 func (c *Controller) countSearchingNodes() int {
 	return countRecentTimes(&c.queryTimes, recentFrameWindow)
 }

@@ -88,6 +88,9 @@ type Detector struct {
 	massSilenceEndTime time.Duration
 	// isTransferPending means that more nodes reach another controller than this leader.
 	isTransferPending bool
+	// searchingNodeCount is the highest number of nodes that ask another voter for a leader.
+	searchingNodeCount int
+	isCutOff           bool
 	// lastMassSilenceTime is when most nodes were last silent.
 	lastMassSilenceTime time.Duration
 	// rackCrashEndTimes holds, for a rack in which a node has just crashed, until when its other nodes

@@ -123,6 +123,7 @@ func (d *Detector) skipsGracePeriod(monitor *NodeMonitor) bool {
 // checkMassSilence extends the grace period while most nodes are silent, because the fault is then
 // more likely the leader's: its network, its CPU, or an election that the nodes have not noticed.
 func (d *Detector) checkMassSilence() {
+	d.isCutOff = false
 	reachableCount, silentCount := 0, 0
 	for _, monitor := range d.monitorList {
 		if monitor.isReachable {
@@ -132,7 +133,9 @@ func (d *Detector) checkMassSilence() {
 			}
 		}
 	}
-	if silentCount*2 <= reachableCount {
+	// Nodes that are down, but reach another controller, are silent too, since a partition can grow in steps.
+	cutOffCount := min(d.searchingNodeCount, len(d.monitorList)-reachableCount)
+	if silentCount == 0 || silentCount+cutOffCount <= reachableCount-silentCount {
 		d.massSilenceEndTime = 0
 		return
 	}
@@ -142,13 +145,24 @@ func (d *Detector) checkMassSilence() {
 	}
 	if d.now < d.massSilenceEndTime || d.isTransferPending && d.now < d.massSilenceEndTime+maxTransferWait {
 		d.graceEndTime = max(d.graceEndTime, d.now+d.options.FailureTimeout/2)
+		d.isCutOff = cutOffCount > 0 || d.isTransferPending
 	}
+}
+
+// IsCutOff reports whether the leader is waiting for a silent majority, some of whose nodes reach another controller.
+func (d *Detector) IsCutOff() bool {
+	return d.isCutOff
 }
 
 // SetTransferPending reports whether more nodes reach another controller than this leader. Declaring them down
 // would move in-sync sets onto the few nodes that this leader hears, which its successor may not reach.
 func (d *Detector) SetTransferPending(isPending bool) {
 	d.isTransferPending = isPending
+}
+
+// SetSearchingNodeCount reports the highest number of nodes that ask another voter for a leader.
+func (d *Detector) SetSearchingNodeCount(nodeCount int) {
+	d.searchingNodeCount = nodeCount
 }
 
 // HandleSessionOpened ignores a session of another incarnation than that of the state.

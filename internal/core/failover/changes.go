@@ -101,10 +101,14 @@ func (l *Leader) collectShardChanges() (changes []*protocol.Change) {
 			addChange(id, change)
 		}
 	}
-	for _, id := range listSortedKeys(l.shardChanges) {
-		if change := l.shardChanges[id]; !isChanging(id) && l.state.GetShard(id).GetConfigVersion() == change.ConfigVersion {
-			addChange(id, &protocol.Change{Operation: &protocol.Change_ChangeShard{ChangeShard: change}})
+	// The primaries that are cut off with this leader would replace the members on the majority's nodes.
+	if !l.detector.IsCutOff() {
+		for _, id := range listSortedKeys(l.shardChanges) {
+			if change := l.shardChanges[id]; !isChanging(id) && l.state.GetShard(id).GetConfigVersion() == change.ConfigVersion {
+				addChange(id, &protocol.Change{Operation: &protocol.Change_ChangeShard{ChangeShard: change}})
+			}
 		}
+		clear(l.shardChanges)
 	}
 	for _, id := range listSortedKeys(l.removalShards) {
 		shard := l.state.GetShard(id)
@@ -122,7 +126,6 @@ func (l *Leader) collectShardChanges() (changes []*protocol.Change) {
 	clear(l.promoter.handoffShards)
 	clear(l.damageReports)
 	clear(l.restorations)
-	clear(l.shardChanges)
 	clear(l.removalShards)
 	clear(l.restartShards)
 

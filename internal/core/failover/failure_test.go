@@ -161,6 +161,42 @@ func TestLeaderDeclaresNoMajorityDownWhileATransferIsPending(t *testing.T) {
 	}
 }
 
+func TestDownNodesThatReachAnotherVoterCountTowardASilentMajority(t *testing.T) {
+	// The first rack has failed if none of its nodes searches for a leader.
+	for searchingCount, expectsWait := range map[int]bool{0: false, 2: true} {
+		h := newHarness(t, defaultOptions, 6, 3, 12)
+		firstRack, secondRack := h.listRack("rack1"), h.listRack("rack2")
+		setSilent(true, firstRack...)
+		h.leader.SetSearchingNodeCount(h.now, searchingCount)
+		h.runUntil(time.Second, "the first rack is down", func() bool { return !h.state.IsNodeAlive(firstRack[0].id) })
+		h.runFor(time.Second)
+		setSilent(true, secondRack...)
+		h.runFor(1500 * time.Millisecond)
+		if isAlive := h.state.IsNodeAlive(secondRack[0].id); isAlive != expectsWait {
+			t.Errorf("searchingCount=%d: isAlive=%t for the second rack, expected %t", searchingCount, isAlive, expectsWait)
+		}
+		h.runUntil(2*time.Second, "the second rack is down without a pending transfer", func() bool { return !h.state.IsNodeAlive(secondRack[0].id) })
+	}
+}
+
+func TestCutOffLeaderPostponesTheRequestsOfPrimaries(t *testing.T) {
+	h := newHarness(t, defaultOptions, 3, 3, 1)
+	primary, shard := h.getPrimaryNode(), h.state.GetShard(1)
+	replicas := slices.DeleteFunc(h.listMemberNodes(), func(node *modelNode) bool { return node == primary })
+	setSilent(true, replicas...)
+	h.runFor(time.Second)
+	h.leader.SetTransferPending(h.now, true)
+	h.runFor(time.Second)
+	removed := shard.InSync[slices.IndexFunc(shard.InSync, func(member *protocol.Copy) bool { return member.NodeId != primary.id })]
+	h.leader.HandleNodeMessage(h.now, primary.id, &protocol.NodeMessage{Changes: []*protocol.ShardChange{
+		{ShardId: shard.Id, ConfigVersion: shard.ConfigVersion, PrimaryTerm: shard.PrimaryTerm, Removals: []uint64{removed.Id}},
+	}})
+	h.runFor(2 * time.Second)
+	h.expectEntryCount(0)
+	setSilent(false, replicas...)
+	h.runUntil(time.Second, "the request is committed", func() bool { return h.state.GetShard(shard.Id).ConfigVersion > shard.ConfigVersion })
+}
+
 func TestNothingIsSealedOrAnsweredWithoutAQuorum(t *testing.T) {
 	h := newHarness(t, defaultOptions, 3, 3, 1)
 	members := h.listMemberNodes()

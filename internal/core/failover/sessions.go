@@ -26,6 +26,12 @@ func (l *Leader) SetTransferPending(now time.Duration, isPending bool) {
 	l.detector.SetTransferPending(isPending)
 }
 
+// SetSearchingNodeCount reports the highest number of nodes that ask another voter for a leader.
+func (l *Leader) SetSearchingNodeCount(now time.Duration, nodeCount int) {
+	l.advanceClock(now)
+	l.detector.SetSearchingNodeCount(nodeCount)
+}
+
 // HandleHeartbeat accepts a heartbeat from the node's current session. health may be nil.
 func (l *Leader) HandleHeartbeat(now time.Duration, node protocol.NodeID, health *protocol.NodeHealth) {
 	l.advanceClock(now)
