@@ -8,7 +8,7 @@
 
 **Fix.** A full member stays if the others are in one rack and it is in another. The move ends as usual, and the full copy moves next.
 
-**Elsewhere.** By the code, the removal of a slow member does not count racks either. It never happens during a drain, and was not reproduced.
+**Elsewhere.** [The removal of a slow member](bug-slow-removal-leaves-one-rack.md) had the same mistake.
 
 **Test.** `TestFullMemberStaysForItsRackAndBeforeFinalization` fails without the fix.
 

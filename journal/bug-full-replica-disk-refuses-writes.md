@@ -14,7 +14,8 @@ Removing the member without a possible replacement would leave the shard on two 
 
 **Tests.** `TestFullMemberIsRemovedOnlyIfOtherDisksHaveSpace` and `TestCopiesLeaveADiskThatStaysFull` fail without the fix. The second had required the delay.
 
-**Cost.** Those shards acknowledge writes on two copies until the copy returns or is rebuilt. The replacement's space is not reserved, so several shards can count on the same space.
+**Cost.** Those shards acknowledge writes on two copies until the copy returns or is rebuilt.
 A disk that is full for a moment can start moves. No format or message changes.
 
 **Regressions.** The fix caused [a loop of removals](bug-idle-shards-readd-full-copy.md), and could [leave one rack](bug-full-disk-removal-leaves-one-rack.md). Because of the first, the removal needs cluster version 4.
+It also [reserved no space](bug-full-disk-removal-reserves-no-space.md), and [blocked `_forcemerge`](bug-force-merge-waits-for-full-copy.md).

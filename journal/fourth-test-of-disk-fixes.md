@@ -26,8 +26,8 @@ The fixes of the repeated force merge, a proxy's page, adopted files and finaliz
 
 ## Leads
 
-- A replacement's space is not reserved. With room for one copy, six shards gave up their full member, and five stayed on two copies. `status` names the cause, and the guarantees now say so.
-- `_forcemerge` waits for a removed copy on a full disk until that is rebuilt. If it times out first, it reports every node as failed, and not only the full one. At `ba7de9f` the copy was a member, and merged.
+- Fixed: [a replacement's space was not reserved](bug-full-disk-removal-reserves-no-space.md).
+- Fixed: [`_forcemerge` waited for a removed copy on a full disk](bug-force-merge-waits-for-full-copy.md).
 - Rebalancing takes a copy below 1 MiB to need no space, and keeps retrying its move to a node that has none. `status` reports the failing transfer.
-- The removal of a slow member does not count racks.
+- Fixed: [the removal of a slow member did not count racks](bug-slow-removal-leaves-one-rack.md).
 - With one rack down and a full disk in a second, shards rebuild their second copy in the third rack, as after the loss of two racks.

@@ -44,6 +44,19 @@ func HasSpareCopy(shard *protocol.Shard, isRemaining func(*protocol.Copy) bool) 
 	return remainingCount >= shard.MinInSyncCopies && remainingCount+1 >= shard.TargetCopyCount
 }
 
+// NeedsRackOfNode reports whether the members for which isRemaining holds are all in one rack, and node is in another.
+// A shard with min_in_sync_copies 1 needs no second rack.
+func (s *State) NeedsRackOfNode(shard *protocol.Shard, node protocol.NodeID, isRemaining func(*protocol.Copy) bool) bool {
+	var racks []string
+	for _, member := range shard.InSync {
+		if isRemaining(member) {
+			racks = append(racks, s.Nodes[member.NodeId].GetRack())
+		}
+	}
+	racks = slices.Compact(racks)
+	return shard.MinInSyncCopies > 1 && len(racks) == 1 && racks[0] != s.Nodes[node].GetRack()
+}
+
 // DescribeSlowness returns the evidence against a slow node, as a clause.
 func DescribeSlowness(slowness *protocol.Slowness) string {
 	formatLatency := func(microseconds uint32) string {

@@ -198,15 +198,17 @@ func (d *Detector) areStallsCommon(monitor *NodeMonitor, late lateReports, rule 
 	return late.getShare() < probationContrastFactor*share
 }
 
-// CanSpareCopy reports whether enough members of the shard, other than one on node, work and will keep working.
+// CanSpareCopy reports whether enough members of the shard, other than one on node, work and will keep working,
+// and the shard does not need the rack of node as its second one.
 // A draining member is dropped only from a complete shard, so its shard spares no copy.
 func (d *Detector) CanSpareCopy(shard *protocol.Shard, node protocol.NodeID) bool {
 	isDraining := func(member *protocol.Copy) bool {
 		return member.NodeId != node && d.monitors[member.NodeId].Record.IsDraining
 	}
-	return !slices.ContainsFunc(shard.InSync, isDraining) && cluster.HasSpareCopy(shard, func(member *protocol.Copy) bool {
+	isRemaining := func(member *protocol.Copy) bool {
 		return member.NodeId != node && d.monitors[member.NodeId].Status.Rank < RankLeaving
-	})
+	}
+	return !slices.ContainsFunc(shard.InSync, isDraining) && cluster.HasSpareCopy(shard, isRemaining) && !d.state.NeedsRackOfNode(shard, node, isRemaining)
 }
 
 func (d *Detector) getHeartbeatTimeout(monitor *NodeMonitor) time.Duration {

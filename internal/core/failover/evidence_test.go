@@ -264,26 +264,56 @@ func TestGatewaysCountAsLocationsOnlyIfTwoRacksCannotBeAsked(t *testing.T) {
 	}
 }
 
+// reportLateLinks reports for 10 s that the links of late are slow, and that the first congestedCount nodes are congested.
+func (h *harness) reportLateLinks(late *modelNode, congestedCount int) {
+	for range 50 {
+		for index, node := range h.nodeList {
+			report := &protocol.LatencyReport{IsCongested: index < congestedCount}
+			for _, peer := range h.nodeList {
+				latency := &protocol.PeerLatency{NodeId: peer.id, LatencyUs: 1000}
+				if peer != node && (peer == late || node == late) {
+					latency.LatencyUs = 500_000
+				}
+				report.Peers = append(report.Peers, latency)
+			}
+			h.leader.HandleNodeMessage(h.now, node.id, &protocol.NodeMessage{LatencyReport: report})
+		}
+		h.runFor(200 * time.Millisecond)
+	}
+}
+
 func TestLateLinksMakeNoNodeSlowWhileMostNodesAreCongested(t *testing.T) {
 	for congestedCount, expectsVerdict := range map[int]bool{1: true, 2: false} {
 		h := newHarness(t, defaultOptions, 3, 3, 6)
 		late := h.nodeList[0]
-		for range 50 {
-			for index, node := range h.nodeList {
-				report := &protocol.LatencyReport{IsCongested: index < congestedCount}
-				for _, peer := range h.nodeList {
-					latency := &protocol.PeerLatency{NodeId: peer.id, LatencyUs: 1000}
-					if peer != node && (peer == late || node == late) {
-						latency.LatencyUs = 500_000
-					}
-					report.Peers = append(report.Peers, latency)
-				}
-				h.leader.HandleNodeMessage(h.now, node.id, &protocol.NodeMessage{LatencyReport: report})
-			}
-			h.runFor(200 * time.Millisecond)
-		}
+		h.reportLateLinks(late, congestedCount)
 		if hasVerdict := h.state.Nodes[late.id].Slowness != nil; hasVerdict != expectsVerdict {
 			t.Errorf("congestedCount=%d: hasVerdict=%t, expected %t", congestedCount, hasVerdict, expectsVerdict)
 		}
+	}
+}
+
+func TestSlowMemberStaysForItsRack(t *testing.T) {
+	options := defaultOptions
+	options.RebuildDelay = time.Hour
+	h := newHarness(t, options, 4, 2, 12)
+	late := h.nodeList[0]
+	h.blocksCatchUp = true // Model primaries would add an excluded copy back.
+	h.reportLateLinks(late, 0)
+	removedCount, retainedCount := 0, len(h.state.Nodes[late.id].GetSlowness().GetRetainedShardIds())
+	for shard := range h.state.IterateShards {
+		racks := map[string]bool{}
+		for _, member := range shard.InSync {
+			racks[h.state.Nodes[member.NodeId].Rack] = true
+		}
+		if len(racks) < 2 {
+			t.Errorf("shard={%v}, expected members in two racks", shard)
+		}
+		if len(shard.Recovering) > 0 {
+			removedCount++
+		}
+	}
+	if removedCount == 0 || retainedCount == 0 {
+		t.Errorf("removedCount=%d and retainedCount=%d, expected both above 0", removedCount, retainedCount)
 	}
 }

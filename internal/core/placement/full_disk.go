@@ -20,14 +20,15 @@ func (p *Planner) planFullMemberRemoval(plan *Plan, shard *protocol.Shard) bool 
 	}
 	isRemaining := func(member *protocol.Copy) bool {
 		node := p.nodes[member.NodeId]
-		return p.state.IsCopyStarted(member) && node.condition.IsHealthy && p.checkSpace(node, 1)
+		return p.state.IsCopyStarted(member) && node.condition.IsHealthy && p.checkSpace(node, 1, 0)
 	}
-	if !cluster.HasSpareCopy(shard, isRemaining) || p.leavesOneRack(shard, isRemaining) || !p.canReplaceFullMember(shard) {
+	if !cluster.HasSpareCopy(shard, isRemaining) || p.state.NeedsRackOfNode(shard, shard.InSync[index].NodeId, isRemaining) || !p.canReplaceFullMember(shard) {
 		return false
 	}
 	placement := &protocol.Placement{ShardId: shard.Id, ConfigVersion: shard.ConfigVersion}
 	if fullID := shard.InSync[index].Id; fullID != shard.PrimaryCopyId {
 		placement.FailedCopyIds = []protocol.CopyID{fullID}
+		p.reserveReplacementSpace(shard)
 	} else if successor := p.findHandoffTarget(shard); successor != nil {
 		p.CountNewPrimary(shard.Id, successor.NodeId)
 		placement.SuccessorCopyId = successor.Id
@@ -38,20 +39,40 @@ func (p *Planner) planFullMemberRemoval(plan *Plan, shard *protocol.Shard) bool 
 	return true
 }
 
-// leavesOneRack reports whether the members are in several racks, and those for which isRemaining holds in only one.
-func (p *Planner) leavesOneRack(shard *protocol.Shard, isRemaining func(*protocol.Copy) bool) bool {
-	var memberNodes, remainingNodes []*nodeEntry
-	for _, member := range shard.InSync {
-		if memberNodes = append(memberNodes, p.nodes[member.NodeId]); isRemaining(member) {
-			remainingNodes = append(remainingNodes, p.nodes[member.NodeId])
-		}
-	}
-	return countDistinctRacks(remainingNodes) < min(2, countDistinctRacks(memberNodes), int(shard.TargetCopyCount))
-}
-
 // canReplaceFullMember reports whether a node with space is receiving a copy of the shard, or could. A size of at
 // least 1 makes a small copy require a disk report too.
 func (p *Planner) canReplaceFullMember(shard *protocol.Shard) bool {
 	hasSpace := func(node *nodeEntry) bool { return node.disk.GetAvailableSize() > 0 }
 	return slices.ContainsFunc(p.shards[shard.Id].receivers, hasSpace) || p.findEventualTarget(shard, max(1, p.getCopySize(shard))) != nil
+}
+
+// reservation is the space that the replacement of a removed member needs, until its recovery is planned.
+type reservation struct {
+	node *nodeEntry
+	size int64
+}
+
+// reserveReplacementSpace does nothing if the shard has a receiver, whose space checkSpace counts already.
+func (p *Planner) reserveReplacementSpace(shard *protocol.Shard) {
+	entry, size := p.shards[shard.Id], p.getCopySize(shard)
+	if len(entry.receivers) > 0 || size == 0 {
+		return
+	}
+	if target := p.findEventualTarget(shard, size); target != nil {
+		entry.reservation = reservation{target, AddGrowthMargin(size)}
+		target.reservedSize += entry.reservation.size
+	}
+}
+
+func (e *shardEntry) releaseReservation() {
+	if e.reservation.node != nil {
+		e.reservation.node.reservedSize -= e.reservation.size
+		e.reservation = reservation{}
+	}
+}
+
+// hasRemovedFullMember reports whether the shard lacks a member, and has a recovering copy on a full disk.
+func (p *Planner) hasRemovedFullMember(shard *protocol.Shard) bool {
+	return len(shard.InSync) < int(shard.TargetCopyCount) &&
+		slices.ContainsFunc(shard.Recovering, func(recovering *protocol.Copy) bool { return p.nodes[recovering.NodeId].condition.IsDiskFull })
 }

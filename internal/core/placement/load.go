@@ -26,6 +26,10 @@ type nodeEntry struct {
 	// disk is nil until the node's first report. hasRefusedCopy is set if a copy has not fit since the latest one.
 	disk           *protocol.DiskReport
 	hasRefusedCopy bool
+	// reservedSize is the sum of the shards' reservations on the node.
+	reservedSize int64
+	// unreportedSize is what the latest disk report lacks of the copies that have become members since.
+	unreportedSize int64
 }
 
 func (n *nodeEntry) acceptsCopies() bool {
@@ -88,6 +92,8 @@ type shardEntry struct {
 	// moveSource is the node whose copy a rebalancing move replaces. A new leader does not know it,
 	// and cancels the move.
 	moveSource *nodeEntry
+	// reservation is recomputed by each repair pass, so a new leader restores it.
+	reservation reservation
 }
 
 // countShard replaces the shard's contribution with that of shard, which may be a planned
@@ -95,6 +101,11 @@ type shardEntry struct {
 func (p *Planner) countShard(id protocol.ShardID, shard *protocol.Shard) {
 	entry := p.shards[id]
 	entry.addContribution(-1)
+	for _, member := range shard.GetInSync() {
+		if node := p.nodes[member.NodeId]; slices.Contains(entry.receivers, node) {
+			node.unreportedSize += max(0, p.getCopySize(shard)-node.disk.GetCopySizes()[member.Id])
+		}
+	}
 	for _, node := range entry.holders {
 		delete(node.shards, id)
 	}
@@ -172,6 +183,21 @@ type targetQuery struct {
 	maxIncomingCount int
 	// size is the copy's bytes, or zero if it is small or unknown.
 	size int64
+	// The copy may use ownReservation, and with ignoresReservations those of other shards.
+	ownReservation      reservation
+	ignoresReservations bool
+}
+
+// getReservedSize returns the bytes on node that the new copy must leave to other shards.
+func (q *targetQuery) getReservedSize(node *nodeEntry) int64 {
+	switch {
+	case q.ignoresReservations:
+		return 0
+	case node == q.ownReservation.node:
+		return node.reservedSize - q.ownReservation.size
+	default:
+		return node.reservedSize
+	}
 }
 
 func containsRack(nodes []*nodeEntry, rack string) bool {
@@ -216,7 +242,7 @@ func (p *Planner) findTarget(query targetQuery) *nodeEntry {
 		if leastConflict == 0 && best != nil && query.index.compareCopyLoads(node, best) >= 0 {
 			continue
 		}
-		if !node.acceptsCopies() || node.condition.IsSlow && !query.allowsSlowNode || slices.Contains(query.excluded, node) || !p.checkSpace(node, query.size) {
+		if !node.acceptsCopies() || node.condition.IsSlow && !query.allowsSlowNode || slices.Contains(query.excluded, node) || !p.checkSpace(node, query.size, query.getReservedSize(node)) {
 			continue
 		}
 		conflict := getRackConflict(node, query.retainedNodes)

@@ -159,6 +159,7 @@ func (p *Planner) RefreshShard(id protocol.ShardID) {
 		delete(p.shards, id)
 	}
 	if shard == nil || p.isSettled(shard) {
+		entry.releaseReservation()
 		delete(p.unsettledShards, id)
 	} else {
 		p.unsettledShards[id] = true

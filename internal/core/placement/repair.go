@@ -26,8 +26,12 @@ func (p *Planner) planRepairs(plan *Plan, isBusy func(protocol.ShardID) bool) {
 		case shard.PrimaryCopyId == 0:
 			doneCount = p.planInitialRound(plan, p.listQueuedUnplacedShards(isBusy))
 		case p.state.IsPrimaryAvailable(shard) && p.shards[shard.Id].primary.condition.IsUp:
+			p.shards[shard.Id].releaseReservation()
 			if !p.planFullMemberRemoval(plan, shard) {
 				p.planShardRepair(plan, shard)
+				if p.hasRemovedFullMember(shard) {
+					p.reserveReplacementSpace(shard)
+				}
 			}
 			checkCount++
 		}
@@ -192,6 +196,7 @@ func (p *Planner) findRepairTarget(shard *protocol.Shard, copies copySummary, ma
 	query := targetQuery{
 		index: entry.index, excluded: entry.holders, retainedNodes: copies.retainedNodes,
 		allowsSharedRack: p.allowsRepairInSharedRack(shard, copies), maxIncomingCount: maxIncomingCount, size: size,
+		ownReservation: entry.reservation, ignoresReservations: copies.usableCount < int(shard.MinInSyncCopies),
 	}
 	target := p.findTarget(query)
 	if target != nil || copies.usableCount >= int(shard.TargetCopyCount) && !slices.ContainsFunc(entry.holders, (*nodeEntry).isDraining) {

@@ -21,7 +21,7 @@ func (p *Planner) SetDiskReport(id protocol.NodeID, report *protocol.DiskReport)
 		p.requestPasses()
 	}
 	p.needsRepairPass = p.needsRepairPass || node.isReceiving()
-	node.disk, node.hasRefusedCopy = report, false
+	node.disk, node.hasRefusedCopy, node.unreportedSize = report, false, 0
 }
 
 // getCopySize returns the size of the shard's primary copy, or zero if it is small or unknown.
@@ -32,12 +32,12 @@ func (p *Planner) getCopySize(shard *protocol.Shard) int64 {
 	return 0
 }
 
-// checkSpace reports whether a new copy of size bytes fits on the node, beside those that it is receiving.
-func (p *Planner) checkSpace(node *nodeEntry, size int64) bool {
+// checkSpace reports whether a new copy of size bytes fits on the node, beside reservedSize and the copies that it is receiving.
+func (p *Planner) checkSpace(node *nodeEntry, size, reservedSize int64) bool {
 	if size == 0 {
 		return true
 	}
-	neededSize := AddGrowthMargin(size)
+	neededSize := AddGrowthMargin(size) + reservedSize + node.unreportedSize
 	if node.isReceiving() {
 		for id := range node.shards {
 			neededSize += p.getMissingSize(p.state.GetShard(id), node)

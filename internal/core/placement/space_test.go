@@ -97,3 +97,60 @@ func TestFullMemberStaysForItsRackAndBeforeFinalization(t *testing.T) {
 		}
 	}
 }
+
+func TestRemovalOfAFullMemberReservesSpaceForItsReplacement(t *testing.T) {
+	// Node 1 is full. Node 4 shares its rack, and has space for two of its six copies.
+	const shardCount, expectedCount = 6, 2
+	options := placement.Options{MaxRecoveriesPerNode: 4}
+	f := newFixture(t, options, 4, 3)
+	f.applyChanges(clustertest.BuildIndexCreation("scans", shardCount, 2))
+	sizes := map[protocol.CopyID]int64{}
+	for id := protocol.ShardID(1); id <= shardCount; id++ {
+		f.applyPlacements(&protocol.Placement{ShardId: id, ConfigVersion: 1, InitialNodeIds: []protocol.NodeID{2, 3, 1}})
+		sizes[f.state.GetShard(id).PrimaryCopyId] = testCopySize
+	}
+	f.state.ClusterVersion = cluster.Version4
+	requireCounts := func(step string, needsRebuild bool, expectedReplacementCount int) {
+		t.Helper()
+		f.planner.SetNodeCondition(1, placement.NodeCondition{IsUp: true, IsDiskFull: true, NeedsRebuild: needsRebuild})
+		for id := protocol.NodeID(2); id <= 4; id++ {
+			f.planner.SetNodeCondition(id, placement.NodeCondition{IsUp: true, IsHealthy: true, AcceptsPrimaries: true})
+			f.planner.SetDiskReport(id, &protocol.DiskReport{AvailableSize: expectedCount * placement.AddGrowthMargin(testCopySize), CopySizes: sizes})
+		}
+		for range 3 {
+			if placements := f.buildPlan(false).Placements; len(placements) > 0 {
+				f.applyPlacements(placements...)
+			}
+		}
+		removedCount, replacementCount := 0, 0
+		for shard := range f.state.IterateShards {
+			if len(shard.InSync) == 3 {
+				continue
+			}
+			removedCount++
+			replacementCount += len(shard.Recovering) - 1
+			if !needsRebuild && f.planner.LacksSpaceForCopy(shard) {
+				t.Errorf("%s: LacksSpaceForCopy is true for shard={%v}", step, shard)
+			}
+		}
+		if removedCount != expectedCount || replacementCount != expectedReplacementCount {
+			t.Fatalf("%s: removedCount=%d and replacementCount=%d, expected %d and %d", step, removedCount, replacementCount, expectedCount, expectedReplacementCount)
+		}
+	}
+	requireCounts("after the disk filled", false, 0)
+	f.planner = placement.NewPlanner(options, f.state)
+	requireCounts("after a leader change", false, 0)
+	requireCounts("after the rebuild delay", true, expectedCount)
+
+	// The replacements join before node 4 reports the space that they took.
+	for shard := range f.state.IterateShards {
+		if change := clustertest.BuildShardChange(f.state, shard, func(listed *protocol.Copy) bool { return listed.NodeId == 4 }); len(change.Additions) > 0 {
+			f.applyChanges(&protocol.Change{Operation: &protocol.Change_ChangeShard{ChangeShard: change}})
+		}
+	}
+	for _, step := range f.buildPlan(false).Placements {
+		if len(step.FailedCopyIds)+len(step.AddedNodeIds) > 0 {
+			t.Errorf("placement={%v} after the replacements joined, expected only dropped copies", step)
+		}
+	}
+}

@@ -1,9 +1,11 @@
 package monitoring
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,7 +18,11 @@ import (
 // staleCopyTimeout bounds the wait for a node to drop a copy that its shard no longer lists.
 const staleCopyTimeout = 5 * time.Second
 
+// diskCheckInterval is the time between checks of the disk of a copy that is catching up.
+const diskCheckInterval = time.Second
+
 var (
+	errDiskFull    = errors.New("its disk is full; free space, or repeat the request once the copy is rebuilt elsewhere")
 	errNodeDown    = errors.New("it is down, and its disk may hold deleted documents; start it, or run `syncset remove-node` and wipe its disk")
 	errCopiesMoved = errors.New("it received a copy during the erasure; repeat the request")
 )
@@ -90,7 +96,7 @@ func (e *nodeErasure) eraseNode(ctx context.Context) error {
 			_, err = retryQuery(ctx, func() (any, error) { return nil, e.catalog.EraseLog(ctx, e.node.Id) })
 			return err
 		}
-		if time.Now().After(deadline) || !timeutil.SleepFor(ctx, retryInterval) {
+		if errors.Is(err, errDiskFull) || time.Now().After(deadline) || !timeutil.SleepFor(ctx, retryInterval) {
 			return err
 		}
 	}
@@ -106,12 +112,30 @@ func (e *nodeErasure) mergeStaleCopies(ctx context.Context) error {
 		case shard.FindCopy(stale.Copy) == nil:
 			return fmt.Errorf("it still has copy %d of shard id %d, which is no longer listed; repeat the request once the cluster is green", stale.Copy, stale.Shard)
 		}
-		if err := e.catalog.WaitForForceMerge(ctx, e.node.Id, stale.Copy, e.mergeSeqNos[stale.Shard]); err != nil {
+		if err := e.waitForStaleCopy(ctx, stale.Copy, e.mergeSeqNos[stale.Shard]); err != nil {
 			return fmt.Errorf("copy %d of shard id %d is catching up: %w", stale.Copy, stale.Shard, err)
 		}
 		e.mergedCopies[stale.Copy] = true
 	}
 	return err
+}
+
+// waitForStaleCopy fails with errDiskFull if the copy has not applied seqNo and its disk is full, since it then receives no entries.
+func (e *nodeErasure) waitForStaleCopy(ctx context.Context, copyID protocol.CopyID, seqNo uint64) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	lacksEntry := func(stored service.CopyReport) bool { return stored.Copy == copyID && stored.AppliedSeqNo < seqNo }
+	go func() {
+		for timeutil.SleepFor(ctx, diskCheckInterval) {
+			if report, err := e.catalog.GetNodeReport(ctx, e.node.Id); err == nil && report.IsDiskFull && slices.ContainsFunc(report.Copies, lacksEntry) {
+				cancel(errDiskFull)
+			}
+		}
+	}()
+	if err := e.catalog.WaitForForceMerge(ctx, e.node.Id, copyID, seqNo); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	return nil
 }
 
 func (e *nodeErasure) checkNoCopyArrived(ctx context.Context) error {
