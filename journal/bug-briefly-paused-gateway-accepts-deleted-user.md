@@ -9,3 +9,6 @@
 **Test.** `TestRevocationOutlastsAnUndetectedPauseOfAGateway`.
 
 **Cost.** Such a request takes 300 ms longer, also for a batch of users. Creating users is unchanged.
+
+**Effect on the endpoint test.** A login may be ordered from the start of any unacknowledged change, so the longer changes made about 30 claims concurrent, and the search for an order ended at its timeout in 5 of 5 runs.
+The workload and the timeout are unchanged. The checker now drops an observation whose interval contains that of an equal one, which cannot change the verdict. `TestOnlyImpliedObservationsAreRemoved` covers that.

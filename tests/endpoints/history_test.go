@@ -21,6 +21,8 @@ type transition[State any] func(state *State) bool
 type claim[State any] struct {
 	response response
 	apply    transition[State]
+	// observation, unless empty, is equal for claims with the same condition and no effect.
+	observation string
 }
 
 // history holds the claims about one object, which starts in the zero State.
@@ -35,13 +37,16 @@ type history[State comparable] struct {
 
 // recordClaim requires apply to hold at some moment of the request. After an unknown outcome it may hold at any later moment, or never.
 func (h *history[State]) recordClaim(r response, apply transition[State]) {
-	operation := porcupine.Operation{Input: claim[State]{r, apply}, Call: int64(r.callTime), Return: int64(r.returnTime)}
+	h.recordObservation(r, "", apply)
+}
+
+func (h *history[State]) recordObservation(r response, observation string, apply transition[State]) {
+	operation := porcupine.Operation{Input: claim[State]{r, apply, observation}, Call: int64(r.callTime), Return: int64(r.returnTime)}
 	if r.outcome == outcomeUnknown {
 		operation.Return = math.MaxInt64
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	operation.Metadata = len(h.operations)
 	h.operations = append(h.operations, operation)
 }
 
@@ -61,8 +66,25 @@ func (h *history[State]) applyClaim(state, input, _ any) (successors []any) {
 	return successors
 }
 
+// removeImpliedObservations drops each observation whose interval contains that of an equal one, beside which it can
+// always be ordered. The verdict is the same, but the search is exponential in the number of concurrent claims.
+func (h *history[State]) removeImpliedObservations() {
+	slices.SortStableFunc(h.operations, func(left, right porcupine.Operation) int { return cmp.Compare(left.Return, right.Return) })
+	var remaining []porcupine.Operation
+	latestCallTimes := map[string]int64{}
+	for _, operation := range h.operations {
+		observation := operation.Input.(claim[State]).observation
+		if callTime, exists := latestCallTimes[observation]; observation == "" || !exists || operation.Call > callTime {
+			latestCallTimes[observation], operation.Metadata = operation.Call, len(remaining)
+			remaining = append(remaining, operation)
+		}
+	}
+	h.operations = remaining
+}
+
 // checkLinearizability returns an error with the requests around the first claim that no order explains.
 func (h *history[State]) checkLinearizability() error {
+	h.removeImpliedObservations()
 	model := porcupine.NondeterministicModel{Init: func() []any { return []any{*new(State)} }, Step: h.applyClaim}
 	result, info := porcupine.CheckOperationsVerbose(model.ToModel(), h.operations, testcluster.WaitTimeout)
 	if result == porcupine.Ok {
@@ -130,5 +152,19 @@ func recordDeletion(h *register, r response, missingOutcome string) {
 		h.recordClaim(r, storeToken(0))
 	} else if !r.isRefused() {
 		h.recordClaim(r, expectToken(0))
+	}
+}
+
+func TestOnlyImpliedObservationsAreRemoved(t *testing.T) {
+	for _, lastCallTime := range []time.Duration{0, 40} {
+		var h register
+		h.recordClaim(response{callTime: 20, returnTime: 30}, storeToken(1))
+		for i := range time.Duration(100) {
+			h.recordObservation(response{returnTime: 10 + i}, "has 0", expectToken(0))
+		}
+		h.recordObservation(response{callTime: lastCallTime, returnTime: 50}, "has 0", expectToken(0))
+		if err, isStale := h.checkLinearizability(), lastCallTime > 30; (err != nil) != isStale {
+			t.Errorf("lastCallTime=%v: got error %v, isStale=%t", lastCallTime, err, isStale)
+		}
 	}
 }

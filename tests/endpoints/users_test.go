@@ -83,7 +83,7 @@ func (s *userScenario) listUsers(w *worker) {
 	r, token := w.send("GET /_syncset/users", "").allowStaleState(), int64(0)
 	_, _ = fmt.Sscanf(r.Get(`#(name=="`+s.user.name+`").grants.0`).Str, "read:granted-%d", &token) // A missing user leaves zero.
 	if r.expectOutcome("200") {
-		s.user.recordClaim(r, expectToken(token))
+		s.user.recordObservation(r, fmt.Sprint("has ", token), expectToken(token))
 	}
 }
 
@@ -119,10 +119,10 @@ func (s *userScenario) logIn(w *worker) {
 	}
 	for i, r := range s.sendAs(w, target, token, fmt.Sprintf("GET /granted-%d/_doc/1", token), fmt.Sprintf("DELETE /granted-%d/_doc/1", token), "GET /granted-0/_doc/1") {
 		if r.expectOutcome([]string{indexMissing, "403 security_exception"}[min(i, 1)], unauthorized) {
-			s.user.recordClaim(r.extendBackward(earliest), expectToken(token))
+			s.user.recordObservation(r.extendBackward(earliest), fmt.Sprint("has ", token), expectToken(token))
 		} else if strings.HasPrefix(r.outcome, "401") {
 			r.refreshTime = max(r.refreshTime, earliest.callTime)
-			s.user.recordClaim(r.allowStaleState(), func(state *int64) bool { return *state != token })
+			s.user.recordObservation(r.allowStaleState(), fmt.Sprint("lacks ", token), func(state *int64) bool { return *state != token })
 		}
 	}
 }
