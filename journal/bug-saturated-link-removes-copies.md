@@ -1,4 +1,4 @@
-# Uploads that saturated the links got healthy copies removed
+# Uploads that saturated the links got healthy copies removed (open in part)
 
 **Found by** [simulations in unreleased work](fixes-from-unreleased-work.md#saturated-links), and reproduced on real processes by a model-run test.
 Three nodes with 120 shards each received at most 40 Mbit/s, and 48 clients uploaded batches of 400 kB. Copies were removed within 3 s in every run, also on `99148f8`.
@@ -20,3 +20,5 @@ Other runs under such load lost nodes in the same second in separate clusters, s
 
 **Cost.** During saturation, and for 10 s after it, writes wait up to 6 s instead of 0.6 s for a replica, or [3 s if the primary reaches it on no path](bug-congestion-delays-partition-failover.md). A node with a narrow link keeps its roles meanwhile. Heavy packet loss can look like saturation.
 A queue of frames that each arrive within 50 ms is not noticed.
+
+**What remains.** A later test still saw removals in 3 of 30 runs, at load averages of 40 to 110. `tests/knownbugs/testdata/gaps/saturated-link-removes-copies/repro.py` is expected to fail in such runs.
