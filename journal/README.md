@@ -5,10 +5,11 @@ The [manual](../README.md#documentation) describes the product today.
 
 ## Bugs
 
-Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The README lists [the open ones](../README.md#known-issues). The files `test-of-AREA-fixes.md`, `second-test-of-AREA-fixes.md` and `third-test-of-AREA-fixes.md` record model-run attempts to break the fixes.
+Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The README lists [the open ones](../README.md#known-issues). The files `test-of-AREA-fixes.md`, also with an ordinal in front, record model-run attempts to break the fixes.
 
 - [Bugs that the unreleased work had found](fixes-from-unreleased-work.md)
 - [What the fixes cost](cost-of-the-fixes.md)
+- [Variants of the scripts that showed the bugs](variants-of-the-scripts.md)
 - [Contradictions between documents](contradictions.md)
 - [Loosened checks of the simulator](restored-simulator-checks.md)
 - [Loosened checks on real processes](restored-checks.md)

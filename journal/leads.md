@@ -10,7 +10,7 @@ Model-run tests of that release left leads: suspicions that were seen once, or o
 | Replication | A peer's 128 MiB send queue can overflow | Not tried | It needs over 32 saturated shards on one shaped link |
 | Replication | `latestAttempts` grows with each gateway process | Only read | It still does, by tens of bytes per process until the node restarts. The entry fences late attempts |
 | Replication | An idle shard stayed yellow | Not tried | The note names no trigger |
-| Control plane | A leader with syncs of 900 ms stays the leader, unreported | Reproduced, [**open**](bug-slow-leader-disk-delays-failover.md) | "No problems", and a failover of 3.7 s. With a slow follower it took 0.18 s |
+| Control plane | A leader with syncs of 900 ms stays the leader, unreported | Reproduced and [fixed](bug-slow-leader-disk-delays-failover.md) | "No problems", and a failover of 3.7 s. With a slow follower it took 0.18 s |
 | Control plane | Health was green 2 s after two of three nodes died | Reproduced, unchanged | 2.15 s, and 0.08 s for one node. It is the deliberate, bounded wait while most nodes are silent |
 | Control plane | `handleWelcome` keeps `refusedSince` across an outage | Reproduced and [fixed](bug-refusal-timeout-spans-outage.md) | A moved node exited |
 | Control plane | The metadata limit does not count users | Reproduced and [fixed](bug-users-exceed-snapshot-frame.md) | With a snapshot of 71 MiB, a replaced controller never joined |
@@ -20,7 +20,7 @@ Model-run tests of that release left leads: suspicions that were seen once, or o
 | Control plane | A controller in a crash loop delays every failover | Reproduced, unchanged | One run each, for a killed and a paused node: 0.20 and 1.18 s with a restart every 150 ms, 0.24 and 0.23 s with one every 500 ms, and 0.07 to 0.18 s without |
 | Slow nodes | A rack loss beside a slow link stalled writes for 6 to 9 s | Not tried | The test machine's kernel has no `prio` qdisc |
 | Slow nodes | A copy that cannot keep up is never added back | Only read | The guarantees state this [limit](contradictions.md) |
-| Slow nodes | A new leader restarts the rebuild delay | Reproduced and [fixed](bug-elections-postpone-rebuild.md) for a node that is down | A controller in a crash loop prevented every rebuild. It is **open** for a slow or full node |
+| Slow nodes | A new leader restarts the rebuild delay | Reproduced and [fixed](bug-elections-postpone-rebuild.md) for a node that is down | A controller in a crash loop prevented every rebuild. A full node's copies now move without that delay. For a slow node, a new leader still restarts it, as the architecture says |
 | Slow nodes | Healthy nodes were excluded | Not tried | It needs packet loss on every link |
 | Storage | A lost segment goes unnoticed while a new copy's catalog entry waits | Reproduced and [fixed](bug-lost-segment-of-new-copy.md) | Only in a unit test. A copy that was added in the last second is not covered |
 | Storage | `verify` reads through the page cache | Only read | Not tried. Only the log uses direct I/O |
@@ -51,7 +51,7 @@ Model-run tests of that release left leads: suspicions that were seen once, or o
 | Backups | A proxy's bare 404 counts as corruption | Reproduced and [fixed](bug-bare-404-deletes-inherited-files.md) | It also deleted files of a running snapshot |
 | Backups | Range reads do not check for 206 | Reproduced and [fixed](bug-range-read-ignores-status.md) | |
 | Backups | A policy can delete a snapshot that another cluster restores | Only read | Not tried. The manual says that a cluster orders only its own deletions and restores |
-| Backups | A restore stays red on one node's small disk | Reproduced once, **open** | A shard of 81 MB and a disk of 48 MB: red after 90 s, although two nodes had space. `status` names the cause. Not repeated after [a related fix](bug-restore-waits-for-one-node.md) |
+| Backups | A restore stays red on one node's small disk | Reproduced and [fixed](bug-restore-waits-for-small-disk.md) | A shard of 81 MB and a disk of 48 MB stayed red, although two nodes had space |
 | Backups | A misspelled read-only `base_path` registers | Reproduced and [fixed](bug-misspelled-base-path-registers.md) | |
 | Backups | A version 3 template restores into a version 2 cluster | Reproduced and [fixed](bug-restored-template-needs-later-version.md) | |
 | Backups | A run repeats when daylight saving time ends | Reproduced and [fixed](bug-daylight-saving-skips-snapshot.md) | The repetition was not tried on processes; `TestComputeNextTime` covers it |

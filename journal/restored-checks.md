@@ -65,3 +65,8 @@ Each test was seen to fail without its fix.
 | The row cache's first increment | `TestViewGetsNoRowOfNewerTables`, which runs the steps of a commit itself |
 | `isRebuildUrgent` | `TestRebuildIsUrgentOnlyWhileItsShardRefusesWrites` |
 | A cloned cluster's gateway | `TestGatewayOfACloneDoesNotDialTheOriginal` |
+
+## A fuzz test that failed by chance
+
+`FuzzReceiveFrame` failed once in CI, on a `FrameRelayedWithGrants`. The test expected the whole payload, as it did in `99148f8`, but that kind's grants precede the messages and are removed by design.
+It now expects exactly the bytes after the grants, and has such a frame as a seed.

@@ -2,6 +2,7 @@ package dataplane
 
 import (
 	"bytes"
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -171,12 +172,17 @@ func FuzzReceiveFrame(f *testing.F) {
 	f.Add(BuildFrame(FrameMessages, 0, (&protocol.AttemptReply{}).AppendTo((&protocol.AppendReply{}).AppendTo((&protocol.Append{}).AppendTo(nil)))))
 	f.Add([]byte{byte(FrameMessages)})
 	f.Add([]byte{})
+	f.Add(BuildFrame(FrameRelayedWithGrants, 3, make([]byte, 4)))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		nodes := newTestNodes(canReachAll)
 		nodes[2].Send(1, encoded)
 		for _, frame := range nodes[1].received {
-			if frame.From == 2 && frame.Kind != FrameProbe && !bytes.Equal(frame.Payload, encoded[frameHeaderSize:]) {
-				t.Fatalf("Payload=%x, expected %x", frame.Payload, encoded[frameHeaderSize:])
+			expected := encoded[frameHeaderSize:]
+			if FrameKind(encoded[0]) == FrameRelayedWithGrants {
+				expected = expected[4+binary.LittleEndian.Uint32(expected):]
+			}
+			if frame.From == 2 && frame.Kind != FrameProbe && !bytes.Equal(frame.Payload, expected) {
+				t.Fatalf("Payload=%x, expected %x", frame.Payload, expected)
 			}
 		}
 		nodes[1].runIteration(0)
