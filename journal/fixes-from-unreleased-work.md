@@ -27,11 +27,11 @@ Commit `79917b8` has a standby site and speed work that are not released. Its jo
 | A copy that cannot keep up is never added back | Yes | Already known, as a lead |
 | A leader with a slow disk or network stays the leader | Yes | Already known, as a lead |
 | Healthy nodes get slow verdicts; connecting clients get a node evicted | Yes | Already known |
-| Saturated links look like faults: healthy copies are removed, and do not return under that load | Shown | [Removals fixed](bug-saturated-link-removes-copies.md) |
+| Saturated links look like faults: healthy copies are removed, and do not return under that load | Shown | [Most removals fixed; **open** in part](bug-saturated-link-removes-copies.md) |
 | A leader that is being cut off evicts a healthy rack | Shown | [Fixed](bug-cut-off-leader-evicts-rack.md) |
 | A restarted node reports a stalled disk for under a second | Unknown | **Open**, without a known cause. It showed after one of about 30 restarts with 1,000 or 2,000 copies under load, on a disk that other tests shared. In the 26 later ones, a build that records which check fires saw none. It costs time and no write |
 | A policy's run that is abandoned as it starts is listed as `FAILED` | Shown | [Fixed](bug-abandoned-policy-run-is-failed.md) |
-| Each failing copy of a restore replaces the index's failure once a minute, and nothing clears it before the restore ends | Read | **Open.** That work's fix adds a field to the state |
+| Each failing copy of a restore replaces the index's failure once a minute, and nothing clears it before the restore ends | Shown | [Fixed](bug-restore-failure-outlasts-cause.md) |
 | Cut-off gateways cause elections while the leader pauses | Shown | [Fixed](bug-cut-off-gateway-causes-elections.md) |
 | 1,000 starting gateways delay a node's restart | Read | **Open.** It costs time. That work's fix is part of its new distribution |
 | Bulk uploads stay at their smallest window during a slowdown with another cause | Read | Not a bug: it is the throttle's design, which a test requires |
@@ -47,5 +47,5 @@ Commit `79917b8` has a standby site and speed work that are not released. Its jo
 
 All four tests in that work's `tests/simulation/saturation_test.go` fail on `99148f8`, once the simulator has their `frameByteTime`. In three, a saturated node is called slow and 120 or more copies are removed. No write is lost.
 
-Its fix was not ported, because it weakens three documented rules. A primary waits up to nine times `--failure-timeout` for a replica, a recovering copy can slow its shard's writes, and a busy node that is late is not called slow.
+Its fix was not ported whole, because it weakens three documented rules. A primary waits up to nine times `--failure-timeout` for a replica, a recovering copy can slow its shard's writes, and a busy node that is late is not called slow.
 That work measured waits of 8.7 s with it. [A smaller fix](bug-saturated-link-removes-copies.md) has the first and the third change.
