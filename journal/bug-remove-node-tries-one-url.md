@@ -4,8 +4,8 @@ A model-run test of operations found it. The command failed with 400 although `-
 
 **Cause.** A node refuses its own removal, and the client changes nodes only after a 503 or a connection error.
 
-**Fix.** The command tries the next URL after a 400, which changes nothing. This also works with nodes of earlier releases.
+**Fix.** The command tries the next URL after that refusal, which changes nothing. This also works with nodes of earlier releases.
 
 **Test.** `TestRemoveNodeTriesTheNextURL`. It failed without the fix.
 
-**Cost.** A removal that is refused for another reason is sent once to each URL.
+**Regression.** At first it did so after every 400, which [hid other reasons](bug-remove-node-hides-refusal.md).

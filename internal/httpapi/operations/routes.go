@@ -12,6 +12,9 @@ import (
 	"syncset/internal/httpapi/rest"
 )
 
+// OwnRemovalAdvice ends the reason with which a node of any release refuses its own removal. remove-node recognizes it.
+const OwnRemovalAdvice = "send the request to another node"
+
 type handlers struct {
 	catalog *catalog.IndexResolver
 }
@@ -49,7 +52,7 @@ func (h *handlers) newChangeHandler(buildRequest func(*rest.Call, *cluster.State
 			return err
 		}
 		if request.GetRemoveNode() == h.catalog.GetNodeID() {
-			return rest.NewArgumentError("a node stops when it is removed, and cannot confirm that; send the request to another node")
+			return rest.NewArgumentError("a node stops when it is removed, and cannot confirm that; %s", OwnRemovalAdvice)
 		}
 		if _, err := h.catalog.SendAdminRequest(call.GetDeadline(), request); err != nil {
 			return err

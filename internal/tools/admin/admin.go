@@ -61,11 +61,11 @@ func (o Operator) WaitUntilDrained(ctx context.Context, name string, onProgress 
 }
 
 // RemoveNode deletes a drained or dead node from the cluster. A running node then exits. That node refuses its
-// own removal with status 400, which changes nothing, so the request then goes to the next URL.
+// own removal, which changes nothing, so the request then goes to the next URL.
 func (o Operator) RemoveNode(ctx context.Context, name string) (err error) {
 	for range o.Client.GetEndpoints() {
 		err = o.Client.SendJSON(ctx, http.MethodDelete, "/_syncset/nodes/"+url.PathEscape(name), nil, nil)
-		if refusal, isRefusal := errors.AsType[*client.StatusError](err); !isRefusal || refusal.StatusCode != http.StatusBadRequest {
+		if refusal, isRefusal := errors.AsType[*client.StatusError](err); !isRefusal || !strings.Contains(refusal.Reason, operations.OwnRemovalAdvice) {
 			break
 		}
 		o.Client.LeaveEndpoint(o.Client.GetEndpointIndex())

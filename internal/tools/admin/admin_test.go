@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -58,6 +59,24 @@ func TestRemoveNodeTriesTheNextURL(t *testing.T) {
 		testutil.RequireNoError(t, err)
 		if err := (Operator{httpClient}).RemoveNode(t.Context(), "node1"); (err == nil) != expectsSuccess {
 			t.Errorf("urlCount=%d gives err=%v, expectsSuccess=%t", urlCount, err, expectsSuccess)
+		}
+	}
+}
+
+func TestRemoveNodeReturnsTheReasonOfAnotherRefusal(t *testing.T) {
+	var urls []string
+	for _, reason := range []string{"drain it before removing it", "send the request to another node"} {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			http.Error(writer, reason, http.StatusBadRequest)
+		}))
+		defer server.Close()
+		urls = append(urls, server.URL)
+	}
+	for _, orderedURLs := range [][]string{urls, {urls[1], urls[0]}} {
+		httpClient, err := client.New(client.Options{URLs: orderedURLs})
+		testutil.RequireNoError(t, err)
+		if err := (Operator{httpClient}).RemoveNode(t.Context(), "node1"); err == nil || !strings.Contains(err.Error(), "drain it") {
+			t.Errorf("urls=%q give err=%v, expected the refusal of %s", orderedURLs, err, urls[0])
 		}
 	}
 }
