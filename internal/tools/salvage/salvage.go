@@ -148,12 +148,13 @@ func (s *sorter) writeNewestVersions(output io.Writer) (documentCount int, err e
 	for iterator.Last(); iterator.Valid() && s.ctx.Err() == nil; {
 		key, line = append(key[:0], iterator.Key()[:len(iterator.Key())-keySuffixSize]...), append(line[:0], iterator.Value()...)
 		keySuffix = append(keySuffix[:0], iterator.Key()[len(key):]...)
-		for laterTerm := uint64(0); iterator.Valid() && bytes.HasPrefix(iterator.Key(), key); iterator.Prev() {
+		for laterTerm, hasSeenKeptCopy := uint64(0), false; iterator.Valid() && bytes.HasPrefix(iterator.Key(), key); iterator.Prev() {
 			term := binary.BigEndian.Uint64(iterator.Key()[len(key):])
-			if s.timeline.startsHistoryBetween(term, laterTerm) && hasLaterTimestamp(iterator.Value(), line) {
+			isKept := s.timeline.isKeptSinceRecovery(binary.BigEndian.Uint64(iterator.Key()[len(iterator.Key())-8:]))
+			if (s.timeline.startsHistoryBetween(term, laterTerm) || isKept && !hasSeenKeptCopy) && hasLaterTimestamp(iterator.Value(), line) {
 				keySuffix, line = append(keySuffix[:0], iterator.Key()[len(key):]...), append(line[:0], iterator.Value()...)
 			}
-			laterTerm = term
+			laterTerm, hasSeenKeptCopy = term, hasSeenKeptCopy || isKept
 		}
 		if len(line) > 0 {
 			term, copyID := binary.BigEndian.Uint64(keySuffix), binary.BigEndian.Uint64(keySuffix[keySuffixSize-8:])

@@ -220,3 +220,30 @@ func TestHigherTimestampOfAnEarlierHistoryWins(t *testing.T) {
 	requireNoError(t, e.Close())
 	assertVersions(timestamp, timestamp+2, 1) // As in an import, no version replaces a later tombstone.
 }
+
+func TestHigherTimestampOfAKeptCopyWinsOverTheFollowedHistory(t *testing.T) {
+	const timestamp, recoveryTerm, keptCopyID = 1_800_000_000_000, 1 << 26, 1
+	directory := t.TempDir()
+	e := openEngine(t, directory)
+	for copyID, versions := range map[protocol.CopyID][]uint64{keptCopyID: {timestamp + 1, timestamp, 9}, recoveryTerm: {timestamp, timestamp + 2, 1}} {
+		e.CreateCopy(testShard, copyID)
+		for i, version := range versions {
+			e.Apply(copyID, []protocol.Entry{{Position: protocol.Position{Term: min(copyID+1, 3), SeqNo: uint64(i + 1)}, Operation: protocol.OperationCreate,
+				Key: protocol.NewKey("", fmt.Sprint(i)), Version: version, Source: []byte("{}")}})
+		}
+	}
+	requireNoError(t, e.Close())
+	// A copy that is not kept is only outdated, so the lower version was forced.
+	for lastKeptCopyID, expected := range map[protocol.CopyID][]uint64{0: {timestamp, timestamp + 2, 1}, keptCopyID: {timestamp + 1, timestamp + 2, 1}} {
+		saveState(t, directory, &protocol.StateDelta{
+			Shards:         []*protocol.Shard{{Id: testShard, HistoryId: recoveryTerm, LastKeptCopyId: lastKeptCopyID}},
+			IdentifierGaps: []*protocol.IdentifierGap{{FirstNewId: recoveryTerm}},
+		})
+		lines, _ := exportLines(t, directory)
+		if !slices.EqualFunc(lines, expected, func(line string, version uint64) bool {
+			return strings.Contains(line, fmt.Sprintf(`"_version":%d,`, version))
+		}) {
+			t.Errorf("lastKeptCopyID=%d: the lines are %q, expected the versions %d", lastKeptCopyID, lines, expected)
+		}
+	}
+}

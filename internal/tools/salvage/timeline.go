@@ -28,6 +28,8 @@ type timeline struct {
 	recoveryTerm uint64
 	// firstTermEnds has the highest seq_no of term 1 that was read of each copy.
 	firstTermEnds map[protocol.CopyID]uint64
+	// savedShards has the shard's record in each directory's saved state.
+	savedShards []*protocol.Shard
 }
 
 func (t *timeline) addPosition(copyID protocol.CopyID, position protocol.Position) {
@@ -48,7 +50,7 @@ func (t *timeline) readSavedState(dataDirectory string, shardID protocol.ShardID
 	}
 	for _, shard := range snapshot.Shards {
 		if shard.Id == shardID {
-			t.historyIDs = append(t.historyIDs, shard.HistoryId)
+			t.historyIDs, t.savedShards = append(t.historyIDs, shard.HistoryId), append(t.savedShards, shard)
 		}
 	}
 	for _, gap := range snapshot.IdentifierGaps {
@@ -68,6 +70,12 @@ func (t *timeline) appendPositionLimit(line []byte, copyID protocol.CopyID, term
 	// The recovery may have followed another history, and no disk records where that diverged. Only term 1
 	// has the same primary in all histories, so only the copy's entries of that term are known to be common.
 	return fmt.Appendf(line, `,"_max_primary_term":1,"_max_seq_no":%d`, max(-1, int64(t.firstTermEnds[copyID])-protocol.FirstWriteSeqNo))
+}
+
+// isKeptSinceRecovery reports whether copyID may have a history that the recovery rejected. Its positions are then
+// not comparable with those of the copy that its node has received since.
+func (t *timeline) isKeptSinceRecovery(copyID protocol.CopyID) bool {
+	return copyID < t.recoveryTerm && slices.ContainsFunc(t.savedShards, func(shard *protocol.Shard) bool { return shard.IsCopyKept(copyID) })
 }
 
 func (t *timeline) startsHistoryBetween(earlierTerm, laterTerm uint64) bool {
