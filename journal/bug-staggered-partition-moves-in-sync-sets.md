@@ -10,4 +10,4 @@
 
 **Tests.** `TestDownNodesThatReachAnotherVoterCountTowardASilentMajority` and `TestCutOffLeaderPostponesTheRequestsOfPrimaries`.
 
-**Cost.** If some nodes are down and the leader loses others, so that it hears a minority, the verdict and the removals come 1.8 s later. That requires a node that searches for a leader.
+**Cost.** If some nodes are down and the leader loses others, so that it hears a minority, the verdict and the removals come 1.8 s later. That requires a node that searches for a leader, and [does not reach this one](bug-election-counts-dead-nodes-as-cut-off.md).

@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,25 +35,15 @@ type reachabilityHistory struct {
 // the nodes that this leader hears. Raft alone keeps a leader for as long as the other controllers hear it.
 func (l *leadership) transferIfUnreachable(probes []memberProbe, history *reachabilityHistory) {
 	sessionCount, nodeCount := l.countActiveSessions()
-	var successor *wire.Member
-	var syncLatency time.Duration
-	highestCount, maxQueryCount := sessionCount, 0
-	for _, probe := range probes {
-		if !l.canLead(probe) {
-			continue
-		}
-		maxQueryCount = max(maxQueryCount, int(probe.Status.SearchingNodeCount))
-		// Refused nodes ask for a leader too.
-		if searchingCount := min(int(probe.Status.SearchingNodeCount), nodeCount-sessionCount); searchingCount > highestCount {
-			successor, highestCount, syncLatency = probe.member, searchingCount, probe.Status.GetSyncLatency()
-		}
-	}
+	candidates := slices.DeleteFunc(slices.Clone(probes), func(probe memberProbe) bool { return !l.canLead(probe) })
+	ownQueryCount := l.controller.countSearchingNodes()
+	successor, highestCount, syncLatency := chooseMostQueriedVoter(candidates, sessionCount, nodeCount)
 	l.updateMachine(func(now time.Duration) {
-		l.machine.SetSearchingNodeCount(now, maxQueryCount)
+		l.machine.SetSearchingNodeCount(now, countCutOffNodes(candidates, ownQueryCount))
 		l.machine.SetTransferPending(now, successor != nil)
 	})
 	now := time.Since(l.startTime)
-	if successor == nil || sessionCount > history.sessionCount || highestCount <= l.controller.countSearchingNodes() {
+	if successor == nil || sessionCount > history.sessionCount || highestCount <= ownQueryCount {
 		history.progressTime = now
 	}
 	history.sessionCount = sessionCount
@@ -65,6 +57,31 @@ func (l *leadership) transferIfUnreachable(probes []memberProbe, history *reacha
 		"successor", successor.GetName(), "session_count", sessionCount, "searching_node_count", highestCount, "error", err)
 	// The transfer stays pending, since an entry that declares the nodes down would make the successor's log outdated.
 	timeutil.SleepFor(l.ctx, suspensionDuration)
+}
+
+// chooseMostQueriedVoter returns a nil successor unless more than sessionCount nodes ask a candidate for a leader.
+// Among equal candidates it prefers the fastest disk, since a slow one needs suspendElections.
+func chooseMostQueriedVoter(candidates []memberProbe, sessionCount, nodeCount int) (successor *wire.Member, highestCount int, syncLatency time.Duration) {
+	highestCount = sessionCount
+	for _, probe := range candidates {
+		// Refused nodes ask for a leader too.
+		searchingCount, latency := min(int(probe.Status.SearchingNodeCount), nodeCount-sessionCount), probe.Status.GetSyncLatency()
+		// A latency of zero is unknown, for example while the disk hangs.
+		isFaster := successor != nil && cmp.Or(latency, wire.SlowSyncLatency) < cmp.Or(syncLatency, wire.SlowSyncLatency)
+		if searchingCount > highestCount || searchingCount == highestCount && isFaster {
+			successor, highestCount, syncLatency = probe.member, searchingCount, latency
+		}
+	}
+	return successor, highestCount, syncLatency
+}
+
+// countCutOffNodes returns by how many the nodes that ask a candidate for a leader exceed the ownQueryCount nodes that
+// ask this leader. In an election, every node asks every controller.
+func countCutOffNodes(candidates []memberProbe, ownQueryCount int) (nodeCount int) {
+	for _, probe := range candidates {
+		nodeCount = max(nodeCount, int(probe.Status.SearchingNodeCount)-ownQueryCount)
+	}
+	return nodeCount
 }
 
 // canLead reports whether probe shows another voter without a problem.

@@ -88,7 +88,7 @@ type Detector struct {
 	massSilenceEndTime time.Duration
 	// isTransferPending means that more nodes reach another controller than this leader.
 	isTransferPending bool
-	// searchingNodeCount is the highest number of nodes that ask another voter for a leader.
+	// searchingNodeCount is the highest number of nodes that ask another voter for a leader, but not this one.
 	searchingNodeCount int
 	isCutOff           bool
 	// lastMassSilenceTime is when most nodes were last silent.

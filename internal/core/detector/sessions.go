@@ -160,7 +160,7 @@ func (d *Detector) SetTransferPending(isPending bool) {
 	d.isTransferPending = isPending
 }
 
-// SetSearchingNodeCount reports the highest number of nodes that ask another voter for a leader.
+// SetSearchingNodeCount reports the highest number of nodes that ask another voter for a leader, but not this one.
 func (d *Detector) SetSearchingNodeCount(nodeCount int) {
 	d.searchingNodeCount = nodeCount
 }

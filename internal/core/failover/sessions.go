@@ -26,7 +26,7 @@ func (l *Leader) SetTransferPending(now time.Duration, isPending bool) {
 	l.detector.SetTransferPending(isPending)
 }
 
-// SetSearchingNodeCount reports the highest number of nodes that ask another voter for a leader.
+// SetSearchingNodeCount reports the highest number of nodes that ask another voter for a leader, but not this one.
 func (l *Leader) SetSearchingNodeCount(now time.Duration, nodeCount int) {
 	l.advanceClock(now)
 	l.detector.SetSearchingNodeCount(nodeCount)
