@@ -278,6 +278,11 @@ func (d *Detector) InheritDowntime(node protocol.NodeID, downtime time.Duration)
 	}
 }
 
+// HasNodeReturnedWithin reports whether a node has come up in the last period. At a leader's start, all have.
+func (d *Detector) HasNodeReturnedWithin(period time.Duration) bool {
+	return slices.ContainsFunc(d.monitorList, func(monitor *NodeMonitor) bool { return d.now-monitor.returnTime < period })
+}
+
 // GetRemainingRebuildDelay returns the time until an unhealthy node's status gets NeedsRebuild.
 func (d *Detector) GetRemainingRebuildDelay(monitor *NodeMonitor) time.Duration {
 	return monitor.lastHealthyTime + d.options.RebuildDelay - d.now

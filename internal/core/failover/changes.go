@@ -2,10 +2,14 @@ package failover
 
 import (
 	"slices"
+	"time"
 
 	"syncset/internal/core/invariant"
 	"syncset/internal/core/protocol"
 )
+
+// firstDiskReportTimeout bounds the wait of a full member's shard for disk reports, which nodes send every second.
+const firstDiskReportTimeout = 3 * time.Second
 
 // queueShardChange keeps the latest change of each shard's primary.
 func (l *Leader) queueShardChange(node protocol.NodeID, change *protocol.ShardChange) {
@@ -130,6 +134,7 @@ func (l *Leader) collectShardChanges() (changes []*protocol.Change) {
 	clear(l.restartShards)
 
 	isUnplannable := func(id protocol.ShardID) bool { return isBusy(id) || l.catalog.isUnpublished(id) }
+	l.planner.SetExpectsDiskReports(l.detector.HasNodeReturnedWithin(firstDiskReportTimeout))
 	plan := l.planner.BuildPlan(isUnplannable, len(changes) == 0 && l.allowsBalancing())
 	for _, placement := range plan.Placements {
 		if l.awaitsSavedIncarnation(placement) {

@@ -204,6 +204,43 @@ func TestFullMemberIsRemovedOnlyIfOtherDisksHaveSpace(t *testing.T) {
 	}
 }
 
+func TestNewLeaderKeepsTheSpaceOfAFullMembersReplacement(t *testing.T) {
+	// Node 1 is full. Node 4 shares its rack, and has space for one of its six copies.
+	const copySize = 1000
+	options := defaultOptions
+	options.RebuildDelay = time.Hour
+	for firstIndex := range 6 {
+		h := newHarness(t, options, 6, 3, 12)
+		h.blocksCatchUp = true
+		h.nodes[1].health = &protocol.NodeHealth{IsDiskFull: true}
+		for leaderCount := 1; leaderCount <= 2; leaderCount++ {
+			h.electLeader()
+			h.connectNodes(h.nodeList...)
+			for index := range 30 {
+				node := h.nodeList[(firstIndex+index)%len(h.nodeList)]
+				report := &protocol.DiskReport{AvailableSize: 100 * copySize, CopySizes: map[protocol.CopyID]int64{}}
+				if node.id == 4 {
+					report.AvailableSize = 2 * copySize
+				}
+				for shard := range h.state.IterateShards {
+					for _, member := range shard.InSync {
+						report.CopySizes[member.Id] = copySize
+					}
+				}
+				h.leader.HandleNodeMessage(h.now, node.id, &protocol.NodeMessage{DiskReport: report})
+				h.runFor(150 * time.Millisecond)
+			}
+			recoveringCount := 0
+			for shard := range h.state.IterateShards {
+				recoveringCount += len(shard.Recovering)
+			}
+			if recoveringCount != 1 {
+				t.Fatalf("firstIndex=%d, leaderCount=%d: recoveringCount=%d, expected 1", firstIndex, leaderCount, recoveringCount)
+			}
+		}
+	}
+}
+
 func TestCopiesLeaveAFullDiskWhileARackIsDown(t *testing.T) {
 	options := defaultOptions
 	options.RebuildDelay = 2 * time.Second

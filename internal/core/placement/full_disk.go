@@ -15,7 +15,7 @@ const versionFullMemberRemoval = cluster.Version4
 // would cost a copy and release almost no write. It reports whether it has planned a step.
 func (p *Planner) planFullMemberRemoval(plan *Plan, shard *protocol.Shard) bool {
 	index := slices.IndexFunc(shard.InSync, func(member *protocol.Copy) bool { return p.nodes[member.NodeId].condition.IsDiskFull })
-	if index < 0 || shard.IsRestoring || !p.state.HasVersion(versionFullMemberRemoval) {
+	if index < 0 || shard.IsRestoring || !p.state.HasVersion(versionFullMemberRemoval) || p.awaitsDiskReports() {
 		return false
 	}
 	isRemaining := func(member *protocol.Copy) bool {

@@ -66,6 +66,8 @@ type Planner struct {
 	unsettledShards map[protocol.ShardID]bool
 	// rackCount counts the racks that have a node, up or not, that is neither draining nor replaced.
 	rackCount int
+	// expectsDiskReports bounds the wait of awaitsDiskReports.
+	expectsDiskReports bool
 
 	// A change requests a new pass, which starts when the queue of the current pass is empty.
 	repairQueue, balanceQueue         []protocol.ShardID

@@ -176,6 +176,8 @@ func (p *Planner) planNewCopies(shard *protocol.Shard, copies copySummary) (node
 		} else if targetCount := int(shard.TargetCopyCount); len(copies.retainedNodes) >= targetCount &&
 			countDistinctRacks(copies.retainedNodes) >= min(targetCount, p.rackCount) {
 			return nodeIDs
+		} else if entry.moveSource != nil && entry.moveSource.condition.IsDiskFull && p.awaitsDiskReports() {
+			return nodeIDs
 		}
 		if entry.primary.outgoingCount >= recoveryLimit {
 			return nodeIDs

@@ -20,8 +20,22 @@ func (p *Planner) SetDiskReport(id protocol.NodeID, report *protocol.DiskReport)
 	if node.hasRefusedCopy {
 		p.requestPasses()
 	}
-	p.needsRepairPass = p.needsRepairPass || node.isReceiving()
+	p.needsRepairPass = p.needsRepairPass || node.isReceiving() || node.disk == nil
 	node.disk, node.hasRefusedCopy, node.unreportedSize = report, false, 0
+}
+
+// SetExpectsDiskReports says whether a node's first disk report may still be on its way.
+func (p *Planner) SetExpectsDiskReports(expectsReports bool) {
+	p.needsRepairPass = p.needsRepairPass || p.awaitsDiskReports() && !expectsReports
+	p.expectsDiskReports = expectsReports
+}
+
+// awaitsDiskReports reports whether a working node has sent this leader no disk report yet. Its primaries' copies then
+// seem to need no space, and their shards have no reservations.
+func (p *Planner) awaitsDiskReports() bool {
+	return p.expectsDiskReports && slices.ContainsFunc(p.nodeList, func(node *nodeEntry) bool {
+		return node.disk == nil && (node.condition.IsHealthy || node.condition.IsDiskFull)
+	})
 }
 
 // getCopySize returns the size of the shard's primary copy, or zero if it is small or unknown.
