@@ -12,6 +12,8 @@ preference, because the later, lower version may be a repair.
 
 **Test.** `TestHigherTimestampOfAKeptCopyWinsOverTheFollowedHistory`, seen to fail without the fix.
 
+**Cost.** If the followed history has repaired a wrong timestamp that the kept copy still has, the import stores that again, as it does from the kept copy alone.
+
 **Open.** With other versions, the record with the higher position is still written. If that is the followed history's, the import keeps the same document as it would otherwise, but lists no conflict.
 To see the other write, also salvage the node before it joins, and compare the files.
 
