@@ -1,6 +1,6 @@
 # `recover-cluster` misses a divergence that ended before its nodes saved their state
 
-**Found by** a model-run test of the fixes. It is open, and `99148f8` has it too. It needs controllers with old disks, which is outside the fault model, and is a case of [an earlier fix's limit](bug-recovery-misses-longer-fork.md).
+**Found by** a model-run test of the fixes. It is open, and `99148f8` has it too. It needs controllers with old disks, which is outside the fault model, and is a case that [an earlier fix](bug-recovery-misses-longer-fork.md) misses.
 
 A primary had three members removed, acknowledged 10 writes with the fourth, and both crashed at once. The three continued under an old controller disk, and wrote 30 documents.
 `recover-cluster` exited with 0 and without `--accept-data-loss`. The 10 writes were missing, and their copies were not marked as kept. If the crash is 3 s later, it names the divergence.

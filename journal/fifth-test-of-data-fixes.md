@@ -13,8 +13,8 @@ A model-run test of about 30 minutes on real processes, with `ba7de9f` and `9914
 
 ## What held
 
-- **Diverged histories,** with random writes, deletions, failovers and timestamps, checked against a model after the fix above. In 24 runs with a reported divergence, the import undid no write of the followed history and kept
-  every higher timestamp. In 5 of them it rejected lines without a conflict. In 7 further runs the recovery reported no divergence.
+- **Diverged histories,** with random writes, deletions, failovers and timestamps, checked against a model after the fix above. In 67 runs with a reported divergence, the import undid no write of the followed history and kept
+  every higher timestamp. In 12 of them it rejected lines without a conflict. In 21 further runs the recovery reported no divergence.
 - **A restored original,** with imports from a newer snapshot. Only the writes after the restore were rejected, which `ba7de9f` overwrote.
 - **A new node** with a new index, a drain or more replicas, and then a power cut and empty controllers. The recovery named it in 8 of 8 runs.
 - **The example consumer,** in about 400 rounds with restores and kills between its requests, and 3 purges. Its rows were right whenever it exited with 0. Rounds that ended with `recreated` were restarted.
