@@ -12,3 +12,5 @@ The message does not tell them from real conflicts with later writes.
 
 **No small fix.** Applying the limit only if the recovery saw a divergence would miss a diverged node that was down, which looks the same as this case. No fix was attempted.
 A node that has both its kept copy and a new one could prove that a stored record is common, from an equal position and source in both.
+
+**Test.** `tests/knownbugs/testdata/gaps/missing-copy-import-rejects-updates/repro.py` is expected to fail.

@@ -9,3 +9,5 @@ A primary had three members removed, acknowledged 10 writes with the fourth, and
 
 **No fix was attempted.** The logs do prove it: the copy has committed entries of term 1 beyond the start of the chosen copy's term 2. A `CopyReport` would need the starts of its terms.
 Until then, copy the data directories of nodes that may have diverged before the recovery, and run `salvage` on those copies.
+
+**Test.** `tests/knownbugs/testdata/gaps/recovery-misses-short-divergence/repro.py` is expected to fail.

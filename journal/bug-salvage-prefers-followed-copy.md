@@ -18,3 +18,5 @@ preference, because the later, lower version may be a repair.
 To see the other write, also salvage the node before it joins, and compare the files.
 
 **Rejected.** Skipping the node's current copy would lose data when that copy is the one to salvage, and an old kept copy was never discarded. Two lines per key would make the import's result depend on their order.
+
+**Test.** `tests/knownbugs/testdata/gaps/salvage-prefers-followed-copy/repro.py` is expected to fail.

@@ -10,3 +10,5 @@ Without the entry, or without the restarts, a leader is elected within seconds.
 **Workaround.** Stop the controller whose packets are dropped. The others then have a leader within a second.
 
 **Not attempted.** Four healthy controllers can recover without the fifth, as the workaround shows, so a recovery that makes no progress could be repeated without that answer. That changes a rule that protects against old disks, and there was no time to test it.
+
+**Test.** `tests/knownbugs/testdata/gaps/stalled-controller-prevents-election/repro.py` is expected to fail.

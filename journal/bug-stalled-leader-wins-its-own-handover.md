@@ -11,3 +11,5 @@
 **Not attempted,** for lack of time to test it. A suspension would [delay other failovers](bug-handover-prefers-slow-successor.md). The leader could instead continue the cycle after the last successor, and retry after 10 s until it has tried each voter.
 
 **What to do.** Repair the path, or stop that controller until then.
+
+**Test.** `tests/knownbugs/testdata/gaps/stalled-leader-wins-its-own-handover/repro.py` is expected to fail.
