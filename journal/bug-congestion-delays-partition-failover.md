@@ -20,3 +20,5 @@ Three nodes lost 2% of their packets under writes of 100 kB, which counts as con
 
 **What remains.** Within 10 s of congestion, such a failover takes over 3 s, against 1 to 2 s on `ba7de9f`. The runs are too few to show whether this fix makes removals under saturation more frequent.
 The timeout on `ba7de9f` has [another cause](fourth-test-of-failover-fixes.md).
+
+**Cost.** Nothing on the request path. Under saturation, a replica that is silent on every path for 3 s is removed, where it had 6 s.

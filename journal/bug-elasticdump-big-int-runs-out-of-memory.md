@@ -7,4 +7,5 @@ It is an unreleased consequence of [the streamed pages](bug-elasticdump-size-tru
 
 **Why it is not fixed.** A request shows neither `--support-big-int` nor `--size`. With shorter pages, `--size` silently falls short again. This failure is visible and loses nothing, so the streamed pages stay.
 
-**Not listed as a known issue.** The server returns the page that the client asked for, and the client's own parser fails on it. The changelog has the step for those who relied on the smaller pages.
+**Open.** The server returns the page that the client asked for, but this dump worked with `99148f8`. The changelog has the step for those who relied on the smaller pages.
+`tests/knownbugs/testdata/gaps/elasticdump-big-int-runs-out-of-memory/repro.py` is expected to fail.

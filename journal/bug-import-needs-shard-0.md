@@ -8,3 +8,5 @@ also in an index that was never restored. That would have hit the import of a sa
 **Fix.** `HEAD` on the export returns the headers from the cluster state alone. `size=0` was rejected, because its empty page would look like the end of an export. The 405 of an earlier release counts as no restore.
 
 **Test.** `TestImportNeedsOnlyTheShardsOfItsLines`, seen to fail without the fix.
+
+**Cost.** One new method on an existing path. The `HEAD` request replaces a page read, and other requests are unchanged.

@@ -11,3 +11,5 @@ The manual's second import replaced `delivered` by the snapshot's `in transit`, 
 version 500, whereas the manual says that only a timestamp does. That document now has timestamps.
 
 **Limits.** Lines get no positions if the target was created again by a write, or descends from the snapshot's index through two restores and a snapshot between them. `--keep-existing` is safe in both cases.
+
+**Cost.** An export of a restored index searches the list of indices once more. Other requests are unchanged.

@@ -12,3 +12,5 @@ From then on, 7 of 20 writes through the first node got 503. With fsyncs of 100 
 `recover-cluster` named a node that had just joined in 6 of 6 runs, against 2 of 6 without any such save.
 
 **Limit.** A node with a hung disk confirms a new index without that save, as one with a full disk does. The recovery then depends on the other nodes' saves.
+
+**Cost.** After a join, each node saves the state once before it applies the next new shard or copy, which delays that by one sync, or by at most `--failure-timeout`.

@@ -8,3 +8,5 @@ said "send the request to another node" instead of "drain it before removing it"
 **Fix.** It continues only after a node's refusal of its own removal, which has the same text in the earlier releases.
 
 **Test.** `TestRemoveNodeReturnsTheReasonOfAnotherRefusal`, seen to fail without the fix.
+
+**Cost.** The command depends on the text of that one refusal. Servers are unchanged.

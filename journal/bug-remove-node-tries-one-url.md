@@ -9,3 +9,5 @@ A model-run test of operations found it. The command failed with 400 although `-
 **Test.** `TestRemoveNodeTriesTheNextURL`. It failed without the fix.
 
 **Regression.** At first it did so after every 400, which [hid other reasons](bug-remove-node-hides-refusal.md).
+
+**Cost.** At most one more request per URL. Servers are unchanged.

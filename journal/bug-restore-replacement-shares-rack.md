@@ -11,3 +11,5 @@
 **Remaining.** If every unused rack has refused, the copies can share a rack until the restore ends and one moves.
 
 **Test.** `TestReplacementAvoidsAUsedRackBesideARackWithoutAccess` fails without the fix.
+
+**Cost.** The leader counts refusals per rack when it replaces a restoring copy. Nothing changes on the request path.

@@ -21,6 +21,9 @@ For these, the stronger statement should become true, or be shown to be impossib
 | K15 | Acknowledging on two copies ends at `--rebuild-delay` | **Impossible** together with the promise that a slow node does not set its shards' speed: a copy that is slower than its shard's writes catches up only if they slow down. `min_in_sync_copies: 3` chooses that. The guarantees now say what the README said |
 | K16 | `--memory-budget` is the process's memory | **Impossible** together with the limit of 100,000 connections, which hold 2.9 GB under any budget. Counting them would refuse clients that `99148f8` serves. The help now says what the API page said |
 
+One more bound comes from a fix. A primary cannot both remove a failed replica after `--failure-timeout` and keep a healthy one whose replies queue behind uploads for longer: until a reply
+arrives, it sees the same in both cases. Removing healthy copies leaves acknowledged writes on fewer disks, so [it waits longer](bug-saturated-link-removes-copies.md) while it has evidence of saturation.
+
 ## Wording
 
 K8 (ids in tombstones), K9 (the end of an export), K10 (`/_syncset/live`, which needs no credentials and stays 200), K13 (`remove-node`), K17 (nginx tries one node), K18 (the order of restarts), K19 (`verify`),

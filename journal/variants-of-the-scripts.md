@@ -20,6 +20,18 @@ Three long variants were not run on `99148f8`, and the others used today's `exam
 | `feed-misses-reused-seq-no --flip`, with and without `--no-trim` | It needs a flipped bit to lose the last batch silently. That is [fixed](bug-last-log-batch.md): the only copy is reported as damaged, so the primary that the script waits for never comes. With an old disk as the cause of the loss, the script passes |
 | `recovery-undoes-admin-change --fault=eio --change=minimum` | It requires a 200, although its description also accepts a change that is not acknowledged. A node now saves a changed `min_in_sync_copies` before it acts on it, and exits if that write gets EIO. The client gets no response |
 
+## Replacements
+
+Each case that cannot finish, and each that follows the released manual (below), has a replacement that differs only as the table says. All six pass.
+
+| Script | Difference | On `99148f8` |
+|---|---|---|
+| `feed-misses-reused-seq-no --flip`, both forms | If the shard stays red, the feed must not answer 200. The runbook's `salvage`, `accept-data-loss` and `import` then cause the loss. The final check is unchanged | Shows the bug |
+| `recovery-undoes-admin-change --fault=eio --change=minimum` | A change without an acknowledgement is repeated on another node, and must then survive | Shows the bug |
+| `deleted-index-recovery-drops-newer`, with today's commands | `--replace-existing` | It has no such flag |
+| The same, with the released commands | Also passes if the import exits with 1 and names the line, as its description says | Shows the bug |
+| `wrong-deletes-recovery-alters-documents` | Today's `grep` and `import` instead of `jq` | It has no `--keep-existing` |
+
 ## Variants that pass with a red shard
 
 These scripts accept 503. In six variants, one copy is intact, yet the shard waits for an operator: `last-log-batch` with the fault on two of three copies (four variants) or on one of two, and
