@@ -21,4 +21,8 @@ the wire format. That was not built, because the import refuses with exit status
 **A second review** found that the bit would not suffice. The two files can be from different histories, whose versions start again, so a marked record would be replaced silently by an older line with a higher
 version. Each imported record would need its original position too. Listing older versions in a salvaged line does not help either: it cannot separate the two runs above, and a separate `salvage` lacks those versions.
 
+**Failed attempt.** A prototype listed the version and source of each earlier record of the key in the line, and the import replaced a stored document that equalled one of them. On real processes, the script passed.
+With the first import replaced by a client's write of the earlier source, the prototype overwrote that acknowledged write and did not list the line, whereas the current import rejects it. It was discarded.
+The comparison of positions that [works after a recovery](bug-missing-copy-import-rejects-updates.md) does not apply, because an import gives each record a new position.
+
 **Open.** `tests/knownbugs/testdata/gaps/second-salvage-import-is-rejected/repro.py` is expected to fail.

@@ -13,12 +13,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/tidwall/gjson"
 
-	"syncset/internal/core/document"
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine/storage"
 	"syncset/internal/httpapi/documents"
@@ -51,7 +50,7 @@ type quietLogger struct{ pebble.Logger }
 func (quietLogger) Infof(string, ...any) {}
 
 // Export writes the newest readable version of each document or tombstone in any of the shard's copies, in the format of the
-// export command. It changes nothing in dataDirectories.
+// export command. A key that two histories changed can have a line for each. It changes nothing in dataDirectories.
 func Export(ctx context.Context, dataDirectories []string, shard protocol.ShardID, output io.Writer) (result Result, err error) {
 	temporaryDirectory, err := os.MkdirTemp("", "syncset-salvage-")
 	if err != nil {
@@ -63,7 +62,9 @@ func Export(ctx context.Context, dataDirectories []string, shard protocol.ShardI
 		return result, err
 	}
 	defer database.Close()
-	s := &sorter{ctx: ctx, database: database, timeline: timeline{firstSeqNos: map[uint64]uint64{}, firstTermEnds: map[protocol.CopyID]uint64{}}}
+	s := &sorter{ctx: ctx, database: database, timeline: timeline{
+		firstSeqNos: map[uint64]uint64{}, firstTermEnds: map[protocol.CopyID]uint64{}, commonEnds: map[[2]protocol.CopyID]protocol.Position{},
+	}}
 	for _, directory := range dataDirectories {
 		if err := s.addCopies(directory, shard, &result); err != nil {
 			return result, err
@@ -138,36 +139,39 @@ func (s *sorter) addVersion(document *protocol.Document, suffix *logSuffix) {
 	s.err = s.database.Set(s.key, s.line, pebble.NoSync)
 }
 
-func (s *sorter) writeNewestVersions(output io.Writer) (documentCount int, err error) {
+// visitKeys calls visit with the records of each key, in descending order of position.
+func (s *sorter) visitKeys(visit func([]record)) error {
 	iterator, err := s.database.NewIter(nil)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	buffered := bufio.NewWriter(output)
-	var key, keySuffix, line []byte
-	for iterator.Last(); iterator.Valid() && s.ctx.Err() == nil; {
-		key, line = append(key[:0], iterator.Key()[:len(iterator.Key())-keySuffixSize]...), append(line[:0], iterator.Value()...)
-		keySuffix = append(keySuffix[:0], iterator.Key()[len(key):]...)
-		for laterTerm, hasSeenKeptCopy := uint64(0), false; iterator.Valid() && bytes.HasPrefix(iterator.Key(), key); iterator.Prev() {
-			term := binary.BigEndian.Uint64(iterator.Key()[len(key):])
-			isKept := s.timeline.isKeptSinceRecovery(binary.BigEndian.Uint64(iterator.Key()[len(iterator.Key())-8:]))
-			if (s.timeline.startsHistoryBetween(term, laterTerm) || isKept && !hasSeenKeptCopy) && hasLaterTimestamp(iterator.Value(), line) {
-				keySuffix, line = append(keySuffix[:0], iterator.Key()[len(key):]...), append(line[:0], iterator.Value()...)
-			}
-			laterTerm, hasSeenKeptCopy = term, hasSeenKeptCopy || isKept
-		}
-		if len(line) > 0 {
-			term, copyID := binary.BigEndian.Uint64(keySuffix), binary.BigEndian.Uint64(keySuffix[keySuffixSize-8:])
-			line = append(s.timeline.appendPositionLimit(bytes.TrimSuffix(line, []byte("}\n")), copyID, term), "}\n"...)
-			_, _ = buffered.Write(line) // Flush returns the error.
-			documentCount++
+	var key []byte
+	var records []record
+	for iterator.Last(); iterator.Valid() && s.ctx.Err() == nil; visit(records) {
+		key, records = append(key[:0], iterator.Key()[:len(iterator.Key())-keySuffixSize]...), records[:0]
+		for ; iterator.Valid() && bytes.HasPrefix(iterator.Key(), key); iterator.Prev() {
+			suffix := iterator.Key()[len(key):]
+			position := protocol.Position{Term: binary.BigEndian.Uint64(suffix), SeqNo: binary.BigEndian.Uint64(suffix[8:])}
+			records = append(records, record{position, binary.BigEndian.Uint64(suffix[16:]), string(iterator.Value())})
 		}
 	}
-	return documentCount, errors.Join(iterator.Close(), s.ctx.Err(), buffered.Flush())
+	return errors.Join(iterator.Close(), s.ctx.Err())
 }
 
-// hasLaterTimestamp applies the import's rule to two histories: the new one may have accepted a late write, because it lacked the newer version.
-func hasLaterTimestamp(oldHistoryLine, line []byte) bool {
-	version := gjson.GetBytes(line, "_version").Uint()
-	return version >= document.MinTimestampVersion && gjson.GetBytes(oldHistoryLine, "_version").Uint() > version && !gjson.GetBytes(line, "_deleted").Bool()
+func (s *sorter) writeNewestVersions(output io.Writer) (documentCount int, err error) {
+	if s.timeline.recoveryTerm != 0 {
+		if err := s.visitKeys(s.timeline.addCommonRecords); err != nil {
+			return 0, err
+		}
+	}
+	buffered := bufio.NewWriter(output)
+	err = s.visitKeys(func(records []record) {
+		for _, selected := range s.timeline.selectRecords(records) {
+			s.line = append(s.line[:0], strings.TrimSuffix(selected.line, "}\n")...)
+			s.line = append(s.timeline.appendPositionLimit(s.line, selected, records), "}\n"...)
+			_, _ = buffered.Write(s.line) // Flush returns the error.
+			documentCount++
+		}
+	})
+	return documentCount, errors.Join(err, buffered.Flush())
 }

@@ -28,6 +28,8 @@ type timeline struct {
 	recoveryTerm uint64
 	// firstTermEnds has the highest seq_no of term 1 that was read of each copy.
 	firstTermEnds map[protocol.CopyID]uint64
+	// commonEnds has the highest position at which both copies have an identical record.
+	commonEnds map[[2]protocol.CopyID]protocol.Position
 	// savedShards has the shard's record in each directory's saved state.
 	savedShards []*protocol.Shard
 }
@@ -61,15 +63,29 @@ func (t *timeline) readSavedState(dataDirectory string, shardID protocol.ShardID
 	return nil
 }
 
-// appendPositionLimit appends the JSON fields that name the last position that an import may replace with a record
-// of copyID and term. After an acceptance of data loss, versions do not tell which write is later.
-func (t *timeline) appendPositionLimit(line []byte, copyID protocol.CopyID, term uint64) []byte {
-	if term >= t.recoveryTerm {
-		return fmt.Appendf(line, `,"_max_primary_term":%d`, term)
+// appendPositionLimit appends the JSON fields that name the last position that an import may replace with selected,
+// which is one of the key's records. After an acceptance of data loss, versions do not tell which write is later.
+func (t *timeline) appendPositionLimit(line []byte, selected record, records []record) []byte {
+	if selected.Term >= t.recoveryTerm {
+		return fmt.Appendf(line, `,"_max_primary_term":%d`, selected.Term)
 	}
 	// The recovery may have followed another history, and no disk records where that diverged. Only term 1
 	// has the same primary in all histories, so only the copy's entries of that term are known to be common.
-	return fmt.Appendf(line, `,"_max_primary_term":1,"_max_seq_no":%d`, max(-1, int64(t.firstTermEnds[copyID])-protocol.FirstWriteSeqNo))
+	limit := protocol.Position{Term: 1, SeqNo: t.firstTermEnds[selected.copyID]}
+	// So is the followed history's last record of the key, if the copy has it too. commonEnds is no proof, so it permits no overwrite.
+	if index := slices.IndexFunc(records, func(r record) bool { return t.isFollowed(r.copyID) }); index >= 0 {
+		if followed := records[index]; followed.Term > 1 && followed.Compare(selected.Position) < 0 && hasRecord(records, selected.copyID, followed) {
+			limit = followed.Position
+		}
+	}
+	return fmt.Appendf(line, `,"_max_primary_term":%d,"_max_seq_no":%d`, limit.Term, max(-1, int64(limit.SeqNo)-protocol.FirstWriteSeqNo))
+}
+
+// isFollowed reports whether copyID has been in the shard's configuration since the last recovery. It is true if there was none.
+func (t *timeline) isFollowed(copyID protocol.CopyID) bool {
+	return copyID >= t.recoveryTerm || slices.ContainsFunc(t.savedShards, func(shard *protocol.Shard) bool {
+		return shard.PrimaryTerm >= t.recoveryTerm && shard.FindCopy(copyID) != nil
+	})
 }
 
 // isKeptSinceRecovery reports whether copyID may have a history that the recovery rejected. Its positions are then

@@ -112,6 +112,7 @@ func (m *importer) dispatchLines(ctx context.Context, input io.Reader, queues []
 		}
 		batches[queueIndex], batchSizes[queueIndex] = nil, 0
 	}
+	var previous record
 	for isFirstLine := true; ctx.Err() == nil; isFirstLine = false {
 		line, err := lines.readLine()
 		if err != nil && !errors.Is(err, errLineTooLong) {
@@ -139,6 +140,13 @@ func (m *importer) dispatchLines(ctx context.Context, input io.Reader, queues []
 			m.rejectLine(parsed.lineNumber, err)
 			continue
 		}
+		// `syncset salvage` writes consecutive lines for a key that two histories changed. No option chooses between them.
+		if parsed.maxPrimaryTerm != 0 && previous.maxPrimaryTerm != 0 && parsed.id == previous.id && parsed.routing == previous.routing {
+			m.rejectLine(parsed.lineNumber, fmt.Errorf("id %q has a conflicting write from another history on line %d; "+
+				"import the line that you prefer without the other, with --replace-existing", parsed.id, previous.lineNumber))
+			continue
+		}
+		previous = parsed
 		queueIndex := int(xxh3.HashString(parsed.id) % uint64(len(queues)))
 		batches[queueIndex] = append(batches[queueIndex], parsed)
 		if batchSizes[queueIndex] += len(line); batchSizes[queueIndex] >= maxBatchSize || len(batches[queueIndex]) == maxBatchRecordCount {
