@@ -1,13 +1,24 @@
-# `recover-cluster` misses a divergence that ended before its nodes saved their state
+# `recover-cluster` missed a divergence that ended before its nodes saved their state
 
-**Found by** a model-run test of the fixes. It is open, and `99148f8` has it too. It needs controllers with old disks, which is outside the fault model, and is a case that [an earlier fix](bug-recovery-misses-longer-fork.md) misses.
+**Found by** a model-run test of the fixes; `99148f8` has it too. It needs controllers with old disks, which is outside the fault model, and is a case that [an earlier fix](bug-recovery-misses-longer-fork.md) missed. It is **partly fixed**.
 
 A primary had three members removed, acknowledged 10 writes with the fourth, and both crashed at once. The three continued under an old controller disk, and wrote 30 documents.
 `recover-cluster` exited with 0 and without `--accept-data-loss`. The 10 writes were missing, and their copies were not marked as kept. If the crash is 3 s later, it names the divergence.
 
-**Cause.** A removal is saved lazily, so no saved state shows the first history. The check of the logs compares a copy's committed `seq_no` only with the end of the chosen log, which was longer.
+**Cause.** A removal is saved lazily, so no saved state shows the first history. The check of the logs compared a copy's committed `seq_no` only with the end of the chosen log, which was longer.
 
-**No fix was attempted.** The logs do prove it: the copy has committed entries of term 1 beyond the start of the chosen copy's term 2. A `CopyReport` would need the starts of its terms.
-Until then, copy the data directories of nodes that may have diverged before the recovery, and run `salvage` on those copies.
+**Fix.** Each copy remembers the starts of its last 16 terms, and reports them in `CopyReport.term_starts`. A copy that has committed a write at or after the start of a term that it lacks is named, and kept for `salvage`.
+Within one history a term starts after every committed entry, so uncommitted entries from a failover or a power cut never match. A restarted restore does discard committed no-ops, so no-ops and restoring shards do not count.
 
-**Test.** `tests/knownbugs/testdata/gaps/recovery-misses-short-divergence/repro.py` is expected to fail.
+**Tests.** `TestRecoveryReportsCommittedWritesThatALaterTermReplaces`, seen to fail without the check, and `TestRecoveryReportHasTheTermStartsOfTheCurrentLog`. The simulation now fails if a recovery reports a divergence;
+8,000 seeds with a recovery passed. So did 20 recoveries of real processes that were killed under load during failovers.
+
+**Cost.** A term comparison per appended entry, and up to 16 positions per copy. Earlier releases ignore the field.
+
+**Still open.**
+
+- The term starts are only in memory and in the unflushed log. If every copy of the followed history has flushed and restarted, the divergence is missed as before. That was run, and `tests/knownbugs/testdata/gaps/recovery-misses-short-divergence/repro.py` shows it.
+  A fix would store them in the engine's manifest or search the retained log. Neither was attempted.
+- A log records a commit only with its next append. A history whose only writes are its last batch leaves the same logs as a failover that discards unacknowledged writes.
+
+In these cases, copy the data directories of nodes that may have diverged before the recovery, and run `salvage` on those copies.

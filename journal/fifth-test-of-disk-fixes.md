@@ -32,7 +32,7 @@ Three clusters took 161,580 requests and 224 faults. The record did not pass.
 None was repeated, and their causes are not established.
 
 - `recover-cluster` refused eight times with all nodes running: "the in-sync copy on node n2 is missing", for two shards. Their index had been deleted seconds before a power cut on three nodes and the loss of all controller disks.
-  The node may have dropped its copies while the newest saved state still listed them. `--accept-data-loss` was not tried.
+  It was explained later: the index was being created again, and [the refusal is right](bug-recovery-refuses-after-creation.md).
 - After a power cut with 20,000 free bytes, a node exited three times with `replacement.tmp: no space left on device`. It had started 2 s before, and on a full disk 25 s before, so [its startup reserve](bug-second-start-on-full-disk-fails.md) may have been exhausted or not yet durable.
 - `_forcemerge` timed out repeatedly in two erasures in which a full disk gained space. By the code, a dropped replacement pins its primary's log for 30 s.
 - With four of eight nodes unable to read the repository, in three of four racks, 3 of 60 restored shards began in one rack. That is [the remaining case](bug-restore-replacement-shares-rack.md).

@@ -3,6 +3,7 @@ package simulation
 import (
 	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"syncset/internal/core/cluster"
@@ -86,6 +87,9 @@ func (w *world) recoverCluster() []string {
 		risks = append(risks, "node "+name+" has not reported")
 	}
 	w.writeTrace("cluster recovered from state version=%d with risks %q", w.collection.newestState.Version, risks)
+	if !w.checker.hasAcceptedDataLoss && slices.ContainsFunc(risks, func(risk string) bool { return strings.Contains(risk, "has diverged") }) {
+		reportViolation("P7", "recovery reports a divergence within one history: risks=%q", risks)
+	}
 	w.checker.checkRecovery(recovery.State, len(risks) > 0)
 	first := &consensusEntry{term: 1, state: recovery.State}
 	w.checker.consensusLog, w.checker.state, w.checker.leaderTerms = []*consensusEntry{first}, recovery.State, map[uint64]*controllerProcess{}

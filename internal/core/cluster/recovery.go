@@ -162,6 +162,9 @@ func (e *editor) recoverShard(shard *protocol.Shard, copies []reportedCopy, save
 		} else if len(intact) > 0 && stored.CommittedSeqNo > highest.SeqNo && !shard.IsCopyKept(stored.CopyId) {
 			risks = append(risks, fmt.Sprintf("the copy on node %s has committed seq_no %d, which the copy on node %s lacks although it ends in a later term, at %s",
 				stored.node.Name, stored.CommittedSeqNo, intact[0].node.Name, highest))
+		} else if start := findConflictingTermStart(shard, stored, intact); start != nil {
+			risks = append(risks, fmt.Sprintf("the copy on node %s has diverged: it has committed through seq_no %d by term %d, but term %d starts at seq_no %d in the copy on node %s",
+				stored.node.Name, stored.CommittedSeqNo, stored.LastTerm, start.Term, start.SeqNo, intact[0].node.Name))
 		}
 	}
 	// An empty copy is the shard's data only if nothing indicates that there was more.
@@ -173,6 +176,30 @@ func (e *editor) recoverShard(shard *protocol.Shard, copies []reportedCopy, save
 		e.assignCopies(shard, intact, savedTerm, hasAllNodes && len(risks) == 0)
 	}
 	return risks
+}
+
+// findConflictingTermStart returns the start of a term in the log of intact[0] that replaces committed writes of stored, or nil.
+// Within one history there is none, because a primary starts its term after every committed entry. A restarted restore
+// discards committed entries, but no write.
+func findConflictingTermStart(shard *protocol.Shard, stored reportedCopy, intact []reportedCopy) *protocol.TermStart {
+	if stored.IsDamaged || shard.IsRestoring || shard.IsCopyKept(stored.CopyId) {
+		return nil
+	}
+	lastWriteSeqNo := stored.CommittedSeqNo
+	for _, noop := range slices.Backward(stored.TermStarts) {
+		if noop.SeqNo == lastWriteSeqNo {
+			lastWriteSeqNo--
+		}
+	}
+	// Each copy that ends in the last term of intact[0] has a prefix of its log, and may know other term starts.
+	for _, other := range intact {
+		for _, start := range other.TermStarts {
+			if other.LastTerm == intact[0].LastTerm && start.Term > stored.LastTerm && start.SeqNo <= lastWriteSeqNo {
+				return start
+			}
+		}
+	}
+	return nil
 }
 
 // assignCopies makes intact[0] the primary. Copies that end in its last term have a prefix of its log, and catch

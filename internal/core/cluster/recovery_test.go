@@ -77,6 +77,64 @@ func TestRecoveryChoosesTheHighestIntactCopy(t *testing.T) {
 	}
 }
 
+// Copy 3 ends in term 1. Copies 1 and 2 have continued with term 2 from seq_no 11.
+func TestRecoveryReportsCommittedWritesThatALaterTermReplaces(t *testing.T) {
+	for name, test := range map[string]struct {
+		change       func(stale, highest *protocol.CopyReport)
+		isDivergence bool
+	}{
+		"uncommitted entries after a failover": {func(_, _ *protocol.CopyReport) {}, false},
+		"committed write":                      {func(stale, _ *protocol.CopyReport) { stale.CommittedSeqNo = 11 }, true},
+		"term start known to a replica only":   {func(stale, highest *protocol.CopyReport) { stale.CommittedSeqNo, highest.TermStarts = 11, nil }, true},
+		"write before the last two terms": {func(stale, highest *protocol.CopyReport) {
+			stale.CommittedSeqNo, highest.LastTerm = 11, 3
+			highest.TermStarts = append(highest.TermStarts, &protocol.TermStart{Term: 3, SeqNo: 40})
+		}, true},
+		"committed writes of the same term": {func(stale, _ *protocol.CopyReport) { stale.LastTerm, stale.CommittedSeqNo = 2, 20 }, false},
+		"no-op of a restarted restore": {func(stale, _ *protocol.CopyReport) {
+			stale.CommittedSeqNo, stale.TermStarts = 11, []*protocol.TermStart{{Term: 1, SeqNo: 11}}
+		}, false},
+		"term start that the highest copy lacks": {func(stale, highest *protocol.CopyReport) {
+			stale.CommittedSeqNo, highest.LastTerm, highest.TermStarts = 20, 3, []*protocol.TermStart{{Term: 3, SeqNo: 21}}
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			base := newFixture(t, 2).state
+			reports := buildReports(base)
+			for _, id := range []protocol.NodeID{1, 2} {
+				stored := reports[id].Copies[0]
+				stored.LastTerm, stored.LastSeqNo, stored.TermStarts = 2, 40, []*protocol.TermStart{{Term: 2, SeqNo: 11}}
+			}
+			stale := reports[3].Copies[0]
+			stale.LastSeqNo, stale.CommittedSeqNo = 20, 10
+			test.change(stale, reports[1].Copies[0])
+			recovery := cluster.RecoverState(base, reports, 0)
+			hasRisk := len(recovery.Risks) > 0
+			if hasRisk != test.isDivergence || hasRisk && !strings.Contains(recovery.Risks[0], "node3 has diverged") {
+				t.Errorf("risks=%q, expected isDivergence=%t for node3", recovery.Risks, test.isDivergence)
+			}
+			if isKept := recovery.State.GetShard(1).IsCopyKept(3); isKept != test.isDivergence {
+				t.Errorf("isKept=%t for copy 3, expected %t", isKept, test.isDivergence)
+			}
+		})
+	}
+}
+
+// These reports follow a power cut during the creation of an index. They also follow if node 1 then acknowledged
+// writes as the only member, and returned with an old disk.
+func TestRecoveryNamesTheMissingMemberOfAnEmptyShard(t *testing.T) {
+	base := newFixture(t, 2).state
+	reports := buildReports(base)
+	reports[1].Copies = nil
+	for _, id := range []protocol.NodeID{2, 3} {
+		reports[id].Copies = []*protocol.CopyReport{{ShardId: 1, CopyId: id}}
+	}
+	expectedRisks := []string{"scans/0: the in-sync copy on node node1 is missing"}
+	if risks := cluster.RecoverState(base, reports, 0).Risks; !slices.Equal(risks, expectedRisks) {
+		t.Errorf("risks=%q, expected %q", risks, expectedRisks)
+	}
+}
+
 // The comparison of whole snapshots also covers fields that are added later.
 func TestRecoveryKeepsEverythingButNodesShardsAndCounters(t *testing.T) {
 	f := newFixture(t, 2)

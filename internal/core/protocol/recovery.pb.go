@@ -88,7 +88,9 @@ type CopyReport struct {
 	// A seq_no that the copy knows to be committed.
 	CommittedSeqNo uint64 `protobuf:"varint,12,opt,name=committed_seq_no,json=committedSeqNo,proto3" json:"committed_seq_no,omitempty"`
 	// The origin of last_term. It is set only if the process found that term's no-op among the unflushed entries at its start.
-	TermOrigin    *TermOrigin `protobuf:"bytes,13,opt,name=term_origin,json=termOrigin,proto3" json:"term_origin,omitempty"`
+	TermOrigin *TermOrigin `protobuf:"bytes,13,opt,name=term_origin,json=termOrigin,proto3" json:"term_origin,omitempty"`
+	// The latest terms whose no-op the process has appended, or found unflushed at its start, in log order.
+	TermStarts    []*TermStart `protobuf:"bytes,14,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -179,6 +181,66 @@ func (x *CopyReport) GetTermOrigin() *TermOrigin {
 	return nil
 }
 
+func (x *CopyReport) GetTermStarts() []*TermStart {
+	if x != nil {
+		return x.TermStarts
+	}
+	return nil
+}
+
+// TermStart is the position of a term's no-op.
+type TermStart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	SeqNo         uint64                 `protobuf:"varint,2,opt,name=seq_no,json=seqNo,proto3" json:"seq_no,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermStart) Reset() {
+	*x = TermStart{}
+	mi := &file_recovery_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermStart) ProtoMessage() {}
+
+func (x *TermStart) ProtoReflect() protoreflect.Message {
+	mi := &file_recovery_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
+func (*TermStart) Descriptor() ([]byte, []int) {
+	return file_recovery_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *TermStart) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *TermStart) GetSeqNo() uint64 {
+	if x != nil {
+		return x.SeqNo
+	}
+	return 0
+}
+
 // TermOrigin identifies the cluster state under which a primary started its term. Two diverged histories can use
 // one term number, but not one origin. From cluster version 4 on, it is the source of the term's no-op.
 type TermOrigin struct {
@@ -193,7 +255,7 @@ type TermOrigin struct {
 
 func (x *TermOrigin) Reset() {
 	*x = TermOrigin{}
-	mi := &file_recovery_proto_msgTypes[2]
+	mi := &file_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -205,7 +267,7 @@ func (x *TermOrigin) String() string {
 func (*TermOrigin) ProtoMessage() {}
 
 func (x *TermOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[2]
+	mi := &file_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -218,7 +280,7 @@ func (x *TermOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermOrigin.ProtoReflect.Descriptor instead.
 func (*TermOrigin) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{2}
+	return file_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *TermOrigin) GetStateVersion() uint64 {
@@ -256,7 +318,7 @@ type IdentifierGap struct {
 
 func (x *IdentifierGap) Reset() {
 	*x = IdentifierGap{}
-	mi := &file_recovery_proto_msgTypes[3]
+	mi := &file_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -268,7 +330,7 @@ func (x *IdentifierGap) String() string {
 func (*IdentifierGap) ProtoMessage() {}
 
 func (x *IdentifierGap) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[3]
+	mi := &file_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -281,7 +343,7 @@ func (x *IdentifierGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifierGap.ProtoReflect.Descriptor instead.
 func (*IdentifierGap) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{3}
+	return file_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *IdentifierGap) GetLastShardId() uint64 {
@@ -312,7 +374,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\x0erecovery.proto\x12\asyncset\x1a\vstate.proto\"`\n" +
 	"\x0eRecoveryReport\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.syncset.NodeR\x04node\x12+\n" +
-	"\x06copies\x18\x02 \x03(\v2\x13.syncset.CopyReportR\x06copies\"\xac\x02\n" +
+	"\x06copies\x18\x02 \x03(\v2\x13.syncset.CopyReportR\x06copies\"\xe1\x02\n" +
 	"\n" +
 	"CopyReport\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x17\n" +
@@ -324,7 +386,12 @@ const file_recovery_proto_rawDesc = "" +
 	"\x13is_position_unknown\x18\x06 \x01(\bR\x11isPositionUnknown\x12(\n" +
 	"\x10committed_seq_no\x18\f \x01(\x04R\x0ecommittedSeqNo\x124\n" +
 	"\vterm_origin\x18\r \x01(\v2\x13.syncset.TermOriginR\n" +
-	"termOrigin\"\x90\x01\n" +
+	"termOrigin\x123\n" +
+	"\vterm_starts\x18\x0e \x03(\v2\x12.syncset.TermStartR\n" +
+	"termStarts\"6\n" +
+	"\tTermStart\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x15\n" +
+	"\x06seq_no\x18\x02 \x01(\x04R\x05seqNo\"\x90\x01\n" +
 	"\n" +
 	"TermOrigin\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\x04R\fstateVersion\x12#\n" +
@@ -349,23 +416,25 @@ func file_recovery_proto_rawDescGZIP() []byte {
 	return file_recovery_proto_rawDescData
 }
 
-var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_recovery_proto_goTypes = []any{
 	(*RecoveryReport)(nil), // 0: syncset.RecoveryReport
 	(*CopyReport)(nil),     // 1: syncset.CopyReport
-	(*TermOrigin)(nil),     // 2: syncset.TermOrigin
-	(*IdentifierGap)(nil),  // 3: syncset.IdentifierGap
-	(*Node)(nil),           // 4: syncset.Node
+	(*TermStart)(nil),      // 2: syncset.TermStart
+	(*TermOrigin)(nil),     // 3: syncset.TermOrigin
+	(*IdentifierGap)(nil),  // 4: syncset.IdentifierGap
+	(*Node)(nil),           // 5: syncset.Node
 }
 var file_recovery_proto_depIdxs = []int32{
-	4, // 0: syncset.RecoveryReport.node:type_name -> syncset.Node
+	5, // 0: syncset.RecoveryReport.node:type_name -> syncset.Node
 	1, // 1: syncset.RecoveryReport.copies:type_name -> syncset.CopyReport
-	2, // 2: syncset.CopyReport.term_origin:type_name -> syncset.TermOrigin
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 2: syncset.CopyReport.term_origin:type_name -> syncset.TermOrigin
+	2, // 3: syncset.CopyReport.term_starts:type_name -> syncset.TermStart
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }
@@ -380,7 +449,7 @@ func file_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recovery_proto_rawDesc), len(file_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

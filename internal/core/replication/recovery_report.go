@@ -28,6 +28,9 @@ func (m *CopyManager) StopServing(initialReports []*protocol.CopyReport) (report
 		last := c.log.getLast()
 		isDurable = isDurable && (c.isDamaged || c.persisted == last.SeqNo)
 		report := &protocol.CopyReport{ShardId: c.shardID, CopyId: c.id, LastTerm: last.Term, LastSeqNo: last.SeqNo, CommittedSeqNo: c.committed, IsDamaged: c.isDamaged}
+		for _, start := range c.log.termStarts {
+			report.TermStarts = append(report.TermStarts, &protocol.TermStart{Term: start.Term, SeqNo: start.SeqNo})
+		}
 		if initial := initialByID[c.id]; c.isDamaged && initial.GetIsDamaged() && initial.GetPosition().Compare(last) >= 0 {
 			report = initial
 		} else if initial.GetLastTerm() == last.Term {
