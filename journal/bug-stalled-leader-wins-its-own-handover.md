@@ -1,15 +1,20 @@
-# A leader whose sessions stall can win the election after its own handover
+# A leader whose sessions stalled won the election after its own handover
 
-**Open. Found by** a model-run test of the fixes. It is no regression: `ba7de9f` has no such handover.
+**Found by** a model-run test of the fixes. The leader's path to the nodes dropped packets above 1,400 bytes, and the next controller's syncs took 100 ms, or it paused.
+In about half of the runs the previous leader led again, and waited 2 minutes before it handed over to the same successor. A new index was unavailable meanwhile. No write was at risk.
 
-**Trigger.** The leader's path to the nodes drops packets above 1,400 bytes, and the next controller's syncs take 100 ms or more, or it pauses right after the handover.
+**Cause.** `transferIfSessionsStall` shortened its wait only if the transfer failed at once, and did not remember that the successor had lost.
 
-**Effect.** In about half of the runs the previous leader leads again, and waits 2 minutes before it hands over once more, to the same successor. A new index is unavailable meanwhile. No write is at risk.
+**Fix.** A transfer has failed if the controller hears no other leader or candidate 3 s or more after it. The next one follows after 10 s, and goes to the voter behind the failed successor.
+After two failures per voter, or a handover that took effect, the 2 minutes apply as before. The index is available after about 16 s if the first successor loses.
+While the sessions stall, the leader's status says so.
 
-**Cause.** `transferIfSessionsStall` shortens its wait only if the transfer fails at once. It neither suspends the elections for a slow successor, nor remembers that the successor has lost.
+**Rejected.** Suspending the elections for the successor would [delay other failovers](bug-handover-prefers-slow-successor.md).
 
-**Not attempted,** for lack of time to test it. A suspension would [delay other failovers](bug-handover-prefers-slow-successor.md). The leader could instead continue the cycle after the last successor, and retry after 10 s until it has tried each voter.
+**Failed attempt.** A first version dereferenced a nil successor. The script passed, because the leader crashed; the unit test showed it.
 
-**What to do.** Repair the path, or stop that controller until then.
+**Elsewhere.** An unreachable leader retries every 3 s. A leader with a slow disk chooses the fastest successor, and was not changed.
 
-**Test.** `tests/knownbugs/testdata/gaps/stalled-leader-wins-its-own-handover/repro.py` is expected to fail.
+**Tests.** `TestFailedHandoverIsRetriedWithTheNextVoter` and `TestStatusReportsStalledSessions`.
+
+**Cost.** If every successor loses, three controllers hold up to four elections in 2.5 minutes, instead of one in 2.

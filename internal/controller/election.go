@@ -64,6 +64,12 @@ func (e *electionMonitor) recordLeaderContact(connection *transport.Conn) {
 	e.contactTime, e.leaderConnection, e.isLeaderClosed = now, connection, false
 }
 
+func (e *electionMonitor) getContactTime() time.Time {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.startTime.Add(e.contactTime)
+}
+
 func (e *electionMonitor) recordClosedConnection(connection *transport.Conn) {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

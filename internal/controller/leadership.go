@@ -42,6 +42,8 @@ type leadership struct {
 	publishedVoters    []*wire.Member
 	// unconfirmedNodes has the incarnation of each node that has had no session in this term. It is replaced under mutex.
 	unconfirmedNodes atomic.Pointer[map[protocol.NodeID]uint64]
+	// hasStalledSessions is the last result of the check in transferIfSessionsStall.
+	hasStalledSessions atomic.Bool
 	// growthMutex serializes the requests that enlarge the metadata.
 	growthMutex sync.Mutex
 	// membershipMutex serializes changes of the Raft configuration.

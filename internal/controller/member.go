@@ -56,6 +56,10 @@ type member struct {
 	fencedTerm uint64
 	// addresses has the address of each member that a report has named, by id.
 	addresses map[string]reportedAddress
+	// reportedPositions has the end of each reporter's log in its latest reply, by id.
+	reportedPositions map[string]protocol.Position
+	// catchUpStartTime is when machine last became recovered.
+	catchUpStartTime time.Time
 
 	// checkedAddresses maps each own address that a report has named to a func() error, which checks it once.
 	checkedAddresses sync.Map
@@ -78,8 +82,8 @@ type member struct {
 	elections   *electionMonitor
 	replication replicationMonitor
 	syncs       syncMonitor
-	// nextStalledTransferTime is nil until transferIfSessionsStall has attempted a transfer.
-	nextStalledTransferTime atomic.Pointer[time.Time]
+	// lastStalledTransfer is nil until transferIfSessionsStall has attempted a transfer.
+	lastStalledTransfer atomic.Pointer[stalledTransfer]
 
 	isHeartbeatQueued atomic.Bool
 	isSteppingDown    atomic.Bool
@@ -100,7 +104,7 @@ func startMember(ctx context.Context, options Options, d *directory, self *wire.
 		consumer:   make(chan raft.RPC),
 		hasRequest: make(chan struct{}, 1), newNodeNames: make(chan string, maxQueuedFrameCount),
 		machine:   rejoin.New(rejoin.Options{ID: self.Id, Nonce: rand.Uint64(), Generations: table.Generations, IsNew: d.isNew}),
-		addresses: map[string]reportedAddress{},
+		addresses: map[string]reportedAddress{}, reportedPositions: map[string]protocol.Position{},
 	}
 	for _, voter := range table.UncertainVoters {
 		m.addresses[voter.Id] = reportedAddress{address: voter.Address}

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,6 +18,8 @@ const (
 	recoveryRetryInterval = 50 * time.Millisecond
 	// caughtUpPollInterval is how often a recovered member checks whether it must recover again.
 	caughtUpPollInterval = time.Second
+	// catchUpTimeout is how long a recovered member waits for the newest reported log. It covers the slowest election.
+	catchUpTimeout = maxElectionTimeout
 	// disabledTimeout keeps Raft's election timer from expiring.
 	disabledTimeout = 365 * 24 * time.Hour
 )
@@ -37,6 +40,9 @@ func (m *member) runRecovery() {
 		}
 		requests := m.machine.Tick(m.buildLocalReport())
 		isRecovered, isCaughtUp := m.machine.IsRecovered(), m.machine.IsCaughtUp()
+		if isRecovered && !wasRecovered {
+			m.catchUpStartTime = time.Now()
+		}
 		for _, request := range requests {
 			if _, isPending := pendingCalls.LoadOrStore(request, true); !isPending {
 				reporter := &wire.Member{Id: request.To, Address: m.addresses[request.To].address}
@@ -103,8 +109,31 @@ func (m *member) requestReport(reporter *wire.Member, round rejoin.Round) bool {
 		m.machine.HandleSuccessorReport(round, m.convertReport(response.Term, response.Report))
 		return false
 	}
-	m.machine.HandleReply(rejoin.Reply{From: reporter.Id, Round: round, Report: m.convertReport(response.Term, response.Report)})
+	report := m.convertReport(response.Term, response.Report)
+	m.reportedPositions[reporter.Id] = report.Last
+	if m.isReportDropped(report.Last) {
+		return false
+	}
+	m.machine.HandleReply(rejoin.Reply{From: reporter.Id, Round: round, Report: report})
 	return true
+}
+
+// isReportDropped is true for the replies that sustain the bound, in every second period of catchUpTimeout. Their
+// senders may be unable to replicate the awaited entries. To the machine this is message loss: it lowers the bound
+// only if the other reporters suffice. It requires m.mutex.
+func (m *member) isReportDropped(last protocol.Position) bool {
+	return m.machine.IsAwaitingLog(last) && time.Since(m.catchUpStartTime)/catchUpTimeout%2 == 1
+}
+
+// listAwaitedControllers returns the sorted names of the reporters whose logs satisfy the bound. It requires m.mutex.
+func (m *member) listAwaitedControllers() (names []string) {
+	for id, last := range m.reportedPositions {
+		if m.machine.IsAwaitingLog(last) {
+			names = append(names, (&wire.Member{Id: id}).GetName())
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // updateGenerations persists the generations if update returns true, and returns that result.

@@ -3,6 +3,7 @@ package controller
 import (
 	"errors"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -307,5 +308,73 @@ func TestOnlyHeartbeatsPassPendingWriteOfGenerations(t *testing.T) {
 	g.waitForProblem(0, "check its disk")
 	if isTermAnswered.Load() {
 		t.Fatal("GET_TERM was answered before its generations were persisted")
+	}
+}
+
+// restartFollowersWithoutLastEntry leaves the leader as the only holder of an entry that is too large for the followers' proxies.
+func restartFollowersWithoutLastEntry(t *testing.T, controllerCount int) (g *testGroup, node *testNode, followers []int) {
+	const maxSize = 2000
+	g = startGroup(t, controllerCount)
+	node = g.startRegisteredNode()
+	g.waitForVoters()
+	node.putSetting("key", "value")
+	var leaderIndex int
+	for _, p := range g.proxies {
+		p.maxReadSize.Store(maxSize)
+	}
+	waitUntil(t, "the leader has stored the large entry", func() bool {
+		leaderIndex = g.waitForLeader()
+		leader := g.controllers[leaderIndex].getMember()
+		var last raft.Log
+		if leader.store.GetLog(leader.raft.LastIndex(), &last) == nil && len(last.Extensions) > maxSize {
+			return true
+		}
+		leader.raft.ApplyLog(raft.Log{Extensions: []byte(strings.Repeat("x", 10*maxSize))}, 0)
+		return false
+	})
+	for offset := 1; offset < controllerCount; offset++ {
+		followers = append(followers, (leaderIndex+offset)%controllerCount)
+	}
+	g.stopControllers(followers...)
+	g.startControllers(followers...)
+	return g, node, followers
+}
+
+func TestRestartedControllersElectALeaderWithoutAnUnavailableEntry(t *testing.T) {
+	g, node, followers := restartFollowersWithoutLastEntry(t, 5)
+	waitUntil(t, "a restarted controller is the leader", func() bool { return slices.Contains(followers, g.findLeader()) })
+	for _, p := range g.proxies {
+		p.maxReadSize.Store(0)
+	}
+	node.requireSetting("key", "value")
+}
+
+// Either follower may have acknowledged the entry before it got an old disk.
+func TestTwoOfThreeRestartedControllersKeepWaitingForAnUnavailableEntry(t *testing.T) {
+	g, _, followers := restartFollowersWithoutLastEntry(t, 3)
+	holder := g.controllers[(followers[1]+1)%3].self
+	holderName := holder.GetName()
+	for _, index := range followers {
+		g.waitForProblem(index, "check that ["+holderName+"] run")
+		m := g.controllers[index].getMember()
+		setCatchUpDuration := func(duration time.Duration) {
+			m.mutex.Lock()
+			defer m.mutex.Unlock()
+			m.catchUpStartTime = time.Now().Add(-duration)
+		}
+		waitUntil(t, "the holder's reply is accepted in the third period", func() bool {
+			setCatchUpDuration(2 * catchUpTimeout)
+			return m.requestReport(holder, rejoin.Round{})
+		})
+		setCatchUpDuration(catchUpTimeout)
+		if m.requestReport(holder, rejoin.Round{}) {
+			t.Errorf("controller %d accepted the holder's reply after catchUpTimeout", index)
+		}
+	}
+	time.Sleep(3 * DefaultElectionTimeout)
+	for _, index := range followers {
+		if problem := g.controllers[index].buildStatus().Problem; !strings.Contains(problem, holderName) {
+			t.Errorf("controller %d has problem=%q, expected it to wait for %s", index, problem, holderName)
+		}
 	}
 }

@@ -19,7 +19,42 @@ const (
 	maxReconnectInterval = 3 * time.Second
 	// stalledTransferInterval bounds the elections if the fault is not this controller's. stalledRetryInterval follows a failed transfer.
 	stalledTransferInterval, stalledRetryInterval = 2 * time.Minute, 10 * time.Second
+	// A transfer has failed if no other controller leads minSuccessorDuration later. A successor needs longer to detect a stall.
+	minSuccessorDuration = 3 * time.Second
+	// attemptsPerCandidate bounds the consecutive transfers that cause an election and fail.
+	attemptsPerCandidate = 2
 )
+
+// stalledTransfer is an attempt of transferIfSessionsStall. A stored value is immutable.
+type stalledTransfer struct {
+	successor *wire.Member
+	startTime time.Time
+	// retryCount is the number of failed attempts that directly precede this one.
+	retryCount int
+	// isAborted is true if the transfer returned an error, and the member was still the leader.
+	isAborted bool
+}
+
+// planNextTransfer returns the attempt that follows t, or nil if none is due. t may be nil. contactTime is that of the
+// last request from another leader or a candidate. After a failure, the cycle continues behind the failed successor.
+func (t *stalledTransfer) planNextTransfer(now, contactTime time.Time, candidates []memberProbe, leaderID string, sessionCount int) *stalledTransfer {
+	next, previousID := &stalledTransfer{startTime: now}, leaderID
+	if t != nil {
+		elapsed, hasFailed := now.Sub(t.startTime), contactTime.Sub(t.startTime) < minSuccessorDuration
+		if elapsed < stalledTransferInterval {
+			next.retryCount = t.retryCount + 1
+			canRetry := t.isAborted || hasFailed && next.retryCount < attemptsPerCandidate*len(candidates)
+			if !canRetry || elapsed < stalledRetryInterval {
+				return nil
+			}
+		}
+		if hasFailed {
+			previousID = t.successor.Id
+		}
+	}
+	next.successor = chooseNextVoter(candidates, previousID, sessionCount)
+	return next
+}
 
 // reconnectHistory has the latest series of sessions of each node.
 type reconnectHistory map[protocol.NodeID]sessionSeries
@@ -66,7 +101,8 @@ func (l *leadership) transferIfSessionsStall(probes []memberProbe) {
 	l.mutex.Lock()
 	isStalled := l.reconnects.areMostNodesStalled(time.Since(l.startTime), len(l.sessions))
 	l.mutex.Unlock()
-	if nextTime := l.member.nextStalledTransferTime.Load(); !isStalled || nextTime != nil && time.Now().Before(*nextTime) {
+	l.hasStalledSessions.Store(isStalled)
+	if !isStalled {
 		return
 	}
 	candidates := slices.DeleteFunc(slices.Clone(probes), func(probe memberProbe) bool { return !l.canLead(probe) })
@@ -74,12 +110,14 @@ func (l *leadership) transferIfSessionsStall(probes []memberProbe) {
 		return
 	}
 	sessionCount, _ := l.countActiveSessions()
-	successor := chooseNextVoter(candidates, l.member.self.Id, sessionCount)
-	l.member.nextStalledTransferTime.Store(new(time.Now().Add(stalledTransferInterval)))
-	err := waitForFuture(l.ctx, l.member.raft.LeadershipTransferToServer(raft.ServerID(successor.Id), formatRaftAddress(successor)))
-	if err != nil && l.member.raft.State() == raft.Leader {
-		l.member.nextStalledTransferTime.Store(new(time.Now().Add(stalledRetryInterval)))
+	transfer := l.member.lastStalledTransfer.Load().planNextTransfer(time.Now(), l.member.elections.getContactTime(), candidates, l.member.self.Id, sessionCount)
+	if transfer == nil {
+		return
 	}
+	successor := transfer.successor
+	err := waitForFuture(l.ctx, l.member.raft.LeadershipTransferToServer(raft.ServerID(successor.Id), formatRaftAddress(successor)))
+	transfer.isAborted = err != nil && l.member.raft.State() == raft.Leader
+	l.member.lastStalledTransfer.Store(transfer)
 	l.controller.options.Logger.Warn("transferring the leadership, because most nodes keep reconnecting; check this host's network and MTU",
 		"successor", successor.GetName(), "error", err)
 }

@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"crypto/rand"
+	"encoding/hex"
 	"testing"
 	"time"
 
@@ -59,4 +61,48 @@ func TestStalledLeadersHandOverInACycle(t *testing.T) {
 			t.Errorf("%+v: successor=%s, expected %s", test, successor.Id, test.expectedID)
 		}
 	}
+}
+
+func TestFailedHandoverIsRetriedWithTheNextVoter(t *testing.T) {
+	var candidates []memberProbe
+	for _, id := range []string{"c2", "c3"} {
+		candidates = append(candidates, buildQueriedProbe(id, 0, 0))
+	}
+	for name, test := range map[string]struct {
+		elapsed, contactDelay time.Duration
+		retryCount            int
+		isAborted             bool
+		expectedID            string
+	}{
+		"successor lost":             {stalledRetryInterval, time.Second, 0, false, "c3"},
+		"successor was paused":       {stalledRetryInterval, -time.Hour, 0, false, "c3"},
+		"before the retry interval":  {stalledRetryInterval / 2, time.Second, 0, false, ""},
+		"each voter lost twice":      {time.Minute, time.Second, 3, false, ""},
+		"next series of attempts":    {stalledTransferInterval, time.Second, 3, false, "c3"},
+		"no election took place":     {stalledRetryInterval, -time.Hour, 9, true, "c3"},
+		"every controller has led":   {time.Minute, 10 * time.Second, 0, false, ""},
+		"next cycle of all of three": {stalledTransferInterval, 10 * time.Second, 0, false, "c2"},
+	} {
+		last := &stalledTransfer{successor: &wire.Member{Id: "c2"}, startTime: time.Now(), retryCount: test.retryCount, isAborted: test.isAborted}
+		successorID := ""
+		if next := last.planNextTransfer(last.startTime.Add(test.elapsed), last.startTime.Add(test.contactDelay), candidates, "c1", 6); next != nil {
+			successorID = next.successor.Id
+		}
+		if successorID != test.expectedID {
+			t.Errorf("%s: successorID=%q, expected %q", name, successorID, test.expectedID)
+		}
+	}
+}
+
+func TestStatusReportsStalledSessions(t *testing.T) {
+	const maxSize = 2000
+	g := startGroup(t, 1)
+	node := g.startRegisteredNode()
+	g.proxies[0].maxNodeReplySize.Store(maxSize)
+	value := make([]byte, 2*maxSize)
+	rand.Read(value) // A repeated byte would give a small frame.
+	go func() { _, _ = node.ExecuteAdmin(t.Context(), buildSettingRequest("key", hex.EncodeToString(value))) }()
+	g.waitForProblem(0, "most nodes keep reconnecting")
+	g.proxies[0].maxNodeReplySize.Store(0)
+	g.waitForVoters()
 }

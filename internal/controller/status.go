@@ -63,6 +63,9 @@ func (c *Controller) buildStatus() *wire.ControllerStatus {
 	}
 	if m := c.getMember(); m != nil {
 		m.fillStatus(status)
+		if l, _ := c.getLeadership(); l != nil && l.hasStalledSessions.Load() && status.Problem == "" {
+			status.Problem = "is the leader, and most nodes keep reconnecting to it; check its network and MTU"
+		}
 		status.SearchingNodeCount = uint32(c.countSearchingNodes())
 		status.ConnectedNodeCount = uint32(countRecentTimes(&c.processFrameTimes, 2*wire.ProcessFrameInterval))
 		return status
@@ -107,6 +110,9 @@ func (m *member) fillStatus(status *wire.ControllerStatus) {
 			"start them, or run `syncset override-recovery`", missingCount, strings.Join(pending, ", "))
 	case !m.machine.IsCaughtUp():
 		status.Problem = "restarted, and waits for log entries that other controllers have"
+		if names := m.listAwaitedControllers(); len(names) > 0 {
+			status.Problem += fmt.Sprintf("; if this lasts, check that [%s] run, and their network and MTU", strings.Join(names, ", "))
+		}
 	case wire.ContainsMember(nonVoters, m.self.Id) || status.LastIndex == 0:
 		status.Problem = "waits to catch up with the leader before it votes"
 	case !wire.ContainsMember(voters, m.self.Id):

@@ -154,6 +154,12 @@ func (m *Machine) HandleReply(reply Reply) {
 	}
 }
 
+// IsAwaitingLog reports whether the controller is catching up, and a log that ends at last satisfies its bound.
+// A round with the reply of such a log does not lower the bound.
+func (m *Machine) IsAwaitingLog(last protocol.Position) bool {
+	return m.phase == phaseCatchingUp && last.Compare(m.bound) >= 0
+}
+
 // HandleSuccessorReport records the report of another controller that now has a reporter's address.
 // It does not count as a reply. It lets a disk whose voters were all replaced learn the current ones.
 func (m *Machine) HandleSuccessorReport(round Round, report Report) {
