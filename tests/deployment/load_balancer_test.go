@@ -1,8 +1,10 @@
 package deployment
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"log"
@@ -40,6 +42,8 @@ type loadBalancer struct {
 	mutex sync.Mutex
 	// receiptCounts counts the requests that the nodes have read, by target.
 	receiptCounts map[string]int
+	// pendingRequests has the context of each request with "pending" in its target.
+	pendingRequests chan context.Context
 }
 
 // ServeHTTP is a node that crashes after it has read a request with "crash" in its target, and answers one with
@@ -54,6 +58,11 @@ func (b *loadBalancer) ServeHTTP(writer http.ResponseWriter, request *http.Reque
 	}
 	if strings.Contains(request.RequestURI, "slow") {
 		time.Sleep(slowResponseDelay)
+	}
+	if strings.Contains(request.RequestURI, "pending") {
+		b.pendingRequests <- request.Context()
+		<-request.Context().Done()
+		panic(http.ErrAbortHandler)
 	}
 	writer.Header().Set("Location", strings.Repeat("%FF", 255+protocol.MaxIDLength+protocol.MaxRoutingLength))
 	fmt.Fprint(writer, size)
@@ -91,7 +100,7 @@ func startLoadBalancer(t *testing.T, fileName string, replacements ...string) *l
 	}
 	address, keyPairPath := net.JoinHostPort(host, strconv.Itoa(port)), filepath.Join(directory, "proxy.pem")
 	testutil.RequireNoError(t, os.WriteFile(keyPairPath, []byte(readFile(directory+"/tls.crt")+readFile(directory+"/tls.key")), 0o600))
-	b := &loadBalancer{url: "https://" + address, receiptCounts: map[string]int{}, client: &http.Client{
+	b := &loadBalancer{url: "https://" + address, receiptCounts: map[string]int{}, pendingRequests: make(chan context.Context, 1), client: &http.Client{
 		Transport: &http.Transport{TLSClientConfig: &tls.Config{RootCAs: config.RootCAs}},
 	}}
 	replacements = append(replacements, "listen 443", "listen "+address, "bind :443", "bind "+address,
@@ -170,6 +179,35 @@ func TestDefaultNginxResendsAWrite(t *testing.T) {
 	b := startLoadBalancer(t, "nginx.conf", "proxy_next_upstream off;", "")
 	if _, receiptCount := b.sendRequest(t, http.MethodPut, "/scans/_create/crash", "{}"); receiptCount < 2 {
 		t.Errorf("the nodes received the write %d times, expected a resend", receiptCount)
+	}
+}
+
+// A node refuses a write that has waited unread only if it sees that the client has gone. A client that has closed
+// only its sending side can still read a response, which must not say that the write was refused.
+func TestLoadBalancersForwardADisconnection(t *testing.T) {
+	requireDeploymentTools(t)
+	for _, fileName := range []string{"nginx.conf", "haproxy.cfg"} {
+		t.Run(fileName, func(t *testing.T) {
+			b := startLoadBalancer(t, fileName)
+			connection, err := tls.Dial("tcp", strings.TrimPrefix(b.url, "https://"), b.client.Transport.(*http.Transport).TLSClientConfig)
+			testutil.RequireNoError(t, err)
+			defer connection.Close()
+			_, err = io.WriteString(connection, "PUT /scans/_doc/pending?timeout=10m HTTP/1.1\r\nHost: proxy\r\nContent-Length: 2\r\n\r\n{}")
+			testutil.RequireNoError(t, err)
+			nodeContext := <-b.pendingRequests
+			testutil.RequireNoError(t, errors.Join(connection.CloseWrite(), connection.NetConn().(*net.TCPConn).CloseWrite()))
+			select {
+			case <-nodeContext.Done():
+			case <-time.After(30 * time.Second):
+				t.Fatal("the node's connection is still open 30 s after the client closed its own")
+			}
+			if response, err := http.ReadResponse(bufio.NewReader(connection), nil); err == nil {
+				defer response.Body.Close()
+				if response.StatusCode != http.StatusInternalServerError {
+					t.Errorf("status is %d, expected 500 or no response", response.StatusCode)
+				}
+			}
+		})
 	}
 }
 
