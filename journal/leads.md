@@ -76,6 +76,8 @@ Model-run tests of that release left leads: suspicions that were seen once, or o
 | New | After `_verify` under a missing mount, the listing is an empty 200 | Reproduced and [fixed](bug-missing-mount-lists-no-snapshots.md) | `status` showed the problem in this run. It can lag until the next snapshot or hourly listing |
 | New | A snapshot request that gets 500 keeps its name, and a retry gets 400 | Reproduced, not changed | A 500 is an unknown outcome, and the snapshot never becomes `SUCCESS`. Delete it, or use another name |
 | New | `_count` of a restoring index returns 0 | Reproduced only on `4e7be89` | 3 of 615 responses there; none of 609 on `99148f8`, and none of 609 on the current code. No mixed cluster was tried |
+| New | A failover takes about 30 s with three faulty controllers | Reproduced, not fixed | The nodes lost the leader, one follower had syncs of 600 ms, and the other crashed with a node within 0.5 s of taking over. Writes resumed after 34 s in both timed runs, and after 9 s if it crashed 5 s later. The cut-off controller needed 20 to 24 s and four or five terms for the slow one's vote, and then handed over to it. Apparently each request costs the voter 3.6 s and queues behind the earlier ones, while the election timeout only doubles. `status` names the slow disk. A longer timeout would delay other failovers, so none was tried |
+| New | Writes stop for 10 s when a node is cut off during 2% packet loss | Not reproduced | 12 runs with three nodes, eight writers and 16 s of loss before the partition. A node was called slow in 11. The slowest write took 0.2 to 3.2 s, including retries |
 | New | `remove-node` fails if the first URL is that node | Reproduced and [fixed](bug-remove-node-tries-one-url.md) | |
 | New | A resumed node logs "exceeds its grants []" | Only read | `Mesh.GetGrants` is empty once the gateway's latest connection has ended, while an earlier one can still deliver frames. Such an attempt is refused as misdirected, which the gateway retries. The log line is false. An administrator's query in such a frame is refused too |
 | New | A stalled upload pins expired tables | Only read | Each attempt holds the copy's tables until it returns, and a snapshot fails after 30 min without progress. A slow upload holds them longer. Not tried on a full disk |
