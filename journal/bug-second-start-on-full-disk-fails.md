@@ -9,4 +9,4 @@ Taking all of the space would leave none for the deletion that frees the disk.
 
 **Test.** `TestStartupReserveGrowsBelowTheWatermark`.
 
-**Cost.** If a start frees only the reserve, and another program takes every free byte each time, each start halves the reserve. Enough such starts still exhaust it.
+**Cost.** If a start frees only the reserve, and another program takes every free byte each time, each start halves the reserve. [A later fix](bug-repeated-starts-exhaust-reserve.md) takes the rest back.

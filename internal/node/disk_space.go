@@ -30,10 +30,14 @@ const (
 
 func (s *storage) monitorDiskSpace() {
 	var flushReserveSize int64
+	startTime := time.Now()
 	for isRunning := true; isRunning; isRunning = s.tasks.sleepUnlessClosed(diskSpaceInterval) {
 		availableSize := s.measureDiskSpace() // It includes log segments that only a flush can release.
 		freeSize := int64(s.health.diskFreeBytes.Load())
 		availableSize = min(availableSize, freeSize)
+		if time.Since(startTime) >= reserveReclaimDelay && s.log.HasWritableSegment() && !s.engine.HasUnflushedExpiry() {
+			freeSize -= s.reclaimReserve(freeSize - s.engine.GetBufferedSize())
+		}
 		s.adjustReserve(availableSize, freeSize, s.engine.GetBufferedSize(), s.engine.HasUnflushedExpiry())
 		if s.isLocalDiskFull() {
 			availableSize = 0

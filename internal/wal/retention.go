@@ -66,6 +66,13 @@ func (l *Log) LimitGrowth(size int64) (trimmableSize int64) {
 	return trimmableSize
 }
 
+// HasWritableSegment reports whether the log has an open or a spare segment.
+func (l *Log) HasWritableSegment() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.spare != nil || len(l.segments) > 0 && l.segments[len(l.segments)-1].closeTime.IsZero()
+}
+
 // trimOldestSegment recycles or removes the oldest segment if retention allows that, and returns
 // the delay until the next attempt. Segments are trimmed in order, so a record that discards
 // entries outlives them.

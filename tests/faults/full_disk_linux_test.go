@@ -71,6 +71,30 @@ func TestIndexIsDeletedAfterTheStateHasGrownOnAFullDisk(t *testing.T) {
 	f.waitUntilTablesAreDeleted(node)
 }
 
+func TestRepeatedStartsOnAFullDiskKeepTheReserve(t *testing.T) {
+	t.Parallel()
+	f, node := startNodeWithSmallDisk(t)
+	for startNumber := range 3 {
+		if err := os.WriteFile(filepath.Join(node.DataDirectory, fmt.Sprint("filler", startNumber)), make([]byte, 64<<20), 0o600); !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("error=%v, expected ENOSPC", err)
+		}
+		node.Kill()
+		f.RequireNoError(node.Start())
+		testcluster.WaitUntil(t, func(ctx context.Context) error {
+			if err := f.RequireClient().SendJSON(ctx, http.MethodGet, "/scans/_doc/0", nil, nil); err != nil {
+				return err
+			}
+			var status syscall.Stat_t
+			if err := syscall.Stat(filepath.Join(node.DataDirectory, "startup-reserve"), &status); err != nil || status.Blocks*512 < 5<<19 {
+				return errors.Join(err, fmt.Errorf("startNumber=%d: the reserve has %d KiB, expected at least 2560", startNumber, status.Blocks/2))
+			}
+			return nil
+		})
+	}
+	f.RequireStatus(http.StatusOK, http.MethodDelete, "/scans?timeout=60s", "")
+	f.waitUntilTablesAreDeleted(node)
+}
+
 func TestExpiryFreesADiskWithoutAFreeBlock(t *testing.T) {
 	testutil.SkipUnlessLong(t)
 	t.Parallel()
