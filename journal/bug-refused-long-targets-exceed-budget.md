@@ -7,6 +7,6 @@ That needs no password. Targets of 4 million commas took a node to 793 MiB. Both
 
 **Fix.** Only the socket outlives the close. A list in a long target may have 20,000 elements, like one in a body. The peaks are now 92 and 140 MiB.
 
-**Tests.** `TestClosingConnectionHoldsNoLongTarget` and `TestListInALongTargetIsLimited` each fail without their fix.
+**Tests.** `TestClosingConnectionHoldsNoLongTarget` and `TestListInALongTargetIsLimited` each fail without their fix. The first also failed in 4 of 150 runs on a busy machine, because the contents of a `sync.Pool` survive one collection. With two collections and the same limit, it passed 150.
 
 **Cost.** One more pass over a long target.

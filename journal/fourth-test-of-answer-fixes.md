@@ -41,6 +41,6 @@ Nine earlier scripts of these areas pass, as do the new tests with the race dete
 ## Leads
 
 - A new leader also raises a restored minimum that was explicitly set to 2 through a node and a leader of `99148f8`. This was seen once; the stored settings equal those of an omitted raise.
-- A long target that finds its budget taken gets 431, which clients do not retry. With 256 MiB, four concurrent ids of 4 MB mostly did.
+- [Fixed](bug-long-target-gets-431-under-load.md): a long target that found its budget taken got 431, which clients do not retry. With 256 MiB, four concurrent ids of 4 MB mostly did.
 - By reading, a forged scroll id can hold a parameter with millions of commas, which is split outside the budget.
 - By reading, `GET /_syncset/users` gets 413 once shared lists expand beyond the memory of one request.

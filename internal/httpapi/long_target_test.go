@@ -70,6 +70,7 @@ func TestLongTargetsKeepTheFramingOfPipelinedRequests(t *testing.T) {
 func getLiveHeapSize() int {
 	var statistics runtime.MemStats
 	runtime.GC()
+	runtime.GC() // The contents of a sync.Pool survive one collection.
 	runtime.ReadMemStats(&statistics)
 	return int(statistics.HeapAlloc)
 }
@@ -99,4 +100,21 @@ func TestListInALongTargetIsLimited(t *testing.T) {
 		client.RequireStatus(200, fmt.Sprintf(format, scrollID, strings.Repeat(",", 19_999)), "")
 		client.RequireStatus(400, fmt.Sprintf(format, scrollID, strings.Repeat("%2C", 20_000)), "")
 	}
+}
+
+// The budget of all long targets is 2 MiB. An incomplete request line holds most of it.
+func TestLongTargetGets429WhileOthersHoldTheBudget(t *testing.T) {
+	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewUnfinalizedBackend(), MemoryBudget: 32 << 20})
+	requestLine := "GET /_search/scroll/" + startLongScroll(client, 700<<10)
+	testutil.WaitUntil(t, "the target gets 429", func() bool {
+		connection := dialServer(t, client)
+		defer connection.Close()
+		_, _ = io.WriteString(connection, "GET /_search/scroll/"+strings.Repeat("x", 1500<<10)) // The server may refuse this one instead.
+		status := client.Send(requestLine, "").Status
+		if status != http.StatusOK && status != http.StatusTooManyRequests {
+			t.Fatalf("status=%d, expected 200 or 429", status)
+		}
+		return status == http.StatusTooManyRequests
+	})
+	testutil.WaitUntil(t, "a retry succeeds", func() bool { return client.Send(requestLine, "").Status == http.StatusOK })
 }

@@ -42,13 +42,15 @@ type longTargetReader struct {
 	lineStart [64]byte
 	// remainder ends the current request's target. unread has the input that fasthttp gets next.
 	remainder, unread []byte
+	// isBudgetExhausted means that other requests held the budget that the current target needed.
+	isBudgetExhausted bool
 	// chargedSize is atomic because a shutdown closes the connection from another goroutine.
 	chargedSize atomic.Int64
 }
 
 // endRequest lets the next Read start a request.
 func (r *longTargetReader) endRequest() {
-	r.phase, r.lineSize, r.remainder = phaseScanning, 0, nil
+	r.phase, r.lineSize, r.remainder, r.isBudgetExhausted = phaseScanning, 0, nil, false
 	r.releaseBudget()
 }
 
@@ -110,7 +112,10 @@ func (r *longTargetReader) scanLine(input []byte) int {
 func (r *longTargetReader) collectRemainder(buffer []byte, readSocket func([]byte) (int, error)) error {
 	r.phase = phaseForwarding
 	for searchedSize := 0; bytes.IndexByte(r.unread[searchedSize:], '\n') < 0; {
-		if len(r.unread) > maxLongTargetSize || !r.budget.Reserve(int64(len(r.unread)-searchedSize), r.budget.TotalSize) {
+		if int64(len(r.unread)) > min(maxLongTargetSize, r.budget.TotalSize) {
+			return nil
+		}
+		if r.isBudgetExhausted = !r.budget.Reserve(int64(len(r.unread)-searchedSize), r.budget.TotalSize); r.isBudgetExhausted {
 			return nil
 		}
 		r.chargedSize.Add(int64(len(r.unread) - searchedSize))

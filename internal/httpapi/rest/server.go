@@ -259,6 +259,10 @@ func handleProtocolError(request *fasthttp.RequestCtx, err error) {
 	if _, isHeaderTooLarge := errors.AsType[*fasthttp.ErrSmallBuffer](err); isHeaderTooLarge {
 		failure = NewError(http.StatusRequestHeaderFieldsTooLarge, "too_long_http_header_exception",
 			"request line and headers exceed the limit of %d bytes", maxHeaderSize)
+		if conn, isConnection := request.Conn().(*connection); isConnection && conn.longTarget.isBudgetExhausted {
+			failure = NewOverloadedError("other requests hold the memory for long URLs; retry, or send the scroll id in the body")
+			request.Response.Header.Set("Retry-After", "1")
+		}
 	}
 	request.SetStatusCode(failure.Status)
 	request.SetContentType(ContentTypeJSON)
