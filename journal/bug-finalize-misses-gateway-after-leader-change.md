@@ -16,4 +16,4 @@ so it can suggest a finalization that is then refused.
 **Test.** `TestFinalizationIsRefusedForAGatewayThatOnlyNodesKnow`, which I saw fail without the nodes' reports.
 
 **Cost.** An optional field in `NodeHealth`, which earlier releases ignore, and one pass over a node's peers per heartbeat until the finalization. If an old gateway's host loses power,
-the finalization is refused until the nodes' TCP keepalive, which starts after 2 minutes, ends those connections.
+the finalization is refused until the nodes' TCP keepalive, [after about a minute](bug-lost-gateway-host-delays-finalize.md), ends those connections.

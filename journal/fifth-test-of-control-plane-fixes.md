@@ -24,7 +24,7 @@ That argument does not hold for a history with `expandState`, where a claim depe
 
 ## Leads
 
-- Finalization is refused for 0.2 s after an old gateway has stopped, and for 135 s after its host has lost power (60 s on `ba7de9f`). A paused one still blocked it after 80 s.
+- Finalization is refused for 0.2 s after an old gateway has stopped, and for 135 s after its host has lost power (60 s on `ba7de9f`). A paused one still blocked it after 80 s. The 135 s are [fixed](bug-lost-gateway-host-delays-finalize.md).
 - With three nodes, one that cannot reach the leader and one that crashes stop all writes, although a follower reaches both survivors. The same holds on `ba7de9f`.
 - If the only healthy controller crashes just after it has taken over, a cut-off controller and one with syncs of 600 ms need about 30 s for the next failover.
 - A path that drops all packets above 200 bytes between the leader and the nodes caused no handover within 30 s, in either build.

@@ -35,7 +35,7 @@ func (c *Conn) getPeerCertificate() *x509.Certificate {
 	return nil
 }
 
-// GetGrants returns the grants of a gateway's latest connection, or none if that has ended.
+// GetGrants returns the grants of the gateway's connection that delivers frames, or none if all have ended.
 func (m *Mesh) GetGrants(gateway protocol.NodeID) access.Grants {
 	if p := m.findPeer(gateway); p != nil {
 		if grants := p.grants.Load(); grants != nil {
@@ -88,9 +88,17 @@ func (m *Mesh) findPeer(id protocol.NodeID) *peer {
 }
 
 // forgetGateway drops the record of a gateway that has no connection, since its id ends with its process.
+// A closed connection that still delivers frames needs the grants, and calls this again when it ends.
 func (m *Mesh) forgetGateway(p *peer) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	if p.callbacksDone != nil {
+		select {
+		case <-p.callbacksDone:
+		default:
+			return
+		}
+	}
 	if p.conn == nil && !p.isForgotten {
 		p.isForgotten = true
 		m.mutex.Lock()

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"sync"
 	"testing"
 	"time"
 
@@ -83,4 +84,38 @@ func TestGatewayCertificateJoinsTheMeshOnlyUnderAGatewayID(t *testing.T) {
 		node.Send(gatewayID, []byte("late reply"))
 		return node.GetQueuedSize(gatewayID) == 0 && node.findPeer(gatewayID) == nil
 	})
+}
+
+func dialAsGateway(t *testing.T, node *testNode, gatewayID protocol.NodeID, wireVersion uint16) *Conn {
+	client := startEndpoint(t, nil)
+	local := client.newHandshake(ServiceData)
+	local.SenderID, local.ReceiverID, local.MaxVersion, local.LastDial = gatewayID, node.options.NodeID, wireVersion, dialID{1, 1}
+	conn, _, err := client.completeDial(t.Context(), dialTCP(t, node.endpoint), node.endpoint.GetAddress(), local, false)
+	requireNoError(t, err)
+	return conn
+}
+
+func TestClosedConnectionKeepsItsGrantsWhileItDeliversFrames(t *testing.T) {
+	const gatewayID = protocol.GatewayIDFlag | 3
+	deliveryStarted, deliveryResumed := make(chan struct{}), make(chan struct{})
+	resumeDelivery := sync.OnceFunc(func() { close(deliveryResumed) })
+	defer resumeDelivery()
+	node := &testNode{Mesh: NewMesh(startEndpoint(t, nil), MeshOptions{
+		NodeID: 1, OnPeerDown: func(protocol.NodeID) {},
+		OnFrame: func(protocol.NodeID, []byte) {
+			close(deliveryStarted)
+			<-deliveryResumed
+		},
+	})}
+	t.Cleanup(node.Close)
+	requireNoError(t, dialAsGateway(t, node, gatewayID, MaxWireVersion).WriteFrame([]byte("frame")))
+	<-deliveryStarted
+	p := node.findPeer(gatewayID)
+	p.dropConnection()    // As after a failed write.
+	node.forgetGateway(p) // As after the failed handshake of another connection.
+	if grants := node.GetGrants(gatewayID); !grants.IsAdministrator() {
+		t.Errorf("grants=%q, expected all grants", grants.FormatTexts())
+	}
+	resumeDelivery()
+	testutil.WaitUntil(t, "the node has no record of the gateway", func() bool { return node.findPeer(gatewayID) == nil })
 }

@@ -83,6 +83,11 @@ func (p *peer) acceptConn(conn *Conn, local, remote *handshake) (receiveFrames f
 	if err := conn.socket.enableQueueing(); err != nil {
 		return nil, err
 	}
+	if protocol.IsGateway(p.id) && conn.wireVersion < MaxWireVersion {
+		if err := conn.socket.Conn.(*net.TCPConn).SetKeepAlivePeriod(outdatedGatewayKeepAliveDelay); err != nil {
+			return nil, err
+		}
+	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.mesh.isClosed.Load() || p.isForgotten {

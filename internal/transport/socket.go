@@ -18,6 +18,9 @@ const (
 	stallTimeout = 3 * time.Second
 	// meshKeepAliveDelay replaces Go's 15 s, at which 1,000 idle connections cost over 100 packets a second.
 	meshKeepAliveDelay = 2 * time.Minute
+	// outdatedGatewayKeepAliveDelay applies to a connection that blocks the finalization of an upgrade. With the 15 s until
+	// the next probe, it equals the timeout of the gateway's session with the leader.
+	outdatedGatewayKeepAliveDelay = 45 * time.Second
 )
 
 var errQueueFull = errors.New("send queue is full")
