@@ -34,6 +34,6 @@ None was repeated, and their causes are not established.
 - `recover-cluster` refused eight times with all nodes running: "the in-sync copy on node n2 is missing", for two shards. Their index had been deleted seconds before a power cut on three nodes and the loss of all controller disks.
   It was explained later: the index was being created again, and [the refusal is right](bug-recovery-refuses-after-creation.md).
 - After a power cut with 20,000 free bytes, a node exited three times with `replacement.tmp: no space left on device`. It had started 2 s before, and on a full disk 25 s before, so [its startup reserve](bug-second-start-on-full-disk-fails.md) may have been exhausted or not yet durable.
-- `_forcemerge` timed out repeatedly in two erasures in which a full disk gained space. By the code, a dropped replacement pins its primary's log for 30 s.
+- `_forcemerge` timed out repeatedly in two erasures in which a full disk gained space. By the code, a dropped replacement pins its primary's log for 30 s. [A later run](leads.md) confirmed that wait.
 - With four of eight nodes unable to read the repository, in three of four racks, 3 of 60 restored shards began in one rack. That is [the remaining case](bug-restore-replacement-shares-rack.md).
 - The simulation sends no disk reports, so it never removes a full member.

@@ -29,7 +29,7 @@ Commit `79917b8` has a standby site and speed work that are not released. Its jo
 | Healthy nodes get slow verdicts; connecting clients get a node evicted | Yes | Already known |
 | Saturated links look like faults: healthy copies are removed, and do not return under that load | Shown | [Most removals fixed; **open** in part](bug-saturated-link-removes-copies.md) |
 | A leader that is being cut off evicts a healthy rack | Shown | [Fixed](bug-cut-off-leader-evicts-rack.md) |
-| A restarted node reports a stalled disk for under a second | Unknown | **Open**, without a known cause. It showed after one of about 30 restarts with 1,000 or 2,000 copies under load, on a disk that other tests shared. In the 26 later ones, a build that records which check fires saw none. It costs time and no write |
+| A restarted node reports a stalled disk for under a second | Shown | **Open**; the check is known, but not what delays it. With a build that logs the checks, it showed in one of 60 restarts with 1,000 copies and 1,500 requests a second, and in none of 68 with 2,000. The disk's checks were clear: one iteration of the event loop exceeded the failure timeout of 600 ms, in three heartbeats about 2.5 s after the start, and the leader declared the node down. The cluster became green again by itself. Other tests overloaded the machine (a load average of 148 on 32 cores two minutes later), so a lack of CPU is likely, but unproven. In the last 27 of those restarts, no heartbeat found an iteration older than 150 ms. It costs time and no write |
 | A policy's run that is abandoned as it starts is listed as `FAILED` | Shown | [Fixed](bug-abandoned-policy-run-is-failed.md) |
 | Each failing copy of a restore replaces the index's failure once a minute, and nothing clears it before the restore ends | Shown | [Fixed](bug-restore-failure-outlasts-cause.md) |
 | Cut-off gateways cause elections while the leader pauses | Shown | [Fixed](bug-cut-off-gateway-causes-elections.md) |

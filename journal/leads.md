@@ -79,7 +79,8 @@ Model-run tests of that release left leads: suspicions that were seen once, or o
 | New | A failover takes about 30 s with three faulty controllers | Reproduced, not fixed | The nodes lost the leader, one follower had syncs of 600 ms, and the other crashed with a node within 0.5 s of taking over. Writes resumed after 34 s in both timed runs, and after 9 s if it crashed 5 s later. The cut-off controller needed 20 to 24 s and four or five terms for the slow one's vote, and then handed over to it. Apparently each request costs the voter 3.6 s and queues behind the earlier ones, while the election timeout only doubles. `status` names the slow disk. A longer timeout would delay other failovers, so none was tried |
 | New | Writes stop for 10 s when a node is cut off during 2% packet loss | Not reproduced | 12 runs with three nodes, eight writers and 16 s of loss before the partition. A node was called slow in 11. The slowest write took 0.2 to 3.2 s, including retries |
 | New | `remove-node` fails if the first URL is that node | Reproduced and [fixed](bug-remove-node-tries-one-url.md) | |
-| New | A resumed node logs "exceeds its grants []" | Only read | `Mesh.GetGrants` is empty once the gateway's latest connection has ended, while an earlier one can still deliver frames. Such an attempt is refused as misdirected, which the gateway retries. The log line is false. An administrator's query in such a frame is refused too |
+| New | A resumed node logs "exceeds its grants []" | Reproduced in a unit test and [fixed](bug-closed-gateway-connection-loses-grants.md) | 12 pauses of real nodes did not repeat it |
+| New | `_forcemerge` times out after a rebuild was dropped | Reproduced, unchanged | A dropped replacement pins its primary's log for 30 s (`catchUpPinDuration`), and the erasure waits for pins. With `timeout=10s`, two requests reported failures and the third succeeded, 30 s after the drop. Without `timeout`, the first succeeded at that time. The wait is bounded and the answers are true, so it is no bug. The trigger was a lowered replica count, not a full disk |
 | New | A stalled upload pins expired tables | Only read | Each attempt holds the copy's tables until it returns, and a snapshot fails after 30 min without progress. A slow upload holds them longer. Not tried on a full disk |
 
 The rows "New" are leads that those later tests added.
