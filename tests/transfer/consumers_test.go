@@ -292,6 +292,35 @@ func (f *consumerFixture) runProcedure(script, expectedOutput string, variables 
 	}
 }
 
+// startSearchProxy adds OpenSearch's rules for expunging to the search index: a segment with few deletions is skipped
+// unless a setting forbids that, and the first merge finds the deleted documents still retained for replicas.
+func (f *consumerFixture) startSearchProxy() (proxyURL string, hasDeletedDocuments *atomic.Bool) {
+	nodeURL, err := url.Parse(f.GetNodes()[0].URL)
+	f.RequireNoError(err)
+	hasDeletedDocuments = new(atomic.Bool)
+	hasDeletedDocuments.Store(true)
+	var expungesAll, hasMerged atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		switch strings.TrimPrefix(request.URL.Path, "/scans-search/") {
+		case "_settings":
+			body, _ := io.ReadAll(request.Body)
+			expungesAll.Store(gjson.GetBytes(body, `index\.merge\.policy\.expunge_deletes_allowed`).Raw == "0")
+			fmt.Fprint(writer, `{"acknowledged":true}`)
+		case "_stats/docs":
+			fmt.Fprintf(writer, `{"_shards":{"failed":0},"_all":{"total":{"docs":{"deleted":%d}}}}`, map[bool]int{true: 1}[hasDeletedDocuments.Load()])
+		case "_forcemerge":
+			if hasMerged.Swap(true) && expungesAll.Load() {
+				hasDeletedDocuments.Store(false)
+			}
+			fallthrough
+		default:
+			httputil.NewSingleHostReverseProxy(nodeURL).ServeHTTP(writer, request)
+		}
+	}))
+	f.t.Cleanup(server.Close)
+	return server.URL, hasDeletedDocuments
+}
+
 // listFilesWith returns the files under directories that contain text.
 func (f *consumerFixture) listFilesWith(text string, directories ...string) (paths []string) {
 	for _, directory := range directories {
@@ -334,7 +363,11 @@ func TestDocumentedVoidingAndErasure(t *testing.T) {
 	f.RequireNoError(os.Remove(customerPath))
 	f.RequireStatus(http.StatusNotFound, http.MethodGet, "/scans/_doc/state-E1?routing=E1", "")
 	f.waitUntilExact()
-	f.runProcedure(scripts[2], "0\n", "SEARCH_URL="+f.GetNodes()[0].URL)
+	searchURL, hasDeletedDocuments := f.startSearchProxy()
+	f.runProcedure(scripts[2], "false\n", "SEARCH_URL="+searchURL)
+	if hasDeletedDocuments.Load() {
+		t.Error("the procedure ended while the search cluster had deleted documents")
+	}
 	f.takeSnapshot("after")
 	f.RequireStatus(http.StatusOK, http.MethodDelete, "/_snapshot/backups/before", "")
 	waitForText(t, "[]", func() string { return fmt.Sprint(f.listFilesWith(customer, directories...)) })

@@ -63,6 +63,26 @@ func TestExportFromOpenSearchRequiresASearchResult(t *testing.T) {
 	}
 }
 
+// OpenSearch returns each _source as it was sent, which need not be valid JSON.
+func TestExportFromOpenSearchAcceptsAByteOrderMarkAndNamesAnInvalidDocument(t *testing.T) {
+	for source, expected := range map[string]string{"\uFEFF" + `{"event":"arrived"}`: `"_source":{"event":"arrived"}}`, `{/* comment */}`: `document "scan-1"`} {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+			hit := ""
+			if request.URL.Query().Has("scroll") {
+				hit = `{"_index":"scans","_id":"scan-1","_version":1,"_source":` + source + "}"
+			}
+			fmt.Fprintf(writer, `{"hits":{"total":{"value":1},"hits":[%s]}}`, hit)
+		}))
+		t.Cleanup(server.Close)
+		options := buildOptions(server.URL)
+		options.IsOpenSearch = true
+		var output strings.Builder
+		if _, err := Export(t.Context(), options, &output); !strings.Contains(fmt.Sprint(output.String(), err), expected) {
+			t.Errorf("source=%q gave output=%q and error %v, expected %s", source, output.String(), err, expected)
+		}
+	}
+}
+
 func TestExportShrinksPagesThatDoNotArriveInTime(t *testing.T) {
 	server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
 	server.RequireStatus(201, "PUT /scans/_doc/1", "{}")

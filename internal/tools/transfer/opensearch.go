@@ -26,7 +26,9 @@ func (e *exporter) readScroll(ctx context.Context, handleLines func([]byte) erro
 			return err
 		}
 		page := gjson.ParseBytes(response.Body)
-		if !gjson.ValidBytes(response.Body) || !page.Get("hits.hits").IsArray() || hitCount == 0 && page.Get("hits.total.value").Type != gjson.Number {
+		hits := page.Get("hits.hits").Array()
+		// formatHits validates a page with hits, because OpenSearch returns a _source with its byte-order mark.
+		if len(hits) == 0 && !gjson.ValidBytes(response.Body) || !page.Get("hits.hits").IsArray() || hitCount == 0 && page.Get("hits.total.value").Type != gjson.Number {
 			return fmt.Errorf("the response is not a search result with hits.hits and hits.total.value: %.200q", response.Body)
 		}
 		if page.Get("timed_out").Bool() || page.Get("_shards.failed").Int() > 0 || page.Get("_shards.successful").Int() < page.Get("_shards.total").Int() {
@@ -35,7 +37,6 @@ func (e *exporter) readScroll(ctx context.Context, handleLines func([]byte) erro
 		if hitCount == 0 {
 			expectedCount = page.Get("hits.total.value").Int()
 		}
-		hits := page.Get("hits.hits").Array()
 		lines, err := formatHits(hits)
 		if hitCount += int64(len(hits)); err != nil {
 			return err
