@@ -7,18 +7,20 @@ A primary had three members removed, acknowledged 10 writes with the fourth, and
 
 **Cause.** A removal is saved lazily, so no saved state shows the first history. The check of the logs compared a copy's committed `seq_no` only with the end of the chosen log, which was longer.
 
-**Fix.** Each copy remembers the starts of its last 16 terms, and reports them in `CopyReport.term_starts`. A copy that has committed a write at or after the start of a term that it lacks is named, and kept for `salvage`.
+**Fix.** Each copy reports the starts of its last 128 terms in `CopyReport.term_starts`, from the summary in its manifest and from its unapplied entries. A copy that has committed a write at or after the start of a term that it lacks is named, and kept for `salvage`.
 Within one history a term starts after every committed entry, so uncommitted entries from a failover or a power cut never match. A restarted restore does discard committed no-ops, so no-ops and restoring shards do not count.
+Nor does a copy whose last term precedes `history_id`: the operator has accepted that loss, and may have discarded the kept copies.
 
-**Tests.** `TestRecoveryReportsCommittedWritesThatALaterTermReplaces`, seen to fail without the check, and `TestRecoveryReportHasTheTermStartsOfTheCurrentLog`. The simulation now fails if a recovery reports a divergence;
-8,000 seeds with a recovery passed. So did 20 recoveries of real processes that were killed under load during failovers.
+The first fix kept the term starts only in memory, so it missed the divergence once the followed copies had flushed and restarted (4 of 4 runs; none of 4 now).
 
-**Cost.** A term comparison per appended entry, and up to 16 positions per copy. Earlier releases ignore the field.
+**Tests.** `TestRecoveryReportsCommittedWritesThatALaterTermReplaces`, `TestRecoveryReportHasTheTermStartsOfTheCurrentLog` and `TestRecoveryIgnoresADivergenceThatWasAcceptedAsDataLoss`, each seen to fail without its change. The simulation now fails if a recovery reports a divergence;
+8,000 seeds with a recovery passed. So did 20 recoveries of real processes that were killed under load during failovers. With the durable term starts, 3,000 seeds passed with that check also applied after an accepted data loss.
+
+**Cost.** Up to 128 positions per copy in a report. Earlier releases ignore the field. No stored format changes.
 
 **Still open.**
 
-- The term starts are only in memory and in the unflushed log. If every copy of the followed history has flushed and restarted, the divergence is missed as before. That was run, and `tests/knownbugs/testdata/gaps/recovery-misses-short-divergence/repro.py` shows it.
-  A fix would store them in the engine's manifest or search the retained log. Neither was attempted.
+- Terms that only `99148f8` has applied or flushed, and those before the last 128, are not compared.
 - A log records a commit only with its next append. A history whose only writes are its last batch leaves the same logs as a failover that discards unacknowledged writes.
 
 In these cases, copy the data directories of nodes that may have diverged before the recovery, and run `salvage` on those copies.

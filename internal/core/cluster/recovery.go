@@ -180,9 +180,9 @@ func (e *editor) recoverShard(shard *protocol.Shard, copies []reportedCopy, save
 
 // findConflictingTermStart returns the start of a term in the log of intact[0] that replaces committed writes of stored, or nil.
 // Within one history there is none, because a primary starts its term after every committed entry. A restarted restore
-// discards committed entries, but no write.
+// discards committed entries, but no write. A copy from before an accepted data loss may differ, also once it is no longer kept.
 func findConflictingTermStart(shard *protocol.Shard, stored reportedCopy, intact []reportedCopy) *protocol.TermStart {
-	if stored.IsDamaged || shard.IsRestoring || shard.IsCopyKept(stored.CopyId) {
+	if stored.IsDamaged || shard.IsRestoring || shard.IsCopyKept(stored.CopyId) || stored.LastTerm < shard.HistoryId {
 		return nil
 	}
 	lastWriteSeqNo := stored.CommittedSeqNo

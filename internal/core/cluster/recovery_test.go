@@ -411,3 +411,21 @@ func TestRecoveryAdmitsAReplacedNodeOnlyAtTheAddressOfAnUnusedReplacement(t *tes
 		})
 	}
 }
+
+// Copy 3 has committed writes that term 2 replaces, and is no longer kept.
+func TestRecoveryIgnoresADivergenceThatWasAcceptedAsDataLoss(t *testing.T) {
+	for historyID, expectedRiskCount := range map[uint64]int{1: 1, 2: 0} {
+		base := newFixture(t, 2).state
+		reports := buildReports(base)
+		for _, id := range []protocol.NodeID{1, 2} {
+			stored := reports[id].Copies[0]
+			stored.LastTerm, stored.LastSeqNo, stored.TermStarts = 2, 40, []*protocol.TermStart{{Term: 2, SeqNo: 11}}
+		}
+		stale := reports[3].Copies[0]
+		stale.LastSeqNo, stale.CommittedSeqNo = 20, 20
+		base.GetShard(1).HistoryId = historyID
+		if risks := cluster.RecoverState(base, reports, 0).Risks; len(risks) != expectedRiskCount {
+			t.Errorf("historyID=%d: risks=%q, expected %d", historyID, risks, expectedRiskCount)
+		}
+	}
+}

@@ -89,7 +89,7 @@ type CopyReport struct {
 	CommittedSeqNo uint64 `protobuf:"varint,12,opt,name=committed_seq_no,json=committedSeqNo,proto3" json:"committed_seq_no,omitempty"`
 	// The origin of last_term. It is set only if the process found that term's no-op among the unflushed entries at its start.
 	TermOrigin *TermOrigin `protobuf:"bytes,13,opt,name=term_origin,json=termOrigin,proto3" json:"term_origin,omitempty"`
-	// The latest terms whose no-op the process has appended, or found unflushed at its start, in log order.
+	// The latest terms, in log order. It lacks those that an earlier release has flushed.
 	TermStarts    []*TermStart `protobuf:"bytes,14,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

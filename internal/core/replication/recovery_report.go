@@ -1,6 +1,10 @@
 package replication
 
-import "syncset/internal/core/protocol"
+import (
+	"slices"
+
+	"syncset/internal/core/protocol"
+)
 
 // BuildReport describes the copy at process start. isLogIntact means that no entry after Entries can have been lost.
 func (r *RecoveredCopy) BuildReport(isLogIntact bool) *protocol.CopyReport {
@@ -28,7 +32,7 @@ func (m *CopyManager) StopServing(initialReports []*protocol.CopyReport) (report
 		last := c.log.getLast()
 		isDurable = isDurable && (c.isDamaged || c.persisted == last.SeqNo)
 		report := &protocol.CopyReport{ShardId: c.shardID, CopyId: c.id, LastTerm: last.Term, LastSeqNo: last.SeqNo, CommittedSeqNo: c.committed, IsDamaged: c.isDamaged}
-		for _, start := range c.log.termStarts {
+		for _, start := range c.listTermStarts() {
 			report.TermStarts = append(report.TermStarts, &protocol.TermStart{Term: start.Term, SeqNo: start.SeqNo})
 		}
 		if initial := initialByID[c.id]; c.isDamaged && initial.GetIsDamaged() && initial.GetPosition().Compare(last) >= 0 {
@@ -39,6 +43,18 @@ func (m *CopyManager) StopServing(initialReports []*protocol.CopyReport) (report
 		reports = append(reports, report)
 	}
 	return reports, isDurable
+}
+
+// listTermStarts returns the first position of the latest terms, oldest first. The summary has those of the applied
+// entries, also after a restart.
+func (c *shardCopy) listTermStarts() []protocol.Position {
+	starts, term := slices.Clip(c.manager.effects.GetSummary(c.id).TermStarts), c.applied.Term
+	for _, entry := range c.log.getEntriesAfter(c.applied.SeqNo) {
+		if entry.Term != term {
+			starts, term = append(starts, entry.Position), entry.Term
+		}
+	}
+	return starts
 }
 
 // isStopped is true before the first state, and after StopServing.

@@ -1,16 +1,9 @@
 package replication
 
-import (
-	"slices"
-
-	"syncset/internal/core/protocol"
-)
+import "syncset/internal/core/protocol"
 
 // idleTailCapacity is the number of entries whose storage an empty tail keeps.
 const idleTailCapacity = 1024
-
-// maxTermStartCount bounds tail.termStarts.
-const maxTermStartCount = 16
 
 // tail is the in-memory end of a copy's log: at least all entries that are not applied.
 type tail struct {
@@ -20,8 +13,6 @@ type tail struct {
 	storage []protocol.Entry
 	start   int
 	size    int
-	// termStarts holds the first position of the latest terms that began in this tail. Trimming keeps them.
-	termStarts []protocol.Position
 }
 
 func (t *tail) getLast() protocol.Position {
@@ -48,23 +39,11 @@ func (t *tail) getEntriesAfter(seqNo uint64) []protocol.Entry {
 
 func (t *tail) appendEntries(entries []protocol.Entry) {
 	t.assertContinuation(entries)
-	t.recordTermStarts(entries)
 	if len(t.storage)+len(entries) > cap(t.storage) && t.start > len(t.storage)/2 {
 		t.storage, t.start = dropFirst(t.storage, t.start), 0
 	}
 	t.storage = append(t.storage, entries...)
 	t.size += sumSizes(entries)
-}
-
-// recordTermStarts must precede the append of entries.
-func (t *tail) recordTermStarts(entries []protocol.Entry) {
-	term := t.getLast().Term
-	for i := range entries {
-		if entries[i].Term != term {
-			term = entries[i].Term
-			t.termStarts = append(dropFirst(t.termStarts, max(0, len(t.termStarts)+1-maxTermStartCount)), entries[i].Position)
-		}
-	}
 }
 
 // attachToLast adds results to the last entry, which must not be logged yet.
@@ -80,7 +59,6 @@ func (t *tail) truncateAfter(seqNo uint64) {
 	t.size -= sumSizes(removed)
 	t.storage = t.storage[:len(t.storage)-len(removed)]
 	clear(removed)
-	t.termStarts = slices.DeleteFunc(t.termStarts, func(start protocol.Position) bool { return start.SeqNo > seqNo })
 }
 
 func (t *tail) trimThrough(seqNo uint64) {
