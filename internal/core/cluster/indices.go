@@ -96,6 +96,7 @@ func (e *editor) updateIndex(request *protocol.Index, expectedSettings *protocol
 		return refuseInvalid("%v", err)
 	}
 	index = proto.CloneOf(index)
+	e.recordRetentionExtension(index, settings)
 	e.resetAgesForNewRetention(index, settings)
 	e.pauseAgesWithoutRetention(index, settings)
 	index.Settings = settings

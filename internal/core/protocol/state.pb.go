@@ -415,8 +415,10 @@ type Index struct {
 	// A scroll's slices divide the shards by their number in the index, and not by their id. It is set on an index that
 	// is created at cluster version 4, and never changes: slices that used different rules would omit shards.
 	SlicesByShardNumber bool `protobuf:"varint,95,opt,name=slices_by_shard_number,json=slicesByShardNumber,proto3" json:"slices_by_shard_number,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The latest raise or removal of the retention. It needs cluster version 4.
+	RetentionExtension *RetentionExtension `protobuf:"bytes,96,opt,name=retention_extension,json=retentionExtension,proto3" json:"retention_extension,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Index) Reset() {
@@ -519,6 +521,68 @@ func (x *Index) GetSlicesByShardNumber() bool {
 	return false
 }
 
+func (x *Index) GetRetentionExtension() *RetentionExtension {
+	if x != nil {
+		return x.RetentionExtension
+	}
+	return nil
+}
+
+// RetentionExtension bounds the expiries that primaries may have logged before a retention was raised or removed.
+type RetentionExtension struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest stamp that was due before this extension or an earlier one.
+	MaxDueStampNs int64 `protobuf:"varint,1,opt,name=max_due_stamp_ns,json=maxDueStampNs,proto3" json:"max_due_stamp_ns,omitempty"`
+	// Each shard's primary term at the extension, by shard number.
+	PrimaryTerms  []uint64 `protobuf:"varint,2,rep,packed,name=primary_terms,json=primaryTerms,proto3" json:"primary_terms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetentionExtension) Reset() {
+	*x = RetentionExtension{}
+	mi := &file_state_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetentionExtension) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetentionExtension) ProtoMessage() {}
+
+func (x *RetentionExtension) ProtoReflect() protoreflect.Message {
+	mi := &file_state_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetentionExtension.ProtoReflect.Descriptor instead.
+func (*RetentionExtension) Descriptor() ([]byte, []int) {
+	return file_state_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *RetentionExtension) GetMaxDueStampNs() int64 {
+	if x != nil {
+		return x.MaxDueStampNs
+	}
+	return 0
+}
+
+func (x *RetentionExtension) GetPrimaryTerms() []uint64 {
+	if x != nil {
+		return x.PrimaryTerms
+	}
+	return nil
+}
+
 // AgePause is a range of the retention clock: an index's restore, or the time until it got a retention.
 type AgePause struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -537,7 +601,7 @@ type AgePause struct {
 
 func (x *AgePause) Reset() {
 	*x = AgePause{}
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +613,7 @@ func (x *AgePause) String() string {
 func (*AgePause) ProtoMessage() {}
 
 func (x *AgePause) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[4]
+	mi := &file_state_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +626,7 @@ func (x *AgePause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AgePause.ProtoReflect.Descriptor instead.
 func (*AgePause) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{4}
+	return file_state_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AgePause) GetResetsAges() bool {
@@ -618,7 +682,7 @@ type IndexOrigin struct {
 
 func (x *IndexOrigin) Reset() {
 	*x = IndexOrigin{}
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -630,7 +694,7 @@ func (x *IndexOrigin) String() string {
 func (*IndexOrigin) ProtoMessage() {}
 
 func (x *IndexOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[5]
+	mi := &file_state_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -643,7 +707,7 @@ func (x *IndexOrigin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexOrigin.ProtoReflect.Descriptor instead.
 func (*IndexOrigin) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{5}
+	return file_state_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *IndexOrigin) GetSnapshotId() string {
@@ -681,7 +745,7 @@ type IndexRestore struct {
 
 func (x *IndexRestore) Reset() {
 	*x = IndexRestore{}
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +757,7 @@ func (x *IndexRestore) String() string {
 func (*IndexRestore) ProtoMessage() {}
 
 func (x *IndexRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[6]
+	mi := &file_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +770,7 @@ func (x *IndexRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexRestore.ProtoReflect.Descriptor instead.
 func (*IndexRestore) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{6}
+	return file_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *IndexRestore) GetRepository() *Repository {
@@ -785,7 +849,7 @@ type Repository struct {
 
 func (x *Repository) Reset() {
 	*x = Repository{}
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -797,7 +861,7 @@ func (x *Repository) String() string {
 func (*Repository) ProtoMessage() {}
 
 func (x *Repository) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[7]
+	mi := &file_state_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -810,7 +874,7 @@ func (x *Repository) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repository.ProtoReflect.Descriptor instead.
 func (*Repository) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{7}
+	return file_state_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Repository) GetName() string {
@@ -905,7 +969,7 @@ type MaintenanceJob struct {
 
 func (x *MaintenanceJob) Reset() {
 	*x = MaintenanceJob{}
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +981,7 @@ func (x *MaintenanceJob) String() string {
 func (*MaintenanceJob) ProtoMessage() {}
 
 func (x *MaintenanceJob) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[8]
+	mi := &file_state_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +994,7 @@ func (x *MaintenanceJob) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenanceJob.ProtoReflect.Descriptor instead.
 func (*MaintenanceJob) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{8}
+	return file_state_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *MaintenanceJob) GetRequestCount() uint64 {
@@ -995,7 +1059,7 @@ type SnapshotPolicy struct {
 
 func (x *SnapshotPolicy) Reset() {
 	*x = SnapshotPolicy{}
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1071,7 @@ func (x *SnapshotPolicy) String() string {
 func (*SnapshotPolicy) ProtoMessage() {}
 
 func (x *SnapshotPolicy) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[9]
+	mi := &file_state_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1084,7 @@ func (x *SnapshotPolicy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPolicy.ProtoReflect.Descriptor instead.
 func (*SnapshotPolicy) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{9}
+	return file_state_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotPolicy) GetName() string {
@@ -1119,7 +1183,7 @@ type SnapshotTask struct {
 
 func (x *SnapshotTask) Reset() {
 	*x = SnapshotTask{}
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1195,7 @@ func (x *SnapshotTask) String() string {
 func (*SnapshotTask) ProtoMessage() {}
 
 func (x *SnapshotTask) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[10]
+	mi := &file_state_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1208,7 @@ func (x *SnapshotTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotTask.ProtoReflect.Descriptor instead.
 func (*SnapshotTask) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{10}
+	return file_state_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotTask) GetSnapshotId() string {
@@ -1208,7 +1272,7 @@ type IndexDeletion struct {
 
 func (x *IndexDeletion) Reset() {
 	*x = IndexDeletion{}
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1284,7 @@ func (x *IndexDeletion) String() string {
 func (*IndexDeletion) ProtoMessage() {}
 
 func (x *IndexDeletion) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[11]
+	mi := &file_state_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1297,7 @@ func (x *IndexDeletion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexDeletion.ProtoReflect.Descriptor instead.
 func (*IndexDeletion) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{11}
+	return file_state_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *IndexDeletion) GetStateVersion() uint64 {
@@ -1262,7 +1326,7 @@ type UnfencedShard struct {
 
 func (x *UnfencedShard) Reset() {
 	*x = UnfencedShard{}
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1338,7 @@ func (x *UnfencedShard) String() string {
 func (*UnfencedShard) ProtoMessage() {}
 
 func (x *UnfencedShard) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[12]
+	mi := &file_state_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1351,7 @@ func (x *UnfencedShard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnfencedShard.ProtoReflect.Descriptor instead.
 func (*UnfencedShard) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{12}
+	return file_state_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *UnfencedShard) GetId() uint64 {
@@ -1319,7 +1383,7 @@ type WitnessLayout struct {
 
 func (x *WitnessLayout) Reset() {
 	*x = WitnessLayout{}
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1395,7 @@ func (x *WitnessLayout) String() string {
 func (*WitnessLayout) ProtoMessage() {}
 
 func (x *WitnessLayout) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[13]
+	mi := &file_state_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1408,7 @@ func (x *WitnessLayout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessLayout.ProtoReflect.Descriptor instead.
 func (*WitnessLayout) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{13}
+	return file_state_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WitnessLayout) GetEpoch() uint64 {
@@ -1377,7 +1441,7 @@ type WitnessGroup struct {
 
 func (x *WitnessGroup) Reset() {
 	*x = WitnessGroup{}
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1453,7 @@ func (x *WitnessGroup) String() string {
 func (*WitnessGroup) ProtoMessage() {}
 
 func (x *WitnessGroup) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[14]
+	mi := &file_state_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1466,7 @@ func (x *WitnessGroup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessGroup.ProtoReflect.Descriptor instead.
 func (*WitnessGroup) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{14}
+	return file_state_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WitnessGroup) GetNodeIds() []uint64 {
@@ -1433,7 +1497,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1445,7 +1509,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[15]
+	mi := &file_state_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1458,7 +1522,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{15}
+	return file_state_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Copy) GetId() uint64 {
@@ -1549,7 +1613,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1561,7 +1625,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[16]
+	mi := &file_state_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1574,7 +1638,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{16}
+	return file_state_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -1703,7 +1767,7 @@ type Template struct {
 
 func (x *Template) Reset() {
 	*x = Template{}
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1715,7 +1779,7 @@ func (x *Template) String() string {
 func (*Template) ProtoMessage() {}
 
 func (x *Template) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[17]
+	mi := &file_state_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1728,7 +1792,7 @@ func (x *Template) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Template.ProtoReflect.Descriptor instead.
 func (*Template) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{17}
+	return file_state_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Template) GetName() string {
@@ -1772,7 +1836,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1848,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[18]
+	mi := &file_state_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1861,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{18}
+	return file_state_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Grant) GetRole() string {
@@ -1836,7 +1900,7 @@ type User struct {
 
 func (x *User) Reset() {
 	*x = User{}
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1848,7 +1912,7 @@ func (x *User) String() string {
 func (*User) ProtoMessage() {}
 
 func (x *User) ProtoReflect() protoreflect.Message {
-	mi := &file_state_proto_msgTypes[19]
+	mi := &file_state_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1861,7 +1925,7 @@ func (x *User) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use User.ProtoReflect.Descriptor instead.
 func (*User) Descriptor() ([]byte, []int) {
-	return file_state_proto_rawDescGZIP(), []int{19}
+	return file_state_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *User) GetName() string {
@@ -1944,7 +2008,7 @@ const file_state_proto_rawDesc = "" +
 	"\fretention_ns\x18\b \x01(\x03R\vretentionNs\x1a@\n" +
 	"\x12OtherSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xab\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf9\x03\n" +
 	"\x05Index\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04uuid\x18\x02 \x01(\tR\x04uuid\x12$\n" +
@@ -1955,7 +2019,11 @@ const file_state_proto_rawDesc = "" +
 	"\arestore\x182 \x01(\v2\x15.syncset.IndexRestoreR\arestore\x12,\n" +
 	"\x06origin\x18F \x01(\v2\x14.syncset.IndexOriginR\x06origin\x12.\n" +
 	"\tage_pause\x18P \x01(\v2\x11.syncset.AgePauseR\bagePause\x123\n" +
-	"\x16slices_by_shard_number\x18_ \x01(\bR\x13slicesByShardNumber\"\xd2\x01\n" +
+	"\x16slices_by_shard_number\x18_ \x01(\bR\x13slicesByShardNumber\x12L\n" +
+	"\x13retention_extension\x18` \x01(\v2\x1b.syncset.RetentionExtensionR\x12retentionExtension\"b\n" +
+	"\x12RetentionExtension\x12'\n" +
+	"\x10max_due_stamp_ns\x18\x01 \x01(\x03R\rmaxDueStampNs\x12#\n" +
+	"\rprimary_terms\x18\x02 \x03(\x04R\fprimaryTerms\"\xd2\x01\n" +
 	"\bAgePause\x12\x1f\n" +
 	"\vresets_ages\x18\x01 \x01(\bR\n" +
 	"resetsAges\x12\x19\n" +
@@ -2108,64 +2176,66 @@ func file_state_proto_rawDescGZIP() []byte {
 	return file_state_proto_rawDescData
 }
 
-var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_state_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_state_proto_goTypes = []any{
-	(*Node)(nil),           // 0: syncset.Node
-	(*Slowness)(nil),       // 1: syncset.Slowness
-	(*IndexSettings)(nil),  // 2: syncset.IndexSettings
-	(*Index)(nil),          // 3: syncset.Index
-	(*AgePause)(nil),       // 4: syncset.AgePause
-	(*IndexOrigin)(nil),    // 5: syncset.IndexOrigin
-	(*IndexRestore)(nil),   // 6: syncset.IndexRestore
-	(*Repository)(nil),     // 7: syncset.Repository
-	(*MaintenanceJob)(nil), // 8: syncset.MaintenanceJob
-	(*SnapshotPolicy)(nil), // 9: syncset.SnapshotPolicy
-	(*SnapshotTask)(nil),   // 10: syncset.SnapshotTask
-	(*IndexDeletion)(nil),  // 11: syncset.IndexDeletion
-	(*UnfencedShard)(nil),  // 12: syncset.UnfencedShard
-	(*WitnessLayout)(nil),  // 13: syncset.WitnessLayout
-	(*WitnessGroup)(nil),   // 14: syncset.WitnessGroup
-	(*Copy)(nil),           // 15: syncset.Copy
-	(*Shard)(nil),          // 16: syncset.Shard
-	(*Template)(nil),       // 17: syncset.Template
-	(*Grant)(nil),          // 18: syncset.Grant
-	(*User)(nil),           // 19: syncset.User
-	nil,                    // 20: syncset.IndexSettings.OtherSettingsEntry
-	nil,                    // 21: syncset.Repository.SettingsEntry
-	nil,                    // 22: syncset.Repository.BackupTimesMsEntry
-	nil,                    // 23: syncset.SnapshotTask.ParentIdsEntry
+	(*Node)(nil),               // 0: syncset.Node
+	(*Slowness)(nil),           // 1: syncset.Slowness
+	(*IndexSettings)(nil),      // 2: syncset.IndexSettings
+	(*Index)(nil),              // 3: syncset.Index
+	(*RetentionExtension)(nil), // 4: syncset.RetentionExtension
+	(*AgePause)(nil),           // 5: syncset.AgePause
+	(*IndexOrigin)(nil),        // 6: syncset.IndexOrigin
+	(*IndexRestore)(nil),       // 7: syncset.IndexRestore
+	(*Repository)(nil),         // 8: syncset.Repository
+	(*MaintenanceJob)(nil),     // 9: syncset.MaintenanceJob
+	(*SnapshotPolicy)(nil),     // 10: syncset.SnapshotPolicy
+	(*SnapshotTask)(nil),       // 11: syncset.SnapshotTask
+	(*IndexDeletion)(nil),      // 12: syncset.IndexDeletion
+	(*UnfencedShard)(nil),      // 13: syncset.UnfencedShard
+	(*WitnessLayout)(nil),      // 14: syncset.WitnessLayout
+	(*WitnessGroup)(nil),       // 15: syncset.WitnessGroup
+	(*Copy)(nil),               // 16: syncset.Copy
+	(*Shard)(nil),              // 17: syncset.Shard
+	(*Template)(nil),           // 18: syncset.Template
+	(*Grant)(nil),              // 19: syncset.Grant
+	(*User)(nil),               // 20: syncset.User
+	nil,                        // 21: syncset.IndexSettings.OtherSettingsEntry
+	nil,                        // 22: syncset.Repository.SettingsEntry
+	nil,                        // 23: syncset.Repository.BackupTimesMsEntry
+	nil,                        // 24: syncset.SnapshotTask.ParentIdsEntry
 }
 var file_state_proto_depIdxs = []int32{
 	1,  // 0: syncset.Node.slowness:type_name -> syncset.Slowness
-	20, // 1: syncset.IndexSettings.other_settings:type_name -> syncset.IndexSettings.OtherSettingsEntry
+	21, // 1: syncset.IndexSettings.other_settings:type_name -> syncset.IndexSettings.OtherSettingsEntry
 	2,  // 2: syncset.Index.settings:type_name -> syncset.IndexSettings
-	11, // 3: syncset.Index.deletion:type_name -> syncset.IndexDeletion
-	6,  // 4: syncset.Index.restore:type_name -> syncset.IndexRestore
-	5,  // 5: syncset.Index.origin:type_name -> syncset.IndexOrigin
-	4,  // 6: syncset.Index.age_pause:type_name -> syncset.AgePause
-	4,  // 7: syncset.AgePause.previous:type_name -> syncset.AgePause
-	7,  // 8: syncset.IndexRestore.repository:type_name -> syncset.Repository
-	21, // 9: syncset.Repository.settings:type_name -> syncset.Repository.SettingsEntry
-	10, // 10: syncset.Repository.tasks:type_name -> syncset.SnapshotTask
-	10, // 11: syncset.Repository.failed_task:type_name -> syncset.SnapshotTask
-	8,  // 12: syncset.Repository.listing:type_name -> syncset.MaintenanceJob
-	8,  // 13: syncset.Repository.cleanup:type_name -> syncset.MaintenanceJob
-	22, // 14: syncset.Repository.backup_times_ms:type_name -> syncset.Repository.BackupTimesMsEntry
-	9,  // 15: syncset.Repository.policies:type_name -> syncset.SnapshotPolicy
-	10, // 16: syncset.Repository.earlier_failed_tasks:type_name -> syncset.SnapshotTask
-	10, // 17: syncset.SnapshotPolicy.last_run:type_name -> syncset.SnapshotTask
-	23, // 18: syncset.SnapshotTask.parent_ids:type_name -> syncset.SnapshotTask.ParentIdsEntry
-	12, // 19: syncset.IndexDeletion.unfenced_shards:type_name -> syncset.UnfencedShard
-	14, // 20: syncset.WitnessLayout.groups:type_name -> syncset.WitnessGroup
-	14, // 21: syncset.WitnessLayout.previous_groups:type_name -> syncset.WitnessGroup
-	15, // 22: syncset.Shard.in_sync:type_name -> syncset.Copy
-	15, // 23: syncset.Shard.recovering:type_name -> syncset.Copy
-	18, // 24: syncset.User.grants:type_name -> syncset.Grant
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	12, // 3: syncset.Index.deletion:type_name -> syncset.IndexDeletion
+	7,  // 4: syncset.Index.restore:type_name -> syncset.IndexRestore
+	6,  // 5: syncset.Index.origin:type_name -> syncset.IndexOrigin
+	5,  // 6: syncset.Index.age_pause:type_name -> syncset.AgePause
+	4,  // 7: syncset.Index.retention_extension:type_name -> syncset.RetentionExtension
+	5,  // 8: syncset.AgePause.previous:type_name -> syncset.AgePause
+	8,  // 9: syncset.IndexRestore.repository:type_name -> syncset.Repository
+	22, // 10: syncset.Repository.settings:type_name -> syncset.Repository.SettingsEntry
+	11, // 11: syncset.Repository.tasks:type_name -> syncset.SnapshotTask
+	11, // 12: syncset.Repository.failed_task:type_name -> syncset.SnapshotTask
+	9,  // 13: syncset.Repository.listing:type_name -> syncset.MaintenanceJob
+	9,  // 14: syncset.Repository.cleanup:type_name -> syncset.MaintenanceJob
+	23, // 15: syncset.Repository.backup_times_ms:type_name -> syncset.Repository.BackupTimesMsEntry
+	10, // 16: syncset.Repository.policies:type_name -> syncset.SnapshotPolicy
+	11, // 17: syncset.Repository.earlier_failed_tasks:type_name -> syncset.SnapshotTask
+	11, // 18: syncset.SnapshotPolicy.last_run:type_name -> syncset.SnapshotTask
+	24, // 19: syncset.SnapshotTask.parent_ids:type_name -> syncset.SnapshotTask.ParentIdsEntry
+	13, // 20: syncset.IndexDeletion.unfenced_shards:type_name -> syncset.UnfencedShard
+	15, // 21: syncset.WitnessLayout.groups:type_name -> syncset.WitnessGroup
+	15, // 22: syncset.WitnessLayout.previous_groups:type_name -> syncset.WitnessGroup
+	16, // 23: syncset.Shard.in_sync:type_name -> syncset.Copy
+	16, // 24: syncset.Shard.recovering:type_name -> syncset.Copy
+	19, // 25: syncset.User.grants:type_name -> syncset.Grant
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_state_proto_init() }
@@ -2179,7 +2249,7 @@ func file_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_state_proto_rawDesc), len(file_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,8 +11,6 @@ import (
 const (
 	// partitionCount is the number of partitions that one retention period spans.
 	partitionCount = 16
-	// A partition outlives its retention by 1/driftDivisor of it, which covers a leader's clock that runs fast.
-	driftDivisor = 256
 	// closePhaseMultiplier spreads consecutive shard ids over a partition's span, and with them the rewrites.
 	closePhaseMultiplier = 0x9E3779B97F4A7C15
 	// maxExpiryHoldFactor bounds retentionState.expiryHoldDuration, in read timeouts.
@@ -30,6 +28,9 @@ type retentionState struct {
 	logged partition.Summary
 	// hasInheritedExpiry is set if an entry of an earlier term, which may have committed, expires documents.
 	hasInheritedExpiry bool
+	// inheritedDueSeqNo is the end of the partitions that an earlier primary may have expired with an entry that this
+	// copy lacks, or zero. Until the no-op commits, a member with that entry can still be promoted and commit it.
+	inheritedDueSeqNo uint64
 	// expirySeqNo is this term's last expiry. expiryRetention is the shortest retention of those that are not applied.
 	expirySeqNo     uint64
 	expiryRetention time.Duration
@@ -48,6 +49,16 @@ func (p *primary) loadRetentionState() {
 	for _, entry := range p.log.getEntriesAfter(p.applied.SeqNo) {
 		r.logged.ApplyEntry(&entry)
 		r.hasInheritedExpiry = r.hasInheritedExpiry || entry.Operation == protocol.OperationExpirePartitions
+	}
+	if len(r.logged.Closed) == 0 {
+		return
+	}
+	index := p.manager.state.FindIndexByShard(p.shardID)
+	r.inheritedDueSeqNo = p.findDueCloseSeqNo(index)
+	for _, closed := range r.logged.Closed {
+		if closed.IsStamped && cluster.WasDueBeforeExtension(index, p.shardID, p.applied.Term, closed.Stamp) {
+			r.inheritedDueSeqNo = max(r.inheritedDueSeqNo, closed.CloseSeqNo)
+		}
 	}
 }
 
@@ -73,9 +84,8 @@ func (m *CopyManager) applyRetentionClock() {
 
 // findDueCloseSeqNo returns the end of the partitions that may expire, or zero. It takes the clock and the settings from one state.
 func (p *primary) findDueCloseSeqNo(index *protocol.Index) (closeSeqNo uint64) {
-	retention := index.GetRetention()
 	for _, closed := range p.retention.logged.Closed {
-		if !closed.IsStamped || p.manager.state.RetentionClock-cluster.GetAgeStart(index, closed.Stamp) < retention+retention/driftDivisor {
+		if !closed.IsStamped || !p.manager.state.IsPartitionDue(index, closed.Stamp) {
 			break
 		}
 		closeSeqNo = closed.CloseSeqNo
@@ -139,9 +149,13 @@ func (p *primary) expireDuePartitions(index *protocol.Index) {
 	r.expirySeqNo = p.log.getLast().SeqNo
 }
 
-// hasOutdatedExpiry reports whether the retention was raised or removed after an uncommitted expiry was logged. The entry
-// cannot be revoked, so a read would return documents that appear to be retained and then vanish.
+// hasOutdatedExpiry reports whether the retention was raised or removed after an uncommitted expiry was logged, or may
+// have been on another member. The entry cannot be revoked, so a read would return documents that appear to be retained and then vanish.
 func (p *primary) hasOutdatedExpiry() bool {
+	if r := &p.retention; !p.isNoopCommitted() && r.inheritedDueSeqNo > r.logged.ExpiryHorizon &&
+		r.inheritedDueSeqNo > p.findDueCloseSeqNo(p.manager.state.FindIndexByShard(p.shardID)) {
+		return true
+	}
 	if p.retention.expirySeqNo <= p.applied.SeqNo {
 		return false
 	}
