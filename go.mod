@@ -37,6 +37,7 @@ require (
 	github.com/minio/minio-go/v7 v7.4.1
 	github.com/netresearch/go-cron v0.15.1
 	golang.org/x/mod v0.44.0
+	gopkg.in/ini.v1 v1.67.3
 )
 
 require (
@@ -51,7 +52,6 @@ require (
 	github.com/rs/xid v1.6.0 // indirect
 	github.com/tinylib/msgp v1.6.4 // indirect
 	golang.org/x/net v0.65.0 // indirect
-	gopkg.in/ini.v1 v1.67.3 // indirect
 )
 
 require (

@@ -18,4 +18,4 @@
 
 **Test.** `TestAdvisedConversionsKeepLongNumbers` runs each advised command, and imports its output. It replaces the script, which could only run a jq command.
 
-**Cost.** Python keeps 17 significant digits of a fraction, and writes `1.10` as `1.1`.
+**Cost.** The command needs Python. At first it [rounded fractions](bug-import-advice-rounds-decimals.md).

@@ -29,7 +29,7 @@ func newInitCommand() *cobra.Command {
 			if source.isSet() && !isSecure {
 				return errors.New("an admin password needs --tls-dir: a cluster without TLS does not authenticate clients")
 			}
-			saveAdmin, err := prepareAdmin(command, source)
+			saveAdmin, err := prepareAdmin(command, source, 0)
 			if err != nil {
 				return err
 			}

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"syncset/internal/auth"
 	"syncset/internal/controller/client"
 	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/catalog"
+	"syncset/internal/service"
 	"syncset/internal/transport"
 )
 
@@ -24,7 +27,8 @@ func newResetAdminCommand() *cobra.Command {
 		Long:  "Give the user \"admin\" the grant admin:* and the given password, or a random one that is printed.",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			saveAdmin, err := prepareAdmin(command, source)
+			// The command cannot query the nodes, so it waits for as long as a node's change of users does at most.
+			saveAdmin, err := prepareAdmin(command, source, catalog.NodeQueryTimeout+service.MinDetectedPause)
 			if err != nil {
 				return err
 			}
@@ -40,8 +44,8 @@ func newResetAdminCommand() *cobra.Command {
 }
 
 // prepareAdmin validates the password before anything is changed, and returns the function that
-// saves the user through the controllers.
-func prepareAdmin(command *cobra.Command, source passwordFlags) (func(context.Context, *transport.Endpoint, []string) error, error) {
+// saves the user through the controllers and reports that after propagationDelay.
+func prepareAdmin(command *cobra.Command, source passwordFlags, propagationDelay time.Duration) (func(context.Context, *transport.Endpoint, []string) error, error) {
 	password, err := source.readPassword(command)
 	if err != nil {
 		return nil, err
@@ -59,6 +63,7 @@ func prepareAdmin(command *cobra.Command, source passwordFlags) (func(context.Co
 		if err != nil {
 			return fmt.Errorf("save user %s (repeat with `syncset users reset-admin`): %w", adminUserName, err)
 		}
+		time.Sleep(propagationDelay)
 		return reportUserSaved(command, adminUserName, password, !source.isSet())
 	}, nil
 }

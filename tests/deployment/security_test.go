@@ -13,7 +13,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"syncset/internal/httpapi/catalog"
+	"syncset/internal/service"
 	"syncset/internal/tools/client"
 	"syncset/internal/tools/devcluster"
 	"syncset/tests/testcluster"
@@ -144,7 +147,11 @@ func TestSecureCluster(t *testing.T) {
 	assertContains(t, runCommand(t, false, nil, "init", controllers, "--timeout=2s"), "TLS")
 	waitForWriteStatus("admin", options.Client.Password, http.StatusCreated)
 
+	resetTime := time.Now()
 	adminPassword := getLastWord(runCommand(t, true, nil, "users", "reset-admin", controllers, "--tls-dir", filepath.Join(options.DataDirectory, "tls")))
+	if duration := time.Since(resetTime); duration < catalog.NodeQueryTimeout+service.MinDetectedPause {
+		t.Errorf("reset-admin ended after %s, while a node may still accept the replaced password", duration)
+	}
 	waitForWriteStatus("admin", adminPassword, http.StatusCreated)
 	waitForWriteStatus("admin", options.Client.Password, http.StatusUnauthorized)
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
+	"gopkg.in/ini.v1"
 
 	"syncset/internal/certificates"
 	"syncset/internal/config"
@@ -85,7 +86,7 @@ func (p fileProvider) Retrieve() (credentials.Value, error) {
 	return p.RetrieveWithCredContext(nil)
 }
 
-func (p fileProvider) RetrieveWithCredContext(credentialContext *credentials.CredContext) (credentials.Value, error) {
+func (p fileProvider) RetrieveWithCredContext(*credentials.CredContext) (credentials.Value, error) {
 	if p.CredentialsFile == "" {
 		secretKey, err := config.ReadSecretFile(p.SecretKeyFile)
 		if err != nil {
@@ -93,8 +94,14 @@ func (p fileProvider) RetrieveWithCredContext(credentialContext *credentials.Cre
 		}
 		return credentials.Value{AccessKeyID: p.AccessKeyID, SecretAccessKey: strings.TrimSpace(secretKey), SignerType: credentials.SignatureV4}, nil
 	}
-	value, err := (&credentials.FileAWSCredentials{Filename: p.CredentialsFile, Profile: "default"}).RetrieveWithCredContext(credentialContext)
-	if err != nil || value.AccessKeyID == "" {
+	// credentials.FileAWSCredentials would end a secret at its first # or semicolon.
+	value := credentials.Value{SignerType: credentials.SignatureV4}
+	file, err := ini.LoadSources(ini.LoadOptions{SpaceBeforeInlineComment: true, IgnoreContinuation: true, InsensitiveKeys: true}, p.CredentialsFile)
+	if err == nil {
+		keys := file.Section("default").KeysHash()
+		value.AccessKeyID, value.SecretAccessKey, value.SessionToken = keys["aws_access_key_id"], keys["aws_secret_access_key"], keys["aws_session_token"]
+	}
+	if value.AccessKeyID == "" || value.SecretAccessKey == "" {
 		// The library's error can quote a line of the file, and so the secret.
 		return value, fmt.Errorf("%w: --s3-credentials-file %s must be readable, and have aws_access_key_id and aws_secret_access_key under [default]",
 			errUnusableCredentials, p.CredentialsFile)

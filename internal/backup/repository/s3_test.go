@@ -163,6 +163,15 @@ func TestCredentialsFileIsReadForEachRequest(t *testing.T) {
 	}
 }
 
+func TestCredentialsFileKeepsEveryCharacterOfASecret(t *testing.T) {
+	for text, expected := range map[string]string{"a#b": "a#b", "a;b": "a;b", `ab\`: `ab\`, "ab # comment": "ab", "ab\r": "ab"} {
+		path := writeTemporaryFile(t, "\uFEFF[default]\naws_secret_access_key = "+text+"\naws_access_key_id = key\n")
+		if value, err := (fileProvider{&S3Config{CredentialsFile: path}}).Retrieve(); err != nil || value.SecretAccessKey != expected || value.AccessKeyID != "key" {
+			t.Errorf("text=%q gives secret=%q and err=%v, expected %q", text, value.SecretAccessKey, err, expected)
+		}
+	}
+}
+
 // The role's service is a mock on loopback. The test clears the variables that would select another address.
 func TestInstanceRoleIsUsedOnlyOnRequestAndRenewed(t *testing.T) {
 	for _, name := range []string{

@@ -56,7 +56,7 @@ func findRepositoryProblems(record *protocol.Repository, now time.Time) (problem
 		if policy.IsOverdue(now.UnixMilli()) {
 			problems = append(problems, Problem{
 				fmt.Sprintf("The backup of policy %s is overdue: it was due at %s, and no snapshot has completed since.", policy.Name, formatTime(policy.DueTimeMs)),
-				fmt.Sprintf("See `GET /_plugins/_sm/policies/%s/_explain`. If snapshots are just slow, raise the repository's rate or the policy's time_limit.", policy.Name),
+				fmt.Sprintf("See `GET /_plugins/_sm/policies/%s/_explain`. If snapshots are just slow, raise the policy's time_limit, or stop the policy and raise the repository's rate once no snapshot runs.", policy.Name),
 			})
 		}
 	}

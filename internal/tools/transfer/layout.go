@@ -19,9 +19,10 @@ var errMultipleLines = errors.New("expected a JSON object on one line; convert i
 	`awk '{printf "%s", $0} /^}/ {print ""}' <FILE, and an array with ` + formatConversion("d"))
 
 // formatConversion returns a command that prints one element per line of arrayExpression, in which d is the input.
-// It does not use jq, which before version 1.7 rounds integers above 2^53.
+// jq and Python both round numbers, so each is parsed as a string between random markers, which the output omits with the quotes.
 func formatConversion(arrayExpression string) string {
-	return `python3 -c 'import json,sys; d=json.load(sys.stdin.buffer); [print(json.dumps(e)) for e in ` + arrayExpression + `]' <FILE`
+	return `python3 -c 'import json,sys,uuid; m=uuid.uuid4().hex; n=lambda s:m+s+m; d=json.load(sys.stdin.buffer,parse_int=n,parse_float=n); ` +
+		`[print(json.dumps(e).replace(chr(34)+m,"").replace(m+chr(34),"")) for e in ` + arrayExpression + `]' <FILE`
 }
 
 var bulkMetadataNames = []string{

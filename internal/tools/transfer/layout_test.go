@@ -124,7 +124,8 @@ func TestAdvisedConversionsKeepLongNumbers(t *testing.T) {
 		t.Skip("install python3 to run this test")
 	}
 	const parcel = "340123450000000017"
-	const line = `{"_id":` + parcel + `,"_source":{"parcel":` + parcel + `}}`
+	const numbers = `[1767795300.123456789,19.90,1E400,-0,"19.90"]`
+	const line = `{"_id":` + parcel + `,"_source":{"parcel":` + parcel + `,"numbers":` + numbers + `}}`
 	for input, program := range map[string]string{
 		"\uFEFF[\r\n" + line + "\r\n]":                         "python3",
 		`{"hits":{"hits":[` + line + `]}}`:                     "python3",
@@ -144,8 +145,8 @@ func TestAdvisedConversionsKeepLongNumbers(t *testing.T) {
 		if result, err := importText(t, server.URL, string(lines)); err != nil || result.Rejected > 0 {
 			t.Errorf("%q: result is %+v and error is %v, expected no rejection", lines, result, err)
 		}
-		if source := server.RequireStatus(200, "GET /scans/_source/"+parcel, "").Body; !strings.Contains(source, parcel) {
-			t.Errorf("%q: the stored source is %s, expected the parcel %s", input, source, parcel)
+		if source := server.RequireStatus(200, "GET /scans/_source/"+parcel, "").Body; !strings.Contains(source, parcel) || !strings.Contains(strings.ReplaceAll(source, " ", ""), numbers) {
+			t.Errorf("%q: the stored source is %s, expected the parcel %s and %s", input, source, parcel, numbers)
 		}
 	}
 }
