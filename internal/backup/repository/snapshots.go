@@ -24,6 +24,8 @@ const (
 	// The values of Snapshot.FormatVersion. A reader of FormatSmallParts does not know File.PartSize.
 	FormatSmallParts = 1
 	FormatLargeParts = 2
+	// formatSharedGrants adds User.grants_from. An earlier reader would restore those users without their grants.
+	formatSharedGrants = 3
 
 	recordDirectory   = "snapshots"
 	manifestDirectory = "manifests"
@@ -135,8 +137,8 @@ func (r *Repository) readListedSnapshots(ctx context.Context, records recordList
 func (r *Repository) readSnapshot(ctx context.Context, records recordList, id string, readRecord func(context.Context, string, any) error) (*service.Backup, error) {
 	snapshot := &service.Backup{ID: id, Name: id}
 	err := readRecord(ctx, path.Join(recordDirectory, id+startSuffix), snapshot)
-	if err == nil && snapshot.FormatVersion != FormatSmallParts && snapshot.FormatVersion != FormatLargeParts {
-		return nil, fmt.Errorf("snapshot [%s] has FormatVersion=%d, expected at most %d; run a newer release", snapshot.Name, snapshot.FormatVersion, FormatLargeParts)
+	if err == nil && (snapshot.FormatVersion < FormatSmallParts || snapshot.FormatVersion > formatSharedGrants) {
+		return nil, fmt.Errorf("snapshot [%s] has FormatVersion=%d, expected at most %d; run a newer release", snapshot.Name, snapshot.FormatVersion, formatSharedGrants)
 	}
 	if err == nil && records.hasRecord(id, resultSuffix) {
 		err = readRecord(ctx, path.Join(recordDirectory, id+resultSuffix), &snapshot.Result)
@@ -165,6 +167,9 @@ func (r *Repository) StartSnapshot(ctx context.Context, snapshot *service.Backup
 	}
 	snapshot.ID = getIDPrefix(snapshot.Name) + strings.ToLower(rand.Text()[:16])
 	snapshot.FormatVersion, snapshot.ClusterID, snapshot.StartTime = max(snapshot.FormatVersion, FormatSmallParts), metadata.ClusterId, time.Now().Add(r.ClockOffset)
+	if slices.ContainsFunc(metadata.Users, func(user *protocol.User) bool { return user.GetGrantsFrom() != "" }) {
+		snapshot.FormatVersion = formatSharedGrants
+	}
 	parentIDs := map[string]string{}
 	for _, other := range earlier {
 		if other.Name == snapshot.Name {
