@@ -26,6 +26,7 @@ type healthMonitor struct {
 	preparationStart atomic.Int64
 	// iterationStart is the same for the running iteration of the event loop.
 	iterationStart atomic.Int64
+	reads          readMonitor
 }
 
 // getTransferTime keeps the large batches of a node that catches up from counting as a hung disk.
@@ -52,6 +53,9 @@ func (s *storage) getHealth(isStopping bool) *protocol.NodeHealth {
 	// A write that waits for a read requests no sync, so a hung disk may show only here.
 	workers, overdueTime := s.workers, now-int64(hangTimeoutFactor*s.options.FailureTimeout)
 	isReadOverdue := workers.points.hasTaskSince(overdueTime) || workers.logReads.hasTaskSince(overdueTime)
+	// The other jobs may take any time, so they count only while a single read is overdue too.
+	isReadOverdue = isReadOverdue || s.health.reads.hasReadSince(overdueTime) &&
+		(workers.scans.hasTaskSince(overdueTime) || workers.largeReads.hasTaskSince(overdueTime) || workers.merges.hasTaskSince(overdueTime))
 	return &protocol.NodeHealth{
 		IsDiskStalled:       isLoopBlocked || isSyncOverdue || isReadOverdue || s.isFlushOverdue() || s.IsStateBlocked() || s.recovery.IsDiskStalled(),
 		IsDiskFull:          s.health.isDiskFull.Load(),

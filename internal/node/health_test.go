@@ -1,6 +1,12 @@
 package node
 
 import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -9,12 +15,59 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"syncset/internal/core/protocol"
+	"syncset/internal/core/replication"
 	"syncset/internal/engine"
 	"syncset/internal/recovery"
 	"syncset/internal/testutil"
 	"syncset/internal/transport"
 	"syncset/internal/wal"
 )
+
+func TestHungReadOfAnUnboundedJobStallsTheDisk(t *testing.T) {
+	var isHung atomic.Bool
+	s := &storage{
+		environment: newTestEnvironment(t), engine: &engine.Engine{}, log: &wal.Log{}, recovery: &recovery.Service{},
+		savedStates: &stateStore{}, endpoint: &transport.Endpoint{},
+	}
+	s.options.FailureTimeout, s.workers = time.Millisecond, newWorkerPool(s.environment, nil, nil)
+	path, content := filepath.Join(t.TempDir(), "1.sst"), make([]byte, 5*maxMonitoredReadSize/2)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
+	testutil.RequireNoError(t, os.WriteFile(path, content, 0o600))
+	file, err := monitoredFS{monitor: &s.health.reads, FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(errorfs.Op) error {
+		for isHung.Load() {
+			time.Sleep(time.Millisecond)
+		}
+		return nil
+	}))}.Open(path)
+	testutil.RequireNoError(t, err)
+	defer file.Close()
+	defer isHung.Store(false)
+	isStalled := func() bool { return s.getHealth(false).IsDiskStalled }
+	for name, queue := range map[string]*workQueue{"scans": s.workers.scans, "largeReads": s.workers.largeReads, "merges": s.workers.merges} {
+		startRead, readErrors, data := make(chan struct{}), make(chan error, 1), make([]byte, len(content)+1)
+		queue.executeJob = func(replication.Job) bool {
+			<-startRead
+			size, err := file.ReadAt(data, 0)
+			data = data[:size]
+			readErrors <- err
+			return false
+		}
+		queue.submit(&replication.ReadJob{})
+		testutil.WaitUntil(t, "the job is overdue", func() bool {
+			return queue.hasTaskSince(getUptime(time.Now().Add(-hangTimeoutFactor * s.options.FailureTimeout)))
+		})
+		if isStalled() {
+			t.Errorf("%s: a long job without a running read stalls the disk", name)
+		}
+		isHung.Store(true)
+		close(startRead)
+		testutil.WaitUntil(t, name+" stalls the disk", isStalled)
+		isHung.Store(false)
+		if err := <-readErrors; !errors.Is(err, io.EOF) || !bytes.Equal(data, content) || isStalled() {
+			t.Errorf("%s: error=%v size=%d isStalled=%t, expected io.EOF after the file's %d bytes", name, err, len(data), isStalled(), len(content))
+		}
+	}
+}
 
 func TestHungFlushIsOverdueUntilItEnds(t *testing.T) {
 	const memoryBudget = 1 << 20

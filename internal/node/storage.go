@@ -105,10 +105,11 @@ func (s *storage) recoverCopies() ([]replication.RecoveredCopy, error) {
 	s.scrubber = s.newScrubber(func(id protocol.CopyID) bool { return slices.Contains(logDamagedIDs, id) })
 	var stored []engine.StoredCopy
 	var err error
+	fileSystem := monitoredFS{FS: datadir.FileSystem, monitor: &s.health.reads}
 	// The engine can flush before the log is open.
 	var openedLog atomic.Pointer[wal.Log]
 	s.engine, stored, err = engine.Open(engine.Options{
-		FS: datadir.FileSystem, Directory: filepath.Join(s.options.DataDirectory, engineDirectoryName),
+		FS: fileSystem, Directory: filepath.Join(s.options.DataDirectory, engineDirectoryName),
 		MemoryBudget: s.options.MemoryBudget * engineMemoryPercent / 100, GetDiskReserve: s.options.getWatermark,
 		// The origin of a term that the saved state lacks is known only while the term's no-op is unflushed.
 		BeforeFlush: s.saveLatestState,
@@ -131,7 +132,7 @@ func (s *storage) recoverCopies() ([]replication.RecoveredCopy, error) {
 		isFlushedSeqNoUnknown[storedCopy.Copy] = storedCopy.IsDamaged && storedCopy.Applied.SeqNo == 0
 	}
 	log, logged, err := wal.Open(wal.Options{
-		FS: datadir.FileSystem, Directory: filepath.Join(s.options.DataDirectory, logDirectoryName),
+		FS: fileSystem, Directory: filepath.Join(s.options.DataDirectory, logDirectoryName),
 		SegmentSize: s.options.LogSegmentSize, RetentionSize: s.options.LogRetentionSize, RetentionAge: s.options.LogRetentionAge,
 		ExpectsSegmentRange: s.directory.identity.FormatVersion >= versionLogRange, ExpectsSyncMarker: s.directory.identity.FormatVersion >= versionSyncMarker,
 		IsFlushedSeqNoUnknown: isFlushedSeqNoUnknown, AssignedCopies: s.listAssignedCopies(),
