@@ -247,7 +247,12 @@ func (q *queryService) answerQuery(ctx context.Context, query nodeQuery) nodeAns
 		return nodeAnswer{Report: q.buildReport()}
 	case nodeQuery{AsksStateVersion: true}:
 		// The loop publishes a state and applies it to the copies in one step.
-		state := queryPlane(q.inbox, func(*dataplane.Plane) *cluster.State { return q.states.GetState() })
+		state := queryPlane(q.inbox, func(plane *dataplane.Plane) *cluster.State {
+			if !protocol.IsGateway(q.nodeID) && !plane.Copies.IsServing() {
+				return nil // A node that recover-cluster has stopped answers like an unregistered one.
+			}
+			return q.states.GetState()
+		})
 		return nodeAnswer{StateVersion: cmp.Or(state, &cluster.State{}).Version}
 	}
 	answer, err := q.storage.answerStorageQuery(ctx, query)

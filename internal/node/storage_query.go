@@ -46,6 +46,7 @@ func (s *storage) waitForRegistration(ctx context.Context) error {
 
 func (s *storage) addToReport(report *service.NodeReport) {
 	report.DiskFreeBytes, report.IsDiskFull = s.health.diskFreeBytes.Load(), s.health.isDiskFull.Load()
+	report.IsStoppedForRecovery = queryPlane(s.inbox, func(plane *dataplane.Plane) bool { return s.states.GetState() != nil && !plane.Copies.IsServing() })
 	report.SnapshotsSent, report.SnapshotBytes = s.recovery.GetStats()
 	for _, status := range queryPlane(s.inbox, func(plane *dataplane.Plane) []replication.CopyStatus { return plane.Copies.ListCopies() }) {
 		documentCount, sizeBytes := s.engine.GetCopyStats(status.Copy)

@@ -67,7 +67,7 @@ type Backend interface {
 	// GetNodeReport asks any node, including this one, for its current statistics.
 	GetNodeReport(ctx context.Context, node protocol.NodeID) (*NodeReport, error)
 	// GetAppliedStateVersion asks any node, including this one, for a state version that its copies have
-	// applied. It also starts a state exchange with that node.
+	// applied. That is 0 while the node is unregistered or stopped by recover-cluster. It also starts a state exchange with that node.
 	GetAppliedStateVersion(ctx context.Context, node protocol.NodeID) (uint64, error)
 	// CallRepository asks any node, including this one, to access a repository. After an error the outcome is unknown.
 	CallRepository(ctx context.Context, node protocol.NodeID, request *RepositoryRequest) (*RepositoryResponse, error)
@@ -96,6 +96,8 @@ type NodeReport struct {
 	PeerCount     int     `json:"peer_count"`
 	// IsUnregistered marks a node that has reached no leader since it started, and so serves no shard.
 	IsUnregistered bool `json:"is_unregistered"`
+	// IsStoppedForRecovery marks a node that recover-cluster has stopped. It serves no shard until it registers again.
+	IsStoppedForRecovery bool `json:"is_stopped_for_recovery,omitempty"`
 	// HasGateways is set while a gateway is connected to the node.
 	HasGateways bool `json:"has_gateways"`
 	// CertificateExpiryTime is in Unix seconds, and zero if it is unknown.

@@ -109,6 +109,18 @@ func TestRecoverClusterNamesMissingNode(t *testing.T) {
 		}
 		return nil
 	})
+	f.waitForReport("1 unavailable", "was stopped by `syncset recover-cluster`")
+	testcluster.WaitUntil(t, func(ctx context.Context) error {
+		nodeClient := f.RequireClient(f.GetNodes()[0])
+		var health struct{ Status string }
+		if err := nodeClient.SendJSON(ctx, http.MethodGet, "/_cluster/health", nil, &health); err != nil || health.Status != "red" {
+			return fmt.Errorf("status=%q, err=%w, expected red", health.Status, err)
+		}
+		if err := nodeClient.SendJSON(ctx, http.MethodGet, "/_syncset/ready", nil, nil); err == nil || !strings.Contains(err.Error(), "recover-cluster") {
+			return fmt.Errorf("readiness has err=%w, expected one that names recover-cluster", err)
+		}
+		return nil
+	})
 	_, err = f.runCommand("recover-cluster", "--controllers", addresses, "--timeout", "5s", "--accept-data-loss")
 	f.RequireNoError(err)
 	f.writeLaterDocuments()

@@ -57,6 +57,11 @@ func (c *shardCopy) listTermStarts() []protocol.Position {
 	return starts
 }
 
+// IsServing is false before the first state, and from StopServing until the next incarnation.
+func (m *CopyManager) IsServing() bool {
+	return !m.isStopped()
+}
+
 // isStopped is true before the first state, and after StopServing.
 func (m *CopyManager) isStopped() bool {
 	return m.incarnation == 0

@@ -57,12 +57,21 @@ func CheckReadiness(backend service.Backend) error {
 		reason = "this node's disk hangs, so it cannot apply changes of the cluster state"
 	case !isAnyNodeResponsive(backend, []protocol.NodeID{backend.GetNodeID()}):
 		reason = "this node's event loop is blocked"
+	case backend.GetLeaderName() == "" && isStoppedForRecovery(backend):
+		reason = "`syncset recover-cluster` has stopped this node until the control plane has a leader"
 	case backend.GetLeaderName() == "" && isIsolated(backend, state):
 		reason = "this node reaches neither the control plane nor another node"
 	default:
 		return nil
 	}
 	return rest.NewError(http.StatusServiceUnavailable, "node_not_ready_exception", "%s", reason)
+}
+
+// isStoppedForRecovery reports whether this node, which must have a state, reports the applied version 0.
+func isStoppedForRecovery(backend service.Backend) bool {
+	id := backend.GetNodeID()
+	version, hasAnswered := catalog.QueryNodes([]protocol.NodeID{id}, backend.GetAppliedStateVersion)[id]
+	return hasAnswered && version == 0
 }
 
 // isIsolated probes a random sample of the other live nodes. It is false if there are none.

@@ -117,7 +117,9 @@ func CollectStatus(indexCatalog *catalog.IndexResolver, deadline time.Time) (*St
 	reports := catalog.QueryNodes(askedState.ListLiveNodeIDs(), indexCatalog.GetNodeReport)
 	query.Wait()
 	isSilent := func(id protocol.NodeID) bool { return askedState.IsNodeAlive(id) && reports[id] == nil }
-	isDown := func(id protocol.NodeID) bool { return isSilent(id) || reports[id] != nil && reports[id].IsUnregistered }
+	isDown := func(id protocol.NodeID) bool {
+		return isSilent(id) || reports[id] != nil && (reports[id].IsUnregistered || reports[id].IsStoppedForRecovery)
+	}
 
 	// A node whose own event loop is blocked cannot apply the leader's changes.
 	view := &cluster.Observation{State: indexCatalog.GetState(), HasLeader: indexCatalog.GetLeaderName() != "" && !isSilent(indexCatalog.GetNodeID())}
@@ -192,6 +194,9 @@ func (s *Status) fillNodesAndShards(state *cluster.Observation, controlPlane *pr
 		}
 		if !state.HasLeader && reports[id] != nil && reports[id].IsUnregistered {
 			nodes[id].Problem = "has restarted, and serves nothing until the control plane has a leader"
+		}
+		if !state.HasLeader && reports[id] != nil && reports[id].IsStoppedForRecovery {
+			nodes[id].Problem = "was stopped by `syncset recover-cluster`, and serves nothing until that command succeeds or a leader returns"
 		}
 	}
 	for shard := range state.IterateShards {
