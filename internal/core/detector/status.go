@@ -22,6 +22,9 @@ const (
 	baseReadmissionBackoff = 2 * time.Second
 	maxPrimaryBackoff      = 30 * time.Second
 	maxReadmissionBackoff  = 10 * time.Second
+	// A node that reports a damaged copy has RankBackoff for baseDamageBackoff. That doubles if the damage recurs
+	// within maxDamageBackoff of its end, because a disk that cannot read still completes a rebuild.
+	baseDamageBackoff, maxDamageBackoff = time.Minute, 16 * time.Minute
 	// maxStopDelay bounds how long a stopping node waits for its roles to be handed off.
 	maxStopDelay = 3 * time.Second
 	// balancingDelay is how long the nodes' status must be stable before balancing starts.
@@ -68,6 +71,7 @@ type nodeHistory struct {
 	// The backoffs run from the last time at which the node was unusable.
 	primaryBackoffEndTime, readmissionTime time.Duration
 	handoffRetryTime                       time.Duration
+	damageBackoff, damageBackoffEndTime    time.Duration
 	// failedHandoffCount counts the calls of DelayHandoffs that began a delay since the node became degraded.
 	failedHandoffCount int
 	// hasSymptom is set while the node has had a reason to be degraded since symptomStartTime.
@@ -85,6 +89,7 @@ type nodeHistory struct {
 func (h *nodeHistory) resetIncarnationHistory() {
 	h.readmissionTime, h.stopDeadline, h.hasStopped, h.isolation = 0, 0, false, isolationEvidence{}
 	h.lacksState, h.firstStateDeadline = false, 0
+	h.damageBackoff, h.damageBackoffEndTime = 0, 0
 }
 
 func (d *Detector) recordFailure(monitor *NodeMonitor) {
@@ -218,7 +223,7 @@ func (d *Detector) computeRank(monitor *NodeMonitor, status Status) Rank {
 		return RankSlow
 	case monitor.Record.IsDraining:
 		return RankDraining
-	case !status.IsHealthy || d.now < monitor.primaryBackoffEndTime:
+	case !status.IsHealthy || d.now < max(monitor.primaryBackoffEndTime, monitor.damageBackoffEndTime):
 		return RankBackoff
 	default:
 		return RankEligible
@@ -254,6 +259,17 @@ func (d *Detector) hasStopped(monitor *NodeMonitor) bool {
 		return false
 	})
 	return monitor.hasStopped
+}
+
+// RecordDamage starts or extends the node's damage backoff. Reports during a backoff do not double it.
+func (d *Detector) RecordDamage(node protocol.NodeID) {
+	monitor := d.monitors[node]
+	if elapsed := d.now - monitor.damageBackoffEndTime; elapsed > maxDamageBackoff {
+		monitor.damageBackoff = baseDamageBackoff
+	} else if elapsed >= 0 {
+		monitor.damageBackoff = min(max(2*monitor.damageBackoff, baseDamageBackoff), maxDamageBackoff)
+	}
+	monitor.damageBackoffEndTime = d.now + monitor.damageBackoff
 }
 
 // DelayHandoffs keeps the node's primaries on it for delay, unless they fail.

@@ -24,6 +24,7 @@ func (l *Leader) queueShardChange(node protocol.NodeID, change *protocol.ShardCh
 func (l *Leader) queueDamageReport(node protocol.NodeID, report *protocol.DamageReport) {
 	if damaged := l.state.GetShard(report.GetShardId()).FindCopy(report.GetCopyId()); damaged.GetNodeId() == node && !damaged.IsDamaged {
 		l.damageReports[report.CopyId] = report
+		l.detector.RecordDamage(node)
 		l.hasNewWork = true
 	}
 }

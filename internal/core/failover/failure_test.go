@@ -307,6 +307,40 @@ func TestDamagedPrimaryIsReplacedAndRebuilt(t *testing.T) {
 	h.runUntil(time.Second, "the copy is rebuilt", func() bool { return h.isGreen() && h.state.GetShard(1).FindCopy(damagedID) == nil })
 }
 
+func TestNodeWithDamagedCopiesGetsNoPrimaryDuringAGrowingBackoff(t *testing.T) {
+	h := newHarness(t, defaultOptions, 3, 3, 6)
+	damagePrimaries := func() {
+		message := &protocol.NodeMessage{}
+		for shard := range h.state.IterateShards {
+			if primary := shard.GetPrimary(); primary.NodeId == 1 {
+				message.DamageReports = append(message.DamageReports, &protocol.DamageReport{ShardId: shard.Id, CopyId: primary.Id})
+			}
+		}
+		h.leader.HandleNodeMessage(h.now, 1, message)
+		h.runUntil(time.Second, "node 1 leads no shard", func() bool { return h.countPrimaries(1) == 0 })
+		h.runUntil(time.Second, "the copies are rebuilt", h.isGreen)
+	}
+	waitForPrimaries := func(timeout time.Duration) time.Duration {
+		return h.runUntil(timeout, "node 1 leads two shards", func() bool { return h.countPrimaries(1) == 2 && h.isGreen() })
+	}
+	for _, backoff := range []time.Duration{time.Minute, 2 * time.Minute} {
+		damagePrimaries()
+		if elapsed := waitForPrimaries(backoff + 10*time.Second); elapsed < backoff-2*time.Second {
+			t.Fatalf("node 1 leads again after %s, expected %s", elapsed, backoff)
+		}
+		h.runFor(5 * time.Second)
+	}
+	damagePrimaries()
+	h.crashNode(h.nodes[1])
+	h.startNode(1, 1)
+	waitForPrimaries(15 * time.Second)
+	h.runFor(5 * time.Second)
+	// The backoff does not keep the node from a failover.
+	damagePrimaries()
+	h.crashNode(h.nodes[2])
+	h.runUntil(2*time.Second, "all shards are writable", h.isWritable)
+}
+
 func TestStalledDiskLosesItsRoles(t *testing.T) {
 	h := newHarness(t, defaultOptions, 6, 3, 12)
 	h.nodes[1].health = &protocol.NodeHealth{IsDiskStalled: true}
