@@ -11,6 +11,13 @@ import (
 // retentionTickCount is the number of ticks in the shortest retention of any index.
 const retentionTickCount = 64
 
+// A leader that inherits a running clock ticks once per 1/initialTickDivisor of the time that it has measured, or
+// minInitialTickInterval if that is longer. Elections that are more frequent than tickInterval would otherwise stop the clock.
+const (
+	initialTickDivisor     = 16
+	minInitialTickInterval = 100 * time.Millisecond
+)
+
 // retentionClock measures the time that ages partitions, and commits it as cluster.State.RetentionClock.
 //
 // A document must not expire early, so between any two moments the committed clock must gain no more than
@@ -20,13 +27,18 @@ type retentionClock struct {
 	*clusterView
 	// reading is at least state.RetentionClock.
 	reading time.Duration
+	// initialReading is the reading at the start of the leadership.
+	initialReading time.Duration
+	// wasRunning is set if an index had a retention then.
+	wasRunning bool
 	// tickInterval is zero while no index has a retention. The clock then stands still.
 	tickInterval time.Duration
 }
 
 func newRetentionClock(view *clusterView) *retentionClock {
-	c := &retentionClock{clusterView: view}
+	c := &retentionClock{clusterView: view, initialReading: view.state.RetentionClock}
 	c.trackState(true)
+	c.wasRunning = c.tickInterval > 0
 	return c
 }
 
@@ -45,7 +57,11 @@ func (c *retentionClock) addElapsedTime(step time.Duration) {
 }
 
 func (c *retentionClock) collectTick() []*protocol.Change {
-	if c.tickInterval == 0 || c.reading-c.state.RetentionClock < c.tickInterval {
+	interval := c.tickInterval
+	if c.wasRunning {
+		interval = min(interval, max(minInitialTickInterval, (c.reading-c.initialReading)/initialTickDivisor))
+	}
+	if interval == 0 || c.reading-c.state.RetentionClock < interval {
 		return nil
 	}
 	return []*protocol.Change{{Operation: &protocol.Change_AdvanceRetentionClockNs{AdvanceRetentionClockNs: int64(c.reading)}}}
