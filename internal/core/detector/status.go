@@ -68,6 +68,8 @@ type nodeHistory struct {
 	lastHealthyTime time.Duration
 	// returnTime is when the node last came up.
 	returnTime time.Duration
+	// downtimeAtReturn is how much of the rebuild delay had elapsed by then.
+	downtimeAtReturn time.Duration
 	// The backoffs run from the last time at which the node was unusable.
 	primaryBackoffEndTime, readmissionTime time.Duration
 	handoffRetryTime                       time.Duration
@@ -151,10 +153,11 @@ func (d *Detector) updateStatus(monitor *NodeMonitor) {
 	if previous.IsUp && !status.IsUp {
 		monitor.failureCause = monitor.describeFailureCause()
 		d.recordFailure(monitor)
+		d.resumeRebuildDelay(monitor)
 	}
 
 	if status.IsUp && !previous.IsUp {
-		monitor.returnTime = d.now
+		monitor.returnTime, monitor.downtimeAtReturn = d.now, d.now-monitor.lastHealthyTime
 	}
 
 	status.IsDiskFull = status.IsUp && health.GetIsDiskFull()
@@ -182,6 +185,16 @@ func (d *Detector) updateStatus(monitor *NodeMonitor) {
 	monitor.Status = status
 	d.planner.SetNodeCondition(monitor.Record.Id, status.NodeCondition)
 	d.markShardsDirty(monitor)
+}
+
+// resumeRebuildDelay counts the earlier downtime of a node that fails again within RebuildDelay, before its copies have
+// caught up. Each registration in a crash loop would otherwise restart the delay.
+func (d *Detector) resumeRebuildDelay(monitor *NodeMonitor) {
+	isOnNode := func(listed *protocol.Copy) bool { return listed.NodeId == monitor.Record.Id }
+	if d.now-monitor.returnTime < d.options.RebuildDelay &&
+		d.hasShardWhere(monitor, func(shard *protocol.Shard) bool { return slices.ContainsFunc(shard.GetRecovering(), isOnNode) }) {
+		monitor.lastHealthyTime = min(monitor.lastHealthyTime, d.now-monitor.downtimeAtReturn)
+	}
 }
 
 // allowsDegradation limits the degraded nodes to a third, since many symptoms at once indicate load, and taking
