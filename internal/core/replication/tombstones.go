@@ -12,9 +12,14 @@ const purgeScanCount = 24
 // tombstoneSchedule decides when a primary logs an OperationPurge. It restarts with each term, which
 // only delays a purge.
 type tombstoneSchedule struct {
-	// markedSeqNo, if not zero, existed at markTime.
-	markedSeqNo uint64
-	markTime    time.Duration
+	// marks has one element for each scan that found new tombstones and is not due yet, oldest first.
+	marks []tombstoneMark
+}
+
+// tombstoneMark records that the tombstones through seqNo existed at scanTime.
+type tombstoneMark struct {
+	seqNo    uint64
+	scanTime time.Duration
 }
 
 // purgeTombstones visits all primaries rarely, so that an idle shard needs no timer.
@@ -32,11 +37,16 @@ func (m *CopyManager) purgeTombstones() {
 
 func (p *primary) purgeDueTombstones() {
 	m, schedule := p.manager, &p.tombstones
-	if schedule.markedSeqNo != 0 {
-		if m.now-schedule.markTime < m.options.TombstoneRetention {
-			return
-		}
-		p.logEntry(protocol.Entry{Operation: protocol.OperationPurge, Version: schedule.markedSeqNo})
+	dueCount := 0
+	for dueCount < len(schedule.marks) && m.now-schedule.marks[dueCount].scanTime >= m.options.TombstoneRetention {
+		dueCount++
 	}
-	*schedule = tombstoneSchedule{markedSeqNo: p.retention.logged.LastTombstoneSeqNo, markTime: m.now}
+	if dueCount > 0 {
+		p.logEntry(protocol.Entry{Operation: protocol.OperationPurge, Version: schedule.marks[dueCount-1].seqNo})
+		schedule.marks = dropFirst(schedule.marks, dueCount)
+	}
+	seqNo := p.retention.logged.LastTombstoneSeqNo
+	if seqNo != 0 && (len(schedule.marks) == 0 || seqNo > schedule.marks[len(schedule.marks)-1].seqNo) {
+		schedule.marks = append(schedule.marks, tombstoneMark{seqNo, m.now})
+	}
 }

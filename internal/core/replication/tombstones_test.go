@@ -2,6 +2,7 @@ package replication
 
 import (
 	"testing"
+	"time"
 
 	"syncset/internal/core/protocol"
 )
@@ -28,5 +29,27 @@ func TestRetryOfGroupAnswersNoItemFromAPurgedKey(t *testing.T) {
 	executeAttempt(2, protocol.Attempt{Writes: group, InDoubtSince: 1})
 	if outcomes := listOutcomes(&f.replies[len(f.replies)-1]); len(outcomes) != 2 || outcomes[1] != protocol.OutcomeUnavailable {
 		t.Errorf("outcomes=%v, expected OutcomeUnavailable for the update", outcomes)
+	}
+}
+
+func TestEachTombstoneIsPurgedSoonAfterItsRetention(t *testing.T) {
+	f := newHostFixture()
+	summary, scanInterval := &f.primaries[1].retention.logged, f.options.TombstoneRetention/purgeScanCount
+	deletionTimes := map[uint64]time.Duration{}
+	for scanNumber := range uint64(3 * purgeScanCount) {
+		if scanNumber%5 == 0 {
+			f.deliverAttempt(scanNumber+1, protocol.Attempt{Writes: []protocol.Write{{Action: protocol.ActionDelete, Key: protocol.NewKey("", "scan")}}})
+			f.completeAllJobs()
+			f.completeSync()
+			deletionTimes[summary.LastTombstoneSeqNo] = f.now
+		}
+		f.advanceClock(scanInterval)
+		f.completeSync()
+		for seqNo, deletionTime := range deletionTimes {
+			age, isPurged := f.now-deletionTime, seqNo <= summary.PurgeHorizon
+			if isPurged && age < f.options.TombstoneRetention || !isPurged && age > f.options.TombstoneRetention+2*scanInterval {
+				t.Fatalf("seq_no=%d has isPurged=%t at age=%s", seqNo, isPurged, age)
+			}
+		}
 	}
 }
