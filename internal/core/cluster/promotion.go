@@ -3,6 +3,7 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"syncset/internal/core/protocol"
 )
@@ -58,6 +59,19 @@ func IsWitnessFor(member *protocol.Copy, position protocol.Position) bool {
 		return position.Compare(protocol.Position{Term: member.MinCandidateTerm, SeqNo: member.MinCandidateSeqNo}) >= 0
 	}
 	return member.VerifiedIncarnation != 0
+}
+
+// NeedsRepeatedAcceptance reports whether the primary has restarted after an acceptance of data loss, before another
+// member could become a witness. No promotion can succeed then.
+func (s *State) NeedsRepeatedAcceptance(shard *protocol.Shard) bool {
+	primary := shard.GetPrimary()
+	if len(shard.InSync) < 2 || shard.HistoryId != shard.PrimaryTerm || shard.IsRestoring || primary == nil || primary.IsDamaged ||
+		!s.IsNodeAlive(primary.NodeId) || s.IsCopyVerified(primary) {
+		return false
+	}
+	return !slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool {
+		return member != primary && (member.VerifiedIncarnation != 0 || member.MinCandidateTerm != 0)
+	})
 }
 
 // IsSealReplyCurrent reports whether the reply comes from an intact member, at the shard's

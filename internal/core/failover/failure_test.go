@@ -3,6 +3,7 @@ package failover_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -294,6 +295,13 @@ func TestRefusedPromotionIsNotDescribedAsPending(t *testing.T) {
 	}
 	h.runFor(5 * time.Second)
 	h.expectWait("no primary", "a second in-sync copy must confirm its log", "accept-data-loss")
+	h.expectWait("no other copy has caught up", "repeat `syncset accept-data-loss`")
+	h.crashNode(members[0])
+	h.crashNode(members[1])
+	h.runFor(10 * time.Second)
+	if reason := h.leader.ListWaits(h.now)[0].Reason; strings.Contains(reason, "; start ") {
+		t.Errorf("reason=%q, expected no advice to start a node with an empty copy", reason)
+	}
 }
 
 func TestDamagedPrimaryIsReplacedAndRebuilt(t *testing.T) {

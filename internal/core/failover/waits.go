@@ -136,6 +136,10 @@ func (r *waitReporter) describeMissingPrimary(shard *protocol.Shard) string {
 			return monitor.Status.IsUp && !member.IsDamaged && !isOutdated
 		})
 	addReason("%s has started on an outdated data directory; start it on the current one", func(*detector.NodeMonitor, *protocol.Copy) bool { return isOutdated })
+	if r.state.NeedsRepeatedAcceptance(shard) {
+		return strings.Join(reasons, "; ") + "; no other copy has caught up since the data loss was accepted, so repeat `syncset accept-data-loss` with " +
+			r.state.Nodes[shard.GetPrimary().NodeId].Name
+	}
 	addReason("start %s", func(monitor *detector.NodeMonitor, member *protocol.Copy) bool {
 		return !monitor.Status.IsUp && !monitor.Record.IsReplaced && !member.IsDamaged
 	})

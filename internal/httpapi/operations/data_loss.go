@@ -131,10 +131,13 @@ func buildDiscardRequest(call *rest.Call, state *cluster.State) (*protocol.Admin
 func findSalvageableCopies(state *cluster.State, reports map[protocol.NodeID]*service.NodeReport) (problems []Problem) {
 	const maxProblemCount = 10
 	nodeNames := map[protocol.ShardID][]string{}
+	hasDamagedMember := map[protocol.ShardID]bool{}
 	for nodeID, report := range reports {
 		for _, c := range report.Copies {
 			shard := state.GetShard(c.Shard)
-			if shard.IsCopyKept(c.Copy) || shard.FindMember(c.Copy).GetIsDamaged() && !state.IsPrimaryAvailable(shard) {
+			isDamagedMember := shard.FindMember(c.Copy).GetIsDamaged() && !state.IsPrimaryAvailable(shard)
+			if shard.IsCopyKept(c.Copy) || isDamagedMember {
+				hasDamagedMember[c.Shard] = hasDamagedMember[c.Shard] || isDamagedMember
 				nodeNames[c.Shard] = append(nodeNames[c.Shard], state.Nodes[nodeID].GetName())
 			}
 		}
@@ -148,7 +151,7 @@ func findSalvageableCopies(state *cluster.State, reports map[protocol.NodeID]*se
 			fmt.Sprintf("Shard %s/%d has damaged copies on %s.", index.Name, id-index.FirstShardId, names),
 			fmt.Sprintf("A copy returns by itself if its files pass a validation. Otherwise `syncset salvage --shard-id %d` exports what is readable.", id),
 		}
-		if state.IsPrimaryAvailable(state.GetShard(id)) {
+		if !hasDamagedMember[id] {
 			problem = Problem{
 				fmt.Sprintf("Shard %s/%d keeps copies from before accept-data-loss on %s.", index.Name, id-index.FirstShardId, names),
 				fmt.Sprintf("Export them with `syncset salvage --shard-id %d`, then run `syncset discard-kept-copies --index %s --shard %d`.", id, index.Name, id-index.FirstShardId),

@@ -16,7 +16,7 @@ const maxNamedShardCount = 3
 
 // findUnavailableShards names the first shards without a primary and the nodes that they wait for, and fills in the
 // command that gives up the first one's missing copies.
-func (s *Status) findUnavailableShards(view *cluster.Observation, reports map[protocol.NodeID]*service.NodeReport) []Problem {
+func (s *Status) findUnavailableShards(view *cluster.Observation, reports map[protocol.NodeID]*service.NodeReport) (problems []Problem) {
 	var shardNames []string
 	var lastResort string
 	downNames := map[string]bool{}
@@ -26,6 +26,14 @@ func (s *Status) findUnavailableShards(view *cluster.Observation, reports map[pr
 		}
 		index := view.FindIndexByShard(shard.Id)
 		number := fmt.Sprint(shard.Id - index.FirstShardId)
+		if view.HasLeader && view.NeedsRepeatedAcceptance(shard) && len(problems) < maxNamedShardCount {
+			name := view.Nodes[shard.GetPrimary().NodeId].Name
+			problems = append(problems, Problem{
+				fmt.Sprintf("Shard %s/%s has no primary, because %s restarted after accept-data-loss, before another copy caught up.", index.Name, number, name),
+				"Repeat " + formatCommand("accept-data-loss", "--index", index.Name, "--shard", number, "--node", name) + ".",
+			})
+			continue
+		}
 		shardNames = append(shardNames, index.Name+"/"+number)
 		for _, member := range shard.InSync {
 			if node := view.Nodes[member.NodeId]; !node.IsAlive && !node.IsReplaced {
@@ -37,14 +45,14 @@ func (s *Status) findUnavailableShards(view *cluster.Observation, reports map[pr
 		}
 	}
 	if shardNames == nil {
-		return nil
+		return problems
 	}
 	remedy := "Start or add the nodes that they wait for."
 	if len(downNames) > 0 {
 		remedy = "Start " + joinFirstNames(slices.Sorted(maps.Keys(downNames)), 3*maxNamedShardCount) + "."
 	}
 	description := fmt.Sprintf("%d of %d shards have no primary, and serve neither reads nor writes: %s.", len(shardNames), s.Shards.Total, joinFirstNames(shardNames, maxNamedShardCount))
-	return []Problem{{description, remedy + lastResort}}
+	return append(problems, Problem{description, remedy + lastResort})
 }
 
 // describeLastResort prefers the live node that has the most recent copy of shard. It returns "" if no node is alive.

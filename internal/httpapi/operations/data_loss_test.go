@@ -1,0 +1,38 @@
+package operations
+
+import (
+	"strings"
+	"testing"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+	"syncset/internal/service"
+)
+
+func TestKeptCopyOfAnUnavailableShardIsNotCalledDamaged(t *testing.T) {
+	state := cluster.BuildState(&protocol.StateDelta{
+		Version: 1, LastShardId: 1, Nodes: []*protocol.Node{{Id: 1, Name: "n1"}, {Id: 2, Name: "n2"}},
+		Indices: []*protocol.Index{{Name: "scans", FirstShardId: 1, Settings: &protocol.IndexSettings{ShardCount: 1}}},
+		Shards:  []*protocol.Shard{{Id: 1, PrimaryCopyId: 3, LastKeptCopyId: 2, InSync: []*protocol.Copy{{Id: 3, NodeId: 1}}}},
+	})
+	problems := findSalvageableCopies(state, map[protocol.NodeID]*service.NodeReport{2: {Copies: []service.CopyReport{{Shard: 1, Copy: 2}}}})
+	if len(problems) != 1 || !strings.Contains(problems[0].Description, "keeps copies from before accept-data-loss on n2") {
+		t.Errorf("problems=%v, expected the kept copy on n2", problems)
+	}
+}
+
+func TestStatusAdvisesRepeatingAnAcceptanceAfterARestart(t *testing.T) {
+	for verifiedIncarnation, expected := range []string{"Repeat `syncset accept-data-loss --index scans --shard 0 --node n1`.", "Start n2."} {
+		state := cluster.BuildState(&protocol.StateDelta{
+			Version: 1, LastShardId: 1, Nodes: []*protocol.Node{{Id: 1, Name: "n1", IsAlive: true, Incarnation: 5}, {Id: 2, Name: "n2", Incarnation: 1}},
+			Indices: []*protocol.Index{{Name: "scans", FirstShardId: 1, Settings: &protocol.IndexSettings{ShardCount: 1}}},
+			Shards: []*protocol.Shard{{Id: 1, PrimaryCopyId: 3, PrimaryTerm: 2, HistoryId: 2, PrimaryIncarnation: 4, InSync: []*protocol.Copy{
+				{Id: 3, NodeId: 1, VerifiedIncarnation: 4}, {Id: 4, NodeId: 2, VerifiedIncarnation: uint64(verifiedIncarnation)},
+			}}},
+		})
+		problems := (&Status{}).findUnavailableShards(&cluster.Observation{State: state, HasLeader: true}, nil)
+		if len(problems) != 1 || !strings.HasPrefix(problems[0].Remedy, expected) {
+			t.Errorf("verifiedIncarnation=%d: problems=%v, expected the remedy %q", verifiedIncarnation, problems, expected)
+		}
+	}
+}
