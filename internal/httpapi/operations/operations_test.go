@@ -273,3 +273,17 @@ func TestShardStartsEmptyOnlyIfNoLiveMemberIsIntact(t *testing.T) {
 	reports[intact.NodeId], report.Copies[0].IsDamaged = report, true
 	client.RequireStatus(http.StatusOK, requestLine, "")
 }
+
+func TestCopyOnADownNodeIsNoMove(t *testing.T) {
+	backend, client := startServer(t)
+	backend.ApplyChange(clustertest.BuildRegistration(9, 9, 3, 1))
+	backend.ApplyChange(&protocol.Change{Operation: &protocol.Change_Place{Place: &protocol.Placement{
+		ShardId: 1, ConfigVersion: backend.GetState().GetShard(1).ConfigVersion, AddedNodeIds: []protocol.NodeID{9},
+	}}})
+	client.RequireStatus(http.StatusOK, "PUT /_syncset/nodes/node2/drain", "")
+	backend.ApplyChange(&protocol.Change{Operation: &protocol.Change_SetLiveness{SetLiveness: &protocol.Liveness{NodeId: 9, Incarnation: backend.GetState().Nodes[9].Incarnation}}})
+	status := operations.BuildStatus(backend.GetState(), nil)
+	if problems := fmt.Sprint(status.Problems); status.Shards.Moving != 0 || !strings.Contains(problems, "node2 is draining") {
+		t.Errorf("moving=%d and problems are %s, expected 0 and a stalled drain", status.Shards.Moving, problems)
+	}
+}

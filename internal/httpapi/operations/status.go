@@ -203,7 +203,7 @@ func (s *Status) fillNodesAndShards(state *cluster.Observation, controlPlane *pr
 		s.Shards.Total++
 		switch state.GetShardHealth(shard) {
 		case cluster.HealthGreen:
-			if len(shard.Recovering) > 0 {
+			if slices.ContainsFunc(shard.Recovering, func(target *protocol.Copy) bool { return state.IsNodeAlive(target.NodeId) }) {
 				s.Shards.Moving++
 			}
 		case cluster.HealthRed:
