@@ -50,7 +50,7 @@ func shiftStamp(pause *protocol.AgePause, stamp int64) time.Duration {
 
 // ExcludeAgePause returns the summary of a copy of index, with stamps that need no Index.age_pause. A snapshot stores it.
 func (s *State) ExcludeAgePause(index *protocol.Index, summary partition.Summary) partition.Summary {
-	summary, endTime := summary.Clone(), s.RetentionClock
+	summary, endTime, keepsAges := summary.Clone(), s.RetentionClock, index != nil && isAwaitingRetention(index)
 	// An open pause counts as ending now. That of a restore can start after the committed clock.
 	if pause := index.GetAgePause(); pause != nil && !pause.HasEnded {
 		index, endTime = proto.CloneOf(index), max(endTime, time.Duration(pause.StartNs))
@@ -58,7 +58,11 @@ func (s *State) ExcludeAgePause(index *protocol.Index, summary partition.Summary
 	}
 	for i := range summary.Closed {
 		if closed := &summary.Closed[i]; closed.IsStamped {
-			age := endTime - min(GetAgeStart(index, closed.Stamp), endTime)
+			ageStart := GetAgeStart(index, closed.Stamp)
+			if keepsAges {
+				ageStart = shiftStamp(index.AgePause, closed.Stamp)
+			}
+			age := endTime - min(ageStart, endTime)
 			closed.Stamp = int64(s.RetentionClock - age)
 		}
 	}
@@ -68,8 +72,13 @@ func (s *State) ExcludeAgePause(index *protocol.Index, summary partition.Summary
 // pauseAgesDuringRestore applies to a new index, which must not be published yet.
 func (e *editor) pauseAgesDuringRestore(index *protocol.Index) {
 	if index.Restore != nil && e.HasVersion(VersionAgePause) {
-		index.AgePause = &protocol.AgePause{StartNs: index.Restore.RetentionClockNs}
+		index.AgePause = &protocol.AgePause{StartNs: index.Restore.RetentionClockNs, FollowsRemoval: index.Restore.KeepsAges}
 	}
+}
+
+// KeepsAgesOf returns IndexRestore.keeps_ages for the restore of source, which may be nil.
+func (s *State) KeepsAgesOf(source *protocol.Index) bool {
+	return source != nil && isAwaitingRetention(source) && s.HasVersion(VersionKeptAges)
 }
 
 // pauseAgesWithoutRetention precedes the change of the settings of index, which must not be published yet. During another

@@ -22,6 +22,7 @@ func TestSnapshotStampsExcludeAnAgePause(t *testing.T) {
 	}{
 		{"no pause", 1, nil, []int64{-50, 300, 900, 0}},
 		{"no retention", 0, nil, []int64{1000, 1000, 1000, 0}},
+		{"retention was removed", 0, &protocol.AgePause{FollowsRemoval: true, StartNs: 400}, []int64{550, 900, 1000, 0}},
 		{"retention was just set", 1, &protocol.AgePause{ResetsAges: true}, []int64{1000, 1000, 1000, 0}},
 		{"retention was set", 1, &protocol.AgePause{ResetsAges: true, HasEnded: true, EndNs: 500}, []int64{500, 500, 900, 0}},
 		{"retention was set, removed and set again", 1, &protocol.AgePause{
@@ -73,6 +74,24 @@ func TestSnapshotDuringAnOpenPauseKeepsAges(t *testing.T) {
 		summary := partition.Summary{Closed: []partition.Partition{{Stamp: startNs - age, IsStamped: true}}}
 		if stamp := state.ExcludeAgePause(index, summary).Closed[0].Stamp; stamp != 1000-age || index.AgePause.HasEnded {
 			t.Errorf("startNs=%d: stamp=%d and pause=%v, expected %d and an open pause", startNs, stamp, index.AgePause, 1000-age)
+		}
+	}
+}
+
+func TestRestoredIndexContinuesTheAgesOfARemovedRetention(t *testing.T) {
+	for sourcePause, expectedAge := range map[*protocol.AgePause]time.Duration{nil: 0, {FollowsRemoval: true}: time.Second} {
+		state := clustertest.BuildCluster(3, 3)
+		creation, update := clustertest.BuildIndexCreation("scans", 1, 2), clustertest.BuildIndexUpdate("scans", 1, 2)
+		creation.GetAdmin().GetCreateIndex().Restore = &protocol.IndexRestore{KeepsAges: state.KeepsAgesOf(&protocol.Index{AgePause: sourcePause})}
+		update.GetAdmin().GetUpdateIndex().Settings.RetentionNs = int64(time.Hour)
+		state, _, _ = cluster.Apply(state, &protocol.Command{Changes: []*protocol.Change{creation}})
+		state.Indices["scans"].Restore = nil // The restore has ended.
+		buildTick := func(reading time.Duration) *protocol.Change {
+			return &protocol.Change{Operation: &protocol.Change_AdvanceRetentionClockNs{AdvanceRetentionClockNs: int64(reading)}}
+		}
+		state, _, _ = cluster.Apply(state, &protocol.Command{Changes: []*protocol.Change{buildTick(time.Minute), update, buildTick(2 * time.Minute)}})
+		if age := state.RetentionClock - cluster.GetAgeStart(state.Indices["scans"], -int64(time.Second)); age != expectedAge {
+			t.Errorf("sourcePause=%v: age=%v, expected %v", sourcePause, age, expectedAge)
 		}
 	}
 }

@@ -739,6 +739,8 @@ type IndexRestore struct {
 	Failure string `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
 	// The shard of that copy. Needs cluster version 4.
 	FailedShardId uint64 `protobuf:"varint,7,opt,name=failed_shard_id,json=failedShardId,proto3" json:"failed_shard_id,omitempty"`
+	// The source index kept its ages for a later retention, and so does this one. Needs cluster version 4.
+	KeepsAges     bool `protobuf:"varint,8,opt,name=keeps_ages,json=keepsAges,proto3" json:"keeps_ages,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -820,6 +822,13 @@ func (x *IndexRestore) GetFailedShardId() uint64 {
 		return x.FailedShardId
 	}
 	return 0
+}
+
+func (x *IndexRestore) GetKeepsAges() bool {
+	if x != nil {
+		return x.KeepsAges
+	}
+	return false
 }
 
 // Repository is a location for snapshots. It needs cluster version 2.
@@ -2035,7 +2044,7 @@ const file_state_proto_rawDesc = "" +
 	"\vIndexOrigin\x12\x1f\n" +
 	"\vsnapshot_id\x18\x01 \x01(\tR\n" +
 	"snapshotId\x12*\n" +
-	"\x11source_index_uuid\x18\x02 \x01(\tR\x0fsourceIndexUuid\"\x9d\x02\n" +
+	"\x11source_index_uuid\x18\x02 \x01(\tR\x0fsourceIndexUuid\"\xbc\x02\n" +
 	"\fIndexRestore\x123\n" +
 	"\n" +
 	"repository\x18\x01 \x01(\v2\x13.syncset.RepositoryR\n" +
@@ -2046,7 +2055,9 @@ const file_state_proto_rawDesc = "" +
 	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12,\n" +
 	"\x12retention_clock_ns\x18\x05 \x01(\x03R\x10retentionClockNs\x12\x18\n" +
 	"\afailure\x18\x06 \x01(\tR\afailure\x12&\n" +
-	"\x0ffailed_shard_id\x18\a \x01(\x04R\rfailedShardId\"\xae\x05\n" +
+	"\x0ffailed_shard_id\x18\a \x01(\x04R\rfailedShardId\x12\x1d\n" +
+	"\n" +
+	"keeps_ages\x18\b \x01(\bR\tkeepsAges\"\xae\x05\n" +
 	"\n" +
 	"Repository\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
