@@ -22,6 +22,9 @@ const (
 // StateRecordName names the Record with a node's copy of the cluster state.
 const StateRecordName = "cluster-state"
 
+// IdentityFileName names the JSON file with a node's id.
+const IdentityFileName = "node.json"
+
 // Record is a value that is saved alternately in two files, so that a torn write leaves the previous value.
 // The files are overwritten in place and have spare space, so a full disk fails only a value that has outgrown it.
 type Record struct {

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	identityFileName    = "node.json"
+	identityFileName    = datadir.IdentityFileName
 	controllerFileName  = "controller.db"
 	engineDirectoryName = "engine"
 	logDirectoryName    = "log"

@@ -17,15 +17,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/tidwall/gjson"
 
 	"syncset/internal/core/protocol"
+	"syncset/internal/datadir"
 	"syncset/internal/engine/storage"
 	"syncset/internal/httpapi/documents"
 	"syncset/internal/wal"
 )
 
-// keySuffixSize is the size of the position and the copy id in a sorter key.
-const keySuffixSize = 24
+// keySuffixSize is the size of the position and the qualified copy id in a sorter key.
+const keySuffixSize = 32
 
 // Result describes a finished export. DocumentCount includes the tombstones.
 type Result struct {
@@ -35,7 +37,7 @@ type Result struct {
 }
 
 // sorter orders all versions of each document by position, on disk, because a shard can exceed memory. Its keys are
-// the size of the document's key, that key, the position and the copy id. A value is an export or deletion line, or empty for an expired document.
+// the size of the document's key, that key, the position and the qualified copy id. A value is an export or deletion line, or empty for an expired document.
 type sorter struct {
 	ctx       context.Context
 	database  *pebble.DB
@@ -63,7 +65,8 @@ func Export(ctx context.Context, dataDirectories []string, shard protocol.ShardI
 	}
 	defer database.Close()
 	s := &sorter{ctx: ctx, database: database, timeline: timeline{
-		firstSeqNos: map[uint64]uint64{}, firstTermEnds: map[protocol.CopyID]uint64{}, commonEnds: map[[2]protocol.CopyID]protocol.Position{},
+		firstSeqNos: map[uint64]uint64{}, firstTermEnds: map[qualifiedCopyID]uint64{}, commonEnds: map[[2]qualifiedCopyID]protocol.Position{},
+		committedSeqNos: map[qualifiedCopyID]uint64{},
 	}}
 	for _, directory := range dataDirectories {
 		if err := s.addCopies(directory, shard, &result); err != nil {
@@ -90,24 +93,30 @@ func (s *sorter) addCopies(dataDirectory string, shard protocol.ShardID, result 
 	}
 	result.Skipped = errors.Join(result.Skipped, s.timeline.readSavedState(dataDirectory, shard))
 	logDirectory := filepath.Join(dataDirectory, "log")
+	// Without a readable node id, copies from before a recovery count as kept, which permits no additional overwrite.
+	identity, _ := os.ReadFile(filepath.Join(dataDirectory, datadir.IdentityFileName))
 	for _, copyID := range tables.ListCopies(shard) {
-		suffix := logSuffix{copyID: copyID, committedSeqNo: wal.SalvageCommittedSeqNo(vfs.Default, logDirectory, copyID), expiryHorizon: tables.GetExpiryHorizon(copyID)}
+		suffix := logSuffix{
+			copyID:         qualifiedCopyID{copyID, gjson.GetBytes(identity, "node_id").Uint()},
+			committedSeqNo: wal.SalvageCommittedSeqNo(vfs.Default, logDirectory, copyID), expiryHorizon: tables.GetExpiryHorizon(copyID),
+		}
 		tableError := tables.VisitDocuments(copyID, func(document *protocol.Document) {
 			suffix.committedSeqNo = max(suffix.committedSeqNo, document.SeqNo)
-			s.timeline.addPosition(copyID, document.Position)
+			s.timeline.addPosition(suffix.copyID, document.Position)
 			s.addVersion(document, &suffix)
 		})
 		// The log also retains flushed entries, which can replace those of a bad block.
 		entries, logError := wal.SalvageEntries(vfs.Default, logDirectory, copyID, 0)
 		committedCount := 0
 		for i := range entries {
-			s.timeline.addPosition(copyID, entries[i].Position)
+			s.timeline.addPosition(suffix.copyID, entries[i].Position)
 			if entries[i].SeqNo <= suffix.committedSeqNo {
 				committedCount++
 			}
 		}
 		s.addEntries(entries[:committedCount], &suffix)
 		suffix.entries = slices.Clone(entries[committedCount:])
+		s.timeline.committedSeqNos[suffix.copyID] = suffix.committedSeqNo
 		s.suffixes = append(s.suffixes, suffix)
 		result.CopyCount++
 		result.Skipped = errors.Join(result.Skipped, logError, tableError)
@@ -129,7 +138,7 @@ func (s *sorter) addVersion(document *protocol.Document, suffix *logSuffix) {
 	}
 	s.key = append(binary.AppendUvarint(s.key[:0], uint64(len(document.Key))), document.Key...)
 	s.key = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(s.key, document.Term), document.SeqNo)
-	s.key = binary.BigEndian.AppendUint64(s.key, suffix.copyID)
+	s.key = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(s.key, suffix.copyID.id), suffix.copyID.nodeID)
 	s.line = s.line[:0]
 	if !document.IsLive {
 		s.line = documents.AppendDeletionLine(s.line, document)
@@ -152,7 +161,8 @@ func (s *sorter) visitKeys(visit func([]record)) error {
 		for ; iterator.Valid() && bytes.HasPrefix(iterator.Key(), key); iterator.Prev() {
 			suffix := iterator.Key()[len(key):]
 			position := protocol.Position{Term: binary.BigEndian.Uint64(suffix), SeqNo: binary.BigEndian.Uint64(suffix[8:])}
-			records = append(records, record{position, binary.BigEndian.Uint64(suffix[16:]), string(iterator.Value())})
+			copyID := qualifiedCopyID{binary.BigEndian.Uint64(suffix[16:]), binary.BigEndian.Uint64(suffix[24:])}
+			records = append(records, record{position, copyID, string(iterator.Value())})
 		}
 	}
 	return errors.Join(iterator.Close(), s.ctx.Err())

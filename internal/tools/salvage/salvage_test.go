@@ -40,7 +40,8 @@ func buildHistory() (entries []protocol.Entry, lines []string) {
 			entry.Source = fmt.Appendf(nil, `{"scan":"%x%x%x"}`, random.Uint64(), random.Uint64(), random.Uint64())
 		}
 		if entries = append(entries, entry); number > 1 || operation == protocol.OperationReplace {
-			lines = append(lines, fmt.Sprintf(`{"_id":"%d","_routing":"parcel","_version":%d,"_source":%s,"_max_primary_term":1}`, number, version, entry.Source))
+			lines = append(lines, fmt.Sprintf(`{"_id":"%d","_routing":"parcel","_version":%d,"_source":%s,"_max_primary_term":1,"_max_seq_no":%d}`,
+				number, version, entry.Source, int(entry.SeqNo)-protocol.FirstWriteSeqNo))
 		}
 	}
 	for number := range documentCount {
@@ -48,7 +49,7 @@ func buildHistory() (entries []protocol.Entry, lines []string) {
 	}
 	addEntry(protocol.OperationReplace, 0, 2)
 	addEntry(protocol.OperationDelete, 1, 2)
-	lines = append(lines, `{"_id":"1","_routing":"parcel","_version":2,"_deleted":true,"_max_primary_term":1}`)
+	lines = append(lines, fmt.Sprintf(`{"_id":"1","_routing":"parcel","_version":2,"_deleted":true,"_max_primary_term":1,"_max_seq_no":%d}`, len(entries)-protocol.FirstWriteSeqNo))
 	slices.Sort(lines)
 	return entries, lines
 }
@@ -181,10 +182,10 @@ func TestLineFromBeforeARecoveryReplacesOnlyTheFirstTermOfItsCopy(t *testing.T) 
 			}
 		}
 	}
-	assertLimits(testShard-1, map[string]string{"copy1-term3": "3"}) // The shard was created after the recovery.
+	assertLimits(testShard-1, map[string]string{"copy1-term3": `3,"_max_seq_no":2`}) // The shard was created after the recovery.
 	assertLimits(recoveryTerm, map[string]string{
 		"copy1-term3": `1,"_max_seq_no":1`, "copy2-term2": `1,"_max_seq_no":3`, "copy3-term2": `1,"_max_seq_no":-1`,
-		fmt.Sprint("copy2-term", recoveryTerm): fmt.Sprint(recoveryTerm),
+		fmt.Sprint("copy2-term", recoveryTerm): fmt.Sprint(recoveryTerm, `,"_max_seq_no":5`),
 	})
 }
 

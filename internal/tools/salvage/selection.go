@@ -12,7 +12,7 @@ import (
 // record is one version of a key in one copy.
 type record struct {
 	protocol.Position
-	copyID protocol.CopyID
+	copyID qualifiedCopyID
 	// line is an export or deletion line, or empty for an expired document.
 	line string
 }
@@ -31,7 +31,7 @@ func (r record) isIdentical(other record) bool {
 }
 
 // hasRecord reports whether one of records is from copyID and identical to expected.
-func hasRecord(records []record, copyID protocol.CopyID, expected record) bool {
+func hasRecord(records []record, copyID qualifiedCopyID, expected record) bool {
 	return slices.ContainsFunc(records, func(r record) bool { return r.copyID == copyID && r.isIdentical(expected) })
 }
 
@@ -42,8 +42,8 @@ func (t *timeline) addCommonRecords(records []record) {
 			if second.Position != first.Position {
 				break
 			}
-			if pair := [2]protocol.CopyID{first.copyID, second.copyID}; first.isIdentical(second) && first.Compare(t.commonEnds[pair]) > 0 {
-				t.commonEnds[pair], t.commonEnds[[2]protocol.CopyID{second.copyID, first.copyID}] = first.Position, first.Position
+			if pair := [2]qualifiedCopyID{first.copyID, second.copyID}; first.isIdentical(second) && first.Compare(t.commonEnds[pair]) > 0 {
+				t.commonEnds[pair], t.commonEnds[[2]qualifiedCopyID{second.copyID, first.copyID}] = first.Position, first.Position
 			}
 		}
 	}
@@ -57,20 +57,24 @@ func (t *timeline) selectRecords(records []record) []record {
 		return nil
 	}
 	selected := []record{newest}
-	var seenCopyIDs []protocol.CopyID
+	var seenCopyIDs []qualifiedCopyID
 	for _, candidate := range records {
 		if slices.Contains(seenCopyIDs, candidate.copyID) {
 			continue
 		}
 		seenCopyIDs = append(seenCopyIDs, candidate.copyID)
-		if candidate.line == "" || candidate.Term >= t.recoveryTerm || t.isFollowed(candidate.copyID) == t.isFollowed(newest.copyID) {
+		if candidate.line == "" || candidate.Term >= t.recoveryTerm || candidate.copyID == newest.copyID {
 			continue
 		}
 		// The import reports a conflict with the followed history's record by itself, unless that has the higher internal version.
-		if t.isFollowed(candidate.copyID) && (candidate.getVersion() <= newest.getVersion() || candidate.hasTimestamp()) {
+		isFollowed := t.isFollowed(candidate.copyID)
+		if isFollowed && (t.isFollowed(newest.copyID) || candidate.getVersion() <= newest.getVersion() || candidate.hasTimestamp()) {
 			continue
 		}
-		if !slices.ContainsFunc(selected, func(r record) bool { return t.isSuperseded(candidate, r, records) }) {
+		// That version also hides a later write of the same history, as after a purge or with version_type=force.
+		if !slices.ContainsFunc(selected, func(r record) bool {
+			return candidate.getSource() == r.getSource() || (!isFollowed || t.isFollowed(r.copyID)) && t.isSuperseded(candidate, r, records)
+		}) {
 			selected = append(selected, candidate)
 		}
 	}
@@ -91,13 +95,12 @@ func (t *timeline) findNewest(records []record) record {
 	return newest
 }
 
-// isSuperseded reports whether selected makes the line of candidate redundant: it has the same content, timestamps order
+// isSuperseded reports whether selected makes the line of candidate redundant: timestamps order
 // the two, or candidate is an earlier write of its history.
 func (t *timeline) isSuperseded(candidate, selected record, records []record) bool {
-	commonEnd := t.commonEnds[[2]protocol.CopyID{candidate.copyID, selected.copyID}]
+	commonEnd := t.commonEnds[[2]qualifiedCopyID{candidate.copyID, selected.copyID}]
 	isOrderedByTime := candidate.getVersion() >= document.MinTimestampVersion && candidate.getVersion() < selected.getVersion() && selected.hasTimestamp()
-	return candidate.getSource() == selected.getSource() ||
-		isOrderedByTime ||
+	return isOrderedByTime ||
 		candidate.Term == 1 && candidate.SeqNo <= t.firstTermEnds[selected.copyID] ||
 		candidate.Compare(commonEnd) <= 0 && commonEnd.Compare(selected.Position) < 0 ||
 		hasRecord(records, selected.copyID, candidate)

@@ -11,9 +11,20 @@ import (
 	"syncset/internal/datadir"
 )
 
+// qualifiedCopyID includes the node, because two diverged histories can issue the same copy id.
+type qualifiedCopyID struct {
+	id     protocol.CopyID
+	nodeID protocol.NodeID
+}
+
+func (c qualifiedCopyID) isListedIn(shard *protocol.Shard) bool {
+	listed := shard.FindCopy(c.id)
+	return listed != nil && listed.NodeId == c.nodeID
+}
+
 // logSuffix holds the entries that their copy does not know to be committed.
 type logSuffix struct {
-	copyID                        protocol.CopyID
+	copyID                        qualifiedCopyID
 	entries                       []protocol.Entry
 	committedSeqNo, expiryHorizon uint64
 }
@@ -27,14 +38,16 @@ type timeline struct {
 	// recoveryTerm is the lowest term after the shard's last recovery of the control plane, or zero if there was none.
 	recoveryTerm uint64
 	// firstTermEnds has the highest seq_no of term 1 that was read of each copy.
-	firstTermEnds map[protocol.CopyID]uint64
+	firstTermEnds map[qualifiedCopyID]uint64
+	// committedSeqNos has the highest seq_no that each copy knows to be committed.
+	committedSeqNos map[qualifiedCopyID]uint64
 	// commonEnds has the highest position at which both copies have an identical record.
-	commonEnds map[[2]protocol.CopyID]protocol.Position
+	commonEnds map[[2]qualifiedCopyID]protocol.Position
 	// savedShards has the shard's record in each directory's saved state.
 	savedShards []*protocol.Shard
 }
 
-func (t *timeline) addPosition(copyID protocol.CopyID, position protocol.Position) {
+func (t *timeline) addPosition(copyID qualifiedCopyID, position protocol.Position) {
 	if position.Term == 1 {
 		t.firstTermEnds[copyID] = max(t.firstTermEnds[copyID], position.SeqNo)
 	}
@@ -66,8 +79,17 @@ func (t *timeline) readSavedState(dataDirectory string, shardID protocol.ShardID
 // appendPositionLimit appends the JSON fields that name the last position that an import may replace with selected,
 // which is one of the key's records. After an acceptance of data loss, versions do not tell which write is later.
 func (t *timeline) appendPositionLimit(line []byte, selected record, records []record) []byte {
-	if selected.Term >= t.recoveryTerm {
-		return fmt.Appendf(line, `,"_max_primary_term":%d`, selected.Term)
+	limit := selected.Position
+	if selected.Term < t.recoveryTerm {
+		limit = t.findCommonPosition(selected, records)
+	}
+	return fmt.Appendf(line, `,"_max_primary_term":%d,"_max_seq_no":%d`, limit.Term, max(-1, int64(limit.SeqNo)-protocol.FirstWriteSeqNo))
+}
+
+// findCommonPosition returns the last position that selected, a record from before the recovery, is known to share with the followed history.
+func (t *timeline) findCommonPosition(selected record, records []record) protocol.Position {
+	if selected.SeqNo > t.committedSeqNos[selected.copyID] {
+		return protocol.Position{Term: 1} // A later term may have replaced the entry, and a rebuilt copy lacks that term's first entry.
 	}
 	// The recovery may have followed another history, and no disk records where that diverged. Only term 1
 	// has the same primary in all histories, so only the copy's entries of that term are known to be common.
@@ -78,20 +100,22 @@ func (t *timeline) appendPositionLimit(line []byte, selected record, records []r
 			limit = followed.Position
 		}
 	}
-	return fmt.Appendf(line, `,"_max_primary_term":%d,"_max_seq_no":%d`, limit.Term, max(-1, int64(limit.SeqNo)-protocol.FirstWriteSeqNo))
+	return limit
 }
 
 // isFollowed reports whether copyID has been in the shard's configuration since the last recovery. It is true if there was none.
-func (t *timeline) isFollowed(copyID protocol.CopyID) bool {
-	return copyID >= t.recoveryTerm || slices.ContainsFunc(t.savedShards, func(shard *protocol.Shard) bool {
-		return shard.PrimaryTerm >= t.recoveryTerm && shard.FindCopy(copyID) != nil
+func (t *timeline) isFollowed(copyID qualifiedCopyID) bool {
+	return copyID.id >= t.recoveryTerm || slices.ContainsFunc(t.savedShards, func(shard *protocol.Shard) bool {
+		return shard.PrimaryTerm >= t.recoveryTerm && copyID.isListedIn(shard)
 	})
 }
 
 // isKeptSinceRecovery reports whether copyID may have a history that the recovery rejected. Its positions are then
 // not comparable with those of the copy that its node has received since.
-func (t *timeline) isKeptSinceRecovery(copyID protocol.CopyID) bool {
-	return copyID < t.recoveryTerm && slices.ContainsFunc(t.savedShards, func(shard *protocol.Shard) bool { return shard.IsCopyKept(copyID) })
+func (t *timeline) isKeptSinceRecovery(copyID qualifiedCopyID) bool {
+	return copyID.id < t.recoveryTerm && slices.ContainsFunc(t.savedShards, func(shard *protocol.Shard) bool {
+		return copyID.id <= shard.LastKeptCopyId && !copyID.isListedIn(shard)
+	})
 }
 
 func (t *timeline) startsHistoryBetween(earlierTerm, laterTerm uint64) bool {
