@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/valyala/fasthttp"
+	"google.golang.org/protobuf/proto"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
@@ -65,6 +66,19 @@ func TestRefusalCoversWholeBulk(t *testing.T) {
 	client.RequireStatus(503, "POST /scans/_bulk", oneItemBulk)
 	backend.SetKnownState(nil)
 	client.RequireStatus(503, "GET /", "")
+}
+
+// A client replaces its addresses by the result, and cannot ask again if that is empty.
+func TestDiscoveryListsTheAnsweringNodeIfNoneIsLive(t *testing.T) {
+	client, backend := startServer(t)
+	records := proto.CloneOf(backend.GetState().BuildSnapshot())
+	for _, node := range records.Nodes {
+		node.IsAlive = false
+	}
+	backend.SetKnownState(cluster.BuildState(records))
+	response := client.RequireStatus(200, "GET /_nodes/_all/http", "")
+	requireField(t, response, "_nodes.total", "1")
+	requireField(t, response, "nodes.*.name", backend.GetLocalNode().Name)
 }
 
 func TestLaggingStateGivesCurrentAnswers(t *testing.T) {

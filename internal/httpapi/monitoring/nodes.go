@@ -88,7 +88,12 @@ func isMetricList(list string) bool {
 func (h *handlers) listDiscoverableNodes(call *rest.Call) []*protocol.Node {
 	local := h.catalog.GetLocalNode()
 	if !protocol.IsGateway(local.GetId()) {
-		return getLiveNodes(h.catalog.GetState())
+		state := h.catalog.GetState()
+		nodes := getLiveNodes(state)
+		if own := state.Nodes[local.GetId()]; len(nodes) == 0 && own != nil {
+			return []*protocol.Node{own} // With an empty list, a client would have no address at which to ask again.
+		}
+		return nodes
 	}
 	address := cmp.Or(string(call.HTTP.Host()), getHTTPAddress(local))
 	if _, _, err := net.SplitHostPort(address); err != nil {
