@@ -82,5 +82,11 @@ Model-run tests of that release left leads: suspicions that were seen once, or o
 | New | A resumed node logs "exceeds its grants []" | Reproduced in a unit test and [fixed](bug-closed-gateway-connection-loses-grants.md) | 12 pauses of real nodes did not repeat it |
 | New | `_forcemerge` times out after a rebuild was dropped | Reproduced, unchanged | A dropped replacement pins its primary's log for 30 s (`catchUpPinDuration`), and the erasure waits for pins. With `timeout=10s`, two requests reported failures and the third succeeded, 30 s after the drop. Without `timeout`, the first succeeded at that time. The wait is bounded and the answers are true, so it is no bug. The trigger was a lowered replica count, not a full disk |
 | New | A stalled upload pins expired tables | Only read | Each attempt holds the copy's tables until it returns, and a snapshot fails after 30 min without progress. A slow upload holds them longer. Not tried on a full disk |
+| New | After a client's partition, TCP retransmitted an abandoned create over 10 s later | Seen once, unchanged | A node cannot tell it from a new request. The write's outcome was unknown to its client |
+| New | The documented JavaScript settings took 2 s instead of 1 s to leave a paused TLS node | Seen, no time | |
+| New | A node twice failed to start on a full disk after power cuts | Seen before [a fix](bug-repeated-starts-exhaust-reserve.md) | It is probably that bug, which was not confirmed |
+| New | A removed node exits with 1 instead of 78 under a leader of `99148f8` | Seen, no time | |
+| New | Without a leader, `status` counts a controller with two addresses twice | Seen, no time | |
+| New | Renewal leaves a workstation's certificate to expire; `99148f8` may misread a snapshot's omitted indices; the expiry barrier's clock excludes pauses | Only read | |
 
 The rows "New" are leads that those later tests added.
