@@ -8,7 +8,7 @@ A primary had three members removed, acknowledged 10 writes with the fourth, and
 **Cause.** A removal is saved lazily, so no saved state shows the first history. The check of the logs compared a copy's committed `seq_no` only with the end of the chosen log, which was longer.
 
 **Fix.** Each copy reports the starts of its last 128 terms in `CopyReport.term_starts`, from the summary in its manifest and from its unapplied entries. A copy that has committed a write at or after the start of a term that it lacks is named, and kept for `salvage`.
-Within one history a term starts after every committed entry, so uncommitted entries from a failover or a power cut never match. A restarted restore does discard committed no-ops, so no-ops and restoring shards do not count.
+Within one history a term starts after every committed entry, so uncommitted entries from a failover or a power cut never match. A restarted restore does discard committed no-ops, so no-ops, restoring shards and [earlier attempts](bug-recovery-names-restored-partition.md) do not count.
 Nor does a copy whose last term precedes `history_id`: the operator has accepted that loss, and may have discarded the kept copies.
 
 The first fix kept the term starts only in memory, so it missed the divergence once the followed copies had flushed and restarted (4 of 4 runs; none of 4 now).

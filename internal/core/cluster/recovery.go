@@ -195,6 +195,9 @@ func findConflictingTermStart(shard *protocol.Shard, stored reportedCopy, intact
 	for _, other := range intact {
 		for _, start := range other.TermStarts {
 			if other.LastTerm == intact[0].LastTerm && start.Term > stored.LastTerm && start.SeqNo <= lastWriteSeqNo {
+				if shard.RestoredSeqNo != 0 && start.SeqNo == shard.RestoredSeqNo+1 {
+					return nil // stored is from an earlier attempt of the restore, which may have closed a partition.
+				}
 				return start
 			}
 		}

@@ -429,3 +429,22 @@ func TestRecoveryIgnoresADivergenceThatWasAcceptedAsDataLoss(t *testing.T) {
 		}
 	}
 }
+
+// Copy 3 has committed a no-op and the closing of a partition after seq_no 10. Term 2 also starts there.
+func TestRecoveryIgnoresTheEntriesOfARestartedRestore(t *testing.T) {
+	for restoredSeqNo, expectedRiskCount := range map[uint64]int{9: 1, 10: 0} {
+		base := newFixture(t, 2).state
+		reports := buildReports(base)
+		for _, id := range []protocol.NodeID{1, 2} {
+			stored := reports[id].Copies[0]
+			stored.LastTerm, stored.LastSeqNo = 3, 40
+			stored.TermStarts = []*protocol.TermStart{{Term: 2, SeqNo: 11}, {Term: 3, SeqNo: 12}}
+		}
+		stale := reports[3].Copies[0]
+		stale.LastSeqNo, stale.CommittedSeqNo, stale.TermStarts = 12, 12, []*protocol.TermStart{{Term: 1, SeqNo: 11}}
+		base.GetShard(1).RestoredSeqNo = restoredSeqNo
+		if risks := cluster.RecoverState(base, reports, 0).Risks; len(risks) != expectedRiskCount {
+			t.Errorf("restoredSeqNo=%d: risks=%q, expected %d", restoredSeqNo, risks, expectedRiskCount)
+		}
+	}
+}
