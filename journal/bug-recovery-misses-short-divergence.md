@@ -11,7 +11,7 @@ A primary had three members removed, acknowledged 10 writes with the fourth, and
 Within one history a term starts after every committed entry, so uncommitted entries from a failover or a power cut never match. A restarted restore does discard committed no-ops, so no-ops, restoring shards and [earlier attempts](bug-recovery-names-restored-partition.md) do not count.
 Nor does a copy whose last term precedes `history_id`: the operator has accepted that loss, and may have discarded the kept copies.
 
-The first fix kept the term starts only in memory, so it missed the divergence once the followed copies had flushed and restarted (4 of 4 runs; none of 4 now).
+The first fix kept the term starts only in memory, so it missed the divergence once the followed copies had flushed and restarted (4 of 5 runs; none of 5 now).
 
 **Tests.** `TestRecoveryReportsCommittedWritesThatALaterTermReplaces`, `TestRecoveryReportHasTheTermStartsOfTheCurrentLog` and `TestRecoveryIgnoresADivergenceThatWasAcceptedAsDataLoss`, each seen to fail without its change. The simulation now fails if a recovery reports a divergence;
 8,000 seeds with a recovery passed. So did 20 recoveries of real processes that were killed under load during failovers. With the durable term starts, 3,000 seeds passed with that check also applied after an accepted data loss.
