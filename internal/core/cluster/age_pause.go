@@ -72,6 +72,10 @@ func (s *State) ExcludeAgePause(index *protocol.Index, summary partition.Summary
 // pauseAgesDuringRestore applies to a new index, which must not be published yet.
 func (e *editor) pauseAgesDuringRestore(index *protocol.Index) {
 	if index.Restore != nil && e.HasVersion(VersionAgePause) {
+		if e.HasVersion(VersionKeptAges) {
+			// The next leader starts from the committed clock. A stamp of its term must not precede the pause.
+			index.Restore.RetentionClockNs = min(index.Restore.RetentionClockNs, int64(e.RetentionClock))
+		}
 		index.AgePause = &protocol.AgePause{StartNs: index.Restore.RetentionClockNs, FollowsRemoval: index.Restore.KeepsAges}
 	}
 }

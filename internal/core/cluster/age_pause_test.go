@@ -95,3 +95,22 @@ func TestRestoredIndexContinuesTheAgesOfARemovedRetention(t *testing.T) {
 		}
 	}
 }
+
+func TestRestoreAheadOfTheCommittedClockAgesNoDocument(t *testing.T) {
+	const snapshotAge = time.Second
+	state := clustertest.BuildCluster(3, 3)
+	creation, update := clustertest.BuildIndexCreation("scans", 1, 2), clustertest.BuildIndexUpdate("scans", 1, 2)
+	creation.GetAdmin().GetCreateIndex().Restore = &protocol.IndexRestore{KeepsAges: true, RetentionClockNs: int64(time.Minute)}
+	update.GetAdmin().GetUpdateIndex().Settings.RetentionNs = int64(time.Hour)
+	state, _, _ = cluster.Apply(state, &protocol.Command{Changes: []*protocol.Change{creation}})
+	restoredStamp := state.Indices["scans"].Restore.RetentionClockNs - int64(snapshotAge)
+	state.Indices["scans"].Restore = nil    // The restore has ended.
+	newStamp := int64(state.RetentionClock) // The next leader starts from the committed clock.
+	tick := &protocol.Change{Operation: &protocol.Change_AdvanceRetentionClockNs{AdvanceRetentionClockNs: newStamp + 1}}
+	state, _, _ = cluster.Apply(state, &protocol.Command{Changes: []*protocol.Change{update, tick}})
+	for stamp, expectedAge := range map[int64]time.Duration{restoredStamp: snapshotAge, newStamp: 0} {
+		if age := state.RetentionClock - cluster.GetAgeStart(state.Indices["scans"], stamp); age != expectedAge {
+			t.Errorf("stamp=%d: age=%v, expected %v", stamp, age, expectedAge)
+		}
+	}
+}
