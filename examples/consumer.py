@@ -88,9 +88,10 @@ class Client:
 
 
 def get_rejection(wrapper: JSONObject) -> JSONObject | None:
-    """Returns the error of a _bulk item if the search cluster does not accept its source."""
+    """Returns the error of a _bulk item if the search cluster does not accept its source. A missing pipeline concerns the whole index."""
     item = wrapper.get("index", {})
-    return item["error"] if int(item.get("status", 0)) in (400, 413) else None
+    is_rejected = int(item.get("status", 0)) in (400, 413) and not str(item["error"].get("reason")).startswith("pipeline with id [")
+    return item["error"] if is_rejected else None
 
 
 def list_bulk_errors(result: JSONObject) -> Errors:

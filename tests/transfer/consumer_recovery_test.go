@@ -103,6 +103,17 @@ func TestSearchConsumerContinuesAfterARejectedDocument(t *testing.T) {
 	f.runProcedure("sqlite3 billing.db 'SELECT * FROM rejected_documents'", "P|a|mapper_parsing_exception")
 }
 
+// OpenSearch runs no pipeline for a deletion, so that would succeed.
+func TestSearchConsumerStopsAtAMissingPipeline(t *testing.T) {
+	f := newMockedConsumerFixture(t)
+	const reason = "pipeline with id [enrich] does not exist"
+	refusal := exchange{"acme", http.StatusOK, `{"items":[{"index":{"status":400,"error":{"type":"illegal_argument_exception","reason":"` + reason + `"}}}]}`}
+	if output := f.runExchanges("0", true, expectPage("null", billedScan, "first"), refusal); !strings.Contains(output, reason) {
+		t.Errorf("output=%q, expected %q", output, reason)
+	}
+	f.runExchanges("0", true, exchange{"acme", http.StatusOK, `{"items":[{"index":{"status":201}}]}`}, expectExit(`"first"`))
+}
+
 func TestSearchConsumerSplitsARequestThatIsTooLarge(t *testing.T) {
 	f := newMockedConsumerFixture(t)
 	expectRefusal := func(request string) exchange {
