@@ -63,6 +63,20 @@ func TestExportFromOpenSearchRequiresASearchResult(t *testing.T) {
 	}
 }
 
+func TestExportFromOpenSearchRequiresAMatchingIndex(t *testing.T) {
+	for shardCount := range 2 {
+		server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(writer, `{"_shards":{"total":%d,"successful":%[1]d},"hits":{"total":{"value":0},"hits":[]}}`, shardCount)
+		}))
+		t.Cleanup(server.Close)
+		options := buildOptions(server.URL)
+		options.IsOpenSearch = true
+		if _, err := Export(t.Context(), options, io.Discard); (err != nil) != (shardCount == 0) {
+			t.Errorf("shardCount=%d: error is %v, expected one only without shards", shardCount, err)
+		}
+	}
+}
+
 // OpenSearch returns each _source as it was sent, which need not be valid JSON.
 func TestExportFromOpenSearchAcceptsAByteOrderMarkAndNamesAnInvalidDocument(t *testing.T) {
 	for source, expected := range map[string]string{"\uFEFF" + `{"event":"arrived"}`: `"_source":{"event":"arrived"}}`, `{/* comment */}`: `document "scan-1"`} {

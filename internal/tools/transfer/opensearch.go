@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -33,6 +34,9 @@ func (e *exporter) readScroll(ctx context.Context, handleLines func([]byte) erro
 		}
 		if page.Get("timed_out").Bool() || page.Get("_shards.failed").Int() > 0 || page.Get("_shards.successful").Int() < page.Get("_shards.total").Int() {
 			return fmt.Errorf("some shards did not answer: %.500s", page.Get("_shards").Raw)
+		}
+		if hitCount == 0 && len(hits) == 0 && page.Get("_shards.total").Raw == "0" {
+			return errors.New("--index matches no open index: the search result has _shards.total 0")
 		}
 		if hitCount == 0 {
 			expectedCount = page.Get("hits.total.value").Int()
