@@ -14,26 +14,27 @@ import (
 
 // classifyConflicts reads the stored documents, so that no line with other content is dropped silently.
 func (m *importer) classifyConflicts(ctx context.Context, conflicts []record) error {
-	if len(conflicts) == 0 {
-		return nil
-	}
-	body := []byte(`{"docs":[`)
-	for _, r := range conflicts {
-		body = append(r.appendIdentity(jsonvalue.AppendSeparator(body)), '}')
-	}
-	body = append(body, "]}"...)
 	var documents []gjson.Result
-	err := m.retryOperation(ctx, func() (err error) {
-		documents, err = m.fetchItems(ctx, "/_mget", body, "docs", len(conflicts))
-		for _, stored := range documents {
+	fetchDocuments := func(records []record) error {
+		body := []byte(`{"docs":[`)
+		for _, r := range records {
+			body = append(r.appendIdentity(jsonvalue.AppendSeparator(body)), '}')
+		}
+		items, err := m.fetchItems(ctx, "/_mget", append(body, "]}"...), "docs", len(records))
+		for _, stored := range items {
 			if failure := stored.Get("error"); failure.Get("type").Str == "illegal_argument_exception" {
 				return newItemError(http.StatusBadRequest, failure)
 			} else if failure.Exists() {
 				return fmt.Errorf("_mget item failed: %s", failure.Raw)
 			}
 		}
+		documents = append(documents, items...)
 		return err
-	})
+	}
+	var err error
+	for len(documents) < len(conflicts) && err == nil {
+		err = m.retryOperation(ctx, func() error { return m.requestSize.sendPrefix(conflicts[len(documents):], fetchDocuments) })
+	}
 	// The stored documents can exceed the limit of one result, whatever the size of the lines.
 	if status := client.GetStatusCode(err); len(conflicts) > 1 && (status == http.StatusBadRequest || status == http.StatusRequestEntityTooLarge) {
 		if err := m.classifyConflicts(ctx, conflicts[:len(conflicts)/2]); err != nil {

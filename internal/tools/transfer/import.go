@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,6 +54,8 @@ type importer struct {
 	options ImportOptions
 	mutex   sync.Mutex
 	result  ImportResult
+	// requestSize is shared by the workers, because they share the link.
+	requestSize requestSizeLimit
 	// restoredTermOnce guards the results of fetchRestoredTerm, which few imports need.
 	restoredTermOnce  sync.Once
 	restoredTerm      uint64
@@ -71,6 +74,7 @@ func Import(ctx context.Context, options ImportOptions, input io.Reader) (Import
 	}
 	defer opened.client.Close()
 	m := &importer{session: opened, options: options}
+	m.requestSize.timeout = cmp.Or(options.Client.Timeout, attemptTimeout)
 	bar := newProgressBar(options.Progress, options.InputSize, progressbar.OptionShowBytes(true))
 	defer bar.Close()
 

@@ -6,8 +6,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strings"
 	"testing"
 	"time"
@@ -215,4 +218,34 @@ func TestImportNeedsOnlyTheShardsOfItsLines(t *testing.T) {
 	server := apitest.StartServer(t, httpapi.Options{Backend: unavailableShardBackend{backend, backend.GetState().Indices["scans"].FirstShardId}})
 	server.RequireStatus(http.StatusServiceUnavailable, "GET /_syncset/export/scans", "")
 	assertImportResult(t, server.URL, `{"_id":"1","_version":1,"_source":{"n":1}}`, ImportResult{Superseded: 1})
+}
+
+func TestImportShrinksRequestsThatDoNotArriveInTime(t *testing.T) {
+	const lineCount = 300
+	server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	target, err := url.Parse(server.URL)
+	testutil.RequireNoError(t, err)
+	proxy := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		// An _mget has about 13 bytes per id.
+		if request.ContentLength < map[bool]int64{false: 280_000, true: 3600}[strings.HasSuffix(request.URL.Path, "_mget")] {
+			httputil.NewSingleHostReverseProxy(target).ServeHTTP(writer, request)
+			return
+		}
+		_, _ = io.Copy(io.Discard, request.Body)
+		<-request.Context().Done()
+	}))
+	t.Cleanup(proxy.Close)
+	var input strings.Builder
+	for id := range lineCount {
+		fmt.Fprintf(&input, "{\"id\":%d,\"padding\":\"%01000d\"}\n", id, 0)
+	}
+	options := ImportOptions{Options: buildOptions(proxy.URL), Fields: Fields{ID: "id"}, Concurrency: 1}
+	options.Client.Timeout, options.RetryTimeout = time.Second, 20*time.Second
+	// A request that times out on a busy machine can have been applied.
+	if result, err := Import(t.Context(), options, strings.NewReader(input.String())); err != nil || result.Imported+result.Unchanged != lineCount {
+		t.Fatalf("result is %+v and error is %v, expected %d stored lines", result, err, lineCount)
+	}
+	if result, err := Import(t.Context(), options, strings.NewReader(input.String())); err != nil || result != (ImportResult{Unchanged: lineCount}) {
+		t.Errorf("the repetition's result is %+v and its error is %v, expected %d unchanged lines", result, err, lineCount)
+	}
 }

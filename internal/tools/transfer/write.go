@@ -66,11 +66,12 @@ func (m *importer) writeBatch(ctx context.Context, batch []record) error {
 // writeRecords resends the records that fail transiently, and returns those whose key is taken.
 // send returns one result per record.
 func (m *importer) writeRecords(ctx context.Context, pending []record, send func(context.Context, []record) ([]error, error)) (conflicts []record, err error) {
-	if len(pending) == 0 {
-		return nil, nil
-	}
-	err = m.retryOperation(ctx, func() error {
-		results, err := send(ctx, pending)
+	sendPending := func() error {
+		var results []error
+		err := m.requestSize.sendPrefix(pending, func(records []record) (err error) {
+			results, err = send(ctx, records)
+			return err
+		})
 		if err != nil {
 			return err
 		}
@@ -91,9 +92,12 @@ func (m *importer) writeRecords(ctx context.Context, pending []record, send func
 				m.rejectLine(pending[i].lineNumber, result)
 			}
 		}
-		pending = unfinished
+		pending = append(unfinished, pending[len(results):]...)
 		return err
-	})
+	}
+	for len(pending) > 0 && err == nil {
+		err = m.retryOperation(ctx, sendPending)
+	}
 	// A proxy, or a node with a small memory budget, has refused the whole request.
 	if client.GetStatusCode(err) == http.StatusRequestEntityTooLarge {
 		if len(pending) == 1 {
