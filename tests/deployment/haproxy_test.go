@@ -2,6 +2,7 @@ package deployment
 
 import (
 	"bufio"
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"testing"
 
 	"syncset/internal/testutil"
+	"syncset/tests/testcluster"
 )
 
 // After CloseRead on a Unix socket the peer's next write fails, and nothing warns it before. A firewall's reset has that effect on TCP.
@@ -86,5 +88,25 @@ func TestHAProxyServesABurstAboveTheBacklogOfOneSocket(t *testing.T) {
 	testutil.RequireNoError(t, b.process.Signal(syscall.SIGCONT))
 	for i := range connections {
 		requireSuccess(i)
+	}
+}
+
+// A node that the control plane lists as down fails the check, but can still serve.
+func TestHAProxyUsesItsNodesIfNoneIsReady(t *testing.T) {
+	requireDeploymentTools(t)
+	b := startLoadBalancer(t, "haproxy.cfg", "httpchk GET /_syncset/ready", "httpchk GET /crash", "inter 1s", "inter 100ms")
+	testcluster.WaitUntil(t, func(context.Context) error {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		if checkCount := b.receiptCounts["/crash"]; checkCount < 15 {
+			return fmt.Errorf("checkCount=%d, expected 15", checkCount)
+		}
+		return nil
+	})
+	b.nodes[0].Close()
+	for number := range 6 {
+		if status, receiptCount := b.sendRequest(t, http.MethodPut, fmt.Sprint("/scans/_doc/", number), "{}"); status != http.StatusOK || receiptCount != 1 {
+			t.Errorf("status is %d and the nodes received the write %d times, expected 200 and once", status, receiptCount)
+		}
 	}
 }
