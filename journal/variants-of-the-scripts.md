@@ -48,3 +48,16 @@ Earlier fixes had changed a procedure or added a limit, and blamed the scripts. 
 | [`user-limit-exceeds-budget`](bug-user-limit-exceeds-budget.md) | Passes unchanged. Users share equal lists of grants |
 | [`deleted-index-recovery-drops-newer`](bug-deleted-index-recovery-drops-newer.md) | Still fails. The earlier import now rejects the line and exits with 1, which the script's description accepts but its code does not. The import cannot know which document is newer |
 | [`wrong-deletes-recovery-alters-documents`](bug-wrong-deletes-recovery-alters-documents.md) | Still fails. `jq` rounds the number and drops the version before the cluster sees the request |
+
+## Second reading
+
+This review is model-labelled. A model that had written none of the replacements compared each with its original, and ran it once on `9c49b42` and on `99148f8`, with the results above.
+On `9c49b42` it also ran the originals, except `--flip --no-trim`.
+
+| Replacement | The original | As strict? |
+|---|---|---|
+| `feed-misses-reused-seq-no --flip`, both forms | Cannot set up its case: no primary comes | Yes. The final check is the same, and a 200 from the red shard also fails. But `accept-data-loss` changes the history id, which alone gives the 410. So only the default form, which passes unchanged, tests the fix of the feed |
+| `recovery-undoes-admin-change --fault=eio --change=minimum` | Wrong: it requires a 200, which its description does not | Yes. The first request and the final comparison are the same, and the retry must be acknowledged |
+| `deleted-index-recovery-drops-newer`, released commands | Wrong: its description accepts a failed import, and its code does not | As strict as that description, and looser than that code. The document stays outdated, but no longer silently |
+| The same, today's commands | Follows a procedure that the manual no longer has | Yes: the check is unchanged. Its exit status 1 on `99148f8` comes from the unknown flag, and proves nothing |
+| `wrong-deletes-recovery-alters-documents` | **Right about the released manual**, and it still shows the bug. No server can restore what `jq` has dropped | Yes, for today's procedure: both checks are unchanged. It cannot run on `99148f8`. Whoever keeps the earlier command still gets a rounded number and version 1, without an error |

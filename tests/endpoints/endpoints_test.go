@@ -42,11 +42,22 @@ type workload struct {
 	actions  []action
 }
 
+// The expected answers assume that every node stays alive, also on a busy machine.
 func TestEndpointsUnderConcurrentChanges(t *testing.T) {
+	checkEndpoints(t, "--failure-timeout=1m")
+}
+
+// With the default --failure-timeout, a request that stalls a node's heartbeats can also fail the test.
+func TestTimedEndpointsUnderConcurrentChanges(t *testing.T) {
+	testutil.SkipUnlessTimed(t)
+	checkEndpoints(t)
+}
+
+// checkEndpoints passes serverFlags to the nodes and the controller.
+func checkEndpoints(t *testing.T, serverFlags ...string) {
 	options := testcluster.Prepare(t, devcluster.Options{
 		NodeCount: 4, RackCount: 4, ControllerCount: 1, GatewayCount: 1,
-		// The expected answers assume that every node stays alive, also on a busy machine.
-		NodeFlags: []string{"--repository-path", t.TempDir(), "--failure-timeout=1m"}, ControllerFlags: []string{"--failure-timeout=1m"},
+		NodeFlags: append([]string{"--repository-path", t.TempDir()}, serverFlags...), ControllerFlags: serverFlags,
 	})
 	testutil.RequireNoError(t, options.EnableSecurity())
 	r := newRun(t, testcluster.Start(t, options))
