@@ -13,6 +13,7 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 - [Contradictions between documents](contradictions.md)
 - [Loosened checks of the simulator](restored-simulator-checks.md)
 - [Loosened checks on real processes](restored-checks.md)
+- [A second reading of the changed tests](second-reading-of-changed-tests.md)
 - [The result of each lead](leads.md)
 
 ## Replication

@@ -12,4 +12,6 @@ for a key whose tombstone has been purged. It must store that as it is.
 
 **Test.** `TestRecoveryFromMistakes` runs the manual's commands with later writes present, and failed with the earlier commands.
 
+`tests/knownbugs/testdata/gaps/wrong-deletes-recovery-alters-documents/repro.py` runs the earlier command, and is expected to fail.
+
 **Cost.** A recovered document has its version from the snapshot, which is below that of its deletion.
