@@ -68,7 +68,7 @@ type nodeHistory struct {
 	lastHealthyTime time.Duration
 	// returnTime is when the node last came up.
 	returnTime time.Duration
-	// downtimeAtReturn is how much of the rebuild delay had elapsed by then.
+	// downtimeAtReturn is how much of the rebuild delay had elapsed by then. It is zero once the node has caught up.
 	downtimeAtReturn time.Duration
 	// The backoffs run from the last time at which the node was unusable.
 	primaryBackoffEndTime, readmissionTime time.Duration
@@ -153,11 +153,16 @@ func (d *Detector) updateStatus(monitor *NodeMonitor) {
 	if previous.IsUp && !status.IsUp {
 		monitor.failureCause = monitor.describeFailureCause()
 		d.recordFailure(monitor)
-		d.resumeRebuildDelay(monitor)
+		// Each registration in a crash loop would otherwise restart the rebuild delay.
+		monitor.lastHealthyTime = min(monitor.lastHealthyTime, d.now-monitor.downtimeAtReturn)
 	}
 
 	if status.IsUp && !previous.IsUp {
 		monitor.returnTime, monitor.downtimeAtReturn = d.now, d.now-monitor.lastHealthyTime
+	}
+	// This cannot wait for the next failure, because primaries can remove a crashed node's copies before it is down.
+	if status.IsUp && monitor.downtimeAtReturn > 0 && !d.isCatchingUp(monitor) {
+		monitor.downtimeAtReturn = 0
 	}
 
 	status.IsDiskFull = status.IsUp && health.GetIsDiskFull()
@@ -187,14 +192,18 @@ func (d *Detector) updateStatus(monitor *NodeMonitor) {
 	d.markShardsDirty(monitor)
 }
 
-// resumeRebuildDelay counts the earlier downtime of a node that fails again within RebuildDelay, before its copies have
-// caught up. Each registration in a crash loop would otherwise restart the delay.
-func (d *Detector) resumeRebuildDelay(monitor *NodeMonitor) {
-	isOnNode := func(listed *protocol.Copy) bool { return listed.NodeId == monitor.Record.Id }
-	if d.now-monitor.returnTime < d.options.RebuildDelay &&
-		d.hasShardWhere(monitor, func(shard *protocol.Shard) bool { return slices.ContainsFunc(shard.GetRecovering(), isOnNode) }) {
-		monitor.lastHealthyTime = min(monitor.lastHealthyTime, d.now-monitor.downtimeAtReturn)
+// isCatchingUp reports whether the node has returned within RebuildDelay, and has a recovering copy.
+func (d *Detector) isCatchingUp(monitor *NodeMonitor) bool {
+	if d.now-monitor.returnTime >= d.options.RebuildDelay {
+		return false
 	}
+	isOnNode := func(listed *protocol.Copy) bool { return listed.NodeId == monitor.Record.Id }
+	for id := range d.planner.IterateShardsOnNode(monitor.Record.Id) {
+		if slices.ContainsFunc(d.state.GetShard(id).GetRecovering(), isOnNode) {
+			return true
+		}
+	}
+	return false
 }
 
 // allowsDegradation limits the degraded nodes to a third, since many symptoms at once indicate load, and taking

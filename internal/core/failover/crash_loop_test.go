@@ -3,6 +3,8 @@ package failover_test
 import (
 	"testing"
 	"time"
+
+	"syncset/internal/core/protocol"
 )
 
 func TestDowntimeAccumulatesUntilTheCopiesCatchUp(t *testing.T) {
@@ -29,5 +31,28 @@ func TestDowntimeAccumulatesUntilTheCopiesCatchUp(t *testing.T) {
 			h.startNode(node.id, node.id)
 			h.runFor(test.uptime)
 		}
+	}
+}
+
+func TestRemovalBeforeTheVerdictDoesNotResumeTheRebuildDelay(t *testing.T) {
+	options := defaultOptions
+	options.RebuildDelay = 5 * time.Second
+	h := newHarness(t, options, 4, 4, 1)
+	node, lastCopyID := h.listMemberNodes()[1], h.state.BuildSnapshot().LastCopyId
+	h.crashNode(node)
+	h.runFor(4 * time.Second)
+	h.startNode(node.id, node.id)
+	h.runFor(time.Second)
+	if !h.isGreen() {
+		t.Fatal("the copy has not caught up")
+	}
+	// A primary under load notices a crash before the leader does.
+	shard := h.state.GetShard(1)
+	h.crashNode(node)
+	h.leader.HandleNodeMessage(h.now, shard.GetPrimary().NodeId, &protocol.NodeMessage{Changes: []*protocol.ShardChange{
+		{ShardId: shard.Id, ConfigVersion: shard.ConfigVersion, PrimaryTerm: shard.PrimaryTerm, Removals: []uint64{shard.FindIntactCopy(node.id).Id}},
+	}})
+	if elapsed := h.runUntil(6*time.Second, "a rebuild starts", func() bool { return h.state.BuildSnapshot().LastCopyId > lastCopyID }); elapsed < options.RebuildDelay {
+		t.Errorf("a rebuild starts after %s, expected %s", elapsed, options.RebuildDelay)
 	}
 }
