@@ -1,10 +1,14 @@
-# Without a leader, the shard metrics ignore a full disk (open)
+# Without a leader, the shard metrics ignored a full disk
 
 **Found by** a model-run test of operations. The controller was down, and then one node's disk filled. 6 of 8 writes got 429 and `status` was red, but `syncset_cluster_shards_below_min_in_sync` stayed 0.
 
-**Cause.** `ObserveCluster` takes the full disks only from the leader's last answer. `status` also uses the nodes' reports.
+**Cause.** `ObserveCluster` took the full disks only from the leader's last answer. So it also missed that space had been freed.
 
-**Not fixed.** No attempt was built, for lack of time to test one. Using the nodes' reports would make each node fetch the statistics of every copy in the cluster up to once per second while there is no leader.
-A cheaper fix adds the disk's state to the answer of the version probe that `findSilentNodes` already sends.
+**Fix.** The answer to the version probe, which `findSilentNodes` already sends without a leader, includes the disk's state. That overrides the leader's last answer.
+Using the nodes' reports, as `status` does, was rejected: each node would fetch the statistics of every copy in the cluster up to once per second.
 
-**Effect.** `SyncsetShardsRefuseWrites` does not fire in this case. `SyncsetNoControlPlane` and `SyncsetDiskFull` cover its two causes. No data is affected.
+**Elsewhere.** `_cluster/health` and `_cat` share `ObserveCluster`. `status` and the page use the reports, and were right.
+
+**Tests.** `TestProbesReportFullDisksWithoutALeader` and `TestProbeReportsTheStateOfTheDisk`, seen to fail without the fix.
+
+**Cost.** One optional JSON field, and no further message. A node of `99148f8` omits it, so the leader's last answer still applies to that node.

@@ -48,6 +48,8 @@ type nodeAnswer struct {
 	Report       *service.NodeReport `json:"report,omitempty"`
 	Checksum     service.Checksum    `json:"checksum"`
 	StateVersion uint64              `json:"state_version,omitempty"`
+	// IsDiskFull accompanies StateVersion, except from a release before cluster.Version4.
+	IsDiskFull *bool `json:"is_disk_full,omitempty"`
 
 	Repository *service.RepositoryResponse `json:"repository,omitempty"`
 }
@@ -62,6 +64,7 @@ type pendingQuery struct {
 type storageQuerier interface {
 	answerStorageQuery(ctx context.Context, query nodeQuery) (nodeAnswer, error)
 	addToReport(report *service.NodeReport)
+	isLocalDiskFull() bool
 }
 
 // queryService sends queries to any node, including this one, and answers those that it receives.
@@ -91,9 +94,15 @@ func (q *queryService) GetNodeReport(ctx context.Context, node protocol.NodeID) 
 
 // GetAppliedStateVersion implements service.Backend.
 func (q *queryService) GetAppliedStateVersion(ctx context.Context, node protocol.NodeID) (uint64, error) {
+	probe, err := q.ProbeNode(ctx, node)
+	return probe.StateVersion, err
+}
+
+// ProbeNode implements service.Backend.
+func (q *queryService) ProbeNode(ctx context.Context, node protocol.NodeID) (service.NodeProbe, error) {
 	q.inbox.postFunction(func(plane *dataplane.Plane) { plane.CompareStates(node) })
 	answer, err := q.queryNode(ctx, node, nodeQuery{AsksStateVersion: true})
-	return answer.StateVersion, err
+	return service.NodeProbe{StateVersion: answer.StateVersion, IsDiskFull: answer.IsDiskFull}, err
 }
 
 // GetChecksum implements service.Backend.
@@ -253,7 +262,7 @@ func (q *queryService) answerQuery(ctx context.Context, query nodeQuery) nodeAns
 			}
 			return q.states.GetState()
 		})
-		return nodeAnswer{StateVersion: cmp.Or(state, &cluster.State{}).Version}
+		return nodeAnswer{StateVersion: cmp.Or(state, &cluster.State{}).Version, IsDiskFull: new(q.storage.isLocalDiskFull())}
 	}
 	answer, err := q.storage.answerStorageQuery(ctx, query)
 	if err != nil {

@@ -85,3 +85,14 @@ func TestUnregisteredPeerGetsNoRepositoryRequestBeforeVersion4(t *testing.T) {
 		}
 	}
 }
+
+func TestProbeReportsTheStateOfTheDisk(t *testing.T) {
+	options := newMinimalOptions()
+	options.DataDirectory = t.TempDir()
+	n := startUnregisteredNode(t, options)
+	probe, err := n.ProbeNode(t.Context(), n.GetNodeID())
+	requireNoError(t, err)
+	if expected := n.IsDiskFull(n.GetNodeID()); probe.IsDiskFull == nil || *probe.IsDiskFull != expected {
+		t.Errorf("probe is %+v, expected IsDiskFull=%t", probe, expected)
+	}
+}

@@ -69,6 +69,8 @@ type Backend interface {
 	// GetAppliedStateVersion asks any node, including this one, for a state version that its copies have
 	// applied. That is 0 while the node is unregistered or stopped by recover-cluster. It also starts a state exchange with that node.
 	GetAppliedStateVersion(ctx context.Context, node protocol.NodeID) (uint64, error)
+	// ProbeNode is GetAppliedStateVersion with the state of the node's disk.
+	ProbeNode(ctx context.Context, node protocol.NodeID) (NodeProbe, error)
 	// CallRepository asks any node, including this one, to access a repository. After an error the outcome is unknown.
 	CallRepository(ctx context.Context, node protocol.NodeID, request *RepositoryRequest) (*RepositoryResponse, error)
 	// GetChecksum waits for the checksum that a copy on any node computes for the
@@ -85,6 +87,13 @@ type Backend interface {
 type Checksum struct {
 	Hash          uint64 `json:"hash"`
 	DocumentCount uint64 `json:"document_count"`
+}
+
+// NodeProbe is the result of Backend.ProbeNode.
+type NodeProbe struct {
+	StateVersion uint64
+	// IsDiskFull is nil if the node's release does not report it.
+	IsDiskFull *bool
 }
 
 // NodeReport holds a node's statistics. Counters start at zero with the process.

@@ -366,6 +366,12 @@ func (b *Backend) GetAppliedStateVersion(_ context.Context, node protocol.NodeID
 	return b.committed.Version, nil
 }
 
+// ProbeNode implements service.Backend.
+func (b *Backend) ProbeNode(ctx context.Context, node protocol.NodeID) (service.NodeProbe, error) {
+	version, err := b.GetAppliedStateVersion(ctx, node)
+	return service.NodeProbe{StateVersion: version}, err
+}
+
 // WaitForForceMerge implements service.Backend.
 func (b *Backend) WaitForForceMerge(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64) error {
 	_, err := b.GetChecksum(ctx, node, copyID, seqNo)

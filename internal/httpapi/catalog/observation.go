@@ -2,11 +2,13 @@ package catalog
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"time"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
+	"syncset/internal/service"
 )
 
 // NodeQueryTimeout bounds the wait for a node that is unreachable but not yet marked as down.
@@ -39,26 +41,40 @@ type silenceCache struct {
 	mutex       sync.Mutex
 	expiryTime  time.Time
 	silentNodes map[protocol.NodeID]bool
+	probes      map[protocol.NodeID]service.NodeProbe
 }
 
-func (c *IndexResolver) findSilentNodes() map[protocol.NodeID]bool {
+// findSilentNodes also returns the answers to its probes.
+func (c *IndexResolver) findSilentNodes() (map[protocol.NodeID]bool, map[protocol.NodeID]service.NodeProbe) {
 	cache := &c.silenceCache
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
 	if time.Now().After(cache.expiryTime) {
 		nodes := c.GetState().ListLiveNodeIDs()
-		versions := QueryNodes(nodes, c.GetAppliedStateVersion)
+		cache.probes = QueryNodes(nodes, c.ProbeNode)
 		cache.silentNodes, cache.expiryTime = map[protocol.NodeID]bool{}, time.Now().Add(NodeQueryTimeout)
 		for _, node := range nodes {
 			// A node that has restarted without a leader answers with version 0, and serves nothing.
-			cache.silentNodes[node] = versions[node] == 0
+			cache.silentNodes[node] = cache.probes[node].StateVersion == 0
 		}
 	}
-	return cache.silentNodes
+	return cache.silentNodes, cache.probes
+}
+
+// mergeDiskStates returns a copy of unhealthyNodes in which each probe that has IsDiskFull overrides that field.
+func mergeDiskStates(unhealthyNodes map[protocol.NodeID]*protocol.NodeHealth, probes map[protocol.NodeID]service.NodeProbe) map[protocol.NodeID]*protocol.NodeHealth {
+	merged := map[protocol.NodeID]*protocol.NodeHealth{}
+	maps.Copy(merged, unhealthyNodes)
+	for id, probe := range probes {
+		if probe.IsDiskFull != nil && *probe.IsDiskFull != merged[id].GetIsDiskFull() {
+			merged[id] = &protocol.NodeHealth{IsDiskFull: *probe.IsDiskFull, IsDiskStalled: merged[id].GetIsDiskStalled()}
+		}
+	}
+	return merged
 }
 
 // ObserveCluster returns the view for health reports. The leader supplies the current state and the full
-// disks. Without a leader nothing marks a failed node as down, so this node probes them itself. With
+// disks. Without a leader nothing reports a failed node or a full disk, so this node probes the nodes itself. With
 // isLocal it asks nobody.
 func (c *IndexResolver) ObserveCluster(isLocal bool) *cluster.Observation {
 	observation := &cluster.Observation{HasLeader: c.GetLeaderName() != ""}
@@ -72,7 +88,8 @@ func (c *IndexResolver) ObserveCluster(isLocal bool) *cluster.Observation {
 		observation.UnhealthyNodes = c.refreshedStatus.Load().GetUnhealthyNodes()
 	}
 	if !observation.HasLeader && !isLocal {
-		silentNodes := c.findSilentNodes()
+		silentNodes, probes := c.findSilentNodes()
+		observation.UnhealthyNodes = mergeDiskStates(observation.UnhealthyNodes, probes)
 		observation.MarkNodesDown(func(id protocol.NodeID) bool { return silentNodes[id] })
 	}
 	return observation

@@ -8,6 +8,7 @@ import (
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/apitest"
+	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/diagnostics"
 	"syncset/internal/service"
 )
@@ -69,6 +70,35 @@ func TestEveryInterfaceReportsTheObservedHealth(t *testing.T) {
 			}
 			if readiness := client.Send("GET /_syncset/ready?cache=1", ""); (readiness.Status != http.StatusOK) != test.isUnready {
 				t.Errorf("readiness is %s, expected isUnready=%t", readiness.Body, test.isUnready)
+			}
+		})
+	}
+}
+
+func TestProbesReportFullDisksWithoutALeader(t *testing.T) {
+	for name, test := range map[string]struct {
+		wasDiskFull, expectedIsWritable bool
+		reports                         map[protocol.NodeID]*service.NodeReport
+	}{
+		"disk fills":                 {reports: map[protocol.NodeID]*service.NodeReport{2: {IsDiskFull: true}}},
+		"space is freed":             {wasDiskFull: true, reports: map[protocol.NodeID]*service.NodeReport{2: {}}, expectedIsWritable: true},
+		"older release, full disk":   {wasDiskFull: true},
+		"older release, usable disk": {expectedIsWritable: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			base, _ := startServer(t)
+			controlPlane := &protocol.ControlPlaneStatus{UnhealthyNodes: map[protocol.NodeID]*protocol.NodeHealth{2: {IsDiskFull: test.wasDiskFull}}}
+			resolver := catalog.New(reportingBackend{base, controlPlane, test.reports})
+			resolver.ObserveCluster(false) // This stores the leader's answer.
+			base.SetFaults(apitest.Faults{IsControlPlaneDown: true})
+			view := resolver.ObserveCluster(false)
+			for shard := range view.IterateShards {
+				if isWritable := view.IsShardWritable(shard); isWritable != test.expectedIsWritable {
+					t.Errorf("shard %d: isWritable=%t, expected %t", shard.Id, isWritable, test.expectedIsWritable)
+				}
+			}
+			if controlPlane.UnhealthyNodes[2].IsDiskFull != test.wasDiskFull {
+				t.Error("ObserveCluster modified the leader's shared answer")
 			}
 		})
 	}

@@ -60,6 +60,15 @@ func (b reportingBackend) GetAppliedStateVersion(ctx context.Context, node proto
 	return b.GetState().Version, nil
 }
 
+// ProbeNode omits IsDiskFull for a node without an entry in b.reports, like an older release.
+func (b reportingBackend) ProbeNode(ctx context.Context, node protocol.NodeID) (probe service.NodeProbe, err error) {
+	if report := b.reports[node]; report != nil {
+		probe.IsDiskFull = &report.IsDiskFull
+	}
+	probe.StateVersion, err = b.GetAppliedStateVersion(ctx, node)
+	return probe, err
+}
+
 func collectStatus(backend *apitest.Backend, controlPlane *protocol.ControlPlaneStatus, reports map[protocol.NodeID]*service.NodeReport) *operations.Status {
 	status, _, _ := operations.CollectStatus(catalog.New(reportingBackend{backend, controlPlane, reports}), time.Now().Add(time.Minute))
 	return status
