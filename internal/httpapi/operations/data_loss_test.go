@@ -21,6 +21,26 @@ func TestKeptCopyOfAnUnavailableShardIsNotCalledDamaged(t *testing.T) {
 	}
 }
 
+func TestKeptCopyWithTheIDOfAnotherNodesCopyIsReported(t *testing.T) {
+	for _, isMemberDamaged := range []bool{false, true} {
+		state := cluster.BuildState(&protocol.StateDelta{
+			Version: 1, LastShardId: 1, Nodes: []*protocol.Node{{Id: 1, Name: "n1"}, {Id: 2, Name: "n2"}, {Id: 3, Name: "n3"}},
+			Indices: []*protocol.Index{{Name: "scans", FirstShardId: 1, Settings: &protocol.IndexSettings{ShardCount: 1}}},
+			Shards: []*protocol.Shard{{Id: 1, PrimaryCopyId: 1, LastKeptCopyId: 2, InSync: []*protocol.Copy{
+				{Id: 1, NodeId: 1}, {Id: 2, NodeId: 3, IsDamaged: isMemberDamaged},
+			}}},
+		})
+		problems := findSalvageableCopies(state, map[protocol.NodeID]*service.NodeReport{
+			1: {Copies: []service.CopyReport{{Shard: 1, Copy: 1}}},
+			2: {Copies: []service.CopyReport{{Shard: 1, Copy: 2}}},
+			3: {Copies: []service.CopyReport{{Shard: 1, Copy: 3}, {Shard: 9, Copy: 1}}}, // An obsolete copy, and one of an unknown shard.
+		})
+		if len(problems) != 1 || !strings.HasSuffix(problems[0].Description, "keeps copies from before accept-data-loss on n2.") {
+			t.Errorf("isMemberDamaged=%t: problems=%v, expected only the kept copy on n2", isMemberDamaged, problems)
+		}
+	}
+}
+
 func TestStatusAdvisesRepeatingAnAcceptanceAfterARestart(t *testing.T) {
 	for verifiedIncarnation, expected := range []string{"Repeat `syncset accept-data-loss --index scans --shard 0 --node n1`.", "Start n2."} {
 		state := cluster.BuildState(&protocol.StateDelta{
