@@ -10,4 +10,4 @@ Two diverged histories each rebuilt a copy, and both issued the same id. A salva
 
 **Test.** `TestCopyWithTheFollowedIDOnAnotherNodeIsKept`, seen to fail without the fix.
 
-**Elsewhere.** The node and `status` [make the same mistake](bug-status-omits-kept-copy.md).
+**Elsewhere.** `status` [made the same mistake](bug-status-omits-kept-copy.md), and the node still does.

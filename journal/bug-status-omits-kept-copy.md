@@ -1,10 +1,15 @@
-# Status omits a kept copy whose id the followed history has issued too
+# Status omitted a kept copy whose id the followed history had issued too
 
-**Found by** a model-run test of the fixes. It is open, and needs controllers with old disks, which is outside the fault model.
+**Found by** a model-run test of the fixes. It needs controllers with old disks, which is outside the fault model.
 
 Two diverged histories each rebuilt a copy under the same id. After `recover-cluster`, `status` did not name the rejected one's node among those with kept copies. `recover-cluster` does name the node,
-the copy stays on its disk, and `salvage` [reads it correctly](bug-salvage-confuses-equal-copy-ids.md). From reading the code, `discard-kept-copies` does not delete it while the id is listed.
+the copy stays on its disk, and `salvage` [reads it correctly](bug-salvage-confuses-equal-copy-ids.md).
 
-**Cause.** `Shard.IsCopyKept` and `shardCopy.isListed` look a copy up by its id alone. Such a copy never serves, because a primary also needs its node's incarnation.
+**Cause.** `findSalvageableCopies` looked a copy up by its id alone. For the same reason it could call that copy a damaged member.
 
-**Not fixed.** Both must change together: with only `isListed` corrected, the node would delete the copy. That changes when nodes delete data, and there was no time to test it. No attempt was made.
+**Fix.** A reported copy counts as listed only if the shard lists it on the reporting node.
+
+**Test.** `TestKeptCopyWithTheIDOfAnotherNodesCopyIsReported`, seen to fail without the fix.
+
+**Still open.** `Shard.IsCopyKept` and `shardCopy.isListed` still use the id alone. So `discard-kept-copies` does not delete this copy while its id is listed, although `status` then stops naming it.
+It never serves, because a primary also needs its node's incarnation. Both must change together: with only `isListed` corrected, the node would delete a kept copy. That changes when nodes delete data, and was not attempted.

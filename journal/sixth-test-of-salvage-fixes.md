@@ -5,7 +5,7 @@ A model tested `93e56ca` and `559f8ec` on real processes for 30 minutes, and wro
 | Tried | Result |
 |---|---|
 | Up to 3,096 keys, one for each combination of writes, deletions and forced versions in the common, kept and followed histories, after the recovery and after the salvage. Internal versions and timestamps; missing and diverged copies; merges; a second recovery; one or two directories; no current copy | No write of the followed history was replaced. [A lowered version was hidden](bug-salvage-hides-lowered-version.md) |
-| Both histories rebuild a copy | [A regression](bug-salvage-confuses-equal-copy-ids.md), and [an omission in `status`](bug-status-omits-kept-copy.md), which is open |
+| Both histories rebuild a copy | [A regression](bug-salvage-confuses-equal-copy-ids.md), and [an omission in `status`](bug-status-omits-kept-copy.md) |
 | A deposed primary with an uncommitted entry | [A regression](bug-salvage-imports-replaced-entry.md) |
 | Two recoveries that each keep a copy | [A write was omitted](bug-salvage-omits-second-kept-history.md) |
 | A repeated import after `--replace-existing` | [It undid the choice](bug-salvaged-current-copy-undoes-forced-write.md) |
