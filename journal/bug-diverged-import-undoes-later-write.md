@@ -16,6 +16,6 @@ replaces the node's state. A new field in the shard would need cluster version 4
 **Tests.** `TestRecoveryOfDivergedHistoriesKeepsTheWritesOfBoth` and `TestLineFromBeforeARecoveryReplacesOnlyTheFirstTermOfItsCopy`, both seen to fail without the fix.
 
 **Cost.** The limit is conservative. An update or deletion of a document that was written after term 1 is rejected even if only the salvaged copy changed it, also if that copy was merely damaged or missing
-in the recovery. [A later fix](bug-missing-copy-import-rejects-updates.md) narrows that. The operator imports such lines with `--replace-existing`. A timestamp does not replace a tombstone after the limit, as with later terms.
+in the recovery. [An attempt to narrow that](bug-missing-copy-import-rejects-updates.md) was undone. The operator imports such lines with `--replace-existing`. A timestamp does not replace a tombstone after the limit, as with later terms.
 
 **Limit.** A directory whose node never joined the recovered cluster has no record of the recovery, so its lines have only their own terms. The runbook says to join first.

@@ -23,6 +23,6 @@ version. Each imported record would need its original position too. Listing olde
 
 **Failed attempt.** A prototype listed the version and source of each earlier record of the key in the line, and the import replaced a stored document that equalled one of them. On real processes, the script passed.
 With the first import replaced by a client's write of the earlier source, the prototype overwrote that acknowledged write and did not list the line, whereas the current import rejects it. It was discarded.
-The comparison of positions that [works after a recovery](bug-missing-copy-import-rejects-updates.md) does not apply, because an import gives each record a new position.
+The comparison of positions that [was tried after a recovery](bug-missing-copy-import-rejects-updates.md) does not apply, because an import gives each record a new position.
 
 **Open.** `tests/knownbugs/testdata/gaps/second-salvage-import-is-rejected/repro.py` is expected to fail.

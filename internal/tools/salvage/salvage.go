@@ -178,7 +178,7 @@ func (s *sorter) writeNewestVersions(output io.Writer) (documentCount int, err e
 	err = s.visitKeys(func(records []record) {
 		for _, selected := range s.timeline.selectRecords(records) {
 			s.line = append(s.line[:0], strings.TrimSuffix(selected.line, "}\n")...)
-			s.line = append(s.timeline.appendPositionLimit(s.line, selected, records), "}\n"...)
+			s.line = append(s.timeline.appendPositionLimit(s.line, selected), "}\n"...)
 			_, _ = buffered.Write(s.line) // Flush returns the error.
 			documentCount++
 		}

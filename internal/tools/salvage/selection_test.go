@@ -89,11 +89,12 @@ func runRecoveryCases(t *testing.T, cases map[string]recoveryCase) {
 	}
 }
 
-func TestLineReplacesARecordOnlyIfBothHistoriesHaveIt(t *testing.T) {
+// Two histories can issue the same term and receive equal writes, so an identical record is no proof of a common write.
+func TestLineReplacesNoRecordAfterTheFirstTerm(t *testing.T) {
 	runRecoveryCases(t, map[string]recoveryCase{
-		"update":          {[]string{"2 x 1 a", "2 x 2 b"}, []string{"2 x 1 a"}, []string{"b 2/0"}},
-		"deletion":        {[]string{"2 x 1 a", "3 x 2 deleted"}, []string{"2 x 1 a"}, []string{"deleted 2/0"}},
-		"recreation":      {[]string{"2 x 1 deleted", "2 x 2 b"}, []string{"2 x 1 deleted"}, []string{"b 2/0"}},
+		"update":          {[]string{"2 x 1 a", "2 x 2 b"}, []string{"2 x 1 a"}, []string{"b 1/-1"}},
+		"deletion":        {[]string{"2 x 1 a", "3 x 2 deleted"}, []string{"2 x 1 a"}, []string{"deleted 1/-1"}},
+		"recreation":      {[]string{"2 x 1 deleted", "2 x 2 b"}, []string{"2 x 1 deleted"}, []string{"b 1/-1"}},
 		"other source":    {[]string{"2 x 1 a", "2 y 1 a", "2 x 2 b"}, []string{"2 x 1 c", "2 y 1 a"}, []string{"b 1/-1"}},
 		"other position":  {[]string{"2 x 1 a", "3 x 2 b"}, []string{"2 y 1 a", "2 x 1 a"}, []string{"b 1/-1"}},
 		"changed in both": {[]string{"2 x 1 a", "3 x 2 b"}, []string{"2 x 1 a", "2 x 2 c"}, []string{"b 1/-1"}},
@@ -106,7 +107,7 @@ func TestKeyThatTwoHistoriesChangedHasALineForEach(t *testing.T) {
 		"kept deletion":            {[]string{"2 x 1 deleted"}, []string{"3 x 1 b"}, []string{"b 1/-1", "deleted 1/-1"}},
 		"write after the recovery": {[]string{"2 x 1 a"}, []string{"67108864 x 1 b"}, []string{"b 67108864/0", "a 1/-1"}},
 		"higher followed version":  {[]string{"3 x 1 a"}, []string{"2 x 5 b"}, []string{"a 1/-1", "b 1/-1"}},
-		"lowered version":          {[]string{"2 x 5 a", "2 x 1 b"}, []string{"2 x 5 a"}, []string{"b 2/0", "a 1/-1"}},
+		"lowered version":          {[]string{"2 x 5 a", "2 x 1 b"}, []string{"2 x 5 a"}, []string{"b 1/-1", "a 1/-1"}},
 		"equal later record":       {[]string{"2 x 1 a", "2 y 1 a"}, []string{"2 x 1 b", "2 y 1 a"}, []string{"b 1/-1", "a 1/-1"}},
 		"equal sources":            {[]string{"2 x 1 a"}, []string{"3 x 1 a"}, []string{"a 1/-1"}},
 		"timestamps":               {[]string{"2 x 1800000001 a"}, []string{"3 x 1800000002 b"}, []string{"b 1/-1"}},
@@ -135,6 +136,10 @@ func TestCopyWithTheFollowedIDOnAnotherNodeIsKept(t *testing.T) {
 	kept := createRecoveredNode(t, followedNodeID+2, map[protocol.CopyID][]string{1: {"2 y 1 a", "2 x 1 a", "2 x 2 b"}})
 	if lines, expected := exportKey(t, followed, rebuilt, kept), []string{"b 1/-1"}; !slices.Equal(lines, expected) {
 		t.Errorf("the lines are %q, expected %q, which replaces no write of term 2", lines, expected)
+	}
+	followed = createRecoveredNode(t, followedNodeID, map[protocol.CopyID][]string{followedCopyID: {"3 x 1 c"}})
+	if lines, expected := exportKey(t, followed, rebuilt), []string{"c 1/-1", "a 1/-1"}; !slices.Equal(lines, expected) {
+		t.Errorf("the lines are %q, expected %q, one for each history", lines, expected)
 	}
 }
 

@@ -76,31 +76,25 @@ func (t *timeline) readSavedState(dataDirectory string, shardID protocol.ShardID
 	return nil
 }
 
-// appendPositionLimit appends the JSON fields that name the last position that an import may replace with selected,
-// which is one of the key's records. After an acceptance of data loss, versions do not tell which write is later.
-func (t *timeline) appendPositionLimit(line []byte, selected record, records []record) []byte {
+// appendPositionLimit appends the JSON fields that name the last position that an import may replace with selected.
+// After an acceptance of data loss, versions do not tell which write is later.
+func (t *timeline) appendPositionLimit(line []byte, selected record) []byte {
 	limit := selected.Position
 	if selected.Term < t.recoveryTerm {
-		limit = t.findCommonPosition(selected, records)
+		limit = t.findCommonPosition(selected)
 	}
 	return fmt.Appendf(line, `,"_max_primary_term":%d,"_max_seq_no":%d`, limit.Term, max(-1, int64(limit.SeqNo)-protocol.FirstWriteSeqNo))
 }
 
 // findCommonPosition returns the last position that selected, a record from before the recovery, is known to share with the followed history.
-func (t *timeline) findCommonPosition(selected record, records []record) protocol.Position {
+func (t *timeline) findCommonPosition(selected record) protocol.Position {
 	if selected.SeqNo > t.committedSeqNos[selected.copyID] {
 		return protocol.Position{Term: 1} // A later term may have replaced the entry, and a rebuilt copy lacks that term's first entry.
 	}
 	// The recovery may have followed another history, and no disk records where that diverged. Only term 1
 	// has the same primary in all histories, so only the copy's entries of that term are known to be common.
-	limit := protocol.Position{Term: 1, SeqNo: t.firstTermEnds[selected.copyID]}
-	// So is the followed history's last record of the key, if the copy has it too. commonEnds is no proof, so it permits no overwrite.
-	if index := slices.IndexFunc(records, func(r record) bool { return t.isFollowed(r.copyID) }); index >= 0 {
-		if followed := records[index]; followed.Term > 1 && followed.Compare(selected.Position) < 0 && hasRecord(records, selected.copyID, followed) {
-			limit = followed.Position
-		}
-	}
-	return limit
+	// An identical record of a later term is no proof, because both histories can have received an equal write.
+	return protocol.Position{Term: 1, SeqNo: t.firstTermEnds[selected.copyID]}
 }
 
 // isFollowed reports whether copyID has been in the shard's configuration since the last recovery. It is true if there was none.
