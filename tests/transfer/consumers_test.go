@@ -294,12 +294,13 @@ func (f *consumerFixture) runProcedure(script, expectedOutput string, variables 
 
 // startSearchProxy adds OpenSearch's rules for expunging to the search index: a segment with few deletions is skipped
 // unless a setting forbids that, and the first merge finds the deleted documents still retained for replicas.
+// The first request for statistics gets a 503 without a body.
 func (f *consumerFixture) startSearchProxy() (proxyURL string, hasDeletedDocuments *atomic.Bool) {
 	nodeURL, err := url.Parse(f.GetNodes()[0].URL)
 	f.RequireNoError(err)
 	hasDeletedDocuments = new(atomic.Bool)
 	hasDeletedDocuments.Store(true)
-	var expungesAll, hasMerged atomic.Bool
+	var expungesAll, hasMerged, hasFailed atomic.Bool
 	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		switch strings.TrimPrefix(request.URL.Path, "/scans-search/") {
 		case "_settings":
@@ -307,6 +308,10 @@ func (f *consumerFixture) startSearchProxy() (proxyURL string, hasDeletedDocumen
 			expungesAll.Store(gjson.GetBytes(body, `index\.merge\.policy\.expunge_deletes_allowed`).Raw == "0")
 			fmt.Fprint(writer, `{"acknowledged":true}`)
 		case "_stats/docs":
+			if !hasFailed.Swap(true) {
+				writer.WriteHeader(http.StatusServiceUnavailable)
+				return
+			}
 			fmt.Fprintf(writer, `{"_shards":{"failed":0},"_all":{"total":{"docs":{"deleted":%d}}}}`, map[bool]int{true: 1}[hasDeletedDocuments.Load()])
 		case "_forcemerge":
 			if hasMerged.Swap(true) && expungesAll.Load() {
