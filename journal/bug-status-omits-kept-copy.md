@@ -11,5 +11,6 @@ the copy stays on its disk, and `salvage` [reads it correctly](bug-salvage-confu
 
 **Test.** `TestKeptCopyWithTheIDOfAnotherNodesCopyIsReported`, seen to fail without the fix.
 
-**Still open.** `Shard.IsCopyKept` and `shardCopy.isListed` still use the id alone. So `discard-kept-copies` does not delete this copy while its id is listed, although `status` then stops naming it.
-It never serves, because a primary also needs its node's incarnation. Both must change together: with only `isListed` corrected, the node would delete a kept copy. That changes when nodes delete data, and was not attempted.
+**Cost.** One more comparison per copy in `status`.
+
+**Elsewhere.** [The deletion of such a copy](bug-discard-keeps-copy-with-equal-id.md) has the same mistake.
