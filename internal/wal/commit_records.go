@@ -32,6 +32,24 @@ func (l *Log) MarkCommitted(copyID protocol.CopyID, seqNo uint64) {
 	}
 }
 
+// AppendCommitRecord is MarkCommitted without a delay: the next Sync makes the mark durable. It never blocks.
+func (l *Log) AppendCommitRecord(copyID protocol.CopyID, seqNo uint64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.bufferCommitRecord(copyID, seqNo)
+}
+
+// bufferCommitRecord adds no record if an earlier one or the engine covers seqNo. It requires l.mutex.
+func (l *Log) bufferCommitRecord(copyID protocol.CopyID, seqNo uint64) (isBuffered bool) {
+	state := l.copies[copyID]
+	if state == nil || seqNo <= max(state.committedSeqNo, state.flushedSeqNo) {
+		return false
+	}
+	state.committedSeqNo = seqNo
+	l.bufferRecord(recordHeader{kind: kindRetain, shard: state.shard, copyID: copyID, committed: seqNo}, nil)
+	return true
+}
+
 func (l *Log) bufferCommitRecords() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -40,9 +58,7 @@ func (l *Log) bufferCommitRecords() {
 	}
 	l.commits.isTimerSet = false
 	for copyID, seqNo := range l.commits.unloggedSeqNos {
-		if state := l.copies[copyID]; state != nil && seqNo > max(state.committedSeqNo, state.flushedSeqNo) {
-			state.committedSeqNo = seqNo
-			l.bufferRecord(recordHeader{kind: kindRetain, shard: state.shard, copyID: copyID, committed: seqNo}, nil)
+		if l.bufferCommitRecord(copyID, seqNo) {
 			l.commits.lastRecordNumber, l.commits.isTimerSet = l.appendedRecordCount, true
 		}
 	}

@@ -178,6 +178,43 @@ func TestRepeatedEntriesBeforeGapCountAsTrimmed(t *testing.T) {
 	log.requireRead(1, latest)
 }
 
+// The segment of the commit record has no entry of the copy, so nothing delays its removal.
+func TestRepeatedEntriesKeepALaterCommitRecord(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	log := openFixture(t, newUntrimmedOptions(fileSystem), nil)
+	entries := log.appendEntries(1, 1, 1, 5)
+	nextSeqNo := log.appendFlushedSegments(2, 1, 2)
+	log.AppendCommitRecord(1, 4)
+	log.syncLog()
+	requireCommitted := func() {
+		t.Helper()
+		reopened := openFixture(t, newUntrimmedOptions(cloneSyncedFiles(fileSystem)), nil)
+		reopened.requireRecovered(1, entries, false)
+		if committed := reopened.recovered[1].Committed; committed != 4 {
+			t.Fatalf("Committed=%d after a power loss, expected 4", committed)
+		}
+	}
+	requireCommitted()
+	log.appendFlushedSegments(2, nextSeqNo, 2)
+	log.mutex.Lock()
+	oldest := log.segments[0]
+	log.mutex.Unlock()
+	waitUntil(t, "the oldest segment is indexed", func() bool {
+		log.mutex.Lock()
+		defer log.mutex.Unlock()
+		return oldest.hasIndexFile
+	})
+	if isRetained, err := log.retainExtent(oldest, 1); !isRetained || err != nil {
+		t.Fatalf("retainExtent=%t, %v, expected true", isRetained, err)
+	}
+	log.DropCopy(2)
+	log.syncLog()
+	log.LimitGrowth(testSegmentSize - log.getLogSize())
+	waitUntil(t, "only the active segment remains", func() bool { return log.getLogSize() == testSegmentSize })
+	log.requireClose()
+	requireCommitted()
+}
+
 func TestEntriesBeforeCorruptEntryCountAsTrimmed(t *testing.T) {
 	fileSystem := vfs.NewCrashableMem()
 	log := openFixture(t, newUntrimmedOptions(fileSystem), nil)

@@ -261,8 +261,9 @@ func (l *Log) retainExtent(oldest *segment, copyID protocol.CopyID) (isRetained 
 	if l.copies[copyID] != state || state.truncationRecordNumber > indexedRecordCount {
 		return false, nil
 	}
+	committed := max(source.committed, state.committedSeqNo) // A later segment with the commit record may be trimmed before these entries.
 	for _, entries := range runs {
-		l.bufferEntries(recordHeader{kind: kindRetain, shard: source.shard, copyID: copyID, committed: source.committed}, entries)
+		l.bufferEntries(recordHeader{kind: kindRetain, shard: source.shard, copyID: copyID, committed: committed}, entries)
 	}
 	if state.damagedSeqNo != 0 {
 		l.bufferRecord(recordHeader{kind: kindDamage, shard: source.shard, copyID: copyID, firstSeqNo: state.damagedSeqNo}, nil)
