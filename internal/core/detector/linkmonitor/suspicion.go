@@ -50,9 +50,9 @@ func (m *Monitor) CheckPeer(peer protocol.NodeID) {
 	}
 }
 
-// HasTimers reports whether a CheckPeer may still need ticks.
+// HasTimers reports whether a CheckPeer or a latency report may still need ticks.
 func (m *Monitor) HasTimers() bool {
-	return m.now < m.checkEndTime
+	return m.now < m.checkEndTime || len(m.latencies.histograms) > 0
 }
 
 func (m *Monitor) startSilence(l *link) *suspicion {

@@ -64,6 +64,16 @@ func (f *fixture) expectTimesMs(t *testing.T, expectedPings, expectedReports []t
 	}
 }
 
+func TestUnreportedLatencyNeedsTicks(t *testing.T) {
+	f := newFixture()
+	if f.HasTimers() {
+		t.Fatal("HasTimers=true for an idle Monitor, expected false")
+	}
+	if f.ObserveLatency(peer, time.Millisecond); !f.HasTimers() {
+		t.Fatal("HasTimers=false with an unreported latency, expected true")
+	}
+}
+
 func TestSilentPeerIsPingedAndThenReportedRepeatedly(t *testing.T) {
 	f := newFixture()
 	f.sendRequest(90 * time.Millisecond)
