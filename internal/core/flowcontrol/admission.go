@@ -1,6 +1,7 @@
 package flowcontrol
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -82,6 +83,8 @@ type Admission struct {
 	batchTime, interval time.Duration
 	isBatchDue          bool
 	averageLatency      time.Duration
+	// isPaced means that the last batch ended at getPacedLimit.
+	isPaced bool
 	// startCount requests have started since rateTime.
 	rateTime   time.Duration
 	startCount int
@@ -147,7 +150,12 @@ func (a *Admission) StartBatch(forwardedCount int) bool {
 		a.startTicket(ticket)
 	}
 	a.exemptQueue = nil
-	for ; len(a.queue) > 0 && !a.limiter.checkLimit(); batchSize++ {
+	pacedLimit := a.getPacedLimit()
+	for a.isPaced = false; len(a.queue) > 0 && !a.limiter.checkLimit(); batchSize++ {
+		if a.isPaced = a.limiter.inFlightCount > pacedLimit; a.isPaced {
+			a.limiter.period.hasReachedLimit = true
+			break
+		}
 		a.startTicket(a.takeTicket(a.hasOverflowed))
 	}
 	a.hasOverflowed = a.hasOverflowed && len(a.queue) > 0
@@ -159,6 +167,19 @@ func (a *Admission) StartBatch(forwardedCount int) bool {
 		a.batchTime, a.startCount = a.now+a.interval, a.startCount+batchSize
 	}
 	return true
+}
+
+// getPacedLimit returns the inFlightCount above which this batch ends. It spreads the limit over averageLatency, which by
+// Little's law lowers no throughput. Otherwise all requests would move in step, and the disks would be idle between their rounds.
+func (a *Admission) getPacedLimit() int {
+	if a.limiter.limit == 0 || a.interval == 0 {
+		return math.MaxInt
+	}
+	elapsed := a.interval
+	if a.isPaced {
+		elapsed += a.now - a.batchTime // A busy node starts its batches late.
+	}
+	return a.limiter.inFlightCount + int(time.Duration(a.limiter.limit)*elapsed/max(a.averageLatency, a.interval))
 }
 
 func (a *Admission) takeTicket(isNewest bool) (ticket *Ticket) {
