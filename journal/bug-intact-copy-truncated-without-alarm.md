@@ -9,8 +9,8 @@ batch of an idle copy looked uncommitted.
 **Fix.** The node tells the log what it has applied. If no append carries that number within 100 ms, the log adds a retain record without entries, which
 joins the next batch, or gets its own after another 100 ms. Earlier releases decode that record too.
 
-**What remains.** A copy that crashes within those 200 ms, or before its primary has told it of the commit, still takes the batch for uncommitted. Closing that window
-would take a second round of replication before each acknowledgement. It matters only with two old disks, which the fault model excludes.
+**What remains.** A copy that crashes within those 200 ms, or before its primary has told it of the commit, still takes the batch for uncommitted. From cluster version 4 on,
+[a second round](bug-crash-after-commit-suppresses-alarm.md) closes that window.
 
 **Test.** `TestIdleLogRecordsTheCommittedSeqNo`, which I saw time out without the record.
 

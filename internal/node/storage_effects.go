@@ -51,6 +51,10 @@ func (s *storage) AppendLog(shard protocol.ShardID, copyID protocol.CopyID, entr
 	s.log.Append(shard, copyID, entries, committed)
 }
 
+func (s *storage) AppendCommitRecord(copyID protocol.CopyID, seqNo uint64) {
+	s.log.AppendCommitRecord(copyID, seqNo)
+}
+
 func (s *storage) SyncLog(batch uint64) {
 	s.syncs = append(s.syncs, pendingSync{batch, s.iterationTime})
 	s.load.hasSyncedLog.Store(true)

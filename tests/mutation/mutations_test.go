@@ -3,6 +3,7 @@ package mutation
 const (
 	agePauseSource        = "cluster/age_pause.go"
 	historyTransferSource = "replication/history_transfer.go"
+	commitRecordSource    = "replication/commit_records.go"
 	copySource            = "replication/copy.go"
 	evaluationSource      = "replication/evaluation.go"
 	followerSource        = "replication/follower.go"
@@ -106,6 +107,7 @@ var mutations = []mutation{
 	}},
 	{name: "add a copy before requiring it", patches: []patch{
 		{followerSource, "f.member != nil || f.addition.stage >= stageRequired", "f.member != nil"},
+		{commitRecordSource, "= 0; f.isRequired() &&", "= 0; (f.member != nil || f.addition.stage >= stageRequired) &&"},
 	}},
 	{name: "promote an unverified member alone", patches: []patch{
 		{promotionSource, "witnessCount < min(2, len(shard.InSync))", "witnessCount == 0"},
@@ -145,6 +147,18 @@ var mutations = []mutation{
 	}},
 	{name: "acknowledge before the fsync of the primary", patches: []patch{
 		{copySource, "m.effects.AppendLog(", "if c.primary != nil { c.persisted = c.log.getLast().SeqNo }; m.effects.AppendLog("},
+	}},
+	{name: "acknowledge before the commit record of a replica", patches: []patch{
+		{replicaSource, "c.commitRecords.syncedSeqNo", "c.commitRecords.loggedSeqNo"},
+	}},
+	{name: "acknowledge before the commit record of the primary", patches: []patch{
+		{commitRecordSource, "checkpoint = min(checkpoint, p.commitRecords.syncedSeqNo)", ""},
+	}},
+	{name: "report a conflict before the commit record of its cause", patches: []patch{
+		{readSource, "commitSeqNo <= p.recordedCheckpoint", "commitSeqNo <= p.applied.SeqNo"},
+	}},
+	{name: "add a copy without a commit record", patches: []patch{
+		{membershipSource, "if f.lacksAcknowledgedRecord() {", "if false {"},
 	}},
 	{name: "read without confirmation", patches: []patch{
 		{readSource, "if waiting.round > confirmedRound &&", "if false && waiting.round > confirmedRound &&"},
@@ -215,6 +229,7 @@ var mutations = []mutation{
 	{name: "recover a shard from its lowest copy", scenario: "recovery_from_highest_copy", patches: []patch{
 		{"cluster/recovery.go", "b.GetPosition().Compare(a.GetPosition())", "a.GetPosition().Compare(b.GetPosition())"},
 		{"cluster/recovery.go", "else if stored.GetPosition()", "else if stored.IsDamaged && stored.GetPosition()"},
+		{"cluster/recovery.go", "stored.CommittedSeqNo > highest.SeqNo", "false"}, // The commit records would reveal the loss.
 	}},
 	{name: "recover without naming a higher damaged copy", scenario: "recovery_names_damaged_copy", patches: []patch{
 		{"cluster/recovery.go", "stored.GetPosition().Compare(highest) > 0", "false"},

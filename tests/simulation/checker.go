@@ -124,6 +124,9 @@ func (c *checker) checkConfiguration(previous, shard *protocol.Shard) {
 	if shard.ConfigVersion <= previous.GetConfigVersion() || shard.PrimaryTerm < previous.GetPrimaryTerm() {
 		reportViolation("control plane", "shard went from {%v} to {%v}", previous, shard)
 	}
+	if shard.TargetCopyCount == 1 {
+		c.getHistory(shard.Id).hadNoReplica = true
+	}
 	if shard.PrimaryCopyId == 0 {
 		return
 	}
@@ -137,6 +140,9 @@ func (c *checker) checkConfiguration(previous, shard *protocol.Shard) {
 	}
 	if shard.PrimaryTerm > max(1, previous.GetPrimaryTerm()) {
 		c.world.countEvent("promotion")
+		if history := c.getHistory(shard.Id); previous.FindMember(shard.PrimaryCopyId).GetVerifiedIncarnation() != shard.PrimaryIncarnation {
+			history.unverifiedPromotionSeqNo = uint64(len(history.committed))
+		}
 		c.world.triggerFault(c.world.nodesByID[shard.GetPrimary().NodeId])
 	}
 	if shard.SuccessorCopyId != 0 && previous.SuccessorCopyId == 0 {
@@ -157,7 +163,7 @@ func (c *checker) findProcess(node protocol.NodeID, incarnation uint64) *nodePro
 }
 
 // checkVerifiedMembers verifies that the primary, and every member that could be promoted alone,
-// durably holds all committed entries. Those of a snapshot count from the end of its restore.
+// durably holds all committed entries, and a commit record for the acknowledged ones. Those of a snapshot count from the end of its restore.
 func (c *checker) checkVerifiedMembers(shard *protocol.Shard) {
 	history := c.getHistory(shard.GetId())
 	if len(history.committed) == 0 || history.hasAcceptedDataLoss || shard.GetIsRestoring() {
@@ -172,6 +178,10 @@ func (c *checker) checkVerifiedMembers(shard *protocol.Shard) {
 		if stored := p.disk.findCopy(member.Id); stored == nil || !stored.holdsDurably(last) {
 			reportViolation("P1", "copy %d on node %s is a verified member in term %d and lacks committed entry %s",
 				member.Id, p.node.name, shard.PrimaryTerm, last)
+		} else if recordedSeqNo := max(stored.committed, stored.flushed.applied.SeqNo); recordedSeqNo < history.acknowledgedSeqNo &&
+			history.acknowledgedSeqNo > history.unverifiedPromotionSeqNo {
+			reportViolation("P7", "copy %d on node %s is a verified member in term %d with a commit record for seq_no=%d, below acknowledgedSeqNo=%d",
+				member.Id, p.node.name, shard.PrimaryTerm, recordedSeqNo, history.acknowledgedSeqNo)
 		}
 	}
 }
@@ -186,6 +196,18 @@ func (c *checker) checkLogAppend(p *nodeProcess, shardID protocol.ShardID, copyI
 		entries[0].Term < shard.PrimaryTerm && !c.getHistory(shardID).hasAcceptedDataLoss {
 		reportViolation("P4", "copy %d on node %s logs entry %s after its own term %d has committed",
 			copyID, p.node.name, entries[0].Position, shard.PrimaryTerm)
+	}
+}
+
+// checkCommitRecord verifies that a restart would apply only committed entries.
+func (c *checker) checkCommitRecord(stored *storedCopy, seqNo uint64) {
+	history := c.getHistory(stored.shard)
+	if history.hasAcceptedDataLoss || stored.id < history.firstCopyID {
+		return
+	}
+	if seqNo > uint64(len(history.committed)) || !stored.holdsDurably(history.committed[seqNo-1].Position) {
+		reportViolation("P7", "copy %d marks seq_no=%d as committed, with %d committed entries and last fsynced=%s",
+			stored.id, seqNo, len(history.committed), stored.getLastDurable())
 	}
 }
 

@@ -72,7 +72,7 @@ func (c *storedCopy) holdsDurably(position protocol.Position) bool {
 	return len(entries) > 0 && entries[0].Position == position
 }
 
-// logRecord is one AppendLog call that is not fsynced yet.
+// logRecord is one AppendLog or AppendCommitRecord call that is not fsynced yet.
 type logRecord struct {
 	copy      *storedCopy
 	entries   []protocol.Entry
@@ -104,7 +104,11 @@ func (d *disk) findCopy(id protocol.CopyID) *storedCopy {
 // syncRecords makes the first count unsynced records durable.
 func (d *disk) syncRecords(count int, checker *checker) {
 	for _, record := range d.unsynced[:count] {
-		stored, first := record.copy, record.entries[0].SeqNo
+		stored := record.copy
+		if stored.committed = max(stored.committed, record.committed); len(record.entries) == 0 {
+			continue
+		}
+		first := record.entries[0].SeqNo
 		if last := stored.getLastDurable().SeqNo; first > last+1 || first <= stored.engine.applied.SeqNo {
 			reportViolation("log", "copy %d appends seq_no=%d with last=%d applied=%s", stored.id, first, last, stored.engine.applied)
 		}
@@ -112,7 +116,6 @@ func (d *disk) syncRecords(count int, checker *checker) {
 			stored.log = slices.Clip(stored.log[:len(stored.log)-len(replaced)])
 		}
 		stored.log = append(stored.log, record.entries...)
-		stored.committed = max(stored.committed, record.committed)
 		checker.recordFsync(stored, record.entries)
 	}
 	d.unsynced, d.syncedCount = d.unsynced[count:], d.syncedCount+count

@@ -22,6 +22,13 @@ type shardHistory struct {
 	versions      [keyCount][]protocol.Document
 	writeTimes    [keyCount]time.Duration
 	purgedThrough uint64
+	// acknowledgedSeqNo is the highest in a write's result, from cluster version 4 on.
+	acknowledgedSeqNo uint64
+	// unverifiedPromotionSeqNo was the last committed one when an unverified member was last promoted. An old disk, or
+	// a copy that recover-cluster has made a member, can hold those entries without a commit record.
+	unverifiedPromotionSeqNo uint64
+	// hadNoReplica marks a shard that may have acknowledged writes without commit records.
+	hadNoReplica bool
 	// fsyncedCopies lists the copies that have ever fsynced each entry before it committed.
 	fsyncedCopies map[protocol.Position][]protocol.CopyID
 	// Copies before firstCopyID belong to a restore that was started again.
@@ -158,6 +165,10 @@ func (c *checker) checkResults(completed *operation) {
 				reportViolation("P3", "operation %d has write %d at seq_no=%d, before an earlier one at %d", completed.number, i, seqNo, previousSeqNo)
 			}
 			previousSeqNo = seqNo
+		}
+		if seqNo := request.WriteResults[i].SeqNo; seqNo > history.acknowledgedSeqNo && !record.precedesVersion4 && !history.hadNoReplica {
+			history.acknowledgedSeqNo = seqNo
+			c.checkVerifiedMembers(c.state.GetShard(request.Shard))
 		}
 	}
 	history.checkResultOrder(completed)

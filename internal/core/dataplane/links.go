@@ -81,7 +81,7 @@ func (e *effects) SendAppend(to protocol.NodeID, message *protocol.Append) {
 	for i := range message.Entries {
 		size += len(message.Entries[i].Source)
 	}
-	e.appendMessage(e.prepareLink(to, FrameMessages, message.NeedsReply || len(message.Entries) > 0), size, message.AppendTo)
+	e.appendMessage(e.prepareLink(to, FrameMessages, message.NeedsReply || message.NeedsCommitRecord || len(message.Entries) > 0), size, message.AppendTo)
 }
 
 func (e *effects) SendAppendReply(to protocol.NodeID, message *protocol.AppendReply) {

@@ -10,7 +10,7 @@ func buildSampleFrame() *Frame {
 	key := NewKey("parcel", "scan")
 	return &Frame{
 		Appends: []Append{{
-			Shard: 1, Copy: 2, Term: 3, ConfigVersion: 4, Round: 5, Previous: Position{2, 6}, GlobalCheckpoint: 7, NeedsReply: true,
+			Shard: 1, Copy: 2, Term: 3, ConfigVersion: 4, Round: 5, Previous: Position{2, 6}, GlobalCheckpoint: 7, NeedsReply: true, NeedsCommitRecord: true,
 			Entries: []Entry{
 				{Position: Position{3, 7}},
 				{Position{3, 8}, RequestID{9, 10}, 11, OperationReplace, true, true, 1 << 62, key, []byte(`{}`), 5, 0, nil},
@@ -18,7 +18,7 @@ func buildSampleFrame() *Frame {
 			},
 			History: &RequestHistory{1, 2, []RequestID{{3, 4}}, RequestID{5, 6}, []LoggedWrite{{RequestID{7, 8}, Position{9, 10}, 11, 12, OperationDelete, 0, 0, 0}, {Outcome: OutcomeMissing, CarrierSeqNo: 14, Gateway: GatewayIDFlag | 13}}},
 		}},
-		AppendReplies: []AppendReply{{1, 2, 3, 4, 5, AppendMismatch, 6, Position{7, 8}, true, true, 0}, {MissingHistorySeqNo: 9}},
+		AppendReplies: []AppendReply{{1, 2, 3, 4, 5, AppendMismatch, 6, Position{7, 8}, true, true, 0, 0}, {MissingHistorySeqNo: 9}, {MissingHistorySeqNo: 9, RecordedSeqNo: 10}, {RecordedSeqNo: 11}},
 		Attempts: []Attempt{
 			{RequestID{1, 2}, 3, 4, 5, 7, 6, []Write{{ActionUpdate, ConditionPosition, FlagDetectNoop, key, 7, Position{8, 9}, []byte("a"), []byte("b")}}, nil},
 			{Number: 1, Read: &Read{ReadSearch, []Key{key}, "parcel", []string{"x", ""}, "after", 10, true, true, 0, 0, nil}},

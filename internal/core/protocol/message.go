@@ -15,7 +15,9 @@ type Append struct {
 	GlobalCheckpoint uint64
 	// NeedsReply requests a reply that does not wait for an fsync.
 	NeedsReply bool
-	Entries    []Entry
+	// NeedsCommitRecord asks the copy to fsync GlobalCheckpoint, and then to reply. It needs cluster version 4.
+	NeedsCommitRecord bool
+	Entries           []Entry
 	// History answers AppendReply.MissingHistorySeqNo. It is nil in most messages.
 	History *RequestHistory
 }
@@ -62,6 +64,8 @@ type AppendReply struct {
 	IsEmpty bool
 	// MissingHistorySeqNo, unless zero, asks for the request history through that entry. It needs cluster version 3.
 	MissingHistorySeqNo uint64
+	// RecordedSeqNo is the highest seq_no that the copy has durably marked as committed for Append.NeedsCommitRecord, or zero.
+	RecordedSeqNo uint64
 }
 
 // Attempt is one transmission of a forwarded request to a primary.

@@ -22,6 +22,7 @@ const (
 const (
 	appendNeedsReply = 1 << iota
 	appendHasHistory
+	appendNeedsCommitRecord
 	appendFlagLimit
 )
 
@@ -29,6 +30,7 @@ const (
 const (
 	appendReplyIsEmpty = 1 << iota
 	appendReplyMissesHistory
+	appendReplyHasRecordedSeqNo
 	appendReplyFlagLimit
 )
 
@@ -105,7 +107,8 @@ func clearSlice[Element any](elements []Element) []Element {
 
 // AppendTo appends the message's encoding to a frame.
 func (m *Append) AppendTo(frame []byte) []byte {
-	frame = append(frame, tagAppend, encodeBool(m.NeedsReply)*appendNeedsReply|encodeBool(m.History != nil)*appendHasHistory)
+	flags := encodeBool(m.NeedsReply)*appendNeedsReply | encodeBool(m.History != nil)*appendHasHistory | encodeBool(m.NeedsCommitRecord)*appendNeedsCommitRecord
+	frame = append(frame, tagAppend, flags)
 	frame = AppendUvarints(frame, m.Shard, m.Copy, m.Term, m.ConfigVersion, m.Round,
 		m.Previous.Term, m.Previous.SeqNo, m.GlobalCheckpoint)
 	if m.History != nil {
@@ -119,7 +122,7 @@ func (d *Decoder) readAppendHeader() Append {
 	message := Append{
 		NeedsReply: flags&appendNeedsReply != 0, Shard: d.ReadUvarint(), Copy: d.ReadUvarint(), Term: d.ReadUvarint(),
 		ConfigVersion: d.ReadUvarint(), Round: d.ReadUvarint(), Previous: d.ReadPosition(),
-		GlobalCheckpoint: d.ReadUvarint(),
+		GlobalCheckpoint: d.ReadUvarint(), NeedsCommitRecord: flags&appendNeedsCommitRecord != 0,
 	}
 	if flags&appendHasHistory != 0 {
 		message.History = d.readRequestHistory()
@@ -129,12 +132,16 @@ func (d *Decoder) readAppendHeader() Append {
 
 // AppendTo appends the message's encoding to a frame.
 func (m *AppendReply) AppendTo(frame []byte) []byte {
-	flags := encodeBool(m.IsEmpty)*appendReplyIsEmpty | encodeBool(m.MissingHistorySeqNo != 0)*appendReplyMissesHistory
+	flags := encodeBool(m.IsEmpty)*appendReplyIsEmpty | encodeBool(m.MissingHistorySeqNo != 0)*appendReplyMissesHistory |
+		encodeBool(m.RecordedSeqNo != 0)*appendReplyHasRecordedSeqNo
 	frame = append(frame, tagAppendReply, byte(m.Status), encodeBool(m.IsBusy), flags)
 	frame = AppendUvarints(frame, m.Shard, m.Copy, m.Term, m.Round, m.Incarnation, m.LocalCheckpoint,
 		m.Applied.Term, m.Applied.SeqNo)
 	if m.MissingHistorySeqNo != 0 {
 		frame = AppendUvarints(frame, m.MissingHistorySeqNo)
+	}
+	if m.RecordedSeqNo != 0 {
+		frame = AppendUvarints(frame, m.RecordedSeqNo)
 	}
 	return frame
 }
@@ -148,6 +155,9 @@ func (d *Decoder) readAppendReply() AppendReply {
 	}
 	if flags&appendReplyMissesHistory != 0 {
 		reply.MissingHistorySeqNo = d.ReadUvarint()
+	}
+	if flags&appendReplyHasRecordedSeqNo != 0 {
+		reply.RecordedSeqNo = d.ReadUvarint()
 	}
 	return reply
 }

@@ -30,6 +30,8 @@ type shardCopy struct {
 	applied   protocol.Position
 	history   requestHistory
 
+	commitRecords commitRecords
+
 	// primary is nil in the replica role.
 	primary *primary
 	replica replica
@@ -48,6 +50,7 @@ type shardCopy struct {
 func (c *shardCopy) resetTo(applied protocol.Position) {
 	c.log = tail{base: applied}
 	c.applied, c.committed, c.persisted = applied, applied.SeqNo, applied.SeqNo
+	c.commitRecords = commitRecords{applied.SeqNo, applied.SeqNo}
 	c.history = newRequestHistory(applied.SeqNo, c.replica.configVersion)
 }
 
@@ -72,7 +75,7 @@ func (c *shardCopy) logEntriesAfter(seqNo uint64) {
 	m := c.manager
 	if entries := c.log.getEntriesAfter(seqNo); len(entries) > 0 {
 		m.effects.AppendLog(c.shardID, c.id, entries, c.applied.SeqNo)
-		m.unsyncedWrites = append(m.unsyncedWrites, unsyncedWrite{m.logBatch, c, c.log.getLast().SeqNo, m.now})
+		m.unsyncedWrites = append(m.unsyncedWrites, unsyncedWrite{batch: m.logBatch, copy: c, seqNo: c.log.getLast().SeqNo, startTime: m.now})
 		c.markDirty()
 	}
 }

@@ -65,6 +65,8 @@ type unsyncedWrite struct {
 	seqNo uint64
 	// startTime is when the entries were logged.
 	startTime time.Duration
+	// isCommitRecord means that the write has no entries, and marks those through seqNo as committed.
+	isCommitRecord bool
 }
 
 // RecoveredCopy is a copy's durable state at process start.
@@ -74,7 +76,7 @@ type RecoveredCopy struct {
 	// Applied is the engine's position, and Entries the log after it.
 	Applied protocol.Position
 	Entries []protocol.Entry
-	// Committed is a seq_no that was known to be committed.
+	// Committed is a seq_no that is durably marked as committed.
 	Committed uint64
 	IsDamaged bool
 }
@@ -95,6 +97,7 @@ func NewCopyManager(nodeID protocol.NodeID, options Options, effects Effects, re
 		c.log.appendEntries(stored.Entries)
 		c.persisted, c.isDamaged = c.log.getLast().SeqNo, stored.IsDamaged
 		c.committed = max(c.committed, min(stored.Committed, c.persisted))
+		c.commitRecords = commitRecords{c.committed, c.committed}
 		if !c.isDamaged {
 			c.applyCommitted()
 			c.log.trimThrough(c.applied.SeqNo)
@@ -135,8 +138,12 @@ func (m *CopyManager) HandleLogSynced(batch uint64) {
 	count := 0
 	for ; count < len(m.unsyncedWrites) && m.unsyncedWrites[count].batch <= batch; count++ {
 		write := m.unsyncedWrites[count]
-		write.copy.persisted = max(write.copy.persisted, write.seqNo)
 		write.copy.markDirty()
+		if write.isCommitRecord {
+			write.copy.commitRecords.syncedSeqNo = write.seqNo
+			continue
+		}
+		write.copy.persisted = max(write.copy.persisted, write.seqNo)
 		m.effects.ObserveLatency(m.nodeID, m.now-write.startTime)
 	}
 	m.unsyncedWrites = dropFirst(m.unsyncedWrites, count)

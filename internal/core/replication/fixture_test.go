@@ -69,6 +69,7 @@ func (f *hostFixture) StartSnapshot(job *SnapshotJob)               { f.jobs = a
 func (*hostFixture) SendAppendReply(protocol.NodeID, *protocol.AppendReply)                {}
 func (*hostFixture) SendToController(*protocol.NodeMessage)                                {}
 func (*hostFixture) AppendLog(protocol.ShardID, protocol.CopyID, []protocol.Entry, uint64) {}
+func (*hostFixture) AppendCommitRecord(protocol.CopyID, uint64)                            {}
 func (*hostFixture) CreateCopy(protocol.ShardID, protocol.CopyID)                          {}
 func (*hostFixture) DropCopy(protocol.CopyID)                                              {}
 func (*hostFixture) RaiseAlarm(description string)                                         { panic(description) }

@@ -33,6 +33,8 @@ type follower struct {
 	localCheckpoint uint64
 	confirmedRound  uint64
 	isBusy, isEmpty bool
+	// recordedSeqNo is that of the follower's last durable commit record, and requestedRecordSeqNo the one that it must reach.
+	recordedSeqNo, requestedRecordSeqNo uint64
 	// missingHistorySeqNo is that of the latest accepting reply. nextHistoryTime delays a repetition of the answer.
 	missingHistorySeqNo uint64
 	nextHistoryTime     time.Duration
@@ -93,7 +95,7 @@ func (f *follower) isStreaming() bool {
 // below localCheckpoint, and only a reply frees their part of the window.
 func (f *follower) isOutstanding() bool {
 	return f.mode != modeStreaming || f.localCheckpoint < f.primary.log.getLast().SeqNo ||
-		f.confirmedRound < f.requestedRound || len(f.inFlight) > 0
+		f.confirmedRound < f.requestedRound || len(f.inFlight) > 0 || f.hasPendingRecord()
 }
 
 func (f *follower) needsTimer() bool {
@@ -101,10 +103,15 @@ func (f *follower) needsTimer() bool {
 		(f.isNodeAlive && f.needsAddition()))
 }
 
-// hasStalledFor reports whether a follower has made no progress for timeout. One whose log is as
-// far as the primary's own is not at fault for missing fsyncs.
+// lacksFsync reports whether the follower's log is behind the primary's own. Otherwise it is not at fault for missing fsyncs.
+func (f *follower) lacksFsync() bool {
+	p := f.primary
+	return f.localCheckpoint < p.persisted || f.recordedSeqNo < min(f.requestedRecordSeqNo, p.commitRecords.syncedSeqNo)
+}
+
+// hasStalledFor reports whether a follower has made no progress for timeout.
 func (f *follower) hasStalledFor(timeout time.Duration) bool {
-	isBehind := f.localCheckpoint < f.primary.persisted || f.confirmedRound < f.requestedRound
+	isBehind := f.lacksFsync() || f.confirmedRound < f.requestedRound
 	return !f.hasFailed && isBehind && f.primary.manager.now-f.progressTime >= timeout
 }
 
@@ -127,6 +134,7 @@ func (f *follower) startProbing() {
 // resetProgress forgets what an earlier incarnation reported.
 func (f *follower) resetProgress(incarnation uint64) {
 	f.incarnation, f.localCheckpoint, f.isBusy = incarnation, 0, false
+	f.recordedSeqNo, f.requestedRecordSeqNo = 0, 0
 	f.progressTime = f.primary.manager.now
 	f.resetRecoveryProgress()
 	f.addition.cancelUnlessRequested()
@@ -195,7 +203,8 @@ func (f *follower) handleReply(reply *protocol.AppendReply) {
 
 func (f *follower) recordProgress(reply *protocol.AppendReply) {
 	f.confirmedRound, f.missingHistorySeqNo = max(f.confirmedRound, reply.Round), reply.MissingHistorySeqNo
-	hasAdvanced := reply.LocalCheckpoint > f.localCheckpoint
+	hasAdvanced := reply.LocalCheckpoint > f.localCheckpoint || reply.RecordedSeqNo > f.recordedSeqNo
+	f.recordedSeqNo = max(f.recordedSeqNo, reply.RecordedSeqNo)
 	f.localCheckpoint = max(f.localCheckpoint, reply.LocalCheckpoint)
 	f.assertCheckpointInLog()
 	if f.member == nil {
@@ -207,7 +216,7 @@ func (f *follower) recordProgress(reply *protocol.AppendReply) {
 		m.effects.ObserveLatency(f.node, m.now-f.inFlight[count].sendTime)
 	}
 	f.inFlight = dropFirst(f.inFlight, count)
-	if f.mode == modeStreaming && (hasAdvanced || f.localCheckpoint >= f.primary.persisted) {
+	if f.mode == modeStreaming && (hasAdvanced || !f.lacksFsync()) {
 		f.hasFailed, f.progressTime = false, m.now
 		f.probeTime = m.now + m.options.RetryInterval
 	}

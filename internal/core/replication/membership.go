@@ -16,7 +16,7 @@ const (
 	stageTiming
 	// stageRequired holds the global checkpoint until the follower has reached it.
 	stageRequired
-	// stageConfirming waits for addition.barrierID. Without a controller majority, a request could be
+	// stageConfirming waits for a commit record and for addition.barrierID. Without a controller majority, a request could be
 	// neither committed nor abandoned, and the follower's failure would stop the shard.
 	stageConfirming
 	// stageRequested may be committed by the control plane. Only a higher config_version ends it.
@@ -157,7 +157,8 @@ func (f *follower) needsAddition() bool {
 }
 
 // advanceAddition puts a follower that keeps up into the required set first, and marks it for a
-// request once it holds the global checkpoint and the term's no-op, and the control plane has confirmed its quorum.
+// request once it holds the global checkpoint, the term's no-op and a commit record for all acknowledged writes,
+// and the control plane has confirmed its quorum.
 // A slow node's copy that the shard can spare stays out even if it keeps up.
 func (f *follower) advanceAddition() {
 	p, a := f.primary, &f.addition
@@ -185,6 +186,9 @@ func (f *follower) advanceAddition() {
 	}
 	if f.member == nil && m.GetConfirmedBarrierID() < a.barrierID {
 		m.RequestBarrier()
+		return
+	}
+	if f.lacksAcknowledgedRecord() {
 		return
 	}
 	a.stage, a.incarnation = stageRequested, f.incarnation

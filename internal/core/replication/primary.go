@@ -24,6 +24,8 @@ type primary struct {
 	needsRound bool
 	// urgentSeqNo is that of the last entry for which isUrgent holds.
 	urgentSeqNo uint64
+	// recordedCheckpoint bounds the results that are released. It starts at applied, which covers those of earlier terms.
+	recordedCheckpoint uint64
 
 	// latestSeqNos maps each key in the tail to its newest entry.
 	latestSeqNos map[protocol.Key]uint64
@@ -63,7 +65,7 @@ func (c *shardCopy) becomePrimary() {
 	p := &primary{
 		shardCopy: c, noopSeqNo: last.SeqNo + 1, sealTimeout: c.manager.options.SealTimeout,
 		latestSeqNos: map[protocol.Key]uint64{}, inheritedRouting: map[protocol.Key]bool{},
-		feed: feedState{inherited: last}, startTime: c.manager.now,
+		feed: feedState{inherited: last}, startTime: c.manager.now, recordedCheckpoint: c.applied.SeqNo,
 	}
 	c.primary, c.manager.primaries[c.shardID] = p, p
 	c.history.currentStart = c.manager.now // The retries of the failover are still to come.
@@ -147,6 +149,7 @@ func (p *primary) flushOutputs() {
 	}
 	p.updateMembership()
 	p.advanceGlobalCheckpoint()
+	p.advanceRecordedCheckpoint()
 	p.releaseConfirmations()
 	p.acknowledgeCommittedWrites()
 	p.closeLargePartition()

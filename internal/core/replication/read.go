@@ -57,7 +57,7 @@ func (p *primary) releaseConfirmations() {
 			break
 		}
 		switch {
-		case waiting.read == nil && waiting.batch.commitSeqNo <= p.applied.SeqNo:
+		case waiting.read == nil && waiting.batch.commitSeqNo <= p.recordedCheckpoint:
 			p.acknowledgeBatch(&waiting.batch)
 		case waiting.read == nil:
 			p.uncommitted = append(p.uncommitted, waiting.batch)

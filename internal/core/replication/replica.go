@@ -16,6 +16,9 @@ type replica struct {
 	// reported is the last local checkpoint sent.
 	reported   uint64
 	needsReply bool
+	// requestedRecordSeqNo is the highest seq_no for which the primary needs a commit record, and
+	// reportedRecordSeqNo the last AppendReply.RecordedSeqNo.
+	requestedRecordSeqNo, reportedRecordSeqNo uint64
 	// configVersion is the highest seen in an Append of any term.
 	configVersion uint64
 	hasDiverged   bool
@@ -89,6 +92,7 @@ func (c *shardCopy) acceptAppend(from protocol.NodeID, message *protocol.Append)
 	r.matched = max(r.matched, message.Previous.SeqNo+uint64(len(message.Entries)))
 	r.needsReply = r.needsReply || message.NeedsReply || (len(entries) == 0 && len(message.Entries) > 0)
 	c.committed = max(c.committed, min(message.GlobalCheckpoint, r.matched))
+	r.acceptRecordRequest(message)
 	c.markDirty()
 	return protocol.AppendAccepted
 }
@@ -121,14 +125,16 @@ func (c *shardCopy) flushReplica() {
 	c.applyCommitted()
 	c.log.trimThrough(c.applied.SeqNo)
 	m, r := c.manager, &c.replica
-	localCheckpoint := min(r.matched, c.persisted)
-	if r.primaryNode == 0 || (!r.needsReply && localCheckpoint <= r.reported) {
+	c.logCommitRecord(r.requestedRecordSeqNo)
+	localCheckpoint, recordedSeqNo := min(r.matched, c.persisted), min(r.requestedRecordSeqNo, c.commitRecords.syncedSeqNo)
+	if r.primaryNode == 0 || (!r.needsReply && localCheckpoint <= r.reported && recordedSeqNo <= r.reportedRecordSeqNo) {
 		return
 	}
-	r.needsReply, r.reported = false, localCheckpoint
+	r.needsReply, r.reported, r.reportedRecordSeqNo = false, localCheckpoint, recordedSeqNo
 	m.outgoingAppendReply = protocol.AppendReply{
 		Shard: c.shardID, Copy: c.id, Term: c.term, Round: r.round, Incarnation: m.incarnation,
 		Status: protocol.AppendAccepted, LocalCheckpoint: localCheckpoint, IsBusy: m.isBusy, MissingHistorySeqNo: c.getMissingHistorySeqNo(),
+		RecordedSeqNo: recordedSeqNo,
 	}
 	m.effects.SendAppendReply(r.primaryNode, &m.outgoingAppendReply)
 }

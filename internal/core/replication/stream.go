@@ -17,6 +17,7 @@ func (f *follower) sendAppends() {
 			f.probeTime = m.now + m.options.RetryInterval
 		}
 	}
+	isRecordDue := f.updateRecordRequest()
 	if f.isReachable() && f.mode <= modeProbing {
 		needsConfirmation := p.needsRound && f.isRequired()
 		if needsConfirmation {
@@ -31,7 +32,7 @@ func (f *follower) sendAppends() {
 		case hasSent || f.mode == modeProbing:
 		case needsConfirmation:
 			f.sendAppend(nil, true)
-		case f.isCheckpointDue():
+		case isRecordDue || f.isCheckpointDue():
 			f.sendAppend(nil, false)
 		}
 	}
@@ -78,7 +79,7 @@ func (f *follower) buildAppend(entries []protocol.Entry, needsReply bool) *proto
 	p := f.primary
 	p.manager.outgoingAppend = protocol.Append{
 		Shard: p.shardID, Copy: f.id, Term: p.term, ConfigVersion: p.configVersion, Round: p.round,
-		Previous: f.sent, GlobalCheckpoint: p.committed, NeedsReply: needsReply, Entries: entries,
+		Previous: f.sent, GlobalCheckpoint: p.committed, NeedsReply: needsReply, NeedsCommitRecord: f.hasPendingRecord(), Entries: entries,
 	}
 	return &p.manager.outgoingAppend
 }

@@ -26,7 +26,7 @@ type writeBatch struct {
 	size          int
 	writes        []protocol.Write
 	results       []protocol.WriteResult
-	// commitSeqNo must be committed before results are released.
+	// commitSeqNo must be at or below the recorded checkpoint before results are released.
 	commitSeqNo uint64
 	queueTime   time.Duration
 }
@@ -147,10 +147,10 @@ func (p *primary) refuseBatch(batch *writeBatch, status protocol.AttemptStatus, 
 	p.manager.sendAttemptReply(batch.caller, protocol.AttemptReply{Status: status, IsFenced: isFenced})
 }
 
-// acknowledgeCommittedWrites releases the results that the global checkpoint covers.
+// acknowledgeCommittedWrites releases the results that the recorded checkpoint covers.
 func (p *primary) acknowledgeCommittedWrites() {
 	count := 0
-	for ; count < len(p.uncommitted) && p.uncommitted[count].commitSeqNo <= p.applied.SeqNo; count++ {
+	for ; count < len(p.uncommitted) && p.uncommitted[count].commitSeqNo <= p.recordedCheckpoint; count++ {
 		p.acknowledgeBatch(&p.uncommitted[count])
 	}
 	p.uncommitted = dropFirst(p.uncommitted, count)

@@ -1,0 +1,97 @@
+package replication
+
+import (
+	"slices"
+	"testing"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+)
+
+// newFixtureWithCommittedWrite returns a primary whose member, copy 3, has fsynced a write at seq_no 2, but no commit record.
+func newFixtureWithCommittedWrite(clusterVersion uint32) *hostFixture {
+	f := newHostFixture()
+	f.ApplyState(buildStateOfThreeNodes(1, func(delta *protocol.StateDelta) { delta.ClusterVersion = clusterVersion }), 1, nil, true)
+	f.deliverAttempt(1, protocol.Attempt{Writes: []protocol.Write{{Key: protocol.NewKey("", "id")}}})
+	f.completeJob()
+	f.completeSync()
+	f.deliverMemberReply(0)
+	return f
+}
+
+func (f *hostFixture) deliverMemberReply(recordedSeqNo uint64) {
+	f.HandleAppendReply(&protocol.AppendReply{
+		Shard: 1, Copy: 3, Term: 1, Round: f.appends[len(f.appends)-1].Round, Incarnation: 3, LocalCheckpoint: 2, RecordedSeqNo: recordedSeqNo,
+	})
+	f.Flush()
+}
+
+func TestAcknowledgementWaitsForEachCommitRecord(t *testing.T) {
+	for _, isPrimaryFirst := range []bool{false, true} {
+		f := newFixtureWithCommittedWrite(cluster.Version4)
+		if last := f.appends[len(f.appends)-1]; !last.NeedsCommitRecord || last.GlobalCheckpoint != 2 || len(last.Entries) > 0 {
+			t.Fatalf("the last message is %+v, expected only the request for a commit record of seq_no 2", last)
+		}
+		steps := []func(){func() { f.deliverMemberReply(2) }, f.completeSync}
+		if isPrimaryFirst {
+			slices.Reverse(steps)
+		}
+		for recordCount, step := range steps {
+			if len(f.replies) > 0 {
+				t.Fatalf("isPrimaryFirst=%t: the write is acknowledged with %d commit records, expected 2", isPrimaryFirst, recordCount)
+			}
+			step()
+		}
+		if len(f.replies) != 1 || f.replies[0].WriteResults[0].SeqNo != 2 {
+			t.Errorf("isPrimaryFirst=%t: replies=%+v, expected one for seq_no 2", isPrimaryFirst, f.replies)
+		}
+	}
+}
+
+func TestShardWithoutReplicasAcknowledgesAfterOneRound(t *testing.T) {
+	for targetCopyCount, expectedReplyCount := range map[uint32]int{1: 1, 2: 0} {
+		f, state := newHostFixture(), buildState(2)
+		state.ClusterVersion, state.GetShard(1).TargetCopyCount = cluster.Version4, targetCopyCount
+		f.ApplyState(state, 1, nil, true)
+		f.deliverAttempt(1, protocol.Attempt{Writes: []protocol.Write{{Key: protocol.NewKey("", "id")}}})
+		f.completeJob()
+		if f.completeSync(); len(f.replies) != expectedReplyCount {
+			t.Errorf("targetCopyCount=%d: %d replies after one sync, expected %d", targetCopyCount, len(f.replies), expectedReplyCount)
+		}
+	}
+}
+
+// Release 99148f8 cannot decode the request.
+func TestCommitRecordsStartWithClusterVersion4(t *testing.T) {
+	f := newFixtureWithCommittedWrite(cluster.Version3)
+	f.advanceClock(f.options.CheckpointDelay)
+	if isRequested := slices.ContainsFunc(f.appends, func(message protocol.Append) bool { return message.NeedsCommitRecord }); isRequested || len(f.replies) != 1 {
+		t.Fatalf("isRequested=%t with %d replies, expected an acknowledgement after one round", isRequested, len(f.replies))
+	}
+	f.advanceClock(10 * f.options.FailureTimeout)
+	f.ApplyState(buildStateOfThreeNodes(1, func(delta *protocol.StateDelta) {
+		delta.ClusterVersion, delta.Shards[0].ConfigVersion = cluster.Version4, 3
+	}), 1, nil, true)
+	f.Flush()
+	f.completeSync()
+	f.advanceClock(f.options.FailureTimeout / 2)
+	if member := f.primaries[1].findFollower(3); !member.hasPendingRecord() || member.hasFailed {
+		t.Errorf("the idle member has hasPendingRecord=%t and hasFailed=%t, expected true and false", member.hasPendingRecord(), member.hasFailed)
+	}
+}
+
+func TestMemberFailsWithoutACommitRecordAlthoughItAnswers(t *testing.T) {
+	for _, hasPrimaryRecord := range []bool{false, true} {
+		f := newFixtureWithCommittedWrite(cluster.Version4)
+		if f.deliverMemberReply(1); hasPrimaryRecord {
+			f.completeSync()
+		}
+		for range 10 {
+			f.advanceClock(f.options.FailureTimeout / 10)
+			f.deliverMemberReply(1)
+		}
+		if member := f.primaries[1].findFollower(3); member.hasFailed != hasPrimaryRecord || len(f.replies) > 0 {
+			t.Errorf("hasPrimaryRecord=%t: hasFailed=%t with %d replies, expected %[1]t and none", hasPrimaryRecord, member.hasFailed, len(f.replies))
+		}
+	}
+}
