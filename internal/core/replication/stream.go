@@ -101,11 +101,19 @@ func (f *follower) startLogRead() {
 		f.isReadingLog = true
 		gainedCount := f.updateMinLag()
 		p.manager.effects.StartLogRead(&LogReadJob{
-			Copy: p.id, Target: f.id, FromSeqNo: f.sent.SeqNo + 1, MaxSize: p.manager.options.MaxAppendSize,
+			Copy: p.id, Target: f.id, FromSeqNo: f.getLogReadSeqNo(), MaxSize: p.manager.options.MaxAppendSize,
 			GainedCount: gainedCount, GainedSize: gainedCount * f.meanEntrySize,
 			follower: f, committed: p.applied.SeqNo,
 		})
 	}
+}
+
+// getLogReadSeqNo returns LogReadJob.FromSeqNo.
+func (f *follower) getLogReadSeqNo() uint64 {
+	if f.isSentUnverified {
+		return f.sent.SeqNo
+	}
+	return f.sent.SeqNo + 1
 }
 
 // updateMinLag returns LogReadJob.GainedCount.
@@ -127,17 +135,28 @@ func (job *LogReadJob) finishJob() {
 	}
 	p.markDirty()
 	switch {
-	case f.mode != modeStreaming || f.sent.SeqNo+1 != job.FromSeqNo:
+	case f.mode != modeStreaming || f.getLogReadSeqNo() != job.FromSeqNo:
+	case f.isSentUnverified && len(job.Entries) == 0:
+		f.isSentUnverified = false // The log may start right after sent.
+	case f.isSentUnverified:
+		if f.verifySent(job.Entries[0].Position) && len(job.Entries) > 1 {
+			f.sendLoggedEntries(job.Entries[1:], job.committed)
+		}
 	case len(job.Entries) > 0:
-		f.meanEntrySize = sumSizes(job.Entries) / len(job.Entries)
-		p.round++
-		f.sendAppend(job.Entries[:min(uint64(len(job.Entries)), job.committed-f.sent.SeqNo)], false)
+		f.sendLoggedEntries(job.Entries, job.committed)
 	case f.isEmpty:
 		f.startSnapshot()
 	default:
 		f.mode = modeRebuild
 		f.markFailed()
 	}
+}
+
+// sendLoggedEntries sends the entries of a log read through seq_no committed.
+func (f *follower) sendLoggedEntries(entries []protocol.Entry, committed uint64) {
+	f.meanEntrySize = sumSizes(entries) / len(entries)
+	f.primary.round++
+	f.sendAppend(entries[:min(uint64(len(entries)), committed-f.sent.SeqNo)], false)
 }
 
 // isListed reports whether the primary and this record of its follower still exist.

@@ -1,0 +1,10 @@
+# An intact copy is replaced without an alarm once the new history is trimmed (open)
+
+**Found by** a model-run test of the fixes. Two of three nodes returned with old disks, wrote more than `--log-retention-size`, and restarted.
+The intact third was then replaced by a new copy, with green health and no alarm. With a retention that kept those writes, it logged the alarm. Commit records make no difference.
+
+**Cause.** The primary knows the term at a `seq_no` only for its own term and from its log. Without either, a diverged copy looks like one that is merely behind.
+By the code, a log that starts exactly after the copy's position lets the copy [join with other documents](bug-intact-copy-joins-longer-history.md); that was not run.
+
+**Not fixed.** Each copy would have to store the first `seq_no` of every term beside its engine, and snapshots would have to carry that list. That change of formats was not attempted.
+An alarm for every copy that is behind the log would fire after each long outage. Two old disks are outside the fault model.
