@@ -8,3 +8,5 @@ that history shrinks to 1,024 writes. The answer is true, since 500 means an unk
 
 **Not fixed.** A replica cannot tell an idle primary from a dead one. Keeping the history for the longest `timeout`, 10 minutes, would hold the memory of each burst
 ten times as long, for every shard of a sequence of imports. That was not attempted.
+
+**Test.** `tests/knownbugs/testdata/gaps/long-failover-forgets-committed-bulk/repro.py` is expected to fail.

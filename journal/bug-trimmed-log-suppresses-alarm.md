@@ -8,3 +8,5 @@ By the code, a log that starts exactly after the copy's position lets the copy [
 
 **Not fixed.** Each copy would have to store the first `seq_no` of every term beside its engine, and snapshots would have to carry that list. That change of formats was not attempted.
 An alarm for every copy that is behind the log would fire after each long outage. Two old disks are outside the fault model.
+
+**Test.** `tests/knownbugs/testdata/gaps/trimmed-log-suppresses-alarm/repro.py` is expected to fail.
