@@ -10,7 +10,7 @@ so the copy compared it with itself. The earlier tests wrote nothing to the new 
 **Fix.** The primary compares the reported position with its own: by its term's first `seq_no`, in memory, or in the first read of its log, which starts one entry earlier.
 If they differ, it probes with its own position, and the copy refuses and logs the alarm. No message changes, so it needs no `finalize-upgrade`.
 
-**Elsewhere.** Every other rewind uses a position of the primary's own log. An entry that the log no longer has [cannot be compared](bug-trimmed-log-suppresses-alarm.md).
+**Elsewhere.** Every other rewind uses a position of the primary's own log. An entry that the log no longer has [is compared by term starts](bug-trimmed-log-suppresses-alarm.md).
 
 **Test.** The scenario `two_old_disks_with_later_writes`, which had no alarm and green health without the fix.
 

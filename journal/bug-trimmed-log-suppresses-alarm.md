@@ -1,14 +1,20 @@
-# An intact copy is replaced without an alarm once the new history is trimmed (open)
+# An intact copy was replaced without an alarm once the new history was trimmed
 
 **Found by** a model-run test of the fixes. Two of three nodes returned with old disks, wrote more than `--log-retention-size`, and restarted.
-The intact third was then replaced by a new copy, with green health and no alarm. With a retention that kept those writes, it logged the alarm. Commit records make no difference.
+The intact third was then replaced by a new copy, with green health and no alarm. With a retention that kept those writes, it logged the alarm.
 
-**Cause.** The primary knows the term at a `seq_no` only for its own term and from its log. Without either, a diverged copy looks like one that is merely behind.
-By the code, a log that starts exactly after the copy's position lets the copy [join with other documents](bug-intact-copy-joins-longer-history.md); that was not run.
+**Cause.** The primary knew the term at a `seq_no` only for its own term and from its log. Without either, a diverged copy looked like one that is merely behind.
 
-**Attempt, not merged.** No new format is needed: `Summary.TermStarts` has the starts of the last 128 terms. In the attempt, `follower.resumeAfter` probes with a listed start
-whose term is above the copy's and whose `seq_no` is at most the copy's. The script and a new scenario then showed the alarm. Merging required 20,000 simulator seeds to pass,
-and seed 13072 failed, with the same trace as without the change: a primary chosen by `recover-cluster` lacked a commit record.
-An alarm for every copy that is behind the log would fire after each long outage. Two old disks are outside the fault model.
+**Fix.** `follower.resumeAfter` also searches `Summary.TermStarts`. If a term above the copy's starts at or before the copy's applied `seq_no`, the primary probes
+with that start, and the copy refuses with the alarm. No format or message changes. The first analysis wrongly said that the starts were not stored.
 
-**Test.** `tests/knownbugs/testdata/gaps/trimmed-log-suppresses-alarm/repro.py` is expected to fail.
+**False alarms.** Every listed start is an entry that the primary's history has committed, also after a snapshot or a restore, and terms never decrease within a history.
+So an incomplete list can only miss a conflict. A restarted restore and `accept-data-loss` unlist the other copies, and `recover-cluster` lists only those of one history.
+
+**Still undetected**, with two old disks and a trimmed log, by the code:
+- The conflicting term's start is not listed: 128 terms have followed, or 99148f8 applied it or rewrote the manifest.
+- The primary's entry at that `seq_no` has a lower term than the copy's, which takes an uncommitted suffix on an old disk. The list was not used for that, because there a missing start would cause a false alarm.
+
+**Test.** The scenario `two_old_disks_with_trimmed_log`, which has no alarm without the fix.
+
+**Cost.** One copy of the summary for each catch-up from the log on disk.

@@ -166,6 +166,11 @@ func (f *follower) resumeAfter(applied protocol.Position) {
 		f.verifySent(p.log.base)
 	default:
 		f.isSentUnverified = applied.SeqNo > 0
+		// The log on disk may be trimmed. TermStarts can be incomplete, so only a listed later term proves a conflict.
+		summary := p.manager.effects.GetSummary(p.id)
+		if start, isFound := summary.FindLaterTermStart(applied); isFound {
+			f.verifySent(start)
+		}
 	}
 }
 
