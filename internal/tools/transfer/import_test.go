@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -247,5 +248,34 @@ func TestImportShrinksRequestsThatDoNotArriveInTime(t *testing.T) {
 	}
 	if result, err := Import(t.Context(), options, strings.NewReader(input.String())); err != nil || result != (ImportResult{Unchanged: lineCount}) {
 		t.Errorf("the repetition's result is %+v and its error is %v, expected %d unchanged lines", result, err, lineCount)
+	}
+}
+
+// A line that joined a retry would inherit its deadline, so that --retry-timeout could end before the line's second attempt.
+func TestImportAddsNoUnsentLinesToARetry(t *testing.T) {
+	opened, err := openSession(t.Context(), buildOptions(apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()}).URL))
+	testutil.RequireNoError(t, err)
+	defer opened.client.Close()
+	// Four records fit in a request after one timeout. With requestSize.timeout 0, that limit does not grow.
+	m, records := &importer{session: opened}, make([]record, 10)
+	for i := range records {
+		records[i] = record{id: fmt.Sprint(i), source: strings.Repeat("x", 30_000)}
+	}
+	var requests []string
+	_, err = m.writeRecords(t.Context(), records, func(_ context.Context, records []record) ([]error, error) {
+		results, ids := make([]error, len(records)), ""
+		for _, r := range records {
+			ids += r.id
+		}
+		switch requests = append(requests, ids); len(requests) {
+		case 1:
+			return nil, context.DeadlineExceeded
+		case 2:
+			results[1] = &client.StatusError{StatusCode: http.StatusServiceUnavailable}
+		}
+		return results, nil
+	})
+	if actual, expected := strings.Join(requests, " "), "0123456789 0123 1 4567 89"; err != nil || actual != expected || m.result.Imported != len(records) {
+		t.Errorf("requests are %q, result is %+v and error is %v, expected %q and %d imported lines", actual, m.result, err, expected, len(records))
 	}
 }

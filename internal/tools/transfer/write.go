@@ -66,9 +66,10 @@ func (m *importer) writeBatch(ctx context.Context, batch []record) error {
 // writeRecords resends the records that fail transiently, and returns those whose key is taken.
 // send returns one result per record.
 func (m *importer) writeRecords(ctx context.Context, pending []record, send func(context.Context, []record) ([]error, error)) (conflicts []record, err error) {
+	var eligibleCount int // A retry takes no unsent records, because they would inherit its deadline.
 	sendPending := func() error {
 		var results []error
-		err := m.requestSize.sendPrefix(pending, func(records []record) (err error) {
+		err := m.requestSize.sendPrefix(pending[:eligibleCount], func(records []record) (err error) {
 			results, err = send(ctx, records)
 			return err
 		})
@@ -92,10 +93,11 @@ func (m *importer) writeRecords(ctx context.Context, pending []record, send func
 				m.rejectLine(pending[i].lineNumber, result)
 			}
 		}
-		pending = append(unfinished, pending[len(results):]...)
+		pending, eligibleCount = append(unfinished, pending[len(results):]...), len(unfinished)
 		return err
 	}
 	for len(pending) > 0 && err == nil {
+		eligibleCount = len(pending)
 		err = m.retryOperation(ctx, sendPending)
 	}
 	// A proxy, or a node with a small memory budget, has refused the whole request.
