@@ -13,6 +13,8 @@ Nor does a copy whose last term precedes `history_id`: the operator has accepted
 
 The first fix kept the term starts only in memory, so it missed the divergence once the followed copies had flushed and restarted (4 of 5 runs; none of 5 now).
 
+From cluster version 4 on, [commit records](bug-crash-after-commit-suppresses-alarm.md) also expose a history with only one acknowledged batch. The command named the divergence in 8 of 8 runs, and in none of 3 without them.
+
 **Tests.** `TestRecoveryReportsCommittedWritesThatALaterTermReplaces`, `TestRecoveryReportHasTheTermStartsOfTheCurrentLog` and `TestRecoveryIgnoresADivergenceThatWasAcceptedAsDataLoss`, each seen to fail without its change. The simulation now fails if a recovery reports a divergence;
 8,000 seeds with a recovery passed. So did 20 recoveries of real processes that were killed under load during failovers. With the durable term starts, 3,000 seeds passed with that check also applied after an accepted data loss.
 
@@ -21,6 +23,6 @@ The first fix kept the term starts only in memory, so it missed the divergence o
 **Still open.**
 
 - Terms that only `99148f8` has applied or flushed, and those before the last 128, are not compared.
-- A log records a commit only with its next append. A history whose only writes are its last batch leaves the same logs as a failover that discards unacknowledged writes.
+- Before `finalize-upgrade`, a log records a commit only with its next append, or up to 250 ms later. A history whose only writes are its last batch then leaves the same logs as a failover that discards unacknowledged writes (3 of 3 runs).
 
 In these cases, copy the data directories of nodes that may have diverged before the recovery, and run `salvage` on those copies.
