@@ -140,8 +140,8 @@ func (c *checker) checkConfiguration(previous, shard *protocol.Shard) {
 	}
 	if shard.PrimaryTerm > max(1, previous.GetPrimaryTerm()) {
 		c.world.countEvent("promotion")
-		if history := c.getHistory(shard.Id); previous.FindMember(shard.PrimaryCopyId).GetVerifiedIncarnation() != shard.PrimaryIncarnation {
-			history.unverifiedPromotionSeqNo = uint64(len(history.committed))
+		if previous.FindMember(shard.PrimaryCopyId).GetVerifiedIncarnation() != shard.PrimaryIncarnation {
+			c.getHistory(shard.Id).recordUnverifiedPromotion(shard.PrimaryTerm)
 		}
 		c.world.triggerFault(c.world.nodesByID[shard.GetPrimary().NodeId])
 	}
@@ -179,7 +179,7 @@ func (c *checker) checkVerifiedMembers(shard *protocol.Shard) {
 			reportViolation("P1", "copy %d on node %s is a verified member in term %d and lacks committed entry %s",
 				member.Id, p.node.name, shard.PrimaryTerm, last)
 		} else if recordedSeqNo := max(stored.committed, stored.flushed.applied.SeqNo); recordedSeqNo < history.acknowledgedSeqNo &&
-			history.acknowledgedSeqNo > history.unverifiedPromotionSeqNo {
+			history.requiresCommitRecords() {
 			reportViolation("P7", "copy %d on node %s is a verified member in term %d with a commit record for seq_no=%d, below acknowledgedSeqNo=%d",
 				member.Id, p.node.name, shard.PrimaryTerm, recordedSeqNo, history.acknowledgedSeqNo)
 		}

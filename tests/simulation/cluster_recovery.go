@@ -150,8 +150,11 @@ func (c *checker) checkRecovery(recovered *cluster.State, hasRisks bool) {
 			c.checkLostMinimum(shard)
 			c.loweredMinimumVersion = recovered.Version
 		}
-		c.checkVerifiedMembers(shard)
 		history := c.getHistory(shard.Id)
+		if primary := shard.GetPrimary(); primary != nil && c.mayLackCommitRecord(shard.Id, primary) {
+			history.recordUnverifiedPromotion(shard.PrimaryTerm)
+		}
+		c.checkVerifiedMembers(shard)
 		if primary := shard.GetPrimary(); len(history.committed) > 0 && !history.hasAcceptedDataLoss && !shard.IsRestoring {
 			report := w.collection.reports[primary.GetNodeId()]
 			if !slices.ContainsFunc(report.GetCopies(), func(stored *protocol.CopyReport) bool {
@@ -162,6 +165,12 @@ func (c *checker) checkRecovery(recovered *cluster.State, hasRisks bool) {
 		}
 	}
 	w.countEvent("cluster recovered" + describeIf(hasRisks, " with data loss"))
+}
+
+// mayLackCommitRecord reports whether a recovered primary was no verified member in the lost state, or may have an old disk.
+func (c *checker) mayLackCommitRecord(shard protocol.ShardID, primary *protocol.Copy) bool {
+	return c.state.GetShard(shard).FindMember(primary.Id).GetVerifiedIncarnation() == 0 ||
+		slices.Contains(c.world.oldNodes, c.world.nodesByID[primary.NodeId])
 }
 
 // checkLostMinimum verifies that a recovery loses a raised min_in_sync_copies only if it was still pending, or had reached no

@@ -22,11 +22,12 @@ type shardHistory struct {
 	versions      [keyCount][]protocol.Document
 	writeTimes    [keyCount]time.Duration
 	purgedThrough uint64
-	// acknowledgedSeqNo is the highest in a write's result, from cluster version 4 on.
-	acknowledgedSeqNo uint64
-	// unverifiedPromotionSeqNo was the last committed one when an unverified member was last promoted. An old disk, or
-	// a copy that recover-cluster has made a member, can hold those entries without a commit record.
-	unverifiedPromotionSeqNo uint64
+	// acknowledgedSeqNo is the highest in a write's result, from cluster version 4 on, and acknowledgedTerm
+	// the highest term that has released such a result.
+	acknowledgedSeqNo, acknowledgedTerm uint64
+	// unverifiedPromotionTerm is the last term whose primary was not a verified member, and unverifiedPromotionSeqNo the last
+	// committed one at its start. An old disk, or a copy that recover-cluster has made a member, can hold those entries without a commit record.
+	unverifiedPromotionTerm, unverifiedPromotionSeqNo uint64
 	// hadNoReplica marks a shard that may have acknowledged writes without commit records.
 	hadNoReplica bool
 	// fsyncedCopies lists the copies that have ever fsynced each entry before it committed.
@@ -46,11 +47,22 @@ type writeRecord struct {
 	committed protocol.Position
 	// outcome is OutcomeUnknown until the client has a definite answer.
 	outcome protocol.Outcome
+	// attemptTerm is the term of the latest attempt that included the write.
+	attemptTerm uint64
 	// isRetried is set once an attempt in doubt has included the write.
 	isRetried bool
 	// precedesVersion4 is set if a node had not applied that cluster version when the write started. Its entries then
 	// do not carry the results of writes without an entry.
 	precedesVersion4 bool
+}
+
+func (h *shardHistory) recordUnverifiedPromotion(term uint64) {
+	h.unverifiedPromotionTerm, h.unverifiedPromotionSeqNo = term, uint64(len(h.committed))
+}
+
+// requiresCommitRecords is false from an unverified promotion until a result of that term, or of a later entry.
+func (h *shardHistory) requiresCommitRecords() bool {
+	return h.acknowledgedTerm >= h.unverifiedPromotionTerm || h.acknowledgedSeqNo > h.unverifiedPromotionSeqNo
 }
 
 // hasStateSince reports whether matches holds for a state of the key from seqNo on. A purged
@@ -97,6 +109,9 @@ func (c *checker) recordStart(started *operation) {
 func (c *checker) recordAttempt(attempt *protocol.Attempt) {
 	if len(attempt.Writes) > 0 {
 		c.writesByRequest[attempt.Request] = c.writesByAddress[&attempt.Writes[0]]
+	}
+	for i := range attempt.Writes {
+		c.writesByRequest[attempt.Request][i].attemptTerm = attempt.Term
 	}
 	if attempt.InDoubtSince != 0 {
 		c.world.countEvent("retry in doubt")
@@ -166,8 +181,9 @@ func (c *checker) checkResults(completed *operation) {
 			}
 			previousSeqNo = seqNo
 		}
-		if seqNo := request.WriteResults[i].SeqNo; seqNo > history.acknowledgedSeqNo && !record.precedesVersion4 && !history.hadNoReplica {
-			history.acknowledgedSeqNo = seqNo
+		if seqNo := request.WriteResults[i].SeqNo; seqNo != 0 && !record.precedesVersion4 && !history.hadNoReplica &&
+			(seqNo > history.acknowledgedSeqNo || record.attemptTerm > history.acknowledgedTerm) {
+			history.acknowledgedSeqNo, history.acknowledgedTerm = max(history.acknowledgedSeqNo, seqNo), max(history.acknowledgedTerm, record.attemptTerm)
 			c.checkVerifiedMembers(c.state.GetShard(request.Shard))
 		}
 	}
