@@ -7,3 +7,5 @@ A shard without replicas refused writes for 57 s, in 2 of 2 runs, against less t
 
 **Not changed.** An exception for a full disk would delete the only copy in favour of one on a disk that has just corrupted data. A restart of the target ends the backoff.
 Preferring another target changes placement, and was not attempted.
+
+**Test.** `tests/knownbugs/testdata/gaps/damage-backoff-delays-full-disk-move/repro.py` is expected to fail.

@@ -6,3 +6,5 @@ but this node still had the 22 MB of its 40 copies after 45 s. With the same doc
 **Cause**, from reading the code. [Such copies are replaced](bug-full-node-never-expires.md), but `sendDiskReports` lets the node delete the old one first only if it has at least `minReportedCopySize`.
 
 **No fix was attempted.** The space is at most 1 MiB per copy, and a fix would widen a rule that deletes data.
+
+**Test.** `tests/knownbugs/testdata/gaps/small-stale-copies-keep-disk-full/repro.py` is expected to fail.

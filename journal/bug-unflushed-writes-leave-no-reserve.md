@@ -7,3 +7,5 @@ Another program took every free byte, also those of the flush reserve, while 22 
 
 **Attempt.** A build that ignores the buffers kept about 4 MiB through three starts. It was not kept: it left 2 MiB instead of 4 MiB for the flush before an expiry, and would take the space of a flush that lasts over a second.
 With either build, a shorter retention did not free that disk within 30 s.
+
+**Test.** `tests/knownbugs/testdata/gaps/unflushed-writes-leave-no-reserve/repro.py` is expected to fail.
