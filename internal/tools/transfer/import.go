@@ -145,7 +145,7 @@ func (m *importer) dispatchLines(ctx context.Context, input io.Reader, queues []
 			continue
 		}
 		// `syncset salvage` writes consecutive lines for a key that two histories changed. No option chooses between them.
-		if parsed.maxPrimaryTerm != 0 && previous.maxPrimaryTerm != 0 && parsed.id == previous.id && parsed.routing == previous.routing {
+		if parsed.maxPrimaryTerm != 0 && previous.maxPrimaryTerm != 0 && parsed.id == previous.id && cmp.Or(parsed.routing, parsed.id) == cmp.Or(previous.routing, previous.id) {
 			m.rejectLine(parsed.lineNumber, fmt.Errorf("id %q has a conflicting write from another history on line %d; "+
 				"import the line that you prefer without the other, with --replace-existing", parsed.id, previous.lineNumber))
 			continue

@@ -143,6 +143,7 @@ func TestSalvagedLinesCanBeImportedWithForcedVersions(t *testing.T) {
 func TestSecondSalvagedLineOfAKeyIsRejectedWithAnyOption(t *testing.T) {
 	const input = `{"_id":"1","_version":2,"_source":{"n":1},"_max_primary_term":1}
 {"_id":"1","_version":1,"_source":{"n":2},"_max_primary_term":1}
+{"_id":"1","_routing":"1","_version":3,"_source":{"n":3},"_max_primary_term":1}
 {"_id":"1","_routing":"P1","_version":1,"_source":{},"_max_primary_term":1}`
 	for _, options := range []ImportOptions{{}, {KeepsExisting: true}, {ReplacesExisting: true}} {
 		server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
@@ -150,8 +151,8 @@ func TestSecondSalvagedLineOfAKeyIsRejectedWithAnyOption(t *testing.T) {
 		options.Concurrency, options.OnRejected = 1, func(int, error) {}
 		result, err := Import(t.Context(), options, strings.NewReader(input))
 		stored := server.RequireStatus(http.StatusOK, "GET /scans/_doc/1", "")
-		if err != nil || result != (ImportResult{Imported: 2, Rejected: 1}) || stored.GetField("_source.n").Int() != 1 {
-			t.Errorf("KeepsExisting=%t, ReplacesExisting=%t: result is %+v, error is %v and the document is %s, expected only line 2 to be rejected",
+		if err != nil || result != (ImportResult{Imported: 2, Rejected: 2}) || stored.GetField("_source.n").Int() != 1 {
+			t.Errorf("KeepsExisting=%t, ReplacesExisting=%t: result is %+v, error is %v and the document is %s, expected only lines 2 and 3 to be rejected",
 				options.KeepsExisting, options.ReplacesExisting, result, err, stored.Body)
 		}
 	}
