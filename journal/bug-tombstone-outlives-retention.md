@@ -10,5 +10,5 @@
 
 **Cost.** Up to 24 purge entries per shard and period instead of one. A feed consumer that lags by more than the retention gets `purged` sooner than it did on average.
 
-**Still open.** The marks are in the primary's memory, so each new term starts the period again, and a shard whose primary changes daily purges nothing. That is from reading the code.
+**Still open.** The marks are in the primary's memory, so each new term starts the period again, and a shard whose primary changes daily purges nothing. `tests/knownbugs/testdata/gaps/tombstone-outlives-retention/repro.py` shows it, and is expected to fail.
 A fix needs a durable time for each tombstone, and so a new format. It was not attempted.
