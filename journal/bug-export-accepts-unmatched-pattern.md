@@ -7,3 +7,5 @@
 **Fix.** A first page with no hits and no shards is an error. An existing empty index still gives an empty export, and so does a list of patterns of which only that one matches. All three cases were run against OpenSearch.
 
 **Test.** `TestExportFromOpenSearchRequiresAMatchingIndex`, seen to fail without the fix.
+
+**Cost.** A script that exported a pattern without a match now gets exit status 1. Servers are unchanged.

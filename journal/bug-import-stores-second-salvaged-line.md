@@ -11,3 +11,5 @@ The kept history wrote `lock?routing=lock`, and a client wrote `lock` after the 
 **Elsewhere.** `salvage` compares stored keys, and the import assigns lines to workers by id alone.
 
 **Test.** `TestSecondSalvagedLineOfAKeyIsRejectedWithAnyOption` has such a line, and was seen to fail without the fix.
+
+**Cost.** None beyond that comparison in the command. Servers are unchanged.

@@ -11,3 +11,5 @@
 **Limit.** A mapping or a pipeline that refuses every document is still handled as a rejection of each one.
 
 **Test.** `TestSearchConsumerStopsAtAMissingPipeline`, seen to fail without the fix.
+
+**Cost.** The search copy stands still until the pipeline exists and the consumer is started again. The check depends on OpenSearch's wording.

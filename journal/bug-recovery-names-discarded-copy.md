@@ -9,3 +9,5 @@ After `accept-data-loss`, `discard-kept-copies` ran while the old copies' nodes 
 **Fix.** `42af266`, written independently, skips a copy whose last term precedes `history_id`. The run on real processes passes with it.
 
 **Test.** `TestRecoveryIgnoresADivergenceThatWasAcceptedAsDataLoss`.
+
+**Cost.** A divergence from before an accepted data loss is not reported again. The request path is unchanged.

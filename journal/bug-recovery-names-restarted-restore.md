@@ -9,3 +9,5 @@ A restore started again on other nodes after its first copies had committed thei
 **Fix.** `42af266`, written independently, reports the term starts from the manifest. The run on real processes passes with it. [A case with retention](bug-recovery-names-restored-partition.md) needed another fix.
 
 **Test.** `TestRecoveryReportHasTheTermStartsOfTheCurrentLog`.
+
+**Cost.** That of [the term starts](bug-recovery-misses-short-divergence.md). The request path is unchanged.

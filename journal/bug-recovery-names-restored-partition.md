@@ -9,3 +9,5 @@
 **Fix.** The term that starts right after `restored_seq_no` belongs to the attempt that completed. A copy that lacks this term is from an earlier attempt, and is not named. Later terms are compared as before.
 
 **Test.** `TestRecoveryIgnoresTheEntriesOfARestartedRestore`, seen to fail without the fix. Real processes refused in 2 of 2 runs before it, and recovered with it.
+
+**Cost.** Copies of an earlier attempt of a restore are not compared. The request path is unchanged.

@@ -9,3 +9,5 @@ and called the intact kept copies damaged.
 The shard still needs that second command, because nothing can confirm that the restarted node's disk is current.
 
 **Tests.** `TestRefusedPromotionIsNotDescribedAsPending` and `TestKeptCopyOfAnUnavailableShardIsNotCalledDamaged`, both seen to fail without the fix, and `TestStatusAdvisesRepeatingAnAcceptanceAfterARestart`.
+
+**Cost.** None on the request path: only the texts of `status` change.

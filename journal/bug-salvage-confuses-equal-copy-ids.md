@@ -11,3 +11,5 @@ Two diverged histories each rebuilt a copy, and both issued the same id. A salva
 **Test.** `TestCopyWithTheFollowedIDOnAnotherNodeIsKept`, seen to fail without the fix.
 
 **Elsewhere.** `status` [made the same mistake](bug-status-omits-kept-copy.md), and the node still does.
+
+**Cost.** `salvage` reads one more small file per directory. Servers are unchanged.

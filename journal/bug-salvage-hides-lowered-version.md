@@ -10,3 +10,5 @@ The import counted its line as superseded and exited with 0, so `discard-kept-co
 **Test.** The case "lowered version" of `TestKeyThatTwoHistoriesChangedHasALineForEach`, seen to fail without the fix.
 
 **Limits.** A higher timestamp still supersedes a line, and so does a higher version that was written after the salvage or is in none of its directories.
+
+**Cost.** More keys get a second line, which an operator must review. Servers are unchanged.

@@ -9,3 +9,5 @@
 **Tests.** `TestLineFromBeforeARecoveryReplacesOnlyTheFirstTermOfItsCopy` and the other tests of exact lines now expect that field, and were seen to fail without the fix.
 
 **Limit.** A higher timestamp still wins.
+
+**Cost.** One more field per salvaged line. Servers are unchanged.
