@@ -155,7 +155,10 @@ var mutations = []mutation{
 		{commitRecordSource, "checkpoint = min(checkpoint, p.commitRecords.syncedSeqNo)", ""},
 	}},
 	{name: "report a conflict before the commit record of its cause", patches: []patch{
-		{readSource, "commitSeqNo <= p.recordedCheckpoint", "commitSeqNo <= p.applied.SeqNo"},
+		{readSource, "p.isReleasable(&waiting.batch)", "waiting.batch.commitSeqNo <= p.applied.SeqNo"},
+	}},
+	{name: "report a conflict with a write from before the finalization without its commit record", scenario: "commit_record_after_finalization", patches: []patch{
+		{commitRecordSource, "commitSeqNo <= p.secondRoundCheckpoint", "commitSeqNo <= p.recordedCheckpoint"},
 	}},
 	{name: "add a copy without a commit record", patches: []patch{
 		{membershipSource, "if f.lacksAcknowledgedRecord() {", "if false {"},

@@ -47,8 +47,18 @@ func (p *primary) advanceRecordedCheckpoint() {
 				checkpoint = min(checkpoint, f.recordedSeqNo)
 			}
 		}
+		p.secondRoundCheckpoint = max(p.secondRoundCheckpoint, checkpoint)
 	}
 	p.recordedCheckpoint = max(p.recordedCheckpoint, checkpoint)
+}
+
+// isReleasable reports whether the batch's results may be sent. Once commit records are needed, a result that logs
+// nothing also waits for those of the entries that were acknowledged after one round.
+func (p *primary) isReleasable(batch *writeBatch) bool {
+	if p.needsCommitRecords() {
+		return batch.commitSeqNo <= p.secondRoundCheckpoint
+	}
+	return batch.commitSeqNo <= p.recordedCheckpoint
 }
 
 // updateRecordRequest reports whether the follower must be told of a new global checkpoint at once.

@@ -57,7 +57,7 @@ func (p *primary) releaseConfirmations() {
 			break
 		}
 		switch {
-		case waiting.read == nil && waiting.batch.commitSeqNo <= p.recordedCheckpoint:
+		case waiting.read == nil && p.isReleasable(&waiting.batch):
 			p.acknowledgeBatch(&waiting.batch)
 		case waiting.read == nil:
 			p.uncommitted = append(p.uncommitted, waiting.batch)

@@ -150,7 +150,7 @@ func (p *primary) refuseBatch(batch *writeBatch, status protocol.AttemptStatus, 
 // acknowledgeCommittedWrites releases the results that the recorded checkpoint covers.
 func (p *primary) acknowledgeCommittedWrites() {
 	count := 0
-	for ; count < len(p.uncommitted) && p.uncommitted[count].commitSeqNo <= p.recordedCheckpoint; count++ {
+	for ; count < len(p.uncommitted) && p.isReleasable(&p.uncommitted[count]); count++ {
 		p.acknowledgeBatch(&p.uncommitted[count])
 	}
 	p.uncommitted = dropFirst(p.uncommitted, count)
