@@ -26,7 +26,7 @@ An index without replicas has no second round.
 The simulator checks the records of all verified members at each acknowledgement and configuration, and four mutations show that.
 Four scenarios need a replica that does not know of an acknowledged write's commit, so they now run before `finalize-upgrade`.
 
-**Not covered.** A write that is only read, and never acknowledged, can still lack the record. So can a primary that is promoted from an old disk or by `recover-cluster`, until its no-op commits.
+**Not covered.** A write that is only read, and never acknowledged, can still lack the record. So can a primary that is promoted from an old disk or by `recover-cluster`, until it has fsynced the commit record of its no-op.
 
 **Cost.** A second round trip and a second log sync for each write, with a 4 KiB block of log if no other batch shares it. A write holds its share of the memory budget for both rounds.
 About twice as many writes are in flight at a fault, so more of them end with an unknown outcome when the shard stays unavailable or all of its copies stop.

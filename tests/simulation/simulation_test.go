@@ -43,7 +43,7 @@ func TestFixedBugsStayFixed(t *testing.T) {
 		"group-retry-after-expiry":                {24749, 57431, 90084},
 		"damaged-member-blocks-addition":          {95211, 106608},
 		"recovered-primary-without-commit-record": {13072},
-		"conflict-before-first-commit-record":     {67133, 86679},
+		"conflict-before-first-commit-record":     {67133, 86679, 128878},
 	} {
 		for _, seed := range seeds {
 			if _, err := RunSeed(seed, nil); err != nil {
