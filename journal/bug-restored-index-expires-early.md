@@ -14,4 +14,4 @@ A partition that was closed by size then got a stamp before the start of the pau
 
 **Cost.** None. The state machine changes only from cluster version 4 on.
 
-**What remains.** By reading, before `finalize-upgrade` a partition can still expire up to a minute early, as in `99148f8`. That needs an election during a restore, and a close by size between the shard's restore and the next tick after the index's.
+**Before `finalize-upgrade`** the same cause needed [a second fix](bug-unfinalized-restore-expires-early.md).

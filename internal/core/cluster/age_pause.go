@@ -80,6 +80,15 @@ func (e *editor) pauseAgesDuringRestore(index *protocol.Index) {
 	}
 }
 
+// SelectRestoreClock returns IndexRestore.retention_clock_ns for the leader's reading. With an age pause, any value
+// gives the restored partitions their ages, but pauseAgesDuringRestore lowers it only from VersionKeptAges on.
+func (s *State) SelectRestoreClock(reading time.Duration) time.Duration {
+	if s.HasVersion(VersionAgePause) {
+		return min(reading, s.RetentionClock)
+	}
+	return reading
+}
+
 // KeepsAgesOf returns IndexRestore.keeps_ages for the restore of source, which may be nil.
 func (s *State) KeepsAgesOf(source *protocol.Index) bool {
 	return source != nil && isAwaitingRetention(source) && s.HasVersion(VersionKeptAges)

@@ -106,7 +106,7 @@ func (r *request) buildIndices(snapshot *service.Backup, stored *service.Reposit
 	for _, listed := range snapshot.Indices {
 		index := &protocol.Index{Name: listed.Name, Uuid: rand.Text(), CreationTimeMs: progress.creationTimeMs, Restore: &protocol.IndexRestore{
 			Repository: r.repository.CopyLocation(), SnapshotId: snapshot.ID, SourceIndexUuid: listed.UUID,
-			LastTerm: snapshot.Result.LastTerms[listed.UUID], RetentionClockNs: int64(stored.RetentionClock),
+			LastTerm: snapshot.Result.LastTerms[listed.UUID], RetentionClockNs: int64(state.SelectRestoreClock(stored.RetentionClock)),
 			KeepsAges: state.KeepsAgesOf(sources.Indices[listed.Name]),
 		}}
 		if options.renamePattern != "" {
