@@ -1,4 +1,4 @@
-# `recover-cluster` refused after a restarted restore without later entries
+# `recover-cluster` refused after a restarted restore without later entries (open)
 
 **Found by** a model-run test of the fixes. It is a case that [an earlier fix](bug-recovery-names-restored-partition.md) missed, and lost nothing.
 
@@ -7,10 +7,7 @@ It needed `--accept-data-loss`, because a first copy "has committed seq_no 503" 
 
 **Cause.** Only the comparison of term starts ignored earlier attempts. The comparison with the end of the chosen log did not.
 
-**Fix.** Both use `isFromEarlierRestoreAttempt`. 15 of 15 runs recover. If the first attempt did take writes and an old controller disk restarts the restore, the command still refuses:
-a node saves the end of a restore before it accepts a write, so the saved states diverge.
+**Failed attempt.** `d4391a0` made both ignore them, and 15 of 15 runs recovered. It assumed that the saved states diverge if the first attempt took writes, which they prove only from cluster version 4 on.
+Before that, it turned [a correct refusal into a silent loss](bug-recovery-ignores-written-restore-attempt.md), so it was reverted.
 
-**Test.** `TestRecoveryIgnoresARestartedRestoreWithALongerLog`, seen to fail without the fix.
-
-**Limit.** By the code, the command still refuses if the later attempt is unfinished and has a shorter log in a later term, or if only nodes of `99148f8` hold it, which report no term starts.
-Outside the fault model, a divergence goes unnamed if several node disks go back to the moment between the load of the snapshot and the first no-op.
+**Test.** `tests/knownbugs/testdata/gaps/recovery-names-idle-restored-copy/repro.py` is expected to fail in about half of its runs.

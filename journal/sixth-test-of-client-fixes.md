@@ -17,7 +17,7 @@ Two further imports failed because the test's proxy did not support `HEAD`. In t
 
 ## Finds
 
-Both are fixed, and neither lost data. No other tester has checked these two fixes.
+Neither lost data. The first is fixed, and the fix of the second was reverted.
 
 - [An import added up separate outages](bug-import-adds-up-separate-outages.md).
 - [A false refusal of `recover-cluster`](bug-recovery-names-idle-restored-copy.md).

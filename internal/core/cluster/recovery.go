@@ -159,7 +159,7 @@ func (e *editor) recoverShard(shard *protocol.Shard, copies []reportedCopy, save
 			risks = append(risks, "the copy on node "+stored.node.Name+" is damaged, and its position is unknown")
 		} else if stored.GetPosition().Compare(highest) > 0 {
 			risks = append(risks, fmt.Sprintf("the copy on node %s is damaged, and ends at %s, after the highest intact copy at %s", stored.node.Name, stored.GetPosition(), highest))
-		} else if len(intact) > 0 && stored.CommittedSeqNo > highest.SeqNo && !shard.IsCopyKept(stored.CopyId) && !isFromEarlierRestoreAttempt(shard, stored, intact) {
+		} else if len(intact) > 0 && stored.CommittedSeqNo > highest.SeqNo && !shard.IsCopyKept(stored.CopyId) {
 			risks = append(risks, fmt.Sprintf("the copy on node %s has committed seq_no %d, which the copy on node %s lacks although it ends in a later term, at %s",
 				stored.node.Name, stored.CommittedSeqNo, intact[0].node.Name, highest))
 		} else if start := findConflictingTermStart(shard, stored, intact); start != nil {
@@ -182,7 +182,7 @@ func (e *editor) recoverShard(shard *protocol.Shard, copies []reportedCopy, save
 // Within one history there is none, because a primary starts its term after every committed entry. A restarted restore
 // discards committed entries, but no write. A copy from before an accepted data loss may differ, also once it is no longer kept.
 func findConflictingTermStart(shard *protocol.Shard, stored reportedCopy, intact []reportedCopy) *protocol.TermStart {
-	if stored.IsDamaged || shard.IsRestoring || shard.IsCopyKept(stored.CopyId) || stored.LastTerm < shard.HistoryId || isFromEarlierRestoreAttempt(shard, stored, intact) {
+	if stored.IsDamaged || shard.IsRestoring || shard.IsCopyKept(stored.CopyId) || stored.LastTerm < shard.HistoryId {
 		return nil
 	}
 	lastWriteSeqNo := stored.CommittedSeqNo
@@ -195,21 +195,14 @@ func findConflictingTermStart(shard *protocol.Shard, stored reportedCopy, intact
 	for _, other := range intact {
 		for _, start := range other.TermStarts {
 			if other.LastTerm == intact[0].LastTerm && start.Term > stored.LastTerm && start.SeqNo <= lastWriteSeqNo {
+				if shard.RestoredSeqNo != 0 && start.SeqNo == shard.RestoredSeqNo+1 {
+					return nil // stored is from an earlier attempt of the restore, which may have closed a partition.
+				}
 				return start
 			}
 		}
 	}
 	return nil
-}
-
-// isFromEarlierRestoreAttempt reports whether stored lacks the first term after the restored snapshot in the log of intact[0].
-// Such a copy may have committed the closing of a partition, but no write.
-func isFromEarlierRestoreAttempt(shard *protocol.Shard, stored reportedCopy, intact []reportedCopy) bool {
-	return shard.RestoredSeqNo != 0 && slices.ContainsFunc(intact, func(other reportedCopy) bool {
-		return other.LastTerm == intact[0].LastTerm && slices.ContainsFunc(other.TermStarts, func(start *protocol.TermStart) bool {
-			return start.Term > stored.LastTerm && start.SeqNo == shard.RestoredSeqNo+1
-		})
-	})
 }
 
 // assignCopies makes intact[0] the primary. Copies that end in its last term have a prefix of its log, and catch

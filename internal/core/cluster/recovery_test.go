@@ -448,25 +448,3 @@ func TestRecoveryIgnoresTheEntriesOfARestartedRestore(t *testing.T) {
 		}
 	}
 }
-
-// Copy 3 has committed the closing of a partition at seq_no 12, and the completed attempt has only its no-op.
-func TestRecoveryIgnoresARestartedRestoreWithALongerLog(t *testing.T) {
-	for _, c := range []struct {
-		restoredSeqNo, termStartSeqNo uint64
-		expectedRiskCount             int
-	}{{10, 11, 0}, {9, 11, 1}, {0, 1, 1}} {
-		base := newFixture(t, 2).state
-		reports := buildReports(base)
-		for _, id := range []protocol.NodeID{1, 2} {
-			stored := reports[id].Copies[0]
-			stored.LastTerm, stored.LastSeqNo, stored.CommittedSeqNo = 2, 11, 11
-			stored.TermStarts = []*protocol.TermStart{{Term: 2, SeqNo: c.termStartSeqNo}}
-		}
-		stale := reports[3].Copies[0]
-		stale.LastSeqNo, stale.CommittedSeqNo = 12, 12
-		base.GetShard(1).RestoredSeqNo = c.restoredSeqNo
-		if risks := cluster.RecoverState(base, reports, 0).Risks; len(risks) != c.expectedRiskCount {
-			t.Errorf("%+v: risks=%q", c, risks)
-		}
-	}
-}
