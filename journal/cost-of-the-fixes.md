@@ -47,4 +47,24 @@ The same command ran with the fixes up to `5f914ca`, and lost nothing. The media
 | `leader-crash` | 3.38, 2.77, 2.64 and 11.1, 8.0, 6.6 | 5.95, 5.02, 4.74 and 13.7, 9.9, 9.2 |
 | `resync-behind` | 3.30, 2.83, 2.70 and 10.4, 7.8, 6.5 | 5.92, 5.38, 4.58 and 12.4, 10.8, 9.3 |
 
-Not measured: saturated throughput, and gateways, whose log entries are 10 bytes longer.
+## With commit records
+
+[The second round of a write](bug-crash-after-commit-suppresses-alarm.md) doubles the median again, to 3.4 to 3.9 times that of `99148f8`. `e5c1eac` has every fix. Both commands ran as above, and no run lost a write or gave a wrong answer.
+
+| 20 nodes, `rack-crash` | `99148f8` | `e5c1eac` |
+|---|---|---|
+| p50 of the whole run, ms | 3.15, 3.36, 3.06 | 10.11, 11.20, 10.82 |
+| p99 of unaffected shards before the crash, ms | 10.5, 9.7, 9.4 | 19.3, 19.3, 18.6 |
+| Longest wait in the failover, ms | 80, 90, 74 | 88, 107, 89 |
+| Longest wait at the rack's return, ms | 182, 71, 87 | 169, 194, 224 |
+| Operations per server CPU-second | 1,448, 1,464, 1,429 | 1,429, 1,418, 1,404 |
+
+| 30 nodes: p50 and longest wait in the failover, ms | `99148f8` | `e5c1eac` |
+|---|---|---|
+| `rack-crash` | 2.50, 2.90, 2.64 and 58, 75, 59 | 9.41, 9.86, 9.60 and 97, 104, 69 |
+| `leader-crash` | 2.50, 2.69, 2.48 and 169, 182, 158 | 9.66, 9.98, 9.60 and 177, 194, 180 |
+| `resync-behind` | 2.59, 2.75, 2.72 and 204, 168, 166 | 10.43, 11.33, 10.05 and 202, 318, 250 |
+
+The 350,000 writes/s of the full-scale run have not been measured with these fixes.
+
+Not measured on an idle machine: saturated throughput, and gateways, whose log entries are 10 bytes longer.
