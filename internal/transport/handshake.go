@@ -14,7 +14,7 @@ import (
 // cluster.PreviousVersion.
 const (
 	MinWireVersion = 4
-	MaxWireVersion = 6
+	MaxWireVersion = 7
 )
 
 const (

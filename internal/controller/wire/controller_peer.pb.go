@@ -227,8 +227,10 @@ type Initialization struct {
 	ClusterVersion uint32 `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// For a founder, the first state of a recovered cluster, from EncodeState.
 	RecoveredState []byte `protobuf:"bytes,6,opt,name=recovered_state,json=recoveredState,proto3" json:"recovered_state,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Chosen at random by `init` and `recover-cluster`. Needs cluster version 5.
+	GroupId       uint64 `protobuf:"fixed64,110,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Initialization) Reset() {
@@ -303,6 +305,75 @@ func (x *Initialization) GetRecoveredState() []byte {
 	return nil
 }
 
+func (x *Initialization) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+// Floor identifies a committed Raft entry. A controller votes for no log below the highest Floor of its group.
+// Needs cluster version 5.
+type Floor struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupId       uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Floor) Reset() {
+	*x = Floor{}
+	mi := &file_controller_peer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Floor) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Floor) ProtoMessage() {}
+
+func (x *Floor) ProtoReflect() protoreflect.Message {
+	mi := &file_controller_peer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Floor.ProtoReflect.Descriptor instead.
+func (*Floor) Descriptor() ([]byte, []int) {
+	return file_controller_peer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Floor) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *Floor) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Floor) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // GenerationTable is stored in a controller's database.
 type GenerationTable struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -315,7 +386,7 @@ type GenerationTable struct {
 
 func (x *GenerationTable) Reset() {
 	*x = GenerationTable{}
-	mi := &file_controller_peer_proto_msgTypes[3]
+	mi := &file_controller_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +398,7 @@ func (x *GenerationTable) String() string {
 func (*GenerationTable) ProtoMessage() {}
 
 func (x *GenerationTable) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_peer_proto_msgTypes[3]
+	mi := &file_controller_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +411,7 @@ func (x *GenerationTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GenerationTable.ProtoReflect.Descriptor instead.
 func (*GenerationTable) Descriptor() ([]byte, []int) {
-	return file_controller_peer_proto_rawDescGZIP(), []int{3}
+	return file_controller_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *GenerationTable) GetGenerations() map[string]uint64 {
@@ -375,7 +446,7 @@ type PeerRequest struct {
 
 func (x *PeerRequest) Reset() {
 	*x = PeerRequest{}
-	mi := &file_controller_peer_proto_msgTypes[4]
+	mi := &file_controller_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -387,7 +458,7 @@ func (x *PeerRequest) String() string {
 func (*PeerRequest) ProtoMessage() {}
 
 func (x *PeerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_peer_proto_msgTypes[4]
+	mi := &file_controller_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -400,7 +471,7 @@ func (x *PeerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerRequest.ProtoReflect.Descriptor instead.
 func (*PeerRequest) Descriptor() ([]byte, []int) {
-	return file_controller_peer_proto_rawDescGZIP(), []int{4}
+	return file_controller_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PeerRequest) GetCall() PeerCall {
@@ -466,7 +537,7 @@ type PeerResponse struct {
 
 func (x *PeerResponse) Reset() {
 	*x = PeerResponse{}
-	mi := &file_controller_peer_proto_msgTypes[5]
+	mi := &file_controller_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +549,7 @@ func (x *PeerResponse) String() string {
 func (*PeerResponse) ProtoMessage() {}
 
 func (x *PeerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_peer_proto_msgTypes[5]
+	mi := &file_controller_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +562,7 @@ func (x *PeerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerResponse.ProtoReflect.Descriptor instead.
 func (*PeerResponse) Descriptor() ([]byte, []int) {
-	return file_controller_peer_proto_rawDescGZIP(), []int{5}
+	return file_controller_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PeerResponse) GetError() string {
@@ -542,7 +613,7 @@ type RecoveryReport struct {
 
 func (x *RecoveryReport) Reset() {
 	*x = RecoveryReport{}
-	mi := &file_controller_peer_proto_msgTypes[6]
+	mi := &file_controller_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +625,7 @@ func (x *RecoveryReport) String() string {
 func (*RecoveryReport) ProtoMessage() {}
 
 func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_peer_proto_msgTypes[6]
+	mi := &file_controller_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +638,7 @@ func (x *RecoveryReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReport.ProtoReflect.Descriptor instead.
 func (*RecoveryReport) Descriptor() ([]byte, []int) {
-	return file_controller_peer_proto_rawDescGZIP(), []int{6}
+	return file_controller_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecoveryReport) GetLastTerm() uint64 {
@@ -619,7 +690,7 @@ type ManagementRequest struct {
 
 func (x *ManagementRequest) Reset() {
 	*x = ManagementRequest{}
-	mi := &file_controller_peer_proto_msgTypes[7]
+	mi := &file_controller_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +702,7 @@ func (x *ManagementRequest) String() string {
 func (*ManagementRequest) ProtoMessage() {}
 
 func (x *ManagementRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_peer_proto_msgTypes[7]
+	mi := &file_controller_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +715,7 @@ func (x *ManagementRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagementRequest.ProtoReflect.Descriptor instead.
 func (*ManagementRequest) Descriptor() ([]byte, []int) {
-	return file_controller_peer_proto_rawDescGZIP(), []int{7}
+	return file_controller_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ManagementRequest) GetInitialization() *Initialization {
@@ -701,7 +772,7 @@ type ManagementResponse struct {
 
 func (x *ManagementResponse) Reset() {
 	*x = ManagementResponse{}
-	mi := &file_controller_peer_proto_msgTypes[8]
+	mi := &file_controller_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +784,7 @@ func (x *ManagementResponse) String() string {
 func (*ManagementResponse) ProtoMessage() {}
 
 func (x *ManagementResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_peer_proto_msgTypes[8]
+	mi := &file_controller_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +797,7 @@ func (x *ManagementResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ManagementResponse.ProtoReflect.Descriptor instead.
 func (*ManagementResponse) Descriptor() ([]byte, []int) {
-	return file_controller_peer_proto_rawDescGZIP(), []int{8}
+	return file_controller_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ManagementResponse) GetError() string {
@@ -773,7 +844,7 @@ type RecoveryPlan struct {
 
 func (x *RecoveryPlan) Reset() {
 	*x = RecoveryPlan{}
-	mi := &file_controller_peer_proto_msgTypes[9]
+	mi := &file_controller_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +856,7 @@ func (x *RecoveryPlan) String() string {
 func (*RecoveryPlan) ProtoMessage() {}
 
 func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_peer_proto_msgTypes[9]
+	mi := &file_controller_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +869,7 @@ func (x *RecoveryPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryPlan.ProtoReflect.Descriptor instead.
 func (*RecoveryPlan) Descriptor() ([]byte, []int) {
-	return file_controller_peer_proto_rawDescGZIP(), []int{9}
+	return file_controller_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RecoveryPlan) GetClusterId() string {
@@ -872,7 +943,7 @@ type ControllerStatus struct {
 
 func (x *ControllerStatus) Reset() {
 	*x = ControllerStatus{}
-	mi := &file_controller_peer_proto_msgTypes[10]
+	mi := &file_controller_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -884,7 +955,7 @@ func (x *ControllerStatus) String() string {
 func (*ControllerStatus) ProtoMessage() {}
 
 func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_controller_peer_proto_msgTypes[10]
+	mi := &file_controller_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -897,7 +968,7 @@ func (x *ControllerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControllerStatus.ProtoReflect.Descriptor instead.
 func (*ControllerStatus) Descriptor() ([]byte, []int) {
-	return file_controller_peer_proto_rawDescGZIP(), []int{10}
+	return file_controller_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ControllerStatus) GetMember() *Member {
@@ -1030,7 +1101,7 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12J\n" +
-	"\x0einitialization\x18\x03 \x01(\v2\".syncset.controller.InitializationR\x0einitialization\"\xf1\x01\n" +
+	"\x0einitialization\x18\x03 \x01(\v2\".syncset.controller.InitializationR\x0einitialization\"\x8c\x02\n" +
 	"\x0eInitialization\x12\x1b\n" +
 	"\ttarget_id\x18\x01 \x01(\tR\btargetId\x12\x1d\n" +
 	"\n" +
@@ -1039,7 +1110,12 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\n" +
 	"is_founder\x18\x04 \x01(\bR\tisFounder\x12'\n" +
 	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\x12'\n" +
-	"\x0frecovered_state\x18\x06 \x01(\fR\x0erecoveredState\"\xf0\x01\n" +
+	"\x0frecovered_state\x18\x06 \x01(\fR\x0erecoveredState\x12\x19\n" +
+	"\bgroup_id\x18n \x01(\x06R\agroupId\"L\n" +
+	"\x05Floor\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xf0\x01\n" +
 	"\x0fGenerationTable\x12V\n" +
 	"\vgenerations\x18\x01 \x03(\v24.syncset.controller.GenerationTable.GenerationsEntryR\vgenerations\x12E\n" +
 	"\x10uncertain_voters\x18\x02 \x03(\v2\x1a.syncset.controller.MemberR\x0funcertainVoters\x1a>\n" +
@@ -1143,48 +1219,49 @@ func file_controller_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_controller_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_controller_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_controller_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_controller_peer_proto_goTypes = []any{
 	(PeerCall)(0),                  // 0: syncset.controller.PeerCall
 	(*Member)(nil),                 // 1: syncset.controller.Member
 	(*Identity)(nil),               // 2: syncset.controller.Identity
 	(*Initialization)(nil),         // 3: syncset.controller.Initialization
-	(*GenerationTable)(nil),        // 4: syncset.controller.GenerationTable
-	(*PeerRequest)(nil),            // 5: syncset.controller.PeerRequest
-	(*PeerResponse)(nil),           // 6: syncset.controller.PeerResponse
-	(*RecoveryReport)(nil),         // 7: syncset.controller.RecoveryReport
-	(*ManagementRequest)(nil),      // 8: syncset.controller.ManagementRequest
-	(*ManagementResponse)(nil),     // 9: syncset.controller.ManagementResponse
-	(*RecoveryPlan)(nil),           // 10: syncset.controller.RecoveryPlan
-	(*ControllerStatus)(nil),       // 11: syncset.controller.ControllerStatus
-	nil,                            // 12: syncset.controller.GenerationTable.GenerationsEntry
-	nil,                            // 13: syncset.controller.PeerRequest.GenerationsEntry
-	nil,                            // 14: syncset.controller.PeerResponse.GenerationsEntry
-	nil,                            // 15: syncset.controller.ControllerStatus.NodeCountsEntry
-	(*protocol.AdminRequest)(nil),  // 16: syncset.AdminRequest
-	(*protocol.AdminResponse)(nil), // 17: syncset.AdminResponse
+	(*Floor)(nil),                  // 4: syncset.controller.Floor
+	(*GenerationTable)(nil),        // 5: syncset.controller.GenerationTable
+	(*PeerRequest)(nil),            // 6: syncset.controller.PeerRequest
+	(*PeerResponse)(nil),           // 7: syncset.controller.PeerResponse
+	(*RecoveryReport)(nil),         // 8: syncset.controller.RecoveryReport
+	(*ManagementRequest)(nil),      // 9: syncset.controller.ManagementRequest
+	(*ManagementResponse)(nil),     // 10: syncset.controller.ManagementResponse
+	(*RecoveryPlan)(nil),           // 11: syncset.controller.RecoveryPlan
+	(*ControllerStatus)(nil),       // 12: syncset.controller.ControllerStatus
+	nil,                            // 13: syncset.controller.GenerationTable.GenerationsEntry
+	nil,                            // 14: syncset.controller.PeerRequest.GenerationsEntry
+	nil,                            // 15: syncset.controller.PeerResponse.GenerationsEntry
+	nil,                            // 16: syncset.controller.ControllerStatus.NodeCountsEntry
+	(*protocol.AdminRequest)(nil),  // 17: syncset.AdminRequest
+	(*protocol.AdminResponse)(nil), // 18: syncset.AdminResponse
 }
 var file_controller_peer_proto_depIdxs = []int32{
 	3,  // 0: syncset.controller.Identity.initialization:type_name -> syncset.controller.Initialization
 	1,  // 1: syncset.controller.Initialization.voters:type_name -> syncset.controller.Member
-	12, // 2: syncset.controller.GenerationTable.generations:type_name -> syncset.controller.GenerationTable.GenerationsEntry
+	13, // 2: syncset.controller.GenerationTable.generations:type_name -> syncset.controller.GenerationTable.GenerationsEntry
 	1,  // 3: syncset.controller.GenerationTable.uncertain_voters:type_name -> syncset.controller.Member
 	0,  // 4: syncset.controller.PeerRequest.call:type_name -> syncset.controller.PeerCall
-	13, // 5: syncset.controller.PeerRequest.generations:type_name -> syncset.controller.PeerRequest.GenerationsEntry
-	7,  // 6: syncset.controller.PeerRequest.report:type_name -> syncset.controller.RecoveryReport
-	14, // 7: syncset.controller.PeerResponse.generations:type_name -> syncset.controller.PeerResponse.GenerationsEntry
-	7,  // 8: syncset.controller.PeerResponse.report:type_name -> syncset.controller.RecoveryReport
+	14, // 5: syncset.controller.PeerRequest.generations:type_name -> syncset.controller.PeerRequest.GenerationsEntry
+	8,  // 6: syncset.controller.PeerRequest.report:type_name -> syncset.controller.RecoveryReport
+	15, // 7: syncset.controller.PeerResponse.generations:type_name -> syncset.controller.PeerResponse.GenerationsEntry
+	8,  // 8: syncset.controller.PeerResponse.report:type_name -> syncset.controller.RecoveryReport
 	1,  // 9: syncset.controller.RecoveryReport.voters:type_name -> syncset.controller.Member
 	1,  // 10: syncset.controller.RecoveryReport.other_members:type_name -> syncset.controller.Member
 	3,  // 11: syncset.controller.ManagementRequest.initialization:type_name -> syncset.controller.Initialization
-	16, // 12: syncset.controller.ManagementRequest.admin_request:type_name -> syncset.AdminRequest
+	17, // 12: syncset.controller.ManagementRequest.admin_request:type_name -> syncset.AdminRequest
 	1,  // 13: syncset.controller.ManagementRequest.moved_members:type_name -> syncset.controller.Member
-	11, // 14: syncset.controller.ManagementResponse.status:type_name -> syncset.controller.ControllerStatus
-	17, // 15: syncset.controller.ManagementResponse.admin_response:type_name -> syncset.AdminResponse
-	10, // 16: syncset.controller.ManagementResponse.recovery_plan:type_name -> syncset.controller.RecoveryPlan
+	12, // 14: syncset.controller.ManagementResponse.status:type_name -> syncset.controller.ControllerStatus
+	18, // 15: syncset.controller.ManagementResponse.admin_response:type_name -> syncset.AdminResponse
+	11, // 16: syncset.controller.ManagementResponse.recovery_plan:type_name -> syncset.controller.RecoveryPlan
 	1,  // 17: syncset.controller.ControllerStatus.member:type_name -> syncset.controller.Member
 	1,  // 18: syncset.controller.ControllerStatus.voters:type_name -> syncset.controller.Member
-	15, // 19: syncset.controller.ControllerStatus.node_counts:type_name -> syncset.controller.ControllerStatus.NodeCountsEntry
+	16, // 19: syncset.controller.ControllerStatus.node_counts:type_name -> syncset.controller.ControllerStatus.NodeCountsEntry
 	20, // [20:20] is the sub-list for method output_type
 	20, // [20:20] is the sub-list for method input_type
 	20, // [20:20] is the sub-list for extension type_name
@@ -1203,7 +1280,7 @@ func file_controller_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_controller_peer_proto_rawDesc), len(file_controller_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

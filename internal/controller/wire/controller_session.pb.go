@@ -227,7 +227,9 @@ type NodeFrame struct {
 	NodeName string `protobuf:"bytes,85,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
 	// Sent alone, as the first frame of a connection. It has only the sender's id and mesh_session_id.
 	// From cluster version 4, a node repeats it on each connection without a session.
-	Process       *protocol.Node `protobuf:"bytes,95,opt,name=process,proto3" json:"process,omitempty"`
+	Process *protocol.Node `protobuf:"bytes,95,opt,name=process,proto3" json:"process,omitempty"`
+	// The highest LeaderFrame.floor that the node knows.
+	Floor         *Floor `protobuf:"bytes,110,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +348,13 @@ func (x *NodeFrame) GetProcess() *protocol.Node {
 	return nil
 }
 
+func (x *NodeFrame) GetFloor() *Floor {
+	if x != nil {
+		return x.Floor
+	}
+	return nil
+}
+
 // ReportResponse answers LeaderGreeting.collection_id.
 type ReportResponse struct {
 	state        protoimpl.MessageState   `protogen:"open.v1"`
@@ -434,6 +443,7 @@ type LeaderFrame struct {
 	// For a gateway, beside a welcome, a message, an admin reply or no part: the incarnations of the nodes that have had no
 	// session with this leader. Releases before cluster version 4 send none.
 	UnconfirmedIncarnations []uint64 `protobuf:"varint,80,rep,packed,name=unconfirmed_incarnations,json=unconfirmedIncarnations,proto3" json:"unconfirmed_incarnations,omitempty"`
+	Floor                   *Floor   `protobuf:"bytes,110,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields           protoimpl.UnknownFields
 	sizeCache               protoimpl.SizeCache
 }
@@ -534,6 +544,13 @@ func (x *LeaderFrame) GetVoterReport() *RecoveryReport {
 func (x *LeaderFrame) GetUnconfirmedIncarnations() []uint64 {
 	if x != nil {
 		return x.UnconfirmedIncarnations
+	}
+	return nil
+}
+
+func (x *LeaderFrame) GetFloor() *Floor {
+	if x != nil {
+		return x.Floor
 	}
 	return nil
 }
@@ -833,7 +850,7 @@ const file_controller_session_proto_rawDesc = "" +
 	"\x0enewest_version\x18\x06 \x01(\x04R\rnewestVersion\x12*\n" +
 	"\x11newest_command_id\x18\a \x01(\x06R\x0fnewestCommandId\x12#\n" +
 	"\rsaved_version\x18F \x01(\x04R\fsavedVersion\x12(\n" +
-	"\x10saved_command_id\x18G \x01(\x06R\x0esavedCommandId\"\xc1\x04\n" +
+	"\x10saved_command_id\x18G \x01(\x06R\x0esavedCommandId\"\xf2\x04\n" +
 	"\tNodeFrame\x12+\n" +
 	"\x06health\x18\x01 \x01(\v2\x13.syncset.NodeHealthR\x06health\x12.\n" +
 	"\amessage\x18\x02 \x01(\v2\x14.syncset.NodeMessageR\amessage\x12:\n" +
@@ -847,12 +864,13 @@ const file_controller_session_proto_rawDesc = "" +
 	"\x0freport_response\x18\x1e \x01(\v2\".syncset.controller.ReportResponseR\x0ereportResponse\x12E\n" +
 	"\fvoter_report\x18F \x01(\v2\".syncset.controller.RecoveryReportR\vvoterReport\x12\x1b\n" +
 	"\tnode_name\x18U \x01(\tR\bnodeName\x12'\n" +
-	"\aprocess\x18_ \x01(\v2\r.syncset.NodeR\aprocess\"\xa1\x01\n" +
+	"\aprocess\x18_ \x01(\v2\r.syncset.NodeR\aprocess\x12/\n" +
+	"\x05floor\x18n \x01(\v2\x19.syncset.controller.FloorR\x05floor\"\xa1\x01\n" +
 	"\x0eReportResponse\x12#\n" +
 	"\rcollection_id\x18\x01 \x01(\x06R\fcollectionId\x12/\n" +
 	"\x06report\x18\x02 \x01(\v2\x17.syncset.RecoveryReportR\x06report\x12#\n" +
 	"\rstate_version\x18\x03 \x01(\x04R\fstateVersion\x12\x14\n" +
-	"\x05state\x18\x04 \x01(\fR\x05state\"\xb0\x04\n" +
+	"\x05state\x18\x04 \x01(\fR\x05state\"\xe1\x04\n" +
 	"\vLeaderFrame\x125\n" +
 	"\awelcome\x18\x01 \x01(\v2\x1b.syncset.controller.WelcomeR\awelcome\x12?\n" +
 	"\vdelta_chunk\x18\x02 \x01(\v2\x1e.syncset.controller.DeltaChunkR\n" +
@@ -865,7 +883,8 @@ const file_controller_session_proto_rawDesc = "" +
 	"\x0eis_session_end\x18\a \x01(\bR\fisSessionEnd\x12\x17\n" +
 	"\atime_ms\x18< \x01(\x03R\x06timeMs\x12E\n" +
 	"\fvoter_report\x18F \x01(\v2\".syncset.controller.RecoveryReportR\vvoterReport\x129\n" +
-	"\x18unconfirmed_incarnations\x18P \x03(\x04R\x17unconfirmedIncarnations\"\xc9\x01\n" +
+	"\x18unconfirmed_incarnations\x18P \x03(\x04R\x17unconfirmedIncarnations\x12/\n" +
+	"\x05floor\x18n \x01(\v2\x19.syncset.controller.FloorR\x05floor\"\xc9\x01\n" +
 	"\aWelcome\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x120\n" +
@@ -917,10 +936,11 @@ var file_controller_session_proto_goTypes = []any{
 	(*protocol.NodeMessage)(nil),       // 11: syncset.NodeMessage
 	(*protocol.AdminRequest)(nil),      // 12: syncset.AdminRequest
 	(*RecoveryReport)(nil),             // 13: syncset.controller.RecoveryReport
-	(*protocol.RecoveryReport)(nil),    // 14: syncset.RecoveryReport
-	(*protocol.ControllerMessage)(nil), // 15: syncset.ControllerMessage
-	(*protocol.StateDelta)(nil),        // 16: syncset.StateDelta
-	(*protocol.AdminResponse)(nil),     // 17: syncset.AdminResponse
+	(*Floor)(nil),                      // 14: syncset.controller.Floor
+	(*protocol.RecoveryReport)(nil),    // 15: syncset.RecoveryReport
+	(*protocol.ControllerMessage)(nil), // 16: syncset.ControllerMessage
+	(*protocol.StateDelta)(nil),        // 17: syncset.StateDelta
+	(*protocol.AdminResponse)(nil),     // 18: syncset.AdminResponse
 }
 var file_controller_session_proto_depIdxs = []int32{
 	9,  // 0: syncset.controller.Hello.node:type_name -> syncset.Node
@@ -932,20 +952,22 @@ var file_controller_session_proto_depIdxs = []int32{
 	3,  // 6: syncset.controller.NodeFrame.report_response:type_name -> syncset.controller.ReportResponse
 	13, // 7: syncset.controller.NodeFrame.voter_report:type_name -> syncset.controller.RecoveryReport
 	9,  // 8: syncset.controller.NodeFrame.process:type_name -> syncset.Node
-	14, // 9: syncset.controller.ReportResponse.report:type_name -> syncset.RecoveryReport
-	5,  // 10: syncset.controller.LeaderFrame.welcome:type_name -> syncset.controller.Welcome
-	7,  // 11: syncset.controller.LeaderFrame.delta_chunk:type_name -> syncset.controller.DeltaChunk
-	15, // 12: syncset.controller.LeaderFrame.message:type_name -> syncset.ControllerMessage
-	8,  // 13: syncset.controller.LeaderFrame.admin_reply:type_name -> syncset.controller.AdminReply
-	0,  // 14: syncset.controller.LeaderFrame.greeting:type_name -> syncset.controller.LeaderGreeting
-	13, // 15: syncset.controller.LeaderFrame.voter_report:type_name -> syncset.controller.RecoveryReport
-	16, // 16: syncset.controller.CompactDelta.remainder:type_name -> syncset.StateDelta
-	17, // 17: syncset.controller.AdminReply.response:type_name -> syncset.AdminResponse
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	14, // 9: syncset.controller.NodeFrame.floor:type_name -> syncset.controller.Floor
+	15, // 10: syncset.controller.ReportResponse.report:type_name -> syncset.RecoveryReport
+	5,  // 11: syncset.controller.LeaderFrame.welcome:type_name -> syncset.controller.Welcome
+	7,  // 12: syncset.controller.LeaderFrame.delta_chunk:type_name -> syncset.controller.DeltaChunk
+	16, // 13: syncset.controller.LeaderFrame.message:type_name -> syncset.ControllerMessage
+	8,  // 14: syncset.controller.LeaderFrame.admin_reply:type_name -> syncset.controller.AdminReply
+	0,  // 15: syncset.controller.LeaderFrame.greeting:type_name -> syncset.controller.LeaderGreeting
+	13, // 16: syncset.controller.LeaderFrame.voter_report:type_name -> syncset.controller.RecoveryReport
+	14, // 17: syncset.controller.LeaderFrame.floor:type_name -> syncset.controller.Floor
+	17, // 18: syncset.controller.CompactDelta.remainder:type_name -> syncset.StateDelta
+	18, // 19: syncset.controller.AdminReply.response:type_name -> syncset.AdminResponse
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_controller_session_proto_init() }

@@ -17,13 +17,15 @@ const (
 	Version2 = 2
 	// Version3 has the features that CHANGELOG.md lists as needing finalize-upgrade in release 99148f8.
 	Version3 = 3
-	// Version4 has the fixes that CHANGELOG.md lists as needing finalize-upgrade.
+	// Version4 has the fixes that CHANGELOG.md lists as needing finalize-upgrade in release 537b0e6.
 	Version4 = 4
+	// Version5 has the features that CHANGELOG.md lists as needing finalize-upgrade in the current release.
+	Version5 = 5
 
 	// PreviousVersion is the lowest at which a cluster serves, and from which a rolling upgrade starts.
 	PreviousVersion = Version2
 	// LatestVersion is the highest that this build supports. No feature may depend on it, since it rises.
-	LatestVersion = Version4
+	LatestVersion = Version5
 )
 
 // Version1Advice tells an operator who has met a process, directory or cluster of version 1 how to upgrade it.

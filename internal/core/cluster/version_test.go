@@ -22,7 +22,7 @@ func TestFinalizationExcludesNodesOfThePreviousRelease(t *testing.T) {
 	f.expectRefused(preparation, "node2")
 	f.expectApplied(clustertest.BuildRegistration(2, 2, 2, 3))
 	f.expectApplied(preparation)
-	f.expectRefused(buildRollback(4), "does not support cluster version 4")
+	f.expectRefused(buildRollback(4), "does not support cluster version 5")
 	wasFinalized := f.state.HasVersion(cluster.Version3)
 	if f.expectApplied(clustertest.BuildFinalization()); wasFinalized || !f.state.HasVersion(cluster.Version3) {
 		t.Errorf("finalized=%t after the preparation and %t after the second step, expected false and true", wasFinalized, f.state.HasVersion(cluster.Version3))

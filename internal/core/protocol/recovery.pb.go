@@ -190,9 +190,11 @@ func (x *CopyReport) GetTermStarts() []*TermStart {
 
 // TermStart is the position of a term's no-op.
 type TermStart struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	SeqNo         uint64                 `protobuf:"varint,2,opt,name=seq_no,json=seqNo,proto3" json:"seq_no,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	SeqNo uint64                 `protobuf:"varint,2,opt,name=seq_no,json=seqNo,proto3" json:"seq_no,omitempty"`
+	// The 16 random bytes in the no-op. It is empty for a term that began before cluster version 5.
+	Id            []byte `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -239,6 +241,13 @@ func (x *TermStart) GetSeqNo() uint64 {
 		return x.SeqNo
 	}
 	return 0
+}
+
+func (x *TermStart) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
 }
 
 // TermOrigin identifies the cluster state under which a primary started its term. Two diverged histories can use
@@ -388,10 +397,11 @@ const file_recovery_proto_rawDesc = "" +
 	"\vterm_origin\x18\r \x01(\v2\x13.syncset.TermOriginR\n" +
 	"termOrigin\x123\n" +
 	"\vterm_starts\x18\x0e \x03(\v2\x12.syncset.TermStartR\n" +
-	"termStarts\"6\n" +
+	"termStarts\"F\n" +
 	"\tTermStart\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x15\n" +
-	"\x06seq_no\x18\x02 \x01(\x04R\x05seqNo\"\x90\x01\n" +
+	"\x06seq_no\x18\x02 \x01(\x04R\x05seqNo\x12\x0e\n" +
+	"\x02id\x18\x03 \x01(\fR\x02id\"\x90\x01\n" +
 	"\n" +
 	"TermOrigin\x12#\n" +
 	"\rstate_version\x18\x01 \x01(\x04R\fstateVersion\x12#\n" +
