@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,7 +16,7 @@ import (
 // operationAttemptTimeout exceeds the node's own timeout of a request to the control plane.
 const operationAttemptTimeout = 35 * time.Second
 
-// operation returns the line to print after its success.
+// operation returns the line to print after its success, if any.
 type operation func(ctx context.Context, operator admin.Operator, arguments []string) (string, error)
 
 // bindOperation gives command the connection flags, and makes it call run.
@@ -30,7 +32,7 @@ func bindOperation(command *cobra.Command, defaultTimeout time.Duration, run ope
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
 		result, err := run(ctx, admin.Operator{Client: clusterClient}, arguments)
-		if err == nil {
+		if err == nil && result != "" {
 			_, err = fmt.Fprintln(command.OutOrStdout(), result)
 		}
 		return err
@@ -90,17 +92,27 @@ func newRemoveControllerCommand() *cobra.Command {
 
 func newAcceptDataLossCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use: "accept-data-loss", Short: "Force a primary for an unavailable shard, losing the writes that its copy lacks", Args: cobra.NoArgs,
-		Long: "Make the copy on --node the primary of an unavailable shard. Acknowledged writes that this copy lacks\n" +
+		Use: "accept-data-loss", Short: "Force a primary for unavailable shards, losing the writes that its copy lacks", Args: cobra.NoArgs,
+		Long: "Make the copy on --node the primary of each shard in --shard. Acknowledged writes that this copy lacks\n" +
 			"are lost. The other copies are replaced, and stay on their disks for `syncset salvage` until `syncset discard-kept-copies`.",
 	}
 	index := command.Flags().String("index", "", "index name (required)")
-	shard := command.Flags().Uint32("shard", 0, "shard number (required)")
+	shards := command.Flags().UintSlice("shard", nil, "shard numbers, comma-separated (required)")
 	node := command.Flags().String("node", "", "name of a live node (required)")
 	allowsEmpty := command.Flags().Bool("allow-empty-primary", false, "start the shard with no documents if --node has no intact copy")
 	requireFlags(command, "index", "shard", "node")
 	return bindOperation(command, time.Minute, func(ctx context.Context, operator admin.Operator, _ []string) (string, error) {
-		return fmt.Sprintf("The primary of %s/%d is now on node %s.", *index, *shard, *node), operator.AcceptDataLoss(ctx, *index, *shard, *node, *allowsEmpty)
+		var refusals []error
+		for _, shard := range *shards {
+			if shard > math.MaxUint32 {
+				refusals = append(refusals, fmt.Errorf("shard %s/%d does not exist", *index, shard))
+			} else if err := operator.AcceptDataLoss(ctx, *index, uint32(shard), *node, *allowsEmpty); err != nil {
+				refusals = append(refusals, fmt.Errorf("shard %s/%d: %w", *index, shard, err))
+			} else {
+				_, _ = fmt.Fprintf(command.OutOrStdout(), "The primary of %s/%d is now on node %s.\n", *index, shard, *node)
+			}
+		}
+		return "", errors.Join(refusals...)
 	})
 }
 

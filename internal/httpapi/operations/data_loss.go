@@ -39,25 +39,29 @@ func (h *handlers) buildDataLossRequest(call *rest.Call, state *cluster.State) (
 	nodeID, err := findNodeID(state, call.GetParameter("node"))
 	// The control plane refuses an available shard and a node that is down.
 	if shard := state.GetShard(shardID).ResolveHandoff(); err == nil && !state.IsPrimaryAvailable(shard) && state.IsNodeAlive(nodeID) {
-		err = h.checkPromotedCopy(call, state, shard, nodeID)
+		reports := catalog.QueryNodes(state.ListLiveNodeIDs(), h.catalog.GetNodeReport)
+		if reports[nodeID] == nil { // A busy node gets the whole timeout of the request.
+			ctx, cancel := context.WithDeadline(context.Background(), call.GetDeadline())
+			defer cancel()
+			reports[nodeID], _ = h.catalog.GetNodeReport(ctx, nodeID)
+		}
+		err = checkPromotedCopy(state, shard, reports, nodeID, call.GetBool("allow_empty_primary", false))
 	}
 	acceptance := &protocol.DataLossAcceptance{ShardId: shardID, NodeId: nodeID}
 	return &protocol.AdminRequest{Operation: &protocol.AdminRequest_AcceptDataLoss{AcceptDataLoss: acceptance}}, err
 }
 
-// checkPromotedCopy asks the node, because the state cannot tell whether a rebuild has received anything, and
-// learns of a copy's damage only after the node's registration.
-func (h *handlers) checkPromotedCopy(call *rest.Call, state *cluster.State, shard *protocol.Shard, nodeID protocol.NodeID) error {
-	ctx, cancel := context.WithDeadline(context.Background(), call.GetDeadline())
-	defer cancel()
-	name := state.Nodes[nodeID].Name
-	report, err := h.catalog.GetNodeReport(ctx, nodeID)
-	if err != nil {
-		return rest.NewArgumentError("node [%s] did not say whether it has a copy of the shard: %v", name, err)
+// checkPromotedCopy returns the reason why accept-data-loss refuses nodeID, or nil. The status advises only what passes it.
+// It needs reports, because the state cannot tell whether a rebuild has received anything, and learns of a copy's
+// damage only after the node's registration.
+func checkPromotedCopy(state *cluster.State, shard *protocol.Shard, reports map[protocol.NodeID]*service.NodeReport, nodeID protocol.NodeID, allowsEmpty bool) error {
+	name, report := state.Nodes[nodeID].Name, reports[nodeID]
+	if report == nil {
+		return rest.NewArgumentError("node [%s] did not say whether it has a copy of the shard; repeat the command", name)
 	}
 	promoted := shard.FindIntactCopy(nodeID)
 	hasEntries := slices.ContainsFunc(report.Copies, func(c service.CopyReport) bool { return c.Copy == promoted.GetId() && !c.IsDamaged && c.LastSeqNo > 0 })
-	if call.GetBool("allow_empty_primary", false) {
+	if allowsEmpty {
 		if slices.ContainsFunc(report.Copies, func(c service.CopyReport) bool { return c.Copy == promoted.GetId() && c.IsDamaged }) {
 			return rest.NewArgumentError("the copy on node [%s] is damaged, and the control plane has not recorded that yet; repeat the command", name)
 		}
@@ -66,18 +70,17 @@ func (h *handlers) checkPromotedCopy(call *rest.Call, state *cluster.State, shar
 		if !hasEntries && slices.ContainsFunc(shard.InSync, (*protocol.Copy).GetIsDamaged) {
 			shard = &protocol.Shard{InSync: shard.InSync}
 		}
-		return h.checkForLaterCopy(state, shard, nodeID)
+		return checkForLaterCopy(state, shard, reports, nodeID)
 	}
 	if hasEntries {
-		return h.checkForLaterCopy(state, shard, nodeID)
+		return checkForLaterCopy(state, shard, reports, nodeID)
 	}
 	return rest.NewArgumentError("node [%s] has no intact copy of the shard, which would start with no documents; that needs --allow-empty-primary "+
 		"(allow_empty_primary=true). The old copies stay on their disks for `syncset salvage --shard-id %d`", name, shard.GetId())
 }
 
 // checkForLaterCopy refuses to promote the copy on nodeID while another live copy would lose fewer writes.
-func (h *handlers) checkForLaterCopy(state *cluster.State, shard *protocol.Shard, nodeID protocol.NodeID) error {
-	reports := catalog.QueryNodes(state.ListLiveNodeIDs(), h.catalog.GetNodeReport)
+func checkForLaterCopy(state *cluster.State, shard *protocol.Shard, reports map[protocol.NodeID]*service.NodeReport, nodeID protocol.NodeID) error {
 	copies := rankLiveCopies(state, shard, reports)
 	if index := slices.IndexFunc(copies, func(c liveCopy) bool { return reports[c.nodeID] == nil }); index >= 0 {
 		return rest.NewArgumentError("node [%s] did not report the position of its copy; repeat the command, or stop that node first", state.Nodes[copies[index].nodeID].Name)

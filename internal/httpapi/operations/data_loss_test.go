@@ -1,6 +1,8 @@
 package operations
 
 import (
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -50,9 +52,36 @@ func TestStatusAdvisesRepeatingAnAcceptanceAfterARestart(t *testing.T) {
 				{Id: 3, NodeId: 1, VerifiedIncarnation: 4}, {Id: 4, NodeId: 2, VerifiedIncarnation: uint64(verifiedIncarnation)},
 			}}},
 		})
-		problems := (&Status{}).findUnavailableShards(&cluster.Observation{State: state, HasLeader: true}, nil)
+		problems := (&Status{}).findUnavailableShards(&cluster.Observation{State: state, HasLeader: true},
+			map[protocol.NodeID]*service.NodeReport{1: {Copies: []service.CopyReport{{Shard: 1, Copy: 3, LastTerm: 2, LastSeqNo: 9}}}})
 		if len(problems) != 1 || !strings.HasPrefix(problems[0].Remedy, expected) {
 			t.Errorf("verifiedIncarnation=%d: problems=%v, expected the remedy %q", verifiedIncarnation, problems, expected)
+		}
+	}
+}
+
+// The primaries of all three shards are on n1, which is down. n2 has stale copies of the first two, and n3 has a member of the first.
+func TestStatusAdvisesOnlyAcceptedCommandsAndCoversEveryShard(t *testing.T) {
+	primary := func(id protocol.CopyID) *protocol.Copy { return &protocol.Copy{Id: id, NodeId: 1} }
+	const (
+		prefix       = "`syncset accept-data-loss --index scans --shard "
+		emptyCommand = prefix + "2 --node n2 --allow-empty-primary`"
+	)
+	for isSilentNodeAlive, expectedCommands := range map[bool][]string{true: {prefix + "1 --node n2`", emptyCommand}, false: {prefix + "0,1 --node n2`", emptyCommand}} {
+		state := cluster.BuildState(&protocol.StateDelta{
+			Version: 1, LastShardId: 3,
+			Nodes:   []*protocol.Node{{Id: 1, Name: "n1"}, {Id: 2, Name: "n2", IsAlive: true}, {Id: 3, Name: "n3", IsAlive: isSilentNodeAlive}},
+			Indices: []*protocol.Index{{Name: "scans", FirstShardId: 1, Settings: &protocol.IndexSettings{ShardCount: 3}}},
+			Shards: []*protocol.Shard{
+				{Id: 1, PrimaryCopyId: 1, PrimaryTerm: 1, InSync: []*protocol.Copy{primary(1), {Id: 2, NodeId: 3}}, Recovering: []*protocol.Copy{{Id: 3, NodeId: 2}}},
+				{Id: 2, PrimaryCopyId: 4, PrimaryTerm: 1, InSync: []*protocol.Copy{primary(4)}, Recovering: []*protocol.Copy{{Id: 5, NodeId: 2}}},
+				{Id: 3, PrimaryCopyId: 6, PrimaryTerm: 1, InSync: []*protocol.Copy{primary(6)}},
+			},
+		})
+		reports := map[protocol.NodeID]*service.NodeReport{2: {Copies: []service.CopyReport{{Copy: 3, LastTerm: 1, LastSeqNo: 9}, {Copy: 5, LastTerm: 1, LastSeqNo: 9}}}}
+		remedy := (&Status{}).findUnavailableShards(&cluster.Observation{State: state, HasLeader: true}, reports)[0].Remedy
+		if commands := regexp.MustCompile("`.*?`").FindAllString(remedy, -1); !slices.Equal(commands, expectedCommands) {
+			t.Errorf("isSilentNodeAlive=%t: the commands are %q, expected %q", isSilentNodeAlive, commands, expectedCommands)
 		}
 	}
 }

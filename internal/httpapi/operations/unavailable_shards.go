@@ -11,26 +11,30 @@ import (
 	"syncset/internal/service"
 )
 
-// maxNamedShardCount keeps the problem on the first screen. The waits name the other shards.
-const maxNamedShardCount = 3
+const (
+	// maxNamedShardCount keeps the problem on the first screen. The waits name the other shards.
+	maxNamedShardCount = 3
+	// maxAdvisedCommandCount bounds the accept-data-loss commands of one remedy. Each covers any number of shards.
+	maxAdvisedCommandCount = 8
+)
 
 // findUnavailableShards names the first shards without a primary and the nodes that they wait for, and fills in the
-// command that gives up the first one's missing copies.
+// commands that give up their missing copies.
 func (s *Status) findUnavailableShards(view *cluster.Observation, reports map[protocol.NodeID]*service.NodeReport) (problems []Problem) {
 	var shardNames []string
-	var lastResort string
-	downNames := map[string]bool{}
+	advice, downNames := dataLossAdvice{}, map[string]bool{}
 	for shard := range view.IterateShards {
 		if view.GetShardHealth(shard) != cluster.HealthRed || shard.IsRestoring {
 			continue
 		}
 		index := view.FindIndexByShard(shard.Id)
 		number := fmt.Sprint(shard.Id - index.FirstShardId)
-		if view.HasLeader && view.NeedsRepeatedAcceptance(shard) && len(problems) < maxNamedShardCount {
-			name := view.Nodes[shard.GetPrimary().NodeId].Name
+		target, isAccepted := chooseDataLossTarget(view, reports, shard, index.Name)
+		if isAccepted && view.NeedsRepeatedAcceptance(shard) && len(problems) < maxNamedShardCount {
 			problems = append(problems, Problem{
-				fmt.Sprintf("Shard %s/%s has no primary, because %s restarted after accept-data-loss, before another copy caught up.", index.Name, number, name),
-				"Repeat " + formatCommand("accept-data-loss", "--index", index.Name, "--shard", number, "--node", name) + ".",
+				fmt.Sprintf("Shard %s/%s has no primary, because %s restarted after accept-data-loss, before another copy caught up.",
+					index.Name, number, view.Nodes[shard.GetPrimary().NodeId].Name),
+				"Repeat " + target.formatCommand([]string{number}) + ".",
 			})
 			continue
 		}
@@ -40,8 +44,8 @@ func (s *Status) findUnavailableShards(view *cluster.Observation, reports map[pr
 				downNames[node.Name] = true
 			}
 		}
-		if lastResort == "" && shard.PrimaryCopyId != 0 && view.HasLeader {
-			lastResort = describeLastResort(view, reports, shard, index.Name, number)
+		if isAccepted {
+			advice[target] = append(advice[target], number)
 		}
 	}
 	if shardNames == nil {
@@ -52,22 +56,67 @@ func (s *Status) findUnavailableShards(view *cluster.Observation, reports map[pr
 		remedy = "Start " + joinFirstNames(slices.Sorted(maps.Keys(downNames)), 3*maxNamedShardCount) + "."
 	}
 	description := fmt.Sprintf("%d of %d shards have no primary, and serve neither reads nor writes: %s.", len(shardNames), s.Shards.Total, joinFirstNames(shardNames, maxNamedShardCount))
-	return append(problems, Problem{description, remedy + lastResort})
+	remedy += advice.formatCommands(false, " Only if the disks with the other copies are lost: ") +
+		advice.formatCommands(true, " Only if all disks with their data are lost, restore a snapshot, or start the shards empty: ")
+	return append(problems, Problem{description, remedy})
 }
 
-// describeLastResort prefers the live node that has the most recent copy of shard. It returns "" if no node is alive.
-func describeLastResort(view *cluster.Observation, reports map[protocol.NodeID]*service.NodeReport, shard *protocol.Shard, indexName, number string) string {
-	arguments := []string{"accept-data-loss", "--index", indexName, "--shard", number, "--node"}
-	if copies := rankLiveCopies(view.State, shard, reports); len(copies) > 0 {
-		return " Only if the disks with the other copies are lost: " + formatCommand(append(arguments, view.Nodes[copies[0].nodeID].Name)...) + "."
+// dataLossTarget holds the arguments of accept-data-loss, except for the shard numbers.
+type dataLossTarget struct {
+	indexName, nodeName string
+	allowsEmpty         bool
+}
+
+func (t dataLossTarget) formatCommand(shardNumbers []string) string {
+	arguments := []string{"accept-data-loss", "--index", t.indexName, "--shard", strings.Join(shardNumbers, ","), "--node", t.nodeName}
+	if t.allowsEmpty {
+		arguments = append(arguments, "--allow-empty-primary")
 	}
-	for _, id := range slices.Sorted(maps.Keys(view.Nodes)) {
-		if node := view.Nodes[id]; node.IsAlive && !node.IsDraining {
-			return " Only if all disks with its data are lost, restore a snapshot, or start the shard empty: " +
-				formatCommand(append(arguments, node.Name, "--allow-empty-primary")...) + "."
+	return formatCommand(arguments...)
+}
+
+// chooseDataLossTarget prefers the live node that has the most recent copy of shard. isAccepted is false if
+// accept-data-loss would refuse every node, as while one with a copy is silent but not yet declared down.
+func chooseDataLossTarget(view *cluster.Observation, reports map[protocol.NodeID]*service.NodeReport, shard *protocol.Shard, indexName string) (target dataLossTarget, isAccepted bool) {
+	shard = shard.ResolveHandoff()
+	if !view.HasLeader || shard.PrimaryCopyId == 0 || view.IsPrimaryAvailable(shard) {
+		return target, false
+	}
+	var candidates []protocol.NodeID
+	if copies := rankLiveCopies(view.State, shard, reports); len(copies) > 0 {
+		candidates = append(candidates, copies[0].nodeID)
+	} else {
+		candidates = slices.DeleteFunc(slices.Sorted(maps.Keys(reports)), func(id protocol.NodeID) bool { return !view.IsNodeAlive(id) || view.Nodes[id].IsDraining })
+	}
+	for _, id := range candidates {
+		for _, allowsEmpty := range []bool{false, true} {
+			if checkPromotedCopy(view.State, shard, reports, id, allowsEmpty) == nil {
+				return dataLossTarget{indexName, view.Nodes[id].Name, allowsEmpty}, true
+			}
 		}
 	}
-	return ""
+	return target, false
+}
+
+// dataLossAdvice holds the shard numbers of each command.
+type dataLossAdvice map[dataLossTarget][]string
+
+// formatCommands returns a sentence that starts with prefix, or "" if no command matches allowsEmpty.
+func (a dataLossAdvice) formatCommands(allowsEmpty bool, prefix string) string {
+	var commands []string
+	for target, shardNumbers := range a {
+		if target.allowsEmpty == allowsEmpty {
+			commands = append(commands, target.formatCommand(shardNumbers))
+		}
+	}
+	if commands == nil {
+		return ""
+	}
+	slices.Sort(commands)
+	if len(commands) > maxAdvisedCommandCount {
+		return fmt.Sprintf("%s%s. The status then gives the %d remaining commands.", prefix, strings.Join(commands[:maxAdvisedCommandCount], ", "), len(commands)-maxAdvisedCommandCount)
+	}
+	return prefix + strings.Join(commands, ", ") + "."
 }
 
 func joinFirstNames(names []string, maxCount int) string {
