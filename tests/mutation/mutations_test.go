@@ -65,7 +65,7 @@ var mutations = []mutation{
 	{name: "end a feed page inside an atomic group", scenario: "feed_returns_only_committed_groups", patches: []patch{
 		{"feed/page.go", "if !entry.ContinuesGroup {", "if true {"},
 	}},
-	{name: "serve the feed before the no-op commits", scenario: "feed_waits_for_noop", patches: []patch{
+	{name: "serve the feed before the no-op commits", scenario: "feed_waits_for_noop_between_rounds", patches: []patch{
 		{readSource, "return !p.isNoopCommitted()", "return false"},
 	}},
 	{name: "continue after a window at the current position", scenario: "feed_window_and_purge", patches: []patch{
@@ -74,7 +74,7 @@ var mutations = []mutation{
 	{name: "accept a cursor that a purge has overtaken", scenario: "feed_window_and_purge", patches: []patch{
 		{"feed/page.go", "return summary.RemovedSeqNo >", "return false && summary.RemovedSeqNo >"},
 	}},
-	{name: "keep cursors valid after accepting data loss", scenario: "feed_after_data_loss_unfinalized", patches: []patch{
+	{name: "keep cursors valid after accepting data loss", scenario: "feed_after_data_loss_without_term", patches: []patch{
 		{promotionSource, "shard.HistoryId = shard.PrimaryTerm", ""},
 	}},
 	{name: "promote without a seal", patches: []patch{
@@ -156,9 +156,6 @@ var mutations = []mutation{
 	}},
 	{name: "report a conflict before the commit record of its cause", patches: []patch{
 		{readSource, "p.isReleasable(&waiting.batch)", "waiting.batch.commitSeqNo <= p.applied.SeqNo"},
-	}},
-	{name: "report a conflict with a write from before the finalization without its commit record", scenario: "commit_record_after_finalization", patches: []patch{
-		{commitRecordSource, "commitSeqNo <= p.secondRoundCheckpoint", "commitSeqNo <= p.recordedCheckpoint"},
 	}},
 	{name: "add a copy without a commit record", patches: []patch{
 		{membershipSource, "if f.lacksAcknowledgedRecord() {", "if false {"},
@@ -259,7 +256,7 @@ var mutations = []mutation{
 	}},
 	{name: "give two gateway processes one incarnation", scenario: "gateway_restart_with_late_attempt", patches: []patch{
 		{"cluster/nodes.go", "e.lastIncarnation++\n\t\treturn &protocol.ChangeResult{Incarnation: e.lastIncarnation}", "return &protocol.ChangeResult{Incarnation: 1000}"},
-		// As before cluster version 4, where no gateway id in the entries separates the two processes' requests.
-		{"replication/history.go", "versionEntryGateway = cluster.Version4", "versionEntryGateway = cluster.LatestVersion + 1"},
+		// The gateway id in the entries would also separate the two processes' requests.
+		{evaluationSource, "entry.Gateway = batch.caller.node", ""},
 	}},
 }

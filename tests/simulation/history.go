@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/document"
 	"syncset/internal/core/protocol"
 )
@@ -22,7 +21,7 @@ type shardHistory struct {
 	versions      [keyCount][]protocol.Document
 	writeTimes    [keyCount]time.Duration
 	purgedThrough uint64
-	// acknowledgedSeqNo is the highest in a write's result, from cluster version 4 on, and acknowledgedTerm
+	// acknowledgedSeqNo is the highest in a write's result, and acknowledgedTerm
 	// the highest term that has released such a result.
 	acknowledgedSeqNo, acknowledgedTerm uint64
 	// unverifiedPromotionTerm is the last term whose primary was not a verified member, and unverifiedPromotionSeqNo the last
@@ -51,9 +50,6 @@ type writeRecord struct {
 	attemptTerm uint64
 	// isRetried is set once an attempt in doubt has included the write.
 	isRetried bool
-	// precedesVersion4 is set if a node had not applied that cluster version when the write started. Its entries then
-	// do not carry the results of writes without an entry.
-	precedesVersion4 bool
 }
 
 func (h *shardHistory) recordUnverifiedPromotion(term uint64) {
@@ -95,10 +91,8 @@ func (c *checker) recordStart(started *operation) {
 	started.startSeqNo = c.getStartSeqNo(started.request.Shard)
 	writes := started.request.Writes
 	started.writes = make([]writeRecord, len(writes))
-	precedesVersion4 := c.world.options.startsUnfinalized &&
-		slices.ContainsFunc(c.world.nodes, func(n *node) bool { return !n.disk.appliedState.HasVersion(cluster.Version4) })
 	for i := range writes {
-		started.writes[i].write, started.writes[i].precedesVersion4 = &writes[i], precedesVersion4
+		started.writes[i].write = &writes[i]
 		if writes[0].ContinuesGroup() {
 			started.writes[i].group = started.writes
 		}
@@ -181,7 +175,7 @@ func (c *checker) checkResults(completed *operation) {
 			}
 			previousSeqNo = seqNo
 		}
-		if seqNo := request.WriteResults[i].SeqNo; seqNo != 0 && !record.precedesVersion4 && !history.hadNoReplica &&
+		if seqNo := request.WriteResults[i].SeqNo; seqNo != 0 && !history.hadNoReplica &&
 			(seqNo > history.acknowledgedSeqNo || record.attemptTerm > history.acknowledgedTerm) {
 			history.acknowledgedSeqNo, history.acknowledgedTerm = max(history.acknowledgedSeqNo, seqNo), max(history.acknowledgedTerm, record.attemptTerm)
 			c.checkVerifiedMembers(c.state.GetShard(request.Shard))
@@ -229,8 +223,7 @@ func (h *shardHistory) checkResultOrder(completed *operation) {
 func (h *shardHistory) hasResultSince(record *writeRecord, result *protocol.WriteResult, seqNo uint64) bool {
 	return h.hasStateSince(record.write.Key, seqNo, func(state *protocol.Document) bool {
 		expected, _, writes := document.Evaluate(record.write, state, nil)
-		omitsVersion := record.isRetried && record.precedesVersion4 && result.Outcome == protocol.OutcomeConflict && result.SeqNo == 0 && result.Version == 0
-		return !writes && expected.Outcome == result.Outcome && (omitsVersion || expected.Position == result.Position && expected.Version == result.Version)
+		return !writes && expected.Outcome == result.Outcome && expected.Position == result.Position && expected.Version == result.Version
 	})
 }
 
@@ -249,7 +242,7 @@ func (h *shardHistory) checkWriteResult(completed *operation, record *writeRecor
 	case record.committed.SeqNo != 0:
 		reportViolation("P8", "operation %d is answered %s, but applied at %s", completed.number, outcomeName, record.committed)
 	case isRefusal(result.Outcome):
-		if !record.precedesVersion4 && slices.ContainsFunc(record.group, func(other writeRecord) bool { return other.committed.SeqNo != 0 }) {
+		if slices.ContainsFunc(record.group, func(other writeRecord) bool { return other.committed.SeqNo != 0 }) {
 			reportViolation("P8", "operation %d has a write answered %s, although its atomic group is applied", completed.number, outcomeName)
 		}
 	case !h.hasResultSince(record, result, completed.startSeqNo):

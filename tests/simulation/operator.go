@@ -113,7 +113,7 @@ func (w *world) listOperatorRequests() (requests []*protocol.AdminRequest) {
 // isStranded reports whether lost disks and damaged copies leave no member that the protocol may
 // promote: no verified one, and fewer than two others. A restoring shard must not need the operator.
 func (w *world) isStranded(shard *protocol.Shard) bool {
-	if shard.IsRestoring && w.checker.state.HasVersion(cluster.VersionRestoreRestart) {
+	if shard.IsRestoring {
 		return false
 	}
 	var (

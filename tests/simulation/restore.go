@@ -14,8 +14,7 @@ const (
 	restorePollInterval = 30 * time.Millisecond
 	// snapshotClock is the retention clock of the cluster that took the snapshot.
 	snapshotClock = time.Hour
-	// A restored document has pausedWriteTime, which allows no expiry, until its restore ends. Before cluster version 3
-	// it ages meanwhile, so it has unknownWriteTime, which allows any.
+	// A restored document has pausedWriteTime, which allows no expiry, until its restore ends. unknownWriteTime allows any.
 	pausedWriteTime, unknownWriteTime = 1000 * time.Hour, -1000 * time.Hour
 )
 

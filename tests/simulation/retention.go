@@ -43,10 +43,10 @@ func (c *checker) recordRetention(previous *cluster.State, requestTime time.Dura
 		}
 		last.endTime, last.pauseEnd, keepsAges = c.world.now, requestTime, last.pauseStart != 0
 	}
-	if old.GetUuid() == next.indexUUID && old.GetRetention() > 0 && next.retention == 0 && previous.HasVersion(cluster.VersionKeptAges) {
+	if old.GetUuid() == next.indexUUID && old.GetRetention() > 0 && next.retention == 0 {
 		next.pauseStart = c.world.now
 	}
-	if old.GetUuid() == next.indexUUID && old.GetRetention() == 0 && next.retention > 0 && !keepsAges && previous.HasVersion(cluster.VersionAgePause) {
+	if old.GetUuid() == next.indexUUID && old.GetRetention() == 0 && next.retention > 0 && !keepsAges {
 		next.resetTime = requestTime
 	}
 	c.retentionPeriods = append(c.retentionPeriods, next)

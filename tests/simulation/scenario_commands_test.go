@@ -217,6 +217,9 @@ func (s *scenario) requireService() {
 
 // readChanges continues the shard's consumer. It prints only a result that arrives during the command.
 func (s *scenario) readChanges() {
+	if s.data.HasArg("without-term") {
+		s.getConsumer(scenarioShardID).cursor.Term = 0
+	}
 	read := s.startFeedRead(s.getConsumer(scenarioShardID), s.nodes[s.getMachines("via")[0].index].running, s.getInteger("size", 100), 0)
 	switch s.runFor(s.getDuration("for", settleTime)); {
 	case read.result == nil:

@@ -45,7 +45,7 @@ func (w *world) forgeLatencyReports(target *node) {
 					}
 					report.Peers = append(report.Peers, &protocol.PeerLatency{NodeId: peer.disk.nodeID, LatencyUs: uint32(latency.Microseconds())})
 				}
-				if p := observer.running; p != nil && p.state.HasVersion(cluster.VersionSlowNodes) {
+				if p := observer.running; p != nil {
 					p.SendToController(&protocol.NodeMessage{LatencyReport: report})
 				}
 			}
@@ -53,13 +53,10 @@ func (w *world) forgeLatencyReports(target *node) {
 	}
 }
 
-// checkSlowNodes verifies that no verdict precedes its cluster version, and counts the verdicts' effects.
+// checkSlowNodes counts the verdicts and their effects.
 func (c *checker) checkSlowNodes(previous *cluster.State, entry *consensusEntry) {
 	w := c.world
 	for _, record := range entry.delta.GetNodes() {
-		if record.Slowness != nil && !c.state.HasVersion(cluster.VersionSlowNodes) {
-			reportViolation("control plane", "node %s is slow at cluster version %d", record.Name, c.state.ClusterVersion)
-		}
 		if record.Slowness != nil && previous.Nodes[record.Id].GetSlowness() == nil {
 			w.countEvent("node slow")
 		}

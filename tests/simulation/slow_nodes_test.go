@@ -323,17 +323,3 @@ func TestVerdictOutlastsTheLeader(t *testing.T) {
 		s.requireSlowNodes("a")
 	})
 }
-
-func TestNoNodeIsSlowBeforeTheUpgradeIsFinalized(t *testing.T) {
-	runSlowNodeTest(t, func(o *options) { o.startsUnfinalized = true }, func(s *slowNodeTest) {
-		s.intercept = func(m *message) bool {
-			if body, _ := m.body.(*protocol.NodeMessage); body.GetLatencyReport() != nil {
-				t.Errorf("%s sent a latency report at cluster version %d", m.from.name, s.checker.state.ClusterVersion)
-			}
-			return false
-		}
-		delayNode(s.nodes[0], slowTestDelay)
-		s.measureLongestWait(3 * time.Second)
-		s.requireSlowNodes()
-	})
-}

@@ -96,7 +96,7 @@ func (w *world) startCluster() {
 	}
 	w.runUntil(time.Second, w.findLeaderProblem)
 	w.findLeader().submitChange(&protocol.Change{Operation: &protocol.Change_CreateCluster{CreateCluster: "simulation"}})
-	w.findLeader().submitChange(clustertest.BuildVersionChange(cluster.PreviousVersion))
+	w.findLeader().submitChange(clustertest.BuildVersionChange(cluster.Version4))
 	if w.operator.finalizesUpgrade {
 		w.findLeader().submitChange(clustertest.BuildFinalization())
 	}

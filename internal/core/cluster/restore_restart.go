@@ -2,9 +2,6 @@ package cluster
 
 import "syncset/internal/core/protocol"
 
-// VersionRestoreRestart is the cluster version that has Placement.restarts_restore.
-const VersionRestoreRestart = Version3
-
 // restartRestore unlists all copies of a restoring shard, so that it is placed again. That loses nothing: a shard has
 // served no request while is_restoring is set, and the new copies load the same snapshot.
 func (e *editor) restartRestore(shard *protocol.Shard) *protocol.ChangeResult {

@@ -9,9 +9,6 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// VersionSlowNodes introduced latency reports and Node.Slowness.
-const VersionSlowNodes = Version3
-
 func (e *editor) setSlowness(request *protocol.SlownessChange) *protocol.ChangeResult {
 	node := e.Nodes[request.GetNodeId()]
 	if node == nil || node.Incarnation != request.Incarnation {

@@ -139,7 +139,7 @@ func (p *Plane) handleFrame(frame *Frame) {
 func (p *Plane) handlePeerMessages(peer, relay protocol.NodeID, frame *Frame) {
 	firstIndex := len(p.heldAttempts)
 	hasReplies := p.handleMessages(peer, frame.Payload)
-	if protocol.IsGateway(peer) && p.state.HasVersion(access.VersionGatewayGrants) {
+	if protocol.IsGateway(peer) {
 		p.refuseForbiddenAttempts(p.heldAttempts[firstIndex:], frame.Grants)
 	}
 	p.linkMonitor.HandleFrame(peer, relay, hasReplies)

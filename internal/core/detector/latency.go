@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/detector/linkmonitor"
 	"syncset/internal/core/protocol"
 )
@@ -83,9 +82,6 @@ func (t *latencyTable) deleteNode(id protocol.NodeID) {
 
 // HandleLatencyReport records the report of a node that the state lists.
 func (d *Detector) HandleLatencyReport(node protocol.NodeID, report *protocol.LatencyReport) {
-	if !d.state.HasVersion(cluster.VersionSlowNodes) {
-		return
-	}
 	t, observer := &d.latencies, d.monitors[node]
 	observer.slowness.load += (float64(report.Load) - observer.slowness.load) / 3
 	if report.IsCongested {

@@ -1,14 +1,13 @@
 package failover
 
 import (
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
 // needsRestoreRestart reports whether a restoring shard has no member that can become its primary, now or within
 // the rebuild delay. Any other shard would then wait for the operator, but this one's data is in its repository.
 func (p *promoter) needsRestoreRestart(shard *protocol.Shard) bool {
-	if !shard.GetIsRestoring() || shard.PrimaryCopyId == 0 || !p.state.HasVersion(cluster.VersionRestoreRestart) || p.detector.IsPrimaryUp(shard) {
+	if !shard.GetIsRestoring() || shard.PrimaryCopyId == 0 || p.detector.IsPrimaryUp(shard) {
 		return false
 	}
 	witnessCount := 0

@@ -143,7 +143,7 @@ func (r *waitReporter) describeMissingPrimary(shard *protocol.Shard) string {
 	addReason("start %s", func(monitor *detector.NodeMonitor, member *protocol.Copy) bool {
 		return !monitor.Status.IsUp && !monitor.Record.IsReplaced && !member.IsDamaged
 	})
-	if shard.IsRestoring && r.state.HasVersion(cluster.VersionRestoreRestart) {
+	if shard.IsRestoring {
 		return strings.Join(reasons, "; ") + "; otherwise its restore starts again after the rebuild delay"
 	}
 	return strings.Join(reasons, "; ") + "; if the other copies are lost for good, `syncset accept-data-loss` makes one node's copy the primary"

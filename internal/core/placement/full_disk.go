@@ -7,15 +7,12 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// versionFullMemberRemoval is the cluster version from which no primary adds a removed member back before it reports space.
-const versionFullMemberRemoval = cluster.Version4
-
 // planFullMemberRemoval moves a member on a full disk to recovering, so that its shard accepts writes again. A primary
 // is handed off first. The other members and a replacement must have space: when all disks fill together, a removal
 // would cost a copy and release almost no write. It reports whether it has planned a step.
 func (p *Planner) planFullMemberRemoval(plan *Plan, shard *protocol.Shard) bool {
 	index := slices.IndexFunc(shard.InSync, func(member *protocol.Copy) bool { return p.nodes[member.NodeId].condition.IsDiskFull })
-	if index < 0 || shard.IsRestoring || !p.state.HasVersion(versionFullMemberRemoval) || p.awaitsDiskReports() {
+	if index < 0 || shard.IsRestoring || p.awaitsDiskReports() {
 		return false
 	}
 	isRemaining := func(member *protocol.Copy) bool {

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/core/placement"
 	"syncset/internal/core/protocol"
@@ -71,22 +70,19 @@ func TestRecoveringCopyIsDroppedIfItsRestDoesNotFit(t *testing.T) {
 	f.requireRecoveringCount(&protocol.DiskReport{AvailableSize: testCopySize / 2}, 0)
 }
 
-func TestFullMemberStaysForItsRackAndBeforeFinalization(t *testing.T) {
+func TestFullMemberStaysForItsRack(t *testing.T) {
 	// Node 1 is full. Nodes 2 and 5 share a rack, as the source and the target of a move can.
 	for name, test := range map[string]struct {
 		memberNodeIDs  []protocol.NodeID
 		replicaCount   uint32
-		clusterVersion uint32
 		expectsRemoval bool
 	}{
-		"two racks remain":    {[]protocol.NodeID{2, 3, 1}, 2, cluster.Version4, true},
-		"one rack remains":    {[]protocol.NodeID{2, 5, 1}, 1, cluster.Version4, false},
-		"before finalization": {[]protocol.NodeID{2, 3, 1}, 2, cluster.Version3, false},
+		"two racks remain": {[]protocol.NodeID{2, 3, 1}, 2, true},
+		"one rack remains": {[]protocol.NodeID{2, 5, 1}, 1, false},
 	} {
 		f := newFixture(t, placement.Options{MaxRecoveriesPerNode: 1}, 6, 3)
 		f.applyChanges(clustertest.BuildIndexCreation("scans", 1, test.replicaCount))
 		f.applyPlacements(&protocol.Placement{ShardId: 1, ConfigVersion: 1, InitialNodeIds: test.memberNodeIDs})
-		f.state.ClusterVersion = test.clusterVersion
 		for id := range f.state.Nodes {
 			f.planner.SetDiskReport(id, &protocol.DiskReport{AvailableSize: testCopySize})
 		}
@@ -109,7 +105,6 @@ func TestRemovalOfAFullMemberReservesSpaceForItsReplacement(t *testing.T) {
 		f.applyPlacements(&protocol.Placement{ShardId: id, ConfigVersion: 1, InitialNodeIds: []protocol.NodeID{2, 3, 1}})
 		sizes[f.state.GetShard(id).PrimaryCopyId] = testCopySize
 	}
-	f.state.ClusterVersion = cluster.Version4
 	requireCounts := func(step string, needsRebuild bool, expectedReplacementCount int) {
 		t.Helper()
 		f.planner.SetNodeCondition(1, placement.NodeCondition{IsUp: true, IsDiskFull: true, NeedsRebuild: needsRebuild})

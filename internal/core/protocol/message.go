@@ -15,7 +15,7 @@ type Append struct {
 	GlobalCheckpoint uint64
 	// NeedsReply requests a reply that does not wait for an fsync.
 	NeedsReply bool
-	// NeedsCommitRecord asks the copy to fsync GlobalCheckpoint, and then to reply. It needs cluster version 4.
+	// NeedsCommitRecord asks the copy to fsync GlobalCheckpoint, and then to reply.
 	NeedsCommitRecord bool
 	Entries           []Entry
 	// History answers AppendReply.MissingHistorySeqNo. It is nil in most messages.
@@ -62,7 +62,7 @@ type AppendReply struct {
 	IsBusy bool
 	// IsEmpty means that the copy has no entry at all, so it can install a snapshot.
 	IsEmpty bool
-	// MissingHistorySeqNo, unless zero, asks for the request history through that entry. It needs cluster version 3.
+	// MissingHistorySeqNo, unless zero, asks for the request history through that entry.
 	MissingHistorySeqNo uint64
 	// RecordedSeqNo is the highest seq_no that the copy has durably marked as committed for Append.NeedsCommitRecord, or zero.
 	RecordedSeqNo uint64

@@ -1,16 +1,12 @@
 package replication
 
 import (
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
 // After a crash, a copy protects only the entries that its log marks as committed. Two old disks can start a history
 // without the others, and the copy would discard those without an alarm. So a result is released only after a second
 // round, in which every copy of the required set fsyncs a commit record. That round does not delay the commit itself.
-
-// versionCommitRecords is the cluster version whose messages can request and report commit records.
-const versionCommitRecords = cluster.Version4
 
 // commitRecords is a copy's progress in marking its entries as committed.
 type commitRecords struct {
@@ -32,7 +28,7 @@ func (c *shardCopy) logCommitRecord(seqNo uint64) {
 // which defersApplying must prevent. It also excludes a shard without replicas, which no other copy can continue. There,
 // a stop between the rounds would flush the write, and no copy would have its request id for the retry.
 func (p *primary) needsCommitRecords() bool {
-	return p.manager.state.HasVersion(versionCommitRecords) && !p.config.IsRestoring && (p.config.TargetCopyCount > 1 || len(p.followers) > 0)
+	return !p.config.IsRestoring && (p.config.TargetCopyCount > 1 || len(p.followers) > 0)
 }
 
 // advanceRecordedCheckpoint logs the primary's own commit record, and raises recordedCheckpoint to what

@@ -4,14 +4,13 @@ import (
 	"slices"
 	"testing"
 
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
 // newFixtureWithCommittedWrite returns a primary whose member, copy 3, has fsynced a write at seq_no 2, but no commit record.
-func newFixtureWithCommittedWrite(clusterVersion uint32) *hostFixture {
+func newFixtureWithCommittedWrite() *hostFixture {
 	f := newHostFixture()
-	f.ApplyState(buildStateOfThreeNodes(1, func(delta *protocol.StateDelta) { delta.ClusterVersion = clusterVersion }), 1, nil, true)
+	f.ApplyState(buildStateOfThreeNodes(1, func(*protocol.StateDelta) {}), 1, nil, true)
 	f.deliverAttempt(1, protocol.Attempt{Writes: []protocol.Write{{Key: protocol.NewKey("", "id")}}})
 	f.completeJob()
 	f.completeSync()
@@ -28,7 +27,7 @@ func (f *hostFixture) deliverMemberReply(recordedSeqNo uint64) {
 
 func TestAcknowledgementWaitsForEachCommitRecord(t *testing.T) {
 	for _, isPrimaryFirst := range []bool{false, true} {
-		f := newFixtureWithCommittedWrite(cluster.Version4)
+		f := newFixtureWithCommittedWrite()
 		if last := f.appends[len(f.appends)-1]; !last.NeedsCommitRecord || last.GlobalCheckpoint != 2 || len(last.Entries) > 0 {
 			t.Fatalf("the last message is %+v, expected only the request for a commit record of seq_no 2", last)
 		}
@@ -51,7 +50,7 @@ func TestAcknowledgementWaitsForEachCommitRecord(t *testing.T) {
 func TestShardWithoutReplicasAcknowledgesAfterOneRound(t *testing.T) {
 	for targetCopyCount, expectedReplyCount := range map[uint32]int{1: 1, 2: 0} {
 		f, state := newHostFixture(), buildState(2)
-		state.ClusterVersion, state.GetShard(1).TargetCopyCount = cluster.Version4, targetCopyCount
+		state.GetShard(1).TargetCopyCount = targetCopyCount
 		f.ApplyState(state, 1, nil, true)
 		f.deliverAttempt(1, protocol.Attempt{Writes: []protocol.Write{{Key: protocol.NewKey("", "id")}}})
 		f.completeJob()
@@ -61,28 +60,9 @@ func TestShardWithoutReplicasAcknowledgesAfterOneRound(t *testing.T) {
 	}
 }
 
-// Release 99148f8 cannot decode the request.
-func TestCommitRecordsStartWithClusterVersion4(t *testing.T) {
-	f := newFixtureWithCommittedWrite(cluster.Version3)
-	f.advanceClock(f.options.CheckpointDelay)
-	if isRequested := slices.ContainsFunc(f.appends, func(message protocol.Append) bool { return message.NeedsCommitRecord }); isRequested || len(f.replies) != 1 {
-		t.Fatalf("isRequested=%t with %d replies, expected an acknowledgement after one round", isRequested, len(f.replies))
-	}
-	f.advanceClock(10 * f.options.FailureTimeout)
-	f.ApplyState(buildStateOfThreeNodes(1, func(delta *protocol.StateDelta) {
-		delta.ClusterVersion, delta.Shards[0].ConfigVersion = cluster.Version4, 3
-	}), 1, nil, true)
-	f.Flush()
-	f.completeSync()
-	f.advanceClock(f.options.FailureTimeout / 2)
-	if member := f.primaries[1].findFollower(3); !member.hasPendingRecord() || member.hasFailed {
-		t.Errorf("the idle member has hasPendingRecord=%t and hasFailed=%t, expected true and false", member.hasPendingRecord(), member.hasFailed)
-	}
-}
-
 func TestMemberFailsWithoutACommitRecordAlthoughItAnswers(t *testing.T) {
 	for _, hasPrimaryRecord := range []bool{false, true} {
-		f := newFixtureWithCommittedWrite(cluster.Version4)
+		f := newFixtureWithCommittedWrite()
 		if f.deliverMemberReply(1); hasPrimaryRecord {
 			f.completeSync()
 		}

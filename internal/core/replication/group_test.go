@@ -7,7 +7,6 @@ import (
 	"strings"
 	"testing"
 
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
@@ -81,15 +80,13 @@ func TestRetryAnswersNoItemFromLaterWrites(t *testing.T) {
 	for name, test := range map[string]struct {
 		writes, laterRequest []protocol.Write
 		isGroup              bool
-		// refusedItem is the item whose first result cannot be repeated, or -1.
-		refusedItem int
 	}{
 		"before a create":                   {writes: []protocol.Write{update, create}},
-		"before a delete":                   {writes: []protocol.Write{create, update, deletion}, refusedItem: 1},
-		"conflict before a delete":          {writes: []protocol.Write{create, create, deletion}, refusedItem: -1},
-		"conflict in a group, then deleted": {writes: []protocol.Write{create, create}, isGroup: true, laterRequest: []protocol.Write{deletion}, refusedItem: -1},
-		"after a create":                    {writes: []protocol.Write{create, update, otherWrite}, refusedItem: -1},
-		"in an unchanged group":             {writes: []protocol.Write{update, otherWrite}, isGroup: true, refusedItem: -1},
+		"before a delete":                   {writes: []protocol.Write{create, update, deletion}},
+		"conflict before a delete":          {writes: []protocol.Write{create, create, deletion}},
+		"conflict in a group, then deleted": {writes: []protocol.Write{create, create}, isGroup: true, laterRequest: []protocol.Write{deletion}},
+		"after a create":                    {writes: []protocol.Write{create, update, otherWrite}},
+		"in an unchanged group":             {writes: []protocol.Write{update, otherWrite}, isGroup: true},
 		"in a group, then created":          {writes: []protocol.Write{update, otherWrite}, isGroup: true, laterRequest: []protocol.Write{create}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -104,9 +101,6 @@ func TestRetryAnswersNoItemFromLaterWrites(t *testing.T) {
 				protocol.MarkGroup(test.writes)
 			}
 			expected := executeAttempt(1, protocol.Attempt{Writes: test.writes})
-			if test.refusedItem >= 0 {
-				expected[test.refusedItem] = protocol.OutcomeUnavailable
-			}
 			if test.laterRequest != nil {
 				executeAttempt(2, protocol.Attempt{Writes: test.laterRequest})
 			}
@@ -137,7 +131,6 @@ func TestRetryRepeatsUnloggedResults(t *testing.T) {
 	} {
 		for _, isHistoryTransferred := range []bool{false, true} {
 			f, state := newHostFixture(), buildState(2)
-			state.ClusterVersion = cluster.Version4
 			f.ApplyState(state, 1, nil, true)
 			executeAttempt := func(requestNumber uint64, attempt protocol.Attempt) []protocol.WriteResult {
 				f.deliverAttempt(requestNumber, attempt)

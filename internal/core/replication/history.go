@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
@@ -18,10 +17,6 @@ const (
 	// A history without a new entry for idleAgeCount times HistoryAge shrinks to HistoryLength. The
 	// delay covers the retries that wait for a failover.
 	idleAgeCount = 30
-	// versionEntryGateway is the cluster version whose entries can have Entry.Gateway.
-	versionEntryGateway = cluster.Version4
-	// versionUnloggedResults is the cluster version whose entries can have Entry.UnloggedResults.
-	versionUnloggedResults = cluster.Version4
 )
 
 func appendLoggedWrites(writes []protocol.LoggedWrite, entry *protocol.Entry) []protocol.LoggedWrite {

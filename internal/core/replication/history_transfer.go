@@ -5,24 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
 // A copy that starts from a snapshot or from its flushed engine has not seen the entries before that position. As a
 // primary it could not tell whether a retried request is among them, and would answer that the outcome is unknown. So it
 // asks its primary for their request history, and is added or verified only once it has that.
-
-// versionHistoryTransfer is the cluster version whose messages can carry a request history.
-const versionHistoryTransfer = cluster.Version3
-
-// getMissingHistorySeqNo returns AppendReply.MissingHistorySeqNo.
-func (c *shardCopy) getMissingHistorySeqNo() uint64 {
-	if !c.manager.state.HasVersion(versionHistoryTransfer) {
-		return 0
-	}
-	return c.history.missingSeqNo
-}
 
 // sendDueHistory answers the follower's request, and repeats the answer until a reply no longer has the request.
 func (f *follower) sendDueHistory() {

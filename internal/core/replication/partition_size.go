@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
@@ -11,8 +10,6 @@ import (
 // See journal/backup-transfers.md.
 
 const (
-	// VersionPartitionsBySize lets a primary close a partition because of its size.
-	VersionPartitionsBySize = cluster.Version3
 	// A large partition has at least 1/largePartitionDivisor of the documents. Those of a retention normally have half as many.
 	largePartitionDivisor = 8
 	// maxClosedPartitionCount bounds the runs that a lookup checks.
@@ -38,8 +35,7 @@ func (p *primary) closeLargePartition() {
 	}
 	averageSize, closedCount := sizes.totalSize/sizes.count, uint64(len(logged.Closed))
 	isLarge := logged.Open.DocumentCount*averageSize >= minSize && logged.Open.DocumentCount*largePartitionDivisor >= logged.DocumentCount
-	if isLarge && closedCount < min(logged.DocumentCount*averageSize/minSize, maxClosedPartitionCount) &&
-		!p.isSealed() && p.manager.state.HasVersion(VersionPartitionsBySize) {
+	if isLarge && closedCount < min(logged.DocumentCount*averageSize/minSize, maxClosedPartitionCount) && !p.isSealed() {
 		p.logEntry(protocol.Entry{Operation: protocol.OperationClosePartition})
 	}
 }

@@ -20,18 +20,16 @@ func (f *hostFixture) writeDocuments(documentCount, keyCount int) {
 func TestPartitionsCloseAsTheShardGrows(t *testing.T) {
 	const minDocumentCount = 10
 	for _, test := range []struct {
-		clusterVersion                           uint32
 		documentCount, keyCount                  int
 		minClosedCount, maxClosedCount, maxShare int
 	}{
-		{VersionPartitionsBySize, 1000, 1000, 20, 30, 13},
-		{VersionPartitionsBySize, 5000, 5000, maxClosedPartitionCount, maxClosedPartitionCount, 100},
-		{VersionPartitionsBySize, 1000, 3 * minDocumentCount, 3, 3, 100},
-		{VersionPartitionsBySize, 1000, minDocumentCount - 1, 0, 0, 100},
-		{VersionPartitionsBySize - 1, 1000, 1000, 0, 0, 100},
+		{1000, 1000, 20, 30, 13},
+		{5000, 5000, maxClosedPartitionCount, maxClosedPartitionCount, 100},
+		{1000, 3 * minDocumentCount, 3, 3, 100},
+		{1000, minDocumentCount - 1, 0, 0, 100},
 	} {
 		f := newHostFixture()
-		f.options.MinPartitionSize, f.state.ClusterVersion = minDocumentCount*1000, test.clusterVersion
+		f.options.MinPartitionSize = minDocumentCount * 1000
 		f.writeDocuments(test.documentCount, test.keyCount)
 		summary := f.copies[1].primary.retention.logged
 		closedCount, openShare := len(summary.Closed), int(100*summary.Open.DocumentCount/summary.DocumentCount)

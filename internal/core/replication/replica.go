@@ -133,7 +133,7 @@ func (c *shardCopy) flushReplica() {
 	r.needsReply, r.reported, r.reportedRecordSeqNo = false, localCheckpoint, recordedSeqNo
 	m.outgoingAppendReply = protocol.AppendReply{
 		Shard: c.shardID, Copy: c.id, Term: c.term, Round: r.round, Incarnation: m.incarnation,
-		Status: protocol.AppendAccepted, LocalCheckpoint: localCheckpoint, IsBusy: m.isBusy, MissingHistorySeqNo: c.getMissingHistorySeqNo(),
+		Status: protocol.AppendAccepted, LocalCheckpoint: localCheckpoint, IsBusy: m.isBusy, MissingHistorySeqNo: c.history.missingSeqNo,
 		RecordedSeqNo: recordedSeqNo,
 	}
 	m.effects.SendAppendReply(r.primaryNode, &m.outgoingAppendReply)

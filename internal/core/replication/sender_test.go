@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
@@ -41,18 +40,15 @@ func TestRetryFindsOnlyTheEntriesOfItsOwnSender(t *testing.T) {
 	const gateway, otherGateway = protocol.GatewayIDFlag | 1, protocol.GatewayIDFlag | 2
 	for name, test := range map[string]struct {
 		firstSender, retrySender protocol.NodeID
-		firstVersion             uint32
 	}{
-		"a node's retry after a gateway's write":          {gateway, 2, cluster.Version4},
-		"a gateway's retry after another gateway's write": {otherGateway, gateway, cluster.Version4},
-		"a gateway's own retry":                           {gateway, gateway, cluster.Version4},
-		"a gateway's own retry across the finalization":   {gateway, gateway, cluster.Version3},
+		"a node's retry after a gateway's write":          {gateway, 2},
+		"a gateway's retry after another gateway's write": {otherGateway, gateway},
+		"a gateway's own retry":                           {gateway, gateway},
 	} {
 		f := newHostFixture()
-		createDocument := func(sender protocol.NodeID, id string, clusterVersion uint32, inDoubtSince uint64) protocol.WriteResult {
+		createDocument := func(sender protocol.NodeID, id string, inDoubtSince uint64) protocol.WriteResult {
 			f.lastAttempt++
 			state := buildState(1 + f.lastAttempt)
-			state.ClusterVersion = clusterVersion
 			f.ApplyState(state, 1, nil, true)
 			f.HandleAttempt(sender, &protocol.Attempt{
 				Request: protocol.RequestID{Origin: 2, Number: 1}, Number: f.lastAttempt, Shard: 1, Term: 1, PrimaryIncarnation: 1, InDoubtSince: inDoubtSince,
@@ -67,8 +63,8 @@ func TestRetryFindsOnlyTheEntriesOfItsOwnSender(t *testing.T) {
 		if isSameSender {
 			firstID = "scan"
 		}
-		first := createDocument(test.firstSender, firstID, test.firstVersion, 0)
-		retried := createDocument(test.retrySender, "scan", cluster.Version4, 1)
+		first := createDocument(test.firstSender, firstID, 0)
+		retried := createDocument(test.retrySender, "scan", 1)
 		stored := f.documents[protocol.NewKey("", "scan")]
 		if retried.Outcome != protocol.OutcomeCreated || stored.Position != retried.Position || (retried.Position == first.Position) != isSameSender {
 			t.Errorf("%s: first=%+v retried=%+v stored=%+v, expected that the retry reports the stored document", name, first, retried, stored)

@@ -27,8 +27,8 @@ func TestRetryOfGroupAnswersNoItemFromAPurgedKey(t *testing.T) {
 	}
 	delete(f.documents, key)
 	executeAttempt(2, protocol.Attempt{Writes: group, InDoubtSince: 1})
-	if outcomes := listOutcomes(&f.replies[len(f.replies)-1]); len(outcomes) != 2 || outcomes[1] != protocol.OutcomeUnavailable {
-		t.Errorf("outcomes=%v, expected OutcomeUnavailable for the update", outcomes)
+	if outcomes := listOutcomes(&f.replies[len(f.replies)-1]); len(outcomes) != 2 || outcomes[1] != protocol.OutcomeNoop {
+		t.Errorf("outcomes=%v, expected OutcomeNoop for the update", outcomes)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 )
 
@@ -69,7 +68,7 @@ func (m *Monitor) reportLatencies() {
 	if elapsed < LatencyReportInterval {
 		return
 	}
-	if (len(w.histograms) > 0 || m.IsCongested()) && m.state.HasVersion(cluster.VersionSlowNodes) {
+	if len(w.histograms) > 0 || m.IsCongested() {
 		report := &protocol.LatencyReport{Load: uint64(float64(w.load) / elapsed.Seconds()), IsCongested: m.IsCongested()}
 		for _, peer := range slices.Sorted(maps.Keys(w.histograms)) {
 			report.Peers = append(report.Peers, &protocol.PeerLatency{NodeId: peer, LatencyUs: w.histograms[peer].getQuantile(reportedQuantile)})
