@@ -29,7 +29,7 @@ var layers = [][]string{
 
 // purePackages are the external packages that internal/core may import.
 var purePackages = []string{
-	"bytes", "cmp", "crypto/sha256", "encoding/binary", "errors", "fmt", "iter", "maps", "math", "math/big", "math/bits", "slices", "sort", "strconv",
+	"bytes", "cmp", "crypto/sha256", "encoding/base64", "encoding/binary", "encoding/hex", "errors", "fmt", "iter", "maps", "math", "math/big", "math/bits", "slices", "sort", "strconv",
 	"strings", "time", "unicode/utf16", "unicode/utf8", "unsafe",
 	"github.com/go-json-experiment/json/jsontext", "github.com/twmb/murmur3", "github.com/zeebo/xxh3", "google.golang.org/protobuf/proto",
 }

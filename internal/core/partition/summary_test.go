@@ -60,12 +60,16 @@ func TestPurgeHorizonEndsAtTheLastTombstone(t *testing.T) {
 	}
 }
 
-func TestSummaryKeepsTheStartsOfTheLatestTerms(t *testing.T) {
+func TestSummaryKeepsEveryTermWithItsID(t *testing.T) {
 	var s Summary
-	for seqNo := range uint64(2000) {
-		s.ApplyEntry(&protocol.Entry{Position: protocol.Position{Term: seqNo / 10, SeqNo: seqNo}})
+	for term := uint64(1); term <= 200; term++ {
+		noop := protocol.NewNoop(protocol.TermID{byte(term)})
+		noop.Position = protocol.Position{Term: term, SeqNo: 2*term - 1}
+		s.ApplyEntry(&noop)
+		s.ApplyEntry(&protocol.Entry{Position: protocol.Position{Term: term, SeqNo: 2 * term}, Operation: protocol.OperationCreate})
 	}
-	if len(s.TermStarts) != maxTermStartCount || s.HasLaterTerm(protocol.Position{Term: 100, SeqNo: 1009}) || !s.HasLaterTerm(protocol.Position{Term: 100, SeqNo: 1010}) {
-		t.Errorf("TermStarts=%v, expected %d terms, with term 101 at seq_no 1010", s.TermStarts, maxTermStartCount)
+	expected := protocol.LineageElement{Position: protocol.Position{Term: 2, SeqNo: 3}, ID: protocol.TermID{2}}
+	if actual := s.GetLineage().FindTerm(4); len(s.TermStarts) != 200 || actual != expected {
+		t.Errorf("the summary has %d terms, and %#v at seq_no 4, expected 200 and %#v", len(s.TermStarts), actual, expected)
 	}
 }

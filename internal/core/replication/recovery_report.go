@@ -1,8 +1,6 @@
 package replication
 
 import (
-	"slices"
-
 	"syncset/internal/core/protocol"
 )
 
@@ -32,8 +30,8 @@ func (m *CopyManager) StopServing(initialReports []*protocol.CopyReport) (report
 		last := c.log.getLast()
 		isDurable = isDurable && (c.isDamaged || c.persisted == last.SeqNo)
 		report := &protocol.CopyReport{ShardId: c.shardID, CopyId: c.id, LastTerm: last.Term, LastSeqNo: last.SeqNo, CommittedSeqNo: c.committed, IsDamaged: c.isDamaged}
-		for _, start := range c.listTermStarts() {
-			report.TermStarts = append(report.TermStarts, &protocol.TermStart{Term: start.Term, SeqNo: start.SeqNo})
+		for _, start := range c.getLineage().Terms {
+			report.TermStarts = append(report.TermStarts, &protocol.TermStart{Term: start.Term, SeqNo: start.SeqNo, Id: start.ID.ToBytes()})
 		}
 		if initial := initialByID[c.id]; c.isDamaged && initial.GetIsDamaged() && initial.GetPosition().Compare(last) >= 0 {
 			report = initial
@@ -43,18 +41,6 @@ func (m *CopyManager) StopServing(initialReports []*protocol.CopyReport) (report
 		reports = append(reports, report)
 	}
 	return reports, isDurable
-}
-
-// listTermStarts returns the first position of the latest terms, oldest first. The summary has those of the applied
-// entries, also after a restart.
-func (c *shardCopy) listTermStarts() []protocol.Position {
-	starts, term := slices.Clip(c.manager.effects.GetSummary(c.id).TermStarts), c.applied.Term
-	for _, entry := range c.log.getEntriesAfter(c.applied.SeqNo) {
-		if entry.Term != term {
-			starts, term = append(starts, entry.Position), entry.Term
-		}
-	}
-	return starts
 }
 
 // IsServing is false before the first state, and from StopServing until the next incarnation.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"syncset/internal/core/lineage"
 	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 )
@@ -31,7 +32,7 @@ func TestRecoveryReportHasTheTermStartsOfTheCurrentLog(t *testing.T) {
 	}
 	f := &hostFixture{documents: map[protocol.Key]protocol.Document{}}
 	flushed := &summaryFixture{hostFixture: f, summary: partition.Summary{
-		Applied: protocol.Position{Term: 1, SeqNo: 4}, TermStarts: []protocol.Position{{Term: 1, SeqNo: 1}},
+		Applied: protocol.Position{Term: 1, SeqNo: 4}, TermStarts: lineage.Terms{{Position: protocol.Position{Term: 1, SeqNo: 1}}},
 	}}
 	m := NewCopyManager(1, NewDefaultOptions(), flushed, []RecoveredCopy{
 		{Shard: 1, Copy: 1, Applied: protocol.Position{Term: 1, SeqNo: 4}, Entries: buildEntries(5, 1, 2, 2, 3), Committed: 7},
