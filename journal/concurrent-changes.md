@@ -58,7 +58,7 @@ After the last fix, a run of 20 minutes (seed 2, on a busy machine) passed with 
 | `atomic=true` applies a state without its invalid scan | Known | `TestAtomicBulkWithARefusedItemAppliesNothing` |
 | A version from the future freezes a document | Known | `TestVersionInTheFutureIsRefused`, `TestForcedVersionNeedsAdministrator`; `controller`: `TestSkewedClockIsDetectedAndReported`; `faults`: `TestLoweredVersionSurvives` |
 | Idle feed polls disable all nodes in nginx | Known | `deployment`: `TestLoadBalancersAllowLongWaits` |
-| A deleted index returns without its settings | Known | `TestDeletionProtection`; `compatibility`: `TestParcelTrackingExamples` |
+| A deleted index returns without its settings | Known | `TestDeletionProtection`; `compatibility`: `TestQuickStartAndThenParcelTrackingExamples` |
 | A settings change is acknowledged for an index that is being deleted; a request for several indices gets a 400 after it changed some | Reading | `TestProtectionAndDeletionCannotBothSucceed` |
 | A new index gets a template that was already replaced | Writing the model | `TestIndexGetsTheTemplateThatAppliesWhenItIsCreated` |
 | A write that loses the creation of its index gets a 400 | Reading | `TestWriteThatLosesTheCreationOfItsIndexMayBeRetried` |

@@ -68,11 +68,13 @@ func (p *primary) serveChanges(job *ReadJob) (isServed bool) {
 	if flags&protocol.FeedRequestsNotice != 0 && (job.progress != nil || cursor.AfterSeqNo == p.applied.SeqNo) {
 		p.addWatcher(job.caller.node)
 	}
-	if feed.FollowsLog(cursor) {
+	// The entries before a force merge have the documents that it erases, so only the engine may answer for them.
+	followsLog := feed.FollowsLog(cursor) && position+1 >= summary.ForceMergeSeqNo
+	if followsLog {
 		p.feed.expiryTime, job.LastLogSeqNo = m.now+consumerTimeout, p.applied.SeqNo
 	}
 	switch {
-	case feed.FollowsLog(cursor) && position >= p.log.base.SeqNo:
+	case followsLog && position >= p.log.base.SeqNo:
 		job.Result, _ = feed.ReadLog(job.Read, p.applied.SeqNo, func(fromSeqNo uint64) []protocol.Entry { return p.log.getEntriesAfter(fromSeqNo - 1) })
 	case flags&protocol.FeedIsMemoryOnly != 0:
 		cursor.IsCaughtUp = false
@@ -136,6 +138,9 @@ func (p *primary) updateFeedFloor() uint64 {
 		f.floorSeqNo, f.markSeqNo = p.applied.SeqNo, p.applied.SeqNo
 	case m.now >= f.rotationTime:
 		f.floorSeqNo, f.markSeqNo, f.rotationTime = f.markSeqNo, p.applied.SeqNo, m.now+feedRetentionPeriod
+	}
+	if forceMergeSeqNo := p.retention.logged.ForceMergeSeqNo; forceMergeSeqNo > f.floorSeqNo {
+		f.floorSeqNo = min(forceMergeSeqNo-1, p.applied.SeqNo) // A new copy must not receive erased documents from the tail.
 	}
 	if f.floorSeqNo < p.applied.SeqNo && !f.isSwept {
 		f.isSwept, m.feedSweep.primaries = true, append(m.feedSweep.primaries, p)
