@@ -58,6 +58,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&f.workloadName, "workload", "main", "one of "+strings.Join(bench.ListWorkloads(), ", "))
 	flags.Float64Var(&f.load.Rate, "rate", 0, "requests per second, open-loop; 0 saturates: each connection sends as fast as it is answered")
 	flags.IntVar(&f.load.ConnectionCount, "connections", 256, "connections, each with one request at a time")
+	flags.BoolVar(&f.load.IsConnectionPool, "connection-pool", false, "with --rate, reuse the idle connection that was used last, as an application does, instead of rotating over all")
 	flags.DurationVar(&f.load.Duration, "duration", 15*time.Second, "measured time")
 	flags.DurationVar(&f.load.WarmUp, "warm-up", 2*time.Second, "unmeasured time before it")
 	flags.Int64Var(&f.load.RequestLimit, "requests", 0, "end early after this many requests")

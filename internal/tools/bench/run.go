@@ -35,6 +35,9 @@ type Load struct {
 	// responses. With zero, every connection sends its next request when the last one ends.
 	Rate            float64
 	ConnectionCount int
+	// IsConnectionPool sends each scheduled request on the idle connection that was used last, as an application's
+	// pool does. Otherwise requests rotate over all connections, like those of separate devices.
+	IsConnectionPool bool
 	// WarmUp precedes Duration. Its answers are checked but not timed.
 	WarmUp, Duration time.Duration
 	// RequestLimit, if set, ends the run early after this many requests, including the warm-up's.
@@ -53,6 +56,8 @@ type Load struct {
 	FindEndpoint func(routingKey []byte) (endpointIndex int, isFound bool)
 	// OnSecond, if set, receives each second of the timeline shortly after it ends.
 	OnSecond func(TimelinePoint)
+	// OnLatency, if set, receives the latency of each measured request. It is called concurrently.
+	OnLatency func(time.Duration)
 }
 
 // CPUMeter returns cumulative server CPU seconds by process name.
@@ -201,13 +206,15 @@ func (r *Run) driveClients(ctx, loadContext context.Context, clients []*loadClie
 	})
 
 	timeutil.SleepFor(loadContext, time.Until(firstTime))
-	// The channel's receivers form a FIFO queue, so requests rotate over all idle connections.
-	arrivals := make(chan time.Time)
+	idle := newIdleClients(r.load.IsConnectionPool)
 	for _, client := range clients {
+		inbox := make(chan time.Time, 1)
+		idle.addInbox(inbox)
 		senders.Go(func() {
 			if r.load.Rate > 0 {
-				for scheduledTime := range arrivals {
+				for scheduledTime := range inbox {
 					r.sendRequest(ctx, client, scheduledTime)
+					idle.addInbox(inbox)
 				}
 				return
 			}
@@ -217,9 +224,11 @@ func (r *Run) driveClients(ctx, loadContext context.Context, clients []*loadClie
 		})
 	}
 	if r.load.Rate > 0 {
-		r.paceArrivals(loadContext, arrivals, firstTime)
+		r.paceArrivals(loadContext, idle, firstTime)
 	}
-	close(arrivals)
+	for range clients {
+		close(idle.takeInbox())
+	}
 	senders.Wait()
 	elapsed := time.Since(r.startTime)
 	stopObservers()
@@ -263,7 +272,7 @@ func (r *Run) admitRequest(loadContext context.Context, scheduledTime time.Time)
 
 // paceArrivals blocks while all connections are busy, but the schedule does not shift: the wait for
 // a connection is part of the latency.
-func (r *Run) paceArrivals(loadContext context.Context, arrivals chan<- time.Time, scheduledTime time.Time) {
+func (r *Run) paceArrivals(loadContext context.Context, idle *idleClients, scheduledTime time.Time) {
 	random, timer := r.generator.createRandom(), newPreciseTimer()
 	defer timer.closeTimer()
 	for {
@@ -279,7 +288,7 @@ func (r *Run) paceArrivals(loadContext context.Context, arrivals chan<- time.Tim
 		if !r.admitRequest(loadContext, scheduledTime) {
 			return
 		}
-		arrivals <- scheduledTime
+		idle.takeInbox() <- scheduledTime
 	}
 }
 
@@ -295,6 +304,9 @@ func (r *Run) sendRequest(ctx context.Context, client *loadClient, scheduledTime
 	sample.execution = client.executeRequest(ctx, request, scheduledTime)
 	if !scheduledTime.Before(r.startTime) && ctx.Err() == nil {
 		r.recorder.recordSample(sample)
+		if r.load.OnLatency != nil {
+			r.load.OnLatency(time.Since(scheduledTime))
+		}
 	}
 }
 

@@ -150,3 +150,22 @@ func TestRoutingClientsSendToTheSelectedEndpoint(t *testing.T) {
 	requireNoError(t, err)
 	requireNoError(t, result.CheckCorrectness())
 }
+
+func TestPoolReusesTheLastClientAndOthersRotate(t *testing.T) {
+	for isPool, expected := range map[bool][]int{true: {2, 2, 2, 2}, false: {0, 1, 2, 0}} {
+		idle := newIdleClients(isPool)
+		inboxes := []chan<- time.Time{make(chan time.Time), make(chan time.Time), make(chan time.Time)}
+		for _, inbox := range inboxes {
+			idle.addInbox(inbox)
+		}
+		var indices []int
+		for range expected {
+			inbox := idle.takeInbox()
+			indices = append(indices, slices.Index(inboxes, inbox))
+			idle.addInbox(inbox)
+		}
+		if !slices.Equal(indices, expected) {
+			t.Errorf("isPool=%t: requests went to clients %v, expected %v", isPool, indices, expected)
+		}
+	}
+}

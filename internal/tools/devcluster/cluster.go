@@ -135,6 +135,9 @@ func (c *Cluster) addProcess(spec Spec) (*Process, error) {
 		arguments = c.buildMemberArguments(process)
 	}
 	command := []string{c.options.Executable, string(spec.Role), "--name", spec.Name}
+	if spec.Role == RoleNode && spec.Index < len(c.options.NodeCPULists) {
+		command = slices.Insert(command, 0, "taskset", "--cpu-list", c.options.NodeCPULists[spec.Index])
+	}
 	process.Command = slices.Concat(c.options.CommandPrefix, command, arguments, spec.Flags)
 	if spec.diskFaultSocket != "" {
 		process.Command = slices.Insert(process.Command, 0, c.options.DiskFaultExecutable, diskfault.WrapperCommand, spec.diskFaultSocket)

@@ -41,6 +41,8 @@ type Options struct {
 	InitFlags       []string
 	// CommandPrefix is a wrapper that execs its arguments, such as {"taskset", "-c", "0-11"}.
 	CommandPrefix []string
+	// NodeCPULists pins the first nodes to one list of taskset --cpu-list each.
+	NodeCPULists []string
 	// DiskFaultExecutable runs diskfault.WrapperCommand. It defaults to Executable.
 	DiskFaultExecutable string
 	// Configure, if set, can change each process's addresses, flags and environment before its
