@@ -105,6 +105,8 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 
 - [Measurement method](measurement-method.md)
 - [The baseline](baseline.md)
+- [The slice as one scenario](slice-scenario.md)
+- [A driver for separate machines](machines-driver.md)
 - [Each feature through each interface](feature-timings.md)
 - [Thirty minutes and 100 million documents per node](sustained-load.md)
 - [Valkey, etcd, and peers of equal size](peer-comparison.md)

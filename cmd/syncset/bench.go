@@ -65,7 +65,7 @@ func newBenchCommand() *cobra.Command {
 	flags.DurationVar(&f.load.RequestTimeout, "request-timeout", bench.DefaultRetryPolicy.RequestTimeout, "wait for a response before retrying on another node")
 	flags.DurationVar(&f.load.OperationTimeout, "operation-timeout", bench.DefaultRetryPolicy.OperationTimeout, "time from a request's schedule after which it is abandoned")
 	flags.BoolVar(&f.load.DropsOverloaded, "drop-overloaded", false, "abandon a request at its first 429 instead of retrying")
-	flags.StringToStringVar(&f.mix, "mix", nil, "request weights, such as scan=8,get=2, of: scan, repeat-scan, bulk, group, state, late-state, update, delete, get, mget, history")
+	flags.StringToStringVar(&f.mix, "mix", nil, "request weights, such as scan=8,get=2, of: scan, repeat-scan, bulk, group, state, late-state, update, delete, get, mget, history, page, depot-batch")
 	flags.IntVar(&f.overrides.ParcelCount, "parcels", 0, "parcels in transit (main: 100000)")
 	flags.Float64Var(&f.overrides.Skew, "skew", 0, "Zipf exponent of the parcels' popularity; 0 is uniform (main: 0.99)")
 	flags.IntVar(&f.overrides.HistoryLength, "history-length", 0, "scans after which a new parcel replaces one (main: 20)")
@@ -107,7 +107,7 @@ func (f *benchFlags) buildWorkload(flags *pflag.FlagSet) (bench.Workload, error)
 		"parcels":        func() { workload.ParcelCount = f.overrides.ParcelCount },
 		"skew":           func() { workload.Skew = f.overrides.Skew },
 		"history-length": func() { workload.HistoryLength = f.overrides.HistoryLength },
-		"document-size":  func() { workload.DocumentSize = f.overrides.DocumentSize },
+		"document-size":  func() { workload.DocumentSize, workload.MaxScanSize = f.overrides.DocumentSize, 0 },
 		"bulk-size":      func() { workload.BulkSize = f.overrides.BulkSize },
 		"mget-size":      func() { workload.MultiGetSize = f.overrides.MultiGetSize },
 		"id-shape":       func() { workload.IDShape = f.overrides.IDShape },

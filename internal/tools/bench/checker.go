@@ -226,7 +226,16 @@ func (c *checker) checkHistory(request *Request, item *Item) {
 		isFound[number] = true
 		c.checkScanRead(request, item, uint32(number), getFlags(int(number)), hit.Source, true)
 	}
-	c.checkStateRead(request, &state)
+	if len(request.Hits) > request.HitLimit {
+		c.reportWrong(item, "history has %d hits, expected at most %d", len(request.Hits), request.HitLimit)
+	}
+	isFullPage := expected.isPage && len(request.Hits) >= request.HitLimit
+	if state.Outcome == OutcomeOK || !isFullPage {
+		c.checkStateRead(request, &state)
+	}
+	if isFullPage {
+		return
+	}
 	for number := range expected.history {
 		if !isFound[number] {
 			c.checkScanRead(request, item, uint32(number), getFlags(number), nil, false)

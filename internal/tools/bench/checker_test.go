@@ -43,6 +43,32 @@ func TestCorrectStoreHasNoViolationsThroughRetries(t *testing.T) {
 	}
 }
 
+func TestDepotWorkloadsHaveNoViolationsOnACorrectStore(t *testing.T) {
+	for name, mix := range map[string]Mix{"busy-parcels": nil, "depot-batches": {OperationDepotBatch: 1, OperationHistory: 10}} {
+		workload, err := GetWorkload(name)
+		requireNoError(t, err)
+		workload.ParcelCount, workload.ReadsEarlierParcels = 10, true
+		generator, store := createTestGenerator(t, workload, 1)
+		result := executeRequests(t, generator, 1000, mix)
+		requireNoError(t, generator.ReadBack(t.Context(), result))
+		requireNoError(t, result.CheckCorrectness())
+		scanSizes := map[int]bool{}
+		for routing, documents := range store.byRouting {
+			for id, document := range documents {
+				if size := len(document.source); routing != "" && !strings.HasPrefix(id, "state-") {
+					scanSizes[size] = true
+					if size < workload.MinScanSize || size > workload.MaxScanSize {
+						t.Fatalf("%s: scan %s has %d bytes, expected %d to %d", name, id, size, workload.MinScanSize, workload.MaxScanSize)
+					}
+				}
+			}
+		}
+		if len(scanSizes) < 100 {
+			t.Errorf("%s: the scans have %d distinct sizes, expected at least 100", name, len(scanSizes))
+		}
+	}
+}
+
 func TestCheckerDetectsIncorrectAnswers(t *testing.T) {
 	setOutcome := func(outcome Outcome) func(*Request) {
 		return func(request *Request) { request.SetOutcomes(outcome, "") }
@@ -58,6 +84,8 @@ func TestCheckerDetectsIncorrectAnswers(t *testing.T) {
 		{"future state version", OperationGet, func(r *Request) { r.Items[0].ResultVersion += 1000 }, "wrong"},
 		{"altered state", OperationGet, func(r *Request) { r.Items[0].ResultSource[200]++ }, "wrong"},
 		{"missing hit", OperationHistory, func(r *Request) { r.Hits = r.Hits[1:] }, "stale"},
+		{"short page", OperationPage, func(r *Request) { r.Hits = r.Hits[1:] }, "stale"},
+		{"altered hit of a page", OperationPage, func(r *Request) { r.Hits[0].Source[200]++ }, "wrong"},
 		{"repeated hit", OperationHistory, func(r *Request) { r.Hits = append(r.Hits, r.Hits[0]) }, "wrong"},
 		{"altered hit", OperationHistory, func(r *Request) { r.Hits[0].Source[200]++ }, "wrong"},
 		{"repeated scan accepted", OperationRepeatScan, setOutcome(OutcomeOK), "lost"},

@@ -43,7 +43,7 @@ type documentFactory struct {
 func newDocumentFactory(seed uint64, workload Workload) *documentFactory {
 	var streamSeed [32]byte
 	binary.LittleEndian.PutUint64(streamSeed[:], seed)
-	randomBytes := make([]byte, base64.RawURLEncoding.DecodedLen(paddingPoolSize)+workload.DocumentSize)
+	randomBytes := make([]byte, base64.RawURLEncoding.DecodedLen(paddingPoolSize)+max(workload.DocumentSize, workload.MaxScanSize))
 	_, _ = rand.NewChaCha8(streamSeed).Read(randomBytes) // It never fails.
 	return &documentFactory{key: mixBits(seed), workload: workload, padding: base64.RawURLEncoding.AppendEncode(nil, randomBytes)}
 }
@@ -115,7 +115,7 @@ func (f *documentFactory) appendID(output []byte, kind documentKind, p parcel, n
 }
 
 // appendSource appends the JSON document with the given scan number or revision. It has
-// Workload.DocumentSize bytes, unless the fields before the signature are longer.
+// the size that the Workload selects, unless the fields before the signature are longer.
 func (f *documentFactory) appendSource(output []byte, kind documentKind, p parcel, number uint32) []byte {
 	start := len(output)
 	parcelHash := f.hashParcel(p)
@@ -140,7 +140,11 @@ func (f *documentFactory) appendSource(output []byte, kind documentKind, p parce
 	appendNumber(`},"weight_grams":`, 50+parcelHash>>8%30_000)
 	appendText(`,"service":"`, serviceNames[parcelHash>>32%uint64(len(serviceNames))])
 	output = append(output, `","signature":"`...)
-	paddingSize := max(0, f.workload.DocumentSize-(len(output)-start)-len(`"}`))
+	size := f.workload.DocumentSize
+	if minSize, maxSize := f.workload.MinScanSize, f.workload.MaxScanSize; kind == kindScan && maxSize > 0 {
+		size = minSize + int(mixBits(hash+1)%uint64(maxSize-minSize+1))
+	}
+	paddingSize := max(0, size-(len(output)-start)-len(`"}`))
 	output = append(output, f.padding[mixBits(hash)%paddingPoolSize:][:paddingSize]...)
 	return append(output, `"}`...)
 }

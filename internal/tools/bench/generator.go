@@ -94,7 +94,7 @@ func (g *Generator) createClients(ctx context.Context, count int, policy RetryPo
 }
 
 func (g *Generator) isBatchFull(request *Request) bool {
-	return len(request.Items) >= min(maxBatchItems, 1+maxBatchBytes/g.writeTracker.workload.DocumentSize)
+	return len(request.Items) >= min(maxBatchItems, 1+maxBatchBytes/max(g.writeTracker.workload.DocumentSize, g.writeTracker.workload.MaxScanSize))
 }
 
 // executeBatches sends the requests that produce passes to send, concurrently, and returns the number

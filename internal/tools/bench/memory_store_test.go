@@ -78,6 +78,7 @@ func (s *memoryStore) applyRequest(request *Request) {
 			for id, document := range documents {
 				request.Hits = append(request.Hits, Hit{request.CopyText(id), request.CopyText(document.source)})
 			}
+			request.Hits = request.Hits[:min(len(request.Hits), request.HitLimit)]
 		case !exists && (action == ActionGet || action == ActionDelete):
 			item.Outcome = OutcomeNotFound
 		case action == ActionGet:
@@ -113,6 +114,7 @@ func createTestWorkload() Workload {
 		workload.Mix[operation] = 1
 	}
 	delete(workload.Mix, OperationGroup)
+	delete(workload.Mix, OperationDepotBatch)
 	return workload
 }
 

@@ -14,6 +14,20 @@ const maxMergeOffset = time.Hour
 // Merge combines the results of generators that ran at the same time on one cluster. It aligns them
 // by their start times, rounded to whole seconds.
 func Merge(results ...*Result) (*Result, error) {
+	var seeds []uint64
+	for _, result := range results {
+		for _, seed := range result.Seeds {
+			if slices.Contains(seeds, seed) {
+				return nil, fmt.Errorf("two results have seed %d", seed)
+			}
+			seeds = append(seeds, seed)
+		}
+	}
+	return MergeRuns(results...)
+}
+
+// MergeRuns is Merge for distinct runs, of which several can share a generator.
+func MergeRuns(results ...*Result) (*Result, error) {
 	if len(results) == 0 {
 		return nil, errors.New("no result to merge")
 	}
@@ -26,10 +40,9 @@ func Merge(results ...*Result) (*Result, error) {
 			return nil, fmt.Errorf("the run with seeds %v started %s after the earliest, which lasted %s", result.Seeds, offset, earliest.Duration)
 		}
 		for _, seed := range result.Seeds {
-			if slices.Contains(merged.Seeds, seed) {
-				return nil, fmt.Errorf("two results have seed %d", seed)
+			if !slices.Contains(merged.Seeds, seed) {
+				merged.Seeds = append(merged.Seeds, seed)
 			}
-			merged.Seeds = append(merged.Seeds, seed)
 		}
 		for index, second := range result.Seconds {
 			merged.addSecond(index+int(offset.Round(time.Second)/time.Second), second)

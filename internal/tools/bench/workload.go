@@ -26,10 +26,18 @@ const (
 	OperationGet        Operation = "get"         // read the delivery state
 	OperationMultiGet   Operation = "mget"        // read MultiGetSize delivery states
 	OperationHistory    Operation = "history"     // read all scans of a parcel
+	OperationPage       Operation = "page"        // read the first pageSize documents of a parcel
+	OperationDepotBatch Operation = "depot-batch" // create BulkSize new scans, each with its state, in one _bulk
 )
 
 var allOperations = []Operation{OperationScan, OperationRepeatScan, OperationBulk, OperationState, OperationLateState,
-	OperationUpdate, OperationDelete, OperationGet, OperationMultiGet, OperationHistory, OperationGroup}
+	OperationUpdate, OperationDelete, OperationGet, OperationMultiGet, OperationHistory, OperationGroup, OperationPage, OperationDepotBatch}
+
+const pageSize = 10
+
+func (o Operation) isRead() bool {
+	return o == OperationGet || o == OperationMultiGet || o == OperationHistory || o == OperationPage
+}
 
 // IDShape is the format of scan ids.
 type IDShape string
@@ -57,7 +65,9 @@ type Workload struct {
 	// Skew is the Zipf exponent of the parcels' popularity. Zero is uniform.
 	Skew         float64
 	DocumentSize int
-	BulkSize     int
+	// MaxScanSize, if positive, draws the size of each scan uniformly from MinScanSize to it, in place of DocumentSize.
+	MinScanSize, MaxScanSize int
+	BulkSize                 int
 	// MinBulkSize, if positive, draws the size of each bulk request uniformly from it to BulkSize.
 	MinBulkSize  int
 	MultiGetSize int
@@ -68,6 +78,13 @@ type Workload struct {
 	IsChronological bool
 	// IsStateRouted gives a state its parcel's routing value, which puts it in the shard and the history of its scans.
 	IsStateRouted bool
+	// ReadsEarlierParcels makes a read choose uniformly among all parcels that its slot has held, instead of the current one.
+	ReadsEarlierParcels bool
+}
+
+// selectDepotDocuments selects the documents of a large depot network: scans of 1 to 2 KB with random ids, and small states.
+func (w *Workload) selectDepotDocuments() {
+	w.MinScanSize, w.MaxScanSize, w.IDShape, w.IsStateRouted, w.BulkSize = 1000, 2000, IDShapeUUID, true, 30
 }
 
 // presets are changes to the main workload.
@@ -81,6 +98,14 @@ var presets = map[string]func(*Workload){
 		w.IsChronological, w.IsStateRouted = true, true
 	},
 	"groups": func(w *Workload) { w.Mix, w.IsChronological, w.IsStateRouted = Mix{OperationGroup: 1}, true, true },
+	"depot-batches": func(w *Workload) {
+		w.selectDepotDocuments()
+		w.Mix, w.IsChronological = Mix{OperationDepotBatch: 1}, true
+	},
+	"busy-parcels": func(w *Workload) {
+		w.selectDepotDocuments()
+		w.Mix, w.ParcelCount, w.HistoryLength = Mix{OperationGroup: 8, OperationGet: 1, OperationPage: 1}, 10, 10_000
+	},
 	"writes": func(w *Workload) { w.Mix = Mix{OperationScan: 1} },
 	"bulk":   func(w *Workload) { w.Mix = Mix{OperationBulk: 1} },
 	"gets":   func(w *Workload) { w.Mix, w.PreloadScanCount = Mix{OperationGet: 1}, 1 },
@@ -141,8 +166,8 @@ func (w *Workload) Validate() error {
 }
 
 func (w *Workload) validateMix(mix Mix) error {
-	if mix[OperationGroup] > 0 && !w.IsStateRouted {
-		return errors.New("--mix has the operation group, which needs --workload lifecycle or groups")
+	if mix[OperationGroup]+mix[OperationDepotBatch] > 0 && !w.IsStateRouted {
+		return errors.New("--mix has the operation group or depot-batch, which needs --workload lifecycle, groups, depot-batches or busy-parcels")
 	}
 	return mix.validateWeights()
 }

@@ -50,6 +50,8 @@ type expectation struct {
 	record parcelRecord
 	// history has the scanFlags of the parcel's scans, for ActionHistory.
 	history []byte
+	// isPage says that the request's HitLimit can cut the history short.
+	isPage bool
 	// hadUnknownOutcome says that an earlier attempt may have been applied.
 	hadUnknownOutcome bool
 }
@@ -106,6 +108,9 @@ func (l *writeTracker) findScan(p parcel, excludedFlags scanFlags, random *rand.
 // earlier write becomes that write.
 func (l *writeTracker) planItem(operation Operation, slotIndex uint32, random *rand.Rand) (Action, expectation) {
 	p := l.getCurrentParcel(slotIndex)
+	if l.workload.ReadsEarlierParcels && operation.isRead() {
+		p.generation = random.Uint32N(p.generation + 1)
+	}
 	switch operation {
 	case OperationRepeatScan, OperationDelete:
 		action, excludedFlags, newFlag := ActionCreate, scanDeleteSent, scanResent
@@ -129,7 +134,7 @@ func (l *writeTracker) planItem(operation Operation, slotIndex uint32, random *r
 		return ActionUpdate, expectation{kind: kindPreferences, parcel: p, number: record.sentUpdateRevision, record: *record}
 	case OperationGet, OperationMultiGet:
 		return ActionGet, expectation{kind: kindState, parcel: p, record: *l.getRecord(p)}
-	case OperationHistory:
+	case OperationHistory, OperationPage:
 		return ActionHistory, expectation{kind: kindScan, parcel: p}
 	}
 	l.slots[slotIndex].scans = append(l.slots[slotIndex].scans, 0)
@@ -147,13 +152,16 @@ func (l *writeTracker) lockSlot(slotIndex uint32) *sync.Mutex {
 func (l *writeTracker) buildRequest(request *Request, operation Operation, random *rand.Rand) {
 	itemCount := 1
 	switch operation {
-	case OperationBulk:
+	case OperationBulk, OperationDepotBatch:
 		itemCount = l.workload.BulkSize
 		if minSize := l.workload.MinBulkSize; minSize > 0 && minSize < itemCount {
 			itemCount = minSize + random.IntN(itemCount-minSize+1)
 		}
 	case OperationMultiGet:
 		itemCount = l.workload.MultiGetSize
+	}
+	if operation == OperationDepotBatch {
+		operation = OperationGroup
 	}
 	request.resetItems(ActionCreate, operation == OperationBulk || operation == OperationMultiGet || operation == OperationGroup)
 	for range itemCount {
@@ -188,6 +196,9 @@ func (l *writeTracker) addOperation(request *Request, operation Operation, slotI
 		if l.workload.IsStateRouted {
 			expected.record = *l.getRecord(expected.parcel)
 			request.HitLimit++
+		}
+		if expected.isPage = operation == OperationPage; expected.isPage {
+			request.HitLimit = pageSize
 		}
 	}
 	var expectedState expectation

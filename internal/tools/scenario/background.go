@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -29,12 +27,7 @@ func init() {
 		},
 		Prepare: func(o *Options) (func() error, error) {
 			o.limitLogRetention()
-			repositoryPath, err := filepath.Abs(filepath.Join(o.Cluster.DataDirectory, "repository"))
-			if err != nil {
-				return nil, err
-			}
-			o.Cluster.NodeFlags = append(o.Cluster.NodeFlags, "--repository-path="+repositoryPath)
-			return nil, os.MkdirAll(repositoryPath, 0o700)
+			return nil, o.addRepositoryPath()
 		},
 		Execute: executeBackgroundWork,
 	})
@@ -82,8 +75,7 @@ func executeBackgroundWork(ctx context.Context, s *Session) error {
 	if err != nil {
 		return err
 	}
-	repository := map[string]any{"type": "fs", "settings": map[string]string{"location": "backups"}}
-	if err := operator.Client.SendJSON(ctx, http.MethodPut, "/_snapshot/backups", repository, nil); err != nil {
+	if err := registerRepository(ctx, operator.Client); err != nil {
 		return err
 	}
 	fmt.Fprintf(s.Options.Progress, "filling each copy to %s\n", s.Options.CopySize)

@@ -153,6 +153,26 @@ func (s *Session) SumBetween(start, end time.Time, seriesNames ...string) *bench
 	return s.MainRun.Wait().SumRange(s.GetSecond(start), s.GetSecond(end), seriesNames...)
 }
 
+// buildTimeline returns the result of the stopped main load, including the runs that started with it.
+func (s *Session) buildTimeline() (*bench.Result, error) {
+	mainResult := s.MainRun.Wait()
+	if len(s.parallelRuns) == 0 {
+		return mainResult, nil
+	}
+	merged, err := bench.MergeRuns(collectResults(append([]*bench.Run{s.MainRun}, s.parallelRuns...))...)
+	if err == nil {
+		merged.IsReadBackComplete = mainResult.IsReadBackComplete
+	}
+	return merged, err
+}
+
+func collectResults(runs []*bench.Run) (results []*bench.Result) {
+	for _, run := range runs {
+		results = append(results, run.Wait())
+	}
+	return results
+}
+
 // readBackLoads checks every key space. The main load's result receives the read-back's findings.
 func (s *Session) readBackLoads(ctx context.Context) (err error) {
 	if s.MainRun == nil {

@@ -20,8 +20,9 @@ type Options struct {
 	// Cluster.DataDirectory must be empty or absent.
 	Cluster    devcluster.Options
 	ShardCount int
-	// Rate is the main load's requests per second, of which five in six are writes.
-	Rate float64
+	// Rate is the main load's rate per second, of what rateUsage says.
+	Rate      float64
+	rateUsage string
 	// ConnectionCount bounds the main load's outstanding requests.
 	ConnectionCount int
 	// RequestTimeout is how long a client of the main load waits before it tries another node.
@@ -47,6 +48,7 @@ func (d *Definition) GetDefaultOptions() Options {
 		Cluster:    devcluster.Options{NodeCount: 150, RackCount: 10, ControllerCount: 5, IsOversubscribed: true},
 		ShardCount: 3000, Rate: 18_300, ConnectionCount: 9000, RequestTimeout: bench.DefaultRetryPolicy.RequestTimeout,
 		WarmUp: 4 * time.Second, Baseline: 5 * time.Second, Duration: 30 * time.Second, DrainTimeout: waitTimeout, Progress: io.Discard,
+		rateUsage: "requests per second, open-loop; five in six are writes",
 	}
 	if d.AdjustDefaults != nil {
 		d.AdjustDefaults(&options)
@@ -59,17 +61,18 @@ func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	defaults := o.Cluster
 	o.Cluster.AddFlags(flags)
 	o.Cluster = defaults
-	for _, name := range []string{"nodes", "racks", "controllers"} {
+	for _, name := range []string{"nodes", "racks", "controllers", "gateways"} {
 		flags.Lookup(name).DefValue = flags.Lookup(name).Value.String()
 	}
 	flags.IntVar(&o.ShardCount, "shards", o.ShardCount, "number of shards, each with 3 copies")
-	flags.Float64Var(&o.Rate, "rate", o.Rate, "requests per second, open-loop; five in six are writes")
+	flags.Float64Var(&o.Rate, "rate", o.Rate, o.rateUsage)
 	flags.IntVar(&o.ConnectionCount, "connections", o.ConnectionCount, "client connections, each with one request at a time")
 	flags.DurationVar(&o.RequestTimeout, "request-timeout", o.RequestTimeout, "time after which a client tries another node")
 	flags.DurationVar(&o.WarmUp, "warm-up", o.WarmUp, "unmeasured load at the start")
 	flags.DurationVar(&o.Baseline, "baseline", o.Baseline, "measured load before the first fault and after the last")
 	flags.DurationVar(&o.Duration, "duration", o.Duration, "duration of the fault, in scenarios that have one")
 	flags.StringVar(&o.CPUList, "cpus", "", "pin the cluster to these CPUs with taskset, such as 0-5")
+	flags.StringArrayVar(&o.Cluster.NodeCPULists, "node-cpus", nil, "pin the next node to these CPUs instead (repeatable)")
 	flags.StringVar(&o.Cluster.Executable, "executable", "", "syncset binary of the cluster, to compare versions (default: this one)")
 	if o.DepotCount > 0 {
 		flags.IntVar(&o.DepotCount, "depots", o.DepotCount, "depots that upload at the same time")

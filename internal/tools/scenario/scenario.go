@@ -160,7 +160,10 @@ func (s *Session) executeAndCheck(ctx context.Context, definition *Definition) e
 		err = s.readBackLoads(ctx)
 	}
 	if s.MainRun != nil {
-		s.report.Timeline = s.MainRun.Wait()
+		var mergeError error
+		if s.report.Timeline, mergeError = s.buildTimeline(); mergeError != nil {
+			return errors.Join(err, mergeError)
+		}
 		s.report.Summary = new(s.report.Timeline.Summarize())
 		for class, example := range s.report.Timeline.ErrorExamples {
 			fmt.Fprintf(s.Options.Progress, "example of an error of class %s: %s\n", class, example)

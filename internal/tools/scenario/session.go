@@ -35,6 +35,8 @@ type Session struct {
 	Disks *devcluster.Disks
 	// MainRun is set by StartMainLoad.
 	MainRun *bench.Run
+	// parallelRuns started with MainRun. The report's timeline and summary include them.
+	parallelRuns []*bench.Run
 
 	indexSettings *protocol.IndexSettings
 	loads         []*Load

@@ -1,0 +1,17 @@
+package scenario
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// evictFile removes the clean pages of a file from the page cache.
+func evictFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
+}

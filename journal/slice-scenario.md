@@ -1,0 +1,23 @@
+# The slice as one scenario
+
+Every earlier large run had nearly empty nodes, documents of 300 bytes and one kind of request. Two `syncset bench` processes side by side showed that depot batches starve,
+but they had no cold reads, no backup and no common timeline. `syncset scenario slice` is an eighth of the target, in one command. `--executable` runs it on any release.
+
+## Decisions
+
+These were made by reasoning, before any run, so that no figure could select them.
+
+| Question | Options | Choice |
+|---|---|---|
+| How are old tables kept out of memory? | A memory cgroup per node; or evicting the fill's tables with `posix_fadvise` every second | Eviction. It needs no privilege, and it leaves the last minutes' tables cached, as a node with 32 GB would. A cgroup of 1 GB would also evict those, and would measure the kernel's reclaim |
+| How do old partitions arise? | A short retention that is raised in time; or `--min-partition-size` during the fill | The flag, and a restart without it. With a retention, the number of partitions depends on the fill's speed, and a slow release expires its data |
+| Where is an old parcel's history? | `Preload` spreads it over all partitions; a chronological fill puts it in one to three | Chronological, with five days of 90 in transit, like the user's data |
+| One pool of connections, or one per class? | | One per class. In a shared pool, starving batches would hold every connection, and the generator would delay the other classes |
+| Is the zone killed or paused? | | Paused, and later killed and restarted. A power cut closes no connection, and is the slower case |
+| Do gateways fail with the zone? | | No. The clients of a silent gateway wait for their own timeout or their load balancer, which the store does not control |
+
+## What it does not show
+
+- The three nodes and the backup share one disk, and there is no network delay.
+- A parcel in transit gets a scan every ten seconds instead of every six hours, so the previous state that a write looks up is always cached.
+- No partition expires during the run.
