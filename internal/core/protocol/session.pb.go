@@ -668,8 +668,11 @@ type NodeMessage struct {
 	Restorations  []*Restoration `protobuf:"bytes,20,rep,name=restorations,proto3" json:"restorations,omitempty"`
 	DiskReport    *DiskReport    `protobuf:"bytes,21,opt,name=disk_report,json=diskReport,proto3" json:"disk_report,omitempty"`
 	LatencyReport *LatencyReport `protobuf:"bytes,22,opt,name=latency_report,json=latencyReport,proto3" json:"latency_report,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If not zero, the node has tombstones that wait for the retention clock, and asks for a tick at this interval. It repeats
+	// the request at the same interval. Needs cluster version 5.
+	RetentionTickIntervalNs int64 `protobuf:"varint,122,opt,name=retention_tick_interval_ns,json=retentionTickIntervalNs,proto3" json:"retention_tick_interval_ns,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *NodeMessage) Reset() {
@@ -770,6 +773,13 @@ func (x *NodeMessage) GetLatencyReport() *LatencyReport {
 		return x.LatencyReport
 	}
 	return nil
+}
+
+func (x *NodeMessage) GetRetentionTickIntervalNs() int64 {
+	if x != nil {
+		return x.RetentionTickIntervalNs
+	}
+	return 0
 }
 
 type ControllerMessage struct {
@@ -1057,7 +1067,7 @@ const file_session_proto_rawDesc = "" +
 	"\vPeerLatency\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
-	"latency_us\x18\x02 \x01(\rR\tlatencyUs\"\x9c\x04\n" +
+	"latency_us\x18\x02 \x01(\rR\tlatencyUs\"\xd9\x04\n" +
 	"\vNodeMessage\x12.\n" +
 	"\achanges\x18\x01 \x03(\v2\x14.syncset.ShardChangeR\achanges\x125\n" +
 	"\fseal_replies\x18\x02 \x03(\v2\x12.syncset.SealReplyR\vsealReplies\x12<\n" +
@@ -1072,7 +1082,8 @@ const file_session_proto_rawDesc = "" +
 	"\frestorations\x18\x14 \x03(\v2\x14.syncset.RestorationR\frestorations\x124\n" +
 	"\vdisk_report\x18\x15 \x01(\v2\x13.syncset.DiskReportR\n" +
 	"diskReport\x12=\n" +
-	"\x0elatency_report\x18\x16 \x01(\v2\x16.syncset.LatencyReportR\rlatencyReport\"\xa4\x03\n" +
+	"\x0elatency_report\x18\x16 \x01(\v2\x16.syncset.LatencyReportR\rlatencyReport\x12;\n" +
+	"\x1aretention_tick_interval_ns\x18z \x01(\x03R\x17retentionTickIntervalNs\"\xa4\x03\n" +
 	"\x11ControllerMessage\x12#\n" +
 	"\x05seals\x18\x01 \x03(\v2\r.syncset.SealR\x05seals\x12\x1d\n" +
 	"\n" +
