@@ -271,7 +271,7 @@ func TestStaleOrLoneUnverifiedCopyIsNotPromoted(t *testing.T) {
 	h.startNode(members[1].id, members[1].id)
 	h.startNode(members[2].id, members[2].id)
 	h.runFor(5 * time.Second)
-	h.expectWait("no primary", h.state.Nodes[members[1].id].Name+" restarted", "start "+h.state.Nodes[members[0].id].Name, "accept-data-loss")
+	h.expectWait("no primary", h.state.Nodes[members[1].id].Name+" restarted", "start "+h.state.Nodes[members[0].id].Name)
 	h.startNode(members[0].id, members[0].id)
 	h.runUntil(time.Second, "the shard is green", h.isGreen)
 }
@@ -294,8 +294,7 @@ func TestRefusedPromotionIsNotDescribedAsPending(t *testing.T) {
 		h.startNode(member.id, member.id)
 	}
 	h.runFor(5 * time.Second)
-	h.expectWait("no primary", "a second in-sync copy must confirm its log", "accept-data-loss")
-	h.expectWait("no other copy has caught up", "repeat `syncset accept-data-loss`")
+	h.expectWait("no primary", "a second in-sync copy must confirm its log", "no other copy has caught up since the data loss was accepted")
 	h.crashNode(members[0])
 	h.crashNode(members[1])
 	h.runFor(10 * time.Second)

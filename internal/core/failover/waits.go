@@ -112,6 +112,7 @@ func (r *waitReporter) describeCatchUp(shard *protocol.Shard) string {
 	return "waits for " + names + " to catch up"
 }
 
+// describeMissingPrimary leaves accept-data-loss to the status, which can check that the command would succeed.
 func (r *waitReporter) describeMissingPrimary(shard *protocol.Shard) string {
 	isOutdated := r.state.HasOutdatedSoleMember(shard)
 	if current := r.promoter.promotions[shard.Id]; current != nil && r.promoter.shouldPromote(shard) {
@@ -137,8 +138,7 @@ func (r *waitReporter) describeMissingPrimary(shard *protocol.Shard) string {
 		})
 	addReason("%s has started on an outdated data directory; start it on the current one", func(*detector.NodeMonitor, *protocol.Copy) bool { return isOutdated })
 	if r.state.NeedsRepeatedAcceptance(shard) {
-		return strings.Join(reasons, "; ") + "; no other copy has caught up since the data loss was accepted, so repeat `syncset accept-data-loss` with " +
-			r.state.Nodes[shard.GetPrimary().NodeId].Name
+		return strings.Join(reasons, "; ") + "; no other copy has caught up since the data loss was accepted"
 	}
 	addReason("start %s", func(monitor *detector.NodeMonitor, member *protocol.Copy) bool {
 		return !monitor.Status.IsUp && !monitor.Record.IsReplaced && !member.IsDamaged
@@ -146,7 +146,7 @@ func (r *waitReporter) describeMissingPrimary(shard *protocol.Shard) string {
 	if shard.IsRestoring {
 		return strings.Join(reasons, "; ") + "; otherwise its restore starts again after the rebuild delay"
 	}
-	return strings.Join(reasons, "; ") + "; if the other copies are lost for good, `syncset accept-data-loss` makes one node's copy the primary"
+	return strings.Join(reasons, "; ")
 }
 
 func (r *waitReporter) describeRepair(shard *protocol.Shard) string {
