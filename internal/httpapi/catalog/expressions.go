@@ -13,7 +13,7 @@ import (
 )
 
 // ExpansionParameters are the query parameters of routes that take an index expression.
-var ExpansionParameters = []string{"ignore_unavailable", "allow_no_indices", "expand_wildcards"}
+var ExpansionParameters = []string{"ignore_unavailable", "allow_no_indices", "expand_wildcards", "ignore_throttled"}
 
 // maxUntimedComparisonCount index names are compared with terms even after the deadline, so that timeout=0s works.
 const maxUntimedComparisonCount = 1_000_000

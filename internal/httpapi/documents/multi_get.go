@@ -77,6 +77,7 @@ func parseMultiGetDocument(call *rest.Call, item *item, object gjson.Result) (er
 	var options writeOptions
 	for key, value := range object.ForEach {
 		switch text, isScalar := jsonvalue.GetScalarText(value); {
+		case isDefaultMultiGetMember(key.Str, value):
 		case key.Str == "_source" || key.Str == "stored_fields":
 			item.selection, err = item.selection.applyMember(call, key.Str, value)
 		case isScalar && key.Str == "_index":

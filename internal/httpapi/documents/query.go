@@ -68,6 +68,10 @@ func parseSearch(call *rest.Call) (s search, err error) {
 	switch {
 	case call.GetCount("max_concurrent_shard_requests", 1) == 0:
 		err = rest.NewArgumentError("parameter [max_concurrent_shard_requests] is [0], expected at least 1")
+	case call.GetCount("pre_filter_shard_size", 1) == 0:
+		err = rest.NewArgumentError("parameter [pre_filter_shard_size] is [0], expected at least 1")
+	case call.GetCount("batched_reduce_size", 2) < 2:
+		err = rest.NewArgumentError("parameter [batched_reduce_size] is [%s], expected at least 2", call.GetParameter("batched_reduce_size"))
 	case s.hasTotalLimit && s.returnsTotalAsInt:
 		err = rest.NewArgumentError("[rest_total_hits_as_int] requires [track_total_hits] to be [true] or [false], found [%d]", s.totalLimit)
 	case s.from+s.size > maxHitCount:
@@ -96,7 +100,7 @@ func (s *search) setMember(call *rest.Call, name string, value gjson.Result) (er
 		s.selection, err = s.selection.applyMember(call, name, value)
 	default:
 		var isKnown bool
-		if isKnown, err = s.setOption(name, cmp.Or(value.String(), value.Raw)); !isKnown {
+		if isKnown, err = s.setOption(name, cmp.Or(value.String(), value.Raw)); !isKnown && !isDefaultSearchMember(name, value) {
 			err = rest.NewUnsupportedError("[%s] in a search", name)
 		}
 	}
@@ -192,7 +196,10 @@ func (s *search) addQuery(query gjson.Result) error {
 	switch kind {
 	case "term", "terms":
 		field, values, isSingle := jsonvalue.GetOnlyMember(arguments)
-		if option, value, isSingle := jsonvalue.GetOnlyMember(values); isSingle && option == "value" {
+		if kind == "terms" { // Its options are beside the field.
+			field, values, isSingle = getOnlyQueryOption(arguments)
+		}
+		if option, value, isSingle := getOnlyQueryOption(values); isSingle && option == "value" {
 			values = value
 		}
 		if !isSingle || values.IsArray() != (kind == "terms") {
@@ -200,17 +207,17 @@ func (s *search) addQuery(query gjson.Result) error {
 		}
 		return s.restrictField(field, values)
 	case "ids":
-		if option, values, isSingle := jsonvalue.GetOnlyMember(arguments); isSingle && option == "values" {
+		if option, values, isSingle := getOnlyQueryOption(arguments); isSingle && option == "values" {
 			return s.restrictField("_id", values)
 		}
 		return newParsingError("[ids] query is %s, expected only [values]", arguments.Raw)
 	case "match_all", "bool", "constant_score":
-		if option, filter, isSingle := jsonvalue.GetOnlyMember(arguments); kind == "constant_score" && (!isSingle || option != "filter" || !filter.IsObject()) {
+		if option, filter, isSingle := getOnlyQueryOption(arguments); kind == "constant_score" && (!isSingle || option != "filter" || !filter.IsObject()) {
 			return newParsingError("[constant_score] query is %s, expected only [filter] with one query", arguments.Raw)
 		}
-		for occurrence, clauses := range arguments.ForEach {
-			if kind == "match_all" || (occurrence.Str != "filter" && occurrence.Str != "must") {
-				return rest.NewUnsupportedError("[%s] in a [%s] query", occurrence.Str, kind)
+		for occurrence, clauses := range iterateQueryOptions(arguments) {
+			if kind == "match_all" || (occurrence != "filter" && occurrence != "must") {
+				return rest.NewUnsupportedError("[%s] in a [%s] query", occurrence, kind)
 			}
 			for clause := range jsonvalue.IterateElements(clauses) {
 				if err := s.addQuery(clause); err != nil {

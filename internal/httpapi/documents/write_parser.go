@@ -196,7 +196,7 @@ func parseUpdateBody(call *rest.Call, item *item, options *writeOptions, body []
 	if err := jsonvalue.ValidateObject(body); err != nil {
 		return newUpdateParseError("%v", err)
 	}
-	write, detectsNoop, isDocUpsert := &item.write, true, false
+	write, detectsNoop, isDocUpsert := &item.write, true, call.GetBool("doc_as_upsert", false)
 	for key, value := range jsonvalue.View(body).ForEach {
 		switch name := key.Str; {
 		case (name == "doc" || name == "upsert") && !value.IsObject():

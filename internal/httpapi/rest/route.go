@@ -56,7 +56,7 @@ var commonParameters = []string{"pretty", "filter_path", "human", "error_trace"}
 // booleanParameters are validated for every route that accepts them, whether or not its handler reads them.
 var booleanParameters = []string{
 	"pretty", "human", "error_trace", "local", "flat_settings", "include_defaults", "typed_keys", "request_cache", "ignore_throttled",
-	"allow_partial_search_results",
+	"allow_partial_search_results", "ccs_minimize_roundtrips", "doc_as_upsert",
 }
 
 // routeNode is a node of the trie of path segments.

@@ -26,6 +26,9 @@ func (r *request) decodeBody(fields bodyFields) error {
 func (r *request) decodeObject(object gjson.Result, pathPrefix string, fields bodyFields) (err error) {
 	for key, value := range object.ForEach {
 		path, isValid, expected := pathPrefix+key.Str, value.IsObject(), "an object"
+		if r.isClientDefault(path, value) {
+			continue
+		}
 		switch field := fields[key.Str].(type) {
 		case bodyFields:
 			if isValid {
