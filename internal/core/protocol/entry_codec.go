@@ -9,6 +9,7 @@ const (
 	entryHasTarget
 	entryHasGateway
 	entryHasUnloggedResults
+	entryHasOrigin
 	entryFlagLimit
 )
 
@@ -19,7 +20,7 @@ func AppendEntries(buffer []byte, entries []Entry) []byte {
 		entry := &entries[i]
 		flags := encodeBool(entry.HasRouting)*entryHasRouting | encodeBool(entry.ContinuesGroup)*entryContinuesGroup |
 			encodeBool(entry.TargetSeqNo != 0)*entryHasTarget | encodeBool(entry.Gateway != 0)*entryHasGateway |
-			encodeBool(len(entry.UnloggedResults) > 0)*entryHasUnloggedResults
+			encodeBool(len(entry.UnloggedResults) > 0)*entryHasUnloggedResults | encodeBool(entry.Origin != "")*entryHasOrigin
 		buffer = append(buffer, byte(entry.Operation), flags)
 		buffer = AppendUvarints(buffer, entry.Term, entry.SeqNo, entry.Request.Origin, entry.Request.Number,
 			uint64(entry.Item), entry.Version)
@@ -32,6 +33,9 @@ func AppendEntries(buffer []byte, entries []Entry) []byte {
 		}
 		if len(entry.UnloggedResults) > 0 {
 			buffer = appendUnloggedResults(buffer, entry.UnloggedResults)
+		}
+		if entry.Origin != "" {
+			buffer = AppendOrigin(buffer, entry.Origin)
 		}
 	}
 	return buffer
@@ -70,6 +74,9 @@ func (d *Decoder) readEntries(destination []Entry) []Entry {
 		}
 		if flags&entryHasUnloggedResults != 0 {
 			entry.UnloggedResults = readSlice(d, minEncodedUnloggedResultSize, (*Decoder).readUnloggedResult)
+		}
+		if flags&entryHasOrigin != 0 {
+			entry.Origin = d.ReadOrigin()
 		}
 		destination = append(destination, entry)
 	}

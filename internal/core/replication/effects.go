@@ -99,6 +99,8 @@ type ReadJob struct {
 	request   protocol.RequestID
 	queueTime time.Duration
 	progress  *protocol.FeedProgress
+	// lineage becomes Result.Lineage.
+	lineage []byte
 }
 
 // LogReadJob reads about MaxSize bytes of a copy's log, starting at FromSeqNo, for the follower Target.

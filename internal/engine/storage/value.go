@@ -7,14 +7,17 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// A stored value is a flags byte, the uvarints term, seq_no and version, and then the source.
+// A stored value is a flags byte, the uvarints term, seq_no and version, any origin, and then the source.
 const (
 	flagLive = 1 << iota
 	flagHasRouting
+	flagHasOrigin
 	flagLimit
 
-	// MaxValueHeaderSize bounds the output of AppendValueHeader.
-	MaxValueHeaderSize = 1 + 3*binary.MaxVarintLen64
+	// MaxPlainHeaderSize bounds the output of AppendValueHeader for an entry without an origin.
+	MaxPlainHeaderSize = 1 + 3*binary.MaxVarintLen64
+	// MaxValueHeaderSize bounds it for any entry. It must not exceed table.ValuePrefixSize.
+	MaxValueHeaderSize = MaxPlainHeaderSize + binary.MaxVarintLen16 + protocol.MaxOriginSize
 )
 
 // AppendValueHeader appends the part of a stored value that precedes the entry's source.
@@ -26,8 +29,15 @@ func AppendValueHeader(buffer []byte, entry *protocol.Entry) []byte {
 	if entry.HasRouting {
 		flags |= flagHasRouting
 	}
+	if entry.Origin != "" {
+		flags |= flagHasOrigin
+	}
 	buffer = binary.AppendUvarint(append(buffer, flags), entry.Term)
-	return binary.AppendUvarint(binary.AppendUvarint(buffer, entry.SeqNo), entry.Version)
+	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, entry.SeqNo), entry.Version)
+	if entry.Origin != "" {
+		buffer = protocol.AppendOrigin(buffer, entry.Origin)
+	}
+	return buffer
 }
 
 // DecodeValue returns the document or tombstone that value encodes. Its source refers to value.
@@ -38,6 +48,9 @@ func DecodeValue(key protocol.Key, value []byte) (protocol.Document, error) {
 		Key:      key,
 		Position: input.ReadPosition(), Version: input.ReadUvarint(),
 		IsLive: flags&flagLive != 0, HasRouting: flags&flagHasRouting != 0,
+	}
+	if flags&flagHasOrigin != 0 {
+		document.Origin = input.ReadOrigin()
 	}
 	if input.HasFailed || value[0] >= flagLimit || !document.IsStored() {
 		return protocol.Document{}, fmt.Errorf("%w: invalid value header for key %q", ErrCorrupted, key)

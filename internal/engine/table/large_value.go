@@ -21,8 +21,8 @@ import (
 )
 
 const (
-	// ValuePrefixSize is how much of a large value a cursor returns.
-	ValuePrefixSize = 64
+	// ValuePrefixSize is how much of a large value a cursor returns. It covers the largest header of a value.
+	ValuePrefixSize = 64 + protocol.MaxOriginSize
 	// largeValueOverheadSize approximates the memory of a cached LargeValue without its records.
 	largeValueOverheadSize = 256
 )

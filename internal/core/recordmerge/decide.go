@@ -1,0 +1,78 @@
+// Package recordmerge merges records from another history into a shard: those of salvaged copies and of restored indices.
+//
+// A record replaces another only if their lineages prove that it was written later in the same history. Versions and
+// term numbers prove nothing, because each history assigns its own. SelectRecords chooses what to offer from a set of
+// copies, NewOrigin labels each such record, and the primary calls EvaluateWrite. See journal/record-merge.md.
+package recordmerge
+
+import (
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/document"
+	"syncset/internal/core/lineage"
+	"syncset/internal/core/partition"
+	"syncset/internal/core/protocol"
+)
+
+// VersionOrigins is the cluster version from which writes, entries and records can have an origin.
+const VersionOrigins = cluster.Version5
+
+// Decision is the result of Decide.
+type Decision uint8
+
+const (
+	// Conflict means that the shard may have changed the key independently of the offered record.
+	Conflict Decision = iota
+	// Apply means that the offered record follows everything that the shard has written to its key.
+	Apply
+	// Superseded means that the shard has or had the offered record, or a later one of the same history.
+	Superseded
+)
+
+// Decide compares the record that write offers with current, the latest record of its key in the target shard.
+// target summarizes that shard's whole log.
+func Decide(write *protocol.Write, current *protocol.Document, target *partition.Summary) Decision {
+	offered, targetHistory := decodeOrigin(write.Origin), target.GetLineage()
+	if !current.IsStored() {
+		return decideForMissingKey(write, offered, lineage.Compare(offered.history, targetHistory).CommonSeqNo, target.RemovedSeqNo)
+	}
+	// A record that was merged earlier is both an entry of the target and a copy of the write that its origin names.
+	stored, storedOrigin := origin{current.SeqNo, targetHistory}, decodeOrigin(current.Origin)
+	switch {
+	case offered.isAtOrBefore(stored), offered.isAtOrBefore(storedOrigin):
+		return Superseded
+	case stored.isAtOrBefore(offered), storedOrigin.isAtOrBefore(offered):
+		return Apply
+	default:
+		return Conflict
+	}
+}
+
+// decideForMissingKey must allow for records that a purge or an expiry has removed, through removedSeqNo.
+func decideForMissingKey(write *protocol.Write, offered origin, commonSeqNo, removedSeqNo uint64) Decision {
+	switch {
+	case write.Flags&protocol.FlagStoresMissing != 0:
+		return Apply
+	case offered.seqNo != 0 && offered.seqNo <= commonSeqNo:
+		return Superseded
+	case removedSeqNo <= commonSeqNo:
+		return Apply
+	default:
+		return Conflict
+	}
+}
+
+// EvaluateWrite is document.Evaluate for a write for which IsMerge holds.
+func EvaluateWrite(write *protocol.Write, current *protocol.Document, target *partition.Summary) (result protocol.WriteResult, entry protocol.Entry, hasEntry bool) {
+	result = protocol.WriteResult{Outcome: protocol.OutcomeConflict, Position: current.Position, Version: current.Version}
+	switch Decide(write, current, target) {
+	case Apply:
+		forced := *write
+		forced.Condition = protocol.ConditionForce
+		result, entry, hasEntry = document.Evaluate(&forced, current, nil)
+		entry.Origin = write.Origin
+	case Superseded:
+		result.Outcome = protocol.OutcomeSuperseded
+	case Conflict:
+	}
+	return result, entry, hasEntry
+}

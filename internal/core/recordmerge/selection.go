@@ -1,0 +1,165 @@
+package recordmerge
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"syncset/internal/core/lineage"
+	"syncset/internal/core/partition"
+	"syncset/internal/core/protocol"
+)
+
+// Copy describes one salvaged copy. Any of its values may be lower or shorter than the truth, if its files are damaged.
+type Copy struct {
+	// History includes the uncommitted entries.
+	History lineage.Lineage
+	// CommittedSeqNo is the highest seq_no that the copy knows to be committed.
+	CommittedSeqNo uint64
+	// Summary is that of a prefix of the committed entries. HasAllRecords is set if all records of that prefix were read.
+	Summary       partition.Summary
+	HasAllRecords bool
+	// No term after LastLossTerm and through LastKnownTerm has begun with an acceptance of data loss.
+	LastLossTerm, LastKnownTerm uint64
+}
+
+// Record is one version of a key in one copy.
+type Record struct {
+	protocol.Document
+	CopyIndex int
+}
+
+// Selected is a record that SelectRecords has chosen.
+type Selected struct {
+	*Record
+	// Offered is the origin for the record's merge. It is empty if no copy knows that the record's entry has committed.
+	// Such a record must not be merged, because a term that none of the copies has seen may have replaced its entry.
+	Offered protocol.Origin
+}
+
+// Selector chooses the records to offer from a set of copies of one shard.
+type Selector struct {
+	copies []Copy
+	// comparisons has the comparison of each pair of copies.
+	comparisons [][]lineage.Comparison
+}
+
+// NewSelector keeps copies, which Record.CopyIndex refers to.
+func NewSelector(copies []Copy) *Selector {
+	s := &Selector{copies: copies, comparisons: make([][]lineage.Comparison, len(copies))}
+	for i := range copies {
+		for j := range copies {
+			s.comparisons[i] = append(s.comparisons[i], lineage.Compare(copies[i].History, copies[j].History))
+		}
+	}
+	return s
+}
+
+type candidate struct {
+	*Record
+	// isCommitted is set if the copy at witnessIndex has committed the record's entry.
+	isCommitted  bool
+	witnessIndex int
+}
+
+// SelectRecords takes all records of one key, and returns the last one of each history that still exists there.
+// Committed records come first, and then those with higher positions.
+func (s *Selector) SelectRecords(records []Record) (selected []Selected) {
+	candidates := make([]candidate, len(records))
+	for i := range records {
+		candidates[i] = s.findWitness(&records[i])
+	}
+	slices.SortStableFunc(candidates, compareCandidates)
+	for i, c := range candidates {
+		isDuplicate := slices.ContainsFunc(candidates[:i], func(other candidate) bool { return s.isDuplicate(c, other) })
+		if isDuplicate || slices.ContainsFunc(candidates, func(other candidate) bool { return s.isOverwritten(c, other) }) {
+			continue
+		}
+		if !c.isCommitted && !s.isReplaced(c.Record) {
+			selected = append(selected, Selected{Record: c.Record})
+		} else if witness := &s.copies[c.witnessIndex]; c.isCommitted && !s.isRemoved(c.Record, records) {
+			selected = append(selected, Selected{c.Record, NewOrigin(witness.History.TruncateAfter(witness.CommittedSeqNo), c.SeqNo)})
+		}
+	}
+	return selected
+}
+
+func compareCandidates(a, b candidate) int {
+	switch {
+	case a.isCommitted == b.isCommitted:
+		return b.Compare(a.Position)
+	case a.isCommitted:
+		return -1
+	default:
+		return 1
+	}
+}
+
+// findWitness prefers the record's own copy, unless another has the longer history.
+func (s *Selector) findWitness(r *Record) candidate {
+	c := candidate{Record: r, witnessIndex: r.CopyIndex, isCommitted: s.isCommittedIn(r, r.CopyIndex)}
+	for copyIndex := range s.copies {
+		if s.isCommittedIn(r, copyIndex) && (!c.isCommitted || s.copies[copyIndex].CommittedSeqNo > s.copies[c.witnessIndex].CommittedSeqNo) {
+			c.isCommitted, c.witnessIndex = true, copyIndex
+		}
+	}
+	return c
+}
+
+// isInLog reports whether the log of the copy at copyIndex is proven to have had the entry of r.
+func (s *Selector) isInLog(r *Record, copyIndex int) bool {
+	// A truncated entry is read again if the record of its truncation is unreadable.
+	if term := s.copies[r.CopyIndex].History.FindTerm(r.SeqNo).Term; cmp.Or(term, r.Term) != r.Term {
+		return false
+	}
+	return copyIndex == r.CopyIndex || r.SeqNo <= s.comparisons[r.CopyIndex][copyIndex].CommonSeqNo
+}
+
+func (s *Selector) isCommittedIn(r *Record, copyIndex int) bool {
+	return r.SeqNo <= s.copies[copyIndex].CommittedSeqNo && s.isInLog(r, copyIndex)
+}
+
+// isDuplicate needs no ids, because offering either of two equal records stores the same.
+func (s *Selector) isDuplicate(c, other candidate) bool {
+	conflictSeqNo := s.comparisons[c.CopyIndex][other.CopyIndex].ConflictSeqNo
+	return c.Position == other.Position && (conflictSeqNo == 0 || conflictSeqNo > c.SeqNo) &&
+		c.Version == other.Version && c.IsLive == other.IsLive && bytes.Equal(c.Source, other.Source)
+}
+
+// isOverwritten reports whether other follows c in one history, or is a merged copy of c or of such a record.
+// An uncommitted record never hides a committed one.
+func (s *Selector) isOverwritten(c, other candidate) bool {
+	if c.isCommitted && !other.isCommitted {
+		return false
+	}
+	return c.SeqNo < other.SeqNo && s.isInLog(c.Record, other.CopyIndex) ||
+		c.isCommitted && origin{c.SeqNo, s.copies[c.witnessIndex].History}.isAtOrBefore(decodeOrigin(other.Origin))
+}
+
+// isReplaced reports whether an ordinary promotion has committed a later term at or before r, which was therefore never acknowledged.
+func (s *Selector) isReplaced(r *Record) bool {
+	own := &s.copies[r.CopyIndex]
+	for copyIndex := range s.copies {
+		other, conflictSeqNo := &s.copies[copyIndex], s.comparisons[r.CopyIndex][copyIndex].ConflictSeqNo
+		isSameHistory := other.LastLossTerm == own.LastLossTerm && other.LastLossTerm <= r.Term && (conflictSeqNo == 0 || conflictSeqNo > min(own.CommittedSeqNo, r.SeqNo-1))
+		if term := other.History.FindTerm(min(r.SeqNo, other.CommittedSeqNo)).Term; isSameHistory && r.Term < term && term <= other.LastKnownTerm {
+			return true
+		}
+	}
+	return false
+}
+
+// isRemoved reports whether a copy that has committed r has since expired it, or has purged it or its key's later tombstone.
+func (s *Selector) isRemoved(r *Record, records []Record) bool {
+	for copyIndex := range s.copies {
+		other := &s.copies[copyIndex]
+		if !s.isCommittedIn(r, copyIndex) {
+			continue
+		}
+		isPresent := slices.ContainsFunc(records, func(stored Record) bool { return stored.CopyIndex == copyIndex && stored.SeqNo == r.SeqNo })
+		if r.IsLive && r.SeqNo <= other.Summary.ExpiryHorizon || other.HasAllRecords && !isPresent && r.SeqNo <= other.Summary.RemovedSeqNo {
+			return true
+		}
+	}
+	return false
+}
