@@ -19,13 +19,20 @@ func (c *Client) recordLeaderTime(frame *wire.LeaderFrame) {
 	}
 }
 
+// GetLeaderTime converts now, which is a result of time.Now, to the leader's clock. It returns now until a leader has answered.
+func (c *Client) GetLeaderTime(now time.Time) time.Time {
+	if latest := c.leaderTime.Load(); latest != nil {
+		return latest.reading.Add(now.Sub(latest.receiptTime))
+	}
+	return now
+}
+
 // getClockSkew returns the local clock minus the leader's, or zero if that is unknown or within cluster.MaxClockSkew.
 func (c *Client) getClockSkew() time.Duration {
-	latest := c.leaderTime.Load()
-	if latest == nil {
+	if c.leaderTime.Load() == nil {
 		return 0
 	}
-	skew := c.options.ReadWallClock().Sub(latest.reading.Add(time.Since(latest.receiptTime)))
+	skew := c.options.ReadWallClock().Sub(c.GetLeaderTime(time.Now()))
 	if skew.Abs() <= cluster.MaxClockSkew {
 		return 0
 	}

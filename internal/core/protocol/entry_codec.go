@@ -10,6 +10,7 @@ const (
 	entryHasGateway
 	entryHasUnloggedResults
 	entryHasOrigin
+	entryHasTimeMark
 	entryFlagLimit
 )
 
@@ -20,7 +21,8 @@ func AppendEntries(buffer []byte, entries []Entry) []byte {
 		entry := &entries[i]
 		flags := encodeBool(entry.HasRouting)*entryHasRouting | encodeBool(entry.ContinuesGroup)*entryContinuesGroup |
 			encodeBool(entry.TargetSeqNo != 0)*entryHasTarget | encodeBool(entry.Gateway != 0)*entryHasGateway |
-			encodeBool(len(entry.UnloggedResults) > 0)*entryHasUnloggedResults | encodeBool(entry.Origin != "")*entryHasOrigin
+			encodeBool(len(entry.UnloggedResults) > 0)*entryHasUnloggedResults | encodeBool(entry.Origin != "")*entryHasOrigin |
+			encodeBool(entry.TimeMark != nil)*entryHasTimeMark
 		buffer = append(buffer, byte(entry.Operation), flags)
 		buffer = AppendUvarints(buffer, entry.Term, entry.SeqNo, entry.Request.Origin, entry.Request.Number,
 			uint64(entry.Item), entry.Version)
@@ -36,6 +38,9 @@ func AppendEntries(buffer []byte, entries []Entry) []byte {
 		}
 		if entry.Origin != "" {
 			buffer = AppendOrigin(buffer, entry.Origin)
+		}
+		if entry.TimeMark != nil {
+			buffer = appendTimeMark(buffer, entry.TimeMark)
 		}
 	}
 	return buffer
@@ -77,6 +82,9 @@ func (d *Decoder) readEntries(destination []Entry) []Entry {
 		}
 		if flags&entryHasOrigin != 0 {
 			entry.Origin = d.ReadOrigin()
+		}
+		if flags&entryHasTimeMark != 0 {
+			entry.TimeMark = d.readTimeMark()
 		}
 		destination = append(destination, entry)
 	}
