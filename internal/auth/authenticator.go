@@ -94,11 +94,11 @@ func (a *Authenticator) Authenticate(request *fasthttp.RequestCtx, role rest.Rol
 	}
 	state := a.getState()
 	user := state.Users[string(name)]
-	if err := a.checkAdministrator(request, state, user); err != nil {
+	if err := a.checkAdministrator(request, user); err != nil {
 		return nil, err
 	}
 	if matchesFastHash(user, credentials) {
-		return a.newPrincipal(state, user), nil
+		return a.newPrincipal(user), nil
 	}
 	credentialsDigest := digest(sha256.Sum256(buffer[:saltSize+len(credentials)]))
 	if !a.isAccepted(user, credentialsDigest) {
@@ -109,13 +109,13 @@ func (a *Authenticator) Authenticate(request *fasthttp.RequestCtx, role rest.Rol
 		}
 		if user == nil {
 			state = a.getState() // The refresh may have added an administrator without a hash.
-			if err := a.checkAdministrator(request, state, state.Users[string(name)]); err != nil {
+			if err := a.checkAdministrator(request, state.Users[string(name)]); err != nil {
 				return nil, err
 			}
 			return nil, newUnauthorizedError(request, "user name or password is wrong")
 		}
 	}
-	return a.newPrincipal(state, user), nil
+	return a.newPrincipal(user), nil
 }
 
 // decodeCredentials returns "name:password" in buffer, or nil if header is malformed or too long. The log of

@@ -7,7 +7,6 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"syncset/internal/core/access"
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/rest"
 )
@@ -50,14 +49,9 @@ func (a *Authenticator) LimitToGrants(grants access.Grants) {
 	}
 }
 
-func (a *Authenticator) isLimited(state *cluster.State) bool {
-	return a.gateway != nil && state.HasVersion(access.VersionGatewayGrants)
-}
-
-// checkAdministrator refuses a user whose hashes the control plane withholds from this gateway. It does not
-// test for absent hashes, because a gateway keeps those that it received before VersionGatewayGrants.
-func (a *Authenticator) checkAdministrator(request *fasthttp.RequestCtx, state *cluster.State, user *protocol.User) error {
-	if a.isLimited(state) && !access.Grants(a.gateway.Grants).CoversAdminGrants(user) {
+// checkAdministrator refuses a user whose hashes the control plane withholds from this gateway.
+func (a *Authenticator) checkAdministrator(request *fasthttp.RequestCtx, user *protocol.User) error {
+	if a.gateway != nil && !access.Grants(a.gateway.Grants).CoversAdminGrants(user) {
 		rest.RecordUnverifiedUser(request, user.Name)
 		return rest.NewError(http.StatusForbidden, "security_exception",
 			"user [%s] is an administrator, and this gateway's certificate lacks that user's admin grants; send the request to a node", user.Name)
@@ -65,8 +59,8 @@ func (a *Authenticator) checkAdministrator(request *fasthttp.RequestCtx, state *
 	return nil
 }
 
-func (a *Authenticator) newPrincipal(state *cluster.State, user *protocol.User) rest.Principal {
-	if a.isLimited(state) {
+func (a *Authenticator) newPrincipal(user *protocol.User) rest.Principal {
+	if a.gateway != nil {
 		return gatewayPrincipal{(*principal)(user), a.gateway}
 	}
 	return (*principal)(user)

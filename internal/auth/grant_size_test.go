@@ -20,7 +20,7 @@ func TestGrantsOfAllUsersAreLimited(t *testing.T) {
 	grants, state := slices.Repeat([]*protocol.Grant{{}}, 100), &cluster.State{Users: map[string]*protocol.User{}}
 	for _, userCount := range []int{10_000, 15_000} {
 		for i := range userCount {
-			state.Users[fmt.Sprint("user", i)] = &protocol.User{Grants: grants}
+			state.Users[fmt.Sprint("user", i)] = &protocol.User{Grants: append([]*protocol.Grant{{IdPrefix: fmt.Sprint(i)}}, grants[1:]...)}
 		}
 		for name, expectsRefusal := range map[string]bool{"user0": false, "added": userCount == 15_000} {
 			err := checkTotalGrantSize(state, &protocol.UserChanges{Users: []*protocol.User{{Name: name, Grants: grants}}})
@@ -50,7 +50,7 @@ func TestUsersFitIntoAControllerSnapshot(t *testing.T) {
 	state := &cluster.State{Users: map[string]*protocol.User{"short": {Name: "short", Grants: slices.Repeat([]*protocol.Grant{{}}, 100)}}}
 	for i := range 1000 {
 		name := fmt.Sprint("user", i)
-		state.Users[name] = &protocol.User{Name: name, Grants: long}
+		state.Users[name] = &protocol.User{Name: name, Grants: slices.Clone(long)}
 	}
 	for user, expectsRefusal := range map[*protocol.User]bool{
 		{Name: "added", Grants: long[:1]}:                                     true,
@@ -71,27 +71,24 @@ func buildGrants() (grants []*protocol.Grant) {
 	return grants
 }
 
-func TestEqualGrantListsCountOnceFromVersion4(t *testing.T) {
+func TestEqualGrantListsCountOnce(t *testing.T) {
 	users := []*protocol.User{{Name: "user0", Grants: buildGrants()}}
 	for number := 1; number < 13_000; number++ {
 		users = append(users, &protocol.User{Name: fmt.Sprint("user", number), GrantsFrom: "user0"})
 	}
 	changes := &protocol.UserChanges{Users: []*protocol.User{{Name: "added", Grants: buildGrants()}}}
-	for version, expectsRefusal := range map[uint32]bool{cluster.Version3: true, cluster.Version4: false} {
-		state := cluster.BuildState(&protocol.StateDelta{ClusterVersion: version, Users: users})
-		if err := checkTotalGrantSize(state, changes); (err != nil) != expectsRefusal {
-			t.Errorf("version=%d: got error %v, expectsRefusal=%t", version, err, expectsRefusal)
-		}
+	if err := checkTotalGrantSize(cluster.BuildState(&protocol.StateDelta{Users: users}), changes); err != nil {
+		t.Errorf("got error %v, expected none", err)
 	}
 }
 
-func TestDistinctGrantListsAreLimitedInVersion4(t *testing.T) {
+func TestDistinctGrantListsAreLimited(t *testing.T) {
 	grants, changes := buildGrants(), &protocol.UserChanges{}
 	for number := range 13_000 {
 		ownGrant := &protocol.Grant{Role: "read", IndexPattern: fmt.Sprint("own", number)}
 		changes.Users = append(changes.Users, &protocol.User{Name: fmt.Sprint("user", number), Grants: append(slices.Clone(grants[1:]), ownGrant)})
 	}
-	if checkTotalGrantSize(&cluster.State{ClusterVersion: cluster.Version4}, changes) == nil {
+	if checkTotalGrantSize(&cluster.State{}, changes) == nil {
 		t.Errorf("%d distinct lists were accepted, expected an error", len(changes.Users))
 	}
 }
@@ -105,7 +102,7 @@ func TestAllUsersMayLoseAGrantOfTheirSharedList(t *testing.T) {
 	for number := range users {
 		users[number] = &protocol.User{Name: fmt.Sprint("user", number), PasswordHash: make([]byte, 64), Grants: grants}
 	}
-	state := cluster.BuildState(&protocol.StateDelta{ClusterVersion: cluster.Version4, Users: users})
+	state := cluster.BuildState(&protocol.StateDelta{Users: users})
 	for grantCount := len(grants) - 1; grantCount > 0; grantCount-- {
 		changes := &protocol.UserChanges{}
 		for _, user := range users {

@@ -23,8 +23,6 @@ const (
 	maxProgressInterval = 5 * time.Second
 	// A node that waits longer than confirmationTimeout for the control plane was disconnected, and repeats a failed job.
 	confirmationTimeout = 10 * time.Second
-	// versionOmittedIndices has SnapshotResult.OmittedIndexUUIDs.
-	versionOmittedIndices = cluster.Version4
 )
 
 // snapshotJob is a node's part in a running snapshot.
@@ -123,7 +121,7 @@ func omitDeletedIndices(state *cluster.State, snapshot *service.Backup, pendingS
 			isPending[index.UUID], omittedUUIDs = false, append(omittedUUIDs, index.UUID)
 		}
 	}
-	if !state.HasVersion(versionOmittedIndices) || len(omittedUUIDs) == len(snapshot.Indices) {
+	if len(omittedUUIDs) == len(snapshot.Indices) {
 		return pendingShards, nil
 	}
 	return slices.DeleteFunc(pendingShards, func(shard repository.Shard) bool { return !isPending[shard.IndexUUID] }), omittedUUIDs
@@ -196,12 +194,8 @@ func (j snapshotJob) releaseFiles(ctx context.Context, r *repository.Repository,
 	if len(omittedUUIDs) == 0 && !slices.ContainsFunc(parentIDs, func(id string) bool { return id != "" && mayBeDeleted(id) }) {
 		return
 	}
-	if j.Node.GetState().HasVersion(cluster.VersionOrderedSnapshots) {
-		change := &protocol.SnapshotChange{Operation: &protocol.SnapshotChange_RequestCleanup{RequestCleanup: true}}
-		j.commitChange(ctx, func(*cluster.State) *protocol.AdminRequest { return j.definition.NewSnapshotChange(change) })
-	} else if _, err := r.RemoveGarbage(ctx); err != nil {
-		j.Logger.Error("the files of a deleted snapshot remain; run _cleanup", "repository", j.definition.Name, "error", err)
-	}
+	change := &protocol.SnapshotChange{Operation: &protocol.SnapshotChange_RequestCleanup{RequestCleanup: true}}
+	j.commitChange(ctx, func(*cluster.State) *protocol.AdminRequest { return j.definition.NewSnapshotChange(change) })
 }
 
 // commitTaskEnd removes the snapshot's task from the cluster state. failure is empty for a complete snapshot.
@@ -212,6 +206,6 @@ func (j snapshotJob) commitTaskEnd(ctx context.Context, failure string) {
 		if record.FindTask(j.snapshotID) == nil {
 			return nil
 		}
-		return state.BuildTaskRequest(record, &protocol.SnapshotChange{Operation: &protocol.SnapshotChange_EndTask{EndTask: end}})
+		return record.NewSnapshotChange(&protocol.SnapshotChange{Operation: &protocol.SnapshotChange_EndTask{EndTask: end}})
 	})
 }

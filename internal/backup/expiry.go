@@ -96,10 +96,7 @@ func (j expiryJob) deleteExpiredSnapshots(ctx context.Context, state *cluster.St
 	if len(ids) == 0 {
 		return nil
 	}
-	deletion := &protocol.SnapshotDeletion{SnapshotIds: ids, ExpectedDeletionCount: new(state.SnapshotDeletionCount)}
-	if j.Node.GetState().HasVersion(cluster.VersionRestoreFencesExpiry) {
-		deletion.LastRestoredShardId = state.GetLastRestoredShardID()
-	}
+	deletion := &protocol.SnapshotDeletion{SnapshotIds: ids, ExpectedDeletionCount: new(state.SnapshotDeletionCount), LastRestoredShardId: state.GetLastRestoredShardID()}
 	err := j.commitSnapshotChange(ctx, &protocol.SnapshotChange{Operation: &protocol.SnapshotChange_DeleteSnapshots{DeleteSnapshots: deletion}})
 	if err == nil {
 		j.Logger.Info("policies deleted expired snapshots", "repository", j.location.Name, "snapshots", ids)
@@ -252,7 +249,7 @@ func (j expiryJob) checkSuccessor(ctx context.Context, successor *service.Backup
 	return err
 }
 
-// delegateRequest executes request locally if it fails on nodeID, which may be down or of an earlier release.
+// delegateRequest executes request locally if it fails on nodeID, which may be down.
 func (s *Service) delegateRequest(ctx context.Context, nodeID protocol.NodeID, request *service.RepositoryRequest) error {
 	if nodeID != s.Node.GetNodeID() && ctx.Err() == nil {
 		callContext, cancel := context.WithTimeout(ctx, successorCheckTimeout)

@@ -37,7 +37,7 @@ func (s *Service) HandleRequest(ctx context.Context, request *service.Repository
 
 func (s *Service) executeRequest(ctx context.Context, r *repository.Repository, request *service.RepositoryRequest, response *service.RepositoryResponse) (err error) {
 	snapshot, operation := cmp.Or(request.Snapshot, &service.Backup{}), request.Operation
-	if r.Settings.IsReadOnly && (operation == service.RepositoryStart || operation == service.RepositoryDelete || operation == service.RepositoryCleanUp) {
+	if r.Settings.IsReadOnly && (operation == service.RepositoryStart || operation == service.RepositoryDelete) {
 		return errors.New("the repository is read-only")
 	}
 	if err := checkShardCounts(snapshot, request.Metadata.GetIndices()); err != nil {
@@ -67,7 +67,7 @@ func (s *Service) executeRequest(ctx context.Context, r *repository.Repository, 
 		if response.Snapshots, err = r.ListSnapshots(ctx, request.Name); err == nil && len(response.Snapshots) == 0 {
 			err = checkLocation(ctx, s.Node.GetState(), r, request.Repository.Name)
 		}
-		if request.Name == "" && s.Node.GetState().HasVersion(cluster.VersionOrderedSnapshots) {
+		if request.Name == "" {
 			removeIndexDetails(response.Snapshots)
 		}
 	case service.RepositoryStart:
@@ -81,8 +81,6 @@ func (s *Service) executeRequest(ctx context.Context, r *repository.Repository, 
 		}
 	case service.RepositoryDelete:
 		err = r.DeleteSnapshot(ctx, snapshot.ID)
-	case service.RepositoryCleanUp:
-		response.Removed, err = r.RemoveGarbage(ctx)
 	case service.RepositoryPrepareRestore:
 		if response.Metadata, err = r.ReadMetadata(ctx, snapshot.ID); err == nil {
 			if !snapshot.IncludesGlobalState {
@@ -149,10 +147,7 @@ func (s *Service) startSnapshot(ctx context.Context, r *repository.Repository, r
 	} else if err := s.initializeLocation(ctx, r, repositoryName); err != nil {
 		return err
 	}
-	snapshot.FormatVersion = repository.FormatSmallParts
-	if state.HasVersion(VersionLargeParts) {
-		snapshot.FormatVersion = repository.FormatLargeParts
-	}
+	snapshot.FormatVersion = repository.FormatLargeParts
 	all := state.BuildSnapshot()
 	metadata := &protocol.StateDelta{ClusterId: all.ClusterId, Indices: indices}
 	if snapshot.IncludesGlobalState {

@@ -45,7 +45,7 @@ func (s *Service) excludeCopiesWithoutAccess(ctx context.Context, snapshotID str
 	jobs := slices.DeleteFunc(s.listRestoreJobs(state), func(job restoreJob) bool {
 		return job.restore.SnapshotId != snapshotID || isLoaded[job.copyID] || isCopyUnneeded(state, state.GetShard(job.shardID), job.copyID)
 	})
-	if len(jobs) == 0 || !state.HasVersion(cluster.VersionRestoreRecovery) {
+	if len(jobs) == 0 {
 		return
 	}
 	cause := jobs[0].checkAccess(ctx, timeout)
@@ -86,8 +86,6 @@ func (j restoreJob) excludeCopy(ctx context.Context, cause error) bool {
 		return false
 	} else if isCopyUnneeded(state, shard, j.copyID) {
 		return true
-	} else if !state.HasVersion(cluster.VersionRestoreRecovery) {
-		return false
 	}
 	report, isExcluded := j.planExclusion(ctx, state, shard, cause)
 	if report == nil {

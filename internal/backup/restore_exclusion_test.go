@@ -33,7 +33,7 @@ func newExclusionFixture(t *testing.T, reports *[]*protocol.RestoreReport, isMem
 		shard.Recovering, shard.InSync = shard.InSync[:1], shard.InSync[1:]
 	}
 	records := f.node.state.BuildSnapshot()
-	records.ClusterVersion, records.Shards, records.Indices[0].FirstShardId = cluster.VersionRestoreRecovery, []*protocol.Shard{shard}, 1
+	records.ClusterVersion, records.Shards, records.Indices[0].FirstShardId = cluster.Version4, []*protocol.Shard{shard}, 1
 	records.Indices[0].Restore = &protocol.IndexRestore{Repository: f.location, SnapshotId: f.snapshots[0].ID, SourceIndexUuid: "scans"}
 	f.node.state = cluster.BuildState(records)
 	f.Node = restoringNode{reportingNode{f.node, func(report *protocol.RestoreReport) { *reports = append(*reports, report) }}}

@@ -37,7 +37,7 @@ func (j restoreJob) reportFailure(ctx context.Context, cause error) {
 // canWithdrawFailure reports whether the index shows this job's failure. A copy that still fails repeats its own report.
 func (j restoreJob) canWithdrawFailure() bool {
 	state := j.Node.GetState()
-	return j.status.failure != "" && state.HasVersion(cluster.VersionRestoreRecovery) && state.FindIndexByShard(j.shardID).GetRestore().GetFailure() == j.status.failure
+	return j.status.failure != "" && state.FindIndexByShard(j.shardID).GetRestore().GetFailure() == j.status.failure
 }
 
 // withdrawFailure ignores errors, because the next table, or the end of the shard's restore, withdraws the failure too.

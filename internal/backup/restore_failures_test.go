@@ -27,7 +27,7 @@ func TestRestoreWithdrawsItsFailure(t *testing.T) {
 	for _, isReadable := range []bool{false, true} {
 		f := newExpiryFixture(t)
 		restore, hasWithdrawn := &protocol.IndexRestore{Repository: f.location, SnapshotId: f.snapshots[0].ID}, false
-		f.node.state.ClusterVersion, f.node.state.Indices["scans"].Restore = cluster.VersionRestoreRecovery, restore
+		f.node.state.ClusterVersion, f.node.state.Indices["scans"].Restore = cluster.Version4, restore
 		ctx, cancel := context.WithCancel(t.Context())
 		f.Node = reportingNode{f.node, func(report *protocol.RestoreReport) {
 			if restore.Failure, hasWithdrawn = report.Failure, report.WithdrawsFailure; hasWithdrawn {

@@ -4,10 +4,7 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"syncset/internal/channels"
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/timeutil"
 )
@@ -18,20 +15,14 @@ const (
 	maxReportDelay     = 2 * time.Second
 	// maxReportCount bounds the reports in one request.
 	maxReportCount = 10_000
-	// maxConcurrentReports bounds the single reports that a node sends at once before VersionOrderedSnapshots.
-	maxConcurrentReports = 16
 )
 
 func newReportRequest(report *protocol.RestoreReport) *protocol.AdminRequest {
 	return &protocol.AdminRequest{Operation: &protocol.AdminRequest_ReportRestore{ReportRestore: report}}
 }
 
-func (j restoreJob) buildCompletionReport(state *cluster.State, configVersion uint64) *protocol.RestoreReport {
-	report := &protocol.RestoreReport{ShardId: j.shardID, ConfigVersion: configVersion}
-	if state.HasVersion(cluster.VersionFeedProgress) {
-		report.Term, report.SeqNo, report.HistoryNumber = j.end.Term, j.end.SeqNo, j.end.historyNumber
-	}
-	return report
+func (j restoreJob) buildCompletionReport(configVersion uint64) *protocol.RestoreReport {
+	return &protocol.RestoreReport{ShardId: j.shardID, ConfigVersion: configVersion, Term: j.end.Term, SeqNo: j.end.SeqNo, HistoryNumber: j.end.historyNumber}
 }
 
 // awaitRestoreEnd lets reportRestores end the shard's restore, if the copy is or becomes the primary before ctx ends.
@@ -53,7 +44,7 @@ func (s *Service) reportRestores(ctx context.Context) {
 			hasLoadedCopy = true
 			if shard := state.GetShard(job.shardID); shard.GetIsRestoring() && shard.ResolveHandoff().GetPrimaryCopyId() == job.copyID {
 				if configVersion := s.Node.GetCommittedConfigVersion(job.copyID); configVersion != 0 {
-					reports = append(reports, job.buildCompletionReport(state, configVersion))
+					reports = append(reports, job.buildCompletionReport(configVersion))
 				}
 			}
 		}
@@ -70,15 +61,8 @@ func (s *Service) reportRestores(ctx context.Context) {
 
 // sendReports ignores errors, because the next pass of reportRestores repeats each report that was not applied.
 func (s *Service) sendReports(ctx context.Context, reports []*protocol.RestoreReport) {
-	if len(reports) > 0 && s.Node.GetState().HasVersion(cluster.VersionOrderedSnapshots) {
+	if len(reports) > 0 {
 		batch := &protocol.RestoreReports{Reports: reports[:min(len(reports), maxReportCount)]}
 		_ = s.sendRequest(ctx, &protocol.AdminRequest{Operation: &protocol.AdminRequest_ReportRestores{ReportRestores: batch}})
-		return
 	}
-	var senders errgroup.Group
-	senders.SetLimit(maxConcurrentReports)
-	for _, report := range reports {
-		senders.Go(func() error { return s.sendRequest(ctx, newReportRequest(report)) })
-	}
-	_ = senders.Wait()
 }

@@ -87,7 +87,7 @@ func (s *Service) Run(ctx context.Context) {
 		if state := s.Node.GetState(); state != nil {
 			s.addSnapshotJobs(jobs, state)
 			s.addRestoreJobs(jobs, state)
-			if state.HasVersion(cluster.VersionOrderedSnapshots) && len(state.Repositories) > 0 && s.isCoordinator(state) {
+			if len(state.Repositories) > 0 && s.isCoordinator(state) {
 				s.addRepositoryJobs(jobs, state)
 			}
 		}

@@ -75,10 +75,7 @@ func (j snapshotJob) retryUpload(ctx context.Context, copyID protocol.CopyID, sh
 			defer closeSource()
 			state := j.Node.GetState()
 			source.Manifest.Summary = state.ExcludeAgePause(state.FindIndexByUUID(shard.IndexUUID), source.Manifest.Summary)
-			upload := repository.Upload{Transfer: transfer, SnapshotID: j.snapshotID, ParentID: parentID, Logger: j.Logger}
-			if state.HasVersion(VersionLargeParts) {
-				upload.PartSize = repository.LargePartSize
-			}
+			upload := repository.Upload{Transfer: transfer, SnapshotID: j.snapshotID, ParentID: parentID, PartSize: repository.LargePartSize, Logger: j.Logger}
 			historyNumber := getHistoryNumber(state, shard, source.Manifest.Summary.Applied.Term)
 			return upload.UploadShard(ctx, source, repository.ShardManifest{Contents: source.Manifest, RetentionClock: state.RetentionClock, HistoryNumber: historyNumber})
 		})
@@ -116,7 +113,7 @@ func (s *Service) openSource(ctx context.Context, copyID protocol.CopyID, pinned
 // getHistoryNumber returns the ShardManifest.HistoryNumber of contents whose last entry has term.
 func getHistoryNumber(state *cluster.State, shard repository.Shard, term uint64) uint64 {
 	index := state.FindIndexByUUID(shard.IndexUUID)
-	if index == nil || !state.HasVersion(cluster.VersionFeedProgress) {
+	if index == nil {
 		return 0
 	}
 	if config := state.GetShard(index.FirstShardId + uint64(shard.Number)).ResolveHandoff(); config != nil && config.HistoryId <= term && term <= config.PrimaryTerm {

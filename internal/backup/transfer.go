@@ -12,7 +12,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"syncset/internal/backup/repository"
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/timeutil"
 )
@@ -30,9 +29,6 @@ const (
 	maxRetryDelay   = 8 * time.Second
 	maxBurstSize    = 1 << 20
 )
-
-// VersionLargeParts lets snapshots use repository.FormatLargeParts.
-const VersionLargeParts = cluster.Version3
 
 // transferLimits bound the transfers in one direction. Locations share no limit, so a slow or unavailable one delays no other.
 type transferLimits struct {

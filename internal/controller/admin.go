@@ -11,9 +11,6 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// versionValidatedRequests is the cluster version from which all senders have the rules of Options.ValidateAdminRequest.
-const versionValidatedRequests = cluster.Version3
-
 // executeAdmin returns an error if the outcome is unknown. The node then repeats the request.
 func (l *leadership) executeAdmin(ctx context.Context, request *protocol.AdminRequest) (*protocol.AdminResponse, error) {
 	switch operation := request.Operation.(type) {
@@ -38,7 +35,7 @@ func (l *leadership) executeAdmin(ctx context.Context, request *protocol.AdminRe
 	if version := cluster.GetOperationVersion(request); !state.HasVersion(version) {
 		return refuseAdmin(protocol.AdminError_ADMIN_ERROR_INVALID, "%s", cluster.DescribeMissingVersion(version, "this operation"))
 	}
-	if validate := l.controller.options.ValidateAdminRequest; validate != nil && state.HasVersion(versionValidatedRequests) {
+	if validate := l.controller.options.ValidateAdminRequest; validate != nil {
 		if err := validate(state, request); err != nil {
 			return refuseAdmin(protocol.AdminError_ADMIN_ERROR_INVALID, "%v", err)
 		}

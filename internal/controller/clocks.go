@@ -4,14 +4,11 @@ import (
 	"time"
 
 	"syncset/internal/controller/wire"
-	"syncset/internal/core/cluster"
 )
 
 // addTime lets the receiver of frame compare its clock with the leader's.
 func (l *leadership) addTime(frame *wire.LeaderFrame) *wire.LeaderFrame {
-	if l.controller.stateMachine.getState().HasVersion(cluster.VersionClockChecks) {
-		frame.TimeMs = time.Now().UnixMilli()
-	}
+	frame.TimeMs = time.Now().UnixMilli()
 	return frame
 }
 

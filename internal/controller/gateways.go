@@ -77,9 +77,9 @@ func (s *session) recordGatewayHeartbeat(health *protocol.NodeHealth) {
 	}
 }
 
-// getEnforcedGrants returns what the peer may do in the controller's current state.
+// getEnforcedGrants returns what the peer may do.
 func (s *session) getEnforcedGrants() access.Grants {
-	if s.gateway == nil || !s.leadership.controller.stateMachine.getState().HasVersion(access.VersionGatewayGrants) {
+	if s.gateway == nil {
 		return access.AllGrants
 	}
 	return s.connection.conn.GetGrants()

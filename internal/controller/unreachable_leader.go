@@ -9,7 +9,6 @@ import (
 	"github.com/hashicorp/raft"
 
 	"syncset/internal/controller/wire"
-	"syncset/internal/core/cluster"
 	"syncset/internal/timeutil"
 )
 
@@ -93,7 +92,7 @@ func (l *leadership) canLead(probe memberProbe) bool {
 // with a fast disk would otherwise win while the successor stores its vote. A failed call can only make the transfer fail.
 func (l *leadership) suspendElections(electionDuration time.Duration) time.Duration {
 	m := l.member
-	if electionDuration <= m.options.ElectionTimeout || !l.controller.stateMachine.getState().HasVersion(cluster.Version4) {
+	if electionDuration <= m.options.ElectionTimeout {
 		return 0
 	}
 	suspension := &electionSuspension{Term: l.term, Duration: min(electionDuration+m.options.ElectionTimeout, maxElectionTimeout)}

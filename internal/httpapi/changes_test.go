@@ -202,14 +202,6 @@ func TestCursorThatExceedsAURLIsOnlyGivenForABody(t *testing.T) {
 	client.RequireStatus(200, "GET /_syncset/changes/scans?cursor="+cursor, "")
 }
 
-func TestLargeRangesAndStartNowNeedFinalization(t *testing.T) {
-	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewUnfinalizedBackend()})
-	client.RequireStatus(200, "PUT /scans", `{"settings":{"number_of_shards":257}}`)
-	client.RequireStatus(200, "GET /_syncset/changes/scans?shard=1-256", "")
-	requireReason(t, client.RequireStatus(400, "GET /_syncset/changes/scans", ""), "more than 256 shards")
-	requireReason(t, client.RequireStatus(400, "GET /_syncset/changes/scans?shard=0&start=now", ""), "[start=now]")
-}
-
 // wholeGroupBackend treats all entries after a cursor that follows the log as one atomic group.
 type wholeGroupBackend struct{ *apitest.Backend }
 
@@ -222,9 +214,9 @@ func (b wholeGroupBackend) Execute(requests []protocol.Request, timeout time.Dur
 	return b.Backend.Execute(requests, timeout)
 }
 
-func TestFeedPassesALargeGroupAtClusterVersion2(t *testing.T) {
+func TestFeedPassesALargeGroup(t *testing.T) {
 	const documentCount = 16
-	client := apitest.StartServer(t, httpapi.Options{Backend: wholeGroupBackend{apitest.NewUnfinalizedBackend()}, MemoryBudget: 4 << 20})
+	client := apitest.StartServer(t, httpapi.Options{Backend: wholeGroupBackend{apitest.NewBackend()}, MemoryBudget: 4 << 20})
 	client.RequireStatus(200, "PUT /scans", `{"settings":{"number_of_shards":1}}`)
 	client.RequireStatus(201, "PUT /scans/_doc/first", "{}")
 	page := client.RequireStatus(200, "GET /_syncset/changes/scans", "")

@@ -2,6 +2,9 @@ package httpapi_test
 
 import (
 	"bufio"
+	"bytes"
+	"compress/gzip"
+	"encoding/base64"
 	"fmt"
 	"io"
 	"net"
@@ -11,22 +14,31 @@ import (
 	"strings"
 	"testing"
 
+	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/apitest"
 	"syncset/internal/testutil"
 )
 
 // startLongScroll returns an uncompressed id of over 4/3 of paddingSize bytes, whose next page has the hit "b".
-func startLongScroll(client *apitest.Client, paddingSize int) string {
+func startLongScroll(t *testing.T, client *apitest.Client, paddingSize int) string {
 	client.RequireStatus(200, "POST /scans/_bulk?routing=P", `{"index":{"_id":"a"}}`+"\n{}\n"+`{"index":{"_id":"b"}}`+"\n{}\n")
 	body := `{"query":{"term":{"_routing":"P"}}` + strings.Repeat(" ", paddingSize) + "}"
-	return client.RequireStatus(200, "POST /scans/_search?scroll=1m&size=1", body).GetField("_scroll_id").Str
+	encoded, err := base64.RawURLEncoding.DecodeString(client.RequireStatus(200, "POST /scans/_search?scroll=1m&size=1", body).GetField("_scroll_id").Str)
+	testutil.RequireNoError(t, err)
+	token, err := protocol.DecodeCursorToken(encoded)
+	testutil.RequireNoError(t, err)
+	if reader, err := gzip.NewReader(bytes.NewReader(token.Scroll)); err == nil { // The id must keep the size of its padding.
+		token.Scroll, err = io.ReadAll(reader)
+		testutil.RequireNoError(t, err)
+	}
+	return base64.RawURLEncoding.EncodeToString(token.EncodePlain())
 }
 
 func TestScrollIDInTheURLMayExceedTheHeaderLimit(t *testing.T) {
-	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewUnfinalizedBackend(), MemoryBudget: 32 << 20})
+	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend(), MemoryBudget: 32 << 20})
 	for _, paddingSize := range []int{10 << 10, 12 << 10, 100 << 10, 1000 << 10} {
-		scrollID := startLongScroll(client, paddingSize)
+		scrollID := startLongScroll(t, client, paddingSize)
 		for _, requestLine := range []string{"GET /_search/scroll/%s?scroll=1m", "POST /_search/scroll?scroll_id=%s"} {
 			requireField(t, client.RequireStatus(200, fmt.Sprintf(requestLine, scrollID), ""), "hits.hits.#._id", `["b"]`)
 		}
@@ -34,14 +46,14 @@ func TestScrollIDInTheURLMayExceedTheHeaderLimit(t *testing.T) {
 	}
 	client.RequireStatus(431, "GET /scans/_doc/"+strings.Repeat("x", 20<<10), "")
 	client.RequireStatus(431, "GET /_search/scroll/"+strings.Repeat("x", 3<<20), "")
-	scrollID := startLongScroll(client, 1000<<10)
+	scrollID := startLongScroll(t, client, 1000<<10)
 	testutil.WaitUntil(t, "the refused target is released", func() bool { return client.Send("GET /_search/scroll/"+scrollID, "").Status == http.StatusOK })
 }
 
 // The request lines end on both sides of the 8 KiB that the HTTP library gets.
 func TestLongTargetsKeepTheFramingOfPipelinedRequests(t *testing.T) {
-	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewUnfinalizedBackend()})
-	scrollID := startLongScroll(client, 0)
+	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	scrollID := startLongScroll(t, client, 0)
 	for lineSize := 8<<10 - 2; lineSize < 8<<10+16; lineSize++ {
 		const suffix = "1m HTTP/1.1\r\n"
 		prefix := "GET /_search/scroll/" + scrollID + "?scroll="
@@ -95,7 +107,7 @@ func TestClosingConnectionHoldsNoLongTarget(t *testing.T) {
 
 func TestListInALongTargetIsLimited(t *testing.T) {
 	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
-	scrollID := startLongScroll(client, 0)
+	scrollID := startLongScroll(t, client, 0)
 	for _, format := range []string{"GET /_search/scroll/%s%s", "DELETE /_search/scroll?scroll_id=%s%s", "GET /_search/scroll/%s?filter_path=hits%s"} {
 		client.RequireStatus(200, fmt.Sprintf(format, scrollID, strings.Repeat(",", 19_999)), "")
 		client.RequireStatus(400, fmt.Sprintf(format, scrollID, strings.Repeat("%2C", 20_000)), "")
@@ -104,8 +116,8 @@ func TestListInALongTargetIsLimited(t *testing.T) {
 
 // The budget of all long targets is 2 MiB. An incomplete request line holds most of it.
 func TestLongTargetGets429WhileOthersHoldTheBudget(t *testing.T) {
-	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewUnfinalizedBackend(), MemoryBudget: 32 << 20})
-	requestLine := "GET /_search/scroll/" + startLongScroll(client, 700<<10)
+	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend(), MemoryBudget: 32 << 20})
+	requestLine := "GET /_search/scroll/" + startLongScroll(t, client, 700<<10)
 	testutil.WaitUntil(t, "the target gets 429", func() bool {
 		connection := dialServer(t, client)
 		defer connection.Close()

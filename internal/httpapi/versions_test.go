@@ -6,9 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"syncset/internal/core/cluster"
-	"syncset/internal/core/cluster/clustertest"
-	"syncset/internal/httpapi"
 	"syncset/internal/httpapi/apitest"
 	"syncset/internal/httpapi/rest"
 )
@@ -73,17 +70,6 @@ func TestForcedVersionNeedsAdministrator(t *testing.T) {
 	administrator.RequireStatus(400, "POST /scans/_mget", `{"docs":[{"_id":"state","version_type":"force","version":1}]}`)
 }
 
-func TestMaxPrimaryTermNeedsEveryNodeUpgraded(t *testing.T) {
-	const requestLine = "PUT /scans/_doc/a?version_type=external&version=1&max_primary_term=1"
-	backend := apitest.NewUnfinalizedBackend()
-	client := apitest.StartServer(t, httpapi.Options{Backend: backend})
-	client.RequireStatus(201, requestLine, "{}")
-	registration := clustertest.BuildRegistration(99, 99, 3, 99)
-	registration.GetRegisterNode().MaxClusterVersion = cluster.Version3
-	backend.ApplyChange(registration)
-	client.RequireStatus(400, requestLine, "{}")
-}
-
 func TestMaxSeqNoProtectsOnlyLaterWrites(t *testing.T) {
 	client, _ := startServer(t)
 	first := client.RequireStatus(201, "PUT /scans/_doc/a", "{}")
@@ -96,19 +82,4 @@ func TestMaxSeqNoProtectsOnlyLaterWrites(t *testing.T) {
 	client.RequireStatus(409, fmt.Sprintf(requestLine, 3, term, seqNo-1), "{}")
 	client.RequireStatus(200, fmt.Sprintf(requestLine, 3, term, seqNo), "{}")
 	client.RequireStatus(200, fmt.Sprintf(requestLine, 4, term+1, 0), "{}")
-}
-
-func TestClockChecksAndProtectionNeedVersion3(t *testing.T) {
-	client := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewUnfinalizedBackend()})
-	client.RequireStatus(200, "PUT /scans", "")
-	for requestLine, body := range map[string]string{
-		"PUT /scans/_doc/a?version_type=force&version=1": "{}",
-		"PUT /scans/_settings":                           `{"version_time_unit": "1ms"}`,
-		"PUT /other":                                     `{"settings": {"deletion_protection": true}}`,
-		"PUT /_index_template/scans":                     `{"index_patterns": ["scans"], "template": {"settings": {"deletion_protection": true}}}`,
-	} {
-		if response := client.RequireStatus(400, requestLine, body); !strings.Contains(response.Body, "finalize-upgrade") {
-			t.Errorf("%s: got %s, expected the name of the command", requestLine, response.Body)
-		}
-	}
 }

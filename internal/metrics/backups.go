@@ -19,9 +19,6 @@ func collectBackups(w sampleWriter, state *cluster.State) {
 				convertToNumber(policy.IsOverdue(now)), "policy", policy.Name)
 		}
 	}
-	if !state.HasVersion(cluster.VersionOrderedSnapshots) {
-		return
-	}
 	missingCount, oldestTime := 0, now
 	for _, index := range state.Indices {
 		if backupTime := state.GetBackupTime(index); backupTime == 0 {

@@ -91,7 +91,7 @@ func TestInvalidIdentityIsRefusedAndKept(t *testing.T) {
 		"altered node":    {strings.Replace(valid, "1234567", "1234568", 1), "checksum mismatch"},
 		"altered cluster": {strings.Replace(valid, "first", "other", 1), "checksum mismatch"},
 		"no version":      {"{}", "format_version 0, expected 1"},
-		"future version":  {encodeIdentity(5), "format_version 5, expected 1 to 4"},
+		"future version":  {encodeIdentity(6), "format_version 6, expected 1 to 5"},
 		"version 1":       {encodeIdentity(1), "--convert-version-1"},
 	} {
 		t.Run(name, func(t *testing.T) {

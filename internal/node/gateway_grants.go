@@ -7,9 +7,9 @@ import (
 	"syncset/internal/transport"
 )
 
-// getEnforcedGrants returns the grants of peer, or nil if it is a node or state predates their enforcement.
+// getEnforcedGrants returns the grants of peer, or nil if it is a node or state is nil.
 func getEnforcedGrants(mesh *transport.Mesh, peer protocol.NodeID, state *cluster.State) access.Grants {
-	if !protocol.IsGateway(peer) || !state.HasVersion(access.VersionGatewayGrants) {
+	if !protocol.IsGateway(peer) || state == nil {
 		return nil
 	}
 	return mesh.GetGrants(peer)

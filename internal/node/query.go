@@ -48,7 +48,7 @@ type nodeAnswer struct {
 	Report       *service.NodeReport `json:"report,omitempty"`
 	Checksum     service.Checksum    `json:"checksum"`
 	StateVersion uint64              `json:"state_version,omitempty"`
-	// IsDiskFull accompanies StateVersion, except from a release before cluster.Version4.
+	// IsDiskFull accompanies StateVersion.
 	IsDiskFull *bool `json:"is_disk_full,omitempty"`
 
 	Repository *service.RepositoryResponse `json:"repository,omitempty"`
@@ -133,28 +133,11 @@ func (q *queryService) CallRepository(ctx context.Context, node protocol.NodeID,
 			cancel(fmt.Errorf("node %d is down", node))
 		}()
 	}
-	var answer nodeAnswer
-	err := q.checkRegistration(ctx, node)
-	if err == nil {
-		answer, err = q.queryNode(ctx, node, nodeQuery{Repository: request})
-	}
+	answer, err := q.queryNode(ctx, node, nodeQuery{Repository: request})
 	if errors.Is(err, context.Canceled) {
 		err = context.Cause(ctx)
 	}
 	return answer.Repository, err
-}
-
-// checkRegistration protects a release before cluster.Version4, which panics if a repository request fails before its
-// registration. The node's MaxClusterVersion does not identify that release, because the node may have been rolled back.
-func (q *queryService) checkRegistration(ctx context.Context, node protocol.NodeID) error {
-	if node == q.nodeID || q.states.GetState().HasVersion(cluster.Version4) {
-		return nil
-	}
-	answer, err := q.queryNode(ctx, node, nodeQuery{AsksStateVersion: true})
-	if err == nil && answer.StateVersion == 0 {
-		return fmt.Errorf("query node %d: %w", node, errUnregistered)
-	}
-	return err
 }
 
 func (q *queryService) queryNode(ctx context.Context, node protocol.NodeID, query nodeQuery) (answer nodeAnswer, err error) {

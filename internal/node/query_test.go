@@ -1,10 +1,8 @@
 package node
 
 import (
-	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"testing"
@@ -54,36 +52,6 @@ func TestUnregisteredNodeRefusesRepositoryRequests(t *testing.T) {
 	n := startUnregisteredNode(t, options)
 	_, err := n.CallRepository(t.Context(), n.GetNodeID(), &service.RepositoryRequest{Operation: service.RepositoryVerify, Repository: &protocol.Repository{Type: "invalid"}})
 	requireErrorContains(t, err, errUnregistered.Error())
-}
-
-func TestUnregisteredPeerGetsNoRepositoryRequestBeforeVersion4(t *testing.T) {
-	for _, stateVersion := range []uint64{0, 7} {
-		asker, peer := newQueryService(newTestEnvironment(t), 1, nil), newQueryService(newTestEnvironment(t), 2, nil)
-		frames := make(chan []byte, 2)
-		var peerAddress string
-		receiveFrame := func(_ protocol.NodeID, encoded []byte) { frames <- bytes.Clone(encoded) }
-		peer.mesh, peerAddress = startTestMesh(t, transport.MeshOptions{NodeID: 2, OnFrame: receiveFrame, OnPeerDown: peer.failQueries, ResolveAddress: func(protocol.NodeID) string { return "" }})
-		asker.mesh, _ = startTestMesh(t, transport.MeshOptions{NodeID: 1, OnFrame: receiveFrame, OnPeerDown: asker.failQueries, ResolveAddress: func(protocol.NodeID) string { return peerAddress }})
-		results := make(chan error)
-		go func() {
-			_, err := asker.CallRepository(t.Context(), 2, &service.RepositoryRequest{Operation: service.RepositoryReadClock})
-			results <- err
-		}()
-		for hasRequest, isDone := false, false; !isDone; {
-			select {
-			case encoded := <-frames:
-				hasRequest = hasRequest || bytes.Contains(encoded, []byte(service.RepositoryReadClock))
-				for id := range asker.pendingQueries.Range {
-					asker.handleAnswer(id.(uint64), fmt.Appendf(nil, `{"state_version":%d}`, stateVersion))
-					break
-				}
-			case err := <-results:
-				if isDone = true; hasRequest != (stateVersion != 0) || errors.Is(err, errUnregistered) != (stateVersion == 0) {
-					t.Errorf("stateVersion=%d: hasRequest=%t and err=%v, expected a request only to a registered peer", stateVersion, hasRequest, err)
-				}
-			}
-		}
-	}
 }
 
 func TestProbeReportsTheStateOfTheDisk(t *testing.T) {

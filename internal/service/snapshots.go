@@ -22,17 +22,16 @@ const (
 	RepositoryStart RepositoryOperation = "start"
 	// RepositoryCountPending returns the PendingCounts of Snapshot.
 	RepositoryCountPending RepositoryOperation = "count_pending"
-	// RepositoryDelete deletes Snapshot, and RepositoryCleanUp then frees its files, which it counts in Removed.
-	RepositoryDelete  RepositoryOperation = "delete"
-	RepositoryCleanUp RepositoryOperation = "clean_up"
+	// RepositoryDelete deletes Snapshot. A cleanup frees its files.
+	RepositoryDelete RepositoryOperation = "delete"
 	// RepositoryPrepareRestore checks that the files of Snapshot.Indices exist, and returns Metadata and RetentionClock.
 	RepositoryPrepareRestore RepositoryOperation = "prepare_restore"
-	// RepositoryReadClock returns WallClock. Releases before cluster version 4 refuse it, and the next operation too.
+	// RepositoryReadClock returns WallClock.
 	RepositoryReadClock RepositoryOperation = "read_clock"
 	// RepositoryCheckSuccessor reads back the files of shard ShardNumber of Snapshot's only index that its ParentID lacks.
 	RepositoryCheckSuccessor RepositoryOperation = "check_successor"
 	// RepositoryCheckManifest reads the manifest of shard ShardNumber of the index with the uuid Name in Snapshot, and checks
-	// that the node has space for copy CopyID of it, or for a new copy if that is zero. It needs cluster version 4.
+	// that the node has space for copy CopyID of it, or for a new copy if that is zero.
 	RepositoryCheckManifest RepositoryOperation = "check_manifest"
 )
 
@@ -56,7 +55,6 @@ type RepositoryResponse struct {
 	Metadata    *protocol.StateDelta
 	// PendingCounts holds, by index uuid, the number of shards that are not uploaded yet.
 	PendingCounts  map[string]uint32
-	Removed        FileCount
 	RetentionClock time.Duration
 	WallClock      time.Time `json:",omitzero"`
 }
@@ -106,9 +104,9 @@ type SnapshotResult struct {
 	// LastTerms holds the highest primary term of any entry.
 	LastTerms map[string]uint64
 	Stats     map[string]SnapshotStats
-	// HistoryNumbers has the HistoryNumber of each shard's manifest. Releases before cluster version 4 omit it.
+	// HistoryNumbers has the HistoryNumber of each shard's manifest. Snapshots of releases before 0.4.0 lack it.
 	HistoryNumbers map[string][]uint64 `json:",omitempty"`
-	// OmittedIndexUUIDs are the indices of the start record that were deleted before their upload ended. It needs cluster version 4.
+	// OmittedIndexUUIDs are the indices of the start record that were deleted before their upload ended.
 	OmittedIndexUUIDs []string `json:",omitempty"`
 }
 

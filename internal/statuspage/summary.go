@@ -43,8 +43,7 @@ type indexSummary struct {
 	ShardHealth string `json:"shard_health"`
 	// Retention is index.retention, or empty if documents never expire.
 	Retention string `json:"retention,omitempty"`
-	// BackupAge is that of the newest complete snapshot, such as "3 hours ago". It is "none" without one, and
-	// "unknown" until the upgrade is finalized.
+	// BackupAge is that of the newest complete snapshot, such as "3 hours ago". It is "none" without one.
 	BackupAge string `json:"backup_age"`
 }
 
@@ -88,8 +87,6 @@ func summarizeIndices(state *cluster.Observation) (summaries []indexSummary) {
 
 func formatBackupAge(state *cluster.State, index *protocol.Index) string {
 	switch milliseconds := state.GetBackupTime(index); {
-	case !state.HasVersion(cluster.VersionOrderedSnapshots):
-		return "unknown"
 	case milliseconds == 0:
 		return "none"
 	case time.Since(time.UnixMilli(milliseconds)) < time.Minute:

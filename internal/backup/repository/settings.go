@@ -31,8 +31,6 @@ type Settings struct {
 	// IsEncrypted requests server-side encryption, with the key KMSKeyID unless that is empty.
 	IsEncrypted            bool
 	KMSKeyID, StorageClass string
-	// NeedsVersion3 is set if the previous release refuses one of the settings.
-	NeedsVersion3 bool
 }
 
 // storageClasses are those whose objects can be read without first being restored from an archive.
@@ -57,15 +55,14 @@ func ParseSettings(definition *protocol.Repository) (Settings, error) {
 		case name == "bucket" && isS3:
 			s.Bucket = value
 		case name == "server_side_encryption" && isS3:
-			s.NeedsVersion3 = true
 			s.IsEncrypted, err = strconv.ParseBool(value)
 		case name == "server_side_encryption_kms_key_id" && isS3:
-			s.NeedsVersion3, s.KMSKeyID = true, value
+			s.KMSKeyID = value
 			if strings.ContainsFunc(value, func(r rune) bool { return r <= ' ' || r > '~' }) {
 				err = errors.New("expected the id, alias or ARN of a key")
 			}
 		case name == "storage_class" && isS3:
-			s.NeedsVersion3, s.StorageClass = true, strings.ToUpper(value)
+			s.StorageClass = strings.ToUpper(value)
 			if !slices.Contains(storageClasses, strings.ToLower(value)) {
 				err = fmt.Errorf("value is [%s], expected one of %s; a snapshot cannot be read from an archive class", value, storageClasses)
 			}

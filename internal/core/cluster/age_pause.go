@@ -14,12 +14,6 @@ import (
 // must not age the index's documents. Index.age_pause records it, and GetAgeStart leaves it out. A pause ends with a tick,
 // because the committed clock can be a minute behind the leader's reading.
 
-// VersionAgePause is the cluster version that has Index.age_pause.
-const VersionAgePause = Version3
-
-// VersionKeptAges is the cluster version in which documents keep their ages when a retention is removed and set again.
-const VersionKeptAges = Version4
-
 // maxAgePauseCount bounds the pauses of one index.
 const maxAgePauseCount = 8
 
@@ -71,8 +65,8 @@ func (s *State) ExcludeAgePause(index *protocol.Index, summary partition.Summary
 
 // pauseAgesDuringRestore applies to a new index, which must not be published yet.
 func (e *editor) pauseAgesDuringRestore(index *protocol.Index) {
-	if index.Restore != nil && e.HasVersion(VersionAgePause) {
-		if e.HasVersion(VersionKeptAges) {
+	if index.Restore != nil && !e.isReplayBefore(Version3) {
+		if !e.isReplayBefore(Version4) {
 			// The next leader starts from the committed clock. A stamp of its term must not precede the pause.
 			index.Restore.RetentionClockNs = min(index.Restore.RetentionClockNs, int64(e.RetentionClock))
 		}
@@ -80,25 +74,16 @@ func (e *editor) pauseAgesDuringRestore(index *protocol.Index) {
 	}
 }
 
-// SelectRestoreClock returns IndexRestore.retention_clock_ns for the leader's reading. With an age pause, any value
-// gives the restored partitions their ages, but pauseAgesDuringRestore lowers it only from VersionKeptAges on.
-func (s *State) SelectRestoreClock(reading time.Duration) time.Duration {
-	if s.HasVersion(VersionAgePause) {
-		return min(reading, s.RetentionClock)
-	}
-	return reading
-}
-
 // KeepsAgesOf returns IndexRestore.keeps_ages for the restore of source, which may be nil.
-func (s *State) KeepsAgesOf(source *protocol.Index) bool {
-	return source != nil && isAwaitingRetention(source) && s.HasVersion(VersionKeptAges)
+func KeepsAgesOf(source *protocol.Index) bool {
+	return source != nil && isAwaitingRetention(source)
 }
 
 // pauseAgesWithoutRetention precedes the change of the settings of index, which must not be published yet. During another
 // pause it does nothing, and the next retention then resets the ages.
 func (e *editor) pauseAgesWithoutRetention(index *protocol.Index, settings *protocol.IndexSettings) {
 	previous := index.AgePause
-	if index.GetRetention() == 0 || settings.RetentionNs > 0 || previous != nil && !previous.HasEnded || !e.HasVersion(VersionKeptAges) {
+	if index.GetRetention() == 0 || settings.RetentionNs > 0 || previous != nil && !previous.HasEnded || e.isReplayBefore(Version4) {
 		return
 	}
 	index.AgePause = &protocol.AgePause{StartNs: int64(e.RetentionClock), FollowsRemoval: true, Previous: previous}
@@ -118,7 +103,7 @@ func isAwaitingRetention(index *protocol.Index) bool {
 
 // resetAgesForNewRetention precedes the change of the settings of index, which must not be published yet.
 func (e *editor) resetAgesForNewRetention(index *protocol.Index, settings *protocol.IndexSettings) {
-	if index.GetRetention() == 0 && settings.RetentionNs > 0 && !isAwaitingRetention(index) && e.HasVersion(VersionAgePause) {
+	if index.GetRetention() == 0 && settings.RetentionNs > 0 && !isAwaitingRetention(index) && !e.isReplayBefore(Version3) {
 		index.AgePause = &protocol.AgePause{ResetsAges: true}
 	}
 }

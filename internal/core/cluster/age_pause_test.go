@@ -82,7 +82,7 @@ func TestRestoredIndexContinuesTheAgesOfARemovedRetention(t *testing.T) {
 	for sourcePause, expectedAge := range map[*protocol.AgePause]time.Duration{nil: 0, {FollowsRemoval: true}: time.Second} {
 		state := clustertest.BuildCluster(3, 3)
 		creation, update := clustertest.BuildIndexCreation("scans", 1, 2), clustertest.BuildIndexUpdate("scans", 1, 2)
-		creation.GetAdmin().GetCreateIndex().Restore = &protocol.IndexRestore{KeepsAges: state.KeepsAgesOf(&protocol.Index{AgePause: sourcePause})}
+		creation.GetAdmin().GetCreateIndex().Restore = &protocol.IndexRestore{KeepsAges: cluster.KeepsAgesOf(&protocol.Index{AgePause: sourcePause})}
 		update.GetAdmin().GetUpdateIndex().Settings.RetentionNs = int64(time.Hour)
 		state, _, _ = cluster.Apply(state, &protocol.Command{Changes: []*protocol.Change{creation}})
 		state.Indices["scans"].Restore = nil // The restore has ended.
@@ -109,28 +109,6 @@ func TestRestoreAheadOfTheCommittedClockAgesNoDocument(t *testing.T) {
 	tick := &protocol.Change{Operation: &protocol.Change_AdvanceRetentionClockNs{AdvanceRetentionClockNs: newStamp + 1}}
 	state, _, _ = cluster.Apply(state, &protocol.Command{Changes: []*protocol.Change{update, tick}})
 	for stamp, expectedAge := range map[int64]time.Duration{restoredStamp: snapshotAge, newStamp: 0} {
-		if age := state.RetentionClock - cluster.GetAgeStart(state.Indices["scans"], stamp); age != expectedAge {
-			t.Errorf("stamp=%d: age=%v, expected %v", stamp, age, expectedAge)
-		}
-	}
-}
-
-func TestRestoreBeforeTheFinalizationAgesNoDocument(t *testing.T) {
-	const snapshotAge, reading = time.Second, time.Minute
-	if clock := clustertest.BuildVersion1Cluster(3, 3).SelectRestoreClock(reading); clock != reading {
-		t.Errorf("without age pauses clock=%v, expected the reading %v", clock, reading)
-	}
-	state, _, _ := cluster.Apply(clustertest.BuildVersion1Cluster(3, 3), &protocol.Command{Changes: []*protocol.Change{clustertest.BuildVersionChange(cluster.VersionAgePause)}})
-	creation := clustertest.BuildIndexCreation("scans", 1, 2)
-	index := creation.GetAdmin().GetCreateIndex()
-	index.Settings.RetentionNs = int64(time.Hour)
-	index.Restore = &protocol.IndexRestore{RetentionClockNs: int64(state.SelectRestoreClock(reading))}
-	state, _, _ = cluster.Apply(state, &protocol.Command{Changes: []*protocol.Change{creation}})
-	state.Indices["scans"].Restore = nil    // The restore has ended.
-	newStamp := int64(state.RetentionClock) // The next leader starts from the committed clock.
-	tick := &protocol.Change{Operation: &protocol.Change_AdvanceRetentionClockNs{AdvanceRetentionClockNs: newStamp + 1}}
-	state, _, _ = cluster.Apply(state, &protocol.Command{Changes: []*protocol.Change{tick}})
-	for stamp, expectedAge := range map[int64]time.Duration{index.Restore.RetentionClockNs - int64(snapshotAge): snapshotAge, newStamp: 0} {
 		if age := state.RetentionClock - cluster.GetAgeStart(state.Indices["scans"], stamp); age != expectedAge {
 			t.Errorf("stamp=%d: age=%v, expected %v", stamp, age, expectedAge)
 		}

@@ -23,7 +23,7 @@ func Apply(base *State, command *protocol.Command) (*State, *protocol.StateDelta
 		return base, nil, results
 	}
 	e.Version, e.CommandID = base.Version+1, command.Id
-	if e.HasVersion(Version4) && command.LeadershipId != base.findLeadership(base.Version).GetId() {
+	if !e.isReplayBefore(Version4) && command.LeadershipId != base.findLeadership(base.Version).GetId() {
 		e.recordLeaderships(&protocol.Leadership{Id: command.LeadershipId, FirstVersion: e.Version})
 	}
 	return e.State, e.buildDelta(base.Version), results

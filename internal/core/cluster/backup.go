@@ -9,9 +9,6 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// VersionRestoreFencesExpiry makes the start of a restore refuse the deletions that a policy has chosen before it.
-const VersionRestoreFencesExpiry = Version4
-
 func (e *editor) changeRepository(change *protocol.RepositoryChange) *protocol.ChangeResult {
 	name := max(change.GetExpected().GetName(), change.GetReplacement().GetName())
 	switch {

@@ -43,7 +43,7 @@ func TestRestoredShardContinuesTermsAndEndsOnlyAtItsConfigVersion(t *testing.T) 
 
 func TestRestoreFailuresAndExclusions(t *testing.T) {
 	state := clustertest.BuildCluster(3, 1)
-	state.ClusterVersion = cluster.VersionRestoreRecovery
+	state.ClusterVersion = cluster.Version4
 	applyChange := func(change *protocol.Change) (isApplied bool) {
 		var results []*protocol.ChangeResult
 		state, _, results = cluster.Apply(state, &protocol.Command{Changes: []*protocol.Change{change}})
@@ -98,7 +98,7 @@ func TestRestoreFailuresAndExclusions(t *testing.T) {
 func TestRestoringMemberIsReplacedOnTheReportedNodes(t *testing.T) {
 	for _, replicaCount := range []uint32{0, 1} {
 		state := clustertest.BuildCluster(3, 1)
-		state.ClusterVersion = cluster.VersionRestoreRecovery
+		state.ClusterVersion = cluster.Version4
 		applyChange := func(change *protocol.Change) {
 			next, delta, results := cluster.Apply(state, &protocol.Command{Changes: []*protocol.Change{change}})
 			if results[0].GetError() != protocol.AdminError_ADMIN_ERROR_NONE {

@@ -35,13 +35,10 @@ func (s *State) ComputeTemplatesDigest() []byte {
 	return hashFields(fields)
 }
 
-// VersionExpectedTemplateBodies adds AdminRequest.expected_template_body_digests.
-const VersionExpectedTemplateBodies = Version3
-
 // ExpectTemplate makes request conditional on template being the one that applies. It is nil if none does.
 func (s *State) ExpectTemplate(request *protocol.AdminRequest, template *protocol.Template) {
 	request.ExpectedTemplatesDigest = s.ComputeTemplatesDigest()
-	if template != nil && s.HasVersion(VersionExpectedTemplateBodies) {
+	if template != nil {
 		request.ExpectedTemplateBodyDigests = map[string][]byte{template.Name: computeBodyDigest(template)}
 	}
 }
@@ -63,7 +60,7 @@ func (s *State) checkExpectedDigests(request *protocol.AdminRequest) *protocol.C
 		return refuseConflict("the templates")
 	}
 	for name, expected := range request.GetExpectedTemplateBodyDigests() {
-		if s.HasVersion(VersionExpectedTemplateBodies) && !bytes.Equal(expected, computeBodyDigest(s.Templates[name])) {
+		if !s.isReplayBefore(Version3) && !bytes.Equal(expected, computeBodyDigest(s.Templates[name])) {
 			return refuseConflict("the templates")
 		}
 	}

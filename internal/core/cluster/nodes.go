@@ -47,7 +47,7 @@ func (e *editor) registerNode(request *protocol.Node) *protocol.ChangeResult {
 	e.lastIncarnation++
 	node := proto.CloneOf(request)
 	node.Incarnation, node.IsAlive, node.IsDraining, node.IsReplaced = e.lastIncarnation, true, isDraining, false
-	if e.HasVersion(Version4) {
+	if !e.isReplayBefore(Version4) {
 		node.LastCurrentIncarnation, node.FirstOutdatedIncarnation = e.findOutdatedIncarnations(node)
 	}
 	e.nodes.putRecord(node.Id, node)

@@ -33,7 +33,7 @@ func (s *State) CheckPromotion(shard *protocol.Shard, candidateID protocol.CopyI
 			witnessCount++
 		}
 	}
-	if witnessCount > 0 && !s.HasVersion(Version2) {
+	if witnessCount > 0 && s.isReplayBefore(Version2) {
 		witnessCount = len(replies) // Version 1 counted every reply beside one witness.
 	}
 	if s.IsCopyVerified(shard.FindMember(candidateID)) {
@@ -135,7 +135,7 @@ func (e *editor) acceptDataLoss(request *protocol.DataLossAcceptance) *protocol.
 		return refuseInvalid("shard %d has an available primary on node %s", shard.Id, e.FindPrimaryNode(shard).Name)
 	}
 	shard = e.editShard(shard)
-	if e.HasVersion(Version2) {
+	if !e.isReplayBefore(Version2) {
 		shard.LastKeptCopyId = e.lastCopyID
 	}
 	primary := shard.FindIntactCopy(node.Id)
@@ -159,7 +159,7 @@ func (e *editor) acceptDataLoss(request *protocol.DataLossAcceptance) *protocol.
 
 // startHistory invalidates the shard's feed cursors. Its term must be new, and is never used again.
 func (e *editor) startHistory(shard *protocol.Shard) {
-	if e.HasVersion(Version2) {
+	if !e.isReplayBefore(Version2) {
 		shard.HistoryId = shard.PrimaryTerm
 	}
 }

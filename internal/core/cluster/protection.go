@@ -9,12 +9,10 @@ import (
 const (
 	// SettingDeletionProtection is a name in IndexSettings.other_settings. Its value is "true" or "false".
 	SettingDeletionProtection = "index.deletion_protection"
-	// VersionDeletionProtection adds that setting.
-	VersionDeletionProtection = Version3
 )
 
 func (s *State) isProtected(index *protocol.Index) bool {
-	return s.HasVersion(VersionDeletionProtection) && index.Settings.GetOtherSettings()[SettingDeletionProtection] == "true"
+	return !s.isReplayBefore(Version3) && index.Settings.GetOtherSettings()[SettingDeletionProtection] == "true"
 }
 
 // CheckDeletion returns an error if index.deletion_protection forbids deleting index.

@@ -6,13 +6,10 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// VersionRestoreRecovery has IndexRestore.failed_shard_id, and the fields of RestoreReport that accompany a failure.
-const VersionRestoreRecovery = Version4
-
 // reportRestoreFailure applies a report with a failure to a restoring shard.
 func (e *editor) reportRestoreFailure(report *protocol.RestoreReport) *protocol.ChangeResult {
 	switch index := e.FindIndexByShard(report.ShardId); {
-	case !e.HasVersion(VersionRestoreRecovery):
+	case e.isReplayBefore(Version4):
 		e.setRestoreFailure(index, 0, report.Failure)
 	case report.ExcludedCopyId != 0:
 		return e.excludeRestoringMember(report)
@@ -42,7 +39,7 @@ func (s *State) IsSpareMember(shard *protocol.Shard, copyID protocol.CopyID) boo
 // CanExcludeRestoringMember reports whether excludeRestoringMember would remove copyID, or replace it as the primary.
 func (s *State) CanExcludeRestoringMember(shard *protocol.Shard, copyID protocol.CopyID) bool {
 	isPrimary := shard.ResolveHandoff().PrimaryCopyId == copyID && len(shard.InSync) > 1
-	return s.HasVersion(VersionRestoreRecovery) && (isPrimary || s.IsSpareMember(shard, copyID))
+	return isPrimary || s.IsSpareMember(shard, copyID)
 }
 
 // excludeRestoringMember makes a member a recovering copy, which the primary rebuilds after the restore. A primary is

@@ -11,8 +11,6 @@ import (
 const MaxRetentionClockStep = 2 * time.Minute
 
 const (
-	// versionRetentionExtension is the cluster version that has Index.retention_extension.
-	versionRetentionExtension = Version4
 	// A partition outlives its retention by 1/driftDivisor of it, which covers a leader's clock that runs fast.
 	driftDivisor = 256
 	// minStamp is 146 years before the clock's start, which exceeds the longest retention.
@@ -34,7 +32,7 @@ func WasDueBeforeExtension(index *protocol.Index, shardID protocol.ShardID, minT
 
 // recordRetentionExtension precedes the change of the settings and the age pause of index, which must not be published yet.
 func (e *editor) recordRetentionExtension(index *protocol.Index, settings *protocol.IndexSettings) {
-	if !HasShorterRetention(index, &protocol.Index{Settings: settings}) || !e.HasVersion(versionRetentionExtension) {
+	if !HasShorterRetention(index, &protocol.Index{Settings: settings}) || e.isReplayBefore(Version4) {
 		return
 	}
 	dueCount := sort.Search(int(e.RetentionClock-minStamp), func(offset int) bool { return !e.IsPartitionDue(index, minStamp+int64(offset)) })

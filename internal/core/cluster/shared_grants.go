@@ -16,8 +16,6 @@ const (
 	// AdminRole is the Grant.Role whose users' password hashes are withheld from gateways. Those users share no
 	// list, so that each one's record shows the role.
 	AdminRole = "admin"
-	// versionSharedGrants adds User.grants_from.
-	versionSharedGrants = Version4
 	// minSharedGrantCount is the length from which MaxUserCount separate lists would exceed the limit of all grants.
 	minSharedGrantCount = 8
 	// minSharedGrantSize is the bytes of text from which they could exceed the limit of the encoded users.
@@ -108,7 +106,7 @@ func (s *State) IterateGrantLists(users iter.Seq[*protocol.User]) iter.Seq2[*pro
 		sources := map[grantListID]*protocol.User{}
 		for user := range users {
 			var source *protocol.User
-			if isLongList(user.Grants) && s.HasVersion(versionSharedGrants) {
+			if isLongList(user.Grants) {
 				if source = sources[&user.Grants[0]]; source == nil && isShareable(user.Grants) {
 					sources[&user.Grants[0]] = user
 				}

@@ -25,41 +25,39 @@ func TestSnapshotHasEachSharedGrantListOnce(t *testing.T) {
 		{Role: "create", IndexPattern: "ab", IdPrefix: "c"}, {Role: "create", IndexPattern: "a", IdPrefix: "bc"}, {Role: "create", IndexPattern: "ab", IdPrefix: "d"},
 		{Role: cluster.AdminRole, IndexPattern: "a"},
 	}
-	const userCount = 200
-	for version, expectedListCount := range map[uint32]int{cluster.Version3: userCount - 1, cluster.Version4: 3 + userCount/4} {
-		state, expected := &cluster.State{ClusterID: "cluster", Version: 1, ClusterVersion: version}, []*protocol.User{}
-		applyChanges := func(users []*protocol.User, deletedNames ...string) {
-			var err error
-			state, _, err = cluster.ApplyDelta(state, &protocol.StateDelta{
-				FormatVersion: cluster.FormatVersion, ClusterId: state.ClusterID, BaseVersion: state.Version, Version: state.Version + 1,
-				ClusterVersion: version, Users: users, DeletedUserNames: deletedNames,
-			})
-			testutil.RequireNoError(t, err)
-		}
-		for number := range userCount {
-			expected = append(expected, buildUser(fmt.Sprintf("user%03d", number), distinctGrants[number%4]))
-			applyChanges([]*protocol.User{proto.CloneOf(expected[number])})
-		}
-		// These are the users from which others got their lists.
-		expected[1] = buildUser("user001", distinctGrants[2])
-		applyChanges(expected[1:2], "user000")
-		expected = expected[1:]
-
-		snapshot, listCount := proto.CloneOf(state.BuildSnapshot()), 0
-		for _, user := range snapshot.Users {
-			listCount += min(1, len(user.Grants))
-		}
-		if listCount != expectedListCount {
-			t.Errorf("version=%d: the snapshot has %d lists of grants, expected %d", version, listCount, expectedListCount)
-		}
-		if !slices.EqualFunc(cluster.ExpandUsers(snapshot), expected, func(left, right *protocol.User) bool { return proto.Equal(left, right) }) {
-			t.Errorf("version=%d: the users of the snapshot differ from those of the deltas", version)
-		}
-		decoded, _, err := cluster.ApplyDelta(nil, snapshot)
+	const userCount, expectedListCount, version = 200, 3 + 200/4, cluster.LatestVersion
+	state, expected := &cluster.State{ClusterID: "cluster", Version: 1, ClusterVersion: version}, []*protocol.User{}
+	applyChanges := func(users []*protocol.User, deletedNames ...string) {
+		var err error
+		state, _, err = cluster.ApplyDelta(state, &protocol.StateDelta{
+			FormatVersion: cluster.FormatVersion, ClusterId: state.ClusterID, BaseVersion: state.Version, Version: state.Version + 1,
+			ClusterVersion: version, Users: users, DeletedUserNames: deletedNames,
+		})
 		testutil.RequireNoError(t, err)
-		if !proto.Equal(decoded.BuildSnapshot(), snapshot) || &decoded.Users["user004"].Grants[0] != &decoded.Users["user008"].Grants[0] {
-			t.Errorf("version=%d: the decoded state has another snapshot, or does not share equal lists", version)
-		}
+	}
+	for number := range userCount {
+		expected = append(expected, buildUser(fmt.Sprintf("user%03d", number), distinctGrants[number%4]))
+		applyChanges([]*protocol.User{proto.CloneOf(expected[number])})
+	}
+	// These are the users from which others got their lists.
+	expected[1] = buildUser("user001", distinctGrants[2])
+	applyChanges(expected[1:2], "user000")
+	expected = expected[1:]
+
+	snapshot, listCount := proto.CloneOf(state.BuildSnapshot()), 0
+	for _, user := range snapshot.Users {
+		listCount += min(1, len(user.Grants))
+	}
+	if listCount != expectedListCount {
+		t.Errorf("the snapshot has %d lists of grants, expected %d", listCount, expectedListCount)
+	}
+	if !slices.EqualFunc(cluster.ExpandUsers(snapshot), expected, func(left, right *protocol.User) bool { return proto.Equal(left, right) }) {
+		t.Errorf("the users of the snapshot differ from those of the deltas")
+	}
+	decoded, _, err := cluster.ApplyDelta(nil, snapshot)
+	testutil.RequireNoError(t, err)
+	if !proto.Equal(decoded.BuildSnapshot(), snapshot) || &decoded.Users["user004"].Grants[0] != &decoded.Users["user008"].Grants[0] {
+		t.Errorf("the decoded state has another snapshot, or does not share equal lists")
 	}
 }
 

@@ -8,8 +8,6 @@ import (
 )
 
 const (
-	// versionSeparateFailures has Repository.earlier_failed_tasks.
-	versionSeparateFailures = Version4
 	// maxEarlierFailureCount bounds that list, since each element can name every index.
 	maxEarlierFailureCount = 3
 )
@@ -24,7 +22,7 @@ func (e *editor) recordSnapshotResult(r *protocol.Repository, task *protocol.Sna
 			return len(failed.ParentIds) == 0
 		})
 	case task.PolicyName != "":
-	case e.HasVersion(versionSeparateFailures):
+	case !e.isReplayBefore(Version4):
 		addFailure(r, task)
 	default:
 		r.FailedTask, task.ParentIds = task, mergeKeys(r.FailedTask.GetParentIds(), task.ParentIds)

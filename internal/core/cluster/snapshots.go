@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	// VersionOrderedSnapshots has SnapshotChange, RestoreStart and RestoreReports. With them the cluster state orders
-	// deletions, and holds the failures and ages of backups and the snapshot policies.
-	VersionOrderedSnapshots = Version3
 	// MaxSnapshotTaskCount bounds the running snapshots of one repository.
 	MaxSnapshotTaskCount = 8
 )
@@ -80,7 +77,7 @@ func (e *editor) endSnapshotTask(r *protocol.Repository, end *protocol.SnapshotT
 
 // deleteSnapshots commits the deletion. The listing job records it in the location, and then requests a cleanup.
 func (e *editor) deleteSnapshots(r *protocol.Repository, deletion *protocol.SnapshotDeletion) *protocol.ChangeResult {
-	hasUnseenRestore := e.HasVersion(VersionRestoreFencesExpiry) && e.GetLastRestoredShardID() > deletion.LastRestoredShardId
+	hasUnseenRestore := !e.isReplayBefore(Version4) && e.GetLastRestoredShardID() > deletion.LastRestoredShardId
 	if deletion.ExpectedDeletionCount != nil && (*deletion.ExpectedDeletionCount != e.SnapshotDeletionCount || hasUnseenRestore) {
 		return refuseConflict("the snapshots")
 	}
@@ -167,21 +164,4 @@ func (s *State) GetBackupTime(index *protocol.Index) (milliseconds int64) {
 		milliseconds = max(milliseconds, r.BackupTimesMs[index.Uuid])
 	}
 	return milliseconds
-}
-
-// BuildTaskRequest returns the request for change, which starts or ends a task in the stored record r. Before
-// VersionOrderedSnapshots that request replaces the whole record, with only the fields of version 2.
-func (s *State) BuildTaskRequest(r *protocol.Repository, change *protocol.SnapshotChange) *protocol.AdminRequest {
-	if s.HasVersion(VersionOrderedSnapshots) {
-		return r.NewSnapshotChange(change)
-	}
-	replacement, end := proto.CloneOf(r), change.GetEndTask()
-	if start := change.GetStartTask(); start != nil {
-		replacement.Tasks = append(replacement.Tasks, &protocol.SnapshotTask{SnapshotId: start.SnapshotId, ParentIds: start.ParentIds})
-	}
-	removeSnapshotTask(replacement, end.GetSnapshotId())
-	if end.GetFailure() != "" {
-		replacement.FailedTask = &protocol.SnapshotTask{SnapshotId: end.SnapshotId, Failure: end.Failure}
-	}
-	return protocol.NewRepositoryChange(r, replacement)
 }

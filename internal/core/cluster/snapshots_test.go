@@ -16,7 +16,7 @@ type snapshotFixture struct {
 
 func newSnapshotFixture(t *testing.T) *snapshotFixture {
 	return &snapshotFixture{t, BuildState(&protocol.StateDelta{
-		ClusterId: "cluster", Version: 1, ClusterVersion: VersionOrderedSnapshots, Repositories: []*protocol.Repository{{Name: "backups"}, {Name: "alias"}},
+		ClusterId: "cluster", Version: 1, ClusterVersion: Version3, Repositories: []*protocol.Repository{{Name: "backups"}, {Name: "alias"}},
 		Indices: []*protocol.Index{{Name: "scans", Uuid: "scans"}, {Name: "depots", Uuid: "depots"}},
 	})}
 }
@@ -117,7 +117,7 @@ func TestFailureLastsUntilItsIndicesAreCovered(t *testing.T) {
 }
 
 func TestRestoreRefusesNoOtherRestoreOrLaterDeletion(t *testing.T) {
-	f := &snapshotFixture{t, BuildState(&protocol.StateDelta{ClusterId: "cluster", Version: 1, ClusterVersion: VersionRestoreFencesExpiry,
+	f := &snapshotFixture{t, BuildState(&protocol.StateDelta{ClusterId: "cluster", Version: 1, ClusterVersion: Version4,
 		Repositories: []*protocol.Repository{{Name: "backups", Policies: []*protocol.SnapshotPolicy{{Name: "nightly"}}}},
 	})}
 	f.requireResult(isApplied, buildRestore(0, "first"))

@@ -38,6 +38,12 @@ func (s *State) HasVersion(version uint32) bool {
 	return s != nil && max(s.ClusterVersion, Version1) >= version
 }
 
+// isReplayBefore guards a rule that only the replay of a Raft log needs. No cluster serves below PreviousVersion, but a
+// controller's log can begin earlier, and each entry must give the state that it gave then. Call it only below Apply.
+func (s *State) isReplayBefore(version uint32) bool {
+	return !s.HasVersion(version)
+}
+
 // DescribeMissingVersion says why feature is refused while HasVersion(version) is false.
 func DescribeMissingVersion(version uint32, feature string) string {
 	return fmt.Sprintf("%s needs cluster version %d; upgrade every node, gateway and controller, then run `syncset finalize-upgrade`", feature, version)
@@ -73,7 +79,7 @@ func (e *editor) leaveVersion1() *protocol.ChangeResult {
 
 // GetOperationVersion returns the cluster version that introduced the operation of request.
 func GetOperationVersion(request *protocol.AdminRequest) uint32 {
-	const lastVersion1FieldNumber = 17
+	const lastVersion1FieldNumber = 17 // Every later operation that is not listed here is of version 5.
 	switch request.GetOperation().(type) {
 	case *protocol.AdminRequest_FinalizeUpgrade, *protocol.AdminRequest_DiscardKeptCopies, *protocol.AdminRequest_ChangeUsers,
 		*protocol.AdminRequest_ChangeRepository, *protocol.AdminRequest_ReportRestore:
@@ -83,7 +89,7 @@ func GetOperationVersion(request *protocol.AdminRequest) uint32 {
 	}
 	message := request.ProtoReflect()
 	if field := message.WhichOneof(message.Descriptor().Oneofs().ByName("operation")); field != nil && field.Number() > lastVersion1FieldNumber {
-		return Version4
+		return Version5
 	}
 	return Version1
 }
@@ -93,7 +99,7 @@ func GetOperationVersion(request *protocol.AdminRequest) uint32 {
 func CheckCommand(base *State, command *protocol.Command) error {
 	for index, change := range command.GetChanges() {
 		// A leader of version 1 committed unknown admin requests, and refused them.
-		isUnknownAdmin := change.GetAdmin() != nil && change.GetAdmin().Operation == nil && base.HasVersion(Version2)
+		isUnknownAdmin := change.GetAdmin() != nil && change.GetAdmin().Operation == nil && !base.isReplayBefore(Version2)
 		if change.GetOperation() == nil || isUnknownAdmin || change.GetRaiseVersion().GetVersion() > LatestVersion {
 			return fmt.Errorf("change %d is unknown in cluster version %d; run a newer release", index, LatestVersion)
 		}

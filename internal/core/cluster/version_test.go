@@ -13,7 +13,7 @@ func TestFinalizationExcludesNodesOfThePreviousRelease(t *testing.T) {
 	f.replaceState(clustertest.BuildUnfinalizedCluster(2, 2))
 	buildRollback := func(registrationID uint64) *protocol.Change {
 		change := clustertest.BuildRegistration(2, 2, 2, registrationID)
-		change.GetRegisterNode().MaxClusterVersion = cluster.PreviousVersion
+		change.GetRegisterNode().MaxClusterVersion = cluster.Version4
 		return change
 	}
 	preparation := clustertest.BuildFinalization()
@@ -23,9 +23,9 @@ func TestFinalizationExcludesNodesOfThePreviousRelease(t *testing.T) {
 	f.expectApplied(clustertest.BuildRegistration(2, 2, 2, 3))
 	f.expectApplied(preparation)
 	f.expectRefused(buildRollback(4), "does not support cluster version 5")
-	wasFinalized := f.state.HasVersion(cluster.Version3)
-	if f.expectApplied(clustertest.BuildFinalization()); wasFinalized || !f.state.HasVersion(cluster.Version3) {
-		t.Errorf("finalized=%t after the preparation and %t after the second step, expected false and true", wasFinalized, f.state.HasVersion(cluster.Version3))
+	wasFinalized := f.state.HasVersion(cluster.LatestVersion)
+	if f.expectApplied(clustertest.BuildFinalization()); wasFinalized || !f.state.HasVersion(cluster.LatestVersion) {
+		t.Errorf("finalized=%t after the preparation and %t after the second step, expected false and true", wasFinalized, f.state.HasVersion(cluster.LatestVersion))
 	}
 }
 
@@ -50,14 +50,5 @@ func TestOnlyVersion1PromotesWithOneVerifiedReply(t *testing.T) {
 	converted, _, _ := cluster.Apply(state, &protocol.Command{Changes: []*protocol.Change{{Operation: &protocol.Change_LeaveVersion1{LeaveVersion1: true}}}})
 	if replayed, current := state.CheckPromotion(shard, 1, replies), converted.CheckPromotion(shard, 1, replies); replayed != nil || current == nil {
 		t.Errorf("CheckPromotion=%v in version 1 and %v in version 2, expected nil and a refusal", replayed, current)
-	}
-}
-
-func TestEarlierFeaturesStayOnUntilFinalization(t *testing.T) {
-	state := clustertest.BuildUnfinalizedCluster(1, 1)
-	changes := &protocol.UserChanges{Users: []*protocol.User{{Name: "scanner"}}}
-	change := clustertest.BuildAdminChange(&protocol.AdminRequest{Operation: &protocol.AdminRequest_ChangeUsers{ChangeUsers: changes}})
-	if state, _, _ = cluster.Apply(state, &protocol.Command{Changes: []*protocol.Change{change}}); state.Users["scanner"] == nil || state.HasVersion(cluster.LatestVersion) {
-		t.Errorf("cluster version %d has the users %v, expected version 2 with one user", state.ClusterVersion, state.Users)
 	}
 }

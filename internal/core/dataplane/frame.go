@@ -34,8 +34,7 @@ const (
 	FrameState
 	// FrameProbe tests a relay to the node in the argument. It carries a probeRoute.
 	FrameProbe
-	// FrameRelayedWithGrants is a FrameRelayed from a gateway, whose grants precede the messages. It needs
-	// access.VersionGatewayGrants.
+	// FrameRelayedWithGrants is a FrameRelayed from a gateway, whose grants precede the messages.
 	FrameRelayedWithGrants
 
 	frameHeaderSize = 9
@@ -75,7 +74,7 @@ func ParseFrame(from protocol.NodeID, encoded []byte) Frame {
 // Otherwise it has answered a ping or passed the frame on. It uses no Plane, so that a driver can call
 // it on any goroutine, and pings and relaying do not wait for an iteration.
 //
-// grants is nil unless the sender is a gateway, and the driver's state has access.VersionGatewayGrants.
+// grants is nil unless the sender is a gateway.
 func ReceiveFrame(network Network, from protocol.NodeID, grants access.Grants, encoded []byte) (frame Frame, isInput bool) {
 	if len(encoded) < frameHeaderSize {
 		return frame, false

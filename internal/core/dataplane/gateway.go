@@ -71,7 +71,7 @@ func (p *Plane) refuseForbiddenAttempts(attempts []heldAttempt, grants access.Gr
 			continue
 		}
 		attempt.Term = 0
-		// A frame has no grants if its relay lacked access.VersionGatewayGrants. The gateway retries.
+		// A frame has no grants if its relay had no state yet. The gateway retries.
 		if index != "" && grants != nil {
 			p.effects.ReportMalformedFrame(attempts[i].from, fmt.Errorf("a gateway's request to index %q exceeds its grants %q", index, grants.FormatTexts()))
 		}

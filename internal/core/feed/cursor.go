@@ -12,7 +12,7 @@ func AdvanceCursor(cursor *protocol.ShardCursor, result *protocol.ReadResult) {
 	cursor.Cursor, cursor.WindowChangeCount = *result.Cursor, 0
 	cursor.Term, cursor.IgnoredSeqNo, cursor.IgnoredPurgeSeqNo = previous.Term, 0, 0
 	if result.Progress == nil && cursor.GetPosition() != previous.GetPosition() {
-		cursor.Term = 0 // A node that does not know of the finalization yet asks for no term, and the old one may be too low.
+		cursor.Term = 0 // The old term may be too low.
 	}
 	if previous.IgnoredSeqNo > cursor.AfterSeqNo {
 		cursor.IgnoredSeqNo, cursor.IgnoredPurgeSeqNo = previous.IgnoredSeqNo, previous.IgnoredPurgeSeqNo
@@ -34,7 +34,7 @@ func AdvanceCursor(cursor *protocol.ShardCursor, result *protocol.ReadResult) {
 	}
 }
 
-// recordsOmissions is false until a page with a progress has advanced cursor, and so before cluster.VersionFeedProgress.
+// recordsOmissions is false until a page with a progress has advanced cursor. Release 0.2.0 issued such cursors.
 func recordsOmissions(cursor *protocol.ShardCursor) bool {
 	return cursor.Term != 0
 }

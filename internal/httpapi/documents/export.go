@@ -8,7 +8,6 @@ import (
 	"strconv"
 	"strings"
 
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/jsonvalue"
@@ -59,7 +58,7 @@ func (h *handlers) handleExport(call *rest.Call) error {
 		return err
 	}
 	originalNames, lastCommon := state.FindOriginals(index)
-	isOriginalNamed := len(originalNames) > 0 && state.HasVersion(cluster.Version4) // An import of such a line needs max_seq_no.
+	isOriginalNamed := len(originalNames) > 0
 	for i := range documents {
 		stored := documents[i]
 		stored.Source = catalog.FilterStoredSource(call, index, stored.Source)

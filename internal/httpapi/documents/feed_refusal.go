@@ -112,7 +112,7 @@ func (f *feedReader) writeRefusedCursor() error {
 		case shard.getRefusalCause() != cause:
 		case cause == causeRestored:
 			losses[i] = feed.NewLoss(shard.cursor, shard.refusal, f.state.GetShard(shard.id).GetHistoryId())
-		case shard.refusal.Progress == nil: // A primary of cluster version 2 accepts only a new start.
+		case shard.refusal.Progress == nil: // Without a progress, only a new start is possible.
 			*shard.cursor = protocol.ShardCursor{Number: shard.cursor.Number}
 		default:
 			feed.IgnoreRemovals(shard.cursor, shard.refusal.Progress)

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/feed"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/rest"
@@ -86,15 +85,12 @@ func (h *handlers) executePageReads(budget *pageBudget, requests []protocol.Requ
 // newKeyOrderRequest reads up to documentCount documents after afterKey, and one more, which shows whether
 // the last routing value continues.
 func (h *handlers) newKeyOrderRequest(budget *pageBudget, shard protocol.ShardID, afterKey protocol.Key, documentCount int) protocol.Request {
-	read := &protocol.Read{Kind: protocol.ReadExport, After: string(afterKey), Limit: uint32(documentCount + 1)}
-	if h.catalog.GetState().HasVersion(cluster.VersionFeedProgress) {
-		read.MaxSize = uint32(budget.maxSize)
-	}
+	read := &protocol.Read{Kind: protocol.ReadExport, After: string(afterKey), Limit: uint32(documentCount + 1), MaxSize: uint32(budget.maxSize)}
 	return protocol.Request{Shard: shard, Read: read}
 }
 
 // executeFirstRead executes the only request of an empty page. It lowers the limit until the result fits the
-// budget, because other requests hold memory too, and a primary of cluster version 2 takes no size limit.
+// budget, because other requests hold memory too.
 // If other requests would make the page end inside its first routing value, it returns their 429 instead.
 func (h *handlers) executeFirstRead(budget *pageBudget, requests []protocol.Request) error {
 	var overloadError error

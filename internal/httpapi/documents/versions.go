@@ -4,10 +4,8 @@ import (
 	"net/http"
 	"time"
 
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
-	"syncset/internal/httpapi/rest"
 )
 
 const (
@@ -18,17 +16,8 @@ const (
 
 // checkVersion refuses a routed write whose version would make later writes conflict until that time.
 func checkVersion(indexCatalog *catalog.IndexResolver, item *item) error {
-	if item.write.Condition == protocol.ConditionForce {
-		return rest.RequireVersion(indexCatalog.GetState(), cluster.VersionClockChecks, "[version_type=force]")
-	}
-	if !item.write.Condition.IsExternal() {
+	if item.write.Condition == protocol.ConditionForce || !item.write.Condition.IsExternal() {
 		return nil
-	}
-	// An earlier release's primary would ignore the term. A recovery must not need finalize-upgrade, which needs every node.
-	if state := indexCatalog.GetState(); item.write.IfPosition.Term != 0 && !state.HasVersion(cluster.Version4) {
-		if names := state.ListOutdatedNodes(cluster.Version4); len(names) > 0 {
-			return rest.NewArgumentError("[max_primary_term] needs every node upgraded, but node [%s] last ran the previous release", names[0])
-		}
 	}
 	unit := catalog.GetVersionTimeUnit(item.index)
 	if unit == 0 {

@@ -35,7 +35,7 @@ func (r *request) deleteSnapshots() error {
 		deletion.SnapshotIds, names = append(deletion.SnapshotIds, snapshot.ID), append(names, snapshot.Name)
 	}
 	r.DescribeChange("snapshots", strings.Join(names, ","))
-	if err := r.commitDeletion(snapshots, deletion); err != nil {
+	if err := r.commitDeletion(deletion); err != nil {
 		return err
 	}
 	if _, err := r.waitForCleanup(); err != nil {
@@ -59,17 +59,7 @@ func (r *request) findSnapshotsToDelete(expression string) (snapshots []snapshot
 }
 
 // commitDeletion returns once the location records the deletion.
-func (r *request) commitDeletion(snapshots []snapshotView, deletion *protocol.SnapshotDeletion) error {
-	if !r.state.HasVersion(cluster.VersionOrderedSnapshots) {
-		for _, snapshot := range snapshots {
-			if _, err := r.callRepository(r.GetDeadline(), service.RepositoryRequest{Operation: service.RepositoryDelete, Snapshot: snapshot.Backup}); err != nil {
-				return err
-			} else if err := r.waitForTaskEnd(snapshot.ID); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
+func (r *request) commitDeletion(deletion *protocol.SnapshotDeletion) error {
 	err := r.commitSnapshotChange(&protocol.SnapshotChange{Operation: &protocol.SnapshotChange_DeleteSnapshots{DeleteSnapshots: deletion}})
 	if catalog.IsRefusal(err, protocol.AdminError_ADMIN_ERROR_ALREADY_EXISTS) {
 		return r.newConcurrencyError(r.GetVariable("snapshot"), "%v", err)
@@ -86,7 +76,7 @@ func (r *request) commitDeletion(snapshots []snapshotView, deletion *protocol.Sn
 
 func (r *request) cleanUpRepository() error {
 	err := requireWritable(r.repository)
-	if err == nil && r.state.HasVersion(cluster.VersionOrderedSnapshots) {
+	if err == nil {
 		err = r.commitSnapshotChange(&protocol.SnapshotChange{Operation: &protocol.SnapshotChange_RequestCleanup{RequestCleanup: true}})
 	}
 	if err != nil {
@@ -96,12 +86,8 @@ func (r *request) cleanUpRepository() error {
 	return cmp.Or(err, r.WriteJSON(map[string]any{"results": map[string]any{"deleted_bytes": removed.Size, "deleted_blobs": removed.Count}}))
 }
 
-// waitForCleanup waits for the cleanup that the state requests. Before VersionOrderedSnapshots it runs one itself.
+// waitForCleanup waits for the cleanup that the state requests.
 func (r *request) waitForCleanup() (service.FileCount, error) {
-	if !r.state.HasVersion(cluster.VersionOrderedSnapshots) {
-		response, err := r.callRepository(r.GetDeadline(), service.RepositoryRequest{Operation: service.RepositoryCleanUp})
-		return cmp.Or(response, &service.RepositoryResponse{}).Removed, err
-	}
 	job, err := r.waitForMaintenance("the cleanup", (*protocol.Repository).GetCleanup)
 	return service.FileCount{Count: int(job.GetDeletedObjectCount()), Size: job.GetDeletedSize()}, err
 }

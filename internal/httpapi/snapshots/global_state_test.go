@@ -6,7 +6,6 @@ import (
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
-	"syncset/internal/httpapi/rest"
 )
 
 func TestInterruptedRestoreOfUsersContinues(t *testing.T) {
@@ -58,19 +57,5 @@ func TestRestoredUserGetsTheSharedGrantsOfTheSnapshot(t *testing.T) {
 	state := cluster.BuildState(&protocol.StateDelta{Users: []*protocol.User{{Name: "first", Grants: []*protocol.Grant{{Role: "admin", IndexPattern: "*"}}}}})
 	if users, _ := selectUsers(state, metadata, true); len(users) != 1 || users[0].GrantsFrom != "" || len(users[0].Grants) != 1 || users[0].Grants[0].Role != "read" {
 		t.Errorf("the restore selects %v, expected the second user with read:scans", users)
-	}
-}
-
-func TestRestoredTemplateNeedsTheClusterVersionOfItsSettings(t *testing.T) {
-	for settings, minVersion := range map[string]uint32{
-		`{"number_of_shards": 2}`: cluster.Version2, `{"index.version_time_unit": "1ms"}`: cluster.Version3, `{"index": {"deletion_protection": true}}`: cluster.Version3,
-	} {
-		templates := []*protocol.Template{{Name: "scans", Body: []byte(`{"template": {"settings": ` + settings + `}}`)}}
-		for _, version := range []uint32{cluster.Version2, cluster.Version3} {
-			r := &request{Call: &rest.Call{}, repository: &protocol.Repository{Name: "backups"}}
-			if err := r.checkRestoredTemplates(cluster.BuildState(&protocol.StateDelta{ClusterVersion: version}), templates); (err == nil) != (version >= minVersion) {
-				t.Errorf("settings %s give err=%v in cluster version %d, expected a refusal before %d", settings, err, version, minVersion)
-			}
-		}
 	}
 }

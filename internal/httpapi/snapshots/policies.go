@@ -98,7 +98,7 @@ func (r *request) putPolicy() error {
 			return nil, rest.NewError(http.StatusConflict, "version_conflict_engine_exception",
 				"policy [%s] has _seq_no=%d and _primary_term=%d", name, previous.GetSeqNo(), policyPrimaryTerm)
 		default:
-			if definition.ID, err = choosePolicyID(state, previous); err != nil {
+			if definition.ID, err = choosePolicyID(previous); err != nil {
 				return nil, err
 			}
 			request, err = buildPolicyChange(state, r.repository, name, definition, isEnabled)
@@ -115,17 +115,13 @@ func (r *request) putPolicy() error {
 	return cmp.Or(err, r.WriteJSON(response))
 }
 
-// choosePolicyID returns the ID of previous, which may be nil, or a new one. An earlier release would drop an ID from
-// the policy and its snapshots, which would then never expire.
-func choosePolicyID(state *cluster.State, previous *protocol.SnapshotPolicy) (string, error) {
-	switch {
-	case previous != nil:
-		definition, err := schedule.DecodeDefinition(previous)
-		return definition.ID, err
-	case state.HasVersion(cluster.Version4):
+// choosePolicyID returns the ID of previous, which may be nil, or a new one.
+func choosePolicyID(previous *protocol.SnapshotPolicy) (string, error) {
+	if previous == nil {
 		return rand.Text(), nil
 	}
-	return "", nil
+	definition, err := schedule.DecodeDefinition(previous)
+	return definition.ID, err
 }
 
 func buildPolicyChange(state *cluster.State, record *protocol.Repository, name string, definition *schedule.Definition, isEnabled bool) (*protocol.AdminRequest, error) {

@@ -32,10 +32,8 @@ func (r *request) putRepository() (err error) {
 	}
 	if r.repository.Settings, err = catalog.FlattenSettings(settings); err != nil {
 		return err
-	} else if parsed, err := repository.ParseSettings(r.repository); err != nil {
+	} else if _, err := repository.ParseSettings(r.repository); err != nil {
 		return rest.NewError(http.StatusBadRequest, "repository_exception", "[%s] %v", r.repository.Name, err)
-	} else if err := rest.RequireVersion(r.state, cluster.Version3, "server_side_encryption or storage_class"); err != nil && parsed.NeedsVersion3 {
-		return err
 	}
 	if isVerified {
 		if _, err := r.callRepository(r.GetDeadline(), service.RepositoryRequest{Operation: service.RepositoryVerify}); err != nil {
@@ -82,7 +80,7 @@ func (r *request) replaceRepository(name string, definition *protocol.Repository
 		default:
 			replacement := definition.CopyLocation()
 			replacement.Policies = expected.GetPolicies()
-			if state.HasVersion(cluster.VersionOrderedSnapshots) && requireWritable(definition) == nil {
+			if requireWritable(definition) == nil {
 				replacement.FailedTask, replacement.Cleanup = expected.GetFailedTask(), expected.GetCleanup()
 				replacement.EarlierFailedTasks = expected.GetEarlierFailedTasks()
 			}

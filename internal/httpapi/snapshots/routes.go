@@ -60,12 +60,7 @@ func NewRoutes(indexCatalog *catalog.IndexResolver) []rest.Route {
 		}
 	}
 	newPolicyRoute := func(name, methods, paths string, handle func(*request) error, parameters ...string) rest.Route {
-		return newRoute("sm."+name, methods, paths, func(r *request) error {
-			if err := rest.RequireVersion(r.state, cluster.VersionOrderedSnapshots, "a snapshot policy"); err != nil {
-				return err
-			}
-			return handle(r)
-		}, parameters...)
+		return newRoute("sm."+name, methods, paths, handle, parameters...)
 	}
 	const policyPath = "/_plugins/_sm/policies/{policy}"
 	const repositoryPath, snapshotPath = "/_snapshot/{repository}", "/_snapshot/{repository}/{snapshot}"

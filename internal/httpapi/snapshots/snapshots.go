@@ -98,7 +98,7 @@ func (r *request) startSnapshot(snapshot *service.Backup, indices []*protocol.In
 	if err == nil {
 		return response.Snapshots[0], nil
 	}
-	if failure := rest.ToError(err); failure.Status == http.StatusInternalServerError && r.state.HasVersion(cluster.VersionOrderedSnapshots) {
+	if failure := rest.ToError(err); failure.Status == http.StatusInternalServerError {
 		task.Failure, task.EndTimeMs = strings.ToValidUTF8(failure.Reason, "?"), time.Now().UnixMilli()
 		for _, index := range indices {
 			task.ParentIds[index.Uuid] = ""
@@ -117,7 +117,7 @@ func (r *request) addTask(snapshot *service.Backup) error {
 			return nil, r.newSnapshotError(http.StatusConflict, "snapshot_exception", snapshot.Name, "the repository was changed meanwhile")
 		}
 		change := &protocol.SnapshotChange{Operation: &protocol.SnapshotChange_StartTask{StartTask: snapshot.BuildTask()}}
-		return state.BuildTaskRequest(record, change), r.checkTaskCount(record, snapshot)
+		return record.NewSnapshotChange(change), r.checkTaskCount(record, snapshot)
 	})
 	if catalog.IsRefusal(err, protocol.AdminError_ADMIN_ERROR_ALREADY_EXISTS) {
 		err = r.newConcurrencyError(snapshot.Name, "%v", err)
