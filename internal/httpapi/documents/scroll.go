@@ -167,13 +167,13 @@ func (h *handlers) writeScrollPage(call *rest.Call, s *search, state *scroll) er
 	// at the total, and reads until the empty page only without one.
 	s.omitsTotal, s.hasTotalLimit, s.returnsTotalAsInt = true, false, false
 	stream.state, stream.missingCount = *state, stream.missingCount-min(s.size, len(hits))
-	if len(hits) == 0 || stream.missingCount <= 0 || state.position.Number == endOfScroll || !call.CanStreamOutput() {
+	if len(hits) == 0 || stream.missingCount <= 0 || state.position.Number == endOfScroll {
 		return s.writeResult(call, result, scrollID)
 	}
-	if err = s.writeResult(call, result, ""); err == nil {
-		stream.startStream()
+	if err := s.writeResult(call, result, ""); err != nil {
+		return err
 	}
-	return err
+	return stream.completePage()
 }
 
 // readScrollPage advances state. The page has the first s.size of the hits.

@@ -3,13 +3,11 @@ package documents
 import (
 	"bytes"
 	"maps"
+	"net/http"
 
 	"syncset/internal/httpapi/jsonvalue"
 	"syncset/internal/httpapi/rest"
 )
-
-// maxStreamedPageSize ends a streamed page well below 512 MiB, the longest string that elasticdump can parse.
-const maxStreamedPageSize = 256 << 20
 
 // pageStream completes a page of elasticdump that has ended at its limit in bytes, because that client counts every page as full.
 // Each part is read like a page of its own, so it needs no more memory. The scroll id follows the last.
@@ -18,15 +16,30 @@ type pageStream struct {
 	call     *rest.Call
 	search   search
 	state    scroll
-	// missingCount is the number of hits that the page lacks, and outputSize the bytes of its parts so far.
-	missingCount, outputSize int
+	// missingCount is the number of hits that the page lacks.
+	missingCount int
 }
 
-// startStream takes a complete response without a scroll id as the first part.
-func (p *pageStream) startStream() {
+// completePage takes a complete response without a scroll id as the first part. If the response cannot be streamed,
+// all parts must fit in the memory of one request.
+func (p *pageStream) completePage() (err error) {
 	p.call.Output = bytes.TrimSuffix(p.call.Output, []byte(endOfHits))
-	p.outputSize = len(p.call.Output)
-	p.call.StreamOutput(p.appendPart)
+	if p.call.CanStreamOutput() {
+		p.call.StreamOutput(p.appendPart)
+		return nil
+	}
+	for isLast := false; !isLast && err == nil; {
+		isLast, err = p.appendPart()
+	}
+	if err == nil {
+		return nil
+	}
+	p.call.Output = p.call.Output[:0]
+	if failure := rest.ToError(err); failure.Status == http.StatusRequestEntityTooLarge {
+		return rest.NewError(failure.Status, failure.Type,
+			"a page of [size] %d exceeds the memory of one request; lower --limit, or use HTTP/1.1 without [pretty] and [filter_path]", p.search.size)
+	}
+	return err
 }
 
 // appendPart changes nothing if it fails.
@@ -49,8 +62,8 @@ func (p *pageStream) appendPart() (isLast bool, err error) {
 	for i := range hitCount {
 		call.Output = s.appendHit(append(call.Output, ','), call, hits[i], hasTie(hits, i))
 	}
-	p.state, p.missingCount, p.outputSize = state, p.missingCount-hitCount, p.outputSize+len(call.Output)
-	if hitCount > 0 && p.missingCount > 0 && p.outputSize < maxStreamedPageSize {
+	p.state, p.missingCount = state, p.missingCount-hitCount
+	if hitCount > 0 && p.missingCount > 0 {
 		return false, nil
 	}
 	scrollID, err := p.handlers.encodeScrollID(&state)
