@@ -21,6 +21,7 @@ Key = tuple[str, str]  # The routing value and the id.
 Errors = list[tuple[int, object]]  # Each has an HTTP status and a description.
 
 MAX_SEARCH_ID_SIZE = 512
+DELETION_INTERVAL_SECONDS = 20  # With the 30 s that a page can take, it is below the default of index.gc_deletes.
 UNKNOWN_SEQ_NO = 2**62  # Every later restore fetches such a row again.
 TOO_LARGE: JSONObject = {"status": 413, "error": {"type": "request_too_large"}}  # The body of a 413 may be empty, or a proxy's HTML.
 SCHEMA = """
@@ -30,6 +31,7 @@ SCHEMA = """
     CREATE TABLE IF NOT EXISTS stale_keys (shard, routing, id, PRIMARY KEY (shard, routing, id)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS unconfirmed_keys (shard, routing, id, PRIMARY KEY (shard, routing, id)) WITHOUT ROWID;
     CREATE TABLE IF NOT EXISTS search_outbox (shard, routing, id, version, source, rejection, PRIMARY KEY (shard, routing, id));
+    CREATE TABLE IF NOT EXISTS keys_in_doubt (shard, routing, id, deletion_version, PRIMARY KEY (shard, routing, id)) WITHOUT ROWID;
     CREATE INDEX IF NOT EXISTS unsent_changes ON search_outbox (shard) WHERE rejection IS NULL;
     CREATE VIEW IF NOT EXISTS rejected_documents AS SELECT routing, id, rejection FROM search_outbox WHERE rejection IS NOT NULL;
     CREATE VIEW IF NOT EXISTS invoices AS SELECT customer, count(*) AS scans FROM documents WHERE is_billed GROUP BY 1"""
@@ -56,6 +58,7 @@ class Client:
         connection_type = http.client.HTTPSConnection if url.scheme == "https" else http.client.HTTPConnection
         self.connection = connection_type(url.netloc.rpartition("@")[2], timeout=90)
         self.headers = {"Content-Type": "application/json"}
+        self.retry_count = 0
         if url.username:
             credentials = urllib.parse.unquote_to_bytes(f"{url.username}:{url.password}")
             self.headers["Authorization"] = "Basic " + base64.b64encode(credentials).decode()
@@ -84,6 +87,7 @@ class Client:
             if permanent_errors := [item for item in errors if item[0] < 500 and item[0] not in (404, 408, 429)]:
                 sys.exit(f"{path}: {permanent_errors[:10]}")
             print(f"retrying {path}: {errors[0][1]}", file=sys.stderr)
+            self.retry_count += 1
             time.sleep(1)
 
 
@@ -120,17 +124,17 @@ def build_row(key: Key, change: JSONObject) -> tuple[object, ...]:
     return int(change["_shard"]), *key, int(change["_seq_no"]), customer if isinstance(customer, str | None) else encode_json(customer), is_billed
 
 
-def send_outbox_rows(search_client: Client, rows: list[tuple[Any, ...]]) -> list[JSONObject]:
+def send_outbox_rows(search_client: Client, rows: list[tuple[Any, ...]], version_type: str = "external") -> list[JSONObject]:
     """Returns the items of the _bulk response. A row without a source is a deletion. Halves rows after a 413."""
     lines: list[object] = []
     for _, routing, document_id, version, source in rows:
-        action = {"_id": build_search_id((routing, document_id)), "version_type": "external", "version": version}
+        action = {"_id": build_search_id((routing, document_id)), "version_type": version_type, "version": version}
         lines += [{"index": action}, Number(source)] if source else [{"delete": action}]
     result = search_client.post_lines("/scans-search/_bulk", lines, list_bulk_errors, parsed_status=413)
     if result is not TOO_LARGE:
         return list(result["items"])
     if len(rows) > 1:
-        return send_outbox_rows(search_client, rows[: len(rows) // 2]) + send_outbox_rows(search_client, rows[len(rows) // 2 :])
+        return [item for half in (rows[: len(rows) // 2], rows[len(rows) // 2 :]) for item in send_outbox_rows(search_client, half, version_type)]
     if not rows[0][4]:
         sys.exit("/scans-search/_bulk: a single deletion has the status 413")
     return [{"index": result}]
@@ -145,6 +149,7 @@ class Consumer:
         self.shards, self.shard_bounds = shards, (shards[0], shards[-1])
         self.client = Client(url)
         self.search_client = Client(search_url) if search_url else None
+        self.next_deletion_time = 0.0
 
     def apply_changes(self, changes: Iterable[JSONObject]) -> None:
         """Leaves the transaction open, so that the rows and the outbox commit with their cursor."""
@@ -160,22 +165,40 @@ class Consumer:
             [(int(change["_shard"]), *key, version, encode_json(change["_source"]) if "_source" in change else None) for key, change in latest.items()],
         )
 
-    def commit_changes(self) -> None:
-        """Commits the transaction, and then sends the outbox to the search cluster."""
+    def commit_changes(self, is_repetition: bool = False) -> None:
+        """Commits the transaction, and then sends the outbox to the search cluster. is_repetition means that it may have been sent before."""
         self.database.commit()
         query = "SELECT shard, routing, id, version, source FROM search_outbox WHERE shard BETWEEN ? AND ? AND rejection IS NULL"
         if self.search_client is None or not (rows := self.database.execute(query, self.shard_bounds).fetchall()):
             return
+        previous_retry_count = self.search_client.retry_count
         items = send_outbox_rows(self.search_client, rows)
         rejections = [(row, error) for row, item in zip(rows, items, strict=False) if (error := get_rejection(item))]
         if rejections:  # The deletion removes an earlier version. It fails too if the 400 concerns the whole index.
             print(f"the search cluster rejected {len(rejections)} documents, first {rejections[0][0][1:3]}: {rejections[0][1]}", file=sys.stderr)
             send_outbox_rows(self.search_client, [(*row[:4], None) for row, _ in rejections])
         with self.database:
+            if is_repetition or self.search_client.retry_count > previous_retry_count:
+                self.database.executemany("REPLACE INTO keys_in_doubt VALUES (?, ?, ?, NULL)", [row[:3] for row in rows if row[4]])
+            deletion_versions = {row[:3]: None if row[4] else row[3] for row in rows} | {row[:3]: row[3] for row, _ in rejections}
+            statement = "UPDATE keys_in_doubt SET deletion_version = ? WHERE (shard, routing, id) = (?, ?, ?)"
+            self.database.executemany(statement, [(version, *key) for key, version in deletion_versions.items()])
             condition = "WHERE (shard, routing, id, version) = (?, ?, ?, ?) AND rejection IS NULL"
             for row, error in rejections:
                 self.database.execute(f"UPDATE search_outbox SET source = NULL, rejection = ? {condition}", (error["type"], *row[:4]))
             self.database.executemany(f"DELETE FROM search_outbox {condition}", [row[:4] for row in rows])
+
+    def repeat_deletions(self) -> None:
+        """Deletes the copies again that an unanswered request, which can arrive at any time, would bring back.
+
+        That renews the version which the search cluster remembers for a deletion, and removes a copy that has returned meanwhile.
+        """
+        if self.search_client is None or time.monotonic() < self.next_deletion_time:
+            return
+        query = "SELECT shard, routing, id, deletion_version, NULL FROM keys_in_doubt WHERE shard BETWEEN ? AND ? AND deletion_version IS NOT NULL"
+        if rows := self.database.execute(query, self.shard_bounds).fetchall():
+            send_outbox_rows(self.search_client, rows, "external_gte")
+        self.next_deletion_time = time.monotonic() + DELETION_INTERVAL_SECONDS
 
     def mark_stale_keys(self, seq_nos_by_shard: dict[int, int]) -> None:
         """Records the unconfirmed keys and those with a higher seq_no, so that they are fetched again even if this process is killed."""
@@ -231,8 +254,9 @@ class Consumer:
         shard_range = f"{self.shards[0]}-{self.shards[-1]}"
         path = f"/_syncset/changes/scans?shard={shard_range}&wait={0 if is_repair else 30}s"
         cursor = self.load_cursor()
-        self.commit_changes()  # A killed process may have left its outbox.
+        self.commit_changes(is_repetition=True)  # A killed process may have left its outbox.
         while True:
+            self.repeat_deletions()
             page = self.client.post_lines(path, [{"cursor": cursor}], lambda _: [], parsed_status=410)
             match cause := page.get("cause"):
                 case None:

@@ -34,6 +34,12 @@ func expectRefetch(documents string) exchange {
 	return exchange{"_mget", http.StatusOK, `{"docs":[` + documents + `]}`}
 }
 
+// expectDeletion has the versionType external_gte for the repetition that follows a write with an unknown outcome.
+func expectDeletion(id, versionType string) exchange {
+	request := fmt.Sprintf(`{"delete":{"_id":"[\"P\",\"%s\"]","version_type":%q`, id, versionType)
+	return exchange{request, http.StatusOK, `{"items":[{"delete":{"status":200}}]}`}
+}
+
 // expectExit ends the consumer during a request, as a kill would.
 func expectExit(request string) exchange {
 	return exchange{request, http.StatusForbidden, ""}
@@ -99,7 +105,7 @@ func TestSearchConsumerContinuesAfterARejectedDocument(t *testing.T) {
 	}
 	// A 400 for the whole index stops the consumer, and skips nothing.
 	f.runExchanges("0", true, expectPage("null", billedScan, "first"), expectRejection("index", "index_closed_exception"), expectRejection("delete", "index_closed_exception"))
-	f.runExchanges("0", true, expectRejection("index", "mapper_parsing_exception"), exchange{"delete", http.StatusOK, `{"items":[{"delete":{"status":200}}]}`}, expectExit(`"first"`))
+	f.runExchanges("0", true, expectRejection("index", "mapper_parsing_exception"), expectDeletion("a", "external"), expectDeletion("a", "external_gte"), expectExit(`"first"`))
 	f.runProcedure("sqlite3 billing.db 'SELECT * FROM rejected_documents'", "P|a|mapper_parsing_exception")
 }
 
@@ -124,7 +130,7 @@ func TestSearchConsumerSplitsARequestThatIsTooLarge(t *testing.T) {
 		exchange{"acme", http.StatusOK, `{"items":[{"index":{"status":201}}]}`}, expectRefusal("large"), expectRefusal("delete"))
 	// The 413 for a deletion has stopped the consumer, and skipped nothing.
 	f.runExchanges("0", true, expectRefusal("large"), exchange{"acme", http.StatusOK, `{"items":[{"index":{"status":409,"error":{}}}]}`},
-		expectRefusal("large"), exchange{"delete", http.StatusOK, `{"items":[{"delete":{"status":200}}]}`}, expectExit(`"first"`))
+		expectRefusal("large"), expectDeletion("b", "external"), expectDeletion("b", "external_gte"), expectExit(`"first"`))
 	f.runProcedure("sqlite3 billing.db 'SELECT * FROM rejected_documents'", "P|b|request_too_large")
 }
 
