@@ -1,6 +1,7 @@
 package node
 
 import (
+	"crypto/rand"
 	"slices"
 	"time"
 
@@ -96,6 +97,11 @@ func (s *storage) StartRead(job *replication.ReadJob) {
 	default:
 		s.workers.largeReads.submit(job)
 	}
+}
+
+func (*storage) GenerateTermID() (id protocol.TermID) {
+	rand.Read(id[:])
+	return id
 }
 
 func (s *storage) RaiseAlarm(description string) {

@@ -36,6 +36,8 @@ type checker struct {
 	writesByAddress     map[*protocol.Write][]writeRecord
 	writesByRequest     map[protocol.RequestID][]writeRecord
 	hasAcceptedDataLoss bool
+	// termCount counts the term ids that were generated.
+	termCount uint64
 	// placedShardID is the highest that has been placed.
 	placedShardID protocol.ShardID
 	// loweredMinimumVersion is the last state version that lowered a shard's min_in_sync_copies.

@@ -211,8 +211,8 @@ func (w *world) findCopyProblem() string {
 		}
 		for _, stored := range n.disk.copies {
 			shard := w.checker.state.GetShard(stored.shard)
-			isKept := !w.checker.state.HasIssuedCopy(stored.shard, stored.id) || shard.IsCopyKept(stored.id)
-			if !stored.isDropped && !isKept && (stored.isCorrupt || shard.FindMember(stored.id) == nil) {
+			isKept := !w.checker.state.HasIssuedCopy(stored.shard, stored.id) || shard.IsCopyKept(stored.id, n.disk.nodeID)
+			if !stored.isDropped && !isKept && (stored.isCorrupt || shard.FindMemberOnNode(stored.id, n.disk.nodeID) == nil) {
 				return fmt.Sprintf("node %s keeps the corrupt or unlisted copy %d", n.name, stored.id)
 			}
 		}

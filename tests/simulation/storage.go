@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"encoding/binary"
 	"slices"
 	"time"
 
@@ -228,4 +229,11 @@ func (p *nodeProcess) finishInstall(copyID protocol.CopyID, installed engineStat
 		p.world.countEvent("snapshot installed")
 	}
 	p.handleInput(func() { p.plane.Copies.EndInstall(copyID, installed.applied) })
+}
+
+// GenerateTermID draws nothing from the run's generator.
+func (p *nodeProcess) GenerateTermID() (id protocol.TermID) {
+	p.world.checker.termCount++
+	binary.BigEndian.PutUint64(id[:], p.world.checker.termCount*0x9e3779b97f4a7c15)
+	return id
 }

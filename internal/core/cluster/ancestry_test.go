@@ -57,35 +57,3 @@ func TestStateOfADiscardedLeadershipCountsAsAnAncestor(t *testing.T) {
 		t.Error("expected first to count as an ancestor of last, and not the reverse")
 	}
 }
-
-func TestUnsavedTermIsRefusedOnlyIfItBeganInAnotherHistory(t *testing.T) {
-	f := newFixture(t, 2)
-	saved := f.state
-	f.expectApplied(f.buildPromotion(1, map[uint64]uint64{1: 10, 2: 10, 3: 10}))
-	image := commitAsLeader(t, f.state, 1, 1)
-	base := commitAsLeader(t, image, 2, 3)
-	for name, test := range map[string]struct {
-		origin, base *cluster.State
-		isDiverged   bool
-	}{
-		"earlier leadership":       {image, base, false},
-		"later in the leadership":  {commitAsLeader(t, base, 2, 1), base, false},
-		"later leadership":         {commitAsLeader(t, base, 3, 1), base, false},
-		"no recorded leadership":   {f.state, base, false},
-		"shorter fork":             {commitAsLeader(t, image, 3, 1), base, true},
-		"longer fork":              {commitAsLeader(t, image, 3, 10), base, true},
-		"fork within a leadership": {commitAsLeader(t, image, 1, 10), base, true},
-		"recovered since":          {commitAsLeader(t, image, 3, 1), cluster.ResetIdentifiers(base, 0), false},
-	} {
-		reports := buildReports(saved)
-		stored := reports[2].Copies[0]
-		stored.LastTerm, stored.TermOrigin = 2, protocol.FindLastTermOrigin([]protocol.Entry{protocol.NewNoopEntry(test.origin.BuildTermOrigin())})
-		if err := test.base.CheckContinuity(saved, reports[2].Copies); (err != nil) != test.isDiverged {
-			t.Errorf("%s: err=%v, expected isDiverged=%t", name, err, test.isDiverged)
-		}
-		recovery := cluster.RecoverFromSavedStates(map[protocol.NodeID]*cluster.State{1: test.base, 2: saved}, reports, 0)
-		if isKept := recovery.State.GetShard(1).IsCopyKept(2); strings.Contains(strings.Join(recovery.Risks, ""), "on node2 has diverged") != test.isDiverged || test.isDiverged && !isKept {
-			t.Errorf("%s: risks=%q and isKept=%t, expected isDiverged=%t", name, recovery.Risks, isKept, test.isDiverged)
-		}
-	}
-}

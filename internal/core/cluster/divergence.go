@@ -10,18 +10,12 @@ import (
 )
 
 // Controllers that return with old disks continue from an earlier state, with the nodes that know no later one. The
-// versions and terms of the two histories are then not comparable.
+// leaderships in the states show that. Which copies share their entries is decided by their lineages, in copy_selection.go.
 
 // RecoverFromSavedStates is RecoverState from the states that the nodes know, of which there must be at least one. If
 // they have diverged, it reports a risk, follows the history with more log entries, and keeps the other's copies.
 func RecoverFromSavedStates(states map[protocol.NodeID]*State, reports map[protocol.NodeID]*protocol.RecoveryReport, unixSeconds uint64) Recovery {
-	base, divergedIDs, commonStates := selectHistory(states, reports)
-	for id, report := range reports {
-		if saved := states[id]; saved != nil && slices.ContainsFunc(report.Copies, func(stored *protocol.CopyReport) bool { return base.lacksUnsavedTerm(saved, stored) }) {
-			divergedIDs[id] = true
-			delete(commonStates, id)
-		}
-	}
+	base, divergedIDs := selectHistory(states, reports)
 	if len(divergedIDs) == 0 {
 		return RecoverState(base, reports, unixSeconds)
 	}
@@ -30,30 +24,26 @@ func RecoverFromSavedStates(states map[protocol.NodeID]*State, reports map[proto
 		names = append(names, states[id].Nodes[id].GetName())
 	}
 	slices.Sort(names)
-	recovery := recoverHistory(base, reports, divergedIDs, commonStates, unixSeconds)
+	recovery := recoverHistory(base, reports, divergedIDs, unixSeconds)
 	recovery.Risks = slices.Insert(recovery.Risks, 0, fmt.Sprintf("the cluster state on %s has diverged from that on the other nodes, as after a start of controllers "+
 		"with old disks; the changes and writes that only those nodes have are not recovered, and their copies are kept for `syncset salvage`", strings.Join(names, ", ")))
 	return recovery
 }
 
 // selectHistory returns the newest state of the history to follow, and the nodes whose states are from another one.
-// If there are any, commonStates holds the states that precede both histories.
-func selectHistory(states map[protocol.NodeID]*State, reports map[protocol.NodeID]*protocol.RecoveryReport) (
-	base *State, divergedIDs map[protocol.NodeID]bool, commonStates map[protocol.NodeID]*State,
-) {
+func selectHistory(states map[protocol.NodeID]*State, reports map[protocol.NodeID]*protocol.RecoveryReport) (base *State, divergedIDs map[protocol.NodeID]bool) {
 	base = findNewestState(states)
 	if divergedIDs = findDivergedNodes(base, states); len(divergedIDs) == 0 {
-		return base, divergedIDs, nil
+		return base, divergedIDs
 	}
 	otherStates := maps.Clone(states)
 	maps.DeleteFunc(otherStates, func(id protocol.NodeID, _ *State) bool { return !divergedIDs[id] })
 	other := findNewestState(otherStates)
-	otherIDs, commonStates := findDivergedNodes(other, states), maps.Clone(states)
-	maps.DeleteFunc(commonStates, func(id protocol.NodeID, _ *State) bool { return divergedIDs[id] || otherIDs[id] })
+	otherIDs := findDivergedNodes(other, states)
 	if countLogEntries(reports, divergedIDs, otherIDs, base, other) > countLogEntries(reports, otherIDs, divergedIDs, base, other) {
-		return other, otherIDs, commonStates
+		return other, otherIDs
 	}
-	return base, divergedIDs, commonStates
+	return base, divergedIDs
 }
 
 func findNewestState(states map[protocol.NodeID]*State) (newest *State) {
@@ -65,53 +55,15 @@ func findNewestState(states map[protocol.NodeID]*State) (newest *State) {
 	return newest
 }
 
-// findDivergedNodes returns the nodes whose states are no predecessors of base.
+// findDivergedNodes returns the nodes whose states are no predecessors of base. A recovery after a state has accepted any loss of it.
 func findDivergedNodes(base *State, states map[protocol.NodeID]*State) map[protocol.NodeID]bool {
-	divergedIDs, results := map[protocol.NodeID]bool{}, map[*State]bool{base: true}
+	divergedIDs := map[protocol.NodeID]bool{}
 	for id, state := range states {
-		if _, isCompared := results[state]; !isCompared {
-			results[state] = base.mayDescendFrom(state)
-		}
-		if !results[state] {
+		if base.GetRecoveryID() <= state.Version && base.LacksAncestor(state) {
 			divergedIDs[id] = true
 		}
 	}
 	return divergedIDs
-}
-
-// mayDescendFrom is false if no sequence of changes leads from previous to s.
-func (s *State) mayDescendFrom(previous *State) bool {
-	switch {
-	case s.GetRecoveryID() > previous.Version:
-		return true // That recovery has accepted any loss.
-	case s.Version <= previous.Version:
-		return s.Version == previous.Version && s.CommandID == previous.CommandID
-	case s.LacksAncestor(previous), s.findLostChange(previous, nil) != "":
-		return false
-	}
-	for id, old := range previous.Nodes {
-		if node := s.Nodes[id]; node != nil && node.Incarnation <= old.Incarnation && node.RegistrationId != old.RegistrationId {
-			return false
-		}
-	}
-	for old := range previous.IterateShards {
-		if shard := s.GetShard(old.Id); shard != nil && !mayShardDescendFrom(shard, old) {
-			return false
-		}
-	}
-	return true
-}
-
-func mayShardDescendFrom(shard, previous *protocol.Shard) bool {
-	for old := range previous.IterateCopies {
-		if listed := shard.FindCopy(old.Id); listed != nil && listed.NodeId != old.NodeId {
-			return false
-		}
-	}
-	if shard.ConfigVersion == previous.ConfigVersion {
-		return shard.PrimaryCopyId == previous.PrimaryCopyId && slices.EqualFunc(shard.InSync, previous.InSync, func(a, b *protocol.Copy) bool { return a.Id == b.Id })
-	}
-	return shard.PrimaryTerm >= previous.PrimaryTerm
 }
 
 // countLogEntries sums each shard's highest seq_no in one history, omitting the nodes in excludedIDs. The nodes in
@@ -146,22 +98,8 @@ func (s *State) hasDeletedShard(id protocol.ShardID) bool {
 // excludeDivergedCopies omits the copies on divergedIDs, unless no other node has an intact member.
 func excludeDivergedCopies(shard *protocol.Shard, copies []reportedCopy, divergedIDs map[protocol.NodeID]bool) []reportedCopy {
 	remaining := slices.DeleteFunc(slices.Clone(copies), func(stored reportedCopy) bool { return divergedIDs[stored.node.Id] })
-	if slices.ContainsFunc(remaining, func(stored reportedCopy) bool { return !stored.IsDamaged && shard.FindMember(stored.CopyId) != nil }) {
+	if slices.ContainsFunc(remaining, func(stored reportedCopy) bool { return !stored.IsDamaged && stored.findMember(shard) != nil }) {
 		return remaining
 	}
 	return copies
-}
-
-// excludeUnsavedTerms omits each copy on a node in commonStates that ends in a later term than that state has, if a node
-// of the followed history has an intact member. Both histories can have used that term, for different entries.
-func excludeUnsavedTerms(shard *protocol.Shard, copies []reportedCopy, divergedIDs map[protocol.NodeID]bool, commonStates map[protocol.NodeID]*State) []reportedCopy {
-	if !slices.ContainsFunc(copies, func(stored reportedCopy) bool {
-		return !divergedIDs[stored.node.Id] && commonStates[stored.node.Id] == nil && !stored.IsDamaged && shard.FindMember(stored.CopyId) != nil
-	}) {
-		return copies
-	}
-	return slices.DeleteFunc(copies, func(stored reportedCopy) bool {
-		saved := commonStates[stored.node.Id]
-		return saved != nil && stored.LastTerm > saved.GetShard(shard.Id).GetPrimaryTerm()
-	})
 }

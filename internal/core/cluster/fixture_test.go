@@ -22,6 +22,8 @@ type fixture struct {
 	t               failureReporter
 	state, follower *cluster.State
 	registrationID  uint64
+	// leadershipID differs between the fixtures of two diverged histories.
+	leadershipID uint64
 }
 
 const fixtureRackCount = 5
@@ -37,7 +39,7 @@ func newFixture(t failureReporter, replicaCount uint32) *fixture {
 func (f *fixture) applyChanges(changes ...*protocol.Change) []*protocol.ChangeResult {
 	f.t.Helper()
 	before := proto.CloneOf(f.state.BuildSnapshot())
-	next, delta, results := cluster.Apply(f.state, &protocol.Command{Changes: changes})
+	next, delta, results := cluster.Apply(f.state, &protocol.Command{Changes: changes, LeadershipId: f.leadershipID})
 	if !proto.Equal(before, f.state.BuildSnapshot()) {
 		f.t.Fatalf("Apply modified its base state")
 	}

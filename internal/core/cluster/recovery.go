@@ -1,7 +1,6 @@
 package cluster
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -23,27 +22,15 @@ type Recovery struct {
 	Risks []string
 }
 
-// reportedCopy is a CopyReport with its sender.
-type reportedCopy struct {
-	*protocol.CopyReport
-	node *protocol.Node
-}
-
 // RecoverState rebuilds the state after all controllers' disks are lost. base is the newest state that a node
 // knows, and each report comes from a node that has stopped serving. Everything but the nodes' liveness, the
 // shards' configurations and the counters is taken from base unchanged.
-//
-// A copy with the highest last position has every committed entry: a log that ends in a higher term, or later
-// in the same term, extends the log of a primary that had them all.
 func RecoverState(base *State, reports map[protocol.NodeID]*protocol.RecoveryReport, unixSeconds uint64) Recovery {
-	return recoverHistory(base, reports, nil, nil, unixSeconds)
+	return recoverHistory(base, reports, nil, unixSeconds)
 }
 
 // recoverHistory is RecoverState if the nodes in divergedIDs have followed another history than base.
-// commonStates holds the nodes' states that precede both histories.
-func recoverHistory(base *State, reports map[protocol.NodeID]*protocol.RecoveryReport, divergedIDs map[protocol.NodeID]bool,
-	commonStates map[protocol.NodeID]*State, unixSeconds uint64,
-) Recovery {
+func recoverHistory(base *State, reports map[protocol.NodeID]*protocol.RecoveryReport, divergedIDs map[protocol.NodeID]bool, unixSeconds uint64) Recovery {
 	var recovery Recovery
 	e := newEditor(base)
 	e.leaveVersion1()
@@ -55,8 +42,8 @@ func recoverHistory(base *State, reports map[protocol.NodeID]*protocol.RecoveryR
 		}
 		reportedNodes = append(reportedNodes, report.Node)
 		for _, stored := range report.Copies {
-			if base.mayHoldLatestWrites(stored) {
-				copies[stored.ShardId] = append(copies[stored.ShardId], reportedCopy{stored, report.Node})
+			if base.mayHoldLatestWrites(stored, report.Node.Id) {
+				copies[stored.ShardId] = append(copies[stored.ShardId], newReportedCopy(stored, report.Node))
 				e.lastCopyID = max(e.lastCopyID, stored.CopyId)
 			} else if stored.ShardId > base.lastShardID {
 				recovery.Risks = append(recovery.Risks, fmt.Sprintf("copy %d on node %s belongs to an unknown index; it is kept, but not served", stored.CopyId, report.Node.Name))
@@ -75,9 +62,8 @@ func recoverHistory(base *State, reports map[protocol.NodeID]*protocol.RecoveryR
 			if len(divergedIDs) > 0 {
 				e.editShard(e.GetShard(id)).LastKeptCopyId = e.lastCopyID
 				copies[id] = excludeDivergedCopies(e.GetShard(id), copies[id], divergedIDs)
-				copies[id] = excludeUnsavedTerms(e.GetShard(id), copies[id], divergedIDs, commonStates)
 			}
-			risks := e.recoverShard(e.GetShard(id), copies[id], base.GetShard(id).ResolveHandoff().GetPrimaryTerm(), len(recovery.MissingNodes)+len(divergedIDs) == 0)
+			risks := e.recoverShard(e.GetShard(id), copies[id], len(recovery.MissingNodes)+len(divergedIDs) == 0)
 			if len(risks)+len(recovery.MissingNodes)+len(divergedIDs) > 0 {
 				e.startHistory(e.editShard(e.GetShard(id)))
 			}
@@ -102,9 +88,9 @@ func (s *State) isSupersededByReplacement(node *protocol.Node, reports map[proto
 
 // mayHoldLatestWrites is false for a copy of a deleted or unknown shard, for a damaged copy that has been replaced,
 // and for a copy in an identifier gap, whose history is not comparable with the shard's.
-func (s *State) mayHoldLatestWrites(stored *protocol.CopyReport) bool {
+func (s *State) mayHoldLatestWrites(stored *protocol.CopyReport, node protocol.NodeID) bool {
 	shard := s.GetShard(stored.ShardId)
-	return shard != nil && (stored.CopyId > s.lastCopyID || shard.FindCopy(stored.CopyId) != nil ||
+	return shard != nil && (stored.CopyId > s.lastCopyID || shard.IsCopyListed(stored.CopyId, node) ||
 		!stored.IsDamaged && s.HasIssuedCopy(stored.ShardId, stored.CopyId))
 }
 
@@ -129,12 +115,11 @@ func (e *editor) recoverNodes(reportedNodes []*protocol.Node) (missingNames []st
 	return missingNames
 }
 
-// recoverShard gives the shard to the intact copy with the highest position. A shard without one keeps its
-// members, so that they can still return. savedTerm is the shard's term before the recovery.
-func (e *editor) recoverShard(shard *protocol.Shard, copies []reportedCopy, savedTerm uint64, hasAllNodes bool) (risks []string) {
+// recoverShard gives the shard to the first of rankCopies. A shard without an intact copy keeps its members, so that they can still return.
+func (e *editor) recoverShard(shard *protocol.Shard, copies []reportedCopy, hasAllNodes bool) (risks []string) {
 	copies = slices.DeleteFunc(copies, func(stored reportedCopy) bool { return !e.IsNodeAlive(stored.node.Id) })
 	for _, member := range shard.InSync {
-		isReported := slices.ContainsFunc(copies, func(stored reportedCopy) bool { return stored.CopyId == member.Id })
+		isReported := slices.ContainsFunc(copies, func(stored reportedCopy) bool { return stored.findMember(shard) == member })
 		if !isReported && member.VerifiedIncarnation != 0 {
 			risks = append(risks, "the in-sync copy on node "+e.Nodes[member.NodeId].Name+" is missing")
 		}
@@ -142,84 +127,35 @@ func (e *editor) recoverShard(shard *protocol.Shard, copies []reportedCopy, save
 	if len(copies) > 0 && e.HasOutdatedSoleMember(shard) {
 		risks = append(risks, "the in-sync copy on node "+e.Nodes[shard.InSync[0].NodeId].Name+" is in an outdated data directory")
 	}
-	// Among equal positions, the last-known primary comes first, and then the other members.
-	getPriority := func(stored reportedCopy) int {
-		return slices.Index([]bool{stored.CopyId == shard.PrimaryCopyId, shard.FindMember(stored.CopyId) != nil, true}, true)
-	}
-	slices.SortStableFunc(copies, func(a, b reportedCopy) int {
-		return cmp.Or(b.GetPosition().Compare(a.GetPosition()), cmp.Compare(getPriority(a), getPriority(b)))
-	})
-	intact := slices.DeleteFunc(slices.Clone(copies), func(stored reportedCopy) bool { return stored.IsDamaged })
-	var highest protocol.Position
-	if len(intact) > 0 {
-		highest = intact[0].GetPosition()
-	}
+	intact := rankCopies(shard, copies)
 	for _, stored := range copies {
-		if stored.IsPositionUnknown {
-			risks = append(risks, "the copy on node "+stored.node.Name+" is damaged, and its position is unknown")
-		} else if stored.GetPosition().Compare(highest) > 0 {
-			risks = append(risks, fmt.Sprintf("the copy on node %s is damaged, and ends at %s, after the highest intact copy at %s", stored.node.Name, stored.GetPosition(), highest))
-		} else if len(intact) > 0 && stored.CommittedSeqNo > highest.SeqNo && !shard.IsCopyKept(stored.CopyId) {
-			risks = append(risks, fmt.Sprintf("the copy on node %s has committed seq_no %d, which the copy on node %s lacks although it ends in a later term, at %s",
-				stored.node.Name, stored.CommittedSeqNo, intact[0].node.Name, highest))
-		} else if start := findConflictingTermStart(shard, stored, intact); start != nil {
-			risks = append(risks, fmt.Sprintf("the copy on node %s has diverged: it has committed through seq_no %d by term %d, but term %d starts at seq_no %d in the copy on node %s",
-				stored.node.Name, stored.CommittedSeqNo, stored.LastTerm, start.Term, start.SeqNo, intact[0].node.Name))
+		if risk := stored.describeRisk(shard, intact); risk != "" {
+			risks = append(risks, risk)
 		}
 	}
 	// An empty copy is the shard's data only if nothing indicates that there was more.
-	if len(intact) > 0 && (highest.SeqNo > 0 || len(risks) == 0) {
+	if len(intact) > 0 && (intact[0].LastSeqNo > 0 || len(risks) == 0) {
 		shard = proto.CloneOf(shard)
 		if len(risks) > 0 {
 			shard.LastKeptCopyId = e.lastCopyID
 		}
-		e.assignCopies(shard, intact, savedTerm, hasAllNodes && len(risks) == 0)
+		e.assignCopies(shard, intact, hasAllNodes && len(risks) == 0)
 	}
 	return risks
 }
 
-// findConflictingTermStart returns the start of a term in the log of intact[0] that replaces committed writes of stored, or nil.
-// Within one history there is none, because a primary starts its term after every committed entry. A restarted restore
-// discards committed entries, but no write. A copy from before an accepted data loss may differ, also once it is no longer kept.
-func findConflictingTermStart(shard *protocol.Shard, stored reportedCopy, intact []reportedCopy) *protocol.TermStart {
-	if stored.IsDamaged || shard.IsRestoring || shard.IsCopyKept(stored.CopyId) || stored.LastTerm < shard.HistoryId {
-		return nil
-	}
-	lastWriteSeqNo := stored.CommittedSeqNo
-	for _, noop := range slices.Backward(stored.TermStarts) {
-		if noop.SeqNo == lastWriteSeqNo {
-			lastWriteSeqNo--
-		}
-	}
-	// Each copy that ends in the last term of intact[0] has a prefix of its log, and may know other term starts.
-	for _, other := range intact {
-		for _, start := range other.TermStarts {
-			if other.LastTerm == intact[0].LastTerm && start.Term > stored.LastTerm && start.SeqNo <= lastWriteSeqNo {
-				if shard.RestoredSeqNo != 0 && start.SeqNo == shard.RestoredSeqNo+1 {
-					return nil // stored is from an earlier attempt of the restore, which may have closed a partition.
-				}
-				return start
-			}
-		}
-	}
-	return nil
-}
-
-// assignCopies makes intact[0] the primary. Copies that end in its last term have a prefix of its log, and catch
-// up from it. So do the members of a saved configuration of that term. Others may have diverged through accept_data_loss, and are rebuilt.
-func (e *editor) assignCopies(shard *protocol.Shard, intact []reportedCopy, savedTerm uint64, hasAllCopies bool) {
-	saved := &protocol.Shard{InSync: shard.InSync}
-	isSavedHistory := intact[0].LastTerm <= savedTerm && saved.FindMember(intact[0].CopyId) != nil && !shard.IsRestoring
+// assignCopies makes intact[0] the primary, and lists the copies that can catch up from it.
+func (e *editor) assignCopies(shard *protocol.Shard, intact []reportedCopy, hasAllCopies bool) {
+	saved := &protocol.Shard{InSync: shard.InSync, IsRestoring: shard.IsRestoring}
 	shard.InSync, shard.Recovering = nil, nil
 	isUnused := func(node protocol.NodeID) bool {
 		return findIndexByNode(shard.InSync, node) < 0 && findIndexByNode(shard.Recovering, node) < 0
 	}
 	var previousPosition protocol.Position
 	for _, stored := range intact {
-		sharesHistory := hasAllCopies && isSavedHistory && saved.FindMember(stored.CopyId).GetVerifiedIncarnation() != 0
 		switch listed := (&protocol.Copy{Id: stored.CopyId, NodeId: stored.node.Id}); {
 		case !isUnused(listed.NodeId):
-		case stored.LastTerm != intact[0].LastTerm && !sharesHistory:
+		case shard.FindCopy(listed.Id) != nil || !stored.canCatchUpFrom(intact[0], saved, hasAllCopies):
 			hasAllCopies = false // The remaining copies are not among the highest.
 		case len(shard.InSync) < int(shard.MinInSyncCopies):
 			// Every committed entry is on min_in_sync_copies copies, so each of that many highest copies has them all.

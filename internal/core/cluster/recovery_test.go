@@ -34,7 +34,7 @@ func TestRecoveryChoosesTheHighestIntactCopy(t *testing.T) {
 	}{
 		"equal positions": {func(reports) {}, []uint64{1, 2, 3}, ""},
 		"longer log":      {func(r reports) { r[3].Copies[0].LastSeqNo++ }, []uint64{3, 1, 2}, ""},
-		"higher term":     {func(r reports) { r[2].Copies[0].LastTerm, r[2].Copies[0].LastSeqNo = 2, 5 }, []uint64{2}, ""},
+		"higher term":     {func(r reports) { r[2].Copies[0].LastTerm, r[2].Copies[0].LastSeqNo = 2, 5 }, []uint64{2, 1, 3}, ""},
 		"unsaved copy": {func(r reports) {
 			r[4].Copies = []*protocol.CopyReport{{ShardId: 1, CopyId: 4, LastTerm: 1, LastSeqNo: 11}}
 		}, []uint64{4, 1, 2}, ""},
@@ -72,49 +72,6 @@ func TestRecoveryChoosesTheHighestIntactCopy(t *testing.T) {
 			}
 			if state.HasIssuedCopy(2, 9) || !state.HasIssuedCopy(1, 3) {
 				t.Error("expected copy 9 of shard 2 to be unknown, and copy 3 of shard 1 to be known")
-			}
-		})
-	}
-}
-
-// Copy 3 ends in term 1. Copies 1 and 2 have continued with term 2 from seq_no 11.
-func TestRecoveryReportsCommittedWritesThatALaterTermReplaces(t *testing.T) {
-	for name, test := range map[string]struct {
-		change       func(stale, highest *protocol.CopyReport)
-		isDivergence bool
-	}{
-		"uncommitted entries after a failover": {func(_, _ *protocol.CopyReport) {}, false},
-		"committed write":                      {func(stale, _ *protocol.CopyReport) { stale.CommittedSeqNo = 11 }, true},
-		"term start known to a replica only":   {func(stale, highest *protocol.CopyReport) { stale.CommittedSeqNo, highest.TermStarts = 11, nil }, true},
-		"write before the last two terms": {func(stale, highest *protocol.CopyReport) {
-			stale.CommittedSeqNo, highest.LastTerm = 11, 3
-			highest.TermStarts = append(highest.TermStarts, &protocol.TermStart{Term: 3, SeqNo: 40})
-		}, true},
-		"committed writes of the same term": {func(stale, _ *protocol.CopyReport) { stale.LastTerm, stale.CommittedSeqNo = 2, 20 }, false},
-		"no-op of a restarted restore": {func(stale, _ *protocol.CopyReport) {
-			stale.CommittedSeqNo, stale.TermStarts = 11, []*protocol.TermStart{{Term: 1, SeqNo: 11}}
-		}, false},
-		"term start that the highest copy lacks": {func(stale, highest *protocol.CopyReport) {
-			stale.CommittedSeqNo, highest.LastTerm, highest.TermStarts = 20, 3, []*protocol.TermStart{{Term: 3, SeqNo: 21}}
-		}, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			base := newFixture(t, 2).state
-			reports := buildReports(base)
-			for _, id := range []protocol.NodeID{1, 2} {
-				stored := reports[id].Copies[0]
-				stored.LastTerm, stored.LastSeqNo, stored.TermStarts = 2, 40, []*protocol.TermStart{{Term: 2, SeqNo: 11}}
-			}
-			stale := reports[3].Copies[0]
-			stale.LastSeqNo, stale.CommittedSeqNo = 20, 10
-			test.change(stale, reports[1].Copies[0])
-			recovery := cluster.RecoverState(base, reports, 0)
-			hasRisk := len(recovery.Risks) > 0
-			if hasRisk != test.isDivergence || hasRisk && !strings.Contains(recovery.Risks[0], "node3 has diverged") {
-				t.Errorf("risks=%q, expected isDivergence=%t for node3", recovery.Risks, test.isDivergence)
-			}
-			if isKept := recovery.State.GetShard(1).IsCopyKept(3); isKept != test.isDivergence {
-				t.Errorf("isKept=%t for copy 3, expected %t", isKept, test.isDivergence)
 			}
 		})
 	}
@@ -230,6 +187,7 @@ func TestNodeDetectsLostChanges(t *testing.T) {
 
 func TestRecoveryReportsDivergedHistoriesAndFollowsTheLongerOne(t *testing.T) {
 	original, fork := newFixture(t, 2), newFixture(t, 2)
+	original.leadershipID, fork.leadershipID = 1, 2
 	original.expectApplied(original.buildRemoval(3))
 	for range 3 {
 		fork.expectApplied(fork.buildRegistration(5, 5))
@@ -241,7 +199,7 @@ func TestRecoveryReportsDivergedHistoriesAndFollowsTheLongerOne(t *testing.T) {
 	if len(recovery.Risks) == 0 || !strings.Contains(recovery.Risks[0], "on node3 has diverged") {
 		t.Errorf("risks=%q, expected the divergence of node3", recovery.Risks)
 	}
-	if shard := recovery.State.GetShard(1); shard.PrimaryCopyId != 1 || !shard.IsCopyKept(3) {
+	if shard := recovery.State.GetShard(1); shard.PrimaryCopyId != 1 || !shard.IsCopyKept(3, 3) {
 		t.Errorf("shard={%v}, expected copy 1 as the primary, and copy 3 to be kept", shard)
 	}
 	predecessors := map[protocol.NodeID]*cluster.State{1: newFixture(t, 2).state, 3: fork.state}
@@ -249,13 +207,14 @@ func TestRecoveryReportsDivergedHistoriesAndFollowsTheLongerOne(t *testing.T) {
 		t.Errorf("risks=%q, expected none for two states of one history", risks)
 	}
 	reports[1].Copies[0].CommittedSeqNo = 10
-	if risks := cluster.RecoverFromSavedStates(predecessors, reports, 0).Risks; len(risks) != 1 {
-		t.Errorf("risks=%q, expected one for the committed entries that the later term lacks", risks)
+	if recovery := cluster.RecoverFromSavedStates(predecessors, reports, 0); len(recovery.Risks) > 0 || recovery.State.GetShard(1).PrimaryCopyId != 1 {
+		t.Errorf("risks=%q and shard={%v}, expected copy 1, whose committed entries the later term lacks, as the primary", recovery.Risks, recovery.State.GetShard(1))
 	}
 }
 
 func TestNodeWithAnUnsavedStateDoesNotMakeAForkLonger(t *testing.T) {
 	ancestor, original, fork := newFixture(t, 2), newFixture(t, 2), newFixture(t, 2)
+	original.leadershipID, fork.leadershipID = 1, 2
 	original.expectApplied(original.buildRemoval(3))
 	for range 3 {
 		fork.expectApplied(fork.buildRegistration(5, 5))
@@ -266,29 +225,6 @@ func TestNodeWithAnUnsavedStateDoesNotMakeAForkLonger(t *testing.T) {
 	recovery := cluster.RecoverFromSavedStates(map[protocol.NodeID]*cluster.State{1: original.state, 2: ancestor.state, 3: fork.state}, reports, 0)
 	if len(recovery.Risks) == 0 || !strings.Contains(recovery.Risks[0], "on node3 has diverged") || recovery.State.GetShard(1).PrimaryCopyId != 1 {
 		t.Errorf("risks=%q and shard={%v}, expected the divergence of node3, and copy 1 as the primary", recovery.Risks, recovery.State.GetShard(1))
-	}
-}
-
-func TestRecoveryKeepsACopyOfAnUnsavedTermAsUnlisted(t *testing.T) {
-	ancestor, followed, rejected := newFixture(t, 2), newFixture(t, 2), newFixture(t, 2)
-	followed.expectApplied(followed.buildRegistration(5, 5))
-	followed.expectApplied(followed.buildPromotion(1, map[uint64]uint64{1: 10, 2: 10, 3: 10}))
-	rejected.expectApplied(rejected.buildPromotion(3, map[uint64]uint64{1: 10, 2: 10, 3: 10}))
-	states := map[protocol.NodeID]*cluster.State{1: followed.state, 2: ancestor.state, 3: rejected.state}
-	// Both histories have a term 2. Copy 2 is no prefix of copy 1 in that term, and no extension of it in term 3.
-	for _, unsavedTerm := range []uint64{2, 3} {
-		reports := buildReports(ancestor.state)
-		for id, position := range map[protocol.NodeID]protocol.Position{1: {Term: 2, SeqNo: 100}, 2: {Term: unsavedTerm, SeqNo: 20}, 3: {Term: 2, SeqNo: 20}} {
-			reports[id].Copies[0].LastTerm, reports[id].Copies[0].LastSeqNo = position.Term, position.SeqNo
-		}
-		if shard := cluster.RecoverFromSavedStates(states, reports, 0).State.GetShard(1); shard.PrimaryCopyId != 1 || !shard.IsCopyKept(2) {
-			t.Errorf("unsavedTerm=%d: shard={%v}, expected copy 1 as the primary, and copy 2 to be kept", unsavedTerm, shard)
-		}
-		// Without an intact member of the followed history, copy 2 is the best one.
-		reports[1].Copies[0].IsDamaged = true
-		if shard := cluster.RecoverFromSavedStates(states, reports, 0).State.GetShard(1); shard.PrimaryCopyId != 2 {
-			t.Errorf("unsavedTerm=%d: shard={%v}, expected copy 2 as the primary", unsavedTerm, shard)
-		}
 	}
 }
 
@@ -336,6 +272,7 @@ func TestPrimaryThatRestartsRightAfterARecoveryIsPromotedAgain(t *testing.T) {
 
 func TestDeletedIndexDoesNotMakeADivergedHistoryLonger(t *testing.T) {
 	original, fork := newFixture(t, 2), newFixture(t, 2)
+	original.leadershipID, fork.leadershipID = 1, 2
 	original.createPlacedIndex("yesterday")
 	deleted := fork.createPlacedIndex("yesterday")
 	original.expectApplied(original.buildPromotion(2, map[uint64]uint64{2: 5, 3: 5}))
@@ -409,42 +346,5 @@ func TestRecoveryAdmitsAReplacedNodeOnlyAtTheAddressOfAnUnusedReplacement(t *tes
 				t.Fatalf("isAdmitted=%t, Risks=%q and MissingNodes=%q, expected isAdmitted=%t", isAdmitted, recovery.Risks, recovery.MissingNodes, expected)
 			}
 		})
-	}
-}
-
-// Copy 3 has committed writes that term 2 replaces, and is no longer kept.
-func TestRecoveryIgnoresADivergenceThatWasAcceptedAsDataLoss(t *testing.T) {
-	for historyID, expectedRiskCount := range map[uint64]int{1: 1, 2: 0} {
-		base := newFixture(t, 2).state
-		reports := buildReports(base)
-		for _, id := range []protocol.NodeID{1, 2} {
-			stored := reports[id].Copies[0]
-			stored.LastTerm, stored.LastSeqNo, stored.TermStarts = 2, 40, []*protocol.TermStart{{Term: 2, SeqNo: 11}}
-		}
-		stale := reports[3].Copies[0]
-		stale.LastSeqNo, stale.CommittedSeqNo = 20, 20
-		base.GetShard(1).HistoryId = historyID
-		if risks := cluster.RecoverState(base, reports, 0).Risks; len(risks) != expectedRiskCount {
-			t.Errorf("historyID=%d: risks=%q, expected %d", historyID, risks, expectedRiskCount)
-		}
-	}
-}
-
-// Copy 3 has committed a no-op and the closing of a partition after seq_no 10. Term 2 also starts there.
-func TestRecoveryIgnoresTheEntriesOfARestartedRestore(t *testing.T) {
-	for restoredSeqNo, expectedRiskCount := range map[uint64]int{9: 1, 10: 0} {
-		base := newFixture(t, 2).state
-		reports := buildReports(base)
-		for _, id := range []protocol.NodeID{1, 2} {
-			stored := reports[id].Copies[0]
-			stored.LastTerm, stored.LastSeqNo = 3, 40
-			stored.TermStarts = []*protocol.TermStart{{Term: 2, SeqNo: 11}, {Term: 3, SeqNo: 12}}
-		}
-		stale := reports[3].Copies[0]
-		stale.LastSeqNo, stale.CommittedSeqNo, stale.TermStarts = 12, 12, []*protocol.TermStart{{Term: 1, SeqNo: 11}}
-		base.GetShard(1).RestoredSeqNo = restoredSeqNo
-		if risks := cluster.RecoverState(base, reports, 0).Risks; len(risks) != expectedRiskCount {
-			t.Errorf("restoredSeqNo=%d: risks=%q, expected %d", restoredSeqNo, risks, expectedRiskCount)
-		}
 	}
 }

@@ -113,8 +113,7 @@ func (s *State) findLostChange(previous *State, copies []*protocol.CopyReport) s
 	}
 	for _, stored := range copies {
 		shard := s.GetShard(stored.ShardId).ResolveHandoff()
-		if stored.ShardId > s.lastShardID || stored.CopyId > s.lastCopyID || shard != nil && stored.LastTerm > shard.PrimaryTerm ||
-			s.lacksUnsavedTerm(previous, stored) {
+		if stored.ShardId > s.lastShardID || stored.CopyId > s.lastCopyID || shard != nil && stored.LastTerm > shard.PrimaryTerm {
 			return fmt.Sprintf("it does not know copy %d of shard %d in term %d", stored.CopyId, stored.ShardId, stored.LastTerm)
 		}
 	}

@@ -66,6 +66,11 @@ func (e *effects) SendChangeNotice(to protocol.NodeID, shard protocol.ShardID) {
 	l.frame = protocol.AppendChangeNotice(l.frame, shard)
 }
 
+func (e *effects) SendLineageCheck(to protocol.NodeID, message *protocol.LineageCheck) {
+	l := e.prepareLink(to, FrameMessages, false)
+	l.frame = message.AppendTo(l.frame)
+}
+
 func (e *effects) SendAttemptReply(to protocol.NodeID, message *protocol.AttemptReply) {
 	e.endTiming(to, message.Number)
 	documents := message.ReadResult.Documents

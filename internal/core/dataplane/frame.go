@@ -171,6 +171,9 @@ func (p *Plane) handleMessages(from protocol.NodeID, payload []byte) (hasReplies
 	for _, shard := range messages.ChangeNotices {
 		p.effects.ReportShardChange(shard)
 	}
+	for _, check := range messages.LineageChecks {
+		p.Copies.HandleLineageCheck(from, check)
+	}
 	for _, probe := range messages.CatalogProbes {
 		p.verifier.HandleProbe(from, probe)
 	}

@@ -19,7 +19,7 @@ const (
 	// Descendant means that the second log is a proper prefix of the first.
 	Descendant
 	// Diverged logs have different entries at some seq_no. That is normal for uncommitted entries, so a caller that
-	// looks for lost writes compares only the committed part; see Lineage.TruncateAfter.
+	// looks for lost writes considers only the committed part; see CountMissingEntries.
 	Diverged
 )
 
@@ -54,6 +54,15 @@ func Compare(a, b Lineage) Comparison {
 		}
 	}
 	return result
+}
+
+// CountMissingEntries returns how many of the entries of a through seqNo the log of b is proven to lack. They are the last ones.
+func CountMissingEntries(a Lineage, seqNo uint64, b Lineage) uint64 {
+	lastSharedSeqNo := b.Last.SeqNo
+	if comparison := Compare(a, b); comparison.Relation == Diverged {
+		lastSharedSeqNo = comparison.ConflictSeqNo - 1
+	}
+	return seqNo - min(seqNo, lastSharedSeqNo)
 }
 
 // findCommonSeqNo returns the last seq_no that both logs have in the latest term whose id they share, or zero.

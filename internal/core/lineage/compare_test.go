@@ -98,6 +98,9 @@ func TestCompareAgreesWithTheLogs(t *testing.T) {
 					t.Fatalf("seed %d: Compare(%v, %v)=%+v, expected %+v", seed, a, b, actual, expected)
 				}
 				length := random.IntN(len(logA) + 1)
+				if actual, expected := CountMissingEntries(a, uint64(length), b), uint64(length)-compareLogs(logA[:length], logB).CommonSeqNo; actual != expected {
+					t.Fatalf("seed %d: CountMissingEntries(%v, %d, %v)=%d, expected %d", seed, a, length, b, actual, expected)
+				}
 				a, b, expected = degradeLineage(random, a).TruncateAfter(uint64(length)), degradeLineage(random, b), compareLogs(logA[:length], logB)
 				actual := Compare(a, b)
 				degradedCounts[actual.Relation]++

@@ -11,7 +11,9 @@ type Append struct {
 	// Round increases with the primary's messages. Replies echo it.
 	Round uint64
 	// Previous is the position that precedes Entries.
-	Previous         Position
+	Previous Position
+	// PreviousTerm is the term of Previous in the primary's lineage. It is zero once the copy has the no-op of Term.
+	PreviousTerm     LineageElement
 	GlobalCheckpoint uint64
 	// NeedsReply requests a reply that does not wait for an fsync.
 	NeedsReply bool

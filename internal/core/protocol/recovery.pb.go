@@ -87,12 +87,12 @@ type CopyReport struct {
 	IsPositionUnknown bool `protobuf:"varint,6,opt,name=is_position_unknown,json=isPositionUnknown,proto3" json:"is_position_unknown,omitempty"`
 	// A seq_no that the copy knows to be committed.
 	CommittedSeqNo uint64 `protobuf:"varint,12,opt,name=committed_seq_no,json=committedSeqNo,proto3" json:"committed_seq_no,omitempty"`
-	// The origin of last_term. It is set only if the process found that term's no-op among the unflushed entries at its start.
-	TermOrigin *TermOrigin `protobuf:"bytes,13,opt,name=term_origin,json=termOrigin,proto3" json:"term_origin,omitempty"`
-	// The latest terms, in log order. It lacks those that an earlier release has flushed.
-	TermStarts    []*TermStart `protobuf:"bytes,14,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The lineage's terms, in log order. It lacks those that an earlier release has dropped.
+	TermStarts []*TermStart `protobuf:"bytes,14,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	// No committed entry after this one stores a document or a tombstone. Release 537b0e6 does not report it.
+	CommittedWriteSeqNo *uint64 `protobuf:"varint,105,opt,name=committed_write_seq_no,json=committedWriteSeqNo,proto3,oneof" json:"committed_write_seq_no,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CopyReport) Reset() {
@@ -174,13 +174,6 @@ func (x *CopyReport) GetCommittedSeqNo() uint64 {
 	return 0
 }
 
-func (x *CopyReport) GetTermOrigin() *TermOrigin {
-	if x != nil {
-		return x.TermOrigin
-	}
-	return nil
-}
-
 func (x *CopyReport) GetTermStarts() []*TermStart {
 	if x != nil {
 		return x.TermStarts
@@ -188,12 +181,19 @@ func (x *CopyReport) GetTermStarts() []*TermStart {
 	return nil
 }
 
+func (x *CopyReport) GetCommittedWriteSeqNo() uint64 {
+	if x != nil && x.CommittedWriteSeqNo != nil {
+		return *x.CommittedWriteSeqNo
+	}
+	return 0
+}
+
 // TermStart is the position of a term's no-op.
 type TermStart struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	SeqNo uint64                 `protobuf:"varint,2,opt,name=seq_no,json=seqNo,proto3" json:"seq_no,omitempty"`
-	// The 16 random bytes in the no-op. It is empty for a term that began before cluster version 5.
+	// The 16 random bytes in the no-op. It is empty if an earlier release started or flushed the term.
 	Id            []byte `protobuf:"bytes,3,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -250,69 +250,6 @@ func (x *TermStart) GetId() []byte {
 	return nil
 }
 
-// TermOrigin identifies the cluster state under which a primary started its term. Two diverged histories can use
-// one term number, but not one origin. From cluster version 4 on, it is the source of the term's no-op.
-type TermOrigin struct {
-	state        protoimpl.MessageState `protogen:"open.v1"`
-	StateVersion uint64                 `protobuf:"varint,1,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
-	// The Leadership that produced state_version.
-	LeadershipId           uint64 `protobuf:"fixed64,2,opt,name=leadership_id,json=leadershipId,proto3" json:"leadership_id,omitempty"`
-	LeadershipFirstVersion uint64 `protobuf:"varint,3,opt,name=leadership_first_version,json=leadershipFirstVersion,proto3" json:"leadership_first_version,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
-}
-
-func (x *TermOrigin) Reset() {
-	*x = TermOrigin{}
-	mi := &file_recovery_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TermOrigin) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TermOrigin) ProtoMessage() {}
-
-func (x *TermOrigin) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TermOrigin.ProtoReflect.Descriptor instead.
-func (*TermOrigin) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *TermOrigin) GetStateVersion() uint64 {
-	if x != nil {
-		return x.StateVersion
-	}
-	return 0
-}
-
-func (x *TermOrigin) GetLeadershipId() uint64 {
-	if x != nil {
-		return x.LeadershipId
-	}
-	return 0
-}
-
-func (x *TermOrigin) GetLeadershipFirstVersion() uint64 {
-	if x != nil {
-		return x.LeadershipFirstVersion
-	}
-	return 0
-}
-
 // IdentifierGap records a recovery of the control plane. The shard and copy ids between the last known ones
 // and first_new_id may have been issued by changes that the recovery lost.
 type IdentifierGap struct {
@@ -327,7 +264,7 @@ type IdentifierGap struct {
 
 func (x *IdentifierGap) Reset() {
 	*x = IdentifierGap{}
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -339,7 +276,7 @@ func (x *IdentifierGap) String() string {
 func (*IdentifierGap) ProtoMessage() {}
 
 func (x *IdentifierGap) ProtoReflect() protoreflect.Message {
-	mi := &file_recovery_proto_msgTypes[4]
+	mi := &file_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -352,7 +289,7 @@ func (x *IdentifierGap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdentifierGap.ProtoReflect.Descriptor instead.
 func (*IdentifierGap) Descriptor() ([]byte, []int) {
-	return file_recovery_proto_rawDescGZIP(), []int{4}
+	return file_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *IdentifierGap) GetLastShardId() uint64 {
@@ -383,7 +320,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\x0erecovery.proto\x12\asyncset\x1a\vstate.proto\"`\n" +
 	"\x0eRecoveryReport\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.syncset.NodeR\x04node\x12+\n" +
-	"\x06copies\x18\x02 \x03(\v2\x13.syncset.CopyReportR\x06copies\"\xe1\x02\n" +
+	"\x06copies\x18\x02 \x03(\v2\x13.syncset.CopyReportR\x06copies\"\x86\x03\n" +
 	"\n" +
 	"CopyReport\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x17\n" +
@@ -393,20 +330,15 @@ const file_recovery_proto_rawDesc = "" +
 	"\n" +
 	"is_damaged\x18\x05 \x01(\bR\tisDamaged\x12.\n" +
 	"\x13is_position_unknown\x18\x06 \x01(\bR\x11isPositionUnknown\x12(\n" +
-	"\x10committed_seq_no\x18\f \x01(\x04R\x0ecommittedSeqNo\x124\n" +
-	"\vterm_origin\x18\r \x01(\v2\x13.syncset.TermOriginR\n" +
-	"termOrigin\x123\n" +
+	"\x10committed_seq_no\x18\f \x01(\x04R\x0ecommittedSeqNo\x123\n" +
 	"\vterm_starts\x18\x0e \x03(\v2\x12.syncset.TermStartR\n" +
-	"termStarts\"F\n" +
+	"termStarts\x128\n" +
+	"\x16committed_write_seq_no\x18i \x01(\x04H\x00R\x13committedWriteSeqNo\x88\x01\x01B\x19\n" +
+	"\x17_committed_write_seq_noJ\x04\b\r\x10\x0e\"F\n" +
 	"\tTermStart\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x15\n" +
 	"\x06seq_no\x18\x02 \x01(\x04R\x05seqNo\x12\x0e\n" +
-	"\x02id\x18\x03 \x01(\fR\x02id\"\x90\x01\n" +
-	"\n" +
-	"TermOrigin\x12#\n" +
-	"\rstate_version\x18\x01 \x01(\x04R\fstateVersion\x12#\n" +
-	"\rleadership_id\x18\x02 \x01(\x06R\fleadershipId\x128\n" +
-	"\x18leadership_first_version\x18\x03 \x01(\x04R\x16leadershipFirstVersion\"w\n" +
+	"\x02id\x18\x03 \x01(\fR\x02id\"w\n" +
 	"\rIdentifierGap\x12\"\n" +
 	"\rlast_shard_id\x18\x01 \x01(\x04R\vlastShardId\x12 \n" +
 	"\flast_copy_id\x18\x02 \x01(\x04R\n" +
@@ -426,25 +358,23 @@ func file_recovery_proto_rawDescGZIP() []byte {
 	return file_recovery_proto_rawDescData
 }
 
-var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_recovery_proto_goTypes = []any{
 	(*RecoveryReport)(nil), // 0: syncset.RecoveryReport
 	(*CopyReport)(nil),     // 1: syncset.CopyReport
 	(*TermStart)(nil),      // 2: syncset.TermStart
-	(*TermOrigin)(nil),     // 3: syncset.TermOrigin
-	(*IdentifierGap)(nil),  // 4: syncset.IdentifierGap
-	(*Node)(nil),           // 5: syncset.Node
+	(*IdentifierGap)(nil),  // 3: syncset.IdentifierGap
+	(*Node)(nil),           // 4: syncset.Node
 }
 var file_recovery_proto_depIdxs = []int32{
-	5, // 0: syncset.RecoveryReport.node:type_name -> syncset.Node
+	4, // 0: syncset.RecoveryReport.node:type_name -> syncset.Node
 	1, // 1: syncset.RecoveryReport.copies:type_name -> syncset.CopyReport
-	3, // 2: syncset.CopyReport.term_origin:type_name -> syncset.TermOrigin
-	2, // 3: syncset.CopyReport.term_starts:type_name -> syncset.TermStart
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 2: syncset.CopyReport.term_starts:type_name -> syncset.TermStart
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_recovery_proto_init() }
@@ -453,13 +383,14 @@ func file_recovery_proto_init() {
 		return
 	}
 	file_state_proto_init()
+	file_recovery_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_recovery_proto_rawDesc), len(file_recovery_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -30,9 +30,23 @@ func (s *Shard) FindIntactCopy(node NodeID) *Copy {
 	return nil
 }
 
-// IsCopyKept reports whether id is an unlisted copy from before an acceptance of data loss.
-func (s *Shard) IsCopyKept(id CopyID) bool {
-	return s.GetLastKeptCopyId() >= max(id, 1) && s.FindCopy(id) == nil
+// FindMemberOnNode is FindMember for a copy that a node stores. Two diverged histories can issue one id to copies on different nodes.
+func (s *Shard) FindMemberOnNode(id CopyID, node NodeID) *Copy {
+	if member := s.FindMember(id); member.GetNodeId() == node {
+		return member
+	}
+	return nil
+}
+
+// IsCopyListed reports whether the copy that node stores under id is in sync or recovering.
+func (s *Shard) IsCopyListed(id CopyID, node NodeID) bool {
+	listed := s.FindCopy(id)
+	return listed != nil && listed.NodeId == node
+}
+
+// IsCopyKept reports whether node stores under id an unlisted copy from before an acceptance of data loss.
+func (s *Shard) IsCopyKept(id CopyID, node NodeID) bool {
+	return s.GetLastKeptCopyId() >= max(id, 1) && !s.IsCopyListed(id, node)
 }
 
 // ResolveHandoff returns the configuration on which nodes act: during a planned handoff, a copy of s in

@@ -38,6 +38,7 @@ type shardCopy struct {
 
 	// startedMemberCount is that of the last state that did not list the copy.
 	startedMemberCount int
+	verdict            lineageVerdict
 
 	isListed, isDropped     bool
 	isDamaged, isInstalling bool

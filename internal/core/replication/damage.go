@@ -27,7 +27,7 @@ func (m *CopyManager) ListRestorableCopies() (ids []protocol.CopyID) {
 
 // isRestorable excludes an empty copy, which may have been created again after the loss of its files.
 func (c *shardCopy) isRestorable() bool {
-	return c.isDamaged && c.config.FindMember(c.id).GetIsDamaged() && c.log.getLast().SeqNo > 0
+	return c.isDamaged && c.findMember().GetIsDamaged() && c.log.getLast().SeqNo > 0
 }
 
 // MarkValidated reports that a damaged copy's log and engine are complete, and readable again.
@@ -40,7 +40,7 @@ func (m *CopyManager) MarkValidated(id protocol.CopyID) {
 
 // applyDamageFlag follows the control plane's record, which can outlive the process that reported the damage.
 func (c *shardCopy) applyDamageFlag() {
-	member := c.config.FindMember(c.id)
+	member := c.findMember()
 	if c.isDamaged = c.isDamaged || member.GetIsDamaged(); !c.isDamaged {
 		return
 	}

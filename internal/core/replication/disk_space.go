@@ -44,7 +44,7 @@ func (m *CopyManager) DropOversizedCopies(ids []protocol.CopyID) {
 		isReplacedElsewhere := slices.ContainsFunc(c.config.GetRecovering(), func(recovering *protocol.Copy) bool {
 			return recovering.NodeId != m.nodeID && m.state.IsNodeAlive(recovering.NodeId)
 		})
-		return !slices.Contains(ids, c.id) || isReplacedElsewhere || !c.hasRedundantMembers() || c.config.IsCopyKept(c.id)
+		return !slices.Contains(ids, c.id) || isReplacedElsewhere || !c.hasRedundantMembers() || c.config.IsCopyKept(c.id, m.nodeID)
 	})
 }
 

@@ -16,6 +16,7 @@ type Effects interface {
 	SendAppendReply(to protocol.NodeID, message *protocol.AppendReply)
 	SendAttemptReply(to protocol.NodeID, message *protocol.AttemptReply)
 	SendChangeNotice(to protocol.NodeID, shard protocol.ShardID)
+	SendLineageCheck(to protocol.NodeID, message *protocol.LineageCheck)
 	// ObserveLatency reports how long a follower on node took to acknowledge entries or, for the CopyManager's own node,
 	// how long a log sync took.
 	ObserveLatency(node protocol.NodeID, latency time.Duration)
@@ -45,6 +46,8 @@ type Storage interface {
 	StartLogRead(job *LogReadJob)
 	StartSnapshot(job *SnapshotJob)
 
+	// GenerateTermID returns random bytes.
+	GenerateTermID() protocol.TermID
 	// RaiseAlarm reports a condition outside the fault model.
 	RaiseAlarm(description string)
 }

@@ -42,8 +42,6 @@ type follower struct {
 	mode         followerMode
 	isReadingLog bool
 	sent         protocol.Position
-	// isSentUnverified means that sent is the follower's own report, which the next log read must compare with the log.
-	isSentUnverified bool
 	// sentCheckpoint is the last global checkpoint sent, and requestedRound the last round that
 	// needs a reply.
 	sentCheckpoint uint64
@@ -149,40 +147,6 @@ func (f *follower) resetProgress(incarnation uint64) {
 func (f *follower) rewindTo(position protocol.Position) {
 	f.sent, f.sentCheckpoint, f.rewindRound = position, 0, f.primary.round+1
 	f.inFlight, f.inFlightSize, f.minLag = f.inFlight[:0], 0, 0
-	f.isSentUnverified = false
-}
-
-// resumeAfter continues the stream after the follower's applied position. With two old disks, the primary can have
-// another entry at that seq_no. The follower cannot detect that if Append.Previous only repeats its own position.
-func (f *follower) resumeAfter(applied protocol.Position) {
-	p := f.primary
-	f.rewindTo(applied)
-	switch {
-	case applied.SeqNo >= p.noopSeqNo:
-		f.verifySent(protocol.Position{Term: p.term, SeqNo: applied.SeqNo})
-	case applied.SeqNo > p.log.base.SeqNo:
-		f.verifySent(p.log.getEntry(applied.SeqNo).Position)
-	case applied.SeqNo == p.log.base.SeqNo:
-		f.verifySent(p.log.base)
-	default:
-		f.isSentUnverified = applied.SeqNo > 0
-		// The log on disk may be trimmed. TermStarts can be incomplete, so only a listed later term proves a conflict.
-		summary := p.manager.effects.GetSummary(p.id)
-		if start, isFound := summary.FindLaterTermStart(applied); isFound {
-			f.verifySent(start)
-		}
-	}
-}
-
-// verifySent compares sent with the primary's position at that seq_no. If they differ, it probes the follower
-// with the primary's, which the follower refuses with an alarm.
-func (f *follower) verifySent(expected protocol.Position) (isEqual bool) {
-	f.isSentUnverified = false
-	if isEqual = f.sent == expected; !isEqual {
-		f.rewindTo(expected)
-		f.startProbing()
-	}
-	return isEqual
 }
 
 // HandleAppendReply processes a message from a follower.

@@ -30,7 +30,7 @@ type checkedCopy struct {
 // startLivenessCheck precedes applyConfiguration(next). It starts a check if next unlists the copy, or if the shard
 // of an unlisted copy has gained a started member.
 func (c *shardCopy) startLivenessCheck(next *protocol.Shard) {
-	if next == nil || next.FindCopy(c.id) != nil {
+	if next == nil || next.IsCopyListed(c.id, c.manager.nodeID) {
 		return
 	}
 	m, previousCount := c.manager, c.startedMemberCount

@@ -11,7 +11,7 @@ func (r *RecoveredCopy) BuildReport(isLogIntact bool) *protocol.CopyReport {
 		last = r.Entries[len(r.Entries)-1].Position
 	}
 	return &protocol.CopyReport{
-		ShardId: r.Shard, CopyId: r.Copy, LastTerm: last.Term, LastSeqNo: last.SeqNo, TermOrigin: protocol.FindLastTermOrigin(r.Entries),
+		ShardId: r.Shard, CopyId: r.Copy, LastTerm: last.Term, LastSeqNo: last.SeqNo,
 		IsDamaged: r.IsDamaged, IsPositionUnknown: r.IsDamaged && (!isLogIntact || last.SeqNo == 0),
 	}
 }
@@ -30,13 +30,12 @@ func (m *CopyManager) StopServing(initialReports []*protocol.CopyReport) (report
 		last := c.log.getLast()
 		isDurable = isDurable && (c.isDamaged || c.persisted == last.SeqNo)
 		report := &protocol.CopyReport{ShardId: c.shardID, CopyId: c.id, LastTerm: last.Term, LastSeqNo: last.SeqNo, CommittedSeqNo: c.committed, IsDamaged: c.isDamaged}
+		report.CommittedWriteSeqNo = new(c.getCommittedWriteSeqNo())
 		for _, start := range c.getLineage().Terms {
 			report.TermStarts = append(report.TermStarts, &protocol.TermStart{Term: start.Term, SeqNo: start.SeqNo, Id: start.ID.ToBytes()})
 		}
 		if initial := initialByID[c.id]; c.isDamaged && initial.GetIsDamaged() && initial.GetPosition().Compare(last) >= 0 {
 			report = initial
-		} else if initial.GetLastTerm() == last.Term {
-			report.TermOrigin = initial.GetTermOrigin()
 		}
 		reports = append(reports, report)
 	}

@@ -60,18 +60,19 @@ func (c *shardCopy) acceptAppend(from protocol.NodeID, message *protocol.Append)
 	}
 	c.adoptTerm(message.Term)
 
-	if c.conflictsWithCommitted(message.Previous) {
+	switch c.matchPosition(message.Previous, message.PreviousTerm) {
+	case protocol.AppendDiverged:
 		return c.refuseDivergence(message.Previous)
-	}
-	if !c.containsPosition(message.Previous) {
+	case protocol.AppendMismatch:
 		return protocol.AppendMismatch
 	}
 	entries := message.Entries
 	for ; len(entries) > 0; entries = entries[1:] {
-		if c.conflictsWithCommitted(entries[0].Position) {
+		status := c.matchEntry(&entries[0])
+		if status == protocol.AppendDiverged {
 			return c.refuseDivergence(entries[0].Position)
 		}
-		if !c.containsPosition(entries[0].Position) {
+		if status == protocol.AppendMismatch {
 			break
 		}
 	}

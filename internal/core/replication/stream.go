@@ -79,7 +79,8 @@ func (f *follower) buildAppend(entries []protocol.Entry, needsReply bool) *proto
 	p := f.primary
 	p.manager.outgoingAppend = protocol.Append{
 		Shard: p.shardID, Copy: f.id, Term: p.term, ConfigVersion: p.configVersion, Round: p.round,
-		Previous: f.sent, GlobalCheckpoint: p.committed, NeedsReply: needsReply, NeedsCommitRecord: f.hasPendingRecord(), Entries: entries,
+		Previous: f.sent, PreviousTerm: f.getPreviousTerm(), GlobalCheckpoint: p.committed,
+		NeedsReply: needsReply, NeedsCommitRecord: f.hasPendingRecord(), Entries: entries,
 	}
 	return &p.manager.outgoingAppend
 }
@@ -101,19 +102,11 @@ func (f *follower) startLogRead() {
 		f.isReadingLog = true
 		gainedCount := f.updateMinLag()
 		p.manager.effects.StartLogRead(&LogReadJob{
-			Copy: p.id, Target: f.id, FromSeqNo: f.getLogReadSeqNo(), MaxSize: p.manager.options.MaxAppendSize,
+			Copy: p.id, Target: f.id, FromSeqNo: f.sent.SeqNo + 1, MaxSize: p.manager.options.MaxAppendSize,
 			GainedCount: gainedCount, GainedSize: gainedCount * f.meanEntrySize,
 			follower: f, committed: p.applied.SeqNo,
 		})
 	}
-}
-
-// getLogReadSeqNo returns LogReadJob.FromSeqNo.
-func (f *follower) getLogReadSeqNo() uint64 {
-	if f.isSentUnverified {
-		return f.sent.SeqNo
-	}
-	return f.sent.SeqNo + 1
 }
 
 // updateMinLag returns LogReadJob.GainedCount.
@@ -135,13 +128,7 @@ func (job *LogReadJob) finishJob() {
 	}
 	p.markDirty()
 	switch {
-	case f.mode != modeStreaming || f.getLogReadSeqNo() != job.FromSeqNo:
-	case f.isSentUnverified && len(job.Entries) == 0:
-		f.isSentUnverified = false // The log may start right after sent.
-	case f.isSentUnverified:
-		if f.verifySent(job.Entries[0].Position) && len(job.Entries) > 1 {
-			f.sendLoggedEntries(job.Entries[1:], job.committed)
-		}
+	case f.mode != modeStreaming || f.sent.SeqNo+1 != job.FromSeqNo:
 	case len(job.Entries) > 0:
 		f.sendLoggedEntries(job.Entries, job.committed)
 	case f.isEmpty:

@@ -107,9 +107,9 @@ func (e *nodeErasure) mergeStaleCopies(ctx context.Context) error {
 	staleCopies, err := e.listStaleCopies(ctx)
 	for _, stale := range staleCopies {
 		switch shard := e.catalog.GetState().GetShard(stale.Shard); {
-		case shard.IsCopyKept(stale.Copy):
+		case shard.IsCopyKept(stale.Copy, e.node.Id):
 			return fmt.Errorf("it keeps copy %d of shard id %d from before an accepted data loss; run `syncset discard-kept-copies`", stale.Copy, stale.Shard)
-		case shard.FindCopy(stale.Copy) == nil:
+		case !shard.IsCopyListed(stale.Copy, e.node.Id):
 			return fmt.Errorf("it still has copy %d of shard id %d, which is no longer listed; repeat the request once the cluster is green", stale.Copy, stale.Shard)
 		}
 		if err := e.waitForStaleCopy(ctx, stale.Copy, e.mergeSeqNos[stale.Shard]); err != nil {

@@ -138,11 +138,8 @@ func findSalvageableCopies(state *cluster.State, reports map[protocol.NodeID]*se
 	for nodeID, report := range reports {
 		for _, c := range report.Copies {
 			shard := state.GetShard(c.Shard)
-			// Two diverged histories can issue the same copy id, so a listed copy must be on nodeID too.
-			isListed := shard.FindCopy(c.Copy).GetNodeId() == nodeID
-			isKept := !isListed && shard.GetLastKeptCopyId() >= max(c.Copy, 1)
-			isDamagedMember := isListed && shard.FindMember(c.Copy).GetIsDamaged() && !state.IsPrimaryAvailable(shard)
-			if isKept || isDamagedMember {
+			isDamagedMember := shard.FindMemberOnNode(c.Copy, nodeID).GetIsDamaged() && !state.IsPrimaryAvailable(shard)
+			if shard.IsCopyKept(c.Copy, nodeID) || isDamagedMember {
 				hasDamagedMember[c.Shard] = hasDamagedMember[c.Shard] || isDamagedMember
 				nodeNames[c.Shard] = append(nodeNames[c.Shard], state.Nodes[nodeID].GetName())
 			}

@@ -1,0 +1,67 @@
+package replication
+
+import (
+	"fmt"
+
+	"syncset/internal/core/lineage"
+	"syncset/internal/core/protocol"
+)
+
+// No primary sends anything to an unlisted copy, so catch-up cannot reveal that the shard has lost writes which only that copy has.
+// That takes old disks of two nodes, or of the controllers. So the copy asks the primary before its node deletes it.
+
+// lineageVerdict is the primary's answer to an unlisted copy.
+type lineageVerdict uint8
+
+const (
+	verdictPending lineageVerdict = iota
+	verdictContained
+	verdictMissing
+)
+
+// mayHoldLostWrites reports whether an unlisted copy must stay until the primary has confirmed its committed writes, or the
+// operator has accepted their loss.
+func (c *shardCopy) mayHoldLostWrites() bool {
+	if c.isListed || c.config == nil || c.isDamaged || c.verdict == verdictContained || c.log.getLast().Term < c.config.HistoryId {
+		return false
+	}
+	return c.verdict == verdictMissing || c.manager.acceptsLineage(c.config.GetPrimary().GetNodeId()) && c.getCommittedWriteSeqNo() > 0
+}
+
+// sendLineageChecks repeats the unanswered requests.
+func (m *CopyManager) sendLineageChecks() {
+	if m.now < m.nextLineageCheck || m.isStopped() {
+		return
+	}
+	m.nextLineageCheck = m.now + m.options.FailureTimeout
+	for _, c := range m.orderedCopies {
+		if c.verdict == verdictPending && c.mayHoldLostWrites() {
+			written := c.getLineage().TruncateAfter(c.getCommittedWriteSeqNo())
+			m.effects.SendLineageCheck(c.config.GetPrimary().NodeId, &protocol.LineageCheck{
+				Shard: c.shardID, Copy: c.id, Term: c.term, LastWrite: written.Last, LastWriteTerm: written.GetLastTerm(),
+			})
+		}
+	}
+}
+
+// HandleLineageCheck answers a request, or processes a reply.
+func (m *CopyManager) HandleLineageCheck(from protocol.NodeID, message protocol.LineageCheck) {
+	if p := m.primaries[message.Shard]; !message.IsReply && p != nil && p.term == message.Term {
+		missingCount := lineage.CountMissingEntries(lineage.New(message.LastWriteTerm, message.LastWrite), message.LastWrite.SeqNo, p.getLineage())
+		message.IsReply, message.HasMissingWrites = true, missingCount > 0
+		m.effects.SendLineageCheck(from, &message)
+		return
+	}
+	c := m.copies[message.Copy]
+	if !message.IsReply || c == nil || m.isStopped() || c.verdict != verdictPending || c.term != message.Term || !c.mayHoldLostWrites() {
+		return
+	}
+	if !message.HasMissingWrites {
+		c.verdict = verdictContained
+		m.dropObsoleteCopies()
+		return
+	}
+	c.verdict = verdictMissing
+	m.effects.RaiseAlarm(fmt.Sprintf("copy %d of shard %d is no longer listed, but is kept for `syncset salvage`: the term %d primary lacks its committed write at %s",
+		c.id, c.shardID, c.term, message.LastWrite))
+}
