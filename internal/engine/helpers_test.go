@@ -18,6 +18,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 	"syncset/internal/testutil"
 )
@@ -161,6 +162,10 @@ type model struct {
 	closeSeqNos []uint64
 	// hasRetention adds the entries of partitions to appendRandomEntries.
 	hasRetention bool
+	// summary follows the log. Only its timeline is used, to choose and to compare marks.
+	summary partition.Summary
+	// nextTimeMark, unless nil, goes on the next write.
+	nextTimeMark *protocol.TimeMark
 }
 
 func newModel(log []protocol.Entry) *model {
@@ -179,6 +184,7 @@ func (m *model) getSeqNo() uint64 {
 func (m *model) appendEntry(entry protocol.Entry) []protocol.Entry {
 	entry.Position = protocol.Position{Term: 1 + m.getSeqNo()/100, SeqNo: m.getSeqNo() + 1}
 	m.log = append(m.log, entry)
+	m.summary.ApplyEntry(&entry)
 	switch {
 	case entry.Operation.HasKey():
 		m.documents[entry.Key] = entry.ToDocument()
@@ -201,7 +207,8 @@ func (m *model) appendWrite(key protocol.Key, source []byte) []protocol.Entry {
 	current := m.documents[key]
 	entry := protocol.Entry{Key: key, Source: source, Version: current.Version + 1}
 	entry.HasRouting = key.GetRouting() != key.GetID() || entry.Version%2 == 0
-	if current.IsLive && len(m.closeSeqNos) > 0 && current.SeqNo < slices.Max(m.closeSeqNos) {
+	entry.TimeMark, m.nextTimeMark = m.nextTimeMark, nil
+	if current.IsLive && (!m.summary.Timeline.IsZero() || len(m.closeSeqNos) > 0 && current.SeqNo < slices.Max(m.closeSeqNos)) {
 		entry.TargetSeqNo = current.SeqNo
 	}
 	switch {

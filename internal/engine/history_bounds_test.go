@@ -135,8 +135,11 @@ func (r *replay) checkErasure(index int) {
 		}
 		// The errors are those of files that a later merge writes or deletes meanwhile.
 		_ = table.SalvageRecords(r.memoryDisk, path, func(key protocol.Key, value []byte) error {
-			if seqNo, isLive := storage.PeekValue(value); isLive && r.models[index].documents[key].SeqNo != seqNo {
-				r.t.Fatalf("%s has the document %q of seq_no %d after a force merge", path, key, seqNo)
+			stored, _ := storage.DecodeValue(key, value)
+			// An expired document can stay without its source, to hide the tombstone of an earlier partition.
+			isPlaceholder := stored.Source == nil && stored.SeqNo <= r.models[index].summary.ExpiryHorizon
+			if stored.IsLive && !isPlaceholder && r.models[index].documents[key].SeqNo != stored.SeqNo {
+				r.t.Fatalf("%s has the document %q of seq_no %d after a force merge", path, key, stored.SeqNo)
 			}
 			return nil
 		})

@@ -165,6 +165,7 @@ func (r *replay) retryAfterFaults(action func() error) {
 
 func (r *replay) checkReads(index int) {
 	copyID, m := r.copyIDs[index], r.models[index]
+	r.checkTimeline(index, m)
 	for range 4 {
 		read := generateRead(r.random)
 		expected := m.computeResult(read)
@@ -218,6 +219,7 @@ func (r *replay) checkLookup(index int) {
 
 func (r *replay) checkContents(index int, m *model) {
 	r.checkRead(r.copyIDs[index], exportAll, m.computeResult(exportAll))
+	r.checkTimeline(index, m)
 	m.checkChanges(r.t, r.e, r.copyIDs[index], r.faultRandom)
 }
 
@@ -282,6 +284,7 @@ func (r *replay) transferCopy(index int) {
 	})
 	r.e.DropCopy(r.copyIDs[index])
 	r.copyIDs[index] = targetID
+	r.checkTimeline(index, r.models[index])
 }
 
 func (r *replay) deleteLargeDocuments(index int) {

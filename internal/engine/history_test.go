@@ -29,6 +29,8 @@ const (
 	minHistoryCount    = 3
 	configurationCount = 3
 	historyStepCount   = 150
+	// unmarkedEntryCount entries precede the first time mark, as in an upgraded cluster.
+	unmarkedEntryCount = 300
 )
 
 // TestHistoryUnderRandomConfigurations replays each seed's history under several configurations, each with its own
@@ -64,7 +66,7 @@ func TestHistoryUnderRandomConfigurations(t *testing.T) {
 		}
 	}
 	t.Logf("historyCount=%d, events=%v", seed-*historySeed, eventCounts)
-	for _, event := range []historyEvent{eventRollover, eventLackOfSpace, eventReadError, eventUnboundedRead, eventCrash, eventErasure} {
+	for _, event := range []historyEvent{eventRollover, eventLackOfSpace, eventReadError, eventUnboundedRead, eventCrash, eventErasure, eventPartialExpiry} {
 		if eventCounts[event] == 0 && !t.Failed() && replayCount >= minHistoryCount*configurationCount {
 			t.Errorf("no replay reached the event %q", event)
 		}
@@ -82,6 +84,7 @@ const (
 	eventCrash         historyEvent = "crash"
 	eventWriteError    historyEvent = "write error"
 	eventErasure       historyEvent = "erasure"
+	eventPartialExpiry historyEvent = "partly expired partition"
 )
 
 // history generates the entries and reads of one seed. It depends on no configuration.
@@ -139,7 +142,11 @@ func (h *history) appendEntries(m *model, entryCount int) {
 			m.closePartition()
 		case choice == 3 && len(m.closeSeqNos) > 0:
 			m.expirePartitions(m.closeSeqNos[max(0, len(m.closeSeqNos)-1-h.random.IntN(4))])
-		case choice < 80:
+		case choice == 4 && m.hasRetention:
+			m.expireRandomMark(h.random)
+		case choice < 40 && m.getSeqNo() > unmarkedEntryCount:
+			m.prepareTimeMark(h.random)
+		case choice < 110:
 			m.appendWrite(key, nil)
 		default:
 			m.appendWrite(key, h.generateSource(key))

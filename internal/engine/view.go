@@ -2,6 +2,7 @@ package engine
 
 import (
 	"syncset/internal/core/protocol"
+	"syncset/internal/core/timeline"
 	"syncset/internal/engine/storage"
 	"syncset/internal/engine/writebuffer"
 )
@@ -15,7 +16,7 @@ const cancellationInterval = 1024
 type view struct {
 	engine *Engine
 	copyID protocol.CopyID
-	// state.Closed is nil in the view of a routing value.
+	// state.Closed and state.Timeline are empty in the view of a routing value.
 	state         storage.CopyState
 	routingPrefix protocol.Key
 	// buffers are those with selected records, oldest first.
@@ -81,7 +82,7 @@ func (v *view) addBuffer(buffer *writebuffer.Buffer, lastSeqNo uint64) {
 func (e *Engine) captureTables(c *shardCopy) view {
 	e.users.Add(1)
 	v := view{engine: e, copyID: c.id, state: c.state, tables: e.store.OpenView(c.id)}
-	v.state.Closed = nil // Apply modifies it.
+	v.state.Closed, v.state.Timeline = nil, timeline.Timeline{} // Apply modifies them.
 	return v
 }
 

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -13,15 +14,20 @@ import (
 	"syncset/internal/timeutil"
 )
 
-// keySample estimates the fraction of a run's stored bytes that later runs replace. A count of replaced
+// keySample estimates the fraction of a run's stored bytes that later runs replace or that have expired. A count of replaced
 // documents cannot, because documents differ in size by a factor of a million. See journal/engine-budgets.md.
 type keySample struct {
-	// liveKeys are ascending, and are in no later run through checkedSeqNo. A key is chosen with a probability
+	// liveRecords have ascending keys, which are in no later run through checkedSeqNo. A key is chosen with a probability
 	// that is proportional to its record's size, and so possibly more than once.
-	liveKeys     []protocol.Key
+	liveRecords  []sampledRecord
 	checkedSeqNo uint64
 	// totalCount includes the sampled tombstones.
 	replacedCount, totalCount int
+}
+
+type sampledRecord struct {
+	key   protocol.Key
+	seqNo uint64
 }
 
 // runSampler keeps the replacedFraction of all runs current.
@@ -65,8 +71,8 @@ func (s *Store) sampleCopy(copyID protocol.CopyID) (err error) {
 		for i := start; i < end && replacedCount > 0 && err == nil; i++ {
 			if r := v.runs[i]; replacedCount == liveCount {
 				fractions[i] = float64(r.LiveSize) / float64(max(r.getRawSize(), 1))
-			} else if r.LiveCount > 0 && i+1 < len(v.runs) {
-				fractions[i], err = s.estimateReplacedFraction(r, v.runs[i+1:])
+			} else if r.LiveCount > 0 && (i+1 < len(v.runs) || v.state.ExpiryHorizon > 0 && i == start) {
+				fractions[i], err = s.estimateReplacedFraction(r, v.runs[i+1:], v.state.ExpiryHorizon)
 			}
 		}
 	}
@@ -98,21 +104,26 @@ func countReplaced(runs []*run, owner *partition.Partition) (liveCount, replaced
 }
 
 // estimateReplacedFraction looks up r's sample in those of laterRuns that it has not yet seen.
-func (s *Store) estimateReplacedFraction(r *run, laterRuns []*run) (fraction float64, err error) {
+func (s *Store) estimateReplacedFraction(r *run, laterRuns []*run, expiryHorizon uint64) (fraction float64, err error) {
 	if r.sample == nil {
 		if r.sample, err = s.sampleRun(r, s.options.SampleKeyCount); err != nil {
 			return 0, ClassifyReadError(err)
 		}
 	}
-	sample, lastSeqNo := r.sample, laterRuns[len(laterRuns)-1].LastSeqNo
+	sample := r.sample
 	finder := newKeyFinder(slices.DeleteFunc(slices.Clone(laterRuns), func(later *run) bool { return later.LastSeqNo <= sample.checkedSeqNo }))
 	finder.isSparse = true
-	liveKeys := slices.DeleteFunc(slices.Clone(sample.liveKeys), finder.mayHaveKey)
+	liveRecords := slices.DeleteFunc(slices.Clone(sample.liveRecords), func(record sampledRecord) bool {
+		return record.seqNo <= expiryHorizon || finder.mayHaveKey(record.key)
+	})
 	if err := finder.closeCursors(); err != nil {
 		return 0, err
 	}
-	sample.replacedCount += len(sample.liveKeys) - len(liveKeys)
-	sample.liveKeys, sample.checkedSeqNo = liveKeys, lastSeqNo
+	sample.replacedCount += len(sample.liveRecords) - len(liveRecords)
+	sample.liveRecords = liveRecords
+	if len(laterRuns) > 0 {
+		sample.checkedSeqNo = laterRuns[len(laterRuns)-1].LastSeqNo
+	}
 	return float64(sample.replacedCount) / float64(max(sample.totalCount, 1)), nil
 }
 
@@ -129,8 +140,9 @@ func (s *Store) sampleRun(r *run, keyCount int) (*keySample, error) {
 		cursor.Open(tables[:1], table.Selection{})
 		if cursor.SeekSample((offset-tableOffset)/float64(tables[0].Size), random.Float64()) {
 			key, value, _ := cursor.GetRecord()
-			if _, isLive := PeekValue(value); isLive {
-				sample.liveKeys = append(sample.liveKeys, protocol.Key(strings.Clone(string(key))))
+			// A document without a source has expired, and a merge has kept it to hide an earlier record.
+			if document, _ := DecodeValue(key, value); document.IsLive && document.Source != nil {
+				sample.liveRecords = append(sample.liveRecords, sampledRecord{protocol.Key(strings.Clone(string(key))), document.SeqNo})
 			}
 			sample.totalCount++
 		}
@@ -138,7 +150,7 @@ func (s *Store) sampleRun(r *run, keyCount int) (*keySample, error) {
 			return nil, err
 		}
 	}
-	slices.Sort(sample.liveKeys)
+	slices.SortFunc(sample.liveRecords, func(a, b sampledRecord) int { return cmp.Compare(a.key, b.key) })
 	return sample, nil
 }
 

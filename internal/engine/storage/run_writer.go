@@ -15,9 +15,9 @@ type runWriter struct {
 	store       *Store
 	copyID      protocol.CopyID
 	compression table.Compression
-	// purgeHorizon is that of the copy when the records were selected.
-	purgeHorizon uint64
-	run          Run
+	// The horizons are those of the copy when the records were selected.
+	purgeHorizon, expiryHorizon uint64
+	run                         Run
 	// current writes the last of run.Tables, or is nil.
 	current *table.Writer
 }
@@ -44,9 +44,14 @@ func (w *runWriter) addRecord(key protocol.Key, value []byte) error {
 		w.current = table.NewWriter(file, w.compression, w.store.options.Limits)
 	}
 	seqNo, isLive := PeekValue(value)
-	if size := uint64(len(key) + len(value)); isLive {
+	size := uint64(len(key) + len(value))
+	if !isLive {
+		w.run.LastTombstoneSeqNo = max(w.run.LastTombstoneSeqNo, seqNo)
+	}
+	// An invisible record only hides an earlier one, so another merge would not remove it.
+	if isLive && seqNo > w.expiryHorizon {
 		w.run.LiveCount, w.run.LiveSize = w.run.LiveCount+1, w.run.LiveSize+size
-	} else if w.run.LastTombstoneSeqNo = max(w.run.LastTombstoneSeqNo, seqNo); seqNo > w.purgeHorizon {
+	} else if !isLive && seqNo > w.purgeHorizon {
 		w.run.TombstoneSize += size
 	}
 	if err := w.current.Add(key, value, seqNo); err != nil || !w.current.IsFull() {
