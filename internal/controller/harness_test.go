@@ -199,6 +199,7 @@ type observation struct {
 	fullStateCount int
 	lastMessage    *protocol.ControllerMessage
 	failure        error
+	voterReport    *wire.RecoveryReport
 }
 
 func startNode(t testing.TB, options client.Options) *testNode {
@@ -230,6 +231,7 @@ func startNode(t testing.TB, options client.Options) *testNode {
 		}
 	}
 	options.OnMessage = func(message *protocol.ControllerMessage) { record(func(o *observation) { o.lastMessage = message }) }
+	options.OnVoterReport = func(report *wire.RecoveryReport) { record(func(o *observation) { o.voterReport = report }) }
 	options.OnFailure = func(err error) { record(func(o *observation) { o.failure = err }) }
 	n.Client = client.Start(options)
 	t.Cleanup(n.Close)

@@ -40,6 +40,8 @@ type leadership struct {
 	// publishedAddresses and publishedVoters are its content. They belong to the goroutine of runMembership.
 	publishedAddresses []string
 	publishedVoters    []*wire.Member
+	// floorMemberIDs is set before the first session.
+	floorMemberIDs atomic.Pointer[[]string]
 	// unconfirmedNodes has the incarnation of each node that has had no session in this term. It is replaced under mutex.
 	unconfirmedNodes atomic.Pointer[map[protocol.NodeID]uint64]
 	// hasStalledSessions is the last result of the check in transferIfSessionsStall.
@@ -94,6 +96,7 @@ func (c *Controller) runLeadership(ctx context.Context, m *member) {
 		}
 	}
 	c.stateMachine.recordElection(c.options.Name)
+	l.publishAddresses()
 	l.mutex.Lock()
 	state := c.stateMachine.setObserver(l.handleState)
 	l.state = state

@@ -19,6 +19,12 @@ func (g *testGroup) saveRunningDisk() (restoreDisk func()) {
 	return g.saveDisk(0)
 }
 
+// startAndOverrideFloor makes the lone controller lead with a log below the floor of n.
+func (g *testGroup) startAndOverrideFloor(n *testNode) {
+	g.startWithFloor(n, 0)
+	g.overrideRecovery()
+}
+
 func (n *testNode) putSettings(count int) {
 	for index := range count {
 		n.putSetting("key", fmt.Sprint(index))
@@ -39,7 +45,7 @@ func TestNodeRefusesControlPlaneThatLostChanges(t *testing.T) {
 	node.putSettings(10)
 	g.stopControllers(0)
 	restoreDisk()
-	g.startControllers(0)
+	g.startAndOverrideFloor(node)
 	node.requireLostChangesFailure()
 }
 
@@ -61,7 +67,7 @@ func TestNodeRefusesControlPlaneThatReusedItsVersion(t *testing.T) {
 	waitUntil(t, "the node has the setting", func() bool { return node.getObservation().state.Settings["lost"] != "" })
 	g.stopControllers(0)
 	restoreDisk()
-	g.startControllers(0)
+	g.startAndOverrideFloor(node)
 	g.startRegisteredNode().putSettings(10)
 	unblock()
 	node.requireLostChangesFailure()

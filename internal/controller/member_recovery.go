@@ -32,6 +32,7 @@ func (m *member) runRecovery() {
 	if m.isSoleVoter() && m.checkRecovered() != nil && !m.waitForUnsolicitedReports() {
 		return
 	}
+	var floorLog floorWaitLog
 	for {
 		m.mutex.Lock()
 		wasRecovered := m.machine.IsRecovered()
@@ -54,12 +55,14 @@ func (m *member) runRecovery() {
 				}()
 			}
 		}
+		floorWait := m.describeFloorWait()
 		m.mutex.Unlock()
+		floorLog.recordWait(m.options.Logger, floorWait)
 		// checkRecovered persists the term floor, even if no Raft message arrives.
 		if isRecovered && m.checkRecovered() == nil && !wasRecovered {
 			m.options.Logger.Info("controller recovered")
 		}
-		m.updateElectionTimer(isCaughtUp)
+		m.updateElectionTimer()
 
 		interval := recoveryRetryInterval
 		if isCaughtUp {
@@ -79,13 +82,16 @@ func (m *member) isSoleVoter() bool {
 	return len(voters) == 1 && voters[0].Id == m.self.Id
 }
 
-// updateElectionTimer disables the timer of a sole voter until it has caught up. Its election sends no
-// message, so checkVote cannot prevent it.
-func (m *member) updateElectionTimer(isCaughtUp bool) {
+// updateElectionTimer disables the timer of a sole voter until it has caught up and reached the floor. Its election
+// sends no message, so checkVote cannot prevent it.
+func (m *member) updateElectionTimer() {
 	m.elections.backoff.mutex.Lock()
 	defer m.elections.backoff.mutex.Unlock()
+	m.mutex.Lock()
+	canLead := m.machine.IsCaughtUp() && !m.machine.IsBelowFloor(m.getLastPosition()) && m.raft.CurrentTerm() >= m.machine.GetTermFloor()
+	m.mutex.Unlock()
 	config, timeout := m.raft.ReloadableConfig(), m.options.ElectionTimeout
-	if !isCaughtUp && m.isSoleVoter() {
+	if !canLead && m.isSoleVoter() {
 		timeout = disabledTimeout
 	}
 	if config.HeartbeatTimeout != timeout {
@@ -125,10 +131,10 @@ func (m *member) isReportDropped(last protocol.Position) bool {
 	return m.machine.IsAwaitingLog(last) && time.Since(m.catchUpStartTime)/catchUpTimeout%2 == 1
 }
 
-// listAwaitedControllers returns the sorted names of the reporters whose logs satisfy the bound. It requires m.mutex.
-func (m *member) listAwaitedControllers() (names []string) {
+// listReporters returns the sorted names of the reporters whose last log position satisfies isSelected. It requires m.mutex.
+func (m *member) listReporters(isSelected func(protocol.Position) bool) (names []string) {
 	for id, last := range m.reportedPositions {
-		if m.machine.IsAwaitingLog(last) {
+		if isSelected(last) {
 			names = append(names, (&wire.Member{Id: id}).GetName())
 		}
 	}
@@ -241,8 +247,8 @@ func (m *member) checkVote(term, lastTerm, lastIndex uint64) error {
 func (m *member) overrideRecovery() {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if !m.machine.IsCaughtUp() {
+	if last := m.getLastPosition(); !m.machine.IsCaughtUp() || m.machine.IsBelowFloor(last) {
 		m.options.Logger.Warn("an operator overrode the recovery; committed entries can be lost")
-		m.machine.Override()
+		m.machine.Override(last)
 	}
 }

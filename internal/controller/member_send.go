@@ -113,7 +113,10 @@ func (m *member) callForVote(target raft.ServerAddress, call wire.PeerCall, term
 	if err != nil {
 		return err
 	}
-	return m.callRaft(target, &wire.PeerRequest{Call: call}, term, timeout, body, result)
+	if err := m.callRaft(target, &wire.PeerRequest{Call: call}, term, timeout, body, result); err != nil {
+		return err
+	}
+	return m.checkVote(term, lastTerm, lastIndex) // A node may have raised the floor during the call.
 }
 
 // AppendEntries splits a large request, since the library bounds only the number of its entries.

@@ -55,6 +55,7 @@ func (l *leadership) runMembership() {
 			}
 		}
 		l.membershipMutex.Unlock()
+		l.publishAddresses()
 		l.transferIfUnreachable(probes, &reachability)
 		l.transferIfDiskIsSlow(probes)
 		l.transferIfSessionsStall(probes)
@@ -136,6 +137,7 @@ func (l *leadership) removeMember(member *wire.Member) error {
 
 // publishAddresses sends the members' addresses and the voters to all nodes if they have changed.
 func (l *leadership) publishAddresses() {
+	l.updateFloorMembers()
 	addresses, report := wire.ListAddresses(slices.Concat(l.member.getMembers())), l.member.buildRecoveryReport()
 	isEqual := func(a, b *wire.Member) bool { return proto.Equal(a, b) }
 	if slices.Equal(addresses, l.publishedAddresses) && slices.EqualFunc(report.Voters, l.publishedVoters, isEqual) {

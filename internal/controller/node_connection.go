@@ -117,12 +117,14 @@ func (n *nodeConnection) readFrames() {
 			if isGateway = isGateway || protocol.IsGateway(frame.Process.Id); !isGateway {
 				n.controller.meshSessionIDs.Store(frame.Process.Id, frame.Process.MeshSessionId)
 				n.controller.processFrameTimes.Store(frame.Process.Id, time.Now())
+				n.controller.recordFloor(frame.Floor)
 			}
 		case frame.NeedsLeader:
 			n.controller.checkLeader()
 		case frame.IsLeaderQuery:
 			if !isGateway {
 				n.controller.queryTimes.Store(n, time.Now())
+				n.controller.recordFloor(frame.VoterReport.GetFloor())
 			}
 			if m := n.controller.getMember(); m != nil && !n.conn.HasGatewayCertificate() {
 				m.recordLeaderQuery(&frame, n.conn.GetPeerClusterID())

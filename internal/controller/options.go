@@ -31,7 +31,9 @@ var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
 // Options configures a Controller.
 type Options struct {
 	// Name is unique among the cluster's controllers.
-	Name          string
+	Name string
+	// Rack is the failure domain, or empty if it is unknown. It is only reported in the status.
+	Rack          string
 	DataDirectory string
 	// ConvertsVersion1 allows opening a data directory of cluster version 1.
 	ConvertsVersion1 bool

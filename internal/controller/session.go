@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -226,6 +227,7 @@ func (s *session) writeFrames(version uint64) {
 	defer heartbeatTimer.Stop()
 	var sentAddresses *[]byte
 	var sentUnconfirmedCount int
+	var floors floorSender
 	for {
 		var last *wire.LeaderFrame
 		select {
@@ -249,12 +251,16 @@ func (s *session) writeFrames(version uint64) {
 		for _, delta := range s.listDeltas(version) {
 			chunks, version = append(chunks, delta.frames...), delta.version
 		}
+		// A node saves the floor and the voters together with a state, so both precede the deltas.
+		if s.gateway == nil {
+			chunks = append(floors.buildFrames(s.leadership), chunks...)
+		}
+		if addresses := s.leadership.controllerAddresses.Load(); addresses != sentAddresses {
+			chunks, sentAddresses = slices.Insert(chunks, 0, *addresses), addresses
+		}
 		frames, err := s.paceChunks(chunks)
 		if err != nil {
 			return
-		}
-		if addresses := s.leadership.controllerAddresses.Load(); addresses != sentAddresses {
-			frames, sentAddresses = append(frames, *addresses), addresses
 		}
 		if last != nil {
 			last.UnconfirmedIncarnations, sentUnconfirmedCount = unconfirmed, len(unconfirmed)

@@ -54,7 +54,7 @@ func (l *leadership) listUnhealthyNodes() map[protocol.NodeID]*protocol.NodeHeal
 
 // buildStatus returns the controller's own view, which needs no leader.
 func (c *Controller) buildStatus() *wire.ControllerStatus {
-	status := &wire.ControllerStatus{Member: c.self, CpuSeconds: metrics.GetCPUSeconds(), MaxClusterVersion: cluster.LatestVersion}
+	status := &wire.ControllerStatus{Member: c.self, Rack: c.options.Rack, CpuSeconds: metrics.GetCPUSeconds(), MaxClusterVersion: cluster.LatestVersion}
 	c.mutex.Lock()
 	status.FormatVersion = c.directory.identity.FormatVersion
 	c.mutex.Unlock()
@@ -92,6 +92,7 @@ func (m *member) fillStatus(status *wire.ControllerStatus) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	status.IsRecovered = m.machine.IsRecovered()
+	floorWait := m.describeFloorWait()
 	switch storedAddress := findAddress(voters, m.self.Id); {
 	case leaderID == "" && storedAddress != "" && storedAddress != m.self.Address && !isRelocating:
 		status.Problem = fmt.Sprintf("has moved from %s, where the other controllers still dial it; "+
@@ -108,9 +109,11 @@ func (m *member) fillStatus(status *wire.ControllerStatus) {
 		}
 		status.Problem = fmt.Sprintf("restarted, and waits for %d of the controllers [%s] to confirm that its disk is current; "+
 			"start them, or run `syncset override-recovery`", missingCount, strings.Join(pending, ", "))
+	case floorWait != "":
+		status.Problem = floorWait
 	case !m.machine.IsCaughtUp():
 		status.Problem = "restarted, and waits for log entries that other controllers have"
-		if names := m.listAwaitedControllers(); len(names) > 0 {
+		if names := m.listReporters(m.machine.IsAwaitingLog); len(names) > 0 {
 			status.Problem += fmt.Sprintf("; if this lasts, check that [%s] run, and their network and MTU", strings.Join(names, ", "))
 		}
 	case wire.ContainsMember(nonVoters, m.self.Id) || status.LastIndex == 0:

@@ -47,11 +47,13 @@ func Start(options Options) (*Node, error) {
 		Node: backupNode{n, hostClient{env.inbox}}, Engine: s.engine, Config: &options.Repositories, Logger: options.Logger,
 		ListReservations: s.recovery.ListReservations, ReserveSpace: s.recovery.ReserveSpace,
 	})
-	voterRecord, voterReport := s.loadVoterReport()
+	voterReports := openVoterReportStore(options.DataDirectory, options.Logger)
+	s.savedStates.saveFloor = voterReports.saveLatestReport
 	n.joinCluster(client.Options{ClusterID: directory.identity.ClusterID, StopServing: s.stopForRecovery,
-		SavedState: s.savedStates.saved.Load(), SavedVoterReport: voterReport, OnLostChanges: s.recordLostState}, s, recovered)
+		SavedState: s.savedStates.saved.Load(), OnLostChanges: s.recordLostState,
+		SavedVoterReport: voterReports.latest.Load(), OnVoterReport: voterReports.latest.Store}, s, recovered)
 	s.startTasks(n.control.Send)
-	s.tasks.Go(func() { s.saveVoterReports(voterRecord, voterReport, n.control.GetVoterReport) })
+	s.tasks.Go(func() { s.saveVoterReportsPeriodically(voterReports) })
 	return n, nil
 }
 

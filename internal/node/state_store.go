@@ -32,13 +32,15 @@ type stateStore struct {
 	saved  atomic.Pointer[cluster.State]
 	mutex  sync.Mutex
 	record *datadir.Record
+	// saveFloor runs concurrently with each save, so that the controllers' floor covers the saved state.
+	saveFloor func()
 	// hasPendingSave is set while a save of saveStateUnlessDiskFails runs.
 	hasPendingSave atomic.Bool
 }
 
 func openStateStore(path string) (*stateStore, error) {
 	record, encoded, err := datadir.OpenRecord(path, datadir.StateRecordName)
-	store := &stateStore{record: record}
+	store := &stateStore{record: record, saveFloor: func() {}}
 	if err != nil || encoded == nil {
 		return store, err
 	}
@@ -66,10 +68,13 @@ func (s *stateStore) saveState(getState func() *cluster.State) error {
 	if state == nil || state == s.saved.Load() {
 		return nil
 	}
+	var floorSave sync.WaitGroup
+	floorSave.Go(s.saveFloor)
 	encoded, err := proto.Marshal(state.BuildSnapshot())
 	if err == nil {
 		err = s.record.Save(encoded)
 	}
+	floorSave.Wait()
 	if err != nil {
 		return fmt.Errorf("save the cluster state: %w", err)
 	}

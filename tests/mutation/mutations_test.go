@@ -16,9 +16,12 @@ const (
 	writeSource           = "replication/write.go"
 	promotionSource       = "cluster/promotion.go"
 	rejoinSource          = "rejoin/rejoin.go"
+	floorSource           = "rejoin/floor.go"
 
 	// slowNodeSeedStep is the simulator's slowNodeSeedInterval.
 	slowNodeSeedStep = 7
+	// floorSeedStep is the simulator's floorSeedInterval.
+	floorSeedStep = 13
 )
 
 // mutations lists simpler rules that look correct. Each must lead to a safety violation.
@@ -138,6 +141,15 @@ var mutations = []mutation{
 	{name: "use peer reports without generations", scenario: "controller_forgets_acknowledgement", patches: []patch{
 		{rejoinSource, "return isChanged", "return isChanged && false"},
 		{rejoinSource, "return received[sender] >= m.generations[sender]", "return true"},
+	}},
+	{name: "vote for a log below the floor", seedStep: floorSeedStep, patches: []patch{
+		{rejoinSource, " && !m.IsBelowFloor(last)", ""},
+	}},
+	{name: "compare only the term of the floor", seedStep: floorSeedStep, patches: []patch{
+		{floorSource, "== nil && last.Compare(m.floor) < 0", "== nil && last.Term < m.floor.Term"},
+	}},
+	{name: "let an older report lower the floor", seedStep: floorSeedStep, patches: []patch{
+		{floorSource, "reported.Position.Compare(m.floor) <= 0 ||", "reported.Position.Compare(m.floor) == 0 ||"},
 	}},
 	{name: "recover from the voters of the newest log alone", patches: []patch{
 		{rejoinSource, "uncertain := m.ListUncertainVoters(voters)", "uncertain := []string{}"},

@@ -2,6 +2,7 @@ package operations
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -9,6 +10,9 @@ import (
 	"strings"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
+	"syncset/internal/controller/wire"
 	"syncset/internal/datadir"
 	"syncset/internal/tools/devcluster"
 	"syncset/tests/testcluster"
@@ -37,6 +41,18 @@ func TestRestartedNodeRefusesLostChange(t *testing.T) {
 		requireErrorContains(t, node.TakeExitError(), expectedParts...)
 	}
 	f.RequireNoError(controller.Start())
+	f.waitForReport("leader: none", "lacks committed changes", "start it with its current data directory", "syncset recover-cluster")
+	f.requireDocuments()
+	// The floor is on the node's disk.
+	devcluster.KillAll(controller, node)
+	f.RequireNoError(devcluster.StartAll(controller, node))
+	testcluster.WaitUntil(t, func(context.Context) error {
+		if output, _ := f.runCommand("status", "--controllers", controller.ListenAddress); !strings.Contains(output, "lacks committed changes") {
+			return fmt.Errorf("%s does not wait for the floor: %s", controller.Name, output)
+		}
+		return nil
+	})
+	f.waitForSuccess("override-recovery", "--controllers", controller.ListenAddress, "--accept-data-loss")
 	requireExit("has lost committed changes")
 	f.RequireNoError(node.Start())
 	requireExit("shorter retention", "syncset recover-cluster")
@@ -75,8 +91,9 @@ func TestRestartedNodeReportsVotersToOldDiskOfSoleVoter(t *testing.T) {
 	f.RequireNoError(node.Start())
 	testcluster.WaitUntil(t, func(context.Context) error {
 		encoded, err := datadir.ReadRecord(node.DataDirectory, "controller-voters")
-		if err == nil && len(encoded) == 0 {
-			return fmt.Errorf("%s has saved no voters", node.Name)
+		var report wire.RecoveryReport
+		if err = errors.Join(err, proto.Unmarshal(encoded, &report)); err == nil && len(report.Voters) != 3 {
+			return fmt.Errorf("%s has saved %d voters, expected 3", node.Name, len(report.Voters))
 		}
 		return err
 	})

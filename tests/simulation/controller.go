@@ -61,6 +61,7 @@ func (c *controller) startController() {
 		p.resetElectionDeadline()
 	}
 	c.running, c.hasStarted = p, true
+	p.reportFloorAtStart()
 	p.scheduleEvent(0, p.runRecovery)
 	p.scheduleEvent(0, p.runConsensusTimer)
 }
@@ -195,8 +196,11 @@ func (c *controllerProcess) CompleteRequest(requestID uint64, result *protocol.C
 type stateUpdate struct{}
 
 func (c *controllerProcess) sendState(s *session) {
-	entries := c.disk.log[:c.appliedCount]
-	s.sendToNode(stateUpdate{}, func(p *nodeProcess) { p.handleCommittedEntries(s, entries) })
+	entries, floor := c.disk.log[:c.appliedCount], c.buildFloor()
+	s.sendToNode(stateUpdate{}, func(p *nodeProcess) {
+		p.recordFloor(floor)
+		p.handleCommittedEntries(s, entries)
+	})
 }
 
 func (c *controllerProcess) SendToNode(node protocol.NodeID, message *protocol.ControllerMessage) {

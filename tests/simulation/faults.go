@@ -391,7 +391,7 @@ func (n *node) hasUnverifiedCopy(shard *protocol.Shard) bool {
 // has not caught up from its own.
 func (w *world) rollBackController(c *controller) {
 	old := w.oldController
-	if len(w.controllers) == 1 || (old != nil && old != c && (old.running == nil || !old.running.recovery.IsCaughtUp())) {
+	if len(w.controllers) == 1 || (old != nil && old != c && !old.isCaughtUp()) || w.hasSeveralOldControllers() {
 		w.restartMachine(c.machine, nil)
 		return
 	}

@@ -57,7 +57,7 @@ var scenarioCommands = map[string]func(*scenario){
 	"hand-off":          addSettleTime(forEachNode((*node).takeOverPrimary)),
 	"remove-node":       addSettleTime(forEachNode((*node).removeNode)),
 	"accept-data-loss":  addSettleTime(forEachNode((*node).acceptDataLoss)),
-	"override-recovery": forEachMachine(func(s *scenario, m *machine) { s.getController(m).running.recovery.Override() }),
+	"override-recovery": forEachMachine(func(s *scenario, m *machine) { s.getController(m).running.overrideRecovery() }),
 	"erase-controllers": func(s *scenario) { s.eraseControllers() },
 	"report-copies":     forEachNode((*node).requestReport),
 	"recover-cluster":   addSettleTime(func(s *scenario) { s.printLine("%s", cmp.Or(strings.Join(s.recoverCluster(), "\n"), "no risk")) }),
@@ -98,6 +98,10 @@ func addSettleTime(command func(*scenario)) func(*scenario) {
 		command(s)
 		s.runFor(s.getDuration("for", settleTime))
 	}
+}
+
+func (c *controllerProcess) overrideRecovery() {
+	c.recovery.Override(c.disk.getLastPosition())
 }
 
 func (s *scenario) getController(m *machine) *controller {

@@ -53,7 +53,11 @@ func (p *nodeProcess) openSession() {
 		s.incarnation = p.incarnation
 	}
 	p.client.session, p.client.isOpen, p.client.lastHeardTime = s, false, p.getTime()
-	w.sendMessage(p.node.machine, target.machine, s.record, func() { target.running.handleRegistration(s) })
+	floor := w.floors.byNode[p.node]
+	w.sendMessage(p.node.machine, target.machine, s.record, func() {
+		target.running.recordFloor(floor)
+		target.running.handleRegistration(s)
+	})
 }
 
 func (p *nodeProcess) buildRegistration() *protocol.Node {

@@ -34,6 +34,7 @@ var expectedEvents = []string{
 	"feed ok", "feed cursor-expired", "feed history-changed", "change notice",
 	"operation through a gateway", "handoff known only to gateways", "cluster recovered", "cluster recovered with data loss",
 	"shard restored", "restore restarted", "node slow", "slow copy removed", "slow copy added back", "voter promoted", "voter removed",
+	"several controllers rolled back", "zone lost",
 }
 
 // Each seed reaches a rare schedule of the bug that names it, until a change alters the simulation's random choices.

@@ -41,6 +41,7 @@ type world struct {
 	// oldNodes got an old disk, and had not caught up at the latest rollback. oldController was the latest to get one.
 	oldNodes      []*node
 	oldController *controller
+	floors        floorState
 
 	// collection is set between the loss of all controllers and the recovery.
 	collection    *recoveryCollection
@@ -68,7 +69,7 @@ func newWorld(s *scheduler, o options) *world {
 		operator:  operator{replicaCount: o.replicaCount, retention: o.retention, finalizesUpgrade: !o.startsUnfinalized},
 		nodesByID: map[protocol.NodeID]*node{}, gatewaysByID: map[protocol.NodeID]*node{}, eventCounts: map[string]int{},
 	}
-	w.checker = newChecker(w)
+	w.checker, w.floors.byNode = newChecker(w), map[*node]groupFloor{}
 	for i := range o.nodeCount {
 		w.addNode(string(rune('a'+i)), "rack"+strconv.Itoa(i%o.rackCount))
 	}
@@ -122,14 +123,19 @@ func RunSeed(seed uint64, trace io.Writer) (eventCounts map[string]int, err erro
 		o.addSlowNodeFaults(s)
 	}
 	eventCounts, err = runCluster(s, o, seed)
-	if err != nil || seed%membershipSeedInterval != 0 {
-		return eventCounts, err
+	runAnotherCluster := func(seedInterval uint64, draw func(*scheduler) options) {
+		if err != nil || seed%seedInterval != 0 {
+			return
+		}
+		var addedCounts map[string]int
+		s = newScheduler(seed, trace)
+		addedCounts, err = runCluster(s, draw(s), seed)
+		for name, count := range addedCounts {
+			eventCounts[name] += count
+		}
 	}
-	s = newScheduler(seed, trace)
-	addedCounts, err := runCluster(s, drawMembershipOptions(s), seed)
-	for name, count := range addedCounts {
-		eventCounts[name] += count
-	}
+	runAnotherCluster(membershipSeedInterval, drawMembershipOptions)
+	runAnotherCluster(floorSeedInterval, drawFloorOptions)
 	return eventCounts, err
 }
 

@@ -62,8 +62,10 @@ type Options struct {
 	StopServing func() (*cluster.State, []*protocol.CopyReport)
 	// SavedState is the state on the node's disk at its start, or nil.
 	SavedState *cluster.State
-	// SavedVoterReport is an earlier process's result of GetVoterReport, or nil.
+	// SavedVoterReport is the last argument of an earlier process's OnVoterReport, or nil.
 	SavedVoterReport *wire.RecoveryReport
+	// OnVoterReport, which may be nil, gets each change of the voters and the floor. A floor precedes the states that it covers.
+	OnVoterReport func(*wire.RecoveryReport)
 	// OnLostChanges, which may be nil, reports that the leader's history lacks the last state of OnState, or else SavedState.
 	// OnFailure follows in the first case, and after an error.
 	OnLostChanges func() error
@@ -93,7 +95,7 @@ type Client struct {
 	addresses  atomic.Pointer[[]string]
 	applied    atomic.Pointer[appliedState]
 	leaderTime atomic.Pointer[leaderTime]
-	// voterReport is from the last leader, or nil.
+	// voterReport has the last leader's voters and the highest floor. It is nil before the first leader.
 	voterReport atomic.Pointer[wire.RecoveryReport]
 	// searchStartTime is nil unless the client searches for a leader.
 	searchStartTime atomic.Pointer[time.Time]
@@ -252,7 +254,7 @@ func (c *Client) handleEvent(received event) error {
 		return c.handleDialError(received.dialer, received.err)
 	case received.frame == nil:
 		if from.dialer.connection, from.dialer.lastError = from, nil; c.isSearching() {
-			from.sendLeaderQuery(c.options.Node.Name, c.GetVoterReport())
+			from.sendLeaderQuery(c.options.Node.Name, c.voterReport.Load())
 		}
 	case received.err == nil && received.frame.Greeting != nil:
 		c.handleGreeting(from, received.frame.Greeting)
@@ -361,8 +363,10 @@ func (c *Client) handleFrame(frame *wire.LeaderFrame) error {
 		return c.handleWelcome(frame.Welcome)
 	case frame.DeltaChunk != nil:
 		return c.handleDeltaChunk(frame.DeltaChunk)
+	case frame.Floor != nil:
+		c.recordFloor(frame.Floor)
 	case frame.ControllerAddresses != nil:
-		c.voterReport.Store(frame.VoterReport)
+		c.setVoterReport(frame.VoterReport, c.voterReport.Load().GetFloor())
 		c.setAddresses(frame.ControllerAddresses)
 	case c.sessionState != c.newestState:
 		// The versions in a message or reply are comparable with a peer's state only once the session has

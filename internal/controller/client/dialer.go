@@ -124,7 +124,8 @@ func (c *Client) startConnection(ctx context.Context, d *dialer, conn *transport
 }
 
 func (c *Client) buildProcessFrame() *wire.NodeFrame {
-	return &wire.NodeFrame{Process: &protocol.Node{Id: c.options.Node.Id, MeshSessionId: c.options.Node.MeshSessionId}}
+	process := &protocol.Node{Id: c.options.Node.Id, MeshSessionId: c.options.Node.MeshSessionId}
+	return &wire.NodeFrame{Process: process, Floor: c.voterReport.Load().GetFloor()}
 }
 
 // repeatProcessFrames shows the followers that the node still reaches them. A partition leaves idle connections open.

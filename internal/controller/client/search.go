@@ -30,11 +30,6 @@ func (c *Client) ExpectsStates() bool {
 	return startTime == nil || time.Since(*startTime) < expectedSearchDuration
 }
 
-// GetVoterReport returns the last leader's report of the voters, or nil.
-func (c *Client) GetVoterReport() *wire.RecoveryReport {
-	return c.voterReport.Load()
-}
-
 func (c *Client) isSearching() bool {
 	return c.searchStartTime.Load() != nil
 }
@@ -53,7 +48,7 @@ func (c *Client) searchForLeader() {
 			channels.SendSignal(d.wakeup)
 		case idle == nil || idle.hasSession:
 		case idle.queryTime.IsZero():
-			idle.sendLeaderQuery(c.options.Node.Name, c.GetVoterReport())
+			idle.sendLeaderQuery(c.options.Node.Name, c.voterReport.Load())
 		case time.Since(idle.queryTime) >= silenceTimeout:
 			idle.dropConnection(errSilent)
 		}

@@ -18,8 +18,10 @@ type session struct {
 	connection *connection
 	greeting   *wire.LeaderGreeting
 	frames     chan *wire.NodeFrame
-	// partialDelta belongs to the goroutine of Client.runSessions.
+	// The remaining fields belong to the goroutine of Client.runSessions.
 	partialDelta []byte
+	// floorMemberIDs are those of the leader's previous floor.
+	floorMemberIDs []string
 }
 
 func (c *Client) startSession(connection *connection, greeting *wire.LeaderGreeting, hello *wire.Hello) *session {

@@ -227,10 +227,8 @@ type Initialization struct {
 	ClusterVersion uint32 `protobuf:"varint,5,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// For a founder, the first state of a recovered cluster, from EncodeState.
 	RecoveredState []byte `protobuf:"bytes,6,opt,name=recovered_state,json=recoveredState,proto3" json:"recovered_state,omitempty"`
-	// Chosen at random by `init` and `recover-cluster`. Needs cluster version 5.
-	GroupId       uint64 `protobuf:"fixed64,110,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Initialization) Reset() {
@@ -305,20 +303,15 @@ func (x *Initialization) GetRecoveredState() []byte {
 	return nil
 }
 
-func (x *Initialization) GetGroupId() uint64 {
-	if x != nil {
-		return x.GroupId
-	}
-	return 0
-}
-
 // Floor identifies a committed Raft entry. A controller votes for no log below the highest Floor of its group.
-// Needs cluster version 5.
+// Earlier releases ignore it.
 type Floor struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	GroupId       uint64                 `protobuf:"fixed64,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The current and former voters, which identify the Raft group. A LeaderFrame omits them if they are those of the
+	// session's previous Floor.
+	MemberIds     []string `protobuf:"bytes,1,rep,name=member_ids,json=memberIds,proto3" json:"member_ids,omitempty"`
+	Term          uint64   `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64   `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -353,11 +346,11 @@ func (*Floor) Descriptor() ([]byte, []int) {
 	return file_controller_peer_proto_rawDescGZIP(), []int{3}
 }
 
-func (x *Floor) GetGroupId() uint64 {
+func (x *Floor) GetMemberIds() []string {
 	if x != nil {
-		return x.GroupId
+		return x.MemberIds
 	}
-	return 0
+	return nil
 }
 
 func (x *Floor) GetTerm() uint64 {
@@ -606,7 +599,9 @@ type RecoveryReport struct {
 	LastIndex uint64                 `protobuf:"varint,2,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	Voters    []*Member              `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
 	// The non-voters, and former voters whose removal may be uncommitted.
-	OtherMembers  []*Member `protobuf:"bytes,4,rep,name=other_members,json=otherMembers,proto3" json:"other_members,omitempty"`
+	OtherMembers []*Member `protobuf:"bytes,4,rep,name=other_members,json=otherMembers,proto3" json:"other_members,omitempty"`
+	// Only in a node's copy of the report: the highest LeaderFrame.floor.
+	Floor         *Floor `protobuf:"bytes,110,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -665,6 +660,13 @@ func (x *RecoveryReport) GetVoters() []*Member {
 func (x *RecoveryReport) GetOtherMembers() []*Member {
 	if x != nil {
 		return x.OtherMembers
+	}
+	return nil
+}
+
+func (x *RecoveryReport) GetFloor() *Floor {
+	if x != nil {
+		return x.Floor
 	}
 	return nil
 }
@@ -937,8 +939,10 @@ type ControllerStatus struct {
 	SyncLatencyUs uint64 `protobuf:"varint,40,opt,name=sync_latency_us,json=syncLatencyUs,proto3" json:"sync_latency_us,omitempty"`
 	// The nodes whose NodeFrame.process has arrived within two times ProcessFrameInterval.
 	ConnectedNodeCount uint32 `protobuf:"varint,41,opt,name=connected_node_count,json=connectedNodeCount,proto3" json:"connected_node_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The value of --rack, which may be empty.
+	Rack          string `protobuf:"bytes,110,opt,name=rack,proto3" json:"rack,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControllerStatus) Reset() {
@@ -1090,6 +1094,13 @@ func (x *ControllerStatus) GetConnectedNodeCount() uint32 {
 	return 0
 }
 
+func (x *ControllerStatus) GetRack() string {
+	if x != nil {
+		return x.Rack
+	}
+	return ""
+}
+
 var File_controller_peer_proto protoreflect.FileDescriptor
 
 const file_controller_peer_proto_rawDesc = "" +
@@ -1101,7 +1112,7 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12J\n" +
-	"\x0einitialization\x18\x03 \x01(\v2\".syncset.controller.InitializationR\x0einitialization\"\x8c\x02\n" +
+	"\x0einitialization\x18\x03 \x01(\v2\".syncset.controller.InitializationR\x0einitialization\"\xf1\x01\n" +
 	"\x0eInitialization\x12\x1b\n" +
 	"\ttarget_id\x18\x01 \x01(\tR\btargetId\x12\x1d\n" +
 	"\n" +
@@ -1110,10 +1121,10 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\n" +
 	"is_founder\x18\x04 \x01(\bR\tisFounder\x12'\n" +
 	"\x0fcluster_version\x18\x05 \x01(\rR\x0eclusterVersion\x12'\n" +
-	"\x0frecovered_state\x18\x06 \x01(\fR\x0erecoveredState\x12\x19\n" +
-	"\bgroup_id\x18n \x01(\x06R\agroupId\"L\n" +
-	"\x05Floor\x12\x19\n" +
-	"\bgroup_id\x18\x01 \x01(\x06R\agroupId\x12\x12\n" +
+	"\x0frecovered_state\x18\x06 \x01(\fR\x0erecoveredState\"P\n" +
+	"\x05Floor\x12\x1d\n" +
+	"\n" +
+	"member_ids\x18\x01 \x03(\tR\tmemberIds\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\"\xf0\x01\n" +
 	"\x0fGenerationTable\x12V\n" +
@@ -1141,13 +1152,14 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\x06report\x18\x05 \x01(\v2\".syncset.controller.RecoveryReportR\x06report\x1a>\n" +
 	"\x10GenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc1\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf2\x01\n" +
 	"\x0eRecoveryReport\x12\x1b\n" +
 	"\tlast_term\x18\x01 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x02 \x01(\x04R\tlastIndex\x122\n" +
 	"\x06voters\x18\x03 \x03(\v2\x1a.syncset.controller.MemberR\x06voters\x12?\n" +
-	"\rother_members\x18\x04 \x03(\v2\x1a.syncset.controller.MemberR\fotherMembers\"\xe4\x02\n" +
+	"\rother_members\x18\x04 \x03(\v2\x1a.syncset.controller.MemberR\fotherMembers\x12/\n" +
+	"\x05floor\x18n \x01(\v2\x19.syncset.controller.FloorR\x05floor\"\xe4\x02\n" +
 	"\x11ManagementRequest\x12J\n" +
 	"\x0einitialization\x18\x01 \x01(\v2\".syncset.controller.InitializationR\x0einitialization\x12-\n" +
 	"\x12overrides_recovery\x18\x02 \x01(\bR\x11overridesRecovery\x12:\n" +
@@ -1166,7 +1178,7 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\x05state\x18\x02 \x01(\fR\x05state\x12#\n" +
 	"\rmissing_nodes\x18\x03 \x03(\tR\fmissingNodes\x12\x14\n" +
 	"\x05risks\x18\x04 \x03(\tR\x05risks\x12,\n" +
-	"\x12pending_node_count\x18\x05 \x01(\rR\x10pendingNodeCount\"\xbd\x06\n" +
+	"\x12pending_node_count\x18\x05 \x01(\rR\x10pendingNodeCount\"\xd1\x06\n" +
 	"\x10ControllerStatus\x122\n" +
 	"\x06member\x18\x01 \x01(\v2\x1a.syncset.controller.MemberR\x06member\x12\x1d\n" +
 	"\n" +
@@ -1190,7 +1202,8 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\x14searching_node_count\x18\x1e \x01(\rR\x12searchingNodeCount\x12%\n" +
 	"\x0eformat_version\x18\x1f \x01(\rR\rformatVersion\x12&\n" +
 	"\x0fsync_latency_us\x18( \x01(\x04R\rsyncLatencyUs\x120\n" +
-	"\x14connected_node_count\x18) \x01(\rR\x12connectedNodeCount\x1a=\n" +
+	"\x14connected_node_count\x18) \x01(\rR\x12connectedNodeCount\x12\x12\n" +
+	"\x04rack\x18n \x01(\tR\x04rack\x1a=\n" +
 	"\x0fNodeCountsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01*\xb3\x02\n" +
@@ -1253,20 +1266,21 @@ var file_controller_peer_proto_depIdxs = []int32{
 	8,  // 8: syncset.controller.PeerResponse.report:type_name -> syncset.controller.RecoveryReport
 	1,  // 9: syncset.controller.RecoveryReport.voters:type_name -> syncset.controller.Member
 	1,  // 10: syncset.controller.RecoveryReport.other_members:type_name -> syncset.controller.Member
-	3,  // 11: syncset.controller.ManagementRequest.initialization:type_name -> syncset.controller.Initialization
-	17, // 12: syncset.controller.ManagementRequest.admin_request:type_name -> syncset.AdminRequest
-	1,  // 13: syncset.controller.ManagementRequest.moved_members:type_name -> syncset.controller.Member
-	12, // 14: syncset.controller.ManagementResponse.status:type_name -> syncset.controller.ControllerStatus
-	18, // 15: syncset.controller.ManagementResponse.admin_response:type_name -> syncset.AdminResponse
-	11, // 16: syncset.controller.ManagementResponse.recovery_plan:type_name -> syncset.controller.RecoveryPlan
-	1,  // 17: syncset.controller.ControllerStatus.member:type_name -> syncset.controller.Member
-	1,  // 18: syncset.controller.ControllerStatus.voters:type_name -> syncset.controller.Member
-	16, // 19: syncset.controller.ControllerStatus.node_counts:type_name -> syncset.controller.ControllerStatus.NodeCountsEntry
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	4,  // 11: syncset.controller.RecoveryReport.floor:type_name -> syncset.controller.Floor
+	3,  // 12: syncset.controller.ManagementRequest.initialization:type_name -> syncset.controller.Initialization
+	17, // 13: syncset.controller.ManagementRequest.admin_request:type_name -> syncset.AdminRequest
+	1,  // 14: syncset.controller.ManagementRequest.moved_members:type_name -> syncset.controller.Member
+	12, // 15: syncset.controller.ManagementResponse.status:type_name -> syncset.controller.ControllerStatus
+	18, // 16: syncset.controller.ManagementResponse.admin_response:type_name -> syncset.AdminResponse
+	11, // 17: syncset.controller.ManagementResponse.recovery_plan:type_name -> syncset.controller.RecoveryPlan
+	1,  // 18: syncset.controller.ControllerStatus.member:type_name -> syncset.controller.Member
+	1,  // 19: syncset.controller.ControllerStatus.voters:type_name -> syncset.controller.Member
+	16, // 20: syncset.controller.ControllerStatus.node_counts:type_name -> syncset.controller.ControllerStatus.NodeCountsEntry
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_controller_peer_proto_init() }

@@ -228,7 +228,7 @@ type NodeFrame struct {
 	// Sent alone, as the first frame of a connection. It has only the sender's id and mesh_session_id.
 	// From cluster version 4, a node repeats it on each connection without a session.
 	Process *protocol.Node `protobuf:"bytes,95,opt,name=process,proto3" json:"process,omitempty"`
-	// The highest LeaderFrame.floor that the node knows.
+	// Beside process, the highest LeaderFrame.floor that the node knows. A leader query has it in voter_report.
 	Floor         *Floor `protobuf:"bytes,110,opt,name=floor,proto3" json:"floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -443,9 +443,10 @@ type LeaderFrame struct {
 	// For a gateway, beside a welcome, a message, an admin reply or no part: the incarnations of the nodes that have had no
 	// session with this leader. Releases before cluster version 4 send none.
 	UnconfirmedIncarnations []uint64 `protobuf:"varint,80,rep,packed,name=unconfirmed_incarnations,json=unconfirmedIncarnations,proto3" json:"unconfirmed_incarnations,omitempty"`
-	Floor                   *Floor   `protobuf:"bytes,110,opt,name=floor,proto3" json:"floor,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Sent alone, and not to a gateway. It precedes the deltas that it covers.
+	Floor         *Floor `protobuf:"bytes,110,opt,name=floor,proto3" json:"floor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaderFrame) Reset() {

@@ -55,6 +55,7 @@ func (r StatusResult) BuildInfo(member *Member) *protocol.ControllerInfo {
 	return &protocol.ControllerInfo{
 		Name:                  r.Status.GetMember().GetName(),
 		Address:               member.Address,
+		Rack:                  r.Status.GetRack(),
 		IsVoter:               ContainsMember(r.Status.GetVoters(), r.Status.GetMember().GetId()),
 		IsLeader:              r.Status.GetIsLeader(),
 		Problem:               problem,

@@ -51,16 +51,22 @@ func (m *Machine) CompleteVoterChange(term uint64, id string, voters []string) b
 // ListUncertainVoters returns the sorted ids whose status is StatusChanging or contradicts voters. The
 // configuration in force may differ from voters in any of them.
 func (m *Machine) ListUncertainVoters(voters []string) (ids []string) {
-	for key := range m.generations {
-		id, isStatus := strings.CutPrefix(key, statusKeyPrefix)
-		if !isStatus {
-			continue
-		}
+	for _, id := range m.listRecordedIDs() {
 		if status := m.GetVoterStatus(id); status == StatusChanging || (status == StatusVoter) != slices.Contains(voters, id) {
 			ids = append(ids, id)
 		}
 	}
 	slices.Sort(ids)
+	return ids
+}
+
+// listRecordedIDs returns the controllers that have a VoterStatus, in no particular order.
+func (m *Machine) listRecordedIDs() (ids []string) {
+	for key := range m.generations {
+		if id, isStatus := strings.CutPrefix(key, statusKeyPrefix); isStatus {
+			ids = append(ids, id)
+		}
+	}
 	return ids
 }
 

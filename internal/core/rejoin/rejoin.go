@@ -2,7 +2,7 @@
 // Raft entries that it acknowledged and votes that it cast.
 //
 // The controller learns its highest generation from k reporters, has k reporters persist the next
-// one, and takes a vote floor and a log bound from their reports. The caller places the Machine
+// one, and takes a term floor and a log bound from their reports. The caller places the Machine
 // between Raft and the network, and follows these rules:
 //
 //   - Every message between controllers carries GetGenerations, read after the message's effects.
@@ -11,6 +11,7 @@
 //   - A Raft message is dropped unless IsRecovered and IsCurrent hold.
 //   - Once IsRecovered holds, Raft's term is raised to GetTermFloor before Raft handles a message.
 //   - Vote and pre-vote requests, sent or received, are dropped unless CanVote holds.
+//   - Every Floor from a node passes through RaiseFloor. A leader steps down if IsBelowFloor then holds for its log.
 //   - A Request is always answered, with BuildReply, even during the controller's own recovery.
 //   - A leader changes one voter at a time, between BeginVoterChange and CompleteVoterChange. It sends a
 //     controller its own removal only after the commit, and counts no response of one that lacks its own promotion.
@@ -85,6 +86,11 @@ type Machine struct {
 	// bound is at least as new as every committed entry that the controller acknowledged.
 	bound        protocol.Position
 	isOverridden bool
+
+	// floor is the position of the highest Floor. Unlike bound it is known to be committed, so nothing lowers it.
+	floor protocol.Position
+	// suspendedAt is the end of the local log when Override suspended the floor, or nil.
+	suspendedAt *protocol.Position
 }
 
 // New returns the Machine of a starting controller.
@@ -125,20 +131,20 @@ func (m *Machine) IsRecovered() bool {
 	return m.phase >= phaseCatchingUp
 }
 
-// IsCaughtUp reports whether the recovery is complete, so that Tick has nothing more to do.
+// IsCaughtUp reports whether the recovery is complete, so that Tick sends no more requests.
 func (m *Machine) IsCaughtUp() bool {
 	return m.phase == phaseCaughtUp
 }
 
 // GetTermFloor returns the lowest Raft term that a recovered controller may be in.
 func (m *Machine) GetTermFloor() uint64 {
-	return m.termFloor
+	return max(m.termFloor, m.floor.Term)
 }
 
 // CanVote reports whether the controller may vote in term for a candidate, itself included, whose
 // log ends at last. Raft's own conditions apply in addition.
 func (m *Machine) CanVote(term uint64, last protocol.Position) bool {
-	return m.IsRecovered() && term > m.termFloor && last.Compare(m.bound) >= 0
+	return m.IsRecovered() && term > m.GetTermFloor() && last.Compare(m.bound) >= 0 && !m.IsBelowFloor(last)
 }
 
 // BuildReply answers a request of round. local must be read after the request's generations were
@@ -177,14 +183,16 @@ func (m *Machine) HandleUnsolicitedReport(report Report) {
 }
 
 // Override makes the recovery accept replies from a majority, the controller included, instead of
-// k reporters, and removes the bound. If the disk is old, committed entries can be lost.
-func (m *Machine) Override() {
-	m.isOverridden, m.successorReport = true, Report{}
+// k reporters, and removes the bound. It also suspends the floor until a leader has extended the local log, which
+// ends at last. If the disk is old, committed entries can be lost.
+func (m *Machine) Override(last protocol.Position) {
+	m.isOverridden, m.successorReport, m.suspendedAt = !m.IsCaughtUp(), Report{}, &last
 }
 
 // Tick advances the recovery and returns the requests to send. The caller calls it periodically,
 // which also repeats lost requests. local is the controller's current state.
 func (m *Machine) Tick(local Report) []Request {
+	m.resumeFloor(local.Last)
 	if m.phase != phaseCaughtUp {
 		if missingCount, _ := m.GetMissingReporters(local); missingCount == 0 {
 			m.completeRound(local)
