@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/dataplane"
 	"syncset/internal/core/feed"
 	"syncset/internal/core/partition"
@@ -96,6 +97,9 @@ func (w *world) startFeedRead(c *consumer, p *nodeProcess, limit int, flags prot
 	c.pending, c.watched = &feedRead{consumer: c, startSeqNo: w.checker.getStartSeqNo(c.shard)}, p
 	started, read := c.pending, &protocol.Read{Kind: protocol.ReadChanges, Cursor: new(c.cursor.Cursor), Limit: uint32(limit), FeedFlags: protocol.FeedRequestsNotice}
 	read.FeedFlags |= protocol.FeedReportsProgress | flags
+	if p.state.HasVersion(cluster.VersionTermLineage) {
+		read.FeedFlags |= protocol.FeedComparesTermID
+	}
 	if read.FeedFlags&protocol.FeedSkipsConfirmation != 0 {
 		started.startSeqNo = 0
 	}

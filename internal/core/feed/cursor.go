@@ -11,8 +11,9 @@ func AdvanceCursor(cursor *protocol.ShardCursor, result *protocol.ReadResult) {
 	previous := *cursor
 	cursor.Cursor, cursor.WindowChangeCount = *result.Cursor, 0
 	cursor.Term, cursor.IgnoredSeqNo, cursor.IgnoredPurgeSeqNo = previous.Term, 0, 0
+	cursor.TermFingerprint = previous.TermFingerprint
 	if result.Progress == nil && cursor.GetPosition() != previous.GetPosition() {
-		cursor.Term = 0 // The old term may be too low.
+		cursor.Term, cursor.TermFingerprint = 0, 0 // The old term may be too low.
 	}
 	if previous.IgnoredSeqNo > cursor.AfterSeqNo {
 		cursor.IgnoredSeqNo, cursor.IgnoredPurgeSeqNo = previous.IgnoredSeqNo, previous.IgnoredPurgeSeqNo
@@ -21,7 +22,9 @@ func AdvanceCursor(cursor *protocol.ShardCursor, result *protocol.ReadResult) {
 		cursor.WindowChangeCount = previous.WindowChangeCount + uint64(len(result.Documents))
 	}
 	if progress := result.Progress; progress != nil && cursor.GetPosition() != 0 {
-		cursor.Term = max(cursor.Term, progress.Term)
+		if progress.Term >= cursor.Term {
+			cursor.Term, cursor.TermFingerprint = progress.Term, progress.TermFingerprint
+		}
 		if previous.ThroughSeqNo != 0 {
 			cursor.UnsettledSeqNo, cursor.SettleSeqNo = getSettledSeqNo(&previous), progress.LastSeqNo
 		}
@@ -77,6 +80,9 @@ func RewindCursor(cursor *protocol.ShardCursor, loss *Loss) (rewound protocol.Sh
 	rewound.Number, survivingSeqNo = cursor.Number, loss.Survivor.SeqNo
 	seqNo := min(getSettledSeqNo(cursor), survivingSeqNo)
 	next := protocol.Cursor{HistoryID: loss.HistoryID, AfterSeqNo: seqNo, Term: loss.Survivor.Term, IgnoredSeqNo: min(cursor.IgnoredSeqNo, survivingSeqNo)}
+	if cursor.TermFingerprint != 0 && cursor.Term <= loss.Survivor.Term { // The primary then verifies that it has this term.
+		next.Term, next.TermFingerprint = cursor.Term, cursor.TermFingerprint
+	}
 	switch {
 	case cursor.GetPosition() == 0:
 		return rewound, survivingSeqNo

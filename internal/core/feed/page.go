@@ -33,12 +33,16 @@ func getHarmlessSeqNo(cursor *protocol.Cursor) uint64 {
 	return max(cmp.Or(cursor.AfterSeqNo, cursor.ThroughSeqNo, math.MaxUint64), cursor.IgnoredSeqNo)
 }
 
-// NewProgress describes a copy whose primary has term.
-func NewProgress(summary *partition.Summary, term uint64) *protocol.FeedProgress {
-	return &protocol.FeedProgress{
-		Term: max(term, summary.Applied.Term), LastSeqNo: summary.Applied.SeqNo,
+// NewProgress describes a copy that has applied the no-op of its primary, for a read with flags.
+func NewProgress(summary *partition.Summary, flags protocol.FeedFlags) *protocol.FeedProgress {
+	progress := &protocol.FeedProgress{
+		Term: summary.Applied.Term, LastSeqNo: summary.Applied.SeqNo,
 		DocumentCount: summary.DocumentCount, RemovedSeqNo: summary.RemovedSeqNo, PurgeHorizon: summary.PurgeHorizon,
 	}
+	if flags&protocol.FeedComparesTermID != 0 {
+		progress.TermFingerprint = summary.GetLineage().GetLastTerm().ID.GetFingerprint()
+	}
+	return progress
 }
 
 // FollowsLog reports whether the page after cursor can be in the order of the log. It cannot before IgnoredSeqNo: the log
@@ -83,10 +87,6 @@ func ReadLog(read *protocol.Read, lastSeqNo uint64, readEntries LogReader) (resu
 			break
 		}
 		entry := &entries[0]
-		// Every term starts with a no-op. Without it here, a later term has used the cursor's own seq_no again.
-		if seqNo == read.Cursor.AfterSeqNo+1 && next.Term != 0 && entry.Term > next.Term && entry.Operation != protocol.OperationNoop {
-			return protocol.ReadResult{Outcome: protocol.OutcomeHistoryChanged}, true
-		}
 		if entry.Operation.HasKey() && !p.addDocument(entry.ToDocument()) && documentCount > 0 {
 			break
 		}
@@ -123,7 +123,7 @@ func ScanWindow(read *protocol.Read, scan Scanner, copyDocument func(*protocol.D
 		result = p.buildResult(documentCount, next)
 	}
 	if read.FeedFlags&protocol.FeedReportsProgress != 0 {
-		result.Progress = NewProgress(&summary, 0)
+		result.Progress = NewProgress(&summary, read.FeedFlags)
 	}
 	return result, nil
 }

@@ -1,5 +1,7 @@
 package protocol
 
+import "encoding/binary"
+
 // Cursor is a reader's position in one shard. It means the same on every copy, so no node keeps state
 // for a reader. The zero Cursor precedes all documents.
 type Cursor struct {
@@ -20,6 +22,8 @@ type Cursor struct {
 	Term uint64
 	// IgnoredSeqNo is the highest seq_no whose removal by a purge or an expiry the reader has accepted.
 	IgnoredSeqNo uint64
+	// TermFingerprint is that of the id of Term, or zero if it is not known. It also needs FeedComparesTermID.
+	TermFingerprint uint16
 }
 
 // GetPosition returns the highest seq_no that the reader may have received.
@@ -42,6 +46,8 @@ const (
 	FeedSkipsConfirmation
 	// FeedIsMemoryOnly returns no changes instead of reading the disk.
 	FeedIsMemoryOnly
+	// FeedComparesTermID adds the fingerprints to the cursor and to the progress. It needs cluster.VersionTermLineage.
+	FeedComparesTermID
 	feedFlagLimit
 )
 
@@ -51,6 +57,8 @@ type FeedProgress struct {
 	Term, LastSeqNo uint64
 	// These are the values of partition.Summary.
 	DocumentCount, RemovedSeqNo, PurgeHorizon uint64
+	// TermFingerprint is that of the id of Term. It is zero without FeedComparesTermID.
+	TermFingerprint uint16
 }
 
 func appendCursor(buffer []byte, cursor *Cursor) []byte {
@@ -76,6 +84,9 @@ func appendFeedOptions(buffer []byte, read *Read) []byte {
 	if read.FeedFlags&FeedReportsProgress != 0 {
 		buffer = AppendUvarints(buffer, read.Cursor.Term, read.Cursor.IgnoredSeqNo)
 	}
+	if read.FeedFlags&FeedComparesTermID != 0 {
+		buffer = binary.LittleEndian.AppendUint16(buffer, read.Cursor.TermFingerprint)
+	}
 	return buffer
 }
 
@@ -84,12 +95,27 @@ func (d *Decoder) readFeedOptions(read *Read) {
 	if read.FeedFlags&FeedReportsProgress != 0 {
 		read.Cursor.Term, read.Cursor.IgnoredSeqNo = d.ReadUvarint(), d.ReadUvarint()
 	}
+	if read.FeedFlags&FeedComparesTermID != 0 {
+		read.Cursor.TermFingerprint = d.readUint16()
+	}
+}
+
+func (p *FeedProgress) hasFingerprint() bool {
+	return p != nil && p.TermFingerprint != 0
 }
 
 func appendFeedProgress(buffer []byte, p *FeedProgress) []byte {
-	return AppendUvarints(buffer, p.Term, p.LastSeqNo, p.DocumentCount, p.RemovedSeqNo, p.PurgeHorizon)
+	buffer = AppendUvarints(buffer, p.Term, p.LastSeqNo, p.DocumentCount, p.RemovedSeqNo, p.PurgeHorizon)
+	if p.hasFingerprint() {
+		buffer = binary.LittleEndian.AppendUint16(buffer, p.TermFingerprint)
+	}
+	return buffer
 }
 
-func (d *Decoder) readFeedProgress() *FeedProgress {
-	return &FeedProgress{d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint()}
+func (d *Decoder) readFeedProgress(hasFingerprint bool) *FeedProgress {
+	progress := &FeedProgress{d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint(), d.ReadUvarint(), 0}
+	if hasFingerprint {
+		progress.TermFingerprint = d.readUint16()
+	}
+	return progress
 }

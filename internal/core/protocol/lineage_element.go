@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 )
@@ -12,6 +13,15 @@ type TermID [16]byte
 // IsZero reports whether the id is not known.
 func (id TermID) IsZero() bool {
 	return id == TermID{}
+}
+
+// GetFingerprint returns 16 bits of the id. With more, the feed cursor of 256 shards could exceed a URL.
+// It is zero only for the zero id.
+func (id TermID) GetFingerprint() uint16 {
+	if id.IsZero() {
+		return 0
+	}
+	return max(1, binary.LittleEndian.Uint16(id[:]))
 }
 
 // String returns 32 hexadecimal digits.

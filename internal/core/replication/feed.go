@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"syncset/internal/core/feed"
-	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 )
 
@@ -20,8 +19,6 @@ const (
 // feedState lets a primary serve the consumers that follow it from memory. Without it they would read the
 // log on disk, and poll.
 type feedState struct {
-	// inherited is the position that precedes the term's no-op.
-	inherited protocol.Position
 	// watchers get one notice when an entry after watchedSeqNo is applied.
 	watchers     []protocol.NodeID
 	watchedSeqNo uint64
@@ -48,17 +45,17 @@ func (p *primary) serveChanges(job *ReadJob) (isServed bool) {
 		cursor.HistoryID = p.config.HistoryId
 	}
 	if flags&protocol.FeedReportsProgress != 0 {
-		job.progress = feed.NewProgress(&summary, p.term)
+		job.progress = feed.NewProgress(&summary, flags)
 	}
+	isLost, survivingSeqNo := feed.CompareCursor(cursor, p.getLineage().TruncateAfter(p.applied.SeqNo))
 	switch {
 	case cursor.HistoryID > p.config.HistoryId: // This node's state predates the cursor.
 		job.HasFailed = true
 		return true
-	case cursor.HistoryID < p.config.HistoryId || p.hasLostEntry(cursor, &summary):
+	case cursor.HistoryID < p.config.HistoryId || isLost:
 		job.Result.Outcome = protocol.OutcomeHistoryChanged
-		// Two logs that end in the same term are prefixes of that term's log. Of others, nothing is known.
-		if inherited := p.feed.inherited; job.progress != nil && cursor.Term == inherited.Term {
-			job.Result.Cursor = &protocol.Cursor{HistoryID: p.config.HistoryId, AfterSeqNo: inherited.SeqNo}
+		if job.progress != nil && survivingSeqNo != 0 {
+			job.Result.Cursor = &protocol.Cursor{HistoryID: p.config.HistoryId, AfterSeqNo: survivingSeqNo}
 		}
 		return true
 	case feed.IsExpired(cursor, &summary):
@@ -85,29 +82,9 @@ func (p *primary) serveChanges(job *ReadJob) (isServed bool) {
 	return true
 }
 
-// hasLostEntry reports whether the entry at cursor is missing, or was replaced by that of a later term.
-func (p *primary) hasLostEntry(cursor *protocol.Cursor, summary *partition.Summary) bool {
-	position, inherited := cursor.GetPosition(), p.feed.inherited
-	switch {
-	case position > p.applied.SeqNo:
-		return true
-	case cursor.Term == 0:
-		return false
-	case position > inherited.SeqNo:
-		return cursor.Term < p.term
-	case position == inherited.SeqNo:
-		return cursor.Term < inherited.Term
-	default:
-		return summary.HasLaterTerm(protocol.Position{Term: cursor.Term, SeqNo: position})
-	}
-}
-
 // attachProgress completes the result of a read with FeedReportsProgress. A scan describes the later position that it read.
 func (job *ReadJob) attachProgress() {
-	if job.progress != nil {
-		job.Result.Progress = cmp.Or(job.Result.Progress, job.progress)
-		job.Result.Progress.Term = max(job.Result.Progress.Term, job.progress.Term)
-	}
+	job.Result.Progress = cmp.Or(job.Result.Progress, job.progress)
 }
 
 func (p *primary) addWatcher(node protocol.NodeID) {
