@@ -21,12 +21,12 @@ func newVersionCommand() *cobra.Command {
 			platform := runtime.GOOS + "/" + runtime.GOARCH
 			if printsJSON {
 				return json.NewEncoder(command.OutOrStdout()).Encode(map[string]any{
-					"version": version.Get(), "go_version": runtime.Version(), "platform": platform,
+					"version": version.Get(), "commit": version.GetCommit(), "go_version": runtime.Version(), "platform": platform,
 					"min_wire_version": transport.MinWireVersion, "max_wire_version": transport.MaxWireVersion,
 				})
 			}
-			_, err := fmt.Fprintf(command.OutOrStdout(), "syncset %s (%s, %s), wire versions %d to %d\n",
-				version.Get(), runtime.Version(), platform, transport.MinWireVersion, transport.MaxWireVersion)
+			_, err := fmt.Fprintf(command.OutOrStdout(), "syncset %s (commit %s, %s, %s), wire versions %d to %d\n",
+				version.Get(), version.GetCommit(), runtime.Version(), platform, transport.MinWireVersion, transport.MaxWireVersion)
 			return err
 		},
 	}

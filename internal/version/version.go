@@ -1,18 +1,33 @@
 // Package version identifies the build.
 package version
 
-import "runtime/debug"
+import (
+	"cmp"
+	"runtime/debug"
+)
 
-// release is set by scripts/build-release with the linker's -X flag.
+// number is the release that this source tree is, or will be. CHANGELOG.md has its changes.
+const number = "0.5.0"
+
+// release replaces number if scripts/build-release sets it with the linker's -X flag.
 var release string
 
-// Get returns the release name, or else the module version that the Go toolchain derived from Git.
+// Get returns the release's number.
 func Get() string {
-	if release != "" {
-		return release
+	return cmp.Or(release, number)
+}
+
+// GetCommit returns the Git commit of the build, with the suffix "-dirty" if files were modified, or "unknown".
+func GetCommit() string {
+	commit, suffix := "unknown", ""
+	if build, isKnown := debug.ReadBuildInfo(); isKnown {
+		for _, setting := range build.Settings {
+			if setting.Key == "vcs.revision" {
+				commit = setting.Value[:min(len(setting.Value), 12)]
+			} else if setting.Key == "vcs.modified" && setting.Value == "true" {
+				suffix = "-dirty"
+			}
+		}
 	}
-	if build, isKnown := debug.ReadBuildInfo(); isKnown && build.Main.Version != "" {
-		return build.Main.Version
-	}
-	return "(devel)"
+	return commit + suffix
 }

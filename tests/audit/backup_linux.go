@@ -89,9 +89,6 @@ func (d *faultDriver) runBackup() error {
 // runScheduledBackup lets a policy take and delete snapshots during faults, and restores the last but one. That one
 // remains even if a run completes unnoticed after the policy has stopped.
 func (d *faultDriver) runScheduledBackup() error {
-	if !d.hasVersion3.Load() {
-		return nil
-	}
 	d.recordFault("schedule", nil)
 	policy := fmt.Sprint("policy", d.lastValue.Add(1), "x")
 	path := "/_plugins/_sm/policies/" + policy
@@ -167,7 +164,7 @@ func (r *recorder) runRestoreReads(ctx context.Context, node int, index string, 
 	r.mutex.Lock()
 	writes := slices.DeleteFunc(slices.Clone(r.operations), func(o *operation) bool { return o.Index != export.Index || !o.isAcknowledged() })
 	r.mutex.Unlock()
-	for interval := time.Millisecond; len(writes) > 0 && r.hasVersion3.Load() && sleepFor(ctx, interval); {
+	for interval := time.Millisecond; len(writes) > 0 && sleepFor(ctx, interval); {
 		mustExist := isAccepted.Load()
 		if mustExist {
 			interval = min(2*interval, 50*time.Millisecond)
@@ -204,9 +201,6 @@ func (r *recorder) runRestoreReads(ctx context.Context, node int, index string, 
 // resumeFeed reads the feed of export.Index to its end, and continues on the restored index as a 410 instructs.
 // It records the consumer's documents, which must be those of the restored index.
 func (d *faultDriver) resumeFeed(ctx context.Context, restoredIndex string, export *operation) error {
-	if !d.hasVersion3.Load() {
-		return nil
-	}
 	documents, shards, restored := map[documentKey]hit{}, map[documentKey]int{}, map[documentKey]hit{}
 	for _, document := range export.Hits {
 		restored[document.documentKey] = document

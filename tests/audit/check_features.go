@@ -75,22 +75,18 @@ func (r *report) checkGroups(operations []*operation) atomicGroups {
 func (r *report) checkFeeds(operations []*operation, groups atomicGroups) (exports []*operation) {
 	pagesByConsumer, acknowledgedByIndex := map[int64][]*operation{}, map[string][]*operation{}
 	deletesByKey, writeCountsByRouting := map[documentKey][]*operation{}, map[string]int{}
-	isRecovered, hasLargeWrite := false, slices.ContainsFunc(operations, func(o *operation) bool { return o.Written >= largeValueOffset })
-	finalizationIndex := slices.IndexFunc(operations, func(o *operation) bool { return o.Kind == kindFault && o.ID == faultLeaveVersion2 })
-	for i, o := range operations {
+	isRecovered := false
+	for _, o := range operations {
 		isRecovered = isRecovered || o.Kind == kindFault && o.ID == faultRecoverCluster
 		switch {
 		case o.Kind == kindChanges && o.isSuccessful():
 			pagesByConsumer[o.Batch] = append(pagesByConsumer[o.Batch], o)
 		case o.Kind == kindChanges && o.Status == http.StatusGone:
-			// A node of cluster version 2 can omit the cause, and that version's messages cannot tell an expiry from a purge.
-			r.expectTrue(checkFeedCauses, isRecovered && cmp.Or(o.ErrorType, causeRestored) == causeRestored ||
-				o.isOnExpiringIndex() && (cmp.Or(o.ErrorType, causeExpired) == causeExpired || o.ErrorType == causePurged && i < finalizationIndex), "%v", o)
+			r.expectTrue(checkFeedCauses, isRecovered && o.ErrorType == causeRestored ||
+				o.isOnExpiringIndex() && o.ErrorType == causeExpired, "%v", o)
 			pagesByConsumer[o.Batch] = append(pagesByConsumer[o.Batch], o)
 		case o.Kind == kindChanges:
-			// The release of cluster version 2 refuses an atomic group that exceeds the memory of a request.
-			isExplained := o.Status == http.StatusRequestEntityTooLarge && hasLargeWrite && i < finalizationIndex
-			r.expectTrue(checkStatuses, isExplained || o.isRefused() || o.Status == statusNoResponse, "%v", o)
+			r.expectTrue(checkStatuses, o.isRefused() || o.Status == statusNoResponse, "%v", o)
 		case o.isWrite() && !o.isRefused():
 			writeCountsByRouting[o.Routing]++
 			if o.Kind == kindDelete {

@@ -49,7 +49,7 @@ func buildFeatureRecord() *namedRecord {
 	}
 	r.addOperation("expired read", operation{Kind: kindGet, documentKey: key, Status: 404})
 	r.addOperation("later read", operation{Kind: kindGet, documentKey: key, IsFinal: true, Status: 404})
-	r.addOperation("gone", operation{Kind: kindChanges, documentKey: documentKey{Index: key.Index}, Status: 410})
+	r.addOperation("gone", operation{Kind: kindChanges, documentKey: documentKey{Index: key.Index}, Status: 410, ErrorType: causeExpired})
 	r.addOperation("last write", operation{Kind: kindIndex, documentKey: written.documentKey, Written: 10, Status: 503})
 	r.addOperation("erasure", operation{Kind: kindErasure, CopyCount: 3})
 	r.addOperation("verify", operation{Kind: kindVerify, IsFinal: true, Status: 200, CopyCount: 3})
@@ -85,13 +85,12 @@ func TestAlteredFeatureRecordsFail(t *testing.T) {
 		{"refused delete in the feed", checkNotApplied, func(r *namedRecord) { r.byName["delete"].Status = 503 }},
 		{"410 without a removal", checkFeedCauses, func(r *namedRecord) { r.byName["gone"].Index = "registers" }},
 		{"expiry reported as a purge", checkFeedCauses, func(r *namedRecord) { r.byName["gone"].ErrorType = causePurged }},
-		{"expiry reported as a purge in an upgrade from version 3", checkFeedCauses, func(r *namedRecord) {
+		{"expiry reported as a purge in an upgrade", checkFeedCauses, func(r *namedRecord) {
 			r.byName["gone"].ErrorType = causePurged
 			r.addOperation("finalization", operation{Kind: kindFault, documentKey: documentKey{ID: faultFinalizeUpgrade}})
 		}},
-		{"413 after the finalization", checkStatuses, func(r *namedRecord) {
+		{"413 of a feed page", checkStatuses, func(r *namedRecord) {
 			r.byName["last write"].Written, r.byName["gone"].Status = largeValueOffset, 413
-			r.operations = slices.Insert(r.operations, 0, &operation{Kind: kindFault, documentKey: documentKey{ID: faultLeaveVersion2}})
 		}},
 		{"version repeats without an expiry", checkPositions, func(r *namedRecord) { r.byName["expiring write"].Version = 2 }},
 		{"expiry counted from the first write", checkRetention, func(r *namedRecord) { r.setResult("last read before expiry", 404, revision{}) }},
@@ -118,7 +117,7 @@ func buildVersion3Record() *namedRecord {
 	page.Hits = []hit{forced}
 	r.addOperation("page", page)
 	r.addOperation("recovery", operation{Kind: kindFault, documentKey: documentKey{ID: faultRecoverCluster}})
-	r.addOperation("gone", operation{Kind: kindChanges, Batch: 1, documentKey: index, Status: 410, ErrorType: causeRestored})
+	r.addOperation("gone", operation{Kind: kindChanges, Batch: 1, documentKey: index, Status: 410, ErrorType: causeExpired, ErrorType: causeRestored})
 	r.addOperation("resumed page", page)
 
 	r.addOperation("revoked", operation{Kind: kindGet, documentKey: key, RefusalStatus: 401, Status: 401})

@@ -44,10 +44,9 @@ type feedPage struct {
 // requestPage returns one response, and its operation, which is not recorded yet.
 func (c *feedConsumer) requestPage(node int, query string) (*operation, *feedPage) {
 	o, page := &operation{Kind: kindChanges, documentKey: documentKey{Index: c.index}, Node: node, Via: c.via, Batch: c.id, Call: c.getTime()}, &feedPage{}
-	hasVersion3 := c.hasVersion3.Load()
 	status, content := c.client.sendRequest(node, http.MethodGet, "/_syncset/changes/"+c.index+"?"+query, "")
 	if (status == http.StatusOK || status == http.StatusGone) && json.Unmarshal(content, page) != nil ||
-		status == http.StatusGone && hasVersion3 && (page.ResumeCursor == "") != (page.Cause == causeRecreated) {
+		status == http.StatusGone && (page.ResumeCursor == "") != (page.Cause == causeRecreated) {
 		status = statusMalformed
 	}
 	if status != http.StatusOK {
@@ -84,7 +83,7 @@ func (c *feedConsumer) readPage(node, sizePerShard int, isFinal bool) error {
 			}
 		}
 		switch {
-		case o.Status == http.StatusGone && page.ResumeCursor != "" && c.hasVersion3.Load() && rand.IntN(4) > 0:
+		case o.Status == http.StatusGone && page.ResumeCursor != "" && rand.IntN(4) > 0:
 			failed, part.cursor = o, page.ResumeCursor
 		case o.Status == http.StatusGone:
 			failed, c.ranges = o, nil
@@ -127,7 +126,7 @@ func (c *feedConsumer) followFeed(ctx context.Context) {
 		if rand.IntN(200) == 0 {
 			sleepFor(ctx, rand.N(2*shortRetention))
 		}
-		if rand.IntN(50) == 0 && len(c.ranges) > 0 && c.hasVersion3.Load() {
+		if rand.IntN(50) == 0 && len(c.ranges) > 0 {
 			c.splitRange()
 		}
 	}
@@ -137,9 +136,7 @@ func (c *feedConsumer) followFeed(ctx context.Context) {
 func (r *recorder) runStartNowLoad(ctx context.Context, index string) {
 	for sleepFor(ctx, rand.N(4*time.Second)) {
 		consumerContext, cancel := context.WithTimeout(ctx, rand.N(shortRetention))
-		if r.hasVersion3.Load() {
-			(&feedConsumer{recorder: r, index: index, via: viaNow}).followFeed(consumerContext)
-		}
+		(&feedConsumer{recorder: r, index: index, via: viaNow}).followFeed(consumerContext)
 		cancel()
 	}
 }

@@ -194,10 +194,6 @@ func (d *faultDriver) injectFaults(ctx context.Context) error {
 		if err := d.runScenario(scenario{"upgrade", d.runUpgrade}); err != nil {
 			return fmt.Errorf("upgrade: %w", err)
 		}
-		d.hasPreviousRelease.Store(false)
-		if err := d.enableVersion3(); err != nil {
-			return err
-		}
 	}
 	for {
 		for _, i := range d.random.Perm(len(d.scenarios)) {

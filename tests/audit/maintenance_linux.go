@@ -31,8 +31,7 @@ func (d *faultDriver) runForceMerge() error {
 	d.erasure = &operation{Kind: kindErasure, Call: d.getTime(), CopyCount: len(findFilesWithText(d.getProcesses(roleNode), erasureMarker))}
 	go d.client.sendRequest(0, http.MethodPost, "/"+strings.Join(append(d.getPermanentIndices(), d.getErasureIndex()), ",")+"/_forcemerge", "")
 	d.sleepLogUniformly()
-	if err := errors.Join(d.runFaultRounds(1, faultKill, faultPause), d.sendOperatorRequest(http.MethodDelete, path+"2", "", http.StatusNotFound)); err != nil ||
-		!d.hasVersion3.Load() {
+	if err := errors.Join(d.runFaultRounds(1, faultKill, faultPause), d.sendOperatorRequest(http.MethodDelete, path+"2", "", http.StatusNotFound)); err != nil {
 		return err
 	}
 	err := d.injectFault(faultKill, d.selectProcesses(roleNode, 1))

@@ -83,9 +83,6 @@ func (d *faultDriver) runControllerReplacement() error {
 // runRevocation deletes a user while a node is down. The user has open connections, and uses them right afterwards.
 // All clients then send some of their requests as that user, until the next revocation.
 func (d *faultDriver) runRevocation() error {
-	if !d.hasVersion3.Load() {
-		return nil
-	}
 	d.recordFault("revocation", nil)
 	revoked := *d.client
 	revoked.user, revoked.password = fmt.Sprint(d.prefix, "-revoked-", d.lastValue.Add(1)), rand.Text()

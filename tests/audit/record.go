@@ -81,8 +81,6 @@ const (
 const (
 	faultRecoverCluster  = "recover_cluster"
 	faultFinalizeUpgrade = "finalize_upgrade"
-	// faultLeaveVersion2 marks the finalization of a cluster of version 2.
-	faultLeaveVersion2 = "leave_version_2"
 )
 
 const historyPageSize = 3

@@ -27,8 +27,6 @@ type loadOptions struct {
 	clientCount, shardCount, operationLimit int
 	seed                                    uint64
 	outputPath                              string
-	// isUpgrade means that the fault driver calls enableVersion3, after it has finalized the upgrade.
-	isUpgrade bool
 }
 
 // recorder sends operations and keeps their results.
@@ -48,10 +46,6 @@ type recorder struct {
 	scannerClient *apiClient
 	// revokedClient has the credentials of the user that was deleted last, if any.
 	revokedClient atomic.Pointer[apiClient]
-	// hasVersion3 means that the clients may use the features of cluster version 3.
-	hasVersion3 atomic.Bool
-	// hasPreviousRelease means that a process may run the binary of --upgrade-from.
-	hasPreviousRelease atomic.Bool
 
 	// creationMutex is read-locked during each write that can create an index.
 	creationMutex sync.RWMutex
@@ -137,10 +131,8 @@ func (r *recorder) recordLoad(ctx context.Context, injectFaults func(context.Con
 	if err := r.enableFeatures(); err != nil {
 		return err
 	}
-	if !r.options.isUpgrade {
-		if err := r.enableVersion3(); err != nil {
-			return err
-		}
+	if err := r.setVersionTimeUnit(); err != nil {
+		return err
 	}
 	slog.Info("load started", "prefix", r.prefix)
 	loadContext, cancel := context.WithTimeout(ctx, r.options.duration)

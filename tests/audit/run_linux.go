@@ -21,7 +21,6 @@ func runLocalCommand(ctx context.Context, arguments []string) (err error) {
 	options := addLoadFlags(flags)
 	binary := flags.String("binary", "", "syncset executable (default: build the module's)")
 	previousBinary := flags.String("upgrade-from", "", "syncset executable of the previous release, which creates the cluster")
-	previousVersion := flags.Int("upgrade-from-version", 2, "cluster version of that release; with 3, the clients use its features during the upgrade too")
 	port := flags.Int("port", 16000, "first HTTP port")
 	usePartitions := flags.Bool("partitions", false, "also partition, in a new network namespace; needs root, ip and nft")
 	isUntimed := flags.Bool("untimed", false, "check the majority-loss scenarios without time limits, on a cluster that suspects no slow process")
@@ -60,7 +59,7 @@ func runLocalCommand(ctx context.Context, arguments []string) (err error) {
 			return err
 		}
 	}
-	driver.binary, driver.previousBinary, options.isUpgrade = *binary, *previousBinary, *previousBinary != "" && *previousVersion < 3
+	driver.binary, driver.previousBinary = *binary, *previousBinary
 	devFlags := []string{"--gateways=2"}
 	if *isUntimed {
 		devFlags = append(devFlags, "--node-flag=--failure-timeout=1m", "--controller-flag=--failure-timeout=1m")
@@ -88,7 +87,6 @@ func runLocalCommand(ctx context.Context, arguments []string) (err error) {
 		return err
 	}
 	driver.recorder = newRecorder(client, *options)
-	driver.hasPreviousRelease.Store(*previousBinary != "")
 	if err := driver.startCluster(); err != nil {
 		return err
 	}

@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 )
@@ -37,25 +35,8 @@ func (d *faultDriver) runUpgrade() error {
 			}
 		}
 	}
-	if err := d.replaceGatewayCertificate(); err != nil {
-		return err
-	}
 	d.recordFault(faultFinalizeUpgrade, nil)
-	if d.options.isUpgrade {
-		d.recordFault(faultLeaveVersion2, nil)
-	}
 	go d.client.sendRequest(0, http.MethodPost, "/_syncset/finalize_upgrade", "")
 	d.sleepLogUniformly()
 	return errors.Join(d.runFaultRounds(1, faultKill, faultPause), d.sendOperatorRequest(http.MethodPost, "/_syncset/finalize_upgrade", ""))
-}
-
-// replaceGatewayCertificate grants admin:* to the gateways. After the finalization, a certificate of the previous
-// release does not admit the recorder's user.
-func (d *faultDriver) replaceGatewayCertificate() error {
-	gateways := d.getProcesses(roleGateway)
-	directory := gateways[0].getFlag("--tls-dir")
-	return errors.Join(d.injectFault(faultStop, gateways), os.RemoveAll(directory),
-		runProgram("", d.binary, "certs", "--gateway", "--grant=admin:*", "--hosts=127.0.0.1", "--output-dir", directory,
-			"--ca-dir", filepath.Join(filepath.Dir(directory), "ca")),
-		d.removeFaults())
 }

@@ -77,9 +77,9 @@ func (c *workloadClient) newParcelWrite() *operation {
 		VersionType:     c.selectKind("external", "external", "external_gte"),
 		ExternalVersion: 1 + c.operationCount.Load()/50 + c.random.Int64N(8),
 	}
-	if choice := c.random.IntN(20); choice == 0 && c.hasVersion3.Load() {
+	if choice := c.random.IntN(20); choice == 0 {
 		o.ExternalVersion, o.RefusalStatus = time.Now().Add(2*time.Hour).Unix(), http.StatusBadRequest
-	} else if choice < 5 && c.hasVersion3.Load() {
+	} else if choice < 5 {
 		o.ID, o.VersionType = "forced-"+c.selectName(2), c.selectKind(o.VersionType, versionTypeForce)
 	}
 	return o
@@ -125,8 +125,7 @@ func (c *workloadClient) newItemSequence() []*operation {
 	items := make([]*operation, 2+c.random.IntN(3))
 	for i := range items {
 		items[i] = &operation{Kind: c.selectKind(kindIndex, kindCreate, kindUpdate, kindDelete, kindDelete), documentKey: key}
-		// Releases up to 99148f8 answer a retried empty update from the later items.
-		if c.random.IntN(5) < 2 && !c.hasPreviousRelease.Load() {
+		if c.random.IntN(5) < 2 {
 			items[i].Kind, items[i].Via = kindGet, viaNoopItem
 		}
 	}

@@ -47,13 +47,12 @@ func (r *recorder) enableFeatures() error {
 	return nil
 }
 
-// enableVersion3 makes the versions of the parcel index times. It returns once every node and gateway has that setting.
-func (r *recorder) enableVersion3() error {
+// setVersionTimeUnit makes the versions of the parcel index times. It returns once every node and gateway has that setting.
+func (r *recorder) setVersionTimeUnit() error {
 	path := "/" + r.getParcelIndex() + "/_settings"
 	if err := r.sendOperatorRequest(http.MethodPut, path, `{"index.version_time_unit":"1s"}`); err != nil {
 		return err
 	}
-	defer r.hasVersion3.Store(true)
 	return r.retryUntilSettled(func(int) error {
 		for node := range r.client.urls {
 			if status, content := r.client.sendRequest(node, http.MethodGet, path+"?local=true", ""); !bytes.Contains(content, []byte("version_time_unit")) {
@@ -79,7 +78,7 @@ func (c *workloadClient) runProtectionLoad(ctx context.Context) {
 			c.executeRequest(c.selectNode(), "5s", o)
 			return o
 		}
-		if !c.hasVersion3.Load() || !sendRequest(kindIndex, key, 0).isAcknowledged() || !sendRequest(kindProtect, index, 0).isSuccessful() {
+		if !sendRequest(kindIndex, key, 0).isAcknowledged() || !sendRequest(kindProtect, index, 0).isSuccessful() {
 			continue
 		}
 		// A request without an outcome could apply once the protection is off, so the index then keeps it.
@@ -132,7 +131,7 @@ func (c *workloadClient) newGroupRequest() []*operation {
 	for _, o := range operations {
 		o.Via, o.IsScanner = viaGroup, isScanner
 	}
-	if c.random.IntN(10) == 0 && c.hasVersion3.Load() {
+	if c.random.IntN(10) == 0 {
 		refused, status := operations[c.random.IntN(len(operations))], http.StatusBadRequest
 		if isScanner {
 			refused.Kind, status = kindDelete, http.StatusForbidden

@@ -145,20 +145,3 @@ func TestRestoreKeepsTheGuardsOfAnIndex(t *testing.T) {
 	s.requireStatus(400, "DELETE /restored", "", "deletion_protection")
 	s.requireStatus(400, "PUT /restored/_doc/1?version_type=external&version=9000000000000", "{}", "version_time_unit")
 }
-
-// Until the upgrade is finalized, snapshots, deletions and restores use the commands of cluster version 2.
-func TestSnapshotsBeforeFinalization(t *testing.T) {
-	t.Parallel()
-	cluster, s, _ := startWithRepository(t, devcluster.Options{NodeCount: 2, ControllerCount: 1, InitFlags: []string{"--cluster-version=2"}})
-	cluster.RequireIndex("scans", 2, 1)
-	s.writeDocuments("scans", "first", 20)
-	s.requireStatus(200, "PUT /_snapshot/backups/monday?wait_for_completion=true", "")
-	s.requireStatus(200, "PUT /_snapshot/backups/tuesday?wait_for_completion=true", "")
-	s.requireStatus(200, "DELETE /_snapshot/backups/monday", "")
-	s.requireStatus(200, "POST /_snapshot/backups/_cleanup", "", `"deleted_blobs":0`)
-	s.requireStatus(200, "POST /_snapshot/backups/tuesday/_restore?wait_for_completion=true", formatRename("scans", "restored"))
-	s.requireDocuments("restored", s.readDocuments("scans"))
-	s.requireStatus(400, "POST "+policyPath, formatPolicy("1h", `{"max_count": 1}`), "finalize-upgrade")
-	s.requireStatus(200, "POST /_syncset/finalize_upgrade", "")
-	s.waitForMetric(cluster.GetNodes()[0], "cluster_indices_without_backup 1") // The snapshot has scans, and lacks restored.
-}

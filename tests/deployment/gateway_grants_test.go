@@ -108,20 +108,6 @@ func TestGatewayServesWhatBothItsCertificateAndTheUserAllow(t *testing.T) {
 	})
 }
 
-func TestGatewayGrantsApplyFromFinalization(t *testing.T) {
-	cluster, dataDirectory := startClusterWithUsers(t, devcluster.Options{GatewayCount: 1, InitFlags: []string{"--cluster-version=2"}})
-	gateway := cluster.GetGateways()[0]
-	assertContains(t, sendAsUser(t, gateway, dataDirectory, "operator", "DELETE /private", ""), "status=200")
-	cluster.RequireStatus(http.StatusOK, http.MethodPost, "/_syncset/finalize_upgrade", "")
-	testcluster.WaitUntil(t, func(context.Context) error {
-		if result := sendAsUser(t, gateway, dataDirectory, "operator", "GET /", ""); !strings.Contains(result, "status=403") {
-			return fmt.Errorf("an administrator gets %s, expected status 403", result)
-		}
-		return nil
-	})
-	assertContains(t, sendAsUser(t, gateway, dataDirectory, "writer", "PUT /events/_doc/1?timeout=60s", "{}"), "status=201")
-}
-
 func TestCertsRefusesInvalidGrants(t *testing.T) {
 	assertContains(t, runCommand(t, false, nil, "certs", "--hosts=localhost", "--grant=read:scans"), "--grant needs --gateway")
 	assertContains(t, runCommand(t, false, nil, "certs", "--hosts=localhost", "--gateway", "--grant=root:*"), "must be ROLE:PATTERN")

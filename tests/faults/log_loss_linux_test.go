@@ -46,28 +46,6 @@ func TestLostNewestLogSegmentsDamageAnOnlyCopy(t *testing.T) {
 	waitForLogText(t, node, "copy is damaged", 1)
 }
 
-// The previous release would trim the log without updating the file, so a rollback would look like a loss.
-func TestLogRangeIsRecordedOnlyAfterTheFinalization(t *testing.T) {
-	t.Parallel()
-	cluster := testcluster.Start(t, devcluster.Options{NodeCount: 1, ControllerCount: 1, InitFlags: []string{"--cluster-version=2"}})
-	cluster.RequireIndex("scans", 1, 0)
-	cluster.RequireStatus(http.StatusCreated, http.MethodPut, "/scans/_doc/first?timeout=60s", "{}")
-	node := cluster.GetNodes()[0]
-	path := filepath.Join(node.DataDirectory, "log.range")
-	if _, err := os.Stat(path); err == nil {
-		t.Fatalf("%s exists at cluster version 2", path)
-	}
-	_, err := testcluster.RunCommand(t, "finalize-upgrade", "--url", node.URL)
-	cluster.RequireNoError(err)
-	testcluster.WaitUntil(t, func(context.Context) error {
-		_, err := os.Stat(path)
-		return err
-	})
-	cluster.RequireNoError(node.Restart())
-	cluster.RequireGreen()
-	cluster.RequireStatus(http.StatusOK, http.MethodGet, "/scans/_doc/first?timeout=60s", "")
-}
-
 func TestRemainderOfADroppedCopyIsNoDamage(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, devcluster.Options{NodeCount: 1, ControllerCount: 1})

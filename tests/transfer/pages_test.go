@@ -52,47 +52,39 @@ func readExportPages(cluster *testcluster.Cluster, shardCount, pageSize int, vis
 // document once, and one in key order must not divide a routing value.
 func checkPages(t *testing.T, nodeFlags []string, shardCount, pageSize, parcelCount, documentsPerParcel, documentSize int) {
 	t.Parallel()
-	for _, version := range []string{"latest", "2"} {
-		t.Run("version_"+version, func(t *testing.T) {
-			options := devcluster.Options{NodeCount: 1, RackCount: 1, ControllerCount: 1, NodeFlags: nodeFlags}
-			if version == "2" {
-				options.InitFlags = []string{"--cluster-version=2"}
+	cluster := testcluster.Start(t, devcluster.Options{NodeCount: 1, RackCount: 1, ControllerCount: 1, NodeFlags: nodeFlags})
+	cluster.RequireIndex("scans", shardCount, 0)
+	for parcel := range parcelCount {
+		var body strings.Builder
+		for number := range documentsPerParcel {
+			fmt.Fprintf(&body, "{\"index\":{\"_id\":\"%d-%d\"}}\n{\"text\":\"%0*d\"}\n", parcel, number, documentSize, 0)
+		}
+		waitForText(t, `{"errors":false}`, func() string {
+			return string(cluster.RequireStatus(http.StatusOK, http.MethodPost, fmt.Sprint("/scans/_bulk?atomic=true&filter_path=errors&routing=P", parcel), body.String()))
+		})
+	}
+	for name, read := range map[string]pageReader{"feed": readFeedPages, "scroll": newScrollReader(""), "export": readExportPages, "scroll_by_id": newScrollReader(`{"sort":"_id"}`)} {
+		receivedCounts := map[string]int{}
+		read(cluster, shardCount, pageSize, func(documents []gjson.Result) {
+			parcelSizes := map[string]int{}
+			for _, document := range documents {
+				receivedCounts[document.Get("_id").Str]++
+				parcelSizes[document.Get("_routing").Str]++
 			}
-			cluster := testcluster.Start(t, options)
-			cluster.RequireIndex("scans", shardCount, 0)
-			for parcel := range parcelCount {
-				var body strings.Builder
-				for number := range documentsPerParcel {
-					fmt.Fprintf(&body, "{\"index\":{\"_id\":\"%d-%d\"}}\n{\"text\":\"%0*d\"}\n", parcel, number, documentSize, 0)
-				}
-				waitForText(t, `{"errors":false}`, func() string {
-					return string(cluster.RequireStatus(http.StatusOK, http.MethodPost, fmt.Sprint("/scans/_bulk?atomic=true&filter_path=errors&routing=P", parcel), body.String()))
-				})
-			}
-			for name, read := range map[string]pageReader{"feed": readFeedPages, "scroll": newScrollReader(""), "export": readExportPages, "scroll_by_id": newScrollReader(`{"sort":"_id"}`)} {
-				receivedCounts := map[string]int{}
-				read(cluster, shardCount, pageSize, func(documents []gjson.Result) {
-					parcelSizes := map[string]int{}
-					for _, document := range documents {
-						receivedCounts[document.Get("_id").Str]++
-						parcelSizes[document.Get("_routing").Str]++
-					}
-					for parcel, size := range parcelSizes {
-						if size != documentsPerParcel && name != "scroll_by_id" || len(documents) > pageSize {
-							t.Fatalf("%s: a page of %d documents has %d of the %d of parcel %s", name, len(documents), size, documentsPerParcel, parcel)
-						}
-					}
-				})
-				for id, count := range receivedCounts {
-					if count != 1 {
-						t.Fatalf("%s: document %s arrived %d times", name, id, count)
-					}
-				}
-				if expectedCount := parcelCount * documentsPerParcel; len(receivedCounts) != expectedCount {
-					t.Errorf("%s: %d documents arrived, expected %d", name, len(receivedCounts), expectedCount)
+			for parcel, size := range parcelSizes {
+				if size != documentsPerParcel && name != "scroll_by_id" || len(documents) > pageSize {
+					t.Fatalf("%s: a page of %d documents has %d of the %d of parcel %s", name, len(documents), size, documentsPerParcel, parcel)
 				}
 			}
 		})
+		for id, count := range receivedCounts {
+			if count != 1 {
+				t.Fatalf("%s: document %s arrived %d times", name, id, count)
+			}
+		}
+		if expectedCount := parcelCount * documentsPerParcel; len(receivedCounts) != expectedCount {
+			t.Errorf("%s: %d documents arrived, expected %d", name, len(receivedCounts), expectedCount)
+		}
 	}
 }
 
