@@ -117,7 +117,7 @@ func buildVersion3Record() *namedRecord {
 	page.Hits = []hit{forced}
 	r.addOperation("page", page)
 	r.addOperation("recovery", operation{Kind: kindFault, documentKey: documentKey{ID: faultRecoverCluster}})
-	r.addOperation("gone", operation{Kind: kindChanges, Batch: 1, documentKey: index, Status: 410, ErrorType: causeExpired, ErrorType: causeRestored})
+	r.addOperation("gone", operation{Kind: kindChanges, Batch: 1, documentKey: index, Status: 410, ErrorType: causeRestored})
 	r.addOperation("resumed page", page)
 
 	r.addOperation("revoked", operation{Kind: kindGet, documentKey: key, RefusalStatus: 401, Status: 401})

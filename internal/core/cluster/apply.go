@@ -66,7 +66,9 @@ func (e *editor) applyChange(change *protocol.Change) *protocol.ChangeResult {
 	case *protocol.Change_RaiseVersion:
 		return e.raiseVersion(operation.RaiseVersion)
 	case *protocol.Change_LeaveVersion1:
-		return e.leaveVersion1()
+		return e.convertToVersion(Version2)
+	case *protocol.Change_ConvertToVersion:
+		return e.convertToVersion(operation.ConvertToVersion)
 	case *protocol.Change_AdvanceRetentionClockNs:
 		return e.advanceRetentionClock(time.Duration(operation.AdvanceRetentionClockNs))
 	case *protocol.Change_Admin:

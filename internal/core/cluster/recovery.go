@@ -33,7 +33,7 @@ func RecoverState(base *State, reports map[protocol.NodeID]*protocol.RecoveryRep
 func recoverHistory(base *State, reports map[protocol.NodeID]*protocol.RecoveryReport, divergedIDs map[protocol.NodeID]bool, unixSeconds uint64) Recovery {
 	var recovery Recovery
 	e := newEditor(base)
-	e.leaveVersion1()
+	e.convertToVersion(Version4) // The nodes have been started with --convert-data if base is older.
 	copies := map[protocol.ShardID][]reportedCopy{}
 	var reportedNodes []*protocol.Node
 	for _, report := range listRecords(reports) {
@@ -163,7 +163,7 @@ func (e *editor) assignCopies(shard *protocol.Shard, intact []reportedCopy, hasA
 				listed.VerifiedIncarnation = incarnationBeforeRecovery
 			}
 			if len(shard.InSync)+1 == int(shard.MinInSyncCopies) && stored.GetPosition().Compare(previousPosition) < 0 {
-				e.restrictWitness(listed, previousPosition, stored.LastSeqNo < intact[0].CommittedSeqNo)
+				restrictWitness(listed, previousPosition)
 			}
 			shard.InSync, previousPosition = append(shard.InSync, listed), stored.GetPosition()
 		case len(shard.InSync)+len(shard.Recovering) < int(shard.TargetCopyCount):
@@ -181,7 +181,7 @@ func (e *editor) assignCopies(shard *protocol.Shard, intact []reportedCopy, hasA
 	// A member that was never verified is still required for every later commit, and the primary's position covers the earlier ones.
 	for _, member := range shard.InSync[1:] {
 		if member.VerifiedIncarnation == 0 && !shard.IsRestoring {
-			e.restrictWitness(member, intact[0].GetPosition(), false)
+			restrictWitness(member, intact[0].GetPosition())
 		}
 	}
 	primary := shard.InSync[0]
@@ -195,10 +195,6 @@ func (e *editor) assignCopies(shard *protocol.Shard, intact []reportedCopy, hasA
 
 // restrictWitness applies to a member that may lack committed entries up to position, as the lowest one does if one disk was
 // old. The member must not justify the promotion of a shorter log, also once that disk has caught up.
-func (e *editor) restrictWitness(member *protocol.Copy, position protocol.Position, lacksCommittedEntry bool) {
-	if e.HasVersion(Version4) {
-		member.MinCandidateTerm, member.MinCandidateSeqNo = position.Term, position.SeqNo
-	} else if lacksCommittedEntry {
-		member.VerifiedIncarnation = 0
-	}
+func restrictWitness(member *protocol.Copy, position protocol.Position) {
+	member.MinCandidateTerm, member.MinCandidateSeqNo = position.Term, position.SeqNo
 }

@@ -317,9 +317,7 @@ func TestStaleMemberOfARecoveryIsNoWitnessForAShorterLog(t *testing.T) {
 			return change
 		}
 		f.expectRefused(buildPromotion(10), "two members")
-		if version == cluster.Version4 {
-			f.expectApplied(buildPromotion(11))
-		}
+		f.expectApplied(buildPromotion(11))
 	}
 }
 

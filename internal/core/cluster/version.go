@@ -71,9 +71,9 @@ func (e *editor) raiseVersion(request *protocol.VersionChange) *protocol.ChangeR
 	return nil
 }
 
-// leaveVersion1 does not wait for the nodes, because each converts its data directory before it registers again.
-func (e *editor) leaveVersion1() *protocol.ChangeResult {
-	e.RequiredVersion, e.ClusterVersion = max(e.RequiredVersion, Version2), max(e.ClusterVersion, Version2)
+// convertToVersion does not wait for the nodes, because each converts its data directory before it registers again.
+func (e *editor) convertToVersion(version uint32) *protocol.ChangeResult {
+	e.RequiredVersion, e.ClusterVersion = max(e.RequiredVersion, version), max(e.ClusterVersion, version)
 	return nil
 }
 
@@ -100,7 +100,7 @@ func CheckCommand(base *State, command *protocol.Command) error {
 	for index, change := range command.GetChanges() {
 		// A leader of version 1 committed unknown admin requests, and refused them.
 		isUnknownAdmin := change.GetAdmin() != nil && change.GetAdmin().Operation == nil && !base.isReplayBefore(Version2)
-		if change.GetOperation() == nil || isUnknownAdmin || change.GetRaiseVersion().GetVersion() > LatestVersion {
+		if change.GetOperation() == nil || isUnknownAdmin || max(change.GetRaiseVersion().GetVersion(), change.GetConvertToVersion()) > LatestVersion {
 			return fmt.Errorf("change %d is unknown in cluster version %d; run a newer release", index, LatestVersion)
 		}
 	}

@@ -103,6 +103,7 @@ type Change struct {
 	//	*Change_ConfirmWitnessEpoch
 	//	*Change_RaiseVersion
 	//	*Change_LeaveVersion1
+	//	*Change_ConvertToVersion
 	//	*Change_RestoreCopy
 	//	*Change_SetSlowness
 	//	*Change_AdvanceRetentionClockNs
@@ -274,6 +275,15 @@ func (x *Change) GetLeaveVersion1() bool {
 	return false
 }
 
+func (x *Change) GetConvertToVersion() uint32 {
+	if x != nil {
+		if x, ok := x.Operation.(*Change_ConvertToVersion); ok {
+			return x.ConvertToVersion
+		}
+	}
+	return 0
+}
+
 func (x *Change) GetRestoreCopy() *Restoration {
 	if x != nil {
 		if x, ok := x.Operation.(*Change_RestoreCopy); ok {
@@ -363,8 +373,13 @@ type Change_RaiseVersion struct {
 }
 
 type Change_LeaveVersion1 struct {
-	// Raises a cluster of version 1 to version 2, after a full stop.
+	// Raises a cluster of version 1 to version 2. Only Raft entries of earlier releases have it.
 	LeaveVersion1 bool `protobuf:"varint,14,opt,name=leave_version1,json=leaveVersion1,proto3,oneof"`
+}
+
+type Change_ConvertToVersion struct {
+	// Raises the cluster to this version after a full stop, whichever releases the nodes last ran.
+	ConvertToVersion uint32 `protobuf:"varint,100,opt,name=convert_to_version,json=convertToVersion,proto3,oneof"`
 }
 
 type Change_RestoreCopy struct {
@@ -407,6 +422,8 @@ func (*Change_ConfirmWitnessEpoch) isChange_Operation() {}
 func (*Change_RaiseVersion) isChange_Operation() {}
 
 func (*Change_LeaveVersion1) isChange_Operation() {}
+
+func (*Change_ConvertToVersion) isChange_Operation() {}
 
 func (*Change_RestoreCopy) isChange_Operation() {}
 
@@ -1354,7 +1371,7 @@ const file_command_proto_rawDesc = "" +
 	"\aCommand\x12)\n" +
 	"\achanges\x18\x01 \x03(\v2\x0f.syncset.ChangeR\achanges\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12#\n" +
-	"\rleadership_id\x18\x03 \x01(\x06R\fleadershipId\"\xcc\a\n" +
+	"\rleadership_id\x18\x03 \x01(\x06R\fleadershipId\"\xfc\a\n" +
 	"\x06Change\x12'\n" +
 	"\x0ecreate_cluster\x18\x01 \x01(\tH\x00R\rcreateCluster\x124\n" +
 	"\rregister_node\x18\x02 \x01(\v2\r.syncset.NodeH\x00R\fregisterNode\x126\n" +
@@ -1370,7 +1387,8 @@ const file_command_proto_rawDesc = "" +
 	"\x13start_witness_epoch\x18\v \x01(\v2\x16.syncset.WitnessLayoutH\x00R\x11startWitnessEpoch\x124\n" +
 	"\x15confirm_witness_epoch\x18\f \x01(\x04H\x00R\x13confirmWitnessEpoch\x12=\n" +
 	"\rraise_version\x18\r \x01(\v2\x16.syncset.VersionChangeH\x00R\fraiseVersion\x12'\n" +
-	"\x0eleave_version1\x18\x0e \x01(\bH\x00R\rleaveVersion1\x129\n" +
+	"\x0eleave_version1\x18\x0e \x01(\bH\x00R\rleaveVersion1\x12.\n" +
+	"\x12convert_to_version\x18d \x01(\rH\x00R\x10convertToVersion\x129\n" +
 	"\frestore_copy\x18\x19 \x01(\v2\x14.syncset.RestorationH\x00R\vrestoreCopy\x12<\n" +
 	"\fset_slowness\x18\x1a \x01(\v2\x17.syncset.SlownessChangeH\x00R\vsetSlowness\x12=\n" +
 	"\x1aadvance_retention_clock_ns\x18\x14 \x01(\x03H\x00R\x17advanceRetentionClockNsB\v\n" +
@@ -1562,6 +1580,7 @@ func file_command_proto_init() {
 		(*Change_ConfirmWitnessEpoch)(nil),
 		(*Change_RaiseVersion)(nil),
 		(*Change_LeaveVersion1)(nil),
+		(*Change_ConvertToVersion)(nil),
 		(*Change_RestoreCopy)(nil),
 		(*Change_SetSlowness)(nil),
 		(*Change_AdvanceRetentionClockNs)(nil),
