@@ -28,25 +28,29 @@ const (
 	calibrationCount = 5
 	// referenceSmoothing is the reciprocal weight of one period in the reference latency.
 	referenceSmoothing = 8
+	// ordinarySortKey exceeds every Credit.number.
+	ordinarySortKey = 1 << 63
 )
 
 // Credit is one call's permission to send an attempt. It is free, queued or held.
 type Credit struct {
 	// Owner is for the caller's use.
 	Owner any
+	// IsUrgent makes the next Acquire queue the credit before all that are not urgent.
+	IsUrgent bool
 
 	// window is nil while the credit is free.
 	window *window
 	isHeld bool
 	size   int
-	// number is that of the credit's first request.
-	number    uint64
-	grantTime time.Duration
+	// number is that of the credit's first request. sortKey is number, plus ordinarySortKey unless the credit is urgent.
+	number, sortKey uint64
+	grantTime       time.Duration
 }
 
 type window struct {
 	limit, heldSize int
-	// queue is ordered by Credit.number, so retries and later batches precede newer calls.
+	// queue is ordered by Credit.sortKey, so retries and later batches precede newer calls.
 	queue []*Credit
 }
 
@@ -91,6 +95,10 @@ func (c *Credits) Acquire(credit *Credit, size int, isBulk bool) bool {
 		c.lastNumber++
 		credit.number = c.lastNumber
 	}
+	credit.sortKey = credit.number
+	if !credit.IsUrgent {
+		credit.sortKey += ordinarySortKey
+	}
 	credit.window.queue = slices.Insert(credit.window.queue, credit.findIndex(), credit)
 	return false
 }
@@ -115,7 +123,7 @@ func (c *Credit) IsQueued() bool {
 }
 
 func (c *Credit) findIndex() int {
-	index, _ := slices.BinarySearchFunc(c.window.queue, c.number, func(queued *Credit, number uint64) int { return cmp.Compare(queued.number, number) })
+	index, _ := slices.BinarySearchFunc(c.window.queue, c.sortKey, func(queued *Credit, sortKey uint64) int { return cmp.Compare(queued.sortKey, sortKey) })
 	return index
 }
 

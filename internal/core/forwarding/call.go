@@ -59,8 +59,6 @@ func (f *Forwarder) startNextBatch(call *Call) {
 		}
 		f.selectBatch(call)
 	}
-	f.lastNumber++
-	call.requestNumber = f.lastNumber // A read has one too, so that a retry can join a running scan.
 	f.sendAttempt(call)
 }
 
@@ -114,11 +112,18 @@ func (f *Forwarder) sendAttempt(call *Call) {
 		f.probeConnection(call)
 		return
 	}
+	// A primary remembers a batch in doubt only for a limited time.
+	call.credit.IsUrgent = call.inDoubtSince != 0
 	if !f.credits.Acquire(&call.credit, size, call.IsBulk) {
 		return // Flush sends it.
 	}
 	f.lastNumber++
 	call.attemptNumber = f.lastNumber
+	// A primary that has forgotten a higher request number cannot answer a retry, so a batch takes a new number unless an
+	// earlier attempt may have been executed. A read keeps its first, so that a retry can join a running scan.
+	if call.requestNumber == 0 || call.Request.Read == nil && call.inDoubtSince == 0 {
+		call.requestNumber = call.attemptNumber
+	}
 	f.startAttemptTimer(call)
 	f.inFlight[call.attemptNumber] = call
 	f.outgoingAttempt = protocol.Attempt{

@@ -14,9 +14,6 @@ const (
 	maxHistoryGenerationLength = 1 << 18
 	// maxForgottenOriginCount bounds requestHistory.forgotten.
 	maxForgottenOriginCount = 4096
-	// A history without a new entry for idleAgeCount times HistoryAge shrinks to HistoryLength. The
-	// delay covers the retries that wait for a failover.
-	idleAgeCount = 30
 )
 
 func appendLoggedWrites(writes []protocol.LoggedWrite, entry *protocol.Entry) []protocol.LoggedWrite {
@@ -46,6 +43,7 @@ type requestHistory struct {
 	staleVersion uint64
 	// missingSeqNo is the seq_no before the first recorded entry, until importPrefix sets it to zero.
 	missingSeqNo uint64
+	idleness     historyIdleness
 }
 
 type forgottenRequest struct {
@@ -97,20 +95,6 @@ func (r *requestHistory) forgetPreviousGeneration(entryCount int) {
 		reused = nil
 	}
 	r.previous, r.current = r.current, reused
-}
-
-// shrinkIdleHistories releases the memory of a burst of writes, which otherwise only further writes would.
-func (m *CopyManager) shrinkIdleHistories() {
-	if m.now < m.nextHistoryScan {
-		return
-	}
-	idleAge := idleAgeCount * m.options.HistoryAge
-	m.nextHistoryScan = m.now + idleAge
-	for _, c := range m.orderedCopies {
-		if r := &c.history; m.now-max(r.recordTime, r.currentStart) >= idleAge {
-			r.retainLast(m.options.HistoryLength)
-		}
-	}
 }
 
 // retainLast keeps the last writeCount writes, and the last writeCount entries.

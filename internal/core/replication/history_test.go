@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -55,6 +56,7 @@ func TestHistoryOfIdleCopyShrinks(t *testing.T) {
 	}{{30 * time.Second, requestCount}, {5 * time.Minute, f.options.HistoryLength}} {
 		for f.now < step.idleDuration {
 			f.advanceClock(time.Second)
+			f.HandleControllerMessage(&protocol.ControllerMessage{BarrierId: f.barriers.sentID})
 		}
 		for number := 1; number <= requestCount; number += 7 {
 			request := protocol.RequestID{Origin: 2, Number: uint64(number)}
@@ -65,6 +67,27 @@ func TestHistoryOfIdleCopyShrinks(t *testing.T) {
 		}
 		if capacity := cap(c.history.current) + cap(c.history.previous); capacity > 2*step.expectedCount {
 			t.Fatalf("history has capacity=%d after %s, expected at most %d", capacity, f.now, 2*step.expectedCount)
+		}
+	}
+}
+
+func TestIdleHistoryWithoutALeaderOutlastsTheLongestTimeout(t *testing.T) {
+	const writeCount = 3000
+	f := newHostFixture()
+	f.deliverAttempt(1, protocol.Attempt{Writes: slices.Repeat([]protocol.Write{{Key: protocol.NewKey("", "id")}}, writeCount)})
+	for len(f.jobs) > 0 {
+		f.completeJob()
+		f.completeSync()
+	}
+	for _, step := range []struct {
+		idleDuration  time.Duration
+		expectedCount int
+	}{{10*time.Minute - time.Second, writeCount}, {11 * time.Minute, f.options.HistoryLength}} {
+		for f.now < step.idleDuration {
+			f.advanceClock(time.Second)
+		}
+		if count := len(f.copies[1].findLoggedWrites(2, protocol.RequestID{Origin: 2, Number: 1})); count != step.expectedCount {
+			t.Errorf("the history has %d writes after %s, expected %d", count, f.now, step.expectedCount)
 		}
 	}
 }
