@@ -39,7 +39,7 @@ func TestScenarios(t *testing.T) {
 				s.createWorld()
 			}
 			s.writeTrace("COMMAND %s %v", data.Cmd, data.CmdArgs)
-			if err := s.catchViolation(func() { command(s) }); err != nil {
+			if err := s.catchViolation(func() { command(s); s.checkOutcomesAreKnown() }); err != nil {
 				data.Fatalf(t, "%v", err)
 			}
 			s.reportCompletedOperations()
@@ -62,7 +62,8 @@ type scenario struct {
 	holds             []*hold
 	probeIDs          []protocol.RequestID
 	// reportedEntryCount is the length of the consensus log at the latest count-entries.
-	reportedEntryCount int
+	reportedEntryCount    int
+	requiresKnownOutcomes bool
 }
 
 // hold keeps matching messages from their receivers.
@@ -85,6 +86,11 @@ func (s *scenario) createWorld() {
 	o.plane.Replication.TombstoneRetention = s.getDuration("tombstone-retention", o.plane.Replication.TombstoneRetention)
 	o.plane.Forwarding.MaxBatchSize = s.getInteger("max-batch-size", o.plane.Forwarding.MaxBatchSize)
 	o.maxLookupLength, o.reportsDiskStalls = s.getInteger("max-lookup-length", o.maxLookupLength), true
+	o.plane.Replication.HistoryLength = s.getInteger("history-length", o.plane.Replication.HistoryLength)
+	o.plane.Replication.HistoryAge = s.getDuration("history-age", o.plane.Replication.HistoryAge)
+	o.plane.MaxLiveOperationCount = s.getInteger("max-live-operations", o.plane.MaxLiveOperationCount)
+	o.plane.FlowControl.WindowSize = s.getInteger("window-size", o.plane.FlowControl.WindowSize)
+	s.requiresKnownOutcomes = s.data.HasArg("known-outcomes")
 	o.gatewayCount = s.getInteger("gateways", 0)
 	o.maxRestoreDuration, o.retention = s.getDuration("restore-duration", 0), s.getDuration("retention", 0)
 	o.startsUnfinalized = s.data.HasArg("unfinalized")
@@ -104,6 +110,12 @@ func buildScenarioSnapshot() (snapshot shardSnapshot) {
 
 func (s *scenario) printLine(format string, arguments ...any) {
 	s.output = append(s.output, fmt.Sprintf(format, arguments...))
+}
+
+func (s *scenario) checkOutcomesAreKnown() {
+	if unknownCount := s.writeCounts[protocol.OutcomeUnknown]; s.requiresKnownOutcomes && unknownCount > 0 {
+		reportViolation("P8", "%d writes have an unknown outcome, although their shard has recovered before their timeout", unknownCount)
+	}
 }
 
 func (s *scenario) reportCompletedOperations() {

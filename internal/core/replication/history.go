@@ -29,6 +29,8 @@ func appendLoggedWrites(writes []protocol.LoggedWrite, entry *protocol.Entry) []
 // for which requests that memory is complete. Recording is a slice append; only retries search.
 type requestHistory struct {
 	current, previous []protocol.LoggedWrite
+	// silent has earlier writes, of senders that may have been unable to retry them.
+	silent []protocol.LoggedWrite
 	// currentStart is when current was started, and recordTime when it was last extended.
 	currentStart, recordTime time.Duration
 	// forgotten holds each origin's highest discarded request number, and forgottenCount counts its updates.
@@ -87,7 +89,9 @@ func (r *requestHistory) appendWrites(entries []protocol.Entry) {
 }
 
 func (r *requestHistory) forgetPreviousGeneration(entryCount int) {
-	if kept := r.forgetExceptEntries(r.previous, entryCount-countEntries(r.current)); len(kept) > 0 {
+	kept, expired := splitLastEntries(r.previous, entryCount-countEntries(r.current))
+	r.expireWrites(expired, entryCount)
+	if len(kept) > 0 {
 		r.current = slices.Concat(kept, r.current)
 	}
 	reused := r.previous[:0]
@@ -101,7 +105,8 @@ func (r *requestHistory) forgetPreviousGeneration(entryCount int) {
 func (r *requestHistory) retainLast(writeCount int) {
 	if excessCount := len(r.previous) + len(r.current) - writeCount; excessCount > 0 {
 		writes := slices.Concat(r.previous, r.current)
-		kept := r.forgetExceptEntries(writes[:excessCount], writeCount-countEntries(writes[excessCount:]))
+		kept, expired := splitLastEntries(writes[:excessCount], writeCount-countEntries(writes[excessCount:]))
+		r.markForgotten(expired)
 		r.previous, r.current = slices.Concat(kept, writes[excessCount:]), nil
 	}
 }
@@ -115,9 +120,9 @@ func countEntries(writes []protocol.LoggedWrite) (entryCount int) {
 	return entryCount
 }
 
-// forgetExceptEntries returns the last entryCount entries of writes, so that unlogged results displace no entry. It
-// marks the other writes as forgotten, and overwrites writes.
-func (r *requestHistory) forgetExceptEntries(writes []protocol.LoggedWrite, entryCount int) (kept []protocol.LoggedWrite) {
+// splitLastEntries returns the last entryCount entries of writes, so that unlogged results displace no entry, and
+// the other writes. It overwrites writes.
+func splitLastEntries(writes []protocol.LoggedWrite, entryCount int) (kept, others []protocol.LoggedWrite) {
 	start := len(writes)
 	for ; start > 0 && len(kept) < entryCount; start-- {
 		if writes[start-1].CarrierSeqNo == 0 {
@@ -125,9 +130,8 @@ func (r *requestHistory) forgetExceptEntries(writes []protocol.LoggedWrite, entr
 		}
 	}
 	results := slices.DeleteFunc(writes[start:], func(write protocol.LoggedWrite) bool { return write.CarrierSeqNo == 0 })
-	r.markForgotten(writes[:start+len(results)])
 	slices.Reverse(kept)
-	return kept
+	return kept, writes[:start+len(results)]
 }
 
 func (r *requestHistory) markForgotten(writes []protocol.LoggedWrite) {
@@ -183,7 +187,7 @@ func (r *requestHistory) isCompleteFor(request protocol.RequestID, inDoubtSince 
 // than sender has logged under the same id.
 func (c *shardCopy) findLoggedWrites(sender protocol.NodeID, request protocol.RequestID) []protocol.LoggedWrite {
 	var found []protocol.LoggedWrite
-	for _, generation := range [...][]protocol.LoggedWrite{c.history.previous, c.history.current} {
+	for _, generation := range [...][]protocol.LoggedWrite{c.history.silent, c.history.previous, c.history.current} {
 		for i := range generation {
 			if generation[i].Request == request {
 				found = append(found, generation[i])

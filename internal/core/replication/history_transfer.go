@@ -28,7 +28,7 @@ func (f *follower) sendDueHistory() {
 func (c *shardCopy) exportHistory(throughSeqNo uint64) *protocol.RequestHistory {
 	prefix := c.history
 	prefix.forgotten = maps.Clone(prefix.forgotten)
-	prefix.previous, prefix.current = nil, slices.Concat(prefix.previous, prefix.current)
+	prefix.previous, prefix.current = nil, slices.Concat(prefix.silent, prefix.previous, prefix.current)
 	prefix.appendWrites(c.log.getEntriesAfter(c.applied.SeqNo))
 	prefix.current = slices.DeleteFunc(prefix.current, func(write protocol.LoggedWrite) bool { return write.GetEntrySeqNo() > throughSeqNo })
 	prefix.retainLast(c.manager.options.HistoryLength)
