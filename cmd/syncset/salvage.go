@@ -34,6 +34,10 @@ func newSalvageCommand() *cobra.Command {
 			fmt.Fprintf(command.ErrOrStderr(), "skipped as unreadable:\n%v\n", result.Skipped)
 		}
 		fmt.Fprintf(command.ErrOrStderr(), "%d exported from %d copies\n", result.DocumentCount, result.CopyCount)
+		if result.UnconfirmedCount > 0 {
+			fmt.Fprintf(command.ErrOrStderr(), "%d of those lines have \"_unconfirmed\":true, because no copy knows that their writes were acknowledged; "+
+				"syncset import lists them instead of storing them\n", result.UnconfirmedCount)
+		}
 		return nil
 	}
 	return command

@@ -33,7 +33,7 @@ func newImportCommand() *cobra.Command {
 		Use:   "import --index INDEX FILE",
 		Short: "Store the documents of a JSON Lines file in an index",
 		Long: "Store the documents of a JSON Lines file in an index.\n" +
-			"Each line is a document, or a line of `syncset export`. FILE may be gzip-compressed, and - is standard input.\n" +
+			"Each line is a document, or a line of `syncset export`, `salvage` or `changes`. FILE may be gzip-compressed, and - is standard input.\n" +
 			"Repeating an import changes nothing. Rejected lines are reported by number, and make the exit status non-zero.",
 		Example: "  syncset import --index scans --id-field scan_id --routing-field parcel_id scans.jsonl",
 		Args:    requireOneArgument,
@@ -52,10 +52,10 @@ func newImportCommand() *cobra.Command {
 				signal.Reset(os.Interrupt, syscall.SIGTERM)
 			}
 			options.Progress = getProgressTerminal()
-			options.OnRejected = func(lineNumber int, reason error) {
-				fmt.Fprintf(command.ErrOrStderr(), "line %d: %v\n", lineNumber, reason)
-			}
+			rejections := rejectionPrinter{output: command.ErrOrStderr()}
+			options.OnRejected = rejections.printRejection
 			result, err := transfer.Import(command.Context(), options, input)
+			rejections.printRepetitions()
 			if err != nil && result == (transfer.ImportResult{}) {
 				return err
 			}
@@ -64,7 +64,7 @@ func newImportCommand() *cobra.Command {
 			} else {
 				fmt.Fprintf(command.OutOrStdout(), "%d imported, %d unchanged, %d superseded by a higher version, %d rejected\n",
 					result.Imported, result.Unchanged, result.Superseded, result.Rejected)
-				if options.KeepsExisting {
+				if options.KeepsExisting || result.Kept > 0 {
 					fmt.Fprintf(command.OutOrStdout(), "%d existing documents kept\n", result.Kept)
 				}
 			}
@@ -83,7 +83,9 @@ func newImportCommand() *cobra.Command {
 	flags.StringVar(&options.Fields.Routing, "routing-field", "", "document field that holds the routing value (default: an export line's _routing)")
 	flags.BoolVar(&options.KeepsExisting, "keep-existing", false, "store only the missing or deleted documents, whatever their versions; needs the role admin")
 	flags.BoolVar(&options.ReplacesExisting, "replace-existing", false, "store every document, even over a higher version; needs the role admin")
-	command.MarkFlagsMutuallyExclusive("keep-existing", "replace-existing")
+	flags.BoolVar(&options.PrefersHigherVersion, "prefer-higher-version", false,
+		"resolve the conflicts of salvaged and restored lines by _version; use it only if clients set the versions, for example to timestamps")
+	command.MarkFlagsMutuallyExclusive("keep-existing", "replace-existing", "prefer-higher-version")
 	flags.IntVar(&options.Concurrency, "concurrency", 4, "number of requests in flight")
 	flags.BoolVar(&printsJSON, "json", false, "print the counts as JSON")
 	requireFlags(command, "index")

@@ -70,16 +70,15 @@ func TestForcedVersionNeedsAdministrator(t *testing.T) {
 	administrator.RequireStatus(400, "POST /scans/_mget", `{"docs":[{"_id":"state","version_type":"force","version":1}]}`)
 }
 
-func TestMaxSeqNoProtectsOnlyLaterWrites(t *testing.T) {
+func TestMergeWithoutAnOriginReplacesNothing(t *testing.T) {
 	client, _ := startServer(t)
-	first := client.RequireStatus(201, "PUT /scans/_doc/a", "{}")
-	const requestLine = "PUT /scans/_doc/a?version_type=external&version=%d&max_primary_term=%d&max_seq_no=%d"
-	client.RequireStatus(409, fmt.Sprintf(requestLine, 3, first.GetField("_primary_term").Int(), -1), "{}")
-	client.RequireStatus(400, fmt.Sprintf(requestLine, 3, 1, -2), "{}")
-	stored := client.RequireStatus(200, "PUT /scans/_doc/a", "{}")
-	term, seqNo := stored.GetField("_primary_term").Int(), stored.GetField("_seq_no").Int()
-	client.RequireStatus(400, "PUT /scans/_doc/a?version_type=external&version=3&max_seq_no=9", "{}")
-	client.RequireStatus(409, fmt.Sprintf(requestLine, 3, term, seqNo-1), "{}")
-	client.RequireStatus(200, fmt.Sprintf(requestLine, 3, term, seqNo), "{}")
-	client.RequireStatus(200, fmt.Sprintf(requestLine, 4, term+1, 0), "{}")
+	client.RequireStatus(201, "PUT /scans/_doc/a?version_type=merge&version=1800000000", "{}")
+	client.RequireStatus(409, "PUT /scans/_doc/a?version_type=merge&version=1800000001&store_missing=true", "{}")
+	client.RequireStatus(409, "DELETE /scans/_doc/a?version_type=merge&version=1800000001", "")
+	client.RequireStatus(200, "DELETE /scans/_doc/a", "")
+	client.RequireStatus(409, "PUT /scans/_doc/a?version_type=merge&version=1900000000", "{}")
+	for _, query := range []string{"version_type=merge", "version_type=merge&version=1&origin=x", "version_type=external&version=1&store_missing=true"} {
+		client.RequireStatus(400, "PUT /scans/_doc/b?"+query, "{}")
+	}
+	client.RequireStatus(400, "GET /scans/_doc/a?version_type=merge&version=1", "")
 }

@@ -150,11 +150,16 @@ func TestPlainImportOfARestoredIndexKeepsLaterWrites(t *testing.T) {
 	}
 	s.requireStatus(404, "GET /scans/_doc/deleted", "")
 
-	// The positions of scans say nothing about another index.
+	// A line that is edited and given a higher version replaces its own document.
+	line := regexp.MustCompile(`.*"unchanged".*`).Find(lines)
+	edited := strings.NewReplacer(`"_version":9`, `"_version":10`, "in transit", "corrected").Replace(string(line))
+	assertPlainImport(t, cluster, "scans-restored", []byte(edited), transfer.ImportResult{Imported: 1})
+
+	// The versions of scans say nothing about another index, which may have been created again by a later write.
 	for range 20 {
 		s.requireStatus(200, "POST /other/_bulk", `{"index":{"_id":"lower","version_type":"force","version":1}}`+"\n{}\n", `"errors":false`)
 	}
-	assertPlainImport(t, cluster, "other", lines, transfer.ImportResult{Imported: 7})
+	assertPlainImport(t, cluster, "other", lines, transfer.ImportResult{Imported: 6, Rejected: 1})
 }
 
 // The manual of release 99148f8 imports a recreated index into the restored one without a flag.

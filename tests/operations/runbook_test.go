@@ -1,12 +1,14 @@
 package operations
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"net"
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -269,7 +271,11 @@ func TestRecoveryOfDivergedHistoriesKeepsTheWritesOfBoth(t *testing.T) {
 	f.RequireNoError(forked[0].Start())
 	f.RequireGreen()
 	_, err = f.runOnNode("import", "--index", "scans", outputPath)
-	requireErrorContains(t, err, "conflict-replaced", "conflict-deleted", "rejected lines: 2;")
+	requireErrorContains(t, err, "conflict-replaced", "conflict-deleted", "timestamped", "rejected lines: 3;")
+	salvaged, err := os.ReadFile(outputPath)
+	f.RequireNoError(err)
+	f.RequireNoError(os.WriteFile(outputPath, bytes.Join(regexp.MustCompile(`.*"timestamped".*\n`).FindAll(salvaged, -1), nil), 0o600))
+	f.requireSuccess("import", "--index", "scans", "--prefer-higher-version", outputPath)
 	for id, expected := range map[string]string{"conflict-replaced": "followed", "conflict-deleted": "followed", "timestamped": "forked"} {
 		var source struct{ History string }
 		f.RequireNoError(f.RequireClient().SendJSON(t.Context(), http.MethodGet, "/scans/_source/"+id, nil, &source))

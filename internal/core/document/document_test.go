@@ -40,7 +40,7 @@ func TestEvaluate(t *testing.T) {
 		{"position of tombstone", write{Condition: protocol.ConditionPosition, IfPosition: position}, tombstone, protocol.OutcomeConflict, 5, ""},
 		{"salvaged after a later write", salvaged, live, protocol.OutcomeConflict, 5, ""},
 		{"salvaged after a later delete", salvaged, protocol.Document{Position: position, Version: scanTime - 1}, protocol.OutcomeConflict, scanTime - 1, ""},
-		{"salvaged after a late scan", salvaged, protocol.Document{Position: position, Version: scanTime - 1, IsLive: true}, protocol.OutcomeUpdated, scanTime, ""},
+		{"salvaged after a late scan", salvaged, protocol.Document{Position: position, Version: scanTime - 1, IsLive: true}, protocol.OutcomeConflict, scanTime - 1, ""},
 		{"external zero", write{Condition: protocol.ConditionExternal}, absent, protocol.OutcomeCreated, 0, ""},
 		{"external equal", write{Condition: protocol.ConditionExternal, Version: 5}, live, protocol.OutcomeConflict, 5, ""},
 		{"external below tombstone", write{Condition: protocol.ConditionExternal, Version: 4}, tombstone, protocol.OutcomeConflict, 5, ""},

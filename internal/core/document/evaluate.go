@@ -82,19 +82,14 @@ func GetLoggedOutcome(operation protocol.Operation) protocol.Outcome {
 	}
 }
 
-// MinTimestampVersion is below the current Unix time in seconds, and above any count of a document's writes
-// since an acceptance of data loss. Such versions are comparable across histories.
-const MinTimestampVersion = 1 << 30
-
 // hasConflict checks the write's precondition. External versions also compare with a tombstone, so
 // that a late write cannot restore a deleted document.
 func hasConflict(write *protocol.Write, current *protocol.Document) bool {
 	if write.Action == protocol.ActionCreate && current.IsLive {
 		return true
 	}
-	isOrderedByTime := current.IsLive && current.Version >= MinTimestampVersion
-	if write.ProtectsPosition(current.Position) && !isOrderedByTime {
-		return true // The version of a later write may have started again from 1.
+	if write.IsMerge() {
+		return current.IsStored() // Only package recordmerge can prove that it may replace a record.
 	}
 	switch write.Condition {
 	case protocol.ConditionPosition:

@@ -40,12 +40,3 @@ func (w *Write) IsMerge() bool {
 func (w *Write) IsFirstVersion() bool {
 	return w.Action == ActionIndex && w.IsMerge() && w.Origin == "" && w.Version == 1
 }
-
-// ProtectsPosition reports whether the write has an external version, and must not replace a record at position.
-// IfPosition then has its max_primary_term and max_seq_no, each of which is zero if absent.
-func (w *Write) ProtectsPosition(position Position) bool {
-	if w.IfPosition.SeqNo == 0 {
-		position.SeqNo = 0
-	}
-	return w.Condition.IsExternal() && w.IfPosition.Term != 0 && position.Compare(w.IfPosition) > 0
-}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine/table"
 )
@@ -46,12 +47,18 @@ func (s *Salvager) ListCopies(shard protocol.ShardID) (copyIDs []protocol.CopyID
 	return copyIDs
 }
 
-// GetExpiryHorizon returns the seq_no through which the copy's documents have expired, or zero if that is unknown.
-func (s *Salvager) GetExpiryHorizon(copyID protocol.CopyID) uint64 {
-	if manifest, err := s.store.loadManifest(registryEntry{id: copyID}); err == nil && manifest != nil {
-		return manifest.Summary.ExpiryHorizon
+// ReadSummary returns the summary in the copy's manifest, which is zero if that is missing or unreadable, and whether
+// every table of that manifest exists.
+func (s *Salvager) ReadSummary(copyID protocol.CopyID) (summary partition.Summary, hasAllTables bool) {
+	manifest, err := s.store.loadManifest(registryEntry{id: copyID})
+	if err != nil || manifest == nil {
+		return summary, false
 	}
-	return 0
+	isMissing := func(info table.Info) bool {
+		_, err := s.store.options.FS.Stat(s.store.getPath(fmt.Sprintf(tableNameFormat, copyID, info.Number)))
+		return err != nil
+	}
+	return manifest.Summary, !slices.ContainsFunc(manifest.Runs, func(run Run) bool { return run.IsExternal || slices.ContainsFunc(run.Tables, isMissing) })
 }
 
 // VisitDocuments visits every readable version of the copy's documents and tombstones, in any order and in

@@ -16,7 +16,9 @@ import (
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/cluster/clustertest"
 	"syncset/internal/core/document"
+	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
+	"syncset/internal/core/recordmerge"
 	"syncset/internal/service"
 )
 
@@ -287,6 +289,9 @@ func SetOutcome(request *protocol.Request, outcome protocol.Outcome) {
 func (s *shard) executeWrite(write *protocol.Write, configuration *protocol.Shard) protocol.WriteResult {
 	current := s.documents[write.Key]
 	result, entry, writes := document.Evaluate(write, &current, nil)
+	if write.IsMerge() { // The shard's own lineage is unknown.
+		result, entry, writes = recordmerge.EvaluateWrite(write, &current, &partition.Summary{})
+	}
 	if writes {
 		entry.Position = protocol.Position{Term: configuration.PrimaryTerm, SeqNo: protocol.FirstWriteSeqNo + s.writeCount}
 		entry.Key, entry.Source = protocol.Key(strings.Clone(string(entry.Key))), bytes.Clone(entry.Source)

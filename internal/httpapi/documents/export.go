@@ -4,11 +4,10 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/base64"
-	"slices"
 	"strconv"
-	"strings"
 
 	"syncset/internal/core/protocol"
+	"syncset/internal/core/recordmerge"
 	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/jsonvalue"
 	"syncset/internal/httpapi/rest"
@@ -46,6 +45,7 @@ func (h *handlers) handleExport(call *rest.Call) error {
 	}
 	budget := newPageBudget(call)
 	requests := []protocol.Request{h.newKeyOrderRequest(&budget, index.FirstShardId+uint64(shardNumber), protocol.Key(after), pageSize)}
+	requests[0].Read.RequestsLineage = restoredTerm != 0 && state.HasVersion(recordmerge.VersionOrigins)
 	if err := h.executeFirstRead(&budget, requests); err != nil {
 		return err
 	}
@@ -54,18 +54,19 @@ func (h *handlers) handleExport(call *rest.Call) error {
 	}
 	documents, _ := (&pageSpace{documentCount: pageSize, size: budget.maxSize}).takeInKeyOrder(&requests[0])
 	budget.releaseOutputShare()
-	if err := reserveOutput(call, sumResultSizes(documents), 0); err != nil {
+	restoredLineage, outputSize := decodeRestoredLineage(requests[0].ReadResult.Lineage, restoredTerm), sumResultSizes(documents)
+	if restoredTerm != 0 {
+		outputSize += len(documents) * len(addRestoredOrigin(nil, restoredLineage, restoredLineage.Last))
+	}
+	if err := reserveOutput(call, outputSize, 0); err != nil {
 		return err
 	}
-	originalNames, lastCommon := state.FindOriginals(index)
-	isOriginalNamed := len(originalNames) > 0
 	for i := range documents {
 		stored := documents[i]
 		stored.Source = catalog.FilterStoredSource(call, index, stored.Source)
 		call.Output = AppendExportLine(call.Output, &stored)
-		if isOriginalNamed && stored.Term <= restoredTerm && stored.Version > 1 { // Version 1 replaces no later write anyway.
-			limit := slices.MinFunc([]protocol.Position{stored.Position, lastCommon}, protocol.Position.Compare)
-			call.Output = addRestoredFrom(call.Output, strings.Join(originalNames, ","), limit)
+		if stored.Term <= restoredTerm && stored.Version > 1 { // Version 1 replaces no later write anyway.
+			call.Output = addRestoredOrigin(call.Output, restoredLineage, stored.Position)
 		}
 	}
 	call.ContentType = "application/x-ndjson"
@@ -82,18 +83,6 @@ func AppendExportLine(output []byte, stored *protocol.Document) []byte {
 		output = jsonvalue.AppendString(output, `,"_source_text":`, string(stored.Source))
 	}
 	return append(output, "}\n"...)
-}
-
-// addRestoredFrom marks the last line of output as older than any write after position in the comma-separated originalNames.
-// It uses only members that the previous release's import ignores.
-func addRestoredFrom(output []byte, originalNames string, position protocol.Position) []byte {
-	output = jsonvalue.AppendString(bytes.TrimSuffix(output, []byte("}\n")), `,"fields":{"_restored_from":`, originalNames)
-	return append(appendPosition(output, `},"_seq_no":`, position), "}\n"...)
-}
-
-// AppendDeletionLine appends the line of a tombstone, which only `syncset salvage` writes.
-func AppendDeletionLine(output []byte, tombstone *protocol.Document) []byte {
-	return append(jsonvalue.AppendUint(appendKey(output, tombstone), `,"_version":`, tombstone.Version), `,"_deleted":true}`+"\n"...)
 }
 
 // appendKey opens an object with the document's _id, and its _routing if it has one.

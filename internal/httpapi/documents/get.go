@@ -19,8 +19,8 @@ func parseReadParameters(call *rest.Call) (*fieldSelection, error) {
 
 // setExpectedVersion makes a read fail with a 409 unless the document has the version in options.
 func (i *item) setExpectedVersion(options *writeOptions) error {
-	if options.versionType == "force" {
-		return rest.NewArgumentError("[version_type] is [force], which applies only to a write")
+	if options.versionType == "force" || options.versionType == mergeVersionType {
+		return rest.NewArgumentError("[version_type] is [%s], which applies only to a write", options.versionType)
 	}
 	if options.version.isSet {
 		i.write.Condition, i.write.Version = protocol.ConditionExternal, options.version.value

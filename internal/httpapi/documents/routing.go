@@ -116,9 +116,9 @@ func (i *item) authorize(call *rest.Call, hasRole bool) *rest.Error {
 	if i.write.Condition == protocol.ConditionForce && call.Principal != nil && !call.Principal.IsAllowed(rest.RoleAdmin, i.indexName) {
 		return rest.NewError(http.StatusForbidden, "security_exception", "[version_type=force] requires role [%s] on [%s]", rest.RoleAdmin, i.indexName)
 	}
-	isExternallyVersioned := i.write.Action == protocol.ActionIndex && i.write.Condition.IsExternal()
+	isExternallyVersioned := i.write.Action == protocol.ActionIndex && i.write.Condition.IsExternal() && i.write.Origin == ""
 	if hasRole || call.Route.Role == rest.RoleWrite && (i.write.Action == protocol.ActionCreate || isExternallyVersioned) &&
-		call.Principal.IsCreationAllowed(i.indexName, i.id, isExternallyVersioned) {
+		call.Principal.IsCreationAllowed(i.indexName, i.id, isExternallyVersioned && !i.write.IsFirstVersion()) {
 		return nil
 	}
 	return call.NewForbiddenError(i.indexName)

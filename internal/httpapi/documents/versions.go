@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"time"
 
-	"syncset/internal/core/protocol"
+	"syncset/internal/core/recordmerge"
 	"syncset/internal/httpapi/catalog"
 )
 
@@ -15,8 +15,12 @@ const (
 )
 
 // checkVersion refuses a routed write whose version would make later writes conflict until that time.
+// It removes an origin that the cluster cannot store yet.
 func checkVersion(indexCatalog *catalog.IndexResolver, item *item) error {
-	if item.write.Condition == protocol.ConditionForce || !item.write.Condition.IsExternal() {
+	if item.write.Origin != "" && !indexCatalog.GetState().HasVersion(recordmerge.VersionOrigins) {
+		item.write.Origin = "" // A recovery must not need finalize-upgrade, which needs every node. The merge then replaces nothing.
+	}
+	if !item.write.Condition.IsExternal() {
 		return nil
 	}
 	unit := catalog.GetVersionTimeUnit(item.index)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"encoding/base32"
 	"encoding/binary"
-	"math"
 	"math/rand/v2"
 	"net/http"
 	"strconv"
@@ -26,7 +25,7 @@ const minCopyChargedSize = 1 << 20
 // writeOptions are the options that a query string and a _bulk action line have in common.
 type writeOptions struct {
 	version, ifSeqNo, ifPrimaryTerm optionalNumber
-	maxPrimaryTerm, maxSeqNo        optionalNumber
+	merge                           mergeOptions
 	versionType                     string
 	isCreate                        bool
 	requiresAlias                   bool
@@ -54,19 +53,15 @@ func (o *writeOptions) setOption(name, value string) (isKnown bool, err error) {
 		err = o.ifSeqNo.parseText(name, value)
 	case "if_primary_term":
 		err = o.ifPrimaryTerm.parseText(name, value)
-	case "max_primary_term":
-		err = o.maxPrimaryTerm.parseText(name, value)
-	case "max_seq_no":
-		if value == "-1" { // Adding FirstWriteSeqNo wraps around to the position before the first write.
-			o.maxSeqNo = optionalNumber{value: math.MaxUint64, isSet: true}
-		} else {
-			err = o.maxSeqNo.parseText(name, value)
-		}
+	case "origin":
+		err = o.merge.parseOrigin(value)
+	case "store_missing":
+		o.merge.storesMissing, err = parseBool(name, value)
 	case "retry_on_conflict": // An update is atomic on the primary, so it never needs a retry.
 		err = new(optionalNumber).parseText(name, value)
 	case "version_type":
-		if o.versionType = value; value != "internal" && value != "external" && value != "external_gt" && value != "external_gte" && value != "force" {
-			err = rest.NewArgumentError("[version_type] is [%s], expected [internal], [external], [external_gte] or [force]", value)
+		if o.versionType = value; value != "internal" && value != "external" && value != "external_gt" && value != "external_gte" && value != "force" && value != mergeVersionType {
+			err = rest.NewArgumentError("[version_type] is [%s], expected [internal], [external], [external_gte], [force] or [merge]", value)
 		}
 	case "op_type":
 		if o.isCreate = value == "create"; !o.isCreate && value != "index" {
@@ -149,10 +144,8 @@ func setCondition(write *protocol.Write, options *writeOptions, isBulkItem bool)
 	isExternal := options.versionType != "" && options.versionType != "internal"
 	hasVersion, hasPosition := isExternal || options.version.isSet, options.ifSeqNo.isSet || options.ifPrimaryTerm.value != 0
 	switch {
-	case options.maxPrimaryTerm.isSet && (options.maxPrimaryTerm.value == 0 || !isExternal || options.versionType == "force"):
-		return rest.NewValidationError("[max_primary_term] must be positive, and requires an external [version_type]")
-	case options.maxSeqNo.isSet && !options.maxPrimaryTerm.isSet:
-		return rest.NewValidationError("[max_seq_no] requires [max_primary_term]")
+	case options.merge != mergeOptions{} && options.versionType != mergeVersionType:
+		return rest.NewValidationError("[origin] and [store_missing] require [version_type] to be [merge]")
 	case !hasVersion && !hasPosition:
 	case write.Action == protocol.ActionCreate && options.versionType == "force" && options.version.isSet && !hasPosition:
 		write.Condition, write.Version = protocol.ConditionForce, options.version.value
@@ -171,15 +164,14 @@ func setCondition(write *protocol.Write, options *writeOptions, isBulkItem bool)
 	case hasVersion && (!isExternal || !options.version.isSet):
 		return rest.NewValidationError("[version] and an external [version_type] require each other. to compare and set, use [if_seq_no] and [if_primary_term]")
 	case hasVersion:
-		write.Condition, write.Version, write.IfPosition.Term = protocol.ConditionExternal, options.version.value, options.maxPrimaryTerm.value
-		if options.maxSeqNo.isSet {
-			write.IfPosition.SeqNo = options.maxSeqNo.value + protocol.FirstWriteSeqNo
-		}
+		write.Condition, write.Version = protocol.ConditionExternal, options.version.value
 		switch options.versionType {
 		case "external_gte":
 			write.Condition = protocol.ConditionExternalGTE
 		case "force":
 			write.Condition = protocol.ConditionForce
+		case mergeVersionType:
+			options.merge.applyTo(write, options.version.value)
 		}
 	case !options.ifSeqNo.isSet || options.ifPrimaryTerm.value == 0:
 		return rest.NewValidationError("[if_seq_no] and a positive [if_primary_term] require each other")

@@ -7,12 +7,15 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/tidwall/gjson"
 	"google.golang.org/protobuf/proto"
 
+	"syncset/internal/core/lineage"
 	"syncset/internal/core/protocol"
 	"syncset/internal/datadir"
 	"syncset/internal/engine"
@@ -40,8 +43,7 @@ func buildHistory() (entries []protocol.Entry, lines []string) {
 			entry.Source = fmt.Appendf(nil, `{"scan":"%x%x%x"}`, random.Uint64(), random.Uint64(), random.Uint64())
 		}
 		if entries = append(entries, entry); number > 1 || operation == protocol.OperationReplace {
-			lines = append(lines, fmt.Sprintf(`{"_id":"%d","_routing":"parcel","_version":%d,"_source":%s,"_max_primary_term":1,"_max_seq_no":%d}`,
-				number, version, entry.Source, int(entry.SeqNo)-protocol.FirstWriteSeqNo))
+			lines = append(lines, fmt.Sprintf(`{"_id":"%d","_routing":"parcel","_version":%d,"_source":%s}`, number, version, entry.Source))
 		}
 	}
 	for number := range documentCount {
@@ -49,7 +51,7 @@ func buildHistory() (entries []protocol.Entry, lines []string) {
 	}
 	addEntry(protocol.OperationReplace, 0, 2)
 	addEntry(protocol.OperationDelete, 1, 2)
-	lines = append(lines, fmt.Sprintf(`{"_id":"1","_routing":"parcel","_version":2,"_deleted":true,"_max_primary_term":1,"_max_seq_no":%d}`, len(entries)-protocol.FirstWriteSeqNo))
+	lines = append(lines, `{"_id":"1","_routing":"parcel","_version":2,"_deleted":true}`)
 	slices.Sort(lines)
 	return entries, lines
 }
@@ -59,7 +61,7 @@ func createDataDirectory(t *testing.T, copyID protocol.CopyID, entries []protoco
 	directory := t.TempDir()
 	log, _, err := wal.Open(wal.Options{Directory: filepath.Join(directory, "log")}, nil)
 	requireNoError(t, err)
-	log.Append(testShard, copyID, entries[documentCount:], 0)
+	log.Append(testShard, copyID, entries[documentCount:], uint64(len(entries)))
 	requireNoError(t, log.Close())
 	e := openEngine(t, directory)
 	e.CreateCopy(testShard, copyID)
@@ -90,11 +92,14 @@ func flipBits(t *testing.T, directory, pattern string, minSize, tenth int) {
 	}
 }
 
+var originPattern = regexp.MustCompile(`,"_origin":"[^"]+"`)
+
+// exportLines returns the sorted lines without their origins.
 func exportLines(t *testing.T, directories ...string) ([]string, Result) {
 	var output bytes.Buffer
 	result, err := Export(t.Context(), directories, testShard, &output)
 	requireNoError(t, err)
-	return slices.Sorted(slices.Values(strings.Fields(output.String()))), result
+	return slices.Sorted(slices.Values(strings.Fields(originPattern.ReplaceAllString(output.String(), "")))), result
 }
 
 func TestCopiesWithDifferentBadBlocksGiveTheWholeShard(t *testing.T) {
@@ -133,118 +138,91 @@ func TestMissingCopyIsAnError(t *testing.T) {
 	}
 }
 
-func TestSuffixIsOmittedOnlyIfALaterTermOfItsHistoryReplacedIt(t *testing.T) {
-	entries, withSuffix := buildHistory()
-	noop := protocol.Entry{Position: protocol.Position{Term: 2, SeqNo: documentCount + 1}}
-	deposed, current := createDataDirectory(t, 1, entries), createDataDirectory(t, 2, append(slices.Clone(entries[:documentCount]), noop))
-	expected, _ := exportLines(t, current)
-	if lines, _ := exportLines(t, deposed, current); len(lines) != documentCount || !slices.Equal(lines, expected) {
-		t.Fatalf("%d lines, expected the %d documents of the current copy", len(lines), documentCount)
+// createCopy flushes the first flushedCount entries, and logs the others as uncommitted. saved is the node's record of the shard.
+func createCopy(t *testing.T, entries []protocol.Entry, flushedCount int, saved *protocol.Shard) string {
+	directory := t.TempDir()
+	log, _, err := wal.Open(wal.Options{Directory: filepath.Join(directory, "log")}, nil)
+	requireNoError(t, err)
+	if flushedCount < len(entries) {
+		log.Append(testShard, 1, entries[flushedCount:], uint64(flushedCount))
 	}
-
-	saveHistoryID(t, current, 2)
-	if lines, _ := exportLines(t, deposed, current); !slices.Equal(lines, withSuffix) {
-		t.Fatalf("%d lines, expected the %d documents from before the acceptance of data loss", len(lines), len(withSuffix))
-	}
-}
-
-func saveHistoryID(t *testing.T, directory string, historyID uint64) {
-	saveState(t, directory, &protocol.StateDelta{Shards: []*protocol.Shard{{Id: testShard, HistoryId: historyID}}})
-}
-
-func saveState(t *testing.T, directory string, state *protocol.StateDelta) {
-	encoded, err := proto.Marshal(state)
+	requireNoError(t, log.Close())
+	e := openEngine(t, directory)
+	e.CreateCopy(testShard, 1)
+	e.Apply(1, entries[:flushedCount])
+	requireNoError(t, e.Close())
+	saved.Id = testShard
+	encoded, err := proto.Marshal(&protocol.StateDelta{Shards: []*protocol.Shard{saved}})
 	requireNoError(t, err)
 	record, _, err := datadir.OpenRecord(directory, datadir.StateRecordName)
 	requireNoError(t, err)
 	requireNoError(t, record.Save(encoded))
+	return directory
 }
 
-func TestLineFromBeforeARecoveryReplacesOnlyTheFirstTermOfItsCopy(t *testing.T) {
-	const recoveryTerm = 1 << 26
-	directory := t.TempDir()
-	e := openEngine(t, directory)
-	for copyID, terms := range map[protocol.CopyID][]uint64{1: {1, 1, 1, 3}, 2: {1, 1, 1, 1, 1, 2, recoveryTerm}, 3: {2}} {
-		e.CreateCopy(testShard, copyID)
-		for i, term := range terms {
-			e.Apply(copyID, []protocol.Entry{{Position: protocol.Position{Term: term, SeqNo: uint64(i + 1)}, Operation: protocol.OperationCreate,
-				Key: protocol.NewKey("", fmt.Sprintf("copy%d-term%d", copyID, term)), Version: 1, Source: []byte("{}")}})
+// parseEntries numbers words such as "term2", "+id", "-id" and "purge".
+func parseEntries(text string) (entries []protocol.Entry) {
+	var term uint64
+	for index, word := range strings.Fields(text) {
+		entry := protocol.Entry{Operation: protocol.OperationPurge, Version: uint64(index)}
+		if _, err := fmt.Sscanf(word, "term%d", &term); err == nil {
+			entry = protocol.NewNoop(protocol.TermID{byte(term)})
+		} else if word[0] == '+' {
+			entry.Operation, entry.Key, entry.Source = protocol.OperationCreate, protocol.NewKey("", word[1:]), []byte("{}")
+		} else if word[0] == '-' {
+			entry.Operation, entry.Key = protocol.OperationDelete, protocol.NewKey("", word[1:])
 		}
+		entry.Position = protocol.Position{Term: term, SeqNo: uint64(index + 1)}
+		entries = append(entries, entry)
 	}
-	requireNoError(t, e.Close())
-	assertLimits := func(firstNewID uint64, expected map[string]string) {
-		t.Helper()
-		saveState(t, directory, &protocol.StateDelta{IdentifierGaps: []*protocol.IdentifierGap{{FirstNewId: firstNewID}}})
-		lines, _ := exportLines(t, directory)
-		for id, limit := range expected {
-			if line := fmt.Sprintf(`{"_id":%q,"_version":1,"_source":{},"_max_primary_term":%s}`, id, limit); !slices.Contains(lines, line) {
-				t.Errorf("firstNewID=%d: the lines are %q, expected %s", firstNewID, lines, line)
-			}
-		}
-	}
-	assertLimits(testShard-1, map[string]string{"copy1-term3": `3,"_max_seq_no":2`}) // The shard was created after the recovery.
-	assertLimits(recoveryTerm, map[string]string{
-		"copy1-term3": `1,"_max_seq_no":1`, "copy2-term2": `1,"_max_seq_no":3`, "copy3-term2": `1,"_max_seq_no":-1`,
-		fmt.Sprint("copy2-term", recoveryTerm): fmt.Sprint(recoveryTerm, `,"_max_seq_no":5`),
-	})
+	return entries
 }
 
-func TestHigherTimestampOfAnEarlierHistoryWins(t *testing.T) {
-	const timestamp = 1_800_000_000_000
-	createCopy := func(term uint64, versions ...uint64) string {
-		directory := t.TempDir()
-		e := openEngine(t, directory)
-		e.CreateCopy(testShard, term)
-		for i, version := range versions {
-			e.Apply(term, []protocol.Entry{{Position: protocol.Position{Term: term, SeqNo: uint64(i + 1)}, Operation: protocol.OperationCreate,
-				Key: protocol.NewKey("", fmt.Sprint(i)), Version: version, Source: []byte("{}")}})
-		}
-		requireNoError(t, e.Close())
-		return directory
+// assertRecords describes the lines in the words of parseEntries, with a question mark after an unconfirmed one.
+func assertRecords(t *testing.T, expected string, directories ...string) {
+	t.Helper()
+	lines, _ := exportLines(t, directories...)
+	for i, line := range lines {
+		fields := gjson.GetMany(line, "_deleted", "_id", "_unconfirmed")
+		lines[i] = map[bool]string{false: "+", true: "-"}[fields[0].Bool()] + fields[1].Str + map[bool]string{true: "?"}[fields[2].Bool()]
 	}
-	earlier, later := createCopy(1, timestamp+1, timestamp, 9), createCopy(2, timestamp, timestamp+2, 1)
-	assertVersions := func(expected ...uint64) {
-		t.Helper()
-		lines, _ := exportLines(t, earlier, later)
-		if !slices.EqualFunc(lines, expected, func(line string, version uint64) bool {
-			return strings.Contains(line, fmt.Sprintf(`"_version":%d,`, version))
-		}) {
-			t.Errorf("the lines are %q, expected the versions %d", lines, expected)
-		}
+	if actual := strings.Join(lines, " "); actual != expected {
+		t.Errorf("the records are %q, expected %q", actual, expected)
 	}
-	assertVersions(timestamp, timestamp+2, 1) // Within one history, a lower version was forced.
-	saveHistoryID(t, later, 2)
-	assertVersions(timestamp+1, timestamp+2, 1)
-
-	e := openEngine(t, later)
-	e.Apply(2, []protocol.Entry{{Position: protocol.Position{Term: 2, SeqNo: 4}, Operation: protocol.OperationDelete, Key: protocol.NewKey("", "0"), Version: timestamp}})
-	requireNoError(t, e.Close())
-	assertVersions(timestamp, timestamp+2, 1) // As in an import, no version replaces a later tombstone.
 }
 
-func TestHigherTimestampOfAKeptCopyWinsOverTheFollowedHistory(t *testing.T) {
-	const timestamp, recoveryTerm, keptCopyID = 1_800_000_000_000, 1 << 26, 1
-	directory := t.TempDir()
-	e := openEngine(t, directory)
-	for copyID, versions := range map[protocol.CopyID][]uint64{keptCopyID: {timestamp + 1, timestamp, 9}, recoveryTerm: {timestamp, timestamp + 2, 1}} {
-		e.CreateCopy(testShard, copyID)
-		for i, version := range versions {
-			e.Apply(copyID, []protocol.Entry{{Position: protocol.Position{Term: min(copyID+1, 3), SeqNo: uint64(i + 1)}, Operation: protocol.OperationCreate,
-				Key: protocol.NewKey("", fmt.Sprint(i)), Version: version, Source: []byte("{}")}})
-		}
+// The later term's no-op has left the log, and its first remaining record follows the deposed primary's entry.
+func TestEntryThatALaterTermReplacedIsNeverOffered(t *testing.T) {
+	deposed := createCopy(t, parseEntries("term1 +a -a"), 2, &protocol.Shard{PrimaryTerm: 1})
+	later := parseEntries("term1 +a term2 +b")
+	assertRecords(t, "+a +b", deposed, createCopy(t, later, 4, &protocol.Shard{PrimaryTerm: 2}))
+	assertRecords(t, "+a -a?", deposed)
+	// After an acceptance of data loss, or without the state that would show one, the entry may have been acknowledged.
+	assertRecords(t, "+a -a? +b", deposed, createCopy(t, later, 4, &protocol.Shard{PrimaryTerm: 2, HistoryId: 2}))
+	assertRecords(t, "+a -a? +b", deposed, createCopy(t, later, 4, &protocol.Shard{PrimaryTerm: 1}))
+	assertRecords(t, "-a", deposed, createCopy(t, parseEntries("term1 +a -a term2"), 4, &protocol.Shard{PrimaryTerm: 2}))
+}
+
+func TestOutdatedCopyRevivesNothingThatAnIntactCopyHasPurged(t *testing.T) {
+	// The latest copy's tables lack b, as if a merge had dropped it together with its purged tombstone.
+	outdated := createCopy(t, parseEntries("term1 +a +b"), 3, &protocol.Shard{})
+	latest := createCopy(t, parseEntries("term1 +a purge -c purge"), 5, &protocol.Shard{})
+	assertRecords(t, "+a -c", outdated, latest)
+	paths, err := filepath.Glob(filepath.Join(latest, "engine", "*.sst"))
+	requireNoError(t, err)
+	for _, path := range paths {
+		requireNoError(t, os.Remove(path))
 	}
-	requireNoError(t, e.Close())
-	// A copy that is not kept is only outdated, so the lower version was forced.
-	for lastKeptCopyID, expected := range map[protocol.CopyID][]uint64{0: {timestamp, timestamp + 2, 1}, keptCopyID: {timestamp + 1, timestamp + 2, 1}} {
-		saveState(t, directory, &protocol.StateDelta{
-			Shards:         []*protocol.Shard{{Id: testShard, HistoryId: recoveryTerm, LastKeptCopyId: lastKeptCopyID}},
-			IdentifierGaps: []*protocol.IdentifierGap{{FirstNewId: recoveryTerm}},
-		})
-		lines, _ := exportLines(t, directory)
-		if !slices.EqualFunc(lines, expected, func(line string, version uint64) bool {
-			return strings.Contains(line, fmt.Sprintf(`"_version":%d,`, version))
-		}) {
-			t.Errorf("lastKeptCopyID=%d: the lines are %q, expected the versions %d", lastKeptCopyID, lines, expected)
-		}
+	assertRecords(t, "+a +b", outdated, latest)
+}
+
+func TestLineageEndsAtAGapThatCanHideATerm(t *testing.T) {
+	entries := parseEntries("term1 +a +b +c term2 +d term3 +e")
+	flushed := lineage.Lineage{}.AppendEntries(entries[:2])
+	if history := extendLineage(flushed, slices.Concat(entries[3:4], entries[6:])); history.Last != entries[3].Position {
+		t.Errorf("the lineage is %+v, expected it to end at %v", history, entries[3].Position)
+	}
+	if history := extendLineage(lineage.Lineage{}, entries[3:]); history.Last != entries[7].Position || len(history.Terms) != 2 {
+		t.Errorf("without a manifest the lineage is %+v, expected the terms 2 and 3", history)
 	}
 }

@@ -7,13 +7,17 @@ import (
 
 	"github.com/tidwall/gjson"
 
-	"syncset/internal/core/document"
 	"syncset/internal/httpapi/jsonvalue"
 	"syncset/internal/tools/client"
 )
 
-// classifyConflicts reads the stored documents, so that no line with other content is dropped silently.
-func (m *importer) classifyConflicts(ctx context.Context, conflicts []record) error {
+// minTimestampVersion is below the current Unix time in seconds, and above any plausible count of a document's writes.
+// The export lines of two indices can be ordered by such versions.
+const minTimestampVersion = 1 << 30
+
+// classifyConflicts reads the stored documents, so that no line with other content is dropped silently. It returns the
+// merges that are to be sent again as writes with an external version.
+func (m *importer) classifyConflicts(ctx context.Context, conflicts []record) (resent []record, err error) {
 	var documents []gjson.Result
 	fetchDocuments := func(records []record) error {
 		body := []byte(`{"docs":[`)
@@ -24,6 +28,8 @@ func (m *importer) classifyConflicts(ctx context.Context, conflicts []record) er
 		for _, stored := range items {
 			if failure := stored.Get("error"); failure.Get("type").Str == "illegal_argument_exception" {
 				return newItemError(http.StatusBadRequest, failure)
+			} else if failure.Get("type").Str == "security_exception" {
+				return newItemError(http.StatusForbidden, failure)
 			} else if failure.Exists() {
 				return fmt.Errorf("_mget item failed: %s", failure.Raw)
 			}
@@ -31,34 +37,75 @@ func (m *importer) classifyConflicts(ctx context.Context, conflicts []record) er
 		documents = append(documents, items...)
 		return err
 	}
-	var err error
 	for len(documents) < len(conflicts) && err == nil {
 		err = m.retryOperation(ctx, func() error { return m.requestSize.sendPrefix(conflicts[len(documents):], fetchDocuments) })
 	}
 	// The stored documents can exceed the limit of one result, whatever the size of the lines.
 	if status := client.GetStatusCode(err); len(conflicts) > 1 && (status == http.StatusBadRequest || status == http.StatusRequestEntityTooLarge) {
-		if err := m.classifyConflicts(ctx, conflicts[:len(conflicts)/2]); err != nil {
-			return err
+		if resent, err = m.classifyConflicts(ctx, conflicts[:len(conflicts)/2]); err != nil {
+			return nil, err
 		}
-		return m.classifyConflicts(ctx, conflicts[len(conflicts)/2:])
+		others, err := m.classifyConflicts(ctx, conflicts[len(conflicts)/2:])
+		return append(resent, others...), err
+	}
+	if client.GetStatusCode(err) == http.StatusForbidden { // The role create allows no read.
+		for range conflicts {
+			m.incrementCounter(&m.result.Kept)
+		}
+		return nil, nil
 	}
 	if err != nil {
-		return fmt.Errorf("compare with the stored documents: %w", err)
+		return nil, fmt.Errorf("compare with the stored documents: %w", err)
 	}
 	for i, stored := range documents {
-		if err := m.classifyConflict(ctx, &conflicts[i], stored); err != nil {
-			return err
+		switch r := &conflicts[i]; {
+		case r.isMerge && m.isOrderedByVersion(r, stored):
+			r.isMerge = false
+			resent = append(resent, *r)
+		case r.isMerge && r.kind == kindSalvaged:
+			m.classifySalvaged(r, stored)
+		default:
+			if err := m.classifyConflict(ctx, r, stored); err != nil {
+				return nil, err
+			}
 		}
 	}
-	return nil
+	return resent, nil
+}
+
+// isOrderedByVersion reports whether the versions decide about a merge that the primary has not applied.
+// stored is the _mget result of the record's key.
+func (m *importer) isOrderedByVersion(r *record, stored gjson.Result) bool {
+	if r.kind != kindRestored {
+		return r.kind == kindSalvaged && m.options.PrefersHigherVersion && !r.isSuperseded
+	}
+	// A later write to the original index may be a late one, which was accepted because the restored record had expired.
+	storedVersion := stored.Get("_version").Uint()
+	isEditedLine := r.isSuperseded && stored.Get("_seq_no").Uint() == r.seqNo
+	return stored.Get("found").Bool() && storedVersion < r.version && (m.options.PrefersHigherVersion || storedVersion >= minTimestampVersion || isEditedLine)
+}
+
+func (m *importer) classifySalvaged(r *record, stored gjson.Result) {
+	const remedy = "to store the line instead, import it alone with --replace-existing"
+	switch isFound := stored.Get("found").Bool(); {
+	case !isFound && r.isDeletion, haveSameTokens(stored.Get("_source").Raw, r.source) && stored.Get("_version").Uint() >= r.version:
+		m.incrementCounter(&m.result.Unchanged)
+	case r.isSuperseded:
+		m.incrementCounter(&m.result.Superseded)
+	case !isFound:
+		m.rejectLine(r.lineNumber, fmt.Errorf("id %q was deleted, or may have been deleted or have expired, since this copy diverged; %s", r.id, remedy))
+	default:
+		m.rejectLine(r.lineNumber, fmt.Errorf("id %q has a conflicting write with _version %d, which is kept; %s; "+
+			"if clients set the versions, repeat the import with --prefer-higher-version", r.id, stored.Get("_version").Uint(), remedy))
+	}
 }
 
 // classifyConflict takes the _mget result of the record's key.
 func (m *importer) classifyConflict(ctx context.Context, r *record, stored gjson.Result) error {
 	storedVersion := stored.Get("_version").Uint()
-	isSuperseded, isUnchanged := r.version != "" && storedVersion > gjson.Parse(r.version).Uint(), haveSameTokens(stored.Get("_source").Raw, r.source)
-	isFromSnapshot, otherHistory := r.isRestoredFrom(m.options.Index), ""
-	if isSuperseded && !isUnchanged && storedVersion < document.MinTimestampVersion && !isFromSnapshot {
+	isSuperseded, isUnchanged := r.hasVersion && storedVersion > r.version, haveSameTokens(stored.Get("_source").Raw, r.source)
+	isFromSnapshot, otherHistory := r.kind == kindRestored, ""
+	if isSuperseded && !isUnchanged && storedVersion < minTimestampVersion && (r.kind == kindPlain || r.kind == kindChange) {
 		var err error
 		if otherHistory, err = m.describeOtherHistory(ctx, r, stored.Get("_primary_term").Uint()); err != nil {
 			return err
@@ -67,6 +114,8 @@ func (m *importer) classifyConflict(ctx context.Context, r *record, stored gjson
 	switch isFound := stored.Get("found").Bool(); {
 	case !isFound && r.isDeletion:
 		m.incrementCounter(&m.result.Unchanged)
+	case !isFound && (r.kind == kindChange || r.kind == kindSalvaged): // The deletion has the same or a higher version.
+		m.incrementCounter(&m.result.Superseded)
 	case !isFound && isFromSnapshot:
 		m.rejectLine(r.lineNumber, fmt.Errorf("id %q was deleted after the snapshot; to restore it, import this line with --keep-existing", r.id))
 	case !isFound:
@@ -79,8 +128,8 @@ func (m *importer) classifyConflict(ctx context.Context, r *record, stored gjson
 	case isUnchanged:
 		m.incrementCounter(&m.result.Unchanged)
 	case isFromSnapshot:
-		m.rejectLine(r.lineNumber, fmt.Errorf("id %q holds a different document with _version %d, which was written after the snapshot and is kept; "+
-			"if that was a late write with an older external version, import this line with --replace-existing", r.id, storedVersion))
+		m.rejectLine(r.lineNumber, fmt.Errorf("id %q holds a different document with _version %d, which may have been written after the snapshot and is kept; "+
+			"if the line is newer, import it with --replace-existing", r.id, storedVersion))
 	default:
 		m.rejectLine(r.lineNumber, fmt.Errorf("id %q already holds a different document, which is kept", r.id))
 	}

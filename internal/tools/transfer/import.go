@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/schollz/progressbar/v3"
 	"github.com/zeebo/xxh3"
@@ -29,6 +30,8 @@ type ImportOptions struct {
 	// KeepsExisting and ReplacesExisting are for input from another history, whose versions cannot be compared with
 	// the stored ones. With either, a line keeps its version, and is stored over a tombstone.
 	KeepsExisting, ReplacesExisting bool
+	// PrefersHigherVersion resolves the conflicts of salvaged and restored lines by their versions.
+	PrefersHigherVersion bool
 	// Concurrency is the number of requests in flight.
 	Concurrency int
 	// InputSize is the input's size in bytes for the progress bar, or zero if it is unknown.
@@ -42,10 +45,10 @@ type ImportResult struct {
 	Imported int `json:"imported"`
 	// Unchanged documents were already stored with the same content.
 	Unchanged int `json:"unchanged"`
-	// Superseded documents were already stored with a higher version.
+	// Superseded documents were already stored with a higher version, or were overwritten in their own history.
 	Superseded int `json:"superseded"`
 	Rejected   int `json:"rejected"`
-	// Kept documents already existed in an import with KeepsExisting.
+	// Kept documents already existed in an import with KeepsExisting, or by a user who may not read them.
 	Kept int `json:"kept,omitempty"`
 }
 
@@ -56,6 +59,8 @@ type importer struct {
 	result  ImportResult
 	// requestSize is shared by the workers, because they share the link.
 	requestSize requestSizeLimit
+	// lacksWriteRole is set once a write was refused that the role create may allow in another form.
+	lacksWriteRole atomic.Bool
 	// restoredTermOnce guards the results of fetchRestoredTerm, which few imports need.
 	restoredTermOnce  sync.Once
 	restoredTerm      uint64
@@ -117,6 +122,7 @@ func (m *importer) dispatchLines(ctx context.Context, input io.Reader, queues []
 		batches[queueIndex], batchSizes[queueIndex] = nil, 0
 	}
 	var previous record
+	order := changeOrder{}
 	for isFirstLine := true; ctx.Err() == nil; isFirstLine = false {
 		line, err := lines.readLine()
 		if err != nil && !errors.Is(err, errLineTooLong) {
@@ -140,14 +146,11 @@ func (m *importer) dispatchLines(ctx context.Context, input io.Reader, queues []
 		if errors.Is(err, errBulkFormat) { // The following lines would lose their ids and routing values.
 			return fmt.Errorf("line %d: %w", lines.lineNumber, err)
 		}
-		if parsed.lineNumber = lines.lineNumber; err != nil {
-			m.rejectLine(parsed.lineNumber, err)
-			continue
+		if parsed.lineNumber = lines.lineNumber; err == nil {
+			err = m.prepareRecord(&parsed, &previous, order)
 		}
-		// `syncset salvage` writes consecutive lines for a key that two histories changed. No option chooses between them.
-		if parsed.maxPrimaryTerm != 0 && previous.maxPrimaryTerm != 0 && parsed.id == previous.id && cmp.Or(parsed.routing, parsed.id) == cmp.Or(previous.routing, previous.id) {
-			m.rejectLine(parsed.lineNumber, fmt.Errorf("id %q has a conflicting write from another history on line %d; "+
-				"import the line that you prefer without the other, with --replace-existing", parsed.id, previous.lineNumber))
+		if err != nil {
+			m.rejectLine(parsed.lineNumber, err)
 			continue
 		}
 		previous = parsed
@@ -158,6 +161,25 @@ func (m *importer) dispatchLines(ctx context.Context, input io.Reader, queues []
 		}
 	}
 	return context.Cause(ctx)
+}
+
+// prepareRecord chooses how r is written, or returns why it is rejected without a request. previous is the last accepted record.
+func (m *importer) prepareRecord(r, previous *record, order changeOrder) error {
+	isForced := m.options.KeepsExisting || m.options.ReplacesExisting
+	switch {
+	case isForced && r.kind == kindSalvaged && previous.kind == kindSalvaged && r.getKey() == previous.getKey():
+		// `syncset salvage` writes consecutive lines for a key that two histories changed. No option chooses between them.
+		return fmt.Errorf("id %q has a conflicting write on line %d; import the line that you prefer without the other, with --replace-existing", r.id, previous.lineNumber)
+	case isForced:
+	case r.isUnconfirmed:
+		return fmt.Errorf("id %q has a write that no salvaged copy knows to be acknowledged, and that a later primary may have discarded; "+
+			"to store it, import this line alone with --replace-existing", r.id)
+	case r.kind == kindChange:
+		return order.checkLine(r)
+	default:
+		r.isMerge = r.kind == kindSalvaged || r.kind == kindRestored
+	}
+	return nil
 }
 
 func (m *importer) rejectLine(lineNumber int, reason error) {

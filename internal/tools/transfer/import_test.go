@@ -173,29 +173,6 @@ func TestMergeOfIndicesDropsNoLineWithAnInternalVersion(t *testing.T) {
 	assertImportResult(t, server.URL, formatLine("day-2", 1_800_000_000, "delivered"), ImportResult{Superseded: 1})
 }
 
-func TestSalvagedDeletionReplacesOnlyAnEarlierDocument(t *testing.T) {
-	server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
-	formatDeletion := func(id string) string {
-		return fmt.Sprintf(`{"_id":%q,"_routing":"P1","_version":5,"_deleted":true,"_max_primary_term":1}`+"\n", id)
-	}
-	for id, version := range map[string]int{"earlier": 4, "equal": 5, "later": 6} {
-		assertImportResult(t, server.URL, fmt.Sprintf(`{"_id":%q,"_routing":"P1","_version":%d,"_source":{}}`, id, version), ImportResult{Imported: 1})
-	}
-	input := formatDeletion("earlier") + formatDeletion("absent") + formatDeletion("equal") + formatDeletion("later")
-	options := ImportOptions{
-		Options: Options{Client: client.Options{URLs: []string{server.URL}}, Index: "scans", RetryTimeout: time.Minute}, Concurrency: 1, KeepsExisting: true,
-	}
-	if result, err := Import(t.Context(), options, strings.NewReader(input)); err != nil || result != (ImportResult{Kept: 4}) {
-		t.Errorf("result is %+v and error is %v, expected KeepsExisting to skip 4 lines", result, err)
-	}
-	assertImportResult(t, server.URL, input, ImportResult{Imported: 2, Superseded: 1, Rejected: 1})
-	assertImportResult(t, server.URL, input, ImportResult{Unchanged: 2, Superseded: 1, Rejected: 1})
-	assertImportResult(t, server.URL, `{"_id":"later","_routing":"P1","_version":7,"_deleted":true}`, ImportResult{Rejected: 1})
-	server.RequireStatus(http.StatusNotFound, "GET /scans/_doc/earlier?routing=P1", "")
-	server.RequireStatus(http.StatusOK, "GET /scans/_doc/later?routing=P1", "")
-	server.RequireStatus(http.StatusConflict, "PUT /scans/_doc/absent?routing=P1&version_type=external&version=4", "{}")
-}
-
 // unavailableShardBackend answers no read of shard.
 type unavailableShardBackend struct {
 	*apitest.Backend

@@ -75,11 +75,20 @@ var parseCases = []struct {
 	expected      record
 	expectedError string
 }{
-	{line: `{"_id":"a","_routing":"r","_version":0,"_source":{"n": 1.50}}`, expected: record{id: "a", routing: "r", version: "0", source: `{"n": 1.50}`}},
+	{line: `{"_id":"a","_routing":"r","_version":0,"_source":{"n": 1.50}}`, expected: record{id: "a", routing: "r", hasVersion: true, source: `{"n": 1.50}`}},
 	{line: `{"_id":"a","_source":{},"_source_text":"{\n}\n"}`, expected: record{id: "a", source: "{\n}\n"}},
 	{line: `{}`, expected: record{id: "RBNvo1WzZ4oRRq0W9-hknpT7", source: `{}`}},
 	{fields: Fields{"s.id", "a.*"}, line: `{"s":{"id":9007199254740993},"a.*":"r"}`,
 		expected: record{id: "9007199254740993", routing: "r", source: `{"s":{"id":9007199254740993},"a.*":"r"}`}},
+	{line: `{"_id":1001.0,"_routing":1.001E3,"_version":3.0,"_source":{}}`, expected: record{id: "1001", routing: "1001", version: 3, hasVersion: true, source: `{}`}},
+	{line: `{"_id":-0.0,"_routing":9007199254740993.0,"_source":{}}`, expected: record{id: "0", routing: "9007199254740993", source: `{}`}},
+	{fields: Fields{Routing: "parcel"}, line: `{"parcel":1001.5}`, expectedError: "expected a string or an integer"},
+	{fields: Fields{ID: "id"}, line: `{"id":3.4012345123456787e+17}`, expectedError: "rounded"},
+	{fields: Fields{ID: "id"}, line: `{"id":1e999999999}`, expectedError: "shorter"},
+	{line: `{"_id":"a","_version":1.5,"_source":{}}`, expectedError: `"_version" is 1.5`},
+	{line: `{"_id":"a","_source":{},"_origin":"x"}`, expectedError: "malformed"},
+	{line: `{"_id":"a","_version":1,"deleted":true}`, expectedError: `"_source" is missing`},
+	{line: `{"_id":"a","_version":1,"_shard":0,"deleted":true,"_source":{}}`, expectedError: `"deleted" beside`},
 	{line: `[]`, expectedError: "expected a JSON object"},
 	{line: `{"a":1}{"a":2}`, expectedError: "unexpected data"},
 	{line: "{\"a\":\"\xff\"}", expectedError: "UTF-8"},
@@ -114,7 +123,7 @@ func FuzzParseInput(f *testing.F) {
 		lines, _ := readAllLines(input)
 		for _, line := range lines {
 			parsed, err := Fields{idField, routingField}.parseLine([]byte(line))
-			if err == nil && (parsed.id == "" || parsed.source == "" || jsonvalue.ValidateObject(append(parsed.appendIdentity(nil), '}')) != nil) {
+			if err == nil && (parsed.id == "" || (parsed.source == "") != parsed.isDeletion || jsonvalue.ValidateObject(append(parsed.appendIdentity(nil), '}')) != nil) {
 				t.Errorf("line %q gives the invalid record %+v", line, parsed)
 			}
 		}

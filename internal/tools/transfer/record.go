@@ -2,12 +2,11 @@ package transfer
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/base64"
 	"errors"
 	"fmt"
-	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -20,29 +19,40 @@ import (
 // contentIDSize is the number of hash bytes in an id that is derived from a document.
 const contentIDSize = 18
 
-// record is one document to import.
+// lineKind says which command wrote a line, if that matters to its import.
+type lineKind uint8
+
+const (
+	// kindPlain is a document, an export line or a search hit.
+	kindPlain lineKind = iota
+	// kindRestored is an export line of a document that is unchanged since its index was restored.
+	kindRestored
+	kindSalvaged
+	kindChange
+)
+
+// record is one document or deletion to import.
 type record struct {
 	lineNumber int
-	id         string
-	// routing and version are empty if the line has none. version is a decimal number.
-	routing, version string
-	source           string
-	// index is the line's _index, or empty.
-	index string
-	// restoredFrom is empty except on a line from a restored index. It names the indices, separated by commas,
-	// whose writes after seqNo and primaryTerm are later than the document.
-	restoredFrom       string
-	seqNo, primaryTerm uint64
-	// maxPrimaryTerm is zero except on a line of `syncset salvage`, which replaces no write of a later term.
-	maxPrimaryTerm uint64
-	// maxSeqNo, if not nil, also protects the writes of maxPrimaryTerm with a higher _seq_no.
-	maxSeqNo *int64
-	// isDeletion is set for a tombstone from `syncset salvage`, which has no source.
+	kind       lineKind
+	// routing and index are empty if the line has none.
+	id, routing, index string
+	source             string
+	version, seqNo     uint64
+	// origin is the text of the line's _origin, or empty.
+	origin     string
+	hasVersion bool
+	// isDeletion is set for a tombstone, which has no source.
 	isDeletion bool
+	// isUnconfirmed is set for a salvaged entry that may never have committed.
+	isUnconfirmed bool
+	// isMerge is set while the primary is to decide by the origin instead of the version. isSuperseded is its answer that
+	// the shard has or had this record, or a later one of the same history.
+	isMerge, isSuperseded bool
 }
 
-func (r *record) isRestoredFrom(index string) bool {
-	return r.restoredFrom != "" && slices.Contains(strings.Split(r.restoredFrom, ","), index)
+func (r *record) getKey() protocol.Key {
+	return protocol.NewKey(cmp.Or(r.routing, r.id), r.id)
 }
 
 // Fields names the document fields that hold the id and the routing value. If either is set, every
@@ -93,90 +103,6 @@ func (f Fields) parseDocument(object gjson.Result) (parsed record, err error) {
 	return parsed, err
 }
 
-// parseEnvelope parses an export line. It returns the zero record if object is a plain document.
-func parseEnvelope(object gjson.Result) (parsed record, err error) {
-	var id, routing, version, source, sourceText, deleted gjson.Result
-	var unknownName string
-	for name, value := range object.ForEach {
-		switch name.Str {
-		case "_id":
-			id = value
-		case "_routing", "routing":
-			routing = value
-		case "fields": // elasticdump puts the routing value here.
-			if nested := value.Get("_routing"); nested.Exists() {
-				routing = nested
-			}
-			parsed.restoredFrom = value.Get("_restored_from").Str
-		case "_index":
-			parsed.index = value.Str
-		case "_seq_no":
-			parsed.seqNo = value.Uint()
-		case "_primary_term":
-			parsed.primaryTerm = value.Uint()
-		case "_type", "_score", "_ignored", "found", "sort": // A hit or a get result has these.
-		case "_version":
-			version = value
-		case "_max_primary_term":
-			parsed.maxPrimaryTerm, err = strconv.ParseUint(value.Raw, 10, 63)
-			if err != nil || parsed.maxPrimaryTerm == 0 {
-				return parsed, fmt.Errorf(`field "_max_primary_term" is %.40s, expected an integer from 1 to 2^63-1`, value.Raw)
-			}
-		case "_max_seq_no":
-			maxSeqNo, err := strconv.ParseInt(value.Raw, 10, 64)
-			if err != nil || maxSeqNo < -1 {
-				return parsed, fmt.Errorf(`field "_max_seq_no" is %.40s, expected an integer from -1 to 2^63-1`, value.Raw)
-			}
-			parsed.maxSeqNo = &maxSeqNo
-		case "_deleted":
-			deleted = value
-		case "_source":
-			source = value
-		case "_source_text":
-			sourceText = value
-		default:
-			unknownName = name.Str
-		}
-	}
-	if !id.Exists() && !source.Exists() {
-		return parsed, nil
-	}
-	// Other stores have documents with the fields _id and _deleted.
-	parsed.isDeletion = unknownName == "" && deleted.Type == gjson.True && parsed.maxPrimaryTerm != 0 && version.Type != gjson.Null && !source.Exists()
-	if deleted.Exists() && !parsed.isDeletion {
-		unknownName = "_deleted"
-	}
-	if !source.IsObject() && !parsed.isDeletion {
-		return parsed, errors.New(`field "_source" is missing or not an object; if the whole line is the document, pass --id-field`)
-	}
-	if unknownName != "" {
-		return parsed, fmt.Errorf(`field %q beside "_source" would be lost; if the whole line is the document, pass --id-field`, unknownName)
-	}
-	if parsed.id, err = parseKeyPart("_id", id, protocol.MaxIDLength); err != nil {
-		return parsed, err
-	}
-	if routing.Type != gjson.Null {
-		if parsed.routing, err = parseKeyPart("_routing", routing, protocol.MaxRoutingLength); err != nil {
-			return parsed, err
-		}
-	}
-	if version.Type != gjson.Null {
-		number, err := strconv.ParseUint(version.Raw, 10, 63)
-		if err != nil {
-			return parsed, fmt.Errorf(`field "_version" is %.40s, expected an integer from 0 to 2^63-1`, version.Raw)
-		}
-		parsed.version = strconv.FormatUint(number, 10)
-	}
-	parsed.source = source.Raw
-	if sourceText.Type != gjson.Null {
-		if !isEquivalentJSON(source.Raw, sourceText.Str) {
-			return parsed, errors.New(`fields "_source" and "_source_text" differ; after editing "_source", remove "_source_text"`)
-		}
-		parsed.source = sourceText.Str
-	}
-	return parsed, nil
-}
-
 // isEquivalentJSON ignores whitespace, member order, and the spelling of strings and numbers.
 func isEquivalentJSON(left, right string) bool {
 	leftValue, rightValue := jsontext.Value(left), jsontext.Value(right)
@@ -199,17 +125,20 @@ func findField(object gjson.Result, name string) gjson.Result {
 	return value
 }
 
-// parseKeyPart returns an id or a routing value. A number keeps its exact text.
+// parseKeyPart returns an id or a routing value. A number must be an integer, and gives its decimal digits.
 func parseKeyPart(fieldName string, value gjson.Result, maxLength int) (string, error) {
 	text := value.Str
 	if value.Type == gjson.Number {
-		text = value.Raw
+		var err error
+		if text, err = formatInteger(value.Raw); err != nil {
+			return "", fmt.Errorf("field %q is %.40s, expected a string or %w", fieldName, value.Raw, err)
+		}
 	}
 	switch {
 	case !value.Exists():
 		return "", fmt.Errorf("field %q is missing", fieldName)
 	case text == "":
-		return "", fmt.Errorf("field %q is %.40s, expected a number or a non-empty string", fieldName, value.Raw)
+		return "", fmt.Errorf("field %q is %.40s, expected an integer or a non-empty string", fieldName, value.Raw)
 	case len(text) > maxLength:
 		return "", fmt.Errorf("field %q has %d bytes, expected at most %d", fieldName, len(text), maxLength)
 	}

@@ -27,7 +27,7 @@ type requestSizeLimit struct {
 func (l *requestSizeLimit) sendPrefix(records []record, send func([]record) error) error {
 	shift, size := l.shift.Load(), 0
 	for i := 0; shift > 0 && i < len(records); i++ {
-		size += actionLineSize + len(records[i].id) + len(records[i].routing) + len(records[i].source)
+		size += actionLineSize + len(records[i].id) + len(records[i].routing) + len(records[i].origin) + len(records[i].source)
 		if size > maxBatchSize>>shift {
 			records = records[:max(i, 1)]
 			break

@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"syncset/internal/httpapi/documents"
 	"syncset/internal/httpapi/jsonvalue"
 	"syncset/internal/tools/client"
 )
@@ -22,8 +22,11 @@ func (r *record) fitsInBulk() bool {
 }
 
 // getVersion returns the external version to send. Unlike a create, a write with a version conflicts with a tombstone.
-func (r *record) getVersion() string {
-	return cmp.Or(r.version, "1")
+func (r *record) getVersion() uint64 {
+	if !r.hasVersion {
+		return 1
+	}
+	return r.version
 }
 
 // appendIdentity appends a JSON object with the record's key, without the closing brace.
@@ -44,6 +47,9 @@ func (m *importer) writeBatch(ctx context.Context, batch []record) error {
 		}
 		return isSkipped
 	})
+	for i := range batch {
+		batch[i].isMerge = batch[i].isMerge || m.lacksWriteRole.Load() && m.isFirstVersion(&batch[i])
+	}
 	for len(batch) > 0 {
 		recordCount, send := slices.IndexFunc(batch, func(r record) bool { return !r.fitsInBulk() }), m.sendBulk
 		if recordCount < 0 {
@@ -52,8 +58,11 @@ func (m *importer) writeBatch(ctx context.Context, batch []record) error {
 			recordCount, send = 1, m.sendSingle
 		}
 		conflicts, err := m.writeRecords(ctx, batch[:recordCount], send)
-		if err == nil {
-			err = m.classifyConflicts(ctx, conflicts)
+		for err == nil && len(conflicts) > 0 {
+			var resent []record
+			if resent, err = m.classifyConflicts(ctx, conflicts); err == nil {
+				conflicts, err = m.writeRecords(ctx, resent, send)
+			}
 		}
 		if err != nil {
 			return err
@@ -86,7 +95,13 @@ func (m *importer) writeRecords(ctx context.Context, pending []record, send func
 			case client.GetStatusCode(result) == http.StatusConflict && m.options.KeepsExisting:
 				m.incrementCounter(&m.result.Kept)
 			case client.GetStatusCode(result) == http.StatusConflict:
+				statusError, _ := errors.AsType[*client.StatusError](result)
+				pending[i].isSuperseded = statusError.Type == documents.SupersededErrorType
 				conflicts = append(conflicts, pending[i])
+			case client.GetStatusCode(result) == http.StatusForbidden && m.isFirstVersion(&pending[i]):
+				m.lacksWriteRole.Store(true)
+				pending[i].isMerge = true
+				unfinished = append(unfinished, pending[i])
 			case affectsAllDocuments(result):
 				return result
 			default:
@@ -123,42 +138,42 @@ func affectsAllDocuments(err error) bool {
 		slices.Contains([]int{http.StatusUnauthorized, http.StatusForbidden, http.StatusNotFound}, statusError.StatusCode)
 }
 
-func (o *ImportOptions) selectOperation() (action, versionType string) {
-	switch {
-	case o.KeepsExisting:
-		return "create", "force"
-	case o.ReplacesExisting:
-		return "index", "force"
-	default:
-		return "index", "external"
-	}
+// isFirstVersion reports whether r is not a merge yet, and would be one that the role create allows.
+func (m *importer) isFirstVersion(r *record) bool {
+	isForced := m.options.KeepsExisting || m.options.ReplacesExisting
+	return !isForced && !r.isMerge && !r.isDeletion && r.origin == "" && r.kind != kindSalvaged && r.getVersion() == 1
 }
 
-// getPositionLimits returns the parameters that keep r from replacing a later write with a lower version.
-func (m *importer) getPositionLimits(r *record) map[string]any {
+// selectOperation returns the action that writes r, and its parameters other than the version.
+func (m *importer) selectOperation(r *record) (action string, parameters [][2]string) {
+	action, versionType := "index", "external"
 	switch {
-	case m.options.KeepsExisting || m.options.ReplacesExisting:
-	case r.isRestoredFrom(m.options.Index):
-		return map[string]any{"max_primary_term": r.primaryTerm, "max_seq_no": r.seqNo}
-	case r.maxPrimaryTerm != 0 && r.maxSeqNo != nil:
-		return map[string]any{"max_primary_term": r.maxPrimaryTerm, "max_seq_no": *r.maxSeqNo}
-	case r.maxPrimaryTerm != 0:
-		return map[string]any{"max_primary_term": r.maxPrimaryTerm}
+	case m.options.KeepsExisting:
+		action, versionType = "create", "force"
+	case m.options.ReplacesExisting:
+		versionType = "force"
+	case r.isMerge:
+		versionType = "merge"
+		if r.origin != "" {
+			parameters = append(parameters, [2]string{"origin", r.origin})
+		}
+		if r.kind != kindSalvaged {
+			parameters = append(parameters, [2]string{"store_missing", "true"})
+		}
 	}
-	return nil
+	if r.isDeletion {
+		action = "delete"
+	}
+	return action, append(parameters, [2]string{"version_type", versionType})
 }
 
 func (m *importer) sendBulk(ctx context.Context, records []record) ([]error, error) {
 	var body []byte
 	for _, r := range records {
-		action, versionType := m.options.selectOperation()
-		if r.isDeletion {
-			action = "delete"
-		}
-		body = r.appendIdentity(fmt.Appendf(body, `{%q:`, action))
-		body = fmt.Appendf(body, `,"version_type":%q,"version":%s`, versionType, r.getVersion())
-		for name, limit := range m.getPositionLimits(&r) {
-			body = fmt.Appendf(body, `,%q:%d`, name, limit)
+		action, parameters := m.selectOperation(&r)
+		body = jsonvalue.AppendUint(r.appendIdentity(fmt.Appendf(body, `{%q:`, action)), `,"version":`, r.getVersion())
+		for _, parameter := range parameters {
+			body = jsonvalue.AppendString(body, `,"`+parameter[0]+`":`, parameter[1])
 		}
 		if body = append(body, "}}\n"...); !r.isDeletion {
 			body = append(append(body, r.source...), '\n')
@@ -176,10 +191,10 @@ func (m *importer) sendBulk(ctx context.Context, records []record) ([]error, err
 
 func (m *importer) sendSingle(ctx context.Context, records []record) ([]error, error) {
 	r := records[0]
-	action, versionType := m.options.selectOperation()
-	query := url.Values{"op_type": {action}, "version_type": {versionType}, "version": {r.getVersion()}}
-	for name, limit := range m.getPositionLimits(&r) {
-		query.Set(name, fmt.Sprint(limit))
+	action, parameters := m.selectOperation(&r)
+	query := url.Values{"op_type": {action}, "version": {fmt.Sprint(r.getVersion())}}
+	for _, parameter := range parameters {
+		query.Set(parameter[0], parameter[1])
 	}
 	if r.routing != "" {
 		query.Set("routing", r.routing)

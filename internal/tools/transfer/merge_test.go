@@ -1,0 +1,150 @@
+package transfer
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"github.com/valyala/fasthttp"
+
+	"syncset/internal/core/lineage"
+	"syncset/internal/core/protocol"
+	"syncset/internal/core/recordmerge"
+	"syncset/internal/httpapi"
+	"syncset/internal/httpapi/apitest"
+	"syncset/internal/httpapi/documents"
+	"syncset/internal/httpapi/rest"
+	"syncset/internal/tools/client"
+)
+
+// formatSalvagedLine returns the line of the entry at seqNo of a history with one term. An empty source gives a deletion.
+func formatSalvagedLine(termID byte, seqNo uint64, id string, version uint64, source string) string {
+	term := protocol.LineageElement{Position: protocol.Position{Term: 1, SeqNo: 1}, ID: protocol.TermID{termID}}
+	stored := protocol.Document{Key: protocol.NewKey("", id), Version: version, IsLive: source != "", Source: []byte(source)}
+	return string(documents.AppendSalvagedLine(nil, &stored, recordmerge.NewOrigin(lineage.New(term, protocol.Position{Term: 1, SeqNo: seqNo}), seqNo)))
+}
+
+func assertImportWithOptions(t *testing.T, serverURL string, options ImportOptions, input string, expected ImportResult) {
+	t.Helper()
+	options.Options, options.Concurrency, options.OnRejected = buildOptions(serverURL), 1, func(int, error) {}
+	if result, err := Import(t.Context(), options, strings.NewReader(input)); err != nil || result != expected {
+		t.Errorf("%q: result is %+v and error is %v, expected %+v", input, result, err, expected)
+	}
+}
+
+func assertSource(t *testing.T, server *apitest.Client, id, expected string) {
+	t.Helper()
+	if actual := server.RequireStatus(http.StatusOK, "GET /scans/_source/"+id, "").Body; actual != expected {
+		t.Errorf("id %q has the source %q, expected %q", id, actual, expected)
+	}
+}
+
+// The later lines have lower versions, which decide nothing. A source with a line break is sent without _bulk.
+func TestSalvagedFilesGiveTheLatestRecordInEitherOrder(t *testing.T) {
+	outdated := formatSalvagedLine(1, 2, "updated", 9, `{"n":1}`) + formatSalvagedLine(1, 3, "deleted", 9, `{"n":1}`) + formatSalvagedLine(1, 4, "same", 1, "{}")
+	latest := formatSalvagedLine(1, 5, "updated", 2, "{\n}") + formatSalvagedLine(1, 6, "deleted", 2, "") + formatSalvagedLine(1, 4, "same", 1, "{}")
+	for _, test := range []struct {
+		first, second string
+		expected      ImportResult
+	}{{outdated, latest, ImportResult{Imported: 2, Unchanged: 1}}, {latest, outdated, ImportResult{Superseded: 2, Unchanged: 1}}} {
+		server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+		assertImportResult(t, server.URL, test.first, ImportResult{Imported: 3})
+		assertImportResult(t, server.URL, test.second, test.expected)
+		assertImportResult(t, server.URL, latest, ImportResult{Unchanged: 3})
+		assertSource(t, server, "updated", "{\n}")
+		server.RequireStatus(http.StatusConflict, "PUT /scans/_doc/deleted?version_type=external&version=2", "{}")
+	}
+}
+
+func TestSalvagedLineReplacesAnotherHistoryOnlyIfAsked(t *testing.T) {
+	const timestamp = 1_800_000_000
+	server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	for _, id := range []string{"newer", "older", "deletion", "legacy"} {
+		server.RequireStatus(http.StatusCreated, fmt.Sprintf("PUT /scans/_doc/%s?version_type=external&version=%d", id, timestamp), `{"n":0}`)
+	}
+	assertImportResult(t, server.URL, formatSalvagedLine(2, 2, "merged", timestamp, `{"n":0}`), ImportResult{Imported: 1})
+	input := formatSalvagedLine(1, 2, "newer", timestamp+1, `{"n":1}`) + formatSalvagedLine(1, 3, "older", timestamp-1, `{"n":1}`) +
+		formatSalvagedLine(1, 4, "deletion", timestamp+1, "") + formatSalvagedLine(1, 5, "merged", timestamp+1, `{"n":1}`) +
+		`{"_id":"legacy","_version":1800000001,"_source":{"n":1},"_max_primary_term":9,"_max_seq_no":9}`
+	assertImportResult(t, server.URL, input, ImportResult{Rejected: 5})
+	assertImportWithOptions(t, server.URL, ImportOptions{KeepsExisting: true}, input, ImportResult{Kept: 5})
+	assertImportWithOptions(t, server.URL, ImportOptions{PrefersHigherVersion: true}, input, ImportResult{Imported: 4, Superseded: 1})
+	for id, expected := range map[string]string{"newer": `{"n":1}`, "older": `{"n":0}`, "merged": `{"n":1}`, "legacy": `{"n":1}`} {
+		assertSource(t, server, id, expected)
+	}
+	server.RequireStatus(http.StatusNotFound, "GET /scans/_doc/deletion", "")
+
+	// A lower version that follows the line in one history is a repair.
+	assertImportResult(t, server.URL, formatSalvagedLine(1, 7, "repaired", timestamp, `{"n":2}`), ImportResult{Imported: 1})
+	assertImportWithOptions(t, server.URL, ImportOptions{PrefersHigherVersion: true}, formatSalvagedLine(1, 6, "repaired", 2*timestamp, "{}"), ImportResult{Superseded: 1})
+}
+
+func TestUnconfirmedLineIsStoredOnlyIfAsked(t *testing.T) {
+	server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	const unconfirmed = `{"_id":"1","_version":2,"_deleted":true,"_unconfirmed":true}` + "\n" + `{"_id":"2","_version":1,"_source":{},"_unconfirmed":true}`
+	assertImportWithOptions(t, server.URL, ImportOptions{PrefersHigherVersion: true}, formatSalvagedLine(1, 2, "1", 1, "{}")+unconfirmed, ImportResult{Imported: 1, Rejected: 2})
+	assertSource(t, server, "1", "{}")
+	assertImportWithOptions(t, server.URL, ImportOptions{ReplacesExisting: true}, unconfirmed, ImportResult{Imported: 2})
+}
+
+func TestSalvagedLinesReplaceNothingBeforeFinalization(t *testing.T) {
+	server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewUnfinalizedBackend()})
+	assertImportResult(t, server.URL, formatSalvagedLine(1, 2, "1", 1, `{"n":1}`), ImportResult{Imported: 1})
+	assertImportResult(t, server.URL, formatSalvagedLine(1, 3, "1", 2, `{"n":2}`), ImportResult{Rejected: 1})
+}
+
+func formatChange(id string, seqNo, version int, source string) string {
+	suffix := `"deleted":true`
+	if source != "" {
+		suffix = `"deleted":false,"_source":` + source
+	}
+	return fmt.Sprintf(`{"_id":%q,"_routing":"P1","_shard":0,"_seq_no":%d,"_version":%d,%s}`+"\n", id, seqNo, version, suffix)
+}
+
+func TestChangesAreImportedWithRoutingAndDeletions(t *testing.T) {
+	server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	input := formatChange("a", 0, 1, `{"n":1}`) + formatChange("b", 1, 1, "{}") + formatChange("a", 2, 2, `{"n":2}`) + formatChange("b", 3, 2, "")
+	assertImportResult(t, server.URL, input, ImportResult{Imported: 4})
+	assertImportResult(t, server.URL, input+input, ImportResult{Unchanged: 4, Superseded: 4})
+	assertSource(t, server, "a?routing=P1", `{"n":2}`)
+	server.RequireStatus(http.StatusNotFound, "GET /scans/_doc/b?routing=P1", "")
+
+	input += formatChange("a", 4, 1, `{"n":3}`)
+	assertImportResult(t, server.URL, input, ImportResult{Unchanged: 2, Superseded: 2, Rejected: 1})
+	assertImportWithOptions(t, server.URL, ImportOptions{ReplacesExisting: true}, input, ImportResult{Imported: 5})
+	assertSource(t, server, "a?routing=P1", `{"n":3}`)
+}
+
+// creator has the role create on every index, without an id prefix.
+type creator struct{}
+
+func (creator) IsAllowed(role rest.Role, index string) bool {
+	return index == "" && role == rest.RoleRead
+}
+
+func (creator) IsAllowedOnAnyIndex(role rest.Role) bool { return role == rest.RoleWrite }
+
+func (creator) IsCreationAllowed(_, _ string, isExternallyVersioned bool) bool {
+	return !isExternallyVersioned
+}
+
+func TestRoleCreateImportsOnlyNewDocuments(t *testing.T) {
+	backend := apitest.NewBackend()
+	server := apitest.StartServer(t, httpapi.Options{Backend: backend})
+	restricted := apitest.StartServer(t, httpapi.Options{Backend: backend, Authenticate: func(*fasthttp.RequestCtx, rest.Role) (rest.Principal, error) {
+		return creator{}, nil
+	}})
+	server.RequireStatus(http.StatusCreated, "PUT /scans/_doc/zero?version_type=external&version=0", `{"n":0}`)
+	const input = `{"_id":"single","_source":{},"_source_text":"{\n}"}` + "\n" + `{"_id":"new","_source":{}}` + "\n" + `{"_id":"zero","_source":{}}`
+	assertImportResult(t, restricted.URL, input, ImportResult{Imported: 2, Kept: 1})
+	server.RequireStatus(http.StatusOK, "DELETE /scans/_doc/new", "")
+	assertImportResult(t, restricted.URL, input[strings.Index(input, "\n"):], ImportResult{Kept: 2})
+	server.RequireStatus(http.StatusNotFound, "GET /scans/_doc/new", "")
+	assertSource(t, server, "zero", `{"n":0}`)
+	for _, line := range []string{`{"_id":"other","_version":2,"_source":{}}`, formatSalvagedLine(1, 2, "other", 1, "{}")} {
+		if _, err := importText(t, restricted.URL, line); client.GetStatusCode(err) != http.StatusForbidden {
+			t.Errorf("%s: the error is %v, expected status 403", line, err)
+		}
+	}
+}

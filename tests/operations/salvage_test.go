@@ -1,0 +1,124 @@
+package operations
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"syncset/internal/testutil"
+	"syncset/internal/tools/devcluster"
+	"syncset/tests/testcluster"
+)
+
+// salvageNodes returns the path of the file with shard 1 of the stopped nodes.
+func (f *fixture) salvageNodes(nodes ...*devcluster.Process) string {
+	f.t.Helper()
+	outputPath := filepath.Join(f.t.TempDir(), "salvaged.jsonl")
+	arguments := []string{"salvage", "--shard-id", "1", "--output", outputPath}
+	for _, node := range nodes {
+		arguments = append(arguments, "--data-dir", node.DataDirectory)
+	}
+	_, err := f.runCommand(arguments...)
+	f.RequireNoError(err)
+	return outputPath
+}
+
+// writeWhenAvailable tolerates the 404 of a repeated deletion.
+func (f *fixture) writeWhenAvailable(method, id, body string) {
+	f.t.Helper()
+	testcluster.WaitUntil(f.t, func(ctx context.Context) error {
+		response, err := f.RequireClient().Send(ctx, method, "/scans/_doc/"+id+"?timeout=1s", []byte(body))
+		if err != nil || response.StatusCode == http.StatusNotFound {
+			return err
+		}
+		return response.CheckStatus()
+	})
+}
+
+// requireSources takes an empty source for a missing document.
+func (f *fixture) requireSources(expected map[string]string) {
+	f.t.Helper()
+	for id, source := range expected {
+		if source == "" {
+			f.RequireStatus(http.StatusNotFound, http.MethodGet, "/scans/_doc/"+id, "")
+		} else if actual := f.RequireStatus(http.StatusOK, http.MethodGet, "/scans/_source/"+id, ""); string(actual) != source {
+			f.t.Fatalf("document %q is %s, expected %s", id, actual, source)
+		}
+	}
+}
+
+// The outdated copy's node is the first primary, so the two files end in different terms.
+func TestSalvagedCopiesCanBeImportedInEitherOrder(t *testing.T) {
+	testutil.SkipUnlessLong(t)
+	t.Parallel()
+	for _, isLatestFirst := range []bool{false, true} {
+		t.Run(fmt.Sprint("isLatestFirst=", isLatestFirst), func(t *testing.T) {
+			f := startFixture(t, devcluster.Options{ControllerCount: 1}, 1, 2)
+			for _, id := range []string{"updated", "deleted", "conflicting"} {
+				f.writeWhenAvailable(http.MethodPut, id, `{"state":"earlier"}`)
+			}
+			outdated, members := f.RequireCopies("scans", 0)
+			outdated.Kill()
+			f.writeWhenAvailable(http.MethodPut, "updated", `{"state":"later"}`)
+			f.writeWhenAvailable(http.MethodDelete, "deleted", "")
+			devcluster.KillAll(members...)
+			paths := []string{f.salvageNodes(outdated), f.salvageNodes(members...)}
+			if isLatestFirst {
+				slices.Reverse(paths)
+			}
+			for _, node := range f.GetNodes() {
+				f.RequireNoError(node.Wipe())
+			}
+			f.RequireNoError(devcluster.StartAll(f.GetNodes()...))
+			f.waitForSuccess("accept-data-loss", "--url", outdated.URL, "--index", "scans", "--shard", "0", "--node", outdated.Name, "--allow-empty-primary")
+			f.writeWhenAvailable(http.MethodPut, "conflicting", `{"state":"client"}`)
+			for _, path := range slices.Concat(paths, paths) {
+				_, err := f.runOnNode("import", "--index", "scans", path)
+				requireErrorContains(t, err, `"conflicting"`, "rejected lines: 1;")
+				// The origins must survive a flush, and reach the next primary.
+				f.RequireGreen()
+				primary, _ := f.RequireCopies("scans", 0)
+				f.RequireNoError(primary.Stop())
+				f.RequireNoError(primary.Start())
+				f.RequireGreen()
+			}
+			f.requireSources(map[string]string{"updated": `{"state":"later"}`, "deleted": "", "conflicting": `{"state":"client"}`})
+			f.requireRecovery()
+		})
+	}
+}
+
+// The restart of the primary puts the common documents into a term after the first.
+func TestCopyThatARecoveryLackedIsImportedWithoutConflicts(t *testing.T) {
+	testutil.SkipUnlessLong(t)
+	f := startFixture(t, devcluster.Options{ControllerCount: 1}, 1, 2)
+	primary, _ := f.RequireCopies("scans", 0)
+	f.RequireNoError(primary.Stop())
+	f.RequireNoError(primary.Start())
+	f.RequireGreen()
+	for _, id := range []string{"updated", "deleted"} {
+		f.writeWhenAvailable(http.MethodPut, id, `{"state":"earlier"}`)
+	}
+	primary, replicas := f.RequireCopies("scans", 0)
+	outdated, missing := replicas[0], []*devcluster.Process{primary, replicas[1]}
+	outdated.Kill()
+	f.writeWhenAvailable(http.MethodPut, "updated", `{"state":"later"}`)
+	f.writeWhenAvailable(http.MethodDelete, "deleted", "")
+	devcluster.KillAll(missing...)
+	eraseControllers(f.Cluster)
+	f.RequireNoError(outdated.Start())
+	_, err := f.runCommand("recover-cluster", "--controllers", f.GetControllers()[0].ListenAddress, "--accept-data-loss", "--timeout", "20s")
+	f.RequireNoError(err)
+	f.RequireNoError(devcluster.StartAll(missing...))
+	f.RequireGreen()
+	f.RequireNoError(primary.Stop())
+	output, err := f.runOnNode("import", "--index", "scans", f.salvageNodes(primary))
+	if err != nil || !strings.HasPrefix(output, "2 imported") {
+		t.Fatalf("import printed %q and returned %v, expected 2 imported lines", output, err)
+	}
+	f.requireSources(map[string]string{"updated": `{"state":"later"}`, "deleted": ""})
+}
