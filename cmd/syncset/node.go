@@ -18,6 +18,7 @@ import (
 
 	"syncset/internal/auth"
 	"syncset/internal/config"
+	controllerclient "syncset/internal/controller/client"
 	"syncset/internal/core/replication"
 	"syncset/internal/frontend"
 	"syncset/internal/metrics"
@@ -138,13 +139,17 @@ func serveClients(ctx context.Context, options node.Options, httpListen string, 
 			running.ReportFailure(fmt.Errorf("serve --http-listen: %w", err))
 		}
 	}()
-	if err := running.Wait(ctx); err != nil {
-		return err
+	failure := running.Wait(ctx)
+	if failure != nil && !errors.As(failure, &controllerclient.RemovalError{}) {
+		return failure
 	}
 	drainContext, cancelDrain := context.WithTimeout(context.Background(), shutdownStepTimeout)
 	defer cancelDrain()
 	if err := server.Shutdown(drainContext); err != nil {
 		options.Logger.Warn("stopping with requests in progress", "error", err)
+	}
+	if failure != nil {
+		return failure // A removed node has answered its requests, and has no role to hand off.
 	}
 	handoffContext, cancelHandoff := context.WithTimeout(context.Background(), shutdownStepTimeout)
 	defer cancelHandoff()

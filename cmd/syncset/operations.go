@@ -45,8 +45,12 @@ func newDrainCommand() *cobra.Command {
 	shouldWait := command.Flags().Bool("wait", true, "wait until the node has no copy; the drain continues if the wait is interrupted")
 	return bindOperation(command, 24*time.Hour, func(ctx context.Context, operator admin.Operator, arguments []string) (string, error) {
 		name := arguments[0]
-		if err := operator.SetDraining(ctx, name, true); err != nil || !*shouldWait {
-			return fmt.Sprintf("Node %s is draining.", name), err
+		if err := operator.SetDraining(ctx, name, true); err != nil {
+			return "", err
+		}
+		printRackWarnings(ctx, command, operator)
+		if !*shouldWait {
+			return fmt.Sprintf("Node %s is draining.", name), nil
 		}
 		return fmt.Sprintf("Node %s is drained.", name), operator.WaitUntilDrained(ctx, name, func(copyCount int) {
 			command.PrintErrf("%d copies left\n", copyCount)
@@ -68,8 +72,25 @@ func newRemoveNodeCommand() *cobra.Command {
 			"A running node exits, so --url must include another one.",
 	}
 	return bindOperation(command, time.Minute, func(ctx context.Context, operator admin.Operator, arguments []string) (string, error) {
-		return fmt.Sprintf("Removed node %s.", arguments[0]), operator.RemoveNode(ctx, arguments[0])
+		if err := operator.RemoveNode(ctx, arguments[0]); err != nil {
+			return "", err
+		}
+		printRackWarnings(ctx, command, operator)
+		return fmt.Sprintf("Removed node %s.", arguments[0]), nil
 	})
+}
+
+// printRackWarnings follows a change that has succeeded, so its own failure does not fail the command.
+func printRackWarnings(ctx context.Context, command *cobra.Command, operator admin.Operator) {
+	ctx, cancel := context.WithTimeout(ctx, statusAttemptTimeout)
+	defer cancel()
+	status, err := operator.GetStatus(ctx)
+	if err != nil {
+		command.PrintErrf("Warning: the remaining racks were not checked; run `syncset status`: %v\n", err)
+	}
+	for _, warning := range status.RackWarnings {
+		command.PrintErrln("Warning:", admin.ReplaceUnprintable(warning))
+	}
 }
 
 func newAddControllerCommand() *cobra.Command {

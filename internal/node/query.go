@@ -39,6 +39,8 @@ type nodeQuery struct {
 	SavedStateVersion uint64 `json:"saved_state_version,omitempty"`
 	IsForceMerge      bool   `json:"is_force_merge,omitempty"`
 	ErasesLog         bool   `json:"erases_log,omitempty"`
+	// CheckedShardIDs is a pointer so that queries are comparable.
+	CheckedShardIDs *[]protocol.ShardID `json:"checked_shard_ids,omitempty"`
 
 	Repository *service.RepositoryRequest `json:"repository,omitempty"`
 }
@@ -51,7 +53,8 @@ type nodeAnswer struct {
 	// IsDiskFull accompanies StateVersion.
 	IsDiskFull *bool `json:"is_disk_full,omitempty"`
 
-	Repository *service.RepositoryResponse `json:"repository,omitempty"`
+	PrimaryReports []cluster.PrimaryReport     `json:"primary_reports,omitempty"`
+	Repository     *service.RepositoryResponse `json:"repository,omitempty"`
 }
 
 type pendingQuery struct {

@@ -23,6 +23,8 @@ func (s *storage) answerStorageQuery(ctx context.Context, query nodeQuery) (answ
 		if err = s.waitForRegistration(ctx); err == nil {
 			answer.Repository = s.backup.HandleRequest(ctx, query.Repository)
 		}
+	case query.CheckedShardIDs != nil:
+		answer.PrimaryReports = s.runServiceCheck(ctx, *query.CheckedShardIDs)
 	case query.ErasesLog:
 		err = errors.Join(s.log.EraseHistory(ctx), s.engine.WaitForDroppedCopies(ctx))
 	case query.IsForceMerge:

@@ -21,6 +21,9 @@ var (
 // ErrCatalogUnconfirmed means that the node's state may lack an index that holds acknowledged writes.
 var ErrCatalogUnconfirmed = errors.New("neither a quorum of witness nodes nor the control plane confirmed this node's list of indices")
 
+// PrimaryCheckTimeout bounds the wait of a primary for its members in Backend.CheckPrimaries.
+const PrimaryCheckTimeout = 250 * time.Millisecond
+
 // Backend is safe for concurrent use.
 type Backend interface {
 	// GetNodeID returns this node's id.
@@ -71,6 +74,8 @@ type Backend interface {
 	GetAppliedStateVersion(ctx context.Context, node protocol.NodeID) (uint64, error)
 	// ProbeNode is GetAppliedStateVersion with the state of the node's disk.
 	ProbeNode(ctx context.Context, node protocol.NodeID) (NodeProbe, error)
+	// CheckPrimaries asks any node, even one that is listed as down, which of its primaries among shardIDs reach all their members.
+	CheckPrimaries(ctx context.Context, node protocol.NodeID, shardIDs []protocol.ShardID) ([]cluster.PrimaryReport, error)
 	// CallRepository asks any node, including this one, to access a repository. After an error the outcome is unknown.
 	CallRepository(ctx context.Context, node protocol.NodeID, request *RepositoryRequest) (*RepositoryResponse, error)
 	// GetChecksum waits for the checksum that a copy on any node computes for the

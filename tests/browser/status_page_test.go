@@ -78,6 +78,7 @@ func TestStatusPageThroughNodeFailure(t *testing.T) {
 	waitForPage(t, tab, `getText("#health") === "yellow" && getText(".node.red") === "node1" && getText("#shard-counts").includes("6 yellow")`)
 	waitForPage(t, tab, `["6 of 6 shards lack a copy", "are down: node1"].every((text) => getText("#problems").includes(text))`)
 	waitForPage(t, tab, `["node down", "promotion", "removal"].every((kind) => getText("#events .label").includes(kind))`)
+	waitForPage(t, tab, `/replaced the primaries of scans\/\d/.test(getText("#events"))`)
 	cluster.RequireNoError(chromedp.Do(tab, chromedp.Click(".node.red")))
 	waitForPage(t, tab, `getText("#node-detail").startsWith("node1 is down")`)
 
@@ -94,6 +95,8 @@ func TestStatusPageThroughNodeFailure(t *testing.T) {
 	waitForPage(t, tab, `getText("#health") === "unknown" && errorTexts[0]?.startsWith("This node does not answer")`)
 	serving.Kill()
 	waitForPage(t, tab, `getText("#health") === "unknown" && getText("#error").startsWith("Cannot load")`)
+	saveScreenshot(t, tab, "status-page-dead-server")
+	waitForPage(t, tab, fmt.Sprintf(`getText("#error a") === "node1|node2" && document.querySelector("#error a").href === %q`, failing.URL+statuspage.Path))
 }
 
 func TestPageOfAnotherOriginIsRefused(t *testing.T) {

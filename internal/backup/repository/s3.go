@@ -24,7 +24,12 @@ var (
 	archiveClasses = []string{"GLACIER", "DEEP_ARCHIVE"}
 	// A 4xx response is a refusal, unless it has one of these statuses or codes.
 	transientStatuses = []int{http.StatusRequestTimeout, http.StatusConflict, http.StatusTooManyRequests, 499}
-	transientCodes    = []string{"RequestTimeout", "IncompleteBody", "BadDigest", "ExpiredToken", "SlowDown", "Throttling", "XAmzContentChecksumMismatch"}
+	transientCodes    = []string{
+		"IncompleteBody", "BadDigest", "XAmzContentChecksumMismatch",
+		// The library retries these itself, for a few seconds.
+		"RequestError", "RequestTimeout", "InternalError", "ExpiredToken", "ExpiredTokenException",
+		"Throttling", "ThrottlingException", "RequestLimitExceeded", "RequestThrottled", "SlowDown", "SlowDownRead", "SlowDownWrite",
+	}
 )
 
 type bucketStore struct {

@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"maps"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -16,6 +17,23 @@ type Observation struct {
 	HasLeader bool
 	// UnhealthyNodes holds the nodes with a full or stalled disk.
 	UnhealthyNodes map[protocol.NodeID]*protocol.NodeHealth
+	// PrimaryReports holds the answers for the shards of ListShardsInDoubt.
+	PrimaryReports map[protocol.ShardID]PrimaryReport
+}
+
+// PrimaryReport says that every member of a shard has just replied to its primary, which therefore serves reads.
+type PrimaryReport struct {
+	ShardID       protocol.ShardID `json:"shard_id"`
+	Term          uint64           `json:"term"`
+	AcceptsWrites bool             `json:"accepts_writes"`
+}
+
+// ShardService says which requests a shard serves.
+type ShardService struct {
+	// HasPrimary is false while the shard is being restored.
+	HasPrimary, ServesReads, ServesWrites bool
+	// IsReportedByPrimary means that the primary contradicts the state, which lists a working node as down.
+	IsReportedByPrimary bool
 }
 
 // MarkNodesDown replaces o.State by a copy in which the nodes that satisfy isDown are not alive.
@@ -30,27 +48,68 @@ func (o *Observation) MarkNodesDown(isDown func(protocol.NodeID) bool) {
 	}
 }
 
-// IsShardWritable reports whether the primary and min_in_sync_copies members can store a write. A member with a full
-// disk stays in sync, and makes the primary refuse writes. Without a leader every member must be up, because none can be removed.
-func (o *Observation) IsShardWritable(shard *protocol.Shard) bool {
-	var startedCount uint32
-	for _, member := range shard.GetInSync() {
-		isStarted := o.IsCopyStarted(member)
-		if isStarted && o.UnhealthyNodes[member.NodeId].GetIsDiskFull() || !o.HasLeader && !o.IsNodeAlive(member.NodeId) {
-			return false
-		}
-		if isStarted {
-			startedCount++
-		}
+// ClassifyShard is the one source of what the status, the health endpoints and the metrics say about a shard.
+func (o *Observation) ClassifyShard(shard *protocol.Shard) ShardService {
+	service := o.classifyByState(shard)
+	if report, hasReport := o.PrimaryReports[shard.GetId()]; hasReport && report.Term == shard.ResolveHandoff().PrimaryTerm && !service.ServesWrites && o.isInDoubt(shard) {
+		return ShardService{HasPrimary: true, ServesReads: true, ServesWrites: report.AcceptsWrites && !o.hasMemberWithDiskProblem(shard), IsReportedByPrimary: true}
 	}
-	return o.IsPrimaryAvailable(shard) && !shard.IsRestoring && startedCount >= shard.MinInSyncCopies
+	return service
 }
 
-// GetShardHealth is State.GetShardHealth, except that a shard that refuses writes is not green.
-func (o *Observation) GetShardHealth(shard *protocol.Shard) Health {
-	health := o.State.GetShardHealth(shard)
-	if health == HealthGreen && !o.IsShardWritable(shard) {
-		return HealthYellow
+// classifyByState takes a node that is listed as down to be stopped. A member with a full disk stays in sync, and makes the
+// primary refuse writes. Without a leader every member must be up, because none can be removed, and nothing else confirms a read.
+func (o *Observation) classifyByState(shard *protocol.Shard) ShardService {
+	if !o.IsPrimaryAvailable(shard) || shard.IsRestoring {
+		return ShardService{}
 	}
-	return health
+	if !o.HasLeader && o.isInDoubt(shard) {
+		return ShardService{HasPrimary: true}
+	}
+	hasFullDisk := slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool {
+		return o.IsCopyStarted(member) && o.UnhealthyNodes[member.NodeId].GetIsDiskFull()
+	})
+	return ShardService{HasPrimary: true, ServesReads: true, ServesWrites: !hasFullDisk && o.CountStartedCopies(shard) >= int(shard.MinInSyncCopies)}
+}
+
+// isInDoubt reports whether a member is on a node that is listed as down. Such a member works if its primary reaches it.
+func (o *Observation) isInDoubt(shard *protocol.Shard) bool {
+	return !shard.IsRestoring && slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool { return !o.IsNodeAlive(member.NodeId) })
+}
+
+// hasMemberWithDiskProblem is needed because such a member still replies to its primary.
+func (o *Observation) hasMemberWithDiskProblem(shard *protocol.Shard) bool {
+	return slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool {
+		return o.UnhealthyNodes[member.NodeId].GetIsDiskFull() || o.UnhealthyNodes[member.NodeId].GetIsDiskStalled()
+	})
+}
+
+// ListShardsInDoubt returns, by the node of their primary, the shards that refuse writes unless a node that is listed as down works.
+func (o *Observation) ListShardsInDoubt() map[protocol.NodeID][]protocol.ShardID {
+	shardIDs := map[protocol.NodeID][]protocol.ShardID{}
+	for shard := range o.IterateShards {
+		if o.isInDoubt(shard) && !o.classifyByState(shard).ServesWrites {
+			if node := o.FindPrimaryNode(shard.ResolveHandoff()); node != nil {
+				shardIDs[node.Id] = append(shardIDs[node.Id], shard.Id)
+			}
+		}
+	}
+	return shardIDs
+}
+
+// IsShardWritable abbreviates ClassifyShard.
+func (o *Observation) IsShardWritable(shard *protocol.Shard) bool {
+	return o.ClassifyShard(shard).ServesWrites
+}
+
+// GetShardHealth is red without a primary, and green if the shard serves writes and has all of its copies.
+func (o *Observation) GetShardHealth(shard *protocol.Shard) Health {
+	switch service := o.ClassifyShard(shard); {
+	case !service.HasPrimary:
+		return HealthRed
+	case !service.ServesWrites || o.State.GetShardHealth(shard) != HealthGreen:
+		return HealthYellow
+	default:
+		return HealthGreen
+	}
 }

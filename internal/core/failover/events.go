@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	maxEventCount     = 256
-	maxEventNodeCount = 5
+	maxEventCount      = 256
+	maxEventNodeCount  = 5
+	maxEventShardCount = 5
 )
 
 // EventLog keeps summaries of the most recent Raft entries. Every controller keeps one, so that a new
@@ -24,7 +25,8 @@ type EventLog struct {
 // RecordDelta adds one event for each kind of change in delta, which follows previous.
 func (e *EventLog) RecordDelta(timeMs int64, previous *cluster.State, delta *protocol.StateDelta) {
 	previous = cmp.Or(previous, &cluster.State{})
-	var up, down, slow, recovered, promotions, handoffs, removals, additions []string
+	var up, down, slow, recovered, promotions, handoffs, losses, removals, additions []string
+	var promotedIDs, handedOffIDs, lostIDs []protocol.ShardID
 	for _, node := range delta.GetNodes() {
 		old := previous.Nodes[node.Id]
 		if node.IsAlive && (!old.GetIsAlive() || old.Incarnation != node.Incarnation) {
@@ -45,10 +47,14 @@ func (e *EventLog) RecordDelta(timeMs int64, previous *cluster.State, delta *pro
 		}
 		oldPrimaryNode := previous.FindPrimaryNode(old)
 		isPlanned := shard.PrimaryCopyId == old.SuccessorCopyId && oldPrimaryNode.GetIsAlive()
-		if shard.PrimaryTerm != old.PrimaryTerm && isPlanned {
-			handoffs = append(handoffs, oldPrimaryNode.Name)
-		} else if shard.PrimaryTerm != old.PrimaryTerm {
-			promotions = append(promotions, previous.Nodes[old.GetPrimary().NodeId].GetName())
+		switch {
+		case shard.PrimaryTerm == old.PrimaryTerm:
+		case shard.HistoryId == shard.PrimaryTerm:
+			losses, lostIDs = append(losses, previous.Nodes[shard.GetPrimary().NodeId].GetName()), append(lostIDs, shard.Id)
+		case isPlanned:
+			handoffs, handedOffIDs = append(handoffs, oldPrimaryNode.Name), append(handedOffIDs, shard.Id)
+		default:
+			promotions, promotedIDs = append(promotions, previous.Nodes[old.GetPrimary().NodeId].GetName()), append(promotedIDs, shard.Id)
 		}
 		removals = appendMissingMembers(removals, previous, old, shard)
 		additions = appendMissingMembers(additions, previous, shard, old)
@@ -61,8 +67,9 @@ func (e *EventLog) RecordDelta(timeMs int64, previous *cluster.State, delta *pro
 		{"node_up", "up:", up},
 		{"node_slow", "slow:", slow},
 		{"node_recovered", "no longer slow:", recovered},
-		{"promotion", "replaced primaries on", promotions},
-		{"handoff", "handed off primaries from", handoffs},
+		{"promotion", "replaced the primaries of " + formatShardNames(previous, promotedIDs) + " on", promotions},
+		{"handoff", "handed off the primaries of " + formatShardNames(previous, handedOffIDs) + " from", handoffs},
+		{"data_loss", "accept-data-loss continued " + formatShardNames(previous, lostIDs) + " from the copies on", losses},
 		{"removal", "removed in-sync copies on", removals},
 		{"addition", "added in-sync copies on", additions},
 	} {
@@ -91,6 +98,19 @@ func formatNodeNames(names []string) string {
 		return strings.Join(names, ", ")
 	}
 	return fmt.Sprintf("%s and %d more nodes", strings.Join(names[:maxEventNodeCount], ", "), len(names)-maxEventNodeCount)
+}
+
+func formatShardNames(state *cluster.State, ids []protocol.ShardID) string {
+	var names []string
+	for _, id := range ids[:min(len(ids), maxEventShardCount)] {
+		if index := state.FindIndexByShard(id); index != nil {
+			names = append(names, fmt.Sprintf("%s/%d", index.Name, id-index.FirstShardId))
+		}
+	}
+	if len(ids) > len(names) {
+		return fmt.Sprintf("%s and %d more shards", strings.Join(names, ", "), len(ids)-len(names))
+	}
+	return strings.Join(names, ", ")
 }
 
 // RecordElection adds a leader_elected event.

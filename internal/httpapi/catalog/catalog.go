@@ -40,8 +40,9 @@ type IndexResolver struct {
 	pendingMetadataGrowth atomic.Int64
 
 	// refreshedStatus is from the last successful refresh, and has only the unhealthy nodes.
-	refreshedStatus atomic.Pointer[protocol.ControlPlaneStatus]
-	silenceCache    silenceCache
+	refreshedStatus    atomic.Pointer[protocol.ControlPlaneStatus]
+	silenceCache       silenceCache
+	primaryReportCache primaryReportCache
 
 	// refreshes has the check that has not started yet. The running one holds refreshMutex.
 	refreshes    singleflight.Group

@@ -92,5 +92,8 @@ func (c *IndexResolver) ObserveCluster(isLocal bool) *cluster.Observation {
 		observation.UnhealthyNodes = mergeDiskStates(observation.UnhealthyNodes, probes)
 		observation.MarkNodesDown(func(id protocol.NodeID) bool { return silentNodes[id] })
 	}
+	if !isLocal {
+		observation.PrimaryReports = c.CollectPrimaryReports(observation)
+	}
 	return observation
 }

@@ -51,6 +51,8 @@ func CheckReadiness(backend service.Backend) error {
 		reason = "this node is stopping or registering again"
 	case !state.IsNodeAlive(backend.GetNodeID()) && !protocol.IsGateway(backend.GetNodeID()):
 		reason = "the control plane considers this node down"
+	case state.IsNodeDrained(backend.GetNodeID()):
+		reason = "this node is drained, and can be removed at any time"
 	case backend.HasOnlyUnconfirmedNodes():
 		reason = "no node has reached the control-plane leader of this gateway, so it may dial none"
 	case backend.IsStateBlocked():

@@ -84,12 +84,12 @@ func isMetricList(list string) bool {
 }
 
 // listDiscoverableNodes returns only the gateway itself on a gateway, under the address that the client has used.
-// A client that switched to the nodes would again wait for a silent one.
+// A client that switched to the nodes would again wait for a silent one. It omits drained nodes, which are about to exit.
 func (h *handlers) listDiscoverableNodes(call *rest.Call) []*protocol.Node {
 	local := h.catalog.GetLocalNode()
 	if !protocol.IsGateway(local.GetId()) {
 		state := h.catalog.GetState()
-		nodes := getLiveNodes(state)
+		nodes := slices.DeleteFunc(getLiveNodes(state), func(node *protocol.Node) bool { return state.IsNodeDrained(node.Id) })
 		if own := state.Nodes[local.GetId()]; len(nodes) == 0 && own != nil {
 			return []*protocol.Node{own} // With an empty list, a client would have no address at which to ask again.
 		}

@@ -57,11 +57,14 @@ func (s *Status) setHealth(isConfirmed bool, failureProblems []Problem, failureP
 			silentCount++
 		}
 	}
+	unreadableCount, unwritableCount := shards.Unavailable+shards.Unreadable, shards.Unavailable+shards.ReadOnly
 	switch {
-	case shards.Unavailable > 0:
-		s.Health, s.Headline = HealthRed, fmt.Sprintf("Reads and writes are refused on %d of %d shards.", shards.Unavailable, shards.Total)
-	case shards.ReadOnly > 0:
-		s.Health, s.Headline = HealthRed, fmt.Sprintf("Writes are refused on %d of %d shards.", shards.ReadOnly, shards.Total)
+	case unreadableCount > 0 && unwritableCount > unreadableCount:
+		s.Health, s.Headline = HealthRed, fmt.Sprintf("Writes are refused on %d of %d shards, and reads on %d of those.", unwritableCount, shards.Total, unreadableCount)
+	case unreadableCount > 0:
+		s.Health, s.Headline = HealthRed, fmt.Sprintf("Reads and writes are refused on %d of %d shards.", unreadableCount, shards.Total)
+	case unwritableCount > 0:
+		s.Health, s.Headline = HealthRed, fmt.Sprintf("Writes are refused on %d of %d shards.", unwritableCount, shards.Total)
 	case failurePercentage >= minRedFailurePercentage:
 		s.Health, s.Headline = HealthRed, failureProblems[0].Description
 	case !isConfirmed:

@@ -172,8 +172,8 @@ func TestStatusNamesOutdatedOrMissingNodeView(t *testing.T) {
 	backend.SetFaults(apitest.Faults{IsControlPlaneDown: true})
 	controlPlane := &protocol.ControlPlaneStatus{Controllers: []*protocol.ControllerInfo{{Name: "c1", IsLeader: true}}}
 	for expected, status := range map[string]*operations.Status{
-		"no session with the leader c1": collectStatus(backend, controlPlane, nil),
-		"No node has answered":          operations.BuildStatus(nil, controlPlane),
+		"no session with the leader c1":   collectStatus(backend, controlPlane, nil),
+		"No registered node has answered": operations.BuildStatus(nil, controlPlane),
 	} {
 		if problems := fmt.Sprint(status.Problems); !strings.Contains(problems, expected) {
 			t.Errorf("problems are %s, expected %q", problems, expected)

@@ -29,13 +29,16 @@ func (s *Status) findShardProblems(view *cluster.Observation, reports map[protoc
 			problems = append(problems, Problem{fmt.Sprintf("%d of %d shards %s.", count, s.Shards.Total, effect), remedy})
 		}
 	}
-	addProblem(s.Shards.ReadOnly, "refuse writes, for lack of working copies or disk space",
+	addProblem(s.Shards.Unreadable, "refuse reads and writes, because an in-sync copy is down and no leader can remove it",
+		"Start the missing controllers first, because a restarted node cannot join without a leader.")
+	addProblem(s.Shards.ReadOnly-s.Shards.Unreadable, "refuse writes, for lack of working copies or disk space",
 		"Writes resume once min_in_sync_copies copies work, none has a full disk, and a leader has removed the others. Start or add a node if none can take one.")
 	addProblem(s.Shards.Degraded-s.Shards.ReadOnly, "lack a copy, but serve reads and writes",
 		"Copies catch up when their node returns, or are rebuilt on other nodes after --rebuild-delay.")
 	problems = append(problems, findRackProblems(view.State)...)
 	if s.ClusterID == "" {
-		problems = append(problems, Problem{"No node has answered, so the state of the nodes and shards is unknown.", "Use --url for a running node."})
+		problems = append(problems, Problem{"No registered node has answered, so it is unknown whether any shard serves.",
+			"Use --url for a node that has not restarted since the control plane had a leader, if there is one."})
 	}
 	return problems
 }
@@ -95,7 +98,7 @@ func (s *Status) findLeaderProblems(hasSession bool) []Problem {
 			description += ", and these controllers are unreachable: " + strings.Join(names, ", ")
 		}
 		return []Problem{{
-			description + ". Healthy shards still serve reads and writes, but no failed copy can be removed or promoted.",
+			description + ". " + s.describeServiceWithoutLeader(),
 			"Start the missing controllers. If a majority of their disks is lost: `syncset recover-cluster --help`.",
 		}}
 	case !hasSession:
@@ -105,6 +108,14 @@ func (s *Status) findLeaderProblems(hasSession bool) []Problem {
 		}}
 	}
 	return nil
+}
+
+func (s *Status) describeServiceWithoutLeader() string {
+	const effect = "No failed copy can be removed or promoted, and a node that has restarted refuses every request."
+	if servingCount := s.Shards.Total - s.Shards.Unavailable - s.Shards.ReadOnly; servingCount > 0 {
+		return fmt.Sprintf("%d of %d shards still serve reads and writes. %s", servingCount, s.Shards.Total, effect)
+	}
+	return effect
 }
 
 func findDeletionProblems(state *cluster.State) (problems []Problem) {
@@ -146,9 +157,12 @@ func describeSlowNode(node NodeStatus) Problem {
 
 func (s *Status) findNodeProblems() (problems []Problem) {
 	nodeCounts, downNames := map[string]int{}, map[string][]string{} // by rack
+	var cutOffNames []string
 	for _, node := range s.Nodes {
 		nodeCounts[node.Rack]++
 		switch {
+		case node.IsCutOff && node.Problem == "" && !node.IsDiskFull && !node.IsDiskStalled:
+			cutOffNames = append(cutOffNames, node.Name)
 		case !node.IsAlive && node.Problem == "":
 			downNames[node.Rack] = append(downNames[node.Rack], node.Name)
 		case node.IsDiskFull:
@@ -170,6 +184,12 @@ func (s *Status) findNodeProblems() (problems []Problem) {
 		case node.IsDraining:
 			problems = append(problems, Problem{fmt.Sprintf("Node %s is drained.", node.Name), "Run " + formatCommand("remove-node", node.Name) + ", or " + formatCommand("undrain", node.Name) + "."})
 		}
+	}
+	if cutOffNames != nil {
+		problems = slices.Insert(problems, 0, Problem{
+			"These nodes count as down, but run and serve their copies: " + strings.Join(cutOffNames, ", ") + ".",
+			"Repair their network to the controllers and to this node. Do not restart them first, because they could not register again.",
+		})
 	}
 	var downDescriptions []string
 	for _, rack := range slices.Sorted(maps.Keys(downNames)) {

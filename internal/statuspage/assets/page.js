@@ -9,10 +9,11 @@ const CHART_WINDOW_MS = 120_000;
 const MAX_SAMPLE_GAP_MS = 4000;
 const MAX_LIST_LENGTH = 20;
 const MAX_INDEX_COUNT = 30;
+const MAX_NODE_LINK_COUNT = 6;
 const MAX_GATEWAY_COUNT = 10;
 const MAX_SHARD_CELL_COUNT = 3000;
 const HEALTH_BY_LETTER = { g: "green", y: "yellow", r: "red" };
-const EVENT_TONES = { promotion: "red", handoff: "blue", removal: "yellow", addition: "green", node_up: "green", node_down: "red", node_slow: "yellow", node_recovered: "green" };
+const EVENT_TONES = { data_loss: "red", gateway_down: "red", gateway_up: "green", promotion: "red", handoff: "blue", removal: "yellow", addition: "green", node_up: "green", node_down: "red", node_slow: "yellow", node_recovered: "green" };
 
 const collator = new Intl.Collator("en", { numeric: true });
 const getElement = (id) => document.getElementById(id);
@@ -128,6 +129,7 @@ function listSegments() {
 }
 
 function getNodeCondition(node) {
+  if (node.is_cut_off) return { tone: "yellow", text: "cut off from the controllers" };
   if (!node.is_alive) return { tone: "red", text: node.report?.is_unregistered ? "waiting for a leader" : "down" };
   if (node.slowness_evidence) return { tone: "yellow", text: "slow" };
   if (!node.report) return { tone: "yellow", text: "not answering" };
@@ -234,10 +236,19 @@ function renderGateways({ gateways = [], are_gateways_unknown: isUnknown }) {
     createElement("li", "", createElement("span", "label green", name), " ", host));
 }
 
+// Takes one node of each rack in turn, because the whole rack of the serving node may have failed.
+function listOtherNodes({ nodes = [], served_by: servingName }) {
+  const candidates = sortByName(nodes).filter((node) => isNodeUp(node) && node.name !== servingName && /^https?:\/\//.test(node.url));
+  const ranked = [...Map.groupBy(candidates, (node) => node.rack).values()].flatMap((members) => members.map(({ name, url }, rank) => ({ name, url, rank })));
+  return ranked.toSorted((left, right) => left.rank - right.rank).slice(0, MAX_NODE_LINK_COUNT);
+}
+
 function renderError(message) {
   if (message) renderHealth("unknown", "");
   getElement("error").hidden = !message;
-  getElement("error").textContent = `${message} The figures below are outdated. Retrying; every node serves this page.`;
+  const text = `${message} The figures below are outdated. Retrying; every node serves this page.`;
+  renderList("error", [text, ...listOtherNodes(lastSummary ?? {})], (item) =>
+    item.url ? Object.assign(createElement("a", "", item.name), { href: `${item.url}/_syncset/ui` }) : item);
   document.querySelector("main").classList.toggle("stale", Boolean(message));
 }
 

@@ -20,13 +20,7 @@ const (
 func FormatStatus(status *operations.Status) string {
 	var report strings.Builder
 	addLine := func(format string, arguments ...any) {
-		// Names come from users, and must not control the terminal.
-		report.WriteString(strings.Map(func(character rune) rune {
-			if unicode.IsPrint(character) {
-				return character
-			}
-			return unicode.ReplacementChar
-		}, fmt.Sprintf(format, arguments...)) + "\n")
+		report.WriteString(ReplaceUnprintable(fmt.Sprintf(format, arguments...)) + "\n")
 	}
 
 	if status.ClusterID != "" {
@@ -87,6 +81,16 @@ func FormatStatus(status *operations.Status) string {
 		addLine("* --json lists %d more reasons.", len(reasons)-maxReasonCount)
 	}
 	return report.String()
+}
+
+// ReplaceUnprintable keeps names, which come from users, from controlling the terminal.
+func ReplaceUnprintable(text string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsPrint(character) {
+			return character
+		}
+		return unicode.ReplacementChar
+	}, text)
 }
 
 // groupWaits returns the distinct reasons in order of appearance, and the shards of each.

@@ -1,0 +1,49 @@
+package catalog
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+	"syncset/internal/service"
+)
+
+// primaryQueryTimeout leaves the primary's node time to report that some of its checks have timed out.
+const primaryQueryTimeout = service.PrimaryCheckTimeout + 150*time.Millisecond
+
+// primaryReportCache limits a node to one round of checks per NodeQueryTimeout, unless the shards in doubt change.
+type primaryReportCache struct {
+	mutex      sync.Mutex
+	expiryTime time.Time
+	shardIDs   map[protocol.NodeID][]protocol.ShardID
+	reports    map[protocol.ShardID]cluster.PrimaryReport
+}
+
+// CollectPrimaryReports returns the value for view.PrimaryReports. It asks nobody while all shards serve according to view.
+func (c *IndexResolver) CollectPrimaryReports(view *cluster.Observation) map[protocol.ShardID]cluster.PrimaryReport {
+	shardIDs := view.ListShardsInDoubt()
+	if len(shardIDs) == 0 {
+		return nil
+	}
+	cache := &c.primaryReportCache
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	if time.Now().After(cache.expiryTime) || !maps.EqualFunc(shardIDs, cache.shardIDs, slices.Equal) {
+		cache.reports = map[protocol.ShardID]cluster.PrimaryReport{}
+		for _, reports := range QueryNodes(slices.Collect(maps.Keys(shardIDs)), func(ctx context.Context, node protocol.NodeID) ([]cluster.PrimaryReport, error) {
+			ctx, cancel := context.WithTimeout(ctx, primaryQueryTimeout)
+			defer cancel()
+			return c.CheckPrimaries(ctx, node, shardIDs[node])
+		}) {
+			for _, report := range reports {
+				cache.reports[report.ShardID] = report
+			}
+		}
+		cache.shardIDs, cache.expiryTime = shardIDs, time.Now().Add(NodeQueryTimeout)
+	}
+	return cache.reports
+}
