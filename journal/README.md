@@ -86,6 +86,7 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 - [Revoked users, passwords and the log of changes](revoked-logins.md)
 - [Configuration, monitoring and the runbook](operations.md)
 - [Health is never reported as better than it is](health-faults.md)
+- [One classification of what a shard serves](shard-classification.md)
 
 ## CPU and overload
 
