@@ -9,6 +9,7 @@ import (
 	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
+	"syncset/internal/core/timeline"
 	"syncset/internal/engine"
 )
 
@@ -78,6 +79,10 @@ func (s *storage) Apply(copyID protocol.CopyID, entries []protocol.Entry) {
 
 func (s *storage) GetSummary(copyID protocol.CopyID) partition.Summary {
 	return s.engine.GetSummary(copyID)
+}
+
+func (s *storage) GetTimeline(copyID protocol.CopyID) timeline.Timeline {
+	return s.engine.GetTimeline(copyID)
 }
 
 func (s *storage) StartLookup(job *replication.LookupJob) {

@@ -9,6 +9,7 @@ import (
 	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
+	"syncset/internal/core/timeline"
 )
 
 // stallPollInterval is how often an fsync checks whether its stalled disk has resumed.
@@ -104,6 +105,10 @@ func (p *nodeProcess) GetSummary(copyID protocol.CopyID) partition.Summary {
 	return p.disk.findCopy(copyID).engine.summary.Clone()
 }
 
+func (p *nodeProcess) GetTimeline(copyID protocol.CopyID) timeline.Timeline {
+	return p.disk.findCopy(copyID).engine.summary.Timeline.Clone()
+}
+
 // scheduleDamageDetection reports a corrupt copy to the CopyManager later. Its reads fail meanwhile.
 func (p *nodeProcess) scheduleDamageDetection(copyID protocol.CopyID) {
 	p.scheduleEvent(p.world.drawSkewedDuration(time.Second), func() {
@@ -149,7 +154,7 @@ func (p *nodeProcess) StartLookup(job *replication.LookupJob) {
 		}
 		job.Documents = make([]protocol.Document, min(len(job.Writes), p.world.options.maxLookupLength))
 		for i := range job.Documents {
-			if write := &job.Writes[i]; write.Action != protocol.ActionChecksum {
+			if write := &job.Writes[i]; write.Action.HasKey() {
 				job.Documents[i] = stored.engine.documents[getKeyIndex(write.Key)]
 			}
 		}

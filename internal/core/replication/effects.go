@@ -6,6 +6,7 @@ import (
 	"syncset/internal/core/document"
 	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
+	"syncset/internal/core/timeline"
 )
 
 // Effects performs a CopyManager's I/O. No method may block or call back into the CopyManager. Messages and
@@ -39,6 +40,8 @@ type Storage interface {
 	Apply(copyID protocol.CopyID, entries []protocol.Entry)
 	// GetSummary describes the copy after all applied entries. The caller may modify the result.
 	GetSummary(copyID protocol.CopyID) partition.Summary
+	// GetTimeline returns the Timeline of that summary, which GetSummary may omit.
+	GetTimeline(copyID protocol.CopyID) timeline.Timeline
 
 	// Each of these fills in the job's results, then leads to HandleJobDone.
 	StartLookup(job *LookupJob)
