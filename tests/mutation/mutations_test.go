@@ -56,6 +56,25 @@ var mutations = []mutation{
 	{name: "keep ages when a retention is set again", scenario: "retention_set_again", patches: []patch{
 		{agePauseSource, "return time.Duration(pause.EndNs)", "return time.Duration(stamp)"},
 	}},
+	{name: "give a batch in doubt a new number", patches: []patch{
+		{"forwarding/call.go", "call.Request.Read == nil && call.inDoubtSince == 0 {", "call.Request.Read == nil {"},
+	}},
+	{name: "number a batch before it waits for credit", scenario: "retry_after_backlog", patches: []patch{
+		{"forwarding/call.go", " || call.Request.Read == nil && call.inDoubtSince == 0 {", " {"},
+		{"forwarding/call.go", "f.selectBatch(call)\n", "f.selectBatch(call)\nf.lastNumber++\ncall.requestNumber = f.lastNumber\n"},
+	}},
+	{name: "shrink an idle history without a leader", scenario: "retry_after_long_failover", patches: []patch{
+		{"replication/idle_history.go", "if hasLeader &&", "if (hasLeader || true) &&"},
+	}},
+	{name: "forget the writes of a silent sender by age", scenario: "retry_after_partition", patches: []patch{
+		{"replication/silent_senders.go", "if isActive {", "if isActive || true {"},
+	}},
+	{name: "drop the writes of a silent sender without marking them forgotten", patches: []patch{
+		{"replication/silent_senders.go", "r.markForgotten(r.silent[:excessCount])", ""},
+	}},
+	{name: "ignore the writes of a silent sender in a retry", scenario: "retry_after_partition", patches: []patch{
+		{"replication/history.go", "{c.history.silent, ", "{"},
+	}},
 	{name: "transfer a request history without its writes", scenario: "handoff_to_added_copy", patches: []patch{
 		{historyTransferSource, "slices.Concat(prefix.Writes, r.previous)", "r.previous"},
 	}},
