@@ -281,7 +281,7 @@ func TestDottedNamesOfMappedFieldsAreLimited(t *testing.T) {
 	client.RequireStatus(200, "PUT /scans", "")
 	for i, expectedStatus := range []int{200, 400} { // Each adds 3 MB of names.
 		name := fmt.Sprint(strings.Repeat("x", 10_000), i)
-		client.RequireStatus(expectedStatus, "PUT /scans/_mapping", `{"properties":{"`+name+`":{"properties":`+buildWideObject(300, `{"store":true}`)+"}}}")
+		client.RequireStatus(expectedStatus, "PUT /scans/_mapping", `{"properties":{"`+name+`":{"properties":`+buildWideObject(300, `{"type":"long","store":true}`)+"}}}")
 	}
 }
 

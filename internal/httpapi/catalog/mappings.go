@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"net/http"
 	"slices"
 	"strings"
 
@@ -10,14 +11,15 @@ import (
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/jsonvalue"
 	"syncset/internal/httpapi/rest"
+	"syncset/internal/query/mapping"
 )
 
-// inertMappingOptions only determine field types and indexing, which are stored and not enforced.
+// inertMappingOptions only determine field types and indexing, for which no write is refused.
 var inertMappingOptions = []string{
 	"properties", "dynamic", "dynamic_templates", "dynamic_date_formats", "date_detection", "numeric_detection", "enabled", "_meta", "_field_names",
 }
 
-// ValidateMappings refuses the options that would change OpenSearch's results. Definition.Resolve checks _routing.
+// ValidateMappings refuses invalid fields, and the options that would change OpenSearch's results. Definition.Resolve checks _routing.
 func ValidateMappings(mappings gjson.Result) error {
 	for name, value := range mappings.ForEach {
 		switch {
@@ -33,14 +35,29 @@ func ValidateMappings(mappings gjson.Result) error {
 			return rest.NewUnsupportedError("mapping type or option [%s]", name.Str)
 		}
 	}
-	return validateObjectMapping(mappings, true)
+	if err := validateObjectMapping(mappings, true); err != nil {
+		return err
+	}
+	if _, err := mapping.Parse(mappings); err != nil {
+		return rest.NewError(http.StatusBadRequest, "mapper_parsing_exception", "%v", err)
+	}
+	return nil
 }
 
-func validateObjectMapping(mapping gjson.Result, isRoot bool) error {
-	if dynamic := mapping.Get("dynamic").String(); strings.HasPrefix(dynamic, "strict") {
+// CheckMappingUpdate refuses an update that changes the type of one of index's fields, or the meaning of its values.
+func CheckMappingUpdate(index *protocol.Index, update *mapping.Mappings) error {
+	stored, _ := mapping.Parse(jsonvalue.View(index.Settings.Mappings)) // An earlier release may have stored invalid fields.
+	if err := stored.CheckUpdate(update); err != nil {
+		return rest.NewArgumentError("%v in index [%s]", err, index.Name)
+	}
+	return nil
+}
+
+func validateObjectMapping(object gjson.Result, isRoot bool) error {
+	if dynamic := object.Get("dynamic").String(); strings.HasPrefix(dynamic, "strict") {
 		return rest.NewUnsupportedError("mapping option [dynamic] with the value [%s]", dynamic)
 	}
-	for name, field := range mapping.Get("properties").ForEach {
+	for name, field := range object.Get("properties").ForEach {
 		if isRoot && (name.Str == "_routing" || name.Str == "_source") {
 			return rest.NewArgumentError("mapping option [%s] is inside [properties], expected it at the top level of the mappings", name.Str)
 		}
@@ -49,6 +66,20 @@ func validateObjectMapping(mapping gjson.Result, isRoot bool) error {
 		}
 	}
 	return nil
+}
+
+const parsedMappingsCacheSize = 256
+
+var parsedMappings, _ = lru.New[*protocol.IndexSettings, *mapping.Mappings](parsedMappingsCacheSize)
+
+// GetMappings returns the fields of index, including the invalid ones that an earlier release stored.
+func GetMappings(index *protocol.Index) *mapping.Mappings {
+	parsed, isCached := parsedMappings.Get(index.Settings)
+	if !isCached {
+		parsed, _ = mapping.Parse(jsonvalue.View(index.Settings.Mappings))
+		parsedMappings.Add(index.Settings, parsed)
+	}
+	return parsed
 }
 
 const sourceFilterCacheSize = 1024

@@ -7,6 +7,7 @@ import (
 	"syncset/internal/core/protocol"
 	"syncset/internal/httpapi/catalog"
 	"syncset/internal/httpapi/rest"
+	"syncset/internal/query/mapping"
 )
 
 // handlePutMapping merges the body into each index's mappings. As in OpenSearch, _meta is replaced whole.
@@ -15,9 +16,13 @@ func (h *handlers) handlePutMapping(call *rest.Call) error {
 	if err = cmp.Or(err, catalog.ValidateMappings(body)); err != nil {
 		return err
 	}
+	update, _ := mapping.Parse(body)
 	_, err = h.updateIndices(call, func(index *protocol.Index) (*protocol.IndexSettings, error) {
 		if len(call.Body) == 0 {
 			return nil, rest.NewValidationError("mapping source is missing")
+		}
+		if err := catalog.CheckMappingUpdate(index, update); err != nil {
+			return nil, err
 		}
 		mappings := []byte(cmp.Or(string(index.Settings.Mappings), "{}"))
 		if body.Get("_meta").Exists() {

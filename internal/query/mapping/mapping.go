@@ -1,0 +1,178 @@
+// Package mapping parses the field definitions of an index's mappings, and checks new ones by OpenSearch's rules.
+package mapping
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/gjson"
+)
+
+// maxPathDepth bounds the dotted levels of a field's name.
+const maxPathDepth = 100
+
+// The types that have properties.
+const (
+	typeObject = "object"
+	typeNested = "nested"
+)
+
+// knownTypes are the field types of OpenSearch 3.5, with the plugins of its standard distribution.
+var knownTypes = strings.Fields(`alias binary boolean byte completion constant_keyword date date_nanos date_range derived double
+	double_range flat_object float float_range geo_point geo_shape half_float integer integer_range ip ip_range join keyword knn_vector
+	long long_range match_only_text nested object percolator rank_feature rank_features scaled_float search_as_you_type semantic short
+	sparse_vector text token_count unsigned_long version wildcard xy_point xy_shape annotated_text icu_collation_keyword murmur3`)
+
+// Mappings is the tree of an index's fields. It is immutable, and refers to the JSON text that it was parsed from.
+type Mappings struct {
+	nodes map[nodeKey]*node
+	// ordered has every parent before its children.
+	ordered     []*node
+	copyTargets []string
+}
+
+type nodeKey struct {
+	parent *node
+	name   string
+}
+
+type node struct {
+	nodeKey
+	fieldType string
+	// definition is JSON text. It is empty for an object that only a dotted name implies.
+	definition   string
+	isMultiField bool
+}
+
+func (n *node) getPath() string {
+	if n.parent == nil {
+		return n.name
+	}
+	return n.parent.getPath() + "." + n.name
+}
+
+// Parse returns the fields of mappings, and the first problem for which OpenSearch would refuse them. The result
+// is usable despite an error, because earlier releases stored any definition.
+func Parse(mappings gjson.Result) (*Mappings, error) {
+	p := parser{Mappings: &Mappings{nodes: map[nodeKey]*node{}}}
+	p.addFields(nil, 0, mappings.Get("properties"), false)
+	return p.Mappings, p.err
+}
+
+type parser struct {
+	*Mappings
+	err error
+}
+
+func (p *parser) reportProblem(field *node, format string, arguments ...any) {
+	if p.err == nil {
+		p.err = fmt.Errorf("field [%.200s] %s", field.getPath(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (p *parser) addFields(parent *node, depth int, fields gjson.Result, areMultiFields bool) {
+	if !fields.IsObject() {
+		if fields.Exists() && p.err == nil {
+			p.err = fmt.Errorf("[properties] or [fields] is %.100s, expected an object", fields.Raw)
+		}
+		return
+	}
+	for name, definition := range fields.ForEach {
+		fieldDepth := depth + 1 + strings.Count(name.Str, ".")
+		if fieldDepth > maxPathDepth {
+			p.reportProblem(&node{nodeKey: nodeKey{parent, name.Str}}, "has %d levels, expected at most %d", fieldDepth, maxPathDepth)
+			continue
+		}
+		field, segments := parent, strings.Split(name.Str, ".")
+		for _, segment := range segments[:len(segments)-1] {
+			field = p.addNode(node{nodeKey: nodeKey{field, segment}, fieldType: typeObject})
+		}
+		field = p.addNode(node{nodeKey{field, segments[len(segments)-1]}, getType(definition), definition.Raw, areMultiFields})
+		for _, target := range definition.Get("copy_to").Array() {
+			p.copyTargets = append(p.copyTargets, target.Str)
+		}
+		if isContainer(field.fieldType) {
+			p.addFields(field, fieldDepth, definition.Get("properties"), false)
+		} else {
+			p.addFields(field, fieldDepth, definition.Get("fields"), true)
+		}
+	}
+}
+
+// getType returns "" for a definition without a type.
+func getType(definition gjson.Result) string {
+	declaredType := definition.Get("type")
+	if !declaredType.Exists() && (definition.Get("properties").Exists() || definition.Get("enabled").Exists()) {
+		return typeObject
+	}
+	return declaredType.Str
+}
+
+func isContainer(fieldType string) bool {
+	return fieldType == typeObject || fieldType == typeNested
+}
+
+// addNode returns the existing node if a dotted and a nested name define the same field.
+func (p *parser) addNode(added node) *node {
+	switch {
+	case added.fieldType == "":
+		p.reportProblem(&added, "has the definition %.100s, expected an object with a [type]", added.definition)
+	case !slices.Contains(knownTypes, added.fieldType):
+		p.reportProblem(&added, "has the unknown type [%.100s]", added.fieldType)
+	case strings.TrimSpace(added.name) == "":
+		p.reportProblem(&added, "has an empty name")
+	}
+	existing := p.nodes[added.nodeKey]
+	switch {
+	case existing == nil:
+		p.nodes[added.nodeKey], p.ordered = &added, append(p.ordered, &added)
+		return &added
+	case !areTypesCompatible(existing, &added):
+		p.reportProblem(&added, "has both the type [%s] and the type [%s]", existing.fieldType, added.fieldType)
+	case added.definition != "":
+		existing.fieldType, existing.definition = added.fieldType, added.definition
+	}
+	return existing
+}
+
+func areTypesCompatible(left, right *node) bool {
+	isImplied := left.definition == "" || right.definition == ""
+	return left.fieldType == right.fieldType || isImplied && isContainer(left.fieldType) && isContainer(right.fieldType)
+}
+
+// fixedParameters have their defaults. They determine the values of a field, so they cannot change.
+var fixedParameters = [][2]string{
+	{"format", DefaultDateFormat}, {"null_value", ""}, {"normalizer", ""}, {"scaling_factor", ""},
+}
+
+// DefaultDateFormat is the format of a date field that declares none.
+const DefaultDateFormat = "strict_date_optional_time||epoch_millis"
+
+// CheckUpdate returns an error if update changes the type of a field of m, or a parameter that determines its values.
+// A field that an earlier release stored without a known type can get any.
+func (m *Mappings) CheckUpdate(update *Mappings) error {
+	counterparts := map[*node]*node{}
+	for _, updated := range update.ordered {
+		parent := counterparts[updated.parent]
+		stored := m.nodes[nodeKey{parent, updated.name}]
+		if stored == nil || parent == nil && updated.parent != nil {
+			continue
+		}
+		if counterparts[updated] = stored; !slices.Contains(knownTypes, stored.fieldType) {
+			continue
+		}
+		if !areTypesCompatible(stored, updated) || updated.fieldType == typeNested && stored.fieldType != typeNested {
+			return fmt.Errorf("field [%s] cannot change from type [%s] to [%s]", updated.getPath(), stored.fieldType, updated.fieldType)
+		}
+		for _, parameter := range fixedParameters {
+			name, defaultValue := parameter[0], parameter[1]
+			before, after := cmp.Or(gjson.Get(stored.definition, name).String(), defaultValue), cmp.Or(gjson.Get(updated.definition, name).String(), defaultValue)
+			if before != after {
+				return fmt.Errorf("parameter [%s] of field [%s] cannot change from [%s] to [%s]", name, updated.getPath(), before, after)
+			}
+		}
+	}
+	return nil
+}
