@@ -58,7 +58,8 @@ func (e *Engine) searchDocuments(copyID protocol.CopyID, read *protocol.Read, mo
 	if err == nil && mode.isBounded && visitedSize > e.options.maxBoundedSearchSize {
 		err = ErrNeedsScan
 	} else if err == nil {
-		err = collector.finishHits(&v)
+		collector.truncateHits()
+		err = collector.loadSources(&v)
 	}
 	return collector.hits, totalCount, err
 }
@@ -140,9 +141,8 @@ func (c *hitCollector) truncateHits() {
 	}
 }
 
-// finishHits sorts the hits and loads their missing sources from v.
-func (c *hitCollector) finishHits(v *view) error {
-	c.truncateHits()
+// loadSources loads the missing sources of the hits from v, and checks the size of the result.
+func (c *hitCollector) loadSources(v *view) error {
 	sourceSize := 0
 	var incomplete map[protocol.Key]*protocol.Document
 	if c.lacksSources {

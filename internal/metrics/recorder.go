@@ -17,6 +17,7 @@ const snapshotInterval = 2 * time.Second
 type Recorder struct {
 	writeLatency, readLatency, fsyncLatency histogram
 	writeCount, readCount                   atomic.Uint64
+	queryCount, malformedValueCount         atomic.Uint64
 	writeOutcomes, readOutcomes             outcomeCounter
 
 	// getUptime is replaced by tests.
@@ -84,6 +85,12 @@ func (r *Recorder) GetOutcomes() service.Outcomes {
 // ObserveFsync records the duration of one write and fsync of the log.
 func (r *Recorder) ObserveFsync(duration time.Duration) {
 	r.fsyncLatency.observeDuration(duration)
+}
+
+// ObserveQuery records the evaluation of a query on one routing value, which treated malformedCount values as missing.
+func (r *Recorder) ObserveQuery(malformedCount uint64) {
+	r.queryCount.Add(1)
+	r.malformedValueCount.Add(malformedCount)
 }
 
 // GetOperationCounts returns the totals passed to ObserveRequest.

@@ -34,6 +34,8 @@ func (e *Exporter) collectRecorded(w sampleWriter) {
 		w.writeCounter("operations_failed_total", "Client operations with status 429 or 5xx, including _bulk items.", counts.FailedCount, "kind", kind)
 	}
 	w.writeHistogram("fsync_duration_seconds", "Latency of the log's group commits.", &recorder.fsyncLatency)
+	w.writeCounter("query_evaluations_total", "Routing values on which this node's primaries evaluated a filter, sort or aggregation.", recorder.queryCount.Load())
+	w.writeCounter("query_malformed_values_total", "Values that those evaluations treated as missing, because they do not fit the mapped type.", recorder.malformedValueCount.Load())
 	w.writeGauge("build_info", "Always 1.", 1, "version", version.Get())
 	if e.options.TLS != nil {
 		expiry := certificates.GetExpiryTime(e.options.TLS)

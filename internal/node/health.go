@@ -55,7 +55,8 @@ func (s *storage) getHealth(isStopping bool) *protocol.NodeHealth {
 	isReadOverdue := workers.points.hasTaskSince(overdueTime) || workers.logReads.hasTaskSince(overdueTime)
 	// The other jobs may take any time, so they count only while a single read is overdue too.
 	isReadOverdue = isReadOverdue || s.health.reads.hasReadSince(overdueTime) &&
-		(workers.scans.hasTaskSince(overdueTime) || workers.largeReads.hasTaskSince(overdueTime) || workers.merges.hasTaskSince(overdueTime))
+		(workers.scans.hasTaskSince(overdueTime) || workers.largeReads.hasTaskSince(overdueTime) || workers.merges.hasTaskSince(overdueTime) ||
+			workers.queries.hasTaskSince(overdueTime) || workers.largeQueries.hasTaskSince(overdueTime))
 	return &protocol.NodeHealth{
 		IsDiskStalled:       isLoopBlocked || isSyncOverdue || isReadOverdue || s.isFlushOverdue() || s.IsStateBlocked() || s.recovery.IsDiskStalled(),
 		IsDiskFull:          s.health.isDiskFull.Load(),

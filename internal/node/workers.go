@@ -45,6 +45,7 @@ type workerPool struct {
 	log    *wal.Log
 
 	points, largeReads, scans, logReads, merges *workQueue
+	queries, largeQueries                       *workQueue
 	// task collects small jobs, which then share one wake-up in each direction.
 	task           []replication.Job
 	taskKeyCount   int
@@ -59,6 +60,7 @@ func newWorkerPool(env environment, engine *engine.Engine, log *wal.Log) *worker
 	p.points, p.scans = newWorkQueue(env, maxPointWorkers, p.executeJob), newWorkQueue(env, maxScanWorkers, p.executeJob)
 	p.logReads, p.merges = newWorkQueue(env, maxLogReadWorkers, p.executeJob), newWorkQueue(env, maxMergeWorkers, p.executeLargeLookup)
 	p.largeReads = newWorkQueue(env, env.options.getLargeReadWorkerCount(), p.executeJob)
+	p.queries, p.largeQueries = newWorkQueue(env, maxQueryWorkers, p.executeQuery), newWorkQueue(env, maxLargeQueryWorkers, p.executeQuery)
 	return p
 }
 

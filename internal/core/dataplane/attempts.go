@@ -80,7 +80,7 @@ func (e *effects) SendAttemptReply(to protocol.NodeID, message *protocol.Attempt
 		return
 	}
 	// Only a read can be refused after its execution. Its sender retries it.
-	size := 0
+	size := message.ReadResult.Query.GetSize()
 	for i := range documents {
 		size += len(documents[i].Key) + len(documents[i].Source)
 	}

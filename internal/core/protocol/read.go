@@ -13,7 +13,7 @@ func (r *Read) GetSize() (size int) {
 	for _, id := range r.IDs {
 		size += len(id) + 2
 	}
-	return size + len(r.Routing) + len(r.After)
+	return size + len(r.Routing) + len(r.After) + r.Query.GetSize()
 }
 
 // IsAfterCursor reports whether key is within the bound that After or Keys sets for a ReadSearch.
@@ -44,7 +44,7 @@ func (d *Document) GetResultSize() int {
 
 // SetReadResult stores result, or OutcomeOverloaded and its Cursor if the ResultBudget refuses it.
 func (r *Request) SetReadResult(result ReadResult) {
-	size := 0
+	size := result.Query.GetSize()
 	for i := range result.Documents {
 		size += result.Documents[i].GetResultSize()
 	}

@@ -1,0 +1,31 @@
+package protocol
+
+// QueryPlan makes a ReadSearch with a Routing evaluate a compiled query, which replaces the read's IDs, bounds and order.
+// Only package query interprets it. It needs cluster.VersionQueries.
+type QueryPlan struct {
+	Encoded []byte
+}
+
+// QueryResult answers a QueryPlan, together with the documents and the total count of its ReadResult.
+type QueryResult struct {
+	// Partial has the documents' sort keys and the buckets.
+	Partial []byte
+	// MalformedCount is the number of values that were treated as missing because of their type. It is not sent.
+	MalformedCount uint64
+}
+
+// GetSize returns the encoded size in bytes. A nil plan has none.
+func (p *QueryPlan) GetSize() int {
+	if p == nil {
+		return 0
+	}
+	return len(p.Encoded)
+}
+
+// GetSize returns the encoded size in bytes. A nil result has none.
+func (r *QueryResult) GetSize() int {
+	if r == nil {
+		return 0
+	}
+	return len(r.Partial)
+}

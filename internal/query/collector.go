@@ -1,0 +1,97 @@
+package query
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+
+	"google.golang.org/protobuf/proto"
+
+	"syncset/internal/core/protocol"
+	"syncset/internal/query/fields"
+	"syncset/internal/query/plan"
+)
+
+// MaxWork bounds the evaluation of one read. Its unit is the time to scan one byte of JSON.
+const MaxWork = 512 << 20
+
+// documentWork is that of visiting a document or a tombstone, apart from its bytes.
+const documentWork = 512
+
+var errTooMuchWork = errors.New("the query exceeds the work limit of one routing value, which allows about 100,000 documents of 2 KB, or fewer with many clauses")
+
+// Collector evaluates a read's plan on the documents of one shard, which may arrive in any order, but only once each.
+type Collector struct {
+	evaluator  *evaluator
+	top        topHits
+	buckets    bucketCounts
+	totalCount uint64
+	sortKey    []byte
+	// copyDocument makes a candidate independent of the caller's buffers.
+	copyDocument func(*protocol.Document) protocol.Document
+	err          error
+}
+
+// NewCollector returns a Collector for the best hitCount hits, which stops after maxWork. copyDocument may drop a source.
+func NewCollector(encodedPlan []byte, hitCount, maxWork int, copyDocument func(*protocol.Document) protocol.Document) *Collector {
+	c := &Collector{top: topHits{limit: hitCount}, copyDocument: copyDocument}
+	if c.evaluator, c.err = newEvaluator(encodedPlan, maxWork); c.err == nil {
+		c.buckets = newBucketCounts(len(c.evaluator.plan.Aggregations))
+	}
+	return c
+}
+
+// AddDocument counts a tombstone only as work. It returns false once the query has failed.
+func (c *Collector) AddDocument(document *protocol.Document) bool {
+	if c.err != nil {
+		return false
+	}
+	if c.evaluator.RemainingWork -= documentWork + len(document.Source); document.IsLive && c.evaluator.RemainingWork >= 0 {
+		c.err = c.evaluateDocument(document)
+	}
+	if c.evaluator.RemainingWork < 0 {
+		c.err = fields.ErrWorkExhausted
+	}
+	return c.err == nil
+}
+
+func (c *Collector) evaluateDocument(document *protocol.Document) error {
+	e := c.evaluator
+	if err := e.Extract(document); err != nil || !e.matchesFilter(e.plan.Filter) {
+		return err
+	}
+	c.totalCount++
+	if err := e.countBuckets(&c.buckets); err != nil || c.top.limit == 0 {
+		return err
+	}
+	c.sortKey = fields.AppendComponent(e.appendSortValues(c.sortKey[:0]), document.Key.GetID(), false)
+	c.sortKey = fields.AppendComponent(c.sortKey, document.Key.GetRouting(), false)
+	isAfterCursor := bytes.Compare(c.sortKey, e.plan.AfterKey) > 0 || bytes.HasPrefix(e.plan.AfterKey, c.sortKey)
+	if !isAfterCursor || !c.top.isCandidate(c.sortKey) {
+		return nil
+	}
+	return c.top.addHit(Hit{SortKey: bytes.Clone(c.sortKey), Document: c.copyDocument(document)})
+}
+
+// IsWorkExhausted reports whether the query has failed because of maxWork.
+func (c *Collector) IsWorkExhausted() bool {
+	return errors.Is(c.err, fields.ErrWorkExhausted)
+}
+
+// BuildResult returns the hits in their order. The result of a failed query has only the reason, which Merger reports.
+func (c *Collector) BuildResult() protocol.ReadResult {
+	result, partial := protocol.ReadResult{Outcome: protocol.OutcomeOK, Query: &protocol.QueryResult{}}, &plan.Partial{}
+	if c.IsWorkExhausted() {
+		partial.Refusal = errTooMuchWork.Error()
+	} else if err := cmp.Or(c.err, c.top.truncateHits()); err != nil {
+		partial.Refusal = string(bytes.ToValidUTF8([]byte(err.Error()), nil))
+	} else {
+		result.Documents, partial.SortKeys = make([]protocol.Document, len(c.top.hits)), make([][]byte, len(c.top.hits))
+		for i, hit := range c.top.hits {
+			result.Documents[i], partial.SortKeys[i] = hit.Document, hit.SortKey
+		}
+		result.TotalCount, result.Query.MalformedCount, partial.Aggregations = c.totalCount, c.evaluator.MalformedCount, c.buckets.encodeBuckets()
+	}
+	result.Query.Partial, _ = proto.Marshal(partial) // It fails only for invalid UTF-8.
+	return result
+}

@@ -1,0 +1,60 @@
+package query
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	"syncset/internal/core/protocol"
+)
+
+var errSortKeysTooLarge = fmt.Errorf("the sort values and ids exceed %d bytes for one hit or %d bytes for all; request fewer hits, or sort by shorter fields",
+	maxSortKeySize, maxSortKeysSize)
+
+// Hit is a match and its position in the order of hits.
+type Hit struct {
+	SortKey  []byte
+	Document protocol.Document
+	// Index is set by Merger.
+	Index *protocol.Index
+}
+
+// topHits keeps the limit hits with the lowest sort keys, in at most twice their memory.
+type topHits struct {
+	hits  []Hit
+	limit int
+	// worstKey, once set, is the last of limit known hits.
+	worstKey []byte
+	keysSize int
+}
+
+func (t *topHits) isCandidate(sortKey []byte) bool {
+	return t.limit > 0 && (t.worstKey == nil || bytes.Compare(sortKey, t.worstKey) < 0)
+}
+
+func (t *topHits) addHit(hit Hit) error {
+	if len(hit.SortKey) > maxSortKeySize {
+		return errSortKeysTooLarge
+	}
+	t.hits, t.keysSize = append(t.hits, hit), t.keysSize+len(hit.SortKey)
+	if len(t.hits) >= 2*t.limit || t.keysSize > 2*maxSortKeysSize {
+		return t.truncateHits()
+	}
+	return nil
+}
+
+// truncateHits sorts the hits, and drops the surplus.
+func (t *topHits) truncateHits() error {
+	slices.SortFunc(t.hits, func(left, right Hit) int { return bytes.Compare(left.SortKey, right.SortKey) })
+	if len(t.hits) > t.limit {
+		for i := t.limit; i < len(t.hits); i++ {
+			t.keysSize -= len(t.hits[i].SortKey)
+		}
+		t.hits = slices.Delete(t.hits, t.limit, len(t.hits))
+		t.worstKey = t.hits[t.limit-1].SortKey
+	}
+	if t.keysSize > maxSortKeysSize {
+		return errSortKeysTooLarge
+	}
+	return nil
+}
