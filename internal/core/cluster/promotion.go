@@ -169,6 +169,9 @@ func (e *editor) discardKeptCopies(id protocol.ShardID) *protocol.ChangeResult {
 	if shard == nil {
 		return refuseNotFound("shard %d does not exist", id)
 	}
-	e.editShard(shard).LastKeptCopyId = 0
+	shard = e.editShard(shard)
+	if shard.LastKeptCopyId = 0; e.HasVersion(VersionTermLineage) {
+		shard.DiscardCount++
+	}
 	return nil
 }

@@ -8,7 +8,7 @@ func (s *Shard) Clone() *Shard {
 	return &Shard{
 		Id: s.Id, ConfigVersion: s.ConfigVersion, PrimaryTerm: s.PrimaryTerm, PrimaryCopyId: s.PrimaryCopyId, PrimaryIncarnation: s.PrimaryIncarnation,
 		InSync: cloneCopies(s.InSync), Recovering: cloneCopies(s.Recovering), MinInSyncCopies: s.MinInSyncCopies, TargetCopyCount: s.TargetCopyCount,
-		SuccessorCopyId: s.SuccessorCopyId, LastKeptCopyId: s.LastKeptCopyId, HistoryId: s.HistoryId, IsRestoring: s.IsRestoring,
+		SuccessorCopyId: s.SuccessorCopyId, LastKeptCopyId: s.LastKeptCopyId, HistoryId: s.HistoryId, IsRestoring: s.IsRestoring, DiscardCount: s.DiscardCount,
 		RestoredTerm: s.RestoredTerm, RestoredSeqNo: s.RestoredSeqNo, RestoredHistoryNumber: s.RestoredHistoryNumber, unknownFields: bytes.Clone(s.unknownFields),
 	}
 }

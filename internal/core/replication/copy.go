@@ -38,7 +38,9 @@ type shardCopy struct {
 
 	// startedMemberCount is that of the last state that did not list the copy.
 	startedMemberCount int
-	verdict            lineageVerdict
+	// verdictDiscardCount is the shard's discard_count when verdict became verdictMissing.
+	verdict             lineageVerdict
+	verdictDiscardCount uint64
 
 	isListed, isDropped     bool
 	isDamaged, isInstalling bool

@@ -17,6 +17,8 @@ type CopyStatus struct {
 	IsPrimary        bool
 	IsDamaged        bool
 	IsInstalling     bool
+	// HasDiverged means that the copy has committed entries that its primary lacks.
+	HasDiverged bool
 	// PendingRemovalAge is how long the primary has been waiting for a removal, or zero.
 	PendingRemovalAge time.Duration
 	// ResyncDuration is how long a promoted primary took to bring all members up to its log, or zero.
@@ -34,7 +36,7 @@ func (m *CopyManager) ListCopies() []CopyStatus {
 		statuses[i] = CopyStatus{
 			Shard: c.shardID, Copy: c.id, Term: c.term, Last: c.log.getLast(), Applied: c.applied,
 			GlobalCheckpoint: c.committed, IsPrimary: c.primary != nil, IsDamaged: c.isDamaged,
-			IsInstalling: c.isInstalling,
+			IsInstalling: c.isInstalling, HasDiverged: c.hasDiverged(),
 		}
 		if c.primary != nil {
 			statuses[i].PendingRemovalAge = c.primary.getPendingRemovalAge()

@@ -25,7 +25,15 @@ func (c *shardCopy) mayHoldLostWrites() bool {
 	if c.isListed || c.config == nil || c.isDamaged || c.verdict == verdictContained || c.log.getLast().Term < c.config.HistoryId {
 		return false
 	}
-	return c.verdict == verdictMissing || c.manager.acceptsLineage(c.config.GetPrimary().GetNodeId()) && c.getCommittedWriteSeqNo() > 0
+	if c.verdict == verdictMissing {
+		return c.config.DiscardCount == c.verdictDiscardCount
+	}
+	return c.manager.acceptsLineage(c.config.GetPrimary().GetNodeId()) && c.getCommittedWriteSeqNo() > 0
+}
+
+// hasDiverged reports whether the copy has committed entries that the current primary lacks, and whose loss nobody has accepted.
+func (c *shardCopy) hasDiverged() bool {
+	return c.isListed && c.replica.hasDiverged || c.verdict == verdictMissing && c.mayHoldLostWrites()
 }
 
 // sendLineageChecks repeats the unanswered requests.
@@ -61,7 +69,7 @@ func (m *CopyManager) HandleLineageCheck(from protocol.NodeID, message protocol.
 		m.dropObsoleteCopies()
 		return
 	}
-	c.verdict = verdictMissing
+	c.verdict, c.verdictDiscardCount = verdictMissing, c.config.DiscardCount
 	m.effects.RaiseAlarm(fmt.Sprintf("copy %d of shard %d is no longer listed, but is kept for `syncset salvage`: the term %d primary lacks its committed write at %s",
 		c.id, c.shardID, c.term, message.LastWrite))
 }
