@@ -95,6 +95,10 @@ func (s *storage) StartLookup(job *replication.LookupJob) {
 
 func (s *storage) StartRead(job *replication.ReadJob) {
 	switch {
+	case job.Read.Query != nil && job.IsScan:
+		s.workers.largeQueries.submit(job)
+	case job.Read.Query != nil:
+		s.workers.queries.submit(job)
 	case !job.IsScan:
 		s.workers.queuePointJob(job, max(1, len(job.Read.Keys)))
 	case job.Read.ScansShard():

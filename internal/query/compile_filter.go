@@ -72,7 +72,7 @@ func (c *compiler) compileBool(arguments gjson.Result, depth int) (*plan.Filter,
 	if err != nil {
 		return nil, err
 	}
-	if minimum := options["minimum_should_match"]; minimum.Type != gjson.Null && len(filter.Must)+len(filter.MustNot)+len(filter.Should) > 0 {
+	if minimum := options["minimum_should_match"]; minimum.Type != gjson.Null && len(filter.Must)+len(filter.Should) > 0 {
 		filter.MinShouldCount, err = parseMinShouldCount(minimum.String(), len(filter.Should))
 	}
 	if len(filter.Must) == 0 && len(filter.Should) > 0 {

@@ -12,10 +12,10 @@ const (
 	day    = 24 * time.Hour
 )
 
-// epochFormat is epoch_millis or epoch_second.
+// epochFormat is epoch_millis or epoch_second. As in OpenSearch, a query's time zone makes such a number a wall time.
 type epochFormat struct{ isInSeconds bool }
 
-func (f epochFormat) parseDate(text string, _ *time.Location, roundsUp bool) (int64, bool) {
+func (f epochFormat) parseDate(text string, zone *time.Location, roundsUp bool) (int64, bool) {
 	whole, fraction, hasFraction := strings.Cut(text, ".")
 	date, err := strconv.ParseInt(whole, 10, 64)
 	if err != nil || whole[0] == '+' || strings.Trim(fraction, digits) != "" {
@@ -39,7 +39,7 @@ func (f epochFormat) parseDate(text string, _ *time.Location, roundsUp bool) (in
 	if isNegative && strings.Trim(fraction, "0") != "" && date > math.MinInt64 {
 		date--
 	}
-	return date, true
+	return completeWallTime(time.UnixMilli(date).UTC(), zone, time.Millisecond, false), true
 }
 
 func (f epochFormat) formatDate(instant time.Time) string {
