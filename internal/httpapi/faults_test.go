@@ -26,6 +26,19 @@ func requireField(t *testing.T, response apitest.Response, path, expected string
 	}
 }
 
+func TestItemAfterAnUnknownOutcomeDoesNotBlameTheTimeout(t *testing.T) {
+	client, backend := startServer(t)
+	client.RequireStatus(200, "PUT /scans", `{"settings":{"number_of_shards":1}}`)
+	backend.SetFaults(apitest.Faults{InterceptExecute: func(requests []protocol.Request) error {
+		apitest.SetOutcome(&requests[0], protocol.OutcomeUnavailable)
+		requests[0].WriteResults[0].Outcome = protocol.OutcomeUnknown
+		return nil
+	}})
+	bulk := client.RequireStatus(200, "POST /scans/_bulk", "{\"create\":{\"_id\":\"a\"}}\n{}\n{\"create\":{\"_id\":\"b\"}}\n{}\n")
+	requireField(t, bulk, "items.#.create.status", "[500,503]")
+	requireField(t, bulk, "items.1.create.error.reason", "[b]: an earlier item for this shard has an unknown outcome, so the write was not sent and not applied")
+}
+
 func TestOutcomeStatuses(t *testing.T) {
 	client, backend := startServer(t)
 	client.RequireStatus(200, "PUT /scans", "")
