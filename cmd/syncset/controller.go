@@ -19,7 +19,7 @@ const maxControllerThreadCount = 4
 func newControllerCommand() *cobra.Command {
 	options := controller.Options{
 		Failover: failover.GetDefaultOptions(), BuildAutoCreatedIndex: catalog.BuildAutoCreatedIndex, ValidateAdminRequest: catalog.ValidateAdminRequest,
-		AddsMetadata: catalog.AddsMetadata, CheckMetadataGrowth: catalog.CheckMetadataGrowth, CompleteAdminRequest: catalog.CompleteAdminRequest,
+		AddsMetadata: catalog.AddsMetadata, CheckMetadataGrowth: catalog.CheckMetadataGrowth,
 		ListOmittedAdminRequests: catalog.ListOmittedAdminRequests,
 	}
 	var security config.Security
@@ -53,7 +53,7 @@ func newControllerCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.Name, "name", "", "name, unique among the controllers (required)")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "data directory (required)")
-	addConversionFlag(flags, &options.ConvertsVersion1)
+	addConversionFlag(flags, &options.ConvertsData)
 	flags.StringVar(&options.ListenAddress, "listen", "127.0.0.1:9400", "HOST:PORT for nodes and other controllers")
 	flags.StringVar(&options.AdvertiseAddress, "advertise", "", "HOST:PORT that other processes dial (default: --listen)")
 	flags.DurationVar(&options.ElectionTimeout, "election-timeout", controller.DefaultElectionTimeout, "silence of the leader after which another is elected")

@@ -24,6 +24,6 @@ func newFinalizeUpgradeCommand() *cobra.Command {
 	})
 }
 
-func addConversionFlag(flags *pflag.FlagSet, convertsVersion1 *bool) {
-	flags.BoolVar(convertsVersion1, "convert-version-1", false, "convert a data directory of version 1 after a full stop; a rollback is then impossible")
+func addConversionFlag(flags *pflag.FlagSet, convertsData *bool) {
+	flags.BoolVar(convertsData, "convert-data", false, "convert a data directory of format version 1 to 3, after a full stop of the cluster; a rollback is then impossible")
 }

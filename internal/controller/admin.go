@@ -40,9 +40,6 @@ func (l *leadership) executeAdmin(ctx context.Context, request *protocol.AdminRe
 			return refuseAdmin(protocol.AdminError_ADMIN_ERROR_INVALID, "%v", err)
 		}
 	}
-	if complete := l.controller.options.CompleteAdminRequest; complete != nil {
-		request = complete(state, request)
-	}
 	return l.submitWithinLimit(ctx, request)
 }
 

@@ -60,7 +60,7 @@ func Start(options Options) (*Controller, error) {
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	c.stateMachine = &stateMachine{state: &cluster.State{}, onFailure: c.cancel}
 	var err error
-	if c.directory, err = openDirectory(options.DataDirectory, options.Name, options.ConvertsVersion1, newRaftLogger(options.Logger), c.cancel); err != nil {
+	if c.directory, err = openDirectory(options.DataDirectory, options.Name, options.ConvertsData, newRaftLogger(options.Logger), c.cancel); err != nil {
 		return nil, err
 	}
 	if c.endpoint, err = transport.Listen(transport.Options{ListenAddress: options.ListenAddress, TLS: options.TLS, Logger: options.Logger}); err != nil {

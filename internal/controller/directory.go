@@ -30,8 +30,6 @@ const (
 	retainedSnapshotCount = 2
 )
 
-var errVersion1 = errors.New("has format version 1; " + cluster.Version1Advice)
-
 // directory is a locked data directory. The identity shares a file with the Raft log and votes, so
 // that it cannot outlive them.
 type directory struct {
@@ -44,7 +42,7 @@ type directory struct {
 	isNew bool
 }
 
-func openDirectory(path, name string, convertsVersion1 bool, logger hclog.Logger, onFailure func(error)) (*directory, error) {
+func openDirectory(path, name string, convertsData bool, logger hclog.Logger, onFailure func(error)) (*directory, error) {
 	// The remedy for a damaged controller is to empty its directory, which must not delete a node's data.
 	if _, err := os.Stat(filepath.Join(path, nodeIdentityFileName)); err == nil {
 		return nil, fmt.Errorf("data directory %s belongs to a node; give the controller its own --data-dir", path)
@@ -54,10 +52,10 @@ func openDirectory(path, name string, convertsVersion1 bool, logger hclog.Logger
 		return nil, err
 	}
 	d := &directory{lock: lock, identity: &wire.Identity{}}
-	if !convertsVersion1 && isMemberOfVersion1(filepath.Join(path, databaseFileName)) {
-		err = errVersion1
+	if stored := peekIdentity(filepath.Join(path, databaseFileName)); !convertsData && needsConversion(stored) {
+		err = cluster.NewConversionError(stored.FormatVersion)
 	} else if err = d.loadStores(path, name, logger, onFailure); err == nil {
-		err = d.leaveVersion1(convertsVersion1)
+		err = d.convertFormat(convertsData)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("data directory %s: %w", path, err), d.closeStores())
@@ -90,31 +88,38 @@ func (d *directory) loadStores(path, name string, logger hclog.Logger, onFailure
 	return d.verifyLog()
 }
 
-// isMemberOfVersion1 changes no file, whereas opening the database for writing commits a transaction. It is false
+// peekIdentity changes no file, whereas opening the database for writing commits a transaction. It returns nil
 // for an unreadable database, whose error loadStores returns.
-func isMemberOfVersion1(databasePath string) bool {
+func peekIdentity(databasePath string) *wire.Identity {
 	if info, err := os.Stat(databasePath); err != nil || info.Size() == 0 || verifyDatabase(databasePath) != nil {
-		return false
+		return nil
 	}
 	database, err := raftboltdb.New(raftboltdb.Options{Path: databasePath, BoltOptions: &bbolt.Options{ReadOnly: true}})
 	if err != nil {
-		return false
+		return nil
 	}
 	defer database.Close()
 	reader, identity := &store{database: database, onFailure: func(error) {}}, &wire.Identity{}
-	return reader.loadRecord(identityKey, identity) == nil && identity.FormatVersion == cluster.Version1 && identity.Initialization != nil
-}
-
-// leaveVersion1 makes the releases of version 1 refuse the directory. A member needs isAllowed, because as
-// the leader it would raise the cluster version.
-func (d *directory) leaveVersion1(isAllowed bool) error {
-	if d.identity.FormatVersion > cluster.Version1 {
+	if reader.loadRecord(identityKey, identity) != nil {
 		return nil
 	}
-	if !isAllowed && d.identity.Initialization != nil {
-		return errVersion1
+	return identity
+}
+
+// needsConversion holds only for a member of a cluster, which as the leader would raise the cluster version.
+func needsConversion(identity *wire.Identity) bool {
+	return identity.GetInitialization() != nil && identity.FormatVersion < cluster.PreviousVersion
+}
+
+// convertFormat makes the releases below cluster.PreviousVersion refuse the directory.
+func (d *directory) convertFormat(isAllowed bool) error {
+	if d.identity.FormatVersion >= cluster.PreviousVersion {
+		return nil
 	}
-	d.identity.FormatVersion = cluster.Version2
+	if !isAllowed && needsConversion(d.identity) {
+		return cluster.NewConversionError(d.identity.FormatVersion)
+	}
+	d.identity.FormatVersion = cluster.PreviousVersion
 	return d.store.saveRecord(identityKey, d.identity)
 }
 

@@ -122,10 +122,7 @@ func (c *Controller) runLeadership(ctx context.Context, m *member) {
 	for ctx.Err() == nil && len(state.Nodes) == 0 && !c.stateMachine.getState().HasVersion(initialVersion) {
 		_, _ = l.submitChange(ctx, buildVersionChange(initialVersion, false))
 	}
-	// This controller has such a state only after --convert-version-1.
-	for ctx.Err() == nil && !c.stateMachine.getState().HasVersion(cluster.Version2) {
-		_, _ = l.submitChange(ctx, &protocol.Change{Operation: &protocol.Change_LeaveVersion1{LeaveVersion1: true}})
-	}
+	l.convertCluster(ctx)
 
 	c.options.Logger.Info("became the leader", "term", l.term, "state_version", state.Version)
 	c.setLeadership(l)

@@ -94,8 +94,8 @@ func (c *Controller) initializeCluster(initialization *wire.Initialization) erro
 	case initialization.ClusterId == "" || len(initialization.Voters) == 0:
 		return errors.New("initialization needs cluster_id and voters")
 	case initialization.ClusterVersion < cluster.PreviousVersion:
-		c.options.Logger.Error("cannot join a cluster of version 1: " + cluster.Version1Advice)
-		return fmt.Errorf("controller %s cannot join a cluster of version 1", c.options.Name)
+		c.options.Logger.Error("cannot join an older cluster: "+cluster.ConversionAdvice, "cluster_version", initialization.ClusterVersion)
+		return fmt.Errorf("controller %s cannot join a cluster of version %d, expected at least %d", c.options.Name, initialization.ClusterVersion, cluster.PreviousVersion)
 	}
 	err := c.updateIdentity(func(identity *wire.Identity) {
 		identity.Initialization, identity.FormatVersion = initialization, max(identity.FormatVersion, initialization.ClusterVersion)

@@ -35,9 +35,9 @@ type Options struct {
 	// Rack is the failure domain, or empty if it is unknown. It is only reported in the status.
 	Rack          string
 	DataDirectory string
-	// ConvertsVersion1 allows opening a data directory of cluster version 1.
-	ConvertsVersion1 bool
-	ListenAddress    string
+	// ConvertsData allows opening a data directory below cluster.PreviousVersion.
+	ConvertsData  bool
+	ListenAddress string
 	// AdvertiseAddress is the host:port that other processes dial. It defaults to the bound address.
 	AdvertiseAddress string
 	// TLS is as in transport.Options.
@@ -54,8 +54,6 @@ type Options struct {
 	// AddsMetadata, if set, selects the requests that CheckMetadataGrowth must accept.
 	AddsMetadata        func(state *cluster.State, request *protocol.AdminRequest) bool
 	CheckMetadataGrowth func(state *cluster.State, request *protocol.AdminRequest) error
-	// CompleteAdminRequest, if set, adds to a request what a sender of an earlier release has omitted.
-	CompleteAdminRequest func(state *cluster.State, request *protocol.AdminRequest) *protocol.AdminRequest
 	// ListOmittedAdminRequests, if set, returns what a new leader executes because a leader of an earlier release has omitted it.
 	ListOmittedAdminRequests func(state *cluster.State) []*protocol.AdminRequest
 	// ValidateAdminRequest, if set, returns why a request has records that nodes could not use.

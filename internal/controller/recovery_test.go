@@ -168,7 +168,7 @@ func TestStartRefusesUnusableDirectory(t *testing.T) {
 	identity.FormatVersion++
 	requireNoError(t, opened.store.saveRecord(identityKey, identity))
 	requireNoError(t, opened.closeStores())
-	requireStartError(t, g.options[0], "format version is 5, expected 1 to 4")
+	requireStartError(t, g.options[0], "format version is 6, expected 1 to 5")
 }
 
 func FuzzVerifyChecksum(f *testing.F) {
@@ -190,19 +190,19 @@ func TestOpensDirectoryOfFormatVersion1(t *testing.T) {
 	g.stopControllers(0)
 	g.wipeDisk(0)
 	requireNoError(t, os.CopyFS(g.options[0].DataDirectory, archive))
-	if _, err := Start(g.options[0]); err == nil || !strings.Contains(err.Error(), "--convert-version-1") {
-		t.Fatalf("Start returned %v, expected a refusal that names --convert-version-1", err)
+	if _, err := Start(g.options[0]); err == nil || !strings.Contains(err.Error(), "--convert-data") {
+		t.Fatalf("Start returned %v, expected a refusal that names --convert-data", err)
 	}
 	expected, err := fs.ReadFile(archive, databaseFileName)
 	requireNoError(t, err)
 	if content, err := os.ReadFile(filepath.Join(g.options[0].DataDirectory, databaseFileName)); err != nil || !bytes.Equal(content, expected) {
 		t.Errorf("the refused start has changed %s, or err=%v", databaseFileName, err)
 	}
-	g.options[0].ConvertsVersion1 = true
+	g.options[0].ConvertsData = true
 	g.startControllers(0)
 	node := g.startRegisteredNode()
-	if version := node.getObservation().state.ClusterVersion; version != cluster.Version2 {
-		t.Errorf("ClusterVersion=%d, expected 2", version)
+	if version := node.getObservation().state.ClusterVersion; version != cluster.PreviousVersion {
+		t.Errorf("ClusterVersion=%d, expected %d", version, cluster.PreviousVersion)
 	}
 	node.requireSetting("in snapshot", "1")
 	node.requireSetting("in log", "2")

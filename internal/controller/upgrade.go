@@ -102,6 +102,23 @@ func (l *leadership) resumeFinalization() {
 	}
 }
 
+// convertCluster raises an older cluster to cluster.PreviousVersion. This controller leads one only after --convert-data,
+// or after a finalization by release 0.4.0 was interrupted, and either rules out a return to the older version.
+func (l *leadership) convertCluster(ctx context.Context) {
+	for ctx.Err() == nil {
+		state := l.controller.stateMachine.getState()
+		if state.HasVersion(cluster.PreviousVersion) {
+			return
+		}
+		// Controllers of release 0.4.0 can apply only the ordinary change. They stop at the other one.
+		change := buildVersionChange(cluster.PreviousVersion, false)
+		if len(state.ListOutdatedNodes(cluster.PreviousVersion)) > 0 {
+			change.Operation = &protocol.Change_ConvertToVersion{ConvertToVersion: cluster.PreviousVersion}
+		}
+		_, _ = l.submitChange(ctx, change)
+	}
+}
+
 func buildVersionChange(version uint32, isPreparation bool) *protocol.Change {
 	return &protocol.Change{Operation: &protocol.Change_RaiseVersion{
 		RaiseVersion: &protocol.VersionChange{Version: version, IsPreparation: isPreparation},

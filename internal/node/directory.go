@@ -46,7 +46,7 @@ type dataDirectory struct {
 	identity identity
 }
 
-func openDataDirectory(path string, convertsVersion1 bool) (*dataDirectory, error) {
+func openDataDirectory(path string, convertsData bool) (*dataDirectory, error) {
 	// The remedy for a damaged controller is to empty its directory, which must not delete a node's data.
 	_, controllerErr := os.Stat(filepath.Join(path, controllerFileName))
 	if _, err := os.Stat(filepath.Join(path, identityFileName)); err != nil && controllerErr == nil {
@@ -56,7 +56,7 @@ func openDataDirectory(path string, convertsVersion1 bool) (*dataDirectory, erro
 	d := &dataDirectory{path: path, lock: lock}
 	if err == nil {
 		if err = d.loadIdentity(); err == nil {
-			err = d.leaveVersion1(convertsVersion1)
+			err = d.beginConversion(convertsData)
 		}
 		if err != nil {
 			err = errors.Join(err, d.close())
@@ -88,13 +88,23 @@ func (d *dataDirectory) loadIdentity() error {
 	return datadir.Sync(d.path) // An earlier process may have stopped before its rename was durable.
 }
 
-// leaveVersion1 makes the releases of version 1 refuse the directory, before the engine converts it. A node that
-// has never registered has no data, and needs no permission.
-func (d *dataDirectory) leaveVersion1(isAllowed bool) error {
-	if d.identity.FormatVersion == cluster.Version1 && d.identity.ClusterID != "" && !isAllowed {
-		return errors.New("has format_version 1, and is unchanged; " + cluster.Version1Advice)
+// beginConversion admits a directory below cluster.PreviousVersion. A node that has never registered has no data, and
+// needs no permission. Any other keeps its format until it gets a cluster state, because the format says which files
+// its log must have. It only leaves version 1, whose releases must refuse the directory before the engine converts it.
+func (d *dataDirectory) beginConversion(isAllowed bool) error {
+	switch {
+	case d.identity.ClusterID == "":
+		return d.raiseFormatVersion(cluster.PreviousVersion)
+	case d.identity.FormatVersion < cluster.PreviousVersion && !isAllowed:
+		return cluster.NewConversionError(d.identity.FormatVersion)
+	default:
+		return d.raiseFormatVersion(cluster.Version2)
 	}
-	return d.raiseFormatVersion(cluster.Version2)
+}
+
+// hasLogOfFormat reports whether the node has a log, and no release below version can have opened it last.
+func (d *dataDirectory) hasLogOfFormat(version uint32) bool {
+	return d.identity.ClusterID != "" && d.identity.FormatVersion >= version
 }
 
 // createIdentity refuses existing data, which a new node id would cause to be deleted.

@@ -84,7 +84,7 @@ func TestInvalidIdentityIsRefusedAndKept(t *testing.T) {
 		requireNoError(t, err)
 		return string(encoded)
 	}
-	valid := encodeIdentity(2)
+	valid := encodeIdentity(4)
 	for name, test := range map[string]struct{ content, expectedError string }{
 		"empty":           {"", "node.json is damaged"},
 		"truncated":       {valid[:len(valid)/2], "node.json is damaged"},
@@ -92,7 +92,8 @@ func TestInvalidIdentityIsRefusedAndKept(t *testing.T) {
 		"altered cluster": {strings.Replace(valid, "first", "other", 1), "checksum mismatch"},
 		"no version":      {"{}", "format_version 0, expected 1"},
 		"future version":  {encodeIdentity(6), "format_version 6, expected 1 to 5"},
-		"version 1":       {encodeIdentity(1), "--convert-version-1"},
+		"version 1":       {encodeIdentity(1), "--convert-data"},
+		"version 3":       {encodeIdentity(3), "has format version 3, and is unchanged"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			path := t.TempDir()

@@ -18,7 +18,7 @@ import (
 type Options struct {
 	Name, Rack    string
 	DataDirectory string
-	// ConvertsVersion1 allows opening a data directory of disk version 1.
+	// ConvertsVersion1 allows opening a data directory below cluster.PreviousVersion.
 	ConvertsVersion1 bool
 	Controllers      []string
 	// TransportAdvertise defaults to the bound TransportListen address.

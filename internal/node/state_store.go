@@ -22,8 +22,6 @@ import (
 const (
 	// stateSaveInterval keeps the saving of a large state out of the failover that changed it.
 	stateSaveInterval = time.Second
-	// versionLogRange is the format_version from which a node records the range of its log segments.
-	versionLogRange = cluster.Version3
 )
 
 // stateStore keeps a recent cluster state in the data directory. See cluster.State.NeedsSaving.
@@ -93,7 +91,7 @@ func (s *storage) prepareForState(state *cluster.State, isFull bool) error {
 	if err := s.writeWithReserve(func() error { return s.directory.raiseFormatVersion(state.RequiredVersion) }); err != nil {
 		return err
 	}
-	if err := s.recordLogRange(state); err != nil {
+	if err := s.recordLogRange(); err != nil {
 		return err
 	}
 	return s.acceptState(state, isFull)
@@ -101,8 +99,8 @@ func (s *storage) prepareForState(state *cluster.State, isFull bool) error {
 
 // recordLogRange follows raiseFormatVersion, after which no release that would leave the range outdated can open the
 // directory. On a full disk it tries again with the next state.
-func (s *storage) recordLogRange(state *cluster.State) error {
-	if state.RequiredVersion < versionLogRange || s.isLogRangeRecorded.Load() {
+func (s *storage) recordLogRange() error {
+	if s.isLogRangeRecorded.Load() {
 		return nil
 	}
 	err := s.log.RecordSegmentRange()

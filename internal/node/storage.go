@@ -22,8 +22,11 @@ import (
 	"syncset/internal/wal"
 )
 
-// versionSyncMarker is the format_version from which no release without the log's sync marker opens the directory.
-const versionSyncMarker = cluster.Version4
+// The format versions from which every release records the range of the log's segments, and its sync marker.
+const (
+	versionLogRange   = cluster.Version3
+	versionSyncMarker = cluster.Version4
+)
 
 // storage is the role of a node with a data directory. It implements dataplane.Storage.
 type storage struct {
@@ -134,7 +137,7 @@ func (s *storage) recoverCopies() ([]replication.RecoveredCopy, error) {
 	log, logged, err := wal.Open(wal.Options{
 		FS: fileSystem, Directory: filepath.Join(s.options.DataDirectory, logDirectoryName),
 		SegmentSize: s.options.LogSegmentSize, RetentionSize: s.options.LogRetentionSize, RetentionAge: s.options.LogRetentionAge,
-		ExpectsSegmentRange: s.directory.identity.FormatVersion >= versionLogRange, ExpectsSyncMarker: s.directory.identity.FormatVersion >= versionSyncMarker,
+		ExpectsSegmentRange: s.directory.hasLogOfFormat(versionLogRange), ExpectsSyncMarker: s.directory.hasLogOfFormat(versionSyncMarker),
 		IsFlushedSeqNoUnknown: isFlushedSeqNoUnknown, AssignedCopies: s.listAssignedCopies(),
 		OnSynced: s.inbox.postLogSynced, OnFailure: s.tasks.reportFailure, RequestFlush: s.engine.RequestFlush,
 	}, flushed)

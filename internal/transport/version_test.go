@@ -9,11 +9,7 @@ import (
 )
 
 func TestPreviousWireVersionIsRefusedOnOpenConnectionsToo(t *testing.T) {
-	t.Run("version=3", func(t *testing.T) { checkWireVersionIsRequired(t, cluster.Version3, 5) })
-	t.Run("version=4", func(t *testing.T) { checkWireVersionIsRequired(t, cluster.Version4, 6) })
-}
-
-func checkWireVersionIsRequired(t *testing.T, clusterVersion uint32, wireVersion uint16) {
+	const clusterVersion, wireVersion = cluster.Version5, 7
 	server, client := startEndpoint(t, nil), startEndpoint(t, nil)
 	server.Handle(ServiceControl, func(conn *Conn) {
 		for frame, err := conn.ReadFrame(); err == nil && conn.WriteFrame(frame) == nil; {

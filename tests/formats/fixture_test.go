@@ -153,9 +153,9 @@ func runForFixtures(t *testing.T, test func(t *testing.T, directory, host string
 func TestFixturesOpen(t *testing.T) {
 	runForFixtures(t, func(t *testing.T, directory, host string, port int) {
 		var flags []string
-		if readFiles(t, directory, "node.json")["node0/node.json"].Get("format_version").Int() == 1 {
-			assertVersion1IsRefused(t, directory)
-			flags = []string{"--convert-version-1"}
+		if readFiles(t, directory, "node.json")["node0/node.json"].Get("format_version").Int() < 4 {
+			assertOldFormatIsRefused(t, directory)
+			flags = []string{"--convert-data"}
 		}
 		cluster := startCluster(t, directory, host, port, flags...)
 		cluster.RequireGreen()
@@ -196,20 +196,20 @@ func readFiles(t *testing.T, directory, pattern string) map[string]gjson.Result 
 	return files
 }
 
-// assertVersion1IsRefused checks that a node and a controller name the flag, and that the node changes no file.
-func assertVersion1IsRefused(t *testing.T, directory string) {
+// assertOldFormatIsRefused checks that a node and a controller name the flag, and change no file.
+func assertOldFormatIsRefused(t *testing.T, directory string) {
 	requireRefusal := func(arguments ...string) {
-		if output, err := testcluster.RunCommand(t, arguments...); err == nil || !strings.Contains(output+err.Error(), "--convert-version-1") {
-			t.Fatalf("%v printed %q and returned %v, expected a refusal that names --convert-version-1", arguments, output, err)
+		if output, err := testcluster.RunCommand(t, arguments...); err == nil || !strings.Contains(output+err.Error(), "--convert-data") {
+			t.Fatalf("%v printed %q and returned %v, expected a refusal that names --convert-data", arguments, output, err)
 		}
 	}
 	original := readFiles(t, directory, "*")
 	requireRefusal("node", "--name=node0", "--rack=rack0", "--data-dir", filepath.Join(directory, "node0"), "--controllers=127.0.0.1:1",
 		"--http-listen=127.0.0.1:0", "--transport-listen=127.0.0.1:0")
-	if !reflect.DeepEqual(readFiles(t, directory, "*"), original) {
-		t.Error("the refused node changed its data directory")
-	}
 	requireRefusal("controller", "--name=controller0", "--data-dir", filepath.Join(directory, "controller0"), "--listen=127.0.0.1:0")
+	if !reflect.DeepEqual(readFiles(t, directory, "*"), original) {
+		t.Error("a refused process changed its data directory")
+	}
 }
 
 // assertRetentionCountsFromNow gives the fixture's old documents a retention. Its only assertion on

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"syncset/internal/controller/wire"
-	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
 	"syncset/internal/transport"
 )
@@ -130,7 +129,7 @@ func (c *Client) buildProcessFrame() *wire.NodeFrame {
 
 // repeatProcessFrames shows the followers that the node still reaches them. A partition leaves idle connections open.
 func (c *Client) repeatProcessFrames() {
-	if protocol.IsGateway(c.options.Node.Id) || c.newestState == nil || !c.newestState.HasVersion(cluster.Version4) {
+	if protocol.IsGateway(c.options.Node.Id) || c.newestState == nil {
 		return
 	}
 	for _, d := range c.dialers {

@@ -11,26 +11,33 @@ import (
 // format_version of their data directories. A feature declares a named constant for the version that
 // introduced it, and asks State.HasVersion. See journal/cluster-version.md.
 const (
-	// Version1 is no longer served. Its rules remain only to replay Raft logs; its states have no cluster_version.
+	// Version1 is that of release 0.1.0. Its states have no cluster_version. No cluster runs at the versions 1 to 3
+	// any more: they identify data directories that need a conversion, and the rules behind isReplayBefore.
 	Version1 = 1
 	// Version2 has partitioned tables, retention, snapshots, the change feed, atomic groups and gateways.
 	Version2 = 2
-	// Version3 has the features that CHANGELOG.md lists as needing finalize-upgrade in release 99148f8.
+	// Version3 has the features that CHANGELOG.md lists as needing finalize-upgrade in release 0.3.0.
 	Version3 = 3
-	// Version4 has the fixes that CHANGELOG.md lists as needing finalize-upgrade in release 537b0e6.
+	// Version4 has the fixes that CHANGELOG.md lists as needing finalize-upgrade in release 0.4.0.
 	Version4 = 4
-	// Version5 has the features that CHANGELOG.md lists as needing finalize-upgrade in the current release.
+	// Version5 has the features that CHANGELOG.md lists as needing finalize-upgrade in release 0.5.0.
 	Version5 = 5
 
 	// PreviousVersion is the lowest at which a cluster serves, and from which a rolling upgrade starts.
-	PreviousVersion = Version2
+	PreviousVersion = Version4
 	// LatestVersion is the highest that this build supports. No feature may depend on it, since it rises.
 	LatestVersion = Version5
 )
 
-// Version1Advice tells an operator who has met a process, directory or cluster of version 1 how to upgrade it.
-const Version1Advice = "a rolling upgrade must start from the previous release, after its `syncset finalize-upgrade`; " +
-	"or stop every process, and start each node and controller with --convert-version-1, after which you cannot roll back"
+// ConversionAdvice tells an operator who has met a process, directory or cluster below PreviousVersion how to upgrade it.
+const ConversionAdvice = "a rolling upgrade must start from release 0.4.0, after its `syncset finalize-upgrade`; " +
+	"or stop every process, and start each node and controller with --convert-data, after which you cannot roll back"
+
+// NewConversionError returns the refusal of a data directory whose formatVersion is below PreviousVersion.
+func NewConversionError(formatVersion uint32) error {
+	return fmt.Errorf("has format version %d, and is unchanged; %s. If the cluster is already at version %d or later, "+
+		"and this process has only missed that finalization, start it alone with --convert-data", formatVersion, ConversionAdvice, PreviousVersion)
+}
 
 // HasVersion reports whether the features of version may be used. It never changes back to false. While it is
 // false, any process may be of a release that lacks them. s may be nil.

@@ -21,19 +21,6 @@ func ApplyDeferredMinimum(settings *protocol.IndexSettings) {
 	}
 }
 
-// CompleteAdminRequest returns request, or a copy with the deferred minimum applied if it raises number_of_replicas.
-// The leader calls it before a proposal, because a node of an earlier release only keeps that setting.
-func CompleteAdminRequest(state *cluster.State, request *protocol.AdminRequest) *protocol.AdminRequest {
-	index := request.GetUpdateIndex()
-	if index.GetSettings().GetOtherSettings()[SettingDeferredMinInSyncCopies] == "" ||
-		index.Settings.ReplicaCount <= state.FindIndexByUUID(index.Uuid).GetSettings().GetReplicaCount() {
-		return request
-	}
-	request = proto.CloneOf(request)
-	ApplyDeferredMinimum(request.GetUpdateIndex().Settings)
-	return request
-}
-
 // ListOmittedAdminRequests returns the updates that apply a deferred minimum to the indices whose replicas were raised through
 // a node and a leader of an earlier release. Those have the default minimum; any other was set explicitly.
 func ListOmittedAdminRequests(state *cluster.State) (requests []*protocol.AdminRequest) {

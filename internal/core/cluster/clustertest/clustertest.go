@@ -25,7 +25,7 @@ func BuildCluster(nodeCount, rackCount int) *cluster.State {
 
 // BuildUnfinalizedCluster is BuildCluster at cluster.PreviousVersion.
 func BuildUnfinalizedCluster(nodeCount, rackCount int) *cluster.State {
-	return buildCluster(nodeCount, rackCount, BuildVersionChange(cluster.Version4))
+	return buildCluster(nodeCount, rackCount, BuildVersionChange(cluster.PreviousVersion))
 }
 
 // BuildFinalization raises the cluster version to the latest.
