@@ -21,3 +21,19 @@ These were made by reasoning, before any run, so that no figure could select the
 - The three nodes and the backup share one disk, and there is no network delay.
 - A parcel in transit gets a scan every ten seconds instead of every six hours, so the previous state that a write looks up is always cached.
 - No partition expires during the run.
+
+## The first run, on 0.4.0
+
+One run on an idle machine with 32 cores, with the scenario of `0e93230`. It took 769 s, of which the fill of 10.95 GB per node took 234 s. No write was lost, and no answer was wrong.
+
+| p99, ms | Healthy, with the backup | Zone down | After its return | Completed |
+|---|---|---|---|---|
+| Singles | 6,554 | 204 | 2,015 | 100% |
+| Groups | 5,702 | 181 | 1,352 | 100% |
+| Batches | 63,439 | 65,006 | 65,012 | 62% |
+| Reads | 65 | 40 | 63 | 100% |
+| Cold reads | 168 | 56 | 119 | 100% |
+
+The servers used 9.6 cores, for 4,548 operations per CPU-second. The returned zone was in sync after 174 s. A node's resident size peaked at 1,399 MiB, with a budget of 1 GiB.
+
+**Wrong guess:** that a backup which starts with the load would still run at the zone's loss. It took 42 s. It now starts 9 s before the loss, and is deleted when it ends, because that run had only 9 of 79 GB left.

@@ -69,9 +69,8 @@ func executeSlice(ctx context.Context, s *Session) error {
 	if err != nil {
 		return err
 	}
-	if err := operator.Client.SendJSON(ctx, http.MethodPut, sliceSnapshotPath, nil, nil); err != nil {
-		return err
-	}
+	backupResult := make(chan error, 1)
+	go func() { backupResult <- s.runSliceBackup(ctx, s.MainRun.GetStartTime().Add(s.Options.Baseline*9/10)) }()
 	faultTime, returnTime, err := s.loseLeaderZone(ctx, s.MainRun.GetStartTime().Add(s.Options.Baseline))
 	if err != nil {
 		return err
@@ -88,7 +87,7 @@ func executeSlice(ctx context.Context, s *Session) error {
 	if err := s.recordPeakMemory(); err != nil {
 		return err
 	}
-	return s.waitForSliceSnapshot(ctx)
+	return <-backupResult
 }
 
 func (s *Session) setRetention(ctx context.Context, retention time.Duration) error {
@@ -139,32 +138,21 @@ func (s *Session) waitForSliceRecovery(ctx context.Context, returnTime time.Time
 	return nil
 }
 
-func (s *Session) waitForSliceSnapshot(ctx context.Context) error {
-	operator, err := s.GetOperator()
+// runSliceBackup takes a snapshot at startTime, and then deletes it, because the nodes share the repository's disk.
+func (s *Session) runSliceBackup(ctx context.Context, startTime time.Time) error {
+	gatewayClient, err := s.Cluster.GetClient(s.Cluster.GetLoadTargets()...)
 	if err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(ctx, sliceRecoveryTimeout)
-	defer cancel()
-	for {
-		var response struct {
-			Snapshots []struct {
-				State      string
-				DurationMS float64 `json:"duration_in_millis"`
-			}
-		}
-		if err := operator.Client.SendJSON(ctx, http.MethodGet, sliceSnapshotPath, nil, &response); err != nil {
-			return err
-		}
-		switch snapshots := response.Snapshots; {
-		case len(snapshots) == 1 && snapshots[0].State == "SUCCESS":
-			s.RecordMetric("backup_ms", snapshots[0].DurationMS)
-			return nil
-		case len(snapshots) != 1 || snapshots[0].State != "IN_PROGRESS":
-			return fmt.Errorf("the backup is %+v, expected one snapshot with the state SUCCESS", snapshots)
-		}
-		if err := SleepFor(ctx, time.Second); err != nil {
-			return err
-		}
+	if err := SleepFor(ctx, time.Until(startTime)); err != nil {
+		return err
 	}
+	var response struct{ Snapshot struct{ State string } }
+	if err := gatewayClient.SendJSON(ctx, http.MethodPut, sliceSnapshotPath+"?wait_for_completion=true", nil, &response); err != nil {
+		return err
+	} else if response.Snapshot.State != "SUCCESS" {
+		return fmt.Errorf("the backup has the state %q, expected SUCCESS", response.Snapshot.State)
+	}
+	s.RecordDuration("backup_ms", time.Since(startTime))
+	return gatewayClient.SendJSON(ctx, http.MethodDelete, sliceSnapshotPath, nil, nil)
 }
