@@ -9,6 +9,7 @@ import (
 	"syncset/internal/backup/repository"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
+	"syncset/internal/core/timeline"
 	"syncset/internal/engine"
 	"syncset/internal/timeutil"
 )
@@ -152,6 +153,9 @@ func (j restoreJob) installCopy(ctx context.Context, transfer repository.Transfe
 	if err != nil {
 		return err
 	}
+	if !j.restore.KeepsTimeMarks {
+		manifest.Contents.Summary.Timeline = timeline.Timeline{} // A copy of the previous release would not maintain it.
+	}
 	restampPartitions(manifest, time.Duration(j.restore.RetentionClockNs))
 	return transfer.ReadFile(ctx, manifest.Records, func(records io.Reader) (err error) {
 		applied, err = j.Engine.InstallStaged(j.copyID, manifest.Contents, records)
@@ -159,13 +163,11 @@ func (j restoreJob) installCopy(ctx context.Context, transfer repository.Transfe
 	})
 }
 
-// restampPartitions gives each partition, at the reading retentionClock, the age that it had in the snapshot. The
+// restampPartitions gives each partition and time mark, at the reading retentionClock, the age that it had in the snapshot. The
 // clock in the manifest can be behind a stamp, but never ahead of the time of the upload, so no age is too high.
 func restampPartitions(manifest *repository.ShardManifest, retentionClock time.Duration) {
-	for i := range manifest.Contents.Summary.Closed {
-		if closed := &manifest.Contents.Summary.Closed[i]; closed.IsStamped {
-			age := max(manifest.RetentionClock-time.Duration(closed.Stamp), 0)
-			closed.Stamp = int64(retentionClock - age)
-		}
-	}
+	manifest.Contents.Summary.ConvertStamps(func(stamp int64) int64 {
+		age := max(manifest.RetentionClock-time.Duration(stamp), 0)
+		return int64(retentionClock - age)
+	})
 }

@@ -70,6 +70,7 @@ func (l *eventLoop) runIteration() time.Duration {
 	l.inbox.swapInputs(&l.taken)
 	l.taken.IsShortOfCPU = l.control.IsShortOfCPU()
 	now := time.Now() // No input that followed a pause may get a time from before it.
+	l.taken.LeaderTimeMs = l.control.GetLeaderTime(now).UnixMilli()
 	l.observer.beginIteration(now, &l.taken.Inputs)
 	l.plane.Step(time.Duration(getUptime(now)), &l.taken.Inputs)
 	for _, function := range l.taken.functions {

@@ -76,3 +76,27 @@ func sumTableSizes(dataDirectory string) (size int64) {
 	})
 	return size
 }
+
+func TestRemovalOfRetentionIsAcknowledgedOnceEveryShardHasCaughtUp(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, devcluster.Options{ControllerCount: 1})
+	cluster.RequireIndex("scans", 1, 0)
+	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/scans/_settings", `{"retention": "1h"}`)
+	cluster.RequireStatus(http.StatusCreated, http.MethodPut, "/scans/_doc/scan?timeout=60s", "{}")
+	removeRetention := func(ctx context.Context, timeout string, expected bool) error {
+		response, err := cluster.RequireClient().Send(ctx, http.MethodPut, "/scans/_settings?timeout="+timeout, []byte(`{"retention": null}`))
+		if err != nil || response.StatusCode != http.StatusOK {
+			return fmt.Errorf("the change failed: %v, %w", response, err)
+		} else if isAcknowledged := gjson.GetBytes(response.Body, "acknowledged").Bool(); isAcknowledged != expected {
+			t.Fatalf("acknowledged=%t, expected %t", isAcknowledged, expected)
+		}
+		return nil
+	}
+	primary, _ := cluster.RequireCopies("scans", 0)
+	primary.Kill()
+	testcluster.WaitUntil(t, func(ctx context.Context) error { return removeRetention(ctx, "1s", false) })
+	cluster.RequireNoError(primary.Start())
+	cluster.RequireGreen()
+	testcluster.WaitUntil(t, func(ctx context.Context) error { return removeRetention(ctx, "60s", true) })
+	cluster.RequireStatus(http.StatusOK, http.MethodGet, "/scans/_doc/scan?timeout=60s", "")
+}

@@ -47,6 +47,8 @@ type checker struct {
 	requestTimes map[uint64]time.Duration
 	// undetectableJumpTotal sums the clock jumps of at most maxUndetectableClockJump.
 	undetectableJumpTotal time.Duration
+	// nodeJumpTotal sums the time that the nodes' clocks may have gained by longer jumps.
+	nodeJumpTotal time.Duration
 }
 
 func newChecker(w *world) *checker {

@@ -75,6 +75,7 @@ func (w *world) waitForEqualCopies() string {
 			if actual.applied != expected.applied {
 				return fmt.Sprintf("copy %d has applied=%s, expected %s", member.Id, actual.applied, expected.applied)
 			}
+			checkEqualMarks(member.Id, actual, expected)
 			for i := range actual.documents {
 				if !areDocumentsEqual(&actual.documents[i], &expected.documents[i]) {
 					reportViolation("P2", "copy %d has %+v, and its primary %+v", member.Id, actual.documents[i], expected.documents[i])

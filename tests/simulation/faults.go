@@ -208,6 +208,11 @@ func (w *world) advanceClock(m *machine) {
 func (w *world) jumpClock(m *machine, jump time.Duration) {
 	if m.process.clockOffset += jump; jump > 0 && jump <= maxUndetectableClockJump {
 		w.checker.undetectableJumpTotal += jump
+	} else if jump > 0 && m.index < len(w.nodes) {
+		if jump > maxUndetectableNodeJump {
+			jump = w.options.plane.MaxClockStep // A node with timers shortens the step to this.
+		}
+		w.checker.nodeJumpTotal += jump
 	}
 }
 

@@ -21,6 +21,8 @@ type shardHistory struct {
 	versions      [keyCount][]protocol.Document
 	writeTimes    [keyCount]time.Duration
 	purgedThrough uint64
+	// awaitedPeriodIndex is the latest of checker.retentionPeriods for whose start an ActionAwaitExpiry has completed.
+	awaitedPeriodIndex int
 	// acknowledgedSeqNo is the highest in a write's result, and acknowledgedTerm
 	// the highest term that has released such a result.
 	acknowledgedSeqNo, acknowledgedTerm uint64
@@ -145,6 +147,7 @@ func (c *checker) commitEntry(history *shardHistory, entry *protocol.Entry) {
 	}
 	if entry.Operation == protocol.OperationPurge {
 		c.world.countEvent("tombstones purged")
+		c.checkPurge(history, entry)
 		history.purgedThrough = max(history.purgedThrough, entry.Version)
 	}
 }
@@ -153,7 +156,7 @@ func (c *checker) commitEntry(history *shardHistory, entry *protocol.Entry) {
 func (c *checker) checkResults(completed *operation) {
 	request := &completed.request
 	history := c.getHistory(request.Shard)
-	if history.hasAcceptedDataLoss {
+	if history.hasAcceptedDataLoss || c.recordExpiryWait(history, completed) {
 		return
 	}
 	if request.Read != nil && request.ReadResult.Outcome == protocol.OutcomeOK {

@@ -123,6 +123,7 @@ func (p *nodeProcess) handleInput(input func()) {
 // delayed flush form one batch.
 func (p *nodeProcess) handleInputs(inputs dataplane.Inputs, otherInput func()) {
 	inputs.IsStorageBusy, inputs.IsShortOfCPU = p.node.isDiskFull, p.node.requestCPUTime > 0
+	inputs.LeaderTimeMs = p.world.now.Milliseconds()
 	if p.plane.Step(p.getTime(), &inputs); otherInput != nil {
 		otherInput()
 	}

@@ -6,6 +6,7 @@ import (
 
 	"syncset/internal/core/document"
 	"syncset/internal/core/protocol"
+	"syncset/internal/core/timeline"
 )
 
 const (
@@ -61,9 +62,10 @@ func (s *shardSnapshot) startTerm() {
 func (s *shardSnapshot) addWrite(write protocol.Write) {
 	current := &s.contents.documents[getKeyIndex(write.Key)]
 	if _, entry, hasEntry := document.Evaluate(&write, current, nil); hasEntry {
-		if current.IsLive && current.SeqNo <= s.contents.summary.GetLastCloseSeqNo() {
+		if current.IsLive && s.contents.summary.NeedsTarget(current.SeqNo) {
 			entry.TargetSeqNo = current.SeqNo
 		}
+		entry.TimeMark = &protocol.TimeMark{}
 		s.addEntry(entry)
 	}
 }
@@ -74,12 +76,18 @@ func (s *shardSnapshot) closePartition(age time.Duration) {
 	s.addEntry(protocol.Entry{Operation: protocol.OperationStampPartitions, TargetSeqNo: s.contents.applied.SeqNo, Version: uint64(snapshotClock - age)})
 }
 
+// stampMarks gives the documents and tombstones since the last call this age in the snapshot.
+func (s *shardSnapshot) stampMarks(age time.Duration) {
+	stamp := protocol.Stamp{SeqNo: s.contents.applied.SeqNo, ClockNs: int64(snapshotClock - age)}
+	s.addEntry(protocol.Entry{Operation: protocol.OperationStampPartitions, TimeMark: &protocol.TimeMark{Stamps: []protocol.Stamp{stamp}}})
+}
+
 // drawSnapshot returns a shard with documents, tombstones and partitions of several terms and ages.
 func (w *world) drawSnapshot() (snapshot shardSnapshot) {
 	age := w.drawDuration(2 * time.Second)
 	snapshot.startTerm()
 	for range w.random.IntN(12) {
-		switch key := keys[w.random.IntN(keyCount)]; w.random.IntN(6) {
+		switch key := keys[w.random.IntN(keyCount)]; w.random.IntN(7) {
 		case 0:
 			snapshot.startTerm()
 		case 1:
@@ -87,6 +95,9 @@ func (w *world) drawSnapshot() (snapshot shardSnapshot) {
 			snapshot.closePartition(age)
 		case 2:
 			snapshot.addWrite(protocol.Write{Key: key, Action: protocol.ActionDelete})
+		case 3:
+			age = w.drawDuration(age)
+			snapshot.stampMarks(age)
 		default:
 			snapshot.addWrite(protocol.Write{Key: key, Source: buildSource(w.allocateID())})
 		}
@@ -141,9 +152,10 @@ func (p *nodeProcess) loadCopy(shardID protocol.ShardID, copyID protocol.CopyID,
 	w.triggerFault(p.node)
 	contents := w.snapshots[shardID-index.FirstShardId].contents
 	contents.summary = contents.summary.Clone()
-	for i := range contents.summary.Closed {
-		contents.summary.Closed[i].Stamp += index.Restore.RetentionClockNs - int64(snapshotClock)
+	if !index.Restore.KeepsTimeMarks {
+		contents.summary.Timeline = timeline.Timeline{}
 	}
+	contents.summary.ConvertStamps(func(stamp int64) int64 { return stamp + index.Restore.RetentionClockNs - int64(snapshotClock) })
 	p.scheduleEvent(w.drawDuration(w.options.maxRestoreDuration), func() {
 		shard := p.state.GetShard(shardID)
 		isCancelled := !shard.GetIsRestoring() || shard.FindCopy(copyID) == nil
@@ -217,6 +229,10 @@ func (c *checker) resumeAges(id protocol.ShardID, endTime time.Duration) {
 		history.writeTimes[i] = endTime
 		if holder := contents.summary.FindPartition(stored.SeqNo); holder != nil && holder.IsStamped {
 			history.writeTimes[i] -= snapshotClock - time.Duration(holder.Stamp)
+		}
+		marks := &contents.summary.Timeline
+		if stamped, index := marks.ListStamped(), marks.CountMarksThrough(stored.SeqNo-1); index < len(stamped) {
+			history.writeTimes[i] = min(history.writeTimes[i], endTime-snapshotClock+time.Duration(stamped[index].Stamp))
 		}
 	}
 }

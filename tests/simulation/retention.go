@@ -22,6 +22,8 @@ type retentionPeriod struct {
 	// pauseStart, unless zero, is when a retention was removed under cluster.VersionKeptAges. The ages then stand
 	// still until pauseEnd, at which the next one was requested, and are not reset.
 	pauseStart, pauseEnd time.Duration
+	// hasWatermark is set if a change of the settings under cluster.VersionExpiryWatermark ended the period.
+	hasWatermark bool
 }
 
 func drawRetention(s *scheduler) time.Duration {
@@ -42,6 +44,7 @@ func (c *checker) recordRetention(previous *cluster.State, requestTime time.Dura
 			return
 		}
 		last.endTime, last.pauseEnd, keepsAges = c.world.now, requestTime, last.pauseStart != 0
+		last.hasWatermark = previous.HasVersion(cluster.VersionExpiryWatermark) && previous != c.state
 	}
 	if old.GetUuid() == next.indexUUID && old.GetRetention() > 0 && next.retention == 0 {
 		next.pauseStart = c.world.now
@@ -63,21 +66,52 @@ func (c *checker) computeAge(indexUUID string, startTime, endTime time.Duration)
 	return age
 }
 
-// commitExpiry verifies that each expired document was older than a retention while that was the setting.
+// commitExpiry verifies that each expired document was older than a retention while that was the setting, and that no
+// acknowledged change of the setting precedes the expiry.
 func (c *checker) commitExpiry(history *shardHistory, entry *protocol.Entry) {
+	var periods []retentionPeriod
+	for index, period := range c.retentionPeriods {
+		if index >= history.awaitedPeriodIndex || !period.hasWatermark {
+			periods = append(periods, period)
+		}
+	}
+	if target := entry.TargetSeqNo; history.committed[target-1].Operation.HasKey() {
+		c.world.countEvent("expiry inside a partition")
+	}
 	for index, versions := range history.versions {
 		if len(versions) == 0 || !versions[len(versions)-1].IsLive || versions[len(versions)-1].SeqNo > entry.TargetSeqNo {
 			continue
 		}
 		writeTime := history.writeTimes[index]
-		if !slices.ContainsFunc(c.retentionPeriods, func(period retentionPeriod) bool {
+		if !slices.ContainsFunc(periods, func(period retentionPeriod) bool {
 			return period.retention > 0 && c.computeAge(period.indexUUID, max(writeTime, period.resetTime), min(period.endTime, c.world.now))+c.undetectableJumpTotal >= period.retention
 		}) {
-			reportViolation("P1", "entry %s expires key %s, written at %v, under the retentions %v", entry.Position, keys[index].GetID(), writeTime, c.retentionPeriods)
+			reportViolation("P1", "entry %s expires key %s, written at %v, under the retentions %v", entry.Position, keys[index].GetID(), writeTime, periods)
 		}
 		c.world.countEvent("document expired")
 		history.versions[index] = append(versions, protocol.Document{Position: protocol.Position{SeqNo: entry.SeqNo}})
 	}
+}
+
+// startExpiryWait does what a change of the retention does before it is acknowledged. p must have the latest state.
+func (w *world) startExpiryWait(p *nodeProcess, shard protocol.ShardID, timeout time.Duration) *operation {
+	writes := []protocol.Write{{Action: protocol.ActionAwaitExpiry, Version: p.state.Version}}
+	periodIndex := len(w.checker.retentionPeriods) - 1
+	started := w.startOperation(p, protocol.Request{Shard: shard, Writes: writes}, timeout)
+	started.periodIndex = periodIndex
+	return started
+}
+
+// recordExpiryWait reports whether completed is from startExpiryWait.
+func (c *checker) recordExpiryWait(history *shardHistory, completed *operation) bool {
+	if len(completed.writes) == 0 || completed.writes[0].write.Action != protocol.ActionAwaitExpiry {
+		return false
+	}
+	if completed.request.WriteResults[0].Outcome == protocol.OutcomeOK {
+		c.world.countEvent("expiry awaited")
+		history.awaitedPeriodIndex = max(history.awaitedPeriodIndex, completed.periodIndex)
+	}
+	return true
 }
 
 // isExpiryMarker reports whether a state of shardHistory.versions stands for the absence after an expiry.
@@ -96,6 +130,7 @@ func checkDocumentCount(stored *storedCopy) {
 	if summary := &stored.engine.summary; summary.DocumentCount != liveCount {
 		reportViolation("P3", "copy %d counts %d documents at %s, but has %d", stored.id, summary.DocumentCount, summary.Applied, liveCount)
 	}
+	checkMarkCounts(stored)
 }
 
 // waitForExpiry verifies that every document expires once the faults and the writes have ended. It then

@@ -19,6 +19,7 @@ var scenarioCommands = map[string]func(*scenario){
 	"create-cluster":      (*scenario).createCluster,
 	"write":               (*scenario).submitWrites,
 	"read":                (*scenario).submitRead,
+	"await-expiry":        (*scenario).awaitExpiry,
 	"read-changes":        (*scenario).readChanges,
 	"run":                 func(s *scenario) { s.runFor(s.getDuration("for", settleTime)) },
 	"wait-for-operations": (*scenario).waitForOperations,
@@ -239,7 +240,14 @@ func (s *scenario) readChanges() {
 }
 
 func (s *scenario) submitRequest(request protocol.Request) {
-	started := s.startOperation(s.getForwarders()[0].running, request, s.getDuration("timeout", 30*time.Second))
+	s.runOperation(s.startOperation(s.getForwarders()[0].running, request, s.getDuration("timeout", 30*time.Second)))
+}
+
+func (s *scenario) awaitExpiry() {
+	s.runOperation(s.startExpiryWait(s.getForwarders()[0].running, scenarioShardID, s.getDuration("timeout", 30*time.Second)))
+}
+
+func (s *scenario) runOperation(started *operation) {
 	s.pendingOperations = append(s.pendingOperations, started)
 	s.runFor(s.getDuration("for", settleTime))
 	if s.reportCompletedOperations(); !started.isComplete {

@@ -26,7 +26,8 @@ var (
 // expectedEvents must each occur in the default number of seeds. Otherwise the simulator has stopped
 // reaching a situation, and passes without testing it.
 var expectedEvents = []string{
-	"promotion", "commit by a deposed primary", "snapshot installed", "tombstones purged", "document expired", "write of a group applied", "retry in doubt",
+	"promotion", "commit by a deposed primary", "snapshot installed", "tombstones purged", "document expired", "expiry inside a partition", "expiry awaited",
+	"write of a group applied", "retry in doubt",
 	"node rolled back", "old disks in different shards", "controller rolled back", "registration superseded", "data loss accepted", "service without a majority",
 	"service with a failed node", "read ok", "read unavailable", "write created", "write conflict", "write noop", "write missing", "write unknown",
 	"write overloaded", "write unavailable", "write index-deleted", "planned handoff", "handoff without a majority",

@@ -14,7 +14,7 @@ var (
 		"unknown", "created", "updated", "deleted", "deleted-absent", "noop", "conflict", "missing", "too-large",
 		"overloaded", "unavailable", "index-deleted", "ok", "cursor-expired", "history-changed",
 	}
-	actionNames        = [...]string{"index", "create", "delete", "update", "checksum"}
+	actionNames        = [...]string{"index", "create", "delete", "update", "checksum", "force-merge", "await-expiry"}
 	appendStatusNames  = [...]string{"accepted", "mismatch", "sealed", "stale-term", "not-ready", "damaged", "diverged"}
 	attemptStatusNames = [...]string{"completed", "unavailable", "overloaded", "in-doubt"}
 )

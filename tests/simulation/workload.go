@@ -38,6 +38,8 @@ type operation struct {
 	writes     []writeRecord
 	promises   indexPromises
 	isComplete bool
+	// periodIndex is the last of checker.retentionPeriods when an ActionAwaitExpiry started.
+	periodIndex int
 }
 
 // startOperation submits request to a registered process.
@@ -98,6 +100,9 @@ func (w *world) startRandomOperation(n *node) {
 	index := p.state.Indices[indexName]
 	request := protocol.Request{Shard: index.FirstShardId + w.random.Uint64N(uint64(index.Settings.ShardCount))}
 	switch {
+	case index.ExpiryWatermarkNs != nil && p.state.CommandID == w.checker.state.CommandID && p.state.Version == w.checker.state.Version && w.drawBool(0.2):
+		w.startExpiryWait(p, request.Shard, time.Second)
+		return
 	case w.drawBool(w.options.readRate):
 		request.Read = w.drawRead()
 	case w.drawBool(0.02):

@@ -50,16 +50,14 @@ func (s *State) ExcludeAgePause(index *protocol.Index, summary partition.Summary
 		index, endTime = proto.CloneOf(index), max(endTime, time.Duration(pause.StartNs))
 		index.AgePause.HasEnded, index.AgePause.EndNs = true, int64(endTime)
 	}
-	for i := range summary.Closed {
-		if closed := &summary.Closed[i]; closed.IsStamped {
-			ageStart := GetAgeStart(index, closed.Stamp)
-			if keepsAges {
-				ageStart = shiftStamp(index.AgePause, closed.Stamp)
-			}
-			age := endTime - min(ageStart, endTime)
-			closed.Stamp = int64(s.RetentionClock - age)
+	summary.ConvertStamps(func(stamp int64) int64 {
+		ageStart := GetAgeStart(index, stamp)
+		if keepsAges {
+			ageStart = shiftStamp(index.AgePause, stamp)
 		}
-	}
+		age := endTime - min(ageStart, endTime)
+		return int64(s.RetentionClock - age)
+	})
 	return summary
 }
 

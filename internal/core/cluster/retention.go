@@ -7,24 +7,63 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// MaxRetentionClockStep is the most that one change advances State.RetentionClock.
-const MaxRetentionClockStep = 2 * time.Minute
+const (
+	// VersionExpiryWatermark is the cluster version that has Index.expiry_watermark_ns and protocol.ActionAwaitExpiry.
+	VersionExpiryWatermark = Version5
+	// VersionTimeMarks is the cluster version that has protocol.TimeMark.
+	VersionTimeMarks = Version5
+
+	// MaxRetentionClockStep is the most that one change advances State.RetentionClock.
+	MaxRetentionClockStep = 2 * time.Minute
+	// RetentionTickCount is the minimum number of ticks of that clock in the retention of any index.
+	RetentionTickCount = 64
+)
 
 const (
-	// A partition outlives its retention by 1/driftDivisor of it, which covers a leader's clock that runs fast.
+	// A document or a tombstone outlives its retention by 1/driftDivisor of it, which covers a leader's clock that runs fast.
 	driftDivisor = 256
 	// minStamp is 146 years before the clock's start, which exceeds the longest retention.
 	minStamp = -1 << 62
 )
 
-// IsPartitionDue reports whether a partition of index with this stamp may expire. index may be nil.
-func (s *State) IsPartitionDue(index *protocol.Index, stamp int64) bool {
-	retention := index.GetRetention()
-	return s.RetentionClock-GetAgeStart(index, stamp) >= retention+retention/driftDivisor
+// GetMaxExpiredStamp returns the highest stamp with which documents of index have expired. From VersionExpiryWatermark on,
+// no later state returns a lower one. index may be nil.
+func (s *State) GetMaxExpiredStamp(index *protocol.Index) int64 {
+	retention, dueCount := index.GetRetention(), 0
+	if retention > 0 {
+		dueCount = sort.Search(int(s.RetentionClock-minStamp), func(offset int) bool {
+			return s.RetentionClock-GetAgeStart(index, minStamp+int64(offset)) < retention+retention/driftDivisor
+		})
+	}
+	return max(minStamp+int64(dueCount)-1, GetExpiryWatermark(index))
+}
+
+// GetExpiryWatermark returns a value below all stamps if index has no watermark. index may be nil.
+func GetExpiryWatermark(index *protocol.Index) int64 {
+	if index == nil || index.ExpiryWatermarkNs == nil {
+		return minStamp - 1
+	}
+	return *index.ExpiryWatermarkNs
+}
+
+// RaiseAboveWatermark returns the stamp to log for a reading of the clock. A reading that arrives after the watermark
+// has passed it would otherwise expire documents that the longer retention was acknowledged to keep.
+func RaiseAboveWatermark(index *protocol.Index, reading int64) int64 {
+	return max(reading, GetExpiryWatermark(index)+1)
+}
+
+// GetMaxPurgedStamp returns the highest stamp with which tombstones of index are older than retention. They age with or
+// without an index.retention. index may be nil.
+func (s *State) GetMaxPurgedStamp(index *protocol.Index, retention time.Duration) int64 {
+	minAge := retention + retention/driftDivisor
+	if index.GetOrigin() != nil {
+		minAge += MaxRetentionClockStep // A restore counts from the committed clock, which is up to that far behind.
+	}
+	return int64(s.RetentionClock - minAge)
 }
 
 // WasDueBeforeExtension reports whether a primary of minTerm or later may have logged the expiry of a partition with
-// this stamp before the retention of index was raised or removed. index may be nil.
+// this stamp before the retention of index was raised or removed at cluster version 4. index may be nil.
 func WasDueBeforeExtension(index *protocol.Index, shardID protocol.ShardID, minTerm uint64, stamp int64) bool {
 	extension := index.GetRetentionExtension()
 	return extension != nil && stamp <= extension.MaxDueStampNs && minTerm <= extension.PrimaryTerms[shardID-index.FirstShardId]
@@ -35,8 +74,12 @@ func (e *editor) recordRetentionExtension(index *protocol.Index, settings *proto
 	if !HasShorterRetention(index, &protocol.Index{Settings: settings}) || e.isReplayBefore(Version4) {
 		return
 	}
-	dueCount := sort.Search(int(e.RetentionClock-minStamp), func(offset int) bool { return !e.IsPartitionDue(index, minStamp+int64(offset)) })
-	extension := &protocol.RetentionExtension{MaxDueStampNs: minStamp + int64(dueCount) - 1}
+	maxDueStamp := e.GetMaxExpiredStamp(index)
+	if e.HasVersion(VersionExpiryWatermark) {
+		index.ExpiryWatermarkNs = &maxDueStamp
+		return
+	}
+	extension := &protocol.RetentionExtension{MaxDueStampNs: maxDueStamp}
 	if previous := index.RetentionExtension; previous != nil {
 		extension.MaxDueStampNs = max(extension.MaxDueStampNs, previous.MaxDueStampNs)
 	}

@@ -186,6 +186,9 @@ func (l *Leader) HandleNodeMessage(now time.Duration, node protocol.NodeID, mess
 	if report := message.GetLatencyReport(); report != nil {
 		l.detector.HandleLatencyReport(node, report)
 	}
+	if interval := message.GetRetentionTickIntervalNs(); interval > 0 {
+		l.retention.handleTickRequest(time.Duration(interval))
+	}
 	if version := message.GetAppliedStateVersion(); version > l.catalog.appliedVersions[node] {
 		l.catalog.appliedVersions[node] = version
 	}

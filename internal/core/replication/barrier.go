@@ -72,5 +72,6 @@ func (m *CopyManager) confirmBarriers() {
 		for _, c := range m.timedCopies {
 			c.markDirty()
 		}
+		m.collectStamps()
 	}
 }

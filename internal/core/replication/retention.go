@@ -13,154 +13,93 @@ const (
 	partitionCount = 16
 	// closePhaseMultiplier spreads consecutive shard ids over a partition's span, and with them the rewrites.
 	closePhaseMultiplier = 0x9E3779B97F4A7C15
-	// maxExpiryHoldFactor bounds retentionState.expiryHoldDuration, in read timeouts.
-	maxExpiryHoldFactor = 4
 )
 
 // retentionState lets a primary close, stamp and expire partitions. Each step is a log entry, so all copies
 // agree and none reads a clock.
 //
-// A partition's age starts at its stamp: the leader's reading of the retention clock, from a barrier that
-// began after the close had committed. The clock in this node's state would not do. It can be arbitrarily old
+// A document's age starts at the stamp of its partition or its time mark: the leader's reading of the retention clock, from
+// a barrier that began after the write had committed. The clock in this node's state would not do. It can be arbitrarily old
 // behind a partition of the network, and the documents would then expire early by as much.
+//
+// Once a committed state makes a stamp due, every later state does too, because a longer retention first raises the
+// index's expiry watermark. So a primary may act on a state of any age.
 type retentionState struct {
 	// logged is the copy's summary with all of its log applied, uncommitted entries included.
 	logged partition.Summary
+	// index is the shard's index in the latest state.
+	index *protocol.Index
+	// needsExpiryCheck is set from a change of the clock or of index until the due expiry, if any, is logged.
+	needsExpiryCheck bool
 	// hasInheritedExpiry is set if an entry of an earlier term, which may have committed, expires documents.
 	hasInheritedExpiry bool
-	// inheritedDueSeqNo is the end of the partitions that an earlier primary may have expired with an entry that this
-	// copy lacks, or zero. Until the no-op commits, a member with that entry can still be promoted and commit it.
-	inheritedDueSeqNo uint64
-	// expirySeqNo is this term's last expiry. expiryRetention is the shortest retention of those that are not applied.
-	expirySeqNo     uint64
-	expiryRetention time.Duration
 	// stampBarrierID is the barrier for the partitions through stampSeqNo, or zero.
 	stampBarrierID, stampSeqNo uint64
-	// expiryBarrierID is the barrier that a due expiry has awaited since expiryBarrierTime, or zero.
-	expiryBarrierID   uint64
-	expiryBarrierTime time.Duration
-	// expiryHoldDuration is how long that barrier stays valid beyond the read timeout. Requests wait meanwhile.
-	expiryHoldDuration time.Duration
+	unfinalized                unfinalizedExpiry
 }
 
 func (p *primary) loadRetentionState() {
 	r := &p.retention
+	r.index, r.needsExpiryCheck = p.manager.state.FindIndexByShard(p.shardID), true
 	r.logged = p.manager.effects.GetSummary(p.id)
+	r.logged.Timeline = p.manager.effects.GetTimeline(p.id)
 	for _, entry := range p.log.getEntriesAfter(p.applied.SeqNo) {
 		r.logged.ApplyEntry(&entry)
 		r.hasInheritedExpiry = r.hasInheritedExpiry || entry.Operation == protocol.OperationExpirePartitions
 	}
-	if len(r.logged.Closed) == 0 {
+	r.unfinalized.inheritedDueSeqNo = p.findInheritedDueSeqNo()
+}
+
+// applyRetentionState follows each new cluster state.
+func (p *primary) applyRetentionState(hasTicked bool) {
+	state, r := p.manager.state, &p.retention
+	previous := r.index
+	if r.index = state.Indices[previous.GetName()]; r.index == nil || r.index.FirstShardId != previous.GetFirstShardId() {
+		r.index = state.FindIndexByShard(p.shardID)
+	}
+	hasTicked = hasTicked && r.index.GetRetention() > 0
+	if hasTicked || r.index != previous {
+		r.needsExpiryCheck = true
+		p.markDirty()
+	}
+	if hasTicked && !p.isSealed() {
+		if !state.HasVersion(cluster.VersionExpiryWatermark) {
+			p.startUnfinalizedExpiry()
+		}
+		p.closeDuePartition(r.index.GetRetention() / partitionCount)
+	}
+}
+
+// expireDueDocuments waits for enough healthy members, because a successor could serve no read until the entry commits.
+func (p *primary) expireDueDocuments() {
+	state, r := p.manager.state, &p.retention
+	if !r.needsExpiryCheck || p.isSealed() || !p.hasEnoughHealthyMembers() {
 		return
 	}
-	index := p.manager.state.FindIndexByShard(p.shardID)
-	r.inheritedDueSeqNo = p.findDueCloseSeqNo(index)
-	for _, closed := range r.logged.Closed {
-		if closed.IsStamped && cluster.WasDueBeforeExtension(index, p.shardID, p.applied.Term, closed.Stamp) {
-			r.inheritedDueSeqNo = max(r.inheritedDueSeqNo, closed.CloseSeqNo)
-		}
-	}
-}
-
-// applyRetentionClock follows each tick of the clock.
-func (m *CopyManager) applyRetentionClock() {
-	var indices []*protocol.Index
-	for _, index := range m.state.Indices {
-		if index.GetRetention() > 0 {
-			indices = append(indices, index)
-		}
-	}
-	for _, c := range m.orderedCopies {
-		for _, index := range indices {
-			if p := c.primary; p != nil && !p.isSealed() && c.shardID-index.FirstShardId < uint64(index.Settings.ShardCount) {
-				if p.retention.expiryBarrierID == 0 && p.findDueCloseSeqNo(index) != 0 {
-					p.awaitExpiryBarrier(0)
-				}
-				p.closeDuePartition(index.GetRetention() / partitionCount)
-			}
-		}
-	}
-}
-
-// findDueCloseSeqNo returns the end of the partitions that may expire, or zero. It takes the clock and the settings from one state.
-func (p *primary) findDueCloseSeqNo(index *protocol.Index) (closeSeqNo uint64) {
-	for _, closed := range p.retention.logged.Closed {
-		if !closed.IsStamped || !p.manager.state.IsPartitionDue(index, closed.Stamp) {
-			break
-		}
-		closeSeqNo = closed.CloseSeqNo
-	}
-	return closeSeqNo
-}
-
-func (p *primary) awaitExpiryBarrier(holdDuration time.Duration) {
-	r := &p.retention
-	r.expiryBarrierID, r.expiryBarrierTime, r.expiryHoldDuration = p.manager.GetNextBarrierID(), p.manager.now, holdDuration
-	p.markDirty()
-}
-
-// isHeldForExpiry reports whether requests wait for a slow barrier. The retention may have been removed since the leader
-// answered it, so its expiry must not remove a document that a later request has seen.
-func (p *primary) isHeldForExpiry() bool {
-	r := &p.retention
-	excess := p.manager.now - r.expiryBarrierTime - p.manager.getReadTimeout()
-	return r.expiryBarrierID != 0 && excess > 0 && excess <= r.expiryHoldDuration
-}
-
-// expireAfterBarrier acts only on a state that a recent barrier has confirmed. A node that was cut off receives the ticks
-// that it missed before the change that has raised or removed the retention since, and may receive an old reply too.
-// After a late reply the next barrier gets as much more time, because the link may be slow.
-func (p *primary) expireAfterBarrier() {
-	m, r := p.manager, &p.retention
-	if r.expiryBarrierID == 0 {
+	r.needsExpiryCheck = false
+	if !state.HasVersion(cluster.VersionExpiryWatermark) {
 		return
 	}
-	isHeld := p.isHeldForExpiry()
-	if elapsed := m.now - r.expiryBarrierTime; r.expiryBarrierID <= m.barriers.confirmedID && elapsed > m.getReadTimeout() && !isHeld {
-		holdDuration := min(elapsed, maxExpiryHoldFactor*m.getReadTimeout())
-		if elapsed > m.getReadTimeout()+holdDuration {
-			holdDuration = 0 // An equally late reply would be discarded, so requests would wait at every barrier and nothing expire.
-		}
-		p.awaitExpiryBarrier(holdDuration)
+	maxStamp := state.GetMaxExpiredStamp(r.index)
+	seqNo := max(r.logged.FindExpiredClose(maxStamp), r.logged.FindExpiredMark(cluster.GetExpiryWatermark(r.index)))
+	// A partition of the usual span expires whole, which deletes its files without a merge.
+	if markSeqNo := r.logged.FindExpiredMark(maxStamp); markSeqNo > seqNo && !r.logged.IsInShortPartition(markSeqNo, getMaxPartitionSpan(r.index)) {
+		seqNo = markSeqNo
 	}
-	if r.expiryBarrierID > m.barriers.confirmedID {
-		m.RequestBarrier()
-		return
-	}
-	if r.expiryBarrierID = 0; !p.isSealed() {
-		p.expireDuePartitions(m.state.FindIndexByShard(p.shardID))
-	}
-	if isHeld {
-		r.expiryRetention = 0 // Reads wait until the expiry is applied.
+	if seqNo != 0 {
+		p.logEntry(protocol.Entry{Operation: protocol.OperationExpirePartitions, TargetSeqNo: seqNo})
 	}
 }
 
-func (p *primary) expireDuePartitions(index *protocol.Index) {
-	closeSeqNo, retention := p.findDueCloseSeqNo(index), index.GetRetention()
-	// An entry that cannot commit now would commit after the outage, when the retention may have been raised.
-	if closeSeqNo == 0 || !p.hasEnoughHealthyMembers() {
-		return
-	}
-	r := &p.retention
-	if r.expirySeqNo <= p.applied.SeqNo || retention < r.expiryRetention {
-		r.expiryRetention = retention
-	}
-	p.logEntry(protocol.Entry{Operation: protocol.OperationExpirePartitions, TargetSeqNo: closeSeqNo})
-	r.expirySeqNo = p.log.getLast().SeqNo
+// getMaxPartitionSpan includes the wait for the tick that closes a partition.
+func getMaxPartitionSpan(index *protocol.Index) time.Duration {
+	return index.GetRetention()/partitionCount + index.GetRetention()/cluster.RetentionTickCount
 }
 
-// hasOutdatedExpiry reports whether the retention was raised or removed after an uncommitted expiry was logged, or may
-// have been on another member. The entry cannot be revoked, so a read would return documents that appear to be retained and then vanish.
-func (p *primary) hasOutdatedExpiry() bool {
-	if r := &p.retention; !p.isNoopCommitted() && r.inheritedDueSeqNo > r.logged.ExpiryHorizon &&
-		r.inheritedDueSeqNo > p.findDueCloseSeqNo(p.manager.state.FindIndexByShard(p.shardID)) {
-		return true
-	}
-	if p.retention.expirySeqNo <= p.applied.SeqNo {
-		return false
-	}
-	retention := p.manager.state.FindIndexByShard(p.shardID).GetRetention()
-	return retention == 0 || retention > p.retention.expiryRetention
+// isExpiryPending reports whether writes has an ActionAwaitExpiry, and the expiries that it waits for may not all be in the log.
+// Afterwards no stamp at or below the watermark is logged, so none of them can follow.
+func (p *primary) isExpiryPending(writes []protocol.Write) bool {
+	return len(writes) > 0 && writes[0].Action == protocol.ActionAwaitExpiry && (p.manager.state.Version < writes[0].Version || p.retention.needsExpiryCheck)
 }
 
 // closeDuePartition closes the open partition once the clock has left the span that holds the last stamp.
@@ -197,6 +136,7 @@ func (p *primary) stampClosedPartitions() {
 		m.RequestBarrier()
 	default:
 		r.stampBarrierID = 0
-		p.logEntry(protocol.Entry{Operation: protocol.OperationStampPartitions, TargetSeqNo: r.stampSeqNo, Version: uint64(m.barriers.retentionClock)})
+		stamp := cluster.RaiseAboveWatermark(r.index, int64(m.barriers.retentionClock))
+		p.logEntry(protocol.Entry{Operation: protocol.OperationStampPartitions, TargetSeqNo: r.stampSeqNo, Version: uint64(stamp)})
 	}
 }

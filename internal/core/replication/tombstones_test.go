@@ -43,7 +43,9 @@ func TestEachTombstoneIsPurgedSoonAfterItsRetention(t *testing.T) {
 			f.completeSync()
 			deletionTimes[summary.LastTombstoneSeqNo] = f.now
 		}
-		f.advanceClock(scanInterval)
+		for range scanInterval / time.Second {
+			f.advanceClock(time.Second)
+		}
 		f.completeSync()
 		for seqNo, deletionTime := range deletionTimes {
 			age, isPurged := f.now-deletionTime, seqNo <= summary.PurgeHorizon

@@ -52,7 +52,7 @@ func (m *CopyManager) HandleAttempt(from protocol.NodeID, attempt *protocol.Atte
 	case m.state == nil || attempt.PrimaryIncarnation < m.firstIncarnation:
 		// This may be a duplicate of an attempt that an earlier process executed.
 		m.sendAttemptReply(sender, protocol.AttemptReply{Status: protocol.AttemptInDoubt})
-	case p == nil || p.term != attempt.Term || p.isSealed() || p.config.IsRestoring:
+	case p == nil || p.term != attempt.Term || p.isSealed() || p.config.IsRestoring || p.isExpiryPending(attempt.Writes):
 		m.sendAttemptReply(sender, protocol.AttemptReply{Status: protocol.AttemptUnavailable})
 	case attempt.Read != nil:
 		p.queueConfirmation(pendingPrimaryCheck{batch: writeBatch{caller: sender, requestNumber: attempt.Request.Number}, read: attempt.Read})
