@@ -81,6 +81,7 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 - [Gateways](gateway.md)
 - [Grants in a gateway's certificate](gateway-grants.md)
 - [Import, export and real clients](import-export.md)
+- [The primary merges salvaged records](record-merge.md)
 - [Authentication and TLS](security.md)
 - [Credentials for 20,000 scanners](scanner-credentials.md)
 - [Revoked users, passwords and the log of changes](revoked-logins.md)

@@ -12,3 +12,5 @@ A primary logged a deletion that no replica received. The next term replaced it 
 
 **Cost and limits.** The acknowledged updates of a crashed copy's last moments are rejected too. An uncommitted entry is still stored if its key is missing, if it has the higher timestamp,
 or if no recovery followed it, because it may have been acknowledged.
+
+**Later.** That last case deleted an acknowledged document. Since 0.5.0, [no uncommitted entry is merged](record-merge.md).

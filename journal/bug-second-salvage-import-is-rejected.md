@@ -25,4 +25,4 @@ version. Each imported record would need its original position too. Listing olde
 With the first import replaced by a client's write of the earlier source, the prototype overwrote that acknowledged write and did not list the line, whereas the current import rejects it. It was discarded.
 The comparison of positions that [was tried after a recovery](bug-missing-copy-import-rejects-updates.md) does not apply, because an import gives each record a new position.
 
-**Open.** `tests/knownbugs/testdata/gaps/second-salvage-import-is-rejected/repro.py` is expected to fail.
+**Fixed** in 0.5.0: [a merged record stores its origin](record-merge.md). The test is `TestSalvagedCopiesCanBeImportedInEitherOrder`.
