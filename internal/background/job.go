@@ -90,11 +90,9 @@ func (j *Job) AddRecord(size int) error {
 func (j *Job) TakeStep(size int) error {
 	for j.limiter != nil && size > 0 && j.ctx.Err() == nil {
 		pieceSize := min(size, j.limiter.Burst())
-		reservation := j.limiter.ReserveN(time.Now(), pieceSize)
-		if delay := reservation.Delay(); delay >= minSleep && !j.SleepFor(delay) {
-			reservation.Cancel()
+		if j.waitForTokens(pieceSize) {
+			size -= pieceSize
 		}
-		size -= pieceSize
 	}
 	if err := j.ctx.Err(); err != nil {
 		return err
@@ -104,6 +102,19 @@ func (j *Job) TakeStep(size int) error {
 		j.quantumEnd = j.slot.acquireSlot(now.Add(j.Priority.queueDelay)).Add(quantum)
 	}
 	return nil
+}
+
+// waitForTokens returns false if the job's context has ended or the limit has risen, which a reservation does not follow.
+func (j *Job) waitForTokens(size int) bool {
+	const limitCheckInterval = time.Second
+	limit, reservation := j.limiter.Limit(), j.limiter.ReserveN(time.Now(), size)
+	for delay := reservation.Delay(); delay >= minSleep; delay = reservation.Delay() {
+		if j.limiter.Limit() > limit || !j.SleepFor(min(delay, limitCheckInterval)) {
+			reservation.Cancel()
+			return false
+		}
+	}
+	return true
 }
 
 // SleepFor leaves the job's slot to others meanwhile. It returns false if the job's context ends first.

@@ -42,6 +42,9 @@ func (s *Service) isCoordinator(state *cluster.State) bool {
 // Two nodes that both do either, because one has an old state, only repeat work.
 func (s *Service) addSnapshotJobs(jobs jobSet, state *cluster.State) {
 	for _, definition := range state.Repositories {
+		if len(definition.Tasks) > 0 {
+			s.uploads.getLimits(repository.GetLocationSetting(definition)).setRate(getCurrentSettings(state, definition).UploadRate)
+		}
 		for _, task := range definition.Tasks {
 			job := snapshotJob{s, definition, task.SnapshotId}
 			if s.isCoordinator(state) {

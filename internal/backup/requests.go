@@ -30,6 +30,9 @@ func (s *Service) HandleRequest(ctx context.Context, request *service.Repository
 	response := &service.RepositoryResponse{}
 	err := s.useRepository(request.Repository, func(r *repository.Repository) error { return s.executeRequest(ctx, r, request, response) })
 	if err != nil {
+		if request.Operation == service.RepositoryList {
+			s.reportListingFailure(ctx, request.Repository, err)
+		}
 		return &service.RepositoryResponse{Failure: s.describeFailure(err), IsNameInUse: errors.Is(err, repository.ErrNameInUse)}
 	}
 	return response

@@ -59,7 +59,7 @@ func (j snapshotJob) waitForManifestLoss(ctx context.Context, shard repository.S
 func (j snapshotJob) retryUpload(ctx context.Context, copyID protocol.CopyID, shard repository.Shard, parentID string) error {
 	return j.retryWithRepository(ctx, j.definition, func(r *repository.Repository) error {
 		isCommitted := j.waitUntilCommitted(ctx, copyID)
-		return j.uploads.runTransfer(ctx, r, shard, r.Settings.UploadRate, func(transfer repository.Transfer) error {
+		return j.uploads.runTransfer(ctx, r, shard, getCurrentSettings(j.Node.GetState(), j.definition).UploadRate, func(transfer repository.Transfer) error {
 			// An earlier primary may have uploaded the shard.
 			if _, err := r.ReadManifest(ctx, j.snapshotID, shard); !errors.Is(err, fs.ErrNotExist) {
 				return err

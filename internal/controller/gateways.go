@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"slices"
 	"time"
 
@@ -45,7 +44,9 @@ func (s *session) openGatewaySession(hello *wire.Hello) (closeSession func()) {
 	s.gateway = &protocol.Node{Id: s.nodeID, Name: hello.Node.Name, Rack: "gateway/" + hello.Node.Name, MaxClusterVersion: hello.Node.MaxClusterVersion}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	s.isGatewayUp = hello.Incarnation != 0 && time.Since(l.startTime) < gatewayReturnTime
 	if previous := l.gateways[s.nodeID]; previous != nil {
+		s.isGatewayUp = previous.isGatewayUp
 		previous.connection.closeConnection()
 	}
 	l.gateways[s.nodeID] = s
@@ -57,6 +58,7 @@ func (s *session) openGatewaySession(hello *wire.Hello) (closeSession func()) {
 		defer l.mutex.Unlock()
 		if l.gateways[s.nodeID] == s {
 			delete(l.gateways, s.nodeID)
+			s.setGatewayUp(false)
 		}
 	}
 }
@@ -72,6 +74,7 @@ func (s *session) handleGatewayFrame(frame *wire.NodeFrame) {
 }
 
 func (s *session) recordGatewayHeartbeat(health *protocol.NodeHealth) {
+	s.setGatewayUp(true)
 	if s.frameTime = time.Since(s.leadership.startTime); len(health.GetGatewayReport()) <= maxGatewayReportSize {
 		s.health = health
 	}
@@ -143,12 +146,13 @@ func (c *Controller) logChange(conn *transport.Conn, request *protocol.AdminRequ
 	c.options.Logger.Info("administrative change", append(attributes, "remote_address", conn.GetRemoteAddress(), "operation", operation, "result", result)...)
 }
 
-// listGateways requires l.mutex.
+// listGateways also records the silent ones in the timeline. It requires l.mutex.
 func (l *leadership) listGateways() (gateways []*protocol.GatewayInfo) {
 	for _, s := range l.gateways {
-		if time.Since(l.startTime)-s.frameTime < gatewayListingTimeout {
-			host, _, _ := net.SplitHostPort(s.connection.conn.GetRemoteAddress()) // A TCP address has a port.
-			gateways = append(gateways, &protocol.GatewayInfo{Name: s.gateway.Name, Host: host, Report: s.health.GetGatewayReport(), MaxClusterVersion: s.gateway.MaxClusterVersion})
+		if time.Since(l.startTime)-s.frameTime >= gatewayListingTimeout {
+			s.setGatewayUp(false)
+		} else {
+			gateways = append(gateways, &protocol.GatewayInfo{Name: s.gateway.Name, Host: s.getGatewayHost(), Report: s.health.GetGatewayReport(), MaxClusterVersion: s.gateway.MaxClusterVersion})
 		}
 	}
 	slices.SortFunc(gateways, func(a, b *protocol.GatewayInfo) int {

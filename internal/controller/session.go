@@ -40,6 +40,8 @@ type session struct {
 	stateTime time.Duration
 	// frameTime is that of the Hello or the latest heartbeat.
 	frameTime time.Duration
+	// isGatewayUp is what the timeline last said of the gateway. leadership.mutex guards it.
+	isGatewayUp bool
 }
 
 // serveSession returns when the node is refused, or the leadership or the connection ends.

@@ -21,13 +21,13 @@ func collectBackups(w sampleWriter, state *cluster.State) {
 	}
 	missingCount, oldestTime := 0, now
 	for _, index := range state.Indices {
-		if backupTime := state.GetBackupTime(index); backupTime == 0 {
+		if backupTime, _ := state.GetBackupTime(index); backupTime == 0 {
 			missingCount++
 		} else {
 			oldestTime = min(oldestTime, backupTime)
 		}
 	}
-	w.writeGauge("cluster_indices_without_backup", "Indices that are in no complete snapshot.", float64(missingCount))
+	w.writeGauge("cluster_indices_without_backup", "Indices that are in no complete snapshot of a repository that can be listed.", float64(missingCount))
 	if missingCount < len(state.Indices) {
 		w.writeGauge("cluster_backup_age_seconds", "The highest age of an index's newest complete snapshot.", float64(now-oldestTime)/1000)
 	}

@@ -43,7 +43,8 @@ type indexSummary struct {
 	ShardHealth string `json:"shard_health"`
 	// Retention is index.retention, or empty if documents never expire.
 	Retention string `json:"retention,omitempty"`
-	// BackupAge is that of the newest complete snapshot, such as "3 hours ago". It is "none" without one.
+	// BackupAge is that of the newest complete snapshot, such as "3 hours ago". It is "none" without one, and
+	// "unknown" while its repository cannot be listed.
 	BackupAge string `json:"backup_age"`
 }
 
@@ -86,7 +87,9 @@ func summarizeIndices(state *cluster.Observation) (summaries []indexSummary) {
 }
 
 func formatBackupAge(state *cluster.State, index *protocol.Index) string {
-	switch milliseconds := state.GetBackupTime(index); {
+	switch milliseconds, isUnknown := state.GetBackupTime(index); {
+	case isUnknown:
+		return "unknown"
 	case milliseconds == 0:
 		return "none"
 	case time.Since(time.UnixMilli(milliseconds)) < time.Minute:

@@ -137,4 +137,8 @@ func TestStatusPageCountsTheTrafficOfGateways(t *testing.T) {
 	})
 	cluster.RequireNoError(chromedp.Do(tab, chromedp.Navigate(cluster.GetNodes()[0].URL+statuspage.Path)))
 	waitForPage(t, tab, fmt.Sprintf(`getText("#gateways .label") === %q && parseFloat(getText("#writes-value")) > 0`, name))
+	cluster.GetGateways()[0].Kill()
+	waitForPage(t, tab, fmt.Sprintf(`getText("#events .label.red") === "gateway down" && getText("#events").includes(%q)`, name))
+	cluster.RequireNoError(chromedp.Do(tab, chromedp.EmulateViewport(1280, 900)))
+	saveScreenshot(t, tab, "status-page-dead-gateway")
 }

@@ -7,11 +7,13 @@ import (
 	"io"
 	"net/http"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"syncset/internal/tools/admin"
 	"syncset/internal/tools/client"
 	"syncset/internal/tools/devcluster"
 	"syncset/tests/testcluster"
@@ -109,4 +111,28 @@ func TestRemovalOfTheLastNodeOfARackWarnsAndAnswersItsRequests(t *testing.T) {
 		f.RequireStatus(http.StatusNotFound, http.MethodGet, path, "")
 	}
 	f.waitForReport("cannot survive the loss of a rack")
+}
+
+func TestTimelineRecordsSilentAndDeadGateways(t *testing.T) {
+	f := startFixture(t, devcluster.Options{NodeCount: 1, ControllerCount: 1, GatewayCount: 1}, 1, 0)
+	gateway := f.GetGateways()[0]
+	waitForLastEvent := func(expectedKind string) {
+		testcluster.WaitUntil(t, func(ctx context.Context) error {
+			status, err := admin.Operator{Client: f.RequireClient(f.GetNodes()[0])}.GetStatus(ctx)
+			for _, event := range slices.Backward(status.Events) {
+				if strings.HasPrefix(event.Description, gateway.Name) && event.Kind == expectedKind {
+					return nil
+				} else if strings.HasPrefix(event.Kind, "gateway") {
+					break
+				}
+			}
+			return errors.Join(fmt.Errorf("the events are %v, expected %s as the gateway's last", status.Events, expectedKind), err)
+		})
+	}
+	f.RequireNoError(gateway.Pause())
+	waitForLastEvent("gateway_down")
+	f.RequireNoError(gateway.Resume())
+	waitForLastEvent("gateway_up")
+	gateway.Kill()
+	waitForLastEvent("gateway_down")
 }

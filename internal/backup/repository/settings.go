@@ -68,9 +68,9 @@ func ParseSettings(definition *protocol.Repository) (Settings, error) {
 			}
 		case name == "readonly":
 			s.IsReadOnly, err = strconv.ParseBool(value)
-		case name == "max_snapshot_bytes_per_sec":
+		case name == protocol.SettingSnapshotRate:
 			s.UploadRate, err = parseByteSize(value)
-		case name == "max_restore_bytes_per_sec":
+		case name == protocol.SettingRestoreRate:
 			s.DownloadRate, err = parseByteSize(value)
 		case name == "compress" || name == "chunk_size" || name == "client" && value == "default":
 			// Data is always compressed, and divided into parts.

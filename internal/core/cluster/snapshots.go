@@ -14,10 +14,13 @@ const (
 	MaxSnapshotTaskCount = 8
 )
 
+// VersionMutableRates accepts the progress of a snapshot whose repository has other rates than at its start.
+const VersionMutableRates = Version5
+
 // changeSnapshots edits a clone of the repository's record, so that a refusal changes nothing.
 func (e *editor) changeSnapshots(change *protocol.SnapshotChange) (refusal *protocol.ChangeResult) {
 	name := change.GetRepository().GetName()
-	if !e.Repositories[name].HasLocation(change.GetRepository()) {
+	if stored := e.Repositories[name]; !stored.HasLocation(change.GetRepository()) || !e.HasVersion(VersionMutableRates) && !stored.HasDefinition(change.GetRepository()) {
 		return refuseNotFound("repository [%s] was changed or deleted meanwhile", name)
 	}
 	r := proto.CloneOf(e.Repositories[name])
@@ -158,10 +161,15 @@ func (s *State) IsSnapshotRunning(snapshotID string) bool {
 	return false
 }
 
-// GetBackupTime returns the start of the newest complete snapshot of index, in Unix milliseconds, or zero.
-func (s *State) GetBackupTime(index *protocol.Index) (milliseconds int64) {
+// GetBackupTime returns the start of the newest complete snapshot of index, in Unix milliseconds, or zero. It ignores
+// the repositories whose listing fails, and sets isUnknown if only those had such a snapshot.
+func (s *State) GetBackupTime(index *protocol.Index) (milliseconds int64, isUnknown bool) {
 	for _, r := range s.Repositories {
-		milliseconds = max(milliseconds, r.BackupTimesMs[index.Uuid])
+		if r.Listing.GetFailure() == "" {
+			milliseconds = max(milliseconds, r.BackupTimesMs[index.Uuid])
+		} else if r.BackupTimesMs[index.Uuid] != 0 {
+			isUnknown = true
+		}
 	}
-	return milliseconds
+	return milliseconds, isUnknown && milliseconds == 0
 }

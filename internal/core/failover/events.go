@@ -115,9 +115,12 @@ func formatShardNames(state *cluster.State, ids []protocol.ShardID) string {
 
 // RecordElection adds a leader_elected event.
 func (e *EventLog) RecordElection(timeMs int64, stateVersion uint64, leaderName string) {
-	e.appendEvent(&protocol.ClusterEvent{
-		TimeMs: timeMs, StateVersion: stateVersion, Kind: "leader_elected", Count: 1, Description: leaderName + " leads the control plane",
-	})
+	e.RecordLocalEvent(timeMs, stateVersion, "leader_elected", leaderName+" leads the control plane")
+}
+
+// RecordLocalEvent adds an event that is in no Raft entry.
+func (e *EventLog) RecordLocalEvent(timeMs int64, stateVersion uint64, kind, description string) {
+	e.appendEvent(&protocol.ClusterEvent{TimeMs: timeMs, StateVersion: stateVersion, Kind: kind, Count: 1, Description: description})
 }
 
 func (e *EventLog) appendEvent(event *protocol.ClusterEvent) {

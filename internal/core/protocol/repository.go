@@ -39,9 +39,27 @@ func NewRepositoryChange(expected, replacement *Repository) *AdminRequest {
 	return &AdminRequest{Operation: &AdminRequest_ChangeRepository{ChangeRepository: &RepositoryChange{Expected: expected, Replacement: replacement}}}
 }
 
-// HasLocation reports whether r, which may be nil, has the name, type and settings of other.
+// The settings of a repository that may change while it is in use.
+const (
+	SettingSnapshotRate = "max_snapshot_bytes_per_sec"
+	SettingRestoreRate  = "max_restore_bytes_per_sec"
+)
+
+// HasDefinition reports whether r, which may be nil, has the name, type and settings of other.
+func (r *Repository) HasDefinition(other *Repository) bool {
+	return r.HasLocation(other) && maps.Equal(r.Settings, other.GetSettings())
+}
+
+// HasLocation is HasDefinition without the rates.
 func (r *Repository) HasLocation(other *Repository) bool {
-	return r != nil && r.Name == other.GetName() && r.Type == other.GetType() && maps.Equal(r.Settings, other.GetSettings())
+	return r != nil && r.Name == other.GetName() && r.Type == other.GetType() && maps.Equal(omitRates(r.Settings), omitRates(other.GetSettings()))
+}
+
+func omitRates(settings map[string]string) map[string]string {
+	settings = maps.Clone(settings)
+	delete(settings, SettingSnapshotRate)
+	delete(settings, SettingRestoreRate)
+	return settings
 }
 
 // FindPolicyTask returns the running snapshot of the policy with this name, or nil.

@@ -20,7 +20,7 @@ func describeBackups(state *cluster.State) (activities []string, problems []Prob
 		if len(record.DeletingIds) > 0 || record.Cleanup.IsDue() {
 			activities = append(activities, fmt.Sprintf("The files of deleted snapshots are being removed from repository %s.", name))
 		}
-		problems = append(problems, findRepositoryProblems(record, time.Now())...)
+		problems = append(problems, findRepositoryProblems(state, record, time.Now())...)
 	}
 	for _, name := range slices.Sorted(maps.Keys(state.Indices)) {
 		index := state.Indices[name]
@@ -39,7 +39,7 @@ func describeBackups(state *cluster.State) (activities []string, problems []Prob
 	return activities, problems
 }
 
-func findRepositoryProblems(record *protocol.Repository, now time.Time) (problems []Problem) {
+func findRepositoryProblems(state *cluster.State, record *protocol.Repository, now time.Time) (problems []Problem) {
 	formatTime := func(milliseconds int64) string {
 		return time.UnixMilli(milliseconds).UTC().Format("2006-01-02 15:04:05 UTC")
 	}
@@ -52,11 +52,15 @@ func findRepositoryProblems(record *protocol.Repository, now time.Time) (problem
 			fmt.Sprintf("Snapshot %s in repository %s failed at %s: %s.", task.SnapshotName, record.Name, formatTime(task.EndTimeMs), task.Failure), remedy,
 		})
 	}
+	rateAdvice := "raise the repository's rate (" + protocol.SettingSnapshotRate + ")"
+	if !state.HasVersion(cluster.VersionMutableRates) {
+		rateAdvice = "stop the policy and " + rateAdvice + " once no snapshot runs"
+	}
 	for _, policy := range record.Policies {
 		if policy.IsOverdue(now.UnixMilli()) {
 			problems = append(problems, Problem{
 				fmt.Sprintf("The backup of policy %s is overdue: it was due at %s, and no snapshot has completed since.", policy.Name, formatTime(policy.DueTimeMs)),
-				fmt.Sprintf("See `GET /_plugins/_sm/policies/%s/_explain`. If snapshots are just slow, raise the policy's time_limit, or stop the policy and raise the repository's rate once no snapshot runs.", policy.Name),
+				fmt.Sprintf("See `GET /_plugins/_sm/policies/%s/_explain`. If snapshots are just slow, raise the policy's time_limit, or %s.", policy.Name, rateAdvice),
 			})
 		}
 	}

@@ -9,6 +9,8 @@ import (
 
 	"github.com/tidwall/gjson"
 
+	"google.golang.org/protobuf/proto"
+
 	"syncset/internal/backup/repository"
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/protocol"
@@ -67,8 +69,14 @@ func (r *request) replaceRepository(name string, definition *protocol.Repository
 		switch {
 		case expected == nil && definition == nil:
 			return nil, newRepositoryMissingError(name)
-		case expected.HasLocation(definition):
+		case expected.HasDefinition(definition):
 			return &protocol.AdminRequest{Operation: &protocol.AdminRequest_GetStateVersion{GetStateVersion: true}}, nil
+		case expected.HasLocation(definition) && state.HasVersion(cluster.VersionMutableRates):
+			replacement := proto.CloneOf(expected)
+			replacement.Settings = definition.Settings
+			return protocol.NewRepositoryChange(expected, replacement), nil
+		case len(expected.GetTasks()) > 0 && expected.HasLocation(definition):
+			conflict = "a snapshot runs: " + cluster.DescribeMissingVersion(cluster.VersionMutableRates, "a change of its rates")
 		case len(expected.GetTasks()) > 0:
 			conflict = "a snapshot runs"
 		case len(expected.GetDeletingIds()) > 0 && expected.Listing.GetFailure() == "", keepsDeletions && requireWritable(definition) != nil:
