@@ -37,3 +37,8 @@ answer the reporting node shows only in the rate of failed operations.
 **Racks.** The warning depends on the sizes of the racks, not on the current placement, so `drain` can print it before a copy has moved. It is not a refusal, because replacing a rack passes through that layout.
 The limit for uneven racks is a ratio above 2, since a growing cluster has racks of 2, 1 and 1 nodes. A node becomes unready once it is drained, not when it starts draining:
 draining all old nodes at once would otherwise empty a load balancer that does not have the new ones yet.
+
+**Backups.** The coordinator lists a repository only hourly, so the page kept its "last good backup" while clients' listings got 500. The node whose listing fails now commits that as the listing job's result,
+with an existing command, and the coordinator retries until it succeeds. Listing more often was rejected, because it costs requests to S3 and would still leave a gap.
+
+**Gateways.** No Raft entry records the end of a gateway, so the leader keeps those events locally, and another leader does not have them. A silent gateway is recorded at the next status request, or when its session ends.
