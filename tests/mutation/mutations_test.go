@@ -4,6 +4,8 @@ const (
 	agePauseSource        = "cluster/age_pause.go"
 	historyTransferSource = "replication/history_transfer.go"
 	commitRecordSource    = "replication/commit_records.go"
+	copySelectionSource   = "cluster/copy_selection.go"
+	lineageSource         = "replication/lineage.go"
 	copySource            = "replication/copy.go"
 	evaluationSource      = "replication/evaluation.go"
 	followerSource        = "replication/follower.go"
@@ -18,6 +20,10 @@ const (
 	rejoinSource          = "rejoin/rejoin.go"
 	floorSource           = "rejoin/floor.go"
 
+	// forkSeedStep is the simulator's forkSeedInterval.
+	forkSeedStep = 11
+	// feedSeedStep is the simulator's feedSeedInterval.
+	feedSeedStep = 3
 	// slowNodeSeedStep is the simulator's slowNodeSeedInterval.
 	slowNodeSeedStep = 7
 	// floorSeedStep is the simulator's floorSeedInterval.
@@ -258,12 +264,44 @@ var mutations = []mutation{
 		{readSource, "case p.retention.hasInheritedExpiry:", "case false:"},
 	}},
 	{name: "recover a shard from its lowest copy", scenario: "recovery_from_highest_copy", patches: []patch{
-		{"cluster/recovery.go", "b.GetPosition().Compare(a.GetPosition())", "a.GetPosition().Compare(b.GetPosition())"},
-		{"cluster/recovery.go", "else if stored.GetPosition()", "else if stored.IsDamaged && stored.GetPosition()"},
-		{"cluster/recovery.go", "stored.CommittedSeqNo > highest.SeqNo", "false"}, // The commit records would reveal the loss.
+		{copySelectionSource, "b.GetPosition().Compare(a.GetPosition())", "a.GetPosition().Compare(b.GetPosition())"},
+		{copySelectionSource, "if c.LastTerm < shard.HistoryId {", "if true {"}, // The commit records would reveal the loss.
 	}},
 	{name: "recover without naming a higher damaged copy", scenario: "recovery_names_damaged_copy", patches: []patch{
-		{"cluster/recovery.go", "stored.GetPosition().Compare(highest) > 0", "false"},
+		{copySelectionSource, "c.GetPosition().Compare(position) > 0", "false"},
+	}},
+	{name: "give every term the same id", seedStep: forkSeedStep, patches: []patch{
+		{primarySource, "p.manager.effects.GenerateTermID()", "protocol.TermID{1}"},
+	}},
+	{name: "catch up by positions alone", seedStep: forkSeedStep, patches: []patch{
+		{lineageSource, "f.localCheckpoint < p.noopSeqNo &&", "false &&"},
+	}},
+	{name: "skip a logged no-op without comparing its id", seedStep: forkSeedStep, patches: []patch{
+		{lineageSource, "entry.Operation == protocol.OperationNoop &&", "false &&"},
+	}},
+	{name: "delete an unlisted copy without asking the primary", seedStep: forkSeedStep, patches: []patch{
+		{"replication/configuration.go", " || c.mayHoldLostWrites()", ""},
+	}},
+	{name: "recover without comparing the lineages", seedStep: forkSeedStep, patches: []patch{
+		{copySelectionSource, "if !reported.IsValid() {", "if true {"},
+	}},
+	{name: "list every copy of the primary's term number after a recovery", seedStep: forkSeedStep, patches: []patch{
+		{copySelectionSource, "return lineage.CountMissingEntries(c.lineage, c.LastSeqNo, primary.lineage) == 0", "return true"},
+	}},
+	{name: "name a copy for a lost no-op", seedStep: forkSeedStep, patches: []patch{
+		{copySelectionSource, "if c.CommittedWriteSeqNo == nil {", "if true {"},
+	}},
+	{name: "accept a feed cursor by its term number", seedStep: forkSeedStep * feedSeedStep, patches: []patch{
+		{"feed/lineage.go", "fingerprint != cursor.TermFingerprint", "false"},
+	}},
+	{name: "skip the confirmation of reads after an accepted data loss", seedStep: forkSeedStep, patches: []patch{
+		{readSource, "if waiting.round > confirmedRound &&", "if p.config.HistoryId == 0 && waiting.round > confirmedRound &&"},
+	}},
+	{name: "acknowledge before the fsync of a replica after a recovery", seedStep: forkSeedStep, patches: []patch{
+		{replicaSource, "\tif r.primaryNode == 0 ||", "if c.config.GetHistoryId() != 0 && m.state.GetRecoveryID() != 0 { localCheckpoint = r.matched }\nif r.primaryNode == 0 ||"},
+	}},
+	{name: "commit without a member after an accepted data loss", seedStep: forkSeedStep, patches: []patch{
+		{followerSource, "return f.member != nil || f.addition.stage", "return f.member != nil && (f.primary.config.HistoryId == 0 || !f.hasFailed) || f.addition.stage"},
 	}},
 	{name: "keep serving after a recovery report", scenario: "recovery_stops_nodes", patches: []patch{
 		{"replication/recovery_report.go", "m.incarnation, isDurable = 0, true", "isDurable = true"},

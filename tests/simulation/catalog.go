@@ -76,7 +76,7 @@ func (c *checker) recordCatalogChange(previous, shard *protocol.Shard) {
 // min_in_sync_copies that was committed before its write started.
 func (c *checker) checkIndexPromises(completed *operation) {
 	request, promises := &completed.request, completed.promises
-	if c.getHistory(request.Shard).hasAcceptedDataLoss {
+	if !c.isRequestChecked(request.Shard, completed.epoch) {
 		return
 	}
 	isServed := request.ReadResult.Outcome == protocol.OutcomeOK

@@ -33,9 +33,10 @@ type checker struct {
 
 	shards map[protocol.ShardID]*shardHistory
 	// writesByAddress and writesByRequest lead from an attempt or entry to the client's writes.
-	writesByAddress     map[*protocol.Write][]writeRecord
-	writesByRequest     map[protocol.RequestID][]writeRecord
-	hasAcceptedDataLoss bool
+	writesByAddress map[*protocol.Write][]writeRecord
+	writesByRequest map[protocol.RequestID][]writeRecord
+	// precedingHashes has the hash of the log before each applied write.
+	precedingHashes map[uniqueWrite]uint64
 	// termCount counts the term ids that were generated.
 	termCount uint64
 	// placedShardID is the highest that has been placed.
@@ -54,6 +55,7 @@ type checker struct {
 func newChecker(w *world) *checker {
 	return &checker{
 		world: w, state: &cluster.State{}, leaderTerms: map[uint64]*controllerProcess{},
+		precedingHashes: map[uniqueWrite]uint64{},
 		requestTimes:    map[uint64]time.Duration{},
 		shards:          map[protocol.ShardID]*shardHistory{},
 		writesByAddress: map[*protocol.Write][]writeRecord{}, writesByRequest: map[protocol.RequestID][]writeRecord{},
@@ -65,11 +67,6 @@ func (c *checker) getHistory(shard protocol.ShardID) *shardHistory {
 		c.shards[shard] = &shardHistory{fsyncedCopies: map[protocol.Position][]protocol.CopyID{}}
 	}
 	return c.shards[shard]
-}
-
-// endSafetyChecks exempts a shard whose history is no longer promised.
-func (c *checker) endSafetyChecks(shard protocol.ShardID) {
-	c.getHistory(shard).hasAcceptedDataLoss, c.hasAcceptedDataLoss = true, true
 }
 
 func (c *checker) checkElection(leader *controllerProcess) {
@@ -101,7 +98,7 @@ func (c *checker) checkConsensusCommit(index int, entry *consensusEntry) {
 	for i, change := range entry.command.GetChanges() {
 		if acceptance := change.GetAdmin().GetAcceptDataLoss(); acceptance != nil && entry.results[i].Error == protocol.AdminError_ADMIN_ERROR_NONE {
 			c.world.countEvent("data loss accepted")
-			c.endSafetyChecks(acceptance.ShardId)
+			c.suspendSafetyChecks(c.state, acceptance.ShardId, c.state.GetShard(acceptance.ShardId).GetHistoryId())
 		}
 	}
 	c.checkSlowNodes(previous, entry)
@@ -170,7 +167,7 @@ func (c *checker) findProcess(node protocol.NodeID, incarnation uint64) *nodePro
 // durably holds all committed entries, and a commit record for the acknowledged ones. Those of a snapshot count from the end of its restore.
 func (c *checker) checkVerifiedMembers(shard *protocol.Shard) {
 	history := c.getHistory(shard.GetId())
-	if len(history.committed) == 0 || history.hasAcceptedDataLoss || shard.GetIsRestoring() {
+	if len(history.committed) == 0 || history.isSuspended || shard.GetIsRestoring() {
 		return
 	}
 	last := history.committed[len(history.committed)-1].Position
@@ -197,7 +194,7 @@ func (c *checker) checkLogAppend(p *nodeProcess, shardID protocol.ShardID, copyI
 	shard := c.state.GetShard(shardID)
 	isFromSuccessor := shard.GetSuccessorCopyId() != 0 && p.isHandlingAppend(copyID, shard.PrimaryTerm+1)
 	if shard.GetPrimaryCopyId() == copyID && shard.PrimaryIncarnation == p.incarnation && !isFromSuccessor &&
-		entries[0].Term < shard.PrimaryTerm && !c.getHistory(shardID).hasAcceptedDataLoss {
+		entries[0].Term < shard.PrimaryTerm && !c.getHistory(shardID).isSuspended {
 		reportViolation("P4", "copy %d on node %s logs entry %s after its own term %d has committed",
 			copyID, p.node.name, entries[0].Position, shard.PrimaryTerm)
 	}
@@ -206,7 +203,7 @@ func (c *checker) checkLogAppend(p *nodeProcess, shardID protocol.ShardID, copyI
 // checkCommitRecord verifies that a restart would apply only committed entries.
 func (c *checker) checkCommitRecord(stored *storedCopy, seqNo uint64) {
 	history := c.getHistory(stored.shard)
-	if history.hasAcceptedDataLoss || stored.id < history.firstCopyID {
+	if !c.isCopyChecked(stored) {
 		return
 	}
 	if seqNo > uint64(len(history.committed)) || !stored.holdsDurably(history.committed[seqNo-1].Position) {
@@ -218,7 +215,7 @@ func (c *checker) checkCommitRecord(stored *storedCopy, seqNo uint64) {
 func (c *checker) recordFsync(stored *storedCopy, entries []protocol.Entry) {
 	history := c.getHistory(stored.shard)
 	for i := range entries {
-		if position := entries[i].Position; position.SeqNo > uint64(len(history.committed)) {
+		if position := entries[i].Position; position.SeqNo > uint64(len(history.committed)) || history.isSuspended {
 			history.fsyncedCopies[position] = append(history.fsyncedCopies[position], stored.id)
 		}
 	}
@@ -244,9 +241,10 @@ func (c *checker) checkSealReplies(p *nodeProcess, replies []*protocol.SealReply
 
 // checkDrop verifies that a node deletes only a copy that no shard can need again.
 func (c *checker) checkDrop(p *nodeProcess, stored *storedCopy) {
+	c.checkForkedDrop(p, stored)
 	known := p.state.GetShard(stored.shard)
 	if shard := c.state.GetShard(stored.shard); shard != nil &&
-		(known == nil || shard.FindCopy(stored.id) != nil || len(known.InSync) < int(known.TargetCopyCount)) {
+		(known == nil || shard.IsCopyListed(stored.id, p.disk.nodeID) || len(known.InSync) < int(known.TargetCopyCount)) {
 		reportViolation("P1", "node %s drops copy %d of shard {%v}", p.node.name, stored.id, shard)
 	}
 }
@@ -259,7 +257,8 @@ func (c *checker) checkApply(p *nodeProcess, stored *storedCopy, entry *protocol
 		reportViolation("P7", "copy %d applies %s with applied=%s and last fsynced=%s",
 			stored.id, entry.Position, stored.engine.applied, stored.getLastDurable())
 	}
-	if history.hasAcceptedDataLoss || stored.id < history.firstCopyID {
+	c.checkBranch(stored, entry)
+	if c.resumeSafetyChecks(stored, entry); !c.isCopyChecked(stored) {
 		return
 	}
 	if entry.SeqNo <= uint64(len(history.committed)) {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -20,12 +21,19 @@ const (
 type recoveryCollection struct {
 	reports     map[protocol.NodeID]*protocol.RecoveryReport
 	newestState *cluster.State
+	// states has each node's newest, and logs the log of each reported copy.
+	states map[protocol.NodeID]*cluster.State
+	logs   map[qualifiedCopyID]copyLog
+}
+
+func (r *recoveryCollection) listStates() []*cluster.State {
+	return slices.Collect(maps.Values(r.states))
 }
 
 // acceptState makes the checks and the write that precede each ApplyState.
 func (p *nodeProcess) acceptState(state *cluster.State) {
 	if p.state == nil {
-		if err := state.CheckContinuity(p.disk.savedState, p.listInitialCopies()); err != nil {
+		if err := state.CheckContinuity(p.disk.savedState, p.disk.listInitialCopies()); err != nil {
 			reportViolation("control plane", "node %s refuses a state within the fault model: %v", p.node.name, err)
 		}
 	}
@@ -36,8 +44,8 @@ func (p *nodeProcess) acceptState(state *cluster.State) {
 }
 
 // listInitialCopies reads the disk again, which still has the log of each damaged copy.
-func (p *nodeProcess) listInitialCopies() (reports []*protocol.CopyReport) {
-	for _, recovered := range p.disk.listRecoveredCopies(true) {
+func (d *disk) listInitialCopies() (reports []*protocol.CopyReport) {
+	for _, recovered := range d.listRecoveredCopies(true) {
 		reports = append(reports, recovered.BuildReport(true))
 	}
 	return reports
@@ -49,7 +57,10 @@ func (w *world) eraseControllers() {
 		w.stopMachine(c.machine, true)
 		c.startProcess = func() {}
 	}
-	w.collection = &recoveryCollection{reports: map[protocol.NodeID]*protocol.RecoveryReport{}, newestState: &cluster.State{}}
+	w.collection = &recoveryCollection{
+		reports: map[protocol.NodeID]*protocol.RecoveryReport{}, newestState: &cluster.State{},
+		states: map[protocol.NodeID]*cluster.State{}, logs: map[qualifiedCopyID]copyLog{},
+	}
 }
 
 // requestReport stops the node, and records its report if its log is fsynced.
@@ -60,7 +71,7 @@ func (n *node) requestReport() {
 	}
 	p.client, p.incarnation = controlClient{registrationID: n.world.allocateID()}, 0
 	p.handleInput(func() {
-		copies, isDurable := p.plane.Copies.StopServing(p.listInitialCopies())
+		copies, isDurable := p.plane.Copies.StopServing(p.disk.listInitialCopies())
 		if !isDurable {
 			return
 		}
@@ -68,12 +79,15 @@ func (n *node) requestReport() {
 			if last := p.disk.findCopy(report.CopyId).getLastDurable(); !report.IsDamaged && report.GetPosition() != last {
 				reportViolation("P7", "copy %d reports %s for a recovery, but its fsynced log ends at %s", report.CopyId, report.GetPosition(), last)
 			}
+			collection.logs[qualifiedCopyID{report.CopyId, p.disk.nodeID}] = p.disk.findCopy(report.CopyId).buildLog(report.CommittedSeqNo)
 		}
 		collection.reports[p.disk.nodeID] = &protocol.RecoveryReport{Node: p.buildRegistration(), Copies: copies}
-		for _, state := range []*cluster.State{p.state, p.disk.savedState} {
-			if state != nil && state.Version > collection.newestState.Version {
-				collection.newestState = state
-			}
+		state := p.disk.savedState
+		if p.state != nil && p.state.Version > state.Version {
+			state = p.state
+		}
+		if collection.states[p.disk.nodeID] = state; state.Version > collection.newestState.Version {
+			collection.newestState = state
 		}
 	})
 }
@@ -81,18 +95,26 @@ func (n *node) requestReport() {
 // recoverCluster starts new controllers with the recovered state. It accepts any data loss that the recovery
 // names, and returns that list.
 func (w *world) recoverCluster() []string {
-	recovery := cluster.RecoverState(w.collection.newestState, w.collection.reports, 0)
+	recovery := cluster.RecoverFromSavedStates(w.collection.states, w.collection.reports, 0)
 	risks := recovery.Risks
 	for _, name := range recovery.MissingNodes {
 		risks = append(risks, "node "+name+" has not reported")
 	}
 	w.writeTrace("cluster recovered from state version=%d with risks %q", w.collection.newestState.Version, risks)
-	if !w.checker.hasAcceptedDataLoss && slices.ContainsFunc(risks, func(risk string) bool { return strings.Contains(risk, "has diverged") }) {
-		reportViolation("P7", "recovery reports a divergence within one history: risks=%q", risks)
+	if slices.ContainsFunc(risks, func(risk string) bool { return strings.HasPrefix(risk, "the cluster state on") }) {
+		if w.countEvent("recovery of diverged states"); !w.hasForkedControlPlane {
+			reportViolation("P7", "recovery reports a divergence of the states of one control plane: risks=%q", risks)
+		}
 	}
-	w.checker.checkRecovery(recovery.State, len(risks) > 0)
-	first := &consensusEntry{term: 1, state: recovery.State}
-	w.checker.consensusLog, w.checker.state, w.checker.leaderTerms = []*consensusEntry{first}, recovery.State, map[uint64]*controllerProcess{}
+	w.checker.checkRecovery(recovery.State, risks)
+	w.replaceControlPlane(recovery.State)
+	return risks
+}
+
+// replaceControlPlane starts the erased controllers as a new group with state.
+func (w *world) replaceControlPlane(state *cluster.State) {
+	first := &consensusEntry{term: 1, state: state}
+	w.checker.consensusLog, w.checker.state, w.checker.leaderTerms = []*consensusEntry{first}, state, map[uint64]*controllerProcess{}
 	w.checker.recordRecoveredState()
 	w.collection, w.oldController = nil, nil
 	w.recoveryCount++
@@ -106,7 +128,6 @@ func (w *world) recoverCluster() []string {
 		c.image, c.hasStarted, c.startProcess = c.disk, false, c.startController
 		w.startMachine(c.machine)
 	}
-	return risks
 }
 
 // recordRecoveredState forgets the changes that a recovery may lose: a reset of ages, and the progress of a restore.
@@ -119,19 +140,12 @@ func (c *checker) recordRecoveredState() {
 	if pause := c.state.Indices[indexName].GetAgePause(); pause.GetFollowsRemoval() && !pause.HasEnded && c.state.Indices[indexName].GetRetention() == 0 {
 		c.retentionPeriods[lastIndex].pauseEnd, c.retentionPeriods[len(c.retentionPeriods)-1].pauseStart = c.world.now, c.world.now
 	}
-	for shard := range c.state.IterateShards {
-		for listed := range shard.IterateCopies {
-			if listed.Id < c.getHistory(shard.Id).firstCopyID {
-				c.endSafetyChecks(shard.Id) // The checker no longer has the history of that copy.
-			}
-		}
-	}
 }
 
 // checkRecovery verifies that a recovery loses and revives no index, and that it loses no committed entry
 // unless it has named a risk.
-func (c *checker) checkRecovery(recovered *cluster.State, hasRisks bool) {
-	w := c.world
+func (c *checker) checkRecovery(recovered *cluster.State, risks []string) {
+	w, hasRisks := c.world, len(risks) > 0
 	hasAllDisks := len(w.oldNodes) == 0 && len(w.nodesByID) == len(w.nodes) && len(w.collection.reports) == len(w.nodes)
 	for shard := range c.state.IterateShards {
 		if recovered.GetShard(shard.Id) == nil && !shard.IsRestoring && len(c.getHistory(shard.Id).committed) > 0 && (hasAllDisks || !hasRisks) {
@@ -143,8 +157,12 @@ func (c *checker) checkRecovery(recovered *cluster.State, hasRisks bool) {
 		if hasAllDisks && shard.Id <= c.placedShardID && c.state.FindIndexByShard(shard.Id) == nil {
 			reportViolation("P3", "recovery revives shard %d, whose deletion was complete", shard.Id)
 		}
-		if hasRisks {
-			c.endSafetyChecks(shard.Id)
+		c.checkRecoveredBranch(recovered, shard, risks)
+		// The checker no longer has the history of an obsolete copy.
+		if history := c.getHistory(shard.Id); hasRisks || history.isSuspended || slices.ContainsFunc(slices.Collect(shard.IterateCopies), func(listed *protocol.Copy) bool {
+			return history.isObsolete(listed.Id, listed.NodeId)
+		}) {
+			c.suspendSafetyChecks(recovered, shard.Id, shard.PrimaryTerm)
 		}
 		if shard.MinInSyncCopies < c.state.GetShard(shard.Id).GetMinInSyncCopies() {
 			c.checkLostMinimum(shard)
@@ -155,7 +173,7 @@ func (c *checker) checkRecovery(recovered *cluster.State, hasRisks bool) {
 			history.recordUnverifiedPromotion(shard.PrimaryTerm)
 		}
 		c.checkVerifiedMembers(shard)
-		if primary := shard.GetPrimary(); len(history.committed) > 0 && !history.hasAcceptedDataLoss && !shard.IsRestoring {
+		if primary := shard.GetPrimary(); len(history.committed) > 0 && !history.isSuspended && !shard.IsRestoring {
 			report := w.collection.reports[primary.GetNodeId()]
 			if !slices.ContainsFunc(report.GetCopies(), func(stored *protocol.CopyReport) bool {
 				return stored.CopyId == primary.Id && stored.GetPosition().Compare(history.committed[len(history.committed)-1].Position) >= 0
@@ -200,7 +218,7 @@ func (w *world) loseControlPlane() {
 		n := drawElement(w.scheduler, w.nodes...)
 		w.startMachine(n.machine)
 		if n.requestReport(); !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.disk.savedState != nil }) {
-			w.collection.newestState = w.checker.state // No disk is left to recover from.
+			w.collection.newestState, w.collection.states[n.disk.nodeID] = w.checker.state, w.checker.state // No disk is left to recover from.
 			break
 		}
 	}

@@ -223,6 +223,9 @@ func (c *controllerProcess) countVotes() {
 }
 
 func (c *controllerProcess) Propose(proposalID uint64, command *protocol.Command) {
+	if command != nil {
+		command.LeadershipId = uint64(c.world.recoveryCount)<<32 | c.disk.term
+	}
 	c.appendEntry(&consensusEntry{command: command, proposalID: proposalID, members: c.getMembership()})
 }
 

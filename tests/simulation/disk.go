@@ -14,10 +14,12 @@ type engineState struct {
 	applied   protocol.Position
 	documents [keyCount]protocol.Document
 	summary   partition.Summary
+	// log has all applied entries. Only the checker reads it.
+	log *logNode
 }
 
 func (e *engineState) applyEntry(entry *protocol.Entry) {
-	e.applied, e.summary = entry.Position, e.summary.Clone()
+	e.applied, e.summary, e.log = entry.Position, e.summary.Clone(), e.log.appendEntry(entry)
 	e.summary.ApplyEntry(entry)
 	if entry.Operation.HasKey() {
 		e.documents[getKeyIndex(entry.Key)] = entry.ToDocument()

@@ -26,6 +26,9 @@ type consumer struct {
 	documents [keyCount]protocol.Document
 	// firstSeqNo ends the first window.
 	firstSeqNo uint64
+	// epoch is the shard's at the last checked page, or -1 after an unchecked one. isRewound allows repeated changes.
+	epoch     int
+	isRewound bool
 	// pending is the only read whose result counts. watched is the process whose notice starts the next one.
 	pending *feedRead
 	watched *nodeProcess
@@ -35,6 +38,7 @@ type feedRead struct {
 	*consumer
 	// startSeqNo is the shard's last committed seq_no when the read started, or zero if the read skips its confirmation.
 	startSeqNo uint64
+	startEpoch int
 	result     *protocol.ReadResult
 }
 
@@ -94,7 +98,7 @@ func (w *world) wakeConsumers(p *nodeProcess, shard protocol.ShardID) {
 }
 
 func (w *world) startFeedRead(c *consumer, p *nodeProcess, limit int, flags protocol.FeedFlags) *feedRead {
-	c.pending, c.watched = &feedRead{consumer: c, startSeqNo: w.checker.getStartSeqNo(c.shard)}, p
+	c.pending, c.watched = &feedRead{consumer: c, startSeqNo: w.checker.getStartSeqNo(c.shard), startEpoch: w.checker.getEpoch(p, c.shard)}, p
 	started, read := c.pending, &protocol.Read{Kind: protocol.ReadChanges, Cursor: new(c.cursor.Cursor), Limit: uint32(limit), FeedFlags: protocol.FeedRequestsNotice}
 	read.FeedFlags |= protocol.FeedReportsProgress | flags
 	if p.state.HasVersion(cluster.VersionTermLineage) {
@@ -114,21 +118,22 @@ func (w *world) completeFeedRead(completed *feedRead, result protocol.ReadResult
 	}
 	w.writeTrace("consumer of shard %d at %+v gets %s, %d changes, %+v", c.shard, c.cursor, outcomeNames[result.Outcome], len(result.Documents), result.Cursor)
 	w.countEvent("feed " + outcomeNames[result.Outcome])
-	previous, hasAdvanced := c.cursor, true
+	previous, hasAdvanced, isChecked := c.cursor, true, w.checker.isRequestChecked(c.shard, completed.startEpoch)
 	switch result.Outcome {
 	case protocol.OutcomeOK:
 		w.checker.checkRestoredService(c.shard, "a feed read")
-		if !history.hasAcceptedDataLoss {
+		if c.epoch = -1; isChecked {
+			c.epoch = completed.startEpoch
 			c.checkPage(history, &result, completed.startSeqNo)
 		}
 		c.storePage(&result)
 		hasAdvanced = c.cursor != previous
-		if !history.hasAcceptedDataLoss {
+		if isChecked && !c.isRewound {
 			c.checkCompleteness(history)
 		}
 	case protocol.OutcomeCursorExpired, protocol.OutcomeHistoryChanged:
 		isJustified := result.Outcome == protocol.OutcomeCursorExpired && history.getRemovalHorizon() > max(c.cursor.AfterSeqNo, c.firstSeqNo)
-		if !isJustified && !history.hasAcceptedDataLoss && (result.Outcome != protocol.OutcomeHistoryChanged || w.recoveryCount == 0) {
+		if !isJustified && isChecked && c.epoch == completed.startEpoch && !c.isRewound && (result.Outcome != protocol.OutcomeHistoryChanged || w.recoveryCount == 0) {
 			reportViolation("P3", "feed: cursor %+v of shard %d is refused with %s", c.cursor, c.shard, outcomeNames[result.Outcome])
 		}
 		c.resumeAfterRefusal(&result)
@@ -150,7 +155,7 @@ func (c *consumer) resumeAfterRefusal(result *protocol.ReadResult) {
 		*c = consumer{shard: c.shard}
 		return
 	}
-	c.cursor = rewound
+	c.cursor, c.isRewound = rewound, true
 }
 
 // checkPage verifies that a page has committed entries, each newer than the consumer's version of its key.
@@ -162,9 +167,14 @@ func (c *consumer) checkPage(history *shardHistory, page *protocol.ReadResult, s
 	if next.IsCaughtUp && next.AfterSeqNo < startSeqNo {
 		reportViolation("P3", "feed: cursor %+v is caught up, but seq_no=%d was committed before the read", next, startSeqNo)
 	}
+	for _, received := range documents {
+		if received.IsStored() && (received.SeqNo > uint64(len(history.committed)) || !areDocumentsEqual(&received, new(history.committed[received.SeqNo-1].ToDocument()))) {
+			reportViolation("P3", "feed: cursor %+v is accepted, although the shard has lost key %s at %s", c.cursor, received.Key.GetID(), received.Position)
+		}
+	}
 	for _, change := range page.Documents {
 		previous := &documents[getKeyIndex(change.Key)]
-		if change.SeqNo <= previous.SeqNo || change.SeqNo > uint64(len(history.committed)) || !areDocumentsEqual(&change, new(history.committed[change.SeqNo-1].ToDocument())) {
+		if change.SeqNo <= previous.SeqNo && !c.isRewound || change.SeqNo > uint64(len(history.committed)) || !areDocumentsEqual(&change, new(history.committed[change.SeqNo-1].ToDocument())) {
 			reportViolation("P3", "feed: key %s is returned at %s after %s, or that entry is not committed", change.Key.GetID(), change.Position, previous.Position)
 		}
 		*previous = change

@@ -12,7 +12,7 @@ func (c *checker) checkWholeGroups(stored *storedCopy, entries []protocol.Entry)
 	history := c.getHistory(stored.shard)
 	for i := range entries {
 		entry := &entries[i]
-		if entry.Request.Number == 0 || history.hasAcceptedDataLoss {
+		if entry.Request.Number == 0 || history.isSuspended || history.loss.epoch > 0 && (entry.SeqNo < history.loss.firstSeqNo || !c.isCopyChecked(stored)) {
 			continue
 		}
 		group := c.writesByRequest[entry.Request][entry.Item].group

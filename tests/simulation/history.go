@@ -35,8 +35,9 @@ type shardHistory struct {
 	fsyncedCopies map[protocol.Position][]protocol.CopyID
 	// Copies before firstCopyID belong to a restore that was started again.
 	firstCopyID protocol.CopyID
-	// hasAcceptedDataLoss ends the shard's safety checks. It must still converge.
-	hasAcceptedDataLoss bool
+	// isSuspended disables the checks against committed, from a loss until resumeSafetyChecks.
+	isSuspended bool
+	loss        dataLoss
 }
 
 // writeRecord is what the checker knows about one write of a client.
@@ -156,7 +157,7 @@ func (c *checker) commitEntry(history *shardHistory, entry *protocol.Entry) {
 func (c *checker) checkResults(completed *operation) {
 	request := &completed.request
 	history := c.getHistory(request.Shard)
-	if history.hasAcceptedDataLoss || c.recordExpiryWait(history, completed) {
+	if !c.isRequestChecked(request.Shard, completed.epoch) || c.recordExpiryWait(history, completed) {
 		return
 	}
 	if request.Read != nil && request.ReadResult.Outcome == protocol.OutcomeOK {

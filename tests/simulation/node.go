@@ -177,8 +177,5 @@ func (p *nodeProcess) InstallPeerState(state *cluster.State) {
 }
 
 func (p *nodeProcess) RaiseAlarm(description string) {
-	p.world.countEvent("alarm")
-	if !p.world.checker.hasAcceptedDataLoss {
-		reportViolation("P2", "node %s raised an alarm within the fault model: %s", p.node.name, description)
-	}
+	p.world.checker.checkAlarm(p, description)
 }

@@ -43,6 +43,7 @@ type options struct {
 	maxBurstLength int
 	readRate       float64
 
+	fork                               forkKind
 	networkFaults                      networkFaults
 	faults                             []fault
 	faultPeriod, faultInterval         time.Duration

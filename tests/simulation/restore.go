@@ -205,7 +205,7 @@ func (c *checker) getSnapshot(id protocol.ShardID) *shardSnapshot {
 func (c *checker) resetToSnapshot(id protocol.ShardID) {
 	history := c.getHistory(id)
 	*history = shardHistory{
-		fsyncedCopies: map[protocol.Position][]protocol.CopyID{}, firstCopyID: math.MaxUint64, hasAcceptedDataLoss: history.hasAcceptedDataLoss,
+		fsyncedCopies: map[protocol.Position][]protocol.CopyID{}, firstCopyID: math.MaxUint64, isSuspended: history.isSuspended, loss: history.loss,
 	}
 	index := c.state.FindIndexByShard(id)
 	for _, entry := range c.getSnapshot(id).entries {
@@ -239,7 +239,7 @@ func (c *checker) resumeAges(id protocol.ShardID, endTime time.Duration) {
 
 // checkRestoredService verifies that a shard serves nothing until the end of its restore has committed.
 func (c *checker) checkRestoredService(id protocol.ShardID, description string) {
-	if c.state.GetShard(id).GetIsRestoring() && !c.getHistory(id).hasAcceptedDataLoss {
+	if c.state.GetShard(id).GetIsRestoring() && !c.getHistory(id).isSuspended {
 		reportViolation("P3", "%s is served by shard %d, which is still being restored", description, id)
 	}
 }

@@ -34,6 +34,7 @@ var expectedEvents = []string{
 	"state fetched from a node", "catalog check on an outdated node", "service during a deletion", "frame relayed", "request refused", "overload",
 	"feed ok", "feed cursor-expired", "feed history-changed", "change notice",
 	"operation through a gateway", "handoff known only to gateways", "cluster recovered", "cluster recovered with data loss",
+	"checks resumed after a loss", "alarm", "alarm of an unlisted copy", "recovery of diverged copies", "recovery of diverged states",
 	"shard restored", "restore restarted", "node slow", "slow copy removed", "slow copy added back", "voter promoted", "voter removed",
 	"several controllers rolled back", "zone lost",
 }

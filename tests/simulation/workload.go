@@ -38,6 +38,8 @@ type operation struct {
 	writes     []writeRecord
 	promises   indexPromises
 	isComplete bool
+	// epoch is from checker.getEpoch.
+	epoch int
 	// periodIndex is the last of checker.retentionPeriods when an ActionAwaitExpiry started.
 	periodIndex int
 }
@@ -47,7 +49,7 @@ func (w *world) startOperation(p *nodeProcess, request protocol.Request, timeout
 	if w.operationCount++; p.isGateway() {
 		w.countEvent("operation through a gateway")
 	}
-	started := &operation{number: w.operationCount, request: request, promises: w.checker.getIndexPromises(request.Shard)}
+	started := &operation{number: w.operationCount, request: request, promises: w.checker.getIndexPromises(request.Shard), epoch: w.checker.getEpoch(p, request.Shard)}
 	w.checker.recordStart(started)
 	if w.trace != nil {
 		w.writeTrace("operation %d starts on %s: %s", started.number, p.node.name, describeRequest(request.Shard, request.Writes, request.Read))

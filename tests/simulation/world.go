@@ -46,6 +46,8 @@ type world struct {
 	// collection is set between the loss of all controllers and the recovery.
 	collection    *recoveryCollection
 	recoveryCount int
+	// isJoiningFork is set while the nodes of a fork's first history run in its second.
+	isJoiningFork, hasForkedControlPlane bool
 	// Without savesStatesPeriodically, a node saves only the states that it must.
 	savesStatesPeriodically bool
 
@@ -136,12 +138,13 @@ func RunSeed(seed uint64, trace io.Writer) (eventCounts map[string]int, err erro
 	}
 	runAnotherCluster(membershipSeedInterval, drawMembershipOptions)
 	runAnotherCluster(floorSeedInterval, drawFloorOptions)
+	runAnotherCluster(forkSeedInterval, drawForkOptions)
 	return eventCounts, err
 }
 
 func runCluster(s *scheduler, o options, seed uint64) (eventCounts map[string]int, err error) {
 	w := newWorld(s, o)
-	w.savesStatesPeriodically = seed%(2*recoverySeedInterval) != 0
+	w.savesStatesPeriodically = seed%(2*recoverySeedInterval) != 0 && (o.fork == forkNone || s.drawBool(0.3))
 	if s.trace != nil {
 		w.traceOptions()
 	}
@@ -156,7 +159,7 @@ func runCluster(s *scheduler, o options, seed uint64) (eventCounts map[string]in
 		}
 		w.runFaults()
 		w.runFor(w.options.faultPeriod)
-		if seed%recoverySeedInterval == 0 {
+		if w.runFork(); seed%recoverySeedInterval == 0 {
 			w.loseControlPlane()
 		}
 		w.stopFaults()
