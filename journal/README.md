@@ -31,6 +31,7 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 - [Deleting an index in two steps](index-deletion.md)
 - [A complete list of indices for patterns](index-list-freshness.md)
 - [The cluster version](cluster-version.md)
+- [A cluster runs at two versions only](two-cluster-versions.md)
 
 ## Control plane
 

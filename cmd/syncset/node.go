@@ -52,7 +52,7 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&options.Name, "name", "", "name, unique among the nodes (required)")
 	flags.StringVar(&options.Rack, "rack", "", "failure domain; copies of a shard go to different racks (default: --name)")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "data directory (required)")
-	addConversionFlag(flags, &options.ConvertsVersion1)
+	addConversionFlag(flags, &options.ConvertsData)
 	flags.StringVar(&options.HTTPURL, "http-advertise", "", "URL that clients use (default: from --http-listen)")
 	flags.StringVar(&options.TransportListen, "transport-listen", "127.0.0.1:9300", "HOST:PORT for other nodes")
 	flags.StringVar(&options.TransportAdvertise, "transport-advertise", "", "HOST:PORT that other nodes dial (default: --transport-listen)")

@@ -18,9 +18,9 @@ import (
 type Options struct {
 	Name, Rack    string
 	DataDirectory string
-	// ConvertsVersion1 allows opening a data directory below cluster.PreviousVersion.
-	ConvertsVersion1 bool
-	Controllers      []string
+	// ConvertsData allows opening a data directory below cluster.PreviousVersion.
+	ConvertsData bool
+	Controllers  []string
 	// TransportAdvertise defaults to the bound TransportListen address.
 	TransportListen, TransportAdvertise string
 	// SourceIP, if not nil, is the origin of a gateway's connections.

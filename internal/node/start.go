@@ -18,7 +18,7 @@ func Start(options Options) (*Node, error) {
 		return nil, err
 	}
 	options.Rack = cmp.Or(options.Rack, options.Name)
-	directory, err := openDataDirectory(options.DataDirectory, options.ConvertsVersion1)
+	directory, err := openDataDirectory(options.DataDirectory, options.ConvertsData)
 	if err != nil {
 		return nil, err
 	}

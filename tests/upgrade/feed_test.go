@@ -1,7 +1,6 @@
 package upgrade
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"slices"
@@ -53,10 +52,7 @@ func (f *pageFollower) requireEachOnce(prefix string, expectedCount int) {
 
 // Cursors and a scroll id of the previous release pass between old and new nodes, and then the finalization.
 func TestCursorsOfThePreviousReleaseKeepWorking(t *testing.T) {
-	runForReleases(t, checkCursorsOfThePreviousReleaseKeepWorking)
-}
-
-func checkCursorsOfThePreviousReleaseKeepWorking(t *testing.T, previous, latest string, previousVersion int) {
+	previous, latest := buildReleases(t)
 	cluster := testcluster.Start(t, devcluster.Options{Executable: previous, NodeCount: 3, ControllerCount: 1})
 	cluster.RequireIndex("scans", 24, 2)
 	documentCount := 0
@@ -95,13 +91,7 @@ func checkCursorsOfThePreviousReleaseKeepWorking(t *testing.T, previous, latest 
 		cluster.RequireGreen()
 	}
 	readPages()
-	if previousVersion == 2 {
-		cluster.RequireStatus(http.StatusBadRequest, http.MethodGet, "/_syncset/changes/scans?start=now", "")
-	}
-	testcluster.WaitUntil(t, func(context.Context) error {
-		_, err := testcluster.RunCommand(t, "finalize-upgrade", "--url", cluster.GetNodes()[0].URL)
-		return err
-	})
+	finalizeUpgrade(t, latest, cluster.GetNodes()[0])
 	readPages()
 	for _, feed := range []*pageFollower{slow, stopped} {
 		for !feed.readPage().Get("caught_up").Bool() {

@@ -44,10 +44,7 @@ var administrativeRequests = [][4]string{
 
 // Each node and gateway serves the administrative routes and the commands of both releases, under a leader of either.
 func TestEveryProcessOfAMixedClusterServesAdministrators(t *testing.T) {
-	runForReleases(t, checkEveryProcessOfAMixedClusterServesAdministrators)
-}
-
-func checkEveryProcessOfAMixedClusterServesAdministrators(t *testing.T, previous, latest string, _ int) {
+	previous, latest := buildReleases(t)
 	options := testcluster.Prepare(t, devcluster.Options{Executable: previous, NodeCount: 3, ControllerCount: 1, GatewayCount: 2,
 		NodeFlags: []string{"--repository-path", t.TempDir()}})
 	testutil.RequireNoError(t, options.EnableSecurity())

@@ -17,10 +17,7 @@ import (
 
 // Each release in turn extends one repository, restores what the other has written, and deletes an older snapshot.
 func TestReleasesShareARepository(t *testing.T) {
-	runForReleases(t, checkReleasesShareARepository)
-}
-
-func checkReleasesShareARepository(t *testing.T, previous, latest string, _ int) {
+	previous, latest := buildReleases(t)
 	const documentsPerStep = 300
 	cluster := testcluster.Start(t, devcluster.Options{Executable: previous, NodeCount: 1, ControllerCount: 1, NodeFlags: []string{"--repository-path", t.TempDir()}})
 	cluster.RequireIndex("scans", 1, 0)
@@ -62,47 +59,26 @@ func checkReleasesShareARepository(t *testing.T, previous, latest string, _ int)
 		cluster.RequireGreen()
 		replaceSnapshot(i + 2)
 	}
-	testcluster.WaitUntil(t, func(context.Context) error {
-		_, err := testcluster.RunCommand(t, "finalize-upgrade", "--url", cluster.GetNodes()[0].URL)
-		return err
-	})
+	finalizeUpgrade(t, latest, cluster.GetNodes()[0])
 	replaceSnapshot(5)
 	restorePrevious(6)
 }
 
-func TestRestoredMinimumReturnsThroughANodeOfThePreviousRelease(t *testing.T) {
-	checkRestoredMinimumReturns(t, false)
-}
-
-func TestRestoredMinimumReturnsAfterALeaderOfThePreviousRelease(t *testing.T) {
-	checkRestoredMinimumReturns(t, true)
-}
-
-func checkRestoredMinimumReturns(t *testing.T, hasOldLeader bool) {
-	t.Parallel()
+// Release 0.3.0 raises the replicas of an index that 0.4.0 has restored, without applying the deferred minimum.
+func TestRestoredMinimumReturnsAfterAConversion(t *testing.T) {
+	previous, latest := buildReleases(t)
 	cluster := testcluster.Start(t, devcluster.Options{Executable: buildRelease(t, version3Release), NodeCount: 3, ControllerCount: 1, NodeFlags: []string{"--repository-path", t.TempDir()}})
 	oldNode := cluster.GetNodes()[2]
-	upgradeProcesses := func(processes []*devcluster.Process) {
-		for _, process := range processes {
-			cluster.RequireNoError(process.Stop())
-			process.Command[0] = testcluster.GetExecutable(t)
-			cluster.RequireNoError(process.Start())
-			cluster.RequireGreen()
-		}
-	}
-	if !hasOldLeader {
-		upgradeProcesses(cluster.GetControllers())
-	}
-	upgradeProcesses(cluster.GetNodes()[:2])
+	restartProcesses(cluster, previous, cluster.GetNodes()[:2])
+	cluster.RequireGreen()
 	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/scans", `{"settings": {"number_of_shards": 1, "min_in_sync_copies": 3}}`)
 	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups", `{"type": "fs", "settings": {"location": "nightly"}}`)
 	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups/monday?wait_for_completion=true", "")
 	cluster.RequireNoError(cluster.RequireClient(cluster.GetNodes()[0]).SendJSON(t.Context(), http.MethodPost, "/_snapshot/backups/monday/_restore?wait_for_completion=true",
 		json.RawMessage(`{"rename_pattern": ".+", "rename_replacement": "restored", "index_settings": {"index.number_of_replicas": 0}}`), nil))
 	cluster.RequireNoError(cluster.RequireClient(oldNode).SendJSON(t.Context(), http.MethodPut, "/restored/_settings", json.RawMessage(`{"index.number_of_replicas": 2}`), nil))
-	if hasOldLeader {
-		upgradeProcesses(cluster.GetControllers())
-	}
+	restartProcesses(cluster, latest, append(cluster.GetControllers(), cluster.GetNodes()...), conversionFlag)
+	cluster.RequireGreen()
 	testcluster.WaitUntil(t, func(context.Context) error {
 		settings := gjson.GetBytes(cluster.RequireStatus(http.StatusOK, http.MethodGet, "/restored/_settings", ""), "restored.settings.index")
 		if settings.Get("min_in_sync_copies").Int() != 3 {

@@ -1,4 +1,4 @@
-// Package upgrade tests a rolling upgrade from the releases of cluster versions 2 and 3, which it builds from Git.
+// Package upgrade tests the rolling upgrade from release 0.4.0 and the conversion of older clusters. It builds those releases from Git.
 package upgrade
 
 import (
@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	"syncset/internal/testutil"
@@ -22,26 +23,49 @@ import (
 
 const (
 	enablingVariable = "SYNCSET_UPGRADE_TESTS"
-	version3Release  = "99148f8"
-	previousRelease  = "4e7be89"
-	version1Release  = "c95852f"
+	// The commits of the releases 0.1.0 to 0.4.0.
+	version1Release = "c95852f"
+	version2Release = "4e7be89"
+	version3Release = "99148f8"
+	previousRelease = "537b0e6"
 )
+
+// buildMutex lets concurrent builds of a release find its packages in the build cache.
+var buildMutex sync.Mutex
 
 func buildRelease(t *testing.T, commit string) string {
 	if os.Getenv(enablingVariable) == "" {
 		t.Skipf("set %s=1 to build commit %s and upgrade from it", enablingVariable, commit)
 	}
+	buildMutex.Lock()
+	defer buildMutex.Unlock()
 	return testcluster.BuildRelease(t, commit)
 }
 
-// runForReleases runs test with each release from which a rolling upgrade can start.
-func runForReleases(t *testing.T, test func(t *testing.T, previous, latest string, previousVersion int)) {
+// buildReleases makes the test parallel, and returns the executables of a rolling upgrade.
+func buildReleases(t *testing.T) (previous, latest string) {
 	t.Parallel()
-	for previousVersion, commit := range map[int]string{2: previousRelease, 3: version3Release} {
-		t.Run(commit, func(t *testing.T) {
-			t.Parallel()
-			test(t, buildRelease(t, commit), testcluster.GetExecutable(t), previousVersion)
-		})
+	return buildRelease(t, previousRelease), testcluster.GetExecutable(t)
+}
+
+// finalizeUpgrade repeats the command, which is refused while a controller is too slow to answer.
+func finalizeUpgrade(t *testing.T, executable string, node *devcluster.Process, flags ...string) {
+	t.Helper()
+	testcluster.WaitUntil(t, func(ctx context.Context) error {
+		if output, err := exec.CommandContext(ctx, executable, append([]string{"finalize-upgrade", "--url", node.URL}, flags...)...).CombinedOutput(); err != nil {
+			return fmt.Errorf("%w: %s", err, output)
+		}
+		return nil
+	})
+}
+
+// requireRefusal runs executable until it exits, and expects expectedError in its output.
+func requireRefusal(t *testing.T, expectedError, executable string, arguments ...string) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), testcluster.WaitTimeout)
+	defer cancel()
+	if output, err := exec.CommandContext(ctx, executable, arguments...).CombinedOutput(); err == nil || ctx.Err() != nil || !strings.Contains(string(output), expectedError) {
+		t.Fatalf("%s %v returned %v and printed %q, expected an exit with %q", filepath.Base(executable), arguments, err, output, expectedError)
 	}
 }
 
@@ -143,20 +167,13 @@ func (f *fixture) waitForSuggestion(isExpected bool) {
 func (f *fixture) requireRefusedRollback(executable string, process *devcluster.Process, expectedError string) {
 	f.t.Helper()
 	f.RequireNoError(process.Stop())
-	ctx, cancel := context.WithTimeout(f.t.Context(), testcluster.WaitTimeout)
-	defer cancel()
-	if output, _ := exec.CommandContext(ctx, executable, process.Command[1:]...).CombinedOutput(); !strings.Contains(string(output), expectedError) {
-		f.t.Fatalf("the previous release printed %q as %s, expected %q", output, process.Name, expectedError)
-	}
+	requireRefusal(f.t, expectedError, executable, process.Command[1:]...)
 	f.RequireNoError(process.Start())
 	f.waitUntilHealthy()
 }
 
 func TestUpgradeRollBackAndFinalizeUnderLoad(t *testing.T) {
-	runForReleases(t, checkUpgradeRollBackAndFinalizeUnderLoad)
-}
-
-func checkUpgradeRollBackAndFinalizeUnderLoad(t *testing.T, previous, latest string, previousVersion int) {
+	previous, latest := buildReleases(t)
 	options := testcluster.Prepare(t, devcluster.Options{Executable: previous, GatewayCount: 2})
 	testutil.RequireNoError(t, options.EnableSecurity())
 	cluster := testcluster.Start(t, options)
@@ -186,15 +203,13 @@ func checkUpgradeRollBackAndFinalizeUnderLoad(t *testing.T, previous, latest str
 
 	f.replaceProcesses(latest, slices.Concat(controllers, gateways[1:], nodes)...)
 	f.waitForSuggestion(true)
-	testcluster.WaitUntil(t, func(context.Context) error {
-		_, err := f.runCommand(nodes[0], "finalize-upgrade") // It is refused while a controller is too slow to answer.
-		return err
-	})
+	finalizeUpgrade(t, latest, nodes[0], f.clientFlags...)
 	f.waitForSuggestion(false)
 	f.RequireProgress()
 
-	f.requireRefusedRollback(previous, nodes[0], fmt.Sprint("format_version 4, expected 1 to ", previousVersion))
-	f.requireRefusedRollback(previous, controllers[0], fmt.Sprint("format version is 4, expected 1 to ", previousVersion))
+	f.requireRefusedRollback(previous, nodes[0], "format_version 5, expected 1 to 4")
+	f.requireRefusedRollback(previous, controllers[0], "format version is 5, expected 1 to 4")
+	f.requireRefusedRollback(previous, gateways[0], "no common wire version")
 	testcluster.WaitUntil(t, func(ctx context.Context) error {
 		// Without credentials for the node, status asks the controller.
 		arguments := []string{"status", "--url", nodes[0].URL, "--controllers", controllers[1].ListenAddress, options.InitFlags[0], options.InitFlags[1]}
@@ -214,7 +229,7 @@ func checkUpgradeRollBackAndFinalizeUnderLoad(t *testing.T, previous, latest str
 // The paused gateway keeps its connections to the nodes, but opens no session with the restarted controller.
 func TestFinalizationIsRefusedForAGatewayThatOnlyNodesKnow(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, devcluster.Options{Executable: buildRelease(t, version3Release), NodeCount: 3, ControllerCount: 1, GatewayCount: 1})
+	cluster := testcluster.Start(t, devcluster.Options{Executable: buildRelease(t, previousRelease), NodeCount: 3, ControllerCount: 1, GatewayCount: 1})
 	f := &fixture{LoadedCluster: &testcluster.LoadedCluster{Cluster: cluster}, t: t}
 	node, gateway, controller := cluster.GetNodes()[0], cluster.GetGateways()[0], cluster.GetControllers()[0]
 	cluster.RequireIndex("scans", 3, 1)

@@ -75,3 +75,20 @@ func TestMemberFailsWithoutACommitRecordAlthoughItAnswers(t *testing.T) {
 		}
 	}
 }
+
+func TestConflictWaitsForTheCommitRecordOfAWriteFromBeforeTheFirstReplica(t *testing.T) {
+	f := newHostFixture()
+	for _, targetCopyCount := range []uint32{1, 2} {
+		state := buildState(1 + uint64(targetCopyCount))
+		state.GetShard(1).TargetCopyCount = targetCopyCount
+		f.ApplyState(state, 1, nil, true)
+		f.deliverAttempt(uint64(targetCopyCount), protocol.Attempt{Writes: []protocol.Write{{Action: protocol.ActionCreate, Key: protocol.NewKey("", "id")}}})
+		if f.completeAllJobs(); len(f.replies) != int(targetCopyCount)-1 {
+			t.Fatalf("targetCopyCount=%d: replies=%+v, expected none for this request before a sync", targetCopyCount, f.replies)
+		}
+		f.completeSync()
+	}
+	if len(f.replies) != 2 || f.replies[1].WriteResults[0].Outcome != protocol.OutcomeConflict {
+		t.Errorf("replies=%+v, expected a conflict as the second", f.replies)
+	}
+}
