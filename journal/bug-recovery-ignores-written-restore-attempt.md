@@ -1,4 +1,4 @@
-# `recover-cluster` misses writes to a restore that an old controller disk started again (open)
+# `recover-cluster` missed writes to a restore that an old controller disk started again
 
 **Found by** a model-run test of the fixes. It needs a cluster before `finalize-upgrade` and an old disk of its only controller, which is outside the fault model. `99148f8` has it too.
 
@@ -11,4 +11,4 @@ A restore completed and acknowledged 10 writes. The controller returned with a d
 
 **No fix was tried** for the rest, for lack of time to test one. A copy could be exempt only while its node's saved state still lists the shard as restoring.
 
-**Test.** `tests/knownbugs/testdata/gaps/recovery-ignores-written-restore-attempt/repro.py` is expected to fail.
+**Outcome.** It needed a cluster below version 4, and [none runs any more](two-cluster-versions.md). The script showed no loss at version 4, and is deleted.

@@ -1,6 +1,6 @@
 # `recover-cluster` missed a divergence that ended before its nodes saved their state
 
-**Found by** a model-run test of the fixes; `99148f8` has it too. It needs controllers with old disks, which is outside the fault model, and is a case that [an earlier fix](bug-recovery-misses-longer-fork.md) missed. It is **partly fixed**.
+**Found by** a model-run test of the fixes; `99148f8` has it too. It needs controllers with old disks, which is outside the fault model, and is a case that [an earlier fix](bug-recovery-misses-longer-fork.md) missed.
 
 A primary had three members removed, acknowledged 10 writes with the fourth, and both crashed at once. The three continued under an old controller disk, and wrote 30 documents.
 `recover-cluster` exited with 0 and without `--accept-data-loss`. The 10 writes were missing, and their copies were not marked as kept. If the crash is 3 s later, it names the divergence.
@@ -20,9 +20,11 @@ From cluster version 4 on, [commit records](bug-crash-after-commit-suppresses-al
 
 **Cost.** Up to 128 positions per copy in a report. Earlier releases ignore the field. No stored format changes.
 
-**Still open.**
+**What remained in release 0.4.0.**
 
 - Terms that only `99148f8` has applied or flushed, and those before the last 128, are not compared.
 - Before `finalize-upgrade`, a log records a commit only with its next append, or up to 250 ms later. A history whose only writes are its last batch then leaves the same logs as a failover that discards unacknowledged writes (3 of 3 runs).
 
 In these cases, copy the data directories of nodes that may have diverged before the recovery, and run `salvage` on those copies.
+
+**Outcome.** Both cases needed a cluster below version 4, and [none runs any more](two-cluster-versions.md). The script showed no loss at version 4, and is deleted.

@@ -64,8 +64,7 @@ func TestExpectedFailures(t *testing.T) {
 	}
 	sourceDirectory, err := filepath.Abs("../..")
 	testutil.RequireNoError(t, err)
-	environment := append(os.Environ(), "SYNCSET="+testcluster.GetExecutable(t), "SYNCSET_SOURCE="+sourceDirectory,
-		"SYNCSET_PREVIOUS="+testcluster.BuildRelease(t, "4e7be89"), "SYNCSET_FIRST="+testcluster.BuildRelease(t, "c95852f"))
+	environment := append(os.Environ(), "SYNCSET="+testcluster.GetExecutable(t), "SYNCSET_SOURCE="+sourceDirectory)
 	for bug, path := range listScripts(t) {
 		t.Run(bug, func(t *testing.T) {
 			t.Parallel()
