@@ -138,7 +138,7 @@ func newAcceptDataLossCommand() *cobra.Command {
 }
 
 func newDiscardKeptCopiesCommand() *cobra.Command {
-	command := &cobra.Command{Use: "discard-kept-copies", Short: "Delete a shard's copies from before accept-data-loss", Args: cobra.NoArgs}
+	command := &cobra.Command{Use: "discard-kept-copies", Short: "Delete a shard's copies that were kept for salvage", Args: cobra.NoArgs}
 	index := command.Flags().String("index", "", "index name (required)")
 	shard := command.Flags().Uint32("shard", 0, "shard number (required)")
 	requireFlags(command, "index", "shard")

@@ -114,8 +114,6 @@ func (s *storage) recoverCopies() ([]replication.RecoveredCopy, error) {
 	s.engine, stored, err = engine.Open(engine.Options{
 		FS: fileSystem, Directory: filepath.Join(s.options.DataDirectory, engineDirectoryName),
 		MemoryBudget: s.options.MemoryBudget * engineMemoryPercent / 100, GetDiskReserve: s.options.getWatermark,
-		// The origin of a term that the saved state lacks is known only while the term's no-op is unflushed.
-		BeforeFlush: s.saveLatestState,
 		OnFlushed: func(flushed map[protocol.CopyID]uint64) {
 			if log := openedLog.Load(); log != nil {
 				log.MarkFlushed(flushed)

@@ -57,7 +57,7 @@ func (s *storage) addToReport(report *service.NodeReport) {
 			snapshotFailures = append(snapshotFailures, service.SnapshotFailure(failure))
 		}
 		report.Copies = append(report.Copies, service.CopyReport{
-			Shard: status.Shard, Copy: status.Copy, IsPrimary: status.IsPrimary, IsDamaged: status.IsDamaged,
+			Shard: status.Shard, Copy: status.Copy, IsPrimary: status.IsPrimary, IsDamaged: status.IsDamaged, HasDiverged: status.HasDiverged,
 			IsInstalling: status.IsInstalling, LastTerm: status.Last.Term, LastSeqNo: status.Last.SeqNo, AppliedSeqNo: status.Applied.SeqNo,
 			DocumentCount: documentCount, SizeBytes: sizeBytes, PendingRemovalSeconds: status.PendingRemovalAge.Seconds(),
 			ResyncSeconds: status.ResyncDuration.Seconds(), SnapshotFailures: snapshotFailures, StalledRecoveryNodes: status.StalledRecoveryNodes,

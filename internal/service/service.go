@@ -150,6 +150,8 @@ type CopyReport struct {
 	AppliedSeqNo  uint64           `json:"applied_seq_no"`
 	DocumentCount uint64           `json:"document_count"`
 	SizeBytes     uint64           `json:"size_bytes"`
+	// HasDiverged means that the copy has committed writes that its primary lacks.
+	HasDiverged bool `json:"has_diverged,omitempty"`
 	// PendingRemovalSeconds is how long a primary has been waiting for a removal, or zero.
 	PendingRemovalSeconds float64 `json:"pending_removal_seconds"`
 	// ResyncSeconds is how long a promoted primary took to bring all members up to its log, or zero.

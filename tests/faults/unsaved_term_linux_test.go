@@ -2,6 +2,7 @@ package faults
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -43,21 +44,21 @@ func TestUnsavedTermOfAnotherHistoryIsDetected(t *testing.T) {
 	f.RequireNoError(lost.Start())
 	f.waitForResponse(lost, http.MethodGet, "/scans/_doc/0?timeout=1s", "", `"found":true`)
 	f.RequireNoError(unsaved.Start())
-	testcluster.WaitUntil(t, func(context.Context) error {
-		if unsaved.GetPID() != 0 {
-			return fmt.Errorf("%s runs, although its log ends in a term of another history", unsaved.Name)
+	// The node accepts the cluster state, but its copy refuses the other term 2.
+	testcluster.WaitUntil(t, func(ctx context.Context) error {
+		reports, err := f.getNodeReports(ctx)
+		if copies := reports[unsaved.Name].Copies; len(copies) != 1 || !copies[0].HasDiverged {
+			return errors.Join(fmt.Errorf("%s reports the copies %+v, expected one that has diverged", unsaved.Name, copies), err)
 		}
 		return nil
 	})
-	if err := unsaved.TakeExitError(); !strings.Contains(fmt.Sprint(err), "has lost committed changes") {
-		t.Fatalf("%s exited with %v, expected the lost changes as the reason", unsaved.Name, err)
-	}
+	unsaved.Kill()
 
 	controller.Kill()
 	f.RequireNoError(controller.Wipe())
 	f.RequireNoError(devcluster.StartAll(controller, primary, unsaved))
 	arguments := []string{"recover-cluster", "--controllers", controller.ListenAddress, "--timeout", testcluster.WaitTimeout.String()}
-	if _, err := testcluster.RunCommand(t, arguments...); !strings.Contains(fmt.Sprint(err), "on "+unsaved.Name+" has diverged") {
+	if _, err := testcluster.RunCommand(t, arguments...); !strings.Contains(fmt.Sprint(err), "on node "+unsaved.Name+" has diverged") {
 		t.Fatalf("recover-cluster returned %v, expected the divergence of %s", err, unsaved.Name)
 	}
 	_, err := testcluster.RunCommand(t, append(arguments, "--accept-data-loss")...)

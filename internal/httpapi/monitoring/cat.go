@@ -96,9 +96,11 @@ func (h *handlers) collectCopyReports(query catQuery) map[protocol.CopyID]*servi
 		return nil
 	}
 	copyReports := map[protocol.CopyID]*service.CopyReport{}
-	for _, report := range catalog.QueryNodes(query.state.ListLiveNodeIDs(), h.catalog.GetNodeReport) {
-		for i := range report.Copies {
-			copyReports[report.Copies[i].Copy] = &report.Copies[i]
+	for nodeID, report := range catalog.QueryNodes(query.state.ListLiveNodeIDs(), h.catalog.GetNodeReport) {
+		for i, stored := range report.Copies {
+			if query.state.GetShard(stored.Shard).IsCopyListed(stored.Copy, nodeID) {
+				copyReports[stored.Copy] = &report.Copies[i]
+			}
 		}
 	}
 	return copyReports

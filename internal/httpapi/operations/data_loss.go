@@ -130,16 +130,18 @@ func buildDiscardRequest(call *rest.Call, state *cluster.State) (*protocol.Admin
 	return &protocol.AdminRequest{Operation: &protocol.AdminRequest_DiscardKeptCopies{DiscardKeptCopies: id}}, err
 }
 
-// findSalvageableCopies reports the damaged members of unavailable shards, and the copies that an acceptance of data loss has kept.
+// findSalvageableCopies reports the damaged members of unavailable shards, the copies that an acceptance of data loss has kept,
+// and those with writes that their primary lacks.
 func findSalvageableCopies(state *cluster.State, reports map[protocol.NodeID]*service.NodeReport) (problems []Problem) {
 	const maxProblemCount = 10
 	nodeNames := map[protocol.ShardID][]string{}
-	hasDamagedMember := map[protocol.ShardID]bool{}
+	hasDamagedMember, hasDivergedCopy := map[protocol.ShardID]bool{}, map[protocol.ShardID]bool{}
 	for nodeID, report := range reports {
 		for _, c := range report.Copies {
 			shard := state.GetShard(c.Shard)
 			isDamagedMember := shard.FindMemberOnNode(c.Copy, nodeID).GetIsDamaged() && !state.IsPrimaryAvailable(shard)
-			if shard.IsCopyKept(c.Copy, nodeID) || isDamagedMember {
+			if shard.IsCopyKept(c.Copy, nodeID) || isDamagedMember || c.HasDiverged && shard != nil {
+				hasDivergedCopy[c.Shard] = hasDivergedCopy[c.Shard] || c.HasDiverged
 				hasDamagedMember[c.Shard] = hasDamagedMember[c.Shard] || isDamagedMember
 				nodeNames[c.Shard] = append(nodeNames[c.Shard], state.Nodes[nodeID].GetName())
 			}
@@ -158,6 +160,12 @@ func findSalvageableCopies(state *cluster.State, reports map[protocol.NodeID]*se
 			problem = Problem{
 				fmt.Sprintf("Shard %s/%d keeps copies from before accept-data-loss on %s.", index.Name, id-index.FirstShardId, names),
 				fmt.Sprintf("Export them with `syncset salvage --shard-id %d`, then run `syncset discard-kept-copies --index %s --shard %d`.", id, index.Name, id-index.FirstShardId),
+			}
+		}
+		if hasDivergedCopy[id] {
+			problem = Problem{
+				fmt.Sprintf("Shard %s/%d has lost acknowledged writes that copies on %s still hold, as after a start with old disks.", index.Name, id-index.FirstShardId, names),
+				fmt.Sprintf("Export them with `syncset salvage --shard-id %d`, and import the file. The runbook's section \"A copy has diverged\" has the other steps.", id),
 			}
 		}
 		problems = append(problems, problem)
