@@ -9,7 +9,7 @@ import (
 
 // Queries parse JSON, so they never run on the event loop, and their own few workers bound the CPU that they take.
 const (
-	maxQueryWorkers      = 2
+	maxQueryWorkers      = 4
 	maxLargeQueryWorkers = 1
 )
 

@@ -101,8 +101,10 @@ func parseMinShouldCount(text string, clauseCount int) (uint32, error) {
 func (c *compiler) compileTerms(name string, values gjson.Result) (*plan.Filter, error) {
 	var terms []gjson.Result
 	err := forEachElement(values, func(term gjson.Result) error {
-		if c.termCount++; term.Type == gjson.JSON || term.Type == gjson.Null || c.termCount > MaxTermCount {
-			return newSyntaxError("a query takes at most %d scalar values and no options, found %s on [%s]", MaxTermCount, term.Raw, name)
+		if term.Type == gjson.JSON || term.Type == gjson.Null || len(terms) == MaxTermCount {
+			return newSyntaxError("a query on [%s] takes at most %d scalar values and no options, found %s", name, MaxTermCount, values.Raw)
+		} else if c.termCount++; c.termCount > MaxTermCount {
+			return fmt.Errorf("the clauses of the query have more than %d values in total", MaxTermCount)
 		}
 		terms = append(terms, term)
 		return nil

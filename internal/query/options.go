@@ -28,7 +28,7 @@ func parseOptions(object gjson.Result, owner string, names ...string) (map[strin
 		if slices.Contains(names, name.Str) {
 			options[name.Str] = value
 		} else if !isNeutralOption(name.Str, value) {
-			return nil, newUnsupportedError("[%s] with the value %.100s in %s", name.Str, value.Raw, owner)
+			return nil, newUnsupportedError("[%s] in %s", name.Str, owner)
 		}
 	}
 	return options, nil

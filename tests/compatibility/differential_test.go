@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -27,16 +26,9 @@ const requestsPerSeed = 400
 // $SYNCSET_OPENSEARCH_URL, in which it creates and deletes only indices with random names.
 // $SYNCSET_DIFFERENTIAL_SEEDS is the number of sequences.
 func TestDifferential(t *testing.T) {
-	referenceURL := os.Getenv("SYNCSET_OPENSEARCH_URL")
-	if referenceURL == "" {
-		t.Skip("SYNCSET_OPENSEARCH_URL is not set")
-	}
-	seedCount, err := strconv.Atoi(cmp.Or(os.Getenv("SYNCSET_DIFFERENTIAL_SEEDS"), "10"))
-	if err != nil {
-		t.Fatal(err)
-	}
+	referenceURL, seedCount := requireReference(t)
 	baseURL := startCluster(t).URL
-	for seed := range uint64(seedCount) {
+	for seed := range seedCount {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			subject, reference := apitest.NewClient(t, baseURL), apitest.NewClient(t, referenceURL)
 			generator := &requestGenerator{Rand: rand.New(rand.NewPCG(seed, 0)), index: "differential-" + strings.ToLower(cryptorand.Text())}

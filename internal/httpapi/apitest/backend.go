@@ -304,6 +304,9 @@ func (s *shard) executeWrite(write *protocol.Write, configuration *protocol.Shar
 }
 
 func (s *shard) executeRead(read *protocol.Read) protocol.ReadResult {
+	if read.Query != nil {
+		return s.executeQuery(read)
+	}
 	result := protocol.ReadResult{Outcome: protocol.OutcomeOK}
 	if read.Kind == protocol.ReadKeys {
 		for _, key := range read.Keys {

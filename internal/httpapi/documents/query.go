@@ -36,6 +36,9 @@ type search struct {
 	sliceID, sliceCount uint64
 	// allowsAnyOrder is set by sorting on _doc. Outside a scroll, that is the order of ids.
 	allowsAnyOrder bool
+	// needsFieldQuery is set by any part of the request that only a fieldQuery can represent or refuse.
+	needsFieldQuery bool
+	fieldQuery      *fieldQuery
 
 	isSorted, isDescending          bool
 	returnsPosition, returnsVersion bool
@@ -53,8 +56,11 @@ func parseSearch(call *rest.Call) (s search, err error) {
 	if err != nil {
 		return s, err
 	}
+	var searchAfter gjson.Result
 	for key, value := range body.ForEach {
-		if err := s.setMember(call, key.Str, value); err != nil {
+		if key.Str == "search_after" {
+			searchAfter = value
+		} else if err := s.setMember(call, key.Str, value); err != nil {
 			return s, err
 		}
 	}
@@ -62,6 +68,14 @@ func parseSearch(call *rest.Call) (s search, err error) {
 		if _, err := s.setOption(parameter.Name, parameter.Value); err != nil {
 			return s, err
 		}
+	}
+	if s.needsFieldQuery {
+		err = s.parseFieldQuery(call, body)
+	} else if searchAfter.Exists() {
+		s.after, err = parseCursor(searchAfter)
+	}
+	if err != nil {
+		return s, err
 	}
 	call.GetChoice("search_type", "query_then_fetch", "dfs_query_then_fetch")
 	s.selection, err = s.selection.applyParameters(call)
@@ -85,7 +99,7 @@ func parseSearch(call *rest.Call) (s search, err error) {
 func (s *search) setMember(call *rest.Call, name string, value gjson.Result) (err error) {
 	switch name {
 	case "query":
-		err = s.addQuery(value)
+		s.needsFieldQuery = !s.addKeyQuery(value) || s.needsFieldQuery
 	case "sort":
 		for clause := range jsonvalue.IterateElements(value) {
 			if err := s.addSortClause(clause); err != nil {
@@ -94,8 +108,8 @@ func (s *search) setMember(call *rest.Call, name string, value gjson.Result) (er
 		}
 	case "slice":
 		err = s.setSlice(value)
-	case "search_after":
-		s.after, err = parseCursor(value)
+	case "aggs", "aggregations":
+		s.needsFieldQuery = s.needsFieldQuery || !value.IsObject() || !jsonvalue.IsEmpty(value)
 	case "_source", "stored_fields":
 		s.selection, err = s.selection.applyMember(call, name, value)
 	default:
@@ -166,7 +180,9 @@ func (s *search) addSortClause(clause gjson.Result) error {
 		if option, value, isSingle := jsonvalue.GetOnlyMember(order); isSingle && option == "order" {
 			order = value
 		}
-		if err := s.setSort(field.Str, order.String()); err != nil {
+		if order.IsObject() {
+			s.needsFieldQuery = true
+		} else if err := s.setSort(field.Str, order.String()); err != nil {
 			return err
 		}
 	}
@@ -175,7 +191,7 @@ func (s *search) addSortClause(clause gjson.Result) error {
 
 func (s *search) setSort(field, order string) error {
 	if field != "_id" && field != "_doc" {
-		return rest.NewUnsupportedError("sorting by [%s]", field)
+		s.needsFieldQuery = true
 	}
 	isDescending := strings.EqualFold(order, "desc")
 	if !s.isSorted { // A later clause only breaks the first one's ties.
@@ -187,11 +203,12 @@ func (s *search) setSort(field, order string) error {
 	return nil
 }
 
-// addQuery restricts the search to the documents that query matches.
-func (s *search) addQuery(query gjson.Result) error {
+// addKeyQuery restricts the search to the documents that query matches, if that is a valid conjunction of
+// routing values and ids. Such a search parses no document.
+func (s *search) addKeyQuery(query gjson.Result) (isAdded bool) {
 	kind, arguments, isSingle := jsonvalue.GetOnlyMember(query)
 	if !isSingle || !arguments.IsObject() {
-		return newParsingError("query is %s, expected an object with one query type", query.Raw)
+		return false
 	}
 	switch kind {
 	case "term", "terms":
@@ -203,49 +220,49 @@ func (s *search) addQuery(query gjson.Result) error {
 			values = value
 		}
 		if !isSingle || values.IsArray() != (kind == "terms") {
-			return newParsingError("[%s] query is %s, expected one field with one value for [term] or an array for [terms]", kind, arguments.Raw)
+			return false
 		}
 		return s.restrictField(field, values)
 	case "ids":
 		if option, values, isSingle := getOnlyQueryOption(arguments); isSingle && option == "values" {
 			return s.restrictField("_id", values)
 		}
-		return newParsingError("[ids] query is %s, expected only [values]", arguments.Raw)
+		return false
 	case "match_all", "bool", "constant_score":
 		if option, filter, isSingle := getOnlyQueryOption(arguments); kind == "constant_score" && (!isSingle || option != "filter" || !filter.IsObject()) {
-			return newParsingError("[constant_score] query is %s, expected only [filter] with one query", arguments.Raw)
+			return false
 		}
 		for occurrence, clauses := range iterateQueryOptions(arguments) {
 			if kind == "match_all" || (occurrence != "filter" && occurrence != "must") {
-				return rest.NewUnsupportedError("[%s] in a [%s] query", occurrence, kind)
+				return false
 			}
 			for clause := range jsonvalue.IterateElements(clauses) {
-				if err := s.addQuery(clause); err != nil {
-					return err
+				if !s.addKeyQuery(clause) {
+					return false
 				}
 			}
 		}
-		return nil
+		return true
 	default:
-		return rest.NewUnsupportedError("[%s] query", kind)
+		return false
 	}
 }
 
-func (s *search) restrictField(field string, values gjson.Result) error {
+func (s *search) restrictField(field string, values gjson.Result) (isAdded bool) {
 	allowed, maxLength := &s.ids, protocol.MaxIDLength
 	if field == "_routing" {
 		allowed, maxLength = &s.routings, protocol.MaxRoutingLength
 	} else if field != "_id" {
-		return rest.NewUnsupportedError("querying field [%s], or any field but [_routing] and [_id],", field)
+		return false
 	}
 	texts, areScalars := jsonvalue.GetScalarTexts(values)
 	if !areScalars || len(texts) > maxTermCount {
-		return newParsingError("a query on [%s] takes at most %d scalar values and no options, found %s", field, maxTermCount, values.Raw)
+		return false
 	}
 	slices.Sort(texts)
 	*allowed = slices.DeleteFunc(slices.Compact(texts), func(text string) bool {
 		_, wasAllowed := slices.BinarySearch(*allowed, text)
 		return text == "" || len(text) > maxLength || (*allowed != nil && !wasAllowed)
 	})
-	return nil
+	return true
 }

@@ -42,6 +42,9 @@ type scroll struct {
 	TotalCount uint64            `json:"t"`
 	// After is the last hit of a scroll in id order.
 	After []string `json:"a,omitempty"`
+	// AfterKey replaces After in a search by fields, whose date math takes Now as the current time on every page.
+	AfterKey []byte `json:"k,omitempty"`
+	Now      int64  `json:"n,omitempty"`
 	// HitSize is the mean size in bytes of the sources in the previous page of such a scroll.
 	HitSize uint32 `json:"h,omitempty"`
 	// SurplusCount is the number of hits that the pages in key order have had beyond their size.
@@ -67,6 +70,9 @@ func (h *handlers) startScroll(call *rest.Call, s *search, lifetime string) erro
 	if s.size == 0 || s.from > 0 || s.after.id != "" {
 		return rest.NewValidationError("a scroll takes a [size] above 0, and neither [from] nor [search_after]")
 	}
+	if q := s.fieldQuery; q != nil && (q.request.SearchAfter.Exists() || q.request.Aggregations.Exists()) {
+		return rest.NewValidationError("a scroll takes neither [search_after] nor [aggs]")
+	}
 	if err := validateScrollLifetime(lifetime); err != nil {
 		return err
 	}
@@ -79,6 +85,9 @@ func (h *handlers) startScroll(call *rest.Call, s *search, lifetime string) erro
 	state := &scroll{
 		Expression: call.GetVariable("index"), Body: string(call.Body), IndexUUIDs: map[string]string{}, ShardCount: result.shardCount, TotalCount: result.totalCount,
 		Parameters: slices.DeleteFunc(slices.Clone(call.GetParameters()), func(field rest.Field) bool { return slices.Contains(perRequestParameters, field.Name) }),
+	}
+	if s.fieldQuery != nil {
+		state.Now = s.fieldQuery.request.Now
 	}
 	for _, index := range result.indices {
 		if index.Deletion == nil {
@@ -210,11 +219,13 @@ func newScrolledIndexDeletedError(name string) error {
 	return rest.NewError(http.StatusNotFound, "search_context_missing_exception", "index [%s] was deleted during the scroll", name)
 }
 
-// readInIDOrder continues the search with search_after. It lowers s.size to the hits that fit the memory budget.
+// readInIDOrder continues the search with search_after, in the order of ids or of a fieldQuery. It lowers s.size to the hits that fit the memory budget.
 func (h *handlers) readInIDOrder(call *rest.Call, s *search, state *scroll) (hits []hit, err error) {
 	sorted := *s
 	sorted.isSorted, sorted.size = true, max(1, min(s.size, newPageBudget(call).maxSize/max(1, int(state.HitSize))))
-	if state.After != nil {
+	if s.fieldQuery != nil {
+		s.fieldQuery.afterKey, s.fieldQuery.request.Now = state.AfterKey, state.Now
+	} else if state.After != nil {
 		encoded, _ := json.Marshal(state.After)
 		if sorted.after, err = parseCursor(gjson.ParseBytes(encoded)); err != nil {
 			return nil, err
@@ -240,7 +251,9 @@ func (h *handlers) readInIDOrder(call *rest.Call, s *search, state *scroll) (hit
 	if s.size > 0 {
 		last := hits[s.size-1].getCursor()
 		state.HitSize = uint32(getSourceSize(hits[:s.size]) / s.size)
-		if state.After = []string{last.id}; hasTie(hits, s.size-1) {
+		if s.fieldQuery != nil {
+			state.AfterKey = s.fieldQuery.hits[s.size-1].SortKey
+		} else if state.After = []string{last.id}; hasTie(hits, s.size-1) {
 			state.After = append(state.After, last.routing, last.indexName)
 		}
 	}

@@ -60,7 +60,7 @@ func (p *pageStream) appendPart() (isLast bool, err error) {
 		return false, err
 	}
 	for i := range hitCount {
-		call.Output = s.appendHit(append(call.Output, ','), call, hits[i], hasTie(hits, i))
+		call.Output = s.appendHit(append(call.Output, ','), call, hits, i)
 	}
 	p.state, p.missingCount = state, p.missingCount-hitCount
 	if hitCount > 0 && p.missingCount > 0 {

@@ -82,9 +82,13 @@ func (s *search) writeResult(call *rest.Call, result searchResult, scrollID stri
 		output = append(output, `"max_score":1.0,"hits":[`...)
 	}
 	for i := start; i < end; i++ {
-		output = s.appendHit(jsonvalue.AppendSeparator(output), call, result.hits[i], hasTie(result.hits, i))
+		output = s.appendHit(jsonvalue.AppendSeparator(output), call, result.hits, i)
 	}
-	call.Output = append(output, endOfHits...)
+	if s.fieldQuery != nil && s.fieldQuery.aggregations != nil {
+		call.Output = append(append(append(output, `]},"aggregations":`...), s.fieldQuery.aggregations...), '}')
+	} else {
+		call.Output = append(output, endOfHits...)
+	}
 	return nil
 }
 
@@ -103,8 +107,10 @@ func (h *handlers) handleCount(call *rest.Call) error {
 		if key.Str != "query" {
 			return rest.NewUnsupportedError("[%s] in a count", key.Str)
 		}
-		if err := s.addQuery(value); err != nil {
-			return err
+		if !s.addKeyQuery(value) {
+			if err := s.parseFieldQuery(call, body); err != nil {
+				return err
+			}
 		}
 	}
 	result, err := h.executeSearch(call, &s)
@@ -120,7 +126,8 @@ func appendShardCounts(output []byte, shardCount uint64) []byte {
 	return append(jsonvalue.AppendUint(output, `,"successful":`, shardCount), `,"skipped":0,"failed":0}`...)
 }
 
-func (s *search) appendHit(output []byte, call *rest.Call, hit hit, hasTie bool) []byte {
+func (s *search) appendHit(output []byte, call *rest.Call, hits []hit, hitIndex int) []byte {
+	hit := hits[hitIndex]
 	stored := hit.document
 	output = appendIdentity(output, hit.index.Name, stored.Key.GetID())
 	if s.returnsVersion {
@@ -137,10 +144,22 @@ func (s *search) appendHit(output []byte, call *rest.Call, hit hit, hasTie bool)
 	if stored.HasRouting {
 		output = jsonvalue.AppendString(output, `,"_routing":`, stored.Key.GetRouting())
 	}
-	if output = s.selection.appendMembers(output, call, hit.index, stored.Source); s.isSorted {
-		output = hit.getCursor().appendValues(append(output, `,"sort":`...), hasTie)
+	if output = s.selection.appendMembers(output, call, hit.index, stored.Source); s.isSorted && s.fieldQuery != nil {
+		output = s.fieldQuery.compiled.AppendSortValues(append(output, `,"sort":`...), s.fieldQuery.hits, hitIndex)
+	} else if s.isSorted {
+		output = hit.getCursor().appendValues(append(output, `,"sort":`...), hasTie(hits, hitIndex))
 	}
 	return append(output, '}')
+}
+
+// countShards requires reads in shard order.
+func countShards(reads []shardRead) (shardCount uint64) {
+	for i := range reads {
+		if i == 0 || reads[i].shard != reads[i-1].shard {
+			shardCount++
+		}
+	}
+	return shardCount
 }
 
 func getSourceSize(hits []hit) (size int) {

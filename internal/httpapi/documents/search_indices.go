@@ -39,6 +39,16 @@ func (h *handlers) searchIndices(call *rest.Call, s *search, isListConfirmed boo
 	if err != nil {
 		return searchResult{}, err
 	}
+	if q := s.fieldQuery; q != nil {
+		if err := q.compilePlans(call, state, indices, len(s.routings)); err != nil && !q.hasRefreshedState {
+			// This node may lag behind an acknowledged change of the mappings, or of the cluster version.
+			h.catalog.TryRefreshState()
+			q.hasRefreshedState = true
+			return h.searchIndices(call, s, isListConfirmed)
+		} else if err != nil {
+			return searchResult{}, err
+		}
+	}
 	reads, err := h.planCallReads(call, s, state, indices)
 	if err != nil {
 		return searchResult{}, err

@@ -23,7 +23,9 @@ const (
 
 // executeRounds is executeReads with one read of each shard.
 func (h *handlers) executeRounds(call *rest.Call, s *search, reads []shardRead, checksCatalog, needsSource bool) (result searchResult, err error) {
-	if len(reads) == 0 {
+	if s.fieldQuery != nil {
+		return h.executeQueryRounds(call, s, reads, checksCatalog, needsSource)
+	} else if len(reads) == 0 {
 		return result, h.catalog.ExecuteRequests(nil, call.GetDeadline(), checksCatalog)
 	}
 	hitCount, isSingleRead := s.from+s.size, len(reads) == 1
@@ -38,11 +40,7 @@ func (h *handlers) executeRounds(call *rest.Call, s *search, reads []shardRead, 
 	if err := call.ReserveMemory(roundSize*template.GetSize() + len(reads)*int(unsafe.Sizeof(shardRead{}))); err != nil {
 		return result, err
 	}
-	for i := range reads {
-		if i == 0 || reads[i].shard != reads[i-1].shard {
-			result.shardCount++
-		}
-	}
+	result.shardCount = countShards(reads)
 	b := acquireBatch()
 	defer releaseBatch(b)
 	for b.budget.call = call; len(reads) > 0; checksCatalog = false {
@@ -91,13 +89,10 @@ func (b *batch) buildSearchRequests(round []shardRead, template protocol.Read) [
 func (s *search) collectHits(result *searchResult, b *batch, round []shardRead) (refused []shardRead, err error) {
 	for i, read := range round {
 		shardResult := &b.requests[i].ReadResult
-		switch {
-		case shardResult.Outcome == protocol.OutcomeOverloaded && b.budget.err != nil:
+		if isRefused, err := checkSearchOutcome(&b.requests[i], read.index, &b.budget); err != nil {
+			return nil, err
+		} else if isRefused {
 			refused = append(refused, read)
-		case shardResult.Outcome == protocol.OutcomeIndexDeleted:
-			return nil, errIndicesChanged
-		case shardResult.Outcome != protocol.OutcomeOK:
-			return nil, newReadError(&b.requests[i], read.index)
 		}
 		result.totalCount, result.hits = result.totalCount+shardResult.TotalCount, slices.Grow(result.hits, len(shardResult.Documents))
 		for j := range shardResult.Documents {
@@ -111,6 +106,20 @@ func (s *search) collectHits(result *searchResult, b *batch, round []shardRead) 
 		return nil, b.budget.err
 	}
 	return refused, nil
+}
+
+// checkSearchOutcome reports whether budget refused the result of request, or why the search fails.
+func checkSearchOutcome(request *protocol.Request, index *protocol.Index, budget *resultBudget) (isRefused bool, err error) {
+	switch outcome := request.ReadResult.Outcome; {
+	case outcome == protocol.OutcomeOK:
+		return false, nil
+	case outcome == protocol.OutcomeOverloaded && budget.err != nil:
+		return true, nil
+	case outcome == protocol.OutcomeIndexDeleted:
+		return false, errIndicesChanged
+	default:
+		return false, newReadError(request, index)
+	}
 }
 
 // copyHits lets the results that the hits came from be collected, and returns the size of the hits.

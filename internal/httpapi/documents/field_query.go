@@ -1,0 +1,133 @@
+package documents
+
+import (
+	"encoding/json"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tidwall/gjson"
+	"google.golang.org/protobuf/proto"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/catalog"
+	"syncset/internal/httpapi/jsonvalue"
+	"syncset/internal/httpapi/rest"
+	"syncset/internal/query"
+	"syncset/internal/query/mapping"
+)
+
+// maxQueryReadCount bounds the product of routing values and indices of a fieldQuery.
+const maxQueryReadCount = 10_000
+
+// fieldQuery is the state of a search that needs package query: any but a conjunction of routing values and ids, in id order.
+type fieldQuery struct {
+	request query.Request
+	// afterKey is the sort key of the last hit of a scroll.
+	afterKey          []byte
+	hasRefreshedState bool
+
+	// compiled is the query for one of the indices, or nil if there is none. plans has the plan of each.
+	compiled *query.Query
+	plans    map[*protocol.Index]*protocol.QueryPlan
+
+	// hits has one element for each of searchResult.hits.
+	hits         []query.Hit
+	aggregations []byte
+}
+
+// parseFieldQuery replaces what the parser of plain searches made of the query and the sort.
+func (s *search) parseFieldQuery(call *rest.Call, body gjson.Result) error {
+	request := query.Request{Query: body.Get("query"), SearchAfter: body.Get("search_after"), Aggregations: body.Get("aggs"), Now: time.Now().UnixMilli()}
+	if alternative := body.Get("aggregations"); alternative.Exists() && request.Aggregations.Exists() {
+		return newParsingError("the request has both [aggs] and [aggregations], expected one")
+	} else if alternative.Exists() {
+		request.Aggregations = alternative
+	}
+	// One clause beyond the limit suffices for Compile to refuse the request.
+	for clause := range jsonvalue.IterateElements(body.Get("sort")) {
+		if len(request.SortClauses) <= query.MaxSortClauseCount {
+			request.SortClauses = append(request.SortClauses, clause)
+		}
+	}
+	for _, clause := range call.GetList("sort") {
+		var value any = clause
+		if field, order, hasOrder := strings.Cut(clause, ":"); hasOrder {
+			value = map[string]string{field: order}
+		}
+		encoded, _ := json.Marshal(value)
+		request.SortClauses = append(request.SortClauses, gjson.ParseBytes(encoded))
+	}
+	const compiledSizePerByte, maxCompiledSize = 64, 4 << 20
+	if err := call.ReserveMemory(min(compiledSizePerByte*len(call.Body), maxCompiledSize+len(call.Body))); err != nil {
+		return err
+	}
+	routings, err := query.ListRoutings(request.Query)
+	if err != nil {
+		return convertQueryError(err)
+	} else if routings == nil {
+		return rest.NewArgumentError("a search that filters, sorts or aggregates by fields, or has [should] or [must_not], needs a [term] or [terms] query on [_routing] " +
+			"in its [filter], because it would otherwise read every document; the parameter [routing] only selects a shard")
+	}
+	s.routings = slices.DeleteFunc(routings, func(routing string) bool { return routing == "" || len(routing) > protocol.MaxRoutingLength })
+	s.ids, s.after, s.isSorted, s.fieldQuery = nil, cursor{}, len(request.SortClauses) > 0, &fieldQuery{request: request}
+	if request.SearchAfter.Exists() && s.from > 0 {
+		return rest.NewArgumentError("[search_after] requires that [from] is 0, found [%d]", s.from)
+	}
+	return nil
+}
+
+func convertQueryError(err error) error {
+	if _, isSyntaxError := errors.AsType[query.SyntaxError](err); isSyntaxError {
+		return newParsingError("%v", err)
+	} else if errors.Is(err, query.ErrMalformedResult) {
+		return err
+	}
+	return rest.NewArgumentError("%v", err)
+}
+
+// compilePlans compiles the query once for each distinct mapping of indices.
+func (q *fieldQuery) compilePlans(call *rest.Call, state *cluster.State, indices []*protocol.Index, routingCount int) error {
+	if err := rest.RequireVersion(state, cluster.VersionQueries, "a search by fields"); err != nil {
+		return err
+	} else if len(indices)*routingCount > maxQueryReadCount {
+		return rest.NewArgumentError("%d routing values in %d indices exceed the limit of %d shard reads for a search by fields", routingCount, len(indices), maxQueryReadCount)
+	}
+	q.compiled, q.plans = nil, map[*protocol.Index]*protocol.QueryPlan{}
+	plansByMappings := map[string]*protocol.QueryPlan{}
+	for _, index := range indices {
+		mappings := jsonvalue.View(index.Settings.Mappings).Raw
+		if plansByMappings[mappings] == nil {
+			encoded, err := q.compilePlan(index)
+			if err == nil {
+				err = call.ReserveMemory(len(encoded))
+			}
+			if err != nil {
+				return err
+			}
+			plansByMappings[mappings] = &protocol.QueryPlan{Encoded: encoded}
+		}
+		q.plans[index] = plansByMappings[mappings]
+	}
+	return nil
+}
+
+func (q *fieldQuery) compilePlan(index *protocol.Index) (encoded []byte, err error) {
+	compiled, err := query.Compile(&q.request, catalog.GetMappings(index))
+	if errors.Is(err, mapping.ErrUnmapped) {
+		return nil, rest.NewArgumentError("%v in index [%s]; add it with PUT /%[2]s/_mapping, which also applies to the existing documents", err, index.Name)
+	} else if err != nil {
+		return nil, convertQueryError(err)
+	}
+	if q.afterKey != nil {
+		compiled.Plan.AfterKey = q.afterKey
+	}
+	if q.compiled == nil {
+		q.compiled = compiled
+	} else if err := q.compiled.CheckMergeable(compiled); err != nil {
+		return nil, convertQueryError(err)
+	}
+	return proto.Marshal(compiled.Plan)
+}

@@ -1,0 +1,111 @@
+package documents
+
+import (
+	"bytes"
+	"strings"
+
+	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/rest"
+	"syncset/internal/query"
+)
+
+// maxQueryRoundReadCount keeps one request from filling the queues of the primaries' query workers.
+const maxQueryRoundReadCount = 32
+
+// queryRounds reads the shards of a fieldQuery in rounds, and keeps only the merged result in between.
+type queryRounds struct {
+	*fieldQuery
+	merger   *query.Merger
+	budget   resultBudget
+	template protocol.Read
+	// keptSize is the memory of the merged result when it was last copied.
+	keptSize int
+}
+
+// executeQueryRounds is executeRounds for a fieldQuery.
+func (h *handlers) executeQueryRounds(call *rest.Call, s *search, reads []shardRead, checksCatalog, needsSource bool) (result searchResult, err error) {
+	if s.fieldQuery.hits, s.fieldQuery.aggregations = nil, nil; len(reads) == 0 {
+		if err := h.catalog.ExecuteRequests(nil, call.GetDeadline(), checksCatalog); err != nil || s.fieldQuery.compiled == nil {
+			return result, err
+		}
+	}
+	hitCount, shardHitCount := 0, 0
+	if s.size > 0 { // The next hit shows whether the last one's sort values need tie-breakers.
+		hitCount, shardHitCount = s.from+s.size+1, s.from+s.size+2
+	}
+	r := queryRounds{
+		fieldQuery: s.fieldQuery, merger: s.fieldQuery.compiled.NewMerger(hitCount), budget: resultBudget{call: call},
+		template: protocol.Read{Kind: protocol.ReadSearch, Limit: uint32(shardHitCount), OmitsSource: !needsSource},
+	}
+	result.shardCount = countShards(reads)
+	for roundSize := min(maxQueryRoundReadCount, maxRoundHitCount/max(1, shardHitCount)); len(reads) > 0; checksCatalog = false {
+		requests := r.buildRequests(reads[:min(roundSize, len(reads))])
+		if err := h.catalog.ExecuteRequests(requests, call.GetDeadline(), checksCatalog); err != nil {
+			return result, err
+		}
+		refused, err := r.mergeResults(requests, reads)
+		if err != nil {
+			return result, err
+		}
+		reads = reads[len(requests)-len(refused):]
+		if copy(reads, refused); len(refused) > 0 {
+			roundSize = len(requests) - len(refused)
+		}
+		if len(refused) > 0 || len(reads) > 0 && r.budget.reservedSize > 2*r.keptSize+maxUnsortedSize {
+			r.releaseResults()
+		}
+	}
+	result.totalCount, result.hits = r.merger.TotalCount, make([]hit, len(r.hits))
+	for i := range r.hits {
+		result.hits[i] = hit{index: r.hits[i].Index, document: &r.hits[i].Document}
+	}
+	if r.aggregations, err = r.merger.AppendAggregations(nil, call.GetBool("typed_keys", false)); err != nil {
+		return result, convertQueryError(err)
+	} else if getSourceSize(result.hits[:min(s.from+s.size, len(result.hits))]) > maxResultSize {
+		return result, errResultTooLarge
+	}
+	return result, call.ReserveMemory(2 * (r.merger.GetSize() + len(r.aggregations)))
+}
+
+// buildRequests covers a non-empty prefix of reads.
+func (r *queryRounds) buildRequests(reads []shardRead) (requests []protocol.Request) {
+	r.budget.err = nil
+	for size := 0; len(requests) < len(reads) && size < maxRoundRequestSize; {
+		planned, read := reads[len(requests)], r.template
+		read.Routing, read.Query = planned.routing, r.plans[planned.index]
+		requests, size = append(requests, protocol.Request{Shard: planned.shard, Read: &read, ResultBudget: &r.budget}), size+read.GetSize()
+	}
+	return requests
+}
+
+// mergeResults returns the reads that must be repeated, as collectHits does.
+func (r *queryRounds) mergeResults(requests []protocol.Request, reads []shardRead) (refused []shardRead, err error) {
+	for i := range requests {
+		isRefused, err := checkSearchOutcome(&requests[i], reads[i].index, &r.budget)
+		if err != nil {
+			return nil, err
+		} else if isRefused {
+			refused = append(refused, reads[i])
+		} else if err := r.merger.AddResult(reads[i].index, &requests[i].ReadResult); err != nil {
+			return nil, convertQueryError(err)
+		}
+	}
+	if len(refused) == len(requests) {
+		return nil, r.budget.err
+	}
+	if r.hits, err = r.merger.GetHits(); err != nil {
+		return nil, convertQueryError(err)
+	}
+	return refused, nil
+}
+
+// releaseResults copies the hits, so that the shards' results can be collected.
+func (r *queryRounds) releaseResults() {
+	r.keptSize = r.merger.GetSize()
+	for i := range r.hits {
+		document := &r.hits[i].Document
+		document.Key, document.Source = protocol.Key(strings.Clone(string(document.Key))), bytes.Clone(document.Source)
+		r.keptSize += document.GetResultSize()
+	}
+	r.budget.shrinkTo(min(r.keptSize, r.budget.reservedSize))
+}

@@ -1,0 +1,104 @@
+package dates
+
+import (
+	"testing"
+	"time"
+
+	"syncset/internal/query/mapping"
+	"syncset/internal/query/plan"
+	"syncset/internal/testutil"
+)
+
+const isoLayout = "2006-01-02T15:04:05.000Z07:00"
+
+func parseISO(t *testing.T, text string) int64 {
+	parsed, err := time.Parse(time.RFC3339, text)
+	testutil.RequireNoError(t, err)
+	return parsed.UnixMilli()
+}
+
+func TestEvaluateMath(t *testing.T) {
+	const defaultFormat, oslo = mapping.DefaultDateFormat, "Europe/Oslo"
+	now := parseISO(t, "2026-01-31T14:15:16Z")
+	for _, test := range []struct {
+		format, zone, expression string
+		roundsUp                 bool
+		// expected is empty for an error.
+		expected string
+	}{
+		{defaultFormat, "", "now-1h", false, "2026-01-31T13:15:16.000Z"},
+		{defaultFormat, "", "now+M/d", true, "2026-02-28T23:59:59.999Z"},
+		{defaultFormat, oslo, "now/w", false, "2026-01-25T23:00:00.000Z"},
+		{defaultFormat, "", "2026-03", true, "2026-03-01T23:59:59.999Z"},
+		{defaultFormat, "", "2026", false, "2026-01-01T00:00:00.000Z"},
+		{defaultFormat, "", "-1.5", true, "1969-12-31T23:59:59.998Z"},
+		{defaultFormat, oslo, "2026-01-07T14:15:00,5+0300", true, "2026-01-07T11:15:00.500Z"},
+		{defaultFormat, "", "2026-01-07T14:15Europe/Oslo", false, "2026-01-07T13:15:00.000Z"},
+		// 02:30 is skipped in March, and repeated in October.
+		{defaultFormat, oslo, "2026-03-29T02:30", false, "2026-03-29T01:30:00.000Z"},
+		{defaultFormat, oslo, "2025-10-26T02:30", false, "2025-10-26T00:30:00.000Z"},
+		{defaultFormat, oslo, "2025-10-26T01:30:00Z||/h", false, "2025-10-26T01:00:00.000Z"},
+		{defaultFormat, oslo, "2026-03-28T12:00||+1d", false, "2026-03-29T10:00:00.000Z"},
+		{"epoch_second", "", "1767795300", true, "2026-01-07T14:15:00.999Z"},
+		{"date_time", "", "2026-01-07T14:15:00.5+01", false, "2026-01-07T13:15:00.500Z"},
+		{"date", "", "2026-1-7", false, "2026-01-07T00:00:00.000Z"},
+		{"d MMM yyyy h:mm a", "", "7 Jan 2026 2:15 PM", true, "2026-01-07T14:15:59.999Z"},
+		{"strict_date", "", "2026-1-7", false, ""},
+		{"yyyy-MM-dd HH:mm:ss", "", "2026-01-07 14:15:00.5", false, ""},
+		{"yyyy-MM-dd HH:mm:ss", "", "2026-01-07 4:15:00", false, ""},
+		{defaultFormat, "", "2026-02-30", false, ""},
+		{defaultFormat, "", "2026-01-07T24:00", false, ""},
+		{defaultFormat, "", "2026-01-07Z", false, ""},
+		{defaultFormat, "", "", false, ""},
+		{defaultFormat, "", "now+999999999y", false, ""},
+		{defaultFormat, "", "now/2d", false, ""},
+	} {
+		format, err := ParseFormat(test.format)
+		testutil.RequireNoError(t, err)
+		zone, err := LoadZone(test.zone)
+		testutil.RequireNoError(t, err)
+		actual := ""
+		if date, err := format.EvaluateMath(test.expression, now, zone, test.roundsUp); err == nil {
+			actual = time.UnixMilli(date).UTC().Format(isoLayout)
+		}
+		if actual != test.expected {
+			t.Errorf("%+v gave %q", test, actual)
+		}
+	}
+}
+
+func TestUnsupportedFormatsAndZonesAreRefused(t *testing.T) {
+	for _, format := range []string{"", "yyyy||", "week_date", "HH:mm", "yyyy-DDD", "yyyy'1'MM", "yyyyMMddHHmmssSSS", "YYYY-MM-dd", "yyyy[-MM]", "yyyyé"} {
+		if _, err := ParseFormat(format); err == nil {
+			t.Errorf("format %q was accepted", format)
+		}
+	}
+	for _, zone := range []string{"Local", "Europe", "Europe/../UTC", "/etc/localtime", "+19:00", "+1", "Mars/Olympus"} {
+		if _, err := LoadZone(zone); err == nil {
+			t.Errorf("time zone %q was accepted", zone)
+		}
+	}
+}
+
+func TestBucketsAroundTransitions(t *testing.T) {
+	for _, test := range []struct {
+		interval *plan.Interval
+		date     string
+		expected []string
+	}{
+		{&plan.Interval{CalendarUnit: "h", TimeZone: "Europe/Oslo"}, "2025-10-26T00:30:00Z", []string{"2025-10-26T02:00:00+02:00", "2025-10-26T02:00:00+01:00", "2025-10-26T03:00:00+01:00"}},
+		{&plan.Interval{CalendarUnit: "d", TimeZone: "America/Sao_Paulo"}, "2018-11-03T12:00:00Z", []string{"2018-11-03T00:00:00-03:00", "2018-11-04T01:00:00-02:00", "2018-11-05T00:00:00-02:00"}},
+		{&plan.Interval{FixedMs: 45 * 60_000, TimeZone: "Europe/Oslo"}, "2026-03-29T00:59:00Z", []string{"2026-03-29T01:30:00+01:00", "2026-03-29T03:00:00+02:00", "2026-03-29T03:45:00+02:00"}},
+		{&plan.Interval{CalendarUnit: "q", OffsetMs: 3_600_000}, "1969-10-01T00:30:00Z", []string{"1969-07-01T01:00:00Z", "1969-10-01T01:00:00Z", "1970-01-01T01:00:00Z"}},
+	} {
+		rounding, err := NewRounding(test.interval)
+		testutil.RequireNoError(t, err)
+		key := rounding.RoundDate(parseISO(t, test.date))
+		for _, expected := range test.expected {
+			if key != parseISO(t, expected) {
+				t.Errorf("%v: key is %s, expected %s", test.interval, time.UnixMilli(key).In(rounding.GetZone()), expected)
+			}
+			key, _ = rounding.GetNextKey(key)
+		}
+	}
+}

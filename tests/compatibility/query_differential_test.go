@@ -1,0 +1,90 @@
+package compatibility
+
+import (
+	"cmp"
+	cryptorand "crypto/rand"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+
+	"syncset/internal/httpapi/apitest"
+)
+
+const (
+	queryDocumentCount = 60
+	queriesPerSeed     = 300
+)
+
+// TestDifferentialQueries compares the hits, order, totals and buckets of random searches by fields with those of
+// the OpenSearch at $SYNCSET_OPENSEARCH_URL. It uses that server and $SYNCSET_DIFFERENTIAL_SEEDS as TestDifferential does.
+func TestDifferentialQueries(t *testing.T) {
+	referenceURL, seedCount := requireReference(t)
+	baseURL := startCluster(t).URL
+	for seed := range seedCount {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			subject, reference := apitest.NewClient(t, baseURL), apitest.NewClient(t, referenceURL)
+			generator := newQueryGenerator(rand.New(rand.NewPCG(seed, 1)))
+			index, bulk := "/differential-"+strings.ToLower(cryptorand.Text()), generator.generateBulk()
+			// With one shard, OpenSearch's counts of terms are exact.
+			for client, shardCount := range map[*apitest.Client]uint64{subject: 1 + seed%3, reference: 1} {
+				client.RequireStatus(200, "PUT "+index, fmt.Sprintf(`{"settings":{"number_of_shards":%d,"number_of_replicas":0},"mappings":%s}`, shardCount, queryMappings))
+				defer client.RequireStatus(200, "DELETE "+index, "")
+				if response := client.RequireStatus(200, "POST "+index+"/_bulk?refresh=true", bulk); response.GetField("errors").Bool() {
+					t.Fatalf("_bulk failed: %s", response.GetField("items.#.index.error"))
+				}
+			}
+			compareResponses := func(requestLine, body string) apitest.Response {
+				actual, expected := subject.Send(requestLine, body), reference.Send(requestLine, body)
+				if actual, expected := normalizeQueryResponse(actual), normalizeQueryResponse(expected); actual != expected {
+					t.Errorf("%s\n%s\nsyncset:    %s\nOpenSearch: %s", requestLine, body, actual, expected)
+				} else if !strings.HasPrefix(actual, "200 ") {
+					t.Errorf("%s\n%s\nboth returned %s, expected a valid request", requestLine, body, actual)
+				}
+				return actual
+			}
+			for i := 0; i < queriesPerSeed && !t.Failed(); i++ {
+				query := generator.generateQuery()
+				switch generator.IntN(5) {
+				case 0:
+					compareResponses("POST "+index+"/_count", `{"query":`+query+`}`)
+				case 1, 2:
+					compareResponses("POST "+index+"/_search?typed_keys", fmt.Sprintf(`{"query":%s,"size":0,"aggs":{"a":%s}}`, query, generator.generateAggregation()))
+				default:
+					members := fmt.Sprintf(`"query":%s,"size":%d,"sort":%s,"_source":false`, query, 1+generator.IntN(12), generator.generateSort())
+					for paging, page := generator.pickText("", `,"from":2`), 0; page < 4; page++ {
+						last := compareResponses("POST "+index+"/_search", "{"+members+paging+"}").GetField("hits.hits|@reverse|0.sort")
+						if paging = `,"search_after":` + last.Raw; !last.Exists() {
+							break
+						}
+					}
+				}
+			}
+		})
+	}
+}
+
+// requireReference skips the test unless it has an OpenSearch to compare with.
+func requireReference(t *testing.T) (referenceURL string, seedCount uint64) {
+	if referenceURL = os.Getenv("SYNCSET_OPENSEARCH_URL"); referenceURL == "" {
+		t.Skip("SYNCSET_OPENSEARCH_URL is not set")
+	}
+	seedCount, err := strconv.ParseUint(cmp.Or(os.Getenv("SYNCSET_DIFFERENTIAL_SEEDS"), "10"), 10, 32)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return referenceURL, seedCount
+}
+
+// normalizeQueryResponse keeps the text of numbers, so that it compares all their digits.
+func normalizeQueryResponse(response apitest.Response) string {
+	var parts any
+	decoder := json.NewDecoder(strings.NewReader(response.GetField(`[count,hits.total,hits.hits.#._id,hits.hits.#.sort,aggregations,error.root_cause]`).Raw))
+	decoder.UseNumber()
+	err := decoder.Decode(&parts)
+	encoded, _ := json.Marshal(parts)
+	return fmt.Sprintf("%d %s %v", response.Status, encoded, err)
+}
