@@ -45,15 +45,16 @@ func (p *rejectionPrinter) printRepetitions() {
 func formatRanges(numbers []int) string {
 	slices.Sort(numbers)
 	var ranges []string
-	for start, end := 0, 0; start < len(numbers); start = end + 1 {
-		for end = start; end+1 < len(numbers) && numbers[end+1] == numbers[end]+1; {
-			end++
+	start := 0
+	for end, number := range numbers {
+		if end+1 < len(numbers) && numbers[end+1] == number+1 {
+			continue
 		}
-		if text := fmt.Sprint(numbers[start]); end == start {
-			ranges = append(ranges, text)
-		} else {
-			ranges = append(ranges, fmt.Sprint(text, "-", numbers[end]))
+		text := fmt.Sprint(number)
+		if start < end {
+			text = fmt.Sprint(numbers[start], "-", number)
 		}
+		ranges, start = append(ranges, text), end+1
 	}
 	return strings.Join(ranges, ", ")
 }

@@ -24,7 +24,7 @@ func (d *Decoder) ReadOrigin() Origin {
 
 // SetMerge makes w a merge of a record that has version. origin is empty if it is not known.
 //
-// A merge is an external write with an IfPosition that precedes every write. Release 537b0e6 takes that for the last
+// A merge is an external write with an IfPosition that precedes every write. Release 0.4.0 takes that for the last
 // position that it may replace, so it can evaluate a merge without an origin before finalize-upgrade.
 func (w *Write) SetMerge(version uint64, origin Origin) {
 	w.Condition, w.Version, w.Origin = ConditionExternal, version, origin

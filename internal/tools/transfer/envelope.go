@@ -35,7 +35,7 @@ func (e *envelope) readMember(name string, value gjson.Result, parsed *record) {
 		}
 	case "_origin":
 		e.origin, parsed.kind = value, kindSalvaged
-	case "_max_primary_term", "_max_seq_no": // Release 537b0e6 wrote these instead of an origin.
+	case "_max_primary_term", "_max_seq_no": // Release 0.4.0 wrote these instead of an origin.
 		parsed.kind = kindSalvaged
 	case "_unconfirmed":
 		parsed.kind, parsed.isUnconfirmed = kindSalvaged, value.Type != gjson.False
