@@ -26,5 +26,14 @@ The 503 of an item that was never sent now says so. Sending such items would be 
 or if the retry reaches a copy that has just restarted or joined and the write is not among the last 1,024.
 
 **Cost.** No message or entry changes. Once per generation, which is at least 1,024 writes and 2 s, a copy looks up the sender of each write that it forgets. It can hold 1,024 more writes, about 70 KiB.
+Recording one write took these times on a busy machine, in four alternating runs with generations of 1,024 writes:
+
+| Senders | Before | After |
+|---|---|---|
+| 6 | 40 to 49 ns | 60 to 72 ns |
+| 150 | 41 to 51 ns | 69 to 86 ns |
+| 1,000 | 44 to 56 ns | 87 to 107 ns |
+
+A first version also removed silent senders' writes once a higher number was forgotten. That took 195 to 260 ns with 1,000 senders, and was dropped.
 
 **Mutations.** The simulator detects a new number for an unanswered batch (seed 2), silent senders' writes that are dropped unmarked (seed 3) or not searched, and the reversal of each fix that has a scenario.

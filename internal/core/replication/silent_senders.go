@@ -12,7 +12,7 @@ import (
 // expireWrites forgets writes, except the last maxSilentCount of all senders that have no write in the newer half
 // of the current generation. It overwrites writes.
 func (r *requestHistory) expireWrites(writes []protocol.LoggedWrite, maxSilentCount int) {
-	activeOrigins, previousOrigin := map[uint64]bool{}, uint64(0)
+	activeOrigins, previousOrigin := make(map[uint64]bool, min(len(r.forgotten), len(r.current)/2)), uint64(0)
 	for i := len(r.current) / 2; i < len(r.current); i++ {
 		if origin := r.current[i].Request.Origin; origin != previousOrigin {
 			activeOrigins[origin], previousOrigin = true, origin
@@ -30,13 +30,11 @@ func (r *requestHistory) expireWrites(writes []protocol.LoggedWrite, maxSilentCo
 		}
 	}
 	r.markForgotten(forgotten)
-	r.silent = slices.DeleteFunc(r.silent, func(write protocol.LoggedWrite) bool {
-		return write.Request.Number <= r.forgotten[write.Request.Origin].number // The history is already incomplete for it.
-	})
 	if excessCount := len(r.silent) - maxSilentCount; excessCount > 0 {
 		r.markForgotten(r.silent[:excessCount])
-		r.silent = slices.Clone(r.silent[excessCount:])
-	} else if len(r.silent) == 0 {
-		r.silent = nil
+		r.silent = dropFirst(r.silent, excessCount)
+	}
+	if cap(r.silent) > 2*maxSilentCount {
+		r.silent = slices.Clone(r.silent)
 	}
 }
