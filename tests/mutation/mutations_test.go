@@ -294,11 +294,9 @@ var mutations = []mutation{
 	{name: "accept a feed cursor by its term number", seedStep: forkSeedStep * feedSeedStep, patches: []patch{
 		{"feed/lineage.go", "fingerprint != cursor.TermFingerprint", "false"},
 	}},
-	{name: "skip the confirmation of reads after an accepted data loss", seedStep: forkSeedStep, patches: []patch{
-		{readSource, "if waiting.round > confirmedRound &&", "if p.config.HistoryId == 0 && waiting.round > confirmedRound &&"},
-	}},
-	{name: "acknowledge before the fsync of a replica after a recovery", seedStep: forkSeedStep, patches: []patch{
-		{replicaSource, "\tif r.primaryNode == 0 ||", "if c.config.GetHistoryId() != 0 && m.state.GetRecoveryID() != 0 { localCheckpoint = r.matched }\nif r.primaryNode == 0 ||"},
+	{name: "evaluate writes without the uncommitted entries after a recovery with data loss", seedStep: forkSeedStep, patches: []patch{
+		{primarySource, "p.documentSizes.addEntry(&entry)", "p.documentSizes.addEntry(&entry)\n" +
+			"if p.manager.state.GetRecoveryID() != 0 && p.config.HistoryId != 0 { defer delete(p.latestSeqNos, entry.Key) }"},
 	}},
 	{name: "commit without a member after an accepted data loss", seedStep: forkSeedStep, patches: []patch{
 		{followerSource, "return f.member != nil || f.addition.stage", "return f.member != nil && (f.primary.config.HistoryId == 0 || !f.hasFailed) || f.addition.stage"},

@@ -2,21 +2,30 @@ package operations
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
+	"syncset/internal/service"
 	"syncset/internal/testutil"
 	"syncset/internal/tools/devcluster"
 	"syncset/tests/testcluster"
 )
 
-// Two nodes return with old disks, and the copy of the third is rebuilt elsewhere while that node is down.
-func TestReplacedCopyWithLostWritesIsKeptForSalvage(t *testing.T) {
+// Two nodes return with old disks. The copy of the third is still listed, or was rebuilt elsewhere while that node was down.
+func TestCopyWithLostWritesIsKeptForSalvage(t *testing.T) {
 	testutil.SkipUnlessLong(t)
+	t.Parallel()
+	t.Run("listed", func(t *testing.T) { salvageAfterTwoOldDisks(t, false) })
+	t.Run("replaced", func(t *testing.T) { salvageAfterTwoOldDisks(t, true) })
+}
+
+func salvageAfterTwoOldDisks(t *testing.T, isReplaced bool) {
 	f := startFixture(t, devcluster.Options{NodeCount: 3, ControllerCount: 1, ControllerFlags: []string{"--rebuild-delay=3s"}}, 1, 2)
 	oldNodes, intact, images := f.GetNodes()[:2], f.GetNodes()[2], t.TempDir()
 	f.RequireEqualCopies()
@@ -35,9 +44,15 @@ func TestReplacedCopyWithLostWritesIsKeptForSalvage(t *testing.T) {
 		f.RequireNoError(os.CopyFS(node.DataDirectory, os.DirFS(filepath.Join(images, node.Name))))
 	}
 	f.RequireNoError(devcluster.StartAll(controller, oldNodes[0], oldNodes[1]))
-	_, err := f.AddNode(intact.Rack)
-	f.RequireNoError(err)
-	f.RequireGreen()
+	if isReplaced {
+		_, err := f.AddNode(intact.Rack)
+		f.RequireNoError(err)
+		f.RequireGreen()
+	}
+	testcluster.WaitUntil(t, func(ctx context.Context) error {
+		return errors.Join(f.RequireClient(oldNodes[0]).SendJSON(ctx, http.MethodPut, "/scans/_doc/later", map[string]int{}, nil),
+			f.RequireClient(oldNodes[1]).SendJSON(ctx, http.MethodGet, "/scans/_doc/later", nil, nil))
+	})
 	f.RequireStatus(http.StatusNotFound, http.MethodGet, "/scans/_doc/lost", "")
 
 	problem := "Shard scans/0 has lost acknowledged writes that copies on " + intact.Name + " still hold"
@@ -46,7 +61,7 @@ func TestReplacedCopyWithLostWritesIsKeptForSalvage(t *testing.T) {
 	time.Sleep(7 * time.Second) // A node deletes any other unlisted copy after 5 s.
 	f.RequireNoError(intact.Stop())
 	outputPath := filepath.Join(t.TempDir(), "salvaged.jsonl")
-	_, err = f.runCommand("salvage", "--shard-id", "1", "--data-dir", intact.DataDirectory, "--output", outputPath)
+	_, err := f.runCommand("salvage", "--shard-id", "1", "--data-dir", intact.DataDirectory, "--output", outputPath)
 	f.RequireNoError(err)
 	f.RequireNoError(intact.Start())
 	f.requireSuccess("import", "--index", "scans", outputPath)
@@ -54,15 +69,18 @@ func TestReplacedCopyWithLostWritesIsKeptForSalvage(t *testing.T) {
 
 	f.waitForReport(problem)
 	f.requireSuccess("discard-kept-copies", "--index", "scans", "--shard", "0")
+	isOldCopy := func(stored service.CopyReport) bool { return stored.Copy <= 3 }
 	testcluster.WaitUntil(t, func(ctx context.Context) error {
 		reports, err := f.RequireClient().GetProcessReports(ctx, false)
 		if err != nil {
 			return err
 		}
-		if report, isReported := reports.Nodes[intact.Name]; !isReported || len(report.Copies) > 0 {
-			return fmt.Errorf("%s has isReported=%t and the copies %+v, expected none", intact.Name, isReported, report.Copies)
+		if report, isReported := reports.Nodes[intact.Name]; !isReported || slices.ContainsFunc(report.Copies, isOldCopy) {
+			return fmt.Errorf("%s has isReported=%t and the copies %+v, expected no old one", intact.Name, isReported, report.Copies)
 		}
 		return nil
 	})
+	f.RequireGreen()
+	f.RequireEqualCopies()
 	f.requireDocuments()
 }

@@ -98,7 +98,7 @@ func (c *checker) checkConsensusCommit(index int, entry *consensusEntry) {
 	for i, change := range entry.command.GetChanges() {
 		if acceptance := change.GetAdmin().GetAcceptDataLoss(); acceptance != nil && entry.results[i].Error == protocol.AdminError_ADMIN_ERROR_NONE {
 			c.world.countEvent("data loss accepted")
-			c.suspendSafetyChecks(c.state, acceptance.ShardId, c.state.GetShard(acceptance.ShardId).GetHistoryId())
+			c.suspendSafetyChecks(c.state, acceptance.ShardId, c.state.GetShard(acceptance.ShardId).GetPrimaryTerm())
 		}
 	}
 	c.checkSlowNodes(previous, entry)

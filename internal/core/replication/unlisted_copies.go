@@ -36,6 +36,11 @@ func (c *shardCopy) hasDiverged() bool {
 	return c.isListed && c.replica.hasDiverged || c.verdict == verdictMissing && c.mayHoldLostWrites()
 }
 
+// applyDiscard precedes the change to next. After discard-kept-copies, a listed copy that has diverged is rebuilt like a damaged one.
+func (c *shardCopy) applyDiscard(next *protocol.Shard) {
+	c.isDamaged = c.isDamaged || c.isListed && c.replica.hasDiverged && next.GetDiscardCount() > c.config.DiscardCount
+}
+
 // sendLineageChecks repeats the unanswered requests.
 func (m *CopyManager) sendLineageChecks() {
 	if m.now < m.nextLineageCheck || m.isStopped() {
