@@ -162,8 +162,10 @@ func runCluster(s *scheduler, o options, seed uint64) (eventCounts map[string]in
 		if w.runFork(); seed%recoverySeedInterval == 0 {
 			w.loseControlPlane()
 		}
+		w.checkSalvage()
 		w.stopFaults()
 		w.checkConvergence()
+		w.checkSalvage()
 	})
 	for outcome, name := range outcomeNames {
 		w.eventCounts["read "+name] += w.readCounts[outcome]
