@@ -37,6 +37,9 @@ deposed primaries, unreadable records, purges, expiries, and files that are impo
 It found one mistake in the first version. An uncommitted entry was omitted whenever another copy had a later term without a loss of data, although the entry's own copy could be from after such a loss.
 Both copies must now name the same last loss, and must not differ within the committed entries.
 
+The simulator also salvages every copy, alone and with all others, before and after its faults end. It checks each selection and each decision against the whole logs, and detects three of those mutations too.
+It does not send merges as writes, so stored origins are covered only by the model and by the tests on real processes.
+
 ## What changed for the scripts and tests
 
 Every script about salvage and import passes unchanged. Two tests changed with the documented behavior:

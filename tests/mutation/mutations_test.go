@@ -32,6 +32,9 @@ const (
 
 // mutations lists simpler rules that look correct. Each must lead to a safety violation.
 var mutations = []mutation{
+	{name: "salvage uncommitted entries", seedStep: forkSeedStep, patches: []patch{mergeMutations["offer uncommitted entries"]}},
+	{name: "merge records by seq_no alone", seedStep: forkSeedStep, patches: []patch{mergeMutations["order records by seq_no alone"]}},
+	{name: "salvage only the highest seq_no", seedStep: forkSeedStep, patches: []patch{mergeMutations["select the highest seq_no of all"]}},
 	{name: "acknowledge on a removal timeout", patches: []patch{
 		{followerSource, "return f.member != nil || f.addition.stage", "return (f.member != nil && !f.hasFailed) || f.addition.stage"},
 	}},
