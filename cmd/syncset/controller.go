@@ -52,6 +52,7 @@ func newControllerCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Name, "name", "", "name, unique among the controllers (required)")
+	flags.StringVar(&options.Rack, "rack", "", "failure domain, named as for the nodes; status uses it to check that elections survive a rack's loss")
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "data directory (required)")
 	addConversionFlag(flags, &options.ConvertsData)
 	flags.StringVar(&options.ListenAddress, "listen", "127.0.0.1:9400", "HOST:PORT for nodes and other controllers")

@@ -19,9 +19,11 @@ func newOverrideRecoveryCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "override-recovery",
 		Short: "Let restarted controllers elect a leader with a bare majority",
-		Long: "A restarted controller waits until enough others (3 of 5, both peers of 3) confirm that its disk is\n" +
+		Long: "A restarted controller waits until enough others (3 of 5 or 6, both peers of 3) confirm that its disk is\n" +
 			"current. This command lets a bare majority proceed. Nothing is lost if their disks are current. If one\n" +
-			"was restored from a backup or has dropped writes, committed changes and acknowledged writes can be lost.",
+			"was restored from a backup or has dropped writes, committed changes and acknowledged writes can be lost.\n" +
+			"It also releases controllers that lack committed changes which a node has seen, and then discards those\n" +
+			"changes. `syncset recover-cluster` keeps them, so prefer it in that case.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if !acceptsDataLoss {

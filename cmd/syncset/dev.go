@@ -11,7 +11,7 @@ import (
 )
 
 func newDevCommand() *cobra.Command {
-	var options devcluster.Options
+	options := devcluster.Options{Configure: devcluster.AddControllerRack}
 	var isSecure bool
 	command := &cobra.Command{
 		Use:   "dev",

@@ -4,11 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"syncset/internal/controller"
+	controllerclient "syncset/internal/controller/client"
+	"syncset/internal/controller/wire"
 	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+	"syncset/internal/httpapi/operations"
+	"syncset/internal/tools/admin"
 	"syncset/internal/transport"
 )
 
@@ -22,6 +29,7 @@ func newInitCommand() *cobra.Command {
 		Long: "Create a cluster from running controllers with empty data directories. If one of them already\n" +
 			"belongs to a cluster, no new one is created, so the command is safe to repeat.\n" +
 			"It is refused while the nodes of an existing cluster are connecting; see `syncset recover-cluster`.\n" +
+			"In three racks or zones, run six controllers, two in each and with --rack. The command warns of a weaker layout.\n" +
 			"With --tls-dir a new cluster gets the user \"admin\", with the given password or a random one that is printed.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -38,6 +46,7 @@ func newInitCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
+				printLayoutWarnings(command, controllerclient.ListControllers(ctx, endpoint, flags.addresses))
 				format := "Cluster %s already exists.\n"
 				if isCreated {
 					format = "Created cluster %s.\n"
@@ -58,4 +67,17 @@ func newInitCommand() *cobra.Command {
 	command.Flags().Uint32Var(&clusterVersion, "cluster-version", cluster.LatestVersion, "cluster version of a new cluster, 4 or 5; at 4, processes of release 0.4.0 can join")
 	requireFlags(command, "controllers")
 	return command
+}
+
+// printLayoutWarnings ignores what the controllers wait for, because some have not heard from the first leader yet.
+func printLayoutWarnings(command *cobra.Command, controllers []*protocol.ControllerInfo) {
+	for _, info := range controllers {
+		if !strings.HasPrefix(info.Problem, wire.ProblemUnreachable) {
+			info.Problem = ""
+		}
+	}
+	problems, warnings := operations.FindElectionRisks(controllers)
+	for _, risk := range slices.Concat(problems, warnings) {
+		command.PrintErrln(admin.ReplaceUnprintable("Warning: " + risk.Description + " " + risk.Remedy))
+	}
 }

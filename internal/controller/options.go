@@ -11,6 +11,7 @@ import (
 	"strconv"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/detector"
@@ -24,6 +25,7 @@ const (
 	minElectionTimeout     = 50 * time.Millisecond
 
 	defaultSnapshotEntryCount = 1024
+	maxRackLength             = 255
 )
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,62}$`)
@@ -68,6 +70,8 @@ func (o *Options) resolveDefaults() error {
 	switch {
 	case !namePattern.MatchString(o.Name):
 		return fmt.Errorf("--name %q must have 1 to 63 letters, digits, '.', '_' or '-', and start with a letter or digit", o.Name)
+	case len(o.Rack) > maxRackLength || !utf8.ValidString(o.Rack):
+		return fmt.Errorf("--rack must be valid UTF-8 of at most %d bytes", maxRackLength)
 	case o.DataDirectory == "":
 		return errors.New("--data-dir is empty")
 	case o.ListenAddress == "":

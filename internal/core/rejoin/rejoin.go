@@ -240,12 +240,16 @@ func (m *Machine) GetMissingReporters(local Report) (missingCount int, pending [
 			pending = append(pending, id)
 		}
 	}
-	quorum := len(voters)/2 + 1
-	requiredCount := min(len(voters)-quorum+1, otherCount)
+	requiredCount := min(CountRequiredReporters(len(voters)), otherCount)
 	if m.isOverridden {
-		requiredCount = min(requiredCount, quorum-1)
+		requiredCount = min(requiredCount, len(voters)/2)
 	}
 	return max(requiredCount-(otherCount-len(pending)), 0), pending
+}
+
+// CountRequiredReporters returns k for a group of voterCount, which intersects every majority.
+func CountRequiredReporters(voterCount int) int {
+	return (voterCount + 1) / 2
 }
 
 func (m *Machine) completeRound(local Report) {

@@ -79,12 +79,21 @@ const (
 func (o *Options) AddFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&o.NodeCount, "nodes", defaultNodeCount, "number of nodes")
 	flags.IntVar(&o.RackCount, "racks", defaultRackCount, "number of racks")
-	flags.IntVar(&o.ControllerCount, "controllers", defaultControllerCount, "number of controllers of a new cluster")
+	flags.IntVar(&o.ControllerCount, "controllers", defaultControllerCount, "number of controllers of a new cluster; with 6 in three racks, elections survive a rack's loss and a restart")
 	flags.IntVar(&o.GatewayCount, "gateways", 0, "number of gateways, on the ports after those of the nodes")
 	flags.IntVar(&o.Port, "port", defaultPort, "node i serves HTTP on port+i")
 	flags.StringArrayVar(&o.NodeFlags, "node-flag", nil, "additional argument for every node, such as --node-flag=--memory-budget=256MiB (repeatable)")
 	flags.StringArrayVar(&o.GatewayFlags, "gateway-flag", nil, "additional argument for every gateway (repeatable)")
 	flags.StringArrayVar(&o.ControllerFlags, "controller-flag", nil, "additional argument for every controller (repeatable)")
+}
+
+// AddControllerRack is a value for Options.Configure that passes --rack to controllers. It is not the default, because
+// Executable may be a release before 0.5.0.
+func AddControllerRack(spec *Spec) error {
+	if spec.Role == RoleController {
+		spec.Flags = append(spec.Flags, "--rack", spec.Rack)
+	}
+	return nil
 }
 
 // Validate checks the counts and the port. Commands call it before Start, which treats zero as the
