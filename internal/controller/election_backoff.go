@@ -11,10 +11,17 @@ import (
 // maxElectionTimeout covers the candidate's write of its term and a voter's three writes, at diskCallTimeout each.
 const maxElectionTimeout = 4 * diskCallTimeout
 
-var errAwaitingCandidate = errors.New("controller awaits the result of another controller's election")
+// voteSyncCount is the number of syncs with which a controller stores a term and a vote.
+const voteSyncCount = 6
 
-// electionBackoff doubles the time for an election after each one that has failed. With a fixed timeout, a disk that
-// takes longer to store a vote would fail them all. See journal/bug-slow-controller-disk-prevents-election.md.
+var (
+	errAwaitingCandidate = errors.New("controller awaits the result of another controller's election")
+	errTimeoutTooShort   = errors.New("the election would time out before the vote is stored")
+)
+
+// electionBackoff gives an election the time that its disks need to store their votes, since a fixed timeout could fail
+// them all. It uses their measured latency, and doubles the time after each failed election.
+// See journal/bug-slow-controller-disk-prevents-election.md.
 type electionBackoff struct {
 	// mutex also orders all changes of Raft's ReloadableConfig.
 	mutex sync.Mutex
@@ -55,10 +62,28 @@ func (b *electionBackoff) recordElection(m *member, term uint64) {
 }
 
 // recordGrantedVote gives the candidate time to store its own vote.
-func (b *electionBackoff) recordGrantedVote() {
+func (b *electionBackoff) recordGrantedVote(candidateSyncLatency time.Duration) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.earliestStartTime = time.Now().Add(b.currentTimeout)
+	b.earliestStartTime = time.Now().Add(max(b.currentTimeout, computeVoteTimeout(candidateSyncLatency)))
+}
+
+// computeVoteTimeout includes a margin of 50%.
+func computeVoteTimeout(syncLatency time.Duration) time.Duration {
+	return min(voteSyncCount*syncLatency*3/2, maxElectionTimeout)
+}
+
+// checkPreVote returns errTimeoutTooShort if a granted pre-vote must not count, because storing the vote at syncLatency
+// would outlast timeout, which is that of the current attempt. The next attempt gets enough time. Raft cannot
+// extend a running one, and its vote request would occupy the slow disk without effect.
+func (b *electionBackoff) checkPreVote(m *member, timeout, syncLatency time.Duration) error {
+	if min(voteSyncCount*syncLatency, maxElectionTimeout) <= timeout {
+		return nil
+	}
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.setNextTimeout(m.raft, max(b.nextTimeout, computeVoteTimeout(syncLatency)))
+	return errTimeoutTooShort
 }
 
 // recordLeader ends the backoff once a leader's request has reached a follower.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/hashicorp/raft"
 
@@ -33,7 +34,7 @@ func (m *member) servePeer(conn *transport.Conn) {
 		// Read last: an append that a recovery report omits is acknowledged with the new generation.
 		// A request for another id may come from another Raft group, which must not merge this group's voters.
 		if request.TargetId == m.self.Id {
-			response.Generations = m.getGenerations()
+			response.Generations, response.SyncLatencyUs = m.getGenerations(), uint64(m.syncs.getLatency().Microseconds())
 		}
 		if m.saveGenerationsForCall(&request) != nil || m.ctx.Err() != nil || conn.WriteMessage(response) != nil {
 			return
@@ -94,7 +95,7 @@ func (m *member) handleRaftRequest(conn *transport.Conn, request *wire.PeerReque
 			m.elections.backoff.recordElection(m, vote.Term)
 			result, err := m.handleVote(vote, &vote.RPCHeader, vote.Term, vote.LastLogTerm, vote.LastLogIndex)
 			if response, isVote := result.(*raft.RequestVoteResponse); isVote && response.Granted {
-				m.elections.backoff.recordGrantedVote()
+				m.elections.backoff.recordGrantedVote(time.Duration(request.SyncLatencyUs) * time.Microsecond)
 			}
 			return result, err
 		})

@@ -82,22 +82,28 @@ func (m *member) callPeer(target *wire.Member, request *wire.PeerRequest, timeou
 
 // callRaft sends a Raft request of term.
 func (m *member) callRaft(target raft.ServerAddress, request *wire.PeerRequest, term uint64, timeout time.Duration, body, result any) error {
+	_, err := m.exchangeRaftMessages(target, request, term, timeout, body, result)
+	return err
+}
+
+// exchangeRaftMessages is callRaft, and also returns the response that carried result.
+func (m *member) exchangeRaftMessages(target raft.ServerAddress, request *wire.PeerRequest, term uint64, timeout time.Duration, body, result any) (*wire.PeerResponse, error) {
 	<-m.started
 	err := m.checkRecovered()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if request.Body, err = encodeBody(body); err != nil {
-		return err
+		return nil, err
 	}
 	response, err := m.callPeer(parseRaftAddress(target), request, timeout)
 	if m.isFenced(term) {
-		return errFenced
+		return nil, errFenced
 	}
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return decodeBody(response.Body, result)
+	return response, decodeBody(response.Body, result)
 }
 
 func (m *member) callForVote(target raft.ServerAddress, call wire.PeerCall, term, lastTerm, lastIndex uint64, body, result any) error {
@@ -113,7 +119,14 @@ func (m *member) callForVote(target raft.ServerAddress, call wire.PeerCall, term
 	if err != nil {
 		return err
 	}
-	if err := m.callRaft(target, &wire.PeerRequest{Call: call}, term, timeout, body, result); err != nil {
+	attemptTimeout, syncLatency := m.raft.ReloadableConfig().ElectionTimeout, m.syncs.getLatency()
+	request := &wire.PeerRequest{Call: call, SyncLatencyUs: uint64(syncLatency.Microseconds())}
+	response, err := m.exchangeRaftMessages(target, request, term, timeout, body, result)
+	if preVote, _ := result.(*raft.RequestPreVoteResponse); err == nil && isPreVote && preVote.Granted {
+		// The candidate stores its term first, and then its vote at the same time as the voter.
+		err = m.elections.backoff.checkPreVote(m, attemptTimeout, syncLatency/3+max(syncLatency*2/3, time.Duration(response.SyncLatencyUs)*time.Microsecond))
+	}
+	if err != nil {
 		return err
 	}
 	return m.checkVote(term, lastTerm, lastIndex) // A node may have raised the floor during the call.

@@ -432,7 +432,9 @@ type PeerRequest struct {
 	Body     []byte `protobuf:"bytes,5,opt,name=body,proto3" json:"body,omitempty"`
 	Snapshot []byte `protobuf:"bytes,6,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// With PEER_CALL_GET_REPORT, the sender's own report.
-	Report        *RecoveryReport `protobuf:"bytes,20,opt,name=report,proto3" json:"report,omitempty"`
+	Report *RecoveryReport `protobuf:"bytes,20,opt,name=report,proto3" json:"report,omitempty"`
+	// As in ControllerStatus. It tells a voter how long the candidate needs to store its own vote.
+	SyncLatencyUs uint64 `protobuf:"varint,110,opt,name=sync_latency_us,json=syncLatencyUs,proto3" json:"sync_latency_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,14 +518,23 @@ func (x *PeerRequest) GetReport() *RecoveryReport {
 	return nil
 }
 
+func (x *PeerRequest) GetSyncLatencyUs() uint64 {
+	if x != nil {
+		return x.SyncLatencyUs
+	}
+	return 0
+}
+
 type PeerResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Error       string                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	Generations map[string]uint64      `protobuf:"bytes,2,rep,name=generations,proto3" json:"generations,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The hashicorp/raft response, as MessagePack.
-	Body          []byte          `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
-	Term          uint64          `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
-	Report        *RecoveryReport `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
+	Body   []byte          `protobuf:"bytes,3,opt,name=body,proto3" json:"body,omitempty"`
+	Term   uint64          `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
+	Report *RecoveryReport `protobuf:"bytes,5,opt,name=report,proto3" json:"report,omitempty"`
+	// As in ControllerStatus. It tells a candidate how long the sender needs to store a vote.
+	SyncLatencyUs uint64 `protobuf:"varint,110,opt,name=sync_latency_us,json=syncLatencyUs,proto3" json:"sync_latency_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -591,6 +602,13 @@ func (x *PeerResponse) GetReport() *RecoveryReport {
 		return x.Report
 	}
 	return nil
+}
+
+func (x *PeerResponse) GetSyncLatencyUs() uint64 {
+	if x != nil {
+		return x.SyncLatencyUs
+	}
+	return 0
 }
 
 type RecoveryReport struct {
@@ -1132,7 +1150,7 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\x10uncertain_voters\x18\x02 \x03(\v2\x1a.syncset.controller.MemberR\x0funcertainVoters\x1a>\n" +
 	"\x10GenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf9\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xa1\x03\n" +
 	"\vPeerRequest\x120\n" +
 	"\x04call\x18\x01 \x01(\x0e2\x1c.syncset.controller.PeerCallR\x04call\x12\x1b\n" +
 	"\tsender_id\x18\x02 \x01(\tR\bsenderId\x12\x1b\n" +
@@ -1140,16 +1158,18 @@ const file_controller_peer_proto_rawDesc = "" +
 	"\vgenerations\x18\x04 \x03(\v20.syncset.controller.PeerRequest.GenerationsEntryR\vgenerations\x12\x12\n" +
 	"\x04body\x18\x05 \x01(\fR\x04body\x12\x1a\n" +
 	"\bsnapshot\x18\x06 \x01(\fR\bsnapshot\x12:\n" +
-	"\x06report\x18\x14 \x01(\v2\".syncset.controller.RecoveryReportR\x06report\x1a>\n" +
+	"\x06report\x18\x14 \x01(\v2\".syncset.controller.RecoveryReportR\x06report\x12&\n" +
+	"\x0fsync_latency_us\x18n \x01(\x04R\rsyncLatencyUs\x1a>\n" +
 	"\x10GenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x9d\x02\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xc5\x02\n" +
 	"\fPeerResponse\x12\x14\n" +
 	"\x05error\x18\x01 \x01(\tR\x05error\x12S\n" +
 	"\vgenerations\x18\x02 \x03(\v21.syncset.controller.PeerResponse.GenerationsEntryR\vgenerations\x12\x12\n" +
 	"\x04body\x18\x03 \x01(\fR\x04body\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12:\n" +
-	"\x06report\x18\x05 \x01(\v2\".syncset.controller.RecoveryReportR\x06report\x1a>\n" +
+	"\x06report\x18\x05 \x01(\v2\".syncset.controller.RecoveryReportR\x06report\x12&\n" +
+	"\x0fsync_latency_us\x18n \x01(\x04R\rsyncLatencyUs\x1a>\n" +
 	"\x10GenerationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf2\x01\n" +
