@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	floorWarningDelay    = 2 * time.Second
+	floorWarningDelay    = maxElectionTimeout
 	floorWarningInterval = time.Minute
 )
 
@@ -69,7 +69,7 @@ func (m *member) describeFloorWait() string {
 		floor.SeqNo, floor.Term, last.SeqNo, last.Term, remedy)
 }
 
-// floorWaitLog logs a wait for the floor once it has outlasted a normal election, and then every floorWarningInterval.
+// floorWaitLog logs a wait for the floor once it has outlasted the slowest election, and then every floorWarningInterval.
 type floorWaitLog struct {
 	// warningTime is zero unless the member waits.
 	warningTime time.Time

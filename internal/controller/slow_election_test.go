@@ -45,6 +45,26 @@ func TestControllersWithSlowDisksElectALeader(t *testing.T) {
 	}
 }
 
+// Each failed election would raise the term, and occupy the slow disk for three commits.
+func TestElectionWithASlowVoterSucceedsWithoutRetries(t *testing.T) {
+	const syncLatency = 240 * time.Millisecond // Below wire.SlowSyncLatency, so that no transfer raises the term.
+	g := startGroup(t, 3)
+	g.waitForVoters()
+	leader := g.waitForLeader()
+	slow := g.controllers[(leader+1)%3]
+	slow.getMember().syncs.injectedDelay.Store(int64(syncLatency))
+	waitUntil(t, "the controller has measured its disk", func() bool { return slow.getMember().syncs.getLatency() >= syncLatency })
+	delayCommits(t, slow, 2*syncLatency)
+	firstTerm := slow.getMember().raft.CurrentTerm()
+	// The slow controller only votes, as if its log were behind.
+	slow.getMember().elections.backoff.suspendElections(&electionSuspension{Term: firstTerm, Duration: testTimeout})
+	g.stopControllers(leader)
+	// One split vote is possible.
+	if electionCount := g.controllers[g.waitForLeader()].getMember().raft.CurrentTerm() - firstTerm; electionCount > 2 {
+		t.Fatalf("electionCount=%d, expected at most 2", electionCount)
+	}
+}
+
 func TestControllerWithSlowDiskTakesOverIfTheNodesReachNoOther(t *testing.T) {
 	const syncLatency = 250 * time.Millisecond
 	g := startGroup(t, 3)

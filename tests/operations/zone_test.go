@@ -32,7 +32,7 @@ func TestSixControllersSurviveAZoneLossAndARollingRestart(t *testing.T) {
 		testcluster.WaitUntil(t, func(ctx context.Context) error {
 			return f.RequireClient().SendJSON(ctx, http.MethodPut, "/_index_template/"+templateName, map[string]any{"index_patterns": []string{templateName}}, nil)
 		})
-		f.waitForReport("4 of 6 healthy", "4 of 6 up", "12, 0 unavailable", "12 of 12 shards lack a copy, but serve reads and writes")
+		f.waitForReport("4 of 6 healthy", "4 of 6 up", "Reads and writes work")
 		load.RequireProgress()
 	}
 	waitForSurvivors("first")

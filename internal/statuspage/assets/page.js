@@ -218,7 +218,8 @@ function renderActivities({ activities = [] }) {
   renderExpandableList("activities", activities, MAX_LIST_LENGTH, (description) => createElement("li", "", ...formatCommands(description)));
 }
 
-function renderControlPlane({ controllers, events = [] }) {
+function renderControlPlane({ controllers, warnings = [], events = [] }) {
+  renderList("controller-warnings", warnings, ({ description, remedy }) => createElement("li", "muted", description, " ", ...formatCommands(remedy)));
   const conditions = sortByName(controllers).map(({ name, address, problem, is_leader: isLeader }) => ({ name: name || address, problem, isLeader }));
   renderList("controllers", conditions, ({ name, problem, isLeader }) =>
     createElement("li", "", createElement("span", `label ${problem ? "red" : "green"}`, name), " ", ...formatCommands(problem || (isLeader ? "leader" : "follower"))));

@@ -47,6 +47,10 @@ func FormatStatus(status *operations.Status) string {
 		}
 	}
 	addLine("Controllers:  %d of %d healthy, leader: %s", healthyCount, len(status.Controllers), cmp.Or(status.Leader, "none"))
+	for _, warning := range status.Warnings {
+		addLine("Warning:      %s", warning.Description)
+		addLine("              %s", warning.Remedy)
+	}
 	addLine("")
 	if len(status.Problems) == 0 {
 		addLine("No problems.")
