@@ -46,6 +46,8 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 - [Sending the state to 1,000 nodes](state-distribution.md)
 - [TLS handshake storms](handshake-storms.md)
 - [Controller recovery on hashicorp/raft](controller-recovery.md)
+- [A floor for controllers](controller-floor.md)
+- [Six controllers in three zones](six-controllers.md)
 - [Recovering the control plane](control-plane-recovery.md)
 
 ## Storage
