@@ -22,7 +22,7 @@ import (
 	"syncset/internal/testutil"
 )
 
-// conversionFixture is an engine directory of commit 4e7be89. In version1.zip, the copies 1 to 4 are in the
+// conversionFixture is an engine directory of release 0.2.0. In version1.zip, the copies 1 to 4 are in the
 // database, 5 was dropped and 6 is empty. In half_converted.zip, 1 and 4 are converted, and 2 has later runs.
 type conversionFixture struct {
 	disk *testDisk
@@ -189,7 +189,7 @@ func TestConversionNeedsSpaceForOneCopy(t *testing.T) {
 	})
 }
 
-// 4e7be89 cannot open a database that lacks a table, and marks its copies as damaged. It refuses another catalog version.
+// Release 0.2.0 cannot open a database that lacks a table, and marks its copies as damaged. It refuses another catalog version.
 func TestInterruptedConversionAllowsOrPreventsARollback(t *testing.T) {
 	runForConversionFixtures(t, func(t *testing.T, f *conversionFixture) {
 		for _, hasSpace := range []bool{true, false} {

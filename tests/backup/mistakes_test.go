@@ -120,7 +120,7 @@ func assertPlainImport(t *testing.T, cluster *testcluster.Cluster, index string,
 	}
 }
 
-// The manual of release 99148f8 imports a restored index into its original without a flag.
+// The manual of release 0.3.0 imports a restored index into its original without a flag.
 func TestPlainImportOfARestoredIndexKeepsLaterWrites(t *testing.T) {
 	t.Parallel()
 	cluster, s, _ := startWithRepository(t, devcluster.Options{NodeCount: 1, ControllerCount: 1})
@@ -162,7 +162,7 @@ func TestPlainImportOfARestoredIndexKeepsLaterWrites(t *testing.T) {
 	assertPlainImport(t, cluster, "other", lines, transfer.ImportResult{Imported: 6, Rejected: 1})
 }
 
-// The manual of release 99148f8 imports a recreated index into the restored one without a flag.
+// The manual of release 0.3.0 imports a recreated index into the restored one without a flag.
 func TestPlainImportIntoARestoredIndexDropsNoLineSilently(t *testing.T) {
 	t.Parallel()
 	cluster, s, _ := startWithRepository(t, devcluster.Options{NodeCount: 1, ControllerCount: 1})

@@ -150,7 +150,9 @@ func TestInterruptedPreviousFinalizationIsCompleted(t *testing.T) {
 	cluster.RequireGreen()
 	loaded.RequireProgress()
 	cluster.RequireNoError(nodes[0].Pause())
-	_, _ = cluster.RequireClient(nodes[1]).Send(t.Context(), http.MethodPost, "/_syncset/finalize_upgrade?timeout=2s", nil)
+	if cluster.RequireClient(nodes[1]).SendJSON(t.Context(), http.MethodPost, "/_syncset/finalize_upgrade?timeout=5s", nil, nil) == nil {
+		t.Fatal("the finalization has completed, expected it to wait for the paused node")
+	}
 	controller.Kill()
 	nodes[0].Kill()
 	restartProcesses(cluster, latest, cluster.GetControllers())

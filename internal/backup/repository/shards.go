@@ -95,7 +95,7 @@ func (f File) isReusable(objects objectList) bool {
 	return !isBad
 }
 
-// findTableFile returns a reusable file of the table with this hash and size. It misses the files of 4e7be89,
+// findTableFile returns a reusable file of the table with this hash and size. It misses the files of release 0.2.0,
 // whose names lack the hash.
 func (l objectList) findTableFile(hash string, size int64) (File, bool) {
 	for partName := range l {

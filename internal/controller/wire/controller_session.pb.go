@@ -27,7 +27,7 @@ type LeaderGreeting struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Term  uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
 	// Sent alone by a controller that is not the leader: the members and the leader that it knows. Another
-	// greeting follows if it wins an election. From cluster version 2 on, a new leader greets every connection.
+	// greeting follows if it wins an election. A new leader greets every connection.
 	Referrals []string `protobuf:"bytes,3,rep,name=referrals,proto3" json:"referrals,omitempty"`
 	// If not zero, a node without a leader stops serving and sends a ReportResponse.
 	CollectionId  uint64 `protobuf:"fixed64,30,opt,name=collection_id,json=collectionId,proto3" json:"collection_id,omitempty"`
@@ -217,7 +217,6 @@ type NodeFrame struct {
 	StateVersion uint64 `protobuf:"varint,6,opt,name=state_version,json=stateVersion,proto3" json:"state_version,omitempty"`
 	StateAgeMs   int64  `protobuf:"varint,7,opt,name=state_age_ms,json=stateAgeMs,proto3" json:"state_age_ms,omitempty"`
 	// Sent alone, outside a session: the node suspects a peer, so a silent leader must be replaced soon.
-	// Needs cluster version 2.
 	NeedsLeader bool `protobuf:"varint,15,opt,name=needs_leader,json=needsLeader,proto3" json:"needs_leader,omitempty"`
 	// Sent alone, outside a session.
 	ReportResponse *ReportResponse `protobuf:"bytes,30,opt,name=report_response,json=reportResponse,proto3" json:"report_response,omitempty"`
@@ -226,7 +225,7 @@ type NodeFrame struct {
 	// Beside is_leader_query, the sender's name. It shows a restarted sole voter that a listed node has lost its disk.
 	NodeName string `protobuf:"bytes,85,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
 	// Sent alone, as the first frame of a connection. It has only the sender's id and mesh_session_id.
-	// From cluster version 4, a node repeats it on each connection without a session.
+	// A node repeats it on each connection without a session.
 	Process *protocol.Node `protobuf:"bytes,95,opt,name=process,proto3" json:"process,omitempty"`
 	// Beside process, the highest LeaderFrame.floor that the node knows. A leader query has it in voter_report.
 	Floor         *Floor `protobuf:"bytes,110,opt,name=floor,proto3" json:"floor,omitempty"`
@@ -436,12 +435,12 @@ type LeaderFrame struct {
 	Greeting            *LeaderGreeting             `protobuf:"bytes,6,opt,name=greeting,proto3" json:"greeting,omitempty"`
 	// The last frame of each session. The connection can then carry another.
 	IsSessionEnd bool `protobuf:"varint,7,opt,name=is_session_end,json=isSessionEnd,proto3" json:"is_session_end,omitempty"`
-	// The leader's Unix time, beside a welcome, a message, an admin reply or no part. Needs cluster version 3.
+	// The leader's Unix time, beside a welcome, a message, an admin reply or no part.
 	TimeMs int64 `protobuf:"varint,60,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	// Beside controller_addresses, the voters and the leader's log position.
 	VoterReport *RecoveryReport `protobuf:"bytes,70,opt,name=voter_report,json=voterReport,proto3" json:"voter_report,omitempty"`
 	// For a gateway, beside a welcome, a message, an admin reply or no part: the incarnations of the nodes that have had no
-	// session with this leader. Releases before cluster version 4 send none.
+	// session with this leader.
 	UnconfirmedIncarnations []uint64 `protobuf:"varint,80,rep,packed,name=unconfirmed_incarnations,json=unconfirmedIncarnations,proto3" json:"unconfirmed_incarnations,omitempty"`
 	// Sent alone, and not to a gateway. It precedes the deltas that it covers.
 	Floor         *Floor `protobuf:"bytes,110,opt,name=floor,proto3" json:"floor,omitempty"`

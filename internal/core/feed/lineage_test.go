@@ -21,20 +21,20 @@ func TestCursorIsLostOnlyIfTheLineageLacksItsEntries(t *testing.T) {
 		isLost         bool
 		survivingSeqNo uint64
 	}{
-		"current term":                        {6, 40, 'c', false, 40},
-		"beyond the end":                      {6, 41, 'c', true, 40},
-		"before the start of its term":        {5, 7, 'b', false, 29},
-		"end of an earlier term":              {3, 19, 'a', false, 19},
-		"beyond the end of an earlier term":   {3, 20, 'a', true, 19},
-		"term number of another history":      {5, 25, 'x', true, 0},
-		"term that the lineage lacks":         {4, 15, 'x', true, 0},
-		"term before the listed ones":         {1, 4, 'x', false, 0},
-		"term whose id the lineage lacks":     {2, 9, 'x', false, 9},
-		"cursor of 537b0e6":                   {5, 25, 0, false, 29},
-		"cursor of 537b0e6 in a later term":   {4, 20, 0, true, 0},
-		"cursor of 537b0e6 beyond its term":   {5, 30, 0, true, 29},
-		"cursor without a term":               {0, 35, 0, false, 0},
-		"cursor without a term, past the end": {0, 41, 0, true, 0},
+		"current term":                            {6, 40, 'c', false, 40},
+		"beyond the end":                          {6, 41, 'c', true, 40},
+		"before the start of its term":            {5, 7, 'b', false, 29},
+		"end of an earlier term":                  {3, 19, 'a', false, 19},
+		"beyond the end of an earlier term":       {3, 20, 'a', true, 19},
+		"term number of another history":          {5, 25, 'x', true, 0},
+		"term that the lineage lacks":             {4, 15, 'x', true, 0},
+		"term before the listed ones":             {1, 4, 'x', false, 0},
+		"term whose id the lineage lacks":         {2, 9, 'x', false, 9},
+		"cursor of release 0.4.0":                 {5, 25, 0, false, 29},
+		"cursor of release 0.4.0 in a later term": {4, 20, 0, true, 0},
+		"cursor of release 0.4.0 beyond its term": {5, 30, 0, true, 29},
+		"cursor without a term":                   {0, 35, 0, false, 0},
+		"cursor without a term, past the end":     {0, 41, 0, true, 0},
 	} {
 		cursor := &protocol.Cursor{AfterSeqNo: test.seqNo, Term: test.term, TermFingerprint: protocol.TermID{test.id}.GetFingerprint()}
 		if isLost, survivingSeqNo := CompareCursor(cursor, own); isLost != test.isLost || survivingSeqNo != test.survivingSeqNo {

@@ -600,7 +600,7 @@ func (x *Liveness) GetIsAlive() bool {
 	return false
 }
 
-// SlownessChange is conditional on the node's incarnation. It needs cluster version 3.
+// SlownessChange is conditional on the node's incarnation.
 type SlownessChange struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	NodeId      uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -750,7 +750,7 @@ type Placement struct {
 	DroppedCopyIds []uint64 `protobuf:"varint,6,rep,packed,name=dropped_copy_ids,json=droppedCopyIds,proto3" json:"dropped_copy_ids,omitempty"`
 	// A started replica that takes over from the primary. The lists are then ignored.
 	SuccessorCopyId uint64 `protobuf:"varint,7,opt,name=successor_copy_id,json=successorCopyId,proto3" json:"successor_copy_id,omitempty"`
-	// Makes a restoring shard unplaced again. The other fields are then ignored. It needs cluster version 3.
+	// Makes a restoring shard unplaced again. The other fields are then ignored.
 	RestartsRestore bool `protobuf:"varint,8,opt,name=restarts_restore,json=restartsRestore,proto3" json:"restarts_restore,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -1045,8 +1045,7 @@ type StateDelta struct {
 	// Appended to the state's bounded lists.
 	AdminOutcomes  []*AdminOutcome `protobuf:"bytes,20,rep,name=admin_outcomes,json=adminOutcomes,proto3" json:"admin_outcomes,omitempty"`
 	RemovedNodeIds []uint64        `protobuf:"varint,21,rep,packed,name=removed_node_ids,json=removedNodeIds,proto3" json:"removed_node_ids,omitempty"`
-	// Needs cluster version 4.
-	Leaderships []*Leadership `protobuf:"bytes,85,rep,name=leaderships,proto3" json:"leaderships,omitempty"`
+	Leaderships    []*Leadership   `protobuf:"bytes,85,rep,name=leaderships,proto3" json:"leaderships,omitempty"`
 	// Absent if it is unchanged.
 	Witnesses *WitnessLayout `protobuf:"bytes,22,opt,name=witnesses,proto3" json:"witnesses,omitempty"`
 	// The id of the Command that produced version, or zero if it is unknown.

@@ -80,7 +80,7 @@ func (id TermID) ToBytes() []byte {
 	return id[:]
 }
 
-// noopSourcePrefix makes the source of a no-op a protobuf message whose field 105 is the id. Release 537b0e6 parses
+// noopSourcePrefix makes the source of a no-op a protobuf message whose field 105 is the id. Release 0.4.0 parses
 // that source as a message of its own, and ignores this field.
 const noopSourcePrefix = "\xca\x06\x10"
 

@@ -89,7 +89,7 @@ type CopyReport struct {
 	CommittedSeqNo uint64 `protobuf:"varint,12,opt,name=committed_seq_no,json=committedSeqNo,proto3" json:"committed_seq_no,omitempty"`
 	// The lineage's terms, in log order. It lacks those that an earlier release has dropped.
 	TermStarts []*TermStart `protobuf:"bytes,14,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
-	// No committed entry after this one stores a document or a tombstone. Release 537b0e6 does not report it.
+	// No committed entry after this one stores a document or a tombstone. Release 0.4.0 does not report it.
 	CommittedWriteSeqNo *uint64 `protobuf:"varint,105,opt,name=committed_write_seq_no,json=committedWriteSeqNo,proto3,oneof" json:"committed_write_seq_no,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache

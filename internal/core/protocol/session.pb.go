@@ -418,7 +418,7 @@ func (x *Suspicion) GetSilenceMs() uint32 {
 }
 
 // Restoration says that a member which is marked as damaged has passed a validation of all its data. It is
-// conditional on config_version, and needs cluster version 2.
+// conditional on config_version.
 type Restoration struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
@@ -479,7 +479,7 @@ func (x *Restoration) GetConfigVersion() uint64 {
 	return 0
 }
 
-// DiskReport tells placement what fits on a node. It is sent about once a second, and needs cluster version 2.
+// DiskReport tells placement what fits on a node. It is sent about once a second.
 type DiskReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// What new copies may take, in bytes.
@@ -534,7 +534,7 @@ func (x *DiskReport) GetCopySizes() map[uint64]int64 {
 	return nil
 }
 
-// LatencyReport covers the time since a node's previous one. Only a node with traffic sends it. It needs cluster version 3.
+// LatencyReport covers the time since a node's previous one. Only a node with traffic sends it.
 type LatencyReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Peers []*PeerLatency         `protobuf:"bytes,1,rep,name=peers,proto3" json:"peers,omitempty"`
@@ -663,7 +663,7 @@ type NodeMessage struct {
 	UnresponsiveNodeIds []uint64 `protobuf:"varint,5,rep,packed,name=unresponsive_node_ids,json=unresponsiveNodeIds,proto3" json:"unresponsive_node_ids,omitempty"`
 	// If not zero, a state version that the node's copies have applied.
 	AppliedStateVersion uint64 `protobuf:"varint,6,opt,name=applied_state_version,json=appliedStateVersion,proto3" json:"applied_state_version,omitempty"`
-	// Repeated every few milliseconds while they last. Needs cluster version 2.
+	// Repeated every few milliseconds while they last.
 	Suspicions    []*Suspicion   `protobuf:"bytes,7,rep,name=suspicions,proto3" json:"suspicions,omitempty"`
 	Restorations  []*Restoration `protobuf:"bytes,20,rep,name=restorations,proto3" json:"restorations,omitempty"`
 	DiskReport    *DiskReport    `protobuf:"bytes,21,opt,name=disk_report,json=diskReport,proto3" json:"disk_report,omitempty"`
@@ -794,9 +794,9 @@ type ControllerMessage struct {
 	RequestsMemberCheck bool `protobuf:"varint,4,opt,name=requests_member_check,json=requestsMemberCheck,proto3" json:"requests_member_check,omitempty"`
 	// If not zero, asks for an applied_state_version that is at least this.
 	AwaitedStateVersion uint64 `protobuf:"varint,5,opt,name=awaited_state_version,json=awaitedStateVersion,proto3" json:"awaited_state_version,omitempty"`
-	// Asks for a heartbeat at once. Sent alone. Needs cluster version 2.
+	// Asks for a heartbeat at once. Sent alone.
 	IsProbe bool `protobuf:"varint,6,opt,name=is_probe,json=isProbe,proto3" json:"is_probe,omitempty"`
-	// If not zero, asks the node to ping this one, and to report a Suspicion unless it answers. Needs cluster version 2.
+	// If not zero, asks the node to ping this one, and to report a Suspicion unless it answers.
 	SuspectedNodeId uint64 `protobuf:"varint,40,opt,name=suspected_node_id,json=suspectedNodeId,proto3" json:"suspected_node_id,omitempty"`
 	// Answers a DiskReport while any disk is full, so that a refused write can name the cause.
 	FullDiskNodeIds []uint64 `protobuf:"varint,20,rep,packed,name=full_disk_node_ids,json=fullDiskNodeIds,proto3" json:"full_disk_node_ids,omitempty"`
@@ -906,13 +906,13 @@ type NodeHealth struct {
 	IsDiskFull bool `protobuf:"varint,2,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
 	// The node is about to stop, and asks for its roles to be handed off.
 	IsStopping bool `protobuf:"varint,3,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
-	// The recent peak of how late the process ran its heartbeat timer. Needs cluster version 2.
+	// The recent peak of how late the process ran its heartbeat timer.
 	SchedulingDelayMs uint32 `protobuf:"varint,10,opt,name=scheduling_delay_ms,json=schedulingDelayMs,proto3" json:"scheduling_delay_ms,omitempty"`
 	// A gateway's service.GatewayReport, as JSON. Nobody can dial a gateway, so the leader keeps it for status requests.
 	GatewayReport []byte `protobuf:"bytes,40,opt,name=gateway_report,json=gatewayReport,proto3" json:"gateway_report,omitempty"`
-	// That timer has recently been late throughout, so the process can stall without warning. Needs cluster version 2.
+	// That timer has recently been late throughout, so the process can stall without warning.
 	IsShortOfCpu bool `protobuf:"varint,11,opt,name=is_short_of_cpu,json=isShortOfCpu,proto3" json:"is_short_of_cpu,omitempty"`
-	// The process's clock minus the leader's, or zero if that is within cluster.MaxClockSkew. Needs cluster version 3.
+	// The process's clock minus the leader's, or zero if that is within cluster.MaxClockSkew.
 	ClockSkewMs int64 `protobuf:"varint,60,opt,name=clock_skew_ms,json=clockSkewMs,proto3" json:"clock_skew_ms,omitempty"`
 	// The version of the state on the node's disk. Releases before cluster version 4 leave it zero.
 	SavedStateVersion uint64 `protobuf:"varint,14,opt,name=saved_state_version,json=savedStateVersion,proto3" json:"saved_state_version,omitempty"`

@@ -44,7 +44,7 @@ type registryEntry struct {
 	isDamaged bool
 	// hasManifest exposes the loss of that file. The flag is set some time after its first write.
 	hasManifest bool
-	// preventsRollback means that the version 1 database may lack the copy's tables, without which 4e7be89 cannot open it.
+	// preventsRollback means that the version 1 database may lack the copy's tables, without which release 0.2.0 cannot open it.
 	preventsRollback bool
 	// flushedSeqNo is a lower bound of the applied seq_no in a version 1 database. It exposes the loss of that
 	// database, and a corrupted record of its manifest, which Pebble takes for a torn write.
