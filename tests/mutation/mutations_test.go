@@ -222,7 +222,7 @@ var mutations = []mutation{
 		{writeSource, "cmp.Compare(sender.number, latest.number)) <= 0", "cmp.Compare(sender.number, latest.number)) == 0"},
 	}},
 	{name: "execute a retry whose request may be forgotten", patches: []patch{
-		{evaluationSource, "p.history.isCompleteFor(request, batch.inDoubtSince)", "true"},
+		{"replication/request_origin.go", "p.history.isCompleteFor(request, batch.inDoubtSince)", "true"},
 	}},
 	{name: "fence a retry before the no-op commits", scenario: "retry_refused_before_noop_commits", patches: []patch{
 		{evaluationSource, "isComplete && p.isNoopCommitted()", "isComplete"},
