@@ -12,3 +12,5 @@ A restore completed and acknowledged 10 writes. The controller returned with a d
 **No fix was tried** for the rest, for lack of time to test one. A copy could be exempt only while its node's saved state still lists the shard as restoring.
 
 **Outcome.** It needed a cluster below version 4, and [none runs any more](two-cluster-versions.md). The script showed no loss at version 4, and is deleted.
+
+The [term lineage](term-lineage.md) has also removed the exemption, so the logs alone now show these writes.

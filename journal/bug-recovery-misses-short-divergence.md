@@ -28,3 +28,5 @@ From cluster version 4 on, [commit records](bug-crash-after-commit-suppresses-al
 In these cases, copy the data directories of nodes that may have diverged before the recovery, and run `salvage` on those copies.
 
 **Outcome.** Both cases needed a cluster below version 4, and [none runs any more](two-cluster-versions.md). The script showed no loss at version 4, and is deleted.
+
+The [term lineage](term-lineage.md) has also removed the limit of 128 terms, and tells two terms with one number apart.

@@ -1,4 +1,4 @@
-# `recover-cluster` refused after a restarted restore without later entries (open)
+# `recover-cluster` refused after a restarted restore without later entries
 
 **Found by** a model-run test of the fixes. It is a case that [an earlier fix](bug-recovery-names-restored-partition.md) missed, and lost nothing.
 
@@ -10,4 +10,5 @@ It needed `--accept-data-loss`, because a first copy "has committed seq_no 503" 
 **Failed attempt.** `d4391a0` made both ignore them, and 15 of 15 runs recovered. It assumed that the saved states diverge if the first attempt took writes, which they prove only from cluster version 4 on.
 Before that, it turned [a correct refusal into a silent loss](bug-recovery-ignores-written-restore-attempt.md), so it was reverted.
 
-**Test.** `tests/knownbugs/testdata/gaps/recovery-names-idle-restored-copy/repro.py` is expected to fail in about half of its runs.
+**Outcome.** Fixed by the [term lineage](term-lineage.md). A copy reports its last committed write, and only the loss of a write is a risk, so restores need no exemption.
+`TestRecoveryComparesTheLineagesOfTheCopies` has both this case and the written attempt, and fails without the fix.

@@ -18,3 +18,6 @@ So an incomplete list can only miss a conflict. A restarted restore and `accept-
 **Test.** The scenario `two_old_disks_with_trimmed_log`, which has no alarm without the fix.
 
 **Cost.** One copy of the summary for each catch-up from the log on disk.
+
+**Outcome.** Fixed by the [term lineage](term-lineage.md). The list is complete, and has no gaps, so a lower term proves a conflict too. A copy that was replaced before its node returned is also kept now.
+The scenario `two_old_disks_with_trimmed_uncommitted_suffix` has no alarm without the fix, and `TestCopyWithLostWritesIsKeptForSalvage` runs the procedure on real processes.

@@ -18,3 +18,5 @@ a starting node looks the origin up in the control plane's leaderships, and exit
 
 **Cost and limits.** About 15 bytes per term, from cluster version 4 on, and at most one more save of the state per flush. There is no evidence if a node flushes the no-op without having received or
 saved the term's state, or gets that term as a snapshot and crashes within 1.5 s. This was read, not run.
+
+**Later.** The [term lineage](term-lineage.md) has replaced the origin and the save before each flush. The node now starts, and its copy refuses the other history with an alarm.
