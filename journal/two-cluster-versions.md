@@ -48,3 +48,8 @@ A new directory has format 4 before it has a log. So the log's expected files de
 Four scenarios needed a write with one round. Each already had a twin that reads between the two rounds, so they are deleted.
 The rule of the scenario `commit_record_after_finalization` now applies only when a shard gets its first replica. The simulator's checker exempts such a shard,
 so `TestConflictWaitsForTheCommitRecordOfAWriteFromBeforeTheFirstReplica` replaces the scenario and its mutation.
+
+## What went wrong
+
+`HasVersion` is false for a missing state, so each gate was also a nil check. Without the gate on gateway grants, a restarted node panicked if a gateway's attempt arrived
+before its registration. The unit tests and the simulator passed. The upgrade under the independent check found it, and `TestUnregisteredNodeRefusesAGatewaysAttempt` covers it now.

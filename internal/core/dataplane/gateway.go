@@ -78,9 +78,9 @@ func (p *Plane) refuseForbiddenAttempts(attempts []heldAttempt, grants access.Gr
 	}
 }
 
-// findIndexName returns "" for an unknown shard.
+// findIndexName returns "" for an unknown shard, and before the node has a state.
 func (p *Plane) findIndexName(shard protocol.ShardID) string {
-	if p.indexNames[shard] == "" && p.state.GetShard(shard) != nil {
+	if p.indexNames[shard] == "" && p.state != nil && p.state.GetShard(shard) != nil {
 		if p.indexNames == nil {
 			p.indexNames = map[protocol.ShardID]string{}
 		}

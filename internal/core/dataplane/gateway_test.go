@@ -87,3 +87,12 @@ func TestGatewayWithoutReadGrantMayProbeButNotRead(t *testing.T) {
 		}
 	}
 }
+
+func TestUnregisteredNodeRefusesAGatewaysAttempt(t *testing.T) {
+	node := newTestNodes(canReachAll)[1]
+	node.state = nil
+	attempts := []heldAttempt{{testGatewayID, protocol.Attempt{Shard: 1, Term: 1, Read: protocol.ProbeRead}}}
+	if node.refuseForbiddenAttempts(attempts, nil); attempts[0].attempt.Term != 0 {
+		t.Errorf("term=%d, expected 0", attempts[0].attempt.Term)
+	}
+}
