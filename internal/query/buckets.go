@@ -127,6 +127,8 @@ func (a *aggregation) getTypeName() string {
 		return "sterms"
 	case a.field.IsFloat():
 		return "dterms"
+	case a.field.IsUnsigned():
+		return "ulterms"
 	}
 	return "lterms"
 }

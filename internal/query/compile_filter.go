@@ -150,6 +150,9 @@ func (c *compiler) compileRange(arguments gjson.Result) (*plan.Filter, error) {
 		if err := builder.setDateOptions(options); err != nil {
 			return nil, err
 		}
+		if builder.field.Type == plan.FieldType_FIELD_TYPE_HALF_FLOAT { // OpenSearch rounds its terms, but not its bounds.
+			builder.field = builder.field.RemoveRounding()
+		}
 		return builder.appendRange(nil, lower, upper)
 	})
 }

@@ -97,6 +97,7 @@ func TestLimitsAreRefused(t *testing.T) {
 		{`{"aggs":{"a":{"date_histogram":{"field":"stop.time","fixed_interval":"1ms"}}}}`, `{"stop.time":[-9223372036854775808,9223372036854775807]}`, "65535 buckets"},
 		{`{"query":` + term + `}`, `{"count":[` + joinElements(fields.MaxValueCount+1, formatNumber) + `]}`, "100000 values"},
 		{`{"query":{"bool":{"should":[` + repeatText(1000, term) + `]}}}`, manyValues, "work limit"},
+		{`{"sort":["stop.time"]}`, `{"stop.time":[` + joinElements(20_000, func(i int) string { return fmt.Sprintf(`"2026-01-07T14:15Mars/X%d"`, i) }) + `]}`, "work limit"},
 		{`{"sort":["tag.raw"]}`, `{"tag":"` + strings.Repeat("x", 40_000) + `"}`, "sort values"},
 	} {
 		_, err := executeSearch(referenceMappings, test.body, []referenceDocument{{index: "x", routing: "P1", id: "1", source: test.source}}, 10)
@@ -179,5 +180,15 @@ func BenchmarkCollector(b *testing.B) {
 				collector.BuildResult()
 			}
 		})
+	}
+}
+
+func TestSearchAfterKeepsEveryDigitOfAnUnsignedLong(t *testing.T) {
+	documents := []referenceDocument{{id: "1", source: `{"serial":18446744073709551614}`}, {id: "2", source: `{}`}}
+	for searchAfter, expectedCount := range map[string]int{"18446744073709551613": 2, "18446744073709551614": 1, "18446744073709552000": 0} {
+		result, err := executeSearch(`{"properties":{"serial":{"type":"unsigned_long"}}}`, `{"sort":"serial","search_after":[`+searchAfter+`]}`, documents, 10)
+		if err != nil || len(result.keys) != expectedCount {
+			t.Errorf("search_after=%s gave the sort values %v, expected %d hits; err=%v", searchAfter, result.sortValues, expectedCount, err)
+		}
 	}
 }

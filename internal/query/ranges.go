@@ -109,7 +109,7 @@ func (b *rangeBuilder) parseValue(value gjson.Result) ([]byte, error) {
 	if b.field.Format != nil {
 		return b.computeBoundary(value, false)
 	}
-	parsed, isValid := b.field.ParseValue(b.getText(value))
+	parsed, isValid := b.field.RemoveRounding().ParseValue(b.getText(value))
 	if !isValid {
 		return nil, newValueError(b.field, value)
 	}

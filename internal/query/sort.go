@@ -80,7 +80,7 @@ func getExtremeValue(field fields.Field, isHighest bool) []byte {
 		return nil
 	case field.IsFloat():
 		lowest, highest = fields.AppendFloat(nil, math.Inf(-1)), fields.AppendFloat(nil, math.Inf(1))
-	case field.Format != nil || field.Type == plan.FieldType_FIELD_TYPE_LONG:
+	case field.Format != nil || field.Type == plan.FieldType_FIELD_TYPE_LONG || field.IsUnsigned():
 		lowest, highest = fields.AppendInteger(nil, math.MinInt64), fields.AppendInteger(nil, math.MaxInt64)
 	}
 	if isHighest {
@@ -89,7 +89,8 @@ func getExtremeValue(field fields.Field, isHighest bool) []byte {
 	return lowest
 }
 
-// parseSortValue is the inverse of appendValue. It also accepts the values of a query.
+// parseSortValue is the inverse of appendValue. It also accepts the values of a query, and an extreme value
+// that JavaScript has rounded beyond the range of its type.
 func (c *compiler) parseSortValue(fieldIndex uint32, value gjson.Result) ([]byte, error) {
 	field := c.fields[fieldIndex]
 	number, err := strconv.ParseInt(value.Raw, 10, 64)
@@ -97,6 +98,10 @@ func (c *compiler) parseSortValue(fieldIndex uint32, value gjson.Result) ([]byte
 	case field.IsKeyword() && value.Type == gjson.Null:
 		return nil, nil
 	case field.IsKeyword():
+	case field.IsUnsigned():
+		if _, err := strconv.ParseUint(value.Raw, 10, 64); err != nil && value.Num >= math.MaxUint64 {
+			return getExtremeValue(field, true), nil
+		}
 	case field.IsFloat():
 		if value.Str == "Infinity" || value.Str == "-Infinity" {
 			return getExtremeValue(field, value.Str == "Infinity"), nil
@@ -104,7 +109,6 @@ func (c *compiler) parseSortValue(fieldIndex uint32, value gjson.Result) ([]byte
 	case err == nil:
 		return fields.AppendInteger(nil, number), nil
 	case value.Type == gjson.Number && math.Abs(value.Num) >= math.MaxInt64:
-		// JavaScript rounds the extreme values.
 		return getExtremeValue(field, value.Num > 0), nil
 	}
 	return c.newRangeBuilder(fieldIndex).parseValue(value)
@@ -160,11 +164,8 @@ func (q *Query) AppendSortValues(output []byte, hits []Hit, index int) []byte {
 	for _, clause := range q.Plan.Sort {
 		var value []byte
 		value, remainder = fields.CutComponent(remainder, clause.IsDescending)
-		bitSize := 64
-		if q.fields[clause.Field].Type == plan.FieldType_FIELD_TYPE_FLOAT {
-			bitSize = 32
-		}
-		output, separator = appendValue(append(output, separator), q.fields[clause.Field], value, bitSize), ','
+		field := q.fields[clause.Field]
+		output, separator = appendValue(append(output, separator), field, value, field.GetFloatBitSize()), ','
 	}
 	if valuesSize := len(key) - len(remainder); q.findIDClause() >= 0 && index+1 < len(hits) {
 		if next := hits[index+1].SortKey; slices.Equal(next[:min(valuesSize, len(next))], key[:valuesSize]) {
@@ -183,7 +184,7 @@ func appendValue(output []byte, field fields.Field, value []byte, floatBitSize i
 	case field.IsKeyword():
 		return appendQuoted(output, string(value))
 	case !field.IsFloat():
-		return strconv.AppendInt(output, fields.DecodeInteger(value), 10)
+		return field.FormatInteger(output, value)
 	}
 	switch number := fields.DecodeFloat(value); {
 	case math.IsInf(number, 1):

@@ -13,6 +13,7 @@ const queryMappings = `{"dynamic":false,"properties":{
 	"depot":{"type":"text","fields":{"keyword":{"type":"keyword","ignore_above":3}}}, "site":{"type":"alias","path":"event"},
 	"count":{"type":"long"}, "rank":{"type":"integer","ignore_malformed":true}, "level":{"type":"short"},
 	"weight":{"type":"float"}, "price":{"type":"double"}, "signed":{"type":"boolean"},
+	"width":{"type":"half_float"}, "fee":{"type":"scaled_float","scaling_factor":100}, "serial":{"type":"unsigned_long"},
 	"time":{"type":"date"}, "due":{"type":"date","format":"yyyy/MM/dd HH:mm:ss||date_time_no_millis||epoch_second"},
 	"stop":{"properties":{"city":{"type":"keyword"},"geo.zone":{"type":"long"}}}}}`
 
@@ -68,6 +69,10 @@ func (g *queryGenerator) generateValue(field string) string {
 		return g.pickText("0", "1", "-1", "2.5", "-0.5", `"3"`, "2", "1e2")
 	case "weight", "price":
 		return g.pickText("0.0", "1", "-1.5", "1.1", `"2.25"`, "1.1000001", "1e10", "0.0001", "16777217")
+	case "width", "fee":
+		return g.pickText("0.0", "1", "-0.125", "1.1", "1.0999", `"0.35"`, "2.675", "0.00001", "2049")
+	case "serial": // OpenSearch takes 3 as the lowest of the unsigned values 0 and 3.
+		return g.pickText("2", "1", `"3"`, "9223372036854775808", "18446744073709551614")
 	case "signed":
 		return g.pickText("true", "false", `"true"`, `"false"`)
 	case "time", "due":
@@ -93,7 +98,7 @@ func (g *queryGenerator) generateStoredValue(field string) string {
 func (g *queryGenerator) generateBulk() (body string) {
 	for range queryDocumentCount {
 		members := []string{`"note":{"event":"a"}`}
-		for _, field := range strings.Fields("event state depot count rank level weight price signed time due") {
+		for _, field := range strings.Fields("event state depot count rank level weight price width fee serial signed time due") {
 			if g.IntN(5) > 0 {
 				members = append(members, fmt.Sprintf("%q:%s", field, g.generateStoredValue(field)))
 			}
@@ -108,7 +113,7 @@ func (g *queryGenerator) generateBulk() (body string) {
 }
 
 func (g *queryGenerator) pickField() string {
-	return g.pickText(strings.Fields("event state depot.keyword site count rank level weight price signed time time time due stop.city stop.geo.zone")...)
+	return g.pickText(strings.Fields("event state depot.keyword site count rank level weight price width fee serial signed time time time due stop.city stop.geo.zone")...)
 }
 
 func (g *queryGenerator) generateQuery() string {

@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	digits = "0123456789"
-	day    = 24 * time.Hour
+	digits         = "0123456789"
+	timeCharacters = digits + ":.,"
+	day            = 24 * time.Hour
 )
 
 // epochFormat is epoch_millis or epoch_second. As in OpenSearch, a query's time zone makes such a number a wall time.
@@ -69,7 +70,7 @@ func (f isoFormat) parseDate(text string, zone *time.Location, roundsUp bool) (i
 	if err != nil || timeText == "" {
 		return completeWallTime(wallTime, zone, day, roundsUp), err == nil
 	}
-	if zoneName := strings.TrimLeft(timeText, digits+":.,"); zoneName != "" {
+	if zoneName := strings.TrimLeft(timeText, timeCharacters); zoneName != "" {
 		timeText = strings.TrimSuffix(timeText, zoneName)
 		if zone, err = LoadZone(zoneName); err != nil {
 			return 0, false
@@ -86,6 +87,13 @@ func (f isoFormat) parseDate(text string, zone *time.Location, roundsUp bool) (i
 	timeOfDay, err := time.Parse(isoTimeLayouts[colonCount], timeText)
 	wallTime = wallTime.Add(timeOfDay.Sub(timeOfDay.Truncate(day)))
 	return completeWallTime(wallTime, zone, isoPrecisions[colonCount], roundsUp && !hasFraction), err == nil
+}
+
+// MayNameZone reports whether parsing text may search the time zone database, which is slow for an unknown name.
+func MayNameZone(text string) bool {
+	_, timeText, _ := strings.Cut(text, "T")
+	zoneName := strings.TrimLeft(timeText, timeCharacters)
+	return len(zoneName) > 1 && zoneName[0] != '+' && zoneName[0] != '-'
 }
 
 func (isoFormat) formatDate(instant time.Time) string {

@@ -12,6 +12,7 @@ import (
 	"github.com/tidwall/gjson"
 
 	"syncset/internal/core/protocol"
+	"syncset/internal/query/dates"
 	"syncset/internal/query/plan"
 )
 
@@ -24,6 +25,8 @@ const (
 	// The work of converting one value or trying one date format, in the bytes of JSON that take as long to scan.
 	valueWork = 32
 	dateWork  = 256
+	// unknownZoneWork is that of failing to find a time zone.
+	unknownZoneWork = 32 << 10
 	// memberWork is that of comparing a member's name with one path.
 	memberWork = 4
 )
@@ -142,6 +145,8 @@ func (e *Extractor) addValue(fieldIndex int, value gjson.Result) {
 		e.Values[fieldIndex] = append(e.Values[fieldIndex], e.buffer[start:len(e.buffer):len(e.buffer)])
 		e.valueCount++
 	case statusMalformed:
-		e.MalformedCount++
+		if e.MalformedCount++; field.Format != nil && dates.MayNameZone(value.Str) {
+			e.RemainingWork -= unknownZoneWork
+		}
 	}
 }

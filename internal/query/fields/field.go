@@ -6,8 +6,6 @@ import (
 	"cmp"
 	"fmt"
 	"math"
-	"strconv"
-	"strings"
 	"unicode/utf16"
 
 	"github.com/tidwall/gjson"
@@ -28,6 +26,7 @@ var typesByName = map[string]plan.FieldType{
 	"keyword": plan.FieldType_FIELD_TYPE_KEYWORD, "boolean": plan.FieldType_FIELD_TYPE_BOOLEAN, "date": plan.FieldType_FIELD_TYPE_DATE,
 	"byte": plan.FieldType_FIELD_TYPE_BYTE, "short": plan.FieldType_FIELD_TYPE_SHORT, "integer": plan.FieldType_FIELD_TYPE_INTEGER,
 	"long": plan.FieldType_FIELD_TYPE_LONG, "float": plan.FieldType_FIELD_TYPE_FLOAT, "double": plan.FieldType_FIELD_TYPE_DOUBLE,
+	"half_float": plan.FieldType_FIELD_TYPE_HALF_FLOAT, "scaled_float": plan.FieldType_FIELD_TYPE_SCALED_FLOAT, "unsigned_long": plan.FieldType_FIELD_TYPE_UNSIGNED_LONG,
 }
 
 // NewField validates a field of a plan.
@@ -50,7 +49,7 @@ func Resolve(mappings *mapping.Mappings, name string) (Field, error) {
 	}
 	fieldType, isSupported := typesByName[mapped.Type]
 	if !isSupported {
-		return Field{}, fmt.Errorf("field [%s] has the type [%s], expected keyword, date, boolean, long, integer, short, byte, double or float", name, mapped.Type)
+		return Field{}, fmt.Errorf("field [%s] has the type [%s], expected keyword, date, boolean or a numeric type", name, mapped.Type)
 	}
 	parameters := mapped.Definition.Map()
 	for _, parameter := range []string{"normalizer", "locale", "print_format"} {
@@ -61,6 +60,9 @@ func Resolve(mappings *mapping.Mappings, name string) (Field, error) {
 	definition := &plan.Field{Type: fieldType, Path: mapped.SourcePath, IsStrict: parameters["coerce"].String() == "false"}
 	if fieldType == plan.FieldType_FIELD_TYPE_DATE {
 		definition.DateFormat = cmp.Or(parameters["format"].Str, mapping.DefaultDateFormat)
+	}
+	if definition.ScalingFactor = parameters["scaling_factor"].Float(); fieldType == plan.FieldType_FIELD_TYPE_SCALED_FLOAT && !(definition.ScalingFactor > 0) {
+		return Field{}, fmt.Errorf("field [%s] has the type [scaled_float], but no positive [scaling_factor]", name)
 	}
 	if limit := parameters["ignore_above"]; limit.Type != gjson.Null {
 		definition.IgnoreAbove = new(uint32(min(limit.Uint(), math.MaxUint32)))
@@ -78,11 +80,6 @@ func Resolve(mappings *mapping.Mappings, name string) (Field, error) {
 // IsKeyword reports whether the field's values are text.
 func (f Field) IsKeyword() bool {
 	return f.Type == plan.FieldType_FIELD_TYPE_KEYWORD || f.Type == plan.FieldType_FIELD_TYPE_ID || f.Type == plan.FieldType_FIELD_TYPE_ROUTING
-}
-
-// IsFloat reports whether the field's values are those of AppendFloat.
-func (f Field) IsFloat() bool {
-	return f.Type == plan.FieldType_FIELD_TYPE_FLOAT || f.Type == plan.FieldType_FIELD_TYPE_DOUBLE
 }
 
 // IsValidValue reports whether value is nil, or can be decoded as one of the field's.
@@ -162,45 +159,6 @@ func (f Field) appendText(output []byte, text string) ([]byte, valueStatus) {
 		return output, statusMalformed
 	}
 	return AppendInteger(output, number), statusPresent
-}
-
-func (f Field) parseFloat(text string) (number float64, isValid bool) {
-	bitSize := 64
-	if f.Type == plan.FieldType_FIELD_TYPE_FLOAT {
-		bitSize = 32
-	}
-	number, err := strconv.ParseFloat(strings.TrimSpace(text), bitSize)
-	return number, err == nil && !math.IsNaN(number) && !math.IsInf(number, 0)
-}
-
-var integerBitSizes = map[plan.FieldType]int{
-	plan.FieldType_FIELD_TYPE_BYTE: 8, plan.FieldType_FIELD_TYPE_SHORT: 16, plan.FieldType_FIELD_TYPE_INTEGER: 32, plan.FieldType_FIELD_TYPE_LONG: 64,
-}
-
-// IsInteger reports whether the field has one of the integer types.
-func (f Field) IsInteger() bool {
-	return integerBitSizes[f.Type] != 0
-}
-
-// ParseInteger splits a number within the range of an integer field into its whole part and its signed fraction.
-func (f Field) ParseInteger(text string) (whole int64, fraction float64, isValid bool) {
-	bitSize := integerBitSizes[f.Type]
-	whole, err := strconv.ParseInt(text, 10, bitSize)
-	if err == nil || !strings.ContainsAny(text, ".eE") {
-		return whole, 0, err == nil
-	}
-	number, err := strconv.ParseFloat(text, 64)
-	limit := math.Ldexp(1, bitSize-1)
-	if err != nil || number < -limit || number > limit-1 || number >= limit {
-		return 0, 0, false
-	}
-	if wholeText, fractionText, _ := strings.Cut(text, "."); !strings.ContainsAny(text, "eE") && math.Abs(number) >= 1 {
-		// A float64 lacks the low digits of a large integer.
-		whole, err = strconv.ParseInt(wholeText, 10, bitSize)
-		fraction, _ = strconv.ParseFloat("0."+fractionText, 64)
-		return whole, math.Copysign(fraction, number), err == nil
-	}
-	return int64(number), number - math.Trunc(number), true
 }
 
 func countCodeUnits(text string) (count int) {

@@ -131,7 +131,8 @@ func (p *parser) addNode(added node) *node {
 		return &added
 	case !areTypesCompatible(existing, &added):
 		p.reportProblem(&added, "has both the type [%s] and the type [%s]", existing.fieldType, added.fieldType)
-	case added.definition != "":
+	}
+	if added.definition != "" { // A merge appends the newer spelling.
 		existing.fieldType, existing.definition = added.fieldType, added.definition
 	}
 	return existing

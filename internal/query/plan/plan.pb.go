@@ -34,8 +34,11 @@ const (
 	FieldType_FIELD_TYPE_FLOAT   FieldType = 7
 	FieldType_FIELD_TYPE_DOUBLE  FieldType = 8
 	// These two are keywords that come from the document's key.
-	FieldType_FIELD_TYPE_ID      FieldType = 9
-	FieldType_FIELD_TYPE_ROUTING FieldType = 10
+	FieldType_FIELD_TYPE_ID            FieldType = 9
+	FieldType_FIELD_TYPE_ROUTING       FieldType = 10
+	FieldType_FIELD_TYPE_HALF_FLOAT    FieldType = 11
+	FieldType_FIELD_TYPE_SCALED_FLOAT  FieldType = 12
+	FieldType_FIELD_TYPE_UNSIGNED_LONG FieldType = 13
 )
 
 // Enum value maps for FieldType.
@@ -52,19 +55,25 @@ var (
 		8:  "FIELD_TYPE_DOUBLE",
 		9:  "FIELD_TYPE_ID",
 		10: "FIELD_TYPE_ROUTING",
+		11: "FIELD_TYPE_HALF_FLOAT",
+		12: "FIELD_TYPE_SCALED_FLOAT",
+		13: "FIELD_TYPE_UNSIGNED_LONG",
 	}
 	FieldType_value = map[string]int32{
-		"FIELD_TYPE_KEYWORD": 0,
-		"FIELD_TYPE_BOOLEAN": 1,
-		"FIELD_TYPE_DATE":    2,
-		"FIELD_TYPE_BYTE":    3,
-		"FIELD_TYPE_SHORT":   4,
-		"FIELD_TYPE_INTEGER": 5,
-		"FIELD_TYPE_LONG":    6,
-		"FIELD_TYPE_FLOAT":   7,
-		"FIELD_TYPE_DOUBLE":  8,
-		"FIELD_TYPE_ID":      9,
-		"FIELD_TYPE_ROUTING": 10,
+		"FIELD_TYPE_KEYWORD":       0,
+		"FIELD_TYPE_BOOLEAN":       1,
+		"FIELD_TYPE_DATE":          2,
+		"FIELD_TYPE_BYTE":          3,
+		"FIELD_TYPE_SHORT":         4,
+		"FIELD_TYPE_INTEGER":       5,
+		"FIELD_TYPE_LONG":          6,
+		"FIELD_TYPE_FLOAT":         7,
+		"FIELD_TYPE_DOUBLE":        8,
+		"FIELD_TYPE_ID":            9,
+		"FIELD_TYPE_ROUTING":       10,
+		"FIELD_TYPE_HALF_FLOAT":    11,
+		"FIELD_TYPE_SCALED_FLOAT":  12,
+		"FIELD_TYPE_UNSIGNED_LONG": 13,
 	}
 )
 
@@ -187,7 +196,8 @@ type Field struct {
 	// Replaces a JSON null.
 	NullValue []byte `protobuf:"bytes,5,opt,name=null_value,json=nullValue,proto3,oneof" json:"null_value,omitempty"`
 	// A number in a string, or a fraction in an integer field, is malformed.
-	IsStrict      bool `protobuf:"varint,6,opt,name=is_strict,json=isStrict,proto3" json:"is_strict,omitempty"`
+	IsStrict      bool    `protobuf:"varint,6,opt,name=is_strict,json=isStrict,proto3" json:"is_strict,omitempty"`
+	ScalingFactor float64 `protobuf:"fixed64,7,opt,name=scaling_factor,json=scalingFactor,proto3" json:"scaling_factor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -262,6 +272,13 @@ func (x *Field) GetIsStrict() bool {
 		return x.IsStrict
 	}
 	return false
+}
+
+func (x *Field) GetScalingFactor() float64 {
+	if x != nil {
+		return x.ScalingFactor
+	}
+	return 0
 }
 
 // Filter matches a document that satisfies all of its parts. The empty filter matches any.
@@ -786,7 +803,7 @@ const file_plan_proto_rawDesc = "" +
 	"\x06filter\x18\x02 \x01(\v2\x15.syncset.query.FilterR\x06filter\x12-\n" +
 	"\x04sort\x18\x03 \x03(\v2\x19.syncset.query.SortClauseR\x04sort\x12\x1b\n" +
 	"\tafter_key\x18\x04 \x01(\fR\bafterKey\x12>\n" +
-	"\faggregations\x18\x05 \x03(\v2\x1a.syncset.query.AggregationR\faggregations\"\xf3\x01\n" +
+	"\faggregations\x18\x05 \x03(\v2\x1a.syncset.query.AggregationR\faggregations\"\x9a\x02\n" +
 	"\x05Field\x12,\n" +
 	"\x04type\x18\x01 \x01(\x0e2\x18.syncset.query.FieldTypeR\x04type\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x1f\n" +
@@ -795,7 +812,8 @@ const file_plan_proto_rawDesc = "" +
 	"\fignore_above\x18\x04 \x01(\rH\x00R\vignoreAbove\x88\x01\x01\x12\"\n" +
 	"\n" +
 	"null_value\x18\x05 \x01(\fH\x01R\tnullValue\x88\x01\x01\x12\x1b\n" +
-	"\tis_strict\x18\x06 \x01(\bR\bisStrictB\x0f\n" +
+	"\tis_strict\x18\x06 \x01(\bR\bisStrict\x12%\n" +
+	"\x0escaling_factor\x18\a \x01(\x01R\rscalingFactorB\x0f\n" +
 	"\r_ignore_aboveB\r\n" +
 	"\v_null_value\"\xf6\x01\n" +
 	"\x06Filter\x126\n" +
@@ -835,7 +853,7 @@ const file_plan_proto_rawDesc = "" +
 	"\arefusal\x18\x03 \x01(\tR\arefusal\"5\n" +
 	"\aBuckets\x12\x12\n" +
 	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x16\n" +
-	"\x06counts\x18\x02 \x03(\x04R\x06counts*\x80\x02\n" +
+	"\x06counts\x18\x02 \x03(\x04R\x06counts*\xd6\x02\n" +
 	"\tFieldType\x12\x16\n" +
 	"\x12FIELD_TYPE_KEYWORD\x10\x00\x12\x16\n" +
 	"\x12FIELD_TYPE_BOOLEAN\x10\x01\x12\x13\n" +
@@ -848,7 +866,10 @@ const file_plan_proto_rawDesc = "" +
 	"\x11FIELD_TYPE_DOUBLE\x10\b\x12\x11\n" +
 	"\rFIELD_TYPE_ID\x10\t\x12\x16\n" +
 	"\x12FIELD_TYPE_ROUTING\x10\n" +
-	"B\x1dZ\x1bsyncset/internal/query/planb\x06proto3"
+	"\x12\x19\n" +
+	"\x15FIELD_TYPE_HALF_FLOAT\x10\v\x12\x1b\n" +
+	"\x17FIELD_TYPE_SCALED_FLOAT\x10\f\x12\x1c\n" +
+	"\x18FIELD_TYPE_UNSIGNED_LONG\x10\rB\x1dZ\x1bsyncset/internal/query/planb\x06proto3"
 
 var (
 	file_plan_proto_rawDescOnce sync.Once
