@@ -79,6 +79,7 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 - [Matching OpenSearch, and not answering from a stale index list](opensearch-compatibility.md)
 - [The HTTP server's cost](http-server.md)
 - [Merging a partial update](update-merge.md)
+- [Filters, sorts and aggregations, and the plan for secondary indexes](queries.md)
 - [Bounds on what one request costs a node](request-bounds.md)
 - [Wrong results and exhausted resources in the HTTP layer](request-faults.md)
 - [Requests during concurrent changes](concurrent-changes.md)
