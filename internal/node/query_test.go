@@ -10,7 +10,6 @@ import (
 
 	"syncset/internal/core/protocol"
 	"syncset/internal/service"
-	"syncset/internal/transport"
 )
 
 // Readiness, status and metrics depend on this to report a blocked event loop.
@@ -21,18 +20,6 @@ func TestLocalQueryFailsWhileTheEventLoopIsBlocked(t *testing.T) {
 	if answer := queries.answerLocalQuery(ctx, nodeQuery{AsksStateVersion: true}); answer.Error != context.DeadlineExceeded.Error() {
 		t.Errorf("answer is %+v, expected a timeout", answer)
 	}
-}
-
-// startTestMesh returns a mesh that listens on the loopback interface, and its address.
-func startTestMesh(t *testing.T, options transport.MeshOptions) (*transport.Mesh, string) {
-	endpoint, err := transport.Listen(transport.Options{ListenAddress: "127.0.0.1:0", Logger: slog.New(slog.DiscardHandler)})
-	requireNoError(t, err)
-	mesh := transport.NewMesh(endpoint, options)
-	t.Cleanup(func() {
-		mesh.Close()
-		endpoint.Close()
-	})
-	return mesh, endpoint.GetAddress()
 }
 
 // startUnregisteredNode starts a node whose only controller never answers.
