@@ -115,12 +115,6 @@ func rankLiveCopies(state *cluster.State, shard *protocol.Shard, reports map[pro
 			copies = append(copies, liveCopy{listed.NodeId, protocol.Position{Term: reported.LastTerm, SeqNo: reported.LastSeqNo}})
 		}
 	}
-	// Releases before cluster version 4 report no term.
-	if slices.ContainsFunc(copies, func(c liveCopy) bool { return c.position.Term == 0 && c.position.SeqNo > 0 }) {
-		for i := range copies {
-			copies[i].position.Term = 0
-		}
-	}
 	slices.SortStableFunc(copies, func(a, b liveCopy) int { return b.position.Compare(a.position) })
 	return copies
 }
