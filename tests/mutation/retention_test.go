@@ -20,7 +20,7 @@ var retentionMutations = []mutation{
 	{name: "raise the watermark to the clock", patches: []patch{
 		{watermarkSource, "index.ExpiryWatermarkNs = &maxDueStamp", "index.ExpiryWatermarkNs = new(int64(e.RetentionClock))"},
 	}},
-	{name: "postpone the expiries of the watermark until there is a retention", patches: []patch{
+	{name: "postpone the expiries of the watermark until there is a retention", scenario: "retention_watermark_after_unreplicated_expiry", patches: []patch{
 		{retentionSource, "r.needsExpiryCheck = false\n", "r.needsExpiryCheck = false\nif r.index.GetRetention() == 0 { return }\n"},
 	}},
 	{name: "stamp a time mark before its commit", scenario: "tombstone_stamp_before_commit", patches: []patch{
