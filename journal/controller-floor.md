@@ -40,3 +40,6 @@ The simulator assumes the floor's precondition: it injects that fault only when 
 It also catches a comparison of terms alone, and a floor that an older report lowers.
 
 **A wrong guess.** The floor first preceded the list of voters in a session. A node then saved a floor without voters, which `TestRestartedNodeReportsVotersToOldDiskOfSoleVoter` caught. Both now precede the deltas.
+
+**A gap in the simulator.** About one in 1,000 seeds with this fault did not converge. Several old disks can forget a generation, so a late message can make a controller recover a second time.
+The server polls for that, but the simulator had stopped its ticks after the first recovery. It now resumes them.

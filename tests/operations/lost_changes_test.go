@@ -18,6 +18,17 @@ import (
 	"syncset/tests/testcluster"
 )
 
+// overrideFloor waits until controller lacks the floor of a node, and then lets it lead nevertheless.
+func (f *fixture) overrideFloor(controller *devcluster.Process) {
+	testcluster.WaitUntil(f.t, func(context.Context) error {
+		if output, _ := f.runCommand("status", "--controllers", controller.ListenAddress); !strings.Contains(output, "lacks committed changes") {
+			return fmt.Errorf("%s does not wait for the floor: %s", controller.Name, output)
+		}
+		return nil
+	})
+	f.waitForSuccess("override-recovery", "--controllers", controller.ListenAddress, "--accept-data-loss")
+}
+
 // No version number of a shard reveals this loss to the restarted node.
 func TestRestartedNodeRefusesLostChange(t *testing.T) {
 	f := startFixture(t, devcluster.Options{ControllerCount: 1, NodeCount: 1}, 1, 0)
@@ -46,13 +57,7 @@ func TestRestartedNodeRefusesLostChange(t *testing.T) {
 	// The floor is on the node's disk.
 	devcluster.KillAll(controller, node)
 	f.RequireNoError(devcluster.StartAll(controller, node))
-	testcluster.WaitUntil(t, func(context.Context) error {
-		if output, _ := f.runCommand("status", "--controllers", controller.ListenAddress); !strings.Contains(output, "lacks committed changes") {
-			return fmt.Errorf("%s does not wait for the floor: %s", controller.Name, output)
-		}
-		return nil
-	})
-	f.waitForSuccess("override-recovery", "--controllers", controller.ListenAddress, "--accept-data-loss")
+	f.overrideFloor(controller)
 	requireExit("has lost committed changes")
 	f.RequireNoError(node.Start())
 	requireExit("shorter retention", "syncset recover-cluster")

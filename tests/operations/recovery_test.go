@@ -177,6 +177,7 @@ func TestNodesKeepTheirCopiesAfterLostEntries(t *testing.T) {
 	f := startFixture(t, devcluster.Options{ControllerCount: 1}, 1, 2)
 	f.loseIndexCreation(f.GetControllers()...)
 	f.RequireNoError(devcluster.StartAll(f.GetProcesses()...))
+	f.overrideFloor(f.GetControllers()[0])
 	for _, node := range f.GetNodes() {
 		testcluster.WaitUntil(t, func(context.Context) error {
 			if node.GetPID() != 0 {

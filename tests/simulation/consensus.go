@@ -90,8 +90,13 @@ func (c *controllerProcess) sendToPeer(to *controller, name consensusMessage, ha
 			return // The receiver has a new id.
 		}
 		receiver := to.running
+		wasCaughtUp := receiver.recovery.IsCaughtUp()
 		if receiver.recovery.MergeGenerations(generations) {
 			receiver.stepDown()
+		}
+		if wasCaughtUp && !receiver.recovery.IsCaughtUp() {
+			// A late message has a generation that several old disks had forgotten. Production polls for this case.
+			receiver.scheduleEvent(rejoinTickInterval, receiver.runRecovery)
 		}
 		to.disk.generations = receiver.recovery.GetGenerations()
 		handle(receiver, receiver.recovery.IsCurrent(c.controller.name, generations))
