@@ -87,7 +87,11 @@ func (w *world) checkSelection(sources, targets []salvagedCopy) {
 				return !source.stored.engine.documents[keyIndex].IsStored() && source.stored.engine.log.startsWith(getLog(r)) ||
 					r.IsLive && r.SeqNo <= source.description.Summary.ExpiryHorizon
 			})
-			if _, isCommitted := w.checker.findCommit(targets[0].stored.shard, &getLog(r).entry); isCommitted && !isListed && !isRemoved {
+			// Several old disks can replace an entry between its commit and its commit records. No file then shows that it had committed.
+			isUnrecorded := w.options.fork >= forkByNodeDisks && !slices.ContainsFunc(sources, func(source salvagedCopy) bool {
+				return source.log.truncateAfter(source.description.CommittedSeqNo).startsWith(getLog(r))
+			})
+			if _, isCommitted := w.checker.findCommit(targets[0].stored.shard, &getLog(r).entry); isCommitted && !isUnrecorded && !isListed && !isRemoved {
 				reportViolation("P1", "salvage omits key %s at %s of copy %d, which has committed", key.GetID(), r.Position, sources[r.CopyIndex].stored.id)
 			} else if !isListed && !isRemoved {
 				w.countEvent("replaced entry omitted by salvage")
