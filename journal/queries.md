@@ -31,7 +31,7 @@ Mappings are checked only where they enter. Stored ones are parsed leniently, an
 
 ## Figures
 
-These are from a machine that ran other tests at a load average of 80, so only the counts are exact.
+These are from a machine that ran other tests at a load average of 40 to 80, so only the counts are exact.
 
 | Measurement | Result |
 |---|---|
@@ -41,7 +41,17 @@ These are from a machine that ran other tests at a load average of 80, so only t
 | `TestDifferentialQueries` against OpenSearch 3.5.0 of conda-forge, which reports `3.5.0-SNAPSHOT` | No difference in 50 seeds of 300 searches, some with several pages, apart from the cases below that were not copied |
 
 Nearly all of that time scans JSON. The scan cannot stop at the first match of a path, because `a.b` can also occur inside `a` later in the document.
-The effect of many queries on the latency of writes has not been measured.
+
+One run of 5 s per row used three nodes and a gateway on eight shared cores, with closed-loop Python clients, one shard and scans of 2 KB. Every request succeeded.
+The p99 of writes rose by more than the 1.5x that secondary indexes must meet, so repeat this open-loop on an idle machine before tuning the workers.
+
+| Other load | One writer: p50; p99, ms | One client that sorts 20 scans: p50; p99, ms |
+|---|---|---|
+| None, before and after | 2.1 to 2.2; 3.6 | 0.7 to 0.8; 1.2 |
+| 16 clients that sort 50,000 scans | 2.5; 9.9 | 0.8; 4.3 |
+| 300 clients that sort 180 scans, 2,800 times a second | 2.8; 6.6 | 1.1; 3.6 |
+
+A sort of 90,000 such scans took 0.58 s, and one of 130,000 was refused after the same time, because the work is counted as it is done.
 
 ## What the comparison with OpenSearch corrected
 
