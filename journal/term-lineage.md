@@ -40,10 +40,13 @@ In 4,000 such seeds, they resumed 6,129 times, 3,645 diverged copies met a recov
 
 Ten mutations are caught, two of them only by the resumed checks. An eleventh, which skips the confirmation of reads after a loss, was not caught in 90 s of seeds and was dropped: it needs a deposed primary after the loss.
 
-**The resumed checks found a bug.** At seed 8305, a write after a recovery was acknowledged with the result of another node's request, and was never applied. A request id starts with the first incarnation
+**The forks found three bugs.** At seed 8305, a write after a recovery was acknowledged with the result of another node's request, and was never applied. A request id starts with the first incarnation
 of its process, which runs through `recover-cluster`, and both control planes had issued that incarnation. Such a node's entries now name their sender, as those of a gateway do, and a retry ignores the entries from before the recovery.
 A new origin for each recovery was rejected, because a node drops the attempts of a lower origin, so every request in flight would time out. `TestRetryAfterARecoveryNeverGetsTheResultOfAnotherNodesRequest` fails without the fix.
 That seed had first made a mutation look caught, so a mutation counts only once the same seeds pass without it.
+
+At seed 79728, a page had omitted a key because it was written again, and the shard then lost that write but not the cursor's position. The consumer never got the key. A read now also names the last entry that caused an omission.
+At seed 175824, a recovery lost an acceptance of data loss that no node had saved. The cursors of that history looked newer than the primary's state, and got 503 forever. They now get 410 unless their history id is above the primary's term.
 
 ## Limits
 

@@ -99,7 +99,7 @@ func (w *world) wakeConsumers(p *nodeProcess, shard protocol.ShardID) {
 
 func (w *world) startFeedRead(c *consumer, p *nodeProcess, limit int, flags protocol.FeedFlags) *feedRead {
 	c.pending, c.watched = &feedRead{consumer: c, startSeqNo: w.checker.getStartSeqNo(c.shard), startEpoch: w.checker.getEpoch(p, c.shard)}, p
-	started, read := c.pending, &protocol.Read{Kind: protocol.ReadChanges, Cursor: new(c.cursor.Cursor), Limit: uint32(limit), FeedFlags: protocol.FeedRequestsNotice}
+	started, read := c.pending, &protocol.Read{Kind: protocol.ReadChanges, Cursor: feed.BuildReadCursor(&c.cursor), Limit: uint32(limit), FeedFlags: protocol.FeedRequestsNotice}
 	read.FeedFlags |= protocol.FeedReportsProgress | flags
 	if p.state.HasVersion(cluster.VersionTermLineage) {
 		read.FeedFlags |= protocol.FeedComparesTermID

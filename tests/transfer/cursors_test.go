@@ -103,13 +103,13 @@ func TestCursorOfALostEntryIsRefused(t *testing.T) {
 	}
 	requireIDs(t, cluster, refusal.Get("resume_cursor").Str, "f g h i j")
 
-	// After a second restart the primary no longer knows where the term began, but its log does.
+	// The lineage still has the end of the cursor's term after a second restart, and once the log is trimmed.
 	cluster.RequireNoError(node.Restart())
 	cluster.RequireGreen()
-	requireIDs(t, cluster, waitForRefusal(t, cluster, cursor, "restored").Get("resume_cursor").Str, "a b f g h i j")
+	requireIDs(t, cluster, waitForRefusal(t, cluster, cursor, "restored").Get("resume_cursor").Str, "f g h i j")
 
 	cluster.RequireStatus(http.StatusOK, http.MethodPost, "/scans/_forcemerge", "") // It trims the log.
-	requireIDs(t, cluster, waitForRefusal(t, cluster, cursor, "restored").Get("resume_cursor").Str, "a b f g h i j")
+	requireIDs(t, cluster, waitForRefusal(t, cluster, cursor, "restored").Get("resume_cursor").Str, "f g h i j")
 }
 
 // The newest log segments of the only copy are lost, and the operator accepts that.

@@ -6,12 +6,19 @@ import (
 	"syncset/internal/core/protocol"
 )
 
+// BuildReadCursor returns the Read.Cursor that continues cursor.
+func BuildReadCursor(cursor *protocol.ShardCursor) *protocol.Cursor {
+	read := cursor.Cursor
+	read.ObservedSeqNo = max(cursor.SettleSeqNo, cursor.OmissionSeqNo)
+	return &read
+}
+
 // AdvanceCursor moves cursor behind result, a page with OutcomeOK.
 func AdvanceCursor(cursor *protocol.ShardCursor, result *protocol.ReadResult) {
 	previous := *cursor
 	cursor.Cursor, cursor.WindowChangeCount = *result.Cursor, 0
 	cursor.Term, cursor.IgnoredSeqNo, cursor.IgnoredPurgeSeqNo = previous.Term, 0, 0
-	cursor.TermFingerprint = previous.TermFingerprint
+	cursor.TermFingerprint, cursor.ObservedSeqNo = previous.TermFingerprint, 0
 	if result.Progress == nil && cursor.GetPosition() != previous.GetPosition() {
 		cursor.Term, cursor.TermFingerprint = 0, 0 // The old term may be too low.
 	}

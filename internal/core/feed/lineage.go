@@ -8,12 +8,12 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// CompareCursor reports whether cursor has read entries that the log of own lacks. survivingSeqNo is the last entry that
-// own has of the log that cursor has read, or zero if that is not known.
+// CompareCursor reports whether cursor has read, or has skipped records because of, entries that the log of own lacks.
+// survivingSeqNo is the last entry that own has of the log that cursor has read, or zero if that is not known.
 //
 // A cursor names a term whose primary it has read, and whose no-op was therefore committed. Its position can precede that term.
 func CompareCursor(cursor *protocol.Cursor, own lineage.Lineage) (isLost bool, survivingSeqNo uint64) {
-	position := cursor.GetPosition()
+	position := max(cursor.GetPosition(), cursor.ObservedSeqNo)
 	isBeyondEnd := position > own.Last.SeqNo
 	index := slices.IndexFunc(own.Terms, func(term protocol.LineageElement) bool { return term.Term == cursor.Term })
 	if index < 0 {

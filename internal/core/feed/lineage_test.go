@@ -51,3 +51,19 @@ func TestResumeCursorOfARestoreKeepsATermThatTheSnapshotMustHave(t *testing.T) {
 		}
 	}
 }
+
+// A page omits a key that is written again, or purged, after the page's window. The loss of that entry brings the key back.
+func TestCursorIsLostWithTheEntriesThatCausedAnOmission(t *testing.T) {
+	own := lineage.Lineage{
+		Terms: lineage.Terms{{Position: protocol.Position{Term: 1, SeqNo: 1}}, {Position: protocol.Position{Term: 2, SeqNo: 10}}},
+		Last:  protocol.Position{Term: 2, SeqNo: 20},
+	}
+	for seqNo, expected := range map[uint64]bool{9: false, 10: true} {
+		for _, cursor := range []protocol.ShardCursor{{SettleSeqNo: seqNo}, {OmissionSeqNo: seqNo}} {
+			cursor.Cursor = protocol.Cursor{AfterSeqNo: 4, Term: 1}
+			if isLost, _ := CompareCursor(BuildReadCursor(&cursor), own); isLost != expected {
+				t.Errorf("isLost=%t for the cursor %+v, expected %t", isLost, cursor, expected)
+			}
+		}
+	}
+}

@@ -24,6 +24,8 @@ type Cursor struct {
 	IgnoredSeqNo uint64
 	// TermFingerprint is that of the id of Term, or zero if it is not known. It also needs FeedComparesTermID.
 	TermFingerprint uint16
+	// ObservedSeqNo is the last entry because of which a page may have omitted a record. It also needs FeedComparesTermID.
+	ObservedSeqNo uint64
 }
 
 // GetPosition returns the highest seq_no that the reader may have received.
@@ -85,7 +87,7 @@ func appendFeedOptions(buffer []byte, read *Read) []byte {
 		buffer = AppendUvarints(buffer, read.Cursor.Term, read.Cursor.IgnoredSeqNo)
 	}
 	if read.FeedFlags&FeedComparesTermID != 0 {
-		buffer = binary.LittleEndian.AppendUint16(buffer, read.Cursor.TermFingerprint)
+		buffer = AppendUvarints(binary.LittleEndian.AppendUint16(buffer, read.Cursor.TermFingerprint), read.Cursor.ObservedSeqNo)
 	}
 	return buffer
 }
@@ -96,7 +98,7 @@ func (d *Decoder) readFeedOptions(read *Read) {
 		read.Cursor.Term, read.Cursor.IgnoredSeqNo = d.ReadUvarint(), d.ReadUvarint()
 	}
 	if read.FeedFlags&FeedComparesTermID != 0 {
-		read.Cursor.TermFingerprint = d.readUint16()
+		read.Cursor.TermFingerprint, read.Cursor.ObservedSeqNo = d.readUint16(), d.ReadUvarint()
 	}
 }
 

@@ -49,10 +49,10 @@ func (p *primary) serveChanges(job *ReadJob) (isServed bool) {
 	}
 	isLost, survivingSeqNo := feed.CompareCursor(cursor, p.getLineage().TruncateAfter(p.applied.SeqNo))
 	switch {
-	case cursor.HistoryID > p.config.HistoryId: // This node's state predates the cursor.
+	case cursor.HistoryID > p.term: // A history's id is its first term, so this node's state predates the cursor.
 		job.HasFailed = true
 		return true
-	case cursor.HistoryID < p.config.HistoryId || isLost:
+	case cursor.HistoryID != p.config.HistoryId || isLost:
 		job.Result.Outcome = protocol.OutcomeHistoryChanged
 		if job.progress != nil && survivingSeqNo != 0 {
 			job.Result.Cursor = &protocol.Cursor{HistoryID: p.config.HistoryId, AfterSeqNo: survivingSeqNo}
