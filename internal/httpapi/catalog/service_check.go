@@ -17,10 +17,10 @@ const primaryQueryTimeout = service.PrimaryCheckTimeout + 150*time.Millisecond
 
 // primaryReportCache limits a node to one round of checks per NodeQueryTimeout, unless the shards in doubt change.
 type primaryReportCache struct {
-	mutex      sync.Mutex
-	expiryTime time.Time
-	shardIDs   map[protocol.NodeID][]protocol.ShardID
-	reports    map[protocol.ShardID]cluster.PrimaryReport
+	mutex                 sync.Mutex
+	startTime, expiryTime time.Time
+	shardIDs              map[protocol.NodeID][]protocol.ShardID
+	reports               map[protocol.ShardID]cluster.PrimaryReport
 }
 
 // CollectPrimaryReports returns the value for view.PrimaryReports. It asks nobody while all shards serve according to view.
@@ -29,11 +29,13 @@ func (c *IndexResolver) CollectPrimaryReports(view *cluster.Observation) map[pro
 	if len(shardIDs) == 0 {
 		return nil
 	}
-	cache := &c.primaryReportCache
+	cache, callTime := &c.primaryReportCache, time.Now()
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if time.Now().After(cache.expiryTime) || !maps.EqualFunc(shardIDs, cache.shardIDs, slices.Equal) {
-		cache.reports = map[protocol.ShardID]cluster.PrimaryReport{}
+	isOutdated := time.Now().After(cache.expiryTime) || !maps.EqualFunc(shardIDs, cache.shardIDs, slices.Equal)
+	// Callers whose views differ share a round that started during their wait, so that none waits for more than two.
+	if isOutdated && !cache.startTime.After(callTime) {
+		cache.startTime, cache.reports = time.Now(), map[protocol.ShardID]cluster.PrimaryReport{}
 		for _, reports := range QueryNodes(slices.Collect(maps.Keys(shardIDs)), func(ctx context.Context, node protocol.NodeID) ([]cluster.PrimaryReport, error) {
 			ctx, cancel := context.WithTimeout(ctx, primaryQueryTimeout)
 			defer cancel()
