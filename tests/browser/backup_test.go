@@ -1,7 +1,9 @@
 package browser
 
 import (
+	"errors"
 	"net/http"
+	"os"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -13,7 +15,8 @@ import (
 
 func TestStatusPageShowsBackups(t *testing.T) {
 	tab := startBrowser(t)
-	cluster := testcluster.Start(t, devcluster.Options{ControllerCount: 1, NodeFlags: []string{"--repository-path", t.TempDir()}})
+	root := t.TempDir()
+	cluster := testcluster.Start(t, devcluster.Options{ControllerCount: 1, NodeFlags: []string{"--repository-path", root}})
 	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/scans", `{"settings": {"number_of_shards": 24, "retention": "90d"}}`)
 	cluster.RequireIndex("depots", 1, 2)
 	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/_snapshot/backups", `{"type": "fs", "settings": {"location": "."}}`)
@@ -23,4 +26,10 @@ func TestStatusPageShowsBackups(t *testing.T) {
 	cluster.RequireNoError(chromedp.Do(tab, chromedp.Navigate(cluster.GetNodes()[0].URL+statuspage.Path)))
 	waitForPage(t, tab, `/^no expiry, last good backup: none\|retention 90d, last good backup: .+ ago$/.test(getText(".index-detail"))`)
 	waitForPage(t, tab, `["index [<b>typo] does not exist", "policy nightly is overdue"].every((text) => getText("#problems").includes(text))`)
+
+	cluster.RequireNoError(errors.Join(os.Rename(root, root+".away"), os.Mkdir(root, 0o700)))
+	cluster.RequireStatus(http.StatusInternalServerError, http.MethodGet, "/_snapshot/backups/_all", "")
+	waitForPage(t, tab, `getText(".index-detail").endsWith("last good backup: unknown") && getText("#problems").includes("check its mount")`)
+	cluster.RequireNoError(chromedp.Do(tab, chromedp.EmulateViewport(1280, 900)))
+	saveScreenshot(t, tab, "status-page-failed-listing")
 }

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/kballard/go-shellquote"
@@ -70,4 +71,17 @@ func TestAdviceForALostShardCanBePasted(t *testing.T) {
 	_, err = testcluster.RunCommand(t, append(arguments, "--url", survivor.URL)...)
 	cluster.RequireNoError(err)
 	waitForReport(t, cluster, survivor, `Shards: +2, 0 unavailable`)
+}
+
+func TestOneAdvisedCommandCoversAllLostShards(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, devcluster.Options{NodeCount: 2, ControllerCount: 1})
+	cluster.RequireIndex("scans", 6, 0)
+	survivor := cluster.GetNodes()[1]
+	cluster.GetNodes()[0].Kill()
+	match := waitForReport(t, cluster, survivor, "`syncset (accept-data-loss --index scans --shard \\d,[\\d,]+ .*)`")
+	_, err := testcluster.RunCommand(t, append(strings.Fields(match[1]), "--url", survivor.URL)...)
+	cluster.RequireNoError(err)
+	waitForReport(t, cluster, survivor, `Shards: +6, 0 unavailable`)
+	waitForResponse(t, cluster.RequireClient(survivor), http.MethodGet, "/_syncset/status", "", `"kind":"data_loss"`)
 }

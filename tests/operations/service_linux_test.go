@@ -13,7 +13,7 @@ func TestStatusFollowsNodesThatLoseOnlyTheControllers(t *testing.T) {
 	network := chaos.NewNetwork()
 	t.Cleanup(network.Close)
 	f := startFixture(t, devcluster.Options{ControllerCount: 1, Configure: network.AddProcess}, 6, 2)
-	f.RequireIndex("single", 3, 0) // The primaries of two of its shards stay on nodes that are listed as down.
+	f.RequireIndex("single", 3, 0) // One to three of its primaries stay on nodes that are listed as down.
 	nodes := f.GetNodes()
 	network.BlockBothWays(nodes[1:], f.GetControllers())
 	waitForReport(t, f.Cluster, nodes[0], `(?s)^Health: +yellow\. Reads and writes work.*Nodes: +1 of 3 up.*count as down, but run and serve their copies: node1, node2\.`)
@@ -27,6 +27,6 @@ func TestStatusFollowsNodesThatLoseOnlyTheControllers(t *testing.T) {
 	// No write follows, so only the status can make the primaries notice the second failure.
 	f.RequireNoError(nodes[1].Pause())
 	f.RequireNoError(nodes[2].Pause())
-	waitForReport(t, f.Cluster, nodes[0], `(?s)^Health: +red\. Writes are refused on 8 of 9 shards, and reads on .*are down: node1`)
+	waitForReport(t, f.Cluster, nodes[0], `(?s)^Health: +red\. Writes are refused on [7-9] of 9 shards, and reads on .*are down: node1`)
 	devcluster.KillAll(nodes[1:]...)
 }
