@@ -21,3 +21,6 @@ The change can precede the promotion, so from cluster version 4 on the index rec
 That takes one round of replication, or lasts while the shard has too few copies to accept writes. The documents of an expiry that was logged may still expire.
 
 **What remains.** Before `finalize-upgrade`, a change that precedes the promotion is not covered. Neither is a survivor that also lacks the partition's stamp: it must have received no entry for a whole retention and stayed in `in_sync`.
+
+**Outcome.** From cluster version 5 on, no read waits. The change of the retention is [acknowledged only once each shard has committed its no-op and the watermark](expiry-watermark.md), which covers a survivor without the stamp too.
+The other case was of cluster version 3, which no longer runs.

@@ -1,4 +1,4 @@
-# Documents outlive a shortened retention (open)
+# Documents outlive a shortened retention
 
 **Found by** a model-run test of the storage. After a change from 10 m to 40 s, documents were readable 70 s after their write instead of at most 45
 s. Setting `null` and then the retention again had the same effect.
@@ -22,10 +22,8 @@ By calculation a shard would end with 314 partitions instead of 16, and rewrite 
 
 **Rejected.** Deleting the overdue documents one by one would put deletes into the feed, and a consumer would stop billing them. Times in the primary's memory would not survive a handoff, and a partition spans days.
 
-**Not built.** Times and document counts for ranges within a partition, merged as they age, would need about 250 ranges per shard. Each needs a stamp from a barrier, so 3,000 busy shards would log several
+**Not built at first.** Times and document counts for ranges within a partition, merged as they age, would need about 250 ranges per shard. Each needs a stamp from a barrier, so 3,000 busy shards would log several
 thousand stamps per second. The engine would also have to expire a part of a partition.
 
-**Effect.** Documents that were written before the change can stay for up to a sixteenth of the old retention longer. Later documents are not
-affected.
-
-**Expected to fail.** `tests/knownbugs/testdata/gaps/shortened-retention-is-late/repro.py` shows what remains.
+**Fixed** from cluster version 5 on by [time marks](time-marks.md), which are those ranges with one barrier per node. The script now reads for 41.5 s.
+The scenario `retention_shortened` and `TestShortenedRetentionExpiresEveryDocumentWithinAnEighth` replace it. Documents from before `finalize-upgrade` can still stay for up to a sixteenth of the old retention longer.

@@ -17,3 +17,5 @@ A node cannot tell such a reply from one that predates a removal. Without the li
 **Test.** `TestSlowBarrierExpiresOnlyDocumentsThatNoLateRequestHasSeen` fails without the fix.
 
 **Cost.** On such a link, a shard's requests wait for the round trip less 1.2 s, once per sixteenth of the retention.
+
+**Outcome.** From cluster version 5 on, [the expiry watermark](expiry-watermark.md) replaces that barrier and the wait. The script with a round trip of 7 s passes, and `TestExpiryNeedsNoTimelyBarrierAndHoldsNoRequest` replaces it.

@@ -1,6 +1,6 @@
 # A deleted id stayed for up to twice `--tombstone-retention`
 
-**Found by** a model-run test of the core; `99148f8` has it too. With a retention of 24 s, an id that was deleted 3 s after another was still in the feed 38 s later. It is **partly fixed**.
+**Found by** a model-run test of the core; `99148f8` has it too. With a retention of 24 s, an id that was deleted 3 s after another was still in the feed 38 s later.
 
 **Cause.** A primary kept one mark, so a tombstone just after it waited for that mark's period and then its own.
 
@@ -10,5 +10,5 @@
 
 **Cost.** Up to 24 purge entries per shard and period instead of one. A feed consumer that lags by more than the retention gets `purged` sooner than it did on average.
 
-**Still open.** The marks are in the primary's memory, so each new term starts the period again, and a shard whose primary changes daily purges nothing. `tests/knownbugs/testdata/gaps/tombstone-outlives-retention/repro.py` shows it, and is expected to fail.
-A fix needs a durable time for each tombstone, and so a new format. It was not attempted.
+**Second fix.** Those marks were in the primary's memory, so each new term started the period again, and a shard whose primary changed daily purged nothing.
+From cluster version 5 on, [time marks](time-marks.md) give each tombstone a durable age. The script, with seven terms in 36 s, passes, and the scenario `tombstone_purged_across_primaries` replaces it.

@@ -1,6 +1,7 @@
 package partition
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -48,5 +49,34 @@ func TestOnlyAWholePartitionOfTheGivenSpanIsShort(t *testing.T) {
 	applyEntries(&s, protocol.Entry{Operation: protocol.OperationExpirePartitions, TargetSeqNo: 3})
 	if s.IsInShortPartition(4, time.Hour) {
 		t.Errorf("summary=%+v, expected that a partly expired partition is not short", s)
+	}
+}
+
+// BenchmarkApplyEntry applies the main job to the 375 copies of a node: 117 entries per copy and second, half of which
+// replace a document of the last five days. With marks, each copy starts with the timeline of 90 days.
+func BenchmarkApplyEntry(b *testing.B) {
+	const copyCount, entriesPerSecond, initialSeconds = 375, 117, 90 * 24 * 3600
+	for name, hasMarks := range map[string]bool{"without marks": false, "with marks": true} {
+		b.Run(name, func(b *testing.B) {
+			var initial Summary
+			for second := int64(0); second < initialSeconds; second += max(1, (initialSeconds-second)/4096) {
+				if initial.Applied.SeqNo = uint64(second * entriesPerSecond); hasMarks {
+					applyEntries(&initial, buildMarkedCreate(&initial, second))
+				}
+			}
+			summaries, random := make([]Summary, copyCount), rand.New(rand.NewPCG(1, 1))
+			for i := range summaries {
+				summaries[i] = initial.Clone()
+			}
+			for b.Loop() {
+				s, entry := &summaries[random.IntN(copyCount)], protocol.Entry{Operation: protocol.OperationCreate}
+				if seqNo := s.Applied.SeqNo; hasMarks && seqNo%entriesPerSecond == 0 {
+					entry = buildMarkedCreate(s, int64(seqNo/entriesPerSecond))
+				} else if seqNo%2 == 0 {
+					entry.Operation, entry.TargetSeqNo = protocol.OperationReplace, seqNo-random.Uint64N(5*24*3600*entriesPerSecond)
+				}
+				applyEntries(s, entry)
+			}
+		})
 	}
 }
