@@ -62,6 +62,8 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 - [The engine's budgets: memory, disk space and written bytes](engine-budgets.md)
 - [The row cache, threads for reads, and the batch gate at low load](row-cache.md)
 - [The retention clock, and when a primary closes and expires partitions](retention-clock.md)
+- [The expiry watermark](expiry-watermark.md)
+- [Time marks](time-marks.md)
 - [Storage and rebuild faults](storage-faults.md)
 - [The cost and cancellation of `verify`](verify.md)
 

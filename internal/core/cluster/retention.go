@@ -76,7 +76,9 @@ func (e *editor) recordRetentionExtension(index *protocol.Index, settings *proto
 	}
 	maxDueStamp := e.GetMaxExpiredStamp(index)
 	if e.HasVersion(VersionExpiryWatermark) {
-		index.ExpiryWatermarkNs = &maxDueStamp
+		if maxDueStamp >= minStamp { // Otherwise nothing has been due, as during a restore.
+			index.ExpiryWatermarkNs = &maxDueStamp
+		}
 		return
 	}
 	extension := &protocol.RetentionExtension{MaxDueStampNs: maxDueStamp}
