@@ -7,6 +7,7 @@ import (
 
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/dataplane"
+	"syncset/internal/core/lineage"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
 	"syncset/internal/recovery"
@@ -61,7 +62,23 @@ func (s *storage) handleAppliedState(state *cluster.State, changed []protocol.Sh
 		for _, member := range state.GetShard(id).GetInSync() {
 			s.log.Unpin(member.Id)
 		}
+		s.pinLogStart(id, state.GetShard(id))
 	}
+}
+
+// pinLogStart keeps the entries that the replacement of a failed log copy needs, while this node has a complete member of the shard.
+func (s *storage) pinLogStart(id protocol.ShardID, shard *protocol.Shard) {
+	readerID := ^id // The other readers are copies, whose ids are small.
+	for _, member := range shard.GetInSync() {
+		if !shard.UsesLogCopies() || member.IsLogCopy || member.NodeId != s.directory.identity.NodeID {
+			continue
+		}
+		if partial, err := lineage.NewPartialLog(shard.LogStart); err == nil {
+			s.log.Pin(readerID, member.Id, partial.Start.Last.SeqNo+1, math.MaxInt64)
+			return
+		}
+	}
+	s.log.Unpin(readerID)
 }
 
 // waitUntilSnapshotObsolete returns when no shard lists target, when its shard has a term above term, or when ctx ends.

@@ -153,7 +153,7 @@ func (s *storage) recoverCopies() ([]replication.RecoveredCopy, error) {
 		}
 		stored = append(stored, engine.StoredCopy{Shard: loggedCopy.Shard, Copy: id})
 		// The engine must not learn of a remainder, or the next start would take it for a copy that has lost entries.
-		if !loggedCopy.IsDamaged {
+		if !loggedCopy.IsDamaged && loggedCopy.PartialLog == nil {
 			s.engine.CreateCopy(loggedCopy.Shard, id)
 		}
 	}
@@ -162,10 +162,13 @@ func (s *storage) recoverCopies() ([]replication.RecoveredCopy, error) {
 		c := replication.RecoveredCopy{Shard: storedCopy.Shard, Copy: storedCopy.Copy, Applied: storedCopy.Applied, IsDamaged: storedCopy.IsDamaged}
 		if loggedCopy := logged[c.Copy]; loggedCopy != nil {
 			c.Entries, c.Committed, c.IsDamaged = loggedCopy.Entries, loggedCopy.Committed, c.IsDamaged || loggedCopy.IsDamaged
+			if loggedCopy.PartialLog != nil {
+				c.PartialLog, c.Applied = loggedCopy.PartialLog, loggedCopy.PartialLog.Lineage.Last
+			}
 		}
 		recovered[i] = c
 		s.initialCopies = append(s.initialCopies, c.BuildReport(logged[c.Copy] == nil || !logged[c.Copy].IsDamaged))
-		if _, isStored := flushed[c.Copy]; c.IsDamaged && !isStored {
+		if _, isStored := flushed[c.Copy]; c.IsDamaged && !isStored && c.PartialLog == nil {
 			// The engine's drop of a copy can be durable before the log's.
 			s.options.Logger.Info("log has a remainder of a copy that the engine lacks; it will not be used", "shard", c.Shard, "copy", c.Copy)
 		} else if c.IsDamaged {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"syncset/internal/core/dataplane"
+	"syncset/internal/core/lineage"
 	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
@@ -65,6 +66,10 @@ func (s *storage) SyncLog(batch uint64) {
 
 func (s *storage) CreateCopy(shard protocol.ShardID, copyID protocol.CopyID) {
 	s.engine.CreateCopy(shard, copyID)
+}
+
+func (s *storage) CreateLogCopy(shard protocol.ShardID, copyID protocol.CopyID, start lineage.Lineage) {
+	s.log.CreateLogCopy(shard, copyID, start)
 }
 
 func (s *storage) DropCopy(copyID protocol.CopyID) {

@@ -91,6 +91,7 @@ type copyState struct {
 	unreadableSeqNo uint64
 	// truncationRecordNumber is the number of the latest record that may have discarded entries.
 	truncationRecordNumber uint64
+	isLogCopy              bool
 }
 
 // Log is safe for concurrent use.

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 
+	"syncset/internal/core/lineage"
 	"syncset/internal/core/protocol"
 )
 
@@ -25,6 +26,8 @@ type RecoveredCopy struct {
 	// IsDamaged means that synced entries may be lost. Entries is then what precedes the loss. The
 	// flag survives restarts until the copy is dropped or receives entries.
 	IsDamaged bool
+	// PartialLog is nil unless this is a log copy. Its last committed entry then stands for the flushed one.
+	PartialLog *lineage.PartialLog
 }
 
 // Open opens or creates the log. flushed gives the seq_no through which the engine durably holds
@@ -146,6 +149,16 @@ func (l *Log) recoverCopy(loaded *loadedLog, copyID protocol.CopyID, flushedSeqN
 	if history.lastKind == kindDrop {
 		return nil, nil
 	}
+	state := &copyState{shard: loaded.shards[copyID], flushedSeqNo: flushedSeqNo}
+	var partial *lineage.PartialLog
+	if flushedSeqNo == 0 {
+		var err error
+		if partial, err = l.loadPartialLog(loaded, copyID, history); err != nil {
+			return nil, err
+		} else if partial != nil {
+			flushedSeqNo, state.isLogCopy = partial.Lineage.Last.SeqNo, true
+		}
+	}
 	// A gap is harmless if later records replace everything that is not flushed.
 	dependsOnGap := loaded.hasGap && history.truncationSeqNo > flushedSeqNo+1
 	if dependsOnGap {
@@ -156,9 +169,9 @@ func (l *Log) recoverCopy(loaded *loadedLog, copyID protocol.CopyID, flushedSeqN
 	if err != nil {
 		return nil, err
 	}
-	state := &copyState{shard: loaded.shards[copyID], flushedSeqNo: flushedSeqNo, lastSeqNo: flushedSeqNo + uint64(len(entries))}
+	state.lastSeqNo = flushedSeqNo + uint64(len(entries))
 	l.copies[copyID] = state
-	result := &RecoveredCopy{Shard: loaded.shards[copyID], Entries: entries, Committed: flushedSeqNo}
+	result := &RecoveredCopy{Shard: loaded.shards[copyID], Entries: entries, Committed: flushedSeqNo, PartialLog: partial}
 
 	hasNewDamage := dependsOnGap
 	for index := range views {

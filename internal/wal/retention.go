@@ -203,7 +203,9 @@ func (l *Log) releaseBlockedSegment(oldest *segment, copyIDs []protocol.CopyID) 
 		isComplete, _ = l.retainExtent(oldest, copyIDs[index])
 	}
 	if !isComplete {
-		l.requestFlush()
+		if l.canFlushRelease(copyIDs) {
+			l.requestFlush()
+		}
 		return flushTimeout, nil
 	}
 	l.mutex.Lock()

@@ -220,7 +220,8 @@ func (c *checker) checkForkedDrop(p *nodeProcess, stored *storedCopy) {
 // checkRecoveredBranch verifies that a recovery names and keeps exactly the copies whose committed writes the new primary lacks.
 func (c *checker) checkRecoveredBranch(recovered *cluster.State, shard *protocol.Shard, risks []string) {
 	collection := c.world.collection
-	chosen, isReported := collection.logs[qualifiedCopyID{shard.PrimaryCopyId, shard.GetPrimary().GetNodeId()}]
+	source := findRecoverySource(shard)
+	chosen, isReported := collection.logs[qualifiedCopyID{source.GetId(), source.GetNodeId()}]
 	if !isReported || !recovered.IsNodeAlive(shard.GetPrimary().NodeId) {
 		return
 	}
@@ -237,7 +238,9 @@ func (c *checker) checkRecoveredBranch(recovered *cluster.State, shard *protocol
 				continue
 			}
 			c.world.countEvent("recovery of diverged copies")
-			if len(risks) == 0 || !shard.IsCopyKept(report.CopyId, n.disk.nodeID) {
+			// A shard without a complete copy to continue from keeps its members. Such a log copy is kept once it is unlisted.
+			isKept := shard.IsCopyKept(report.CopyId, n.disk.nodeID) || len(report.LogStart) > 0 && report.CopyId <= shard.LastKeptCopyId
+			if len(risks) == 0 || !isKept {
 				reportViolation("P1", "recovery loses the committed write %s of copy %d on node %s, with risks=%q and shard {%v}", log.lastWrite.entry.Position, report.CopyId, n.name, risks, shard)
 			}
 		}

@@ -37,6 +37,7 @@ type checker struct {
 	writesByRequest map[protocol.RequestID][]writeRecord
 	// precedingHashes has the hash of the log before each applied write.
 	precedingHashes map[uniqueWrite]uint64
+	logStarts       map[logStartKey]*logNode
 	// termCount counts the term ids that were generated.
 	termCount uint64
 	// placedShardID is the highest that has been placed.
@@ -56,6 +57,7 @@ func newChecker(w *world) *checker {
 	return &checker{
 		world: w, state: &cluster.State{}, leaderTerms: map[uint64]*controllerProcess{},
 		precedingHashes: map[uniqueWrite]uint64{},
+		logStarts:       map[logStartKey]*logNode{},
 		requestTimes:    map[uint64]time.Duration{},
 		shards:          map[protocol.ShardID]*shardHistory{},
 		writesByAddress: map[*protocol.Write][]writeRecord{}, writesByRequest: map[protocol.RequestID][]writeRecord{},
@@ -152,6 +154,7 @@ func (c *checker) checkConfiguration(previous, shard *protocol.Shard) {
 		}
 		c.world.triggerFault(c.world.nodesByID[shard.FindMember(shard.SuccessorCopyId).NodeId])
 	}
+	c.checkLogCopies(previous, shard)
 	c.checkVerifiedMembers(shard)
 }
 
@@ -243,8 +246,12 @@ func (c *checker) checkSealReplies(p *nodeProcess, replies []*protocol.SealReply
 func (c *checker) checkDrop(p *nodeProcess, stored *storedCopy) {
 	c.checkForkedDrop(p, stored)
 	known := p.state.GetShard(stored.shard)
+	requiredCount := known.GetTargetCopyCount()
+	if stored.isLogCopy {
+		requiredCount = known.GetMinInSyncCopies()
+	}
 	if shard := c.state.GetShard(stored.shard); shard != nil &&
-		(known == nil || shard.IsCopyListed(stored.id, p.disk.nodeID) || len(known.InSync) < int(known.TargetCopyCount)) {
+		(known == nil || shard.IsCopyListed(stored.id, p.disk.nodeID) || shard.FindBaseCopy(stored.id) != nil || len(known.OmitLogCopies().InSync) < int(requiredCount)) {
 		reportViolation("P1", "node %s drops copy %d of shard {%v}", p.node.name, stored.id, shard)
 	}
 }
@@ -253,7 +260,7 @@ func (c *checker) checkDrop(p *nodeProcess, stored *storedCopy) {
 // entry commits it, and may acknowledge it.
 func (c *checker) checkApply(p *nodeProcess, stored *storedCopy, entry *protocol.Entry) {
 	history := c.getHistory(stored.shard)
-	if entry.SeqNo != stored.engine.applied.SeqNo+1 || !stored.holdsDurably(entry.Position) {
+	if stored.isLogCopy || entry.SeqNo != stored.engine.applied.SeqNo+1 || !stored.holdsDurably(entry.Position) {
 		reportViolation("P7", "copy %d applies %s with applied=%s and last fsynced=%s",
 			stored.id, entry.Position, stored.engine.applied, stored.getLastDurable())
 	}

@@ -173,7 +173,7 @@ func (c *checker) checkRecovery(recovered *cluster.State, risks []string) {
 			history.recordUnverifiedPromotion(shard.PrimaryTerm)
 		}
 		c.checkVerifiedMembers(shard)
-		if primary := shard.GetPrimary(); len(history.committed) > 0 && !history.isSuspended && !shard.IsRestoring {
+		if primary := findRecoverySource(shard); len(history.committed) > 0 && !history.isSuspended && !shard.IsRestoring {
 			report := w.collection.reports[primary.GetNodeId()]
 			if !slices.ContainsFunc(report.GetCopies(), func(stored *protocol.CopyReport) bool {
 				return stored.CopyId == primary.Id && stored.GetPosition().Compare(history.committed[len(history.committed)-1].Position) >= 0

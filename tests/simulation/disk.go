@@ -46,6 +46,7 @@ type storedCopy struct {
 	isRepairable bool
 	// isDropped copies are deleted by the next engine flush. A crash before that restores them.
 	isDropped bool
+	isLogCopy bool
 }
 
 // getLogAfter returns the fsynced entries after seqNo, or nil if the next one is trimmed or absent.
@@ -151,6 +152,7 @@ func (d *disk) listRecoveredCopies(detectsCorruption bool) (recovered []replicat
 		recovered = append(recovered, replication.RecoveredCopy{
 			Shard: stored.shard, Copy: stored.id, Applied: stored.flushed.applied, Committed: stored.committed,
 			Entries: stored.getLogAfter(stored.flushed.applied.SeqNo), IsDamaged: stored.isCorrupt && detectsCorruption,
+			PartialLog: stored.getPartialLog(),
 		})
 	}
 	return recovered

@@ -32,7 +32,7 @@ func decodeMessages(payload []byte, decoded *protocol.Frame) *protocol.Frame {
 func listMessages(payload []byte) []peerMessage {
 	decoded := decodeMessages(payload, &protocol.Frame{})
 	return slices.Concat(listElements(decoded.Appends), listElements(decoded.AppendReplies), listElements(decoded.Attempts),
-		listElements(decoded.AttemptReplies), listElements(decoded.CatalogProbes), listElements(decoded.LineageChecks))
+		listElements(decoded.AttemptReplies), listElements(decoded.CatalogProbes), listElements(decoded.LineageChecks), listElements(decoded.LogFetches))
 }
 
 func listElements[Element any](elements []Element) (messages []peerMessage) {

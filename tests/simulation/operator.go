@@ -111,14 +111,16 @@ func (w *world) listOperatorRequests() (requests []*protocol.AdminRequest) {
 }
 
 // isStranded reports whether lost disks and damaged copies leave no member that the protocol may
-// promote: no verified one, and fewer than two others. A restoring shard must not need the operator.
+// promote: no verified one, and fewer than two others, or no complete copy that can continue from a log copy. A restoring shard must not need the operator.
 func (w *world) isStranded(shard *protocol.Shard) bool {
 	if shard.IsRestoring {
 		return false
 	}
 	var (
-		intactMembers []*protocol.Copy
-		highest       protocol.Position
+		intactMembers      []*protocol.Copy
+		highest            protocol.Position
+		highestCopy        *storedCopy
+		hasVerifiedLogCopy bool
 	)
 	for _, member := range shard.InSync {
 		stored := w.nodesByID[member.NodeId].disk
@@ -126,16 +128,23 @@ func (w *world) isStranded(shard *protocol.Shard) bool {
 		if copied != nil && copied.isRepairable && (member.IsDamaged || copied.isCorrupt) {
 			return false // It will be restored.
 		}
-		if stored.nodeID != member.NodeId || member.IsDamaged || (copied != nil && copied.isCorrupt) {
+		if stored.nodeID != member.NodeId || member.IsDamaged || member.IsPendingLogCopy() || (copied != nil && copied.isCorrupt) {
 			continue
 		}
 		if w.checker.state.IsCopyVerified(member) {
-			return false
+			if !member.IsLogCopy {
+				return false
+			}
+			hasVerifiedLogCopy = true
 		}
-		if intactMembers = append(intactMembers, member); copied != nil && copied.getLastDurable().Compare(highest) > 0 {
-			highest = copied.getLastDurable()
+		intactMembers = append(intactMembers, member)
+		if copied != nil && copied.getLastDurable().Compare(highest) > 0 {
+			highest, highestCopy = copied.getLastDurable(), copied
 		}
 	}
+	if highestCopy != nil && highestCopy.isLogCopy && !w.canContinueLog(shard, highestCopy) {
+		return true
+	}
 	witnesses := slices.DeleteFunc(intactMembers, func(member *protocol.Copy) bool { return !cluster.IsWitnessFor(member, highest) })
-	return len(witnesses) < min(2, len(shard.InSync))
+	return !hasVerifiedLogCopy && len(witnesses) < min(2, len(shard.InSync))
 }

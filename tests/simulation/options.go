@@ -32,7 +32,9 @@ type options struct {
 	maxDiskDelay        time.Duration
 	maxSnapshotDuration time.Duration
 	// maxRestoreDuration is zero unless the operator creates each index by a restore.
-	maxRestoreDuration  time.Duration
+	maxRestoreDuration time.Duration
+	// hasSlowSnapshots makes every transfer during the faults take at least half of maxSnapshotDuration.
+	hasSlowSnapshots    bool
 	flushInterval       time.Duration
 	retainedEntryCount  int
 	maxLookupLength     int
@@ -55,9 +57,11 @@ type options struct {
 func newDefaultOptions() options {
 	plane := dataplane.NewDefaultOptions()
 	plane.MaxClockStep = time.Hour // The machines see a clock jump in full.
+	leader := failover.GetDefaultOptions()
+	leader.AddsLogCopies = false
 	return options{
 		nodeCount: 3, rackCount: 3, controllerCount: 3, shardCount: 1, replicaCount: 2, minInSyncCopies: 2,
-		plane: plane, leader: failover.GetDefaultOptions(),
+		plane: plane, leader: leader,
 		latency: 200 * time.Microsecond, maxDiskDelay: 100 * time.Microsecond,
 		flushInterval: time.Hour, leaderLease: time.Minute, maxLookupLength: math.MaxInt,
 	}

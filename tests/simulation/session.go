@@ -142,6 +142,7 @@ func (s *session) resetConnection() {
 
 func (p *nodeProcess) SendToController(message *protocol.NodeMessage) {
 	p.world.checker.checkSealReplies(p, message.SealReplies)
+	p.world.checker.recordLogStarts(p, message.Changes)
 	if len(message.SealReplies)+len(message.Changes) > 0 {
 		p.world.triggerFault(p.node)
 	}

@@ -197,6 +197,9 @@ func (p *nodeProcess) StartLogRead(job *replication.LogReadJob) {
 func (p *nodeProcess) StartSnapshot(job *replication.SnapshotJob) {
 	w := p.world
 	transferTime := w.drawSkewedDuration(w.options.maxSnapshotDuration)
+	if w.options.hasSlowSnapshots && w.isInjectingFaults {
+		transferTime = max(transferTime, w.options.maxSnapshotDuration/2)
+	}
 	jobTime := transferTime + 3*w.latency
 	if w.drawBool(w.lossRate) {
 		jobTime, job.Error = w.drawDuration(jobTime), "connection reset"

@@ -31,6 +31,8 @@ func describeBody(body any) string {
 	case *protocol.AppendReply:
 		return fmt.Sprintf("append-reply copy=%d term=%d round=%d incarnation=%d %s checkpoint=%d recorded=%d applied=%s busy=%t",
 			m.Copy, m.Term, m.Round, m.Incarnation, appendStatusNames[m.Status], m.LocalCheckpoint, m.RecordedSeqNo, m.Applied, m.IsBusy)
+	case *protocol.LogFetch:
+		return fmt.Sprintf("fetch source=%d target=%d version=%d after=%d is-reply=%t %s", m.Source, m.Target, m.ConfigVersion, m.AfterSeqNo, m.IsReply, describeEntries(m.Entries))
 	case *protocol.Attempt:
 		return fmt.Sprintf("attempt number=%d request=%v term=%d in-doubt-since=%d %s",
 			m.Number, m.Request, m.Term, m.InDoubtSince, describeRequest(m.Shard, m.Writes, m.Read))
@@ -108,7 +110,7 @@ func (w *world) describeCopies(shard *protocol.Shard, copies []*protocol.Copy) s
 		if w.trace != nil {
 			name += fmt.Sprintf("#%d", listed.Id)
 		}
-		names = append(names, name+describeIf(n.disk.nodeID != listed.NodeId, ":lost")+
+		names = append(names, name+describeIf(listed.IsLogCopy, ":log")+describeIf(n.disk.nodeID != listed.NodeId, ":lost")+
 			describeIf(shard.FindMember(listed.Id) != nil && !w.checker.state.IsCopyVerified(listed), ":unverified")+
 			describeIf(listed.IsFailed, ":failed")+describeIf(listed.IsDamaged, ":damaged"))
 	}
@@ -126,6 +128,9 @@ func (w *world) describeShard(shard *protocol.Shard) string {
 	description += " in-sync=" + w.describeCopies(shard, shard.InSync)
 	if len(shard.Recovering) > 0 {
 		description += " recovering=" + w.describeCopies(shard, shard.Recovering)
+	}
+	if len(shard.BaseCopies) > 0 {
+		description += " base=" + w.describeCopies(shard, shard.BaseCopies)
 	}
 	return description
 }

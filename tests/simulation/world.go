@@ -139,6 +139,7 @@ func RunSeed(seed uint64, trace io.Writer) (eventCounts map[string]int, err erro
 	runAnotherCluster(membershipSeedInterval, drawMembershipOptions)
 	runAnotherCluster(floorSeedInterval, drawFloorOptions)
 	runAnotherCluster(forkSeedInterval, drawForkOptions)
+	runAnotherCluster(logCopySeedInterval, drawLogCopyOptions)
 	return eventCounts, err
 }
 

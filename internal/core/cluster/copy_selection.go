@@ -14,6 +14,8 @@ type reportedCopy struct {
 	*protocol.CopyReport
 	node    *protocol.Node
 	lineage lineage.Lineage
+	// source is set on the result of appendExtendedCopy. It is the log copy that has the later entries.
+	source *reportedCopy
 }
 
 func newReportedCopy(report *protocol.CopyReport, node *protocol.Node) reportedCopy {
@@ -24,7 +26,7 @@ func newReportedCopy(report *protocol.CopyReport, node *protocol.Node) reportedC
 	if !reported.IsValid() {
 		reported.Terms = nil
 	}
-	return reportedCopy{report, node, reported}
+	return reportedCopy{CopyReport: report, node: node, lineage: reported}
 }
 
 // findMember returns the copy's record in the in_sync of shard, or nil.
@@ -50,12 +52,12 @@ func (c reportedCopy) countLostEntries(shard *protocol.Shard, primary reportedCo
 	return lineage.CountMissingEntries(c.lineage, c.getCommittedWriteSeqNo(), primary.lineage)
 }
 
-// rankCopies returns the intact copies by descending position, except that the first is the one to continue from.
+// rankCopies returns the intact complete copies by descending position, except that the first is the one to continue from.
 //
 // That is the highest one unless the copies have diverged, because a log that ends in a higher term, or later in the same term,
 // extends the log of a primary that had every committed entry. Of diverged copies it is the one that loses the fewest entries.
 func rankCopies(shard *protocol.Shard, copies []reportedCopy) []reportedCopy {
-	intact := slices.DeleteFunc(slices.Clone(copies), func(stored reportedCopy) bool { return stored.IsDamaged })
+	intact := slices.DeleteFunc(slices.Clone(copies), func(stored reportedCopy) bool { return stored.IsDamaged || stored.isLogCopy() })
 	// Among equal positions, the last-known primary comes first, and then the other members.
 	getPriority := func(stored reportedCopy) int {
 		member := stored.findMember(shard)
@@ -88,6 +90,8 @@ func (c reportedCopy) describeRisk(shard *protocol.Shard, intact []reportedCopy)
 		return "the copy on node " + c.node.Name + " is damaged, and its position is unknown"
 	case c.IsDamaged && c.GetPosition().Compare(position) > 0:
 		return fmt.Sprintf("the copy on node %s is damaged, and ends at %s, after the highest intact copy at %s", c.node.Name, c.GetPosition(), position)
+	case c.isLogCopy() && c.GetPosition().Compare(position) > 0:
+		return fmt.Sprintf("the log copy on node %s ends at %s, after the highest complete copy at %s", c.node.Name, c.GetPosition(), position)
 	case len(intact) > 0 && c.countLostEntries(shard, primary) > 0:
 		lastSeqNo := c.getCommittedWriteSeqNo()
 		return fmt.Sprintf("the copy on node %s has diverged: the copy on node %s, which ends at %s, lacks its committed entries from seq_no %d through %d",

@@ -29,7 +29,9 @@ func (e *editor) deleteIndex(uuid string, waitsForFencing bool) *protocol.Change
 	for number := range uint64(index.Settings.ShardCount) {
 		unfenced := &protocol.UnfencedShard{Id: index.FirstShardId + number}
 		for _, member := range e.GetShard(unfenced.Id).GetInSync() {
-			unfenced.MemberNodeIds = append(unfenced.MemberNodeIds, member.NodeId)
+			if !member.IsPendingLogCopy() {
+				unfenced.MemberNodeIds = append(unfenced.MemberNodeIds, member.NodeId)
+			}
 		}
 		if waitsForFencing && len(unfenced.MemberNodeIds) > 0 {
 			deletion.UnfencedShards = append(deletion.UnfencedShards, unfenced)

@@ -25,21 +25,15 @@ func (s *State) IsCopyVerified(member *protocol.Copy) bool {
 	return node != nil && node.Incarnation == member.VerifiedIncarnation
 }
 
-// IsCopyStarted reports whether a member of in_sync is verified, intact, not failed and on a live
-// node. The HTTP API shows such a copy as STARTED. It is false for a recovering copy.
+// IsCopyStarted reports whether a member of in_sync is complete, verified, intact, not failed and on a live
+// node. The HTTP API shows such a copy as STARTED. It is false for a recovering copy and for a log copy.
 func (s *State) IsCopyStarted(member *protocol.Copy) bool {
-	return s.IsCopyVerified(member) && s.IsNodeAlive(member.NodeId) && !member.IsFailed && !member.IsDamaged
+	return s.IsMemberWorking(member) && !member.IsLogCopy
 }
 
 // CountStartedCopies returns the number of members for which IsCopyStarted is true.
 func (s *State) CountStartedCopies(shard *protocol.Shard) int {
-	startedCount := 0
-	for _, member := range shard.GetInSync() {
-		if s.IsCopyStarted(member) {
-			startedCount++
-		}
-	}
-	return startedCount
+	return countCopies(shard.GetInSync(), s.IsCopyStarted)
 }
 
 // IsPrimaryAvailable reports whether the primary is intact and the incarnation that owns the term

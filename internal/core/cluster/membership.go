@@ -9,7 +9,8 @@ import (
 // Every change to a shard keeps these invariants:
 //   - in_sync has at least min_in_sync_copies members, the primary and any successor among them, on distinct nodes;
 //   - recovering has at most one copy per node, with only id and node_id set;
-//   - a node has both a member and a recovering copy only while that member awaits its replacement.
+//   - a node has both a member and a recovering copy only while that member awaits its replacement;
+//   - log copies and base copies exist only while log_start is set, and no node has both a member and a base copy.
 
 // editShard replaces the shard's record with a copy at the next config_version, which the caller
 // may change.
@@ -52,6 +53,7 @@ func (e *editor) changeShard(change *protocol.ShardChange) *protocol.ChangeResul
 		e.addMember(shard, addition)
 	}
 	markFailed(shard, change.Removals...)
+	e.addLogCopies(shard, change)
 	for _, id := range change.Rebuilds {
 		if id != shard.PrimaryCopyId {
 			e.rebuildCopy(shard, id)
@@ -73,7 +75,10 @@ func (e *editor) addMember(shard *protocol.Shard, addition *protocol.Addition) {
 		return
 	}
 	added.VerifiedIncarnation, added.IsFailed = node.Incarnation, false
-	deleteRecoveringCopy(shard, node.Id)
+	if !added.IsLogCopy {
+		deleteRecoveringCopy(shard, node.Id)
+		deleteBaseCopy(shard, node.Id)
+	}
 	if index := findIndexByNode(shard.InSync, node.Id); index >= 0 {
 		shard.InSync[index] = added
 	} else {
@@ -104,18 +109,20 @@ func removeFailedMembers(shard *protocol.Shard) {
 }
 
 // retainMembers moves the members for which isRetained is false to recovering, unless fewer than
-// min_in_sync_copies would remain.
+// min_in_sync_copies would remain. A log copy is unlisted instead.
 func retainMembers(shard *protocol.Shard, isRetained func(*protocol.Copy) bool) {
 	retained := slices.DeleteFunc(slices.Clone(shard.InSync), func(member *protocol.Copy) bool { return !isRetained(member) })
 	if len(retained) < int(shard.MinInSyncCopies) {
 		return
 	}
 	for _, member := range shard.InSync {
-		if !isRetained(member) && !member.IsDamaged && findIndexByNode(shard.Recovering, member.NodeId) < 0 {
+		if !isRetained(member) && !member.IsDamaged && !member.IsLogCopy && findIndexByNode(shard.Recovering, member.NodeId) < 0 {
 			shard.Recovering = append(shard.Recovering, &protocol.Copy{Id: member.Id, NodeId: member.NodeId})
 		}
 	}
+	previous := shard.InSync
 	shard.InSync = retained
+	updateBaseCopies(shard, previous)
 }
 
 // rebuildCopy starts an empty recovering copy on the node of copy id, which must not be the primary.
@@ -135,7 +142,7 @@ func (e *editor) rebuildCopy(shard *protocol.Shard, id protocol.CopyID) {
 
 // raiseMinInSyncCopies moves the shard's minimum toward a raised index setting.
 func (e *editor) raiseMinInSyncCopies(shard *protocol.Shard) {
-	if len(shard.InSync) <= int(shard.MinInSyncCopies) {
+	if len(shard.InSync) <= int(shard.MinInSyncCopies) || shard.UsesLogCopies() {
 		return
 	}
 	if index := e.FindIndexByShard(shard.Id); index != nil {

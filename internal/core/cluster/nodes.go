@@ -95,13 +95,13 @@ func (e *editor) deleteReplacedNode(id protocol.NodeID) *protocol.ChangeResult {
 	return e.deleteNode(e.Nodes[id])
 }
 
-// deleteNode deletes a node that holds no member, together with its recovering copies.
+// deleteNode deletes a node that holds no member and no base copy, together with its recovering copies.
 func (e *editor) deleteNode(node *protocol.Node) *protocol.ChangeResult {
 	isOnNode := func(listed *protocol.Copy) bool { return listed.NodeId == node.Id }
 	var recoveringShards []*protocol.Shard
 	memberCount := 0
 	for shard := range e.IterateShards {
-		if slices.ContainsFunc(shard.InSync, isOnNode) {
+		if slices.ContainsFunc(shard.InSync, isOnNode) || slices.ContainsFunc(shard.BaseCopies, isOnNode) {
 			memberCount++
 		} else if slices.ContainsFunc(shard.Recovering, isOnNode) {
 			recoveringShards = append(recoveringShards, shard)

@@ -67,9 +67,9 @@ func (o *Observation) classifyByState(shard *protocol.Shard) ShardService {
 		return ShardService{HasPrimary: true}
 	}
 	hasFullDisk := slices.ContainsFunc(shard.InSync, func(member *protocol.Copy) bool {
-		return o.IsCopyStarted(member) && o.UnhealthyNodes[member.NodeId].GetIsDiskFull()
+		return o.IsMemberWorking(member) && o.UnhealthyNodes[member.NodeId].GetIsDiskFull()
 	})
-	return ShardService{HasPrimary: true, ServesReads: true, ServesWrites: !hasFullDisk && o.CountStartedCopies(shard) >= int(shard.MinInSyncCopies)}
+	return ShardService{HasPrimary: true, ServesReads: true, ServesWrites: !hasFullDisk && o.CountWorkingMembers(shard) >= int(shard.MinInSyncCopies)}
 }
 
 // isInDoubt reports whether a member is on a node that is listed as down. Such a member works if its primary reaches it.

@@ -34,7 +34,7 @@ func (e *editor) placeCopies(placement *protocol.Placement) *protocol.ChangeResu
 
 func (e *editor) addRecoveringCopies(shard *protocol.Shard, nodes []protocol.NodeID) {
 	for _, node := range nodes {
-		if e.IsNodeAlive(node) && findIndexByNode(shard.InSync, node) < 0 && findIndexByNode(shard.Recovering, node) < 0 {
+		if e.IsNodeAlive(node) && findIndexByNode(shard.OmitLogCopies().InSync, node) < 0 && findIndexByNode(shard.Recovering, node) < 0 {
 			shard.Recovering = append(shard.Recovering, e.allocateCopy(node))
 		}
 	}

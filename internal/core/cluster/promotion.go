@@ -21,20 +21,14 @@ func (s *State) CheckPromotion(shard *protocol.Shard, candidateID protocol.CopyI
 	if candidateReply == nil {
 		return fmt.Errorf("candidate copy %d has no seal reply", candidateID)
 	}
-	// A member that accept_data_loss or a cluster recovery added may lack committed entries until it is
-	// verified.
-	witnessCount := 0
+	if shard.FindMember(candidateID).GetIsLogCopy() {
+		return errLogCopyCandidate
+	}
 	for index, reply := range replies {
 		if !s.IsSealReplyCurrent(shard, reply) || findReply(replies[:index], reply.CopyId) != nil {
 			return fmt.Errorf("seal reply of copy %d (config_version=%d, incarnation=%d) is stale or repeated",
 				reply.CopyId, reply.ConfigVersion, reply.Incarnation)
 		}
-		if IsWitnessFor(shard.FindMember(reply.CopyId), candidateReply.GetPosition()) {
-			witnessCount++
-		}
-	}
-	if witnessCount > 0 && s.isReplayBefore(Version2) {
-		witnessCount = len(replies) // Version 1 counted every reply beside one witness.
 	}
 	if s.IsCopyVerified(shard.FindMember(candidateID)) {
 		return nil
@@ -42,7 +36,7 @@ func (s *State) CheckPromotion(shard *protocol.Shard, candidateID protocol.CopyI
 	if s.HasOutdatedSoleMember(shard) {
 		return errOutdatedDirectory
 	}
-	if witnessCount < min(2, len(shard.InSync)) {
+	if !s.HasEnoughWitnesses(shard, replies, candidateReply.GetPosition()) {
 		return errTooFewReplies
 	}
 	for _, reply := range replies {
@@ -54,6 +48,7 @@ func (s *State) CheckPromotion(shard *protocol.Shard, candidateID protocol.CopyI
 }
 
 // IsWitnessFor reports whether the seal reply of member counts toward the promotion of a candidate whose log ends at position.
+// A member that accept_data_loss or a cluster recovery added may lack committed entries until it is verified.
 func IsWitnessFor(member *protocol.Copy, position protocol.Position) bool {
 	if member.VerifiedIncarnation == incarnationBeforeRecovery || member.VerifiedIncarnation == 0 && member.MinCandidateTerm != 0 {
 		return position.Compare(protocol.Position{Term: member.MinCandidateTerm, SeqNo: member.MinCandidateSeqNo}) >= 0
@@ -74,12 +69,12 @@ func (s *State) NeedsRepeatedAcceptance(shard *protocol.Shard) bool {
 	})
 }
 
-// IsSealReplyCurrent reports whether the reply comes from an intact member, at the shard's
+// IsSealReplyCurrent reports whether the reply comes from an intact member or a base copy, at the shard's
 // config_version and under the current incarnation of the member's node.
 func (s *State) IsSealReplyCurrent(shard *protocol.Shard, reply *protocol.SealReply) bool {
-	member := shard.FindMember(reply.GetCopyId())
+	member := shard.FindSealableCopy(reply.GetCopyId())
 	node := s.Nodes[member.GetNodeId()]
-	return node != nil && !member.IsDamaged && reply.ShardId == shard.Id &&
+	return node != nil && !member.IsDamaged && !member.IsPendingLogCopy() && reply.ShardId == shard.Id &&
 		reply.ConfigVersion == shard.ConfigVersion && reply.Incarnation == node.Incarnation
 }
 
@@ -103,13 +98,14 @@ func (e *editor) promoteCopy(promotion *protocol.Promotion) *protocol.ChangeResu
 	shard = e.editShard(shard)
 	e.completeHandoff(shard)
 	oldPrimary := shard.GetPrimary()
+	admitBaseCopy(shard, promotion.CandidateCopyId)
 	e.startTerm(shard, shard.FindMember(promotion.CandidateCopyId))
 	if oldPrimary.IsDamaged {
 		e.rebuildCopy(shard, oldPrimary.Id)
 	}
 	// A member that failed under the old primary may be reachable from the new one.
 	for _, reply := range promotion.Replies {
-		shard.FindMember(reply.CopyId).IsFailed = false
+		shard.FindSealableCopy(reply.CopyId).IsFailed = false
 	}
 	retainMembers(shard, func(member *protocol.Copy) bool { return findReply(promotion.Replies, member.Id) != nil })
 	return nil
@@ -138,7 +134,8 @@ func (e *editor) acceptDataLoss(request *protocol.DataLossAcceptance) *protocol.
 	if !e.isReplayBefore(Version2) {
 		shard.LastKeptCopyId = e.lastCopyID
 	}
-	primary := shard.FindIntactCopy(node.Id)
+	primary := FindPromotableCopy(shard, node.Id)
+	shard.LogStart, shard.BaseCopies = nil, nil
 	if primary == nil {
 		primary = e.allocateCopy(node.Id)
 	}

@@ -127,7 +127,7 @@ func (e *editor) recoverShard(shard *protocol.Shard, copies []reportedCopy, hasA
 	if len(copies) > 0 && e.HasOutdatedSoleMember(shard) {
 		risks = append(risks, "the in-sync copy on node "+e.Nodes[shard.InSync[0].NodeId].Name+" is in an outdated data directory")
 	}
-	intact := rankCopies(shard, copies)
+	intact := rankCopies(shard, appendExtendedCopy(copies))
 	for _, stored := range copies {
 		if risk := stored.describeRisk(shard, intact); risk != "" {
 			risks = append(risks, risk)
@@ -139,7 +139,17 @@ func (e *editor) recoverShard(shard *protocol.Shard, copies []reportedCopy, hasA
 		if len(risks) > 0 {
 			shard.LastKeptCopyId = e.lastCopyID
 		}
-		e.assignCopies(shard, intact, hasAllNodes && len(risks) == 0)
+		// An entry that was committed with a log copy is on fewer complete copies than min_in_sync_copies.
+		hasAllNodes = hasAllNodes && !shard.UsesLogCopies() && !slices.ContainsFunc(copies, reportedCopy.isLogCopy)
+		shard.LogStart, shard.BaseCopies = nil, nil
+		if source := intact[0].source; source != nil {
+			e.assignCopies(shard, intact[:1], false)
+			attachLogCopy(shard, source)
+		} else {
+			e.assignCopies(shard, intact, hasAllNodes && len(risks) == 0)
+		}
+	} else if slices.ContainsFunc(copies, reportedCopy.isLogCopy) {
+		e.editShard(shard).LastKeptCopyId = e.lastCopyID
 	}
 	return risks
 }

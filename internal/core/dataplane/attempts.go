@@ -71,6 +71,11 @@ func (e *effects) SendLineageCheck(to protocol.NodeID, message *protocol.Lineage
 	l.frame = message.AppendTo(l.frame)
 }
 
+func (e *effects) SendLogFetch(to protocol.NodeID, message *protocol.LogFetch) {
+	l := e.prepareLink(to, FrameMessages, false)
+	l.frame = message.AppendTo(l.frame)
+}
+
 func (e *effects) SendAttemptReply(to protocol.NodeID, message *protocol.AttemptReply) {
 	e.endTiming(to, message.Number)
 	documents := message.ReadResult.Documents

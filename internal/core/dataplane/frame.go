@@ -174,6 +174,9 @@ func (p *Plane) handleMessages(from protocol.NodeID, payload []byte) (hasReplies
 	for _, check := range messages.LineageChecks {
 		p.Copies.HandleLineageCheck(from, check)
 	}
+	for _, fetch := range messages.LogFetches {
+		p.Copies.HandleLogFetch(from, fetch)
+	}
 	for _, probe := range messages.CatalogProbes {
 		p.verifier.HandleProbe(from, probe)
 	}

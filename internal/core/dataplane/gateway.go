@@ -38,7 +38,7 @@ func (f *Frame) isAllowedForGateway() bool {
 
 // hasOnlyRequests reports whether a gateway may send messages. Everything else speaks for a copy or a witness.
 func hasOnlyRequests(messages *protocol.Frame) bool {
-	return len(messages.Appends)+len(messages.AppendReplies)+len(messages.AttemptReplies)+len(messages.ChangeNotices)+len(messages.LineageChecks) == 0 &&
+	return len(messages.Appends)+len(messages.AppendReplies)+len(messages.AttemptReplies)+len(messages.ChangeNotices)+len(messages.LineageChecks)+len(messages.LogFetches) == 0 &&
 		!slices.ContainsFunc(messages.CatalogProbes, func(probe protocol.CatalogProbe) bool { return probe.IsReply })
 }
 

@@ -110,7 +110,9 @@ func (l *Leader) collectShardChanges() (changes []*protocol.Change) {
 	if !l.detector.IsCutOff() {
 		for _, id := range listSortedKeys(l.shardChanges) {
 			if change := l.shardChanges[id]; !isChanging(id) && l.state.GetShard(id).GetConfigVersion() == change.ConfigVersion {
-				addChange(id, &protocol.Change{Operation: &protocol.Change_ChangeShard{ChangeShard: change}})
+				if placed := l.placeLogCopies(change); placed != nil {
+					addChange(id, &protocol.Change{Operation: &protocol.Change_ChangeShard{ChangeShard: placed}})
+				}
 			}
 		}
 		clear(l.shardChanges)

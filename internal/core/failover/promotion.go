@@ -57,10 +57,10 @@ func (p *promoter) getCandidateLimit(shard *protocol.Shard) detector.Rank {
 	return detector.RankEligible
 }
 
-// listSealableMembers returns the intact members on nodes that are up.
+// listSealableMembers returns the intact members on nodes that are up, and any such base copies that could be promoted.
 func (p *promoter) listSealableMembers(shard *protocol.Shard) []*protocol.Copy {
-	return slices.DeleteFunc(slices.Clone(shard.InSync), func(member *protocol.Copy) bool {
-		return member.IsDamaged || !p.detector.GetNode(member.NodeId).Status.IsUp
+	return slices.DeleteFunc(slices.Concat(shard.InSync, p.listBaseCandidates(shard)), func(member *protocol.Copy) bool {
+		return member.IsDamaged || member.IsPendingLogCopy() || !p.detector.GetNode(member.NodeId).Status.IsUp
 	})
 }
 
@@ -73,9 +73,12 @@ func (p *promoter) shouldPromote(shard *protocol.Shard) bool {
 	}
 	members := p.listSealableMembers(shard)
 	for _, member := range members {
-		if p.state.IsCopyVerified(member) && p.detector.GetNode(member.NodeId).Status.Rank < limit {
+		if p.state.IsCopyVerified(member) && !member.IsLogCopy && p.detector.GetNode(member.NodeId).Status.Rank < limit {
 			return true
 		}
+	}
+	if p.canPromoteWithLogCopy(members, limit) {
+		return true
 	}
 	return limit == detector.RankDown && len(members) > 0 && len(members) >= min(2, len(shard.InSync))
 }
@@ -138,6 +141,7 @@ func (p *promoter) sendSeals(proposedShards map[protocol.ShardID]bool) {
 				sealsByNode[member.NodeId] = append(sealsByNode[member.NodeId], seal)
 			}
 		}
+		p.addFetchSeals(shard, current, sealsByNode)
 	}
 	for _, node := range listSortedKeys(sealsByNode) {
 		p.effects.SendToNode(node, &protocol.ControllerMessage{Seals: sealsByNode[node]})
@@ -153,8 +157,11 @@ func (p *promotion) findReply(id protocol.CopyID) *protocol.SealReply {
 
 func (p *promoter) recordSealReply(node protocol.NodeID, reply *protocol.SealReply) {
 	current, shard := p.promotions[reply.GetShardId()], p.state.GetShard(reply.GetShardId())
-	if current == nil || !p.state.IsSealReplyCurrent(shard, reply) || shard.FindMember(reply.CopyId).NodeId != node {
+	if current == nil || !p.state.IsSealReplyCurrent(shard, reply) || shard.FindSealableCopy(reply.CopyId).NodeId != node {
 		return
+	}
+	if shard.UsesLogCopies() && current.findReply(reply.CopyId) == nil {
+		current.nextSendTime, p.needsSealing = p.now, true // A fetch may be due.
 	}
 	current.replies = slices.DeleteFunc(current.replies, func(other *protocol.SealReply) bool { return other.CopyId == reply.CopyId })
 	current.replies = append(current.replies, reply)
@@ -238,7 +245,7 @@ func (p *promoter) collectReplies(shard *protocol.Shard, current *promotion) (re
 
 // chooseCandidate returns the best promotable member whose node ranks below limit, or nil.
 func (p *promoter) chooseCandidate(shard *protocol.Shard, replies []*protocol.SealReply, limit detector.Rank) *protocol.Copy {
-	getNode := func(reply *protocol.SealReply) protocol.NodeID { return shard.FindMember(reply.CopyId).NodeId }
+	getNode := func(reply *protocol.SealReply) protocol.NodeID { return shard.FindSealableCopy(reply.CopyId).NodeId }
 	// getPriority puts verified members first.
 	getPriority := func(reply *protocol.SealReply) int {
 		if p.state.IsCopyVerified(shard.FindMember(reply.CopyId)) {
@@ -252,7 +259,7 @@ func (p *promoter) chooseCandidate(shard *protocol.Shard, replies []*protocol.Se
 	if len(candidates) == 0 {
 		return nil
 	}
-	return shard.FindMember(slices.MinFunc(candidates, func(a, b *protocol.SealReply) int {
+	return shard.FindSealableCopy(slices.MinFunc(candidates, func(a, b *protocol.SealReply) int {
 		return cmp.Or(
 			cmp.Compare(p.detector.GetNode(getNode(a)).Status.Rank, p.detector.GetNode(getNode(b)).Status.Rank),
 			cmp.Compare(getPriority(a), getPriority(b)),
@@ -265,7 +272,7 @@ func (p *promoter) chooseCandidate(shard *protocol.Shard, replies []*protocol.Se
 // excludeDegradedReplies leaves degraded nodes out of the next in_sync if the other replies suffice.
 func (p *promoter) excludeDegradedReplies(shard *protocol.Shard, candidate *protocol.Copy, replies []*protocol.SealReply) []*protocol.SealReply {
 	others := slices.DeleteFunc(slices.Clone(replies), func(reply *protocol.SealReply) bool {
-		return p.detector.GetNode(shard.FindMember(reply.CopyId).NodeId).Status.IsDegraded
+		return shard.FindMember(reply.CopyId) == nil || p.detector.GetNode(shard.FindMember(reply.CopyId).NodeId).Status.IsDegraded
 	})
 	if len(others) >= int(shard.MinInSyncCopies) && p.state.IsCopyVerified(candidate) && p.state.CheckPromotion(shard, candidate.Id, others) == nil {
 		return others

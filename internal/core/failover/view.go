@@ -28,7 +28,7 @@ type clusterView struct {
 	skipsBatchInterval bool
 }
 
-// listRemovableMembers returns the members that are failed or down, if marking them as failed
+// listRemovableMembers returns the members that are failed, down or needless log copies, if marking them as failed
 // changes the shard, or else a slow member that it can spare. Without a primary nothing is removed, so that every member stays promotable.
 func (v *clusterView) listRemovableMembers(shard *protocol.Shard) (ids []protocol.CopyID) {
 	if !v.detector.IsPrimaryUp(shard) {
@@ -36,7 +36,7 @@ func (v *clusterView) listRemovableMembers(shard *protocol.Shard) (ids []protoco
 	}
 	hasUnmarkedMember := false
 	for _, member := range shard.InSync {
-		if member.IsFailed || !v.detector.GetNode(member.NodeId).Status.IsUp {
+		if member.IsFailed || member.IsLogCopy && cluster.HasEnoughCompleteMembers(shard) || !v.detector.GetNode(member.NodeId).Status.IsUp {
 			ids = append(ids, member.Id)
 			hasUnmarkedMember = hasUnmarkedMember || !member.IsFailed
 		}

@@ -23,6 +23,7 @@ type nodeEntry struct {
 	incomingCount, outgoingCount int
 	// restoringCount counts the recovering copies that load from a repository instead, and take no recovery slot.
 	restoringCount int
+	logCopyCount   int
 	// disk is nil until the node's first report. hasRefusedCopy is set if a copy has not fit since the latest one.
 	disk           *protocol.DiskReport
 	hasRefusedCopy bool
@@ -89,6 +90,8 @@ type shardEntry struct {
 	receivers     []*nodeEntry
 	primary       *nodeEntry
 	isRestoring   bool
+	// logHolders and baseHolders have the log copies and base copies, which holders omits.
+	logHolders, baseHolders []*nodeEntry
 	// moveSource is the node whose copy a rebalancing move replaces. A new leader does not know it,
 	// and cancels the move.
 	moveSource *nodeEntry
@@ -101,6 +104,9 @@ type shardEntry struct {
 func (p *Planner) countShard(id protocol.ShardID, shard *protocol.Shard) {
 	entry := p.shards[id]
 	entry.addContribution(-1)
+	entry.discountLogCopies(id)
+	defer p.countLogCopies(id, shard)
+	shard = shard.OmitLogCopies()
 	for _, member := range shard.GetInSync() {
 		if node := p.nodes[member.NodeId]; slices.Contains(entry.receivers, node) {
 			node.unreportedSize += max(0, p.getCopySize(shard)-node.disk.GetCopySizes()[member.Id])

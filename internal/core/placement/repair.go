@@ -19,7 +19,7 @@ func (p *Planner) planRepairs(plan *Plan, isBusy func(protocol.ShardID) bool) {
 		p.repairQueue = p.listShardsByRisk()
 	}
 	for checkCount := 0; len(p.repairQueue) > 0 && checkCount < maxRepairChecksPerPlan && len(plan.Placements) < maxInitialShardsPerPlan; {
-		shard := p.state.GetShard(p.repairQueue[0])
+		shard := p.state.GetShard(p.repairQueue[0]).OmitLogCopies()
 		doneCount := 1
 		switch {
 		case shard == nil || isBusy(shard.Id):
@@ -144,7 +144,7 @@ func (p *Planner) planShardRepair(plan *Plan, shard *protocol.Shard) {
 		default:
 			placement.DroppedCopyIds = append(placement.DroppedCopyIds, surplus.Id)
 			entry.moveSource = p.nodes[surplus.NodeId]
-			p.countShard(shard.Id, shard)
+			p.countShard(shard.Id, p.state.GetShard(shard.Id))
 		}
 	}
 	if len(placement.AddedNodeIds)+len(placement.DroppedCopyIds)+len(placement.FailedCopyIds) > 0 {
@@ -233,6 +233,7 @@ func (p *Planner) allowsRepairInSharedRack(shard *protocol.Shard, copies copySum
 // findEventualTarget returns the node that takes a copy once the rebuild delay and the running recoveries have ended.
 // An unhealthy or slow node then no longer occupies its rack.
 func (p *Planner) findEventualTarget(shard *protocol.Shard, size int64) *nodeEntry {
+	shard = shard.OmitLogCopies()
 	copies := p.classifyCopies(shard)
 	copies.retainedNodes = slices.DeleteFunc(copies.retainedNodes, func(node *nodeEntry) bool { return !node.condition.IsHealthy || node.condition.IsSlow })
 	return p.findRepairTarget(shard, copies, math.MaxInt, size)
@@ -256,6 +257,7 @@ func (p *Planner) CanReplaceSlowCopy(shard *protocol.Shard) bool {
 // chooseSurplusMember returns the member that a shard above its target loses first.
 func (p *Planner) chooseSurplusMember(shard *protocol.Shard) *protocol.Copy {
 	entry := p.shards[shard.Id]
+	shard = shard.OmitLogCopies()
 	memberNodes := entry.holders[:len(shard.InSync)]
 	isLeaving := func(member *protocol.Copy) bool {
 		node := p.nodes[member.NodeId]

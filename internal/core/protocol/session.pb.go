@@ -36,9 +36,13 @@ type ShardChange struct {
 	Removals []uint64 `protobuf:"varint,5,rep,packed,name=removals,proto3" json:"removals,omitempty"`
 	// Copies that cannot catch up from the log. Each needs a new recovering copy under a new id,
 	// on the same node if possible.
-	Rebuilds      []uint64 `protobuf:"varint,6,rep,packed,name=rebuilds,proto3" json:"rebuilds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Rebuilds []uint64 `protobuf:"varint,6,rep,packed,name=rebuilds,proto3" json:"rebuilds,omitempty"`
+	// Set while a request waits for too few members. It asks for log copies, and is the primary's proposal for Shard.log_start.
+	LogStart []byte `protobuf:"bytes,150,opt,name=log_start,json=logStart,proto3" json:"log_start,omitempty"`
+	// The nodes that get a log copy. The leader sets it.
+	LogCopyNodeIds []uint64 `protobuf:"varint,151,rep,packed,name=log_copy_node_ids,json=logCopyNodeIds,proto3" json:"log_copy_node_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ShardChange) Reset() {
@@ -113,6 +117,20 @@ func (x *ShardChange) GetRebuilds() []uint64 {
 	return nil
 }
 
+func (x *ShardChange) GetLogStart() []byte {
+	if x != nil {
+		return x.LogStart
+	}
+	return nil
+}
+
+func (x *ShardChange) GetLogCopyNodeIds() []uint64 {
+	if x != nil {
+		return x.LogCopyNodeIds
+	}
+	return nil
+}
+
 type Addition struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	CopyId        uint64                 `protobuf:"varint,1,opt,name=copy_id,json=copyId,proto3" json:"copy_id,omitempty"`
@@ -170,6 +188,9 @@ type Seal struct {
 	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	CopyId        uint64                 `protobuf:"varint,2,opt,name=copy_id,json=copyId,proto3" json:"copy_id,omitempty"`
 	ConfigVersion uint64                 `protobuf:"varint,3,opt,name=config_version,json=configVersion,proto3" json:"config_version,omitempty"`
+	// If set, the copy first fetches the entries of the log copy on source_node_id that has given this answer.
+	Source        *SealReply `protobuf:"bytes,150,opt,name=source,proto3" json:"source,omitempty"`
+	SourceNodeId  uint64     `protobuf:"varint,151,opt,name=source_node_id,json=sourceNodeId,proto3" json:"source_node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +242,20 @@ func (x *Seal) GetCopyId() uint64 {
 func (x *Seal) GetConfigVersion() uint64 {
 	if x != nil {
 		return x.ConfigVersion
+	}
+	return 0
+}
+
+func (x *Seal) GetSource() *SealReply {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *Seal) GetSourceNodeId() uint64 {
+	if x != nil {
+		return x.SourceNodeId
 	}
 	return 0
 }
@@ -1019,21 +1054,25 @@ var File_session_proto protoreflect.FileDescriptor
 
 const file_session_proto_rawDesc = "" +
 	"\n" +
-	"\rsession.proto\x12\asyncset\"\xdb\x01\n" +
+	"\rsession.proto\x12\asyncset\"\xa5\x02\n" +
 	"\vShardChange\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12!\n" +
 	"\fprimary_term\x18\x03 \x01(\x04R\vprimaryTerm\x12/\n" +
 	"\tadditions\x18\x04 \x03(\v2\x11.syncset.AdditionR\tadditions\x12\x1a\n" +
 	"\bremovals\x18\x05 \x03(\x04R\bremovals\x12\x1a\n" +
-	"\brebuilds\x18\x06 \x03(\x04R\brebuilds\"E\n" +
+	"\brebuilds\x18\x06 \x03(\x04R\brebuilds\x12\x1c\n" +
+	"\tlog_start\x18\x96\x01 \x01(\fR\blogStart\x12*\n" +
+	"\x11log_copy_node_ids\x18\x97\x01 \x03(\x04R\x0elogCopyNodeIds\"E\n" +
 	"\bAddition\x12\x17\n" +
 	"\acopy_id\x18\x01 \x01(\x04R\x06copyId\x12 \n" +
-	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"a\n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\"\xb5\x01\n" +
 	"\x04Seal\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x17\n" +
 	"\acopy_id\x18\x02 \x01(\x04R\x06copyId\x12%\n" +
-	"\x0econfig_version\x18\x03 \x01(\x04R\rconfigVersion\"\xc5\x01\n" +
+	"\x0econfig_version\x18\x03 \x01(\x04R\rconfigVersion\x12+\n" +
+	"\x06source\x18\x96\x01 \x01(\v2\x12.syncset.SealReplyR\x06source\x12%\n" +
+	"\x0esource_node_id\x18\x97\x01 \x01(\x04R\fsourceNodeId\"\xc5\x01\n" +
 	"\tSealReply\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x17\n" +
 	"\acopy_id\x18\x02 \x01(\x04R\x06copyId\x12%\n" +
@@ -1141,21 +1180,22 @@ var file_session_proto_goTypes = []any{
 }
 var file_session_proto_depIdxs = []int32{
 	1,  // 0: syncset.ShardChange.additions:type_name -> syncset.Addition
-	13, // 1: syncset.DiskReport.copy_sizes:type_name -> syncset.DiskReport.CopySizesEntry
-	9,  // 2: syncset.LatencyReport.peers:type_name -> syncset.PeerLatency
-	0,  // 3: syncset.NodeMessage.changes:type_name -> syncset.ShardChange
-	3,  // 4: syncset.NodeMessage.seal_replies:type_name -> syncset.SealReply
-	4,  // 5: syncset.NodeMessage.damage_reports:type_name -> syncset.DamageReport
-	5,  // 6: syncset.NodeMessage.suspicions:type_name -> syncset.Suspicion
-	6,  // 7: syncset.NodeMessage.restorations:type_name -> syncset.Restoration
-	7,  // 8: syncset.NodeMessage.disk_report:type_name -> syncset.DiskReport
-	8,  // 9: syncset.NodeMessage.latency_report:type_name -> syncset.LatencyReport
-	2,  // 10: syncset.ControllerMessage.seals:type_name -> syncset.Seal
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 1: syncset.Seal.source:type_name -> syncset.SealReply
+	13, // 2: syncset.DiskReport.copy_sizes:type_name -> syncset.DiskReport.CopySizesEntry
+	9,  // 3: syncset.LatencyReport.peers:type_name -> syncset.PeerLatency
+	0,  // 4: syncset.NodeMessage.changes:type_name -> syncset.ShardChange
+	3,  // 5: syncset.NodeMessage.seal_replies:type_name -> syncset.SealReply
+	4,  // 6: syncset.NodeMessage.damage_reports:type_name -> syncset.DamageReport
+	5,  // 7: syncset.NodeMessage.suspicions:type_name -> syncset.Suspicion
+	6,  // 8: syncset.NodeMessage.restorations:type_name -> syncset.Restoration
+	7,  // 9: syncset.NodeMessage.disk_report:type_name -> syncset.DiskReport
+	8,  // 10: syncset.NodeMessage.latency_report:type_name -> syncset.LatencyReport
+	2,  // 11: syncset.ControllerMessage.seals:type_name -> syncset.Seal
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_session_proto_init() }

@@ -9,6 +9,7 @@ func (s *Shard) Clone() *Shard {
 		Id: s.Id, ConfigVersion: s.ConfigVersion, PrimaryTerm: s.PrimaryTerm, PrimaryCopyId: s.PrimaryCopyId, PrimaryIncarnation: s.PrimaryIncarnation,
 		InSync: cloneCopies(s.InSync), Recovering: cloneCopies(s.Recovering), MinInSyncCopies: s.MinInSyncCopies, TargetCopyCount: s.TargetCopyCount,
 		SuccessorCopyId: s.SuccessorCopyId, LastKeptCopyId: s.LastKeptCopyId, HistoryId: s.HistoryId, IsRestoring: s.IsRestoring, DiscardCount: s.DiscardCount,
+		LogStart: bytes.Clone(s.LogStart), BaseCopies: cloneCopies(s.BaseCopies),
 		RestoredTerm: s.RestoredTerm, RestoredSeqNo: s.RestoredSeqNo, RestoredHistoryNumber: s.RestoredHistoryNumber, unknownFields: bytes.Clone(s.unknownFields),
 	}
 }
@@ -20,7 +21,7 @@ func cloneCopies(copies []*Copy) []*Copy {
 	clones, records := make([]*Copy, len(copies)), make([]Copy, len(copies))
 	for index, c := range copies {
 		records[index] = Copy{
-			Id: c.Id, NodeId: c.NodeId, VerifiedIncarnation: c.VerifiedIncarnation, IsFailed: c.IsFailed, IsDamaged: c.IsDamaged,
+			Id: c.Id, NodeId: c.NodeId, VerifiedIncarnation: c.VerifiedIncarnation, IsFailed: c.IsFailed, IsDamaged: c.IsDamaged, IsLogCopy: c.IsLogCopy,
 			MinCandidateTerm: c.MinCandidateTerm, MinCandidateSeqNo: c.MinCandidateSeqNo, unknownFields: bytes.Clone(c.unknownFields),
 		}
 		clones[index] = &records[index]
@@ -31,6 +32,6 @@ func cloneCopies(copies []*Copy) []*Copy {
 // IsEqual is a faster proto.Equal.
 func (c *Copy) IsEqual(other *Copy) bool {
 	return c.Id == other.Id && c.NodeId == other.NodeId && c.VerifiedIncarnation == other.VerifiedIncarnation &&
-		c.IsFailed == other.IsFailed && c.IsDamaged == other.IsDamaged &&
+		c.IsFailed == other.IsFailed && c.IsDamaged == other.IsDamaged && c.IsLogCopy == other.IsLogCopy &&
 		c.MinCandidateTerm == other.MinCandidateTerm && c.MinCandidateSeqNo == other.MinCandidateSeqNo && bytes.Equal(c.unknownFields, other.unknownFields)
 }

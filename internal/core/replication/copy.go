@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"syncset/internal/core/invariant"
+	"syncset/internal/core/lineage"
 	"syncset/internal/core/protocol"
 )
 
@@ -32,6 +33,12 @@ type shardCopy struct {
 
 	commitRecords commitRecords
 
+	// partialLog is nil unless this is a log copy. fetchReaders are then the candidates for which it is reading its log.
+	partialLog   *lineage.PartialLog
+	fetchReaders []protocol.CopyID
+	// fetch is set while this copy, as a candidate, fetches the entries of a log copy.
+	fetch *logFetch
+
 	// primary is nil in the replica role.
 	primary *primary
 	replica replica
@@ -54,7 +61,9 @@ func (c *shardCopy) resetTo(applied protocol.Position) {
 	c.log = tail{base: applied}
 	c.applied, c.committed, c.persisted = applied, applied.SeqNo, applied.SeqNo
 	c.commitRecords = commitRecords{applied.SeqNo, applied.SeqNo}
-	c.history = newRequestHistory(applied.SeqNo, c.replica.configVersion)
+	if c.partialLog == nil {
+		c.history = newRequestHistory(applied.SeqNo, c.replica.configVersion)
+	}
 }
 
 func (c *shardCopy) markDirty() {
@@ -109,14 +118,19 @@ func (c *shardCopy) applyCommitted() {
 	if entries[len(entries)-1].ContinuesGroup {
 		invariant.ReportViolation("copyID=%d applies through seq_no=%d, inside an atomic group", c.id, through)
 	}
-	c.manager.effects.Apply(c.id, entries)
-	c.history.recordEntries(entries, c.manager.now, &c.manager.options)
+	if c.partialLog != nil {
+		c.partialLog.AppendCommitted(entries)
+	} else {
+		c.manager.effects.Apply(c.id, entries)
+		c.history.recordEntries(entries, c.manager.now, &c.manager.options)
+	}
 	c.applied = entries[len(entries)-1].Position
 }
 
 func (c *shardCopy) handleSeal(configVersion uint64) {
 	if configVersion >= c.sealedVersion {
 		c.sealedVersion, c.isSealReplyPending = configVersion, true
+		c.fetch = nil
 		c.markDirty()
 	}
 }

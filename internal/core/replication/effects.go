@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"syncset/internal/core/document"
+	"syncset/internal/core/lineage"
 	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/timeline"
@@ -18,6 +19,7 @@ type Effects interface {
 	SendAttemptReply(to protocol.NodeID, message *protocol.AttemptReply)
 	SendChangeNotice(to protocol.NodeID, shard protocol.ShardID)
 	SendLineageCheck(to protocol.NodeID, message *protocol.LineageCheck)
+	SendLogFetch(to protocol.NodeID, message *protocol.LogFetch)
 	// ObserveLatency reports how long a follower on node took to acknowledge entries or, for the CopyManager's own node,
 	// how long a log sync took.
 	ObserveLatency(node protocol.NodeID, latency time.Duration)
@@ -35,6 +37,8 @@ type Storage interface {
 	SyncLog(batch uint64)
 
 	CreateCopy(shard protocol.ShardID, copyID protocol.CopyID)
+	// CreateLogCopy creates a copy without an engine, whose log begins after start.Last and is never trimmed.
+	CreateLogCopy(shard protocol.ShardID, copyID protocol.CopyID, start lineage.Lineage)
 	DropCopy(copyID protocol.CopyID)
 	// Apply makes committed entries visible to all later lookups and reads.
 	Apply(copyID protocol.CopyID, entries []protocol.Entry)
@@ -123,7 +127,9 @@ type LogReadJob struct {
 	// Entries is empty if the log no longer has FromSeqNo.
 	Entries []protocol.Entry
 
-	follower *follower
+	// Either follower or fetchRead is set.
+	follower  *follower
+	fetchRead *fetchRead
 	// committed bounds the entries that were final when the job started.
 	committed uint64
 }

@@ -34,9 +34,9 @@ func (c *shardCopy) assertTruncatable(seqNo uint64) {
 
 // assertPromotable rules out a second primary in one term: only a term's primary creates its entries.
 func (c *shardCopy) assertPromotable() {
-	if last := c.log.getLast(); last.Term >= c.term || c.isDamaged || c.isInstalling || c.manager.primaries[c.shardID] != nil {
-		invariant.ReportViolation("copyID=%d becomes the primary of term=%d with last=%s, isDamaged=%t, isInstalling=%t and hasPrimary=%t",
-			c.id, c.term, last, c.isDamaged, c.isInstalling, c.manager.primaries[c.shardID] != nil)
+	if last := c.log.getLast(); last.Term >= c.term || c.isDamaged || c.isInstalling || c.partialLog != nil || c.manager.primaries[c.shardID] != nil {
+		invariant.ReportViolation("copyID=%d becomes the primary of term=%d with last=%s, isDamaged=%t, isInstalling=%t, isLogCopy=%t and hasPrimary=%t",
+			c.id, c.term, last, c.isDamaged, c.isInstalling, c.partialLog != nil, c.manager.primaries[c.shardID] != nil)
 	}
 }
 

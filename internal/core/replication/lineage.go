@@ -14,7 +14,9 @@ func (c *shardCopy) getLineage() lineage.Lineage {
 		return lineage.Lineage{Terms: c.primary.retention.logged.TermStarts, Last: c.log.getLast()}
 	}
 	applied := lineage.Lineage{Last: c.applied}
-	if summary := c.manager.effects.GetSummary(c.id); summary.Applied == c.applied { // The engine of a damaged copy may be behind.
+	if c.partialLog != nil {
+		applied = c.partialLog.Lineage
+	} else if summary := c.manager.effects.GetSummary(c.id); summary.Applied == c.applied { // The engine of a damaged copy may be behind.
 		applied.Terms = summary.TermStarts
 	}
 	return applied.AppendEntries(c.log.getEntriesAfter(c.applied.SeqNo))
@@ -26,6 +28,9 @@ func (c *shardCopy) getCommittedWriteSeqNo() uint64 {
 		if entry.SeqNo <= c.committed && entry.Operation.HasKey() {
 			return entry.SeqNo
 		}
+	}
+	if c.partialLog != nil {
+		return c.partialLog.LastWriteSeqNo
 	}
 	if summary := c.manager.effects.GetSummary(c.id); summary.Applied == c.applied {
 		return min(summary.GetLastWriteSeqNo(), c.applied.SeqNo)

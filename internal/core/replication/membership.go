@@ -232,8 +232,8 @@ func (p *primary) updateMembership() {
 	}
 }
 
-func countItems(change *protocol.ShardChange) [3]int {
-	return [...]int{len(change.Additions), len(change.Removals), len(change.Rebuilds)}
+func countItems(change *protocol.ShardChange) [4]int {
+	return [...]int{len(change.Additions), len(change.Removals), len(change.Rebuilds), len(change.LogStart)}
 }
 
 // planChange returns the lists of the change to request, or nil if none is needed. Any change would
@@ -274,11 +274,15 @@ func (p *primary) planChange() *protocol.ShardChange {
 			rebuilds = append(rebuilds, f.id)
 		}
 	}
+	var logStart []byte
+	if !hasRequested { // The leader may drop a change that asks only for log copies.
+		logStart = p.planLogStart()
+	}
 	// Any request of a successor makes the control plane record its term.
-	if !hasRequested && len(removals)+len(rebuilds) == 0 && p.config.SuccessorCopyId == 0 {
+	if !hasRequested && len(removals)+len(rebuilds)+len(logStart) == 0 && p.config.SuccessorCopyId == 0 {
 		return nil
 	}
-	return &protocol.ShardChange{Additions: additions, Removals: removals, Rebuilds: rebuilds}
+	return &protocol.ShardChange{Additions: additions, Removals: removals, Rebuilds: rebuilds, LogStart: logStart}
 }
 
 // hasReplacement reports whether a recovering copy is on a live node.

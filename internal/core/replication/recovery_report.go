@@ -31,6 +31,9 @@ func (m *CopyManager) StopServing(initialReports []*protocol.CopyReport) (report
 		isDurable = isDurable && (c.isDamaged || c.persisted == last.SeqNo)
 		report := &protocol.CopyReport{ShardId: c.shardID, CopyId: c.id, LastTerm: last.Term, LastSeqNo: last.SeqNo, CommittedSeqNo: c.committed, IsDamaged: c.isDamaged}
 		report.CommittedWriteSeqNo = new(c.getCommittedWriteSeqNo())
+		if c.partialLog != nil {
+			report.LogStart = c.partialLog.Start.EncodeLogStart()
+		}
 		for _, start := range c.getLineage().Terms {
 			report.TermStarts = append(report.TermStarts, &protocol.TermStart{Term: start.Term, SeqNo: start.SeqNo, Id: start.ID.ToBytes()})
 		}

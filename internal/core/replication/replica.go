@@ -60,17 +60,35 @@ func (c *shardCopy) acceptAppend(from protocol.NodeID, message *protocol.Append)
 	}
 	c.adoptTerm(message.Term)
 
-	switch c.matchPosition(message.Previous, message.PreviousTerm) {
-	case protocol.AppendDiverged:
-		return c.refuseDivergence(message.Previous)
-	case protocol.AppendMismatch:
-		return protocol.AppendMismatch
+	entries, status := c.mergeEntries(message.Previous, message.PreviousTerm, message.Entries)
+	if status != protocol.AppendAccepted {
+		return status
 	}
-	entries := message.Entries
+	if message.History != nil {
+		c.history.importPrefix(message.History, c.manager.now)
+	}
+	r := &c.replica
+	r.primaryNode, r.round = from, max(r.round, message.Round)
+	r.matched = max(r.matched, message.Previous.SeqNo+uint64(len(message.Entries)))
+	r.needsReply = r.needsReply || message.NeedsReply || (len(entries) == 0 && len(message.Entries) > 0)
+	c.committed = max(c.committed, min(message.GlobalCheckpoint, r.matched))
+	r.acceptRecordRequest(message)
+	c.markDirty()
+	return protocol.AppendAccepted
+}
+
+// mergeEntries makes entries follow position in the log, and returns those that the log lacked. previousTerm is that of position, or zero.
+func (c *shardCopy) mergeEntries(position protocol.Position, previousTerm protocol.LineageElement, entries []protocol.Entry) ([]protocol.Entry, protocol.AppendStatus) {
+	switch c.matchPosition(position, previousTerm) {
+	case protocol.AppendDiverged:
+		return nil, c.refuseDivergence(position)
+	case protocol.AppendMismatch:
+		return nil, protocol.AppendMismatch
+	}
 	for ; len(entries) > 0; entries = entries[1:] {
 		status := c.matchEntry(&entries[0])
 		if status == protocol.AppendDiverged {
-			return c.refuseDivergence(entries[0].Position)
+			return nil, c.refuseDivergence(entries[0].Position)
 		}
 		if status == protocol.AppendMismatch {
 			break
@@ -84,18 +102,7 @@ func (c *shardCopy) acceptAppend(from protocol.NodeID, message *protocol.Append)
 		c.log.appendEntries(entries)
 		c.logEntriesAfter(previous)
 	}
-
-	if message.History != nil {
-		c.history.importPrefix(message.History, c.manager.now)
-	}
-	r := &c.replica
-	r.primaryNode, r.round = from, max(r.round, message.Round)
-	r.matched = max(r.matched, message.Previous.SeqNo+uint64(len(message.Entries)))
-	r.needsReply = r.needsReply || message.NeedsReply || (len(entries) == 0 && len(message.Entries) > 0)
-	c.committed = max(c.committed, min(message.GlobalCheckpoint, r.matched))
-	r.acceptRecordRequest(message)
-	c.markDirty()
-	return protocol.AppendAccepted
+	return entries, protocol.AppendAccepted
 }
 
 // containsPosition reports whether the log has the position. Applied entries match by definition.
@@ -125,6 +132,7 @@ func (c *shardCopy) refuseDivergence(position protocol.Position) protocol.Append
 func (c *shardCopy) flushReplica() {
 	c.applyCommitted()
 	c.log.trimThrough(c.applied.SeqNo)
+	c.sendFetchRequest()
 	m, r := c.manager, &c.replica
 	c.logCommitRecord(r.requestedRecordSeqNo)
 	localCheckpoint, recordedSeqNo := min(r.matched, c.persisted), min(r.requestedRecordSeqNo, c.commitRecords.syncedSeqNo)

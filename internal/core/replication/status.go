@@ -17,6 +17,7 @@ type CopyStatus struct {
 	IsPrimary        bool
 	IsDamaged        bool
 	IsInstalling     bool
+	IsLogCopy        bool
 	// HasDiverged means that the copy has committed entries that its primary lacks.
 	HasDiverged bool
 	// PendingRemovalAge is how long the primary has been waiting for a removal, or zero.
@@ -36,7 +37,7 @@ func (m *CopyManager) ListCopies() []CopyStatus {
 		statuses[i] = CopyStatus{
 			Shard: c.shardID, Copy: c.id, Term: c.term, Last: c.log.getLast(), Applied: c.applied,
 			GlobalCheckpoint: c.committed, IsPrimary: c.primary != nil, IsDamaged: c.isDamaged,
-			IsInstalling: c.isInstalling, HasDiverged: c.hasDiverged(),
+			IsInstalling: c.isInstalling, HasDiverged: c.hasDiverged(), IsLogCopy: c.partialLog != nil,
 		}
 		if c.primary != nil {
 			statuses[i].PendingRemovalAge = c.primary.getPendingRemovalAge()

@@ -120,6 +120,10 @@ func (f *follower) updateMinLag() (gainedCount int) {
 }
 
 func (job *LogReadJob) finishJob() {
+	if job.fetchRead != nil {
+		job.fetchRead.sendEntries(job)
+		return
+	}
 	f := job.follower
 	p := f.primary
 	f.isReadingLog = false

@@ -107,6 +107,10 @@ func (p *primary) admitWrites(sender caller, attempt *protocol.Attempt) {
 	if status == protocol.AttemptCompleted && p.manager.budget.IsShareExceeded(p.pendingSize+batch.size, len(p.manager.primaries), retryLimitFactor) {
 		status = protocol.AttemptOverloaded
 	}
+	if status == protocol.AttemptUnavailable {
+		p.refusalEndTime = p.manager.now + p.manager.options.FailureTimeout
+		p.markDirty()
+	}
 	if status != protocol.AttemptCompleted {
 		p.manager.sendAttemptReply(sender, protocol.AttemptReply{Status: status})
 		return

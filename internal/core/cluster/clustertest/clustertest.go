@@ -114,6 +114,10 @@ func findViolation(state *cluster.State, old, shard *protocol.Shard) string {
 		return ""
 	case len(shard.InSync) < int(shard.MinInSyncCopies):
 		return "in_sync is below min_in_sync_copies"
+	case !shard.UsesLogCopies() && (len(shard.BaseCopies) > 0 || slices.ContainsFunc(shard.InSync, (*protocol.Copy).GetIsLogCopy)):
+		return "a log copy or a base copy has no log_start"
+	case shard.GetPrimary().GetIsLogCopy():
+		return "the primary is a log copy"
 	case shard.GetPrimary() == nil || shard.GetPrimary().IsFailed:
 		return "the primary is not a working member"
 	case shard.PrimaryTerm <= old.GetPrimaryTerm() &&

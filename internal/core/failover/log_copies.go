@@ -1,0 +1,66 @@
+package failover
+
+import (
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"syncset/internal/core/detector"
+	"syncset/internal/core/protocol"
+)
+
+// placeLogCopies returns change with the nodes of the log copies that it asks for. It returns nil if change asks for
+// nothing else, and the shard gets none now. The primary repeats such a request.
+func (l *Leader) placeLogCopies(change *protocol.ShardChange) *protocol.ShardChange {
+	if len(change.LogStart) == 0 {
+		return change
+	}
+	shard := l.state.GetShard(change.ShardId)
+	change = proto.CloneOf(change)
+	change.LogCopyNodeIds = nil
+	if l.options.AddsLogCopies {
+		change.LogCopyNodeIds = l.planner.PlanLogCopies(shard, change.Removals)
+	}
+	if len(change.LogCopyNodeIds)+len(change.Additions)+len(change.Removals)+len(change.Rebuilds) == 0 && shard.SuccessorCopyId == 0 {
+		return nil
+	}
+	return change
+}
+
+// listBaseCandidates returns the base copies if the primary is down or degraded. A primary that works adds them as members instead.
+func (p *promoter) listBaseCandidates(shard *protocol.Shard) []*protocol.Copy {
+	if len(shard.BaseCopies) == 0 || p.detector.IsPrimaryUp(shard) && !p.detector.GetNode(shard.GetPrimary().NodeId).Status.IsDegraded {
+		return nil
+	}
+	return shard.BaseCopies
+}
+
+// canPromoteWithLogCopy reports whether a verified log copy among sealable could justify the promotion of a complete copy that ranks below limit.
+func (p *promoter) canPromoteWithLogCopy(sealable []*protocol.Copy, limit detector.Rank) bool {
+	return slices.ContainsFunc(sealable, func(listed *protocol.Copy) bool { return listed.IsLogCopy && p.state.IsCopyVerified(listed) }) &&
+		slices.ContainsFunc(sealable, func(listed *protocol.Copy) bool {
+			return !listed.IsLogCopy && p.detector.GetNode(listed.NodeId).Status.Rank < limit
+		})
+}
+
+// addFetchSeals makes every candidate that is behind a log copy fetch its entries, unless one can be promoted as it is.
+// A candidate answers again once it has them. The repetition of these seals also repeats a lost request for entries.
+func (p *promoter) addFetchSeals(shard *protocol.Shard, current *promotion, sealsByNode map[protocol.NodeID][]*protocol.Seal) {
+	if !shard.UsesLogCopies() {
+		return
+	}
+	shard = shard.ResolveHandoff()
+	replies, _ := p.collectReplies(shard, current)
+	source := p.state.FindFetchSource(shard, replies)
+	if source == nil || p.chooseCandidate(shard, replies, p.getCandidateLimit(shard)) != nil {
+		return
+	}
+	for _, reply := range replies {
+		if candidate := shard.FindSealableCopy(reply.CopyId); !candidate.IsLogCopy {
+			sealsByNode[candidate.NodeId] = append(sealsByNode[candidate.NodeId], &protocol.Seal{
+				ShardId: shard.Id, CopyId: candidate.Id, ConfigVersion: current.configVersion,
+				Source: source, SourceNodeId: shard.FindMember(source.CopyId).NodeId,
+			})
+		}
+	}
+}

@@ -1,0 +1,150 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"syncset/internal/core/lineage"
+	"syncset/internal/core/partition"
+	"syncset/internal/core/protocol"
+)
+
+// logCopySeedInterval selects the seeds that run another cluster, whose faults aim at log copies.
+const logCopySeedInterval = 5
+
+// logStartKey identifies a proposed log_start on all branches.
+type logStartKey struct {
+	shard   protocol.ShardID
+	encoded string
+}
+
+// drawLogCopyOptions keeps shards on log copies for seconds: spare nodes, trimmed logs and slow snapshots.
+func drawLogCopyOptions(s *scheduler) options {
+	o := drawOptions(s)
+	o.nodeCount, o.minReplicaCount, o.replicaCount, o.startsUnfinalized = drawElement(s, 4, 5, 5, 6), 1, drawElement(s, 1, 2, 2, 2), false
+	o.rackCount, o.faultPeriod, o.shortFaultRate = drawElement(s, 3, o.nodeCount), 6*time.Second, drawElement(s, 0.1, 0.3)
+	o.maxSnapshotDuration, o.flushInterval = 4*time.Second, drawElement(s, 100*time.Millisecond, time.Second)
+	o.retainedEntryCount, o.hasSlowSnapshots = drawElement(s, 0, 5, 5), true
+	o.faultInterval, o.triggerRate = drawElement(s, 400*time.Millisecond, time.Second), drawElement(s, 0, 0.05, 0.15)
+	o.faults = append(o.faults[:min(len(o.faults), 3)],
+		fault{"crash of all replicas", (*world).crashReplicas}, fault{"loss of a survivor", (*world).loseSurvivor}, fault{"loss of a survivor", (*world).loseSurvivor})
+	if s.drawBool(0.5) {
+		o.faults = append(o.faults, fault{"old disk", (*world).rollBackNode})
+	}
+	return o
+}
+
+// crashReplicas leaves one member of a shard, which need not be its primary.
+func (w *world) crashReplicas(*node) {
+	for shard := range w.checker.state.IterateShards {
+		if len(shard.InSync) < 2 {
+			continue
+		}
+		survivor := drawElement(w.scheduler, shard.GetPrimary(), drawElement(w.scheduler, shard.InSync...))
+		for _, member := range shard.InSync {
+			if member != survivor {
+				w.restartMachine(w.nodesByID[member.NodeId].machine, nil)
+			}
+		}
+		return
+	}
+}
+
+// loseSurvivor crashes, wipes or isolates the primary of a shard with base copies, and starts those. Without such a shard it makes one.
+func (w *world) loseSurvivor(target *node) {
+	for shard := range w.checker.state.IterateShards {
+		if len(shard.BaseCopies) == 0 {
+			continue
+		}
+		switch n := w.nodesByID[shard.GetPrimary().NodeId]; w.random.IntN(4) {
+		case 0:
+			w.restartMachine(n.machine, n.replaceDisk)
+		case 1:
+			w.partitionMachine(n.machine, w.listControllerMachines())
+		default:
+			w.restartMachine(n.machine, nil)
+		}
+		for _, base := range shard.BaseCopies {
+			w.startMachine(w.nodesByID[base.NodeId].machine)
+		}
+		return
+	}
+	w.crashReplicas(target)
+}
+
+// recordLogStarts remembers the whole log before each proposed log_start, as the reference for the log copies that begin there.
+func (c *checker) recordLogStarts(p *nodeProcess, changes []*protocol.ShardChange) {
+	for _, change := range changes {
+		partial, err := lineage.NewPartialLog(change.LogStart)
+		if err != nil {
+			continue
+		}
+		stored := p.disk.findCopy(p.state.GetShard(change.ShardId).ResolveHandoff().GetPrimaryCopyId())
+		if stored != nil {
+			c.logStarts[logStartKey{change.ShardId, string(change.LogStart)}] = stored.buildLog(0).last.truncateAfter(partial.Start.Last.SeqNo)
+		}
+	}
+}
+
+// CreateLogCopy gives the copy an engine at start without documents, to which nothing is ever applied.
+func (p *nodeProcess) CreateLogCopy(shard protocol.ShardID, copyID protocol.CopyID, start lineage.Lineage) {
+	stub := engineState{
+		applied: start.Last, summary: partition.Summary{Applied: start.Last, TermStarts: start.Terms},
+		log: p.world.checker.logStarts[logStartKey{shard, string(start.EncodeLogStart())}],
+	}
+	p.disk.copies = append(p.disk.copies, &storedCopy{shard: shard, id: copyID, engine: stub, flushed: stub, isLogCopy: true})
+}
+
+// getPartialLog returns nil for a complete copy.
+func (c *storedCopy) getPartialLog() *lineage.PartialLog {
+	if !c.isLogCopy {
+		return nil
+	}
+	start := c.flushed.summary.GetLineage()
+	return &lineage.PartialLog{Start: start, Lineage: start}
+}
+
+// checkLogCopies verifies that no log copy is promoted, and counts the changes that involve one.
+func (c *checker) checkLogCopies(previous, shard *protocol.Shard) {
+	for _, member := range shard.InSync {
+		if member.IsLogCopy && member.VerifiedIncarnation != 0 && previous.FindMember(member.Id).IsPendingLogCopy() {
+			c.world.countEvent("log copy verified" + describeIf(len(previous.BaseCopies) > 0, " after another"))
+		}
+	}
+	if previous.FindBaseCopy(shard.PrimaryCopyId) != nil && shard.HistoryId == previous.HistoryId {
+		c.world.countEvent("base copy promoted")
+	}
+	if shard.GetPrimary().GetIsLogCopy() {
+		reportViolation("P1", "the primary of {%v} is a log copy", shard)
+	}
+}
+
+// canContinueLog reports whether an intact member or base copy has the entry at which the log copy source begins.
+func (w *world) canContinueLog(shard *protocol.Shard, source *storedCopy) bool {
+	return slices.ContainsFunc(slices.Concat(shard.InSync, shard.BaseCopies), func(listed *protocol.Copy) bool {
+		d := w.nodesByID[listed.NodeId].disk
+		stored := d.findCopy(listed.Id)
+		return !listed.IsLogCopy && !listed.IsDamaged && d.nodeID == listed.NodeId && stored != nil && !stored.isCorrupt &&
+			stored.buildLog(0).last.startsWith(source.engine.log) && !w.isReportedAsDamaged(listed)
+	})
+}
+
+// isReportedAsDamaged covers a base copy, which counts as damaged until its node restarts.
+func (w *world) isReportedAsDamaged(listed *protocol.Copy) bool {
+	if p := w.nodesByID[listed.NodeId].running; p != nil {
+		for _, status := range p.plane.Copies.ListCopies() {
+			if status.Copy == listed.Id {
+				return status.IsDamaged
+			}
+		}
+	}
+	return false
+}
+
+// findRecoverySource returns the copy that has the log with which a recovered shard continues: the log copy, if the primary has yet to fetch from it.
+func findRecoverySource(shard *protocol.Shard) *protocol.Copy {
+	if shard.UsesLogCopies() && shard.PrimaryIncarnation == 0 && shard.InSync[1].IsLogCopy {
+		return shard.InSync[1]
+	}
+	return shard.GetPrimary()
+}
