@@ -81,4 +81,7 @@ func TestMergeWithoutAnOriginReplacesNothing(t *testing.T) {
 		client.RequireStatus(400, "PUT /scans/_doc/b?"+query, "{}")
 	}
 	client.RequireStatus(400, "GET /scans/_doc/a?version_type=merge&version=1", "")
+	// The import of release 0.4.0 must not get an unconditional external write.
+	client.RequireStatus(400, "PUT /scans/_doc/b?version_type=external&version=1&max_primary_term=1", "{}")
+	client.RequireStatus(400, "POST /scans/_bulk", `{"index":{"_id":"b","version_type":"external","version":1,"max_primary_term":1}}`+"\n{}\n")
 }

@@ -19,6 +19,10 @@ var examplePattern = regexp.MustCompile("(?s)```http\n([^\n]+)\n(.*?)\n(\\d{3}) 
 // curlPattern captures the method, if any, the target and the body of a command.
 var curlPattern = regexp.MustCompile(`(?m)^curl (?:-X (\w+) )?'localhost:\d+([^']+)' .*-d '([^']+)'$`)
 
+func TestParcelTrackingExamples(t *testing.T) {
+	checkExamples(t, startCluster(t), "../../docs/parcel-tracking.md")
+}
+
 // A newcomer runs both pages on one cluster.
 func TestQuickStartAndThenParcelTrackingExamples(t *testing.T) {
 	client, readme := startCluster(t), readPage(t, "../../README.md")

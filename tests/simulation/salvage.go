@@ -14,6 +14,12 @@ type salvagedCopy struct {
 	description recordmerge.Copy
 }
 
+// hasReplaced reports whether the copy has committed a later term at or before position, without an acceptance of data loss since.
+func (c salvagedCopy) hasReplaced(position protocol.Position) bool {
+	last := c.log.truncateAfter(min(position.SeqNo, c.description.CommittedSeqNo))
+	return last != nil && last.entry.Term > position.Term && c.description.LastLossTerm <= position.Term
+}
+
 // truncateAfter returns the log through seqNo.
 func (n *logNode) truncateAfter(seqNo uint64) *logNode {
 	for n != nil && n.entry.SeqNo > seqNo {
@@ -90,7 +96,7 @@ func (w *world) checkSelection(sources, targets []salvagedCopy) {
 			// Several old disks can replace an entry between its commit and its commit records. No file then shows that it had committed.
 			isUnrecorded := w.options.fork >= forkByNodeDisks && !slices.ContainsFunc(sources, func(source salvagedCopy) bool {
 				return source.log.truncateAfter(source.description.CommittedSeqNo).startsWith(getLog(r))
-			})
+			}) && slices.ContainsFunc(sources, func(source salvagedCopy) bool { return source.hasReplaced(r.Position) })
 			if _, isCommitted := w.checker.findCommit(targets[0].stored.shard, &getLog(r).entry); isCommitted && !isUnrecorded && !isListed && !isRemoved {
 				reportViolation("P1", "salvage omits key %s at %s of copy %d, which has committed", key.GetID(), r.Position, sources[r.CopyIndex].stored.id)
 			} else if !isListed && !isRemoved {

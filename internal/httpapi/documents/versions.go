@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"time"
 
-	"syncset/internal/core/recordmerge"
 	"syncset/internal/httpapi/catalog"
 )
 
@@ -15,11 +14,7 @@ const (
 )
 
 // checkVersion refuses a routed write whose version would make later writes conflict until that time.
-// It removes an origin that the cluster cannot store yet.
 func checkVersion(indexCatalog *catalog.IndexResolver, item *item) error {
-	if item.write.Origin != "" && !indexCatalog.GetState().HasVersion(recordmerge.VersionOrigins) {
-		item.write.Origin = "" // A recovery must not need finalize-upgrade, which needs every node. The merge then replaces nothing.
-	}
 	if !item.write.Condition.IsExternal() {
 		return nil
 	}

@@ -226,3 +226,15 @@ func TestLineageEndsAtAGapThatCanHideATerm(t *testing.T) {
 		t.Errorf("without a manifest the lineage is %+v, expected the terms 2 and 3", history)
 	}
 }
+
+func TestEachHistoryThatChangedAKeyHasOneLine(t *testing.T) {
+	createHistory := func(text string) string {
+		entries := parseEntries(text)
+		return createCopy(t, entries, len(entries), &protocol.Shard{})
+	}
+	common, updated, deleted := createHistory("term1 +x"), createHistory("term1 +x term2 +x"), createHistory("term1 +x term3 -x")
+	assertRecords(t, "+x", common, updated)
+	assertRecords(t, "-x", common, deleted)
+	assertRecords(t, "-x +x", common, updated, deleted)
+	assertRecords(t, "-x +x", updated, deleted, createHistory("term1 +x term2 +x +x"))
+}

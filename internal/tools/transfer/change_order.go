@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/zeebo/xxh3"
 )
@@ -26,4 +27,31 @@ func (o changeOrder) checkLine(r *record) error {
 		o[key] = changeMark{r.version, r.seqNo, r.lineNumber}
 	}
 	return nil
+}
+
+// unappliedChange is a line of `syncset changes` whose key has a tombstone or a higher version. That proves no later
+// change, because a version starts again after an expiry or a purge. Only a later line of the input does.
+type unappliedChange struct {
+	id         string
+	key        xxh3.Uint128
+	version    uint64
+	lineNumber int
+}
+
+func (m *importer) deferChange(r *record) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.unappliedChanges = append(m.unappliedChanges, unappliedChange{strings.Clone(r.id), xxh3.HashString128(string(r.getKey())), r.version, r.lineNumber})
+}
+
+// classifyUnappliedChanges requires that the workers have ended.
+func (m *importer) classifyUnappliedChanges() {
+	for _, change := range m.unappliedChanges {
+		if m.changeOrder[change.key].version > change.version {
+			m.result.Superseded++
+			continue
+		}
+		m.rejectLine(change.lineNumber, fmt.Errorf("id %q has a higher _version or was deleted, but the input has no later change of it, and versions start again "+
+			"after an expiry or a deletion; if this line is the latest change, import it with --replace-existing", change.id))
+	}
 }

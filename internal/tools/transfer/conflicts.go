@@ -114,7 +114,9 @@ func (m *importer) classifyConflict(ctx context.Context, r *record, stored gjson
 	switch isFound := stored.Get("found").Bool(); {
 	case !isFound && r.isDeletion:
 		m.incrementCounter(&m.result.Unchanged)
-	case !isFound && (r.kind == kindChange || r.kind == kindSalvaged): // The deletion has the same or a higher version.
+	case r.kind == kindChange && (!isFound || otherHistory == "" && isSuperseded && !isUnchanged && storedVersion < minTimestampVersion):
+		m.deferChange(r)
+	case !isFound && r.kind == kindSalvaged: // The deletion has the same or a higher version.
 		m.incrementCounter(&m.result.Superseded)
 	case !isFound && isFromSnapshot:
 		m.rejectLine(r.lineNumber, fmt.Errorf("id %q was deleted after the snapshot; to restore it, import this line with --keep-existing", r.id))

@@ -59,6 +59,9 @@ type importer struct {
 	result  ImportResult
 	// requestSize is shared by the workers, because they share the link.
 	requestSize requestSizeLimit
+	// changeOrder belongs to dispatchLines. mutex guards unappliedChanges.
+	changeOrder      changeOrder
+	unappliedChanges []unappliedChange
 	// lacksWriteRole is set once a write was refused that the role create may allow in another form.
 	lacksWriteRole atomic.Bool
 	// restoredTermOnce guards the results of fetchRestoredTerm, which few imports need.
@@ -78,7 +81,7 @@ func Import(ctx context.Context, options ImportOptions, input io.Reader) (Import
 		return ImportResult{}, err
 	}
 	defer opened.client.Close()
-	m := &importer{session: opened, options: options}
+	m := &importer{session: opened, options: options, changeOrder: changeOrder{}}
 	m.requestSize.timeout = cmp.Or(options.Client.Timeout, attemptTimeout)
 	bar := newProgressBar(options.Progress, options.InputSize, progressbar.OptionShowBytes(true))
 	defer bar.Close()
@@ -104,6 +107,7 @@ func Import(ctx context.Context, options ImportOptions, input io.Reader) (Import
 	if err := workers.Wait(); err != nil {
 		return m.result, err
 	}
+	m.classifyUnappliedChanges()
 	return m.result, readError
 }
 
@@ -122,7 +126,6 @@ func (m *importer) dispatchLines(ctx context.Context, input io.Reader, queues []
 		batches[queueIndex], batchSizes[queueIndex] = nil, 0
 	}
 	var previous record
-	order := changeOrder{}
 	for isFirstLine := true; ctx.Err() == nil; isFirstLine = false {
 		line, err := lines.readLine()
 		if err != nil && !errors.Is(err, errLineTooLong) {
@@ -147,7 +150,7 @@ func (m *importer) dispatchLines(ctx context.Context, input io.Reader, queues []
 			return fmt.Errorf("line %d: %w", lines.lineNumber, err)
 		}
 		if parsed.lineNumber = lines.lineNumber; err == nil {
-			err = m.prepareRecord(&parsed, &previous, order)
+			err = m.prepareRecord(&parsed, &previous)
 		}
 		if err != nil {
 			m.rejectLine(parsed.lineNumber, err)
@@ -164,7 +167,7 @@ func (m *importer) dispatchLines(ctx context.Context, input io.Reader, queues []
 }
 
 // prepareRecord chooses how r is written, or returns why it is rejected without a request. previous is the last accepted record.
-func (m *importer) prepareRecord(r, previous *record, order changeOrder) error {
+func (m *importer) prepareRecord(r, previous *record) error {
 	isForced := m.options.KeepsExisting || m.options.ReplacesExisting
 	switch {
 	case isForced && r.kind == kindSalvaged && previous.kind == kindSalvaged && r.getKey() == previous.getKey():
@@ -175,7 +178,7 @@ func (m *importer) prepareRecord(r, previous *record, order changeOrder) error {
 		return fmt.Errorf("id %q has a write that no salvaged copy knows to be acknowledged, and that a later primary may have discarded; "+
 			"to store it, import this line alone with --replace-existing", r.id)
 	case r.kind == kindChange:
-		return order.checkLine(r)
+		return m.changeOrder.checkLine(r)
 	default:
 		r.isMerge = r.kind == kindSalvaged || r.kind == kindRestored
 	}

@@ -148,3 +148,44 @@ func TestRoleCreateImportsOnlyNewDocuments(t *testing.T) {
 		}
 	}
 }
+
+// Each input is a later run of `syncset changes`, so only the index has the earlier changes of its key.
+func TestLastChangeOfAKeyIsNeverSupersededSilently(t *testing.T) {
+	for name, test := range map[string]struct{ earlier, later string }{
+		"created after its tombstone was purged": {formatChange("a", 1, 2, ""), formatChange("a", 2, 1, "{}")},
+		"created with the tombstone's version":   {formatChange("a", 1, 2, ""), formatChange("a", 2, 2, "{}")},
+		"created after its expiry":               {formatChange("a", 1, 3, `{"n":1}`), formatChange("a", 2, 1, "{}")},
+		"deleted after its expiry":               {formatChange("a", 1, 3, `{"n":1}`), formatChange("a", 2, 1, "")},
+		"forced from version 1 to 0":             {formatChange("a", 1, 1, `{"n":1}`), formatChange("a", 2, 0, "{}")},
+	} {
+		t.Run(name, func(t *testing.T) {
+			server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+			assertImportResult(t, server.URL, test.earlier, ImportResult{Imported: 1})
+			assertImportResult(t, server.URL, test.later, ImportResult{Rejected: 1})
+			assertImportWithOptions(t, server.URL, ImportOptions{ReplacesExisting: true}, test.later, ImportResult{Imported: 1})
+		})
+	}
+	server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	assertImportResult(t, server.URL, formatChange("a", 2, 1_800_000_001, `{"n":2}`), ImportResult{Imported: 1})
+	assertImportResult(t, server.URL, formatChange("a", 1, 1_800_000_000, `{"n":1}`), ImportResult{Superseded: 1})
+}
+
+func TestSalvagedDeletionOfAMissingKeyLeavesATombstoneUnlessKeeping(t *testing.T) {
+	server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+	const deletion = `{"_id":"absent","_routing":"P1","_version":5,"_deleted":true`
+	input := deletion + `,"_max_primary_term":1}`
+	assertImportResult(t, server.URL, deletion+"}", ImportResult{Rejected: 1})
+	assertImportWithOptions(t, server.URL, ImportOptions{KeepsExisting: true}, input, ImportResult{Kept: 1})
+	assertImportResult(t, server.URL, input, ImportResult{Imported: 1})
+	assertImportResult(t, server.URL, input, ImportResult{Unchanged: 1})
+	server.RequireStatus(http.StatusConflict, "PUT /scans/_doc/absent?routing=P1&version_type=external&version=4", "{}")
+}
+
+func TestNoOptionChoosesBetweenTwoSalvagedLinesOfAKey(t *testing.T) {
+	input := formatSalvagedLine(1, 2, "a", 1, `{"n":1}`) + formatSalvagedLine(2, 2, "a", 2, `{"n":2}`)
+	for _, options := range []ImportOptions{{}, {KeepsExisting: true}, {ReplacesExisting: true}} {
+		server := apitest.StartServer(t, httpapi.Options{Backend: apitest.NewBackend()})
+		assertImportWithOptions(t, server.URL, options, input, ImportResult{Imported: 1, Rejected: 1})
+		assertSource(t, server, "a", `{"n":1}`)
+	}
+}
