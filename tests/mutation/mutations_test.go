@@ -271,7 +271,7 @@ var mutations = []mutation{
 		{copySelectionSource, "if c.LastTerm < shard.HistoryId {", "if true {"}, // The commit records would reveal the loss.
 	}},
 	{name: "recover without naming a higher damaged copy", scenario: "recovery_names_damaged_copy", patches: []patch{
-		{copySelectionSource, "c.GetPosition().Compare(position) > 0", "false"},
+		{copySelectionSource, "c.IsDamaged && c.GetPosition().Compare(position) > 0", "false"},
 	}},
 	{name: "give every term the same id", seedStep: forkSeedStep, patches: []patch{
 		{primarySource, "p.manager.effects.GenerateTermID()", "protocol.TermID{1}"},
