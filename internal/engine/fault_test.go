@@ -169,7 +169,7 @@ func TestFullDiskRaisesPressureAndLosesNothing(t *testing.T) {
 			e.CreateCopy(testShard, 1)
 			waitUntil(t, "the buffers are full", func() bool {
 				e.Apply(1, m.appendRandomEntries(random, 10))
-				return e.bufferedSize.Load() >= e.limits.full && e.GetPressure() == PressureHigh
+				return e.bufferedSize.Load() >= e.getLimits().full && e.GetPressure() == PressureHigh
 			})
 			waitUntil(t, "the flush is retried", func() bool { return refusalCount.Load() >= 3 })
 			m.checkContents(t, e, 1)

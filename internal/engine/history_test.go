@@ -183,7 +183,7 @@ func generateTuning(random *rand.Rand) tuning {
 			MergeRate: float64(choose(256<<20, 4<<30)), MergeStepSize: choose(1<<10, 256<<10), SampleKeyCount: choose(64, 128),
 			MinDeletionRate: float64(choose(256<<20, 4<<30)), RetryInterval: time.Duration(choose(1, 10)) * time.Millisecond,
 			WritebackSize: choose(4<<10, 512<<10), MaxTableHashCount: choose(1, 10_000), MaxRowSize: choose(64, 64<<10),
-			MaxOpenTableCount: choose(1, 100), MaxIdleViewCount: choose(1, 8), MaxIdleCursorCount: choose(1, 8),
+			MaxOpenTableCount: choose(1, 100), MaxIdleCursorCount: choose(1, 8),
 			MaxMergeRunFactor: choose(1, 4), TableWriteSize: choose(512, 128<<10), SequentialReadSize: choose(512, 128<<10),
 			RankingMissCount: int64(choose(1, 1<<14)), RowRemovalCount: choose(1, 256),
 		},
@@ -191,7 +191,7 @@ func generateTuning(random *rand.Rand) tuning {
 		maxCandidateSourceSize: choose(1<<10, 4<<20), keysPerGoroutine: choose(1, 128), maxTotalHelperCount: int64(choose(1, 64)),
 		minKeyRangeSize: int64(choose(1<<10, 1<<20)), flushStepSize: int64(choose(16<<10, 256<<10)),
 		minResultChunkSize: choose(1, 2<<10), maxResultChunkSize: choose(2<<10, 64<<10),
-		maxKeyRangeCount: int64(choose(1, 64)), flushRoundsPerLimit: int64(choose(1, 16)),
+		maxKeyRangeCount: int64(choose(1, 64)), flushRoundsPerLimit: int64(choose(1, 16)), maxFlushWriterCount: choose(1, 8),
 		maxGoroutineCount: choose(1, 8), maxHelperCount: int64(choose(1, 24)),
 		bufferChunkSizes: writebuffer.ChunkSizes{Min: choose(1, 1<<10), Max: choose(1<<10, 128<<10)},
 	}

@@ -22,23 +22,41 @@ const (
 // from high to full is the allowance for writes that were admitted before PressureHigh.
 type bufferLimits struct{ flush, high, full int64 }
 
+// These bound the shares of a large budget. journal/twenty-machines.md has the measurements.
+const (
+	// The log's retention, the buffers' age or a closed partition would flush gigabytes at once without
+	// maxFlushLimit. The rest of the buffers' share absorbs a slow flush.
+	maxFlushLimit = 384 << 20
+	// The caches are linked lists, which the collector follows while requests wait: 300 ms for a gigabyte. What
+	// they do not hold is in the page cache.
+	maxBlockCacheSize = 128 << 20
+	maxRowCacheSize   = 256 << 20
+)
+
 func computeBufferLimits(memoryBudget int64) bufferLimits {
-	flush := max(memoryBudget/4, 1)
-	return bufferLimits{flush: flush, high: flush * 8 / 5, full: flush * 2}
+	quarter := max(memoryBudget/4, 1)
+	return bufferLimits{flush: min(quarter, maxFlushLimit), high: quarter * 8 / 5, full: quarter * 2}
 }
 
 // GetCacheSize returns the block cache's part of Options.MemoryBudget. With cgo it is not Go memory.
 func GetCacheSize(memoryBudget int64) int64 {
-	return memoryBudget / 8
+	return min(memoryBudget/8, maxBlockCacheSize)
 }
 
 // GetPressure returns the current pressure with one atomic load. Nothing reports a decrease, so a
 // caller that has stopped must poll.
 func (e *Engine) GetPressure() Pressure {
-	if e.bufferedSize.Load() >= e.limits.high {
+	if e.bufferedSize.Load() >= e.getLimits().high {
 		return PressureHigh
 	}
 	return PressureNone
+}
+
+// getFlushWriterCount rises from one at the flush limit to its maximum a quarter above it. More
+// writers than the flush needs would only delay the log's fsyncs.
+func (e *Engine) getFlushWriterCount() int {
+	lag := float64(e.bufferedSize.Load())/float64(e.getLimits().flush) - 1
+	return min(max(1+int(4*lag*float64(e.options.maxFlushWriterCount)), 1), e.options.maxFlushWriterCount)
 }
 
 const (
@@ -54,9 +72,10 @@ const (
 // advance, in small steps: half of what has been written, and a smaller amount by time, which
 // covers sorting and fsync. A merge backlog slows the writing down.
 type flushPacer struct {
-	engine       *Engine
-	job          *background.Job
-	stepSize     int64
+	engine   *Engine
+	stepSize atomic.Int64
+	// sleepMutex makes the writers' delays add up.
+	sleepMutex   sync.Mutex
 	creditedSize atomic.Int64
 	stop         chan struct{}
 	timer        sync.WaitGroup
@@ -64,8 +83,8 @@ type flushPacer struct {
 
 // startPacer starts pacing the flush of buffers with flushedSize bytes.
 func (e *Engine) startPacer(flushedSize int64) *flushPacer {
-	p := &flushPacer{engine: e, job: background.StartJob(e.lifetime, background.PriorityUrgent, nil), stop: make(chan struct{})}
-	stepCredit := min(flushedSize, e.limits.full-e.limits.high) / 2 / creditStepCount
+	p := &flushPacer{engine: e, stop: make(chan struct{})}
+	stepCredit := min(flushedSize, e.getLimits().full-e.getLimits().high) / 2 / creditStepCount
 	p.timer.Go(func() {
 		for range creditStepCount {
 			select {
@@ -84,22 +103,23 @@ func (p *flushPacer) grantCredit(size int64) {
 	p.creditedSize.Add(size)
 }
 
-func (p *flushPacer) recordProgress(size int) {
-	_ = p.job.AddRecord(size) // The flushes of Close continue without pacing.
-	if p.stepSize += int64(size); p.stepSize < p.engine.options.flushStepSize {
+// recordProgress is called concurrently, by each writer with its own job.
+func (p *flushPacer) recordProgress(job *background.Job, size int) {
+	_ = job.AddRecord(size) // The flushes of Close continue without pacing.
+	if p.stepSize.Add(int64(size)) < p.engine.options.flushStepSize {
 		return
 	}
-	p.grantCredit(p.stepSize / 2)
-	p.stepSize = 0
+	p.grantCredit(p.stepSize.Swap(0) / 2)
 	p.engine.recordFlushProgress()
 	if backlog := p.engine.store.GetBacklog(); backlog > 0 {
-		p.job.SleepFor(time.Duration(backlog * backlog * float64(maxFlushStepDelay)))
+		p.sleepMutex.Lock()
+		defer p.sleepMutex.Unlock()
+		job.SleepFor(time.Duration(backlog * backlog * float64(maxFlushStepDelay)))
 	}
 }
 
 // revokeCredit ends the pacing.
 func (p *flushPacer) revokeCredit() {
-	p.job.Finish()
 	close(p.stop)
 	p.timer.Wait()
 	p.engine.bufferedSize.Add(p.creditedSize.Load())

@@ -31,6 +31,8 @@ type tuning struct {
 	minKeyRangeSize, maxKeyRangeCount int64
 	// A commit has at least 1/flushRoundsPerLimit of the flush limit. Small commits free memory in small steps, which keeps pressure smooth.
 	flushRoundsPerLimit int64
+	// maxFlushWriterCount bounds the tables that a flush writes at once.
+	maxFlushWriterCount int
 	// flushStepSize is the number of flushed bytes between two adjustments of the pressure.
 	flushStepSize int64
 }
@@ -40,5 +42,5 @@ var defaultTuning = tuning{
 	maxBoundedSearchSize: 512 << 10, maxBoundedKeysSize: 512 << 10, maxLookupSourceSize: 4 << 20, maxCandidateSourceSize: 4 << 20,
 	minResultChunkSize: 2 << 10, maxResultChunkSize: 64 << 10, bufferChunkSizes: writebuffer.ChunkSizes{Min: 1 << 10, Max: 128 << 10},
 	keysPerGoroutine: 128, maxGoroutineCount: 8, maxHelperCount: 24, maxTotalHelperCount: 64,
-	minKeyRangeSize: 32 << 20, maxKeyRangeCount: 64, flushRoundsPerLimit: 16, flushStepSize: 256 << 10,
+	minKeyRangeSize: 32 << 20, maxKeyRangeCount: 64, flushRoundsPerLimit: 16, maxFlushWriterCount: 8, flushStepSize: 256 << 10,
 }

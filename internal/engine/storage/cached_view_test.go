@@ -14,7 +14,7 @@ import (
 // Between commitTables and removeChangedRows, a new view can cache a row of the new tables.
 func TestViewGetsNoRowOfNewerTables(t *testing.T) {
 	s, _, err := Open(t.Context(), Options{
-		FS: vfs.NewMem(), Directory: "engine", BlockCacheSize: 1 << 20, RowCacheSize: 1 << 20, KeyFilterSize: 1 << 20, LargeChunksSize: 1 << 20,
+		FS: vfs.NewMem(), Directory: "engine", BlockCacheSize: 1 << 20, RowCacheSize: 1 << 20, FilterSize: 1 << 20, OnFilterMemoryBorrowed: func(int64) {}, LargeChunksSize: 1 << 20,
 		Tuning: DefaultTuning, OnFailure: func(err error) { t.Error(err) }, Logger: slog.New(slog.DiscardHandler),
 	})
 	testutil.RequireNoError(t, err)

@@ -6,12 +6,21 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
+	"syncset/internal/background"
 	"syncset/internal/channels"
 	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 	"syncset/internal/engine/table"
 	"syncset/internal/timeutil"
+)
+
+// Samples are not stored, so a full node reads half a million chunks after its start. Each key of a run of at least
+// minPacedRunSize bytes is followed by samplePause, which spreads that over about ten minutes.
+const (
+	minPacedRunSize = 64 << 20
+	samplePause     = time.Millisecond
 )
 
 // keySample estimates the fraction of a run's stored bytes that later runs replace or that have expired. A count of replaced
@@ -106,7 +115,7 @@ func countReplaced(runs []*run, owner *partition.Partition) (liveCount, replaced
 // estimateReplacedFraction looks up r's sample in those of laterRuns that it has not yet seen.
 func (s *Store) estimateReplacedFraction(r *run, laterRuns []*run, expiryHorizon uint64) (fraction float64, err error) {
 	if r.sample == nil {
-		if r.sample, err = s.sampleRun(r, s.options.SampleKeyCount); err != nil {
+		if r.sample, err = s.sampleRun(r, s.getSampleKeyCount(r)); err != nil {
 			return 0, ClassifyReadError(err)
 		}
 	}
@@ -127,11 +136,20 @@ func (s *Store) estimateReplacedFraction(r *run, laterRuns []*run, expiryHorizon
 	return float64(sample.replacedCount) / float64(max(sample.totalCount, 1)), nil
 }
 
+// getSampleKeyCount gives a small run fewer keys. Each key decompresses a chunk, so a full sample would read all of
+// a flush's table, and an error in such a run's estimate concerns few bytes.
+func (s *Store) getSampleKeyCount(r *run) int {
+	maxCount := uint64(s.options.SampleKeyCount)
+	return int(min(max(r.getRawSize()/max(s.options.MinRunSize, 1), (maxCount+3)/4), maxCount))
+}
+
 // sampleRun chooses one record in each of keyCount equal parts of the run's files.
 func (s *Store) sampleRun(r *run, keyCount int) (*keySample, error) {
 	sample, random := &keySample{}, rand.New(rand.NewPCG(r.LastSeqNo, r.LiveSize))
 	tables, tableOffset, runSize := r.tables, 0.0, float64(r.getStoredSize())
 	var cursor table.Cursor
+	job := background.StartJob(s.lifetime, background.PriorityNormal, nil)
+	defer job.Finish()
 	for i := range keyCount {
 		offset := (float64(i) + random.Float64()) / float64(keyCount) * runSize
 		for ; len(tables) > 1 && offset >= tableOffset+float64(tables[0].Size); tables = tables[1:] {
@@ -146,8 +164,10 @@ func (s *Store) sampleRun(r *run, keyCount int) (*keySample, error) {
 			}
 			sample.totalCount++
 		}
-		if err := errors.Join(cursor.Close(), s.lifetime.Err()); err != nil {
+		if err := errors.Join(cursor.Close(), job.TakeStep(0)); err != nil {
 			return nil, err
+		} else if runSize >= minPacedRunSize {
+			job.SleepFor(samplePause)
 		}
 	}
 	slices.SortFunc(sample.liveRecords, func(a, b sampledRecord) int { return cmp.Compare(a.key, b.key) })

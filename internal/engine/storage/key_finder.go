@@ -9,14 +9,15 @@ import (
 
 // keyFinder looks up ascending keys in runs, and so reads each chunk at most once.
 type keyFinder struct {
-	runs    []*run
-	cursors []table.Cursor
+	locator   *table.Locator
+	locations []table.Location
+	cursors   []table.Cursor
 	// isSparse is set for so few keys that a filter's page costs less than a chunk.
 	isSparse bool
 }
 
 func newKeyFinder(runs []*run) keyFinder {
-	f := keyFinder{runs: runs, cursors: make([]table.Cursor, len(runs))}
+	f := keyFinder{locator: newLocator(runs), cursors: make([]table.Cursor, len(runs))}
 	for i, r := range runs {
 		f.cursors[i].Open(r.tables, table.Selection{})
 	}
@@ -25,13 +26,13 @@ func newKeyFinder(runs []*run) keyFinder {
 
 // mayHaveKey is exact unless closeCursors returns an error.
 func (f *keyFinder) mayHaveKey(key protocol.Key) bool {
-	if len(f.runs) == 0 {
+	if len(f.cursors) == 0 {
 		return false
 	}
 	probe := table.NewKeyProbe(key)
-	for i, r := range f.runs {
-		location := probe.Locate(r.tables)
-		mayMatch, err := probe.MayMatch(&location, f.allowFilterRead)
+	f.locations = f.locator.Locate(&probe, f.locations)
+	for i := range f.locations {
+		mayMatch, err := probe.MayMatch(&f.locations[i], f.allowFilterRead)
 		if (mayMatch || err != nil) && f.cursors[i].Seek(key) {
 			if foundKey, _, _ := f.cursors[i].GetRecord(); foundKey == key {
 				return true

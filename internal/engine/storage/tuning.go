@@ -43,11 +43,9 @@ type Tuning struct {
 	MaxTableHashCount int
 	// MaxRowSize keeps large documents and long histories out of the row cache.
 	MaxRowSize int
-	// MaxOpenTableCount bounds the open files of runs.
+	// MaxOpenTableCount bounds the open files of runs, as does the descriptor limit.
 	MaxOpenTableCount int
-	// MaxIdleViewCount bounds the views that are kept for reuse, each with the buffers of a few chunks.
-	MaxIdleViewCount int
-	// MaxIdleCursorCount, for each of them, covers the runs that a history usually reads.
+	// MaxIdleCursorCount bounds the chunk buffers of a closed view. It covers the runs that a history usually reads.
 	MaxIdleCursorCount int
 }
 
@@ -56,6 +54,6 @@ var DefaultTuning = Tuning{
 	Limits:        table.DefaultLimits,
 	MergeRunCount: 6, MinRunSize: 256 << 10, LargeRunSize: 512 << 20, MaxMergeCount: 3, MergeRate: 64 << 20, MergeStepSize: 256 << 10,
 	SampleKeyCount: 64, MinDeletionRate: 256 << 20, RetryInterval: time.Second, WritebackSize: 512 << 10,
-	MaxTableHashCount: 2 << 20, MaxRowSize: 32 << 10, MaxOpenTableCount: 8192, MaxIdleViewCount: 256, MaxIdleCursorCount: 8,
+	MaxTableHashCount: 2 << 20, MaxRowSize: 32 << 10, MaxOpenTableCount: 1 << 20, MaxIdleCursorCount: 8,
 	MaxMergeRunFactor: 4, TableWriteSize: 128 << 10, SequentialReadSize: 128 << 10, RankingMissCount: 1 << 14, RowRemovalCount: 256,
 }

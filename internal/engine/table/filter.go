@@ -79,64 +79,40 @@ func NewRoutingProbe(prefix protocol.Key) Probe {
 	return Probe{key: prefix, hashes: [FilterKindCount]uint64{RoutingFilter: xxh3.HashString(string(prefix))}, kindCount: 1, isPrefix: true}
 }
 
-// Location is where a probe would find its keys in one sequence of tables.
-type Location struct {
-	// table is nil if the keys are outside all tables.
-	table *Table
-	// lines are those of the probe's hashes, in the filters that are loaded.
-	lines [FilterKindCount]*[LineSize]byte
-}
-
-// Locate finds the probe in ascending tables. It does not touch the filters' memory.
-func (p *Probe) Locate(tables []*Table) (location Location) {
-	index := findTable(tables, p.key)
-	if index == len(tables) {
-		return location
-	}
-	t := tables[index]
-	if first := protocol.ViewKey(t.FirstKey); p.key < first && (!p.isPrefix || !strings.HasPrefix(string(first), string(p.key))) {
-		return location
-	}
-	location.table = t
-	for kind := range p.kindCount {
-		if lines := t.Filters[kind].lines.Load(); lines != nil {
-			location.lines[kind] = getLine(*lines, selectLine(p.hashes[kind], t.FilterLineCounts[kind]))
-		}
-	}
-	return location
-}
-
-// PrefetchLines loads the lines of locations in a tight loop, so that their cache misses overlap. The
-// result keeps the compiler from removing the loads.
-//
-//go:noinline
-func PrefetchLines(locations []Location) (bits byte) {
-	for i := range locations {
-		for _, line := range locations[i].lines {
-			if line != nil {
-				bits |= line[0]
-			}
-		}
-	}
-	return bits
-}
-
 // MayMatch returns false only if the location has no key that the probe selects. onMiss is called
 // before a filter's page is read, and can prevent that with an error.
 func (p *Probe) MayMatch(location *Location, onMiss func() error) (mayMatch bool, err error) {
-	mayMatch = location.table != nil
+	// Most probes end at this line, without an access to the table. The sampled ones count only within its keys.
+	if hash := p.hashes[RoutingFilter]; location.routingLine != nil && hash%probeSampleInterval != 0 && !probeLine(location.routingLine, hash) {
+		return false, nil
+	}
+	mayMatch = location.table != nil && p.isInRange(location.table)
 	for kind := FilterKind(0); kind < p.kindCount && mayMatch; kind++ {
 		f, hash := &location.table.Filters[kind], p.hashes[kind]
 		if hash%probeSampleInterval == 0 {
 			f.ProbeCount.Add(probeSampleInterval)
 		}
-		if line := location.lines[kind]; line != nil {
+		if line := f.findLine(hash); line != nil {
 			mayMatch = probeLine(line, hash)
 		} else {
 			mayMatch, err = f.probeStored(hash, onMiss)
 		}
 	}
 	return mayMatch, err
+}
+
+func (p *Probe) isInRange(t *Table) bool {
+	first := protocol.ViewKey(t.FirstKey)
+	return p.key <= protocol.ViewKey(t.LastKey) && (p.key >= first || p.isPrefix && strings.HasPrefix(string(first), string(p.key)))
+}
+
+// findLine returns the line of hash without accessing it, or nil if the filter is not loaded.
+func (f *Filter) findLine(hash uint64) *[LineSize]byte {
+	lines := f.lines.Load()
+	if lines == nil {
+		return nil
+	}
+	return getLine(*lines, selectLine(hash, uint32(len(*lines)/LineSize)))
 }
 
 func selectLine(hash uint64, lineCount uint32) int {

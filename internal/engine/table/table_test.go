@@ -108,7 +108,7 @@ func TestFiltersHaveNoFalseNegativesAndFewFalsePositives(t *testing.T) {
 	keys := generateKeys(20_000, 5)
 	tables, _ := writeTables(t, keys, len(keys), 1)
 	mayMatch := func(probe Probe) bool {
-		location := probe.Locate(tables)
+		location := NewLocator([][]*Table{tables}).Locate(&probe, nil)[0]
 		isMatch, err := probe.MayMatch(&location, func() error { return nil })
 		testutil.RequireNoError(t, err)
 		return isMatch

@@ -1,0 +1,1 @@
+# Porting the work on full nodes
