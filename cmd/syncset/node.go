@@ -32,8 +32,8 @@ const shutdownStepTimeout = 10 * time.Second
 func newNodeCommand() *cobra.Command {
 	defaults := replication.NewDefaultOptions()
 	options := node.Options{
-		MemoryBudget: resources.GetDefaultMemoryBudget(), LogSegmentSize: int64(16 * config.MiB), LogRetentionSize: int64(2 * config.GiB),
-		DiskReserve: int64(2 * config.GiB), RecoveryRate: int64(100 * config.MiB), ScrubRate: int64(4 * config.MiB),
+		MemoryBudget: resources.GetDefaultMemoryBudget(), LogSegmentSize: int64(16 * config.MiB),
+		DiskReserve: int64(2 * config.GiB), RecoveryRate: int64(100 * config.MiB),
 		MinPartitionSize: int64(defaults.MinPartitionSize),
 	}
 	var httpListen string
@@ -45,6 +45,12 @@ func newNodeCommand() *cobra.Command {
 		Args:              cobra.NoArgs,
 		PersistentPreRunE: prepareServer,
 		RunE: func(command *cobra.Command, _ []string) error {
+			// The node takes zero for the default, which somebody who passes it does not mean.
+			for _, name := range []string{"log-retention-size", "scrub-rate"} {
+				if flag := command.Flags().Lookup(name); flag.Changed && flag.Value.String() == "0" {
+					return fmt.Errorf("--%s is 0, expected a positive size", name)
+				}
+			}
 			return runNode(command.Context(), options, httpListen, security)
 		},
 	}
@@ -56,13 +62,13 @@ func newNodeCommand() *cobra.Command {
 	flags.StringVar(&options.HTTPURL, "http-advertise", "", "URL that clients use (default: from --http-listen)")
 	flags.StringVar(&options.TransportListen, "transport-listen", "127.0.0.1:9300", "HOST:PORT for other nodes")
 	flags.StringVar(&options.TransportAdvertise, "transport-advertise", "", "HOST:PORT that other nodes dial (default: --transport-listen)")
-	flags.Var((*config.ByteSize)(&options.MemoryBudget), "memory-budget", "memory of the process under load, besides about 29 KB per active connection; the default is at most 3/4 of a cgroup's limit")
+	flags.Var((*config.ByteSize)(&options.MemoryBudget), "memory-budget", "memory of the process under load, besides about 29 KB per active connection; the default is half of the machine's or the cgroup's memory")
 	flags.Var((*config.ByteSize)(&options.LogSegmentSize), "log-segment-size", "size of one log file")
-	flags.Var((*config.ByteSize)(&options.LogRetentionSize), "log-retention-size", "log kept so that a returning node needs no full copy")
+	flags.Var((*config.ByteSize)(&options.LogRetentionSize), "log-retention-size", "log kept so that a returning node needs no full copy (default: 1/400 of the disk, at least 2GiB)")
 	flags.DurationVar(&options.LogRetentionAge, "log-retention-age", 12*time.Hour, "age after which that log is discarded")
 	flags.Var((*config.ByteSize)(&options.DiskReserve), "disk-reserve", "free space below which writes are refused; at most a tenth of the disk")
 	flags.Var((*config.ByteSize)(&options.RecoveryRate), "recovery-rate", "bytes per second of snapshot transfers in each direction, and of catching up from the log")
-	flags.Var((*config.ByteSize)(&options.ScrubRate), "scrub-rate", "bytes per second at which all stored files are checked in the background")
+	flags.Var((*config.ByteSize)(&options.ScrubRate), "scrub-rate", "bytes per second at which all stored files are checked in the background (default: the disk's size in 84 hours, at least 4MiB)")
 	flags.DurationVar(&options.ScrubInterval, "scrub-interval", time.Minute, "shortest pause before such a check; a long check is followed by three times its duration")
 	flags.DurationVar(&options.FailureTimeout, "failure-timeout", defaults.FailureTimeout, "time without progress after which a replica's removal is requested")
 	flags.DurationVar(&options.TombstoneRetention, "tombstone-retention", defaults.TombstoneRetention, "time that a deleted document's version is remembered")

@@ -85,6 +85,19 @@ func applyVariablesAndFile(flags *pflag.FlagSet) error {
 	return nil
 }
 
+// HasExternalValue reports whether a command that is started with arguments would take the flag flagName from its
+// environment variable or from its file. That command reports an invalid file.
+func HasExternalValue(arguments []string, flagName string) bool {
+	flags := pflag.NewFlagSet("", pflag.ContinueOnError)
+	flags.ParseErrorsAllowlist.UnknownFlags = true
+	path := flags.String(FileFlagName, os.Getenv(getVariableName(FileFlagName)), "")
+	_ = flags.Parse(arguments)
+	content, _ := os.ReadFile(*path)
+	var settings map[string]any
+	_ = yaml.Unmarshal(content, &settings)
+	return settings[flagName] != nil || os.Getenv(getVariableName(flagName)) != ""
+}
+
 func applyFile(flags *pflag.FlagSet, reader io.Reader) error {
 	var document yaml.Node
 	decoder := yaml.NewDecoder(reader)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -37,6 +38,7 @@ type Options struct {
 	// DiskReserve is the free space below which writes are refused.
 	DiskReserve int64
 	// ScrubRate limits the background check of all files, in bytes per second. ScrubInterval is the shortest pause before one.
+	// If ScrubRate or LogRetentionSize is zero, it follows the size of the disk.
 	ScrubRate     int64
 	ScrubInterval time.Duration
 	// RecoveryRate limits snapshot transfers, in bytes per second.
@@ -71,10 +73,10 @@ func (o *Options) getPlaneOptions() dataplane.Options {
 func (o *Options) validate() error {
 	errs := []error{
 		checkMinimum("log-segment-size", config.ByteSize(o.LogSegmentSize), 16*config.KiB),
-		checkMinimum("log-retention-size", config.ByteSize(o.LogRetentionSize), 1), // The log treats zero as its default.
+		checkMinimum("log-retention-size", config.ByteSize(o.LogRetentionSize), 0),
 		checkMinimum("log-retention-age", o.LogRetentionAge, time.Second),
 		checkMinimum("recovery-rate", config.ByteSize(o.RecoveryRate), 64*config.KiB),
-		checkMinimum("scrub-rate", config.ByteSize(o.ScrubRate), 64*config.KiB),
+		checkMinimum("scrub-rate", config.ByteSize(cmp.Or(o.ScrubRate, minScrubRate)), 64*config.KiB),
 		checkMinimum("scrub-interval", o.ScrubInterval, time.Second),
 		checkMinimum("tombstone-retention", o.TombstoneRetention, time.Second),
 		o.Repositories.S3.Validate(),

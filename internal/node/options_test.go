@@ -13,7 +13,7 @@ func newMinimalOptions() Options {
 		Name: "a", DataDirectory: "data", Controllers: []string{"127.0.0.1:9400", "[::1]:9400"},
 		MemoryBudget: int64(32 * config.MiB), LogSegmentSize: int64(16 * config.KiB), RecoveryRate: int64(64 * config.KiB),
 		ScrubRate: int64(64 * config.KiB), ScrubInterval: time.Second,
-		LogRetentionSize: 1, LogRetentionAge: time.Second, TombstoneRetention: time.Second, FailureTimeout: 200 * time.Millisecond, MaxQueueDelay: time.Millisecond,
+		LogRetentionAge: time.Second, TombstoneRetention: time.Second, FailureTimeout: 200 * time.Millisecond, MaxQueueDelay: time.Millisecond,
 	}
 }
 

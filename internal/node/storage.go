@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"syncset/internal/background"
 	"syncset/internal/backup"
 	"syncset/internal/core/cluster"
@@ -60,6 +62,13 @@ func openStorage(env environment, directory *dataDirectory, endpoint *transport.
 	if err := directory.prepareStorage(); err != nil {
 		return nil, nil, err
 	}
+	usage, err := vfs.Default.GetDiskUsage(directory.path)
+	if err != nil {
+		return nil, nil, fmt.Errorf("read the size of the disk: %w", err)
+	}
+	options := env.options
+	options.applyDiskDefaults(usage.TotalBytes)
+	options.Logger.Info("resource limits", "memory_budget", options.MemoryBudget, "scrub_rate", options.ScrubRate, "log_retention_size", options.LogRetentionSize)
 	s = &storage{environment: env, directory: directory, endpoint: endpoint}
 	s.savedStates, err = openStateStore(directory.path)
 	if err != nil {

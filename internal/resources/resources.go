@@ -1,8 +1,9 @@
-// Package resources reports the limits that the operating system sets for this process, and sets its thread count.
+// Package resources reports the limits that the operating system sets for this process, and controls its threads and heap.
 package resources
 
 import (
 	"math"
+	"slices"
 	"syscall"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
@@ -17,17 +18,26 @@ func GetDescriptorLimit() int {
 	return int(min(limit.Cur, math.MaxInt32))
 }
 
-// GetDefaultMemoryBudget returns 1 GiB, or three quarters of the cgroup's memory limit if that is less.
-// The last quarter is for socket buffers and dirty pages, which the cgroup also counts.
+// SharedMemoryBudget is the default for a process that shares its machine, such as a gateway.
+const SharedMemoryBudget = 1 << 30
+
+// GetDefaultMemoryBudget returns half of the memory of the machine or, if that is less, of the cgroup. The other half
+// is for the page cache. Below 2 GiB it returns up to three quarters, and leaves the rest to socket buffers and dirty pages.
 func GetDefaultMemoryBudget() int64 {
-	return computeDefaultMemoryBudget(memlimit.FromCgroup)
+	return computeDefaultMemoryBudget(memlimit.FromCgroup, memlimit.FromSystem)
 }
 
-func computeDefaultMemoryBudget(getLimit memlimit.Provider) int64 {
-	const maxDefault = 1 << 30
-	limit, err := getLimit()
-	if err != nil { // There is no cgroup, or it has no limit.
-		return maxDefault
+func computeDefaultMemoryBudget(providers ...memlimit.Provider) int64 {
+	var limits []uint64
+	for _, getLimit := range providers {
+		if limit, err := getLimit(); err == nil { // Otherwise there is no cgroup, or it has no limit.
+			limits = append(limits, limit)
+		}
 	}
-	return int64(min(limit/4*3, maxDefault))
+	if len(limits) == 0 {
+		return SharedMemoryBudget
+	}
+	const mebibyte = 1 << 20
+	limit := slices.Min(limits)
+	return int64(max(min(limit/4*3, SharedMemoryBudget), limit/2) / mebibyte * mebibyte)
 }

@@ -16,6 +16,8 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"syncset/internal/config"
+	"syncset/internal/resources"
 	"syncset/internal/tools/client"
 	"syncset/internal/tools/diskfault"
 )
@@ -151,6 +153,10 @@ func (c *Cluster) buildMemberArguments(process *Process) []string {
 	listenFlag, advertiseFlag, roleFlags := "--listen", "--advertise", c.options.ControllerFlags
 	if process.Role == RoleNode {
 		arguments = append(arguments, "--rack", process.Rack, "--controllers", c.joinControllerAddresses(), "--http-listen", process.HTTPAddress)
+		// By default, each node would take half of the machine. The flag would override the environment and --config.
+		if !config.HasExternalValue(slices.Concat(c.options.NodeFlags, process.Flags), "memory-budget") {
+			arguments = append(arguments, "--memory-budget", config.ByteSize(min(resources.GetDefaultMemoryBudget(), resources.SharedMemoryBudget)).String())
+		}
 		listenFlag, advertiseFlag, roleFlags = "--transport-listen", "--transport-advertise", c.options.NodeFlags
 	}
 	arguments = append(arguments, listenFlag, process.ListenAddress)
