@@ -53,6 +53,18 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The disk of {{ $labels.instance }} fills within two days. Runbook: full disk."
+      - alert: SyncsetFiltersDoNotFit
+        expr: syncset_routing_filter_bytes > syncset_routing_filter_limit_bytes
+        for: 10m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The routing filters of {{ $labels.instance }} do not fit into its memory budget. Runbook: node too small for its data."
+      - alert: SyncsetTooManyTables
+        expr: syncset_tables > syncset_open_tables_limit
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has more tables than it can keep open. Runbook: node too small for its data."
       - alert: SyncsetNodeNotScraped
         expr: up{job="syncset"} == 0 or syncset_event_loop_responsive == 0
         for: 5m

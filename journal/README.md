@@ -58,6 +58,7 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 - [Partitions: the storage engine, expiry by file and stored filters](partitions.md)
 - [The storage engine of `c95852f`](engine.md)
 - [One engine](one-engine.md)
+- [Full nodes](full-nodes.md), [their review](review-of-full-nodes.md) and [their port](full-nodes-port.md)
 - [Lookups beyond the memory budget](key-filters.md)
 - [The engine's budgets: memory, disk space and written bytes](engine-budgets.md)
 - [The row cache, threads for reads, and the batch gate at low load](row-cache.md)
@@ -114,6 +115,7 @@ Each bug that was found in `99148f8` or later has a file `bug-NAME.md`. The READ
 
 - [Measurement method](measurement-method.md)
 - [The baseline](baseline.md)
+- [Twenty machines](twenty-machines.md) and [the rate that one sustains](sustained-rate.md), on unreleased code
 - [The slice as one scenario](slice-scenario.md)
 - [A driver for separate machines](machines-driver.md)
 - [Each feature through each interface](feature-timings.md)

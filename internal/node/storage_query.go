@@ -8,6 +8,7 @@ import (
 	"syncset/internal/core/cluster"
 	"syncset/internal/core/dataplane"
 	"syncset/internal/core/replication"
+	"syncset/internal/engine"
 	"syncset/internal/service"
 )
 
@@ -50,6 +51,12 @@ func (s *storage) addToReport(report *service.NodeReport) {
 	report.DiskFreeBytes, report.IsDiskFull = s.health.diskFreeBytes.Load(), s.health.isDiskFull.Load()
 	report.IsStoppedForRecovery = queryPlane(s.inbox, func(plane *dataplane.Plane) bool { return s.states.GetState() != nil && !plane.Copies.IsServing() })
 	report.SnapshotsSent, report.SnapshotBytes = s.recovery.GetStats()
+	tables := s.engine.GetTableStats()
+	report.Tables = service.TableReport{
+		Count: tables.TableCount, MaxOpenCount: tables.MaxOpenTableCount, NeededDescriptorLimit: tables.TableCount * engine.DescriptorsPerOpenTable,
+		RoutingFilterBytes: tables.RoutingFilterSize, MaxRoutingFilterBytes: tables.MaxRoutingFilterSize, LoadedFilterBytes: tables.LoadedFilterSize,
+		NeededMemoryBudget: int64(float64(s.options.MemoryBudget) * float64(tables.RoutingFilterSize) / float64(tables.MaxRoutingFilterSize)),
+	}
 	for _, status := range queryPlane(s.inbox, func(plane *dataplane.Plane) []replication.CopyStatus { return plane.Copies.ListCopies() }) {
 		documentCount, sizeBytes := s.engine.GetCopyStats(status.Copy)
 		var snapshotFailures []service.SnapshotFailure

@@ -126,6 +126,20 @@ type NodeReport struct {
 	SnapshotsSent    uint64       `json:"snapshots_sent"`
 	SnapshotBytes    uint64       `json:"snapshot_bytes"`
 	Copies           []CopyReport `json:"copies"`
+	Tables           TableReport  `json:"tables"`
+}
+
+// TableReport compares what a node's tables need with its limits.
+type TableReport struct {
+	Count        int `json:"count"`
+	MaxOpenCount int `json:"max_open_count"`
+	// NeededDescriptorLimit would let the node keep all tables open.
+	NeededDescriptorLimit int   `json:"needed_descriptor_limit"`
+	RoutingFilterBytes    int64 `json:"routing_filter_bytes"`
+	MaxRoutingFilterBytes int64 `json:"max_routing_filter_bytes"`
+	// NeededMemoryBudget would let the node keep all routing filters in memory.
+	NeededMemoryBudget int64 `json:"needed_memory_budget"`
+	LoadedFilterBytes  int64 `json:"loaded_filter_bytes"`
 }
 
 // GatewayReport holds the statistics that a gateway sends to the control-plane leader.
