@@ -47,6 +47,9 @@ A write costs hundreds of times more than those 35 ns, and the second row shows 
 - **A jump of the primary's clock purged tombstones early.** The scenario with a jump of a year had passed only because the first hourly scan came after the jump. The primary's schedule now ignores steps above 2 s, and starts at the commit.
   The simulator had never checked the age of a purged tombstone.
 
+Two runs on real processes wrote, replaced and deleted documents through 10 and 12 restarts of the primary, and shortened the retention from 30 minutes to 40 s. No document expired early, `_count` and `verify` agreed,
+and the oldest readable document was 43.1 s old. A third run upgraded from release 0.4.0 and finalized meanwhile, with the same checks.
+
 ## Limits
 
 - Documents from before the first mark expire with it, or with their partition. Older tombstones of a shard without any later write have only the primary's schedule.
