@@ -20,33 +20,30 @@ func TestBatchInterval(t *testing.T) {
 		"capped by maxInterval":                {3 * ms, time.Second, 100, 3 * ms},
 		"disabled":                             {0, 10 * ms, 10_000, 0},
 	} {
-		admission := Admission{options: Options{MaxBatchInterval: test.maxInterval}, averageLatency: test.latency, startCount: test.arrivalCount}
-		admission.SetTime(rateWindow)
-		if admission.interval != test.expected {
-			t.Errorf("%s: interval=%v, expected %v", name, admission.interval, test.expected)
+		batcher := Batcher{MaxInterval: test.maxInterval, averageLatency: test.latency, startCount: test.arrivalCount}
+		batcher.SetTime(rateWindow)
+		if batcher.interval != test.expected {
+			t.Errorf("%s: interval=%v, expected %v", name, batcher.interval, test.expected)
 		}
-		if admission.SetTime(2 * rateWindow); admission.interval != 0 {
-			t.Errorf("%s: interval=%v after a window without requests, expected 0", name, admission.interval)
+		if batcher.SetTime(2 * rateWindow); batcher.interval != 0 {
+			t.Errorf("%s: interval=%v after a window without requests, expected 0", name, batcher.interval)
 		}
 	}
 }
 
 func TestBatchIntervalBoundsTheWeightOfAnOutlier(t *testing.T) {
-	admission := NewAdmission(NewDefaultOptions(), nil)
-	admission.SetTime(time.Hour)
-	if admission.Complete(&Ticket{}); admission.averageLatency <= 0 || admission.averageLatency >= time.Millisecond {
-		t.Errorf("averageLatency=%v, expected between 0 and 1ms", admission.averageLatency)
+	batcher := Batcher{MaxInterval: NewDefaultOptions().MaxBatchInterval}
+	if batcher.ObserveLatency(time.Hour); batcher.averageLatency <= 0 || batcher.averageLatency >= time.Millisecond {
+		t.Errorf("averageLatency=%v, expected between 0 and 1ms", batcher.averageLatency)
 	}
 }
 
 func TestRequestsWaitForOneInterval(t *testing.T) {
-	m := newNodeModel(t, 5, 0)
-	m.interval = 2 * step
-	for now, expectedQueuedCount := range []int{0, 1, 0, 1} {
-		m.SetTime(time.Duration(now) * step)
-		m.sendRequest()
-		if isDue := m.StartBatch(0); len(m.queue) != expectedQueuedCount || isDue != (expectedQueuedCount == 0) || m.GetBatchDelay() != time.Duration(expectedQueuedCount)*step {
-			t.Errorf("now=%v: isDue=%t, delay=%v and %d queued requests, expected %d", m.now, isDue, m.GetBatchDelay(), len(m.queue), expectedQueuedCount)
+	batcher := Batcher{interval: 2 * step}
+	for now, expectedDelay := range []time.Duration{0, step, 0, step} {
+		batcher.SetTime(time.Duration(now) * step)
+		if isDue := batcher.StartBatch(1); isDue != (expectedDelay == 0) || batcher.GetBatchDelay() != expectedDelay {
+			t.Errorf("now=%v: isDue=%t and delay=%v, expected a delay of %v", batcher.now, isDue, batcher.GetBatchDelay(), expectedDelay)
 		}
 	}
 }

@@ -1,12 +1,12 @@
 // Package flowcontrol bounds the work and the memory that clients can cause on a node. It has three
 // mechanisms, which docs/overload.md describes for operators:
 //
-//   - Admission decides when a request starts. It forms batches, and limits the requests in flight.
-//   - Credits bound the bytes that a node has sent to primaries, separately for live and bulk traffic.
+//   - Batcher starts the requests of a busy node together.
+//   - Scheduler limits the cost of the attempts in flight, and shares that limit among the classes of requests.
 //   - Budget bounds the bytes that requests hold in memory.
 //
-// The first two react only to the latency of completed requests. A request that waits for a failover
-// does not complete, so it is no evidence of overload.
+// The Scheduler reacts only to the latency of completed attempts. One that waits for a failover does not
+// complete, so it is no evidence of overload.
 package flowcontrol
 
 import "time"
@@ -16,20 +16,17 @@ const (
 	updateInterval = 100 * time.Millisecond
 	// A condition is sustained after sustainedUpdateCount periods. The backlog of a failover is gone earlier.
 	sustainedUpdateCount = 10
-	// A limit that is reached without harm grows by 1/increaseDivisor per period.
-	increaseDivisor = 10
 )
 
 // Options holds the limits. None of them affects safety.
 type Options struct {
 	// MaxBatchInterval bounds how long a request waits for others at each node. Zero disables that wait.
 	MaxBatchInterval time.Duration
-	// TargetLatency is the latency of started requests that an active admission limit maintains.
+	// TargetLatency is the latency of attempts that the Scheduler maintains under overload.
 	TargetLatency time.Duration
-	// MaxQueueLength requests may be in flight before the admission limit is turned on, and as many may
-	// then wait for it, or eight times as many if refusals lower the throughput.
+	// MaxQueueLength single requests may wait for credit, or eight times as many if refusals lower the throughput.
 	MaxQueueLength int
-	// WindowSize bounds the bytes in flight of each priority.
+	// WindowSize bounds the bytes in flight of each class.
 	WindowSize int
 }
 

@@ -3,131 +3,169 @@ package flowcontrol
 import "time"
 
 const (
-	// A period is congested if at most 1/fastShareDivisor of its completions met the latency target.
+	// A period is congested if at most 1/fastShareDivisor of its samples met the latency target.
 	fastShareDivisor = 3
-	// The limit is turned on after minCongestedCount congested periods.
+	// The limit is turned on after minCongestedCount congested periods, if minEnabledFactor times its minimum is in flight.
 	minCongestedCount = 3
-	// Each congested period lowers it by 1/decreaseDivisor, to no less than MaxQueueLength/minLimitDivisor.
+	minEnabledFactor  = 4
+	// A congested period lowers a limit by at least 1/decreaseDivisor. One that is reached without harm grows by 1/increaseDivisor.
 	decreaseDivisor = 5
-	minLimitDivisor = 32
-	// baselineFactor allows for requests that take more round trips than the fastest ones.
-	baselineFactor = 3
-	// Refusals are costly once minLossCount periods in a row had some, and lost 1/costlyLossDivisor of
-	// the throughput. The queue then grows by queueGrowthFactor until the limit is turned off.
-	// Fewer periods can be the gap between two batches of completions.
-	minLossCount      = 6
-	costlyLossDivisor = 4
-	queueGrowthFactor = 8
-	// throughputSmoothing is the reciprocal weight of one period in the throughput average.
-	throughputSmoothing = 5
+	increaseDivisor = 10
+	// A raised target is halved at each multiple of raisedTargetPeriodFactor times that target.
+	raisedTargetPeriodFactor = 100
+	// A latency up to maxOvershootPercent of a target can result from other processes that maintain that target.
+	maxOvershootPercent = 140
 )
 
-// limiter bounds the live requests in flight while they have a standing queue.
+// limiter bounds the cost in flight while the attempts have a standing queue, which is the evidence that some
+// resource is full. A high latency alone is not: if half the limit does not lower it, the target is raised instead.
+//
+// Of two processes that share a bottleneck, the one with the lower target gets almost none of it, and then raises its own.
+// So targets are minTarget times a power of two, and all processes lower them at the same time.
 type limiter struct {
+	target, minTarget time.Duration
 	// limit is zero while it is turned off.
-	limit, inFlightCount int
-	// baseline estimates the latency without queueing: the lowest mean of a period.
-	baseline time.Duration
-	// Requests that started before decreaseTime say nothing about the current limit.
+	limit, minLimit int
+	// meanLatency is that of the latest period with samples, which ended at sampleTime.
+	meanLatency, sampleTime time.Duration
+	// Attempts that started before decreaseTime say nothing about the current limit.
 	decreaseTime time.Duration
-	// reachedTime is the end of the last period in which a request waited for the limit.
+	// isDraining holds while attempts from before a halving are in flight, behind which all others wait.
+	isDraining bool
+	// reachedTime is the end of the last period in which a credit waited for the limit.
 	reachedTime time.Duration
+	// sharedTime is that of the last update, on a clock that all processes share.
+	sharedTime time.Duration
 	// congestedCount counts periods, and is halved by each that is not congested.
 	congestedCount int
+	// initialCost and initialLatency precede the current series of decreases. initialCost is zero outside of one.
+	initialCost    int
+	initialLatency time.Duration
 	period         periodSamples
-	// unlimitedThroughput averages the completions per second while the limit is turned off.
-	unlimitedThroughput float64
-	// lossCount counts consecutive periods with refusals and a lower throughput.
-	lossCount int
+
+	// pacedCost may be granted to queued credits at pacedTime.
+	pacedCost int
+	pacedTime time.Duration
 }
 
 type periodSamples struct {
-	startTime, latencySum                   time.Duration
-	completionCount, sampleCount, fastCount int
-	hasReachedLimit, hasOverflowed          bool
+	latencySum                            time.Duration
+	completedCost, sampleCount, fastCount int
+	hasReachedLimit                       bool
+	// These replace the samples while limiter.isDraining holds.
+	drainedLatencySum time.Duration
+	drainedCount      int
 }
 
-// checkLimit reports whether a request has to wait for the limit, and records that.
-func (l *limiter) checkLimit() (isReached bool) {
-	isReached = l.limit != 0 && l.inFlightCount >= l.limit
+// checkLimit reports whether heldCost has reached the limit, and records that.
+func (l *limiter) checkLimit(heldCost int) (isReached bool) {
+	isReached = l.limit != 0 && heldCost >= l.limit
 	l.period.hasReachedLimit = l.period.hasReachedLimit || isReached
 	return isReached
 }
 
-// getTarget is the same on all nodes of a fast network. Of two nodes that share a bottleneck, the one
-// with the lower target would get almost none of it.
-func (l *limiter) getTarget(options *Options) time.Duration {
-	return max(baselineFactor*l.baseline, options.TargetLatency)
+// checkPace reports whether queued credits have to wait for a later iteration. It spreads the limit over the latency, which
+// by Little's law lowers no throughput. Otherwise all attempts would move in step, and the disks would be idle between their rounds.
+func (l *limiter) checkPace(now time.Duration) (isReached bool) {
+	if l.limit == 0 {
+		l.pacedCost = 0
+		return false
+	}
+	if increase := int(float64(l.limit) * float64(now-l.pacedTime) / float64(min(max(l.meanLatency, 1), l.target))); increase > 0 {
+		l.pacedCost, l.pacedTime = min(max(l.pacedCost, -l.limit)+increase, 1+l.limit/4), now
+	}
+	l.period.hasReachedLimit = l.period.hasReachedLimit || l.pacedCost <= 0
+	return l.pacedCost <= 0
 }
 
-func (l *limiter) completeRequest(startTime, latency time.Duration, options *Options) {
-	l.inFlightCount--
-	l.period.completionCount++
-	if startTime >= l.decreaseTime {
+func (l *limiter) observeLatency(startTime, latency time.Duration) {
+	if l.isDraining {
+		l.period.drainedLatencySum, l.period.drainedCount = l.period.drainedLatencySum+latency, l.period.drainedCount+1
+	} else if startTime >= l.decreaseTime {
 		l.period.sampleCount++
-		if l.period.latencySum += latency; latency <= l.getTarget(options) {
+		if l.period.latencySum += latency; latency <= l.target {
 			l.period.fastCount++
 		}
 	}
 }
 
-func (l *limiter) getMaxQueueLength(options *Options) int {
-	if l.lossCount < minLossCount {
-		return options.MaxQueueLength
-	}
-	return queueGrowthFactor * options.MaxQueueLength
-}
-
-func (l *limiter) updateThroughput(throughput float64, hasOverflowed bool) {
-	switch {
-	case l.limit == 0:
-		l.unlimitedThroughput += (throughput - l.unlimitedThroughput) / throughputSmoothing
-	case l.lossCount == minLossCount:
-	case hasOverflowed && throughput < l.unlimitedThroughput-l.unlimitedThroughput/costlyLossDivisor:
-		l.lossCount++
-	default:
-		l.lossCount = 0
+// checkDrained is given the oldest held credit, or nil.
+func (l *limiter) checkDrained(now time.Duration, oldest *Credit) {
+	if l.isDraining && (oldest == nil || oldest.stateTime > l.decreaseTime) {
+		l.isDraining, l.decreaseTime = false, now
 	}
 }
 
-func (l *limiter) updateLimit(now time.Duration, options *Options) {
-	period, elapsed := l.period, now-l.period.startTime
-	if elapsed < updateInterval {
-		return
+func (l *limiter) updateLimit(now, sharedTime time.Duration, heldCost int) {
+	period := l.period
+	l.period = periodSamples{}
+	if period.sampleCount > 0 {
+		l.meanLatency, l.sampleTime = period.latencySum/time.Duration(period.sampleCount), now
 	}
-	l.period = periodSamples{startTime: now}
-	meanLatency := period.latencySum / time.Duration(max(1, period.sampleCount))
-	if period.sampleCount > 0 && (l.baseline == 0 || meanLatency < l.baseline) {
-		l.baseline = meanLatency
+	if period.drainedCount > 0 { // The samples had lagged behind a growing queue.
+		l.initialLatency = max(l.initialLatency, period.drainedLatencySum/time.Duration(period.drainedCount))
 	}
 	isCongested := period.sampleCount > 0 && period.fastCount*fastShareDivisor <= period.sampleCount
 	if isCongested {
 		l.congestedCount++
-	} else if period.sampleCount > 0 || l.inFlightCount == 0 { // Completions come in batches, with gaps.
-		l.congestedCount /= 2
+	} else if period.sampleCount > 0 || heldCost == 0 { // Completions come in batches, with gaps.
+		l.congestedCount, l.initialCost = l.congestedCount/2, 0
 	}
 	if period.hasReachedLimit {
 		l.reachedTime = now
 	}
-	l.updateThroughput(float64(period.completionCount)/elapsed.Seconds(), period.hasOverflowed)
-	decreaseLimit := func(limit int) { l.limit, l.decreaseTime = max(limit, options.MaxQueueLength/minLimitDivisor, 1), now }
+	l.lowerTarget(sharedTime)
 
 	switch {
 	case l.limit == 0:
-		if isCongested && l.congestedCount >= minCongestedCount && l.inFlightCount >= options.MaxQueueLength {
-			// By Little's law, this many requests in flight meet the target at the current throughput.
-			decreaseLimit(int(time.Duration(period.completionCount) * l.getTarget(options) / elapsed))
-			l.congestedCount, l.reachedTime = 0, now
+		if isCongested && l.congestedCount >= minCongestedCount && heldCost >= minEnabledFactor*l.minLimit {
+			l.limit, l.reachedTime = heldCost, now
+			l.decreaseLimit(now, 2)
 		}
 	case now-l.reachedTime >= sustainedUpdateCount*updateInterval:
-		l.limit, l.lossCount = 0, 0
-	case isCongested && l.congestedCount >= sustainedUpdateCount:
-		// The limit does not lower the latency, so the network or the disks have become slower.
-		l.baseline, l.congestedCount = meanLatency, 0
+		l.limit, l.initialCost, l.congestedCount = 0, 0, 0
 	case isCongested:
-		decreaseLimit(l.limit - l.limit/decreaseDivisor)
-	case period.hasReachedLimit && (period.sampleCount > 0 || period.completionCount == 0):
-		// Without completions the requests in flight wait for a failover, and must not block others.
+		l.handleCongestion(now)
+	case period.hasReachedLimit && period.sampleCount > 0 && 2*l.meanLatency < l.target:
+		l.limit += 1 + l.limit/2
+	case period.hasReachedLimit && (period.sampleCount > 0 || now-l.sampleTime >= max(sustainedUpdateCount*updateInterval, holdLatencyFactor*l.meanLatency)):
+		// Without samples there is no evidence of overload.
 		l.limit += 1 + l.limit/increaseDivisor
 	}
+}
+
+func (l *limiter) handleCongestion(now time.Duration) {
+	isHalved := l.initialCost != 0 && (2*l.limit <= l.initialCost || l.limit == l.minLimit && l.congestedCount >= sustainedUpdateCount)
+	switch {
+	case !isHalved:
+		l.decreaseLimit(now, 2)
+	case l.meanLatency < l.initialLatency-l.initialLatency/decreaseDivisor:
+		l.initialCost = 0
+		l.decreaseLimit(now, 4)
+	default:
+		// The network or the disks have become slower, so the same throughput needs more attempts in flight.
+		l.limit, l.initialCost, l.congestedCount = l.initialCost+l.initialCost/2, 0, 0
+		for l.target *= 2; 100*l.meanLatency > maxOvershootPercent*l.target; {
+			l.target *= 2
+		}
+	}
+}
+
+// decreaseLimit aims for the target, but divides the limit by at most maxDivisor.
+func (l *limiter) decreaseLimit(now time.Duration, maxDivisor int) {
+	if l.initialCost == 0 {
+		l.initialCost, l.initialLatency = l.limit, l.meanLatency
+	}
+	limit := min(int(float64(l.limit)*float64(l.target)/float64(max(l.meanLatency, 1))), l.limit-l.limit/decreaseDivisor)
+	l.isDraining = 2*limit <= l.limit
+	l.limit, l.decreaseTime = max(limit, l.limit/maxDivisor, l.minLimit), now
+}
+
+// lowerTarget tests from time to time whether a raised target is still needed.
+func (l *limiter) lowerTarget(sharedTime time.Duration) {
+	if interval := raisedTargetPeriodFactor * l.target; l.target > l.minTarget &&
+		(sharedTime/interval != l.sharedTime/interval || l.limit == 0 && 4*l.meanLatency < l.target) {
+		l.target /= 2
+	}
+	l.sharedTime = sharedTime
 }

@@ -17,10 +17,11 @@ const (
 	// measuredRefusalCost is the CPU time of a 429, from journal/client-turns.md.
 	measuredRefusalCost = requestCost * 6 / 10
 	shardCount          = 20
+	requestSize         = 400
 )
 
 type modelRequest struct {
-	Ticket
+	Credit
 	shard       int
 	arrivalTime time.Duration
 	isDecided   bool
@@ -28,7 +29,7 @@ type modelRequest struct {
 
 // nodeModel is one FIFO server behind a network, with the production options, and its clients.
 type nodeModel struct {
-	*Admission
+	*Scheduler
 	t       *testing.T
 	started []*modelRequest
 	// cpuTime is what the server may still spend in this step. Refusals can make it negative.
@@ -37,7 +38,7 @@ type nodeModel struct {
 	unsentCount, idleConnectionCount, sentCount int
 	phaseStartTime                              time.Duration
 	result                                      phaseResult
-	// otherArrivals are the requests since the last batch, without those for shard 0.
+	// otherArrivals are the requests of the current step, without those for shard 0.
 	otherArrivals []*modelRequest
 
 	networkDelay, refusalCost, timeout time.Duration
@@ -51,7 +52,7 @@ type nodeModel struct {
 
 type phaseResult struct {
 	completedCount, refusedCount int
-	// These three leave out shard 0. A request counts as queued if the first batch after its arrival did not start it.
+	// These three leave out shard 0. A request counts as queued if it did not start in the step of its arrival.
 	otherCompletedCount, otherRefusedCount, otherQueuedCount int
 	// longestWait runs from arrival at the node to completion. longestNewWait covers only the requests
 	// that arrived in the phase.
@@ -60,12 +61,12 @@ type phaseResult struct {
 
 func newNodeModel(t *testing.T, connectionCount int, refusalCost time.Duration) *nodeModel {
 	m := &nodeModel{t: t, idleConnectionCount: connectionCount, refusalCost: refusalCost, networkDelay: step, timeout: time.Minute, loadedShardCount: 19}
-	m.Admission = NewAdmission(NewDefaultOptions(), m)
+	m.Scheduler = NewScheduler(NewDefaultOptions())
 	return m
 }
 
-func (m *nodeModel) recordDecision(ticket *Ticket) *modelRequest {
-	request := ticket.Owner.(*modelRequest)
+func (m *nodeModel) recordDecision(credit *Credit) *modelRequest {
+	request := credit.Owner.(*modelRequest)
 	if request.isDecided {
 		m.t.Fatalf("request %+v was started or refused twice", request)
 	}
@@ -73,12 +74,12 @@ func (m *nodeModel) recordDecision(ticket *Ticket) *modelRequest {
 	return request
 }
 
-func (m *nodeModel) StartRequest(ticket *Ticket) {
-	m.started = append(m.started, m.recordDecision(ticket))
+func (m *nodeModel) GrantCredit(credit *Credit) {
+	m.started = append(m.started, m.recordDecision(credit))
 }
 
-func (m *nodeModel) RefuseRequest(ticket *Ticket) {
-	request := m.recordDecision(ticket)
+func (m *nodeModel) RefuseCredit(credit *Credit) {
+	request := m.recordDecision(credit)
 	if request.shard != 0 {
 		m.result.otherRefusedCount++
 	}
@@ -98,11 +99,10 @@ func (m *nodeModel) runPhase(duration time.Duration, arrivalsPerStep int) phaseR
 			m.sendRequest()
 		}
 		if m.now%tickInterval == 0 {
-			m.Tick()
+			m.Tick(m)
 		}
-		if m.StartBatch(0) {
-			m.countQueuedRequests()
-		}
+		m.Flush(m)
+		m.countQueuedRequests()
 		m.cpuTime = min(m.cpuTime+step, step)
 		m.started = slices.DeleteFunc(m.started, m.serveRequest)
 	}
@@ -115,11 +115,16 @@ func (m *nodeModel) sendRequest() {
 	if m.isHot && m.sentCount%10 != 0 {
 		request.shard = 0
 	}
-	request.Owner, request.IsSmallRequest, request.Shard = request, !m.sendsLargeRequests, protocol.ShardID(request.shard)
+	request.Owner, request.Shard, request.Deadline = request, protocol.ShardID(request.shard), m.now+m.timeout
+	if m.sendsLargeRequests {
+		request.Class = ClassQuery
+	}
 	if request.shard != 0 {
 		m.otherArrivals = append(m.otherArrivals, request)
 	}
-	m.Submit(&request.Ticket, m.timeout)
+	if m.Acquire(&request.Credit, requestSize, 1) {
+		m.GrantCredit(&request.Credit)
+	}
 }
 
 func (m *nodeModel) countQueuedRequests() {
@@ -132,11 +137,11 @@ func (m *nodeModel) countQueuedRequests() {
 }
 
 func (m *nodeModel) serveRequest(request *modelRequest) (isComplete bool) {
-	if m.cpuTime <= 0 || request.shard < m.stalledShardCount || m.now-request.startTime < m.networkDelay {
+	if m.cpuTime <= 0 || request.shard < m.stalledShardCount || m.now-request.stateTime < m.networkDelay {
 		return false
 	}
 	m.cpuTime -= requestCost
-	m.Complete(&request.Ticket)
+	m.Complete(&request.Credit)
 	m.idleConnectionCount++
 	if request.shard != 0 {
 		m.result.otherCompletedCount++

@@ -22,8 +22,9 @@ type Call struct {
 	Deadline time.Duration
 	// SendDeadline, unless zero, is the deadline on the driver's clock, which includes pauses. No attempt of a write is sent after it.
 	SendDeadline time.Duration
-	// IsBulk gives the call the lower priority of flowcontrol.Credits.
-	IsBulk bool
+	Class        flowcontrol.Class
+	// IsRefused is set if the call ended while it waited for its first credit.
+	IsRefused bool
 	// Owner is for the driver's use.
 	Owner any
 
@@ -65,8 +66,8 @@ func (f *Forwarder) startNextBatch(call *Call) {
 // selectBatch extends the empty current batch to its size limit, and then to the end of an atomic group.
 func (f *Forwarder) selectBatch(call *Call) {
 	writes, maxSize := call.Request.Writes, f.options.MaxBatchSize
-	if call.IsBulk {
-		maxSize = min(maxSize, f.credits.GetBulkBatchSize())
+	if call.Class == flowcontrol.ClassUpload {
+		maxSize = min(maxSize, f.scheduler.GetUploadBatchSize())
 	}
 	for size := 0; call.batchEnd < len(writes) && size < maxSize; call.batchEnd++ {
 		if size += writes[call.batchEnd].GetSize(); writes[call.batchEnd].Action == protocol.ActionUpdate {
@@ -101,20 +102,19 @@ func (f *Forwarder) sendAttempt(call *Call) {
 	}
 	// A state from another node can list this node as down while it is still a primary.
 	if node == nil || !node.IsAlive && node.Incarnation != f.incarnation && !f.probeDownPrimary(call, shard, node) || !f.effects.CanSend(node.Id, size) {
-		call.credit.Release()
+		f.scheduler.Release(&call.credit)
 		call.isOverloaded = false
 		f.scheduleRetry(call)
 		return
 	}
 	if call.node, call.incarnation = node.Id, node.Incarnation; !f.isConfirmed(node) {
-		call.credit.Release()
+		f.scheduler.Release(&call.credit)
 		call.isOverloaded = false
 		f.probeConnection(call)
 		return
 	}
-	// A primary remembers a batch in doubt only for a limited time.
-	call.credit.IsUrgent = call.inDoubtSince != 0
-	if !f.credits.Acquire(&call.credit, size, call.IsBulk) {
+	call.credit.IsInDoubt, call.credit.IsContinuation = call.inDoubtSince != 0, call.batchStart > 0
+	if !f.scheduler.Acquire(&call.credit, size, call.countOperations()) {
 		return // Flush sends it.
 	}
 	f.lastNumber++
@@ -135,6 +135,14 @@ func (f *Forwarder) sendAttempt(call *Call) {
 	f.effects.SendAttempt(node.Id, &f.outgoingAttempt)
 }
 
+// countOperations returns the number of operations in the current batch.
+func (c *Call) countOperations() int {
+	if read := c.Request.Read; read != nil {
+		return max(1, len(read.Keys))
+	}
+	return c.batchEnd - c.batchStart
+}
+
 func (f *Forwarder) startAttemptTimer(call *Call) {
 	call.retryTime = f.now + f.options.AttemptTimeout<<min(call.timeoutCount, maxTimeoutShift)
 }
@@ -147,7 +155,7 @@ func (f *Forwarder) endAttempt(call *Call) {
 	delete(f.inFlight, call.attemptNumber)
 	delete(f.inFlight, call.probeNumber)
 	call.attemptNumber, call.probeNumber = 0, 0
-	call.credit.Release()
+	f.scheduler.Release(&call.credit)
 }
 
 // abandonAttempt stops waiting for the probe and the attempt in flight, if any. The attempt may still be executed.
@@ -200,7 +208,7 @@ func (f *Forwarder) completeBatch(call *Call, results []protocol.WriteResult) {
 
 // failCall gives outcome to all unfinished writes, except those of a batch that may be applied.
 func (f *Forwarder) failCall(call *Call, outcome protocol.Outcome) {
-	call.credit.Release()
+	f.scheduler.Release(&call.credit)
 	f.abandonAttempt(call)
 	call.Request.ReadResult = protocol.ReadResult{Outcome: outcome}
 	first := call.batchStart

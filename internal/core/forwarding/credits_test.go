@@ -11,7 +11,7 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// The window holds testWindow writes of writeSize bytes. Live writes without a source need no credit.
+// The window holds testWindow writes of writeSize bytes. Writes without a source are in another class.
 const (
 	testWindow = 8
 	writeSize  = 1 << 16
@@ -34,8 +34,9 @@ func (*creditFixture) CompareStates([]protocol.NodeID)     {}
 func (f *creditFixture) CompleteCall(call *Call)           { f.completed = append(f.completed, call) }
 
 func newCreditFixture() *creditFixture {
-	f := &creditFixture{}
-	f.Forwarder = NewForwarder(1, NewDefaultOptions(), flowcontrol.NewCredits(testWindow*writeSize), f)
+	f, options := &creditFixture{}, flowcontrol.NewDefaultOptions()
+	options.WindowSize = testWindow * writeSize
+	f.Forwarder = NewForwarder(1, NewDefaultOptions(), flowcontrol.NewScheduler(options), f)
 	f.ApplyState(cluster.BuildState(&protocol.StateDelta{
 		Nodes:  []*protocol.Node{{Id: 1, IsAlive: true, Incarnation: 1}},
 		Shards: []*protocol.Shard{{Id: 1, ConfigVersion: 1, PrimaryTerm: 1, PrimaryCopyId: 1, PrimaryIncarnation: 1, InSync: []*protocol.Copy{{Id: 1, NodeId: 1}}}},
@@ -46,7 +47,10 @@ func newCreditFixture() *creditFixture {
 func (f *creditFixture) submitCall(writeCount, size int, timeout time.Duration) *Call {
 	write := protocol.Write{}
 	write.Source = make([]byte, max(0, size-write.GetSize()))
-	call := &Call{Request: &protocol.Request{Shard: 1, Writes: slices.Repeat([]protocol.Write{write}, writeCount)}, Deadline: f.now + timeout, IsBulk: writeCount > 1}
+	call := &Call{Request: &protocol.Request{Shard: 1, Writes: slices.Repeat([]protocol.Write{write}, writeCount)}, Deadline: f.now + timeout}
+	if writeCount > 1 {
+		call.Class = flowcontrol.ClassUpload
+	}
 	f.Submit(call)
 	f.Flush()
 	return call

@@ -59,7 +59,7 @@ func NewDefaultOptions() Options {
 // Forwarder owns the requests that one node has received from clients.
 type Forwarder struct {
 	options         Options
-	credits         *flowcontrol.Credits
+	scheduler       *flowcontrol.Scheduler
 	effects         Effects
 	now, driverTime time.Duration
 	state           *cluster.State
@@ -85,9 +85,9 @@ type Forwarder struct {
 }
 
 // NewForwarder returns a Forwarder. ApplyState must precede the first Submit.
-func NewForwarder(nodeID protocol.NodeID, options Options, credits *flowcontrol.Credits, effects Effects) *Forwarder {
+func NewForwarder(nodeID protocol.NodeID, options Options, scheduler *flowcontrol.Scheduler, effects Effects) *Forwarder {
 	return &Forwarder{
-		options: options, credits: credits, effects: effects, inFlight: map[uint64]*Call{}, primaryProbes: map[protocol.ShardID]*primaryProbe{},
+		options: options, scheduler: scheduler, effects: effects, inFlight: map[uint64]*Call{}, primaryProbes: map[protocol.ShardID]*primaryProbe{},
 		isGateway: protocol.IsGateway(nodeID), handoffs: map[protocol.ShardID]*handoff{}, confirmedIncarnations: map[protocol.NodeID]uint64{},
 	}
 }
@@ -95,6 +95,7 @@ func NewForwarder(nodeID protocol.NodeID, options Options, credits *flowcontrol.
 // SetTime sets the monotonic time of the following inputs.
 func (f *Forwarder) SetTime(now time.Duration) {
 	f.now = now
+	f.scheduler.SetTime(now)
 }
 
 // SetDriverTime sets the clock of Call.SendDeadline.
@@ -126,9 +127,10 @@ func (f *Forwarder) redirectCalls() {
 	})
 }
 
-// Submit starts a call, whose Request and Deadline are set and whose other fields are zero.
+// Submit starts a call, whose Request, Deadline and Class are set and whose other fields are zero.
 func (f *Forwarder) Submit(call *Call) {
-	call.index, call.submitTime, call.credit.Owner, f.calls = len(f.calls), f.now, call, append(f.calls, call)
+	call.index, call.submitTime, f.calls = len(f.calls), f.now, append(f.calls, call)
+	call.credit = flowcontrol.Credit{Owner: call, Client: call.Request.ResultBudget, Deadline: call.Deadline, Shard: call.Request.Shard, Class: call.Class}
 	if request := call.Request; request.Read == nil {
 		request.WriteResults = append(request.WriteResults[:0], make([]protocol.WriteResult, len(request.Writes))...)
 	}
@@ -137,9 +139,20 @@ func (f *Forwarder) Submit(call *Call) {
 
 // Flush sends the attempts whose credits are available.
 func (f *Forwarder) Flush() {
-	for credit := f.credits.GrantNext(f.now); credit != nil; credit = f.credits.GrantNext(f.now) {
-		f.sendAttempt(credit.Owner.(*Call))
-	}
+	f.scheduler.Flush((*schedulerEffects)(f))
+}
+
+// schedulerEffects implements flowcontrol.Effects.
+type schedulerEffects Forwarder
+
+func (e *schedulerEffects) GrantCredit(credit *flowcontrol.Credit) {
+	(*Forwarder)(e).sendAttempt(credit.Owner.(*Call))
+}
+
+func (e *schedulerEffects) RefuseCredit(credit *flowcontrol.Credit) {
+	call := credit.Owner.(*Call)
+	call.IsRefused = call.requestNumber == 0
+	(*Forwarder)(e).failCall(call, protocol.OutcomeOverloaded)
 }
 
 // HandleAttemptReply processes a primary's reply. It keeps the reply's results.
@@ -158,6 +171,9 @@ func (f *Forwarder) HandleAttemptReply(reply *protocol.AttemptReply) {
 	if reply.Number == call.probeNumber {
 		f.handleConnectionProbeReply(call, reply)
 		return
+	}
+	if reply.Status == protocol.AttemptCompleted {
+		f.scheduler.Complete(&call.credit)
 	}
 	if reply.Status == protocol.AttemptInDoubt {
 		delete(f.confirmedIncarnations, call.node)
@@ -198,8 +214,9 @@ func (f *Forwarder) Tick() {
 	if len(f.handoffs) > 0 {
 		f.redirectCalls() // It repeats the probes for calls that wait for a silent old primary.
 	}
+	f.scheduler.Tick((*schedulerEffects)(f))
 	f.visitCalls(func(call *Call) {
-		switch call.credit.ReleaseIfExpired(f.now); {
+		switch {
 		case f.hasOverloadExpired(call):
 			f.failCall(call, protocol.OutcomeOverloaded)
 		case f.now >= call.Deadline || f.isAbandoned(call):

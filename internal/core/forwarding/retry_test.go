@@ -33,12 +33,12 @@ func TestBatchInDoubtKeepsItsNumberAndPrecedesOlderCalls(t *testing.T) {
 	f := newCreditFixture()
 	f.submitWrites(10*testWindow, time.Minute)
 	f.submitWrites(testWindow/2, time.Minute)
-	older, inDoubt := f.attempts[0], f.attempts[1]
+	inDoubt := f.attempts[1]
 	f.HandleAttemptReply(&protocol.AttemptReply{Origin: 1, Number: inDoubt.Number, Status: protocol.AttemptInDoubt})
 	f.submitWrites(10*testWindow, time.Minute) // It takes the free half of the window.
-	f.advanceTime(f.options.MaxBackoff)
-	f.attempts = []protocol.Attempt{older}
-	if f.answerFirstAttempt(); f.attempts[0].Request != inDoubt.Request || f.attempts[0].InDoubtSince == 0 {
-		t.Errorf("the next attempt has request=%v, expected the retry of %v", f.attempts[0].Request, inDoubt.Request)
+	f.submitWrites(10*testWindow, time.Minute) // It waits.
+	f.attempts = nil
+	if f.advanceTime(f.options.MaxBackoff); len(f.attempts) != 1 || f.attempts[0].Request != inDoubt.Request || f.attempts[0].InDoubtSince == 0 {
+		t.Errorf("%d attempts were sent, expected only the retry of %v", len(f.attempts), inDoubt.Request)
 	}
 }

@@ -21,16 +21,13 @@ func requireNoRefusal(t *testing.T, result phaseResult) phaseResult {
 	return result
 }
 
-func requireIdleAdmission(t *testing.T, m *nodeModel) {
+func requireIdleScheduler(t *testing.T, m *nodeModel) {
 	t.Helper()
-	if m.runPhase(2*time.Second, 0); m.limiter.limit != 0 || m.limiter.inFlightCount != 0 || m.HasQueuedRequests() {
-		t.Fatalf("an idle node has limiter=%+v and %d queued requests, expected no limit and no request", m.limiter, len(m.queue))
+	if m.runPhase(2*time.Second, 0); m.limiter.limit != 0 || m.hotLimiter.limit != 0 || m.losses.lossCount != 0 {
+		t.Fatalf("an idle node has limiter=%+v, hotLimiter=%+v and losses=%+v, expected no limit and no loss", m.limiter, m.hotLimiter, m.losses)
 	}
-	if m.hasOverflowed || m.limiter.lossCount != 0 {
-		t.Fatalf("an idle node has hasOverflowed=%t and lossCount=%d, expected neither", m.hasOverflowed, m.limiter.lossCount)
-	}
-	if len(m.shardTicketCounts) != 0 || m.exemptCount != 0 {
-		t.Fatalf("an idle node has shardTicketCounts=%v and exemptCount=%d, expected no ticket", m.shardTicketCounts, m.exemptCount)
+	if m.classes != [classCount]classState{} || m.heldCost != 0 || len(m.shards) != 0 || m.singleCount != 0 {
+		t.Fatalf("an idle node has classes=%+v, heldCost=%d, %d shards and singleCount=%d, expected no credit", m.classes, m.heldCost, len(m.shards), m.singleCount)
 	}
 }
 
@@ -57,7 +54,7 @@ func checkGoodputAndLatency(t *testing.T, loadedShardCount int) {
 	if result := requireNoRefusal(t, m.runPhase(3*time.Second, capacityPerStep/2)); result.longestNewWait > 2*targetLatency {
 		t.Fatalf("%+v, expected new requests to complete within %s", result, 2*targetLatency)
 	}
-	requireIdleAdmission(t, m)
+	requireIdleScheduler(t, m)
 }
 
 // The bottleneck is the node's CPU, so each refusal lowers the goodput. From 20,000 connections, the wait
@@ -75,7 +72,7 @@ func TestOverloadKeepsGoodputIfRefusalsAreCostly(t *testing.T) {
 		m.unsentCount = 0
 		m.runPhase(200*time.Millisecond, capacityPerStep/2)
 		requireNoRefusal(t, m.runPhase(3*time.Second, capacityPerStep/2))
-		requireIdleAdmission(t, m)
+		requireIdleScheduler(t, m)
 	}
 }
 
@@ -99,13 +96,13 @@ func TestQueueIsBoundedInLengthAndTime(t *testing.T) {
 		m.timeout = timeout
 		m.runPhase(time.Second, capacityPerStep/2)
 		m.runPhase(5*time.Second, 2*capacityPerStep)
-		if maxLength := m.options.MaxQueueLength + 3*2*capacityPerStep; len(m.queue) > maxLength {
-			t.Fatalf("%d requests are queued, expected at most %d, which includes one batch", len(m.queue), maxLength)
+		if maxLength := m.options.MaxQueueLength + 3*2*capacityPerStep; m.classes[ClassWrite].queue.length > maxLength {
+			t.Fatalf("%d requests are queued, expected at most %d, which includes one batch", m.classes[ClassWrite].queue.length, maxLength)
 		}
 		// At the capacity, the newest requests keep passing the queued ones.
 		m.runPhase(maxAge+tickInterval, capacityPerStep)
-		for _, ticket := range m.queue {
-			if age := m.now - ticket.Owner.(*modelRequest).arrivalTime; age > maxAge+tickInterval {
+		for credit := m.classes[ClassWrite].queue.first; credit != nil; credit = credit.next {
+			if age := m.now - credit.Owner.(*modelRequest).arrivalTime; age > maxAge+tickInterval {
 				t.Fatalf("timeout=%s: a request is queued for %s, expected at most %s", timeout, age, maxAge)
 			}
 		}
@@ -126,7 +123,7 @@ func TestSlowLargeRequestsDoNotCountTowardTheLimit(t *testing.T) {
 	if requireNoRefusal(t, m.runPhase(3*time.Second, capacityPerStep/2)); m.limiter.limit != 0 {
 		t.Fatalf("limit=%d, expected no limit", m.limiter.limit)
 	}
-	requireIdleAdmission(t, m)
+	requireIdleScheduler(t, m)
 }
 
 func TestFailoverCausesNoRefusal(t *testing.T) {
@@ -159,7 +156,7 @@ func TestUnavailableShardsDoNotExhaustAnActiveLimit(t *testing.T) {
 	}
 }
 
-// The limit stays off below 4,096 connections, and from there on only the hot shard may wait for it.
+// Only the hot shard may wait for credit, and below 4,096 connections nothing is refused.
 func TestHotShardDoesNotDisplaceOthers(t *testing.T) {
 	for _, connectionCount := range []int{3000, 4196, 5000, 10_000, 19_000} {
 		m := newNodeModel(t, connectionCount, measuredRefusalCost)
@@ -170,9 +167,10 @@ func TestHotShardDoesNotDisplaceOthers(t *testing.T) {
 		if result.otherRefusedCount+result.otherQueuedCount > 0 || result.otherCompletedCount == 0 {
 			t.Errorf("connectionCount=%d: %+v, expected refusals and queueing for shard 0 only", connectionCount, result)
 		}
-		if expectsLimit := connectionCount > 4096; (m.limiter.limit != 0) != expectsLimit {
-			t.Errorf("connectionCount=%d: limit=%d, expected an active limit: %t", connectionCount, m.limiter.limit, expectsLimit)
-		} else if !expectsLimit {
+		if m.hotLimiter.limit == 0 {
+			t.Errorf("connectionCount=%d: hotLimiter.limit=0, expected an active limit", connectionCount)
+		}
+		if connectionCount <= 4096 {
 			requireNoRefusal(t, onset)
 			requireNoRefusal(t, result)
 		}
@@ -193,7 +191,7 @@ func TestOnlyHotShardIsRefusedUnderLimit(t *testing.T) {
 		}
 		m.stalledShardCount = 0
 		m.runPhase(3*time.Second, 0)
-		requireIdleAdmission(t, m)
+		requireIdleScheduler(t, m)
 	}
 }
 
