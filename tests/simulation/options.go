@@ -58,7 +58,7 @@ func newDefaultOptions() options {
 	plane := dataplane.NewDefaultOptions()
 	plane.MaxClockStep = time.Hour // The machines see a clock jump in full.
 	leader := failover.GetDefaultOptions()
-	leader.AddsLogCopies = false
+	leader.AddsLogCopies = true
 	return options{
 		nodeCount: 3, rackCount: 3, controllerCount: 3, shardCount: 1, replicaCount: 2, minInSyncCopies: 2,
 		plane: plane, leader: leader,

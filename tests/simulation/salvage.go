@@ -48,7 +48,7 @@ func (w *world) checkSalvage() {
 			}
 			copies = append(copies, salvagedCopy{stored, stored.buildLog(0).last, recordmerge.Copy{
 				History:        stored.engine.summary.GetLineage().AppendEntries(stored.getLogAfter(stored.engine.applied.SeqNo)),
-				CommittedSeqNo: max(stored.committed, stored.engine.applied.SeqNo), Summary: stored.engine.summary, HasAllRecords: true,
+				CommittedSeqNo: max(stored.committed, stored.engine.applied.SeqNo), Summary: stored.engine.summary, HasAllRecords: !stored.isLogCopy,
 				LastLossTerm: saved.GetHistoryId(), LastKnownTerm: saved.GetPrimaryTerm(),
 			}})
 		}
@@ -83,14 +83,16 @@ func (w *world) checkSelection(sources, targets []salvagedCopy) {
 				reportViolation("P3", "salvage offers key %s at %s, which never committed", key.GetID(), s.Position)
 			}
 			for _, target := range targets {
-				w.checkMergeDecision(s, getLog(s.Record), target.stored)
+				if !target.stored.isLogCopy {
+					w.checkMergeDecision(s, getLog(s.Record), target.stored)
+				}
 			}
 		}
 		for i := range records {
 			r := &records[i]
 			isListed := slices.ContainsFunc(selected, func(s recordmerge.Selected) bool { return getLog(s.Record).startsWith(getLog(r)) })
 			isRemoved := slices.ContainsFunc(sources, func(source salvagedCopy) bool {
-				return !source.stored.engine.documents[keyIndex].IsStored() && source.stored.engine.log.startsWith(getLog(r)) ||
+				return !source.stored.isLogCopy && !source.stored.engine.documents[keyIndex].IsStored() && source.stored.engine.log.startsWith(getLog(r)) ||
 					r.IsLive && r.SeqNo <= source.description.Summary.ExpiryHorizon
 			})
 			// Several old disks can replace an entry between its commit and its commit records. No file then shows that it had committed.

@@ -37,6 +37,7 @@ var expectedEvents = []string{
 	"checks resumed after a loss", "alarm", "alarm of an unlisted copy", "recovery of diverged copies", "recovery of diverged states",
 	"merge applied", "merge superseded", "merge conflict", "unconfirmed record salvaged", "replaced entry omitted by salvage",
 	"shard restored", "restore restarted", "node slow", "slow copy removed", "slow copy added back", "voter promoted", "voter removed",
+	"log copy verified", "log copy verified after another", "base copy promoted",
 	"several controllers rolled back", "zone lost",
 }
 
