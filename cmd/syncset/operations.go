@@ -146,3 +146,18 @@ func newDiscardKeptCopiesCommand() *cobra.Command {
 		return fmt.Sprintf("The nodes delete their kept copies of %s/%d once it has all its replicas.", *index, *shard), operator.DiscardKeptCopies(ctx, *index, *shard)
 	})
 }
+
+func newDiscardQuarantineCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use: "discard-quarantine", Short: "Delete the unproven writes that syncset status warns of", Args: cobra.NoArgs,
+		Long: "Delete the log entries that the nodes have saved for shards with unproven writes. Those writes were never acknowledged,\n" +
+			"unless two nodes of a shard started with old disks. In that case, export them with `syncset salvage` first.",
+	}
+	shardID := command.Flags().Uint64("shard-id", 0, "delete only the entries of the shard with this id, which syncset status prints")
+	return bindOperation(command, time.Minute, func(ctx context.Context, operator admin.Operator, _ []string) (string, error) {
+		if command.Flags().Changed("shard-id") && *shardID == 0 {
+			return "", errors.New("--shard-id is 0, expected a positive id")
+		}
+		return "The nodes have deleted the quarantined entries.", operator.DiscardQuarantine(ctx, *shardID)
+	})
+}

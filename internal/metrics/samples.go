@@ -73,6 +73,8 @@ func collectNodeReport(w sampleWriter, report *service.NodeReport) {
 	w.writeGauge("recovery_installing_copies", "Copies on this node that are receiving a snapshot.", installingCount)
 	w.writeCounter("recovery_sent_snapshots_total", "Snapshots that this node sent.", report.SnapshotsSent)
 	w.writeCounter("recovery_sent_bytes_total", "Snapshot bytes that this node sent.", report.SnapshotBytes)
+	w.writeGauge("quarantine_bytes", "Size of the discarded log entries that this node keeps.", float64(report.Quarantine.SizeBytes))
+	w.writeGauge("quarantine_unproven_writes", "Discarded writes on this node that were acknowledged if two disks were old.", float64(report.Quarantine.UnprovenWriteCount))
 	w.writeGauge("disk_free_bytes", "Free space in the data directory.", float64(report.DiskFreeBytes))
 	w.writeGauge("disk_full", "1 while free space is below the watermark.", convertToNumber(report.IsDiskFull))
 }

@@ -39,8 +39,10 @@ type nodeQuery struct {
 	SavedStateVersion uint64 `json:"saved_state_version,omitempty"`
 	IsForceMerge      bool   `json:"is_force_merge,omitempty"`
 	ErasesLog         bool   `json:"erases_log,omitempty"`
-	// CheckedShardIDs is a pointer so that queries are comparable.
+	// The lists are pointers so that queries are comparable.
 	CheckedShardIDs *[]protocol.ShardID `json:"checked_shard_ids,omitempty"`
+	// DiscardedShardIDs asks the node to delete the quarantined entries of these shards. Release 0.4.0 answers with its report.
+	DiscardedShardIDs *[]protocol.ShardID `json:"discarded_shard_ids,omitempty"`
 
 	Repository *service.RepositoryRequest `json:"repository,omitempty"`
 }

@@ -44,6 +44,7 @@ type storage struct {
 	health    healthMonitor
 	reserve   startupReserve
 
+	quarantine  *quarantineService
 	savedStates *stateStore
 	// acceptedState may be ahead of the published state while it is being saved.
 	acceptedState atomic.Pointer[cluster.State]
@@ -74,6 +75,9 @@ func openStorage(env environment, directory *dataDirectory, endpoint *transport.
 	if err != nil {
 		return nil, nil, fmt.Errorf("open the saved cluster state: %w", err)
 	}
+	if s.quarantine, err = openQuarantine(env); err != nil {
+		return nil, nil, err
+	}
 	recovered, err = s.recoverCopies()
 	if err != nil {
 		return nil, nil, err
@@ -93,6 +97,7 @@ func (s *storage) startTasks(sendToController func(*protocol.NodeMessage)) {
 	ctx := s.tasks.ctx
 	s.tasks.Go(s.monitorDiskSpace)
 	s.tasks.Go(s.saveStatesPeriodically)
+	s.tasks.Go(s.quarantine.runMaintenance)
 	s.tasks.Go(func() { s.sendDiskReports(sendToController) })
 	s.tasks.Go(func() { s.scrubber.Run(ctx, s.engine) })
 	s.tasks.Go(func() { s.backup.Run(ctx) })

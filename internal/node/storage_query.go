@@ -26,6 +26,8 @@ func (s *storage) answerStorageQuery(ctx context.Context, query nodeQuery) (answ
 		}
 	case query.CheckedShardIDs != nil:
 		answer.PrimaryReports = s.runServiceCheck(ctx, *query.CheckedShardIDs)
+	case query.DiscardedShardIDs != nil:
+		err = s.quarantine.discardShards(*query.DiscardedShardIDs)
 	case query.ErasesLog:
 		err = errors.Join(s.log.EraseHistory(ctx), s.engine.WaitForDroppedCopies(ctx))
 	case query.IsForceMerge:
@@ -50,6 +52,7 @@ func (s *storage) waitForRegistration(ctx context.Context) error {
 func (s *storage) addToReport(report *service.NodeReport) {
 	report.DiskFreeBytes, report.IsDiskFull = s.health.diskFreeBytes.Load(), s.health.isDiskFull.Load()
 	report.IsStoppedForRecovery = queryPlane(s.inbox, func(plane *dataplane.Plane) bool { return s.states.GetState() != nil && !plane.Copies.IsServing() })
+	report.Quarantine = s.quarantine.buildReport()
 	report.SnapshotsSent, report.SnapshotBytes = s.recovery.GetStats()
 	tables := s.engine.GetTableStats()
 	report.Tables = service.TableReport{

@@ -86,6 +86,8 @@ type Backend interface {
 	// EraseLog waits until the log of any node has no entry that had been flushed before the call, and its engine
 	// no file of a copy that had been dropped.
 	EraseLog(ctx context.Context, node protocol.NodeID) error
+	// DiscardQuarantine durably deletes, on any node, the quarantined entries of shardIDs and of deleted indices.
+	DiscardQuarantine(ctx context.Context, node protocol.NodeID, shardIDs []protocol.ShardID) error
 }
 
 // Checksum summarizes a copy's documents and tombstones, with their versions and positions.
@@ -127,6 +129,19 @@ type NodeReport struct {
 	SnapshotBytes    uint64       `json:"snapshot_bytes"`
 	Copies           []CopyReport `json:"copies"`
 	Tables           TableReport  `json:"tables"`
+
+	Quarantine QuarantineReport `json:"quarantine,omitzero"`
+}
+
+// QuarantineReport describes the log entries that a node's copies have saved before they discarded them.
+type QuarantineReport struct {
+	// SizeBytes includes the routine suffixes.
+	SizeBytes           uint64             `json:"size_bytes"`
+	UnprovenSuffixCount uint64             `json:"unproven_suffix_count"`
+	UnprovenWriteCount  uint64             `json:"unproven_write_count"`
+	UnprovenShardIDs    []protocol.ShardID `json:"unproven_shard_ids,omitempty"`
+	// LastError is set while copies wait because their entries cannot be saved.
+	LastError string `json:"last_error,omitempty"`
 }
 
 // TableReport compares what a node's tables need with its limits.

@@ -19,7 +19,7 @@ import (
 var layers = [][]string{
 	{"internal/core"},
 	{"internal/background", "internal/certificates", "internal/channels", "internal/config", "internal/datadir", "internal/query", "internal/resources", "internal/service", "internal/testutil", "internal/timeutil", "internal/version"},
-	{"internal/engine", "internal/metrics", "internal/transport", "internal/wal"},
+	{"internal/engine", "internal/metrics", "internal/quarantine", "internal/transport", "internal/wal"},
 	{"internal/backup", "internal/controller", "internal/recovery", "internal/scrub"},
 	{"internal/node"},
 	{"internal/auth", "internal/frontend", "internal/httpapi", "internal/statuspage"},

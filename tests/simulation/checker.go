@@ -36,8 +36,9 @@ type checker struct {
 	writesByAddress map[*protocol.Write][]writeRecord
 	writesByRequest map[protocol.RequestID][]writeRecord
 	// precedingHashes has the hash of the log before each applied write.
-	precedingHashes map[uniqueWrite]uint64
-	logStarts       map[logStartKey]*logNode
+	precedingHashes    map[uniqueWrite]uint64
+	logStarts          map[logStartKey]*logNode
+	acknowledgedWrites map[acknowledgedWrite]bool
 	// termCount counts the term ids that were generated.
 	termCount uint64
 	// placedShardID is the highest that has been placed.
@@ -56,11 +57,12 @@ type checker struct {
 func newChecker(w *world) *checker {
 	return &checker{
 		world: w, state: &cluster.State{}, leaderTerms: map[uint64]*controllerProcess{},
-		precedingHashes: map[uniqueWrite]uint64{},
-		logStarts:       map[logStartKey]*logNode{},
-		requestTimes:    map[uint64]time.Duration{},
-		shards:          map[protocol.ShardID]*shardHistory{},
-		writesByAddress: map[*protocol.Write][]writeRecord{}, writesByRequest: map[protocol.RequestID][]writeRecord{},
+		precedingHashes:    map[uniqueWrite]uint64{},
+		acknowledgedWrites: map[acknowledgedWrite]bool{},
+		logStarts:          map[logStartKey]*logNode{},
+		requestTimes:       map[uint64]time.Duration{},
+		shards:             map[protocol.ShardID]*shardHistory{},
+		writesByAddress:    map[*protocol.Write][]writeRecord{}, writesByRequest: map[protocol.RequestID][]writeRecord{},
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"syncset/internal/core/partition"
 	"syncset/internal/core/protocol"
 	"syncset/internal/core/replication"
+	"syncset/internal/core/suffix"
 )
 
 // engineState is the contents of one copy's storage engine. Assignment copies it.
@@ -91,6 +92,8 @@ type disk struct {
 	appliedState *cluster.State
 	copies       []*storedCopy
 	unsynced     []logRecord
+	// quarantine is durable. Its elements are never overwritten.
+	quarantine []suffix.Suffix
 	// syncedCount is the number of records that precede unsynced.
 	syncedCount int
 }
@@ -136,7 +139,7 @@ func (d *disk) flushEngine(retainedCount int) {
 
 // cloneDurableState returns the disk as a power loss would leave it.
 func (d *disk) cloneDurableState() *disk {
-	image := &disk{nodeID: d.nodeID, savedState: d.savedState, appliedState: d.appliedState}
+	image := &disk{nodeID: d.nodeID, savedState: d.savedState, appliedState: d.appliedState, quarantine: d.quarantine}
 	for _, stored := range d.copies {
 		cloned := *stored
 		cloned.log, cloned.engine, cloned.isDropped = slices.Clip(stored.log), stored.flushed, false

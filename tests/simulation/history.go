@@ -157,6 +157,7 @@ func (c *checker) commitEntry(history *shardHistory, entry *protocol.Entry) {
 func (c *checker) checkResults(completed *operation) {
 	request := &completed.request
 	history := c.getHistory(request.Shard)
+	c.recordAcknowledgements(request)
 	if !c.isRequestChecked(request.Shard, completed.epoch) || c.recordExpiryWait(history, completed) {
 		return
 	}

@@ -45,6 +45,7 @@ type nodeProcess struct {
 	// wakeTime is the earliest pending wake-up on the process's clock, or zero.
 	wakeTime                    time.Duration
 	isFlushScheduled, isSyncing bool
+	isMarkScheduled             bool
 	// The next fsync covers requestedBatch, which ends with record number requestedRecordCount.
 	requestedBatch       uint64
 	requestedRecordCount int

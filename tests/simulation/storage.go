@@ -17,6 +17,7 @@ const stallPollInterval = 20 * time.Millisecond
 
 func (p *nodeProcess) AppendLog(shard protocol.ShardID, copyID protocol.CopyID, entries []protocol.Entry, committed uint64) {
 	p.world.checker.checkLogAppend(p, shard, copyID, entries)
+	p.world.checker.checkTruncatedEntries(p, p.disk.findCopy(copyID), entries[0].SeqNo)
 	p.disk.unsynced = append(p.disk.unsynced, logRecord{p.disk.findCopy(copyID), slices.Clone(entries), committed})
 }
 
@@ -69,6 +70,7 @@ func (p *nodeProcess) runEngineFlushes() {
 
 func (p *nodeProcess) runValidations() {
 	p.scheduleEvent(500*time.Millisecond, p.runValidations)
+	p.reviewQuarantine()
 	for _, copyID := range p.plane.Copies.ListRestorableCopies() {
 		if !p.disk.findCopy(copyID).isCorrupt {
 			p.world.countEvent("copy validated")
@@ -85,6 +87,7 @@ func (p *nodeProcess) DropCopy(copyID protocol.CopyID) {
 	stored := p.disk.findCopy(copyID)
 	p.world.writeTrace("%s drops copy %d", p.node.name, copyID)
 	p.world.checker.checkDrop(p, stored)
+	p.world.checker.checkDroppedEntries(p, stored)
 	stored.isDropped = true
 }
 
@@ -99,6 +102,7 @@ func (p *nodeProcess) Apply(copyID protocol.CopyID, entries []protocol.Entry) {
 	}
 	p.world.checker.checkWholeGroups(stored, entries)
 	checkDocumentCount(stored)
+	p.scheduleLazyMarks()
 }
 
 func (p *nodeProcess) GetSummary(copyID protocol.CopyID) partition.Summary {

@@ -97,9 +97,13 @@ func (e *editor) promoteCopy(promotion *protocol.Promotion) *protocol.ChangeResu
 	}
 	shard = e.editShard(shard)
 	e.completeHandoff(shard)
-	oldPrimary := shard.GetPrimary()
+	oldPrimary, candidate := shard.GetPrimary(), shard.FindMember(promotion.CandidateCopyId)
+	isVerified := candidate != nil && e.IsCopyVerified(candidate)
 	admitBaseCopy(shard, promotion.CandidateCopyId)
 	e.startTerm(shard, shard.FindMember(promotion.CandidateCopyId))
+	if !isVerified {
+		e.recordUnverifiedTerm(shard)
+	}
 	if oldPrimary.IsDamaged {
 		e.rebuildCopy(shard, oldPrimary.Id)
 	}

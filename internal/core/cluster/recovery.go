@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -63,7 +64,7 @@ func recoverHistory(base *State, reports map[protocol.NodeID]*protocol.RecoveryR
 				e.editShard(e.GetShard(id)).LastKeptCopyId = e.lastCopyID
 				copies[id] = excludeDivergedCopies(e.GetShard(id), copies[id], divergedIDs)
 			}
-			risks := e.recoverShard(e.GetShard(id), copies[id], len(recovery.MissingNodes)+len(divergedIDs) == 0)
+			risks := e.recoverShard(base.GetShard(id), e.GetShard(id), copies[id], len(recovery.MissingNodes)+len(divergedIDs) == 0)
 			if len(risks)+len(recovery.MissingNodes)+len(divergedIDs) > 0 {
 				e.startHistory(e.editShard(e.GetShard(id)))
 			}
@@ -116,7 +117,8 @@ func (e *editor) recoverNodes(reportedNodes []*protocol.Node) (missingNames []st
 }
 
 // recoverShard gives the shard to the first of rankCopies. A shard without an intact copy keeps its members, so that they can still return.
-func (e *editor) recoverShard(shard *protocol.Shard, copies []reportedCopy, hasAllNodes bool) (risks []string) {
+// saved is the shard before the recovery raised its term.
+func (e *editor) recoverShard(saved, shard *protocol.Shard, copies []reportedCopy, hasAllNodes bool) (risks []string) {
 	copies = slices.DeleteFunc(copies, func(stored reportedCopy) bool { return !e.IsNodeAlive(stored.node.Id) })
 	for _, member := range shard.InSync {
 		isReported := slices.ContainsFunc(copies, func(stored reportedCopy) bool { return stored.findMember(shard) == member })
@@ -129,7 +131,7 @@ func (e *editor) recoverShard(shard *protocol.Shard, copies []reportedCopy, hasA
 	}
 	intact := rankCopies(shard, appendExtendedCopy(copies))
 	for _, stored := range copies {
-		if risk := stored.describeRisk(shard, intact); risk != "" {
+		if risk := cmp.Or(stored.describeRisk(shard, intact), e.describeUnmarkedWrites(saved, stored, intact)); risk != "" {
 			risks = append(risks, risk)
 		}
 	}
@@ -196,6 +198,7 @@ func (e *editor) assignCopies(shard *protocol.Shard, intact []reportedCopy, hasA
 	}
 	primary := shard.InSync[0]
 	e.startTerm(shard, primary)
+	e.recordUnverifiedTerm(shard)
 	// The node has not saved its new incarnation. A promotion proves that it has, so CheckDirectory can trust the verification.
 	if savedIncarnation := intact[0].node.SavedIncarnation; len(shard.InSync) == 1 && savedIncarnation >= max(1, e.Nodes[primary.NodeId].FirstOutdatedIncarnation) {
 		primary.VerifiedIncarnation, shard.PrimaryIncarnation = savedIncarnation, 0

@@ -91,6 +91,8 @@ type CopyReport struct {
 	TermStarts []*TermStart `protobuf:"bytes,14,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
 	// No committed entry after this one stores a document or a tombstone. Release 0.4.0 does not report it.
 	CommittedWriteSeqNo *uint64 `protobuf:"varint,105,opt,name=committed_write_seq_no,json=committedWriteSeqNo,proto3,oneof" json:"committed_write_seq_no,omitempty"`
+	// The last entry after committed_seq_no that stores a document or a tombstone, or zero.
+	UnmarkedWriteSeqNo uint64 `protobuf:"varint,170,opt,name=unmarked_write_seq_no,json=unmarkedWriteSeqNo,proto3" json:"unmarked_write_seq_no,omitempty"`
 	// Set on a log copy, as in Shard.log_start.
 	LogStart      []byte `protobuf:"bytes,150,opt,name=log_start,json=logStart,proto3" json:"log_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -186,6 +188,13 @@ func (x *CopyReport) GetTermStarts() []*TermStart {
 func (x *CopyReport) GetCommittedWriteSeqNo() uint64 {
 	if x != nil && x.CommittedWriteSeqNo != nil {
 		return *x.CommittedWriteSeqNo
+	}
+	return 0
+}
+
+func (x *CopyReport) GetUnmarkedWriteSeqNo() uint64 {
+	if x != nil {
+		return x.UnmarkedWriteSeqNo
 	}
 	return 0
 }
@@ -329,7 +338,7 @@ const file_recovery_proto_rawDesc = "" +
 	"\x0erecovery.proto\x12\asyncset\x1a\vstate.proto\"`\n" +
 	"\x0eRecoveryReport\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.syncset.NodeR\x04node\x12+\n" +
-	"\x06copies\x18\x02 \x03(\v2\x13.syncset.CopyReportR\x06copies\"\xa4\x03\n" +
+	"\x06copies\x18\x02 \x03(\v2\x13.syncset.CopyReportR\x06copies\"\xd8\x03\n" +
 	"\n" +
 	"CopyReport\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x17\n" +
@@ -342,7 +351,8 @@ const file_recovery_proto_rawDesc = "" +
 	"\x10committed_seq_no\x18\f \x01(\x04R\x0ecommittedSeqNo\x123\n" +
 	"\vterm_starts\x18\x0e \x03(\v2\x12.syncset.TermStartR\n" +
 	"termStarts\x128\n" +
-	"\x16committed_write_seq_no\x18i \x01(\x04H\x00R\x13committedWriteSeqNo\x88\x01\x01\x12\x1c\n" +
+	"\x16committed_write_seq_no\x18i \x01(\x04H\x00R\x13committedWriteSeqNo\x88\x01\x01\x122\n" +
+	"\x15unmarked_write_seq_no\x18\xaa\x01 \x01(\x04R\x12unmarkedWriteSeqNo\x12\x1c\n" +
 	"\tlog_start\x18\x96\x01 \x01(\fR\blogStartB\x19\n" +
 	"\x17_committed_write_seq_noJ\x04\b\r\x10\x0e\"F\n" +
 	"\tTermStart\x12\x12\n" +

@@ -19,8 +19,10 @@ type Copy struct {
 	// Summary is that of a prefix of the committed entries. HasAllRecords is set if all records of that prefix were read.
 	Summary       partition.Summary
 	HasAllRecords bool
-	// No term after LastLossTerm and through LastKnownTerm has begun with an acceptance of data loss.
+	// No term after LastLossTerm and through LastKnownTerm has begun with an acceptance of data loss, or with an unverified primary.
 	LastLossTerm, LastKnownTerm uint64
+	// IsQuarantined marks the entries that a copy has discarded. They are selected although a later term has replaced them.
+	IsQuarantined bool
 }
 
 // Record is one version of a key in one copy.
@@ -75,7 +77,7 @@ func (s *Selector) SelectRecords(records []Record) (selected []Selected) {
 		if isDuplicate || slices.ContainsFunc(candidates, func(other candidate) bool { return s.isOverwritten(c, other) }) {
 			continue
 		}
-		if !c.isCommitted && !s.isReplaced(c.Record) {
+		if !c.isCommitted && (s.copies[c.CopyIndex].IsQuarantined || !s.isReplaced(c.Record)) {
 			selected = append(selected, Selected{Record: c.Record})
 		} else if witness := &s.copies[c.witnessIndex]; c.isCommitted && !s.isRemoved(c.Record, records) {
 			selected = append(selected, Selected{c.Record, NewOrigin(witness.History.TruncateAfter(witness.CommittedSeqNo), c.SeqNo)})

@@ -32,6 +32,7 @@ type shardCopy struct {
 	history   requestHistory
 
 	commitRecords commitRecords
+	quarantine    quarantineState
 
 	// partialLog is nil unless this is a log copy. fetchReaders are then the candidates for which it is reading its log.
 	partialLog   *lineage.PartialLog

@@ -52,6 +52,7 @@ type Storage interface {
 	StartRead(job *ReadJob)
 	StartLogRead(job *LogReadJob)
 	StartSnapshot(job *SnapshotJob)
+	StartQuarantine(job *QuarantineJob)
 
 	// GenerateTermID returns random bytes.
 	GenerateTermID() protocol.TermID

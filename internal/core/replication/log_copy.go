@@ -150,7 +150,9 @@ func (c *shardCopy) acceptFetchedEntries(from protocol.NodeID, reply *protocol.L
 		return
 	}
 	newEntries, status := c.mergeEntries(reply.Previous, reply.PreviousTerm, reply.Entries)
-	if status != protocol.AppendAccepted {
+	if status == protocol.AppendNotReady {
+		return // The copy is saving the entries that it must replace, and the next seal repeats the request.
+	} else if status != protocol.AppendAccepted {
 		c.fetch = nil
 		return
 	}

@@ -30,7 +30,7 @@ func (m *CopyManager) StopServing(initialReports []*protocol.CopyReport) (report
 		last := c.log.getLast()
 		isDurable = isDurable && (c.isDamaged || c.persisted == last.SeqNo)
 		report := &protocol.CopyReport{ShardId: c.shardID, CopyId: c.id, LastTerm: last.Term, LastSeqNo: last.SeqNo, CommittedSeqNo: c.committed, IsDamaged: c.isDamaged}
-		report.CommittedWriteSeqNo = new(c.getCommittedWriteSeqNo())
+		report.CommittedWriteSeqNo, report.UnmarkedWriteSeqNo = new(c.getCommittedWriteSeqNo()), c.getUnmarkedWriteSeqNo()
 		if c.partialLog != nil {
 			report.LogStart = c.partialLog.Start.EncodeLogStart()
 		}

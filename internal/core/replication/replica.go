@@ -96,8 +96,8 @@ func (c *shardCopy) mergeEntries(position protocol.Position, previousTerm protoc
 	}
 	if len(entries) > 0 {
 		previous := entries[0].SeqNo - 1
-		if previous < c.log.getLast().SeqNo {
-			c.truncateAfter(previous)
+		if previous < c.log.getLast().SeqNo && !c.truncateSavedSuffix(previous) {
+			return nil, protocol.AppendNotReady
 		}
 		c.log.appendEntries(entries)
 		c.logEntriesAfter(previous)

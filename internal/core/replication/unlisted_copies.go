@@ -49,12 +49,20 @@ func (m *CopyManager) sendLineageChecks() {
 	m.nextLineageCheck = m.now + m.options.FailureTimeout
 	for _, c := range m.orderedCopies {
 		if c.verdict == verdictPending && c.mayHoldLostWrites() {
-			written := c.getLineage().TruncateAfter(c.getCommittedWriteSeqNo())
-			m.effects.SendLineageCheck(c.config.GetPrimary().NodeId, &protocol.LineageCheck{
-				Shard: c.shardID, Copy: c.id, Term: c.term, LastWrite: written.Last, LastWriteTerm: written.GetLastTerm(),
-			})
+			c.sendLineageCheck(c.getCommittedWriteSeqNo())
+		}
+		if c.needsSuffixCheck() {
+			c.sendLineageCheck(c.getUnmarkedWriteSeqNo())
 		}
 	}
+}
+
+// sendLineageCheck asks the primary whether it has the copy's log through writeSeqNo.
+func (c *shardCopy) sendLineageCheck(writeSeqNo uint64) {
+	written := c.getLineage().TruncateAfter(writeSeqNo)
+	c.manager.effects.SendLineageCheck(c.config.GetPrimary().NodeId, &protocol.LineageCheck{
+		Shard: c.shardID, Copy: c.id, Term: c.term, LastWrite: written.Last, LastWriteTerm: written.GetLastTerm(),
+	})
 }
 
 // HandleLineageCheck answers a request, or processes a reply.
@@ -66,7 +74,14 @@ func (m *CopyManager) HandleLineageCheck(from protocol.NodeID, message protocol.
 		return
 	}
 	c := m.copies[message.Copy]
-	if !message.IsReply || c == nil || m.isStopped() || c.verdict != verdictPending || c.term != message.Term || !c.mayHoldLostWrites() {
+	if !message.IsReply || c == nil || m.isStopped() || c.term != message.Term {
+		return
+	}
+	if message.LastWrite.SeqNo > c.committed {
+		c.acceptSuffixCheck(&message)
+		return
+	}
+	if c.verdict != verdictPending || !c.mayHoldLostWrites() {
 		return
 	}
 	if !message.HasMissingWrites {

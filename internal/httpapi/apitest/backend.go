@@ -391,6 +391,11 @@ func (b *Backend) EraseLog(context.Context, protocol.NodeID) error {
 	return nil
 }
 
+// DiscardQuarantine implements service.Backend.
+func (b *Backend) DiscardQuarantine(context.Context, protocol.NodeID, []protocol.ShardID) error {
+	return nil
+}
+
 // CallRepository implements service.Backend for nodes without a repository.
 func (b *Backend) CallRepository(context.Context, protocol.NodeID, *service.RepositoryRequest) (*service.RepositoryResponse, error) {
 	return &service.RepositoryResponse{Failure: "no --repository-path is set"}, nil

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -93,7 +94,10 @@ func (e *nodeErasure) eraseNode(ctx context.Context) error {
 	for deadline := time.Now().Add(staleCopyTimeout); ; {
 		err := e.mergeStaleCopies(ctx)
 		if err == nil {
-			_, err = retryQuery(ctx, func() (any, error) { return nil, e.catalog.EraseLog(ctx, e.node.Id) })
+			_, err = retryQuery(ctx, func() (any, error) {
+				// Every copy has executed the merge or is dropped, so none can still save an earlier entry.
+				return nil, errors.Join(e.catalog.EraseLog(ctx, e.node.Id), e.catalog.DiscardQuarantine(ctx, e.node.Id, slices.Collect(maps.Keys(e.mergeSeqNos))))
+			})
 			return err
 		}
 		if errors.Is(err, errDiskFull) || time.Now().After(deadline) || !timeutil.SleepFor(ctx, retryInterval) {

@@ -37,6 +37,7 @@ func NewRoutes(indexCatalog *catalog.IndexResolver) []rest.Route {
 		newRoute("accept_data_loss", http.MethodPost, "shards/{index}/{shard}/promote", h.newChangeHandler(h.buildDataLossRequest),
 			"node", "accept_data_loss", "allow_empty_primary"),
 		newRoute("discard_kept_copies", http.MethodDelete, "shards/{index}/{shard}/kept_copies", h.newChangeHandler(buildDiscardRequest)),
+		newRoute("discard_quarantine", http.MethodDelete, "quarantine", h.handleDiscardQuarantine, "shard_id"),
 	}
 }
 

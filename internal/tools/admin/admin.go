@@ -117,6 +117,15 @@ func (o Operator) DiscardKeptCopies(ctx context.Context, index string, shard uin
 	return o.Client.SendJSON(ctx, http.MethodDelete, fmt.Sprintf("/_syncset/shards/%s/%d/kept_copies", url.PathEscape(index), shard), nil, nil)
 }
 
+// DiscardQuarantine deletes the quarantined entries of the shard with shardID or, if that is zero, of every shard with unproven ones.
+func (o Operator) DiscardQuarantine(ctx context.Context, shardID uint64) error {
+	path := "/_syncset/quarantine"
+	if shardID != 0 {
+		path += fmt.Sprintf("?shard_id=%d", shardID)
+	}
+	return o.Client.SendJSON(ctx, http.MethodDelete, path, nil, nil)
+}
+
 // waitForStatus polls until check returns an error or nothing pending. It skips failed requests, and
 // the views of nodes that have no leader.
 func (o Operator) waitForStatus(ctx context.Context, check func(*operations.Status) (pending string, err error)) error {

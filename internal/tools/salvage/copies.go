@@ -28,7 +28,7 @@ func (s *sorter) addCopies(dataDirectory string, shardID protocol.ShardID) error
 		summary, hasAllTables := tables.ReadSummary(copyID)
 		c := recordmerge.Copy{
 			Summary: summary, CommittedSeqNo: max(summary.Applied.SeqNo, wal.SalvageCommittedSeqNo(vfs.Default, logDirectory, copyID)),
-			LastLossTerm: saved.GetHistoryId(), LastKnownTerm: saved.GetPrimaryTerm(),
+			LastLossTerm: max(saved.GetHistoryId(), saved.GetUnverifiedTerm()), LastKnownTerm: saved.GetPrimaryTerm(),
 		}
 		tableError := tables.VisitDocuments(copyID, func(stored *protocol.Document) {
 			c.CommittedSeqNo = max(c.CommittedSeqNo, stored.SeqNo)

@@ -26,6 +26,8 @@ const keySuffixSize = 24
 // Result describes a finished export. DocumentCount includes the tombstones.
 type Result struct {
 	CopyCount, DocumentCount int
+	// SuffixCount counts the quarantined suffixes that were read, and OmittedRoutineCount the writes of the others.
+	SuffixCount, OmittedRoutineCount int
 	// UnconfirmedCount lines are of entries that no copy knows to be committed.
 	UnconfirmedCount int
 	// Skipped names the data that could not be read. It is nil if there was none.
@@ -41,6 +43,10 @@ type sorter struct {
 	// copies lacks the copy that is being read.
 	copies       []recordmerge.Copy
 	err, skipped error
+
+	includesRoutine bool
+	// suffixCount of the copies are quarantined suffixes.
+	suffixCount, omittedRoutineCount int
 }
 
 type quietLogger struct{ pebble.Logger }
@@ -49,7 +55,8 @@ func (quietLogger) Infof(string, ...any) {}
 
 // Export writes the newest readable version of each document or tombstone in any of the shard's copies, in the format of the
 // export command. A key that two histories changed can have a line for each. It changes nothing in dataDirectories.
-func Export(ctx context.Context, dataDirectories []string, shard protocol.ShardID, output io.Writer) (result Result, err error) {
+// It also reads the shard's quarantined entries, but the routine ones only with includesRoutine.
+func Export(ctx context.Context, dataDirectories []string, shard protocol.ShardID, includesRoutine bool, output io.Writer) (result Result, err error) {
 	temporaryDirectory, err := os.MkdirTemp("", "syncset-salvage-")
 	if err != nil {
 		return result, err
@@ -60,14 +67,19 @@ func Export(ctx context.Context, dataDirectories []string, shard protocol.ShardI
 		return result, err
 	}
 	defer database.Close()
-	s := &sorter{ctx: ctx, database: database}
+	s := &sorter{ctx: ctx, database: database, includesRoutine: includesRoutine}
+	// Of two equal records the selector takes the first, and only a quarantined one is listed after its replacement.
+	for _, directory := range dataDirectories {
+		s.addQuarantine(directory, shard)
+	}
 	for _, directory := range dataDirectories {
 		if err := s.addCopies(directory, shard); err != nil {
 			return result, err
 		}
 	}
-	if result.CopyCount, result.Skipped = len(s.copies), s.skipped; result.CopyCount == 0 {
-		return result, fmt.Errorf("no --data-dir has a copy with --shard-id %d", shard)
+	result = Result{CopyCount: len(s.copies) - s.suffixCount, SuffixCount: s.suffixCount, OmittedRoutineCount: s.omittedRoutineCount, Skipped: s.skipped}
+	if len(s.copies)+s.omittedRoutineCount == 0 {
+		return result, errors.Join(fmt.Errorf("no --data-dir has a copy with --shard-id %d", shard), s.skipped)
 	}
 	selector, buffered := recordmerge.NewSelector(s.copies), bufio.NewWriter(output)
 	err = s.visitKeys(func(records []recordmerge.Record) {

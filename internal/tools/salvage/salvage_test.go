@@ -97,7 +97,7 @@ var originPattern = regexp.MustCompile(`,"_origin":"[^"]+"`)
 // exportLines returns the sorted lines without their origins.
 func exportLines(t *testing.T, directories ...string) ([]string, Result) {
 	var output bytes.Buffer
-	result, err := Export(t.Context(), directories, testShard, &output)
+	result, err := Export(t.Context(), directories, testShard, false, &output)
 	requireNoError(t, err)
 	return slices.Sorted(slices.Values(strings.Fields(originPattern.ReplaceAllString(output.String(), "")))), result
 }
@@ -132,7 +132,7 @@ func TestCopyWithCorruptManifestIsExportedWhole(t *testing.T) {
 func TestMissingCopyIsAnError(t *testing.T) {
 	entries, _ := buildHistory()
 	for directory, expected := range map[string]string{t.TempDir(): "no intact catalog", createDataDirectory(t, 1, entries): "--shard-id 99"} {
-		if _, err := Export(t.Context(), []string{directory}, 99, nil); err == nil || !strings.Contains(err.Error(), expected) {
+		if _, err := Export(t.Context(), []string{directory}, 99, false, nil); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("err=%v, expected one that contains %q", err, expected)
 		}
 	}

@@ -1,0 +1,55 @@
+package cluster_test
+
+import (
+	"strings"
+	"testing"
+
+	"syncset/internal/core/cluster"
+	"syncset/internal/core/protocol"
+)
+
+func TestOnlyAnUnverifiedPromotionOrARecoveryRecordsItsTerm(t *testing.T) {
+	f := newFixture(t, 2)
+	f.expectApplied(f.buildPromotion(2, map[uint64]uint64{1: 5, 2: 5, 3: 5}))
+	if term := f.getShard().UnverifiedTerm; term != 0 {
+		t.Errorf("unverified_term=%d after a verified promotion, expected 0", term)
+	}
+	f.expectApplied(f.buildRegistration(3, 3))
+	f.expectApplied(f.buildPromotion(3, map[uint64]uint64{1: 5, 3: 5}))
+	if term := f.getShard().UnverifiedTerm; term != 3 {
+		t.Errorf("unverified_term=%d after an unverified promotion, expected 3", term)
+	}
+	if shard := cluster.RecoverState(f.state, buildReports(f.state), 0).State.GetShard(1); shard.UnverifiedTerm != shard.PrimaryTerm {
+		t.Errorf("the recovered shard is {%v}, expected its term to be unverified", shard)
+	}
+}
+
+// Copy 1 has the unmarked writes 9 and 10 of term 1, and the others have started term 2 at seq_no 9.
+func TestRecoveryReportsUnmarkedWritesUnlessOnlyVerifiedMembersHaveLedSince(t *testing.T) {
+	for name, test := range map[string]struct {
+		savedTerm, unverifiedTerm uint64
+		version                   uint32
+		isReported                bool
+	}{
+		"verified promotion":   {2, 0, cluster.VersionOneRound, false},
+		"unverified promotion": {2, 2, cluster.VersionOneRound, true},
+		"unsaved promotion":    {1, 0, cluster.VersionOneRound, true},
+		"second round":         {1, 0, cluster.Version4, false},
+	} {
+		base := *newFixture(t, 2).state
+		base.ClusterVersion, base.GetShard(1).PrimaryTerm, base.GetShard(1).UnverifiedTerm = test.version, test.savedTerm, test.unverifiedTerm
+		reports := buildReports(&base)
+		for nodeID := protocol.NodeID(1); nodeID <= 3; nodeID++ {
+			report := reports[nodeID].Copies[0]
+			report.LastTerm, report.LastSeqNo, report.CommittedSeqNo, report.TermStarts = 1, 10, 8, []*protocol.TermStart{{Term: 1, SeqNo: 1}}
+			if report.UnmarkedWriteSeqNo = 10; nodeID > 1 {
+				report.LastTerm, report.TermStarts = 2, append(report.TermStarts, &protocol.TermStart{Term: 2, SeqNo: 9})
+			}
+		}
+		recovery := cluster.RecoverState(&base, reports, 0)
+		isReported := strings.Contains(strings.Join(recovery.Risks, "\n"), "node1 has writes from seq_no 9 through 10")
+		if isReported != test.isReported || isReported != (len(recovery.Risks) == 1) || isReported != recovery.State.GetShard(1).IsCopyKept(1, 1) {
+			t.Errorf("%s: risks=%q and shard={%v}, expected isReported=%t, and only then a kept copy", name, recovery.Risks, recovery.State.GetShard(1), test.isReported)
+		}
+	}
+}

@@ -1,0 +1,132 @@
+package replication
+
+import (
+	"slices"
+
+	"syncset/internal/core/protocol"
+	"syncset/internal/core/suffix"
+)
+
+// An entry that a copy does not know to be committed may have been acknowledged all the same. So the copy neither truncates
+// it nor is dropped with it before the node's quarantine has it durably.
+
+// QuarantineJob makes Suffix durable outside the log. The driver repeats a failed attempt, so the job ends only with success.
+type QuarantineJob struct {
+	Suffix *suffix.Suffix
+
+	copy  *shardCopy
+	scope suffixScope
+	// afterSeqNo precedes the first entry of Suffix.
+	afterSeqNo uint64
+}
+
+// suffixScope is the copy's term and last position. What is known about a suffix holds while both stay the same.
+type suffixScope struct {
+	term uint64
+	last protocol.Position
+}
+
+// quarantineState is a copy's progress toward discarding its unmarked entries.
+type quarantineState struct {
+	// job is the latest, or nil. isSaved means that it has finished.
+	job     *QuarantineJob
+	isSaved bool
+	// isInPrimaryLog is the primary's answer about the unmarked writes of an unlisted copy, which holds in checkedScope.
+	isInPrimaryLog bool
+	checkedScope   suffixScope
+}
+
+func (c *shardCopy) getSuffixScope() suffixScope {
+	return suffixScope{c.term, c.log.getLast()}
+}
+
+// saveSuffix reports whether the quarantine has all writes after afterSeqNo, and otherwise starts to save them.
+// isRoutine means that the caller has ruled out a loss, or that an operator has accepted it.
+func (c *shardCopy) saveSuffix(afterSeqNo uint64, isRoutine bool) (isSaved bool) {
+	q, state := &c.quarantine, c.manager.state
+	if q.job != nil && (!q.isSaved || q.job.scope == c.getSuffixScope() && q.job.afterSeqNo <= afterSeqNo) {
+		return q.isSaved
+	}
+	saved := suffix.New(c.shardID, c.id, c.log.getEntriesAfter(afterSeqNo))
+	if saved == nil {
+		return true
+	}
+	saved.Lineage, saved.ReplacingTerm = c.getLineage(), c.term
+	if c.canFetch() {
+		saved.ReplacingTerm++ // A candidate replaces entries before its promotion.
+	}
+	if saved.Header = saved.Classify(state); isRoutine {
+		saved.Header = saved.SetClass(suffix.Routine, state)
+	}
+	q.job, q.isSaved = &QuarantineJob{Suffix: saved, copy: c, scope: c.getSuffixScope(), afterSeqNo: afterSeqNo}, false
+	c.manager.effects.StartQuarantine(q.job)
+	return false
+}
+
+// finishJob truncates nothing itself: the primary sends its entries again after AppendNotReady.
+func (job *QuarantineJob) finishJob() {
+	c := job.copy
+	c.quarantine.isSaved, job.Suffix = true, nil
+	if !c.isListed && !c.manager.isStopped() {
+		c.manager.dropObsoleteCopies()
+	}
+}
+
+// truncateSavedSuffix discards the entries after seqNo, unless it must first save them.
+func (c *shardCopy) truncateSavedSuffix(seqNo uint64) (isTruncated bool) {
+	if !c.saveSuffix(seqNo, false) {
+		return false
+	}
+	c.quarantine = quarantineState{}
+	c.truncateAfter(seqNo)
+	return true
+}
+
+// listUnmarkedEntries returns the entries of an unlisted copy that its shard may lack without the copy's knowledge, through the
+// last write. A log that ends in the current term is a prefix of the primary's, and a deleted shard needs nothing.
+func (c *shardCopy) listUnmarkedEntries() []protocol.Entry {
+	if c.isListed || c.config == nil || c.log.getLast().Term >= c.term {
+		return nil
+	}
+	return c.log.getRange(c.committed, max(c.committed, c.getUnmarkedWriteSeqNo()))
+}
+
+// getUnmarkedWriteSeqNo returns the last entry with a key that the copy does not know to be committed, or zero.
+func (c *shardCopy) getUnmarkedWriteSeqNo() uint64 {
+	for _, entry := range slices.Backward(c.log.getEntriesAfter(c.committed)) {
+		if entry.Operation.HasKey() {
+			return entry.SeqNo
+		}
+	}
+	return 0
+}
+
+// isLossAccepted reports whether an operator has given up the writes of this unlisted copy that its shard lacks.
+func (c *shardCopy) isLossAccepted() bool {
+	return c.log.getLast().Term < c.config.HistoryId || c.verdict == verdictMissing && c.config.DiscardCount != c.verdictDiscardCount
+}
+
+// needsSuffixCheck reports whether the copy's unmarked writes would be unproven, and the primary has not said whether it has them.
+// It usually does, because the last entries of every crashed copy are unmarked.
+func (c *shardCopy) needsSuffixCheck() bool {
+	unmarked := c.listUnmarkedEntries()
+	return len(unmarked) > 0 && suffix.MayHoldLostWrites(c.config, unmarked[0].Term) && !c.isLossAccepted() &&
+		c.quarantine.checkedScope != c.getSuffixScope() && c.manager.acceptsLineage(c.config.GetPrimary().GetNodeId())
+}
+
+// acceptSuffixCheck ignores a reply about any other entry than the copy's last unmarked write.
+func (c *shardCopy) acceptSuffixCheck(reply *protocol.LineageCheck) {
+	if unmarked := c.listUnmarkedEntries(); c.needsSuffixCheck() && unmarked[len(unmarked)-1].Position == reply.LastWrite {
+		c.quarantine.isInPrimaryLog, c.quarantine.checkedScope = !reply.HasMissingWrites, c.getSuffixScope()
+		c.manager.dropObsoleteCopies()
+	}
+}
+
+// saveBeforeDrop reports whether the unlisted copy may be dropped, and otherwise starts what that waits for.
+func (c *shardCopy) saveBeforeDrop() (isSaved bool) {
+	if len(c.listUnmarkedEntries()) == 0 {
+		return true
+	}
+	isInPrimaryLog := c.quarantine.isInPrimaryLog && c.quarantine.checkedScope == c.getSuffixScope()
+	return !c.needsSuffixCheck() && c.saveSuffix(c.committed, isInPrimaryLog || c.isLossAccepted())
+}

@@ -1,0 +1,54 @@
+package replication
+
+import (
+	"testing"
+
+	"syncset/internal/core/protocol"
+	"syncset/internal/core/suffix"
+)
+
+// newUnmarkedFixture is newUnlistedFixture after a crash that has lost the write's commit mark.
+func newUnmarkedFixture() *unlistedFixture {
+	f := newUnlistedFixture()
+	noop := protocol.NewNoop(protocol.TermID{7})
+	noop.Position = protocol.Position{Term: 1, SeqNo: 1}
+	write := protocol.Entry{Position: protocol.Position{Term: 1, SeqNo: 2}, Operation: protocol.OperationCreate, Key: protocol.NewKey("parcel", "scan")}
+	f.summaryFixture = &summaryFixture{hostFixture: &hostFixture{}}
+	f.CopyManager = NewCopyManager(1, NewDefaultOptions(), f, []RecoveredCopy{{Shard: 1, Copy: 1, Entries: []protocol.Entry{noop, write}, Committed: 1}})
+	return f
+}
+
+func TestUnlistedCopyIsDroppedOnlyAfterItsUnmarkedWritesAreSaved(t *testing.T) {
+	for name, test := range map[string]struct {
+		unverifiedTerm, historyID uint64
+		isAsked, hasMissingWrites bool
+		expected                  suffix.Class
+	}{
+		"verified promotion":                    {0, 0, false, false, suffix.Routine},
+		"unverified primary that has the write": {2, 0, true, false, suffix.Routine},
+		"unverified primary that lacks it":      {2, 0, true, true, suffix.Unproven},
+		"accepted data loss":                    {2, 2, false, false, suffix.Routine},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newUnmarkedFixture()
+			isKept := f.isKeptAfter(func(s *protocol.Shard) { s.UnverifiedTerm, s.HistoryId = test.unverifiedTerm, test.historyID })
+			if !isKept || (len(f.lineageChecks) > 0) != test.isAsked {
+				t.Fatalf("isKept=%t and checks=%+v, expected a kept copy and isAsked=%t", isKept, f.lineageChecks, test.isAsked)
+			}
+			if test.isAsked {
+				reply := f.lineageChecks[0]
+				reply.IsReply, reply.HasMissingWrites = true, test.hasMissingWrites
+				f.HandleLineageCheck(2, reply)
+			}
+			if len(f.jobs) != 1 || f.copies[1] == nil || len(f.alarms) > 0 {
+				t.Fatalf("jobs=%v, copies=%v and alarms=%q, expected one job of a kept copy, and no alarm", f.jobs, f.copies, f.alarms)
+			}
+			if saved := f.jobs[0].(*QuarantineJob).Suffix; saved.Class != test.expected || saved.WriteCount != 1 {
+				t.Errorf("the suffix is %+v, expected one write and class=%d", saved.Header, test.expected)
+			}
+			if f.completeJob(); f.copies[1] != nil {
+				t.Error("the copy remains after its suffix was saved")
+			}
+		})
+	}
+}

@@ -1,0 +1,154 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"syncset/internal/core/dataplane"
+	"syncset/internal/core/protocol"
+	"syncset/internal/core/replication"
+	"syncset/internal/core/suffix"
+)
+
+// lazyMarkDelay is how long the log takes at most to mark an applied entry as committed.
+const lazyMarkDelay = 200 * time.Millisecond
+
+// acknowledgedWrite identifies a write on every branch of one control plane.
+type acknowledgedWrite struct {
+	shard    protocol.ShardID
+	position protocol.Position
+}
+
+// scheduleLazyMarks follows each Apply.
+func (p *nodeProcess) scheduleLazyMarks() {
+	if p.isMarkScheduled {
+		return
+	}
+	p.isMarkScheduled = true
+	p.scheduleEvent(lazyMarkDelay, func() {
+		if p.isMarkScheduled = false; p.node.isDiskStalled {
+			p.scheduleLazyMarks()
+			return
+		}
+		for _, stored := range p.disk.copies {
+			stored.committed = max(stored.committed, stored.engine.applied.SeqNo)
+		}
+	})
+}
+
+// StartQuarantine saves the suffix when the disk has finished, and never while it is stalled or full.
+func (p *nodeProcess) StartQuarantine(job *replication.QuarantineJob) {
+	var finishSave func()
+	finishSave = func() {
+		if p.node.isDiskStalled || p.node.isDiskFull {
+			p.scheduleEvent(stallPollInterval, finishSave)
+			return
+		}
+		p.world.writeTrace("%s quarantines copy=%d %s", p.node.name, job.Suffix.Copy, describeEntries(job.Suffix.Entries))
+		p.disk.quarantine = append(slices.Clip(p.disk.quarantine), *job.Suffix)
+		p.handleInputs(dataplane.Inputs{Jobs: []replication.Job{job}}, nil)
+	}
+	p.scheduleEvent(p.drawDiskDelay(), finishSave)
+}
+
+// reviewQuarantine classifies the pending suffixes, and evicts all that may be, as a node without spare space would. It keeps
+// the latest one of each copy, which the copy may not have discarded yet.
+func (p *nodeProcess) reviewQuarantine() {
+	if p.state == nil || len(p.disk.quarantine) == 0 {
+		return
+	}
+	var kept []suffix.Suffix
+	for index, saved := range p.disk.quarantine {
+		saved.Header = saved.Classify(p.state)
+		p.world.checker.checkClass(&saved)
+		isLatest := !slices.ContainsFunc(p.disk.quarantine[index+1:], func(later suffix.Suffix) bool { return later.Copy == saved.Copy })
+		if !saved.IsObsolete(p.state) && (isLatest || !saved.IsEvictable()) || isLatest && p.disk.findCopy(saved.Copy) != nil {
+			kept = append(kept, saved)
+		}
+	}
+	p.disk.quarantine = kept
+}
+
+// checkClass verifies that a suffix with a lost write is neither routine nor evictable, and that only an unverified promotion or a
+// recovery makes one unproven.
+func (c *checker) checkClass(saved *suffix.Suffix) {
+	history, shard := c.getHistory(saved.Shard), c.state.GetShard(saved.Shard)
+	if saved.Class == suffix.Pending || shard == nil || c.world.hasForkedControlPlane {
+		return
+	}
+	if saved.Class == suffix.Unproven && history.unverifiedPromotionTerm <= saved.First.Term && history.loss.epoch == 0 && c.state.GetRecoveryID() == 0 {
+		reportViolation("P1", "the suffix of copy %d from %s is unproven, although only verified members have led since", saved.Copy, saved.First)
+	}
+	c.world.countEvent(map[suffix.Class]string{suffix.Routine: "routine suffix", suffix.Unproven: "unproven suffix"}[saved.Class])
+	for i := range saved.Entries {
+		position := saved.Entries[i].Position
+		if !c.acknowledgedWrites[acknowledgedWrite{saved.Shard, position}] || position.Term < shard.HistoryId || !c.isLostWrite(shard, position) {
+			continue
+		}
+		if c.world.countEvent("lost write in quarantine"); saved.Class != suffix.Unproven || saved.IsEvictable() {
+			reportViolation("P1", "the suffix of copy %d has the lost write %s, with class=%d and isEvictable=%t", saved.Copy, position, saved.Class, saved.IsEvictable())
+		}
+	}
+}
+
+// isLostWrite reports whether the shard's primary has applied another entry at the seq_no of position.
+func (c *checker) isLostWrite(shard *protocol.Shard, position protocol.Position) bool {
+	owner := c.world.nodesByID[shard.GetPrimary().GetNodeId()]
+	if owner == nil || owner.disk.findCopy(shard.PrimaryCopyId) == nil {
+		return false
+	}
+	applied := owner.disk.findCopy(shard.PrimaryCopyId).engine.log.truncateAfter(position.SeqNo)
+	return applied != nil && applied.entry.Term > position.Term
+}
+
+// checkDiscardedEntries verifies that the writes among entries, which are about to leave the disk of p, are in its quarantine.
+// That covers the acknowledged ones, which the copy cannot tell from the others.
+func (c *checker) checkDiscardedEntries(p *nodeProcess, stored *storedCopy, entries []protocol.Entry) {
+	for i := range entries {
+		entry := &entries[i]
+		if entry.Operation.HasKey() && !slices.ContainsFunc(p.disk.quarantine, func(saved suffix.Suffix) bool {
+			return saved.Shard == stored.shard && slices.ContainsFunc(saved.Entries, func(other protocol.Entry) bool { return areEntriesEqual(entry, &other) })
+		}) {
+			reportViolation("P1", "node %s discards %s of copy %d without a quarantine, and isAcknowledged=%t",
+				p.node.name, entry.Position, stored.id, c.acknowledgedWrites[acknowledgedWrite{stored.shard, entry.Position}])
+		}
+	}
+}
+
+// listLoggedEntries returns the entries of stored after seqNo, including those that are not fsynced yet.
+func (d *disk) listLoggedEntries(stored *storedCopy, seqNo uint64) []protocol.Entry {
+	entries := slices.Clone(stored.getLogAfter(seqNo))
+	for _, record := range d.unsynced {
+		if record.copy != stored || len(record.entries) == 0 {
+			continue
+		}
+		entries = slices.DeleteFunc(entries, func(entry protocol.Entry) bool { return entry.SeqNo >= record.entries[0].SeqNo })
+		if index := slices.IndexFunc(record.entries, func(entry protocol.Entry) bool { return entry.SeqNo > seqNo }); index >= 0 {
+			entries = append(entries, record.entries[index:]...)
+		}
+	}
+	return entries
+}
+
+// checkTruncatedEntries precedes an append that starts at firstSeqNo.
+func (c *checker) checkTruncatedEntries(p *nodeProcess, stored *storedCopy, firstSeqNo uint64) {
+	c.checkDiscardedEntries(p, stored, p.disk.listLoggedEntries(stored, firstSeqNo-1))
+}
+
+// checkDroppedEntries exempts the entries that the copy knows to be committed, which checkForkedDrop covers, and a log that ends
+// in the primary's term.
+func (c *checker) checkDroppedEntries(p *nodeProcess, stored *storedCopy) {
+	entries := p.disk.listLoggedEntries(stored, max(stored.committed, stored.engine.applied.SeqNo))
+	if shard := p.state.GetShard(stored.shard); len(entries) > 0 && entries[len(entries)-1].Term < shard.GetPrimaryTerm() {
+		c.checkDiscardedEntries(p, stored, entries)
+	}
+}
+
+// recordAcknowledgements also runs while the shard's other checks are suspended.
+func (c *checker) recordAcknowledgements(request *protocol.Request) {
+	for _, result := range request.WriteResults {
+		if isAcknowledgement(result.Outcome) {
+			c.acknowledgedWrites[acknowledgedWrite{request.Shard, result.Position}] = true
+		}
+	}
+}
