@@ -566,8 +566,10 @@ type Welcome struct {
 	HasLostChanges bool `protobuf:"varint,70,opt,name=has_lost_changes,json=hasLostChanges,proto3" json:"has_lost_changes,omitempty"`
 	// Beside refusal: an operator has removed the node.
 	IsNodeRemoved bool `protobuf:"varint,85,opt,name=is_node_removed,json=isNodeRemoved,proto3" json:"is_node_removed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If not zero, the node must repeat its registration with this expected_incarnation.
+	CurrentIncarnation uint64 `protobuf:"varint,190,opt,name=current_incarnation,json=currentIncarnation,proto3" json:"current_incarnation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Welcome) Reset() {
@@ -633,6 +635,13 @@ func (x *Welcome) GetIsNodeRemoved() bool {
 		return x.IsNodeRemoved
 	}
 	return false
+}
+
+func (x *Welcome) GetCurrentIncarnation() uint64 {
+	if x != nil {
+		return x.CurrentIncarnation
+	}
+	return 0
 }
 
 // CompactDelta is a StateDelta whose shards are relative to the state at its base_version.
@@ -884,13 +893,14 @@ const file_controller_session_proto_rawDesc = "" +
 	"\atime_ms\x18< \x01(\x03R\x06timeMs\x12E\n" +
 	"\fvoter_report\x18F \x01(\v2\".syncset.controller.RecoveryReportR\vvoterReport\x129\n" +
 	"\x18unconfirmed_incarnations\x18P \x03(\x04R\x17unconfirmedIncarnations\x12/\n" +
-	"\x05floor\x18n \x01(\v2\x19.syncset.controller.FloorR\x05floor\"\xc9\x01\n" +
+	"\x05floor\x18n \x01(\v2\x19.syncset.controller.FloorR\x05floor\"\xfb\x01\n" +
 	"\aWelcome\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\arefusal\x18\x02 \x01(\tR\arefusal\x120\n" +
 	"\x14is_refusal_temporary\x18\x03 \x01(\bR\x12isRefusalTemporary\x12(\n" +
 	"\x10has_lost_changes\x18F \x01(\bR\x0ehasLostChanges\x12&\n" +
-	"\x0fis_node_removed\x18U \x01(\bR\risNodeRemoved\"\xf2\x01\n" +
+	"\x0fis_node_removed\x18U \x01(\bR\risNodeRemoved\x120\n" +
+	"\x13current_incarnation\x18\xbe\x01 \x01(\x04R\x12currentIncarnation\"\xf2\x01\n" +
 	"\fCompactDelta\x121\n" +
 	"\tremainder\x18\x01 \x01(\v2\x13.syncset.StateDeltaR\tremainder\x12\x18\n" +
 	"\apatches\x18\x02 \x03(\fR\apatches\x12.\n" +

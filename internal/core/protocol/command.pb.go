@@ -107,6 +107,7 @@ type Change struct {
 	//	*Change_RestoreCopy
 	//	*Change_SetSlowness
 	//	*Change_AdvanceRetentionClockNs
+	//	*Change_RecordStamps
 	Operation     isChange_Operation `protobuf_oneof:"operation"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -311,6 +312,15 @@ func (x *Change) GetAdvanceRetentionClockNs() int64 {
 	return 0
 }
 
+func (x *Change) GetRecordStamps() *NodeStamps {
+	if x != nil {
+		if x, ok := x.Operation.(*Change_RecordStamps); ok {
+			return x.RecordStamps
+		}
+	}
+	return nil
+}
+
 type isChange_Operation interface {
 	isChange_Operation()
 }
@@ -395,6 +405,11 @@ type Change_AdvanceRetentionClockNs struct {
 	AdvanceRetentionClockNs int64 `protobuf:"varint,20,opt,name=advance_retention_clock_ns,json=advanceRetentionClockNs,proto3,oneof"`
 }
 
+type Change_RecordStamps struct {
+	// Needs cluster version 5.
+	RecordStamps *NodeStamps `protobuf:"bytes,190,opt,name=record_stamps,json=recordStamps,proto3,oneof"`
+}
+
 func (*Change_CreateCluster) isChange_Operation() {}
 
 func (*Change_RegisterNode) isChange_Operation() {}
@@ -431,6 +446,104 @@ func (*Change_SetSlowness) isChange_Operation() {}
 
 func (*Change_AdvanceRetentionClockNs) isChange_Operation() {}
 
+func (*Change_RecordStamps) isChange_Operation() {}
+
+type NodeStamps struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stamps        []*NodeStamp           `protobuf:"bytes,1,rep,name=stamps,proto3" json:"stamps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeStamps) Reset() {
+	*x = NodeStamps{}
+	mi := &file_command_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeStamps) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeStamps) ProtoMessage() {}
+
+func (x *NodeStamps) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeStamps.ProtoReflect.Descriptor instead.
+func (*NodeStamps) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *NodeStamps) GetStamps() []*NodeStamp {
+	if x != nil {
+		return x.Stamps
+	}
+	return nil
+}
+
+type NodeStamp struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Stamp         *DiskStamp             `protobuf:"bytes,2,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeStamp) Reset() {
+	*x = NodeStamp{}
+	mi := &file_command_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeStamp) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeStamp) ProtoMessage() {}
+
+func (x *NodeStamp) ProtoReflect() protoreflect.Message {
+	mi := &file_command_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeStamp.ProtoReflect.Descriptor instead.
+func (*NodeStamp) Descriptor() ([]byte, []int) {
+	return file_command_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *NodeStamp) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *NodeStamp) GetStamp() *DiskStamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
 // VersionChange is conditional on every node supporting version.
 type VersionChange struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -443,7 +556,7 @@ type VersionChange struct {
 
 func (x *VersionChange) Reset() {
 	*x = VersionChange{}
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +568,7 @@ func (x *VersionChange) String() string {
 func (*VersionChange) ProtoMessage() {}
 
 func (x *VersionChange) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[2]
+	mi := &file_command_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +581,7 @@ func (x *VersionChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionChange.ProtoReflect.Descriptor instead.
 func (*VersionChange) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{2}
+	return file_command_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *VersionChange) GetVersion() uint32 {
@@ -497,7 +610,7 @@ type DeletionProgress struct {
 
 func (x *DeletionProgress) Reset() {
 	*x = DeletionProgress{}
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +622,7 @@ func (x *DeletionProgress) String() string {
 func (*DeletionProgress) ProtoMessage() {}
 
 func (x *DeletionProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[3]
+	mi := &file_command_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +635,7 @@ func (x *DeletionProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletionProgress.ProtoReflect.Descriptor instead.
 func (*DeletionProgress) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{3}
+	return file_command_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DeletionProgress) GetIndexUuid() string {
@@ -551,7 +664,7 @@ type Liveness struct {
 
 func (x *Liveness) Reset() {
 	*x = Liveness{}
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +676,7 @@ func (x *Liveness) String() string {
 func (*Liveness) ProtoMessage() {}
 
 func (x *Liveness) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[4]
+	mi := &file_command_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +689,7 @@ func (x *Liveness) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Liveness.ProtoReflect.Descriptor instead.
 func (*Liveness) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{4}
+	return file_command_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Liveness) GetNodeId() uint64 {
@@ -613,7 +726,7 @@ type SlownessChange struct {
 
 func (x *SlownessChange) Reset() {
 	*x = SlownessChange{}
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +738,7 @@ func (x *SlownessChange) String() string {
 func (*SlownessChange) ProtoMessage() {}
 
 func (x *SlownessChange) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[5]
+	mi := &file_command_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +751,7 @@ func (x *SlownessChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SlownessChange.ProtoReflect.Descriptor instead.
 func (*SlownessChange) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{5}
+	return file_command_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SlownessChange) GetNodeId() uint64 {
@@ -677,7 +790,7 @@ type Promotion struct {
 
 func (x *Promotion) Reset() {
 	*x = Promotion{}
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +802,7 @@ func (x *Promotion) String() string {
 func (*Promotion) ProtoMessage() {}
 
 func (x *Promotion) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[6]
+	mi := &file_command_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +815,7 @@ func (x *Promotion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Promotion.ProtoReflect.Descriptor instead.
 func (*Promotion) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{6}
+	return file_command_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Promotion) GetShardId() uint64 {
@@ -758,7 +871,7 @@ type Placement struct {
 
 func (x *Placement) Reset() {
 	*x = Placement{}
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +883,7 @@ func (x *Placement) String() string {
 func (*Placement) ProtoMessage() {}
 
 func (x *Placement) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[7]
+	mi := &file_command_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +896,7 @@ func (x *Placement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Placement.ProtoReflect.Descriptor instead.
 func (*Placement) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{7}
+	return file_command_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Placement) GetShardId() uint64 {
@@ -848,14 +961,16 @@ type ChangeResult struct {
 	Error       AdminError `protobuf:"varint,1,opt,name=error,proto3,enum=syncset.AdminError" json:"error,omitempty"`
 	ErrorReason string     `protobuf:"bytes,2,opt,name=error_reason,json=errorReason,proto3" json:"error_reason,omitempty"`
 	// For a registration, the node's incarnation.
-	Incarnation   uint64 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Incarnation uint64 `protobuf:"varint,3,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// For a registration that was refused because of its expected_incarnation, the value that a retry needs.
+	CurrentIncarnation uint64 `protobuf:"varint,190,opt,name=current_incarnation,json=currentIncarnation,proto3" json:"current_incarnation,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ChangeResult) Reset() {
 	*x = ChangeResult{}
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +982,7 @@ func (x *ChangeResult) String() string {
 func (*ChangeResult) ProtoMessage() {}
 
 func (x *ChangeResult) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[8]
+	mi := &file_command_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +995,7 @@ func (x *ChangeResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeResult.ProtoReflect.Descriptor instead.
 func (*ChangeResult) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{8}
+	return file_command_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ChangeResult) GetError() AdminError {
@@ -904,6 +1019,13 @@ func (x *ChangeResult) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *ChangeResult) GetCurrentIncarnation() uint64 {
+	if x != nil {
+		return x.CurrentIncarnation
+	}
+	return 0
+}
+
 // AdminOutcome is the stored result of a recent AdminRequest.
 type AdminOutcome struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -917,7 +1039,7 @@ type AdminOutcome struct {
 
 func (x *AdminOutcome) Reset() {
 	*x = AdminOutcome{}
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -929,7 +1051,7 @@ func (x *AdminOutcome) String() string {
 func (*AdminOutcome) ProtoMessage() {}
 
 func (x *AdminOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[9]
+	mi := &file_command_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -942,7 +1064,7 @@ func (x *AdminOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminOutcome.ProtoReflect.Descriptor instead.
 func (*AdminOutcome) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{9}
+	return file_command_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AdminOutcome) GetRequestId() uint64 {
@@ -977,7 +1099,7 @@ type Leadership struct {
 
 func (x *Leadership) Reset() {
 	*x = Leadership{}
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1111,7 @@ func (x *Leadership) String() string {
 func (*Leadership) ProtoMessage() {}
 
 func (x *Leadership) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[10]
+	mi := &file_command_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1124,7 @@ func (x *Leadership) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Leadership.ProtoReflect.Descriptor instead.
 func (*Leadership) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{10}
+	return file_command_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Leadership) GetId() uint64 {
@@ -1059,13 +1181,15 @@ type StateDelta struct {
 	Repositories           []*Repository    `protobuf:"bytes,50,rep,name=repositories,proto3" json:"repositories,omitempty"`
 	DeletedRepositoryNames []string         `protobuf:"bytes,51,rep,name=deleted_repository_names,json=deletedRepositoryNames,proto3" json:"deleted_repository_names,omitempty"`
 	SnapshotDeletionCount  uint64           `protobuf:"varint,52,opt,name=snapshot_deletion_count,json=snapshotDeletionCount,proto3" json:"snapshot_deletion_count,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Only a controller's Raft snapshot has them.
+	Stamps        *NodeStamps `protobuf:"bytes,190,opt,name=stamps,proto3" json:"stamps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StateDelta) Reset() {
 	*x = StateDelta{}
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1201,7 @@ func (x *StateDelta) String() string {
 func (*StateDelta) ProtoMessage() {}
 
 func (x *StateDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[11]
+	mi := &file_command_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1214,7 @@ func (x *StateDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StateDelta.ProtoReflect.Descriptor instead.
 func (*StateDelta) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{11}
+	return file_command_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StateDelta) GetFormatVersion() uint32 {
@@ -1310,6 +1434,13 @@ func (x *StateDelta) GetSnapshotDeletionCount() uint64 {
 	return 0
 }
 
+func (x *StateDelta) GetStamps() *NodeStamps {
+	if x != nil {
+		return x.Stamps
+	}
+	return nil
+}
+
 type Setting struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1320,7 +1451,7 @@ type Setting struct {
 
 func (x *Setting) Reset() {
 	*x = Setting{}
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1463,7 @@ func (x *Setting) String() string {
 func (*Setting) ProtoMessage() {}
 
 func (x *Setting) ProtoReflect() protoreflect.Message {
-	mi := &file_command_proto_msgTypes[12]
+	mi := &file_command_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1476,7 @@ func (x *Setting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Setting.ProtoReflect.Descriptor instead.
 func (*Setting) Descriptor() ([]byte, []int) {
-	return file_command_proto_rawDescGZIP(), []int{12}
+	return file_command_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Setting) GetName() string {
@@ -1370,7 +1501,7 @@ const file_command_proto_rawDesc = "" +
 	"\aCommand\x12)\n" +
 	"\achanges\x18\x01 \x03(\v2\x0f.syncset.ChangeR\achanges\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x06R\x02id\x12#\n" +
-	"\rleadership_id\x18\x03 \x01(\x06R\fleadershipId\"\xfc\a\n" +
+	"\rleadership_id\x18\x03 \x01(\x06R\fleadershipId\"\xb9\b\n" +
 	"\x06Change\x12'\n" +
 	"\x0ecreate_cluster\x18\x01 \x01(\tH\x00R\rcreateCluster\x124\n" +
 	"\rregister_node\x18\x02 \x01(\v2\r.syncset.NodeH\x00R\fregisterNode\x126\n" +
@@ -1390,8 +1521,15 @@ const file_command_proto_rawDesc = "" +
 	"\x12convert_to_version\x18d \x01(\rH\x00R\x10convertToVersion\x129\n" +
 	"\frestore_copy\x18\x19 \x01(\v2\x14.syncset.RestorationH\x00R\vrestoreCopy\x12<\n" +
 	"\fset_slowness\x18\x1a \x01(\v2\x17.syncset.SlownessChangeH\x00R\vsetSlowness\x12=\n" +
-	"\x1aadvance_retention_clock_ns\x18\x14 \x01(\x03H\x00R\x17advanceRetentionClockNsB\v\n" +
-	"\toperation\"P\n" +
+	"\x1aadvance_retention_clock_ns\x18\x14 \x01(\x03H\x00R\x17advanceRetentionClockNs\x12;\n" +
+	"\rrecord_stamps\x18\xbe\x01 \x01(\v2\x13.syncset.NodeStampsH\x00R\frecordStampsB\v\n" +
+	"\toperation\"8\n" +
+	"\n" +
+	"NodeStamps\x12*\n" +
+	"\x06stamps\x18\x01 \x03(\v2\x12.syncset.NodeStampR\x06stamps\"N\n" +
+	"\tNodeStamp\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12(\n" +
+	"\x05stamp\x18\x02 \x01(\v2\x12.syncset.DiskStampR\x05stamp\"P\n" +
 	"\rVersionChange\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12%\n" +
 	"\x0eis_preparation\x18\x02 \x01(\bR\risPreparation\"[\n" +
@@ -1420,11 +1558,12 @@ const file_command_proto_rawDesc = "" +
 	"\x0ffailed_copy_ids\x18\x05 \x03(\x04R\rfailedCopyIds\x12(\n" +
 	"\x10dropped_copy_ids\x18\x06 \x03(\x04R\x0edroppedCopyIds\x12*\n" +
 	"\x11successor_copy_id\x18\a \x01(\x04R\x0fsuccessorCopyId\x12)\n" +
-	"\x10restarts_restore\x18\b \x01(\bR\x0frestartsRestore\"\x84\x01\n" +
+	"\x10restarts_restore\x18\b \x01(\bR\x0frestartsRestore\"\xb6\x01\n" +
 	"\fChangeResult\x12)\n" +
 	"\x05error\x18\x01 \x01(\x0e2\x13.syncset.AdminErrorR\x05error\x12!\n" +
 	"\ferror_reason\x18\x02 \x01(\tR\verrorReason\x12 \n" +
-	"\vincarnation\x18\x03 \x01(\x04R\vincarnationJ\x04\b\x04\x10\x05\"\x81\x01\n" +
+	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x120\n" +
+	"\x13current_incarnation\x18\xbe\x01 \x01(\x04R\x12currentIncarnationJ\x04\b\x04\x10\x05\"\x81\x01\n" +
 	"\fAdminOutcome\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\x04R\trequestId\x12-\n" +
@@ -1433,8 +1572,7 @@ const file_command_proto_rawDesc = "" +
 	"\n" +
 	"Leadership\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12#\n" +
-	"\rfirst_version\x18\x02 \x01(\x04R\ffirstVersion\"\xfb\n" +
-	"\n" +
+	"\rfirst_version\x18\x02 \x01(\x04R\ffirstVersion\"\xa9\v\n" +
 	"\n" +
 	"StateDelta\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
@@ -1471,7 +1609,8 @@ const file_command_proto_rawDesc = "" +
 	"\x12retention_clock_ns\x18( \x01(\x03R\x10retentionClockNs\x127\n" +
 	"\frepositories\x182 \x03(\v2\x13.syncset.RepositoryR\frepositories\x128\n" +
 	"\x18deleted_repository_names\x183 \x03(\tR\x16deletedRepositoryNames\x126\n" +
-	"\x17snapshot_deletion_count\x184 \x01(\x04R\x15snapshotDeletionCount\"3\n" +
+	"\x17snapshot_deletion_count\x184 \x01(\x04R\x15snapshotDeletionCount\x12,\n" +
+	"\x06stamps\x18\xbe\x01 \x01(\v2\x13.syncset.NodeStampsR\x06stamps\"3\n" +
 	"\aSetting\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05valueB Z\x1esyncset/internal/core/protocolb\x06proto3"
@@ -1488,71 +1627,78 @@ func file_command_proto_rawDescGZIP() []byte {
 	return file_command_proto_rawDescData
 }
 
-var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_command_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_command_proto_goTypes = []any{
 	(*Command)(nil),          // 0: syncset.Command
 	(*Change)(nil),           // 1: syncset.Change
-	(*VersionChange)(nil),    // 2: syncset.VersionChange
-	(*DeletionProgress)(nil), // 3: syncset.DeletionProgress
-	(*Liveness)(nil),         // 4: syncset.Liveness
-	(*SlownessChange)(nil),   // 5: syncset.SlownessChange
-	(*Promotion)(nil),        // 6: syncset.Promotion
-	(*Placement)(nil),        // 7: syncset.Placement
-	(*ChangeResult)(nil),     // 8: syncset.ChangeResult
-	(*AdminOutcome)(nil),     // 9: syncset.AdminOutcome
-	(*Leadership)(nil),       // 10: syncset.Leadership
-	(*StateDelta)(nil),       // 11: syncset.StateDelta
-	(*Setting)(nil),          // 12: syncset.Setting
-	(*Node)(nil),             // 13: syncset.Node
-	(*ShardChange)(nil),      // 14: syncset.ShardChange
-	(*DamageReport)(nil),     // 15: syncset.DamageReport
-	(*AdminRequest)(nil),     // 16: syncset.AdminRequest
-	(*WitnessLayout)(nil),    // 17: syncset.WitnessLayout
-	(*Restoration)(nil),      // 18: syncset.Restoration
-	(*Slowness)(nil),         // 19: syncset.Slowness
-	(*SealReply)(nil),        // 20: syncset.SealReply
-	(AdminError)(0),          // 21: syncset.AdminError
-	(*Index)(nil),            // 22: syncset.Index
-	(*Shard)(nil),            // 23: syncset.Shard
-	(*Template)(nil),         // 24: syncset.Template
-	(*User)(nil),             // 25: syncset.User
-	(*IdentifierGap)(nil),    // 26: syncset.IdentifierGap
-	(*Repository)(nil),       // 27: syncset.Repository
+	(*NodeStamps)(nil),       // 2: syncset.NodeStamps
+	(*NodeStamp)(nil),        // 3: syncset.NodeStamp
+	(*VersionChange)(nil),    // 4: syncset.VersionChange
+	(*DeletionProgress)(nil), // 5: syncset.DeletionProgress
+	(*Liveness)(nil),         // 6: syncset.Liveness
+	(*SlownessChange)(nil),   // 7: syncset.SlownessChange
+	(*Promotion)(nil),        // 8: syncset.Promotion
+	(*Placement)(nil),        // 9: syncset.Placement
+	(*ChangeResult)(nil),     // 10: syncset.ChangeResult
+	(*AdminOutcome)(nil),     // 11: syncset.AdminOutcome
+	(*Leadership)(nil),       // 12: syncset.Leadership
+	(*StateDelta)(nil),       // 13: syncset.StateDelta
+	(*Setting)(nil),          // 14: syncset.Setting
+	(*Node)(nil),             // 15: syncset.Node
+	(*ShardChange)(nil),      // 16: syncset.ShardChange
+	(*DamageReport)(nil),     // 17: syncset.DamageReport
+	(*AdminRequest)(nil),     // 18: syncset.AdminRequest
+	(*WitnessLayout)(nil),    // 19: syncset.WitnessLayout
+	(*Restoration)(nil),      // 20: syncset.Restoration
+	(*DiskStamp)(nil),        // 21: syncset.DiskStamp
+	(*Slowness)(nil),         // 22: syncset.Slowness
+	(*SealReply)(nil),        // 23: syncset.SealReply
+	(AdminError)(0),          // 24: syncset.AdminError
+	(*Index)(nil),            // 25: syncset.Index
+	(*Shard)(nil),            // 26: syncset.Shard
+	(*Template)(nil),         // 27: syncset.Template
+	(*User)(nil),             // 28: syncset.User
+	(*IdentifierGap)(nil),    // 29: syncset.IdentifierGap
+	(*Repository)(nil),       // 30: syncset.Repository
 }
 var file_command_proto_depIdxs = []int32{
 	1,  // 0: syncset.Command.changes:type_name -> syncset.Change
-	13, // 1: syncset.Change.register_node:type_name -> syncset.Node
-	4,  // 2: syncset.Change.set_liveness:type_name -> syncset.Liveness
-	14, // 3: syncset.Change.change_shard:type_name -> syncset.ShardChange
-	6,  // 4: syncset.Change.promote:type_name -> syncset.Promotion
-	7,  // 5: syncset.Change.place:type_name -> syncset.Placement
-	15, // 6: syncset.Change.report_damage:type_name -> syncset.DamageReport
-	16, // 7: syncset.Change.admin:type_name -> syncset.AdminRequest
-	3,  // 8: syncset.Change.advance_deletion:type_name -> syncset.DeletionProgress
-	17, // 9: syncset.Change.start_witness_epoch:type_name -> syncset.WitnessLayout
-	2,  // 10: syncset.Change.raise_version:type_name -> syncset.VersionChange
-	18, // 11: syncset.Change.restore_copy:type_name -> syncset.Restoration
-	5,  // 12: syncset.Change.set_slowness:type_name -> syncset.SlownessChange
-	19, // 13: syncset.SlownessChange.slowness:type_name -> syncset.Slowness
-	20, // 14: syncset.Promotion.replies:type_name -> syncset.SealReply
-	21, // 15: syncset.ChangeResult.error:type_name -> syncset.AdminError
-	8,  // 16: syncset.AdminOutcome.result:type_name -> syncset.ChangeResult
-	13, // 17: syncset.StateDelta.nodes:type_name -> syncset.Node
-	22, // 18: syncset.StateDelta.indices:type_name -> syncset.Index
-	23, // 19: syncset.StateDelta.shards:type_name -> syncset.Shard
-	24, // 20: syncset.StateDelta.templates:type_name -> syncset.Template
-	25, // 21: syncset.StateDelta.users:type_name -> syncset.User
-	12, // 22: syncset.StateDelta.settings:type_name -> syncset.Setting
-	9,  // 23: syncset.StateDelta.admin_outcomes:type_name -> syncset.AdminOutcome
-	10, // 24: syncset.StateDelta.leaderships:type_name -> syncset.Leadership
-	17, // 25: syncset.StateDelta.witnesses:type_name -> syncset.WitnessLayout
-	26, // 26: syncset.StateDelta.identifier_gaps:type_name -> syncset.IdentifierGap
-	27, // 27: syncset.StateDelta.repositories:type_name -> syncset.Repository
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	15, // 1: syncset.Change.register_node:type_name -> syncset.Node
+	6,  // 2: syncset.Change.set_liveness:type_name -> syncset.Liveness
+	16, // 3: syncset.Change.change_shard:type_name -> syncset.ShardChange
+	8,  // 4: syncset.Change.promote:type_name -> syncset.Promotion
+	9,  // 5: syncset.Change.place:type_name -> syncset.Placement
+	17, // 6: syncset.Change.report_damage:type_name -> syncset.DamageReport
+	18, // 7: syncset.Change.admin:type_name -> syncset.AdminRequest
+	5,  // 8: syncset.Change.advance_deletion:type_name -> syncset.DeletionProgress
+	19, // 9: syncset.Change.start_witness_epoch:type_name -> syncset.WitnessLayout
+	4,  // 10: syncset.Change.raise_version:type_name -> syncset.VersionChange
+	20, // 11: syncset.Change.restore_copy:type_name -> syncset.Restoration
+	7,  // 12: syncset.Change.set_slowness:type_name -> syncset.SlownessChange
+	2,  // 13: syncset.Change.record_stamps:type_name -> syncset.NodeStamps
+	3,  // 14: syncset.NodeStamps.stamps:type_name -> syncset.NodeStamp
+	21, // 15: syncset.NodeStamp.stamp:type_name -> syncset.DiskStamp
+	22, // 16: syncset.SlownessChange.slowness:type_name -> syncset.Slowness
+	23, // 17: syncset.Promotion.replies:type_name -> syncset.SealReply
+	24, // 18: syncset.ChangeResult.error:type_name -> syncset.AdminError
+	10, // 19: syncset.AdminOutcome.result:type_name -> syncset.ChangeResult
+	15, // 20: syncset.StateDelta.nodes:type_name -> syncset.Node
+	25, // 21: syncset.StateDelta.indices:type_name -> syncset.Index
+	26, // 22: syncset.StateDelta.shards:type_name -> syncset.Shard
+	27, // 23: syncset.StateDelta.templates:type_name -> syncset.Template
+	28, // 24: syncset.StateDelta.users:type_name -> syncset.User
+	14, // 25: syncset.StateDelta.settings:type_name -> syncset.Setting
+	11, // 26: syncset.StateDelta.admin_outcomes:type_name -> syncset.AdminOutcome
+	12, // 27: syncset.StateDelta.leaderships:type_name -> syncset.Leadership
+	19, // 28: syncset.StateDelta.witnesses:type_name -> syncset.WitnessLayout
+	29, // 29: syncset.StateDelta.identifier_gaps:type_name -> syncset.IdentifierGap
+	30, // 30: syncset.StateDelta.repositories:type_name -> syncset.Repository
+	2,  // 31: syncset.StateDelta.stamps:type_name -> syncset.NodeStamps
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_command_proto_init() }
@@ -1583,6 +1729,7 @@ func file_command_proto_init() {
 		(*Change_RestoreCopy)(nil),
 		(*Change_SetSlowness)(nil),
 		(*Change_AdvanceRetentionClockNs)(nil),
+		(*Change_RecordStamps)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1590,7 +1737,7 @@ func file_command_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_command_proto_rawDesc), len(file_command_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

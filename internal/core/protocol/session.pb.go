@@ -953,8 +953,10 @@ type NodeHealth struct {
 	SavedStateVersion uint64 `protobuf:"varint,14,opt,name=saved_state_version,json=savedStateVersion,proto3" json:"saved_state_version,omitempty"`
 	// The host of one gateway of a previous release that is connected to the node. The leader may have no session with it.
 	OutdatedGatewayHost string `protobuf:"bytes,15,opt,name=outdated_gateway_host,json=outdatedGatewayHost,proto3" json:"outdated_gateway_host,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Absent until the process has saved an incarnation of its own.
+	Stamp         *DiskStamp `protobuf:"bytes,190,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeHealth) Reset() {
@@ -1050,11 +1052,18 @@ func (x *NodeHealth) GetOutdatedGatewayHost() string {
 	return ""
 }
 
+func (x *NodeHealth) GetStamp() *DiskStamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
 var File_session_proto protoreflect.FileDescriptor
 
 const file_session_proto_rawDesc = "" +
 	"\n" +
-	"\rsession.proto\x12\asyncset\"\xa5\x02\n" +
+	"\rsession.proto\x12\asyncset\x1a\vstate.proto\"\xa5\x02\n" +
 	"\vShardChange\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12%\n" +
 	"\x0econfig_version\x18\x02 \x01(\x04R\rconfigVersion\x12!\n" +
@@ -1133,7 +1142,7 @@ const file_session_proto_rawDesc = "" +
 	"\x15awaited_state_version\x18\x05 \x01(\x04R\x13awaitedStateVersion\x12\x19\n" +
 	"\bis_probe\x18\x06 \x01(\bR\aisProbe\x12*\n" +
 	"\x11suspected_node_id\x18( \x01(\x04R\x0fsuspectedNodeId\x12+\n" +
-	"\x12full_disk_node_ids\x18\x14 \x03(\x04R\x0ffullDiskNodeIds\"\xfd\x02\n" +
+	"\x12full_disk_node_ids\x18\x14 \x03(\x04R\x0ffullDiskNodeIds\"\xa8\x03\n" +
 	"\n" +
 	"NodeHealth\x12&\n" +
 	"\x0fis_disk_stalled\x18\x01 \x01(\bR\risDiskStalled\x12 \n" +
@@ -1147,7 +1156,8 @@ const file_session_proto_rawDesc = "" +
 	"\x0fis_short_of_cpu\x18\v \x01(\bR\fisShortOfCpu\x12\"\n" +
 	"\rclock_skew_ms\x18< \x01(\x03R\vclockSkewMs\x12.\n" +
 	"\x13saved_state_version\x18\x0e \x01(\x04R\x11savedStateVersion\x122\n" +
-	"\x15outdated_gateway_host\x18\x0f \x01(\tR\x13outdatedGatewayHostB Z\x1esyncset/internal/core/protocolb\x06proto3"
+	"\x15outdated_gateway_host\x18\x0f \x01(\tR\x13outdatedGatewayHost\x12)\n" +
+	"\x05stamp\x18\xbe\x01 \x01(\v2\x12.syncset.DiskStampR\x05stampB Z\x1esyncset/internal/core/protocolb\x06proto3"
 
 var (
 	file_session_proto_rawDescOnce sync.Once
@@ -1177,6 +1187,7 @@ var file_session_proto_goTypes = []any{
 	(*ControllerMessage)(nil), // 11: syncset.ControllerMessage
 	(*NodeHealth)(nil),        // 12: syncset.NodeHealth
 	nil,                       // 13: syncset.DiskReport.CopySizesEntry
+	(*DiskStamp)(nil),         // 14: syncset.DiskStamp
 }
 var file_session_proto_depIdxs = []int32{
 	1,  // 0: syncset.ShardChange.additions:type_name -> syncset.Addition
@@ -1191,11 +1202,12 @@ var file_session_proto_depIdxs = []int32{
 	7,  // 9: syncset.NodeMessage.disk_report:type_name -> syncset.DiskReport
 	8,  // 10: syncset.NodeMessage.latency_report:type_name -> syncset.LatencyReport
 	2,  // 11: syncset.ControllerMessage.seals:type_name -> syncset.Seal
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	14, // 12: syncset.NodeHealth.stamp:type_name -> syncset.DiskStamp
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_session_proto_init() }
@@ -1203,6 +1215,7 @@ func file_session_proto_init() {
 	if File_session_proto != nil {
 		return
 	}
+	file_state_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
