@@ -30,9 +30,12 @@ func appendLoggedWrites(writes []protocol.LoggedWrite, entry *protocol.Entry) []
 type requestHistory struct {
 	current, previous []protocol.LoggedWrite
 	// silent has earlier writes, of senders that may have been unable to retry them.
-	silent []protocol.LoggedWrite
+	silent      []protocol.LoggedWrite
+	silentLimit silentLimit
 	// currentStart is when current was started, and recordTime when it was last extended.
 	currentStart, recordTime time.Duration
+	// earlyWriteCount is the length of current at half of HistoryAge.
+	earlyWriteCount int
 	// forgotten holds each origin's highest discarded request number, and forgottenCount counts its updates.
 	forgotten      map[uint64]forgottenRequest
 	forgottenCount uint64
@@ -73,11 +76,15 @@ func (r *requestHistory) markVerified(configVersion uint64) {
 func (r *requestHistory) recordEntries(entries []protocol.Entry, now time.Duration, options *Options) {
 	if length := len(r.current); length >= maxHistoryGenerationLength ||
 		(length >= options.HistoryLength && now-r.currentStart >= options.HistoryAge) {
+		r.silentLimit.updateCount(len(r.previous)+length, now, options)
 		r.forgetPreviousGeneration(options.HistoryLength)
 		r.currentStart = now
 	}
 	r.recordTime = now
 	r.appendWrites(entries)
+	if now-r.currentStart < options.HistoryAge/2 {
+		r.earlyWriteCount = len(r.current)
+	}
 }
 
 func (r *requestHistory) appendWrites(entries []protocol.Entry) {
@@ -90,7 +97,7 @@ func (r *requestHistory) appendWrites(entries []protocol.Entry) {
 
 func (r *requestHistory) forgetPreviousGeneration(entryCount int) {
 	kept, expired := splitLastEntries(r.previous, entryCount-countEntries(r.current))
-	r.expireWrites(expired, entryCount)
+	r.expireWrites(expired)
 	if len(kept) > 0 {
 		r.current = slices.Concat(kept, r.current)
 	}

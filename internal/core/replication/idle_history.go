@@ -49,12 +49,17 @@ func (m *CopyManager) shrinkIdleHistories() {
 			r.idleness.settledScanCount = previous.settledScanCount + 1
 		}
 		if r.idleness.settledScanCount >= minSettledScanCount || m.now-max(r.recordTime, r.currentStart) >= maxIdleAgeCount*m.options.HistoryAge {
-			r.retainLast(m.options.HistoryLength)
-		} else if len(r.previous)+len(r.current) > m.options.HistoryLength && scan.barrierID == 0 && m.state != nil {
+			r.shrink(m.options.HistoryLength)
+		} else if max(len(r.previous)+len(r.current), len(r.silent)) > m.options.HistoryLength && scan.barrierID == 0 && m.state != nil {
 			scan.barrierID = m.GetNextBarrierID()
 			m.RequestBarrier()
 		}
 	}
+}
+
+func (r *requestHistory) shrink(writeCount int) {
+	r.retainLast(writeCount)
+	r.retainLastSilent(writeCount)
 }
 
 // canShardAcknowledge reports whether the node's state lists a primary whose members have all started.
