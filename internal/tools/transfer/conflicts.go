@@ -2,6 +2,7 @@ package transfer
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 
@@ -49,8 +50,12 @@ func (m *importer) classifyConflicts(ctx context.Context, conflicts []record) (r
 		return append(resent, others...), err
 	}
 	if client.GetStatusCode(err) == http.StatusForbidden { // The role create allows no read.
-		for range conflicts {
-			m.incrementCounter(&m.result.Kept)
+		for _, r := range conflicts {
+			if r.kind == kindSalvaged {
+				m.rejectLine(r.lineNumber, errors.New("the line may conflict with a later write; repeat the import as a user with the role write"))
+			} else {
+				m.incrementCounter(&m.result.Kept)
+			}
 		}
 		return nil, nil
 	}

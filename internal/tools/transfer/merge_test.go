@@ -141,6 +141,7 @@ func TestRoleCreateImportsOnlyNewDocuments(t *testing.T) {
 	server.RequireStatus(http.StatusOK, "DELETE /scans/_doc/new", "")
 	assertImportResult(t, restricted.URL, input[strings.Index(input, "\n"):], ImportResult{Kept: 2})
 	server.RequireStatus(http.StatusNotFound, "GET /scans/_doc/new", "")
+	assertImportResult(t, restricted.URL, `{"_id":"zero","_version":1,"_source":{},"_max_primary_term":1}`, ImportResult{Rejected: 1})
 	assertSource(t, server, "zero", `{"n":0}`)
 	for _, line := range []string{`{"_id":"other","_version":2,"_source":{}}`, formatSalvagedLine(1, 2, "other", 1, "{}")} {
 		if _, err := importText(t, restricted.URL, line); client.GetStatusCode(err) != http.StatusForbidden {
