@@ -24,6 +24,7 @@ The 503 of an item that was never sent now says so. Sending such items would be 
 
 **What remains.** The memory is bounded, so a true "unknown" can still precede the timeout: if a lost reply is followed by a partition of the sender for over 2 s, and silent senders have more than 1,024 writes on that shard,
 or if the retry reaches a copy that has just restarted or joined and the write is not among the last 1,024.
+[A later test](test-of-request-and-merge-fixes.md) reached the first case with ordinary `_bulk` requests, and its limit now grows to 65,536.
 
 **Cost.** No message or entry changes. Once per generation, which is at least 1,024 writes and 2 s, a copy looks up the sender of each write that it forgets. It can hold 1,024 more writes, about 70 KiB.
 Recording one write took these times on a busy machine, in four alternating runs with generations of 1,024 writes:
