@@ -122,6 +122,7 @@ func sendOperatorCommands(w *worker) {
 	w.sendToNode("POST /_syncset/shards/"+index+"/0/promote?node=node0&accept_data_loss=true", "").expectOutcome(invalidRequest)
 	w.sendToNode("DELETE /_syncset/shards/"+index+"/0/kept_copies", "").expectOutcome("200")
 	w.sendToNode("DELETE /_syncset/quarantine?shard_id=0", "").expectOutcome(invalidRequest)
+	w.sendToNode("DELETE /_syncset/quarantine", "").expectOutcome("200")
 	w.send("DELETE /"+index, "").expectOutcome("200")
 }
 
