@@ -3,7 +3,7 @@ package mutation
 const (
 	agePauseSource        = "cluster/age_pause.go"
 	historyTransferSource = "replication/history_transfer.go"
-	commitRecordSource    = "replication/commit_records.go"
+	commitRecordSource    = "replication/commit_records_version4.go"
 	copySelectionSource   = "cluster/copy_selection.go"
 	lineageSource         = "replication/lineage.go"
 	copySource            = "replication/copy.go"
@@ -189,7 +189,7 @@ var mutations = []mutation{
 		{copySource, "m.effects.AppendLog(", "if c.primary != nil { c.persisted = c.log.getLast().SeqNo }; m.effects.AppendLog("},
 	}},
 	{name: "acknowledge before the commit record of a replica", patches: []patch{
-		{replicaSource, "c.commitRecords.syncedSeqNo", "c.commitRecords.loggedSeqNo"},
+		{commitRecordSource, "c.commitRecords.syncedSeqNo", "c.commitRecords.loggedSeqNo"},
 	}},
 	{name: "acknowledge before the commit record of the primary", patches: []patch{
 		{commitRecordSource, "checkpoint = min(checkpoint, p.commitRecords.syncedSeqNo)", ""},

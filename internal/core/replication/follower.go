@@ -33,8 +33,7 @@ type follower struct {
 	localCheckpoint uint64
 	confirmedRound  uint64
 	isBusy, isEmpty bool
-	// recordedSeqNo is that of the follower's last durable commit record, and requestedRecordSeqNo the one that it must reach.
-	recordedSeqNo, requestedRecordSeqNo uint64
+	followerRecords
 	// missingHistorySeqNo is that of the latest accepting reply. nextHistoryTime delays a repetition of the answer.
 	missingHistorySeqNo uint64
 	nextHistoryTime     time.Duration
@@ -105,8 +104,7 @@ func (f *follower) needsTimer() bool {
 
 // lacksFsync reports whether the follower's log is behind the primary's own. Otherwise it is not at fault for missing fsyncs.
 func (f *follower) lacksFsync() bool {
-	p := f.primary
-	return f.localCheckpoint < p.persisted || f.recordedSeqNo < min(f.requestedRecordSeqNo, p.commitRecords.syncedSeqNo)
+	return f.localCheckpoint < f.primary.persisted || f.lacksRecordFsync()
 }
 
 // hasStalledFor reports whether a follower has made no progress for timeout.
@@ -134,7 +132,7 @@ func (f *follower) startProbing() {
 // resetProgress forgets what an earlier incarnation reported.
 func (f *follower) resetProgress(incarnation uint64) {
 	f.incarnation, f.localCheckpoint, f.isBusy = incarnation, 0, false
-	f.recordedSeqNo, f.requestedRecordSeqNo = 0, 0
+	f.followerRecords = followerRecords{}
 	f.progressTime = f.primary.manager.now
 	f.resetRecoveryProgress()
 	f.addition.cancelUnlessRequested()
@@ -203,8 +201,7 @@ func (f *follower) handleReply(reply *protocol.AppendReply) {
 
 func (f *follower) recordProgress(reply *protocol.AppendReply) {
 	f.confirmedRound, f.missingHistorySeqNo = max(f.confirmedRound, reply.Round), reply.MissingHistorySeqNo
-	hasAdvanced := reply.LocalCheckpoint > f.localCheckpoint || reply.RecordedSeqNo > f.recordedSeqNo
-	f.recordedSeqNo = max(f.recordedSeqNo, reply.RecordedSeqNo)
+	hasAdvanced := f.updateRecordedSeqNo(reply) || reply.LocalCheckpoint > f.localCheckpoint
 	f.localCheckpoint = max(f.localCheckpoint, reply.LocalCheckpoint)
 	f.assertCheckpointInLog()
 	if f.member == nil {

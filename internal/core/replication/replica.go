@@ -16,9 +16,7 @@ type replica struct {
 	// reported is the last local checkpoint sent.
 	reported   uint64
 	needsReply bool
-	// requestedRecordSeqNo is the highest seq_no for which the primary needs a commit record, and
-	// reportedRecordSeqNo the last AppendReply.RecordedSeqNo.
-	requestedRecordSeqNo, reportedRecordSeqNo uint64
+	replicaRecords
 	// configVersion is the highest seen in an Append of any term.
 	configVersion uint64
 	hasDiverged   bool
@@ -134,16 +132,15 @@ func (c *shardCopy) flushReplica() {
 	c.log.trimThrough(c.applied.SeqNo)
 	c.sendFetchRequest()
 	m, r := c.manager, &c.replica
-	c.logCommitRecord(r.requestedRecordSeqNo)
-	localCheckpoint, recordedSeqNo := min(r.matched, c.persisted), min(r.requestedRecordSeqNo, c.commitRecords.syncedSeqNo)
-	if r.primaryNode == 0 || (!r.needsReply && localCheckpoint <= r.reported && recordedSeqNo <= r.reportedRecordSeqNo) {
+	localCheckpoint, hasNewRecord := min(r.matched, c.persisted), c.advanceReplicaRecords()
+	if r.primaryNode == 0 || (!r.needsReply && localCheckpoint <= r.reported && !hasNewRecord) {
 		return
 	}
-	r.needsReply, r.reported, r.reportedRecordSeqNo = false, localCheckpoint, recordedSeqNo
+	r.needsReply, r.reported = false, localCheckpoint
 	m.outgoingAppendReply = protocol.AppendReply{
 		Shard: c.shardID, Copy: c.id, Term: c.term, Round: r.round, Incarnation: m.incarnation,
 		Status: protocol.AppendAccepted, LocalCheckpoint: localCheckpoint, IsBusy: m.isBusy, MissingHistorySeqNo: c.history.missingSeqNo,
-		RecordedSeqNo: recordedSeqNo,
+		RecordedSeqNo: r.reportedRecordSeqNo,
 	}
 	m.effects.SendAppendReply(r.primaryNode, &m.outgoingAppendReply)
 }

@@ -26,7 +26,7 @@ type writeBatch struct {
 	size          int
 	writes        []protocol.Write
 	results       []protocol.WriteResult
-	// commitSeqNo must be at or below the recorded checkpoint before results are released.
+	// commitSeqNo must be applied before results are released.
 	commitSeqNo uint64
 	queueTime   time.Duration
 }
@@ -151,7 +151,12 @@ func (p *primary) refuseBatch(batch *writeBatch, status protocol.AttemptStatus, 
 	p.manager.sendAttemptReply(batch.caller, protocol.AttemptReply{Status: status, IsFenced: isFenced})
 }
 
-// acknowledgeCommittedWrites releases the results that the recorded checkpoint covers.
+// isReleasable reports whether the batch's results may be sent.
+func (p *primary) isReleasable(batch *writeBatch) bool {
+	return batch.commitSeqNo <= p.applied.SeqNo && !p.awaitsSecondRound(batch)
+}
+
+// acknowledgeCommittedWrites releases the results that the global checkpoint covers.
 func (p *primary) acknowledgeCommittedWrites() {
 	count := 0
 	for ; count < len(p.uncommitted) && p.isReleasable(&p.uncommitted[count]); count++ {

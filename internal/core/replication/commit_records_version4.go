@@ -4,9 +4,34 @@ import (
 	"syncset/internal/core/protocol"
 )
 
-// After a crash, a copy protects only the entries that its log marks as committed. Two old disks can start a history
-// without the others, and the copy would discard those without an alarm. So a result is released only after a second
-// round, in which every copy of the required set fsyncs a commit record. That round does not delay the commit itself.
+// This file has the second round of cluster version 4. Once no cluster can be at that version, delete it with its callers,
+// Storage.AppendCommitRecord, Append.NeedsCommitRecord and AppendReply.RecordedSeqNo.
+//
+// Release 0.4.0 has no quarantine, and protects only the entries that its log marks as committed. So while a copy may run
+// that release, a result is released only after every copy of the required set has fsynced a commit record. That round does
+// not delay the commit itself.
+
+// primaryRecords is a primary's progress in the second round.
+type primaryRecords struct {
+	// recordedCheckpoint bounds the results that were released. It starts at applied, which covers those of earlier terms.
+	recordedCheckpoint uint64
+	// secondRoundCheckpoint is the highest seq_no whose second round has completed in this term. It is below
+	// recordedCheckpoint after the shard gets its first replica.
+	secondRoundCheckpoint uint64
+}
+
+// followerRecords is what a primary knows about a follower's commit records.
+type followerRecords struct {
+	// recordedSeqNo is that of the follower's last durable commit record, and requestedRecordSeqNo the one that it must reach.
+	recordedSeqNo, requestedRecordSeqNo uint64
+}
+
+// replicaRecords is a replica's progress in the second round.
+type replicaRecords struct {
+	// requestedRecordSeqNo is the highest seq_no for which the primary needs a commit record, and
+	// reportedRecordSeqNo the last AppendReply.RecordedSeqNo.
+	requestedRecordSeqNo, reportedRecordSeqNo uint64
+}
 
 // commitRecords is a copy's progress in marking its entries as committed.
 type commitRecords struct {
@@ -48,13 +73,10 @@ func (p *primary) advanceRecordedCheckpoint() {
 	p.recordedCheckpoint = max(p.recordedCheckpoint, checkpoint)
 }
 
-// isReleasable reports whether the batch's results may be sent. Once commit records are needed, a result that logs
+// awaitsSecondRound reports whether the batch's results must wait for commit records. Once those are needed, a result that logs
 // nothing also waits for those of the entries that were acknowledged after one round.
-func (p *primary) isReleasable(batch *writeBatch) bool {
-	if p.needsCommitRecords() {
-		return batch.commitSeqNo <= p.secondRoundCheckpoint
-	}
-	return batch.commitSeqNo <= p.recordedCheckpoint
+func (p *primary) awaitsSecondRound(batch *writeBatch) bool {
+	return batch.commitSeqNo > p.secondRoundCheckpoint && p.needsCommitRecords()
 }
 
 // updateRecordRequest reports whether the follower must be told of a new global checkpoint at once.
@@ -70,6 +92,17 @@ func (f *follower) hasPendingRecord() bool {
 	return f.recordedSeqNo < f.requestedRecordSeqNo
 }
 
+// lacksRecordFsync reports whether the follower's commit records are behind the primary's own.
+func (f *follower) lacksRecordFsync() bool {
+	return f.recordedSeqNo < min(f.requestedRecordSeqNo, f.primary.commitRecords.syncedSeqNo)
+}
+
+// updateRecordedSeqNo follows an accepting reply.
+func (f *follower) updateRecordedSeqNo(reply *protocol.AppendReply) (hasAdvanced bool) {
+	hasAdvanced, f.recordedSeqNo = reply.RecordedSeqNo > f.recordedSeqNo, max(f.recordedSeqNo, reply.RecordedSeqNo)
+	return hasAdvanced
+}
+
 // lacksAcknowledgedRecord reports whether an acknowledged write could look uncommitted on the follower's disk.
 func (f *follower) lacksAcknowledgedRecord() bool {
 	return f.primary.needsCommitRecords() && f.recordedSeqNo < f.primary.recordedCheckpoint
@@ -80,4 +113,14 @@ func (r *replica) acceptRecordRequest(message *protocol.Append) {
 	if message.NeedsCommitRecord {
 		r.requestedRecordSeqNo = max(r.requestedRecordSeqNo, min(message.GlobalCheckpoint, r.matched))
 	}
+}
+
+// advanceReplicaRecords logs the commit record that the primary has requested. It updates reportedRecordSeqNo, and reports
+// whether that needs a reply.
+func (c *shardCopy) advanceReplicaRecords() (isReplyDue bool) {
+	r := &c.replica
+	c.logCommitRecord(r.requestedRecordSeqNo)
+	previous := r.reportedRecordSeqNo
+	r.reportedRecordSeqNo = min(r.requestedRecordSeqNo, c.commitRecords.syncedSeqNo)
+	return r.reportedRecordSeqNo > previous
 }
