@@ -120,6 +120,9 @@ func (s *session) admitNode(hello *wire.Hello) (*wire.Welcome, error) {
 
 func (s *session) registerNode(node *protocol.Node) (*wire.Welcome, error) {
 	outcome, err := s.leadership.submitChange(s.ctx, &protocol.Change{Operation: &protocol.Change_RegisterNode{RegisterNode: node}})
+	if current := outcome.result.GetCurrentIncarnation(); current != 0 {
+		return &wire.Welcome{CurrentIncarnation: current}, err
+	}
 	return &wire.Welcome{
 		Incarnation:        outcome.result.GetIncarnation(),
 		Refusal:            outcome.result.GetErrorReason(),

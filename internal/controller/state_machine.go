@@ -190,6 +190,9 @@ func (s *stateMachine) Apply(entry *raft.Log) any {
 	}
 	state, delta, results := cluster.Apply(previous, command)
 	if delta == nil {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.state = state // It may have new stamps.
 		return results
 	}
 	encoded := encodeDelta(previous, delta)
@@ -254,7 +257,7 @@ type encodedState struct {
 }
 
 func (s encodedState) Persist(sink raft.SnapshotSink) error {
-	_, err := sink.Write(wire.EncodeMessage(s.state.BuildSnapshot()))
+	_, err := sink.Write(wire.EncodeMessage(s.state.BuildControllerSnapshot()))
 	return err // Raft closes or cancels sink.
 }
 

@@ -31,6 +31,14 @@ type Record struct {
 	directory, name string
 	// sequence is that of the newest valid file, or zero.
 	sequence uint64
+	// validFileCount is the number of intact files that OpenRecord found, and initialSequence the newest one's sequence.
+	validFileCount  int
+	initialSequence uint64
+}
+
+// MayHaveLostValue reports whether OpenRecord found a torn, corrupt or missing file, which may have held a newer value.
+func (r *Record) MayHaveLostValue() bool {
+	return r.validFileCount < 2 && r.initialSequence > 1
 }
 
 // OpenRecord returns the newest intact value of name in directory, or nil if there is none. An unreadable
@@ -67,8 +75,10 @@ func loadRecord(directory, name string, visitFile func(path string, content []by
 			continue
 		}
 		sequence, end := binary.BigEndian.Uint64(content[4:]), recordHeaderSize+int(binary.BigEndian.Uint32(content[12:]))
-		if end <= len(content) && crc32.ChecksumIEEE(content[4:end]) == binary.BigEndian.Uint32(content) && sequence > record.sequence {
-			record.sequence, value = sequence, content[recordHeaderSize:end]
+		if end <= len(content) && crc32.ChecksumIEEE(content[4:end]) == binary.BigEndian.Uint32(content) {
+			if record.validFileCount++; sequence > record.sequence {
+				record.sequence, record.initialSequence, value = sequence, sequence, content[recordHeaderSize:end]
+			}
 		}
 	}
 	if value == nil && readError != nil {

@@ -60,6 +60,8 @@ type Options struct {
 	// StopServing, which is nil for a node without data, makes the node serve nothing until OnState has a new
 	// incarnation. It returns the newest state that the node knows, if any, and its copies' final positions.
 	StopServing func() (*cluster.State, []*protocol.CopyReport)
+	// GetStamp, which is nil for a node without data, returns the stamp for a registration. It must not block.
+	GetStamp func() *protocol.DiskStamp
 	// SavedState is the state on the node's disk at its start, or nil.
 	SavedState *cluster.State
 	// SavedVoterReport is the last argument of an earlier process's OnVoterReport, or nil.
@@ -124,6 +126,8 @@ type Client struct {
 	incarnation    uint64
 	// previousIncarnation is the last one that this process has given up, or zero.
 	previousIncarnation uint64
+	// expectedIncarnation is the node's latest one according to a leader's refusal, or zero.
+	expectedIncarnation uint64
 	// sessionState is the base of the session's next delta. newestState is the last that OnState got, and is
 	// ahead of it after InstallPeerState. Both are nil before the first state.
 	sessionState, newestState *cluster.State
@@ -211,7 +215,7 @@ func (c *Client) setAddresses(learned []string) {
 
 func (c *Client) resetRegistration() {
 	c.previousIncarnation = cmp.Or(c.incarnation, c.previousIncarnation)
-	c.registrationID, c.incarnation, c.needsFullState = rand.Uint64()|1, 0, true
+	c.registrationID, c.incarnation, c.expectedIncarnation, c.needsFullState = rand.Uint64()|1, 0, 0, true
 }
 
 func (c *Client) buildRegistration() *protocol.Node {
@@ -220,6 +224,9 @@ func (c *Client) buildRegistration() *protocol.Node {
 	node.SavedIncarnation = c.previousIncarnation
 	if saved := c.options.SavedState; saved != nil && node.SavedIncarnation == 0 {
 		node.SavedIncarnation = saved.Nodes[node.Id].GetIncarnation()
+	}
+	if c.options.GetStamp != nil {
+		node.Stamp, node.ExpectedIncarnation = c.options.GetStamp(), cmp.Or(c.expectedIncarnation, node.SavedIncarnation)
 	}
 	return node
 }
@@ -399,6 +406,10 @@ func (c *Client) handleWelcome(welcome *wire.Welcome) error {
 			return RemovalError{err}
 		}
 		return err
+	}
+	if welcome.CurrentIncarnation != 0 {
+		c.expectedIncarnation = welcome.CurrentIncarnation
+		return fmt.Errorf("%w: the registration must follow incarnation %d", errReconnect, welcome.CurrentIncarnation)
 	}
 	if welcome.Incarnation == 0 {
 		return c.registerAgain()

@@ -9,8 +9,9 @@ import (
 )
 
 // Apply executes one Raft entry. It returns the new state, the delta that leads to it, and one
-// result per change. If nothing changed, it returns base and a nil delta. base may be nil. Apply is
-// deterministic and modifies neither argument; the new state may keep parts of command.
+// result per change. If nothing changed, it returns base and a nil delta. The delta is also nil if only the
+// recorded stamps changed. base may be nil. Apply is deterministic and modifies neither argument;
+// the new state may keep parts of command.
 func Apply(base *State, command *protocol.Command) (*State, *protocol.StateDelta, []*protocol.ChangeResult) {
 	base = cmp.Or(base, &State{})
 	e := newEditor(base)
@@ -20,6 +21,9 @@ func Apply(base *State, command *protocol.Command) (*State, *protocol.StateDelta
 	}
 	if e.ClusterID == base.ClusterID && e.ClusterVersion == base.ClusterVersion && e.RequiredVersion == base.RequiredVersion &&
 		e.RetentionClock == base.RetentionClock && e.lastIncarnation == base.lastIncarnation && !e.hasRecordChanges() {
+		if e.hasNewStamps {
+			return e.State, nil, results
+		}
 		return base, nil, results
 	}
 	e.Version, e.CommandID = base.Version+1, command.Id
@@ -71,6 +75,8 @@ func (e *editor) applyChange(change *protocol.Change) *protocol.ChangeResult {
 		return e.convertToVersion(operation.ConvertToVersion)
 	case *protocol.Change_AdvanceRetentionClockNs:
 		return e.advanceRetentionClock(time.Duration(operation.AdvanceRetentionClockNs))
+	case *protocol.Change_RecordStamps:
+		return e.recordStamps(operation.RecordStamps)
 	case *protocol.Change_Admin:
 		return e.applyAdminOnce(operation.Admin)
 	default:

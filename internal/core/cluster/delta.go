@@ -100,6 +100,9 @@ func (e *editor) applyDelta(delta *protocol.StateDelta) {
 	e.recordRemovedNodes(delta.RemovedNodeIds...)
 	e.recordLeaderships(delta.Leaderships...)
 	e.Witnesses = cmp.Or(delta.Witnesses, e.Witnesses)
+	if delta.Stamps != nil {
+		e.recordStamps(delta.Stamps)
+	}
 }
 
 func applyRecords[K cmp.Ordered, V any](e *mapEditor[K, V], records []V, getKey func(V) K, deletedKeys []K) {

@@ -31,6 +31,7 @@ func (s *State) CheckDirectory(request *protocol.Node) error {
 
 // findOutdatedIncarnations returns last_current_incarnation and first_outdated_incarnation for the new record of a node, before s has
 // it. An outdated directory saves its new incarnation, so its later registrations inherit the values. The current directory's does not.
+// It is the rule of cluster version 4, which findOldDisk replaces.
 func (s *State) findOutdatedIncarnations(node *protocol.Node) (lastCurrent, firstOutdated uint64) {
 	previous, saved := s.Nodes[node.Id], node.SavedIncarnation
 	lastCurrent, firstOutdated = previous.GetLastCurrentIncarnation(), previous.GetFirstOutdatedIncarnation()
@@ -68,7 +69,7 @@ func (s *State) HasOutdatedSoleMember(shard *protocol.Shard) bool {
 		return false
 	}
 	node, verified := s.Nodes[shard.InSync[0].NodeId], shard.InSync[0].VerifiedIncarnation
-	return verified > node.GetLastCurrentIncarnation() && verified < node.GetFirstOutdatedIncarnation()
+	return s.IsCopyMarked(shard.InSync[0]) || verified > node.GetLastCurrentIncarnation() && verified < node.GetFirstOutdatedIncarnation()
 }
 
 // isIdleSinceRecovery reports whether the node has verified no member of the shards that a recovery assigned to it. It may

@@ -74,6 +74,7 @@ type editor struct {
 	newRemovedNodeIDs []protocol.NodeID
 	newLeaderships    []*protocol.Leadership
 	newWitnesses      *protocol.WitnessLayout
+	hasNewStamps      bool
 }
 
 func newEditor(base *State) *editor {

@@ -99,8 +99,8 @@ func admitBaseCopy(shard *protocol.Shard, id protocol.CopyID) {
 }
 
 // HasEnoughWitnesses reports whether a log that reaches position, and the positions of all replies, has every committed
-// entry. That takes the replies of two members that were once verified, or that of one verified log copy. A base copy
-// is no witness, because writes are committed without it.
+// entry. That takes the replies of two members that were once verified, of which one is not marked, or that of one
+// verified log copy. A base copy is no witness, because writes are committed without it.
 func (s *State) HasEnoughWitnesses(shard *protocol.Shard, replies []*protocol.SealReply, position protocol.Position) bool {
 	witnessCount := 0
 	for _, reply := range replies {
@@ -115,7 +115,7 @@ func (s *State) HasEnoughWitnesses(shard *protocol.Shard, replies []*protocol.Se
 	if witnessCount > 0 && s.isReplayBefore(Version2) {
 		witnessCount = len(replies) // Version 1 counted every reply beside one witness.
 	}
-	return witnessCount >= min(2, len(shard.InSync))
+	return witnessCount >= min(2, len(shard.InSync)) && s.hasUnmarkedWitness(shard, replies, position)
 }
 
 // FindFetchSource returns the reply of the log copy from which the candidates must fetch entries, or nil. Only the highest

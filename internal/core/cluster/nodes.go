@@ -35,6 +35,9 @@ func (e *editor) registerNode(request *protocol.Node) *protocol.ChangeResult {
 	if previous.GetRegistrationId() == request.RegistrationId && !previous.IsReplaced {
 		return &protocol.ChangeResult{Incarnation: previous.Incarnation}
 	}
+	if refusal := e.checkRegistrationOrder(request); refusal != nil {
+		return refusal
+	}
 	isDraining := previous.GetIsDraining()
 	if owner := e.FindNodeByName(request.Name); owner != nil && owner.Id != request.Id {
 		if owner.IsAlive && owner.TransportAddress != request.TransportAddress {
@@ -48,7 +51,7 @@ func (e *editor) registerNode(request *protocol.Node) *protocol.ChangeResult {
 	node := proto.CloneOf(request)
 	node.Incarnation, node.IsAlive, node.IsDraining, node.IsReplaced = e.lastIncarnation, true, isDraining, false
 	if !e.isReplayBefore(Version4) {
-		node.LastCurrentIncarnation, node.FirstOutdatedIncarnation = e.findOutdatedIncarnations(node)
+		e.judgeDirectory(node)
 	}
 	e.nodes.putRecord(node.Id, node)
 	return &protocol.ChangeResult{Incarnation: node.Incarnation}

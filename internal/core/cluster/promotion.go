@@ -10,7 +10,7 @@ import (
 
 // Reasons why an unverified member cannot be promoted yet.
 var (
-	errTooFewReplies     = errors.New("an unverified candidate needs seal replies from two members")
+	errTooFewReplies     = errors.New("an unverified candidate needs seal replies from two members, of which one is not on an old disk")
 	errShorterLog        = errors.New("an unverified candidate must report the highest position")
 	errOutdatedDirectory = errors.New("the only member is in an outdated data directory")
 )

@@ -104,6 +104,8 @@ func (e *editor) recoverNodes(reportedNodes []*protocol.Node) (missingNames []st
 	for _, isKnown := range []bool{true, false} {
 		for _, node := range reportedNodes {
 			if (e.Nodes[node.Id] != nil) == isKnown {
+				node = proto.CloneOf(node) // A report is current, because its node has stopped serving.
+				node.ExpectedIncarnation = e.Nodes[node.Id].GetIncarnation()
 				e.registerNode(node)
 			}
 		}
@@ -126,9 +128,7 @@ func (e *editor) recoverShard(saved, shard *protocol.Shard, copies []reportedCop
 			risks = append(risks, "the in-sync copy on node "+e.Nodes[member.NodeId].Name+" is missing")
 		}
 	}
-	if len(copies) > 0 && e.HasOutdatedSoleMember(shard) {
-		risks = append(risks, "the in-sync copy on node "+e.Nodes[shard.InSync[0].NodeId].Name+" is in an outdated data directory")
-	}
+	risks = append(risks, e.describeOldDiskRisks(shard, copies)...)
 	intact := rankCopies(shard, appendExtendedCopy(copies))
 	for _, stored := range copies {
 		if risk := cmp.Or(stored.describeRisk(shard, intact), e.describeUnmarkedWrites(saved, stored, intact)); risk != "" {
@@ -200,7 +200,7 @@ func (e *editor) assignCopies(shard *protocol.Shard, intact []reportedCopy, hasA
 	e.startTerm(shard, primary)
 	e.recordUnverifiedTerm(shard)
 	// The node has not saved its new incarnation. A promotion proves that it has, so CheckDirectory can trust the verification.
-	if savedIncarnation := intact[0].node.SavedIncarnation; len(shard.InSync) == 1 && savedIncarnation >= max(1, e.Nodes[primary.NodeId].FirstOutdatedIncarnation) {
+	if savedIncarnation := intact[0].node.SavedIncarnation; len(shard.InSync) == 1 && savedIncarnation >= e.getFirstTrustedIncarnation(primary.NodeId) {
 		primary.VerifiedIncarnation, shard.PrimaryIncarnation = savedIncarnation, 0
 	}
 	e.setShard(shard.Id, shard)

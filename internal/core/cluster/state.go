@@ -44,6 +44,8 @@ type State struct {
 	lastIncarnation uint64
 	lastShardID     protocol.ShardID
 	lastCopyID      protocol.CopyID
+	// stamps has each node's highest committed stamp. A change to it keeps Version, and is in no delta.
+	stamps map[protocol.NodeID]*protocol.DiskStamp
 	// gaps has one entry for each recovery of the control plane, oldest first.
 	gaps []*protocol.IdentifierGap
 	// adminOutcomes, removedNodeIDs and leaderships hold the last maxHistoryLength entries, oldest first.
