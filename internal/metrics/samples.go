@@ -81,12 +81,13 @@ func collectNodeReport(w sampleWriter, report *service.NodeReport) {
 
 func collectState(w sampleWriter, state *cluster.Observation) {
 	var healthCounts [cluster.HealthRed + 1]float64
-	var recoveringCount, belowMinimumCount float64
+	var recoveringCount, belowMinimumCount, withLogCopiesCount float64
 	countsBySetSize := map[int]float64{}
 	for shard := range state.IterateShards {
 		healthCounts[state.GetShardHealth(shard)]++
 		countsBySetSize[len(shard.InSync)]++
 		recoveringCount += float64(len(shard.Recovering))
+		withLogCopiesCount += convertToNumber(shard.UsesLogCopies())
 		belowMinimumCount += convertToNumber(!state.IsShardWritable(shard))
 	}
 	for health, count := range healthCounts {
@@ -96,6 +97,7 @@ func collectState(w sampleWriter, state *cluster.Observation) {
 		w.writeGauge("cluster_in_sync_sets", "Shards by the size of their in-sync set.", count, "size", strconv.Itoa(size))
 	}
 	w.writeGauge("cluster_shards_below_min_in_sync", "Shards that refuse writes: without a primary, min_in_sync_copies started copies or disk space.", belowMinimumCount)
+	w.writeGauge("cluster_shards_with_log_copies", "Shards with fewer complete copies than min_in_sync_copies, which log copies make up for.", withLogCopiesCount)
 	w.writeGauge("cluster_recovering_copies", "Copies that are catching up or waiting for their node.", recoveringCount)
 	w.writeGauge("cluster_state_version", "Version of the cluster state that this node has.", float64(state.Version))
 

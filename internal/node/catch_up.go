@@ -90,7 +90,7 @@ func (s *storage) waitUntilSnapshotObsolete(ctx context.Context, target protocol
 	})
 }
 
-// isRebuildUrgent reports whether the shard of target has too few started copies to accept writes.
+// isRebuildUrgent reports whether the shard of target has too few started copies to accept writes without a log copy.
 func (s *storage) isRebuildUrgent(target protocol.CopyID) bool {
 	state := s.states.GetState()
 	shard := findShardOfCopy(state, target)

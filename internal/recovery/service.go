@@ -65,7 +65,7 @@ type Options struct {
 	EndInstall func(target protocol.CopyID, applied protocol.Position)
 	// WaitUntilObsolete returns when ctx ends, or when target no longer needs a snapshot from the primary of term.
 	WaitUntilObsolete func(ctx context.Context, target protocol.CopyID, term uint64)
-	// IsUrgent, if set, reports whether the shard of target refuses writes for lack of copies.
+	// IsUrgent, if set, reports whether the shard of target has fewer complete copies than its minimum.
 	IsUrgent func(target protocol.CopyID) bool
 	// GetAvailableSize returns the bytes that new copies may take on the disk. It can be negative.
 	GetAvailableSize func() int64

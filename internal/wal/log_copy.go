@@ -1,7 +1,11 @@
 package wal
 
 import (
+	"maps"
 	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"syncset/internal/core/lineage"
 	"syncset/internal/core/protocol"
@@ -62,4 +66,23 @@ func (l *Log) canFlushRelease(copyIDs []protocol.CopyID) bool {
 		}
 	}
 	return false
+}
+
+// ListLogCopies returns the shard's log copies whose first entry is readable, and changes no file.
+func ListLogCopies(fileSystem vfs.FS, path string, shard protocol.ShardID) []protocol.CopyID {
+	isLogCopy := map[protocol.CopyID]bool{}
+	for _, suffix := range []string{segmentSuffix, damagedSuffix} {
+		// SalvageEntries names the unreadable files.
+		_ = directory{fileSystem, path}.visitValidRecords(suffix, func(header *recordHeader, record []byte) {
+			if header.kind == kindDrop {
+				delete(isLogCopy, header.copyID)
+			} else if header.shard == shard && header.entryCount > 0 {
+				entries, _ := protocol.DecodeEntries(nil, record[header.headerSize:]) // The checksum is valid.
+				if len(entries) > 0 && ParseLogStart(&entries[0]) != nil {
+					isLogCopy[header.copyID] = true
+				}
+			}
+		})
+	}
+	return slices.Sorted(maps.Keys(isLogCopy))
 }

@@ -274,7 +274,7 @@ func (d *Detector) hasStopped(monitor *NodeMonitor) bool {
 		isPrimary, needsNode := shard.GetPrimary().NodeId == monitor.Record.Id, !d.HasMinInSyncWithout(shard, monitor)
 		for listed := range shard.IterateCopies {
 			if other := d.monitors[listed.NodeId]; other != monitor && other.Status.IsHealthy && !listed.IsDamaged &&
-				(isPrimary || needsNode && !d.state.IsCopyStarted(listed)) {
+				(isPrimary && !listed.IsLogCopy || needsNode && !d.state.IsMemberWorking(listed)) {
 				return true
 			}
 		}

@@ -70,6 +70,9 @@ func (r *waitReporter) describeWait(shard *protocol.Shard) string {
 		return r.describeMissingPrimary(shard)
 	case !r.detector.HasMinInSyncWithout(shard, nil):
 		return fmt.Sprintf("refuses writes: fewer than min_in_sync_copies=%d copies work; %s", shard.MinInSyncCopies, r.describeRepair(shard))
+	case shard.UsesLogCopies():
+		holders := r.listNodeNames(shard.InSync, func(_ *detector.NodeMonitor, member *protocol.Copy) bool { return member.IsLogCopy })
+		return fmt.Sprintf("%d of %d copies are in sync, beside a log copy on %s; %s", startedCount, shard.TargetCopyCount, holders, r.describeRepair(shard.OmitLogCopies()))
 	case startedCount < int(shard.TargetCopyCount):
 		return fmt.Sprintf("%d of %d copies are in sync; %s", startedCount, shard.TargetCopyCount, r.describeRepair(shard))
 	}
@@ -83,7 +86,7 @@ func (r *waitReporter) describeWait(shard *protocol.Shard) string {
 }
 
 func (r *waitReporter) isCatchingUp(monitor *detector.NodeMonitor, listed *protocol.Copy) bool {
-	return monitor.Status.IsHealthy && !monitor.Status.IsSlow && !listed.IsDamaged && !r.state.IsCopyStarted(listed)
+	return monitor.Status.IsHealthy && !monitor.Status.IsSlow && !listed.IsDamaged && !r.state.IsMemberWorking(listed)
 }
 
 // trackCatchUp times the shard and not the copy, whose id changes with each rebuild. shard may be nil.
@@ -134,8 +137,11 @@ func (r *waitReporter) describeMissingPrimary(shard *protocol.Shard) string {
 	addReason("the disk of %s was replaced", func(monitor *detector.NodeMonitor, _ *protocol.Copy) bool { return monitor.Record.IsReplaced })
 	addReason("%s restarted, and its disk may be old, so a second in-sync copy must confirm its log",
 		func(monitor *detector.NodeMonitor, member *protocol.Copy) bool {
-			return monitor.Status.IsUp && !member.IsDamaged && !isOutdated
+			return monitor.Status.IsUp && !member.IsDamaged && !isOutdated && !member.IsPendingLogCopy() && (!member.IsLogCopy || !r.state.IsCopyVerified(member))
 		})
+	addReason("%s has only a log copy, from which a complete copy must continue", func(_ *detector.NodeMonitor, member *protocol.Copy) bool {
+		return member.IsLogCopy && !member.IsPendingLogCopy()
+	})
 	addReason("%s has started on an outdated data directory; start it on the current one", func(*detector.NodeMonitor, *protocol.Copy) bool { return isOutdated })
 	if r.state.NeedsRepeatedAcceptance(shard) {
 		return strings.Join(reasons, "; ") + "; no other copy has caught up since the data loss was accepted"

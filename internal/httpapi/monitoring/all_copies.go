@@ -35,12 +35,17 @@ const (
 	retryInterval = 100 * time.Millisecond
 )
 
-var errConfigurationChanged = errors.New("the shard's configuration changed during each attempt")
+var (
+	errConfigurationChanged = errors.New("the shard's configuration changed during each attempt")
+	errHasLogCopy           = errors.New("the shard depends on a log copy, which must keep all of its entries; repeat the request once its copies are rebuilt")
+)
 
 // copyOperation is a write without a key, and the query that waits for its result on one copy.
 type copyOperation struct {
 	write protocol.Write
 	query func(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64) (service.Checksum, error)
+	// refusesLogCopies fails a shard that has one. Otherwise they are skipped, because they have no documents.
+	refusesLogCopies bool
 	// finish, if set, runs after all shards.
 	finish func(ctx context.Context, results []*shardResult)
 }
@@ -126,7 +131,10 @@ func (h *handlers) runOnShard(ctx context.Context, id protocol.ShardID, operatio
 		return nil, errConfigurationChanged
 	case result.Outcome != protocol.OutcomeOK:
 		return nil, fmt.Errorf("the shard did not become writable within %v", writeTimeout)
+	case operation.refusesLogCopies && shard.UsesLogCopies():
+		return nil, errHasLogCopy
 	}
+	shard = shard.OmitLogCopies()
 
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()

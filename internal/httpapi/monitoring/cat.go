@@ -56,7 +56,7 @@ func (h *handlers) newCatRoutes() []rest.Route {
 		newRoute("indices", true, "health|h status|s index|i|idx uuid|id pri|p rep|r docs.count|dc docs.deleted|dd store.size|ss pri.store.size "+
 			"?creation.date|cd", h.listIndexRows, "health", "expand_wildcards"),
 		newRoute("shards", true, "index|i|idx shard|s|sh prirep|p|pr state|st docs|d|dc store|sto ip node|n "+
-			"?id ?rack ?primary_term ?in_sync", h.listShardRows),
+			"?id ?rack ?primary_term ?in_sync ?log_copy", h.listShardRows),
 		newRoute("recovery", true, "index|i|idx shard|s|sh type|ty stage|st source_host|shost source_node|snode target_host|thost target_node|tnode "+
 			"operations_behind", h.listRecoveryRows, "active_only", "detailed"),
 		newRoute("cluster_manager", false, leaderColumns, h.listLeaderRows),
@@ -167,7 +167,7 @@ func (h *handlers) listShardRows(query catQuery) (rows []row, _ error) {
 					location = row{getNodeHost(node), node.Name, formatNodeID(node.Id), node.Rack}
 				}
 				rows = append(rows, slices.Concat(row{index.Name, number, role, listed.state}, statistics, location,
-					row{shard.PrimaryTerm, shard.FindMember(listed.id) != nil}))
+					row{shard.PrimaryTerm, shard.FindMember(listed.id) != nil, listed.isLogCopy}))
 			}
 		}
 	}
@@ -181,7 +181,7 @@ func (h *handlers) listRecoveryRows(query catQuery) (rows []row, _ error) {
 		for number, shard := range catalog.IterateShards(query.state, index) {
 			copies := listCopies(query.state, shard)
 			for _, target := range copies[1:] {
-				if target.state != copyInitializing {
+				if target.state != copyInitializing || target.isLogCopy {
 					continue
 				}
 				stage, lag := "init", any(nil)

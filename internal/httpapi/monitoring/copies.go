@@ -24,6 +24,8 @@ type shardCopy struct {
 	node      *protocol.Node
 	state     string
 	isPrimary bool
+	// isLogCopy is set on a member without documents, which is always initializing.
+	isLogCopy bool
 }
 
 // listCopies returns the primary, the other copies on live nodes, and as many unassigned copies as
@@ -35,7 +37,7 @@ func listCopies(state *cluster.State, shard *protocol.Shard) []shardCopy {
 			if !state.IsNodeAlive(member.NodeId) {
 				continue
 			}
-			listed := shardCopy{member.Id, state.Nodes[member.NodeId], copyInitializing, member.Id == shard.PrimaryCopyId}
+			listed := shardCopy{member.Id, state.Nodes[member.NodeId], copyInitializing, member.Id == shard.PrimaryCopyId, member.IsLogCopy}
 			if !shard.IsRestoring && shard.FindMember(member.Id) != nil && state.IsCopyStarted(member) && (!listed.isPrimary || state.IsPrimaryAvailable(shard)) {
 				listed.state = copyStarted
 			}

@@ -92,7 +92,7 @@ func (e *nodeErasure) runStep(ctx context.Context, step func(*nodeErasure, conte
 
 func (e *nodeErasure) eraseNode(ctx context.Context) error {
 	for deadline := time.Now().Add(staleCopyTimeout); ; {
-		err := e.mergeStaleCopies(ctx)
+		err := cmp.Or(e.checkLogStarts(), e.mergeStaleCopies(ctx))
 		if err == nil {
 			_, err = retryQuery(ctx, func() (any, error) {
 				// Every copy has executed the merge or is dropped, so none can still save an earlier entry.
@@ -106,6 +106,16 @@ func (e *nodeErasure) eraseNode(ctx context.Context) error {
 	}
 }
 
+// checkLogStarts fails while the node keeps its log for the replacement of a log copy, because the erasure would wait for that.
+func (e *nodeErasure) checkLogStarts() error {
+	for shard := range e.catalog.GetState().IterateShards {
+		if shard.UsesLogCopies() && shard.OmitLogCopies().FindIntactCopy(e.node.Id).GetVerifiedIncarnation() != 0 {
+			return fmt.Errorf("it keeps the log of shard id %d: %w", shard.Id, errHasLogCopy)
+		}
+	}
+	return nil
+}
+
 // mergeStaleCopies waits for the copies that are catching up. It fails while the node has an unlisted copy.
 func (e *nodeErasure) mergeStaleCopies(ctx context.Context) error {
 	staleCopies, err := e.listStaleCopies(ctx)
@@ -113,6 +123,8 @@ func (e *nodeErasure) mergeStaleCopies(ctx context.Context) error {
 		switch shard := e.catalog.GetState().GetShard(stale.Shard); {
 		case shard.IsCopyKept(stale.Copy, e.node.Id):
 			return fmt.Errorf("it keeps copy %d of shard id %d from before an accepted data loss; run `syncset discard-kept-copies`", stale.Copy, stale.Shard)
+		case shard.FindMember(stale.Copy).GetIsLogCopy():
+			return errHasLogCopy
 		case !shard.IsCopyListed(stale.Copy, e.node.Id):
 			return fmt.Errorf("it still has copy %d of shard id %d, which is no longer listed; repeat the request once the cluster is green", stale.Copy, stale.Shard)
 		}

@@ -33,7 +33,7 @@ func (c *mergeCounts) addFailure(index string, shard int, err error) {
 // unless flush is false, from all other copies and from the logs of all nodes.
 func (h *handlers) handleForceMerge(call *rest.Call) error {
 	operation := copyOperation{
-		write: protocol.Write{Action: protocol.ActionForceMerge},
+		write: protocol.Write{Action: protocol.ActionForceMerge}, refusesLogCopies: true,
 		query: func(ctx context.Context, node protocol.NodeID, copyID protocol.CopyID, seqNo uint64) (service.Checksum, error) {
 			return service.Checksum{}, h.catalog.WaitForForceMerge(ctx, node, copyID, seqNo)
 		},

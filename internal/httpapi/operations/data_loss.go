@@ -59,7 +59,7 @@ func checkPromotedCopy(state *cluster.State, shard *protocol.Shard, reports map[
 	if report == nil {
 		return rest.NewArgumentError("node [%s] did not say whether it has a copy of the shard; repeat the command", name)
 	}
-	promoted := shard.FindIntactCopy(nodeID)
+	promoted := cluster.FindPromotableCopy(shard, nodeID)
 	hasEntries := slices.ContainsFunc(report.Copies, func(c service.CopyReport) bool { return c.Copy == promoted.GetId() && !c.IsDamaged && c.LastSeqNo > 0 })
 	if allowsEmpty {
 		if slices.ContainsFunc(report.Copies, func(c service.CopyReport) bool { return c.Copy == promoted.GetId() && c.IsDamaged }) {
@@ -104,14 +104,14 @@ type liveCopy struct {
 
 // rankLiveCopies returns the shard's promotable copies, the one with the highest position first.
 func rankLiveCopies(state *cluster.State, shard *protocol.Shard, reports map[protocol.NodeID]*service.NodeReport) (copies []liveCopy) {
-	for listed := range shard.IterateCopies {
+	for _, listed := range slices.Concat(shard.GetInSync(), shard.GetRecovering(), shard.GetBaseCopies()) {
 		var reported service.CopyReport
 		for _, c := range cmp.Or(reports[listed.NodeId], &service.NodeReport{}).Copies {
 			if c.Copy == listed.Id {
 				reported = c
 			}
 		}
-		if state.IsNodeAlive(listed.NodeId) && shard.FindIntactCopy(listed.NodeId) == listed && !reported.IsDamaged {
+		if state.IsNodeAlive(listed.NodeId) && cluster.FindPromotableCopy(shard, listed.NodeId) == listed && !reported.IsDamaged {
 			copies = append(copies, liveCopy{listed.NodeId, protocol.Position{Term: reported.LastTerm, SeqNo: reported.LastSeqNo}})
 		}
 	}

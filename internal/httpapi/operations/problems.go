@@ -33,7 +33,9 @@ func (s *Status) findShardProblems(view *cluster.Observation, reports map[protoc
 		"Start the missing controllers first, because a restarted node cannot join without a leader.")
 	addProblem(s.Shards.ReadOnly-s.Shards.Unreadable, "refuse writes, for lack of working copies or disk space",
 		"Writes resume once min_in_sync_copies copies work, none has a full disk, and a leader has removed the others. Start or add a node if none can take one.")
-	addProblem(s.Shards.Degraded-s.Shards.ReadOnly, "lack a copy, but serve reads and writes",
+	addProblem(s.Shards.WithLogCopies, "accept writes with a log copy, which has the new writes but no earlier documents",
+		"Start the nodes that are down, or wait until their copies are rebuilt. Keep their disks until then: they have the documents that the log copies lack.")
+	addProblem(s.Shards.Degraded-s.Shards.ReadOnly-s.Shards.WithLogCopies, "lack a copy, but serve reads and writes",
 		"Copies catch up when their node returns, or are rebuilt on other nodes after --rebuild-delay.")
 	problems = append(problems, findRackProblems(view.State)...)
 	if s.ClusterID == "" {

@@ -39,7 +39,7 @@ func (s *Status) findUnavailableShards(view *cluster.Observation, reports map[pr
 			continue
 		}
 		shardNames = append(shardNames, index.Name+"/"+number)
-		for _, member := range shard.InSync {
+		for _, member := range slices.Concat(shard.InSync, shard.BaseCopies) {
 			if node := view.Nodes[member.NodeId]; !node.IsAlive && !node.IsReplaced {
 				downNames[node.Name] = true
 			}

@@ -50,7 +50,28 @@ func (s *sorter) addCopies(dataDirectory string, shardID protocol.ShardID) error
 		c.History, c.HasAllRecords = extendLineage(summary.GetLineage(), entries), hasAllTables && tableError == nil
 		s.copies, s.skipped = append(s.copies, c), errors.Join(s.skipped, logError, tableError)
 	}
+	for _, copyID := range wal.ListLogCopies(vfs.Default, logDirectory, shardID) {
+		s.addLogCopy(logDirectory, copyID, saved)
+	}
 	return s.err
+}
+
+// addLogCopy adds the records of a copy without tables. saved is the node's record of the shard, or nil.
+func (s *sorter) addLogCopy(logDirectory string, copyID protocol.CopyID, saved *protocol.Shard) {
+	entries, logError := wal.SalvageEntries(vfs.Default, logDirectory, copyID, 0)
+	var start lineage.Lineage
+	for i := range entries {
+		if partial := wal.ParseLogStart(&entries[i]); partial != nil {
+			start = partial.Start
+		} else if entries[i].Operation.HasKey() {
+			s.addRecord(new(entries[i].ToDocument()))
+		}
+	}
+	s.copies = append(s.copies, recordmerge.Copy{
+		History: extendLineage(start, entries), CommittedSeqNo: max(start.Last.SeqNo, wal.SalvageCommittedSeqNo(vfs.Default, logDirectory, copyID)),
+		LastLossTerm: saved.GetHistoryId(), LastKnownTerm: saved.GetPrimaryTerm(),
+	})
+	s.skipped = errors.Join(s.skipped, logError)
 }
 
 // extendLineage appends the entries after history.Last. They can have gaps, and a gap between two terms can hide a third.
