@@ -19,6 +19,9 @@ A fixed larger limit was rejected, since many gateways that each write rarely wo
 For the deletion on a 0.4.0 primary, lowering the version to 2^30 would also keep live documents, but a late write could then replace the tombstone.
 The refusal reads the shard's copies when the request starts, so it does not cover a node that is rolled back and promoted during that request.
 
+Two cases of a 500 before `timeout` remain, both where no copy of the shard kept running: 1,965 items, none stored, when the node of a shard without replicas was killed, and 3,990 stored items
+in two restarts of all nodes by SIGTERM. That is [the known limit](bug-unknown-outcome-after-restart.md) of a history that is only in memory, and removing it needs a format.
+
 ## What held
 
 | Attempt | Result |
@@ -26,6 +29,7 @@ The refusal reads the shard's copies when the request starts, so it does not cov
 | `depot-batches` at 30,000 and 76,000 writes/s, with five restarts of primaries by SIGKILL and SIGTERM; at 24,000 in a cluster mixed with 0.4.0 | No error, and no lost or wrong document. Restarts did not reach the limit of 1,024 writes |
 | `depot-batches` with gateway partitions of 3, 8 and 5 s | 500 only in the partition of 8 s. A trace showed those calls ending at their deadline of 8 s. The first guess, a retry that waits for its probe's timer, was wrong |
 | `_bulk` requests of 200 to 4,000 items, with restarts (also mixed), and after the fix with lost replies, reset connections and a paused gateway | Every item was created exactly once |
+| Primaries that were paused for 3 to 8 s; six restarts under a backlog of 200 uploaders | No early 500 or 503 |
 | Two salvaged files of 60,000 keys in either order, with a failover during each import and a client that writes and deletes | No client's write was replaced, and no line was left out unlisted |
 | The same with 18 terms between the files | Equally safe, but all 40,000 keys that differ are listed as conflicts. The manual now says so |
 | 18 spellings of numeric ids | Equal numbers gave one id, and every other line was rejected with its reason |
