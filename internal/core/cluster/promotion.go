@@ -162,6 +162,7 @@ func (e *editor) acceptDataLoss(request *protocol.DataLossAcceptance) *protocol.
 func (e *editor) startHistory(shard *protocol.Shard) {
 	if !e.isReplayBefore(Version2) {
 		shard.HistoryId = shard.PrimaryTerm
+		shard.DiscardCount = 0 // An earlier discard does not cover what this history lacks.
 	}
 }
 

@@ -46,9 +46,7 @@ type shardCopy struct {
 
 	// startedMemberCount is that of the last state that did not list the copy.
 	startedMemberCount int
-	// verdictDiscardCount is the shard's discard_count when verdict became verdictMissing.
-	verdict             lineageVerdict
-	verdictDiscardCount uint64
+	verdict            lineageVerdict
 
 	isListed, isDropped     bool
 	isDamaged, isInstalling bool

@@ -101,11 +101,6 @@ func (c *shardCopy) getUnmarkedWriteSeqNo() uint64 {
 	return 0
 }
 
-// isLossAccepted reports whether an operator has given up the writes of this unlisted copy that its shard lacks.
-func (c *shardCopy) isLossAccepted() bool {
-	return c.log.getLast().Term < c.config.HistoryId || c.verdict == verdictMissing && c.config.DiscardCount != c.verdictDiscardCount
-}
-
 // needsSuffixCheck reports whether the copy's unmarked writes would be unproven, and the primary has not said whether it has them.
 // It usually does, because the last entries of every crashed copy are unmarked.
 func (c *shardCopy) needsSuffixCheck() bool {

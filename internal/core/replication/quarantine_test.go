@@ -20,18 +20,21 @@ func newUnmarkedFixture() *unlistedFixture {
 
 func TestUnlistedCopyIsDroppedOnlyAfterItsUnmarkedWritesAreSaved(t *testing.T) {
 	for name, test := range map[string]struct {
-		unverifiedTerm, historyID uint64
-		isAsked, hasMissingWrites bool
-		expected                  suffix.Class
+		unverifiedTerm, historyID, discardCount uint64
+		isAsked, hasMissingWrites               bool
+		expected                                suffix.Class
 	}{
-		"verified promotion":                    {0, 0, false, false, suffix.Routine},
-		"unverified primary that has the write": {2, 0, true, false, suffix.Routine},
-		"unverified primary that lacks it":      {2, 0, true, true, suffix.Unproven},
-		"accepted data loss":                    {2, 2, false, false, suffix.Routine},
+		"verified promotion":                    {0, 0, 0, false, false, suffix.Routine},
+		"unverified primary that has the write": {2, 0, 0, true, false, suffix.Routine},
+		"unverified primary that lacks it":      {2, 0, 0, true, true, suffix.Unproven},
+		"accepted data loss":                    {2, 2, 1, false, false, suffix.Routine},
+		"recovery without the node":             {2, 2, 0, true, true, suffix.Unproven},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newUnmarkedFixture()
-			isKept := f.isKeptAfter(func(s *protocol.Shard) { s.UnverifiedTerm, s.HistoryId = test.unverifiedTerm, test.historyID })
+			isKept := f.isKeptAfter(func(s *protocol.Shard) {
+				s.UnverifiedTerm, s.HistoryId, s.DiscardCount = test.unverifiedTerm, test.historyID, test.discardCount
+			})
 			if !isKept || (len(f.lineageChecks) > 0) != test.isAsked {
 				t.Fatalf("isKept=%t and checks=%+v, expected a kept copy and isAsked=%t", isKept, f.lineageChecks, test.isAsked)
 			}

@@ -3,6 +3,7 @@ package replication
 import (
 	"fmt"
 
+	"syncset/internal/core/cluster"
 	"syncset/internal/core/lineage"
 	"syncset/internal/core/protocol"
 )
@@ -17,18 +18,26 @@ const (
 	verdictPending lineageVerdict = iota
 	verdictContained
 	verdictMissing
+	// verdictDiscarded replaces verdictMissing, or the alarm of a listed copy, after discard-kept-copies.
+	verdictDiscarded
 )
 
 // mayHoldLostWrites reports whether an unlisted copy must stay until the primary has confirmed its committed writes, or the
 // operator has accepted their loss.
 func (c *shardCopy) mayHoldLostWrites() bool {
-	if c.isListed || c.config == nil || c.isDamaged || c.verdict == verdictContained || c.log.getLast().Term < c.config.HistoryId {
+	if c.isListed || c.config == nil || c.verdict == verdictContained || c.isLossAccepted() {
 		return false
 	}
-	if c.verdict == verdictMissing {
-		return c.config.DiscardCount == c.verdictDiscardCount
-	}
-	return c.manager.acceptsLineage(c.config.GetPrimary().GetNodeId()) && c.getCommittedWriteSeqNo() > 0
+	return c.verdict == verdictMissing || c.manager.acceptsLineage(c.config.GetPrimary().GetNodeId()) && c.getCommittedWriteSeqNo() > 0
+}
+
+// isLossAccepted reports whether an operator has given up the writes of this unlisted copy that its shard lacks.
+//
+// A new history alone does not prove that. A recovery without some node starts one in every shard, and keeps no copies of a
+// shard that has no member there. Cluster version 4 does not record a discard, so it cannot tell the two apart.
+func (c *shardCopy) isLossAccepted() bool {
+	return c.verdict == verdictDiscarded || c.log.getLast().Term < c.config.HistoryId &&
+		(c.config.IsCopyKept(c.id, c.manager.nodeID) || c.config.DiscardCount > 0 || !c.manager.state.HasVersion(cluster.VersionTermLineage))
 }
 
 // hasDiverged reports whether the copy has committed entries that the current primary lacks, and whose loss nobody has accepted.
@@ -36,9 +45,15 @@ func (c *shardCopy) hasDiverged() bool {
 	return c.isListed && c.replica.hasDiverged || c.verdict == verdictMissing && c.mayHoldLostWrites()
 }
 
-// applyDiscard precedes the change to next. After discard-kept-copies, a listed copy that has diverged is rebuilt like a damaged one.
-func (c *shardCopy) applyDiscard(next *protocol.Shard) {
-	c.isDamaged = c.isDamaged || c.isListed && c.replica.hasDiverged && next.GetDiscardCount() > c.config.DiscardCount
+// updateVerdict precedes the change to next. After discard-kept-copies, a listed copy that has diverged is rebuilt like a damaged one.
+func (c *shardCopy) updateVerdict(next *protocol.Shard) {
+	switch {
+	case c.config == nil || c.verdict == verdictDiscarded:
+	case next.GetDiscardCount() > c.config.DiscardCount && c.hasDiverged():
+		c.verdict, c.isDamaged = verdictDiscarded, c.isDamaged || c.isListed
+	case c.isListed, c.verdict == verdictContained && next.GetPrimaryTerm() != c.config.PrimaryTerm: // The next primary may have an old disk.
+		c.verdict = verdictPending
+	}
 }
 
 // sendLineageChecks repeats the unanswered requests.
@@ -89,7 +104,7 @@ func (m *CopyManager) HandleLineageCheck(from protocol.NodeID, message protocol.
 		m.dropObsoleteCopies()
 		return
 	}
-	c.verdict, c.verdictDiscardCount = verdictMissing, c.config.DiscardCount
+	c.verdict = verdictMissing
 	m.effects.RaiseAlarm(fmt.Sprintf("copy %d of shard %d is no longer listed, but is kept for `syncset salvage`: the term %d primary lacks its committed write at %s",
 		c.id, c.shardID, c.term, message.LastWrite))
 }

@@ -33,7 +33,7 @@ func (f *unlistedFixture) isKeptAfter(change func(*protocol.Shard)) bool {
 	}
 	change(shard)
 	f.ApplyState(cluster.BuildState(&protocol.StateDelta{
-		Version: 1, LastShardId: 1, LastCopyId: 2, Shards: []*protocol.Shard{shard},
+		Version: 1, ClusterVersion: cluster.LatestVersion, LastShardId: 1, LastCopyId: 2, Shards: []*protocol.Shard{shard},
 		Nodes: []*protocol.Node{{Id: 1, Incarnation: 3, IsAlive: true}, {Id: 2, Incarnation: 2, IsAlive: true, MaxClusterVersion: cluster.LatestVersion}},
 	}), 3, nil, true)
 	f.finishLivenessCheck()
@@ -68,9 +68,55 @@ func TestCopyWhoseIDIsListedOnAnotherNodeIsKeptUntilItIsDiscarded(t *testing.T) 
 	for _, lastKeptCopyID := range []protocol.CopyID{2, 0} {
 		isKept := f.isKeptAfter(func(s *protocol.Shard) {
 			s.PrimaryCopyId, s.InSync[0].Id, s.HistoryId, s.LastKeptCopyId = 1, 1, 2, lastKeptCopyID
+			if lastKeptCopyID == 0 {
+				s.DiscardCount = 1
+			}
 		})
 		if isKept != (lastKeptCopyID != 0) {
 			t.Errorf("isKept=%t with last_kept_copy_id=%d", isKept, lastKeptCopyID)
 		}
+	}
+}
+
+// answerLastCheck replies to the copy's latest request.
+func (f *unlistedFixture) answerLastCheck(t *testing.T, hasMissingWrites bool) {
+	t.Helper()
+	if len(f.lineageChecks) == 0 {
+		t.Fatal("the copy has sent no request")
+	}
+	reply := f.lineageChecks[len(f.lineageChecks)-1]
+	reply.IsReply, reply.HasMissingWrites, f.lineageChecks = true, hasMissingWrites, nil
+	f.HandleLineageCheck(2, reply)
+}
+
+func TestCopyWithLostWritesIsKeptWhateverElseHappensToIt(t *testing.T) {
+	for name, prepare := range map[string]func(*testing.T, *unlistedFixture) (historyID uint64){
+		"recovery without its node": func(*testing.T, *unlistedFixture) uint64 { return 3 },
+		"damage": func(_ *testing.T, f *unlistedFixture) uint64 {
+			f.MarkDamaged(1)
+			return 0
+		},
+		"earlier primary that had the writes": func(t *testing.T, f *unlistedFixture) uint64 {
+			f.isKeptAfter(func(s *protocol.Shard) { s.TargetCopyCount = 2 })
+			f.answerLastCheck(t, false)
+			return 0
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newUnlistedFixture()
+			historyID := prepare(t, f)
+			isKeptAfterDiscards := func(discardCount uint64) bool {
+				return f.isKeptAfter(func(s *protocol.Shard) { s.PrimaryTerm, s.HistoryId, s.DiscardCount = 3, historyID, discardCount })
+			}
+			if !isKeptAfterDiscards(0) {
+				t.Fatal("the copy was dropped without an answer of the term 3 primary")
+			}
+			if f.answerLastCheck(t, true); !isKeptAfterDiscards(0) || !f.ListCopies()[0].HasDiverged {
+				t.Fatalf("copies=%+v, expected one that has diverged", f.ListCopies())
+			}
+			if isKeptAfterDiscards(1) {
+				t.Error("the copy remains after discard-kept-copies")
+			}
+		})
 	}
 }
