@@ -80,8 +80,8 @@ func sumTableSizes(dataDirectory string) (size int64) {
 func TestRemovalOfRetentionIsAcknowledgedOnceEveryShardHasCaughtUp(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, devcluster.Options{ControllerCount: 1})
-	cluster.RequireIndex("scans", 1, 0)
-	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/scans/_settings", `{"retention": "1h"}`)
+	// A retention that is added later counts from the next tick of the clock. Until then nothing is due, and no change waits.
+	cluster.RequireStatus(http.StatusOK, http.MethodPut, "/scans", `{"settings": {"number_of_shards": 1, "number_of_replicas": 0, "retention": "1h"}}`)
 	cluster.RequireStatus(http.StatusCreated, http.MethodPut, "/scans/_doc/scan?timeout=60s", "{}")
 	removeRetention := func(ctx context.Context, timeout string, expected bool) error {
 		response, err := cluster.RequireClient().Send(ctx, http.MethodPut, "/scans/_settings?timeout="+timeout, []byte(`{"retention": null}`))
