@@ -105,6 +105,7 @@ func (c *checker) checkConsensusCommit(index int, entry *consensusEntry) {
 			c.suspendSafetyChecks(c.state, acceptance.ShardId, c.state.GetShard(acceptance.ShardId).GetPrimaryTerm())
 		}
 	}
+	c.checkMarks(entry.delta)
 	c.checkSlowNodes(previous, entry)
 	c.checkDroppedRacks(previous, entry)
 	for _, shard := range entry.delta.GetShards() {

@@ -180,6 +180,10 @@ func (c *controllerProcess) CompleteRequest(requestID uint64, result *protocol.C
 	}
 	delete(c.registrations, requestID)
 	c.scheduleEvent(0, func() {
+		if current := result.GetCurrentIncarnation(); current != 0 {
+			s.repeatRegistration(current)
+			return
+		}
 		if c.leader != leader || result.GetIncarnation() == 0 || (s.incarnation != 0 && s.incarnation != result.Incarnation) {
 			s.resetConnection()
 			return

@@ -96,6 +96,9 @@ type disk struct {
 	quarantine []suffix.Suffix
 	// syncedCount is the number of records that precede unsynced.
 	syncedCount int
+	// initialPosition is the log's position before those records. startStamp is that of the first start under some incarnation.
+	initialPosition uint64
+	startStamp      *protocol.DiskStamp
 }
 
 func (d *disk) findCopy(id protocol.CopyID) *storedCopy {
@@ -140,6 +143,7 @@ func (d *disk) flushEngine(retainedCount int) {
 // cloneDurableState returns the disk as a power loss would leave it.
 func (d *disk) cloneDurableState() *disk {
 	image := &disk{nodeID: d.nodeID, savedState: d.savedState, appliedState: d.appliedState, quarantine: d.quarantine}
+	image.initialPosition, image.startStamp = d.getStamp().LogPosition, d.startStamp
 	for _, stored := range d.copies {
 		cloned := *stored
 		cloned.log, cloned.engine, cloned.isDropped = slices.Clip(stored.log), stored.flushed, false

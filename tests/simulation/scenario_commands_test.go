@@ -65,6 +65,7 @@ var scenarioCommands = map[string]func(*scenario){
 	"delete-index": addSettleTime(func(s *scenario) {
 		s.submitAdmin(&protocol.AdminRequest{Operation: &protocol.AdminRequest_DeleteIndex{DeleteIndex: s.buildIndex().Uuid}})
 	}),
+	"report-stamps":     func(s *scenario) { s.reportsStamps = true },
 	"leave-fault-model": func(s *scenario) { s.checker.endSafetyChecks(scenarioShardID) },
 
 	"show-shard":  (*scenario).showShard,
@@ -78,9 +79,6 @@ var scenarioCommands = map[string]func(*scenario){
 		s.printLine("%d", s.eventCounts[strings.ReplaceAll(s.getString("name", ""), "-", " ")])
 	},
 }
-
-// scenarioShardID is the shard that scripted operations use.
-const scenarioShardID = 1
 
 func forEachMachine(apply func(*scenario, *machine)) func(*scenario) {
 	return func(s *scenario) {

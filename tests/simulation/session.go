@@ -27,12 +27,15 @@ type controlClient struct {
 	isOpen         bool
 	lastHeardTime  time.Duration
 	registrationID uint64
+	// startIncarnation is the one on the disk at the start, and expectedIncarnation the one in a leader's refusal.
+	startIncarnation, expectedIncarnation uint64
 	// received is the state after the first receivedCount entries of the consensus log.
 	received      *cluster.State
 	receivedCount int
 }
 
 func (p *nodeProcess) startClient() {
+	p.loadStartStamp()
 	p.client.registrationID = p.world.allocateID()
 	p.openSession()
 	p.runHeartbeats()
@@ -61,10 +64,10 @@ func (p *nodeProcess) openSession() {
 }
 
 func (p *nodeProcess) buildRegistration() *protocol.Node {
-	return &protocol.Node{
+	return p.addStamp(&protocol.Node{
 		Id: p.disk.nodeID, Name: p.node.name, Rack: p.node.rack, TransportAddress: p.node.name,
 		RegistrationId: p.client.registrationID, MaxClusterVersion: cluster.LatestVersion,
-	}
+	})
 }
 
 func (p *nodeProcess) closeSession() {
@@ -100,7 +103,7 @@ func (p *nodeProcess) sendHeartbeat() {
 	p.node.hasReportedFullDisk = p.node.hasReportedFullDisk || p.node.isDiskFull
 	health := &protocol.NodeHealth{
 		IsDiskStalled: p.node.isDiskStalled && p.isSyncing && p.world.options.reportsDiskStalls,
-		IsDiskFull:    p.node.isDiskFull, IsStopping: p.isStopping,
+		IsDiskFull:    p.node.isDiskFull, IsStopping: p.isStopping, Stamp: p.getCurrentStamp(),
 	}
 	var stateVersion uint64
 	if p.state != nil {

@@ -38,6 +38,7 @@ var expectedEvents = []string{
 	"merge applied", "merge superseded", "merge conflict", "unconfirmed record salvaged", "replaced entry omitted by salvage",
 	"shard restored", "restore restarted", "node slow", "slow copy removed", "slow copy added back", "voter promoted", "voter removed",
 	"log copy verified", "log copy verified after another", "base copy promoted",
+	"old disk detected", "several old disks", "displaced directory returned", "registration out of order",
 	"several controllers rolled back", "zone lost",
 }
 

@@ -58,6 +58,9 @@ type world struct {
 	operationCount          int
 	readCounts, writeCounts [len(outcomeNames)]int
 	eventCounts             map[string]int
+	stampHistories          map[protocol.NodeID]stampHistory
+	// Without reportsStamps, every image stands for one that is too recent to be detected.
+	reportsStamps bool
 }
 
 func newScheduler(seed uint64, trace io.Writer) *scheduler {
@@ -70,6 +73,7 @@ func newWorld(s *scheduler, o options) *world {
 		network: &network{scheduler: s, latency: o.latency}, options: o,
 		operator:  operator{replicaCount: o.replicaCount, retention: o.retention, finalizesUpgrade: !o.startsUnfinalized},
 		nodesByID: map[protocol.NodeID]*node{}, gatewaysByID: map[protocol.NodeID]*node{}, eventCounts: map[string]int{},
+		stampHistories: map[protocol.NodeID]stampHistory{},
 	}
 	w.checker, w.floors.byNode = newChecker(w), map[*node]groupFloor{}
 	for i := range o.nodeCount {
@@ -109,6 +113,9 @@ func (w *world) startCluster() {
 	w.runUntil(time.Second, w.findNodeProblem)
 }
 
+// scenarioShardID is the shard that scripted operations and forks use.
+const scenarioShardID = 1
+
 // RunSeed simulates one cluster through a period of faults and its recovery. It returns how often
 // each notable event occurred, and an error if a check failed. trace may be nil; it does not affect
 // the run.
@@ -146,6 +153,7 @@ func RunSeed(seed uint64, trace io.Writer) (eventCounts map[string]int, err erro
 func runCluster(s *scheduler, o options, seed uint64) (eventCounts map[string]int, err error) {
 	w := newWorld(s, o)
 	w.savesStatesPeriodically = seed%(2*recoverySeedInterval) != 0 && (o.fork == forkNone || s.drawBool(0.3))
+	w.reportsStamps = o.fork != forkByNodeDisks
 	if s.trace != nil {
 		w.traceOptions()
 	}
@@ -164,7 +172,9 @@ func runCluster(s *scheduler, o options, seed uint64) (eventCounts map[string]in
 			w.loseControlPlane()
 		}
 		w.checkSalvage()
-		w.stopFaults()
+		if w.stopFaults(); seed%oldDiskSeedInterval == 0 && o.fork == forkNone {
+			w.runSeveralOldDisks()
+		}
 		w.checkConvergence()
 		w.checkSalvage()
 	})

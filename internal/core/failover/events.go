@@ -25,7 +25,7 @@ type EventLog struct {
 // RecordDelta adds one event for each kind of change in delta, which follows previous.
 func (e *EventLog) RecordDelta(timeMs int64, previous *cluster.State, delta *protocol.StateDelta) {
 	previous = cmp.Or(previous, &cluster.State{})
-	var up, down, slow, recovered, promotions, handoffs, losses, removals, additions []string
+	var up, down, oldDisks, slow, recovered, promotions, handoffs, losses, removals, additions []string
 	var promotedIDs, handedOffIDs, lostIDs []protocol.ShardID
 	for _, node := range delta.GetNodes() {
 		old := previous.Nodes[node.Id]
@@ -33,6 +33,9 @@ func (e *EventLog) RecordDelta(timeMs int64, previous *cluster.State, delta *pro
 			up = append(up, node.Name)
 		} else if !node.IsAlive && old.GetIsAlive() {
 			down = append(down, node.Name)
+		}
+		if node.OldDisk.GetFirstIncarnation() == node.Incarnation && old.GetIncarnation() != node.Incarnation && len(node.OldDisk.GetMarkedRanges()) > 0 {
+			oldDisks = append(oldDisks, node.Name)
 		}
 		if node.Slowness != nil && old.GetSlowness() == nil {
 			slow = append(slow, node.Name)
@@ -65,6 +68,7 @@ func (e *EventLog) RecordDelta(timeMs int64, previous *cluster.State, delta *pro
 	}{
 		{"node_down", "down:", down},
 		{"node_up", "up:", up},
+		{"old_disk", "started on an outdated data directory:", oldDisks},
 		{"node_slow", "slow:", slow},
 		{"node_recovered", "no longer slow:", recovered},
 		{"promotion", "replaced the primaries of " + formatShardNames(previous, promotedIDs) + " on", promotions},

@@ -157,6 +157,7 @@ func (h *harness) Propose(proposalID uint64, command *protocol.Command) {
 			h.leader.HandleState(h.now, next, delta)
 			h.trackShards(delta)
 		}
+		h.state = next // It may have new stamps.
 		h.leader.HandleProposalResult(h.now, proposalID, results)
 	})
 }

@@ -29,6 +29,7 @@ type proposalQueue struct {
 	*clusterView
 	queued      []request
 	completions []completion
+	stamps      stampTracker
 
 	// lastID is that of the latest proposal, made at proposalTime.
 	lastID                         uint64
@@ -84,7 +85,7 @@ func (q *proposalQueue) proposeBatch(collectChanges func() []*protocol.Change) {
 	for _, submitted := range q.proposed {
 		changes = append(changes, submitted.change)
 	}
-	changes = append(changes, collectChanges()...)
+	changes = append(append(changes, collectChanges()...), q.stamps.collectStamps(q.now)...)
 	if len(changes) > 0 {
 		q.lastID++
 		q.isOutstanding, q.proposalTime, q.nextProposalTime = true, q.now, q.now+minBatchInterval
@@ -117,6 +118,7 @@ func (q *proposalQueue) finishProposal(results []*protocol.ChangeResult) {
 		q.dirtyShards[id] = true
 	}
 	clear(q.shards)
+	q.stamps.finishProposal(results != nil)
 	q.isOutstanding, q.proposed, q.hasNewWork = false, nil, true
 }
 

@@ -10,7 +10,7 @@ func (p *promoter) needsRestoreRestart(shard *protocol.Shard) bool {
 	if !shard.GetIsRestoring() || shard.PrimaryCopyId == 0 || p.detector.IsPrimaryUp(shard) {
 		return false
 	}
-	witnessCount := 0
+	witnessCount, hasUnmarkedWitness := 0, false
 	for _, member := range shard.InSync {
 		status := p.detector.GetNode(member.NodeId).Status
 		switch {
@@ -19,7 +19,8 @@ func (p *promoter) needsRestoreRestart(shard *protocol.Shard) bool {
 			return false
 		default:
 			witnessCount++
+			hasUnmarkedWitness = hasUnmarkedWitness || !p.state.IsCopyMarked(member)
 		}
 	}
-	return witnessCount < min(2, len(shard.InSync)) // See cluster.State.CheckPromotion.
+	return witnessCount < min(2, len(shard.InSync)) || !hasUnmarkedWitness // See cluster.State.CheckPromotion.
 }

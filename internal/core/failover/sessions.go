@@ -18,6 +18,7 @@ func (l *Leader) HandleSessionOpened(now time.Duration, node protocol.NodeID, in
 func (l *Leader) HandleSessionClosed(now time.Duration, node protocol.NodeID) {
 	l.advanceClock(now)
 	l.detector.HandleSessionClosed(node)
+	l.proposals.hastenStamp(node)
 }
 
 // SetTransferPending reports whether the leadership is about to pass to a controller that more nodes reach.
@@ -36,6 +37,7 @@ func (l *Leader) SetSearchingNodeCount(now time.Duration, nodeCount int) {
 func (l *Leader) HandleHeartbeat(now time.Duration, node protocol.NodeID, health *protocol.NodeHealth) {
 	l.advanceClock(now)
 	l.detector.HandleHeartbeat(node, health)
+	l.proposals.queueStamp(node, health.GetStamp())
 }
 
 // HandleStateVersion follows HandleHeartbeat with the state version that the node has applied, or zero if it has no state.

@@ -117,7 +117,9 @@ func (r *waitReporter) describeCatchUp(shard *protocol.Shard) string {
 
 // describeMissingPrimary leaves accept-data-loss to the status, which can check that the command would succeed.
 func (r *waitReporter) describeMissingPrimary(shard *protocol.Shard) string {
-	isOutdated := r.state.HasOutdatedSoleMember(shard)
+	isOutdated := func(_ *detector.NodeMonitor, member *protocol.Copy) bool {
+		return r.state.IsMemberOnOldDisk(shard, member)
+	}
 	if current := r.promoter.promotions[shard.Id]; current != nil && r.promoter.shouldPromote(shard) {
 		silent := r.listNodeNames(r.promoter.listSealableMembers(shard), func(_ *detector.NodeMonitor, member *protocol.Copy) bool {
 			return current.findReply(member.Id) == nil
@@ -137,12 +139,12 @@ func (r *waitReporter) describeMissingPrimary(shard *protocol.Shard) string {
 	addReason("the disk of %s was replaced", func(monitor *detector.NodeMonitor, _ *protocol.Copy) bool { return monitor.Record.IsReplaced })
 	addReason("%s restarted, and its disk may be old, so a second in-sync copy must confirm its log",
 		func(monitor *detector.NodeMonitor, member *protocol.Copy) bool {
-			return monitor.Status.IsUp && !member.IsDamaged && !isOutdated && !member.IsPendingLogCopy() && (!member.IsLogCopy || !r.state.IsCopyVerified(member))
+			return monitor.Status.IsUp && !member.IsDamaged && !isOutdated(monitor, member) && !member.IsPendingLogCopy() && (!member.IsLogCopy || !r.state.IsCopyVerified(member))
 		})
 	addReason("%s has only a log copy, from which a complete copy must continue", func(_ *detector.NodeMonitor, member *protocol.Copy) bool {
 		return member.IsLogCopy && !member.IsPendingLogCopy()
 	})
-	addReason("%s has started on an outdated data directory; start it on the current one", func(*detector.NodeMonitor, *protocol.Copy) bool { return isOutdated })
+	addReason("%s has started on an outdated data directory; start it on the current one", isOutdated)
 	if r.state.NeedsRepeatedAcceptance(shard) {
 		return strings.Join(reasons, "; ") + "; no other copy has caught up since the data loss was accepted"
 	}

@@ -22,7 +22,7 @@ const (
 // commands that give up their missing copies.
 func (s *Status) findUnavailableShards(view *cluster.Observation, reports map[protocol.NodeID]*service.NodeReport) (problems []Problem) {
 	var shardNames []string
-	advice, downNames := dataLossAdvice{}, map[string]bool{}
+	advice, downNames, oldDiskNames := dataLossAdvice{}, map[string]bool{}, map[string]bool{}
 	for shard := range view.IterateShards {
 		if view.GetShardHealth(shard) != cluster.HealthRed || shard.IsRestoring {
 			continue
@@ -43,6 +43,9 @@ func (s *Status) findUnavailableShards(view *cluster.Observation, reports map[pr
 			if node := view.Nodes[member.NodeId]; !node.IsAlive && !node.IsReplaced {
 				downNames[node.Name] = true
 			}
+			if view.IsMemberOnOldDisk(shard, member) {
+				oldDiskNames[view.Nodes[member.NodeId].Name] = true
+			}
 		}
 		if isAccepted {
 			advice[target] = append(advice[target], number)
@@ -56,9 +59,22 @@ func (s *Status) findUnavailableShards(view *cluster.Observation, reports map[pr
 		remedy = "Start " + joinFirstNames(slices.Sorted(maps.Keys(downNames)), 3*maxNamedShardCount) + "."
 	}
 	description := fmt.Sprintf("%d of %d shards have no primary, and serve neither reads nor writes: %s.", len(shardNames), s.Shards.Total, joinFirstNames(shardNames, maxNamedShardCount))
+	if len(oldDiskNames) > 0 {
+		names := joinFirstNames(slices.Sorted(maps.Keys(oldDiskNames)), 3*maxNamedShardCount)
+		description += " The copies on " + names + " are on old disks, and may lack acknowledged writes."
+		remedy = describeOldDiskRemedy(remedy, names, len(downNames) > 0)
+	}
 	remedy += advice.formatCommands(false, " Only if the disks with the other copies are lost: ") +
 		advice.formatCommands(true, " Only if all disks with their data are lost, restore a snapshot, or start the shards empty: ")
 	return append(problems, Problem{description, remedy})
+}
+
+// describeOldDiskRemedy extends startRemedy, which names the members' nodes that are down if hasDownNode is set.
+func describeOldDiskRemedy(startRemedy, oldDiskNames string, hasDownNode bool) string {
+	if hasDownNode {
+		return startRemedy + " If that is impossible, restart " + oldDiskNames + " on the current data directories."
+	}
+	return "Restart " + oldDiskNames + " on the current data directories."
 }
 
 // dataLossTarget holds the arguments of accept-data-loss, except for the shard numbers.
